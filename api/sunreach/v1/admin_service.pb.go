@@ -105,11 +105,13 @@ type NodeStatus struct {
 	// This node's wall clock minus its cell's time.
 	ClockOffsetMs float64 `protobuf:"fixed64,19,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"`
 	ClockSkewed   bool    `protobuf:"varint,20,opt,name=clock_skewed,json=clockSkewed,proto3" json:"clock_skewed,omitempty"`
-	// The running nodes of the cell have no majority on the time, so this one does not lead.
+	// Only a binary of cluster version 3 sets it: the running nodes of the cell have no majority on the time, so this one does not lead.
 	// clock_offset_ms is then relative to the clocks that disagree with this node's.
 	ClockTied bool `protobuf:"varint,190,opt,name=clock_tied,json=clockTied,proto3" json:"clock_tied,omitempty"`
 	// The node does not know its cell's time within 100 ms, so it refuses buy_drop.
 	TimeUncertain bool `protobuf:"varint,191,opt,name=time_uncertain,json=timeUncertain,proto3" json:"time_uncertain,omitempty"`
+	// The width of the interval that contains the true time. It is zero, with time_uncertain, until the node has heard a majority of its cell.
+	TimeIntervalWidthMs float64 `protobuf:"fixed64,199,opt,name=time_interval_width_ms,json=timeIntervalWidthMs,proto3" json:"time_interval_width_ms,omitempty"`
 	// How far timestamps from a cell with a faster clock have moved this node's hybrid time ahead of its cell's time.
 	TimestampLeadMs float64 `protobuf:"fixed64,70,opt,name=timestamp_lead_ms,json=timestampLeadMs,proto3" json:"timestamp_lead_ms,omitempty"`
 	DiskStalled     bool    `protobuf:"varint,21,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
@@ -352,6 +354,13 @@ func (x *NodeStatus) GetTimeUncertain() bool {
 		return x.TimeUncertain
 	}
 	return false
+}
+
+func (x *NodeStatus) GetTimeIntervalWidthMs() float64 {
+	if x != nil {
+		return x.TimeIntervalWidthMs
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetTimestampLeadMs() float64 {
@@ -1871,7 +1880,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x14GetNodeStatusRequest\x12\x1f\n" +
 	"\vomit_totals\x18\x01 \x01(\bR\n" +
 	"omitTotals\x12.\n" +
-	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\"\xa0\x11\n" +
+	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\"\xd6\x11\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
@@ -1900,7 +1909,8 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\fclock_skewed\x18\x14 \x01(\bR\vclockSkewed\x12\x1e\n" +
 	"\n" +
 	"clock_tied\x18\xbe\x01 \x01(\bR\tclockTied\x12&\n" +
-	"\x0etime_uncertain\x18\xbf\x01 \x01(\bR\rtimeUncertain\x12*\n" +
+	"\x0etime_uncertain\x18\xbf\x01 \x01(\bR\rtimeUncertain\x124\n" +
+	"\x16time_interval_width_ms\x18\xc7\x01 \x01(\x01R\x13timeIntervalWidthMs\x12*\n" +
 	"\x11timestamp_lead_ms\x18F \x01(\x01R\x0ftimestampLeadMs\x12!\n" +
 	"\fdisk_stalled\x18\x15 \x01(\bR\vdiskStalled\x12\x12\n" +
 	"\x04slow\x18\x1d \x01(\bR\x04slow\x12\x1c\n" +

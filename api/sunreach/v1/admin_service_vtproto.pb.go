@@ -104,6 +104,14 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimeIntervalWidthMs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.TimeIntervalWidthMs))))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xb9
+	}
 	if m.TimeUncertain {
 		i--
 		if m.TimeUncertain {
@@ -1923,6 +1931,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.TimeUncertain {
 		n += 3
+	}
+	if m.TimeIntervalWidthMs != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3776,6 +3787,17 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TimeUncertain = bool(v != 0)
+		case 199:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeIntervalWidthMs", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.TimeIntervalWidthMs = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7772,6 +7794,17 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.TimeUncertain = bool(v != 0)
+		case 199:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeIntervalWidthMs", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.TimeIntervalWidthMs = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

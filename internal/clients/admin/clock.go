@@ -38,6 +38,13 @@ func describeClockTie(nodeName string, status *sunreachv1.NodeStatus) string {
 		"correct the wrong clock, or start another node of the cell", nodeName, math.Abs(status.ClockOffsetMs))
 }
 
+func describeInterval(status *sunreachv1.NodeStatus) string {
+	if status.TimeIntervalWidthMs == 0 {
+		return "it reports no upper bound"
+	}
+	return fmt.Sprintf("its interval is %.0f ms wide", status.TimeIntervalWidthMs)
+}
+
 // ClockReport has the largest deviations of any node or shard.
 type ClockReport struct {
 	TimestampLead, ShardTimeLead, RetentionDelay time.Duration
@@ -71,13 +78,13 @@ func (s *WorldStatus) checkClocks() {
 	}
 	for _, node := range s.Nodes {
 		if node.Status.GetTimeUncertain() {
-			s.Notices = append(s.Notices, fmt.Sprintf("node %s refuses buy_drop, because it does not know its cell's time within 100 ms; check the cell's clocks and links", node.Name))
+			s.Notices = append(s.Notices, fmt.Sprintf("node %s refuses buy_drop, because it does not know its cell's time within 100 ms (%s); check the cell's clocks and links", node.Name, describeInterval(node.Status)))
 		}
 	}
 	if report.TimestampLead > maxQuietLead {
 		s.Notices = append(s.Notices, fmt.Sprintf("timestamps are up to %v ahead of a cell's time, because another cell's clocks are or were fast", report.TimestampLead))
 	}
 	if report.RetentionDelay > 0 {
-		s.Notices = append(s.Notices, fmt.Sprintf("key expiry and pruning are delayed by up to %v of downtime or clock error; if the clocks are right, run `sunreach clock accept`", report.RetentionDelay))
+		s.Notices = append(s.Notices, fmt.Sprintf("a shard's log has gaps of %v, from downtime or a wrong date, which delay key expiry and pruning; if the clocks are right, run `sunreach clock accept`", report.RetentionDelay))
 	}
 }

@@ -110,8 +110,6 @@ type path struct {
 	roundTrip time.Duration
 	// unmeasuredCount is the number of windows since the last one with a roundTrip.
 	unmeasuredCount int
-	// unreportedSteps is ordered by reportedAt, and its sizes do not increase.
-	unreportedSteps []unreportedStep
 }
 
 // getStalls takes the worse direction, because one pause can show in both.
@@ -201,6 +199,13 @@ func (c *Comparison) RecordReceivedFrame(from topology.NodeID, delay time.Durati
 	current.receivedBytes += sizeBytes
 }
 
+// RecordPeerRestart keeps the frames of node's previous process out of the next report, because that process had another steady clock.
+func (c *Comparison) RecordPeerRestart(node topology.NodeID) {
+	if found := findNodePath(c.reportedPaths, node); found != nil {
+		found.current.delaySum, found.current.frameCount = 0, 0
+	}
+}
+
 // RecordPause adds a time for which this node did not run. Its frames do not always
 // show that, because none are on their way while the whole cell is paused.
 func (c *Comparison) RecordPause(duration time.Duration) {
@@ -230,7 +235,6 @@ func (c *Comparison) RecordSentEntries(to topology.NodeID, sizeBytes int) {
 func (c *Comparison) ReceiveReport(from topology.NodeID, report Report, now time.Duration) {
 	if found := c.findPath(from); found != nil {
 		found.report, found.reportedAt = report, now
-		found.discardReportedSteps()
 	}
 }
 

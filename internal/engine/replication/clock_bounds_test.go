@@ -12,7 +12,7 @@ import (
 // stepClock sets the node's clock offset, and makes its steady clock follow at once.
 func (n *node) stepClock(offset time.Duration) {
 	if n.clockOffset = offset; n.process != nil {
-		n.process.runCycle(n.process.host.GetSteadyClock().AcceptStep)
+		n.process.runCycle(n.process.host.Clock().AcceptStep)
 	}
 }
 
@@ -22,10 +22,10 @@ func (c *cluster) requireMaxTimeLead(maxLead, duration time.Duration) {
 	for end := c.now + duration; c.now < end; {
 		c.runFor(loadInterval)
 		for _, n := range c.nodes {
-			if n.process == nil || !n.process.host.HasMajorityTime() {
+			if n.process == nil || !n.process.host.Clock().IsBounded() {
 				continue
 			}
-			if lead := n.process.host.GetCellTime().Sub(startWall.Add(c.now)); lead > maxLead {
+			if lead := n.process.host.Clock().Now().Sub(startWall.Add(c.now)); lead > maxLead {
 				c.failf("node=%d with clock_offset=%v has lead=%v; expected at most %v", n.id, n.clockOffset, lead, maxLead)
 			}
 		}
@@ -331,15 +331,15 @@ func TestMaxLagIncludesTrueTimeAfterStartDuringDelay(t *testing.T) {
 	delayed.extraLatency = 600 * time.Millisecond
 	delayed.start()
 	host := delayed.process.host
-	c.stepUntil("the node has its majority's time", host.HasMajorityTime)
+	c.stepUntil("the node has its majority's time", host.Clock().IsBounded)
 	for end := c.now + 5*time.Second; c.now < end; c.runFor(loadInterval) {
-		if lag := startWall.Add(c.now).Sub(host.GetCellTime()); lag > host.GetMaxCellTimeLag()+100*time.Millisecond {
-			c.failf("lag=%v exceeds max_lag=%v", lag, host.GetMaxCellTimeLag())
+		if lag := startWall.Add(c.now).Sub(host.Clock().Now()); lag > host.Clock().GetMaxLag(host.Clock().Now())+100*time.Millisecond {
+			c.failf("lag=%v exceeds max_lag=%v", lag, host.Clock().GetMaxLag(host.Clock().Now()))
 		}
 	}
 	c.clearLatencies()
-	if c.runFor(3 * time.Second); host.GetMaxCellTimeLag() != 0 {
-		c.failf("max_lag=%v after the delay; expected 0", host.GetMaxCellTimeLag())
+	if c.runFor(3 * time.Second); !host.Clock().IsAccurate() {
+		c.failf("max_lag=%v after the delay; expected at most 100ms", host.Clock().GetMaxLag(host.Clock().Now()))
 	}
 }
 
@@ -384,13 +384,13 @@ func TestRandomStepsOfOneClockDuringDelayDoNotMoveTime(t *testing.T) {
 func (c *cluster) requireMaxLagIncludesTrueTime(n *node, duration time.Duration) {
 	c.t.Helper()
 	for host, end := n.process.host, c.now+duration; c.now < end; c.runFor(loadInterval) {
-		if lag := startWall.Add(c.now).Sub(host.GetCellTime()); lag > host.GetMaxCellTimeLag()+100*time.Millisecond {
-			c.failf("node=%d with clock_offset=%v and is_tied=%t has lag=%v; expected at most max_lag=%v", n.id, n.clockOffset, host.IsClockTied(), lag, host.GetMaxCellTimeLag())
+		if lag := startWall.Add(c.now).Sub(host.Clock().Now()); lag > host.Clock().GetMaxLag(host.Clock().Now())+100*time.Millisecond {
+			c.failf("node=%d with clock_offset=%v has lag=%v; expected at most max_lag=%v", n.id, n.clockOffset, lag, host.Clock().GetMaxLag(host.Clock().Now()))
 		}
 	}
 }
 
-func TestMaxLagIncludesTrueTimeWhileClocksAreTied(t *testing.T) {
+func TestMaxLagIncludesTrueTimeWithOneDelayedAndOneSilentPeer(t *testing.T) {
 	t.Parallel()
 	for _, offset := range []time.Duration{0, -2 * time.Second, 2 * time.Second} {
 		c := newClusterWithClockOffset(t, 0)
@@ -400,7 +400,7 @@ func TestMaxLagIncludesTrueTimeWhileClocksAreTied(t *testing.T) {
 		c.runFor(4 * time.Second)
 		restarted.clockOffset = offset
 		restarted.start()
-		c.stepUntil("the clocks are tied", restarted.process.host.IsClockTied)
+		c.stepUntil("the interval is bounded", restarted.process.host.Clock().IsBounded)
 		c.requireMaxLagIncludesTrueTime(restarted, 10*time.Second)
 	}
 }
@@ -414,7 +414,7 @@ func TestReportAboutPreviousProcessDoesNotConfirmTime(t *testing.T) {
 		restarted := c.getNode(2)
 		restarted.kill()
 		restarted.start()
-		c.stepUntil("the node has its majority's time", restarted.process.host.HasMajorityTime)
+		c.stepUntil("the node has its majority's time", restarted.process.host.Clock().IsBounded)
 		c.requireMaxLagIncludesTrueTime(restarted, time.Second)
 	}
 }
@@ -454,9 +454,9 @@ func TestMaxLagIncludesTrueTimeUnderRandomFaults(t *testing.T) {
 					for _, n := range c.listRunningNodes() {
 						host := n.process.host
 						// The wall clock is read in the same cycle as the cell's time.
-						trueTime := host.GetSteadyClock().Now().Add(host.GetSteadyClock().GetHeldStep() - n.clockOffset)
-						if lag := trueTime.Sub(host.GetCellTime()); host.HasMajorityTime() && lag > host.GetMaxCellTimeLag()+100*time.Millisecond {
-							c.failf("node=%d has lag=%v with wrong_offset=%v and may_lag=%t; expected at most max_lag=%v", n.id, lag, wrong.clockOffset, host.MayCellTimeLag(), host.GetMaxCellTimeLag())
+						trueTime := host.Clock().GetSteadyTime().Add(host.Clock().GetHeldStep() - n.clockOffset)
+						if lag := trueTime.Sub(host.Clock().Now()); host.Clock().IsBounded() && lag > host.Clock().GetMaxLag(host.Clock().Now())+100*time.Millisecond {
+							c.failf("node=%d has lag=%v with wrong_offset=%v and may_lag=%t; expected at most max_lag=%v", n.id, lag, wrong.clockOffset, !host.Clock().IsAccurate(), host.Clock().GetMaxLag(host.Clock().Now()))
 						}
 					}
 				}

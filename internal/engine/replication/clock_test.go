@@ -11,7 +11,7 @@ import (
 func (c *cluster) requireLeaderHasTrueTime(duration time.Duration) {
 	for end := c.now + duration; c.now < end; c.runFor(loadInterval) {
 		if leader := c.findLeader(c.shards[0]); leader != nil {
-			if deviation := leader.process.host.GetCellTime().Sub(startWall.Add(c.now)); deviation.Abs() > 100*time.Millisecond {
+			if deviation := leader.process.host.Clock().Now().Sub(startWall.Add(c.now)); deviation.Abs() > 100*time.Millisecond {
 				c.failf("node=%d leads with a time that is off by %v", leader.id, deviation)
 			}
 		}
@@ -36,22 +36,4 @@ func TestReplacementThatHasNotStartedVotesForNoChangeOfTime(t *testing.T) {
 	c.changeWorld(func(world *topology.World) { world.Cells[0].Nodes[2].ID = replacement.id })
 	c.requireLeaderHasTrueTime(5 * time.Second)
 	c.waitUntilWritable()
-}
-
-// The restarted node hears one other clock, and cannot tell which of the two is wrong.
-func TestNodeThatHearsNoMajorityOfClocksDoesNotLead(t *testing.T) {
-	t.Parallel()
-	for _, slowID := range []topology.NodeID{1, 2} {
-		c := newSingleShardCluster(t, 3)
-		c.getNode(slowID).startWithSlowClock(c)
-		c.getNode(3).kill()
-		restarted := c.getNode(1)
-		restarted.kill()
-		c.runFor(2 * time.Second)
-		restarted.start()
-		c.runFor(2 * time.Second)
-		c.requireNoError(restarted.process.host.OverrideQuarantine(c.shards[0]))
-		c.requireLeaderHasTrueTime(30 * time.Second)
-		c.waitUntilWritable()
-	}
 }

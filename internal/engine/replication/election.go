@@ -57,12 +57,12 @@ func (g *group) mustGiveUpLeadership() bool {
 // hasLeadershipRestriction reports whether even a node with a slower disk would lead better.
 func (g *group) hasLeadershipRestriction() bool {
 	h := g.host
-	return g.lacksHistory() || h.isDraining || h.IsDiskNearlyFull() || h.clock.isSkewed()
+	return g.lacksHistory() || h.isDraining || h.IsDiskNearlyFull()
 }
 
 // shouldCampaignLast includes a node that has stepped down for its impairment, which would otherwise win again.
 func (g *group) shouldCampaignLast() bool {
-	return g.mustGiveUpLeadership() || g.host.comparison.GetCondition().IsImpaired()
+	return g.mustGiveUpLeadership() || g.host.getOwnCondition().IsImpaired() || g.host.clock.IsSkewed()
 }
 
 func (g *group) isFitToLead() bool {
@@ -70,7 +70,7 @@ func (g *group) isFitToLead() bool {
 }
 
 func (g *group) canCampaign() bool {
-	return !g.quarantine.isActive && !g.isBelowFloor() && !g.host.clock.isTied && g.data.machine != nil && g.data.configuration.isVoter(g.replica)
+	return !g.quarantine.isActive && !g.isBelowFloor() && g.data.machine != nil && g.data.configuration.isVoter(g.replica)
 }
 
 func (g *group) getElectionDeadline() time.Duration {

@@ -34,7 +34,7 @@ func TestFailoverTime(t *testing.T) {
 		{"stalled disk", 600 * time.Millisecond, func(c *cluster, n *node) { n.stalledUntil = c.now + time.Minute }},
 		{"wrong clock", 50 * time.Millisecond, func(c *cluster, n *node) {
 			n.clockOffset = time.Hour
-			n.process.runCycle(n.process.host.GetSteadyClock().AcceptStep)
+			n.process.runCycle(n.process.host.Clock().AcceptStep)
 		}},
 		{"drain", 50 * time.Millisecond, func(_ *cluster, n *node) { n.process.runCycle(n.process.host.BeginDrain) }},
 	}
@@ -225,7 +225,7 @@ func TestOneWrongClockDoesNotMoveTime(t *testing.T) {
 		for range 400 {
 			c.runFor(loadInterval)
 			for _, n := range c.nodes {
-				if deviation := n.process.host.GetCellTime().Time().Sub(startWall.Add(c.now).Time()); c.now > n.pausedUntil && deviation.Abs() > 100*time.Millisecond {
+				if deviation := n.process.host.Clock().Now().Time().Sub(startWall.Add(c.now).Time()); c.now > n.pausedUntil && deviation.Abs() > 100*time.Millisecond {
 					c.failf("with offset=%v, node=%d is off by %v", offset, n.id, deviation)
 				}
 			}

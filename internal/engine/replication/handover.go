@@ -119,7 +119,7 @@ func (g *group) findMostAdvancedVoter() (best *follower) {
 // findPreferredSuccessor returns the follower that can take over without delay and has the
 // best condition, if that is better than this node's. Among healthy nodes the placement decides.
 func (g *group) findPreferredSuccessor() (best *follower) {
-	now, own := g.host.now, g.host.comparison.GetCondition()
+	now, own := g.host.now, g.host.getOwnCondition()
 	if now < g.host.nextRebalanceAt {
 		return nil
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/celltime"
 	"github.com/sulvane/sunreach/internal/engine/health"
 )
 
@@ -46,7 +47,7 @@ type Host struct {
 	// starved of CPU must not take that for silence from its peers.
 	monotonic, now time.Duration
 	nextTickAt     time.Duration
-	clock          cellClock
+	clock          *celltime.Clock
 	comparison     health.Comparison
 
 	// incarnation identifies this run of the node. It is never zero.
@@ -91,6 +92,7 @@ func NewHost(config Config) (*Host, error) {
 		logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		world:         config.World,
 		now:           initialTime,
+		clock:         celltime.NewClock(),
 		incarnation:   config.Random.Uint64() | 1,
 		peersByNode:   map[topology.NodeID]*peer{},
 		groupsByShard: map[topology.ShardID]*group{},
@@ -123,6 +125,9 @@ func (h *Host) SetWorld(world *topology.World) {
 	}
 }
 
+// Clock returns the node's time, which the Host advances and measures.
+func (h *Host) Clock() *celltime.Clock { return h.clock }
+
 // Advance sets the time and fires the timers that are due.
 func (h *Host) Advance(monotonic time.Duration, wall hlc.Timestamp) {
 	step := min(monotonic-h.monotonic, maxTimeStep)
@@ -132,8 +137,8 @@ func (h *Host) Advance(monotonic time.Duration, wall hlc.Timestamp) {
 	}
 	h.monotonic = monotonic
 	h.now += step
-	h.updateClock(wall, step)
-	h.logWriter.cycleTime.Store(int64(h.clock.local.Now()))
+	h.clock.Advance(monotonic, wall)
+	h.logWriter.cycleTime.Store(int64(h.clock.GetSteadyTime()))
 	if h.hasFailed {
 		return
 	}
@@ -143,7 +148,7 @@ func (h *Host) Advance(monotonic time.Duration, wall hlc.Timestamp) {
 	if h.now < h.nextTickAt {
 		return
 	}
-	h.nextTickAt = h.now + h.GetDelayUntilMultiple(tickInterval)
+	h.nextTickAt = h.now + h.clock.GetDelayUntilMultiple(tickInterval)
 	for _, group := range h.groups {
 		group.tick()
 	}

@@ -20,13 +20,13 @@ const (
 // Quarantine needs a fence: once a node has answered a restarted peer, it must
 // ignore that peer's earlier run, whose frames may still be in the network.
 // Incarnations are random and so have no order. Instead, a node accepts a new
-// incarnation only from a frame that echoes its current challenge, and then
-// draws another challenge, which no earlier run can have seen.
+// incarnation only from a frame that echoes one of its current challenges, and then
+// renews them, so that no earlier run can have seen one.
 type peer struct {
 	node topology.NodeID
 	// incarnation is the peer's accepted run, or zero before the handshake.
-	incarnation                uint64
-	challenge, echoedChallenge uint64
+	incarnation uint64
+	challenges  challenges
 
 	// outgoing is emptied at the latest on the next tick.
 	outgoing          []message
@@ -36,7 +36,6 @@ type peer struct {
 	// or at the end of the cycle if there are none.
 	hasReadAcknowledgement bool
 
-	clock peerClock
 	// avoidsLeadingAt is the last time that the peer was loading a replica, had a slow disk or was not healthy.
 	avoidsLeadingAt time.Duration
 	lastWarningAt   time.Duration
@@ -45,7 +44,8 @@ type peer struct {
 func (h *Host) getPeer(node topology.NodeID) *peer {
 	existing := h.peersByNode[node]
 	if existing == nil {
-		existing = &peer{node: node, challenge: h.config.Random.Uint64() | 1}
+		existing = &peer{node: node}
+		existing.challenges.renew(h.config.Random.Uint64())
 		h.peersByNode[node] = existing
 		h.peers = append(h.peers, existing)
 	}
@@ -78,6 +78,7 @@ func (h *Host) selectCellPeers() {
 	for _, unselected := range h.unselectedPeers {
 		unselectedNodes = append(unselectedNodes, unselected.node)
 	}
+	h.clock.SetPeers(nodes)
 	h.comparison.SetPeers(nodes, unselectedNodes...)
 }
 
@@ -125,10 +126,10 @@ func (h *Host) newFrame(to *peer, capacityBytes int) []byte {
 	return frameHeader{
 		senderIncarnation:   h.incarnation,
 		receiverIncarnation: to.incarnation,
-		challenge:           to.challenge,
-		echoedChallenge:     to.echoedChallenge,
-		wall:                h.clock.local.Now(),
-		avoidsLeading:       h.isRecovering() || h.logWriter.lastWriteDuration >= slowDiskTimeout || h.comparison.GetCondition() != health.Healthy,
+		challenge:           to.challenges.getChallenge(h.monotonic),
+		echoedChallenge:     to.challenges.getEcho(h.monotonic),
+		wall:                h.clock.GetSteadyTime(),
+		avoidsLeading:       h.isRecovering() || h.logWriter.lastWriteDuration >= slowDiskTimeout || h.getOwnCondition() != health.Healthy,
 	}.appendTo(make([]byte, 0, frameHeaderSizeBytes+capacityBytes))
 }
 
@@ -187,8 +188,7 @@ func (h *Host) Receive(from topology.NodeID, frame []byte) {
 	if !h.acceptHeader(peer, header) {
 		return
 	}
-	peer.clock.addSample(header.wall)
-	h.comparison.RecordReceivedFrame(from, h.clock.local.Now().Sub(header.wall), len(frame))
+	h.comparison.RecordReceivedFrame(from, h.clock.GetSteadyTime().Sub(header.wall), len(frame))
 	if header.avoidsLeading {
 		peer.avoidsLeadingAt = h.now
 	}
@@ -197,16 +197,18 @@ func (h *Host) Receive(from topology.NodeID, frame []byte) {
 	}
 }
 
-// acceptHeader advances the handshake, and reports whether the frame is from
+// acceptHeader advances the handshake, samples the peer's clock, and reports whether the frame is from
 // the peer's current run to this one.
 func (h *Host) acceptHeader(from *peer, header frameHeader) bool {
-	from.echoedChallenge = header.challenge
+	from.challenges.received, from.challenges.receivedAt = header.challenge, h.monotonic
+	maxAge, isEchoValid := from.challenges.measureEcho(header.echoedChallenge, h.monotonic)
 	if header.senderIncarnation != from.incarnation {
 		from.isFrameDue = true
-		if header.echoedChallenge != from.challenge {
+		if !isEchoValid {
 			return false
 		}
-		from.incarnation, from.challenge = header.senderIncarnation, h.config.Random.Uint64()|1
+		from.incarnation = header.senderIncarnation
+		from.challenges.renew(h.config.Random.Uint64())
 		from.clearOutgoing()
 		h.comparison.RecordPeerRestart(from.node)
 		if slices.Contains(h.unselectedPeers, from) {
@@ -215,6 +217,9 @@ func (h *Host) acceptHeader(from *peer, header frameHeader) bool {
 		for _, group := range h.groups {
 			group.onPeerRestart(from.node)
 		}
+	}
+	if isEchoValid {
+		h.clock.AddSample(from.node, header.wall, maxAge)
 	}
 	isForThisRun := header.receiverIncarnation == h.incarnation
 	from.isFrameDue = from.isFrameDue || !isForThisRun

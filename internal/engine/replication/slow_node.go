@@ -47,10 +47,24 @@ func (h *Host) tickComparison() {
 	h.comparison.SetPendingWriteDelay(max(h.getLogWriteAge()-maxChargedWriteDelay, 0))
 	h.comparison.Tick(h.now, func(node topology.NodeID, report health.Report) {
 		report.HasCondition = h.world.GetClusterVersion() >= format.Version2
+		report.Condition = h.getOwnCondition()
 		h.getPeer(node).sendLater(delayReport(report))
 	})
 	if condition := h.comparison.GetCondition(); condition.IsImpaired() && !previous.IsImpaired() {
 		h.logger.Warn("this node is less fit than its peers, and gives up its leaderships", "condition", condition.String(), "paths", fmt.Sprintf("%+v", h.comparison.ListPaths()))
+	}
+}
+
+// getOwnCondition adds the state of the node's time to its measured condition. A node with a wide interval hands its shards
+// to any peer with a narrow one, and a node with a wrong clock to a healthy peer. Neither is unfit, so a drain still finds a successor.
+func (h *Host) getOwnCondition() health.Condition {
+	switch measured := h.comparison.GetCondition(); {
+	case !h.clock.IsAccurate():
+		return max(measured, health.Slow)
+	case h.clock.IsSkewed():
+		return max(measured, health.Recovering)
+	default:
+		return measured
 	}
 }
 

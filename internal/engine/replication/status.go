@@ -114,8 +114,8 @@ type Status struct {
 // GetStatus returns a detailed status that the caller owns.
 func (h *Host) GetStatus() Status {
 	status := Status{
-		ClockOffset:     h.clock.getWallOffset(),
-		IsClockSkewed:   h.clock.isSkewed() || h.clock.local.GetHeldStep() != 0,
+		ClockOffset:     h.clock.GetWallOffset(),
+		IsClockSkewed:   h.clock.IsSkewed() || h.clock.GetHeldStep() != 0,
 		IsDiskStalled:   h.getLogWriteAge() >= stalledDiskTimeout,
 		IsSlow:          h.comparison.GetCondition() != health.Healthy,
 		IsDraining:      h.isDraining,

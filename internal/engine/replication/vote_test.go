@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/sulvane/sunreach/internal/base/executor"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/platform/storage/memory"
@@ -86,7 +87,7 @@ func newQuarantinedNode(t *testing.T, voterCount topology.NodeID) *scriptedNode 
 	})
 	mustSucceed(err)
 	for node := topology.NodeID(2); node <= 5; node++ {
-		n.deliver(node, uint64(node), n.host.getPeer(node).challenge)
+		n.deliver(node, uint64(node), n.host.getPeer(node).challenges.base)
 	}
 	n.finishTasks()
 	return n
@@ -113,7 +114,7 @@ func (n *scriptedNode) answerProbesFor(duration time.Duration, answer report, no
 }
 
 func (n *scriptedNode) advanceTime(step time.Duration) {
-	n.host.Advance(n.host.monotonic+step, 1)
+	n.host.Advance(n.host.monotonic+step, hlc.Timestamp(1).Add(n.host.monotonic+step))
 	n.host.Flush()
 }
 
@@ -164,7 +165,7 @@ func TestNoVoteInTermFromBeforeRestart(t *testing.T) {
 func TestEarlierRunOfPeerIsFenced(t *testing.T) {
 	n := newScriptedNode(t, 1)
 	const earlierRun, laterRun = 2, 20
-	challenge := n.host.getPeer(2).challenge
+	challenge := n.host.getPeer(2).challenges.base
 	n.deliver(2, laterRun, challenge)
 	n.deliver(2, earlierRun, challenge, newMessageFromNode2(raftpb.MsgPreVote, 2))
 	n.requireSent(raftpb.MsgPreVoteResp, false, "after a request from the earlier run")

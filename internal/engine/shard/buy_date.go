@@ -1,56 +1,28 @@
 package shard
 
 import (
-	"time"
-
 	"github.com/sulvane/sunreach/internal/base/format"
-	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/economy/command"
 )
 
-// A drop opens by the time of the buyer's cell, but the receiving node dates a buy by that of its own.
-// So the shard does not reject a buy for another cell's date. It returns its time, and the receiving node repeats the buy.
-
-// markBuyForOtherCell sets IsDatedByOtherCell in a dated buy that this node has received for a shard of another cell.
-func (e *Engine) markBuyForOtherCell(call *Call) {
-	if call.Origin != 0 || call.Command == nil || e.getRoute(call.Shard).replica != nil || e.world.GetClusterVersion() < format.Version3 ||
-		command.Peek(call.Command).Operation != command.OperationBuyDrop {
+// dateBuy keeps the date of a buy_drop within the buyer's region, whose clocks open the drop.
+// A node of another region removes it, and the first node of that region sets it.
+func (e *Engine) dateBuy(call *Call) {
+	if call.Command == nil || call.Origin == 0 && e.getRoute(call.Shard).replica != nil || command.Peek(call.Command).Operation != command.OperationBuyDrop {
 		return
 	}
-	if buy := &e.decodedCommand; buy.Decode(call.Command) == nil && buy.ReceivedAt != 0 {
-		buy.IsDatedByOtherCell = true
-		call.Command = buy.Append(make([]byte, 0, len(call.Command)+1))
+	if e.world.GetClusterVersion() <= format.Version3 {
+		e.markBuyForOtherCell(call)
+		return
 	}
-}
-
-// checkBuyDate repeats a buy that is dated before an opening and reached its shard after it.
-// A delay only lowers minOffset, so with right clocks the date stays the same.
-func (e *Engine) checkBuyDate(call *Call) {
+	sender, isHome := e.peers[call.Origin], call.Shard.Region() == e.region
 	buy := &e.decodedCommand
-	shardTime, opensAt := call.Result.GetDateCheckTimes()
-	if buy.Decode(call.Command) != nil {
-		e.failCall(call, command.CodeUnavailable)
+	if isHome && (sender == nil || sender.cell.Region == e.region) || buy.Decode(call.Command) != nil {
 		return
 	}
-	// The second term applies if this cell's time has stepped back since it dated the buy.
-	now := max(e.GetCellTime(), buy.ReceivedAt.Add(e.now-call.SubmittedAt))
-	minOffset := max(0, shardTime.Sub(now))
-	buy.ReceivedAt, buy.IsDatedByOtherCell = correctBuyDate(buy.ReceivedAt, opensAt, minOffset), false
-	if buy.ReceivedAt < opensAt && minOffset > maxSharedLead {
-		// The cells' clocks differ, and the opening was within the round trip.
-		e.failCall(call, command.CodeUnavailable)
-		return
+	if buy.ReceivedAt, buy.IsDatedByOtherCell = 0, false; isHome {
+		// The shard refuses a new buy whose date is marked, and still answers a retry.
+		buy.ReceivedAt, buy.IsDatedByOtherCell = e.time.Now(), !e.time.IsAccurate() || !e.time.CanDateEntries()
 	}
-	call.Command, call.Result = buy.Append(nil), command.Result{}
-	e.repeatCall(call)
-}
-
-// correctBuyDate adds minOffset to receivedAt, which precedes opensAt. The node's later buys keep their dates
-// from opensAt on, so the dates that reach it are compressed, in their order, into the next millisecond.
-func correctBuyDate(receivedAt, opensAt hlc.Timestamp, minOffset time.Duration) hlc.Timestamp {
-	const compressionFactor = 10_000
-	if corrected := receivedAt.Add(minOffset); corrected < opensAt {
-		return corrected
-	}
-	return opensAt.Add(max(0, time.Millisecond-opensAt.Sub(receivedAt)/compressionFactor))
+	call.Command = buy.Append(nil)
 }

@@ -96,8 +96,9 @@ func (e *Engine) routeSegment(segment unroutedSegment) {
 // hasUndecidableBid reports whether batch has a bid whose auction opens within the uncertainty of this node's time.
 // The bidder's shard records any result as final, so the bid must wait for the opening or for a measured time.
 func (l *leader) hasUndecidableBid(batch outbox.Batch) bool {
-	maxLag := l.engine.host.GetMaxCellTimeLag()
-	return maxLag > 0 && l.replica.HasBidBeforeOpening(batch, l.engine.GetCellTime().Add(maxLag))
+	now := l.engine.time.Now()
+	maxLag := l.getMaxTimeLag(now)
+	return maxLag > 0 && l.replica.HasBidBeforeOpening(batch, now.Add(maxLag))
 }
 
 // appendChecksumKind starts a record of withChecksum, or of plain if checksum is zero.

@@ -20,6 +20,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/engine/celltime"
 	"github.com/sulvane/sunreach/internal/engine/health"
 	"github.com/sulvane/sunreach/internal/engine/replication"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
@@ -118,12 +119,7 @@ type Engine struct {
 	tickCount                              int
 	unreachable                            topology.RegionSet
 
-	hybridClock hlc.HybridClock
-	// clockAcceptedUntil ends the effect of AcceptClock.
-	clockAcceptedUntil time.Duration
-	recentStep         stepMeasurement
-	date               dateCheck
-	timeConfirmation   timeConfirmation
+	time *celltime.Source
 
 	pacer        roundPacer
 	entryBuilder economy.EntryBuilder
@@ -162,8 +158,11 @@ func NewEngine(config Config) (*Engine, error) {
 		return loadReplica(shard, reader, appliedIndex, config.Observers)
 	}
 	var err error
-	e.host, err = replication.NewHost(hostConfig)
-	return e, err
+	if e.host, err = replication.NewHost(hostConfig); err != nil {
+		return nil, err
+	}
+	e.time = celltime.NewSource(e.host.Clock(), e.region)
+	return e, nil
 }
 
 // Host returns the replication layer, for captures, draining and overrides.
@@ -173,9 +172,7 @@ func (e *Engine) Host() *replication.Host { return e.host }
 func (e *Engine) Advance(now time.Duration, wall hlc.Timestamp) {
 	e.now = now
 	e.host.Advance(now, wall)
-	e.hybridClock.Advance(now, e.GetCellTime())
-	e.updateDateCheck()
-	e.measureRecentStep()
+	e.time.BeginCycle(e.getLogTime())
 }
 
 // Submit starts calls. It does not retain the slice.
@@ -198,7 +195,7 @@ func (e *Engine) startCall(call *Call) {
 	case !e.checkCommandVersion(call):
 		e.completeCall(call)
 	default:
-		e.markBuyForOtherCell(call)
+		e.dateBuy(call)
 		e.routeCall(call)
 	}
 }
@@ -280,7 +277,7 @@ func (e *Engine) runCommitRound(isTick bool) {
 	}
 	if hasWork && e.callCount > 1 {
 		interval := cmp.Or(e.config.CommitInterval, e.pacer.recordRound(e.now, commitLatency))
-		e.nextCommitAt = e.now + e.host.GetDelayUntilMultiple(interval)
+		e.nextCommitAt = e.now + e.time.GetDelayUntilMultiple(interval)
 	}
 	if isTick || e.IsBatching() {
 		e.host.DelayLogWrite()
@@ -288,7 +285,7 @@ func (e *Engine) runCommitRound(isTick bool) {
 }
 
 func (e *Engine) runTick() {
-	e.nextTickAt = e.now + e.host.GetDelayUntilMultiple(tickInterval)
+	e.nextTickAt = e.now + e.time.GetDelayUntilMultiple(tickInterval)
 	e.tickCount++
 	e.observeReplicaTimestamps()
 	e.checkHealth()

@@ -111,7 +111,7 @@ func (l *leader) hasWork() bool {
 }
 
 func (l *leader) canPropose() bool {
-	return l.isServing && l.proposals.Len() < maxProposalCount && !l.isAwaitingReceipts() && !l.engine.date.isUnchecked &&
+	return l.isServing && l.proposals.Len() < maxProposalCount && !l.isAwaitingReceipts() && l.engine.time.CanDateEntries() &&
 		l.engine.now-l.lastProposedAt >= l.replica.GetEntryDelay()
 }
 
@@ -126,7 +126,7 @@ func (l *leader) needsEntry() bool {
 		return true
 	}
 	deadline := l.replica.GetNextDeadline()
-	return deadline != 0 && l.proposals.Len() == 0 && deadline <= max(l.cellTime, l.engine.GetCellTime())
+	return deadline != 0 && l.proposals.Len() == 0 && deadline <= max(l.cellTime, l.engine.time.Now())
 }
 
 // propose appends one entry with the admitted commands and the queued messages.
@@ -200,7 +200,7 @@ func (l *leader) recycleCalls(calls []*Call) {
 
 func (l *leader) observeTimestamp(timestamp hlc.Timestamp) {
 	l.timestamp = max(l.timestamp, timestamp)
-	l.engine.hybridClock.Observe(timestamp)
+	l.engine.time.ObserveTimestamp(timestamp)
 }
 
 // drainCalls removes every call at the end of the term. A proposed write may

@@ -182,9 +182,13 @@ func (e *Engine) serveReads() {
 // executeReads changes nothing of the Engine, so shards may run it concurrently.
 func (l *leader) executeReads() {
 	reads := &l.reads
-	l.replica.reader.CellTime, l.replica.reader.MaxTimeLag = l.engine.GetCellTime(), l.engine.host.GetMaxCellTimeLag()
-	l.replica.reader.TimestampLead = l.engine.hybridClock.GetObserved().Sub(l.replica.reader.CellTime)
-	l.replica.reader.RecentStep = l.engine.recentStep.size
+	l.replica.reader.CellTime, l.replica.reader.MaxTimeLag = l.engine.time.Now(), 0
+	if !l.engine.time.IsAccurate() {
+		// Within an accurate interval of a date, a read waits for its entry instead of being refused.
+		l.replica.reader.MaxTimeLag = l.getMaxTimeLag(l.engine.time.Now())
+	}
+	l.replica.reader.TimestampLead = l.engine.time.GetObservedTimestamp().Sub(l.replica.reader.CellTime)
+	l.replica.reader.RecentStep = l.engine.time.GetRecentStep()
 	l.replica.reader.PrefetchQueries(min(len(reads.arrived), maxReadCostPerCycle), func(index int) *sunreachv1.ReadRequest { return reads.arrived[index].Query })
 	for _, call := range reads.arrived {
 		reads.confirmed.Enqueue(call, getFairnessKey(call.Query), 1, l.engine.now)

@@ -29,7 +29,7 @@ func (e *Engine) isCurrent(r *replica) bool {
 	if status.Leader == 0 || r.appliedTerm.Load() != status.Term {
 		return false
 	}
-	return r.leader != nil || r.servedTerm.Load() != status.Term || e.hybridClock.Now().Sub(hlc.Timestamp(r.appliedTimestamp.Load())) < maxCurrentLag
+	return r.leader != nil || r.servedTerm.Load() != status.Term || e.time.GetTimestamp().Sub(hlc.Timestamp(r.appliedTimestamp.Load())) < maxCurrentLag
 }
 
 // requestReceipts asks one node of each cell that has yet to answer.

@@ -11,6 +11,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
+	"github.com/sulvane/sunreach/internal/engine/celltime"
 )
 
 func TestLeaderOfARestoredShardWaitsForItsLedgerRange(t *testing.T) {
@@ -33,7 +34,9 @@ func TestLeaderOfARestoredShardWaitsForItsLedgerRange(t *testing.T) {
 	for range 10 * positionsPerMillisecond {
 		state.Ledger().Append(&ledger.Entry{Kind: ledger.KindMint}, nil)
 	}
-	l := &leader{engine: &Engine{}, replica: &replica{State: state, hasSeenService: true}, isServing: true}
+	clock := celltime.NewClock()
+	clock.Advance(0, restoredAt)
+	l := &leader{engine: &Engine{time: celltime.NewSource(clock, 0)}, replica: &replica{State: state, hasSeenService: true}, isServing: true}
 	for elapsed, expected := range map[time.Duration]bool{9 * time.Millisecond: false, 10 * time.Millisecond: true} {
 		if l.engine.now = elapsed; l.canPropose() != expected {
 			t.Errorf("%v after the last entry, canPropose is %t", elapsed, !expected)

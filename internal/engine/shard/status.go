@@ -82,7 +82,7 @@ func (e *Engine) GetStatus() *sunreachv1.NodeStatus {
 		Region:              e.world.Regions[e.region].Name,
 		ClusterVersion:      uint32(e.world.GetClusterVersion()),
 		TopologyVersion:     e.world.Version,
-		Timestamp:           int64(e.hybridClock.Now()),
+		Timestamp:           int64(e.time.GetTimestamp()),
 		ReadCount:           e.statistics.readCount,
 		ForwardedCount:      e.statistics.forwardedCount,
 		WriteLatencyBuckets: slices.Clone(e.statistics.writeLatencyBuckets[:]),
@@ -90,10 +90,10 @@ func (e *Engine) GetStatus() *sunreachv1.NodeStatus {
 		OpenCallCount:       uint64(e.callCount),
 		Draining:            hostStatus.IsDraining,
 		ClockOffsetMs:       toMilliseconds(hostStatus.ClockOffset),
-		TimestampLeadMs:     toMilliseconds(e.hybridClock.Now().Sub(e.GetCellTime())),
+		TimestampLeadMs:     toMilliseconds(e.time.GetTimestamp().Sub(e.time.Now())),
 		ClockSkewed:         hostStatus.IsClockSkewed,
-		ClockTied:           e.host.IsClockTied(),
-		TimeUncertain:       e.host.MayCellTimeLag(),
+		TimeUncertain:       !e.time.IsAccurate(),
+		TimeIntervalWidthMs: e.getIntervalWidthMilliseconds(),
 		DiskStalled:         hostStatus.IsDiskStalled,
 		Slow:                hostStatus.IsSlow,
 		Condition:           e.host.Comparison().GetCondition().String(),
@@ -165,7 +165,7 @@ func (e *Engine) describeReplica(source replication.ReplicaStatus) *sunreachv1.R
 			status.HaltReason = fmt.Sprintf("it has lost entries whose effects shard %s has applied", e.world.Regions.FormatShard(peer))
 		}
 		clock := state.GetClock()
-		status.TimeLeadMs, status.RetentionDelayMs = toMilliseconds(max(0, clock.Now.Sub(e.GetCellTime()))), toMilliseconds(clock.UnconfirmedGap)
+		status.TimeLeadMs, status.RetentionDelayMs = toMilliseconds(max(0, clock.Now.Sub(e.time.Now()))), toMilliseconds(clock.UnconfirmedGap)
 		dropID, opensAt := state.FindLatestDrop(clock.Now.Add(time.Minute))
 		status.LatestDropId, status.LatestDropOpensAt = dropID, int64(opensAt)
 	}
@@ -211,4 +211,12 @@ func (e *Engine) describeOutbox(messages *outbox.Outbox) []*sunreachv1.OutboxSta
 		}
 	}
 	return statuses
+}
+
+// getIntervalWidthMilliseconds returns zero for an interval without bounds.
+func (e *Engine) getIntervalWidthMilliseconds() float64 {
+	if !e.time.IsBounded() {
+		return 0
+	}
+	return toMilliseconds(e.time.GetWidth())
 }

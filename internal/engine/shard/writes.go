@@ -40,7 +40,7 @@ func (l *leader) acceptCall(call *Call) {
 	case l.replica.IsHalted():
 		l.engine.failCall(call, command.CodeUnavailable)
 		return
-	case !l.replica.hasSeenService || l.engine.date.isUnchecked:
+	case !l.replica.hasSeenService || !l.engine.time.CanDateEntries():
 		// The first entry after a start of the cell follows the checks of receipts and date, and decides whether the shard halts.
 		l.engine.deferCall(call)
 		return

@@ -10,6 +10,7 @@ import (
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/celltime"
 )
 
 const clockError = 30 * 24 * time.Hour
@@ -109,9 +110,14 @@ func (s *script) requireTrueTime(player string) {
 	}
 }
 
+func (m *machine) getRequestTime() (now hlc.Timestamp, isBounded bool) {
+	now, latest := m.process.engine.Time().GetRequestTime()
+	return now, latest != celltime.MaxTime
+}
+
 func (s *script) acceptClocks() {
 	for _, member := range s.machines {
-		member.process.post(member.process.engine.AcceptClock)
+		member.process.post(member.process.engine.Time().AcceptWallClock)
 	}
 	s.runFor(time.Second)
 }
@@ -330,7 +336,7 @@ func TestCellWhoseClocksDisagreeRecordsTheirCorrection(t *testing.T) {
 	}))
 }
 
-// The first node has a majority's time, then only a tie with the slow clock, and then a majority's again.
+// The first node hears a majority that includes a slow clock, then only that clock, and then every node.
 func TestMajorityThatIsLostDuringTheStartRecordsNoClockStep(t *testing.T) {
 	getRegions := func(source) []topology.RegionSpecification { return []topology.RegionSpecification{newRegion(0, 5, 5)} }
 	reportFailures(t, runScript(Options{}, getRegions, func(world *simulation) {
@@ -345,13 +351,13 @@ func TestMajorityThatIsLostDuringTheStartRecordsNoClockStep(t *testing.T) {
 			member.startProcess()
 		}
 		s.runFor(2 * time.Second)
-		if _, isConfirmed := cell[0].process.engine.EstimateCellTime(); !isConfirmed {
+		if _, isConfirmed := cell[0].getRequestTime(); !isConfirmed {
 			t.Error("the median of three of five clocks is not confirmed")
 		}
 		cell[1].killProcess()
 		s.runFor(2 * time.Second)
-		if _, isConfirmed := cell[0].process.engine.EstimateCellTime(); isConfirmed {
-			t.Error("the time of a node that hears only the slow clock is confirmed")
+		if _, isConfirmed := cell[0].getRequestTime(); !isConfirmed || cell[0].process.engine.Time().IsAccurate() {
+			t.Error("a node that hears only the slow clock has lost its bounds, or takes them for accurate")
 		}
 		for _, member := range []*machine{cell[1], cell[3], cell[4]} {
 			member.startProcess()

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
@@ -37,7 +36,7 @@ func (s *script) startDatedWrite(entry *machine, request *sunreachv1.WriteReques
 	return &code
 }
 
-// The buyer's cell has the true time, and is 40 to 140 ms from the receiving node.
+// The buyer's cell has the true time, and is 40 to 140 ms from the receiving node. A buy counts from its arrival there.
 func TestOpeningDoesNotDependOnClocksOfReceivingRegion(t *testing.T) {
 	for _, test := range []struct {
 		clockOffset, sinceOpening time.Duration
@@ -45,10 +44,10 @@ func TestOpeningDoesNotDependOnClocksOfReceivingRegion(t *testing.T) {
 	}{
 		{450 * time.Millisecond, -350 * time.Millisecond, "drop_not_open"},
 		{450 * time.Millisecond, 10 * time.Millisecond, "ok"},
-		{0, -20 * time.Millisecond, "drop_not_open"},
+		{0, -200 * time.Millisecond, "drop_not_open"},
 		{0, time.Millisecond, "ok"},
 		{-450 * time.Millisecond, -350 * time.Millisecond, "drop_not_open"},
-		{-450 * time.Millisecond, 10 * time.Millisecond, "unavailable"},
+		{-450 * time.Millisecond, 10 * time.Millisecond, "ok"},
 		{-450 * time.Millisecond, 250 * time.Millisecond, "ok"},
 	} {
 		t.Run(fmt.Sprintf("clock_offset=%v/since_opening=%v", test.clockOffset, test.sinceOpening), func(t *testing.T) {
@@ -62,13 +61,12 @@ func TestOpeningDoesNotDependOnClocksOfReceivingRegion(t *testing.T) {
 }
 
 func TestBuyThroughSlightlySlowRegionIsNotRejectedAfterOpening(t *testing.T) {
-	var failure error
+	t.Parallel()
 	reportFailures(t, runCaseVariant(2, func(s *script) {
 		if code := s.buyThroughOtherRegion(-110*time.Millisecond, time.Millisecond); code == "drop_not_open" {
-			failure = fmt.Errorf("a buy after the opening has code=%s", code)
+			s.failRun("a buy after the opening has code=%s", code)
 		}
 	}))
-	expectedfailure.Require(t, "drop-not-open-through-slow-region", failure)
 }
 
 // buyThroughOtherRegion returns the code of a buy that a node of a region with clockOffset receives.
@@ -86,33 +84,32 @@ func (s *script) buyThroughOtherRegion(clockOffset, sinceOpening time.Duration) 
 	return s.executeDatedWrite(entry, s.newRequest(s.sender, buyDropFormat, id))
 }
 
-// startLaggingNode leaves the first cell with two nodes, one of which is early by lag and cannot measure its time.
-func (s *script) startLaggingNode(lag time.Duration) (accurate, lagging *machine) {
+// startLaggingNode leaves the first cell with two nodes whose clocks differ by lag, so that either one's time is early by that.
+func (s *script) startLaggingNode(lag time.Duration) (entry, lagging *machine) {
 	cell := s.getCell()
-	for _, member := range cell {
-		member.clockOffset = 0
+	setClockOffsets(cell, 0)
+	s.restartAfterDowntime(cell, time.Second, func() { cell[0].clockOffset = -lag })
+	// The third node ends the quarantine, but its frames are too late to narrow the interval.
+	for _, member := range []*machine{cell[0], cell[2]} {
+		s.network.getLink(cell[1], member).latency += 2 * lag
 	}
-	accurate, lagging = cell[2], cell[0]
-	lagging.killProcess()
-	s.runFor(2 * time.Second)
-	s.network.getLink(cell[1], lagging).latency += lag
-	lagging.clockOffset = -2 * lag
-	lagging.startProcess()
-	s.runFor(20 * time.Second)
+	s.runFor(10 * time.Second)
 	cell[1].killProcess()
-	s.network.getLink(cell[1], lagging).latency -= lag
-	s.runFor(25 * time.Second)
+	s.runFor(15 * time.Second)
 	s.scheduleAfter(20*time.Second, func() {
-		lagging.clockOffset = 0
+		for _, member := range []*machine{cell[0], cell[2]} {
+			s.network.getLink(cell[1], member).latency -= 2 * lag
+		}
+		cell[0].clockOffset = 0
 		cell[1].startProcess()
 	})
-	return accurate, lagging
+	return cell[2], s.findLeader(s.shard)
 }
 
 func TestLaggingLeaderRejectsNothingAfterOpening(t *testing.T) {
 	for _, announcementLead := range []time.Duration{0, 2 * time.Second} {
 		reportFailures(t, runCaseVariant(0, func(s *script) {
-			accurate, lagging := s.startLaggingNode(450 * time.Millisecond)
+			entry, lagging := s.startLaggingNode(450 * time.Millisecond)
 			players := []string{s.sender, s.createPlayer(1, 2000), s.createPlayer(topology.NewShardID(1, 0), 2000)}
 			opensAt := s.getWallTime().Add(5 * time.Second)
 			terms := fmt.Sprintf(`item:"mount" currency:"gold" price:10 stock_count:10 player_limit:20 opens_at:%d announces_at:%d`, opensAt, opensAt.Add(-announcementLead))
@@ -120,8 +117,8 @@ func TestLaggingLeaderRejectsNothingAfterOpening(t *testing.T) {
 			saleID := s.requireWrite(s.sender, `create_drop{%s auction_count:12 auction{starting_bid:10} auction_duration_ms:5000}`, terms).Id
 			_, response := s.executeRead(s.world.GetShardMap().GetObjectShard(saleID), newDropQuery(saleID))
 			s.runFor(opensAt.Sub(s.getWallTime()) + 50*time.Millisecond)
-			if s.findLeader(s.shard) != lagging {
-				s.failRun("node=%d does not lead shard=%s", lagging.id, s.shard)
+			if s.findLeader(s.shard) != lagging || lagging.process.engine.Time().IsAccurate() {
+				s.failRun("node=%d does not lead shard=%s with an uncertain time", lagging.id, s.shard)
 			}
 			for _, player := range players {
 				requests := []*sunreachv1.WriteRequest{s.newRequest(player, `enter_draw{drop_id:%d}`, drawID), s.newRequest(player, buyDropFormat, saleID)}
@@ -129,7 +126,7 @@ func TestLaggingLeaderRejectsNothingAfterOpening(t *testing.T) {
 					requests = append(requests, s.newRequest(player, dropBidFormat, auctionID))
 				}
 				for _, request := range requests {
-					s.startWrite(write{request: request, entry: accurate, done: func(final *sunreachv1.WriteResponse) {
+					s.startWrite(write{request: request, entry: entry, done: func(final *sunreachv1.WriteResponse) {
 						if final.Outcome != outcomeOK && final.GetError().GetCode() != "bid_too_low" {
 							s.failRun("request {%v} has response {%v}, expected ok or bid_too_low", request, final)
 						}
@@ -173,7 +170,7 @@ func TestLaggingLeaderAnswersAlikeForHiddenAndUnusedIDs(t *testing.T) {
 	}))
 }
 
-func TestTiedNodeDoesNotExpireTokensByItsFastClock(t *testing.T) {
+func TestNodeWithOnePeerDoesNotExpireTokensByItsFastClock(t *testing.T) {
 	getRegions := func(source) []topology.RegionSpecification { return []topology.RegionSpecification{newRegion(0, 3, 1)} }
 	reportFailures(t, runScript(Options{}, getRegions, func(world *simulation) {
 		s := &script{faultInjector: newFaultInjector(world), requests: &workload{simulation: world}}
@@ -183,10 +180,9 @@ func TestTiedNodeDoesNotExpireTokensByItsFastClock(t *testing.T) {
 		cell[2].clockOffset = 400 * 24 * time.Hour
 		cell[2].startProcess()
 		s.runFor(10 * time.Second)
-		engine := cell[2].process.engine
-		now, _ := engine.EstimateCellTime()
-		if offset := now.Sub(s.getWallTime()); !engine.Host().IsClockTied() || offset.Abs() > time.Second {
-			t.Errorf("is_tied=%t and offset=%v, expected a tie and at most 1s", engine.Host().IsClockTied(), offset)
+		now, latest := cell[2].process.engine.Time().GetRequestTime()
+		if offset := now.Sub(s.getWallTime()); offset.Abs() > time.Second || latest < s.getWallTime() {
+			t.Errorf("offset=%v and latest=%v, expected at most 1s and a bound of the true time", offset, latest.Time())
 		}
 		cell[2].clockOffset = 0
 		cell[1].startProcess()
@@ -216,12 +212,12 @@ func (s *script) buyTwiceThroughSlowRegion(interval time.Duration) error {
 	return nil
 }
 
-func TestDateCheckKeepsOrderOfBuysThroughSlowRegion(t *testing.T) {
+func TestBuysThroughSlowRegionKeepTheirOrder(t *testing.T) {
 	runCase(t, func(s *script) { s.requireNoError(s.buyTwiceThroughSlowRegion(200 * time.Millisecond)) })
 }
 
-func TestDateCheckKeepsOrderOfBuysWithinOneRoundTrip(t *testing.T) {
-	var failure error
+func TestBuysThroughSlowRegionKeepTheirOrderWithinOneRoundTrip(t *testing.T) {
+	t.Parallel()
 	reportFailures(t, runCaseVariant(2, func(s *script) {
 		for _, from := range s.machines {
 			for _, to := range s.machines {
@@ -230,7 +226,6 @@ func TestDateCheckKeepsOrderOfBuysWithinOneRoundTrip(t *testing.T) {
 				}
 			}
 		}
-		failure = s.buyTwiceThroughSlowRegion(20 * time.Millisecond)
+		s.requireNoError(s.buyTwiceThroughSlowRegion(20 * time.Millisecond))
 	}))
-	expectedfailure.Require(t, "later-buy-wins-through-slow-region", failure)
 }

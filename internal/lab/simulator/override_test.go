@@ -68,24 +68,37 @@ func (s *script) requireServiceAtTrueTime() {
 	s.machines[2].startProcess()
 }
 
-func TestOtherCellsBreakATieOfClocks(t *testing.T) {
+// Other cells outvote a wrong date. A smaller error only widens the interval, whose lower bound dates the entries.
+func TestCellWithOneNodeDownAndOneWrongClockServesAfterRestart(t *testing.T) {
 	for _, offset := range []time.Duration{-time.Second, time.Second, -clockError, clockError} {
-		runDateCases(t, allVersions, func(_ *testing.T, s *script) {
+		runDateCases(t, []format.Version{format.Version3, format.Latest}, func(_ *testing.T, s *script) {
 			s.overrideWithTiedClocks(offset)
+			s.requireWrite(s.sender, mintGoldFormat)
+			if isAccurate := s.machines[0].process.engine.Time().IsAccurate(); offset.Abs() == time.Second && isAccurate {
+				s.failRun("the time is accurate with clock_offset=%v", offset)
+			}
+			if offset == -time.Second {
+				s.runFor(time.Second)
+				if lag := s.getWallTime().Sub(s.getClock(s.sender).Now); lag.Round(500*time.Millisecond) != time.Second {
+					s.failRun("the shard's time has lag=%v, expected that of the slow clock", lag)
+				}
+				s.machines[1].clockOffset = 0
+				s.runFor(time.Second)
+			}
 			s.requireServiceAtTrueTime()
 		})
 	}
 }
 
-func TestCorrectedClockEndsATie(t *testing.T) {
+func TestCorrectedClockNarrowsIntervalOfIsolatedCell(t *testing.T) {
 	getRegions := func(source) []topology.RegionSpecification { return []topology.RegionSpecification{newRegion(0, 3, 1)} }
 	for _, offset := range []time.Duration{-time.Second, time.Second, -clockError, clockError} {
 		reportFailures(t, runScript(Options{initialVersion: format.Latest}, getRegions, func(world *simulation) {
 			s := newFirstAndLastShardScript(world)
 			s.overrideWithTiedClocks(offset)
-			for index, expected := range []time.Duration{-offset, offset} {
-				if status := s.machines[index].process.engine.GetStatus(); !status.ClockTied || math.Abs(status.ClockOffsetMs-float64(expected.Milliseconds())) > 100 {
-					s.failRun("node=%d has clock_tied=%t and clock_offset_ms=%.0f, expected a tie and %v", status.NodeId, status.ClockTied, status.ClockOffsetMs, expected)
+			for _, member := range s.machines[:2] {
+				if status := member.process.engine.GetStatus(); !status.TimeUncertain || math.Abs(status.TimeIntervalWidthMs-float64(offset.Abs().Milliseconds())) > 100 {
+					s.failRun("node=%d has time_uncertain=%t and time_interval_width_ms=%.0f, expected %v", status.NodeId, status.TimeUncertain, status.TimeIntervalWidthMs, offset.Abs())
 				}
 			}
 			s.machines[1].clockOffset = 0

@@ -15,6 +15,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/platform/machineclock"
 	"github.com/sulvane/sunreach/internal/platform/transport"
 	"github.com/sulvane/sunreach/internal/process/parallelism"
 )
@@ -65,16 +66,7 @@ func (i *inputs) reset() {
 // costs more than tens of requests, so inputs that only the next commit round
 // can use do not cause one while the Engine is batching.
 type eventLoop struct {
-	// cellTimeBase is the cell's time at createdAt, as of the last cycle.
-	createdAt    time.Time
-	cellTimeBase atomic.Int64
-	// isCellTimeConfirmed is stored after cellTimeBase.
-	isCellTimeConfirmed atomic.Bool
-	// mayCellTimeLag is set while cellTimeBase may be early by a network delay.
-	mayCellTimeLag atomic.Bool
-	// maxCellTimeLag is a time.Duration, and is stored after cellTimeBase.
-	maxCellTimeLag atomic.Int64
-
+	time   *publishedTime
 	engine *shard.Engine
 	wake   chan struct{}
 	// stopped is closed by stop.
@@ -100,15 +92,14 @@ type eventLoop struct {
 }
 
 func newEventLoop() *eventLoop {
-	l := &eventLoop{wake: make(chan struct{}, 1), stopped: make(chan struct{}), createdAt: time.Now()}
-	l.cellTimeBase.Store(int64(hlc.FromTime(l.createdAt)))
+	l := &eventLoop{wake: make(chan struct{}, 1), stopped: make(chan struct{}), time: newPublishedTime()}
 	l.hasSpace.L = &l.mutex
 	return l
 }
 
 // run runs cycles until ctx is done. Calls that are then unanswered never complete.
 func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, logger *slog.Logger) {
-	startedAt := time.Now()
+	startedAt, _ := machineclock.Read()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var current inputs
@@ -120,14 +111,11 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 		l.mutex.Unlock()
 		l.hasSpace.Broadcast()
 
-		now := time.Now()
+		monotonic, now := machineclock.Read()
+		monotonic -= startedAt
 		l.recordQueueDelay(&current, now)
-		l.engine.Advance(now.Sub(startedAt), hlc.FromTime(now))
-		cellTime, isConfirmed := l.engine.EstimateCellTime()
-		l.cellTimeBase.Store(int64(cellTime.Add(-now.Sub(l.createdAt))))
-		l.mayCellTimeLag.Store(l.engine.Host().MayCellTimeLag())
-		l.maxCellTimeLag.Store(int64(l.engine.Host().GetMaxCellTimeLag()))
-		l.isCellTimeConfirmed.Store(isConfirmed)
+		l.engine.Advance(monotonic, hlc.FromTime(now))
+		l.time.update(l.engine.Time(), now)
 		for _, frame := range current.frames {
 			l.engine.Receive(frame.from, frame.class, frame.data)
 		}
@@ -148,9 +136,9 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 		current.reset()
 
 		endedAt := time.Now()
-		governor.ObserveCycle(endedAt, endedAt.Sub(startedAt)-min(deadline, now.Sub(startedAt)))
-		deadline = max(l.engine.GetNextDeadline(), endedAt.Sub(startedAt))
-		if timeout := deadline - time.Since(startedAt); timeout > 0 && l.beginSleep() {
+		governor.ObserveCycle(endedAt, monotonic+endedAt.Sub(now)-min(deadline, monotonic))
+		deadline = max(l.engine.GetNextDeadline(), monotonic+endedAt.Sub(now))
+		if timeout := deadline - monotonic - time.Since(now); timeout > 0 && l.beginSleep() {
 			timer.Reset(timeout)
 			select {
 			case <-l.wake:

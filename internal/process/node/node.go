@@ -138,11 +138,11 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	defer n.transport.Close()
 	defer n.loop.stop()
 	credentials.verifier.GetTime, credentials.verifier.IsTimeConfirmed = n.GetCellTime, n.IsCellTimeConfirmed
-	credentials.verifier.GetMaxTimeLag = n.getMaxCellTimeLag
+	credentials.verifier.GetLatestTime = n.loop.time.getLatestTime
 	apiServer := server.New(server.Config{
 		Node: config.NodeID, Backend: n, Logger: logger, Verifier: credentials.verifier, TLS: credentials.apiTLS,
 		PlayerRequestsPerSecond: config.Auth.PlayerRequestsPerSecond, IsImpaired: n.loop.isImpaired.Load,
-		MayCellTimeLag: n.loop.mayCellTimeLag.Load,
+		MayCellTimeLag: n.loop.time.isUncertain,
 	})
 	n.apiServer = apiServer
 	n.registerHistory(apiServer)

@@ -58,9 +58,35 @@ func TestTokenThatMayHaveExpiredIsRefused(t *testing.T) {
 	checkNoError(t, err)
 	verifier.GetTime = func() time.Time { return principal.ExpiresAt.Add(-time.Second) }
 	for maxLag, expected := range map[time.Duration]error{0: nil, time.Second - 1: nil, time.Second: ErrTimeUnconfirmed} {
-		verifier.GetMaxTimeLag = func() time.Duration { return maxLag }
-		if _, err := verifier.Verify(token); !errors.Is(err, expected) {
-			t.Errorf("Verify with max_lag=%v = %v; expected %v", maxLag, err, expected)
+		verifier.GetLatestTime = func() time.Time { return verifier.GetTime().Add(maxLag) }
+		if err := principal.CheckValidityFor("/sunreach.v1.EconomyService/Write"); !errors.Is(err, expected) {
+			t.Errorf("CheckValidityFor with max_lag=%v = %v; expected %v", maxLag, err, expected)
+		}
+	}
+}
+
+// The node's own clock is a day slow, so each token seems valid.
+func TestNodeWithoutUpperBoundAcceptsOnlyOperatorsRepairs(t *testing.T) {
+	t.Parallel()
+	ring, verifier := newVerifier(t)
+	verifier.IsTimeConfirmed = func() bool { return false }
+	verifier.GetTime = func() time.Time { return time.Now().Add(-24 * time.Hour) }
+	for _, role := range []Role{RoleOperator, RoleGameServer, RoleReadOnly} {
+		token, err := ring.Issue(Claims{Role: role, Subject: "caller"}, time.Hour)
+		checkNoError(t, err)
+		principal, err := verifier.Verify(token)
+		checkNoError(t, err)
+		for method, isRepair := range map[string]bool{
+			"AdminService/GetNodeStatus": true, "AdminService/OverrideQuarantine": true, "AdminService/AcceptClock": true,
+			"AdminService/ExportShard": false, "EconomyService/Write": false, "MarketService/SearchListings": false,
+		} {
+			expected := ErrTimeUnconfirmed
+			if isRepair && role == RoleOperator {
+				expected = nil
+			}
+			if err := principal.CheckValidityFor("/sunreach.v1." + method); !errors.Is(err, expected) {
+				t.Errorf("role=%s and method=%s: error = %v; expected %v", role, method, err, expected)
+			}
 		}
 	}
 }

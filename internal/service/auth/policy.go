@@ -59,6 +59,13 @@ var methodRoles = map[string][]Role{
 	"AdminService/RaiseClusterVersion":   operatorRole,
 }
 
+// repairMethods are the RPCs of AdminService with which an operator inspects a node and restores its cell's majority.
+var repairMethods = []string{"GetNodeStatus", "GetWorld", "GetCatalog", "UpdateWorld", "OverrideQuarantine", "AcceptClock"}
+
+func isRepairMethod(fullMethod string) bool {
+	return slices.Contains(repairMethods, strings.TrimPrefix(fullMethod, "/sunreach.v1.AdminService/"))
+}
+
 // IsPublicMethod reports whether an RPC needs no token. Health checks and
 // reflection reveal no more than the published schema.
 func IsPublicMethod(fullMethod string) bool {

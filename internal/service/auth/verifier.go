@@ -32,8 +32,8 @@ type Verifier struct {
 	GetTime func() time.Time
 	// IsTimeConfirmed reports whether a later GetTime is reliable. Replace it only before the first use.
 	IsTimeConfirmed func() bool
-	// GetMaxTimeLag returns how early a later GetTime may be. Replace it only before the first use.
-	GetMaxTimeLag func() time.Duration
+	// GetLatestTime returns the upper bound of the true time, if IsTimeConfirmed. Replace it only before the first use.
+	GetLatestTime func() time.Time
 
 	parser *jwt.Parser
 	path   string
@@ -54,9 +54,9 @@ func NewVerifier(path string) (*Verifier, error) {
 		return nil, err
 	}
 	verifier := &Verifier{
-		GetTime: time.Now, IsTimeConfirmed: func() bool { return true }, GetMaxTimeLag: func() time.Duration { return 0 },
-		path: path, cache: cache,
+		GetTime: time.Now, IsTimeConfirmed: func() bool { return true }, path: path, cache: cache,
 	}
+	verifier.GetLatestTime = func() time.Time { return verifier.GetTime() }
 	verifier.parser = jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}), jwt.WithAudience(audience),
 		jwt.WithExpirationRequired(), jwt.WithTimeFunc(func() time.Time { return verifier.GetTime() }))
 	if err := verifier.reload(); err != nil {
@@ -119,7 +119,7 @@ func (v *Verifier) WatchFile(ctx context.Context, logger *slog.Logger) {
 	}
 }
 
-// Verify returns the holder of a valid token.
+// Verify returns the holder of a token, unless that is known to be invalid. Principal.CheckValidityFor decides whether it may be served.
 func (v *Verifier) Verify(token string) (*Principal, error) {
 	if len(token) > maxTokenSizeBytes {
 		return nil, fmt.Errorf("the token has %d bytes; the limit is %d", len(token), maxTokenSizeBytes)
@@ -132,7 +132,7 @@ func (v *Verifier) Verify(token string) (*Principal, error) {
 		}
 		v.cache.Add(token, principal)
 	}
-	if err := principal.CheckValidity(); err != nil {
+	if err := principal.checkRevocationAndExpiry(); err != nil {
 		return nil, err
 	}
 	return principal, nil
@@ -197,11 +197,29 @@ func (p *Principal) GetCaller() []byte { return p.caller }
 // IsTimeConfirmed reports whether the time by which the token expires is reliable.
 func (p *Principal) IsTimeConfirmed() bool { return p.verifier.IsTimeConfirmed() }
 
-// CheckValidity returns an error once the token has expired or its key has been
-// removed. It is cheap enough to call for each message of a stream.
+// CheckValidity returns an error unless the token has certainly not expired, and its key has
+// not been removed. It is cheap enough to call for each message of a stream.
 func (p *Principal) CheckValidity() error {
-	isTimeConfirmed, maxLag, now := p.verifier.IsTimeConfirmed(), p.verifier.GetMaxTimeLag(), p.verifier.GetTime()
-	if !now.Before(p.ExpiresAt) {
+	if err := p.checkRevocationAndExpiry(); err != nil {
+		return err
+	}
+	if !p.verifier.IsTimeConfirmed() || !p.verifier.GetLatestTime().Before(p.ExpiresAt) {
+		return fmt.Errorf("the token may have expired at %s, but %w", p.ExpiresAt.UTC().Format(time.RFC3339), ErrTimeUnconfirmed)
+	}
+	return nil
+}
+
+// CheckValidityFor is CheckValidity for a call of fullMethod. An operator can inspect and repair a node that is unsure of the time.
+func (p *Principal) CheckValidityFor(fullMethod string) error {
+	if p.Role == RoleOperator && isRepairMethod(fullMethod) {
+		return p.checkRevocationAndExpiry()
+	}
+	return p.CheckValidity()
+}
+
+// checkRevocationAndExpiry judges the expiry by GetTime alone.
+func (p *Principal) checkRevocationAndExpiry() error {
+	if isTimeConfirmed := p.verifier.IsTimeConfirmed(); !p.verifier.GetTime().Before(p.ExpiresAt) {
 		err := fmt.Errorf("the token expired at %s", p.ExpiresAt.UTC().Format(time.RFC3339))
 		if !isTimeConfirmed {
 			return fmt.Errorf("%w, but %w", err, ErrTimeUnconfirmed)
@@ -210,9 +228,6 @@ func (p *Principal) CheckValidity() error {
 	}
 	if !slices.Contains(p.verifier.ring.Load().Keys, p.key) {
 		return errors.New("the token's key has been removed")
-	}
-	if maxLag > 0 && !now.Add(maxLag).Before(p.ExpiresAt) {
-		return fmt.Errorf("the token may have expired at %s, but %w", p.ExpiresAt.UTC().Format(time.RFC3339), ErrTimeUnconfirmed)
 	}
 	return nil
 }

@@ -3,6 +3,9 @@ package server_test
 import (
 	"testing"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -33,6 +36,13 @@ func TestBuyIsDatedOnlyByAConfirmedTime(t *testing.T) {
 		})
 		request := &sunreachv1.WriteRequest{Player: "europe:1", IdempotencyKey: "buy", Operation: &sunreachv1.WriteRequest_BuyDrop{BuyDrop: &sunreachv1.BuyDrop{DropId: 1}}}
 		response, err := sunreachv1.NewEconomyServiceClient(dial(t, world)).Write(withToken(t, world.Token), request)
+		if !test.isTimeConfirmed {
+			// Without an upper bound of the time, the token may have expired.
+			if status.Code(err) != codes.Unavailable {
+				t.Errorf("response = %v, error = %v with %+v; expected code=Unavailable", response, err, test)
+			}
+			continue
+		}
 		expectedOutcome, expectedCode := sunreachv1.Outcome_OUTCOME_REFUSED, "unavailable"
 		if test.isDated {
 			expectedOutcome, expectedCode = sunreachv1.Outcome_OUTCOME_OK, ""

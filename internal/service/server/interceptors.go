@@ -106,6 +106,9 @@ func (s *Server) admitCaller(principal *auth.Principal, fullMethod string) error
 	if !principal.Role.CanCall(fullMethod) {
 		return newCallDeniedError(principal.Role, fullMethod)
 	}
+	if err := principal.CheckValidityFor(fullMethod); err != nil {
+		return convertTokenError(err)
+	}
 	if err := s.bufferAccounts.findAccount(principal).checkBound(); err != nil {
 		return err
 	}

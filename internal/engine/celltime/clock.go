@@ -1,0 +1,192 @@
+package celltime
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+const (
+	// sampleLifetime is the length of a round: four of the frames that a peer sends when idle. It is short, because
+	// the last sample of a wrong clock that has stopped must not form a majority with the next wrong clock.
+	sampleLifetime = 200 * time.Millisecond
+	// maxClockSkew is the distance from the interval beyond which a clock is reported as wrong.
+	maxClockSkew = hlc.MaxFollowedStep
+	// adoptionPeriod is how long a node keeps a time from other cells against its own cell's majority.
+	adoptionPeriod = 10 * time.Second
+)
+
+// peerClock has the latest sample of a peer's steady clock. Its bounds are unbounded while the peer is silent.
+type peerClock struct {
+	node      topology.NodeID
+	bounds    interval
+	sampledAt time.Duration
+}
+
+// Clock measures the interval of one node. Each cycle of the event loop starts with Advance.
+type Clock struct {
+	steady    hlc.SteadyClock
+	monotonic time.Duration
+	peers     []peerClock
+	bounds    interval
+	// hasJoined is set once the interval has been accurate.
+	hasJoined bool
+	// adoptedUntil ends the time in which the cell's other nodes may adopt the date that this one has.
+	adoptedUntil time.Duration
+	// lowerBounds and upperBounds are those of the last round, in ascending order.
+	lowerBounds, upperBounds []hlc.Timestamp
+}
+
+// NewClock returns a Clock that knows nothing. Its monotonic time starts at zero.
+func NewClock() *Clock { return &Clock{bounds: unbounded} }
+
+// SetPeers replaces the other nodes of the cell.
+func (c *Clock) SetPeers(nodes []topology.NodeID) {
+	peers := make([]peerClock, len(nodes))
+	for index, node := range nodes {
+		if peers[index] = (peerClock{node: node, bounds: unbounded}); c.findPeer(node) != nil {
+			peers[index] = *c.findPeer(node)
+		}
+	}
+	c.peers = peers
+}
+
+func (c *Clock) findPeer(node topology.NodeID) *peerClock {
+	for index := range c.peers {
+		if c.peers[index].node == node {
+			return &c.peers[index]
+		}
+	}
+	return nil
+}
+
+// AddSample takes a reading of node's steady clock that is at most maxAge older than the current cycle. It counts from the next Advance.
+func (c *Clock) AddSample(node topology.NodeID, reading hlc.Timestamp, maxAge time.Duration) {
+	if peer := c.findPeer(node); peer != nil {
+		peer.bounds, peer.sampledAt = interval{reading, reading.Add(maxAge)}, c.monotonic
+	}
+}
+
+// Advance takes simultaneous readings of the machine's two clocks, and measures a round.
+func (c *Clock) Advance(monotonic time.Duration, wall hlc.Timestamp) {
+	c.steady.Advance(monotonic, wall)
+	for index := range c.peers {
+		// The previous cycle's samples count even after a pause, or an overloaded node would never measure.
+		peer := &c.peers[index]
+		if peer.bounds = peer.bounds.advance(c.monotonic, monotonic); c.monotonic-peer.sampledAt > sampleLifetime {
+			peer.bounds = unbounded
+		}
+	}
+	c.bounds, c.monotonic = c.bounds.advance(c.monotonic, monotonic).restrictTo(c.measureRound()), monotonic
+	if c.IsBounded() && monotonic >= c.adoptedUntil {
+		c.correctSteadyClock(wall)
+	}
+	c.hasJoined = c.hasJoined || c.IsAccurate()
+}
+
+// measureRound returns the medians of the clocks' lower and upper bounds. Each is on the right side of at least one right clock.
+func (c *Clock) measureRound() interval {
+	c.lowerBounds, c.upperBounds = append(c.lowerBounds[:0], c.steady.Now()), append(c.upperBounds[:0], c.steady.Now())
+	for _, peer := range c.peers {
+		c.lowerBounds, c.upperBounds = append(c.lowerBounds, peer.bounds.earliest), append(c.upperBounds, peer.bounds.latest)
+	}
+	slices.Sort(c.lowerBounds)
+	slices.Sort(c.upperBounds)
+	return interval{c.lowerBounds[len(c.peers)/2], c.upperBounds[(len(c.peers)+1)/2]}
+}
+
+// correctSteadyClock keeps this node's vote from forming a majority with the next wrong clock.
+func (c *Clock) correctSteadyClock(wall hlc.Timestamp) {
+	switch steady := c.steady.Now(); {
+	case wall != steady && c.isConfirmed(wall) && !c.isConfirmed(steady):
+		c.steady.AcceptStep()
+	case !c.hasJoined && (c.bounds.getDistance(steady) > hlc.MaxAutomaticStep || c.steady.GetHeldStep().Abs() > hlc.MaxAutomaticStep && c.IsAccurate()):
+		// A new process continues its cell's time. Otherwise restarting the nodes in turn would accept a step that all were holding.
+		c.steady.Adopt(c.bounds.clamp(steady))
+	}
+}
+
+// isConfirmed reports whether reading, as this node's clock, would agree with the interval and with a majority of the cell.
+func (c *Clock) isConfirmed(reading hlc.Timestamp) bool {
+	agreeingCount := 1
+	for _, peer := range c.peers {
+		if peer.bounds != unbounded && peer.bounds.getDistance(reading) <= maxClockSkew {
+			agreeingCount++
+		}
+	}
+	return agreeingCount > (len(c.peers)+1)/2 && c.bounds.getDistance(reading) <= maxClockSkew
+}
+
+// GetInterval returns the bounds of the true time as of the last Advance: MinTime and MaxTime until the node has heard a majority of its cell.
+func (c *Clock) GetInterval() (earliest, latest hlc.Timestamp) {
+	return c.bounds.earliest, c.bounds.latest
+}
+
+// GetWidth returns the distance between the bounds of GetInterval.
+func (c *Clock) GetWidth() time.Duration { return c.bounds.getWidth() }
+
+// IsBounded reports whether the node has heard a majority of its cell since its start.
+func (c *Clock) IsBounded() bool { return c.bounds != unbounded }
+
+// IsAccurate reports whether the width is at most MaxAccurateWidth.
+func (c *Clock) IsAccurate() bool { return c.GetWidth() <= MaxAccurateWidth }
+
+// HasDate reports whether the interval is too narrow to contain a wrong date.
+func (c *Clock) HasDate() bool { return c.GetWidth() <= hlc.MaxAutomaticStep }
+
+// Now returns the cell's time: the interval's lower bound. Within an accurate interval it prefers the node's own clock, which
+// has no network delay. Without bounds it is that clock, and no decision may rest on it.
+func (c *Clock) Now() hlc.Timestamp {
+	if c.IsAccurate() || !c.IsBounded() {
+		return c.bounds.clamp(c.steady.Now())
+	}
+	return c.bounds.earliest
+}
+
+// GetMaxLag returns how far the true time may be after now, or hlc.UnboundedLag.
+func (c *Clock) GetMaxLag(now hlc.Timestamp) time.Duration {
+	if !c.IsBounded() {
+		return hlc.UnboundedLag
+	}
+	return max(0, c.bounds.latest.Sub(now))
+}
+
+// GetSteadyTime returns this node's own steady clock, which is its vote.
+func (c *Clock) GetSteadyTime() hlc.Timestamp { return c.steady.Now() }
+
+// GetHeldStep returns the wall clock minus GetSteadyTime.
+func (c *Clock) GetHeldStep() time.Duration { return c.steady.GetHeldStep() }
+
+// AcceptStep makes the steady clock follow the wall clock.
+func (c *Clock) AcceptStep() { c.steady.AcceptStep() }
+
+// GetWallOffset returns the wall clock minus Now.
+func (c *Clock) GetWallOffset() time.Duration {
+	return c.steady.Now().Sub(c.Now()) + c.steady.GetHeldStep()
+}
+
+// IsSkewed reports whether the node's steady clock is certainly wrong.
+func (c *Clock) IsSkewed() bool { return c.bounds.getDistance(c.steady.Now()) > maxClockSkew }
+
+// GetDelayUntilMultiple returns the time until the next multiple of period, on
+// the cell's clock, that is at least a quarter period away. Timers that use it
+// fire together on all nodes of the cell, and so share frames and wake-ups.
+func (c *Clock) GetDelayUntilMultiple(period time.Duration) time.Duration {
+	now := time.Duration(c.Now()) * time.Microsecond
+	return (now + period + period/4).Truncate(period) - now
+}
+
+// adoptDate makes the steady clock continue from now, and hold the wall clock's date as a step.
+// The interval follows once a majority of the cell has done so.
+func (c *Clock) adoptDate(now hlc.Timestamp) {
+	c.steady.Adopt(now)
+	c.adoptedUntil = c.monotonic + adoptionPeriod
+}
+
+// getEarliestClock returns the lowest lower bound of a clock that was heard in the last round.
+func (c *Clock) getEarliestClock() hlc.Timestamp {
+	index, _ := slices.BinarySearch(c.lowerBounds, MinTime+1)
+	return c.lowerBounds[index]
+}
