@@ -21,6 +21,8 @@ const (
 	// probeInterval is how long a channel goes without progress before it
 	// probes. A timeout never retransmits: on a slow link that adds to the delay.
 	probeInterval = 300 * time.Millisecond
+	// probeMargin is half the interval between calls of Probe. Without it, a call that is slightly early delays a probe by a whole interval.
+	probeMargin = 50 * time.Millisecond
 	// maxUnansweredProbeCount is the number of probes before another node is tried.
 	maxUnansweredProbeCount = 3
 )
@@ -142,7 +144,7 @@ func (s *Sender) Probe(now time.Duration) {
 		return !channel.isActive
 	})
 	for _, channel := range s.active {
-		if now < channel.probeAt {
+		if now+probeMargin < channel.probeAt {
 			continue
 		}
 		channel.probeAt = now + probeInterval
