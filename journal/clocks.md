@@ -40,3 +40,35 @@ no value both admits current keys and keeps the old ones.
 
 **Left.** A date that is under 4 minutes off is followed, as such a step is. A cell that has served by a wrong date keeps it until an operator accepts the corrected clocks. Its
 timestamps reach every region, and take twice the error to wear off.
+
+## Time as an interval
+
+**Problem.** The cell's time was a point: the median of lower bounds. A delayed frame looks like a slow clock, so a node that started behind a delay was early by it, and no
+measurement can tell ([start-during-delay](bugs/start-during-delay.md)). Each repair added a case: ties, votes of silent nodes, limits on increases, a record of the node's own steps
+to correct its peers' reports. That made 1,030 lines, about 50 bug files and five known issues, and callers combined five predicates.
+
+**Decision.** `engine/celltime` keeps the medians of the clocks' lower and upper bounds, intersected with the previous interval. Doubt is a refusal. A model had checked that for cells of three;
+`TestIntervalContainsTrueTimeWithMinorityOfWrongClocks` checks the code, with cells of five, drift and a changing wrong clock.
+
+| Question | Options | Verdict |
+| --- | --- | --- |
+| The upper bound, beside binaries of version 3 | Their delay reports | These are means over 250 ms, relative to the receiver's own wall clock, which is why its steps needed a record |
+| | A new ping, from finalization on | Two mechanisms, and the old one until then |
+| | **The send time in the handshake's challenge** | Every binary echoes the challenge beside its reading, so there is no new frame and no version check. A new binary adds how long it held the challenge. An old one does not, which widens its bound by up to its tick of 50 ms |
+| A new interval that is disjoint from the previous one | Replace it, as the model does | With one node down and one clock an hour slow, a correction of the right clock by 5 ms loses the lower bound: `TestSmallCorrectionOfRightClockKeepsInterval` |
+| | **Up to 100 ms apart, move to the nearer edge** | Right clocks may differ by that much |
+| The cell's time within an accurate interval | Always the lower bound | Every timestamp and buy's date would trail a right clock by a network delay, and version 3's rules reject a buy that is dated before the opening |
+| | **The own clock, limited to the interval** | Exact with right clocks. With a wrong one it is within the 100 ms by which a timestamp could already raise the time |
+| Who gives up leading | A wide interval or a wrong clock makes a node unfit | Built, and undone. With one node down, the node with the wrong clock can be the only one with a narrow interval, and it did not take over. A cell that is wide everywhere could not drain a node |
+| | **They are conditions, like slowness** | A node hands over only to a peer that is better off |
+| Tokens without an upper bound | A nonce of the process in an operator's token | Repairs would need the authority's key |
+| | **Only operators' status and repair calls** | They are judged by the node's own time, as before |
+| A buy through another region | Compare the two cells' times | Version 3. It costs a round trip, in which a later buy wins, and misses offsets below the delay |
+| | **Date it in the buyer's region** | A buy that is sent from elsewhere just before the opening, and arrives after it, now succeeds |
+
+**What it costs.** Version 3 guessed right in some cases in which the interval stays wide, all with a start, a wrong clock, and a dead or delayed peer at once. The node then refuses `buy_drop` until one of them ends.
+Other cells no longer decide between two clocks that are under 4 minutes apart: the cell serves by the earlier, where it used to take the right one or, if isolated, have no leader.
+Intersecting the intervals on which a majority agrees (Marzullo) would narrow one of those cases, but needs a tolerance between right clocks, which the medians do not. It was not built.
+
+**A surprise.** The new frames shifted one seed of `TestPurchaseThroughGatewaySurvivesFailures` from 2.43 to 2.62 s, over its limit of 2.5 s. Three of six seeds had exceeded it before, too. A shorter route timeout and
+an earlier start of the probe's timer changed nothing. A trace showed that two probes each missed a tick by microseconds, and waited 100 ms for the next. They now take the nearest tick: 2.35 to 2.54 s over those seeds.

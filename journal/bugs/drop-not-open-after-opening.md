@@ -1,4 +1,6 @@
-# drop-not-open-after-opening: a node that starts with a very slow clock and a delayed link rejects buys after an opening (rejections fixed; the early time is open)
+# drop-not-open-after-opening: a node that starts with a very slow clock and a delayed link rejected buys after an opening
+
+**Closed** by [the interval](../clocks.md#time-as-an-interval); see `TestNodeThatStartsWithSlowClockAndDelayedLinkKnowsItsDoubt` and `TestLaggingLeaderRejectsNothingAfterOpening`. The rest describes cluster version 3.
 
 **Found by** a model testing the [limit on increases of the time](auctions-close-early-with-fast-clock-and-dead-node.md) on real processes. The second release has it.
 The [bounds of a node's time](time-stays-early-after-start-during-delay.md) had fixed it, and that limit reintroduced it. Promises TM-2, DR-10.

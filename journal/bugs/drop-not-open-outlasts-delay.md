@@ -1,4 +1,6 @@
-# drop-not-open-outlasts-delay: a node that starts with a slow clock and a delayed link rejects buys after an opening, also after the delay (rejections fixed; the early time is open)
+# drop-not-open-outlasts-delay: the same with a slightly slow clock, also after the delay
+
+**Closed** by [the interval](../clocks.md#time-as-an-interval); see `TestNodeWithSlowClockKnowsItsDoubtAfterDelayedPeerStops`. The rest describes cluster version 3.
 
 **Found by** a model testing the [limit on increases of the time](auctions-close-early-with-fast-clock-and-dead-node.md) on real processes. The second release has it.
 The [bounds of a node's time](time-stays-early-after-start-during-delay.md) had fixed it, and that limit's tolerance of 600 ms reintroduced it. Promises TM-2, DR-10.

@@ -1,4 +1,6 @@
-# drop-not-open-through-slow-region: a buy after an opening, through a region with slow clocks, is rejected
+# drop-not-open-through-slow-region: a buy after an opening, through a region with slow clocks, was rejected
+
+**Closed** by [the interval](../clocks.md#time-as-an-interval); see `TestBuyThroughSlightlySlowRegionIsNotRejectedAfterOpening`. The rest describes cluster version 3.
 
 - **Found by** a model testing the dating of buys and the expiry of tokens on real processes.
 - **Symptom.** All clocks of a region stepped by -450 ms. A buy through it for another region's player, 250 ms after the opening, got a final `drop_not_open`. The second release has the bug too. The tolerance for clock offsets in docs/drops.md is about the order of buys, so it does not clearly cover this.

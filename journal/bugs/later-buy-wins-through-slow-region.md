@@ -1,4 +1,6 @@
-# Through one node of a slow region, a later buy wins (partly fixed)
+# later-buy-wins-through-slow-region: through one node of a slow region, a later buy won
+
+**Closed** by [the interval](../clocks.md#time-as-an-interval); see `TestBuysThroughSlowRegionKeepTheirOrderWithinOneRoundTrip`. The rest describes cluster version 3.
 
 - **Found by** a model testing drop openings on real processes. Promise DR-10. The second release has the same winner, and rejects the first buy.
 - **Symptom.** A region was 450 ms slow and 60 ms away. Of two buys through one of its nodes, 270 and 470 ms after the opening, the second got the only copy.

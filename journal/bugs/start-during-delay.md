@@ -1,4 +1,6 @@
-# start-during-delay: a node that starts behind delayed links has an early time (its wrong answers fixed; the early time is open)
+# start-during-delay: a node that starts behind delayed links had an early time
+
+**Closed** by [the interval](../clocks.md#time-as-an-interval); see `TestNodeThatStartsDuringDelayKnowsItsDoubt`. The rest describes cluster version 3.
 
 **Found by** the model that fixed [delay-sets-cell-time-back](delay-sets-cell-time-back.md). Promise SE-8: the node compares a token's expiry with that time, so a token lasts longer by the delay.
 
