@@ -17,6 +17,7 @@ http:
     - {selector: sunreach.v1.EconomyService.GetTrade, get: "/v1/trades/{trade_id}"}
     - {selector: sunreach.v1.EconomyService.GetSwitches, get: /v1/switches}
     - {selector: sunreach.v1.EconomyService.ListOperatorActions, get: /v1/operator-actions}
+    - {selector: sunreach.v1.EconomyService.ListAssets, get: /v1/catalog}
     - {selector: sunreach.v1.EconomyService.GetRoutes, get: /v1/routes}
     - {selector: sunreach.v1.EconomyService.IssuePlayerToken, post: "/v1/players/{player}/tokens", body: "*"}
     - {selector: sunreach.v1.MarketService.SearchListings, get: /v1/listings}

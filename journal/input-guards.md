@@ -19,6 +19,22 @@ fields. A strict parser therefore missed those routes. A middleware now takes ea
 We also wrote checks for text after the JSON body and for a parameter in two spellings. The test on the old code showed that the gateway
 already had both, and they were removed.
 
+## JSON and parameters
+
+| Report | Wrong answer | Cause |
+| --- | --- | --- |
+| reports-8 | A listing ID that a client had rounded to a double bought another listing | protojson accepts any literal whose value is an integer |
+| reports-12 | Lua's `[]` for an empty operation got `proto: syntax error (line 1:N)` | Its errors have a position, and often no field |
+| Found by reading | `/v1/listings/011` read listing 9 | The gateway parses a path's integers with Go's prefixes |
+
+All three are now in `translation/jsoninput`. protojson still decodes, and judges every scalar. Only after its failure, or if a cheap scan finds a large floating-point literal,
+does a walk along the schema look for the field. The walk needs the schema, because `"1e18"` is a valid reason or key. A fuzz test checks that both agree; 179,000 inputs found no difference.
+
+- Our own decoder was rejected, because it would repeat protojson's rules. So was walking every request, which would decode each one twice.
+- 2^53 itself is refused too, because 2^53 + 1 rounds to it.
+- An earlier binary may have executed such a write, so `/v1/write` still returns its recorded result. A batch with one is refused whole, like one with any other fault in its JSON.
+- A rounded ID that is printed as plain digits cannot be detected here. New IDs are odd for that reason, and no such double is.
+
 ## Connections
 
 A plain cap protects the descriptors, but lets idle connections keep every client out. So a full port closes its oldest connection

@@ -8,6 +8,9 @@ import (
 	"os"
 	"sync"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/format"
@@ -30,11 +33,18 @@ func (catalogExampleCommand) Run() error {
 }
 
 func (f *connectionFlags) getCatalog(ctx context.Context) (*catalog.Catalog, error) {
-	adminClient, world, err := f.connectAdmin(ctx)
+	loaded, err := f.loadProfile()
 	if err != nil {
 		return nil, err
 	}
+	adminClient := admin.NewClient(loaded)
 	defer adminClient.Close()
+	world, err := adminClient.GetWorld(ctx)
+	if status.Code(err) == codes.PermissionDenied {
+		return adminClient.GetCurrentCatalog(ctx) // A game server's token may read the catalog, but not export its shard.
+	} else if err != nil {
+		return nil, err
+	}
 	return adminClient.ReadShardCatalog(ctx, world, admin.GetCatalogShard(world.Regions))
 }
 

@@ -27,4 +27,5 @@ func TestCatalogUpdateChangesOnlyWhatTheFileStates(t *testing.T) {
 	}
 	sunreach.runCommand("catalog update shorter.toml --confirm-pruning")
 	sunreach.waitForOutput("catalog export", shorter)
+	sunreach.waitForOutput("catalog export --token "+strings.TrimSpace(sunreach.runCommand("token issue game-server zone-1")), shorter)
 }

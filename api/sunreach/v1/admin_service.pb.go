@@ -1543,11 +1543,13 @@ func (x *WorldDocument) GetWorldToml() string {
 	return ""
 }
 
-// GetCatalogRequest has no parameters.
+// GetCatalogRequest reads the node's copy of the catalog.
 type GetCatalogRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Refuse unless the shard that orders the updates confirms that the copy is current.
+	RequireCurrent bool `protobuf:"varint,1,opt,name=require_current,json=requireCurrent,proto3" json:"require_current,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetCatalogRequest) Reset() {
@@ -1578,6 +1580,13 @@ func (x *GetCatalogRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetCatalogRequest.ProtoReflect.Descriptor instead.
 func (*GetCatalogRequest) Descriptor() ([]byte, []int) {
 	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GetCatalogRequest) GetRequireCurrent() bool {
+	if x != nil {
+		return x.RequireCurrent
+	}
+	return false
 }
 
 // GetCatalogResponse has the catalog in its binary encoding.
@@ -2024,8 +2033,9 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x0fGetWorldRequest\".\n" +
 	"\rWorldDocument\x12\x1d\n" +
 	"\n" +
-	"world_toml\x18\x01 \x01(\tR\tworldToml\"\x13\n" +
-	"\x11GetCatalogRequest\".\n" +
+	"world_toml\x18\x01 \x01(\tR\tworldToml\"<\n" +
+	"\x11GetCatalogRequest\x12'\n" +
+	"\x0frequire_current\x18\x01 \x01(\bR\x0erequireCurrent\".\n" +
 	"\x12GetCatalogResponse\x12\x18\n" +
 	"\acatalog\x18\x01 \x01(\fR\acatalog\"1\n" +
 	"\x19OverrideQuarantineRequest\x12\x14\n" +

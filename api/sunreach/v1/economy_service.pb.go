@@ -607,6 +607,328 @@ func (x *PlayerToken) GetExpiresAt() int64 {
 	return 0
 }
 
+// ListAssetsRequest reads one page of the catalog.
+type ListAssetsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The default and the limit are 1000.
+	PageSize      uint32 `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAssetsRequest) Reset() {
+	*x = ListAssetsRequest{}
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAssetsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAssetsRequest) ProtoMessage() {}
+
+func (x *ListAssetsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAssetsRequest.ProtoReflect.Descriptor instead.
+func (*ListAssetsRequest) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListAssetsRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListAssetsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+// CatalogPage is a part of the catalog.
+type CatalogPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In ascending order of id.
+	Assets        []*CatalogAsset `protobuf:"bytes,1,rep,name=assets,proto3" json:"assets,omitempty"`
+	NextPageToken string          `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	Rules         *CatalogRules   `protobuf:"bytes,3,opt,name=rules,proto3" json:"rules,omitempty"`
+	// Rises with every update. If two pages differ in it, read the catalog again.
+	Revision uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The region that orders the updates has not answered, so there may be a later revision.
+	Stale         bool `protobuf:"varint,5,opt,name=stale,proto3" json:"stale,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatalogPage) Reset() {
+	*x = CatalogPage{}
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogPage) ProtoMessage() {}
+
+func (x *CatalogPage) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogPage.ProtoReflect.Descriptor instead.
+func (*CatalogPage) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CatalogPage) GetAssets() []*CatalogAsset {
+	if x != nil {
+		return x.Assets
+	}
+	return nil
+}
+
+func (x *CatalogPage) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+func (x *CatalogPage) GetRules() *CatalogRules {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *CatalogPage) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *CatalogPage) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
+// CatalogAsset is a currency or an item type.
+type CatalogAsset struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// "currency", "stackable" or "unique".
+	Kind          string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
+	DisplayName   string `protobuf:"bytes,4,opt,name=display_name,json=displayName,proto3" json:"display_name,omitempty"`
+	Category      string `protobuf:"bytes,5,opt,name=category,proto3" json:"category,omitempty"`
+	Soulbound     bool   `protobuf:"varint,6,opt,name=soulbound,proto3" json:"soulbound,omitempty"`
+	BalanceLimit  int64  `protobuf:"varint,7,opt,name=balance_limit,json=balanceLimit,proto3" json:"balance_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatalogAsset) Reset() {
+	*x = CatalogAsset{}
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogAsset) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogAsset) ProtoMessage() {}
+
+func (x *CatalogAsset) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogAsset.ProtoReflect.Descriptor instead.
+func (*CatalogAsset) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CatalogAsset) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *CatalogAsset) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CatalogAsset) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *CatalogAsset) GetDisplayName() string {
+	if x != nil {
+		return x.DisplayName
+	}
+	return ""
+}
+
+func (x *CatalogAsset) GetCategory() string {
+	if x != nil {
+		return x.Category
+	}
+	return ""
+}
+
+func (x *CatalogAsset) GetSoulbound() bool {
+	if x != nil {
+		return x.Soulbound
+	}
+	return false
+}
+
+func (x *CatalogAsset) GetBalanceLimit() int64 {
+	if x != nil {
+		return x.BalanceLimit
+	}
+	return 0
+}
+
+// CatalogRules are the settings that do not belong to one asset.
+type CatalogRules struct {
+	state                     protoimpl.MessageState `protogen:"open.v1"`
+	ListingDepositBasisPoints uint32                 `protobuf:"varint,1,opt,name=listing_deposit_basis_points,json=listingDepositBasisPoints,proto3" json:"listing_deposit_basis_points,omitempty"`
+	SaleFeeBasisPoints        uint32                 `protobuf:"varint,2,opt,name=sale_fee_basis_points,json=saleFeeBasisPoints,proto3" json:"sale_fee_basis_points,omitempty"`
+	MaxListingDurationMs      int64                  `protobuf:"varint,3,opt,name=max_listing_duration_ms,json=maxListingDurationMs,proto3" json:"max_listing_duration_ms,omitempty"`
+	InventoryCapacitySlots    int64                  `protobuf:"varint,4,opt,name=inventory_capacity_slots,json=inventoryCapacitySlots,proto3" json:"inventory_capacity_slots,omitempty"`
+	LedgerRetentionMs         int64                  `protobuf:"varint,5,opt,name=ledger_retention_ms,json=ledgerRetentionMs,proto3" json:"ledger_retention_ms,omitempty"`
+	// Zero means no limit.
+	LedgerBytesPerShard       int64 `protobuf:"varint,6,opt,name=ledger_bytes_per_shard,json=ledgerBytesPerShard,proto3" json:"ledger_bytes_per_shard,omitempty"`
+	IdempotencyKeyRetentionMs int64 `protobuf:"varint,7,opt,name=idempotency_key_retention_ms,json=idempotencyKeyRetentionMs,proto3" json:"idempotency_key_retention_ms,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
+}
+
+func (x *CatalogRules) Reset() {
+	*x = CatalogRules{}
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogRules) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogRules) ProtoMessage() {}
+
+func (x *CatalogRules) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogRules.ProtoReflect.Descriptor instead.
+func (*CatalogRules) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CatalogRules) GetListingDepositBasisPoints() uint32 {
+	if x != nil {
+		return x.ListingDepositBasisPoints
+	}
+	return 0
+}
+
+func (x *CatalogRules) GetSaleFeeBasisPoints() uint32 {
+	if x != nil {
+		return x.SaleFeeBasisPoints
+	}
+	return 0
+}
+
+func (x *CatalogRules) GetMaxListingDurationMs() int64 {
+	if x != nil {
+		return x.MaxListingDurationMs
+	}
+	return 0
+}
+
+func (x *CatalogRules) GetInventoryCapacitySlots() int64 {
+	if x != nil {
+		return x.InventoryCapacitySlots
+	}
+	return 0
+}
+
+func (x *CatalogRules) GetLedgerRetentionMs() int64 {
+	if x != nil {
+		return x.LedgerRetentionMs
+	}
+	return 0
+}
+
+func (x *CatalogRules) GetLedgerBytesPerShard() int64 {
+	if x != nil {
+		return x.LedgerBytesPerShard
+	}
+	return 0
+}
+
+func (x *CatalogRules) GetIdempotencyKeyRetentionMs() int64 {
+	if x != nil {
+		return x.IdempotencyKeyRetentionMs
+	}
+	return 0
+}
+
 var File_sunreach_v1_economy_service_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_economy_service_proto_rawDesc = "" +
@@ -653,7 +975,34 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\vPlayerToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1d\n" +
 	"\n" +
-	"expires_at\x18\x02 \x01(\x03R\texpiresAt2\xfb\t\n" +
+	"expires_at\x18\x02 \x01(\x03R\texpiresAt\"O\n" +
+	"\x11ListAssetsRequest\x12\x1b\n" +
+	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\"\xcb\x01\n" +
+	"\vCatalogPage\x121\n" +
+	"\x06assets\x18\x01 \x03(\v2\x19.sunreach.v1.CatalogAssetR\x06assets\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12/\n" +
+	"\x05rules\x18\x03 \x01(\v2\x19.sunreach.v1.CatalogRulesR\x05rules\x12\x1a\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x14\n" +
+	"\x05stale\x18\x05 \x01(\bR\x05stale\"\xc8\x01\n" +
+	"\fCatalogAsset\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
+	"\x04kind\x18\x03 \x01(\tR\x04kind\x12!\n" +
+	"\fdisplay_name\x18\x04 \x01(\tR\vdisplayName\x12\x1a\n" +
+	"\bcategory\x18\x05 \x01(\tR\bcategory\x12\x1c\n" +
+	"\tsoulbound\x18\x06 \x01(\bR\tsoulbound\x12#\n" +
+	"\rbalance_limit\x18\a \x01(\x03R\fbalanceLimit\"\x99\x03\n" +
+	"\fCatalogRules\x12?\n" +
+	"\x1clisting_deposit_basis_points\x18\x01 \x01(\rR\x19listingDepositBasisPoints\x121\n" +
+	"\x15sale_fee_basis_points\x18\x02 \x01(\rR\x12saleFeeBasisPoints\x125\n" +
+	"\x17max_listing_duration_ms\x18\x03 \x01(\x03R\x14maxListingDurationMs\x128\n" +
+	"\x18inventory_capacity_slots\x18\x04 \x01(\x03R\x16inventoryCapacitySlots\x12.\n" +
+	"\x13ledger_retention_ms\x18\x05 \x01(\x03R\x11ledgerRetentionMs\x123\n" +
+	"\x16ledger_bytes_per_shard\x18\x06 \x01(\x03R\x13ledgerBytesPerShard\x12?\n" +
+	"\x1cidempotency_key_retention_ms\x18\a \x01(\x03R\x19idempotencyKeyRetentionMs2\xc3\n" +
+	"\n" +
 	"\x0eEconomyService\x12B\n" +
 	"\x05Batch\x12\x19.sunreach.v1.BatchRequest\x1a\x1a.sunreach.v1.BatchResponse(\x010\x01\x12D\n" +
 	"\tSendBatch\x12\x19.sunreach.v1.BatchRequest\x1a\x1a.sunreach.v1.BatchResponse0\x01\x12>\n" +
@@ -670,7 +1019,9 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\x12ListPlayerListings\x12&.sunreach.v1.ListPlayerListingsRequest\x1a\x18.sunreach.v1.ListingPage\x12J\n" +
 	"\x0eListPlayerBids\x12\".sunreach.v1.ListPlayerBidsRequest\x1a\x14.sunreach.v1.BidPage\x12E\n" +
 	"\vGetSwitches\x12\x1f.sunreach.v1.GetSwitchesRequest\x1a\x15.sunreach.v1.Switches\x12_\n" +
-	"\x13ListOperatorActions\x12'.sunreach.v1.ListOperatorActionsRequest\x1a\x1f.sunreach.v1.OperatorActionPage\x12?\n" +
+	"\x13ListOperatorActions\x12'.sunreach.v1.ListOperatorActionsRequest\x1a\x1f.sunreach.v1.OperatorActionPage\x12F\n" +
+	"\n" +
+	"ListAssets\x12\x1e.sunreach.v1.ListAssetsRequest\x1a\x18.sunreach.v1.CatalogPage\x12?\n" +
 	"\tGetRoutes\x12\x1d.sunreach.v1.GetRoutesRequest\x1a\x13.sunreach.v1.Routes\x12R\n" +
 	"\x10IssuePlayerToken\x12$.sunreach.v1.IssuePlayerTokenRequest\x1a\x18.sunreach.v1.PlayerTokenB8Z6github.com/sulvane/sunreach/api/sunreach/v1;sunreachv1b\x06proto3"
 
@@ -686,7 +1037,7 @@ func file_sunreach_v1_economy_service_proto_rawDescGZIP() []byte {
 	return file_sunreach_v1_economy_service_proto_rawDescData
 }
 
-var file_sunreach_v1_economy_service_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_sunreach_v1_economy_service_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_sunreach_v1_economy_service_proto_goTypes = []any{
 	(*BatchRequest)(nil),               // 0: sunreach.v1.BatchRequest
 	(*BatchResponse)(nil),              // 1: sunreach.v1.BatchResponse
@@ -697,82 +1048,90 @@ var file_sunreach_v1_economy_service_proto_goTypes = []any{
 	(*ShardRoute)(nil),                 // 6: sunreach.v1.ShardRoute
 	(*IssuePlayerTokenRequest)(nil),    // 7: sunreach.v1.IssuePlayerTokenRequest
 	(*PlayerToken)(nil),                // 8: sunreach.v1.PlayerToken
-	(*WriteRequest)(nil),               // 9: sunreach.v1.WriteRequest
-	(*ReadRequest)(nil),                // 10: sunreach.v1.ReadRequest
-	(*WriteResponse)(nil),              // 11: sunreach.v1.WriteResponse
-	(*ReadResponse)(nil),               // 12: sunreach.v1.ReadResponse
-	(*GetPlayerRequest)(nil),           // 13: sunreach.v1.GetPlayerRequest
-	(*GetListingRequest)(nil),          // 14: sunreach.v1.GetListingRequest
-	(*GetDropRequest)(nil),             // 15: sunreach.v1.GetDropRequest
-	(*ListDropsRequest)(nil),           // 16: sunreach.v1.ListDropsRequest
-	(*ListDrawEntriesRequest)(nil),     // 17: sunreach.v1.ListDrawEntriesRequest
-	(*ListDropWinnersRequest)(nil),     // 18: sunreach.v1.ListDropWinnersRequest
-	(*GetRequestStatusRequest)(nil),    // 19: sunreach.v1.GetRequestStatusRequest
-	(*GetTradeRequest)(nil),            // 20: sunreach.v1.GetTradeRequest
-	(*ListPlayerListingsRequest)(nil),  // 21: sunreach.v1.ListPlayerListingsRequest
-	(*ListPlayerBidsRequest)(nil),      // 22: sunreach.v1.ListPlayerBidsRequest
-	(*GetSwitchesRequest)(nil),         // 23: sunreach.v1.GetSwitchesRequest
-	(*ListOperatorActionsRequest)(nil), // 24: sunreach.v1.ListOperatorActionsRequest
-	(*Player)(nil),                     // 25: sunreach.v1.Player
-	(*Listing)(nil),                    // 26: sunreach.v1.Listing
-	(*Drop)(nil),                       // 27: sunreach.v1.Drop
-	(*DropPage)(nil),                   // 28: sunreach.v1.DropPage
-	(*DrawEntryPage)(nil),              // 29: sunreach.v1.DrawEntryPage
-	(*DropWinnerPage)(nil),             // 30: sunreach.v1.DropWinnerPage
-	(*Trade)(nil),                      // 31: sunreach.v1.Trade
-	(*ListingPage)(nil),                // 32: sunreach.v1.ListingPage
-	(*BidPage)(nil),                    // 33: sunreach.v1.BidPage
-	(*Switches)(nil),                   // 34: sunreach.v1.Switches
-	(*OperatorActionPage)(nil),         // 35: sunreach.v1.OperatorActionPage
+	(*ListAssetsRequest)(nil),          // 9: sunreach.v1.ListAssetsRequest
+	(*CatalogPage)(nil),                // 10: sunreach.v1.CatalogPage
+	(*CatalogAsset)(nil),               // 11: sunreach.v1.CatalogAsset
+	(*CatalogRules)(nil),               // 12: sunreach.v1.CatalogRules
+	(*WriteRequest)(nil),               // 13: sunreach.v1.WriteRequest
+	(*ReadRequest)(nil),                // 14: sunreach.v1.ReadRequest
+	(*WriteResponse)(nil),              // 15: sunreach.v1.WriteResponse
+	(*ReadResponse)(nil),               // 16: sunreach.v1.ReadResponse
+	(*GetPlayerRequest)(nil),           // 17: sunreach.v1.GetPlayerRequest
+	(*GetListingRequest)(nil),          // 18: sunreach.v1.GetListingRequest
+	(*GetDropRequest)(nil),             // 19: sunreach.v1.GetDropRequest
+	(*ListDropsRequest)(nil),           // 20: sunreach.v1.ListDropsRequest
+	(*ListDrawEntriesRequest)(nil),     // 21: sunreach.v1.ListDrawEntriesRequest
+	(*ListDropWinnersRequest)(nil),     // 22: sunreach.v1.ListDropWinnersRequest
+	(*GetRequestStatusRequest)(nil),    // 23: sunreach.v1.GetRequestStatusRequest
+	(*GetTradeRequest)(nil),            // 24: sunreach.v1.GetTradeRequest
+	(*ListPlayerListingsRequest)(nil),  // 25: sunreach.v1.ListPlayerListingsRequest
+	(*ListPlayerBidsRequest)(nil),      // 26: sunreach.v1.ListPlayerBidsRequest
+	(*GetSwitchesRequest)(nil),         // 27: sunreach.v1.GetSwitchesRequest
+	(*ListOperatorActionsRequest)(nil), // 28: sunreach.v1.ListOperatorActionsRequest
+	(*Player)(nil),                     // 29: sunreach.v1.Player
+	(*Listing)(nil),                    // 30: sunreach.v1.Listing
+	(*Drop)(nil),                       // 31: sunreach.v1.Drop
+	(*DropPage)(nil),                   // 32: sunreach.v1.DropPage
+	(*DrawEntryPage)(nil),              // 33: sunreach.v1.DrawEntryPage
+	(*DropWinnerPage)(nil),             // 34: sunreach.v1.DropWinnerPage
+	(*Trade)(nil),                      // 35: sunreach.v1.Trade
+	(*ListingPage)(nil),                // 36: sunreach.v1.ListingPage
+	(*BidPage)(nil),                    // 37: sunreach.v1.BidPage
+	(*Switches)(nil),                   // 38: sunreach.v1.Switches
+	(*OperatorActionPage)(nil),         // 39: sunreach.v1.OperatorActionPage
 }
 var file_sunreach_v1_economy_service_proto_depIdxs = []int32{
-	9,  // 0: sunreach.v1.BatchRequest.writes:type_name -> sunreach.v1.WriteRequest
-	10, // 1: sunreach.v1.BatchRequest.reads:type_name -> sunreach.v1.ReadRequest
-	11, // 2: sunreach.v1.BatchResponse.writes:type_name -> sunreach.v1.WriteResponse
-	12, // 3: sunreach.v1.BatchResponse.reads:type_name -> sunreach.v1.ReadResponse
+	13, // 0: sunreach.v1.BatchRequest.writes:type_name -> sunreach.v1.WriteRequest
+	14, // 1: sunreach.v1.BatchRequest.reads:type_name -> sunreach.v1.ReadRequest
+	15, // 2: sunreach.v1.BatchResponse.writes:type_name -> sunreach.v1.WriteResponse
+	16, // 3: sunreach.v1.BatchResponse.reads:type_name -> sunreach.v1.ReadResponse
 	6,  // 4: sunreach.v1.BatchResponse.leaders:type_name -> sunreach.v1.ShardRoute
 	4,  // 5: sunreach.v1.Routes.regions:type_name -> sunreach.v1.RegionRoute
 	6,  // 6: sunreach.v1.Routes.leaders:type_name -> sunreach.v1.ShardRoute
 	5,  // 7: sunreach.v1.RegionRoute.nodes:type_name -> sunreach.v1.NodeRoute
-	0,  // 8: sunreach.v1.EconomyService.Batch:input_type -> sunreach.v1.BatchRequest
-	0,  // 9: sunreach.v1.EconomyService.SendBatch:input_type -> sunreach.v1.BatchRequest
-	9,  // 10: sunreach.v1.EconomyService.Write:input_type -> sunreach.v1.WriteRequest
-	13, // 11: sunreach.v1.EconomyService.GetPlayer:input_type -> sunreach.v1.GetPlayerRequest
-	14, // 12: sunreach.v1.EconomyService.GetListing:input_type -> sunreach.v1.GetListingRequest
-	15, // 13: sunreach.v1.EconomyService.GetDrop:input_type -> sunreach.v1.GetDropRequest
-	16, // 14: sunreach.v1.EconomyService.ListDrops:input_type -> sunreach.v1.ListDropsRequest
-	17, // 15: sunreach.v1.EconomyService.ListDrawEntries:input_type -> sunreach.v1.ListDrawEntriesRequest
-	18, // 16: sunreach.v1.EconomyService.ListDropWinners:input_type -> sunreach.v1.ListDropWinnersRequest
-	19, // 17: sunreach.v1.EconomyService.GetRequestStatus:input_type -> sunreach.v1.GetRequestStatusRequest
-	20, // 18: sunreach.v1.EconomyService.GetTrade:input_type -> sunreach.v1.GetTradeRequest
-	21, // 19: sunreach.v1.EconomyService.ListPlayerListings:input_type -> sunreach.v1.ListPlayerListingsRequest
-	22, // 20: sunreach.v1.EconomyService.ListPlayerBids:input_type -> sunreach.v1.ListPlayerBidsRequest
-	23, // 21: sunreach.v1.EconomyService.GetSwitches:input_type -> sunreach.v1.GetSwitchesRequest
-	24, // 22: sunreach.v1.EconomyService.ListOperatorActions:input_type -> sunreach.v1.ListOperatorActionsRequest
-	2,  // 23: sunreach.v1.EconomyService.GetRoutes:input_type -> sunreach.v1.GetRoutesRequest
-	7,  // 24: sunreach.v1.EconomyService.IssuePlayerToken:input_type -> sunreach.v1.IssuePlayerTokenRequest
-	1,  // 25: sunreach.v1.EconomyService.Batch:output_type -> sunreach.v1.BatchResponse
-	1,  // 26: sunreach.v1.EconomyService.SendBatch:output_type -> sunreach.v1.BatchResponse
-	11, // 27: sunreach.v1.EconomyService.Write:output_type -> sunreach.v1.WriteResponse
-	25, // 28: sunreach.v1.EconomyService.GetPlayer:output_type -> sunreach.v1.Player
-	26, // 29: sunreach.v1.EconomyService.GetListing:output_type -> sunreach.v1.Listing
-	27, // 30: sunreach.v1.EconomyService.GetDrop:output_type -> sunreach.v1.Drop
-	28, // 31: sunreach.v1.EconomyService.ListDrops:output_type -> sunreach.v1.DropPage
-	29, // 32: sunreach.v1.EconomyService.ListDrawEntries:output_type -> sunreach.v1.DrawEntryPage
-	30, // 33: sunreach.v1.EconomyService.ListDropWinners:output_type -> sunreach.v1.DropWinnerPage
-	11, // 34: sunreach.v1.EconomyService.GetRequestStatus:output_type -> sunreach.v1.WriteResponse
-	31, // 35: sunreach.v1.EconomyService.GetTrade:output_type -> sunreach.v1.Trade
-	32, // 36: sunreach.v1.EconomyService.ListPlayerListings:output_type -> sunreach.v1.ListingPage
-	33, // 37: sunreach.v1.EconomyService.ListPlayerBids:output_type -> sunreach.v1.BidPage
-	34, // 38: sunreach.v1.EconomyService.GetSwitches:output_type -> sunreach.v1.Switches
-	35, // 39: sunreach.v1.EconomyService.ListOperatorActions:output_type -> sunreach.v1.OperatorActionPage
-	3,  // 40: sunreach.v1.EconomyService.GetRoutes:output_type -> sunreach.v1.Routes
-	8,  // 41: sunreach.v1.EconomyService.IssuePlayerToken:output_type -> sunreach.v1.PlayerToken
-	25, // [25:42] is the sub-list for method output_type
-	8,  // [8:25] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	11, // 8: sunreach.v1.CatalogPage.assets:type_name -> sunreach.v1.CatalogAsset
+	12, // 9: sunreach.v1.CatalogPage.rules:type_name -> sunreach.v1.CatalogRules
+	0,  // 10: sunreach.v1.EconomyService.Batch:input_type -> sunreach.v1.BatchRequest
+	0,  // 11: sunreach.v1.EconomyService.SendBatch:input_type -> sunreach.v1.BatchRequest
+	13, // 12: sunreach.v1.EconomyService.Write:input_type -> sunreach.v1.WriteRequest
+	17, // 13: sunreach.v1.EconomyService.GetPlayer:input_type -> sunreach.v1.GetPlayerRequest
+	18, // 14: sunreach.v1.EconomyService.GetListing:input_type -> sunreach.v1.GetListingRequest
+	19, // 15: sunreach.v1.EconomyService.GetDrop:input_type -> sunreach.v1.GetDropRequest
+	20, // 16: sunreach.v1.EconomyService.ListDrops:input_type -> sunreach.v1.ListDropsRequest
+	21, // 17: sunreach.v1.EconomyService.ListDrawEntries:input_type -> sunreach.v1.ListDrawEntriesRequest
+	22, // 18: sunreach.v1.EconomyService.ListDropWinners:input_type -> sunreach.v1.ListDropWinnersRequest
+	23, // 19: sunreach.v1.EconomyService.GetRequestStatus:input_type -> sunreach.v1.GetRequestStatusRequest
+	24, // 20: sunreach.v1.EconomyService.GetTrade:input_type -> sunreach.v1.GetTradeRequest
+	25, // 21: sunreach.v1.EconomyService.ListPlayerListings:input_type -> sunreach.v1.ListPlayerListingsRequest
+	26, // 22: sunreach.v1.EconomyService.ListPlayerBids:input_type -> sunreach.v1.ListPlayerBidsRequest
+	27, // 23: sunreach.v1.EconomyService.GetSwitches:input_type -> sunreach.v1.GetSwitchesRequest
+	28, // 24: sunreach.v1.EconomyService.ListOperatorActions:input_type -> sunreach.v1.ListOperatorActionsRequest
+	9,  // 25: sunreach.v1.EconomyService.ListAssets:input_type -> sunreach.v1.ListAssetsRequest
+	2,  // 26: sunreach.v1.EconomyService.GetRoutes:input_type -> sunreach.v1.GetRoutesRequest
+	7,  // 27: sunreach.v1.EconomyService.IssuePlayerToken:input_type -> sunreach.v1.IssuePlayerTokenRequest
+	1,  // 28: sunreach.v1.EconomyService.Batch:output_type -> sunreach.v1.BatchResponse
+	1,  // 29: sunreach.v1.EconomyService.SendBatch:output_type -> sunreach.v1.BatchResponse
+	15, // 30: sunreach.v1.EconomyService.Write:output_type -> sunreach.v1.WriteResponse
+	29, // 31: sunreach.v1.EconomyService.GetPlayer:output_type -> sunreach.v1.Player
+	30, // 32: sunreach.v1.EconomyService.GetListing:output_type -> sunreach.v1.Listing
+	31, // 33: sunreach.v1.EconomyService.GetDrop:output_type -> sunreach.v1.Drop
+	32, // 34: sunreach.v1.EconomyService.ListDrops:output_type -> sunreach.v1.DropPage
+	33, // 35: sunreach.v1.EconomyService.ListDrawEntries:output_type -> sunreach.v1.DrawEntryPage
+	34, // 36: sunreach.v1.EconomyService.ListDropWinners:output_type -> sunreach.v1.DropWinnerPage
+	15, // 37: sunreach.v1.EconomyService.GetRequestStatus:output_type -> sunreach.v1.WriteResponse
+	35, // 38: sunreach.v1.EconomyService.GetTrade:output_type -> sunreach.v1.Trade
+	36, // 39: sunreach.v1.EconomyService.ListPlayerListings:output_type -> sunreach.v1.ListingPage
+	37, // 40: sunreach.v1.EconomyService.ListPlayerBids:output_type -> sunreach.v1.BidPage
+	38, // 41: sunreach.v1.EconomyService.GetSwitches:output_type -> sunreach.v1.Switches
+	39, // 42: sunreach.v1.EconomyService.ListOperatorActions:output_type -> sunreach.v1.OperatorActionPage
+	10, // 43: sunreach.v1.EconomyService.ListAssets:output_type -> sunreach.v1.CatalogPage
+	3,  // 44: sunreach.v1.EconomyService.GetRoutes:output_type -> sunreach.v1.Routes
+	8,  // 45: sunreach.v1.EconomyService.IssuePlayerToken:output_type -> sunreach.v1.PlayerToken
+	28, // [28:46] is the sub-list for method output_type
+	10, // [10:28] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_economy_service_proto_init() }
@@ -790,7 +1149,7 @@ func file_sunreach_v1_economy_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_economy_service_proto_rawDesc), len(file_sunreach_v1_economy_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

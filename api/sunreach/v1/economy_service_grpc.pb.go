@@ -34,6 +34,7 @@ const (
 	EconomyService_ListPlayerBids_FullMethodName      = "/sunreach.v1.EconomyService/ListPlayerBids"
 	EconomyService_GetSwitches_FullMethodName         = "/sunreach.v1.EconomyService/GetSwitches"
 	EconomyService_ListOperatorActions_FullMethodName = "/sunreach.v1.EconomyService/ListOperatorActions"
+	EconomyService_ListAssets_FullMethodName          = "/sunreach.v1.EconomyService/ListAssets"
 	EconomyService_GetRoutes_FullMethodName           = "/sunreach.v1.EconomyService/GetRoutes"
 	EconomyService_IssuePlayerToken_FullMethodName    = "/sunreach.v1.EconomyService/IssuePlayerToken"
 )
@@ -76,6 +77,8 @@ type EconomyServiceClient interface {
 	GetSwitches(ctx context.Context, in *GetSwitchesRequest, opts ...grpc.CallOption) (*Switches, error)
 	// ListOperatorActions returns the operators' actions, with parameters and outcomes.
 	ListOperatorActions(ctx context.Context, in *ListOperatorActionsRequest, opts ...grpc.CallOption) (*OperatorActionPage, error)
+	// ListAssets returns the catalog's rules and one page of its assets.
+	ListAssets(ctx context.Context, in *ListAssetsRequest, opts ...grpc.CallOption) (*CatalogPage, error)
 	// GetRoutes returns what a client needs to send requests straight to leaders.
 	GetRoutes(ctx context.Context, in *GetRoutesRequest, opts ...grpc.CallOption) (*Routes, error)
 	// IssuePlayerToken returns a token with which a player's own client can trade.
@@ -252,6 +255,16 @@ func (c *economyServiceClient) ListOperatorActions(ctx context.Context, in *List
 	return out, nil
 }
 
+func (c *economyServiceClient) ListAssets(ctx context.Context, in *ListAssetsRequest, opts ...grpc.CallOption) (*CatalogPage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CatalogPage)
+	err := c.cc.Invoke(ctx, EconomyService_ListAssets_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *economyServiceClient) GetRoutes(ctx context.Context, in *GetRoutesRequest, opts ...grpc.CallOption) (*Routes, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Routes)
@@ -310,6 +323,8 @@ type EconomyServiceServer interface {
 	GetSwitches(context.Context, *GetSwitchesRequest) (*Switches, error)
 	// ListOperatorActions returns the operators' actions, with parameters and outcomes.
 	ListOperatorActions(context.Context, *ListOperatorActionsRequest) (*OperatorActionPage, error)
+	// ListAssets returns the catalog's rules and one page of its assets.
+	ListAssets(context.Context, *ListAssetsRequest) (*CatalogPage, error)
 	// GetRoutes returns what a client needs to send requests straight to leaders.
 	GetRoutes(context.Context, *GetRoutesRequest) (*Routes, error)
 	// IssuePlayerToken returns a token with which a player's own client can trade.
@@ -368,6 +383,9 @@ func (UnimplementedEconomyServiceServer) GetSwitches(context.Context, *GetSwitch
 }
 func (UnimplementedEconomyServiceServer) ListOperatorActions(context.Context, *ListOperatorActionsRequest) (*OperatorActionPage, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListOperatorActions not implemented")
+}
+func (UnimplementedEconomyServiceServer) ListAssets(context.Context, *ListAssetsRequest) (*CatalogPage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListAssets not implemented")
 }
 func (UnimplementedEconomyServiceServer) GetRoutes(context.Context, *GetRoutesRequest) (*Routes, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRoutes not implemented")
@@ -648,6 +666,24 @@ func _EconomyService_ListOperatorActions_Handler(srv interface{}, ctx context.Co
 	return interceptor(ctx, in, info, handler)
 }
 
+func _EconomyService_ListAssets_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListAssetsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EconomyServiceServer).ListAssets(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: EconomyService_ListAssets_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EconomyServiceServer).ListAssets(ctx, req.(*ListAssetsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _EconomyService_GetRoutes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetRoutesRequest)
 	if err := dec(in); err != nil {
@@ -742,6 +778,10 @@ var EconomyService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListOperatorActions",
 			Handler:    _EconomyService_ListOperatorActions_Handler,
+		},
+		{
+			MethodName: "ListAssets",
+			Handler:    _EconomyService_ListAssets_Handler,
 		},
 		{
 			MethodName: "GetRoutes",

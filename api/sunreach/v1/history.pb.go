@@ -722,7 +722,6 @@ type LedgerBatch struct {
 	MissingRegions []string `protobuf:"bytes,3,rep,name=missing_regions,json=missingRegions,proto3" json:"missing_regions,omitempty"`
 	// True on the last batch of a complete export, and false on every other batch.
 	// A stream that ends after false was cut short: resume it from the cursor.
-	// A node of version 1 omits the field.
 	IsLast *bool `protobuf:"varint,4,opt,name=is_last,json=isLast,proto3,oneof" json:"is_last,omitempty"`
 	// In an export: for each shard that starts after pruned entries, their sums.
 	// They precede the shard's entries, in one batch or several, and a resumed export
@@ -979,17 +978,17 @@ type ShardLedger struct {
 	AssetCount uint32 `protobuf:"varint,9,opt,name=asset_count,json=assetCount,proto3" json:"asset_count,omitempty"`
 	// If first_sequence is zero: the encoded sums of the pruned entries, if there are any.
 	PrunedTotals []byte `protobuf:"bytes,10,opt,name=pruned_totals,json=prunedTotals,proto3" json:"pruned_totals,omitempty"`
-	// From cluster version 3: timestamp minus the time of the shard's cell in that entry.
+	// timestamp minus the time of the shard's cell in that entry.
 	TimestampLead int64 `protobuf:"varint,11,opt,name=timestamp_lead,json=timestampLead,proto3" json:"timestamp_lead,omitempty"`
-	// From cluster version 3: no pruned entry has a later timestamp.
+	// No pruned entry has a later timestamp.
 	PrunedTimestamp int64 `protobuf:"varint,12,opt,name=pruned_timestamp,json=prunedTimestamp,proto3" json:"pruned_timestamp,omitempty"`
-	// From cluster version 3: the first and the end of each range of sequence numbers that a restore has skipped.
+	// The first and the end of each range of sequence numbers that a restore has skipped.
 	GapBounds []uint64 `protobuf:"varint,13,rep,packed,name=gap_bounds,json=gapBounds,proto3" json:"gap_bounds,omitempty"`
-	// From cluster version 3: the time of the shard's cell before and after each of its steps forward, oldest first.
+	// The time of the shard's cell before and after each of its steps forward, oldest first.
 	ClockStepBounds []int64 `protobuf:"varint,14,rep,packed,name=clock_step_bounds,json=clockStepBounds,proto3" json:"clock_step_bounds,omitempty"`
-	// From cluster version 3: the revision of the shard's catalog.
+	// The revision of the shard's catalog.
 	CatalogRevision uint64 `protobuf:"varint,350,opt,name=catalog_revision,json=catalogRevision,proto3" json:"catalog_revision,omitempty"`
-	// From cluster version 3: the microseconds from the last applied log entry to the read, without steps of the cell's time.
+	// The microseconds from the last applied log entry to the read, without steps of the cell's time.
 	EntryAge      int64 `protobuf:"varint,15,opt,name=entry_age,json=entryAge,proto3" json:"entry_age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -219,10 +219,19 @@ func callFirstNode[Response any](ctx context.Context, c *Client,
 	return response, err
 }
 
-// GetCatalog returns the world's catalog.
+// GetCatalog returns a node's copy of the world's catalog.
 func (c *Client) GetCatalog(ctx context.Context) (*catalog.Catalog, error) {
+	return c.readCatalog(ctx, &sunreachv1.GetCatalogRequest{})
+}
+
+// GetCurrentCatalog is GetCatalog for a copy with every acknowledged update. Nodes of cluster version 3's release do not check that.
+func (c *Client) GetCurrentCatalog(ctx context.Context) (*catalog.Catalog, error) {
+	return c.readCatalog(ctx, &sunreachv1.GetCatalogRequest{RequireCurrent: true})
+}
+
+func (c *Client) readCatalog(ctx context.Context, request *sunreachv1.GetCatalogRequest) (*catalog.Catalog, error) {
 	return callFirstNode(ctx, c, func(ctx context.Context, service sunreachv1.AdminServiceClient) (*catalog.Catalog, error) {
-		response, err := service.GetCatalog(ctx, &sunreachv1.GetCatalogRequest{})
+		response, err := service.GetCatalog(ctx, request)
 		if err != nil {
 			return nil, fmt.Errorf("get the catalog: %w", err)
 		}

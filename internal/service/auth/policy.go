@@ -33,6 +33,7 @@ var methodRoles = map[string][]Role{
 	"EconomyService/ListPlayerBids":      everyRole,
 	"EconomyService/GetSwitches":         serviceRoles,
 	"EconomyService/ListOperatorActions": auditRoles,
+	"EconomyService/ListAssets":          serviceRoles,
 	"EconomyService/GetRoutes":           serviceRoles,
 	"EconomyService/IssuePlayerToken":    {RoleOperator, RoleGameServer},
 

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
@@ -34,6 +35,8 @@ type adminService struct {
 	serving context.Context
 	// readOnlyCaptureSlots has a *semaphore.Weighted for each topology.ShardID.
 	readOnlyCaptureSlots sync.Map
+	// readCatalog is Server.readCatalog.
+	readCatalog func(context.Context) (*catalog.Catalog, bool, error)
 }
 
 // maxReadOnlyCaptureCount is half of the captures that can wait for one replica. The rest is for operators' backups.
@@ -81,14 +84,6 @@ func (a *adminService) UpdateWorld(_ context.Context, document *sunreachv1.World
 		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "world_toml: %v", err)
 	}
 	return document, nil
-}
-
-func (a *adminService) GetCatalog(context.Context, *sunreachv1.GetCatalogRequest) (*sunreachv1.GetCatalogResponse, error) {
-	assets := a.backend.GetCatalog()
-	if assets == nil {
-		return nil, errNoCatalog
-	}
-	return &sunreachv1.GetCatalogResponse{Catalog: assets.Append(nil)}, nil
 }
 
 func (a *adminService) OverrideQuarantine(ctx context.Context, request *sunreachv1.OverrideQuarantineRequest) (*sunreachv1.OverrideQuarantineResponse, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 
 	"google.golang.org/grpc"
@@ -24,9 +25,17 @@ type transportStream interface {
 	Read(sizeBytes int) (mem.BufferSlice, error)
 }
 
-// findTransportStream returns nil for an RPC of the HTTP gateway.
+// findTransportStream returns nil for an RPC of the HTTP gateway. It panics if gRPC's stream lacks
+// the methods, which are not part of its public API, because the bounds on callers' memory would not apply.
 func findTransportStream(ctx context.Context) transportStream {
-	stream, _ := grpc.ServerTransportStreamFromContext(ctx).(transportStream)
+	found := grpc.ServerTransportStreamFromContext(ctx)
+	if found == nil {
+		return nil
+	}
+	stream, hasMethods := found.(transportStream)
+	if !hasMethods {
+		panic(fmt.Sprintf("gRPC %s has a %T without ReadMessageHeader and Read; adapt bounded_receive.go to it", grpc.Version, found))
+	}
 	return stream
 }
 

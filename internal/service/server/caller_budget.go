@@ -2,14 +2,10 @@ package server
 
 import (
 	"context"
-	"encoding/json"
-	"io"
 	"sync"
 	"sync/atomic"
 
-	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"golang.org/x/sync/semaphore"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/service/auth"
@@ -148,33 +144,4 @@ func (s *Server) getDecodingSlots(ctx context.Context) *semaphore.Weighted {
 		return s.readOnlyDecodingSlots
 	}
 	return s.serviceDecodingSlots
-}
-
-// requestBody is the body of an HTTP request that the gateway decodes.
-type requestBody struct {
-	io.ReadCloser
-	// runDecoder is Server.runDecoder with the request's context.
-	runDecoder func(sizeBytes int, decode func() error) error
-}
-
-// boundedMarshaler decodes a requestBody through its runDecoder.
-type boundedMarshaler struct{ *runtime.JSONPb }
-
-func (m boundedMarshaler) NewDecoder(body io.Reader) runtime.Decoder {
-	return boundedDecoder{json.NewDecoder(body), m.JSONPb, body.(requestBody)}
-}
-
-// boundedDecoder exposes the Token method, with which the gateway finds text after the message.
-type boundedDecoder struct {
-	*json.Decoder
-	marshaler *runtime.JSONPb
-	body      requestBody
-}
-
-func (d boundedDecoder) Decode(message any) error {
-	var text json.RawMessage
-	if err := d.Decoder.Decode(&text); err != nil {
-		return err
-	}
-	return d.body.runDecoder(len(text), func() error { return d.marshaler.UnmarshalOptions.Unmarshal(text, message.(proto.Message)) })
 }

@@ -90,7 +90,7 @@ func (a *bufferAccount) runWithBody(r *http.Request, serve func(*http.Request)) 
 		if len(prefix) > maxSmallRequestSizeBytes {
 			sizeBytes = getMaxRequestSizeBytes(a.principal)
 		}
-		r.Body = requestBody{io.NopCloser(io.MultiReader(bytes.NewReader(prefix), body)), body.runDecoder}
+		r.Body = requestBody{io.NopCloser(io.MultiReader(bytes.NewReader(prefix), body)), body.runDecoder, body.envelope}
 	}
 	return a.runWithRequest(sizeBytes, func() error {
 		serve(r)

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/auth"
@@ -69,11 +68,11 @@ func (b *callBuilder) buildWrite(call *rpc.Call, request *sunreachv1.WriteReques
 		return failure
 	}
 	// An undated buy from before a scheduled opening would win, if its path is slow.
-	if failure == nil && translated.Operation == command.OperationBuyDrop && b.translator.Version >= format.Version2 && b.translator.GetCellTime == nil {
+	if failure == nil && translated.Operation == command.OperationBuyDrop && b.translator.GetCellTime == nil {
 		failure = errUncertainTime
 	}
 	// With an expired NotAfter the shard returns a recorded result or refuses. It also compares the parameters, which a status query cannot.
-	isLookupOnly := failure == errUncertainTime && b.translator.Version >= format.Version3
+	isLookupOnly := failure == errUncertainTime
 	if isLookupOnly {
 		translated.NotAfter = 1
 	}

@@ -28,7 +28,7 @@ const httpWriteTimeout = 30 * time.Second
 // impairedHeader is BatchResponse.impaired for every HTTP route.
 const impairedHeader = "Sunreach-Impaired"
 
-// jsonMarshaler uses the schema's field names, and rejects unknown fields.
+// jsonMarshaler uses the schema's field names.
 var jsonMarshaler = &runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true}}
 
 // RegisterHTTPRoutes serves a registered gRPC service over HTTP/JSON, given its
@@ -42,7 +42,7 @@ func RegisterHTTPRoutes[Client any](s *Server, register func(context.Context, *r
 
 func (s *Server) newGateway() *runtime.ServeMux {
 	return runtime.NewServeMux(
-		runtime.WithMarshalerOption(runtime.MIMEWildcard, boundedMarshaler{jsonMarshaler}),
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, bodyMarshaler{jsonMarshaler}),
 		runtime.WithMiddlewares(s.guardRoute),
 		// An idempotency key in a path may contain an escaped slash or percent sign.
 		runtime.WithUnescapingMode(runtime.UnescapingModeAllExceptReserved),
@@ -89,12 +89,13 @@ func (s *Server) serveGateway(w http.ResponseWriter, r *http.Request) {
 		rejectRequest(w, r, err)
 		return
 	}
-	r = r.WithContext(auth.NewContext(r.Context(), principal))
+	envelope := &envelope{}
+	r = r.WithContext(context.WithValue(auth.NewContext(r.Context(), principal), envelopeKey{}, envelope))
 	// Without a RawPath, the gateway would unescape the path a second time.
 	r.URL.RawPath = r.URL.EscapedPath()
 	r.Body = requestBody{http.MaxBytesReader(w, r.Body, int64(getMaxRequestSizeBytes(principal))), func(sizeBytes int, decode func() error) error {
 		return s.runDecoder(r.Context(), sizeBytes, decode)
-	}}
+	}, envelope}
 	if account := s.bufferAccounts.findAccount(principal); account != nil {
 		w = countingWriter{w, account}
 	}

@@ -127,7 +127,11 @@ func TestHTTPInputErrorsNameTheCause(t *testing.T) {
 		{"/v1/players/europe:x", "", 400, `player="europe:x"`},
 		{"/v1/players/europe:1?page_size=10001", "", 400, "page_size=10001 must be at most 10000"},
 		{"/v1/players/europe:1?pagesize=5", "", 400, `"pagesize"`},
-		{"/v1/listings/abc", "", 400, "listing_id"},
+		{"/v1/listings/abc", "", 400, `listing_id="abc" is not an integer`},
+		{"/v1/listings/1.1543288794904005e+18", "", 400, "listing_id=1.1543288794904005e+18 is a floating-point number"},
+		{"/v1/players/europe:1?pageSize=1e18", "", 400, "page_size=1e18 is a floating-point number"},
+		{"/v1/batch", `{"read_ids": [1], "reads": [{"get_listing": {"listing_id": "1e18"}}]}`, 400, `reads[0].get_listing.listing_id="1e18" is a floating-point number`},
+		{"/v1/write", `{"player": "europe:1", "create_player": [1]}`, 400, "create_player=[1] is not an object"},
 		{"/v1/write", "", 405, "is not a route"},
 		{"/v1/absent", "", 404, "is not a route"},
 	} {
@@ -135,6 +139,26 @@ func TestHTTPInputErrorsNameTheCause(t *testing.T) {
 		if result.status != testCase.status || result.Outcome != "OUTCOME_ERROR" || !strings.Contains(result.Error.Message, testCase.expected) {
 			t.Errorf("%s %.60s: response = %d %s; expected %d with %q", testCase.path, testCase.body, result.status, result.body, testCase.status, testCase.expected)
 		}
+	}
+}
+
+func TestEmptyArrayIsAnEmptyOperation(t *testing.T) {
+	t.Parallel()
+	world := servertest.Start(t, servertest.Options{NodeCount: 1})
+	if result := sendHTTP(t, world, "/v1/write", `{"player": "europe:1", "idempotency_key": "k", "create_player": []}`); result.Outcome != "OUTCOME_OK" {
+		t.Errorf("response = %d %s, expected OUTCOME_OK", result.status, result.body)
+	}
+}
+
+func TestIDInAPathIsDecimal(t *testing.T) {
+	t.Parallel()
+	ids := make(chan uint64, 1)
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(node topology.NodeID, call *rpc.Call) bool {
+		ids <- call.Query.GetGetListing().GetListingId()
+		return servertest.AnswerCode(command.CodeListingNotFound)(node, call)
+	}})
+	if result := sendHTTP(t, world, "/v1/listings/011", ""); len(ids) == 0 || <-ids != 11 {
+		t.Errorf("response = %d %s, expected a read of listing 11", result.status, result.body)
 	}
 }
 

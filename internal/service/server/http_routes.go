@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,11 +12,14 @@ import (
 	"sync"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/sulvane/sunreach/api"
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/translation/jsoninput"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -26,6 +30,7 @@ type httpRoute struct {
 	fullMethod string
 	// queryParameters has each name as in the schema, and in camel case.
 	queryParameters []string
+	requestFields   protoreflect.FieldDescriptors
 }
 
 // getHTTPRoutes is keyed by method and pattern, such as "GET /v1/players/{player=*}".
@@ -43,6 +48,11 @@ var getHTTPRoutes = sync.OnceValue(func() map[string]httpRoute {
 	for path, operations := range document.Paths {
 		for method, operation := range operations {
 			route := httpRoute{fullMethod: "/sunreach.v1." + strings.Replace(operation.OperationID, "_", "/", 1)}
+			rpc, err := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(strings.ReplaceAll(route.fullMethod[1:], "/", ".")))
+			if err != nil {
+				panic(fmt.Sprintf("the embedded OpenAPI document has operationId=%q, which is not in the schema: %v", operation.OperationID, err))
+			}
+			route.requestFields = rpc.(protoreflect.MethodDescriptor).Input().Fields()
 			for _, parameter := range operation.Parameters {
 				if parameter.In == "query" {
 					route.queryParameters = append(route.queryParameters, parameter.Name, convertToCamelCase(parameter.Name))
@@ -81,6 +91,10 @@ func (s *Server) guardRoute(next runtime.HandlerFunc) runtime.HandlerFunc {
 			rejectRequest(w, r, protocol.NewErrorf(command.CodeInvalidArgument, "%v", err))
 			return
 		}
+		if err := route.normalizeParameters(r, pathParameters); err != nil {
+			rejectRequest(w, r, err)
+			return
+		}
 		if r.Method == http.MethodGet {
 			next(w, r, pathParameters)
 			return
@@ -115,6 +129,29 @@ func (route httpRoute) checkParameters(r *http.Request) error {
 	for _, key := range r.Header.Values(idempotencyKeyHeader) {
 		if hasNonPrintableASCII(key) {
 			return fmt.Errorf("the Idempotency-Key header %.128q is not printable ASCII; put such a key in the body", key)
+		}
+	}
+	return nil
+}
+
+// normalizeParameters checks the parameters' values. It rewrites those of the path, whose leading zero the gateway would take for an octal prefix.
+func (route httpRoute) normalizeParameters(r *http.Request, pathParameters map[string]string) (err error) {
+	for name, text := range pathParameters {
+		if pathParameters[name], err = jsoninput.NormalizeParameter(route.requestFields.ByTextName(name), text); err != nil {
+			return err
+		}
+	}
+	if r.Method != http.MethodGet || r.URL.RawQuery == "" {
+		return nil
+	}
+	// The gateway reuses the form, and checkParameters has found it well-formed and its names known.
+	_ = r.ParseForm()
+	for name, texts := range r.Form {
+		field := cmp.Or(route.requestFields.ByTextName(name), route.requestFields.ByJSONName(name))
+		for _, text := range texts {
+			if _, err := jsoninput.NormalizeParameter(field, text); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -15,16 +15,21 @@ import (
 // A write that this binary finds invalid may be the retry of one that an earlier binary has
 // executed. It goes to its shard only if its key has a record, and so cannot execute.
 
-type envelopeFailureKey struct{}
+type envelopeKey struct{}
+
+// envelope has the failure, if any, of the URL, the headers or the JSON of a write. The decoder of its body can still set it.
+type envelope struct{ failure *protocol.Error }
 
 // withEnvelopeFailure makes the write of ctx fail with message, unless it is such a retry.
 func withEnvelopeFailure(ctx context.Context, message string) context.Context {
-	return context.WithValue(ctx, envelopeFailureKey{}, &protocol.Error{Code: command.CodeInvalidArgument, Message: message, SparesRetry: true})
+	return context.WithValue(ctx, envelopeKey{}, &envelope{&protocol.Error{Code: command.CodeInvalidArgument, Message: message, SparesRetry: true}})
 }
 
 func getEnvelopeFailure(ctx context.Context) *protocol.Error {
-	failure, _ := ctx.Value(envelopeFailureKey{}).(*protocol.Error)
-	return failure
+	if found, exists := ctx.Value(envelopeKey{}).(*envelope); exists {
+		return found.failure
+	}
+	return nil
 }
 
 func newStatusQuery(principal *auth.Principal, player, key string) *sunreachv1.GetRequestStatusRequest {

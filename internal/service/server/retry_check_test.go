@@ -53,6 +53,7 @@ func TestCheckThatAReleaseLacksSparesTheRetryOfARecordedWrite(t *testing.T) {
 	}{
 		{"/v1/write", `{"idempotency_key": %q, ` + dropFields + `}`, "has no weight", nil},
 		{"/v1/batch", `{"write_ids": [1], "writes": [{"idempotency_key": %q, ` + dropFields + `}]}`, "has no weight", nil},
+		{"/v1/write", `{"idempotency_key": %q, "player": "europe:1", "cancel_listing": {"listing_id": 1.1543288794904005e+18}}`, "floating-point", nil},
 		{"/v1/write?trace=1", `{"idempotency_key": %q, ` + transferFields + `}`, "is unknown", nil},
 		{"/v1/write", `{"idempotency_key": %q, ` + transferFields + `}`, "printable ASCII", []string{"Idempotency-Key", "cl\u00e9"}},
 	} {

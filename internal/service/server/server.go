@@ -180,7 +180,7 @@ func New(config Config) *Server {
 	economy := &economyService{server: s}
 	sunreachv1.RegisterEconomyServiceServer(s, economy)
 	RegisterHTTPRoutes(s, sunreachv1.RegisterEconomyServiceHandlerClient, sunreachv1.NewEconomyServiceClient)
-	sunreachv1.RegisterAdminServiceServer(s, &adminService{backend: config.Backend, verifier: config.Verifier, serving: s.serving})
+	sunreachv1.RegisterAdminServiceServer(s, &adminService{backend: config.Backend, verifier: config.Verifier, serving: s.serving, readCatalog: s.readCatalog})
 	RegisterHTTPRoutes(s, sunreachv1.RegisterAdminServiceHandlerClient, sunreachv1.NewAdminServiceClient)
 	grpc_health_v1.RegisterHealthServer(s, s.healthServer)
 	reflection.Register(s.grpcServer)

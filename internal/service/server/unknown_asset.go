@@ -36,6 +36,11 @@ func (s *Server) newCatalogChecker() *sharedReader {
 	})
 }
 
+// isCatalogBehind compares used with the answer to assetCountQuery.
+func isCatalogBehind(used *catalog.Catalog, current *sunreachv1.ShardLedger) bool {
+	return int(current.GetAssetCount()) > len(used.ListAssets()) || current.GetCatalogRevision() > used.GetRevision()
+}
+
 // hasUnknownAsset also covers a search for a category that the catalog lacks.
 func hasUnknownAsset(call *rpc.Call) bool {
 	failure := call.Response.GetError()
@@ -47,7 +52,7 @@ func hasUnknownAsset(call *rpc.Call) bool {
 // receiver. It replaces the failure by a refusal unless used is confirmed as current.
 func (s *Server) startCatalogCheck(call *rpc.Call, used *catalog.Catalog, receiver rpc.Receiver) {
 	s.catalogChecker.startRead(assetCountQuery, nil, func(response *sunreachv1.ReadResponse) {
-		if current := response.GetShardLedger(); current == nil || int(current.GetAssetCount()) > len(used.ListAssets()) || current.GetCatalogRevision() > used.GetRevision() {
+		if current := response.GetShardLedger(); current == nil || isCatalogBehind(used, current) {
 			failCall(call, errCatalogBehind)
 		}
 		receiver.Complete([]*rpc.Call{call})

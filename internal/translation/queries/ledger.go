@@ -6,7 +6,6 @@ import (
 	"errors"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -103,14 +102,12 @@ func (r *Reader) queryShardLedger(request *sunreachv1.ReadShardLedgerRequest) (*
 	query := r.newLedgerQuery()
 	result := &sunreachv1.ShardLedger{
 		FirstRetained: query.view.FirstSequence, NextSequence: query.view.NextSequence, Timestamp: int64(r.Clock.Timestamp),
-		AssetCount: uint32(len(r.Catalog.ListAssets())),
+		AssetCount: uint32(len(r.Catalog.ListAssets())), CatalogRevision: r.Catalog.GetRevision(),
 	}
-	if r.Version >= format.Version3 {
-		result.TimestampLead, result.PrunedTimestamp = int64(r.Clock.Timestamp-r.Clock.Now), int64(r.Holdings.Ledger.GetPrunedTimestamp())
-		result.GapBounds, result.CatalogRevision = query.view.ListGapBounds(), r.Catalog.GetRevision()
-		result.ClockStepBounds = r.Holdings.Ledger.ListClockStepBounds()
-		result.EntryAge = int64(max(0, r.CellTime.Add(-r.RecentStep)-r.Clock.Now))
-	}
+	result.PrunedTimestamp, result.GapBounds = int64(r.Holdings.Ledger.GetPrunedTimestamp()), query.view.ListGapBounds()
+	// These convert the start time in an event stream's cursor of cluster version 3.
+	result.TimestampLead, result.ClockStepBounds = int64(r.Clock.Timestamp-r.Clock.Now), r.Holdings.Ledger.ListClockStepBounds()
+	result.EntryAge = int64(max(0, r.CellTime.Add(-r.RecentStep)-r.Clock.Now))
 	response := &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_ShardLedger{ShardLedger: result}}
 	if request.GetSerial() != 0 {
 		result.ItemLocation = r.buildItemLocation(request.GetSerial())

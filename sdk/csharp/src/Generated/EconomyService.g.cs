@@ -187,6 +187,151 @@ namespace Sunreach.V1
         }
     }
 
+    /// <summary>ListAssetsRequest reads one page of the catalog.</summary>
+    public sealed class ListAssetsRequest : Message
+    {
+        /// <summary>The default and the limit are 1000.</summary>
+        public uint PageSize { get; set; }
+        public string PageToken { get; set; } = "";
+
+        /// <summary>Parses the JSON that ToString returns.</summary>
+        public static ListAssetsRequest Parse(string json) => Codecs.ListAssetsRequest.Decode(JsonParser.ParseObject(json));
+
+        internal override void WriteFields(JsonObject json)
+        {
+            json.Set("page_size", Codecs.UInt32, PageSize);
+            json.Set("page_token", Codecs.String, PageToken);
+        }
+
+        internal override void ReadField(string name, object value)
+        {
+            switch (name)
+            {
+                case "page_size": PageSize = Codecs.UInt32.Decode(value); break;
+                case "page_token": PageToken = Codecs.String.Decode(value); break;
+            }
+        }
+    }
+
+    /// <summary>CatalogPage is a part of the catalog.</summary>
+    public sealed class CatalogPage : Message
+    {
+        /// <summary>In ascending order of id.</summary>
+        public List<CatalogAsset> Assets { get; set; } = new List<CatalogAsset>();
+        public string NextPageToken { get; set; } = "";
+        public CatalogRules? Rules { get; set; }
+        /// <summary>Rises with every update. If two pages differ in it, read the catalog again.</summary>
+        public ulong Revision { get; set; }
+        /// <summary>The region that orders the updates has not answered, so there may be a later revision.</summary>
+        public bool Stale { get; set; }
+
+        /// <summary>Parses the JSON that ToString returns.</summary>
+        public static CatalogPage Parse(string json) => Codecs.CatalogPage.Decode(JsonParser.ParseObject(json));
+
+        internal override void WriteFields(JsonObject json)
+        {
+            json.SetList("assets", Codecs.CatalogAsset, Assets);
+            json.Set("next_page_token", Codecs.String, NextPageToken);
+            json.SetOptional("rules", Codecs.CatalogRules, Rules);
+            json.Set("revision", Codecs.UInt64, Revision);
+            json.Set("stale", Codecs.Boolean, Stale);
+        }
+
+        internal override void ReadField(string name, object value)
+        {
+            switch (name)
+            {
+                case "assets": Assets = Codecs.CatalogAsset.DecodeList(value); break;
+                case "next_page_token": NextPageToken = Codecs.String.Decode(value); break;
+                case "rules": Rules = Codecs.CatalogRules.Decode(value); break;
+                case "revision": Revision = Codecs.UInt64.Decode(value); break;
+                case "stale": Stale = Codecs.Boolean.Decode(value); break;
+            }
+        }
+    }
+
+    /// <summary>CatalogAsset is a currency or an item type.</summary>
+    public sealed class CatalogAsset : Message
+    {
+        public uint Id { get; set; }
+        public string Name { get; set; } = "";
+        /// <summary>"currency", "stackable" or "unique".</summary>
+        public string Kind { get; set; } = "";
+        public string DisplayName { get; set; } = "";
+        public string Category { get; set; } = "";
+        public bool Soulbound { get; set; }
+        public long BalanceLimit { get; set; }
+
+        /// <summary>Parses the JSON that ToString returns.</summary>
+        public static CatalogAsset Parse(string json) => Codecs.CatalogAsset.Decode(JsonParser.ParseObject(json));
+
+        internal override void WriteFields(JsonObject json)
+        {
+            json.Set("id", Codecs.UInt32, Id);
+            json.Set("name", Codecs.String, Name);
+            json.Set("kind", Codecs.String, Kind);
+            json.Set("display_name", Codecs.String, DisplayName);
+            json.Set("category", Codecs.String, Category);
+            json.Set("soulbound", Codecs.Boolean, Soulbound);
+            json.Set("balance_limit", Codecs.Int64, BalanceLimit);
+        }
+
+        internal override void ReadField(string name, object value)
+        {
+            switch (name)
+            {
+                case "id": Id = Codecs.UInt32.Decode(value); break;
+                case "name": Name = Codecs.String.Decode(value); break;
+                case "kind": Kind = Codecs.String.Decode(value); break;
+                case "display_name": DisplayName = Codecs.String.Decode(value); break;
+                case "category": Category = Codecs.String.Decode(value); break;
+                case "soulbound": Soulbound = Codecs.Boolean.Decode(value); break;
+                case "balance_limit": BalanceLimit = Codecs.Int64.Decode(value); break;
+            }
+        }
+    }
+
+    /// <summary>CatalogRules are the settings that do not belong to one asset.</summary>
+    public sealed class CatalogRules : Message
+    {
+        public uint ListingDepositBasisPoints { get; set; }
+        public uint SaleFeeBasisPoints { get; set; }
+        public long MaxListingDurationMs { get; set; }
+        public long InventoryCapacitySlots { get; set; }
+        public long LedgerRetentionMs { get; set; }
+        /// <summary>Zero means no limit.</summary>
+        public long LedgerBytesPerShard { get; set; }
+        public long IdempotencyKeyRetentionMs { get; set; }
+
+        /// <summary>Parses the JSON that ToString returns.</summary>
+        public static CatalogRules Parse(string json) => Codecs.CatalogRules.Decode(JsonParser.ParseObject(json));
+
+        internal override void WriteFields(JsonObject json)
+        {
+            json.Set("listing_deposit_basis_points", Codecs.UInt32, ListingDepositBasisPoints);
+            json.Set("sale_fee_basis_points", Codecs.UInt32, SaleFeeBasisPoints);
+            json.Set("max_listing_duration_ms", Codecs.Int64, MaxListingDurationMs);
+            json.Set("inventory_capacity_slots", Codecs.Int64, InventoryCapacitySlots);
+            json.Set("ledger_retention_ms", Codecs.Int64, LedgerRetentionMs);
+            json.Set("ledger_bytes_per_shard", Codecs.Int64, LedgerBytesPerShard);
+            json.Set("idempotency_key_retention_ms", Codecs.Int64, IdempotencyKeyRetentionMs);
+        }
+
+        internal override void ReadField(string name, object value)
+        {
+            switch (name)
+            {
+                case "listing_deposit_basis_points": ListingDepositBasisPoints = Codecs.UInt32.Decode(value); break;
+                case "sale_fee_basis_points": SaleFeeBasisPoints = Codecs.UInt32.Decode(value); break;
+                case "max_listing_duration_ms": MaxListingDurationMs = Codecs.Int64.Decode(value); break;
+                case "inventory_capacity_slots": InventoryCapacitySlots = Codecs.Int64.Decode(value); break;
+                case "ledger_retention_ms": LedgerRetentionMs = Codecs.Int64.Decode(value); break;
+                case "ledger_bytes_per_shard": LedgerBytesPerShard = Codecs.Int64.Decode(value); break;
+                case "idempotency_key_retention_ms": IdempotencyKeyRetentionMs = Codecs.Int64.Decode(value); break;
+            }
+        }
+    }
+
 }
 
 namespace Sunreach
@@ -200,5 +345,9 @@ namespace Sunreach
         internal static readonly Codec<ShardRoute> ShardRoute = CreateMessageCodec(() => new ShardRoute());
         internal static readonly Codec<IssuePlayerTokenRequest> IssuePlayerTokenRequest = CreateMessageCodec(() => new IssuePlayerTokenRequest());
         internal static readonly Codec<PlayerToken> PlayerToken = CreateMessageCodec(() => new PlayerToken());
+        internal static readonly Codec<ListAssetsRequest> ListAssetsRequest = CreateMessageCodec(() => new ListAssetsRequest());
+        internal static readonly Codec<CatalogPage> CatalogPage = CreateMessageCodec(() => new CatalogPage());
+        internal static readonly Codec<CatalogAsset> CatalogAsset = CreateMessageCodec(() => new CatalogAsset());
+        internal static readonly Codec<CatalogRules> CatalogRules = CreateMessageCodec(() => new CatalogRules());
     }
 }

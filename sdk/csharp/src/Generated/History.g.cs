@@ -325,7 +325,7 @@ namespace Sunreach.V1
         public string Cursor { get; set; } = "";
         /// <summary>Regions whose entries are delayed because a shard does not answer.</summary>
         public List<string> MissingRegions { get; set; } = new List<string>();
-        /// <summary>True on the last batch of a complete export, and false on every other batch. A stream that ends after false was cut short: resume it from the cursor. A node of version 1 omits the field.</summary>
+        /// <summary>True on the last batch of a complete export, and false on every other batch. A stream that ends after false was cut short: resume it from the cursor.</summary>
         public bool? IsLast { get; set; }
         /// <summary>In an export: for each shard that starts after pruned entries, their sums. They precede the shard's entries, in one batch or several, and a resumed export does not repeat them. An empty batch fixes where the shard starts before that, so store the cursor of an empty batch before you process the next batch.</summary>
         public List<OpeningTotals> OpeningTotals { get; set; } = new List<OpeningTotals>();

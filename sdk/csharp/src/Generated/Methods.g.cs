@@ -33,6 +33,7 @@ namespace Sunreach
         internal static readonly Route ListPlayerBids = new Route(HttpMethod.Get, "/v1/players/{player}/bids", "list_player_bids", takesToken: false);
         internal static readonly Route GetSwitches = new Route(HttpMethod.Get, "/v1/switches", "get_switches", takesToken: false);
         internal static readonly Route ListOperatorActions = new Route(HttpMethod.Get, "/v1/operator-actions", "list_operator_actions", takesToken: false);
+        internal static readonly Route ListAssets = new Route(HttpMethod.Get, "/v1/catalog", null, takesToken: false);
         internal static readonly Route GetRoutes = new Route(HttpMethod.Get, "/v1/routes", null, takesToken: false);
         internal static readonly Route IssuePlayerToken = new Route(HttpMethod.Post, "/v1/players/{player}/tokens", null, takesToken: false);
     }
@@ -96,6 +97,9 @@ namespace Sunreach
         /// <summary>ListOperatorActions returns the operators' actions, with parameters and outcomes.</summary>
         public Task<OperatorActionPage> ListOperatorActionsAsync(ListOperatorActionsRequest request, TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
             ReadAsync(Route.ListOperatorActions, request, Codecs.OperatorActionPage, timeout, cancellationToken);
+        /// <summary>ListAssets returns the catalog's rules and one page of its assets.</summary>
+        public Task<CatalogPage> ListAssetsAsync(ListAssetsRequest request, TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
+            ReadAsync(Route.ListAssets, request, Codecs.CatalogPage, timeout, cancellationToken);
         /// <summary>GetRoutes returns what a client needs to send requests straight to leaders.</summary>
         public Task<Routes> GetRoutesAsync(GetRoutesRequest request, TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
             ReadAsync(Route.GetRoutes, request, Codecs.Routes, timeout, cancellationToken);

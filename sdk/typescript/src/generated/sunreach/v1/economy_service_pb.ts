@@ -18,7 +18,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file sunreach/v1/economy_service.proto.
  */
 export const file_sunreach_v1_economy_service: GenFile = /*@__PURE__*/
-  fileDesc("CiFzdW5yZWFjaC92MS9lY29ub215X3NlcnZpY2UucHJvdG8SC3N1bnJlYWNoLnYxIocBCgxCYXRjaFJlcXVlc3QSEQoJd3JpdGVfaWRzGAEgAygEEikKBndyaXRlcxgCIAMoCzIZLnN1bnJlYWNoLnYxLldyaXRlUmVxdWVzdBIQCghyZWFkX2lkcxgDIAMoBBInCgVyZWFkcxgEIAMoCzIYLnN1bnJlYWNoLnYxLlJlYWRSZXF1ZXN0IvIBCg1CYXRjaFJlc3BvbnNlEhEKCXdyaXRlX2lkcxgBIAMoBBIqCgZ3cml0ZXMYAiADKAsyGi5zdW5yZWFjaC52MS5Xcml0ZVJlc3BvbnNlEhAKCHJlYWRfaWRzGAMgAygEEigKBXJlYWRzGAQgAygLMhkuc3VucmVhY2gudjEuUmVhZFJlc3BvbnNlEigKB2xlYWRlcnMYBSADKAsyFy5zdW5yZWFjaC52MS5TaGFyZFJvdXRlEhgKEHRvcG9sb2d5X3ZlcnNpb24YBiABKAQSEAoIZHJhaW5pbmcYByABKAgSEAoIaW1wYWlyZWQYCCABKAgiEgoQR2V0Um91dGVzUmVxdWVzdCKhAQoGUm91dGVzEhgKEHRvcG9sb2d5X3ZlcnNpb24YASABKAQSDwoHbm9kZV9pZBgCIAEoDRIpCgdyZWdpb25zGAMgAygLMhguc3VucmVhY2gudjEuUmVnaW9uUm91dGUSKAoHbGVhZGVycxgEIAMoCzIXLnN1bnJlYWNoLnYxLlNoYXJkUm91dGUSFwoPY2x1c3Rlcl92ZXJzaW9uGAUgASgNIlcKC1JlZ2lvblJvdXRlEgwKBG5hbWUYASABKAkSEwoLc2hhcmRfY291bnQYAiABKA0SJQoFbm9kZXMYAyADKAsyFi5zdW5yZWFjaC52MS5Ob2RlUm91dGUiVgoJTm9kZVJvdXRlEg8KB25vZGVfaWQYASABKA0SDAoEbmFtZRgCIAEoCRIUCgxncnBjX2FkZHJlc3MYAyABKAkSFAoMaHR0cF9hZGRyZXNzGAQgASgJIiwKClNoYXJkUm91dGUSDQoFc2hhcmQYASABKA0SDwoHbm9kZV9pZBgCIAEoDSJDChdJc3N1ZVBsYXllclRva2VuUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSGAoQbGlmZXRpbWVfc2Vjb25kcxgCIAEoDSIwCgtQbGF5ZXJUb2tlbhINCgV0b2tlbhgBIAEoCRISCgpleHBpcmVzX2F0GAIgASgDMvsJCg5FY29ub215U2VydmljZRJCCgVCYXRjaBIZLnN1bnJlYWNoLnYxLkJhdGNoUmVxdWVzdBoaLnN1bnJlYWNoLnYxLkJhdGNoUmVzcG9uc2UoATABEkQKCVNlbmRCYXRjaBIZLnN1bnJlYWNoLnYxLkJhdGNoUmVxdWVzdBoaLnN1bnJlYWNoLnYxLkJhdGNoUmVzcG9uc2UwARI+CgVXcml0ZRIZLnN1bnJlYWNoLnYxLldyaXRlUmVxdWVzdBoaLnN1bnJlYWNoLnYxLldyaXRlUmVzcG9uc2USPwoJR2V0UGxheWVyEh0uc3VucmVhY2gudjEuR2V0UGxheWVyUmVxdWVzdBoTLnN1bnJlYWNoLnYxLlBsYXllchJCCgpHZXRMaXN0aW5nEh4uc3VucmVhY2gudjEuR2V0TGlzdGluZ1JlcXVlc3QaFC5zdW5yZWFjaC52MS5MaXN0aW5nEjkKB0dldERyb3ASGy5zdW5yZWFjaC52MS5HZXREcm9wUmVxdWVzdBoRLnN1bnJlYWNoLnYxLkRyb3ASQQoJTGlzdERyb3BzEh0uc3VucmVhY2gudjEuTGlzdERyb3BzUmVxdWVzdBoVLnN1bnJlYWNoLnYxLkRyb3BQYWdlElIKD0xpc3REcmF3RW50cmllcxIjLnN1bnJlYWNoLnYxLkxpc3REcmF3RW50cmllc1JlcXVlc3QaGi5zdW5yZWFjaC52MS5EcmF3RW50cnlQYWdlElMKD0xpc3REcm9wV2lubmVycxIjLnN1bnJlYWNoLnYxLkxpc3REcm9wV2lubmVyc1JlcXVlc3QaGy5zdW5yZWFjaC52MS5Ecm9wV2lubmVyUGFnZRJUChBHZXRSZXF1ZXN0U3RhdHVzEiQuc3VucmVhY2gudjEuR2V0UmVxdWVzdFN0YXR1c1JlcXVlc3QaGi5zdW5yZWFjaC52MS5Xcml0ZVJlc3BvbnNlEjwKCEdldFRyYWRlEhwuc3VucmVhY2gudjEuR2V0VHJhZGVSZXF1ZXN0GhIuc3VucmVhY2gudjEuVHJhZGUSVgoSTGlzdFBsYXllckxpc3RpbmdzEiYuc3VucmVhY2gudjEuTGlzdFBsYXllckxpc3RpbmdzUmVxdWVzdBoYLnN1bnJlYWNoLnYxLkxpc3RpbmdQYWdlEkoKDkxpc3RQbGF5ZXJCaWRzEiIuc3VucmVhY2gudjEuTGlzdFBsYXllckJpZHNSZXF1ZXN0GhQuc3VucmVhY2gudjEuQmlkUGFnZRJFCgtHZXRTd2l0Y2hlcxIfLnN1bnJlYWNoLnYxLkdldFN3aXRjaGVzUmVxdWVzdBoVLnN1bnJlYWNoLnYxLlN3aXRjaGVzEl8KE0xpc3RPcGVyYXRvckFjdGlvbnMSJy5zdW5yZWFjaC52MS5MaXN0T3BlcmF0b3JBY3Rpb25zUmVxdWVzdBofLnN1bnJlYWNoLnYxLk9wZXJhdG9yQWN0aW9uUGFnZRI/CglHZXRSb3V0ZXMSHS5zdW5yZWFjaC52MS5HZXRSb3V0ZXNSZXF1ZXN0GhMuc3VucmVhY2gudjEuUm91dGVzElIKEElzc3VlUGxheWVyVG9rZW4SJC5zdW5yZWFjaC52MS5Jc3N1ZVBsYXllclRva2VuUmVxdWVzdBoYLnN1bnJlYWNoLnYxLlBsYXllclRva2VuQjhaNmdpdGh1Yi5jb20vc3VsdmFuZS9zdW5yZWFjaC9hcGkvc3VucmVhY2gvdjE7c3VucmVhY2h2MWIGcHJvdG8z", [file_sunreach_v1_controls, file_sunreach_v1_read, file_sunreach_v1_state, file_sunreach_v1_write]);
+  fileDesc("CiFzdW5yZWFjaC92MS9lY29ub215X3NlcnZpY2UucHJvdG8SC3N1bnJlYWNoLnYxIocBCgxCYXRjaFJlcXVlc3QSEQoJd3JpdGVfaWRzGAEgAygEEikKBndyaXRlcxgCIAMoCzIZLnN1bnJlYWNoLnYxLldyaXRlUmVxdWVzdBIQCghyZWFkX2lkcxgDIAMoBBInCgVyZWFkcxgEIAMoCzIYLnN1bnJlYWNoLnYxLlJlYWRSZXF1ZXN0IvIBCg1CYXRjaFJlc3BvbnNlEhEKCXdyaXRlX2lkcxgBIAMoBBIqCgZ3cml0ZXMYAiADKAsyGi5zdW5yZWFjaC52MS5Xcml0ZVJlc3BvbnNlEhAKCHJlYWRfaWRzGAMgAygEEigKBXJlYWRzGAQgAygLMhkuc3VucmVhY2gudjEuUmVhZFJlc3BvbnNlEigKB2xlYWRlcnMYBSADKAsyFy5zdW5yZWFjaC52MS5TaGFyZFJvdXRlEhgKEHRvcG9sb2d5X3ZlcnNpb24YBiABKAQSEAoIZHJhaW5pbmcYByABKAgSEAoIaW1wYWlyZWQYCCABKAgiEgoQR2V0Um91dGVzUmVxdWVzdCKhAQoGUm91dGVzEhgKEHRvcG9sb2d5X3ZlcnNpb24YASABKAQSDwoHbm9kZV9pZBgCIAEoDRIpCgdyZWdpb25zGAMgAygLMhguc3VucmVhY2gudjEuUmVnaW9uUm91dGUSKAoHbGVhZGVycxgEIAMoCzIXLnN1bnJlYWNoLnYxLlNoYXJkUm91dGUSFwoPY2x1c3Rlcl92ZXJzaW9uGAUgASgNIlcKC1JlZ2lvblJvdXRlEgwKBG5hbWUYASABKAkSEwoLc2hhcmRfY291bnQYAiABKA0SJQoFbm9kZXMYAyADKAsyFi5zdW5yZWFjaC52MS5Ob2RlUm91dGUiVgoJTm9kZVJvdXRlEg8KB25vZGVfaWQYASABKA0SDAoEbmFtZRgCIAEoCRIUCgxncnBjX2FkZHJlc3MYAyABKAkSFAoMaHR0cF9hZGRyZXNzGAQgASgJIiwKClNoYXJkUm91dGUSDQoFc2hhcmQYASABKA0SDwoHbm9kZV9pZBgCIAEoDSJDChdJc3N1ZVBsYXllclRva2VuUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSGAoQbGlmZXRpbWVfc2Vjb25kcxgCIAEoDSIwCgtQbGF5ZXJUb2tlbhINCgV0b2tlbhgBIAEoCRISCgpleHBpcmVzX2F0GAIgASgDIjoKEUxpc3RBc3NldHNSZXF1ZXN0EhEKCXBhZ2Vfc2l6ZRgBIAEoDRISCgpwYWdlX3Rva2VuGAIgASgJIpwBCgtDYXRhbG9nUGFnZRIpCgZhc3NldHMYASADKAsyGS5zdW5yZWFjaC52MS5DYXRhbG9nQXNzZXQSFwoPbmV4dF9wYWdlX3Rva2VuGAIgASgJEigKBXJ1bGVzGAMgASgLMhkuc3VucmVhY2gudjEuQ2F0YWxvZ1J1bGVzEhAKCHJldmlzaW9uGAQgASgEEg0KBXN0YWxlGAUgASgIIogBCgxDYXRhbG9nQXNzZXQSCgoCaWQYASABKA0SDAoEbmFtZRgCIAEoCRIMCgRraW5kGAMgASgJEhQKDGRpc3BsYXlfbmFtZRgEIAEoCRIQCghjYXRlZ29yeRgFIAEoCRIRCglzb3VsYm91bmQYBiABKAgSFQoNYmFsYW5jZV9saW1pdBgHIAEoAyL5AQoMQ2F0YWxvZ1J1bGVzEiQKHGxpc3RpbmdfZGVwb3NpdF9iYXNpc19wb2ludHMYASABKA0SHQoVc2FsZV9mZWVfYmFzaXNfcG9pbnRzGAIgASgNEh8KF21heF9saXN0aW5nX2R1cmF0aW9uX21zGAMgASgDEiAKGGludmVudG9yeV9jYXBhY2l0eV9zbG90cxgEIAEoAxIbChNsZWRnZXJfcmV0ZW50aW9uX21zGAUgASgDEh4KFmxlZGdlcl9ieXRlc19wZXJfc2hhcmQYBiABKAMSJAocaWRlbXBvdGVuY3lfa2V5X3JldGVudGlvbl9tcxgHIAEoAzLDCgoORWNvbm9teVNlcnZpY2USQgoFQmF0Y2gSGS5zdW5yZWFjaC52MS5CYXRjaFJlcXVlc3QaGi5zdW5yZWFjaC52MS5CYXRjaFJlc3BvbnNlKAEwARJECglTZW5kQmF0Y2gSGS5zdW5yZWFjaC52MS5CYXRjaFJlcXVlc3QaGi5zdW5yZWFjaC52MS5CYXRjaFJlc3BvbnNlMAESPgoFV3JpdGUSGS5zdW5yZWFjaC52MS5Xcml0ZVJlcXVlc3QaGi5zdW5yZWFjaC52MS5Xcml0ZVJlc3BvbnNlEj8KCUdldFBsYXllchIdLnN1bnJlYWNoLnYxLkdldFBsYXllclJlcXVlc3QaEy5zdW5yZWFjaC52MS5QbGF5ZXISQgoKR2V0TGlzdGluZxIeLnN1bnJlYWNoLnYxLkdldExpc3RpbmdSZXF1ZXN0GhQuc3VucmVhY2gudjEuTGlzdGluZxI5CgdHZXREcm9wEhsuc3VucmVhY2gudjEuR2V0RHJvcFJlcXVlc3QaES5zdW5yZWFjaC52MS5Ecm9wEkEKCUxpc3REcm9wcxIdLnN1bnJlYWNoLnYxLkxpc3REcm9wc1JlcXVlc3QaFS5zdW5yZWFjaC52MS5Ecm9wUGFnZRJSCg9MaXN0RHJhd0VudHJpZXMSIy5zdW5yZWFjaC52MS5MaXN0RHJhd0VudHJpZXNSZXF1ZXN0Ghouc3VucmVhY2gudjEuRHJhd0VudHJ5UGFnZRJTCg9MaXN0RHJvcFdpbm5lcnMSIy5zdW5yZWFjaC52MS5MaXN0RHJvcFdpbm5lcnNSZXF1ZXN0Ghsuc3VucmVhY2gudjEuRHJvcFdpbm5lclBhZ2USVAoQR2V0UmVxdWVzdFN0YXR1cxIkLnN1bnJlYWNoLnYxLkdldFJlcXVlc3RTdGF0dXNSZXF1ZXN0Ghouc3VucmVhY2gudjEuV3JpdGVSZXNwb25zZRI8CghHZXRUcmFkZRIcLnN1bnJlYWNoLnYxLkdldFRyYWRlUmVxdWVzdBoSLnN1bnJlYWNoLnYxLlRyYWRlElYKEkxpc3RQbGF5ZXJMaXN0aW5ncxImLnN1bnJlYWNoLnYxLkxpc3RQbGF5ZXJMaXN0aW5nc1JlcXVlc3QaGC5zdW5yZWFjaC52MS5MaXN0aW5nUGFnZRJKCg5MaXN0UGxheWVyQmlkcxIiLnN1bnJlYWNoLnYxLkxpc3RQbGF5ZXJCaWRzUmVxdWVzdBoULnN1bnJlYWNoLnYxLkJpZFBhZ2USRQoLR2V0U3dpdGNoZXMSHy5zdW5yZWFjaC52MS5HZXRTd2l0Y2hlc1JlcXVlc3QaFS5zdW5yZWFjaC52MS5Td2l0Y2hlcxJfChNMaXN0T3BlcmF0b3JBY3Rpb25zEicuc3VucmVhY2gudjEuTGlzdE9wZXJhdG9yQWN0aW9uc1JlcXVlc3QaHy5zdW5yZWFjaC52MS5PcGVyYXRvckFjdGlvblBhZ2USRgoKTGlzdEFzc2V0cxIeLnN1bnJlYWNoLnYxLkxpc3RBc3NldHNSZXF1ZXN0Ghguc3VucmVhY2gudjEuQ2F0YWxvZ1BhZ2USPwoJR2V0Um91dGVzEh0uc3VucmVhY2gudjEuR2V0Um91dGVzUmVxdWVzdBoTLnN1bnJlYWNoLnYxLlJvdXRlcxJSChBJc3N1ZVBsYXllclRva2VuEiQuc3VucmVhY2gudjEuSXNzdWVQbGF5ZXJUb2tlblJlcXVlc3QaGC5zdW5yZWFjaC52MS5QbGF5ZXJUb2tlbkI4WjZnaXRodWIuY29tL3N1bHZhbmUvc3VucmVhY2gvYXBpL3N1bnJlYWNoL3YxO3N1bnJlYWNodjFiBnByb3RvMw", [file_sunreach_v1_controls, file_sunreach_v1_read, file_sunreach_v1_state, file_sunreach_v1_write]);
 
 /**
  * BatchRequest has parallel lists: write_ids[i] is the client's ID for writes[i].
@@ -320,6 +320,179 @@ export const PlayerTokenSchema: GenMessage<PlayerToken> = /*@__PURE__*/
   messageDesc(file_sunreach_v1_economy_service, 8);
 
 /**
+ * ListAssetsRequest reads one page of the catalog.
+ *
+ * @generated from message sunreach.v1.ListAssetsRequest
+ */
+export type ListAssetsRequest = Message<"sunreach.v1.ListAssetsRequest"> & {
+  /**
+   * The default and the limit are 1000.
+   *
+   * @generated from field: uint32 page_size = 1;
+   */
+  pageSize: number;
+
+  /**
+   * @generated from field: string page_token = 2;
+   */
+  pageToken: string;
+};
+
+/**
+ * Describes the message sunreach.v1.ListAssetsRequest.
+ * Use `create(ListAssetsRequestSchema)` to create a new message.
+ */
+export const ListAssetsRequestSchema: GenMessage<ListAssetsRequest> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_economy_service, 9);
+
+/**
+ * CatalogPage is a part of the catalog.
+ *
+ * @generated from message sunreach.v1.CatalogPage
+ */
+export type CatalogPage = Message<"sunreach.v1.CatalogPage"> & {
+  /**
+   * In ascending order of id.
+   *
+   * @generated from field: repeated sunreach.v1.CatalogAsset assets = 1;
+   */
+  assets: CatalogAsset[];
+
+  /**
+   * @generated from field: string next_page_token = 2;
+   */
+  nextPageToken: string;
+
+  /**
+   * @generated from field: sunreach.v1.CatalogRules rules = 3;
+   */
+  rules?: CatalogRules | undefined;
+
+  /**
+   * Rises with every update. If two pages differ in it, read the catalog again.
+   *
+   * @generated from field: uint64 revision = 4;
+   */
+  revision: bigint;
+
+  /**
+   * The region that orders the updates has not answered, so there may be a later revision.
+   *
+   * @generated from field: bool stale = 5;
+   */
+  stale: boolean;
+};
+
+/**
+ * Describes the message sunreach.v1.CatalogPage.
+ * Use `create(CatalogPageSchema)` to create a new message.
+ */
+export const CatalogPageSchema: GenMessage<CatalogPage> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_economy_service, 10);
+
+/**
+ * CatalogAsset is a currency or an item type.
+ *
+ * @generated from message sunreach.v1.CatalogAsset
+ */
+export type CatalogAsset = Message<"sunreach.v1.CatalogAsset"> & {
+  /**
+   * @generated from field: uint32 id = 1;
+   */
+  id: number;
+
+  /**
+   * @generated from field: string name = 2;
+   */
+  name: string;
+
+  /**
+   * "currency", "stackable" or "unique".
+   *
+   * @generated from field: string kind = 3;
+   */
+  kind: string;
+
+  /**
+   * @generated from field: string display_name = 4;
+   */
+  displayName: string;
+
+  /**
+   * @generated from field: string category = 5;
+   */
+  category: string;
+
+  /**
+   * @generated from field: bool soulbound = 6;
+   */
+  soulbound: boolean;
+
+  /**
+   * @generated from field: int64 balance_limit = 7;
+   */
+  balanceLimit: bigint;
+};
+
+/**
+ * Describes the message sunreach.v1.CatalogAsset.
+ * Use `create(CatalogAssetSchema)` to create a new message.
+ */
+export const CatalogAssetSchema: GenMessage<CatalogAsset> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_economy_service, 11);
+
+/**
+ * CatalogRules are the settings that do not belong to one asset.
+ *
+ * @generated from message sunreach.v1.CatalogRules
+ */
+export type CatalogRules = Message<"sunreach.v1.CatalogRules"> & {
+  /**
+   * @generated from field: uint32 listing_deposit_basis_points = 1;
+   */
+  listingDepositBasisPoints: number;
+
+  /**
+   * @generated from field: uint32 sale_fee_basis_points = 2;
+   */
+  saleFeeBasisPoints: number;
+
+  /**
+   * @generated from field: int64 max_listing_duration_ms = 3;
+   */
+  maxListingDurationMs: bigint;
+
+  /**
+   * @generated from field: int64 inventory_capacity_slots = 4;
+   */
+  inventoryCapacitySlots: bigint;
+
+  /**
+   * @generated from field: int64 ledger_retention_ms = 5;
+   */
+  ledgerRetentionMs: bigint;
+
+  /**
+   * Zero means no limit.
+   *
+   * @generated from field: int64 ledger_bytes_per_shard = 6;
+   */
+  ledgerBytesPerShard: bigint;
+
+  /**
+   * @generated from field: int64 idempotency_key_retention_ms = 7;
+   */
+  idempotencyKeyRetentionMs: bigint;
+};
+
+/**
+ * Describes the message sunreach.v1.CatalogRules.
+ * Use `create(CatalogRulesSchema)` to create a new message.
+ */
+export const CatalogRulesSchema: GenMessage<CatalogRules> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_economy_service, 12);
+
+/**
  * EconomyService is the API of game servers and players' clients. Any node
  * accepts any request.
  *
@@ -476,6 +649,16 @@ export const EconomyService: GenService<{
     methodKind: "unary";
     input: typeof ListOperatorActionsRequestSchema;
     output: typeof OperatorActionPageSchema;
+  },
+  /**
+   * ListAssets returns the catalog's rules and one page of its assets.
+   *
+   * @generated from rpc sunreach.v1.EconomyService.ListAssets
+   */
+  listAssets: {
+    methodKind: "unary";
+    input: typeof ListAssetsRequestSchema;
+    output: typeof CatalogPageSchema;
   },
   /**
    * GetRoutes returns what a client needs to send requests straight to leaders.

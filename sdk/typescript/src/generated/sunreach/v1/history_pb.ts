@@ -444,7 +444,6 @@ export type LedgerBatch = Message<"sunreach.v1.LedgerBatch"> & {
   /**
    * True on the last batch of a complete export, and false on every other batch.
    * A stream that ends after false was cut short: resume it from the cursor.
-   * A node of version 1 omits the field.
    *
    * @generated from field: optional bool is_last = 4;
    */
@@ -626,42 +625,42 @@ export type ShardLedger = Message<"sunreach.v1.ShardLedger"> & {
   prunedTotals: Uint8Array;
 
   /**
-   * From cluster version 3: timestamp minus the time of the shard's cell in that entry.
+   * timestamp minus the time of the shard's cell in that entry.
    *
    * @generated from field: int64 timestamp_lead = 11;
    */
   timestampLead: bigint;
 
   /**
-   * From cluster version 3: no pruned entry has a later timestamp.
+   * No pruned entry has a later timestamp.
    *
    * @generated from field: int64 pruned_timestamp = 12;
    */
   prunedTimestamp: bigint;
 
   /**
-   * From cluster version 3: the first and the end of each range of sequence numbers that a restore has skipped.
+   * The first and the end of each range of sequence numbers that a restore has skipped.
    *
    * @generated from field: repeated uint64 gap_bounds = 13;
    */
   gapBounds: bigint[];
 
   /**
-   * From cluster version 3: the time of the shard's cell before and after each of its steps forward, oldest first.
+   * The time of the shard's cell before and after each of its steps forward, oldest first.
    *
    * @generated from field: repeated int64 clock_step_bounds = 14;
    */
   clockStepBounds: bigint[];
 
   /**
-   * From cluster version 3: the revision of the shard's catalog.
+   * The revision of the shard's catalog.
    *
    * @generated from field: uint64 catalog_revision = 350;
    */
   catalogRevision: bigint;
 
   /**
-   * From cluster version 3: the microseconds from the last applied log entry to the read, without steps of the cell's time.
+   * The microseconds from the last applied log entry to the read, without steps of the cell's time.
    *
    * @generated from field: int64 entry_age = 15;
    */
