@@ -2,6 +2,7 @@
 BUF := go tool -modfile=$(CURDIR)/tools/generate/go.mod buf
 GOLANGCI_LINT := go tool -modfile=$(CURDIR)/tools/lint/go.mod golangci-lint run --allow-parallel-runners
 PACKAGES ?= ./...
+OTHER_MODULES := tools/generate experiments/lossy-link/candidates
 GENERATED_SDK_DIRECTORIES := sdk/csharp/src/Generated sdk/typescript/src/generated
 VERSION ?=
 BUILD := CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/sulvane/sunreach/internal/process/version.release=$(VERSION)"
@@ -66,7 +67,7 @@ lint: lint-go lint-api lint-generated
 lint-go:
 	go vet $(PACKAGES)
 	$(GOLANGCI_LINT) $(PACKAGES)
-	cd tools/generate && go vet ./... && $(GOLANGCI_LINT) ./...
+	for module in $(OTHER_MODULES); do (cd $$module && go vet ./... && $(GOLANGCI_LINT) ./...) || exit 1; done
 
 lint-api:
 	cd api && $(BUF) lint && $(BUF) format --diff --exit-code

@@ -15,6 +15,7 @@ import (
 )
 
 func TestOutbidRefundArrivesAfterPartition(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		otherBidder, auction := s.createPlayer(1, 2000), s.requireAuction(time.Hour)
 		s.requireBid(s.receiver, auction, 50)
@@ -28,6 +29,7 @@ func TestOutbidRefundArrivesAfterPartition(t *testing.T) {
 }
 
 func TestBidSurvivesPowerLossOfAllReplicas(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		s.requireBid(s.receiver, s.requireAuction(4*time.Second), 100)
 		s.restartAllAfterPowerLoss()
@@ -38,6 +40,7 @@ func TestBidSurvivesPowerLossOfAllReplicas(t *testing.T) {
 }
 
 func TestRedeliveryAfterCrashCreditsOnce(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		// The credit arrives, but no acknowledgement comes back from another cell.
 		// The request must enter at the cell of the sender, which hears no other node.
@@ -55,6 +58,7 @@ func TestRedeliveryAfterCrashCreditsOnce(t *testing.T) {
 }
 
 func TestNoCreditWithoutDurableDebit(t *testing.T) {
+	t.Parallel()
 	for name, isMoving := range map[string]bool{"in place": false, "during a move": true} {
 		t.Run(name, func(t *testing.T) {
 			runCase(t, func(s *script) {
@@ -81,6 +85,7 @@ func TestNoCreditWithoutDurableDebit(t *testing.T) {
 }
 
 func TestAcknowledgedWriteSurvivesItsMajority(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		cell := s.getCell()
 		healLag := s.isolateNode(cell[2])
@@ -96,6 +101,7 @@ func TestAcknowledgedWriteSurvivesItsMajority(t *testing.T) {
 }
 
 func TestDamagedDiskAndLaggingPeerElectNoLeader(t *testing.T) {
+	t.Parallel()
 	for name, damage := range map[string]func(s *script, target *machine, oldDisk disk){
 		"empty disk":  func(_ *script, target *machine, oldDisk disk) { target.disk = newDisk(oldDisk.world) },
 		"old disk":    func(_ *script, target *machine, oldDisk disk) { target.disk = oldDisk },
@@ -122,6 +128,7 @@ func TestDamagedDiskAndLaggingPeerElectNoLeader(t *testing.T) {
 }
 
 func TestReplicasAgreeAfterRepeatedKills(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		cell := s.getCell()
 		for index := range 100 {
@@ -137,6 +144,7 @@ func TestReplicasAgreeAfterRepeatedKills(t *testing.T) {
 }
 
 func TestResumedLeaderServesNoStaleRead(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		leader := s.getCell()[0]
 		// This read leaves heartbeat responses waiting for the paused leader.
@@ -160,6 +168,7 @@ func TestResumedLeaderServesNoStaleRead(t *testing.T) {
 }
 
 func TestBacklogDrainsOnceWhileReceiverFails(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		heal := s.cutRegions()
 		for range 200 {
@@ -177,6 +186,7 @@ func TestBacklogDrainsOnceWhileReceiverFails(t *testing.T) {
 }
 
 func TestConcurrentBuyersGetOneSale(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		listingID := s.requireWrite(s.sender, `create_listing{item{asset:"ore" quantity:1} currency:"gold" unit_price:100 duration_ms:60000}`).Id
 		for range 100 {
@@ -190,6 +200,7 @@ func TestConcurrentBuyersGetOneSale(t *testing.T) {
 }
 
 func TestIsolatedRegionRefusesRemoteWritesAndServesItsOwn(t *testing.T) {
+	t.Parallel()
 	for name, isOneWay := range map[string]bool{"both ways": false, "one way": true} {
 		t.Run(name, func(t *testing.T) {
 			runCase(t, func(s *script) {
@@ -216,6 +227,7 @@ func TestIsolatedRegionRefusesRemoteWritesAndServesItsOwn(t *testing.T) {
 
 // The transport replaces a silent connection only after four unanswered frames.
 func TestCutLeavesNoConnectionIdle(t *testing.T) {
+	t.Parallel()
 	const variantWithoutGateways = 0
 	reportFailures(t, runCaseVariant(variantWithoutGateways, func(s *script) {
 		heal := s.cutRegions()
@@ -239,6 +251,7 @@ func TestCutLeavesNoConnectionIdle(t *testing.T) {
 // An error promises that the attempt was not executed. A node that has forwarded
 // a write twice cannot promise that for the copy that a paused leader still holds.
 func TestErrorIsNotReportedWhileAnotherCopyMayExecute(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		cell := s.getCell()
 		resume := s.pauseNode(cell[0])

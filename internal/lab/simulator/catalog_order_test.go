@@ -49,6 +49,7 @@ const (
 )
 
 func TestTransferIsNotJudgedByAnOlderCatalogThanItsSources(t *testing.T) {
+	t.Parallel()
 	runThreeRegionCase(t, func(s *script, first, _, destination []*machine) {
 		s.requireWrite(s.sender, mintWoodText)
 		s.setWoodBinding(true)
@@ -62,6 +63,7 @@ func TestTransferIsNotJudgedByAnOlderCatalogThanItsSources(t *testing.T) {
 }
 
 func TestTransfersThatAreRepeatedAfterABindingReturn(t *testing.T) {
+	t.Parallel()
 	runThreeRegionCase(t, func(s *script, first, source, destination []*machine) {
 		s.requireWrite(s.sender, mintWoodText)
 		healFirst, healSource := s.network.cutLinks(first, destination, false), s.network.cutLinks(source, destination, false)
@@ -83,6 +85,7 @@ func TestTransfersThatAreRepeatedAfterABindingReturn(t *testing.T) {
 
 // The market lane between the first shards of two regions carries the catalog updates, so it cannot wait for them.
 func TestUnpaidOfferBetweenFirstShardsReturnsAfterABinding(t *testing.T) {
+	t.Parallel()
 	runThreeRegionCase(t, func(s *script, first, _, destination []*machine) {
 		giver, recipient := s.createPlayer(0, 2000), s.createPlayer(topology.NewShardID(2, 0), 3000)
 		s.requireWrite(giver, mintWoodText)

@@ -52,6 +52,7 @@ func (s *script) startPeriodicTransfers(duration time.Duration) {
 // At no time do two nodes of the cell have a wrong clock. The first node's last
 // sample stays in the median for as long as that node is down.
 func TestClockOfStoppedNodeDoesNotCountTowardsMedian(t *testing.T) {
+	t.Parallel()
 	reportFailures(t, runCaseVariant(2, func(s *script) {
 		s.setDefaultLedgerRetention()
 		cell := s.getCell()
@@ -71,6 +72,7 @@ func TestClockOfStoppedNodeDoesNotCountTowardsMedian(t *testing.T) {
 
 // One time server gives one cell a wrong date for two seconds.
 func TestWorldRecoversFromTransientClockJumpOfOneCell(t *testing.T) {
+	t.Parallel()
 	reportFailures(t, runCaseVariant(2, func(s *script) {
 		s.setDefaultLedgerRetention()
 		cell := s.getCell()
@@ -123,6 +125,7 @@ func (s *script) acceptClocks() {
 }
 
 func TestRestartsInTurnDoNotAcceptHeldClockStep(t *testing.T) {
+	t.Parallel()
 	reportFailures(t, runCaseVariant(2, func(s *script) {
 		s.setDefaultLedgerRetention()
 		cell := s.getCell()
@@ -140,6 +143,7 @@ func TestRestartsInTurnDoNotAcceptHeldClockStep(t *testing.T) {
 }
 
 func TestFastRegionDoesNotMoveAnotherRegionsDeadlines(t *testing.T) {
+	t.Parallel()
 	reportFailures(t, runCaseVariant(2, func(s *script) {
 		const duration = 10 * time.Second
 		closesAt := s.now + duration
@@ -158,6 +162,7 @@ func TestFastRegionDoesNotMoveAnotherRegionsDeadlines(t *testing.T) {
 
 // A cell that starts with a wrong date, and that no two regions outvote, cannot tell it from a month of downtime.
 func TestCellThatStartsWithWrongDateDeletesNothing(t *testing.T) {
+	t.Parallel()
 	for _, isIsolated := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_isolated=", isIsolated), func(t *testing.T) { checkWrongDateDeletesNothing(t, isIsolated) })
 	}
@@ -195,6 +200,7 @@ func checkWrongDateDeletesNothing(t *testing.T, isIsolated bool) {
 
 // Each restarted node sends its wrong wall clock until it has heard its peers.
 func TestFirstSamplesOfRestartedNodesFormNoMajority(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		followers := s.getCell()[1:]
 		for index := range 20 {
@@ -212,6 +218,7 @@ func TestFirstSamplesOfRestartedNodesFormNoMajority(t *testing.T) {
 // At no time do two nodes have a wrong wall clock. The correction of the first is a step,
 // and holding it would leave a second vote for the next node's wrong time.
 func TestCorrectedClockFormsNoMajorityWithNextWrongClock(t *testing.T) {
+	t.Parallel()
 	// The short delay tests the peers' samples from before the correction.
 	for _, delay := range []time.Duration{60 * time.Millisecond, 3 * time.Second} {
 		t.Run(delay.String(), func(t *testing.T) {
@@ -237,6 +244,7 @@ func TestCorrectedClockFormsNoMajorityWithNextWrongClock(t *testing.T) {
 }
 
 func TestTimersRunAfterCellClockStepsBack(t *testing.T) {
+	t.Parallel()
 	reportFailures(t, runCaseVariant(2, func(s *script) {
 		region := s.machines[6:]
 		s.restartWithClocks(region, time.Minute)
@@ -267,6 +275,7 @@ func (s *script) requireClockSteps(expected ...time.Duration) {
 }
 
 func TestLedgerRecordsClockStepsButNoDowntime(t *testing.T) {
+	t.Parallel()
 	reportFailures(t, runCaseVariant(2, func(s *script) {
 		const step = 20 * time.Second
 		cell := s.getCell()
@@ -297,6 +306,7 @@ func TestLedgerRecordsClockStepsButNoDowntime(t *testing.T) {
 }
 
 func TestNodeThatStartsWithSlowClockRecordsNoClockStep(t *testing.T) {
+	t.Parallel()
 	for slowIndex := range 3 {
 		reportFailures(t, runCaseVariant(2, func(s *script) {
 			cell := s.getCell()
@@ -315,6 +325,7 @@ func TestNodeThatStartsWithSlowClockRecordsNoClockStep(t *testing.T) {
 }
 
 func TestCellWhoseClocksDisagreeRecordsTheirCorrection(t *testing.T) {
+	t.Parallel()
 	reportFailures(t, runCaseVariant(2, func(s *script) {
 		cell := s.getCell()
 		for index, member := range cell {
@@ -338,6 +349,7 @@ func TestCellWhoseClocksDisagreeRecordsTheirCorrection(t *testing.T) {
 
 // The first node hears a majority that includes a slow clock, then only that clock, and then every node.
 func TestMajorityThatIsLostDuringTheStartRecordsNoClockStep(t *testing.T) {
+	t.Parallel()
 	getRegions := func(source) []topology.RegionSpecification { return []topology.RegionSpecification{newRegion(0, 5, 5)} }
 	reportFailures(t, runScript(Options{}, getRegions, func(world *simulation) {
 		s := &script{faultInjector: newFaultInjector(world), requests: &workload{simulation: world}}

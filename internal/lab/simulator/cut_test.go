@@ -25,6 +25,7 @@ func (s *script) captureAtLeader(shard topology.ShardID, cut hlc.Timestamp, done
 // The receiver's clock is ahead, so by the sender's clock the acknowledgement precedes the credit.
 // A cut between those two timestamps would have the transfer in neither shard.
 func TestNoCutSeparatesACreditFromItsAcknowledgement(t *testing.T) {
+	t.Parallel()
 	const receiverClockLead, transferCount = 3 * time.Second, 20
 	reportFailures(t, runCaseVariant(0, func(s *script) {
 		// This variant has no gateways, so an acknowledgement does not wait for a ping, which has a timestamp too.
@@ -57,6 +58,7 @@ func TestNoCutSeparatesACreditFromItsAcknowledgement(t *testing.T) {
 }
 
 func TestShardThatIsPastTheCutIsNotCaptured(t *testing.T) {
+	t.Parallel()
 	reportFailures(t, runCaseVariant(2, func(s *script) {
 		debitedAt := hlc.Timestamp(s.requireWrite(s.sender, transferFormat, s.receiver, 100).GetTimestamp())
 		var errs []error

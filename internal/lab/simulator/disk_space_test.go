@@ -9,6 +9,7 @@ import (
 )
 
 func TestCellWithNearlyFullDisksServesOnlyReadsRetriesAndOperators(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		cell, recorded := s.getCell(), s.newRequest(s.sender, transferFormat, s.receiver, 1)
 		s.requireOutcome(s.beginAttempt(write{request: recorded}), outcomeOK, "")
@@ -28,6 +29,7 @@ func TestCellWithNearlyFullDisksServesOnlyReadsRetriesAndOperators(t *testing.T)
 }
 
 func TestLeaderWithSpaceDoesNotFillTheDisksThatItsQuorumNeeds(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		cell := s.getCell()
 		followers := cell[1:]
@@ -55,6 +57,7 @@ func TestLeaderWithSpaceDoesNotFillTheDisksThatItsQuorumNeeds(t *testing.T) {
 }
 
 func TestNodeWithNearlyFullDiskGivesUpItsShards(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		leader := s.getCell()[0]
 		leader.isDiskNearlyFull = true
@@ -66,6 +69,7 @@ func TestNodeWithNearlyFullDiskGivesUpItsShards(t *testing.T) {
 
 // The command line records a key under account 0 before a switch, so that a retry of the switch has a witness.
 func TestCellWithNearlyFullDisksAbandonsAnOperatorsKey(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		for _, member := range s.machines {
 			member.isDiskNearlyFull = true

@@ -9,6 +9,7 @@ import (
 
 // The entrant's region is cut off, and the creator's leader is killed, when the entries close.
 func TestDrawWaitsForACutRegionAcrossAFailover(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		remote := s.createPlayer(topology.NewShardID(1, 0), 2000)
 		id := s.requireWrite(s.sender, `create_drop{item:"mount" currency:"gold" price:100 stock_count:1 mode:DROP_MODE_DRAW entry_duration_ms:5000}`).Id

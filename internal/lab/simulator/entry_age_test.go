@@ -9,6 +9,7 @@ import (
 )
 
 func TestEntryAgeCountsADiskStallButNoClockStep(t *testing.T) {
+	t.Parallel()
 	for _, step := range []time.Duration{0, 20 * time.Second} {
 		reportFailures(t, runCaseVariant(2, func(s *script) {
 			s.runFor(5 * time.Second)

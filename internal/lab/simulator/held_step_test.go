@@ -18,6 +18,7 @@ func (s *script) newDatedTransfer(keyOffset time.Duration) *sunreachv1.WriteRequ
 
 // To the nodes, a step of all clocks is the same whether it is right or wrong.
 func TestKeyDatedByAHeldStepIsRefusedUntilTheStepIsAccepted(t *testing.T) {
+	t.Parallel()
 	const step = time.Hour
 	runDateCases(t, allVersions, func(_ *testing.T, s *script) {
 		s.cellClockLead = step

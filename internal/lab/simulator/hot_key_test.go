@@ -63,6 +63,7 @@ func (s *script) sendTransfers(senders []string, bystander string, hotCount int,
 }
 
 func TestStatusListsHotRecipientButNotItsSenders(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		const senderCount, hotCount = 23, 2
 		senders := s.createSenders(senderCount)
@@ -84,6 +85,7 @@ func TestStatusListsHotRecipientButNotItsSenders(t *testing.T) {
 }
 
 func TestTransfersToHotRecipientAreShedOnlyWhileItsShardIsCongested(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		// 48,000/s exceeds the 30,000/s that each of the region's two shards guarantees.
 		const senderCount, hotCount, durationMilliseconds = 101, 48, 800
@@ -109,6 +111,7 @@ func TestTransfersToHotRecipientAreShedOnlyWhileItsShardIsCongested(t *testing.T
 }
 
 func TestTransfersToHotRecipientAreQueuedDuringCut(t *testing.T) {
+	t.Parallel()
 	reportFailures(t, runCaseVariant(twoRegionsVariant, func(s *script) {
 		// 48,000/s exceeds the 30,000/s that each of the region's two shards guarantees.
 		const senderCount, hotCount, durationMilliseconds = 101, 48, 800
@@ -123,6 +126,7 @@ func TestTransfersToHotRecipientAreQueuedDuringCut(t *testing.T) {
 }
 
 func TestShedBidsAcrossCutNameTheUnreachableRegion(t *testing.T) {
+	t.Parallel()
 	reportFailures(t, runCaseVariant(twoRegionsVariant, func(s *script) {
 		const bidsPerMillisecond, durationMilliseconds = 48, 800
 		const auctionFormat = `create_listing{item{asset:"ore" quantity:1} currency:"gold" auction{starting_bid:10} duration_ms:3600000}`

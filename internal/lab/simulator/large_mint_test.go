@@ -7,6 +7,7 @@ import (
 )
 
 func TestOneEntryHasFewLargeMints(t *testing.T) {
+	t.Parallel()
 	reportFailures(t, runCaseVariant(0, func(s *script) {
 		var getResponses []func() *sunreachv1.WriteResponse
 		for range 24 {

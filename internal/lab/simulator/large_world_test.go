@@ -91,6 +91,7 @@ func (w *largeWorld) runTrading(duration time.Duration) {
 
 // With -v it prints the frames that a node sends, for journal/large-worlds.md.
 func TestPeerCountFollowsTheOwnRegion(t *testing.T) {
+	t.Parallel()
 	const regionCount, duration = 5, 2 * time.Second
 	runLargeWorld(t, regionCount, *regionNodeCount, func(w *largeWorld) {
 		// The first byte of a live frame is the kind of its first record.
@@ -126,6 +127,7 @@ func TestPeerCountFollowsTheOwnRegion(t *testing.T) {
 }
 
 func TestIdleNodeKeepsItsRegionConnected(t *testing.T) {
+	t.Parallel()
 	runLargeWorld(t, 1, 27, func(w *largeWorld) {
 		recipients := map[*machine]bool{}
 		w.network.onFrame = func(from, to *machine, _ transport.Class, _ []byte) {
@@ -141,6 +143,7 @@ func TestIdleNodeKeepsItsRegionConnected(t *testing.T) {
 
 // Simulated round trips between regions are at most 280 ms.
 func TestPurchaseThroughGatewaySurvivesFailures(t *testing.T) {
+	t.Parallel()
 	buyer, seller := topology.NewShardID(0, 0), topology.NewShardID(1, 20)
 	for name, failure := range map[string]struct {
 		inject     func(w *largeWorld, gateway, leader *machine) (heal func())

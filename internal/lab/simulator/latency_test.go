@@ -61,6 +61,7 @@ func (s *script) sendWrites(interval, duration time.Duration, actor, format stri
 }
 
 func TestCellWithoutOneMachineHidesAShortStallOfAFollower(t *testing.T) {
+	t.Parallel()
 	runLatencyCase(t, replication.Tuning{}, func(s *script) {
 		cell := s.getCell()
 		measureStall := func() time.Duration {
@@ -82,6 +83,7 @@ func TestCellWithoutOneMachineHidesAShortStallOfAFollower(t *testing.T) {
 }
 
 func TestCatchUpOfAPausedNodeLeavesItsPeersHealthy(t *testing.T) {
+	t.Parallel()
 	// The log is not retained, so the paused node needs a snapshot.
 	tuning := replication.Tuning{CheckpointInterval: 200 * time.Millisecond, RetainedLogBytes: 1, ArchivedLogBytes: 1}
 	runLatencyCase(t, tuning, func(s *script) {
@@ -117,6 +119,7 @@ func (n *network) limitBandwidthToRegion(region topology.RegionID, bytesPerSecon
 }
 
 func TestDrainOverASlowLinkDoesNotDelayRemoteBuys(t *testing.T) {
+	t.Parallel()
 	runLatencyCase(t, replication.Tuning{}, func(s *script) {
 		s.requireWrite(s.sender, `mint{reason:"seed" amounts{asset:"gold" quantity:10000}}`)
 		buyer := s.createPlayer(1, 0)

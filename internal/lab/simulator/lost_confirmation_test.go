@@ -9,6 +9,7 @@ import (
 
 // The slow node has the median of three clocks of five, and then only its own.
 func TestEstimatedTimeDoesNotGoBackWhenItsMajorityIsLost(t *testing.T) {
+	t.Parallel()
 	getRegions := func(source) []topology.RegionSpecification { return []topology.RegionSpecification{newRegion(0, 5, 5)} }
 	reportFailures(t, runScript(Options{}, getRegions, func(world *simulation) {
 		s := &script{faultInjector: newFaultInjector(world), requests: &workload{simulation: world}}

@@ -157,12 +157,14 @@ func (s *script) checkWriteRefused() error {
 }
 
 func TestIdleShardOnOldDisksHalts(t *testing.T) {
+	t.Parallel()
 	runRollbackCases(t, versionsWithReceipts, func(t *testing.T, c rollbackCase) {
 		c.runUntilHalted(t, 3, func(s *script) { s.loseThreeTransfers(func() {}) })
 	})
 }
 
 func TestShardOnOldDisksHaltsBeforeItServes(t *testing.T) {
+	t.Parallel()
 	runRollbackCases(t, versionsWithReceipts, func(t *testing.T, c rollbackCase) {
 		c.runUntilHalted(t, 3, func(s *script) {
 			s.loseThreeTransfers(func() {})
@@ -182,6 +184,7 @@ func TestShardOnOldDisksHaltsBeforeItServes(t *testing.T) {
 // Only the checksum shows the loss, and the receiver must not apply the fourth and fifth transfer.
 // The cell is cut off from its own region, so its transfers take the same lane as before.
 func TestShardOnOldDisksHaltsAfterPassingItsSequenceAgain(t *testing.T) {
+	t.Parallel()
 	for _, version := range versionsWithReceipts {
 		t.Run(fmt.Sprint("version=", version), func(t *testing.T) {
 			newRollbackCase(allGatewaysSeed, version, newRegion(0, 6, 2)).runUntilHalted(t, 3, func(s *script) {
@@ -199,6 +202,7 @@ func TestShardOnOldDisksHaltsAfterPassingItsSequenceAgain(t *testing.T) {
 
 // The shard serves during the cut. Those transfers take the backlog lane, whose checksum shows no loss.
 func TestIsolatedShardOnOldDisksIsCreditedNothing(t *testing.T) {
+	t.Parallel()
 	runRollbackCases(t, versionsWithReceipts, func(t *testing.T, c rollbackCase) {
 		c.runUntilHalted(t, 3, func(s *script) {
 			var heal func()
@@ -218,6 +222,7 @@ func TestIsolatedShardOnOldDisksIsCreditedNothing(t *testing.T) {
 
 // The second shard of the cell has lost nothing, but what it sends comes from the forked one.
 func TestForkedValueDoesNotLeaveThroughIdleShard(t *testing.T) {
+	t.Parallel()
 	runRollbackCases(t, versionsWithMarks, func(t *testing.T, c rollbackCase) {
 		c.runUntilHalted(t, 3, func(s *script) {
 			var heal func()
@@ -233,6 +238,7 @@ func TestForkedValueDoesNotLeaveThroughIdleShard(t *testing.T) {
 
 // The lost transfer went to a region that stays unreachable, and the same gold then goes to a third.
 func TestThirdRegionDoesNotCreditSpentValue(t *testing.T) {
+	t.Parallel()
 	newRollbackCase(directSeed, format.Latest, newRegion(0, 3, 1), newRegion(1, 3, 1), newRegion(2, 3, 1)).runUntilHalted(t, 0, func(s *script) {
 		firstRecipient := s.createPlayer(topology.NewShardID(1, 0), 2000)
 		s.loseWrites(func() {
@@ -245,6 +251,7 @@ func TestThirdRegionDoesNotCreditSpentValue(t *testing.T) {
 }
 
 func TestShardWithoutMessagesOnOldDisksHalts(t *testing.T) {
+	t.Parallel()
 	runRollbackCases(t, versionsWithMarks, func(t *testing.T, c rollbackCase) {
 		c.runUntilHalted(t, 0, func(s *script) {
 			s.loseMint(func() {})
@@ -255,6 +262,7 @@ func TestShardWithoutMessagesOnOldDisksHalts(t *testing.T) {
 
 // Only the receiver's cell knows of the loss: the transfer follows a mark, and the next one is not due.
 func TestEveryCellOfLargeRegionIsAsked(t *testing.T) {
+	t.Parallel()
 	newRollbackCase(gatewaySeed, format.Latest, newRegion(0, 3, 1), newRegion(1, 24, 8)).runUntilHalted(t, 1, func(s *script) {
 		s.runFor(3 * time.Second)
 		s.requireWrite(s.sender, mintGoldFormat)
@@ -267,6 +275,7 @@ func TestEveryCellOfLargeRegionIsAsked(t *testing.T) {
 }
 
 func TestIsolatedRegionServesAfterRestartOnItsCurrentDisks(t *testing.T) {
+	t.Parallel()
 	reportFailures(t, runCaseVariant(2, func(s *script) {
 		heal := s.cutRegions()
 		s.restartAllAfterPowerLoss()
@@ -278,6 +287,7 @@ func TestIsolatedRegionServesAfterRestartOnItsCurrentDisks(t *testing.T) {
 }
 
 func TestRestartedRegionsExchangeMessagesWhileACellIsDown(t *testing.T) {
+	t.Parallel()
 	reportFailures(t, runCaseVariant(2, func(s *script) {
 		s.restartAllAfterPowerLoss()
 		for _, member := range s.machines[3:6] {
@@ -292,6 +302,7 @@ func TestRestartedRegionsExchangeMessagesWhileACellIsDown(t *testing.T) {
 
 // The old disks have applied and acknowledged nothing, so no receipt contradicts the latest ones.
 func TestLatestDisksServeAgainAfterStartOnOldDisks(t *testing.T) {
+	t.Parallel()
 	reportFailures(t, runCaseVariant(2, func(s *script) {
 		var latestDisks []disk
 		s.loseThreeTransfers(func() {
@@ -306,6 +317,7 @@ func TestLatestDisksServeAgainAfterStartOnOldDisks(t *testing.T) {
 
 // An isolated cell cannot tell old disks from a power loss, after which it must serve.
 func TestIsolatedShardOnOldDisksRefusesWrites(t *testing.T) {
+	t.Parallel()
 	newRollbackCase(directSeed, format.Latest, newRegion(0, 3, 1), newRegion(1, 3, 1)).runWithoutAudit(t, func(s *script) {
 		s.loseThreeTransfers(func() { s.isolateFirstCell() })
 		expectedfailure.Require(t, "K2", s.checkWriteRefused())

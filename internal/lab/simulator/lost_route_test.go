@@ -22,6 +22,7 @@ func (s *script) requireLostRoute(from, to *machine) {
 }
 
 func TestLostRouteBetweenTwoNodesIsBypassedAndReported(t *testing.T) {
+	t.Parallel()
 	for _, isOneWay := range []bool{false, true} {
 		t.Run(fmt.Sprint("one way ", isOneWay), func(t *testing.T) {
 			t.Parallel()
@@ -56,6 +57,7 @@ func TestLostRouteBetweenTwoNodesIsBypassedAndReported(t *testing.T) {
 }
 
 func TestLostRouteWithoutTrafficIsReported(t *testing.T) {
+	t.Parallel()
 	runSlowNodeCase(t, func(s *script) {
 		s.network.cutLinks(s.machines[:1], s.machines[3:4], false)
 		s.runFor(45 * time.Second)
@@ -64,6 +66,7 @@ func TestLostRouteWithoutTrafficIsReported(t *testing.T) {
 }
 
 func TestSenderLeavesAGatewayWhoseCellIsDown(t *testing.T) {
+	t.Parallel()
 	runLargeWorld(t, 2, 12, func(w *largeWorld) {
 		// The survivor of a cell is the gateway of one node of the other region.
 		cell := w.world.FindShardCell(topology.NewShardID(1, 0))
@@ -86,6 +89,7 @@ func TestSenderLeavesAGatewayWhoseCellIsDown(t *testing.T) {
 }
 
 func TestSenderLeavesAGatewayWhoseCellHasLostItsRegion(t *testing.T) {
+	t.Parallel()
 	runLargeWorld(t, 2, 12, func(w *largeWorld) {
 		senders, lostCell, others := w.machines[:12], w.machines[12:15], w.machines[15:]
 		heal := w.network.cutLinks(lostCell, others, false)
@@ -103,6 +107,7 @@ func TestSenderLeavesAGatewayWhoseCellHasLostItsRegion(t *testing.T) {
 }
 
 func TestMessagesTakeADetourAndABypassTogether(t *testing.T) {
+	t.Parallel()
 	for _, isRestarted := range []bool{false, true} {
 		t.Run(fmt.Sprint("restarted ", isRestarted), func(t *testing.T) {
 			t.Parallel()

@@ -38,6 +38,7 @@ func (s *script) startDatedWrite(entry *machine, request *sunreachv1.WriteReques
 
 // The buyer's cell has the true time, and is 40 to 140 ms from the receiving node. A buy counts from its arrival there.
 func TestOpeningDoesNotDependOnClocksOfReceivingRegion(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		clockOffset, sinceOpening time.Duration
 		expectedCode              string
@@ -107,6 +108,7 @@ func (s *script) startLaggingNode(lag time.Duration) (entry, lagging *machine) {
 }
 
 func TestLaggingLeaderRejectsNothingAfterOpening(t *testing.T) {
+	t.Parallel()
 	for _, announcementLead := range []time.Duration{0, 2 * time.Second} {
 		reportFailures(t, runCaseVariant(0, func(s *script) {
 			entry, lagging := s.startLaggingNode(450 * time.Millisecond)
@@ -142,6 +144,7 @@ func TestLaggingLeaderRejectsNothingAfterOpening(t *testing.T) {
 }
 
 func TestLaggingLeaderAnswersAlikeForHiddenAndUnusedIDs(t *testing.T) {
+	t.Parallel()
 	reportFailures(t, runCaseVariant(0, func(s *script) {
 		s.startLaggingNode(450 * time.Millisecond)
 		announcesAt := s.getWallTime().Add(5 * time.Second)
@@ -171,6 +174,7 @@ func TestLaggingLeaderAnswersAlikeForHiddenAndUnusedIDs(t *testing.T) {
 }
 
 func TestNodeWithOnePeerDoesNotExpireTokensByItsFastClock(t *testing.T) {
+	t.Parallel()
 	getRegions := func(source) []topology.RegionSpecification { return []topology.RegionSpecification{newRegion(0, 3, 1)} }
 	reportFailures(t, runScript(Options{}, getRegions, func(world *simulation) {
 		s := &script{faultInjector: newFaultInjector(world), requests: &workload{simulation: world}}
@@ -213,6 +217,7 @@ func (s *script) buyTwiceThroughSlowRegion(interval time.Duration) error {
 }
 
 func TestBuysThroughSlowRegionKeepTheirOrder(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) { s.requireNoError(s.buyTwiceThroughSlowRegion(200 * time.Millisecond)) })
 }
 

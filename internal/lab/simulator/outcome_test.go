@@ -64,6 +64,7 @@ func (s *script) requireLatency(first *firstAttempt, lower, upper time.Duration)
 // A node that stops receiving has sent the first transfer on, as a proposal or
 // as a forwarded call. Only the second one certainly has no effect.
 func TestIsolatedNodeRefusesOnlyWritesThatItNeverSent(t *testing.T) {
+	t.Parallel()
 	for name, index := range map[string]int{"proposed": 0, "forwarded": 1} {
 		t.Run(name, func(t *testing.T) {
 			runCase(t, func(s *script) {
@@ -82,6 +83,7 @@ func TestIsolatedNodeRefusesOnlyWritesThatItNeverSent(t *testing.T) {
 }
 
 func TestWriteForwardedToUnreachableRegionIsNotRefused(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		s.awaitRecovery()
 		heal := s.network.cutLinks(s.machines[:6], s.machines[6:], true)
@@ -93,6 +95,7 @@ func TestWriteForwardedToUnreachableRegionIsNotRefused(t *testing.T) {
 }
 
 func TestForwardedWriteFollowsTheNextLeader(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		cell := s.getCell()
 		resume := s.pauseNode(cell[0])
@@ -121,6 +124,7 @@ func (s *script) cutForwardingPath(isOneWay bool) (entry *machine, heal func()) 
 }
 
 func TestForwardedCallsAreSentAgainOnRestoredPath(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		ageAtHeal time.Duration
 		isOneWay  bool
@@ -150,6 +154,7 @@ func TestForwardedCallsAreSentAgainOnRestoredPath(t *testing.T) {
 
 // The first copy commits and its result is lost. The peer then loses its majority, and refuses the second.
 func TestRefusalOnRestoredPathIsReportedAsUnknown(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		entry, heal := s.cutForwardingPath(true)
 		followers := slices.DeleteFunc(s.listShardMachines(s.shard), func(member *machine) bool { return member == s.findLeader(s.shard) })
@@ -167,6 +172,7 @@ func TestRefusalOnRestoredPathIsReportedAsUnknown(t *testing.T) {
 }
 
 func TestForwardedWriteFollowsTheNextLeaderAfterRoutingTimeout(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		entry, heal := s.cutForwardingPath(false)
 		transfer := s.beginAttempt(write{request: s.newRequest(s.sender, transferFormat, s.receiver, 100), entry: entry, wait: 2 * time.Second})
@@ -181,6 +187,7 @@ func TestForwardedWriteFollowsTheNextLeaderAfterRoutingTimeout(t *testing.T) {
 
 // Each restored path restarts the forwarding timeout, so the call's age must end the repeats.
 func TestCallIsNotSentAgainIndefinitely(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		entry, heal := s.cutForwardingPath(false)
 		leader := s.findLeader(s.shard)
@@ -196,6 +203,7 @@ func TestCallIsNotSentAgainIndefinitely(t *testing.T) {
 }
 
 func TestShedDuplicateGetsItsRecordedResult(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		cell := s.getCell()
 		// A recent UUIDv7 needs no disk lookup, so the calls reach admission in order.
@@ -228,6 +236,7 @@ func TestShedDuplicateGetsItsRecordedResult(t *testing.T) {
 }
 
 func TestEachWaiterExpiresAsPendingOrGetsTheResult(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		remoteShard := topology.NewShardID(1, 0)
 		remote, auction := s.createPlayer(remoteShard, 2000), s.requireAuction(time.Hour)
@@ -259,6 +268,7 @@ func (s *script) publishMove(entry *machine, shard topology.ShardID, cellIndex i
 }
 
 func TestStoppedNodeLearnsTheTopologyByGossip(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		stopped, previous := s.machines[7], s.world
 		restart := s.killNode(stopped)
@@ -277,6 +287,7 @@ func TestStoppedNodeLearnsTheTopologyByGossip(t *testing.T) {
 }
 
 func TestConcurrentTopologiesOfOneVersionConverge(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		heal := s.cutRegions()
 		s.publishMove(s.machines[0], 0, 1)
@@ -297,6 +308,7 @@ func TestConcurrentTopologiesOfOneVersionConverge(t *testing.T) {
 
 // A deposed leader's state still has a key as pending after the next leader has decided it.
 func TestDeposedLeaderDoesNotShedDecidedKeyAsPending(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		remoteShard := topology.NewShardID(1, 0)
 		remote, auction := s.createPlayer(remoteShard, 2000), s.requireAuction(time.Hour)
@@ -330,6 +342,7 @@ func TestDeposedLeaderDoesNotShedDecidedKeyAsPending(t *testing.T) {
 }
 
 func TestDuplicatesOfPendingKeyAreNeverRefused(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		remoteShard := topology.NewShardID(1, 0)
 		remote, auction := s.createPlayer(remoteShard, 2000), s.requireAuction(time.Hour)

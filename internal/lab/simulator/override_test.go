@@ -21,6 +21,7 @@ func (s *script) overrideReplicas(member *machine) {
 
 // The survivor has never restarted, so it had checked its receipts before the transfer that it lacks.
 func TestSurvivorThatLacksATransferHaltsBeforeItServes(t *testing.T) {
+	t.Parallel()
 	runRollbackCases(t, versionsWithReceipts, func(t *testing.T, c rollbackCase) {
 		c.runUntilHalted(t, 1, func(s *script) {
 			s.runFor(3 * time.Second)
@@ -70,6 +71,7 @@ func (s *script) requireServiceAtTrueTime() {
 
 // Other cells outvote a wrong date. A smaller error only widens the interval, whose lower bound dates the entries.
 func TestCellWithOneNodeDownAndOneWrongClockServesAfterRestart(t *testing.T) {
+	t.Parallel()
 	for _, offset := range []time.Duration{-time.Second, time.Second, -clockError, clockError} {
 		runDateCases(t, []format.Version{format.Version3, format.Latest}, func(_ *testing.T, s *script) {
 			s.overrideWithTiedClocks(offset)
@@ -91,6 +93,7 @@ func TestCellWithOneNodeDownAndOneWrongClockServesAfterRestart(t *testing.T) {
 }
 
 func TestCorrectedClockNarrowsIntervalOfIsolatedCell(t *testing.T) {
+	t.Parallel()
 	getRegions := func(source) []topology.RegionSpecification { return []topology.RegionSpecification{newRegion(0, 3, 1)} }
 	for _, offset := range []time.Duration{-time.Second, time.Second, -clockError, clockError} {
 		reportFailures(t, runScript(Options{initialVersion: format.Latest}, getRegions, func(world *simulation) {

@@ -41,6 +41,7 @@ func (s *script) requireAnswers(recorder *cycleRecorder) {
 }
 
 func TestSmallInventoriesAreNotChargedForThePageSize(t *testing.T) {
+	t.Parallel()
 	reportFailures(t, runCaseVariant(0, func(s *script) {
 		s.awaitRecovery()
 		recorder := new(cycleRecorder)
@@ -52,6 +53,7 @@ func TestSmallInventoriesAreNotChargedForThePageSize(t *testing.T) {
 }
 
 func TestLargeReadsTakeBoundedCyclesAndYieldToOtherKeys(t *testing.T) {
+	t.Parallel()
 	reportFailures(t, runCaseVariant(0, func(s *script) {
 		attributes := `{"a":"` + strings.Repeat("x", 1000) + `"}`
 		for range 60 {
@@ -79,6 +81,7 @@ func TestLargeReadsTakeBoundedCyclesAndYieldToOtherKeys(t *testing.T) {
 }
 
 func TestLedgerReadsOfOnePlayerOccupyFewWorkers(t *testing.T) {
+	t.Parallel()
 	reportFailures(t, runCaseVariant(0, func(s *script) {
 		leader, recorder := s.getCell()[0].process, new(cycleRecorder)
 		s.submitReads(recorder, 2000, "list_ledger_entries{player:%q}", s.sender)

@@ -50,6 +50,7 @@ func (s *script) receiveFrame(frame []byte) {
 // A frame that ends within its first record has no effect, so the usual audit
 // and history check must pass afterwards.
 func TestTruncatedRecordsAreDropped(t *testing.T) {
+	t.Parallel()
 	frames := captureLiveFrames(t)
 	reportFailures(t, runCaseVariant(0, func(s *script) {
 		for _, frame := range frames {

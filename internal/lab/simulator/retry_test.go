@@ -17,6 +17,7 @@ import (
 
 // The cut keeps the bid pending. It is not detected yet, so nodes still send into it.
 func TestDuplicatesOfPendingKeySendNothingBetweenRegions(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		const duplicateCount, duration = 1500, 300 * time.Millisecond
 		remoteShard := topology.NewShardID(1, 0)
@@ -68,6 +69,7 @@ func (s *script) sendAbandonedWrite(entry *machine, request *sunreachv1.WriteReq
 // The game server dies with grants committed, in flight and unsent, and the
 // shard's leader with it. The first events' keys leave memory before the replay.
 func TestRestartedGameServerGrantsEachEventOnce(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		const eventCount, committedCount, sentCount = 30, 10, 20
 		leader, firstEventTime := s.getCell()[0], s.getWallTime().Add(-58*time.Second)
@@ -97,6 +99,7 @@ func TestRestartedGameServerGrantsEachEventOnce(t *testing.T) {
 
 // The engine must wait for the decision under the ID that the shard redirects to.
 func TestPurchaseUnderAnotherSpellingOfItsKeyGetsItsDecision(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		const listingFormat = `create_listing{item{asset:"ore" quantity:5} currency:"gold" unit_price:10 duration_ms:60000}`
 		request := s.newRequest(s.receiver, `buy{listing_id:%d quantity:1 currency:"gold" max_unit_price:10}`, s.requireWrite(s.sender, listingFormat).Id)
@@ -117,6 +120,7 @@ const freezeFormat = `freeze_player{frozen:%t}`
 // A service that waits for a player's pending write must not get that write's
 // rejection, because its own retry would still execute.
 func TestServiceDoesNotGetTheRejectionOfPlayersPendingWrite(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		remoteShard := topology.NewShardID(1, 0)
 		remote, auction := s.createPlayer(remoteShard, 2000), s.requireAuction(time.Hour)
@@ -145,6 +149,7 @@ func TestServiceDoesNotGetTheRejectionOfPlayersPendingWrite(t *testing.T) {
 
 // The first copy of the mint waits at the paused leader, and can execute once the freeze has ended.
 func TestBlockedReceiptWithCopyInFlightIsReportedAsUnknown(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		s.requireWrite(s.sender, freezeFormat, true)
 		cell := s.getCell()

@@ -9,6 +9,7 @@ import (
 )
 
 func TestFixedSeeds(t *testing.T) {
+	t.Parallel()
 	const seedCount = 10
 	summary := RunSeeds(t.Context(), 1, seedCount, runtime.GOMAXPROCS(0), func(result *Result) { t.Error(result.FormatFailures()) })
 	for _, event := range []string{"election", "snapshot_installed", "audit_under_load", "write_ok", "write_pending", "write_unknown", "read_answered"} {
@@ -19,6 +20,7 @@ func TestFixedSeeds(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	var previousHash uint32
 	for seed := uint64(101); seed <= 103; seed++ {
 		first, second := Run(Options{Seed: seed}), Run(Options{Seed: seed, Log: io.Discard})

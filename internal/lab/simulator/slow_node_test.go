@@ -74,6 +74,7 @@ func (s *script) requireConditions(impaired *machine, expected string) {
 }
 
 func TestNodeThatLosesOtherRegionsGivesUpItsShardsAndUsesADetour(t *testing.T) {
+	t.Parallel()
 	runSlowNodeCase(t, func(s *script) {
 		disconnected := s.findLeader(s.shard)
 		heal := s.cutFromRegions(disconnected)
@@ -95,6 +96,7 @@ func TestNodeThatLosesOtherRegionsGivesUpItsShardsAndUsesADetour(t *testing.T) {
 }
 
 func TestCutOfAWholeRegionMovesNoLeadership(t *testing.T) {
+	t.Parallel()
 	runSlowNodeCase(t, func(s *script) {
 		for _, duration := range []time.Duration{2 * time.Second, 2300 * time.Millisecond, 6 * time.Second} {
 			heal := s.network.cutLinks(s.machines[:3], s.machines[3:], false)
@@ -113,6 +115,7 @@ func TestCutOfAWholeRegionMovesNoLeadership(t *testing.T) {
 }
 
 func TestSecondSlowNodeGivesUpItsShardsWhileTheFirstBacksOff(t *testing.T) {
+	t.Parallel()
 	for name, second := range map[string]impairment{"delay": {delay: 100 * time.Millisecond}, "bandwidth": {bytesPerSecond: 6000}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -136,6 +139,7 @@ func TestSecondSlowNodeGivesUpItsShardsWhileTheFirstBacksOff(t *testing.T) {
 }
 
 func TestNodeThatLosesPacketsGivesUpItsShards(t *testing.T) {
+	t.Parallel()
 	// Detection takes two losses on every path, and a path has only 60 frames a second here.
 	for lossProbability, timeout := range map[float64]time.Duration{0.03: 5 * time.Second, 0.1: detectionTimeout} {
 		t.Run(fmt.Sprint(lossProbability), func(t *testing.T) {
@@ -157,6 +161,7 @@ func TestNodeThatLosesPacketsGivesUpItsShards(t *testing.T) {
 }
 
 func TestNodeThatPausesRepeatedlyGetsNoShardBack(t *testing.T) {
+	t.Parallel()
 	// One pause that is too short to start an election is not yet a fault.
 	const period = 5 * time.Second
 	for pause, timeout := range map[time.Duration]time.Duration{300 * time.Millisecond: period + detectionTimeout, 600 * time.Millisecond: detectionTimeout} {
@@ -175,6 +180,7 @@ func TestNodeThatPausesRepeatedlyGetsNoShardBack(t *testing.T) {
 }
 
 func TestPauseOfAWholeCellAndShortPausesMoveNoLeadership(t *testing.T) {
+	t.Parallel()
 	runSlowNodeCase(t, func(s *script) {
 		for round := range 12 {
 			duration, members := 90*time.Millisecond, s.machines[round%3:][:1]
@@ -192,6 +198,7 @@ func TestPauseOfAWholeCellAndShortPausesMoveNoLeadership(t *testing.T) {
 
 // Retransmissions, or a backlog, can hold up the live connections for longer than a cut takes to detect.
 func TestRegionStaysReachableWhileLiveConnectionsAreStalled(t *testing.T) {
+	t.Parallel()
 	runSlowNodeCase(t, func(s *script) {
 		const stall = 3 * time.Second
 		for _, link := range s.network.links {

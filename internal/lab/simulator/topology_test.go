@@ -6,6 +6,7 @@ import (
 )
 
 func TestNodeLearnsTheTopologyFromNodesThatItDoesNotKnow(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		// Every node that it knows stays silent, as if it had been replaced.
 		outdated := s.machines[5]
@@ -29,6 +30,7 @@ func TestNodeLearnsTheTopologyFromNodesThatItDoesNotKnow(t *testing.T) {
 }
 
 func TestOutdatedNodeIgnoresAnUnpublishedRemoval(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		outdated := s.machines[5]
 		restart := s.killNode(outdated)
@@ -54,6 +56,7 @@ func TestOutdatedNodeIgnoresAnUnpublishedRemoval(t *testing.T) {
 }
 
 func TestRestartedNodeConfirmsItsTopologyWithAPeer(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		restarted := s.machines[5]
 		heal := s.network.cutLinks(s.machines, []*machine{restarted}, false)

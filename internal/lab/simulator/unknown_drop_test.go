@@ -50,6 +50,7 @@ func (s *script) requireDrop() (id uint64, auctions []uint64) {
 }
 
 func TestDropCreatedDuringCutIsNeverReportedMissing(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		remoteShard := topology.NewShardID(1, 0)
 		remote := s.createPlayer(remoteShard, 2000)
@@ -75,6 +76,7 @@ func TestDropCreatedDuringCutIsNeverReportedMissing(t *testing.T) {
 
 // The client has the IDs at the instant of the creator's commit, before the broadcast arrives.
 func TestRequestAheadOfDropBroadcastIsRefusedAndThenSucceeds(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		remoteShard := topology.NewShardID(1, 0)
 		remote := s.createPlayer(remoteShard, 2000)
@@ -99,6 +101,7 @@ func TestRequestAheadOfDropBroadcastIsRefusedAndThenSucceeds(t *testing.T) {
 }
 
 func TestMadeUpDropIDsAreRejectedWithoutHoldingFunds(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		const sequenceOffset = 1000
 		id, auctions := s.requireDrop()
@@ -120,6 +123,7 @@ func TestMadeUpDropIDsAreRejectedWithoutHoldingFunds(t *testing.T) {
 }
 
 func TestHiddenAuctionWithBidIsReadableDuringCutFromCreator(t *testing.T) {
+	t.Parallel()
 	for _, action := range []string{"CLOSE", "CANCEL"} { // A cancelled auction is read from the archive.
 		t.Run(action, func(t *testing.T) {
 			runCase(t, func(s *script) {
@@ -155,6 +159,7 @@ func TestHiddenAuctionWithBidIsReadableDuringCutFromCreator(t *testing.T) {
 
 // The leader confirms reads without its disk, but applies no entry with the current time.
 func TestShardWithoutRecentEntryDoesNotHideDropThatIsDue(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		cell, announcesAt := s.getCell(), s.getWallTime().Add(time.Second)
 		id := s.requireWrite(s.sender, `create_drop{item:"mount" currency:"gold" price:10 stock_count:1 opens_at:%d announces_at:%d}`, announcesAt, announcesAt).Id
@@ -175,6 +180,7 @@ func TestShardWithoutRecentEntryDoesNotHideDropThatIsDue(t *testing.T) {
 
 // Another shard may have sold a copy: by a faster disk just after the opening, or by a faster clock just before it.
 func TestReadAtTheOpeningOfADropWaitsForItsEntry(t *testing.T) {
+	t.Parallel()
 	for _, readOffset := range []time.Duration{-50 * time.Millisecond, 100 * time.Millisecond} {
 		for _, announcementLead := range []time.Duration{0, time.Second} {
 			runCase(t, func(s *script) {
@@ -194,6 +200,7 @@ func TestReadAtTheOpeningOfADropWaitsForItsEntry(t *testing.T) {
 }
 
 func TestManyReadsAtTheOpeningOfADropWait(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		const readCount = 1000
 		opensAt := s.getWallTime().Add(time.Second)
@@ -215,6 +222,7 @@ func TestManyReadsAtTheOpeningOfADropWait(t *testing.T) {
 
 // The auction's shard still hides it, and the lookup reaches the creator after the announcement.
 func TestRequestWhoseLookupSpansTheAnnouncementIsNotRefused(t *testing.T) {
+	t.Parallel()
 	runCase(t, func(s *script) {
 		remoteShard := topology.NewShardID(1, 0)
 		bidder := s.createPlayer(remoteShard, 2000)
@@ -247,6 +255,7 @@ func TestRequestWhoseLookupSpansTheAnnouncementIsNotRefused(t *testing.T) {
 }
 
 func TestDropIsNotScheduledOnceARegionWithFastClocksHasOpenedIt(t *testing.T) {
+	t.Parallel()
 	for _, clockLead := range []time.Duration{450 * time.Millisecond, 3 * time.Second} {
 		reportFailures(t, runCaseVariant(2, func(s *script) {
 			s.restartWithClocks(s.machines[6:], clockLead)
@@ -265,6 +274,7 @@ func TestDropIsNotScheduledOnceARegionWithFastClocksHasOpenedIt(t *testing.T) {
 }
 
 func TestShardWithoutRecentEntryShowsNoOutdatedSchedule(t *testing.T) {
+	t.Parallel()
 	newListQuery := func(uint64) *sunreachv1.ReadRequest {
 		return &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrops{ListDrops: &sunreachv1.ListDropsRequest{}}}
 	}

@@ -26,6 +26,7 @@ func (s *script) loseBid(beforeRestart func()) {
 }
 
 func TestShardOnOldDisksHaltsAtASettlementOfALostHold(t *testing.T) {
+	t.Parallel()
 	for name, downtime := range map[string]time.Duration{"answering": 0, "restarted": time.Millisecond, "silent": 10 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			runRollbackCases(t, allVersions, func(t *testing.T, c rollbackCase) {
@@ -65,6 +66,7 @@ func stopAndGetDisks(cell []*machine) (disks []disk) {
 // The old disks close two auctions that the receiver leads. The first settlement has the sequence number of
 // the lost refund, so its acknowledgement halts nothing. The second names the hold that the refund has released.
 func TestSettlementFromOldDisksDoesNotCrashItsDestination(t *testing.T) {
+	t.Parallel()
 	runRollbackCases(t, allVersions, func(t *testing.T, c rollbackCase) {
 		reportFailures(t, runScript(c.options, func(source) []topology.RegionSpecification { return c.regions }, func(world *simulation) {
 			s := newFirstAndLastShardScript(world)
@@ -91,6 +93,7 @@ func TestSettlementFromOldDisksDoesNotCrashItsDestination(t *testing.T) {
 
 // A settlement names its hold only by ID, which the old disks assign again, here to a bid on a local auction.
 func TestSettlementOfLostHoldLeavesOtherHolds(t *testing.T) {
+	t.Parallel()
 	newRollbackCase(directSeed, format.OldestServing, newRegion(0, 3, 1), newRegion(1, 3, 1)).runWithoutAudit(t, func(s *script) {
 		bidder, listingID := s.createPlayer(s.shard, 2000), s.requireAuction(time.Hour)
 		var heal func()

@@ -72,6 +72,7 @@ func (s *script) checkLedgerRetained(player string) error {
 }
 
 func TestCellThatStartsWithWrongDateTakesTheOthersTime(t *testing.T) {
+	t.Parallel()
 	runDateCasesWithRegions(t, 3, allVersions, func(t *testing.T, s *script) {
 		listingID := s.requireAuction(time.Hour)
 		// The second start has only the first one's entries to go by.
@@ -89,6 +90,7 @@ func TestCellThatStartsWithWrongDateTakesTheOthersTime(t *testing.T) {
 }
 
 func TestTwoNodesThatStartWithWrongDateDoNotSetTheirCellsTime(t *testing.T) {
+	t.Parallel()
 	runDateCases(t, allVersions, func(t *testing.T, s *script) {
 		followers := s.getCell()[1:]
 		s.restartAfterDowntime(followers, 0, func() { setClockOffsets(followers, clockError) })
@@ -99,6 +101,7 @@ func TestTwoNodesThatStartWithWrongDateDoNotSetTheirCellsTime(t *testing.T) {
 
 // The leader's clock is right, and it has the other region's answer before the followers, whose clocks are the cell's median.
 func TestLeaderWaitsForTwoNodesWithWrongDateToCheckIt(t *testing.T) {
+	t.Parallel()
 	runRollbackCases(t, allVersions, func(t *testing.T, c rollbackCase) {
 		c.runWithoutAudit(t, func(s *script) {
 			s.setDefaultLedgerRetention()
@@ -114,6 +117,7 @@ func TestLeaderWaitsForTwoNodesWithWrongDateToCheckIt(t *testing.T) {
 }
 
 func TestCellThatStartsInThePastTakesTheOthersTime(t *testing.T) {
+	t.Parallel()
 	runDateCases(t, versionsWithMarks, func(t *testing.T, s *script) {
 		s.restartFirstCell(-clockError)
 		s.checkWorldTime(t)
@@ -122,6 +126,7 @@ func TestCellThatStartsInThePastTakesTheOthersTime(t *testing.T) {
 }
 
 func TestWorldStartsAfterDowntimeWithOneWrongDate(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		regionCount int
 		offset      time.Duration
@@ -138,6 +143,7 @@ func TestWorldStartsAfterDowntimeWithOneWrongDate(t *testing.T) {
 
 // The first cell's clocks continue from its shutdown, so it has no gap and serves at once.
 func TestCellWithStoppedClocksDoesNotSetTheOthersDate(t *testing.T) {
+	t.Parallel()
 	for _, isSecondRegionCut := range []bool{false, true} {
 		runDateCases(t, allVersions, func(_ *testing.T, s *script) {
 			heal := func() {}
@@ -155,6 +161,7 @@ func TestCellWithStoppedClocksDoesNotSetTheOthersDate(t *testing.T) {
 }
 
 func TestCellWhoseLogLeadsItsClocksChecksItsDateOnce(t *testing.T) {
+	t.Parallel()
 	runDateCases(t, versionsWithMarks, func(_ *testing.T, s *script) {
 		s.startIsolatedWithWrongDate()()
 		s.restartFirstCell(0)
@@ -171,6 +178,7 @@ func TestCellWhoseLogLeadsItsClocksChecksItsDateOnce(t *testing.T) {
 }
 
 func TestIsolatedCellServesByItsDateAfterDowntime(t *testing.T) {
+	t.Parallel()
 	runDateCases(t, allVersions, func(_ *testing.T, s *script) {
 		heal := s.isolateFirstCell()
 		s.restartAfterDowntime(s.machines, time.Hour, func() {})
@@ -192,6 +200,7 @@ func (s *script) startIsolatedWithWrongDate() (heal func()) {
 
 // An isolated cell cannot tell a wrong date from downtime, after which it must serve by its date.
 func TestIsolatedCellWithWrongDateKeepsItsAuctionOpen(t *testing.T) {
+	t.Parallel()
 	runRollbackCases(t, versionsWithMarks, func(t *testing.T, c rollbackCase) {
 		c.runWithoutAudit(t, func(s *script) {
 			listingID, bidder := s.requireAuction(time.Hour), s.createPlayer(0, 2000)
@@ -208,6 +217,7 @@ func TestIsolatedCellWithWrongDateKeepsItsAuctionOpen(t *testing.T) {
 }
 
 func TestIsolatedCellWithWrongDateKeepsItsLedger(t *testing.T) {
+	t.Parallel()
 	runRollbackCases(t, allVersions, func(t *testing.T, c rollbackCase) {
 		c.runWithoutAudit(t, func(s *script) {
 			s.setDefaultLedgerRetention()
@@ -220,6 +230,7 @@ func TestIsolatedCellWithWrongDateKeepsItsLedger(t *testing.T) {
 
 // With two regions the vote is a tie, which the later date wins.
 func TestCellWithWrongDateTakesTheTimeOfTheOnlyOtherRegion(t *testing.T) {
+	t.Parallel()
 	// The first cell restarts alone, or with the whole world.
 	for _, restartedCount := range []int{3, 6} {
 		runRollbackCases(t, allVersions, func(t *testing.T, c rollbackCase) {
@@ -238,6 +249,7 @@ func TestCellWithWrongDateTakesTheTimeOfTheOnlyOtherRegion(t *testing.T) {
 }
 
 func TestWrongDateOfOneOfTwoRegionsPrunesNoLedger(t *testing.T) {
+	t.Parallel()
 	runRollbackCases(t, allVersions, func(t *testing.T, c rollbackCase) {
 		c.runWithoutAudit(t, func(s *script) {
 			s.setDefaultLedgerRetention()
