@@ -41,6 +41,7 @@ var cases = []struct {
 	{"RefusalAfterUnknown", testRefusalAfterUnknown},
 	{"RefusalAfterPending", testRefusalAfterPending},
 	{"StreamResumes", testStreamResumes},
+	{"StreamStartsAfterAVersion", testStreamStartsAfterAVersion},
 	{"StreamEnds", testStreamEnds},
 	{"CancelledExportFails", testCancelledExportFails},
 	{"StreamRenewsItsToken", testStreamRenewsItsToken},

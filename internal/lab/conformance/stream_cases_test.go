@@ -79,6 +79,18 @@ func testStreamResumes(h *harness) {
 	}
 }
 
+func testStreamStartsAfterAVersion(h *harness) {
+	mint := newMint(h.allocatePlayer("europe"), "gold", 1)
+	request := &sunreachv1.StreamEventsRequest{Players: []string{mint.Player}, AfterVersions: map[string]uint64{mint.Player: h.expectCommit(mint).Version}}
+	h.expectCommit(mint)
+	events := &eventReader{call: h.startCall(command{method: "StreamEvents", request: request}), balance: 1}
+	events.readUntilBalance(2)
+	// A reconnection that named the version again would repeat that entry.
+	h.network.resetConnections()
+	h.expectCommit(mint)
+	events.readUntilBalance(3)
+}
+
 func testStreamEnds(server *harness) {
 	server.expectOutcome(server.openEvents("no_such_region:1", "").waitForReply(), outcomeError, "invalid_argument")
 

@@ -66,6 +66,7 @@ namespace Sunreach
             // Any node sends a first batch, even one that then fails at each attempt.
             _connection.HasProgressed = _connection.HasReceived || batch.Cursor != _request.GetString("cursor");
             (_connection.HasReceived, _hasRefreshedToken, _request["cursor"]) = (true, false, batch.Cursor);
+            _request.Remove("after_versions"); // The cursor includes them, and they would start those players again.
         }
 
         /// <summary>Returns a failure if another node may serve the regions that this one misses.</summary>

@@ -4,6 +4,13 @@ namespace Sunreach.Tests;
 
 internal static class MessageTests
 {
+    public static void MapKeepsAllBits()
+    {
+        var json = new StreamEventsRequest { AfterVersions = { ["europe:1"] = ulong.MaxValue, ["europe:2"] = 0 } }.ToString();
+        ExpectEqual(json, """{"after_versions":{"europe:1":"18446744073709551615","europe:2":"0"}}""");
+        ExpectEqual(StreamEventsRequest.Parse(json).ToString(), json);
+    }
+
     public static void EveryCharacterAgreesWithSystemTextJson()
     {
         var text = string.Concat(Enumerable.Range(0, 0x11000).Where(System.Text.Rune.IsValid).Select(char.ConvertFromUtf32));
