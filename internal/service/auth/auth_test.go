@@ -78,10 +78,10 @@ func TestNodeWithoutUpperBoundAcceptsOnlyOperatorsRepairs(t *testing.T) {
 		checkNoError(t, err)
 		for method, isRepair := range map[string]bool{
 			"AdminService/GetNodeStatus": true, "AdminService/OverrideQuarantine": true, "AdminService/AcceptClock": true,
-			"AdminService/ExportShard": false, "EconomyService/Write": false, "MarketService/SearchListings": false,
+			"AdminService/ExportShard": false, "EconomyService/Write": false, "MarketService/SearchListings": false, "EconomyService/GetRoutes": false,
 		} {
 			expected := ErrTimeUnconfirmed
-			if isRepair && role == RoleOperator {
+			if isRepair && role == RoleOperator || method == "EconomyService/GetRoutes" {
 				expected = nil
 			}
 			if err := principal.CheckValidityFor("/sunreach.v1." + method); !errors.Is(err, expected) {

@@ -60,6 +60,8 @@ var methodRoles = map[string][]Role{
 	"AdminService/RaiseClusterVersion":   operatorRole,
 }
 
+const routesMethod = "/sunreach.v1.EconomyService/GetRoutes"
+
 // repairMethods are the RPCs of AdminService with which an operator inspects a node and restores its cell's majority.
 var repairMethods = []string{"GetNodeStatus", "GetWorld", "GetCatalog", "UpdateWorld", "OverrideQuarantine", "AcceptClock"}
 

@@ -209,9 +209,10 @@ func (p *Principal) CheckValidity() error {
 	return nil
 }
 
-// CheckValidityFor is CheckValidity for a call of fullMethod. An operator can inspect and repair a node that is unsure of the time.
+// CheckValidityFor is CheckValidity for a call of fullMethod. While the node is unsure of the time, an operator
+// can inspect and repair it, and a service can get the addresses of the nodes to use instead.
 func (p *Principal) CheckValidityFor(fullMethod string) error {
-	if p.Role == RoleOperator && isRepairMethod(fullMethod) {
+	if p.Role == RoleOperator && isRepairMethod(fullMethod) || fullMethod == routesMethod {
 		return p.checkRevocationAndExpiry()
 	}
 	return p.CheckValidity()
