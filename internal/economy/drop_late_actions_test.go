@@ -22,7 +22,7 @@ func (w *world) repeatIfTargetIsAbsent(player, key, text string) {
 	if lookup == nil {
 		return
 	}
-	if response, _ := w.byID[lookup.Creator].leader.reader.Query(lookup.Query); lookup.IsAbsent(response) {
+	if response, _ := w.byID[lookup.Owner].leader.reader.Query(lookup.Query); lookup.IsAbsent(response) {
 		shard.builder.AddCommandWithAbsentTarget(request.Append(nil), nil)
 		shard.queuedKeys = append(shard.queuedKeys, request.Key)
 		w.runUntilIdle()

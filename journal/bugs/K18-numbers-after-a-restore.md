@@ -17,5 +17,5 @@ The entries in flight can overshoot the ledger's range until the delay takes eff
 
 **Cost.** One optional field in a shard's header. Just after a restore, a burst of over 256,000 ledger entries per second makes writes wait.
 
-**Tests.** `TestRestoreUnderWrongClockIssuesNoSerialTwice` and `TestRestoredShardIssuesIDsAfterItsClockIsSetBack` in `internal/economy`; `TestLeaderOfARestoredShardWaitsForItsLedgerRange` in `internal/engine/shard`.
+**Tests.** `TestRestoreUnderWrongClockIssuesNoSerialTwice` and `TestRestoredShardIssuesIDsAfterItsClockIsSetBack` in `internal/economy`; `TestLeaderOfARestoredShardWaitsForItsLedgerRange` in `internal/engine/sequencer`.
 `TestRestoreUnderTwoWrongClocksIssuesNoSerialTwice` is an expected failure: the cells and the operator's machine start at one fixed time at both restores.

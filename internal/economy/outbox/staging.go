@@ -20,6 +20,9 @@ func GetStagingLane(now hlc.Timestamp) Lane { return laneStagingEven + Lane(now/
 // IsStaging reports whether the lane's messages wait for another lane instead of being sent.
 func (l Lane) IsStaging() bool { return l == laneStagingEven || l == laneStagingOdd }
 
+// GetStagedRegions returns the destinations of the staged messages.
+func (o *Outbox) GetStagedRegions() topology.RegionSet { return o.stagedRegions }
+
 // HasReleasableMessages reports whether any staged message is for a reachable region.
 func (o *Outbox) HasReleasableMessages(unreachable topology.RegionSet) bool {
 	return o.stagedRegions&^unreachable != 0

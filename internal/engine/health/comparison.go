@@ -238,7 +238,7 @@ func (c *Comparison) ReceiveReport(from topology.NodeID, report Report, now time
 	}
 }
 
-// SetDisconnected records whether Reachability uses a detour.
+// SetDisconnected records whether Reachability uses an alternate route.
 func (c *Comparison) SetDisconnected(isDisconnected bool) { c.isDisconnected = isDisconnected }
 
 // Tick ends a window if one is due, and then sends a report to each peer that was heard in it.

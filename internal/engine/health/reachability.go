@@ -174,14 +174,14 @@ func (r *Reachability) GetSilentRegions(now time.Duration) topology.RegionSet {
 	return r.selectRegions(func(region topology.RegionID) bool { return r.regions[region].isSilent(now) })
 }
 
-// GetUnreachableRegions returns the silent regions that have no detour.
+// GetUnreachableRegions returns the silent regions that have no alternate route.
 func (r *Reachability) GetUnreachableRegions(now time.Duration) topology.RegionSet {
 	return r.selectRegions(func(region topology.RegionID) bool {
-		return r.regions[region].isSilent(now) && r.FindDetour(region, now) == 0
+		return r.regions[region].isSilent(now) && r.FindAlternateRoute(region, now) == 0
 	})
 }
 
-// GetStableRegions returns the regions to which this node offers its cell a detour.
+// GetStableRegions returns the regions to which this node offers its cell an alternate route.
 func (r *Reachability) GetStableRegions(now time.Duration) topology.RegionSet {
 	return r.selectRegions(func(region topology.RegionID) bool {
 		return r.IsAnswering(region, now) && now-r.regions[region].silentAt >= stableDuration
@@ -195,8 +195,8 @@ func (r *Reachability) ReceiveStableRegions(node topology.NodeID, regions topolo
 	}
 }
 
-// FindDetour returns a peer of the cell that reaches region while this node does not, or zero.
-func (r *Reachability) FindDetour(region topology.RegionID, now time.Duration) topology.NodeID {
+// FindAlternateRoute returns a peer of the cell that reaches region while this node does not, or zero.
+func (r *Reachability) FindAlternateRoute(region topology.RegionID, now time.Duration) topology.NodeID {
 	if region == r.ownRegion || !r.regions[region].isSilent(now) {
 		return 0
 	}

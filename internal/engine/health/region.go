@@ -21,8 +21,8 @@ const (
 	overdueMargin = 400 * time.Millisecond
 	// ticksPerUrgentKeepalive keeps the connections for urgent pings open.
 	ticksPerUrgentKeepalive = 50
-	// stableDuration is how long a region must have answered before the node offers a
-	// detour to it. The nodes of a cell notice a heal at different times.
+	// stableDuration is how long a region must have answered before the node offers an
+	// alternate route to it. The nodes of a cell notice a heal at different times.
 	stableDuration = 3 * time.Second
 	// A node pings a constant number of nodes per region, in turn, whatever the
 	// world's size. Two keep the region reachable while one of them is replaced.

@@ -12,6 +12,10 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/command"
 )
 
+// ForwardingTimeout is how long, beyond Call.Wait, a node waits for the result
+// of a forwarded call. It exceeds the peer's routing timeout plus a round trip.
+const ForwardingTimeout = 2 * time.Second
+
 // Call is one attempt at a write or a read. The Engine owns it from Submit
 // until it passes it to Receiver, which happens exactly once.
 type Call struct {
@@ -37,7 +41,9 @@ type Call struct {
 
 // Attempt is the Engine's state for one submission of a Call.
 type Attempt struct {
-	Key             command.KeyID
+	// Header is that of Command, which is decoded once on each node.
+	Header command.Header
+	// KeyLookupResult is what the store has for the key, if the state needed that.
 	KeyLookupResult []byte
 	SubmittedAt     time.Duration
 	// Deadline ends the wait for a forwarded call's result.
@@ -53,10 +59,18 @@ type Attempt struct {
 	HasHotKey     bool
 	// IsRedirected is set once the call was recalled for a route that is known to be new.
 	IsRedirected bool
-	// IsTargetAbsent is set once a dropLookup has found that the target does not exist.
+	// IsTargetAbsent is set once a queries.TargetLookup has found that the target does not exist.
 	IsTargetAbsent bool
-	// IsTargetAnnounced is set once a dropLookup has found that the creator has announced the target.
-	IsTargetAnnounced bool
+	// HasAwaitedTarget is set once the call was repeated because its target may have reached its shard during such a lookup.
+	HasAwaitedTarget bool
+}
+
+// SetCommand replaces Command and its Header.
+func (c *Call) SetCommand(encoded []byte) { c.Command, c.Header = encoded, command.Peek(encoded) }
+
+// SetFailure sets the Result of a call that has no answer from its shard.
+func (c *Call) SetFailure(code command.Code) {
+	c.Result = command.Result{Code: code, Region: c.Shard.Region()}
 }
 
 // IterateCalls is slices.All, and loads the next calls into the processor's

@@ -6,22 +6,25 @@ import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/engine/peer"
 )
 
 // otherCells implements celltime.OtherCells.
 type otherCells Engine
 
 func (e *Engine) runDateCheck() {
-	if ownTime := e.time.GetSteadyTime(); e.time.RunDateCheck((*otherCells)(e)) {
-		e.logger.Warn("other cells contradict this node's date, so it continues from their time", "own_time", ownTime.Time(), "time", e.time.GetSteadyTime().Time())
+	source := e.node.Time
+	if ownTime := source.GetSteadyTime(); source.RunDateCheck((*otherCells)(e)) {
+		e.node.Logger.Warn("other cells contradict this node's date, so it continues from their time", "own_time", ownTime.Time(), "time", source.GetSteadyTime().Time())
 	}
 }
 
 // ListDateSources returns only the gateway's cell of a large region.
 func (e *otherCells) ListDateSources() (cells []*topology.Cell) {
-	for index := range e.world.Cells {
-		cell := &e.world.Cells[index]
-		if gateway := e.gateways[cell.Region]; (gateway == nil || gateway.cell == cell) && cell != e.cell && len(cell.Shards) > 0 && !e.unreachable.Contains(cell.Region) {
+	for index := range e.node.World.Cells {
+		cell := &e.node.World.Cells[index]
+		gateway := e.router.FindGateway(cell.Region)
+		if (gateway == nil || gateway.Cell == cell) && cell != e.node.Cell && len(cell.Shards) > 0 && !e.node.Unreachable.Contains(cell.Region) {
 			cells = append(cells, cell)
 		}
 	}
@@ -30,24 +33,20 @@ func (e *otherCells) ListDateSources() (cells []*topology.Cell) {
 
 // RequestDate asks the gateway, or else the nodes of cell in rotation.
 func (e *otherCells) RequestDate(cell *topology.Cell, attempt int) {
-	to := e.gateways[cell.Region]
-	if to == nil {
-		to = e.peers[cell.Nodes[(int(e.self)+attempt)%len(cell.Nodes)].ID]
-	}
-	if to != nil {
-		to.live = (*Engine)(e).beginRecord(to, recordDateRequest)
+	if to := e.router.SelectPeer(cell, uint64(attempt)); to != nil {
+		to.Live = e.peers.BeginRecord(to, peer.RecordDateRequest)
 	}
 }
 
 // answerDateRequest stays silent while the node's own date is in doubt.
-func (e *Engine) answerDateRequest(from *peer) {
-	if e.time.HasDate() {
-		from.live = binary.AppendUvarint(e.beginRecord(from, recordDate), uint64(e.time.Now()))
+func (e *Engine) answerDateRequest(from *peer.Peer) {
+	if e.node.Time.HasDate() {
+		from.Live = binary.AppendUvarint(e.peers.BeginRecord(from, peer.RecordDate), uint64(e.node.Time.Now()))
 	}
 }
 
-func (e *Engine) receiveDate(from *peer, decoder *wire.Decoder) {
+func (e *Engine) receiveDate(from *peer.Peer, decoder *wire.Decoder) {
 	if date := hlc.Timestamp(decoder.ReadUvarint()); decoder.Err() == nil {
-		e.time.AddDate(from.cell, date.Add(e.health.GetRoundTrip(from.cell.Region)/2))
+		e.node.Time.AddDate(from.Cell, date.Add(e.health.GetRoundTrip(from.Cell.Region)/2))
 	}
 }

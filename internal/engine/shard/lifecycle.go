@@ -1,97 +1,105 @@
 package shard
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
+	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/engine/relay"
+	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/engine/divergence"
 	"github.com/sulvane/sunreach/internal/engine/replication"
-	"github.com/sulvane/sunreach/internal/engine/rpc"
+	"github.com/sulvane/sunreach/internal/engine/sequencer"
+	"github.com/sulvane/sunreach/internal/engine/worker"
 )
 
+// replica is one loaded shard.
+type replica struct {
+	sequencer.Replica
+	shard      topology.ShardID
+	divergence *divergence.Check
+	// sequencer is nil unless this node leads the shard.
+	sequencer       *sequencer.Sequencer
+	reportedCatalog *catalog.Catalog
+}
+
+// HasReplica reports whether the node has loaded a shard, and so gets catalog updates from a log.
+func (e *Engine) HasReplica() bool { return len(e.replicas) > 0 }
+
+func (e *Engine) searchReplica(shard topology.ShardID) (index int, exists bool) {
+	return slices.BinarySearchFunc(e.replicas, shard, func(candidate *replica, shard topology.ShardID) int { return cmp.Compare(candidate.shard, shard) })
+}
+
+// GetState returns the local replica's state, or nil. It is for reading only.
+func (e *Engine) GetState(shard topology.ShardID) *economy.State {
+	if index, exists := e.searchReplica(shard); exists {
+		return e.replicas[index].Worker.AcquireState()
+	}
+	return nil
+}
+
+func (e *Engine) visitSequencers(visit func(*sequencer.Sequencer)) {
+	for _, replica := range e.replicas {
+		if replica.sequencer != nil {
+			visit(replica.sequencer)
+		}
+	}
+}
+
+// installReplica replaces the shard's replica by machine, which is nil for a removal.
 func (e *Engine) installReplica(shard topology.ShardID, machine replication.Machine) {
-	route := e.getRoute(shard)
-	if previous := route.replica; previous != nil {
-		previous.expireWaiters(maxDuration)
-		e.drainCalls(previous)
-		e.resign(previous)
-		e.replicas = slices.DeleteFunc(e.replicas, func(replica *replica) bool { return replica == previous })
-		route.replica = nil
-		for _, observer := range e.config.Observers {
-			observer.OnReset(shard)
-		}
+	index, exists := e.searchReplica(shard)
+	if exists {
+		previous := e.replicas[index]
+		previous.Worker.ExpireWaiters(math.MaxInt64)
+		previous.Worker.FinishWrites()
+		e.resignLeadership(previous)
+		e.replicas = slices.Delete(e.replicas, index, index+1)
+		e.workers.Remove(previous.Worker)
+		e.divergence.RemoveReplica(previous.divergence)
+		previous.Worker.Close()
 	}
-	if machine != nil {
-		route.replica = machine.(*replica)
-		for _, onInstall := range route.replica.installCallbacks {
-			onInstall()
-		}
-		route.replica.installCallbacks, route.replica.receipts = nil, newReceiptCheck(e.now)
-		e.replicas = append(e.replicas, route.replica)
-		slices.SortFunc(e.replicas, func(left, right *replica) int { return int(left.shard) - int(right.shard) })
+	if e.router.SetReplica(shard, machine != nil); machine == nil {
+		return
 	}
+	loaded := machine.(*worker.Worker)
+	loaded.Install(worker.Config{Node: e.node, Router: e.router, Store: e.host})
+	e.workers.Add(loaded)
+	check := e.divergence.AddReplica(loaded)
+	e.replicas = slices.Insert(e.replicas, index, &replica{Replica: sequencer.Replica{Worker: loaded, Check: check}, shard: shard, divergence: check})
 }
 
 // collectOutputs handles what applying did to replica, and its leadership changes.
 func (e *Engine) collectOutputs(replica *replica) {
-	e.drainCalls(replica)
-	if current := replica.appliedCatalog.Load(); current != replica.reportedCatalog && e.config.OnCatalog != nil {
+	replica.Worker.FinishWrites()
+	if current := replica.Worker.GetProgress().GetCatalog(); current != replica.reportedCatalog && e.config.OnCatalog != nil {
 		replica.reportedCatalog = current
 		e.config.OnCatalog(current)
 	}
 	status := e.host.GetGroupStatus(replica.shard)
-	e.observeService(replica, status)
-	e.observeReceivedEntry(replica, status)
-	replica.needsNearlyFullFollower = status.NeedsNearlyFullFollower
-	if replica.leader != nil && (status.Leader != e.self || status.Term != replica.leader.term) {
-		e.resign(replica)
+	replica.divergence.ObserveStatus(status)
+	replica.ObserveReceivedEntry(e.node, status)
+	if replica.sequencer != nil && (status.Leader != e.node.ID || status.Term != replica.sequencer.GetTerm()) {
+		e.resignLeadership(replica)
 	}
-	if replica.leader == nil && status.IsServing {
-		replica.leader = newLeader(e, replica, status.Term)
-		replica.leader.updateCatalogRevision()
-		e.announceLeadership(replica.shard, status.Term)
-		replica.leader.restartReceiptCheck()
+	if replica.sequencer == nil && status.IsServing {
+		replica.sequencer = sequencer.New(&e.sequencers, &replica.Replica, status.Term)
+		e.router.AddSequencer(replica.shard, status.Term, replica.sequencer)
+		replica.divergence.BeginTerm(replica.sequencer.ReleaseWithheldMessages)
 	}
-	if status.Leader != replica.knownLeader {
-		replica.knownLeader, replica.detourAt = status.Leader, e.now+detourDelay
-		if status.Leader != 0 && status.Leader != e.self {
-			e.learnLeader(replica.shard, status.Leader, status.Term)
-		}
-	}
-	if leader := replica.leader; leader != nil {
-		leader.isServing = status.IsServing
-		leader.admitReads(status.ConfirmedReadTicket)
+	e.router.ObserveLeader(replica.shard, status.Leader, status.Term)
+	if replica.sequencer != nil {
+		replica.sequencer.ObserveStatus(status)
+		replica.Worker.FinishWrites()
 	}
 }
 
-func (e *Engine) drainCalls(replica *replica) {
-	for _, call := range rpc.IterateCalls(replica.completedCalls, false) {
-		call.Leader = e.self
-		e.completeCall(call)
-	}
-	replica.completedCalls = rpc.Truncate(replica.completedCalls)
-	for _, call := range replica.repeatedCalls {
-		if lookup := replica.reader.PrepareDropLookup(call.Result.GetLookupTarget()); lookup != nil {
-			e.startDropLookup(call, lookup)
-		} else {
-			e.repeatCall(call)
-		}
-	}
-	replica.repeatedCalls = rpc.Truncate(replica.repeatedCalls)
-}
-
-// repeatCall routes call again at the end of a cycle.
-func (e *Engine) repeatCall(call *Call) {
-	e.deferCall(call)
-	e.hasRouteChange = true
-}
-
-func (e *Engine) resign(replica *replica) {
-	if replica.leader != nil {
-		replica.leader.drainCalls(e.deferCall)
-		replica.leader.receiver.Drain(func(segment relay.Segment, previousHop topology.NodeID) {
-			e.deferSegment(unroutedSegment{segment, previousHop, e.now})
-		})
-		replica.leader, e.hasRouteChange = nil, true
+func (e *Engine) resignLeadership(replica *replica) {
+	if replica.sequencer != nil {
+		replica.sequencer.Close()
+		e.router.RemoveSequencer(replica.shard)
+		replica.divergence.EndTerm()
+		replica.sequencer = nil
 	}
 }

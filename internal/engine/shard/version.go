@@ -3,22 +3,25 @@ package shard
 import (
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 )
 
 // RaiseClusterVersion lets the world use version, which every node must have
 // promised. It spreads by gossip, and each shard logs it with its next entry.
 func (e *Engine) RaiseClusterVersion(version format.Version) {
-	e.adoptWorld(e.world.WithClusterVersion(version))
+	e.adoptWorld(e.node.World.WithClusterVersion(version))
 }
 
 // checkCommandVersion keeps a command out of the log unless every replica can
 // apply it. If it returns false, it has set the call's Result.
-func (e *Engine) checkCommandVersion(call *Call) bool {
-	if _, isUnknown := command.FindUnknownOperation(call.Command); isUnknown {
-		call.Result = command.Result{Code: command.CodeInvalidArgument, Region: call.Shard.Region()}
-		return false
+func (e *Engine) checkCommandVersion(call *rpc.Call) bool {
+	if call.Header.Operation == 0 {
+		if _, isUnknown := command.FindUnknownOperation(call.Command); isUnknown {
+			call.SetFailure(command.CodeInvalidArgument)
+			return false
+		}
 	}
-	version := e.world.GetClusterVersion()
+	version := e.node.World.GetClusterVersion()
 	if version == format.Latest || e.decodedCommand.Decode(call.Command) != nil || e.decodedCommand.GetMinVersion() <= version {
 		return true
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/engine/health"
-	"github.com/sulvane/sunreach/internal/platform/transport"
+	"github.com/sulvane/sunreach/internal/engine/peer"
 )
 
 // The topology spreads by gossip on the pings that measure link health. A ping
@@ -23,33 +23,33 @@ func encodeWorld(world *topology.World) (encoded []byte, rank uint64) {
 }
 
 // GetWorld returns the current topology.
-func (e *Engine) GetWorld() *topology.World { return e.world }
+func (e *Engine) GetWorld() *topology.World { return e.node.World }
 
 // PublishWorld adopts a valid successor of the topology. It sends it to the direct
 // peers, and to the nodes that it removes, which nobody will ping again.
 func (e *Engine) PublishWorld(world *topology.World) {
 	encoded, _ := encodeWorld(world)
-	e.visitPeers(func(to *peer) {
-		if remaining, _ := world.FindNode(to.id); remaining == nil || e.gateways[to.cell.Region] == nil {
+	e.peers.Visit(func(to *peer.Peer) {
+		if remaining, _ := world.FindNode(to.ID); remaining == nil || e.router.FindGateway(to.Cell.Region) == nil {
 			e.sendWorld(to, encoded)
 		}
 	})
-	e.sendFrames()
+	e.peers.SendFrames()
 	e.adoptWorld(world)
 }
 
 // adoptWorld keeps the later topology and the higher cluster version, which may
 // come from different worlds. So a topology change never undoes a finalization.
 func (e *Engine) adoptWorld(world *topology.World) {
-	clusterVersion := max(world.GetClusterVersion(), e.world.GetClusterVersion())
-	if world.GetRank() <= e.worldRank&(1<<topologyRankBits-1) {
-		world = e.world
+	clusterVersion := max(world.GetClusterVersion(), e.node.World.GetClusterVersion())
+	if world.GetRank() <= e.node.WorldRank&(1<<topologyRankBits-1) {
+		world = e.node.World
 	}
-	if world = world.WithClusterVersion(clusterVersion); world == e.world {
+	if world = world.WithClusterVersion(clusterVersion); world == e.node.World {
 		return
 	}
-	e.logger.Info("adopted a topology", "version", world.Version, "cluster_version", clusterVersion)
-	e.health.SetWorld(world, e.now)
+	e.node.Logger.Info("adopted a topology", "version", world.Version, "cluster_version", clusterVersion)
+	e.health.SetWorld(world, e.node.Now)
 	e.installWorld(world)
 	e.host.SetWorld(world)
 	if e.config.OnWorld != nil {
@@ -59,49 +59,16 @@ func (e *Engine) adoptWorld(world *topology.World) {
 
 // installWorld rebuilds the peers and routes, and keeps what they have learned.
 func (e *Engine) installWorld(world *topology.World) {
-	if e.routes == nil {
-		for _, region := range world.Regions {
-			e.routes = append(e.routes, make([]route, region.ShardCount))
-		}
-	}
-	previousPeers := e.peers
-	e.world, e.peers = world, map[topology.NodeID]*peer{}
-	_, e.cell = world.FindNode(e.self)
-	e.encodedWorld, e.worldRank = encodeWorld(world)
-	for cellIndex := range world.Cells {
-		cell := &world.Cells[cellIndex]
-		var candidates []topology.NodeID
-		for _, node := range cell.ListPeers() {
-			if node.ID == e.self {
-				continue
-			}
-			candidates = append(candidates, node.ID)
-			if e.peers[node.ID] = previousPeers[node.ID]; e.peers[node.ID] == nil {
-				e.peers[node.ID] = &peer{id: node.ID, firstCallID: e.random.Uint64()}
-			}
-			e.peers[node.ID].cell = cell
-		}
-		for _, shard := range cell.Shards {
-			e.getRoute(shard).candidates = candidates
-		}
-	}
-	e.installGateways()
+	e.node.World = world
+	_, e.node.Cell = world.FindNode(e.node.ID)
+	e.encodedWorld, e.node.WorldRank = encodeWorld(world)
+	e.peers.InstallWorld()
+	e.router.InstallWorld()
 }
 
-// visitPeers visits the peers in the topology's order.
-func (e *Engine) visitPeers(visit func(*peer)) {
-	for _, cell := range e.world.Cells {
-		for _, node := range cell.ListPeers() {
-			if node.ID != e.self {
-				visit(e.peers[node.ID])
-			}
-		}
-	}
-}
-
-func (e *Engine) sendWorld(to *peer, encoded []byte) {
-	e.sendBuffers(to) // receiveFromLaterNode reads only a frame's first record.
-	to.live = wire.AppendBytes(e.beginRecord(to, recordWorld), encoded)
+func (e *Engine) sendWorld(to *peer.Peer, encoded []byte) {
+	e.peers.SendBuffers(to) // receiveFromLaterNode reads only a frame's first record.
+	to.Live = wire.AppendBytes(e.peers.BeginRecord(to, peer.RecordWorld), encoded)
 }
 
 // receiveFromLaterNode handles a frame of a node that this node's topology has yet to add.
@@ -109,14 +76,14 @@ func (e *Engine) sendWorld(to *peer, encoded []byte) {
 // missed the replacement of every node that it knows still learns of that.
 func (e *Engine) receiveFromLaterNode(from topology.NodeID, frame []byte) {
 	decoder := wire.NewDecoder(frame)
-	if recordKind(decoder.ReadUint8()) != recordWorld {
-		sender := &peer{id: from}
-		e.appendPing(sender, health.Ping{})
-		e.sendRecords(from, transport.ClassLive, sender.live)
+	if peer.RecordKind(decoder.ReadUint8()) != peer.RecordWorld {
+		sender := &peer.Peer{ID: from}
+		e.peers.AppendPing(sender, health.Ping{})
+		e.peers.SendBuffers(sender)
 	} else if world := e.readWorld(&decoder); world != nil {
 		// A successor's initial version may never have been published, and a removal must not take effect long after its check.
-		isPublished := world.Version > e.world.Version+1 && (from != world.LastNodeID || world.FindLatestSuccessor() == nil)
-		if isPublished || len(e.world.ListRemovedPeers(world)) == 0 {
+		isPublished := world.Version > e.node.World.Version+1 && (from != world.LastNodeID || world.FindLatestSuccessor() == nil)
+		if isPublished || len(e.node.World.ListRemovedPeers(world)) == 0 {
 			e.adoptWorld(world)
 		}
 	}
@@ -132,7 +99,7 @@ func (e *Engine) receiveWorld(decoder *wire.Decoder) {
 func (e *Engine) readWorld(decoder *wire.Decoder) *topology.World {
 	world := new(topology.World)
 	if json.Unmarshal(decoder.ReadBytes(), world) != nil || world.Validate() != nil ||
-		world.Epoch != e.world.Epoch || !slices.Equal(world.Regions, e.world.Regions) {
+		world.Epoch != e.node.World.Epoch || !slices.Equal(world.Regions, e.node.World.Regions) {
 		decoder.Fail()
 		return nil
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/sulvane/sunreach/internal/engine/replication"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/worker"
 	"github.com/sulvane/sunreach/internal/platform/storage"
 	"github.com/sulvane/sunreach/internal/platform/storage/memory"
 	"github.com/sulvane/sunreach/internal/platform/storage/wal"
@@ -172,7 +173,7 @@ func (p *process) newConfig(log *wal.Log) shard.Config {
 		OnWorld: func(world *topology.World) {
 			p.Run(executor.QueueStore, func() { p.disk.world = world }, func() {})
 		},
-		Observers: []shard.Observer{replicaComparer{p, map[topology.ShardID]*economy.State{}}},
+		Observers: []worker.Observer{replicaComparer{p, map[topology.ShardID]*economy.State{}}},
 	}
 }
 

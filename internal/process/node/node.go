@@ -23,6 +23,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/replication"
 	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/worker"
 	"github.com/sulvane/sunreach/internal/platform/storage"
 	"github.com/sulvane/sunreach/internal/platform/storage/wal"
 	"github.com/sulvane/sunreach/internal/platform/transport"
@@ -147,7 +148,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	n.apiServer = apiServer
 	n.registerHistory(apiServer)
 	apiServer.RegisterMarket(n.derived)
-	if n.loop.engine, err = n.newEngine(disk, *previousRun, stopLoop, []shard.Observer{n.derived}); err != nil {
+	if n.loop.engine, err = n.newEngine(disk, *previousRun, stopLoop, []worker.Observer{n.derived}); err != nil {
 		n.workers.close()
 		return err
 	}
@@ -208,7 +209,7 @@ func newNode(config Config, world *topology.World, logger *slog.Logger) *Node {
 	return n
 }
 
-func (n *Node) newEngine(disk *storage.Disk, previousRun replication.RunSummary, fail func(error), observers []shard.Observer) (*shard.Engine, error) {
+func (n *Node) newEngine(disk *storage.Disk, previousRun replication.RunSummary, fail func(error), observers []worker.Observer) (*shard.Engine, error) {
 	if err := n.readDiskUsage(disk); err != nil {
 		return nil, err
 	}

@@ -47,7 +47,7 @@ func updateTracker(tracker *leaderboard.Tracker, shard topology.ShardID, change 
 		change.Previous)
 }
 
-// OnLoad implements shard.Observer. It runs off the event loop, so copying the
+// OnLoad implements worker.Observer. It runs off the event loop, so copying the
 // whole shard delays no write. The state is committed, so its listings are
 // published even if it is never installed.
 func (s *Service) OnLoad(shard topology.ShardID, appliedIndex uint64, state *economy.State) (onInstall func()) {
@@ -90,7 +90,7 @@ func (s *Service) getSummaryOptions(region topology.RegionID) leaderboard.Summar
 	return leaderboard.SummaryOptions{Floors: *s.floors.Load(), RegionShardCount: s.layout[region].ShardCount}
 }
 
-// OnApply implements shard.Observer.
+// OnApply implements worker.Observer.
 func (s *Service) OnApply(shard topology.ShardID, index uint64, output *economy.Output) {
 	p := s.publishers[shard]
 	p.mutex.Lock()
@@ -126,7 +126,7 @@ func (s *Service) OnApply(shard topology.ShardID, index uint64, output *economy.
 	}
 }
 
-// OnReset implements shard.Observer. The index keeps the shard's listings,
+// OnReset implements worker.Observer. The index keeps the shard's listings,
 // which are committed whichever replica continues the feed.
 func (s *Service) OnReset(shard topology.ShardID) {
 	p := s.publishers[shard]

@@ -49,7 +49,7 @@ type Backend interface {
 	Submit(calls []*rpc.Call)
 }
 
-// Service is a node's derived data. It is a shard.Observer, and is safe for concurrent use.
+// Service is a node's derived data. It is a worker.Observer, and is safe for concurrent use.
 type Service struct {
 	layout  topology.Layout
 	backend Backend

@@ -25,29 +25,44 @@ const (
 	maxTimestampAge = time.Second
 )
 
-// DropLookup is a read that fails with drop_not_found or listing_not_found if,
+// TargetLookup is a read that fails with drop_not_found or listing_not_found if,
 // and only if, an ID does not exist. See IsAbsent for an unannounced drop.
-type DropLookup struct {
-	Creator topology.ShardID
-	Query   *sunreachv1.ReadRequest
+type TargetLookup struct {
+	Owner topology.ShardID
+	Query *sunreachv1.ReadRequest
 	// hasDrop says that the drop has reached the asking shard.
 	hasDrop bool
 }
 
 // IsAbsent reports whether the creator's response, which is nil if it did not answer, shows that the ID names nothing for players.
-func (l *DropLookup) IsAbsent(response *sunreachv1.ReadResponse) bool {
+func (l *TargetLookup) IsAbsent(response *sunreachv1.ReadResponse) bool {
 	code := protocol.FindCode(response.GetError().GetCode())
 	return code == command.CodeDropNotFound || code == command.CodeListingNotFound || response.GetDrop().GetUnannounced()
 }
 
-// IsAnnounced reports whether the creator's response shows the announcement of a drop that the asking shard has.
-func (l *DropLookup) IsAnnounced(response *sunreachv1.ReadResponse) bool {
+// MayHaveArrived reports whether the creator's response shows the announcement of a drop that the asking shard has.
+func (l *TargetLookup) MayHaveArrived(response *sunreachv1.ReadResponse) bool {
 	return l.hasDrop && response.GetDrop() != nil && !response.GetDrop().GetUnannounced()
+}
+
+// IsNeeded reports whether the asking shard's own response to a read lacks the target.
+func (l *TargetLookup) IsNeeded(response *sunreachv1.ReadResponse) bool {
+	return response.GetListing() == nil
+}
+
+// PrepareReadLookup returns nil unless only another shard can confirm that the target of query does not exist.
+func (r *Reader) PrepareReadLookup(query *sunreachv1.ReadRequest) *TargetLookup {
+	return r.PrepareDropLookup(query.GetGetListing().GetListingId())
+}
+
+// PrepareWriteLookup is PrepareReadLookup for a write whose result is command.CodeNeedsLookup.
+func (r *Reader) PrepareWriteLookup(result *command.Result) *TargetLookup {
+	return r.PrepareDropLookup(result.GetLookupTarget())
 }
 
 // PrepareDropLookup returns nil unless id may be a drop or a drop's auction
 // that has not reached this shard.
-func (r *Reader) PrepareDropLookup(id uint64) *DropLookup {
+func (r *Reader) PrepareDropLookup(id uint64) *TargetLookup {
 	creator, isUnknown := r.Drops.FindUnknownCreator(id)
 	if !isUnknown {
 		return nil
@@ -59,7 +74,7 @@ func (r *Reader) PrepareDropLookup(id uint64) *DropLookup {
 	if objectid.IsDropAuction(id) {
 		query.Query = &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: id}}
 	}
-	return &DropLookup{creator, query, dropID != 0}
+	return &TargetLookup{creator, query, dropID != 0}
 }
 
 // checkVisibility refuses a read of a drop or its auction while the shard cannot tell whether players know of it. Otherwise it returns nil.

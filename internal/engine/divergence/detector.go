@@ -1,0 +1,185 @@
+// Package divergence finds a shard that has lost committed entries, before it serves or exchanges value.
+//
+// If all disks of a cell go back in time, only other cells can tell. So each loaded replica, and each new
+// leader, asks them for their positions on its channels. A leader logs a position that is ahead of its state,
+// and apply decides whether to halt: by then the shard has every entry that the position can follow from.
+//
+// Disks go back only while their processes are down, so a replica's result lasts until
+// a restart or an override. Followers check too, which is why a failover waits for nothing.
+package divergence
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
+	"github.com/sulvane/sunreach/internal/engine/local"
+	"github.com/sulvane/sunreach/internal/engine/peer"
+	"github.com/sulvane/sunreach/internal/engine/replication"
+	"github.com/sulvane/sunreach/internal/engine/worker"
+)
+
+// Router finds the nodes to ask. *router.Router documents the methods.
+type Router interface {
+	SelectPeer(cell *topology.Cell, attempt uint64) *peer.Peer
+	FindNextHop(shard topology.ShardID) *peer.Peer
+	GetCandidates(shard topology.ShardID) (leader topology.NodeID, candidates []topology.NodeID)
+	ScheduleRetry()
+}
+
+// Log is the replication layer. *replication.Host documents the method.
+type Log interface {
+	GetGroupStatus(shard topology.ShardID) replication.GroupStatus
+}
+
+// Config holds a Detector's dependencies.
+type Config struct {
+	Node   *local.Node
+	Peers  *peer.Set
+	Router Router
+	Log    Log
+}
+
+// Detector has the Check of each local replica, and answers the checks of other nodes. Only the event loop may call it.
+type Detector struct {
+	config Config
+	node   *local.Node
+	// checks is sorted by shard.
+	checks []*Check
+}
+
+// positionRequest asks for the positions that source has on the channels of shard. It takes the path of
+// the shard's messages, and a node without a current replica of source forwards it once.
+type positionRequest struct {
+	shard, source topology.ShardID
+	origin        topology.NodeID
+	// attempt selects the node that the request is forwarded to.
+	attempt uint64
+}
+
+// positionAnswer is a node's positions on the channels of one shard, which are complete for sources.
+type positionAnswer struct {
+	sources   []topology.ShardID
+	positions []outbox.Receipt
+}
+
+// NewDetector returns a Detector without replicas.
+func NewDetector(config Config) *Detector { return &Detector{config: config, node: config.Node} }
+
+// AddReplica starts the Check of a replica that has been loaded.
+func (d *Detector) AddReplica(replica *worker.Worker) *Check {
+	added := &Check{detector: d, node: d.node, replica: replica, shard: replica.GetShard(), comparison: newComparison(d.node.Now)}
+	d.checks = append(d.checks, added)
+	slices.SortFunc(d.checks, func(left, right *Check) int { return cmp.Compare(left.shard, right.shard) })
+	return added
+}
+
+// RemoveReplica undoes AddReplica.
+func (d *Detector) RemoveReplica(removed *Check) {
+	d.checks = slices.DeleteFunc(d.checks, func(check *Check) bool { return check == removed })
+}
+
+// findCheck returns nil unless shard is loaded.
+func (d *Detector) findCheck(shard topology.ShardID) *Check {
+	if index := slices.IndexFunc(d.checks, func(check *Check) bool { return check.shard == shard }); index >= 0 {
+		return d.checks[index]
+	}
+	return nil
+}
+
+// listPositions returns the local replicas' positions on the channels of shard that are not empty.
+func (d *Detector) listPositions(shard topology.ShardID) (positions []outbox.Receipt) {
+	for _, check := range d.checks {
+		state := check.replica.AcquireState()
+		for lane := range outbox.LaneCount {
+			position := outbox.NewReceipt(state.Outbox(), state.Inbox(), shard, lane)
+			if !lane.IsStaging() && position.Applied.Sequence+position.Acknowledged > 0 {
+				positions = append(positions, position)
+			}
+		}
+	}
+	return positions
+}
+
+// startRequest alternates between the nodes of cell and the presumed leader of the request's source.
+func (d *Detector) startRequest(cell *topology.Cell, request positionRequest) {
+	if request.attempt%2 == 0 {
+		d.sendRequest(d.config.Router.FindNextHop(request.source), request)
+	} else {
+		d.sendRequest(d.config.Router.SelectPeer(cell, request.attempt), request)
+	}
+}
+
+// sendRequest does nothing if to is nil.
+func (d *Detector) sendRequest(to *peer.Peer, request positionRequest) {
+	if to != nil {
+		to.Live = d.config.Peers.BeginRecord(to, peer.RecordPositionRequest)
+		for _, field := range [...]uint64{uint64(request.shard), uint64(request.source), uint64(request.origin), request.attempt} {
+			to.Live = binary.AppendUvarint(to.Live, field)
+		}
+	}
+}
+
+// ReceiveRequest handles a peer.RecordPositionRequest.
+func (d *Detector) ReceiveRequest(from *peer.Peer, decoder *wire.Decoder) {
+	request := positionRequest{d.node.ReadShard(decoder), d.node.ReadShard(decoder), topology.NodeID(decoder.ReadUvarint()), decoder.ReadUvarint()}
+	if decoder.Err() != nil {
+		return
+	}
+	peers := d.config.Peers
+	leader, candidates := d.config.Router.GetCandidates(request.source)
+	switch source := d.findCheck(request.source); {
+	case source != nil && source.isCurrent():
+		answer := positionAnswer{positions: d.listPositions(request.shard)}
+		for _, check := range d.checks {
+			if check.isCurrent() {
+				answer.sources = append(answer.sources, check.shard)
+			}
+		}
+		d.sendAnswer(from, request.origin, request.shard, answer)
+	case from.ID != request.origin:
+	case request.attempt%2 == 0 && peers.Find(leader) != nil:
+		d.sendRequest(peers.Find(leader), request)
+	case len(candidates) > 0:
+		d.sendRequest(peers.Find(candidates[request.attempt/2%uint64(len(candidates))]), request)
+	}
+}
+
+func (d *Detector) sendAnswer(to *peer.Peer, origin topology.NodeID, shard topology.ShardID, answer positionAnswer) {
+	buffer := d.config.Peers.BeginRecord(to, peer.RecordPositions)
+	for _, field := range [...]uint64{uint64(origin), uint64(shard), uint64(len(answer.positions))} {
+		buffer = binary.AppendUvarint(buffer, field)
+	}
+	for _, position := range answer.positions {
+		buffer = position.Append(buffer)
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(len(answer.sources)))
+	for _, source := range answer.sources {
+		buffer = binary.AppendUvarint(buffer, uint64(source))
+	}
+	to.Live = buffer
+}
+
+// ReceiveAnswer handles a peer.RecordPositions.
+func (d *Detector) ReceiveAnswer(decoder *wire.Decoder) {
+	origin, shard := topology.NodeID(decoder.ReadUvarint()), d.node.ReadShard(decoder)
+	var answer positionAnswer
+	for range decoder.ReadCount() {
+		position := outbox.ReadReceipt(decoder)
+		d.node.CheckShard(position.Peer, decoder)
+		answer.positions = append(answer.positions, position)
+	}
+	for range decoder.ReadCount() {
+		answer.sources = append(answer.sources, d.node.ReadShard(decoder))
+	}
+	switch check, to := d.findCheck(shard), d.config.Peers.Find(origin); {
+	case decoder.Err() != nil || len(answer.sources) == 0:
+	case to != nil:
+		d.sendAnswer(to, origin, shard, answer)
+	case origin == d.node.ID && check != nil:
+		check.acceptAnswer(d.node.World.FindShardCell(answer.sources[0]), answer)
+	}
+}

@@ -1,0 +1,165 @@
+package router
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/engine/peer"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
+)
+
+// vtMessage is a protobuf message with generated marshalling.
+type vtMessage interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+// appendMessage appends message as wire.AppendBytes would its encoding.
+func appendMessage(buffer []byte, message vtMessage) []byte {
+	size := message.SizeVT()
+	buffer = slices.Grow(binary.AppendUvarint(buffer, uint64(size)), size)
+	if _, err := message.MarshalToSizedBufferVT(buffer[len(buffer) : len(buffer)+size]); err != nil {
+		panic(err) // Only a message that changes during the call can fail.
+	}
+	return buffer[:len(buffer)+size]
+}
+
+func (r *Router) forwardCall(call *rpc.Call, to *link) {
+	r.statistics.forwardedCount++
+	wait := max(0, call.SubmittedAt+call.Wait-r.node.Now)
+	call.Deadline = r.node.Now + wait + rpc.ForwardingTimeout
+	id := to.firstCallID + uint64(to.calls.Len())
+	to.calls.PushBack(call)
+	r.awaitAnswer(to)
+	if !to.isOpen {
+		to.isOpen = true
+		r.openLinks = append(r.openLinks, to)
+	}
+	buffer := binary.LittleEndian.AppendUint64(r.peers.BeginRecord(to.Peer, peer.RecordCall), id)
+	buffer = binary.AppendUvarint(append(buffer, call.HopCount+1), uint64(call.Shard))
+	buffer = wire.AppendBool(binary.AppendUvarint(buffer, uint64(wait.Milliseconds())), call.Command != nil)
+	if call.Command != nil {
+		to.Live = wire.AppendBytes(buffer, call.Command)
+	} else {
+		to.Live = appendMessage(buffer, call.Query)
+	}
+}
+
+func (r *Router) receiveCall(from *peer.Peer, decoder *wire.Decoder) {
+	call := &rpc.Call{Tag: decoder.ReadUint64()}
+	call.Origin, call.HopCount, call.Shard = from.ID, decoder.ReadUint8(), r.node.ReadShard(decoder)
+	call.Wait = time.Duration(decoder.ReadUvarint()) * time.Millisecond
+	if isWrite, payload := decoder.ReadBool(), decoder.ReadBytes(); isWrite {
+		if call.Command = payload; len(payload) == 0 {
+			decoder.Fail()
+		}
+	} else if call.Query = new(sunreachv1.ReadRequest); call.Query.UnmarshalVT(payload) != nil {
+		decoder.Fail()
+	}
+	if decoder.Err() == nil {
+		r.startCall(call)
+	}
+}
+
+func (r *Router) sendResult(call *rpc.Call) {
+	to := r.peers.Find(call.Origin)
+	if to == nil {
+		return
+	}
+	buffer := binary.LittleEndian.AppendUint64(r.peers.BeginRecord(to, peer.RecordResult), call.Tag)
+	buffer = wire.AppendBool(binary.AppendUvarint(buffer, uint64(call.Leader)), call.HasWaited)
+	if to.Live = wire.AppendBool(call.Result.Append(buffer), call.Response != nil); call.Response != nil {
+		to.Live = appendMessage(to.Live, call.Response)
+	}
+}
+
+// receiveResult takes a nil from for a peer that an earlier record of the frame has removed from the topology.
+func (r *Router) receiveResult(from *link, decoder *wire.Decoder) {
+	id, leader, hasWaited := decoder.ReadUint64(), topology.NodeID(decoder.ReadUvarint()), decoder.ReadBool()
+	var result command.Result
+	result.Decode(decoder)
+	var response *sunreachv1.ReadResponse
+	if decoder.ReadBool() {
+		if response = new(sunreachv1.ReadResponse); response.UnmarshalVT(decoder.ReadBytes()) != nil {
+			decoder.Fail()
+		}
+	}
+	if decoder.Err() != nil || from == nil {
+		return
+	}
+	call := from.takeCall(id)
+	if call == nil {
+		return
+	}
+	from.confirmRoute()
+	call.Result, call.Response, call.Leader, call.HasWaited = result, response, leader, hasWaited
+	r.recordRelay(call.Shard, result.Code != command.CodeUnavailable && result.Code != command.CodeUnknown)
+	if r.links[leader] != nil && r.getRoute(call.Shard).sequencer == nil {
+		r.setLeaderHint(call.Shard, leader)
+	}
+	r.CompleteCall(call)
+}
+
+// takeCall returns nil if the call with id has been answered or recalled.
+func (l *link) takeCall(id uint64) (call *rpc.Call) {
+	if index := id - l.firstCallID; index < uint64(l.calls.Len()) {
+		slot := l.calls.At(int(index))
+		call, *slot = *slot, nil
+		l.trimCalls()
+	}
+	return call
+}
+
+// trimCalls drops the answered calls at the front of the link's window.
+func (l *link) trimCalls() {
+	for l.calls.Len() > 0 && *l.calls.At(0) == nil {
+		l.calls.PopFront()
+		l.firstCallID++
+	}
+}
+
+func matchAnyCall(*rpc.Call) bool { return true }
+
+// recallForwardedCalls stops waiting for the peer's answer to the calls that
+// match, and routes them again. The peer may still execute its copies.
+func (r *Router) recallForwardedCalls(from *link, matches func(*rpc.Call) bool) {
+	for index := range from.calls.Len() {
+		if slot := from.calls.At(index); *slot != nil && matches(*slot) {
+			(*slot).MayHaveEffect = (*slot).Command != nil
+			r.DeferCall(*slot)
+			*slot = nil
+		}
+	}
+	from.trimCalls()
+}
+
+// redirectForwardedCalls recalls the calls that match and sends them in this
+// cycle, because they have a new leader, gateway or connection.
+func (r *Router) redirectForwardedCalls(from *link, matches func(*rpc.Call) bool) {
+	firstIndex := len(r.unroutedCalls)
+	r.recallForwardedCalls(from, matches)
+	for _, call := range r.unroutedCalls[firstIndex:] {
+		call.IsRedirected = true
+	}
+	r.ScheduleRetry()
+}
+
+func (r *Router) expireForwardedCalls() {
+	r.openLinks = slices.DeleteFunc(r.openLinks, func(to *link) bool {
+		isUnreachable := r.node.Unreachable.Contains(to.Cell.Region) || r.health.IsUnresponsive(to.ID) || r.health.IsIsolated()
+		r.recallForwardedCalls(to, func(call *rpc.Call) bool {
+			if r.node.Now >= call.Deadline {
+				r.rotateLeader(call.Shard, to.ID)
+				r.recordRelay(call.Shard, false)
+			}
+			return r.node.Now >= call.Deadline || isUnreachable
+		})
+		to.isOpen = to.calls.Len() > 0
+		return !to.isOpen
+	})
+}

@@ -1,0 +1,261 @@
+// Package sequencer is the leader of one shard: it admits calls and messages,
+// orders them into log entries, and sends the outbox.
+//
+// It runs on the event loop. It decides when to propose from its worker's Summary,
+// and reads the state only between that worker's turns.
+package sequencer
+
+import (
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/deque"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
+	"github.com/sulvane/sunreach/internal/engine/admission"
+	"github.com/sulvane/sunreach/internal/engine/health"
+	"github.com/sulvane/sunreach/internal/engine/local"
+	"github.com/sulvane/sunreach/internal/engine/relay"
+	"github.com/sulvane/sunreach/internal/engine/replication"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
+	"github.com/sulvane/sunreach/internal/engine/worker"
+)
+
+const (
+	// maxEntryCost bounds an entry's commands, and so the time to apply it. A
+	// command costs one unit, and one more per costUnitSizeBytes and per unique item that it mints.
+	maxEntryCost      = 2048
+	costUnitSizeBytes = 96
+	// maxProposalCount bounds the unapplied entries. It keeps the queue in front
+	// of the log, where admission can still reorder it.
+	maxProposalCount = 3
+)
+
+// Log is the replication layer. *replication.Host documents the methods.
+type Log interface {
+	Propose(shard topology.ShardID, data []byte) (index uint64, err error)
+	RequestRead(shard topology.ShardID) (ticket uint64)
+	IsDiskNearlyFull() bool
+}
+
+// Router takes the calls and messages that leave a Sequencer. *router.Router documents the methods.
+type Router interface {
+	CompleteCall(call *rpc.Call)
+	FailCall(call *rpc.Call, code command.Code)
+	DeferCall(call *rpc.Call)
+	RouteCall(call *rpc.Call)
+	SendSegment(segment relay.Segment)
+	ReturnSegment(segment relay.Segment, previousHop topology.NodeID)
+	RouteAcknowledgement(nextHop topology.NodeID, acknowledgement relay.Acknowledgement)
+	GetAcknowledgementDelay(destination topology.ShardID) time.Duration
+	ReportUnresponsive(destination topology.ShardID)
+}
+
+// DivergenceCheck says what a shard may do before it is known to have lost no entries. *divergence.Check documents the methods.
+type DivergenceCheck interface {
+	HasSeenService() bool
+	MayPropose() bool
+	MayExchangeMessages(remote topology.ShardID) bool
+	AddSuspectPosition(position outbox.Receipt)
+	HasSuspectPositions() bool
+	AddToEntry(builder *economy.EntryBuilder)
+}
+
+// Shared holds what the sequencers of a node have in common.
+type Shared struct {
+	Node    *local.Node
+	Log     Log
+	Router  Router
+	Workers *worker.Set
+	// FillEntropy is shard.Config.FillEntropy.
+	FillEntropy func(buffer []byte)
+	Pacer       RoundPacer
+	// builder is the buffer of each entry.
+	builder economy.EntryBuilder
+}
+
+// Replica holds what outlives the terms of one shard's sequencers.
+type Replica struct {
+	Worker    *worker.Worker
+	Check     DivergenceCheck
+	lastEntry lastEntry
+}
+
+type proposal struct {
+	index      uint64
+	proposedAt time.Duration
+	// liveWorkCount counts the commands and the messages outside the backlog lane.
+	liveWorkCount int
+}
+
+// Sequencer leads one shard for one Raft term.
+type Sequencer struct {
+	shared  *Shared
+	node    *local.Node
+	router  Router
+	replica *Replica
+	// summary is the worker's.
+	summary *worker.Summary
+	shard   topology.ShardID
+	term    uint64
+	// isServing is false during a leadership transfer.
+	isServing, isClosed bool
+	// needsNearlyFullFollower is from the last replication.GroupStatus.
+	needsNearlyFullFollower bool
+
+	queue            *admission.Queue[*rpc.Call]
+	hotKeys          *hotKeyLimiter
+	shedCount        uint64
+	unstartedLookups []keyLookup
+	lookupCount      int
+	reads            readQueue
+
+	proposals      deque.Deque[proposal]
+	lastProposedAt time.Duration
+	// timestamp is the greatest one that this leader has proposed or observed.
+	timestamp hlc.Timestamp
+	// cellTime is that of the last proposed entry.
+	cellTime hlc.Timestamp
+
+	sender   *relay.Sender
+	receiver *relay.Receiver
+	// acknowledgementsLoggedAt limits how often entries trim the outbox.
+	acknowledgementsLoggedAt time.Duration
+	// withheldDestinations have had a segment dropped by the DivergenceCheck.
+	withheldDestinations []topology.ShardID
+}
+
+// New returns the Sequencer of a replica that has applied an entry of term.
+func New(shared *Shared, replica *Replica, term uint64) *Sequencer {
+	replica.Worker.BeginTerm()
+	shard, state, summary := replica.Worker.GetShard(), replica.Worker.GetState(), replica.Worker.GetSummary()
+	s := &Sequencer{
+		shared: shared, node: shared.Node, router: shared.Router, replica: replica, summary: summary, shard: shard, term: term,
+		isServing: true, hotKeys: newHotKeyLimiter(shared.Node, shard), timestamp: summary.Timestamp, cellTime: summary.CellTime,
+		receiver: relay.NewReceiver(shard, state.Inbox()),
+	}
+	s.sender = relay.NewSender(shard, state.Outbox(), network{shared.Router, s})
+	s.queue = admission.NewQueue(worker.AdmissionLimits, s.shedCall)
+	s.updateCatalogRevision()
+	return s
+}
+
+// GetTerm returns the Raft term.
+func (s *Sequencer) GetTerm() uint64 { return s.term }
+
+// GetCommitLatency returns the mean time from proposal to apply.
+func (s *Sequencer) GetCommitLatency() time.Duration { return s.hotKeys.congestion.GetLatency() }
+
+// HasWork reports whether a commit round would propose an entry or start reads.
+func (s *Sequencer) HasWork() bool {
+	return s.isServing && (len(s.reads.unrequested) > 0 || s.canPropose() && s.needsEntry())
+}
+
+func (s *Sequencer) canPropose() bool {
+	return s.isServing && s.proposals.Len() < maxProposalCount && s.replica.Check.MayPropose() && s.node.Time.CanDateEntries() &&
+		s.node.Now-s.lastProposedAt >= s.summary.EntryDelay
+}
+
+func (s *Sequencer) needsEntry() bool {
+	if s.queue.Len() > 0 || s.receiver.HasMessages() || s.replica.Check.HasSuspectPositions() {
+		return true
+	}
+	if s.summary.IsHalted || s.proposals.Len() > 0 {
+		return false
+	}
+	deadline := s.summary.NextDeadline
+	return !s.replica.Check.HasSeenService() || s.summary.StagedRegions&^s.node.Unreachable != 0 ||
+		deadline != 0 && deadline <= max(s.cellTime, s.node.Time.Now())
+}
+
+// Propose appends one entry with the admitted commands and the queued messages. On a tick it does so without any.
+func (s *Sequencer) Propose(isTick bool) {
+	now, replica := s.node.Now, s.replica.Worker
+	// A search with a fresh token waits for the next entry of every shard of the region.
+	isIdle := isTick && now-s.lastProposedAt >= health.TickInterval/10
+	if !s.canPropose() || !isIdle && !s.needsEntry() {
+		return
+	}
+	builder := &s.shared.builder
+	builder.Reset()
+	builder.Version = max(s.node.World.GetClusterVersion(), s.summary.Version)
+	s.replica.Check.AddToEntry(builder)
+	if now-s.acknowledgementsLoggedAt >= health.TickInterval/2 {
+		s.acknowledgementsLoggedAt = now
+		s.sender.DrainAcknowledgements(builder.AddAcknowledgement)
+	}
+	calls := s.addCommands(builder)
+	liveWorkCount := len(calls) + s.addMessages(builder, len(calls))
+	builder.AddEntropy(replica.GetState(), s.shared.FillEntropy)
+	builder.AddCellTime(s.advanceTime())
+	s.lastProposedAt = now
+	index, err := s.shared.Log.Propose(s.shard, builder.Finish(s.timestamp, s.node.Unreachable))
+	if err != nil {
+		// The entry was not appended. The senders will report the messages missing.
+		s.receiver = relay.NewReceiver(s.shard, replica.GetState().Inbox())
+		s.isServing = false
+		for _, call := range calls {
+			s.router.DeferCall(call)
+		}
+		return
+	}
+	s.proposals.PushBack(proposal{index, now, liveWorkCount})
+	replica.AddProposal(index, s.term, calls)
+}
+
+// addCommands moves one entry's share of the queued writes to builder, and returns their calls.
+func (s *Sequencer) addCommands(builder *economy.EntryBuilder) []*rpc.Call {
+	calls := s.replica.Worker.TakeCallList()
+	s.queue.Dequeue(maxEntryCost, s.node.Now, func(call *rpc.Call) { calls = append(calls, call) })
+	for _, call := range rpc.IterateCalls(calls, true) {
+		if call.IsTargetAbsent {
+			builder.AddCommandWithAbsentTarget(call.Command, call.KeyLookupResult)
+		} else {
+			builder.AddCommand(call.Command, call.KeyLookupResult)
+		}
+	}
+	return calls
+}
+
+// ObserveAppliedEntries follows the worker's turns. It precedes every other use of the Sequencer after one.
+func (s *Sequencer) ObserveAppliedEntries() {
+	if !s.replica.Worker.Synchronize() {
+		return
+	}
+	s.updateCatalogRevision()
+	for s.proposals.Len() > 0 && s.proposals.At(0).index <= s.summary.ProposalIndex {
+		applied, congestion := s.proposals.PopFront(), &s.hotKeys.congestion
+		s.replica.lastEntry = lastEntry{s.summary.Timestamp, applied.proposedAt}
+		congestion.ObserveCommit(s.node.Now, s.node.Now-applied.proposedAt, applied.liveWorkCount)
+		s.receiver.SetCongestion(congestion.GetCongestion())
+	}
+}
+
+// ObserveStatus follows the shard's log, whose term is the Sequencer's, and passes the confirmed reads to the worker.
+func (s *Sequencer) ObserveStatus(status replication.GroupStatus) {
+	s.isServing, s.needsNearlyFullFollower = status.IsServing, status.NeedsNearlyFullFollower
+	for requested := &s.reads.requested; requested.Len() > 0 && requested.At(0).ticket <= status.ConfirmedReadTicket; {
+		s.replica.Worker.AddRead(requested.PopFront().call)
+	}
+}
+
+// Close returns every call and queued message to the Router, at the end of the term.
+func (s *Sequencer) Close() {
+	s.isClosed = true
+	s.replica.Worker.AbandonProposals(s.router.DeferCall)
+	s.queue.Drain(s.router.DeferCall)
+	for _, lookup := range s.unstartedLookups {
+		s.router.DeferCall(lookup.call)
+	}
+	s.replica.Worker.EndTerm(s.router.DeferCall)
+	s.reads.drain(s.router.DeferCall)
+	s.receiver.Drain(s.router.ReturnSegment)
+}
+
+// Describe sets the leader's part of status.
+func (s *Sequencer) Describe(status *sunreachv1.ReplicaStatus) {
+	status.QueuedCommandCount, status.ShedCount, status.HotKeys = uint64(s.queue.Len()), s.shedCount, s.hotKeys.describeHotKeys()
+}

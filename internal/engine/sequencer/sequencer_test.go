@@ -1,0 +1,248 @@
+package sequencer
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/ledger"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
+	"github.com/sulvane/sunreach/internal/engine/local/localtest"
+	"github.com/sulvane/sunreach/internal/engine/relay"
+	"github.com/sulvane/sunreach/internal/engine/replication"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
+	"github.com/sulvane/sunreach/internal/engine/worker"
+	"github.com/sulvane/sunreach/internal/engine/worker/workertest"
+)
+
+const testTerm = 1
+
+// testShard is a Sequencer's Log, Router and DivergenceCheck.
+type testShard struct {
+	*testing.T
+	*workertest.Router
+	replica   *workertest.Replica
+	sequencer *Sequencer
+	// entries are proposed and not applied.
+	entries        [][]byte
+	proposeError   error
+	status         replication.GroupStatus
+	lastTicket     uint64
+	isDiskFull     bool
+	isUnchecked    bool
+	sentCount      int
+	suspectedCount int
+}
+
+func (s *testShard) Propose(_ topology.ShardID, data []byte) (uint64, error) {
+	if s.proposeError == nil {
+		s.entries = append(s.entries, slices.Clone(data))
+	}
+	return s.replica.LastIndex + uint64(len(s.entries)), s.proposeError
+}
+
+func (s *testShard) RequestRead(topology.ShardID) uint64 {
+	s.lastTicket++
+	return s.lastTicket
+}
+
+func (s *testShard) IsDiskNearlyFull() bool                                    { return s.isDiskFull }
+func (s *testShard) DeferCall(call *rpc.Call)                                  { s.RepeatCall(call) }
+func (s *testShard) SendSegment(segment relay.Segment)                         { s.sentCount += segment.Count }
+func (*testShard) ReturnSegment(relay.Segment, topology.NodeID)                {}
+func (*testShard) RouteAcknowledgement(topology.NodeID, relay.Acknowledgement) {}
+func (*testShard) GetAcknowledgementDelay(topology.ShardID) time.Duration      { return 0 }
+func (*testShard) ReportUnresponsive(topology.ShardID)                         {}
+func (*testShard) HasSeenService() bool                                        { return true }
+func (*testShard) MayPropose() bool                                            { return true }
+func (s *testShard) MayExchangeMessages(topology.ShardID) bool                 { return !s.isUnchecked }
+func (s *testShard) AddSuspectPosition(outbox.Receipt)                         { s.suspectedCount++ }
+func (*testShard) HasSuspectPositions() bool                                   { return false }
+func (*testShard) AddToEntry(*economy.EntryBuilder)                            {}
+
+func newTestShard(t *testing.T) *testShard {
+	node := localtest.NewNode(localtest.NewWorld(), 1)
+	replica := workertest.Load(t, node, workertest.NewGenesis(node))
+	replica.ApplyCalls(testTerm)
+	return startSequencer(t, replica)
+}
+
+func startSequencer(t *testing.T, replica *workertest.Replica) *testShard {
+	s := &testShard{T: t, Router: replica.Router, replica: replica, status: replication.GroupStatus{IsServing: true}}
+	shared := &Shared{Node: replica.Node, Log: s, Router: s, Workers: new(worker.Set), FillEntropy: func([]byte) {}}
+	shared.Workers.Add(replica.Worker)
+	s.sequencer = New(shared, &Replica{Worker: replica.Worker, Check: s}, testTerm)
+	return s
+}
+
+func (s *testShard) proposeWrite(keyNumber int, operation string) *rpc.Call {
+	call := s.replica.NewWrite(s.T, keyNumber, operation)
+	localtest.AdvanceTime(s.replica.Node, time.Millisecond)
+	s.sequencer.AcceptCall(call)
+	s.sequencer.Propose(false)
+	return call
+}
+
+// finishCycle applies the proposed entries, and continues as shard.Engine does.
+func (s *testShard) finishCycle() {
+	for _, entry := range s.entries {
+		s.replica.LastIndex++
+		s.replica.Apply(s.replica.LastIndex, testTerm, entry)
+	}
+	s.entries = nil
+	s.sequencer.ObserveAppliedEntries()
+	s.sequencer.ObserveStatus(s.status)
+	s.replica.FinishWrites()
+	s.sequencer.SendMessages()
+	s.sequencer.shared.Workers.ServeReads(s.replica.Node.Executor)
+}
+
+func TestWritesQueueBehindTheUnappliedProposals(t *testing.T) {
+	t.Parallel()
+	s := newTestShard(t)
+	for keyNumber := range maxProposalCount + 2 {
+		s.proposeWrite(keyNumber, workertest.MintGold)
+	}
+	if len(s.entries) != maxProposalCount || s.sequencer.HasWork() {
+		t.Fatalf("entry_count=%d has_work=%t, expected %d and false", len(s.entries), s.sequencer.HasWork(), maxProposalCount)
+	}
+	s.finishCycle()
+	s.RequireCodes(t, slices.Repeat([]command.Code{command.CodeOK}, maxProposalCount)...)
+	s.sequencer.Propose(false)
+	s.finishCycle()
+	s.RequireCodes(t, command.CodeOK, command.CodeOK)
+}
+
+func TestReadWaitsForARoundThatStartsAfterIt(t *testing.T) {
+	t.Parallel()
+	s := newTestShard(t)
+	for range 2 {
+		s.sequencer.AcceptCall(s.replica.NewPlayerRead())
+		s.sequencer.RequestReads()
+	}
+	s.finishCycle()
+	for s.RequireCodes(t); s.status.ConfirmedReadTicket < 2; s.RequireCodes(t, command.CodeOK) {
+		s.status.ConfirmedReadTicket++
+		s.finishCycle()
+	}
+}
+
+func TestFullDiskRefusesNewWritesAndAnswersRetriesWithoutAnEntry(t *testing.T) {
+	t.Parallel()
+	s := newTestShard(t)
+	s.proposeWrite(1, workertest.MintGold)
+	s.finishCycle()
+	s.isDiskFull = true
+	s.proposeWrite(1, workertest.MintGold)
+	s.proposeWrite(2, workertest.MintGold)
+	if s.RequireCodes(t, command.CodeOK, command.CodeOK, command.CodeOverloaded); len(s.entries) != 0 {
+		t.Errorf("entry_count=%d, expected 0", len(s.entries))
+	}
+}
+
+func TestEndOfATermReturnsEveryCallAndMarksOnlyTheProposedOnes(t *testing.T) {
+	t.Parallel()
+	s := newTestShard(t)
+	proposed := s.proposeWrite(1, workertest.MintGold)
+	s.proposeError = errors.New("the leadership is being transferred")
+	s.proposeWrite(2, workertest.MintGold)
+	s.proposeWrite(3, workertest.MintGold)
+	s.sequencer.AcceptCall(s.replica.NewPlayerRead())
+	s.sequencer.Close()
+	if s.RequireCodes(t); len(s.Repeated) != 4 || slices.ContainsFunc(s.Repeated, func(call *rpc.Call) bool { return call.MayHaveEffect != (call == proposed) }) {
+		t.Errorf("repeated = %+v, expected 4 calls, of which only the proposed one may have an effect", s.Repeated)
+	}
+}
+
+func TestMessagesWaitForTheDivergenceCheck(t *testing.T) {
+	t.Parallel()
+	s := newTestShard(t)
+	s.isUnchecked = true
+	s.proposeWrite(1, workertest.MintGold)
+	s.proposeWrite(2, `transfer {recipient: "west:2" amounts {asset: "gold" quantity: 1}}`)
+	s.finishCycle()
+	incoming := relay.Segment{Batch: outbox.Batch{Source: localtest.WestShard, FirstSequence: 1, Count: 1}}
+	if s.sentCount != 0 || s.sequencer.AcceptSegment(incoming, 4) {
+		t.Fatalf("sent_count=%d, or a segment was taken; expected no exchange", s.sentCount)
+	}
+	s.isUnchecked = false
+	s.sequencer.ReleaseWithheldMessages()
+	if s.finishCycle(); s.sentCount != 1 {
+		t.Errorf("sent_count=%d after the check, expected 1", s.sentCount)
+	}
+	s.sequencer.AcceptAcknowledgement(relay.Acknowledgement{Destination: localtest.WestShard, Lane: outbox.LaneTransfer, Sequence: 2})
+	if s.suspectedCount != 1 {
+		t.Errorf("suspected_count=%d after the acknowledgement of a message that was never sent, expected 1", s.suspectedCount)
+	}
+}
+
+func TestShedWriteIsRepeatedUnderItsCanonicalKey(t *testing.T) {
+	t.Parallel()
+	const key = "AAAAAAAA-0000-4000-8000-000000000001"
+	request := command.Command{Operation: command.OperationAbandonKey, Player: topology.PlayerID{Account: 1}, IsVariantKnown: true}
+	request.Key, request.CanonicalKey = command.NewKeyID(request.Player, key), command.NewCanonicalKeyID(request.Player, key)
+	spelled := request.Append(nil)
+	for name, testCase := range map[string]struct {
+		encoded   []byte
+		hasLookup bool
+		expected  command.Code
+	}{
+		"unused spelling":        {spelled, true, command.CodeKeyRedirect},
+		"spelling not looked up": {spelled, false, command.CodeOverloaded},
+		"canonical spelling":     {command.ReplaceKey(spelled, request.CanonicalKey), true, command.CodeOverloaded},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, call := newTestShard(t), new(rpc.Call)
+			if call.SetCommand(testCase.encoded); testCase.hasLookup {
+				s.isDiskFull = true
+				s.sequencer.AcceptCall(call)
+				s.sequencer.StartLookups()
+				localtest.RunTasks(s.replica.Node)
+			} else {
+				s.sequencer.shedCall(call)
+			}
+			if s.RequireCodes(t, testCase.expected); testCase.expected == command.CodeKeyRedirect && call.Result.GetRedirectKey() != request.CanonicalKey {
+				t.Errorf("redirect_key=%v, expected %v", call.Result.GetRedirectKey(), request.CanonicalKey)
+			}
+		})
+	}
+}
+
+func TestLeaderOfARestoredShardWaitsForItsLedgerRange(t *testing.T) {
+	t.Parallel()
+	const positionsPerMillisecond = 256
+	node, restored := localtest.NewNode(localtest.NewWorld(), 1), kv.NewMemory()
+	err := kv.ScanRange(workertest.NewGenesis(node), []byte{0}, []byte{math.MaxUint8}, func(key, value []byte) error {
+		value, err := economy.MarkRestored(0, localtest.StartTime, key, value)
+		restored.Set(key, value)
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	replica := workertest.Load(t, node, restored)
+	applyEntry := func(age time.Duration) {
+		replica.Apply(0, testTerm, new(economy.EntryBuilder).Finish(localtest.StartTime.Add(age), 0))
+	}
+	applyEntry(0)
+	for range 10 * positionsPerMillisecond {
+		replica.GetState().Ledger().Append(&ledger.Entry{Kind: ledger.KindMint}, nil)
+	}
+	s := startSequencer(t, replica)
+	for elapsed, expected := range map[time.Duration]bool{9 * time.Millisecond: false, 10 * time.Millisecond: true} {
+		if node.Now = elapsed; s.sequencer.canPropose() != expected {
+			t.Errorf("%v after the last entry, canPropose is %t", elapsed, !expected)
+		}
+	}
+	applyEntry(10 * time.Millisecond)
+	if s.finishCycle(); s.sequencer.summary.EntryDelay != 0 {
+		t.Errorf("delay = %v, expected none once the shard owns its positions", s.sequencer.summary.EntryDelay)
+	}
+}
