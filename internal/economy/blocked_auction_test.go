@@ -67,7 +67,7 @@ func TestSweepReachesEveryAuction(t *testing.T) {
 	for _, id := range ids {
 		w.requireRemainingTime(id, time.Minute)
 	}
-	requireEqual(t, "state at a fixed price", w.getListing(fixedPrice).GetState(), sunreachv1.ListingState_LISTING_STATE_EXPIRED)
+	w.requireRemainingTime(fixedPrice, time.Minute)
 	w.advanceTime(time.Minute)
 	requireEqual(t, "open listing count", w.shards[0].leader.state.GetCounts().Listings, 0)
 }

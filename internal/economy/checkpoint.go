@@ -59,6 +59,7 @@ func Load(shard topology.ShardID, reader kv.Reader) (*State, error) {
 		return nil, fmt.Errorf("load shard %s: %w", shard, err)
 	}
 	s.holdings.ResetListingActivity()
+	s.listings.FinishLoad()
 	return s, nil
 }
 

@@ -9,6 +9,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
@@ -42,6 +43,19 @@ func newCheckedWorld(t *testing.T) *world {
 			w.checkDrained()
 		}
 	})
+	return w
+}
+
+// newVersion3World is newCheckedWorld for the rules that serve until cluster version 4 is finalized.
+func newVersion3World(t *testing.T) *world {
+	w := newCheckedWorld(t)
+	w.setVersion(format.Version3)
+	return w
+}
+
+func newUncheckedVersion3World(t *testing.T, seed uint64) *world {
+	w := newWorld(t, testLayout, seed)
+	w.setVersion(format.Version3)
 	return w
 }
 

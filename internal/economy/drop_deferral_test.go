@@ -76,7 +76,7 @@ func TestAuctionClosesOnShardWhoseEntriesAreAlwaysLate(t *testing.T) {
 
 // The auction was due during a gap in its shard's entries, after the postponement was decided.
 func TestPostponementMovesAuctionThatWasDueDuringDowntime(t *testing.T) {
-	w := newCheckedWorld(t)
+	w := newVersion3World(t)
 	bidder, opensAt := w.addPlayer(westShard, 1000), w.now.Add(3*time.Hour)
 	id := w.createDrop(fmt.Sprintf("opens_at: %d %s", w.now.Add(time.Hour), dropAuctionTerms))
 	auction := w.getDrop(id).GetAuctionListingIds()[1]

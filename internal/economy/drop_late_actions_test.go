@@ -35,6 +35,9 @@ func (w *world) stopRegion(region topology.RegionID) (restart func()) {
 	w.isolateRegion(region, true)
 	w.shards = slices.DeleteFunc(slices.Clone(all), func(shard *testShard) bool { return shard.id.Region() == region })
 	return func() {
+		for _, shard := range all {
+			shard.wasDown = shard.wasDown || shard.id.Region() == region
+		}
 		w.shards = all
 		w.restartLeaders()
 		for _, shard := range all { // The first entry precedes every message.

@@ -118,7 +118,7 @@ func TestControlThatArrivesAfterAnnouncementIsUnconfirmed(t *testing.T) {
 	for action, lateRegions := range map[string]string{"RESCHEDULE": "[south]", "CLOSE": "[south]", "CANCEL": "[south]", "PAUSE": "[]"} {
 		for delay, expected := range map[time.Duration]string{500 * time.Millisecond: "[]", 3 * time.Second: lateRegions} {
 			t.Run(fmt.Sprintf("%s/delay=%v", action, delay), func(t *testing.T) {
-				w := newCheckedWorld(t)
+				w := newVersion3World(t)
 				id, opensAt := w.createUnannouncedDrop()
 				w.getDelay = func(_, destination topology.ShardID) time.Duration {
 					return time.Duration(destination.Region()/2) * delay

@@ -87,7 +87,7 @@ func TestTradingOutageDuringDowntimeStopsDrops(t *testing.T) {
 		{operator, true, false, 80 * time.Second}, {operator, true, true, 90 * time.Second}, {"south:0", false, true, 110 * time.Second},
 	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
-			w := newCheckedWorld(t)
+			w := newVersion3World(t)
 			drawID, control, requireClosingTime := w.createTimedDrops(test.creator)
 			restart := w.stopRegion(2)
 			w.advanceWithEntries(10 * time.Second)
@@ -216,7 +216,7 @@ func TestOutageBeforeArrivalOfDropIsAdded(t *testing.T) {
 	for _, delay := range []time.Duration{3 * time.Second, 20 * time.Second} {
 		for _, isDown := range []bool{false, true} {
 			t.Run(fmt.Sprintf("delay=%s/is_down=%t", delay, isDown), func(t *testing.T) {
-				w := newCheckedWorld(t)
+				w := newVersion3World(t)
 				w.requireWrite("ok", operator, switchFormat, false)
 				w.advanceWithEntries(7 * time.Second)
 				restart := func() {}

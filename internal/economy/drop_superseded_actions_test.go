@@ -111,7 +111,7 @@ func TestResumptionBeforePauseArrivesLeavesAuctionOpen(t *testing.T) {
 
 // Trading is off from 55 s to 56 s, so the auction closes at 61 s. The west's "on" arrives after the south's timeout.
 func TestCancellationRefundsNoWonAuctionIfOutageEndArrivesAfterTimeout(t *testing.T) {
-	w := newCheckedWorld(t)
+	w := newVersion3World(t)
 	id, auction, _ := w.createSouthAuction(operator)
 	restart := w.stopRegion(2)
 	w.advanceWithEntries(55 * time.Second)

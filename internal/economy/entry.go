@@ -159,8 +159,7 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	}
 	s.messages.Outbox.ReleaseStaged(previousTime, s.context.Clock.Now, s.context.Unreachable)
 	s.pruneArchive()
-	s.context.OpenClock.Advance(s.context.Clock.Now, s.context.Clock.Now.Sub(previousTime) > time.Second)
-	s.listings.BeginEntry(previousTime)
+	s.listings.BeginEntry(previousTime, s.context.OpenClock.Advance(s.context.Clock.Now, s.context.Clock.Now.Sub(previousTime) > time.Second || transition.IsRestore))
 	s.drops.BeginEntry(transition)
 	s.deliverLocalMessages()
 	s.fireTimers(previousTime)
@@ -168,6 +167,7 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	s.applyParts(entry[entryHeaderSizeBytes:])
 	s.drops.EndEntry()
 	s.deliverLocalMessages()
+	s.listings.EndEntry()
 	for index := 0; s.trail.HasPendingActions() && index < len(s.holds.Completions); index++ {
 		s.trail.CompleteAction(s.holds.Completions[index].KeyID, s.holds.Completions[index].Result)
 	}

@@ -287,7 +287,7 @@ func listValuePaths() map[string]valuePath {
 		return []pathStep{r.newWriteStep(nil, r.giver, "compensate {corrected_entry_id: %d reason: 'loot' sink %s}", r.getLastEntryID(r.giver), fiveOre)}
 	})
 	addSink("deposit_at_expiry", "gold", func(r *pathRun) []pathStep {
-		return []pathStep{r.buildSale(r.giver, "unit_price: 100", buyOreFormat, false)[0], r.newTimeStep(time.Minute, frozenGiver, binding)}
+		return []pathStep{r.buildSale(r.giver, "unit_price: 100", buyOreFormat, false)[0], r.newTimeStep(time.Minute, frozenGiver, binding, tradingSwitch)}
 	})
 	addSink("deposit_at_cancellation", "gold", func(r *pathRun) []pathStep {
 		r.objectID = r.listOre(r.giver, 5, "unit_price: 100")

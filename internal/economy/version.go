@@ -84,11 +84,9 @@ func (s *State) raiseVersion(version format.Version) (isUpgrade bool) {
 	if s.context.Version < format.Version3 && version >= format.Version3 && s.context.Clock.Timestamp != 0 {
 		s.precedingVersion = s.context.Version
 	}
-	if s.context.Version < format.Version4 && version >= format.Version4 {
-		s.context.OpenClock.Start(s.context.Clock.Now)
-		s.context.OpenClock.SetRunning(!s.settings.IsRequestBlocked(command.OperationBuy))
-	}
+	previous := s.context.Version
 	s.context.SetVersion(version)
+	s.listings.SelectRules(previous)
 	s.drops.SelectRules(version)
 	s.context.Keys.SetRules(&s.context.Superseded)
 	s.holdings.Ledger.SetRules(&s.context.Superseded)
@@ -96,6 +94,8 @@ func (s *State) raiseVersion(version format.Version) (isUpgrade bool) {
 		// These marks include open objects. The next mark covers their closed ones.
 		s.archiveMarks = nil
 		s.inventory.BeginVersion2()
+	}
+	if isUpgrade || previous < format.Version4 && version >= format.Version4 {
 		s.settings.ReportTradingSwitch()
 	}
 	return isUpgrade

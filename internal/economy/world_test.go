@@ -62,6 +62,9 @@ type testShard struct {
 	log              [][]byte
 	builder          economy.EntryBuilder
 	queuedKeys       []command.KeyID
+	// lastEntryAt is the world's time of the last entry. wasDown says that the shard has been stopped since.
+	lastEntryAt hlc.Timestamp
+	wasDown     bool
 }
 
 type channelID struct {
@@ -202,6 +205,15 @@ func (w *world) applyToFollower(shard *testShard, entry []byte) {
 	}
 }
 
+// applyIdleEntryToFollower omits the checkpoints of applyToFollower, which would dominate the time of most tests.
+func (w *world) applyIdleEntryToFollower(shard *testShard, entry []byte) {
+	follower := &shard.follower
+	follower.state.Apply(uint64(len(shard.log)), entry, &follower.output)
+	if len(follower.output.ListingChanges)+len(shard.leader.output.ListingChanges) > 0 {
+		requireEqual(w.t, "follower's output", fmt.Sprint(follower.output), fmt.Sprint(shard.leader.output))
+	}
+}
+
 // setVersion sets the version of the next entries of every shard. A new world uses format.Latest.
 func (w *world) setVersion(version format.Version) {
 	for _, shard := range w.shards {
@@ -213,8 +225,39 @@ func (w *world) isLinkCut(a, b topology.RegionID) bool {
 	return a != b && (w.isolated.Contains(a) || w.isolated.Contains(b))
 }
 
+// maxIdleEntryCount bounds the work of one logIdleEntries. The rest of a longer interval is a gap.
+const maxIdleEntryCount = 2 * 3600
+
+// idleTailDuration exceeds a grace period.
+const idleTailDuration = 12 * time.Second
+
+// logIdleEntries commits the empty entries that a serving shard has logged since its last one, so that it has had no gap.
+// It omits most if no deadline is in open time. Under format.Version3 a test makes a downtime by advanceTime.
+func (w *world) logIdleEntries(shard *testShard) {
+	now, builder, queuedKeys := w.now, shard.builder, shard.queuedKeys
+	shard.builder, shard.queuedKeys = economy.EntryBuilder{Version: builder.Version}, nil
+	view := shard.leader.state.GetView()
+	for count := 0; !shard.wasDown && view.Version >= format.Version4; count++ {
+		if w.now = shard.lastEntryAt.Add(time.Second); w.now >= now {
+			break
+		}
+		if count >= maxIdleEntryCount || view.Listings.Len() == 0 && len(view.Drops.ListIDs()) == 0 {
+			// Only the last entries matter, which end the grace period of the gap before them.
+			w.now = max(w.now, now.Add(-idleTailDuration))
+		}
+		w.commitQueuedParts(shard, w.applyIdleEntryToFollower)
+	}
+	w.now, shard.builder, shard.queuedKeys = now, builder, queuedKeys
+}
+
 // commitEntry applies what is queued on shard as one entry.
 func (w *world) commitEntry(shard *testShard) {
+	w.logIdleEntries(shard)
+	w.commitQueuedParts(shard, w.applyToFollower)
+}
+
+func (w *world) commitQueuedParts(shard *testShard, replicate func(*testShard, []byte)) {
+	shard.lastEntryAt, shard.wasDown = w.now, false
 	var unreachable topology.RegionSet
 	for region := range topology.RegionID(len(w.layout)) {
 		if w.isPartitionDetected && w.isLinkCut(shard.id.Region(), region) {
@@ -233,7 +276,7 @@ func (w *world) commitEntry(shard *testShard) {
 	}
 	shard.leader.state.Apply(uint64(len(shard.log)), entry, output)
 	if w.hasFollowers {
-		w.applyToFollower(shard, entry)
+		replicate(shard, entry)
 	}
 	requireEqual(w.t, "result count", len(output.Results), len(shard.queuedKeys))
 	for index, key := range shard.queuedKeys {

@@ -29,6 +29,8 @@ const (
 	TimerDropSync
 	TimerQuotaUsage
 	TimerOutageSync
+	TimerListingExpiry
+	TimerListingSweep
 )
 
 // Context is shared by the modules of one replica. Only economy.State, and

@@ -13,7 +13,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/records"
 )
 
-// pruneIntervalCount is the number of changes between two prunings, each of which visits every listing.
+// pruneIntervalCount is the number of changes between two prunings.
 const pruneIntervalCount = 256
 
 // restrictionSubject is an asset, or a player if isAsset is false.
@@ -25,7 +25,7 @@ type restrictionSubject struct {
 
 // restrictionChange is the start or the end of a freeze or a binding.
 type restrictionChange struct {
-	// decidedAt is at most appliedAt, which is a cell time of this shard.
+	// Both times are the cutoff of the entry that has applied the change. Only superseded rules set an earlier decidedAt.
 	decidedAt, appliedAt hlc.Timestamp
 	subject              restrictionSubject
 	isRestricted         bool
@@ -39,8 +39,8 @@ func (c restrictionChanges) listAppliedSince(start hlc.Timestamp) restrictionCha
 	return c[index:]
 }
 
-// RestrictionHistory is the records.Set of the shard's latest changes, from format.Version3.
-// A listing that closes after its deadline needs the restrictions as of that deadline.
+// RestrictionHistory is the records.Set of the shard's latest changes.
+// A listing that is settled after its deadline needs the restrictions as of that deadline.
 type RestrictionHistory struct {
 	changes restrictionChanges
 	// bySubject is an index of changes, and is not stored.
@@ -51,21 +51,26 @@ type RestrictionHistory struct {
 }
 
 // RecordFreezeChange precedes a freeze or an unfreeze of player.
-func (h *Holdings) RecordFreezeChange(player topology.PlayerID, isFrozen bool, decidedAt hlc.Timestamp) {
+func (h *Holdings) RecordFreezeChange(player topology.PlayerID, isFrozen bool) {
 	if h.isFrozen(player) != isFrozen {
-		h.recordRestrictionChange(restrictionSubject{player: player}, isFrozen, decidedAt)
+		h.recordRestrictionChange(restrictionSubject{player: player}, isFrozen)
 	}
 }
 
 // RecordBindingChange follows a catalog update that has changed whether asset is soulbound.
-func (h *Holdings) RecordBindingChange(asset catalog.AssetID, decidedAt hlc.Timestamp) {
-	h.recordRestrictionChange(restrictionSubject{asset: asset, isAsset: true}, h.getAsset(asset).IsSoulbound, decidedAt)
+func (h *Holdings) RecordBindingChange(asset catalog.AssetID) {
+	h.recordRestrictionChange(restrictionSubject{asset: asset, isAsset: true}, h.getAsset(asset).IsSoulbound)
 }
 
-// recordRestrictionChange omits a change whose decidedAt is zero, which therefore applies to every open listing.
-func (h *Holdings) recordRestrictionChange(subject restrictionSubject, isRestricted bool, decidedAt hlc.Timestamp) {
-	if history, now := &h.Restrictions, h.context.Clock.Now; !h.context.Superseded.OmitsRestrictionHistory && decidedAt != 0 {
-		history.addChange(restrictionChange{min(decidedAt, now), now, subject, isRestricted})
+// recordRestrictionChange dates a change by the cutoff of its entry, so it does not affect the listings that are due by then.
+func (h *Holdings) recordRestrictionChange(subject restrictionSubject, isRestricted bool) {
+	cutoff := hlc.Timestamp(h.context.OpenClock.Cutoff)
+	change, isRecorded := restrictionChange{cutoff, cutoff, subject, isRestricted}, true
+	if h.context.Superseded.DatesRestrictionsByDecision {
+		isRecorded = h.dateByDecision(&change)
+	}
+	if history := &h.Restrictions; isRecorded {
+		history.addChange(change)
 		history.isStored, history.isDirty = true, true
 	}
 }
@@ -121,19 +126,6 @@ func (r *RestrictionHistory) Prune(earliestDeadline hlc.Timestamp) {
 		r.replaceChanges(retained)
 	}
 	r.retainedCount, r.isDirty = len(r.changes), true
-}
-
-// ClampTimes limits the times of the changes to now, which is lower after the correction of a wrong date.
-func (r *RestrictionHistory) ClampTimes(now hlc.Timestamp) {
-	future := r.changes.listAppliedSince(now + 1)
-	if len(future) == 0 {
-		return
-	}
-	for index, change := range future {
-		future[index].decidedAt, future[index].appliedAt = min(change.decidedAt, now), now
-	}
-	r.replaceChanges(r.changes)
-	r.isDirty = true
 }
 
 // BeginCheckpoint implements records.Set.

@@ -72,7 +72,7 @@ func (h *Holdings) SetRemoteFreeze(player topology.PlayerID, isFrozen bool) {
 	if h.context.Shards.GetPlayerShard(player) == h.context.Shard {
 		return
 	}
-	h.RecordFreezeChange(player, isFrozen, h.context.SettingDecidedAt)
+	h.RecordFreezeChange(player, isFrozen)
 	if isFrozen {
 		h.remoteFreezes[player] = struct{}{}
 		h.context.Records.Next.Set(formatFreezeKey(player), freezeValue)

@@ -21,7 +21,7 @@ func (r *Rules) reserveFreeze(request *command.Command, owner *holdings.Player) 
 	} else {
 		result = r.Holds.Broadcast(request, owner, 0, parameters, message.EncodeFreeze(request.Player, request.IsEnabled))
 	}
-	r.Holdings.RecordFreezeChange(request.Player, request.IsEnabled, r.Clock.Now)
+	r.Holdings.RecordFreezeChange(request.Player, request.IsEnabled)
 	owner.Value.IsFrozen = request.IsEnabled
 	return result
 }

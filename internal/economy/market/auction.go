@@ -1,13 +1,8 @@
 package market
 
 import (
-	"cmp"
 	"math"
-	"time"
 
-	"github.com/sulvane/sunreach/internal/base/format"
-	"github.com/sulvane/sunreach/internal/base/hlc"
-	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/holds"
@@ -15,10 +10,6 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
 )
-
-// pausedAuctionExtension is how far the close of a paused drop's auction moves
-// each time that it is reached, in format.Version1.
-const pausedAuctionExtension = time.Minute
 
 func (l *Listings) reserveBid(request *command.Command, bidder *holdings.Player) command.Result {
 	raised, result := l.checkBidPayment(request, bidder)
@@ -63,7 +54,7 @@ func (l *Listings) decideBid(request *message.Request) command.Result {
 		if result := l.Drops.CheckOpen(target.Key); result.Code != 0 {
 			return result
 		}
-		if closesAt := target.Value.ClosesAt; l.Clock.Now >= closesAt && l.Drops.IsCloseDeferred(target.Key, closesAt) {
+		if l.getRules(&target.Value).isBidDeferred(&target.Value) {
 			return command.NewResult(command.CodeDropPaused)
 		}
 	}
@@ -88,9 +79,7 @@ func (l *Listings) decideBid(request *message.Request) command.Result {
 	}
 	l.Holdings.Move(holdings.InMessage(request.Player), value.getBidPosition(), &request.Amounts[0], nil)
 	l.recordEvent(value, Event{l.Clock.Now, request.Player, value.Quantity, amount, false})
-	if extended := min(apply.AddMilliseconds(l.Clock.Now, value.Auction.ExtensionMilliseconds), value.latestClosesAt); extended > value.ClosesAt {
-		l.setDeadline(value, extended)
-	}
+	l.getRules(value).extendForBid(value)
 	l.publishListing(value, nil)
 	l.Messages.SendSettlement(&message.Settlement{Player: request.Player, HoldID: request.HoldID, Result: command.Succeeded, BidFloor: value.getMinimumBid()})
 	return command.Passed
@@ -126,16 +115,6 @@ func (l *Listings) refundHighestBid(value *record, kind ledger.Kind, floor uint6
 	}
 }
 
-// expireListing handles a listing whose closing time has come.
-func (l *Listings) expireListing(target *Row) {
-	if target.Value.DropID != 0 && l.Drops.IsPaused(target.Key) {
-		l.scheduleListing(l.rows.Edit(target), l.Clock.Now.Add(pausedAuctionExtension))
-		l.publishListing(&target.Value, nil)
-	} else {
-		l.endDueListing(target)
-	}
-}
-
 func (l *Listings) endDueListing(target *Row) {
 	switch value := l.rows.Edit(target); {
 	case l.isCloseRestricted(value):
@@ -144,94 +123,5 @@ func (l *Listings) endDueListing(target *Row) {
 		l.completeSale(target, &sale{value.HighestBidder, value.bidHoldID, value.Quantity, value.HighestBid, value.HighestBid, value.getBidPosition()})
 	default:
 		l.endUnsoldListing(target, StateExpired, false)
-	}
-}
-
-// OpenDropAuction opens the auction of a drop's copy. terms has its ID, DropID, goods, Currency and Auction.
-func (l *Listings) OpenDropAuction(terms *Listing, closesAt hlc.Timestamp) {
-	created := l.rows.Insert(terms.ID)
-	created.Value.Listing = *terms
-	l.openListing(&created.Value, closesAt)
-}
-
-// AnnounceDropAuction publishes an auction that has been hidden, if it is open.
-func (l *Listings) AnnounceDropAuction(id uint64) {
-	if target := l.rows.Find(id); target != nil {
-		l.publishListing(l.rows.Edit(target), nil)
-	}
-}
-
-// HideDropAuction removes an open auction from the search indexes, which treat any image that is not open as a removal.
-func (l *Listings) HideDropAuction(id uint64) {
-	if target := l.rows.Find(id); target != nil {
-		removal := Image{Listing: target.Value.Listing}
-		removal.State = StateCancelled
-		l.Changes = append(l.Changes, removal)
-	}
-}
-
-// RescheduleDropAuction moves the close of an auction, if it is open. A bidder has
-// relied on the close, so an auction with a bid never closes earlier.
-// The end of a current pause adds the time since countedUntil to closesAt.
-func (l *Listings) RescheduleDropAuction(id uint64, closesAt, countedUntil hlc.Timestamp) {
-	if target := l.rows.Find(id); target != nil && (l.Version < format.Version2 || target.Value.HighestBid == 0 || closesAt > target.Value.ClosesAt) {
-		value := l.rows.Edit(target)
-		if l.Version >= format.Version3 && value.block.pausedAt != 0 {
-			value.block.pausedAt = countedUntil
-		}
-		l.scheduleListing(value, closesAt)
-		l.publishListing(value, nil)
-	}
-}
-
-// IsOpenAndDueBy reports whether id is an open listing whose closing time is at most deadline.
-func (l *Listings) IsOpenAndDueBy(id uint64, deadline hlc.Timestamp) bool {
-	target := l.rows.Find(id)
-	return target != nil && target.Value.ClosesAt <= deadline
-}
-
-// ExtendAuction adds missed blocked time to an open auction. One that was due before that time stays due.
-func (l *Listings) ExtendAuction(id uint64, duration hlc.Timestamp) {
-	if target := l.rows.Find(id); target != nil {
-		l.addBlockedTime(target)
-		value := l.rows.Edit(target)
-		l.extendDeadline(value, duration)
-		l.publishListing(value, nil)
-	}
-}
-
-// GetRemainingDuration returns the time that auction id has left, which is negative if it is overdue, and whether its close is deferred.
-// It is zero for an auction that has ended.
-func (l *Listings) GetRemainingDuration(id uint64) (remaining hlc.Timestamp, isDeferred bool) {
-	target := l.rows.Find(id)
-	if target == nil {
-		return 0, false
-	}
-	value := &target.Value
-	return value.ClosesAt - cmp.Or(value.block.pausedAt, l.Clock.Now), l.isCloseDeferred(value, value.ClosesAt)
-}
-
-// CloseDropAuction ends an auction as its closing time does, if it is open, even if its drop is paused.
-func (l *Listings) CloseDropAuction(id uint64) {
-	if target := l.rows.Find(id); target != nil {
-		caller := l.Caller
-		l.Caller = nil // The ledger has no caller for the effect of a timer.
-		l.endDueListing(target)
-		l.Caller = caller
-	}
-}
-
-// RenewDropAuctionSerial gives the copy of an open auction a serial that has never been issued.
-func (l *Listings) RenewDropAuctionSerial(id uint64) {
-	if target := l.rows.Find(id); target != nil {
-		l.rows.Edit(target).Serial = l.IDs.AllocateIDs(objectid.Serial, 1)
-		l.publishListing(&target.Value, nil)
-	}
-}
-
-// CancelDropAuction ends an auction without a sale, if it is open.
-func (l *Listings) CancelDropAuction(id uint64) {
-	if target := l.rows.Find(id); target != nil {
-		l.endUnsoldListing(target, StateCancelled, true)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
-	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/flat"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
@@ -17,14 +16,14 @@ const maxEventCount = 16
 
 // The tags of a listing record's optional fields.
 const (
-	listingTagBidSource = iota + 1
-	listingTagOutageDuration
-	listingTagPausedAt
-	listingTagSuspended
-	listingTagOverdueBlockedDuration
+	listingTagBidSource = 1
+	// supersededListing has the tags 2 to 5.
+	listingTagClosesAtOffset = 6
+	// listingTagSuspended ends only the Report of an open listing.
+	listingTagSuspended = 7
 )
 
-// State is a listing's position in its life cycle. The values equal the API'l.
+// State is a listing's position in its life cycle. The values equal the API's.
 type State uint8
 
 // The listing states. All but StateOpen are terminal.
@@ -57,7 +56,8 @@ type Listing struct {
 	HighestBid    int64
 	HighestBidder topology.PlayerID
 	CreatedAt     hlc.Timestamp
-	ClosesAt      hlc.Timestamp
+	// ClosesAt is a lower bound of the time at which the listing expires.
+	ClosesAt hlc.Timestamp
 }
 
 // Image is a listing with the attributes of its unique item.
@@ -100,8 +100,10 @@ type record struct {
 	counted         listedEscrow
 	initialQuantity int64
 	deposit         int64
-	// latestClosesAt caps the extension of an auction.
-	latestClosesAt hlc.Timestamp
+	// closesAtOffset is ClosesAt minus the deadline, which is in open time.
+	closesAtOffset hlc.Timestamp
+	// latestDeadline caps the extension of an auction. It is in the same time as the deadline.
+	latestDeadline int64
 	// bidHoldID is the highest bidder's hold, on the bidder's shard.
 	bidHoldID uint64
 	// bidSource is 1 more than the shard that sent the highest bid, and zero for a bid of format.Version1.
@@ -110,10 +112,7 @@ type record struct {
 	events     flat.Vector
 	eventCount uint64
 	timer      flat.Handle
-	block      blockState
-	// overdueBlockedDuration is the blocked time in ClosesAt that began after the auction's time had run out. Clients do not see it.
-	// ClosesAt keeps it because an earlier outage or pause may still arrive, after which it counts. It is zero before format.Version3.
-	overdueBlockedDuration hlc.Timestamp
+	supersededListing
 	// saleFee is fixed at creation, so a catalog update never changes a seller's terms.
 	saleFee catalog.BasisPoints
 }
@@ -124,7 +123,7 @@ type Row = records.Row[record]
 // getPublicListing returns the listing as reads and the search indexes show it.
 func (r *record) getPublicListing() Listing {
 	public := r.Listing
-	public.ClosesAt -= r.overdueBlockedDuration
+	public.ClosesAt = r.getPublicClosesAt()
 	return public
 }
 
@@ -190,27 +189,12 @@ func (l *Listings) recordEvent(value *record, event Event) {
 	*l.events.Put(&value.events, value.eventCount) = event
 }
 
-// openListing indexes and publishes a listing whose fields are set.
-func (l *Listings) openListing(value *record, closesAt hlc.Timestamp) {
+// insertListing adds an open listing with terms. The caller gives it a deadline, and publishes it.
+func (l *Listings) insertListing(terms *Listing) *record {
+	value := &l.rows.Insert(terms.ID).Value
+	value.Listing = *terms
 	value.State, value.CreatedAt, value.initialQuantity = StateOpen, l.Clock.Now, value.Quantity
-	if value.IsAuction() {
-		value.block.outageDuration = l.outages.getDuration(l.Clock.Now)
-	}
-	l.scheduleListing(value, closesAt)
-	l.publishListing(value, nil)
-}
-
-// scheduleListing sets the closing time, and the cap on extensions after it.
-func (l *Listings) scheduleListing(value *record, closesAt hlc.Timestamp) {
-	value.latestClosesAt, value.overdueBlockedDuration = apply.AddMilliseconds(closesAt, value.Auction.MaxExtensionMilliseconds), 0
-	l.setDeadline(value, closesAt)
-}
-
-func (l *Listings) setDeadline(value *record, closesAt hlc.Timestamp) {
-	l.Timers.Remove(value.timer)
-	if value.ClosesAt, value.timer = closesAt, 0; !value.block.isSuspended {
-		value.timer = l.Timers.Add(flat.Timer{Deadline: closesAt, ID: value.ID, Kind: apply.TimerListing})
-	}
+	return value
 }
 
 // publishListing ends a change to a listing. attributes is needed only if its
@@ -237,7 +221,7 @@ func (l *Listings) closeListing(target *Row, state State, attributes []byte) {
 	value := &target.Value
 	value.State = state
 	l.publishListing(value, attributes)
-	l.Timers.Remove(value.timer)
+	l.getRules(value).removeDeadline(value)
 	if value.DropID == 0 {
 		l.Holdings.RemoveFromIndex(l.Holdings.FindPlayer(value.Seller.Account), holdings.IndexListings, value.ID)
 	} else {
@@ -251,17 +235,13 @@ func (l *Listings) closeListing(target *Row, state State, attributes []byte) {
 func (l *Listings) appendListing(buffer []byte, source *Row) []byte {
 	value := &source.Value
 	buffer = records.AppendIntegers(value.Append(buffer), uint64(value.initialQuantity), uint64(value.deposit),
-		uint64(value.latestClosesAt-value.CreatedAt), value.bidHoldID, uint64(value.saleFee), value.eventCount)
+		uint64(value.latestDeadline-int64(value.CreatedAt)), value.bidHoldID, uint64(value.saleFee), value.eventCount)
 	for _, event := range l.events.All(value.events) {
 		buffer = records.AppendIntegers(buffer, uint64(event.Timestamp-value.CreatedAt), uint64(event.Quantity), uint64(event.Price))
 		buffer = wire.AppendBool(command.AppendPlayer(buffer, event.Player), event.IsSale)
 	}
 	buffer = wire.AppendOptional(buffer, listingTagBidSource, value.bidSource)
-	buffer = wire.AppendOptional(buffer, listingTagOutageDuration, uint64(value.block.outageDuration))
-	if buffer = wire.AppendOptional(buffer, listingTagPausedAt, uint64(value.block.pausedAt)); value.block.isSuspended {
-		buffer = append(buffer, listingTagSuspended)
-	}
-	return wire.AppendOptional(buffer, listingTagOverdueBlockedDuration, uint64(value.overdueBlockedDuration))
+	return wire.AppendOptional(value.appendSuperseded(buffer), listingTagClosesAtOffset, uint64(value.closesAtOffset))
 }
 
 // decode reads what appendListing wrote, and passes each event to visit.
@@ -269,7 +249,7 @@ func (r *record) decode(decoder *wire.Decoder, visit func(sequence uint64, event
 	r.Decode(decoder)
 	records.ReadInteger(decoder, &r.initialQuantity)
 	records.ReadInteger(decoder, &r.deposit)
-	r.latestClosesAt = r.CreatedAt + hlc.Timestamp(decoder.ReadUvarint())
+	r.latestDeadline = int64(r.CreatedAt) + int64(decoder.ReadUvarint())
 	r.bidHoldID = decoder.ReadUvarint()
 	records.ReadInteger(decoder, &r.saleFee)
 	r.eventCount = decoder.ReadUvarint()
@@ -281,15 +261,14 @@ func (r *record) decode(decoder *wire.Decoder, visit func(sequence uint64, event
 		})
 	}
 	r.bidSource = decoder.ReadOptional(listingTagBidSource)
-	r.block.outageDuration = hlc.Timestamp(decoder.ReadOptional(listingTagOutageDuration))
-	r.block.pausedAt, r.block.isSuspended = hlc.Timestamp(decoder.ReadOptional(listingTagPausedAt)), decoder.SkipTag(listingTagSuspended)
-	r.overdueBlockedDuration = hlc.Timestamp(decoder.ReadOptional(listingTagOverdueBlockedDuration))
+	r.decodeSuperseded(decoder)
+	r.closesAtOffset = hlc.Timestamp(decoder.ReadOptional(listingTagClosesAtOffset))
 }
 
 func (l *Listings) loadListing(decoder *wire.Decoder, target *Row) {
 	value := &target.Value
 	value.decode(decoder, func(sequence uint64, event Event) { *l.events.Put(&value.events, sequence) = event })
-	l.setDeadline(value, value.ClosesAt)
+	l.getRules(value).loadDeadline(value)
 	l.countEscrow(value)
 	if value.DropID == 0 {
 		l.Holdings.AddToIndex(l.Holdings.FindLoadedPlayer(decoder, value.Seller.Account), holdings.IndexListings, value.ID)

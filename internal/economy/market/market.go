@@ -25,9 +25,10 @@ import (
 )
 
 const (
-	recordListing = 'l'
-	recordPrice   = 'q'
-	recordFacts   = 'f'
+	recordListing   = 'l'
+	recordPrice     = 'q'
+	recordFacts     = 'f'
+	recordDeadlines = 'k'
 )
 
 // The ledger reasons of the sinks that the market makes.
@@ -38,6 +39,7 @@ var (
 
 // Drops is what the auction of a drop's copy needs from its drop. listingID is such an auction.
 type Drops interface {
+	supersededDrops
 	// HasAuction reports whether a drop that the shard knows has listingID.
 	HasAuction(listingID uint64) bool
 	// RejectUnknown ends a command on an auction that HasAuction does not know.
@@ -45,19 +47,12 @@ type Drops interface {
 	// CheckBid runs on the bidder's shard, and CheckOpen on the listing's.
 	CheckBid(listingID uint64, bidder *holdings.Player) command.Result
 	CheckOpen(listingID uint64) command.Result
-	IsPaused(listingID uint64) bool
-	// IsCloseDeferred reports whether the shard has been down at closesAt, and has yet to learn of any pause meanwhile.
-	IsCloseDeferred(listingID uint64, closesAt hlc.Timestamp) bool
 	// IsHidden reports whether listingID is an auction of a drop that is not announced yet.
 	IsHidden(listingID uint64) bool
 	// ReportAuctionEnd runs on the listing's shard when the auction ends.
 	ReportAuctionEnd(listingID uint64, isSold bool)
 	// ReportOutageEnd runs when trading is switched on again on the shard.
 	ReportOutageEnd()
-	// GetPendingOutageDuration is Listings.GetPendingOutageDuration for the auction's drop.
-	GetPendingOutageDuration(listingID uint64) hlc.Timestamp
-	// ListAuctionBlockedPeriods returns the pauses and outages that the auction's remaining duration includes.
-	ListAuctionBlockedPeriods(listingID uint64) Periods
 	GetOpensAt(listingID uint64) hlc.Timestamp
 	// CountBid counts a bid that CheckBid has passed, and that is not refused, as demand.
 	CountBid(listingID uint64)
@@ -72,14 +67,15 @@ type Listings struct {
 	module.Services
 	// Drops is set before the first entry.
 	Drops Drops
-	// Switch is set before the first entry.
-	Switch TradingSwitch
+	supersededState
 
-	rows    records.Table[record]
-	events  flat.Pool[uint64, Event]
-	prices  priceHistory
-	facts   factCache
-	outages tradingOutages
+	rows   records.Table[record]
+	events flat.Pool[uint64, Event]
+	prices priceHistory
+	facts  factCache
+	// rules is current, unless the shard has an earlier cluster version.
+	rules   deadlineRules
+	current openTimeRules
 
 	// Changes and PriceChanges have those of the current entry, in order.
 	Changes      []Image
@@ -93,14 +89,13 @@ func NewListings(services module.Services) *Listings {
 	l.rows.Register(&l.Records, recordListing, records.Codec[record]{Append: l.appendListing, Load: l.loadListing})
 	l.prices.rows.Register(&l.Records, recordPrice, records.Codec[prices.Row]{Append: appendPriceRow, Load: l.prices.loadRow})
 	l.Records.Register(recordFacts, &l.facts)
-	l.outages.timers = &l.Timers
-	l.Records.Register(recordOutages, &l.outages)
+	l.initializeRules()
 	return l
 }
 
 // ListHandlers implements module.Module.
 func (l *Listings) ListHandlers() module.Handlers {
-	return module.Handlers{
+	handlers := module.Handlers{
 		Operations: map[command.Operation]module.Operation{
 			command.OperationCreateListing: {Execute: l.executeCreate},
 			command.OperationCancelListing: {Execute: l.executeCancel},
@@ -108,12 +103,10 @@ func (l *Listings) ListHandlers() module.Handlers {
 			command.OperationBuy:           {Reserve: l.reserveBuy, Decide: l.decideBuy, Settle: l.settleBuy},
 			command.OperationBid:           {Reserve: l.reserveBid, Decide: l.decideBid, Settle: l.settleBid},
 		},
-		Notices: map[message.Kind]func(*message.Notice) error{message.KindOutageSync: l.applyOutageSync},
-		Timers: map[uint8]func(uint64){
-			apply.TimerListing: func(id uint64) { l.ExpireIfDue(id) }, apply.TimerAuctionSweep: l.sweepAuctions,
-			apply.TimerOutageSync: func(uint64) { l.finishOutageSync() },
-		},
+		Timers: map[uint8]func(uint64){apply.TimerListingExpiry: l.current.expireEarliest, apply.TimerListingSweep: l.current.sweep.runStep},
 	}
+	l.addSupersededHandlers(&handlers)
+	return handlers
 }
 
 // multiplyPrice multiplies two positive integers and reports whether the product fits.
@@ -149,51 +142,33 @@ func (l *Listings) executeCreate(request *command.Command, seller *holdings.Play
 	}
 
 	id, goods := l.IDs.AllocateIDs(objectid.Listing, 1), &request.Debits[0]
-	created := l.rows.Insert(id)
-	created.Value = record{deposit: deposit, saleFee: rules.SaleFee, Listing: Listing{
+	value := l.insertListing(&Listing{
 		ID: id, Seller: request.Player, Asset: goods.Asset, Quantity: goods.Quantity, Serial: goods.Serial,
 		Currency: request.Currency, UnitPrice: request.Price, Auction: request.Auction,
-	}}
-	value, available := &created.Value, holdings.InInventory(l.Holdings.ChangePlayer(seller))
+	})
+	value.deposit, value.saleFee = deposit, rules.SaleFee
+	available := holdings.InInventory(l.Holdings.ChangePlayer(seller))
 	l.Holdings.Move(available, value.getGoodsPosition(), goods, &holdings.Cause{Kind: ledger.KindListed, Reference: id})
 	l.Holdings.MoveAll(available, value.getDepositPosition(), request.Debits[1:],
 		&holdings.Cause{Kind: ledger.KindHeld, Reference: id, Reason: reasonListingDeposit})
 	l.Holdings.AddToIndex(seller, holdings.IndexListings, id)
-	l.openListing(value, apply.AddMilliseconds(l.Clock.Now, request.DurationMilliseconds))
+	l.rules.startDeadline(value, request.DurationMilliseconds)
+	l.publishListing(value, nil)
 	return command.NewListingResult(id, deposit)
 }
 
 // findOpenListing returns a listing of this shard, or the rejection.
-func (l *Listings) findOpenListing(id uint64) (*Row, command.Result) {
+func (l *Listings) findOpenListing(id uint64, operation command.Operation) (*Row, command.Result) {
 	switch target := l.ExpireIfDue(id); {
-	case target != nil && target.Value.DropID == 0 && l.Clock.Now >= target.Value.ClosesAt && l.isCloseDeferred(&target.Value, target.Value.ClosesAt):
-		return nil, command.NewResult(command.CodeListingSuspended)
 	case target != nil:
+		if result := l.getRules(&target.Value).checkRequest(&target.Value, operation); result.Code != 0 {
+			return nil, result
+		}
 		return target, command.Passed
 	case l.HasCreated(id):
 		return nil, command.NewResult(command.CodeListingClosed)
 	}
 	return nil, command.NewResult(command.CodeListingNotFound)
-}
-
-// ExpireIfDue does the work of a listing's timer that is due but has not fired,
-// so that the number of timers per entry does not influence any result. It
-// returns the listing if it is still open.
-func (l *Listings) ExpireIfDue(id uint64) *Row {
-	target := l.rows.Find(id)
-	if target == nil {
-		return nil
-	}
-	if l.addBlockedTime(target); l.Clock.Now >= target.Value.ClosesAt && !target.Value.block.isSuspended {
-		caller := l.Caller
-		if !l.Superseded.AttributesExpiryToCaller {
-			l.Caller = nil // The ledger has no caller for the effect of a timer.
-		}
-		l.expireListing(target)
-		l.Caller = caller
-		return l.rows.Find(id)
-	}
-	return target
 }
 
 // HasCreated reports whether id is or was a listing of this shard, or the auction of a known drop.
@@ -205,7 +180,7 @@ func (l *Listings) executeCancel(request *command.Command, seller *holdings.Play
 	if decider, exists := l.Shards.FindObjectShard(request.Target); exists && (decider != l.Shard || objectid.IsDropAuction(request.Target)) {
 		return command.NewResult(command.CodeNotSeller) // A listing lives on its seller's shard, and a drop's auction has no seller.
 	}
-	target, result := l.findOpenListing(request.Target)
+	target, result := l.findOpenListing(request.Target, request.Operation)
 	switch {
 	case target == nil:
 		return result
@@ -234,12 +209,9 @@ func (l *Listings) reserveRemoval(request *command.Command, operator *holdings.P
 }
 
 func (l *Listings) decideRemoval(request *message.Request) command.Result {
-	target, result := l.findOpenListing(request.Target)
+	target, result := l.findOpenListing(request.Target, request.Operation)
 	if target == nil {
 		return result
-	}
-	if remaining, isDeferred := l.GetRemainingDuration(target.Key); isDeferred && remaining <= 0 {
-		return command.NewResult(command.CodeListingSuspended) // findOpenListing passes the auction of a drop.
 	}
 	l.endUnsoldListing(target, StateCancelled, true)
 	l.Messages.SendDecision(request, command.Succeeded)

@@ -52,7 +52,7 @@ func (l *Listings) reserveBuy(request *command.Command, buyer *holdings.Player) 
 
 // findListingForRequest applies the checks that buys and bids share.
 func (l *Listings) findListingForRequest(request *message.Request, needsAuction bool) (*Row, command.Result) {
-	target, result := l.findOpenListing(request.Target)
+	target, result := l.findOpenListing(request.Target, request.Operation)
 	switch {
 	case target == nil:
 		return nil, result

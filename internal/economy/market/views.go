@@ -51,8 +51,10 @@ type Report struct {
 	// ReportedAt is when the listing closed, or was read.
 	ReportedAt      hlc.Timestamp
 	InitialQuantity int64
-	events          [maxEventCount]Event
-	eventCount      int
+	// IsSuspended says that the time of an open listing is stopped.
+	IsSuspended bool
+	events      [maxEventCount]Event
+	eventCount  int
 }
 
 // ListEvents returns the latest bids and sales, oldest first.
@@ -64,7 +66,10 @@ func (l *Listings) EncodeReport(id uint64) []byte {
 	if source == nil {
 		return nil
 	}
-	return l.encodeReport(source, l.readImage(source).Attributes)
+	if l.encodeReport(source, l.readImage(source).Attributes); l.getRules(&source.Value).isSuspended(&source.Value) {
+		l.reportBuffer = append(l.reportBuffer, listingTagSuspended)
+	}
+	return l.reportBuffer
 }
 
 func (l *Listings) encodeReport(source *Row, attributes []byte) []byte {
@@ -81,7 +86,7 @@ func (r *Report) Decode(encoded []byte) error {
 		r.events[r.eventCount] = event
 		r.eventCount++
 	})
-	r.Listing, r.InitialQuantity = value.getPublicListing(), value.initialQuantity
+	r.Listing, r.InitialQuantity, r.IsSuspended = value.getPublicListing(), value.initialQuantity, decoder.SkipTag(listingTagSuspended)
 	return decoder.Err()
 }
 

@@ -67,7 +67,7 @@ func (r *Registers) applyCatalogPatch(patch []byte) error {
 	r.setCatalog(patched)
 	r.IsCatalogDirty = true
 	for _, asset := range previous.ListBindingChanges(patch) {
-		r.Holdings.RecordBindingChange(asset, r.SettingDecidedAt)
+		r.Holdings.RecordBindingChange(asset)
 	}
 	if hasLowerLimit {
 		r.Holds.KeepRefundLimits(previous)

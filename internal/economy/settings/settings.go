@@ -4,32 +4,18 @@ package settings
 
 import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
-	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/module"
 )
 
-// TradingChange is a value of the trading switch.
-type TradingChange struct {
-	Timestamp hlc.Timestamp
-	IsEnabled bool
-	// IsLocal says that this region has set the value, and that it replaces the shard's current one.
-	IsLocal bool
-	// History has the changes that its sender knew of. It is empty before format.Version3.
-	History *wire.Decoder
-}
-
 // Registers is the module.
 type Registers struct {
 	module.Services
 	// OnTradingSwitch is told the state of the trading switch. It is set before the first entry.
-	OnTradingSwitch func(isEnabled bool)
-	// OnTradingChange is told every change of that switch that arrives, also a superseded one. It is set at the same time.
-	OnTradingChange func(TradingChange)
-	// AppendTradingHistory appends the History of a TradingChange. It is set at the same time.
-	AppendTradingHistory func(buffer []byte) []byte
-	switches             switchSet
+	OnTradingSwitch func(isEnabled bool, version hlc.Timestamp)
+	tradingHistoryHooks
+	switches switchSet
 }
 
 // NewRegisters returns registers without a catalog, and registers their records.

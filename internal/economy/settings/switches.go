@@ -94,23 +94,6 @@ func (r *Registers) encodeSwitch(key []byte, value switchValue) []byte {
 	return setting
 }
 
-// EncodeTradingSwitch returns the value and the history of the trading switch, or nil if it has never been set.
-func (r *Registers) EncodeTradingSwitch() []byte {
-	key := appendSwitchKey(nil, command.FeatureTrading, nil)
-	if value, isSet := r.switches[string(key)]; isSet {
-		return r.encodeSwitch(key, value)
-	}
-	return nil
-}
-
-// MergeTradingSwitch applies the result of another shard's EncodeTradingSwitch.
-func (r *Registers) MergeTradingSwitch(setting []byte) error {
-	if len(setting) == 0 {
-		return nil
-	}
-	return r.applySwitch(setting[1:])
-}
-
 func (r *Registers) applySwitch(setting []byte) error {
 	decoder := wire.NewDecoder(setting)
 	key, value := string(decoder.ReadBytes()), readSwitchValue(&decoder)
@@ -149,15 +132,7 @@ func encodeSwitchPrefix(key []byte) []byte {
 // ReportTradingSwitch calls OnTradingSwitch.
 func (r *Registers) ReportTradingSwitch() {
 	value, isSet := r.switches[string(appendSwitchKey(nil, command.FeatureTrading, nil))]
-	r.OnTradingSwitch(!isSet || value.isEnabled)
-}
-
-// ReportLastTradingChange calls OnTradingChange for the current value, if the switch has been set.
-// Without it an earlier "off" that arrives after the upgrade to format.Version3 would have no end.
-func (r *Registers) ReportLastTradingChange() {
-	if value, isSet := r.switches[string(appendSwitchKey(nil, command.FeatureTrading, nil))]; isSet {
-		r.OnTradingChange(TradingChange{Timestamp: value.version, IsEnabled: value.isEnabled, History: &wire.Decoder{}})
-	}
+	r.OnTradingSwitch(!isSet || value.isEnabled, value.version)
 }
 
 // Switch is a switch that has been set.

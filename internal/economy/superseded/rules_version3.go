@@ -4,8 +4,11 @@ package superseded
 type untilVersion3 struct {
 	// ConfirmsSupersededControls confirms a control on a shard on which another value prevails.
 	ConfirmsSupersededControls bool
+	// DatesRestrictionsByDecision dates a freeze or a binding by the deciding cell's clocks, instead of by the entry that applies it.
+	DatesRestrictionsByDecision bool
 }
 
 var rulesOfVersion3 = untilVersion3{
-	ConfirmsSupersededControls: true,
+	DatesRestrictionsByDecision: true,
+	ConfirmsSupersededControls:  true,
 }

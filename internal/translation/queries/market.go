@@ -147,7 +147,7 @@ func (f Formatter) decodeListingReport(storage *listingStorage, encoded []byte) 
 	var report market.Report
 	err := report.Decode(encoded)
 	built := f.fillListing(storage, &report.Image)
-	built.History = f.buildListingHistory(&report, built.GetSeller())
+	built.History, built.Suspended = f.buildListingHistory(&report, built.GetSeller()), report.IsSuspended
 	return built, err
 }
 

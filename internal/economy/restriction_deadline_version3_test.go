@@ -23,7 +23,7 @@ func runRestrictedAuctions(t *testing.T, subjects []string, test func(a *restric
 	for _, subject := range subjects {
 		for _, isImposed := range []bool{true, false} {
 			t.Run(fmt.Sprintf("%s/imposed=%t", subject, isImposed), func(t *testing.T) {
-				w, bidderShard := newCheckedWorld(t), topology.ShardID(0)
+				w, bidderShard := newVersion3World(t), topology.ShardID(0)
 				if subject != "remote_bidder" {
 					bidderShard = southShard
 				}
@@ -242,7 +242,7 @@ func TestFreezeDuringPauseAffectsOnlyAuctionWithTimeLeft(t *testing.T) {
 }
 
 func TestRestrictionUnderWrongDateCountsAfterCorrection(t *testing.T) {
-	w := newCheckedWorld(t)
+	w := newVersion3World(t)
 	seller, trueTime := w.addPlayer(southShard, 1000), w.now
 	w.setFrozen(seller, true)
 	w.advanceTime(2 * hlc.MaxGap)
@@ -256,7 +256,7 @@ func TestRestrictionUnderWrongDateCountsAfterCorrection(t *testing.T) {
 
 // More listings are due than an entry expires, and the freeze is in the first such entry.
 func TestFreezeDuringTimerBacklogDoesNotAffectDueListings(t *testing.T) {
-	w := newCheckedWorld(t)
+	w := newVersion3World(t)
 	seller := w.addPlayer(0, 100_000)
 	var ids []uint64
 	for range 10 {
@@ -300,7 +300,7 @@ func TestRestrictionHistoryKeepsOnlyChangesAfterDeadlineOfOpenListing(t *testing
 }
 
 func TestRemovalAfterDeadlineDoesNotCancelDeferredDropAuction(t *testing.T) {
-	w := newCheckedWorld(t)
+	w := newVersion3World(t)
 	_, id, _ := w.createSouthAuction(operator)
 	w.advanceWithEntries(55 * time.Second)
 	w.startDeferral()

@@ -33,7 +33,7 @@ func (m *outageModel) getRestartedDropExtension() (extension time.Duration, drop
 }
 
 func TestSwitchOnDuringARepeatedSyncAddsTheMissedOutage(t *testing.T) {
-	m, restarted := newOutageModel(newWorld(t, testLayout, 1)), topology.RegionSet(0).With(restartedRegion)
+	m, restarted := newOutageModel(newUncheckedVersion3World(t, 1)), topology.RegionSet(0).With(restartedRegion)
 	m.runWithFaults(2*time.Second, restarted, 0)
 	m.runWithFaults(3*time.Second, 0, 0)
 	m.runWithFaults(time.Second, restarted, 0)
@@ -58,7 +58,7 @@ func TestSwitchOnDuringARepeatedSyncAddsTheMissedOutage(t *testing.T) {
 
 func TestManyPausesDoNotRepeatAMissedOutage(t *testing.T) {
 	checkRepetition := func(pauseCount int) error {
-		m, restarted := newOutageModel(newWorld(t, testLayout, 1)), topology.RegionSet(0).With(restartedRegion)
+		m, restarted := newOutageModel(newUncheckedVersion3World(t, 1)), topology.RegionSet(0).With(restartedRegion)
 		m.runWithFaults(time.Second, restarted, 0)
 		m.setSwitch(0, false)
 		m.runWithFaults(8*time.Second, restarted, 0)

@@ -21,7 +21,6 @@ import (
 // An auction catches up before it is used, and a paced sweep visits the others.
 
 const (
-	recordOutages = 'k'
 	// outageTagPeriod precedes each period in that record.
 	outageTagPeriod = 1
 	// outageTagSync precedes its PendingSync, and outageTagMissed each missed period.
@@ -34,6 +33,8 @@ const (
 	// sweepStepAuctionCount is the number of auctions that one firing of the sweep's timer updates.
 	sweepStepAuctionCount = 8
 )
+
+var outagesKey = []byte{kv.SpaceState, recordDeadlines}
 
 // tradingOutages sums the periods for which trading was switched off on the shard.
 type tradingOutages struct {
@@ -72,10 +73,12 @@ func (o *tradingOutages) scheduleSweep(sweepAt hlc.Timestamp) {
 	}
 }
 
-func (o *tradingOutages) BeginCheckpoint(batch *kv.Batch) { o.VisitRecords(batch.Set) }
+func (o *tradingOutages) isStored() bool {
+	return o.endedDuration != 0 || o.startedAt != 0 || o.sync.RequestedAt != 0 || len(o.history) > 0 || o.resumedAt != 0
+}
 
-func (o *tradingOutages) VisitRecords(visit func(key, value []byte)) {
-	if o.endedDuration != 0 || o.startedAt != 0 || o.sync.RequestedAt != 0 || len(o.history) > 0 || o.resumedAt != 0 {
+func (o *tradingOutages) visitRecord(visit func(key, value []byte)) {
+	if o.isStored() {
 		value := records.AppendIntegers(nil, uint64(o.endedDuration), uint64(o.startedAt), uint64(o.sweepAt))
 		if value = o.periods.Append(value, outageTagPeriod); o.sync.RequestedAt != 0 {
 			value = records.AppendIntegers(append(value, outageTagSync),
@@ -87,11 +90,11 @@ func (o *tradingOutages) VisitRecords(visit func(key, value []byte)) {
 			value = records.AppendIntegers(command.AppendPlayer(append(value, outageTagAcknowledgement), notice.Player), notice.HoldID)
 		}
 		value = o.sync.Answered.Append(o.history.append(value), outageTagAnswered)
-		visit([]byte{kv.SpaceState, recordOutages}, wire.AppendOptional(value, outageTagResumedAt, uint64(o.resumedAt)))
+		visit(outagesKey, wire.AppendOptional(value, outageTagResumedAt, uint64(o.resumedAt)))
 	}
 }
 
-func (o *tradingOutages) LoadRecord(_ []byte, decoder *wire.Decoder) {
+func (o *tradingOutages) loadRecord(decoder *wire.Decoder) {
 	records.ReadInteger(decoder, &o.endedDuration)
 	records.ReadInteger(decoder, &o.startedAt)
 	o.scheduleSweep(hlc.Timestamp(decoder.ReadUvarint()))
@@ -123,9 +126,7 @@ type blockState struct {
 	isSuspended bool
 }
 
-// SetTradingEnabled tells the market the state of the shard's trading switch.
-func (l *Listings) SetTradingEnabled(isEnabled bool) {
-	l.OpenClock.SetRunning(isEnabled)
+func (l *Listings) setOutageState(isEnabled bool) {
 	switch outages := &l.outages; {
 	case l.Version < format.Version2, isEnabled == (outages.startedAt == 0):
 	case isEnabled:
@@ -143,16 +144,6 @@ func (l *Listings) SetTradingEnabled(isEnabled bool) {
 	}
 }
 
-// DeferAcknowledgement reports whether the sweep will acknowledge notice, a trading switch
-// that the shard has applied. The switch's consistency token must cover the new deadlines.
-func (l *Listings) DeferAcknowledgement(notice *message.Notice) bool {
-	if l.Version < format.Version3 || l.outages.sweepAt == 0 || notice.HoldID == 0 {
-		return false
-	}
-	l.outages.unacknowledged = append(l.outages.unacknowledged, message.Notice{Player: notice.Player, HoldID: notice.HoldID})
-	return true
-}
-
 func (l *Listings) stopSweep() {
 	l.outages.scheduleSweep(0)
 	for index := range l.outages.unacknowledged {
@@ -164,8 +155,13 @@ func (l *Listings) stopSweep() {
 // isBehind reports whether the end of an outage has yet to reach a listing. It is false after addBlockedTime,
 // also for a deferred auction, because a replica that has lost sweepIDs must not visit an auction again.
 func (l *Listings) isBehind(value *record) bool {
-	return value.IsAuction() && value.block.pausedAt == 0 &&
+	return l.hasCellTimeDeadline(value) && value.IsAuction() && value.block.pausedAt == 0 &&
 		(value.block.isSuspended && !l.isCloseDeferred(value, value.ClosesAt) || value.block.outageDuration != l.outages.endedDuration)
+}
+
+func (l *Listings) hasCellTimeDeadline(value *record) bool {
+	_, isVersion3 := l.getRules(value).(rulesVersion3)
+	return isVersion3
 }
 
 // listIDs returns the IDs of the open listings for which isIncluded is true, in ascending order.
@@ -207,7 +203,7 @@ func (l *Listings) UpdateBlock(id uint64) {
 // addBlockedTime moves an auction's deadline by the time for which it has been
 // blocked since the last call. An auction that is still blocked loses its timer.
 func (l *Listings) addBlockedTime(target *Row) {
-	if l.Version < format.Version2 || !target.Value.IsAuction() {
+	if l.Version < format.Version2 || !target.Value.IsAuction() || !l.hasCellTimeDeadline(&target.Value) {
 		return
 	}
 	now, previous := l.Clock.Now, target.Value.block
@@ -241,7 +237,7 @@ func (l *Listings) addBlockedTime(target *Row) {
 // extendDeadline adds blocked time to the deadline of auction value and to the cap on its extensions.
 // The public deadline moves only as far as the time at which the auction's time ran out, and never back.
 func (l *Listings) extendDeadline(value *record, added hlc.Timestamp) {
-	value.latestClosesAt += added
+	value.latestDeadline += int64(added)
 	if l.setDeadline(value, value.ClosesAt+added); l.Version >= format.Version3 && added > 0 {
 		value.overdueBlockedDuration = min(max(0, value.ClosesAt-l.computeDueTime(value)), value.overdueBlockedDuration+added)
 	}

@@ -156,7 +156,7 @@ func (m *outageModel) checkExtensions() {
 
 // runOutageModel returns the first extension that is out of bounds.
 func runOutageModel(t *testing.T, seed uint64) error {
-	random, m := rand.New(rand.NewPCG(seed, 8)), newOutageModel(newWorld(t, testLayout, seed))
+	random, m := rand.New(rand.NewPCG(seed, 8)), newOutageModel(newUncheckedVersion3World(t, seed))
 	var delays [outageRegionCount][outageRegionCount]time.Duration
 	for source := range delays {
 		for destination := range delays {

@@ -17,7 +17,7 @@ type overdueWorld struct {
 }
 
 func newOverdueWorld(t *testing.T) *overdueWorld {
-	w := &overdueWorld{world: newCheckedWorld(t)}
+	w := &overdueWorld{world: newVersion3World(t)}
 	w.createdAt = w.now
 	w.playerAuctionID, _ = w.createSouthPlayerAuction()
 	w.dropID, w.dropAuctionID, _ = w.createSouthAuction(operator)

@@ -94,7 +94,7 @@ func (l *Listings) AppendSwitchHistory(buffer []byte) []byte { return l.outages.
 // MergeSwitchHistory records the changes that another shard's AppendSwitchHistory wrote,
 // and then the one of timestamp. It reports whether the history has changed.
 func (l *Listings) MergeSwitchHistory(decoder *wire.Decoder, timestamp hlc.Timestamp, isEnabled bool) bool {
-	if l.Version < format.Version3 {
+	if l.Version != format.Version3 {
 		return false
 	}
 	previous := slices.Clone(l.outages.history)

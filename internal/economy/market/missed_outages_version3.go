@@ -47,9 +47,8 @@ func (l *Listings) hasTimeLeft(value *record, closesAt hlc.Timestamp) bool {
 	}
 }
 
-// BeginEntry runs before the timers of the entry that follows the one of previousTime.
-func (l *Listings) BeginEntry(previousTime hlc.Timestamp) {
-	l.updateRestrictionHistory()
+// detectDowntime runs before the timers of the entry that follows the one of previousTime.
+func (l *Listings) detectDowntime(previousTime hlc.Timestamp) {
 	downtime := l.Clock.Now.Sub(previousTime)
 	if l.Version < format.Version3 || downtime < MinDowntime {
 		return
@@ -171,6 +170,12 @@ func (l *Listings) applyOutageSync(notice *message.Notice) error {
 	downtimes := ReadPeriods(&decoder, outageTagPeriod)
 	if err := cmp.Or(decoder.Err(), l.Switch.MergeTradingSwitch(setting)); err != nil {
 		return err
+	}
+	if l.Version >= format.Version4 {
+		if notice.Arguments.Unsigned == SyncRequest { // The response raises the requester's version, which ends its wait.
+			l.sendOutageSync(notice.Source, SyncResponse, requestedAt, nil)
+		}
+		return nil
 	}
 	if notice.Arguments.Unsigned == SyncRequest {
 		l.sendOutageSync(notice.Source, SyncResponse, requestedAt, l.ListAnswerableDowntimes(notice.Source, downtimes))

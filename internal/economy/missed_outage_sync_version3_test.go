@@ -33,7 +33,7 @@ func TestTradingOnAddsMissedOutageWhileRegionIsUnreachable(t *testing.T) {
 	for _, test := range []struct{ offDelay, responseDelay time.Duration }{{55 * time.Second, 0}, {5 * time.Second, 14 * time.Second}} {
 		for _, actor := range []string{operator, "south:0"} {
 			t.Run(fmt.Sprintf("%+v/actor=%s", test, actor), func(t *testing.T) {
-				w := newCheckedWorld(t)
+				w := newVersion3World(t)
 				auction, _ := w.createSouthPlayerAuction()
 				_, dropAuction, _ := w.createSouthAuction(operator)
 				drawID := w.createDrop("regions: 'east' regions: 'south' stock_count: 1 mode: DROP_MODE_DRAW entry_duration_ms: 60000")
@@ -55,7 +55,7 @@ func TestTradingOnAddsMissedOutageWhileRegionIsUnreachable(t *testing.T) {
 }
 
 func TestRepeatedSwitchValuesEvictNoMissedOutage(t *testing.T) {
-	w := newCheckedWorld(t)
+	w := newVersion3World(t)
 	auction, _ := w.createSouthPlayerAuction()
 	closesAt, restart := w.now.Add(time.Minute), w.stopRegion(2)
 	for _, isEnabled := range []bool{false, true} {
@@ -72,7 +72,7 @@ func TestRepeatedSwitchValuesEvictNoMissedOutage(t *testing.T) {
 // The auction closes at 60 s.
 func TestCancellationDuringSyncCountsUnendedOutage(t *testing.T) {
 	for offDelay, expectedAssets := range map[time.Duration]string{55 * time.Second: "gold=10", 61 * time.Second: "sword=1"} {
-		w := newCheckedWorld(t)
+		w := newVersion3World(t)
 		id, _, bidder := w.createSouthAuction(operator)
 		w.missTradingOff(offDelay, 0)
 		w.requireWrite("ok", "south:0", controlDropFormat, id, "CANCEL")
@@ -85,7 +85,7 @@ func TestCancellationDuringSyncCountsUnendedOutage(t *testing.T) {
 
 // Trading is off from 55 s to 56 s, so the auction closes at 61 s. The east has missed the west's "on", and answers first.
 func TestCancellationBeforeEndOfOutageArrivesRefundsNoWonAuction(t *testing.T) {
-	w := newCheckedWorld(t)
+	w := newVersion3World(t)
 	id, auction, bidder := w.createSouthAuction(operator)
 	rival, restart := w.addPlayer(southShard, 1000), w.stopRegion(2)
 	w.advanceWithEntries(55 * time.Second)
@@ -110,7 +110,7 @@ func TestActionBeforeOutageArrivesAffectsAuctionThatHadTimeLeft(t *testing.T) {
 	for action, openAssets := range map[string]string{"CANCEL": "gold=10", "PAUSE": "held:gold=10", "CLOSE": "held:gold=10"} {
 		for outageStart, expectedAssets := range map[time.Duration]string{50 * time.Second: openAssets, 56 * time.Second: "sword=1"} {
 			t.Run(fmt.Sprintf("action=%s/outage_start=%s", action, outageStart), func(t *testing.T) {
-				w := newCheckedWorld(t)
+				w := newVersion3World(t)
 				id, _, bidder := w.createSouthAuction(operator)
 				restart := w.stopRegion(2)
 				w.advanceWithEntries(outageStart)
@@ -133,7 +133,7 @@ func TestActionBeforeOutageArrivesAffectsAuctionThatHadTimeLeft(t *testing.T) {
 func TestOutageThatOutlastsTimeoutLeavesRemainingTime(t *testing.T) {
 	for _, actions := range [][]string{nil, {"PAUSE", "RESUME"}} {
 		t.Run(fmt.Sprint("actions=", actions), func(t *testing.T) {
-			w := newCheckedWorld(t)
+			w := newVersion3World(t)
 			auction, _ := w.createSouthPlayerAuction()
 			dropID, dropAuction, _ := w.createSouthAuction(operator)
 			drawID := w.createDrop("regions: 'east' regions: 'south' stock_count: 1 mode: DROP_MODE_DRAW entry_duration_ms: 60000")
@@ -173,7 +173,7 @@ func TestOutageThatOutlastsTimeoutLeavesRemainingTime(t *testing.T) {
 // Trading is off from before the draw's opening until after its arrival in the south.
 func TestScheduledDrawThatArrivesDuringOutageKeepsItsWindow(t *testing.T) {
 	for _, delay := range []time.Duration{3 * time.Second, 5 * time.Second, 8 * time.Second} {
-		w := newCheckedWorld(t)
+		w := newVersion3World(t)
 		w.requireWrite("ok", operator, switchFormat, false)
 		w.isolateRegion(2, true)
 		id := w.createDrop(fmt.Sprintf("stock_count: 1 mode: DROP_MODE_DRAW entry_duration_ms: 60000 opens_at: %d", w.now.Add(8*time.Second)))
@@ -187,7 +187,7 @@ func TestScheduledDrawThatArrivesDuringOutageKeepsItsWindow(t *testing.T) {
 
 // Trading is off from 50 s to 65 s. Until the south's timeout, only the shard that cancels at 70 s reaches it.
 func TestCancellationCarriesTheMissedOutage(t *testing.T) {
-	w := newCheckedWorld(t)
+	w := newVersion3World(t)
 	id, _, bidder := w.createSouthAuction(operator)
 	decider := topology.NewShardID(0, 1)
 	actor, restart := w.addPlayer(decider, 1), w.stopRegion(2)
@@ -212,7 +212,7 @@ func TestCancellationCarriesTheMissedOutage(t *testing.T) {
 
 // The south keeps its downtime for the west's response. The east's clocks then step forward by 15 s.
 func TestClockStepRepeatsNoAddedOutage(t *testing.T) {
-	w := newCheckedWorld(t)
+	w := newVersion3World(t)
 	auction, _ := w.createSouthPlayerAuction()
 	closesAt := w.now.Add(time.Minute)
 	w.missTradingOff(30*time.Second, 0)
@@ -225,7 +225,7 @@ func TestClockStepRepeatsNoAddedOutage(t *testing.T) {
 
 // The south's request has timed out without a response from the west, which takes no part in the draw.
 func TestClosedDrawIsDecidedWhileOutageIsPending(t *testing.T) {
-	w := newCheckedWorld(t)
+	w := newVersion3World(t)
 	id := w.createDrop("regions: 'east' regions: 'south' stock_count: 1 mode: DROP_MODE_DRAW entry_duration_ms: 600000")
 	w.enterDraw(id, southShard, 1)
 	w.missTradingOff(5*time.Second, 0)

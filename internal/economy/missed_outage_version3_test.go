@@ -26,7 +26,7 @@ func TestTradingOutageDuringDowntimeStopsAuctionOfPlayer(t *testing.T) {
 		reconnectDelay time.Duration
 	}{{false, 0}, {false, 3 * time.Second}, {true, 0}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
-			w := newCheckedWorld(t)
+			w := newVersion3World(t)
 			auction, _ := w.createSouthPlayerAuction()
 			_, dropAuction, _ := w.createSouthAuction(operator)
 			closesAt, restart := w.now.Add(time.Minute), w.stopRegion(2)
@@ -58,7 +58,7 @@ func TestTradingOutageDuringDowntimeStopsAuctionOfPlayer(t *testing.T) {
 }
 
 func TestAuctionOfPlayerThatWasDueBeforeMissedOutageCloses(t *testing.T) {
-	w := newCheckedWorld(t)
+	w := newVersion3World(t)
 	_, bidder := w.createSouthPlayerAuction()
 	restart := w.stopRegion(2)
 	w.advanceWithEntries(61 * time.Second)
@@ -70,7 +70,7 @@ func TestAuctionOfPlayerThatWasDueBeforeMissedOutageCloses(t *testing.T) {
 }
 
 func TestIsolatedRegionServesAndClosesAuctionsAfterDowntime(t *testing.T) {
-	w := newCheckedWorld(t)
+	w := newVersion3World(t)
 	auction, bidder := w.createSouthPlayerAuction()
 	fixedPrice, rival := w.listOre(w.addPlayer(southShard, 1000), 1, "unit_price: 10"), w.addPlayer(southShard, 1000)
 	restart := w.stopRegion(2)
@@ -88,7 +88,7 @@ func TestIsolatedRegionServesAndClosesAuctionsAfterDowntime(t *testing.T) {
 
 // The leader keeps the sweep's cache, and the follower reloads.
 func TestSweepOfDeferredAuctionsIsDeterministic(t *testing.T) {
-	w := newCheckedWorld(t)
+	w := newVersion3World(t)
 	w.createDrop("regions: 'south' auction_count: 300 auction {starting_bid: 10} auction_duration_ms: 60000")
 	w.requireWrite("ok", operator, switchFormat, false)
 	restart := w.stopRegion(2)
@@ -110,7 +110,7 @@ func TestRandomDowntimeLeavesAuctionsOfPlayersTheirDuration(t *testing.T) {
 	for seed := range getSeedCount() {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			random, w := rand.New(rand.NewPCG(seed, 7)), newWorld(t, testLayout, seed)
+			random, w := rand.New(rand.NewPCG(seed, 7)), newUncheckedVersion3World(t, seed)
 			var ids []uint64
 			for _, shard := range w.shards {
 				ids = append(ids, w.listOre(w.addPlayer(shard.id, 1000), 1, "auction {starting_bid: 10}"))
@@ -154,7 +154,7 @@ func TestActionAfterMissedOutageAffectsAuctionThatHadTimeLeft(t *testing.T) {
 		{"CANCEL", 56 * time.Second, "sword=1"}, {"PAUSE", 56 * time.Second, "sword=1"}, {"CANCEL", 61 * time.Second, "sword=1"},
 	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
-			w := newCheckedWorld(t)
+			w := newVersion3World(t)
 			id, auction, bidder := w.createSouthAuction(operator)
 			restart := w.stopRegion(2)
 			w.advanceWithEntries(test.outageStart)
@@ -177,7 +177,7 @@ func TestActionAfterMissedOutageAffectsAuctionThatHadTimeLeft(t *testing.T) {
 
 // The south hears of the pause, which starts after its deadlines, before it hears of the earlier outage.
 func TestMissedPauseAfterMissedOutageIsAdded(t *testing.T) {
-	w := newCheckedWorld(t)
+	w := newVersion3World(t)
 	drawID, control, requireClosingTime := w.createTimedDrops(operator)
 	restart := w.stopRegion(2)
 	w.requireWrite("ok", operator, switchFormat, false)
@@ -195,7 +195,7 @@ func TestMissedPauseAfterMissedOutageIsAdded(t *testing.T) {
 }
 
 func TestDrawOfOneRegionWaitsForMissedOutage(t *testing.T) {
-	w := newCheckedWorld(t)
+	w := newVersion3World(t)
 	id := w.requireWrite("ok", "south:0", createDropFormat, "regions: 'south' stock_count: 1 "+drawTerms).Reference
 	player, restart := w.addPlayer(southShard, 100), w.stopRegion(2)
 	w.requireWrite("ok", operator, switchFormat, false)
@@ -212,7 +212,7 @@ func TestDrawOfOneRegionWaitsForMissedOutage(t *testing.T) {
 // Both pauses reach the south in one definition, from the east or the west.
 func TestMissedPausesAroundMissedOutageAreAddedExactly(t *testing.T) {
 	for _, actors := range [][]string{{operator, "west:0"}, {"west:0", operator}} {
-		w := newCheckedWorld(t)
+		w := newVersion3World(t)
 		id, auction, _ := w.createSouthAuction(operator)
 		closesAt, restart := w.now.Add(time.Minute), w.stopRegion(2)
 		w.requireWrite("ok", actors[0], controlDropFormat, id, "PAUSE")
@@ -235,7 +235,7 @@ func TestMissedPausesAroundMissedOutageAreAddedExactly(t *testing.T) {
 func TestRegionThatMissedTradingOnExtendsNoAuction(t *testing.T) {
 	for _, isOffDuringDowntime := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_off_during_downtime=", isOffDuringDowntime), func(t *testing.T) {
-			w := newCheckedWorld(t)
+			w := newVersion3World(t)
 			auction, _ := w.createSouthPlayerAuction()
 			_, dropAuction, _ := w.createSouthAuction(operator)
 			closesAt, restart := w.now.Add(time.Minute), func() {}
@@ -268,7 +268,7 @@ func TestRegionThatMissedTradingOnExtendsNoAuction(t *testing.T) {
 
 // The west was down too, and hears of the outage only after the auction's close.
 func TestRegionThatHeardOfOutageLateShortensNoAuction(t *testing.T) {
-	w := newCheckedWorld(t)
+	w := newVersion3World(t)
 	auction, _ := w.createSouthPlayerAuction()
 	closesAt, restart := w.now.Add(time.Minute), w.stopRegion(2)
 	w.isolateRegion(1, true)
@@ -290,7 +290,7 @@ func TestRegionThatHeardOfOutageLateShortensNoAuction(t *testing.T) {
 // Trading is off for 10 s, before the auction's creation or during the downtime.
 func TestFastClocksOfAnotherRegionMoveNoDeadline(t *testing.T) {
 	for _, expected := range []time.Duration{0, 10 * time.Second} {
-		w := newCheckedWorld(t)
+		w := newVersion3World(t)
 		w.eastClockOffset = 40 * time.Second
 		switchOff := func(duration time.Duration) {
 			w.requireWrite("ok", operator, switchFormat, false)
@@ -314,7 +314,7 @@ func TestFastClocksOfAnotherRegionMoveNoDeadline(t *testing.T) {
 func TestResponsesAfterTimeoutAddOnlyTheOutage(t *testing.T) {
 	for _, isOver := range []bool{true, false} {
 		t.Run(fmt.Sprint("is_over=", isOver), func(t *testing.T) {
-			w := newCheckedWorld(t)
+			w := newVersion3World(t)
 			auction, _ := w.createSouthPlayerAuction()
 			_, dropAuction, _ := w.createSouthAuction(operator)
 			closesAt, restart, expected := w.now.Add(time.Minute), w.stopRegion(2), 30*time.Second
@@ -342,13 +342,13 @@ func TestResponsesAfterTimeoutAddOnlyTheOutage(t *testing.T) {
 
 // The south applies the east's "on" before the upgrade, and the west's earlier "off" after it.
 func TestSwitchSupersededBeforeUpgradeExtendsNoAuction(t *testing.T) {
-	w := newWorld(t, testLayout, 1)
+	w := newUncheckedVersion3World(t, 1)
 	w.setVersion(format.Version2)
 	w.isolateRegion(1, true)
 	w.requireWrite("ok", "west:0", switchFormat, false)
 	w.advanceWithEntries(time.Second)
 	w.requireWrite("ok", operator, switchFormat, true)
-	w.setVersion(format.Latest)
+	w.setVersion(format.Version3)
 	auction, _ := w.createSouthPlayerAuction()
 	closesAt := w.getListing(auction).GetClosesAt()
 	w.advanceWithEntries(time.Second)
@@ -387,7 +387,7 @@ func (w *world) missEndOfOutage() (auction uint64, closesAt hlc.Timestamp) {
 }
 
 func TestOutageWhoseEndArrivesAfterTimeoutAddsOnlyBlockedTime(t *testing.T) {
-	w := newCheckedWorld(t)
+	w := newVersion3World(t)
 	auction, closesAt := w.missEndOfOutage()
 	w.healNetwork()
 	requireNoError(t, w.checkExtension(auction, closesAt, 13*time.Second))
@@ -395,7 +395,7 @@ func TestOutageWhoseEndArrivesAfterTimeoutAddsOnlyBlockedTime(t *testing.T) {
 
 // The south switches trading on itself before the east's "on" arrives.
 func TestOutageThatTwoRegionsEndAddsOnlyBlockedTime(t *testing.T) {
-	w := newCheckedWorld(t)
+	w := newVersion3World(t)
 	auction, closesAt := w.missEndOfOutage()
 	w.requireWrite("ok", "south:0", switchFormat, true)
 	w.healNetwork()
@@ -404,7 +404,7 @@ func TestOutageThatTwoRegionsEndAddsOnlyBlockedTime(t *testing.T) {
 
 // Trading is off from 10 s to 20 s of the south's downtime. The east's clocks then step forward by 15 s.
 func TestClockStepOfAnotherRegionShortensNoMissedOutage(t *testing.T) {
-	w := newCheckedWorld(t)
+	w := newVersion3World(t)
 	auction, _ := w.createSouthPlayerAuction()
 	closesAt, restart := w.now.Add(time.Minute), w.stopRegion(2)
 	for _, isEnabled := range []bool{false, true} {
@@ -421,7 +421,7 @@ func TestClockStepOfAnotherRegionShortensNoMissedOutage(t *testing.T) {
 // The west's clocks are fast and it is down, so the other regions' timestamps advance at half speed.
 func TestDecayingTimestampLeadDelaysNoMissedOutage(t *testing.T) {
 	checkAuction := func(decayPerSecond time.Duration) error {
-		w := newCheckedWorld(t)
+		w := newVersion3World(t)
 		w.cellTimeOffsets[1] = time.Minute
 		auction, _ := w.createSouthPlayerAuction()
 		w.advanceWithEntries(50 * time.Second)
