@@ -159,7 +159,7 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	}
 	s.messages.Outbox.ReleaseStaged(previousTime, s.context.Clock.Now, s.context.Unreachable)
 	s.pruneArchive()
-	s.listings.BeginEntry(previousTime, s.context.OpenClock.Advance(s.context.Clock.Now, s.context.Clock.Now.Sub(previousTime) > time.Second || transition.IsRestore))
+	s.listings.BeginEntry(previousTime, s.context.OpenClock.Advance(s.context.Clock.Now, s.context.FollowsGap || transition.IsRestore))
 	s.drops.BeginEntry(transition)
 	s.deliverLocalMessages()
 	s.fireTimers(previousTime)

@@ -226,5 +226,5 @@ func (o *openTimeRules) getDueTime(value *record) hlc.Timestamp {
 }
 
 func (o *openTimeRules) isSuspended(value *record) bool {
-	return !o.isDue(value) && !(o.OpenClock.IsRunning() && o.getStopwatch(value).IsRunning())
+	return !o.isDue(value) && (!o.OpenClock.IsRunning() || !o.getStopwatch(value).IsRunning())
 }

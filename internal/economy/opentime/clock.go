@@ -23,6 +23,9 @@ const (
 // FromMilliseconds converts a duration.
 func FromMilliseconds(milliseconds uint64) Time { return Time(milliseconds * 1000) }
 
+// ToDuration converts a duration.
+func (t Time) ToDuration() time.Duration { return time.Duration(t) * time.Microsecond }
+
 // Clock is a shard's open time. It follows the cell time, except during gaps between
 // entries and while trading is off. The zero value ignores Advance until Start.
 type Clock struct {
@@ -54,8 +57,8 @@ func (c *Clock) setOrigin(cellTime hlc.Timestamp) {
 
 func (c *Clock) startGracePeriod() { c.graceEnd = min(c.Now+GracePeriod, c.Cutoff+MaxCutoffLag) }
 
-// IsStarted reports whether Start has been called.
-func (c *Clock) IsStarted() bool { return c.isStarted }
+// HasHadGracePeriod reports whether a gap or an upgrade can have delayed any deadline so far.
+func (c *Clock) HasHadGracePeriod() bool { return c.graceEnd != 0 }
 
 // Advance applies the time of the next entry, and reports whether it follows a gap. A backward step of cellTime is one too.
 func (c *Clock) Advance(cellTime hlc.Timestamp, followsGap bool) (isGap bool) {

@@ -72,9 +72,14 @@ func (c *checker) checkControls() error {
 	return nil
 }
 
-// mayBeBlocked reports whether blocked time may have been added to the listing's deadline.
+// mayBeBlocked reports whether a control may have stopped the listing's time.
 func (r *listingReplay) mayBeBlocked() bool {
-	return r.auction != nil && (r.hasTradingOutage || r.drop != nil && r.hasPausedDrop)
+	return r.hasTradingOutage || r.drop != nil && r.hasPausedDrop
+}
+
+// mayBeDelayed reports whether a control or a gap of its shard may have moved the listing's close.
+func (r *listingReplay) mayBeDelayed() bool {
+	return r.mayBeBlocked() || slices.Contains(r.final.ShardsWithGaps, r.layout.GetShardMap().GetObjectShard(r.id))
 }
 
 // getSaleFee returns the fee of a sale from a listing in state.

@@ -34,7 +34,7 @@ func NewDumpAuditor(recorder *history.Recorder, phase history.Phase) *audit.Audi
 func FinishDump(recorder *history.Recorder, phase history.Phase, report *audit.Report) error {
 	dump := history.Dump{
 		Phase: phase, Cut: report.Cut, Catalog: report.Catalog.Append(nil), ReplicaCount: len(report.Replicas), AuditViolations: report.Violations,
-		OperatorActionCount: report.OperatorActionCount,
+		OperatorActionCount: report.OperatorActionCount, ShardsWithGaps: report.ShardsWithGaps,
 	}
 	for _, message := range report.InTransit {
 		stack := history.Stack{Asset: uint32(message.Asset), Quantity: message.Quantity}

@@ -109,7 +109,7 @@ func (r *listingReplay) getMinimumBid(state listingState) uint64 {
 }
 
 func (r *listingReplay) isPastDeadline(cellTime hlc.Timestamp) bool {
-	return r.deadline != 0 && cellTime >= r.deadline && (!r.mayBeBlocked() || cellTime >= r.finalClosesAt)
+	return r.deadline != 0 && cellTime >= r.deadline && (!r.mayBeDelayed() || cellTime >= r.finalClosesAt)
 }
 
 func (r *listingReplay) applyRequest(request listingRequest) {
@@ -230,7 +230,7 @@ func (r *listingReplay) applyClose(final listingView) {
 	case final.phase == 0:
 		r.addListingViolation(Durability, "it is not in the final state", r.creation)
 	case !matchesState(final.listingState, r.getState()) || r.deadline != 0 && final.closesAt < r.deadline,
-		r.deadline != 0 && final.phase == phaseOpen && final.closesAt > r.deadline && !r.mayBeBlocked():
+		r.deadline != 0 && final.phase == phaseOpen && final.closesAt > r.deadline && !r.mayBeDelayed():
 		r.addListingViolation(r.getGuarantee(), "its final state is wrong", final)
 	}
 }

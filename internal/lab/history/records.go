@@ -55,6 +55,8 @@ type Dump struct {
 	ReplicaCount int `json:"replica_count"`
 	// OperatorActionCount is the length of the operator trail.
 	OperatorActionCount uint64 `json:"operator_action_count,omitempty"`
+	// ShardsWithGaps is that of audit.Report. The deadlines of every other shard are exact.
+	ShardsWithGaps []topology.ShardID `json:"shards_with_gaps,omitempty"`
 	// AuditViolations are the findings of the audit of the same export.
 	AuditViolations []string `json:"audit_violations"`
 }

@@ -7,6 +7,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/opentime"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/lab/history"
@@ -33,7 +34,7 @@ func TestBidSurvivesPowerLossOfAllReplicas(t *testing.T) {
 	runCase(t, func(s *script) {
 		s.requireBid(s.receiver, s.requireAuction(4*time.Second), 100)
 		s.restartAllAfterPowerLoss()
-		s.runFor(5 * time.Second)
+		s.runFor(5*time.Second + opentime.GracePeriod.ToDuration())
 		s.requireGold(s.receiver, 900)
 		s.requireGold(s.sender, 1093)
 	})

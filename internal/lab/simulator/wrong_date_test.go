@@ -207,11 +207,9 @@ func TestIsolatedCellWithWrongDateKeepsItsAuctionOpen(t *testing.T) {
 			s.startIsolatedWithWrongDate()
 			request := s.newRequest(bidder, `bid{listing_id:%d currency:"gold" amount:20}`, listingID)
 			request.IdempotencyKey = "bid"
-			var failure error
 			if code := s.sendOnce(request).GetError().GetCode(); code != "" {
-				failure = fmt.Errorf("a bid an hour before the close has code=%s", code)
+				t.Errorf("a bid an hour before the close has code=%s", code)
 			}
-			expectedfailure.Require(t, "K13", failure)
 		})
 	})
 }

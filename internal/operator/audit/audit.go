@@ -141,7 +141,9 @@ func (a *Auditor) Finish(layout topology.Layout, cut hlc.Timestamp) (_ *Report, 
 		report.PlayerCount += summary.PlayerCount
 		report.ListingCount += summary.ListingCount
 		report.LedgerEntryCount += summary.LedgerEntryCount
-		report.OperatorActionCount += summary.OperatorActionCount
+		if report.OperatorActionCount += summary.OperatorActionCount; summary.HasHadGap {
+			report.ShardsWithGaps = append(report.ShardsWithGaps, shard)
+		}
 	}
 	newest := slices.MaxFunc(summaries, func(a, b *ShardSummary) int { return cmp.Compare(a.AssetCount, b.AssetCount) })
 	if report.Catalog, err = catalog.Decode(newest.Catalog); err != nil {

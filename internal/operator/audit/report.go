@@ -29,6 +29,8 @@ type Report struct {
 	OperatorActionCount uint64        `json:"operator_action_count"`
 	Assets              []AssetReport `json:"assets"`
 	Replicas            []ReplicaHash `json:"replicas"`
+	// ShardsWithGaps has the shards whose deadlines a gap between entries can have delayed.
+	ShardsWithGaps []topology.ShardID `json:"-"`
 	// InTransit has the value in messages that their destinations have not applied.
 	InTransit []economy.Holding `json:"-"`
 	// Catalog is the one with the most assets among the shards.

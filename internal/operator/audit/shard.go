@@ -23,11 +23,13 @@ type ShardSummary struct {
 	Catalog                               []byte
 	AssetCount, PlayerCount, ListingCount int
 	LedgerEntryCount, OperatorActionCount uint64
-	Assets                                map[catalog.AssetID]*assetSums
-	Items                                 []itemLocation
-	Messages                              []economy.Holding
-	Inbound                               []inboundChannel
-	Outbound                              []outboundChannel
+	// HasHadGap is opentime.Clock.HasHadGracePeriod.
+	HasHadGap bool
+	Assets    map[catalog.AssetID]*assetSums
+	Items     []itemLocation
+	Messages  []economy.Holding
+	Inbound   []inboundChannel
+	Outbound  []outboundChannel
 }
 
 // inboundChannel has the checksum of the messages up to its high-water mark.
@@ -220,7 +222,7 @@ func (s *replicaAudit) addFirstPart(part *economy.State) error {
 		s.addViolation("the shard has halted, because it has lost entries that shard=%s depends on", peer)
 	}
 	s.timestamp, s.history.expectedActions = part.GetTimestamp(), part.GetView().Trail.GetSummary()
-	s.OperatorActionCount = s.history.storedActions.Count
+	s.OperatorActionCount, s.HasHadGap = s.history.storedActions.Count, part.GetView().OpenClock.HasHadGracePeriod()
 	for hold := range part.Holds() {
 		if hold.IsPending {
 			s.pendingHoldCount++
