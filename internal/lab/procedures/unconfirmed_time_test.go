@@ -59,8 +59,48 @@ func TestNodeWithoutItsCellsTimeDatesNoToken(t *testing.T) {
 	requireNoError(err)
 	_, err = service.GetNodeStatus(ctx, &sunreachv1.GetNodeStatusRequest{})
 	requireNoError(err)
+	// The node's clock may be a day slow, so even a token that seems current may have expired.
+	readerProfile := *running.GetProfile()
+	readerProfile.Token, err = running.GetDirectory().IssueToken(auth.Claims{Role: auth.RoleReadOnly, Subject: "tester"}, time.Hour)
+	requireNoError(err)
+	reader := admin.NewClient(&readerProfile)
+	defer reader.Close()
+	service, err = reader.GetService(nodes[0].GRPCAddress)
+	requireNoError(err)
+	if _, err := service.GetWorld(ctx, &sunreachv1.GetWorldRequest{}); status.Code(err) != codes.Unavailable {
+		t.Errorf("GetWorld with a read-only token: error = %v, expected code=Unavailable", err)
+	}
 
 	requireNoError(running.Restart(nodes[1].ID))
 	waitForCode(expiredClient, codes.Unauthenticated)
 	waitForCode(running.GetAdmin(), codes.OK)
+}
+
+// A release's binary must get its bounds from a new one's frames, and the reverse.
+func TestEveryNodeOfMixedCellMeasuresItsTime(t *testing.T) {
+	t.Parallel()
+	clustertest.RunForEachRelease(t, func(t *testing.T, release clustertest.Release) {
+		running := clustertest.Start(t, cluster.Config{Directory: t.TempDir(), ClusterVersion: release.Version, Regions: []cluster.Region{{Name: "europe", ShardCount: 1}}})
+		executable := release.BuildExecutable(t)
+		ctx, cancel := context.WithTimeout(t.Context(), procedureTimeout)
+		defer cancel()
+		for _, node := range running.GetWorld().Cells[0].Nodes[:2] {
+			// Restarting every node discards the intervals that the new binaries have measured among themselves.
+			if err := errors.Join(running.SetExecutable(node.ID, executable), running.RestartAll(ctx)); err != nil {
+				t.Fatal(err)
+			}
+			err := admin.PollUntil(ctx, func() (err error) {
+				for _, report := range running.GetAdmin().GetStatus(ctx, running.GetWorld()).Nodes {
+					if report.Status == nil || report.Status.TimeUncertain {
+						err = errors.Join(err, fmt.Errorf("node %s has no accurate time", report.Name))
+					}
+					t.Logf("node %s has time_interval_width_ms=%.1f", report.Name, report.Status.GetTimeIntervalWidthMs())
+				}
+				return err
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
 }
