@@ -17,16 +17,14 @@ type clusterVersion struct {
 }
 
 func (v *clusterVersion) observeRoutes(routes *sunreachv1.Routes, requestedAt time.Duration) {
-	if routes.GetClusterVersion() != 0 {
-		v.version.Store(max(v.version.Load(), routes.GetClusterVersion()))
-		v.requestedAt.Store(int64(requestedAt))
-	}
+	v.version.Store(max(v.version.Load(), routes.GetClusterVersion()))
+	v.requestedAt.Store(int64(requestedAt))
 }
 
 // checkClusterVersion reports whether every node knows the fields of call. Otherwise it has
 // queued call until the routes are refreshed, or has completed it.
 func (c *Client) checkClusterVersion(call *Call, now time.Duration) bool {
-	if call.minVersion <= format.Oldest {
+	if call.minVersion <= format.OldestServing {
 		return true
 	}
 	isCurrent := time.Duration(c.clusterVersion.requestedAt.Load()) > call.submittedAt

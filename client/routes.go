@@ -12,7 +12,6 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/routing"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/translation/apiversion"
 )
 
 const (
@@ -52,7 +51,7 @@ func fetchRoutes(ctx context.Context, addresses []string, options Options) (*sun
 			connection, err := Dial(address, options)
 			if err == nil {
 				defer connection.Close()
-				answers[index], err = apiversion.FetchRoutes(ctx, sunreachv1.NewEconomyServiceClient(connection))
+				answers[index], err = sunreachv1.NewEconomyServiceClient(connection).GetRoutes(ctx, &sunreachv1.GetRoutesRequest{})
 			}
 			if err != nil {
 				failures[index] = fmt.Errorf("get routes from %s: %w", address, err)

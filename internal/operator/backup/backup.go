@@ -93,6 +93,9 @@ func getShardPath(directory string, shard topology.ShardID) string {
 // reportShard, one call at a time, for each file that it has written. If base is
 // not nil, the backup shares the ledger pages of that earlier one instead of exporting them.
 func Create(ctx context.Context, client *admin.Client, world *topology.World, directory string, base *Backup, reportShard func(ShardFile)) (*Backup, error) {
+	if err := world.GetClusterVersion().CheckServing(); err != nil {
+		return nil, fmt.Errorf("%w; until then, take backups with the binary that the nodes run", err)
+	}
 	directory = filepath.Clean(directory)
 	if _, err := os.Lstat(directory); err == nil {
 		return nil, fmt.Errorf("directory %q exists; a backup needs a new directory", directory)

@@ -42,9 +42,6 @@ func (b *Backup) listBaseShards(ctx context.Context, world *topology.World) (map
 	if world.Epoch != b.World.Epoch {
 		return nil, fmt.Errorf("base %q is a backup of epoch=%d, but the world has epoch=%d; take a backup without a base", b.directory, b.World.Epoch, world.Epoch)
 	}
-	if err := world.GetClusterVersion().CheckServing(); err != nil {
-		return nil, err
-	}
 	summaries := make([]ledger.PageSummary, len(b.Shards))
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(runtime.GOMAXPROCS(0))

@@ -175,8 +175,8 @@ func forwardWrite(r *http.Request, node *upstream) (any, error) {
 		return nil, err
 	}
 	service := sunreachv1.NewEconomyServiceClient(node.connection)
-	if minVersion := apiversion.GetMinVersion(request); minVersion > format.Oldest {
-		routes, err := apiversion.FetchRoutes(r.Context(), service)
+	if minVersion := apiversion.GetMinVersion(request); minVersion > format.OldestServing {
+		routes, err := service.GetRoutes(r.Context(), &sunreachv1.GetRoutesRequest{})
 		if err != nil {
 			return nil, err
 		}
