@@ -17,7 +17,7 @@ import (
 
 // An entry is a cluster version, a timestamp, the set of unreachable regions,
 // and then any number of tagged parts, which apply in order. A partCellTime, a partClockStep, a partMaxTimeLag, a partGap
-// and the receipts apply first. Without a partCellTime, the cell time is the timestamp.
+// and the channel positions apply first. Without a partCellTime, the cell time is the timestamp.
 const entryHeaderSizeBytes = 11
 
 const (
@@ -27,9 +27,9 @@ const (
 	partAcknowledgement
 	partCommandWithAbsentTarget
 	partCellTime
-	partReceipt
+	partChannelPosition
 	partEntropy
-	partMark
+	partChecksumProbe
 	partClockStep
 	partMaxTimeLag
 	partGap
@@ -125,7 +125,7 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	isUpgrade := s.raiseVersion(checked.version)
 	s.context.AdvanceClock(checked.time)
 	output.reset(s.context.Clock.Timestamp)
-	if s.applyReceipts(checked.receipts); s.IsHalted() {
+	if s.applyChannelPositions(checked.channelPositions); s.IsHalted() {
 		refuseCommands(entry[entryHeaderSizeBytes:], output)
 		return
 	}
@@ -181,17 +181,17 @@ type entryPart struct {
 	// command is nil in a part that has none.
 	command, evidence []byte
 	batch             outbox.Batch
-	// An acknowledgement has these, and a partMark has destination.
+	// An acknowledgement has these, and a partChecksumProbe has destination.
 	destination topology.ShardID
 	lane        outbox.Lane
 	sequence    uint64
 	// A partCellTime has these.
-	cellTime   hlc.Timestamp
-	continuity hlc.Continuity
-	receipt    outbox.Receipt
-	entropy    []byte
-	clockStep  time.Duration
-	maxTimeLag time.Duration
+	cellTime        hlc.Timestamp
+	continuity      hlc.Continuity
+	channelPosition outbox.ChannelPosition
+	entropy         []byte
+	clockStep       time.Duration
+	maxTimeLag      time.Duration
 }
 
 func (p *entryPart) decode(decoder *wire.Decoder) {
@@ -209,11 +209,11 @@ func (p *entryPart) decode(decoder *wire.Decoder) {
 		if p.continuity, p.cellTime = hlc.Continuity(decoder.ReadUint8()), hlc.Timestamp(decoder.ReadUvarint()); p.continuity > hlc.Accepted {
 			decoder.Fail()
 		}
-	case partReceipt:
-		p.receipt = outbox.ReadReceipt(decoder)
+	case partChannelPosition:
+		p.channelPosition = outbox.ReadChannelPosition(decoder)
 	case partEntropy:
 		p.entropy = decoder.ReadBytes()
-	case partMark:
+	case partChecksumProbe:
 		p.destination = topology.ShardID(decoder.ReadUvarint())
 	case partClockStep:
 		p.clockStep = time.Duration(decoder.ReadUvarint())
@@ -245,9 +245,9 @@ func (s *State) applyParts(encoded []byte) {
 		case partAcknowledgement:
 			s.executeWindow()
 			s.messages.Outbox.Acknowledge(part.destination, part.lane, part.sequence)
-		case partMark:
+		case partChecksumProbe:
 			s.executeWindow()
-			s.sendMark(part.destination)
+			s.sendChecksumProbe(part.destination)
 		}
 	}
 	s.executeWindow()

@@ -24,7 +24,7 @@ func TestEmptyEntryRepeatsNoOutput(t *testing.T) {
 func TestReceiptAppliesBeforeEarlierPartsOfItsEntry(t *testing.T) {
 	w := newWorld(t, testLayout, 1)
 	key := w.queueWrite(w.addPlayer(0, 1), w.newKey(), "acquire_lease {}")
-	w.shards[0].builder.AddReceipt(outbox.Receipt{Peer: 1, Acknowledged: 1})
+	w.shards[0].builder.AddChannelPosition(outbox.ChannelPosition{Peer: 1, Acknowledged: 1})
 	w.commitEntry(w.shards[0])
 	w.requireCode(key, "unavailable")
 }

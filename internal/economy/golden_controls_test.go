@@ -174,6 +174,6 @@ func (c *goldenControls) injectTimeOrLinkFault() {
 	case choice < 20 && hasVersion3:
 		shard.builder.AddCellTime(hlc.EntryTime{MaxLag: time.Duration(random.IntN(3000)) * time.Millisecond})
 	case choice == 20 && hasVersion3:
-		shard.builder.AddMark(choose(random, c.shards...).id)
+		shard.builder.AddChecksumProbe(choose(random, c.shards...).id)
 	}
 }

@@ -61,38 +61,38 @@ func (s *State) GetEntryDelay() time.Duration {
 	return s.context.GetLedgerDelay(nextSequence)
 }
 
-// AddReceipt adds another shard's receipt, which halts the shard if it is ahead
+// AddChannelPosition adds another shard's channel position, which halts the shard if it is ahead
 // of it. The entry must be of format.Version2 or later.
-func (b *EntryBuilder) AddReceipt(receipt outbox.Receipt) {
-	b.parts = receipt.Append(append(b.parts, partReceipt))
+func (b *EntryBuilder) AddChannelPosition(channelPosition outbox.ChannelPosition) {
+	b.parts = channelPosition.Append(append(b.parts, partChannelPosition))
 }
 
-// AddMark makes the shard send witness a message.KindMark. The entry must be of format.Version3 or later.
-func (b *EntryBuilder) AddMark(witness topology.ShardID) {
-	b.parts = binary.AppendUvarint(append(b.parts, partMark), uint64(witness))
+// AddChecksumProbe makes the shard send verifierShard a message.KindChecksumProbe. The entry must be of format.Version3 or later.
+func (b *EntryBuilder) AddChecksumProbe(verifierShard topology.ShardID) {
+	b.parts = binary.AppendUvarint(append(b.parts, partChecksumProbe), uint64(verifierShard))
 }
 
-// sendMark includes the timestamp, so that a mark of a forked history has another checksum.
-func (s *State) sendMark(witness topology.ShardID) {
-	s.messages.SendNotice(witness, &message.Notice{Kind: message.KindMark, Arguments: message.Arguments{Unsigned: uint64(s.context.Clock.Timestamp)}})
+// sendChecksumProbe includes the timestamp, so that a probe of a forked history has another checksum.
+func (s *State) sendChecksumProbe(verifierShard topology.ShardID) {
+	s.messages.SendNotice(verifierShard, &message.Notice{Kind: message.KindChecksumProbe, Arguments: message.Arguments{Unsigned: uint64(s.context.Clock.Timestamp)}})
 }
 
-func ignoreMark(*message.Notice) error { return nil }
+func ignoreChecksumProbe(*message.Notice) error { return nil }
 
 // IsHalted reports whether the shard has lost entries that another shard depends on.
 // It then refuses every command, and no entry changes anything but its time.
 func (s *State) IsHalted() bool { return s.haltCause != 0 }
 
-// GetHaltCause returns the shard whose receipt halted this one.
+// GetHaltCause returns the shard whose channel position halted this one.
 func (s *State) GetHaltCause() (peer topology.ShardID, isHalted bool) {
 	return topology.ShardID(s.haltCause - 1), s.IsHalted()
 }
 
-// applyReceipts applies the receipts of an entry, before its other parts.
-func (s *State) applyReceipts(receipts []outbox.Receipt) {
-	for _, receipt := range receipts {
-		if !s.IsHalted() && receipt.IsAheadOf(s.messages.Outbox, s.inbox) {
-			s.haltCause = uint64(receipt.Peer) + 1
+// applyChannelPositions applies the channel positions of an entry, before its other parts.
+func (s *State) applyChannelPositions(channelPositions []outbox.ChannelPosition) {
+	for _, channelPosition := range channelPositions {
+		if !s.IsHalted() && channelPosition.IsAheadOf(s.messages.Outbox, s.inbox) {
+			s.haltCause = uint64(channelPosition.Peer) + 1
 		}
 	}
 }

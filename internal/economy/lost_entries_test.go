@@ -89,7 +89,7 @@ func TestShardBehindItsPeerHalts(t *testing.T) {
 			transfer(test.laterSendCount, ana, kai)
 
 			w.restartLeaders()
-			shard.builder.AddReceipt(outbox.NewReceipt(peer.leader.state.Outbox(), peer.leader.state.Inbox(), shard.id, outbox.LaneTransfer))
+			shard.builder.AddChannelPosition(outbox.NewChannelPosition(peer.leader.state.Outbox(), peer.leader.state.Inbox(), shard.id, outbox.LaneTransfer))
 			assets := fmt.Sprintf("gold=%d", 998-test.laterSendCount)
 			for range 2 {
 				w.requireWrite(map[bool]string{true: "unavailable", false: "ok"}[test.isHalted], ana, "acquire_lease {}")

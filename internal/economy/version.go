@@ -23,9 +23,9 @@ func (s *State) GetVersion() format.Version { return s.context.Version }
 
 // checkedEntry is what applies before an entry's commands and messages.
 type checkedEntry struct {
-	version  format.Version
-	time     hlc.EntryTime
-	receipts []outbox.Receipt
+	version          format.Version
+	time             hlc.EntryTime
+	channelPositions []outbox.ChannelPosition
 }
 
 // checkEntry returns an error if this binary cannot apply all of entry. It changes nothing.
@@ -60,8 +60,8 @@ func (s *State) checkEntry(entry []byte) (checked checkedEntry, err error) {
 		if part.tag == partGap {
 			checked.time.FollowsGap = true
 		}
-		if part.tag == partReceipt {
-			checked.receipts = append(checked.receipts, part.receipt)
+		if part.tag == partChannelPosition {
+			checked.channelPositions = append(checked.channelPositions, part.channelPosition)
 		}
 		if part.tag != partMessages {
 			continue

@@ -13,4 +13,4 @@ All transfers then arrived in 6 of 6 runs. Of 120 simulated sets of 13, 17 or 21
 
 **Cost.** One more hop for such an acknowledgement. No format changes. A released binary as the second relay still has the fault.
 
-**Test.** `TestMessagesTakeADetourAndABypassTogether`.
+**Test.** `TestMessagesTakeAnAlternateRouteAndABypassTogether`.

@@ -41,8 +41,8 @@ const (
 	KindDropSync
 	// KindTradeOffer gives a party's shard the offer that a trade has in escrow. It needs format.Version3.
 	KindTradeOffer
-	// KindMark has no effect. It gives its destination a receipt for the source's entries so far. It needs format.Version3.
-	KindMark
+	// KindChecksumProbe has no effect. It gives its destination a channel position that follows from the source's entries so far. It needs format.Version3.
+	KindChecksumProbe
 	// KindOutageSync asks for or gives the periods of a downtime for which trading was off. It needs format.Version3.
 	KindOutageSync
 	// KindCount exceeds every kind.

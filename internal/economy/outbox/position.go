@@ -69,9 +69,9 @@ func (c *channel) seek(position Position, sequence uint64) Position {
 	return position
 }
 
-// Receipt is what another shard has committed about one channel with this shard.
+// ChannelPosition is what another shard has committed about one channel with this shard.
 // Everything in it follows from entries that this shard committed earlier.
-type Receipt struct {
+type ChannelPosition struct {
 	Peer topology.ShardID
 	Lane Lane
 	// Applied is how far Peer has applied this shard's messages.
@@ -80,15 +80,15 @@ type Receipt struct {
 	Acknowledged uint64
 }
 
-// NewReceipt returns what the shard with the given ends has committed about its channels with remote.
-func NewReceipt(sent *Outbox, received *Inbox, remote topology.ShardID, lane Lane) Receipt {
+// NewChannelPosition returns what the shard with the given ends has committed about its channels with remote.
+func NewChannelPosition(sent *Outbox, received *Inbox, remote topology.ShardID, lane Lane) ChannelPosition {
 	acknowledged, _ := sent.GetRange(remote, lane)
-	return Receipt{Peer: sent.source, Lane: lane, Applied: received.GetPosition(remote, lane), Acknowledged: acknowledged}
+	return ChannelPosition{Peer: sent.source, Lane: lane, Applied: received.GetPosition(remote, lane), Acknowledged: acknowledged}
 }
 
-// IsAheadOf reports whether the receipt follows from entries that the shard with the given ends lacks.
-func (r Receipt) IsAheadOf(sent *Outbox, received *Inbox) bool {
-	return r.Acknowledged > received.GetHighWaterMark(r.Peer, r.Lane) || r.Applied.IsAheadOf(sent.Seek(r.Peer, r.Lane, Position{}, r.Applied.Sequence))
+// IsAheadOf reports whether the position follows from entries that the shard with the given ends lacks.
+func (c ChannelPosition) IsAheadOf(sent *Outbox, received *Inbox) bool {
+	return c.Acknowledged > received.GetHighWaterMark(c.Peer, c.Lane) || c.Applied.IsAheadOf(sent.Seek(c.Peer, c.Lane, Position{}, c.Applied.Sequence))
 }
 
 // IsAheadOf reports whether p has messages that a channel lacks, given the channel's position nearest to p.
@@ -96,21 +96,21 @@ func (p Position) IsAheadOf(nearest Position) bool {
 	return p.Sequence > nearest.Sequence || p.Sequence == nearest.Sequence && p.Checksum != nearest.Checksum
 }
 
-// Append appends the receipt's encoding to buffer.
-func (r Receipt) Append(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(append(buffer, byte(r.Lane)), uint64(r.Peer))
-	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, r.Acknowledged), r.Applied.Sequence)
-	return binary.LittleEndian.AppendUint64(buffer, r.Applied.Checksum)
+// Append appends the position's encoding to buffer.
+func (c ChannelPosition) Append(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(append(buffer, byte(c.Lane)), uint64(c.Peer))
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, c.Acknowledged), c.Applied.Sequence)
+	return binary.LittleEndian.AppendUint64(buffer, c.Applied.Checksum)
 }
 
-// ReadReceipt reads a value written by Receipt.Append.
-func ReadReceipt(decoder *wire.Decoder) Receipt {
-	receipt := Receipt{
+// ReadChannelPosition reads a value written by ChannelPosition.Append.
+func ReadChannelPosition(decoder *wire.Decoder) ChannelPosition {
+	position := ChannelPosition{
 		Lane: Lane(decoder.ReadUint8()), Peer: topology.ShardID(decoder.ReadUvarint()),
 		Acknowledged: decoder.ReadUvarint(), Applied: Position{decoder.ReadUvarint(), decoder.ReadUint64()},
 	}
-	if receipt.Lane >= laneStagingEven {
+	if position.Lane >= laneStagingEven {
 		decoder.Fail()
 	}
-	return receipt
+	return position
 }

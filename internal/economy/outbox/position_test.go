@@ -47,9 +47,9 @@ func TestChecksumDoesNotDependOnBatchBoundaries(t *testing.T) {
 
 func TestReceiptOfStagingLaneIsMalformed(t *testing.T) {
 	for lane := range LaneCount {
-		written := Receipt{Peer: 300, Lane: lane, Applied: Position{4, 5}, Acknowledged: 6}
+		written := ChannelPosition{Peer: 300, Lane: lane, Applied: Position{4, 5}, Acknowledged: 6}
 		decoder := wire.NewDecoder(written.Append(nil))
-		if read := ReadReceipt(&decoder); read != written || (decoder.Err() != nil) != lane.IsStaging() {
+		if read := ReadChannelPosition(&decoder); read != written || (decoder.Err() != nil) != lane.IsStaging() {
 			t.Errorf("%+v became %+v with error %v", written, read, decoder.Err())
 		}
 	}

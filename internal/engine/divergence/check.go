@@ -65,7 +65,7 @@ type comparison struct {
 type leadership struct {
 	onProgress func()
 	// suspectPositions are ahead of the state, and go into the next entry.
-	suspectPositions []outbox.Receipt
+	suspectPositions []outbox.ChannelPosition
 	probes           checksumProbes
 }
 
@@ -125,7 +125,7 @@ func (c *Check) MayExchangeMessages(remote topology.ShardID) bool {
 }
 
 // AddSuspectPosition keeps a position that is ahead of the leader's state for its next entry.
-func (c *Check) AddSuspectPosition(position outbox.Receipt) {
+func (c *Check) AddSuspectPosition(position outbox.ChannelPosition) {
 	if suspects := &c.leadership.suspectPositions; len(*suspects) < maxSuspectPositionCount {
 		*suspects = append(*suspects, position)
 	}
@@ -137,7 +137,7 @@ func (c *Check) HasSuspectPositions() bool { return len(c.leadership.suspectPosi
 // AddToEntry adds the suspect positions and the due checksum probes to the leader's next entry.
 func (c *Check) AddToEntry(builder *economy.EntryBuilder) {
 	for _, position := range c.leadership.suspectPositions {
-		builder.AddReceipt(position)
+		builder.AddChannelPosition(position)
 	}
 	c.leadership.suspectPositions = nil
 	c.addChecksumProbes(builder)
@@ -205,7 +205,7 @@ func (c *Check) acceptAnswer(cell *topology.Cell, answer positionAnswer) {
 func (c *Check) compareAnswer(cellName string, answer positionAnswer) {
 	state, progress := c.replica.AcquireState(), &c.comparison
 	delete(progress.pendingAnswers, cellName)
-	index := slices.IndexFunc(answer.positions, func(position outbox.Receipt) bool { return position.IsAheadOf(state.Outbox(), state.Inbox()) })
+	index := slices.IndexFunc(answer.positions, func(position outbox.ChannelPosition) bool { return position.IsAheadOf(state.Outbox(), state.Inbox()) })
 	if index >= 0 && !state.IsHalted() {
 		if progress.pendingAnswers[cellName] = answer; c.leadership != nil {
 			c.AddSuspectPosition(answer.positions[index])

@@ -62,7 +62,7 @@ func (c *Check) addChecksumProbes(builder *economy.EntryBuilder) {
 		case acknowledged < last || c.node.Unreachable.Contains(verifier.Region()):
 			isComplete = false
 		default:
-			builder.AddMark(verifier)
+			builder.AddChecksumProbe(verifier)
 			probes.probedChanges[verifier] = changedAt
 		}
 	}

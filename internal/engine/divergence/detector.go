@@ -63,7 +63,7 @@ type positionRequest struct {
 // positionAnswer is a node's positions on the channels of one shard, which are complete for sources.
 type positionAnswer struct {
 	sources   []topology.ShardID
-	positions []outbox.Receipt
+	positions []outbox.ChannelPosition
 }
 
 // NewDetector returns a Detector without replicas.
@@ -91,11 +91,11 @@ func (d *Detector) findCheck(shard topology.ShardID) *Check {
 }
 
 // listPositions returns the local replicas' positions on the channels of shard that are not empty.
-func (d *Detector) listPositions(shard topology.ShardID) (positions []outbox.Receipt) {
+func (d *Detector) listPositions(shard topology.ShardID) (positions []outbox.ChannelPosition) {
 	for _, check := range d.checks {
 		state := check.replica.AcquireState()
 		for lane := range outbox.LaneCount {
-			position := outbox.NewReceipt(state.Outbox(), state.Inbox(), shard, lane)
+			position := outbox.NewChannelPosition(state.Outbox(), state.Inbox(), shard, lane)
 			if !lane.IsStaging() && position.Applied.Sequence+position.Acknowledged > 0 {
 				positions = append(positions, position)
 			}
@@ -168,7 +168,7 @@ func (d *Detector) ReceiveAnswer(decoder *wire.Decoder) {
 	origin, shard := topology.NodeID(decoder.ReadUvarint()), d.node.ReadShard(decoder)
 	var answer positionAnswer
 	for range decoder.ReadCount() {
-		position := outbox.ReadReceipt(decoder)
+		position := outbox.ReadChannelPosition(decoder)
 		d.node.CheckShard(position.Peer, decoder)
 		answer.positions = append(answer.positions, position)
 	}

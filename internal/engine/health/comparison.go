@@ -24,7 +24,7 @@ const (
 	slowMargin      = 8 * time.Millisecond
 	severeMargin    = 60 * time.Millisecond
 	slowWindowCount = 6
-	// From this excess, a handover's own messages may not arrive in time.
+	// From this excess, a leadership transfer's own messages may not arrive in time.
 	congestedMargin = 200 * time.Millisecond
 
 	// A stall is a delay that rises by at least minStall and falls again: a
@@ -372,8 +372,8 @@ func (c *Comparison) IsSlowerThan(node topology.NodeID) bool {
 	return c.quorumRoundTrip-c.GetPeerRoundTrip(node)*3/2 >= slowMargin
 }
 
-// IsCongested reports whether this node is so much slower than a peer that it cannot complete a handover.
-// Its disk does not count: that delays no message of a handover, but does delay an election.
+// IsCongested reports whether this node is so much slower than a peer that it cannot complete a leadership transfer.
+// Its disk does not count: that delays no message of a leadership transfer, but does delay an election.
 func (c *Comparison) IsCongested() bool {
 	return c.slowCount >= slowWindowCount && c.excess-c.windowWriteDelay >= congestedMargin
 }

@@ -61,7 +61,7 @@ func TestReachabilityFollowsCutsAndIgnoresDeadNodes(t *testing.T) {
 		t.Error("a region was unreachable while only one of its cells was silent")
 	}
 	if !w.runTicks(1800*time.Millisecond, 4, 5, 6, 7, 8, 9) {
-		t.Error("a cut was not detected in 1.8 s")
+		t.Error("a partition was not detected in 1.8 s")
 	}
 	if w.runTicks(200 * time.Millisecond); w.runTicks(time.Second) {
 		t.Error("the region stayed unreachable after the heal")

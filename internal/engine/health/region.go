@@ -9,7 +9,7 @@ import (
 
 const (
 	// unreachableTimeout counts from when the last answered ping was sent, so a
-	// cut in either direction is detected within it, whatever the round trip.
+	// partition in either direction is detected within it, whatever the round trip.
 	unreachableTimeout = 1500 * time.Millisecond
 	// answeringTimeout covers a ping interval with one target down, a 250 ms round
 	// trip and the answer's wait for a tick.
@@ -17,7 +17,7 @@ const (
 	// A region is overdue once its last answered ping is older than a round trip and
 	// overdueMargin, which covers the interval and the answer's wait for a tick. It
 	// then gets urgent pings on every tick, so that a lost packet, or data in front
-	// of a ping, does not look like a cut.
+	// of a ping, does not look like a partition.
 	overdueMargin = 400 * time.Millisecond
 	// ticksPerUrgentKeepalive keeps the connections for urgent pings open.
 	ticksPerUrgentKeepalive = 50

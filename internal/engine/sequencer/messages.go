@@ -46,7 +46,7 @@ func (s *Sequencer) AcceptAcknowledgement(acknowledgement relay.Acknowledgement)
 	s.observeTimestamp(acknowledgement.Timestamp)
 	if !s.sender.Acknowledge(acknowledgement, s.node.Now) && acknowledgement.Lane <= outbox.LaneBacklog {
 		applied := outbox.Position{Sequence: acknowledgement.Sequence, Checksum: acknowledgement.Checksum}
-		s.replica.Check.AddSuspectPosition(outbox.Receipt{Peer: acknowledgement.Destination, Lane: acknowledgement.Lane, Applied: applied})
+		s.replica.Check.AddSuspectPosition(outbox.ChannelPosition{Peer: acknowledgement.Destination, Lane: acknowledgement.Lane, Applied: applied})
 	}
 	s.hotKeys.recordCongestion(acknowledgement.Destination, acknowledgement.Congestion)
 }

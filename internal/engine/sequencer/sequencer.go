@@ -59,7 +59,7 @@ type DivergenceCheck interface {
 	HasSeenService() bool
 	MayPropose() bool
 	MayExchangeMessages(remote topology.ShardID) bool
-	AddSuspectPosition(position outbox.Receipt)
+	AddSuspectPosition(position outbox.ChannelPosition)
 	HasSuspectPositions() bool
 	AddToEntry(builder *economy.EntryBuilder)
 }

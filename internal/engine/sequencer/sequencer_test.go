@@ -62,7 +62,7 @@ func (*testShard) ReportUnresponsive(topology.ShardID)                         {
 func (*testShard) HasSeenService() bool                                        { return true }
 func (*testShard) MayPropose() bool                                            { return true }
 func (s *testShard) MayExchangeMessages(topology.ShardID) bool                 { return !s.isUnchecked }
-func (s *testShard) AddSuspectPosition(outbox.Receipt)                         { s.suspectedCount++ }
+func (s *testShard) AddSuspectPosition(outbox.ChannelPosition)                 { s.suspectedCount++ }
 func (*testShard) HasSuspectPositions() bool                                   { return false }
 func (*testShard) AddToEntry(*economy.EntryBuilder)                            {}
 

@@ -80,7 +80,7 @@ func runRollbackCases(t *testing.T, versions []format.Version, body func(*testin
 	}
 }
 
-var versionsWithReceipts, versionsWithMarks = allVersions, []format.Version{format.Latest}
+var latestVersions = []format.Version{format.Latest}
 
 func (s *script) getState(shard topology.ShardID) *economy.State {
 	return s.findLeader(shard).process.engine.GetState(shard)
@@ -98,7 +98,7 @@ func (s *script) isolateFirstCell() (heal func()) {
 
 // loseWrites restarts the sender's cell on disks from before write.
 func (s *script) loseWrites(write func()) {
-	s.runFor(3 * time.Second) // The witnesses have the marks of all earlier writes.
+	s.runFor(3 * time.Second) // The verifier shards have the checksum probes of all earlier writes.
 	s.loseWritesAtOnce(write)
 }
 
@@ -158,14 +158,14 @@ func (s *script) checkWriteRefused() error {
 
 func TestIdleShardOnOldDisksHalts(t *testing.T) {
 	t.Parallel()
-	runRollbackCases(t, versionsWithReceipts, func(t *testing.T, c rollbackCase) {
+	runRollbackCases(t, allVersions, func(t *testing.T, c rollbackCase) {
 		c.runUntilHalted(t, 3, func(s *script) { s.loseThreeTransfers(func() {}) })
 	})
 }
 
 func TestShardOnOldDisksHaltsBeforeItServes(t *testing.T) {
 	t.Parallel()
-	runRollbackCases(t, versionsWithReceipts, func(t *testing.T, c rollbackCase) {
+	runRollbackCases(t, allVersions, func(t *testing.T, c rollbackCase) {
 		c.runUntilHalted(t, 3, func(s *script) {
 			s.loseThreeTransfers(func() {})
 			for range 100 {
@@ -185,7 +185,7 @@ func TestShardOnOldDisksHaltsBeforeItServes(t *testing.T) {
 // The cell is cut off from its own region, so its transfers take the same lane as before.
 func TestShardOnOldDisksHaltsAfterPassingItsSequenceAgain(t *testing.T) {
 	t.Parallel()
-	for _, version := range versionsWithReceipts {
+	for _, version := range allVersions {
 		t.Run(fmt.Sprint("version=", version), func(t *testing.T) {
 			newRollbackCase(allGatewaysSeed, version, newRegion(0, 6, 2)).runUntilHalted(t, 3, func(s *script) {
 				var heal func()
@@ -203,7 +203,7 @@ func TestShardOnOldDisksHaltsAfterPassingItsSequenceAgain(t *testing.T) {
 // The shard serves during the cut. Those transfers take the backlog lane, whose checksum shows no loss.
 func TestIsolatedShardOnOldDisksIsCreditedNothing(t *testing.T) {
 	t.Parallel()
-	runRollbackCases(t, versionsWithReceipts, func(t *testing.T, c rollbackCase) {
+	runRollbackCases(t, allVersions, func(t *testing.T, c rollbackCase) {
 		c.runUntilHalted(t, 3, func(s *script) {
 			var heal func()
 			s.loseThreeTransfers(func() { heal = s.isolateFirstCell() })
@@ -223,7 +223,7 @@ func TestIsolatedShardOnOldDisksIsCreditedNothing(t *testing.T) {
 // The second shard of the cell has lost nothing, but what it sends comes from the forked one.
 func TestForkedValueDoesNotLeaveThroughIdleShard(t *testing.T) {
 	t.Parallel()
-	runRollbackCases(t, versionsWithMarks, func(t *testing.T, c rollbackCase) {
+	runRollbackCases(t, latestVersions, func(t *testing.T, c rollbackCase) {
 		c.runUntilHalted(t, 3, func(s *script) {
 			var heal func()
 			neighbor := s.createPlayer(1, 2000)
@@ -252,7 +252,7 @@ func TestThirdRegionDoesNotCreditSpentValue(t *testing.T) {
 
 func TestShardWithoutMessagesOnOldDisksHalts(t *testing.T) {
 	t.Parallel()
-	runRollbackCases(t, versionsWithMarks, func(t *testing.T, c rollbackCase) {
+	runRollbackCases(t, latestVersions, func(t *testing.T, c rollbackCase) {
 		c.runUntilHalted(t, 0, func(s *script) {
 			s.loseMint(func() {})
 			s.requireNoError(s.checkWriteRefused())

@@ -106,7 +106,7 @@ func TestSenderLeavesAGatewayWhoseCellHasLostItsRegion(t *testing.T) {
 	})
 }
 
-func TestMessagesTakeADetourAndABypassTogether(t *testing.T) {
+func TestMessagesTakeAnAlternateRouteAndABypassTogether(t *testing.T) {
 	t.Parallel()
 	for _, isRestarted := range []bool{false, true} {
 		t.Run(fmt.Sprint("restarted ", isRestarted), func(t *testing.T) {
@@ -114,7 +114,7 @@ func TestMessagesTakeADetourAndABypassTogether(t *testing.T) {
 			runLargeWorld(t, 3, 3, func(w *largeWorld) {
 				sources, destinations, others := w.machines[:3], w.machines[3:6], w.machines[6:]
 				// Every source node is disconnected, so none gives up its shards. The first one's
-				// detour is a peer that reaches only a destination node that leads no shard.
+				// alternate route is a peer that reaches only a destination node that leads no shard.
 				heals := []func(){w.network.cutLinks(destinations[2:], others, false), w.network.cutLinks(sources[1:], others, false)}
 				w.runFor(5 * time.Second)
 				heals = append(heals, w.network.cutLinks(sources[:1], destinations, false), w.network.cutLinks(sources[1:], destinations[:2], false))

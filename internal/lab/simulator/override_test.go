@@ -22,7 +22,7 @@ func (s *script) overrideReplicas(member *machine) {
 // The survivor has never restarted, so it had checked its receipts before the transfer that it lacks.
 func TestSurvivorThatLacksATransferHaltsBeforeItServes(t *testing.T) {
 	t.Parallel()
-	runRollbackCases(t, versionsWithReceipts, func(t *testing.T, c rollbackCase) {
+	runRollbackCases(t, allVersions, func(t *testing.T, c rollbackCase) {
 		c.runUntilHalted(t, 1, func(s *script) {
 			s.runFor(3 * time.Second)
 			survivor, heal := s.machines[0], s.isolateNode(s.machines[0])

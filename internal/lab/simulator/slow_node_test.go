@@ -73,7 +73,7 @@ func (s *script) requireConditions(impaired *machine, expected string) {
 	}
 }
 
-func TestNodeThatLosesOtherRegionsGivesUpItsShardsAndUsesADetour(t *testing.T) {
+func TestNodeThatLosesOtherRegionsGivesUpItsShardsAndUsesAnAlternateRoute(t *testing.T) {
 	t.Parallel()
 	runSlowNodeCase(t, func(s *script) {
 		disconnected := s.findLeader(s.shard)

@@ -33,7 +33,7 @@ func TestForkedChannelAndHaltedShardAreViolations(t *testing.T) {
 		t.Errorf("before the halt: violations=%q, expected different checksums", violations)
 	}
 	forked.applyEntry(func(builder *economy.EntryBuilder) {
-		builder.AddReceipt(outbox.NewReceipt(west.state.Outbox(), west.state.Inbox(), forked.state.GetShard(), outbox.LaneTransfer))
+		builder.AddChannelPosition(outbox.NewChannelPosition(west.state.Outbox(), west.state.Inbox(), forked.state.GetShard(), outbox.LaneTransfer))
 	})
 	if violations := runAudit(t, west.takeCheckpoint(), forked.takeCheckpoint()).Violations; !strings.Contains(strings.Join(violations, "\n"), "the shard has halted") {
 		t.Errorf("after the halt: violations=%q, expected the halted shard", violations)

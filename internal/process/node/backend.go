@@ -47,8 +47,8 @@ func (n *Node) InspectShard(ctx context.Context, id topology.ShardID, inspect fu
 	})
 }
 
-// CaptureShard returns the local replica's records and applied index at cut.
-func (n *Node) CaptureShard(ctx context.Context, id topology.ShardID, cut hlc.Timestamp) (kv.Snapshot, uint64, error) {
+// CaptureShard returns the local replica's records and applied index at snapshotTimestamp.
+func (n *Node) CaptureShard(ctx context.Context, id topology.ShardID, snapshotTimestamp hlc.Timestamp) (kv.Snapshot, uint64, error) {
 	type capture struct {
 		snapshot kv.Snapshot
 		index    uint64
@@ -58,7 +58,7 @@ func (n *Node) CaptureShard(ctx context.Context, id topology.ShardID, cut hlc.Ti
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	n.loop.post(func() {
-		n.loop.engine.CaptureShard(id, cut, func(snapshot kv.Snapshot, index uint64, err error) {
+		n.loop.engine.CaptureShard(id, snapshotTimestamp, func(snapshot kv.Snapshot, index uint64, err error) {
 			select {
 			case captured <- capture{snapshot, index, err}:
 			case <-ctx.Done():

@@ -34,8 +34,8 @@ import (
 )
 
 const (
-	handoverTimeout = 5 * time.Second
-	shutdownTimeout = 10 * time.Second
+	leadershipTransferTimeout = 5 * time.Second
+	shutdownTimeout           = 10 * time.Second
 )
 
 // Node is a running server. Its exported methods are safe for concurrent use.
@@ -82,7 +82,7 @@ func BootstrapFrom(config Config, world *topology.World, source replication.Shar
 	return errors.Join(err, disk.Close())
 }
 
-// Run serves until ctx is done, and then hands its leaderships over and answers
+// Run serves until ctx is done, and then transfers its leaderships and answers
 // the requests that it has accepted. It returns early only with an error.
 func Run(ctx context.Context, config Config) error {
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})).With("node", config.NodeID)
@@ -179,7 +179,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 		defer close(shutDown)
 		select {
 		case <-ctx.Done():
-			n.handOverLeadership(loopContext)
+			n.transferLeaderships(loopContext)
 		case <-loopContext.Done():
 		}
 		shutdownContext, cancel := context.WithTimeout(loopContext, shutdownTimeout)
@@ -236,9 +236,9 @@ func (n *Node) newEngine(disk *storage.Disk, previousRun replication.RunSummary,
 	})
 }
 
-// handOverLeadership returns when the node leads no shard, or after handoverTimeout.
-func (n *Node) handOverLeadership(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+// transferLeaderships returns when the node leads no shard, or after leadershipTransferTimeout.
+func (n *Node) transferLeaderships(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, leadershipTransferTimeout)
 	defer cancel()
 	host := n.loop.engine.Host()
 	err := n.loop.execute(ctx, host.BeginDrain)
@@ -246,6 +246,6 @@ func (n *Node) handOverLeadership(ctx context.Context) {
 		err = n.loop.execute(ctx, func() { isDrained = host.IsDrained() })
 	}
 	if err != nil {
-		n.logger.Warn("stopping without a complete handover", "error", err)
+		n.logger.Warn("stopping without transferring every leadership", "error", err)
 	}
 }
