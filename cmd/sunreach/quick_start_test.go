@@ -39,8 +39,10 @@ func (s *shell) createScriptCommand(ctx context.Context, script string) *exec.Cm
 // must exit with status 0.
 func runShellPage(t *testing.T, page, devFlags string, programs ...string) {
 	for _, program := range append(programs, "bash") {
-		if _, err := exec.LookPath(program); err != nil {
+		if _, err := exec.LookPath(program); err != nil && os.Getenv("CI") == "" {
 			t.Skipf("%s needs %s", page, program)
+		} else if err != nil {
+			t.Fatal(err)
 		}
 	}
 	document, err := os.ReadFile("../../docs/" + page)

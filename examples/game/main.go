@@ -159,7 +159,7 @@ func (p *player) findCheapestAuction(ctx context.Context, name string) (*sunreac
 			return nil, err
 		case len(page.Listings) > 0:
 			return page.Listings[0], nil
-		case len(page.MissingRegions) == 0:
+		case len(page.MissingRegions) == 0 && len(page.StaleRegions) == 0:
 			return nil, fmt.Errorf("no auction matches name=%q", name)
 		}
 		time.Sleep(100 * time.Millisecond) // The page lacks a region whose changes are late.
