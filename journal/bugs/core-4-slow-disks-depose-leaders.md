@@ -11,4 +11,4 @@ Adding the stalls to the node's paths made `status` report packet loss, so they 
 
 **Cost.** None. A released binary still dates its frames early.
 
-**Tests.** `TestEquallySlowDisksChangeNoLeader`, `TestSlowDisksHandOverToTheFastOnesOnce`.
+**Tests.** `TestEquallySlowDisksChangeNoLeader`, `TestSlowDisksTransferLeadershipToTheFastOnesOnce`.

@@ -4,7 +4,7 @@
 
 **Symptom.** The node exits with `no space left on device` at every start. At 35% it repairs itself. 7db0073 is affected too.
 
-**Cause.** `setContentsAside` keeps the whole store and log, and nothing deletes them, so the rebuild needs the space of a second store.
+**Cause.** `archiveCorruptStore` keeps the whole store and log, and nothing deletes them, so the rebuild needs the space of a second store.
 
 **Fix.** The directory gets an empty file `REBUILDING`, which the node removes once all its replicas are ready. If the rest of the rebuild would leave the disk nearly full,
 the node deletes the directories with that file, after [a peer has read every record that it lacks](early-deletion-trusts-unread-peer.md). With enough space it deletes nothing.

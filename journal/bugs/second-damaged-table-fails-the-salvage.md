@@ -8,4 +8,4 @@
 
 **Cost.** One read of those tables.
 
-**Test.** `TestMissingTableBesideADamagedOneSetsNothingAside` fails without the fix.
+**Test.** `TestMissingTableBesideADamagedOneArchivesNothing` fails without the fix.

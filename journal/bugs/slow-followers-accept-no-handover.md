@@ -14,4 +14,4 @@ or if it has been leaving for 2 s. A required handover's timeout grows with the 
 
 **Cost.** On slow disks a failed handover can stop a shard's writes for up to 4 s instead of 400 ms. When all syncs jump to 1 s or more, up to 7 handovers can follow, because one node measures that first. No format changes.
 
-**Tests.** `TestLeaderWithStalledDiskHandsOverToImpairedDisks`, `TestShardMovesBetweenCellsWithImpairedDisks` and `TestUnfitLeaderHandsOverToEquallySlowDisks` fail without the fix. `TestEquallyStalledWritesCauseNoHandover` covers the failed attempt.
+**Tests.** `TestLeaderWithStalledDiskTransfersLeadershipToImpairedDisks`, `TestShardMovesBetweenCellsWithImpairedDisks` and `TestIneligibleLeaderTransfersLeadershipToEquallySlowDisks` fail without the fix. `TestEquallyStalledWritesCauseNoLeadershipTransfer` covers the failed attempt.

@@ -17,7 +17,7 @@ const (
 	SpaceReplica byte = 0
 	// SpaceHistory holds the ledger and the idempotency key index, which are
 	// read on demand and never loaded whole. A snapshot leaves most of it out, so a
-	// new kind of record must keep the rules of replication.HistoryLayout.
+	// new kind of record must keep the rules of replicastore.HistoryLayout.
 	SpaceHistory byte = 'h'
 	// SpaceState holds the records that are loaded into memory at start.
 	SpaceState byte = 's'

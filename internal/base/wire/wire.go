@@ -186,3 +186,11 @@ func (d *Decoder) SkipTag(tag uint8) bool {
 	d.offset++
 	return true
 }
+
+// AppendUvarints appends each of values as a uvarint.
+func AppendUvarints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return buffer
+}

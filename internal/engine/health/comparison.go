@@ -80,8 +80,6 @@ type Report struct {
 	InboundDelay time.Duration
 	// QuorumRoundTrip is zero if it is not known.
 	QuorumRoundTrip time.Duration
-	// HasCondition is set if the report has the remaining fields, as it does from format.Version2.
-	HasCondition bool
 	Condition    Condition
 	// InboundStalls is the sum for that peer's frames, and QuorumStalls that of the path that completes a quorum.
 	InboundStalls, QuorumStalls time.Duration
@@ -269,7 +267,7 @@ func (c *Comparison) Tick(now time.Duration, send func(topology.NodeID, Report))
 	for index := range c.reportedPaths {
 		p := &c.reportedPaths[index]
 		if p.current.frameCount > 0 {
-			send(p.node, Report{p.current.getMeanDelay(), c.quorumRoundTrip, true, c.condition, p.inboundStalls, c.quorumStalls})
+			send(p.node, Report{p.current.getMeanDelay(), c.quorumRoundTrip, c.condition, p.inboundStalls, c.quorumStalls})
 		}
 		p.current = window{}
 	}
@@ -297,7 +295,7 @@ func (c *Comparison) compareWithPeers() {
 		receivedBytes, sentBytes = receivedBytes+p.current.receivedBytes, max(sentBytes, p.current.sentBytes)
 		if p.roundTrip != 0 && p.report.QuorumRoundTrip != 0 {
 			c.excess = max(c.excess, c.quorumRoundTrip-p.report.QuorumRoundTrip*3/2)
-			isStalling = isStalling || p.report.HasCondition && c.quorumStalls >= max(stallLimit, stallFactor*p.report.QuorumStalls)
+			isStalling = isStalling || c.quorumStalls >= max(stallLimit, stallFactor*p.report.QuorumStalls)
 		}
 	}
 	switch {

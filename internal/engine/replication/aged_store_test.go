@@ -11,18 +11,21 @@ import (
 	"github.com/sulvane/sunreach/internal/platform/storage"
 )
 
-const (
-	historyPageSizeBytes = 64
-	// version1Seed gives a world whose snapshots include the history.
-	version1Seed = 6
-)
+const historyPageSizeBytes = 64
+
+// livePagePrefix is in the live state, which every snapshot includes.
+var livePagePrefix = []byte{kv.SpaceState, 0xf0}
 
 // addHistoryPages gives every replica of shard the same immutable records, as days of ledger
 // and idempotency keys would. With the cluster's SnapshotChunkBytes, each is one chunk.
 func (c *cluster) addHistoryPages(shard topology.ShardID, pageCount int) {
+	c.addPages(shard, agedPagePrefix, pageCount)
+}
+
+func (c *cluster) addPages(shard topology.ShardID, pagePrefix []byte, pageCount int) {
 	var batch kv.Batch
 	for index := range pageCount {
-		batch.Set(binary.BigEndian.AppendUint32(agedPagePrefix[:2:2], uint32(index)), make([]byte, historyPageSizeBytes))
+		batch.Set(binary.BigEndian.AppendUint32(pagePrefix[:2:2], uint32(index)), make([]byte, historyPageSizeBytes))
 	}
 	const bootstrapGeneration = 1
 	prefix := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(nil, uint16(shard)), bootstrapGeneration)
@@ -90,9 +93,9 @@ func TestReplicaRejoinsWhileShardKeepsWriting(t *testing.T) {
 func TestLogIsRecycledWhileOneShardAwaitsItsSnapshot(t *testing.T) {
 	t.Parallel()
 	const pageCount, maxFileCount = 100_000, 10
-	c := newCluster(t, version1Seed, 2, 3)
+	c := newCluster(t, 1, 2, 3)
 	c.waitUntil("node 1 leads", func() bool { return c.findLeader(c.shards[0]) == c.getNode(1) })
-	c.addHistoryPages(c.shards[0], pageCount)
+	c.addPages(c.shards[0], livePagePrefix, pageCount)
 	restarted := c.getNode(1)
 	c.runFor(time.Second)
 	restarted.kill()

@@ -1,15 +1,24 @@
 package replication
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
 )
 
 // parallelApplyBytes is the work above which waking other threads pays off.
 const parallelApplyBytes = 12 << 10
+
+// applier passes a group's committed entries to its machine.
+type applier struct {
+	group *group
+	// committed holds the entries that Raft has released for the machine.
+	committed  []*raftpb.Entry
+	background *backgroundApply
+}
 
 // applyTask is the part of a group's committed entries that one cycle applies.
 type applyTask struct {
@@ -32,28 +41,29 @@ func getCommandData(entry *raftpb.Entry) []byte {
 	return entry.GetData()
 }
 
-func (g *group) canApply() bool {
-	if len(g.committed) == 0 || g.data.machine == nil || g.backgroundApply != nil {
+func (a *applier) canApply() bool {
+	g := a.group
+	if len(a.committed) == 0 || g.data.machine == nil || a.background != nil {
 		return false
 	}
 	// A capture that is due must wait for the checkpoint in progress.
-	return g.data.checkpointJob == nil || !g.isCaptureDue(g.committed[0])
+	return g.data.checkpointJob == nil || !g.checkpointer.isCaptureDue(a.committed[0])
 }
 
 func (h *Host) applyCommitted() {
 	tasks, sizeBytes := h.applyTasks[:0], 0
 	for _, group := range h.groups {
-		if !group.canApply() {
+		if !group.applier.canApply() {
 			continue
 		}
-		group.beginDueCaptures()
-		count := slices.IndexFunc(group.committed, group.isCaptureDue)
+		group.checkpointer.beginDueCaptures()
+		count := slices.IndexFunc(group.applier.committed, group.checkpointer.isCaptureDue)
 		if count < 0 {
-			count = len(group.committed)
+			count = len(group.applier.committed)
 		}
-		tasks = append(tasks, applyTask{group, group.data.machine, group.committed[:count]})
-		sizeBytes += sumDataBytes(group.committed[:count])
-		group.committed = group.committed[count:]
+		tasks = append(tasks, applyTask{group, group.data.machine, group.applier.committed[:count]})
+		sizeBytes += replicastore.SumDataBytes(group.applier.committed[:count])
+		group.applier.committed = group.applier.committed[count:]
 	}
 	if len(tasks) > 1 && sizeBytes >= parallelApplyBytes {
 		h.config.Executor.RunParallel(len(tasks), func(index int) { tasks[index].run() })
@@ -63,57 +73,26 @@ func (h *Host) applyCommitted() {
 		}
 	}
 	for _, task := range tasks {
-		task.group.finishApply(task.entries)
-		task.group.tryTakeover()
+		task.group.applier.finishEntries(task.entries)
+		task.group.election.tryTakeover()
 	}
 	clear(tasks)
 	h.applyTasks = tasks
 }
 
-func (g *group) finishApply(entries []*raftpb.Entry) {
+func (a *applier) finishEntries(entries []*raftpb.Entry) {
+	g := a.group
 	for _, entry := range entries {
-		g.data.applied = getPosition(entry)
+		g.data.Applied = replicastore.GetPosition(entry)
 		if entry.GetType() == raftpb.EntryConfChangeV2 {
 			g.applyMembershipChange(entry)
 		}
 	}
-	g.acknowledgeApplied(entries)
-	g.releaseReads()
+	a.acknowledgeApplied(entries)
+	g.reads.confirmReads(g.data.Applied.Index)
 }
 
 // acknowledgeApplied lets Raft release further committed entries.
-func (g *group) acknowledgeApplied(entries []*raftpb.Entry) {
-	g.step(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: entries})
-}
-
-// confirmedRead is a ticket whose leadership check has passed, and which waits
-// for the machine to reach index.
-type confirmedRead struct{ ticket, index uint64 }
-
-// issueRead starts one leadership check for all of the cycle's reads. Raft
-// repeats it with each heartbeat until a quorum has answered.
-func (g *group) issueRead() {
-	if g.requestedReadTicket == 0 {
-		return
-	}
-	// A follower would forward the request, so the role must be current.
-	if g.processReady(); g.leadership != nil {
-		g.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, g.requestedReadTicket))
-		g.hasInput = true
-	}
-	g.requestedReadTicket = 0
-}
-
-func (g *group) addConfirmedReads(states []raft.ReadState) {
-	for _, state := range states {
-		g.confirmedReads = append(g.confirmedReads, confirmedRead{binary.LittleEndian.Uint64(state.RequestCtx), state.Index})
-	}
-	g.releaseReads()
-}
-
-func (g *group) releaseReads() {
-	for len(g.confirmedReads) > 0 && g.confirmedReads[0].index <= g.data.applied.index {
-		g.confirmedReadTicket = max(g.confirmedReadTicket, g.confirmedReads[0].ticket)
-		g.confirmedReads = g.confirmedReads[1:]
-	}
+func (a *applier) acknowledgeApplied(entries []*raftpb.Entry) {
+	a.group.step(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: entries})
 }

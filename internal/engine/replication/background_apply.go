@@ -8,12 +8,13 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/executor"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
 )
 
 // backgroundApply applies a follower's entries off the event loop. No client
 // waits for them, and they are two thirds of what a node of three applies.
 //
-// The entries stay at the front of group.committed until it ends. Until then the
+// The entries stay at the front of group.applier.committed until it ends. Until then the
 // event loop must not access the machine; finishBackgroundApply ends it early.
 type backgroundApply struct {
 	task applyTask
@@ -23,17 +24,18 @@ type backgroundApply struct {
 // run applies the entries, or waits until another goroutine has done so.
 func (b *backgroundApply) run() { b.once.Do(b.task.run) }
 
-func (g *group) canApplyInBackground() bool {
-	return g.canApply() && g.leadership == nil && len(g.captures) == 0 && g.data.checkpointJob == nil &&
+func (a *applier) canApplyInBackground() bool {
+	g := a.group
+	return a.canApply() && g.leadership == nil && len(g.checkpointer.captures) == 0 && g.data.checkpointJob == nil &&
 		g.data.machine.CanApplyInBackground() &&
-		!slices.ContainsFunc(g.committed, func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal })
+		!slices.ContainsFunc(a.committed, func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal })
 }
 
 func (h *Host) startBackgroundApplies() {
 	sizeBytes := 0
 	for _, group := range h.groups {
-		if group.canApplyInBackground() {
-			sizeBytes += sumDataBytes(group.committed)
+		if group.applier.canApplyInBackground() {
+			sizeBytes += replicastore.SumDataBytes(group.applier.committed)
 		}
 	}
 	if sizeBytes < h.config.Tuning.BackgroundApplyBytes {
@@ -41,9 +43,9 @@ func (h *Host) startBackgroundApplies() {
 	}
 	var applies []*backgroundApply
 	for _, group := range h.groups {
-		if group.canApplyInBackground() {
-			group.backgroundApply = &backgroundApply{task: applyTask{group, group.data.machine, slices.Clip(group.committed)}}
-			applies = append(applies, group.backgroundApply)
+		if group.applier.canApplyInBackground() {
+			group.applier.background = &backgroundApply{task: applyTask{group, group.data.machine, slices.Clip(group.applier.committed)}}
+			applies = append(applies, group.applier.background)
 		}
 	}
 	countPerTask := len(applies)
@@ -64,11 +66,11 @@ func (h *Host) submitBackgroundApplies(applies []*backgroundApply) {
 	}, func() {
 		for _, apply := range applies {
 			group := apply.task.group
-			if group.backgroundApply == apply {
-				group.finishBackgroundApply()
+			if group.applier.background == apply {
+				group.applier.finishBackgroundApply()
 			}
 			if !group.isRemoved {
-				group.tryTakeover()
+				group.election.tryTakeover()
 			}
 		}
 	})
@@ -76,19 +78,19 @@ func (h *Host) submitBackgroundApplies(applies []*backgroundApply) {
 
 // finishBackgroundApply returns the machine to the event loop. It blocks for at
 // most the time that applying on the event loop would have taken.
-func (g *group) finishBackgroundApply() {
-	apply := g.backgroundApply
+func (a *applier) finishBackgroundApply() {
+	apply := a.background
 	if apply == nil {
 		return
 	}
 	apply.run()
-	g.backgroundApply, g.committed = nil, g.committed[len(apply.task.entries):]
-	g.finishApply(apply.task.entries)
+	a.background, a.committed = nil, a.committed[len(apply.task.entries):]
+	a.finishEntries(apply.task.entries)
 }
 
 // AcquireMachine lets the event loop access the shard's machine until the next Flush.
 func (h *Host) AcquireMachine(shard topology.ShardID) {
 	if group := h.groupsByShard[shard]; group != nil {
-		group.finishBackgroundApply()
+		group.applier.finishBackgroundApply()
 	}
 }

@@ -7,13 +7,10 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
 	"github.com/sulvane/sunreach/internal/platform/storage"
 	"github.com/sulvane/sunreach/internal/platform/storage/wal"
 )
-
-// identityPrefix is the key of the record that names a store's node and world.
-var identityPrefix = getPrefix(0, 0)
 
 // ErrAlreadyBootstrapped means that a data directory already holds replicas.
 var ErrAlreadyBootstrapped = errors.New("the data directory already holds replicas")
@@ -35,18 +32,18 @@ func Bootstrap(log *wal.Log, store storage.Store, node topology.NodeID, world *t
 	if len(log.TakeRecovered()) > 0 {
 		return ErrAlreadyBootstrapped
 	}
-	if err := claimStore(store, node, world); err != nil {
+	if err := replicastore.ClaimStore(store, node, world); err != nil {
 		return err
 	}
 	var voters []replicaID
 	for _, member := range cell.Nodes {
-		voters = append(voters, newReplicaID(member.ID, 0))
+		voters = append(voters, replicastore.NewReplicaID(member.ID, 0))
 	}
 	slices.Sort(voters)
 	var payload []byte
 	for _, shard := range cell.Shards {
-		record := logRecord{durableState: durableState{shard: shard, replica: newReplicaID(node, 0), generation: 1, term: 1}, isReset: true}
-		initial := configuration{worldVersion: world.Version, voters: voters}
+		record := logRecord{durableState: durableState{shard: shard, replica: replicastore.NewReplicaID(node, 0), generation: 1, term: 1}, isReset: true}
+		initial := configuration{WorldVersion: world.Version, Voters: voters}
 		if err := writeInitialCheckpoint(store, record.durableState, initial, source); err != nil {
 			return fmt.Errorf("bootstrap shard=%s: %w", shard, err)
 		}
@@ -60,7 +57,7 @@ func Bootstrap(log *wal.Log, store storage.Store, node topology.NodeID, world *t
 }
 
 func writeInitialCheckpoint(store storage.Store, state durableState, initial configuration, source ShardSource) error {
-	prefix := getPrefix(state.shard, state.generation)
+	prefix := replicastore.GetPrefix(state.shard, state.generation)
 	if err := deleteRange(store, prefix, kv.GetPrefixEnd(prefix)); err != nil {
 		return err
 	}
@@ -69,39 +66,6 @@ func writeInitialCheckpoint(store storage.Store, state durableState, initial con
 		return err
 	}
 	// The log never starts at zero, so an empty replica always gets a snapshot.
-	initial.position = position{term: state.term, index: max(index, 1)}
-	return store.Write(prefix, checkpointMetadata{applied: initial.position, configuration: initial}.toBatch())
-}
-
-// claimStore marks an unused store as the node's, and refuses one that belongs
-// to another node or world.
-func claimStore(store storage.Store, node topology.NodeID, world *topology.World) error {
-	value, err := store.Get(identityPrefix)
-	if err != nil {
-		return err
-	}
-	if value == nil {
-		batch := &kv.Batch{}
-		batch.Set(identityPrefix, appendUvarints(nil, uint64(node), uint64(world.Epoch)))
-		if err := store.Write(nil, batch); err != nil {
-			return err
-		}
-		return store.Flush()
-	}
-	return CheckOwner(store, node, world)
-}
-
-// CheckOwner returns an error if store belongs to another node or world.
-func CheckOwner(store kv.Reader, node topology.NodeID, world *topology.World) error {
-	value, err := store.Get(identityPrefix)
-	if value == nil {
-		return err
-	}
-	decoder := wire.NewDecoder(value)
-	storedNode, storedEpoch := topology.NodeID(decoder.ReadUvarint()), int64(decoder.ReadUvarint())
-	if storedNode != node || storedEpoch != world.Epoch {
-		return fmt.Errorf("the data directory belongs to node=%d of epoch=%d, but this is node=%d of epoch=%d",
-			storedNode, storedEpoch, node, world.Epoch)
-	}
-	return decoder.Err()
+	initial.Position = position{Term: state.term, Index: max(index, 1)}
+	return store.Write(prefix, replicastore.Metadata{Applied: initial.Position, Configuration: initial}.ToBatch())
 }

@@ -18,46 +18,46 @@ const (
 )
 
 var (
-	// ErrCaptureTimeout means that no entry after the cut was committed in time.
-	ErrCaptureTimeout = errors.New("no entry after the cut was committed within 30 s")
+	// ErrCaptureTimeout means that no entry after the snapshot timestamp was committed in time.
+	ErrCaptureTimeout = errors.New("no entry after the snapshot timestamp was committed within 30 s")
 	// ErrTooManyCaptures means that a shard has 16 captures waiting already.
 	ErrTooManyCaptures = errors.New("too many captures are waiting")
 )
 
-// capture is a request for the shard's records at a cut.
+// capture is a request for the shard's records at a snapshot timestamp.
 type capture struct {
-	isAfterCut func(data []byte) bool
-	done       func(kv.Snapshot, uint64, error)
-	expiresAt  time.Duration
-	snapshot   kv.Snapshot
+	isAfterSnapshotTimestamp func(data []byte) bool
+	done                     func(kv.Snapshot, uint64, error)
+	expiresAt                time.Duration
+	snapshot                 kv.Snapshot
 }
 
 func (c *capture) isDue(entry *raftpb.Entry) bool {
 	data := getCommandData(entry)
-	return data != nil && c.isAfterCut(data)
+	return data != nil && c.isAfterSnapshotTimestamp(data)
 }
 
 // CaptureBefore takes a checkpoint just before the first entry, of those not
-// yet applied, whose data satisfies isAfterCut. It calls done exactly once, on
+// yet applied, whose data satisfies isAfterSnapshotTimestamp. It calls done exactly once, on
 // the event loop, with an error or with the shard's stored records at that
 // point and the index of the last entry in them. done owns the snapshot.
-func (h *Host) CaptureBefore(shard topology.ShardID, isAfterCut func(data []byte) bool, done func(snapshot kv.Snapshot, index uint64, err error)) {
+func (h *Host) CaptureBefore(shard topology.ShardID, isAfterSnapshotTimestamp func(data []byte) bool, done func(snapshot kv.Snapshot, index uint64, err error)) {
 	group := h.groupsByShard[shard]
 	switch {
 	case group == nil || group.data.machine == nil:
 		done(nil, 0, fmt.Errorf("shard=%s: %w", shard, ErrNoReplica))
-	case group.lacksHistory():
+	case group.repair.LacksHistory():
 		done(nil, 0, fmt.Errorf("shard=%s: %w", shard, ErrHistoryMissing))
-	case len(group.captures) >= maxCaptureCount:
+	case len(group.checkpointer.captures) >= maxCaptureCount:
 		done(nil, 0, fmt.Errorf("shard=%s: %w", shard, ErrTooManyCaptures))
 	default:
-		group.finishBackgroundApply()
-		group.captures = append(group.captures, &capture{isAfterCut: isAfterCut, done: done, expiresAt: h.now + captureTimeout})
+		group.applier.finishBackgroundApply()
+		group.checkpointer.captures = append(group.checkpointer.captures, &capture{isAfterSnapshotTimestamp: isAfterSnapshotTimestamp, done: done, expiresAt: h.now + captureTimeout})
 	}
 }
 
-func (g *group) isCaptureDue(entry *raftpb.Entry) bool {
-	for _, capture := range g.captures {
+func (c *checkpointer) isCaptureDue(entry *raftpb.Entry) bool {
+	for _, capture := range c.captures {
 		if capture.isDue(entry) {
 			return true
 		}
@@ -67,32 +67,33 @@ func (g *group) isCaptureDue(entry *raftpb.Entry) bool {
 
 // beginDueCaptures starts one checkpoint for all captures that must precede
 // the next entry.
-func (g *group) beginDueCaptures() {
+func (c *checkpointer) beginDueCaptures() {
 	var due, waiting []*capture
-	for _, capture := range g.captures {
-		if capture.isDue(g.committed[0]) {
+	for _, capture := range c.captures {
+		if capture.isDue(c.group.applier.committed[0]) {
 			due = append(due, capture)
 		} else {
 			waiting = append(waiting, capture)
 		}
 	}
-	if g.captures = waiting; len(due) > 0 {
-		g.beginCheckpoint(due)
+	if c.captures = waiting; len(due) > 0 {
+		c.beginCheckpoint(due)
 	}
 }
 
-func (g *group) expireCaptures() {
-	for len(g.captures) > 0 && g.host.now >= g.captures[0].expiresAt {
-		expired := g.captures[0]
-		g.captures = g.captures[1:]
-		expired.done(nil, 0, fmt.Errorf("shard=%s: %w", g.shard, ErrCaptureTimeout))
+func (c *checkpointer) expireCaptures() {
+	for len(c.captures) > 0 && c.group.host.now >= c.captures[0].expiresAt {
+		expired := c.captures[0]
+		c.captures = c.captures[1:]
+		expired.done(nil, 0, fmt.Errorf("shard=%s: %w", c.group.shard, ErrCaptureTimeout))
 	}
 }
 
 // failCaptures ends the captures whose checkpoint will never be written.
-func (g *group) failCaptures(cause error) {
-	failed := g.captures
-	g.captures = nil
+func (c *checkpointer) failCaptures(cause error) {
+	g := c.group
+	failed := c.captures
+	c.captures = nil
 	if g.data.isEncodingCheckpoint() {
 		failed = append(failed, g.data.checkpointJob.captures...)
 	}

@@ -1,11 +1,14 @@
 package replication
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/executor"
 	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/engine/catchup"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
 )
 
 // A round flushes the store if CheckpointLogBytes/minFlushSizeDivisor are unflushed,
@@ -29,11 +32,20 @@ type checkpointRound struct {
 	hasUnflushedWrites   bool
 }
 
+// checkpointer takes one group's checkpoints: in its turn, and before the entries that captures name.
+type checkpointer struct {
+	group    *group
+	captures []*capture
+	isDue    bool
+	// allowedAt is the last time at which a due checkpoint was not skipped for a capture.
+	allowedAt time.Duration
+}
+
 // checkpointJob is one machine's checkpoint in progress.
 type checkpointJob struct {
-	metadata  checkpointMetadata
+	metadata  replicastore.Metadata
 	captures  []*capture
-	archive   archiveUpdate
+	archive   catchup.ArchiveUpdate
 	isWriting bool
 }
 
@@ -60,7 +72,7 @@ func (h *Host) startCheckpointRound() {
 	round.isActive, round.startedLogBytes = true, h.counters.logBytes
 	h.scheduleCheckpointRound()
 	if round.nextGroupIndex < len(h.groups) {
-		h.groups[round.nextGroupIndex].isCheckpointDue = true
+		h.groups[round.nextGroupIndex].checkpointer.isDue = true
 	}
 	if round.nextGroupIndex++; round.nextGroupIndex >= len(h.groups) {
 		round.nextGroupIndex = 0
@@ -79,7 +91,7 @@ func (h *Host) advanceCheckpoints() {
 	stepCount := h.getCheckpointStepCount()
 	for _, group := range h.groups {
 		for ; stepCount > 0 && group.data.isEncodingCheckpoint(); stepCount-- {
-			group.continueCheckpoint()
+			group.checkpointer.continueCheckpoint()
 		}
 	}
 }
@@ -102,15 +114,15 @@ func (h *Host) getCheckpointStepCount() int {
 // captureTimeout: overlapping captures would otherwise let the log fill the disk.
 func (h *Host) beginDueCheckpoint() bool {
 	for _, group := range h.groups {
-		if !group.isCheckpointDue {
+		if !group.checkpointer.isDue {
 			continue
 		}
-		group.isCheckpointDue = false
-		if len(group.captures) > 0 && h.now-group.checkpointAllowedAt < captureTimeout {
+		group.checkpointer.isDue = false
+		if len(group.checkpointer.captures) > 0 && h.now-group.checkpointer.allowedAt < captureTimeout {
 			continue
 		}
-		if group.checkpointAllowedAt = h.now; group.data.applied != group.data.checkpoint.applied {
-			group.beginCheckpoint(nil)
+		if group.checkpointer.allowedAt = h.now; group.data.Applied != group.data.checkpoint.Applied {
+			group.checkpointer.beginCheckpoint(nil)
 			return true
 		}
 	}
@@ -118,47 +130,62 @@ func (h *Host) beginDueCheckpoint() bool {
 }
 
 // ensureCheckpoint reports whether the store has the entry at index, and otherwise brings the next checkpoint forward.
-func (g *group) ensureCheckpoint(index uint64) bool {
-	if g.data.checkpoint.applied.index < index && g.data.applied.index >= index && g.data.checkpointJob == nil {
-		g.isCheckpointDue = true
+func (c *checkpointer) ensureCheckpoint(index uint64) bool {
+	g := c.group
+	if g.data.checkpoint.Applied.Index < index && g.data.Applied.Index >= index && g.data.checkpointJob == nil {
+		c.isDue = true
 	}
-	return g.data.checkpoint.applied.index >= index
+	return g.data.checkpoint.Applied.Index >= index
 }
 
-func (g *group) beginCheckpoint(captures []*capture) {
-	g.finishBackgroundApply()
-	g.data.checkpointJob = &checkpointJob{metadata: g.data.checkpointMetadata, captures: captures}
+func (c *checkpointer) beginCheckpoint(captures []*capture) {
+	g := c.group
+	g.applier.finishBackgroundApply()
+	g.data.checkpointJob = &checkpointJob{metadata: g.data.Metadata, captures: captures}
 	g.data.machine.BeginCheckpoint()
 }
 
-func (g *group) continueCheckpoint() {
+func (c *checkpointer) continueCheckpoint() {
+	g := c.group
 	host, data, job := g.host, g.data, g.data.checkpointJob
 	batch := data.machine.ContinueCheckpoint()
 	if batch == nil {
 		return
 	}
-	job.isWriting, job.archive = true, g.updateArchive(job.metadata.applied.index)
+	job.isWriting, job.archive = true, c.updateArchive(job.metadata.Applied.Index)
 	host.counters.checkpointBytes += uint64(batch.SizeBytes())
-	missing := data.historyReceiver.subtractDeletions(batch)
-	host.runTask(executor.QueueStore, func() error { return job.write(host, data.reader.prefix, batch, missing) }, func() {
+	missing := g.repair.SubtractDeletions(batch)
+	host.runTask(executor.QueueStore, func() error { return job.write(host, data.reader.Prefix, batch, missing) }, func() {
 		data.checkpointJob, data.checkpoint = nil, job.metadata
 		host.checkpoints.hasUnflushedWrites = true
 		if !data.isRetired() {
 			data.machine.FinishCheckpoint()
 		}
 		for _, capture := range job.captures {
-			capture.done(capture.snapshot, job.metadata.applied.index, nil)
+			capture.done(capture.snapshot, job.metadata.Applied.Index, nil)
 		}
 	})
 }
 
+// updateArchive returns the change to store with the checkpoint at checkpointIndex: the entries that a lagging replica lacks.
+func (c *checkpointer) updateArchive(checkpointIndex uint64) catchup.ArchiveUpdate {
+	g := c.group
+	var added catchup.Page
+	if previousIndex := max(g.log.replicatedIndex, g.data.archive.LastIndex, g.log.getFirstIndex()-1); g.log.replicatedIndex < g.lag.laggedCommit && previousIndex < checkpointIndex {
+		entries, err := g.log.Entries(previousIndex+1, checkpointIndex+1, math.MaxUint64)
+		mustSucceed(err)
+		added = catchup.Page{Previous: position{Term: g.log.getTerm(previousIndex), Index: previousIndex}, Entries: slices.Clone(entries)}
+	}
+	return g.data.archive.Update(added, g.log.replicatedIndex, g.host.config.Tuning.ArchivedLogBytes/len(g.host.groups))
+}
+
 // write runs off the event loop.
 func (j *checkpointJob) write(host *Host, prefix []byte, batch, missing *kv.Batch) error {
-	if err := host.config.Store.Write(prefix, batch, missing, j.metadata.toBatch(), j.archive.toBatch(host.config.Tuning.ArchivePageBytes)); err != nil {
+	if err := host.config.Store.Write(prefix, batch, missing, j.metadata.ToBatch(), j.archive.ToBatch(host.config.Tuning.ArchivePageBytes)); err != nil {
 		return err
 	}
 	for _, capture := range j.captures {
-		capture.snapshot = newPrefixSnapshot(host.config.Store, prefix)
+		capture.snapshot = replicastore.NewSnapshot(host.config.Store, prefix)
 	}
 	return nil
 }
@@ -173,13 +200,13 @@ func (h *Host) flushCheckpoints() {
 	round.isFlushing, round.hasUnflushedWrites, round.flushedBytes = true, false, h.counters.checkpointBytes
 	writtenIndexes := map[*replicaData]uint64{}
 	for _, group := range h.groups {
-		writtenIndexes[group.data] = group.data.checkpoint.applied.index
+		writtenIndexes[group.data] = group.data.checkpoint.Applied.Index
 	}
 	h.runTask(executor.QueueBulk, h.config.Store.Flush, func() {
 		for _, group := range h.groups {
 			if index := writtenIndexes[group.data]; index > group.data.durableIndex {
 				group.data.durableIndex = index
-				group.truncateLog()
+				group.log.truncate()
 			}
 		}
 		h.finishCheckpointRound()

@@ -53,7 +53,7 @@ func TestReplicaThatAwaitsSnapshotIsNotReady(t *testing.T) {
 	lagging := c.getNode(3)
 	c.isolate(lagging)
 	c.runFor(5 * time.Second)
-	clear(c.cutLinks)
+	clear(c.partitionedLinks)
 	lagging.stalledUntil = c.now + 8*time.Second
 	end := c.now + time.Second
 	c.stepUntil("a second has passed", func() bool { return c.now >= end || lagging.getReplicaStatus().IsReady })
@@ -71,7 +71,7 @@ func TestReaderFailsAfterSnapshotReplacesItsData(t *testing.T) {
 	reader := lagging.process.host.GetReader(c.shards[0])
 	c.isolate(lagging)
 	c.runFor(5 * time.Second)
-	clear(c.cutLinks)
+	clear(c.partitionedLinks)
 	interruptedError := reader.Scan(nil, nil, func(_, _ []byte) bool {
 		c.stepUntil("a snapshot is installed", func() bool { return lagging.process.host.GetStatus().SnapshotCount > 0 })
 		return false
@@ -196,7 +196,7 @@ func TestSnapshotFailsWaitingCapture(t *testing.T) {
 	c.runFor(5 * time.Second)
 	var captureError error
 	lagging.process.host.CaptureBefore(c.shards[0], func([]byte) bool { return false }, func(_ kv.Snapshot, _ uint64, err error) { captureError = err })
-	clear(c.cutLinks)
+	clear(c.partitionedLinks)
 	if c.waitUntilHealthy(); !errors.Is(captureError, replication.ErrNoReplica) {
 		c.failf("the capture ended with %v; expected ErrNoReplica", captureError)
 	}

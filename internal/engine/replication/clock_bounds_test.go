@@ -396,7 +396,7 @@ func TestMaxLagIncludesTrueTimeWithOneDelayedAndOneSilentPeer(t *testing.T) {
 		c := newClusterWithClockOffset(t, 0)
 		restarted := c.getNode(3)
 		restarted.kill()
-		c.linkLatencies, c.cutLinks[link{2, 3}] = map[link]time.Duration{{1, 3}: 800 * time.Millisecond}, true
+		c.linkLatencies, c.partitionedLinks[link{2, 3}] = map[link]time.Duration{{1, 3}: 800 * time.Millisecond}, true
 		c.runFor(4 * time.Second)
 		restarted.clockOffset = offset
 		restarted.start()

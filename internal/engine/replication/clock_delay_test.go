@@ -198,7 +198,7 @@ func TestStepOfAllClocksDuringDelayIsMeasuredAgain(t *testing.T) {
 }
 
 // One node is down, and the other two clocks disagree. Only the node that has not restarted knows which is right.
-func TestNodeWithWideIntervalHandsOverToNarrowerPeer(t *testing.T) {
+func TestNodeWithWideIntervalTransfersLeadershipToNarrowerPeer(t *testing.T) {
 	t.Parallel()
 	for _, offset := range []time.Duration{-3 * time.Minute, -time.Second, 300 * time.Millisecond, 3 * time.Minute} {
 		for _, restartedID := range []topology.NodeID{1, 2} {

@@ -69,7 +69,7 @@ type cluster struct {
 	events     eventHeap
 	eventCount int
 
-	cutLinks                    map[link]bool
+	partitionedLinks            map[link]bool
 	linkLatencies               map[link]time.Duration
 	networkLatency, diskLatency time.Duration
 	// disorderRate is the probability of each of loss, duplication and long delay.
@@ -92,7 +92,7 @@ func newCluster(t testing.TB, seed uint64, shardCount int, cellSizes ...int) *cl
 		random:            rand.New(rand.NewPCG(seed, 0)),
 		tuning:            replication.Tuning{CheckpointInterval: 700 * time.Millisecond, RetainedLogBytes: 8 << 10, ArchivedLogBytes: 1, ArchivePageBytes: 2 << 10, SnapshotChunkBytes: 48},
 		world:             &topology.World{Epoch: 7, Version: 1, Regions: topology.Layout{{Name: "europe", ShardCount: shardCount}}},
-		cutLinks:          map[link]bool{},
+		partitionedLinks:  map[link]bool{},
 		retainedUnitCount: 12,
 		networkLatency:    time.Millisecond,
 		diskLatency:       time.Millisecond,
@@ -102,7 +102,7 @@ func newCluster(t testing.TB, seed uint64, shardCount int, cellSizes ...int) *cl
 	if seed%2 == 1 {
 		c.tuning.BackgroundApplyBytes = 1
 	}
-	if seed%3 != 0 {
+	if c.world.ClusterVersion = format.Version3; seed%3 != 0 {
 		c.world.ClusterVersion = format.Latest
 	}
 	c.shards = c.world.Regions.ListShards()
@@ -242,7 +242,7 @@ func (c *cluster) sendFrame(from *node, to topology.NodeID, frame []byte) {
 
 // transmit delivers to whichever process runs on the destination on arrival.
 func (c *cluster) transmit(from, to *node, deliver func(*replication.Host)) {
-	if from == to || c.cutLinks[link{from.id, to.id}] || c.random.Float64() < c.disorderRate {
+	if from == to || c.partitionedLinks[link{from.id, to.id}] || c.random.Float64() < c.disorderRate {
 		return
 	}
 	delay := c.drawDuration(c.networkLatency) + from.extraLatency + to.extraLatency + c.linkLatencies[link{from.id, to.id}]
@@ -259,13 +259,13 @@ func (c *cluster) transmit(from, to *node, deliver func(*replication.Host)) {
 	}
 }
 
-func (c *cluster) cutBothWays(a, b *node) {
-	c.cutLinks[link{a.id, b.id}], c.cutLinks[link{b.id, a.id}] = true, true
+func (c *cluster) partitionBothWays(a, b *node) {
+	c.partitionedLinks[link{a.id, b.id}], c.partitionedLinks[link{b.id, a.id}] = true, true
 }
 
 func (c *cluster) isolate(n *node) {
 	for _, other := range c.nodes {
-		c.cutBothWays(n, other)
+		c.partitionBothWays(n, other)
 	}
 }
 
@@ -391,4 +391,8 @@ func (c *cluster) waitUntilBalanced() {
 		})
 	})
 	c.waitUntilWritable()
+}
+
+func (c *cluster) finalizeUpgrade() {
+	c.changeWorld(func(world *topology.World) { world.ClusterVersion = format.Latest })
 }

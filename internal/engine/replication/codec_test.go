@@ -7,6 +7,10 @@ import (
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/sulvane/sunreach/internal/engine/catchup"
+	"github.com/sulvane/sunreach/internal/engine/repair"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
 )
 
 func encodeFrame(header frameHeader, messages []message) []byte {
@@ -49,18 +53,32 @@ func checkRoundTrip(f *testing.F, sample []byte, transcode func([]byte) ([]byte,
 	})
 }
 
+func newSampleChunk() *catchup.Chunk {
+	metadata := replicastore.Metadata{Applied: position{Term: 6, Index: 7}, Configuration: configuration{Voters: []replicaID{1, 2}}}
+	return &catchup.Chunk{Address: catchup.Address{From: 1, To: 2, Term: 3}, TransferID: 4, Sequence: 5, IsLast: true, Payload: append(metadata.AppendTo(nil), "records"...)}
+}
+
+func newSampleStatus(messageType raftpb.MessageType) replicaStatus {
+	heartbeat := &raftpb.Message{Type: &messageType, From: new(uint64(1)), To: new(uint64(2)), Term: new(uint64(3)), Commit: new(uint64(4))}
+	if messageType == raftpb.MsgHeartbeat {
+		return replicaStatus{shard: 7, heartbeat: heartbeat, commitIndex: 5, replicatedIndex: 6}
+	}
+	return replicaStatus{shard: 7, heartbeat: heartbeat, commitIndex: 5, appliedIndex: 5, mayLackHistory: true, isDiskNearlyFull: true}
+}
+
 func FuzzDecodeFrame(f *testing.F) {
-	members := configuration{position: position{2, 5}, worldVersion: 6, voters: []replicaID{1, 2}, outgoing: []replicaID{3}, learners: []replicaID{4}}
+	members := configuration{Position: position{Term: 2, Index: 5}, WorldVersion: 6, Voters: []replicaID{1, 2}, Outgoing: []replicaID{3}, Learners: []replicaID{4}}
 	sample := encodeFrame(frameHeader{1, 2, 3, 4, 5, true}, []message{
-		delayReport{InboundDelay: -1, QuorumRoundTrip: 2},
-		delayReport{-1, 2, true, 3, 4, 5},
+		conditionReport{-1, 2, 3, 4, 5},
+		newSampleStatus(raftpb.MsgHeartbeatResp),
 		raftMessage{7, &raftpb.Message{Type: raftpb.MsgApp.Enum(), Term: new(uint64(4)), Index: new(uint64(7)), Entries: listSampleEntries()}},
 		&probe{shard: 7, sender: 1, sentAt: 2},
-		&report{7, 1, 2, 3, 4, 5, position{6, 7}, members, position{8, 9}, true, false},
-		&snapshotChunk{7, 1, 2, 3, 4, 5, true, checkpointMetadata{position{6, 7}, members}, []byte("records")},
-		&snapshotAcknowledgement{shard: 7, transferID: 1, nextSequence: 2},
-		&historyRequest{shard: 7, minIndex: 1, keys: machineKeys, isVerification: true},
-		&historyChunk{shard: 7, index: 1, source: 2, keys: machineKeys, isVerification: true},
+		&report{7, 1, 2, 3, 4, 5, position{Term: 6, Index: 7}, members, position{Term: 8, Index: 9}, true, false},
+		stateMessage{7, newSampleChunk()},
+		stateMessage{7, catchup.Version3Chunk{Chunk: newSampleChunk()}},
+		stateMessage{7, &catchup.Acknowledgement{TransferID: 1, NextSequence: 2}},
+		stateMessage{7, &repair.Request{Mode: repair.ModeTransfer, MinIndex: 1, Keys: replicastore.MachineKeys}},
+		stateMessage{7, &repair.Response{Mode: repair.ModeVerification, Index: 1, Source: 2, Keys: replicastore.MachineKeys}},
 	})
 	checkRoundTrip(f, sample, func(frame []byte) ([]byte, error) {
 		header, messages, err := decodeFrame(frame)
@@ -77,6 +95,7 @@ func FuzzDecodeLogBatch(f *testing.F) {
 }
 
 func TestNewerFrameVersionIsRefused(t *testing.T) {
+	t.Parallel()
 	frame := encodeFrame(frameHeader{}, nil)
 	frame[0]++
 	if _, _, err := decodeFrame(frame); err == nil || !strings.Contains(err.Error(), "version=2") {
@@ -86,6 +105,7 @@ func TestNewerFrameVersionIsRefused(t *testing.T) {
 
 // Zero means no data, and the largest value bounds the deletion of unused generations.
 func TestGenerationSkipsReservedAndCurrentValues(t *testing.T) {
+	t.Parallel()
 	host := &Host{lastGeneration: math.MaxUint16 - 1}
 	if generation := host.allocateGeneration(1); generation != 2 {
 		t.Errorf("generation=%d; expected 2", generation)

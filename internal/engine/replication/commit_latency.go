@@ -19,25 +19,25 @@ type appendSample struct {
 	appendedAt time.Duration
 }
 
-// measureCommitLatency also detects a log write that is stalled by comparison with the followers' writes.
+// measureLatency also detects a log write that is stalled by comparison with the followers' writes.
 // The followers commit entries without the leader's disk, but the leader applies only what it has stored.
-func (g *group) measureCommitLatency() {
-	timer, h := &g.leadership.commitTimer, g.host
-	if g.last.index != timer.latest.index {
-		timer.latest = appendSample{g.last.index, h.now}
-		if timer.measured.index == 0 {
-			timer.measured = timer.latest
+func (t *commitTimer) measureLatency(g *group) {
+	h := g.host
+	if g.log.last.Index != t.latest.index {
+		t.latest = appendSample{g.log.last.Index, h.now}
+		if t.measured.index == 0 {
+			t.measured = t.latest
 		}
 	}
-	if measured := timer.measured; measured.index > g.commit {
-		timer.latency = max(timer.latency, h.now-measured.appendedAt)
+	if measured := t.measured; measured.index > g.commit {
+		t.latency = max(t.latency, h.now-measured.appendedAt)
 	} else if measured.index != 0 {
-		timer.latency, timer.measured = max(timer.latency/2, h.now-measured.appendedAt), appendSample{}
-		if timer.latest.index > measured.index {
-			timer.measured = timer.latest
+		t.latency, t.measured = max(t.latency/2, h.now-measured.appendedAt), appendSample{}
+		if t.latest.index > measured.index {
+			t.measured = t.latest
 		}
 	}
-	if g.data.applied.index < g.commit && h.getLogWriteAge() >= max(stalledDiskTimeout, stalledLatencyFactor*timer.latency) {
+	if g.data.Applied.Index < g.commit && h.getLogWriteAge() >= max(stalledDiskTimeout, stalledLatencyFactor*t.latency) {
 		h.logWriter.isBehindQuorum = true
 	}
 }

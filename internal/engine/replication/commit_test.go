@@ -28,6 +28,7 @@ func (n *scriptedNode) countSent(messageType raftpb.MessageType) int {
 }
 
 func TestOneWriteAcknowledgesAllQueuedAppendsWithoutACycle(t *testing.T) {
+	t.Parallel()
 	n := newScriptedNode(t, 1)
 	n.receiveAppend(2)
 	n.receiveAppend(3)
@@ -42,6 +43,7 @@ func TestOneWriteAcknowledgesAllQueuedAppendsWithoutACycle(t *testing.T) {
 }
 
 func TestFailedWriteAcknowledgesNothing(t *testing.T) {
+	t.Parallel()
 	n := newScriptedNode(t, 1)
 	var fatal error
 	toggle := &errorfs.Toggle{Injector: errorfs.ErrInjected}
@@ -57,6 +59,7 @@ func TestFailedWriteAcknowledgesNothing(t *testing.T) {
 }
 
 func TestLocalRecordWaitsForAnAppendOrTheDelay(t *testing.T) {
+	t.Parallel()
 	for name, endDelay := range map[string]func(*scriptedNode){
 		"append": func(n *scriptedNode) { n.receiveAppend(2) },
 		"deadline": func(n *scriptedNode) {
@@ -89,6 +92,7 @@ func (m *recordingMachine) Apply(index, _ uint64, _ []byte) {
 func (*recordingMachine) CanApplyInBackground() bool { return true }
 
 func TestAcquireMachineEndsABackgroundApply(t *testing.T) {
+	t.Parallel()
 	n, machine := newScriptedNode(t, 1), &recordingMachine{}
 	n.host.groups[0].data.machine, n.host.config.Tuning.BackgroundApplyBytes = machine, 1
 	n.receiveAppend(2)

@@ -11,7 +11,8 @@
 // decides when to send heartbeats, campaign and step down.
 //
 // docs/replication.md describes the protocols that surround Raft: quarantine,
-// membership reconciliation, checkpoints and snapshot transfer.
+// membership reconciliation and checkpoints. Package catchup transfers state to a
+// replica that the log cannot serve, and package repair restores missing history.
 package replication
 
 import (
@@ -23,6 +24,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/executor"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
 	"github.com/sulvane/sunreach/internal/platform/storage"
 	"github.com/sulvane/sunreach/internal/platform/storage/wal"
 )
@@ -71,7 +73,7 @@ type Config struct {
 	// LoadMachine builds a machine from a checkpoint, off the event loop. The
 	// machine may be discarded without a call to OnMachine.
 	LoadMachine func(shard topology.ShardID, reader kv.Reader, appliedIndex uint64) (Machine, error)
-	History     HistoryLayout
+	History     replicastore.HistoryLayout
 	// OnMachine announces the machine that receives a shard's entries from now
 	// on. It is nil when the previous one is removed or about to be replaced.
 	OnMachine func(shard topology.ShardID, machine Machine)
@@ -98,9 +100,9 @@ type Tuning struct {
 	// ArchivedLogBytes is how much log the node keeps in its store for lagging
 	// replicas before they need a snapshot. Its shards have equal shares. The default is 16 GiB.
 	ArchivedLogBytes int
-	// ArchivePageBytes is the unit in which that log is stored and sent. The default is 512 KiB.
+	// ArchivePageBytes is the unit in which that log is stored. The default is 512 KiB.
 	ArchivePageBytes int
-	// SnapshotChunkBytes is the size of a snapshot frame. The default is 64 KiB.
+	// SnapshotChunkBytes is the size of a transfer's chunk, of a snapshot, archived log or history. The default is 64 KiB.
 	SnapshotChunkBytes int
 	// BackgroundApplyBytes is the size of a cycle's entries for followers from
 	// which they are applied off the event loop. Less is not worth two wake-ups.

@@ -1,156 +1,54 @@
 package replication
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
-	"slices"
-	"sync/atomic"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/sulvane/sunreach/internal/base/executor"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/engine/catchup"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
 	"github.com/sulvane/sunreach/internal/platform/storage"
 )
 
-// A store key is shard[2] generation[2] key. A snapshot is received into a new
-// generation, and one log record switches the replica over to it. Generation
-// zero means that a replica has no data.
-const prefixSizeBytes = kv.ReplicaPrefixSizeBytes
-
-var (
-	// metadataKey sorts before machineKeys.
-	metadataKey = []byte{kv.SpaceReplica}
-	machineKeys = kv.Range{Lower: []byte{kv.SpaceReplica + 1}, Upper: []byte{math.MaxUint8}}
+// These types of the stored form appear throughout the package.
+type (
+	replicaID     = replicastore.ReplicaID
+	position      = replicastore.Position
+	configuration = replicastore.Configuration
 )
-
-func getPrefix(shard topology.ShardID, generation uint16) []byte {
-	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(nil, uint16(shard)), generation)
-}
-
-// checkpointMetadata is stored atomically with each checkpoint.
-type checkpointMetadata struct {
-	applied       position
-	configuration configuration
-}
-
-func (m checkpointMetadata) appendTo(buffer []byte) []byte {
-	return m.configuration.appendTo(m.applied.appendTo(buffer))
-}
-
-func readCheckpointMetadata(decoder *wire.Decoder) checkpointMetadata {
-	return checkpointMetadata{applied: readPosition(decoder), configuration: readConfiguration(decoder)}
-}
-
-func (m checkpointMetadata) toBatch() *kv.Batch {
-	batch := &kv.Batch{}
-	batch.Set(metadataKey, m.appendTo(nil))
-	return batch
-}
-
-func (m checkpointMetadata) toRaft() *raftpb.Snapshot {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
-		Index: new(m.applied.index), Term: new(m.applied.term), ConfState: m.configuration.toRaft(),
-	}}
-}
-
-// loadCheckpointMetadata returns ErrNoReplica if reader holds no checkpoint.
-func loadCheckpointMetadata(reader kv.Reader) (checkpointMetadata, error) {
-	value, err := reader.Get(metadataKey)
-	if err != nil {
-		return checkpointMetadata{}, err
-	}
-	if value == nil {
-		return checkpointMetadata{}, ErrNoReplica
-	}
-	decoder := wire.NewDecoder(value)
-	metadata := readCheckpointMetadata(&decoder)
-	return metadata, decoder.Err()
-}
-
-// prefixReader reads one generation of one shard.
-type prefixReader struct {
-	source kv.Reader
-	prefix []byte
-	// isRetired is set before the generation is deleted, so that a concurrent
-	// read fails instead of reporting that a record does not exist.
-	isRetired atomic.Bool
-}
-
-// Get implements kv.Reader.
-func (r *prefixReader) Get(key []byte) ([]byte, error) {
-	value, err := r.source.Get(slices.Concat(r.prefix, key))
-	if r.isRetired.Load() {
-		return nil, ErrNoReplica
-	}
-	return value, err
-}
-
-// Scan implements kv.Reader. An empty lower or nil upper is no bound.
-func (r *prefixReader) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
-	if len(lower) == 0 || lower[0] == 0 {
-		lower = machineKeys.Lower
-	}
-	end := kv.GetPrefixEnd(r.prefix)
-	if upper != nil {
-		end = slices.Concat(r.prefix, upper)
-	}
-	err := r.source.Scan(slices.Concat(r.prefix, lower), end, func(key, value []byte) bool {
-		return visit(key[prefixSizeBytes:], value)
-	})
-	if r.isRetired.Load() {
-		return ErrNoReplica
-	}
-	return err
-}
-
-// prefixSnapshot is an immutable view of one generation.
-type prefixSnapshot struct {
-	*prefixReader
-	snapshot kv.Snapshot
-}
-
-func newPrefixSnapshot(store storage.Store, prefix []byte) kv.Snapshot {
-	snapshot := store.NewSnapshot()
-	return prefixSnapshot{&prefixReader{source: snapshot, prefix: prefix}, snapshot}
-}
-
-// Close implements kv.Snapshot.
-func (s prefixSnapshot) Close() error { return s.snapshot.Close() }
 
 // replicaData is one generation of a replica's state, in the store and in
 // memory. The zero value is the data of an empty replica.
 type replicaData struct {
 	generation uint16
-	reader     *prefixReader
+	reader     *replicastore.Reader
 	// machine is nil until it is loaded.
 	machine Machine
-	// checkpointMetadata describes the machine, and checkpoint the store.
-	checkpointMetadata
-	checkpoint checkpointMetadata
+	// Metadata describes the machine, and checkpoint the store.
+	replicastore.Metadata
+	checkpoint replicastore.Metadata
 	// durableIndex is the index of the last checkpoint that was flushed.
 	durableIndex  uint64
 	checkpointJob *checkpointJob
-	archive       logArchive
-	// historyReceiver is nil once the history is complete.
-	historyReceiver *historyReceiver
+	archive       catchup.Archive
+	// initialMissing is the history that the generation lacked when it was loaded, or nil.
+	initialMissing *replicastore.MissingHistory
 }
 
 func (h *Host) newReplicaData(shard topology.ShardID, generation uint16) *replicaData {
-	return &replicaData{generation: generation, reader: &prefixReader{source: h.config.Store, prefix: getPrefix(shard, generation)}}
+	return &replicaData{generation: generation, reader: &replicastore.Reader{Source: h.config.Store, Prefix: replicastore.GetPrefix(shard, generation)}}
 }
 
 // setStoredCheckpoint records the flushed checkpoint that the machine is
 // loaded from.
-func (d *replicaData) setStoredCheckpoint(metadata checkpointMetadata) {
-	d.checkpointMetadata, d.checkpoint, d.durableIndex = metadata, metadata, metadata.applied.index
+func (d *replicaData) setStoredCheckpoint(metadata replicastore.Metadata) {
+	d.Metadata, d.checkpoint, d.durableIndex = metadata, metadata, metadata.Applied.Index
 }
 
-func (d *replicaData) isRetired() bool { return d.reader.isRetired.Load() }
+func (d *replicaData) isRetired() bool { return d.reader.IsRetired() }
 
 func (h *Host) allocateGeneration(current uint16) uint16 {
 	for {
@@ -164,9 +62,9 @@ func (h *Host) allocateGeneration(current uint16) uint16 {
 // loadMachine calls done once data.machine is set, unless data is retired first.
 func (h *Host) loadMachine(shard topology.ShardID, data *replicaData, done func()) {
 	var machine Machine
-	index, reader := data.applied.index, kv.Reader(data.reader)
-	if data.historyReceiver != nil {
-		reader = partialReader{reader, data.historyReceiver.ranges}
+	index, reader := data.Applied.Index, kv.Reader(data.reader)
+	if data.initialMissing != nil {
+		reader = replicastore.PartialReader{Source: reader, Missing: data.initialMissing.Ranges}
 	}
 	h.runTask(executor.QueueBulk, func() (err error) {
 		if machine, err = h.config.LoadMachine(shard, reader, index); err != nil && !data.isRetired() {
@@ -186,9 +84,9 @@ func (g *group) retireData() {
 	if g.isEmpty() {
 		return
 	}
-	g.finishBackgroundApply()
-	g.data.reader.isRetired.Store(true)
-	g.failCaptures(ErrNoReplica)
+	g.applier.finishBackgroundApply()
+	g.data.reader.Retire()
+	g.checkpointer.failCaptures(ErrNoReplica)
 	if g.data.machine != nil {
 		g.host.config.OnMachine(g.shard, nil)
 	}
@@ -199,8 +97,8 @@ func (h *Host) deleteData(data *replicaData) {
 	if data.generation == 0 {
 		return
 	}
-	data.reader.isRetired.Store(true)
-	prefix := data.reader.prefix
+	data.reader.Retire()
+	prefix := data.reader.Prefix
 	h.runTask(executor.QueueStore, func() error { return deleteRange(h.config.Store, prefix, kv.GetPrefixEnd(prefix)) }, func() {
 		h.checkpoints.hasUnflushedWrites = true
 	})
@@ -219,4 +117,14 @@ func deleteRange(store storage.Store, lower, upper []byte) error {
 	batch := &kv.Batch{}
 	batch.DeleteRange(lower, upper)
 	return errors.Join(err, store.Write(nil, batch))
+}
+
+// findReplica returns the member of replicas that is on node, or zero.
+func findReplica(replicas []replicaID, node topology.NodeID) replicaID {
+	for _, replica := range replicas {
+		if replica.GetNode() == node {
+			return replica
+		}
+	}
+	return 0
 }

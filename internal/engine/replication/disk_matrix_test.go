@@ -33,7 +33,7 @@ func TestLeadershipSettlesWithEveryCombinationOfDisks(t *testing.T) {
 		for second := first; second < lastIndex; second++ {
 			for third := second; third <= lastIndex; third++ {
 				disks := []diskState{diskStates[first], diskStates[second], diskStates[third]}
-				for seed := range uint64(2) { // Seed 0 has cluster version 1.
+				for seed := range uint64(2) { // Seed 0 has cluster version 3.
 					t.Run(fmt.Sprintf("%s,%s,%s seed %d", disks[0].name, disks[1].name, disks[2].name, seed), func(t *testing.T) {
 						t.Parallel()
 						checkLeadershipSettles(newCluster(t, seed, 3, 3), disks)

@@ -75,7 +75,7 @@ func TestPowerLossDuringSnapshotSwitchKeepsAcknowledgedEntries(t *testing.T) {
 	c.runFor(5 * time.Second)
 	acknowledged := lagging.getReplicaStatus()
 	lagging.queueLatencies[executor.QueueLog] = 2 * c.tuning.CheckpointInterval
-	clear(c.cutLinks)
+	clear(c.partitionedLinks)
 	c.stepUntil("a snapshot is installed", func() bool { return lagging.process.host.GetStatus().SnapshotCount > 0 })
 	snapshotIndex := lagging.getReplicaStatus().AppliedIndex
 	c.waitUntil("the switch is durable", func() bool {
@@ -119,13 +119,13 @@ func TestInterruptedAndReplacedGenerationsAreDeleted(t *testing.T) {
 	lagging := c.getNode(3)
 	c.isolate(lagging)
 	c.runFor(5 * time.Second)
-	clear(c.cutLinks)
+	clear(c.partitionedLinks)
 	c.stepUntil("a transfer has begun", func() bool { return len(lagging.listGenerations()) == 2 })
 	c.isolate(lagging)
 	if c.runFor(6 * time.Second); len(lagging.listGenerations()) != 1 {
 		c.failf("after an interrupted transfer, the store has generations %v; expected one", lagging.listGenerations())
 	}
-	clear(c.cutLinks)
+	clear(c.partitionedLinks)
 	if c.waitUntilHealthy(); len(lagging.listGenerations()) != 1 {
 		c.failf("after a snapshot, the store has generations %v; expected one", lagging.listGenerations())
 	}

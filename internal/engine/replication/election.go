@@ -23,8 +23,8 @@ const (
 	maxCampaignDoublings = 4
 	// It doubles further only with this replica's own votes, because an election cannot end before they are synced.
 	maxVoteDoublings = 8
-	// unfitCampaignDelay lets the other replicas go first.
-	unfitCampaignDelay = 300 * time.Millisecond
+	// ineligibleCampaignDelay lets the other replicas go first.
+	ineligibleCampaignDelay = 300 * time.Millisecond
 
 	// slowDiskTimeout is the age of a log write at which a node declines new
 	// leaderships, and stalledDiskTimeout that at which it gives them up. The
@@ -32,6 +32,19 @@ const (
 	slowDiskTimeout    = 100 * time.Millisecond
 	stalledDiskTimeout = 400 * time.Millisecond
 )
+
+// election decides when a replica gives up its leader, and when it campaigns.
+type election struct {
+	group                       *group
+	leaderContactAt, campaignAt time.Duration
+	// lastLeaderTerm is the latest term in which a leader was known.
+	lastLeaderTerm uint64
+	// voteCountSinceLeader counts the later terms in which this replica has voted.
+	voteCountSinceLeader uint64
+	// takeoverRequest is a leader's MsgTimeoutNow that has yet to be acted on.
+	takeoverRequest   *raftpb.Message
+	takeoverExpiresAt time.Duration
+}
 
 // listPreferredLeaders returns the nodes of the shard's cell, best leader
 // first. Both the first and the second choices are spread evenly.
@@ -57,86 +70,92 @@ func (g *group) mustGiveUpLeadership() bool {
 // hasLeadershipRestriction reports whether even a node with a slower disk would lead better.
 func (g *group) hasLeadershipRestriction() bool {
 	h := g.host
-	return g.lacksHistory() || h.isDraining || h.IsDiskNearlyFull()
+	return g.repair.LacksHistory() || h.isDraining || h.IsDiskNearlyFull()
 }
 
 // shouldCampaignLast includes a node that has stepped down for its impairment, which would otherwise win again.
-func (g *group) shouldCampaignLast() bool {
-	return g.mustGiveUpLeadership() || g.host.getOwnCondition().IsImpaired() || g.host.clock.IsSkewed()
+func (e *election) shouldCampaignLast() bool {
+	return e.group.mustGiveUpLeadership() || e.group.host.getOwnCondition().IsImpaired() || e.group.host.clock.IsSkewed()
 }
 
-func (g *group) isFitToLead() bool {
+func (g *group) isEligibleLeader() bool {
 	return !g.mustGiveUpLeadership() && g.host.getLogWriteAge() < slowDiskTimeout && g.isCaughtUp()
 }
 
-func (g *group) canCampaign() bool {
-	return !g.quarantine.isActive && !g.isBelowFloor() && g.data.machine != nil && g.data.configuration.isVoter(g.replica)
+func (e *election) canCampaign() bool {
+	g := e.group
+	return !g.quarantine.isActive && !g.quarantine.isBelowFloor() && g.data.machine != nil && g.data.Configuration.IsVoter(g.replica)
 }
 
-func (g *group) getElectionDeadline() time.Duration {
+func (e *election) getDeadline() time.Duration {
+	g := e.group
 	switch {
 	case g.leadership != nil:
 		return math.MaxInt64
 	case g.leader != 0:
-		return g.leaderContactAt + leaderTimeout
-	case g.pendingBatch == nil && g.canCampaign():
-		return g.campaignAt
+		return e.leaderContactAt + leaderTimeout
+	case g.logUsage.pendingBatch == nil && e.canCampaign():
+		return e.campaignAt
 	default:
 		return math.MaxInt64
 	}
 }
 
-func (g *group) checkElectionDeadline() {
-	if g.processReady(); g.host.now < g.getElectionDeadline() {
+func (e *election) checkDeadline() {
+	g := e.group
+	if g.processReady(); g.host.now < e.getDeadline() {
 		return
 	}
 	if g.leader != 0 {
-		g.suspectLeader()
+		e.suspectLeader()
 		return
 	}
-	g.postponeCampaign()
+	e.postponeCampaign()
 	g.hasInput = true
 	mustSucceed(g.node.Campaign())
 }
 
 // suspectLeader makes the replica grant pre-votes and campaign in its turn. If
 // the suspicion is wrong, the next message from the leader ends it.
-func (g *group) suspectLeader() {
-	suspected := g.leader.getNode()
+func (e *election) suspectLeader() {
+	g := e.group
+	suspected := g.leader.GetNode()
 	g.hasInput = true
 	mustSucceed(g.node.ForgetLeader())
 	g.processReady()
-	g.scheduleFirstCampaign(suspected)
+	e.scheduleFirstCampaign(suspected)
 }
 
-func (g *group) scheduleFirstCampaign(skipped topology.NodeID) {
-	g.campaignAt = g.host.now
+func (e *election) scheduleFirstCampaign(skipped topology.NodeID) {
+	g := e.group
+	e.campaignAt = g.host.now
 	for _, node := range g.placement {
 		if node == g.host.config.Node {
 			break
 		}
 		if node != skipped {
-			g.campaignAt += campaignStagger
+			e.campaignAt += campaignStagger
 		}
 	}
-	if g.shouldCampaignLast() {
-		g.campaignAt += unfitCampaignDelay
+	if e.shouldCampaignLast() {
+		e.campaignAt += ineligibleCampaignDelay
 	}
 }
 
-func (g *group) postponeCampaign() {
-	delay := campaignRetryDelay << max(min(g.term-min(g.lastLeaderTerm, g.term), maxCampaignDoublings), min(g.voteCountSinceLeader, maxVoteDoublings))
-	if g.shouldCampaignLast() {
-		delay += unfitCampaignDelay
+func (e *election) postponeCampaign() {
+	g := e.group
+	delay := campaignRetryDelay << max(min(g.term-min(e.lastLeaderTerm, g.term), maxCampaignDoublings), min(e.voteCountSinceLeader, maxVoteDoublings))
+	if e.shouldCampaignLast() {
+		delay += ineligibleCampaignDelay
 	}
-	g.campaignAt = g.host.now + delay + g.host.drawDuration(delay/2)
+	e.campaignAt = g.host.now + delay + g.host.drawDuration(delay/2)
 }
 
 // postponeCampaignAfterVote follows a log write. A vote leaves only then, so if the
 // write has outlasted the delay, the next campaign would abort that election.
-func (g *group) postponeCampaignAfterVote() {
-	if g.voteCountSinceLeader > 0 && g.host.now >= g.campaignAt {
-		g.postponeCampaign()
+func (e *election) postponeCampaignAfterVote() {
+	if e.voteCountSinceLeader > 0 && e.group.host.now >= e.campaignAt {
+		e.postponeCampaign()
 	}
 }
 
@@ -153,8 +172,8 @@ func (g *group) updateRole(state *raft.SoftState) {
 	if state != nil {
 		hadLeader := g.leader != 0
 		if g.leader = replicaID(state.Lead); hadLeader && g.leader == 0 {
-			g.isLagUnknown = true
-			g.postponeCampaign()
+			g.lag.isUnknown = true
+			g.election.postponeCampaign()
 		}
 		if isLeader := state.RaftState == raft.StateLeader; isLeader && g.leadership == nil {
 			g.beginLeadership()
@@ -163,6 +182,19 @@ func (g *group) updateRole(state *raft.SoftState) {
 		}
 	}
 	if g.leader != 0 {
-		g.lastLeaderTerm, g.voteCountSinceLeader = g.term, 0
+		g.election.lastLeaderTerm, g.election.voteCountSinceLeader = g.term, 0
 	}
+}
+
+// tryTakeover starts the election that the leader has asked for. The request
+// can overtake the apply of a membership change, and Raft would then drop it.
+func (e *election) tryTakeover() {
+	g := e.group
+	if e.takeoverRequest == nil || !e.canCampaign() || g.hasUnappliedChange() {
+		return
+	}
+	if g.host.now < e.takeoverExpiresAt {
+		g.step(e.takeoverRequest)
+	}
+	e.takeoverRequest = nil
 }

@@ -29,8 +29,12 @@ func TestFailoverTime(t *testing.T) {
 		{"power loss", 600 * time.Millisecond, func(_ *cluster, n *node) { n.cutPower() }},
 		{"pause", 600 * time.Millisecond, func(c *cluster, n *node) { n.pausedUntil = c.now + 2*time.Second }},
 		{"isolation", 600 * time.Millisecond, (*cluster).isolate},
-		{"inbound loss", 800 * time.Millisecond, func(c *cluster, n *node) { c.cutLinks[link{2, n.id}], c.cutLinks[link{3, n.id}] = true, true }},
-		{"outbound loss", 600 * time.Millisecond, func(c *cluster, n *node) { c.cutLinks[link{n.id, 2}], c.cutLinks[link{n.id, 3}] = true, true }},
+		{"inbound loss", 800 * time.Millisecond, func(c *cluster, n *node) {
+			c.partitionedLinks[link{2, n.id}], c.partitionedLinks[link{3, n.id}] = true, true
+		}},
+		{"outbound loss", 600 * time.Millisecond, func(c *cluster, n *node) {
+			c.partitionedLinks[link{n.id, 2}], c.partitionedLinks[link{n.id, 3}] = true, true
+		}},
 		{"stalled disk", 600 * time.Millisecond, func(c *cluster, n *node) { n.stalledUntil = c.now + time.Minute }},
 		{"wrong clock", 50 * time.Millisecond, func(c *cluster, n *node) {
 			n.clockOffset = time.Hour
@@ -58,7 +62,7 @@ func TestFailoverTime(t *testing.T) {
 func TestNoElectionWithoutLeaderFailure(t *testing.T) {
 	t.Parallel()
 	cases := map[string]func(*cluster){
-		"one link cut": func(c *cluster) { c.cutBothWays(c.getNode(1), c.getNode(2)) },
+		"one link cut": func(c *cluster) { c.partitionBothWays(c.getNode(1), c.getNode(2)) },
 		"all nodes paused": func(c *cluster) {
 			for _, n := range c.nodes {
 				n.pausedUntil = c.now + 2*time.Second + c.drawDuration(200*time.Millisecond)
@@ -108,7 +112,7 @@ func TestRebuiltNodeLeadsNothingUntilAllShardsAreLoaded(t *testing.T) {
 	wiped, unreachable := c.getNode(1), c.getNode(3)
 	wiped.kill()
 	c.runFor(4 * time.Second)
-	c.cutBothWays(wiped, unreachable)
+	c.partitionBothWays(wiped, unreachable)
 	wiped.disk = newDisk()
 	wiped.start()
 	c.runFor(10 * time.Second)
@@ -118,7 +122,7 @@ func TestRebuiltNodeLeadsNothingUntilAllShardsAreLoaded(t *testing.T) {
 	if count := wiped.countLeaderships(); count != 0 {
 		c.failf("the node leads %d shards while it lacks others; expected none", count)
 	}
-	clear(c.cutLinks)
+	clear(c.partitionedLinks)
 	c.waitUntilBalanced()
 }
 
@@ -128,7 +132,7 @@ func TestSlowNodeGivesUpLeadershipsUntilItIsFastAgain(t *testing.T) {
 	slow := c.getNode(2)
 	slow.extraLatency = 10 * time.Millisecond
 	if gap := c.measureWriteGap(4 * time.Second); gap > 100*time.Millisecond {
-		c.failf("the handovers stopped writes for %v", gap)
+		c.failf("the leadership transfers stopped writes for %v", gap)
 	}
 	if first, third := c.getNode(1).countLeaderships(), c.getNode(3).countLeaderships(); first != 3 || third != 3 {
 		c.failf("the fast nodes lead %d and %d shards; expected 3 each", first, third)
@@ -206,7 +210,7 @@ func TestResumedLeaderConfirmsNoRead(t *testing.T) {
 	}
 	var ticket uint64
 	leader.process.runCycle(func() { ticket = host.RequestRead(shard) })
-	clear(c.cutLinks)
+	clear(c.partitionedLinks)
 	c.runFor(time.Second)
 	if host.GetGroupStatus(shard).ConfirmedReadTicket >= ticket {
 		c.failf("the deposed leader confirmed ticket=%d", ticket)

@@ -4,12 +4,12 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/repair"
 )
 
 // Raft's flow control, per group.
@@ -24,9 +24,6 @@ const (
 	maxApplyBytes = 512 << 10
 )
 
-// lagInterval is how often a group notes its commit index, to measure lag.
-const lagInterval = 250 * time.Millisecond
-
 // group is this node's replica of one shard.
 type group struct {
 	host   *Host
@@ -38,87 +35,52 @@ type group struct {
 	// placement lists the nodes that should hold the shard, best leader first.
 	placement []topology.NodeID
 
-	// durableState, leader and last follow node as of the last Ready, except
-	// that last includes the leader's own proposals at once.
+	// durableState and leader follow node as of the last Ready.
 	durableState
-	leader replicaID
-	last   position
-	// lastChangeIndex is at least the index of the last membership change in the log.
-	lastChangeIndex uint64
-	// recentCommit and laggedCommit are the group's commit index as of the last
-	// two multiples of lagInterval, and leaderCommit as of the last heartbeat.
-	recentCommit, laggedCommit, leaderCommit uint64
-	nextLagSampleAt                          time.Duration
-	// isLagUnknown is set from the loss of a leader until the next heartbeat.
-	isLagUnknown bool
+	leader   replicaID
+	log      raftLog
+	logUsage logUsage
+	data     *replicaData
 
-	log raftLog
-	// replicatedIndex is an index that every replica has, according to a leader.
-	replicatedIndex uint64
-	logUsage        logUsage
-	// pendingBatch holds the group's latest record, until that is durable.
-	pendingBatch      *logBatch
-	mustResetLog      bool
-	pendingResetCount int
-
-	verification historyVerification
-
-	data *replicaData
-	// committed holds the entries that Raft has released for the machine.
-	committed       []*raftpb.Entry
-	backgroundApply *backgroundApply
-	captures        []*capture
-	isCheckpointDue bool
-	// checkpointAllowedAt is the last time at which a due checkpoint was not skipped for a capture.
-	checkpointAllowedAt time.Duration
-
-	requestedReadTicket, confirmedReadTicket uint64
-	confirmedReads                           []confirmedRead
-
-	leaderContactAt, campaignAt time.Duration
-	// lastLeaderTerm is the latest term in which a leader was known.
-	lastLeaderTerm uint64
-	// voteCountSinceLeader counts the later terms in which this replica has voted.
-	voteCountSinceLeader uint64
-	// takeoverRequest is a leader's MsgTimeoutNow that has yet to be acted on.
-	takeoverRequest   *raftpb.Message
-	takeoverExpiresAt time.Duration
+	lag          lagEstimate
+	applier      applier
+	checkpointer checkpointer
+	reads        readQueue
+	election     election
 	// leadership is nil unless this replica leads.
 	leadership *leadership
-
 	quarantine quarantine
-	// reports holds each node's latest answer to this replica's probes.
-	reports map[topology.NodeID]*report
-	// lastProbedAt is the sentAt of the latest probe.
-	lastProbedAt, nextProbeAt time.Duration
-	snapshotReceiver          *snapshotReceiver
+	reports    reportCollector
+	// incomingSnapshot is nil unless one is being received or loaded.
+	incomingSnapshot *incomingSnapshot
+	repair           *repair.Replica
 }
 
 // newGroup creates a replica whose log holds entries, which follow start.
 func newGroup(host *Host, state durableState, data *replicaData, start position, entries []*raftpb.Entry) *group {
 	g := &group{
-		host:            host,
-		logger:          host.logger.With("shard", state.shard.String()),
-		hasInput:        true,
-		placement:       listPreferredLeaders(host.world, state.shard),
-		durableState:    state,
-		last:            start,
-		recentCommit:    state.commit,
-		laggedCommit:    state.commit,
-		data:            data,
-		leaderContactAt: host.now,
-		reports:         map[topology.NodeID]*report{},
+		host:         host,
+		logger:       host.logger.With("shard", state.shard.String()),
+		hasInput:     true,
+		placement:    listPreferredLeaders(host.world, state.shard),
+		durableState: state,
+		data:         data,
+		lag:          lagEstimate{recentCommit: state.commit, laggedCommit: state.commit},
 	}
-	g.log.group = g
+	g.log.group, g.applier.group, g.checkpointer.group, g.quarantine.group = g, g, g, g
+	g.election = election{group: g, leaderContactAt: host.now}
+	g.reports = reportCollector{group: g, byNode: map[topology.NodeID]*report{}}
+	g.repair = host.repair.AddReplica(state.shard, repairedGroup{g}, g.logger)
+	g.repair.SetMissingHistory(data.initialMissing)
 	g.log.reset(start)
-	g.appendToLog(entries)
+	g.log.appendEntries(entries)
 	var err error
 	g.node, err = raft.NewRawNode(&raft.Config{
 		ID:                        uint64(state.replica),
 		ElectionTick:              2, // Raft requires tick counts, but is never ticked.
 		HeartbeatTick:             1,
 		Storage:                   &g.log,
-		Applied:                   data.applied.index,
+		Applied:                   data.Applied.Index,
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             maxAppendBytes,
 		MaxCommittedSizePerReady:  maxApplyBytes,
@@ -143,27 +105,21 @@ func (g *group) isPlacedHere() bool { return slices.Contains(g.placement, g.host
 // isCaughtUp reports whether the machine is at most a few lagIntervals behind.
 // That is an estimate, on which no safety rule may rely.
 func (g *group) isCaughtUp() bool {
-	return g.data.machine != nil && !g.isBelowFloor() && g.data.applied.index >= g.laggedCommit
+	return g.data.machine != nil && !g.quarantine.isBelowFloor() && g.data.Applied.Index >= g.lag.laggedCommit
 }
 
 func (g *group) tick() {
-	now := g.host.now
-	if now >= g.nextLagSampleAt {
-		g.nextLagSampleAt = now + lagInterval
-		g.laggedCommit, g.recentCommit = g.recentCommit, max(g.commit, g.leaderCommit)
-	}
+	g.lag.sampleCommit(g.host.now, g.commit)
 	g.processReady()
-	g.trustCurrentLog()
-	g.checkRecovery()
+	g.quarantine.trustCurrentLog()
+	g.quarantine.checkRecovery()
 	if g.leadership != nil {
-		g.tickLeadership()
+		g.leadership.tick()
 	}
-	if g.needsReports() {
-		g.probePeers()
+	if g.reports.needsReports() {
+		g.reports.probePeers()
 	}
-	g.expireCaptures()
-	g.expireSnapshotReceiver()
-	g.finishHistory()
+	g.checkpointer.expireCaptures()
 }
 
 // step passes a message to Raft. A response from a replica that is no longer a
@@ -175,42 +131,36 @@ func (g *group) step(message *raftpb.Message) {
 	}
 }
 
-// receive handles a Raft message from another replica.
+// receive handles a Raft message from another replica, which the quarantine has admitted.
 func (g *group) receive(message *raftpb.Message) {
-	if !g.admitMessage(message) {
-		return
-	}
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		g.receiveFromLeader(message)
 	case raftpb.MsgForgetLeader:
 		if g.processReady(); replicaID(message.GetFrom()) == g.leader && message.GetTerm() == g.term {
-			g.suspectLeader()
+			g.election.suspectLeader()
 		}
 	case raftpb.MsgTimeoutNow:
-		g.takeoverRequest, g.takeoverExpiresAt = message, g.host.now+handoverTimeout
+		g.election.takeoverRequest, g.election.takeoverExpiresAt = message, g.host.now+transferTimeout
 		g.processReady()
-		g.tryTakeover()
+		g.election.tryTakeover()
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		g.receiveResponse(message)
+		if follower := g.findFollower(replicaID(message.GetFrom())); follower != nil && message.GetTerm() == g.term {
+			follower.receiveResponse(message)
+		} else {
+			g.step(message)
+		}
 	default:
 		g.step(message)
 	}
 }
 
 func (g *group) receiveFromLeader(message *raftpb.Message) {
-	isHeartbeat := message.GetType() == raftpb.MsgHeartbeat
 	if message.GetTerm() >= g.term {
-		g.leaderContactAt = g.host.now
-		if isHeartbeat {
-			g.replicatedIndex, g.leaderCommit = message.GetIndex(), message.GetRejectHint()
-			if g.isLagUnknown {
-				g.isLagUnknown, g.laggedCommit, g.recentCommit = false, g.leaderCommit, g.leaderCommit
-			}
-		}
+		g.election.leaderContactAt = g.host.now
 	}
 	// Responses would accumulate behind a stalled write. The leader sends again.
-	if isHeartbeat || g.host.getLogWriteAge() < stalledDiskTimeout {
+	if message.GetType() == raftpb.MsgHeartbeat || g.host.getLogWriteAge() < stalledDiskTimeout {
 		g.step(message)
 	}
 }
@@ -226,8 +176,8 @@ func (g *group) processReady() {
 		ready := g.node.Ready()
 		g.persist(&ready)
 		g.updateRole(ready.SoftState)
-		g.committed = append(g.committed, ready.CommittedEntries...)
-		g.addConfirmedReads(ready.ReadStates)
+		g.applier.committed = append(g.applier.committed, ready.CommittedEntries...)
+		g.reads.addCheckedReads(ready.ReadStates, g.data.Applied.Index)
 		for _, message := range ready.Messages {
 			g.routeMessage(message)
 		}
@@ -239,30 +189,19 @@ func (g *group) processReady() {
 func (g *group) persist(ready *raft.Ready) {
 	if state := ready.HardState; state != nil {
 		if vote := replicaID(state.GetVote()); vote != 0 && (vote != g.vote || state.GetTerm() != g.term) {
-			g.voteCountSinceLeader++
-			defer g.postponeCampaign()
+			g.election.voteCountSinceLeader++
+			defer g.election.postponeCampaign()
 		}
 		g.term, g.vote, g.commit = state.GetTerm(), replicaID(state.GetVote()), state.GetCommit()
 	}
 	var replacedData *replicaData
 	if !raft.IsEmptySnap(ready.Snapshot) {
-		replacedData = g.switchToReceivedSnapshot()
+		replacedData = g.switchToIncomingSnapshot()
 	}
-	g.appendToLog(ready.Entries)
+	g.log.appendEntries(ready.Entries)
 	if ready.MustSync || replacedData != nil {
 		g.writeRecord(ready.Entries, replacedData)
 	}
-}
-
-func (g *group) appendToLog(entries []*raftpb.Entry) {
-	mustSucceed(g.log.Append(entries))
-	for _, entry := range entries {
-		g.last = getPosition(entry)
-		if entry.GetType() == raftpb.EntryConfChangeV2 {
-			g.lastChangeIndex = entry.GetIndex()
-		}
-	}
-	g.lastChangeIndex = min(g.lastChangeIndex, g.last.index)
 }
 
 func (g *group) routeMessage(message *raftpb.Message) {
@@ -277,26 +216,19 @@ func (g *group) routeMessage(message *raftpb.Message) {
 		// Raft would send this before the term is durable, and a candidate that
 		// crashed in between could win the same term twice.
 		g.respondWhenDurable(message)
-	case raftpb.MsgApp:
-		g.sendAppend(message)
-	case raftpb.MsgSnap:
-		g.startCatchUp(replicaID(message.GetTo()))
-	case raftpb.MsgHeartbeat:
-		g.sendHeartbeat(message)
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		if follower := g.findFollower(replicaID(message.GetTo())); follower != nil {
+			follower.send(message)
+		}
 	case raftpb.MsgHeartbeatResp:
-		message.Reject = new(!g.isFitToLead())
-		g.reportHistory(message)
-		g.reportDiskSpace(message)
-		leader := g.getRecipient(message)
-		leader.sendLater(raftMessage{g.shard, message})
-		leader.hasReadAcknowledgement = leader.hasReadAcknowledgement || len(message.GetContext()) > 0
+		g.sendHeartbeatResponse(message)
 	default:
 		g.send(message)
 	}
 }
 
 func (g *group) getRecipient(message *raftpb.Message) *peer {
-	return g.host.getPeer(replicaID(message.GetTo()).getNode())
+	return g.host.getPeer(replicaID(message.GetTo()).GetNode())
 }
 
 func (g *group) send(message *raftpb.Message) {
@@ -307,15 +239,19 @@ func (g *group) send(message *raftpb.Message) {
 func (g *group) onPeerLoss(node topology.NodeID) {
 	g.processReady()
 	if g.leadership != nil {
-		g.resetFollowers(node)
-	} else if g.leader != 0 && g.leader.getNode() == node {
-		g.suspectLeader()
+		for _, follower := range g.leadership.followers {
+			if follower.replica.GetNode() == node {
+				follower.reset()
+			}
+		}
+	} else if g.leader != 0 && g.leader.GetNode() == node {
+		g.election.suspectLeader()
 	}
 }
 
 func (g *group) onPeerRestart(node topology.NodeID) {
 	g.onPeerLoss(node)
 	if g.quarantine.isActive {
-		g.probeNode(node)
+		g.reports.probeNode(node)
 	}
 }

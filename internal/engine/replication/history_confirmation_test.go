@@ -12,7 +12,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/engine/replication"
+	"github.com/sulvane/sunreach/internal/engine/repair"
 	"github.com/sulvane/sunreach/internal/platform/storage"
 )
 
@@ -60,7 +60,7 @@ func newVerificationCluster(t *testing.T, seed uint64, shardCount int, version f
 }
 
 func runVerificationCases(t *testing.T, run func(t *testing.T, version format.Version, lost kv.Range)) {
-	for _, version := range []format.Version{format.Version2, format.Version3} {
+	for _, version := range []format.Version{format.Version3, format.Version4} {
 		for name, lost := range map[string]kv.Range{"state": kv.NewPrefixRange(kv.SpaceState, 0), "history": kv.NewPrefixRange(agedPagePrefix...)} {
 			t.Run(fmt.Sprintf("%s in version %d", name, version), func(t *testing.T) {
 				t.Parallel()
@@ -112,12 +112,12 @@ func TestVerificationDoesNotCombinePeers(t *testing.T) {
 		}
 	})
 	damaged.bulkBytesPerSecond = 2000
-	c.cutBothWays(damaged, latent)
+	c.partitionBothWays(damaged, latent)
 	if !damaged.pollPeerHistory(20 * time.Second) {
 		c.failf("ConfirmPeerHistory=false; expected node=%d to confirm", stopped.id)
 	}
 	stopped.kill()
-	clear(c.cutLinks)
+	clear(c.partitionedLinks)
 	damaged.pollPeerHistory(100 * time.Millisecond)
 	if c.runFor(1100 * time.Millisecond); damaged.pollPeerHistory(20 * time.Second) {
 		c.failf("ConfirmPeerHistory=true, although the only running peer cannot read the last page")
@@ -134,7 +134,6 @@ func TestVerificationStoresNoHistoryAndTheRepairFollows(t *testing.T) {
 			for _, shard := range c.shards {
 				damaged.loseKeys(shard, lost)
 			}
-			// In version 2, the verification of each shard then takes longer than verificationTimeout.
 			damaged.isDiskNearlyFull, damaged.extraLatency, c.disorderRate = true, 15*time.Millisecond, 0.01*float64(seed%2)
 			damaged.start()
 			if !damaged.pollPeerHistory(2 * time.Minute) {
@@ -162,31 +161,22 @@ func TestVerificationStoresNoHistoryAndTheRepairFollows(t *testing.T) {
 	})
 }
 
-func TestVersion1ConfirmsNoPeerHistory(t *testing.T) {
-	t.Parallel()
-	c := newVerificationCluster(t, 1, 1, 0)
-	c.nodes[0].replaceDisk()
-	if c.nodes[0].pollPeerHistory(5 * time.Second) {
-		c.failf("ConfirmPeerHistory=true; expected false")
-	}
-}
-
 func TestCopiedReplicasRequireTheOwnerAndAReplicaOfEach(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 3, 3, 3)
 	owner := c.nodes[0]
 	source := damagedCopy{owner.disk.store.NewSnapshot(), kv.Range{}, isAnyKey}
-	replicas, err := replication.ListCopiedReplicas(source, owner.id, c.world)
-	isOfShard := func(replica replication.CopiedReplica, shard topology.ShardID) bool { return replica.Shard == shard }
+	replicas, err := repair.ListCopiedReplicas(source, owner.id, c.world)
+	isOfShard := func(replica repair.CopiedReplica, shard topology.ShardID) bool { return replica.Shard == shard }
 	if err != nil || !slices.EqualFunc(replicas, c.shards, isOfShard) || !owner.process.host.CanVerifyReplicas(replicas) {
 		c.failf("replicas=%v with error=%v; expected a verifiable one of each of %v", replicas, err, c.shards)
 	}
 	otherWorld := c.world.Clone()
 	otherWorld.Epoch++
-	_, epochError := replication.ListCopiedReplicas(source, owner.id, otherWorld)
-	_, nodeError := replication.ListCopiedReplicas(source, owner.id+1, c.world)
-	_, gapError := replication.ListCopiedReplicas(damagedCopy{source.store, kv.NewPrefixRange(0, 0, 0, 0), isAnyKey}, owner.id, c.world)
-	_, emptyError := replication.ListCopiedReplicas(damagedCopy{newDisk().store, kv.Range{}, isAnyKey}, owner.id, c.world)
+	_, epochError := repair.ListCopiedReplicas(source, owner.id, otherWorld)
+	_, nodeError := repair.ListCopiedReplicas(source, owner.id+1, c.world)
+	_, gapError := repair.ListCopiedReplicas(damagedCopy{source.store, kv.NewPrefixRange(0, 0, 0, 0), isAnyKey}, owner.id, c.world)
+	_, emptyError := repair.ListCopiedReplicas(damagedCopy{newDisk().store, kv.Range{}, isAnyKey}, owner.id, c.world)
 	if failures := []error{epochError, nodeError, gapError, emptyError}; slices.Contains(failures, nil) {
 		t.Errorf("errors=%v; expected one for each copy without proof of its owner", failures)
 	}
@@ -200,7 +190,7 @@ func TestCopyFromBeforeAnOverrideIsNotVerifiable(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 1, 3)
 	owner, survivor := c.getNode(1), c.getNode(3)
-	replicas, err := replication.ListCopiedReplicas(damagedCopy{owner.disk.store.NewSnapshot(), kv.Range{}, isAnyKey}, owner.id, c.world)
+	replicas, err := repair.ListCopiedReplicas(damagedCopy{owner.disk.store.NewSnapshot(), kv.Range{}, isAnyKey}, owner.id, c.world)
 	c.requireNoError(err)
 	owner.restartWithEmptyDisk()
 	c.getNode(2).restartWithEmptyDisk()
@@ -230,7 +220,7 @@ func TestCopyWithDamagedMetadataIsVerifiableOnlyAfterTheOverride(t *testing.T) {
 	c.waitUntilHealthy()
 	c.runFor(5 * time.Second)
 	isVerifiable := func(source damagedCopy) bool {
-		replicas, err := replication.ListCopiedReplicas(source, survivor.id, c.world)
+		replicas, err := repair.ListCopiedReplicas(source, survivor.id, c.world)
 		if err != nil || len(replicas) != 1 {
 			c.failf("replicas=%v with error=%v; expected one", replicas, err)
 		}

@@ -112,7 +112,7 @@ func TestHistoryResumesAfterRestarts(t *testing.T) {
 }
 
 // Only the replica without history has the last entries, so it must be able to win an election.
-func TestReplicaWithoutHistoryLeadsOnlyUntilHandover(t *testing.T) {
+func TestReplicaWithoutHistoryLeadsOnlyUntilLeadershipTransfer(t *testing.T) {
 	t.Parallel()
 	c := newAgedCluster(t, 3)
 	replaced, lagging := c.getNode(3), c.getNode(2)
@@ -121,7 +121,7 @@ func TestReplicaWithoutHistoryLeadsOnlyUntilHandover(t *testing.T) {
 	c.isolate(lagging)
 	c.runFor(200 * time.Millisecond)
 	c.getNode(1).kill()
-	clear(c.cutLinks)
+	clear(c.partitionedLinks)
 	c.stepUntil("node 3 leads", func() bool { return c.findLeader(c.shards[0]) == replaced })
 	if replaced.getReplicaStatus().IsReady {
 		c.failf("node=3 is ready without its history")
@@ -154,12 +154,12 @@ func TestTwoLaggingVotersDoNotBothGiveUpHistory(t *testing.T) {
 	first, second := c.getNode(2), c.getNode(3)
 	c.isolate(first)
 	c.runFor(5 * time.Second)
-	clear(c.cutLinks)
+	clear(c.partitionedLinks)
 	first.waitUntilCopying()
 	first.queueLatencies[executor.QueueStore] = 20 * time.Millisecond
 	c.isolate(second)
 	c.runFor(5 * time.Second)
-	clear(c.cutLinks)
+	clear(c.partitionedLinks)
 	c.repeatUntil(func() { c.runFor(200 * time.Millisecond) }, "node 3 is ready", func() bool {
 		if count := c.countFullCopies(); count < 2 {
 			c.failf("the shard has %d full copies; expected at least 2", count)
@@ -179,9 +179,9 @@ func TestUnitsComeFromOneSource(t *testing.T) {
 	replaced.replaceDisk()
 	c.stepUntil("a snapshot is installed", func() bool { return replaced.process.host.GetStatus().SnapshotCount > 0 })
 	for round := range 6 {
-		c.cutLinks[link{topology.NodeID(1 + round%2), replaced.id}] = true
+		c.partitionedLinks[link{topology.NodeID(1 + round%2), replaced.id}] = true
 		c.stepUntil("the other source answers", c.newBulkWatcher(c.nodes[1-round%2], 200))
-		clear(c.cutLinks)
+		clear(c.partitionedLinks)
 	}
 	c.waitUntilHealthy()
 }

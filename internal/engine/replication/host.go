@@ -11,8 +11,11 @@ import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/catchup"
 	"github.com/sulvane/sunreach/internal/engine/celltime"
 	"github.com/sulvane/sunreach/internal/engine/health"
+	"github.com/sulvane/sunreach/internal/engine/repair"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
 )
 
 const (
@@ -32,7 +35,9 @@ var (
 	// shard's log is uncommitted.
 	ErrLogFull = errors.New("the shard's uncommitted log is full")
 	// ErrNoReplica means that this node holds no usable replica of a shard.
-	ErrNoReplica = errors.New("no replica of the shard on this node")
+	ErrNoReplica = replicastore.ErrNoReplica
+	// ErrHistoryMissing means that a replica is still copying its history from its peers.
+	ErrHistoryMissing = replicastore.ErrHistoryMissing
 )
 
 // Host runs a node's replicas. Only the event loop may call it. Each cycle
@@ -62,23 +67,17 @@ type Host struct {
 	groups        []*group
 	groupsByShard map[topology.ShardID]*group
 
-	logWriter       logWriter
-	checkpoints     checkpointRound
-	snapshotSenders []*snapshotSender
-	// historyRequests wait for the budget.
-	historyRequests []*historyRequest
-	// historyTimer is for this node's own requests, whose answers share its link.
-	historyTimer retransmitTimer
-	// historyDeferredUntil is in the future while ConfirmPeerHistory makes progress.
-	historyDeferredUntil time.Duration
-	// bulkBudgetBytes is what the senders of snapshots, archived log and history may still read in this tick.
-	bulkBudgetBytes int
-	applyTasks      []applyTask
-	counters        counters
+	logWriter   logWriter
+	checkpoints checkpointRound
+	protocol    protocol
+	transfers   *catchup.Transfers
+	repair      *repair.Node
+	applyTasks  []applyTask
+	counters    counters
 
-	lastGeneration, lastSnapshotID, lastReadTicket uint64
-	nextRebalanceAt                                time.Duration
-	isDraining, hasFailed                          bool
+	lastGeneration, lastReadTicket uint64
+	nextRebalanceAt                time.Duration
+	isDraining, hasFailed          bool
 }
 
 // NewHost recovers the replicas in config.Log and config.Store, which it reads
@@ -97,6 +96,7 @@ func NewHost(config Config) (*Host, error) {
 		peersByNode:   map[topology.NodeID]*peer{},
 		groupsByShard: map[topology.ShardID]*group{},
 	}
+	host.createStateTransfers()
 	if err := host.recoverGroups(); err != nil {
 		return nil, err
 	}
@@ -108,7 +108,8 @@ func NewHost(config Config) (*Host, error) {
 // SetWorld replaces the topology. Leaders then move their groups' membership
 // towards its placement.
 func (h *Host) SetWorld(world *topology.World) {
-	h.world = world
+	h.world, h.protocol = world, selectProtocol(world.GetClusterVersion())
+	h.repair.SetCopyMode(h.protocol.historyCopyMode)
 	h.selectCellPeers()
 	if _, cell := world.FindNode(h.config.Node); cell != nil {
 		for _, shard := range cell.Shards {
@@ -143,7 +144,7 @@ func (h *Host) Advance(monotonic time.Duration, wall hlc.Timestamp) {
 		return
 	}
 	for _, group := range h.groups {
-		group.checkElectionDeadline()
+		group.election.checkDeadline()
 	}
 	if h.now < h.nextTickAt {
 		return
@@ -152,13 +153,9 @@ func (h *Host) Advance(monotonic time.Duration, wall hlc.Timestamp) {
 	for _, group := range h.groups {
 		group.tick()
 	}
-	for _, group := range h.groups {
-		group.advanceSalvage()
-	}
-	h.tickSenders()
+	h.transfers.Tick()
+	h.repair.Tick()
 	h.tickComparison()
-	h.serveHistoryRequests()
-	h.requestHistory()
 	h.tickPeers()
 }
 
@@ -195,10 +192,10 @@ func (h *Host) GetNextDeadline() time.Duration {
 		deadline = min(deadline, h.logWriter.delayedUntil)
 	}
 	for _, group := range h.groups {
-		if group.hasInput || group.requestedReadTicket != 0 || group.canApply() || group.data.isEncodingCheckpoint() {
+		if group.hasInput || group.reads.requestedTicket != 0 || group.applier.canApply() || group.data.isEncodingCheckpoint() {
 			return h.monotonic
 		}
-		deadline = min(deadline, group.getElectionDeadline())
+		deadline = min(deadline, group.election.getDeadline())
 	}
 	return h.monotonic + max(deadline-h.now, 0)
 }
@@ -220,7 +217,7 @@ func (h *Host) Propose(shard topology.ShardID, data []byte) (index uint64, err e
 func (h *Host) RequestRead(shard topology.ShardID) (ticket uint64) {
 	h.lastReadTicket++
 	if group := h.groupsByShard[shard]; group != nil {
-		group.requestedReadTicket = h.lastReadTicket
+		group.reads.requestedTicket = h.lastReadTicket
 	}
 	return h.lastReadTicket
 }
@@ -232,14 +229,19 @@ func (h *Host) GetReader(shard topology.ShardID) kv.Reader {
 	switch group := h.groupsByShard[shard]; {
 	case group == nil || group.isEmpty():
 		return nil
-	case group.lacksHistory():
-		return partialReader{group.data.reader, allHistory}
+	case group.repair.LacksHistory():
+		return replicastore.PartialReader{Source: group.data.reader, Missing: replicastore.AllHistory}
 	default:
 		return group.data.reader
 	}
 }
 
-// BeginDrain makes the node hand over the leadership of all its shards.
+// IsDiskNearlyFull reports whether the node should store no more than it must.
+func (h *Host) IsDiskNearlyFull() bool {
+	return h.config.IsDiskNearlyFull != nil && h.config.IsDiskNearlyFull()
+}
+
+// BeginDrain makes the node transfer the leadership of all its shards.
 func (h *Host) BeginDrain() {
 	h.isDraining = true
 	h.nextTickAt = h.now
@@ -247,15 +249,13 @@ func (h *Host) BeginDrain() {
 
 // IsDrained reports whether the node leads no shard that a peer could take over.
 func (h *Host) IsDrained() bool {
-	return !slices.ContainsFunc(h.groups, (*group).canHandOver)
+	return !slices.ContainsFunc(h.groups, func(g *group) bool { return g.leadership != nil && g.leadership.transfer.isPossible() })
 }
 
 // Close releases the store snapshots that the Host holds. The event loop and
 // the executor must have stopped.
 func (h *Host) Close() {
-	for _, sender := range h.snapshotSenders {
-		h.closeSnapshot(sender.snapshot)
-	}
+	h.transfers.Close()
 	for _, group := range h.groups {
 		if job := group.data.checkpointJob; job != nil {
 			for _, capture := range job.captures {
@@ -309,9 +309,9 @@ func (h *Host) addGroup(added *group) {
 // addEmptyGroup creates a replica with a new ID. It needs no quarantine,
 // because nobody has a vote or an acknowledgement from that ID.
 func (h *Host) addEmptyGroup(shard topology.ShardID) {
-	state := durableState{shard: shard, replica: newReplicaID(h.config.Node, h.config.Random.Uint32()|1)}
+	state := durableState{shard: shard, replica: replicastore.NewReplicaID(h.config.Node, h.config.Random.Uint32()|1)}
 	group := newGroup(h, state, &replicaData{}, position{}, nil)
-	group.mustResetLog = true
+	group.logUsage.mustReset = true
 	h.addGroup(group)
 }
 
@@ -322,7 +322,8 @@ func (h *Host) removeGroup(removed *group) {
 	delete(h.groupsByShard, removed.shard)
 	removed.isRemoved = true
 	removed.endLeadership()
-	removed.abortSnapshotReceiver()
+	removed.abortIncomingSnapshot()
+	removed.repair.Remove()
 	removed.retireData()
 	h.deleteData(removed.data)
 	if removed.isPlacedHere() {

@@ -99,18 +99,8 @@ func TestArchiveIsBounded(t *testing.T) {
 	lagging.requireSnapshotCount(1)
 }
 
-func TestVersion1ArchivesNothing(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, version1Seed, 1, 3)
-	c.tuning.ArchivedLogBytes = 1 << 20
-	c.restartNodes()
-	c.getNode(3).kill()
-	if c.runFor(5 * time.Second); c.getNode(1).getArchivedBytes() != 0 {
-		c.failf("node=1 has an archive at cluster version 1")
-	}
-}
-
 func TestArchiveLeavesMostOfTheDiskFree(t *testing.T) {
+	t.Parallel()
 	// A zero would select the default.
 	for availableBytes, expected := range map[uint64]int{0: 1, 4 << 30: 1 << 30, 1 << 40: 16 << 30} {
 		if actual := replication.GetArchivedLogBytes(availableBytes); actual != expected {

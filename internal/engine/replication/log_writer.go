@@ -13,6 +13,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/executor"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
 )
 
 const (
@@ -103,6 +104,11 @@ type logUsage struct {
 	pins   []logPin
 	// appendedAtBytes is counters.logBytes as of the latest record with entries.
 	appendedAtBytes uint64
+	// pendingBatch holds the latest record, until that is durable.
+	pendingBatch *logBatch
+	// mustReset makes the next record discard the earlier entries. pendingResetCount such records are not durable yet.
+	mustReset         bool
+	pendingResetCount int
 }
 
 func (u *logUsage) addRecord(record *logRecord, segment uint64) {
@@ -129,31 +135,31 @@ func (g *group) writeRecord(entries []*raftpb.Entry, replacedData *replicaData) 
 	if writer.filling == nil {
 		writer.filling = &logBatch{}
 	}
-	record := logRecord{durableState: g.durableState, isReset: g.mustResetLog, entries: entries}
+	record := logRecord{durableState: g.durableState, isReset: g.logUsage.mustReset, entries: entries}
 	record.generation = g.data.generation
 	if len(entries) > 0 {
 		g.logUsage.appendedAtBytes = g.host.counters.logBytes
 	}
-	if g.mustResetLog {
-		g.mustResetLog = false
-		g.pendingResetCount++
+	if g.logUsage.mustReset {
+		g.logUsage.mustReset = false
+		g.logUsage.pendingResetCount++
 	}
 	writer.filling.records = append(writer.filling.records, pendingRecord{record, g, replacedData})
-	g.pendingBatch = writer.filling
+	g.logUsage.pendingBatch = writer.filling
 }
 
 // respondWhenDurable delivers message after all of the group's records so far.
 func (g *group) respondWhenDurable(message *raftpb.Message) {
 	response := pendingResponse{group: g, message: message}
 	if to := replicaID(message.GetTo()); to != g.replica {
-		response.peer = g.host.getPeer(to.getNode())
+		response.peer = g.host.getPeer(to.GetNode())
 		response.incarnation = response.peer.incarnation
 	}
-	if g.pendingBatch == nil {
+	if g.logUsage.pendingBatch == nil {
 		response.deliver()
 		return
 	}
-	g.pendingBatch.responses = append(g.pendingBatch.responses, response)
+	g.logUsage.pendingBatch.responses = append(g.logUsage.pendingBatch.responses, response)
 }
 
 func (r pendingResponse) deliver() {
@@ -277,14 +283,14 @@ func (h *Host) finishLogBatch(batch *logBatch, segment uint64) {
 		group := record.group
 		group.logUsage.addRecord(&record.logRecord, segment)
 		if record.isReset {
-			group.pendingResetCount--
+			group.logUsage.pendingResetCount--
 		}
 		if record.replacedData != nil {
 			h.deleteData(record.replacedData)
 		}
-		if group.pendingBatch == batch {
-			group.pendingBatch = nil
-			group.postponeCampaignAfterVote()
+		if group.logUsage.pendingBatch == batch {
+			group.logUsage.pendingBatch = nil
+			group.election.postponeCampaignAfterVote()
 		}
 	}
 	for _, response := range batch.responses {
@@ -295,7 +301,7 @@ func (h *Host) finishLogBatch(batch *logBatch, segment uint64) {
 // rewriteOldStates keeps idle and stalled groups from pinning old segments.
 func (h *Host) rewriteOldStates() {
 	for _, group := range h.groups {
-		if group.isEmpty() || group.pendingBatch != nil {
+		if group.isEmpty() || group.logUsage.pendingBatch != nil {
 			continue
 		}
 		if entries := group.listStalledEntries(); len(entries) > 0 || group.logUsage.stateSegment < h.logWriter.segment {
@@ -315,7 +321,7 @@ func (g *group) listStalledEntries() []*raftpb.Entry {
 	}
 	entries, err := g.log.Entries(g.data.durableIndex+1, lastIndex+1, math.MaxUint64)
 	mustSucceed(err)
-	if g.host.counters.logBytes-g.logUsage.appendedAtBytes < uint64(minLogBytesPerRewrittenByte*sumDataBytes(entries)) {
+	if g.host.counters.logBytes-g.logUsage.appendedAtBytes < uint64(minLogBytesPerRewrittenByte*replicastore.SumDataBytes(entries)) {
 		return nil
 	}
 	return slices.Clone(entries)
@@ -327,7 +333,7 @@ func (g *group) getFirstNeededSegment() uint64 {
 	usage := &g.logUsage
 	// Until a reset is durable, a restart would use the previous generation,
 	// which durableIndex does not describe.
-	if g.pendingResetCount == 0 {
+	if g.logUsage.pendingResetCount == 0 {
 		usage.pins = slices.DeleteFunc(usage.pins, func(pin logPin) bool { return pin.lastIndex <= g.data.durableIndex })
 	}
 	if len(usage.pins) > 0 {

@@ -45,7 +45,7 @@ func (c *cluster) continueFrom(survivor *node) {
 	c.requireNoError(survivor.overrideQuarantine())
 }
 
-// The cluster's comparison of the replicas fails if an applied entry is lost. Seed 3 has cluster version 1.
+// The cluster's comparison of the replicas fails if an applied entry is lost. Seed 3 has cluster version 3.
 func TestOverrideContinuesFromOneIntactDisk(t *testing.T) {
 	t.Parallel()
 	for seed := uint64(1); seed <= 6; seed++ {
@@ -81,7 +81,7 @@ func TestOverrideRemovesNoVoterThatIsOnlySilent(t *testing.T) {
 	c.requireNoLeaderFor(10 * time.Second)
 	survivor.requireOverrideError("nodes [1] do not answer")
 	c.requireNoLeaderFor(10 * time.Second)
-	clear(c.cutLinks)
+	clear(c.partitionedLinks)
 	c.waitUntilHealthy()
 }
 
@@ -115,7 +115,7 @@ func TestSoleVoterServesNothingAndSurvivesRestart(t *testing.T) {
 	}
 	survivor.cutPower()
 	survivor.start()
-	clear(c.cutLinks)
+	clear(c.partitionedLinks)
 	c.waitUntilHealthy()
 }
 
@@ -129,7 +129,7 @@ func TestOverrideIsRefusedOnTheShorterOfTwoLogs(t *testing.T) {
 	for _, n := range c.nodes[:3] {
 		n.restartWithEmptyDisk()
 	}
-	clear(c.cutLinks)
+	clear(c.partitionedLinks)
 	c.runFor(10 * time.Second)
 	laggingReplica := lagging.getReplicaStatus().Replica
 	lagging.requireOverrideError("node 5 has the most complete log")
@@ -187,7 +187,7 @@ func TestOverrideOnOldDiskRespectsLongerLogOfAnsweringPeer(t *testing.T) {
 	damaged.disk = oldDisk
 	current.start()
 	damaged.start()
-	clear(c.cutLinks)
+	clear(c.partitionedLinks)
 	c.runFor(time.Second)
 	c.requireNoError(damaged.overrideQuarantine())
 	c.requireNoLeaderFor(10 * time.Second)
@@ -220,7 +220,7 @@ func TestOverrideDropsFloorOfSilentNode(t *testing.T) {
 	c.runFor(10 * loadInterval)
 	leader.kill()
 	restarted.kill()
-	clear(c.cutLinks)
+	clear(c.partitionedLinks)
 	leader.stalledUntil = c.now + time.Minute // It answers probes, but cannot campaign.
 	leader.start()
 	restarted.start()

@@ -11,7 +11,7 @@ import (
 )
 
 // requireSmoothChange waits for the placement to be reached, and checks that
-// no shard stopped writing for longer than a handover takes.
+// no shard stopped writing for longer than a leadership transfer takes.
 func (c *cluster) requireSmoothChange() {
 	c.t.Helper()
 	c.measureWriteGap(0)
@@ -109,7 +109,7 @@ func TestEitherOfTwoRemainingVotersHasEveryWrite(t *testing.T) {
 		c.isolate(c.getNode(survivorID))
 		c.runFor(2 * time.Second)
 		c.getNode(lostID).restartWithEmptyDisk()
-		clear(c.cutLinks)
+		clear(c.partitionedLinks)
 		successor.start()
 		c.continueFrom(c.getNode(survivorID))
 		c.waitUntilHealthy()
@@ -132,7 +132,7 @@ func TestReplacementThatRestartsAsLearnerDoesNotAwaitDeadNode(t *testing.T) {
 	if state := replacement.getReplicaStatus().State; state != replication.StateQuarantined || len(c.getNode(1).getReplicaStatus().Learners) != 1 {
 		c.failf("the replacement has state=%s; expected a quarantined learner", state)
 	}
-	clear(c.cutLinks)
+	clear(c.partitionedLinks)
 	c.waitUntilHealthy()
 }
 
@@ -170,10 +170,9 @@ func TestCellGrowsToFiveAndShrinks(t *testing.T) {
 	c.requireSmoothChange()
 }
 
-// Version 1 cannot store a voter that is about to become a learner.
-func TestVotersLeaveAsLearnersFromVersion2(t *testing.T) {
+func TestVotersLeaveAsLearners(t *testing.T) {
 	t.Parallel()
-	for version, isExpected := range map[format.Version]bool{format.Version1: false, format.Version2: true} {
+	for _, version := range []format.Version{format.Version3, format.Version4} {
 		c := newCluster(t, 1, 1, 3, 3)
 		c.changeWorld(func(world *topology.World) { world.ClusterVersion = version })
 		c.moveShard(c.shards[0], 1)
@@ -189,8 +188,8 @@ func TestVotersLeaveAsLearnersFromVersion2(t *testing.T) {
 			}
 			return false
 		})
-		if hasDemoted != isExpected {
-			c.failf("in cluster version=%d, has_demoted=%v; expected %v", version, hasDemoted, isExpected)
+		if !hasDemoted {
+			c.failf("in cluster version=%d, the voters left without becoming learners", version)
 		}
 	}
 }
@@ -257,13 +256,13 @@ func TestLeaderReportsEveryChangeOfItsMembershipInAdvance(t *testing.T) {
 	}
 }
 
-func TestHandoverToSilentFollowerTimesOut(t *testing.T) {
+func TestLeadershipTransferToSilentFollowerTimesOut(t *testing.T) {
 	t.Parallel()
 	c := newSingleShardCluster(t, 3)
 	c.runFor(time.Second)
 	leader := c.getNode(1).process
 	c.getNode(2).cutPower()
 	leader.runCycle(leader.host.BeginDrain)
-	c.stepUntil("the handover begins", func() bool { return !leader.host.GetGroupStatus(c.shards[0]).IsServing })
+	c.stepUntil("the leadership transfer begins", func() bool { return !leader.host.GetGroupStatus(c.shards[0]).IsServing })
 	c.waitUntil("the other follower leads", func() bool { return c.findLeader(c.shards[0]) == c.getNode(3) })
 }

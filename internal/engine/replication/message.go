@@ -9,6 +9,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
 )
 
 // A frame is a frameHeader followed by messages, each led by its kind.
@@ -21,24 +22,22 @@ const (
 	readContextSizeBytes = 8
 )
 
+// No kind is reused: 3 and 4 are in protocol_version3.go, and 5 was that of cluster version 1.
 const (
-	kindRaft uint8 = iota
-	kindProbe
-	kindReport
-	kindSnapshotChunk
-	kindSnapshotAcknowledgement
-	kindDelayReport
-	// kindConditionReport replaces kindDelayReport from format.Version2.
-	kindConditionReport
-	// The history messages exist from format.Version2.
-	kindHistoryRequest
-	kindHistoryChunk
-	// Their partial forms exist from format.Version3.
-	kindPartialHistoryRequest
-	kindPartialHistoryChunk
-	// So do their forms for a historyVerification.
-	kindVerificationRequest
-	kindVerificationChunk
+	kindRaft                    uint8 = 0
+	kindProbe                   uint8 = 1
+	kindReport                  uint8 = 2
+	kindConditionReport         uint8 = 6
+	kindRangeRequest            uint8 = 7
+	kindRangeResponse           uint8 = 8
+	kindPartialRequest          uint8 = 9
+	kindPartialResponse         uint8 = 10
+	kindVerificationRequest     uint8 = 11
+	kindVerificationResponse    uint8 = 12
+	kindReplicaStatus           uint8 = 13
+	kindTransferRequest         uint8 = 14
+	kindTransferChunk           uint8 = 15
+	kindTransferAcknowledgement uint8 = 16
 )
 
 // frameHeader carries the session handshake (see peer) and the sender's condition.
@@ -87,52 +86,38 @@ func decodeFrame(frame []byte) (frameHeader, []message, error) {
 		kind, shard := decoder.ReadUint8(), topology.ShardID(decoder.ReadUvarint())
 		switch kind {
 		case kindRaft:
-			messages = append(messages, readRaftMessage(&decoder, shard))
+			messages = append(messages, decodeVersion3Status(readRaftMessage(&decoder, shard)))
 		case kindProbe:
 			messages = append(messages, readProbe(&decoder, shard))
 		case kindReport:
 			messages = append(messages, readReport(&decoder, shard))
-		case kindSnapshotChunk:
-			messages = append(messages, readSnapshotChunk(&decoder, shard))
-		case kindSnapshotAcknowledgement:
-			messages = append(messages, readSnapshotAcknowledgement(&decoder, shard))
-		case kindDelayReport, kindConditionReport:
-			messages = append(messages, readDelayReport(&decoder, kind == kindConditionReport))
-		case kindHistoryRequest, kindPartialHistoryRequest, kindVerificationRequest:
-			messages = append(messages, readHistoryRequest(&decoder, shard, kind))
-		case kindHistoryChunk, kindPartialHistoryChunk, kindVerificationChunk:
-			messages = append(messages, readHistoryChunk(&decoder, shard, kind))
+		case kindConditionReport:
+			messages = append(messages, readConditionReport(&decoder))
+		case kindReplicaStatus:
+			messages = append(messages, readReplicaStatus(&decoder, shard))
 		default:
-			decoder.Fail()
+			messages = append(messages, readStateMessage(&decoder, kind, shard))
 		}
 	}
 	return header, messages, decoder.Err()
 }
 
 func appendMessageHeader(buffer []byte, kind uint8, shard topology.ShardID) []byte {
-	return appendUvarints(append(buffer, kind), uint64(shard))
+	return wire.AppendUvarints(append(buffer, kind), uint64(shard))
 }
 
-// raftMessage is a message between two replicas. These uses go beyond Raft's:
-//
-//   - Index of MsgHeartbeat is the least index that every replica has.
-//   - RejectHint of MsgHeartbeat is the leader's commit index. Commit is capped
-//     at what the recipient has, so it does not reveal lag.
-//   - Reject of MsgHeartbeatResp means that the sender should not lead.
-//   - Index of MsgHeartbeatResp is the sender's applied index, from format.Version2.
-//   - RejectHint of MsgHeartbeatResp is nonzero if the sender may lack history.
-//   - LogTerm of MsgHeartbeatResp is nonzero if the sender's disk is nearly full, from format.Version3.
-//   - MsgForgetLeader means that the sender has stopped leading.
+// raftMessage is a message between two replicas. Beyond Raft's use, MsgForgetLeader means
+// that the sender has stopped leading. A heartbeat and its response travel in a replicaStatus.
 type raftMessage struct {
 	shard topology.ShardID
 	*raftpb.Message
 }
 
 func (m raftMessage) appendTo(buffer []byte) []byte {
-	buffer = appendUvarints(appendMessageHeader(buffer, kindRaft, m.shard), uint64(m.GetType()),
+	buffer = wire.AppendUvarints(appendMessageHeader(buffer, kindRaft, m.shard), uint64(m.GetType()),
 		m.GetFrom(), m.GetTo(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint())
 	buffer = wire.AppendBytes(wire.AppendBool(buffer, m.GetReject()), m.GetContext())
-	return appendEntries(buffer, m.GetEntries())
+	return replicastore.AppendEntries(buffer, m.GetEntries())
 }
 
 // decodedRaftMessage holds a message and the targets of its pointer fields in
@@ -144,18 +129,20 @@ type decodedRaftMessage struct {
 	isRejection bool
 }
 
+func (d *decodedRaftMessage) readNumbers(decoder *wire.Decoder, fields ...**uint64) {
+	for index, field := range fields {
+		d.numbers[index] = decoder.ReadUvarint()
+		*field = &d.numbers[index]
+	}
+}
+
 func readRaftMessage(decoder *wire.Decoder, shard topology.ShardID) raftMessage {
 	decoded := &decodedRaftMessage{messageType: raftpb.MessageType(decoder.ReadUvarint())}
 	message := &decoded.message
-	for index, field := range [...]**uint64{
-		&message.From, &message.To, &message.Term, &message.LogTerm, &message.Index, &message.Commit, &message.RejectHint,
-	} {
-		decoded.numbers[index] = decoder.ReadUvarint()
-		*field = &decoded.numbers[index]
-	}
+	decoded.readNumbers(decoder, &message.From, &message.To, &message.Term, &message.LogTerm, &message.Index, &message.Commit, &message.RejectHint)
 	decoded.isRejection = decoder.ReadBool()
 	message.Type, message.Reject, message.Context = &decoded.messageType, &decoded.isRejection, decoder.ReadBytes()
-	message.Entries = readEntries(decoder, message.GetIndex()+1)
+	message.Entries = replicastore.ReadEntries(decoder, message.GetIndex()+1)
 	if !isValidPeerMessage(message) {
 		decoder.Fail()
 	}
@@ -179,8 +166,16 @@ func isValidPeerMessage(message *raftpb.Message) bool {
 }
 
 func (m raftMessage) deliver(host *Host, from *peer) {
-	group := host.groupsByShard[m.shard]
-	if group != nil && replicaID(m.GetTo()) == group.replica && replicaID(m.GetFrom()).getNode() == from.node {
-		group.receive(m.Message)
+	if g := host.findRecipient(m.shard, m.Message, from); g != nil {
+		g.receive(m.Message)
 	}
+}
+
+// findRecipient returns the group that may see message, or nil.
+func (h *Host) findRecipient(shard topology.ShardID, message *raftpb.Message, from *peer) *group {
+	g := h.groupsByShard[shard]
+	if g == nil || replicaID(message.GetTo()) != g.replica || replicaID(message.GetFrom()).GetNode() != from.node || !g.quarantine.admitMessage(message) {
+		return nil
+	}
+	return g
 }

@@ -37,7 +37,7 @@ func TestOverrideOnOldDiskKeepsAcknowledgedEntries(t *testing.T) {
 	damaged.kill()
 	damaged.disk = oldDisk
 	damaged.start()
-	clear(c.cutLinks)
+	clear(c.partitionedLinks)
 	c.runFor(10 * time.Second)
 	// The cluster does not run on, because its comparison of the replicas would fail the test.
 	var failure error

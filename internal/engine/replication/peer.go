@@ -6,6 +6,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/health"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
 )
 
 const (
@@ -92,7 +93,7 @@ func (p *peer) send(outgoing message) {
 func (p *peer) sendLater(outgoing message) {
 	p.outgoing = append(p.outgoing, outgoing)
 	if raft, isRaft := outgoing.(raftMessage); isRaft {
-		p.outgoingDataBytes += sumDataBytes(raft.GetEntries())
+		p.outgoingDataBytes += replicastore.SumDataBytes(raft.GetEntries())
 	}
 }
 
@@ -112,8 +113,8 @@ func (h *Host) tickPeers() {
 		peer.isFrameDue = true
 	}
 	for _, group := range h.groups {
-		if current := group.data.configuration; current.isJoint() || len(current.learners) > 0 {
-			for _, node := range listNodes(current.listMembers()) {
+		if current := group.data.Configuration; current.IsJoint() || len(current.Learners) > 0 {
+			for _, node := range replicastore.ListNodes(current.ListMembers()) {
 				if node != h.config.Node {
 					h.getPeer(node).isFrameDue = true
 				}
@@ -217,6 +218,7 @@ func (h *Host) acceptHeader(from *peer, header frameHeader) bool {
 		for _, group := range h.groups {
 			group.onPeerRestart(from.node)
 		}
+		h.transfers.ForgetPeer(from.node)
 	}
 	if isEchoValid {
 		h.clock.AddSample(from.node, header.wall, maxAge)
@@ -233,4 +235,5 @@ func (h *Host) OnConnectionReset(node topology.NodeID) {
 	for _, group := range h.groups {
 		group.onPeerLoss(node)
 	}
+	h.repair.OnPeerLoss(node)
 }

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
 )
 
 // quarantine protects a group from a replica that restarted with an old copy
@@ -21,6 +22,7 @@ import (
 // The reports bound what the replica may have forgotten: votes by term, and
 // acknowledged entries by floor. internal/lab/recoverymodel checks these rules.
 type quarantine struct {
+	group    *group
 	isActive bool
 	// minProbedAt is the least probedAt of a report that counts: see repeatReports.
 	minProbedAt time.Duration
@@ -38,20 +40,20 @@ type quarantine struct {
 	hasCurrentLog bool
 }
 
-func (g *group) isBelowFloor() bool { return g.last.isBefore(g.quarantine.floor) }
+func (q *quarantine) isBelowFloor() bool { return q.group.log.last.IsBefore(q.floor) }
 
 // admitMessage reports whether Raft may see a message from a peer.
-func (g *group) admitMessage(message *raftpb.Message) bool {
-	if g.quarantine.isActive {
+func (q *quarantine) admitMessage(message *raftpb.Message) bool {
+	if q.isActive {
 		return false
 	}
 	switch message.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		candidateLast := position{term: message.GetLogTerm(), index: message.GetIndex()}
-		return !g.isEmpty() && !candidateLast.isBefore(g.quarantine.floor) &&
-			(message.GetType() == raftpb.MsgPreVote || message.GetTerm() > g.quarantine.term)
+		candidateLast := position{Term: message.GetLogTerm(), Index: message.GetIndex()}
+		return !q.group.isEmpty() && !candidateLast.IsBefore(q.floor) &&
+			(message.GetType() == raftpb.MsgPreVote || message.GetTerm() > q.term)
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		return g.admitLeader(replicaID(message.GetFrom()).getNode(), message.GetTerm())
+		return q.admitLeader(replicaID(message.GetFrom()).GetNode(), message.GetTerm())
 	default:
 		return true
 	}
@@ -60,11 +62,11 @@ func (g *group) admitMessage(message *raftpb.Message) bool {
 // admitLeader reports whether the replica may follow node in term. A leader
 // from before the restart must first pass checkAcknowledgements, also if the
 // quarantine ended without its report.
-func (g *group) admitLeader(node topology.NodeID, term uint64) bool {
-	if term > g.quarantine.term || g.reports[node] != nil {
-		return !g.quarantine.isActive
+func (q *quarantine) admitLeader(node topology.NodeID, term uint64) bool {
+	if term > q.term || q.group.reports.byNode[node] != nil {
+		return !q.isActive
 	}
-	g.probePeers()
+	q.group.reports.probePeers()
 	return false
 }
 
@@ -72,17 +74,18 @@ func (g *group) admitLeader(node topology.NodeID, term uint64) bool {
 // which this replica has acknowledged entries that it no longer has, the leader
 // would never send them again, and its heartbeats would commit whatever the old
 // disk holds at their indexes. A new term resets its progress.
-func (g *group) checkAcknowledgements(report *report) {
+func (q *quarantine) checkAcknowledgements(report *report) {
+	g := q.group
 	match := report.match
-	if !report.isLeader || g.isEmpty() || match.index <= g.commit ||
-		match.index <= g.last.index && (g.last.term == report.term || g.log.getTerm(match.index) == match.term) {
+	if !report.isLeader || g.isEmpty() || match.Index <= g.commit ||
+		match.Index <= g.log.last.Index && (g.log.last.Term == report.term || g.log.getTerm(match.Index) == match.Term) {
 		return
 	}
 	g.logger.Warn("the disk lacks entries that this replica acknowledged; forcing an election",
-		"acknowledged_index", match.index, "last_index", g.last.index)
-	g.quarantine.minimumTerm = max(g.quarantine.minimumTerm, report.term+1)
-	if !g.quarantine.isActive {
-		g.raiseTerm(g.quarantine.minimumTerm)
+		"acknowledged_index", match.Index, "last_index", g.log.last.Index)
+	q.minimumTerm = max(q.minimumTerm, report.term+1)
+	if !q.isActive {
+		g.raiseTerm(q.minimumTerm)
 	}
 }
 
@@ -90,32 +93,34 @@ func (g *group) checkAcknowledgements(report *report) {
 // has reported that it does not. It may have committed an entry with a forgotten
 // acknowledgement after the others reported. Its own log then sets no floor if it
 // has since become a learner, or has lost its unsynced copy.
-func (g *group) repeatReports() { g.quarantine.minProbedAt = g.lastProbedAt + 1 }
+func (q *quarantine) repeatReports() { q.minProbedAt = q.group.reports.lastProbedAt + 1 }
 
 // evaluateReports ends the quarantine, or lowers the floor: the entries that
 // set it may have been lost before they were durable anywhere.
-func (g *group) evaluateReports() {
-	if !g.quarantine.isActive && !g.isBelowFloor() || !g.hasHeardFromGroup() {
+func (q *quarantine) evaluateReports() {
+	g := q.group
+	if !q.isActive && !q.isBelowFloor() || !q.hasHeardFromGroup() {
 		return
 	}
-	if !slices.ContainsFunc(g.listRequiredNodes(), g.isReportOutdated) {
-		if g.quarantine.isActive {
-			g.endQuarantine()
-		} else if floor := g.getReportedFloor(); floor.isBefore(g.quarantine.floor) {
-			g.quarantine.floor = floor
+	if !slices.ContainsFunc(q.listRequiredNodes(), q.isReportOutdated) {
+		if q.isActive {
+			q.end()
+		} else if floor := g.reports.getReportedFloor(); floor.IsBefore(q.floor) {
+			q.floor = floor
 		}
-	} else if g.lastProbedAt < g.quarantine.minProbedAt {
-		g.nextProbeAt = 0
-		g.probePeers()
+	} else if g.reports.lastProbedAt < q.minProbedAt {
+		g.reports.nextProbeAt = 0
+		g.reports.probePeers()
 	}
 }
 
 // hasHeardFromGroup judges by the newest known configuration. The next one may
 // be committed too, but has no other voters: a voter joins as a learner.
-func (g *group) hasHeardFromGroup() bool {
-	newest := g.getNewestConfiguration()
-	return !g.hasUnappliedChange() && newest.isMember(g.replica) &&
-		!slices.ContainsFunc(g.listRequiredNodes(), g.isSilent) && g.isStateLossCredible(newest)
+func (q *quarantine) hasHeardFromGroup() bool {
+	g := q.group
+	newest := g.reports.getNewestConfiguration()
+	return !g.hasUnappliedChange() && newest.IsMember(g.replica) &&
+		!slices.ContainsFunc(q.listRequiredNodes(), g.reports.isSilent) && q.isStateLossCredible(newest)
 }
 
 // listRequiredNodes returns the nodes whose reports the replica needs. A learner
@@ -123,129 +128,93 @@ func (g *group) hasHeardFromGroup() bool {
 // configuration. Only a settled leader of the latest term rules out both. If this
 // replica is such a learner, nobody counts on it, and it must not wait for the
 // lost voter that it replaces: a quorum suffices to show which term is the latest.
-func (g *group) listRequiredNodes() []topology.NodeID {
-	newest := g.getNewestConfiguration()
+func (q *quarantine) listRequiredNodes() []topology.NodeID {
+	g := q.group
+	newest := g.reports.getNewestConfiguration()
 	hasReported := func(voter replicaID) bool {
-		report := g.reports[voter.getNode()]
+		report := g.reports.byNode[voter.GetNode()]
 		return report != nil && report.replica == voter
 	}
 	switch {
-	case !g.hasSettledLeader(newest):
-		return listNodes(newest.listMembers())
-	case !newest.isVoter(g.replica) && newest.hasQuorum(hasReported):
+	case !g.reports.hasSettledLeader(newest):
+		return replicastore.ListNodes(newest.ListMembers())
+	case !newest.IsVoter(g.replica) && newest.HasQuorum(hasReported):
 		return nil
 	default:
-		return listNodes(newest.voters, newest.outgoing)
+		return replicastore.ListNodes(newest.Voters, newest.Outgoing)
 	}
 }
 
-// hasSettledLeader reports whether the leader of the latest reported term has
-// reported that newest is settled.
-func (g *group) hasSettledLeader(newest configuration) bool {
-	latestTerm := g.getReportedTerm()
-	for _, report := range g.reports {
-		if report.isSettled && report.term == latestTerm && report.configuration.position == newest.position {
-			return true
-		}
-	}
-	return false
-}
-
-func (g *group) hasHeardFrom(node topology.NodeID) bool { return !g.isSilent(node) }
-
-func (g *group) isSilent(node topology.NodeID) bool {
-	return node != g.host.config.Node && g.reports[node] == nil
-}
-
-func (g *group) isReportOutdated(node topology.NodeID) bool {
-	report := g.reports[node]
-	return report != nil && report.probedAt < g.quarantine.minProbedAt
+func (q *quarantine) isReportOutdated(node topology.NodeID) bool {
+	report := q.group.reports.byNode[node]
+	return report != nil && report.probedAt < q.minProbedAt
 }
 
 // isStateLossCredible guards the rule that a voter that reports state_lost
 // counts as heard. The rule holds if that voter's disk is the group's one
 // fault. But the voter may instead have deleted its replica because the shard
 // has moved, in which case most nodes of the placement know.
-func (g *group) isStateLossCredible(newest configuration) bool {
-	for _, voter := range slices.Concat(newest.voters, newest.outgoing) {
-		report := g.reports[voter.getNode()]
-		if report != nil && report.replica != voter && (report.worldVersion > g.host.world.Version || !isMajority(g.placement, g.hasHeardFrom)) {
+func (q *quarantine) isStateLossCredible(newest configuration) bool {
+	g := q.group
+	for _, voter := range slices.Concat(newest.Voters, newest.Outgoing) {
+		report := g.reports.byNode[voter.GetNode()]
+		if report != nil && report.replica != voter && (report.worldVersion > g.host.world.Version || !replicastore.IsMajority(g.placement, g.reports.hasHeardFrom)) {
 			return false
 		}
 	}
 	return true
 }
 
-// getReportedFloor ignores a learner's log unless it leads: it may be the only
-// copy of an entry, and then no voter could ever reach the floor.
-func (g *group) getReportedFloor() position { return g.findFloor(func(*report) bool { return true }) }
-
-func (g *group) findFloor(isCounted func(*report) bool) position {
-	var floor position
-	newest := g.getNewestConfiguration()
-	for _, report := range g.reports {
-		if isCounted(report) && (report.isLeader || newest.isVoter(report.replica)) && floor.isBefore(report.last) {
-			floor = report.last
-		}
-	}
-	return floor
-}
-
-func (g *group) getReportedTerm() uint64 {
-	term := g.term
-	for _, report := range g.reports {
-		term = max(term, report.term)
-	}
-	return term
-}
-
-func (g *group) endQuarantine() {
-	state, hasLeader := &g.quarantine, false
-	state.isActive, state.term, state.floor = false, g.getReportedTerm(), g.getReportedFloor()
-	for _, report := range g.reports {
+func (q *quarantine) end() {
+	g := q.group
+	hasLeader := false
+	q.isActive, q.term, q.floor = false, g.reports.getReportedTerm(), g.reports.getReportedFloor()
+	for _, report := range g.reports.byNode {
 		hasLeader = hasLeader || report.isLeader
 	}
-	g.raiseTerm(max(state.term, state.minimumTerm))
-	g.lastLeaderTerm = g.term
+	g.raiseTerm(max(q.term, q.minimumTerm))
+	g.election.lastLeaderTerm = g.term
 	if hasLeader {
-		g.postponeCampaign()
+		g.election.postponeCampaign()
 	} else {
-		g.scheduleFirstCampaign(0)
+		g.election.scheduleFirstCampaign(0)
 	}
-	g.logger.Debug("left quarantine", "term", g.term, "floor_index", state.floor.index)
+	g.logger.Debug("left quarantine", "term", g.term, "floor_index", q.floor.Index)
 }
 
 // checkRecovery sets hasRecovered. An applied entry is committed and stored, and
 // one of the current term follows all that the replica may have forgotten. If the
 // replica replaces a lost one, the disk must also record that the replacement is
 // complete: until then every quorum needs a majority of the previous voters.
-func (g *group) checkRecovery() {
-	current := g.data.configuration
-	isJoining := !current.isVoter(g.replica) || current.isJoint() && !slices.Contains(current.outgoing, g.replica)
-	isStored := g.pendingResetCount == 0 && max(g.logUsage.commit, g.data.durableIndex) >= current.position.index
-	if g.leader != 0 && g.data.applied.term == g.term && !g.isBelowFloor() && !isJoining && isStored {
-		g.quarantine.hasRecovered = true
+func (q *quarantine) checkRecovery() {
+	g := q.group
+	current := g.data.Configuration
+	isJoining := !current.IsVoter(g.replica) || current.IsJoint() && !slices.Contains(current.Outgoing, g.replica)
+	isStored := g.logUsage.pendingResetCount == 0 && max(g.logUsage.commit, g.data.durableIndex) >= current.Position.Index
+	if g.leader != 0 && g.data.Applied.Term == g.term && !q.isBelowFloor() && !isJoining && isStored {
+		q.hasRecovered = true
 	}
 }
 
 // listAwaitedNodes returns the nodes whose absence keeps the replica from
 // voting or campaigning.
-func (g *group) listAwaitedNodes() []topology.NodeID {
-	newest := g.getNewestConfiguration()
-	if g.quarantine.isActive {
-		if silent := slices.DeleteFunc(g.listRequiredNodes(), g.hasHeardFrom); len(silent) > 0 {
+func (q *quarantine) listAwaitedNodes() []topology.NodeID {
+	g := q.group
+	newest := g.reports.getNewestConfiguration()
+	if q.isActive {
+		if silent := slices.DeleteFunc(q.listRequiredNodes(), g.reports.hasHeardFrom); len(silent) > 0 {
 			return silent
 		}
-		if g.hasHeardFromGroup() {
-			return slices.DeleteFunc(g.listRequiredNodes(), func(node topology.NodeID) bool { return !g.isReportOutdated(node) })
+		if q.hasHeardFromGroup() {
+			return slices.DeleteFunc(q.listRequiredNodes(), func(node topology.NodeID) bool { return !q.isReportOutdated(node) })
 		}
-		return slices.DeleteFunc(slices.Clone(g.placement), g.hasHeardFrom)
+		return slices.DeleteFunc(slices.Clone(g.placement), g.reports.hasHeardFrom)
 	}
-	if g.leader != 0 || !g.isBelowFloor() {
+	if g.leader != 0 || !q.isBelowFloor() {
 		return nil
 	}
-	return slices.DeleteFunc(listNodes(newest.voters, newest.outgoing), func(node topology.NodeID) bool {
-		return g.reports[node] == nil || g.reports[node].last.isBefore(g.quarantine.floor)
+	return slices.DeleteFunc(replicastore.ListNodes(newest.Voters, newest.Outgoing), func(node topology.NodeID) bool {
+		return g.reports.byNode[node] == nil || g.reports.byNode[node].last.IsBefore(q.floor)
 	})
 }
 
@@ -267,35 +236,36 @@ func (h *Host) OverrideQuarantine(shard topology.ShardID) error {
 		if err := g.checkForcedMembership(); err != nil {
 			return fmt.Errorf("a majority of the voters is lost, but %w", err)
 		}
-		g.stopAwaitingNodes("an operator has overridden the quarantine")
+		g.quarantine.stopAwaitingNodes("an operator has overridden the quarantine")
 		g.forceMembership()
 		return nil
 	}
 	switch {
-	case g.stopAwaitingNodes("an operator has overridden the quarantine") || g.leader != 0:
+	case g.quarantine.stopAwaitingNodes("an operator has overridden the quarantine") || g.leader != 0:
 		return nil
-	case g.isBelowFloor():
-		return fmt.Errorf("nodes %v answer and have a longer log; override their replicas, or stop them", g.listAwaitedNodes())
+	case g.quarantine.isBelowFloor():
+		return fmt.Errorf("nodes %v answer and have a longer log; override their replicas, or stop them", g.quarantine.listAwaitedNodes())
 	default:
 		return fmt.Errorf("the replica is not blocked, and has no leader; nodes %v do not answer it",
-			g.listUnreportedNodes(listNodes(g.getNewestConfiguration().listMembers())))
+			g.reports.listUnreportedNodes(replicastore.ListNodes(g.reports.getNewestConfiguration().ListMembers())))
 	}
 }
 
 // stopAwaitingNodes reports whether the replica was waiting for a silent node. The
 // logs of those that answer stay its floor, so an old disk loses nothing that they have.
-func (g *group) stopAwaitingNodes(logMessage string) bool {
-	awaited, wasActive := g.listAwaitedNodes(), g.quarantine.isActive
+func (q *quarantine) stopAwaitingNodes(logMessage string) bool {
+	g := q.group
+	awaited, wasActive := q.listAwaitedNodes(), q.isActive
 	if len(awaited) == 0 && !wasActive {
 		return false
 	}
 	if wasActive {
-		g.endQuarantine()
+		q.end()
 	}
-	floor := g.findFloor(func(report *report) bool { return g.host.now-report.probedAt <= reportLifetime })
-	isLowered := floor.isBefore(g.quarantine.floor)
+	floor := g.reports.findFloor(func(report *report) bool { return g.host.now-report.probedAt <= reportLifetime })
+	isLowered := floor.IsBefore(q.floor)
 	if isLowered {
-		g.quarantine.floor = floor
+		q.floor = floor
 	}
 	if wasActive || isLowered {
 		g.logger.Warn(logMessage, "awaited_nodes", awaited)

@@ -52,7 +52,7 @@ func TestDamagedDiskCannotElectLaggingReplica(t *testing.T) {
 			damaged.kill()
 			damaged.disk = damage(damaged.disk, oldDisk)
 			damaged.start()
-			clear(c.cutLinks)
+			clear(c.partitionedLinks)
 			c.requireNoLeaderFor(10 * time.Second)
 			leader.start()
 			c.waitUntilHealthy()
@@ -71,7 +71,7 @@ func TestFloorKeepsOldDiskFromVoting(t *testing.T) {
 	leader.kill()
 	damaged.kill()
 	damaged.disk = oldDisk
-	clear(c.cutLinks)
+	clear(c.partitionedLinks)
 	leader.stalledUntil = c.now + time.Minute // It answers probes, but cannot campaign.
 	leader.start()
 	damaged.start()
@@ -174,8 +174,8 @@ func TestPausedLeaderCannotCommitWithForgottenAcknowledgement(t *testing.T) {
 	leader, damaged, fifth := c.getNode(1), c.getNode(2), c.getNode(5)
 	oldDisk := damaged.disk.copySynced()
 	c.isolate(fifth)
-	c.cutBothWays(leader, c.getNode(3))
-	c.cutBothWays(leader, c.getNode(4))
+	c.partitionBothWays(leader, c.getNode(3))
+	c.partitionBothWays(leader, c.getNode(4))
 	c.runFor(3 * loadInterval)
 	leader.pausedUntil = c.now + 5*time.Second
 	c.isolate(leader)
@@ -183,16 +183,16 @@ func TestPausedLeaderCannotCommitWithForgottenAcknowledgement(t *testing.T) {
 	damaged.disk = oldDisk
 	damaged.start()
 	// The fifth node reports, but never learns of a later term.
-	delete(c.cutLinks, link{damaged.id, fifth.id})
-	delete(c.cutLinks, link{fifth.id, damaged.id})
+	delete(c.partitionedLinks, link{damaged.id, fifth.id})
+	delete(c.partitionedLinks, link{fifth.id, damaged.id})
 	c.stepUntil("the pause or the quarantine ends", func() bool {
 		return c.now >= leader.pausedUntil || damaged.getReplicaStatus().State != replication.StateQuarantined
 	})
 	c.isolate(fifth)
-	delete(c.cutLinks, link{leader.id, fifth.id})
-	delete(c.cutLinks, link{fifth.id, leader.id})
+	delete(c.partitionedLinks, link{leader.id, fifth.id})
+	delete(c.partitionedLinks, link{fifth.id, leader.id})
 	c.runFor(6 * time.Second)
-	clear(c.cutLinks)
+	clear(c.partitionedLinks)
 	c.waitUntilHealthy()
 }
 

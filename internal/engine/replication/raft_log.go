@@ -7,6 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
 )
 
 // recoveryLogBytes replaces Tuning.RetainedLogBytes for a follower that is
@@ -18,27 +20,50 @@ const recoveryLogBytes = 1 << 30
 type raftLog struct {
 	*raft.MemoryStorage
 	group *group
+	// last follows Raft as of the last Ready, but includes the leader's own proposals at once.
+	last position
+	// lastChangeIndex is at least the index of the last membership change in the log.
+	lastChangeIndex uint64
+	// replicatedIndex is an index that every replica has, according to a leader.
+	replicatedIndex uint64
 }
 
 // InitialState implements raft.Storage.
-func (l raftLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+func (l *raftLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	state := &l.group.durableState
 	hardState := &raftpb.HardState{Term: new(state.term), Vote: new(uint64(state.vote)), Commit: new(state.commit)}
-	return hardState, l.group.data.configuration.toRaft(), nil
+	return hardState, l.group.data.Configuration.ToRaft(), nil
 }
 
 // Snapshot implements raft.Storage. It only makes Raft emit MsgSnap; the
-// snapshotSender that this starts picks the checkpoint to send.
-func (l raftLog) Snapshot() (*raftpb.Snapshot, error) { return l.group.data.checkpoint.toRaft(), nil }
+// catchUp that this starts picks the checkpoint to send.
+func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) { return l.group.data.checkpoint.ToRaft(), nil }
 
 // reset empties the log, so that it continues after start.
 func (l *raftLog) reset(start position) {
-	l.MemoryStorage = raft.NewMemoryStorage()
-	mustSucceed(l.ApplySnapshot(checkpointMetadata{applied: start}.toRaft()))
+	l.MemoryStorage, l.last, l.lastChangeIndex = raft.NewMemoryStorage(), start, 0
+	mustSucceed(l.ApplySnapshot(replicastore.Metadata{Applied: start}.ToRaft()))
+}
+
+func (l *raftLog) appendEntries(entries []*raftpb.Entry) {
+	mustSucceed(l.Append(entries))
+	for _, entry := range entries {
+		l.last = replicastore.GetPosition(entry)
+		if entry.GetType() == raftpb.EntryConfChangeV2 {
+			l.lastChangeIndex = entry.GetIndex()
+		}
+	}
+	l.lastChangeIndex = min(l.lastChangeIndex, l.last.Index)
+}
+
+func (l *raftLog) getFirstIndex() uint64 {
+	index, err := l.FirstIndex()
+	mustSucceed(err)
+	return index
 }
 
 // getTerm returns the term of the entry at index, or zero if it is not held.
-func (l raftLog) getTerm(index uint64) uint64 {
+func (l *raftLog) getTerm(index uint64) uint64 {
 	term, err := l.Term(index)
 	if err != nil {
 		return 0
@@ -46,41 +71,42 @@ func (l raftLog) getTerm(index uint64) uint64 {
 	return term
 }
 
-// truncateLog drops the entries that are checkpointed and that every replica
-// has, and beyond the retention limit also those that a replica still lacks.
-// From format.Version2 the latter go once a checkpoint has archived them.
-func (g *group) truncateLog() {
-	firstIndex, err := g.log.FirstIndex()
-	mustSucceed(err)
+// truncate drops the entries that are checkpointed and that every replica has, and those that
+// a replica still lacks once a checkpoint has archived them. If the archive has had no space
+// for them, the retention limit decides.
+func (l *raftLog) truncate() {
+	g := l.group
+	firstIndex := l.getFirstIndex()
 	if g.data.durableIndex < firstIndex {
 		return
 	}
-	droppedIndex := g.findDroppableIndex(max(g.replicatedIndex, firstIndex-1), g.host.config.Tuning.RetainedLogBytes)
-	if archive := g.data.archive; archive.sizeBytes > 0 {
-		droppedIndex = min(g.data.durableIndex, max(g.replicatedIndex, archive.lastIndex))
-	} else if g.host.hasVersion2() {
-		droppedIndex = min(droppedIndex, max(g.replicatedIndex, archive.lastIndex))
+	droppedIndex := l.findDroppableIndex(max(l.replicatedIndex, firstIndex-1), g.host.config.Tuning.RetainedLogBytes)
+	if archive := g.data.archive; archive.SizeBytes > 0 {
+		droppedIndex = min(g.data.durableIndex, max(l.replicatedIndex, archive.LastIndex))
+	} else {
+		droppedIndex = min(droppedIndex, max(l.replicatedIndex, archive.LastIndex))
 	}
 	if g.leadership != nil {
 		for _, follower := range g.leadership.followers {
-			if follower.snapshotIndex != 0 {
-				droppedIndex = min(droppedIndex, g.findDroppableIndex(max(follower.snapshotIndex, follower.match, firstIndex-1), recoveryLogBytes))
+			if follower.catchUp.snapshotIndex != 0 {
+				droppedIndex = min(droppedIndex, l.findDroppableIndex(max(follower.catchUp.snapshotIndex, follower.match, firstIndex-1), recoveryLogBytes))
 			}
 		}
 	}
 	if droppedIndex >= firstIndex {
-		mustSucceed(g.log.Compact(droppedIndex))
+		mustSucceed(l.Compact(droppedIndex))
 	}
 }
 
 // findDroppableIndex returns the last checkpointed entry that can go if those after
 // index are kept, up to about limitBytes. It reads only the entries after index,
 // because Raft computes the size of each, which takes milliseconds for a whole log.
-func (g *group) findDroppableIndex(index uint64, limitBytes int) uint64 {
+func (l *raftLog) findDroppableIndex(index uint64, limitBytes int) uint64 {
+	g := l.group
 	if index >= g.data.durableIndex {
 		return g.data.durableIndex
 	}
-	entries, err := g.log.Entries(index+1, g.data.durableIndex+1, math.MaxUint64)
+	entries, err := l.Entries(index+1, g.data.durableIndex+1, math.MaxUint64)
 	mustSucceed(err)
 	count := len(entries)
 	for ; count > 0 && limitBytes > 0; count-- {

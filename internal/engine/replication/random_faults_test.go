@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 )
 
@@ -61,12 +60,15 @@ func runRandomFaults(t *testing.T, seed uint64, options ...func(*cluster)) *clus
 	c.disorderRate = []float64{0, 0.01, 0.1}[c.random.IntN(3)]
 	c.networkLatency, c.diskLatency = 1+c.drawDuration(20*time.Millisecond), 1+c.drawDuration(20*time.Millisecond)
 	meanGap := 50*time.Millisecond + c.drawDuration(time.Second)
+	if seed%6 == 0 {
+		c.schedule(c.drawDuration(20*time.Second), c.finalizeUpgrade)
+	}
 	for end := c.now + 20*time.Second; c.now < end; c.runFor(c.drawDuration(2 * meanGap)) {
 		c.checkRows()
 		injector.injectFault()
 	}
 	c.disorderRate = 0
-	clear(c.cutLinks)
+	clear(c.partitionedLinks)
 	for _, n := range c.nodes {
 		n.clockOffset = 0
 	}
@@ -89,7 +91,7 @@ func (f *faultInjector) injectFault() {
 		inject func(*node, time.Duration)
 	}{
 		{"kill", f.killNode}, {"power loss", f.cutAllPower}, {"pause", f.pauseNode}, {"disk stall", f.stallDisk},
-		{"disk damage", f.damageDisk}, {"disk damage", f.damageDisk}, {"partition", f.cutLinksOf}, {"partition", f.cutLinksOf},
+		{"disk damage", f.damageDisk}, {"disk damage", f.damageDisk}, {"partition", f.partitionLinksOf}, {"partition", f.partitionLinksOf},
 		{"clock step", f.stepClock}, {"drain", f.drainNode}, {"move", f.moveRandomShard},
 	}
 	fault := faults[f.random.IntN(len(faults))]
@@ -132,15 +134,13 @@ func (f *faultInjector) damageDisk(target *node, duration time.Duration) {
 	}
 	switch f.random.IntN(8) {
 	case 2, 3:
-		if f.world.GetClusterVersion() >= format.Version2 {
-			shard := f.shards[f.random.IntN(len(f.shards))]
-			drawKey := func() []byte {
-				index := f.random.Uint64N(f.histories[shard].lastIndex)
-				return append(formatUnitPrefix(index), byte(index%rowsPerUnit))
-			}
-			bounds := slices.SortedFunc(slices.Values([][]byte{drawKey(), drawKey()}), bytes.Compare)
-			target.loseKeys(shard, kv.Range{Lower: bounds[0], Upper: append(bounds[1], 0)})
+		shard := f.shards[f.random.IntN(len(f.shards))]
+		drawKey := func() []byte {
+			index := f.random.Uint64N(f.histories[shard].lastIndex)
+			return append(formatUnitPrefix(index), byte(index%rowsPerUnit))
 		}
+		bounds := slices.SortedFunc(slices.Values([][]byte{drawKey(), drawKey()}), bytes.Compare)
+		target.loseKeys(shard, kv.Range{Lower: bounds[0], Upper: append(bounds[1], 0)})
 	case 0:
 		target.disk.store = replacement.store
 	case 1:
@@ -150,13 +150,13 @@ func (f *faultInjector) damageDisk(target *node, duration time.Duration) {
 	}
 }
 
-func (f *faultInjector) cutLinksOf(target *node, duration time.Duration) {
+func (f *faultInjector) partitionLinksOf(target *node, duration time.Duration) {
 	probability := []float64{0.5, 1}[f.random.IntN(2)]
 	for _, other := range f.nodes {
 		for _, cut := range []link{{target.id, other.id}, {other.id, target.id}} {
 			if f.random.Float64() < probability {
-				f.cutLinks[cut] = true
-				f.schedule(duration, func() { delete(f.cutLinks, cut) })
+				f.partitionedLinks[cut] = true
+				f.schedule(duration, func() { delete(f.partitionedLinks, cut) })
 			}
 		}
 	}

@@ -12,6 +12,8 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/catchup"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
 	"github.com/sulvane/sunreach/internal/platform/storage"
 	"github.com/sulvane/sunreach/internal/platform/storage/wal"
 )
@@ -63,7 +65,7 @@ func replayLog(batches []wal.Batch) (map[topology.ShardID]*recoveredLog, error) 
 // recoverGroups creates a group for each replica whose log and checkpoint fit
 // together, and deletes everything else from the store.
 func (h *Host) recoverGroups() error {
-	if err := claimStore(h.config.Store, h.config.Node, h.world); err != nil {
+	if err := replicastore.ClaimStore(h.config.Store, h.config.Node, h.world); err != nil {
 		return err
 	}
 	batches := h.config.Log.TakeRecovered()
@@ -110,62 +112,61 @@ func (h *Host) recoverGroup(log *recoveredLog, lost kv.Ranges) error {
 		return nil
 	}
 	data := h.newReplicaData(state.shard, state.generation)
-	metadata, err := loadCheckpointMetadata(data.reader)
+	metadata, err := replicastore.LoadMetadata(data.reader)
 	if errors.Is(err, ErrNoReplica) {
 		return nil
 	} else if err != nil {
 		return err
 	}
 	data.setStoredCheckpoint(metadata)
-	if isRepairable, err := h.markLostRanges(data, lost); err != nil {
+	if isRepairable, err := h.repair.MarkLostRanges(data.reader, metadata.Applied, lost); err != nil {
 		return err
 	} else if !isRepairable {
 		h.logger.Error("discarding a replica that has lost part of its live state", "shard", state.shard.String())
 		return nil
 	}
-	if data.archive, err = loadLogArchive(data.reader); err != nil {
+	if data.archive, err = catchup.LoadArchive(data.reader); err != nil {
 		return err
 	}
-	missing, err := loadMissingHistory(data.reader)
-	if err != nil {
+	if data.initialMissing, err = replicastore.LoadMissingHistory(data.reader); err != nil {
 		return err
 	}
-	data.setMissingHistory(missing)
 
 	// The log continues from start, which is the checkpoint or an earlier entry.
-	start, mustResetLog := metadata.applied, false
-	if len(entries) > 0 && entries[0].GetIndex() <= start.index {
-		if offset := start.index - entries[0].GetIndex(); offset < uint64(len(entries)) && getPosition(entries[offset]) == start {
-			start, entries = getPosition(entries[0]), entries[1:]
+	start, mustResetLog := metadata.Applied, false
+	if len(entries) > 0 && entries[0].GetIndex() <= start.Index {
+		if offset := start.Index - entries[0].GetIndex(); offset < uint64(len(entries)) && replicastore.GetPosition(entries[offset]) == start {
+			start, entries = replicastore.GetPosition(entries[0]), entries[1:]
 		} else {
 			entries, mustResetLog = nil, true // The log is older than the store.
 		}
 	}
-	if len(entries) > 0 && entries[0].GetIndex() != start.index+1 || state.commit > start.index+uint64(len(entries)) {
+	if len(entries) > 0 && entries[0].GetIndex() != start.Index+1 || state.commit > start.Index+uint64(len(entries)) {
 		h.logger.Error("discarding a replica whose store is older than its log",
-			"shard", state.shard.String(), "checkpoint_index", metadata.applied.index, "commit_index", state.commit)
+			"shard", state.shard.String(), "checkpoint_index", metadata.Applied.Index, "commit_index", state.commit)
 		return nil
 	}
-	state.commit = max(state.commit, metadata.applied.index)
-	if state.term < metadata.applied.term {
-		state.term, state.vote = metadata.applied.term, 0
+	state.commit = max(state.commit, metadata.Applied.Index)
+	if state.term < metadata.Applied.Term {
+		state.term, state.vote = metadata.Applied.Term, 0
 	}
 	group := newGroup(h, state, data, start, entries)
-	group.logUsage, group.mustResetLog = log.usage, mustResetLog
-	group.quarantine.isActive, group.quarantine.hasCurrentLog = true, !mustResetLog && group.isLogCurrent()
+	group.logUsage = log.usage
+	group.logUsage.mustReset = mustResetLog
+	group.quarantine.isActive, group.quarantine.hasCurrentLog = true, !mustResetLog && group.quarantine.isLogCurrent()
 	h.addGroup(group)
 	return nil
 }
 
 func (h *Host) deleteUnusedGenerations(deleteKeys func(store storage.Store, lower, upper []byte) error) error {
-	lower := kv.GetPrefixEnd(identityPrefix)
+	lower := kv.GetPrefixEnd(replicastore.OwnerKey)
 	for _, group := range h.groups {
-		if err := deleteKeys(h.config.Store, lower, group.data.reader.prefix); err != nil {
+		if err := deleteKeys(h.config.Store, lower, group.data.reader.Prefix); err != nil {
 			return err
 		}
-		lower = kv.GetPrefixEnd(group.data.reader.prefix)
+		lower = kv.GetPrefixEnd(group.data.reader.Prefix)
 	}
-	return deleteKeys(h.config.Store, lower, getPrefix(math.MaxUint16, math.MaxUint16))
+	return deleteKeys(h.config.Store, lower, replicastore.GetPrefix(math.MaxUint16, math.MaxUint16))
 }
 
 // exciseRange frees a discarded replica's disk space before its replacement needs it.

@@ -26,14 +26,15 @@ func (h *Host) SummarizeRun() RunSummary {
 }
 
 // isLogCurrent must be called before the Host's first log write.
-func (g *group) isLogCurrent() bool {
+func (q *quarantine) isLogCurrent() bool {
+	g := q.group
 	previous := g.host.config.PreviousRun
 	return previous.logEnd == g.host.config.Log.GetEnd() && previous.recoveredReplicas[g.shard] == g.replica
 }
 
 // trustCurrentLog does what an operator's override does, once the peers have had time to report.
-func (g *group) trustCurrentLog() {
-	if g.quarantine.hasCurrentLog && !g.quarantine.hasRecovered && g.host.now-g.leaderContactAt >= leaderTimeout {
-		g.stopAwaitingNodes("the log is unchanged since this process closed it; not waiting for all peers")
+func (q *quarantine) trustCurrentLog() {
+	if q.hasCurrentLog && !q.hasRecovered && q.group.host.now-q.group.election.leaderContactAt >= leaderTimeout {
+		q.stopAwaitingNodes("the log is unchanged since this process closed it; not waiting for all peers")
 	}
 }

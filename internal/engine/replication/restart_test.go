@@ -10,6 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/catchup"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
 )
 
 func (n *scriptedNode) getStatus() ReplicaStatus { return n.host.GetStatus().Replicas[0] }
@@ -24,32 +26,35 @@ func (n *scriptedNode) requireVote(isExpected bool, situation string) {
 
 // Node 5 may be a candidate that holds a vote which the replica has forgotten.
 func TestNoVoteWhileOneVoterIsSilent(t *testing.T) {
+	t.Parallel()
 	n := newQuarantinedNode(t, 5)
-	answer := report{term: 1, last: position{1, 1}}
+	answer := report{term: 1, last: position{Term: 1, Index: 1}}
 	n.answerProbesFor(time.Minute, answer, 2, 3, 4)
 	n.requireVote(false, "after three of four reports")
 	n.answerProbesFor(time.Second, answer, 2, 3, 4, 5)
 	n.requireVote(true, "after all reports")
 }
 
-var configurationWithLearner = configuration{position: position{1, 2}, voters: []replicaID{1, 2, 3}, learners: []replicaID{4}}
+var configurationWithLearner = configuration{Position: position{Term: 1, Index: 2}, Voters: []replicaID{1, 2, 3}, Learners: []replicaID{4}}
 
 // Only the old disk may have known that the learner's promotion is committed.
 func TestNoVoteWhileLearnerIsSilent(t *testing.T) {
+	t.Parallel()
 	n := newQuarantinedNode(t, 3)
-	answer := report{term: 1, last: position{1, 1}, configuration: configurationWithLearner}
+	answer := report{term: 1, last: position{Term: 1, Index: 1}, configuration: configurationWithLearner}
 	n.answerProbesFor(10*time.Second, answer, 2, 3)
 	n.requireVote(false, "without the learner's report")
 	if status := n.getStatus(); !status.IsBlocked || !slices.Equal(status.WaitingFor, []topology.NodeID{4}) {
 		t.Errorf("the status is %+v; expected it to be blocked by node=4", status)
 	}
 	// A learner never campaigns, so its log must not be a condition for voting.
-	n.answerProbesFor(time.Second, report{term: 1, last: position{1, 9}}, 4)
+	n.answerProbesFor(time.Second, report{term: 1, last: position{Term: 1, Index: 9}}, 4)
 	n.answerProbesFor(time.Second, answer, 2, 3)
 	n.requireVote(true, "after the learner's report")
 }
 
 func TestSettledLeaderOfLatestTermAnswersForLearner(t *testing.T) {
+	t.Parallel()
 	for followerTerm, isReleased := range map[uint64]bool{2: true, 3: false} {
 		n := newQuarantinedNode(t, 3)
 		for range 3 {
@@ -65,8 +70,9 @@ func TestSettledLeaderOfLatestTermAnswersForLearner(t *testing.T) {
 // Node 2 reports. Then it stores index 2, and leader 5 commits that with a
 // forgotten acknowledgement. The next report of node 5 does not show that entry.
 func TestReportsFromBeforeLeaderRestartedAreRepeated(t *testing.T) {
-	short, long := report{term: 1, last: position{1, 1}}, report{term: 1, last: position{1, 2}}
-	leader := report{term: 1, last: position{1, 2}, isLeader: true}
+	t.Parallel()
+	short, long := report{term: 1, last: position{Term: 1, Index: 1}}, report{term: 1, last: position{Term: 1, Index: 2}}
+	leader := report{term: 1, last: position{Term: 1, Index: 2}, isLeader: true}
 	for name, earlierReports := range map[string][]report{"first report": nil, "after a report as leader": {leader}} {
 		t.Run(name, func(t *testing.T) {
 			n := newQuarantinedNode(t, 5)
@@ -89,6 +95,7 @@ func TestReportsFromBeforeLeaderRestartedAreRepeated(t *testing.T) {
 }
 
 func TestReadinessNeedsCommittedEntryOfLeadersTerm(t *testing.T) {
+	t.Parallel()
 	n := newScriptedNode(t, 1)
 	appended, heartbeat := newMessageFromNode2(raftpb.MsgApp, 2), newMessageFromNode2(raftpb.MsgHeartbeat, 2)
 	appended.Entries, appended.Commit = []*raftpb.Entry{{Term: new(uint64(2))}}, new(uint64(2))
@@ -118,8 +125,9 @@ func (n *scriptedNode) answerAsGroup(answers map[topology.NodeID]report) {
 }
 
 func TestOnlyLearnerIsReleasedByQuorumWithSettledLeader(t *testing.T) {
-	asVoter := configuration{position: position{1, 2}, voters: []replicaID{1, 2, 3, 4, 5}}
-	asLearner := configuration{position: position{1, 2}, voters: []replicaID{2, 3, 4}, learners: []replicaID{1}}
+	t.Parallel()
+	asVoter := configuration{Position: position{Term: 1, Index: 2}, Voters: []replicaID{1, 2, 3, 4, 5}}
+	asLearner := configuration{Position: position{Term: 1, Index: 2}, Voters: []replicaID{2, 3, 4}, Learners: []replicaID{1}}
 	for _, test := range []struct {
 		name          string
 		configuration configuration
@@ -129,7 +137,7 @@ func TestOnlyLearnerIsReleasedByQuorumWithSettledLeader(t *testing.T) {
 		{"voter", asVoter, map[topology.NodeID]replicaID{3: 3, 4: 4}, false},
 		{"learner", asLearner, map[topology.NodeID]replicaID{3: 3}, true},
 		{"learner without a quorum", asLearner, nil, false},
-		{"learner whose quorum includes a lost replica", asLearner, map[topology.NodeID]replicaID{3: newReplicaID(3, 1)}, false},
+		{"learner whose quorum includes a lost replica", asLearner, map[topology.NodeID]replicaID{3: replicastore.NewReplicaID(3, 1)}, false},
 	} {
 		n := newQuarantinedNode(t, 3)
 		answers := map[topology.NodeID]report{2: {term: 2, configuration: test.configuration, isLeader: true, isSettled: true}}
@@ -144,9 +152,10 @@ func TestOnlyLearnerIsReleasedByQuorumWithSettledLeader(t *testing.T) {
 
 // A peer with a later topology may have deleted its replica because the shard has moved.
 func TestLostReplicaCountsOnlyUnderKnownTopology(t *testing.T) {
+	t.Parallel()
 	for worldVersion, isReleased := range map[uint64]bool{0: true, 1: false} {
 		n := newQuarantinedNode(t, 3)
-		n.answerAsGroup(map[topology.NodeID]report{2: {term: 1}, 3: {replica: newReplicaID(3, 1), worldVersion: worldVersion}})
+		n.answerAsGroup(map[topology.NodeID]report{2: {term: 1}, 3: {replica: replicastore.NewReplicaID(3, 1), worldVersion: worldVersion}})
 		if state := n.getStatus().State; (state != StateQuarantined) != isReleased {
 			t.Errorf("after a lost replica's report with world_version=%d, state=%s", worldVersion, state)
 		}
@@ -155,7 +164,8 @@ func TestLostReplicaCountsOnlyUnderKnownTopology(t *testing.T) {
 
 // The log has index 2 of term 2, and the leader of term 3 reports what it counts on.
 func TestElectionIsForcedOnlyForForgottenEntries(t *testing.T) {
-	for match, expectedTerm := range map[position]uint64{{1, 1}: 3, {2, 2}: 3, {3, 2}: 4, {3, 3}: 4} {
+	t.Parallel()
+	for match, expectedTerm := range map[position]uint64{{Term: 1, Index: 1}: 3, {Term: 2, Index: 2}: 3, {Term: 3, Index: 2}: 4, {Term: 3, Index: 3}: 4} {
 		n := newScriptedNode(t, 1)
 		n.receiveAppend(2)
 		n.finishTasks()
@@ -176,30 +186,37 @@ func (n *scriptedNode) receiveChange(commitIndex uint64) {
 }
 
 func TestNoReportWhileCommittedChangeIsUnapplied(t *testing.T) {
+	t.Parallel()
 	n := newScriptedNode(t, 1)
 	n.receiveChange(2)
 	n.deliver(3, 3, 0, &probe{sender: 3})
 	n.finishTasks()
 	n.deliver(3, 3, 0, &probe{sender: 3})
-	if len(n.reports) != 1 || !n.reports[0].configuration.isMember(4) {
+	if len(n.reports) != 1 || !n.reports[0].configuration.IsMember(4) {
 		t.Errorf("two probes got %d reports; expected one, after the change was applied", len(n.reports))
 	}
 }
 
+func (n *scriptedNode) deliverSnapshotChunk(address catchup.Address, transferID, sequence uint64) {
+	chunk := &catchup.Chunk{Address: address, TransferID: transferID, Sequence: sequence, Payload: replicastore.Metadata{}.AppendTo(nil)}
+	n.deliver(address.From.GetNode(), uint64(address.From), 0, stateMessage{0, chunk})
+}
+
 func TestSnapshotIsStoredOnlyFromAdmittedLeader(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name     string
 		node     *scriptedNode
-		chunk    snapshotChunk
+		address  catchup.Address
 		isStored bool
 	}{
-		{"current leader", newScriptedNode(t, 2), snapshotChunk{from: 2, to: 1, term: 2}, true},
-		{"earlier term", newScriptedNode(t, 2), snapshotChunk{from: 2, to: 1, term: 1}, false},
-		{"other replica", newScriptedNode(t, 2), snapshotChunk{from: 2, to: newReplicaID(1, 1), term: 2}, false},
-		{"leader that has not reported", newScriptedNode(t, 2), snapshotChunk{from: 4, to: 1, term: 2}, false},
-		{"quarantine", newQuarantinedNode(t, 3), snapshotChunk{from: 2, to: 1, term: 2}, false},
+		{"current leader", newScriptedNode(t, 2), catchup.Address{From: 2, To: 1, Term: 2}, true},
+		{"earlier term", newScriptedNode(t, 2), catchup.Address{From: 2, To: 1, Term: 1}, false},
+		{"other replica", newScriptedNode(t, 2), catchup.Address{From: 2, To: replicastore.NewReplicaID(1, 1), Term: 2}, false},
+		{"leader that has not reported", newScriptedNode(t, 2), catchup.Address{From: 4, To: 1, Term: 2}, false},
+		{"quarantine", newQuarantinedNode(t, 3), catchup.Address{From: 2, To: 1, Term: 2}, false},
 	} {
-		test.node.deliver(test.chunk.from.getNode(), uint64(test.chunk.from), 0, &test.chunk)
+		test.node.deliverSnapshotChunk(test.address, 1, 0)
 		if isStored := len(test.node.tasks) > 0; isStored != test.isStored {
 			t.Errorf("%s: is_stored=%v; expected %v", test.name, isStored, test.isStored)
 		}
@@ -208,6 +225,7 @@ func TestSnapshotIsStoredOnlyFromAdmittedLeader(t *testing.T) {
 
 // A commit index alone is not synced, so a restart would return to the previous configuration.
 func TestReadinessNeedsStoredCommitOfConfiguration(t *testing.T) {
+	t.Parallel()
 	n := newScriptedNode(t, 1)
 	n.receiveChange(1)
 	n.finishTasks()
@@ -225,12 +243,12 @@ func TestReadinessNeedsStoredCommitOfConfiguration(t *testing.T) {
 
 // Another transfer may be of another checkpoint, so their records must not mix.
 func TestChunkOfEarlierTransferIsIgnored(t *testing.T) {
+	t.Parallel()
 	n := newScriptedNode(t, 2)
-	n.deliver(2, 2, 0, &snapshotChunk{from: 2, to: 1, term: 3, transferID: 2})
+	n.deliverSnapshotChunk(catchup.Address{From: 2, To: 1, Term: 3}, 2, 0)
 	n.finishTasks()
-	for _, earlier := range []snapshotChunk{{term: 3, transferID: 1}, {term: 2, transferID: 2}} {
-		earlier.from, earlier.to, earlier.sequence = 2, 1, 1
-		if n.deliver(2, 2, 0, &earlier); len(n.tasks) > 0 {
+	for _, earlier := range []struct{ term, transferID uint64 }{{term: 3, transferID: 1}, {term: 2, transferID: 2}} {
+		if n.deliverSnapshotChunk(catchup.Address{From: 2, To: 1, Term: earlier.term}, earlier.transferID, 1); len(n.tasks) > 0 {
 			t.Fatalf("a chunk of term=%d transfer_id=%d is being stored", earlier.term, earlier.transferID)
 		}
 	}
@@ -238,8 +256,9 @@ func TestChunkOfEarlierTransferIsIgnored(t *testing.T) {
 
 // Frames can be reordered, and the earlier report may lack an entry that has since been committed.
 func TestDelayedReportDoesNotLowerFloor(t *testing.T) {
+	t.Parallel()
 	n := newQuarantinedNode(t, 3)
-	short, long := report{term: 1, last: position{1, 1}}, report{term: 1, last: position{1, 2}}
+	short, long := report{term: 1, last: position{Term: 1, Index: 1}}, report{term: 1, last: position{Term: 1, Index: 2}}
 	n.answerAsGroup(map[topology.NodeID]report{2: long, 3: short})
 	n.answerProbesFor(time.Second, short, 3)
 	delayed := *n.probes[2]

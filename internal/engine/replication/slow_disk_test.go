@@ -29,7 +29,7 @@ func TestEquallySlowDisksChangeNoLeader(t *testing.T) {
 	}
 }
 
-func TestEquallyStalledWritesCauseNoHandover(t *testing.T) {
+func TestEquallyStalledWritesCauseNoLeadershipTransfer(t *testing.T) {
 	t.Parallel()
 	c := newBalancedCluster(t, 0)
 	expectedCount := c.countElections()
@@ -41,7 +41,7 @@ func TestEquallyStalledWritesCauseNoHandover(t *testing.T) {
 	}
 }
 
-func TestSlowDisksHandOverToTheFastOnesOnce(t *testing.T) {
+func TestSlowDisksTransferLeadershipToTheFastOnesOnce(t *testing.T) {
 	t.Parallel()
 	for slowCount := 1; slowCount <= 2; slowCount++ {
 		c := newBalancedCluster(t, 1)
@@ -84,7 +84,7 @@ func runWithImpairedDisks(t *testing.T, body func(t *testing.T, impairDisk func(
 	}
 }
 
-func TestLeaderWithStalledDiskHandsOverToImpairedDisks(t *testing.T) {
+func TestLeaderWithStalledDiskTransfersLeadershipToImpairedDisks(t *testing.T) {
 	t.Parallel()
 	runWithImpairedDisks(t, func(t *testing.T, impairDisk func(*node)) {
 		c := newBalancedCluster(t, 1)
@@ -113,7 +113,7 @@ func TestShardMovesBetweenCellsWithImpairedDisks(t *testing.T) {
 	})
 }
 
-func TestUnfitLeaderHandsOverToEquallySlowDisks(t *testing.T) {
+func TestIneligibleLeaderTransfersLeadershipToEquallySlowDisks(t *testing.T) {
 	t.Parallel()
 	for name, inject := range map[string]func(*node){
 		"drain":       func(n *node) { n.process.runCycle(n.process.host.BeginDrain) },
@@ -130,7 +130,7 @@ func TestUnfitLeaderHandsOverToEquallySlowDisks(t *testing.T) {
 				leader := c.findLeader(c.shards[0])
 				inject(leader)
 				if c.runFor(3 * time.Second); leader.countLeaderships() != 0 {
-					c.failf("node=%d still leads; expected a handover", leader.id)
+					c.failf("node=%d still leads; expected a leadership transfer", leader.id)
 				}
 				c.waitUntilWritable()
 			})

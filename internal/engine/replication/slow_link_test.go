@@ -1,8 +1,11 @@
 package replication_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/sulvane/sunreach/internal/base/format"
 )
 
 // measureCatchUp starts target behind a link of bytesPerSecond, and returns what the other nodes send until it is healthy.
@@ -31,23 +34,27 @@ func TestSlowLinkCarriesFewDuplicates(t *testing.T) {
 			c.runFor(time.Minute)
 			return c
 		}},
-		"snapshot": {2 << 10, func(t *testing.T) *cluster { return startWithEmptyThirdDisk(t, version1Seed) }},
-		"history":  {4 << 10, func(t *testing.T) *cluster { return startWithEmptyThirdDisk(t, 1) }},
+		"snapshot": {2 << 10, func(t *testing.T) *cluster { return startWithEmptyThirdDisk(t, livePagePrefix) }},
+		"history":  {4 << 10, func(t *testing.T) *cluster { return startWithEmptyThirdDisk(t, agedPagePrefix) }},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			fast, slow := test.start(t), test.start(t)
-			neededBytes, sentBytes := fast.measureCatchUp(fast.getNode(3), 1<<30), slow.measureCatchUp(slow.getNode(3), test.bytesPerSecond)
-			if t.Logf("needed_bytes=%d sent_bytes=%d", neededBytes, sentBytes); sentBytes > neededBytes*3/2 {
-				t.Errorf("the slow link was given sent_bytes=%d; expected at most 1.5 times the %d of a fast one", sentBytes, neededBytes)
-			}
-		})
+		for _, version := range []format.Version{format.Version3, format.Version4} {
+			t.Run(fmt.Sprintf("%s in version %d", name, version), func(t *testing.T) {
+				t.Parallel()
+				fast, slow := test.start(t), test.start(t)
+				fast.setClusterVersion(version)
+				slow.setClusterVersion(version)
+				neededBytes, sentBytes := fast.measureCatchUp(fast.getNode(3), 1<<30), slow.measureCatchUp(slow.getNode(3), test.bytesPerSecond)
+				if t.Logf("needed_bytes=%d sent_bytes=%d", neededBytes, sentBytes); sentBytes > neededBytes*3/2 {
+					t.Errorf("the slow link was given sent_bytes=%d; expected at most 1.5 times the %d of a fast one", sentBytes, neededBytes)
+				}
+			})
+		}
 	}
 }
 
-func startWithEmptyThirdDisk(t *testing.T, seed uint64) *cluster {
-	c := newCluster(t, seed, 1, 3)
-	c.addHistoryPages(c.shards[0], 1000)
+func startWithEmptyThirdDisk(t *testing.T, pagePrefix []byte) *cluster {
+	c := newCluster(t, 1, 1, 3)
+	c.addPages(c.shards[0], pagePrefix, 1000)
 	c.tuning.SnapshotChunkBytes = 1 << 10
 	c.restartNodes()
 	c.getNode(3).kill()

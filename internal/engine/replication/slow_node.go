@@ -5,37 +5,27 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/engine/health"
 )
 
-// delayReport carries a health.Report to a peer of the cell.
-type delayReport health.Report
+// conditionReport carries a health.Report to a peer of the cell.
+type conditionReport health.Report
 
-func (r delayReport) appendTo(buffer []byte) []byte {
-	kind := kindDelayReport
-	if r.HasCondition {
-		kind = kindConditionReport
-	}
-	buffer = binary.LittleEndian.AppendUint64(appendMessageHeader(buffer, kind, 0), uint64(r.InboundDelay))
-	if buffer = appendUvarints(buffer, uint64(r.QuorumRoundTrip)); !r.HasCondition {
-		return buffer
-	}
-	return appendUvarints(buffer, uint64(r.Condition), uint64(r.InboundStalls), uint64(r.QuorumStalls))
+func (r conditionReport) appendTo(buffer []byte) []byte {
+	buffer = binary.LittleEndian.AppendUint64(appendMessageHeader(buffer, kindConditionReport, 0), uint64(r.InboundDelay))
+	return wire.AppendUvarints(buffer, uint64(r.QuorumRoundTrip), uint64(r.Condition), uint64(r.InboundStalls), uint64(r.QuorumStalls))
 }
 
-func readDelayReport(decoder *wire.Decoder, hasCondition bool) delayReport {
-	report := delayReport{InboundDelay: time.Duration(decoder.ReadUint64()), QuorumRoundTrip: time.Duration(decoder.ReadUvarint())}
-	if report.HasCondition = hasCondition; hasCondition {
-		report.Condition = health.Condition(decoder.ReadUvarint())
-		report.InboundStalls, report.QuorumStalls = time.Duration(decoder.ReadUvarint()), time.Duration(decoder.ReadUvarint())
+func readConditionReport(decoder *wire.Decoder) conditionReport {
+	return conditionReport{
+		InboundDelay: time.Duration(decoder.ReadUint64()), QuorumRoundTrip: time.Duration(decoder.ReadUvarint()), Condition: health.Condition(decoder.ReadUvarint()),
+		InboundStalls: time.Duration(decoder.ReadUvarint()), QuorumStalls: time.Duration(decoder.ReadUvarint()),
 	}
-	return report
 }
 
-func (r delayReport) deliver(host *Host, from *peer) {
+func (r conditionReport) deliver(host *Host, from *peer) {
 	host.comparison.ReceiveReport(from.node, health.Report(r), host.now)
 }
 
@@ -46,9 +36,8 @@ func (h *Host) tickComparison() {
 	previous := h.comparison.GetCondition()
 	h.comparison.SetPendingWriteDelay(max(h.getLogWriteAge()-maxChargedWriteDelay, 0))
 	h.comparison.Tick(h.now, func(node topology.NodeID, report health.Report) {
-		report.HasCondition = h.world.GetClusterVersion() >= format.Version2
 		report.Condition = h.getOwnCondition()
-		h.getPeer(node).sendLater(delayReport(report))
+		h.getPeer(node).sendLater(conditionReport(report))
 	})
 	if condition := h.comparison.GetCondition(); condition.IsImpaired() && !previous.IsImpaired() {
 		h.logger.Warn("this node is less fit than its peers, and gives up its leaderships", "condition", condition.String(), "paths", fmt.Sprintf("%+v", h.comparison.ListPaths()))
@@ -75,8 +64,8 @@ func (h *Host) getPeerCondition(node topology.NodeID) health.Condition {
 		return health.Healthy
 	}
 	condition := max(health.Recovering, h.comparison.GetPeerCondition(node))
-	// Equally slow disks alternate between health.Slow and health.Stalling, and format.Version1 reports no condition.
-	mayBeSlow := !h.hasVersion2() || h.comparison.GetPeerRoundTrip(node) >= slowDiskTimeout-maxChargedWriteDelay
+	// Equally slow disks alternate between health.Slow and health.Stalling.
+	mayBeSlow := h.comparison.GetPeerRoundTrip(node) >= slowDiskTimeout-maxChargedWriteDelay
 	if mayBeSlow && !h.comparison.IsSlowerThan(node) {
 		return max(condition, min(h.comparison.GetCondition(), health.Stalling))
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/health"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
 )
 
 // GroupStatus is what the request path needs to know about a shard, as of the
@@ -15,7 +16,7 @@ type GroupStatus struct {
 	Leader topology.NodeID
 	Term   uint64
 	// IsServing means that this node leads, has applied an entry of its own term
-	// and is not handing the leadership over.
+	// and is not transferring the leadership.
 	IsServing           bool
 	AppliedIndex        uint64
 	ConfirmedReadTicket uint64
@@ -30,12 +31,12 @@ func (h *Host) GetGroupStatus(shard topology.ShardID) GroupStatus {
 		return GroupStatus{}
 	}
 	return GroupStatus{
-		Leader:                  group.leader.getNode(),
+		Leader:                  group.leader.GetNode(),
 		Term:                    group.term,
 		IsServing:               group.isServing(),
-		AppliedIndex:            group.data.applied.index,
-		ConfirmedReadTicket:     group.confirmedReadTicket,
-		NeedsNearlyFullFollower: group.needsNearlyFullFollower(),
+		AppliedIndex:            group.data.Applied.Index,
+		ConfirmedReadTicket:     group.reads.confirmedTicket,
+		NeedsNearlyFullFollower: group.leadership != nil && group.leadership.needsNearlyFullFollower(),
 	}
 }
 
@@ -139,35 +140,35 @@ type counters struct {
 }
 
 func (g *group) getStatus() ReplicaStatus {
-	configuration := g.data.configuration
+	configuration := g.data.Configuration
 	status := ReplicaStatus{
 		GroupStatus:     g.host.GetGroupStatus(g.shard),
 		Shard:           g.shard,
 		Replica:         uint64(g.replica),
 		State:           g.getState(),
-		LacksHistory:    g.lacksHistory(),
-		IsPlaced:        configuration.matchesPlacement(g.placement),
-		WaitingFor:      g.listAwaitedNodes(),
+		LacksHistory:    g.repair.LacksHistory(),
+		IsPlaced:        configuration.MatchesPlacement(g.placement),
+		WaitingFor:      g.quarantine.listAwaitedNodes(),
 		CommitIndex:     g.commit,
-		LastIndex:       g.last.index,
+		LastIndex:       g.log.last.Index,
 		CheckpointIndex: g.data.durableIndex,
-		Voters:          listNodes(configuration.voters, configuration.outgoing),
-		Learners:        listNodes(configuration.learners),
+		Voters:          replicastore.ListNodes(configuration.Voters, configuration.Outgoing),
+		Learners:        replicastore.ListNodes(configuration.Learners),
 	}
-	status.IsReady = g.quarantine.hasRecovered && !g.lacksHistory() && (status.State == StateLeader || status.State == StateFollower)
+	status.IsReady = g.quarantine.hasRecovered && !g.repair.LacksHistory() && (status.State == StateLeader || status.State == StateFollower)
 	// No override lowers the floor while a peer that has reached it answers.
-	hasPeerAtFloor := !g.quarantine.isActive && slices.ContainsFunc(status.WaitingFor, func(node topology.NodeID) bool { return g.findFreshReport(node) != nil })
-	status.IsBlocked = len(status.WaitingFor) > 0 && !hasPeerAtFloor && g.host.now-g.leaderContactAt >= blockedDelay
-	status.HasLostQuorum = g.host.now-g.leaderContactAt >= blockedDelay && g.hasLostQuorum() && g.checkForcedMembership() == nil
+	hasPeerAtFloor := !g.quarantine.isActive && slices.ContainsFunc(status.WaitingFor, func(node topology.NodeID) bool { return g.reports.findFreshReport(node) != nil })
+	status.IsBlocked = len(status.WaitingFor) > 0 && !hasPeerAtFloor && g.host.now-g.election.leaderContactAt >= blockedDelay
+	status.HasLostQuorum = g.host.now-g.election.leaderContactAt >= blockedDelay && g.hasLostQuorum() && g.checkForcedMembership() == nil
 	if g.leadership != nil {
-		status.IsChangingMembership = !g.isSettled() || configuration.isJoint() || g.lastChangeIndex > g.data.applied.index ||
-			slices.ContainsFunc(configuration.learners, g.isOnRemovedNode)
+		status.IsChangingMembership = !g.isSettled() || configuration.IsJoint() || g.log.lastChangeIndex > g.data.Applied.Index ||
+			slices.ContainsFunc(configuration.Learners, g.isOnRemovedNode)
 		for _, follower := range g.leadership.followers {
 			status.Followers = append(status.Followers, FollowerStatus{
-				Node:                follower.replica.getNode(),
+				Node:                follower.replica.GetNode(),
 				MatchIndex:          follower.match,
-				IsResponsive:        g.isResponsive(follower.replica),
-				IsReceivingSnapshot: follower.snapshotSender != nil,
+				IsResponsive:        follower.hasRespondedWithin(leaderTimeout),
+				IsReceivingSnapshot: follower.catchUp.snapshot != nil,
 			})
 		}
 	}
@@ -182,15 +183,15 @@ func (g *group) getState() ReplicaState {
 		return StateQuarantined
 	case g.leadership != nil:
 		return StateLeader
-	case !g.data.configuration.isVoter(g.replica):
+	case !g.data.Configuration.IsVoter(g.replica):
 		return StateLearner
 	case !g.isCaughtUp():
 		return StateCatchingUp
 	case g.leader == 0:
 		return StateLeaderless
-	case !g.quarantine.hasRecovered || g.isLagUnknown:
+	case !g.quarantine.hasRecovered || g.lag.isUnknown:
 		return StateCatchingUp
-	case g.lacksHistory():
+	case g.repair.LacksHistory():
 		return StateCopyingHistory
 	default:
 		return StateFollower

@@ -49,6 +49,8 @@ func (n *scriptedNode) recordFrame(to topology.NodeID, _ bool, frame []byte) {
 		switch sent := sent.(type) {
 		case raftMessage:
 			n.sent = append(n.sent, sent.GetType())
+		case replicaStatus:
+			n.sent = append(n.sent, sent.heartbeat.GetType())
 		case *probe:
 			n.probes[to] = sent
 		case *report:
@@ -60,7 +62,7 @@ func (n *scriptedNode) recordFrame(to topology.NodeID, _ bool, frame []byte) {
 // newScriptedNode returns node 1 of three, whose quarantine has ended with reportedTerm.
 func newScriptedNode(t *testing.T, reportedTerm uint64) *scriptedNode {
 	n := newQuarantinedNode(t, 3)
-	n.answerProbesFor(tickInterval, report{term: reportedTerm, last: position{1, 1}}, 2, 3)
+	n.answerProbesFor(tickInterval, report{term: reportedTerm, last: position{Term: 1, Index: 1}}, 2, 3)
 	return n
 }
 
@@ -145,6 +147,7 @@ func (n *scriptedNode) requireSent(messageType raftpb.MessageType, isExpected bo
 }
 
 func TestVoteRequestWaitsForDurableTerm(t *testing.T) {
+	t.Parallel()
 	n := newScriptedNode(t, 1)
 	n.advanceTime(time.Millisecond)
 	n.deliver(2, 2, 0, newMessageFromNode2(raftpb.MsgPreVoteResp, 2))
@@ -154,6 +157,7 @@ func TestVoteRequestWaitsForDurableTerm(t *testing.T) {
 }
 
 func TestNoVoteInTermFromBeforeRestart(t *testing.T) {
+	t.Parallel()
 	n := newScriptedNode(t, 5)
 	for _, term := range []uint64{5, 6} {
 		n.deliver(2, 2, 0, newMessageFromNode2(raftpb.MsgVote, term))
@@ -163,6 +167,7 @@ func TestNoVoteInTermFromBeforeRestart(t *testing.T) {
 }
 
 func TestEarlierRunOfPeerIsFenced(t *testing.T) {
+	t.Parallel()
 	n := newScriptedNode(t, 1)
 	const earlierRun, laterRun = 2, 20
 	challenge := n.host.getPeer(2).challenges.base
@@ -175,13 +180,14 @@ func TestEarlierRunOfPeerIsFenced(t *testing.T) {
 
 // A learner with the longest log would otherwise never campaign.
 func TestReportCommitsMembershipChange(t *testing.T) {
+	t.Parallel()
 	n := newScriptedNode(t, 1)
 	appended := newMessageFromNode2(raftpb.MsgApp, 2)
 	appended.Entries = []*raftpb.Entry{{Term: new(uint64(2))}}
 	n.deliver(2, 2, 0, appended)
 	n.finishTasks()
 	n.host.OnConnectionReset(2)
-	n.deliver(3, 3, 0, &report{recipient: 1, replica: 3, probedAt: n.host.now + time.Second, configuration: configuration{position: position{2, 2}, voters: []replicaID{1, 2, 3}}})
+	n.deliver(3, 3, 0, &report{recipient: 1, replica: 3, probedAt: n.host.now + time.Second, configuration: configuration{Position: position{Term: 2, Index: 2}, Voters: []replicaID{1, 2, 3}}})
 	if status := n.host.GetGroupStatus(0); status.AppliedIndex != 2 || status.Leader != 0 {
 		t.Errorf("the status is %+v; expected index 2 to be applied, and no leader", status)
 	}
@@ -189,6 +195,7 @@ func TestReportCommitsMembershipChange(t *testing.T) {
 
 // Raft reports only net changes of the leader, and this cycle has none.
 func TestLeaderMessageAfterSuspicionInOneCycle(t *testing.T) {
+	t.Parallel()
 	n := newScriptedNode(t, 1)
 	heartbeat := newMessageFromNode2(raftpb.MsgHeartbeat, 2)
 	n.deliver(2, 2, 0, heartbeat)

@@ -79,6 +79,7 @@ func listDataFiles(t *testing.T, fileSystem vfs.FS) (paths []string) {
 
 // A damaged file may be one that the store does not need. Otherwise the store is empty after at most one restart.
 func TestStoreIsIntactOrEmptyAfterAnyDamageToAnyFile(t *testing.T) {
+	t.Parallel()
 	intact := openDisk(t, newPopulatedFileSystem(t))
 	defer intact.Close()
 	for _, filePath := range listDataFiles(t, newPopulatedFileSystem(t)) {
@@ -110,6 +111,7 @@ func TestStoreIsIntactOrEmptyAfterAnyDamageToAnyFile(t *testing.T) {
 
 // These errors affect every node that is configured alike, so a rebuild could discard all replicas.
 func TestErrorOfTheEnvironmentIsNotCorruption(t *testing.T) {
+	t.Parallel()
 	for _, errno := range []syscall.Errno{syscall.EACCES, syscall.EMFILE, syscall.ENOMEM} {
 		for _, filePath := range listDataFiles(t, newPopulatedFileSystem(t)) {
 			fileSystem := newPopulatedFileSystem(t)
@@ -127,6 +129,7 @@ func TestErrorOfTheEnvironmentIsNotCorruption(t *testing.T) {
 }
 
 func TestBlobFileLostWhileOpenIsCorruption(t *testing.T) {
+	t.Parallel()
 	fileSystem := newPopulatedFileSystem(t)
 	disk := openDisk(t, fileSystem)
 	for _, filePath := range listDataFiles(t, fileSystem) {
@@ -143,7 +146,8 @@ func TestBlobFileLostWhileOpenIsCorruption(t *testing.T) {
 	requireNoError(t, disk.Close())
 }
 
-func TestCorruptionIsRememberedAcrossAPowerLossAndSetAsideEachTime(t *testing.T) {
+func TestCorruptionIsRememberedAcrossAPowerLossAndArchivedEachTime(t *testing.T) {
+	t.Parallel()
 	fileSystem := vfs.NewCrashableMem()
 	for number, errno := range []syscall.Errno{syscall.EIO, syscall.EBADMSG} {
 		var isUnreadable atomic.Bool

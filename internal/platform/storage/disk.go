@@ -16,7 +16,7 @@ import (
 )
 
 // The layout of a data directory. The log and the store share a parent, so
-// that one rename sets both aside.
+// that one rename archives both.
 const (
 	lockName             = "LOCK"
 	replicasName         = "replicas"
@@ -51,9 +51,9 @@ type Disk struct {
 	store     *pebbleStore
 	// salvageReaders is ordered from the oldest copy.
 	salvageReaders []*salvageReader
-	// setAsideNames are the "corrupt-N" directories of an unfinished rebuild.
-	setAsideNames   []string
-	setAsideReaders []*salvageReader
+	// corruptStoreNames are the "corrupt-N" directories of an unfinished rebuild.
+	corruptStoreNames   []string
+	corruptStoreReaders []*salvageReader
 }
 
 // Open locks and opens directory, creating it if needed. It removes damaged tables
@@ -83,7 +83,7 @@ func Open(directory string, options Options) (*Disk, error) {
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	if err := errors.Join(disk.findSalvageCopies(), disk.findSetAsideStores()); err != nil {
+	if err := errors.Join(disk.findSalvageCopies(), disk.findCorruptStores()); err != nil {
 		return nil, errors.Join(err, disk.Close())
 	}
 	return disk, nil
@@ -112,7 +112,7 @@ func (d *Disk) repairContents(cause error) error {
 	if !errors.Is(err, ErrCorrupt) {
 		return err
 	}
-	if err := d.setContentsAside(cause, err); err != nil {
+	if err := d.archiveCorruptStore(cause, err); err != nil {
 		return err
 	}
 	return d.openContents()

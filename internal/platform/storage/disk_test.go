@@ -83,6 +83,7 @@ func drawBatch(random *rand.Rand) *kv.Batch {
 
 // The simulator's store must behave as the real one does, crashes included.
 func TestMemoryStoreMatchesPebble(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 1))
 	fileSystem, model := vfs.NewCrashableMem(), memory.NewStore()
 	for range 40 {
@@ -131,7 +132,8 @@ func getFileContents(t *testing.T, fileSystem *vfs.MemFS, directory, namePart st
 	return nil
 }
 
-func TestCorruptDataIsSetAside(t *testing.T) {
+func TestCorruptDataIsArchived(t *testing.T) {
+	t.Parallel()
 	cases := []struct {
 		directory, namePart string
 		offset              int
@@ -162,6 +164,7 @@ func TestCorruptDataIsSetAside(t *testing.T) {
 }
 
 func TestGetReportsDamagedValue(t *testing.T) {
+	t.Parallel()
 	fileSystem := newPopulatedFileSystem(t)
 	getFileContents(t, fileSystem, "data/replicas/store", ".blob")[20] ^= 1
 	disk := openDisk(t, fileSystem)
@@ -176,6 +179,7 @@ func TestGetReportsDamagedValue(t *testing.T) {
 }
 
 func TestFullDiskIsNotCorruption(t *testing.T) {
+	t.Parallel()
 	fileSystem := newPopulatedFileSystem(t)
 	var fullPathPart atomic.Pointer[string]
 	options := getOptions(errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -212,6 +216,7 @@ func TestFullDiskIsNotCorruption(t *testing.T) {
 }
 
 func TestDirectoryIsLocked(t *testing.T) {
+	t.Parallel()
 	fileSystem := vfs.NewMem()
 	disk := openDisk(t, fileSystem)
 	if _, err := storage.Open(dataDirectory, getOptions(fileSystem)); err == nil || !strings.Contains(err.Error(), "another process") {

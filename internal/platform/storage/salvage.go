@@ -12,7 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/platform/storage/wal"
@@ -93,8 +92,8 @@ func (d *Disk) salvageStore() error {
 	var report damageReport
 	if err := log.Close(); err != nil {
 		return err
-	} else if log.GetVersion() < format.Version2 {
-		return fmt.Errorf("%w: cluster_version=%d cannot record a lost range", ErrCorrupt, log.GetVersion())
+	} else if err := checkLostRangeSupport(log.GetVersion()); err != nil {
+		return err
 	} else if hasMarker && (json.Unmarshal(marker, &report) != nil || !report.isOfDataFile()) {
 		return fmt.Errorf("%w: damage_report=%q names no table, blob file or key", ErrCorrupt, marker)
 	}
@@ -154,7 +153,7 @@ func (d *Disk) exciseDamagedFiles(store *pebbleStore, report damageReport) error
 
 // Exciser is a Store that can free the disk space of a range without waiting for a compaction.
 type Exciser interface {
-	// ExciseRange durably deletes keys, possibly before earlier writes are durable. It requires format.Version2.
+	// ExciseRange durably deletes keys, possibly before earlier writes are durable.
 	ExciseRange(keys kv.Range) error
 }
 

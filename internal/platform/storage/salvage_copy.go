@@ -78,7 +78,7 @@ func (d *Disk) linkStoreFiles(targetDirectory string) error {
 }
 
 // linkStoreFile copies a manifest, to which Pebble appends, and links any other file. On a
-// file system without hard links it returns ErrCorrupt, so that Open sets the whole store aside.
+// file system without hard links it returns ErrCorrupt, so that Open archives the whole store.
 func linkStoreFile(fileSystem vfs.FS, source, target string) error {
 	if strings.HasPrefix(fileSystem.PathBase(source), manifestPrefix) {
 		return classifyFileError(source, vfs.Copy(fileSystem, source, target))
@@ -130,7 +130,7 @@ func convertReaders(sources []*salvageReader) (readers []SalvageReader) {
 }
 
 func (d *Disk) closeSalvageReaders() (err error) {
-	for _, reader := range slices.Concat(d.salvageReaders, d.setAsideReaders) {
+	for _, reader := range slices.Concat(d.salvageReaders, d.corruptStoreReaders) {
 		err = errors.Join(err, reader.Close())
 	}
 	return err
@@ -176,7 +176,7 @@ func (d *Disk) SumObsoleteBytes(sizes map[string]uint64) (totalBytes uint64, err
 	return sumSizes(obsolete), nil
 }
 
-// RemoveSalvageCopies makes the store's writes durable, and then deletes the copies and ListSetAsideNames.
+// RemoveSalvageCopies makes the store's writes durable, and then deletes the copies and ListCorruptStoreNames.
 // Each of their records that the store lacks must be verified on a peer.
 func (d *Disk) RemoveSalvageCopies() error {
 	names, err := d.ListSalvageCopies()
@@ -185,7 +185,7 @@ func (d *Disk) RemoveSalvageCopies() error {
 	}
 	fileSystem := d.options.FileSystem
 	partialPath := fileSystem.PathJoin(d.directory, partialSalvageCopyName)
-	for _, name := range slices.DeleteFunc(append(names, d.setAsideNames...), func(name string) bool { return name == partialSalvageCopyName }) {
+	for _, name := range slices.DeleteFunc(append(names, d.corruptStoreNames...), func(name string) bool { return name == partialSalvageCopyName }) {
 		// After a crash, a copy is whole or has the name that Open deletes.
 		if err := fileSystem.RemoveAll(partialPath); err != nil {
 			return err

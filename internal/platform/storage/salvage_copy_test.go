@@ -61,6 +61,7 @@ func (s overlappingStore) requireCompleteCopy(t *testing.T, source vfs.FS, direc
 }
 
 func TestSalvageKeepsIntactRecordsAcrossAPowerLossAtAnySync(t *testing.T) {
+	t.Parallel()
 	store := newOverlappingStore(t, 1)
 	var mutex sync.Mutex
 	var crashStates []*vfs.MemFS
@@ -79,6 +80,7 @@ func TestSalvageKeepsIntactRecordsAcrossAPowerLossAtAnySync(t *testing.T) {
 }
 
 func TestRemoveSalvageCopiesLeavesOtherDirectories(t *testing.T) {
+	t.Parallel()
 	store := newOverlappingStore(t, 1)
 	disk := reopenAfterScrub(t, store.fileSystem)
 	requireNoError(t, errors.Join(store.fileSystem.MkdirAll("data/salvage-1.saved", 0o700), disk.RemoveSalvageCopies(), disk.Scrub(t.Context())))
@@ -90,6 +92,7 @@ func TestRemoveSalvageCopiesLeavesOtherDirectories(t *testing.T) {
 }
 
 func TestSalvageExcisesNothingWithoutACopy(t *testing.T) {
+	t.Parallel()
 	for errno, expectedDirectory := range map[syscall.Errno]string{syscall.EPERM: "data/corrupt-1", syscall.ENOSPC: "data/replicas"} {
 		store := newOverlappingStore(t, 1)
 		disk, err := storage.Open(dataDirectory, getOptions(errorfs.Wrap(store.fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -110,6 +113,7 @@ func TestSalvageExcisesNothingWithoutACopy(t *testing.T) {
 
 // Package replication checks that the open stores then serve them, in TestOpenStoresServeEveryRecordAfterLosingDifferentTables.
 func TestStoresWithDifferentDamagedTablesTogetherServeEveryRecord(t *testing.T) {
+	t.Parallel()
 	served, missing := map[string]string{}, map[string]string{}
 	for missingIndex := range overlappingTableCount {
 		store := newOverlappingStore(t, missingIndex)
@@ -137,6 +141,7 @@ func TestStoresWithDifferentDamagedTablesTogetherServeEveryRecord(t *testing.T) 
 }
 
 func TestExcisedFilesRemainOnlyInTheSalvageCopy(t *testing.T) {
+	t.Parallel()
 	store := newOverlappingStore(t, 1)
 	disk := openDisk(t, store.fileSystem)
 	requireNoError(t, errors.Join(disk.Store.(storage.Exciser).ExciseRange(replicaKeys), disk.Close()))
@@ -151,6 +156,7 @@ func TestExcisedFilesRemainOnlyInTheSalvageCopy(t *testing.T) {
 }
 
 func TestPowerLossDuringRemovalLeavesAWholeSalvageCopyOrNone(t *testing.T) {
+	t.Parallel()
 	store := newOverlappingStore(t, 1)
 	requireNoError(t, openDisk(t, store.fileSystem).Close())
 	var crashStates []*vfs.MemFS

@@ -62,6 +62,7 @@ func readFirstSalvageCopy(t *testing.T, disk *storage.Disk) (map[string]string, 
 }
 
 func TestSalvageCopyIsExactOutsideItsGaps(t *testing.T) {
+	t.Parallel()
 	intact, _ := newInterleavedFileSystem(t)
 	for _, filePath := range listHistoryFiles(t, intact) {
 		for name, damage := range damageFuncs {
@@ -84,19 +85,21 @@ func TestSalvageCopyIsExactOutsideItsGaps(t *testing.T) {
 	}
 }
 
-func TestMissingTableBesideADamagedOneSetsNothingAside(t *testing.T) {
+func TestMissingTableBesideADamagedOneArchivesNothing(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"first byte", "middle byte", "last byte"} {
 		fileSystem, _ := newInterleavedFileSystem(t)
 		tables := slices.DeleteFunc(listHistoryFiles(t, fileSystem), func(name string) bool { return !strings.HasSuffix(name, ".sst") })
 		damageFuncs[name](t, fileSystem, tables[0])
 		reopenAfterScrub(t, damageFuncs["deleted"](t, fileSystem, tables[1]))
 		if _, err := fileSystem.Stat("data/corrupt-1"); err == nil {
-			t.Errorf("damage=%q: the whole directory was set aside", name)
+			t.Errorf("damage=%q: the whole directory was archived", name)
 		}
 	}
 }
 
 func TestSalvageCopyKeepsTheLogWhileItsSegmentsAreRecycled(t *testing.T) {
+	t.Parallel()
 	const batchCount = 10
 	appendBatches := func(log *wal.Log, payload []byte) (segment uint64) {
 		for range batchCount {

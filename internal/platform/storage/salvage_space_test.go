@@ -15,6 +15,7 @@ import (
 )
 
 func TestLinkedLogSharesEverySegmentAndSurvivesRecycling(t *testing.T) {
+	t.Parallel()
 	sourceDirectory, targetDirectory := t.TempDir(), t.TempDir()
 	openLog := func(directory string) *wal.Log {
 		log, err := wal.Open(vfs.Default, directory, wal.Options{SegmentSizeBytes: 4096})
@@ -65,6 +66,7 @@ func TestLinkedLogSharesEverySegmentAndSurvivesRecycling(t *testing.T) {
 
 // RemoveSalvageCopies is a node's only means of freeing disk space for a repair.
 func TestRepairCanFreeTheStoreOfACorruptLog(t *testing.T) {
+	t.Parallel()
 	fileSystem := newPopulatedFileSystem(t)
 	getFileContents(t, fileSystem, "data/replicas/log", ".log")[58] ^= 1
 	disk := openDisk(t, fileSystem)

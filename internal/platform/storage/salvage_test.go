@@ -54,6 +54,7 @@ func listHistoryFiles(t *testing.T, fileSystem vfs.FS) []string {
 }
 
 func TestDamagedFileLosesOnlyItsOwnRecords(t *testing.T) {
+	t.Parallel()
 	intact, _ := newAgedFileSystem(t, format.Latest)
 	for _, filePath := range listHistoryFiles(t, intact) {
 		for name, damage := range damageFuncs {
@@ -78,7 +79,8 @@ func TestDamagedFileLosesOnlyItsOwnRecords(t *testing.T) {
 }
 
 // The first release would not know that records are missing.
-func TestDamagedFileOfVersion1SetsAllAside(t *testing.T) {
+func TestDamagedFileOfVersion1ArchivesAll(t *testing.T) {
+	t.Parallel()
 	fileSystem, _ := newAgedFileSystem(t, format.Version1)
 	damaged := damageFuncs["middle byte"](t, fileSystem, listHistoryFiles(t, fileSystem)[0])
 	requireEqualContents(t, reopenAfterScrub(t, damaged).Store, kv.NewMemory())

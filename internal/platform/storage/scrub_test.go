@@ -15,11 +15,13 @@ import (
 )
 
 func TestScrubAcceptsIntactStore(t *testing.T) {
+	t.Parallel()
 	disk := openDisk(t, newPopulatedFileSystem(t))
 	requireNoError(t, errors.Join(disk.Scrub(t.Context()), disk.Close()))
 }
 
 func TestScrubFindsDamageThatNothingReads(t *testing.T) {
+	t.Parallel()
 	const storeDirectory = "data/replicas/store"
 	tableSizeBytes := len(getFileContents(t, newPopulatedFileSystem(t), storeDirectory, ".sst"))
 	offsets := map[string][]int{".blob": {20}}
@@ -37,7 +39,7 @@ func TestScrubFindsDamageThatNothingReads(t *testing.T) {
 			requireNoError(t, disk.Close())
 			disk = openDisk(t, fileSystem)
 			if records, err := readAll(disk.Store); err != nil || len(records) > 0 {
-				t.Errorf("%s with offset=%d damaged was not set aside: %d records, error %v", namePart, offset, len(records), err)
+				t.Errorf("%s with offset=%d damaged was not archived: %d records, error %v", namePart, offset, len(records), err)
 			}
 			requireNoError(t, disk.Close())
 		}
@@ -46,6 +48,7 @@ func TestScrubFindsDamageThatNothingReads(t *testing.T) {
 
 // Each flush has a blob file, and its tables overlap those of the others.
 func TestScrubFindsDamageInHistoryOfEveryReplica(t *testing.T) {
+	t.Parallel()
 	const storeDirectory, flushCount, replicaCount = "data/replicas/store", 3, 2
 	formatValue := func(flush, replica int) []byte {
 		return bytes.Repeat(fmt.Appendf(nil, "value %d %d.", flush, replica), 1000)
@@ -82,6 +85,7 @@ func TestScrubFindsDamageInHistoryOfEveryReplica(t *testing.T) {
 }
 
 func TestScrubExceptSkipsOnlyTablesWithinTheRanges(t *testing.T) {
+	t.Parallel()
 	prefix := []byte{0, 0, 0, 1}
 	for _, testCase := range []struct {
 		skipped        kv.Range

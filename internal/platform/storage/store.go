@@ -9,7 +9,7 @@ import (
 
 var (
 	// ErrCorrupt means that stored data is damaged. The next Open removes the
-	// data or sets it aside, and the node rebuilds it from its peers.
+	// data or archives it, and the node rebuilds it from its peers.
 	ErrCorrupt = wal.ErrCorrupt
 	// ErrNewerFormat means that a later version of Sunreach wrote the data.
 	ErrNewerFormat = wal.ErrNewerFormat

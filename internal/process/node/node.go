@@ -21,6 +21,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/cputime"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
 	"github.com/sulvane/sunreach/internal/engine/replication"
 	"github.com/sulvane/sunreach/internal/engine/shard"
 	"github.com/sulvane/sunreach/internal/engine/worker"
@@ -111,7 +112,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	defer stopLoop(nil)
 	disk, err := storage.Open(config.DataDirectory, storage.Options{
 		Logger: logger, OnFailure: stopLoop,
-		CheckOwner: func(store kv.Reader) error { return replication.CheckOwner(store, config.NodeID, world) },
+		CheckOwner: func(store kv.Reader) error { return replicastore.CheckOwner(store, config.NodeID, world) },
 	})
 	if err != nil {
 		return err

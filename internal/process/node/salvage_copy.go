@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/engine/replication"
+	"github.com/sulvane/sunreach/internal/engine/repair"
 	"github.com/sulvane/sunreach/internal/platform/storage"
 )
 
@@ -22,12 +22,12 @@ const salvageCleanupInterval = 100 * time.Millisecond
 // It deletes a "corrupt-N" directory only in the second case.
 func (n *Node) startSalvageCleanup(disk *storage.Disk) (stop func()) {
 	names, err := disk.ListSalvageCopies()
-	if err == nil && len(names) == 0 && len(disk.ListSetAsideNames()) == 0 {
+	if err == nil && len(names) == 0 && len(disk.ListCorruptStoreNames()) == 0 {
 		return func() {}
 	}
-	isRemoved, fileSizes, setAsideBytes := false, disk.ListSalvagedFileSizes(), disk.SumSetAsideBytes()
-	listReplicas := sync.OnceValues(func() ([]replication.CopiedReplica, error) {
-		return n.listCopiedReplicas(slices.Concat(disk.ListSalvageReaders(), disk.ListSetAsideReaders()))
+	isRemoved, fileSizes, corruptStoreBytes := false, disk.ListSalvagedFileSizes(), disk.SumCorruptStoreBytes()
+	listReplicas := sync.OnceValues(func() ([]repair.CopiedReplica, error) {
+		return n.listCopiedReplicas(slices.Concat(disk.ListSalvageReaders(), disk.ListCorruptStoreReaders()))
 	})
 	return startPolling(salvageCleanupInterval, func(ctx context.Context) {
 		if isRemoved {
@@ -43,8 +43,8 @@ func (n *Node) startSalvageCleanup(disk *storage.Disk) (stop func()) {
 			}
 		} else {
 			obsoleteBytes, err := disk.SumObsoleteBytes(fileSizes)
-			if setAsideBytes > 0 {
-				obsoleteBytes += setAsideBytes - min(setAsideBytes, disk.GetStoreSizeBytes())
+			if corruptStoreBytes > 0 {
+				obsoleteBytes += corruptStoreBytes - min(corruptStoreBytes, disk.GetStoreSizeBytes())
 			}
 			if errors.Join(err, n.readDiskUsage(disk)) != nil || !lacksRepairSpace(*n.diskUsage.Load(), obsoleteBytes) {
 				return
@@ -58,15 +58,15 @@ func (n *Node) startSalvageCleanup(disk *storage.Disk) (stop func()) {
 			return
 		}
 		isRemoved = true
-		if removed := slices.Concat(names, disk.ListSetAsideNames()); len(removed) > 0 {
+		if removed := slices.Concat(names, disk.ListCorruptStoreNames()); len(removed) > 0 {
 			n.logger.Info("removed the copies of the damaged store", "names", removed, "is_repair_complete", isRepairComplete(status))
 		}
 	})
 }
 
-func (n *Node) listCopiedReplicas(copies []storage.SalvageReader) (replicas []replication.CopiedReplica, err error) {
+func (n *Node) listCopiedReplicas(copies []storage.SalvageReader) (replicas []repair.CopiedReplica, err error) {
 	for _, source := range copies {
-		copied, err := replication.ListCopiedReplicas(source, n.config.NodeID, n.GetWorld())
+		copied, err := repair.ListCopiedReplicas(source, n.config.NodeID, n.GetWorld())
 		if err != nil {
 			n.logger.Error("keeping a copy of the damaged store whose replicas are unknown, although the repair may need its disk space", "error", err)
 			return nil, err
@@ -77,7 +77,7 @@ func (n *Node) listCopiedReplicas(copies []storage.SalvageReader) (replicas []re
 }
 
 // confirmPeerCopies reports whether the node or a peer has every record of replicas.
-func (n *Node) confirmPeerCopies(ctx context.Context, replicas []replication.CopiedReplica) bool {
+func (n *Node) confirmPeerCopies(ctx context.Context, replicas []repair.CopiedReplica) bool {
 	var isConfirmed bool
 	return n.loop.execute(ctx, func() {
 		host := n.loop.engine.Host()

@@ -1,9 +1,8 @@
-package replication
+package repair
 
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -12,11 +11,12 @@ import (
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
 	"github.com/sulvane/sunreach/internal/platform/storage"
 )
 
-// salvageStepMultiple is what one salvageStep reads from a copy, in units of Tuning.SnapshotChunkBytes.
-const salvageStepMultiple = 32
+// salvageStepChunkCount is what one salvageStep reads from a copy, in units of Config.ChunkBytes.
+const salvageStepChunkCount = 32
 
 var errSalvageGap = errors.New("the description of a replica is in a damaged part of the copy")
 
@@ -49,16 +49,12 @@ type salvagedReplica struct {
 	source          storage.SalvageReader
 	prefix          []byte
 	checkpointIndex uint64
-	missing         missingHistory
+	missing         replicastore.MissingHistory
 	// lost is what an earlier salvage had removed from the store. Its keys include their prefixes.
 	lost kv.Ranges
 	// records and gaps are those of a salvageStep's keys.
-	records []byte
+	records replicastore.Records
 	gaps    kv.Ranges
-}
-
-func (r *salvagedReplica) addPrefix(keys kv.Range) kv.Range {
-	return kv.Range{Lower: slices.Concat(r.prefix, keys.Lower), Upper: slices.Concat(r.prefix, keys.Upper)}
 }
 
 // salvageStep reads the first records in keys from all salvage copies, off the event loop.
@@ -66,8 +62,8 @@ type salvageStep struct {
 	config  *Config
 	world   *topology.World
 	shard   topology.ShardID
-	replica replicaID
-	applied position
+	replica replicastore.ReplicaID
+	applied replicastore.Position
 	counted kv.Ranges
 	// limitBytes is exceeded only to finish a unit.
 	limitBytes int
@@ -77,9 +73,16 @@ type salvageStep struct {
 	keys kv.Range
 
 	// records has every record in complete, and those that were found in counted.
-	records     []byte
+	records     replicastore.Records
 	complete    kv.Ranges
 	sourceIndex uint64
+}
+
+func (c *historyCopy) newSalvageStep(keys kv.Range, limitBytes int) *salvageStep {
+	state := c.replica.group.GetState()
+	return &salvageStep{
+		config: c.config, world: c.config.Environment.GetWorld(), shard: c.replica.shard, replica: state.ID, applied: state.Metadata.Applied, keys: keys, limitBytes: limitBytes,
+	}
 }
 
 // readCopies finds the records of the entries up to minIndex. Its results are valid despite an error, which only excludes a copy.
@@ -114,26 +117,26 @@ func (s *salvageStep) readReplicas() (replicas []*salvagedReplica, err error) {
 // findReplicas returns the shard's generations in source whose entries are a prefix of those that the replica has applied.
 func (s *salvageStep) findReplicas(source storage.SalvageReader) (replicas []*salvagedReplica, err error) {
 	lost, err := storage.LoadLostRanges(exactReader{source})
-	if err = errors.Join(err, CheckOwner(exactReader{source}, s.config.Node, s.world)); err != nil {
+	if err = errors.Join(err, replicastore.CheckOwner(exactReader{source}, s.config.Node, s.world)); err != nil {
 		return nil, err
 	}
-	for unread := (kv.Range{Lower: getPrefix(s.shard, 1), Upper: getPrefix(s.shard, math.MaxUint16)}); ; {
+	for unread := (kv.Range{Lower: replicastore.GetPrefix(s.shard, 1), Upper: replicastore.GetPrefix(s.shard, math.MaxUint16)}); ; {
 		prefix, scanError := findFirstPrefix(source, unread)
 		replica := &salvagedReplica{source: source, lost: lost, prefix: prefix}
 		if scanError != nil || replica.prefix == nil {
 			return replicas, errors.Join(err, scanError)
 		}
 		unread.Lower = kv.GetPrefixEnd(replica.prefix)
-		reader := &prefixReader{source: exactReader{source}, prefix: replica.prefix}
-		metadata, metadataError := loadCheckpointMetadata(reader)
-		missing, missingError := loadMissingHistory(reader)
+		reader := &replicastore.Reader{Source: exactReader{source}, Prefix: replica.prefix}
+		metadata, metadataError := replicastore.LoadMetadata(reader)
+		missing, missingError := replicastore.LoadMissingHistory(reader)
 		switch loadError := errors.Join(metadataError, missingError); {
-		case errors.Is(loadError, ErrNoReplica):
+		case errors.Is(loadError, replicastore.ErrNoReplica):
 		case loadError != nil:
 			err = errors.Join(err, loadError)
-		case s.isDiscardedOnly && metadata.configuration.isMember(s.replica):
+		case s.isDiscardedOnly && metadata.Configuration.IsMember(s.replica):
 		case s.isAppliedPrefix(metadata):
-			replica.checkpointIndex, replica.missing = metadata.applied.index, *cmp.Or(missing, &missingHistory{})
+			replica.checkpointIndex, replica.missing = metadata.Applied.Index, *cmp.Or(missing, &replicastore.MissingHistory{})
 			replicas = append(replicas, replica)
 		}
 	}
@@ -141,20 +144,20 @@ func (s *salvageStep) findReplicas(source storage.SalvageReader) (replicas []*sa
 
 // isAppliedPrefix excludes an earlier replica of this node if a membership may have been
 // forced since its checkpoint, because the shard may then have lost some of its entries.
-func (s *salvageStep) isAppliedPrefix(checkpoint checkpointMetadata) bool {
-	return checkpoint.applied.index <= s.applied.index && checkpoint.applied.term <= s.applied.term &&
-		(checkpoint.configuration.isMember(s.replica) || s.applied.term-checkpoint.applied.term < ForcedTermStep/2)
+func (s *salvageStep) isAppliedPrefix(checkpoint replicastore.Metadata) bool {
+	return checkpoint.Applied.Index <= s.applied.Index && checkpoint.Applied.Term <= s.applied.Term &&
+		(checkpoint.Configuration.IsMember(s.replica) || s.applied.Term-checkpoint.Applied.Term < replicastore.ForcedTermStep/2)
 }
 
 // limitKeys bounds what the step reads from replica, without dividing a unit.
 func (s *salvageStep) limitKeys(replica *salvagedReplica) error {
 	remainingBytes := s.limitBytes
-	_, err := replica.source.ScanIntact(replica.addPrefix(s.keys), func(key, value []byte) bool {
+	_, err := replica.source.ScanIntact(replicastore.AddPrefix(replica.prefix, s.keys), func(key, value []byte) bool {
 		if remainingBytes > 0 {
 			remainingBytes -= len(key) + len(value)
 			return true
 		}
-		limited := extendToUnits(s.config.History, kv.Range{Upper: slices.Clone(key[prefixSizeBytes:])})
+		limited := replicastore.ExtendToUnits(s.config.History, kv.Range{Upper: slices.Clone(key[kv.ReplicaPrefixSizeBytes:])})
 		s.keys.Upper = slices.MinFunc([][]byte{s.keys.Upper, limited.Upper}, bytes.Compare)
 		return false
 	})
@@ -162,16 +165,16 @@ func (s *salvageStep) limitKeys(replica *salvagedReplica) error {
 }
 
 func (s *salvageStep) readRecords(replica *salvagedReplica) error {
-	keys := replica.addPrefix(s.keys)
+	keys := replicastore.AddPrefix(replica.prefix, s.keys)
 	gaps, err := replica.source.ScanIntact(keys, func(key, value []byte) bool {
-		replica.records = wire.AppendBytes(wire.AppendBytes(replica.records, key[prefixSizeBytes:]), value)
+		replica.records = replica.records.Append(key[kv.ReplicaPrefixSizeBytes:], value)
 		return true
 	})
 	for _, gap := range gaps.Add(replica.lost...).Intersect(keys) {
-		replica.gaps = append(replica.gaps, extendToUnits(s.config.History, kv.Range{Lower: gap.Lower[prefixSizeBytes:], Upper: gap.Upper[prefixSizeBytes:]}))
+		replica.gaps = append(replica.gaps, replicastore.ExtendToUnits(s.config.History, replicastore.RemovePrefix(gap)))
 	}
-	replica.missing.restartUnits(s.config.History)
-	s.sourceIndex = max(s.sourceIndex, replica.checkpointIndex, replica.missing.sourceIndex)
+	replica.missing = replica.missing.RestartUnits(s.config.History)
+	s.sourceIndex = max(s.sourceIndex, replica.checkpointIndex, replica.missing.SourceIndex)
 	return err
 }
 
@@ -183,8 +186,8 @@ func (s *salvageStep) addCompleteRanges(replicas []*salvagedReplica, keys kv.Ran
 			break
 		}
 		intact := keys.Subtract(replica.gaps...)
-		whole := intact.Subtract(replica.missing.ranges...)
-		inherited := s.addCompleteRanges(replicas[index+1:], intact.Subtract(whole...), replica.missing.index)
+		whole := intact.Subtract(replica.missing.Ranges...)
+		inherited := s.addCompleteRanges(replicas[index+1:], intact.Subtract(whole...), replica.missing.Index)
 		s.addRecords(replica, func(key []byte) bool {
 			return whole.Contains(key) || inherited.Contains(key) && s.config.History.GetUnitPrefix(key) == nil
 		})
@@ -194,11 +197,37 @@ func (s *salvageStep) addCompleteRanges(replicas []*salvagedReplica, keys kv.Ran
 }
 
 func (s *salvageStep) addRecords(replica *salvagedReplica, isIncluded func(key []byte) bool) {
-	for decoder := wire.NewDecoder(replica.records); decoder.Len() > 0; {
-		if key, value := decoder.ReadBytes(), decoder.ReadBytes(); isIncluded(key) {
-			s.records = wire.AppendBytes(wire.AppendBytes(s.records, key), value)
+	_ = replica.records.Visit(func(key, value []byte) { // readRecords has encoded them.
+		if isIncluded(key) {
+			s.records = s.records.Append(key, value)
 		}
+	})
+}
+
+// readResponse returns what one of the copies' replicas would have answered, or a refusal.
+func (s *salvageStep) readResponse(minIndex uint64) *Response {
+	replicas, _ := s.readReplicas() // The replica's own salvage logs an unreadable copy.
+	for _, replica := range replicas {
+		replica.missing.Ranges = replica.missing.Ranges.Add(replica.gaps...)
+		keys, hasKeys := replica.missing.TrimToStored(s.config.History, s.keys, replica.checkpointIndex)
+		if !hasKeys || replica.checkpointIndex < minIndex {
+			continue
+		}
+		_, generation := replicastore.ParsePrefix(replica.prefix)
+		identity := replica.checkpointIndex<<16 | uint64(generation)
+		response := &Response{Index: replica.checkpointIndex, Source: s.config.Incarnation + identity<<1, Keys: keys}
+		_ = replica.records.Visit(func(key, value []byte) { // readRecords has encoded them.
+			switch {
+			case bytes.Compare(key, response.Keys.Upper) >= 0:
+			case len(response.Records) >= s.limitBytes:
+				response.Keys.Upper = key
+			default:
+				response.Records = response.Records.Append(key, value)
+			}
+		})
+		return response
 	}
+	return &Response{}
 }
 
 // CopiedReplica is one generation of a shard in a copy of the store.
@@ -210,18 +239,19 @@ type CopiedReplica struct {
 
 // ListCopiedReplicas returns those of which source has a readable record. It fails unless source provably belongs to node and world.
 func ListCopiedReplicas(source storage.SalvageReader, node topology.NodeID, world *topology.World) (replicas []CopiedReplica, err error) {
-	identity, err := exactReader{source}.Get(identityPrefix)
-	if err = errors.Join(err, CheckOwner(exactReader{source}, node, world)); err != nil {
+	identity, err := exactReader{source}.Get(replicastore.OwnerKey)
+	if err = errors.Join(err, replicastore.CheckOwner(exactReader{source}, node, world)); err != nil {
 		return nil, err
 	} else if identity == nil {
 		return nil, fmt.Errorf("the copy names no owner; expected node=%d", node)
 	}
-	for unread := (kv.Range{Lower: kv.GetPrefixEnd(identityPrefix), Upper: getPrefix(math.MaxUint16, math.MaxUint16)}); ; {
+	for unread := (kv.Range{Lower: kv.GetPrefixEnd(replicastore.OwnerKey), Upper: replicastore.GetPrefix(math.MaxUint16, math.MaxUint16)}); ; {
 		prefix, err := findFirstPrefix(source, unread)
 		if err != nil || prefix == nil {
 			return replicas, err
 		}
-		replicas = append(replicas, CopiedReplica{topology.ShardID(binary.BigEndian.Uint16(prefix)), readMinimumTerm(source, prefix)})
+		shard, _ := replicastore.ParsePrefix(prefix)
+		replicas = append(replicas, CopiedReplica{shard, readMinimumTerm(source, prefix)})
 		unread.Lower = kv.GetPrefixEnd(prefix)
 	}
 }
@@ -229,11 +259,11 @@ func ListCopiedReplicas(source storage.SalvageReader, node topology.NodeID, worl
 // readMinimumTerm returns the term of the latest readable version of a replica's checkpoint metadata, or zero.
 // In a gap that can be an earlier version, whose term is not higher.
 func readMinimumTerm(source storage.SalvageReader, prefix []byte) (term uint64) {
-	keys := kv.Range{Lower: slices.Concat(prefix, metadataKey), Upper: slices.Concat(prefix, metadataKey, []byte{0})}
+	keys := kv.Range{Lower: slices.Concat(prefix, replicastore.MetadataKey), Upper: slices.Concat(prefix, replicastore.MetadataKey, []byte{0})}
 	_, _ = source.ScanIntact(keys, func(_, value []byte) bool { // Zero is a lower bound after any error.
 		decoder := wire.NewDecoder(value)
-		if metadata := readCheckpointMetadata(&decoder); decoder.Err() == nil {
-			term = metadata.applied.term
+		if metadata := replicastore.ReadMetadata(&decoder); decoder.Err() == nil {
+			term = metadata.Applied.Term
 		}
 		return true
 	})
@@ -243,7 +273,7 @@ func readMinimumTerm(source storage.SalvageReader, prefix []byte) (term uint64) 
 // findFirstPrefix returns the replica prefix of the first readable record in keys, or nil.
 func findFirstPrefix(source storage.SalvageReader, keys kv.Range) (prefix []byte, err error) {
 	_, err = source.ScanIntact(keys, func(key, _ []byte) bool {
-		prefix = slices.Clone(key[:prefixSizeBytes])
+		prefix = slices.Clone(key[:kv.ReplicaPrefixSizeBytes])
 		return false
 	})
 	return prefix, err

@@ -36,6 +36,7 @@ func requireCorruptDirectories(t *testing.T, fileSystem vfs.FS, expected ...stri
 }
 
 func TestOnlyTheDirectoryOfAnUnfinishedRebuildIsRemoved(t *testing.T) {
+	t.Parallel()
 	fileSystem := vfs.NewMem()
 	requireNoError(t, fileSystem.MkdirAll("data/corrupt-1/store", 0o700)) // An earlier release wrote no marker.
 	disk := reopenWithCorruptLog(t, fileSystem, openDisk(t, fileSystem))
@@ -50,13 +51,14 @@ func TestOnlyTheDirectoryOfAnUnfinishedRebuildIsRemoved(t *testing.T) {
 	requireCorruptDirectories(t, fileSystem, "corrupt-1", "corrupt-2", "corrupt-3.saved")
 }
 
-func TestSetAsideStoreIsReadableButSuppliesNoHistory(t *testing.T) {
+func TestCorruptStoreIsReadableButSuppliesNoHistory(t *testing.T) {
+	t.Parallel()
 	fileSystem := vfs.NewMem()
 	disk := reopenWithCorruptLog(t, fileSystem, openDisk(t, fileSystem))
-	readers := disk.ListSetAsideReaders()
-	if len(readers) != 1 || len(disk.ListSalvageReaders()) != 0 || disk.SumSetAsideBytes() == 0 {
+	readers := disk.ListCorruptStoreReaders()
+	if len(readers) != 1 || len(disk.ListSalvageReaders()) != 0 || disk.SumCorruptStoreBytes() == 0 {
 		t.Fatalf("reader_count=%d, salvage_reader_count=%d and size_bytes=%d; expected 1, 0 and more than 0",
-			len(readers), len(disk.ListSalvageReaders()), disk.SumSetAsideBytes())
+			len(readers), len(disk.ListSalvageReaders()), disk.SumCorruptStoreBytes())
 	}
 	var actual string
 	gaps, err := readers[0].ScanIntact(kv.NewPrefixRange('k'), func(_, value []byte) bool {
@@ -70,10 +72,11 @@ func TestSetAsideStoreIsReadableButSuppliesNoHistory(t *testing.T) {
 
 // A node deletes the directory only if it can read the record of the store's owner.
 func TestRepairCanFreeAStoreWithACorruptManifest(t *testing.T) {
+	t.Parallel()
 	fileSystem := newPopulatedFileSystem(t)
 	getFileContents(t, fileSystem, "data/replicas/store", "MANIFEST")[20] ^= 1
 	disk := openDisk(t, fileSystem)
-	_, failure := disk.ListSetAsideReaders()[0].ScanIntact(kv.NewPrefixRange(0), func(_, _ []byte) bool { return true })
+	_, failure := disk.ListCorruptStoreReaders()[0].ScanIntact(kv.NewPrefixRange(0), func(_, _ []byte) bool { return true })
 	requireNoError(t, disk.Close())
 	expectedfailure.Require(t, "repairs-3-corrupt-directory-fills-the-disk", failure)
 }

@@ -12,15 +12,15 @@ import (
 )
 
 const (
-	setAsidePrefix = "corrupt-"
+	corruptStorePrefix = "corrupt-"
 	// rebuildMarkerName is a file in each "corrupt-N" whose rebuild is unfinished. Only the operator deletes any other.
 	rebuildMarkerName = "REBUILDING"
 )
 
-func (d *Disk) setContentsAside(cause, salvageError error) error {
+func (d *Disk) archiveCorruptStore(cause, salvageError error) error {
 	fileSystem := d.options.FileSystem
 	for number := 1; ; number++ {
-		target := fileSystem.PathJoin(d.directory, setAsidePrefix+strconv.Itoa(number))
+		target := fileSystem.PathJoin(d.directory, corruptStorePrefix+strconv.Itoa(number))
 		if _, err := fileSystem.Stat(target); err == nil {
 			continue
 		} else if !errors.Is(err, fs.ErrNotExist) {
@@ -45,30 +45,32 @@ func (d *Disk) createRebuildMarker() error {
 	return errors.Join(file.Sync(), file.Close(), wal.SyncDirectory(d.options.FileSystem, d.getPath("")))
 }
 
-func (d *Disk) findSetAsideStores() error {
+func (d *Disk) findCorruptStores() error {
 	fileSystem := d.options.FileSystem
 	names, err := fileSystem.List(d.directory)
 	for _, name := range names {
-		suffix, hasPrefix := strings.CutPrefix(name, setAsidePrefix)
+		suffix, hasPrefix := strings.CutPrefix(name, corruptStorePrefix)
 		if _, parseError := strconv.ParseUint(suffix, 10, 32); !hasPrefix || parseError != nil {
 			continue
 		}
 		if _, err := fileSystem.Stat(fileSystem.PathJoin(d.directory, name, rebuildMarkerName)); err == nil {
-			d.setAsideNames, d.setAsideReaders = append(d.setAsideNames, name), append(d.setAsideReaders, d.newSalvageReader(name))
+			d.corruptStoreNames, d.corruptStoreReaders = append(d.corruptStoreNames, name), append(d.corruptStoreReaders, d.newSalvageReader(name))
 		}
 	}
 	return err
 }
 
-// ListSetAsideNames returns the "corrupt-N" directories of an unfinished rebuild, which RemoveSalvageCopies would delete.
-func (d *Disk) ListSetAsideNames() []string { return d.setAsideNames }
+// ListCorruptStoreNames returns the "corrupt-N" directories of an unfinished rebuild, which RemoveSalvageCopies would delete.
+func (d *Disk) ListCorruptStoreNames() []string { return d.corruptStoreNames }
 
-// ListSetAsideReaders returns a reader for the store in each of ListSetAsideNames.
-func (d *Disk) ListSetAsideReaders() []SalvageReader { return convertReaders(d.setAsideReaders) }
+// ListCorruptStoreReaders returns a reader for the store in each of ListCorruptStoreNames.
+func (d *Disk) ListCorruptStoreReaders() []SalvageReader {
+	return convertReaders(d.corruptStoreReaders)
+}
 
-// SumSetAsideBytes returns the size of the tables and blob files in ListSetAsideNames.
-func (d *Disk) SumSetAsideBytes() (totalBytes uint64) {
-	for _, reader := range d.setAsideReaders {
+// SumCorruptStoreBytes returns the size of the tables and blob files in ListCorruptStoreNames.
+func (d *Disk) SumCorruptStoreBytes() (totalBytes uint64) {
+	for _, reader := range d.corruptStoreReaders {
 		totalBytes += sumSizes(d.listDataFileSizes(reader.directory))
 	}
 	return totalBytes
@@ -80,10 +82,10 @@ func (d *Disk) GetStoreSizeBytes() uint64 {
 	return metrics.Table.Local.LiveSize + metrics.BlobFiles.LiveSize
 }
 
-// FinishRebuild leaves the directories of ListSetAsideNames to the operator.
+// FinishRebuild leaves the directories of ListCorruptStoreNames to the operator.
 func (d *Disk) FinishRebuild() error {
 	fileSystem := d.options.FileSystem
-	for _, name := range d.setAsideNames {
+	for _, name := range d.corruptStoreNames {
 		directory := fileSystem.PathJoin(d.directory, name)
 		// The operator may have moved the directory.
 		if err := fileSystem.Remove(fileSystem.PathJoin(directory, rebuildMarkerName)); errors.Is(err, fs.ErrNotExist) {
@@ -92,6 +94,6 @@ func (d *Disk) FinishRebuild() error {
 			return err
 		}
 	}
-	d.setAsideNames = nil
+	d.corruptStoreNames = nil
 	return nil
 }

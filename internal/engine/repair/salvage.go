@@ -1,0 +1,173 @@
+package repair
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/executor"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
+)
+
+const (
+	// A salvage starts minSalvageDelay after a refusal, unless records arrive. Each incomplete one doubles the delay.
+	minSalvageDelay = 2 * time.Second
+	maxSalvageDelay = 2 * time.Minute
+	// maxMergeAttemptCount is the number of unanswered requests after which a salvage skips a member.
+	maxMergeAttemptCount = 4
+)
+
+// salvage recovers history that no member has whole. Ordinary requests continue
+// meanwhile, and an answer to one cancels it. It has three stages:
+//
+//  1. It reads the node's salvage copies, which leaves only the damaged blocks missing.
+//  2. It merges the records that each other member has in what remains of the counted ranges.
+//  3. It accepts the ranges whose records then match the counts in the replica's checkpoint.
+type salvage struct {
+	copy *historyCopy
+	// isBusy is set while a task runs.
+	isBusy  bool
+	counted kv.Ranges
+	// unread has the keys that the first stage has yet to read.
+	unread kv.Ranges
+	// peers are the members that remain, and unmerged the keys to request from the first of them.
+	peers    []topology.NodeID
+	unmerged kv.Ranges
+	// attemptCount has the unanswered requests. The last one times out at dueAt.
+	attemptCount int
+	dueAt        time.Duration
+}
+
+func (s *salvage) begin() {
+	c := s.copy
+	c.missing = c.missing.RestartUnits(c.config.History)
+	var counted kv.Ranges
+	s.readCheckpoint(func(checkpoint kv.Reader) (err error) {
+		counted, err = c.config.History.ListCountedRanges(c.replica.shard, checkpoint)
+		return err
+	}, func() {
+		if s.counted, s.unmerged, s.peers = counted, counted, c.listPeers(); len(c.config.SalvageCopies) > 0 {
+			s.unread = c.missing.Ranges
+		}
+	})
+}
+
+func (s *salvage) advance() {
+	c, node := s.copy, s.copy.replica.node
+	if s.isBusy || c.salvage != s || len(c.missing.Ranges) == 0 {
+		return
+	}
+	if s.unread = s.unread.Intersect(c.missing.Ranges...); len(s.unread) > 0 {
+		s.readCopies()
+		return
+	}
+	for ; len(s.peers) > 0; s.selectNextPeer() {
+		if node.getTime() < s.dueAt {
+			return
+		}
+		if s.unmerged = s.unmerged.Intersect(c.missing.Ranges...); len(s.unmerged) > 0 && s.attemptCount < maxMergeAttemptCount {
+			s.dueAt = node.getTime() + node.timer.GetDelay()<<s.attemptCount
+			s.attemptCount++
+			c.config.Environment.Send(s.peers[0], c.replica.shard, &Request{Mode: ModePartial, MinIndex: c.missing.Index, Keys: s.unmerged[0]})
+			return
+		}
+	}
+	// A record of a later entry than the checkpoint's could take the place of a lost one in a count.
+	if c.replica.group.EnsureCheckpoint(c.missing.SourceIndex) {
+		s.finish()
+	}
+}
+
+func (s *salvage) selectNextPeer() {
+	s.peers, s.unmerged, s.attemptCount, s.dueAt = s.peers[1:], s.counted, 0, 0
+}
+
+// runTask calls done and then advances the salvage, unless that is cancelled first.
+func (s *salvage) runTask(queue executor.Queue, work func() error, done func()) {
+	c := s.copy
+	s.isBusy = true
+	c.config.Environment.RunTask(queue, work, func() {
+		if s.isBusy = false; c.salvage == s && c.replica.copy == c {
+			done()
+			s.advance()
+		}
+	})
+}
+
+// readCheckpoint does not call read if the generation has been deleted.
+func (s *salvage) readCheckpoint(read func(checkpoint kv.Reader) error, done func()) {
+	s.runTask(executor.QueueBulk, func() error {
+		return replicastore.ReadCheckpoint(s.copy.config.Store, s.copy.prefix, func(checkpoint kv.Reader, _ replicastore.Metadata) error { return read(checkpoint) })
+	}, done)
+}
+
+// readCopies takes one step of the first stage.
+func (s *salvage) readCopies() {
+	c := s.copy
+	step, minIndex := c.newSalvageStep(s.unread[0], salvageStepChunkCount*c.config.ChunkBytes), c.missing.Index
+	step.counted = s.counted
+	var err error
+	s.runTask(executor.QueueBulk, func() error {
+		err = step.readCopies(minIndex)
+		return nil
+	}, func() {
+		if err != nil {
+			c.replica.logger.Warn("cannot read a salvage copy", "error", err)
+		}
+		s.unread = s.unread.Subtract(step.keys)
+		s.storeRecords(step.records, step.complete, step.sourceIndex, func() {})
+	})
+}
+
+// receiveResponse takes one step of the second stage.
+func (s *salvage) receiveResponse(from topology.NodeID, response *Response) {
+	switch {
+	case s.attemptCount == 0 || s.peers[0] != from || len(s.copy.missing.Ranges) == 0 || response.isRefusal():
+	case bytes.Equal(response.Keys.Lower, s.unmerged[0].Lower) && len(kv.Ranges{response.Keys}.Subtract(s.counted...)) == 0:
+		s.unmerged, s.attemptCount, s.dueAt = s.unmerged.Subtract(response.Keys), 0, 0
+		s.storeRecords(response.Records, nil, response.Index, func() {})
+	}
+}
+
+// finish is the third stage.
+func (s *salvage) finish() {
+	c, missing := s.copy, s.copy.missing.Ranges
+	var complete kv.Ranges
+	s.readCheckpoint(func(checkpoint kv.Reader) (err error) {
+		complete, err = c.config.History.ListCompleteRanges(c.replica.shard, checkpoint, missing)
+		return err
+	}, func() {
+		s.storeRecords(nil, complete, 0, func() {
+			if c.salvage, c.salvageAt = nil, 0; len(c.missing.Ranges) > 0 {
+				c.replica.logger.Warn("no replica has supplied the missing history; if that lasts while every node runs, keep the salvage directories and restore a backup",
+					"range_count", len(c.missing.Ranges), "first_range", fmt.Sprintf("%x", c.missing.Ranges[0]))
+			}
+		})
+	})
+}
+
+// storeRecords stores those of records that are in a missing range, and that complete
+// is no longer missing. sourceIndex is the latest checkpoint that the records may be from.
+func (s *salvage) storeRecords(records replicastore.Records, complete kv.Ranges, sourceIndex uint64, done func()) {
+	c, previous := s.copy, s.copy.missing.Ranges
+	c.missing.Ranges, c.missing.SourceIndex = previous.Subtract(complete...), max(c.missing.SourceIndex, sourceIndex)
+	batch := c.missing.ToBatch()
+	s.runTask(executor.QueueStore, func() error {
+		var lastUnit []byte
+		return c.writeRecords(batch, records, func(key, value []byte) {
+			if !previous.Contains(key) {
+				return
+			}
+			if unit := c.config.History.GetUnitPrefix(key); unit != nil && !bytes.Equal(unit, lastUnit) {
+				lastUnit = unit
+				batch.DeleteRange(unit, kv.GetPrefixEnd(unit))
+			}
+			batch.SetShared(key, value)
+		})
+	}, func() {
+		c.config.Environment.RecordStoreWrite()
+		done()
+	})
+}

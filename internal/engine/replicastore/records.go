@@ -1,0 +1,41 @@
+package replicastore
+
+import (
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/wire"
+)
+
+// Records is the form in which stored records travel: length-prefixed keys and values in turn.
+type Records []byte
+
+// Append adds one record.
+func (r Records) Append(key, value []byte) Records {
+	return wire.AppendBytes(wire.AppendBytes(r, key), value)
+}
+
+// AppendRange adds the first records in keys until the result has limitBytes, and
+// returns the part of keys that they cover.
+func (r Records) AppendRange(reader kv.Reader, keys kv.Range, limitBytes int) (Records, kv.Range, error) {
+	err := reader.Scan(keys.Lower, keys.Upper, func(key, value []byte) bool {
+		if len(r) >= limitBytes {
+			keys.Upper = slices.Clone(key)
+			return false
+		}
+		r = r.Append(key, value)
+		return true
+	})
+	return r, keys, err
+}
+
+// Visit calls visit with each record, whose slices alias r. It fails at a malformed one.
+func (r Records) Visit(visit func(key, value []byte)) error {
+	decoder := wire.NewDecoder(r)
+	for decoder.Len() > 0 {
+		if key, value := decoder.ReadBytes(), decoder.ReadBytes(); decoder.Err() == nil {
+			visit(key, value)
+		}
+	}
+	return decoder.Err()
+}

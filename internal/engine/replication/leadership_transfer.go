@@ -1,0 +1,157 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/engine/health"
+)
+
+const (
+	// transferTimeout bounds the time for which a transfer stops a shard's writes. It grows with the
+	// successor's latency, up to maxTransferTimeout: one that campaigns after the timeout deposes the leader and loses.
+	transferTimeout    = 400 * time.Millisecond
+	maxTransferTimeout = 4 * time.Second
+	// rebalanceDelay is how long a node must have been eligible before it is given
+	// leaderships back, so that a flapping node is not.
+	rebalanceDelay = 2 * time.Second
+	// rebalanceInterval separates one node's optional transfers.
+	rebalanceInterval = 100 * time.Millisecond
+)
+
+// leadershipTransfer decides when a leader makes a follower campaign, and which.
+type leadershipTransfer struct {
+	group      *group
+	leadership *leadership
+	// target is zero unless a transfer is in progress.
+	target    replicaID
+	expiresAt time.Duration
+	// leavingSince is the first tick at which the leader was not among the next voters, or zero.
+	leavingSince time.Duration
+	// failedTarget is passed over until failedAt is rebalanceDelay old.
+	failedTarget replicaID
+	failedAt     time.Duration
+}
+
+// tick moves the leadership away from a node that should not lead, and
+// otherwise towards the front of the placement.
+func (t *leadershipTransfer) tick() {
+	g := t.group
+	now := g.host.now
+	if t.target != 0 {
+		if now >= t.expiresAt {
+			g.node.TransferLeader(uint64(g.replica)) // A transfer to the leader itself cancels the one in progress.
+			t.target, t.failedTarget, t.failedAt = 0, t.target, now
+		}
+		return
+	}
+	if slices.Contains(g.data.Configuration.Voters, g.replica) {
+		t.leavingSince = 0
+	} else if t.leavingSince == 0 {
+		t.leavingSince = now
+	}
+	var successor *follower
+	var latency time.Duration
+	if g.mustGiveUpLeadership() || t.leavingSince != 0 {
+		successor = t.findRequiredSuccessor()
+		latency = t.leadership.commitTimer.latency - tickInterval
+	} else if successor = t.findPreferredSuccessor(); successor != nil {
+		g.host.nextRebalanceAt = now + rebalanceInterval
+	}
+	if successor != nil {
+		// The successor stores the last entries and then its vote. Each can wait for a write in progress.
+		latency = max(latency, 2*g.host.comparison.GetPeerRoundTrip(successor.replica.GetNode()))
+		t.target, t.expiresAt = successor.replica, now+min(transferTimeout+2*latency, maxTransferTimeout)
+		g.node.TransferLeader(uint64(successor.replica))
+		g.hasInput = true
+	}
+}
+
+// canTakeOver reports whether a transfer to follower is possible, even if it is not eligible.
+func (t *leadershipTransfer) canTakeOver(follower *follower) bool {
+	return follower != nil && follower.isCaughtUp() &&
+		slices.Contains(t.group.data.Configuration.Voters, follower.replica) &&
+		(follower.replica != t.failedTarget || t.group.host.now-t.failedAt >= rebalanceDelay)
+}
+
+func (t *leadershipTransfer) canSucceed(follower *follower) bool {
+	return t.canTakeOver(follower) && follower.eligibleSince != 0
+}
+
+// findRequiredSuccessor returns the successor of a leader that is leaving or should not lead, or nil.
+// A leader that blocks the shard's writes or its membership change accepts an ineligible one.
+func (t *leadershipTransfer) findRequiredSuccessor() *follower {
+	h, leavingSince := t.group.host, t.leavingSince
+	if h.logWriter.isBehindQuorum || leavingSince != 0 && h.now-leavingSince >= rebalanceDelay {
+		return cmp.Or(t.findSuccessor(t.canSucceed), t.findMostAdvancedVoter())
+	}
+	if leavingSince != 0 || t.group.hasLeadershipRestriction() {
+		return t.findSuccessor(t.canSucceed)
+	}
+	// Only the log write is slow. A follower with an equally slow disk is eligible between its writes, but avoids leading.
+	return t.findSuccessor(func(candidate *follower) bool {
+		return t.canSucceed(candidate) && h.getPeerCondition(candidate.replica.GetNode()) < max(h.comparison.GetCondition(), health.Recovering)
+	})
+}
+
+// findSuccessor returns the best follower for which isEligible holds, or nil.
+func (t *leadershipTransfer) findSuccessor(isEligible func(*follower) bool) *follower {
+	for _, node := range t.group.placement {
+		if follower := t.leadership.findFollower(findReplica(t.group.data.Configuration.Voters, node)); isEligible(follower) {
+			return follower
+		}
+	}
+	if index := slices.IndexFunc(t.leadership.followers, isEligible); index >= 0 {
+		return t.leadership.followers[index]
+	}
+	return nil
+}
+
+// findMostAdvancedVoter returns the follower with the longest stored log among those that can take over, or nil.
+func (t *leadershipTransfer) findMostAdvancedVoter() (best *follower) {
+	for _, candidate := range t.leadership.followers {
+		if t.canTakeOver(candidate) && (best == nil || candidate.match > best.match) {
+			best = candidate
+		}
+	}
+	return best
+}
+
+// findPreferredSuccessor returns the follower that can take over without delay and has the
+// best condition, if that is better than this node's. Among healthy nodes the placement decides.
+func (t *leadershipTransfer) findPreferredSuccessor() (best *follower) {
+	g := t.group
+	now, own := g.host.now, g.host.getOwnCondition()
+	if now < g.host.nextRebalanceAt {
+		return nil
+	}
+	// The next best has a condition below limit.
+	limit := max(own, health.Recovering)
+	for _, node := range g.placement {
+		if node == g.host.config.Node {
+			limit = min(limit, own)
+			continue
+		}
+		follower, condition := t.leadership.findFollower(findReplica(g.data.Configuration.Voters, node)), g.host.getPeerCondition(node)
+		if condition < limit && t.canSucceed(follower) && follower.match >= g.lag.recentCommit &&
+			(own.IsImpaired() || now-follower.eligibleSince >= rebalanceDelay) {
+			best, limit = follower, condition
+		}
+	}
+	return best
+}
+
+// isRecovering reports whether a replica is being loaded or received, which
+// takes the CPU and network capacity that leading another shard would need.
+func (h *Host) isRecovering() bool {
+	return slices.ContainsFunc(h.groups, func(group *group) bool {
+		return group.data.machine == nil || group.incomingSnapshot != nil
+	})
+}
+
+// isPossible reports whether a transfer is in progress
+// or possible. A new leader does not yet know its followers.
+func (t *leadershipTransfer) isPossible() bool {
+	return t.target != 0 || t.group.host.now-t.leadership.startedAt < leaderTimeout || t.findSuccessor(t.canSucceed) != nil
+}

@@ -1,0 +1,25 @@
+package replication
+
+import (
+	"github.com/sulvane/sunreach/internal/engine/catchup"
+	"github.com/sulvane/sunreach/internal/engine/repair"
+)
+
+// protocol has what a node sends differently from one cluster version to the next; see selectProtocol.
+// A node reads the messages of every protocol, because nodes learn of a finalization at different
+// times, and a transfer ends in the protocol in which it began.
+type protocol struct {
+	encodeStatus     func(replicaStatus) message
+	startLogTransfer func(*catchUp) logTransfer
+	snapshotEncoding catchup.Encoding
+	historyCopyMode  repair.Mode
+}
+
+func newCurrentProtocol() protocol {
+	return protocol{
+		encodeStatus:     func(status replicaStatus) message { return status },
+		startLogTransfer: startArchiveTransfer,
+		snapshotEncoding: catchup.CurrentEncoding{},
+		historyCopyMode:  repair.ModeTransfer,
+	}
+}
