@@ -80,7 +80,7 @@ type Report struct {
 	InboundDelay time.Duration
 	// QuorumRoundTrip is zero if it is not known.
 	QuorumRoundTrip time.Duration
-	Condition    Condition
+	Condition       Condition
 	// InboundStalls is the sum for that peer's frames, and QuorumStalls that of the path that completes a quorum.
 	InboundStalls, QuorumStalls time.Duration
 }
