@@ -14,6 +14,8 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
+	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/service/server"
 	"github.com/sulvane/sunreach/internal/service/server/servertest"
 )
 
@@ -84,6 +86,25 @@ func BenchmarkSendWindow(b *testing.B) {
 			running.Wait()
 			b.ReportMetric(float64(cputime.GetProcessTime()-startCPU)/float64(b.N), "cpu-ns/op")
 			b.ReportMetric(float64(totalLatency.Load())/float64(b.N), "latency-ns")
+		})
+	}
+}
+
+// BenchmarkUnaryWrite measures the same CPU for calls that are admitted one by one.
+func BenchmarkUnaryWrite(b *testing.B) {
+	for _, role := range []auth.Role{auth.RoleGameServer, auth.RolePlayer} {
+		b.Run(string(role), func(b *testing.B) {
+			world := servertest.Start(b, servertest.Options{NodeCount: 1, Configure: func(config *server.Config) { config.PlayerRequestsPerSecond = 1 << 30 }})
+			subject := map[auth.Role]string{auth.RoleGameServer: "zone", auth.RolePlayer: "europe:1"}[role]
+			economy := sunreachv1.NewEconomyServiceClient(dialWithToken(b, world, world.IssueToken(b, role, subject)))
+			request, startCPU := servertest.NewTransfer("europe:1", "key"), cputime.GetProcessTime()
+			b.ReportAllocs()
+			for b.Loop() {
+				if response, err := economy.Write(b.Context(), request); response.GetOutcome() != sunreachv1.Outcome_OUTCOME_OK {
+					b.Fatal(response, err)
+				}
+			}
+			b.ReportMetric(float64(cputime.GetProcessTime()-startCPU)/float64(b.N), "cpu-ns/op")
 		})
 	}
 }
