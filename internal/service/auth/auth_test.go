@@ -211,25 +211,6 @@ func TestLoadKeyRingDoesNotRepeatSecrets(t *testing.T) {
 	}
 }
 
-func TestPlayerLimiter(t *testing.T) {
-	virtualtime.RunTest(t, func(t *testing.T) {
-		limiter := NewPlayerLimiter(10)
-		countAdmitted := func(player string, shouldRelease bool) (count int) {
-			for ; limiter.Acquire(player) == nil; count++ {
-				if shouldRelease {
-					limiter.Release(player)
-				}
-			}
-			return count
-		}
-		burstCount, concurrentCount := countAdmitted("europe:1", true), countAdmitted("europe:2", false)
-		time.Sleep(time.Second)
-		if steadyCount := countAdmitted("europe:1", true); burstCount != 20 || steadyCount != 10 || concurrentCount != maxConcurrentRequestsPerPlayer {
-			t.Fatalf("admitted %d in a burst, %d after 1 s and %d concurrently; expected 20, 10 and 16", burstCount, steadyCount, concurrentCount)
-		}
-	})
-}
-
 func FuzzVerify(f *testing.F) {
 	ring, verifier := newVerifier(f)
 	f.Add(issueToken(f, ring))

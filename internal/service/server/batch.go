@@ -11,6 +11,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
+	"github.com/sulvane/sunreach/internal/service/limits"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -49,8 +50,8 @@ const (
 type batchStream struct {
 	server *Server
 	rpc    grpc.ServerStream
-	// budget is nil unless the caller is read-only.
-	budget *callerBudget
+	// reservation has the outstanding calls and their responses. It is nil unless the caller has a limit on those.
+	reservation *limits.Reservation
 	// writerSignal reports completed calls, and readerSignal reports capacity.
 	writerSignal, readerSignal chan struct{}
 	// isDraining is set when the server stops or the token is no longer valid.
@@ -71,9 +72,6 @@ type batchStream struct {
 	// measuredResponse is the last one that was measured, which the next reads may share.
 	measuredResponse  *sunreachv1.ReadResponse
 	measuredSizeBytes int
-	// chargedSizeBytes is the stream's part of budget, which it returns when isClosed is set.
-	chargedSizeBytes int
-	isClosed         bool
 	// isReaderDone is set when the client half-closes, or with readerError.
 	isReaderDone bool
 	readerError  error
@@ -84,26 +82,12 @@ func (e *economyService) Batch(rpc grpc.BidiStreamingServer[sunreachv1.BatchRequ
 }
 
 func (s *Server) serveBatchStream(rpc grpc.ServerStream) error {
-	stream := &batchStream{server: s, rpc: rpc, budget: getBudget(rpc.Context()), writerSignal: make(chan struct{}, 1), readerSignal: make(chan struct{}, 1)}
+	stream := &batchStream{server: s, rpc: rpc, writerSignal: make(chan struct{}, 1), readerSignal: make(chan struct{}, 1)}
+	stream.reservation = s.accounts.Find(rpc.Context()).Charge(limits.Cost{Resource: limits.BatchBytes})
+	defer stream.reservation.Release()
 	// Returning cancels the RPC's context, which ends the reader.
 	go stream.runReader()
-	defer stream.releaseBudget()
 	return stream.runWriter()
-}
-
-// chargeBudget adds sizeBytes, which may be negative, to the caller's budget. It needs the mutex.
-func (s *batchStream) chargeBudget(sizeBytes int) {
-	if s.budget != nil && !s.isClosed {
-		s.chargedSizeBytes += sizeBytes
-		s.budget.sizeBytes.Add(int64(sizeBytes))
-	}
-}
-
-func (s *batchStream) releaseBudget() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.chargeBudget(-s.chargedSizeBytes)
-	s.isClosed = true
 }
 
 func notify(signal chan struct{}) {
@@ -126,16 +110,16 @@ func (s *batchStream) Complete(calls []*rpc.Call) {
 			call.Response = slowClientResponse
 		} else if isCongested && s.unsentReadSizeBytes > maxCongestedReadSizeBytes {
 			call.Response = congestedStreamResponse
-		} else if s.budget.isExhausted() {
-			call.Response = exhaustedBudgetResponse
-		} else if s.unsentReadCount > unmeasuredReadCount || s.budget != nil {
+		} else if s.reservation.IsAtLimit() {
+			call.Response = exhaustedAccountResponse
+		} else if s.unsentReadCount > unmeasuredReadCount || s.reservation != nil {
 			if call.Response != s.measuredResponse {
 				s.measuredResponse, s.measuredSizeBytes = call.Response, call.Response.SizeVT()
 			}
-			if s.unsentReadSizeBytes += s.measuredSizeBytes; s.budget != nil {
+			if s.unsentReadSizeBytes += s.measuredSizeBytes; s.reservation != nil {
 				call.ReservedSizeBytes += s.measuredSizeBytes
 				s.outstandingSizeBytes += s.measuredSizeBytes
-				s.chargeBudget(s.measuredSizeBytes)
+				s.reservation.Add(int64(s.measuredSizeBytes))
 			}
 		}
 	}
@@ -150,15 +134,15 @@ var slowClientResponse = protocol.BuildReadError(command.CodeOverloaded,
 var congestedStreamResponse = protocol.BuildReadError(command.CodeOverloaded,
 	"the client has not received earlier responses within %v, and more than %d bytes are waiting behind them", congestionTimeout, maxCongestedReadSizeBytes)
 
-var exhaustedBudgetResponse = protocol.BuildReadError(command.CodeOverloaded,
-	"the streams of the token's subject hold more than %d bytes of requests and unread responses", maxReadOnlySizeBytes)
+var exhaustedAccountResponse = protocol.BuildReadError(command.CodeOverloaded,
+	"the streams of the token's subject hold more than %d bytes of requests and unread responses", limits.MaxReadOnlyBatchBytes)
 
 // waitForCapacity blocks while the stream is over its bounds.
 func (s *batchStream) waitForCapacity(ctx context.Context) error {
 	for {
 		s.mutex.Lock()
 		hasCapacity := s.outstandingCount < maxOutstandingCount && s.outstandingSizeBytes < maxOutstandingSizeBytes &&
-			(s.outstandingCount == 0 || !s.budget.isExhausted()) // Only the stream's own responses wake its reader.
+			(s.outstandingCount == 0 || !s.reservation.IsAtLimit()) // Only the stream's own responses wake its reader.
 		s.mutex.Unlock()
 		if hasCapacity {
 			return nil
@@ -230,7 +214,7 @@ func (s *batchStream) releaseCalls(calls []*rpc.Call, refusedCount int) (remaini
 	s.sendStartedAt = time.Time{}
 	s.outstandingCount -= len(calls) + refusedCount
 	s.outstandingSizeBytes -= sizeBytes
-	s.chargeBudget(-sizeBytes - len(calls)*callSizeBytes)
+	s.reservation.Add(-int64(sizeBytes + len(calls)*callSizeBytes))
 	if s.outstandingCount == 0 && len(s.free[grpccodec.KindWrite])+len(s.free[grpccodec.KindRead]) > maxIdleCallCount {
 		s.free = [2][]*rpc.Call{}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/service/limits"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -75,7 +76,7 @@ func (r *batchReader) readMessage() error {
 	}
 	r.mutex.Lock()
 	r.outstandingSizeBytes += sizeBytes
-	r.chargeBudget(sizeBytes + len(r.calls)*callSizeBytes)
+	r.reservation.Add(int64(sizeBytes + len(r.calls)*callSizeBytes))
 	r.mutex.Unlock()
 
 	if len(r.backendCalls) > 0 {
@@ -110,7 +111,7 @@ func (r *batchReader) addCall(call *rpc.Call, kind grpccodec.Kind, element []byt
 	var failure *protocol.Error
 	var err error
 	if kind == grpccodec.KindWrite {
-		err = r.server.runDecoder(r.rpc.Context(), len(element), func() (err error) {
+		err = r.server.runWithRequest(r.rpc.Context(), limits.DecodingBytes, len(element), func() (err error) {
 			failure, err = r.buildWrite(call, element)
 			return err
 		})
@@ -176,9 +177,9 @@ func (s *batchStream) runHandlers(calls []*rpc.Call) {
 		handler := s.server.findReadHandler(call.Query)
 		if handler.Start != nil {
 			s.server.startReadHandler(s.rpc.Context(), handler, call, s)
-		} else if !handler.tryRead(call) && s.server.acquireHandlerSlot(call) {
+		} else if reservation := s.server.tryOrReserveRead(s.rpc.Context(), handler, call); reservation != nil {
 			go func() {
-				s.server.runReadHandler(s.rpc.Context(), handler, call)
+				s.server.runReadHandler(s.rpc.Context(), handler, call, reservation)
 				s.Complete([]*rpc.Call{call})
 			}()
 		} else if answered = append(answered, call); len(answered) == unmeasuredReadCount {

@@ -12,10 +12,8 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
-	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/service/limits"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
-	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 // transportStream is the part of gRPC's transport stream that gives a message's
@@ -39,29 +37,13 @@ func findTransportStream(ctx context.Context) transportStream {
 	return stream
 }
 
-// boundedReceiver reads the requests of one RPC of a caller with a bufferAccount.
+// boundedReceiver reads the requests of one RPC of a caller with a limit on limits.BufferedBytes.
 type boundedReceiver struct {
-	stream  transportStream
-	account *bufferAccount
+	server *Server
+	ctx    context.Context
+	stream transportStream
 	// isClientStream says that the RPC may have any number of requests, instead of one.
 	isClientStream bool
-}
-
-func getMaxRequestSizeBytes(principal *auth.Principal) int {
-	switch {
-	case principal == nil:
-		return maxPublicRequestSizeBytes
-	case principal.Role == auth.RolePlayer:
-		return maxPlayerRequestSizeBytes
-	}
-	return grpccodec.MaxMessageSizeBytes
-}
-
-func checkRequestSize(principal *auth.Principal, sizeBytes int) error {
-	if maxSizeBytes := getMaxRequestSizeBytes(principal); sizeBytes > maxSizeBytes {
-		return protocol.NewErrorf(command.CodeInvalidArgument, "request size %d exceeds the caller's limit of %d bytes", sizeBytes, maxSizeBytes)
-	}
-	return nil
 }
 
 // receiveMessage replaces grpc.ServerStream.RecvMsg.
@@ -97,10 +79,10 @@ func (r boundedReceiver) readMessage(message any) error {
 	if err != nil {
 		return err
 	}
-	if err := checkRequestSize(r.account.principal, sizeBytes); err != nil {
+	if err := r.server.accounts.Find(r.ctx).CheckRequestSize(sizeBytes); err != nil {
 		return err
 	}
-	return r.account.runWithRequest(sizeBytes, func() error {
+	return r.server.runWithRequest(r.ctx, limits.BufferedBytes, sizeBytes, func() error {
 		data, err := r.stream.Read(sizeBytes)
 		if errors.Is(err, io.EOF) {
 			return io.ErrUnexpectedEOF

@@ -225,8 +225,8 @@ func (s *Server) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*su
 			return nil, convertError(ctx.Err())
 		}
 	case handler != nil:
-		if !handler.tryRead(call) && s.acquireHandlerSlot(call) {
-			s.runReadHandler(ctx, handler, call)
+		if reservation := s.tryOrReserveRead(ctx, handler, call); reservation != nil {
+			s.runReadHandler(ctx, handler, call, reservation)
 		}
 	default:
 		if err := s.executeCall(ctx, call); err != nil {

@@ -18,7 +18,7 @@ import (
 	"github.com/sulvane/sunreach/api"
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/service/limits"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -89,14 +89,13 @@ func (s *Server) serveGateway(w http.ResponseWriter, r *http.Request) {
 		rejectRequest(w, r, err)
 		return
 	}
-	envelope := &envelope{}
-	r = r.WithContext(context.WithValue(auth.NewContext(r.Context(), principal), envelopeKey{}, envelope))
+	ctx, account := s.openAccount(context.WithValue(r.Context(), envelopeKey{}, &envelope{}), principal)
+	defer account.Close()
+	r = r.WithContext(ctx)
 	// Without a RawPath, the gateway would unescape the path a second time.
 	r.URL.RawPath = r.URL.EscapedPath()
-	r.Body = requestBody{http.MaxBytesReader(w, r.Body, int64(getMaxRequestSizeBytes(principal))), func(sizeBytes int, decode func() error) error {
-		return s.runDecoder(r.Context(), sizeBytes, decode)
-	}, envelope}
-	if account := s.bufferAccounts.findAccount(principal); account != nil {
+	r.Body = requestBody{http.MaxBytesReader(w, r.Body, int64(account.GetMaxRequestBytes())), s, ctx}
+	if account.HasLimit(limits.BufferedBytes) {
 		w = countingWriter{w, account}
 	}
 	s.gateway.ServeHTTP(w, r)
@@ -128,6 +127,20 @@ func (d deadlineWriter) Write(data []byte) (int, error) {
 
 // Unwrap lets an http.ResponseController flush the response.
 func (d deadlineWriter) Unwrap() http.ResponseWriter { return d.ResponseWriter }
+
+// countingWriter charges each write of an HTTP response until the connection has accepted it.
+type countingWriter struct {
+	http.ResponseWriter
+	account *limits.Account
+}
+
+func (c countingWriter) Write(data []byte) (int, error) {
+	defer c.account.Charge(limits.Cost{Resource: limits.BufferedBytes, Amount: int64(len(data))}).Release()
+	return c.ResponseWriter.Write(data)
+}
+
+// Unwrap lets an http.ResponseController flush the response.
+func (c countingWriter) Unwrap() http.ResponseWriter { return c.ResponseWriter }
 
 func getHTTPStatus(detail *sunreachv1.Error) int {
 	_, httpStatus := getTransportStatus(protocol.FindCode(detail.GetCode()))

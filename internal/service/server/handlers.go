@@ -2,17 +2,14 @@ package server
 
 import (
 	"context"
+	"errors"
 	"reflect"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
+	"github.com/sulvane/sunreach/internal/service/limits"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
-
-// maxRunningHandlerCount bounds a node's concurrent ReadHandler.Read calls,
-// most of which are waiting, not computing.
-const maxRunningHandlerCount = 1 << 16
 
 // ReadHandler answers one kind of query without the Backend, for example from
 // a search index. It reports a failure in ReadResponse.Error, or as an error
@@ -72,20 +69,22 @@ func (s *Server) startReadHandler(ctx context.Context, handler *ReadHandler, cal
 	})
 }
 
-// acquireHandlerSlot reserves a slot for runReadHandler, or refuses call.
-func (s *Server) acquireHandlerSlot(call *rpc.Call) bool {
-	select {
-	case s.handlerSlots <- struct{}{}:
-		return true
-	default:
-		failCall(call, protocol.NewErrorf(command.CodeOverloaded, "the node has reached its limit of %d running queries", maxRunningHandlerCount))
-		return false
+// tryOrReserveRead returns the reservation for runReadHandler, or nil if it has answered or refused call.
+func (s *Server) tryOrReserveRead(ctx context.Context, handler *ReadHandler, call *rpc.Call) *limits.Reservation {
+	if handler.tryRead(call) {
+		return nil
 	}
+	// Every role has this limit, so only a refusal has no reservation.
+	reservation, err := s.accounts.Find(ctx).Reserve(ctx, limits.Cost{Resource: limits.Queries, Amount: 1})
+	if refusal, isRefused := errors.AsType[*protocol.Error](err); isRefused {
+		failCall(call, refusal)
+	}
+	return reservation
 }
 
-// runReadHandler answers call and releases its slot.
-func (s *Server) runReadHandler(ctx context.Context, handler *ReadHandler, call *rpc.Call) {
-	defer func() { <-s.handlerSlots }()
+// runReadHandler answers call and releases reservation.
+func (s *Server) runReadHandler(ctx context.Context, handler *ReadHandler, call *rpc.Call, reservation *limits.Reservation) {
+	defer reservation.Release()
 	ctx, cancel := s.cancelOnDrain(ctx)
 	defer cancel()
 	used := s.config.Backend.GetCatalog()

@@ -18,7 +18,7 @@ import (
 	"github.com/sulvane/sunreach/api"
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/service/limits"
 	"github.com/sulvane/sunreach/internal/translation/jsoninput"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -77,12 +77,13 @@ func convertToCamelCase(name string) string {
 func (s *Server) guardRoute(next runtime.HandlerFunc) runtime.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request, pathParameters map[string]string) {
 		pattern, _ := runtime.HTTPPattern(r.Context())
-		route, principal := getHTTPRoutes()[r.Method+" "+pattern.String()], auth.FromContext(r.Context())
-		if err := s.admitCaller(principal, route.fullMethod); err != nil {
+		route := getHTTPRoutes()[r.Method+" "+pattern.String()]
+		reservation, err := s.admitCall(r.Context(), route.fullMethod)
+		if err != nil {
 			rejectRequest(w, r, err)
 			return
 		}
-		defer s.releaseCaller(principal)
+		defer reservation.Release()
 		if err := route.checkParameters(r); err != nil && route.fullMethod == sunreachv1.EconomyService_Write_FullMethodName {
 			r = r.WithContext(withEnvelopeFailure(r.Context(), err.Error()))
 			// The gateway would drop such a header too, and log an error for each.
@@ -100,8 +101,8 @@ func (s *Server) guardRoute(next runtime.HandlerFunc) runtime.HandlerFunc {
 			return
 		}
 		// Every POST that a read-only token may send is a stream.
-		err := s.budgets.run(r.Context(), streamingRPC, func(ctx context.Context) error {
-			return s.findBufferAccount(ctx).runWithBody(r.WithContext(ctx), func(r *http.Request) { next(w, r, pathParameters) })
+		err = s.runWithMessage(r.Context(), limits.StreamBytes, func(ctx context.Context) error {
+			return s.runWithBody(r.WithContext(ctx), func(r *http.Request) { next(w, r, pathParameters) })
 		})
 		if err != nil {
 			rejectRequest(w, r, err)

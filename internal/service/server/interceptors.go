@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
@@ -18,26 +17,12 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/platform/connlimit"
 	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/service/limits"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
-const (
-	authorizationHeader = "authorization"
-	maxStreamCount      = 8192
-	// maxPlayerRequestSizeBytes is far above any request that a player may make.
-	maxPlayerRequestSizeBytes = 64 << 10
-)
-
-// newStreamSlots gives players and read-only callers their own bounds on open
-// streams, so that they cannot lock game servers out.
-func newStreamSlots() map[auth.Role]*semaphore.Weighted {
-	writers := semaphore.NewWeighted(maxStreamCount)
-	return map[auth.Role]*semaphore.Weighted{
-		auth.RoleOperator: writers, auth.RoleGameServer: writers,
-		auth.RoleReadOnly: semaphore.NewWeighted(maxStreamCount), auth.RolePlayer: semaphore.NewWeighted(maxStreamCount),
-	}
-}
+const authorizationHeader = "authorization"
 
 var errNoToken = protocol.NewErrorf(command.CodeUnauthenticated, `the request has no "Authorization: Bearer TOKEN" header`)
 
@@ -82,7 +67,7 @@ func (s *Server) AuthenticateHTTP(r *http.Request) (*auth.Principal, error) {
 	return s.authenticate(r.Context(), r.Header.Get(authorizationHeader))
 }
 
-// serveAdmitted calls serve with a context that has the caller's auth.Principal,
+// serveAdmitted calls serve with a context that has the caller's auth.Principal and account,
 // if the token, the role and the rate allow the RPC. No request has been read by then.
 func (s *Server) serveAdmitted(ctx context.Context, fullMethod string, serve func(context.Context) error) error {
 	// A context has a principal if the gateway has admitted the call.
@@ -90,55 +75,32 @@ func (s *Server) serveAdmitted(ctx context.Context, fullMethod string, serve fun
 		return convertError(serve(ctx))
 	}
 	principal, err := s.authenticate(ctx, cmp.Or(metadata.ValueFromIncomingContext(ctx, authorizationHeader)...))
-	if err == nil {
-		err = s.admitCaller(principal, fullMethod)
-	}
 	if err != nil {
 		return convertError(err)
 	}
-	defer s.releaseCaller(principal)
-	return convertError(serve(auth.NewContext(ctx, principal)))
-}
-
-// admitCaller checks the role, the buffered bytes and the rate of an RPC. Unless it fails, call
-// releaseCaller when the RPC ends.
-func (s *Server) admitCaller(principal *auth.Principal, fullMethod string) error {
-	if !principal.Role.CanCall(fullMethod) {
-		return newCallDeniedError(principal.Role, fullMethod)
+	ctx, account := s.openAccount(ctx, principal)
+	defer account.Close()
+	reservation, err := s.admitCall(ctx, fullMethod)
+	if err != nil {
+		return convertError(err)
 	}
-	if err := principal.CheckValidityFor(fullMethod); err != nil {
-		return convertTokenError(err)
-	}
-	if err := s.bufferAccounts.findAccount(principal).checkBound(); err != nil {
-		return err
-	}
-	if principal.Role == auth.RolePlayer {
-		if err := s.playerLimiter.Acquire(principal.Subject); err != nil {
-			return protocol.NewErrorf(command.CodeRateLimited, "%v", err)
-		}
-	}
-	return nil
+	defer reservation.Release()
+	return convertError(serve(ctx))
 }
 
 func newCallDeniedError(role auth.Role, fullMethod string) *protocol.Error {
 	return protocol.NewErrorf(command.CodePermissionDenied, "a token with role=%s cannot call %s", role, fullMethod)
 }
 
-func (s *Server) releaseCaller(principal *auth.Principal) {
-	if principal.Role == auth.RolePlayer {
-		s.playerLimiter.Release(principal.Subject)
-	}
-}
-
 // receiveRequest reads a request for the principal of ctx, which a public RPC lacks.
 // It checks the size of an untrusted request first, because a decoded message
 // can be fifty times as large.
 func (s *Server) receiveRequest(ctx context.Context, receive func(any) error, request any) error {
-	principal := auth.FromContext(ctx)
-	if account := s.findBufferAccount(ctx); account != nil {
+	principal, account := auth.FromContext(ctx), s.accounts.Find(ctx)
+	if account.HasLimit(limits.BufferedBytes) {
 		if stream := findTransportStream(ctx); stream != nil {
 			_, isClientStream := request.(*grpccodec.Frame)
-			receive = boundedReceiver{stream, account, isClientStream}.receiveMessage
+			receive = boundedReceiver{s, ctx, stream, isClientStream}.receiveMessage
 		}
 	}
 	switch request := request.(type) {
@@ -150,15 +112,15 @@ func (s *Server) receiveRequest(ctx context.Context, receive func(any) error, re
 	if principal != nil && principal.Role != auth.RolePlayer && principal.Role != auth.RoleReadOnly {
 		return receive(request)
 	}
-	err := s.budgets.run(ctx, unaryRPC, func(ctx context.Context) error {
+	err := s.runWithMessage(ctx, limits.ArrivingBytes, func(ctx context.Context) error {
 		var frame grpccodec.Frame
 		if err := receive(&frame); err != nil {
 			return err
 		}
-		if err := checkRequestSize(principal, len(frame.Data)); err != nil {
+		if err := account.CheckRequestSize(len(frame.Data)); err != nil {
 			return err
 		}
-		return s.runDecoder(ctx, len(frame.Data), func() error {
+		return s.runWithRequest(ctx, limits.DecodingBytes, len(frame.Data), func() error {
 			if err := proto.Unmarshal(frame.Data, request.(proto.Message)); err != nil {
 				return protocol.NewErrorf(command.CodeInvalidArgument, "the request is not a valid protobuf message: %v", err)
 			}
@@ -206,10 +168,10 @@ func (s *Server) guardUnary(fullMethod string, handler grpc.MethodHandler) grpc.
 
 func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 	return s.serveAdmitted(stream.Context(), info.FullMethod, func(ctx context.Context) error {
-		return s.budgets.run(ctx, streamingRPC, func(ctx context.Context) error {
+		return s.runWithMessage(ctx, limits.StreamBytes, func(ctx context.Context) error {
 			guarded := &guardedStream{ServerStream: stream, server: s, ctx: ctx, principal: auth.FromContext(ctx), unsent: s.newUnsentResponses(ctx)}
 			if guarded.unsent != nil {
-				defer guarded.unsent.startCounting()
+				defer guarded.unsent.chargeAccount()
 			}
 			return s.serveStream(service, guarded, info, handler)
 		})
@@ -217,12 +179,12 @@ func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *gr
 }
 
 func (s *Server) serveStream(service any, guarded *guardedStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	if principal := guarded.principal; principal != nil {
-		slots := s.streamSlots[principal.Role]
-		if !slots.TryAcquire(1) {
-			return protocol.NewErrorf(command.CodeOverloaded, "the node has reached its limit of open streams for role=%s", principal.Role)
+	if guarded.principal != nil {
+		reservation, err := s.accounts.Find(guarded.ctx).Reserve(guarded.ctx, limits.Cost{Resource: limits.Streams, Amount: 1})
+		if err != nil {
+			return err
 		}
-		defer slots.Release(1)
+		defer reservation.Release()
 		// A batch answers its outstanding requests before it ends for a drain or an expiry.
 		if info.FullMethod == sunreachv1.EconomyService_Batch_FullMethodName || info.FullMethod == sunreachv1.EconomyService_SendBatch_FullMethodName {
 			guarded.isBatch = true
@@ -248,7 +210,7 @@ type guardedStream struct {
 	// principal is nil for a public RPC.
 	principal *auth.Principal
 	isBatch   bool
-	// unsent is nil unless the caller has a bufferAccount.
+	// unsent is nil unless the caller has a limit on limits.BufferedBytes.
 	unsent *unsentResponses
 }
 

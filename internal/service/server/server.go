@@ -4,7 +4,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -19,7 +18,6 @@ import (
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
@@ -35,6 +33,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/service/limits"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
 
@@ -55,8 +54,6 @@ const (
 	anonymousGracePeriod = 100 * time.Millisecond
 	// lowConnectionCount is the connection limit below which the server logs a warning.
 	lowConnectionCount = 1024
-
-	defaultPlayerRequestsPerSecond = 20
 )
 
 // Backend is the node behind the API. It is safe for concurrent use.
@@ -115,15 +112,9 @@ type Server struct {
 	// localConnection carries the gateway's calls to the gRPC handlers.
 	localConnection *localConnection
 	readHandlers    map[reflect.Type]*ReadHandler
-	// handlerSlots has one element for each running ReadHandler.Read.
-	handlerSlots                                chan struct{}
-	playerLimiter                               *auth.PlayerLimiter
-	streamSlots                                 map[auth.Role]*semaphore.Weighted
-	budgets                                     callerBudgets
-	bufferAccounts                              bufferAccounts
-	serviceDecodingSlots, readOnlyDecodingSlots *semaphore.Weighted
-	shedder                                     loadShedder
-	catalogChecker                              *sharedReader
+	accounts        *limits.Accounts
+	shedder         loadShedder
+	catalogChecker  *sharedReader
 	// startedAt is the origin of the shedder's time.
 	startedAt time.Time
 	// logsEveryWrite caches whether the logger has the debug level.
@@ -141,17 +132,15 @@ func New(config Config) *Server {
 		getCellTime: config.Backend.GetCellTime,
 
 		config: config, startedAt: time.Now(), healthServer: health.NewServer(), httpRoutes: http.NewServeMux(),
-		readHandlers: map[reflect.Type]*ReadHandler{}, handlerSlots: make(chan struct{}, maxRunningHandlerCount),
-		playerLimiter: auth.NewPlayerLimiter(cmp.Or(config.PlayerRequestsPerSecond, defaultPlayerRequestsPerSecond)),
-		streamSlots:   newStreamSlots(), budgets: callerBudgets{budgets: map[string]*callerBudget{}},
-		serviceDecodingSlots: semaphore.NewWeighted(serviceDecodingSizeBytes), readOnlyDecodingSlots: semaphore.NewWeighted(readOnlyDecodingSizeBytes),
+		readHandlers: map[reflect.Type]*ReadHandler{},
+		accounts:     limits.NewAccounts(limits.Config{PlayerRequestsPerSecond: config.PlayerRequestsPerSecond}),
 	}
 	s.serving, s.beginDrain = context.WithCancel(context.Background())
 	s.AnnounceTopology()
 	s.logsEveryWrite = config.Logger.Enabled(s.serving, slog.LevelDebug)
 	s.grpcServer = grpc.NewServer(
 		grpc.ForceServerCodecV2(grpccodec.Codec{}),
-		grpc.InTapHandle(new(publicCalls).admitCall),
+		grpc.InTapHandle(s.admitPublicCall),
 		grpc.StreamInterceptor(s.interceptStream),
 		grpc.MaxRecvMsgSize(grpccodec.MaxMessageSizeBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),

@@ -29,7 +29,7 @@ func receiveEncodedBatch(receive func(any) error, request *sunreachv1.BatchReque
 // SendBatch serves a request from receiveEncodedBatch.
 func (e *economyService) SendBatch(request *sunreachv1.BatchRequest, rpc grpc.ServerStreamingServer[sunreachv1.BatchResponse]) error {
 	encoded := request.ProtoReflect().GetUnknown()
-	e.server.budgets.reduceReservation(rpc.Context(), len(encoded))
+	reduceMessageReservation(rpc.Context(), len(encoded))
 	return e.server.serveBatchStream(&singleBatchStream{ServerStream: rpc, request: encoded})
 }
 

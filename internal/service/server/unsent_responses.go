@@ -10,6 +10,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/platform/connlimit"
+	"github.com/sulvane/sunreach/internal/service/limits"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
 
@@ -19,19 +20,19 @@ const minTrackedSizeBytes = 2 << 10
 // unsentResponses are the responses of one RPC that gRPC has queued. It keeps
 // them after the handler has returned, for as long as the client does not read.
 type unsentResponses struct {
-	account *bufferAccount
+	account *limits.Account
 	// connectionLifetime ends when the RPC's connection is closed.
 	connectionLifetime context.Context
 
 	mutex     sync.Mutex
 	sizeBytes int
-	// isCounted is set once the handler has returned. Until then the limits on open RPCs apply.
-	isCounted bool
+	// reservation has sizeBytes once the handler has returned. Until then the limits on open RPCs apply.
+	reservation *limits.Reservation
 }
 
-// newUnsentResponses returns nil unless ctx is that of a gRPC caller with a bufferAccount.
+// newUnsentResponses returns nil unless ctx is that of a gRPC caller with a limit on limits.BufferedBytes.
 func (s *Server) newUnsentResponses(ctx context.Context) *unsentResponses {
-	if account := s.findBufferAccount(ctx); account != nil && findTransportStream(ctx) != nil {
+	if account := s.accounts.Find(ctx); account.HasLimit(limits.BufferedBytes) && findTransportStream(ctx) != nil {
 		caller, _ := peer.FromContext(ctx) // Every transport stream has one.
 		return &unsentResponses{account: account, connectionLifetime: connlimit.GetLifetime(caller.Addr)}
 	}
@@ -41,17 +42,34 @@ func (s *Server) newUnsentResponses(ctx context.Context) *unsentResponses {
 func (u *unsentResponses) addSize(deltaBytes int) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if u.sizeBytes += deltaBytes; u.isCounted {
-		u.account.addSize(deltaBytes)
+	if u.sizeBytes += deltaBytes; u.sizeBytes == 0 {
+		u.reservation.Release()
+	} else {
+		u.reservation.Add(int64(deltaBytes))
 	}
 }
 
-// startCounting adds the responses to the account, and reports whether that was below its bound.
-func (u *unsentResponses) startCounting() (wasBelowBound bool) {
+// chargeAccount moves the responses to the account, whatever that holds already.
+func (u *unsentResponses) chargeAccount() {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	u.isCounted = true
-	return u.account.addSize(u.sizeBytes)
+	if u.sizeBytes > 0 {
+		u.reservation = u.account.Charge(u.getCost())
+	}
+}
+
+// reserveFromAccount is chargeAccount, but fails if the account has reached its limit.
+func (u *unsentResponses) reserveFromAccount(ctx context.Context) (err error) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.sizeBytes > 0 {
+		u.reservation, err = u.account.Reserve(ctx, u.getCost())
+	}
+	return err
+}
+
+func (u *unsentResponses) getCost() limits.Cost {
+	return limits.Cost{Resource: limits.BufferedBytes, Amount: int64(u.sizeBytes)}
 }
 
 // encodeResponse returns the encoding of response, which is part of u until it is freed.
@@ -97,15 +115,17 @@ func (s *Server) countUnaryResponse(ctx context.Context, response any) (any, err
 		if isWrite {
 			return response, nil
 		}
-		return response, s.findBufferAccount(ctx).checkBound()
+		return response, s.accounts.Find(ctx).CheckLimit(limits.BufferedBytes)
 	}
 	encoded, err := unsent.encodeResponse(response)
 	if err != nil {
 		return nil, err
 	}
-	if !unsent.startCounting() && !isWrite {
+	if isWrite {
+		unsent.chargeAccount()
+	} else if err := unsent.reserveFromAccount(ctx); err != nil {
 		encoded.Free()
-		return nil, unsent.account.newOverloadError()
+		return nil, err
 	}
 	return encoded, nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/service/limits"
 )
 
 func TestLargeBodyWaitsForADecodingSlot(t *testing.T) {
@@ -36,14 +37,15 @@ func TestLargeBodyWaitsForADecodingSlot(t *testing.T) {
 			return response.Body.String()
 		}
 		const decoded = "unknown field"
-		if !s.readOnlyDecodingSlots.TryAcquire(readOnlyDecodingSizeBytes) {
-			t.Fatal("the decoding slots are in use")
+		held, err := s.accounts.Open(auth.RoleReadOnly, "other").Reserve(t.Context(), limits.Cost{Resource: limits.DecodingBytes, Amount: limits.FullMessageBytes})
+		if err != nil {
+			t.Fatal(err)
 		}
 		if body := sendBody(auth.RoleReadOnly, 1<<20); strings.Contains(body, decoded) {
 			t.Errorf("a large body was decoded without a slot: %s", body)
 		}
 		small, trusted := sendBody(auth.RoleReadOnly, 100), sendBody(auth.RoleGameServer, 1<<20)
-		s.readOnlyDecodingSlots.Release(readOnlyDecodingSizeBytes)
+		held.Release()
 		for _, body := range []string{small, trusted, sendBody(auth.RoleReadOnly, 1<<20)} {
 			if !strings.Contains(body, decoded) {
 				t.Errorf("response = %s, expected the decoder's error", body)

@@ -1,0 +1,87 @@
+package limits
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// errFull is a pool's refusal, which the account describes.
+var errFull = errors.New("the limit is reached")
+
+// pool applies one limit's policy. A queue that is fair between accounts would be another implementation.
+type pool interface {
+	acquire(ctx context.Context, cost Cost) error
+	release(amount int64)
+}
+
+func newPool(bound limit) pool {
+	switch bound.policy {
+	case waitInOrder:
+		return waitingPool{semaphore.NewWeighted(bound.max)}
+	case evictOldest:
+		return &evictingPool{maxCount: int(bound.max)}
+	default:
+		return &counter{max: bound.max, admitsExcess: bound.policy == refuseWhenFull}
+	}
+}
+
+// counter is the pool of the policies that refuse. Only it can be charged without a check.
+type counter struct {
+	max          int64
+	admitsExcess bool
+	used         atomic.Int64
+}
+
+func (c *counter) acquire(_ context.Context, cost Cost) error {
+	for {
+		used := c.used.Load()
+		if used >= c.max || used+cost.Amount > c.max && !c.admitsExcess {
+			return errFull
+		}
+		if c.used.CompareAndSwap(used, used+cost.Amount) {
+			return nil
+		}
+	}
+}
+
+func (c *counter) release(amount int64) { c.used.Add(-amount) }
+
+func (c *counter) isFull() bool { return c.used.Load() >= c.max }
+
+type waitingPool struct{ slots *semaphore.Weighted }
+
+func (p waitingPool) acquire(ctx context.Context, cost Cost) error {
+	return p.slots.Acquire(ctx, cost.Amount)
+}
+
+func (p waitingPool) release(amount int64) { p.slots.Release(amount) }
+
+// evictingPool counts reservations, each of which lasts until its context ends.
+type evictingPool struct {
+	maxCount int
+	mutex    sync.Mutex
+	holders  []holder
+}
+
+type holder struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func (p *evictingPool) acquire(ctx context.Context, cost Cost) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.holders = slices.DeleteFunc(p.holders, func(held holder) bool { return held.ctx.Err() != nil })
+	if len(p.holders) == p.maxCount {
+		p.holders[0].cancel()
+	}
+	p.holders = append(p.holders, holder{ctx, cost.Cancel})
+	return nil
+}
+
+func (*evictingPool) release(int64) {}

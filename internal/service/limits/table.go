@@ -1,0 +1,135 @@
+package limits
+
+import (
+	"fmt"
+
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+// Resource is something of a node that callers use up.
+type Resource uint8
+
+// The resources.
+const (
+	// Calls counts open RPCs, streams and long polls included. Reserving one also counts against the caller's rate.
+	Calls Resource = iota
+	// Streams counts open streaming RPCs.
+	Streams
+	// StreamBytes is what open streams can hold. It is FullMessageBytes for each, unless the stream is known to need less.
+	StreamBytes
+	// ArrivingBytes is FullMessageBytes for each unary RPC whose request is arriving. It
+	// is apart from StreamBytes, so that open streams cannot lock unary RPCs out.
+	ArrivingBytes
+	// BatchBytes is the size of the requests and unread responses in batch streams.
+	BatchBytes
+	// BufferedBytes is the size of the large requests that are arriving, and of the unread responses of ended RPCs.
+	BufferedBytes
+	// DecodingBytes is the encoded size of the large requests that are being decoded. A decoded message can be fifty times as large.
+	DecodingBytes
+	// Queries counts the reads that run on a goroutine of their own, most of which are waiting, not computing.
+	Queries
+	resourceCount
+)
+
+const (
+	// FullMessageBytes is the size of the largest message.
+	FullMessageBytes = grpccodec.MaxMessageSizeBytes
+	// MaxReadOnlyBatchBytes is the only limit on BatchBytes.
+	MaxReadOnlyBatchBytes = 128 << 20
+	// DefaultPlayerRequestsPerSecond is the default of Config.PlayerRequestsPerSecond.
+	DefaultPlayerRequestsPerSecond = 20
+
+	// roleAnonymous is that of the RPCs that need no token.
+	roleAnonymous auth.Role = ""
+)
+
+// policy is what Reserve does at a limit.
+type policy uint8
+
+const (
+	// refuseExcess refuses a cost that does not fit.
+	refuseExcess policy = iota
+	// refuseWhenFull admits any cost while the usage is below the limit.
+	refuseWhenFull
+	// waitInOrder waits until the cost fits, first come, first served.
+	waitInOrder
+	// evictOldest ends the oldest reservation, so that stalled calls cannot block a new one.
+	evictOldest
+)
+
+// limit bounds one resource. The zero value is no limit.
+type limit struct {
+	max    int64
+	policy policy
+	// pool names the limit that all callers of the roles with this name share. Without it each account has its own.
+	pool string
+}
+
+// roleLimits are the limits of the callers with one role.
+type roleLimits struct {
+	maxRequestBytes int
+	// hasRate applies Config.PlayerRequestsPerSecond to Calls.
+	hasRate   bool
+	resources [resourceCount]limit
+}
+
+var (
+	nodeQueries     = limit{max: 1 << 16, pool: "node"}
+	serviceDecoding = limit{max: 4 * FullMessageBytes, policy: waitInOrder, pool: "services"}
+	writerLimits    = roleLimits{maxRequestBytes: FullMessageBytes, resources: [resourceCount]limit{
+		Streams:       {max: 8192, pool: "writers"},
+		DecodingBytes: serviceDecoding,
+		Queries:       nodeQueries,
+	}}
+)
+
+// limitsByRole is every limit on callers. Players and read-only callers have pools of their own, so that they cannot lock game servers out.
+var limitsByRole = map[auth.Role]roleLimits{
+	auth.RoleOperator:   writerLimits,
+	auth.RoleGameServer: writerLimits,
+	auth.RoleReadOnly: {maxRequestBytes: FullMessageBytes, resources: [resourceCount]limit{
+		Streams:       {max: 8192, pool: "readers"},
+		StreamBytes:   {max: 256 * FullMessageBytes},
+		ArrivingBytes: {max: 256 * FullMessageBytes},
+		BatchBytes:    {max: MaxReadOnlyBatchBytes, policy: refuseWhenFull},
+		BufferedBytes: {max: 128 << 20, policy: refuseWhenFull},
+		DecodingBytes: {max: FullMessageBytes, policy: waitInOrder, pool: "readers"},
+		Queries:       nodeQueries,
+	}},
+	// The size is far above any request that a player may make, and needs no limit on DecodingBytes.
+	auth.RolePlayer: {maxRequestBytes: 64 << 10, hasRate: true, resources: [resourceCount]limit{
+		Calls:         {max: 16},
+		Streams:       {max: 8192, pool: "players"},
+		BufferedBytes: {max: 4 << 20, policy: refuseWhenFull},
+		Queries:       nodeQueries,
+	}},
+	// gRPC buffers a whole message for each of these calls before its size can be checked.
+	roleAnonymous: {maxRequestBytes: 4 << 10, resources: [resourceCount]limit{
+		Calls:   {max: 32, policy: evictOldest, pool: "anonymous"},
+		Queries: nodeQueries,
+	}},
+}
+
+// newRefusal returns the error for an account that is at its limit of resource.
+func (a *Account) newRefusal(resource Resource) *protocol.Error {
+	maxAmount := a.role.resources[resource].max
+	var reached string
+	switch resource {
+	case Calls:
+		return protocol.NewErrorf(command.CodeRateLimited, "player=%q has reached the limit of %d concurrent requests", a.subject, maxAmount)
+	case Streams:
+		return protocol.NewErrorf(command.CodeOverloaded, "the node has reached its limit of open streams for role=%s", a.roleName)
+	case Queries:
+		return protocol.NewErrorf(command.CodeOverloaded, "the node has reached its limit of %d running queries", maxAmount)
+	case StreamBytes:
+		reached = fmt.Sprint(maxAmount/FullMessageBytes, " open streams")
+	case ArrivingBytes:
+		reached = fmt.Sprint(maxAmount/FullMessageBytes, " incomplete requests")
+	default:
+		reached = fmt.Sprint(maxAmount, " bytes of incomplete requests and unread responses")
+	}
+	return protocol.NewErrorf(command.CodeOverloaded, "subject=%q has reached the limit of %s for role=%s", a.subject, reached, a.roleName)
+}
