@@ -25,7 +25,7 @@ recorded clock steps and an entry's age, and three wrong answers remained. Their
 | A node of 959f11a gets `after_versions` over gRPC | It ignores the field and starts now. Batches echo the count, and the Go client leaves a node that does not |
 
 `TestStartsHoldUnderRandomCutsClocksAndResumptions` runs 40 seeded schedules of cuts, clock steps of up to a minute, restarts, new starts and resumptions after any batch, and found no further case.
-`TestStreamThatOpensDuringACutSkipsNothingAndMarksEarlierEntries` has the three bugs' schedules. `experiments/promise-check` opens streams during its faults.
+`TestStreamThatOpensDuringACutSkipsNothingAndMarksEarlierEntries` has the three bugs' schedules. `TestStreamsStartDuringACutBesideAReleasedBinary` exchanges cursors with 959f11a on real processes. `experiments/promise-check` opens streams during its faults.
 
 ## Options for `after_versions`
 

@@ -77,10 +77,10 @@ type roleLimits struct {
 }
 
 var (
-	nodeQueries     = limit{max: 1 << 16, pool: "node"}
+	nodeQueries     = limit{max: 1 << 16, policy: refuseExcess, pool: "node"}
 	serviceDecoding = limit{max: 4 * FullMessageBytes, policy: waitInOrder, pool: "services"}
 	writerLimits    = roleLimits{maxRequestBytes: FullMessageBytes, resources: [resourceCount]limit{
-		Streams:       {max: 8192, pool: "writers"},
+		Streams:       {max: 8192, policy: refuseExcess, pool: "writers"},
 		DecodingBytes: serviceDecoding,
 		Queries:       nodeQueries,
 	}}
@@ -91,9 +91,9 @@ var limitsByRole = map[auth.Role]roleLimits{
 	auth.RoleOperator:   writerLimits,
 	auth.RoleGameServer: writerLimits,
 	auth.RoleReadOnly: {maxRequestBytes: FullMessageBytes, resources: [resourceCount]limit{
-		Streams:       {max: 8192, pool: "readers"},
-		StreamBytes:   {max: 256 * FullMessageBytes},
-		ArrivingBytes: {max: 256 * FullMessageBytes},
+		Streams:       {max: 8192, policy: refuseExcess, pool: "readers"},
+		StreamBytes:   {max: 256 * FullMessageBytes, policy: refuseExcess},
+		ArrivingBytes: {max: 256 * FullMessageBytes, policy: refuseExcess},
 		BatchBytes:    {max: MaxReadOnlyBatchBytes, policy: refuseWhenFull},
 		BufferedBytes: {max: 128 << 20, policy: refuseWhenFull},
 		DecodingBytes: {max: FullMessageBytes, policy: waitInOrder, pool: "readers"},
@@ -101,8 +101,8 @@ var limitsByRole = map[auth.Role]roleLimits{
 	}},
 	// The size is far above any request that a player may make, and needs no limit on DecodingBytes.
 	auth.RolePlayer: {maxRequestBytes: 64 << 10, hasRate: true, resources: [resourceCount]limit{
-		Calls:         {max: 16},
-		Streams:       {max: 8192, pool: "players"},
+		Calls:         {max: 16, policy: refuseExcess},
+		Streams:       {max: 8192, policy: refuseExcess, pool: "players"},
 		BufferedBytes: {max: 4 << 20, policy: refuseWhenFull},
 		Queries:       nodeQueries,
 	}},
