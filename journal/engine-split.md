@@ -1,0 +1,44 @@
+# Splitting the engine
+
+## Problem
+
+`shard.Engine` had 47 fields and 142 methods, and its `leader` and `replica` types reached into all of them. Each fix had added a file of methods. None of it could be tested
+without the simulator, and the next step for the tail latency, a serial queue per shard, needs to know which data a turn may touch.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Merge `experiments/shard-workers`, which has this split on 7db0073 | Rejected. It deletes nine files to which later fixes had added 198 lines, and git takes the deletion silently: full disks, mint costs, lost routes and old disks |
+| Split and add the serial queues in one step | Rejected. The queues change every schedule, so nothing could show that the move itself lost no behavior |
+| **Move the current code along that patch's boundaries, and change no behavior** | Chosen |
+
+The patch left the check for lost entries and the dating of buys in the engine. They became `divergence` and `buydate`. The router knows the second only as two hooks, and
+the worker knows a drop's creator only as the owner of a `queries.TargetLookup`.
+
+## Result
+
+| Type | Fields | Methods |
+| --- | --- | --- |
+| `shard.Engine` | 19 | 52 |
+| `router.Router` | 18 | 71 |
+| `sequencer.Sequencer` | 24 | 39 |
+| `worker.Worker` | 7 | 25 |
+| `divergence.Check` | 10 | 17 |
+
+The simulator hashes the time and contents of every frame and answer. That hash was equal before and after for each of 60 seeds. Two orders did change, and none of those seeds
+showed it: at the end of a term, postponed reads return to the router before the unconfirmed ones, and a tick expires forwarded calls before the date check instead of after.
+
+A call now has its decoded header, about 90 bytes more. A leader had decoded that up to four times for one write, and now decodes it once. The effect on throughput was not measured by itself.
+
+## What a serial queue per worker still needs
+
+`Worker.Apply` no longer calls the sequencer. The sequencer learns of applied entries from `Summary`, after the turn, and decides from that alone when to propose. These still assume that
+no leader's turn overlaps the event loop:
+
+| Use | Needs |
+| --- | --- |
+| `Worker.GetState` in the sequencer: key checks, mint costs, undecidable messages, entropy; and in `divergence`, checksum probes | To wait for the end of the turn, without blocking |
+| `relay.Sender` and `relay.Receiver`, which hold the state's outbox and inbox | The same |
+| `AddProposal`, `TakeCallList`, `AddRead`, `ExpireWaiters`, `BeginTerm` and `EndTerm`, which change `turnData` | To be deferred to between turns |
+| `Progress`, whose atomics exist for followers' background applies | To merge into `Summary` |
