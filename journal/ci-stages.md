@@ -10,6 +10,6 @@
 | `lint-generated` generates into a temporary directory | It rewrote the sources in place, while other stages would compile them |
 | Setup stages build `bin/sunreach`, `dist` and `node_modules` once | `npm test` rebuilt `dist`, which two other stages read |
 | `go.mod` ignores `bin`, `sdk` and `node_modules` | The expansion of `./...` would walk them while npm and dotnet write there |
-| The simulator's tests are parallel | Without the race detector, on 4 cores: 102 s in sequence, 42 s in parallel |
+| The simulator's tests are parallel | Without the race detector, on 4 cores: 102 s in sequence, 42 s in parallel. With it they take 30 CPU-minutes |
 
 Ports need no plan: each world locks the blocks that it uses.

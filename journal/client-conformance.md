@@ -6,7 +6,7 @@
 
 | Option | Result |
 | --- | --- |
-| gRPC, with Grpc.Net.Client and Google.Protobuf | Not built. The build machines cannot reach NuGet, and Unity has no HTTP/2 client of its own |
+| gRPC, with Grpc.Net.Client and Google.Protobuf | Not built. The project's builds have no NuGet source, and the client must also run in Unity |
 | HTTP/JSON, with messages from a protoc plugin of our own | Chosen. One assembly without dependencies or reflection. It costs a small JSON codec, and the plugin fails on a field type that it lacks |
 
 The plugin first stored a oneof as one reference, and found its member by type. Two members of one type, or a scalar, would have been confused, so it stores the field number.
