@@ -89,7 +89,7 @@ func (c *Context) GetLedgerDelay(nextSequence uint64) time.Duration {
 // CheckIDs passes if the shard may allocate count IDs of kind now. A shard that was
 // never restored starts at zero, too far behind the present to reach it.
 func (c *Context) CheckIDs(kind objectid.Kind, count uint64) command.Result {
-	if c.Epoch != 0 && count > 0 && c.IDs.LastSequences[kind]+count > getSequenceLimit(kind, c.getLastMillisecond()) {
+	if c.Epoch != 0 && count > 0 && c.IDs.LastSequences[kind]+c.countSkippedIDs(kind, count)+count > getSequenceLimit(kind, c.getLastMillisecond()) {
 		return command.NewResult(command.CodeIDRateLimited)
 	}
 	return command.Passed

@@ -68,6 +68,18 @@ func (h *Holdings) MoveAll(from, to Position, amounts []command.Amount, cause *C
 	}
 }
 
+// LogEmptyCredit appends the ledger entry of an event that has credited owner with nothing, for which Move appends none.
+// The change of owner must have begun. currency is zero if the event has no asset.
+func (h *Holdings) LogEmptyCredit(owner *Player, currency catalog.AssetID, cause *Cause) {
+	switch {
+	case h.context.Superseded.OmitsEmptyCredits:
+	case currency == 0:
+		h.appendLedgerEntry(owner, cause, ledger.HoldingEscrow, &command.Amount{}, 1, 0)
+	default:
+		h.appendLedgerEntry(owner, cause, ledger.HoldingAvailable, &command.Amount{Asset: currency}, 1, h.GetBalance(owner, currency))
+	}
+}
+
 // isInListing reports whether CountListed, instead of Move, counts the value at location as held.
 func (l Location) isInListing() bool {
 	return l == LocationListing || l == LocationDeposit || l == LocationBid

@@ -1,8 +1,6 @@
 package inventory
 
 import (
-	"cmp"
-
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
@@ -38,7 +36,8 @@ func (r *Rules) exchangeAmounts(request *command.Command, owner *holdings.Player
 	r.Holdings.MoveAll(holdings.InClaimable(owner), supply, claimableDebits, &cause)
 
 	cause.Kind = ledger.KindMint
-	var firstSerial uint64
+	firstSerial := r.allocateSerials(request.Credits)
+	nextSerial := firstSerial
 	for index := range request.Credits {
 		credit := &request.Credits[index]
 		if r.Catalog.GetAsset(credit.Asset).Kind != catalog.KindUnique {
@@ -46,10 +45,24 @@ func (r *Rules) exchangeAmounts(request *command.Command, owner *holdings.Player
 			continue
 		}
 		for range credit.Quantity {
-			minted := command.Amount{Asset: credit.Asset, Quantity: 1, Serial: r.IDs.AllocateIDs(objectid.Serial, 1), Attributes: credit.Attributes}
+			minted := command.Amount{Asset: credit.Asset, Quantity: 1, Serial: nextSerial, Attributes: credit.Attributes}
 			r.Holdings.Move(supply, available, &minted, &cause)
-			firstSerial = cmp.Or(firstSerial, minted.Serial)
+			nextSerial++
 		}
 	}
 	return command.NewGoodsResult(firstSerial, 0)
+}
+
+// allocateSerials returns the first serial of the unique items among credits, or zero if there are none.
+func (r *Rules) allocateSerials(credits []command.Amount) uint64 {
+	var count uint64
+	for index := range credits {
+		if r.Catalog.GetAsset(credits[index].Asset).Kind == catalog.KindUnique {
+			count += uint64(credits[index].Quantity)
+		}
+	}
+	if count == 0 {
+		return 0
+	}
+	return r.AllocateIDs(objectid.Serial, count)
 }

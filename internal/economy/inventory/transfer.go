@@ -45,4 +45,7 @@ func (r *Rules) ApplyCredit(credit *message.Credit) {
 	}
 	cause := holdings.Cause{Kind: credit.LedgerKind, HasCounterparty: true, Counterparty: credit.Counterparty, Reference: credit.TradeID}
 	r.Holdings.MoveAll(holdings.InMessage(credit.Recipient), holdings.InInventory(r.Holdings.ChangePlayer(recipient)), credit.Amounts, &cause)
+	if len(credit.Amounts) == 0 {
+		r.Holdings.LogEmptyCredit(recipient, 0, &cause)
+	}
 }

@@ -42,9 +42,9 @@ const (
 	KindBought
 	// KindWon credits the goods of an auction.
 	KindWon
-	// KindSold credits the seller's proceeds.
+	// KindSold credits the seller's proceeds, which are zero if the fee equals the price.
 	KindSold
-	// KindTraded credits the counterparty's side of a committed trade.
+	// KindTraded credits the counterparty's side of a committed trade. It has no asset if that side is empty.
 	KindTraded
 	// KindClaimed moves a claimable delivery into the inventory.
 	KindClaimed
@@ -75,8 +75,8 @@ const (
 	HoldingAvailable Holding = iota
 	// HoldingClaimable is the player's deliveries that did not fit.
 	HoldingClaimable
-	// HoldingEscrow is value that no player holds. Only a mint or sink uses
-	// it, such as a drop's stock or a fee taken from a payment in escrow.
+	// HoldingEscrow is value that no player holds. A mint or sink uses it, such as a drop's
+	// stock or a fee taken from a payment in escrow, and so does an entry without an asset.
 	HoldingEscrow
 	holdingCount
 )

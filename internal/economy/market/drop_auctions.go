@@ -70,7 +70,7 @@ func (l *Listings) HideDropAuction(id uint64) {
 // RenewDropAuctionSerial gives the copy of an auction a serial that has never been issued.
 func (l *Listings) RenewDropAuctionSerial(id uint64) {
 	if target := l.rows.Find(id); target != nil {
-		l.rows.Edit(target).Serial = l.IDs.AllocateIDs(objectid.Serial, 1)
+		l.rows.Edit(target).Serial = l.AllocateIDs(objectid.Serial, 1)
 		l.publishListing(&target.Value, nil)
 	}
 }

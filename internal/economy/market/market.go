@@ -141,7 +141,7 @@ func (l *Listings) executeCreate(request *command.Command, seller *holdings.Play
 		return result
 	}
 
-	id, goods := l.IDs.AllocateIDs(objectid.Listing, 1), &request.Debits[0]
+	id, goods := l.AllocateIDs(objectid.Listing, 1), &request.Debits[0]
 	value := l.insertListing(&Listing{
 		ID: id, Seller: request.Player, Asset: goods.Asset, Quantity: goods.Quantity, Serial: goods.Serial,
 		Currency: request.Currency, UnitPrice: request.Price, Auction: request.Auction,

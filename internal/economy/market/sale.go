@@ -143,8 +143,10 @@ func (l *Listings) paySeller(value *record, sold *sale) {
 	seller := l.Holdings.ChangePlayer(l.Holdings.FindPlayer(value.Seller.Account))
 	fee := value.getFunds(l.getSaleFee(value, sold))
 	proceeds := value.getFunds(sold.price - fee.Quantity)
-	l.Holdings.Move(sold.payment, holdings.InInventory(seller), &proceeds,
-		&holdings.Cause{Kind: ledger.KindSold, Reference: value.ID, HasCounterparty: true, Counterparty: sold.buyer})
+	cause := holdings.Cause{Kind: ledger.KindSold, Reference: value.ID, HasCounterparty: true, Counterparty: sold.buyer}
+	if l.Holdings.Move(sold.payment, holdings.InInventory(seller), &proceeds, &cause); proceeds.Quantity == 0 {
+		l.Holdings.LogEmptyCredit(seller, value.Currency, &cause)
+	}
 	l.Holdings.Move(sold.payment, holdings.InSupply(seller), &fee, &holdings.Cause{Kind: ledger.KindSink, Reference: value.ID, Reason: reasonSaleFee})
 	if value.Quantity == 0 {
 		l.releaseDeposit(value, holdings.InInventory(seller), ledger.KindRefunded)

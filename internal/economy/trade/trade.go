@@ -111,7 +111,7 @@ func (s *Set) executeOpen(request *command.Command, opener *holdings.Player) com
 	if result := s.CheckIDs(objectid.Trade, 1); result.Code != 0 {
 		return result
 	}
-	created := s.rows.Insert(s.IDs.AllocateIDs(objectid.Trade, 1))
+	created := s.rows.Insert(s.AllocateIDs(objectid.Trade, 1))
 	value := &created.Value
 	value.sides[0].player, value.sides[1].player = request.Player, request.Counterparty
 	value.offerVersion, value.expiresAt = 1, apply.AddMilliseconds(s.Clock.Now, request.DurationMilliseconds)
@@ -244,17 +244,17 @@ func (s *Set) closeTrade(target *row, state State) {
 func (s *Set) closeTradeFor(target *row, state State, confirmer topology.PlayerID) {
 	value := s.rows.Edit(target)
 	s.Records.ArchiveObject(target.Key, s.encodeReport(target, state))
-	// A party who has an offer gets a credit even without amounts, for ForgetOffer.
+	// A party of a committed trade gets a credit even without amounts, for ForgetOffer and for its ledger.
 	hasOffer := [2]bool{len(s.readOffer(&value.sides[0])) > 0, len(s.readOffer(&value.sides[1])) > 0}
 	for index := range value.sides {
 		party, other := &value.sides[index], &value.sides[1-index]
-		endsOffer := state == StateCommitted && hasOffer[1-index] && !s.Superseded.OmitsOfferViews
+		isAlwaysSent := state == StateCommitted && (hasOffer[1-index] || !s.Superseded.OmitsEmptyCredits) && !s.Superseded.OmitsOfferViews
 		credit := message.Credit{LedgerKind: ledger.KindRefunded, TradeID: target.Key, Recipient: party.player, Counterparty: other.player}
 		if state == StateCommitted {
 			credit.LedgerKind, credit.Recipient, credit.Counterparty = ledger.KindTraded, other.player, party.player
 			credit.IsUnpaid = !hasOffer[1-index] && !s.Superseded.OmitsUnpaidMarks
 		}
-		if credit.Amounts = s.takeOffer(target, party, credit.Recipient); len(credit.Amounts) > 0 || endsOffer {
+		if credit.Amounts = s.takeOffer(target, party, credit.Recipient); len(credit.Amounts) > 0 || isAlwaysSent {
 			if credit.IsUnpaid && credit.Recipient != confirmer {
 				// Some market lanes carry the catalog updates, and so cannot wait for a binding.
 				s.Messages.SendTransfer(&credit)

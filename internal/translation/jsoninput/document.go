@@ -141,6 +141,9 @@ func (d *document) checkField(path string, first token, parent protoreflect.Mess
 		if bitCount, _ := getIntegerType(element); bitCount > 0 && isInexactLiteral(fmt.Sprint(first.value)) {
 			return newInexactError(path, string(first.text))
 		}
+		if number, isNumber := first.value.(json.Number); isNumber && isIDField(element) && mayBeRoundedID(string(number)) {
+			return newErrorf("%s=%s is a JSON number that may be another ID rounded to a double; send IDs as strings of digits", path, number)
+		}
 		if d.checksScalars && protojson.Unmarshal(fmt.Appendf(nil, "{%q:%s%s%s}", field.TextName(), before, first.text, after), parent.Interface()) != nil {
 			return newErrorf("%s=%s is not %s", path, d.formatValue(first), describeType(element))
 		}

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/objectid"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -71,7 +72,8 @@ func mayHaveInexactLiteral(data []byte) bool {
 	for word := range bytes.FieldsFuncSeq(data, func(c rune) bool {
 		return c <= ' ' || c == '"' || c == ',' || c == ':' || c == '[' || c == ']' || c == '}'
 	}) {
-		if (word[0] == '-' || '0' <= word[0] && word[0] <= '9') && len(bytes.Trim(word, "0123456789+-.eE")) == 0 && isInexactLiteral(string(word)) {
+		if (word[0] == '-' || '0' <= word[0] && word[0] <= '9') && len(bytes.Trim(word, "0123456789+-.eE")) == 0 &&
+			(isInexactLiteral(string(word)) || mayBeRoundedID(string(word))) {
 			return true
 		}
 	}
@@ -85,6 +87,17 @@ func isInexactLiteral(text string) bool {
 	}
 	value, err := strconv.ParseFloat(text, 64)
 	return err == nil && math.Abs(value) >= minInexactMagnitude
+}
+
+func isIDField(field protoreflect.FieldDescriptor) bool {
+	return field.Kind() == protoreflect.Uint64Kind && (field.Name() == "serial" || strings.HasSuffix(field.TextName(), "_id"))
+}
+
+// mayBeRoundedID reports whether text is what an encoder prints for a rounded ID. An object has such an ID
+// only if it is one of a long consecutive range, or precedes cluster version 4. A string then names it.
+func mayBeRoundedID(text string) bool {
+	id, err := strconv.ParseUint(text, 10, 64)
+	return err == nil && objectid.MayBeRounded(id)
 }
 
 func newInexactError(path, value string) *protocol.Error {

@@ -30,6 +30,7 @@ var acceptedInputs = []struct {
 	{write, `{"buy": {"listing_id": 1154328879490400409}}`, `{"buy": {"listing_id": "1154328879490400409"}}`},
 	{write, `{"buy": {"listingId": 9.007199254740991e15, "quantity": 2.0}}`, `{"buy": {"listing_id": "9007199254740991", "quantity": 2}}`},
 	{write, `{"idempotency_key": "1.5e18", "player": "\u0031e18"}`, `{"idempotency_key": "1.5e18", "player": "1e18"}`},
+	{write, `{"buy": {"listing_id": "1154328879490400500", "quantity": 1000000000000000000}}`, `{"buy": {"listing_id": "1154328879490400500", "quantity": "1000000000000000000"}}`},
 	{write, `{"create_player": [ ], "buy": null}`, `{"create_player": {}}`},
 	{write, `{"claim_deliveries": {"amounts": {}}}`, `{"claim_deliveries": {}}`},
 	{write, `[]`, `{}`},
@@ -56,6 +57,9 @@ var refusedInputs = []struct {
 	{write, `{"buy":{"listingId":"1.1543288794904005E18"}}`, `buy.listing_id="1.1543288794904005E18" is a floating-point number`, true},
 	{write, `{"buy": {"listing_id": "\u0031e18"}}`, `buy.listing_id="\u0031e18" is a floating-point number`, true},
 	{write, `{"buy": {"listing_id": 9007199254740992.0}}`, `buy.listing_id=9007199254740992.0 is a floating-point number`, true},
+	{write, `{"buy": {"listing_id": 1154328879490400500}}`, `buy.listing_id=1154328879490400500 is a JSON number that may be another ID`, true},
+	{write, `{"sink": {"amounts": [{"serial": 1154328879490400512}]}}`, `sink.amounts[0].serial=1154328879490400512 is a JSON number`, true},
+	{write, `{"compensate":{"correctedEntryId":1154328879490400500}}`, `compensate.corrected_entry_id=1154328879490400500 is a JSON number`, true},
 	{write, `{"buy": {"quantity": -1e18}}`, `buy.quantity=-1e18 is a floating-point number`, true},
 	{batch, `{"read_ids": [1,1e17]}`, `read_ids[1]=1e17 is a floating-point number`, true},
 	{batch, `{"writes": [[], {"bid": {"listing_id": 1e18}}]}`, `writes[1].bid.listing_id=1e18 is a floating-point number`, false},
@@ -111,7 +115,7 @@ func TestNormalizeParameter(t *testing.T) {
 	}
 }
 
-// FuzzUnmarshal checks that the walk finds every fault that protojson does, and no other but an inexact literal.
+// FuzzUnmarshal checks that the walk finds every fault that protojson does, and no other but a number that may be rounded.
 func FuzzUnmarshal(f *testing.F) {
 	for _, test := range acceptedInputs {
 		f.Add(test.input)
@@ -126,7 +130,7 @@ func FuzzUnmarshal(f *testing.F) {
 			if err != nil && strings.Contains(err.Error(), "the JSON is not a valid") {
 				t.Errorf("error = %v, expected one that names a field", err)
 			}
-			if isValid && (!proto.Equal(decoded, expected) || err != nil && !strings.Contains(err.Error(), "floating-point")) {
+			if isValid && (!proto.Equal(decoded, expected) || err != nil && !strings.Contains(err.Error(), "rounded")) {
 				t.Errorf("message = {%v} and error = %v, expected {%v}", decoded, err, expected)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/market"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
@@ -237,6 +238,9 @@ func (r *Reader) VisitListingsAndTrades(store kv.Reader, visitListing func(*sunr
 		err = errors.Join(err, visitReport(id, r.Trades.EncodeReport(id)))
 	}
 	return errors.Join(err, kv.ScanPrefix(store, records.ArchivePrefix, func(id, report []byte) error {
+		if apply.IsUnusedRecord(report) {
+			return nil
+		}
 		return visitReport(binary.BigEndian.Uint64(id), report)
 	}))
 }

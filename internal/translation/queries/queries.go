@@ -12,6 +12,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/records"
@@ -168,14 +169,20 @@ func formatPageToken(firstKey uint64) string { return strconv.FormatUint(firstKe
 // queryArchive answers a read of a closed listing or trade. build gets nil if
 // the record is pruned.
 func (r *Reader) queryArchive(id uint64, build func(record []byte) *sunreachv1.ReadResponse) (*sunreachv1.ReadResponse, DiskQuery) {
+	buildUsed := func(record []byte) *sunreachv1.ReadResponse {
+		if apply.IsUnusedRecord(record) {
+			record = nil
+		}
+		return build(record)
+	}
 	if record := r.Records.FindArchived(id); record != nil {
-		return build(record), nil
+		return buildUsed(record), nil
 	}
 	return nil, func(reader kv.Reader) (*sunreachv1.ReadResponse, error) {
 		record, err := reader.Get(records.FormatArchiveKey(id))
 		if err != nil {
 			return nil, err
 		}
-		return build(record), nil
+		return buildUsed(record), nil
 	}
 }
