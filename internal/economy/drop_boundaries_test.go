@@ -47,9 +47,20 @@ func TestDropCancelledBeforeItsAnnouncementStaysHiddenAfterOutage(t *testing.T) 
 	for _, test := range []struct {
 		name, creator string
 		hasDrop       bool
-	}{{"down", operator, true}, {"creator_down", "south:0", true}, {"cut_at_creation", operator, false}} {
-		t.Run(test.name, func(t *testing.T) {
+		version       format.Version
+		// refusal is the code of a buy between the restart and the heal.
+		refusal string
+	}{
+		{"down", operator, true, format.Version3, "unavailable"},
+		{"down", operator, true, format.Latest, "region_unreachable"},
+		{"creator_down", "south:0", true, format.Version3, "unavailable"},
+		{"creator_down", "south:0", true, format.Latest, "unavailable"},
+		{"cut_at_creation", operator, false, format.Version3, ""},
+		{"cut_at_creation", operator, false, format.Latest, ""},
+	} {
+		t.Run(fmt.Sprintf("%s/version=%d", test.name, test.version), func(t *testing.T) {
 			w := newCheckedWorld(t)
+			w.setVersion(test.version)
 			player, restart := w.addPlayer(southShard, 100), func() {}
 			if !test.hasDrop {
 				w.isolateRegion(2, true)
@@ -62,7 +73,7 @@ func TestDropCancelledBeforeItsAnnouncementStaysHiddenAfterOutage(t *testing.T) 
 			w.requireWrite("ok", operator, controlDropFormat, id, "CANCEL")
 			w.advanceTime(time.Hour)
 			if restart(); test.hasDrop {
-				w.requireWrite("unavailable", player, buyDropFormat, id)
+				w.requireWrite(test.refusal, player, buyDropFormat, id)
 			}
 			w.healNetwork()
 			w.requireWrite("drop_not_found", player, buyDropFormat, id)

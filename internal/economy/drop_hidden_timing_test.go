@@ -7,6 +7,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/expectedfailure"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 )
 
@@ -23,13 +24,32 @@ func (r *sizeCountingReader) Get(key []byte) ([]byte, error) {
 
 // A read of the store runs on another goroutine, which takes measurably longer.
 func TestHiddenAuctionsAndUnusedIDsAllReadTheStore(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	readSizes := measureHiddenAuctionReads(t, newCheckedWorld(t))
+	for _, name := range []string{"open", "cancelled"} {
+		requireEqual(t, "bytes that the read of the "+name+" auction decodes", readSizes[name], readSizes["unused"])
+	}
+}
+
+func TestCancelledHiddenAuctionOfVersion3ReadsLikeUnusedID(t *testing.T) {
+	t.Parallel()
+	var failure error
+	if readSizes := measureHiddenAuctionReads(t, newVersion3World(t)); readSizes["cancelled"] != readSizes["unused"] {
+		failure = fmt.Errorf("the reads decode different numbers of bytes: %v", readSizes)
+	}
+	expectedfailure.Require(t, "followup-5", failure)
+}
+
+// measureHiddenAuctionReads creates two hidden drops under the version of w, and cancels one under the latest.
+// It returns the bytes that get_listing reads from the store for their auctions and for an unused ID.
+func measureHiddenAuctionReads(t *testing.T, w *world) map[string]int {
 	createAuction := func() (dropID, listingID uint64) {
 		dropID = w.createDrop(fmt.Sprintf("announces_at: %d opens_at: %[1]d %s", w.now.Add(time.Hour), southAuctionTerms))
 		return dropID, w.getDrop(dropID).GetAuctionListingIds()[0]
 	}
 	_, open := createAuction()
 	cancelledDrop, cancelled := createAuction()
+	w.setVersion(format.Latest)
 	w.requireWrite("ok", operator, controlDropFormat, cancelledDrop, "CANCEL")
 	w.advanceWithEntries(time.Minute)
 	w.requireReload()
@@ -45,9 +65,5 @@ func TestHiddenAuctionsAndUnusedIDsAllReadTheStore(t *testing.T) {
 		readSizes[name] = store.sizeBytes
 		requireEqual(t, "code of "+name, w.sendQuery("get_listing {listing_id: %d}", id).GetError().GetCode(), "listing_not_found")
 	}
-	var failure error
-	if readSizes["cancelled"] != readSizes["unused"] {
-		failure = fmt.Errorf("the reads decode different numbers of bytes: %v", readSizes)
-	}
-	expectedfailure.Require(t, "followup-5", failure)
+	return readSizes
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -54,17 +55,48 @@ func TestCopiesGoToTheFirstArrivalsOfARegion(t *testing.T) {
 }
 
 func TestRequestFromBeforeTheOpeningGainsNothingFromASlowPath(t *testing.T) {
-	w := newCheckedWorld(t)
-	buyer, opensAt := w.addPlayer(0, 1000), w.now.Add(time.Second)
-	id := w.createDrop(fmt.Sprintf("stock_count: 3 opens_at: %d", opensAt))
-	w.advanceTime(time.Second + 10*time.Millisecond)
-	early, punctual := w.queuePurchase(buyer, "early", id, opensAt-1), w.queuePurchase(buyer, "punctual", id, opensAt)
-	w.runUntilIdle()
-	w.advanceTime(time.Second)
-	w.queuePurchase(buyer, "punctual", id, w.now)
-	w.runUntilIdle()
-	w.requireCode(early, "drop_not_open")
-	w.requireCode(punctual, "ok")
+	t.Parallel()
+	for version, expectedCode := range map[format.Version]string{format.Version3: "drop_not_open", format.Latest: "unavailable"} {
+		w := newCheckedWorld(t)
+		w.setVersion(version)
+		buyer, opensAt := w.addPlayer(0, 1000), w.now.Add(time.Second)
+		id := w.createDrop(fmt.Sprintf("stock_count: 3 opens_at: %d", opensAt))
+		w.advanceTime(time.Second + 10*time.Millisecond)
+		early, punctual := w.queuePurchase(buyer, "early", id, opensAt-1), w.queuePurchase(buyer, "punctual", id, opensAt)
+		w.runUntilIdle()
+		w.advanceTime(time.Second)
+		w.queuePurchase(buyer, "punctual", id, w.now)
+		w.runUntilIdle()
+		w.requireCode(early, expectedCode)
+		w.requireCode(punctual, "ok")
+	}
+}
+
+// Each duration is relative to the opening.
+func TestBuyIsRejectedAsEarlyOnlyIfItsShardAndItsDateAgree(t *testing.T) {
+	t.Parallel()
+	const millisecond = time.Millisecond
+	for _, test := range []struct {
+		earliest, latest, date time.Duration
+		expectedCode           string
+	}{
+		{-5 * millisecond, -millisecond, -5 * millisecond, "drop_not_open"},
+		{-5 * millisecond, -millisecond, 0, "unavailable"},
+		{-5 * millisecond, 0, -5 * millisecond, "unavailable"},
+		{-millisecond, 4 * millisecond, millisecond, "unavailable"},
+		{0, 4 * millisecond, -millisecond, "unavailable"},
+		{0, 4 * millisecond, 0, "pending"},
+	} {
+		w := newCheckedWorld(t)
+		buyer, opensAt := w.addPlayer(0, 1000), w.now.Add(500*millisecond)
+		id := w.createDrop(fmt.Sprintf("stock_count: 3 opens_at: %d", opensAt))
+		w.now = opensAt.Add(test.earliest)
+		w.byID[0].builder.AddCellTime(hlc.EntryTime{MaxLag: test.latest - test.earliest})
+		key := w.queuePurchase(buyer, w.newKey(), id, opensAt.Add(test.date))
+		w.runUntilIdle()
+		requireEqual(t, fmt.Sprintf("code of %+v", test), w.results[key].Code.String(), test.expectedCode)
+		w.advanceTime(time.Second)
+	}
 }
 
 func TestLateRegionKeepsItsShare(t *testing.T) {

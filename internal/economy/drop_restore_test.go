@@ -2,14 +2,13 @@ package economy_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -96,7 +95,7 @@ func TestRestoredDrawWithClosedEntriesKeepsItsWinners(t *testing.T) {
 	players := append(w.enterDraw(id, 0, 2), w.enterDraw(id, southShard, 2)...)
 	w.advanceWithEntries(10*time.Second - time.Millisecond)
 	w.now = w.now.Add(time.Millisecond)
-	for range 2 { // The shards close, and the creator sends the seed.
+	for range 3 { // The shards close, the creator counts them, and its next entry has the entropy.
 		w.runCycle()
 	}
 	requireEqual(t, "state at the backup", w.getDrop(id).GetState(), "drawing")
@@ -123,7 +122,8 @@ func (w *world) readRecordValues(shard *testShard, isExport bool) (values []byte
 	return values
 }
 
-func TestOnlyCreatorStoresSeedOfOpenDraw(t *testing.T) {
+func TestOnlyCreatorStoresSecretOfOpenDraw(t *testing.T) {
+	t.Parallel()
 	for _, version := range []format.Version{format.Version2, format.Latest} {
 		w := newCheckedWorld(t)
 		w.setVersion(version)
@@ -143,15 +143,36 @@ func TestOnlyCreatorStoresSeedOfOpenDraw(t *testing.T) {
 		w.healNetwork()
 		w.advanceTime(10 * time.Second)
 		w.checkDraw(id, players)
-		requireEqual(t, "seed_hash", string(w.getDrop(id).GetDraw().GetSeedHash()), string(hash))
-		seed := w.getDrop(id).GetDraw().GetSeed()
-		requireEqual(t, "an export or another shard had the seed", bytes.Contains(readable, seed), false)
-		var failure error
-		if bytes.Contains(stored, seed) {
-			failure = errors.New("the store of the creator's replicas has the seed of an open draw")
-		}
-		expectedfailure.Require(t, "K44", failure)
+		decided := w.getDrop(id).GetDraw()
+		requireEqual(t, "seed_hash", string(decided.GetSeedHash()), string(hash))
+		requireEqual(t, "an export or another shard had the secret", bytes.Contains(readable, decided.GetSecret()), false)
+		requireEqual(t, "the creator had the secret", bytes.Contains(stored, decided.GetSecret()), true)
+		requireEqual(t, "the creator had the seed", bytes.Contains(stored, decided.GetSeed()), false)
 	}
+}
+
+// Two worlds have the same logs, and so the same stores and memory, until the creator has applied the last close.
+func TestStateAtTheCloseDoesNotDetermineTickets(t *testing.T) {
+	t.Parallel()
+	var logs, seeds [2]string
+	for index := range logs {
+		w := newCheckedWorld(t)
+		id := w.createDrop("stock_count: 1 " + drawTerms)
+		players, creator := append(w.enterDraw(id, 0, 2), w.enterDraw(id, southShard, 2)...), w.byID[topology.GetObjectCreator(id)]
+		w.advanceWithEntries(10*time.Second - time.Millisecond)
+		for w.now = w.now.Add(time.Millisecond); !creator.leader.state.GetView().Drops.Draws.NeedsEntropy(); {
+			requireEqual(t, "a shard has work before the last close", w.runCycle(), true)
+		}
+		for _, shard := range w.shards {
+			logs[index] += fmt.Sprint(shard.log)
+		}
+		w.random = rand.New(rand.NewPCG(uint64(index), 2))
+		w.runUntilIdle()
+		w.checkDraw(id, players)
+		seeds[index] = string(w.getDrop(id).GetDraw().GetSeed())
+	}
+	requireEqual(t, "the logs are equal", logs[0] == logs[1], true)
+	requireEqual(t, "the seeds are equal", seeds[0] == seeds[1], false)
 }
 
 func TestDropOfVersion1CountsItsAuctionsAfterUpgrade(t *testing.T) {
@@ -244,7 +265,7 @@ func TestSoldOutDropOfVersion1IsNeverClosedDuringUpgrade(t *testing.T) {
 			w.requireReload()
 			requireEqual(t, "state before the winner's report", w.getDrop(id).GetState(), "open")
 			w.healNetwork()
-			w.advanceWithEntries(5 * time.Second)
+			w.advanceWithEntries(10 * time.Second) // The confirmations take two round trips.
 			requireEqual(t, "final state", w.getDrop(id).GetState(), "sold_out")
 		})
 	}

@@ -9,14 +9,16 @@ import (
 
 // HasBidBeforeOpening reports whether batch has an unapplied bid on a drop's auction that opens after the last entry and by deadline.
 func (s *State) HasBidBeforeOpening(batch outbox.Batch, deadline hlc.Timestamp) bool {
+	if !s.drops.MayOpenBy(deadline) {
+		return false
+	}
 	var incoming message.Incoming
 	sequence, highWaterMark := batch.FirstSequence-1, s.inbox.GetHighWaterMark(batch.Source, batch.Lane)
 	for encoded := range batch.Messages() {
 		if sequence++; sequence <= highWaterMark || incoming.Decode(batch.Source, encoded) != nil || incoming.Kind != message.KindRequest {
 			continue
 		}
-		if request := &incoming.Request; request.Operation == command.OperationBid && s.drops.Auctions.HasAuction(request.Target) &&
-			s.drops.Auctions.CheckOpen(request.Target).Code == command.CodeDropNotOpen && s.drops.Auctions.GetOpensAt(request.Target) <= deadline {
+		if request := &incoming.Request; request.Operation == command.OperationBid && s.drops.Auctions.IsOpeningDueBy(request.Target, deadline) {
 			return true
 		}
 	}

@@ -121,7 +121,7 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 		panic(fmt.Sprintf("economy: shard %s: cannot apply the entry at index=%d: %v", s.context.Shard, index, err))
 	}
 	previousTime := s.context.Clock.Now
-	transition := drop.Transition{PreviousVersion: s.context.Version, PreviousTime: previousTime, IsRestore: s.isRestored}
+	transition := drop.Transition{PreviousVersion: s.context.Version, PreviousTime: previousTime, IsRestore: s.isRestored, Entropy: checked.entropy}
 	isUpgrade := s.raiseVersion(checked.version)
 	s.context.AdvanceClock(checked.time)
 	output.reset(s.context.Clock.Timestamp)
@@ -131,9 +131,6 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	}
 	if s.isRestored {
 		s.startEpoch(checked.time.CellTime)
-	}
-	if transition.IsRestore || s.context.Version > transition.PreviousVersion {
-		transition.Entropy = findEntropy(entry[entryHeaderSizeBytes:])
 	}
 	s.context.EpochClock.Advance(checked.time.CellTime)
 	s.output, s.context.Unreachable = output, topology.RegionSet(binary.LittleEndian.Uint16(entry[9:]))

@@ -161,6 +161,9 @@ func (s *State) Ledger() *ledger.Ledger { return s.holdings.Ledger }
 // GetNextDeadline returns the cell time at which an entry, even an empty one, has
 // work to do, or zero if there is none.
 func (s *State) GetNextDeadline() hlc.Timestamp {
+	if s.drops.Draws.NeedsEntropy() {
+		return s.context.Clock.Now
+	}
 	timer, _ := s.context.Timers.Peek()
 	return timer.Deadline
 }

@@ -140,7 +140,7 @@ func TestAuctionAdmitsNoBidBeforeItsOwnOpening(t *testing.T) {
 	for _, maxLag := range []time.Duration{0, lag / 2, lag, 10 * time.Second} {
 		w := newCheckedWorld(t)
 		opensAt := w.now.Add(600 * time.Millisecond)
-		id := w.createDrop(fmt.Sprintf("auction_count: 1 auction {starting_bid: 10 buyout_price: 20} auction_duration_ms: 60000 opens_at: %d announces_at: %d", opensAt, opensAt))
+		id := w.createDrop(fmt.Sprintf("auction_count: 1 auction {starting_bid: 10 buyout_price: 20} auction_duration_ms: 60000 opens_at: %d", opensAt))
 		auctionID := w.getDrop(id).AuctionListingIds[0]
 		owner := w.byID[w.layout.GetShardMap().GetObjectShard(auctionID)]
 		request, _ := w.translateWrite(w.addPlayer(topology.NewShardID(1, 0), 1000), w.newKey(), fmt.Sprintf(bidFormat, auctionID, 20))

@@ -26,6 +26,7 @@ type checkedEntry struct {
 	version          format.Version
 	time             hlc.EntryTime
 	channelPositions []outbox.ChannelPosition
+	entropy          []byte
 }
 
 // checkEntry returns an error if this binary cannot apply all of entry. It changes nothing.
@@ -59,6 +60,9 @@ func (s *State) checkEntry(entry []byte) (checked checkedEntry, err error) {
 		}
 		if part.tag == partGap {
 			checked.time.FollowsGap = true
+		}
+		if part.tag == partEntropy {
+			checked.entropy = part.entropy
 		}
 		if part.tag == partChannelPosition {
 			checked.channelPositions = append(checked.channelPositions, part.channelPosition)
@@ -122,4 +126,13 @@ func (s *State) checkRecordTypes(reader kv.Reader) error {
 		first = last
 	}
 	return nil
+}
+
+// mayRenewSecrets reports whether the entry may be the first of format.Version3 or later after a restore of state.
+func (b *EntryBuilder) mayRenewSecrets(state *State) bool {
+	if !state.isRestored && (state.context.Epoch == 0 || state.context.Version >= format.Version3) {
+		return false
+	}
+	checked, err := state.checkEntry(b.Finish(0, 0))
+	return err == nil && checked.version >= format.Version3
 }

@@ -12,7 +12,7 @@ A draw whose seed had been sent keeps it, and gets the same winners. Draws that 
 
 Zeroing the seed's bytes wherever they occur was rejected on paper: it changes queued messages, whose checksums a restored world compares, so it cannot serve backups.
 
-**Still open (K44).** The replicas of the creating shard have the seed on disk. The draw promises a hash from the start, winners that follow from that seed and the entries alone, and survival of any
+**K44** was fixed in cluster version 4 by [entropy at the close](../drop-controls.md), whose costs version 3 had declined. Until then the replicas of the creating shard have the seed on disk. The draw promises a hash from the start, winners that follow from that seed and the entries alone, and survival of any
 restart, so the seed must be stored from the start where the cell can read it without help. A key on the same nodes adds nothing. Randomness that is added at the close would
 close the gap, but it changes the published ticket, which breaks every verifier, and lets whoever supplies it choose the winners. Whoever reads a node can also sign an operator token.
 
@@ -26,4 +26,4 @@ Whatever set of machines can finish a draw after a restart can also compute its 
 **Cost.** One more round trip between regions at the close. A shard hashes all its entries in one step then, instead of one with each entry. Two message kinds, a record type and a part of an entry.
 A restore changes the `seed_hash` of an open draw.
 
-**Tests.** `TestRestoredDrawGetsNewSeedAndSerials`, `TestRestoredDrawWithClosedEntriesKeepsItsWinners`, `TestExportLacksSeedOfOpenDraw`, and `TestOnlyCreatorStoresSeedOfOpenDraw`, which has the expected failure.
+**Tests.** `TestRestoredDrawGetsNewSeedAndSerials`, `TestRestoredDrawWithClosedEntriesKeepsItsWinners`, `TestExportLacksSeedOfOpenDraw`, `TestOnlyCreatorStoresSecretOfOpenDraw` and `TestStateAtTheCloseDoesNotDetermineTickets`.

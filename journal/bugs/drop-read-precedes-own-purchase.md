@@ -12,3 +12,5 @@
   In the second case nobody has announced the drop, and any other answer would reveal it (DR-6). Refusing every unused ID too would hide it, but for twice the clocks' error, which can be days.
 - **Tests.** `TestReadAtTheOpeningOfADropWaitsForItsEntry`, `TestManyReadsAtTheOpeningOfADropWait`, `TestDropIsNotScheduledOnceARegionWithFastClocksHasOpenedIt`, `TestDropReadDoesNotPrecedeTheTimeOfItsRegion` and `TestOnlyAConfirmedTimeShowsThatAnAnnouncementIsDue`.
   `TestDropThatAnotherRegionHasAnnouncedIsNotReportedMissing` has the expected failure.
+
+**Fixed** from cluster version 4, which [dates no control](../drop-controls.md). `TestDropScripts` has the schedule, and replaces the expected failure.

@@ -8,3 +8,5 @@
 - **Open.** A model testing the fix (reverts-1) used 50 later pauses that were shorter than the link's delay, so their two periods were disjoint. An auction gained 26.5 s instead of 16.1 s.
   A limit of 128 periods is left to try; it was found too late for a tester to check a change.
 - **Test.** `TestConcurrentPauseCountsOnceAfterManyLaterPauses`. `TestConcurrentPauseCountsOnceAfterManyPausesBehindADelay` has the expected failure.
+
+**Fixed** from cluster version 4, which [dates no control](../drop-controls.md). `TestDropScripts` has the schedule, and replaces the expected failure.

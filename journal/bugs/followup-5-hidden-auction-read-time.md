@@ -5,4 +5,5 @@
 - **Fix.** An open hidden auction, and an unused ID of a drop's auction, make the same lookup.
 - **Cost.** One point read for each such request.
 - **Open.** A model testing the fix still measured 47 to 123 µs, in 4 of 5 runs, because only the cancelled auction has a record to read and decode. Avoiding that needs a stored mark of the auctions that have had a bid, which there was no time to add.
-- **Test.** `TestHiddenAuctionsAndUnusedIDsAllReadTheStore`, which ends with the expected failure.
+- **Fixed for new drops** from cluster version 4, which [creates an auction only at the announcement](../drop-controls.md). An older drop has its auctions already.
+- **Tests.** `TestHiddenAuctionsAndUnusedIDsAllReadTheStore`, and the expected failure `TestCancelledHiddenAuctionOfVersion3ReadsLikeUnusedID`.

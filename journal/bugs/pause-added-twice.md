@@ -1,4 +1,4 @@
-# pause-added-twice (open): with fast clocks and a cut, a part of a pause is added twice
+# pause-added-twice: with fast clocks and a cut, a part of a pause is added twice
 
 **Found by** a model testing 9c229ca on real processes. Its parent has it too. Promise DR-4.
 
@@ -9,3 +9,5 @@
 **Failed attempt.** [Dating by a measured offset](measured-offsets-reverted.md) fixed it, but caused bugs that were as bad, and was reverted.
 
 **Test.** `TestPauseOfRegionWithFastClocksCountsOnce`, an expected failure. There the same mismatch makes a pause of 13 s count as 12 s.
+
+**Fixed** from cluster version 4, which [dates no control](../drop-controls.md). `TestDropScripts` has the schedule, and replaces the expected failure.

@@ -16,3 +16,5 @@ the second resumption to be in force within 5 s. So the region must accept the s
 and every ordinary resumption in that time would show a `closes_at` without the pause while a region is down.
 
 **Test.** `TestPauseEndsAtResumptionInLastResponse`, an expected failure.
+
+**Fixed** from cluster version 4, which [dates no control](../drop-controls.md). `TestDropScripts` has the schedule, and replaces the expected failure.

@@ -17,3 +17,5 @@ A merge therefore compares the final periods of the two histories, and no longer
 
 **Tests.** `TestRepeatedActionsEvictNoMissedPause/PAUSE`, `TestRepeatedPausesAroundDowntimeCountInFull` and `TestMergesOfRepeatedActionsListExactlyThePausedTime` fail without the fix.
 On real processes, a pause of 22.4 s added 14.0 s before the fix, and 22.5 s with it.
+
+**Fixed** from cluster version 4, which [dates no control](../drop-controls.md). `TestDropScripts` has the schedule, and replaces the expected failure.

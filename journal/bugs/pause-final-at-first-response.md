@@ -27,3 +27,5 @@ While the cut lasts, it has the same messages in both runs. DR-4 requires it to 
 
 **Tests.** `TestPendingPauseAwaitsResponsesUntilDeadlineIsNear` fails without the partial fix, and passes 3,000 seeds with it, as does `TestRandomActionsAndFaultsExtendDeadlinesByThePauses`.
 `TestPauseEndsAtResumptionInLastResponse` has the rest as an expected failure.
+
+**Fixed** from cluster version 4, which [dates no control](../drop-controls.md). `TestDropScripts` has the schedule, and replaces the expected failure.

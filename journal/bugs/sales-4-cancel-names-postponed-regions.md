@@ -1,4 +1,4 @@
-# sales-4 (open): `drop cancel` names regions that executed it long before their `announces_at`
+# sales-4: `drop cancel` names regions that executed it long before their `announces_at`
 
 **Found by** a model testing drops, on real processes.
 
@@ -13,3 +13,5 @@ A fix needs each shard to store that it has retracted an announcement, and to re
 **Test.** `TestRepetitionConfirmsRegionThatReceivedPostponementInTime`, an expected failure.
 
 **Reverted attempt.** d57bece did that, and caused the worse [pauses-2](pauses-2-close-omits-announcing-region.md): a region that announced the drop and retracted nothing was confirmed.
+
+**Fixed** from cluster version 4, which [dates no control](../drop-controls.md). `TestDropScripts` has the schedule, and replaces the expected failure.

@@ -20,3 +20,5 @@ The run without "on" needs fewer faults, and `TestCancellationDuringSyncCountsUn
 The history of actions of [resume-before-pause](resume-before-pause.md) does not change this: no region that the south reaches has the "on".
 
 **Test.** `TestCancellationRefundsNoWonAuctionIfOutageEndArrivesAfterTimeout`, an expected failure.
+
+**Fixed** from cluster version 4, which [dates no control](../drop-controls.md). `TestDropScripts` has the schedule, and replaces the expected failure.

@@ -141,8 +141,14 @@ func (r *Result) SetConfirmationDeadline(deadline hlc.Timestamp) { r.Value = int
 
 // GetConfirmationDeadline reverses SetConfirmationDeadline.
 func (r *Result) GetConfirmationDeadline() hlc.Timestamp {
-	return hlc.Timestamp(selectIf(r.hasKind(ResultControl), r.Value))
+	return hlc.Timestamp(selectIf(r.hasKind(ResultControl), max(r.Value, 0)))
 }
+
+// MarkDropAnnounced says, in a ResultControl, that the drop has been announced. Such a result has no confirmation deadline.
+func (r *Result) MarkDropAnnounced() { r.Value = -1 }
+
+// IsDropAnnounced reverses MarkDropAnnounced.
+func (r *Result) IsDropAnnounced() bool { return r.hasKind(ResultControl) && r.Value < 0 }
 
 // SetSupersededBy sets the version of a ResultControl.
 func (r *Result) SetSupersededBy(version hlc.Timestamp) { r.Reference = uint64(version) }

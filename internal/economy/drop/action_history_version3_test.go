@@ -1,12 +1,10 @@
 package drop
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/economy/market"
 )
@@ -72,18 +70,6 @@ func TestFullHistoryKeepsARecentResumptionThatEndsAConcurrentPause(t *testing.T)
 	if actual := periods[len(periods)-2:]; !slices.Equal(actual, expected) {
 		t.Errorf("the last pauses are %v, expected %v", actual, expected)
 	}
-}
-
-func TestFirstOfManySeparateMissedPausesIsListed(t *testing.T) {
-	var history actionHistory
-	for index := range maxActionCount + 2 {
-		history = history.merge(action{timestamp: hlc.Timestamp(1 + index), phase: []Phase{PhasePaused, PhaseActive}[index%2]})
-	}
-	var failure error
-	if first := history.listPendingPauses()[0]; first.Start != 1 {
-		failure = fmt.Errorf("the first listed pause is %v, expected the one at timestamp=1", first)
-	}
-	expectedfailure.Require(t, "pause-evicted-by-pauses", failure)
 }
 
 func TestRepetitionsOfBothKindsEvictNoneOfFewSeparatePauses(t *testing.T) {

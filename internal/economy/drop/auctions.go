@@ -5,6 +5,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/message"
+	"github.com/sulvane/sunreach/internal/economy/opentime"
 )
 
 // AuctionSet is what the auctions of package market need from their drops. It counts their ends on a drop's creator.
@@ -26,7 +27,21 @@ const (
 )
 
 // HasAuction implements market.Drops.
-func (a *AuctionSet) HasAuction(listingID uint64) bool { return a.byListingID[listingID] != nil }
+func (a *AuctionSet) HasAuction(listingID uint64) bool {
+	parent := a.byListingID[listingID]
+	return parent != nil && parent.hasAuctions()
+}
+
+// IsOpeningDueBy reports whether listingID is an auction of an active drop that opens after the last entry and by deadline.
+func (a *AuctionSet) IsOpeningDueBy(listingID uint64, deadline hlc.Timestamp) bool {
+	parent := a.byListingID[listingID]
+	return parent != nil && a.checkDropOpen(parent).Code == command.CodeDropNotOpen && parent.Terms.OpensAt <= deadline
+}
+
+// GetStopwatch implements market.Drops.
+func (a *AuctionSet) GetStopwatch(listingID uint64) opentime.Stopwatch {
+	return a.byListingID[listingID].stopwatch
+}
 
 // IsHidden implements market.Drops.
 func (a *AuctionSet) IsHidden(listingID uint64) bool {
@@ -46,6 +61,9 @@ func (a *AuctionSet) CheckBid(listingID uint64, bidder *holdings.Player) command
 		return a.RejectUnknown(listingID, command.CodeListingNotFound)
 	}
 	result := a.checkOpenForPlayer(target)
+	if result.Code == command.CodeDropPaused && !a.Superseded.RejectsPausedBidsAtBidder {
+		result = command.Passed // The auction's time may run on its own shard, which has or gets the later control.
+	}
 	if result.Code == 0 {
 		result = a.checkEligibility(target, bidder)
 	}

@@ -99,7 +99,7 @@ func (o *version1Auctions) countDelivery(target uint64, settlement *message.Sett
 // SuspendPausedAuctions stops the time of the auctions that were paused under format.Version1.
 func (m *Module) SuspendPausedAuctions() {
 	for _, id := range m.ListIDs() {
-		if target := m.byID[id]; target.Phase == PhasePaused {
+		if target := m.byID[id]; target.Phase == PhasePaused && m.deadlines == m.version3 {
 			target.visitAuctions(m.Shard, m.Layout, func(_ int, listingID uint64) { m.listings.UpdateBlock(listingID) })
 		}
 	}

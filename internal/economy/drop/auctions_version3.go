@@ -15,10 +15,7 @@ func (v *version3Rules) updateAuctions(target *Drop, previous *Definition, count
 	closesAt := v.computeDeadline(target, previous, target.AuctionDurationMilliseconds, countedUntil)
 	target.visitAuctions(v.Shard, v.Layout, func(copyIndex int, id uint64) {
 		if isNew {
-			v.listings.OpenDropAuction(&market.Listing{
-				ID: id, DropID: target.ID, Asset: target.Terms.Item, Quantity: 1, Currency: target.Currency, Auction: target.Auction,
-				Serial: v.getUnusedSerial(target, target.FirstSerial+uint64(target.Terms.StockCount)+uint64(copyIndex)),
-			}, closesAt)
+			v.listings.OpenDropAuction(v.buildAuction(target, copyIndex, id), closesAt)
 		}
 		isRescheduled := target.Terms.OpensAt != previous.Terms.OpensAt
 		if target.Phase == PhaseCancelled && (isNew || isRescheduled || target.sync.Deadline == 0) {

@@ -10,19 +10,12 @@ import (
 )
 
 func (v *version3Rules) reserveControl(request *command.Command, operator *holdings.Player) command.Result {
-	decider, exists := v.Shards.FindObjectShard(request.Target)
-	if !exists {
-		return command.NewResult(command.CodeDropNotFound)
-	}
-	if result := v.checkTimes(request.Drop.OpensAt, 0); result.Code != 0 {
+	decider, result := v.checkControl(request)
+	if result.Code != 0 {
 		return result
 	}
-	arguments, parameters := controlArguments{request.DropAction, request.Drop.OpensAt}, "action="+request.DropAction.String()
+	arguments, parameters := controlArguments{action: request.DropAction, opensAt: request.Drop.OpensAt}, "action="+request.DropAction.String()
 	target := v.byID[request.Target]
-	if request.NotAfter != 0 && arguments.action != command.DropActionReschedule && v.findByTarget(request.Target) == nil {
-		// A request to the creator could change the phase after request.NotAfter.
-		return v.RejectUnknown(request.Target, command.CodeDropNotFound)
-	}
 	if v.Version < format.Version2 || target == nil || arguments.action == command.DropActionReschedule {
 		return v.Holds.SendOperatorRequest(request, operator, decider, parameters, arguments.encode())
 	}
@@ -86,7 +79,7 @@ func (v *version3Rules) settleControl(hold *holds.Hold, settlement *message.Sett
 func (v *version3Rules) buildControlled(target *Drop, arguments controlArguments) (Definition, command.Result) {
 	definition := target.Definition
 	switch {
-	case definition.Phase == PhaseCancelled, definition.Phase == PhaseClosed && arguments.action != command.DropActionCancel:
+	case definition.isFinalFor(arguments.action):
 		return definition, command.NewResult(command.CodeDropClosed)
 	case arguments.action != command.DropActionReschedule:
 		if definition.Phase = phasesByAction[arguments.action]; v.Version >= format.Version2 {

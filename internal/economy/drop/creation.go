@@ -85,6 +85,9 @@ func (c *creation) reserveCreate(request *command.Command, operator *holdings.Pl
 	if !c.Superseded.KeepsRestoredSerials {
 		definition.restoredAt = c.EpochClock.RestoredAt
 	}
+	if !c.Superseded.AnnouncesOnEveryShard {
+		definition.isAnnounced, definition.defersAuctions = definition.Options.AnnouncesAt <= c.Clock.Now, true
+	}
 	return c.Holds.Broadcast(request, operator, definition.ID, "", definition.appendSetting(nil))
 }
 

@@ -2,6 +2,7 @@ package drop
 
 import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/holds"
@@ -24,11 +25,14 @@ type deadlineRules interface {
 	decideControl(request *message.Request) command.Result
 	settleControl(hold *holds.Hold, settlement *message.Settlement)
 
-	// advanceSchedule applies the announcement or opening of target if it is due.
+	// advanceSchedule handles the timer of the announcement or opening of target.
 	advanceSchedule(target *Drop)
 	isAnnounced(target *Drop) bool
 	// isAbsenceUncertain reports whether id, which is hidden or unused, may be announced if the time is latest.
 	isAbsenceUncertain(id uint64, latest hlc.Timestamp) bool
+	// mayOpenBy is false if no drop opens after the last entry and by deadline.
+	mayOpenBy(deadline hlc.Timestamp) bool
+	listUnconfirmedRegions(target *Drop) (regions []topology.RegionID, isTracked bool)
 	// checkBuyDate replaces the result of the check that target is open, if the date of request disagrees with it.
 	checkBuyDate(target *Drop, request *command.Command, result command.Result) command.Result
 

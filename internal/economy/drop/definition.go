@@ -25,13 +25,16 @@ const (
 	PhaseCancelled
 )
 
-// The tags of the fields that format.Version3 added to a definition.
+// The tags of the fields of a definition's extension.
 const (
 	definitionTagRound = iota + 1
 	definitionTagAction
 	definitionTagAnnounced
 	definitionTagAnnouncementVersion
 	definitionTagRestoredAt
+	definitionTagCreatorAnnounced
+	definitionTagDefersAuctions
+	definitionTagRescheduleVersion
 )
 
 // These are set in the encoded phase of a definition that has a field of format.Version3,
@@ -42,12 +45,12 @@ const (
 	layoutFlag    = 0x40
 )
 
-// Definition is what every shard knows about a drop. Any shard may change its
+// Definition is what every shard knows about a drop. Each region may change its
 // phase, and only the one that created the drop changes the rest; see merge.
 type Definition struct {
 	ID, Version uint64
 	Phase       Phase
-	// phaseChangedAt is zero until the phase changes under format.Version2.
+	// phaseChangedAt is the control version of Phase. It is zero until the phase changes under format.Version2 or later.
 	phaseChangedAt hlc.Timestamp
 	Terms          command.DropTerms
 	Currency       catalog.AssetID
@@ -64,16 +67,25 @@ type Definition struct {
 
 	Options   command.DropOptions
 	createdAt hlc.Timestamp
-	// seed is that of a draw, or its hash if round is set. No read may show a seed before Draw.IsDecided.
+	// seed is that of a draw, or the hash of its secret if round is set. No read may show a seed before Draw.IsDecided.
 	seed command.DrawSeed
 
-	// Only the rules of format.Version3 set the remaining fields.
+	// The following fields are zero before format.Version3.
 
 	// round is positive in a sealed draw; see secrets.go.
 	round uint64
 	supersededDefinition
 	// restoredAt is the creator's apply.EpochClock.RestoredAt at the drop's creation.
 	restoredAt hlc.Timestamp
+
+	// Only the rules of format.Version4 set the remaining fields.
+
+	// isAnnounced says that the creator's log has announced the drop. It is never unset.
+	isAnnounced bool
+	// defersAuctions says that a shard creates its auctions when the announcement arrives. An older drop's exist from its own arrival.
+	defersAuctions bool
+	// rescheduleVersion is the control version of Terms.OpensAt, or zero if that is from the creation.
+	rescheduleVersion hlc.Timestamp
 }
 
 // merge returns the terms of the higher version, with the prevailing phase: a
@@ -91,7 +103,8 @@ func (d *Definition) merge(other *Definition) (merged Definition, isChanged bool
 	}
 	merged.Phase, merged.phaseChangedAt = prevailing.Phase, prevailing.phaseChangedAt
 	merged.supersededDefinition, isChanged = d.mergeHistory(&other.supersededDefinition)
-	return merged, isChanged || other.Version > d.Version || prevailing == other
+	merged.isAnnounced = d.isAnnounced || other.isAnnounced
+	return merged, isChanged || merged.isAnnounced != d.isAnnounced || other.Version > d.Version || prevailing == other
 }
 
 // IsOfVersion1 reports whether the drop was created under the rules of format.Version1.
@@ -183,7 +196,9 @@ func (d *Definition) append(buffer []byte) []byte {
 func (d *Definition) appendExtension(buffer []byte) []byte {
 	buffer = wire.AppendOptional(buffer, definitionTagRound, d.round)
 	buffer = d.appendHistory(buffer)
-	return wire.AppendOptional(buffer, definitionTagRestoredAt, uint64(d.restoredAt))
+	buffer = wire.AppendOptional(buffer, definitionTagRestoredAt, uint64(d.restoredAt))
+	buffer = appendFlag(appendFlag(buffer, definitionTagCreatorAnnounced, d.isAnnounced), definitionTagDefersAuctions, d.defersAuctions)
+	return wire.AppendOptional(buffer, definitionTagRescheduleVersion, uint64(d.rescheduleVersion))
 }
 
 func (d *Definition) readExtension(decoder *wire.Decoder) {
@@ -191,6 +206,8 @@ func (d *Definition) readExtension(decoder *wire.Decoder) {
 	d.round = fields.ReadOptional(definitionTagRound)
 	d.readHistory(&fields)
 	d.restoredAt = hlc.Timestamp(fields.ReadOptional(definitionTagRestoredAt))
+	d.isAnnounced, d.defersAuctions = fields.SkipTag(definitionTagCreatorAnnounced), fields.SkipTag(definitionTagDefersAuctions)
+	d.rescheduleVersion = hlc.Timestamp(fields.ReadOptional(definitionTagRescheduleVersion))
 	if fields.Err() != nil || fields.Len() != 0 {
 		decoder.Fail()
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/flat"
+	"github.com/sulvane/sunreach/internal/economy/opentime"
 )
 
 // minBlockedInterval is the least time between the checks of a draw whose entries are blocked.
@@ -42,6 +43,12 @@ type Draw struct {
 	// ClosesAt is when this shard closed its entries.
 	ClosesAt hlc.Timestamp
 	supersededWindow
+	// deadline is the reading of the drop's stopwatch at which the entries close.
+	deadline opentime.Time
+	// awaitsEntropy says that every shard has closed its entries, and the creator has yet to send the seed.
+	awaitsEntropy bool
+	// seedInputs has the secret and the entropy of seed. It is empty if the secret is the seed, as before format.Version4.
+	seedInputs []byte
 	// seed is that of a sealed draw, once the creator has sent it.
 	seed    command.DrawSeed
 	hasSeed bool
@@ -118,4 +125,10 @@ func (d *Drop) ListAwaitedRegions() (regions []topology.RegionID) {
 // resetTally discards the closes and tickets of the previous round.
 func (d *Draw) resetTally() {
 	d.Tally.reportCounts, d.Tally.roundEntryCount, d.Tally.lowest, d.lowest = [topology.MaxRegionCount]uint32{}, 0, nil, nil
+}
+
+// GetSeedInputs returns the secret and the entropy of a draw whose seed has been sent. No read may show them before Draw.IsDecided.
+func (d *Drop) GetSeedInputs() (secret, entropy []byte) {
+	inputs := bytes.Clone(d.Draw.seedInputs)
+	return inputs[:len(inputs)/2], inputs[len(inputs)/2:]
 }

@@ -1,6 +1,7 @@
 package drop
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
@@ -122,7 +123,7 @@ func (p *DrawProtocol) sendSeed(target *Drop, seed command.DrawSeed) {
 	state.seed, state.hasSeed, state.Tally.reportCounts = seed, true, [topology.MaxRegionCount]uint32{}
 	p.secretSeeds.Remove(p.secretSeeds.Find(target.ID))
 	for _, shard := range target.ListDrawShards() {
-		p.Messages.SendNotice(shard, &message.Notice{Kind: message.KindDrawSeed, Target: target.ID, Payload: state.seed[:]})
+		p.Messages.SendNotice(shard, &message.Notice{Kind: message.KindDrawSeed, Target: target.ID, Payload: slices.Concat(state.seed[:], state.seedInputs)})
 	}
 }
 
@@ -132,6 +133,7 @@ func (p *DrawProtocol) applyDrawSeed(notice *message.Notice) error {
 	if state.hasSeed = true; copy(state.seed[:], notice.Payload) != len(state.seed) {
 		return wire.ErrMalformed
 	}
+	state.seedInputs = bytes.Clone(notice.Payload[len(state.seed):])
 	tickets := make([]ticket, state.EntryCount)
 	for index := range state.EntryCount {
 		account, _ := p.entries.ReadEntry(target, index)
@@ -227,4 +229,9 @@ func (p *DrawProtocol) applyDrawSettled(notice *message.Notice) error {
 // GetClosingTime returns when a draw's entries have closed on this shard, or a lower bound if they are open.
 func (p *DrawProtocol) GetClosingTime(target *Drop) hlc.Timestamp {
 	return p.deadlines.getClosingTime(target)
+}
+
+// IsPartlyClosed reports, on the creator's shard, whether some shards have closed the entries of target and others have not.
+func (p *DrawProtocol) IsPartlyClosed(target *Drop) bool {
+	return p.hasSecretSeed(target) && slices.Max(target.Draw.Tally.reportCounts[:]) > 0 && len(target.ListAwaitedRegions()) > 0
 }

@@ -14,13 +14,10 @@ import (
 // may be a drop or a drop's auction that has not reached this shard.
 // An unannounced one takes the same path, so that a player cannot tell them apart.
 func (a *admission) FindUnknownCreator(id uint64) (creator topology.ShardID, isUnknown bool) {
-	creator = a.Shards.GetObjectShard(id)
-	if objectid.IsDropAuction(id) {
-		creator = objectid.GetDropAuctionCreator(id, a.Version)
-	} else if objectid.GetKind(id) != objectid.Drop {
+	if !objectid.IsDropAuction(id) && objectid.GetKind(id) != objectid.Drop {
 		return 0, false
 	}
-	target := a.findByTarget(id)
+	creator, target := a.findCreator(id), a.findByTarget(id)
 	isUnknown = target == nil || !a.Superseded.RejectsHiddenDropsLocally && !a.IsAnnounced(target)
 	return creator, isUnknown && creator != a.Shard && a.Layout.HasShard(creator)
 }

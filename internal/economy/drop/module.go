@@ -12,6 +12,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
@@ -30,8 +31,9 @@ type Module struct {
 	Draws    *DrawProtocol
 	Auctions *AuctionSet
 
-	firstCome *firstComeSale
-	creation  *creation
+	firstCome     *firstComeSale
+	creation      *creation
+	confirmations *confirmations
 	ruleSets
 }
 
@@ -46,6 +48,7 @@ func NewModule(services module.Services, listings *market.Listings) *Module {
 	m.Draws = newDrawProtocol(drops, m.Entries)
 	m.Auctions = &AuctionSet{m.admission, m.Sales}
 	m.firstCome, m.creation = &firstComeSale{admission: m.admission, sales: m.Sales}, &creation{drops, m.Draws}
+	m.confirmations = &confirmations{drops}
 	m.ruleSets = newRuleSets(m)
 	listings.Drops, m.Holds.EncodeTargetSetting = marketView{m.Auctions, supersededAuctions{m.version3}}, drops.encodeTargetSetting
 	return m
@@ -68,17 +71,19 @@ func (m *Module) ListHandlers() module.Handlers {
 			command.OperationReverseDropSale: {Execute: m.Sales.executeReversal},
 		},
 		Notices: map[message.Kind]func(*message.Notice) error{
-			message.KindBucketReport:   m.firstCome.applyBucketReport,
-			message.KindDropHint:       m.firstCome.applyHint,
-			message.KindDropAuctionEnd: m.Auctions.applyAuctionEnd,
-			message.KindDrawClosed:     m.Draws.applyDrawClosed,
-			message.KindDrawSeed:       m.Draws.applyDrawSeed,
-			message.KindDrawReport:     m.Draws.applyDrawReport,
-			message.KindDrawOutcome:    m.Draws.applyDrawOutcome,
-			message.KindDrawSettled:    m.Draws.applyDrawSettled,
-			message.KindDropSync:       func(notice *message.Notice) error { return m.deadlines.applySync(notice) },
+			message.KindBucketReport:     m.firstCome.applyBucketReport,
+			message.KindDropHint:         m.firstCome.applyHint,
+			message.KindDropAuctionEnd:   m.Auctions.applyAuctionEnd,
+			message.KindDrawClosed:       m.Draws.applyDrawClosed,
+			message.KindDrawSeed:         m.Draws.applyDrawSeed,
+			message.KindDrawReport:       m.Draws.applyDrawReport,
+			message.KindDrawOutcome:      m.Draws.applyDrawOutcome,
+			message.KindDrawSettled:      m.Draws.applyDrawSettled,
+			message.KindDropConfirmation: m.confirmations.applyConfirmation,
+			message.KindDropSync:         func(notice *message.Notice) error { return m.deadlines.applySync(notice) },
 		},
-		Settings: map[message.SettingKind]func([]byte) error{message.SettingDrop: m.applyDefinition},
+		Settings:    map[message.SettingKind]func([]byte) error{message.SettingDrop: m.applyDefinition, message.SettingDropControl: m.applyControl},
+		Superseding: map[message.SettingKind]func([]byte) hlc.Timestamp{message.SettingDropControl: m.findSupersedingVersion},
 		Timers: map[uint8]func(uint64){
 			apply.TimerDrop:             m.firstCome.fireTimer,
 			apply.TimerDropAnnouncement: func(id uint64) { m.deadlines.advanceSchedule(m.byID[id]) },
@@ -97,9 +102,6 @@ type Transition struct {
 	// Entropy is the leader's random bytes, if the entry has any.
 	Entropy []byte
 }
-
-// BeginEntry runs before an entry's timers.
-func (m *Module) BeginEntry(transition Transition) { m.deadlines.beginEntry(transition) }
 
 // EndEntry runs after an entry's commands and messages.
 func (m *Module) EndEntry() { m.firstCome.publishChanges() }
@@ -140,3 +142,17 @@ func (m *Module) VisitEscrow(visit func(holdings.Holding)) {
 		m.Entries.visitUnsettledEntries(chunk, func(parent *Drop, account uint64) { visit(m.Entries.getEntryPayment(parent, account)) })
 	}
 }
+
+// IsAbsenceUncertain reports whether id, if it is hidden or unused, may name an announced drop when the time is latest.
+func (m *Module) IsAbsenceUncertain(id uint64, latest hlc.Timestamp) bool {
+	return m.deadlines.isAbsenceUncertain(id, latest)
+}
+
+// ListUnconfirmedRegions returns, on the creator's shard, the regions of which a shard may lack its definition of target.
+// isTracked is false if the rules do not tell.
+func (m *Module) ListUnconfirmedRegions(target *Drop) (regions []topology.RegionID, isTracked bool) {
+	return m.deadlines.listUnconfirmedRegions(target)
+}
+
+// MayOpenBy is false if no drop opens after the last entry and by deadline.
+func (m *Module) MayOpenBy(deadline hlc.Timestamp) bool { return m.deadlines.mayOpenBy(deadline) }

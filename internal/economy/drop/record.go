@@ -1,9 +1,13 @@
 package drop
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/opentime"
 	"github.com/sulvane/sunreach/internal/economy/records"
 )
 
@@ -27,6 +31,14 @@ const (
 
 	tagRoundEntryCount = 49
 	tagSeed            = 50
+	tagSeedInputs      = 51
+	tagEntryDeadline   = 52
+	tagAwaitsEntropy   = 53
+
+	tagStopwatch     = 60
+	tagConfirmations = 61
+	// tagFirstScheduleTime and the following tags are those of listScheduleTimes.
+	tagFirstScheduleTime = 62
 )
 
 func (d *Drop) appendState(buffer []byte) []byte {
@@ -37,19 +49,65 @@ func (d *Drop) appendState(buffer []byte) []byte {
 	if d.Draw != nil {
 		buffer = d.Draw.append(buffer)
 	}
-	if d.isHidden {
-		buffer = append(buffer, tagHidden)
-	}
+	buffer = appendFlag(buffer, tagHidden, d.isHidden)
 	for index, count := range d.listOptionalCounts() {
 		buffer = wire.AppendOptional(buffer, tagFirstCount+uint8(index), uint64(*count))
 	}
-	if buffer = d.appendSupersededState(buffer); d.Draw == nil {
-		return buffer
+	if buffer = d.appendSupersededState(buffer); d.Draw != nil {
+		buffer = d.Draw.appendOptionalFields(buffer)
 	}
-	if buffer = wire.AppendOptional(buffer, tagRoundEntryCount, d.Draw.Tally.roundEntryCount); d.Draw.hasSeed {
-		buffer = append(append(buffer, tagSeed), d.Draw.seed[:]...)
+	return d.appendOpenTimeState(buffer)
+}
+
+func appendFlag(buffer []byte, tag uint8, isSet bool) []byte {
+	if isSet {
+		return append(buffer, tag)
 	}
 	return buffer
+}
+
+func (s *openTimeState) listScheduleTimes() []*hlc.Timestamp {
+	return []*hlc.Timestamp{&s.deferredUntil, &s.deferralLimit, &s.lateRescheduleVersion}
+}
+
+func (s *openTimeState) appendOpenTimeState(buffer []byte) []byte {
+	if s.stopwatch != (opentime.Stopwatch{}) {
+		buffer = s.stopwatch.Append(append(buffer, tagStopwatch))
+	}
+	if slices.Max(s.confirmationCounts[:]) > 0 {
+		buffer = append(buffer, tagConfirmations)
+		for _, count := range s.confirmationCounts {
+			buffer = records.AppendIntegers(buffer, uint64(count))
+		}
+	}
+	for index, timestamp := range s.listScheduleTimes() {
+		buffer = wire.AppendOptional(buffer, tagFirstScheduleTime+uint8(index), uint64(*timestamp))
+	}
+	return buffer
+}
+
+func (s *openTimeState) readOpenTimeState(decoder *wire.Decoder) {
+	if decoder.SkipTag(tagStopwatch) {
+		s.stopwatch.Decode(decoder)
+	}
+	if decoder.SkipTag(tagConfirmations) {
+		for region := range s.confirmationCounts {
+			records.ReadInteger(decoder, &s.confirmationCounts[region])
+		}
+	}
+	for index, timestamp := range s.listScheduleTimes() {
+		*timestamp = hlc.Timestamp(decoder.ReadOptional(tagFirstScheduleTime + uint8(index)))
+	}
+}
+
+func (d *Draw) appendOptionalFields(buffer []byte) []byte {
+	if buffer = wire.AppendOptional(buffer, tagRoundEntryCount, d.Tally.roundEntryCount); d.hasSeed {
+		buffer = append(append(buffer, tagSeed), d.seed[:]...)
+	}
+	if len(d.seedInputs) > 0 {
+		buffer = wire.AppendBytes(append(buffer, tagSeedInputs), d.seedInputs)
+	}
+	return appendFlag(wire.AppendOptional(buffer, tagEntryDeadline, uint64(d.deadline)), tagAwaitsEntropy, d.awaitsEntropy)
 }
 
 func (d *Drop) listOptionalCounts() []*uint32 {
@@ -84,6 +142,7 @@ func (s *recordSet) LoadRecord(_ []byte, decoder *wire.Decoder) {
 	if loaded.readSupersededState(decoder); loaded.Draw != nil {
 		s.finishLoadingDraw(loaded, decoder)
 	}
+	loaded.readOpenTimeState(decoder)
 	s.deadlines.loadTimers(loaded)
 }
 
@@ -148,4 +207,8 @@ func (s *recordSet) finishLoadingDraw(target *Drop, decoder *wire.Decoder) {
 			state.Tally.lowest[index] = s.computeTicket(target, loaded.player)
 		}
 	}
+	if decoder.SkipTag(tagSeedInputs) {
+		state.seedInputs = bytes.Clone(decoder.ReadBytes())
+	}
+	state.deadline, state.awaitsEntropy = opentime.Time(decoder.ReadOptional(tagEntryDeadline)), decoder.SkipTag(tagAwaitsEntropy)
 }

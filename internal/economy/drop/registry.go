@@ -43,9 +43,10 @@ type Drop struct {
 	sentHint    stockHint
 	rebalanceAt hlc.Timestamp
 	timer       flat.Handle
-	// isHidden is set until this shard announces the drop. That is final only on the creator; see retractAnnouncement.
-	isHidden          bool
-	announcementTimer flat.Handle
+	// isHidden is set until the announcement has reached this shard.
+	isHidden      bool
+	scheduleTimer flat.Handle
+	openTimeState
 	supersededState
 	// Draw is nil unless the drop is a draw.
 	Draw *Draw
@@ -174,7 +175,7 @@ func (r *registry) sendSetting(setting []byte) {
 // broadcast, which reaches decider in another channel.
 func (r *registry) encodeTargetSetting(target uint64, decider topology.ShardID) []byte {
 	parent := r.findByTarget(target)
-	if parent == nil || decider == r.Shard || decider == r.Shards.GetObjectShard(parent.ID) {
+	if parent == nil || decider == r.Shard || r.Superseded.OmitsDefinitionToCreator && decider == r.Shards.GetObjectShard(parent.ID) {
 		return nil
 	}
 	r.settingBuffer = parent.appendSetting(r.settingBuffer[:0])
@@ -241,7 +242,7 @@ func (r *registry) computeTicket(target *Drop, player topology.PlayerID) ticket 
 // CountEndedAuctions returns the number of this shard's auctions of target that have ended.
 func (r *registry) CountEndedAuctions(target *Drop) (count uint32) {
 	target.visitAuctions(r.Shard, r.Layout, func(_ int, id uint64) {
-		if !r.listings.IsOpenAndDueBy(id, math.MaxInt64) {
+		if target.hasAuctions() && !r.listings.IsOpen(id) {
 			count++
 		}
 	})
@@ -254,4 +255,23 @@ func (r *registry) setTimer(target *Drop, deadline hlc.Timestamp) {
 	if target.timer, target.rebalanceAt = 0, deadline; deadline != 0 {
 		target.timer = r.Timers.Add(flat.Timer{Deadline: deadline, ID: target.ID, Kind: apply.TimerDrop})
 	}
+}
+
+// hasAuctions reports whether this shard has created its auctions of d.
+func (d *Drop) hasAuctions() bool { return !d.isHidden || !d.defersAuctions }
+
+// buildAuction returns the terms of the auction id of a copy of target.
+func (r *registry) buildAuction(target *Drop, copyIndex int, id uint64) *market.Listing {
+	return &market.Listing{
+		ID: id, DropID: target.ID, Asset: target.Terms.Item, Quantity: 1, Currency: target.Currency, Auction: target.Auction,
+		Serial: r.getUnusedSerial(target, target.FirstSerial+uint64(target.Terms.StockCount)+uint64(copyIndex)),
+	}
+}
+
+// findCreator returns the shard that has created id, if that is a drop or a drop's auction.
+func (r *registry) findCreator(id uint64) topology.ShardID {
+	if objectid.IsDropAuction(id) {
+		return objectid.GetDropAuctionCreator(id, r.Version)
+	}
+	return r.Shards.GetObjectShard(id)
 }

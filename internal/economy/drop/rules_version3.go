@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/market"
 )
@@ -120,3 +122,7 @@ func (v *version3Rules) learnDrop(definition *Definition) *Drop {
 	}
 	return target
 }
+
+func (v *version3Rules) mayOpenBy(hlc.Timestamp) bool { return true }
+
+func (v *version3Rules) listUnconfirmedRegions(*Drop) ([]topology.RegionID, bool) { return nil, false }

@@ -59,9 +59,9 @@ func (v *version3Rules) publishAnnouncement(target *Drop) {
 
 // scheduleAnnouncement replaces the announcement's timer.
 func (v *version3Rules) scheduleAnnouncement(target *Drop) {
-	v.Timers.Remove(target.announcementTimer)
-	if target.announcementTimer = 0; target.isHidden && (target.wasAnnounced || target.Phase < PhaseClosed && !target.isAnnouncementDeferred()) {
-		target.announcementTimer = v.Timers.Add(flat.Timer{Deadline: target.Options.AnnouncesAt, ID: target.ID, Kind: apply.TimerDropAnnouncement})
+	v.Timers.Remove(target.scheduleTimer)
+	if target.scheduleTimer = 0; target.isHidden && (target.wasAnnounced || target.Phase < PhaseClosed && !target.isAnnouncementDeferred()) {
+		target.scheduleTimer = v.Timers.Add(flat.Timer{Deadline: target.Options.AnnouncesAt, ID: target.ID, Kind: apply.TimerDropAnnouncement})
 	}
 }
 

@@ -12,6 +12,11 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/records"
 )
 
+// A draw is sealed: its definition has the hash of a secret, which only the creator has, in a record of
+// its own. Each shard says when it has closed its entries. Once all have done so in one round, the creator's leader
+// logs entropy. The creator sends the shards the seed, the hash of both, and they report their tickets.
+// So nothing that is stored before the last close determines a ticket.
+
 // IsSecretKey reports whether key is the store key of a seed that no export may have. A restore replaces the seed.
 func IsSecretKey(key []byte) bool {
 	return len(key) > 1 && key[0] == kv.SpaceState && key[1] == recordSecretSeed
@@ -66,4 +71,21 @@ func appendSecretSeed(buffer []byte, source *records.Row[command.DrawSeed]) []by
 
 func loadSecretSeed(decoder *wire.Decoder, target *records.Row[command.DrawSeed]) {
 	copy(target.Value[:], decoder.ReadFixed(len(target.Value)))
+}
+
+// iterateAwaitingEntropy yields the IDs of the draws whose seed needs only the leader's entropy, in no order.
+func (p *DrawProtocol) iterateAwaitingEntropy(yield func(id uint64) bool) {
+	for secret := range p.secretSeeds.All {
+		if p.byID[secret.Key].Draw.awaitsEntropy && !yield(secret.Key) {
+			return
+		}
+	}
+}
+
+// NeedsEntropy reports whether the shard's next entry should have entropy.
+func (p *DrawProtocol) NeedsEntropy() bool {
+	for range p.iterateAwaitingEntropy {
+		return true
+	}
+	return false
 }

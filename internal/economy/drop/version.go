@@ -21,11 +21,33 @@ type marketView struct {
 // ruleSets has the implementations of deadlineRules.
 type ruleSets struct {
 	version3 *version3Rules
+	openTime *openTimeRules
+	// conversions is set from the upgrade to format.Version4 until the entry begins.
+	conversions map[uint64]conversion
 }
 
 func newRuleSets(m *Module) ruleSets {
-	return ruleSets{version3: &version3Rules{m.admission, m.firstCome, m.Entries, m.Draws}}
+	return ruleSets{version3: &version3Rules{m.admission, m.firstCome, m.Entries, m.Draws}, openTime: newOpenTimeRules(m)}
 }
 
 // SelectRules makes the module apply the deadlineRules of version.
-func (m *Module) SelectRules(format.Version) { m.deadlines = m.version3 }
+func (m *Module) SelectRules(version format.Version) {
+	if version <= format.Version3 {
+		m.deadlines = m.version3
+		return
+	}
+	if m.deadlines == m.version3 {
+		m.conversions = m.version3.planConversions()
+	}
+	m.deadlines = m.openTime
+}
+
+// BeginEntry runs before an entry's timers.
+func (m *Module) BeginEntry(transition Transition) {
+	if m.conversions != nil {
+		m.openTime.convertDrops(m.conversions, transition)
+		m.openTime.deferAnnouncements(0) // The upgrade starts a grace period.
+		m.conversions = nil
+	}
+	m.deadlines.beginEntry(transition)
+}

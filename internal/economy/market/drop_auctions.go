@@ -9,7 +9,7 @@ import (
 // Their deadlines are readings of the drop's stopwatch.
 
 // DropsUseOpenTime is false until package drop has its stopwatches.
-const DropsUseOpenTime = false
+const DropsUseOpenTime = true
 
 type timedDrops interface {
 	GetStopwatch(listingID uint64) opentime.Stopwatch

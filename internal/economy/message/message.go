@@ -45,6 +45,8 @@ const (
 	KindChecksumProbe
 	// KindOutageSync asks for or gives the periods of a downtime for which trading was off. It needs format.Version3.
 	KindOutageSync
+	// KindDropConfirmation gives a drop's creator the definition that a shard has reached. It needs format.Version4.
+	KindDropConfirmation
 	// KindCount exceeds every kind.
 	KindCount
 )
@@ -62,6 +64,8 @@ const (
 	SettingFreeze
 	// SettingCatalogPatch replaces SettingCatalog from format.Version3.
 	SettingCatalogPatch
+	// SettingDropControl is an operator's action followed by a SettingDrop. It needs format.Version4.
+	SettingDropControl
 	// SettingKindCount exceeds every kind.
 	SettingKindCount
 )
@@ -125,6 +129,9 @@ type Settlement struct {
 	// A negative value leaves the region unconfirmed without naming a version. It needs format.Version4.
 	SupersededBy hlc.Timestamp
 }
+
+// ArrivedLate is the SupersededBy of a shard that has applied a setting too late for its purpose.
+const ArrivedLate hlc.Timestamp = -1
 
 // Notice is a message without value, whose Payload a module defines.
 type Notice struct {

@@ -10,6 +10,12 @@ type untilVersion3 struct {
 	IssuesRoundedIDs bool
 	// OmitsEmptyCredits writes no ledger entry for a sale without proceeds, or a trade in which the player gets nothing.
 	OmitsEmptyCredits bool
+	// AnnouncesOnEveryShard lets each shard announce a drop by its own time, and create its auctions while it is hidden.
+	AnnouncesOnEveryShard bool
+	// RejectsPausedBidsAtBidder answers drop_paused on the bidder's shard, although the auction's time may run on its own.
+	RejectsPausedBidsAtBidder bool
+	// OmitsDefinitionToCreator sends a request to a drop's creator without the sender's copy of the definition.
+	OmitsDefinitionToCreator bool
 }
 
 var rulesOfVersion3 = untilVersion3{
@@ -17,4 +23,7 @@ var rulesOfVersion3 = untilVersion3{
 	OmitsEmptyCredits:           true,
 	DatesRestrictionsByDecision: true,
 	ConfirmsSupersededControls:  true,
+	AnnouncesOnEveryShard:       true,
+	RejectsPausedBidsAtBidder:   true,
+	OmitsDefinitionToCreator:    true,
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -25,20 +26,27 @@ type script struct {
 
 // runCase runs body with the receiver on the sender's shard, on another shard
 // and in another region. Each uses another seed, and so another tuning.
-func runCase(t *testing.T, body func(*script)) {
+func runCase(t *testing.T, body func(*script)) { runCaseAt(t, format.Latest, body) }
+
+func runCaseVariant(index int, body func(*script)) (failures []string) {
+	return runCaseVariantAt(format.Latest, index, body)
+}
+
+// runCaseAt is runCase in a world of version.
+func runCaseAt(t *testing.T, version format.Version, body func(*script)) {
 	for index, name := range []string{"one shard", "two shards", "two regions"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			reportFailures(t, runCaseVariant(index, body))
+			reportFailures(t, runCaseVariantAt(version, index, body))
 		})
 	}
 }
 
-func runCaseVariant(index int, body func(*script)) (failures []string) {
+func runCaseVariantAt(version format.Version, index int, body func(*script)) (failures []string) {
 	getRegions := func(source) []topology.RegionSpecification {
 		return []topology.RegionSpecification{newRegion(0, 6, 2), newRegion(1, 3, 1)}
 	}
-	return runScript(Options{Seed: uint64(index)}, getRegions, func(s *simulation) {
+	return runScript(Options{Seed: uint64(index), initialVersion: version}, getRegions, func(s *simulation) {
 		current := &script{faultInjector: newFaultInjector(s), requests: &workload{simulation: s}}
 		current.sender = current.createPlayer(0, 0)
 		current.receiver = current.createPlayer([]topology.ShardID{0, 1, topology.NewShardID(1, 0)}[index], 1000)

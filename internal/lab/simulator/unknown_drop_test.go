@@ -8,6 +8,7 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/translation/queries"
@@ -122,41 +123,6 @@ func TestMadeUpDropIDsAreRejectedWithoutHoldingFunds(t *testing.T) {
 	})
 }
 
-func TestHiddenAuctionWithBidIsReadableDuringCutFromCreator(t *testing.T) {
-	t.Parallel()
-	for _, action := range []string{"CLOSE", "CANCEL"} { // A cancelled auction is read from the archive.
-		t.Run(action, func(t *testing.T) {
-			runCase(t, func(s *script) {
-				remoteShard := topology.NewShardID(1, 0)
-				bidder := s.createPlayer(remoteShard, 2000)
-				s.awaitRecovery()
-				announcesAt := s.getWallTime().Add(10 * time.Second)
-				id := s.requireWrite(s.sender, `create_drop{item:"mount" currency:"gold" auction_count:4 auction{starting_bid:10} auction_duration_ms:600000 opens_at:%d announces_at:%d}`,
-					announcesAt, announcesAt).Id
-				_, response := s.executeRead(s.shard, newDropQuery(id))
-				auctions, heal := response.GetDrop().GetAuctionListingIds(), s.cutRegions()
-				s.runFor(3 * time.Second)
-				s.startWrite(write{request: s.newRequest(s.sender, `control_drop{drop_id:%d action:DROP_ACTION_%s}`, id, action), entry: s.findLeader(s.shard)})
-				s.runFor(announcesAt.Sub(s.getWallTime()) + time.Second)
-				s.startWrite(write{request: s.newRequest(bidder, dropBidFormat, auctions[1]), entry: s.findLeader(remoteShard)})
-				s.runFor(time.Second)
-				requireReads := func(expectedUnusedIDCode string) {
-					s.requireListingRead(auctions[1], "ok")
-					s.requireListingRead(auctions[3], expectedUnusedIDCode)
-					s.requireListingRead(auctions[3]+1000, expectedUnusedIDCode)
-				}
-				heal()
-				s.runFor(time.Minute)
-				requireReads("listing_not_found")
-				heal = s.cutRegions()
-				s.runFor(3 * time.Second)
-				requireReads("region_unreachable")
-				heal()
-			})
-		})
-	}
-}
-
 // The leader confirms reads without its disk, but applies no entry with the current time.
 func TestShardWithoutRecentEntryDoesNotHideDropThatIsDue(t *testing.T) {
 	t.Parallel()
@@ -220,59 +186,6 @@ func TestManyReadsAtTheOpeningOfADropWait(t *testing.T) {
 	})
 }
 
-// The auction's shard still hides it, and the lookup reaches the creator after the announcement.
-func TestRequestWhoseLookupSpansTheAnnouncementIsNotRefused(t *testing.T) {
-	t.Parallel()
-	runCase(t, func(s *script) {
-		remoteShard := topology.NewShardID(1, 0)
-		bidder := s.createPlayer(remoteShard, 2000)
-		s.awaitRecovery()
-		announcesAt := s.getWallTime().Add(5 * time.Second)
-		id := s.requireWrite(s.sender, `create_drop{item:"mount" currency:"gold" auction_count:4 auction{starting_bid:10} auction_duration_ms:600000 opens_at:%d announces_at:%d}`,
-			announcesAt.Add(time.Minute), announcesAt).Id
-		_, response := s.executeRead(s.shard, newDropQuery(id))
-		auction := response.GetDrop().GetAuctionListingIds()[1]
-		owner := s.world.GetShardMap().GetObjectShard(auction)
-		query := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: auction}}}
-		readCodes := map[string]bool{}
-		var bids []*firstAttempt
-		for s.runFor(announcesAt.Sub(s.getWallTime()) - time.Second); s.getWallTime() < announcesAt; s.runFor(20 * time.Millisecond) {
-			s.sendCall(s.findLeader(owner), &rpc.Call{Shard: owner, Query: query}, func(call *rpc.Call) {
-				readCodes[cmp.Or(call.Response.GetError().GetCode(), call.Result.Code.String())] = true
-			})
-			bids = append(bids, s.beginAttempt(write{request: s.newRequest(bidder, dropBidFormat, auction), entry: s.findLeader(remoteShard)}))
-		}
-		s.runFor(3 * time.Second)
-		if codes := slices.Sorted(maps.Keys(readCodes)); !slices.Equal(codes, []string{"listing_not_found", "ok"}) {
-			s.failRun("reads have codes=%v, expected listing_not_found and ok", codes)
-		}
-		for index, bid := range bids {
-			if code := bid.response.GetError().GetCode(); code != "listing_not_found" && code != "drop_not_open" {
-				s.failRun("bid %d has code=%s, expected listing_not_found or drop_not_open", index, code)
-			}
-		}
-	})
-}
-
-func TestDropIsNotScheduledOnceARegionWithFastClocksHasOpenedIt(t *testing.T) {
-	t.Parallel()
-	for _, clockLead := range []time.Duration{450 * time.Millisecond, 3 * time.Second} {
-		reportFailures(t, runCaseVariant(2, func(s *script) {
-			s.restartWithClocks(s.machines[6:], clockLead)
-			opensAt := s.getWallTime().Add(10 * time.Second)
-			id := s.requireWrite(s.sender, `create_drop{item:"mount" currency:"gold" price:10 stock_count:1 opens_at:%d}`, opensAt).Id
-			if _, response := s.executeRead(s.shard, newDropQuery(id)); response.GetDrop().GetState() != "scheduled" || response.GetDrop().GetStale() {
-				s.failRun("before any region's opening a read has response={%v}, expected a scheduled drop that is not stale", response)
-			}
-			s.runFor(opensAt.Sub(s.getWallTime()) - clockLead + 250*time.Millisecond)
-			_, response := s.executeRead(s.shard, newDropQuery(id))
-			if drop := response.GetDrop(); drop.GetState() == "scheduled" && (clockLead < 500*time.Millisecond || !drop.GetStale()) {
-				s.failRun("the drop is scheduled with stale=%t 250 ms after a region with clock_lead=%v has opened it", drop.GetStale(), clockLead)
-			}
-		}))
-	}
-}
-
 func TestShardWithoutRecentEntryShowsNoOutdatedSchedule(t *testing.T) {
 	t.Parallel()
 	newListQuery := func(uint64) *sunreachv1.ReadRequest {
@@ -307,5 +220,49 @@ func TestShardWithoutRecentEntryShowsNoOutdatedSchedule(t *testing.T) {
 				requireCode("ok")
 			})
 		})
+	}
+}
+
+func TestRequestWhoseLookupSpansTheAnnouncementIsNotRefusedInVersion3(t *testing.T) {
+	t.Parallel()
+	runCaseAt(t, format.Version3, func(s *script) { s.checkRequestsAroundAnnouncement(false) })
+}
+
+// The creator's answer can overtake its announcement, without which the shard refuses the request.
+func TestRequestWhoseLookupSpansTheAnnouncementIsDecidedOrRefused(t *testing.T) {
+	t.Parallel()
+	runCase(t, func(s *script) { s.checkRequestsAroundAnnouncement(true) })
+}
+
+func (s *script) checkRequestsAroundAnnouncement(mayRefuse bool) {
+	remoteShard := topology.NewShardID(1, 0)
+	bidder := s.createPlayer(remoteShard, 2000)
+	s.awaitRecovery()
+	announcesAt := s.getWallTime().Add(5 * time.Second)
+	id := s.requireWrite(s.sender, `create_drop{item:"mount" currency:"gold" auction_count:4 auction{starting_bid:10} auction_duration_ms:600000 opens_at:%d announces_at:%d}`,
+		announcesAt.Add(time.Minute), announcesAt).Id
+	_, response := s.executeRead(s.shard, newDropQuery(id))
+	auction := response.GetDrop().GetAuctionListingIds()[1]
+	owner := s.world.GetShardMap().GetObjectShard(auction)
+	query := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: auction}}}
+	readCodes := map[string]bool{}
+	var bids []*firstAttempt
+	for s.runFor(announcesAt.Sub(s.getWallTime()) - time.Second); s.getWallTime() < announcesAt; s.runFor(20 * time.Millisecond) {
+		s.sendCall(s.findLeader(owner), &rpc.Call{Shard: owner, Query: query}, func(call *rpc.Call) {
+			readCodes[cmp.Or(call.Response.GetError().GetCode(), call.Result.Code.String())] = true
+		})
+		bids = append(bids, s.beginAttempt(write{request: s.newRequest(bidder, dropBidFormat, auction), entry: s.findLeader(remoteShard)}))
+	}
+	s.runFor(3 * time.Second)
+	if mayRefuse {
+		delete(readCodes, "unavailable")
+	}
+	if codes := slices.Sorted(maps.Keys(readCodes)); !slices.Equal(codes, []string{"listing_not_found", "ok"}) {
+		s.failRun("reads have codes=%v, expected listing_not_found and ok", codes)
+	}
+	for index, bid := range bids {
+		if code := bid.response.GetError().GetCode(); code != "listing_not_found" && code != "drop_not_open" && (!mayRefuse || code != "unavailable") {
+			s.failRun("bid %d has code=%s, expected listing_not_found or drop_not_open", index, code)
+		}
 	}
 }

@@ -28,7 +28,7 @@ func (r *Reader) readFixedPriceSales(ctx context.Context, request *sunreachv1.Re
 		waitForBuckets = r.startShardReads(ctx, request, shards)
 	}
 	bucketResponses := waitForBuckets()
-	for deadline := time.Now().Add(bucketTimeout); markStaleBuckets(response.GetDrop(), bucketResponses) && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(bucketTimeout); markStaleBuckets(response.GetDrop(), bucketResponses) && !isExpired(ctx, deadline); {
 		time.Sleep(reportPollInterval)
 		if response, err = r.ReadShard(ctx, creator, request); response.GetDrop() == nil {
 			break

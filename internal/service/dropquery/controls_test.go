@@ -50,7 +50,6 @@ func readControlledDrop(t *testing.T, hasBucket bool, creatorState, westState st
 }
 
 func TestGetDropShowsAControlOfAnotherRegionOrIsStale(t *testing.T) {
-	t.Parallel()
 	for _, test := range []struct {
 		creatorState, westState string
 		laggingReadCount        int
@@ -80,7 +79,6 @@ func TestGetDropShowsAControlOfAnotherRegionOrIsStale(t *testing.T) {
 
 // The creator's cell has a second shard, and the west has two cells and one without shards.
 func TestGetDropNoticesAControlOfAnyShard(t *testing.T) {
-	t.Parallel()
 	world := &topology.World{Regions: dropTestLayout, Cells: []topology.Cell{{Shards: []topology.ShardID{0, 1}}, {Shards: westShards[:1]}, {Shards: westShards[1:]}, {}}}
 	for creatorState, deciders := range map[string][]topology.ShardID{"open": {1, westShards[0], westShards[1]}, "sold_out": westShards} {
 		for _, decider := range deciders {
@@ -103,7 +101,6 @@ func TestGetDropNoticesAControlOfAnyShard(t *testing.T) {
 
 // The second shard of the west has an open auction.
 func TestGetDropIsStaleWhileAnAuctionsShardHasAnotherControl(t *testing.T) {
-	t.Parallel()
 	for name, test := range map[string]struct {
 		creatorState     string
 		auctionChangedAt int64
@@ -160,7 +157,6 @@ func TestGetDropAsksOnlyTheCreatorAndTheControlShards(t *testing.T) {
 }
 
 func TestGetDropIsStaleUnlessTheControlShardsAgreeOnAConfirmedVersion(t *testing.T) {
-	t.Parallel()
 	for name, test := range map[string]struct {
 		creator, west *sunreachv1.Drop
 		// creatorReadCount is the number of reads that show creator.

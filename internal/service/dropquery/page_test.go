@@ -39,7 +39,6 @@ func newDropReader(getView func(topology.ShardID) *sunreachv1.Drop) *Reader {
 
 // The creator has sold its own auction, and the west one that the creator hears of after laggingReadCount reads.
 func TestGetDropWaitsForReportsOfAuctionedCopies(t *testing.T) {
-	t.Parallel()
 	for _, test := range []struct {
 		laggingReadCount int
 		isCut            bool
@@ -70,7 +69,6 @@ func TestGetDropWaitsForReportsOfAuctionedCopies(t *testing.T) {
 
 // The west's bucket shows laggingView for laggingReadCount reads. It then has heard of the end and sold one more copy, which the creator knows.
 func TestEndedDropWaitsForTheLastSaleOfEachBucket(t *testing.T) {
-	t.Parallel()
 	newView := func(state string, soldCount, waitingCount uint32) *sunreachv1.Drop {
 		return &sunreachv1.Drop{
 			DropId: 1, State: state, SoldCount: soldCount, Terms: &sunreachv1.CreateDrop{StockCount: 10},
@@ -121,7 +119,6 @@ func TestScheduledDropIsStaleIfShardOfAuctionDoesNotAnswer(t *testing.T) {
 
 // The west's first shard has no bucket, and so no counts. Its bucket has heard of one of the two sales.
 func TestListOfDropsKeepsItsCountsWhileCreatorIsUnreachable(t *testing.T) {
-	t.Parallel()
 	for isCutFromStart, expected := range map[bool]string{true: "open 1 true", false: "sold_out 2 true"} {
 		virtualtime.RunTest(t, func(t *testing.T) {
 			isCut := isCutFromStart

@@ -72,7 +72,7 @@ func (r *Reader) ReadDrop(ctx context.Context, request *sunreachv1.ReadRequest) 
 		lacksResponse, isUnconfirmed := slices.Contains(shardResponses, nil), len(drop.GetUnconfirmedRegions()) > 0
 		// A region that does not answer will not confirm in time either.
 		isSettled := !markSellingBuckets(drop, bucketResponses) && !isBehind && (!isUnconfirmed || lacksResponse)
-		if isSettled || time.Now().After(deadline) {
+		if isSettled || isExpired(ctx, deadline) {
 			drop.Stale = drop.GetStale() || isBehind || lacksResponse || isUnconfirmed || schedule.isBehind(drop) ||
 				slices.ContainsFunc(drop.GetBuckets(), (*sunreachv1.DropBucket).GetStale)
 			mergeControlVersions(drop, shardResponses)
@@ -133,4 +133,9 @@ func clearShardFields(drop *sunreachv1.Drop) {
 
 func buildGetDropRequest(id uint64) *sunreachv1.ReadRequest {
 	return &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: id}}}
+}
+
+// isExpired reports whether a read must stop waiting for reports.
+func isExpired(ctx context.Context, deadline time.Time) bool {
+	return ctx.Err() != nil || time.Now().After(deadline)
 }

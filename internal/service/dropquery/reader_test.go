@@ -38,7 +38,6 @@ func newDropResponse(soldCounts ...uint32) *sunreachv1.ReadResponse {
 // Shard 0 created the drop. The bucket on shard 1 has sold two copies, and the
 // one on shard 2 is unreachable.
 func TestGetDropWaitsForReportsOfEarlierSales(t *testing.T) {
-	t.Parallel()
 	for laggingReadCount, expected := range map[int]string{0: "2 false true", 3: "2 false true", 1000: "0 true true"} {
 		virtualtime.RunTest(t, func(t *testing.T) {
 			reader := newVersion3Reader(func(_ context.Context, id topology.ShardID, _ *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
@@ -67,7 +66,6 @@ func TestGetDropWaitsForReportsOfEarlierSales(t *testing.T) {
 
 // The creator's clocks are behind those of the node's region, whose shards may have sold copies.
 func TestDropReadDoesNotPrecedeTheTimeOfItsRegion(t *testing.T) {
-	t.Parallel()
 	for name, testCase := range map[string]struct {
 		state                        string
 		isUnannounced, isMarkedStale bool

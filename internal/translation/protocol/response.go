@@ -83,6 +83,7 @@ func fillOperationResult(response *sunreachv1.WriteResponse, result *command.Res
 	response.Serial, response.Price = result.GetSerial(), result.GetPrice()
 	response.LeaseEpoch, response.OfferVersion = result.GetLeaseEpoch(), result.GetOfferVersion()
 	response.ConfirmationDeadline, response.SupersededBy = int64(result.GetConfirmationDeadline()), int64(result.GetSupersededBy())
+	response.DropAnnounced = result.IsDropAnnounced()
 }
 
 // heldStepRetryAfterMilliseconds suits a refusal that an operator ends.

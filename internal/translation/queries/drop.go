@@ -21,8 +21,6 @@ const (
 	maxAnnouncementLag  = 500 * time.Millisecond
 	// maxAwaitedTimestampLead bounds how much earlier the wait starts while another cell's clocks are ahead.
 	maxAwaitedTimestampLead = 500 * time.Millisecond
-	// maxTimestampAge bounds the age of the latest timestamp from a connected cell.
-	maxTimestampAge = time.Second
 )
 
 // TargetLookup is a read that fails with drop_not_found or listing_not_found if,
@@ -77,12 +75,16 @@ func (r *Reader) PrepareDropLookup(id uint64) *TargetLookup {
 	return &TargetLookup{creator, query, dropID != 0}
 }
 
-// checkVisibility refuses a read of a drop or its auction while the shard cannot tell whether players know of it. Otherwise it returns nil.
+// checkVisibility refuses a read of a hidden or unused id while an announcement of its creator may be due. Otherwise it returns nil.
 func (r *Reader) checkVisibility(id uint64) *sunreachv1.ReadResponse {
-	if r.Drops.IsVisibilityUnknown(id) || r.MaxTimeLag > 0 && r.Drops.MayNameDueDrop(id, r.CellTime.Add(r.MaxTimeLag)) {
-		return r.buildCatchUpError(id)
+	if r.Superseded.AnnouncesOnEveryShard {
+		return r.checkOwnAnnouncement(id)
 	}
-	return r.checkUnappliedChange(id, func(deadline hlc.Timestamp) bool { return r.Drops.IsAnnouncementUnapplied(id, deadline) })
+	if !r.Drops.IsAbsenceUncertain(id, max(r.Clock.Now, r.CellTime.Add(r.MaxTimeLag))) {
+		return nil
+	}
+	r.IsEntryImminent = r.Drops.IsAbsenceUncertain(id, r.CellTime.Add(maxAnnouncementLead)) && !r.Drops.IsAbsenceUncertain(id, r.CellTime.Add(-maxAnnouncementLag))
+	return r.buildCatchUpError(id)
 }
 
 // checkUnappliedChange refuses a read of id while other shards may have applied a change that this one has not.
@@ -103,12 +105,6 @@ func (r *Reader) checkSchedule(source *drop.Drop) *sunreachv1.ReadResponse {
 		return refusal
 	}
 	return r.checkUnappliedChange(source.ID, func(deadline hlc.Timestamp) bool { return r.isOpeningUnapplied(source, deadline) })
-}
-
-// isDueInFasterCell reports whether a cell whose clocks are ahead may have announced or opened source, although this shard has not.
-func (r *Reader) isDueInFasterCell(source *drop.Drop) bool {
-	deadline := r.CellTime.Add(r.TimestampLead + maxTimestampAge)
-	return r.TimestampLead > maxAnnouncementLead && (r.Drops.IsAnnouncementUnapplied(source.ID, deadline) || r.isOpeningUnapplied(source, deadline))
 }
 
 // isOpeningUnapplied reports whether the opening of source is after the last entry and due by deadline.
@@ -140,6 +136,8 @@ func (r *Reader) queryDrop(id uint64) *sunreachv1.ReadResponse {
 	view := r.buildDrop(source)
 	view.ShardEndedAuctionCount = r.Drops.CountEndedAuctions(source)
 	view.ShardPhase, view.ShardPhaseChangedAt = 1+uint32(source.Phase), int64(source.GetPhaseTimestamp())
+	unconfirmedRegions, isTracked := r.Drops.ListUnconfirmedRegions(source)
+	view.UnconfirmedRegions, view.ShardTracksConfirmations = r.listRegionNames(unconfirmedRegions), isTracked
 	return &sunreachv1.ReadResponse{ConsistencyToken: r.formatDropToken(source, view), Result: &sunreachv1.ReadResponse_Drop{Drop: view}}
 }
 
@@ -199,7 +197,8 @@ func (r *Reader) buildDrop(source *drop.Drop) *sunreachv1.Drop {
 	if source.Draw != nil {
 		r.addDraw(source, response)
 	}
-	response.State, response.Stale = r.getDropState(source, response), r.isDueInFasterCell(source)
+	response.State, response.ControlVersion = r.getDropState(source, response), int64(source.GetControlVersion())
+	response.Stale = r.isDueInFasterCell(source) || source.Draw != nil && r.Drops.Draws.IsPartlyClosed(source)
 	return response
 }
 
@@ -220,7 +219,7 @@ func (r *Reader) getDropState(source *drop.Drop, progress *sunreachv1.Drop) stri
 		return "closed"
 	case source.Phase == drop.PhasePaused:
 		return "paused"
-	case r.Clock.Now < terms.OpensAt:
+	case r.Clock.Now < terms.OpensAt, progress.GetUnannounced():
 		return "scheduled"
 	}
 	return "open"
@@ -248,4 +247,11 @@ func (r *Reader) queryDrops(query *sunreachv1.ListDropsRequest) *sunreachv1.Read
 		}
 	}
 	return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_DropPage{DropPage: page}}
+}
+
+func (r *Reader) listRegionNames(regions []topology.RegionID) (names []string) {
+	for _, region := range regions {
+		names = append(names, r.Layout[region].Name)
+	}
+	return names
 }

@@ -21,10 +21,9 @@ func (r *Reader) addDraw(source *drop.Drop, response *sunreachv1.Drop) {
 	}
 	if response.Version++; state.IsDecided {
 		response.Version++
+		response.Draw.Secret, response.Draw.Entropy = source.GetSeedInputs()
 	} else if source.Phase != drop.PhaseCancelled && r.Drops.IsCreator(source) {
-		for _, region := range source.ListAwaitedRegions() {
-			response.Draw.AwaitedRegions = append(response.Draw.AwaitedRegions, r.Layout[region].Name)
-		}
+		response.Draw.AwaitedRegions = r.listRegionNames(source.ListAwaitedRegions())
 	}
 	if r.Drops.Draws.IsDrawSettled(source) {
 		response.Version++

@@ -34,7 +34,8 @@ func (w *world) requireSouthVisibility(id uint64, expectedCode string) {
 }
 
 func TestLatePostponementHidesDropUntilItsAnnouncement(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	id, opensAt := w.createUnannouncedDrop()
 	w.isolateRegion(2, true)
 	w.requireWrite("ok", operator, rescheduleFormat, id, opensAt.Add(time.Minute))
@@ -47,8 +48,9 @@ func TestLatePostponementHidesDropUntilItsAnnouncement(t *testing.T) {
 }
 
 func TestLateCloseOrCancellationHidesDrop(t *testing.T) {
+	t.Parallel()
 	for _, action := range []string{"CLOSE", "CANCEL"} {
-		w := newCheckedWorld(t)
+		w := newVersion3World(t)
 		id, _ := w.createUnannouncedDrop()
 		w.isolateRegion(2, true)
 		w.requireWrite("ok", "west:0", controlDropFormat, id, action)
@@ -59,7 +61,8 @@ func TestLateCloseOrCancellationHidesDrop(t *testing.T) {
 }
 
 func TestLatePostponementLeavesDueAnnouncement(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	id, opensAt := w.createUnannouncedDrop()
 	w.isolateRegion(2, true)
 	w.requireWrite("ok", operator, rescheduleFormat, id, opensAt.Add(time.Second))
@@ -70,7 +73,8 @@ func TestLatePostponementLeavesDueAnnouncement(t *testing.T) {
 
 // The south hears of the close after its announcement, and before the creator does.
 func TestLateCloseDoesNotHideDropThatItsCreatorAnnounced(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	id, _ := w.createUnannouncedDrop()
 	w.isolateRegion(1, true)
 	w.requireWrite("ok", "west:0", controlDropFormat, id, "CLOSE")
@@ -85,7 +89,8 @@ func TestLateCloseDoesNotHideDropThatItsCreatorAnnounced(t *testing.T) {
 
 // The west has missed the earlier announcement, so it closes the drop as unannounced.
 func TestCloseUnderOutdatedScheduleDoesNotHideDrop(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	id, _ := w.createUnannouncedDrop()
 	w.isolateRegion(1, true)
 	w.requireWrite("ok", operator, rescheduleFormat, id, w.now)
@@ -99,7 +104,8 @@ func TestCloseUnderOutdatedScheduleDoesNotHideDrop(t *testing.T) {
 }
 
 func TestBidSurvivesPostponementThatHidesItsAuction(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	bidder, opensAt := w.addPlayer(southShard, 10), w.now.Add(2*time.Second)
 	id := w.createDrop(fmt.Sprintf("announces_at: %d opens_at: %[1]d %s", opensAt, southAuctionTerms))
 	auction := w.getDrop(id).GetAuctionListingIds()[0]
@@ -115,6 +121,7 @@ func TestBidSurvivesPostponementThatHidesItsAuction(t *testing.T) {
 }
 
 func TestControlThatArrivesAfterAnnouncementIsUnconfirmed(t *testing.T) {
+	t.Parallel()
 	for action, lateRegions := range map[string]string{"RESCHEDULE": "[south]", "CLOSE": "[south]", "CANCEL": "[south]", "PAUSE": "[]"} {
 		for delay, expected := range map[time.Duration]string{500 * time.Millisecond: "[]", 3 * time.Second: lateRegions} {
 			t.Run(fmt.Sprintf("%s/delay=%v", action, delay), func(t *testing.T) {
@@ -141,12 +148,13 @@ func TestControlThatArrivesAfterAnnouncementIsUnconfirmed(t *testing.T) {
 }
 
 func TestControlResultHasConfirmationDeadline(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		version           format.Version
 		announcementDelay time.Duration
 		hasDeadline       bool
-	}{{format.Latest, 2 * time.Second, true}, {format.Latest, time.Minute, true}, {format.Latest, 0, false}, {format.Version2, time.Minute, false}} {
-		w := newCheckedWorld(t)
+	}{{format.Version3, 2 * time.Second, true}, {format.Version3, time.Minute, true}, {format.Version3, 0, false}, {format.Version2, time.Minute, false}} {
+		w := newVersion3World(t)
 		w.setVersion(test.version)
 		announcesAt := w.now.Add(test.announcementDelay)
 		id := w.createDrop(fmt.Sprintf("stock_count: 1 announces_at: %d opens_at: %[1]d", announcesAt))
@@ -172,7 +180,8 @@ func TestControlResultHasConfirmationDeadline(t *testing.T) {
 
 // The command line repeats a cancellation in each unconfirmed region, which may have announced the drop by then.
 func TestRepeatedCancellationDoesNotAnnounceDrop(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	id, _ := w.createUnannouncedDrop()
 	w.isolateRegion(2, true)
 	w.requireWrite("ok", "west:0", controlDropFormat, id, "CANCEL")
@@ -184,7 +193,8 @@ func TestRepeatedCancellationDoesNotAnnounceDrop(t *testing.T) {
 }
 
 func TestDrawThatWasClosedUnannouncedIsAnnouncedWithItsWinners(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	id := w.createDrop(fmt.Sprintf("stock_count: 1 announces_at: %d opens_at: %[1]d %s", w.now.Add(2*time.Second), drawTerms))
 	w.isolateRegion(2, true)
 	w.requireWrite("ok", operator, controlDropFormat, id, "CLOSE")
@@ -197,7 +207,8 @@ func TestDrawThatWasClosedUnannouncedIsAnnouncedWithItsWinners(t *testing.T) {
 }
 
 func TestCancellationAfterMissedPostponementDoesNotAnnounceDrop(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	id, opensAt := w.createUnannouncedDrop()
 	w.isolateRegion(2, true)
 	w.requireWrite("ok", operator, rescheduleFormat, id, opensAt.Add(time.Hour))
@@ -208,8 +219,9 @@ func TestCancellationAfterMissedPostponementDoesNotAnnounceDrop(t *testing.T) {
 }
 
 func TestHiddenAuctionWithBidStaysReadable(t *testing.T) {
+	t.Parallel()
 	for action, expectedAssets := range map[string]string{"CLOSE": "sword=1", "CANCEL": "gold=10"} {
-		w := newCheckedWorld(t)
+		w := newVersion3World(t)
 		bidder := w.addPlayer(southShard, 10)
 		id := w.createDrop(fmt.Sprintf("announces_at: %d opens_at: %[1]d %s", w.now.Add(2*time.Second), southAuctionTerms))
 		auction := w.getDrop(id).GetAuctionListingIds()[0]
@@ -229,7 +241,8 @@ func TestHiddenAuctionWithBidStaysReadable(t *testing.T) {
 
 // The south sends a bid to the creator's auction, which other shards read to check that its ID exists.
 func TestLateBidOnHiddenAuctionOfCreatorLeavesRejectionsFinal(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	id := w.createDrop(fmt.Sprintf("announces_at: %d opens_at: %[1]d auction_count: 12 auction {starting_bid: 10} auction_duration_ms: 60000", w.now.Add(2*time.Second)))
 	auctions, shards := w.getDrop(id).GetAuctionListingIds(), w.layout.GetShardMap()
 	auction := auctions[slices.IndexFunc(auctions, func(auction uint64) bool { return shards.GetObjectShard(auction) == shards.GetObjectShard(id) })]
@@ -246,7 +259,8 @@ func TestLateBidOnHiddenAuctionOfCreatorLeavesRejectionsFinal(t *testing.T) {
 
 // The creator accepts a bid from the south while it defers its announcement, and then learns of the close.
 func TestAcceptedBidOnHiddenAuctionOfCreatorLeavesRejectionsFinal(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	id := w.createDrop(fmt.Sprintf("announces_at: %d opens_at: %[1]d auction_count: 12 auction {starting_bid: 10} auction_duration_ms: 60000", w.now.Add(2*time.Second)))
 	auctions, shards := w.getDrop(id).GetAuctionListingIds(), w.layout.GetShardMap()
 	auction := auctions[slices.IndexFunc(auctions, func(auction uint64) bool { return shards.GetObjectShard(auction) == shards.GetObjectShard(id) })]
@@ -268,7 +282,8 @@ func TestAcceptedBidOnHiddenAuctionOfCreatorLeavesRejectionsFinal(t *testing.T) 
 }
 
 func TestCloseAfterMissedPostponementIsHiddenUntilNewAnnouncement(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	id, opensAt := w.createUnannouncedDrop()
 	auction := w.getDrop(id).GetAuctionListingIds()[0]
 	w.isolateRegion(1, true)
@@ -287,9 +302,10 @@ func TestCloseAfterMissedPostponementIsHiddenUntilNewAnnouncement(t *testing.T) 
 }
 
 func TestWinnersAnnounceDrawInExcludedRegions(t *testing.T) {
-	for _, version := range []format.Version{format.Version2, format.Latest} {
+	t.Parallel()
+	for _, version := range []format.Version{format.Version2, format.Version3} {
 		t.Run(fmt.Sprint("version=", version), func(t *testing.T) {
-			w := newCheckedWorld(t)
+			w := newVersion3World(t)
 			w.setVersion(version)
 			id := w.createDrop(fmt.Sprintf("stock_count: 1 regions: 'south' announces_at: %d opens_at: %[1]d %s", w.now.Add(2*time.Second), drawTerms))
 			w.isolateRegion(2, true)
@@ -298,7 +314,7 @@ func TestWinnersAnnounceDrawInExcludedRegions(t *testing.T) {
 			players := w.enterDraw(id, southShard, 2)
 			w.healNetwork()
 			w.advanceWithEntries(time.Second)
-			w.setVersion(format.Latest)
+			w.setVersion(format.Version3)
 			w.advanceWithEntries(time.Second)
 			w.requireReload()
 			w.requireWrite("drop_closed", w.addPlayer(topology.NewShardID(1, 0), 100), enterDrawFormat, id)

@@ -12,71 +12,12 @@ import (
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
-var southShard = topology.NewShardID(2, 0)
-
-// repeatIfTargetIsAbsent does what the engine does for a write whose shard asks a drop's creator.
-func (w *world) repeatIfTargetIsAbsent(player, key, text string) {
-	request, _ := w.translateWrite(player, key, text)
-	shard, result := w.byID[w.layout.GetShardMap().GetPlayerShard(request.Player)], w.results[request.Key]
-	lookup := shard.leader.reader.PrepareDropLookup(result.GetLookupTarget())
-	if lookup == nil {
-		return
-	}
-	if response, _ := w.byID[lookup.Owner].leader.reader.Query(lookup.Query); lookup.IsAbsent(response) {
-		shard.builder.AddCommandWithAbsentTarget(request.Append(nil), nil)
-		shard.queuedKeys = append(shard.queuedKeys, request.Key)
-		w.runUntilIdle()
-	}
-}
-
-// stopRegion makes the shards of region apply no entry until restart. Their messages stay queued.
-func (w *world) stopRegion(region topology.RegionID) (restart func()) {
-	all := w.shards
-	w.isolateRegion(region, true)
-	w.shards = slices.DeleteFunc(slices.Clone(all), func(shard *testShard) bool { return shard.id.Region() == region })
-	return func() {
-		for _, shard := range all {
-			shard.wasDown = shard.wasDown || shard.id.Region() == region
-		}
-		w.shards = all
-		w.restartLeaders()
-		for _, shard := range all { // The first entry precedes every message.
-			w.commitEntry(shard)
-		}
-		w.restartLeaders()
-	}
-}
-
-// advanceWithEntries is advanceTime for shards that keep logging entries, as serving ones do.
-func (w *world) advanceWithEntries(duration time.Duration) {
-	for end := w.now.Add(duration); w.now < end; {
-		w.now = min(end, w.now.Add(500*time.Millisecond))
-		for _, shard := range w.shards {
-			w.commitEntry(shard)
-		}
-		w.runUntilIdle()
-	}
-}
-
-// getShardView returns one shard's own view of a drop.
-func (w *world) getShardView(shard topology.ShardID, id uint64) *sunreachv1.Drop {
-	response, _ := w.byID[shard].leader.reader.Query(&sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: id}}})
-	return response.GetDrop()
-}
-
-// createSouthAuction creates a drop in region creator, with one auction of a minute in the south that has a bid of 10.
-func (w *world) createSouthAuction(creator string) (id, auction uint64, bidder string) {
-	id = w.requireWrite("ok", creator, createDropFormat, "regions: 'south' auction_count: 1 auction {starting_bid: 10} auction_duration_ms: 60000").Reference
-	auction, bidder = w.getDrop(id).GetAuctionListingIds()[0], w.addPlayer(southShard, 10)
-	w.requireWrite("ok", bidder, bidFormat, auction, 10)
-	return id, auction, bidder
-}
-
 func TestPauseDuringDowntimeStopsAuction(t *testing.T) {
+	t.Parallel()
 	for _, creator := range []string{operator, "south:0"} {
 		for _, resumesFirst := range []bool{false, true} {
 			t.Run(fmt.Sprintf("creator=%s/resumes_first=%t", creator, resumesFirst), func(t *testing.T) {
-				w := newCheckedWorld(t)
+				w := newVersion3World(t)
 				id, auction, firstBidder := w.createSouthAuction(creator)
 				bidder, restart := w.addPlayer(southShard, 900), w.stopRegion(2)
 				w.advanceTime(20 * time.Second)
@@ -100,12 +41,13 @@ func TestPauseDuringDowntimeStopsAuction(t *testing.T) {
 }
 
 func TestActionDuringDowntimeAffectsAuctionOnlyBeforeItsClose(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		action         string
 		delay          time.Duration
 		expectedAssets string
 	}{{"CANCEL", 59 * time.Second, "gold=10"}, {"CANCEL", 61 * time.Second, "sword=1"}, {"PAUSE", 61 * time.Second, "sword=1"}, {"CLOSE", time.Second, "sword=1"}} {
-		w := newCheckedWorld(t)
+		w := newVersion3World(t)
 		id, _, bidder := w.createSouthAuction(operator)
 		restart := w.stopRegion(2)
 		w.advanceTime(test.delay)
@@ -118,7 +60,8 @@ func TestActionDuringDowntimeAffectsAuctionOnlyBeforeItsClose(t *testing.T) {
 }
 
 func TestAuctionClosesAfterDowntimeThoughRegionsDoNotAnswer(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	_, _, bidder := w.createSouthAuction(operator)
 	restart := w.stopRegion(2)
 	w.advanceTime(time.Hour)
@@ -130,10 +73,11 @@ func TestAuctionClosesAfterDowntimeThoughRegionsDoNotAnswer(t *testing.T) {
 }
 
 func TestDrawReopensWhereItsPauseWasMissed(t *testing.T) {
+	t.Parallel()
 	for _, creator := range []string{operator, "south:0"} {
 		for _, isDown := range []bool{false, true} {
 			t.Run(fmt.Sprintf("creator=%s/is_down=%t", creator, isDown), func(t *testing.T) {
-				w := newCheckedWorld(t)
+				w := newVersion3World(t)
 				id := w.requireWrite("ok", creator, createDropFormat, "stock_count: 2 "+drawTerms).Reference
 				players, restart := w.enterDraw(id, southShard, 2), func() {}
 				if w.isolateRegion(2, true); isDown {
@@ -158,11 +102,12 @@ func TestDrawReopensWhereItsPauseWasMissed(t *testing.T) {
 }
 
 func TestDrawReopensWhereItsPostponementWasMissed(t *testing.T) {
-	for _, creationVersion := range []format.Version{format.Version2, format.Latest} {
-		w := newCheckedWorld(t)
+	t.Parallel()
+	for _, creationVersion := range []format.Version{format.Version2, format.Version3} {
+		w := newVersion3World(t)
 		w.setVersion(creationVersion)
 		id := w.createDrop(fmt.Sprintf("stock_count: 2 opens_at: %d %s", w.now.Add(time.Minute), drawTerms))
-		w.setVersion(format.Latest)
+		w.setVersion(format.Version3)
 		w.isolateRegion(2, true)
 		opensAt := w.now.Add(time.Hour)
 		w.requireWrite("ok", operator, rescheduleFormat, id, opensAt)
@@ -179,8 +124,9 @@ func TestDrawReopensWhereItsPostponementWasMissed(t *testing.T) {
 }
 
 func TestRegionThatHearsOfDrawLateGetsWholeWindow(t *testing.T) {
+	t.Parallel()
 	for _, cutDuration := range []time.Duration{9 * time.Second, time.Hour} {
-		w := newCheckedWorld(t)
+		w := newVersion3World(t)
 		w.isolateRegion(2, true)
 		id := w.createDrop("stock_count: 2 " + drawTerms)
 		players := w.enterDraw(id, 0, 2)
@@ -195,7 +141,8 @@ func TestRegionThatHearsOfDrawLateGetsWholeWindow(t *testing.T) {
 
 // The entry is refused between the arrival of the missed resumption and that of the next round.
 func TestEntryBeforeReopeningIsRefusedRetryably(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	id, player := w.createDrop("stock_count: 1 "+drawTerms), w.addPlayer(southShard, 100)
 	w.isolateRegion(2, true)
 	w.requireWrite("ok", "west:0", controlDropFormat, id, "PAUSE")
@@ -211,17 +158,9 @@ func TestEntryBeforeReopeningIsRefusedRetryably(t *testing.T) {
 	w.checkDraw(id, []string{player})
 }
 
-func TestClosingTimeOfDrawIncludesTradingOutage(t *testing.T) {
-	w := newCheckedWorld(t)
-	id, closesAt := w.createDrop("stock_count: 1 "+drawTerms), w.now.Add(14*time.Second)
-	w.requireWrite("ok", operator, switchFormat, false)
-	w.advanceTime(4 * time.Second)
-	w.requireWrite("ok", operator, switchFormat, true)
-	requireEqual(t, "closes_at", w.getDrop(id).GetDraw().GetClosesAt(), int64(closesAt))
-}
-
 func TestPostponementJustBeforeOpeningIsRejected(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	opensAt := w.now.Add(time.Minute)
 	id := w.createDrop(fmt.Sprintf("stock_count: 3 opens_at: %d", opensAt))
 	w.advanceTime(59*time.Second + time.Microsecond)
@@ -230,8 +169,9 @@ func TestPostponementJustBeforeOpeningIsRejected(t *testing.T) {
 }
 
 func TestPostponementThatArrivesAfterOpeningIsUnconfirmed(t *testing.T) {
+	t.Parallel()
 	for delay, expected := range map[time.Duration]string{500 * time.Millisecond: "[]", 3 * time.Second: "[south]"} {
-		w := newCheckedWorld(t)
+		w := newVersion3World(t)
 		id := w.createDrop(fmt.Sprintf("stock_count: 3 opens_at: %d", w.now.Add(2*time.Second)))
 		w.getDelay = func(_, destination topology.ShardID) time.Duration {
 			return time.Duration(destination.Region()/2) * delay
@@ -249,9 +189,10 @@ func TestPostponementThatArrivesAfterOpeningIsUnconfirmed(t *testing.T) {
 
 // The south hears of the close before its own announcement.
 func TestDrawThatWasAnnouncedIsAnnouncedEverywhere(t *testing.T) {
-	for _, version := range []format.Version{format.Version2, format.Latest} {
+	t.Parallel()
+	for _, version := range []format.Version{format.Version2, format.Version3} {
 		for _, closer := range []string{"west:0", "south:0"} {
-			w := newCheckedWorld(t)
+			w := newVersion3World(t)
 			w.setVersion(version)
 			opensAt := w.now.Add(time.Hour)
 			id := w.createDrop(fmt.Sprintf("stock_count: 1 announces_at: %d opens_at: %[1]d %s", opensAt, drawTerms))
@@ -274,7 +215,8 @@ func TestDrawThatWasAnnouncedIsAnnouncedEverywhere(t *testing.T) {
 }
 
 func TestDropThatWasAnnouncedBeforeItsCloseIsAnnouncedWhereItArrivesLater(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	buyer := w.addPlayer(southShard, 100)
 	w.getDelay = func(source, destination topology.ShardID) time.Duration {
 		return time.Duration(destination.Region()/2*(1-min(source.Region(), 1))) * time.Minute
@@ -286,32 +228,4 @@ func TestDropThatWasAnnouncedBeforeItsCloseIsAnnouncedWhereItArrivesLater(t *tes
 	w.requireWrite("drop_closed", buyer, buyDropFormat, id)
 	w.getDelay = func(_, _ topology.ShardID) time.Duration { return 0 }
 	w.advanceTime(time.Minute)
-}
-
-func TestUnannouncedDropAnswersLikeUnusedIDDuringCut(t *testing.T) {
-	w := newCheckedWorld(t)
-	player, opensAt := w.addPlayer(southShard, 1000), w.now.Add(time.Hour)
-	terms := fmt.Sprintf("stock_count: 1 announces_at: %d opens_at: %[1]d %s", opensAt, dropAuctionTerms)
-	id, cancelledID := w.createDrop(terms), w.createDrop(terms)
-	w.requireWrite("ok", operator, controlDropFormat, cancelledID, "CANCEL")
-	auction := w.getDrop(id).GetAuctionListingIds()[2]
-	requireEqual(t, "get_listing asks the creator", w.byID[southShard].leader.reader.PrepareDropLookup(auction) != nil, true)
-	w.isolateRegion(2, true)
-	for _, target := range []uint64{id, cancelledID, cancelledID + 1} {
-		w.requireWrite("region_unreachable", player, buyDropFormat, target)
-		w.requireWrite("region_unreachable", player, enterDrawFormat, target)
-	}
-	w.requireWrite("region_unreachable", player, bidFormat, auction, 10)
-	w.requireWrite("region_unreachable", player, bidFormat, auction+100, 10)
-}
-
-func TestRegionWithoutCreatorKnowsResultOfDraw(t *testing.T) {
-	w := newCheckedWorld(t)
-	id := w.createDrop("stock_count: 2 regions: ['east', 'south'] " + drawTerms)
-	w.enterDraw(id, 0, 3)
-	w.advanceTime(10 * time.Second)
-	w.requireReload()
-	view := w.getShardView(southShard, id)
-	requireEqual(t, "view of the south", fmt.Sprint(view.GetState(), " ", view.GetSoldCount(), view.GetDraw().GetEntryCount()), "sold_out 2 3")
-	requireEqual(t, "state in a region that takes no part", w.getShardView(topology.NewShardID(1, 0), id).GetState(), "drawing")
 }

@@ -2,15 +2,10 @@ package economy_test
 
 import (
 	"fmt"
-	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
-	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/economy/command"
 )
 
 const southAuctionTerms = "regions: 'south' auction_count: 1 auction {starting_bid: 10} auction_duration_ms: 60000"
@@ -39,9 +34,10 @@ func (w *world) createTimedDrops(creator string) (drawID uint64, control func(ac
 
 // Trading is off from 10 s to 50 s, or to 30 s, and the south hears at 50 s of a pause from 20 s.
 func TestMissedPauseDuringTradingOutageCountsOnce(t *testing.T) {
+	t.Parallel()
 	for _, isOutageOver := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_outage_over=", isOutageOver), func(t *testing.T) {
-			w := newCheckedWorld(t)
+			w := newVersion3World(t)
 			_, control, requireClosingTime := w.createTimedDrops(operator)
 			w.advanceWithEntries(10 * time.Second)
 			w.requireWrite("ok", operator, switchFormat, false)
@@ -63,7 +59,8 @@ func TestMissedPauseDuringTradingOutageCountsOnce(t *testing.T) {
 }
 
 func TestPausesThatEndedBeforeTheyArriveAddOnlyTheirDuration(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	_, control, requireClosingTime := w.createTimedDrops(operator)
 	restart := w.stopRegion(2)
 	for _, action := range []string{"PAUSE", "RESUME", "PAUSE", "RESUME"} {
@@ -78,6 +75,7 @@ func TestPausesThatEndedBeforeTheyArriveAddOnlyTheirDuration(t *testing.T) {
 
 // Trading is off from 10 s to 90 s, or to 120 s, when the south restarts. A pause from 40 s to 100 s may overlap that.
 func TestTradingOutageDuringDowntimeStopsDrops(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		creator           string
 		isOver, hasPause  bool
@@ -116,7 +114,8 @@ func TestTradingOutageDuringDowntimeStopsDrops(t *testing.T) {
 
 // The first schedule's close has passed when the south hears of the drop, and then of its postponement.
 func TestLateDropWithPostponementKeepsItsAuction(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	w.isolateRegion(2, true)
 	id, opensAt := w.createDrop(fmt.Sprintf("opens_at: %d %s", w.now.Add(time.Minute), southAuctionTerms)), w.now.Add(time.Hour)
 	w.requireWrite("ok", operator, rescheduleFormat, id, opensAt)
@@ -127,7 +126,8 @@ func TestLateDropWithPostponementKeepsItsAuction(t *testing.T) {
 }
 
 func TestLateDrawWithRescheduleKeepsItsWholeWindow(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	w.isolateRegion(2, true)
 	id := w.createDrop(fmt.Sprintf("stock_count: 1 opens_at: %d %s", w.now.Add(10*time.Second), drawTerms))
 	w.requireWrite("ok", operator, rescheduleFormat, id, w.now.Add(12*time.Second))
@@ -139,80 +139,9 @@ func TestLateDrawWithRescheduleKeepsItsWholeWindow(t *testing.T) {
 	w.checkDraw(id, players)
 }
 
-// TestRandomOutagesLeaveNoDropUnfinished overlaps controls and the trading switch with downtime, cuts and an upgrade.
-// Once nothing is blocked, no deadline is further away than the duration.
-func TestRandomOutagesLeaveNoDropUnfinished(t *testing.T) {
-	const duration = 3 * time.Second
-	seeds := []uint64{153, 1181} // These have blocked time from before the upgrade, and a pause that spans it.
-	for seed := range getSeedCount() * 5 {
-		seeds = append(seeds, seed)
-	}
-	for _, seed := range seeds {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
-			random, w := rand.New(rand.NewPCG(seed, 6)), newWorld(t, testLayout, seed)
-			w.setVersion(choose(random, format.Version2, format.Latest))
-			chooseOperator := func() string { return choose(random, w.layout...).Name + ":0" }
-			chooseRegion := func() topology.RegionID { return topology.RegionID(random.IntN(len(w.layout))) }
-			if random.IntN(2) == 0 {
-				w.isolateRegion(chooseRegion(), true)
-			}
-			var ids []uint64
-			for _, terms := range []string{"stock_count: 1 mode: DROP_MODE_DRAW entry_duration_ms: %d", "auction_count: 3 auction {starting_bid: 1} auction_duration_ms: %d"} {
-				opensAt := w.now.Add(2 * time.Second)
-				terms = fmt.Sprintf(terms+" opens_at: %d announces_at: %d", duration.Milliseconds(), opensAt, choose(random, 0, opensAt))
-				key := w.queueWrite(chooseOperator(), w.newKey(), createDropFormat, terms)
-				w.advanceWithEntries(time.Millisecond)
-				if result := w.results[key]; result.Code == command.CodeOK {
-					ids = append(ids, result.Reference)
-				}
-			}
-			restart, upgradeStep := func() {}, random.IntN(60)
-			for step := range 60 {
-				if step == upgradeStep {
-					w.setVersion(format.Latest)
-				}
-				actor := chooseOperator()
-				switch roll := random.IntN(20); {
-				case roll < 2:
-					restart()
-					restart = w.stopRegion(chooseRegion())
-				case roll < 3:
-					w.isolateRegion(chooseRegion(), true)
-				case roll < 6:
-					restart()
-					restart = func() {}
-					w.restoreLinks()
-				case len(ids) == 0 || !slices.ContainsFunc(w.shards, func(shard *testShard) bool { return w.layout[shard.id.Region()].Name+":0" == actor }):
-				case roll < 9:
-					w.queueWrite(actor, w.newKey(), switchFormat, random.IntN(2) == 0)
-				case roll < 11:
-					w.queueWrite(actor, w.newKey(), rescheduleFormat, choose(random, ids...), w.now.Add(time.Duration(random.IntN(3000))*time.Millisecond))
-				default:
-					w.queueWrite(actor, w.newKey(), controlDropFormat, choose(random, ids...), choose(random, "PAUSE", "PAUSE", "RESUME"))
-				}
-				w.advanceWithEntries(time.Duration(1+random.IntN(1500)) * time.Millisecond)
-			}
-			restart()
-			w.healNetwork()
-			w.requireReload()
-			w.advanceWithEntries(3 * time.Second) // Every opening has passed.
-			w.requireWrite("ok", operator, switchFormat, true)
-			for _, id := range ids {
-				w.requireWrite("ok", operator, controlDropFormat, id, "RESUME")
-			}
-			w.advanceWithEntries(duration + 200*time.Millisecond)
-			for _, id := range ids {
-				requireEqual(t, fmt.Sprint("state of ", w.getDrop(id)), w.getDrop(id).GetState(), "closed")
-			}
-			w.checkInvariants()
-			w.checkDrained()
-		})
-	}
-}
-
 // Trading is off from before the drop's creation until the drop reaches the south.
 func TestOutageBeforeArrivalOfDropIsAdded(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{3 * time.Second, 20 * time.Second} {
 		for _, isDown := range []bool{false, true} {
 			t.Run(fmt.Sprintf("delay=%s/is_down=%t", delay, isDown), func(t *testing.T) {
@@ -240,7 +169,8 @@ func TestOutageBeforeArrivalOfDropIsAdded(t *testing.T) {
 
 // The south hears late of the drop and of its earlier opening, so its auction gets the whole duration from then.
 func TestOutageBeforeLocalOpeningIsNotAdded(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	w.isolateRegion(2, true)
 	id := w.createDrop(fmt.Sprintf("opens_at: %d %s", w.now.Add(time.Hour), southAuctionTerms))
 	w.requireWrite("ok", operator, rescheduleFormat, id, w.now)

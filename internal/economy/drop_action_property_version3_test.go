@@ -158,7 +158,7 @@ func (m *actionModel) checkDeadline(shard topology.ShardID, closesAt int64) {
 
 func runActionModel(t *testing.T, seed uint64) {
 	random := rand.New(rand.NewPCG(seed, 9))
-	w := newWorld(t, testLayout, seed)
+	w := newUncheckedVersion3World(t, seed)
 	w.advanceWithEntries(outageStepDuration)
 	m := &actionModel{
 		outageModel: &outageModel{world: w, allShards: w.shards}, createdAt: w.now,
@@ -228,6 +228,7 @@ func runActionModel(t *testing.T, seed uint64) {
 }
 
 func TestRandomActionsAndFaultsExtendDeadlinesByThePauses(t *testing.T) {
+	t.Parallel()
 	for seed := range getSeedCount() * 10 {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

@@ -12,7 +12,8 @@ import (
 const regionalAuctionTerms = "auction_count: 3 auction {starting_bid: 10} auction_duration_ms: 20000"
 
 func TestPauseByRegionThatMissedEarlierOpeningExtendsAuction(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	id := w.createDrop(fmt.Sprintf("opens_at: %d %s", w.now.Add(time.Hour), regionalAuctionTerms))
 	w.isolateRegion(2, true)
 	opensAt := w.now.Add(time.Second)
@@ -30,9 +31,10 @@ func TestPauseByRegionThatMissedEarlierOpeningExtendsAuction(t *testing.T) {
 
 // Two shards decide the pause and the resumption, so the creator receives them in either order.
 func TestPauseByRegionThatMissedEarlierOpeningReopensDraw(t *testing.T) {
+	t.Parallel()
 	for pauseShardIndex := range 2 {
 		t.Run(fmt.Sprintf("pause_shard_index=%d", pauseShardIndex), func(t *testing.T) {
-			w := newCheckedWorld(t)
+			w := newVersion3World(t)
 			id := w.requireWrite("ok", "south:0", createDropFormat, fmt.Sprintf("stock_count: 2 opens_at: %d %s", w.now.Add(time.Hour), drawTerms)).Reference
 			pauser, resumer := w.addPlayer(topology.NewShardID(0, pauseShardIndex), 1), w.addPlayer(topology.NewShardID(0, 1-pauseShardIndex), 1)
 			w.isolateRegion(0, true)
@@ -51,9 +53,10 @@ func TestPauseByRegionThatMissedEarlierOpeningReopensDraw(t *testing.T) {
 }
 
 func TestPausedAuctionCountsDelayOfEarlierOpeningOnce(t *testing.T) {
+	t.Parallel()
 	for _, openingDelays := range [][]time.Duration{{time.Second}, {time.Second, 3 * time.Second}, {3 * time.Second, time.Second}, {time.Minute, time.Second}} {
 		t.Run(fmt.Sprintf("opening_delays=%v", openingDelays), func(t *testing.T) {
-			w := newCheckedWorld(t)
+			w := newVersion3World(t)
 			id := w.createDrop(fmt.Sprintf("opens_at: %d %s", w.now.Add(time.Hour), regionalAuctionTerms))
 			w.requireWrite("ok", operator, controlDropFormat, id, "PAUSE")
 			w.isolateRegion(2, true)

@@ -11,6 +11,7 @@ import (
 // An auction and a draw of 60 s open in the south, which has missed their reschedules. It blocks them
 // from 10 s to 80 s after that opening, and hears of the reschedules at 80 s, before or after the block ends.
 func TestLateRescheduleKeepsBlockedTime(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		openingOffsets      []time.Duration
 		expectedCloseOffset time.Duration
@@ -24,7 +25,7 @@ func TestLateRescheduleKeepsBlockedTime(t *testing.T) {
 		for _, block := range []struct{ isPause, isOutage bool }{{true, false}, {false, true}, {true, true}} {
 			for _, healsFirst := range []bool{false, true} {
 				t.Run(fmt.Sprintf("%v/%+v/heals_first=%t", test.openingOffsets, block, healsFirst), func(t *testing.T) {
-					w := newCheckedWorld(t)
+					w := newVersion3World(t)
 					opensAt := w.now.Add(10 * time.Second)
 					auctionDropID := w.createDrop(fmt.Sprintf("opens_at: %d %s", opensAt, southAuctionTerms))
 					drawID := w.createDrop(fmt.Sprintf("opens_at: %d stock_count: 1 mode: DROP_MODE_DRAW entry_duration_ms: 60000", opensAt))

@@ -14,7 +14,8 @@ import (
 // The east pauses with 4 s left, and stays unreachable. The restarted west's auction hears of the pause from the south.
 // The west's first shard has no auction, so it asks nobody, and resumes the drop without knowing of the pause.
 func TestResumptionAfterResponseWithPauseAcceptsBids(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	var id, auction uint64
 	for auction == 0 || w.layout.GetShardMap().GetObjectShard(auction).Index() == 0 {
 		id = w.createDrop("regions: 'west' auction_count: 1 auction {starting_bid: 10} auction_duration_ms: 60000")
@@ -44,7 +45,7 @@ func (w *world) reconnectAllButEast() {
 func runRestartModel(t *testing.T, seed uint64) {
 	random := rand.New(rand.NewPCG(seed, 11))
 	chooseDuration := func(maxSeconds int) time.Duration { return time.Duration(1+random.IntN(maxSeconds)) * time.Second }
-	w := newWorld(t, testLayout, seed)
+	w := newUncheckedVersion3World(t, seed)
 	isDraw, duration := random.IntN(2) == 0, chooseDuration(100)+10*time.Second
 	terms := "auction_count: 1 auction {starting_bid: 10} auction_duration_ms"
 	if isDraw {
@@ -103,6 +104,7 @@ func runRestartModel(t *testing.T, seed uint64) {
 }
 
 func TestPendingPauseAwaitsResponsesUntilDeadlineIsNear(t *testing.T) {
+	t.Parallel()
 	for seed := range getSeedCount() * 10 {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

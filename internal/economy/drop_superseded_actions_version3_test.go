@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -32,6 +31,7 @@ func (w *world) missActions(dropID uint64, missedActions, localActions []string)
 }
 
 func TestSupersededActionStopsAuction(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		missedActions, localActions []string
 		expectedAssets              string
@@ -48,7 +48,7 @@ func TestSupersededActionStopsAuction(t *testing.T) {
 		{[]string{"PAUSE", "RESUME"}, []string{"PAUSE"}, "sword=1"},
 	} {
 		t.Run(fmt.Sprint(test.missedActions, test.localActions), func(t *testing.T) {
-			w := newCheckedWorld(t)
+			w := newVersion3World(t)
 			id, _, bidder := w.createSouthAuction(operator)
 			w.missActions(id, test.missedActions, test.localActions)
 			w.requireAssets(bidder, test.expectedAssets)
@@ -57,9 +57,10 @@ func TestSupersededActionStopsAuction(t *testing.T) {
 }
 
 func TestSupersededPauseLeavesRemainingTime(t *testing.T) {
+	t.Parallel()
 	for _, isDraw := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_draw=", isDraw), func(t *testing.T) {
-			w := newCheckedWorld(t)
+			w := newVersion3World(t)
 			id, auction, _ := w.createSouthAuction(operator)
 			if isDraw {
 				id = w.createDrop("regions: 'south' stock_count: 1 mode: DROP_MODE_DRAW entry_duration_ms: 60000")
@@ -79,7 +80,8 @@ func TestSupersededPauseLeavesRemainingTime(t *testing.T) {
 
 // The south is cut off. The east's pause of 1 s arrives during the south's pause of 5 s, just before its resumption.
 func TestSupersededPauseCountsOnlyUntilItsResumption(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	id, auction, _ := w.createSouthAuction(operator)
 	closesAt := w.now.Add(time.Minute)
 	w.isolateRegion(2, true)
@@ -103,30 +105,11 @@ func (w *world) checkAuctionState(id uint64, expected string) error {
 }
 
 func TestResumptionBeforePauseArrivesLeavesAuctionOpen(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	id, auction, _ := w.createSouthAuction(operator)
 	w.missActions(id, []string{"PAUSE"}, []string{"RESUME"})
 	requireNoError(t, w.checkAuctionState(auction, "LISTING_STATE_OPEN"))
-}
-
-// Trading is off from 55 s to 56 s, so the auction closes at 61 s. The west's "on" arrives after the south's timeout.
-func TestCancellationRefundsNoWonAuctionIfOutageEndArrivesAfterTimeout(t *testing.T) {
-	w := newVersion3World(t)
-	id, auction, _ := w.createSouthAuction(operator)
-	restart := w.stopRegion(2)
-	w.advanceWithEntries(55 * time.Second)
-	w.requireWrite("ok", operator, switchFormat, false)
-	w.isolateRegion(1, true)
-	w.advanceWithEntries(time.Second)
-	w.requireWrite("ok", "west:0", switchFormat, true)
-	w.advanceWithEntries(14 * time.Second)
-	w.requireWrite("ok", operator, controlDropFormat, id, "CANCEL")
-	restart()
-	w.restoreLinks()
-	w.isolateRegion(1, true)
-	w.advanceWithEntries(13 * time.Second)
-	w.healNetwork()
-	expectedfailure.Require(t, "switches-3", w.checkAuctionState(auction, "LISTING_STATE_SOLD"))
 }
 
 // timedAction is an operator's action on a drop through shard, at second after the drop's creation.
@@ -137,6 +120,7 @@ type timedAction struct {
 
 // The south is down until 70 s. It hears from the east then, and from the west 2 s later.
 func TestCloseEndsSupersededPauseButNoCancellation(t *testing.T) {
+	t.Parallel()
 	const west = "west:0"
 	for _, test := range []struct {
 		actions        []timedAction
@@ -150,7 +134,7 @@ func TestCloseEndsSupersededPauseButNoCancellation(t *testing.T) {
 		{[]timedAction{{55, west, "PAUSE"}, {56, operator, "CLOSE"}, {57, west, "CANCEL"}, {65, operator, "CANCEL"}}, "gold=10"},
 	} {
 		t.Run(fmt.Sprint(test.actions), func(t *testing.T) {
-			w := newCheckedWorld(t)
+			w := newVersion3World(t)
 			id, _, bidder := w.createSouthAuction(operator)
 			createdAt, restart := w.now, w.stopRegion(2)
 			w.isolateRegion(1, true)
@@ -175,7 +159,8 @@ func (w *world) reconnectAllButWest() {
 }
 
 func TestRepeatedSupersededPauseCountsInFull(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	id, auction, _ := w.createSouthAuction(operator)
 	closesAt := w.now.Add(time.Minute)
 	w.isolateRegion(2, true)
@@ -191,7 +176,8 @@ func TestRepeatedSupersededPauseCountsInFull(t *testing.T) {
 }
 
 func TestResumptionAfterConcurrentPausesLeavesAuctionOpen(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	id, auction, _ := w.createSouthAuction(operator)
 	restart := w.stopRegion(2)
 	w.isolateRegion(1, true)
@@ -212,7 +198,8 @@ func TestResumptionAfterConcurrentPausesLeavesAuctionOpen(t *testing.T) {
 
 // The west does not answer the restarted south, whose request is therefore pending at the resumption.
 func TestResumptionDuringSyncAfterRepeatedPauseAcceptsBids(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	id, auction, _ := w.createSouthAuction(operator)
 	bidder, restart := w.addPlayer(southShard, 900), w.stopRegion(2)
 	w.advanceWithEntries(56 * time.Second)
@@ -231,9 +218,10 @@ func TestResumptionDuringSyncAfterRepeatedPauseAcceptsBids(t *testing.T) {
 }
 
 func TestActionDuringSecondDowntimeCountsSupersededPause(t *testing.T) {
+	t.Parallel()
 	for action, expectedState := range map[string]string{"RESUME": "LISTING_STATE_OPEN", "CANCEL": "LISTING_STATE_CANCELLED"} {
 		t.Run(action, func(t *testing.T) {
-			w := newCheckedWorld(t)
+			w := newVersion3World(t)
 			id, auction, bidder := w.createSouthAuction(operator)
 			w.missActions(id, []string{"PAUSE"}, []string{"PAUSE"})
 			w.requireAssets(bidder, "held:gold=10")
@@ -249,9 +237,10 @@ func TestActionDuringSecondDowntimeCountsSupersededPause(t *testing.T) {
 
 // The east pauses with 4 s left. The south resumes at its restart, and then reaches only one region.
 func TestResumptionBeforePauseArrivesAcceptsRequestsWithoutOneRegion(t *testing.T) {
+	t.Parallel()
 	for absentRegion := range topology.RegionID(2) {
 		t.Run(fmt.Sprint("absent_region=", absentRegion), func(t *testing.T) {
-			w := newCheckedWorld(t)
+			w := newVersion3World(t)
 			id, auction, _ := w.createSouthAuction(operator)
 			drawID := w.requireWrite("ok", "south:0", createDropFormat, "regions: 'south' stock_count: 1 mode: DROP_MODE_DRAW entry_duration_ms: 60000").Reference
 			player, restart := w.addPlayer(southShard, 2000), w.stopRegion(2)
@@ -274,7 +263,8 @@ func TestResumptionBeforePauseArrivesAcceptsRequestsWithoutOneRegion(t *testing.
 
 // The south is cut off, and resumes after 200 pauses of 100 ms. That is more than a history holds.
 func TestQueuedPausesBeforeLocalResumptionCountOnce(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	id, auction, _ := w.createSouthAuction(operator)
 	closesAt := w.now.Add(time.Minute)
 	w.isolateRegion(2, true)
@@ -291,7 +281,8 @@ func TestQueuedPausesBeforeLocalResumptionCountOnce(t *testing.T) {
 }
 
 func TestPauseOfVersion2CountsUntilConcurrentResumption(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	w.setVersion(format.Version2)
 	id, auction, _ := w.createSouthAuction(operator)
 	closesAt := w.now.Add(time.Minute)
@@ -300,8 +291,8 @@ func TestPauseOfVersion2CountsUntilConcurrentResumption(t *testing.T) {
 		w.requireWrite("ok", operator, controlDropFormat, id, action)
 		w.advanceWithEntries(5 * time.Second)
 	}
-	w.setVersion(format.Latest)
-	w.byID[southShard].builder.Version = format.Latest
+	w.setVersion(format.Version3)
+	w.byID[southShard].builder.Version = format.Version3
 	restart()
 	w.requireWrite("ok", "south:0", controlDropFormat, id, "RESUME")
 	w.healNetwork()
@@ -310,7 +301,8 @@ func TestPauseOfVersion2CountsUntilConcurrentResumption(t *testing.T) {
 
 // The west has heard of no pause, and resumes while the south is down again.
 func TestResumptionWithoutPausesDuringSecondDowntimeLeavesAuctionOpen(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	id, auction, _ := w.createSouthAuction(operator)
 	w.isolateRegion(1, true)
 	restart := w.stopRegion(2)
@@ -331,48 +323,6 @@ func TestResumptionWithoutPausesDuringSecondDowntimeLeavesAuctionOpen(t *testing
 	requireEqual(t, "remaining time", w.getExtension(auction, w.now), 6*time.Second)
 }
 
-// The east pauses for 2 s, and the west misses the resumption. The south restarts after the extended
-// deadline, decides earlyActions, reaches the west, decides lateActions, and reaches the east.
-func TestPauseEndsAtResumptionInLastResponse(t *testing.T) {
-	for _, test := range []struct{ earlyActions, lateActions []string }{
-		{[]string{"RESUME"}, nil},
-		{[]string{"RESUME"}, []string{"RESUME"}},
-		{[]string{"RESUME"}, []string{"CANCEL"}},
-		{[]string{"PAUSE"}, []string{"RESUME"}},
-		{nil, []string{"RESUME"}},
-	} {
-		t.Run(fmt.Sprint(test.earlyActions, test.lateActions), func(t *testing.T) {
-			w := newCheckedWorld(t)
-			id, auction, _ := w.createSouthAuction(operator)
-			decideActions := func(shard string, actions ...string) {
-				for _, action := range actions {
-					w.requireWrite("ok", shard, controlDropFormat, id, action)
-				}
-				w.advanceWithEntries(2 * time.Second)
-			}
-			restart := w.stopRegion(2)
-			w.advanceWithEntries(50 * time.Second)
-			decideActions(operator, "PAUSE")
-			w.isolateRegion(0, true)
-			decideActions(operator, "RESUME")
-			w.advanceWithEntries(16 * time.Second)
-			restart()
-			decideActions("south:0", test.earlyActions...)
-			w.restoreLinks()
-			w.isolateRegion(0, true)
-			w.advanceWithEntries(time.Second)
-			decideActions("south:0", test.lateActions...)
-			w.healNetwork()
-			w.advanceWithEntries(time.Second)
-			if err := w.checkAuctionState(auction, "LISTING_STATE_SOLD"); test.earlyActions == nil {
-				expectedfailure.Require(t, "pause-ended-twice", err)
-			} else {
-				expectedfailure.Require(t, "pause-final-at-first-response", err)
-			}
-		})
-	}
-}
-
 func (w *world) checkAuctionExtension(id uint64, initialDeadline hlc.Timestamp, expected time.Duration) error {
 	if extension := w.getExtension(id, initialDeadline); extension != expected {
 		return fmt.Errorf("extension = %v, expected %v", extension, expected)
@@ -382,9 +332,10 @@ func (w *world) checkAuctionExtension(id uint64, initialDeadline hlc.Timestamp, 
 
 // The south misses a pause of 8 s, and hears from the west before the east's queue arrives.
 func TestRepeatedActionsEvictNoMissedPause(t *testing.T) {
+	t.Parallel()
 	for _, action := range []string{"RESUME", "PAUSE"} {
 		t.Run(action, func(t *testing.T) {
-			w := newCheckedWorld(t)
+			w := newVersion3World(t)
 			id, auction, _ := w.createSouthAuction(operator)
 			closesAt, restart := w.now.Add(time.Minute), w.stopRegion(2)
 			w.requireWrite("ok", operator, controlDropFormat, id, "PAUSE")
@@ -405,9 +356,10 @@ func TestRepeatedActionsEvictNoMissedPause(t *testing.T) {
 
 // The east pauses 200 times in 20 s. The south stops after receivedCount of them, and hears from the west first.
 func TestRepeatedPausesAroundDowntimeCountInFull(t *testing.T) {
+	t.Parallel()
 	for _, receivedCount := range []int{0, 2, 100, 150} {
 		t.Run(fmt.Sprint("received_count=", receivedCount), func(t *testing.T) {
-			w := newCheckedWorld(t)
+			w := newVersion3World(t)
 			id, auction, _ := w.createSouthAuction(operator)
 			closesAt, restart := w.now.Add(time.Minute), func() {}
 			for index := range 200 {
@@ -430,24 +382,21 @@ func TestRepeatedPausesAroundDowntimeCountInFull(t *testing.T) {
 	}
 }
 
-// The east's clocks are 20 s fast. The south is down during its pause, or is cut off and repeats both actions.
-func TestPauseOfRegionWithFastClocksCountsOnce(t *testing.T) {
-	// A pause on both sides of the cut blocks the south for one more second. The cases without a bugID have right clocks.
+// The south is down during the east's pause, or is cut off and repeats both actions.
+func TestPauseThatRegionMissesOrRepeatsCountsOnce(t *testing.T) {
+	t.Parallel()
+	// A pause on both sides of the cut blocks the south for one more second.
 	for _, test := range []struct {
-		bugID            string
-		isDown           bool
-		offset, expected time.Duration
+		isDown   bool
+		expected time.Duration
 	}{
-		{"pause-in-future", true, 20 * time.Second, 12 * time.Second},
-		{"", true, 0, 12 * time.Second},
-		{"pause-added-twice", false, 6 * time.Second, 13 * time.Second},
-		{"", false, 0, 13 * time.Second},
+		{true, 12 * time.Second},
+		{false, 13 * time.Second},
 	} {
-		t.Run(fmt.Sprintf("is_down=%t/offset=%v", test.isDown, test.offset), func(t *testing.T) {
-			w, isDown := newCheckedWorld(t), test.isDown
+		t.Run(fmt.Sprintf("is_down=%t", test.isDown), func(t *testing.T) {
+			w, isDown := newVersion3World(t), test.isDown
 			id, auction, _ := w.createSouthAuction(operator)
 			closesAt, restart := w.now.Add(time.Minute), func() {}
-			w.eastClockOffset = test.offset
 			w.advanceWithEntries(time.Second)
 			shards, pausedAt := []string{operator, "south:0"}, w.now
 			if w.isolateRegion(2, true); isDown {
@@ -464,21 +413,18 @@ func TestPauseOfRegionWithFastClocksCountsOnce(t *testing.T) {
 			}
 			w.healNetwork()
 			w.advanceWithEntries(25 * time.Second)
-			if err := w.checkAuctionExtension(auction, closesAt, test.expected); test.bugID == "" {
-				requireNoError(t, err)
-			} else {
-				expectedfailure.Require(t, test.bugID, err)
-			}
+			requireNoError(t, w.checkAuctionExtension(auction, closesAt, test.expected))
 		})
 	}
 }
 
 // The south misses up to 300 repetitions of a pause through both other regions, and gets their queues one after the other.
 func TestPausesRepeatedThroughTwoRegionsCountOnce(t *testing.T) {
+	t.Parallel()
 	for seed := range getSeedCount() {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			random, w := rand.New(rand.NewPCG(seed, 12)), newCheckedWorld(t)
+			random, w := rand.New(rand.NewPCG(seed, 12)), newVersion3World(t)
 			id, auction, _ := w.createSouthAuction(operator)
 			closesAt, pausedAt, restart := w.now.Add(time.Minute), w.now, w.stopRegion(2)
 			for range 150 + random.IntN(150) {
@@ -501,7 +447,8 @@ func TestPausesRepeatedThroughTwoRegionsCountOnce(t *testing.T) {
 
 // The east's shard hears of each of the west's pauses late, so it counts two adjacent periods for each.
 func TestConcurrentPauseCountsOnceAfterManyLaterPauses(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	id := w.createDrop("auction_count: 1 auction {starting_bid: 10} auction_duration_ms: 60000 regions: 'east'")
 	auction, closesAt := w.getDrop(id).GetAuctionListingIds()[0], w.now.Add(time.Minute)
 	var expected time.Duration
@@ -534,8 +481,9 @@ func TestConcurrentPauseCountsOnceAfterManyLaterPauses(t *testing.T) {
 
 // Each later pause has ended before the east hears of it, so its two periods there are disjoint.
 func TestConcurrentPauseCountsOnceAfterManyPausesBehindADelay(t *testing.T) {
+	t.Parallel()
 	getFinalExtension := func(laterPauseCount int) (beforeHeal, afterHeal time.Duration) {
-		w := newCheckedWorld(t)
+		w := newVersion3World(t)
 		id := w.createDrop("auction_count: 1 auction {starting_bid: 10} auction_duration_ms: 60000 regions: 'east'")
 		auction, closesAt := w.getDrop(id).GetAuctionListingIds()[0], w.now.Add(time.Minute)
 		w.isolateRegion(2, true)
@@ -566,9 +514,4 @@ func TestConcurrentPauseCountsOnceAfterManyPausesBehindADelay(t *testing.T) {
 	}
 	beforeHeal, afterHeal := getFinalExtension(20)
 	requireEqual(t, "extension after 20 later pauses", afterHeal, beforeHeal)
-	var failure error
-	if beforeHeal, afterHeal = getFinalExtension(40); afterHeal != beforeHeal {
-		failure = fmt.Errorf("the heal changed the extension from %v to %v", beforeHeal, afterHeal)
-	}
-	expectedfailure.Require(t, "followup-1", failure)
 }

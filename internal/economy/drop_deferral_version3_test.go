@@ -12,7 +12,8 @@ import (
 
 // The cancellation is from the second downtime, and the first request for the drop's state is still unanswered.
 func TestSecondDowntimeKeepsAuctionDeferred(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	id, _, bidder := w.createSouthAuction(operator)
 	restart := w.stopRegion(2)
 	w.advanceTime(55 * time.Second)
@@ -28,7 +29,8 @@ func TestSecondDowntimeKeepsAuctionDeferred(t *testing.T) {
 
 // The responses precede the cancellation, and arrive after the second downtime.
 func TestResponseFromBeforeSecondDowntimeDoesNotCloseAuction(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	id, _, bidder := w.createSouthAuction(operator)
 	restart := w.stopRegion(2)
 	w.advanceTime(55 * time.Second)
@@ -55,8 +57,9 @@ func TestResponseFromBeforeSecondDowntimeDoesNotCloseAuction(t *testing.T) {
 }
 
 func TestAuctionClosesOnShardWhoseEntriesAreAlwaysLate(t *testing.T) {
+	t.Parallel()
 	for _, isCut := range []bool{false, true} {
-		w := newCheckedWorld(t)
+		w := newVersion3World(t)
 		_, _, bidder := w.createSouthAuction(operator)
 		if w.getDelay = func(_, _ topology.ShardID) time.Duration { return time.Second }; isCut {
 			w.isolateRegion(2, true)
@@ -76,6 +79,7 @@ func TestAuctionClosesOnShardWhoseEntriesAreAlwaysLate(t *testing.T) {
 
 // The auction was due during a gap in its shard's entries, after the postponement was decided.
 func TestPostponementMovesAuctionThatWasDueDuringDowntime(t *testing.T) {
+	t.Parallel()
 	w := newVersion3World(t)
 	bidder, opensAt := w.addPlayer(westShard, 1000), w.now.Add(3*time.Hour)
 	id := w.createDrop(fmt.Sprintf("opens_at: %d %s", w.now.Add(time.Hour), dropAuctionTerms))
@@ -93,7 +97,8 @@ func TestPostponementMovesAuctionThatWasDueDuringDowntime(t *testing.T) {
 
 // The pause is from after the auction's old close, and arrives before the postponement's own broadcast.
 func TestPauseAfterMissedPostponementDoesNotCloseAuction(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	opensAt := w.now.Add(3 * time.Hour)
 	id := w.createDrop(fmt.Sprintf("opens_at: %d %s", w.now.Add(time.Hour), southAuctionTerms))
 	auction, restart := w.getDrop(id).GetAuctionListingIds()[0], w.stopRegion(2)
@@ -111,7 +116,8 @@ func TestPauseAfterMissedPostponementDoesNotCloseAuction(t *testing.T) {
 
 // The west has sold a copy when the creator's region restarts behind a cut.
 func TestDeferredAnnouncementIsNotReportedAsAbsent(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	terms := fmt.Sprintf("stock_count: 3 announces_at: %d opens_at: %[1]d %s", w.now.Add(time.Minute), dropAuctionTerms)
 	id := w.requireWrite("ok", "south:0", createDropFormat, terms).Reference
 	auction, restart := w.getDrop(id).GetAuctionListingIds()[2], w.stopRegion(2)
@@ -129,7 +135,8 @@ func TestDeferredAnnouncementIsNotReportedAsAbsent(t *testing.T) {
 }
 
 func TestRescheduleDuringDeferralDoesNotHideAnnouncedDrop(t *testing.T) {
-	w := newCheckedWorld(t)
+	t.Parallel()
+	w := newVersion3World(t)
 	player := w.addPlayer(westShard, 100)
 	id := w.requireWrite("ok", "south:0", createDropFormat, fmt.Sprintf("stock_count: 3 announces_at: %d opens_at: %d", w.now.Add(time.Minute), w.now.Add(time.Hour))).Reference
 	restart := w.stopRegion(2)
@@ -143,8 +150,9 @@ func TestRescheduleDuringDeferralDoesNotHideAnnouncedDrop(t *testing.T) {
 
 // The south has missed the earlier announcement, so it closes the drop as unannounced.
 func TestDropThatItsCreatorAnnouncedIsNotAbsentWhereItWasClosed(t *testing.T) {
-	for _, version := range []format.Version{format.Version2, format.Latest} {
-		w := newCheckedWorld(t)
+	t.Parallel()
+	for _, version := range []format.Version{format.Version2, format.Version3} {
+		w := newVersion3World(t)
 		w.setVersion(version)
 		player := w.addPlayer(southShard, 100)
 		id := w.createDrop(fmt.Sprintf("stock_count: 3 announces_at: %d opens_at: %[1]d", w.now.Add(time.Hour)))
@@ -152,7 +160,7 @@ func TestDropThatItsCreatorAnnouncedIsNotAbsentWhereItWasClosed(t *testing.T) {
 		w.requireWrite("ok", operator, rescheduleFormat, id, w.now)
 		w.requireWrite("ok", "south:0", controlDropFormat, id, "CLOSE")
 		w.healNetwork()
-		w.setVersion(format.Latest)
+		w.setVersion(format.Version3)
 		w.advanceWithEntries(time.Second)
 		requireEqual(t, "unannounced", w.getDrop(id).GetUnannounced(), false)
 		w.requireWrite("drop_closed", player, buyDropFormat, id)
@@ -161,9 +169,10 @@ func TestDropThatItsCreatorAnnouncedIsNotAbsentWhereItWasClosed(t *testing.T) {
 
 // The west does not answer, so the deferral is as long as the draw.
 func TestDeferredAnnouncementLeavesDrawItsWholeWindow(t *testing.T) {
+	t.Parallel()
 	for _, hasDrop := range []bool{false, true} {
 		t.Run(fmt.Sprint("has_drop=", hasDrop), func(t *testing.T) {
-			w := newCheckedWorld(t)
+			w := newVersion3World(t)
 			if !hasDrop {
 				w.isolateRegion(2, true)
 			}

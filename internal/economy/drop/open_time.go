@@ -1,0 +1,215 @@
+package drop
+
+import (
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/opentime"
+)
+
+// openTimeRules is the current deadlineRules. Each fact has one owning log, and no shard reads another's date of it:
+//
+//   - A control takes effect on a shard at the entry that applies it; see controlRules.
+//   - Only the creator's log announces a drop; see scheduleRules.
+//   - A deadline counts the drop's open time on the shard that owns it; see windowRules for a draw's.
+//   - The creator knows which shards have its copy of the definition; see confirmations.
+type openTimeRules struct {
+	*registry
+	*controlRules
+	*scheduleRules
+	*windowRules
+	confirmations *confirmations
+	firstCome     *firstComeSale
+	olderAuctions *supersededReports
+}
+
+// openTimeState is the part of a Drop that only openTimeRules uses.
+type openTimeState struct {
+	// stopwatch is the drop's open time on this shard.
+	stopwatch opentime.Stopwatch
+	// After a gap the creator does not announce the drop before deferredUntil, which further gaps raise up to deferralLimit.
+	deferredUntil, deferralLimit hlc.Timestamp
+	// lateRescheduleVersion is that of the last postponement that arrived after the drop had opened here.
+	lateRescheduleVersion hlc.Timestamp
+	// confirmationCounts has, on the creator's shard and by region, the other shards that have its controlState.
+	confirmationCounts [topology.MaxRegionCount]uint32
+}
+
+func newOpenTimeRules(m *Module) *openTimeRules {
+	return &openTimeRules{
+		registry: m.registry, controlRules: &controlRules{m.admission}, scheduleRules: &scheduleRules{m.registry, map[uint64]*Drop{}},
+		windowRules: &windowRules{m.registry, m.Draws}, confirmations: m.confirmations, firstCome: m.firstCome, olderAuctions: m.olderAuctions,
+	}
+}
+
+func (o *openTimeRules) beginEntry(transition Transition) {
+	if transition.IsRestore {
+		o.draws.renewRestoredDrops(transition)
+	}
+	isStepBack := o.Clock.Now < transition.PreviousTime
+	if o.FollowsGap || isStepBack {
+		o.deferAnnouncements(max(0, o.Clock.Now-transition.PreviousTime))
+		o.countWindowChanges()
+	}
+	if isStepBack { // Every timer is in the previous time, and an opening may be ahead again.
+		for _, id := range o.ListIDs() {
+			o.settleDueDeadlines(o.byID[id])
+			o.applyState(o.byID[id], o.OpenClock.Now)
+		}
+	}
+	o.sendSeeds(transition.Entropy)
+}
+
+func (o *openTimeRules) learnDrop(definition *Definition) *Drop {
+	target := o.byID[definition.ID]
+	o.convertDefinition(definition, target)
+	if target == nil {
+		target = o.insertDrop(definition)
+		o.initializeDrop(target)
+		o.olderAuctions.sendUpgradeReport(target)
+	} else if merged, isChanged := target.merge(definition); isChanged {
+		o.changeDefinition(target, merged)
+	}
+	return target
+}
+
+// initializeDrop follows the first arrival of target.
+func (o *openTimeRules) initializeDrop(target *Drop) {
+	if target.isHidden = !target.isAnnounced; !target.IsOfVersion1() {
+		target.activeSince = o.Clock.Now
+	}
+	if target.hasAuctions() {
+		o.createAuctions(target)
+	}
+	if target.Draw != nil {
+		target.Draw.number, target.Draw.deadline = o.draws.entries.allocateDrawNumber(), target.getEntryDuration()
+	}
+	if !o.IsCreator(target) { // The creator's own copy is from the broadcast of create_drop.
+		o.confirmations.publishState(target)
+	}
+	o.applyState(target, o.OpenClock.Now)
+}
+
+// changeDefinition makes next the definition of target, as of the current entry.
+func (o *openTimeRules) changeDefinition(target *Drop, next Definition) {
+	// A timer that is late must not let the change precede an opening or a close.
+	o.updateStopwatch(target, o.OpenClock.GetTimeAt(target.Terms.OpensAt))
+	o.settleDueDeadlines(target)
+
+	previous, wasOpen, hadAuctions := target.Definition, !target.isHidden && target.Terms.OpensAt <= o.Clock.Now, target.hasAuctions()
+	if target.Definition = next; next.phaseChangedAt != previous.phaseChangedAt {
+		target.PhaseChangeCount++
+	}
+	isAnnouncement := target.isHidden && next.isAnnounced
+	if target.isHidden = target.isHidden && !next.isAnnounced; (isAnnouncement || previous.Phase == PhasePaused) && !target.IsOfVersion1() {
+		target.activeSince = o.Clock.Now
+	}
+	if next.Terms.OpensAt > previous.Terms.OpensAt {
+		if wasOpen {
+			target.lateRescheduleVersion = next.rescheduleVersion
+		}
+		target.deferralLimit = 0
+		o.resetDeadlines(target)
+	}
+	if isAnnouncement && hadAuctions {
+		target.visitAuctions(o.Shard, o.Layout, func(_ int, id uint64) { o.listings.AnnounceDropAuction(id) })
+	} else if isAnnouncement {
+		o.createAuctions(target)
+	}
+	if target.Draw != nil && next.round != previous.round {
+		o.startRound(target)
+	}
+	if next.getControlState() != previous.getControlState() {
+		o.confirmations.publishState(target)
+	}
+	o.applyState(target, o.OpenClock.Now)
+}
+
+// applyState brings the time, auctions, entries and bucket of target in line with its definition.
+// If its time starts, it does so at the shard's open time startedAt.
+func (o *openTimeRules) applyState(target *Drop, startedAt opentime.Time) {
+	o.updateStopwatch(target, startedAt)
+	target.visitAuctions(o.Shard, o.Layout, func(_ int, id uint64) {
+		if target.Phase == PhaseCancelled {
+			o.listings.CancelDropAuction(id)
+		} else {
+			o.listings.UpdateDropAuction(id)
+		}
+	})
+	if o.IsCreator(target) && target.Phase >= PhaseClosed && !target.hasAuctions() {
+		target.EndedAuctionCount = target.Terms.AuctionCount // It is never announced, so no shard creates one.
+	}
+	if target.Draw != nil {
+		o.draws.endIfCancelled(target)
+		o.advanceEntryWindow(target)
+	}
+	o.setScheduleTimer(target)
+	o.markDirty(target)
+	o.firstCome.serveWaitlist(target)
+}
+
+// advanceSchedule handles the timer of setScheduleTimer.
+func (o *openTimeRules) advanceSchedule(target *Drop) {
+	if o.awaitsAnnouncement(target) {
+		o.announce(target)
+	} else {
+		o.applyState(target, o.OpenClock.GetTimeAt(target.Terms.OpensAt))
+	}
+}
+
+// announce runs on the creator's shard.
+func (o *openTimeRules) announce(target *Drop) {
+	announced := target.Definition
+	announced.isAnnounced = true
+	o.changeDefinition(target, announced)
+}
+
+// announceWinners is needed only for entries from before format.Version4, when any shard could announce a draw.
+func (o *openTimeRules) announceWinners(target *Drop) Definition {
+	if target.isHidden && target.Draw.Tally.EntryCount > 0 {
+		o.announce(target)
+	}
+	return target.Definition
+}
+
+func (o *openTimeRules) settleDueDeadlines(target *Drop) {
+	target.visitAuctions(o.Shard, o.Layout, func(_ int, id uint64) { o.listings.ExpireIfDue(id) })
+	if target.Draw != nil {
+		o.closeEntriesIfDue(target)
+	}
+}
+
+// createAuctions gives this shard's auctions of target their whole duration.
+func (o *openTimeRules) createAuctions(target *Drop) {
+	deadline := target.stopwatch.GetElapsed(o.OpenClock.Now) + opentime.FromMilliseconds(target.AuctionDurationMilliseconds)
+	target.visitAuctions(o.Shard, o.Layout, func(copyIndex int, id uint64) {
+		o.listings.OpenTimedDropAuction(o.buildAuction(target, copyIndex, id), deadline)
+	})
+}
+
+// resetDeadlines follows a postponement. A shard that has opened target meanwhile keeps its bids and entries.
+func (o *openTimeRules) resetDeadlines(target *Drop) {
+	elapsed := target.stopwatch.GetElapsed(o.OpenClock.Now)
+	target.visitAuctions(o.Shard, o.Layout, func(_ int, id uint64) {
+		o.listings.SetDropAuctionDeadline(id, elapsed+opentime.FromMilliseconds(target.AuctionDurationMilliseconds))
+	})
+	if target.Draw != nil {
+		target.Draw.deadline = elapsed + target.getEntryDuration()
+	}
+}
+
+// checkBuyDate rejects a buy as early only if the shard and the node that dated it agree. Otherwise the key stays unused.
+func (o *openTimeRules) checkBuyDate(target *Drop, request *command.Command, result command.Result) command.Result {
+	if o.isRejectedByClockLag(result, request.ReceivedAt) || result.Code == 0 && (request.IsDatedByOtherCell || target.isDatedBeforeOpening(request)) {
+		return command.NewResult(command.CodeUnavailable)
+	}
+	if result.Code == 0 && request.ReceivedAt != 0 {
+		// A drop that opened at its creation has no earlier buy, and its bucket must not reject one.
+		request.ReceivedAt = max(request.ReceivedAt, target.Terms.OpensAt)
+	}
+	return result
+}
+
+func (o *openTimeRules) listUnconfirmedRegions(target *Drop) (regions []topology.RegionID, isTracked bool) {
+	return o.confirmations.listUnconfirmedRegions(target), true
+}
