@@ -38,7 +38,7 @@ a run with 3 s of warm-up on a busy machine. It is paid once per byte of heap, w
 prefetch to gain most; its share barely moved, and system calls and `memmove` nearly halved in the pair that we compared, so much of the gain is probably fewer page faults.
 
 **Profile-guided builds** recompile every dependency, about 6 CPU-minutes, so only `make release` uses one. `cmd/sunreach/node.pgo` is
-`go tool pprof -proto` of 10 s of `/debug/pprof/profile` from every node during `transfer-peak` and `launch-day`, with file paths reduced to base names.
+`go tool pprof -proto` of 10 s of `/debug/pprof/profile` from every node during `transfer-peak` and `launch-day`, with file paths reduced to base names. The current one is from scale 0.02 on six cores, and has the seconds before the drop opens.
 The compiler matches it by function name, so it must be collected again when packages move; `TestReleaseProfileNamesExistingPackages` then fails.
 
 ## Second round

@@ -28,7 +28,7 @@ type Segment struct {
 	// StartChecksum is that of the channel's position before FirstSequence.
 	// Append and Decode leave it to the frame.
 	StartChecksum uint64
-	// CatalogRevision is the least that the destination needs before it applies the messages. It is zero before format.Version3.
+	// CatalogRevision is the least that the destination needs before it applies the messages.
 	CatalogRevision uint64
 }
 
