@@ -137,7 +137,7 @@ func (s *Service) getWatermarks() (local watermarks) {
 
 // isPeerBetter reports whether the peer's index is current in more regions than the
 // local one, or else meets the token in more, with at least minLead in one of them.
-// A region that the peer lacks too, as during a cut, therefore moves no query.
+// A region that the peer lacks too, as during a partition, therefore moves no query.
 func (s *Service) isPeerBetter(required *requirement, local, peer *watermarks, minLead time.Duration, now time.Time) bool {
 	unmet, old := s.listUnmetRegions(required, local, now)
 	peerUnmet, peerOld := s.listUnmetRegions(required, peer, now)

@@ -91,7 +91,7 @@ func TestShardIsStaleWhileItsFeedAdvancesWithOldData(t *testing.T) {
 }
 
 func TestLaggingIndexRelaysOnlyToBetterPeer(t *testing.T) {
-	const paused, cut, slow = 15 * time.Second, time.Minute, 600 * time.Millisecond
+	const paused, partitioned, slow = 15 * time.Second, time.Minute, 600 * time.Millisecond
 	unreachable := regionLags{unreachableLag}
 	for _, test := range []struct {
 		name string
@@ -107,9 +107,9 @@ func TestLaggingIndexRelaysOnlyToBetterPeer(t *testing.T) {
 		{"resumed_without_token", []regionLags{{paused, paused}, {}, {}}, false, true, false, 30 * time.Millisecond},
 		{"resumed_beside_paused_peer", []regionLags{{paused, paused}, unreachable, {}}, true, true, false, 30 * time.Millisecond},
 		{"resumed_beside_resumed_peer", []regionLags{{paused, paused}, {paused / 2, paused / 2}, {}}, true, true, false, 30 * time.Millisecond},
-		{"resumed_during_cut", []regionLags{{paused, cut}, {0, cut}, {0, cut}}, true, true, false, 30 * time.Millisecond},
+		{"resumed_during_partition", []regionLags{{paused, partitioned}, {0, partitioned}, {0, partitioned}}, true, true, false, 30 * time.Millisecond},
 		{"slow", []regionLags{{slow}, {}, {}}, true, true, false, 100 * time.Millisecond},
-		{"cut_beside_paused_peer", []regionLags{{0, cut}, unreachable, {0, cut / 2}}, true, false, false, 30 * time.Millisecond},
+		{"partition_beside_paused_peer", []regionLags{{0, partitioned}, unreachable, {0, partitioned / 2}}, true, false, false, 30 * time.Millisecond},
 		{"peer_lacks_another_region", []regionLags{{0, paused}, {paused, 0}, unreachable}, false, false, false, 30 * time.Millisecond},
 		{"all_behind", []regionLags{{paused}, {paused / 2}, {paused / 3}}, true, false, true, maxTokenWait + peerCheckInterval},
 	} {

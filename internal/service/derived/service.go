@@ -165,8 +165,8 @@ func (s *Service) getStaleRegions(now time.Time) topology.RegionSet {
 	return stale
 }
 
-// isShardStale reports whether shard is in staleRegions, or the index is behind its region's cut or cellTime on it.
-// A feed that has just advanced can have old data, as after a peer's snapshot or a cut.
+// isShardStale reports whether shard is in staleRegions, or the index is behind its region's timestamp or cellTime on it.
+// A feed that has just advanced can have old data, as after a peer's snapshot or a partition.
 func (s *Service) isShardStale(shard topology.ShardID, staleRegions topology.RegionSet, cellTime time.Time) bool {
 	status := s.mirror.GetStatus(shard.Region())
 	return staleRegions.Contains(shard.Region()) || isWatermarkStale(status, status.Watermarks[shard.Index()], cellTime)

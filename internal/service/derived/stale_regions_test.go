@@ -17,7 +17,6 @@ type confirmedTimeBackend struct{ catalogBackend }
 func (confirmedTimeBackend) IsCellTimeConfirmed() bool { return true }
 
 func TestQueriesWithoutATokenNameStaleRegions(t *testing.T) {
-	t.Parallel()
 	west := topology.RegionSet(0).With(1)
 	for name, test := range map[string]struct {
 		// The first node gets the queries.
@@ -51,7 +50,6 @@ func TestQueriesWithoutATokenNameStaleRegions(t *testing.T) {
 }
 
 func TestWatermarksComeFromTheNodeOrElseFromAPeer(t *testing.T) {
-	t.Parallel()
 	shards := []topology.ShardID{topology.NewShardID(1, 0)}
 	for name, lags := range map[string][]regionLags{
 		"index node": {{0, time.Minute}}, "other node": {{unreachableLag}, {0, time.Minute}}, "no index": {{unreachableLag}, {unreachableLag}},

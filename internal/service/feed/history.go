@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// retentionDuration lets a subscriber resume after a pause or a short cut. At full
+	// retentionDuration lets a subscriber resume after a pause or a short partition. At full
 	// load, replaying that much costs less than half as much as a snapshot.
 	retentionDuration = 30 * time.Second
 	// While a region is unreachable, and for holdDuration afterwards, a shard also keeps

@@ -126,11 +126,11 @@ func (l *changeLog) installSnapshot(position Position, snapshot []byte) {
 	}
 }
 
-// readUnapplied returns the unapplied records with timestamps up to cut, the
+// readUnapplied returns the unapplied records with timestamps up to regionTimestamp, the
 // timestamp of the last of them, and the position that applying them reaches.
-func (l *changeLog) readUnapplied(cut hlc.Timestamp) (data []byte, changedAt hlc.Timestamp, reached Position) {
+func (l *changeLog) readUnapplied(regionTimestamp hlc.Timestamp) (data []byte, changedAt hlc.Timestamp, reached Position) {
 	first := l.countRecordsThrough(l.applied.Index)
-	end := first + sort.Search(len(l.records)-first, func(i int) bool { return l.records[first+i].Timestamp > cut })
+	end := first + sort.Search(len(l.records)-first, func(i int) bool { return l.records[first+i].Timestamp > regionTimestamp })
 	if end > first {
 		changedAt = l.records[end-1].Timestamp
 	}

@@ -55,7 +55,7 @@ type Mirror struct {
 	regions    []regionFeed
 	shardCount int
 	retention  retention
-	// isHoldingHistory is set while a region may have to resume after a cut.
+	// isHoldingHistory is set while a region may have to resume after a partition.
 	isHoldingHistory atomic.Bool
 	// published is signaled when a local replica has published an entry.
 	published chan struct{}
@@ -190,10 +190,10 @@ func (m *Mirror) takeSnapshotLocked(shard topology.ShardID) Update {
 	defer feed.viewMutex.Unlock()
 	data := m.view.EncodeSnapshot(shard)
 	feed.mutex.Lock()
-	// A subscriber applies a snapshot once its cut reaches the timestamp. The
-	// shard's own watermark can stay beyond the cut for as long as a partition lasts.
+	// A subscriber applies a snapshot once its region's timestamp reaches this one. The
+	// shard's own watermark can stay beyond the region's for as long as a partition lasts.
 	position := feed.log.applied
-	position.Timestamp = min(position.Timestamp, max(m.GetStatus(shard.Region()).cut, m.GetChangeTimestamp(shard.Region())))
+	position.Timestamp = min(position.Timestamp, max(m.GetStatus(shard.Region()).regionTimestamp, m.GetChangeTimestamp(shard.Region())))
 	return Update{Kind: KindSnapshot, Shard: shard, Position: position, Data: data}
 }
 

@@ -223,7 +223,7 @@ func TestMirrorsConvergeDespiteGapsFailoversAndReordering(t *testing.T) {
 		for range 3000 {
 			s.runRandomStep()
 		}
-		// The second round of entries moves the cut past any snapshot in the first.
+		// The second round of entries moves the region's timestamp past any snapshot in the first.
 		for step := range 2 * len(s.logs) {
 			s.commitEntry(step%len(s.logs), 0)
 			s.applyReplica(s.nodes[0], step%len(s.logs), 0)

@@ -13,10 +13,10 @@ func TestRegionResumesAfterALongCutWithoutSnapshot(t *testing.T) {
 		const shardSizeBytes = 4 << 20
 		n := startNetworkWithRetention(t, buildWorld(1, 1), shardSizeBytes, 512<<10)
 		n.runAndCheck(10 * time.Second)
-		n.isCut.Store(true)
+		n.isPartitioned.Store(true)
 		n.commitEntries(2 * time.Minute)
 		n.traffic.sizeBytes.Store(0)
-		n.isCut.Store(false)
+		n.isPartitioned.Store(false)
 		n.runAndCheck(5 * time.Second)
 		// Each node needs 1.2 MB of changes for each of the two remote shards.
 		if sizeBytes, limit := n.traffic.sizeBytes.Load(), int64(len(n.nodes)*shardSizeBytes); sizeBytes > limit {

@@ -80,12 +80,12 @@ func (n *network) rewindShard(shard topology.ShardID, lostCount, addedCount int)
 func TestMirrorsReloadARewoundShard(t *testing.T) {
 	for name, test := range map[string]struct {
 		initialSizeBytes, addedCount int
-		isCut                        bool
+		isPartitioned                bool
 	}{
-		"the log stays shorter":          {addedCount: 1},
-		"the snapshot has several parts": {addedCount: 1, initialSizeBytes: 200 << 10},
-		"the log is longer at once":      {addedCount: 200},
-		"the log grows during a cut":     {addedCount: 95, isCut: true},
+		"the log stays shorter":            {addedCount: 1},
+		"the snapshot has several parts":   {addedCount: 1, initialSizeBytes: 200 << 10},
+		"the log is longer at once":        {addedCount: 200},
+		"the log grows during a partition": {addedCount: 95, isPartitioned: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			virtualtime.RunTest(t, func(t *testing.T) {
@@ -96,13 +96,13 @@ func TestMirrorsReloadARewoundShard(t *testing.T) {
 				for _, member := range cell.Nodes {
 					n.stopNode(member.ID)
 				}
-				n.isCut.Store(test.isCut)
+				n.isPartitioned.Store(test.isPartitioned)
 				n.rewindShard(0, 100, test.addedCount)
 				for _, member := range cell.Nodes {
 					n.startNode(member.ID)
 				}
 				n.commitEntries(2 * time.Second)
-				n.isCut.Store(false)
+				n.isPartitioned.Store(false)
 				n.runAndCheck(5 * time.Second)
 			})
 		})
@@ -131,7 +131,7 @@ func TestPublishingAnEarlierIndexLaterIsARewind(t *testing.T) {
 	}
 }
 
-// After a heal, a region advances all the time, but is as far behind a fresh token as the cut was long.
+// After a heal, a region advances all the time, but is as far behind a fresh token as the partition was long.
 func TestReaderDoesNotWaitForARegionThatIsFarBehind(t *testing.T) {
 	for lag, expected := range map[time.Duration]time.Duration{time.Second: stallThreshold, 30 * time.Second: 0} {
 		virtualtime.RunTest(t, func(t *testing.T) {

@@ -14,11 +14,11 @@ import (
 )
 
 // stallThreshold is how far a shard may fall behind the rest of its region
-// before the region's cut, and readers, stop waiting for it. An idle shard
+// before the region's timestamp, and readers, stop waiting for it. An idle shard
 // advances its watermark several times within it.
 const stallThreshold = 400 * time.Millisecond
 
-// maxAwaitedLag is more than a region makes up during a reader's wait, when it catches up after a cut.
+// maxAwaitedLag is more than a region makes up during a reader's wait, when it catches up after a partition.
 const maxAwaitedLag = 5 * time.Second
 
 // RegionStatus says how much of one region the View contains. It is immutable.
@@ -28,14 +28,15 @@ type RegionStatus struct {
 	Watermarks []hlc.Timestamp
 	// Watermark is the least of Watermarks.
 	Watermark hlc.Timestamp
-	// AdvancedAt is when the region's cut last advanced.
+	// AdvancedAt is when the region's timestamp last advanced.
 	AdvancedAt time.Time
-	cut        hlc.Timestamp
+	// regionTimestamp is the one timestamp up to which the shards that have not stalled are applied.
+	regionTimestamp hlc.Timestamp
 }
 
 // HasReached reports whether every shard that has not stalled is applied up to timestamp.
 func (s *RegionStatus) HasReached(timestamp hlc.Timestamp) bool {
-	return max(s.cut, s.Watermark) >= timestamp
+	return max(s.regionTimestamp, s.Watermark) >= timestamp
 }
 
 // ShouldWait reports whether the region has yet to reach timestamp, and may do so soon after the time now.
@@ -43,9 +44,9 @@ func (s *RegionStatus) ShouldWait(timestamp hlc.Timestamp, now time.Time) bool {
 	return !s.HasReached(timestamp) && s.HasReached(timestamp.Add(-maxAwaitedLag)) && now.Sub(s.AdvancedAt) < stallThreshold
 }
 
-// GetLag returns how far watermark is behind the region's cut.
+// GetLag returns how far watermark is behind the region's timestamp.
 func (s *RegionStatus) GetLag(watermark hlc.Timestamp) time.Duration {
-	return s.cut.Time().Sub(watermark.Time())
+	return s.regionTimestamp.Time().Sub(watermark.Time())
 }
 
 type regionFeed struct {
@@ -85,19 +86,19 @@ func (r *regionFeed) flush() {
 	trySend(r.applyRequests)
 }
 
-// computeCut returns the least watermark of those of shards that have not stalled.
-func computeCut(shards []*shardFeed) hlc.Timestamp {
-	var cut hlc.Timestamp
+// computeRegionTimestamp returns the least watermark of those of shards that have not stalled.
+func computeRegionTimestamp(shards []*shardFeed) hlc.Timestamp {
+	var regionTimestamp hlc.Timestamp
 	for _, feed := range shards {
-		cut = max(cut, hlc.Timestamp(feed.headTimestamp.Load()))
+		regionTimestamp = max(regionTimestamp, hlc.Timestamp(feed.headTimestamp.Load()))
 	}
-	oldestLive := cut.Add(-stallThreshold)
+	oldestLive := regionTimestamp.Add(-stallThreshold)
 	for _, feed := range shards {
 		if head := hlc.Timestamp(feed.headTimestamp.Load()); head >= oldestLive {
-			cut = min(cut, head)
+			regionTimestamp = min(regionTimestamp, head)
 		}
 	}
-	return cut
+	return regionTimestamp
 }
 
 // GetStatus returns the status of region. A reader takes it before reading the
@@ -114,7 +115,7 @@ func (m *Mirror) GetChangeTimestamp(region topology.RegionID) hlc.Timestamp {
 
 // ApplyRegion applies region's logs to the View. Calls for one region must not overlap.
 //
-// All shards advance to one cut instead of each to its own head. Otherwise a
+// All shards advance to one timestamp instead of each to its own head. Otherwise a
 // result would include changes newer than the slowest shard's watermark, and
 // its token would make the client's next read wait, or, while the region is
 // unreachable, leave that shard out.
@@ -122,11 +123,11 @@ func (m *Mirror) ApplyRegion(regionID topology.RegionID, now time.Time) error {
 	region := &m.regions[regionID]
 	previous := region.status.Load()
 	status := &RegionStatus{
-		Watermarks: make([]hlc.Timestamp, len(region.shards)),
-		AdvancedAt: previous.AdvancedAt,
-		cut:        max(previous.cut, computeCut(region.shards)),
+		Watermarks:      make([]hlc.Timestamp, len(region.shards)),
+		AdvancedAt:      previous.AdvancedAt,
+		regionTimestamp: max(previous.regionTimestamp, computeRegionTimestamp(region.shards)),
 	}
-	if status.cut > previous.cut {
+	if status.regionTimestamp > previous.regionTimestamp {
 		status.AdvancedAt = now
 	}
 	var errs error
@@ -139,14 +140,14 @@ func (m *Mirror) ApplyRegion(regionID topology.RegionID, now time.Time) error {
 	return errs
 }
 
-// applyShards applies a region's logs up to the cut of status, and sets its
+// applyShards applies a region's logs up to the regionTimestamp of status, and sets its
 // Watermarks. The View gets all shards' changes in one call, because a large
 // region has too few per shard to overlap their cache misses.
 func (m *Mirror) applyShards(regionID topology.RegionID, status *RegionStatus) map[topology.ShardID]error {
 	region, failures := &m.regions[regionID], map[topology.ShardID]error{}
 	for index, feed := range region.shards {
 		if shard := topology.NewShardID(regionID, index); feed.hasPendingSnapshot.Load() {
-			if err := m.applySnapshot(shard, status.cut); err != nil {
+			if err := m.applySnapshot(shard, status.regionTimestamp); err != nil {
 				failures[shard] = err
 			}
 		}
@@ -161,7 +162,7 @@ func (m *Mirror) applyShards(regionID topology.RegionID, status *RegionStatus) m
 		records := shardRecords{shard: topology.NewShardID(regionID, index)}
 		if log := &feed.log; !log.hasPendingSnapshot() {
 			var changedAt hlc.Timestamp
-			if records.data, changedAt, records.reached = log.readUnapplied(status.cut); len(records.data) == 0 {
+			if records.data, changedAt, records.reached = log.readUnapplied(status.regionTimestamp); len(records.data) == 0 {
 				log.applied = records.reached
 			}
 			region.recordChange(changedAt)
@@ -191,14 +192,14 @@ func (m *Mirror) applyShards(regionID topology.RegionID, status *RegionStatus) m
 	return failures
 }
 
-// applySnapshot applies shard's pending snapshot, unless it is beyond cut.
-func (m *Mirror) applySnapshot(shard topology.ShardID, cut hlc.Timestamp) error {
+// applySnapshot applies shard's pending snapshot, unless it is beyond regionTimestamp.
+func (m *Mirror) applySnapshot(shard topology.ShardID, regionTimestamp hlc.Timestamp) error {
 	feed := m.getShard(shard)
 	feed.viewMutex.Lock()
 	defer feed.viewMutex.Unlock()
 	feed.mutex.Lock()
 	snapshot, base, rewindCount := feed.log.snapshot, feed.log.base, feed.log.rewindCount
-	if feed.mutex.Unlock(); base.Timestamp > cut {
+	if feed.mutex.Unlock(); base.Timestamp > regionTimestamp {
 		return nil
 	}
 	m.regions[shard.Region()].recordChange(base.Timestamp)
@@ -226,7 +227,7 @@ func (m *Mirror) finishApply(feed *shardFeed, reached Position, err error) hlc.T
 	return log.applied.Timestamp
 }
 
-// WaitForTimestamp waits until region's cut reaches timestamp, until deadline,
+// WaitForTimestamp waits until region's timestamp reaches timestamp, until deadline,
 // or until ctx ends, and returns the region's status. It does not wait for a
 // stalled shard or region, nor beyond maxAwaitedLag, so the caller must check the watermarks.
 func (m *Mirror) WaitForTimestamp(ctx context.Context, regionID topology.RegionID, timestamp hlc.Timestamp, deadline time.Time) *RegionStatus {

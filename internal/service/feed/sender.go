@@ -47,10 +47,10 @@ type sender struct {
 	// reportedCursors is the subscriber's latest report that is still to be handled, or nil.
 	reportedCursors atomic.Pointer[[]Cursor]
 	// feeds has the shard of each cursor.
-	feeds   []*shardFeed
-	updates []Update
-	sentAt  time.Time
-	sentCut hlc.Timestamp
+	feeds               []*shardFeed
+	updates             []Update
+	sentAt              time.Time
+	sentRegionTimestamp hlc.Timestamp
 	// transfer is nil unless partTimer is running.
 	transfer              *snapshotTransfer
 	batchTimer, partTimer *time.Timer
@@ -97,10 +97,10 @@ func (s *sender) sendUpdates(ctx context.Context) (err error) {
 		select {
 		case <-flushed:
 			flushed = *s.region.flushed.Load()
-			// A subscriber applies nothing beyond its shards' cut. Until that has
+			// A subscriber applies nothing beyond its region's timestamp. Until that has
 			// advanced, a batch waits one interval for the node's other sources.
 			delay, interval := s.batchInterval-time.Since(s.sentAt), s.getFlushInterval()
-			if computeCut(s.feeds) >= s.sentCut.Add(interval/2) {
+			if computeRegionTimestamp(s.feeds) >= s.sentRegionTimestamp.Add(interval/2) {
 				if isBatchDue = delay <= 0; !isBatchDue {
 					s.batchTimer.Reset(delay)
 				}
@@ -129,7 +129,7 @@ func (s *sender) sendUpdates(ctx context.Context) (err error) {
 // sendBatch sends what the subscriber lacks. It sends nothing instead of an
 // empty batch, unless a heartbeat is due.
 func (s *sender) sendBatch() error {
-	s.sentCut = computeCut(s.feeds)
+	s.sentRegionTimestamp = computeRegionTimestamp(s.feeds)
 	isEmpty := true
 	for index := range s.cursors {
 		s.updates = s.mirror.AppendUpdates(s.updates[:0], &s.cursors[index], s.transfer == nil)

@@ -146,8 +146,8 @@ type network struct {
 	// publishedWorld is the world that the nodes see.
 	publishedWorld    atomic.Pointer[topology.World]
 	retainedSizeBytes int
-	// isCut separates the regions.
-	isCut            atomic.Bool
+	// isPartitioned separates the regions.
+	isPartitioned    atomic.Bool
 	hasSpareCapacity atomic.Bool
 	// impairedNode is zero or a topology.NodeID.
 	impairedNode atomic.Uint32
@@ -183,14 +183,14 @@ func dialPipe(ctx context.Context, streams chan<- net.Conn, counters ...*traffic
 	}
 }
 
-// cuttableStream fails while isCut is set.
+// cuttableStream fails while isPartitioned is set.
 type cuttableStream struct {
 	net.Conn
-	isCut *atomic.Bool
+	isPartitioned *atomic.Bool
 }
 
 func (c cuttableStream) Read(buffer []byte) (int, error) {
-	if c.isCut.Load() {
+	if c.isPartitioned.Load() {
 		return 0, net.ErrClosed
 	}
 	return c.Conn.Read(buffer)
@@ -203,15 +203,15 @@ func (n *network) dial(ctx context.Context, from, to topology.NodeID) (net.Conn,
 	if fromCell == nil || toCell == nil || fromCell.Region == toCell.Region {
 		return dialPipe(ctx, n.streams[to], &n.traffic)
 	}
-	if n.isCut.Load() {
+	if n.isPartitioned.Load() {
 		return nil, net.ErrClosed
 	}
 	stream, err := dialPipe(ctx, n.streams[to], &n.traffic)
-	return cuttableStream{stream, &n.isCut}, err
+	return cuttableStream{stream, &n.isPartitioned}, err
 }
 
 func (n *network) getUnreachableRegions(node topology.NodeID) (unreachable topology.RegionSet) {
-	if _, cell := n.publishedWorld.Load().FindNode(node); n.isCut.Load() {
+	if _, cell := n.publishedWorld.Load().FindNode(node); n.isPartitioned.Load() {
 		return unreachable.With(1 - cell.Region)
 	}
 	return 0

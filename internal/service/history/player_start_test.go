@@ -76,7 +76,6 @@ func (m *startModel) checkEntries(entries []*sunreachv1.LedgerEntry) {
 }
 
 func TestStartsHoldUnderRandomCutsClocksAndResumptions(t *testing.T) {
-	t.Parallel()
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			virtualtime.RunTest(t, func(t *testing.T) {
@@ -122,7 +121,6 @@ func TestStartsHoldUnderRandomCutsClocksAndResumptions(t *testing.T) {
 }
 
 func TestAfterVersionExpiresOnlyIfALaterEntryMayBePruned(t *testing.T) {
-	t.Parallel()
 	for name, test := range map[string]struct {
 		afterVersion  uint64
 		retainedCount int
@@ -154,7 +152,6 @@ func TestAfterVersionExpiresOnlyIfALaterEntryMayBePruned(t *testing.T) {
 }
 
 func TestAfterVersionDoesNotReadTheEntriesOfOtherPlayers(t *testing.T) {
-	t.Parallel()
 	virtualtime.RunTest(t, func(t *testing.T) {
 		w := newFinalizedWorld(t)
 		w.mintAsset("oceania:1", "gold", 1)

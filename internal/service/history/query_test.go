@@ -54,6 +54,7 @@ func listAllEntries(w *testWorld, request *sunreachv1.ListLedgerEntriesRequest) 
 }
 
 func TestLedgerEntryDescribesATransfer(t *testing.T) {
+	t.Parallel()
 	w := newTestWorld(t)
 	w.mintAsset("europe:1", "gold", 100)
 	w.mintAsset("oceania:2", "gold", 1)
@@ -72,6 +73,7 @@ func TestLedgerEntryDescribesATransfer(t *testing.T) {
 }
 
 func TestListLedgerEntriesFiltersAndPaginates(t *testing.T) {
+	t.Parallel()
 	w := newTestWorld(t)
 	timestamps := map[int64]int64{}
 	for quantity := int64(1); quantity <= 9; quantity++ {
@@ -105,6 +107,7 @@ func TestListLedgerEntriesFiltersAndPaginates(t *testing.T) {
 }
 
 func TestListLedgerEntriesRejectsBadInput(t *testing.T) {
+	t.Parallel()
 	w := newTestWorld(t)
 	w.mintAsset("oceania:2", "gold", 1)
 	w.mintAsset("oceania:1", "gold", 1)
@@ -148,6 +151,7 @@ func describeItem(w *testWorld, serial uint64) string {
 }
 
 func TestItemHistoryFollowsAnItemAcrossRegions(t *testing.T) {
+	t.Parallel()
 	w := newTestWorld(t)
 	serial := w.mintAsset("europe:1", "sunblade", 1).Reference
 	item := &sunreachv1.Amount{Asset: "sunblade", Serial: serial}
@@ -198,6 +202,7 @@ func TestItemHistoryFollowsAnItemAcrossRegions(t *testing.T) {
 }
 
 func TestCompensationNamesTheEntryThatItCorrects(t *testing.T) {
+	t.Parallel()
 	w := newTestWorld(t)
 	w.mintAsset("oceania:1", "gold", 100)
 	entries, _, _ := listAllEntries(w, &sunreachv1.ListLedgerEntriesRequest{Player: "oceania:1"})
@@ -211,6 +216,7 @@ func TestCompensationNamesTheEntryThatItCorrects(t *testing.T) {
 }
 
 func TestTransferStoresAtMost100BytesOfHistory(t *testing.T) {
+	t.Parallel()
 	const playerCount, transferCount = 500, 5000
 	w := newTestWorld(t)
 	formatPlayer := func(region string, index int) string {

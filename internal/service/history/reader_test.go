@@ -8,6 +8,7 @@ import (
 )
 
 func TestCursorAtAGapExpiresOnlyIfItMissesAnEntry(t *testing.T) {
+	t.Parallel()
 	for _, testCase := range []struct {
 		position, firstRetained uint64
 		isExpired               bool

@@ -34,7 +34,6 @@ func (w *testWorld) setClockLag(region topology.RegionID, lag time.Duration) {
 
 // Mint 1 precedes the cut, 2 the opening and 3 the heal. Mint 4 follows the shard's first answer.
 func TestStreamThatOpensDuringACutSkipsNothingAndMarksEarlierEntries(t *testing.T) {
-	t.Parallel()
 	for name, test := range map[string]struct {
 		localLag, remoteLag, remoteLagAtHeal time.Duration
 		isStalled, isTimeUnconfirmed         bool
@@ -93,7 +92,6 @@ func parseAsVersion3(text string) shardPositions {
 }
 
 func TestMarksSurviveAResumptionAfterEveryBatch(t *testing.T) {
-	t.Parallel()
 	virtualtime.RunTest(t, func(t *testing.T) {
 		const markedCount = 2*maxBatchEntryCount + 10
 		w, request := newFinalizedWorld(t), &sunreachv1.StreamEventsRequest{Players: []string{"oceania:1"}}
@@ -119,7 +117,6 @@ func TestMarksSurviveAResumptionAfterEveryBatch(t *testing.T) {
 }
 
 func TestSilentShardWithoutAWatermarkNeedsAfterVersions(t *testing.T) {
-	t.Parallel()
 	virtualtime.RunTest(t, func(t *testing.T) {
 		w, players := newFinalizedWorld(t), []string{"europe:1", "oceania:1"}
 		w.setUnreachable(oceaniaOnly)

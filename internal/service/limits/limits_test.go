@@ -73,7 +73,6 @@ func TestLimitsByRole(t *testing.T) {
 }
 
 func TestPlayerRateOutlivesTheAccount(t *testing.T) {
-	t.Parallel()
 	virtualtime.RunTest(t, func(t *testing.T) {
 		accounts := NewAccounts(Config{PlayerRequestsPerSecond: 10})
 		countAdmitted := func() (count int) {
@@ -117,7 +116,6 @@ func TestUsageOutlivesTheRPCUntilItsRelease(t *testing.T) {
 }
 
 func TestDecodingWaitsOnlyBehindItsOwnPool(t *testing.T) {
-	t.Parallel()
 	virtualtime.RunTest(t, func(t *testing.T) {
 		accounts, cost := NewAccounts(Config{}), Cost{Resource: DecodingBytes, Amount: FullMessageBytes}
 		reserve := func(role auth.Role, subject string) (*Reservation, error) {
