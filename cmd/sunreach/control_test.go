@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/operator/provision"
 )
@@ -51,19 +50,6 @@ func requireText(t *testing.T, text, expected string, isExpected bool) {
 	}
 }
 
-func TestSwitchesRepeatsADirectReadThatLacksAShard(t *testing.T) {
-	for incompleteCount, expected := range map[int]string{0: "1 false", 2: "3 false", 3: "3 true"} {
-		switches, readCount := &sunreachv1.Switches{Regions: []*sunreachv1.RegionSwitches{{Unreachable: true}}}, 0
-		completeRegionSwitches(switches, 0, func() (*sunreachv1.Switches, error) {
-			readCount++
-			return &sunreachv1.Switches{Regions: []*sunreachv1.RegionSwitches{{Unreachable: readCount <= incompleteCount}}}, nil
-		})
-		if actual := fmt.Sprint(readCount, switches.GetRegions()[0].GetUnreachable()); actual != expected {
-			t.Errorf("incomplete_count=%d: read_count and unreachable = %q, expected %q", incompleteCount, actual, expected)
-		}
-	}
-}
-
 func TestAnyRegionStopsAnExploit(t *testing.T) {
 	t.Parallel()
 	sunreach := newShell(t)
@@ -77,7 +63,8 @@ func TestAnyRegionStopsAnExploit(t *testing.T) {
 	sunreach.waitForOutput("status", "region europe cannot reach region oceania")
 	sunreach.waitForOutput("status", "region oceania cannot reach region europe")
 
-	requireText(t, sunreach.runCommand("switch trading off --key stop "+viaOceania), `"unconfirmed_regions": ["europe"]`, true)
+	keyFlag := " --key " + sunreach.runCommand("switch trading off --print-key")
+	requireText(t, sunreach.runCommand("switch trading off "+viaOceania+keyFlag), `"unconfirmed_regions": ["europe"]`, true)
 	requireText(t, sunreach.getTradingStates(viaOceania), "europe=unreachable oceania=off", true)
 	requireText(t, sunreach.getTradingStates(viaEurope), "europe=on oceania=unreachable", true)
 	requireText(t, sunreach.runCommand("trail "+viaOceania), `"missing_regions": ["europe"]`, true)
@@ -89,7 +76,7 @@ func TestAnyRegionStopsAnExploit(t *testing.T) {
 	sunreach.waitForOutput("status", "health: ok")
 	waitForText(t, "europe=off oceania=off", func() string { return sunreach.getTradingStates("") })
 	sunreach.runCommand("switch trading on")
-	sunreach.runCommand("switch trading off --key stop")
+	requireText(t, sunreach.runCommand("switch trading off"+keyFlag), "superseded_by", true)
 	waitForText(t, "europe=on oceania=on", func() string { return sunreach.getTradingStates("") })
 
 	var operations []string
@@ -106,7 +93,7 @@ func TestAnyRegionStopsAnExploit(t *testing.T) {
 		}
 		pageToken = page.NextPageToken
 	}
-	const expected = "set_switch@europe:0 set_switch@oceania:0 set_switch@europe:0 set_switch@oceania:0 freeze_player@oceania:8 mint@oceania:7 " +
+	const expected = "set_switch@oceania:0 set_switch@europe:0 set_switch@europe:0 set_switch@oceania:0 set_switch@europe:0 set_switch@oceania:0 freeze_player@oceania:8 mint@oceania:7 " +
 		"create_drop@europe:0 mint@oceania:2 mint@europe:1" // dev grants the last two.
 	if actual := strings.Join(operations, " "); actual != expected {
 		t.Errorf("the trail is %q, expected %q", actual, expected)

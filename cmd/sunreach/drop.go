@@ -151,7 +151,7 @@ func (c *dropShowCommand) Run(ctx context.Context) error {
 
 // dropControlCommand sends the DropAction that has the command's name.
 type dropControlCommand struct {
-	writeFlags
+	controlFlags
 	dropArgument
 }
 
@@ -163,7 +163,7 @@ func (c *dropControlCommand) Run(ctx context.Context, parsed *kong.Context) erro
 }
 
 type dropRescheduleCommand struct {
-	writeFlags
+	controlFlags
 	dropArgument
 	OpensAt time.Time `arg:"" help:"Opening time, such as 2030-01-02T18:00:00Z."`
 }
@@ -173,7 +173,7 @@ func (c *dropRescheduleCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.runWrite(ctx, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ControlDrop{
+	return c.runControl(ctx, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ControlDrop{
 		ControlDrop: &sunreachv1.ControlDrop{
 			DropId: c.Drop, Action: sunreachv1.DropAction_DROP_ACTION_RESCHEDULE, OpensAt: opensAt,
 		},

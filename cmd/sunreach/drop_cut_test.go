@@ -12,49 +12,6 @@ import (
 	"github.com/sulvane/sunreach/internal/clients/profile"
 )
 
-func TestControlGoesToEveryRegionThatMayLackIt(t *testing.T) {
-	regions := []string{"a", "b", "c"}
-	newFailure := func(outcome sunreachv1.Outcome, code string) *sunreachv1.WriteResponse {
-		return &sunreachv1.WriteResponse{Outcome: outcome, Error: &sunreachv1.Error{Code: code}}
-	}
-	newSuccess := func(unconfirmed ...string) *sunreachv1.WriteResponse {
-		return &sunreachv1.WriteResponse{UnconfirmedRegions: unconfirmed}
-	}
-	const cancel, resume = sunreachv1.DropAction_DROP_ACTION_CANCEL, sunreachv1.DropAction_DROP_ACTION_RESUME
-	closed := func() *sunreachv1.WriteResponse {
-		return newFailure(sunreachv1.Outcome_OUTCOME_REJECTED, "drop_closed")
-	}
-	for name, test := range map[string]struct {
-		action sunreachv1.DropAction
-		// responses has those of regions a and b. Region c does not answer this machine.
-		responses [2]*sunreachv1.WriteResponse
-		expected  string
-	}{
-		"no cut":              {cancel, [2]*sunreachv1.WriteResponse{newSuccess()}, "[a]  []"},
-		"cut":                 {cancel, [2]*sunreachv1.WriteResponse{newSuccess("b", "c"), newSuccess("a", "c")}, "[a b]  [c]"},
-		"first has cancelled": {cancel, [2]*sunreachv1.WriteResponse{closed(), newSuccess("a", "c")}, "[a b]  [c]"},
-		"both have cancelled": {cancel, [2]*sunreachv1.WriteResponse{closed(), closed()}, "[a b] drop_closed [c]"},
-		"first lacks it":      {cancel, [2]*sunreachv1.WriteResponse{newFailure(sunreachv1.Outcome_OUTCOME_REFUSED, "region_unreachable"), newSuccess("a")}, "[a b]  [a]"},
-		"unknown outcome":     {cancel, [2]*sunreachv1.WriteResponse{newFailure(sunreachv1.Outcome_OUTCOME_UNKNOWN, "unknown")}, "[a] unknown []"},
-		"resumption":          {resume, [2]*sunreachv1.WriteResponse{closed()}, "[a] drop_closed []"},
-	} {
-		var asked []string
-		request := &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ControlDrop{ControlDrop: &sunreachv1.ControlDrop{Action: test.action}}}
-		deciders := []admin.Decider{{Region: "a", Player: "a"}, {Region: "b", Player: "b"}}
-		result, err := executeInRegions(request, regions, deciders, func() (*sunreachv1.WriteResponse, error) {
-			response := test.responses[len(asked)]
-			if asked = append(asked, request.GetPlayer()); response.GetError() != nil {
-				return response, fmt.Errorf("code=%s", response.GetError().GetCode())
-			}
-			return response, nil
-		})
-		actual := fmt.Sprintf("%v %s %v", asked, result.GetError().GetCode(), result.GetUnconfirmedRegions())
-		if actual != test.expected || (err != nil) != (result.GetError() != nil) {
-			t.Errorf("%s: asked regions, code and unconfirmed regions = %q with error=%v, expected %q", name, actual, err, test.expected)
-		}
-	}
-}
-
 func TestReversalNeedsFinalSales(t *testing.T) {
 	sold, listed := &sunreachv1.Drop{SoldCount: 1}, &sunreachv1.DropWinnerPage{Winners: []*sunreachv1.DropWinner{{}}}
 	requireNoError(t, checkSalesFinal(sold, listed))

@@ -16,6 +16,7 @@ import (
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/routing"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/operator/control"
 )
 
 const (
@@ -105,9 +106,14 @@ func (c *dropReverseCommand) Run(ctx context.Context) error {
 		if _, err := session.ListDropWinners(ctx, c.Drop); err != nil {
 			return err
 		}
-		control := &sunreachv1.ControlDrop{DropId: c.Drop, Action: sunreachv1.DropAction_DROP_ACTION_CANCEL}
-		flags := writeFlags{connectionFlags: c.connectionFlags}
-		response, err := flags.executeControl(ctx, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ControlDrop{ControlDrop: control}})
+		connection, err := c.connectRegions(ctx)
+		if err != nil {
+			return err
+		}
+		defer connection.Admin.Close()
+		response, _, err := executeControl(ctx, control.NewExecutor(connection), &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ControlDrop{
+			ControlDrop: &sunreachv1.ControlDrop{DropId: c.Drop, Action: sunreachv1.DropAction_DROP_ACTION_CANCEL},
+		}}, "")
 		if err != nil && response.GetError().GetCode() != command.CodeDropClosed.String() {
 			return fmt.Errorf("cancel the drop: %w", err)
 		}

@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/alecthomas/kong"
 	"google.golang.org/protobuf/proto"
@@ -16,10 +16,8 @@ import (
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/routing"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/operator/control"
 )
-
-// operatorSilenceTimeout allows for an operator on another continent.
-const operatorSilenceTimeout = 2 * time.Second
 
 // connectClient connects to a region or, if region is empty, to the first node that answers.
 func (f *connectionFlags) connectClient(ctx context.Context, region string) (*client.Client, error) {
@@ -28,7 +26,7 @@ func (f *connectionFlags) connectClient(ctx context.Context, region string) (*cl
 		return nil, err
 	}
 	options := loaded.GetClientOptions()
-	options.Region, options.SilenceTimeout = region, operatorSilenceTimeout
+	options.Region, options.SilenceTimeout = region, control.SilenceTimeout
 	options.MaxRetryQueueLength = maxImportWindowSize
 	return client.Connect(ctx, options)
 }
@@ -102,15 +100,18 @@ func (f *writeFlags) AfterApply(parsed *kong.Context) error {
 }
 
 func (f *writeFlags) runWrite(ctx context.Context, request *sunreachv1.WriteRequest) error {
-	return printWriteResult(f.executeWrite(ctx, request))
+	response, err := f.executeWrite(ctx, request)
+	return printWriteResult(response, control.FormatWarning(response), err)
 }
 
 // printWriteResult prints response unless it is nil, and returns writeErr.
-func printWriteResult(response *sunreachv1.WriteResponse, writeErr error) error {
+func printWriteResult(response *sunreachv1.WriteResponse, warning string, writeErr error) error {
 	if response == nil {
 		return writeErr
 	}
-	defer warnOfUnconfirmedRegions(response)
+	if warning != "" {
+		defer fmt.Fprintln(os.Stderr, "Warning:", warning)
+	}
 	return errors.Join(printMessage(response), writeErr)
 }
 
@@ -129,8 +130,13 @@ func (f *writeFlags) executeWrite(ctx context.Context, request *sunreachv1.Write
 	defer economy.Close()
 	request.IdempotencyKey = cmp.Or(f.Key, client.NewKey())
 	response, err := economy.Write(ctx, request)
-	if outcome := response.Outcome; outcome == sunreachv1.Outcome_OUTCOME_UNKNOWN || outcome == sunreachv1.Outcome_OUTCOME_PENDING {
-		return nil, fmt.Errorf("%w; %w, so repeat it only with --key=%s", err, errUncertainWrite, request.IdempotencyKey)
+	return explainWriteResult(response, request.GetIdempotencyKey(), err)
+}
+
+// explainWriteResult adds the operator's next step to err. It returns no response if the write with key has no final result.
+func explainWriteResult(response *sunreachv1.WriteResponse, key string, err error) (*sunreachv1.WriteResponse, error) {
+	if control.IsUncertain(response) {
+		return nil, fmt.Errorf("%w; %w, so repeat it only with --key=%s", err, errUncertainWrite, key)
 	}
 	return response, explainUnreachableRegion(err)
 }

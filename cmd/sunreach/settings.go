@@ -8,7 +8,7 @@ import (
 )
 
 type switchCommand struct {
-	writeFlags
+	controlFlags
 	Feature string `arg:"" enum:"trading,transfers,mint-reason" help:"One of: ${enum}."`
 	State   string `arg:"" enum:"on,off" help:"One of: ${enum}."`
 	Reason  string `help:"For mint-reason: the reason to switch, such as quest_reward."`

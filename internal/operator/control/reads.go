@@ -1,0 +1,125 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+const (
+	// readTimeout exceeds the time for which a node waits for a shard without a leader.
+	readTimeout = 4 * time.Second
+	// maxReadCount lets an election end.
+	maxReadCount = 3
+)
+
+// firstError keeps one of the errors of concurrent reads.
+type firstError struct {
+	once sync.Once
+	err  error
+}
+
+func (f *firstError) record(err error) {
+	if err != nil {
+		f.once.Do(func() { f.err = err })
+	}
+}
+
+// ReadSwitches reads each region's switches through its own nodes, or else through another region's.
+func (c *Connection) ReadSwitches(ctx context.Context) (*sunreachv1.Switches, error) {
+	var failure firstError
+	views := probeRegions(ctx, c, maxReadCount*readTimeout, func(ctx context.Context, service sunreachv1.EconomyServiceClient, region topology.RegionID) (*sunreachv1.Switches, bool) {
+		return readRegionSwitches(region, c.UsesOnlyProfileNodes, func() (*sunreachv1.Switches, error) {
+			ctx, cancel := context.WithTimeout(ctx, readTimeout)
+			defer cancel()
+			view, err := service.GetSwitches(ctx, &sunreachv1.GetSwitchesRequest{})
+			failure.record(err)
+			return view, err
+		})
+	})
+	if switches := mergeSwitches(views); switches != nil {
+		return switches, nil
+	}
+	return nil, failure.err
+}
+
+// readRegionSwitches repeats a read through the region's own node while it lacks one of the region's shards.
+func readRegionSwitches(region topology.RegionID, isAnyNode bool, read func() (*sunreachv1.Switches, error)) (view *sunreachv1.Switches, isComplete bool) {
+	for readCount := 0; readCount < maxReadCount && !isComplete; readCount++ {
+		latest, err := read()
+		if err != nil {
+			break
+		}
+		view, isComplete = latest, isAnyNode || !latest.GetRegions()[region].GetUnreachable()
+	}
+	return view, isComplete
+}
+
+// mergeSwitches takes each region from the first of views that has it. It returns nil if all views are nil.
+func mergeSwitches(views []*sunreachv1.Switches) (merged *sunreachv1.Switches) {
+	for _, view := range views {
+		if merged == nil {
+			merged = view
+		}
+		for index, region := range view.GetRegions() {
+			if merged.GetRegions()[index].GetUnreachable() {
+				merged.Regions[index] = region
+			}
+		}
+	}
+	return merged
+}
+
+// FindDrop returns a drop from any region that has it, also while its creator is unreachable.
+func (c *Connection) FindDrop(ctx context.Context, id uint64) (*sunreachv1.Drop, error) {
+	drops, err := c.readDrop(ctx, id)
+	if len(drops) == 0 {
+		return nil, err
+	}
+	return drops[0], nil
+}
+
+// readDrop returns the drop as each region has it. The error says why there is none.
+func (c *Connection) readDrop(ctx context.Context, id uint64) ([]*sunreachv1.Drop, error) {
+	var failure firstError
+	drops := probeRegions(ctx, c, readTimeout, func(ctx context.Context, service sunreachv1.EconomyServiceClient, _ topology.RegionID) (*sunreachv1.Drop, bool) {
+		// Unlike get_drop, the list needs no link to the drop's creator.
+		page, err := service.ListDrops(ctx, &sunreachv1.ListDropsRequest{PageSize: 1, PageToken: strconv.FormatUint(id, 10)})
+		if drops := page.GetDrops(); err == nil && len(drops) > 0 && drops[0].GetDropId() == id {
+			return drops[0], true
+		}
+		drop, err := service.GetDrop(ctx, &sunreachv1.GetDropRequest{DropId: id})
+		failure.record(err)
+		return drop, err == nil
+	})
+	return slices.DeleteFunc(drops, func(drop *sunreachv1.Drop) bool { return drop == nil }), failure.err
+}
+
+func (c *Connection) readVersion(ctx context.Context, request *sunreachv1.WriteRequest) (version int64) {
+	if control := request.GetControlDrop(); control != nil {
+		drops, _ := c.readDrop(ctx, control.GetDropId()) // The control's response explains a missing drop.
+		for _, drop := range drops {
+			version = max(version, drop.GetControlVersion())
+		}
+		return version
+	}
+	change := request.GetSetSwitch()
+	for _, view := range probeRegions(ctx, c, readTimeout, func(ctx context.Context, service sunreachv1.EconomyServiceClient, region topology.RegionID) (*sunreachv1.Switches, bool) {
+		view, err := service.GetSwitches(ctx, &sunreachv1.GetSwitchesRequest{})
+		return view, err == nil && !view.GetRegions()[region].GetUnreachable()
+	}) {
+		for _, region := range view.GetRegions() {
+			for _, state := range region.GetSwitches() {
+				if state.GetFeature() == change.GetFeature() && state.GetReason() == change.GetReason() {
+					version = max(version, state.GetChangedAt())
+				}
+			}
+		}
+	}
+	return version
+}

@@ -1,0 +1,78 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/admin"
+	"github.com/sulvane/sunreach/internal/clients/profile"
+)
+
+// recordedKeyService has every key.
+type recordedKeyService struct {
+	sunreachv1.UnimplementedEconomyServiceServer
+}
+
+func (recordedKeyService) GetRequestStatus(context.Context, *sunreachv1.GetRequestStatusRequest) (*sunreachv1.WriteResponse, error) {
+	return &sunreachv1.WriteResponse{}, nil
+}
+
+func serveEconomy(t *testing.T, service sunreachv1.EconomyServiceServer) topology.Node {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := grpc.NewServer()
+	t.Cleanup(server.Stop)
+	sunreachv1.RegisterEconomyServiceServer(server, service)
+	go func() { _ = server.Serve(listener) }()
+	return topology.Node{GRPCAddress: listener.Addr().String()}
+}
+
+func TestRegionDecidesWhileACellOfFiveIsStopped(t *testing.T) {
+	t.Parallel()
+	for _, isDestinationOfMove := range []bool{false, true} {
+		world := &topology.World{Regions: topology.Layout{{Name: "europe", ShardCount: 1}}, Cells: []topology.Cell{
+			{Nodes: slices.Repeat([]topology.Node{serveEconomy(t, sunreachv1.UnimplementedEconomyServiceServer{})}, 5)},
+			{Nodes: []topology.Node{serveEconomy(t, recordedKeyService{})}, Shards: []topology.ShardID{0}},
+		}}
+		if isDestinationOfMove {
+			world.Cells[0].Nodes, world.Cells[1].Nodes = world.Cells[1].Nodes, world.Cells[0].Nodes
+		}
+		connection := &Connection{Admin: admin.NewClient(&profile.Profile{}), World: world}
+		defer connection.Admin.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		if err := admin.PollUntil(ctx, func() error {
+			if !slices.ContainsFunc(connection.listDeciders(ctx, "key"), hasKey) {
+				return errors.New("the region is no decider")
+			}
+			return nil
+		}); err != nil {
+			t.Errorf("is_destination_of_move=%t: %v", isDestinationOfMove, err)
+		}
+	}
+}
+
+func TestReadOfSwitchesIsRepeatedWhileItLacksAShard(t *testing.T) {
+	t.Parallel()
+	for incompleteCount, expected := range map[int]string{0: "1 false", 2: "3 false", 3: "3 true"} {
+		readCount := 0
+		view, _ := readRegionSwitches(0, false, func() (*sunreachv1.Switches, error) {
+			readCount++
+			return &sunreachv1.Switches{Regions: []*sunreachv1.RegionSwitches{{Unreachable: readCount <= incompleteCount}}}, nil
+		})
+		if actual := fmt.Sprint(readCount, view.GetRegions()[0].GetUnreachable()); actual != expected {
+			t.Errorf("incomplete_count=%d: read_count and unreachable = %q, expected %q", incompleteCount, actual, expected)
+		}
+	}
+}
