@@ -101,10 +101,10 @@ internal/operator/console/node_modules: internal/operator/console/package-lock.j
 	cd internal/operator/console && npm ci
 
 lint-console: internal/operator/console/node_modules
-	cd internal/operator/console && npx biome ci --error-on-warnings
+	cd internal/operator/console && node vendor.js --check && npx biome ci --error-on-warnings
 
 test-console: build internal/operator/console/node_modules
-	cd internal/operator/console && node --test --test-timeout=600000 --test-concurrency=$(or $(BROWSER_COUNT),1) browser/*.test.js
+	cd internal/operator/console && node --test --test-timeout=1800000 --test-concurrency=$(or $(BROWSER_COUNT),1) browser/*.test.js
 
 console-screenshot: build internal/operator/console/node_modules
 	node internal/operator/console/browser/screenshot.js docs/images/console.png

@@ -152,7 +152,7 @@ func (c *Cluster) initializeWorld() (err error) {
 			regions = append(regions, Region{Name: name})
 		}
 	}
-	c.ports.nextBlock = c.config.FirstPort
+	c.ports.firstPort = c.config.FirstPort
 	var specifications []topology.RegionSpecification
 	for _, region := range regions {
 		machines, err := c.AllocateMachines(cmp.Or(region.CellCount, 1) * cmp.Or(region.ReplicaCount, topology.DefaultReplicaCount))

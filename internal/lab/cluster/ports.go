@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -22,7 +23,9 @@ const (
 )
 
 type portAllocator struct {
-	locks     map[int]net.Listener
+	locks map[int]net.Listener
+	// firstPort, if not zero, is the lowest port to allocate.
+	firstPort int
 	nextBlock int
 	// The ports from nextPort to endPort are locked and not yet allocated.
 	nextPort, endPort int
@@ -64,7 +67,7 @@ func (a *portAllocator) reserveNodes(nodes []topology.Node) error {
 
 func (a *portAllocator) allocateMachines(count int) ([]topology.Machine, error) {
 	if a.nextBlock == 0 {
-		a.nextBlock = minRandomPort + rand.IntN(maxPort-minRandomPort)
+		a.nextBlock = cmp.Or(a.firstPort, minRandomPort+rand.IntN(maxPort-minRandomPort))
 	}
 	var machines []topology.Machine
 	for failedBlockCount := 0; len(machines) < count; {
@@ -75,11 +78,11 @@ func (a *portAllocator) allocateMachines(count int) ([]topology.Machine, error) 
 			continue
 		}
 		block := a.nextBlock / portsPerBlock * portsPerBlock
-		if a.nextBlock = block + portsPerBlock; a.nextBlock >= maxPort {
+		if a.nextBlock = block + portsPerBlock; a.nextBlock >= maxPort && a.firstPort == 0 {
 			a.nextBlock = minRandomPort
 		}
 		if err := a.lockBlock(block); err == nil {
-			a.nextPort, a.endPort = block, block+portsPerBlock-1
+			a.nextPort, a.endPort = max(block, a.firstPort), block+portsPerBlock-1
 		} else if failedBlockCount++; failedBlockCount > maxPort/portsPerBlock {
 			return nil, fmt.Errorf("no free loopback ports for %d nodes: %w", count, err)
 		}

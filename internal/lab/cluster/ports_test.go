@@ -29,3 +29,19 @@ func TestClosedListenerFreesItsPortDespiteACopiedDescriptor(t *testing.T) {
 	}
 	closeListener(listener)
 }
+
+func TestPortsStartAtTheFirstPort(t *testing.T) {
+	t.Parallel()
+	for _, firstPort := range []int{14_010, maxPort - 10, maxPort + 1} {
+		allocator := portAllocator{firstPort: firstPort}
+		machines, err := allocator.allocateMachines(portsPerBlock / portsPerMember)
+		if allocator.close(); err != nil {
+			t.Fatal(err)
+		}
+		for _, machine := range machines {
+			if machine.Port < firstPort {
+				t.Errorf("first_port=%d: a machine has port %d", firstPort, machine.Port)
+			}
+		}
+	}
+}

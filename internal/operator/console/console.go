@@ -54,10 +54,10 @@ type console struct {
 // Serve serves the console on listener until ctx ends.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	anonymous := *config.Profile
-	anonymous.Token = ""
+	anonymous.Token, config.Profile = "", &anonymous
 	c := &console{Config: config, admin: admin.NewClient(&anonymous)}
 	defer c.admin.Close()
-	server := &http.Server{Handler: c.newHandler(), ReadTimeout: requestTimeout, WriteTimeout: 2 * requestTimeout}
+	server := &http.Server{Handler: c.newHandler(), ReadTimeout: requestTimeout, WriteTimeout: requestTimeout + executionTimeout}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
@@ -71,11 +71,11 @@ func (c *console) newHandler() http.Handler {
 	routes.Handle("GET /", http.FileServerFS(assets))
 	routes.Handle("GET /api/overview", c.requireOperator(c.getOverview))
 	routes.Handle("GET /api/assets", c.requireOperator(listAssets))
-	routes.Handle("GET /api/deciders", c.requireOperator(c.listDeciders))
-	routes.Handle("GET /api/clock", c.requireOperator(readClock))
+	routes.Handle("GET /api/switches", c.requireOperator(c.readSwitches))
+	routes.Handle("GET /api/drop", c.requireOperator(c.findDrop))
 	routes.Handle("POST /api/read", c.requireOperator(forwardRead))
-	routes.Handle("POST /api/prices", c.requireOperator(forwardReadWithRegion))
-	routes.Handle("POST /api/write", c.requireOperator(forwardWrite))
+	routes.Handle("POST /api/key", c.requireOperator(c.chooseKey))
+	routes.Handle("POST /api/write", c.requireOperator(c.executeWrite))
 	if c.Development != nil {
 		c.addDevelopmentRoutes(routes)
 	}

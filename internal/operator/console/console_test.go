@@ -7,14 +7,11 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"reflect"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/clients/profile"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
@@ -77,11 +74,12 @@ func startConsole(t *testing.T, clientProfile *profile.Profile, development Deve
 
 const (
 	readBody  = `{"get_player": {"player": "europe:1"}}`
-	writeBody = `{"player": "europe:1", "idempotency_key": "k", "freeze_player": {"frozen": true}}`
+	writeBody = `{"key": "k", "request": {"player": "europe:1", "freeze_player": {"frozen": true}}}`
 	faultPath = "/api/development/fault"
 )
 
 func TestConsoleOnCluster(t *testing.T) {
+	t.Parallel()
 	running := clustertest.Start(t, cluster.Config{Regions: []cluster.Region{{Name: "europe", ShardCount: 1}}})
 	t.Run("RoutesRequireAnOperator", func(t *testing.T) { checkAuthorization(t, running) })
 	t.Run("ProductionConsoleSkipsDeadNodeAndHasNoFaults", func(t *testing.T) { checkProductionConsole(t, running) })
@@ -104,6 +102,7 @@ func checkAuthorization(t *testing.T, running *cluster.Cluster) {
 		isReadOnly bool
 	}{
 		{"/api/overview", "", true}, {"/api/assets", "", true}, {"/api/read", readBody, true},
+		{"/api/switches", "", true}, {"/api/key", writeBody, true},
 		{"/api/write", writeBody, false}, {faultPath, `{"kind": "heal"}`, false},
 	} {
 		for _, token := range append(deniedTokens, readOnly, operator) {
@@ -136,6 +135,7 @@ func checkProductionConsole(t *testing.T, running *cluster.Cluster) {
 }
 
 func TestConsoleAvoidsAnIsolatedNode(t *testing.T) {
+	t.Parallel()
 	running := clustertest.Start(t, cluster.Config{Regions: []cluster.Region{{Name: "europe", ShardCount: 1}}, EmulateOwnRegion: true})
 	send, operator := startConsole(t, running.GetProfile(), nil), running.GetProfile().Token
 	if err := running.InjectFault(t.Context(), cluster.Fault{Kind: cluster.FaultCut, Target: running.GetWorld().ListNodes()[0].Name}); err != nil {
@@ -145,9 +145,11 @@ func TestConsoleAvoidsAnIsolatedNode(t *testing.T) {
 	defer cancel()
 	err := admin.PollUntil(ctx, func() error {
 		send(operator, "/api/overview", "")
+		const change = `"request": {"set_switch": {"feature": "FEATURE_TRADING"}}`
+		_, key := send(operator, "/api/key", "{"+change+"}")
 		for path, body := range map[string]string{
-			"/api/write?region=europe": `{"player": "europe:0", "idempotency_key": "k", "set_switch": {"feature": "FEATURE_TRADING"}}`,
-			"/api/read":                `{"list_drops": {}}`,
+			"/api/write": `{"key": ` + key + ", " + change + "}",
+			"/api/read":  `{"list_drops": {}}`,
 		} {
 			if status, content := send(operator, path, body); status != http.StatusOK || strings.Contains(content, `"error"`) {
 				return fmt.Errorf("%s: status=%d %s", path, status, content)
@@ -157,31 +159,5 @@ func TestConsoleAvoidsAnIsolatedNode(t *testing.T) {
 	})
 	if err != nil {
 		t.Error(err)
-	}
-}
-
-func TestOverviewCountsEachShardOnceAndReportsViolations(t *testing.T) {
-	nodes := []topology.Node{{ID: 1, Name: "a"}, {ID: 2, Name: "b"}}
-	world := &topology.World{
-		Regions: topology.Layout{{Name: "europe", ShardCount: 2}},
-		Cells:   []topology.Cell{{Shards: []topology.ShardID{0, 1}, Nodes: nodes}},
-	}
-	newReplica := func(shard uint32, appliedIndex uint64, minted, sent, received, held string) *sunreachv1.ReplicaStatus {
-		totals := &sunreachv1.AssetTotals{Asset: "gold", Minted: minted, Sunk: "0", Sent: sent, Received: received, Held: held}
-		return &sunreachv1.ReplicaStatus{Shard: shard, AppliedIndex: appliedIndex, Totals: []*sunreachv1.AssetTotals{totals}}
-	}
-	result := buildOverview(admin.SummarizeStatus(world, []admin.NodeReport{
-		{Node: nodes[0], Status: &sunreachv1.NodeStatus{Replicas: []*sunreachv1.ReplicaStatus{
-			newReplica(0, 9, "100000000000000000030", "30", "0", "100000000000000000000"), newReplica(1, 4, "0", "0", "10", "11"),
-		}}},
-		{Node: nodes[1], Status: &sunreachv1.NodeStatus{Replicas: []*sunreachv1.ReplicaStatus{
-			newReplica(0, 8, "30", "30", "0", "0"), newReplica(1, 5, "0", "0", "20", "20"),
-		}}},
-	}), []string{"gold", "gems"})
-	if expected := []assetSupply{{"gold", "100000000000000000030", "0", "100000000000000000020", "10"}}; !reflect.DeepEqual(result.Supply, expected) {
-		t.Errorf("supply = %v, expected %v", result.Supply, expected)
-	}
-	if expected := (conservationOverview{2, 2, []string{"gold on shard europe/1, node a"}}); !reflect.DeepEqual(result.Conservation, expected) {
-		t.Errorf("conservation = %v, expected %v", result.Conservation, expected)
 	}
 }

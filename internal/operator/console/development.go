@@ -2,7 +2,6 @@ package console
 
 import (
 	"context"
-	"encoding/json"
 	"net/http"
 	"strings"
 
@@ -59,10 +58,8 @@ func handleControl[Request any](development Development, control func(context.Co
 			return nil, status.Errorf(codes.PermissionDenied, "development controls need a valid operator token: %v", err)
 		}
 		var request Request
-		decoder := json.NewDecoder(r.Body)
-		decoder.DisallowUnknownFields()
-		if err := decoder.Decode(&request); err != nil {
-			return nil, convertInputError(err)
+		if err := decodeJSON(r, &request); err != nil {
+			return nil, err
 		}
 		return struct{}{}, control(r.Context(), request)
 	}

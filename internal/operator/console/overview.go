@@ -19,18 +19,22 @@ const maxHotKeyCount = 20
 // overview is what the page polls. Its counts are cumulative; the page derives rates.
 type overview struct {
 	// Epoch tells apart the worlds that a browser has seen at one address.
-	Epoch        int64                `json:"epoch,string"`
-	Health       admin.Health         `json:"health"`
-	Problems     []string             `json:"problems"`
-	Regions      []string             `json:"regions"`
-	Links        []admin.LinkReport   `json:"links"`
-	Nodes        []nodeOverview       `json:"nodes"`
-	Shards       []shardOverview      `json:"shards"`
-	HotKeys      []admin.HotKeyReport `json:"hot_keys"`
-	Supply       []assetSupply        `json:"supply"`
-	Conservation conservationOverview `json:"conservation"`
-	LatestDropID uint64               `json:"latest_drop_id,string,omitempty"`
-	Development  *developmentOverview `json:"development,omitempty"`
+	Epoch  int64        `json:"epoch,string"`
+	Health admin.Health `json:"health"`
+	// Outages describes each of the CellCount cells that does not serve. ProblemDetails are the problems that those explain.
+	Outages        []string             `json:"outages"`
+	CellCount      int                  `json:"cell_count"`
+	Problems       []string             `json:"problems"`
+	ProblemDetails []string             `json:"problem_details"`
+	Regions        []string             `json:"regions"`
+	Links          []admin.LinkReport   `json:"links"`
+	Nodes          []nodeOverview       `json:"nodes"`
+	Shards         []shardOverview      `json:"shards"`
+	HotKeys        []admin.HotKeyReport `json:"hot_keys"`
+	Supply         []assetSupply        `json:"supply"`
+	Conservation   conservationOverview `json:"conservation"`
+	LatestDropID   uint64               `json:"latest_drop_id,string,omitempty"`
+	Development    *developmentOverview `json:"development,omitempty"`
 }
 
 type nodeOverview struct {
@@ -92,7 +96,8 @@ func (c *console) getOverview(r *http.Request, node *upstream) (any, error) {
 // buildOverview summarizes status, with the supply of the named currencies.
 func buildOverview(status *admin.WorldStatus, currencies []string) *overview {
 	result := &overview{
-		Epoch: status.World.Epoch, Health: status.Health, Problems: status.Problems, Links: slices.Clone(status.Links), HotKeys: status.HotKeys[:min(len(status.HotKeys), maxHotKeyCount)],
+		Epoch: status.World.Epoch, Health: status.Health, Outages: []string{}, Problems: []string{}, ProblemDetails: []string{},
+		Links: slices.Clone(status.Links), HotKeys: status.HotKeys[:min(len(status.HotKeys), maxHotKeyCount)],
 		Conservation: conservationOverview{ShardCount: len(status.Shards), Violations: []string{}},
 	}
 	for _, region := range status.World.Regions {
@@ -103,15 +108,10 @@ func buildOverview(status *admin.WorldStatus, currencies []string) *overview {
 		shardIndexes[shard.ID] = index
 		result.Shards = append(result.Shards, shardOverview{shard, []replicaOverview{}})
 	}
-	// newestReplicas has each shard's most advanced replica, so that a shard without a leader still counts.
-	newestReplicas := map[uint32]*sunreachv1.ReplicaStatus{}
 	for _, node := range status.Nodes {
 		result.Nodes = append(result.Nodes, describeNode(status.World, node))
 		for _, replica := range node.Status.GetReplicas() {
 			result.addReplica(&result.Shards[shardIndexes[topology.ShardID(replica.GetShard())]], node.Name, replica)
-			if replica.GetAppliedIndex() > newestReplicas[replica.GetShard()].GetAppliedIndex() {
-				newestReplicas[replica.GetShard()] = replica
-			}
 		}
 	}
 	// A link that only some nodes have lost is those nodes' fault.
@@ -120,7 +120,9 @@ func buildOverview(status *admin.WorldStatus, currencies []string) *overview {
 			return node.IsUp && node.Region == link.From && !slices.Contains(node.UnreachableRegions, link.To)
 		})
 	}
-	replicas := slices.Collect(maps.Values(newestReplicas))
+	serving := findServingReplicas(status)
+	result.addOutages(status, serving)
+	replicas := slices.Collect(maps.Values(serving))
 	result.Conservation.CheckedShardCount = len(replicas)
 	result.Supply, result.LatestDropID = sumSupply(replicas, currencies), findLatestDrop(replicas)
 	return result

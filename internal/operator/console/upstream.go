@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"io"
 	"net/http"
 	"slices"
-	"strconv"
 	"time"
 
 	"google.golang.org/grpc"
@@ -18,10 +16,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/clients/admin"
-	"github.com/sulvane/sunreach/internal/translation/apiversion"
 )
 
 // nodeTimeout keeps a paused node from freezing the page.
@@ -31,6 +26,8 @@ const nodeTimeout = 1500 * time.Millisecond
 type upstream struct {
 	connection *grpc.ClientConn
 	world      *topology.World
+	// region is empty if world has no node with the address.
+	region string
 }
 
 // listAddresses returns the nodes that last answered, those of region first, and then the profile's.
@@ -79,7 +76,16 @@ func (c *console) connectUpstream(ctx context.Context, address string) (*upstrea
 		return nil, err
 	}
 	world, err := topology.ParseWorld([]byte(document.GetWorldToml()))
-	return &upstream{connection, world}, err
+	if err != nil {
+		return nil, err
+	}
+	node := &upstream{connection: connection, world: world}
+	for _, cell := range world.Cells {
+		if slices.ContainsFunc(cell.Nodes, func(member topology.Node) bool { return member.GRPCAddress == address }) {
+			node.region = world.Regions[cell.Region].Name
+		}
+	}
+	return node, nil
 }
 
 // isHealthy reads the first message of a batch stream, which says whether clients should prefer other nodes.
@@ -121,41 +127,14 @@ func listAssets(r *http.Request, node *upstream) (any, error) {
 	return descriptions, nil
 }
 
-// listDeciders returns the regions that can execute a switch or a drop's control now.
-// The creator of the drop with drop_id comes first, because another region may not have received it.
-func (c *console) listDeciders(r *http.Request, node *upstream) (any, error) {
-	deciders := c.admin.ListDeciders(r.Context(), node.world, nil, "console-probe")
-	dropID, err := strconv.ParseUint(r.URL.Query().Get("drop_id"), 10, 64)
-	if index := slices.IndexFunc(deciders, func(decider admin.Decider) bool {
-		region, _ := node.world.Regions.FindRegion(decider.Region)
-		return err == nil && region == topology.GetObjectRegion(dropID)
-	}); index > 0 {
-		deciders[0], deciders[index] = deciders[index], deciders[0]
-	}
-	return deciders, nil
+func decodeJSON(r *http.Request, value any) error {
+	decoder := json.NewDecoder(r.Body)
+	decoder.DisallowUnknownFields()
+	return convertInputError(decoder.Decode(value))
 }
 
-// readClock returns the hybrid time of the request's region, from which the page derives not_after.
-// It returns zero if the cluster version lacks not_after, or if node is in another region.
-func readClock(r *http.Request, node *upstream) (any, error) {
-	if node.world.GetClusterVersion() < format.Version3 {
-		return 0, nil
-	}
-	ctx, cancel := context.WithTimeout(r.Context(), nodeTimeout)
-	defer cancel()
-	nodeStatus, err := sunreachv1.NewAdminServiceClient(node.connection).GetNodeStatus(ctx, &sunreachv1.GetNodeStatusRequest{OmitTotals: true})
-	if err != nil || nodeStatus.GetRegion() != r.URL.Query().Get("region") {
-		return 0, err
-	}
-	return nodeStatus.GetTimestamp(), nil
-}
-
-func decodeMessage(r *http.Request, message proto.Message) error {
-	body, err := io.ReadAll(r.Body)
-	if err == nil {
-		err = protojson.Unmarshal(body, message)
-	}
-	return convertInputError(err)
+func decodeMessage(encoded []byte, message proto.Message) error {
+	return convertInputError(protojson.Unmarshal(encoded, message))
 }
 
 func convertInputError(err error) error {
@@ -169,47 +148,21 @@ func encodeMessage(message proto.Message) (json.RawMessage, error) {
 	return protojson.MarshalOptions{UseProtoNames: true}.Marshal(message)
 }
 
-func forwardWrite(r *http.Request, node *upstream) (any, error) {
-	request := &sunreachv1.WriteRequest{}
-	if err := decodeMessage(r, request); err != nil {
-		return nil, err
-	}
-	service := sunreachv1.NewEconomyServiceClient(node.connection)
-	if minVersion := apiversion.GetMinVersion(request); minVersion > format.OldestServing {
-		routes, err := service.GetRoutes(r.Context(), &sunreachv1.GetRoutesRequest{})
-		if err != nil {
-			return nil, err
-		}
-		if routes.GetClusterVersion() == 0 {
-			return nil, status.Error(codes.Unavailable, "the node did not report its cluster version")
-		}
-		if format.Version(routes.GetClusterVersion()) < minVersion {
-			return encodeMessage(apiversion.BuildRefusal(minVersion))
-		}
-	}
-	response, err := service.Write(r.Context(), request)
-	if err != nil {
-		return nil, err
-	}
-	return encodeMessage(response)
-}
-
-// forwardReadWithRegion adds the region of node, which may differ from the request's. It is empty if node does not report it.
-func forwardReadWithRegion(r *http.Request, node *upstream) (any, error) {
-	response, err := forwardRead(r, node)
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(r.Context(), nodeTimeout)
-	defer cancel()
-	nodeStatus, _ := sunreachv1.NewAdminServiceClient(node.connection).GetNodeStatus(ctx, &sunreachv1.GetNodeStatusRequest{OmitTotals: true})
-	return map[string]any{"region": nodeStatus.GetRegion(), "response": response}, nil
+// readResult is the response of api/read.
+type readResult struct {
+	// Region is that of the node that answered, which may differ from the request's.
+	Region   string          `json:"region"`
+	Response json.RawMessage `json:"response"`
 }
 
 // forwardRead uses the batch stream, the one method that accepts every query.
 func forwardRead(r *http.Request, node *upstream) (any, error) {
+	var body json.RawMessage
+	if err := decodeJSON(r, &body); err != nil {
+		return nil, err
+	}
 	request := &sunreachv1.ReadRequest{}
-	if err := decodeMessage(r, request); err != nil {
+	if err := decodeMessage(body, request); err != nil {
 		return nil, err
 	}
 	stream, err := sunreachv1.NewEconomyServiceClient(node.connection).Batch(r.Context())
@@ -224,7 +177,8 @@ func forwardRead(r *http.Request, node *upstream) (any, error) {
 			return nil, err
 		}
 		if reads := response.GetReads(); len(reads) > 0 {
-			return encodeMessage(reads[0])
+			encoded, err := encodeMessage(reads[0])
+			return readResult{node.region, encoded}, err
 		}
 	}
 }

@@ -90,15 +90,15 @@ type Result struct {
 	expiresAt time.Time
 }
 
-// IsControl reports whether any region can decide request.
-func IsControl(request *sunreachv1.WriteRequest) bool {
+// isControl reports whether any region can decide request.
+func isControl(request *sunreachv1.WriteRequest) bool {
 	return request.GetSetSwitch() != nil || request.GetControlDrop() != nil
 }
 
 // isReversible reports whether request is a control that a later one can undo. Nothing undoes a drop's close or cancellation.
 func isReversible(request *sunreachv1.WriteRequest) bool {
 	action := request.GetControlDrop().GetAction()
-	return IsControl(request) && action != sunreachv1.DropAction_DROP_ACTION_CLOSE && action != sunreachv1.DropAction_DROP_ACTION_CANCEL
+	return isControl(request) && action != sunreachv1.DropAction_DROP_ACTION_CLOSE && action != sunreachv1.DropAction_DROP_ACTION_CANCEL
 }
 
 func isReschedule(request *sunreachv1.WriteRequest) bool {
@@ -119,7 +119,7 @@ func (e *Executor) Execute(ctx context.Context, write Write) (result *Result, er
 	switch {
 	case isReversible(write.Request):
 		result, err = e.protocol.execute(ctx, write)
-	case IsControl(write.Request):
+	case isControl(write.Request):
 		result = e.executeInRegions(ctx, buildRequest(write.Request, write.Key), e.regions.listDeciders(ctx, write.Key))
 		result.UndecidedRegions = nil
 	default:

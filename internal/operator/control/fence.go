@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 )
@@ -12,30 +13,45 @@ import (
 // itself, and any other key is abandoned under each player that may get it. It returns the keys for which that failed.
 func (e *Executor) fenceEarlierKeys(ctx context.Context, write Write) map[string][]string {
 	undecidedKeys := map[string][]string{}
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
 	for _, key := range write.EarlierKeys {
 		if HasVersion(key) && parseVersion(key) < parseVersion(write.Key) {
 			continue
 		}
-		owners := e.listKeyOwners(write.Request)
-		reachable := owners
-		if IsControl(write.Request) {
-			reachable = slices.DeleteFunc(e.regions.listDeciders(ctx, key), func(candidate decider) bool {
-				return !slices.ContainsFunc(owners, func(owner decider) bool { return owner.region == candidate.region })
-			})
-		}
-		responses := e.abandonKey(ctx, key, reachable)
-		for _, owner := range owners {
-			if !isFinal(responses[owner.region]) {
-				undecidedKeys[key] = append(undecidedKeys[key], owner.region)
+		calls.Go(func() {
+			if regions := e.fenceKey(ctx, write.Request, key); len(regions) > 0 {
+				mutex.Lock()
+				defer mutex.Unlock()
+				undecidedKeys[key] = regions
 			}
+		})
+	}
+	calls.Wait()
+	return undecidedKeys
+}
+
+// fenceKey abandons the key of a write like request, and returns the regions in which that write still has no final result.
+func (e *Executor) fenceKey(ctx context.Context, request *sunreachv1.WriteRequest, key string) (undecidedRegions []string) {
+	owners := e.listKeyOwners(request)
+	reachable := owners
+	if isControl(request) {
+		reachable = slices.DeleteFunc(e.regions.listDeciders(ctx, key), func(candidate decider) bool {
+			return !slices.ContainsFunc(owners, func(owner decider) bool { return owner.region == candidate.region })
+		})
+	}
+	responses := e.abandonKey(ctx, key, reachable)
+	for _, owner := range owners {
+		if !isFinal(responses[owner.region]) {
+			undecidedRegions = append(undecidedRegions, owner.region)
 		}
 	}
-	return undecidedKeys
+	return undecidedRegions
 }
 
 // listKeyOwners returns the players under which a write like request, without a control_version, may have been sent.
 func (e *Executor) listKeyOwners(request *sunreachv1.WriteRequest) (owners []decider) {
-	if !IsControl(request) {
+	if !isControl(request) {
 		region, _, _ := strings.Cut(request.GetPlayer(), ":")
 		return []decider{{region: region, player: request.GetPlayer()}}
 	}

@@ -110,7 +110,7 @@ func (c *Connection) readVersion(ctx context.Context, request *sunreachv1.WriteR
 	}
 	change := request.GetSetSwitch()
 	for _, view := range probeRegions(ctx, c, readTimeout, func(ctx context.Context, service sunreachv1.EconomyServiceClient, region topology.RegionID) (*sunreachv1.Switches, bool) {
-		view, err := service.GetSwitches(ctx, &sunreachv1.GetSwitchesRequest{})
+		view, err := service.GetSwitches(ctx, &sunreachv1.GetSwitchesRequest{IncludeEnabledReasons: true})
 		return view, err == nil && !view.GetRegions()[region].GetUnreachable()
 	}) {
 		for _, region := range view.GetRegions() {

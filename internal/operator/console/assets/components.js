@@ -1,165 +1,122 @@
-import { createElement, createSvg, setChildren } from "./dom.js";
+import { runAction } from "./feedback.js";
+import { html } from "./html.js";
+import { useLayoutEffect, useRef, useState } from "./vendor/preact-hooks.js";
 
-const NOTIFICATION_DURATION_MS = 6000;
+export const DIGITS = { inputmode: "numeric", pattern: "[0-9]+" };
 
-export function createPanel({ title, span = 12, aside }, ...children) {
-  return createElement(
-    "section",
-    { class: `panel span-${span}`, "aria-label": title },
-    createElement("header", {}, createElement("h2", {}, title), aside),
-    children,
-  );
+export function Panel({ title, span = 12, aside, children }) {
+  return html`
+    <section class="panel span-${span}" aria-label=${title}>
+      <header><h2>${title}</h2>${aside}</header>
+      ${children}
+    </section>`;
 }
 
 /** tone is "ok", "info", "warning", "error" or "muted". */
-export function createBadge(tone, text) {
-  return createElement("span", { class: `badge tone-${tone}` }, text);
+export function Badge({ tone, children }) {
+  return html`<span class="badge tone-${tone}">${children}</span>`;
 }
 
-export function createNote(...children) {
-  return createElement("p", { class: "muted" }, children);
-}
+export const renderBadge = (tone, text) => html`<${Badge} tone=${tone}>${text}<//>`;
+export const renderNote = (...content) => html`<p class="muted">${content}</p>`;
+export const renderWarning = (text) => html`<p class="warning">${text}</p>`;
+export const renderPlaceholder = (text) => html`<p class="empty">${text}</p>`;
+export const renderIdentifier = (text) => html`<span class="identifier">${text}</span>`;
+export const renderPlayerLink = (player) => player && html`<a href="#player/${encodeURIComponent(player)}">${player}</a>`;
 
-export function createPlaceholder(text) {
-  return createElement("p", { class: "empty" }, text);
-}
-
-export function createIdentifier(text) {
-  return createElement("span", { class: "identifier" }, text);
-}
-
-export function createPlayerLink(player) {
-  return player ? createElement("a", { href: `#player/${encodeURIComponent(player)}` }, player) : "";
-}
-
-/** Each column is { title, render(row), isNumeric }. */
-export function createTable(columns, rows = [], placeholder = "None") {
-  if (rows.length === 0) {
-    return createPlaceholder(placeholder);
-  }
-  const createCell = (tag, column, content) => createElement(tag, { class: column.isNumeric && "numeric" }, content);
-  return createElement(
-    "table",
-    {},
-    createElement(
-      "thead",
-      {},
-      createElement(
-        "tr",
-        {},
-        columns.map((column) => createCell("th", column, column.title)),
-      ),
-    ),
-    createElement(
-      "tbody",
-      {},
-      rows.map((row) =>
-        createElement(
-          "tr",
-          {},
-          columns.map((column) => createCell("td", column, column.render(row))),
-        ),
-      ),
-    ),
+/** Warns if another region than the requested one has answered a read. response is from executeRead. */
+export function renderAnsweringRegion(requestedRegion, { answeringRegion }) {
+  return (
+    answeringRegion !== requestedRegion &&
+    renderWarning(`Answered by ${answeringRegion || "an unknown region"}, not by ${requestedRegion}.`)
   );
 }
 
-export function createSparkline(tone, values) {
+/** Each column is { title, render(row), isNumeric }. While the table is wider than its panel, each row is laid out as a card. */
+export function Table({ columns, rows = [], placeholder = "None", getKey = undefined }) {
+  const table = useRef();
+  const [requiredWidth, setRequiredWidth] = useState(0);
+  useLayoutEffect(() => {
+    const width = requiredWidth || table.current?.offsetWidth;
+    setRequiredWidth(width > table.current?.parentElement.offsetWidth + 1 ? width : 0);
+  });
+  if (rows.length === 0) {
+    return renderPlaceholder(placeholder);
+  }
+  const getClass = (column) => (column.isNumeric ? "numeric" : undefined);
+  const renderCell = (row, column) =>
+    html`<td class=${getClass(column)} data-title=${column.title || undefined}>${column.render(row)}</td>`;
+  return html`
+    <div class="table">
+      <table ref=${table} class=${requiredWidth > 0 ? "cards" : undefined}>
+        <thead><tr>${columns.map((column) => html`<th class=${getClass(column)}>${column.title}</th>`)}</tr></thead>
+        <tbody>${rows.map((row) => html`<tr key=${getKey?.(row)}>${columns.map((column) => renderCell(row, column))}</tr>`)}</tbody>
+      </table>
+    </div>`;
+}
+
+export function renderSparkline(tone, values) {
   const samples = values.length === 1 ? [values[0], values[0]] : values;
   const maximum = Math.max(...samples, Number.MIN_VALUE);
   const points = samples.map((value, index) => `${(100 * index) / (samples.length - 1)},${29 - (24 * value) / maximum}`).join(" ");
-  return createSvg(
-    "svg",
-    { class: `sparkline tone-${tone}`, viewBox: "0 0 100 30", preserveAspectRatio: "none", "aria-hidden": "true" },
-    createSvg("polygon", { points: `0,30 ${points} 100,30` }),
-    createSvg("polyline", { points }),
-  );
+  return html`
+    <svg class="sparkline tone-${tone}" viewBox="0 0 100 30" preserveAspectRatio="none" aria-hidden="true">
+      <polygon points="0,30 ${points} 100,30" />
+      <polyline points=${points} />
+    </svg>`;
 }
 
-export function createBar(tone, value, total) {
-  const fill = createElement("span", { class: `tone-${tone}` });
-  fill.style.width = `${(100 * value) / Math.max(total, 1)}%`;
-  return createElement("div", { class: "bar" }, fill);
+export function renderBar(tone, value, total) {
+  return html`<div class="bar"><span class="tone-${tone}" style=${{ width: `${(100 * value) / Math.max(total, 1)}%` }} /></div>`;
 }
 
-export function showNotification(tone, text) {
-  const notification = createElement("p", { class: `tone-${tone}` }, text);
-  document.getElementById("notifications").append(notification);
-  setTimeout(() => notification.remove(), NOTIFICATION_DURATION_MS);
-}
-
-/** Runs action and shows its error, or the message that it returns. */
-export async function runAction(action) {
-  try {
-    const message = await action();
-    if (typeof message === "string") {
-      showNotification("ok", message);
+/** Returns whether an action is running, and a function that runs one unless that is so. */
+function useExclusiveAction() {
+  const [isRunning, setRunning] = useState(false);
+  const lock = useRef(false); // The state changes only with the next render.
+  const runExclusively = async (action) => {
+    if (!lock.current) {
+      lock.current = true;
+      setRunning(true);
+      await runAction(action);
+      lock.current = false;
+      setRunning(false);
     }
-  } catch (error) {
-    showNotification("error", error.message);
-  }
+  };
+  return [isRunning, runExclusively];
 }
 
-async function runWhileDisabled(button, action) {
-  button.disabled = true;
-  await runAction(action);
-  button.disabled = false;
+export function Button({ action, isPrimary, children }) {
+  const [isRunning, runExclusively] = useExclusiveAction();
+  const click = (event) => runExclusively(() => action(event));
+  return html`<button type="button" class=${isPrimary && "primary"} disabled=${isRunning} onClick=${click}>${children}</button>`;
 }
 
-export function createButton(text, action, isPrimary = false) {
-  const click = (event) => runWhileDisabled(event.currentTarget, () => action(event));
-  return createElement("button", { type: "button", class: isPrimary && "primary", click }, text);
-}
-
-/** Creates a select if attributes has options, which are values or [value, text] pairs, and an input otherwise. */
-export function createField(label, name, { options, ...attributes } = {}) {
-  const createOption = (option) => {
+/** Is a select if it has options, which are values or [value, text] pairs, and an input otherwise. */
+export function Field({ label, options, initialValue = "", ...attributes }) {
+  const renderOption = (option) => {
     const [value, text] = Array.isArray(option) ? option : [option, option];
-    return createElement("option", { value }, text);
+    return html`<option value=${value} defaultSelected=${value === initialValue}>${text}</option>`;
   };
   const control = options
-    ? createElement("select", { name, "aria-label": label, ...attributes }, options.map(createOption))
-    : createElement("input", { name, autocomplete: "off", spellcheck: "false", ...attributes });
-  return createElement("label", {}, label, control);
+    ? html`<select aria-label=${label} ...${attributes}>${options.map(renderOption)}</select>`
+    : html`<input autocomplete="off" spellcheck=${false} defaultValue=${initialValue} ...${attributes} />`;
+  return html`<label>${label}${control}</label>`;
 }
 
-/** Calls action with the trimmed values of the fields that are not empty. */
-export function createForm(fields, submitText, action) {
-  const button = createElement("button", { class: "primary" }, submitText);
+/** Calls action with the trimmed values of the fields; an empty one is undefined. A change of initialValues resets the fields. */
+export function Form({ submitText, action, initialValues, children }) {
+  const [isRunning, runExclusively] = useExclusiveAction();
+  const form = useRef();
+  useLayoutEffect(() => form.current.reset(), [JSON.stringify(initialValues)]);
   const submit = (event) => {
     event.preventDefault();
-    const values = [...new FormData(event.currentTarget)].map(([name, value]) => [name, value.trim()]);
-    runWhileDisabled(button, () => action(Object.fromEntries(values.filter(([, value]) => value !== ""))));
+    const values = Object.fromEntries([...new FormData(form.current)].map(([name, value]) => [name, value.trim() || undefined]));
+    runExclusively(() => action(values));
   };
-  return createElement("form", { submit }, fields, button);
+  return html`<form ref=${form} onSubmit=${submit}>${children}<button class="primary" disabled=${isRunning}>${submitText}</button></form>`;
 }
 
-/** Returns an element, and a function that fills it with what render returns, unless a later call has begun. */
-export function createAsyncRegion() {
-  const element = createElement("div", { class: "contents" });
-  let latestCall = 0;
-  const load = async (render) => {
-    const call = ++latestCall;
-    const content = await render().catch((error) => createElement("p", { class: "empty span-12", role: "alert" }, error.message));
-    if (call === latestCall) {
-      setChildren(element, content);
-    }
-  };
-  return { element, load };
-}
-
-/** Shows the page that renderPage(pageToken) returns as { content, nextPageToken }, with a button for the next one. */
-export function loadPages(region, renderPage, pageTokens = [undefined]) {
-  return region.load(async () => {
-    const { content, nextPageToken } = await renderPage(pageTokens.at(-1));
-    return [
-      content,
-      createElement(
-        "div",
-        { class: "row" },
-        pageTokens.length > 1 && createButton("Previous page", () => loadPages(region, renderPage, pageTokens.slice(0, -1))),
-        Boolean(nextPageToken) && createButton("Next page", () => loadPages(region, renderPage, [...pageTokens, nextPageToken])),
-      ),
-    ];
-  });
+export function FormPanel({ title, note, ...form }) {
+  return html`<${Panel} title=${title} span=${6}>${renderNote(note)}<${Form} ...${form} /><//>`;
 }

@@ -20,7 +20,11 @@ export function formatTimestamp(microseconds) {
 }
 
 export function formatTimeUntil(microseconds) {
-  const seconds = Math.max(0, Math.round((Number(microseconds) / 1000 - Date.now()) / 1000));
+  return formatDuration(Number(microseconds) / 1000 - Date.now());
+}
+
+export function formatDuration(milliseconds) {
+  const seconds = Math.max(0, Math.round(milliseconds / 1000));
   if (seconds < 120) {
     return `${seconds} s`;
   }
@@ -39,4 +43,12 @@ export function parseAssetName(text, assets) {
 
 export function parseSerial(text) {
   return text?.replace(/^#/, "");
+}
+
+export function getDisplayName(name, assets) {
+  return assets.get(name)?.display_name || name;
+}
+
+export function listAssetNames(assets, kind) {
+  return [...assets.values()].filter((asset) => asset.kind === kind).map((asset) => asset.name);
 }

@@ -44,7 +44,7 @@ function combineRates(rates) {
 export class History {
   /** The latest response of api/overview. */
   overview;
-  /** Oldest first. Each has world, regions and nodes, the last two by name. */
+  /** Oldest first. Each has world, regions and nodes, the last two by name, and supply unless that is partial. */
   samples = [];
 
   addOverview(overview) {
@@ -52,11 +52,12 @@ export class History {
       const previousNodes = new Map(this.overview.nodes.map((node) => [node.name, node]));
       const nodes = new Map(overview.nodes.map((node) => [node.name, computeNodeRates(previousNodes.get(node.name), node)]));
       const combineNodes = (selected) => combineRates(selected.map((node) => nodes.get(node.name)).filter(Boolean));
+      const isComplete = overview.conservation.checked_shard_count === overview.conservation.shard_count;
       this.samples.push({
         nodes,
         world: combineNodes(overview.nodes),
         regions: new Map(overview.regions.map((name) => [name, combineNodes(overview.nodes.filter((node) => node.region === name))])),
-        supply: new Map(overview.supply.map(({ asset, minted, sunk }) => [asset, Number(minted) - Number(sunk)])),
+        supply: isComplete && new Map(overview.supply.map(({ asset, minted, sunk }) => [asset, Number(minted) - Number(sunk)])),
         undeliveredCount: sumBy(overview.links, (link) => link.unacknowledged_count),
       });
       this.samples = this.samples.slice(-MAX_SAMPLE_COUNT);
@@ -64,10 +65,10 @@ export class History {
     this.overview = overview;
   }
 
-  /** Returns a phrase such as "6 shards do not answer", or undefined if a replica of every shard does. */
-  describeSilentShards() {
+  /** Returns a phrase such as "6 shards do not serve", or undefined if the totals of every shard are current. */
+  describeMissingShards() {
     const count = this.overview.conservation.shard_count - this.overview.conservation.checked_shard_count;
-    return count === 0 ? undefined : `${count} ${count === 1 ? "shard does" : "shards do"} not answer`;
+    return count === 0 ? undefined : `${count} ${count === 1 ? "shard does" : "shards do"} not serve`;
   }
 
   /** Returns "at least " if a shard of regions has no leader, because only leaders report their outboxes. */

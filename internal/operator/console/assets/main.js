@@ -1,114 +1,126 @@
 import { AuthorizationError, callApi, getToken, setToken } from "./api.js";
-import { createBadge, createField, createForm, createNote, createPanel, createPlaceholder } from "./components.js";
-import { createElement, setChildren } from "./dom.js";
+import { Field, Form, Panel, renderBadge, renderNote, renderPlaceholder } from "./components.js";
+import { formatDuration, listAssetNames } from "./format.js";
 import { History } from "./history.js";
-import { selectWorld, watchOpenWrites } from "./open_writes.js";
-import { createControlsView } from "./views/controls.js";
-import { createMarketView } from "./views/market.js";
-import { createNodesView } from "./views/nodes.js";
-import { createOpenWritesPanel } from "./views/open_writes.js";
-import { createOverviewView } from "./views/overview.js";
-import { createPlayerView } from "./views/player.js";
+import { html } from "./html.js";
+import { selectWorld } from "./open_writes.js";
+import { getRoute } from "./route.js";
+import { render } from "./vendor/preact.js";
+import { useErrorBoundary } from "./vendor/preact-hooks.js";
+import { ControlsView } from "./views/controls.js";
+import { MarketView } from "./views/market.js";
+import { NodesView } from "./views/nodes.js";
+import { OpenWritesPanel } from "./views/open_writes.js";
+import { OverviewView } from "./views/overview.js";
+import { PlayerView } from "./views/player.js";
 
 const POLL_INTERVAL_MS = 1000;
-const STALE_TIMEOUT_MS = 5000;
-const POLL_TIMEOUT_MS = 60_000;
+const STALE_TIMEOUT_MS = 6000;
 const HEALTH_BADGES = { ok: ["ok", "Healthy"], degraded: ["warning", "Degraded"], unavailable: ["error", "Unavailable"] };
 
-// A view is created from (context, parameter), and is { content, update }. update runs after each poll.
 const VIEWS = new Map([
-  ["overview", { title: "Overview", create: createOverviewView }],
-  ["nodes", { title: "Nodes", create: createNodesView }],
-  ["market", { title: "Market", create: createMarketView }],
-  ["player", { title: "Player", create: createPlayerView }],
-  ["controls", { title: "Controls", create: createControlsView }],
+  ["overview", { title: "Overview", View: OverviewView }],
+  ["nodes", { title: "Nodes", View: NodesView }],
+  ["market", { title: "Market", View: MarketView }],
+  ["player", { title: "Player", View: PlayerView }],
+  ["controls", { title: "Controls", View: ControlsView }],
 ]);
 
-const context = { history: new History(), assets: undefined };
-let currentView;
-let isPointerDown = false;
+// assets and refreshedAt are set by the first successful poll, and error by a failed one.
+const state = { history: new History(), assets: undefined, refreshedAt: undefined, error: undefined, signInMessage: undefined };
 let isReloading = false;
 
-const getElement = (id) => document.getElementById(id);
-
-function showView() {
-  if (!context.assets) {
-    return;
-  }
-  const [requestedName, parameter = ""] = location.hash.slice(1).split("/");
-  const currentName = VIEWS.has(requestedName) ? requestedName : "overview";
-  const createLink = ([name, { title }]) => createElement("a", { href: `#${name}`, "aria-current": name === currentName && "page" }, title);
-  setChildren(getElement("navigation"), [...VIEWS].map(createLink));
-  currentView = VIEWS.get(currentName).create(context, decodeURIComponent(parameter));
-  setChildren(getElement("view"), currentView.content);
-  currentView.update?.();
+function reloadWithToken(token) {
+  setToken(token);
+  location.reload();
 }
 
-function showOpenWrites() {
-  setChildren(getElement("open-writes"), context.assets && createOpenWritesPanel());
+function SignInPanel() {
+  return html`
+    <div class="sign-in">
+      <${Panel} title="Sign in">
+        ${renderNote(state.signInMessage)}
+        <${Form} submitText="Sign in" action=${({ token = "" }) => reloadWithToken(token)}>
+          <${Field} label="Operator token" name="token" type="password" required />
+        <//>
+      <//>
+    </div>`;
+}
+
+function renderHealth({ health, outages, cell_count: cellCount }) {
+  const ageMs = Date.now() - state.refreshedAt;
+  if (state.error || ageMs > STALE_TIMEOUT_MS) {
+    return renderBadge("error", `Disconnected for ${formatDuration(ageMs)}`);
+  }
+  return outages.length > 0
+    ? renderBadge("error", `${cellCount - outages.length} of ${cellCount} cells serve`)
+    : renderBadge(...HEALTH_BADGES[health]);
+}
+
+function ErrorBoundary({ children }) {
+  const [error, resetError] = useErrorBoundary();
+  return error
+    ? html`<${Panel} title="This view has failed">${renderNote(error.message)}<button onClick=${resetError}>Try again</button><//>`
+    : children;
+}
+
+function renderContent(viewName) {
+  if (state.signInMessage) {
+    return html`<${SignInPanel} />`;
+  }
+  if (!state.assets) {
+    return state.error && html`<${Panel} title="No connection">${renderPlaceholder(state.error.message)}<//>`;
+  }
+  return html`
+    <${OpenWritesPanel} />
+    <${ErrorBoundary} key=${viewName}><${VIEWS.get(viewName).View} history=${state.history} assets=${state.assets} /><//>`;
+}
+
+function renderPage() {
+  const viewName = VIEWS.has(getRoute().view) ? getRoute().view : "overview";
+  const renderLink = ([name, { title }]) => html`<a href="#${name}" aria-current=${name === viewName ? "page" : undefined}>${title}</a>`;
+  const isSignedIn = state.assets && !state.signInMessage;
+  render(
+    html`
+      <header class="top-bar">
+        <a class="brand" href="#overview"><img src="logo.svg" alt="" width="26" height="26" /><span>Sunreach</span></a>
+        <nav aria-label="Views">${isSignedIn && [...VIEWS].map(renderLink)}</nav>
+        <span role="status">${isSignedIn && renderHealth(state.history.overview)}</span>
+        ${isSignedIn && html`<button type="button" onClick=${() => reloadWithToken(null)}>Sign out</button>`}
+      </header>
+      <main>${renderContent(viewName)}</main>`,
+    document.getElementById("application"),
+  );
 }
 
 function showSignIn(message) {
   setToken(null);
-  const signIn = ({ token = "" }) => {
-    setToken(token);
-    location.reload();
-  };
-  const panel = createPanel(
-    { title: "Sign in" },
-    createNote(message),
-    createForm(createField("Operator token", "token", { type: "password", required: true }), "Sign in", signIn),
-  );
-  panel.className = "panel sign-in";
-  context.assets = undefined;
-  showOpenWrites();
-  setChildren(getElement("navigation"));
-  setChildren(getElement("health"));
-  setChildren(getElement("view"), panel);
-  getElement("sign-out").hidden = true;
+  state.signInMessage = message;
+  renderPage();
 }
 
-function showDisconnection() {
-  setChildren(getElement("health"), createBadge("error", "Disconnected: the data below is stale"));
+async function refreshOverview() {
+  const assets = state.assets ?? new Map((await callApi("assets")).map((asset) => [asset.name, asset]));
+  const overview = await callApi(`overview?${new URLSearchParams(listAssetNames(assets, "currency").map((name) => ["currency", name]))}`);
+  await selectWorld(overview.epoch);
+  state.history.addOverview(overview);
+  Object.assign(state, { assets, refreshedAt: Date.now(), error: undefined });
 }
 
-async function refresh() {
-  const signal = AbortSignal.timeout(POLL_TIMEOUT_MS);
-  const assets = context.assets ?? new Map((await callApi("assets", undefined, signal)).map((asset) => [asset.name, asset]));
-  const currencies = [...assets.values()].filter((asset) => asset.kind === "currency");
-  const query = new URLSearchParams(currencies.map((asset) => ["currency", asset.name]));
-  const overview = await callApi(`overview?${query}`, undefined, signal);
-  context.history.addOverview(overview);
-  selectWorld(overview);
-  setChildren(getElement("health"), createBadge(...HEALTH_BADGES[overview.health]));
-  if (!context.assets) {
-    context.assets = assets;
-    getElement("sign-out").hidden = false;
-    showOpenWrites();
-    showView();
-  } else if (!isPointerDown) {
-    // Replacing an element between press and release would lose the click.
-    currentView.update?.();
-  }
-}
-
-async function poll() {
+async function pollOverview() {
   const startedAt = performance.now();
-  const staleTimer = setTimeout(showDisconnection, STALE_TIMEOUT_MS);
   try {
-    await refresh().finally(() => clearTimeout(staleTimer));
+    await refreshOverview();
   } catch (error) {
     // showSignIn would remove the token that is stored for the next page. Polling continues, because a reload can be cancelled.
     if (error instanceof AuthorizationError && !isReloading) {
       showSignIn(`The token was not accepted: ${error.message}`);
       return;
     }
-    showDisconnection();
-    if (!context.assets) {
-      setChildren(getElement("view"), createPanel({ title: "No connection" }, createPlaceholder(error.message)));
-    }
+    state.error = error;
   }
-  setTimeout(poll, POLL_INTERVAL_MS - (performance.now() - startedAt));
+  setTimeout(pollOverview, POLL_INTERVAL_MS - (performance.now() - startedAt));
+  renderPage();
 }
 
 /** Stores a token from a link. A URL fragment is never sent to a server; this removes it from the history too. */
@@ -126,22 +138,17 @@ addEventListener("hashchange", () => {
     isReloading = true;
     location.reload();
   } else {
-    showView();
+    renderPage();
   }
 });
-watchOpenWrites(showOpenWrites);
-addEventListener("pointerdown", () => (isPointerDown = true));
-for (const type of ["pointerup", "pointercancel", "pointerover"]) {
-  addEventListener(type, (event) => (isPointerDown = event.buttons !== 0));
-}
-getElement("sign-out").addEventListener("click", () => {
-  setToken(null);
-  location.reload();
-});
+addEventListener("resize", renderPage);
+// The ages of values grow while no request is answered.
+setInterval(renderPage, POLL_INTERVAL_MS);
 
 storeLinkedToken();
 if (getToken() === null) {
   showSignIn("Paste an operator token. It is kept only in this tab.");
 } else {
-  poll();
+  renderPage();
+  pollOverview();
 }

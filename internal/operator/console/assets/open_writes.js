@@ -1,100 +1,78 @@
-// The writes whose result the operator has not seen. Each is stored before it is
-// sent, so that it outlives a reload or a closed tab, and other tabs see it.
-// A record is { subject, decider, key, request, description, startedAt, submissionId, sentRequests, notAfter, earlierWrites, isDecided }.
-// notAfter is the latest deadline of an attempt with key. earlierWrites has the subject's replaced records that have
-// another key and may still execute. They keep a record stored after its own result, which sets isDecided. A record that has
-// not chosen its decider yet sets it too, and isProvisional. expiredKeys names the earlierWrites that have expired by the decider's clock.
+// Stores the writes whose result the operator has not seen, so that they outlive a tab and other tabs see them.
+// IndexedDB serializes the transactions of all tabs.
+//
+// The state is { writes, submissions }. A write is { key, subject, request, description, startedAt, sendCount }, and the
+// oldest is first. submissions maps a setting to the ID of its latest submission, while that waits for its key.
 
-const CHANGE_EVENT = "open-writes-change";
-const POLL_INTERVAL_MS = 10;
-const MIN_STABLE_ROUND_TRIP_COUNT = 20;
-const MIN_STABLE_DURATION_MS = 100;
-let storagePrefix;
-let defaultRegion;
-let pendingRefreshCount = 0;
+import { createStore, get, update } from "./vendor/idb-keyval.js";
 
-export function sleep(durationMs) {
-  return new Promise((resolve) => setTimeout(resolve, durationMs));
+const store = createStore("sunreach", "open-writes");
+const CHANNEL_NAME = "open-writes";
+const channel = new BroadcastChannel(CHANNEL_NAME);
+let worldEpoch;
+
+/** Returns the state that request sets and a later write can set otherwise, or undefined. */
+export function getSetting({ player, freeze_player: freeze, set_switch: change, control_drop: control }) {
+  if (freeze) {
+    // A node ignores the leading zeros of an account. A region's name is case-sensitive.
+    return `freeze ${player.replace(/:0+(?=\d)/, ":")}`;
+  }
+  if (change) {
+    return `switch ${change.feature} ${change.reason ?? ""}`;
+  }
+  const field = { DROP_ACTION_PAUSE: "pause", DROP_ACTION_RESUME: "pause", DROP_ACTION_RESCHEDULE: "opening" }[control?.action];
+  return field && `drop ${BigInt(control.drop_id)} ${field}`;
 }
 
-/** Waits until this tab's copy of localStorage has the changes that other tabs made during a confirmAction dialog. */
-export async function waitForStorage() {
-  while (pendingRefreshCount > 0) {
-    await sleep(POLL_INTERVAL_MS);
-  }
+/** Writes have one subject if they set the same setting, or else have the same values. */
+export function getSubject(request) {
+  return getSetting(request) ?? JSON.stringify(request);
 }
 
-/**
- * Waits until this tab's copy of localStorage has stopped changing. A tab applies each change of another tab in its own task,
- * and a round trip to the browser process may follow only one of them. A timer would be throttled in a background tab.
- */
-async function drainStorageUpdates() {
-  let snapshot;
-  let changedAt;
-  for (let stableCount = 0; stableCount < MIN_STABLE_ROUND_TRIP_COUNT || performance.now() - changedAt < MIN_STABLE_DURATION_MS;) {
-    await navigator.locks.query();
-    const latestSnapshot = JSON.stringify(localStorage);
-    if (latestSnapshot === snapshot) {
-      stableCount++;
-    } else {
-      [snapshot, changedAt, stableCount] = [latestSnapshot, performance.now(), 0];
-    }
-  }
+export async function listOpenWrites() {
+  return (await get(worldEpoch, store))?.writes ?? [];
 }
 
-/**
- * Is confirm, followed by waitForStorage. The tasks that apply other tabs' changes of localStorage do not run during the dialog.
- * The caller must store its record in the task in which this resolves, because the next dialog can open in any later task.
- * A dialog waits for that task, and calls onOpen immediately before it opens.
- */
-export async function confirmAction(message, onOpen = undefined) {
-  // With waitForStorage, two callers in one task could both pass this check.
-  while (pendingRefreshCount > 0) {
-    await sleep(POLL_INTERVAL_MS);
+/** Calls change with the state, which it may modify, in one transaction, and returns its result. If it throws, nothing is stored. */
+export async function updateOpenWrites(change) {
+  let result;
+  let writes;
+  const applyChange = (state = { writes: [], submissions: {} }) => {
+    result = change(state);
+    writes = state.writes;
+    return state;
+  };
+  await update(worldEpoch, applyChange, store);
+  channel.postMessage(writes);
+  return result;
+}
+
+/** Calls listener with the writes after each change, in this tab or another. Returns a function that ends that. */
+export function watchOpenWrites(listener) {
+  const receiver = Object.assign(new BroadcastChannel(CHANNEL_NAME), { onmessage: ({ data }) => listener(data) });
+  return () => receiver.close();
+}
+
+/** Moves the records that the consoles of cluster versions 2 and 3 have left in localStorage. */
+async function importReleasedRecords() {
+  for (const name of Object.keys(localStorage).filter((name) => name.startsWith(`sunreach-write:${worldEpoch}:`))) {
+    const record = JSON.parse(localStorage.getItem(name)) ?? {};
+    await updateOpenWrites(({ writes }) => {
+      for (const { key, request, description, startedAt } of [...(record.earlierWrites ?? []), record]) {
+        if (key && !writes.some((write) => write.key === key)) {
+          writes.push({ key, subject: getSubject(request), request, description, startedAt, sendCount: 1 });
+        }
+      }
+    });
+    localStorage.removeItem(name);
   }
-  onOpen?.();
-  const isConfirmed = confirm(message);
-  pendingRefreshCount++;
-  await drainStorageUpdates().finally(() => pendingRefreshCount--);
-  return isConfirmed;
 }
 
 /** Selects the world whose writes the other functions see. */
-export function selectWorld({ epoch, regions }) {
-  storagePrefix = `sunreach-write:${epoch}:`;
-  defaultRegion = regions[0];
-}
-
-/** Returns the region that has the key of a switch or a drop's control that is sent with decider, which may be undefined. */
-export function getKeyRegion(decider) {
-  return decider?.region ?? defaultRegion;
-}
-
-export function describeEarlierWrites(earlierWrites) {
-  return earlierWrites.map(({ description, decider }) => `"${description}" may still execute in ${getKeyRegion(decider)}.`).join(" ");
-}
-
-export function findOpenWrite(subject) {
-  return JSON.parse(localStorage.getItem(storagePrefix + subject));
-}
-
-export function listOpenWrites() {
-  const names = Object.keys(localStorage).filter((name) => name.startsWith(storagePrefix));
-  return names.map((name) => JSON.parse(localStorage.getItem(name))).sort((first, second) => first.startedAt - second.startedAt);
-}
-
-export function saveOpenWrite(record) {
-  localStorage.setItem(storagePrefix + record.subject, JSON.stringify(record));
-  dispatchEvent(new Event(CHANGE_EVENT));
-}
-
-export function removeOpenWrite(subject) {
-  localStorage.removeItem(storagePrefix + subject);
-  dispatchEvent(new Event(CHANGE_EVENT));
-}
-
-/** Calls listener after each change, in this tab or another. */
-export function watchOpenWrites(listener) {
-  addEventListener(CHANGE_EVENT, listener);
-  addEventListener("storage", listener);
+export async function selectWorld(epoch) {
+  if (epoch !== worldEpoch) {
+    worldEpoch = epoch;
+    await importReleasedRecords();
+    channel.postMessage(await listOpenWrites());
+  }
 }

@@ -1,4 +1,4 @@
-// Starts `sunreach dev` and Chromium for the browser tests and the screenshot.
+// Starts `sunreach dev` and Chromium for the browser tests and the screenshot. Each test file has its own, so files run in parallel.
 
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
@@ -8,8 +8,7 @@ import { join } from "node:path";
 import process from "node:process";
 import { createInterface } from "node:readline";
 import { chromium } from "playwright-core";
-
-const ACTION_TIMEOUT_MS = Number(process.env.ACTION_TIMEOUT_MS ?? 90_000);
+import { ACTION_TIMEOUT_MS, ConsoleTab } from "./tab.js";
 
 async function readConsoleUrl(child) {
   let consoleUrl;
@@ -23,15 +22,15 @@ async function readConsoleUrl(child) {
   throw new Error("sunreach dev exited before the world was ready");
 }
 
-/** Returns { consoleUrl, openPage, openProfile, stop }. CHROMIUM overrides the browser on PATH. */
-export async function startWorld(...devArguments) {
+/** Returns { consoleUrl, openProfile, openTab, stop }. CHROMIUM overrides the browser on PATH. */
+export async function startWorld(...regions) {
   const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
   const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
   const directory = await mkdtemp(join(tmpdir(), "sunreach-console-"));
-  const firstPort = 20_000 + Math.floor(Math.random() * 10_000);
+  // With port 0, the world locks a free block of ports against other worlds.
   const child = spawn(
     new URL("../../../../bin/sunreach", import.meta.url).pathname,
-    ["dev", "--directory", join(directory, "world"), "--port", firstPort, ...devArguments],
+    ["dev", "--directory", join(directory, "world"), "--port", 0, ...regions.flatMap((region) => ["--region", region])],
     { stdio: ["ignore", "pipe", "inherit"] },
   );
   const exited = once(child, "exit");
@@ -41,29 +40,23 @@ export async function startWorld(...devArguments) {
     await exited;
     await rm(directory, { recursive: true });
   };
-  const openPage = async (options) => {
-    const page = await browser.newPage({ viewport: { width: 1480, height: 960 }, ...options });
-    page.setDefaultTimeout(ACTION_TIMEOUT_MS);
-    return page;
-  };
-  /** Returns a browser context, whose pages share their localStorage. */
-  const openProfile = async () => {
-    const profile = await browser.newContext();
+  const consoleUrl = await readConsoleUrl(child).catch(async (error) => {
+    await stop();
+    throw error;
+  });
+  /** Returns a browser context, whose tabs share their stored writes. Without a GPU, the map's animation would use a core. */
+  const openProfile = async (options) => {
+    const profile = await browser.newContext({ viewport: { width: 1366, height: 768 }, reducedMotion: "reduce", ...options });
     profile.setDefaultTimeout(ACTION_TIMEOUT_MS);
     return profile;
   };
-  try {
-    return { consoleUrl: await readConsoleUrl(child), openPage, openProfile, stop };
-  } catch (error) {
-    await stop();
-    throw error;
-  }
-}
-
-export function findPanel(page, title) {
-  return page.getByRole("region", { name: title, exact: true });
-}
-
-export function clickButton(scope, name) {
-  return scope.getByRole("button", { name, exact: true }).click();
+  /** Returns a ConsoleTab that is signed in. mocks is for its mockApi. */
+  const openTab = async ({ profile, mocks = {} } = {}) => {
+    const tab = await ConsoleTab.create(await (profile ?? (await openProfile())).newPage(), consoleUrl);
+    await tab.mockApi(mocks);
+    await tab.page.goto(consoleUrl);
+    await tab.findPanel("Money supply").waitFor();
+    return tab;
+  };
+  return { consoleUrl, openProfile, openTab, stop };
 }

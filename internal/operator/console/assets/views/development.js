@@ -1,8 +1,8 @@
 // The controls that only the console of `sunreach dev` has.
 
 import { callApi } from "../api.js";
-import { createBadge, createButton, createNote } from "../components.js";
-import { createElement } from "../dom.js";
+import { Button, renderBadge, renderNote } from "../components.js";
+import { html } from "../html.js";
 
 const FAULT_MESSAGES = { cut: "Cut", heal: "Healed", kill: "Killed", restart: "Restarted" };
 
@@ -20,7 +20,7 @@ export function getDevelopmentActions(overview) {
   return overview.development && { injectFault, toggleNode };
 }
 
-export function createDevelopmentToolbar(overview) {
+export function DevelopmentToolbar({ overview }) {
   const isRunning = overview.development.is_traffic_running;
   const lastRegion = overview.regions.at(-1);
   const repairAll = async () => {
@@ -31,15 +31,14 @@ export function createDevelopmentToolbar(overview) {
     await callApi("development/drop", {});
     return "The drop opens in a moment, and buyers arrive from every region.";
   };
-  return createElement(
-    "section",
-    { class: "panel toolbar span-12", "aria-label": "Development controls" },
-    createBadge("warning", "Development world"),
-    createNote("Click a link to cut it, or a node to kill it."),
-    createButton(isRunning ? "Stop traffic" : "Start traffic", () => callApi("development/traffic", { is_running: !isRunning })),
-    createButton("Flood a player", () => callApi("development/flood", {})),
-    createButton(`Isolate ${lastRegion}`, () => injectFault({ kind: "cut", target: lastRegion })),
-    createButton("Repair everything", repairAll),
-    createButton("Start a drop", startDrop, true),
-  );
+  return html`
+    <section class="panel toolbar span-12" aria-label="Development controls">
+      ${renderBadge("warning", "Development world")}
+      ${renderNote("Click a link to cut it, or a node to kill it.")}
+      <${Button} action=${() => callApi("development/traffic", { is_running: !isRunning })}>${isRunning ? "Stop traffic" : "Start traffic"}<//>
+      <${Button} action=${() => callApi("development/flood", {})}>Flood a player<//>
+      <${Button} action=${() => injectFault({ kind: "cut", target: lastRegion })}>Isolate ${lastRegion}<//>
+      <${Button} action=${repairAll}>Repair everything<//>
+      <${Button} action=${startDrop} isPrimary>Start a drop<//>
+    </section>`;
 }

@@ -1,58 +1,57 @@
 import { executeRead } from "../api.js";
-import { createBadge, createBar, createIdentifier, createNote, createPanel, createPlaceholder, createTable } from "../components.js";
-import { createElement } from "../dom.js";
-import { formatInteger, formatTimestamp, formatTimeUntil } from "../format.js";
+import { Panel, renderBadge, renderBar, renderIdentifier, renderNote, renderPlaceholder, Table } from "../components.js";
+import { formatInteger, formatTimestamp, formatTimeUntil, getDisplayName } from "../format.js";
+import { html } from "../html.js";
+import { Resource } from "../resource.js";
 
-export const STATE_TONES = { scheduled: "info", open: "ok", drawing: "info", paused: "warning", sold_out: "warning", cancelled: "error" };
+const STATE_TONES = { scheduled: "info", open: "ok", drawing: "info", paused: "warning", sold_out: "warning", cancelled: "error" };
 
-function describeDrop(drop, assets) {
+export function renderDropState(drop) {
+  const awaitedRegions = drop.draw?.awaited_regions;
+  return html`
+    <div class="row">
+      ${renderBadge(STATE_TONES[drop.state] ?? "muted", drop.state.replace("_", " "))}
+      ${drop.unannounced && renderBadge("muted", "unannounced")}
+      ${drop.stale && renderBadge("warning", "stale")}
+    </div>
+    ${drop.unconfirmed_regions && renderNote(`Not confirmed in ${drop.unconfirmed_regions.join(", ")}`)}
+    ${awaitedRegions && renderNote(`The draw waits for ${awaitedRegions.join(", ")}`)}`;
+}
+
+function renderDrop(drop, assets) {
   const { item, price, currency, stock_count: stockCount = 0, opens_at: opensAt } = drop.terms;
   const getCount = (bucket, name) => bucket[`${name}_count`] ?? 0;
   const getCopyCount = (bucket) => getCount(bucket, "sold") + getCount(bucket, "available");
-  return [
-    createElement(
-      "p",
-      {},
-      createElement("span", { class: "figure" }, formatInteger(drop.sold_count)),
-      createElement("span", { class: "muted" }, ` of ${formatInteger(stockCount)} sold`),
-    ),
-    createBar("warning", drop.sold_count ?? 0, stockCount),
-    createNote(
-      `${assets.get(item)?.display_name ?? item} for ${formatInteger(price)} ${currency}`,
-      drop.state === "scheduled" && `, opens in ${formatTimeUntil(opensAt)}`,
-      " · ",
-      createIdentifier(drop.drop_id),
-    ),
-    createTable(
-      [
-        { title: "Bucket", render: (bucket) => [bucket.region, " ", bucket.stale && createBadge("warning", "stale")] },
-        { title: "", render: (bucket) => createBar("warning", getCount(bucket, "sold"), getCopyCount(bucket)) },
-        ...["Sold", "Available", "Waiting"].map((title) => ({
-          title,
-          isNumeric: true,
-          render: (bucket) => formatInteger(getCount(bucket, title.toLowerCase())),
-        })),
-      ],
-      drop.buckets,
-      drop.draw ? `A draw, whose entries close at ${formatTimestamp(drop.draw.closes_at)}` : "All copies are auctioned",
-    ),
+  const columns = [
+    { title: "Bucket", render: (bucket) => [bucket.region, " ", bucket.stale && renderBadge("warning", "stale")] },
+    { title: "", render: (bucket) => renderBar("warning", getCount(bucket, "sold"), getCopyCount(bucket)) },
+    ...["Sold", "Available", "Waiting"].map((title) => ({
+      title,
+      isNumeric: true,
+      render: (bucket) => formatInteger(getCount(bucket, title.toLowerCase())),
+    })),
   ];
+  const placeholder = drop.draw
+    ? `A draw, whose entries close no earlier than ${formatTimestamp(drop.draw.closes_at)}`
+    : "All copies are auctioned";
+  const opening = drop.state === "scheduled" && `, opens in ${formatTimeUntil(opensAt)}`;
+  return html`
+    <header>
+      <p><span class="figure">${formatInteger(drop.sold_count)}</span><span class="muted"> of ${formatInteger(stockCount)} sold</span></p>
+      ${renderDropState(drop)}
+    </header>
+    ${renderBar("warning", drop.sold_count ?? 0, stockCount)}
+    ${renderNote(`${getDisplayName(item, assets)} for ${formatInteger(price)} ${currency}`, opening, " · ", renderIdentifier(drop.drop_id))}
+    <${Table} columns=${columns} rows=${drop.buckets} placeholder=${placeholder} />`;
 }
 
-/** Returns the panel of the drop with dropId, which may be undefined. silence, if defined, says why a later drop may exist. */
-export async function loadDropPanel(dropId, assets, silence) {
-  const options = { title: "Latest drop", span: 4 };
-  if (dropId === undefined) {
-    return createPanel(options, createPlaceholder(silence ? `Unknown: ${silence}.` : "No drop has been created."));
-  }
-  try {
-    const { drop } = await executeRead({ watch_drop: { id: dropId } });
-    const aside = [
-      createBadge(STATE_TONES[drop.state] ?? "muted", drop.state.replace("_", " ")),
-      drop.stale && createBadge("warning", "stale"),
-    ];
-    return createPanel({ ...options, aside }, describeDrop(drop, assets), silence && createNote(`A later drop may exist: ${silence}.`));
-  } catch (error) {
-    return createPanel(options, createPlaceholder(error.message));
-  }
+/** dropId may be undefined. missingShards, if defined, says why a later drop may exist. */
+export function LatestDropPanel({ dropId, assets, missingShards }) {
+  const content =
+    dropId === undefined
+      ? renderPlaceholder(missingShards ? `Unknown: ${missingShards}.` : "No drop has been created.")
+      : html`
+        <${Resource} query=${{ watch_drop: { id: dropId } }} load=${executeRead} render=${({ drop }) => renderDrop(drop, assets)} />
+        ${missingShards && renderNote(`A later drop may exist: ${missingShards}.`)}`;
+  return html`<${Panel} title="Latest drop" span=${4}>${content}<//>`;
 }

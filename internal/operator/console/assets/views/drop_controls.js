@@ -1,22 +1,19 @@
 import { callApi, executeRead } from "../api.js";
-import {
-  createAsyncRegion,
-  createBadge,
-  createButton,
-  createField,
-  createIdentifier,
-  createNote,
-  createPanel,
-  createTable,
-  loadPages,
-} from "../components.js";
-import { formatInteger, formatTimestamp } from "../format.js";
-import { confirmWrite, createControlPanel, DIGITS } from "./control_forms.js";
-import { STATE_TONES } from "./drop.js";
+import { Button, DIGITS, Field, FormPanel, Panel, renderIdentifier, renderWarning, Table } from "../components.js";
+import { formatInteger, formatTimestamp, listAssetNames } from "../format.js";
+import { html } from "../html.js";
+import { PagedResource } from "../resource.js";
+import { confirmWrite } from "../writes.js";
+import { renderDropState } from "./drop.js";
 
 const DROP_ACTIONS = ["Pause", "Resume", "Reschedule", "Close", "Cancel"];
+const ANNOUNCEMENTS = [
+  ["opening", "at the opening"],
+  ["time", "at this time"],
+  ["now", "now"],
+];
+const DROP_FIELD_ID = "controlled-drop";
 
-const createOpeningField = () => createField("Opening time (UTC)", "opens_at", { type: "datetime-local" });
 const parseTime = (text) => text && `${Date.parse(`${text}Z`)}000`;
 const describeTime = (time) => (time ? `at ${formatTimestamp(time)}` : "now");
 const describePrice = ({ price, currency }) => `${formatInteger(price)} ${currency}`;
@@ -29,44 +26,23 @@ function describeTerms(terms) {
   return `${offers.filter(Boolean).join(" and ")}, opening ${describeTime(terms.opens_at)}`;
 }
 
-async function renderDrops(pageToken, selectDrop) {
-  const { drop_page: page } = await executeRead({ list_drops: { page_token: pageToken } });
-  const renderState = (drop) => [
-    createBadge(STATE_TONES[drop.state] ?? "muted", drop.state.replace("_", " ")),
-    drop.unannounced && createBadge("muted", "unannounced"),
-    drop.stale && createBadge("warning", "stale"),
-  ];
+function selectDrop(dropId) {
+  Object.assign(document.getElementById(DROP_FIELD_ID), { value: dropId }).focus();
+}
+
+function renderDrops({ drop_page: page }) {
   const columns = [
-    { title: "ID", render: (drop) => createIdentifier(drop.drop_id) },
-    { title: "State", render: renderState },
+    { title: "ID", render: (drop) => renderIdentifier(drop.drop_id) },
+    { title: "State", render: renderDropState },
     { title: "Item", render: (drop) => drop.terms.item },
     { title: "Price", isNumeric: true, render: (drop) => describePrice(drop.terms) },
     { title: "Sold", isNumeric: true, render: (drop) => `${formatInteger(drop.sold_count)} of ${formatInteger(drop.terms.stock_count)}` },
     { title: "Opening", render: (drop) => formatTimestamp(drop.terms.opens_at) },
-    { title: "", render: (drop) => createButton("Select", () => selectDrop(drop.drop_id)) },
+    { title: "", render: (drop) => html`<${Button} action=${() => selectDrop(drop.drop_id)}>Select<//>` },
   ];
-  const warning = page.missing_regions && createNote(`Incomplete: no answer from ${page.missing_regions.join(", ")}.`);
+  const warning = page.missing_regions && renderWarning(`Incomplete: no answer from ${page.missing_regions.join(", ")}.`);
   const placeholder = warning ? "The regions that answer have no drop." : "No drop has been created.";
-  return { content: [warning, createTable(columns, page.drops, placeholder)], nextPageToken: page.next_page_token };
-}
-
-/** Reads a drop's terms from the first region that has them. The list comes first, because it needs no link to the drop's region. */
-async function findDrop(dropId) {
-  const regions = (await callApi(`deciders?drop_id=${dropId}`))?.map(({ region }) => region) ?? [""];
-  const errors = [];
-  for (const region of regions) {
-    const listed = await executeRead({ list_drops: { page_size: 1, page_token: dropId } }, region).catch(() => undefined);
-    const drop = listed?.drop_page.drops?.[0];
-    if (drop && BigInt(drop.drop_id) === BigInt(dropId)) {
-      return drop;
-    }
-    try {
-      return (await executeRead({ get_drop: { drop_id: dropId } }, region)).drop;
-    } catch (error) {
-      errors.push(error);
-    }
-  }
-  throw errors[0];
+  return html`${warning}<${Table} columns=${columns} rows=${page.drops} placeholder=${placeholder} getKey=${(drop) => drop.drop_id} />`;
 }
 
 async function controlDrop({ dropId, action, opens_at: opening }) {
@@ -74,7 +50,7 @@ async function controlDrop({ dropId, action, opens_at: opening }) {
   if (isReschedule && !opening) {
     throw new Error("Reschedule needs an opening time.");
   }
-  const [{ terms }, opensAt] = [await findDrop(dropId), isReschedule ? parseTime(opening) : undefined];
+  const [{ terms }, opensAt] = [await callApi(`drop?drop_id=${dropId}`), isReschedule ? parseTime(opening) : undefined];
   return confirmWrite(`${action} drop ${dropId} (${describeTerms(terms)})${isReschedule ? ` to open ${describeTime(opensAt)}` : ""}`, {
     control_drop: { drop_id: dropId, action: `DROP_ACTION_${action.toUpperCase()}`, opens_at: opensAt },
   });
@@ -89,43 +65,27 @@ function createDrop({ announcement, ...fields }) {
   return confirmWrite(`Offer ${describeTerms(terms)}, announced ${describeTime(terms.announces_at)}`, { create_drop: terms });
 }
 
-/** Returns the list of drops, and the forms that control and create one. */
-export function createDropPanels(assets) {
-  const list = createAsyncRegion();
-  const idField = createField("Drop ID", "dropId", { required: true, ...DIGITS });
-  const selectDrop = (dropId) => {
-    const input = idField.querySelector("input");
-    input.value = dropId;
-    input.focus();
-  };
-  const loadList = () => loadPages(list, (pageToken) => renderDrops(pageToken, selectDrop));
-  const reloadAfter = (action) => async (values) => {
-    const message = await action(values);
-    loadList();
-    return message;
-  };
-  const listNames = (kind) => [...assets.values()].filter((asset) => asset.kind === kind).map((asset) => asset.name);
-  const announcements = [
-    ["opening", "at the opening"],
-    ["time", "at this time"],
-    ["now", "now"],
-  ];
-  const creationFields = [
-    createField("Item", "item", { options: listNames("unique") }),
-    createField("Copies", "stock_count", { required: true, ...DIGITS }),
-    createField("Price", "price", { required: true, ...DIGITS }),
-    createField("Currency", "currency", { options: listNames("currency") }),
-    createOpeningField(),
-    createField("Announce to players", "announcement", { options: announcements }),
-    createField("Announcement time (UTC)", "announces_at", { type: "datetime-local" }),
-  ];
-  const controlFields = [idField, createField("Action", "action", { options: DROP_ACTIONS }), createOpeningField()];
+/** Is the list of drops, and the forms that control and create one. */
+export function DropPanels({ assets }) {
+  const loadDrops = (query) => executeRead({ list_drops: query });
   const controlNote = "Select a drop in the list. Closing still serves waiting buyers. Cancelling refunds them.";
   const creationNote = "The copies are split evenly over the regions. Without a time it opens now.";
-  loadList();
-  return [
-    createPanel({ title: "Drops" }, list.element),
-    createControlPanel("Control a drop", controlNote, controlFields, "Apply", reloadAfter(controlDrop)),
-    createControlPanel("Create a drop", creationNote, creationFields, "Create", reloadAfter(createDrop)),
-  ];
+  return html`
+    <${Panel} title="Drops">
+      <${PagedResource} parameter="page" load=${loadDrops} getPage=${(response) => response.drop_page} render=${renderDrops} />
+    <//>
+    <${FormPanel} title="Control a drop" note=${controlNote} submitText="Apply" action=${controlDrop}>
+      <${Field} label="Drop ID" name="dropId" id=${DROP_FIELD_ID} class="wide" required ...${DIGITS} />
+      <${Field} label="Action" name="action" options=${DROP_ACTIONS} />
+      <${Field} label="Opening time (UTC)" name="opens_at" type="datetime-local" class="wide" />
+    <//>
+    <${FormPanel} title="Create a drop" note=${creationNote} submitText="Create" action=${createDrop}>
+      <${Field} label="Item" name="item" options=${listAssetNames(assets, "unique")} />
+      <${Field} label="Copies" name="stock_count" required ...${DIGITS} />
+      <${Field} label="Price" name="price" required ...${DIGITS} />
+      <${Field} label="Currency" name="currency" options=${listAssetNames(assets, "currency")} />
+      <${Field} label="Opening time (UTC)" name="opens_at" type="datetime-local" class="wide" />
+      <${Field} label="Announce to players" name="announcement" options=${ANNOUNCEMENTS} class="wide" />
+      <${Field} label="Announcement time (UTC)" name="announces_at" type="datetime-local" class="wide" />
+    <//>`;
 }

@@ -1,183 +1,147 @@
-import { executeConfirmedWrite, executeRead, getConsistencyToken, readPrices } from "../api.js";
+import { executeRead, getConsistencyToken } from "../api.js";
 import {
-  createAsyncRegion,
-  createBadge,
-  createButton,
-  createField,
-  createForm,
-  createNote,
-  createPanel,
-  createPlaceholder,
-  createPlayerLink,
-  createTable,
-  loadPages,
+  DIGITS,
+  Field,
+  Form,
+  Panel,
+  renderAnsweringRegion,
+  renderBadge,
+  renderNote,
+  renderPlaceholder,
+  renderPlayerLink,
+  renderWarning,
+  Table,
 } from "../components.js";
-import { createElement, setChildren } from "../dom.js";
-import { formatInteger, formatTimestamp, formatTimeUntil } from "../format.js";
+import { formatInteger, formatTimestamp, listAssetNames, parseAssetName } from "../format.js";
+import { html } from "../html.js";
+import { PagedResource, Resource } from "../resource.js";
+import { getParameters, setParameters } from "../route.js";
+import { useMemo } from "../vendor/preact-hooks.js";
+import { ListingTable } from "./listings.js";
 
 const LEADERBOARD_LENGTH = 10;
-// The bits of an object ID from this index up are the index of its region; see topology.GetObjectRegion.
-const OBJECT_REGION_SHIFT = 60n;
 const ORDERS = [
   ["price", "Lowest price"],
   ["price_descending", "Highest price"],
   ["closing", "Closing soonest"],
 ];
+const TYPES = [
+  ["", "Any"],
+  ["fixed_price", "Fixed price"],
+  ["auction", "Auction"],
+];
+const RANKINGS = [
+  ["richest", "Richest"],
+  ["top_sellers", "Top sellers"],
+];
 
-/** Cancels a listing with refunds, after a confirmation. The listing's region executes that, so it needs no link to another region. */
-export async function removeListing(listingId, regions) {
-  const region = regions[Number(BigInt(listingId) >> OBJECT_REGION_SHIFT)];
-  const request = { player: region && `${region}:0`, remove_listing: { listing_id: listingId } };
-  const description = `Cancel listing ${listingId}`;
-  const response = await executeConfirmedWrite(request, description, `${description} and refund its bidder?`);
-  return response && `Cancelled listing ${listingId}.`;
+/** Returns a load function for Resource, which reads the index of the query's viewpoint. */
+function createIndexReader(queryName, getToken = getConsistencyToken) {
+  return ({ viewpoint, ...query }) => executeRead({ [queryName]: { ...query, consistency_token: getToken() } }, viewpoint);
 }
 
-function describePrice(listing) {
-  const amount = listing.auction ? (listing.highest_bid ?? listing.auction.starting_bid) : listing.unit_price;
-  const bidUnit = listing.item.quantity > 1 ? `bid for all ${formatInteger(listing.item.quantity)}` : "bid";
-  return [formatInteger(amount), createElement("span", { class: "muted" }, ` ${listing.currency} ${listing.auction ? bidUnit : "each"}`)];
-}
-
-function createListingTable(listings, assets, regions, showPrices, reload) {
-  const createItemLink = ({ item, currency }) => {
-    const click = (event) => {
-      event.preventDefault();
-      showPrices(item.asset, currency);
-    };
-    return createElement("a", { href: "#market", click }, assets.get(item.asset)?.display_name ?? item.asset);
-  };
-  const cancel = async (listing) => {
-    const message = await removeListing(listing.listing_id, regions);
-    reload();
-    return message;
-  };
-  return createTable(
-    [
-      { title: "Item", render: (listing) => [createItemLink(listing), listing.item.attributes && createNote(listing.item.attributes)] },
-      {
-        title: "Seller",
-        render: (listing) => [createPlayerLink(listing.seller), " ", listing.unreachable && createBadge("error", "unreachable")],
-      },
-      { title: "Type", render: (listing) => (listing.auction ? createBadge("warning", "auction") : createBadge("muted", "fixed price")) },
-      { title: "Quantity", isNumeric: true, render: (listing) => formatInteger(listing.item.quantity) },
-      { title: "Price", isNumeric: true, render: describePrice },
-      { title: "Closes in", isNumeric: true, render: (listing) => formatTimeUntil(listing.closes_at) },
-      { title: "", isNumeric: true, render: (listing) => createButton("Cancel", () => cancel(listing)) },
-    ],
-    listings,
-    "No open listing matches.",
-  );
-}
-
-async function renderPrices(asset, currency, viewpoint, { links }) {
-  const query = { asset, currency, consistency_token: getConsistencyToken() };
-  const { history, answeringRegion } = await readPrices(query, viewpoint);
-  // Every cut link counts if answeringRegion is unknown or has reported no link.
+/**
+ * Returns the regions whose recent changes result may lack. A node of an earlier release reports no stale_regions, so
+ * the cut links of answeringRegion count too, or every cut link if that region is unknown or has reported none.
+ */
+function listLaggingRegions(result, answeringRegion, { links }) {
   const ownLinks = links.filter((link) => link.from === answeringRegion);
   const cutRegions = (ownLinks.length > 0 ? ownLinks : links).filter((link) => !link.reachable).map((link) => link.to);
-  const missingRegions = [...new Set([...(history.missing_regions ?? []), ...cutRegions])];
+  return [...new Set([...(result.missing_regions ?? []), ...(result.stale_regions ?? []), ...cutRegions])];
+}
+
+function SearchPanel({ viewpoint, overview, assets, currencies }) {
+  const filters = getParameters(["name", "category", "type", "currency", "max_unit_price", "order"]);
+  const categories = useMemo(
+    () => [...new Set([...assets.values()].filter((asset) => asset.kind !== "currency").map((asset) => asset.category))].sort(),
+    [assets],
+  );
+  const renderPage = (response) => {
+    const laggingRegions = listLaggingRegions(response.listing_page, response.answeringRegion, overview);
+    const placeholder = laggingRegions.length > 0 ? "No listing that the index has matches." : "No open listing matches.";
+    return html`
+      ${renderAnsweringRegion(viewpoint, response)}
+      ${laggingRegions.length > 0 && renderWarning(`Incomplete: the index is behind for ${laggingRegions.join(", ")}.`)}
+      <${ListingTable} listings=${response.listing_page.listings} assets=${assets} regions=${overview.regions} placeholder=${placeholder} />`;
+  };
+  const query = { ...filters, viewpoint };
+  return html`
+    <${Panel} title="Auction house" span=${8}>
+      <${Form} submitText="Search" initialValues=${query} action=${(values) => setParameters({ ...values, page: undefined })}>
+        <${Field} label="Item name" name="name" initialValue=${filters.name} placeholder="ore" />
+        <${Field} label="Category" name="category" initialValue=${filters.category} options=${[["", "Any"], ...categories]} />
+        <${Field} label="Type" name="type" initialValue=${filters.type} options=${TYPES} />
+        <${Field} label="Currency" name="currency" initialValue=${filters.currency} options=${[["", "Any, unconverted"], ...currencies]} class="wide" />
+        <${Field} label="Max unit price" name="max_unit_price" initialValue=${filters.max_unit_price} ...${DIGITS} />
+        <${Field} label="Order" name="order" initialValue=${filters.order} options=${ORDERS} class="wide" />
+        <${Field} label="As seen from" name="viewpoint" initialValue=${viewpoint} options=${overview.regions} class="wide" />
+      <//>
+      <${PagedResource} parameter="page" query=${query} load=${createIndexReader("search_listings")}
+        getPage=${(response) => response.listing_page} render=${renderPage} />
+    <//>`;
+}
+
+function PriceHistoryPanel({ viewpoint, overview, assets, currencies }) {
+  const parameters = getParameters(["price_asset", "price_currency"]);
+  const query = { asset: parseAssetName(parameters.price_asset, assets), currency: parameters.price_currency ?? currencies[0], viewpoint };
   const createColumn = (title, field) => ({ title, isNumeric: true, render: (point) => formatInteger(point[field]) });
-  return [
-    createNote(`${asset} in ${currency}, by hour`),
-    missingRegions.length > 0 && createNote(`Incomplete: recent sales of ${missingRegions.join(", ")} may be missing.`),
-    createTable(
-      [
-        { title: "From", render: (point) => formatTimestamp(point.starts_at) },
-        createColumn("Units", "quantity"),
-        createColumn("Low", "min_unit_price"),
-        createColumn("Mean", "average_unit_price"),
-        createColumn("High", "max_unit_price"),
-      ],
-      history.points?.toReversed(),
-      "No sale in the last 7 days.",
-    ),
+  const columns = [
+    { title: "From", render: (point) => formatTimestamp(point.starts_at) },
+    createColumn("Units", "quantity"),
+    createColumn("Low", "min_unit_price"),
+    createColumn("Mean", "average_unit_price"),
+    createColumn("High", "max_unit_price"),
   ];
+  const renderPrices = (response) => {
+    const laggingRegions = listLaggingRegions(response.price_history, response.answeringRegion, overview);
+    return html`
+      ${renderNote(`${query.asset} in ${query.currency}, by hour`)}
+      ${renderAnsweringRegion(viewpoint, response)}
+      ${laggingRegions.length > 0 && renderWarning(`Incomplete: recent sales of ${laggingRegions.join(", ")} may be missing.`)}
+      <${Table} columns=${columns} rows=${response.price_history.points?.toReversed()} placeholder="No sale in the last 7 days." />`;
+  };
+  const prices = html`<${Resource} query=${query} load=${createIndexReader("get_price_history")} render=${renderPrices} />`;
+  return html`
+    <${Panel} title="Price history">
+      <${Form} submitText="Show" initialValues=${parameters} action=${setParameters}>
+        <${Field} label="Item" name="price_asset" initialValue=${parameters.price_asset} required placeholder="copper_ore" />
+        <${Field} label="Currency" name="price_currency" initialValue=${query.currency} options=${currencies} />
+      <//>
+      ${query.asset ? prices : renderPlaceholder("Enter an item, or click one in the listings.")}
+    <//>`;
 }
 
-/** Returns { element, reload }. */
-function createLeaderboardPanel(currencies, regions, getViewpoint) {
-  const entries = createAsyncRegion();
-  let query = { kind: "richest", currency: currencies[0] };
-  const reload = () =>
-    entries.load(async () => {
-      const { leaderboard } = await executeRead({ get_leaderboard: { ...query, limit: LEADERBOARD_LENGTH } }, getViewpoint());
-      const staleRegions = (leaderboard.regions ?? []).filter(({ stale }) => stale).map(({ region }) => region);
-      const table = createTable(
-        [
-          { title: "#", render: (entry) => entry.rank },
-          { title: "Player", render: (entry) => [createPlayerLink(entry.player), " ", entry.stale && createBadge("warning", "stale")] },
-          { title: query.currency, isNumeric: true, render: (entry) => formatInteger(entry.score) },
-        ],
-        leaderboard.entries,
-        "Nobody is ranked yet.",
-      );
-      return [staleRegions.length > 0 && createNote(`Stale: ${staleRegions.join(", ")}.`), table];
-    });
-  const show = (values) => {
-    query = values;
-    return reload();
-  };
-  const fields = [
-    createField("Ranking", "kind", {
-      options: [
-        ["richest", "Richest"],
-        ["top_sellers", "Top sellers"],
-      ],
-    }),
-    createField("Currency", "currency", { options: currencies }),
-    createField("Region", "region", { options: [["", "World"], ...regions] }),
+function LeaderboardPanel({ viewpoint, overview, currencies }) {
+  const parameters = getParameters(["ranking", "ranking_currency", "ranking_region"]);
+  const { ranking: kind = "richest", ranking_currency: currency = currencies[0], ranking_region: region } = parameters;
+  const columns = [
+    { title: "#", render: (entry) => entry.rank },
+    { title: "Player", render: (entry) => [renderPlayerLink(entry.player), " ", entry.stale && renderBadge("warning", "stale")] },
+    { title: currency, isNumeric: true, render: (entry) => formatInteger(entry.score) },
   ];
-  return { element: createPanel({ title: "Leaderboard" }, createForm(fields, "Show", show), entries.element), reload };
+  const renderLeaderboard = (response) => {
+    const staleRegions = (response.leaderboard.regions ?? []).filter(({ stale }) => stale).map(({ region }) => region);
+    return html`
+      ${renderAnsweringRegion(viewpoint, response)}
+      ${staleRegions.length > 0 && renderWarning(`Stale: ${staleRegions.join(", ")}.`)}
+      <${Table} columns=${columns} rows=${response.leaderboard.entries} placeholder="Nobody is ranked yet." />`;
+  };
+  return html`
+    <${Panel} title="Leaderboard">
+      <${Form} submitText="Show" initialValues=${parameters} action=${setParameters}>
+        <${Field} label="Ranking" name="ranking" initialValue=${kind} options=${RANKINGS} />
+        <${Field} label="Currency" name="ranking_currency" initialValue=${currency} options=${currencies} />
+        <${Field} label="Region" name="ranking_region" initialValue=${region} options=${[["", "World"], ...overview.regions]} />
+      <//>
+      <${Resource} query=${{ kind, currency, region, limit: LEADERBOARD_LENGTH, viewpoint }}
+        load=${createIndexReader("get_leaderboard", () => undefined)} render=${renderLeaderboard} />
+    <//>`;
 }
 
-export function createMarketView({ history, assets }) {
-  const { regions } = history.overview;
-  const isCurrency = (asset) => asset.kind === "currency";
-  const currencies = [...assets.values()].filter(isCurrency).map((asset) => asset.name);
-  const categories = new Set([...assets.values()].filter((asset) => !isCurrency(asset)).map((asset) => asset.category));
-  const [results, prices] = [createAsyncRegion(), createAsyncRegion()];
-  let viewpoint;
-  const leaderboard = createLeaderboardPanel(currencies, regions, () => viewpoint);
-  const showPrices = (asset, currency) => prices.load(() => renderPrices(asset, currency, viewpoint, history.overview));
-  const search = (filters) =>
-    loadPages(results, async (pageToken) => {
-      const { listing_page: page } = await executeRead(
-        { search_listings: { ...filters, page_token: pageToken, consistency_token: getConsistencyToken() } },
-        viewpoint,
-      );
-      const warning = page.missing_regions && createNote(`Incomplete: the index is behind for ${page.missing_regions.join(", ")}.`);
-      const table = createListingTable(page.listings, assets, regions, showPrices, () => search(filters));
-      return { content: [warning, table], nextPageToken: page.next_page_token };
-    });
-  const submit = ({ viewpoint: region, ...filters }) => {
-    if (region !== viewpoint) {
-      viewpoint = region;
-      leaderboard.reload();
-      setChildren(prices.element, createPlaceholder("Select an item to see its sales."));
-    }
-    return search(filters);
-  };
-  const fields = [
-    createField("Item name", "name", { placeholder: "ore" }),
-    createField("Category", "category", { options: [["", "Any"], ...[...categories].sort()] }),
-    createField("Type", "type", {
-      options: [
-        ["", "Any"],
-        ["fixed_price", "Fixed price"],
-        ["auction", "Auction"],
-      ],
-    }),
-    createField("Currency", "currency", { options: [["", "Any, unconverted"], ...currencies] }),
-    createField("Max unit price", "max_unit_price", { inputmode: "numeric", pattern: "[0-9]*" }),
-    createField("Order", "order", { options: ORDERS }),
-    createField("As seen from", "viewpoint", { options: regions, class: "wide" }),
-  ];
-  submit({ viewpoint: regions[0] });
-  return {
-    content: [
-      createPanel({ title: "Auction house", span: 8 }, createForm(fields, "Search", submit), results.element),
-      createElement("div", { class: "stack span-4" }, leaderboard.element, createPanel({ title: "Price history" }, prices.element)),
-    ],
-  };
+export function MarketView({ history: { overview }, assets }) {
+  const { viewpoint = overview.regions[0] } = getParameters(["viewpoint"]);
+  const properties = { viewpoint, overview, assets, currencies: listAssetNames(assets, "currency") };
+  return html`
+    <${SearchPanel} ...${properties} />
+    <div class="stack span-4"><${PriceHistoryPanel} ...${properties} /><${LeaderboardPanel} ...${properties} /></div>`;
 }

@@ -1,44 +1,38 @@
-import { checkWritePermission } from "../api.js";
-import { createBadge, createButton, createNote, createPanel, createTable } from "../components.js";
-import { createElement } from "../dom.js";
+import { Button, Panel, renderBadge, renderNote, Table } from "../components.js";
 import { formatTimestamp } from "../format.js";
-import { confirmAction, describeEarlierWrites, findOpenWrite, listOpenWrites, removeOpenWrite } from "../open_writes.js";
-import { executeAndReport } from "./control_forms.js";
+import { html } from "../html.js";
+import { listOpenWrites, watchOpenWrites } from "../open_writes.js";
+import { useEffect, useState } from "../vendor/preact-hooks.js";
+import { executeAndReport, forgetWrite } from "../writes.js";
 
-function createActions({ subject, request, description, submissionId }) {
-  // A retry moves or removes its row, so the second click of a double click may be on another row.
-  const retry = ({ detail: clickCount }) => (clickCount > 1 ? undefined : executeAndReport(request, description));
-  const forget = async () => {
-    checkWritePermission();
-    const warning = "It may have taken effect, or still do so, and submitting it again would then repeat it.";
-    if (await confirmAction(`Forget "${description}"? ${warning}`)) {
-      const record = findOpenWrite(subject);
-      if (record && record.submissionId !== submissionId) {
-        throw new Error(`Nothing was forgotten, because "${record.description}" was sent during the confirmation.`);
-      }
-      removeOpenWrite(subject);
-    }
+export function OpenWritesPanel() {
+  const [writes, setWrites] = useState([]);
+  useEffect(() => {
+    const loadWrites = () => listOpenWrites().then(setWrites);
+    loadWrites();
+    return watchOpenWrites(loadWrites);
+  }, []);
+  const isReplaced = (write) => writes.findLast(({ subject }) => subject === write.subject) !== write;
+  const renderActions = (write) => {
+    // A retry moves or removes its row, so the second click of a double click may be on another row.
+    const retry = ({ detail: clickCount }) => clickCount <= 1 && executeAndReport(write.request, write.description, write.key);
+    return html`
+      <div class="row">
+        ${isReplaced(write) ? renderBadge("muted", "replaced") : html`<${Button} action=${retry} isPrimary>Retry<//>`}
+        <${Button} action=${() => forgetWrite(write)}>Forget<//>
+      </div>`;
   };
-  return createElement("div", { class: "row" }, createButton("Retry", retry, true), createButton("Forget", forget));
-}
-
-function renderDescription({ description, earlierWrites = [] }) {
-  return [description, earlierWrites.length > 0 && createNote(describeEarlierWrites(earlierWrites))];
-}
-
-/** Returns the panel of the writes that have no result, or null if there is none. */
-export function createOpenWritesPanel() {
-  const records = listOpenWrites();
   const columns = [
-    { title: "Action", render: renderDescription },
-    { title: "Sent", render: (record) => formatTimestamp(record.startedAt * 1000) },
-    { title: "", render: createActions },
+    { title: "Action", render: (write) => write.description },
+    { title: "Sent", render: (write) => formatTimestamp(write.startedAt * 1000) },
+    { title: "", render: renderActions },
   ];
-  return records.length === 0
-    ? null
-    : createPanel(
-        { title: "Writes in flight", aside: createBadge("warning", "no result yet") },
-        createNote("Each may have taken effect. Retry it, or submit the same values, to get its result. Neither pays twice."),
-        createTable(columns, records),
-      );
+  return (
+    writes.length > 0 &&
+    html`
+      <${Panel} title="Writes in flight" aside=${renderBadge("warning", "no result yet")}>
+        ${renderNote("Each may have taken effect. Retry it, or submit the same values, to get its result. Neither pays twice.")}
+        <${Table} columns=${columns} rows=${writes} getKey=${(write) => write.key} />
+      <//>`
+  );
 }

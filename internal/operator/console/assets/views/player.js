@@ -1,57 +1,60 @@
 import { executeRead, getHomeRegion } from "../api.js";
 import {
-  createAsyncRegion,
-  createBadge,
-  createField,
-  createForm,
-  createIdentifier,
-  createNote,
-  createPanel,
-  createPlaceholder,
-  createPlayerLink,
-  createTable,
-  loadPages,
+  Field,
+  Form,
+  Panel,
+  renderBadge,
+  renderIdentifier,
+  renderNote,
+  renderPlaceholder,
+  renderPlayerLink,
+  renderWarning,
+  Table,
 } from "../components.js";
-import { createElement } from "../dom.js";
-import { formatInteger, formatTimestamp, parseAssetName, parseSerial } from "../format.js";
+import { formatInteger, formatTimestamp, getDisplayName, parseAssetName, parseSerial } from "../format.js";
+import { html } from "../html.js";
+import { PagedResource, refreshResources } from "../resource.js";
+import { getParameters, getRoute, setParameters } from "../route.js";
 
 const PAGE_SIZE = 20;
 // Player.held includes the escrow of these locations.
 const HELD_LOCATIONS = ["bid", "draw"];
 
-function createSerialLink(serial) {
-  return serial && [" ", createElement("a", { class: "identifier", href: `#player/${serial}` }, `#${serial}`)];
+function renderAmount({ asset, serial, attributes }, assets) {
+  const link = serial && html`<a class="identifier" href="#player/${serial}">#${serial}</a>`;
+  return [getDisplayName(asset, assets), " ", link, attributes && renderNote(attributes)];
 }
 
-function describeAmount(amount, assets) {
-  const name = assets.get(amount.asset)?.display_name ?? amount.asset;
-  return [name, createSerialLink(amount.serial), amount.attributes && createNote(amount.attributes)];
+function renderCause(entry) {
+  return [
+    `${entry.kind}${entry.reason ? `: ${entry.reason}` : ""} `,
+    renderPlayerLink(entry.counterparty),
+    entry.corrected_entry_id && renderNote("corrects entry ", renderIdentifier(entry.corrected_entry_id)),
+    entry.reference_id && renderNote("for ", renderIdentifier(entry.reference_id)),
+    entry.service && renderNote(`by ${entry.service}`),
+  ];
 }
 
-function createEntryTable(entries, assets, isPlayerShown) {
-  const describeChange = ({ quantity = "0" }) =>
-    quantity.startsWith("-") ? createBadge("warning", formatInteger(quantity)) : createBadge("ok", `+${formatInteger(quantity)}`);
-  const describeCause = (entry) => [entry.kind, entry.reason && `: ${entry.reason}`, " ", createPlayerLink(entry.counterparty)];
-  return createTable(
-    [
-      { title: "Time and entry ID", render: (entry) => [formatTimestamp(entry.timestamp), createNote(createIdentifier(entry.id))] },
-      isPlayerShown && { title: "Player", render: (entry) => createPlayerLink(entry.player) },
-      { title: "Cause", render: (entry) => [describeCause(entry), entry.service && createNote(`by ${entry.service}`)] },
-      { title: "Asset", render: (entry) => [describeAmount(entry, assets), entry.holding !== "available" && createNote(entry.holding)] },
-      { title: "Change", isNumeric: true, render: describeChange },
-      {
-        title: "Balance",
-        isNumeric: true,
-        render: (entry) => entry.holding === "available" && !entry.serial && formatInteger(entry.balance),
-      },
-    ].filter(Boolean),
-    entries,
-    "No entries.",
-  );
+function renderEntries(entries, assets, isPlayerShown) {
+  const renderChange = ({ quantity = "0" }) =>
+    quantity.startsWith("-") ? renderBadge("warning", formatInteger(quantity)) : renderBadge("ok", `+${formatInteger(quantity)}`);
+  const columns = [
+    { title: "Time and entry ID", render: (entry) => [formatTimestamp(entry.timestamp), renderNote(renderIdentifier(entry.id))] },
+    isPlayerShown && { title: "Player", render: (entry) => renderPlayerLink(entry.player) },
+    { title: "Cause", render: renderCause },
+    { title: "Asset", render: (entry) => [renderAmount(entry, assets), entry.holding !== "available" && renderNote(entry.holding)] },
+    { title: "Change", isNumeric: true, render: renderChange },
+    {
+      title: "Balance",
+      isNumeric: true,
+      render: (entry) => entry.holding === "available" && !entry.serial && formatInteger(entry.balance),
+    },
+  ];
+  return html`<${Table} columns=${columns.filter(Boolean)} rows=${entries} placeholder="No entries." getKey=${(entry) => entry.id} />`;
 }
 
-function describeInventory(state, assets) {
-  const listRows = (status, tone, amounts = []) => amounts.map((amount) => ({ amount, badge: createBadge(tone, status) }));
+function renderInventory(state, assets) {
+  const listRows = (status, tone, amounts = []) => amounts.map((amount) => ({ amount, badge: renderBadge(tone, status) }));
   const rows = [
     ...listRows("held", "info", state.held),
     ...(state.escrow ?? [])
@@ -60,85 +63,64 @@ function describeInventory(state, assets) {
     ...listRows("claimable", "warning", state.claimable),
     ...listRows("available", "muted", state.available),
   ];
-  const describePending = (request) =>
-    createNote(`Pending ${request.operation} on `, createIdentifier(request.target_id), `, waiting for ${request.owner_region}`);
-  return [
-    createElement(
-      "div",
-      { class: "row" },
-      createNote(`Version ${formatInteger(state.version)}`),
-      state.frozen && createBadge("error", "frozen"),
-    ),
-    state.pending_requests?.map(describePending),
-    createTable(
-      [
-        { title: "Asset", render: (row) => describeAmount(row.amount, assets) },
-        { title: "Status", render: (row) => row.badge },
-        { title: "Quantity", isNumeric: true, render: (row) => formatInteger(row.amount.quantity) },
-      ],
-      rows,
-      "The inventory is empty.",
-    ),
+  const renderPending = (request) =>
+    renderNote(`Pending ${request.operation} on `, renderIdentifier(request.target_id), `, waiting for ${request.owner_region}`);
+  const columns = [
+    { title: "Asset", render: (row) => renderAmount(row.amount, assets) },
+    { title: "Status", render: (row) => row.badge },
+    { title: "Quantity", isNumeric: true, render: (row) => formatInteger(row.amount.quantity) },
   ];
+  return html`
+    <div class="row">${renderNote(`Version ${formatInteger(state.version)}`)}${state.frozen && renderBadge("error", "frozen")}</div>
+    ${state.pending_requests?.map(renderPending)}
+    <${Table} columns=${columns} rows=${rows} placeholder="The inventory is empty." />`;
 }
 
-function createPlayerPanels(player, assets) {
-  const [inventory, ledger] = [createAsyncRegion(), createAsyncRegion()];
-  const readPage = (query, parameters) => executeRead({ [query]: { player, page_size: PAGE_SIZE, ...parameters } }, getHomeRegion(player));
-  loadPages(inventory, async (pageToken) => {
-    const { player: state } = await readPage("get_player", { page_token: pageToken, include_listings: true });
-    return { content: describeInventory(state, assets), nextPageToken: state.next_page_token };
-  });
-  const showLedger = ({ asset }) =>
-    loadPages(ledger, async (pageToken) => {
-      const { ledger_entry_page: page } = await readPage("list_ledger_entries", {
-        asset: parseAssetName(asset, assets),
-        page_token: pageToken,
-      });
-      const content = [createEntryTable(page.entries, assets, false), page.pruned && createNote("Older entries have been pruned.")];
-      return { content, nextPageToken: page.next_page_token };
-    });
-  showLedger({});
-  return [
-    createPanel({ title: "Inventory", span: 4 }, inventory.element),
-    createPanel(
-      { title: "Ledger", span: 8 },
-      createForm(createField("Asset", "asset", { placeholder: "gold" }), "Filter", showLedger),
-      ledger.element,
-    ),
-  ];
+function PlayerPanels({ player, assets }) {
+  const filter = getParameters(["asset"]);
+  const loadInventory = async (query) => (await executeRead({ get_player: query }, getHomeRegion(player))).player;
+  const loadLedger = async (query) => (await executeRead({ list_ledger_entries: query }, getHomeRegion(player))).ledger_entry_page;
+  const renderLedger = (page) => [renderEntries(page.entries, assets, false), page.pruned && renderNote("Older entries have been pruned.")];
+  const inventoryQuery = { player, page_size: PAGE_SIZE, include_listings: true };
+  const ledgerQuery = { player, page_size: PAGE_SIZE, asset: parseAssetName(filter.asset, assets) };
+  return html`
+    <${Panel} title="Inventory" span=${4}>
+      <${PagedResource} parameter="inventory_page" query=${inventoryQuery} load=${loadInventory} render=${(state) => renderInventory(state, assets)} />
+    <//>
+    <${Panel} title="Ledger" span=${8}>
+      <${Form} submitText="Filter" initialValues=${filter} action=${({ asset }) => setParameters({ asset, page: undefined })}>
+        <${Field} label="Asset" name="asset" initialValue=${filter.asset} placeholder="gold" />
+      <//>
+      <${PagedResource} parameter="page" query=${ledgerQuery} load=${loadLedger} render=${renderLedger} />
+    <//>`;
 }
 
-function createItemPanel(serial, assets) {
-  const region = createAsyncRegion();
-  loadPages(region, async (pageToken) => {
-    const { item_history: history } = await executeRead({ get_item_history: { serial, page_token: pageToken } });
-    const content = [
-      createElement("div", { class: "row" }, createBadge("info", history.location.state), createPlayerLink(history.location.player)),
-      history.missing_regions && createNote(`Incomplete: no answer from ${history.missing_regions.join(", ")}.`),
-      createEntryTable(history.entries, assets, true),
-    ];
-    return { content, nextPageToken: history.next_page_token };
-  });
-  return createPanel({ title: "Item provenance" }, region.element);
+function ItemPanel({ serial, assets }) {
+  const loadHistory = async (query) => (await executeRead({ get_item_history: query })).item_history;
+  const renderHistory = (history) => html`
+    <div class="row">${renderBadge("info", history.location.state)}${renderPlayerLink(history.location.player)}</div>
+    ${history.missing_regions && renderWarning(`Incomplete: no answer from ${history.missing_regions.join(", ")}.`)}
+    ${renderEntries(history.entries, assets, true)}`;
+  return html`
+    <${Panel} title="Item provenance"><${PagedResource} parameter="page" query=${{ serial }} load=${loadHistory} render=${renderHistory} /><//>`;
 }
 
-/** subject is a player ID, the serial of a unique item, or empty. */
-export function createPlayerView({ assets }, subject) {
-  const field = createField("Player, or serial of a unique item", "subject", { required: true, value: subject, placeholder: "europe:42" });
-  const open = (values) => {
-    location.hash = `player/${encodeURIComponent(values.subject)}`;
-    if (values.subject === subject) {
-      dispatchEvent(new HashChangeEvent("hashchange"));
-    }
-  };
-  const form = createPanel(
-    { title: "Look up" },
-    createForm(field, "Open", open),
-    !subject && createPlaceholder("Shows an inventory and ledger, or where an item is."),
-  );
-  if (!subject) {
-    return { content: form };
-  }
-  return { content: [form, /^#?\d+$/.test(subject) ? createItemPanel(parseSerial(subject), assets) : createPlayerPanels(subject, assets)] };
+function openSubject({ subject = "" }) {
+  location.hash = `player/${encodeURIComponent(subject)}`;
+  refreshResources();
+}
+
+/** The route's subject is a player ID, the serial of a unique item, or empty. */
+export function PlayerView({ assets }) {
+  const { subject } = getRoute();
+  const isSerial = /^#?\d+$/.test(subject);
+  return html`
+    <${Panel} title="Look up">
+      <${Form} submitText="Open" initialValues=${subject} action=${openSubject}>
+        <${Field} label="Player, or serial of a unique item" name="subject" required initialValue=${subject} placeholder="europe:42" />
+      <//>
+      ${!subject && renderPlaceholder("Shows an inventory and ledger, or where an item is.")}
+    <//>
+    ${isSerial && html`<${ItemPanel} serial=${parseSerial(subject)} assets=${assets} />`}
+    ${subject && !isSerial && html`<${PlayerPanels} player=${subject} assets=${assets} />`}`;
 }

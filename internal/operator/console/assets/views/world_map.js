@@ -1,6 +1,6 @@
-import { runAction } from "../components.js";
-import { createSvg } from "../dom.js";
+import { runAction } from "../feedback.js";
 import { formatCompact, formatMilliseconds } from "../format.js";
+import { html } from "../html.js";
 import { LAND_OUTLINES } from "./land.js";
 
 const WIDTH = 1000;
@@ -34,17 +34,12 @@ function projectLocation([longitude, latitude]) {
   return { x: ((longitude + 168) * WIDTH) / 348, y: ((74 - latitude) * HEIGHT) / 128 };
 }
 
-function createLand() {
+function renderLand() {
   const projectOutline = (outline) =>
     outline.split(" ").map((pair) => Object.values(projectLocation(pair.split(",").map(Number))).join(","));
-  return [
-    createSvg(
-      "pattern",
-      { id: "land-dots", width: 7, height: 7, patternUnits: "userSpaceOnUse" },
-      createSvg("circle", { cx: 3.5, cy: 3.5, r: 1.5 }),
-    ),
-    LAND_OUTLINES.map((outline) => createSvg("polygon", { class: "land", points: projectOutline(outline).join(" ") })),
-  ];
+  return html`
+    <pattern id="land-dots" width="7" height="7" patternUnits="userSpaceOnUse"><circle cx="3.5" cy="3.5" r="1.5" /></pattern>
+    ${LAND_OUTLINES.map((outline) => html`<polygon class="land" points=${projectOutline(outline).join(" ")} />`)}`;
 }
 
 function computeRingPosition(index, count) {
@@ -54,10 +49,10 @@ function computeRingPosition(index, count) {
 
 /** Returns the attributes and tooltip that make an element run action, or nothing outside a development world. */
 function describeAction(development, text, action) {
-  return development ? [{ role: "button", "aria-label": text, click: () => runAction(action) }, createSvg("title", {}, text)] : [{}];
+  return development ? [{ role: "button", "aria-label": text, onClick: () => runAction(action) }, html`<title>${text}</title>`] : [{}];
 }
 
-function createLink(names, [from, to], directions, outboxPrefix, development) {
+function renderLink(names, [from, to], directions, outboxPrefix, development) {
   const isCut = directions.some((link) => !link.reachable);
   const bend = BENDS.get(names.join(" ")) ?? 20;
   const length = Math.hypot(to.x - from.x, to.y - from.y);
@@ -77,19 +72,13 @@ function createLink(names, [from, to], directions, outboxPrefix, development) {
   );
   const tone = isCut ? "tone-error" : "tone-info";
   return {
-    line: createSvg(
-      "g",
-      { class: tone },
-      createSvg("path", { class: "link", d: path }),
-      !isCut && createSvg("path", { class: "flow", d: path }),
-    ),
-    label: createSvg(
-      "g",
-      { class: `link-label ${tone}`, transform: `translate(${label.x} ${label.y})`, ...attributes },
-      tooltip,
-      createSvg("rect", { x: -width / 2, y: -10, width, height: 20, rx: 10 }),
-      createSvg("text", { y: 4 }, text),
-    ),
+    line: html`<g class=${tone}><path class="link" d=${path} />${!isCut && html`<path class="flow" d=${path} />`}</g>`,
+    label: html`
+      <g class="link-label ${tone}" transform="translate(${label.x} ${label.y})" ...${attributes}>
+        ${tooltip}
+        <rect x=${-width / 2} y="-10" width=${width} height="20" rx="10" />
+        <text y="4">${text}</text>
+      </g>`,
   };
 }
 
@@ -101,39 +90,35 @@ export function describeNodeState({ is_up: isUp, unreachable_regions: regions })
   return regions ? ["warning", `cannot reach ${regions.join(", ")}`] : ["ok", "up"];
 }
 
-function createNodeDots(nodes, development) {
+function renderNodeDots(nodes, development) {
   if (nodes.length > MAX_NODE_DOT_COUNT) {
-    return createSvg("text", { class: "muted", y: 23 }, `${nodes.filter((node) => node.is_up).length} of ${nodes.length} nodes up`);
+    return html`<text class="muted" y="23">${nodes.filter((node) => node.is_up).length} of ${nodes.length} nodes up</text>`;
   }
   return nodes.map((node, index) => {
     const [attributes, tooltip] = describeAction(development, `${node.is_up ? "Kill" : "Restart"} ${node.name}`, () =>
       development.toggleNode(node),
     );
-    return createSvg(
-      "circle",
-      { class: `node tone-${describeNodeState(node)[0]}`, cx: 15 * (index - (nodes.length - 1) / 2), cy: 19, r: 4.6, ...attributes },
-      tooltip ?? createSvg("title", {}, node.name),
-    );
+    return html`
+      <circle class="node tone-${describeNodeState(node)[0]}" cx=${15 * (index - (nodes.length - 1) / 2)} cy="19" r="4.6" ...${attributes}>
+        ${tooltip ?? html`<title>${node.name}</title>`}
+      </circle>`;
   });
 }
 
-function createRegion(name, { x, y }, history, development) {
+function renderRegion(name, { x, y }, history, development) {
   const nodes = history.overview.nodes.filter((node) => node.region === name);
   const { writeRate, p99 } = history.getRegionRates(name);
-  return createSvg(
-    "g",
-    {
-      class: `region tone-${nodes.every((node) => describeNodeState(node)[0] === "ok") ? "ok" : "warning"}`,
-      transform: `translate(${x} ${y})`,
-    },
-    createSvg("rect", { x: -72, y: -33, width: 144, height: 66, rx: 11 }),
-    createSvg("text", { class: "region-name", y: -13 }, name),
-    createSvg("text", { class: "muted", y: 4 }, `${formatCompact(writeRate)}/s · p99 ${formatMilliseconds(p99)} ms`),
-    createNodeDots(nodes, development),
-  );
+  const tone = nodes.every((node) => describeNodeState(node)[0] === "ok") ? "ok" : "warning";
+  return html`
+    <g class="region tone-${tone}" transform="translate(${x} ${y})">
+      <rect x="-72" y="-33" width="144" height="66" rx="11" />
+      <text class="region-name" y="-13">${name}</text>
+      <text class="muted" y="4">${formatCompact(writeRate)}/s · p99 ${formatMilliseconds(p99)} ms</text>
+      ${renderNodeDots(nodes, development)}
+    </g>`;
 }
 
-export function createWorldMap(history, development) {
+export function WorldMap({ history, development }) {
   const { regions, links } = history.overview;
   const isGeographic = regions.every((name) => LOCATIONS.has(name));
   const positions = new Map(
@@ -142,7 +127,7 @@ export function createWorldMap(history, development) {
   const pairs = regions.flatMap((first) => regions.filter((second) => first < second).map((second) => [first, second]));
   const drawnLinks = pairs.map((names) => {
     const directions = links.filter((link) => names.includes(link.from) && names.includes(link.to));
-    return createLink(
+    return renderLink(
       names,
       names.map((name) => positions.get(name)),
       directions,
@@ -150,12 +135,11 @@ export function createWorldMap(history, development) {
       development,
     );
   });
-  return createSvg(
-    "svg",
-    { class: "world", viewBox: `0 0 ${WIDTH} ${HEIGHT}` },
-    isGeographic && createLand(),
-    drawnLinks.map((link) => link.line),
-    drawnLinks.map((link) => link.label),
-    regions.map((name) => createRegion(name, positions.get(name), history, development)),
-  );
+  return html`
+    <svg class="world" viewBox="0 0 ${WIDTH} ${HEIGHT}">
+      ${isGeographic && renderLand()}
+      ${drawnLinks.map((link) => link.line)}
+      ${drawnLinks.map((link) => link.label)}
+      ${regions.map((name) => renderRegion(name, positions.get(name), history, development))}
+    </svg>`;
 }

@@ -1,0 +1,285 @@
+// These tests check the views against a world of one region, whose responses some of them replace. Each has its own tab.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { clickButton, createSignal, waitUntil } from "./tab.js";
+import { startWorld } from "./world.js";
+
+const LARGE_AMOUNT = "1000000000000000";
+const TERMS = { item: "sunblade", stock_count: 3, price: LARGE_AMOUNT, currency: "gold", opens_at: "1800000000000000" };
+const DROP = { drop_id: "2305843009213693953", state: "open", terms: TERMS, buckets: [{ region: "europe", stale: true }] };
+const LISTING = {
+  listing_id: "2305843009213693955",
+  seller: "europe:7",
+  item: { asset: "copper_ore", quantity: "1" },
+  currency: "gold",
+  unit_price: LARGE_AMOUNT,
+  closes_at: "1",
+};
+
+let world;
+before(async () => {
+  world = await startWorld("europe");
+});
+after(() => world?.stop());
+
+/** queries maps the name of a query to a function that returns its ReadResponse. overview replaces fields of the real one. */
+async function openTab(context, { queries = {}, overview, mocks } = {}) {
+  const read = async (request) => {
+    const [[name, query]] = Object.entries(request);
+    return queries[name] && { region: "europe", response: await queries[name](query) };
+  };
+  const tab = await world.openTab({ mocks: { read, ...mocks } });
+  context.after(() => tab.close());
+  if (overview) {
+    const realOverview = await waitUntil(() => tab.callApi("overview").catch(() => false));
+    await tab.mockApi({ overview: () => ({ ...realOverview, ...overview }) });
+  }
+  return tab;
+}
+
+/** Returns the route of the next request for url. Later requests continue. */
+function interceptRequest(page, url) {
+  let requestCount = 0;
+  return new Promise((resolve) => page.route(url, (route) => (requestCount++ === 0 ? resolve(route) : route.continue())));
+}
+
+test("a server that stalls is not shown as healthy, and values show their age", async (context) => {
+  const tab = await openTab(context);
+  await tab.openAddress("player/europe:1");
+  await tab.waitForText("Inventory", "10,000");
+  const released = createSignal();
+  await tab.mockApi({ overview: () => released, read: () => released });
+  await tab.waitForHealth(/Disconnected for \d+ s/);
+  await tab.waitForText("Inventory", /As of \d+ s ago/);
+  released.resolve();
+  await tab.waitForHealth("Healthy");
+  await tab.findPanel("Inventory").getByText("As of").waitFor({ state: "detached" });
+});
+
+test("a value whose refresh fails is shown with its age and the error", async (context) => {
+  const tab = await openTab(context);
+  await tab.openAddress("player/europe:1");
+  await tab.waitForText("Inventory", "10,000");
+  await tab.mockApi({ read: () => ({ status: 503, body: "no node answers" }) });
+  await tab.waitForText("Inventory", /As of \d+ s ago no node answers/);
+  await tab.waitForText("Inventory", "10,000");
+});
+
+test("a redraw keeps the focus and a form's input", async (context) => {
+  const tab = await openTab(context);
+  await tab.openAddress("market?name=ore");
+  const [input, select] = [tab.page.getByLabel("Item name"), tab.page.getByLabel("Order")];
+  await select.selectOption("closing");
+  await input.fill("unfinished");
+  for (let count = 0; count < 3; count++) {
+    await tab.page.waitForResponse("**/api/overview?*");
+  }
+  assert.ok(await input.evaluate((element) => element === document.activeElement));
+  assert.deepEqual([await input.inputValue(), await select.inputValue()], ["unfinished", "closing"]);
+});
+
+test("Back and a reload restore the market's search, region and prices", async (context) => {
+  const searchListings = ({ name }) => ({ listing_page: { listings: [{ ...LISTING, seller: `europe:${name?.length ?? 0}` }] } });
+  const tab = await openTab(context, { queries: { search_listings: searchListings }, overview: { regions: ["europe", "oceania"] } });
+  await tab.page.getByText("oceania").first().waitFor();
+  await tab.openView("Market");
+  await tab.submitForm("Auction house", { name: "ore", viewpoint: "oceania" }, "Search");
+  await tab.waitForText("Auction house", "europe:3");
+  await tab.findPanel("Auction house").getByRole("link", { name: "Copper" }).click();
+  await tab.waitForText("Price history", "copper_ore in gold");
+  await tab.submitForm("Auction house", { name: "other", viewpoint: "europe" }, "Search");
+  await tab.waitForText("Auction house", "europe:5");
+  for (const navigate of [() => tab.page.goBack(), () => tab.page.reload()]) {
+    await navigate();
+    await tab.waitForText("Auction house", "europe:3");
+    await tab.waitForText("Price history", "copper_ore in gold");
+    assert.deepEqual(
+      [await tab.page.getByLabel("Item name").inputValue(), await tab.page.getByLabel("As seen from").inputValue()],
+      ["ore", "oceania"],
+    );
+  }
+});
+
+test("a reload restores the ledger's filter and page", async (context) => {
+  const listEntries = ({ asset, page_token: token = "first" }) => ({
+    ledger_entry_page: {
+      entries: [{ id: "1", timestamp: "1", kind: "mint", reason: `${asset} on ${token}`, asset }],
+      next_page_token: "second",
+    },
+  });
+  const tab = await openTab(context, { queries: { list_ledger_entries: listEntries } });
+  await tab.openAddress("player/europe:1");
+  await tab.submitForm("Ledger", { asset: "gems" }, "Filter");
+  await tab.waitForText("Ledger", "gems on first");
+  await clickButton(tab.findPanel("Ledger"), "Next page");
+  await tab.waitForText("Ledger", "gems on second");
+  await tab.page.reload();
+  await tab.waitForText("Ledger", "gems on second");
+  await clickButton(tab.findPanel("Ledger"), "Previous page");
+  await tab.waitForText("Ledger", "gems on first");
+});
+
+test("an action on a drop keeps the list's page", async (context) => {
+  let state = "open";
+  const listDrops = ({ page_token: token }) => ({ drop_page: token ? { drops: [{ ...DROP, state }] } : { next_page_token: "2" } });
+  const write = () => {
+    state = "paused";
+    return { response: { outcome: "OUTCOME_OK" } };
+  };
+  const tab = await openTab(context, { queries: { list_drops: listDrops }, mocks: { drop: () => DROP, key: () => "key", write } });
+  await tab.openView("Controls");
+  await clickButton(tab.findPanel("Drops"), "Next page");
+  await clickButton(tab.findPanel("Drops"), "Select");
+  assert.match(await tab.confirmForm("Control a drop", {}, "Apply"), new RegExp(`^Done: Pause drop ${DROP.drop_id} \\(3 copies`));
+  await tab.waitForText("Drops", "paused");
+});
+
+/** Runs in the page. Returns the text of the elements that are beyond their panel or the window, and of identifiers that wrap. */
+function listUnreadableElements() {
+  const isUnreadable = (element) => {
+    const limit = Math.min(innerWidth, element.closest(".panel")?.getBoundingClientRect().right ?? Infinity);
+    return element.getBoundingClientRect().right > limit || (element.matches(".identifier") && element.getClientRects().length > 1);
+  };
+  return [...document.querySelectorAll("td, button, input, select, nav a, .identifier")]
+    .filter(isUnreadable)
+    .map((element) => element.outerHTML);
+}
+
+test("every view is readable at 390 and 1366 px", async (context) => {
+  const amounts = { minted: LARGE_AMOUNT, sunk: LARGE_AMOUNT, held: LARGE_AMOUNT, in_transit: LARGE_AMOUNT };
+  const queries = {
+    list_drops: () => ({ drop_page: { drops: [DROP] } }),
+    watch_drop: () => ({ drop: DROP }),
+    search_listings: () => ({ listing_page: { listings: [LISTING] } }),
+  };
+  const tab = await openTab(context, { queries, overview: { supply: [{ asset: "gold", ...amounts }], latest_drop_id: DROP.drop_id } });
+  await tab.mintAssets("europe:50", { asset: "gold", quantity: LARGE_AMOUNT });
+  const amount = BigInt(LARGE_AMOUNT).toLocaleString("en-US");
+  for (const width of [390, 1366]) {
+    await tab.openAddress("player"); // The next view is then laid out at the new width.
+    await tab.findPanel("Look up").waitFor();
+    await tab.page.setViewportSize({ width, height: 800 });
+    for (const [address, title, text] of [
+      ["overview", "Money supply", amount],
+      ["nodes", "Nodes", "europe-1-a"],
+      ["market", "Auction house", amount],
+      ["player/europe:50", "Ledger", amount],
+      ["controls", "Drops", amount],
+    ]) {
+      await tab.openAddress(address);
+      await tab.waitForText(title, text);
+      await tab.page.getByText("Loading…").first().waitFor({ state: "detached" });
+      assert.deepEqual(await tab.page.evaluate(listUnreadableElements), [], `${address} at ${width} px`);
+    }
+    const linkTops = await tab.page.locator("nav a").evaluateAll((links) => links.map((link) => link.offsetTop));
+    assert.equal(new Set(linkTops).size, 1);
+  }
+});
+
+test("a malformed address gets a message that names the field", async (context) => {
+  const tab = await openTab(context);
+  await tab.openAddress("player/50%");
+  await tab.waitForText("Inventory", /player.*50%/);
+  await tab.openAddress("market?max_unit_price=1x");
+  await tab.waitForText("Auction house", /max_unit_price.*1x/);
+});
+
+test("a drop shows its stale buckets and the regions that it waits for", async (context) => {
+  const drop = { ...DROP, stale: true, unconfirmed_regions: ["asia"], draw: { closes_at: "1", awaited_regions: ["oceania"] } };
+  const tab = await openTab(context, { queries: { watch_drop: () => ({ drop }) }, overview: { latest_drop_id: DROP.drop_id } });
+  await tab.findPanel("Latest drop").getByRole("row", { name: "europe stale" }).waitFor();
+  await tab.waitForText("Latest drop", "Not confirmed in asia");
+  await tab.waitForText("Latest drop", "The draw waits for oceania");
+});
+
+test("a search shows stale regions and suspended listings", async (context) => {
+  const page = { listings: [{ ...LISTING, suspended: true }], stale_regions: ["asia"] };
+  const tab = await openTab(context, { queries: { search_listings: () => ({ listing_page: page }) } });
+  await tab.openView("Market");
+  await tab.waitForText("Auction house", "Incomplete: the index is behind for asia.");
+  await tab.waitForText("Auction house", "suspended");
+});
+
+test("prices name the regions that the answering region cannot reach", async (context) => {
+  const links = [
+    { from: "europe", to: "oceania", reachable: false },
+    { from: "oceania", to: "europe", reachable: false },
+  ];
+  const tab = await openTab(context, { overview: { links } });
+  await tab.openAddress("market?viewpoint=oceania&price_asset=copper_ore");
+  await tab.waitForText("Price history", "sales of oceania may");
+});
+
+test("the list of drops names its missing regions", async (context) => {
+  const tab = await openTab(context, { queries: { list_drops: () => ({ drop_page: { missing_regions: ["oceania"] } }) } });
+  await tab.openView("Controls");
+  await tab.waitForText("Drops", /no drop/i);
+  const text = await tab.findPanel("Drops").innerText();
+  assert.match(text, /Incomplete: no answer from oceania/);
+  assert.doesNotMatch(text, /No drop has been created/);
+});
+
+test("the inventory shows the funds of a draw's entry once", async (context) => {
+  const amounts = [{ asset: "gold", quantity: "400" }];
+  const player = { version: "1", held: amounts, escrow: [{ location: "draw", amounts }] };
+  const tab = await openTab(context, { queries: { get_player: () => ({ player }) } });
+  await tab.openAddress("player/europe:1");
+  const rows = tab.findPanel("Inventory").getByRole("row", { name: "400" });
+  await rows.first().waitFor();
+  assert.equal(await rows.count(), 1);
+});
+
+test("names and serials are accepted as they are displayed, and a zero balance is shown", async (context) => {
+  const [tab, player, gold] = [await openTab(context), "europe:8", { asset: "gold", quantity: 3 }];
+  const { serial } = await tab.mintAssets(player, { asset: "sunblade", quantity: 1 });
+  await tab.mintAssets(player, gold);
+  await tab.completeWrite({ player, sink: { amounts: [gold], reason: "test" } });
+  await tab.openAddress(`player/${player}`);
+  const sinkRow = tab.findPanel("Ledger").getByRole("row", { name: "sink" });
+  await sinkRow.getByRole("cell", { name: "0", exact: true }).waitFor();
+  await tab.submitForm("Ledger", { asset: "Sunblade" }, "Filter");
+  await sinkRow.waitFor({ state: "detached" });
+  await tab.waitForText("Ledger", `#${serial}`);
+  await tab.submitForm("Look up", { subject: `#${serial}` }, "Open");
+  await tab.waitForText("Item provenance", player);
+});
+
+const openTokenLink = (page) =>
+  page.evaluate((hash) => setTimeout(() => Object.assign(location, { hash })), new URL(world.consoleUrl).hash);
+
+test("a poll that is rejected during the reload does not remove a linked token", async (context) => {
+  const tab = await openTab(context);
+  const { page } = tab;
+  const reloadRoute = interceptRequest(page, (url) => url.pathname === "/");
+  const pollRoute = await interceptRequest(page, "**/api/overview?*");
+  const loaded = page.waitForEvent("load");
+  await openTokenLink(page);
+  await reloadRoute;
+  const nextPoll = page.waitForRequest("**/api/overview?*"); // The old page has handled the rejection.
+  await pollRoute.fulfill({ status: 401, body: "expired" });
+  await nextPoll;
+  await (await reloadRoute).continue();
+  await loaded;
+  assert.notEqual(await tab.callModule("api", "getToken"), null);
+  await tab.waitForHealth("Healthy");
+});
+
+test("polling outlives a cancelled reload", async (context) => {
+  const tab = await openTab(context);
+  const { page } = tab;
+  const reloadRoute = interceptRequest(page, (url) => url.pathname === "/");
+  const pollRoute = await interceptRequest(page, "**/api/overview?*");
+  await openTokenLink(page);
+  await (await reloadRoute).fulfill({ status: 204 }); // The browser keeps the old page.
+  const nextPoll = page.waitForResponse((response) => response.url().includes("/api/overview?") && response.ok());
+  await pollRoute.fulfill({ status: 503, body: "no node answers" });
+  await nextPoll;
+  await tab.waitForHealth("Healthy");
+});
+
+test("a token that cannot be sent leads back to the sign-in form", async (context) => {
+  const tab = await openTab(context);
+  await tab.page.goto(`${new URL(world.consoleUrl).origin}/#token=${encodeURIComponent("eyJhb…")}`);
+  await tab.waitForText("Sign in", "The token was not accepted");
+});
