@@ -13,9 +13,44 @@ for the whole outage.
 | Complete when a later entry sees the region as unreachable | An idle shard proposes no entry, and the leaderless shard is still missed |
 | Count acknowledgements by region, with a 5 s timer (chosen) | Covers all three. The count outlives the hold, because a settlement for an unknown hold means lost entries and stops the shard |
 
-A node could execute a switch without a player in its own region when the first is down. But a key belongs to a player, so a retry after the heal would
+A node could execute a switch without a player in its own region when the first is down. But a key belongs to a player, so without a `control_version` a retry after the heal would
 execute again in the first region, and undo a later change. The API therefore keeps its default, and the tools choose: they ask account 0 of every region for
 the key, which finds both the regions that answer and an earlier execution. A catalog update stays with one shard, because two could give one asset ID two meanings.
+
+## Repeating a control
+
+The tools repeat a control in each region that has not confirmed it. In version 3 the last execution wins, so every repetition could undo a later action. The command line guarded against that with
+a start key and `not_after`, and the console's page with reused keys, clock readings and records that tabs took over from each other. The page's version had 428 lines and most of the console's 34 bug files.
+
+| Option | Result |
+| --- | --- |
+| The shard chooses the version, and a retry carries it | The first response may be lost |
+| The tool chooses it, and the key is the version plus random bytes | One key with two values gets `key_conflict` in only one region; another would have one version with two values |
+| The key is the version plus a digest of the operation (chosen) | The tool checks it without any region. Two operators who get the same key have sent the same action |
+| A retry returns the recorded result | It says "Done" after a later action has reversed it |
+| A retry that finds its key executes the same version under a new key (chosen) | It reports the present, and adds a row to the trail |
+| The version also exceeds the nodes' timestamps | Not built: one region's fast clocks would get the action rejected in the others |
+
+`TestConfirmedRegionsKeepTheLatestAction` runs 2,000 random schedules of partitions, lost responses, delayed requests and retries against a model of one switch.
+It found no violation. The rule does not order two operators on opposite sides of a cut, who cannot read each other's versions: their clocks do.
+
+A freeze has one owner and no version, and neither has a control of version 3. A later action abandons their keys with `abandon_key` first, and is "Not final" if that fails.
+This replaces the page's wait for `not_after`, which had three bugs under wrong clocks. Its price is in version 3 only: "Not final" lasts until the earlier write's region answers.
+There the first attempt now has `not_after` too, so that the tools can go on to the next region after an unknown outcome. Repetitions are concurrent, because each may wait 5 s for its acknowledgements.
+
+## The console's stored keys
+
+`localStorage` has no transactions, and `confirm()` blocks the tasks that refresh it. Five bugs came from that, and their fix rested on Chromium's scheduling. The page now uses IndexedDB and a `dialog` element.
+Each write in flight is one row. A submission first marks itself as its setting's latest, then gets its key, and stores that only if it is still the latest. So a later submission either knows its key or keeps it from being sent.
+
+The tests of the page's protocol, which the console's bug files name, moved with it:
+
+| Subject | Now in |
+| --- | --- |
+| Refusals, pending and stopped regions, the next region | `TestControlGoesToEveryRegionThatMayLackIt`, in both versions |
+| `confirmation_deadline` | `TestRepetitionAfterAnnouncementStaysUnconfirmed` |
+| Expiry by clocks, and `key_conflict` as a fence | Gone with those mechanisms. Their outcome, that no earlier write undoes a later one unreported: `TestEarlierKeyWithoutVersionIsAbandonedFirstOrReported`, `TestSwitchReachesBothSidesOfACutAndOutlastsADelayedOne`, `controls.test.js` |
+| Tabs, dialogs, Retry and Forget | `open_writes.test.js` |
 
 ## Blocked time
 

@@ -15,7 +15,9 @@ func TestRepetitionConfirmsRegionOfUnreachableCreator(t *testing.T) {
 	sunreach.waitForOutput("status", "region europe cannot reach region oceania")
 	sunreach.waitForOutput("status", "region oceania cannot reach region europe")
 	for _, action := range []string{"close", "cancel"} {
-		requireText(t, sunreach.runCommand(fmt.Sprintf("drop %s %d", action, created.GetId())), `"oceania"`, false)
+		output := sunreach.runCommand(fmt.Sprintf("drop %s %d", action, created.GetId()))
+		requireText(t, output, `"oceania"`, false)
+		requireText(t, output, `"drop_announced": true`, true)
 	}
 }
 

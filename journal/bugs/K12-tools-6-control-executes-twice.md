@@ -18,4 +18,4 @@ Refusing every `--key` while a region is down would keep an operator from stoppi
 
 **Cost.** One commit before each switch, pause or resumption, which waits at most 2 s, and a record in each region. A new field of `WriteRequest`. A retry during the outage needs a new key.
 
-**Tests.** `TestRetryDoesNotUndoALaterSwitchWhileItsRegionIsDown`, `TestUncertainRepetitionCannotExecuteAfterTheCommandSucceeds`, `TestDelayedSwitchDoesNotExecuteAfterItsDeadline`.
+**Tests.** `TestRetryDoesNotUndoALaterSwitchWhileItsRegionIsDown`, `TestUncertainAttemptOfVersion3IsReportedUntilItExpires`, `TestDelayedSwitchDoesNotExecuteAfterItsDeadline`.

@@ -12,3 +12,16 @@
 
 - **Not done.** More lists and filters in the player view, and controls that look disabled for a read-only token, are features that nothing promises.
 - **Cost.** None.
+
+Found in 959f11a, and tested in `browser/` unless a test is named:
+
+| | Symptom | Fix |
+| --- | --- | --- |
+| console-5 | Back, a reload and an action reset filters and pages | Views render from the address |
+| console-6 | IDs wrapped and columns left the screen | A table that is wider than its panel becomes cards. A media query would miss amounts of 16 digits at 1366 px |
+| console-7 | "Unavailable", and the cause was below the fold | Each cell that does not serve comes first, with its silent nodes; its shards' problems are folded |
+| console-8 | No price history without an open listing | A form takes any item |
+| console-9 | Switches behind a cut were "unknown" | Each region is read through its own nodes |
+| console-10 | No listing ID, item or corrected entry was shown | They are |
+| console-11 | `#player/50%` threw, and errors were protobuf's | The address is decoded leniently, and JSON as the nodes do |
+| console-12 | `dev --port` rounded down to a hundred | It does not: `TestPortsStartAtTheFirstPort` |

@@ -10,7 +10,9 @@
 A region that announced the drop, sold copies and then received the postponement returns the same response as one that received it in time, so the attempt could hide a real announcement. It was discarded.
 A fix needs each shard to store that it has retracted an announcement, and to report that in its acknowledgement.
 
-**Test.** `TestRepetitionConfirmsRegionThatReceivedPostponementInTime`, an expected failure.
+**Fix.** In cluster version 4 only the creator announces a drop, and the result has `drop_announced` instead of a deadline. So a repetition confirms its region whenever it arrives. Version 3 keeps the extra names until it is finalized.
+
+**Tests.** `TestWarningNamesOnlyWhatCanHaveHappened` and `TestRepetitionConfirmsRegionOfUnreachableCreator`. They replace the expected failure `TestRepetitionConfirmsRegionThatReceivedPostponementInTime`, whose responses no longer occur.
 
 **Reverted attempt.** d57bece did that, and caused the worse [pauses-2](pauses-2-close-omits-announcing-region.md): a region that announced the drop and retracted nothing was confirmed.
 

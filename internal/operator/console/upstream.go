@@ -17,6 +17,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/translation/jsoninput"
 )
 
 // nodeTimeout keeps a paused node from freezing the page.
@@ -134,7 +135,7 @@ func decodeJSON(r *http.Request, value any) error {
 }
 
 func decodeMessage(encoded []byte, message proto.Message) error {
-	return convertInputError(protojson.Unmarshal(encoded, message))
+	return convertInputError(jsoninput.Unmarshal(encoded, message))
 }
 
 func convertInputError(err error) error {
