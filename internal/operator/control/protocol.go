@@ -54,7 +54,7 @@ func (p currentProtocol) execute(ctx context.Context, write Write) (*Result, err
 	}
 	request, deciders := buildRequest(write.Request, write.Key), p.regions.listDeciders(ctx, write.Key)
 	request.ControlVersion = version
-	if slices.ContainsFunc(deciders, hasKey) {
+	if len(deciders) == 0 || slices.ContainsFunc(deciders, hasKey) {
 		// A recorded result would not say whether the control is still in force.
 		request.IdempotencyKey += "-" + rand.Text()
 	}

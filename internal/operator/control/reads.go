@@ -7,6 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
@@ -18,21 +21,23 @@ const (
 	maxReadCount = 3
 )
 
-// firstError keeps one of the errors of concurrent reads.
-type firstError struct {
-	once sync.Once
-	err  error
+// readFailure keeps one of the errors of concurrent reads. It prefers a node's own answer to the lack of one.
+type readFailure struct {
+	mutex sync.Mutex
+	err   error
 }
 
-func (f *firstError) record(err error) {
-	if err != nil {
-		f.once.Do(func() { f.err = err })
+func (f *readFailure) record(err error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if code := status.Code(f.err); err != nil && (code == codes.OK || code == codes.Unavailable || code == codes.DeadlineExceeded) {
+		f.err = err
 	}
 }
 
 // ReadSwitches reads each region's switches through its own nodes, or else through another region's.
 func (c *Connection) ReadSwitches(ctx context.Context) (*sunreachv1.Switches, error) {
-	var failure firstError
+	var failure readFailure
 	views := probeRegions(ctx, c, maxReadCount*readTimeout, func(ctx context.Context, service sunreachv1.EconomyServiceClient, region topology.RegionID) (*sunreachv1.Switches, bool) {
 		return readRegionSwitches(region, c.UsesOnlyProfileNodes, func() (*sunreachv1.Switches, error) {
 			ctx, cancel := context.WithTimeout(ctx, readTimeout)
@@ -86,7 +91,7 @@ func (c *Connection) FindDrop(ctx context.Context, id uint64) (*sunreachv1.Drop,
 
 // readDrop returns the drop as each region has it. The error says why there is none.
 func (c *Connection) readDrop(ctx context.Context, id uint64) ([]*sunreachv1.Drop, error) {
-	var failure firstError
+	var failure readFailure
 	drops := probeRegions(ctx, c, readTimeout, func(ctx context.Context, service sunreachv1.EconomyServiceClient, _ topology.RegionID) (*sunreachv1.Drop, bool) {
 		// Unlike get_drop, the list needs no link to the drop's creator.
 		page, err := service.ListDrops(ctx, &sunreachv1.ListDropsRequest{PageSize: 1, PageToken: strconv.FormatUint(id, 10)})

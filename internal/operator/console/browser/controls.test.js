@@ -27,11 +27,12 @@ const createTransfersForm = (action) => ["Feature switches", { feature: "transfe
 const readState = async (dropId, region) =>
   (await tab.completeRead({ list_drops: { page_size: 1, page_token: dropId } }, region)).drop_page.drops[0].state;
 
-/** Sends body to api/write until it has a final result, and returns the WriteResponse. */
+/** Sends body to api/write until it has a final result, and a switch until it is confirmed or superseded. Returns the WriteResponse. */
 function deliverWrite(body) {
   return waitUntil(async () => {
-    const { response } = await tab.callApi("write", body).catch(() => ({}));
-    return ["OUTCOME_OK", "OUTCOME_REJECTED"].includes(response?.outcome) && response;
+    const { response } = await tab.completeCall("write", body);
+    const isUnconfirmed = body.request.set_switch && response.unconfirmed_regions && !response.superseded_by;
+    return ["OUTCOME_OK", "OUTCOME_REJECTED"].includes(response.outcome) && !isUnconfirmed && response;
   });
 }
 
@@ -42,7 +43,7 @@ async function submitWithoutDelivery(...form) {
     body = route.request().postDataJSON();
     return route.abort();
   });
-  await waitUntil(async () => (await tab.confirmForm(...form)).includes("No final result"));
+  await waitUntil(async () => (await tab.confirmForm(...form)).includes("Failed to fetch"));
   await page.unroute(WRITE_ROUTE);
   return body;
 }
@@ -115,7 +116,7 @@ for (const [title, values, forbid, allow, rejection] of [
 
     // Another operator reverses a write whose response was lost.
     await deliverWrite(await submitWithoutDelivery(...createForm(forbid)));
-    await deliverWrite({ request: delayed.request, key: await tab.callApi("key", { request: delayed.request }) });
+    await deliverWrite({ request: delayed.request, key: await tab.completeCall("key", { request: delayed.request }) });
     await transferGold(player);
     await completeAction(forbid);
     await assert.rejects(transferGold(player), rejection);
@@ -127,7 +128,7 @@ for (const [title, values, forbid, allow, rejection] of [
 test("a retry does not undo another operator's later switch, and says so", async () => {
   await deliverWrite(await submitWithoutDelivery(...createTransfersForm("Disable")));
   const request = { set_switch: { feature: "FEATURE_TRANSFERS", enabled: true } };
-  await deliverWrite({ request, key: await tab.callApi("key", { request }) });
+  await deliverWrite({ request, key: await tab.completeCall("key", { request }) });
   assert.match(await retryOpenWrite(), /^Disable transfers: Superseded by another action/);
   await transferGold("europe:22");
 });

@@ -453,7 +453,7 @@ test("the writes that an earlier release has stored keep their keys", async (con
   };
   const storeRecords = ([prefix, records]) =>
     Object.entries(records).map(([subject, record]) => localStorage.setItem(prefix + subject, JSON.stringify(record)));
-  const { epoch } = await waitUntil(() => tab.callApi("overview").catch(() => false));
+  const { epoch } = await tab.completeCall("overview");
   await tab.page.evaluate(storeRecords, [`sunreach-write:${epoch}:`, records]);
   await tab.page.reload();
   await tab.waitForText("Writes in flight", "console-a");

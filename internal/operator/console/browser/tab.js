@@ -6,7 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 export const ACTION_TIMEOUT_MS = Number(process.env.ACTION_TIMEOUT_MS ?? 120_000);
 // The failures that an overloaded machine causes, after which an operator submits the same values again.
-const TRANSIENT_FAILURE = /No final result|Not final|no node answers|unavailable|unreachable|deadline exceeded/;
+const TRANSIENT_FAILURE = /No final result|Not final|no node answers|unavailable|unreachable|deadline exceeded|DeadlineExceeded/;
 
 /** Returns the first truthy result of check. */
 export async function waitUntil(check) {
@@ -102,6 +102,7 @@ export class ConsoleTab {
 
   /** Is executeWrite until it has a final result. */
   completeWrite = (request) => this.#retryCall(() => this.executeWrite(request));
+  completeCall = (...values) => this.#retryCall(() => this.callApi(...values));
   completeRead = (...values) => this.#retryCall(() => this.callModule("api", "executeRead", ...values));
   mintAssets = (player, ...amounts) => this.completeWrite({ player, mint: { amounts, reason: "test" } });
 
@@ -114,7 +115,7 @@ export class ConsoleTab {
   async repairWorld() {
     await this.openView("Overview");
     await this.callApi("development/repair", {});
-    await waitUntil(async () => (await this.callApi("overview").catch(() => ({}))).health === "ok");
+    await waitUntil(async () => (await this.completeCall("overview")).health === "ok");
     await this.waitForHealth("Healthy");
   }
 

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import { clickButton, createSignal, waitUntil } from "./tab.js";
+import { clickButton, createSignal } from "./tab.js";
 import { startWorld } from "./world.js";
 
 const LARGE_AMOUNT = "1000000000000000";
@@ -18,8 +18,12 @@ const LISTING = {
 };
 
 let world;
+let realOverview;
 before(async () => {
   world = await startWorld("europe");
+  const tab = await world.openTab();
+  realOverview = await tab.completeCall("overview");
+  await tab.close();
 });
 after(() => world?.stop());
 
@@ -29,12 +33,8 @@ async function openTab(context, { queries = {}, overview, mocks } = {}) {
     const [[name, query]] = Object.entries(request);
     return queries[name] && { region: "europe", response: await queries[name](query) };
   };
-  const tab = await world.openTab({ mocks: { read, ...mocks } });
+  const tab = await world.openTab({ mocks: { read, overview: () => overview && { ...realOverview, ...overview }, ...mocks } });
   context.after(() => tab.close());
-  if (overview) {
-    const realOverview = await waitUntil(() => tab.callApi("overview").catch(() => false));
-    await tab.mockApi({ overview: () => ({ ...realOverview, ...overview }) });
-  }
   return tab;
 }
 
@@ -82,7 +82,6 @@ test("a redraw keeps the focus and a form's input", async (context) => {
 test("Back and a reload restore the market's search, region and prices", async (context) => {
   const searchListings = ({ name }) => ({ listing_page: { listings: [{ ...LISTING, seller: `europe:${name?.length ?? 0}` }] } });
   const tab = await openTab(context, { queries: { search_listings: searchListings }, overview: { regions: ["europe", "oceania"] } });
-  await tab.page.getByText("oceania").first().waitFor();
   await tab.openView("Market");
   await tab.submitForm("Auction house", { name: "ore", viewpoint: "oceania" }, "Search");
   await tab.waitForText("Auction house", "europe:3");
