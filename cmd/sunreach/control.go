@@ -77,7 +77,9 @@ type switchesCommand struct{ connectionFlags }
 func (c *switchesCommand) Run(ctx context.Context) error {
 	connection, err := c.connectRegions(ctx)
 	if err != nil {
-		return err
+		// The token may permit the request but not GetWorld. Any other failure recurs here.
+		request := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetSwitches{GetSwitches: &sunreachv1.GetSwitchesRequest{}}}
+		return runRead(ctx, &c.connectionFlags, request, (*sunreachv1.ReadResponse).GetSwitches)
 	}
 	defer connection.Admin.Close()
 	switches, err := connection.ReadSwitches(ctx)
