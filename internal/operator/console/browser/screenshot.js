@@ -18,7 +18,7 @@ try {
   await clickButton(page, "Cut the link between europe and oceania");
   await page.waitForTimeout(7000);
   await page.mouse.move(0, 0);
-  await page.screenshot({ path: process.argv[2] });
+  await page.screenshot({ path: process.argv[2], fullPage: true });
 } finally {
   await world.stop();
 }
