@@ -104,7 +104,6 @@ func (m *modelRegions) send(_ context.Context, request *sunreachv1.WriteRequest)
 
 // An operator, whose clock is stopped and behind the switch's first version, submits and retries actions.
 func TestConfirmedRegionsKeepTheLatestAction(t *testing.T) {
-	t.Parallel()
 	virtualtime.RunTest(t, func(t *testing.T) {
 		for seed := range uint64(2000) {
 			checkRandomActions(t, seed)

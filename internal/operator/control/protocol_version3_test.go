@@ -15,7 +15,6 @@ import (
 )
 
 func TestUncertainAttemptOfVersion3IsReportedUntilItExpires(t *testing.T) {
-	t.Parallel()
 	for _, responses := range []responseMap{{"a": newSuccess("b"), "b": unknown}, {"a": unknown, "b": newSuccess("a")}} {
 		virtualtime.RunTest(t, func(t *testing.T) {
 			regions := &scriptedRegions{responses: responses}
