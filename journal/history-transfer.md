@@ -1,5 +1,7 @@
 # Repairing a replica of an old world
 
+Cluster version 4 replaces the three loops described here with [one](state-transfer.md).
+
 ## The problem
 
 History is over 99% of a shard's bytes, and it travelled inside the Raft snapshot. A replica that lagged by 32 MiB of log, 50 s at full scale, received all of it

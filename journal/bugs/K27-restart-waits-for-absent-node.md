@@ -8,7 +8,7 @@
 
 **Fix.** None in general. For three nodes the model checker loses an entry under each rule that does without the report (`one-report-of-two`, `vector-of-three`,
 `barrier-pre-vote-of-three`). Without a learner's report it finds two leaders (`voters-only`). For five nodes crash vectors are safe, but change the log and every message, and
-are unchecked with membership changes; that risk to data was not taken for an outage that one command ends. A node that only [reopens its store](reopened-store-stops-cell.md) does not wait.
+are unchecked with membership changes; that risk to data was not taken for an outage that one command ends. A node that only [reopens its store](reopened-store-stops-cell.md) does not wait, and nobody waits for a node that [`replace-node` has removed](../topology-changes.md#a-removed-node-stayed-a-voter).
 
 **Cost.** None.
 

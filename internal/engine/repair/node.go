@@ -165,15 +165,16 @@ func (n *Node) isCopyingDeferred() bool {
 	})
 }
 
-// requestHistory lets the shards take turns.
+// requestHistory lets the shards take turns. It prefers a peer that sends nothing yet, because each has its own budget.
 func (n *Node) requestHistory() {
 	var due []*historyCopy
-	now, freeCount := n.getTime(), maxCopyCount
+	var busyPeers []topology.NodeID
+	now := n.getTime()
 	for _, replica := range n.replicas {
 		switch c := replica.copy; {
 		case c == nil || len(c.missing.Ranges) == 0:
 		case c.receiver != nil || c.isAwaiting && now < c.dueAt:
-			freeCount--
+			busyPeers = append(busyPeers, c.peer)
 		case now >= c.dueAt && c.writeCount < maxWriteCount:
 			due = append(due, c)
 		}
@@ -182,8 +183,11 @@ func (n *Node) requestHistory() {
 		return
 	}
 	slices.SortStableFunc(due, func(left, right *historyCopy) int { return cmp.Compare(left.dueAt, right.dueAt) })
-	for _, c := range due[:min(len(due), max(freeCount, 0))] {
-		c.sendRequest()
+	for len(due) > 0 && len(busyPeers) < maxCopyCount {
+		index := max(0, slices.IndexFunc(due, func(c *historyCopy) bool { return !slices.Contains(busyPeers, c.peer) }))
+		due[index].sendRequest()
+		busyPeers = append(busyPeers, due[index].peer)
+		due = slices.Delete(due, index, index+1)
 	}
 }
 
