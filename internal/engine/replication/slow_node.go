@@ -44,8 +44,8 @@ func (h *Host) tickComparison() {
 	}
 }
 
-// getOwnCondition adds the state of the node's time to its measured condition. A node with a wide interval hands its shards
-// to any peer with a narrow one, and a node with a wrong clock to a healthy peer. Neither is unfit, so a drain still finds a successor.
+// getOwnCondition adds the state of the node's time to its measured condition. A node with a wide interval transfers its shards
+// to any peer with a narrow one, and a node with a wrong clock to a healthy peer. Neither is ineligible, so a drain still finds a successor.
 func (h *Host) getOwnCondition() health.Condition {
 	switch measured := h.comparison.GetCondition(); {
 	case !h.clock.IsAccurate():
