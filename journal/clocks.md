@@ -57,6 +57,8 @@ to correct its peers' reports. That made 1,030 lines, about 50 bug files and fiv
 | | **The send time in the handshake's challenge** | Every binary echoes the challenge beside its reading, so there is no new frame and no version check. A new binary adds how long it held the challenge. An old one does not, which widens its bound by up to its tick of 50 ms |
 | A new interval that is disjoint from the previous one | Replace it, as the model does | With one node down and one clock an hour slow, a correction of the right clock by 5 ms loses the lower bound: `TestSmallCorrectionOfRightClockKeepsInterval` |
 | | **Up to 100 ms apart, move to the nearer edge** | Right clocks may differ by that much |
+| Samples that are not simultaneous | A short lifetime | With 200 ms, one simulator seed in 400 had a fast clock stop and the next go wrong 49 ms later. Their majority replaced the interval, 203 ms early |
+| | **A contradiction needs a second round, read after the first** | A true step of most clocks takes effect one round later |
 | The cell's time within an accurate interval | Always the lower bound | Every timestamp and buy's date would trail a right clock by a network delay, and version 3's rules reject a buy that is dated before the opening |
 | | **The own clock, limited to the interval** | Exact with right clocks. With a wrong one it is within the 100 ms by which a timestamp could already raise the time |
 | Who gives up leading | A wide interval or a wrong clock makes a node unfit | Built, and undone. With one node down, the node with the wrong clock can be the only one with a narrow interval, and it did not take over. A cell that is wide everywhere could not drain a node |

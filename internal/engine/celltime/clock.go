@@ -9,8 +9,7 @@ import (
 )
 
 const (
-	// sampleLifetime is the length of a round: four of the frames that a peer sends when idle. It is short, because
-	// the last sample of a wrong clock that has stopped must not form a majority with the next wrong clock.
+	// sampleLifetime is the length of a round: four of the frames that a peer sends when idle.
 	sampleLifetime = 200 * time.Millisecond
 	// maxClockSkew is the distance from the interval beyond which a clock is reported as wrong.
 	maxClockSkew = hlc.MaxFollowedStep
@@ -31,6 +30,9 @@ type Clock struct {
 	monotonic time.Duration
 	peers     []peerClock
 	bounds    interval
+	// isDisputed means that a round at disputedAt has contradicted bounds, and no later one has decided between them.
+	isDisputed bool
+	disputedAt time.Duration
 	// hasJoined is set once the interval has been accurate.
 	hasJoined bool
 	// adoptedUntil ends the time in which the cell's other nodes may adopt the date that this one has.
@@ -64,7 +66,7 @@ func (c *Clock) findPeer(node topology.NodeID) *peerClock {
 
 // AddSample takes a reading of node's steady clock that is at most maxAge older than the current cycle. It counts from the next Advance.
 func (c *Clock) AddSample(node topology.NodeID, reading hlc.Timestamp, maxAge time.Duration) {
-	if peer := c.findPeer(node); peer != nil {
+	if peer := c.findPeer(node); peer != nil && (!c.isDisputed || c.monotonic-maxAge >= c.disputedAt) {
 		peer.bounds, peer.sampledAt = interval{reading, reading.Add(maxAge)}, c.monotonic
 	}
 }
@@ -79,7 +81,8 @@ func (c *Clock) Advance(monotonic time.Duration, wall hlc.Timestamp) {
 			peer.bounds = unbounded
 		}
 	}
-	c.bounds, c.monotonic = c.bounds.advance(c.monotonic, monotonic).restrictTo(c.measureRound()), monotonic
+	c.bounds, c.monotonic = c.bounds.advance(c.monotonic, monotonic), monotonic
+	c.applyRound(c.measureRound())
 	if c.IsBounded() && monotonic >= c.adoptedUntil {
 		c.correctSteadyClock(wall)
 	}
@@ -95,6 +98,21 @@ func (c *Clock) measureRound() interval {
 	slices.Sort(c.lowerBounds)
 	slices.Sort(c.upperBounds)
 	return interval{c.lowerBounds[len(c.peers)/2], c.upperBounds[(len(c.peers)+1)/2]}
+}
+
+// applyRound accepts a contradiction only from readings that were all taken after it first showed. The samples
+// of one round are not simultaneous, so a wrong clock that has just stopped can form a majority with the next.
+func (c *Clock) applyRound(measured interval) {
+	isContradiction := measured.latest < c.bounds.earliest || measured.earliest > c.bounds.latest
+	if isContradiction && !c.isDisputed {
+		c.isDisputed, c.disputedAt = true, c.monotonic
+		for index := range c.peers {
+			c.peers[index].bounds = unbounded
+		}
+		return
+	}
+	c.isDisputed = c.isDisputed && !isContradiction && measured.getWidth() > MaxAccurateWidth
+	c.bounds = c.bounds.restrictTo(measured)
 }
 
 // correctSteadyClock keeps this node's vote from forming a majority with the next wrong clock.

@@ -135,3 +135,19 @@ func TestSmallCorrectionOfRightClockKeepsInterval(t *testing.T) {
 		t.Errorf("width=%v, expected at most %v", n.GetWidth(), MaxAccurateWidth)
 	}
 }
+
+func TestStoppedClockFormsNoMajorityWithNextWrongClock(t *testing.T) {
+	t.Parallel()
+	const offset = 400 * time.Millisecond
+	right, wrong, silent := peerPath{}, peerPath{offset: offset}, peerPath{isSilent: true}
+	for _, isOwnClockNext := range []bool{false, true} {
+		n := newTestNode(2)
+		n.runRounds(time.Second, 0, wrong, right)
+		if isOwnClockNext {
+			n.runRounds(time.Second, offset, silent, right)
+		} else {
+			n.runRounds(time.Second, 0, silent, wrong)
+		}
+		n.requireSound(t, 0)
+	}
+}
