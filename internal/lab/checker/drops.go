@@ -58,10 +58,19 @@ func (c *checker) mayBeHidden(target *drop, call history.Call) bool {
 	if target.firstAnnounced.Completed != 0 && c.isBefore(target.firstAnnounced, call) {
 		return false
 	}
+	// A gap defers the announcement, and a drop that ends meanwhile is never announced.
+	if slices.Contains(c.final.ShardsWithGaps, topology.GetObjectCreator(target.final.GetDropId())) {
+		return true
+	}
 	announcement := history.Call{Completed: announcesAt.Add(maxAnnouncementError)}
 	hasEndedFirst := target.isInitial && target.final.GetUnannounced() ||
 		slices.ContainsFunc(target.endings, func(ending *history.Write) bool { return !c.isBefore(announcement, ending.Call) })
 	return hasEndedFirst || !c.isBefore(announcement, call)
+}
+
+// mayLackAuctions reports whether the announcement, at which a shard creates its auctions, may not have reached every shard by the end.
+func (d *drop) mayLackAuctions() bool {
+	return d.final.GetUnannounced() || d.terms.GetAnnouncesAt() != 0 && len(d.final.GetUnconfirmedRegions()) > 0
 }
 
 func (c *checker) addInitialDrop(source *sunreachv1.Drop) {

@@ -102,6 +102,10 @@ func recordPlayers(writer *history.Writer, state *economy.State, phase history.P
 func recordObjects(writer *history.Writer, state *economy.State, archive kv.Reader, phase history.Phase) error {
 	reader := queries.NewReader(state)
 	for _, drop := range reader.ListDrops() {
+		unconfirmedRegions, _ := reader.Drops.ListUnconfirmedRegions(reader.Drops.Find(drop.DropId))
+		for _, region := range unconfirmedRegions {
+			drop.UnconfirmedRegions = append(drop.UnconfirmedRegions, state.GetLayout()[region].Name)
+		}
 		writer.RecordObject(phase, &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Drop{Drop: drop}})
 	}
 	return reader.VisitListingsAndTrades(archive, func(listing *sunreachv1.Listing) {

@@ -227,6 +227,7 @@ func (r *listingReplay) applyClose(final listingView) {
 		r.states = append(r.states, r.endUnsold(state, phaseExpired, false))
 	}
 	switch {
+	case final.phase == 0 && r.drop != nil && r.drop.mayLackAuctions() && state.highestBid == 0:
 	case final.phase == 0:
 		r.addListingViolation(Durability, "it is not in the final state", r.creation)
 	case !matchesState(final.listingState, r.getState()) || r.deadline != 0 && final.closesAt < r.deadline,
