@@ -85,6 +85,9 @@ type write struct {
 
 func (s *simulation) startWrite(pending write) {
 	s.unfinishedCount++
+	if s.observer != nil {
+		s.observer.RecordInvocation(pending.request, s.getWallTime())
+	}
 	owner, encoded := s.encodeWrite(pending.request)
 	s.attemptWrite(&pending, owner, encoded, 10*time.Millisecond)
 }
@@ -125,6 +128,9 @@ func (s *simulation) attemptWrite(pending *write, owner topology.ShardID, encode
 		}
 		s.logger.Debug("write", "invoked", invoked-startTime, "shard", owner, "request", pending.request, "response", response)
 		s.writer.RecordWrite(pending.request, response, history.Call{Invoked: invoked, Completed: s.getWallTime(), IsRepeat: pending.isRepeat})
+		if s.observer != nil {
+			s.observer.RecordResponse(pending.request, response, s.getWallTime())
+		}
 		if pending.onAttempt != nil {
 			pending.onAttempt(response)
 		}

@@ -12,10 +12,13 @@ import (
 // rescheduleLead is how much later a drop opens that the workload reschedules.
 const rescheduleLead = 2 * time.Second
 
-func (w *workload) issueDrop(actor *player) {
+func (w *workload) issueDrop(actor *player) { w.createDrop(actor, 0) }
+
+// createDrop creates a drop that opens soon after delay.
+func (w *workload) createDrop(actor *player, delay time.Duration) {
 	terms := &sunreachv1.CreateDrop{
 		Item: "mount", Currency: "gold", Price: w.drawQuantity(100), StockCount: uint32(w.drawQuantity(10)), PlayerLimit: uint32(w.drawQuantity(3)),
-		OpensAt: int64(w.getWallTime().Add(w.random.drawDuration(0, 600*time.Millisecond))), BucketsPerRegion: uint32(w.drawQuantity(2)),
+		OpensAt: int64(w.getWallTime().Add(delay + w.random.drawDuration(0, 600*time.Millisecond))), BucketsPerRegion: uint32(w.drawQuantity(2)),
 	}
 	for _, region := range w.world.Regions {
 		terms.RegionWeights = append(terms.RegionWeights, &sunreachv1.RegionWeight{Region: region.Name, Weight: drawElement(w.random, []uint32{1, 1, 10})})
@@ -38,7 +41,7 @@ func (w *workload) issueDrop(actor *player) {
 			control := &sunreachv1.ControlDrop{
 				DropId: response.Id, Action: sunreachv1.DropAction_DROP_ACTION_RESCHEDULE, OpensAt: int64(w.getWallTime().Add(w.random.drawDuration(0, 2*rescheduleLead))),
 			}
-			w.issueWrite(w.drawPlayer(), &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ControlDrop{ControlDrop: control}},
+			w.issueWrite(w.drawPlayer(), w.chooseControlVersion(&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ControlDrop{ControlDrop: control}}),
 				func(*sunreachv1.WriteResponse) { w.result.EventCounts["drop_reschedule"]++ })
 		}
 		if w.random.drawBool(0.2) {
@@ -78,7 +81,7 @@ func (w *workload) issueDropControl(actor *player) {
 	if control.Action == sunreachv1.DropAction_DROP_ACTION_RESCHEDULE {
 		control.OpensAt = int64(w.getWallTime().Add(w.random.drawDuration(0, time.Second)))
 	}
-	w.issueWrite(actor, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ControlDrop{ControlDrop: control}}, nil)
+	w.issueWrite(actor, w.chooseControlVersion(&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ControlDrop{ControlDrop: control}}), nil)
 }
 
 // drawDropOptions sometimes restricts a drop, or makes it a draw.
@@ -110,11 +113,7 @@ func (w *workload) crowdDraw(id uint64, terms *sunreachv1.CreateDrop) {
 	opening := hlc.Timestamp(terms.OpensAt).Sub(w.getWallTime())
 	closing := opening + time.Duration(terms.EntryDurationMs)*time.Millisecond
 	schedule := func(lower, upper time.Duration, actor *player, request *sunreachv1.WriteRequest) {
-		w.unfinishedCount++
-		w.scheduleAfter(max(0, w.random.drawDuration(lower, upper)), func() {
-			w.unfinishedCount--
-			w.issueWrite(actor, request, nil)
-		})
+		w.scheduleRequest(max(0, w.random.drawDuration(lower, upper)), func() { w.issueWrite(actor, request, nil) })
 	}
 	for _, entrant := range w.players {
 		if w.random.drawBool(0.7) {

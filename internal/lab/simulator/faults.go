@@ -16,22 +16,27 @@ type faultKind struct {
 }
 
 var (
-	killFault         = faultKind{"kill", (*faultInjector).killNode}
-	pauseFault        = faultKind{"pause", (*faultInjector).pauseNode}
-	powerLossFault    = faultKind{"power_loss", (*faultInjector).cutNodePower}
-	emptyDiskFault    = faultKind{"empty_disk", (*faultInjector).wipeDisk}
-	oldDiskFault      = faultKind{"old_disk", (*faultInjector).restoreOldDisk}
-	replacementFault  = faultKind{"machine_replacement", (*faultInjector).replaceMachine}
-	addCellFault      = faultKind{"add_cell_command", (*faultInjector).runAddCell}
-	pausedLeaderFault = faultKind{"old_disk_with_paused_leader", (*faultInjector).damageDiskWithPausedLeader}
-	moveFault         = faultKind{"shard_move", (*faultInjector).moveShard}
+	killFault            = faultKind{"kill", (*faultInjector).killNode}
+	pauseFault           = faultKind{"pause", (*faultInjector).pauseNode}
+	powerLossFault       = faultKind{"power_loss", (*faultInjector).cutNodePower}
+	emptyDiskFault       = faultKind{"empty_disk", (*faultInjector).wipeDisk}
+	oldDiskFault         = faultKind{"old_disk", (*faultInjector).restoreOldDisk}
+	replacementFault     = faultKind{"machine_replacement", (*faultInjector).replaceMachine}
+	addCellFault         = faultKind{"add_cell_command", (*faultInjector).runAddCell}
+	pausedLeaderFault    = faultKind{"old_disk_with_paused_leader", (*faultInjector).damageDiskWithPausedLeader}
+	regionPowerLossFault = faultKind{"power_loss_of_region", (*faultInjector).cutRegionPower}
+	regionPartitionFault = faultKind{"region_partition", (*faultInjector).cutRegion}
+	terminationFault     = faultKind{"terminate", (*faultInjector).terminateNode}
+	clockStepFault       = faultKind{"clock_step", (*faultInjector).stepClock}
+	slowNodeFault        = faultKind{"slow_node", (*faultInjector).delayNode}
+	moveFault            = faultKind{"shard_move", (*faultInjector).moveShard}
 )
 
 // abruptFaults take effect at once, so they can be aimed at a protocol step.
 var abruptFaults = []faultKind{
 	killFault, pauseFault, powerLossFault, emptyDiskFault, oldDiskFault,
 	{"power_loss_during_write", (*faultInjector).tearWrite},
-	{"power_loss_of_region", (*faultInjector).cutRegionPower},
+	regionPowerLossFault,
 	{"stalled_disk", (*faultInjector).stallDisk},
 	{"node_partition", (*faultInjector).isolateNode},
 	{"one_way_partition", (*faultInjector).cutOneWay},
@@ -40,17 +45,17 @@ var abruptFaults = []faultKind{
 
 var faultKinds = slices.Concat(abruptFaults, []faultKind{
 	replacementFault, pausedLeaderFault, addCellFault,
-	{"terminate", (*faultInjector).terminateNode},
+	terminationFault,
 	{"long_pause", (*faultInjector).pauseForLong},
 	{"flipped_bit", (*faultInjector).flipBit},
 	{"disk_loss_with_lagging_peer", (*faultInjector).damageDiskWithLaggingPeer},
 	{"full_disk", (*faultInjector).fillDisk},
 	{"failed_fsync", (*faultInjector).failSync},
-	{"clock_step", (*faultInjector).stepClock},
+	clockStepFault,
 	{"successive_clock_steps", (*faultInjector).stepClocksInTurn},
-	{"region_partition", (*faultInjector).cutRegion},
+	regionPartitionFault,
 	{"flapping_partition", (*faultInjector).flapLink},
-	{"slow_node", (*faultInjector).delayNode},
+	slowNodeFault,
 	{"lossy_node", (*faultInjector).dropNodePackets},
 	{"limited_bandwidth", (*faultInjector).limitBandwidth},
 	{"repeated_pauses", (*faultInjector).pauseRepeatedly},
@@ -69,6 +74,8 @@ type faultInjector struct {
 	isStopped, isOverriding bool
 	// damaged, wrongClocks and replacements are indexed by region.
 	damaged, wrongClocks [topology.MaxRegionCount]*machine
+	// regionClockOffsets is how far all clocks of each region have been moved.
+	regionClockOffsets [topology.MaxRegionCount]time.Duration
 	// replacements are the machines that replaced others since the last damage.
 	replacements [topology.MaxRegionCount][]*machine
 	// oldDisks has copies that were taken earlier in the run.

@@ -9,11 +9,13 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
-// requestKinds has the kinds of write, with their relative frequencies.
-var requestKinds = []struct {
+// requestKind is a kind of write, with its relative frequency.
+type requestKind struct {
 	weight int
 	issue  func(*workload, *player)
-}{
+}
+
+var requestKinds = []requestKind{
 	{20, (*workload).issueExchange}, {25, (*workload).issueTransfer}, {3, (*workload).issueClaim}, {2, (*workload).issueConflict},
 	{8, (*workload).issueListing}, {30, (*workload).issueOffer}, {2, (*workload).issueCancellation},
 	{1, (*workload).issueDrop}, {15, (*workload).issueDropPurchase}, {1, (*workload).issueDropControl}, {2, (*workload).issueReversal},
@@ -196,9 +198,7 @@ func (w *workload) issueLease(actor *player) {
 // succeeded, the one that lifts it.
 func (w *workload) issueToggle(actor *player, build func(isRestricted bool) *sunreachv1.WriteRequest) {
 	w.issueWrite(actor, build(true), func(*sunreachv1.WriteResponse) {
-		w.unfinishedCount++
-		w.scheduleAfter(w.random.drawDuration(0, drawElement(w.random, []time.Duration{300 * time.Millisecond, 2 * time.Second})), func() {
-			w.unfinishedCount--
+		w.scheduleRequest(w.random.drawDuration(0, drawElement(w.random, []time.Duration{300 * time.Millisecond, 2 * time.Second})), func() {
 			w.issueUntilExecuted(actor, func() *sunreachv1.WriteRequest { return build(false) })
 		})
 	})
@@ -250,6 +250,7 @@ func (w *workload) issueSetting(*player) {
 	}
 	feature := drawElement(w.random, []sunreachv1.Feature{sunreachv1.Feature_FEATURE_TRADING, sunreachv1.Feature_FEATURE_TRANSFERS})
 	w.issueToggle(w.drawPlayer(), func(isRestricted bool) *sunreachv1.WriteRequest {
-		return &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_SetSwitch{SetSwitch: &sunreachv1.SetSwitch{Feature: feature, Enabled: !isRestricted}}}
+		setting := &sunreachv1.SetSwitch{Feature: feature, Enabled: !isRestricted}
+		return w.chooseControlVersion(&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_SetSwitch{SetSwitch: setting}})
 	})
 }

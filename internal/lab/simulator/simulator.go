@@ -29,6 +29,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/replication"
+	"github.com/sulvane/sunreach/internal/lab/deadlinechecker"
 	"github.com/sulvane/sunreach/internal/lab/history"
 )
 
@@ -48,6 +49,8 @@ type Options struct {
 	Log io.Writer
 	// initialVersion is the cluster version at which the world starts. Zero means format.Latest.
 	initialVersion format.Version
+	// checksDeadlines is false for the scripts of tests, some of which leave the fault model.
+	checksDeadlines bool
 }
 
 // Result is the outcome of one run.
@@ -87,6 +90,9 @@ type simulation struct {
 	// digests has what the first replica to apply each entry computed.
 	digests map[entryID]uint64
 
+	// observer is nil unless Options.checksDeadlines is set.
+	observer *deadlinechecker.Observer
+
 	historyBuffer bytes.Buffer
 	recorder      *history.Recorder
 	writer        *history.Writer
@@ -96,7 +102,10 @@ type simulation struct {
 
 // Run simulates one seed. A panic of a node is a failure of the run.
 func Run(options Options) *Result {
-	options.initialVersion = getInitialVersion(options.Seed)
+	options.initialVersion, options.checksDeadlines = getInitialVersion(options.Seed), true
+	if isControlSeed(options.Seed) {
+		return runScript(options, drawControlRegions, (*simulation).runControls)
+	}
 	return runScript(options, options.drawRegions, func(s *simulation) {
 		duration := s.random.drawDuration(6*time.Second, 14*time.Second)
 		workload, faults := newWorkload(s), newFaultInjector(s)
@@ -153,9 +162,14 @@ func runScript(options Options, getRegions func(source) []topology.RegionSpecifi
 	// By seed, gateways serve no region, the regions of over three nodes, or every region.
 	s.maxDirectNodeCount = [...]int{0, 3, 1}[options.Seed%3]
 	s.buildWorld(getRegions(s.random), cmp.Or(options.initialVersion, format.Latest))
+	if options.checksDeadlines {
+		s.observer = deadlinechecker.NewObserver(s.world.Regions)
+	}
 	s.requireWithin(recoveryTimeout, "the first start", s.findUnreadyShard)
 	script(s)
-	s.awaitRecovery()
+	if s.awaitRecovery(); s.observer != nil {
+		s.checkDeadlines()
+	}
 	s.checkHistory()
 	return result
 }

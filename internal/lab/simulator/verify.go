@@ -56,7 +56,9 @@ func (c replicaComparer) OnApply(shard topology.ShardID, index uint64, output *e
 	if index%stateHashInterval == 0 {
 		digest += c.states[shard].GetHash()
 	}
-	if expected, isKnown := c.digests[entryID{shard, index}]; isKnown && digest != expected {
+	if expected, isKnown := c.digests[entryID{shard, index}]; !isKnown && c.observer != nil {
+		c.observer.RecordEntry(c.states[shard], output, c.getWallTime())
+	} else if isKnown && digest != expected {
 		c.failRun("G1: shard=%s index=%d: node=%d computed digest=%x, but an earlier replica computed %x", shard, index, c.id, digest, expected)
 	}
 	c.digests[entryID{shard, index}] = digest
@@ -218,6 +220,15 @@ func (s *simulation) auditUnderLoad() {
 			s.failRun("G3: audit under load: %s", strings.Join(report.Violations, "\n"))
 		}
 	})
+}
+
+// checkDeadlines follows awaitRecovery.
+func (s *simulation) checkDeadlines() {
+	report := s.observer.Check()
+	s.result.Failures = append(s.result.Failures, report.Violations...)
+	for name, count := range report.CaseCounts {
+		s.result.EventCounts[name] += count
+	}
 }
 
 func (s *simulation) checkHistory() {

@@ -27,6 +27,8 @@ type workload struct {
 	// requests has every request so far, for replays.
 	requests []*sunreachv1.WriteRequest
 	keyCount int
+	// choosesControlVersions makes the operators date their controls, which the shards do otherwise.
+	choosesControlVersions bool
 }
 
 type player struct {
@@ -54,11 +56,15 @@ func newWorkload(s *simulation) *workload {
 	return w
 }
 
-// start issues requests for duration. Each seed omits some kinds of request,
-// which drives the others into states that an even mix would not reach.
 func (w *workload) start(duration time.Duration) {
+	w.issueRequests(requestKinds, duration, 50*time.Millisecond)
+}
+
+// issueRequests issues requests for duration, up to maxInterval apart. Each seed omits some
+// kinds of request, which drives the others into states that an even mix would not reach.
+func (w *workload) issueRequests(kinds []requestKind, duration, maxInterval time.Duration) {
 	var mix []func(*workload, *player)
-	for _, kind := range requestKinds {
+	for _, kind := range kinds {
 		for range kind.weight * drawElement(w.random, []int{0, 1, 1, 3}) {
 			mix = append(mix, kind.issue)
 		}
@@ -72,7 +78,7 @@ func (w *workload) start(duration time.Duration) {
 			w.issueRead(w.drawPlayer())
 		}
 		if w.now < endAt {
-			w.scheduleAfter(w.random.drawDuration(0, 50*time.Millisecond), issueNext)
+			w.scheduleAfter(w.random.drawDuration(0, maxInterval), issueNext)
 		}
 	}
 	issueNext()

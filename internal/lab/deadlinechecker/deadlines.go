@@ -1,0 +1,212 @@
+package deadlinechecker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/drop"
+	"github.com/sulvane/sunreach/internal/economy/market"
+)
+
+// maxTimeLead is how early a date may take effect: the 100 ms of docs/time.md, and the error of a right clock.
+const maxTimeLead = 100*time.Millisecond + clockError
+
+// clockError is how far a right clock may be from its region's.
+const clockError = 25 * time.Millisecond
+
+// checkEntryTimes requires that neither one wrong clock nor another region's clocks move a shard's time ahead.
+func (o *Observer) checkEntryTimes(log *timeline) {
+	for index := range log.entries {
+		current := &log.entries[index]
+		if lead := current.cellTime.Sub(current.appliedAt); lead > o.clockRanges[log.shard.Region()].greatest+maxTimeLead {
+			o.addViolation("foreign-clock", log, "%v has a cell time %v ahead of the true time", current, lead)
+			return
+		}
+		if current.isGap {
+			o.countCase("gap")
+		}
+	}
+}
+
+// countdown is the time for which a listing or a draw's entries have accepted requests.
+type countdown struct {
+	// dropID is zero for a player's listing.
+	dropID                  uint64
+	duration                time.Duration
+	accepted, deadline      time.Duration
+	deadlineBeforeExtension time.Duration
+}
+
+func newCountdown(dropID uint64, duration time.Duration) *countdown {
+	return &countdown{dropID: dropID, duration: duration, deadline: duration, deadlineBeforeExtension: duration}
+}
+
+// advance adds the time from previous to current, and reports whether the deadline is due before current's commands and messages.
+func (c *countdown) advance(previous, current *entry) (isDue bool) {
+	elapsed := current.elapsed
+	if state := previous.drops[c.dropID]; c.dropID != 0 {
+		if !state.isRunning() {
+			return false
+		}
+		elapsed = min(elapsed, max(0, current.cellTime.Sub(state.opensAt)))
+	}
+	c.accepted += elapsed
+	return elapsed > 0 && c.accepted >= c.deadline && !current.isInGracePeriod()
+}
+
+// applyPostponement gives the whole duration again if current has moved the opening back.
+func (c *countdown) applyPostponement(previous, current *entry) {
+	if c.dropID != 0 && current.drops[c.dropID].opensAt > previous.drops[c.dropID].opensAt {
+		c.deadline, c.deadlineBeforeExtension = c.accepted+c.duration, c.accepted+c.duration
+	}
+}
+
+// checkListing takes the duration of a player's listing, or zero if no client has learned of its creation.
+func (o *Observer) checkListing(log *timeline, id uint64, duration time.Duration) {
+	changes := log.listings[id]
+	created := &log.entries[changes[0].entryIndex]
+	if changes[0].DropID != 0 {
+		duration = created.drops[changes[0].DropID].auctionDuration
+	}
+	o.checkPublishedCloses(log, changes)
+	if created.hasOpenTime && duration != 0 && (changes[0].DropID == 0 || !log.hasDropBeforeUpgrade(changes[0].DropID)) {
+		o.checkListingDeadline(log, changes, newCountdown(changes[0].DropID, duration))
+	}
+}
+
+func (t *timeline) hasDropBeforeUpgrade(dropID uint64) bool {
+	return !t.entries[t.findFirst(dropID, func(state dropState) bool { return state.isKnown })].hasOpenTime
+}
+
+// isClosedByTime reports whether only its deadline can have given listing its state.
+func isClosedByTime(listing market.Listing) bool {
+	isBoughtOut := listing.Auction.BuyoutPrice > 0 && listing.HighestBid >= listing.Auction.BuyoutPrice
+	return listing.State == market.StateExpired || listing.State == market.StateSold && listing.IsAuction() && !isBoughtOut
+}
+
+// checkPublishedCloses requires each closes_at to be a lower bound, also across an upgrade. Only an earlier opening voids one.
+func (o *Observer) checkPublishedCloses(log *timeline, changes []listingChange) {
+	last := changes[len(changes)-1]
+	closing := &log.entries[last.entryIndex]
+	if !isClosedByTime(last.Listing) || !closing.hasOpenTime {
+		return
+	}
+	if !log.entries[changes[0].entryIndex].hasOpenTime {
+		o.countCase("close_after_upgrade")
+	}
+	for _, change := range changes[:len(changes)-1] {
+		published := &log.entries[change.entryIndex]
+		if closing.cellTime < change.ClosesAt && published.drops[last.DropID].opensAt <= closing.drops[last.DropID].opensAt {
+			o.addViolation("short-auction", log, "listing=%d closes in %v, %v before the closes_at of %v", last.ID, closing, change.ClosesAt.Sub(closing.cellTime), published)
+			return
+		}
+	}
+}
+
+// checkListingDeadline follows a listing through every entry from its creation to its end.
+func (o *Observer) checkListingDeadline(log *timeline, changes []listingChange, timer *countdown) {
+	listing := changes[0].Listing
+	for index := changes[0].entryIndex; index < len(log.entries) && listing.State == market.StateOpen; index++ {
+		previous, current, before := &log.entries[index-1], &log.entries[index], listing
+		isDue := false
+		if len(changes) == 0 || changes[0].Version != log.listings[listing.ID][0].Version {
+			isDue = timer.advance(previous, current)
+			timer.applyPostponement(previous, current)
+		}
+		for ; len(changes) > 0 && changes[0].entryIndex == index; changes = changes[1:] {
+			listing = changes[0].Listing
+		}
+		switch {
+		case isDue:
+			o.checkClose(log, index, before, listing)
+			return
+		case isClosedByTime(listing):
+			o.addViolation("short-auction", log, "listing=%d closes in %v with accepted_time=%v, deadline=%v and is_in_grace_period=%t",
+				listing.ID, current, timer.accepted, timer.deadline, current.isInGracePeriod())
+		case listing.State == market.StateCancelled && current.drops[listing.DropID].phase != drop.PhaseCancelled && !o.hasCancellation(listing.ID):
+			o.addViolation("wrong-restriction", log, "listing=%d is cancelled in %v, without a request and before its time has run out", listing.ID, current)
+		case listing.HighestBid > before.HighestBid:
+			extension, maxExtension := time.Duration(listing.Auction.ExtensionMilliseconds)*time.Millisecond, time.Duration(listing.Auction.MaxExtensionMilliseconds)*time.Millisecond
+			timer.deadline = max(timer.deadline, min(timer.accepted+extension, timer.deadlineBeforeExtension+maxExtension))
+			o.checkAcceptedBid(log, index, listing)
+		}
+	}
+}
+
+func (o *Observer) hasCancellation(listingID uint64) bool {
+	return slices.ContainsFunc(o.writes, func(candidate *write) bool {
+		return candidate.request.GetCancelListing().GetListingId() == listingID || candidate.request.GetRemoveListing().GetListingId() == listingID
+	})
+}
+
+// checkAcceptedBid requires that the auction's time ran before or after the entry at index, unless a control within it may have let it.
+func (o *Observer) checkAcceptedBid(log *timeline, index int, listing market.Listing) {
+	previous, current := &log.entries[index-1], &log.entries[index]
+	if previous.isTradingOff && previous.tradingVersion == current.tradingVersion {
+		o.addViolation("long-auction", log, "listing=%d accepts a bid in %v, while trading is off", listing.ID, current)
+	}
+	before, after := previous.drops[listing.DropID], current.drops[listing.DropID]
+	if listing.DropID != 0 && before == after && (!after.isRunning() || current.cellTime < after.opensAt) {
+		o.addViolation("early-purchase", log, "listing=%d accepts a bid in %v, with its drop at %+v", listing.ID, current, after)
+	}
+}
+
+// checkClose requires that the entry at index ends a due listing, as its state and the restrictions before that entry decide.
+func (o *Observer) checkClose(log *timeline, index int, before, after market.Listing) {
+	previous, current := &log.entries[index-1], &log.entries[index]
+	hasWinner := before.HighestBid > 0 && before.HighestBid >= before.Auction.ReservePrice
+	isFrozen := func(player topology.PlayerID) bool { return slices.Contains(previous.frozen, player) }
+	isRestricted := hasWinner && isFrozen(before.HighestBidder) || before.DropID == 0 &&
+		(isFrozen(before.Seller) || slices.Contains(previous.soulbound, before.Asset) || slices.Contains(previous.soulbound, before.Currency))
+	expected, name := market.StateExpired, "close_unsold"
+	if isRestricted {
+		expected, name = market.StateCancelled, "close_restricted"
+	} else if hasWinner {
+		expected, name = market.StateSold, "close_sold"
+	}
+	if o.countCase(name); before.DropID != 0 {
+		o.countCase("close_of_drop_auction")
+	}
+	if previous.isInGracePeriod() {
+		o.countCase("close_after_grace_period")
+	}
+	switch {
+	case after.State == market.StateOpen:
+		o.addViolation("long-auction", log, "listing=%d is open after %v, in which its time has run out", before.ID, current)
+	case after.HighestBid != before.HighestBid || after.HighestBidder != before.HighestBidder:
+		o.addViolation("wrong-winner", log, "listing=%d ends in %v with highest_bid=%d, but had %d when its time ran out", before.ID, current, after.HighestBid, before.HighestBid)
+	case after.State == market.StateCancelled && !isRestricted:
+		o.addViolation("wrong-refund", log, "listing=%d is cancelled in %v, in which its time had run out without a restriction", before.ID, current)
+	case after.State != expected:
+		o.addViolation("wrong-restriction", log, "listing=%d ends in %v with state=%d, expected %d", before.ID, current, after.State, expected)
+	}
+}
+
+// checkEntryWindow requires that a shard takes a draw's entries for exactly their duration.
+func (o *Observer) checkEntryWindow(log *timeline, id uint64) {
+	first := log.findFirst(id, func(state dropState) bool { return state.takesEntries })
+	if first < 0 || log.hasDropBeforeUpgrade(id) {
+		return
+	}
+	timer := newCountdown(id, log.entries[first].drops[id].entryDuration)
+	for index := first + 1; index < len(log.entries); index++ {
+		previous, current := &log.entries[index-1], &log.entries[index]
+		state := current.drops[id]
+		if state.phase >= drop.PhaseClosed {
+			return
+		}
+		isDue := !previous.drops[id].takesEntries || timer.advance(previous, current)
+		timer.applyPostponement(previous, current)
+		switch {
+		case isDue && state.takesEntries && state.opensAt <= previous.drops[id].opensAt:
+			o.addViolation("long-auction", log, "draw=%d takes entries after %v, although their time has run out", id, current)
+			return
+		case !isDue && !state.takesEntries:
+			o.addViolation("short-auction", log, "draw=%d closes its entries in %v with accepted_time=%v and deadline=%v", id, current, timer.accepted, timer.deadline)
+			return
+		case isDue && previous.drops[id].takesEntries:
+			o.countCase("close_of_draw")
+		}
+	}
+}

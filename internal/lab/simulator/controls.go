@@ -1,0 +1,116 @@
+package simulator
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+// An ordinary run is shorter than the grace period that follows a gap, and has gaps all the time. So every
+// controlSeedInterval-th seed has few requests and faults over a longer time, all of which concern deadlines.
+const controlSeedInterval = 5
+
+func isControlSeed(seed uint64) bool { return seed%controlSeedInterval == 2 }
+
+var controlRequestKinds = []requestKind{
+	{6, (*workload).issueListing}, {30, (*workload).issueOffer}, {1, (*workload).issueCancellation},
+	{3, (*workload).issueScheduledDrop}, {12, (*workload).issueDropPurchase}, {2, (*workload).issueDropControl}, {4, (*workload).issuePause},
+	{2, (*workload).issueTradingOutage}, {4, (*workload).issueFreeze}, {1, (*workload).issueSetting},
+}
+
+var controlFaultKinds = []faultKind{
+	killFault, pauseFault, powerLossFault, regionPowerLossFault, regionPartitionFault, regionPartitionFault, regionPartitionFault,
+	terminationFault, clockStepFault, slowNodeFault,
+	{"region_clock_step", (*faultInjector).stepRegionClocks},
+	{"restart_with_wrong_clocks", (*faultInjector).restartWithWrongClocks},
+}
+
+// drawControlRegions returns two or three regions of one cell each.
+func drawControlRegions(random source) (regions []topology.RegionSpecification) {
+	for index := range 2 + random.IntN(2) {
+		regions = append(regions, newRegion(index, 3, 1+random.IntN(2)))
+	}
+	return regions
+}
+
+// runControls is the script of a control seed.
+func (s *simulation) runControls() {
+	duration := s.random.drawDuration(15*time.Second, 30*time.Second)
+	workload, faults := newWorkload(s), newFaultInjector(s)
+	// A client that learns of the finalization from an error may send a version only afterwards.
+	workload.choosesControlVersions = s.world.GetClusterVersion() >= format.Version4 && s.random.drawBool(0.5)
+	workload.issueRequests(controlRequestKinds, duration, 300*time.Millisecond)
+	for at := s.random.drawDuration(0, 5*time.Second); at < duration; at += s.random.drawDuration(0, 6*time.Second) {
+		s.scheduleAfter(at, func() {
+			faults.injectFault(drawElement(s.random, controlFaultKinds), faults.drawMachine(), s.random.drawDuration(0, 5*time.Second))
+		})
+	}
+	if s.world.GetClusterVersion() < format.Latest {
+		s.scheduleFinalization(duration * 2 / 3)
+	}
+	s.runFor(duration)
+	faults.healAll()
+	s.awaitRecovery()
+	s.awaitFinalization()
+}
+
+// issueScheduledDrop creates a drop that is hidden and closed for long enough to meet faults and controls.
+func (w *workload) issueScheduledDrop(actor *player) {
+	w.createDrop(actor, w.random.drawDuration(0, 4*time.Second))
+}
+
+func (w *workload) issuePause(*player) {
+	if len(w.drops) == 0 {
+		return
+	}
+	id := drawRecent(w.random, w.drops)
+	w.issueOpposingControls(func(isRestricted bool) *sunreachv1.WriteRequest {
+		control := &sunreachv1.ControlDrop{DropId: id, Action: sunreachv1.DropAction_DROP_ACTION_RESUME}
+		if isRestricted {
+			control.Action = sunreachv1.DropAction_DROP_ACTION_PAUSE
+		}
+		return &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ControlDrop{ControlDrop: control}}
+	})
+}
+
+func (w *workload) issueTradingOutage(*player) {
+	w.issueOpposingControls(func(isRestricted bool) *sunreachv1.WriteRequest {
+		setting := &sunreachv1.SetSwitch{Feature: sunreachv1.Feature_FEATURE_TRADING, Enabled: !isRestricted}
+		return &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_SetSwitch{SetSwitch: setting}}
+	})
+}
+
+// issueOpposingControls is issueToggle for an operator who lifts the restriction in any region, and who may execute a version again in another.
+func (w *workload) issueOpposingControls(build func(isRestricted bool) *sunreachv1.WriteRequest) {
+	restriction := w.chooseControlVersion(build(true))
+	if restriction.ControlVersion != 0 && w.random.drawBool(0.3) {
+		repeated := proto.CloneOf(restriction)
+		w.scheduleRequest(w.random.drawDuration(0, 3*time.Second), func() { w.issueWrite(w.drawPlayer(), repeated, nil) })
+	}
+	w.startWrite(write{request: w.newRequest(w.drawPlayer(), restriction), done: func(*sunreachv1.WriteResponse) {
+		w.scheduleRequest(w.random.drawDuration(0, 1500*time.Millisecond), func() {
+			w.startWrite(write{request: w.newRequest(w.drawPlayer(), w.chooseControlVersion(build(false)))})
+		})
+	}})
+}
+
+// chooseControlVersion dates a switch, pause, resumption or reschedule by the operator's clock, in the seeds that do so.
+func (w *workload) chooseControlVersion(request *sunreachv1.WriteRequest) *sunreachv1.WriteRequest {
+	if w.choosesControlVersions && request.GetControlDrop().GetAction() < sunreachv1.DropAction_DROP_ACTION_CLOSE {
+		request.ControlVersion = int64(w.getWallTime())
+	}
+	return request
+}
+
+// scheduleRequest keeps the run going until issue has run.
+func (w *workload) scheduleRequest(delay time.Duration, issue func()) {
+	w.unfinishedCount++
+	w.scheduleAfter(delay, func() {
+		w.unfinishedCount--
+		issue()
+	})
+}
