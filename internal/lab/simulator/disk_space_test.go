@@ -75,8 +75,8 @@ func TestCellWithNearlyFullDisksAbandonsAnOperatorsKey(t *testing.T) {
 			member.isDiskNearlyFull = true
 		}
 		operator := s.world.Regions.FormatPlayer(topology.PlayerID{})
-		s.requireOutcome(s.beginAttempt(write{request: s.newRequest(operator, "abandon_key{}")}), sunreachv1.Outcome_OUTCOME_REJECTED, "key_abandoned")
-		s.requireOutcome(s.beginAttempt(write{request: s.newRequest(s.sender, "abandon_key{}"), acceptsRefusal: true}), outcomeRefused, "overloaded")
+		s.requireOutcome(s.beginAttempt(write{request: s.newRequest(operator, "abandon_key{}"), entry: s.machines[0]}), sunreachv1.Outcome_OUTCOME_REJECTED, "key_abandoned")
+		s.requireOutcome(s.beginAttempt(write{request: s.newRequest(s.sender, "abandon_key{}"), entry: s.machines[0], acceptsRefusal: true}), outcomeRefused, "overloaded")
 		for _, member := range s.machines {
 			member.isDiskNearlyFull = false
 		}
