@@ -15,6 +15,8 @@ const (
 	maxClockSkew = hlc.MaxFollowedStep
 	// adoptionPeriod is how long a node keeps a time from other cells against its own cell's majority.
 	adoptionPeriod = 10 * time.Second
+	// maxAdoptionError exceeds the error of a time from another region.
+	maxAdoptionError = time.Second
 )
 
 // peerClock has the latest sample of a peer's steady clock. Its bounds are unbounded while the peer is silent.
@@ -197,8 +199,14 @@ func (c *Clock) GetDelayUntilMultiple(period time.Duration) time.Duration {
 }
 
 // adoptDate makes the steady clock continue from now, and hold the wall clock's date as a step.
-// The interval follows once a majority of the cell has done so.
+// The interval follows once a majority of the cell has done so. now has crossed a WAN, so a peer's clock that is near it is more exact.
 func (c *Clock) adoptDate(now hlc.Timestamp) {
+	for _, peer := range c.peers {
+		if peer.bounds.getWidth() <= MaxAccurateWidth && peer.bounds.getDistance(now) <= maxAdoptionError {
+			now = peer.bounds.earliest
+			break
+		}
+	}
 	c.steady.Adopt(now)
 	c.adoptedUntil = c.monotonic + adoptionPeriod
 }

@@ -19,6 +19,8 @@ const (
 	dateCheckTimeout = 3 * time.Second
 	// checkedDateLifetime is how long a result lasts unless an entry follows. More cells may answer later.
 	checkedDateLifetime = 2 * time.Second
+	// maxDateRoundTrip limits the correction of an answer for its delay to MaxAccurateWidth.
+	maxDateRoundTrip = 2 * MaxAccurateWidth
 )
 
 // OtherCells is a node's view of the cells that it can ask for their date.
@@ -88,10 +90,10 @@ func (s *Source) RunDateCheck(cells OtherCells) (hasAdopted bool) {
 	return (isComplete || s.monotonic-check.startedAt >= dateCheckTimeout) && s.finishDateCheck()
 }
 
-// AddDate takes the current time of cell.
-func (s *Source) AddDate(cell *topology.Cell, now hlc.Timestamp) {
+// AddDate takes the time in an answer of cell. A roundTrip that was measured across a cut is too long, and must not move it ahead.
+func (s *Source) AddDate(cell *topology.Cell, date hlc.Timestamp, roundTrip time.Duration) {
 	if s.date.samples != nil {
-		s.date.samples[cell.Name] = dateSample{cell.Region, now.Add(-s.monotonic)}
+		s.date.samples[cell.Name] = dateSample{cell.Region, date.Add(min(roundTrip, maxDateRoundTrip)/2 - s.monotonic)}
 	}
 }
 

@@ -47,6 +47,6 @@ func (e *Engine) answerDateRequest(from *peer.Peer) {
 
 func (e *Engine) receiveDate(from *peer.Peer, decoder *wire.Decoder) {
 	if date := hlc.Timestamp(decoder.ReadUvarint()); decoder.Err() == nil {
-		e.node.Time.AddDate(from.Cell, date.Add(e.health.GetRoundTrip(from.Cell.Region)/2))
+		e.node.Time.AddDate(from.Cell, date, e.health.GetRoundTrip(from.Cell.Region))
 	}
 }
