@@ -29,7 +29,18 @@ the worker knows a drop's creator only as the owner of a `queries.TargetLookup`.
 The simulator hashes the time and contents of every frame and answer. That hash was equal before and after for each of 60 seeds. Two orders did change, and none of those seeds
 showed it: at the end of a term, postponed reads return to the router before the unconfirmed ones, and a tick expires forwarded calls before the date check instead of after.
 
-A call now has its decoded header, about 90 bytes more. A leader had decoded that up to four times for one write, and now decodes it once. The effect on throughput was not measured by itself.
+A call now has its decoded header, about 90 bytes more. A leader had decoded that up to four times for one write.
+
+## A regression
+
+After the split and the other changes of version 4, `transfer-peak` at scale 0.05 made 829,000 to 845,000 writes/s, against 851,000 to 893,000 for 959f11a. The event loop is the limit there. It had two new costs:
+
+| Cost | Fix |
+| --- | --- |
+| An entry's time is now always an interval, so the leader decoded every arriving message to look for a bid near an opening. Found by reading | It first asks whether any drop can open within the interval |
+| The router decoded the header. I had expected one decoding to cost less than two, but `Submit` grew from 23–25% of the loop's CPU outside apply to 28%. The likely cause is the wait for the command's cache lines, which another thread has written | The server goroutine decodes it, right after it has encoded the command. `Submit` no longer loads the command, and has 20% |
+
+The shares are from one 8 s profile of each build, and two of 959f11a, on an overloaded machine.
 
 ## What a serial queue per worker still needs
 

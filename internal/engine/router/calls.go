@@ -17,7 +17,7 @@ const (
 
 // Submit starts calls. It does not retain the slice.
 func (r *Router) Submit(calls []*rpc.Call) {
-	for _, call := range rpc.IterateCalls(calls, true) {
+	for _, call := range rpc.IterateCalls(calls, false) {
 		call.Attempt = rpc.Attempt{}
 		r.startCall(call)
 	}
@@ -31,7 +31,7 @@ func (r *Router) SubmitInternal(call *rpc.Call) {
 
 func (r *Router) startCall(call *rpc.Call) {
 	call.SubmittedAt, call.Response, call.Leader = r.node.Now, nil, 0
-	if call.Command != nil {
+	if call.Command != nil && call.Header.Operation == 0 {
 		call.SetCommand(call.Command)
 	}
 	r.callCount++

@@ -22,7 +22,10 @@ type Call struct {
 	Shard topology.ShardID
 	// Command is the encoded write. It is nil for a read.
 	Command []byte
-	Query   *sunreachv1.ReadRequest
+	// Header is that of Command, or zero until the router decodes it. A submitter that
+	// uses SetCommand spares the event loop that. One that reuses a Call must use it, or zero the Call.
+	Header command.Header
+	Query  *sunreachv1.ReadRequest
 	// Wait is how long a pending write waits for its final result.
 	Wait     time.Duration
 	Receiver Receiver
@@ -41,8 +44,6 @@ type Call struct {
 
 // Attempt is the Engine's state for one submission of a Call.
 type Attempt struct {
-	// Header is that of Command, which is decoded once on each node.
-	Header command.Header
 	// KeyLookupResult is what the store has for the key, if the state needed that.
 	KeyLookupResult []byte
 	SubmittedAt     time.Duration

@@ -78,7 +78,7 @@ func (b *callBuilder) buildWrite(call *rpc.Call, request *sunreachv1.WriteReques
 	}
 	translated.Caller = b.principal.GetCaller()
 	call.Shard, call.Wait = b.translator.Layout.GetShardMap().GetPlayerShard(translated.Player), protocol.GetWait(request)
-	call.Command = translated.Append(call.Command[:0])
+	call.SetCommand(translated.Append(call.Command[:0]))
 	if failure != nil {
 		b.addRetryCheck(call, translated.Player, request.GetIdempotencyKey())
 		if isLookupOnly {
@@ -157,7 +157,7 @@ func (b *callBuilder) fillWriteResponse(response *sunreachv1.WriteResponse, call
 	response.Error = b.translator.ExplainFailure(call.Command, call.Result.Code, response.GetError())
 	if level, isLogged := b.getLogLevel(call.Result.Operation); isLogged {
 		b.server.config.Logger.Log(context.Background(), level, "write answered",
-			"key_id", formatKeyID(command.Peek(call.Command).Key), "code", call.Result.Code.String())
+			"key_id", formatKeyID(call.Header.Key), "code", call.Result.Code.String())
 	}
 }
 
