@@ -96,8 +96,11 @@ func (w *world) disableFeature(feature string) {
 // updateAsset replaces the optional keys of an asset of testCatalog.
 func (w *world) updateAsset(asset, keys string) {
 	w.t.Helper()
-	updated := regexp.MustCompile(`("`+asset+`", kind = "\w+")[^}]*`).ReplaceAllString(testCatalog, "$1, "+keys+" ")
-	w.requireWrite("ok", operator, "update_catalog {catalog_toml: %q}", updated)
+	w.requireWrite("ok", operator, "update_catalog {catalog_toml: %q}", formatCatalogWithAsset(asset, keys))
+}
+
+func formatCatalogWithAsset(asset, keys string) string {
+	return regexp.MustCompile(`("`+asset+`", kind = "\w+")[^}]*`).ReplaceAllString(testCatalog, "$1, "+keys+" ")
 }
 
 // newWriteStep returns a step that formats its write when it runs. An argument may be a *uint64.

@@ -103,6 +103,8 @@ type world struct {
 	// hasFollowers is false in benchmarks.
 	hasFollowers bool
 	getDelay     func(source, destination topology.ShardID) time.Duration
+	// observeEntry, if set, follows each entry of a leader.
+	observeEntry func(*testShard)
 	packets      []packet
 	sent         map[channelID]uint64
 	// remoteMessageCount counts the messages between regions.
@@ -290,7 +292,9 @@ func (w *world) commitQueuedParts(shard *testShard, replicate func(*testShard, [
 	for _, completion := range output.Completions {
 		w.results[completion.KeyID], w.decidedAt[completion.KeyID] = completion.Result, w.now
 	}
-	shard.queuedKeys = shard.queuedKeys[:0]
+	if shard.queuedKeys = shard.queuedKeys[:0]; w.observeEntry != nil {
+		w.observeEntry(shard)
+	}
 }
 
 // queueCommand adds request to its shard's next entry, with any evidence that it needs.
