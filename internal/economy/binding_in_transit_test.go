@@ -1,11 +1,8 @@
 package economy_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
-
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 )
 
 // bindOreInTransit lets commit send ore from a shard of east that does not broadcast, and makes ore soulbound before it arrives in west.
@@ -36,14 +33,12 @@ func TestUnpaidOfferThatIsBoundInTransitReturns(t *testing.T) {
 	w.requireAssets(recipient, "gold=1000")
 }
 
-func TestPaidOfferThatIsBoundInTransitIsNotDelivered(t *testing.T) {
+// Ownership passes at the commit. The giver may have spent the payment, so a return would create or destroy value.
+func TestPaidOfferThatIsBoundInTransitArrivesOnceAndIsBound(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	giver, recipient := w.tradeOreInTransit("amounts {asset: 'gold' quantity: 100}")
-	quantity := w.readOwnership(recipient, "ore").total
-	requireEqual(t, "the giver is paid", w.readOwnership(giver, "gold").total > 1000, quantity > 0)
-	var failure error
-	if quantity > 0 {
-		failure = fmt.Errorf("the recipient has %d ore, which became soulbound in transit", quantity)
-	}
-	expectedfailure.Require(t, "economy-4", failure)
+	w.requireAssets(giver, "gold=1100")
+	w.requireAssets(recipient, "gold=900 ore=5")
+	w.requireWrite("not_tradable", recipient, "transfer {recipient: %q amounts %s}", giver, fiveOre)
 }

@@ -3,6 +3,7 @@ package economy_test
 import (
 	"context"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -26,10 +27,16 @@ import (
 // own, whose input has one step on each line; see listSteps. @N is the time N seconds after that world's start.
 func TestDropScripts(t *testing.T) {
 	t.Parallel()
-	datadriven.Walk(t, filepath.Join("testdata", "drop"), func(t *testing.T, path string) {
+	runScripts(t, "drop", func(*dropScript) {})
+}
+
+// runScripts calls prepare with each new script of a directory of testdata.
+func runScripts(t *testing.T, directory string, prepare func(*dropScript)) {
+	datadriven.Walk(t, filepath.Join("testdata", directory), func(t *testing.T, path string) {
 		t.Parallel()
 		datadriven.RunTest(t, path, func(t *testing.T, data *datadriven.TestData) string {
 			script := &dropScript{faultyWorld: newFaultyWorld(t, 1)}
+			prepare(script)
 			for line := range strings.Lines(data.Input) {
 				script.runStep(strings.TrimSpace(line))
 			}
@@ -119,6 +126,8 @@ type dropScript struct {
 	// bidder has made the last accepted bid.
 	bidder   string
 	entrants []string
+	// extraSteps has the steps of another kind of script.
+	extraSteps map[string]func(argument, rest string) string
 }
 
 // listSteps returns each step by its name. It gets the first word after the name, and the rest. A non-empty result is printed.
@@ -190,7 +199,9 @@ func (s *dropScript) executeStep(line string) string {
 	line = scriptTimePattern.ReplaceAllStringFunc(line, func(text string) string { return fmt.Sprintf("%d", startTime.Add(s.parseSeconds(text[1:]))) })
 	name, arguments, _ := strings.Cut(line, " ")
 	argument, rest, _ := strings.Cut(arguments, " ")
-	step := s.listSteps()[name]
+	steps := s.listSteps()
+	maps.Copy(steps, s.extraSteps)
+	step := steps[name]
 	if step == nil {
 		s.t.Fatalf("step=%q is unknown", line)
 	}
@@ -216,7 +227,7 @@ func (s *dropScript) parseSeconds(text string) time.Duration {
 }
 
 func formatScriptTime(timestamp int64) string {
-	return fmt.Sprintf("@%g", hlc.Timestamp(timestamp).Sub(startTime).Round(time.Millisecond).Seconds())
+	return "@" + strconv.FormatFloat(float64(hlc.Timestamp(timestamp).Sub(startTime).Round(time.Millisecond).Milliseconds())/1000, 'f', -1, 64)
 }
 
 func (s *dropScript) findRegion(name string) topology.RegionID {

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -391,61 +390,4 @@ func TestOutageWhoseEndArrivesAfterTimeoutAddsOnlyBlockedTime(t *testing.T) {
 	auction, closesAt := w.missEndOfOutage()
 	w.healNetwork()
 	requireNoError(t, w.checkExtension(auction, closesAt, 13*time.Second))
-}
-
-// The south switches trading on itself before the east's "on" arrives.
-func TestOutageThatTwoRegionsEndAddsOnlyBlockedTime(t *testing.T) {
-	w := newVersion3World(t)
-	auction, closesAt := w.missEndOfOutage()
-	w.requireWrite("ok", "south:0", switchFormat, true)
-	w.healNetwork()
-	expectedfailure.Require(t, "outage-ended-twice", w.checkExtension(auction, closesAt, 13*time.Second))
-}
-
-// Trading is off from 10 s to 20 s of the south's downtime. The east's clocks then step forward by 15 s.
-func TestClockStepOfAnotherRegionShortensNoMissedOutage(t *testing.T) {
-	w := newVersion3World(t)
-	auction, _ := w.createSouthPlayerAuction()
-	closesAt, restart := w.now.Add(time.Minute), w.stopRegion(2)
-	for _, isEnabled := range []bool{false, true} {
-		w.advanceWithEntries(10 * time.Second)
-		w.requireWrite("ok", operator, switchFormat, isEnabled)
-	}
-	w.eastClockOffset = 15 * time.Second
-	w.advanceWithEntries(10 * time.Second)
-	restart()
-	w.healNetwork()
-	expectedfailure.Require(t, "outage-misdated-by-clock-step", w.checkExtension(auction, closesAt, 10*time.Second))
-}
-
-// The west's clocks are fast and it is down, so the other regions' timestamps advance at half speed.
-func TestDecayingTimestampLeadDelaysNoMissedOutage(t *testing.T) {
-	checkAuction := func(decayPerSecond time.Duration) error {
-		w := newVersion3World(t)
-		w.cellTimeOffsets[1] = time.Minute
-		auction, _ := w.createSouthPlayerAuction()
-		w.advanceWithEntries(50 * time.Second)
-		defer w.healNetwork()
-		defer w.stopRegion(1)()
-		restart := w.stopRegion(2)
-		for second := range 24 {
-			if second == 5 {
-				w.requireWrite("ok", operator, switchFormat, false)
-			}
-			w.cellTimeOffsets[1] -= decayPerSecond
-			w.advanceWithEntries(time.Second)
-		}
-		restart()
-		w.restoreLinks()
-		w.isolateRegion(1, true)
-		w.advanceWithEntries(11 * time.Second)
-		if state := w.getListing(auction).GetState().String(); state != "LISTING_STATE_OPEN" {
-			return fmt.Errorf("state=%s, although trading was switched off 5 s before closes_at", state)
-		}
-		return nil
-	}
-	if err := checkAuction(0); err != nil {
-		t.Error(err)
-	}
-	expectedfailure.Require(t, "outage-misdated-by-timestamp-lead", checkAuction(499*time.Millisecond))
 }

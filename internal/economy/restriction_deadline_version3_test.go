@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
@@ -132,23 +131,6 @@ func TestRestrictionTimeDoesNotDependOnClocksOfThirdRegion(t *testing.T) {
 			a.cellTimeOffsets[1] = time.Minute
 			a.changeDuringDowntime(second, isImposed)
 			a.requireCloseResult(a.id, isImposed == (second < 60))
-		})
-	}
-}
-
-func TestRestrictionTimeDoesNotDependOnClocksOfDecidingRegion(t *testing.T) {
-	for _, test := range []struct {
-		second      int
-		clockOffset time.Duration
-	}{{59, 3 * time.Second}, {61, -3 * time.Second}} {
-		runRestrictedAuctions(t, []string{"remote_bidder"}, func(a *restrictedAuction, isImposed bool) {
-			a.cellTimeOffsets[0] = test.clockOffset
-			a.changeDuringDowntime(test.second, isImposed)
-			var failure error
-			if state := a.getListing(a.id).GetState().String(); (state == "LISTING_STATE_CANCELLED") != (isImposed == (test.second < 60)) {
-				failure = fmt.Errorf("state = %s after frozen=%t at second=%d with clockOffset=%s", state, isImposed, test.second, test.clockOffset)
-			}
-			expectedfailure.Require(a.t, "restriction-dated-by-deciding-region", failure)
 		})
 	}
 }

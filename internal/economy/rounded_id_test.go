@@ -38,6 +38,10 @@ func TestRoundedIDNamesNoOtherObject(t *testing.T) {
 			first := w.mintAsset(player, "sword", 3)
 			return []uint64{first, first + 1, first + 2}
 		},
+		"drop_and_auctions": func(w *world, _ string) []uint64 {
+			id := w.requireWrite("ok", "west:0", "create_drop {item: 'sword' currency: 'gold' auction_count: 3 auction {starting_bid: 5} auction_duration_ms: 60000}").Reference
+			return append(w.getDrop(id).GetAuctionListingIds(), id)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

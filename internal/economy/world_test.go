@@ -65,6 +65,8 @@ type testShard struct {
 	// lastEntryAt is the world's time of the last entry. wasDown says that the shard has been stopped since.
 	lastEntryAt hlc.Timestamp
 	wasDown     bool
+	// continuity is that of the next entry.
+	continuity hlc.Continuity
 }
 
 type channelID struct {
@@ -259,6 +261,7 @@ func (w *world) commitEntry(shard *testShard) {
 }
 
 func (w *world) commitQueuedParts(shard *testShard, replicate func(*testShard, []byte)) {
+	followsGap := shard.wasDown && w.now.Sub(shard.lastEntryAt) > hlc.MaxEntryInterval
 	shard.lastEntryAt, shard.wasDown = w.now, false
 	var unreachable topology.RegionSet
 	for region := range topology.RegionID(len(w.layout)) {
@@ -267,9 +270,8 @@ func (w *world) commitQueuedParts(shard *testShard, replicate func(*testShard, [
 		}
 	}
 	timestamp := w.now.Add(w.eastClockOffset + slices.Max(w.cellTimeOffsets[:]))
-	if cellTime := w.getCellTime(shard.id); cellTime != timestamp {
-		shard.builder.AddCellTime(hlc.EntryTime{Timestamp: timestamp, CellTime: cellTime})
-	}
+	shard.builder.AddCellTime(hlc.EntryTime{Timestamp: timestamp, CellTime: w.getCellTime(shard.id), Continuity: shard.continuity, FollowsGap: followsGap})
+	shard.continuity = hlc.Continuous
 	shard.builder.AddEntropy(shard.leader.state, func(buffer []byte) { binary.LittleEndian.PutUint64(buffer, w.random.Uint64()) })
 	entry, output := shard.builder.Finish(timestamp, unreachable), &shard.leader.output
 	shard.builder.Reset()

@@ -2,7 +2,7 @@
 
 **Found by** a model reading the journal, and reproduced by `TestDropWithManyAuctionsCanBeCreatedAfterRestore`, an expected failure.
 
-**Cause.** An auction's ID has 31 bits for its sequence, which is two a second if no restore may issue one twice.
+**Cause.** An auction's ID has 31 bits for its sequence, which is two a second if no restore may issue one twice. From version 4 an auction takes two, to have an [odd ID](../rounded-ids.md).
 
 **Not fixed**, and no change was built. An allowance for a burst would overlap the range of a second restore that follows soon, which gives one ID to two auctions.
 More bits need another layout of every ID. The refusal has no effect and can be retried.

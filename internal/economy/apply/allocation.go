@@ -9,8 +9,11 @@ var unusedRecord = []byte{0}
 func IsUnusedRecord(record []byte) bool { return len(record) == len(unusedRecord) }
 
 func (c *Context) countSkippedIDs(kind objectid.Kind, count uint64) uint64 {
-	if c.Superseded.IssuesRoundedIDs || kind == objectid.DropAuction || count == 0 {
+	if c.Superseded.IssuesRoundedIDs || count == 0 {
 		return 0
+	}
+	if kind == objectid.DropAuction {
+		return count
 	}
 	return objectid.CountSkippedIDs(c.IDs.GetLastID(kind)+1, count)
 }
@@ -24,4 +27,10 @@ func (c *Context) AllocateIDs(kind objectid.Kind, count uint64) uint64 {
 		}
 	}
 	return c.IDs.AllocateIDs(kind, count)
+}
+
+// AllocateDropAuctions returns the first of the sequence numbers of a drop's count auctions. Their IDs are on different
+// shards, which round differently, so each auction gets two numbers and uses the odd one.
+func (c *Context) AllocateDropAuctions(count uint64) uint64 {
+	return c.IDs.AllocateDropAuctions(count + c.countSkippedIDs(objectid.DropAuction, count))
 }

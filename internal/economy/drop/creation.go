@@ -66,9 +66,10 @@ func (c *creation) reserveCreate(request *command.Command, operator *holdings.Pl
 	}
 	terms.OpensAt = max(terms.OpensAt, c.Clock.Now)
 	definition := Definition{
-		ID: c.IDs.AllocateIDs(objectid.Drop, 1), Version: 1, Terms: terms, Currency: request.Currency, Price: request.Price,
-		FirstSerial:          c.IDs.AllocateIDs(objectid.Serial, uint64(terms.StockCount+terms.AuctionCount)),
-		firstAuctionSequence: c.IDs.AllocateDropAuctions(uint64(terms.AuctionCount)),
+		ID: c.AllocateIDs(objectid.Drop, 1), Version: 1, Terms: terms, Currency: request.Currency, Price: request.Price,
+		FirstSerial:          c.AllocateIDs(objectid.Serial, uint64(terms.StockCount+terms.AuctionCount)),
+		firstAuctionSequence: c.AllocateDropAuctions(uint64(terms.AuctionCount)),
+		hasOddAuctionIDs:     !c.Superseded.IssuesRoundedIDs,
 		Auction:              request.Auction, AuctionDurationMilliseconds: request.DurationMilliseconds,
 	}
 	if !c.Superseded.OmitsDropOptions {

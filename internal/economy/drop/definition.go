@@ -35,6 +35,7 @@ const (
 	definitionTagCreatorAnnounced
 	definitionTagDefersAuctions
 	definitionTagRescheduleVersion
+	definitionTagOddAuctionIDs
 )
 
 // These are set in the encoded phase of a definition that has a field of format.Version3,
@@ -84,6 +85,8 @@ type Definition struct {
 	isAnnounced bool
 	// defersAuctions says that a shard creates its auctions when the announcement arrives. An older drop's exist from its own arrival.
 	defersAuctions bool
+	// hasOddAuctionIDs says that the auctions have every second sequence number, so that no ID that a client has rounded names one.
+	hasOddAuctionIDs bool
 	// rescheduleVersion is the control version of Terms.OpensAt, or zero if that is from the creation.
 	rescheduleVersion hlc.Timestamp
 }
@@ -144,7 +147,11 @@ func (d *Definition) GetAuctionListingID(worldLayout topology.Layout, copyIndex 
 	}
 	region := regions[copyIndex%len(regions)]
 	shard := topology.NewShardID(region, (copyIndex/len(regions)+d.getRotation()+1)%layout[region].ShardCount)
-	return objectid.NewDropAuction(shard, topology.GetObjectCreator(d.ID), d.firstAuctionSequence+uint64(copyIndex))
+	sequence := d.firstAuctionSequence + uint64(copyIndex)
+	if d.hasOddAuctionIDs {
+		sequence = (sequence + uint64(copyIndex)) | 1
+	}
+	return objectid.NewDropAuction(shard, topology.GetObjectCreator(d.ID), sequence)
 }
 
 // visitAuctions visits the index and listing ID of each auctioned copy that shard has.
@@ -198,7 +205,8 @@ func (d *Definition) appendExtension(buffer []byte) []byte {
 	buffer = d.appendHistory(buffer)
 	buffer = wire.AppendOptional(buffer, definitionTagRestoredAt, uint64(d.restoredAt))
 	buffer = appendFlag(appendFlag(buffer, definitionTagCreatorAnnounced, d.isAnnounced), definitionTagDefersAuctions, d.defersAuctions)
-	return wire.AppendOptional(buffer, definitionTagRescheduleVersion, uint64(d.rescheduleVersion))
+	buffer = wire.AppendOptional(buffer, definitionTagRescheduleVersion, uint64(d.rescheduleVersion))
+	return appendFlag(buffer, definitionTagOddAuctionIDs, d.hasOddAuctionIDs)
 }
 
 func (d *Definition) readExtension(decoder *wire.Decoder) {
@@ -208,6 +216,7 @@ func (d *Definition) readExtension(decoder *wire.Decoder) {
 	d.restoredAt = hlc.Timestamp(fields.ReadOptional(definitionTagRestoredAt))
 	d.isAnnounced, d.defersAuctions = fields.SkipTag(definitionTagCreatorAnnounced), fields.SkipTag(definitionTagDefersAuctions)
 	d.rescheduleVersion = hlc.Timestamp(fields.ReadOptional(definitionTagRescheduleVersion))
+	d.hasOddAuctionIDs = fields.SkipTag(definitionTagOddAuctionIDs)
 	if fields.Err() != nil || fields.Len() != 0 {
 		decoder.Fail()
 	}

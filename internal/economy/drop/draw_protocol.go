@@ -112,7 +112,7 @@ func (p *DrawProtocol) renewSerials(target *Drop, definition *Definition) (isRea
 		p.setDrawTimer(target, p.Clock.Now.Add(minBlockedInterval))
 		return false
 	}
-	definition.FirstSerial = p.IDs.AllocateIDs(objectid.Serial, count)
+	definition.FirstSerial = p.AllocateIDs(objectid.Serial, count)
 	definition.Version++
 	return true
 }

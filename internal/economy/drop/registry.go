@@ -195,7 +195,7 @@ func (r *registry) isFromBackup(target *Drop) bool {
 // have sold it after its backup, so after a restore it gets one from this shard's new range.
 func (r *registry) getUnusedSerial(target *Drop, serial uint64) uint64 {
 	if !r.Superseded.KeepsRestoredSerials && r.isFromBackup(target) {
-		return r.IDs.AllocateIDs(objectid.Serial, 1)
+		return r.AllocateIDs(objectid.Serial, 1)
 	}
 	return serial
 }

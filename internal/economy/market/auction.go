@@ -54,7 +54,7 @@ func (l *Listings) decideBid(request *message.Request) command.Result {
 		if result := l.Drops.CheckOpen(target.Key); result.Code != 0 {
 			return result
 		}
-		if l.getRules(&target.Value).isBidDeferred(&target.Value) {
+		if l.rules.isBidDeferred(&target.Value) {
 			return command.NewResult(command.CodeDropPaused)
 		}
 	}
@@ -79,7 +79,7 @@ func (l *Listings) decideBid(request *message.Request) command.Result {
 	}
 	l.Holdings.Move(holdings.InMessage(request.Player), value.getBidPosition(), &request.Amounts[0], nil)
 	l.recordEvent(value, Event{l.Clock.Now, request.Player, value.Quantity, amount, false})
-	l.getRules(value).extendForBid(value)
+	l.rules.extendForBid(value)
 	l.publishListing(value, nil)
 	l.Messages.SendSettlement(&message.Settlement{Player: request.Player, HoldID: request.HoldID, Result: command.Succeeded, BidFloor: value.getMinimumBid()})
 	return command.Passed

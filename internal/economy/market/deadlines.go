@@ -41,9 +41,7 @@ func (l *Listings) BeginEntry(previousTime hlc.Timestamp, followsGap bool) {
 }
 
 // EndEntry follows the last message of an entry.
-func (l *Listings) EndEntry() {
-	l.rules.endEntry()
-}
+func (l *Listings) EndEntry() { l.rules.endEntry() }
 
 // FinishLoad follows the loading of every module's records.
 func (l *Listings) FinishLoad() { l.current.finishLoad() }
@@ -67,15 +65,14 @@ func (l *Listings) ExpireIfDue(id uint64) *Row {
 	if target == nil {
 		return nil
 	}
-	rules := l.getRules(&target.Value)
-	if !rules.updateDeadline(target) {
+	if !l.rules.updateDeadline(target) {
 		return target
 	}
 	caller := l.Caller
 	if !l.Superseded.AttributesExpiryToCaller {
 		l.Caller = nil // The ledger has no caller for the effect of a timer.
 	}
-	rules.expireListing(target)
+	l.rules.expireListing(target)
 	l.Caller = caller
 	return l.rows.Find(id)
 }

@@ -246,3 +246,12 @@ func (l *Listings) CloseDropAuction(id uint64) {
 		l.Caller = caller
 	}
 }
+
+// HideDropAuction removes an auction from the search indexes, which treat any image that is not open as a removal.
+func (l *Listings) HideDropAuction(id uint64) {
+	if target := l.rows.Find(id); target != nil {
+		removal := Image{Listing: target.Value.Listing}
+		removal.State = StateCancelled
+		l.Changes = append(l.Changes, removal)
+	}
+}

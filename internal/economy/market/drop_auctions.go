@@ -8,13 +8,6 @@ import (
 // A drop controls the auctions of its copies through these methods. Each does nothing to an auction that has ended.
 // Their deadlines are readings of the drop's stopwatch.
 
-// DropsUseOpenTime is false until package drop has its stopwatches.
-const DropsUseOpenTime = true
-
-type timedDrops interface {
-	GetStopwatch(listingID uint64) opentime.Stopwatch
-}
-
 // OpenTimedDropAuction opens the auction of a drop's copy. terms has its ID, DropID, goods, Currency and Auction.
 func (l *Listings) OpenTimedDropAuction(terms *Listing, deadline opentime.Time) {
 	value := l.insertListing(terms)
@@ -55,15 +48,6 @@ func (l *Listings) IsOpen(id uint64) bool { return l.rows.Find(id) != nil }
 func (l *Listings) AnnounceDropAuction(id uint64) {
 	if target := l.rows.Find(id); target != nil {
 		l.publishListing(l.rows.Edit(target), nil)
-	}
-}
-
-// HideDropAuction removes an auction from the search indexes, which treat any image that is not open as a removal.
-func (l *Listings) HideDropAuction(id uint64) {
-	if target := l.rows.Find(id); target != nil {
-		removal := Image{Listing: target.Value.Listing}
-		removal.State = StateCancelled
-		l.Changes = append(l.Changes, removal)
 	}
 }
 

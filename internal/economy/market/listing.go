@@ -221,7 +221,7 @@ func (l *Listings) closeListing(target *Row, state State, attributes []byte) {
 	value := &target.Value
 	value.State = state
 	l.publishListing(value, attributes)
-	l.getRules(value).removeDeadline(value)
+	l.rules.removeDeadline(value)
 	if value.DropID == 0 {
 		l.Holdings.RemoveFromIndex(l.Holdings.FindPlayer(value.Seller.Account), holdings.IndexListings, value.ID)
 	} else {
@@ -268,7 +268,7 @@ func (r *record) decode(decoder *wire.Decoder, visit func(sequence uint64, event
 func (l *Listings) loadListing(decoder *wire.Decoder, target *Row) {
 	value := &target.Value
 	value.decode(decoder, func(sequence uint64, event Event) { *l.events.Put(&value.events, sequence) = event })
-	l.getRules(value).loadDeadline(value)
+	l.rules.loadDeadline(value)
 	l.countEscrow(value)
 	if value.DropID == 0 {
 		l.Holdings.AddToIndex(l.Holdings.FindLoadedPlayer(decoder, value.Seller.Account), holdings.IndexListings, value.ID)

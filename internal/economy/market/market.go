@@ -20,6 +20,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/module"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
+	"github.com/sulvane/sunreach/internal/economy/opentime"
 	"github.com/sulvane/sunreach/internal/economy/prices"
 	"github.com/sulvane/sunreach/internal/economy/records"
 )
@@ -54,6 +55,8 @@ type Drops interface {
 	// ReportOutageEnd runs when trading is switched on again on the shard.
 	ReportOutageEnd()
 	GetOpensAt(listingID uint64) hlc.Timestamp
+	// GetStopwatch returns the drop's own open time, in which the auction's deadline is.
+	GetStopwatch(listingID uint64) opentime.Stopwatch
 	// CountBid counts a bid that CheckBid has passed, and that is not refused, as demand.
 	CountBid(listingID uint64)
 	// ChangeClaimCount counts a bid, or its loss, for the drop's per-player limit.
@@ -161,7 +164,7 @@ func (l *Listings) executeCreate(request *command.Command, seller *holdings.Play
 func (l *Listings) findOpenListing(id uint64, operation command.Operation) (*Row, command.Result) {
 	switch target := l.ExpireIfDue(id); {
 	case target != nil:
-		if result := l.getRules(&target.Value).checkRequest(&target.Value, operation); result.Code != 0 {
+		if result := l.rules.checkRequest(&target.Value, operation); result.Code != 0 {
 			return nil, result
 		}
 		return target, command.Passed

@@ -50,7 +50,7 @@ func (o *openTimeRules) getStopwatch(value *record) opentime.Stopwatch {
 	if value.DropID == 0 {
 		return opentime.ShardStopwatch
 	}
-	return o.Drops.(timedDrops).GetStopwatch(value.ID)
+	return o.Drops.GetStopwatch(value.ID)
 }
 
 func (o *openTimeRules) isDue(value *record) bool {
@@ -70,7 +70,7 @@ func (o *openTimeRules) computeClosesAt(value *record, deadline opentime.Time) h
 // isStale reports whether the ClosesAt of value needs to be published again. While trading is
 // off that would never end, so it is true only of one that a backward step has made too late.
 func (o *openTimeRules) isStale(value *record) bool {
-	if value.DropID != 0 && !DropsUseOpenTime || !o.getStopwatch(value).IsRunning() || o.isDue(value) {
+	if !o.getStopwatch(value).IsRunning() || o.isDue(value) {
 		return false
 	}
 	closesAt := o.computeClosesAt(value, value.getDeadline())
@@ -161,13 +161,9 @@ func (o *openTimeRules) setTradingEnabled(isEnabled bool, version hlc.Timestamp)
 	if o.OpenClock.SetRunning(isEnabled); isEnabled {
 		o.sweep.isUrgent = true
 		o.sweep.restart()
+		o.Drops.ReportOutageEnd()
 	} else {
 		o.sweep.endUrgency(version)
-	}
-	if !DropsUseOpenTime {
-		o.setOutageState(isEnabled)
-	} else if isEnabled {
-		o.Drops.ReportOutageEnd()
 	}
 }
 

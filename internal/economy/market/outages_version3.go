@@ -155,13 +155,8 @@ func (l *Listings) stopSweep() {
 // isBehind reports whether the end of an outage has yet to reach a listing. It is false after addBlockedTime,
 // also for a deferred auction, because a replica that has lost sweepIDs must not visit an auction again.
 func (l *Listings) isBehind(value *record) bool {
-	return l.hasCellTimeDeadline(value) && value.IsAuction() && value.block.pausedAt == 0 &&
+	return value.IsAuction() && value.block.pausedAt == 0 &&
 		(value.block.isSuspended && !l.isCloseDeferred(value, value.ClosesAt) || value.block.outageDuration != l.outages.endedDuration)
-}
-
-func (l *Listings) hasCellTimeDeadline(value *record) bool {
-	_, isVersion3 := l.getRules(value).(rulesVersion3)
-	return isVersion3
 }
 
 // listIDs returns the IDs of the open listings for which isIncluded is true, in ascending order.
@@ -203,7 +198,7 @@ func (l *Listings) UpdateBlock(id uint64) {
 // addBlockedTime moves an auction's deadline by the time for which it has been
 // blocked since the last call. An auction that is still blocked loses its timer.
 func (l *Listings) addBlockedTime(target *Row) {
-	if l.Version < format.Version2 || !target.Value.IsAuction() || !l.hasCellTimeDeadline(&target.Value) {
+	if l.Version < format.Version2 || l.Version > format.Version3 || !target.Value.IsAuction() {
 		return
 	}
 	now, previous := l.Clock.Now, target.Value.block

@@ -19,7 +19,7 @@ func (l *Listings) PrefetchSale(target *Row) {
 	l.rows.PrefetchDirtyMark(queue, target)
 	l.events.Prefetch(queue, value.events, value.eventCount)
 	l.prices.keys.Prefetch(queue, l.getPriceKey(value))
-	l.getRules(value).prefetchDeadline(value)
+	l.rules.prefetchDeadline(value)
 }
 
 // PrefetchReport queues what EncodeReport reads besides the row.

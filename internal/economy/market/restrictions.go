@@ -18,7 +18,7 @@ func (l *Listing) hasWinningBid() bool {
 // isCloseRestricted reports whether closing a listing would move value that a
 // freeze or a binding held when its time ran out: the goods, the deposit or the winning bid.
 func (l *Listings) isCloseRestricted(value *record) bool {
-	dueAt := l.getRules(value).getDueTime(value)
+	dueAt := l.rules.getDueTime(value)
 	if value.hasWinningBid() && l.Holdings.WasFrozen(value.HighestBidder, dueAt) {
 		return true
 	}

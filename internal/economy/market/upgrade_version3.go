@@ -15,9 +15,6 @@ func (l *Listings) convertToOpenTime() {
 	pendingDowntimes := l.listPendingDowntimes()
 	for target := range l.rows.All {
 		value := &target.Value
-		if value.DropID != 0 && !DropsUseOpenTime {
-			continue
-		}
 		l.Timers.Remove(value.timer)
 		if value.timer = 0; value.DropID != 0 {
 			l.replaceDeadline(target, l.computeRemainingDuration(value)) // The drop's stopwatch starts at zero.
@@ -30,9 +27,8 @@ func (l *Listings) convertToOpenTime() {
 	}
 	sweep := &l.current.sweep
 	sweep.isUrgent, sweep.unacknowledged, l.outages.unacknowledged = len(l.outages.unacknowledged) > 0, l.outages.unacknowledged, nil
-	if l.outages.setSync(l.outages.sync.GetFinished()); DropsUseOpenTime {
-		l.stopSweep()
-	}
+	l.outages.setSync(l.outages.sync.GetFinished())
+	l.stopSweep()
 	if l.rows.Len() > 0 || sweep.isUrgent {
 		sweep.restart()
 	}

@@ -42,13 +42,6 @@ func (l *Listings) SelectRules(previous format.Version) {
 	}
 }
 
-func (l *Listings) getRules(value *record) deadlineRules {
-	if value.DropID != 0 && !DropsUseOpenTime {
-		return rulesVersion3{l}
-	}
-	return l.rules
-}
-
 func (l *Listings) addSupersededHandlers(handlers *module.Handlers) {
 	handlers.Notices = map[message.Kind]func(*message.Notice) error{message.KindOutageSync: l.applyOutageSync}
 	handlers.Timers[apply.TimerListing] = func(id uint64) { l.ExpireIfDue(id) }
@@ -58,7 +51,7 @@ func (l *Listings) addSupersededHandlers(handlers *module.Handlers) {
 
 // clearSupersededState ends the entry that has converted the deadlines. The drops' conversion reads the outages until then.
 func (l *Listings) clearSupersededState() {
-	if DropsUseOpenTime && l.outages.isStored() {
+	if l.outages.isStored() {
 		l.outages = tradingOutages{timers: &l.Timers}
 		l.Records.Next.Delete(outagesKey)
 	}

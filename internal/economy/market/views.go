@@ -66,7 +66,7 @@ func (l *Listings) EncodeReport(id uint64) []byte {
 	if source == nil {
 		return nil
 	}
-	if l.encodeReport(source, l.readImage(source).Attributes); l.getRules(&source.Value).isSuspended(&source.Value) {
+	if l.encodeReport(source, l.readImage(source).Attributes); l.rules.isSuspended(&source.Value) {
 		l.reportBuffer = append(l.reportBuffer, listingTagSuspended)
 	}
 	return l.reportBuffer
