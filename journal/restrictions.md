@@ -30,7 +30,7 @@ A bid or offer that the inventory covers travels whole, as before, so the hot pa
 travels, and the deciding shard adds what it holds. Always sending the difference was rejected: two pipelined, fully funded offers would fail with `escrow_changed`.
 
 The party's shard keeps a view of each offer, for this and for `get_player`. A committed trade must remove that view even if the other
-side offered nothing, so it sends a credit without amounts.
+side offered nothing, so it sends a credit without amounts. From version 4 that leaves a `traded` entry, as a sale whose fee equals its price leaves a `sold` one: both were recorded only as moves of value, so neither had any.
 
 ## Receipts
 

@@ -24,7 +24,7 @@ draw's seed now change on purpose. It also concatenates the `uncancelled_regions
 ## The recorded check
 
 A model that had not written the code recorded clients' requests under faults, and checked them against the promises. Each of its 147 rules failed on a corrupted record.
-It judges a freeze [at `closes_at`](bugs/restriction-during-deferred-close.md), as an earlier checker did only after it had flagged nine sales whose player was frozen between the close and its late settlement.
+It judges a freeze [at `closes_at`](open-time.md#bugs-of-this-cause), as an earlier checker did only after it had flagged nine sales whose player was frozen between the close and its late settlement.
 
 At fa5684b, after the last change to the nodes, there were six runs of 180 s: cells of three, cells of five, and four upgrades from 7db0073. They had 277,920 writes, 354,140 reads and 130 fault episodes.
 No value was lost or duplicated, and no rule failed in version 3. Three failed before a finalization:

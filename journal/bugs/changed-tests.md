@@ -23,10 +23,10 @@
 | `TestFinalizeUpgrade` | Expects `key_abandoned` from a world of version 2 | As strict: the first release's case is unchanged |
 | The audit's `applyWrite` | Accepts `pending` for a catalog update | Only a new test sends one |
 | `TestPollsOfAHotKeyShareARefreshThatStartsAfterThem` | Samples once the simulated instant's work is done | Justified; same limit |
-| `TestBidDelayedPastCloseIsRefunded`, `TestAuctionClosesAfterDowntimeThoughRegionsDoNotAnswer` | Log entries while they wait, since [a gap defers an auction's close](draws-3-missed-trading-switch.md) | Documented; same assertions |
+| `TestBidDelayedPastCloseIsRefunded`, `TestAuctionClosesAfterDowntimeThoughRegionsDoNotAnswer` | Log entries while they wait, since [a gap defers an auction's close](../open-time.md#bugs-of-this-cause) | Documented; same assertions |
 | The transport's spare session tests | [Wait for a second dropped frame](spare-session-tests-flaky.md), and allow 2 or 3 restored paths instead of 2 | Justified: a slow dial reports one more. Without the report of a rejected session, 5 of 5 runs fail |
 | `TestKeyDatedByAHeldStepIsRefusedUntilTheStepIsAccepted` | Two attempts have a fixed entry node | Justified: without one the client can draw a timeout of 20 ms, which failed it |
-| Checker: returned offers | Allows the return of [an unpaid offer that is bound in transit](economy-4-traded-item-bound-in-transit.md) | Documented. A history that starts below version 3 has the allowance before its finalization too |
+| Checker: returned offers | Allows the return of [an unpaid offer that is bound in transit](../open-time.md#bugs-of-this-cause) | Documented. A history that starts below version 3 has the allowance before its finalization too |
 | Checker: blocked keys | Allows [either payload](checker-blocked-receipt-payloads.md) | Justified: still one effect, of an attempt whose outcome is unknown |
 | Checker: hidden drops | Excuses an initial drop that ends unannounced | Stricter at version 3: 1 s instead of 30 s |
 | The simulator's operator and network | Another rule for republishing, and frames of later nodes, [like the transport](K33-topology-does-not-converge.md) | It republishes in no case in which it did not before |
@@ -42,7 +42,7 @@
 | The economy's test world and replication's test node | A clock offset for one region, and a latency of a queue's work | Both are zero in the earlier tests |
 | The tests that use `testing/synctest` | [Run on one processor](synctest-crashes-the-race-detector.md) | No assertion changed. The reader made this change and the tightening above, and another model read both |
 | `TestBuyIsDatedOnlyByAConfirmedTime` | Its backend answers the status read that precedes a refusal | As strict: same assertions |
-| `TestCancellationDuringSyncCountsUnendedOutage` | Requires a held bid first, and [its results at the timeout](action-decided-without-outage.md) | Justified: the same results 8 s later |
+| `TestCancellationDuringSyncCountsUnendedOutage` | Requires a held bid first, and [its results at the timeout](../open-time.md#bugs-of-this-cause) | Justified: the same results 8 s later |
 | The property test of missed outages, and four expected failures | No allowance for a delayed "on"; ordinary tests | Stricter |
 | `TestRepetitionAfterAnnouncementStaysUnconfirmed` | Rewritten for `confirmation_deadline`, without its case "failed read" | As strict: that case expected a wrong answer |
 | `TestServiceRetryOfPlayerBuyNeedsNoDate` | An ordinary test, whose scripted shard honors `NotAfter` | As strict: it fails without `NotAfter` |

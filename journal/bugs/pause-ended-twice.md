@@ -1,6 +1,6 @@
 # pause-ended-twice: of two concurrent resumptions, the later one can end a pause (open, no fix is possible)
 
-**Found by** a model fixing the history of actions, in a test of the state machine. Promise DR-4. It is the counterpart of [outage-ended-twice](outage-ended-twice.md).
+**Found by** a model fixing the history of actions, in a test of the state machine. Promise DR-4. It is the counterpart of [outage-ended-twice](../open-time.md#bugs-of-this-cause).
 
 **How it showed.** A restarted region heard of a pause but not of its resumption, and resumed the drop itself. An auction that was due stayed open. No auction loses time.
 

@@ -24,6 +24,6 @@ Another 9,500 schedules, with new seeds, also had none in the last column.
 **Attempt that was not kept.** An action carried its lead also after a possible step, and the receiver took the later of the age and the converted time. That had only 850 wrong pauses and 98 wrong cancellations,
 but 5 of the schedules were right at 9712491, and it was more code.
 
-**Cost.** One byte in each measured action. 745 of the schedules were right before the fix and are wrong with it, and were wrong at 9712491 too. Among them is a [step forward between the two actions](outage-misdated-by-clock-step.md), which adds too much time.
+**Cost.** One byte in each measured action. 745 of the schedules were right before the fix and are wrong with it, and were wrong at 9712491 too. Among them is a [step forward between the two actions](../open-time.md#bugs-of-this-cause), which adds too much time.
 
 **Tests.** `TestRandomStallsOfDecidingRegionsChangeNoMissedBlock` and `TestStepAfterMissedPauseDoesNotMoveItBeforeOpening` fail without the fix.

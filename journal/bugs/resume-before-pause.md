@@ -16,14 +16,14 @@ An extension cannot be undone, so a pause is added only once it is marked final,
 - in an active drop [whose deadline is near](pause-final-at-first-response.md), once a response of another region has had it, because late bids are refused meanwhile.
 
 **Rejected on paper.** Adding a pause at its arrival: a queued pause arrives just before its own resumption, and would count until a later local action.
-Dating actions by their age, as for the trading switch: that would extend [outage-misdated-by-clock-step](outage-misdated-by-clock-step.md) to pauses.
+Dating actions by their age, as for the trading switch: that would extend [outage-misdated-by-clock-step](../open-time.md#bugs-of-this-cause) to pauses.
 
 **Discarded attempt.** An active drop waited for the response of the pause's own region. It passed the tests of that time, but by reading refused bids for 10 s if that region was down.
 
 **Cost.** About 12 bytes per action in the definition of a drop with auctions or a draw, and 67 more lines. After concurrent actions a shard may send a request without any downtime,
 which defers its closes by a round trip, or by up to 10 s if a region does not answer.
 
-**Limits**, by reading. A resumption that arrives after its pause became final does not shorten a deadline, as in [outage-ended-twice](outage-ended-twice.md).
+**Limits**, by reading. A resumption that arrives after its pause became final does not shorten a deadline, as in [outage-ended-twice](../open-time.md#bugs-of-this-cause).
 Actions are still dated by their timestamps, which follow the fastest region's clocks, and a shard adds no part of a missed pause that is in its future.
 
 **Tests.** `TestRandomActionsAndFaultsExtendDeadlinesByThePauses` checks deadlines and closes against a model, under cuts, downtime, delays, reschedules and reloads. Without the fix 13 of its 120 seeds fail; with it 10,000 pass.

@@ -1,6 +1,6 @@
 # switches-3: a cancellation refunds a won auction if "on" arrives after the timeout (open, promises conflict)
 
-**Found by** a model testing 347fdc6 on real processes. Promises G5-1 and DR-4. It is the remainder of [action-decided-without-outage](action-decided-without-outage.md). 7db0073 passes, because it sells at the restart whatever it has missed.
+**Found by** a model testing 347fdc6 on real processes. Promises G5-1 and DR-4. It is the remainder of [action-decided-without-outage](../open-time.md#bugs-of-this-cause). 7db0073 passes, because it sells at the restart whatever it has missed.
 
 **How it showed.** The south is down. The east switches trading off, and the west on 1 s later behind a cut. The east cancels the drop after the auction's deadline.
 The south restarts and hears from the west only after 13 s. It cancels the auction instead of selling it. The bid is refunded, so no value is lost.

@@ -1,0 +1,19 @@
+# IDs that a client has rounded
+
+**Problem.** An ID has its shard in the top 16 bits, so outside the first 32 shards it exceeds 2^53. A client that held a listing's ID in a double bought a neighbouring listing, because IDs were consecutive.
+Refusing floating-point literals does not suffice: most encoders print the rounded value as plain digits.
+
+Rounding yields either the double's exact value, a multiple of 256 in the second region, or 17 digits followed by zeros, a multiple of 100. That is one value in 72.
+
+| Option | Verdict |
+| --- | --- |
+| IDs below 2^53 | A restore needs 45 bits of sequence, and the shard 16 |
+| Only odd IDs | It halves the ranges after a restore, and the audit and the repair of the archive count consecutive IDs. The serials of a mint or a drop, and a shard's ledger entries, are documented as consecutive: a correct program would get another item |
+| Skip only the values that rounding yields | Chosen for listings, drops, trades and ranges of serials that fit between them. A skipped listing or trade gets an archived record of one byte, so the counts stay as they are |
+| The same for a drop's auctions | Their IDs are on different shards, which round differently, so they are odd instead. That doubles [K58](bugs/K58-drop-auctions-after-restore.md)'s wait |
+| Refuse those values as JSON numbers | Chosen for what must stay consecutive, and for IDs from before version 4. It also gives a rounding client a message that names the cause |
+
+A range of 100 serials cannot be consecutive, safe from rounding and usable as exact JSON numbers at once. Giving up the last fails loudly, and quoting the ID cures it.
+What remains is a client that rounds such a serial, a ledger entry's ID or an older ID, and then sends it as a string or over gRPC.
+
+**Tests.** `TestRoundedIDNamesNoOtherObject`, and `TestEveryRoundingMayBeRounded`, which prints random IDs with 14 to 31 digits.
