@@ -114,12 +114,12 @@ func TestRestoredShardStaysBelowIDsOfNextRestore(t *testing.T) {
 		w.requireWrite("id_rate_limited", ana, "mint {reason: 'r' amounts {asset: 'sword' quantity: 33}}")
 		w.now = w.now.Add(2 * time.Second)
 		w.requireWrite("id_rate_limited", operator, dropFormat, 70_000, 1)
-		w.requireWrite("id_rate_limited", operator, dropFormat, 1, 5)
-		drop := w.sendQuery("get_drop {drop_id: %d}", w.requireWrite("ok", operator, dropFormat, 60_000, 3).Reference).GetDrop()
+		w.requireWrite("id_rate_limited", operator, dropFormat, 1, 3)
+		drop := w.sendQuery("get_drop {drop_id: %d}", w.requireWrite("ok", operator, dropFormat, 60_000, 1).Reference).GetDrop()
 		const auctionSequenceMask = 1<<31 - 1
 		firstAuctionID := drop.GetAuctionListingIds()[0] & auctionSequenceMask
 		requireEqual(t, "the serials and auctions are new", drop.GetFirstSerial() > lastSerial && firstAuctionID > lastAuctionID, true)
-		lastSerial, lastAuctionID = drop.GetFirstSerial()+60_002, firstAuctionID+2
+		lastSerial, lastAuctionID = drop.GetFirstSerial()+60_000, firstAuctionID
 	}
 }
 
