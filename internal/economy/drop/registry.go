@@ -271,7 +271,10 @@ func (r *registry) buildAuction(target *Drop, copyIndex int, id uint64) *market.
 // findCreator returns the shard that has created id, if that is a drop or a drop's auction.
 func (r *registry) findCreator(id uint64) topology.ShardID {
 	if objectid.IsDropAuction(id) {
-		return objectid.GetDropAuctionCreator(id, r.Version)
+		if r.Superseded.TruncatesAuctionCreator {
+			id = objectid.GetSequence(id)
+		}
+		return objectid.GetDropAuctionCreator(id)
 	}
 	return r.Shards.GetObjectShard(id)
 }

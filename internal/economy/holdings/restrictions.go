@@ -14,7 +14,7 @@ import (
 
 // A freeze or a binding can begin while value is in escrow. So the checks of this
 // file precede each Move that takes value out of escrow, unless it returns to its
-// owner. format.Version1 checks only when value enters escrow.
+// owner.
 
 // CheckRelease passes if value of owner, a player of any shard, may leave escrow for the supply.
 func (h *Holdings) CheckRelease(owner topology.PlayerID) command.Result {

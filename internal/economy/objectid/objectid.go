@@ -6,7 +6,6 @@
 package objectid
 
 import (
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -55,11 +54,8 @@ func IsListing(id uint64) bool { return id != 0 && (GetKind(id) == Listing || Is
 func IsDropAuction(id uint64) bool { return GetKind(id) == DropAuction }
 
 // GetDropAuctionCreator returns NewDropAuction's creator, whose top two bits overlap
-// the kind. The rules of format.Version1 ignore those bits.
-func GetDropAuctionCreator(id uint64, version format.Version) topology.ShardID {
-	if version < format.Version2 {
-		id = GetSequence(id)
-	}
+// the kind.
+func GetDropAuctionCreator(id uint64) topology.ShardID {
 	return topology.ShardID(id >> dropAuctionSequenceBits)
 }
 

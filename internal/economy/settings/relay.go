@@ -6,7 +6,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/module"
 )
 
-// From format.Version3 a shard that applies a new catalog revision or switch passes it on: to shard 0 of its
+// A shard that applies a new catalog revision or switch passes it on: to shard 0 of its
 // region, which passes it to its region and to shard 0 of the others. So a setting reaches every region
 // that can reach one that has it, whatever has happened to the shard that broadcast it.
 

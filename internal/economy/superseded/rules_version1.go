@@ -44,9 +44,12 @@ type untilVersion1 struct {
 	RoundsEachFeeDown bool
 	// SaturatesPriceSums limits the sums of an hour's sales to 64 bits.
 	SaturatesPriceSums bool
+	// TruncatesAuctionCreator ignores the top two bits of the creator in the ID of a drop's auction.
+	TruncatesAuctionCreator bool
 }
 
 var rulesOfVersion1 = untilVersion1{
+	TruncatesAuctionCreator:     true,
 	PrunesOpenObjects:           true,
 	ComparesLiteralPayloads:     true,
 	OmitsKeyOwner:               true,

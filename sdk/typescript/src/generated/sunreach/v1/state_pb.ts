@@ -353,6 +353,7 @@ export type Listing = Message<"sunreach.v1.Listing"> & {
 
   /**
    * Set by get_listing, from cluster version 4, while an open listing's time is stopped: trading is off, or its drop is paused or has yet to open.
+   * It changes without a new version, so searches and watches omit it.
    *
    * @generated from field: bool suspended = 201;
    */
