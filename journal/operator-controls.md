@@ -34,6 +34,9 @@ a start key and `not_after`, and the console's page with reused keys, clock read
 `TestConfirmedRegionsKeepTheLatestAction` runs 2,000 random schedules of partitions, lost responses, delayed requests and retries against a model of one switch.
 It found no violation. The rule does not order two operators on opposite sides of a cut, who cannot read each other's versions: their clocks do.
 
+A tester broke the merging of results: the creator's `drop_closed` confirmed its region but has no `drop_announced`, so a repeated cancellation said that an announced drop never was.
+The tools now read the drop there, or leave that region unconfirmed (`TestRepeatedCancellationSaysWhetherTheCreatorHadAnnounced`).
+
 A freeze has one owner and no version, and neither has a control of version 3. A later action abandons their keys with `abandon_key` first, and is "Not final" if that fails.
 This replaces the page's wait for `not_after`, which had three bugs under wrong clocks. Its price is in version 3 only: "Not final" lasts until the earlier write's region answers.
 There the first attempt now has `not_after` too, so that the tools can go on to the next region after an unknown outcome. Repetitions are concurrent, because each may wait 5 s for its acknowledgements.

@@ -37,6 +37,8 @@ type regionClient interface {
 	send(ctx context.Context, request *sunreachv1.WriteRequest) *sunreachv1.WriteResponse
 	// readVersion returns the highest control_version that any region reports for the state that request sets, or zero.
 	readVersion(ctx context.Context, request *sunreachv1.WriteRequest) int64
+	// readDrop returns the drop as read through each region, or nil for one that lacks it or does not answer. The error says why.
+	readDrop(ctx context.Context, id uint64) ([]*sunreachv1.Drop, error)
 }
 
 // protocol is the part that depends on the cluster version.

@@ -38,10 +38,11 @@ type versionedSwitch struct {
 
 // modelRegions has one switch. Its regions are partitioned, fail, and delay requests and lose responses at random.
 type modelRegions struct {
-	mutex    sync.Mutex
-	random   *rand.Rand
-	switches map[string]versionedSwitch
-	results  map[[2]string]*sunreachv1.WriteResponse
+	regionClient // A switch reads no drop.
+	mutex        sync.Mutex
+	random       *rand.Rand
+	switches     map[string]versionedSwitch
+	results      map[[2]string]*sunreachv1.WriteResponse
 	// sides has each region's side of the partition. No machine reaches side 0.
 	sides   map[string]int
 	delayed []*sunreachv1.WriteRequest

@@ -1,8 +1,8 @@
 package control
 
 import (
+	"cmp"
 	"context"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -83,13 +83,12 @@ func mergeSwitches(views []*sunreachv1.Switches) (merged *sunreachv1.Switches) {
 // FindDrop returns a drop from any region that has it, also while its creator is unreachable.
 func (c *Connection) FindDrop(ctx context.Context, id uint64) (*sunreachv1.Drop, error) {
 	drops, err := c.readDrop(ctx, id)
-	if len(drops) == 0 {
-		return nil, err
+	if drop := cmp.Or(drops...); drop != nil {
+		return drop, nil
 	}
-	return drops[0], nil
+	return nil, err
 }
 
-// readDrop returns the drop as each region has it. The error says why there is none.
 func (c *Connection) readDrop(ctx context.Context, id uint64) ([]*sunreachv1.Drop, error) {
 	var failure readFailure
 	drops := probeRegions(ctx, c, readTimeout, func(ctx context.Context, service sunreachv1.EconomyServiceClient, _ topology.RegionID) (*sunreachv1.Drop, bool) {
@@ -102,7 +101,7 @@ func (c *Connection) readDrop(ctx context.Context, id uint64) ([]*sunreachv1.Dro
 		failure.record(err)
 		return drop, err == nil
 	})
-	return slices.DeleteFunc(drops, func(drop *sunreachv1.Drop) bool { return drop == nil }), failure.err
+	return drops, failure.err
 }
 
 func (c *Connection) readVersion(ctx context.Context, request *sunreachv1.WriteRequest) (version int64) {

@@ -74,7 +74,26 @@ func (e *Executor) executeWithAttempts(ctx context.Context, request *sunreachv1.
 		}
 		break
 	}
-	return e.combineAttempts(request, attempts)
+	result := e.combineAttempts(request, attempts)
+	e.completeAnnouncement(ctx, request, attempts, result.Response)
+	return result
+}
+
+// completeAnnouncement keeps the meaning of response.drop_announced if the drop's creator has confirmed request only
+// by drop_closed, which lacks that field. It reads the drop there, and leaves that region unconfirmed if it cannot.
+func (e *Executor) completeAnnouncement(ctx context.Context, request *sunreachv1.WriteRequest, attempts []attempt, response *sunreachv1.WriteResponse) {
+	id := request.GetControlDrop().GetDropId()
+	for _, attempt := range attempts {
+		region, _ := e.layout.FindRegion(attempt.region)
+		if region != topology.GetObjectRegion(id) || !isAlreadyStopped(request, attempt.response) || response.GetDropAnnounced() {
+			continue
+		}
+		if drops, _ := e.regions.readDrop(ctx, id); drops[region] != nil {
+			response.DropAnnounced = !drops[region].GetUnannounced()
+		} else if !slices.Contains(response.GetUnconfirmedRegions(), attempt.region) {
+			response.UnconfirmedRegions = append(response.UnconfirmedRegions, attempt.region)
+		}
+	}
 }
 
 // moveCreatorFirst starts with the region that has created request's drop, because another may not have received it.

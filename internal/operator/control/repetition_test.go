@@ -57,8 +57,11 @@ type responseMap = map[string]*sunreachv1.WriteResponse
 type scriptedRegions struct {
 	responses   responseMap
 	pendingKeys []string
-	mutex       sync.Mutex
-	requests    []*sunreachv1.WriteRequest
+	// drop is the creator's, unless isDropUnreadable.
+	drop             sunreachv1.Drop
+	isDropUnreadable bool
+	mutex            sync.Mutex
+	requests         []*sunreachv1.WriteRequest
 }
 
 func getRegion(request *sunreachv1.WriteRequest) string {
@@ -97,6 +100,14 @@ func (s *scriptedRegions) send(_ context.Context, request *sunreachv1.WriteReque
 }
 
 func (*scriptedRegions) readVersion(context.Context, *sunreachv1.WriteRequest) int64 { return 0 }
+
+func (s *scriptedRegions) readDrop(context.Context, uint64) ([]*sunreachv1.Drop, error) {
+	drops := make([]*sunreachv1.Drop, len(testLayout))
+	if !s.isDropUnreadable {
+		drops[0] = &s.drop
+	}
+	return drops, nil
+}
 
 // listWrittenRegions returns the sorted regions that have received a write other than abandon_key.
 func (s *scriptedRegions) listWrittenRegions() (regions []string) {
@@ -157,6 +168,21 @@ func TestControlGoesToEveryRegionThatMayLackIt(t *testing.T) {
 			if actual != test.expected {
 				t.Errorf("%s in version %d: regions, code and unconfirmed regions = %q, expected %q", name, version, actual, test.expected)
 			}
+		}
+	}
+}
+
+func TestRepeatedCancellationSaysWhetherTheCreatorHadAnnounced(t *testing.T) {
+	t.Parallel()
+	for expected, regions := range map[string]*scriptedRegions{
+		"true []":   {},
+		"false []":  {drop: sunreachv1.Drop{Unannounced: true}},
+		"false [a]": {isDropUnreadable: true},
+	} {
+		regions.responses = responseMap{"a": closed, "b": newSuccess("a")}
+		_, result := executeAction(t, newExecutor(testLayout, format.Version4, regions), newDropControl(cancelDrop))
+		if actual := fmt.Sprint(result.Response.GetDropAnnounced(), result.Response.GetUnconfirmedRegions()); actual != expected {
+			t.Errorf("drop_announced and unconfirmed_regions = %q, expected %q", actual, expected)
 		}
 	}
 }
