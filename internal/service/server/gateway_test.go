@@ -131,6 +131,7 @@ func TestHTTPInputErrorsNameTheCause(t *testing.T) {
 		{"/v1/listings/1.1543288794904005e+18", "", 400, "listing_id=1.1543288794904005e+18 is a floating-point number"},
 		{"/v1/players/europe:1?pageSize=1e18", "", 400, "page_size=1e18 is a floating-point number"},
 		{"/v1/batch", `{"read_ids": [1], "reads": [{"get_listing": {"listing_id": "1e18"}}]}`, 400, `reads[0].get_listing.listing_id="1e18" is a floating-point number`},
+		{"/v1/batch", `{"read_ids": [1], "reads": [{"get_listing": {"listing_id": 1154328879490400500}}]}`, 400, "may be another ID rounded to a double"},
 		{"/v1/write", `{"player": "europe:1", "create_player": [1]}`, 400, "create_player=[1] is not an object"},
 		{"/v1/write", "", 405, "is not a route"},
 		{"/v1/absent", "", 404, "is not a route"},

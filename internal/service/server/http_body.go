@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/economy/superseded"
 	"github.com/sulvane/sunreach/internal/service/limits"
 	"github.com/sulvane/sunreach/internal/translation/jsoninput"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
@@ -37,7 +38,8 @@ func (b requestBody) Decode(message any) error {
 	} else if len(bytes.TrimSpace(text)) == 0 {
 		return io.EOF
 	}
-	err = b.server.runWithRequest(b.ctx, limits.DecodingBytes, len(text), func() error { return jsoninput.Unmarshal(text, message.(proto.Message)) })
+	options := jsoninput.Options{AcceptsRoundedIDs: superseded.SelectRules(b.server.config.Backend.GetWorld().GetClusterVersion()).IssuesRoundedIDs}
+	err = b.server.runWithRequest(b.ctx, limits.DecodingBytes, len(text), func() error { return options.Unmarshal(text, message.(proto.Message)) })
 	failure, isFailure := errors.AsType[*protocol.Error](err)
 	if !isFailure {
 		return err

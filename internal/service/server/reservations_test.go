@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/service/auth"
 	"github.com/sulvane/sunreach/internal/service/limits"
@@ -56,6 +58,8 @@ func TestLargeBodyWaitsForADecodingSlot(t *testing.T) {
 
 // idleBackend panics if a request reaches it.
 type idleBackend struct{ Backend }
+
+func (idleBackend) GetWorld() *topology.World { return &topology.World{ClusterVersion: format.Latest} }
 
 func newIdleServer(verifier *auth.Verifier) *Server {
 	return New(Config{Backend: idleBackend{}, Verifier: verifier, Logger: slog.New(slog.DiscardHandler)})

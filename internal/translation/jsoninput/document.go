@@ -18,6 +18,7 @@ import (
 // document walks a JSON text along its schema, to find the first fault and its field. It never descends
 // below the schema, and leaves it to protojson whether a scalar is valid.
 type document struct {
+	Options
 	// normalized is the text, with each empty object or array that has been walked in the form that its field has.
 	normalized []byte
 	decoder    *json.Decoder
@@ -141,7 +142,7 @@ func (d *document) checkField(path string, first token, parent protoreflect.Mess
 		if bitCount, _ := getIntegerType(element); bitCount > 0 && isInexactLiteral(fmt.Sprint(first.value)) {
 			return newInexactError(path, string(first.text))
 		}
-		if number, isNumber := first.value.(json.Number); isNumber && isIDField(element) && mayBeRoundedID(string(number)) {
+		if number, isNumber := first.value.(json.Number); isNumber && !d.AcceptsRoundedIDs && isIDField(element) && mayBeRoundedID(string(number)) {
 			return newErrorf("%s=%s is a JSON number that may be another ID rounded to a double; send IDs as strings of digits", path, number)
 		}
 		if d.checksScalars && protojson.Unmarshal(fmt.Appendf(nil, "{%q:%s%s%s}", field.TextName(), before, first.text, after), parent.Interface()) != nil {

@@ -25,12 +25,22 @@ const minInexactMagnitude = 1 << 53
 
 // Unmarshal replaces message with the JSON object in data. An error is a *protocol.Error with the code
 // invalid_argument. If that has SparesRetry, released binaries accept data, and message is what they decode.
-func Unmarshal(data []byte, message proto.Message) error {
+func Unmarshal(data []byte, message proto.Message) error { return Options{}.Unmarshal(data, message) }
+
+// Options relaxes Unmarshal.
+type Options struct {
+	// AcceptsRoundedIDs accepts every integer literal as an ID, for a world that still issues all of them.
+	AcceptsRoundedIDs bool
+}
+
+// Unmarshal is the function of that name, with the options.
+func (o Options) Unmarshal(data []byte, message proto.Message) error {
 	isValid := protojson.Unmarshal(data, message) == nil
 	if isValid && !mayHaveInexactLiteral(data) {
 		return nil
 	}
 	document := newDocument(data, !isValid)
+	document.Options = o
 	if failure := document.check(message.ProtoReflect()); failure != nil {
 		failure.SparesRetry = isValid
 		return failure

@@ -48,6 +48,17 @@ func TestUnmarshalAcceptsExactIntegersAndEmptyTables(t *testing.T) {
 	}
 }
 
+func TestOptionAcceptsRoundedIDsButNoFloatingPointLiteral(t *testing.T) {
+	t.Parallel()
+	options, request := Options{AcceptsRoundedIDs: true}, &sunreachv1.WriteRequest{}
+	if err := options.Unmarshal([]byte(`{"buy": {"listing_id": 1154328879490400500}}`), request); err != nil || request.GetBuy().GetListingId() != 1154328879490400500 {
+		t.Errorf("request = {%v} and error = %v, expected the exact ID", request, err)
+	}
+	if err := options.Unmarshal([]byte(`{"buy": {"listing_id": 1.1543288794904005e+18}}`), request); err == nil {
+		t.Error("a floating-point literal was accepted")
+	}
+}
+
 var refusedInputs = []struct {
 	message         proto.Message
 	input, expected string
