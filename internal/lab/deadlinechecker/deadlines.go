@@ -1,6 +1,7 @@
 package deadlinechecker
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -70,8 +71,21 @@ func (o *Observer) checkListing(log *timeline, id uint64, duration time.Duration
 		duration = created.drops[changes[0].DropID].auctionDuration
 	}
 	o.checkPublishedCloses(log, changes)
-	if created.hasOpenTime && duration != 0 && (changes[0].DropID == 0 || !log.hasDropBeforeUpgrade(changes[0].DropID)) {
-		o.checkListingDeadline(log, changes, newCountdown(changes[0].DropID, duration))
+	o.checkRepublication(log, changes)
+	switch timer := newCountdown(changes[0].DropID, duration); {
+	case duration == 0:
+	case created.hasOpenTime && (timer.dropID == 0 || !log.hasDropBeforeUpgrade(timer.dropID)):
+		o.checkListingDeadline(log, changes, timer)
+	default:
+		last := changes[len(changes)-1]
+		life := lifetime{fmt.Sprint("listing=", id), changes[0].entryIndex, last.entryIndex, isClosedByTime(last.Listing)}
+		if timer.dropID != 0 { // A hidden auction is not published.
+			life.firstIndex = log.findFirst(timer.dropID, func(state dropState) bool { return state.isKnown })
+		}
+		if last.State == market.StateOpen {
+			life.lastIndex = len(log.entries) - 1
+		}
+		o.checkUpgradedDeadline(log, life, timer, time.Duration(last.Auction.MaxExtensionMilliseconds)*time.Millisecond)
 	}
 }
 
@@ -92,14 +106,32 @@ func (o *Observer) checkPublishedCloses(log *timeline, changes []listingChange) 
 	if !isClosedByTime(last.Listing) || !closing.hasOpenTime {
 		return
 	}
-	if !log.entries[changes[0].entryIndex].hasOpenTime {
-		o.countCase("close_after_upgrade")
-	}
 	for _, change := range changes[:len(changes)-1] {
 		published := &log.entries[change.entryIndex]
 		if closing.cellTime < change.ClosesAt && published.drops[last.DropID].opensAt <= closing.drops[last.DropID].opensAt {
 			o.addViolation("short-auction", log, "listing=%d closes in %v, %v before the closes_at of %v", last.ID, closing, change.ClosesAt.Sub(closing.cellTime), published)
 			return
+		}
+	}
+}
+
+// checkRepublication requires that a listing whose time runs does not keep a closes_at of the past, with which searches omit it.
+func (o *Observer) checkRepublication(log *timeline, changes []listingChange) {
+	const maxDelay = time.Second
+	for position, change := range changes {
+		end := len(log.entries)
+		if position+1 < len(changes) {
+			end = changes[position+1].entryIndex
+		}
+		timer := newCountdown(change.DropID, 0)
+		for index := change.entryIndex + 1; index < end && change.State == market.StateOpen; index++ {
+			if log.entries[index-1].cellTime > change.ClosesAt {
+				timer.advance(&log.entries[index-1], &log.entries[index])
+			}
+			if timer.accepted > maxDelay {
+				o.addViolation("stale-closes-at", log, "listing=%d still has closes_at=%s after %v", change.ID, formatTime(change.ClosesAt), &log.entries[index])
+				return
+			}
 		}
 	}
 }
@@ -186,10 +218,14 @@ func (o *Observer) checkClose(log *timeline, index int, before, after market.Lis
 // checkEntryWindow requires that a shard takes a draw's entries for exactly their duration.
 func (o *Observer) checkEntryWindow(log *timeline, id uint64) {
 	first := log.findFirst(id, func(state dropState) bool { return state.takesEntries })
-	if first < 0 || log.hasDropBeforeUpgrade(id) {
+	if first < 0 {
 		return
 	}
 	timer := newCountdown(id, log.entries[first].drops[id].entryDuration)
+	if log.hasDropBeforeUpgrade(id) {
+		o.checkUpgradedDeadline(log, log.findEntryWindow(id, first), timer, 0)
+		return
+	}
 	for index := first + 1; index < len(log.entries); index++ {
 		previous, current := &log.entries[index-1], &log.entries[index]
 		state := current.drops[id]
