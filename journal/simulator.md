@@ -121,3 +121,30 @@ For the quarantine that is the job of the model checker.
 - Twice, two clock steps of under 500 ms in one cell, less than 1.5 s apart, moved the cell's time, because peers still had the first clock's samples. Another
   region's timestamps then led its deadlines, which is permitted, but the history checker computed `closes_at` from the timestamp. It now subtracts
   the result's `timestamp_lead`, and 200 seeds with only such steps raise no alarm.
+
+## Deadlines and controls
+
+**Problem.** Cluster version 4 counts deadlines in open time. Its model had one auction and ticks of a second, and left out draws, extensions, `control_version`, publication and the upgrade.
+An ordinary seed lasts 6 to 14 s and has gaps throughout, so most of its deadlines stay within a grace period. The history checker must allow any delay on a shard that has had a gap.
+
+**Design.** Every fifth seed has few requests and faults over 15 to 30 s, among them whole regions with wrong clocks, and one such seed in twenty renews a grace period up to its limit.
+`lab/deadlinechecker` runs in every seed. It records each shard's controls after every entry, and computes the entry at which each deadline is due. Accounting in true time was rejected: an entry can commit seconds after its
+proposal, so the tolerance would hide the errors of interest. Instead the entries' times are checked against the true time separately. The leader's gap mark is an input, so `gap_test.go` checks it by script.
+The merging of reads in `service/dropquery` is not simulated; the checker tests the confirmations on which it relies.
+
+200 seeds took 113 CPU-seconds before and 115 after (other seeds, one run each, on a busy machine).
+
+| Planted defect | Of 20 control seeds | Invariant |
+| --- | --- | --- |
+| A gap counts as open time | 8 | `short-auction` |
+| No grace period | 15 | `short-auction`, `wrong-restriction` |
+| A pause counts | 11 | `short-auction` |
+| Timestamps set a shard's time | 5 | `foreign-clock` |
+| A superseded switch is confirmed | 1 | `false-confirmation` |
+| No deferral of an announcement | 2 | `missed-control` |
+| A frozen bidder wins | 1 | `wrong-restriction` |
+| The creator keeps old confirmations | 14 | `stale-read` |
+| No sweep after a gap | 2 | `stale-closes-at` |
+
+**What it found.** No violation of the rules for listings and drops. One seed in 400 found that [samples of different moments formed a majority](clocks.md#time-as-an-interval). The history checker raised
+false alarms in 14 of 200 seeds, because it expected every announcement on time. The new checker's own first version raised three kinds: two entries of one instant, two publications in one entry, and a hidden auction, whose creation is not published.

@@ -106,9 +106,9 @@ func (o *Observer) checkPublishedCloses(log *timeline, changes []listingChange) 
 	if !isClosedByTime(last.Listing) || !closing.hasOpenTime {
 		return
 	}
-	for _, change := range changes[:len(changes)-1] {
-		published := &log.entries[change.entryIndex]
-		if closing.cellTime < change.ClosesAt && published.drops[last.DropID].opensAt <= closing.drops[last.DropID].opensAt {
+	for position, change := range changes[:len(changes)-1] {
+		published, isVisible := &log.entries[change.entryIndex], changes[position+1].entryIndex > change.entryIndex
+		if isVisible && closing.cellTime < change.ClosesAt && published.drops[last.DropID].opensAt <= closing.drops[last.DropID].opensAt {
 			o.addViolation("short-auction", log, "listing=%d closes in %v, %v before the closes_at of %v", last.ID, closing, change.ClosesAt.Sub(closing.cellTime), published)
 			return
 		}
@@ -202,6 +202,9 @@ func (o *Observer) checkClose(log *timeline, index int, before, after market.Lis
 	}
 	if previous.isInGracePeriod() {
 		o.countCase("close_after_grace_period")
+	}
+	if current.cutoff-previous.cutoff >= maxGraceDuration {
+		o.countCase("close_at_grace_limit")
 	}
 	switch {
 	case after.State == market.StateOpen:

@@ -56,6 +56,9 @@ func (o *Observer) checkConfirmedState(creator *timeline, id uint64) {
 		o.countCase("confirmed_drop_state")
 		for _, shard := range o.layout.ListShards() {
 			log := o.timelines[shard]
+			if log == creator {
+				continue
+			}
 			actual := log.entries[log.findIndex(confirming.appliedAt)].drops[id]
 			hasPhase := actual.phase >= drop.PhaseClosed && actual.phase >= expected.phase || expected.phase < drop.PhaseClosed && actual.phaseVersion >= expected.phaseVersion
 			if !actual.isKnown || !hasPhase || expected.isAnnounced && !actual.isAnnounced || actual.opensAt != expected.opensAt {

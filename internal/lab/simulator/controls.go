@@ -41,7 +41,7 @@ func drawControlRegions(random source) (regions []topology.RegionSpecification) 
 func (s *simulation) runControls() {
 	duration := s.random.drawDuration(15*time.Second, 30*time.Second)
 	workload, faults := newWorkload(s), newFaultInjector(s)
-	// A client that learns of the finalization from an error may send a version only afterwards.
+	// The simulated clients do not learn of a finalization.
 	workload.choosesControlVersions = s.world.GetClusterVersion() >= format.Version4 && s.random.drawBool(0.5)
 	workload.issueRequests(controlRequestKinds, duration, 300*time.Millisecond)
 	for at := s.random.drawDuration(0, 5*time.Second); at < duration; at += s.random.drawDuration(0, 6*time.Second) {
@@ -52,10 +52,21 @@ func (s *simulation) runControls() {
 	if s.world.GetClusterVersion() < format.Latest {
 		s.scheduleFinalization(duration * 2 / 3)
 	}
-	s.runFor(duration)
+	if s.runFor(duration); s.random.drawBool(0.05) {
+		faults.repeatGaps()
+	}
 	faults.healAll()
 	s.awaitRecovery()
 	s.awaitFinalization()
+}
+
+// repeatGaps renews the grace periods of one region until they have reached their limit.
+func (f *faultInjector) repeatGaps() {
+	target := f.drawMachine()
+	for range 12 {
+		f.injectFault(regionPowerLossFault, target, 1200*time.Millisecond)
+		f.runFor(f.random.drawDuration(6*time.Second, 11*time.Second))
+	}
 }
 
 // issueScheduledDrop creates a drop that is hidden and closed for long enough to meet faults and controls.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 )
 
@@ -26,9 +25,7 @@ func (w *workload) createDrop(actor *player, delay time.Duration) {
 	if w.random.drawBool(0.5) {
 		terms.AuctionCount, terms.Auction, terms.AuctionDurationMs = 2, w.drawAuctionTerms(terms.Price), w.drawMilliseconds(time.Second, 4*time.Second)
 	}
-	if w.world.GetClusterVersion() >= format.Version2 {
-		w.drawDropOptions(terms)
-	}
+	w.drawDropOptions(terms)
 	// Such a drop opens late enough to be moved either way.
 	isRescheduled := w.random.drawBool(0.3)
 	if isRescheduled {
@@ -124,7 +121,7 @@ func (w *workload) crowdDraw(id uint64, terms *sunreachv1.CreateDrop) {
 	cancellation := &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ControlDrop{ControlDrop: control}}
 	if w.random.drawBool(0.3) {
 		schedule(closing-50*time.Millisecond, closing+100*time.Millisecond, w.drawPlayer(), cancellation)
-	} else if w.world.GetClusterVersion() >= format.Version3 && w.random.drawBool(0.6) {
+	} else if w.random.drawBool(0.6) {
 		// The shards report their tickets one round trip after the close, once they have the seed.
 		schedule(closing+100*time.Millisecond, closing+400*time.Millisecond, w.drawPlayer(), cancellation)
 	}
@@ -163,7 +160,7 @@ func (w *workload) readDrawEntries(query *sunreachv1.ListDrawEntriesRequest) {
 
 // issueReversal reverses a sale of the shard that created a drop, possibly again.
 func (w *workload) issueReversal(*player) {
-	if len(w.drops) == 0 || w.world.GetClusterVersion() < format.Version2 {
+	if len(w.drops) == 0 {
 		return
 	}
 	query := &sunreachv1.ListDropWinnersRequest{DropId: drawRecent(w.random, w.drops)}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -80,7 +79,7 @@ func (w *workload) issueTransfer(actor *player) {
 func (w *workload) issueClaim(actor *player) {
 	claim := new(sunreachv1.ClaimDeliveries)
 	request := &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ClaimDeliveries{ClaimDeliveries: claim}}
-	if len(actor.claimable) > 0 && w.world.GetClusterVersion() >= format.Version2 && w.random.drawBool(0.7) {
+	if len(actor.claimable) > 0 && w.random.drawBool(0.7) {
 		if claim.Amounts = []*sunreachv1.Amount{drawElement(w.random, actor.claimable)}; w.random.drawBool(0.4) {
 			request.Operation = &sunreachv1.WriteRequest_DiscardDeliveries{DiscardDeliveries: &sunreachv1.DiscardDeliveries{Amounts: claim.Amounts}}
 		}
@@ -228,7 +227,7 @@ func (w *workload) issueCompensation(actor *player) {
 		if entries := response.GetLedgerEntryPage().GetEntries(); len(entries) > 0 {
 			w.issueWrite(actor, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_Compensate{Compensate: &sunreachv1.Compensate{
 				CorrectedEntryId: entries[(len(entries)-1)*w.random.IntN(2)].Id, Reason: "support",
-				Additional: w.random.drawBool(0.3) && w.world.GetClusterVersion() >= format.Version2,
+				Additional: w.random.drawBool(0.3),
 				Sink:       []*sunreachv1.Amount{w.drawAmount(actor)}, Mint: []*sunreachv1.Amount{w.drawAmount(&player{})},
 			}}}, func(*sunreachv1.WriteResponse) { w.result.EventCounts["compensation"]++ })
 		}

@@ -78,7 +78,7 @@ func (w *workload) issueRequests(kinds []requestKind, duration, maxInterval time
 			w.issueRead(w.drawPlayer())
 		}
 		if w.now < endAt {
-			w.scheduleAfter(w.random.drawDuration(0, maxInterval), issueNext)
+			w.scheduleRequest(w.random.drawDuration(0, maxInterval), issueNext)
 		}
 	}
 	issueNext()
