@@ -63,6 +63,7 @@ func (w *world) checkDraw(id uint64, players []string) {
 }
 
 func TestDrawHoldsOneFundedEntryPerPlayerUntilItsClose(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	id, firstComeID := w.createDrop("stock_count: 5 player_limit: 3 "+drawTerms), w.createDrop("stock_count: 1")
 	players := append(w.enterDraw(id, 1, 150), w.enterDraw(id, topology.NewShardID(2, 0), 3)...)
@@ -97,6 +98,7 @@ func TestDrawHoldsOneFundedEntryPerPlayerUntilItsClose(t *testing.T) {
 }
 
 func TestRetryOfADrawKeepsItsFirstSeed(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	var hashes []string
 	for attempt := range byte(2) {
@@ -111,6 +113,7 @@ func TestRetryOfADrawKeepsItsFirstSeed(t *testing.T) {
 }
 
 func TestCutDelaysADrawAndKeepsItsEntries(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	id := w.createDrop("stock_count: 3 " + drawTerms)
 	w.isolateRegion(2, true)
@@ -125,6 +128,7 @@ func TestCutDelaysADrawAndKeepsItsEntries(t *testing.T) {
 
 // The creator cancels between the close and the last report.
 func TestLateReportDoesNotDecideACancelledDraw(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	id := w.createDrop("stock_count: 1 " + drawTerms)
 	players := append(w.enterDraw(id, 0, 1), w.enterDraw(id, topology.NewShardID(2, 0), 1)...)
@@ -140,6 +144,7 @@ func TestLateReportDoesNotDecideACancelledDraw(t *testing.T) {
 }
 
 func TestClosedDrawIsDrawnAtOnceAndSettledInSteps(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	w.hasFollowers = false
 	id := w.createDrop("stock_count: 1 " + drawTerms)
@@ -160,6 +165,7 @@ func TestClosedDrawIsDrawnAtOnceAndSettledInSteps(t *testing.T) {
 }
 
 func TestPauseInOneRegionHoldsUpADraw(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	id := w.createDrop("stock_count: 1 " + drawTerms)
 	w.isolateRegion(2, true)
@@ -175,6 +181,7 @@ func TestPauseInOneRegionHoldsUpADraw(t *testing.T) {
 
 // The south cancels after it has reported, while the creator is deciding, or before, so that the creator never can.
 func TestCancellationOfADrawIsAllOrNothing(t *testing.T) {
+	t.Parallel()
 	for _, isAfterReport := range []bool{false, true} {
 		w := newCheckedWorld(t)
 		id := w.createDrop("stock_count: 2 " + drawTerms)
@@ -202,6 +209,7 @@ func TestCancellationOfADrawIsAllOrNothing(t *testing.T) {
 }
 
 func TestBlockedTimeIsAddedToADraw(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	opensAt := w.now.Add(time.Hour)
 	id := w.createDrop(fmt.Sprintf("stock_count: 1 opens_at: %d %s", opensAt, drawTerms))
@@ -235,6 +243,7 @@ func TestBlockedTimeIsAddedToADraw(t *testing.T) {
 
 // TestRandomDrawsSellToTheLowestTickets overlaps entries and the close with cuts, reordering, restarts and any region's actions.
 func TestRandomDrawsSellToTheLowestTickets(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

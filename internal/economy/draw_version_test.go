@@ -18,6 +18,7 @@ func (w *world) requireNewDrawVersion(id uint64, change func()) {
 }
 
 func TestEndOfTradingOutageIncreasesVersionOfDraw(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	id := w.createDrop("stock_count: 1 " + drawTerms)
 	w.requireWrite("ok", operator, switchFormat, false)
@@ -28,6 +29,7 @@ func TestEndOfTradingOutageIncreasesVersionOfDraw(t *testing.T) {
 }
 
 func TestMissedTradingOutageIncreasesVersionOfDraw(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	id := w.requireWrite("ok", "south:0", createDropFormat, "stock_count: 1 "+drawTerms).Reference
 	w.requireNewDrawVersion(id, func() {
@@ -48,6 +50,7 @@ func TestMissedTradingOutageIncreasesVersionOfDraw(t *testing.T) {
 }
 
 func TestReportOfEntriesIncreasesVersionOfDraw(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	id := w.createDrop("stock_count: 1 " + drawTerms)
 	w.enterDraw(id, westShard, 2)

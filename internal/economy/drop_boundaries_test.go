@@ -19,6 +19,7 @@ import (
 
 // Two buckets donate to the south's one waiter. Between their messages, in one entry, the south is sold out.
 func TestSurplusDonationDoesNotReopenSoldOutBucket(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	id := w.createDrop("stock_count: 2" + w.formatWeights(1, 1, 0))
 	first, second, buckets := w.addPlayer(southShard, 100), w.addPlayer(southShard, 100), w.getDrop(id).GetBuckets()
@@ -44,6 +45,7 @@ func TestSurplusDonationDoesNotReopenSoldOutBucket(t *testing.T) {
 }
 
 func TestDropCancelledBeforeItsAnnouncementStaysHiddenAfterOutage(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name, creator string
 		hasDrop       bool
@@ -84,6 +86,7 @@ func TestDropCancelledBeforeItsAnnouncementStaysHiddenAfterOutage(t *testing.T) 
 }
 
 func TestDropIsAnnouncedAfterOutage(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	player := w.addPlayer(southShard, 100)
 	id := w.createDrop(fmt.Sprintf("stock_count: 3 announces_at: %d opens_at: %[1]d", w.now.Add(time.Minute)))
@@ -96,6 +99,7 @@ func TestDropIsAnnouncedAfterOutage(t *testing.T) {
 
 // The east's bucket has no request of its own, so only its activeSince shows the wrong date.
 func TestShareThatWasResumedUnderWrongDateIsReleasedAfterCorrection(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	id, trueTime := w.createDrop("stock_count: 2"+w.formatWeights(1, 0, 0)), w.now
 	buyer := w.addPlayer(southShard, 100)
@@ -112,6 +116,7 @@ func TestShareThatWasResumedUnderWrongDateIsReleasedAfterCorrection(t *testing.T
 }
 
 func TestEntryWindowOfDrawFollowsOnlyItsOpening(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	id := w.createDrop(fmt.Sprintf("stock_count: 1 opens_at: %d %s", w.now.Add(time.Hour), drawTerms))
 	requireClosingTime := func(delay time.Duration) {
@@ -134,6 +139,7 @@ func TestEntryWindowOfDrawFollowsOnlyItsOpening(t *testing.T) {
 }
 
 func TestDropWithMalformedOptionsDoesNotLoad(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, testLayout, 1)
 	w.createDrop("stock_count: 1 regions: 'east' limit_group: 'season'")
 	w.restartLeaders()
@@ -156,6 +162,7 @@ func TestDropWithMalformedOptionsDoesNotLoad(t *testing.T) {
 }
 
 func TestDropWithManyAuctionsCanBeCreatedAfterRestore(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	w.backUp()()
 	w.advanceTime(10 * time.Second)
@@ -170,6 +177,7 @@ func TestDropWithManyAuctionsCanBeCreatedAfterRestore(t *testing.T) {
 }
 
 func TestShardReleasesDropLongAfterItsEnd(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	id := w.createDrop("stock_count: 1 " + dropAuctionTerms)
 	w.requireWrite("ok", operator, controlDropFormat, id, "CANCEL")
@@ -184,6 +192,7 @@ func TestShardReleasesDropLongAfterItsEnd(t *testing.T) {
 
 // TestRandomDrawsSurviveReopenings overlaps entries with reschedules, pauses, cuts, an upgrade and a restore.
 func TestRandomDrawsSurviveReopenings(t *testing.T) {
+	t.Parallel()
 	for seed := range getSeedCount() * 5 {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

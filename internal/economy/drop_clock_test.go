@@ -20,6 +20,7 @@ func (w *world) acceptClocks(now hlc.Timestamp) {
 }
 
 func TestPurchaseQueuedUnderWrongDateIsServedAfterCorrection(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	id, trueTime := w.createDrop("stock_count: 2 "+w.formatWeights(1, 0, 0)), w.now
 	buyers := []string{w.addPlayer(0, 100), w.addPlayer(1, 100)}
@@ -39,6 +40,7 @@ func TestPurchaseQueuedUnderWrongDateIsServedAfterCorrection(t *testing.T) {
 }
 
 func TestDrawSettlementBegunUnderWrongDateEndsAfterCorrection(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	id, trueTime := w.createDrop("stock_count: 5 "+drawTerms), w.now
 	players := w.enterDraw(id, 1, 150)
@@ -54,6 +56,7 @@ func TestDrawSettlementBegunUnderWrongDateEndsAfterCorrection(t *testing.T) {
 
 // After the clocks of a cell have stepped back, its shards' time stands still until they have caught up.
 func TestDropIsServedWhileTimeStandsStill(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	id, drawID := w.createDrop("stock_count: 1 "+w.formatWeights(1, 0, 0)), w.createDrop("stock_count: 5 "+drawTerms)
 	buyer, players := w.addPlayer(0, 100), w.enterDraw(drawID, 1, 150)
@@ -72,6 +75,7 @@ func TestDropIsServedWhileTimeStandsStill(t *testing.T) {
 }
 
 func TestPauseThatSpansUpgradeIsAddedFromThen(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	w.setVersion(format.Version1)
 	bidder, dropID := w.addPlayer(0, 1000), w.createDrop(dropAuctionTerms)

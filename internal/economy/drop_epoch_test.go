@@ -17,6 +17,7 @@ func (w *world) buyDropCopy(buyer string, id uint64) (serial uint64) {
 }
 
 func TestDropCreatedBeforeRestoredRegionStartsKeepsItsSerials(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	buyer := w.addPlayer(southShard, 1000)
 	var backups []*kv.Batch
@@ -40,6 +41,7 @@ func TestDropCreatedBeforeRestoredRegionStartsKeepsItsSerials(t *testing.T) {
 
 // The south is cut off from before the drop's creation until the backup. Only the machine that runs the restore has the true time.
 func TestDropRestoredUnderSlowClocksIssuesNoSerialTwice(t *testing.T) {
+	t.Parallel()
 	for _, wasRestored := range []bool{false, true} {
 		w := newWorld(t, testLayout, 1)
 		if wasRestored {
@@ -60,6 +62,7 @@ func TestDropRestoredUnderSlowClocksIssuesNoSerialTwice(t *testing.T) {
 }
 
 func TestUpgradeRenewsSerialsOfAuctionsThatVersion2Restored(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	w.setVersion(format.Version2)
 	buyer := w.addPlayer(southShard, 1000)
@@ -85,6 +88,7 @@ func TestUpgradeRenewsSerialsOfAuctionsThatVersion2Restored(t *testing.T) {
 }
 
 func TestUpgradeRenewsSeedOfDrawThatVersion2Restored(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	w.setVersion(format.Version2)
 	restoredID := w.createDrop("stock_count: 2 " + drawTerms)

@@ -13,6 +13,7 @@ import (
 )
 
 func TestClosingTimeOfDrawIncludesTradingOutage(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	id, closesAt := w.createDrop("stock_count: 1 "+drawTerms), w.now.Add(14*time.Second)
 	w.requireWrite("ok", operator, switchFormat, false)
@@ -22,6 +23,7 @@ func TestClosingTimeOfDrawIncludesTradingOutage(t *testing.T) {
 }
 
 func TestUnannouncedDropAnswersLikeUnusedIDDuringCut(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	player, opensAt := w.addPlayer(southShard, 1000), w.now.Add(time.Hour)
 	terms := fmt.Sprintf("stock_count: 1 announces_at: %d opens_at: %[1]d %s", opensAt, dropAuctionTerms)
@@ -39,6 +41,7 @@ func TestUnannouncedDropAnswersLikeUnusedIDDuringCut(t *testing.T) {
 }
 
 func TestRegionWithoutCreatorKnowsResultOfDraw(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	id := w.createDrop("stock_count: 2 regions: ['east', 'south'] " + drawTerms)
 	w.enterDraw(id, 0, 3)
@@ -52,6 +55,7 @@ func TestRegionWithoutCreatorKnowsResultOfDraw(t *testing.T) {
 // TestRandomOutagesLeaveNoDropUnfinished overlaps controls and the trading switch with downtime, cuts and an upgrade.
 // Once nothing is blocked, no deadline is further away than the duration.
 func TestRandomOutagesLeaveNoDropUnfinished(t *testing.T) {
+	t.Parallel()
 	const duration = 3 * time.Second
 	seeds := []uint64{153, 1181} // These have blocked time from before the upgrade, and a pause that spans it.
 	for seed := range getSeedCount() * 5 {
@@ -127,4 +131,25 @@ func TestRandomOutagesLeaveNoDropUnfinished(t *testing.T) {
 			w.checkDrained()
 		})
 	}
+}
+
+func TestControlThatWaitsForItsControlShardUndoesNoLaterOne(t *testing.T) {
+	t.Parallel()
+	w := newCheckedWorld(t)
+	id, forwarder := w.createDrop("stock_count: 1"), topology.NewShardID(1, 1)
+	pauser := w.addPlayer(forwarder, 0)
+	w.getDelay = func(source, _ topology.ShardID) time.Duration {
+		if source == forwarder {
+			return 3 * time.Second
+		}
+		return 0
+	}
+	pause := w.queueWrite(pauser, w.newKey(), controlDropFormat, id, "PAUSE")
+	w.advanceWithEntries(time.Second)
+	requireEqual(t, "state on the shard that forwards the pause", w.getShardView(forwarder, id).GetState(), "open")
+	w.queueWrite(operator, w.newKey(), controlDropFormat, id, "RESUME")
+	w.advanceWithEntries(10 * time.Second)
+	result := w.results[pause]
+	requireEqual(t, "superseded_by", int64(result.GetSupersededBy()), w.getDrop(id).GetControlVersion())
+	requireEqual(t, "state", w.getDrop(id).GetState(), "open")
 }

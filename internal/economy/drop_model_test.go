@@ -27,6 +27,7 @@ func (w *world) countClaims(id uint64, buckets []*sunreachv1.DropBucket) (claimC
 
 // TestRandomDropsSellExactlyTheirStock overlaps buys with cuts, reordering, restarts and an operator's actions.
 func TestRandomDropsSellExactlyTheirStock(t *testing.T) {
+	t.Parallel()
 	const seedCount = 100
 	for seed := range uint64(seedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -257,7 +257,7 @@ func (o *dropObserver) observeDeadline(deadline *observedDeadline) {
 		return
 	case deadline.opensAt == 0 && deadline.closesAt != 0:
 		deadline.minDuration, deadline.maxDuration = min(deadline.minDuration-dropTick, randomDropDuration), time.Hour
-	case deadline.opensAt == 0, view.opensAt > deadline.opensAt:
+	case deadline.opensAt == 0, view.opensAt > deadline.opensAt && isPending: // A close may have preceded the postponement.
 		deadline.minDuration, deadline.openDuration = randomDropDuration, 0
 		if deadline.opensAt == 0 {
 			deadline.maxDuration += randomDropDuration

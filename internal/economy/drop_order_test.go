@@ -21,6 +21,7 @@ func (w *world) queuePurchase(buyer, key string, id uint64, receivedAt hlc.Times
 
 // Each buyer reaches the log after a random delay, and some shards are further from the bucket.
 func TestCopiesGoToTheFirstArrivalsOfARegion(t *testing.T) {
+	t.Parallel()
 	for _, stockCount := range []int{1, 7, 60} {
 		for _, weights := range [][]int{{1, 0, 0}, {1, 1, 1}, {0, 1, 0}} {
 			t.Run(fmt.Sprintf("stock_count=%d/weights=%v", stockCount, weights), func(t *testing.T) {
@@ -100,6 +101,7 @@ func TestBuyIsRejectedAsEarlyOnlyIfItsShardAndItsDateAgree(t *testing.T) {
 }
 
 func TestLateRegionKeepsItsShare(t *testing.T) {
+	t.Parallel()
 	for name, delayRegion := range map[string]func(w *world) uint64{
 		"late_buyers": func(w *world) uint64 { return w.createDrop("stock_count: 6") },
 		"resumed": func(w *world) uint64 {

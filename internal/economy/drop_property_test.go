@@ -44,6 +44,8 @@ type dropSchedule struct {
 	// operators has an account of each shard.
 	operators map[topology.ShardID]string
 	bidAmount int64
+	// upgradeAt is when the regions may start to leave format.Version3.
+	upgradeAt hlc.Timestamp
 }
 
 func newDropSchedule(t *testing.T, seed uint64) *dropSchedule {
@@ -67,7 +69,10 @@ func newDropSchedule(t *testing.T, seed uint64) *dropSchedule {
 		s.setFaults(s.pickRegionSet(), 0)
 	}
 	id := s.requireWrite("ok", s.operators[s.pickShard()], createDropFormat, terms).Reference
-	s.setRegionDelay(time.Duration(s.events.IntN(3)) * dropTick)
+	s.upgradeAt = s.now.Add(time.Duration(s.events.IntN(faultTickCount)) * dropTick)
+	if s.setRegionDelay(time.Duration(s.events.IntN(4)) * dropTick); s.events.IntN(3) == 0 {
+		s.getDelay = func(_, _ topology.ShardID) time.Duration { return 2 * dropTick } // Within a region too.
+	}
 	s.observer = newDropObserver(s.faultyWorld, id, isUpgraded)
 	return s
 }
@@ -129,7 +134,10 @@ func (s *dropSchedule) runTickOrRead() {
 }
 
 func (s *dropSchedule) injectEvent() {
+	untilOpening := s.observer.getCreatorView().opensAt.Sub(s.now)
 	switch choice := s.events.IntN(200); {
+	case choice >= 160 && untilOpening > 0 && untilOpening < 3*time.Second:
+		s.sendControl("RESCHEDULE", s.now.Add(time.Duration(4+s.events.IntN(10))*time.Second))
 	case choice < 6:
 		s.sendControl("PAUSE", 0)
 	case choice < 18:
@@ -154,7 +162,7 @@ func (s *dropSchedule) injectEvent() {
 		region, step := s.pickRegion(), []time.Duration{-3 * time.Second, 2 * time.Second, 7 * time.Second}[s.events.IntN(3)]
 		s.cellTimeOffsets[region] += step
 		s.observer.observeClockStep(region, step)
-	case choice < 81:
+	case choice < 96 && s.now >= s.upgradeAt:
 		s.setRegionVersion(s.pickRegion(), format.Latest)
 	}
 	s.observer.observeShards()

@@ -18,6 +18,7 @@ import (
 const buyoutAuctionTerms = "auction_count: 2 auction {starting_bid: 10 buyout_price: 50} auction_duration_ms: 600000"
 
 func TestRestoredDropIssuesNoSerialOrVersionTwice(t *testing.T) {
+	t.Parallel()
 	for version := format.Oldest; version <= format.Latest; version++ {
 		t.Run(fmt.Sprint("version=", version), func(t *testing.T) {
 			w := newCheckedWorld(t)
@@ -51,6 +52,7 @@ func TestRestoredDropIssuesNoSerialOrVersionTwice(t *testing.T) {
 }
 
 func TestReversalOfRestoredAuctionFreesLimit(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	id, buyer := w.createDrop("stock_count: 9 "+buyoutAuctionTerms), w.addPlayer(0, 1000)
 	w.backUp()()
@@ -67,6 +69,7 @@ func TestReversalOfRestoredAuctionFreesLimit(t *testing.T) {
 }
 
 func TestRestoredDrawGetsNewSeedAndSerials(t *testing.T) {
+	t.Parallel()
 	for _, version := range []format.Version{format.Version2, format.Latest} {
 		w := newCheckedWorld(t)
 		w.setVersion(version)
@@ -90,6 +93,7 @@ func TestRestoredDrawGetsNewSeedAndSerials(t *testing.T) {
 }
 
 func TestRestoredDrawWithClosedEntriesKeepsItsWinners(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	id := w.createDrop("stock_count: 2 " + drawTerms)
 	players := append(w.enterDraw(id, 0, 2), w.enterDraw(id, southShard, 2)...)
@@ -176,6 +180,7 @@ func TestStateAtTheCloseDoesNotDetermineTickets(t *testing.T) {
 }
 
 func TestDropOfVersion1CountsItsAuctionsAfterUpgrade(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	w.setVersion(format.Version1)
 	buyer := w.addPlayer(southShard, 1000)
@@ -203,6 +208,7 @@ func TestDropOfVersion1CountsItsAuctionsAfterUpgrade(t *testing.T) {
 
 // At the upgrade one auction has expired, one copy is on its way to its winner, and one auction has a leading bid.
 func TestUpgradeCountsEachSaleOfVersion1AuctionOnce(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	w.setVersion(format.Version1)
 	buyer := w.addPlayer(southShard, 1000)
@@ -226,6 +232,7 @@ func TestUpgradeCountsEachSaleOfVersion1AuctionOnce(t *testing.T) {
 
 // The stock of the draws exceeds the serials that their creator owns until the next restore.
 func TestRestoredDrawsTakeNoSerialOfLaterRestore(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	var ids []uint64
 	entrants := map[uint64][]string{}
@@ -247,6 +254,7 @@ func TestRestoredDrawsTakeNoSerialOfLaterRestore(t *testing.T) {
 
 // The winner's region is the last to reach version 3, and has the copy or still waits for it.
 func TestSoldOutDropOfVersion1IsNeverClosedDuringUpgrade(t *testing.T) {
+	t.Parallel()
 	for _, isDelivered := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_delivered=", isDelivered), func(t *testing.T) {
 			w := newCheckedWorld(t)

@@ -12,6 +12,7 @@ import (
 const reversalFormat = "reverse_drop_sale {drop_id: %d serial: %d}"
 
 func TestDropAdmitsOnlyEligiblePlayers(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	const restrictions = " eligibility_asset: 'honor' regions: ['west', 'south'] player_limit: 3"
 	id, drawID := w.createDrop("stock_count: 4 "+dropAuctionTerms+restrictions), w.createDrop("stock_count: 1 "+drawTerms+restrictions)
@@ -38,6 +39,7 @@ func TestDropAdmitsOnlyEligiblePlayers(t *testing.T) {
 }
 
 func TestExcludedRegionDoesNotCallADrawClosedAfterMissingItsPause(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	id, excluded := w.createDrop("stock_count: 1 regions: ['east', 'west'] "+drawTerms), w.addPlayer(southShard, 1000)
 	w.isolateRegion(2, true)
@@ -50,6 +52,7 @@ func TestExcludedRegionDoesNotCallADrawClosedAfterMissingItsPause(t *testing.T) 
 }
 
 func TestInvalidDropOptionsNameTheirField(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, testLayout, 1)
 	for terms, expected := range map[string]string{
 		"stock_count: 1 entry_duration_ms: 5":                    "entry_duration_ms=5",
@@ -67,6 +70,7 @@ func TestInvalidDropOptionsNameTheirField(t *testing.T) {
 }
 
 func TestOneLimitCountsSeveralDrops(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	const group = " limit_group: 'winter' player_limit: 2"
 	first, second, drawID := w.createDrop("stock_count: 9"+group), w.createDrop(dropAuctionTerms+group), w.createDrop("stock_count: 1 "+drawTerms+group)
@@ -85,6 +89,7 @@ func TestOneLimitCountsSeveralDrops(t *testing.T) {
 }
 
 func TestReversalRefundsABuyerWhoHasTheCopyOnce(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	id := w.createDrop("stock_count: 3 limit_group: 'winter' auction_count: 1 auction {starting_bid: 10 buyout_price: 70} auction_duration_ms: 1000" + w.formatWeights(1, 0, 0))
 	shard := w.layout.GetShardMap().GetObjectShard(id)

@@ -23,6 +23,7 @@ const (
 )
 
 func TestDropTimesOutsideTheirLimitsAreErrors(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	tomorrow := w.now.Add(24 * time.Hour)
 	id := w.createDrop(fmt.Sprintf("stock_count: 1 opens_at: %d", tomorrow))
@@ -45,6 +46,7 @@ func TestDropTimesOutsideTheirLimitsAreErrors(t *testing.T) {
 }
 
 func TestRetryOfDropWithPastOpeningGetsItsResult(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, testLayout, 1)
 	w.setVersion(format.Version1)
 	inSeconds, soon := fmt.Sprintf("stock_count: 1 opens_at: %d", w.now/1e6), fmt.Sprintf("stock_count: 1 opens_at: %d", w.now.Add(time.Second))
@@ -59,6 +61,7 @@ func TestRetryOfDropWithPastOpeningGetsItsResult(t *testing.T) {
 }
 
 func TestAuctionWithItsExtensionsEndsWithinMaxListingDuration(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	seller, limit := w.addPlayer(0, 1000), (48 * time.Hour).Milliseconds()
 	w.mintAsset(seller, "ore", 9)
@@ -73,6 +76,7 @@ func TestAuctionWithItsExtensionsEndsWithinMaxListingDuration(t *testing.T) {
 }
 
 func TestLedgerBoundInAnotherUnitIsAnError(t *testing.T) {
+	t.Parallel()
 	translator := protocol.Translator{Layout: testLayout}
 	for _, field := range []string{"start_timestamp", "end_timestamp"} {
 		for value, isValid := range map[hlc.Timestamp]bool{1: true, startTime / 1e6: false, startTime / 1e3: false, startTime: true, startTime * 1e3: false, 1<<63 - 1: true} {
@@ -86,6 +90,7 @@ func TestLedgerBoundInAnotherUnitIsAnError(t *testing.T) {
 
 // The west learns of the earlier opening only after its auction has opened on the old schedule, or before.
 func TestLateRescheduleLeavesAnAuctionItsWholeDuration(t *testing.T) {
+	t.Parallel()
 	for name, cutDuration := range map[string]time.Duration{"after_the_old_opening": time.Hour + 10*time.Second, "before_it": 30 * time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			w := newCheckedWorld(t)
@@ -105,6 +110,7 @@ func TestLateRescheduleLeavesAnAuctionItsWholeDuration(t *testing.T) {
 }
 
 func TestRegionWeightsNameEveryRegion(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, testLayout, 1)
 	request := &sunreachv1.WriteRequest{}
 	requireNoError(t, prototext.Unmarshal(fmt.Appendf(nil, "idempotency_key: 'key' "+createDropFormat, "stock_count: 9"+w.formatWeights(2)), request))
@@ -114,6 +120,7 @@ func TestRegionWeightsNameEveryRegion(t *testing.T) {
 }
 
 func TestDropStateCountsItsAuctions(t *testing.T) {
+	t.Parallel()
 	for bidCount, expectedState := range map[int]string{1: "closed", 2: "sold_out"} {
 		for stockCount := range 2 {
 			w := newCheckedWorld(t)
@@ -141,6 +148,7 @@ func (w *world) countIndexedListings() (count int) {
 }
 
 func TestUnannouncedDropLooksLikeNoDrop(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	player := w.addPlayer(topology.NewShardID(1, 0), 1000)
 	terms := fmt.Sprintf("stock_count: 3 announces_at: %d opens_at: %d %s", w.now.Add(time.Hour), w.now.Add(2*time.Hour), dropAuctionTerms)
@@ -174,6 +182,7 @@ func TestUnannouncedDropLooksLikeNoDrop(t *testing.T) {
 
 // The requester's shard has not heard of the action, so only the deciding shard can reject.
 func TestBucketAndAuctionObeyPauseAndClose(t *testing.T) {
+	t.Parallel()
 	for action, expectedCode := range map[string]string{"PAUSE": "drop_paused", "CLOSE": "drop_closed"} {
 		for _, isBid := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/bid=%t", action, isBid), func(t *testing.T) {
@@ -206,6 +215,7 @@ func TestBucketAndAuctionObeyPauseAndClose(t *testing.T) {
 }
 
 func TestAnyRegionCanStopADrop(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ creatorAction, cutOffAction, code, finalState string }{
 		{"RESUME", "CANCEL", "drop_closed", "cancelled"}, {"CANCEL", "CLOSE", "drop_closed", "cancelled"},
 		{"RESUME", "PAUSE", "drop_paused", "paused"}, {"CLOSE", "PAUSE", "drop_paused", "closed"},
@@ -229,6 +239,7 @@ func TestAnyRegionCanStopADrop(t *testing.T) {
 }
 
 func TestListOfDropsPagesCompletely(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	expected := map[uint64]bool{}
 	for _, creator := range []string{operator, "west:0", "south:0", "west:0", operator} {
@@ -247,6 +258,7 @@ func TestListOfDropsPagesCompletely(t *testing.T) {
 }
 
 func TestResumedDropAuctionAcceptsBidsBeforeItCloses(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	firstBidder, secondBidder := w.addPlayer(0, 1000), w.addPlayer(topology.NewShardID(1, 0), 1000)
 	dropID := w.createDrop(dropAuctionTerms)

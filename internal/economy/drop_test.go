@@ -48,6 +48,7 @@ func (w *world) buyDrop(id uint64, region topology.RegionID, buyerCount int) (ke
 }
 
 func TestDropMovesUnsoldCopiesToWaiters(t *testing.T) {
+	t.Parallel()
 	for _, bucketCount := range []int{1, 2, 16} {
 		t.Run(fmt.Sprintf("buckets_per_region=%d", bucketCount), func(t *testing.T) {
 			w := newCheckedWorld(t)
@@ -71,6 +72,7 @@ func TestDropMovesUnsoldCopiesToWaiters(t *testing.T) {
 }
 
 func TestDropRefundsWaitersWhenLastCopySells(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	id := w.createDrop("stock_count: 4" + w.formatWeights(1, 3, 0))
 	eastKeys := w.buyDrop(id, 0, 6)
@@ -80,6 +82,7 @@ func TestDropRefundsWaitersWhenLastCopySells(t *testing.T) {
 }
 
 func TestDropDuringPartition(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	id := w.createDrop("stock_count: 6")
 	w.isolateRegion(2, false)
@@ -99,6 +102,7 @@ func TestDropDuringPartition(t *testing.T) {
 
 // No request and no report follows the heal, so only the bucket's timer can move the copies.
 func TestDropDonatesToWaitersAfterHeal(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	id := w.createDrop("stock_count: 2" + w.formatWeights(0, 0, 1))
 	keys := w.buyDrop(id, 0, 2)
@@ -112,6 +116,7 @@ func TestDropDonatesToWaitersAfterHeal(t *testing.T) {
 
 // The south donates its two copies into an undetected cut, and then has buyers of its own.
 func TestDropSellsExactlyItsStockWhenCutHoldsDonatedCopies(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	id := w.createDrop("stock_count: 4" + w.formatWeights(1, 0, 1))
 	keys := w.buyDrop(id, 0, 4)
@@ -130,6 +135,7 @@ func TestDropSellsExactlyItsStockWhenCutHoldsDonatedCopies(t *testing.T) {
 
 // The invalid requests precede the funded ones in the log of a shard that has no bucket.
 func TestUnfundedPlayersAndRepeatedClicksNeverReachTheBucket(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	id := w.createDrop("stock_count: 3" + w.formatWeights(0, 1, 0))
 	bucket := topology.ShardID(w.getDrop(id).GetBuckets()[1].GetShard())
@@ -154,6 +160,7 @@ func TestUnfundedPlayersAndRepeatedClicksNeverReachTheBucket(t *testing.T) {
 // The drop is created while the west is isolated. After the heal, its definition
 // reaches the requester's shard before the shard that decides the request.
 func TestRequestThatOvertakesDropDefinitionIsDecided(t *testing.T) {
+	t.Parallel()
 	for name, format := range map[string]string{
 		"buy_drop": buyDropFormat, "bid": "bid {listing_id: %d currency: 'gold' amount: 10}", "remove_listing": "remove_listing {listing_id: %d}",
 	} {
@@ -182,6 +189,7 @@ func TestRequestThatOvertakesDropDefinitionIsDecided(t *testing.T) {
 }
 
 func TestDropLimitCountsCopiesRequestsAndBids(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(t *testing.T, w *world, otherBidder, buyer string) {
 		id := w.createDrop("stock_count: 9 player_limit: 2 " + dropAuctionTerms)
 		auctions := w.getDrop(id).GetAuctionListingIds()
@@ -205,6 +213,7 @@ func TestDropLimitCountsCopiesRequestsAndBids(t *testing.T) {
 }
 
 func TestDropControls(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(t *testing.T, w *world, _, buyer string) {
 		id := w.createDrop(fmt.Sprintf("stock_count: 3 player_limit: 5 opens_at: %d %s", w.now.Add(time.Hour), dropAuctionTerms))
 		auction := w.getDrop(id).GetAuctionListingIds()[1]
@@ -232,6 +241,7 @@ func TestDropControls(t *testing.T) {
 
 // More auctions close together than one entry's timers, so the control arrives while most wait for theirs.
 func TestDropControlDoesNotAffectAuctionsPastTheirClose(t *testing.T) {
+	t.Parallel()
 	for _, action := range []string{"PAUSE", "CANCEL"} {
 		t.Run(action, func(t *testing.T) {
 			w := newWorld(t, testLayout[:1], 1)
@@ -254,6 +264,7 @@ func TestDropControlDoesNotAffectAuctionsPastTheirClose(t *testing.T) {
 }
 
 func TestWaitersSurviveCloseButNotCancellation(t *testing.T) {
+	t.Parallel()
 	for action, expected := range map[string]string{"CLOSE": "ok:3", "CANCEL": "drop_closed:1 ok:2"} {
 		t.Run(action, func(t *testing.T) {
 			w := newCheckedWorld(t)
@@ -269,6 +280,7 @@ func TestWaitersSurviveCloseButNotCancellation(t *testing.T) {
 
 // A shard of the fifth region has an ID of more than 14 bits.
 func TestAuctionOfDropFromAnyRegionIsNeverReportedMissing(t *testing.T) {
+	t.Parallel()
 	layout := topology.Layout{
 		{Name: "east", ShardCount: 1}, {Name: "west", ShardCount: 1}, {Name: "europe", ShardCount: 1},
 		{Name: "asia", ShardCount: 1}, {Name: "oceania", ShardCount: 1},

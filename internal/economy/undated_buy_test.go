@@ -13,6 +13,7 @@ import (
 )
 
 func TestBuyFromAfterTheOpeningIsNotRejectedByLaggingShard(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	buyer, opensAt := w.addPlayer(0, 1000), w.now.Add(time.Second)
 	id := w.createDrop(fmt.Sprintf("stock_count: 3 opens_at: %d", opensAt))
@@ -28,6 +29,7 @@ func TestBuyFromAfterTheOpeningIsNotRejectedByLaggingShard(t *testing.T) {
 }
 
 func TestBuyWithExpiredNotAfterOnlyReturnsItsRecord(t *testing.T) {
+	t.Parallel()
 	const recordedKey = "9f1c2d3e-4a5b-4c6d-8e7f-a0b1c2d3e4f5"
 	w := newCheckedWorld(t)
 	buyer, id := w.addPlayer(0, 1000), w.createDrop("stock_count: 30")
@@ -64,6 +66,7 @@ func TestBuyWithExpiredNotAfterOnlyReturnsItsRecord(t *testing.T) {
 }
 
 func TestBuyFromAfterTheOpeningIsNotRejectedByLaggingBucket(t *testing.T) {
+	t.Parallel()
 	for shardIndex := range 3 {
 		w, shard := newCheckedWorld(t), topology.NewShardID(0, shardIndex)
 		buyer, opensAt := w.addPlayer(shard, 1000), w.now.Add(time.Second)
@@ -80,6 +83,7 @@ func TestBuyFromAfterTheOpeningIsNotRejectedByLaggingBucket(t *testing.T) {
 }
 
 func TestBuyOfVersion1DropIsNotRejectedByLaggingBucket(t *testing.T) {
+	t.Parallel()
 	for shardIndex := range 3 {
 		w, shard := newCheckedWorld(t), topology.NewShardID(0, shardIndex)
 		w.setVersion(format.Version1)
@@ -104,6 +108,7 @@ func (w *world) commitEntryWithLag(shard *testShard, maxLag time.Duration) {
 }
 
 func TestRequestIsRejectedOnlyIfOpeningIsAfterLatestTime(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	player, opensAt := w.addPlayer(0, 1000), w.now.Add(time.Second)
 	opening := fmt.Sprintf(" opens_at: %d", opensAt)
@@ -120,6 +125,7 @@ func TestRequestIsRejectedOnlyIfOpeningIsAfterLatestTime(t *testing.T) {
 }
 
 func TestLeaderWithUncertainTimeDoesNotRevealHiddenDrop(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	player, announcesAt := w.addPlayer(0, 1000), w.now.Add(5*time.Second)
 	hiddenID := w.createDrop(fmt.Sprintf("stock_count: 1 opens_at: %d announces_at: %[1]d", announcesAt))
@@ -136,6 +142,7 @@ func TestLeaderWithUncertainTimeDoesNotRevealHiddenDrop(t *testing.T) {
 
 // The bidder's cell has reached the opening, but its clocks may be fast.
 func TestAuctionAdmitsNoBidBeforeItsOwnOpening(t *testing.T) {
+	t.Parallel()
 	const lag = 450 * time.Millisecond
 	for _, maxLag := range []time.Duration{0, lag / 2, lag, 10 * time.Second} {
 		w := newCheckedWorld(t)

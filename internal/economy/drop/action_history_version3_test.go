@@ -28,6 +28,7 @@ func buildHistories(random *rand.Rand) (histories []actionHistory, paused market
 
 // A shard gets a random subset of the histories in any order, and the last one. Its sync then makes every pause final.
 func TestMergesOfRepeatedActionsListExactlyThePausedTime(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		histories, paused := buildHistories(random)
@@ -60,6 +61,7 @@ func TestMergesOfRepeatedActionsListExactlyThePausedTime(t *testing.T) {
 
 // Another region's pause arrives after the resumption that ends it, which until then repeats an earlier one.
 func TestFullHistoryKeepsARecentResumptionThatEndsAConcurrentPause(t *testing.T) {
+	t.Parallel()
 	var history actionHistory
 	for index := range maxActionCount {
 		history = history.merge(action{timestamp: hlc.Timestamp(1 + index), phase: []Phase{PhasePaused, PhaseActive}[index%2]})
@@ -73,6 +75,7 @@ func TestFullHistoryKeepsARecentResumptionThatEndsAConcurrentPause(t *testing.T)
 }
 
 func TestRepetitionsOfBothKindsEvictNoneOfFewSeparatePauses(t *testing.T) {
+	t.Parallel()
 	var history actionHistory
 	var timestamp hlc.Timestamp
 	addActions := func(phase Phase, count int) {

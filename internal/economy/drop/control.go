@@ -80,16 +80,19 @@ func (c *controlRules) reserveControl(request *command.Command, operator *holdin
 	}
 	arguments := controlArguments{action: request.DropAction, opensAt: request.Drop.OpensAt}
 	var prevailing hlc.Timestamp
-	if target := c.byID[request.Target]; target != nil {
+	target := c.byID[request.Target]
+	changesKnownPhase := target != nil && arguments.action != command.DropActionReschedule
+	if target != nil {
 		if target.isFinalFor(arguments.action) {
 			return command.NewResult(command.CodeDropClosed)
 		}
-		if prevailing = target.GetControlVersion(); arguments.action != command.DropActionReschedule {
+		if prevailing = target.GetControlVersion(); changesKnownPhase {
 			decider = topology.GetControlShard(c.Shard.Region())
 		}
 	}
-	// With a version from this entry, a request that is decided after request.NotAfter undoes no later control.
-	if request.ControlVersion != 0 || request.NotAfter != 0 {
+	// With a version from this entry, a request that waits for its decider undoes no later control.
+	// Otherwise the creator chooses, because this shard may lack the prevailing version.
+	if request.ControlVersion != 0 || request.NotAfter != 0 || changesKnownPhase {
 		if arguments.version, result = c.ChooseControlVersion(request, prevailing); result.Code != 0 {
 			return result
 		}

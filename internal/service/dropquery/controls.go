@@ -40,7 +40,7 @@ func hasDifferentPhase(drop *sunreachv1.Drop, responses []*sunreachv1.ReadRespon
 // isOpenElsewhere reports whether a shard whose time is ahead has opened drop, which its creator has not.
 func isOpenElsewhere(drop *sunreachv1.Drop, responses []*sunreachv1.ReadResponse) bool {
 	return drop.GetState() == "scheduled" && slices.ContainsFunc(responses, func(response *sunreachv1.ReadResponse) bool {
-		return response != nil && response.GetDrop().GetState() != "scheduled"
+		return response.GetDrop().GetState() == "open"
 	})
 }
 
