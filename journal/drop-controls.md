@@ -27,7 +27,17 @@ every accepted entry of the draw precedes them in some log, also if they were lo
 ## Checks
 
 `TestRandomControlsAndFaultsKeepDropInvariants` observes an auction or a draw in true time under random controls, cuts, stops, delays and clock steps; half of its schedules upgrade each region at a random moment.
+10,000 schedules of its first generator broke no rule. The seven that failed on the way were errors of the observer, which saw two changes of a shard as one.
 
+Of 16 planted defects, its 96 default schedules find 13, and the scripts the other three: no relay, no wait after a gap, and no last round at the upgrade. The first generator missed seven, because it
+had no delay within a region, rarely postponed near the opening and upgraded early. The upgrade makes a creator send each drop to every shard once; its cost with thousands of drops is unmeasured.
+
+A model testing real processes then found two wrong answers:
+
+| Wrong answer | Cause | Fix |
+| --- | --- | --- |
+| A repeated `drop cancel` said that an announced drop was hidden | The repetition was `drop_closed`, which confirmed its region without `drop_announced` | A control whose value is in force is `ok` and broadcast again, and the rejection has the field too |
+| A cancellation with the preceding control's version changed no `version` | Only a new control version counted | A new phase counts too |
 
 The scripted schedules are in `internal/economy/testdata/drop`.
 

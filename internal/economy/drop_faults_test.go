@@ -153,3 +153,14 @@ func TestControlThatWaitsForItsControlShardUndoesNoLaterOne(t *testing.T) {
 	requireEqual(t, "superseded_by", int64(result.GetSupersededBy()), w.getDrop(id).GetControlVersion())
 	requireEqual(t, "state", w.getDrop(id).GetState(), "open")
 }
+
+func TestControlsWithOneControlVersionEachIncreaseTheVersion(t *testing.T) {
+	t.Parallel()
+	w := newCheckedWorld(t)
+	id := w.createDrop("stock_count: 1")
+	for _, action := range []string{"RESUME", "PAUSE", "CLOSE", "CANCEL"} {
+		previous := w.getDrop(id).GetVersion()
+		w.requireWrite("ok", operator, controlDropFormat+" control_version: %d", id, action, w.now)
+		requireEqual(t, "the version has increased with "+action, w.getDrop(id).GetVersion() > previous, true)
+	}
+}

@@ -335,7 +335,8 @@ func (s *dropScript) formatResult() string {
 	if version := result.GetSupersededBy(); version != 0 {
 		fields = append(fields, "superseded_by="+formatScriptTime(int64(version)))
 	}
-	if result.IsDropAnnounced() {
+	var response sunreachv1.WriteResponse
+	if protocol.FillWriteResponse(&response, &result, s.layout, s.shards[0].leader.state.GetCatalog()); response.GetDropAnnounced() {
 		fields = append(fields, "announced")
 	}
 	return strings.Join(fields, " ")

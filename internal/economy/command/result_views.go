@@ -144,11 +144,13 @@ func (r *Result) GetConfirmationDeadline() hlc.Timestamp {
 	return hlc.Timestamp(selectIf(r.hasKind(ResultControl), max(r.Value, 0)))
 }
 
-// MarkDropAnnounced says, in a ResultControl, that the drop has been announced. Such a result has no confirmation deadline.
+// MarkDropAnnounced says, in a ResultControl or in the drop_closed of a control, that the drop has been announced. Such a result has no confirmation deadline.
 func (r *Result) MarkDropAnnounced() { r.Value = -1 }
 
 // IsDropAnnounced reverses MarkDropAnnounced.
-func (r *Result) IsDropAnnounced() bool { return r.hasKind(ResultControl) && r.Value < 0 }
+func (r *Result) IsDropAnnounced() bool {
+	return r.Operation == OperationControlDrop && (r.Code == CodeOK || r.Code == CodeDropClosed) && r.Value < 0
+}
 
 // SetSupersededBy sets the version of a ResultControl.
 func (r *Result) SetSupersededBy(version hlc.Timestamp) { r.Reference = uint64(version) }

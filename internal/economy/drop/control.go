@@ -48,9 +48,18 @@ func (d *Definition) GetControlVersion() hlc.Timestamp {
 	return max(d.phaseChangedAt, d.rescheduleVersion)
 }
 
-// isFinalFor reports whether the drop has ended, so that action is rejected.
-func (d *Definition) isFinalFor(action command.DropAction) bool {
-	return d.Phase == PhaseCancelled || d.Phase == PhaseClosed && action != command.DropActionCancel
+// hasEndedFor reports whether a close or cancellation prevails over action, whatever its version.
+func (d *Definition) hasEndedFor(action command.DropAction) bool {
+	return d.Phase >= PhaseClosed && phasesByAction[action] < d.Phase
+}
+
+// buildEndedResult rejects a control of d, for which it has ended.
+func (d *Drop) buildEndedResult() command.Result {
+	result := command.NewResult(command.CodeDropClosed)
+	if !d.isHidden {
+		result.MarkDropAnnounced()
+	}
+	return result
 }
 
 // checkControl applies the checks that the operator's shard makes under all rules, and returns the creator of the drop.
@@ -83,8 +92,8 @@ func (c *controlRules) reserveControl(request *command.Command, operator *holdin
 	target := c.byID[request.Target]
 	changesKnownPhase := target != nil && arguments.action != command.DropActionReschedule
 	if target != nil {
-		if target.isFinalFor(arguments.action) {
-			return command.NewResult(command.CodeDropClosed)
+		if target.hasEndedFor(arguments.action) {
+			return target.buildEndedResult()
 		}
 		if prevailing = target.GetControlVersion(); changesKnownPhase {
 			decider = topology.GetControlShard(c.Shard.Region())
@@ -105,8 +114,8 @@ func (c *controlRules) decideControl(request *message.Request) command.Result {
 	switch {
 	case target == nil:
 		return command.NewResult(command.CodeDropNotFound)
-	case target.isFinalFor(arguments.action):
-		return command.NewResult(command.CodeDropClosed)
+	case target.hasEndedFor(arguments.action):
+		return target.buildEndedResult()
 	}
 	arguments.version = cmp.Or(arguments.version, max(c.Clock.Timestamp, target.GetControlVersion()+1))
 	decide := c.decidePhase
@@ -127,6 +136,9 @@ func (c *controlRules) decideControl(request *message.Request) command.Result {
 func (c *controlRules) decidePhase(target *Drop, arguments controlArguments) command.Result {
 	controlled := target.Definition
 	controlled.Phase, controlled.phaseChangedAt = phasesByAction[arguments.action], arguments.version
+	if target.Phase >= PhaseClosed && target.Phase == controlled.Phase {
+		return command.Passed // Only the confirmations are new.
+	}
 	if c.deadlines.learnDrop(&controlled); target.Phase != controlled.Phase {
 		return c.buildSupersededResult(target.phaseChangedAt)
 	}

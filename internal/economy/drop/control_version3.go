@@ -79,7 +79,7 @@ func (v *version3Rules) settleControl(hold *holds.Hold, settlement *message.Sett
 func (v *version3Rules) buildControlled(target *Drop, arguments controlArguments) (Definition, command.Result) {
 	definition := target.Definition
 	switch {
-	case definition.isFinalFor(arguments.action):
+	case definition.Phase == PhaseCancelled, definition.Phase == PhaseClosed && arguments.action != command.DropActionCancel:
 		return definition, command.NewResult(command.CodeDropClosed)
 	case arguments.action != command.DropActionReschedule:
 		if definition.Phase = phasesByAction[arguments.action]; v.Version >= format.Version2 {

@@ -97,7 +97,7 @@ func (o *openTimeRules) changeDefinition(target *Drop, next Definition) {
 	o.settleDueDeadlines(target)
 
 	previous, wasOpen, hadAuctions := target.Definition, !target.isHidden && target.Terms.OpensAt <= o.Clock.Now, target.hasAuctions()
-	if target.Definition = next; next.phaseChangedAt != previous.phaseChangedAt {
+	if target.Definition = next; next.Phase != previous.Phase || next.phaseChangedAt != previous.phaseChangedAt {
 		target.PhaseChangeCount++
 	}
 	isAnnouncement := target.isHidden && next.isAnnounced

@@ -47,7 +47,7 @@ func FillWriteResponse(response *sunreachv1.WriteResponse, result *command.Resul
 	outcome := result.GetOutcome()
 	*response = sunreachv1.WriteResponse{
 		Outcome: sunreachv1.Outcome(outcome), Version: result.Version, Timestamp: int64(result.Timestamp), RejectedByFact: result.IsFromFact,
-		TimestampLead: int64(result.TimestampLead),
+		TimestampLead: int64(result.TimestampLead), DropAnnounced: result.IsDropAnnounced(),
 	}
 	switch outcome {
 	case command.OutcomeOK:
@@ -83,7 +83,6 @@ func fillOperationResult(response *sunreachv1.WriteResponse, result *command.Res
 	response.Serial, response.Price = result.GetSerial(), result.GetPrice()
 	response.LeaseEpoch, response.OfferVersion = result.GetLeaseEpoch(), result.GetOfferVersion()
 	response.ConfirmationDeadline, response.SupersededBy = int64(result.GetConfirmationDeadline()), int64(result.GetSupersededBy())
-	response.DropAnnounced = result.IsDropAnnounced()
 }
 
 // heldStepRetryAfterMilliseconds suits a refusal that an operator ends.
