@@ -10,6 +10,7 @@ import (
 
 // The busiest players of launch-day collect the most item types, and are read the most.
 func TestReadOfAnAgedInventoryFitsItsShareOfTheLink(t *testing.T) {
+	t.Parallel()
 	// A machine of the full scale carries about 70 MB/s, and one of europe answers 25,000 inventory reads a second.
 	const maxSizeBytes = 70_000_000 / 25_000
 	const newStackCount, agedStackCount = 20, 1000

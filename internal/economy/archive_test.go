@@ -10,6 +10,7 @@ import (
 )
 
 func TestClosedListingStaysReadableAfterMaxDurationIsLowered(t *testing.T) {
+	t.Parallel()
 	const day = 24 * time.Hour
 	w := newWorld(t, topology.Layout{{Name: "east", ShardCount: 1}}, 1)
 	updateMaxDuration := func(duration string) {

@@ -27,6 +27,7 @@ func (w *world) tradeOreInTransit(payment string) (giver, recipient string) {
 }
 
 func TestUnpaidOfferThatIsBoundInTransitReturns(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	giver, recipient := w.tradeOreInTransit("")
 	w.requireAssets(giver, "gold=1000 ore=5")

@@ -18,6 +18,7 @@ func (w *world) requireRemainingTime(id uint64, expected time.Duration) {
 }
 
 func TestTradingOutageIsAddedToAuction(t *testing.T) {
+	t.Parallel()
 	for _, outage := range []time.Duration{5 * time.Second, time.Hour} {
 		t.Run(outage.String(), func(t *testing.T) {
 			runPlacements(t, func(_ *testing.T, w *world, seller, bidder string) {
@@ -51,6 +52,7 @@ func TestTradingOutageIsAddedToAuction(t *testing.T) {
 }
 
 func TestSweepReachesEveryAuction(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	seller := w.addPlayer(0, 1000)
 	var ids []uint64
@@ -73,6 +75,7 @@ func TestSweepReachesEveryAuction(t *testing.T) {
 }
 
 func TestOutageThatSpansUpgradeIsAddedFromThen(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	w.setVersion(format.Version1)
 	seller := w.addPlayer(0, 1000)
@@ -87,6 +90,7 @@ func TestOutageThatSpansUpgradeIsAddedFromThen(t *testing.T) {
 }
 
 func TestOverlappingPauseAndOutageAreAddedOnce(t *testing.T) {
+	t.Parallel()
 	for _, order := range [][4]int{{0, 1, 2, 3}, {0, 1, 3, 2}, {1, 0, 2, 3}, {1, 0, 3, 2}} {
 		w := newCheckedWorld(t)
 		dropID := w.requireWrite("ok", operator,

@@ -45,6 +45,7 @@ func (w *world) queueIfValid(player, key, text string) (id command.KeyID, isVali
 
 // The creator decides the reschedule. The operator's shard, which may be another one, broadcasts it.
 func TestRescheduleFromDistantOpeningAnnouncesDrop(t *testing.T) {
+	t.Parallel()
 	for _, version := range []format.Version{format.Version2, format.Latest} {
 		for _, rescheduler := range []string{operator, "west:0"} {
 			t.Run(fmt.Sprintf("version=%d/operator=%s", version, rescheduler), func(t *testing.T) {
@@ -64,6 +65,7 @@ func TestRescheduleFromDistantOpeningAnnouncesDrop(t *testing.T) {
 }
 
 func TestControlsWithBoundaryTimesKeepDropsLoadable(t *testing.T) {
+	t.Parallel()
 	for seed := range getSeedCount() * 2 {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -110,6 +112,7 @@ func TestControlsWithBoundaryTimesKeepDropsLoadable(t *testing.T) {
 
 // TestWritesWithBoundaryValuesKeepShardsLoadable replaces one number of some writes of each kind.
 func TestWritesWithBoundaryValuesKeepShardsLoadable(t *testing.T) {
+	t.Parallel()
 	numberPattern := regexp.MustCompile(`: \d+`)
 	for seed := range getSeedCount() / 2 {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

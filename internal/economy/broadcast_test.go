@@ -20,6 +20,7 @@ func (w *world) requireUnconfirmedRegions(result command.Result, expected string
 }
 
 func TestBroadcastNamesUnconfirmedRegions(t *testing.T) {
+	t.Parallel()
 	for _, isDetected := range []bool{true, false} {
 		t.Run(fmt.Sprint("is_detected=", isDetected), func(t *testing.T) {
 			w := newCheckedWorld(t)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestRejectedCatalogUpdateKeepsItsResponseAndItsPayload(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	encodeUpdate := func(key, file string, isConfirmed bool) *command.Command {
 		return w.encodeOperatorWrite(key, fmt.Sprintf("update_catalog {catalog_toml: %q confirm_pruning: %t}", file, isConfirmed))

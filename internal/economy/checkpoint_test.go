@@ -33,6 +33,7 @@ func newPopulatedWorld(t testing.TB) (w *world, ana string) {
 }
 
 func TestCheckpointIsTheStateAtItsBeginning(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	var players []string
 	for range 3 {
@@ -55,6 +56,7 @@ func TestCheckpointIsTheStateAtItsBeginning(t *testing.T) {
 }
 
 func TestLoadRejectsForeignRecords(t *testing.T) {
+	t.Parallel()
 	store := newWorld(t, testLayout, 1).shards[0].leader.store
 	for expected, load := range map[string]func() (*economy.State, error){
 		"belong to shard 0.0":      func() (*economy.State, error) { return economy.Load(1, store) },
@@ -67,6 +69,7 @@ func TestLoadRejectsForeignRecords(t *testing.T) {
 }
 
 func TestViewsAgreeWithQueries(t *testing.T) {
+	t.Parallel()
 	w, ana := newPopulatedWorld(t)
 	leader := &w.shards[0].leader
 	var summary []string
@@ -87,6 +90,7 @@ func TestViewsAgreeWithQueries(t *testing.T) {
 
 // Derived data follows Output, and rebuilds from the scans, so both must agree.
 func TestOutputsAgreeWithScans(t *testing.T) {
+	t.Parallel()
 	l := newWorkload(t, 7)
 	for range 100 {
 		for _, next := range l.generateAttempts() {
@@ -133,6 +137,7 @@ func TestOutputsAgreeWithScans(t *testing.T) {
 }
 
 func TestFindResultKnowsOnlyRecordedKeys(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	ana, key := w.addPlayer(0, 10), w.newKey()
 	findCode := func(quantity int) string {

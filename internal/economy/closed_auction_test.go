@@ -6,6 +6,7 @@ import (
 )
 
 func TestEndedAuctionIsClosedForEveryBidder(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(_ *testing.T, w *world, seller, winner string) {
 		loser := w.addPlayer(2, 1000)
 		soldID, expiredID := w.listOre(seller, 1, "auction {starting_bid: 100 buyout_price: 200}"), w.listOre(seller, 1, "auction {starting_bid: 100}")
@@ -24,6 +25,7 @@ func TestEndedAuctionIsClosedForEveryBidder(t *testing.T) {
 }
 
 func TestShardForwardsOneLowBidAtATime(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	bidder, id := w.addPlayer(westShard, 1000), w.listOre(w.addPlayer(0, 1000), 1, "auction {starting_bid: 100}")
 	w.requireWrite("bid_too_low", bidder, bidFormat, id, 50)

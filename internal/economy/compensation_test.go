@@ -13,6 +13,7 @@ import (
 const compensateFormat = "compensate {corrected_entry_id: %d additional: true reason: 'exploit' sink {asset: 'gold' quantity: 1}}"
 
 func TestCompensationCorrectsOnlyThePlayersOwnEntry(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, topology.Layout{{Name: "europe", ShardCount: 1}}, 1)
 	const ana, kai = "europe:1", "europe:2"
 	for _, player := range []string{ana, kai, ana} {
@@ -37,6 +38,7 @@ func TestCompensationCorrectsOnlyThePlayersOwnEntry(t *testing.T) {
 }
 
 func TestCompensationWithoutEvidenceDoesNotConsumeKey(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, topology.Layout{{Name: "europe", ShardCount: 1}}, 1)
 	w.requireWrite("ok", "europe:1", "mint {reason: 'loot' amounts {asset: 'gold' quantity: 100}}")
 	request, _ := w.translateWrite("europe:1", w.newKey(), fmt.Sprintf(compensateFormat, 1))
@@ -49,6 +51,7 @@ func TestCompensationWithoutEvidenceDoesNotConsumeKey(t *testing.T) {
 }
 
 func TestSecondCompensationMustBeAdditional(t *testing.T) {
+	t.Parallel()
 	const firstFormat = "compensate {corrected_entry_id: %d reason: 'support' mint {asset: 'gold' quantity: 10}}"
 	for _, firstVersion := range []format.Version{format.Version1, format.Version2} {
 		w := newWorld(t, topology.Layout{{Name: "europe", ShardCount: 1}}, 1)

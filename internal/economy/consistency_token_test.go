@@ -34,6 +34,7 @@ func (w *world) requirePlayerTokens(t *testing.T, player string, listingID uint6
 }
 
 func TestReadsOfAPlayerCoverTheListingsThatTheyShow(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(t *testing.T, w *world, ana, kai string) {
 		auction := w.listOre(ana, 1, "auction {starting_bid: 10}")
 		w.requirePlayerTokens(t, ana, auction)
@@ -54,6 +55,7 @@ func TestReadsOfAPlayerCoverTheListingsThatTheyShow(t *testing.T) {
 }
 
 func TestTokenOfTradingSwitchCoversEveryExtendedAuction(t *testing.T) {
+	t.Parallel()
 	for _, shard := range []topology.ShardID{0, westShard} {
 		w := newCheckedWorld(t)
 		seller := w.addPlayer(shard, 10_000)
@@ -75,6 +77,7 @@ func TestTokenOfTradingSwitchCoversEveryExtendedAuction(t *testing.T) {
 }
 
 func TestSwitchThatInterruptsSweepConfirmsThePreviousOne(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	w.createDrop("regions: 'south' auction_count: 300 auction {starting_bid: 10} auction_duration_ms: 60000")
 	w.requireWrite("ok", operator, tradingSwitchFormat, false)
@@ -89,6 +92,7 @@ func TestSwitchThatInterruptsSweepConfirmsThePreviousOne(t *testing.T) {
 }
 
 func TestWinnersOfADropCoverTheirAuctions(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	dropID := w.createDrop(fmt.Sprintf("auction_count: %d auction {starting_bid: 10 buyout_price: 20} auction_duration_ms: 60000", len(w.shards)))
 	buyerShard := topology.GetObjectCreator(dropID)
@@ -104,6 +108,7 @@ func TestWinnersOfADropCoverTheirAuctions(t *testing.T) {
 }
 
 func TestDropWritesAndReadsCoverTheirAuctions(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	requireCoverage := func(name, text string, dropID uint64) {
 		t.Helper()

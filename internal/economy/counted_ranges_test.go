@@ -74,6 +74,7 @@ func checkCountedRanges(t *testing.T, restoreDays ...int) {
 }
 
 func TestUpgradedShardHasNoCountedRange(t *testing.T) {
+	t.Parallel()
 	for _, version := range []format.Version{format.Version1, format.Version2} {
 		w := newWorld(t, topology.Layout{{Name: "east", ShardCount: 1}}, 1)
 		for _, version := range []format.Version{version, format.Version3} {

@@ -23,6 +23,7 @@ func (e editedModule) ListHandlers() module.Handlers {
 }
 
 func TestIncompleteHandlersAreDetectedAtStart(t *testing.T) {
+	t.Parallel()
 	for expected, edit := range map[string]func(module.Handlers){
 		"operation=buy_drop needs": func(h module.Handlers) { delete(h.Operations, command.OperationBuyDrop) },
 		"operation=create_drop needs": func(h module.Handlers) {
@@ -51,6 +52,7 @@ func TestIncompleteHandlersAreDetectedAtStart(t *testing.T) {
 }
 
 func TestRequestWithoutDecisionReachesNoOtherHandler(t *testing.T) {
+	t.Parallel()
 	for _, operation := range []command.Operation{0, command.OperationTransfer, command.OperationSetSwitch, 255} {
 		if err := newState(0).applyRequest(&message.Request{Operation: operation}); err == nil {
 			t.Errorf("a request with operation=%d was applied, expected an error", operation)

@@ -13,6 +13,7 @@ import (
 )
 
 func TestEmptyEntryRepeatsNoOutput(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, testLayout, 1)
 	w.addPlayer(0, 1)
 	leader := &w.shards[0].leader
@@ -22,6 +23,7 @@ func TestEmptyEntryRepeatsNoOutput(t *testing.T) {
 }
 
 func TestReceiptAppliesBeforeEarlierPartsOfItsEntry(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, testLayout, 1)
 	key := w.queueWrite(w.addPlayer(0, 1), w.newKey(), "acquire_lease {}")
 	w.shards[0].builder.AddChannelPosition(outbox.ChannelPosition{Peer: 1, Acknowledged: 1})
@@ -30,6 +32,7 @@ func TestReceiptAppliesBeforeEarlierPartsOfItsEntry(t *testing.T) {
 }
 
 func TestCompensationWithAKeyOnDiskExecutesOnce(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, topology.Layout{{Name: "east", ShardCount: 1}}, 1)
 	ana := w.addPlayer(0, 100)
 	// Each pass moves the key's record further from memory.
@@ -41,6 +44,7 @@ func TestCompensationWithAKeyOnDiskExecutesOnce(t *testing.T) {
 }
 
 func TestPlayersListsEveryPlayerOfTheShard(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, testLayout, 1)
 	expected := []string{w.addPlayer(0, 1), w.addPlayer(0, 0)}
 	w.addPlayer(1, 1)
@@ -54,6 +58,7 @@ func TestPlayersListsEveryPlayerOfTheShard(t *testing.T) {
 }
 
 func TestEveryKindOfMessageHasItsShardsVersionAndEpoch(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	ana, kai := w.addPlayer(0, 1000), w.addPlayer(westShard, 1000)
 	listingID := w.listOre(kai, 1, "unit_price: 20")
@@ -82,6 +87,7 @@ func TestEveryKindOfMessageHasItsShardsVersionAndEpoch(t *testing.T) {
 }
 
 func TestRestoredShardReusesNoLedgerEntryOrHoldID(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, testLayout, 1)
 	ana := w.addPlayer(0, 100_000)
 	listingID := w.listOre(w.addPlayer(westShard, 1000), 1, "unit_price: 20")
@@ -108,6 +114,7 @@ func TestRestoredShardReusesNoLedgerEntryOrHoldID(t *testing.T) {
 
 // The first release would ignore the epoch, and so issue IDs again.
 func TestRestoreOfVersion1BackupRaisesTheVersion(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, testLayout, 1)
 	w.setVersion(format.Version1)
 	w.addPlayer(0, 1)

@@ -31,6 +31,7 @@ func (w *world) buildResponse(result command.Result) *sunreachv1.WriteResponse {
 }
 
 func TestOperatorRecoversConfirmedOfferOfFrozenPlayer(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(_ *testing.T, w *world, ana, kai string) {
 		id := w.openSwordTrade(ana, kai)
 		w.requireWrite("ok", kai, confirmFormat, id, 2)
@@ -51,6 +52,7 @@ func TestOperatorRecoversConfirmedOfferOfFrozenPlayer(t *testing.T) {
 }
 
 func TestFreezeNamesTheRegionThatItHasNotReached(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	ana, kai := w.addPlayer(westShard, 1000), w.addPlayer(0, 1000)
 	id := w.openSwordTrade(ana, kai)
@@ -67,6 +69,7 @@ func TestFreezeNamesTheRegionThatItHasNotReached(t *testing.T) {
 }
 
 func TestFreezeOfVersion1HoldsEscrowAfterUpgradeOrRestore(t *testing.T) {
+	t.Parallel()
 	for _, isRestore := range []bool{false, true} {
 		t.Run(fmt.Sprintf("restore=%t", isRestore), func(t *testing.T) {
 			w := newCheckedWorld(t)
@@ -91,6 +94,7 @@ func TestFreezeOfVersion1HoldsEscrowAfterUpgradeOrRestore(t *testing.T) {
 }
 
 func TestCompensationCanSinkClaimableValue(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	exploiter, accomplice := w.addPlayer(0, 999_900), w.addPlayer(1, 500)
 	firstSerial := w.mintAsset(exploiter, "sword", 5)
@@ -104,6 +108,7 @@ func TestCompensationCanSinkClaimableValue(t *testing.T) {
 }
 
 func TestReceiptCompletesOnceAfterItsRestrictionEnds(t *testing.T) {
+	t.Parallel()
 	for code, setRestricted := range map[string]func(w *world, player string, isRestricted bool){
 		"player_frozen": func(w *world, player string, isRestricted bool) { w.setFrozen(player, isRestricted) },
 		"feature_disabled": func(w *world, _ string, isRestricted bool) {
@@ -130,6 +135,7 @@ func TestReceiptCompletesOnceAfterItsRestrictionEnds(t *testing.T) {
 }
 
 func TestImportOfEmptyInventoryCompletesAfterFreeze(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	ana := w.addPlayer(0, 0)
 	w.setFrozen(ana, true)
@@ -139,6 +145,7 @@ func TestImportOfEmptyInventoryCompletesAfterFreeze(t *testing.T) {
 }
 
 func TestNewOfferCountsThePreviousOne(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(_ *testing.T, w *world, ana, kai string) {
 		id := w.openSwordTrade(ana, kai)
 		sword := fmt.Sprintf("{asset: 'sword' serial: %d}", w.getPlayer(ana).GetEscrow()[0].GetAmounts()[0].GetSerial())
@@ -162,6 +169,7 @@ func TestNewOfferCountsThePreviousOne(t *testing.T) {
 }
 
 func TestOfferThatCountsOnAReplacedOneIsRejected(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	ana, kai := w.addPlayer(0, 1000), w.addPlayer(westShard, 1000)
 	id := w.openSwordTrade(ana, kai)
@@ -177,6 +185,7 @@ func TestOfferThatCountsOnAReplacedOneIsRejected(t *testing.T) {
 }
 
 func TestLeaderRaisesBidWithOnlyTheDifference(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(t *testing.T, w *world, seller, bidder string) {
 		id := w.listOre(seller, 1, "auction {starting_bid: 10 min_increment: 5 buyout_price: 990}")
 		w.requireWrite("ok", bidder, bidFormat, id, 600)
@@ -194,6 +203,7 @@ func TestLeaderRaisesBidWithOnlyTheDifference(t *testing.T) {
 }
 
 func TestRaiseOfAnOutbidBidIsRejected(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	seller, rival, bidder := w.addPlayer(0, 1000), w.addPlayer(1, 1000), w.addPlayer(westShard, 1000)
 	id := w.listOre(seller, 1, "auction {starting_bid: 10}")
@@ -208,6 +218,7 @@ func TestRaiseOfAnOutbidBidIsRejected(t *testing.T) {
 }
 
 func TestRaisedBidCountsOnceTowardThePlayerLimit(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	run := &pathRun{world: w, giver: w.addPlayer(westShard, 1000)}
 	run.openDrop("west")
@@ -221,6 +232,7 @@ func TestRaisedBidCountsOnceTowardThePlayerLimit(t *testing.T) {
 }
 
 func TestPlayerChoosesWhatToClaimOrDiscard(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	ana := w.addPlayer(0, 0)
 	firstSerial := w.mintAsset(ana, "sword", 4)
@@ -244,6 +256,7 @@ func TestPlayerChoosesWhatToClaimOrDiscard(t *testing.T) {
 }
 
 func TestEveryListOfAPlayerPagesCompletely(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, testLayout, 1)
 	w.hasFollowers = false
 	ana, kai := w.addPlayer(0, 100_000), w.addPlayer(westShard, 1000)
@@ -293,6 +306,7 @@ func addRows[T any](counts map[string]int, rows map[string]bool, list string, pa
 }
 
 func TestListingsAreInEscrowOnlyOnRequest(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	seller := w.addPlayer(0, 100_000)
 	for range 101 {

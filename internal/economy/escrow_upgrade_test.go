@@ -20,6 +20,7 @@ func (w *world) finalizeVersion(version format.Version) {
 const offerGoldFormat = "offer_trade {trade_id: %d amounts {asset: 'gold' quantity: %d}}"
 
 func TestOfferOfVersion1IsShownAndCounts(t *testing.T) {
+	t.Parallel()
 	for _, versions := range [][]format.Version{{format.Version3}, {format.Version2, format.Version3}} {
 		t.Run(fmt.Sprint("first_version=", versions[0]), func(t *testing.T) {
 			for _, isPending := range []bool{false, true} {
@@ -50,6 +51,7 @@ func TestOfferOfVersion1IsShownAndCounts(t *testing.T) {
 }
 
 func TestUpgradeSendsFreezesOnlyToShardsWithEscrow(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	w.setVersion(format.Version1)
 	seller, bidder, party := w.addPlayer(westShard, 1000), w.addPlayer(0, 1000), w.addPlayer(0, 1000)
@@ -73,6 +75,7 @@ func TestUpgradeSendsFreezesOnlyToShardsWithEscrow(t *testing.T) {
 
 // The order decides that of the messages, and so must not depend on how a replica has loaded its players.
 func TestFrozenAccountsAreListedInAscendingOrder(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	for account := 60; account > 0; account-- {
 		player := fmt.Sprint("south:", account)

@@ -8,6 +8,7 @@ import (
 
 // An entry fires a bounded number of timers, so a write can reach a listing that is due before its timer does.
 func TestExpiryIsNotAttributedToTheWriteThatFindsItDue(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	seller := w.addPlayer(0, 100_000)
 	var listingID uint64

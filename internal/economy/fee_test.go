@@ -10,6 +10,7 @@ import (
 )
 
 func TestSplittingGainsNothingInFees(t *testing.T) {
+	t.Parallel()
 	for _, split := range []struct{ listingQuantity, buyQuantity, expectedFee int64 }{
 		{100, 100, 95}, {100, 1, 95}, {100, 25, 95}, {50, 1, 96}, {1, 1, 100},
 	} {
@@ -26,6 +27,7 @@ func TestSplittingGainsNothingInFees(t *testing.T) {
 }
 
 func TestFeeAndMeanPriceAtLargestPrice(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	for _, price := range []int64{math.MaxInt64, math.MaxInt64, 1} {
 		seller, buyer := w.addPlayer(0, 0), w.addPlayer(0, 0)

@@ -6,6 +6,7 @@ import (
 )
 
 func TestRetryFindsItsResultAfterTheClockIsSetBack(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	ana, trueTime := w.addPlayer(0, 1000), w.now
 	w.advanceTime(time.Hour)

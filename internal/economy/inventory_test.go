@@ -13,6 +13,7 @@ import (
 )
 
 func TestExchangeIsAtomic(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	ana := w.addPlayer(0, 100)
 	const format = "exchange {reason: 'craft' sink {asset: 'gold' quantity: 60} sink {asset: 'gold' quantity: %d} mint {asset: %q quantity: %d}}"
@@ -30,6 +31,7 @@ func TestExchangeIsAtomic(t *testing.T) {
 }
 
 func TestNonPositiveAmountsChangeNothing(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	ana, kai := w.addPlayer(0, 100), w.addPlayer(0, 100)
 	id := w.listOre(kai, 5, "unit_price: 1")
@@ -58,6 +60,7 @@ func TestNonPositiveAmountsChangeNothing(t *testing.T) {
 }
 
 func TestSelfTransferIsRejected(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	ana := w.addPlayer(0, 100)
 	request, _ := w.translateWrite(ana, w.newKey(), fmt.Sprintf(transferFormat, "west:1", 40))
@@ -68,6 +71,7 @@ func TestSelfTransferIsRejected(t *testing.T) {
 }
 
 func TestConcurrentDebitsStopAtZero(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(t *testing.T, w *world, ana, kai string) {
 		_, sequenceBefore := w.shards[0].leader.state.Ledger().GetRange()
 		var keys []command.KeyID
@@ -91,6 +95,7 @@ func TestConcurrentDebitsStopAtZero(t *testing.T) {
 }
 
 func TestTransferCarriesUniqueItemAttributes(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(_ *testing.T, w *world, ana, kai string) {
 		attributes := strings.Repeat("flame", 40)
 		serial := w.requireWrite("ok", ana, "mint {reason: 'r' amounts {asset: 'sword' quantity: 1 attributes: %q}}", attributes).Reference
@@ -105,6 +110,7 @@ func TestTransferCarriesUniqueItemAttributes(t *testing.T) {
 }
 
 func TestOneSerialCannotBeDebitedTwice(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	ana := w.addPlayer(0, 0)
 	request, _ := w.translateWrite(ana, w.newKey(),
@@ -115,6 +121,7 @@ func TestOneSerialCannotBeDebitedTwice(t *testing.T) {
 }
 
 func TestSoulboundAssetsStayWithTheirOwner(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	ana := w.addPlayer(0, 100)
 	w.mintAsset(ana, "honor", 5)
@@ -129,6 +136,7 @@ func TestSoulboundAssetsStayWithTheirOwner(t *testing.T) {
 }
 
 func TestCreditAboveLimitIsClaimable(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(_ *testing.T, w *world, ana, kai string) {
 		w.mintAsset(kai, "gold", 998_995)
 		w.requireWrite("ok", ana, transferFormat, kai, 100)
@@ -143,6 +151,7 @@ func TestCreditAboveLimitIsClaimable(t *testing.T) {
 }
 
 func TestClaimableTotalExceeds64Bits(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(_ *testing.T, w *world, ana, kai string) {
 		for range 4 {
 			w.mintAsset(ana, "gems", math.MaxInt64)
@@ -154,6 +163,7 @@ func TestClaimableTotalExceeds64Bits(t *testing.T) {
 }
 
 func TestRedeliveryAfterRestartCreditsOnce(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(_ *testing.T, w *world, ana, kai string) {
 		w.dropsAcknowledgements = true
 		w.requireWrite("ok", ana, transferFormat, kai, 30)
@@ -166,6 +176,7 @@ func TestRedeliveryAfterRestartCreditsOnce(t *testing.T) {
 }
 
 func TestOnlyOldTransfersToUnreachableRegionUseBacklogLane(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	destination := topology.NewShardID(1, 0)
 	ana, kai := w.addPlayer(0, 100), w.addPlayer(destination, 0)
@@ -187,6 +198,7 @@ func TestOnlyOldTransfersToUnreachableRegionUseBacklogLane(t *testing.T) {
 }
 
 func TestKeyReturnsItsOriginalResult(t *testing.T) {
+	t.Parallel()
 	for _, age := range []time.Duration{0, 10 * time.Minute} {
 		runPlacements(t, func(t *testing.T, w *world, ana, kai string) {
 			for _, keys := range [][2]string{{w.newKey(), w.newKey()}, {"receipt-1", "receipt-2"}} {
@@ -213,6 +225,7 @@ func TestKeyReturnsItsOriginalResult(t *testing.T) {
 }
 
 func TestExpiredKeyIsNeverExecuted(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	ana, key := w.addPlayer(0, 100), w.newKey()
 	w.advanceTime(25 * time.Hour)
@@ -221,6 +234,7 @@ func TestExpiredKeyIsNeverExecuted(t *testing.T) {
 }
 
 func TestExpectedVersionAndLeaseFenceWrites(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	ana := w.addPlayer(0, 100)
 	const sink = " sink {reason: 'r' amounts {asset: 'gold' quantity: 1}}"
@@ -237,6 +251,7 @@ func TestExpectedVersionAndLeaseFenceWrites(t *testing.T) {
 }
 
 func TestInventoryPagesCoverEveryAssetOnce(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	ana := w.addPlayer(0, 100)
 	w.mintAsset(ana, "ore", 2)

@@ -13,6 +13,7 @@ import (
 const lowerCaseUUID = "9b2e6f0a-1c3d-4e5f-8a7b-0c1d2e3f4a5b"
 
 func TestKeyOfVersion1IsFoundInItsOtherSpellings(t *testing.T) {
+	t.Parallel()
 	for _, keys := range [][]string{
 		{strings.ToUpper(lowerCaseUUID), lowerCaseUUID, "9B" + lowerCaseUUID[2:]}, {lowerCaseUUID, strings.ToUpper(lowerCaseUUID)},
 		{"e\u0301e\u0301", "\u00e9\u00e9", "\u00e9e\u0301"}, {`{\"order\":\"a\\b\"}`, `{"order":"a\b"}`},
@@ -43,6 +44,7 @@ func TestKeyOfVersion1IsFoundInItsOtherSpellings(t *testing.T) {
 }
 
 func TestMixedCaseKeyOfVersion1IsFoundInLowerCase(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	w.setVersion(format.Version1)
 	ana := w.addPlayer(0, 1000)
@@ -59,6 +61,7 @@ func TestMixedCaseKeyOfVersion1IsFoundInLowerCase(t *testing.T) {
 }
 
 func TestEscapedKeyIsAnotherKeyAfterVersion1(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	w.setVersion(format.Version1)
 	ana := w.addPlayer(0, 1000)
@@ -70,6 +73,7 @@ func TestEscapedKeyIsAnotherKeyAfterVersion1(t *testing.T) {
 }
 
 func TestNodeOfVersion1CannotExecuteAnotherSpellingAfterTheFinalization(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	w.setVersion(format.Version1)
 	ana := w.addPlayer(0, 1000)
@@ -82,6 +86,7 @@ func TestNodeOfVersion1CannotExecuteAnotherSpellingAfterTheFinalization(t *testi
 }
 
 func TestWriteOfVersion1IsFoundWithItsAmountsInAnotherOrder(t *testing.T) {
+	t.Parallel()
 	const gold, ore, herb, oneOre = "{asset: 'gold' quantity: 1}", "{asset: 'ore' quantity: 2}", "{asset: 'herb' quantity: 3}", "{asset: 'ore' quantity: 1}"
 	w := newCheckedWorld(t)
 	w.setVersion(format.Version1)

@@ -60,6 +60,7 @@ func (w *world) getKeyStatus(player, key, options string) string {
 const chargeText = "sink {reason: 'store' amounts {asset: 'gold' quantity: 100}}"
 
 func TestPlayerCannotConsumeOrImitateKeyOfService(t *testing.T) {
+	t.Parallel()
 	t.Run("version=2", func(t *testing.T) { checkKeyOfPlayerAndService(t, format.Version2) })
 	t.Run("version=3", func(t *testing.T) { checkKeyOfPlayerAndService(t, format.Version3) })
 }
@@ -91,6 +92,7 @@ func checkKeyOfPlayerAndService(t *testing.T, version format.Version) {
 }
 
 func TestServiceSharesOnlyTheSuccessOfIdenticalPlayerWrite(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	ana, shop := w.addPlayer(0, 100), w.addPlayer(1, 0)
 	payment := fmt.Sprintf(transferFormat, shop, 60)
@@ -103,6 +105,7 @@ func TestServiceSharesOnlyTheSuccessOfIdenticalPlayerWrite(t *testing.T) {
 }
 
 func TestAbandonedKeyNeverExecutes(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	ana, seller := w.addPlayer(0, 1000), w.addPlayer(westShard, 1000)
 	listingID := w.listOre(seller, 1, "unit_price: 100")
@@ -123,6 +126,7 @@ func TestAbandonedKeyNeverExecutes(t *testing.T) {
 }
 
 func TestServiceCanSettleTheWriteOfAPlayer(t *testing.T) {
+	t.Parallel()
 	const abandonText = "abandon_key {include_player_writes: true}"
 	w := newCheckedWorld(t)
 	ana, shop := w.addPlayer(0, 100), w.addPlayer(1, 0)
@@ -138,6 +142,7 @@ func TestServiceCanSettleTheWriteOfAPlayer(t *testing.T) {
 }
 
 func TestEquivalentPayloadsAreOneRequest(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	ana, key := w.addPlayer(0, 0), w.newKey()
 	const mintFormat = "mint {reason: 'loot' amounts {asset: %q quantity: %d} amounts {asset: %q quantity: %d} %s}"
@@ -149,6 +154,7 @@ func TestEquivalentPayloadsAreOneRequest(t *testing.T) {
 }
 
 func TestEquivalentSpellingsAreOneKey(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	const uuid = "9b2e6f0a-1c3d-4e5f-8a7b-0c1d2e3f4a5b"
 	for _, keys := range [][2]string{{strings.ToUpper(uuid), uuid}, {uuid, strings.ToUpper(uuid)}, {"e\u0301", "\u00e9"}} {
@@ -163,6 +169,7 @@ func TestEquivalentSpellingsAreOneKey(t *testing.T) {
 }
 
 func TestKeysOfVersion1StayValidAcrossTheUpgrade(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	w.setVersion(format.Version1)
 	const before, after = "9B2E6F0A-1C3D-4E5F-8A7B-0C1D2E3F4A5B", "9B2E6F0A-1C3D-4E5F-8A7B-0C1D2E3F4A5C"
@@ -178,6 +185,7 @@ func TestKeysOfVersion1StayValidAcrossTheUpgrade(t *testing.T) {
 }
 
 func TestRetentionCountsFromTheDecision(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{4 * time.Minute, 23 * time.Hour} {
 		w := newCheckedWorld(t)
 		ana, key, unused := w.addPlayer(0, 1000), w.newKey(), w.newKey()
@@ -198,6 +206,7 @@ func TestRetentionCountsFromTheDecision(t *testing.T) {
 }
 
 func TestResultOfLongPendingKeyIsRetainedAfterItsDecision(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	buyer, seller := w.addPlayer(0, 1000), w.addPlayer(westShard, 1000)
 	w.mintAsset(seller, "ore", 1)

@@ -26,6 +26,7 @@ func (w *world) advanceSteps(stepCount int, step time.Duration) {
 }
 
 func TestKeysAreRetainedAsLongAsTheCatalogSays(t *testing.T) {
+	t.Parallel()
 	for _, hourCount := range []int{30, 72} {
 		w := newCheckedWorld(t)
 		ana := w.addPlayer(0, 1000)
@@ -42,6 +43,7 @@ func TestKeysAreRetainedAsLongAsTheCatalogSays(t *testing.T) {
 }
 
 func TestClosedObjectsAreReadableForTheLongerRetention(t *testing.T) {
+	t.Parallel()
 	const hourCount = 192
 	for _, retention := range []string{"ledger = '192h'", "idempotency_keys = '192h'"} {
 		w := newWorld(t, topology.Layout{{Name: "east", ShardCount: 1}}, 1)
@@ -62,6 +64,7 @@ func TestClosedObjectsAreReadableForTheLongerRetention(t *testing.T) {
 }
 
 func TestBalanceLimitCountsEveryAmountOfARepeatedAsset(t *testing.T) {
+	t.Parallel()
 	const repeatedFormat = "mint {reason: 'r' amounts {asset: 'gold' quantity: %d} amounts {asset: 'ore' quantity: 1} amounts {asset: 'gold' quantity: %d}}"
 	w := newCheckedWorld(t)
 	ana := w.addPlayer(0, 1000)
@@ -72,6 +75,7 @@ func TestBalanceLimitCountsEveryAmountOfARepeatedAsset(t *testing.T) {
 }
 
 func TestTradingSwitchBlocksEveryTradingOperation(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(_ *testing.T, w *world, ana, kai string) {
 		tradeID := w.openSwordTrade(ana, kai)
 		w.mintAsset(kai, "ore", 1)
@@ -97,6 +101,7 @@ func TestTradingSwitchBlocksEveryTradingOperation(t *testing.T) {
 }
 
 func TestExpiredTradeAcceptsNoRequestBeforeItsTimerFires(t *testing.T) {
+	t.Parallel()
 	for _, requestFormat := range []string{"confirm_trade {trade_id: %d offer_version: 2}", "offer_trade {trade_id: %d}", "cancel_trade {trade_id: %d}"} {
 		w := newCheckedWorld(t)
 		ana, kai := w.addPlayer(0, 1000), w.addPlayer(0, 1000)
@@ -119,6 +124,7 @@ func TestExpiredTradeAcceptsNoRequestBeforeItsTimerFires(t *testing.T) {
 }
 
 func TestVersion1ArchivesForTheLedgerRetentionAndTheLongestListing(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, topology.Layout{{Name: "east", ShardCount: 1}}, 1)
 	w.setVersion(format.Version1)
 	ana := w.addPlayer(0, 1000)
@@ -133,6 +139,7 @@ func TestVersion1ArchivesForTheLedgerRetentionAndTheLongestListing(t *testing.T)
 }
 
 func TestCompensationOfAnUnknownPlayerIsRejected(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, topology.Layout{{Name: "east", ShardCount: 1}}, 1)
 	w.setVersion(format.Version1)
 	w.addPlayer(0, 100)
@@ -142,6 +149,7 @@ func TestCompensationOfAnUnknownPlayerIsRejected(t *testing.T) {
 }
 
 func TestOneClaimMovesABoundedNumberOfItems(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	ana := w.addPlayer(0, 0)
 	for range 101 {

@@ -9,6 +9,7 @@ import (
 
 // With the background load at full scale, each shard of an isolated region of 45% queues this backlog in 15 hours.
 func TestBacklogToUnreachableRegionRefusesNoLocalWrite(t *testing.T) {
+	t.Parallel()
 	const backlogMessageCount = 16_000_000
 	w := newWorld(t, testLayout, 1)
 	w.hasFollowers = false
@@ -33,6 +34,7 @@ func TestBacklogToUnreachableRegionRefusesNoLocalWrite(t *testing.T) {
 }
 
 func TestBacklogToUnreachableRegionDoesNotRefuseLocalWrites(t *testing.T) {
+	t.Parallel()
 	const backlogCount = 16_000_000
 	w := newWorld(t, testLayout, 1)
 	w.hasFollowers = false

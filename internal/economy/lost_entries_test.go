@@ -56,6 +56,7 @@ func (w *world) backUp() (restore func()) {
 }
 
 func TestShardBehindItsPeerHalts(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		// The shard sends and receives in the entries that it loses, and sends again afterwards.
 		lostSendCount, lostReceiveCount, laterSendCount int
@@ -103,6 +104,7 @@ func TestShardBehindItsPeerHalts(t *testing.T) {
 }
 
 func TestRestoredShardStaysBelowIDsOfNextRestore(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	ana := w.addPlayer(0, 1000)
 	w.addPlayer(w.layout.GetShardMap().GetPlayerShard(topology.PlayerID{}), 0)
@@ -124,6 +126,7 @@ func TestRestoredShardStaysBelowIDsOfNextRestore(t *testing.T) {
 }
 
 func TestConfirmationOfLostOfferCommitsNoOtherOffer(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(t *testing.T, w *world, ana, kai string) {
 		const offerFormat = "offer_trade {trade_id: %d amounts {asset: 'gold' quantity: %d}}"
 		tradeID := w.requireWrite("ok", ana, "open_trade {counterparty: %q duration_ms: 60000}", kai).Reference

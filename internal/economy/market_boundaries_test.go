@@ -7,6 +7,7 @@ import (
 )
 
 func TestFeesSoFarAreTheRateOfTheSalesSoFar(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	seller, buyer := w.addPlayer(0, 1000), w.addPlayer(1, 1000)
 	listingID := w.listOre(seller, 14, "unit_price: 7") // Its deposit rounds to zero.
@@ -17,6 +18,7 @@ func TestFeesSoFarAreTheRateOfTheSalesSoFar(t *testing.T) {
 }
 
 func TestRescheduleThatArrivesAfterAnAuctionClosedLeavesItClosed(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	bidder := w.addPlayer(westShard, 1000)
 	dropID := w.createDrop(fmt.Sprintf("opens_at: %d %s", w.now.Add(time.Hour), dropAuctionTerms))
@@ -32,6 +34,7 @@ func TestRescheduleThatArrivesAfterAnAuctionClosedLeavesItClosed(t *testing.T) {
 }
 
 func TestOutageDuringTheSweepOfAnotherReachesEveryAuction(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	seller := w.addPlayer(0, 1000)
 	const switchFormat = "set_switch {feature: FEATURE_TRADING enabled: %t}"
@@ -55,6 +58,7 @@ func TestOutageDuringTheSweepOfAnotherReachesEveryAuction(t *testing.T) {
 }
 
 func TestOutbidPlayerListsNoBid(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(t *testing.T, w *world, ana, kai string) {
 		auctionID := w.listOre(w.addPlayer(0, 1000), 1, "auction {starting_bid: 10}")
 		w.requireWrite("ok", ana, bidFormat, auctionID, 10)

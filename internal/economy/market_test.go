@@ -24,6 +24,7 @@ func (w *world) requireHistory(id uint64, expected string) {
 }
 
 func TestPartialPurchasesPayFeeAndReturnDeposit(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(t *testing.T, w *world, seller, buyer string) {
 		id := w.listOre(seller, 10, "unit_price: 30")
 		w.requireAssets(seller, "gold=997")
@@ -56,6 +57,7 @@ func TestPartialPurchasesPayFeeAndReturnDeposit(t *testing.T) {
 }
 
 func TestLargeQuantitiesDoNotOverflow(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(_ *testing.T, w *world, seller, buyer string) {
 		w.mintAsset(seller, "ore", 6_000_000_000)
 		w.mintAsset(seller, "gems", 60_000_000)
@@ -71,6 +73,7 @@ func TestLargeQuantitiesDoNotOverflow(t *testing.T) {
 }
 
 func TestBidIncrementDoesNotOverflow(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(_ *testing.T, w *world, seller, bidder string) {
 		otherBidder := w.addPlayer(westShard, 0)
 		w.mintAsset(seller, "ore", 1)
@@ -85,6 +88,7 @@ func TestBidIncrementDoesNotOverflow(t *testing.T) {
 }
 
 func TestProceedsAndRefundsAboveLimitAreClaimable(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(_ *testing.T, w *world, seller, buyer string) {
 		fixedID, auctionID := w.listOre(seller, 1, "unit_price: 80"), w.listOre(seller, 1, "auction {starting_bid: 50}")
 		w.mintAsset(seller, "gold", 998_995)
@@ -99,6 +103,7 @@ func TestProceedsAndRefundsAboveLimitAreClaimable(t *testing.T) {
 }
 
 func TestConcurrentBuyersGetOneSale(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(t *testing.T, w *world, seller, buyer string) {
 		id := w.listOre(seller, 1, "unit_price: 80")
 		buyers := []string{buyer, buyer}
@@ -116,6 +121,7 @@ func TestConcurrentBuyersGetOneSale(t *testing.T) {
 }
 
 func TestCancelRacesWithSale(t *testing.T) {
+	t.Parallel()
 	for leadCycleCount := range 3 {
 		runPlacements(t, func(t *testing.T, w *world, seller, buyer string) {
 			w.requireWrite("listing_not_found", seller, cancelFormat, 1) // It overtakes the creation, and stays rejected.
@@ -142,6 +148,7 @@ func TestCancelRacesWithSale(t *testing.T) {
 }
 
 func TestAuctionSurvivesRestartAndPaysOnce(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(t *testing.T, w *world, seller, bidder string) {
 		otherBidder := w.addPlayer(westShard, 1000)
 		id := w.listOre(seller, 5, "auction {starting_bid: 100 min_increment: 10}")
@@ -164,6 +171,7 @@ func TestAuctionSurvivesRestartAndPaysOnce(t *testing.T) {
 }
 
 func TestBuyoutPaysBuyoutPrice(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(t *testing.T, w *world, seller, bidder string) {
 		otherBidder := w.addPlayer(westShard, 1000)
 		serial := w.requireWrite("ok", seller, "mint {reason: 'r' amounts {asset: 'sword' quantity: 1 attributes: 'keen'}}").Reference
@@ -179,6 +187,7 @@ func TestBuyoutPaysBuyoutPrice(t *testing.T) {
 }
 
 func TestCloseBelowReserveRefundsBidder(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(t *testing.T, w *world, seller, bidder string) {
 		id := w.listOre(seller, 1, "auction {starting_bid: 100 reserve_price: 500}")
 		w.requireWrite("ok", bidder, bidFormat, id, 499)
@@ -190,6 +199,7 @@ func TestCloseBelowReserveRefundsBidder(t *testing.T) {
 }
 
 func TestExtensionIsCapped(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(t *testing.T, w *world, seller, bidder string) {
 		id := w.listOre(seller, 1, "auction {starting_bid: 1 extension_ms: 10000 max_extension_ms: 15000}")
 		for index, step := range []struct{ waitSeconds, closesAtSeconds int }{{10, 60}, {49, 69}, {9, 75}, {6, 75}} {
@@ -204,6 +214,7 @@ func TestExtensionIsCapped(t *testing.T) {
 }
 
 func TestFullInventoryParksWonItem(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(_ *testing.T, w *world, seller, bidder string) {
 		w.requireWrite("ok", bidder, bidFormat, w.listOre(seller, 3, "auction {starting_bid: 50}"), 50)
 		w.mintAsset(bidder, "wood", 1)
@@ -220,6 +231,7 @@ func TestFullInventoryParksWonItem(t *testing.T) {
 }
 
 func TestOutbidRefundCrossesPartitionOnce(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	seller, ana, kai := w.addPlayer(0, 100), w.addPlayer(westShard, 100), w.addPlayer(1, 100)
 	id := w.listOre(seller, 1, "auction {starting_bid: 50}")
@@ -233,6 +245,7 @@ func TestOutbidRefundCrossesPartitionOnce(t *testing.T) {
 }
 
 func TestBidDelayedPastCloseIsRefunded(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	seller, ana, kai := w.addPlayer(0, 100), w.addPlayer(westShard, 100), w.addPlayer(1, 100)
 	id, key := w.listOre(seller, 1, "auction {starting_bid: 50}"), w.newKey()
@@ -254,6 +267,7 @@ func TestBidDelayedPastCloseIsRefunded(t *testing.T) {
 }
 
 func TestRefusalDoesNotConsumeKey(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	seller, buyer := w.addPlayer(0, 100), w.addPlayer(westShard, 100)
 	id, key := w.listOre(seller, 1, "unit_price: 10"), w.newKey()
@@ -265,6 +279,7 @@ func TestRefusalDoesNotConsumeKey(t *testing.T) {
 }
 
 func TestFactsRejectWithoutRoundTrip(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	seller, bidder := w.addPlayer(0, 100), w.addPlayer(westShard, 1000)
 	id := w.listOre(seller, 1, "auction {starting_bid: 10 min_increment: 5}")
@@ -283,6 +298,7 @@ func TestFactsRejectWithoutRoundTrip(t *testing.T) {
 }
 
 func TestPendingLimitShedsOnlyTheHotTarget(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	seller, bidder := w.addPlayer(westShard, 100), w.addPlayer(0, 1_000_000)
 	hotID, coldID := w.listOre(seller, 1, "auction {starting_bid: 1}"), w.listOre(seller, 1, "auction {starting_bid: 1}")
@@ -299,6 +315,7 @@ func TestPendingLimitShedsOnlyTheHotTarget(t *testing.T) {
 }
 
 func TestMassExpiryIsSpreadOverEntries(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	seller, buyer := w.addPlayer(0, 0), w.addPlayer(0, 10)
 	const listingCount = 1000
@@ -325,6 +342,7 @@ func TestMassExpiryIsSpreadOverEntries(t *testing.T) {
 }
 
 func TestListingKeepsItsLatestEvents(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	seller, bidder := w.addPlayer(0, 0), w.addPlayer(westShard, 1000)
 	id, expected := w.listOre(seller, 1, "auction {starting_bid: 1}"), "created:1@1"
@@ -339,6 +357,7 @@ func TestListingKeepsItsLatestEvents(t *testing.T) {
 }
 
 func TestMassExpiryIsPacedByLogTime(t *testing.T) {
+	t.Parallel()
 	c := newCell(t, 1)
 	c.seedPlayers(10)
 	const listingCount = 10_000

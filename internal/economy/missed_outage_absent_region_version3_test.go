@@ -33,6 +33,7 @@ func (m *outageModel) getRestartedDropExtension() (extension time.Duration, drop
 }
 
 func TestSwitchOnDuringARepeatedSyncAddsTheMissedOutage(t *testing.T) {
+	t.Parallel()
 	m, restarted := newOutageModel(newUncheckedVersion3World(t, 1)), topology.RegionSet(0).With(restartedRegion)
 	m.runWithFaults(2*time.Second, restarted, 0)
 	m.runWithFaults(3*time.Second, 0, 0)
@@ -57,6 +58,7 @@ func TestSwitchOnDuringARepeatedSyncAddsTheMissedOutage(t *testing.T) {
 }
 
 func TestManyPausesDoNotRepeatAMissedOutage(t *testing.T) {
+	t.Parallel()
 	checkRepetition := func(pauseCount int) error {
 		m, restarted := newOutageModel(newUncheckedVersion3World(t, 1)), topology.RegionSet(0).With(restartedRegion)
 		m.runWithFaults(time.Second, restarted, 0)

@@ -198,6 +198,7 @@ func runOutageModel(t *testing.T, seed uint64) error {
 }
 
 func TestRandomSwitchesAndFaultsExtendAuctionsByTheOutage(t *testing.T) {
+	t.Parallel()
 	// In the first three a peer that was down too answers first. In the fourth the last response precedes a second downtime.
 	seeds := []uint64{659, 1254, 2565, 1619}
 	for seed := range getSeedCount() * 5 {
@@ -213,5 +214,6 @@ func TestRandomSwitchesAndFaultsExtendAuctionsByTheOutage(t *testing.T) {
 
 // The west goes down again while it awaits the south. It then gets the east's "off", "off" and "on" before the south's "on" between them.
 func TestSecondDowntimeDuringSyncMergesNoOutages(t *testing.T) {
+	t.Parallel()
 	requireNoError(t, runOutageModel(t, 321))
 }

@@ -30,6 +30,7 @@ func (w *world) missTradingOff(offDelay, responseDelay time.Duration) {
 }
 
 func TestTradingOnAddsMissedOutageWhileRegionIsUnreachable(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ offDelay, responseDelay time.Duration }{{55 * time.Second, 0}, {5 * time.Second, 14 * time.Second}} {
 		for _, actor := range []string{operator, "south:0"} {
 			t.Run(fmt.Sprintf("%+v/actor=%s", test, actor), func(t *testing.T) {
@@ -55,6 +56,7 @@ func TestTradingOnAddsMissedOutageWhileRegionIsUnreachable(t *testing.T) {
 }
 
 func TestRepeatedSwitchValuesEvictNoMissedOutage(t *testing.T) {
+	t.Parallel()
 	w := newVersion3World(t)
 	auction, _ := w.createSouthPlayerAuction()
 	closesAt, restart := w.now.Add(time.Minute), w.stopRegion(2)
@@ -71,6 +73,7 @@ func TestRepeatedSwitchValuesEvictNoMissedOutage(t *testing.T) {
 
 // The auction closes at 60 s.
 func TestCancellationDuringSyncCountsUnendedOutage(t *testing.T) {
+	t.Parallel()
 	for offDelay, expectedAssets := range map[time.Duration]string{55 * time.Second: "gold=10", 61 * time.Second: "sword=1"} {
 		w := newVersion3World(t)
 		id, _, bidder := w.createSouthAuction(operator)
@@ -85,6 +88,7 @@ func TestCancellationDuringSyncCountsUnendedOutage(t *testing.T) {
 
 // Trading is off from 55 s to 56 s, so the auction closes at 61 s. The east has missed the west's "on", and answers first.
 func TestCancellationBeforeEndOfOutageArrivesRefundsNoWonAuction(t *testing.T) {
+	t.Parallel()
 	w := newVersion3World(t)
 	id, auction, bidder := w.createSouthAuction(operator)
 	rival, restart := w.addPlayer(southShard, 1000), w.stopRegion(2)
@@ -107,6 +111,7 @@ func TestCancellationBeforeEndOfOutageArrivesRefundsNoWonAuction(t *testing.T) {
 
 // The auction closes at 60 s. Trading is off from outageStart to 65 s, and the south decides the action at 70 s, before it reconnects.
 func TestActionBeforeOutageArrivesAffectsAuctionThatHadTimeLeft(t *testing.T) {
+	t.Parallel()
 	for action, openAssets := range map[string]string{"CANCEL": "gold=10", "PAUSE": "held:gold=10", "CLOSE": "held:gold=10"} {
 		for outageStart, expectedAssets := range map[time.Duration]string{50 * time.Second: openAssets, 56 * time.Second: "sword=1"} {
 			t.Run(fmt.Sprintf("action=%s/outage_start=%s", action, outageStart), func(t *testing.T) {
@@ -131,6 +136,7 @@ func TestActionBeforeOutageArrivesAffectsAuctionThatHadTimeLeft(t *testing.T) {
 
 // Trading is off from 55 s until long after the south's timeout. The west, which is cut off, may pause the drops within the outage.
 func TestOutageThatOutlastsTimeoutLeavesRemainingTime(t *testing.T) {
+	t.Parallel()
 	for _, actions := range [][]string{nil, {"PAUSE", "RESUME"}} {
 		t.Run(fmt.Sprint("actions=", actions), func(t *testing.T) {
 			w := newVersion3World(t)
@@ -172,6 +178,7 @@ func TestOutageThatOutlastsTimeoutLeavesRemainingTime(t *testing.T) {
 
 // Trading is off from before the draw's opening until after its arrival in the south.
 func TestScheduledDrawThatArrivesDuringOutageKeepsItsWindow(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{3 * time.Second, 5 * time.Second, 8 * time.Second} {
 		w := newVersion3World(t)
 		w.requireWrite("ok", operator, switchFormat, false)
@@ -187,6 +194,7 @@ func TestScheduledDrawThatArrivesDuringOutageKeepsItsWindow(t *testing.T) {
 
 // Trading is off from 50 s to 65 s. Until the south's timeout, only the shard that cancels at 70 s reaches it.
 func TestCancellationCarriesTheMissedOutage(t *testing.T) {
+	t.Parallel()
 	w := newVersion3World(t)
 	id, _, bidder := w.createSouthAuction(operator)
 	decider := topology.NewShardID(0, 1)
@@ -212,6 +220,7 @@ func TestCancellationCarriesTheMissedOutage(t *testing.T) {
 
 // The south keeps its downtime for the west's response. The east's clocks then step forward by 15 s.
 func TestClockStepRepeatsNoAddedOutage(t *testing.T) {
+	t.Parallel()
 	w := newVersion3World(t)
 	auction, _ := w.createSouthPlayerAuction()
 	closesAt := w.now.Add(time.Minute)
@@ -225,6 +234,7 @@ func TestClockStepRepeatsNoAddedOutage(t *testing.T) {
 
 // The south's request has timed out without a response from the west, which takes no part in the draw.
 func TestClosedDrawIsDecidedWhileOutageIsPending(t *testing.T) {
+	t.Parallel()
 	w := newVersion3World(t)
 	id := w.createDrop("regions: 'east' regions: 'south' stock_count: 1 mode: DROP_MODE_DRAW entry_duration_ms: 600000")
 	w.enterDraw(id, southShard, 1)

@@ -20,6 +20,7 @@ func (w *world) createSouthPlayerAuction() (auction uint64, bidder string) {
 
 // Trading is off from 50 s to 90 s, or until after the south has restarted at 120 s and reconnected.
 func TestTradingOutageDuringDowntimeStopsAuctionOfPlayer(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		isOver         bool
 		reconnectDelay time.Duration
@@ -57,6 +58,7 @@ func TestTradingOutageDuringDowntimeStopsAuctionOfPlayer(t *testing.T) {
 }
 
 func TestAuctionOfPlayerThatWasDueBeforeMissedOutageCloses(t *testing.T) {
+	t.Parallel()
 	w := newVersion3World(t)
 	_, bidder := w.createSouthPlayerAuction()
 	restart := w.stopRegion(2)
@@ -69,6 +71,7 @@ func TestAuctionOfPlayerThatWasDueBeforeMissedOutageCloses(t *testing.T) {
 }
 
 func TestIsolatedRegionServesAndClosesAuctionsAfterDowntime(t *testing.T) {
+	t.Parallel()
 	w := newVersion3World(t)
 	auction, bidder := w.createSouthPlayerAuction()
 	fixedPrice, rival := w.listOre(w.addPlayer(southShard, 1000), 1, "unit_price: 10"), w.addPlayer(southShard, 1000)
@@ -87,6 +90,7 @@ func TestIsolatedRegionServesAndClosesAuctionsAfterDowntime(t *testing.T) {
 
 // The leader keeps the sweep's cache, and the follower reloads.
 func TestSweepOfDeferredAuctionsIsDeterministic(t *testing.T) {
+	t.Parallel()
 	w := newVersion3World(t)
 	w.createDrop("regions: 'south' auction_count: 300 auction {starting_bid: 10} auction_duration_ms: 60000")
 	w.requireWrite("ok", operator, switchFormat, false)
@@ -105,6 +109,7 @@ func TestSweepOfDeferredAuctionsIsDeterministic(t *testing.T) {
 // Regions other than the operator's stop at random. No auction closes before it has had its duration with trading on,
 // and each closes once trading has stayed on for that duration.
 func TestRandomDowntimeLeavesAuctionsOfPlayersTheirDuration(t *testing.T) {
+	t.Parallel()
 	const duration = time.Minute
 	for seed := range getSeedCount() {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -144,6 +149,7 @@ func TestRandomDowntimeLeavesAuctionsOfPlayersTheirDuration(t *testing.T) {
 
 // The auction closes at 60 s, and the action is at 70 s. Trading is off from outageStart to 65 s.
 func TestActionAfterMissedOutageAffectsAuctionThatHadTimeLeft(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		action         string
 		outageStart    time.Duration
@@ -176,6 +182,7 @@ func TestActionAfterMissedOutageAffectsAuctionThatHadTimeLeft(t *testing.T) {
 
 // The south hears of the pause, which starts after its deadlines, before it hears of the earlier outage.
 func TestMissedPauseAfterMissedOutageIsAdded(t *testing.T) {
+	t.Parallel()
 	w := newVersion3World(t)
 	drawID, control, requireClosingTime := w.createTimedDrops(operator)
 	restart := w.stopRegion(2)
@@ -194,6 +201,7 @@ func TestMissedPauseAfterMissedOutageIsAdded(t *testing.T) {
 }
 
 func TestDrawOfOneRegionWaitsForMissedOutage(t *testing.T) {
+	t.Parallel()
 	w := newVersion3World(t)
 	id := w.requireWrite("ok", "south:0", createDropFormat, "regions: 'south' stock_count: 1 "+drawTerms).Reference
 	player, restart := w.addPlayer(southShard, 100), w.stopRegion(2)
@@ -210,6 +218,7 @@ func TestDrawOfOneRegionWaitsForMissedOutage(t *testing.T) {
 
 // Both pauses reach the south in one definition, from the east or the west.
 func TestMissedPausesAroundMissedOutageAreAddedExactly(t *testing.T) {
+	t.Parallel()
 	for _, actors := range [][]string{{operator, "west:0"}, {"west:0", operator}} {
 		w := newVersion3World(t)
 		id, auction, _ := w.createSouthAuction(operator)
@@ -232,6 +241,7 @@ func TestMissedPausesAroundMissedOutageAreAddedExactly(t *testing.T) {
 
 // The west has missed "trading on", and answers the south before the east does.
 func TestRegionThatMissedTradingOnExtendsNoAuction(t *testing.T) {
+	t.Parallel()
 	for _, isOffDuringDowntime := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_off_during_downtime=", isOffDuringDowntime), func(t *testing.T) {
 			w := newVersion3World(t)
@@ -267,6 +277,7 @@ func TestRegionThatMissedTradingOnExtendsNoAuction(t *testing.T) {
 
 // The west was down too, and hears of the outage only after the auction's close.
 func TestRegionThatHeardOfOutageLateShortensNoAuction(t *testing.T) {
+	t.Parallel()
 	w := newVersion3World(t)
 	auction, _ := w.createSouthPlayerAuction()
 	closesAt, restart := w.now.Add(time.Minute), w.stopRegion(2)
@@ -288,6 +299,7 @@ func TestRegionThatHeardOfOutageLateShortensNoAuction(t *testing.T) {
 
 // Trading is off for 10 s, before the auction's creation or during the downtime.
 func TestFastClocksOfAnotherRegionMoveNoDeadline(t *testing.T) {
+	t.Parallel()
 	for _, expected := range []time.Duration{0, 10 * time.Second} {
 		w := newVersion3World(t)
 		w.eastClockOffset = 40 * time.Second
@@ -311,6 +323,7 @@ func TestFastClocksOfAnotherRegionMoveNoDeadline(t *testing.T) {
 
 // The south restarts behind a cut that outlasts its request. The west, which has missed any "trading on", then answers first.
 func TestResponsesAfterTimeoutAddOnlyTheOutage(t *testing.T) {
+	t.Parallel()
 	for _, isOver := range []bool{true, false} {
 		t.Run(fmt.Sprint("is_over=", isOver), func(t *testing.T) {
 			w := newVersion3World(t)
@@ -341,6 +354,7 @@ func TestResponsesAfterTimeoutAddOnlyTheOutage(t *testing.T) {
 
 // The south applies the east's "on" before the upgrade, and the west's earlier "off" after it.
 func TestSwitchSupersededBeforeUpgradeExtendsNoAuction(t *testing.T) {
+	t.Parallel()
 	w := newUncheckedVersion3World(t, 1)
 	w.setVersion(format.Version2)
 	w.isolateRegion(1, true)
@@ -386,6 +400,7 @@ func (w *world) missEndOfOutage() (auction uint64, closesAt hlc.Timestamp) {
 }
 
 func TestOutageWhoseEndArrivesAfterTimeoutAddsOnlyBlockedTime(t *testing.T) {
+	t.Parallel()
 	w := newVersion3World(t)
 	auction, closesAt := w.missEndOfOutage()
 	w.healNetwork()

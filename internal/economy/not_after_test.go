@@ -9,6 +9,7 @@ import (
 )
 
 func TestDelayedSwitchDoesNotExecuteAfterItsDeadline(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	ana, kai := w.addPlayer(0, 10), w.addPlayer(0, 10)
 	const switchFormat = "not_after: %d set_switch {feature: FEATURE_TRANSFERS enabled: %t}"
@@ -24,6 +25,7 @@ func TestDelayedSwitchDoesNotExecuteAfterItsDeadline(t *testing.T) {
 }
 
 func TestPauseWithADeadlineDoesNotWaitForTheDropsCreator(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	w.isolateRegion(westShard.Region(), false)
 	createKey := w.queueWrite(operator, w.newKey(), createDropFormat, "stock_count: 2")

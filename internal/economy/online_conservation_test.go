@@ -8,6 +8,7 @@ import (
 )
 
 func TestOnlineCheckFindsAListingThatDiffersFromWhatWasMoved(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, testLayout, 1)
 	w.hasFollowers = false
 	seller, buyer := w.addPlayer(0, 1000), w.addPlayer(0, 1000)

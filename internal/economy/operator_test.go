@@ -17,6 +17,7 @@ func (w *world) getLastLedgerEntry() (last ledger.Entry) {
 }
 
 func TestFrozenPlayerStillReceives(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(t *testing.T, w *world, ana, kai string) {
 		request, _ := w.translateWrite(ana, w.newKey(), "freeze_player {frozen: true}")
 		request.Caller = []byte("support-7")
@@ -38,6 +39,7 @@ func TestFrozenPlayerStillReceives(t *testing.T) {
 }
 
 func TestRemoveListingRefundsEveryone(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(_ *testing.T, w *world, bidder, seller string) {
 		id := w.listOre(seller, 2, "auction {starting_bid: 500}")
 		w.requireWrite("ok", bidder, bidFormat, id, 500)
@@ -49,6 +51,7 @@ func TestRemoveListingRefundsEveryone(t *testing.T) {
 }
 
 func TestSwitchesBlockOnlyTheirFeature(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(_ *testing.T, w *world, ana, kai string) {
 		id := w.listOre(kai, 5, "unit_price: 1")
 		writes := map[string]string{
@@ -69,6 +72,7 @@ func TestSwitchesBlockOnlyTheirFeature(t *testing.T) {
 }
 
 func TestSwitchConvergesAfterPartition(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	ana, kai := w.addPlayer(0, 10), w.addPlayer(westShard, 10)
 	w.isolateRegion(1, true)
@@ -82,6 +86,7 @@ func TestSwitchConvergesAfterPartition(t *testing.T) {
 }
 
 func TestCatalogUpdateKeepsListingTerms(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(_ *testing.T, w *world, buyer, seller string) {
 		oldID := w.listOre(seller, 1, "unit_price: 80")
 		w.requireWrite("invalid_catalog", operator, "update_catalog {catalog_toml: %q}", strings.Replace(testCatalog, `"ore"`, `"tin"`, 1))
@@ -96,6 +101,7 @@ func TestCatalogUpdateKeepsListingTerms(t *testing.T) {
 }
 
 func TestTransferOvertakesCatalogUpdate(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	w.setVersion(format.Version2)
 	ana, kai := w.addPlayer(1, 0), w.addPlayer(westShard, 0)

@@ -56,6 +56,7 @@ func (w *overdueWorld) requireAuctionCloses(state string, playerSecond, dropSeco
 
 // The block lasts from 62 s to 64 s. The south either misses it, or applies it while it defers its closes.
 func TestBlockAfterDeadlineDoesNotMoveClosesAt(t *testing.T) {
+	t.Parallel()
 	for _, isPause := range []bool{false, true} {
 		for _, isMissed := range []bool{false, true} {
 			t.Run(fmt.Sprintf("is_pause=%t/is_missed=%t", isPause, isMissed), func(t *testing.T) {
@@ -86,6 +87,7 @@ func TestBlockAfterDeadlineDoesNotMoveClosesAt(t *testing.T) {
 
 // The south pauses the drop from 62 s to 64 s while its auctions seem overdue, and then hears of an outage from 50 s to 55 s.
 func TestLateEarlierOutageMakesBlockAfterDeadlineCount(t *testing.T) {
+	t.Parallel()
 	w := newOverdueWorld(t)
 	w.advanceToSecond(45)
 	restart := w.stopRegion(2)
@@ -108,6 +110,7 @@ func TestLateEarlierOutageMakesBlockAfterDeadlineCount(t *testing.T) {
 
 // Outages and pauses overlap at random, before, during and after the south's downtime.
 func TestRandomBlocksMoveClosesAtOnlyWhileTimeIsLeft(t *testing.T) {
+	t.Parallel()
 	for seed := range getSeedCount() * 5 {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

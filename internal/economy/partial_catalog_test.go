@@ -10,6 +10,7 @@ import (
 )
 
 func TestPartialCatalogMustGiveTheCatalogOfItsDigest(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	file := formatCatalogWith(tokenAsset)
 	next, err := catalog.Parse([]byte(file))
@@ -31,6 +32,7 @@ func TestPartialCatalogMustGiveTheCatalogOfItsDigest(t *testing.T) {
 }
 
 func TestPartialCatalogResetsNothingByOmission(t *testing.T) {
+	t.Parallel()
 	for _, concurrent := range []string{
 		testCatalog + "\n[retention]\nledger = '900h'\n",
 		strings.Replace(testCatalog, `name = "gold",`, `name = "gold", display_name = "Crowns",`, 1),
@@ -51,6 +53,7 @@ func TestPartialCatalogResetsNothingByOmission(t *testing.T) {
 }
 
 func TestPartialCatalogLeavesUnchangedCurrenciesAlone(t *testing.T) {
+	t.Parallel()
 	initial := strings.Replace(testCatalog, "1_000_000", "2_000_000", 1)
 	for name, file := range map[string]string{
 		"rule": strings.Replace(initial, "points = 500", "points = 400", 1),
@@ -79,6 +82,7 @@ func TestPartialCatalogLeavesUnchangedCurrenciesAlone(t *testing.T) {
 
 // The size of the checkpoint stands for the work: a shard encodes and stores the whole catalog after an update.
 func TestFeeUpdateDoesNotRewriteEveryAsset(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	const assetCount = 2000
 	var assets strings.Builder

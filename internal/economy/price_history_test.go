@@ -9,6 +9,7 @@ import (
 )
 
 func TestPriceRowsAccumulateSurviveRestartsAndExpire(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	seller, buyer := w.addPlayer(0, 1000), w.addPlayer(westShard, 1000)
 	sell := func(quantity, unitPrice int64, terms string) []prices.Row {

@@ -264,6 +264,7 @@ func runRandomHistory(t *testing.T, seed uint64) map[command.Operation][]uint64 
 }
 
 func TestRandomHistoriesKeepInvariants(t *testing.T) {
+	t.Parallel()
 	succeeded := map[command.Operation]bool{}
 	for seed := range getSeedCount() {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
@@ -286,6 +287,7 @@ func FuzzRandomHistory(f *testing.F) {
 // A bucket reports once per entry, so only the number of its reports may depend
 // on how commands are grouped.
 func TestResultsDoNotDependOnBatchSize(t *testing.T) {
+	t.Parallel()
 	for seed := range getSeedCount() / 2 {
 		var summaries [2]string
 		for index, isBatched := range []bool{true, false} {

@@ -39,6 +39,7 @@ func (w *world) newKeys(count int, suffix string) (keys []string) {
 }
 
 func TestPlayerTokenIsRefusedBeyondEachQuota(t *testing.T) {
+	t.Parallel()
 	buildTransfer := func(amount string, count int) string {
 		return "transfer {recipient: 'east:1' " + strings.Repeat(amount, count) + "}"
 	}
@@ -81,6 +82,7 @@ func TestPlayerTokenIsRefusedBeyondEachQuota(t *testing.T) {
 }
 
 func TestFrozenPlayerTokenAddsFewPermanentKeys(t *testing.T) {
+	t.Parallel()
 	const text = "transfer {recipient: 'east:1' amounts {asset: 'gold' quantity: 1}}"
 	w := newCheckedWorld(t)
 	ana, lateKey := w.addPlayer(0, 1000), w.newKey()
@@ -98,6 +100,7 @@ func TestFrozenPlayerTokenAddsFewPermanentKeys(t *testing.T) {
 }
 
 func TestQuotasStartWithVersion3AndSpareARetryInAnotherSpelling(t *testing.T) {
+	t.Parallel()
 	const text = "open_trade {counterparty: 'west:1' duration_ms: 600000}"
 	w := newCheckedWorld(t)
 	w.setVersion(format.Version2)
@@ -109,6 +112,7 @@ func TestQuotasStartWithVersion3AndSpareARetryInAnotherSpelling(t *testing.T) {
 }
 
 func TestQuotaRefusalRecordsNoKeyAlias(t *testing.T) {
+	t.Parallel()
 	const text = "open_trade {counterparty: 'west:1' duration_ms: 600000}"
 	w := newCheckedWorld(t)
 	ana := w.addPlayer(0, 0)
@@ -133,6 +137,7 @@ func TestQuotaRefusalRecordsNoKeyAlias(t *testing.T) {
 }
 
 func TestRefusedItemTransferOfFrozenPlayerRecordsNoKeyAlias(t *testing.T) {
+	t.Parallel()
 	text := "transfer {recipient: 'east:1' " + strings.Repeat("amounts {asset: 'sword' serial: 7}", 250) + "}"
 	w := newCheckedWorld(t)
 	ana := w.addPlayer(0, 0)

@@ -18,6 +18,7 @@ func (w *world) listClosedOre(seller string) uint64 {
 }
 
 func TestRejectionReturnsFundsAboveALoweredLimit(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(t *testing.T, w *world, seller, buyer string) {
 		closedID, openID := w.listClosedOre(seller), w.listOre(seller, 1, "unit_price: 10")
 		w.updateAsset("gold", "balance_limit = 500")
@@ -38,6 +39,7 @@ func TestRejectionReturnsFundsAboveALoweredLimit(t *testing.T) {
 }
 
 func TestRejectionReturnsFundsAboveALimitThatIsLoweredMeanwhile(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	buyer, id := w.addPlayer(0, 1000), w.listClosedOre(w.addPlayer(westShard, 1000))
 	w.isolateRegion(1, false)
@@ -49,6 +51,7 @@ func TestRejectionReturnsFundsAboveALimitThatIsLoweredMeanwhile(t *testing.T) {
 }
 
 func TestRejectedOfferReturnsToAnInventoryAboveALoweredCapacity(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(_ *testing.T, w *world, opener, party string) {
 		id, serial := w.requireWrite("ok", opener, openTradeFormat, party, "").Reference, w.mintAsset(party, "sword", 3)
 		w.requireWrite("ok", opener, "cancel_trade {trade_id: %d}", id)
@@ -59,6 +62,7 @@ func TestRejectedOfferReturnsToAnInventoryAboveALoweredCapacity(t *testing.T) {
 }
 
 func TestRefundDoesNotRaiseABalanceAboveWhatItWas(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	buyer, id := w.addPlayer(0, 1000), w.listClosedOre(w.addPlayer(westShard, 1000))
 	w.updateAsset("gold", "balance_limit = 500")
@@ -70,6 +74,7 @@ func TestRefundDoesNotRaiseABalanceAboveWhatItWas(t *testing.T) {
 }
 
 func TestLoweredLimitOfOneAssetDoesNotLiftThatOfAnother(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	seller, buyer := w.addPlayer(westShard, 1000), w.addPlayer(0, 1_000_000)
 	listingID, tradeID := w.listClosedOre(seller), w.requireWrite("ok", seller, openTradeFormat, buyer, "").Reference
@@ -85,6 +90,7 @@ func TestLoweredLimitOfOneAssetDoesNotLiftThatOfAnother(t *testing.T) {
 }
 
 func TestEachStackOfARejectedOfferHasItsOwnLimit(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	limited := strings.Replace(testCatalog, `name = "ore",`, `name = "ore", balance_limit = 5,`, 1)
 	w.broadcastWrite(updateCatalogFormat, limited)
@@ -102,6 +108,7 @@ func TestEachStackOfARejectedOfferHasItsOwnLimit(t *testing.T) {
 }
 
 func TestOfferInheritsTheLimitOfEachOfItsStacks(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	opener, ana := w.addPlayer(westShard, 1000), w.addPlayer(0, 1000)
 	listingID, tradeID := w.listClosedOre(opener), w.requireWrite("ok", opener, openTradeFormat, ana, "").Reference
@@ -116,6 +123,7 @@ func TestOfferInheritsTheLimitOfEachOfItsStacks(t *testing.T) {
 }
 
 func TestLimitThatIsLoweredMeanwhileKeepsOnlyWhatThePlayerHad(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	buyer, id := w.addPlayer(0, 400), w.listClosedOre(w.addPlayer(westShard, 1000))
 	w.isolateRegion(1, false)
@@ -127,6 +135,7 @@ func TestLimitThatIsLoweredMeanwhileKeepsOnlyWhatThePlayerHad(t *testing.T) {
 }
 
 func TestCapacityThatIsLoweredMeanwhileKeepsOnlyTheSlotsThatThePlayerHad(t *testing.T) {
+	t.Parallel()
 	for mintedCount, expected := range []string{"gold=1000 ore=5 sword=1", "gold=1000 sword=1 sword=1 claimable:ore=5"} {
 		w := newCheckedWorld(t)
 		opener, ana := w.addPlayer(westShard, 0), w.addPlayer(0, 1000)
@@ -145,6 +154,7 @@ func TestCapacityThatIsLoweredMeanwhileKeepsOnlyTheSlotsThatThePlayerHad(t *test
 }
 
 func TestRefundIsClaimableIfACreditHasFilledTheBalance(t *testing.T) {
+	t.Parallel()
 	for _, limit := range []int64{math.MaxInt64, math.MaxInt64 - 1} {
 		t.Run(fmt.Sprint("limit=", limit), func(t *testing.T) {
 			w := newCheckedWorld(t)
@@ -169,6 +179,7 @@ func TestRefundIsClaimableIfACreditHasFilledTheBalance(t *testing.T) {
 
 // A stack that cannot be claimed does not count toward the 1,000 that one claim moves.
 func TestClaimSkipsStacksWithoutHeadroom(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	w.hasFollowers = false
 	const fullCount = 1000

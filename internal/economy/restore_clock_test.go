@@ -35,6 +35,7 @@ func (w *world) backUpForRestoreAt() func(restoredAt hlc.Timestamp) {
 }
 
 func TestRestoreUnderWrongClockIssuesNoSerialTwice(t *testing.T) {
+	t.Parallel()
 	const offset = time.Hour
 	// Each step restores the last backup under the given errors of two clocks, and then mints.
 	type step struct {
@@ -72,6 +73,7 @@ func TestRestoreUnderWrongClockIssuesNoSerialTwice(t *testing.T) {
 }
 
 func TestRestoreUnderTwoWrongClocksIssuesNoSerialTwice(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, testLayout, 1)
 	ana := w.addPlayer(0, 1000)
 	restoreAt, startTime := w.backUpForRestoreAt(), w.now
@@ -89,6 +91,7 @@ func TestRestoreUnderTwoWrongClocksIssuesNoSerialTwice(t *testing.T) {
 }
 
 func TestRestoredShardIssuesIDsAfterItsClockIsSetBack(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, testLayout, 1)
 	ana, trueTime := w.addPlayer(0, 1000), w.now
 	restore := w.backUp()

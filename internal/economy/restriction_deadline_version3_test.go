@@ -76,6 +76,7 @@ func (w *world) requireCloseResult(id uint64, isCancelled bool) {
 }
 
 func TestRestrictionAfterDeadlineDoesNotAffectDeferredClose(t *testing.T) {
+	t.Parallel()
 	runRestrictedAuctions(t, restrictionSubjects, func(a *restrictedAuction, isImposed bool) {
 		a.advanceToSecond(55)
 		a.startDeferral()
@@ -91,6 +92,7 @@ func TestRestrictionAfterDeadlineDoesNotAffectDeferredClose(t *testing.T) {
 }
 
 func TestRestrictionBeforeDeadlineAffectsDeferredClose(t *testing.T) {
+	t.Parallel()
 	runRestrictedAuctions(t, restrictionSubjects, func(a *restrictedAuction, isImposed bool) {
 		a.advanceToSecond(55)
 		a.startDeferral()
@@ -102,6 +104,7 @@ func TestRestrictionBeforeDeadlineAffectsDeferredClose(t *testing.T) {
 }
 
 func TestRestrictionDuringDowntimeCountsFromItsDecision(t *testing.T) {
+	t.Parallel()
 	for _, second := range []int{59, 61} {
 		runRestrictedAuctions(t, remoteRestrictionSubjects, func(a *restrictedAuction, isImposed bool) {
 			restart := a.stopRegion(2)
@@ -126,6 +129,7 @@ func (a *restrictedAuction) changeDuringDowntime(second int, isImposed bool) {
 }
 
 func TestRestrictionTimeDoesNotDependOnClocksOfThirdRegion(t *testing.T) {
+	t.Parallel()
 	for _, second := range []int{59, 61} {
 		runRestrictedAuctions(t, remoteRestrictionSubjects, func(a *restrictedAuction, isImposed bool) {
 			a.cellTimeOffsets[1] = time.Minute
@@ -136,6 +140,7 @@ func TestRestrictionTimeDoesNotDependOnClocksOfThirdRegion(t *testing.T) {
 }
 
 func TestRestoreKeepsRestrictionHistory(t *testing.T) {
+	t.Parallel()
 	runRestrictedAuctions(t, restrictionSubjects, func(a *restrictedAuction, isImposed bool) {
 		a.advanceToSecond(55)
 		a.startDeferral()
@@ -151,6 +156,7 @@ func TestRestoreKeepsRestrictionHistory(t *testing.T) {
 }
 
 func TestRelayedBindingCountsFromItsDecision(t *testing.T) {
+	t.Parallel()
 	for _, second := range []int{59, 61} {
 		runRestrictedAuctions(t, []string{"remote_item"}, func(a *restrictedAuction, isImposed bool) {
 			restart := a.stopRegion(2)
@@ -168,6 +174,7 @@ func TestRelayedBindingCountsFromItsDecision(t *testing.T) {
 
 // The missed outage moves the deadline from 60 s to 65 s, which has also passed when the south restarts.
 func TestRestrictionIsEvaluatedAtExtendedDeadline(t *testing.T) {
+	t.Parallel()
 	for _, second := range []int{64, 66} {
 		runRestrictedAuctions(t, remoteRestrictionSubjects, func(a *restrictedAuction, isImposed bool) {
 			restart := a.stopRegion(2)
@@ -187,6 +194,7 @@ func TestRestrictionIsEvaluatedAtExtendedDeadline(t *testing.T) {
 
 // An outage from 61 s begins when the auction has no time left.
 func TestRestrictionDuringOutageAffectsOnlyAuctionWithTimeLeft(t *testing.T) {
+	t.Parallel()
 	for _, offSecond := range []int{59, 61} {
 		runRestrictedAuctions(t, restrictionSubjects, func(a *restrictedAuction, isImposed bool) {
 			a.advanceToSecond(55)
@@ -204,6 +212,7 @@ func TestRestrictionDuringOutageAffectsOnlyAuctionWithTimeLeft(t *testing.T) {
 }
 
 func TestFreezeDuringPauseAffectsOnlyAuctionWithTimeLeft(t *testing.T) {
+	t.Parallel()
 	for _, pauseSecond := range []int{59, 61} {
 		for _, resumeSecond := range []int{66, 75} {
 			runRestrictedAuctions(t, []string{"drop_bidder"}, func(a *restrictedAuction, isImposed bool) {
@@ -224,6 +233,7 @@ func TestFreezeDuringPauseAffectsOnlyAuctionWithTimeLeft(t *testing.T) {
 }
 
 func TestRestrictionUnderWrongDateCountsAfterCorrection(t *testing.T) {
+	t.Parallel()
 	w := newVersion3World(t)
 	seller, trueTime := w.addPlayer(southShard, 1000), w.now
 	w.setFrozen(seller, true)
@@ -238,6 +248,7 @@ func TestRestrictionUnderWrongDateCountsAfterCorrection(t *testing.T) {
 
 // More listings are due than an entry expires, and the freeze is in the first such entry.
 func TestFreezeDuringTimerBacklogDoesNotAffectDueListings(t *testing.T) {
+	t.Parallel()
 	w := newVersion3World(t)
 	seller := w.addPlayer(0, 100_000)
 	var ids []uint64
@@ -253,6 +264,7 @@ func TestFreezeDuringTimerBacklogDoesNotAffectDueListings(t *testing.T) {
 }
 
 func TestRestrictionHistoryKeepsOnlyChangesAfterDeadlineOfOpenListing(t *testing.T) {
+	t.Parallel()
 	runRestrictedAuctions(t, []string{"bidder"}, func(a *restrictedAuction, isImposed bool) {
 		const toggleCount = 600
 		other := a.addPlayer(southShard, 0)
@@ -282,6 +294,7 @@ func TestRestrictionHistoryKeepsOnlyChangesAfterDeadlineOfOpenListing(t *testing
 }
 
 func TestRemovalAfterDeadlineDoesNotCancelDeferredDropAuction(t *testing.T) {
+	t.Parallel()
 	w := newVersion3World(t)
 	_, id, _ := w.createSouthAuction(operator)
 	w.advanceWithEntries(55 * time.Second)

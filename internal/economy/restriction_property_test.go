@@ -449,6 +449,7 @@ func preparePath(t *testing.T, path valuePath, giverShard topology.ShardID) (*pa
 }
 
 func TestEveryPathObeysEveryRestriction(t *testing.T) {
+	t.Parallel()
 	for name, path := range listValuePaths() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -471,6 +472,7 @@ func TestEveryPathObeysEveryRestriction(t *testing.T) {
 }
 
 func TestEveryOperationIsInAPathOrMovesNoValue(t *testing.T) {
+	t.Parallel()
 	classified := []command.Operation{
 		command.OperationCreatePlayer, command.OperationAcquireLease, command.OperationAbandonKey, command.OperationCreateDrop,
 		command.OperationFreezePlayer, command.OperationSetSwitch, command.OperationUpdateCatalog,

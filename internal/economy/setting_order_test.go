@@ -54,6 +54,7 @@ func (w *world) requireCatalogEverywhere(file string) {
 }
 
 func TestCatalogUpdatesReachARegionThroughAnother(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	w.delayLinks(0, 1)
 	updated := formatCatalogWith(tokenAsset)
@@ -68,6 +69,7 @@ func TestCatalogUpdatesReachARegionThroughAnother(t *testing.T) {
 }
 
 func TestPatchMayOvertakeACatalogOfVersion2(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	w.setVersion(format.Version2)
 	w.delayLinks(0, 1)
@@ -81,6 +83,7 @@ func TestPatchMayOvertakeACatalogOfVersion2(t *testing.T) {
 }
 
 func TestShardWithoutAnAssetRefusesRetryably(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	player := w.addPlayer(westShard, 1000)
 	w.isolateRegion(1, true)
@@ -100,6 +103,7 @@ func TestShardWithoutAnAssetRefusesRetryably(t *testing.T) {
 }
 
 func TestDecidingShardAppliesItsTradingSwitch(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	seller, buyer := w.addPlayer(0, 1000), w.addPlayer(westShard, 1000)
 	listingID, auctionID := w.listOre(seller, 1, "unit_price: 10"), w.listOre(seller, 1, "auction {starting_bid: 10 buyout_price: 20}")
@@ -126,6 +130,7 @@ func TestDecidingShardAppliesItsTradingSwitch(t *testing.T) {
 }
 
 func TestBiddersAreBlockedOnlyWhileTheAuctionIs(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	bidder, id := w.addPlayer(westShard, 1000), w.listOre(w.addPlayer(topology.NewShardID(2, 0), 1000), 1, "auction {starting_bid: 10}")
 	w.broadcastWrite(tradingSwitchFormat, false)

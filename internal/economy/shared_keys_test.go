@@ -67,6 +67,7 @@ func forgeFingerprint(t *testing.T, operation command.Operation) func(*command.C
 
 // The state machine leaves roles to the server, so a sink stands for any write whose parameters a player chooses.
 func TestServiceDoesNotShareAPlayerWriteWithAForgedFingerprint(t *testing.T) {
+	t.Parallel()
 	for _, testCase := range []struct {
 		version   format.Version
 		operation command.Operation
@@ -102,6 +103,7 @@ func TestServiceSharesAnHonestPlayerWriteFromVersion2(t *testing.T) {
 }
 
 func TestServiceDoesNotShareAForgedWriteOfItsOwnOperationFromVersion2(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	w.setVersion(format.Version2)
 	ana := w.addPlayer(0, 1000)
@@ -121,6 +123,7 @@ func TestServiceDoesNotShareAForgedWriteOfItsOwnOperationFromVersion2(t *testing
 }
 
 func TestExecutedRetryOfARejectedPlayerWriteIsTheStatusOfItsKey(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	for _, key := range []string{"payment", w.newKey()} {
 		ana, shop := w.addPlayer(0, 50), w.addPlayer(1, 0)
@@ -141,6 +144,7 @@ func TestExecutedRetryOfARejectedPlayerWriteIsTheStatusOfItsKey(t *testing.T) {
 }
 
 func TestRejectionFromAbandonKeyIsFinalForALateRetryOfTheService(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	for _, key := range []string{"payment", w.newKey()} {
 		ana, shop := w.addPlayer(0, 50), w.addPlayer(1, 0)
@@ -157,6 +161,7 @@ func TestRejectionFromAbandonKeyIsFinalForALateRetryOfTheService(t *testing.T) {
 }
 
 func TestAnswerThatIgnoresAPlayerWriteSaysThatThereIsOne(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	ana := w.addPlayer(0, 1000)
 	w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: "used", text: "claim_deliveries {}", isByPlayer: true})
@@ -172,6 +177,7 @@ func TestAnswerThatIgnoresAPlayerWriteSaysThatThereIsOne(t *testing.T) {
 }
 
 func TestResultOfServiceOutlastsTheRecordOfAPlayerWithItsKey(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	ana, key, playerOnlyKey := w.addPlayer(0, 1000), w.newKey(), w.newKey()
 	claim := keyedWrite{player: ana, text: "claim_deliveries {}", isByPlayer: true}
@@ -196,6 +202,7 @@ func TestResultOfServiceOutlastsTheRecordOfAPlayerWithItsKey(t *testing.T) {
 }
 
 func TestStaleLeaseFencesAbandonKeyAndAcquireLease(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	ana := w.addPlayer(0, 1000)
 	for range 2 {
@@ -211,6 +218,7 @@ func TestStaleLeaseFencesAbandonKeyAndAcquireLease(t *testing.T) {
 
 // An execution adds a listing's deposit to the command's debits, and a unique item's attributes to its amount.
 func TestRetryMatchesAPlayerWriteWhoseExecutionChangedItsAmounts(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	ana, kai := w.addPlayer(0, 1000), w.addPlayer(1, 0)
 	w.mintAsset(ana, "ore", 10)

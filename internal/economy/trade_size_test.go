@@ -31,6 +31,7 @@ func (w *world) countOutboxBytes(shard topology.ShardID) (sizeBytes int) {
 }
 
 func TestRepeatedOfferSendsNoAttributes(t *testing.T) {
+	t.Parallel()
 	const attributeSizeBytes = 256 << 10
 	for _, version := range []format.Version{format.Version2, format.Version3} {
 		w := newCheckedWorld(t)
@@ -61,6 +62,7 @@ func TestRepeatedOfferSendsNoAttributes(t *testing.T) {
 
 // Five offers of 256 KiB are more than the window of their channel, which others' purchases share.
 func TestLargeOffersOfOnePlayerDoNotFillAChannel(t *testing.T) {
+	t.Parallel()
 	const offerCount = 5
 	for version, expectedSentCount := range map[format.Version]int{format.Version2: offerCount, format.Version3: 1} {
 		w := newCheckedWorld(t)

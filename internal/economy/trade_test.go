@@ -25,6 +25,7 @@ func (w *world) requireTradeState(id uint64, expected string) {
 }
 
 func TestOfferChangeClearsConfirmation(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(t *testing.T, w *world, ana, kai string) {
 		id := w.openSwordTrade(ana, kai)
 		w.requireWrite("not_trade_party", w.addPlayer(westShard, 500), offerFormat, id, 500)
@@ -46,6 +47,7 @@ func TestOfferChangeClearsConfirmation(t *testing.T) {
 }
 
 func TestCancelledTradeReturnsBothOffers(t *testing.T) {
+	t.Parallel()
 	runPlacements(t, func(_ *testing.T, w *world, ana, kai string) {
 		id := w.openSwordTrade(ana, kai)
 		w.requireWrite("ok", kai, "cancel_trade {trade_id: %d}", id)
@@ -56,6 +58,7 @@ func TestCancelledTradeReturnsBothOffers(t *testing.T) {
 }
 
 func TestPartitionDuringTrade(t *testing.T) {
+	t.Parallel()
 	for outage, expected := range map[time.Duration]struct{ code, state, assets string }{
 		time.Second: {"ok", "committed", "gold=700 sword=1(keen)"},
 		time.Hour:   {"trade_closed", "expired", "gold=1000"},

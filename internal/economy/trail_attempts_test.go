@@ -14,6 +14,7 @@ import (
 const grantFormat = "player: 'east:5' mint {reason: 'support' amounts {asset: 'gold' quantity: %d}}"
 
 func TestTrailHasTheRetriesOfAFailedAttemptOnce(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, topology.Layout{{Name: "east", ShardCount: 1}}, 1)
 	w.mintAsset("east:5", "gold", 1)
 	// The later rounds find the first attempt on disk.
@@ -44,6 +45,7 @@ func TestTrailHasTheRetriesOfAFailedAttemptOnce(t *testing.T) {
 }
 
 func TestTrailHasAnActionUnderAnUnusableKeyOnce(t *testing.T) {
+	t.Parallel()
 	for expected, keyOffset := range map[string]time.Duration{
 		"REJECTED key_abandoned": 0, "ERROR key_in_future": time.Hour, "ERROR key_expired": -48 * time.Hour,
 	} {
@@ -76,6 +78,7 @@ func TestTrailHasAnActionUnderAnUnusableKeyOnce(t *testing.T) {
 }
 
 func TestTrailHasAnOperatorsDiscard(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, topology.Layout{{Name: "east", ShardCount: 1}}, 1)
 	w.mintAsset("east:5", "sword", 4)
 	w.mintAsset("east:5", "ore", 5)

@@ -59,6 +59,7 @@ func (w *world) requireTrail(expected ...string) (actions []*sunreachv1.Operator
 }
 
 func TestOperatorTrailIsCompleteAndPermanent(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, topology.Layout{{Name: "east", ShardCount: 1}, {Name: "west", ShardCount: 1}}, 1)
 	w.mintAsset("east:5", "gold", 1) // A game server's mint is no action.
 	grant := w.encodeOperatorWrite(w.newKey(), "player: 'east:5' mint {reason: 'support' amounts {asset: 'gold' quantity: 77}}")
@@ -89,6 +90,7 @@ func TestOperatorTrailIsCompleteAndPermanent(t *testing.T) {
 }
 
 func TestShardDecidesWhetherCatalogUpdateResetsOrPrunes(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	encodeUpdate := func(key, addition, fields string) *command.Command {
 		return w.encodeOperatorWrite(key, fmt.Sprintf("update_catalog {catalog_toml: %q %s}", testCatalog+addition, fields))

@@ -16,6 +16,7 @@ import (
 )
 
 func TestMessageKeepsItsVersionAndRaisesItsDestination(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	w.setVersion(format.Version1)
 	source, destination := w.shards[0], w.byID[topology.NewShardID(1, 0)]
@@ -48,6 +49,7 @@ func TestMessageKeepsItsVersionAndRaisesItsDestination(t *testing.T) {
 }
 
 func TestUnknownPartStopsReplicaBeforeItAppliesAnything(t *testing.T) {
+	t.Parallel()
 	addMessage := func(message ...byte) func(*economy.EntryBuilder) {
 		return func(builder *economy.EntryBuilder) {
 			builder.AddMessages(outbox.Batch{Source: 1, FirstSequence: 1, Count: 1, Data: wire.AppendBytes(nil, message)})
@@ -82,6 +84,7 @@ func TestUnknownPartStopsReplicaBeforeItAppliesAnything(t *testing.T) {
 }
 
 func TestLoadRefusesUnknownRecordType(t *testing.T) {
+	t.Parallel()
 	for _, recordType := range []byte{0, '#', 'z' + 1, 0xff} {
 		store, batch := newWorld(t, testLayout, 1).shards[0].leader.store, new(kv.Batch)
 		batch.Set([]byte{kv.SpaceState, recordType, 1}, []byte{1})

@@ -3,6 +3,7 @@ package economy_test
 import "testing"
 
 func TestWithdrawnOfferStaysVisibleIfUnpaidOfferOvertakesItsRefund(t *testing.T) {
+	t.Parallel()
 	w := newCheckedWorld(t)
 	giver, recipient := w.addPlayer(1, 1000), w.addPlayer(westShard, 1000)
 	w.mintAsset(giver, "ore", 5)
