@@ -32,11 +32,12 @@ every accepted entry of the draw precedes them in some log, also if they were lo
 Of 16 planted defects, its 96 default schedules find 13, and the scripts the other three: no relay, no wait after a gap, and no last round at the upgrade. The first generator missed seven, because it
 had no delay within a region, rarely postponed near the opening and upgraded early. The upgrade makes a creator send each drop to every shard once; its cost with thousands of drops is unmeasured.
 
-A model testing real processes then found two wrong answers:
+A model testing real processes then found three wrong answers:
 
 | Wrong answer | Cause | Fix |
 | --- | --- | --- |
 | A repeated `drop cancel` said that an announced drop was hidden | The repetition was `drop_closed`, which confirmed its region without `drop_announced` | A control whose value is in force is `ok` and broadcast again, and the rejection has the field too |
+| A draw was open and unmarked, although a region that was cut off from its creator had closed | The read compared only phases | It compares the control shards' windows too. Another shard's close shows only once it reaches the creator, because a read does not ask every shard |
 | A cancellation with the preceding control's version changed no `version` | Only a new control version counted | A new phase counts too |
 
 The scripted schedules are in `internal/economy/testdata/drop`.

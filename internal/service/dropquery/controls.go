@@ -44,6 +44,19 @@ func isOpenElsewhere(drop *sunreachv1.Drop, responses []*sunreachv1.ReadResponse
 	})
 }
 
+// isDrawClosedElsewhere reports whether one of shards has closed the entries of drop, which its creator shows as open.
+// The window of a region that takes no part means nothing.
+func (r *Reader) isDrawClosedElsewhere(drop *sunreachv1.Drop, shards []topology.ShardID, responses []*sunreachv1.ReadResponse) bool {
+	regions := drop.GetTerms().GetRegions()
+	for index, response := range responses {
+		if response.GetDrop().GetState() == "drawing" && (drop.GetState() == "open" || drop.GetState() == "scheduled") &&
+			(len(regions) == 0 || slices.Contains(regions, r.GetWorld().Regions[shards[index].Region()].Name)) {
+			return true
+		}
+	}
+	return false
+}
+
 // mergeControlVersions raises the control_version of drop to that of each of responses, so that an operator's next control prevails.
 func mergeControlVersions(drop *sunreachv1.Drop, responses []*sunreachv1.ReadResponse) {
 	for _, response := range responses {

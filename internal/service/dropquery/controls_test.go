@@ -163,13 +163,15 @@ func TestGetDropIsStaleUnlessTheControlShardsAgreeOnAConfirmedVersion(t *testing
 		creatorReadCount int
 		expected         string
 	}{
-		"confirmed during the read": {&sunreachv1.Drop{UnconfirmedRegions: []string{"west"}}, &sunreachv1.Drop{}, 3, "stale=false regions=[] version=0 waited=true"},
-		"never confirmed":           {&sunreachv1.Drop{UnconfirmedRegions: []string{"west"}}, &sunreachv1.Drop{}, 1000, "stale=true regions=[west] version=0 waited=true"},
-		"unreachable":               {&sunreachv1.Drop{UnconfirmedRegions: []string{"west"}}, nil, 1000, "stale=true regions=[west] version=0 waited=false"},
-		"unconfirmed cancellation":  {&sunreachv1.Drop{State: "cancelled", UnconfirmedRegions: []string{"west"}}, nil, 1000, "stale=true regions=[west] version=0 waited=true"},
-		"confirmed cancellation":    {&sunreachv1.Drop{State: "cancelled"}, nil, 1000, "stale=false regions=[] version=0 waited=false"},
-		"control in the west":       {&sunreachv1.Drop{}, &sunreachv1.Drop{ShardPhaseChangedAt: 7, ControlVersion: 7}, 1000, "stale=true regions=[] version=7 waited=true"},
-		"opened only in the west":   {&sunreachv1.Drop{State: "scheduled"}, &sunreachv1.Drop{}, 1000, "stale=true regions=[] version=0 waited=true"},
+		"confirmed during the read":    {&sunreachv1.Drop{UnconfirmedRegions: []string{"west"}}, &sunreachv1.Drop{}, 3, "stale=false regions=[] version=0 waited=true"},
+		"never confirmed":              {&sunreachv1.Drop{UnconfirmedRegions: []string{"west"}}, &sunreachv1.Drop{}, 1000, "stale=true regions=[west] version=0 waited=true"},
+		"unreachable":                  {&sunreachv1.Drop{UnconfirmedRegions: []string{"west"}}, nil, 1000, "stale=true regions=[west] version=0 waited=false"},
+		"unconfirmed cancellation":     {&sunreachv1.Drop{State: "cancelled", UnconfirmedRegions: []string{"west"}}, nil, 1000, "stale=true regions=[west] version=0 waited=true"},
+		"confirmed cancellation":       {&sunreachv1.Drop{State: "cancelled"}, nil, 1000, "stale=false regions=[] version=0 waited=false"},
+		"control in the west":          {&sunreachv1.Drop{}, &sunreachv1.Drop{ShardPhaseChangedAt: 7, ControlVersion: 7}, 1000, "stale=true regions=[] version=7 waited=true"},
+		"closed only in the west":      {&sunreachv1.Drop{}, &sunreachv1.Drop{State: "drawing"}, 1000, "stale=true regions=[] version=0 waited=false"},
+		"closed in an excluded region": {&sunreachv1.Drop{Terms: &sunreachv1.CreateDrop{Regions: []string{"east"}}}, &sunreachv1.Drop{State: "drawing"}, 1000, "stale=false regions=[] version=0 waited=false"},
+		"opened only in the west":      {&sunreachv1.Drop{State: "scheduled"}, &sunreachv1.Drop{}, 1000, "stale=true regions=[] version=0 waited=true"},
 	} {
 		virtualtime.RunTest(t, func(t *testing.T) {
 			startedAt := time.Now()

@@ -65,7 +65,9 @@ func (r *Reader) ReadDrop(ctx context.Context, request *sunreachv1.ReadRequest) 
 			return response, err
 		}
 		auctionShards := r.listAuctionShards(drop)
-		shardResponses := r.startShardReads(ctx, request, slices.Concat(auctionShards, r.listControlShards(drop, auctionShards, bucketResponses != nil)))()
+		shards := slices.Concat(auctionShards, r.listControlShards(drop, auctionShards, bucketResponses != nil))
+		shardResponses := r.startShardReads(ctx, request, shards)()
+		drop.Stale = drop.GetStale() || r.isDrawClosedElsewhere(drop, shards, shardResponses)
 		isBehind := r.checkAuctionEnds(response, auctionShards, shardResponses[:len(auctionShards)])
 		shardResponses = append(shardResponses, bucketResponses...)
 		isBehind = isBehind || hasDifferentPhase(drop, shardResponses) || isOpenElsewhere(drop, shardResponses)
