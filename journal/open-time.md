@@ -30,6 +30,7 @@ Building it changed these parts of the plan:
 | A drop has its own cutoff and grace period | A drop has a stopwatch of the shard's open time | No entry has to visit the drops. A deadline that passed in a grace period before a pause is due right after the resumption |
 | `closes_at` is the deadline plus the stopped time | It includes the grace period | Otherwise an open listing shows a time in the past for 10 s |
 | A fixed-price listing stores a baseline at the upgrade | The open time starts equal to the cell time | The upgrade rewrites no such record |
+| Only gaps and the switch stop the time | An entry's mark also stops it while nearly full disks refuse all writes | Such a shard keeps logging. On real processes an auction sold for 10 while a bid of 500 was refused for 20 s. Marking each entry as a gap would rebuild the sweep's queues in each |
 | Equal versions are ordered by their writer | Among callers' versions, "off" prevails | Executing one of two tied controls again through another shard would have undone the other |
 
 ## What a gap publishes

@@ -16,7 +16,7 @@ import (
 )
 
 // An entry is a cluster version, a timestamp, the set of unreachable regions,
-// and then any number of tagged parts, which apply in order. A partCellTime, a partClockStep, a partMaxTimeLag, a partGap
+// and then any number of tagged parts, which apply in order. A partCellTime, a partClockStep, a partMaxTimeLag, a partGap, a partRefusal
 // and the channel positions apply first. Without a partCellTime, the cell time is the timestamp.
 const entryHeaderSizeBytes = 11
 
@@ -33,6 +33,7 @@ const (
 	partClockStep
 	partMaxTimeLag
 	partGap
+	partRefusal
 )
 
 // EntryBuilder encodes log entries. The zero value is ready to use.
@@ -75,7 +76,7 @@ func (b *EntryBuilder) AddAcknowledgement(destination topology.ShardID, lane out
 	b.parts = binary.AppendUvarint(b.parts, sequence)
 }
 
-// AddCellTime adds the cell time, continuity, step, lag and gap mark of the entry whose
+// AddCellTime adds the cell time, continuity, step, lag and marks of the entry whose
 // timestamp Finish gets next. It omits those that the entry's version lacks.
 func (b *EntryBuilder) AddCellTime(entryTime hlc.EntryTime) {
 	if b.Version != format.Version1 && (entryTime.CellTime != entryTime.Timestamp || entryTime.Continuity != hlc.Continuous) {
@@ -89,6 +90,9 @@ func (b *EntryBuilder) AddCellTime(entryTime hlc.EntryTime) {
 	}
 	if cmp.Or(b.Version, format.Latest) > format.Version3 && entryTime.FollowsGap {
 		b.parts = append(b.parts, partGap)
+	}
+	if cmp.Or(b.Version, format.Latest) > format.Version3 && entryTime.RefusesWrites {
+		b.parts = append(b.parts, partRefusal)
 	}
 }
 
@@ -216,7 +220,7 @@ func (p *entryPart) decode(decoder *wire.Decoder) {
 		p.clockStep = time.Duration(decoder.ReadUvarint())
 	case partMaxTimeLag:
 		p.maxTimeLag = time.Duration(decoder.ReadUvarint())
-	case partGap:
+	case partGap, partRefusal:
 	default:
 		decoder.Fail()
 	}

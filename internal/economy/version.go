@@ -61,6 +61,9 @@ func (s *State) checkEntry(entry []byte) (checked checkedEntry, err error) {
 		if part.tag == partGap {
 			checked.time.FollowsGap = true
 		}
+		if part.tag == partRefusal {
+			checked.time.RefusesWrites = true
+		}
 		if part.tag == partEntropy {
 			checked.entropy = part.entropy
 		}

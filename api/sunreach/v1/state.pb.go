@@ -514,7 +514,8 @@ type Listing struct {
 	ConsistencyToken string `protobuf:"bytes,20,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
 	// Set if the auction has a reserve: whether the highest bid meets it.
 	ReserveMet *bool `protobuf:"varint,200,opt,name=reserve_met,json=reserveMet,proto3,oneof" json:"reserve_met,omitempty"`
-	// Set by get_listing, from cluster version 4, while an open listing's time is stopped: trading is off, or its drop is paused or has yet to open.
+	// Set by get_listing, from cluster version 4, while an open listing's time is stopped: trading is off,
+	// full disks refuse all writes, or its drop is paused or has yet to open.
 	// It changes without a new version, so searches and watches omit it.
 	Suspended     bool `protobuf:"varint,201,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -42,6 +42,8 @@ type EntryTime struct {
 	// FollowsGap says that the previous entry is over MaxEntryInterval old by the leader's
 	// monotonic clock, or that the leader has received no entry since its start.
 	FollowsGap bool
+	// RefusesWrites says that the leader has refused all players' writes for over MaxEntryInterval, because disks are nearly full.
+	RefusesWrites bool
 }
 
 // LogClock is a shard's replicated time: a function of the entries that it has applied.

@@ -52,7 +52,7 @@ type Drops interface {
 	IsHidden(listingID uint64) bool
 	// ReportAuctionEnd runs on the listing's shard when the auction ends.
 	ReportAuctionEnd(listingID uint64, isSold bool)
-	// ReportOutageEnd runs when trading is switched on again on the shard.
+	// ReportOutageEnd runs when trading is switched on again on the shard, or its leader accepts writes again.
 	ReportOutageEnd()
 	GetOpensAt(listingID uint64) hlc.Timestamp
 	// GetStopwatch returns the drop's own open time, in which the auction's deadline is.

@@ -67,8 +67,8 @@ func (o *openTimeRules) computeClosesAt(value *record, deadline opentime.Time) h
 	return max(closesAt, o.Drops.GetOpensAt(value.ID)+hlc.Timestamp(deadline-stopwatch.GetElapsed(o.OpenClock.Now)))
 }
 
-// isStale reports whether the ClosesAt of value needs to be published again. While trading is
-// off that would never end, so it is true only of one that a backward step has made too late.
+// isStale reports whether the ClosesAt of value needs to be published again. While the clock is
+// stopped that would never end, so it is true only of one that a backward step has made too late.
 func (o *openTimeRules) isStale(value *record) bool {
 	if !o.getStopwatch(value).IsRunning() || o.isDue(value) {
 		return false
@@ -128,6 +128,10 @@ func (o *openTimeRules) expireEarliest(uint64) {
 }
 
 func (o *openTimeRules) beginEntry(_ hlc.Timestamp, followsGap bool) {
+	if o.OpenClock.SetRefusing(o.RefusesWrites) {
+		o.Drops.ReportOutageEnd()
+		followsGap = true
+	}
 	if followsGap {
 		o.sweep.restart()
 	}
@@ -155,10 +159,10 @@ func (o *openTimeRules) finishLoad() {
 }
 
 func (o *openTimeRules) setTradingEnabled(isEnabled bool, version hlc.Timestamp) {
-	if isEnabled == o.OpenClock.IsRunning() {
+	if !o.OpenClock.SetTradingEnabled(isEnabled) {
 		return
 	}
-	if o.OpenClock.SetRunning(isEnabled); isEnabled {
+	if isEnabled {
 		o.sweep.isUrgent = true
 		o.sweep.restart()
 		o.Drops.ReportOutageEnd()

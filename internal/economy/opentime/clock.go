@@ -26,8 +26,8 @@ func FromMilliseconds(milliseconds uint64) Time { return Time(milliseconds * 100
 // ToDuration converts a duration.
 func (t Time) ToDuration() time.Duration { return time.Duration(t) * time.Microsecond }
 
-// Clock is a shard's open time. It follows the cell time, except during gaps between
-// entries and while trading is off. The zero value ignores Advance until Start.
+// Clock is a shard's open time. It follows the cell time, except during gaps between entries,
+// while trading is off, and while the leader refuses all writes. The zero value ignores Advance until Start.
 type Clock struct {
 	// Now never decreases.
 	Now Time
@@ -37,8 +37,8 @@ type Clock struct {
 	// previous is Now as of the previous entry.
 	previous Time
 	// cellTime is that of the current entry.
-	cellTime             hlc.Timestamp
-	isStarted, isStopped bool
+	cellTime                         hlc.Timestamp
+	isStarted, isStopped, isRefusing bool
 }
 
 // Start makes the open time equal to cellTime, that of the shard's last entry, and starts a grace period.
@@ -73,7 +73,7 @@ func (c *Clock) Advance(cellTime hlc.Timestamp, followsGap bool) (isGap bool) {
 	c.previous, c.cellTime = c.Now, cellTime
 	if isGap = followsGap || elapsed < 0; isGap {
 		c.startGracePeriod()
-	} else if !c.isStopped {
+	} else if c.IsRunning() {
 		c.Now += elapsed
 	}
 	if c.Now >= c.graceEnd {
@@ -82,11 +82,23 @@ func (c *Clock) Advance(cellTime hlc.Timestamp, followsGap bool) (isGap bool) {
 	return isGap
 }
 
-// SetRunning resumes or stops the clock at the current entry.
-func (c *Clock) SetRunning(isRunning bool) { c.isStopped = !isRunning }
+// SetRefusing follows Advance, and stops the clock while the leader refuses all writes.
+// It reports whether such a period has ended, which starts a grace period as a gap does.
+func (c *Clock) SetRefusing(isRefusing bool) (hasEnded bool) {
+	if hasEnded, c.isRefusing = c.isRefusing && !isRefusing, isRefusing; hasEnded {
+		c.startGracePeriod()
+	}
+	return hasEnded
+}
+
+// SetTradingEnabled resumes or stops the clock at the current entry, and reports whether that is a change.
+func (c *Clock) SetTradingEnabled(isEnabled bool) (isChanged bool) {
+	isChanged, c.isStopped = c.isStopped == isEnabled, !isEnabled
+	return isChanged
+}
 
 // IsRunning reports whether the time until the next entry counts, unless it is a gap.
-func (c *Clock) IsRunning() bool { return !c.isStopped }
+func (c *Clock) IsRunning() bool { return !c.isStopped && !c.isRefusing }
 
 // GetTimeAt returns the open time at cellTime, which is clamped to the interval from the previous entry to the current one.
 func (c *Clock) GetTimeAt(cellTime hlc.Timestamp) Time {
@@ -111,7 +123,8 @@ func (c *Clock) Append(buffer []byte, tag uint8) []byte {
 		return buffer
 	}
 	// Only the current entry uses previous, and the next Advance overwrites it.
-	return wire.AppendBool(records.AppendIntegers(append(buffer, tag), uint64(c.Now), uint64(c.Cutoff), uint64(c.graceEnd), uint64(c.cellTime)), c.isStopped)
+	buffer = records.AppendIntegers(append(buffer, tag), uint64(c.Now), uint64(c.Cutoff), uint64(c.graceEnd), uint64(c.cellTime))
+	return wire.AppendBool(wire.AppendBool(buffer, c.isStopped), c.isRefusing)
 }
 
 // ReadClock reads a value written by Clock.Append.
@@ -123,6 +136,6 @@ func ReadClock(decoder *wire.Decoder, tag uint8) (clock Clock) {
 	records.ReadInteger(decoder, &clock.Cutoff)
 	records.ReadInteger(decoder, &clock.graceEnd)
 	records.ReadInteger(decoder, &clock.cellTime)
-	clock.previous, clock.isStopped = clock.Now, decoder.ReadBool()
+	clock.previous, clock.isStopped, clock.isRefusing = clock.Now, decoder.ReadBool(), decoder.ReadBool()
 	return clock
 }

@@ -61,7 +61,7 @@ func TestStopwatchCountsOnlyWhileItAndTheClockRun(t *testing.T) {
 		} else {
 			stopwatch.Stop(clock.Now)
 		}
-		clock.SetRunning(isRunning[1])
+		clock.SetTradingEnabled(isRunning[1])
 		clock.advanceSeconds(3)
 	}
 	requireEqual(t, "elapsed", stopwatch.GetElapsed(clock.Now), 6*second)
@@ -95,4 +95,14 @@ func TestDecodedClockContinuesItsGracePeriod(t *testing.T) {
 		decoded.advanceSeconds(1)
 		requireEqual(t, "decoded clock", decoded, *clock)
 	}
+}
+
+func TestRefusalStopsTheClockAndEndsWithGracePeriod(t *testing.T) {
+	t.Parallel()
+	clock := newRunningClock()
+	requireEqual(t, "has ended at its start", clock.SetRefusing(true), false)
+	clock.advanceSeconds(20)
+	requireEqual(t, "has ended", clock.SetRefusing(false), true)
+	requireEqual(t, "open time", clock.Now, Time(origin))
+	requireEqual(t, "earliest close", clock.GetEarliestClose(Time(origin)+second), origin.Add(30*time.Second))
 }

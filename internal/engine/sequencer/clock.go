@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
@@ -37,6 +38,16 @@ func (s *Sequencer) isAfterGap() bool {
 	return last.timestamp == 0 || s.node.Now-last.createdAt > hlc.MaxEntryInterval
 }
 
+// updateRefusal returns hlc.EntryTime.RefusesWrites for the next entry. A leader that alone lacks space hands its shard over before that.
+func (s *Sequencer) updateRefusal() (refusesWrites bool) {
+	if !s.lacksDiskSpace() {
+		s.refusingSince = 0
+		return false
+	}
+	s.refusingSince = cmp.Or(s.refusingSince, s.node.Now)
+	return s.node.Now-s.refusingSince > hlc.MaxEntryInterval
+}
+
 // advanceTime returns the time of the next entry.
 func (s *Sequencer) advanceTime() hlc.EntryTime {
 	position := celltime.LogPosition{Timestamp: s.timestamp, ProposedTime: s.cellTime, AppliedTime: s.summary.CellTime}
@@ -45,6 +56,7 @@ func (s *Sequencer) advanceTime() hlc.EntryTime {
 	}
 	next := s.node.Time.DateEntry(position)
 	next.MaxLag, next.FollowsGap = s.replica.Worker.GetMaxTimeLag(next.CellTime), s.isAfterGap()
+	next.RefusesWrites = s.updateRefusal()
 	if s.timestamp = next.Timestamp; next.Continuity == hlc.Accepted || next.CellTime > s.cellTime {
 		s.cellTime = next.CellTime
 	}

@@ -105,6 +105,8 @@ type Sequencer struct {
 	isServing, isClosed bool
 	// needsNearlyFullFollower is from the last replication.GroupStatus.
 	needsNearlyFullFollower bool
+	// refusingSince is zero, or the monotonic time of the first of the consecutive entries that have lacked disk space.
+	refusingSince time.Duration
 
 	queue            *admission.Queue[*rpc.Call]
 	hotKeys          *hotKeyLimiter

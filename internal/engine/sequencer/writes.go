@@ -76,7 +76,7 @@ func (s *Sequencer) acceptWrite(call *rpc.Call) {
 
 func (s *Sequencer) enqueueWrite(write acceptedWrite) {
 	// The disk's reserve is for reads, for what is in transit, and for an operator who shortens a retention.
-	call, lacksDiskSpace := write.call, s.shared.Log.IsDiskNearlyFull() || s.needsNearlyFullFollower
+	call, lacksDiskSpace := write.call, s.lacksDiskSpace()
 	switch {
 	case write.isOverLimit || lacksDiskSpace && !mayUseDiskReserve(&call.Header):
 		s.shedCall(call)
@@ -85,6 +85,10 @@ func (s *Sequencer) enqueueWrite(write acceptedWrite) {
 	case !s.answerDuplicate(call):
 		s.completeWrite(call, command.NewHeldStepResult())
 	}
+}
+
+func (s *Sequencer) lacksDiskSpace() bool {
+	return s.shared.Log.IsDiskNearlyFull() || s.needsNearlyFullFollower
 }
 
 // mayUseDiskReserve includes the abandon_key under account 0 with which the command line starts a switch.

@@ -45,8 +45,8 @@ func (d dropState) isRunning() bool {
 // entry is a shard's state after one entry of its log.
 type entry struct {
 	// appliedAt is a true time, and cellTime the shard's.
-	appliedAt, cellTime hlc.Timestamp
-	hasOpenTime, isGap  bool
+	appliedAt, cellTime               hlc.Timestamp
+	hasOpenTime, isGap, refusesWrites bool
 	// elapsed is the open time since the previous entry, and openTime the sum of that. No deadline is due before graceEnd.
 	elapsed, openTime, cutoff, graceEnd time.Duration
 
@@ -82,7 +82,7 @@ func (t *timeline) getLast() *entry { return &t.entries[len(t.entries)-1] }
 
 func (t *timeline) appendEntry(view economy.View, output *economy.Output, trueTime hlc.Timestamp, frozenCandidates []topology.PlayerID) {
 	previous := t.getLast()
-	next := entry{appliedAt: trueTime, cellTime: view.Clock.Now, hasOpenTime: view.Version >= format.Version4, isGap: view.FollowsGap, drops: readDrops(view)}
+	next := entry{appliedAt: trueTime, cellTime: view.Clock.Now, hasOpenTime: view.Version >= format.Version4, isGap: view.FollowsGap, refusesWrites: view.RefusesWrites, drops: readDrops(view)}
 	if next.advanceOpenTime(previous); maps.Equal(next.drops, previous.drops) {
 		next.drops = previous.drops
 	}
@@ -107,7 +107,7 @@ func (t *timeline) appendEntry(view economy.View, output *economy.Output, trueTi
 	t.entries = append(t.entries, next)
 }
 
-// advanceOpenTime is the rule of docs/economy.md. An upgrade starts a grace period too.
+// advanceOpenTime is the rule of docs/listings.md. An upgrade starts a grace period too.
 func (e *entry) advanceOpenTime(previous *entry) {
 	if !e.hasOpenTime || previous.cellTime == 0 {
 		e.isGap = false
@@ -115,10 +115,10 @@ func (e *entry) advanceOpenTime(previous *entry) {
 	}
 	e.openTime, e.cutoff, e.graceEnd = previous.openTime, previous.cutoff, previous.graceEnd
 	interval := e.cellTime.Sub(previous.cellTime)
-	if e.isGap = e.isGap || interval > maxEntryInterval || interval < 0; e.isGap || !previous.hasOpenTime {
+	if e.isGap = e.isGap || interval > maxEntryInterval || interval < 0 || previous.refusesWrites && !e.refusesWrites; e.isGap || !previous.hasOpenTime {
 		e.graceEnd = min(e.openTime+gracePeriod, e.cutoff+maxGraceDuration)
 	}
-	if !e.isGap && !previous.isTradingOff {
+	if !e.isGap && !previous.isTradingOff && !previous.refusesWrites {
 		e.elapsed = interval
 	}
 	if e.openTime += e.elapsed; !e.isInGracePeriod() {

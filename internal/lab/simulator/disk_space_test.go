@@ -82,3 +82,21 @@ func TestCellWithNearlyFullDisksAbandonsAnOperatorsKey(t *testing.T) {
 		}
 	})
 }
+
+func TestAuctionKeepsItsTimeWhileNearlyFullDisksRefuseBids(t *testing.T) {
+	t.Parallel()
+	runCase(t, func(s *script) {
+		listingID, bidder := s.requireAuction(15*time.Second), s.createPlayer(s.shard, 2000)
+		s.requireBid(s.receiver, listingID, 10)
+		for _, isNearlyFull := range []bool{true, false} {
+			for _, member := range s.getCell() {
+				member.isDiskNearlyFull = isNearlyFull
+			}
+			s.runFor(map[bool]time.Duration{true: 20 * time.Second, false: 12 * time.Second}[isNearlyFull])
+		}
+		s.requireBid(bidder, listingID, 500)
+		s.runFor(3 * time.Second)
+		s.requireGold(s.receiver, 1000)
+		s.requireGold(s.sender, 1465)
+	})
+}

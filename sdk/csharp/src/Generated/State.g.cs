@@ -232,7 +232,7 @@ namespace Sunreach.V1
         public string ConsistencyToken { get; set; } = "";
         /// <summary>Set if the auction has a reserve: whether the highest bid meets it.</summary>
         public bool? ReserveMet { get; set; }
-        /// <summary>Set by get_listing, from cluster version 4, while an open listing's time is stopped: trading is off, or its drop is paused or has yet to open. It changes without a new version, so searches and watches omit it.</summary>
+        /// <summary>Set by get_listing, from cluster version 4, while an open listing's time is stopped: trading is off, full disks refuse all writes, or its drop is paused or has yet to open. It changes without a new version, so searches and watches omit it.</summary>
         public bool Suspended { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>

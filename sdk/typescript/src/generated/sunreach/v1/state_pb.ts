@@ -352,7 +352,8 @@ export type Listing = Message<"sunreach.v1.Listing"> & {
   reserveMet?: boolean | undefined;
 
   /**
-   * Set by get_listing, from cluster version 4, while an open listing's time is stopped: trading is off, or its drop is paused or has yet to open.
+   * Set by get_listing, from cluster version 4, while an open listing's time is stopped: trading is off,
+   * full disks refuse all writes, or its drop is paused or has yet to open.
    * It changes without a new version, so searches and watches omit it.
    *
    * @generated from field: bool suspended = 201;
