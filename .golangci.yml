@@ -17,6 +17,8 @@ linters:
       forbid:
         - pattern: ^(os\.(WriteFile|Create|OpenFile|Rename|Mkdir|MkdirAll)|(renameio|maybe)\..*)$
           msg: use internal/base/durable, so that the file survives a power loss
+        - pattern: ^fmt\.Print(f|ln)?$
+          msg: write to standardOutput, so that a failed write fails the command
     revive:
       rules:
         - name: context-as-argument
@@ -35,7 +37,7 @@ linters:
     presets: [std-error-handling]
     rules:
       - linters: [forbidigo]
-        path: _test\.go$|^(internal/(base/durable|lab)|tools|experiments)/|^cmd/sunreach/bench
+        path: _test\.go$|^(internal/(base/durable|lab)|tools|experiments|examples)/|^cmd/sunreach/bench
 formatters:
   enable: [gofmt, goimports]
 issues:

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"text/tabwriter"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
@@ -46,10 +45,10 @@ func checkAuditReport(report *audit.Report) error {
 }
 
 func printAuditReport(report *audit.Report) error {
-	fmt.Printf("Cut at %s: %d shards, %d replicas, %d players, %d open listings, %d unique items, %d ledger entries\n\n",
+	fmt.Fprintf(standardOutput, "Cut at %s: %d shards, %d replicas, %d players, %d open listings, %d unique items, %d ledger entries\n\n",
 		report.Cut.Time().UTC().Format("2006-01-02 15:04:05.000 UTC"), report.ShardCount, len(report.Replicas),
 		report.PlayerCount, report.ListingCount, report.UniqueItemCount, report.LedgerEntryCount)
-	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', tabwriter.AlignRight)
+	table := tabwriter.NewWriter(standardOutput, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "CURRENCY\tMINTED\tSUNK\tAVAILABLE\tCLAIMABLE\tESCROW\tIN TRANSIT\t")
 	for _, supply := range report.Assets {
 		if asset := report.Catalog.FindAsset(supply.Name); asset != nil && asset.Kind == catalog.KindCurrency {

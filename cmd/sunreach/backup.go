@@ -35,7 +35,7 @@ func (c *backupCommand) Run(ctx context.Context) (err error) {
 		fmt.Fprintf(os.Stderr, "shard %s: %d records, %d bytes\n", world.Regions.FormatShard(file.Shard), file.RecordCount, file.SizeBytes)
 	})
 	if err == nil {
-		fmt.Printf("Wrote %s to %s.\n", describeBackup(created), c.Output)
+		fmt.Fprintf(standardOutput, "Wrote %s to %s.\n", describeBackup(created), c.Output)
 	}
 	if halted := adminClient.GetBriefStatus(ctx, world).ListHaltedShards(); len(halted) > 0 {
 		return errors.Join(err, fmt.Errorf("the shards %v have halted, and stay halted in a world that is restored from this backup; keep the earlier backups", halted))
@@ -80,7 +80,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Restored %s as a new world of epoch %d. Stop the original world first.\n", describeBackup(source), world.Epoch)
+	fmt.Fprintf(standardOutput, "Restored %s as a new world of epoch %d. Stop the original world first.\n", describeBackup(source), world.Epoch)
 	printNodeDirectories(c.Directory, world.ListNodes())
 	return nil
 }

@@ -63,11 +63,11 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	}
 	if c.Print {
 		encoded, err := options.Scenario.Encode()
-		fmt.Printf("%s", encoded)
+		fmt.Fprintf(standardOutput, "%s", encoded)
 		return err
 	}
 	if c.PrintCatalog {
-		_, err := os.Stdout.Write(load.GenerateCatalog(options.Scenario.Population.ItemTypeCount))
+		_, err := standardOutput.Write(load.GenerateCatalog(options.Scenario.Population.ItemTypeCount))
 		return err
 	}
 	// A path that cannot be written should not fail only after a long run.
@@ -143,14 +143,14 @@ func runBench(ctx context.Context, options bench.Options) (*bench.Report, error)
 	options.PrefaultHeap = heap.ReserveHugePages()
 	report, err := bench.Run(ctx, options)
 	if report != nil {
-		fmt.Println()
-		err = errors.Join(err, report.WriteSummary(os.Stdout))
+		fmt.Fprintln(standardOutput)
+		err = errors.Join(err, report.WriteSummary(standardOutput))
 	}
 	return report, err
 }
 
 func printScenarios() error {
-	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	table := tabwriter.NewWriter(standardOutput, 0, 0, 2, ' ', 0)
 	for _, name := range scenario.ListBuiltins() {
 		builtin, err := scenario.Load(name)
 		if err != nil {

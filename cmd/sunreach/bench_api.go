@@ -35,9 +35,9 @@ func (c *benchAPICommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, running.Close()) }()
-	fmt.Printf("%-28s %-10s %-6s %10s %8s %8s %10s %10s\n", "OPERATION", "INTERFACE", "KEYS", "PER_SECOND", "LONE_MS", "P99_MS", "SERVER_US", "CLIENT_US")
+	fmt.Fprintf(standardOutput, "%-28s %-10s %-6s %10s %8s %8s %10s %10s\n", "OPERATION", "INTERFACE", "KEYS", "PER_SECOND", "LONE_MS", "P99_MS", "SERVER_US", "CLIENT_US")
 	return apibench.Run(ctx, running, options, func(row apibench.Row) {
-		fmt.Printf("%-28s %-10s %-6s %10.0f %8.2f %8.1f %10.1f %10.1f\n", row.Operation, row.Interface, row.Keys, row.RequestsPerSecond,
+		fmt.Fprintf(standardOutput, "%-28s %-10s %-6s %10.0f %8.2f %8.1f %10.1f %10.1f\n", row.Operation, row.Interface, row.Keys, row.RequestsPerSecond,
 			row.LoneLatency.Seconds()*1e3, row.P99Latency.Seconds()*1e3, row.ServerCPU.Seconds()*1e6, row.ClientCPU.Seconds()*1e6)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"sync"
 
@@ -13,7 +14,6 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
 )
@@ -28,7 +28,7 @@ type catalogCommand struct {
 type catalogExampleCommand struct{}
 
 func (catalogExampleCommand) Run() error {
-	_, err := os.Stdout.Write(catalog.GetDefaultFile())
+	_, err := standardOutput.Write(catalog.GetDefaultFile())
 	return err
 }
 
@@ -57,7 +57,7 @@ func (c *catalogExportCommand) Run(ctx context.Context) error {
 	}
 	content, err := current.FormatFile()
 	if err == nil {
-		_, err = os.Stdout.Write(content)
+		_, err = standardOutput.Write(content)
 	}
 	return err
 }
@@ -71,7 +71,7 @@ func (c *catalogCheckCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("The catalog is valid: %d assets.\n", len(assets.ListAssets()))
+	fmt.Fprintf(standardOutput, "The catalog is valid: %d assets.\n", len(assets.ListAssets()))
 	return nil
 }
 
@@ -165,10 +165,10 @@ func (c *catalogUpdateCommand) checkFile(content []byte, getCurrent func() (*cat
 	if err != nil {
 		return err
 	}
-	changes := current.ListChanges(next, omissions, format.Latest)
-	output := os.Stderr // Standard output has the write's response.
+	changes := current.ListChanges(next, omissions)
+	var output io.Writer = os.Stderr // Standard output has the write's response.
 	if c.DryRun {
-		output = os.Stdout
+		output = standardOutput
 	}
 	for _, change := range changes {
 		fmt.Fprintln(output, change)

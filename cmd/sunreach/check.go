@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"os"
 
 	"github.com/sulvane/sunreach/internal/lab/checker"
 )
@@ -20,7 +19,7 @@ func (c *checkCommand) Run() error {
 	if c.JSON {
 		err = printJSON(report)
 	} else {
-		err = report.WriteText(os.Stdout)
+		err = report.WriteText(standardOutput)
 	}
 	if err == nil && report.ViolationCount+len(report.ExceededLimits) > 0 {
 		err = fmt.Errorf("the check failed with violation_count=%d and exceeded_limit_count=%d", report.ViolationCount, len(report.ExceededLimits))

@@ -43,7 +43,7 @@ func (c *clockAcceptCommand) Run(ctx context.Context) error {
 		return nil
 	})
 	if err == nil {
-		fmt.Printf("All %d nodes follow their wall clocks.\n", len(status.Nodes))
+		fmt.Fprintf(standardOutput, "All %d nodes follow their wall clocks.\n", len(status.Nodes))
 	}
 	return err
 }

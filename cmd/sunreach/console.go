@@ -27,7 +27,7 @@ func (c *consoleCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%w; choose another --port", err)
 	}
-	fmt.Printf("Console: %s\nCtrl-C stops it.\n", formatConsoleURL(listener, loaded.Token))
+	fmt.Fprintf(standardOutput, "Console: %s\nCtrl-C stops it.\n", formatConsoleURL(listener, loaded.Token))
 	return console.Serve(ctx, listener, console.Config{Profile: loaded})
 }
 

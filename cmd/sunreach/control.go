@@ -41,7 +41,7 @@ func (f *controlFlags) runControl(ctx context.Context, request *sunreachv1.Write
 	defer connection.Admin.Close()
 	executor := control.NewExecutor(connection)
 	if f.PrintKey {
-		fmt.Println(executor.ChooseKey(ctx, request, nil))
+		fmt.Fprintln(standardOutput, executor.ChooseKey(ctx, request, nil))
 		return nil
 	}
 	response, warning, err := executeControl(ctx, executor, request, f.Key)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"os"
 	"runtime"
 	"time"
 
@@ -89,8 +88,8 @@ func (c *demoCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	options.Seed, options.Progress = rand.Uint64N(1_000_000), os.Stdout
-	fmt.Printf("%s\n\n", selected.introduction)
+	options.Seed, options.Progress = rand.Uint64N(1_000_000), standardOutput
+	fmt.Fprintf(standardOutput, "%s\n\n", selected.introduction)
 	report, err := runBench(ctx, options)
 	if err != nil {
 		return err
@@ -99,11 +98,11 @@ func (c *demoCommand) Run(ctx context.Context) error {
 	if report.ViolationCount > 0 {
 		return report.Err()
 	}
-	fmt.Printf("\n%s\n", selected.describeResult(report))
+	fmt.Fprintf(standardOutput, "\n%s\n", selected.describeResult(report))
 	if !report.Valid {
-		fmt.Printf("\nThe latencies say little: fifteen nodes and their load were too much for %d cores, or the machine was busy.\n", runtime.GOMAXPROCS(0))
+		fmt.Fprintf(standardOutput, "\nThe latencies say little: fifteen nodes and their load were too much for %d cores, or the machine was busy.\n", runtime.GOMAXPROCS(0))
 	}
-	fmt.Println("\nEvery safety check held. `sunreach dev` starts this world and leaves it running.")
+	fmt.Fprintln(standardOutput, "\nEvery safety check held. `sunreach dev` starts this world and leaves it running.")
 	return nil
 }
 

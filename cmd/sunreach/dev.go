@@ -37,7 +37,7 @@ func (c *devStartCommand) Run(ctx context.Context) (err error) {
 	for _, name := range c.Regions {
 		config.Regions = append(config.Regions, cluster.Region{Name: name})
 	}
-	fmt.Printf("Starting the world in %s\n\n", c.Directory)
+	fmt.Fprintf(standardOutput, "Starting the world in %s\n\n", c.Directory)
 	running, err := cluster.Start(ctx, config)
 	if err != nil {
 		return err
@@ -60,7 +60,7 @@ func (c *devStartCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	acceptClocksUntilDone(ctx, running)
-	fmt.Printf("\nStopping. The data stays in %s.\n", c.Directory)
+	fmt.Fprintf(standardOutput, "\nStopping. The data stays in %s.\n", c.Directory)
 	return nil
 }
 

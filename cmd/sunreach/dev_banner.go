@@ -85,18 +85,18 @@ func printBanner(ctx context.Context, running *cluster.Cluster, consoleURL strin
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Game server token: %s\nOperator token:    %s\n\n", token, running.GetProfile().Token)
+	fmt.Fprintf(standardOutput, "Game server token: %s\nOperator token:    %s\n\n", token, running.GetProfile().Token)
 	if err := printSamplePurchase(ctx, running, token); err != nil {
-		fmt.Printf("No sample purchase: %v\n\n", err)
+		fmt.Fprintf(standardOutput, "No sample purchase: %v\n\n", err)
 	}
 	suffix := ""
 	if directory != defaultWorldDirectory {
 		suffix = fmt.Sprintf(" --directory %q", directory)
 	}
-	fmt.Printf("Inspect and disturb the world:\n\n  sunreach status%s\n  sunreach dev fault kill %s%[1]s\n  sunreach dev fault cut %[3]s%[1]s\n\n",
+	fmt.Fprintf(standardOutput, "Inspect and disturb the world:\n\n  sunreach status%s\n  sunreach dev fault kill %s%[1]s\n  sunreach dev fault cut %[3]s%[1]s\n\n",
 		suffix, world.ListNodes()[1].Name, world.Regions[len(world.Regions)-1].Name)
-	fmt.Printf("Or use the web console:\n\n  %s\n\n", consoleURL)
-	fmt.Printf("The world is ready: %d nodes, logs in %s/node.log. Ctrl-C stops it.\n", len(world.ListNodes()), directory.GetNodePath("*"))
+	fmt.Fprintf(standardOutput, "Or use the web console:\n\n  %s\n\n", consoleURL)
+	fmt.Fprintf(standardOutput, "The world is ready: %d nodes, logs in %s/node.log. Ctrl-C stops it.\n", len(world.ListNodes()), directory.GetNodePath("*"))
 	return ctx.Err()
 }
 
@@ -116,8 +116,8 @@ func printSamplePurchase(ctx context.Context, running *cluster.Cluster, token st
 	baseURL, authorization := "http://"+world.ListRegionNodes(0)[0].HTTPAddress, "-H 'Authorization: Bearer "+token+"'"
 	purchase := fmt.Sprintf(`{"player":%q,"buy":{"listing_id":"%d","quantity":1,"currency":%q,"max_unit_price":%d}}`,
 		market.buyer, market.listingID, market.currency, sampleUnitPrice)
-	fmt.Printf("Buy one %s from %s. Repeat it: the same key returns the same result and charges once.\n\n", market.item, market.seller)
-	fmt.Printf("  curl -s %s/v1/write %s -H 'Idempotency-Key: purchase-%d' -d '%s'\n\n", baseURL, authorization, market.listingID, purchase)
-	fmt.Printf("  curl -s %s/v1/players/%s %s\n\n", baseURL, market.buyer, authorization)
+	fmt.Fprintf(standardOutput, "Buy one %s from %s. Repeat it: the same key returns the same result and charges once.\n\n", market.item, market.seller)
+	fmt.Fprintf(standardOutput, "  curl -s %s/v1/write %s -H 'Idempotency-Key: purchase-%d' -d '%s'\n\n", baseURL, authorization, market.listingID, purchase)
+	fmt.Fprintf(standardOutput, "  curl -s %s/v1/players/%s %s\n\n", baseURL, market.buyer, authorization)
 	return nil
 }

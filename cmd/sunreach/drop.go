@@ -106,7 +106,7 @@ func (c *dropListCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer economy.Close()
-	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	table := tabwriter.NewWriter(standardOutput, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "ID\tSTATE\tITEM\tPRICE\tSOLD\tOPEN AUCTIONS\tOPENS")
 	var missingRegions []string
 	for query := new(sunreachv1.ListDropsRequest); ; {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"text/tabwriter"
@@ -65,7 +64,7 @@ func (c *dropWinnersCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+		table := tabwriter.NewWriter(standardOutput, 0, 0, 2, ' ', 0)
 		fmt.Fprintln(table, "REGION\tREQUESTS\tSOLD")
 		for _, demand := range page.GetDemand() {
 			fmt.Fprintf(table, "%s\t%d\t%d\n", demand.GetRegion(), demand.GetRequestCount(), demand.GetSoldCount())
@@ -91,7 +90,7 @@ func (c *dropVerifyCommand) Run(ctx context.Context) error {
 			err = client.VerifyDraw(drop, entries)
 		}
 		if err == nil {
-			fmt.Printf("The %d winners have the lowest tickets of %d entries, with seed %x.\n", drop.GetSoldCount(), len(entries), drop.GetDraw().GetSeed())
+			fmt.Fprintf(standardOutput, "The %d winners have the lowest tickets of %d entries, with seed %x.\n", drop.GetSoldCount(), len(entries), drop.GetDraw().GetSeed())
 		}
 		return err
 	})
@@ -176,7 +175,7 @@ func (c *dropReverseCommand) reverseSales(ctx context.Context, session *client.S
 				earlierCount++
 			case code == command.CodeInsufficientItems.String():
 				missingCount++
-				fmt.Printf("Not reversed: %s paid %d for serial %d, and no longer has it in the inventory.\n", winner.GetPlayer(), winner.GetPrice(), winner.GetSerial())
+				fmt.Fprintf(standardOutput, "Not reversed: %s paid %d for serial %d, and no longer has it in the inventory.\n", winner.GetPlayer(), winner.GetPrice(), winner.GetSerial())
 			case err != nil:
 				return fmt.Errorf("reverse serial=%d of player=%s: %w; repeat the command", winner.GetSerial(), winner.GetPlayer(), err)
 			default:
@@ -186,6 +185,6 @@ func (c *dropReverseCommand) reverseSales(ctx context.Context, session *client.S
 		})
 	}
 	err := group.Wait()
-	fmt.Printf("Of %d sales, %d were reversed now and %d earlier; %d buyers no longer have their copy.\n", len(winners), reversedCount, earlierCount, missingCount)
+	fmt.Fprintf(standardOutput, "Of %d sales, %d were reversed now and %d earlier; %d buyers no longer have their copy.\n", len(winners), reversedCount, earlierCount, missingCount)
 	return err
 }

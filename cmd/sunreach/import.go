@@ -67,7 +67,7 @@ func (c *importCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("nothing was imported from %s:\n%w", c.File, err)
 	}
-	fmt.Printf("The file is valid: %d players in %d rows.\n", summary.PlayerCount, summary.RowCount)
+	fmt.Fprintf(standardOutput, "The file is valid: %d players in %d rows.\n", summary.PlayerCount, summary.RowCount)
 	if _, err := file.Seek(0, io.SeekStart); err != nil || c.DryRun {
 		return err
 	}
@@ -166,12 +166,12 @@ func (c *importCommand) importFile(ctx context.Context, job *importer.Importer, 
 			progress.PlayerCount, summary.PlayerCount, 100*progress.PlayerCount/summary.PlayerCount, progress.ResumeLine)
 	}
 	progress, err := job.ImportFile(ctx, file)
-	fmt.Printf("Players paid: %d. Without assets: %d. Skipped, because they were imported as %q before or precede --from-line: %d.\n",
+	fmt.Fprintf(standardOutput, "Players paid: %d. Without assets: %d. Skipped, because they were imported as %q before or precede --from-line: %d.\n",
 		progress.PaidCount, progress.EmptyCount, c.Name, progress.SkippedCount)
 	if err == nil {
 		return nil
 	}
-	fmt.Printf("Failed: %d. Unknown, and possibly paid: %d. Not attempted: %d.\n", progress.FailedCount, progress.UnknownCount, summary.PlayerCount-progress.PlayerCount)
+	fmt.Fprintf(standardOutput, "Failed: %d. Unknown, and possibly paid: %d. Not attempted: %d.\n", progress.FailedCount, progress.UnknownCount, summary.PlayerCount-progress.PlayerCount)
 	if progress.FailedCount+progress.UnknownCount == 0 {
 		return fmt.Errorf("%s: %w; --from-line=%d resumes the import", c.File, err, progress.ResumeLine)
 	}

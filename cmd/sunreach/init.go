@@ -113,15 +113,15 @@ func (c *initCommand) Run() error {
 	if err := c.Directory.Initialize(world, provision.Options{BootstrapNode: provision.BootstrapEmpty(world, assets)}); err != nil {
 		return err
 	}
-	fmt.Printf("Created a world of %d regions, %d cells and %d shards.\n",
+	fmt.Fprintf(standardOutput, "Created a world of %d regions, %d cells and %d shards.\n",
 		len(world.Regions), len(world.Cells), len(world.Regions.ListShards()))
 	printNodeDirectories(c.Directory, world.ListNodes())
-	fmt.Printf("Check the world with: sunreach status --profile %s\n", c.Directory.GetProfilePath())
+	fmt.Fprintf(standardOutput, "Check the world with: sunreach status --profile %s\n", c.Directory.GetProfilePath())
 	return nil
 }
 
 func printNodeDirectories(directory provision.Directory, nodes []topology.Node) {
-	fmt.Print("Copy each directory to its machine, and run `sunreach node --config DIRECTORY/node.toml` there:\n\n")
+	fmt.Fprint(standardOutput, "Copy each directory to its machine, and run `sunreach node --config DIRECTORY/node.toml` there:\n\n")
 	output := newTable("DIRECTORY", "PEER", "GRPC", "HTTP")
 	for _, node := range nodes {
 		output.addRow(directory.GetNodePath(node.Name), node.PeerAddress, node.GRPCAddress, node.HTTPAddress)

@@ -179,7 +179,7 @@ func printOpeningTotals(openingTotals []*sunreachv1.OpeningTotals) error {
 		if err != nil {
 			return err
 		}
-		if _, err := fmt.Printf("{\"id\":%q,\"opening_totals\":%s}\n", totals.GetShard()+"/"+totals.GetAsset(), encoded); err != nil {
+		if _, err := fmt.Fprintf(standardOutput, "{\"id\":%q,\"opening_totals\":%s}\n", totals.GetShard()+"/"+totals.GetAsset(), encoded); err != nil {
 			return err
 		}
 	}
@@ -207,6 +207,6 @@ func printEntries(entries []*sunreachv1.LedgerEntry) error {
 	if err := encoders.Wait(); err != nil {
 		return err
 	}
-	_, err := os.Stdout.Write(slices.Concat(lines...))
+	_, err := standardOutput.Write(slices.Concat(lines...))
 	return err
 }

@@ -73,4 +73,5 @@ func listParserOptions() []kong.Option {
 func main() {
 	command := kong.Parse(&commandLine{}, listParserOptions()...)
 	command.FatalIfErrorf(command.Run())
+	command.FatalIfErrorf(standardOutput.getError())
 }

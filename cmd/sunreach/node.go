@@ -35,7 +35,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	}
 	self, _ := world.FindNode(config.NodeID)
 	addresses := config.ResolveListenAddresses(world)
-	fmt.Printf("The configuration of node %s is valid: peer %s, gRPC %s, HTTP %s.\n",
+	fmt.Fprintf(standardOutput, "The configuration of node %s is valid: peer %s, gRPC %s, HTTP %s.\n",
 		self.Name, addresses.PeerAddress, addresses.GRPCAddress, addresses.HTTPAddress)
 	return nil
 }

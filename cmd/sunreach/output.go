@@ -3,16 +3,41 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"strings"
+	"sync/atomic"
 	"text/tabwriter"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 )
 
+// standardOutput keeps the first error of a write, so that no command succeeds with its output lost.
+var standardOutput = &checkedWriter{target: os.Stdout}
+
+type checkedWriter struct {
+	target     io.Writer
+	firstError atomic.Pointer[error]
+}
+
+func (w *checkedWriter) Write(data []byte) (int, error) {
+	count, err := w.target.Write(data)
+	if err != nil {
+		w.firstError.CompareAndSwap(nil, &err)
+	}
+	return count, err
+}
+
+func (w *checkedWriter) getError() error {
+	if err := w.firstError.Load(); err != nil {
+		return fmt.Errorf("the command has run, but its output is lost: %w", *err)
+	}
+	return nil
+}
+
 func printJSON(value any) error {
-	encoder := json.NewEncoder(os.Stdout)
+	encoder := json.NewEncoder(standardOutput)
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(value)
 }
@@ -30,7 +55,7 @@ func printMessage(message proto.Message) error {
 type table struct{ writer *tabwriter.Writer }
 
 func newTable(headings ...any) table {
-	output := table{writer: tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)}
+	output := table{writer: tabwriter.NewWriter(standardOutput, 0, 0, 2, ' ', 0)}
 	output.addRow(headings...)
 	return output
 }
@@ -45,5 +70,5 @@ func (t table) addRow(values ...any) {
 
 func (t table) print() {
 	_ = t.writer.Flush()
-	fmt.Println()
+	fmt.Fprintln(standardOutput)
 }

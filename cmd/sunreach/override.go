@@ -47,7 +47,7 @@ func (c *overrideCommand) Run(ctx context.Context) error {
 		if effect, err := adminClient.OverrideReplica(ctx, node, shard); err != nil {
 			errs = append(errs, fmt.Errorf("shard %s on node %s: %w", c.Shards[index], node.Name, err))
 		} else {
-			fmt.Printf("Shard %s on node %s %s.\n", c.Shards[index], node.Name, overrideEffectTexts[effect])
+			fmt.Fprintf(standardOutput, "Shard %s on node %s %s.\n", c.Shards[index], node.Name, overrideEffectTexts[effect])
 		}
 	}
 	return errors.Join(errs...)

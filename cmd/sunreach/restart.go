@@ -34,7 +34,7 @@ func (c *restartCommand) Run(ctx context.Context) error {
 	if err := restart.Run(ctx, adminClient, world); err != nil {
 		return err
 	}
-	fmt.Println("The rolling restart is complete.")
+	fmt.Fprintln(standardOutput, "The rolling restart is complete.")
 	return nil
 }
 

@@ -25,7 +25,7 @@ func (c *simulateCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("--verbose needs --seed-count=1, not %d", c.SeedCount)
 	}
 	if c.Verbose {
-		simulator.Run(simulator.Options{Seed: c.Seed, Log: os.Stdout})
+		simulator.Run(simulator.Options{Seed: c.Seed, Log: standardOutput})
 	}
 	// A run allocates quickly and keeps a few megabytes.
 	debug.SetGCPercent(800)
@@ -36,7 +36,7 @@ func (c *simulateCommand) Run(ctx context.Context) error {
 	if c.JSON {
 		err = errors.Join(err, printJSON(summary))
 	} else {
-		summary.WriteText(os.Stdout)
+		summary.WriteText(standardOutput)
 	}
 	if len(summary.FailedSeeds) > 0 {
 		return fmt.Errorf("%d of %d seeds failed", len(summary.FailedSeeds), summary.SeedCount)

@@ -64,14 +64,14 @@ func (c *statusCommand) printStatus(status *admin.WorldStatus) {
 		}
 		output.print()
 	}
-	fmt.Printf("cluster version: %d\n", status.ClusterVersion)
-	fmt.Printf("health: %s (%d nodes, %d shards, topology version %d)\n",
+	fmt.Fprintf(standardOutput, "cluster version: %d\n", status.ClusterVersion)
+	fmt.Fprintf(standardOutput, "health: %s (%d nodes, %d shards, topology version %d)\n",
 		status.Health, len(status.Nodes), len(status.Shards), status.TopologyVersion)
 	for _, problem := range status.Problems {
-		fmt.Println("  -", problem)
+		fmt.Fprintln(standardOutput, "  -", problem)
 	}
 	for _, notice := range status.Notices {
-		fmt.Println("notice:", notice)
+		fmt.Fprintln(standardOutput, "notice:", notice)
 	}
 }
 

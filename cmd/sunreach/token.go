@@ -27,7 +27,7 @@ type tokenIssueCommand struct {
 func (c *tokenIssueCommand) Run() error {
 	token, err := c.Directory.IssueToken(auth.Claims{Role: auth.Role(strings.ReplaceAll(c.Role, "-", "_")), Subject: c.Subject}, c.Lifetime)
 	if err == nil {
-		fmt.Println(token)
+		fmt.Fprintln(standardOutput, token)
 	}
 	return err
 }
@@ -45,14 +45,14 @@ type tokenRetireCommand struct{ directoryFlag }
 func (c *tokenRetireCommand) Run() error {
 	err := c.reportKeyChange(c.Directory.RetireTokenKeys())
 	if err == nil {
-		fmt.Println("Then run `sunreach status`, which names each node that still accepts the retired keys.")
+		fmt.Fprintln(standardOutput, "Then run `sunreach status`, which names each node that still accepts the retired keys.")
 	}
 	return err
 }
 
 func (f *directoryFlag) reportKeyChange(err error) error {
 	if err == nil {
-		fmt.Printf("Copy %s to the machines. The change takes effect there within a second, without a restart.\n",
+		fmt.Fprintf(standardOutput, "Copy %s to the machines. The change takes effect there within a second, without a restart.\n",
 			filepath.Join(f.Directory.GetNodePath("*"), node.TokenKeysFileName))
 	}
 	return err

@@ -33,7 +33,7 @@ func (f *directoryFlag) editTopologyWithOptions(ctx context.Context, options pro
 		return err
 	}
 	if err = edit(editor); err == nil {
-		fmt.Printf("The topology has version %d.\n", editor.GetWorld().Version)
+		fmt.Fprintf(standardOutput, "The topology has version %d.\n", editor.GetWorld().Version)
 	}
 	return errors.Join(err, editor.Close())
 }
@@ -56,7 +56,7 @@ func (c *topologyShowCommand) Run(ctx context.Context) error {
 		}
 	}
 	output.print()
-	fmt.Printf("version %d, epoch %d\n", world.Version, world.Epoch)
+	fmt.Fprintf(standardOutput, "version %d, epoch %d\n", world.Version, world.Epoch)
 	return nil
 }
 
@@ -79,7 +79,7 @@ func (c *addCellCommand) Run(ctx context.Context) error {
 		cell, err := editor.AddCell(ctx, c.Region, c.Machines)
 		if err == nil {
 			printNodeDirectories(c.Directory, cell.Nodes)
-			fmt.Printf("Then move shards to cell %s with: sunreach topology rebalance %s\n", cell.Name, c.Region)
+			fmt.Fprintf(standardOutput, "Then move shards to cell %s with: sunreach topology rebalance %s\n", cell.Name, c.Region)
 		}
 		return err
 	})
@@ -112,7 +112,7 @@ func (c *removeCellCommand) Run(ctx context.Context) error {
 	return c.editTopology(ctx, func(editor *provision.Editor) error {
 		err := editor.RemoveCell(ctx, c.Cell)
 		if err == nil {
-			fmt.Printf("Cell %s is removed. Stop its nodes.\n", c.Cell)
+			fmt.Fprintf(standardOutput, "Cell %s is removed. Stop its nodes.\n", c.Cell)
 		}
 		return err
 	})
@@ -137,7 +137,7 @@ func (c *replaceNodeCommand) Run(ctx context.Context) error {
 	options := provision.Options{Replacement: provision.Replacement{NodeName: c.Node, Machine: c.Machine, Mode: mode}}
 	return c.editTopologyWithOptions(ctx, options, func(editor *provision.Editor) error {
 		if c.Node != "" && c.Node == editor.GetWithdrawnNodeName() {
-			fmt.Printf("Node %s is withdrawn, and the node that it replaced stays. No node was added.\n", c.Node)
+			fmt.Fprintf(standardOutput, "Node %s is withdrawn, and the node that it replaced stays. No node was added.\n", c.Node)
 			return nil
 		}
 		replacement, err := editor.ReplaceNodeInMode(ctx, c.Node, c.Machine, mode)
@@ -146,12 +146,12 @@ func (c *replaceNodeCommand) Run(ctx context.Context) error {
 		}
 		printNodeDirectories(c.Directory, []topology.Node{*replacement})
 		if previous, _ := editor.GetWorld().FindNodeByName(c.Node); previous != nil {
-			fmt.Printf("Keep node %s running: it votes until node %s does. Then repeat this command to remove it.\n", c.Node, replacement.Name)
+			fmt.Fprintf(standardOutput, "Keep node %s running: it votes until node %s does. Then repeat this command to remove it.\n", c.Node, replacement.Name)
 		} else if reason := editor.ConfirmRemoval(ctx, replacement, mode); reason != nil {
-			fmt.Printf("Node %s has lost its access, but may still be a voter: %v. Start node %s, follow `sunreach status`, "+
+			fmt.Fprintf(standardOutput, "Node %s has lost its access, but may still be a voter: %v. Start node %s, follow `sunreach status`, "+
 				"and restart no other node of the cell until a repetition of this command reports the removal.\n", c.Node, reason, replacement.Name)
 		} else {
-			fmt.Printf("Node %s is removed.\n", c.Node)
+			fmt.Fprintf(standardOutput, "Node %s is removed.\n", c.Node)
 		}
 		return nil
 	})

@@ -36,16 +36,16 @@ func (c *upgradeStatusCommand) Run(ctx context.Context) error {
 	}
 	output.print()
 	if status.ClusterVersion >= format.Latest {
-		fmt.Printf("Cluster version %d is finalized.\n", status.ClusterVersion)
+		fmt.Fprintf(standardOutput, "Cluster version %d is finalized.\n", status.ClusterVersion)
 		printReasons("It has not reached every node:", status.CheckFinalized(status.ClusterVersion))
 		return nil
 	}
 	if err := status.ClusterVersion.CheckServing(); err != nil {
 		return err
 	}
-	fmt.Printf("The cluster version is %d. `sunreach upgrade finalize` raises it to %d.\n", status.ClusterVersion, format.Latest)
+	fmt.Fprintf(standardOutput, "The cluster version is %d. `sunreach upgrade finalize` raises it to %d.\n", status.ClusterVersion, format.Latest)
 	if promisedCount > 0 {
-		fmt.Printf("An earlier run was interrupted, and %d nodes can no longer roll back.\n", promisedCount)
+		fmt.Fprintf(standardOutput, "An earlier run was interrupted, and %d nodes can no longer roll back.\n", promisedCount)
 	}
 	printReasons("It would refuse now:", status.CheckFinalizable(format.Latest))
 	return nil
@@ -53,7 +53,7 @@ func (c *upgradeStatusCommand) Run(ctx context.Context) error {
 
 func printReasons(heading string, reasons error) {
 	if reasons != nil {
-		fmt.Printf("%s\n%v\n", heading, reasons)
+		fmt.Fprintf(standardOutput, "%s\n%v\n", heading, reasons)
 	}
 }
 
@@ -72,6 +72,6 @@ func (c *upgradeFinalizeCommand) Run(ctx context.Context) error {
 	if err := adminClient.FinalizeUpgrade(ctx, format.Latest, printProgress); err != nil {
 		return err
 	}
-	fmt.Printf("Cluster version %d is finalized.\n", format.Latest)
+	fmt.Fprintf(standardOutput, "Cluster version %d is finalized.\n", format.Latest)
 	return nil
 }

@@ -79,16 +79,17 @@ func (b *EntryBuilder) AddAcknowledgement(destination topology.ShardID, lane out
 // AddCellTime adds the cell time, continuity, step, lag and marks of the entry whose
 // timestamp Finish gets next. It omits those that the entry's version lacks.
 func (b *EntryBuilder) AddCellTime(entryTime hlc.EntryTime) {
-	if b.Version != format.Version1 && (entryTime.CellTime != entryTime.Timestamp || entryTime.Continuity != hlc.Continuous) {
+	entryTime = omitLaterTimeFields(entryTime, cmp.Or(b.Version, format.Latest))
+	if entryTime.CellTime != entryTime.Timestamp || entryTime.Continuity != hlc.Continuous {
 		b.parts = binary.AppendUvarint(append(b.parts, partCellTime, byte(entryTime.Continuity)), uint64(entryTime.CellTime))
 	}
-	if cmp.Or(b.Version, format.Latest) >= format.Version3 && entryTime.Step > 0 {
+	if entryTime.Step > 0 {
 		b.parts = binary.AppendUvarint(append(b.parts, partClockStep), uint64(entryTime.Step))
 	}
-	if cmp.Or(b.Version, format.Latest) >= format.Version3 && entryTime.MaxLag > 0 {
+	if entryTime.MaxLag > 0 {
 		b.parts = binary.AppendUvarint(append(b.parts, partMaxTimeLag), uint64(entryTime.MaxLag))
 	}
-	if cmp.Or(b.Version, format.Latest) > format.Version3 && entryTime.FollowsGap {
+	if entryTime.FollowsGap {
 		b.parts = append(b.parts, partGap)
 	}
 	if cmp.Or(b.Version, format.Latest) > format.Version3 && entryTime.RefusesWrites {
@@ -126,7 +127,7 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	}
 	previousTime := s.context.Clock.Now
 	transition := drop.Transition{PreviousVersion: s.context.Version, PreviousTime: previousTime, IsRestore: s.isRestored, Entropy: checked.entropy}
-	isUpgrade := s.raiseVersion(checked.version)
+	s.raiseVersion(checked.version)
 	s.context.AdvanceClock(checked.time)
 	output.reset(s.context.Clock.Timestamp)
 	if s.applyChannelPositions(checked.channelPositions); s.IsHalted() {
@@ -140,15 +141,8 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	s.output, s.context.Unreachable = output, topology.RegionSet(binary.LittleEndian.Uint16(entry[9:]))
 	s.holdings.BeginEntry(output.ScoreChanges)
 	s.holds.Completions, s.listings.Changes, s.listings.PriceChanges = output.Completions, output.ListingChanges, output.PriceChanges
-	if isUpgrade {
-		s.inventory.BroadcastFreezes()
-		s.drops.SuspendPausedAuctions()
-	}
-	if transition.PreviousVersion < format.Version3 && s.context.Version >= format.Version3 {
-		s.trades.ReportOffers()
-		s.settings.ReportLastTradingChange()
-	}
-	if s.context.Version >= format.Version2 && previousTime.Sub(checked.time.CellTime) > hlc.MaxFollowedStep {
+	s.finishUpgrade(transition.PreviousVersion)
+	if !s.context.Superseded.KeepsDelaysAfterStepBack && previousTime.Sub(checked.time.CellTime) > hlc.MaxFollowedStep {
 		s.drops.EndDelays()
 	}
 	s.context.Keys.Advance(s.context.Clock.Now, s.context.Clock.GetRetentionTime())

@@ -85,9 +85,8 @@ func (s *State) checkEntry(entry []byte) (checked checkedEntry, err error) {
 }
 
 // raiseVersion makes the shard apply the rules of version, which is not lower than its own.
-// It reports whether the shard has left format.Version1.
-func (s *State) raiseVersion(version format.Version) (isUpgrade bool) {
-	isUpgrade = s.context.Version == format.Version1 && version > format.Version1
+func (s *State) raiseVersion(version format.Version) {
+	leavesVersion1 := s.context.Version == format.Version1 && version > format.Version1
 	if s.context.Version < format.Version3 && version >= format.Version3 && s.context.Clock.Timestamp != 0 {
 		s.precedingVersion = s.context.Version
 	}
@@ -97,15 +96,41 @@ func (s *State) raiseVersion(version format.Version) (isUpgrade bool) {
 	s.drops.SelectRules(version)
 	s.context.Keys.SetRules(&s.context.Superseded)
 	s.holdings.Ledger.SetRules(&s.context.Superseded)
-	if isUpgrade {
+	if leavesVersion1 {
 		// These marks include open objects. The next mark covers their closed ones.
 		s.archiveMarks = nil
 		s.inventory.BeginVersion2()
 	}
-	if isUpgrade || previous < format.Version4 && version >= format.Version4 {
+	if leavesVersion1 || previous < format.Version4 && version >= format.Version4 {
 		s.settings.ReportTradingSwitch()
 	}
-	return isUpgrade
+}
+
+// finishUpgrade takes the steps of an upgrade from previous that send messages or publish changes, and so need the entry's time and output.
+func (s *State) finishUpgrade(previous format.Version) {
+	if previous == format.Version1 && s.context.Version > format.Version1 {
+		s.inventory.BroadcastFreezes()
+		s.drops.SuspendPausedAuctions()
+	}
+	if previous < format.Version3 && s.context.Version >= format.Version3 {
+		s.trades.ReportOffers()
+		s.settings.ReportLastTradingChange()
+	}
+}
+
+// omitLaterTimeFields returns entryTime without the fields that an entry of version lacks.
+func omitLaterTimeFields(entryTime hlc.EntryTime, version format.Version) hlc.EntryTime {
+	switch version {
+	case format.Version1:
+		entryTime.CellTime, entryTime.Continuity = entryTime.Timestamp, hlc.Continuous
+		fallthrough
+	case format.Version2:
+		entryTime.Step, entryTime.MaxLag = 0, 0
+		fallthrough
+	case format.Version3:
+		entryTime.FollowsGap = false
+	}
+	return entryTime
 }
 
 // checkRecordTypes fails if reader has a state record that loading would skip.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/tomlfile"
 )
 
@@ -50,17 +49,16 @@ func formatDuration(duration time.Duration) string {
 }
 
 const (
-	keyMaxListingDuration = "market.max_listing_duration"
-	keyLedgerRetention    = "retention.ledger"
-	keyLedgerSizeLimit    = "retention.ledger_bytes_per_shard"
-	keyKeyRetention       = "retention.idempotency_keys"
+	keyLedgerRetention = "retention.ledger"
+	keyLedgerSizeLimit = "retention.ledger_bytes_per_shard"
+	keyKeyRetention    = "retention.idempotency_keys"
 )
 
 func (r Rules) listSettings() []setting {
 	return []setting{
 		{"market.listing_deposit_basis_points", fmt.Sprint(r.ListingDeposit)},
 		{"market.sale_fee_basis_points", fmt.Sprint(r.SaleFee)},
-		{keyMaxListingDuration, formatDuration(r.MaxListingDuration)},
+		{"market.max_listing_duration", formatDuration(r.MaxListingDuration)},
 		{"inventory.capacity_slots", fmt.Sprint(r.InventoryCapacity)},
 		{keyLedgerRetention, formatDuration(r.LedgerRetention)},
 		{keyLedgerSizeLimit, fmt.Sprint(r.LedgerSizeLimitBytes)},
@@ -77,10 +75,8 @@ func (a Asset) listSettings() []setting {
 }
 
 // isPruning reports whether the value of key in next keeps less history than that in r.
-func (r Rules) isPruning(key string, next Rules, version format.Version) bool {
+func (r Rules) isPruning(key string, next Rules) bool {
 	switch key {
-	case keyMaxListingDuration: // In format.Version1, closed listings and trades are kept for this sum.
-		return version == format.Version1 && next.MaxListingDuration < r.MaxListingDuration && next.MaxListingDuration+next.LedgerRetention < r.MaxListingDuration+r.LedgerRetention
 	case keyLedgerRetention:
 		return next.LedgerRetention < r.LedgerRetention
 	case keyLedgerSizeLimit:
@@ -131,11 +127,11 @@ func FindOmissions(parsed *Catalog, file []byte) (Omissions, error) {
 }
 
 // ListChanges compares c with next, whose file has omissions, under the rules of version.
-func (c *Catalog) ListChanges(next *Catalog, omissions Omissions, version format.Version) (changes []Change) {
+func (c *Catalog) ListChanges(next *Catalog, omissions Omissions) (changes []Change) {
 	currentSettings := c.rules.listSettings()
 	for index, updated := range next.rules.listSettings() {
 		if current := currentSettings[index]; current != updated {
-			changes = append(changes, Change{updated.key, current.value, updated.value, omissions.contains(0, index), c.rules.isPruning(updated.key, next.rules, version)})
+			changes = append(changes, Change{updated.key, current.value, updated.value, omissions.contains(0, index), c.rules.isPruning(updated.key, next.rules)})
 		}
 	}
 	for assetIndex, updated := range next.assets {

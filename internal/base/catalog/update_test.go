@@ -5,8 +5,6 @@ import (
 	"reflect"
 	"strings"
 	"testing"
-
-	"github.com/sulvane/sunreach/internal/base/format"
 )
 
 const (
@@ -43,7 +41,7 @@ func checkFile(t *testing.T, currentFile, nextFile string, isPruningConfirmed bo
 	if err != nil {
 		t.Fatal(err)
 	}
-	changes := current.ListChanges(next, omissions, format.Version1)
+	changes := current.ListChanges(next, omissions)
 	return changes, CheckChanges(changes, isPruningConfirmed, "confirm_pruning")
 }
 
@@ -82,7 +80,7 @@ func TestOnlyPruningNeedsConfirmation(t *testing.T) {
 		{"5000000000", "0", "retention.ledger_bytes_per_shard: 5000000000 -> 0", false},
 		{`"48h0m10s"`, `"24h"`, `retention.idempotency_keys: "48h0m10s" -> "24h"`, true},
 		{`"48h0m10s"`, `"49h"`, `retention.idempotency_keys: "48h0m10s" -> "49h"`, false},
-		{`"36h30m"`, `"10m"`, `market.max_listing_duration: "36h30m" -> "10m"`, true},
+		{`"36h30m"`, `"10m"`, `market.max_listing_duration: "36h30m" -> "10m"`, false},
 		{`"36h30m"`, `"40h"`, `market.max_listing_duration: "36h30m" -> "40h"`, false},
 		{"sale_fee_basis_points = 500", "Sale_Fee_Basis_Points = 0", "market.sale_fee_basis_points: 500 -> 0", false},
 		{"soulbound = true", "soulbound = false", "assets.crown.soulbound: true -> false", false},

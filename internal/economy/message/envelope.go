@@ -27,7 +27,7 @@ func NewCommandEnvelope(request *command.Command) Envelope {
 }
 
 func (e *Envelope) append(buffer []byte, kind Kind) []byte {
-	if buffer = append(outbox.AppendMessageVersion(buffer, e.Version), byte(kind)); e.Version < format.Version2 {
+	if buffer = append(outbox.AppendMessageVersion(buffer, e.Version), byte(kind)); !hasEnvelopeFields(e.Version) {
 		return buffer
 	}
 	if e.Key == (command.KeyID{}) {
@@ -47,7 +47,7 @@ func readKind(encoded []byte) (version format.Version, kind Kind, rest []byte) {
 
 // decode overwrites the envelope with the fields that follow the kind of a message of version.
 func (e *Envelope) decode(version format.Version, decoder *wire.Decoder) {
-	if *e = (Envelope{Version: version}); version >= format.Version2 {
+	if *e = (Envelope{Version: version}); hasEnvelopeFields(version) {
 		epochField := decoder.ReadUvarint()
 		if e.Epoch = epochField >> 1; epochField&1 != 0 {
 			e.Key, e.Fingerprint = command.ReadKeyID(decoder), decoder.ReadUint64()

@@ -5,7 +5,6 @@ import (
 	"hash/crc32"
 	"math"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 )
@@ -32,17 +31,6 @@ func (p Position) Extend(batch Batch) Position {
 	}
 	high, low := crc32.Update(uint32(p.Checksum>>32), castagnoliTable, data), crc32.Update(uint32(p.Checksum), crc32.IEEETable, data)
 	return Position{Sequence: p.Sequence + uint64(batch.Count), Checksum: uint64(high)<<32 | uint64(low)}
-}
-
-// skipVersion1Messages returns data from its first message of a later version.
-func skipVersion1Messages(data []byte) []byte {
-	for decoder := wire.NewDecoder(data); decoder.Len() > 0; {
-		rest := data[len(data)-decoder.Len():]
-		if version, _ := SplitMessageVersion(decoder.ReadBytes()); version >= format.Version2 {
-			return rest
-		}
-	}
-	return nil
 }
 
 // Seek returns the position of a channel that is nearest to sequence, among those

@@ -1,6 +1,9 @@
 package outbox
 
-import "github.com/sulvane/sunreach/internal/base/format"
+import (
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/wire"
+)
 
 // versionFlag is set in the first byte of a message that starts with its
 // version. A message of format.Version1 starts with its kind instead.
@@ -20,4 +23,15 @@ func SplitMessageVersion(message []byte) (format.Version, []byte) {
 		return format.Version1, message
 	}
 	return format.Version(message[0] &^ versionFlag), message[1:]
+}
+
+// skipVersion1Messages returns data from its first message of a later version.
+func skipVersion1Messages(data []byte) []byte {
+	for decoder := wire.NewDecoder(data); decoder.Len() > 0; {
+		rest := data[len(data)-decoder.Len():]
+		if version, _ := SplitMessageVersion(decoder.ReadBytes()); version >= format.Version2 {
+			return rest
+		}
+	}
+	return nil
 }

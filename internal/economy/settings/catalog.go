@@ -30,7 +30,7 @@ func (r *Registers) reserveCatalog(request *command.Command, operator *holdings.
 		return command.NewArgumentResult(command.RuleMergedCatalogDiffers, int64(r.Catalog.GetRevision()))
 	}
 	if !r.Superseded.AcceptsCatalogResets && len(request.CatalogOmissions) > 0 {
-		switch refusal, asset := r.Catalog.SummarizeRefusal(r.Catalog.ListChanges(stated, request.CatalogOmissions, r.Version), request.IsPruningConfirmed); {
+		switch refusal, asset := r.Catalog.SummarizeRefusal(r.Catalog.ListChanges(stated, request.CatalogOmissions), request.IsPruningConfirmed); {
 		case refusal == 0:
 		case r.Superseded.OmitsCatalogRefusalCause:
 			return command.NewCatalogRefusalResult(0, 0)

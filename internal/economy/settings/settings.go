@@ -14,7 +14,7 @@ type Registers struct {
 	module.Services
 	// OnTradingSwitch is told the state of the trading switch. It is set before the first entry.
 	OnTradingSwitch func(isEnabled bool, version hlc.Timestamp)
-	tradingHistoryHooks
+	supersededState
 	switches switchSet
 }
 

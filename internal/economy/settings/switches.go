@@ -98,9 +98,7 @@ func (r *Registers) applySwitch(setting []byte) error {
 	decoder := wire.NewDecoder(setting)
 	key, value := string(decoder.ReadBytes()), readSwitchValue(&decoder)
 	isNewer := value.prevailsOver(r.switches[key])
-	if key == string(appendSwitchKey(nil, command.FeatureTrading, nil)) {
-		r.OnTradingChange(TradingChange{value.version, value.isEnabled, isNewer && value.writer.Region() == r.Shard.Region(), &decoder})
-	}
+	r.reportTradingChange(key, value, isNewer, &decoder)
 	if isNewer {
 		r.switches[key] = value
 		r.Records.Next.Set(formatSwitchRecordKey(key), value.append(nil))

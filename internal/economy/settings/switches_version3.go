@@ -49,3 +49,10 @@ func (r *Registers) ReportLastTradingChange() {
 		r.OnTradingChange(TradingChange{Timestamp: value.version, IsEnabled: value.isEnabled, History: &wire.Decoder{}})
 	}
 }
+
+// reportTradingChange calls OnTradingChange if key is that of the trading switch. history has the rest of its message.
+func (r *Registers) reportTradingChange(key string, value switchValue, isNewer bool, history *wire.Decoder) {
+	if key == string(appendSwitchKey(nil, command.FeatureTrading, nil)) {
+		r.OnTradingChange(TradingChange{value.version, value.isEnabled, isNewer && value.writer.Region() == r.Shard.Region(), history})
+	}
+}

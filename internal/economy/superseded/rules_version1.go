@@ -24,6 +24,8 @@ type untilVersion1 struct {
 	OmitsExtensionsFromDuration bool
 	// OmitsOfferViews keeps no view of a trade's offer on the party's shard, so each change sends the whole offer.
 	OmitsOfferViews bool
+	// KeepsDelaysAfterStepBack does not end a drop's waiting periods when the cell's time steps back.
+	KeepsDelaysAfterStepBack bool
 	// SharesOutboxLimit limits the messages to all regions together.
 	SharesOutboxLimit bool
 	// HasShortLedgerPages seals ledger pages at the first release's size.
@@ -61,6 +63,7 @@ var rulesOfVersion1 = untilVersion1{
 	OmitsCorrectionRecords:      true,
 	OmitsExtensionsFromDuration: true,
 	OmitsOfferViews:             true,
+	KeepsDelaysAfterStepBack:    true,
 	SharesOutboxLimit:           true,
 	HasShortLedgerPages:         true,
 	SkipsDropTimeChecks:         true,

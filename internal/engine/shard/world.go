@@ -19,7 +19,7 @@ const topologyRankBits = 56
 
 // encodeWorld returns world's encoding and rank.
 func encodeWorld(world *topology.World) (encoded []byte, rank uint64) {
-	return world.EncodeJSON(), uint64(world.GetClusterVersion()-format.Version1)<<topologyRankBits | world.GetRank()
+	return world.EncodeJSON(), uint64(world.GetClusterVersion()-format.Oldest)<<topologyRankBits | world.GetRank()
 }
 
 // GetWorld returns the current topology.

@@ -7,7 +7,6 @@ import (
 	"go/token"
 	"io/fs"
 	"os"
-	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -89,33 +88,18 @@ func findViolations(t *testing.T, name string, source []byte) (violations []stri
 }
 
 func TestProductFollowsTheRules(t *testing.T) {
-	module := os.DirFS("../../..")
+	module := os.DirFS(moduleDirectory)
 	for _, directory := range deterministicDirectories {
 		if _, err := fs.Stat(module, directory); err != nil {
 			t.Error(err)
 		}
 	}
-	err := fs.WalkDir(module, ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil {
-			return err
+	for name, source := range readFiles(t, module, ".go") {
+		if !strings.HasSuffix(name, "_test.go") {
+			for _, violation := range findViolations(t, name, source) {
+				t.Error(violation)
+			}
 		}
-		if entry.IsDir() && name != "." && (strings.HasPrefix(entry.Name(), ".") || entry.Name() == "node_modules") {
-			return fs.SkipDir
-		}
-		if path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") {
-			return nil
-		}
-		source, err := fs.ReadFile(module, name)
-		if err != nil {
-			return err
-		}
-		for _, violation := range findViolations(t, name, source) {
-			t.Error(violation)
-		}
-		return nil
-	})
-	if err != nil {
-		t.Fatal(err)
 	}
 }
 

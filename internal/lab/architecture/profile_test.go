@@ -12,7 +12,7 @@ import (
 
 // The compiler matches a profile by function name, and silently ignores the functions of a package that has moved.
 func TestReleaseProfileNamesExistingPackages(t *testing.T) {
-	module := os.DirFS("../../..")
+	module := os.DirFS(moduleDirectory)
 	file, err := module.Open("cmd/sunreach/node.pgo")
 	if err != nil {
 		t.Fatal(err)

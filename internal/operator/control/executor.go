@@ -59,10 +59,7 @@ func NewExecutor(connection *Connection) *Executor {
 
 func newExecutor(layout topology.Layout, version format.Version, regions regionClient) *Executor {
 	executor := &Executor{layout: layout, regions: regions}
-	executor.protocol = currentProtocol{executor}
-	if version < format.Version4 {
-		executor.protocol = version3Protocol{executor}
-	}
+	executor.selectProtocol(version)
 	return executor
 }
 

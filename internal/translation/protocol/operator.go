@@ -84,7 +84,7 @@ func (t *Translator) listCatalogChanges(update *command.Command) []catalog.Chang
 	if err != nil {
 		return nil
 	}
-	return t.Catalog.ListChanges(next, update.CatalogOmissions, t.Version)
+	return t.Catalog.ListChanges(next, update.CatalogOmissions)
 }
 
 // ExplainFailure returns detail, which is that of code, or a copy with what only the encoded command tells.
