@@ -10,7 +10,7 @@ import "testing"
 func Require(t testing.TB, bugID string, failure error) {
 	t.Helper()
 	if failure == nil {
-		t.Errorf("bug %s does not show: make this an ordinary test, and remove the bug from the known issues in README.md", bugID)
+		t.Errorf("bug %s does not show: make this an ordinary test, and remove the bug from the known issues in README.md and docs/known-issues.md", bugID)
 		return
 	}
 	Allow(t, bugID, failure)

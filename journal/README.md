@@ -1,0 +1,96 @@
+# Design journal
+
+One file for each design decision: the problem, every option that was tried, its numbers and the failures. A file describes the code of its time; [docs/](../docs) describes today's.
+[bugs/](bugs/README.md) has the bugs that were found.
+
+## The economy
+
+- [The economy's state machine](state-machine.md)
+- [The economy's modules](economy-modules.md)
+- [Flat containers](flat-containers.md)
+- [Idempotency keys in bounded memory](idempotency-keys.md)
+- [The ledger and its readers](ledger.md)
+- [Restrictions on value in escrow](restrictions.md)
+- [Deadlines in open time](open-time.md)
+- [IDs that a client has rounded](rounded-ids.md)
+- [Identifiers after a restore](restore-identifiers.md)
+- [Resumable import](import.md)
+
+## Drops and controls
+
+- [Selling a drop's stock](drop-buckets.md)
+- [Who gets a drop's copies](fair-drop.md)
+- [Who decides a drop's announcement, controls and closes](drop-controls.md)
+- [Requests on a drop that a shard does not have yet](unknown-drops.md)
+- [Operator controls](operator-controls.md)
+
+## The engine and time
+
+- [The event loop and its commit rounds](event-loop.md)
+- [Splitting the engine](engine-split.md)
+- [A fixed or an adaptive commit interval](commit-interval.md)
+- [Delivering the outbox](relay.md)
+- [Wrong clocks](clocks.md)
+- [The cluster version](cluster-version.md)
+- [Limiting a hot key, and pacing expiry](hot-keys.md)
+- [Beyond capacity](overload.md)
+- [What each defense against the three failures gains](defenses.md)
+
+## Replication and storage
+
+- [The Raft log: Pebble or recycled files](raft-log.md)
+- [Failure detection without Raft's ticks](failover.md)
+- [Restarting safely with any disk](quarantine.md)
+- [One transfer protocol, and the split of `replication`](state-transfer.md)
+- [Repairing a replica of an old world](history-transfer.md)
+- [A shard that has lost entries](lost-entries.md)
+- [Finding damage before it is needed](scrubbing.md)
+- [Tuning the store](store-tuning.md)
+- [Slow and recovering nodes](slow-nodes.md)
+- [Ordering topology changes](topology-changes.md)
+
+## The network
+
+- [Connections between nodes](node-transport.md)
+- [Links that lose packets](lossy-links.md)
+- [A world of 600 nodes](large-worlds.md)
+- [WAN emulator and silent links](wan-emulator.md)
+
+## Reads, search and streams
+
+- [What a read costs](read-cost.md)
+- [The search index](search-index.md)
+- [Change feeds, leaderboards and watches](change-feeds.md)
+- [Where an event stream starts](stream-start.md)
+
+## Clients and callers
+
+- [The batch stream and the Go client](client-stream.md)
+- [A third client, and one suite for all](client-conformance.md)
+- [Gaps between interfaces](interface-gaps.md)
+- [Client tokens](tokens.md)
+- [Input guards](input-guards.md)
+- [One account per caller](caller-accounts.md)
+
+## Speed
+
+- [Baseline](baseline.md)
+- [The write path against its roofline](write-path.md)
+- [The cost of apply](apply-performance.md)
+- [Memory per player](memory.md)
+- [The Go runtime's overhead at low load](parallelism.md)
+- [Background work and tail latency](tails.md)
+- [Launch day: a benchmark that uses the product as an integrator does](launch-day.md)
+- [The load generator](load-generator.md)
+- [The figures of the first release](first-release-figures.md)
+
+## Checks
+
+- [The deterministic simulator](simulator.md)
+- [Checking every answer at full load](history-check.md)
+- [Auditing keys and provenance](history-audit.md)
+- [An independent check of the promises](promise-check.md)
+- [Review of the protocols](protocol-review.md)
+- [Mutation testing](mutation-testing.md)
+- [CI in concurrent stages](ci-stages.md)
+- [What the fixes of cluster version 3 cost, and how they were checked together](version-3-checks.md)

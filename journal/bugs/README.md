@@ -1,0 +1,429 @@
+# Bugs
+
+How each was found, its cause, and the fixes that were tried. [known-issues.md](../../docs/known-issues.md) lists the open ones. A new bug of a shared cause gets a row in that cause's [design file](../README.md).
+
+## The console
+
+- [browser-1: an undecided switch undid a later one while timestamps advanced at half speed](browser-1-console-expiry-at-half-speed.md)
+- [browser-2: a refused repetition behind a cut blocked later controls of the drop](browser-2-console-refusal-blocks-drop-controls.md)
+- [browser-3: the price history named the wrong region as incomplete](browser-3-console-prices-name-wrong-region.md)
+- [connectors-1: the console could not stop a drop that its first region lacked](connectors-1-console-reads-drop-in-one-region.md)
+- [connectors-2: a cancellation skipped a selling region after another's refusal](connectors-2-console-repetition-stops-at-refusal.md)
+- [connectors-3: the inventory showed a draw's entry twice](connectors-3-console-shows-draw-entry-twice.md)
+- [connectors-4: "Not confirmed" named a region that had cancelled the drop](connectors-4-console-stopped-region-unconfirmed.md)
+- [connectors-5: a switch whose first request was delayed undid a later one](connectors-5-console-delayed-switch-undoes-later.md)
+- [The console asked for a retry of a completed write](console-asks-to-retry-completed-write.md)
+- [The console could not cancel a listing behind a cut](console-cannot-cancel-listing-behind-cut.md)
+- [The console expired a write by the clock of a region that refused the later one](console-expiry-by-refusing-region.md)
+- [The console counted a repetition after a drop's announcement as a confirmation](console-omits-late-region.md)
+- [The console's price history was not marked as incomplete when seen from a dead region](console-prices-of-dead-region.md)
+- [The console could remove the token of a link that was just opened](console-removes-linked-token.md)
+- [The console stopped polling, without a stale mark, after a cancelled reload](console-stops-polling-after-cancelled-reload.md)
+- [One isolated node stopped the console's reads and controls](console-uses-isolated-node.md)
+- [K23, K24: the console showed partial or stale figures as if they were complete](K23-K24-console-unmarked-figures.md)
+- [K60: the console's redraw, its advice and its input](K60-console-input-and-redraw.md)
+- [libraries-1: a confirmation dialog made a console window overwrite another window's key](libraries-1-console-stale-storage-after-dialog.md)
+- [libraries-2: a pending reschedule executed after the console's "Done" for a later action](libraries-2-console-key-conflict-on-pending-write.md)
+- [libraries-3: the console could not pause a drop while its creator had no quorum](libraries-3-console-pause-without-creator-quorum.md)
+- [libraries-4: the console reported a replayed freeze as done](libraries-4-console-freeze-replayed-by-spelling.md)
+- [libraries-5: Forget deleted a later action than the one that its dialog named](libraries-5-console-forget-deletes-later-action.md)
+- [lookups-1: a confirmed console write was not stored while the next dialog was open](lookups-1-console-write-unstored-during-next-dialog.md)
+- [panels-1: a pause waited 13.5 s for each region that lacked the drop](panels-1-console-waits-for-own-refusals.md)
+- [panels-2: a read-only tab aborted the operator's running switch](panels-2-console-read-only-tab-aborts-switch.md)
+- [panels-3: a third region's fast clocks dropped an undecided repetition](panels-3-console-expiry-by-cut-off-region.md)
+- [panels-4: a late response deleted a later submission's key](panels-4-console-late-response-deletes-key.md)
+- [panels-5: a double click on Retry executed another row](panels-5-console-double-click-retries-other-row.md)
+- [The console's undecided "Disable trading" executed after its later "Enable trading"](sdk-1-console-undecided-switch-executes-late.md)
+- [sdk-2: the console's list of drops ignored `missing_regions`](sdk-2-console-drop-list-ignores-missing-regions.md)
+- [windows-1: the same values paid twice if the earlier write completed during the confirmation](windows-1-console-same-values-during-dialog.md)
+- [windows-2: a console switch did not move to the next region after `region_unreachable`](windows-2-console-switch-stays-in-unreachable-region.md)
+- [windows-3: after a dialog a console window saw only the first of another window's changes](windows-3-console-partial-storage-refresh.md)
+
+## Tests and checks
+
+- [Tests that changed after 7db0073](changed-tests.md)
+- [The checker blamed a blocked key's second payload](checker-blocked-receipt-payloads.md)
+- [The checker called a buyer ineligible whose asset came from a blocked mint](checker-missed-grant-of-blocked-mint.md)
+- [The WAN emulator ran out of file descriptors when it was short of CPU](emulator-forwards-abandoned-connections.md)
+- [K63: the checker excused wrongly returned transfers](K63-checker-allowances.md)
+- [K64: the history checker's allowances](K64-checker-limits.md)
+- [K66: two fuzz tests were loosened after they failed](K66-fuzz-oracles.md)
+- [K67, K71: a loosened bound, and tests that CI did not run](K67-K71-tests-not-run.md)
+- [K68: the overload benchmark was weakened](K68-overload-figures.md)
+- [K69: what the simulator does not cover](K69-simulator-limits.md)
+- [K72: `TestUpgradeRollBackAndFinalize` failed once in CI](K72-upgrade-test-failure.md)
+- [K73: mutants of `drop` that no test killed](K73-drop-mutants.md)
+- [K73: two mutants of the holdings rules survived](K73-holdings-mutants.md)
+- [K73: surviving mutants in replication](K73-replication-mutants.md)
+- [K74, K75: what was never run](K74-K75-not-measured.md)
+- [A test's cluster could not lock the ports that it had just released](lab-port-held-by-a-forked-child.md)
+- [A test's backend shared one response between calls](mock-shares-a-response.md)
+- [Three tests of spare TLS sessions failed on a starved machine](spare-session-tests-flaky.md)
+- [Tests in virtual time could crash the race detector](synctest-crashes-the-race-detector.md)
+- [Not reproduced: old nodes stalled during an upgrade from 7db0073](upgrade-stall-not-reproduced.md)
+
+## Pauses, outages and deadlines
+
+- [actions-1: a superseded pause counted past a close, so a cancellation refunded a won auction](actions-1-pause-past-close.md)
+- [actions-2: two pauses through one region and a third through another lost the superseded period](actions-2-repeated-superseded-pause.md)
+- [actions-3: a resumption that knows of two concurrent pauses carries only the later one](actions-3-resumption-after-concurrent-pauses.md)
+- [actions-4: after a repeated pause, a resumption during the sync refuses bids and entries for the remaining time](actions-4-resumption-during-sync.md)
+- [actions-5: after a repeated pause, a resumption or cancellation during a second downtime sells the auction](actions-5-action-during-second-downtime.md)
+- [Two leads about unconfirmed regions (no promise broken)](actions-in-unconfirmed-regions.md)
+- [cancellation-dated-before-close: a cancellation after an auction's close refunded its winner](cancellation-dated-before-close.md)
+- [A cancellation made a postponed drop public in a region that had confirmed both](cancellation-publishes-postponed-drop.md)
+- [Moving corrupt-N away did not resume the rebuild (copies-3)](copies-3-moved-directory-still-pauses.md)
+- [draws-1, draws-2: a drop that arrived late with its reschedule lost its auction or its entry window](draws-1-late-drop-with-reschedule.md)
+- [draws-4, record-1, record-3: a missed pause added too much time](draws-4-missed-time.md)
+- [drops-13, K11, core-8: a region that missed a pause or a postponement closed at the old time](drops-13-missed-pause.md)
+- [drops-7: a late postponement was confirmed although a region had sold](drops-7-late-postponement.md)
+- [engine-2: a full history evicted the resumption that ended a concurrent pause](engine-2-recent-resumption-evicted.md)
+- [followup-1: a concurrent pause counted twice after 32 later pauses](followup-1-concurrent-pause-counts-twice.md)
+- [followup-2: repetitions of both kinds evicted the first of 25 missed pauses](followup-2-repetitions-evict-a-pause.md)
+- [An outage of the Go client's GetToken still gave two final errors](go-get-token-outage-fails-connect-and-sent-calls.md)
+- [K15: bidders were blocked for another time than their auction](K15-blocked-time-of-other-regions.md)
+- [A reschedule that arrived late removed an auction's blocked time](late-reschedule-removes-blocked-time.md)
+- [Dating late actions by a measured offset between cells (reverted)](measured-offsets-reverted.md)
+- [A region that missed a postponement or a cancellation kept an unannounced drop public](missed-control-leaves-drop-announced.md)
+- [pause-added-twice-at-finalization: a draw that was paused during `upgrade finalize` got the pause twice](pause-added-twice-at-finalization.md)
+- [pause-added-twice: with fast clocks and a cut, a part of a pause is added twice](pause-added-twice.md)
+- [pause-awaits-timeout-after-response: a resumed auction refuses bids for its remaining time](pause-awaits-timeout-after-response.md)
+- [pause-ended-twice: of two concurrent resumptions, the later one can end a pause (open, no fix is possible)](pause-ended-twice.md)
+- [pause-ends-dated-differently: a missed pause added no time if only one of its actions had a lead](pause-ends-dated-differently.md)
+- [pause-evicted-by-pauses: 128 repeated pauses evict the start of a missed pause](pause-evicted-by-pauses.md)
+- [pause-evicted-by-resumptions: 128 resumptions evict a missed pause](pause-evicted-by-resumptions.md)
+- [pause-final-at-first-response: a pause of 2 s extends an auction by 20 s (open near the deadline, where no fix is possible)](pause-final-at-first-response.md)
+- [pause-in-future: a missed pause of a region with fast clocks adds no time](pause-in-future.md)
+- [pauses-2: `drop close` and `drop cancel` omit a region that announced the drop and sold a copy](pauses-2-close-omits-announcing-region.md)
+- [pauses-3: the latency of `get_drop` showed a player an unannounced drop](pauses-3-latency-of-unannounced-drop.md)
+- [pauses-6: a draw of one region was decided at that region's restart, while trading was off](pauses-6-seed-before-sync.md)
+- [pauses-7: an auction closed 10 s early in a region that missed two pauses and a trading outage](pauses-7-merged-pauses.md)
+- [repeated-pause-added-twice: a pause that two regions repeated over 128 times was partly added twice](repeated-pause-added-twice.md)
+- [resume-before-pause: a resumption by a region that has not heard of the pause loses the pause](resume-before-pause.md)
+- [sales-1: a pause by a region that had missed an earlier opening added no time elsewhere](sales-1-pause-before-outdated-opening.md)
+- [sales-2: a paused auction that learned of an earlier opening late got that delay twice](sales-2-late-opening-counted-twice.md)
+- [sales-3: `drop cancel` did not name a region that had missed a postponement and announced the drop](sales-3-cancel-omits-announced-region.md)
+- [sales-4: `drop cancel` names regions that executed it long before their `announces_at`](sales-4-cancel-names-postponed-regions.md)
+- [switches-2: a repeated pause or cancellation sold an auction that the first had stopped](switches-2-superseded-action.md)
+- [switches-3: a cancellation refunds a won auction if "on" arrives after the timeout (open, promises conflict)](switches-3-cancellation-before-outage-end.md)
+
+## Clocks and cell time
+
+- [Auctions closed 9 s early with one fast clock and a dead node](auctions-close-early-with-fast-clock-and-dead-node.md)
+- [A region with fast clocks bought out another region's auctions before the opening](auctions-sold-before-opening-after-clock-step.md)
+- [During a cut, `backup` and `audit` failed if two cells' times were over 30 s apart](backup-fails-while-cells-times-differ.md)
+- [buys-refused-after-small-clock-steps: a node refuses buys while its clock steps back, and forward in small steps](buys-refused-after-small-clock-steps.md)
+- [A node refused buys for as long as its clock stepped back and forth](buys-refused-while-clock-alternates.md)
+- [A node whose clock was just under 100 ms slow refused buys indefinitely](buys-refused-with-slightly-slow-clock.md)
+- [catalog-2: the update of a large catalog silently undid a concurrent one](catalog-2-partial-update-undoes-another.md)
+- [`clock accept` skipped a departing node](clock-accept-skips-departing-node.md)
+- [Two clocks that were wrong one after the other formed a majority](clock-samples-form-majority.md)
+- [One request that timed out ended a rolling restart or a topology command](command-fails-after-one-timeout.md)
+- [core-1: one wrong clock cut its node off through TLS](core-1-peer-tls-clock.md)
+- [core-2: one slow clock became the cell's time](core-2-one-clock-sets-cell-time.md)
+- [Four defects of the check of a starting cell's date](date-check-regressions.md)
+- [A network delay set the cell's time back](delay-sets-cell-time-back.md)
+- [A node that started with a slow clock recorded its cell's downtime as a step](downtime-recorded-as-clock-step.md)
+- [A shard without a recent entry hid a drop whose announcement had passed](drop-hidden-by-stale-time.md)
+- [`list_drops` showed an announced drop as unannounced, and reads showed an open one as scheduled](drop-listed-by-stale-time.md)
+- [drop-not-open-after-opening: a node that starts with a very slow clock and a delayed link rejected buys after an opening](drop-not-open-after-opening.md)
+- [drop-not-open-for-version-1-drop: an early bucket of a drop from cluster version 1 rejects buys after the opening](drop-not-open-for-version-1-drop.md)
+- [drop-not-open-outlasts-delay: the same with a slightly slow clock, also after the delay](drop-not-open-outlasts-delay.md)
+- [drop-not-open-through-slow-region: a buy after an opening, through a region with slow clocks, was rejected](drop-not-open-through-slow-region.md)
+- [early-buy-unavailable-through-fast-region: a buy before an opening, through a region with fast clocks, is refused instead of rejected](early-buy-unavailable-through-fast-region.md)
+- [economy-1, K21, record-3: a transfer was judged by an outdated catalog](economy-1-K21-record-3-outdated-catalog.md)
+- [expired-token-accepted-during-clock-tie: a restarted node that hears one delayed peer accepts expired tokens](expired-token-accepted-during-clock-tie.md)
+- [Feeds dated a snapshot's progress by the wall clock](feed-loading-by-wall-clock.md)
+- [followup-5: a cancelled, unannounced auction took longer to read than an unused ID](followup-5-hidden-auction-read-time.md)
+- [A leader with an uncertain time revealed a hidden drop's ID up to 10 s early](hidden-drop-revealed-by-uncertain-time.md)
+- [K32: after a clock step back, a shard's time stood still](K32-time-stands-still.md)
+- [K5, K13: a cell served by any date that it started with](K5-K13-wrong-date-at-start.md)
+- [later-buy-wins-through-slow-region: through one node of a slow region, a later buy won](later-buy-wins-through-slow-region.md)
+- [ledger-2: catalog updates that queued during a cut stopped a region at the heal](ledger-2-queued-catalog-updates.md)
+- [A starting node kept trusting its time after it had lost the majority that gave it](majority-time-lost-during-start.md)
+- [membership-4: the clock of a departing voter had no vote](membership-4-departing-clock.md)
+- [membership-5: one wrong clock defeated the recovery from a lost machine](membership-5-tie-of-clocks.md)
+- [An outdated node spread an unpublished removal](outdated-node-spreads-unpublished-removal.md)
+- [A partial catalog update undid a concurrent change of the first currency](partial-catalog-update-resets-a-currency.md)
+- [record-1, record-2: search and leaderboards with an outdated catalog](record-1-search-with-outdated-catalog.md)
+- [record-4: the key of a rejected catalog update gave changing responses](record-4-rejected-catalog-update.md)
+- [A report about a node's previous process confirmed an early time](report-about-previous-process-confirms-time.md)
+- [A watch that was retried late in its wait timed out](retried-watch-times-out.md)
+- [A retry made a watch's invalid `wait_ms` valid](retry-validates-long-wait.md)
+- [Small clock steps with a sum of zero cancelled a recorded step back](small-clock-steps-cancel-step-back.md)
+- [start-during-delay: a node that starts behind delayed links had an early time](start-during-delay.md)
+- [`status` did not name a node that refuses buys, or one whose token keys it cannot check](status-omits-uncertain-time-and-keys.md)
+- [One wrong clock moved the start of an event stream](stream-start-by-wall-clock.md)
+- [A tied node with a very fast clock refused the operator's token](tied-fast-clock-refuses-override.md)
+- [time-early-after-small-steps-back: small steps back of a node's clock during a delay make its time early](time-early-after-small-steps-back.md)
+- [A node that started during a delay kept an early time after it](time-stays-early-after-start-during-delay.md)
+- [A node's time stayed early after its clock stepped back during a delay](time-stays-early-after-step-back-during-delay.md)
+- [A started node judged tokens by its own wrong clock](tokens-expire-by-an-unconfirmed-clock.md)
+- [tools-2: `catalog update --key` pruned the ledger without `--confirm-pruning`](tools-2-keyed-catalog-update.md)
+- [`--opens-at 1970-01-01T00:00:00Z` opened a drop at once](zero-time-opens-drop.md)
+
+## Drops and draws
+
+- [A drop's auction issued a serial twice after a restore by an earlier release and an upgrade](auction-issues-serial-twice-after-older-restore.md)
+- [Reads of a drop's auctions, and bids, were refused at its announcement](auction-refused-at-announcement.md)
+- [auditor-3: an operator got `drop_not_found` for the entries of an unannounced drop](auditor-3-entries-of-unannounced-draw.md)
+- [auditor-5: a region that a draw excludes answered `drop_closed` while the draw was open](auditor-5-excluded-region-calls-draw-closed.md)
+- [backup-1, drops-6, reports-3: a restored world issued a drop's serials and versions again](backup-1-drop-serials-after-restore.md)
+- [backup-3: a drop of version 1 had the wrong state after finalization](backup-3-version-1-drop-state.md)
+- [backup-9, K44: a draw's seed was readable, and public after a restore](backup-9-draw-seed.md)
+- [Bids on a hidden auction of the creating shard were `unavailable` permanently](bids-on-hidden-auction-stay-unavailable.md)
+- [A buy from before the opening won the only copy through a delayed node](buy-before-opening-wins-through-delayed-node.md)
+- [A node refused buys until `replace-node` was completed](buys-refused-during-replace-node.md)
+- [clients-7: Go `WatchDrop` did not end for a closed drop](clients-7-watch-drop-never-ends.md)
+- [A draw changed without a new version](draw-changes-under-one-version.md)
+- [`list_draw_entries` answered `drop_not_found` to an entrant for one round trip](draw-entries-not-found-during-announcement.md)
+- [A draw kept its published seed after a restore by 7db0073 and an upgrade](draw-keeps-published-seed-after-older-restore.md)
+- [draws-5, record-2: faults of the wait for a drop's state after downtime](draws-5-deferred-announcement.md)
+- [draws-6: `get_drop` omitted an auction's sale after a missed postponement](draws-6-scheduled-drop-omits-sale.md)
+- [A restored shard judged a drop's age by two regions' clocks](drop-age-after-restore.md)
+- [`drop close` and `drop cancel` named a region that had executed the action](drop-cancel-names-confirmed-region.md)
+- [`drop cancel` did not name a region that had announced the drop](drop-cancel-omits-late-region.md)
+- [A buyer read its drop as `scheduled`, or got `drop_not_found`](drop-read-precedes-own-purchase.md)
+- [A search showed less than a read of a drop had shown](drop-reads-with-old-tokens.md)
+- [drops-1: a reschedule stopped its cell at every start](drops-1-negative-announcement.md)
+- [drops-11, guards-5: a player could detect an unannounced drop](drops-11-unannounced-drop-is-detectable.md)
+- [drops-14: a later request won after an earlier one got `sold_out`](drops-14-surplus-reopens-bucket.md)
+- [drops-2, drops-3, drops-9: commands left a region selling](drops-2-controls-behind-a-cut.md)
+- [drops-4, K62: a decided draw could never be verified](drops-4-hidden-draw.md)
+- [drops-5, clients-5, drops-10, drops-8: reads of a drop showed less than had happened](drops-5-reads-omit-sales.md)
+- [economy-5, history-1, drops-12: the final `unknown_asset` for an asset that exists](economy-5-history-1-drops-12-unknown-asset.md)
+- [economy-6: a sold auction answered `bid_too_low`](economy-6-sold-auction-bid-too-low.md)
+- [engine-1: `get_drop` showed `open` after a cancellation, close or pause](engine-1-drop-read-lacks-control.md)
+- [The regions that a draw excluded answered `unavailable` indefinitely](excluded-regions-refuse-decided-draw.md)
+- [A bidder could not read a hidden auction of its own region during a cut](hidden-auction-is-unreadable-during-cut.md)
+- [K38: every shard keeps every drop in memory (open)](K38-drops-stay-in-memory.md)
+- [K48: bystanders wait over 150 ms during a drop (open)](K48-latency-during-a-drop.md)
+- [K58: a drop with many auctions is refused for minutes after a restore (open)](K58-drop-auctions-after-restore.md)
+- [A draw of version 2 with a winner could not be verified after the upgrade](older-draw-with-winner-is-unverifiable.md)
+- [phases-2 and phases-3: two more reads of a drop lacked a control, unmarked](phases-2-drop-read-misses-controls.md)
+- [record-5: `list_drops` omitted an acknowledged drop, with no mark](record-5-list-omits-drop.md)
+- [A restarted node answered `drop_not_found` to a buyer](restarted-node-hides-purchased-drop.md)
+- [A retry of `drop cancel --key` omitted a region that had announced the drop](retried-drop-cancel-omits-late-region.md)
+- [The retry of a decided buy was refused](retry-of-decided-buy-refused.md)
+- [service-retry-of-buy-refused: a node that cannot date buys refuses a game server's retry of a player's buy](service-retry-of-buy-refused.md)
+- [Not fixed: writes time out when the only follower has a slow disk and a long round trip](slow-follower-drops-appends.md)
+- [A sold auction was `listing_not_found` permanently](sold-auction-is-not-found.md)
+- [Go `WatchDrop` ended on a closed drop before its last sales](watch-drop-ends-before-last-sales.md)
+- [`watch_listing` returned an auction that was hidden again](watch-returns-hidden-auction.md)
+- [A topology command undid completed replacements, and removed the only nodes of a shard](withdrawal-of-completed-replacements.md)
+- [Repeating a killed `replace-node` left its running successor outside the topology](withdrawal-orphans-running-successor.md)
+- [get_player omitted a withdrawn offer while its refund was in transit](withdrawn-offer-missing-from-get-player.md)
+
+## Backups, restores and upgrades
+
+- [backup-10: one restore deployed twice kept old cursors valid, and gave a corrupt backup](backup-10-restore-deployed-twice.md)
+- [backup-11: finalizing stalled a world with many frozen players](backup-11-finalize-stalls-on-freezes.md)
+- [backup-2: a node of the first release executed a request without its new fields](backup-2-old-node-ignores-fields.md)
+- [backup-4: a byte-identical HTTP retry minted twice during an upgrade](backup-4-escaped-key-header.md)
+- [backup-5: the retry of an executed write got `invalid_argument`](backup-5-validation-before-key.md)
+- [backup-6: a backup with a damaged manifest or topology restored without an error](backup-6-damaged-description.md)
+- [backup-7: the audit passed a forked channel and a halted shard](backup-7-audit-passes-forked-channel.md)
+- [backup-8, reports-4 and review-7: cursor files and page tokens ignored the cluster version](backup-8-tokens-ignore-the-version.md)
+- [`backup` reported success for a world with a halted shard](backup-of-halted-shard-succeeds.md)
+- [changes-4 (open): a world that 0328a7b restored repeats serials after its upgrade](changes-4-serials-after-first-release-restore.md)
+- [A cursor at the start of a restore's gap expired although it missed nothing](cursor-at-a-restores-gap.md)
+- [A frozen bidder won an auction after the restore of a version 1 backup](freeze-of-version-1-after-restore.md)
+- [K16: a trade offer of version 1 was invisible after the upgrade](K16-offers-of-version-1.md)
+- [K18: numbers could be issued twice after a restore](K18-numbers-after-a-restore.md)
+- [K3: in cluster version 1 one old disk can lose an acknowledged write](K3-old-disk-before-finalization.md)
+- [K34: an old binary kept its connections through a finalization](K34-connection-between-phases.md)
+- [K42: gifts fail a recipient's `expected_version` writes](K42-credits-raise-the-version.md)
+- [K8: a key of version 1 executed again in its canonical spelling](K8-keys-of-version-1.md)
+- [reports-1, reports-2 and review-6: an export of a pruned ledger during an upgrade](reports-2-export-during-upgrade.md)
+- [`restart --skip-version (devel)` skipped every node](restart-skips-unversioned-nodes.md)
+- [restore-1: the audit reported listings that version 1 had pruned as lost](restore-1-false-archive-loss.md)
+- [restore-2: rows appended to an earlier release's import are paid instead of conflicting](restore-2-extended-import.md)
+- [restore-3: an import failed if the first region had just lost its majority](restore-3-import-after-lost-majority.md)
+- [`restore` ignored an empty `--machines` file, and `--replica-count` alone](restore-ignores-machine-flags.md)
+- [tools-9: `backup` failed while shards moved](tools-9-backup-during-moves.md)
+
+## Topology and membership
+
+- [An export omitted the replicas of a departing node](audit-omits-departing-node.md)
+- [`remove-cell` did not wait until the last move was settled](cell-removed-before-move-settles.md)
+- [A topology command published a killed `replace-node`'s removal](command-publishes-successors-unpublished-removal.md)
+- [commands-1: an interrupted topology command left a node whose ID and version were allocated again](commands-1-node-id-reused-after-interrupt.md)
+- [commands-2: `restart` said that a node which had just died had an old binary](commands-2-restart-misreports-late-node.md)
+- [K27: restarts beside an absent node stop a cell (open)](K27-restart-waits-for-absent-node.md)
+- [K28: a cell that never started blocked `remove-cell` and `rebalance`](K28-cell-never-started.md)
+- [K33: a node or a world directory kept an outdated topology](K33-topology-does-not-converge.md)
+- [K61: two documents disagreed on the restart wait of a cell of five](K61-restart-wait.md)
+- [K70: the model had not checked the removal of a demoted learner](K70-two-membership-changes.md)
+- [membership-2: no shard could be moved off nearly full disks](membership-2-full-disks-block-moves.md)
+- [membership-3: a departing node accepted retired tokens, and `status` was ok](membership-3-departing-node-keeps-keys.md)
+- [membership-6: after an override a shard acknowledged transfers, and then halted](membership-6-service-after-override.md)
+- [operations-5: an interrupted `replace-node` later removed a healthy voter](operations-5-interrupted-removal.md)
+- [operations-7: a cell of five could not replace a replacement that never started](operations-7-dead-replacement.md)
+- [operations-8: replacing a running node left a cell that one failure destroyed](operations-8-running-node-removed.md)
+- [reader-1 and reader-2: after a killed `add-cell`, new nodes never got their topology file](reader-1-node-directory-stays-incomplete.md)
+- [A world of one cell could not be recovered from a node whose replacement had begun](recovery-from-departing-node.md)
+- [A repeated `replace-node` failed if the replaced node's directory had been moved](repeated-removal-needs-node-directory.md)
+- [A repeated `replace-node --immediately` orphaned its running successor](repeated-replacement-ignores-its-flags.md)
+- [A repeated `replace-node` named any node as the successor](replacement-names-another-node.md)
+- [`sunreach restart` waited indefinitely after the replacement that it advised](restart-ignores-topology-change.md)
+- [`sunreach restart` stopped a node 4 s after another had died](restart-uses-old-reports.md)
+- [review-1: `replace-node` decided on reports that were 5 s old](review-1-old-reports.md)
+- [tools-10: a second `drain-cell` refilled the first cell](tools-10-drain-refills-drained-cell.md)
+- [tools-4: a removed node broke `Connect`, and `list_drops` panicked it](tools-4-removed-node-breaks-connect.md)
+
+## Disks and replication
+
+- [An acknowledgement took a lost route, which stalled its channel](acknowledgement-takes-lost-route.md)
+- [A read-only token could stop a shard's checkpoints and every backup](captures-stop-checkpoints.md)
+- [After an earlier override, one flipped bit stalled the repair of a nearly full node (copies-1, partly open)](copies-1-earlier-override-keeps-the-copy.md)
+- [A rebuild that fitted on the disk stopped beside corrupt-N (copies-2)](copies-2-rebuild-that-fits-stops.md)
+- [A nearly full cell did not repair disjoint damage (copies-4)](copies-4-nearly-full-cell-does-not-repair.md)
+- [core-3: retransmissions filled a slow link, so a node never caught up](core-3-duplicates-fill-slow-link.md)
+- [core-4: equally slow disks caused an election storm](core-4-slow-disks-depose-leaders.md)
+- [core-5: a majority with syncs of 1.5 s never elected a leader](core-5-slow-majority-elects-nobody.md)
+- [core-6, core-7: senders kept a gateway that could not relay](core-6-gateway-that-relays-nothing.md)
+- [Replicas with damage in different parts of their history never repaired each other](damage-on-every-replica.md)
+- [A salvage copy filled the disk (disks-1)](disks-1-salvage-copy-fills-the-disk.md)
+- [History that only a discarded replica had was not repaired (disks-2, partly open)](disks-2-history-only-in-a-discarded-replica.md)
+- [The count of closed listings included the IDs that a restore skipped (disks-3)](disks-3-count-includes-skipped-ids.md)
+- [Damage to recent UUIDv7 keys on every node discards every replica (disks-4, partly open)](disks-4-recent-keys-damaged-on-every-replica.md)
+- [A node short of space deleted the last intact copy, because a peer had not read its own](early-deletion-trusts-unread-peer.md)
+- [handover-6: one stalled and two slow disks caused an election storm](handover-6-stalled-disk-election-storm.md)
+- [K1: a cell could not continue from its one intact disk](K1-lost-majority.md)
+- [K2: a cell on old disks served, and other regions credited its forked value](K2-cell-on-old-disks.md)
+- [K26: equal disks filled up without a warning, and then no node could start](K26-full-disks.md)
+- [K35: a settlement for an unknown hold ended every replica's process](K35-unknown-hold-stops-the-process.md)
+- [K36: a replica that misses the archive copies all history again (open)](K36-history-copied-again.md)
+- [K4: a node was ready after 20 s, whatever its scrub had verified](K4-ready-before-scrub.md)
+- [K49: a cell of three is slow while one machine is down (open)](K49-cell-without-one-machine.md)
+- [K50: slow-node detection on real machines](K50-slow-node-detection.md)
+- [K6: `override` on an old disk loses acknowledged writes](K6-override-on-old-disk.md)
+- [A node that has to keep a copy fills its disk and exits (open)](kept-copy-fills-the-disk.md)
+- [A shard whose live state is damaged on every replica does not recover (open)](live-state-damaged-on-every-replica.md)
+- [`override` took effect, and failed with "nothing has changed"](override-reports-no-change.md)
+- [One flipped bit stopped a cell that had a node down](reopened-store-stops-cell.md)
+- [Copied history filled the disk while a salvage copy had to stay (repairs-1)](repairs-1-history-fills-the-disk-without-a-leader.md)
+- [Several salvage copies filled the disk (repairs-2)](repairs-2-salvage-copies-fill-the-disk.md)
+- [corrupt-N keeps the space that the rebuild needs (repairs-3, partly open)](repairs-3-corrupt-directory-fills-the-disk.md)
+- [review-2: `/readyz` answered 200 on an empty disk](review-2-ready-on-empty-disk.md)
+- [The salvage deleted the last intact copies of permanent keys (patches-1, partly open)](salvage-deleted-the-last-intact-copy.md)
+- [A second damaged table made the node set its whole directory aside](second-damaged-table-fails-the-salvage.md)
+- [Followers with slow or nearly full disks accepted no handover](slow-followers-accept-no-handover.md)
+- [A node that stepped down as too slow won the next election](slow-node-wins-election.md)
+- [storage-1: one lost route between two nodes failed remote requests while `status` was ok](storage-1-lost-route.md)
+- [storage-2, core-9: a node modified another world's directory before it refused it](storage-2-foreign-directory.md)
+
+## Clients
+
+- [Go `StreamEvents` called its handler after a cancellation](cancelled-stream-calls-handler.md)
+- [clients-1: streams, and the TypeScript client, stayed on an isolated node](clients-1-stream-on-isolated-node.md)
+- [clients-10, tools-8: both clients sent writes after their deadline](clients-10-send-after-deadline.md)
+- [clients-2, clients-6: a search showed less than its session had read or written](clients-2-reads-without-token.md)
+- [clients-3, clients-4 and review-3: the start of an export](clients-3-resumed-export-skips-entries.md)
+- [clients-8, clients-9: the TypeScript client mishandled both kinds of token](clients-8-typescript-tokens.md)
+- [In the Go client, one error of GetToken ended streams and calls](go-get-token-error-is-final.md)
+- [A Go stream ended if its token expired before the first batch](go-stream-token-expires-before-first-batch.md)
+- [A Go client that sent no requests never learned of new nodes](idle-client-misses-new-nodes.md)
+- [K39: the Go client's `Close` waited for itself in a callback](K39-close-in-callback.md)
+- [tools-1, tools-7: a TypeScript stream hid `cursor_expired`, and an aborted export looked complete](tools-1-typescript-stream-errors.md)
+- [A TypeScript client whose calls were aborted never left a silent node](typescript-aborted-calls-stay-on-silent-node.md)
+- [A TypeScript batch waited up to 31 s for a node that was already silent](typescript-batch-waits-on-silent-node.md)
+- [Aborting a TypeScript stream moved the client off a healthy node](typescript-stream-abort-changes-node.md)
+- [A TypeScript stream threw after one silence, without reconnecting](typescript-stream-ends-after-one-silence.md)
+- [Go's `WatchDrop` did not yield the `stale` mark](watch-iterator-hides-stale-mark.md)
+
+## Streams, search and reads
+
+- [A batch stream sent no heartbeat while it owed a response](batch-stream-without-heartbeat.md)
+- [Plaintext from another address, a denied token, and what the index serves](documents-disagree-on-plaintext-and-watches.md)
+- [guards-2: a batch stream went silent after 1.98M redirected keys](guards-2-batch-stream-hangs.md)
+- [history-2, economy-7: each retry of a blocked grant added a trail record](history-2-economy-7-trail-repeats-retries.md)
+- [An item's history was out of order when a region returned between two pages](item-history-order.md)
+- [K19: the search index kept the entries that an override had lost](K19-feed-misses-rewind.md)
+- [K20: an auction that moves between pages, and a due listing that reads as open](K20-paging-and-due-listings.md)
+- [K37 and K54: the capacity of event streams (open)](K37-event-stream-capacity.md)
+- [K54: resumed event streams and a surge of logins stall others (open)](K54-resumed-streams-and-logins.md)
+- [K56: the index takes tens of seconds to reload](K56-index-reload.md)
+- [K7 and reports-5: the start of a stream that opened during a cut](K7-stream-start-during-a-cut.md)
+- [A Thai or Lao query that was cut at a leading vowel found nothing](name-search-thai-leading-vowel.md)
+- [operations-1, operations-9: search and leaderboards stopped although every shard served](operations-1-feed-sources.md)
+- [operations-4 and operations-11: commands asked the wrong nodes](operations-4-stale-catalog-export.md)
+- [record-6: a ledger read by a new asset was empty](record-6-empty-ledger-page.md)
+- [A relayed query got `unknown_asset` for an asset that exists](relayed-query-rejected-by-an-older-catalog.md)
+- [A retried TypeScript watch never left a silent node](retried-watch-stays-on-silent-node.md)
+- [A new size limit deleted a shard's whole ledger](size-limit-empties-ledger.md)
+- [A new stream started early while a disk stalled](stream-starts-early-during-a-stall.md)
+- [A stream that opens during a cut starts early if the remote cell's time is behind](stream-starts-early.md)
+- [Viewers on a node that was cut off missed a listing's change for two waits](viewers-on-isolated-node-miss-changes.md)
+- [256 batches of watches locked a read-only subject out of a node](watches-lock-out-read-only-subject.md)
+
+## Tokens, limits and load
+
+- [A blocked event loop made the TypeScript client discard responses](blocked-event-loop-discards-responses.md)
+- [After a few lost connections a node refused all of a player's calls](closed-connection-locks-a-player-out.md)
+- [operator-2: ways remained for a control to undo a later one](controls-outlive-their-guards.md)
+- [followup-3: a slow node of five accepted a token that it had refused as expired](followup-3-expired-token-accepted-again.md)
+- [guards-1: a player's write passed for a store's charge](guards-1-forged-fingerprint.md)
+- [guards-3: one player token took every connection of a port](guards-3-player-takes-all-connections.md)
+- [guards-4: 32 requests of a read-only token took a node above 4 GiB](guards-4-batch-decode-memory.md)
+- [K29: SIGHUP ended a node, and a limit on the address space kept it from starting](K29-hangup-and-address-limit.md)
+- [K30: requests are refused after 15 minutes of `launch-day` (open)](K30-aged-world-refuses-requests.md)
+- [K31: no recovery after a surge (partly fixed)](K31-recovery-from-a-surge.md)
+- [K40: a node with an outdated key file accepted retired tokens unnoticed](K40-retired-token-accepted.md)
+- [K41: a player token could fill a node's disk and memory](K41-player-quotas.md)
+- [K43: one player's large offers delayed everyone's remote purchases](K43-large-offers-fill-channel.md)
+- [K45: requests without a token had no rate limit, and profiles no protection](K45-anonymous-requests.md)
+- [K47: renewing certificates and changing addresses](K47-certificates-and-addresses.md)
+- [K51: latency while a backlog drains over a lossy link](K51-drain-over-lossy-link.md)
+- [K52: a batch of large mints stalled other players](K52-large-mints-stall-a-shard.md)
+- [A write that a quota refused used daily quota if its key was in upper case](refused-write-uses-daily-quota.md)
+- [A repeated large offer delayed other players' remote purchases](repeated-offer-fills-channel.md)
+- [reports-6, K53: a large catalog could not be updated](reports-6-K53-large-catalog.md)
+- [`status` missed a retired key unless its own token was renewed](retired-key-unseen-with-earlier-token.md)
+
+## Keys and the economy's rules
+
+- [catalog-1: an unpaid offer that was bound in transit still arrived from a region's first shard](catalog-1-unpaid-offer-on-first-shard.md)
+- [catalog-3: lowering one asset's limit lifted the limits of refunds in others](catalog-3-refund-limit-of-another-asset.md)
+- [connectors-6: concurrent requests with a new key got `unauthenticated`](connectors-6-new-key-refused-during-reload.md)
+- [economy-10, tools-3: text that is not UTF-8 made the trail unreadable](economy-10-tools-3-trail-text-is-not-utf8.md)
+- [economy-2: a fenced server's `abandon_key` consumed the key](economy-2-stale-lease-abandons-key.md)
+- [economy-3: a rejected buy made gold unspendable](economy-3-refund-above-a-lowered-limit.md)
+- [economy-8: a region that had confirmed "trading off" still sold](economy-8-switch-ignored-by-deciding-shard.md)
+- [economy-9, K9, K10: one key with a player's and a service's record](economy-9-K9-K10-keys-of-players-and-services.md)
+- [A listing's expiry had the `service` of an unrelated write](expiry-names-a-caller.md)
+- [K14: current keys got `key_in_future` while a true clock step was held](K14-keys-during-a-held-step.md)
+- [K17: a frozen player's waiting purchase, draw entry and transfer in transit complete](K17-frozen-waiters.md)
+- [K65: the online conservation check missed a wrong listing record](K65-online-conservation-check.md)
+- [A new category of existing assets was a final error on a lagging node](new-category-is-final-error.md)
+- [operations-6: `player discard` was not in the trail](operations-6-discard-missing-from-trail.md)
+- [receipts-1: the retry of a player token's write conflicted, or executed again](receipts-1-digest-after-execution.md)
+- [receipts-2: a switch's retry in the other letter case undid a later switch](receipts-2-start-key-spelling.md)
+- [receipts-3: the trail lacked an action under an abandoned, future or expired key](receipts-3-trail-lacks-unusable-keys.md)
+- [A node without a catalog update returned a recorded rejection with the asset `#ID`](record-5-rejection-names-asset-by-id.md)
+- [The retry of an executed write got `key_in_future` after the clock was set back](recorded-key-in-future.md)
+- [A frozen player's refused transfer of unique items used its permanent keys](refused-item-transfer-uses-frozen-players-keys.md)
+- [The retry of an executed write was refused as `overloaded` if its upper-case key had no alias](retry-in-upper-case-is-refused-as-overloaded.md)
+- [review-5: `player abandon` with an empty key reported success](review-5-empty-key.md)
+
+## The command line and operators' tools
+
+- [auditor-1: a node that restarted during a cut showed sold listings without `unreachable`](auditor-1-old-listings-after-restart.md)
+- [An empty flag selected its default](empty-flags.md)
+- [followup-4: `status` called a serving node down if it had missed a key rotation](followup-4-status-calls-denying-node-down.md)
+- [A failed proposal lost the mark of a clock gap](gap-mark-after-failed-proposal.md)
+- [Invalid UTF-8 in a URL was an internal error](invalid-utf8-in-url.md)
+- [K12, tools-6: a control's second execution undid a later one](K12-tools-6-control-executes-twice.md)
+- [K22: losses that one replica or a backup did not show](K22-audit-of-one-replica.md)
+- [K25, K46, K59: the console's market labels and development controls](K25-K46-K59-development-controls.md)
+- [K55: scripts win a first-come drop](K55-first-come-favors-scripts.md)
+- [K57: alerts that never fired, or stopped firing](K57-alerts-never-fire.md)
+- [A region that missed the replacement of another region's nodes stayed cut off](later-node-of-another-region-refused.md)
+- [operations-10: `dev` did not start again after `add-cell`](operations-10-dev-after-add-cell.md)
+- [operations-2: a repeated import duplicated unique items](operations-2-import-pays-twice.md)
+- [operations-3: a stopped import printed "Players paid: 0" after paying thousands](operations-3-import-miscounts.md)
+- [reader-3 and reader-4: a drop was `open` and unmarked after a control by a shard that the read did not ask](reader-3-control-of-another-shard.md)
+- [review-4: the command line read zero-padded numbers as octal](review-4-octal-numbers.md)
+- [`switch` did not reach a region whose first five nodes were stopped](switch-skips-region-with-stopped-first-cell.md)
+- [`sunreach switches` called a region unreachable after one incomplete read](switches-command-gives-up-after-one-read.md)
+- [tools-5: `SUNREACH_PROFILE` overrode an explicit `--directory`](tools-5-profile-variable.md)
