@@ -27,7 +27,7 @@ every accepted entry of the draw precedes them in some log, also if they were lo
 ## Checks
 
 `TestRandomControlsAndFaultsKeepDropInvariants` observes an auction or a draw in true time under random controls, cuts, stops, delays and clock steps; half of its schedules upgrade each region at a random moment.
-10,000 schedules of its first generator broke no rule. The seven that failed on the way were errors of the observer, which saw two changes of a shard as one.
+10,000 schedules each of its first and its final generator broke no rule. The ten that failed on the way were errors of the observer, most of which saw two changes of a shard as one.
 
 Of 16 planted defects, its 96 default schedules find 13, and the scripts the other three: no relay, no wait after a gap, and no last round at the upgrade. The first generator missed seven, because it
 had no delay within a region, rarely postponed near the opening and upgraded early. The upgrade makes a creator send each drop to every shard once; its cost with thousands of drops is unmeasured.
@@ -39,6 +39,9 @@ A model testing real processes then found three wrong answers:
 | A repeated `drop cancel` said that an announced drop was hidden | The repetition was `drop_closed`, which confirmed its region without `drop_announced` | A control whose value is in force is `ok` and broadcast again, and the rejection has the field too |
 | A draw was open and unmarked, although a region that was cut off from its creator had closed | The read compared only phases | It compares the control shards' windows too. Another shard's close shows only once it reaches the creator, because a read does not ask every shard |
 | A cancellation with the preceding control's version changed no `version` | Only a new control version counted | A new phase counts too |
+
+It also found that a cut-off region's auction can expire unsold at the old time of a postponed drop. That stays, and the docs say so: bidders' shards cache a close as a fact, so the auction cannot reopen,
+and deferring its expiry until the creator answers would bring the permit back.
 
 The scripted schedules are in `internal/economy/testdata/drop`.
 

@@ -27,8 +27,8 @@ type dropObserver struct {
 	deadlines []*observedDeadline
 	controls  []*observedControl
 	requests  []*observedRequest
-	// lateShards has, by opens_at, the shards that had opened the drop when they learned of that postponement.
-	lateShards map[hlc.Timestamp][]topology.ShardID
+	// lateShards has, by version of the definition, the shards that had opened the drop when they learned of that postponement.
+	lateShards map[uint64][]topology.ShardID
 	// isFinallyHidden is set once a result has promised that the drop is never announced, and
 	// isFinallyClosed once a read without the mark stale has shown a draw's entries as closed.
 	isFinallyHidden, isFinallyClosed bool
@@ -83,7 +83,7 @@ type observedRequest struct {
 func newDropObserver(w *faultyWorld, id uint64, isUpgraded bool) *dropObserver {
 	o := &dropObserver{
 		faultyWorld: w, dropID: id, auctions: w.getDrop(id).GetAuctionListingIds(), isUpgraded: isUpgraded,
-		views: map[topology.ShardID]shardView{}, lateShards: map[hlc.Timestamp][]topology.ShardID{}, highestBids: map[uint64]int64{},
+		views: map[topology.ShardID]shardView{}, lateShards: map[uint64][]topology.ShardID{}, highestBids: map[uint64]int64{},
 	}
 	for _, auction := range o.auctions {
 		o.deadlines = append(o.deadlines, &observedDeadline{owner: w.layout.GetShardMap().GetObjectShard(auction), auction: auction})
@@ -140,8 +140,10 @@ func (o *dropObserver) observeShards() {
 	o.observePauses()
 	for _, shard := range o.allShards {
 		previous, view := o.views[shard.id], o.readShardView(shard.id)
-		if o.views[shard.id] = view; previous.isCurrent && previous.hasOpened && view.opensAt > previous.opensAt {
-			o.lateShards[view.opensAt] = append(o.lateShards[view.opensAt], shard.id)
+		// Of two postponements within the step, the second may have found the drop closed again.
+		isNextVersion := view.definitionVersion == previous.definitionVersion+1
+		if o.views[shard.id] = view; previous.isCurrent && previous.hasOpened && view.opensAt > previous.opensAt && isNextVersion {
+			o.lateShards[view.definitionVersion] = append(o.lateShards[view.definitionVersion], shard.id)
 		}
 		for _, deadline := range o.deadlines {
 			// Of two reschedules within the step, the first may have been a postponement.
@@ -203,7 +205,7 @@ func (o *dropObserver) checkControlResult(control *observedControl) (isFinal boo
 		switch isReschedule := control.action == "RESCHEDULE"; {
 		case !isReschedule && !control.inForceShards[id], isReschedule && control.isSole && view.opensAt != o.getCreatorView().opensAt:
 			o.reportViolation("false-confirmation: shard %s has %+v after action=%s", id, view, control.action)
-		case isReschedule && control.isSole && slices.Contains(o.lateShards[o.getCreatorView().opensAt], id):
+		case isReschedule && control.isSole && slices.Contains(o.lateShards[o.getCreatorView().definitionVersion], id):
 			o.reportViolation("false-confirmation: shard %s had opened the drop before the postponement", id)
 		}
 	}

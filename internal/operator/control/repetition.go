@@ -80,7 +80,7 @@ func (e *Executor) executeWithAttempts(ctx context.Context, request *sunreachv1.
 }
 
 // completeAnnouncement keeps the meaning of response.drop_announced if the drop's creator has confirmed request only
-// by drop_closed, which lacks that field. It reads the drop there, and leaves that region unconfirmed if it cannot.
+// by drop_closed, whose shard need not be the creator's own. It reads the drop there, and leaves that region unconfirmed if it cannot.
 func (e *Executor) completeAnnouncement(ctx context.Context, request *sunreachv1.WriteRequest, attempts []attempt, response *sunreachv1.WriteResponse) {
 	id := request.GetControlDrop().GetDropId()
 	for _, attempt := range attempts {
