@@ -92,7 +92,7 @@ func (b *EntryBuilder) AddCellTime(entryTime hlc.EntryTime) {
 	if entryTime.FollowsGap {
 		b.parts = append(b.parts, partGap)
 	}
-	if cmp.Or(b.Version, format.Latest) > format.Version3 && entryTime.RefusesWrites {
+	if entryTime.RefusesWrites {
 		b.parts = append(b.parts, partRefusal)
 	}
 }

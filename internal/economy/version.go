@@ -128,7 +128,7 @@ func omitLaterTimeFields(entryTime hlc.EntryTime, version format.Version) hlc.En
 		entryTime.Step, entryTime.MaxLag = 0, 0
 		fallthrough
 	case format.Version3:
-		entryTime.FollowsGap = false
+		entryTime.FollowsGap, entryTime.RefusesWrites = false, false
 	}
 	return entryTime
 }
