@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 const maxExampleCount = 2
@@ -22,6 +24,8 @@ type decision struct {
 }
 
 func (d decision) getCode() string { return d.result.GetError().GetCode() }
+
+func (d decision) getInterval() interval { return interval{d.start, d.end} }
 
 // verdict counts the cases of one rule.
 type verdict struct {
@@ -38,18 +42,30 @@ type checker struct {
 	byTarget map[uint64][]decision
 	// expected is each player's final inventory, as the results imply it.
 	expected map[string]inventory
-	// listingRegions has the owning region of each player's listing and trade.
+	// listingRegions has the owning region of each listing and trade.
 	listingRegions map[uint64]int
 	freezes        map[string]*freeze
-	// finalStates has the last state that a read has shown of each listing.
-	finalStates map[uint64]sunreachv1.ListingState
+	// finalListings has the last get_listing of each listing, and openListings every view of it while it was open.
+	finalListings map[uint64]*sunreachv1.Listing
+	openListings  map[uint64][]*sunreachv1.Listing
+	// drops is keyed by the drop's ID, and auctionDrops by those of its auctions.
+	drops, auctionDrops map[uint64]*dropModel
+	switches            map[sunreachv1.Feature]controlHistory
+	switchBlocks        map[sunreachv1.Feature]regionalBlocks
+	playerShards        map[string]topology.ShardID
+	possibleGaps        map[topology.ShardID]intervalSet
+	// clockError bounds the difference between a shard's time and the recorded times.
+	clockError int64
 }
 
 func checkRecord(recorded *record) *checker {
 	c := &checker{
 		record: recorded, verdicts: map[string]*verdict{}, byTarget: map[uint64][]decision{},
 		expected: map[string]inventory{}, listingRegions: map[uint64]int{},
-		freezes: map[string]*freeze{}, finalStates: map[uint64]sunreachv1.ListingState{},
+		freezes: map[string]*freeze{}, finalListings: map[uint64]*sunreachv1.Listing{}, openListings: map[uint64][]*sunreachv1.Listing{},
+		drops: map[uint64]*dropModel{}, auctionDrops: map[uint64]*dropModel{},
+		switches: map[sunreachv1.Feature]controlHistory{}, switchBlocks: map[sunreachv1.Feature]regionalBlocks{},
+		playerShards: map[string]topology.ShardID{}, possibleGaps: map[topology.ShardID]intervalSet{},
 	}
 	c.collectFreezes()
 	for _, current := range c.writes {
@@ -60,7 +76,13 @@ func checkRecord(recorded *record) *checker {
 			c.byTarget[getTarget(current.request)] = append(c.byTarget[getTarget(current.request)], decided)
 		}
 	}
+	c.collectSwitches()
+	c.collectGaps()
+	c.collectDrops()
 	c.checkMarket()
+	c.checkSwitches()
+	c.checkRoundedIDs()
+	c.checkVersionProbes()
 	c.checkFrozenPlayers()
 	c.checkFailedReads()
 	c.checkPlayers()
@@ -129,17 +151,22 @@ func (c *checker) checkKey(current *write) {
 		case sent.kind == attemptConflict:
 			c.expect("G4 another payload is never executed", !isRecorded || isAbandoned && code == "key_abandoned", current)
 			continue
+		case isFinal(sent.response) && sent.isPartial():
+			c.expect("G4 a library reports the key's rejection", outcome == result.GetOutcome() && code == result.GetError().GetCode(), current)
 		case isFinal(sent.response):
 			c.expect("G4 every final answer of a key is the same", proto.Equal(sent.response, result), current)
 		case outcome == outcomePending:
 			c.expect("G4 a decided key is not pending again", result == nil || sent.start < decidedAt, current)
 			c.expect("G7 every pending key is decided after the last repair", result != nil, current)
 		case outcome == outcomeRefused:
-			c.expect("G8 a refusal has retry_after_ms", sent.response.Error.GetRetryAfterMs() > 0, current)
+			c.expect("G8 a refusal has retry_after_ms", sent.response.Error.GetRetryAfterMs() > 0 || sent.isPartial(), current)
 		case outcome == outcomeError && sent.kind != attemptStatus:
 			isBlockedReceipt := code == "player_frozen" && current.request.GetMint() != nil && strings.HasPrefix(current.request.IdempotencyKey, receiptPrefix) &&
 				c.mayBeFrozen(sent.start, sent.end, current.request.Player)
-			c.expect("G4 a valid request gets no error", code == "stale_lease" || code == "key_expired" && current.isExpired || isBlockedReceipt, current)
+			// A time that is over a minute in the past is invalid.
+			namedTime := cmp.Or(current.request.GetCreateDrop().GetAnnouncesAt(), current.request.GetControlDrop().GetOpensAt(), never)
+			isOutdated := code == "invalid_argument" && sent.end > namedTime+59*second && (recordedAt == 0 || sent.start < recordedAt)
+			c.expect("G4 a valid request gets no error", isOutdated || code == "stale_lease" || code == "key_expired" && current.isExpired || isBlockedReceipt, current)
 		}
 		if isRecorded && recordedAt == 0 {
 			recordedAt = sent.end
@@ -194,15 +221,29 @@ func (c *checker) checkPartitions() {
 		}
 		for _, pair := range cut.cuts {
 			c.expect("G8 a cut-off region serves its players", localCounts[pair[0]] > 0, cut)
-			c.expect("G7 transfers across a cut are accepted", queuedCounts[pair[0]] > 0, cut)
+			if !c.switchBlocks[featureTransfers].possible[pair[0]].overlaps(interval{cut.start + detectionTimeout, cut.end}) {
+				c.expect("G7 transfers across a cut are accepted", queuedCounts[pair[0]] > 0, cut)
+			}
 		}
 		for _, current := range c.reads {
-			for _, region := range current.response.GetLeaderboard().GetRegions() {
-				home := slices.IndexFunc(regionNames, func(name string) bool { return strings.Contains(current.route, name) })
-				if current.start > cut.start+detectionTimeout && current.end < cut.end && isCut(home, getRegion(region.Region)) {
-					c.expect("G7 leaderboards mark an unreachable region", region.Stale, current, region)
+			home := slices.IndexFunc(regionNames, func(name string) bool { return strings.Contains(current.route, name) })
+			for region, name := range regionNames {
+				if current.start > cut.start+detectionTimeout && current.end < cut.end && isCut(home, region) {
+					c.checkStaleMarks(current, name)
 				}
 			}
 		}
+	}
+}
+
+// checkStaleMarks checks a read by a node that has been cut off from region for longer than detectionTimeout.
+func (c *checker) checkStaleMarks(current *read, region string) {
+	for _, shown := range current.response.GetLeaderboard().GetRegions() {
+		if shown.Region == region {
+			c.expect("G7 leaderboards mark an unreachable region", shown.Stale, current, shown)
+		}
+	}
+	if page := current.response.GetListingPage(); page != nil && c.isVersion4(current.start) {
+		c.expect("G6 stale_regions names an unreachable region", slices.Contains(page.StaleRegions, region), current, region, page.StaleRegions, page.MissingRegions)
 	}
 }

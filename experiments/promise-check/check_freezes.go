@@ -82,7 +82,10 @@ func (c *checker) checkFrozenEscrow(target uint64, owner, otherParty string) {
 // The final state decides only where the results allow both.
 func (c *checker) isCancelledByFreeze(listing *listingModel, payer string) bool {
 	start, end := listing.endsAt-clockSlack, listing.endsAt+clockSlack
-	isCancelled := c.finalStates[listing.id] == sunreachv1.ListingState_LISTING_STATE_CANCELLED
+	if !c.isVersion4(listing.final.ClosesAt - clockSlack) {
+		start = min(start, listing.final.ClosesAt-clockSlack) // Cluster version 3 may settle a listing 10 s after it has judged it.
+	}
+	isCancelled := listing.final.State == sunreachv1.ListingState_LISTING_STATE_CANCELLED
 	if c.isFrozen(start, end, listing.seller, payer) {
 		c.expect("G5 a freeze cancels a listing at its close", isCancelled, listing.id, listing.seller, payer)
 		return true

@@ -13,8 +13,11 @@ import (
 type listingModel struct {
 	*sunreachv1.CreateListing
 	id uint64
-	// seller is empty for a copy of a drop.
+	// A copy of a drop has a drop instead of a seller.
 	seller string
+	drop   *dropModel
+	// final is the last get_listing. It is nil for an auction that was never announced.
+	final *sunreachv1.Listing
 	// endsAt is the timestamp from which the listing is closed.
 	endsAt int64
 	state  sunreachv1.ListingState
@@ -24,14 +27,17 @@ type listingModel struct {
 }
 
 func (c *checker) checkMarket() {
-	drops, trades := map[uint64]*sunreachv1.Drop{}, map[uint64]*sunreachv1.Trade{}
+	trades := map[uint64]*sunreachv1.Trade{}
 	for _, current := range c.reads {
-		if drop := current.response.GetDrop(); drop != nil {
-			drops[drop.DropId] = drop
-		} else if trade := current.response.GetTrade(); trade != nil {
+		if trade := current.response.GetTrade(); trade != nil {
 			trades[trade.TradeId] = trade
-		} else if listing := current.response.GetListing(); listing != nil {
-			c.finalStates[listing.ListingId] = listing.State
+		} else if listing := current.response.GetListing(); listing != nil && current.request.GetGetListing() != nil {
+			c.finalListings[listing.ListingId] = listing
+		}
+		for _, shown := range append([]*sunreachv1.Listing{current.response.GetListing()}, current.response.GetListingPage().GetListings()...) {
+			if shown.GetState() == sunreachv1.ListingState_LISTING_STATE_OPEN {
+				c.openListings[shown.ListingId] = append(c.openListings[shown.ListingId], shown)
+			}
 		}
 	}
 	listings := map[uint64]*listingModel{}
@@ -41,17 +47,19 @@ func (c *checker) checkMarket() {
 		case id == 0:
 		case terms != nil:
 			c.listingRegions[id] = getRegion(player)
-			listings[id] = &listingModel{
-				CreateListing: terms, id: id, seller: player, endsAt: created.result.Timestamp + 1000*int64(terms.DurationMs), accepted: []decision{created},
-			}
+			listings[id] = &listingModel{CreateListing: terms, id: id, seller: player, accepted: []decision{created}}
 		case created.request.GetOpenTrade() != nil:
 			c.listingRegions[id] = getRegion(player)
 			c.checkTrade(created, trades[id])
 			c.checkFrozenEscrow(id, player, created.request.GetOpenTrade().Counterparty)
-		case created.request.GetCreateDrop().Mode == sunreachv1.DropMode_DROP_MODE_DRAW:
-			c.checkDraw(created.request.GetCreateDrop(), drops[id])
-		default:
-			c.checkDrop(created.request.GetCreateDrop(), drops[id], listings)
+		}
+	}
+	for _, drop := range c.drops {
+		c.checkDropRequests(drop)
+		if c.checkDropReads(drop); drop.Mode == sunreachv1.DropMode_DROP_MODE_DRAW {
+			c.checkDraw(drop)
+		} else {
+			c.checkDropSales(drop, listings)
 		}
 	}
 	for _, listing := range listings {
@@ -104,10 +112,35 @@ func (l *listingModel) getMinimumBid(highestBid int64) int64 {
 
 func computeSaleFee(turnover int64) int64 { return (turnover*saleFeePercent + 99) / 100 }
 
-// checkListing replays the accepted requests by the rules of docs/economy.md.
+func (c *checker) newListingDeadline(listing *listingModel) *deadline {
+	shard, duration := getShard(listing.id), 1000*int64(listing.DurationMs)
+	if drop := listing.drop; drop != nil {
+		return c.newDeadline(shard, drop.getOpening(int(shard.Region()), c.listAccepted(listing.id)), duration, drop.created.start, &drop.pauses)
+	}
+	created := listing.accepted[0]
+	return c.newDeadline(shard, interval{created.getShardTime(), created.getShardTime()}, duration, created.start, nil)
+}
+
+// isCancelledWithDrop decides an auction of a drop. The final state decides only where the results allow both.
+func (c *checker) isCancelledWithDrop(listing *listingModel, due *deadline) bool {
+	if listing.drop == nil {
+		return false
+	}
+	isCancelled, region := listing.final.GetState() == sunreachv1.ListingState_LISTING_STATE_CANCELLED, c.listingRegions[listing.id]
+	confirmedAt := listing.drop.controls.findEarliest(control.isDropCancellation, func(c control) int64 { return c.getConfirmationTime(region) })
+	if listing.final != nil && confirmedAt < due.getEarliest()-c.clockError {
+		c.expect("DR a confirmed cancellation cancels the auctions that were not due", isCancelled, listing.final)
+	}
+	return listing.final == nil || isCancelled && listing.drop.findPossibleEnd(control.isDropCancellation) < listing.endsAt+c.clockError
+}
+
+// checkListing replays the accepted requests by the rules of docs/listings.md.
 func (c *checker) checkListing(listing *listingModel) {
-	remaining, auction := listing.Item.Quantity, listing.Auction
-	latestEnd := listing.endsAt + 1000*int64(auction.GetMaxExtensionMs())
+	remaining, auction, due := listing.Item.Quantity, listing.Auction, c.newListingDeadline(listing)
+	// The history's newest event is the end. checkTimedClose checks its time.
+	if listing.final, listing.endsAt = c.finalListings[listing.id], never; listing.final.GetState() > sunreachv1.ListingState_LISTING_STATE_OPEN {
+		listing.endsAt = listing.final.History[0].Timestamp
+	}
 	var turnover int64
 	sell := func(buyer string, quantity, price int64) {
 		c.moveAmounts(listing.seller, buyer, &sunreachv1.Amount{Asset: listing.Item.Asset, Serial: listing.Item.Serial, Quantity: quantity})
@@ -118,11 +151,11 @@ func (c *checker) checkListing(listing *listingModel) {
 	var highestBid int64
 	deposit := (listing.UnitPrice*listing.Item.Quantity + auction.GetStartingBid()) * depositPercent / 100
 	listing.state = sunreachv1.ListingState_LISTING_STATE_EXPIRED
-	closesAt := listing.endsAt
 	for _, accepted := range c.listAccepted(listing.id) {
 		listing.accepted = append(listing.accepted, accepted)
 		timestamp, player := accepted.result.Timestamp, accepted.request.Player
-		c.expect("G5 nothing is accepted after the close", timestamp < closesAt && timestamp <= listing.endsAt, accepted, listing.endsAt)
+		c.expect("G5 nothing is accepted after the close", accepted.getShardTime() <= listing.endsAt, accepted, listing.endsAt)
+		c.checkAcceptance("G5 nothing is accepted after the deadline", due, accepted)
 		switch buy, bid := accepted.request.GetBuy(), accepted.request.GetBid(); {
 		case buy != nil:
 			c.expect("G2 purchases stay within a listing's quantity, at its price", buy.Quantity <= remaining && accepted.result.Price == buy.Quantity*listing.UnitPrice, accepted)
@@ -130,8 +163,7 @@ func (c *checker) checkListing(listing *listingModel) {
 		case bid != nil:
 			c.expect("G5 an accepted bid exceeds the highest", remaining > 0 && bid.Amount >= listing.getMinimumBid(highestBid), accepted, highestBid)
 			highestBid, listing.winner = bid.Amount, player
-			closesAt = max(closesAt, min(timestamp+1000*int64(auction.ExtensionMs), latestEnd))
-			if listing.endsAt = closesAt; auction.BuyoutPrice > 0 && bid.Amount >= auction.BuyoutPrice {
+			if due.extend(accepted.getShardTime(), auction); auction.BuyoutPrice > 0 && bid.Amount >= auction.BuyoutPrice {
 				sell(player, remaining, auction.BuyoutPrice)
 			}
 		default:
@@ -150,10 +182,14 @@ func (c *checker) checkListing(listing *listingModel) {
 	}
 	switch {
 	case remaining == 0 || listing.state == sunreachv1.ListingState_LISTING_STATE_CANCELLED:
-	case c.isCancelledByFreeze(listing, payer):
-		listing.state, deposit = sunreachv1.ListingState_LISTING_STATE_CANCELLED, 0
-	case payer != "":
-		sell(payer, remaining, highestBid)
+	case c.isCancelledWithDrop(listing, due):
+		listing.state = sunreachv1.ListingState_LISTING_STATE_CANCELLED
+	default:
+		if c.checkTimedClose(listing, due); c.isCancelledByFreeze(listing, payer) {
+			listing.state, deposit = sunreachv1.ListingState_LISTING_STATE_CANCELLED, 0
+		} else if payer != "" {
+			sell(payer, remaining, highestBid)
+		}
 	}
 	if remaining == 0 {
 		listing.state = sunreachv1.ListingState_LISTING_STATE_SOLD
@@ -170,40 +206,7 @@ func (c *checker) checkListing(listing *listingModel) {
 		case "bid_too_low":
 			c.expect("G5 bid_too_low is true", decided.request.GetBid().Amount < listing.getMinimumBid(highestBid), decided, highestBid)
 		case "listing_not_found":
-			c.expect("G1 an acknowledged listing exists", false, decided)
-		}
-	}
-}
-
-// checkDrop checks the fixed-price copies, and adds the auctioned ones to listings.
-func (c *checker) checkDrop(terms *sunreachv1.CreateDrop, final *sunreachv1.Drop, listings map[uint64]*listingModel) {
-	sales, serials, playerCounts := c.listAccepted(final.DropId), map[uint64]bool{}, map[string]uint32{}
-	for _, sale := range sales {
-		serial, player := sale.result.Serial, sale.request.Player
-		c.expect("G2 a drop sells each serial of its stock at most once", !serials[serial] && serial-final.FirstSerial < uint64(terms.StockCount), sale)
-		serials[serial] = true
-		playerCounts[player]++
-		c.expect("G2 a drop's player limit holds", playerCounts[player] <= terms.PlayerLimit, sale)
-		c.moveAmounts("", player, &sunreachv1.Amount{Asset: terms.Item, Quantity: 1, Serial: serial})
-		c.moveAmounts(player, "", newAmount("gold", terms.Price))
-	}
-	for _, decided := range c.byTarget[final.DropId] {
-		c.expect("G1 an acknowledged drop exists", decided.getCode() != "drop_not_found", decided)
-		if decided.getCode() != "sold_out" || final.State == "cancelled" {
-			continue
-		}
-		claimCount := 0
-		for _, other := range c.byTarget[final.DropId] {
-			if other.start < decided.end && other.write != decided.write && (other.result.Outcome == outcomeOK || other.getCode() == "sold_out" && !other.result.RejectedByFact) {
-				claimCount++
-			}
-		}
-		c.expect("G2 sold_out follows enough claims, and every copy sells", min(claimCount, len(sales)) >= int(terms.StockCount), decided, claimCount, len(sales), terms)
-	}
-	for index, id := range final.AuctionListingIds {
-		item := &sunreachv1.Amount{Asset: terms.Item, Quantity: 1, Serial: final.FirstSerial + uint64(terms.StockCount) + uint64(index)}
-		listings[id] = &listingModel{
-			CreateListing: &sunreachv1.CreateListing{Item: item, Auction: terms.Auction}, id: id, endsAt: final.Terms.OpensAt + 1000*int64(terms.AuctionDurationMs),
+			c.expect("G1 an acknowledged listing exists", listing.drop != nil, decided) // See checkDropRequests.
 		}
 	}
 }

@@ -31,8 +31,15 @@ func (c *checker) getTokenElement(text string, region int) int64 {
 func (c *checker) checkFailedReads() {
 	for _, current := range c.failedReads {
 		request, code := current.request, current.response.GetError().GetCode()
-		if max(request.GetGetListing().GetListingId(), request.GetWatchListing().GetId(), request.GetGetDrop().GetDropId()) != 0 {
-			c.expect("G6 no read reports an acknowledged listing or drop as missing", code != "listing_not_found" && code != "drop_not_found", current, code)
+		id := max(request.GetGetListing().GetListingId(), request.GetWatchListing().GetId(), request.GetGetDrop().GetDropId())
+		// Only a player token is denied a hidden drop, but every token its auctions.
+		drop := c.auctionDrops[id]
+		if getInterface(current.route) == playerInterface {
+			drop = c.drops[id]
+		}
+		if id != 0 {
+			c.expect("G6 no read reports an acknowledged listing or drop as missing",
+				code != "listing_not_found" && code != "drop_not_found" || c.mayBeHidden(drop, current.start), current, code)
 		}
 	}
 }
@@ -75,6 +82,7 @@ func (c *checker) checkObjectReads(listings map[uint64]*listingModel) {
 					if index := slices.IndexFunc(result.ListingPage.Listings, listing.isShownAs); index >= 0 {
 						shown = result.ListingPage.Listings[index]
 					}
+					c.checkIndexLag(current, shown, listing)
 					sightings[listing.id] = c.checkTokenRead(current, shown, listing, sightings[listing.id])
 				}
 			}
@@ -111,12 +119,33 @@ func (c *checker) checkListingRead(current *read, listing *listingModel) {
 	shown, isCompleted := current.response.GetListing(), func(accepted decision) bool { return accepted.end < current.start }
 	if shown.State == sunreachv1.ListingState_LISTING_STATE_OPEN {
 		c.expect("G6 get_listing includes completed writes", listing.isBetween(shown, current, isCompleted) && !listing.isClosedBy(isCompleted), current, shown)
+		c.checkSuspension(current, listing)
 		c.expect("G5 every listing ends", current.start < c.finalStart, shown)
 		return
 	}
 	isWon := listing.state == sunreachv1.ListingState_LISTING_STATE_SOLD
 	c.expect("G5 a closed listing has the expected state and winner", shown.State == listing.state && (!isWon || shown.HighestBidder == listing.winner),
 		shown, listing.state, listing.winner)
+}
+
+// maxIndexLag is from docs/search.md.
+const maxIndexLag = 2 * second
+
+// checkIndexLag checks a search that does not mark the listing's region. shown is nil if it omits the listing.
+func (c *checker) checkIndexLag(current *read, shown *sunreachv1.Listing, listing *listingModel) {
+	page, region := current.response.GetListingPage(), regionNames[c.listingRegions[listing.id]]
+	isOld := func(accepted decision) bool {
+		return accepted.result.Timestamp < current.start-maxIndexLag-clockSlack-c.clockError
+	}
+	if !c.isVersion4(current.start) || !isOld(listing.accepted[0]) || slices.Contains(page.StaleRegions, region) || slices.Contains(page.MissingRegions, region) {
+		return
+	}
+	const rule = "G6 a search is at most 2 s behind on a region that it does not mark"
+	if shown != nil {
+		c.expect(rule, listing.isBetween(shown, current, isOld) && listing.endsAt > current.start-maxIndexLag-clockSlack-c.clockError, current, shown, listing.endsAt)
+	} else if page.NextPageToken == "" && listing.endsAt > current.end+clockSlack {
+		c.expect(rule, false, current, "omits", listing.accepted[0])
+	}
 }
 
 func (l *listingModel) isShownAs(shown *sunreachv1.Listing) bool { return shown.ListingId == l.id }

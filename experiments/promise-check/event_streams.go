@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// Each region opens up to lateStreamCount streams during the load, each for lateStreamPlayerCount players of any region.
-	lateStreamCount, lateStreamPlayerCount = 12, 8
-	lateStreamInterval                     = 2 * time.Second
+	// Each region opens about lateStreamCount streams during the load, each for lateStreamPlayerCount players of any region.
+	lateStreamCount, lateStreamPlayerCount = 16, 8
+	minLateStreamInterval                  = 2 * time.Second
 )
 
 // eventStream is one logical stream over its successive connections.
@@ -26,8 +26,10 @@ type eventStream struct {
 	afterVersions map[string]uint64
 	// The stream has started between requestedAt and openedAt, which is zero until its first batch.
 	requestedAt, openedAt int64
-	cursor                string
-	entries               []*sunreachv1.LedgerEntry
+	// library is empty, or names the client that receives and resumes the stream.
+	library string
+	cursor  string
+	entries []*sunreachv1.LedgerEntry
 }
 
 // startEventStreams follows each region's players from before their creation.
@@ -44,13 +46,16 @@ func (w *workload) startEventStreams(ctx context.Context, streams *sync.WaitGrou
 	return nil
 }
 
-// openLateStreams opens streams until loadContext ends. Half of their players start after a version that an earlier stream has delivered.
-func (w *workload) openLateStreams(loadContext, streamContext context.Context, streams *sync.WaitGroup) {
-	for range lateStreamCount {
+// openLateStreams opens streams from the finalization until loadContext ends. Half of their players start after a version that an earlier stream has delivered.
+func (w *workload) openLateStreams(loadContext, streamContext context.Context, streams *sync.WaitGroup, duration time.Duration) {
+	for {
 		select {
-		case <-time.After(lateStreamInterval):
+		case <-time.After(max(minLateStreamInterval, duration/lateStreamCount)):
 		case <-loadContext.Done():
 			return
+		}
+		if !w.isFinalized() {
+			continue
 		}
 		for region := range regionNames {
 			var players []string
@@ -65,7 +70,11 @@ func (w *workload) openLateStreams(loadContext, streamContext context.Context, s
 				}
 			}
 			w.mutex.Unlock()
-			streams.Go(func() { w.followEvents(streamContext, region, stream) })
+			if libraries := w.nodes.libraries[region]; len(libraries) > 0 && rand.IntN(2) == 0 {
+				streams.Go(func() { w.followEventsWithLibrary(streamContext, libraries[rand.IntN(len(libraries))], stream) })
+			} else {
+				streams.Go(func() { w.followEvents(streamContext, region, stream) })
+			}
 		}
 	}
 }
@@ -86,22 +95,46 @@ func (w *workload) followEvents(ctx context.Context, region int, stream *eventSt
 	}
 }
 
-func (w *workload) receiveEvents(ctx context.Context, region int, stream *eventStream, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+// followEventsWithLibrary leaves failover to the library, and opens the stream again only if that gives up.
+func (w *workload) followEventsWithLibrary(ctx context.Context, selected *library, stream *eventStream) {
+	w.mutex.Lock()
+	stream.library = selected.name
+	w.mutex.Unlock()
+	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		selected.call(ctx, "StreamEvents", w.newStreamRequest(stream), libraryTimeout, func(payload string) {
+			batch := &sunreachv1.LedgerBatch{}
+			parsePayload(payload, batch)
+			w.addEvents(stream, batch)
+		})
+	}
+}
+
+func (w *workload) newStreamRequest(stream *eventStream) *sunreachv1.StreamEventsRequest {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	request := &sunreachv1.StreamEventsRequest{Players: stream.players, Cursor: stream.cursor}
 	if stream.cursor == "" {
 		request.AfterVersions, stream.requestedAt = stream.afterVersions, getTime()
 	}
-	batches, err := sunreachv1.NewHistoryServiceClient(w.nodes.selectNode(region).connection).StreamEvents(ctx, request)
+	return request
+}
+
+func (w *workload) addEvents(stream *eventStream, batch *sunreachv1.LedgerBatch) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if stream.entries, stream.cursor = append(stream.entries, batch.Entries...), batch.Cursor; stream.openedAt == 0 {
+		stream.openedAt = getTime()
+	}
+}
+
+func (w *workload) receiveEvents(ctx context.Context, region int, stream *eventStream, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	batches, err := sunreachv1.NewHistoryServiceClient(w.nodes.selectNode(region).connection).StreamEvents(ctx, w.newStreamRequest(stream))
 	for err == nil {
 		var batch *sunreachv1.LedgerBatch
 		if batch, err = batches.Recv(); err == nil {
-			w.mutex.Lock()
-			if stream.entries, stream.cursor = append(stream.entries, batch.Entries...), batch.Cursor; stream.openedAt == 0 {
-				stream.openedAt = getTime()
-			}
-			w.mutex.Unlock()
+			w.addEvents(stream, batch)
 		}
 	}
 	return err
@@ -130,7 +163,7 @@ func (c *checker) checkEventStream(stream *eventStream, ledgers map[string][]*su
 			}
 		}
 		for _, decided := range c.decisions {
-			if decided.request.Player == player && decided.result.Outcome == outcomeOK && decided.attempts[0].start > stream.openedAt && decided.result.Version > minVersion {
+			if decided.request.Player == player && decided.result.Outcome == outcomeOK && decided.start > stream.openedAt && decided.result.Version > minVersion {
 				firstWriteVersion = min(firstWriteVersion, decided.result.Version)
 			}
 		}

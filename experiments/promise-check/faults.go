@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -18,14 +20,16 @@ import (
 	"github.com/sulvane/sunreach/internal/operator/provision"
 )
 
-// recoveryTimeout bounds the last episode, so that a world that stays unhealthy fails the run.
-const recoveryTimeout = time.Minute
+// episodeTimeout includes the recovery, so that a world that stays unhealthy fails the run.
+const episodeTimeout = 2 * time.Minute
 
 // injector starts the faults of one episode.
 type injector struct {
 	*cluster.Cluster
-	ctx     context.Context
-	random  *rand.Rand
+	ctx    context.Context
+	random *rand.Rand
+	// disks is nil unless the run has power losses.
+	disks   *diskSet
 	episode episode
 	// repairs run at the end of the episode, before every cut is healed.
 	repairs []func() error
@@ -93,6 +97,19 @@ var worldFaults = map[string]worldFault{
 	"kill-world": func(i *injector, _ []int) error {
 		return i.stopNodes(i.Kill, listNodeIDs(i.GetWorld().ListNodes())...)
 	},
+	worldPowerLossKind: func(i *injector, _ []int) error { return i.cutPower(listNodeIDs(i.GetWorld().ListNodes())...) },
+}
+
+const worldPowerLossKind = "power-loss-world"
+
+// findNodeFault returns nil if kind is a world fault.
+func findNodeFault(kind string) nodeFault {
+	for _, faults := range []map[string]nodeFault{nodeFaults, clockFaults, powerFaults} {
+		if fault := faults[kind]; fault != nil {
+			return fault
+		}
+	}
+	return nil
 }
 
 func listNodeIDs(nodes []topology.Node) (ids []topology.NodeID) {
@@ -118,6 +135,12 @@ func (i *injector) repeatUntilOver(step func() error) error {
 
 func (i *injector) stopNodes(stop func(topology.NodeID) error, ids ...topology.NodeID) (err error) {
 	i.episode.hasNodeFault = true
+	for region := range regionNames {
+		isRunning := func(node topology.Node) bool { return !slices.Contains(ids, node.ID) }
+		if !slices.ContainsFunc(i.GetWorld().ListRegionNodes(topology.RegionID(region)), isRunning) {
+			i.episode.downRegions = append(i.episode.downRegions, region)
+		}
+	}
 	for _, id := range ids {
 		err = errors.Join(err, stop(id))
 		i.repairs = append(i.repairs, func() error { return i.Restart(id) })
@@ -156,7 +179,7 @@ func (i *injector) damageDisk(damage func(topology.NodeID) error, nodes []topolo
 		_ = i.cutNode(id, nodes, true, true)
 	}
 	i.sleepBetween(1000, 2000)
-	err := errors.Join(damage(nodes[0]), i.pauseNodes(current...), i.Restart(nodes[0]))
+	err := errors.Join(damage(nodes[0]), i.disks.sync(nodes[0]), i.pauseNodes(current...), i.Restart(nodes[0]))
 	for _, id := range lagging {
 		_ = i.cutNode(id, nodes, false, false)
 	}
@@ -180,57 +203,107 @@ func (i *injector) cutRegion(region int, peers []int, isInboundCut bool) error {
 	return nil
 }
 
-// selectFaultKinds validates names, and returns all kinds if it is empty.
-func selectFaultKinds(names []string) ([]string, error) {
+// selectFaultKinds validates parsed.Faults, and returns all kinds that the other options allow if it is empty.
+func selectFaultKinds(parsed options) ([]string, error) {
 	all := slices.Concat(slices.Sorted(maps.Keys(nodeFaults)), slices.Sorted(maps.Keys(worldFaults)))
-	for _, name := range names {
+	if parsed.WrongClocks {
+		all = append(all, slices.Sorted(maps.Keys(clockFaults))...)
+	}
+	if parsed.PowerLoss {
+		all = append(all, slices.Sorted(maps.Keys(powerFaults))...)
+	} else {
+		all = slices.DeleteFunc(all, func(kind string) bool { return kind == worldPowerLossKind })
+	}
+	for _, name := range parsed.Faults {
 		if !slices.Contains(all, name) {
-			return nil, fmt.Errorf("--faults: %q is not one of %v", name, all)
+			return nil, fmt.Errorf("--faults: %q is not one of %v; --wrong-clocks and --power-loss add further kinds", name, all)
 		}
 	}
-	if len(names) == 0 {
+	if len(parsed.Faults) == 0 {
 		return all, nil
 	}
-	return names, nil
+	return parsed.Faults, nil
 }
 
-// injectFaults runs episodes for duration. An episode has one world fault or none,
-// and in two of three episodes one node fault per region. Kinds repeat in a random order.
-func injectFaults(ctx context.Context, world *cluster.Cluster, kinds []string, seed uint64, duration time.Duration) ([]episode, error) {
-	random := rand.New(rand.NewPCG(seed, 0))
-	random.Shuffle(len(kinds), func(a, b int) { kinds[a], kinds[b] = kinds[b], kinds[a] })
-	nodeKinds := slices.DeleteFunc(slices.Clone(kinds), func(kind string) bool { return nodeFaults[kind] == nil })
-	worldKinds := slices.DeleteFunc(slices.Clone(kinds), func(kind string) bool { return worldFaults[kind] == nil })
-	ctx, cancel := context.WithTimeout(ctx, duration+recoveryTimeout)
-	defer cancel()
-	var episodes []episode
-	for deadline := time.Now().Add(duration); time.Now().Before(deadline) && ctx.Err() == nil; {
-		current := &injector{Cluster: world, ctx: ctx, random: random}
-		current.sleepBetween(1000, 3000)
-		hasNodeFaults := len(nodeKinds) > 0 && (len(episodes)%3 != 0 || len(worldKinds) == 0)
-		if len(worldKinds) > 0 && (!hasNodeFaults || worldKinds[0] != "kill-world" && random.IntN(2) == 0) {
-			if err := worldFaults[current.takeKind(worldKinds)](current, random.Perm(len(regionNames))); err != nil {
-				return nil, err
-			}
+// schedule runs a world's episodes, and passes each to addEpisode.
+type schedule struct {
+	world                 *cluster.Cluster
+	disks                 *diskSet
+	random                *rand.Rand
+	addEpisode            func(episode)
+	nodeKinds, worldKinds []string
+	// interval is added to the time before each episode.
+	interval          time.Duration
+	faultEpisodeCount int
+}
+
+// run takes the steps of an upgrade, if any, and then injects faults for duration. Kinds repeat in a random order.
+func (s *schedule) run(ctx context.Context, kinds []string, steps []upgradeStep, duration time.Duration) error {
+	s.random.Shuffle(len(kinds), func(a, b int) { kinds[a], kinds[b] = kinds[b], kinds[a] })
+	s.nodeKinds = slices.DeleteFunc(slices.Clone(kinds), func(kind string) bool { return findNodeFault(kind) == nil })
+	s.worldKinds = slices.DeleteFunc(slices.Clone(kinds), func(kind string) bool { return worldFaults[kind] == nil })
+	for _, step := range steps {
+		err := s.runEpisode(ctx, s.injectFaults)
+		if err == nil {
+			err = s.runEpisode(ctx, func(current *injector) error {
+				current.episode.kinds, current.episode.hasNodeFault = []string{step.kind}, true
+				return step.run(current)
+			})
 		}
-		for _, region := range random.Perm(len(regionNames)) {
-			if hasNodeFaults {
-				candidates := world.GetWorld().ListRegionNodes(topology.RegionID(region))
-				_, cell := world.GetWorld().FindNode(candidates[random.IntN(len(candidates))].ID)
-				nodes := listNodeIDs(cell.Nodes)
-				random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
-				if err := nodeFaults[current.takeKind(nodeKinds)](current, nodes); err != nil {
-					return nil, err
-				}
-			}
+		if err != nil {
+			return err
 		}
-		current.episode.hasNodeFault = current.episode.hasNodeFault || hasNodeFaults
-		if err := current.finishEpisode(); err != nil {
-			return nil, fmt.Errorf("after faults %v: %w", current.episode.kinds, err)
-		}
-		episodes = append(episodes, current.episode)
 	}
-	return episodes, nil
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline); {
+		if err := s.runEpisode(ctx, s.injectFaults); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *schedule) runEpisode(ctx context.Context, inject func(*injector) error) error {
+	time.Sleep(s.interval)
+	ctx, cancel := context.WithTimeout(ctx, episodeTimeout)
+	defer cancel()
+	current := &injector{Cluster: s.world, ctx: ctx, random: s.random, disks: s.disks}
+	current.sleepBetween(1000, 3000)
+	current.episode.injectedAt = getTime()
+	err := inject(current)
+	if err = errors.Join(err, current.finishEpisode()); err != nil {
+		return fmt.Errorf("episode %v: %w", current.episode.kinds, err)
+	}
+	s.addEpisode(current.episode)
+	return nil
+}
+
+// injectFaults starts one world fault or none, and in two of three episodes one node fault per region. It holds them for a few seconds.
+func (s *schedule) injectFaults(current *injector) error {
+	hasNodeFaults := len(s.nodeKinds) > 0 && (s.faultEpisodeCount%3 != 0 || len(s.worldKinds) == 0)
+	s.faultEpisodeCount++
+	if len(s.worldKinds) > 0 && (!hasNodeFaults || !strings.HasSuffix(s.worldKinds[0], "-world") && s.random.IntN(2) == 0) {
+		if err := worldFaults[current.takeKind(s.worldKinds)](current, s.random.Perm(len(regionNames))); err != nil {
+			return err
+		}
+	}
+	for _, region := range s.random.Perm(len(regionNames)) {
+		if hasNodeFaults {
+			current.episode.hasNodeFault = true
+			candidates := s.world.GetWorld().ListRegionNodes(topology.RegionID(region))
+			_, cell := s.world.GetWorld().FindNode(candidates[s.random.IntN(len(candidates))].ID)
+			nodes := listNodeIDs(cell.Nodes)
+			s.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+			if err := findNodeFault(current.takeKind(s.nodeKinds))(current, nodes); err != nil {
+				return err
+			}
+		}
+	}
+	if current.episode.start = getTime(); len(current.episode.cuts) > 0 {
+		current.sleepBetween(6000, 8000)
+	} else {
+		current.sleepBetween(1000, 4000)
+	}
+	return nil
 }
 
 // takeKind rotates kinds by one, and returns the former first.
@@ -242,20 +315,17 @@ func (i *injector) takeKind(kinds []string) string {
 	return kind
 }
 
-// finishEpisode holds the faults, repairs them, and waits until another disk may be damaged.
+// finishEpisode repairs the faults, and waits until another disk may be damaged.
 func (i *injector) finishEpisode() (err error) {
-	if i.episode.start = getTime(); len(i.episode.cuts) > 0 {
-		i.sleepBetween(6000, 8000)
-	} else {
-		i.sleepBetween(1000, 4000)
-	}
 	i.episode.end = getTime()
+	i.episode.start = cmp.Or(i.episode.start, i.episode.end) // A step of an upgrade holds no fault.
 	i.isOver.Store(true)
 	for _, repair := range i.repairs {
 		err = errors.Join(err, repair())
 	}
 	i.GetEmulator().HealAll()
 	err = errors.Join(err, i.background.Wait(), i.WaitUntilHealthy(i.ctx))
-	log.Printf("%d..%d %v: healthy %d ms after the repair", i.episode.start, i.episode.end, i.episode.kinds, (getTime()-i.episode.end)/1000)
+	i.episode.recoveredAt = getTime()
+	log.Printf("%d..%d %v: healthy %d ms after the repair", i.episode.start, i.episode.end, i.episode.kinds, (i.episode.recoveredAt-i.episode.end)/1000)
 	return err
 }

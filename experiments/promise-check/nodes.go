@@ -3,6 +3,8 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -11,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
@@ -21,6 +24,12 @@ import (
 // attemptTimeout is shorter than most faults, so that requests outlive their callers.
 const attemptTimeout = 2500 * time.Millisecond
 
+// libraryTimeout lets a library reach its own attempt timeout, and retry on another node.
+const libraryTimeout = 5 * time.Second
+
+// playerInterface is the route of a read with a player token.
+const playerInterface = "player-token"
+
 type endpoint struct {
 	topology.Node
 	connection *grpc.ClientConn
@@ -28,14 +37,16 @@ type endpoint struct {
 
 // nodeSet sends single attempts to random nodes.
 type nodeSet struct {
-	byRegion   [][]endpoint
-	clients    []*client.Client
-	httpClient http.Client
-	token      string
+	byRegion [][]endpoint
+	clients  []*client.Client
+	// libraries has the TypeScript and C# clients of each region, if any.
+	libraries          [][]*library
+	httpClient         http.Client
+	token, playerToken string
 }
 
-func connectNodes(ctx context.Context, world *cluster.Cluster) (*nodeSet, error) {
-	nodes := &nodeSet{byRegion: make([][]endpoint, len(regionNames)), token: world.GetProfile().Token}
+func connectNodes(ctx context.Context, world *cluster.Cluster, clientDirectory string) (*nodeSet, error) {
+	nodes := &nodeSet{byRegion: make([][]endpoint, len(regionNames)), libraries: make([][]*library, len(regionNames)), token: world.GetProfile().Token}
 	nodes.httpClient.Transport = &http.Transport{MaxIdleConnsPerHost: 64}
 	for region, name := range regionNames {
 		options := world.GetProfile().GetClientOptions()
@@ -56,18 +67,51 @@ func connectNodes(ctx context.Context, world *cluster.Cluster) (*nodeSet, error)
 			}
 			nodes.byRegion[region] = append(nodes.byRegion[region], endpoint{node, connection})
 		}
+		for libraryName := range libraryCommands {
+			if clientDirectory != "" {
+				started, err := startLibrary(libraryName, clientDirectory, nodes.token, nodes.byRegion[region])
+				if err != nil {
+					return nil, err
+				}
+				nodes.libraries[region] = append(nodes.libraries[region], started)
+			}
+		}
 	}
-	return nodes, nil
+	return nodes, nodes.issuePlayerToken(ctx)
 }
 
-func (n *nodeSet) close() {
+// issuePlayerToken retries, because a node that is unsure of the time refuses.
+func (n *nodeSet) issuePlayerToken(ctx context.Context) error {
+	request := &sunreachv1.IssuePlayerTokenRequest{Player: regionNames[0] + ":1", LifetimeSeconds: 86400}
+	for attemptCount := 1; ; attemptCount++ {
+		issued, err := sunreachv1.NewEconomyServiceClient(n.selectNode(0).connection).IssuePlayerToken(ctx, request)
+		if n.playerToken = issued.GetToken(); err == nil || attemptCount == finalAttemptCount {
+			return err
+		}
+		time.Sleep(time.Second)
+	}
+}
+
+func (n *nodeSet) close() (err error) {
 	for region, regional := range n.clients {
 		regional.Close()
+		for _, current := range n.libraries[region] {
+			err = errors.Join(err, current.close())
+		}
 		for _, node := range n.byRegion[region] {
 			node.connection.Close()
 		}
 	}
 	n.httpClient.CloseIdleConnections()
+	return err
+}
+
+// selectLibrary returns one of region's libraries for a fifth of the calls, and otherwise nil.
+func (n *nodeSet) selectLibrary(region int) *library {
+	if len(n.libraries[region]) == 0 || rand.IntN(5) > 0 {
+		return nil
+	}
+	return n.libraries[region][rand.IntN(len(n.libraries[region]))]
 }
 
 // selectNode prefers region.
@@ -78,11 +122,14 @@ func (n *nodeSet) selectNode(region int) endpoint {
 	return n.byRegion[region][rand.IntN(len(n.byRegion[region]))]
 }
 
-// sendWrite uses a random interface. Only the Go client retries.
+// sendWrite uses a random interface. Only the Go client and the libraries retry.
 func (n *nodeSet) sendWrite(ctx context.Context, request *sunreachv1.WriteRequest) (route string, response *sunreachv1.WriteResponse) {
+	region := getRegion(request.Player)
+	if selected := n.selectLibrary(region); selected != nil {
+		return selected.name, selected.sendWrite(ctx, request)
+	}
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	region := getRegion(request.Player)
 	node := n.selectNode(region)
 	switch rand.IntN(5) {
 	case 0:
@@ -107,6 +154,11 @@ func (n *nodeSet) sendWrite(ctx context.Context, request *sunreachv1.WriteReques
 
 // sendRead returns a nil response if none arrived.
 func (n *nodeSet) sendRead(ctx context.Context, region int, request *sunreachv1.ReadRequest) *read {
+	if selected, start := n.selectLibrary(region), getTime(); selected != nil {
+		if response := selected.sendRead(ctx, request); response != nil {
+			return &read{start: start, end: getTime(), route: selected.name, request: request, response: response}
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	node := n.selectNode(region)
@@ -137,19 +189,46 @@ func (e endpoint) sendBatch(ctx context.Context, request *sunreachv1.BatchReques
 func (n *nodeSet) postWrite(ctx context.Context, node endpoint, request *sunreachv1.WriteRequest) *sunreachv1.WriteResponse {
 	// A reader without GetBody keeps net/http from repeating the attempt.
 	body := io.NopCloser(bytes.NewBufferString(protojson.Format(request)))
-	post, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+node.HTTPAddress+"/v1/write", body)
-	if err != nil {
-		return nil
-	}
-	post.Header.Set("Authorization", "Bearer "+n.token)
-	reply, err := n.httpClient.Do(post)
-	if err != nil {
-		return nil
-	}
-	defer reply.Body.Close()
 	response := &sunreachv1.WriteResponse{}
-	if encoded, err := io.ReadAll(reply.Body); err != nil || protojson.Unmarshal(encoded, response) != nil {
+	if _, encoded := n.sendHTTP(ctx, http.MethodPost, "http://"+node.HTTPAddress+"/v1/write", n.token, body); !parseBody(encoded, response) {
 		return nil
 	}
 	return response
+}
+
+// getDropAsPlayer reads a drop with a player token. Its response is nil if none arrived.
+func (n *nodeSet) getDropAsPlayer(ctx context.Context, region int, id uint64) *read {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	node, drop, failure := n.selectNode(region), &sunreachv1.Drop{}, &sunreachv1.WriteResponse{}
+	result := &read{start: getTime(), route: playerInterface + "/" + node.Name, request: newGetDrop(id)}
+	statusCode, encoded := n.sendHTTP(ctx, http.MethodGet, fmt.Sprintf("http://%s/v1/drops/%d", node.HTTPAddress, id), n.playerToken, nil)
+	if result.end = getTime(); statusCode == http.StatusOK && parseBody(encoded, drop) {
+		result.response = &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Drop{Drop: drop}}
+	} else if parseBody(encoded, failure) {
+		result.response = &sunreachv1.ReadResponse{Error: failure.Error}
+	}
+	return result
+}
+
+func parseBody(encoded []byte, message proto.Message) bool {
+	return protojson.Unmarshal(encoded, message) == nil
+}
+
+// sendHTTP returns no body unless a whole one has arrived.
+func (n *nodeSet) sendHTTP(ctx context.Context, method, url, token string, body io.Reader) (statusCode int, responseBody []byte) {
+	request, err := http.NewRequestWithContext(ctx, method, url, body)
+	if err != nil {
+		return 0, nil
+	}
+	request.Header.Set("Authorization", "Bearer "+token)
+	reply, err := n.httpClient.Do(request)
+	if err != nil {
+		return 0, nil
+	}
+	defer reply.Body.Close()
+	if responseBody, err = io.ReadAll(reply.Body); err != nil {
+		return 0, nil
+	}
+	return reply.StatusCode, responseBody
 }

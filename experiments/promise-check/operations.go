@@ -7,16 +7,8 @@ import (
 	"github.com/sulvane/sunreach/client"
 )
 
-// maxLifetime bounds the time until a listing or trade ends, with extensions.
-const maxLifetime = 10 * time.Second
-
 // unknownPlayer never exists, so transfers to it return.
 const unknownPlayer = "oceania:999999"
-
-var dropActions = []sunreachv1.DropAction{
-	sunreachv1.DropAction_DROP_ACTION_PAUSE, sunreachv1.DropAction_DROP_ACTION_RESUME,
-	sunreachv1.DropAction_DROP_ACTION_CLOSE, sunreachv1.DropAction_DROP_ACTION_CANCEL,
-}
 
 func newAmount(asset string, quantity int64) *sunreachv1.Amount {
 	return &sunreachv1.Amount{Asset: asset, Quantity: quantity}
@@ -33,9 +25,9 @@ func (s *session) runOperation() {
 	}{
 		{12, s.mintAssets}, {6, s.sinkAssets}, {16, s.transferAssets}, {3, s.createListing}, {7, s.buyListing}, {8, s.placeBid},
 		{4, s.buyDrop}, {2, s.runTrade}, {2, s.changePlayer}, {14, s.replayWrite}, {19, s.readPlayer}, {6, s.readObject},
-		{1, s.removeListing}, {2, s.enterDraw}, {3, s.chooseDelivery},
+		{1, s.removeListing}, {2, s.enterDraw}, {3, s.chooseDelivery}, {2, s.readDropAsPlayer},
 	}
-	choice := s.IntN(105)
+	choice := s.IntN(107)
 	for _, operation := range operations {
 		if choice -= operation.weight; choice < 0 {
 			operation.run()
@@ -161,7 +153,11 @@ func (s *session) buyListing() {
 }
 
 func (s *session) placeBid() {
-	if listing := selectShared(s, &s.auctions, 25); listing != nil {
+	listing := selectShared(s, &s.auctions, 25)
+	if s.IntN(4) == 0 {
+		listing = selectShared(s, &s.dropAuctions, 12)
+	}
+	if listing != nil {
 		bid := &sunreachv1.Bid{ListingId: listing.ListingId, Currency: "gold", Amount: 10 + 10*s.Int64N(29)}
 		if s.sendWrite(&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_Bid{Bid: bid}}) != nil {
 			s.searchListings(listing)
@@ -192,45 +188,9 @@ func (s *session) searchListings(listing *sunreachv1.Listing) {
 	}
 }
 
-// createDrop either adds auctioned copies, or later pauses, resumes, closes or cancels the drop.
-func (s *session) createDrop() {
-	terms := &sunreachv1.CreateDrop{
-		Item: "crown", Currency: "gold", Price: 50, StockCount: 1 + s.Uint32N(60), PlayerLimit: 1 + s.Uint32N(2),
-	}
-	if s.IntN(2) == 0 {
-		terms.AuctionCount, terms.Auction, terms.AuctionDurationMs = 2, &sunreachv1.AuctionTerms{StartingBid: 10, MinIncrement: 1}, s.selectDuration()
-	}
-	for _, region := range regionNames {
-		terms.RegionWeights = append(terms.RegionWeights, &sunreachv1.RegionWeight{Region: region, Weight: 1 + s.Uint32N(2)*20})
-	}
-	created := s.sendWrite(&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_CreateDrop{CreateDrop: terms}})
-	if created == nil {
-		return
-	}
-	appendShared(s, &s.dropIDs, created.Id)
-	for _, id := range s.sendRead(s.ctx, getRegion(s.player), newGetDrop(created.Id)).GetDrop().GetAuctionListingIds() {
-		appendShared(s, &s.auctions, &sunreachv1.Listing{ListingId: id, Item: newAmount("crown", 1)})
-	}
-	for terms.AuctionCount == 0 && s.IntN(3) > 0 {
-		time.Sleep(time.Duration(s.IntN(1500)) * time.Millisecond)
-		s.player = s.selectPlayer()
-		control := &sunreachv1.ControlDrop{DropId: created.Id, Action: dropActions[s.IntN(len(dropActions))]}
-		s.sendWrite(&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ControlDrop{ControlDrop: control}})
-	}
-}
-
 func (s *session) buyDrop() {
 	if id := selectShared(s, &s.dropIDs, 3); id != 0 {
 		s.sendWrite(&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_BuyDrop{BuyDrop: &sunreachv1.BuyDrop{DropId: id}}})
-	}
-}
-
-func (s *session) createDraw() {
-	terms := &sunreachv1.CreateDrop{
-		Item: "crown", Currency: "gold", Price: 50, StockCount: 1 + s.Uint32N(20), Mode: sunreachv1.DropMode_DROP_MODE_DRAW, EntryDurationMs: 1000 + s.selectDuration(),
-	}
-	if created := s.sendWrite(&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_CreateDrop{CreateDrop: terms}}); created != nil {
-		appendShared(s, &s.drawIDs, created.Id)
 	}
 }
 
@@ -267,9 +227,17 @@ func (s *session) readObject() {
 	requests := []*sunreachv1.ReadRequest{
 		newGetListing(selectShared(s, &s.offers, 30).GetListingId()), newGetListing(selectShared(s, &s.auctions, 25).GetListingId()),
 		newGetDrop(selectShared(s, &s.dropIDs, 3)), newGetDrop(selectShared(s, &s.drawIDs, 2)), newGetTrade(selectShared(s, &s.tradeIDs, 30)), newGetLeaderboard(),
+		newGetListing(selectShared(s, &s.dropAuctions, 12).GetListingId()),
+		{Query: &sunreachv1.ReadRequest_GetSwitches{GetSwitches: &sunreachv1.GetSwitchesRequest{}}},
 		{Query: &sunreachv1.ReadRequest_ListLedgerEntries{ListLedgerEntries: &sunreachv1.ListLedgerEntriesRequest{Player: s.player, PageSize: 20}}},
 	}
 	s.sendRead(s.ctx, getRegion(s.player), requests[s.IntN(len(requests))])
+}
+
+func (s *session) readDropAsPlayer() {
+	if id := selectShared(s, []*[]uint64{&s.dropIDs, &s.drawIDs}[s.IntN(2)], 2); id != 0 {
+		s.addRead(s.nodes.getDropAsPlayer(s.ctx, getRegion(s.player), id))
+	}
 }
 
 func newGetPlayer(player string) *sunreachv1.ReadRequest {

@@ -19,6 +19,8 @@ const (
 
 	// second is in the unit of all recorded times: microseconds since the Unix epoch.
 	second = int64(1e6)
+	// never is later than every recorded time, and leaves room for additions.
+	never = int64(1) << 61
 )
 
 type attemptKind string
@@ -40,6 +42,18 @@ type attempt struct {
 	response *sunreachv1.WriteResponse
 }
 
+// getInterface returns the part of route that precedes the node.
+func getInterface(route string) string {
+	name, _, _ := strings.Cut(route, "/")
+	return name
+}
+
+// isPartial reports whether response has only an outcome and a code, as a library's failure has.
+func (a attempt) isPartial() bool {
+	_, isLibrary := libraryCommands[a.route]
+	return isLibrary && a.response.Outcome != outcomeOK
+}
+
 func isFinal(response *sunreachv1.WriteResponse) bool {
 	return response.GetOutcome() == outcomeOK || response.GetOutcome() == outcomeRejected
 }
@@ -56,7 +70,7 @@ type write struct {
 // getResult returns the first final response and the time of its arrival, or nil.
 func (w *write) getResult() (*sunreachv1.WriteResponse, int64) {
 	for _, current := range w.attempts {
-		if isFinal(current.response) && current.kind != attemptConflict {
+		if isFinal(current.response) && current.kind != attemptConflict && !current.isPartial() {
 			return current.response, current.end
 		}
 	}
@@ -79,15 +93,23 @@ type read struct {
 	response   *sunreachv1.ReadResponse
 }
 
+func (r *read) getInterval() interval { return interval{r.start, r.end} }
+
 func (r *read) String() string {
 	return fmt.Sprintf("%s %d..%d {%v}", r.route, r.start, r.end, r.request)
 }
 
 // episode is one interval with faults.
 type episode struct {
-	start, end   int64
-	kinds        []string
-	hasNodeFault bool
+	// All faults are in force from start to end. None is before injectedAt, and the world is healthy at recoveredAt.
+	injectedAt, start, end, recoveredAt int64
+	kinds                               []string
+	// hasClockSkew is set if a cell's time has been off by followedClockStep.
+	hasNodeFault, hasClockSkew bool
+	// downRegions has the regions without a running node from start to end.
+	downRegions []int
+	// lostCanaryCount is the number of power losses that have demonstrably discarded unsynced data.
+	lostCanaryCount int
 	// cuts has the pairs of regions with a direction cut from start to end.
 	cuts [][2]int
 }
@@ -105,6 +127,10 @@ type record struct {
 	ledger []*sunreachv1.LedgerEntry
 	// eventStreams begins with one stream for each region, which has all entries of the region's players.
 	eventStreams []*eventStream
+	// finalization is the raise to cluster version 4. It is zero without an upgrade.
+	finalization interval
+	// versionProbes has the attempts of probeFinalization.
+	versionProbes []attempt
 }
 
 // getRegion returns the index of a player's region.
@@ -114,7 +140,17 @@ func getRegion(player string) int {
 }
 
 func (r *record) printSummary() {
-	counts := map[string]int{}
+	counts, faultCounts, writeCounts, readCounts := map[string]int{}, map[string]int{}, map[string]int{}, map[string]int{}
+	lostCanaryCount := 0
+	for _, current := range r.episodes {
+		lostCanaryCount += current.lostCanaryCount
+		for _, kind := range current.kinds {
+			faultCounts[kind]++
+		}
+	}
+	for _, current := range r.reads {
+		readCounts[getInterface(current.route)]++
+	}
 	for _, current := range r.writes {
 		for _, sent := range current.attempts {
 			name := fmt.Sprint(sent.response.Outcome, " ", sent.response.GetError().GetCode())
@@ -122,9 +158,11 @@ func (r *record) printSummary() {
 				name += ": " + sent.response.Error.Message // It tells a node's refusal from a shard's.
 			}
 			counts[strings.TrimSpace(name)]++
+			writeCounts[getInterface(sent.route)]++
 		}
 	}
-	fmt.Printf("keys=%d reads=%d ledger_entries=%d fault_episodes=%d; attempts:\n", len(r.writes), len(r.reads), len(r.ledger), len(r.episodes))
+	fmt.Printf("keys=%d reads=%d ledger_entries=%d fault_episodes=%d lost_canaries=%d\n", len(r.writes), len(r.reads), len(r.ledger), len(r.episodes), lostCanaryCount)
+	fmt.Printf("faults: %v\nreads: %v\nattempts: %v\n", faultCounts, readCounts, writeCounts)
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		fmt.Printf("%9d %s\n", counts[name], name)
 	}

@@ -21,6 +21,8 @@ const (
 	// skipped. The WAN emulator runs in this process, so a workload that saturates
 	// its cores also cuts every link.
 	maxConcurrencyPerCore = 125
+	// unlimitedAttemptCount makes retryWrite continue until its context ends.
+	unlimitedAttemptCount = -1
 )
 
 // workload generates requests from what earlier responses have revealed.
@@ -33,7 +35,7 @@ type workload struct {
 	record *record
 	// snapshots has the latest read of each player.
 	snapshots                               map[string]*sunreachv1.Player
-	offers, auctions                        []*sunreachv1.Listing
+	offers, auctions, dropAuctions          []*sunreachv1.Listing
 	dropIDs, drawIDs, tradeIDs, itemSerials []uint64
 }
 
@@ -72,10 +74,8 @@ func (w *workload) runWorkers(ctx context.Context, seed uint64, rate int) {
 			operations.Go(func() {
 				defer func() { <-semaphore }()
 				switch {
-				case index%(2*rate) == 1:
-					current.createDrop()
-				case index%(2*rate) == 2:
-					current.createDraw()
+				case index%rate == 1:
+					current.createDrop(index/rate%2 == 1)
 				case index%rate == 3 && index/rate < len(w.players)-1:
 					// The first player is left out, because it is the flood's.
 					current.freezePlayer(w.players[1+index/rate])
@@ -133,13 +133,16 @@ func (w *workload) retryWrite(ctx context.Context, target *write, maxAttemptCoun
 		if isFinal(response) || response.Outcome == outcomeError || attemptCount == maxAttemptCount || ctx.Err() != nil {
 			return response
 		}
-		time.Sleep(time.Duration(attemptCount) * 100 * time.Millisecond)
+		time.Sleep(time.Duration(min(attemptCount, 10)) * 100 * time.Millisecond)
 	}
 }
 
 // sendRead records an answered read, and returns nil unless it succeeded.
 func (w *workload) sendRead(ctx context.Context, region int, request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
-	result := w.nodes.sendRead(ctx, region, request)
+	return w.addRead(w.nodes.sendRead(ctx, region, request))
+}
+
+func (w *workload) addRead(result *read) *sunreachv1.ReadResponse {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if result.response.GetResult() == nil {
