@@ -34,6 +34,7 @@ One file for each design decision: the problem, every option that was tried, its
 - [The cluster version](cluster-version.md)
 - [Limiting a hot key, and pacing expiry](hot-keys.md)
 - [Beyond capacity](overload.md)
+- [Tracing a slow request](tracing.md)
 - [What each defense against the three failures gains](defenses.md)
 
 ## Replication and storage

@@ -81,7 +81,10 @@ func getRoutingDeadline(call *rpc.Call) time.Duration {
 }
 
 // DeferCall routes call again after the next route change or tick.
-func (r *Router) DeferCall(call *rpc.Call) { r.unroutedCalls = append(r.unroutedCalls, call) }
+func (r *Router) DeferCall(call *rpc.Call) {
+	call.EnterStage(rpc.StageLeaderWait, r.node.Now)
+	r.unroutedCalls = append(r.unroutedCalls, call)
+}
 
 // RepeatCall routes call again at the end of a cycle.
 func (r *Router) RepeatCall(call *rpc.Call) {
@@ -132,6 +135,7 @@ func (r *Router) CompleteCall(call *rpc.Call) {
 		return
 	}
 	r.callCount--
+	call.EndStages(r.node.Now)
 	if call.MayHaveEffect && isTransient(&call.Result) {
 		call.SetFailure(command.CodeUnknown)
 	}
@@ -147,6 +151,9 @@ func (r *Router) CompleteCall(call *rpc.Call) {
 		call.Receiver.Complete([]*rpc.Call{call})
 	default:
 		r.sendResult(call)
+		if r.config.OnForwardedCall != nil {
+			r.config.OnForwardedCall(call, r.node.Now)
+		}
 	}
 }
 

@@ -34,6 +34,8 @@ func (r *Router) forwardCall(call *rpc.Call, to *link) {
 	wait := max(0, call.SubmittedAt+call.Wait-r.node.Now)
 	call.Deadline = r.node.Now + wait + rpc.ForwardingTimeout
 	id := to.firstCallID + uint64(to.calls.Len())
+	call.ForwardID, call.ForwardedTo = id, to.ID
+	call.EnterStage(rpc.StageForward, r.node.Now)
 	to.calls.PushBack(call)
 	r.awaitAnswer(to)
 	if !to.isOpen {
@@ -51,7 +53,7 @@ func (r *Router) forwardCall(call *rpc.Call, to *link) {
 }
 
 func (r *Router) receiveCall(from *peer.Peer, decoder *wire.Decoder) {
-	call := &rpc.Call{Tag: decoder.ReadUint64()}
+	call := &rpc.Call{Tag: decoder.ReadUint64(), ReceivedAt: r.node.Now}
 	call.Origin, call.HopCount, call.Shard = from.ID, decoder.ReadUint8(), r.node.ReadShard(decoder)
 	call.Wait = time.Duration(decoder.ReadUvarint()) * time.Millisecond
 	if isWrite, payload := decoder.ReadBool(), decoder.ReadBytes(); isWrite {

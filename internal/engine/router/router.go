@@ -45,6 +45,8 @@ type Config struct {
 	ReviseCall func(*rpc.Call) bool
 	// OnLeader, if set, is called when the presumed leader of a shard changes.
 	OnLeader func(topology.ShardID, topology.NodeID)
+	// OnForwardedCall, if set, is called when a call that another node has sent is complete. It must not block.
+	OnForwardedCall func(call *rpc.Call, now time.Duration)
 }
 
 // Router knows where each shard is led, and holds the calls that wait for another node.

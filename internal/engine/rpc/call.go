@@ -32,6 +32,8 @@ type Call struct {
 	// Tag and ReservedSizeBytes are for the caller's use.
 	Tag               uint64
 	ReservedSizeBytes int
+	// ReceivedAt is the monotonic time at which the request reached this node. Only tracing reads it.
+	ReceivedAt time.Duration
 
 	// Result is the result of a write, or the reason that a read has no Response.
 	Result   command.Result
@@ -49,6 +51,9 @@ type Attempt struct {
 	SubmittedAt     time.Duration
 	// Deadline ends the wait for a forwarded call's result.
 	Deadline time.Duration
+	// ForwardID and ForwardedTo describe the last forwarding from this node, if any.
+	ForwardID   uint64
+	ForwardedTo topology.NodeID
 	// Origin is the node that forwarded the call here, with Tag as its ID. It is
 	// zero for a submitted call, and this node for one that the Engine has started.
 	Origin   topology.NodeID
@@ -64,6 +69,10 @@ type Attempt struct {
 	IsTargetAbsent bool
 	// HasAwaitedTarget is set once the call was repeated because its target may have reached its shard during such a lookup.
 	HasAwaitedTarget bool
+	// HasStages is set by EndStages.
+	HasStages  bool
+	stage      Stage
+	stageTimes stageTimes
 }
 
 // SetCommand replaces Command and its Header.

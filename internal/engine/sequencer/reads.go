@@ -41,6 +41,7 @@ func (q *readQueue) drain(visit func(*rpc.Call)) {
 func (s *Sequencer) enqueueRead(call *rpc.Call) {
 	switch {
 	case len(s.reads.unrequested)+s.reads.requested.Len() < maxQueuedReadCount:
+		call.EnterStage(rpc.StageReadIndex, s.node.Now)
 		s.reads.unrequested = append(s.reads.unrequested, call)
 	case call.Command != nil:
 		s.router.FailCall(call, command.CodeUnknown) // A recorded key is never refused.

@@ -213,6 +213,7 @@ func (s *Sequencer) addCommands(builder *economy.EntryBuilder) []*rpc.Call {
 	calls := s.replica.Worker.TakeCallList()
 	s.queue.Dequeue(maxEntryCost, s.node.Now, func(call *rpc.Call) { calls = append(calls, call) })
 	for _, call := range rpc.IterateCalls(calls, true) {
+		call.EnterStage(rpc.StageCommit, s.node.Now)
 		if call.IsTargetAbsent {
 			builder.AddCommandWithAbsentTarget(call.Command, call.KeyLookupResult)
 		} else {

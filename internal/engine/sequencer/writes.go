@@ -70,6 +70,7 @@ func (s *Sequencer) acceptWrite(call *rpc.Call) {
 		s.shedCall(call)
 	default:
 		s.lookupCount++
+		call.EnterStage(rpc.StageKeyLookup, s.node.Now)
 		s.unstartedLookups = append(s.unstartedLookups, keyLookup{acceptedWrite: write, run: run})
 	}
 }
@@ -81,6 +82,7 @@ func (s *Sequencer) enqueueWrite(write acceptedWrite) {
 	case write.isOverLimit || lacksDiskSpace && !mayUseDiskReserve(&call.Header):
 		s.shedCall(call)
 	case !s.isKeyTimeUncertain(call.Header.Key):
+		call.EnterStage(rpc.StageQueue, s.node.Now)
 		s.queue.Enqueue(call, call.Header.FairnessKey, write.cost, s.node.Now)
 	case !s.answerDuplicate(call):
 		s.completeWrite(call, command.NewHeldStepResult())

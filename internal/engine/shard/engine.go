@@ -54,6 +54,8 @@ type Config struct {
 	OnWorld func(*topology.World)
 	// OnLeader, if set, is called when the presumed leader of a shard changes.
 	OnLeader func(topology.ShardID, topology.NodeID)
+	// OnForwardedCall is that of router.Config.
+	OnForwardedCall func(call *rpc.Call, now time.Duration)
 	// OnCatalog, if set, is called with each catalog that a local replica loads or applies.
 	OnCatalog func(*catalog.Catalog)
 	Observers []worker.Observer
@@ -98,6 +100,7 @@ func NewEngine(config Config) (*Engine, error) {
 	e.router = router.New(router.Config{
 		Node: node, Peers: e.peers, Health: e.health, Random: hostConfig.Random, MaxDirectNodeCount: config.MaxDirectNodeCount,
 		PrepareCall: e.prepareCall, ReviseCall: func(call *rpc.Call) bool { return e.buyDates.CorrectDate(call) }, OnLeader: config.OnLeader,
+		OnForwardedCall: config.OnForwardedCall,
 	})
 	e.buyDates = buydate.NewDater(node, e.peers, e.router.HasReplica)
 	e.installWorld(hostConfig.World)

@@ -44,6 +44,7 @@ func (q *readQueue) enqueueDiskRead(read servedRead) {
 	if isScan(read.call.Query) {
 		queue = q.scans
 	}
+	read.call.EnterStage(rpc.StageDiskRead, q.worker.config.Node.Now)
 	queue.Enqueue(&read, getFairnessKey(read.call.Query), q.worker.config.Node.Now)
 }
 

@@ -80,6 +80,7 @@ func (q *readQueue) drain(visit func(*rpc.Call)) {
 // have every entry that was committed before the call arrived.
 func (w *Worker) AddRead(call *rpc.Call) {
 	if call.Command == nil {
+		call.EnterStage(rpc.StageQueue, w.config.Node.Now)
 		w.reads.arrived = append(w.reads.arrived, call)
 		return
 	}
@@ -163,7 +164,7 @@ func (q *readQueue) completeRead(read servedRead) {
 	call, config := read.call, &q.worker.config
 	call.Result, call.Response, call.Leader = command.Result{Code: command.CodeOK}, read.response, config.Node.ID
 	if read.lookup != nil && read.lookup.IsNeeded(read.response) {
-		startTargetLookup(config.Router, call, read.lookup)
+		q.worker.startTargetLookup(call, read.lookup)
 	} else {
 		config.Router.CompleteCall(call)
 	}

@@ -13,7 +13,9 @@ type targetLookup struct {
 	lookup   *queries.TargetLookup
 }
 
-func startTargetLookup(router Router, original *rpc.Call, lookup *queries.TargetLookup) {
+func (w *Worker) startTargetLookup(original *rpc.Call, lookup *queries.TargetLookup) {
+	original.EnterStage(rpc.StageRemoteShard, w.config.Node.Now)
+	router := w.config.Router
 	router.SubmitInternal(&rpc.Call{Shard: lookup.Owner, Query: lookup.Query, Receiver: &targetLookup{router, original, lookup}})
 }
 

@@ -53,6 +53,7 @@ func (w *Worker) resolveCall(call *rpc.Call) {
 	case call.Result.Code == command.CodePending && call.Wait > 0:
 		call.HasWaited = true
 		w.waiters.add(call)
+		w.pendingCalls = append(w.pendingCalls, call)
 	default:
 		w.completedCalls = append(w.completedCalls, call)
 	}

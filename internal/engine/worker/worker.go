@@ -112,7 +112,8 @@ type turnData struct {
 	// reads is nil unless this node leads the shard.
 	reads *readQueue
 
-	completedCalls, repeatedCalls []*rpc.Call
+	// These wait for FinishWrites. pendingCalls have become waiters.
+	pendingCalls, completedCalls, repeatedCalls []*rpc.Call
 }
 
 // Load builds a Worker from a checkpoint. It may run off the event loop.
@@ -219,6 +220,10 @@ func (w *Worker) AddProposal(index, term uint64, calls []*rpc.Call) {
 
 // FinishWrites hands the Router the writes that turns have resolved.
 func (w *Worker) FinishWrites() {
+	for _, call := range w.pendingCalls {
+		call.EnterStage(rpc.StageRemoteShard, w.config.Node.Now)
+	}
+	w.pendingCalls = rpc.Truncate(w.pendingCalls)
 	for _, call := range rpc.IterateCalls(w.completedCalls, false) {
 		call.Leader = w.config.Node.ID
 		w.config.Router.CompleteCall(call)
@@ -226,7 +231,7 @@ func (w *Worker) FinishWrites() {
 	w.completedCalls = rpc.Truncate(w.completedCalls)
 	for _, call := range w.repeatedCalls {
 		if lookup := w.reader.PrepareWriteLookup(&call.Result); lookup != nil {
-			startTargetLookup(w.config.Router, call, lookup)
+			w.startTargetLookup(call, lookup)
 		} else {
 			w.config.Router.RepeatCall(call)
 		}

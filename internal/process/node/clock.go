@@ -14,6 +14,8 @@ type publishedTime struct {
 	origin time.Time
 	// nowBase and latestBase are the results of celltime.Source.GetRequestTime, minus the time since origin.
 	nowBase, latestBase atomic.Int64
+	// monotonicBase is the Engine's monotonic time, minus the time since origin.
+	monotonicBase atomic.Int64
 	// isBounded and isAccurate are stored last, and so must be loaded first.
 	isBounded, isAccurate atomic.Bool
 }
@@ -26,7 +28,8 @@ func newPublishedTime() *publishedTime {
 }
 
 // update takes the time of a cycle that began at startedAt.
-func (p *publishedTime) update(source *celltime.Source, startedAt time.Time) {
+func (p *publishedTime) update(source *celltime.Source, monotonic time.Duration, startedAt time.Time) {
+	p.monotonicBase.Store(int64(monotonic - startedAt.Sub(p.origin)))
 	now, latest := source.GetRequestTime()
 	p.nowBase.Store(int64(now.Add(-startedAt.Sub(p.origin))))
 	p.latestBase.Store(int64(latest.Add(-startedAt.Sub(p.origin))))
@@ -39,6 +42,10 @@ func (p *publishedTime) extend(base *atomic.Int64) time.Time {
 }
 
 func (p *publishedTime) getLatestTime() time.Time { return p.extend(&p.latestBase) }
+
+func (p *publishedTime) getMonotonicTime() time.Duration {
+	return time.Duration(p.monotonicBase.Load()) + time.Since(p.origin)
+}
 
 func (p *publishedTime) isUncertain() bool { return !p.isAccurate.Load() }
 

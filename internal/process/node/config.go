@@ -12,6 +12,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/platform/credentials"
 	"github.com/sulvane/sunreach/internal/platform/transport"
+	"github.com/sulvane/sunreach/internal/service/tracing"
 )
 
 const (
@@ -19,11 +20,15 @@ const (
 	ConfigFormatVersion = 1
 	// TokenKeysFileName is the default of AuthConfig.TokenKeysFile.
 	TokenKeysFileName = "token-keys.toml"
+
+	maxSlowRequestThresholdMilliseconds = 3_600_000
 )
 
 // Config is the content of node.toml. Paths in the file are relative to its
 // directory, so that a node's directory can be copied to another machine.
 type Config struct {
+	// Path is that of the file. A running node rereads LogLevel and SlowRequestThresholdMilliseconds from it.
+	Path          string          `toml:"-"`
 	FormatVersion int             `toml:"format_version"`
 	NodeID        topology.NodeID `toml:"node_id"`
 	// DataDirectory holds the Raft log and the checkpoints. A node that loses
@@ -32,6 +37,8 @@ type Config struct {
 	// WorldFile is the topology. The node rewrites it when it learns a higher version.
 	WorldFile string     `toml:"world_file"`
 	LogLevel  slog.Level `toml:"log_level"`
+	// SlowRequestThresholdMilliseconds is the duration above which a request is logged. Zero means tracing.DefaultThreshold.
+	SlowRequestThresholdMilliseconds int `toml:"slow_request_threshold_ms,omitempty"`
 	// CommitIntervalMilliseconds fixes the time between commit rounds, which by
 	// default adapts between 5 and 20 ms. A shorter one lowers latency and a longer
 	// one saves CPU and packets. Set it, to a divisor of 100 and alike in a cell,
@@ -46,6 +53,14 @@ type Config struct {
 	UsesHostCongestionControl bool `toml:"use_host_congestion_control,omitempty"`
 	// PeerProxy, if it has an address, carries connections to other nodes.
 	PeerProxy transport.Proxy `toml:"peer_proxy,omitempty"`
+	Tracing   TracingConfig   `toml:"tracing,omitempty"`
+}
+
+// TracingConfig configures the export of spans.
+type TracingConfig struct {
+	// OTLPEndpoint is the URL of an OTLP/HTTP collector, which then gets slow and caller-sampled requests
+	// as traces. It is off by default, because a node needs no other service. See journal/tracing.md.
+	OTLPEndpoint string `toml:"otlp_endpoint,omitempty"`
 }
 
 // AuthConfig configures the authentication of clients.
@@ -78,6 +93,7 @@ func NewConfig(id topology.NodeID) Config {
 // LoadConfig reads and validates the file at path, and resolves its relative paths.
 func LoadConfig(path string) (Config, error) {
 	config := NewConfig(0)
+	config.Path = path
 	if err := tomlfile.LoadVersioned(path, ConfigFormatVersion, &config); err != nil {
 		return Config{}, err
 	}
@@ -104,6 +120,12 @@ func (c *Config) validate() error {
 	}
 	if interval := c.CommitIntervalMilliseconds; interval != 0 && !(interval >= 1 && interval <= 50) {
 		return fmt.Errorf("commit_interval_ms=%v must be from 1 to 50, or 0 for an adaptive interval", interval)
+	}
+	if threshold := c.SlowRequestThresholdMilliseconds; threshold < 0 || threshold > maxSlowRequestThresholdMilliseconds {
+		return fmt.Errorf("slow_request_threshold_ms=%d must be from 1 to %d, or 0 for the default", threshold, maxSlowRequestThresholdMilliseconds)
+	}
+	if err := tracing.ValidateEndpoint("tracing.otlp_endpoint", c.Tracing.OTLPEndpoint); err != nil {
+		return err
 	}
 	if c.Auth.PlayerRequestsPerSecond < 0 {
 		return fmt.Errorf("auth.player_requests_per_second=%d must not be negative", c.Auth.PlayerRequestsPerSecond)

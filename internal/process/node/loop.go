@@ -115,7 +115,7 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 		monotonic -= startedAt
 		l.recordQueueDelay(&current, now)
 		l.engine.Advance(monotonic, hlc.FromTime(now))
-		l.time.update(l.engine.Time(), now)
+		l.time.update(l.engine.Time(), monotonic, now)
 		for _, frame := range current.frames {
 			l.engine.Receive(frame.from, frame.class, frame.data)
 		}

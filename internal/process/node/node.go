@@ -32,6 +32,7 @@ import (
 	"github.com/sulvane/sunreach/internal/process/parallelism"
 	"github.com/sulvane/sunreach/internal/service/derived"
 	"github.com/sulvane/sunreach/internal/service/server"
+	"github.com/sulvane/sunreach/internal/service/tracing"
 )
 
 const (
@@ -50,6 +51,7 @@ type Node struct {
 	transport *transport.Transport
 	log       *wal.Log
 	derived   *derived.Service
+	tracer    *tracing.Tracer
 
 	totalsStepSlots *semaphore.Weighted
 	// isStoreTrusted is set by startScrubbing.
@@ -86,11 +88,13 @@ func BootstrapFrom(config Config, world *topology.World, source replication.Shar
 // Run serves until ctx is done, and then transfers its leaderships and answers
 // the requests that it has accepted. It returns early only with an error.
 func Run(ctx context.Context, config Config) error {
-	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})).With("node", config.NodeID)
+	level := new(slog.LevelVar)
+	level.Set(config.LogLevel)
+	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", config.NodeID)
 	governor := parallelism.StartGovernor(ctx, cputime.GetProcessTime)
 	var previousRun replication.RunSummary
 	for {
-		err := runOnce(ctx, config, governor, logger, &previousRun)
+		err := runOnce(ctx, config, governor, logger, level, &previousRun)
 		if !errors.Is(err, storage.ErrCorrupt) || ctx.Err() != nil {
 			return err
 		}
@@ -99,7 +103,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 // runOnce reads previousRun, and replaces it with this run's summary.
-func runOnce(ctx context.Context, config Config, governor *parallelism.Governor, logger *slog.Logger, previousRun *replication.RunSummary) error {
+func runOnce(ctx context.Context, config Config, governor *parallelism.Governor, logger *slog.Logger, level *slog.LevelVar, previousRun *replication.RunSummary) error {
 	world, err := config.LoadWorld()
 	if err != nil {
 		return err
@@ -133,6 +137,12 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 
 	n := newNode(config, world, logger)
 	n.log = disk.Log
+	stopTracing, err := n.startTracing(level)
+	if err != nil {
+		n.workers.close()
+		return err
+	}
+	defer stopTracing()
 	n.transport = transport.New(transport.Config{
 		Node: config.NodeID, World: world, Listener: listeners[0], Proxy: config.PeerProxy, TLS: credentials.peerTLS,
 		UsesHostCongestionControl: config.UsesHostCongestionControl, Handler: n.loop, Logger: logger, PromisedVersion: disk.Log.GetVersion(),
@@ -144,7 +154,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	apiServer := server.New(server.Config{
 		Node: config.NodeID, Backend: n, Logger: logger, Verifier: credentials.verifier, TLS: credentials.apiTLS,
 		PlayerRequestsPerSecond: config.Auth.PlayerRequestsPerSecond, IsImpaired: n.loop.isImpaired.Load,
-		MayCellTimeLag: n.loop.time.isUncertain,
+		MayCellTimeLag: n.loop.time.isUncertain, Tracer: n.tracer,
 	})
 	n.apiServer = apiServer
 	n.registerHistory(apiServer)
@@ -233,7 +243,8 @@ func (n *Node) newEngine(disk *storage.Disk, previousRun replication.RunSummary,
 		OnLeader: func(id topology.ShardID, leader topology.NodeID) {
 			n.leaders[id.Region()][id.Index()].Store(uint32(leader))
 		},
-		Observers: observers,
+		OnForwardedCall: n.tracer.ObserveForwardedCall,
+		Observers:       observers,
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/limits"
+	"github.com/sulvane/sunreach/internal/service/tracing"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -48,8 +49,9 @@ const (
 // and its writer goroutine turns completed calls into responses, so the event
 // loop never waits for the client.
 type batchStream struct {
-	server *Server
-	rpc    grpc.ServerStream
+	server      *Server
+	rpc         grpc.ServerStream
+	traceSource tracing.Source
 	// reservation has the outstanding calls and their responses. It is nil unless the caller has a limit on those.
 	reservation *limits.Reservation
 	// writerSignal reports completed calls, and readerSignal reports capacity.
@@ -75,6 +77,7 @@ type batchStream struct {
 	// isReaderDone is set when the client half-closes, or with readerError.
 	isReaderDone bool
 	readerError  error
+	isWriterDone bool
 }
 
 func (e *economyService) Batch(rpc grpc.BidiStreamingServer[sunreachv1.BatchRequest, sunreachv1.BatchResponse]) error {
@@ -85,6 +88,8 @@ func (s *Server) serveBatchStream(rpc grpc.ServerStream) error {
 	stream := &batchStream{server: s, rpc: rpc, writerSignal: make(chan struct{}, 1), readerSignal: make(chan struct{}, 1)}
 	stream.reservation = s.accounts.Find(rpc.Context()).Charge(limits.Cost{Resource: limits.BatchBytes})
 	defer stream.reservation.Release()
+	stream.traceSource = getTraceSource(rpc.Context())
+	defer stream.traceUnsentCalls()
 	// Returning cancels the RPC's context, which ends the reader.
 	go stream.runReader()
 	return stream.runWriter()
@@ -122,6 +127,9 @@ func (s *batchStream) Complete(calls []*rpc.Call) {
 				s.reservation.Add(int64(s.measuredSizeBytes))
 			}
 		}
+	}
+	if s.isWriterDone {
+		s.server.config.Tracer.ObserveRequests(s.traceSource, calls...)
 	}
 	s.completed = append(s.completed, calls...)
 	s.mutex.Unlock()

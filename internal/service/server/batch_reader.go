@@ -50,6 +50,7 @@ func (r *batchReader) readMessage() error {
 	if err := r.rpc.RecvMsg(&r.frame); err != nil {
 		return err
 	}
+	receivedAt := r.server.config.Tracer.GetTime()
 	if err := r.batch.Decode(r.frame.Data, grpccodec.MaxBatchRequestCount); err != nil {
 		return protocol.NewErrorf(command.CodeInvalidArgument, "%v", err)
 	}
@@ -63,7 +64,7 @@ func (r *batchReader) readMessage() error {
 	calls, sizeBytes := r.calls, 0
 	for kind, elements := range r.batch.Elements {
 		for index, call := range rpc.IterateCalls(calls[:len(elements)], true) {
-			call.Tag = r.batch.IDs[kind][index]
+			call.Tag, call.ReceivedAt = r.batch.IDs[kind][index], receivedAt
 			if failure := r.addCall(call, grpccodec.Kind(kind), elements[index]); failure != nil {
 				failCall(call, failure)
 				r.failedCalls = append(r.failedCalls, call)

@@ -64,7 +64,8 @@ func (s *batchStream) runWriter() error {
 		remainingCount, isReaderDone, readerError := s.outstandingCount, s.isReaderDone, s.readerError
 		s.mutex.Unlock()
 		if isMessageDue || len(calls)+refused.Len() > 0 {
-			if err := writer.sendResponses(calls, &refused); err != nil {
+			err := writer.sendResponses(calls, &refused)
+			if s.server.config.Tracer.ObserveRequests(s.traceSource, calls...); err != nil {
 				return err
 			}
 			remainingCount, isHeartbeatScheduled = s.releaseCalls(calls, refused.Len()), false

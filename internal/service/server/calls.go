@@ -26,6 +26,8 @@ type callBuilder struct {
 	server     *Server
 	principal  *auth.Principal
 	translator protocol.Translator
+	// logsEveryWrite caches whether the logger has the debug level.
+	logsEveryWrite bool
 	// failure, if set, is the answer to every request until the next beginRequests.
 	failure *protocol.Error
 	// envelopeFailure, if set, is what is wrong with the headers or the URL of a write. It has SparesRetry.
@@ -34,11 +36,12 @@ type callBuilder struct {
 	retryChecks map[*rpc.Call]*sunreachv1.GetRequestStatusRequest
 }
 
-// loadConfiguration picks up the current layout and catalog.
+// loadConfiguration picks up the current layout, catalog and log level.
 func (b *callBuilder) loadConfiguration() {
 	backend := b.server.config.Backend
 	world := backend.GetWorld()
 	b.translator.Layout, b.translator.Version, b.translator.Catalog = world.Regions, world.GetClusterVersion(), backend.GetCatalog()
+	b.logsEveryWrite = b.server.config.Logger.Enabled(context.Background(), slog.LevelDebug)
 }
 
 // beginRequests does the checks that the requests of one message share.
@@ -99,7 +102,7 @@ func (b *callBuilder) getLogLevel(operation command.Operation) (level slog.Level
 	if b.translator.IsOperatorAction(operation) {
 		return slog.LevelInfo, true
 	}
-	return slog.LevelDebug, b.server.logsEveryWrite
+	return slog.LevelDebug, b.logsEveryWrite
 }
 
 func formatKeyID(key command.KeyID) string { return fmt.Sprintf("%016x%016x", key.High, key.Low) }
@@ -181,7 +184,7 @@ func (s *Server) Write(ctx context.Context, request *sunreachv1.WriteRequest) (*
 		return newWriteRefusal(), nil
 	}
 	defer s.shedder.finishRequests(1, 0)
-	builder, call := callBuilder{server: s, principal: auth.FromContext(ctx), envelopeFailure: getEnvelopeFailure(ctx)}, &rpc.Call{}
+	builder, call := callBuilder{server: s, principal: auth.FromContext(ctx), envelopeFailure: getEnvelopeFailure(ctx)}, &rpc.Call{ReceivedAt: s.config.Tracer.GetTime()}
 	builder.beginRequests()
 	failure := builder.buildWrite(call, request)
 	if query := builder.retryChecks[call]; query != nil {
@@ -191,10 +194,12 @@ func (s *Server) Write(ctx context.Context, request *sunreachv1.WriteRequest) (*
 		failCall(call, failure)
 		s.checkCatalog(call, builder.translator.Catalog)
 	} else if err := s.executeCall(ctx, call); err != nil {
+		s.traceAbandonedCall(ctx, call)
 		return nil, err
 	}
 	response := &sunreachv1.WriteResponse{}
 	builder.fillWriteResponse(response, call)
+	s.config.Tracer.ObserveRequests(getTraceSource(ctx), call)
 	return response, nil
 }
 
@@ -208,7 +213,7 @@ func (s *Server) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*su
 		return nil, newStatusError(errNodeOverloaded.BuildDetail())
 	}
 	defer s.shedder.finishRequests(1, 0)
-	builder, call := callBuilder{server: s, principal: auth.FromContext(ctx)}, &rpc.Call{Query: request}
+	builder, call := callBuilder{server: s, principal: auth.FromContext(ctx)}, &rpc.Call{Query: request, ReceivedAt: s.config.Tracer.GetTime()}
 	builder.beginRequests()
 	switch handler, failure := builder.buildRead(call); {
 	case failure != nil:
@@ -216,12 +221,14 @@ func (s *Server) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*su
 		s.checkCatalog(call, builder.translator.Catalog)
 	case handler != nil && handler.Start != nil:
 		done := make(synchronous.Signal)
+		call.Receiver = done
 		s.startReadHandler(ctx, handler, call, done)
 		select {
 		case <-done:
 			// The response is shared with callers that may have other rights, and an RPC may modify its own.
 			call.Response = proto.CloneOf(call.Response)
 		case <-ctx.Done():
+			s.traceAbandonedCall(ctx, call)
 			return nil, convertError(ctx.Err())
 		}
 	case handler != nil:
@@ -230,9 +237,11 @@ func (s *Server) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*su
 		}
 	default:
 		if err := s.executeCall(ctx, call); err != nil {
+			s.traceAbandonedCall(ctx, call)
 			return nil, err
 		}
 	}
+	s.config.Tracer.ObserveRequests(getTraceSource(ctx), call)
 	response := builder.getReadResponse(call)
 	if response.GetError() != nil {
 		return nil, newStatusError(response.GetError())

@@ -19,6 +19,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/service/limits"
+	"github.com/sulvane/sunreach/internal/service/tracing"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -70,7 +71,7 @@ func (s *Server) registerHTTPRoutes() {
 	})
 	// Any origin may call, because browsers never attach a bearer token by themselves.
 	s.httpRoutes.Handle("/v1/", cors.New(cors.Options{
-		AllowedHeaders: []string{authorizationHeader, "content-type", idempotencyKeyHeader},
+		AllowedHeaders: []string{authorizationHeader, "content-type", idempotencyKeyHeader, tracing.ParentHeader, "tracestate"},
 		ExposedHeaders: []string{"Retry-After", impairedHeader}, MaxAge: int(time.Hour.Seconds()),
 	}).Handler(http.HandlerFunc(s.serveGateway)))
 }
@@ -89,7 +90,8 @@ func (s *Server) serveGateway(w http.ResponseWriter, r *http.Request) {
 		rejectRequest(w, r, err)
 		return
 	}
-	ctx, account := s.openAccount(context.WithValue(r.Context(), envelopeKey{}, &envelope{}), principal)
+	ctx := tracing.WithParent(r.Context(), r.Header.Get(tracing.ParentHeader))
+	ctx, account := s.openAccount(context.WithValue(ctx, envelopeKey{}, &envelope{}), principal)
 	defer account.Close()
 	r = r.WithContext(ctx)
 	// Without a RawPath, the gateway would unescape the path a second time.

@@ -18,6 +18,7 @@ import (
 	"github.com/sulvane/sunreach/internal/platform/connlimit"
 	"github.com/sulvane/sunreach/internal/service/auth"
 	"github.com/sulvane/sunreach/internal/service/limits"
+	"github.com/sulvane/sunreach/internal/service/tracing"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -78,6 +79,7 @@ func (s *Server) serveAdmitted(ctx context.Context, fullMethod string, serve fun
 	if err != nil {
 		return convertError(err)
 	}
+	ctx = tracing.WithParent(ctx, cmp.Or(metadata.ValueFromIncomingContext(ctx, tracing.ParentHeader)...))
 	ctx, account := s.openAccount(ctx, principal)
 	defer account.Close()
 	reservation, err := s.admitCall(ctx, fullMethod)

@@ -34,6 +34,7 @@ import (
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/auth"
 	"github.com/sulvane/sunreach/internal/service/limits"
+	"github.com/sulvane/sunreach/internal/service/tracing"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
 
@@ -85,6 +86,8 @@ type Config struct {
 	Node    topology.NodeID
 	Backend Backend
 	Logger  *slog.Logger
+	// Tracer, if set, reports slow and sampled requests.
+	Tracer *tracing.Tracer
 	// Verifier authenticates every request. Serve keeps its keys up to date.
 	Verifier *auth.Verifier
 	// TLS has the node's certificate. Without it, only loopback clients can connect.
@@ -117,8 +120,6 @@ type Server struct {
 	catalogChecker  *sharedReader
 	// startedAt is the origin of the shedder's time.
 	startedAt time.Time
-	// logsEveryWrite caches whether the logger has the debug level.
-	logsEveryWrite bool
 	// serving is cancelled when Shutdown begins.
 	serving    context.Context
 	beginDrain context.CancelFunc
@@ -137,7 +138,6 @@ func New(config Config) *Server {
 	}
 	s.serving, s.beginDrain = context.WithCancel(context.Background())
 	s.AnnounceTopology()
-	s.logsEveryWrite = config.Logger.Enabled(s.serving, slog.LevelDebug)
 	s.grpcServer = grpc.NewServer(
 		grpc.ForceServerCodecV2(grpccodec.Codec{}),
 		grpc.InTapHandle(s.admitPublicCall),

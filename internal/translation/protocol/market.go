@@ -198,14 +198,19 @@ type Watch struct {
 	Token            token.Token
 }
 
+// GetWatchWait returns how long request waits for a change.
+func GetWatchWait(request *sunreachv1.WatchRequest) time.Duration {
+	return cmp.Or(time.Duration(request.GetWaitMs())*time.Millisecond, defaultWatchWait)
+}
+
 // TranslateWatch validates request.
 func (t *Translator) TranslateWatch(request *sunreachv1.WatchRequest) (Watch, *Error) {
 	t.failure, t.scope = nil, ""
-	wait := time.Duration(checkRange(t, "wait_ms", request.GetWaitMs(), 0, maxWatchWaitMilliseconds)) * time.Millisecond
+	checkRange(t, "wait_ms", request.GetWaitMs(), 0, maxWatchWaitMilliseconds)
 	watch := Watch{
 		ID:           t.checkObjectID("id", request.GetId()),
 		AfterVersion: request.GetAfterVersion(),
-		Wait:         cmp.Or(wait, defaultWatchWait),
+		Wait:         GetWatchWait(request),
 		Token:        t.parseToken(request.GetConsistencyToken()),
 	}
 	return watch, t.failure
