@@ -12,6 +12,7 @@ The histograms said that some write was slow, not which or where.
 | **A sum for each stage, in 32-bit microseconds** | Chosen. A transition stores the cycle's time, so the loop reads no clock. Spans are laid end to end afterwards, which is exact unless a stage was repeated |
 | The caller's trace ID in forwarded calls and messages | Not built: 24 more bytes for each, and only from cluster version 4 |
 | **IDs that both nodes already have** | Chosen. A write's key ID is its trace ID. A forwarded call's ID, which starts at a random value on each link, is the ID of the `forward` span. The cost is that a second node is only linked to a caller's trace, and does not know that a request is sampled |
+| Stage times in each message between shards | Not built: messages are queued as undecoded batches. A request message already has its key ID, so a leader decodes an entry's requests after a slow commit. Their wait before the proposal is not timed |
 | An admin RPC for the threshold and level | Not built. A restart would undo it, and the node already polls its token keys. It now polls `node.toml` |
 
 The server compares a request's age with the threshold, not the router. Only the server knows the caller, the reads that bypass the event loop and the wait for a slow client, and it

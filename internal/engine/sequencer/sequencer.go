@@ -72,7 +72,9 @@ type Shared struct {
 	Workers *worker.Set
 	// FillEntropy is shard.Config.FillEntropy.
 	FillEntropy func(buffer []byte)
-	Pacer       RoundPacer
+	// OnCommit, if set, is called when a proposed entry has been applied. It must not block, or change entry.
+	OnCommit func(shard topology.ShardID, entry []byte, proposedAt, now time.Duration)
+	Pacer    RoundPacer
 	// builder is the buffer of each entry.
 	builder economy.EntryBuilder
 }
@@ -89,6 +91,7 @@ type proposal struct {
 	proposedAt time.Duration
 	// liveWorkCount counts the commands and the messages outside the backlog lane.
 	liveWorkCount int
+	entry         []byte
 }
 
 // Sequencer leads one shard for one Raft term.
@@ -194,7 +197,8 @@ func (s *Sequencer) Propose(isTick bool) {
 	builder.AddEntropy(replica.GetState(), s.shared.FillEntropy)
 	builder.AddCellTime(s.advanceTime())
 	s.lastProposedAt = now
-	index, err := s.shared.Log.Propose(s.shard, builder.Finish(s.timestamp, s.node.Unreachable))
+	entry := builder.Finish(s.timestamp, s.node.Unreachable)
+	index, err := s.shared.Log.Propose(s.shard, entry)
 	if err != nil {
 		// The entry was not appended. The senders will report the messages missing.
 		s.receiver = relay.NewReceiver(s.shard, replica.GetState().Inbox())
@@ -204,7 +208,7 @@ func (s *Sequencer) Propose(isTick bool) {
 		}
 		return
 	}
-	s.proposals.PushBack(proposal{index, now, liveWorkCount})
+	s.proposals.PushBack(proposal{index, now, liveWorkCount, entry})
 	replica.AddProposal(index, s.term, calls)
 }
 
@@ -234,6 +238,9 @@ func (s *Sequencer) ObserveAppliedEntries() {
 		s.replica.lastEntry = lastEntry{s.summary.Timestamp, applied.proposedAt}
 		congestion.ObserveCommit(s.node.Now, s.node.Now-applied.proposedAt, applied.liveWorkCount)
 		s.receiver.SetCongestion(congestion.GetCongestion())
+		if s.shared.OnCommit != nil {
+			s.shared.OnCommit(s.shard, applied.entry, applied.proposedAt, s.node.Now)
+		}
 	}
 }
 

@@ -56,6 +56,8 @@ type Config struct {
 	OnLeader func(topology.ShardID, topology.NodeID)
 	// OnForwardedCall is that of router.Config.
 	OnForwardedCall func(call *rpc.Call, now time.Duration)
+	// OnCommit is that of sequencer.Shared.
+	OnCommit func(shard topology.ShardID, entry []byte, proposedAt, now time.Duration)
 	// OnCatalog, if set, is called with each catalog that a local replica loads or applies.
 	OnCatalog func(*catalog.Catalog)
 	Observers []worker.Observer
@@ -114,7 +116,7 @@ func NewEngine(config Config) (*Engine, error) {
 		return nil, err
 	}
 	node.Time = celltime.NewSource(e.host.Clock(), node.Region)
-	e.sequencers = sequencer.Shared{Node: node, Log: e.host, Router: e.router, Workers: &e.workers, FillEntropy: config.FillEntropy}
+	e.sequencers = sequencer.Shared{Node: node, Log: e.host, Router: e.router, Workers: &e.workers, FillEntropy: config.FillEntropy, OnCommit: config.OnCommit}
 	e.divergence = divergence.NewDetector(divergence.Config{Node: node, Peers: e.peers, Router: e.router, Log: e.host})
 	return e, nil
 }

@@ -243,6 +243,7 @@ func (n *Node) newEngine(disk *storage.Disk, previousRun replication.RunSummary,
 		OnLeader: func(id topology.ShardID, leader topology.NodeID) {
 			n.leaders[id.Region()][id.Index()].Store(uint32(leader))
 		},
+		OnCommit:        n.tracer.ObserveCommit,
 		OnForwardedCall: n.tracer.ObserveForwardedCall,
 		Observers:       observers,
 	})

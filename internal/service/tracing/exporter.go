@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -31,6 +32,9 @@ const (
 	exportInterval     = time.Second
 	maxQueuedSpanCount = 8192
 )
+
+// failedOutcomes give a span the error status. A rejection is an ordinary answer.
+var failedOutcomes = []command.Outcome{command.OutcomeRefused, command.OutcomeUnknown, command.OutcomeError}
 
 // ValidateEndpoint checks a Config.Endpoint. Its error omits a value that may contain a secret.
 func ValidateEndpoint(field, endpoint string) error {
@@ -83,7 +87,7 @@ func (e *exporter) exportRecord(request *record) {
 	for _, field := range request.attributes {
 		root.SetAttributes(attribute.KeyValue{Key: serviceName + "." + field.Key, Value: field.Value})
 	}
-	if outcome := request.code.Outcome(); outcome != command.OutcomeOK && outcome != command.OutcomeRejected && outcome != command.OutcomePending {
+	if request.code != 0 && slices.Contains(failedOutcomes, request.code.Outcome()) {
 		root.SetStatus(codes.Error, request.code.String())
 	}
 	position := request.startedAt

@@ -35,6 +35,7 @@ type stage struct {
 // record is what one node has seen of one request. It shares no memory with the call, and has no text that the caller chose.
 type record struct {
 	operation string
+	// code is zero for a request from another shard, whose result is in a message.
 	code      command.Code
 	isLogged  bool
 	startedAt time.Time
@@ -60,8 +61,10 @@ func newRecord(layout topology.Layout, source Source, call *rpc.Call, now time.D
 	r.addText("caller", source.Caller)
 	r.addText("operation", r.operation)
 	r.addSubject(layout, call)
-	r.addText("outcome", strings.ToLower(strings.TrimPrefix(sunreachv1.Outcome(r.code.Outcome()).String(), "OUTCOME_")))
-	r.addText("code", r.code.String())
+	if r.addText("source_shard", source.shard); r.code != 0 {
+		r.addText("outcome", strings.ToLower(strings.TrimPrefix(sunreachv1.Outcome(r.code.Outcome()).String(), "OUTCOME_")))
+		r.addText("code", r.code.String())
+	}
 	if len(r.stages) > 0 {
 		r.addText("slowest_stage", slices.MaxFunc(r.stages, func(left, right stage) int { return cmp.Compare(left.duration, right.duration) }).name)
 	}

@@ -18,6 +18,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 )
 
@@ -51,6 +53,8 @@ type Source struct {
 	// Caller is the subject of the request's token.
 	Caller string
 	Parent trace.SpanContext
+	// shard is set instead of the others for a request that has arrived in a message.
+	shard string
 }
 
 // WithParent adds the span of a ParentHeader value to ctx. It ignores an invalid one, as W3C Trace Context requires.
@@ -136,6 +140,22 @@ func (t *Tracer) ObserveRequests(source Source, calls ...*rpc.Call) {
 func (t *Tracer) ObserveForwardedCall(call *rpc.Call, now time.Duration) {
 	if now-call.ReceivedAt > time.Duration(t.threshold.Load()) {
 		t.enqueueRecord(Source{}, call, now, true, false)
+	}
+}
+
+// ObserveCommit reports the requests of other shards that a slow entry has decided. They have no call on this node.
+func (t *Tracer) ObserveCommit(shard topology.ShardID, entry []byte, proposedAt, now time.Duration) {
+	if now-proposedAt <= time.Duration(t.threshold.Load()) {
+		return
+	}
+	call := rpc.Call{Shard: shard, ReceivedAt: proposedAt, Attempt: rpc.Attempt{SubmittedAt: proposedAt}}
+	call.EnterStage(rpc.StageCommit, proposedAt)
+	call.EndStages(now)
+	for request := range economy.IterateRequests(entry) {
+		if request.Key != (command.KeyID{}) {
+			call.Header = command.Header{Key: request.Key, Player: request.Player, Operation: request.Operation, Target: request.Target}
+			t.enqueueRecord(Source{shard: t.config.Layout.FormatShard(request.Source)}, &call, now, true, false)
+		}
 	}
 }
 

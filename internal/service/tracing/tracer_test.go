@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/hex"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -17,8 +18,12 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
+	"github.com/sulvane/sunreach/internal/engine/local/localtest"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
+	"github.com/sulvane/sunreach/internal/engine/worker/workertest"
 	"github.com/sulvane/sunreach/internal/service/tracing"
 	"github.com/sulvane/sunreach/internal/service/tracing/tracingtest"
 )
@@ -40,7 +45,7 @@ func startTracer(t *testing.T, endpoint string, output io.Writer) *fixture {
 	f := &fixture{}
 	var err error
 	f.Tracer, err = tracing.Start(tracing.Config{
-		Layout: topology.Layout{{Name: "europe", ShardCount: 2}}, Logger: slog.New(slog.NewJSONHandler(io.MultiWriter(output, &f.log), nil)),
+		Layout: localtest.NewWorld().Regions, Logger: slog.New(slog.NewJSONHandler(io.MultiWriter(output, &f.log), nil)),
 		GetTime: func() time.Duration { return f.now }, Endpoint: endpoint,
 	})
 	if err != nil {
@@ -80,7 +85,7 @@ func TestSlowRequestIsLoggedAndExportedWithItsStages(t *testing.T) {
 	tracer.now = 603 * time.Millisecond
 	tracer.ObserveRequests(newSource("00"), newBuy(rpc.StageQueue, rpc.StageCommit, rpc.StageLeaderWait, rpc.StageQueue, rpc.StageCommit, rpc.StageCommit))
 	expected := tracingtest.Line{
-		Message: "slow request", TraceID: callerTraceID, KeyID: keyID, Caller: "game", Operation: "buy", Player: "europe:7", Shard: "europe/0", Outcome: "rejected",
+		Message: "slow request", TraceID: callerTraceID, KeyID: keyID, Caller: "game", Operation: "buy", Player: "east:7", Shard: "east/0", Outcome: "rejected",
 		SlowestStage: "commit", Stages: map[string]float64{"event_loop": 1, "leader_wait": 100, "queue": 200, "commit": 300, "response": 2},
 	}
 	if difference := cmp.Diff([]tracingtest.Line{expected}, tracer.closeAndParseLog(t)); difference != "" {
@@ -137,6 +142,34 @@ func TestForwardedRequestJoinsTheSpanOfItsSender(t *testing.T) {
 				t.Errorf("the second node's span is %v, expected a child of %v", remote, forward)
 			}
 		})
+	}
+}
+
+func TestDecidingShardReportsASlowCommitInTheTraceOfTheBuy(t *testing.T) {
+	t.Parallel()
+	node := localtest.NewNode(localtest.NewWorld(), 1)
+	buyer := workertest.Load(t, node, workertest.NewGenesis(node))
+	buy := buyer.NewWrite(t, 2, fmt.Sprintf(`buy {listing_id: %d quantity: 1 currency: "gold" max_unit_price: 5}`, topology.NewObjectID(localtest.WestShard, 1)))
+	buyer.ApplyCalls(1, buyer.NewWrite(t, 1, workertest.MintGold), buy)
+	var builder economy.EntryBuilder
+	builder.AddCommand(buy.Command, nil)
+	builder.AddMessages(buyer.GetState().Outbox().Read(localtest.WestShard, outbox.LaneMarket, 1, 1<<20))
+	entry := builder.Finish(node.Time.Now(), 0)
+
+	collector := tracingtest.StartCollector(t)
+	tracer := startTracer(t, collector.URL, io.Discard)
+	tracer.ObserveCommit(localtest.WestShard, entry, 0, tracing.DefaultThreshold)
+	tracer.ObserveCommit(localtest.WestShard, entry, time.Second, 3*time.Second)
+	traceID := fmt.Sprintf("%016x%016x", buy.Header.Key.High, buy.Header.Key.Low)
+	expected := tracingtest.Line{
+		Message: "slow request", TraceID: traceID, KeyID: traceID, Operation: "buy", Player: "east:1", Shard: "west/0", TargetShard: "west/0", SourceShard: "east/0",
+		SlowestStage: "commit", Stages: map[string]float64{"commit": 2000},
+	}
+	if difference := cmp.Diff([]tracingtest.Line{expected}, tracer.closeAndParseLog(t)); difference != "" {
+		t.Error(difference)
+	}
+	if spans := collector.ListSpans(); len(spans) != 2 || spans[0].GetName() != "commit" || hex.EncodeToString(spans[0].GetTraceId()) != traceID {
+		t.Errorf("spans = %v, expected commit and buy with trace_id=%s", spans, traceID)
 	}
 }
 

@@ -66,6 +66,7 @@ type Line struct {
 	Player            string             `json:"player"`
 	Shard             string             `json:"shard"`
 	TargetShard       string             `json:"target_shard"`
+	SourceShard       string             `json:"source_shard"`
 	Outcome           string             `json:"outcome"`
 	SlowestStage      string             `json:"slowest_stage"`
 	ForwardID         string             `json:"forward_id"`
