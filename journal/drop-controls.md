@@ -43,6 +43,8 @@ A model testing real processes then found three wrong answers:
 It also found that a cut-off region's auction can expire unsold at the old time of a postponed drop. That stays, and the docs say so: bidders' shards cache a close as a fact, so the auction cannot reopen,
 and deferring its expiry until the creator answers would bring the permit back.
 
+With closes in open time, the simulator's cancellation at a fixed time caught `draw-early-refund` in 1 of 200 seeds. It now waits until the creator has every close, and 16 of 200 do.
+
 The scripted schedules are in `internal/economy/testdata/drop`.
 
 ## Bugs of this cause

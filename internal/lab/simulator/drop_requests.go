@@ -122,9 +122,21 @@ func (w *workload) crowdDraw(id uint64, terms *sunreachv1.CreateDrop) {
 	if w.random.drawBool(0.3) {
 		schedule(closing-50*time.Millisecond, closing+100*time.Millisecond, w.drawPlayer(), cancellation)
 	} else if w.random.drawBool(0.6) {
-		// The shards report their tickets one round trip after the close, once they have the seed.
-		schedule(closing+100*time.Millisecond, closing+400*time.Millisecond, w.drawPlayer(), cancellation)
+		w.scheduleRequest(max(0, closing), func() { w.cancelAfterSeed(id, cancellation) })
 	}
+}
+
+// cancelAfterSeed polls the draw id, whose close any gap or delay moves. Once its creator has every close,
+// it sends cancellation during the round trip in which the shards report their tickets.
+func (w *workload) cancelAfterSeed(id uint64, cancellation *sunreachv1.WriteRequest) {
+	w.startRead(nil, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: id}}}, func(response *sunreachv1.ReadResponse) {
+		switch drop := response.GetDrop(); {
+		case drop.GetState() == "drawing" && !drop.GetStale():
+			w.scheduleRequest(w.random.drawDuration(0, 100*time.Millisecond), func() { w.issueWrite(w.drawPlayer(), cancellation, nil) })
+		case slices.Contains([]string{"", "scheduled", "open", "drawing"}, drop.GetState()):
+			w.scheduleRequest(20*time.Millisecond, func() { w.cancelAfterSeed(id, cancellation) })
+		}
+	})
 }
 
 // followDuplicateDraw follows a draw that a duplicate has created after the original request was refused.
