@@ -47,16 +47,32 @@ func newCheckedWorld(t *testing.T) *world {
 }
 
 // newVersion3World is newCheckedWorld for the rules that serve until cluster version 4 is finalized.
-func newVersion3World(t *testing.T) *world {
+func newVersion3World(t *testing.T) *world { return newCheckedWorldAt(t, format.Version3) }
+
+func newUncheckedVersion3World(t *testing.T, seed uint64) *world {
+	return newWorldAt(t, seed, format.Version3)
+}
+
+func newCheckedWorldAt(t *testing.T, version format.Version) *world {
 	w := newCheckedWorld(t)
-	w.setVersion(format.Version3)
+	w.setVersion(version)
 	return w
 }
 
-func newUncheckedVersion3World(t *testing.T, seed uint64) *world {
+func newWorldAt(t *testing.T, seed uint64, version format.Version) *world {
 	w := newWorld(t, testLayout, seed)
-	w.setVersion(format.Version3)
+	w.setVersion(version)
 	return w
+}
+
+// runInServingVersions runs body once for each cluster version that serves requests.
+func runInServingVersions(t *testing.T, body func(*testing.T, format.Version)) {
+	for version := format.OldestServing; version <= format.Latest; version++ {
+		t.Run(fmt.Sprint("version=", version), func(t *testing.T) {
+			t.Parallel()
+			body(t, version)
+		})
+	}
 }
 
 // addPlayer creates a player on shard.

@@ -13,18 +13,20 @@ import (
 // The cancellation is from the second downtime, and the first request for the drop's state is still unanswered.
 func TestSecondDowntimeKeepsAuctionDeferred(t *testing.T) {
 	t.Parallel()
-	w := newVersion3World(t)
-	id, _, bidder := w.createSouthAuction(operator)
-	restart := w.stopRegion(2)
-	w.advanceTime(55 * time.Second)
-	restart()
-	w.advanceWithEntries(2 * time.Second)
-	restart = w.stopRegion(2)
-	w.requireWrite("ok", operator, controlDropFormat, id, "CANCEL")
-	w.advanceTime(9 * time.Second)
-	restart()
-	w.healNetwork()
-	w.requireAssets(bidder, "gold=10")
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		w := newCheckedWorldAt(t, version)
+		id, _, bidder := w.createSouthAuction(operator)
+		restart := w.stopRegion(2)
+		w.advanceTime(55 * time.Second)
+		restart()
+		w.advanceWithEntries(2 * time.Second)
+		restart = w.stopRegion(2)
+		w.requireWrite("ok", operator, controlDropFormat, id, "CANCEL")
+		w.advanceTime(9 * time.Second)
+		restart()
+		w.healNetwork()
+		w.requireAssets(bidder, "gold=10")
+	})
 }
 
 // The responses precede the cancellation, and arrive after the second downtime.
@@ -58,23 +60,25 @@ func TestResponseFromBeforeSecondDowntimeDoesNotCloseAuction(t *testing.T) {
 
 func TestAuctionClosesOnShardWhoseEntriesAreAlwaysLate(t *testing.T) {
 	t.Parallel()
-	for _, isCut := range []bool{false, true} {
-		w := newVersion3World(t)
-		_, _, bidder := w.createSouthAuction(operator)
-		if w.getDelay = func(_, _ topology.ShardID) time.Duration { return time.Second }; isCut {
-			w.isolateRegion(2, true)
-		}
-		for range 80 {
-			w.now = w.now.Add(2 * time.Second)
-			for _, shard := range w.shards {
-				w.commitEntry(shard)
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		for _, isCut := range []bool{false, true} {
+			w := newCheckedWorldAt(t, version)
+			_, _, bidder := w.createSouthAuction(operator)
+			if w.getDelay = func(_, _ topology.ShardID) time.Duration { return time.Second }; isCut {
+				w.isolateRegion(2, true)
 			}
-			w.runUntilIdle()
+			for range 80 {
+				w.now = w.now.Add(2 * time.Second)
+				for _, shard := range w.shards {
+					w.commitEntry(shard)
+				}
+				w.runUntilIdle()
+			}
+			w.requireAssets(bidder, "sword=1")
+			w.getDelay = func(_, _ topology.ShardID) time.Duration { return 0 }
+			w.advanceWithEntries(time.Second)
 		}
-		w.requireAssets(bidder, "sword=1")
-		w.getDelay = func(_, _ topology.ShardID) time.Duration { return 0 }
-		w.advanceWithEntries(time.Second)
-	}
+	})
 }
 
 // The auction was due during a gap in its shard's entries, after the postponement was decided.
@@ -98,20 +102,22 @@ func TestPostponementMovesAuctionThatWasDueDuringDowntime(t *testing.T) {
 // The pause is from after the auction's old close, and arrives before the postponement's own broadcast.
 func TestPauseAfterMissedPostponementDoesNotCloseAuction(t *testing.T) {
 	t.Parallel()
-	w := newVersion3World(t)
-	opensAt := w.now.Add(3 * time.Hour)
-	id := w.createDrop(fmt.Sprintf("opens_at: %d %s", w.now.Add(time.Hour), southAuctionTerms))
-	auction, restart := w.getDrop(id).GetAuctionListingIds()[0], w.stopRegion(2)
-	w.requireWrite("ok", operator, rescheduleFormat, id, opensAt)
-	w.advanceTime(2 * time.Hour)
-	w.requireWrite("ok", "west:0", controlDropFormat, id, "PAUSE")
-	restart()
-	w.isolated = topology.RegionSet(0).With(0)
-	clear(w.sent)
-	w.runUntilIdle()
-	w.healNetwork()
-	w.requireWrite("ok", operator, controlDropFormat, id, "RESUME")
-	requireEqual(t, "closes_at", w.getListing(auction).GetClosesAt(), int64(opensAt.Add(time.Minute)))
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		w := newCheckedWorldAt(t, version)
+		opensAt := w.now.Add(3 * time.Hour)
+		id := w.createDrop(fmt.Sprintf("opens_at: %d %s", w.now.Add(time.Hour), southAuctionTerms))
+		auction, restart := w.getDrop(id).GetAuctionListingIds()[0], w.stopRegion(2)
+		w.requireWrite("ok", operator, rescheduleFormat, id, opensAt)
+		w.advanceTime(2 * time.Hour)
+		w.requireWrite("ok", "west:0", controlDropFormat, id, "PAUSE")
+		restart()
+		w.isolated = topology.RegionSet(0).With(0)
+		clear(w.sent)
+		w.runUntilIdle()
+		w.healNetwork()
+		w.requireWrite("ok", operator, controlDropFormat, id, "RESUME")
+		requireEqual(t, "closes_at", w.getListing(auction).GetClosesAt(), int64(opensAt.Add(time.Minute)))
+	})
 }
 
 // The west has sold a copy when the creator's region restarts behind a cut.

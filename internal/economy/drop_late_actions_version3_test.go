@@ -125,18 +125,20 @@ func TestDrawReopensWhereItsPostponementWasMissed(t *testing.T) {
 
 func TestRegionThatHearsOfDrawLateGetsWholeWindow(t *testing.T) {
 	t.Parallel()
-	for _, cutDuration := range []time.Duration{9 * time.Second, time.Hour} {
-		w := newVersion3World(t)
-		w.isolateRegion(2, true)
-		id := w.createDrop("stock_count: 2 " + drawTerms)
-		players := w.enterDraw(id, 0, 2)
-		w.advanceTime(cutDuration)
-		w.healNetwork()
-		w.advanceTime(10*time.Second - time.Microsecond)
-		players = append(players, w.enterDraw(id, southShard, 2)...)
-		w.advanceTime(time.Microsecond)
-		w.checkDraw(id, players)
-	}
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		for _, cutDuration := range []time.Duration{9 * time.Second, time.Hour} {
+			w := newCheckedWorldAt(t, version)
+			w.isolateRegion(2, true)
+			id := w.createDrop("stock_count: 2 " + drawTerms)
+			players := w.enterDraw(id, 0, 2)
+			w.advanceTime(cutDuration)
+			w.healNetwork()
+			w.advanceTime(10*time.Second - time.Microsecond)
+			players = append(players, w.enterDraw(id, southShard, 2)...)
+			w.advanceTime(time.Microsecond)
+			w.checkDraw(id, players)
+		}
+	})
 }
 
 // The entry is refused between the arrival of the missed resumption and that of the next round.
@@ -160,31 +162,35 @@ func TestEntryBeforeReopeningIsRefusedRetryably(t *testing.T) {
 
 func TestPostponementJustBeforeOpeningIsRejected(t *testing.T) {
 	t.Parallel()
-	w := newVersion3World(t)
-	opensAt := w.now.Add(time.Minute)
-	id := w.createDrop(fmt.Sprintf("stock_count: 3 opens_at: %d", opensAt))
-	w.advanceTime(59*time.Second + time.Microsecond)
-	w.requireWrite("drop_already_open", operator, rescheduleFormat, id, opensAt.Add(time.Hour))
-	w.requireWrite("ok", operator, rescheduleFormat, id, w.now)
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		w := newCheckedWorldAt(t, version)
+		opensAt := w.now.Add(time.Minute)
+		id := w.createDrop(fmt.Sprintf("stock_count: 3 opens_at: %d", opensAt))
+		w.advanceTime(59*time.Second + time.Microsecond)
+		w.requireWrite("drop_already_open", operator, rescheduleFormat, id, opensAt.Add(time.Hour))
+		w.requireWrite("ok", operator, rescheduleFormat, id, w.now)
+	})
 }
 
 func TestPostponementThatArrivesAfterOpeningIsUnconfirmed(t *testing.T) {
 	t.Parallel()
-	for delay, expected := range map[time.Duration]string{500 * time.Millisecond: "[]", 3 * time.Second: "[south]"} {
-		w := newVersion3World(t)
-		id := w.createDrop(fmt.Sprintf("stock_count: 3 opens_at: %d", w.now.Add(2*time.Second)))
-		w.getDelay = func(_, destination topology.ShardID) time.Duration {
-			return time.Duration(destination.Region()/2) * delay
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		for delay, expected := range map[time.Duration]string{500 * time.Millisecond: "[]", 3 * time.Second: "[south]"} {
+			w := newCheckedWorldAt(t, version)
+			id := w.createDrop(fmt.Sprintf("stock_count: 3 opens_at: %d", w.now.Add(2*time.Second)))
+			w.getDelay = func(_, destination topology.ShardID) time.Duration {
+				return time.Duration(destination.Region()/2) * delay
+			}
+			key := w.queueWrite("west:0", w.newKey(), rescheduleFormat, id, w.now.Add(time.Hour))
+			for range 80 {
+				w.advanceTime(100 * time.Millisecond)
+			}
+			w.requireCode(key, "ok")
+			result, response := w.results[key], &sunreachv1.WriteResponse{}
+			protocol.FillWriteResponse(response, &result, w.layout, nil)
+			requireEqual(t, "unconfirmed_regions", fmt.Sprint(response.GetUnconfirmedRegions()), expected)
 		}
-		key := w.queueWrite("west:0", w.newKey(), rescheduleFormat, id, w.now.Add(time.Hour))
-		for range 80 {
-			w.advanceTime(100 * time.Millisecond)
-		}
-		w.requireCode(key, "ok")
-		result, response := w.results[key], &sunreachv1.WriteResponse{}
-		protocol.FillWriteResponse(response, &result, w.layout, nil)
-		requireEqual(t, "unconfirmed_regions", fmt.Sprint(response.GetUnconfirmedRegions()), expected)
-	}
+	})
 }
 
 // The south hears of the close before its own announcement.
@@ -216,16 +222,18 @@ func TestDrawThatWasAnnouncedIsAnnouncedEverywhere(t *testing.T) {
 
 func TestDropThatWasAnnouncedBeforeItsCloseIsAnnouncedWhereItArrivesLater(t *testing.T) {
 	t.Parallel()
-	w := newVersion3World(t)
-	buyer := w.addPlayer(southShard, 100)
-	w.getDelay = func(source, destination topology.ShardID) time.Duration {
-		return time.Duration(destination.Region()/2*(1-min(source.Region(), 1))) * time.Minute
-	}
-	w.queueWrite(operator, w.newKey(), createDropFormat, fmt.Sprintf("stock_count: 1 announces_at: %d", w.now))
-	w.runUntilIdle()
-	id, _ := w.byID[w.layout.GetShardMap().GetPlayerShard(topology.PlayerID{})].leader.state.FindLatestDrop(w.now)
-	w.requireWrite("ok", "west:0", controlDropFormat, id, "CLOSE")
-	w.requireWrite("drop_closed", buyer, buyDropFormat, id)
-	w.getDelay = func(_, _ topology.ShardID) time.Duration { return 0 }
-	w.advanceTime(time.Minute)
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		w := newCheckedWorldAt(t, version)
+		buyer := w.addPlayer(southShard, 100)
+		w.getDelay = func(source, destination topology.ShardID) time.Duration {
+			return time.Duration(destination.Region()/2*(1-min(source.Region(), 1))) * time.Minute
+		}
+		w.queueWrite(operator, w.newKey(), createDropFormat, fmt.Sprintf("stock_count: 1 announces_at: %d", w.now))
+		w.runUntilIdle()
+		id, _ := w.byID[w.layout.GetShardMap().GetPlayerShard(topology.PlayerID{})].leader.state.FindLatestDrop(w.now)
+		w.requireWrite("ok", "west:0", controlDropFormat, id, "CLOSE")
+		w.requireWrite("drop_closed", buyer, buyDropFormat, id)
+		w.getDelay = func(_, _ topology.ShardID) time.Duration { return 0 }
+		w.advanceTime(time.Minute)
+	})
 }

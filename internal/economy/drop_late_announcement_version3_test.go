@@ -35,72 +35,82 @@ func (w *world) requireSouthVisibility(id uint64, expectedCode string) {
 
 func TestLatePostponementHidesDropUntilItsAnnouncement(t *testing.T) {
 	t.Parallel()
-	w := newVersion3World(t)
-	id, opensAt := w.createUnannouncedDrop()
-	w.isolateRegion(2, true)
-	w.requireWrite("ok", operator, rescheduleFormat, id, opensAt.Add(time.Minute))
-	w.advanceWithEntries(3 * time.Second)
-	w.healNetwork()
-	w.advanceWithEntries(59*time.Second - time.Microsecond)
-	w.requireSouthVisibility(id, "drop_not_found")
-	w.advanceWithEntries(time.Microsecond)
-	w.requireSouthVisibility(id, "drop_not_open")
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		w := newCheckedWorldAt(t, version)
+		id, opensAt := w.createUnannouncedDrop()
+		w.isolateRegion(2, true)
+		w.requireWrite("ok", operator, rescheduleFormat, id, opensAt.Add(time.Minute))
+		w.advanceWithEntries(3 * time.Second)
+		w.healNetwork()
+		w.advanceWithEntries(59*time.Second - time.Microsecond)
+		w.requireSouthVisibility(id, "drop_not_found")
+		w.advanceWithEntries(time.Microsecond)
+		w.requireSouthVisibility(id, "drop_not_open")
+	})
 }
 
 func TestLateCloseOrCancellationHidesDrop(t *testing.T) {
 	t.Parallel()
-	for _, action := range []string{"CLOSE", "CANCEL"} {
-		w := newVersion3World(t)
-		id, _ := w.createUnannouncedDrop()
-		w.isolateRegion(2, true)
-		w.requireWrite("ok", "west:0", controlDropFormat, id, action)
-		w.advanceWithEntries(3 * time.Second)
-		w.healNetwork()
-		w.requireSouthVisibility(id, "drop_not_found")
-	}
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		for _, action := range []string{"CLOSE", "CANCEL"} {
+			w := newCheckedWorldAt(t, version)
+			id, _ := w.createUnannouncedDrop()
+			w.isolateRegion(2, true)
+			w.requireWrite("ok", "west:0", controlDropFormat, id, action)
+			w.advanceWithEntries(3 * time.Second)
+			w.healNetwork()
+			w.requireSouthVisibility(id, "drop_not_found")
+		}
+	})
 }
 
 func TestLatePostponementLeavesDueAnnouncement(t *testing.T) {
 	t.Parallel()
-	w := newVersion3World(t)
-	id, opensAt := w.createUnannouncedDrop()
-	w.isolateRegion(2, true)
-	w.requireWrite("ok", operator, rescheduleFormat, id, opensAt.Add(time.Second))
-	w.advanceWithEntries(3 * time.Second)
-	w.healNetwork()
-	w.requireSouthVisibility(id, "drop_not_open")
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		w := newCheckedWorldAt(t, version)
+		id, opensAt := w.createUnannouncedDrop()
+		w.isolateRegion(2, true)
+		w.requireWrite("ok", operator, rescheduleFormat, id, opensAt.Add(time.Second))
+		w.advanceWithEntries(3 * time.Second)
+		w.healNetwork()
+		w.requireSouthVisibility(id, "drop_not_open")
+	})
 }
 
 // The south hears of the close after its announcement, and before the creator does.
 func TestLateCloseDoesNotHideDropThatItsCreatorAnnounced(t *testing.T) {
 	t.Parallel()
-	w := newVersion3World(t)
-	id, _ := w.createUnannouncedDrop()
-	w.isolateRegion(1, true)
-	w.requireWrite("ok", "west:0", controlDropFormat, id, "CLOSE")
-	w.advanceWithEntries(3 * time.Second)
-	w.restoreLinks()
-	w.isolateRegion(0, true)
-	w.advanceWithEntries(time.Second)
-	requireEqual(t, "unannounced in the south", w.getShardView(southShard, id).GetUnannounced(), false)
-	w.healNetwork()
-	w.requireSouthVisibility(id, "drop_closed")
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		w := newCheckedWorldAt(t, version)
+		id, _ := w.createUnannouncedDrop()
+		w.isolateRegion(1, true)
+		w.requireWrite("ok", "west:0", controlDropFormat, id, "CLOSE")
+		w.advanceWithEntries(3 * time.Second)
+		w.restoreLinks()
+		w.isolateRegion(0, true)
+		w.advanceWithEntries(time.Second)
+		requireEqual(t, "unannounced in the south", w.getShardView(southShard, id).GetUnannounced(), false)
+		w.healNetwork()
+		w.requireSouthVisibility(id, "drop_closed")
+	})
 }
 
 // The west has missed the earlier announcement, so it closes the drop as unannounced.
 func TestCloseUnderOutdatedScheduleDoesNotHideDrop(t *testing.T) {
 	t.Parallel()
-	w := newVersion3World(t)
-	id, _ := w.createUnannouncedDrop()
-	w.isolateRegion(1, true)
-	w.requireWrite("ok", operator, rescheduleFormat, id, w.now)
-	w.advanceWithEntries(time.Second)
-	w.requireWrite("ok", "west:0", controlDropFormat, id, "CLOSE")
-	w.restoreLinks()
-	w.isolateRegion(0, true)
-	w.advanceWithEntries(time.Second)
-	w.requireSouthVisibility(id, "drop_closed")
-	w.healNetwork()
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		w := newCheckedWorldAt(t, version)
+		id, _ := w.createUnannouncedDrop()
+		w.isolateRegion(1, true)
+		w.requireWrite("ok", operator, rescheduleFormat, id, w.now)
+		w.advanceWithEntries(time.Second)
+		w.requireWrite("ok", "west:0", controlDropFormat, id, "CLOSE")
+		w.restoreLinks()
+		w.isolateRegion(0, true)
+		w.advanceWithEntries(time.Second)
+		w.requireSouthVisibility(id, "drop_closed")
+		w.healNetwork()
+	})
 }
 
 func TestBidSurvivesPostponementThatHidesItsAuction(t *testing.T) {
@@ -181,15 +191,17 @@ func TestControlResultHasConfirmationDeadline(t *testing.T) {
 // The command line repeats a cancellation in each unconfirmed region, which may have announced the drop by then.
 func TestRepeatedCancellationDoesNotAnnounceDrop(t *testing.T) {
 	t.Parallel()
-	w := newVersion3World(t)
-	id, _ := w.createUnannouncedDrop()
-	w.isolateRegion(2, true)
-	w.requireWrite("ok", "west:0", controlDropFormat, id, "CANCEL")
-	w.advanceWithEntries(3 * time.Second)
-	w.requireWrite("ok", "south:0", controlDropFormat, id, "CANCEL")
-	w.requireReload()
-	w.healNetwork()
-	w.requireSouthVisibility(id, "drop_not_found")
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		w := newCheckedWorldAt(t, version)
+		id, _ := w.createUnannouncedDrop()
+		w.isolateRegion(2, true)
+		w.requireWrite("ok", "west:0", controlDropFormat, id, "CANCEL")
+		w.advanceWithEntries(3 * time.Second)
+		w.requireWrite("ok", "south:0", controlDropFormat, id, "CANCEL")
+		w.requireReload()
+		w.healNetwork()
+		w.requireSouthVisibility(id, "drop_not_found")
+	})
 }
 
 func TestDrawThatWasClosedUnannouncedIsAnnouncedWithItsWinners(t *testing.T) {
@@ -208,14 +220,16 @@ func TestDrawThatWasClosedUnannouncedIsAnnouncedWithItsWinners(t *testing.T) {
 
 func TestCancellationAfterMissedPostponementDoesNotAnnounceDrop(t *testing.T) {
 	t.Parallel()
-	w := newVersion3World(t)
-	id, opensAt := w.createUnannouncedDrop()
-	w.isolateRegion(2, true)
-	w.requireWrite("ok", operator, rescheduleFormat, id, opensAt.Add(time.Hour))
-	w.advanceWithEntries(3 * time.Second)
-	w.requireWrite("ok", "south:0", controlDropFormat, id, "CANCEL")
-	w.healNetwork()
-	w.requireSouthVisibility(id, "drop_not_found")
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		w := newCheckedWorldAt(t, version)
+		id, opensAt := w.createUnannouncedDrop()
+		w.isolateRegion(2, true)
+		w.requireWrite("ok", operator, rescheduleFormat, id, opensAt.Add(time.Hour))
+		w.advanceWithEntries(3 * time.Second)
+		w.requireWrite("ok", "south:0", controlDropFormat, id, "CANCEL")
+		w.healNetwork()
+		w.requireSouthVisibility(id, "drop_not_found")
+	})
 }
 
 func TestHiddenAuctionWithBidStaysReadable(t *testing.T) {
@@ -242,19 +256,21 @@ func TestHiddenAuctionWithBidStaysReadable(t *testing.T) {
 // The south sends a bid to the creator's auction, which other shards read to check that its ID exists.
 func TestLateBidOnHiddenAuctionOfCreatorLeavesRejectionsFinal(t *testing.T) {
 	t.Parallel()
-	w := newVersion3World(t)
-	id := w.createDrop(fmt.Sprintf("announces_at: %d opens_at: %[1]d auction_count: 12 auction {starting_bid: 10} auction_duration_ms: 60000", w.now.Add(2*time.Second)))
-	auctions, shards := w.getDrop(id).GetAuctionListingIds(), w.layout.GetShardMap()
-	auction := auctions[slices.IndexFunc(auctions, func(auction uint64) bool { return shards.GetObjectShard(auction) == shards.GetObjectShard(id) })]
-	bidder := w.addPlayer(southShard, 10)
-	w.isolateRegion(2, false)
-	w.queueWrite(operator, w.newKey(), controlDropFormat, id, "CLOSE")
-	w.advanceWithEntries(3 * time.Second)
-	key := w.queueWrite(bidder, w.newKey(), bidFormat, auction, 10)
-	w.runUntilIdle()
-	w.healNetwork()
-	t.Log(w.results[key].Code)
-	w.requireWrite("listing_not_found", w.addPlayer(southShard, 20), bidFormat, auction, 20)
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		w := newCheckedWorldAt(t, version)
+		id := w.createDrop(fmt.Sprintf("announces_at: %d opens_at: %[1]d auction_count: 12 auction {starting_bid: 10} auction_duration_ms: 60000", w.now.Add(2*time.Second)))
+		auctions, shards := w.getDrop(id).GetAuctionListingIds(), w.layout.GetShardMap()
+		auction := auctions[slices.IndexFunc(auctions, func(auction uint64) bool { return shards.GetObjectShard(auction) == shards.GetObjectShard(id) })]
+		bidder := w.addPlayer(southShard, 10)
+		w.isolateRegion(2, false)
+		w.queueWrite(operator, w.newKey(), controlDropFormat, id, "CLOSE")
+		w.advanceWithEntries(3 * time.Second)
+		key := w.queueWrite(bidder, w.newKey(), bidFormat, auction, 10)
+		w.runUntilIdle()
+		w.healNetwork()
+		t.Log(w.results[key].Code)
+		w.requireWrite("listing_not_found", w.addPlayer(southShard, 20), bidFormat, auction, 20)
+	})
 }
 
 // The creator accepts a bid from the south while it defers its announcement, and then learns of the close.

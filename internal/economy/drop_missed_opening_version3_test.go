@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -54,23 +55,25 @@ func TestPauseByRegionThatMissedEarlierOpeningReopensDraw(t *testing.T) {
 
 func TestPausedAuctionCountsDelayOfEarlierOpeningOnce(t *testing.T) {
 	t.Parallel()
-	for _, openingDelays := range [][]time.Duration{{time.Second}, {time.Second, 3 * time.Second}, {3 * time.Second, time.Second}, {time.Minute, time.Second}} {
-		t.Run(fmt.Sprintf("opening_delays=%v", openingDelays), func(t *testing.T) {
-			w := newVersion3World(t)
-			id := w.createDrop(fmt.Sprintf("opens_at: %d %s", w.now.Add(time.Hour), regionalAuctionTerms))
-			w.requireWrite("ok", operator, controlDropFormat, id, "PAUSE")
-			w.isolateRegion(2, true)
-			for _, delay := range openingDelays {
-				w.requireWrite("ok", operator, rescheduleFormat, id, w.now.Add(delay))
-			}
-			w.advanceWithEntries(12 * time.Second)
-			w.healNetwork()
-			w.requireReload()
-			w.advanceWithEntries(4 * time.Second)
-			w.requireWrite("ok", operator, controlDropFormat, id, "RESUME")
-			for _, auction := range w.getDrop(id).GetAuctionListingIds() {
-				requireEqual(t, "closes_at", w.getListing(auction).GetClosesAt(), int64(w.now.Add(20*time.Second)))
-			}
-		})
-	}
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		for _, openingDelays := range [][]time.Duration{{time.Second}, {time.Second, 3 * time.Second}, {3 * time.Second, time.Second}, {time.Minute, time.Second}} {
+			t.Run(fmt.Sprintf("opening_delays=%v", openingDelays), func(t *testing.T) {
+				w := newCheckedWorldAt(t, version)
+				id := w.createDrop(fmt.Sprintf("opens_at: %d %s", w.now.Add(time.Hour), regionalAuctionTerms))
+				w.requireWrite("ok", operator, controlDropFormat, id, "PAUSE")
+				w.isolateRegion(2, true)
+				for _, delay := range openingDelays {
+					w.requireWrite("ok", operator, rescheduleFormat, id, w.now.Add(delay))
+				}
+				w.advanceWithEntries(12 * time.Second)
+				w.healNetwork()
+				w.requireReload()
+				w.advanceWithEntries(4 * time.Second)
+				w.requireWrite("ok", operator, controlDropFormat, id, "RESUME")
+				for _, auction := range w.getDrop(id).GetAuctionListingIds() {
+					requireEqual(t, "closes_at", w.getListing(auction).GetClosesAt(), int64(w.now.Add(20*time.Second)))
+				}
+			})
+		}
+	})
 }

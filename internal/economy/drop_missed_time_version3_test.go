@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 )
 
@@ -115,69 +116,77 @@ func TestTradingOutageDuringDowntimeStopsDrops(t *testing.T) {
 // The first schedule's close has passed when the south hears of the drop, and then of its postponement.
 func TestLateDropWithPostponementKeepsItsAuction(t *testing.T) {
 	t.Parallel()
-	w := newVersion3World(t)
-	w.isolateRegion(2, true)
-	id, opensAt := w.createDrop(fmt.Sprintf("opens_at: %d %s", w.now.Add(time.Minute), southAuctionTerms)), w.now.Add(time.Hour)
-	w.requireWrite("ok", operator, rescheduleFormat, id, opensAt)
-	w.advanceWithEntries(3 * time.Minute)
-	w.healNetwork()
-	w.advanceTime(opensAt.Sub(w.now))
-	w.requireWrite("ok", w.addPlayer(southShard, 10), bidFormat, w.getDrop(id).GetAuctionListingIds()[0], 10)
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		w := newCheckedWorldAt(t, version)
+		w.isolateRegion(2, true)
+		id, opensAt := w.createDrop(fmt.Sprintf("opens_at: %d %s", w.now.Add(time.Minute), southAuctionTerms)), w.now.Add(time.Hour)
+		w.requireWrite("ok", operator, rescheduleFormat, id, opensAt)
+		w.advanceWithEntries(3 * time.Minute)
+		w.healNetwork()
+		w.advanceTime(opensAt.Sub(w.now))
+		w.requireWrite("ok", w.addPlayer(southShard, 10), bidFormat, w.getDrop(id).GetAuctionListingIds()[0], 10)
+	})
 }
 
 func TestLateDrawWithRescheduleKeepsItsWholeWindow(t *testing.T) {
 	t.Parallel()
-	w := newVersion3World(t)
-	w.isolateRegion(2, true)
-	id := w.createDrop(fmt.Sprintf("stock_count: 1 opens_at: %d %s", w.now.Add(10*time.Second), drawTerms))
-	w.requireWrite("ok", operator, rescheduleFormat, id, w.now.Add(12*time.Second))
-	w.advanceWithEntries(30 * time.Second)
-	w.healNetwork()
-	w.advanceWithEntries(10*time.Second - time.Microsecond)
-	players := w.enterDraw(id, southShard, 2)
-	w.advanceTime(time.Microsecond)
-	w.checkDraw(id, players)
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		w := newCheckedWorldAt(t, version)
+		w.isolateRegion(2, true)
+		id := w.createDrop(fmt.Sprintf("stock_count: 1 opens_at: %d %s", w.now.Add(10*time.Second), drawTerms))
+		w.requireWrite("ok", operator, rescheduleFormat, id, w.now.Add(12*time.Second))
+		w.advanceWithEntries(30 * time.Second)
+		w.healNetwork()
+		w.advanceWithEntries(10*time.Second - time.Microsecond)
+		players := w.enterDraw(id, southShard, 2)
+		w.advanceTime(time.Microsecond)
+		w.checkDraw(id, players)
+	})
 }
 
 // Trading is off from before the drop's creation until the drop reaches the south.
 func TestOutageBeforeArrivalOfDropIsAdded(t *testing.T) {
 	t.Parallel()
-	for _, delay := range []time.Duration{3 * time.Second, 20 * time.Second} {
-		for _, isDown := range []bool{false, true} {
-			t.Run(fmt.Sprintf("delay=%s/is_down=%t", delay, isDown), func(t *testing.T) {
-				w := newVersion3World(t)
-				w.requireWrite("ok", operator, switchFormat, false)
-				w.advanceWithEntries(7 * time.Second)
-				restart := func() {}
-				if w.isolateRegion(2, true); isDown {
-					restart = w.stopRegion(2)
-				}
-				id, closesAt := w.createDrop(southAuctionTerms), w.now.Add(time.Minute)
-				drawID := w.createDrop("stock_count: 1 mode: DROP_MODE_DRAW entry_duration_ms: 60000")
-				w.advanceWithEntries(delay)
-				restart()
-				w.healNetwork()
-				w.requireWrite("ok", operator, switchFormat, true)
-				w.advanceWithEntries(time.Second)
-				for _, actual := range []int64{w.getListing(w.getDrop(id).GetAuctionListingIds()[0]).GetClosesAt(), w.getShardView(southShard, drawID).GetDraw().GetClosesAt()} {
-					requireEqual(t, "extension", hlc.Timestamp(actual).Sub(closesAt).Round(time.Millisecond), delay)
-				}
-			})
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		for _, delay := range []time.Duration{3 * time.Second, 20 * time.Second} {
+			for _, isDown := range []bool{false, true} {
+				t.Run(fmt.Sprintf("delay=%s/is_down=%t", delay, isDown), func(t *testing.T) {
+					w := newCheckedWorldAt(t, version)
+					w.requireWrite("ok", operator, switchFormat, false)
+					w.advanceWithEntries(7 * time.Second)
+					restart := func() {}
+					if w.isolateRegion(2, true); isDown {
+						restart = w.stopRegion(2)
+					}
+					id, closesAt := w.createDrop(southAuctionTerms), w.now.Add(time.Minute)
+					drawID := w.createDrop("stock_count: 1 mode: DROP_MODE_DRAW entry_duration_ms: 60000")
+					w.advanceWithEntries(delay)
+					restart()
+					w.healNetwork()
+					w.requireWrite("ok", operator, switchFormat, true)
+					w.advanceWithEntries(time.Second)
+					for _, actual := range []int64{w.getListing(w.getDrop(id).GetAuctionListingIds()[0]).GetClosesAt(), w.getShardView(southShard, drawID).GetDraw().GetClosesAt()} {
+						requireEqual(t, "extension", hlc.Timestamp(actual).Sub(closesAt).Round(time.Millisecond), delay)
+					}
+				})
+			}
 		}
-	}
+	})
 }
 
 // The south hears late of the drop and of its earlier opening, so its auction gets the whole duration from then.
 func TestOutageBeforeLocalOpeningIsNotAdded(t *testing.T) {
 	t.Parallel()
-	w := newVersion3World(t)
-	w.isolateRegion(2, true)
-	id := w.createDrop(fmt.Sprintf("opens_at: %d %s", w.now.Add(time.Hour), southAuctionTerms))
-	w.requireWrite("ok", operator, rescheduleFormat, id, w.now)
-	w.requireWrite("ok", operator, switchFormat, false)
-	w.advanceWithEntries(20 * time.Second)
-	w.requireWrite("ok", operator, switchFormat, true)
-	w.healNetwork()
-	closesAt := hlc.Timestamp(w.getListing(w.getDrop(id).GetAuctionListingIds()[0]).GetClosesAt())
-	requireEqual(t, "remaining time", closesAt.Sub(w.now).Round(time.Millisecond), time.Minute)
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		w := newCheckedWorldAt(t, version)
+		w.isolateRegion(2, true)
+		id := w.createDrop(fmt.Sprintf("opens_at: %d %s", w.now.Add(time.Hour), southAuctionTerms))
+		w.requireWrite("ok", operator, rescheduleFormat, id, w.now)
+		w.requireWrite("ok", operator, switchFormat, false)
+		w.advanceWithEntries(20 * time.Second)
+		w.requireWrite("ok", operator, switchFormat, true)
+		w.healNetwork()
+		closesAt := hlc.Timestamp(w.getListing(w.getDrop(id).GetAuctionListingIds()[0]).GetClosesAt())
+		requireEqual(t, "remaining time", closesAt.Sub(w.now).Round(time.Millisecond), time.Minute)
+	})
 }

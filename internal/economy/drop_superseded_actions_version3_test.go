@@ -106,10 +106,12 @@ func (w *world) checkAuctionState(id uint64, expected string) error {
 
 func TestResumptionBeforePauseArrivesLeavesAuctionOpen(t *testing.T) {
 	t.Parallel()
-	w := newVersion3World(t)
-	id, auction, _ := w.createSouthAuction(operator)
-	w.missActions(id, []string{"PAUSE"}, []string{"RESUME"})
-	requireNoError(t, w.checkAuctionState(auction, "LISTING_STATE_OPEN"))
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		w := newCheckedWorldAt(t, version)
+		id, auction, _ := w.createSouthAuction(operator)
+		w.missActions(id, []string{"PAUSE"}, []string{"RESUME"})
+		requireNoError(t, w.checkAuctionState(auction, "LISTING_STATE_OPEN"))
+	})
 }
 
 // timedAction is an operator's action on a drop through shard, at second after the drop's creation.
@@ -177,23 +179,25 @@ func TestRepeatedSupersededPauseCountsInFull(t *testing.T) {
 
 func TestResumptionAfterConcurrentPausesLeavesAuctionOpen(t *testing.T) {
 	t.Parallel()
-	w := newVersion3World(t)
-	id, auction, _ := w.createSouthAuction(operator)
-	restart := w.stopRegion(2)
-	w.isolateRegion(1, true)
-	w.advanceWithEntries(40 * time.Second)
-	w.requireWrite("ok", operator, controlDropFormat, id, "PAUSE")
-	w.advanceWithEntries(25 * time.Second)
-	w.requireWrite("ok", "west:0", controlDropFormat, id, "PAUSE")
-	w.restoreLinks()
-	w.isolateRegion(2, true)
-	w.advanceWithEntries(4 * time.Second)
-	w.requireWrite("ok", operator, controlDropFormat, id, "RESUME")
-	restart()
-	w.reconnectAllButWest()
-	w.advanceWithEntries(2 * time.Second)
-	w.healNetwork()
-	requireNoError(t, w.checkAuctionState(auction, "LISTING_STATE_OPEN"))
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		w := newCheckedWorldAt(t, version)
+		id, auction, _ := w.createSouthAuction(operator)
+		restart := w.stopRegion(2)
+		w.isolateRegion(1, true)
+		w.advanceWithEntries(40 * time.Second)
+		w.requireWrite("ok", operator, controlDropFormat, id, "PAUSE")
+		w.advanceWithEntries(25 * time.Second)
+		w.requireWrite("ok", "west:0", controlDropFormat, id, "PAUSE")
+		w.restoreLinks()
+		w.isolateRegion(2, true)
+		w.advanceWithEntries(4 * time.Second)
+		w.requireWrite("ok", operator, controlDropFormat, id, "RESUME")
+		restart()
+		w.reconnectAllButWest()
+		w.advanceWithEntries(2 * time.Second)
+		w.healNetwork()
+		requireNoError(t, w.checkAuctionState(auction, "LISTING_STATE_OPEN"))
+	})
 }
 
 // The west does not answer the restarted south, whose request is therefore pending at the resumption.
@@ -219,20 +223,22 @@ func TestResumptionDuringSyncAfterRepeatedPauseAcceptsBids(t *testing.T) {
 
 func TestActionDuringSecondDowntimeCountsSupersededPause(t *testing.T) {
 	t.Parallel()
-	for action, expectedState := range map[string]string{"RESUME": "LISTING_STATE_OPEN", "CANCEL": "LISTING_STATE_CANCELLED"} {
-		t.Run(action, func(t *testing.T) {
-			w := newVersion3World(t)
-			id, auction, bidder := w.createSouthAuction(operator)
-			w.missActions(id, []string{"PAUSE"}, []string{"PAUSE"})
-			w.requireAssets(bidder, "held:gold=10")
-			restart := w.stopRegion(2)
-			w.advanceWithEntries(4 * time.Second)
-			w.requireWrite("ok", operator, controlDropFormat, id, action)
-			restart()
-			w.healNetwork()
-			requireNoError(t, w.checkAuctionState(auction, expectedState))
-		})
-	}
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		for action, expectedState := range map[string]string{"RESUME": "LISTING_STATE_OPEN", "CANCEL": "LISTING_STATE_CANCELLED"} {
+			t.Run(action, func(t *testing.T) {
+				w := newCheckedWorldAt(t, version)
+				id, auction, bidder := w.createSouthAuction(operator)
+				w.missActions(id, []string{"PAUSE"}, []string{"PAUSE"})
+				w.requireAssets(bidder, "held:gold=10")
+				restart := w.stopRegion(2)
+				w.advanceWithEntries(4 * time.Second)
+				w.requireWrite("ok", operator, controlDropFormat, id, action)
+				restart()
+				w.healNetwork()
+				requireNoError(t, w.checkAuctionState(auction, expectedState))
+			})
+		}
+	})
 }
 
 // The east pauses with 4 s left. The south resumes at its restart, and then reaches only one region.
@@ -357,29 +363,31 @@ func TestRepeatedActionsEvictNoMissedPause(t *testing.T) {
 // The east pauses 200 times in 20 s. The south stops after receivedCount of them, and hears from the west first.
 func TestRepeatedPausesAroundDowntimeCountInFull(t *testing.T) {
 	t.Parallel()
-	for _, receivedCount := range []int{0, 2, 100, 150} {
-		t.Run(fmt.Sprint("received_count=", receivedCount), func(t *testing.T) {
-			w := newVersion3World(t)
-			id, auction, _ := w.createSouthAuction(operator)
-			closesAt, restart := w.now.Add(time.Minute), func() {}
-			for index := range 200 {
-				if index == receivedCount {
-					restart = w.stopRegion(2)
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		for _, receivedCount := range []int{0, 2, 100, 150} {
+			t.Run(fmt.Sprint("received_count=", receivedCount), func(t *testing.T) {
+				w := newCheckedWorldAt(t, version)
+				id, auction, _ := w.createSouthAuction(operator)
+				closesAt, restart := w.now.Add(time.Minute), func() {}
+				for index := range 200 {
+					if index == receivedCount {
+						restart = w.stopRegion(2)
+					}
+					w.requireWrite("ok", operator, controlDropFormat, id, "PAUSE")
+					w.advanceWithEntries(100 * time.Millisecond)
 				}
-				w.requireWrite("ok", operator, controlDropFormat, id, "PAUSE")
-				w.advanceWithEntries(100 * time.Millisecond)
-			}
-			w.requireWrite("ok", operator, controlDropFormat, id, "RESUME")
-			restart()
-			w.restoreLinks()
-			w.isolateRegion(0, true)
-			w.runUntilIdle()
-			w.advanceWithEntries(2 * time.Second)
-			w.requireReload()
-			w.healNetwork()
-			requireEqual(t, "extension", w.getExtension(auction, closesAt), 20*time.Second)
-		})
-	}
+				w.requireWrite("ok", operator, controlDropFormat, id, "RESUME")
+				restart()
+				w.restoreLinks()
+				w.isolateRegion(0, true)
+				w.runUntilIdle()
+				w.advanceWithEntries(2 * time.Second)
+				w.requireReload()
+				w.healNetwork()
+				requireEqual(t, "extension", w.getExtension(auction, closesAt), 20*time.Second)
+			})
+		}
+	})
 }
 
 // The south is down during the east's pause, or is cut off and repeats both actions.
@@ -421,28 +429,30 @@ func TestPauseThatRegionMissesOrRepeatsCountsOnce(t *testing.T) {
 // The south misses up to 300 repetitions of a pause through both other regions, and gets their queues one after the other.
 func TestPausesRepeatedThroughTwoRegionsCountOnce(t *testing.T) {
 	t.Parallel()
-	for seed := range getSeedCount() {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
-			random, w := rand.New(rand.NewPCG(seed, 12)), newVersion3World(t)
-			id, auction, _ := w.createSouthAuction(operator)
-			closesAt, pausedAt, restart := w.now.Add(time.Minute), w.now, w.stopRegion(2)
-			for range 150 + random.IntN(150) {
-				w.requireWrite("ok", choose(random, operator, "west:0"), controlDropFormat, id, "PAUSE")
-				w.advanceWithEntries(time.Duration(50+random.IntN(100)) * time.Millisecond)
-			}
-			w.requireWrite("ok", operator, controlDropFormat, id, "RESUME")
-			expected := w.now.Sub(pausedAt)
-			restart()
-			w.restoreLinks()
-			w.isolateRegion(topology.RegionID(seed%2), true)
-			w.advanceWithEntries(15 * time.Second)
-			w.requireReload()
-			w.healNetwork()
-			w.advanceWithEntries(12 * time.Second)
-			requireNoError(t, w.checkExtension(auction, closesAt, expected))
-		})
-	}
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		for seed := range getSeedCount() {
+			t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+				t.Parallel()
+				random, w := rand.New(rand.NewPCG(seed, 12)), newCheckedWorldAt(t, version)
+				id, auction, _ := w.createSouthAuction(operator)
+				closesAt, pausedAt, restart := w.now.Add(time.Minute), w.now, w.stopRegion(2)
+				for range 150 + random.IntN(150) {
+					w.requireWrite("ok", choose(random, operator, "west:0"), controlDropFormat, id, "PAUSE")
+					w.advanceWithEntries(time.Duration(50+random.IntN(100)) * time.Millisecond)
+				}
+				w.requireWrite("ok", operator, controlDropFormat, id, "RESUME")
+				expected := w.now.Sub(pausedAt)
+				restart()
+				w.restoreLinks()
+				w.isolateRegion(topology.RegionID(seed%2), true)
+				w.advanceWithEntries(15 * time.Second)
+				w.requireReload()
+				w.healNetwork()
+				w.advanceWithEntries(12 * time.Second)
+				requireNoError(t, w.checkExtension(auction, closesAt, expected))
+			})
+		}
+	})
 }
 
 // The east's shard hears of each of the west's pauses late, so it counts two adjacent periods for each.
@@ -482,36 +492,38 @@ func TestConcurrentPauseCountsOnceAfterManyLaterPauses(t *testing.T) {
 // Each later pause has ended before the east hears of it, so its two periods there are disjoint.
 func TestConcurrentPauseCountsOnceAfterManyPausesBehindADelay(t *testing.T) {
 	t.Parallel()
-	getFinalExtension := func(laterPauseCount int) (beforeHeal, afterHeal time.Duration) {
-		w := newVersion3World(t)
-		id := w.createDrop("auction_count: 1 auction {starting_bid: 10} auction_duration_ms: 60000 regions: 'east'")
-		auction, closesAt := w.getDrop(id).GetAuctionListingIds()[0], w.now.Add(time.Minute)
-		w.isolateRegion(2, true)
-		w.requireWrite("ok", "west:0", controlDropFormat, id, "PAUSE")
-		w.advanceWithEntries(time.Second)
-		w.requireWrite("ok", "south:0", controlDropFormat, id, "PAUSE")
-		w.advanceWithEntries(10 * time.Second)
-		w.requireWrite("ok", "west:0", controlDropFormat, id, "RESUME")
-		w.getDelay = func(source, destination topology.ShardID) time.Duration {
-			if source.Region() == destination.Region() {
-				return 0
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		getFinalExtension := func(laterPauseCount int) (beforeHeal, afterHeal time.Duration) {
+			w := newCheckedWorldAt(t, version)
+			id := w.createDrop("auction_count: 1 auction {starting_bid: 10} auction_duration_ms: 60000 regions: 'east'")
+			auction, closesAt := w.getDrop(id).GetAuctionListingIds()[0], w.now.Add(time.Minute)
+			w.isolateRegion(2, true)
+			w.requireWrite("ok", "west:0", controlDropFormat, id, "PAUSE")
+			w.advanceWithEntries(time.Second)
+			w.requireWrite("ok", "south:0", controlDropFormat, id, "PAUSE")
+			w.advanceWithEntries(10 * time.Second)
+			w.requireWrite("ok", "west:0", controlDropFormat, id, "RESUME")
+			w.getDelay = func(source, destination topology.ShardID) time.Duration {
+				if source.Region() == destination.Region() {
+					return 0
+				}
+				return 400 * time.Millisecond
 			}
-			return 400 * time.Millisecond
-		}
-		for range laterPauseCount {
-			w.queueWrite("west:0", w.newKey(), controlDropFormat, id, "PAUSE")
-			w.advanceWithEntries(100 * time.Millisecond)
-			w.queueWrite("west:0", w.newKey(), controlDropFormat, id, "RESUME")
-			for range 7 {
+			for range laterPauseCount {
+				w.queueWrite("west:0", w.newKey(), controlDropFormat, id, "PAUSE")
 				w.advanceWithEntries(100 * time.Millisecond)
+				w.queueWrite("west:0", w.newKey(), controlDropFormat, id, "RESUME")
+				for range 7 {
+					w.advanceWithEntries(100 * time.Millisecond)
+				}
 			}
+			w.advanceWithEntries(time.Second)
+			beforeHeal = w.getExtension(auction, closesAt)
+			w.healNetwork()
+			w.advanceWithEntries(12 * time.Second)
+			return beforeHeal, w.getExtension(auction, closesAt)
 		}
-		w.advanceWithEntries(time.Second)
-		beforeHeal = w.getExtension(auction, closesAt)
-		w.healNetwork()
-		w.advanceWithEntries(12 * time.Second)
-		return beforeHeal, w.getExtension(auction, closesAt)
-	}
-	beforeHeal, afterHeal := getFinalExtension(20)
-	requireEqual(t, "extension after 20 later pauses", afterHeal, beforeHeal)
+		beforeHeal, afterHeal := getFinalExtension(20)
+		requireEqual(t, "extension after 20 later pauses", afterHeal, beforeHeal)
+	})
 }

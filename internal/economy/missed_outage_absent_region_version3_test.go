@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -59,29 +60,31 @@ func TestSwitchOnDuringARepeatedSyncAddsTheMissedOutage(t *testing.T) {
 
 func TestManyPausesDoNotRepeatAMissedOutage(t *testing.T) {
 	t.Parallel()
-	checkRepetition := func(pauseCount int) error {
-		m, restarted := newOutageModel(newUncheckedVersion3World(t, 1)), topology.RegionSet(0).With(restartedRegion)
-		m.runWithFaults(time.Second, restarted, 0)
-		m.setSwitch(0, false)
-		m.runWithFaults(8*time.Second, restarted, 0)
-		m.setSwitch(0, true)
-		m.runWithFaults(11*time.Second, 0, 0)
-		_, dropID := m.getRestartedDropExtension()
-		for range pauseCount {
-			for _, action := range []string{"PAUSE", "RESUME"} {
-				m.queueWrite(m.layout[0].Name+":0", m.newKey(), "control_drop {drop_id: %d action: DROP_ACTION_%s}", dropID, action)
-				m.runUntilIdle()
-				m.runStep()
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		checkRepetition := func(pauseCount int) error {
+			m, restarted := newOutageModel(newWorldAt(t, 1, version)), topology.RegionSet(0).With(restartedRegion)
+			m.runWithFaults(time.Second, restarted, 0)
+			m.setSwitch(0, false)
+			m.runWithFaults(8*time.Second, restarted, 0)
+			m.setSwitch(0, true)
+			m.runWithFaults(11*time.Second, 0, 0)
+			_, dropID := m.getRestartedDropExtension()
+			for range pauseCount {
+				for _, action := range []string{"PAUSE", "RESUME"} {
+					m.queueWrite(m.layout[0].Name+":0", m.newKey(), "control_drop {drop_id: %d action: DROP_ACTION_%s}", dropID, action)
+					m.runUntilIdle()
+					m.runStep()
+				}
 			}
+			expected, _ := m.getRestartedDropExtension()
+			m.setSwitch(0, true)
+			m.runStep()
+			if extension, _ := m.getRestartedDropExtension(); extension != expected {
+				return fmt.Errorf("pause_count=%d: extension = %s, expected %s", pauseCount, extension, expected)
+			}
+			return nil
 		}
-		expected, _ := m.getRestartedDropExtension()
-		m.setSwitch(0, true)
-		m.runStep()
-		if extension, _ := m.getRestartedDropExtension(); extension != expected {
-			return fmt.Errorf("pause_count=%d: extension = %s, expected %s", pauseCount, extension, expected)
-		}
-		return nil
-	}
-	requireNoError(t, checkRepetition(3))
-	requireNoError(t, checkRepetition(66))
+		requireNoError(t, checkRepetition(3))
+		requireNoError(t, checkRepetition(66))
+	})
 }

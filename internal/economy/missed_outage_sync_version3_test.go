@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
@@ -179,17 +180,19 @@ func TestOutageThatOutlastsTimeoutLeavesRemainingTime(t *testing.T) {
 // Trading is off from before the draw's opening until after its arrival in the south.
 func TestScheduledDrawThatArrivesDuringOutageKeepsItsWindow(t *testing.T) {
 	t.Parallel()
-	for _, delay := range []time.Duration{3 * time.Second, 5 * time.Second, 8 * time.Second} {
-		w := newVersion3World(t)
-		w.requireWrite("ok", operator, switchFormat, false)
-		w.isolateRegion(2, true)
-		id := w.createDrop(fmt.Sprintf("stock_count: 1 mode: DROP_MODE_DRAW entry_duration_ms: 60000 opens_at: %d", w.now.Add(8*time.Second)))
-		w.advanceWithEntries(8*time.Second + delay)
-		w.healNetwork()
-		w.requireWrite("ok", operator, switchFormat, true)
-		closesAt := hlc.Timestamp(w.getShardView(southShard, id).GetDraw().GetClosesAt())
-		requireEqual(t, fmt.Sprint("remaining time for delay=", delay), closesAt.Sub(w.now).Round(time.Millisecond), time.Minute)
-	}
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		for _, delay := range []time.Duration{3 * time.Second, 5 * time.Second, 8 * time.Second} {
+			w := newCheckedWorldAt(t, version)
+			w.requireWrite("ok", operator, switchFormat, false)
+			w.isolateRegion(2, true)
+			id := w.createDrop(fmt.Sprintf("stock_count: 1 mode: DROP_MODE_DRAW entry_duration_ms: 60000 opens_at: %d", w.now.Add(8*time.Second)))
+			w.advanceWithEntries(8*time.Second + delay)
+			w.healNetwork()
+			w.requireWrite("ok", operator, switchFormat, true)
+			closesAt := hlc.Timestamp(w.getShardView(southShard, id).GetDraw().GetClosesAt())
+			requireEqual(t, fmt.Sprint("remaining time for delay=", delay), closesAt.Sub(w.now).Round(time.Millisecond), time.Minute)
+		}
+	})
 }
 
 // Trading is off from 50 s to 65 s. Until the south's timeout, only the shard that cancels at 70 s reaches it.

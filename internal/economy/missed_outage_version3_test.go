@@ -110,41 +110,43 @@ func TestSweepOfDeferredAuctionsIsDeterministic(t *testing.T) {
 // and each closes once trading has stayed on for that duration.
 func TestRandomDowntimeLeavesAuctionsOfPlayersTheirDuration(t *testing.T) {
 	t.Parallel()
-	const duration = time.Minute
-	for seed := range getSeedCount() {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
-			random, w := rand.New(rand.NewPCG(seed, 7)), newUncheckedVersion3World(t, seed)
-			var ids []uint64
-			for _, shard := range w.shards {
-				ids = append(ids, w.listOre(w.addPlayer(shard.id, 1000), 1, "auction {starting_bid: 10}"))
-			}
-			var enabledDuration time.Duration
-			for enabledDuration < duration {
-				for _, id := range ids {
-					requireEqual(t, fmt.Sprint("state after ", enabledDuration), w.getListing(id).GetState().String(), "LISTING_STATE_OPEN")
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		const duration = time.Minute
+		for seed := range getSeedCount() {
+			t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+				t.Parallel()
+				random, w := rand.New(rand.NewPCG(seed, 7)), newWorldAt(t, seed, version)
+				var ids []uint64
+				for _, shard := range w.shards {
+					ids = append(ids, w.listOre(w.addPlayer(shard.id, 1000), 1, "auction {starting_bid: 10}"))
 				}
-				restart := w.stopRegion(topology.RegionID(1 + random.IntN(2)))
-				for range 1 + random.IntN(4) {
-					isEnabled := random.IntN(2) == 0
-					w.requireWrite("ok", operator, switchFormat, isEnabled)
-					step := time.Duration(1000+random.IntN(15000)) * time.Millisecond
-					if w.advanceWithEntries(step); isEnabled {
-						enabledDuration += step
+				var enabledDuration time.Duration
+				for enabledDuration < duration {
+					for _, id := range ids {
+						requireEqual(t, fmt.Sprint("state after ", enabledDuration), w.getListing(id).GetState().String(), "LISTING_STATE_OPEN")
 					}
+					restart := w.stopRegion(topology.RegionID(1 + random.IntN(2)))
+					for range 1 + random.IntN(4) {
+						isEnabled := random.IntN(2) == 0
+						w.requireWrite("ok", operator, switchFormat, isEnabled)
+						step := time.Duration(1000+random.IntN(15000)) * time.Millisecond
+						if w.advanceWithEntries(step); isEnabled {
+							enabledDuration += step
+						}
+					}
+					restart()
+					w.healNetwork()
 				}
-				restart()
-				w.healNetwork()
-			}
-			w.requireWrite("ok", operator, switchFormat, true)
-			w.advanceWithEntries(duration + time.Millisecond)
-			for _, id := range ids {
-				requireEqual(t, "final state", w.getListing(id).GetState().String(), "LISTING_STATE_EXPIRED")
-			}
-			w.checkInvariants()
-			w.checkDrained()
-		})
-	}
+				w.requireWrite("ok", operator, switchFormat, true)
+				w.advanceWithEntries(duration + time.Millisecond)
+				for _, id := range ids {
+					requireEqual(t, "final state", w.getListing(id).GetState().String(), "LISTING_STATE_EXPIRED")
+				}
+				w.checkInvariants()
+				w.checkDrained()
+			})
+		}
+	})
 }
 
 // The auction closes at 60 s, and the action is at 70 s. Trading is off from outageStart to 65 s.
@@ -183,21 +185,23 @@ func TestActionAfterMissedOutageAffectsAuctionThatHadTimeLeft(t *testing.T) {
 // The south hears of the pause, which starts after its deadlines, before it hears of the earlier outage.
 func TestMissedPauseAfterMissedOutageIsAdded(t *testing.T) {
 	t.Parallel()
-	w := newVersion3World(t)
-	drawID, control, requireClosingTime := w.createTimedDrops(operator)
-	restart := w.stopRegion(2)
-	w.requireWrite("ok", operator, switchFormat, false)
-	w.advanceWithEntries(70 * time.Second)
-	w.requireWrite("ok", operator, switchFormat, true)
-	control("PAUSE")
-	w.advanceWithEntries(80 * time.Second)
-	control("RESUME")
-	restart()
-	w.healNetwork()
-	requireClosingTime(150 * time.Second)
-	players := w.enterDraw(drawID, southShard, 2)
-	w.advanceWithEntries(time.Minute + time.Millisecond)
-	w.checkDraw(drawID, players)
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		w := newCheckedWorldAt(t, version)
+		drawID, control, requireClosingTime := w.createTimedDrops(operator)
+		restart := w.stopRegion(2)
+		w.requireWrite("ok", operator, switchFormat, false)
+		w.advanceWithEntries(70 * time.Second)
+		w.requireWrite("ok", operator, switchFormat, true)
+		control("PAUSE")
+		w.advanceWithEntries(80 * time.Second)
+		control("RESUME")
+		restart()
+		w.healNetwork()
+		requireClosingTime(150 * time.Second)
+		players := w.enterDraw(drawID, southShard, 2)
+		w.advanceWithEntries(time.Minute + time.Millisecond)
+		w.checkDraw(drawID, players)
+	})
 }
 
 func TestDrawOfOneRegionWaitsForMissedOutage(t *testing.T) {
@@ -219,24 +223,26 @@ func TestDrawOfOneRegionWaitsForMissedOutage(t *testing.T) {
 // Both pauses reach the south in one definition, from the east or the west.
 func TestMissedPausesAroundMissedOutageAreAddedExactly(t *testing.T) {
 	t.Parallel()
-	for _, actors := range [][]string{{operator, "west:0"}, {"west:0", operator}} {
-		w := newVersion3World(t)
-		id, auction, _ := w.createSouthAuction(operator)
-		closesAt, restart := w.now.Add(time.Minute), w.stopRegion(2)
-		w.requireWrite("ok", actors[0], controlDropFormat, id, "PAUSE")
-		w.advanceWithEntries(time.Second)
-		w.requireWrite("ok", actors[1], controlDropFormat, id, "RESUME")
-		w.requireWrite("ok", operator, switchFormat, false)
-		w.advanceWithEntries(12 * time.Second)
-		w.requireWrite("ok", operator, switchFormat, true)
-		w.requireWrite("ok", actors[1], controlDropFormat, id, "PAUSE")
-		w.advanceWithEntries(12 * time.Second)
-		w.requireWrite("ok", actors[0], controlDropFormat, id, "RESUME")
-		restart()
-		w.healNetwork()
-		w.requireReload()
-		requireEqual(t, "extension", hlc.Timestamp(w.getListing(auction).GetClosesAt()).Sub(closesAt).Round(time.Millisecond), 25*time.Second)
-	}
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		for _, actors := range [][]string{{operator, "west:0"}, {"west:0", operator}} {
+			w := newCheckedWorldAt(t, version)
+			id, auction, _ := w.createSouthAuction(operator)
+			closesAt, restart := w.now.Add(time.Minute), w.stopRegion(2)
+			w.requireWrite("ok", actors[0], controlDropFormat, id, "PAUSE")
+			w.advanceWithEntries(time.Second)
+			w.requireWrite("ok", actors[1], controlDropFormat, id, "RESUME")
+			w.requireWrite("ok", operator, switchFormat, false)
+			w.advanceWithEntries(12 * time.Second)
+			w.requireWrite("ok", operator, switchFormat, true)
+			w.requireWrite("ok", actors[1], controlDropFormat, id, "PAUSE")
+			w.advanceWithEntries(12 * time.Second)
+			w.requireWrite("ok", actors[0], controlDropFormat, id, "RESUME")
+			restart()
+			w.healNetwork()
+			w.requireReload()
+			requireEqual(t, "extension", hlc.Timestamp(w.getListing(auction).GetClosesAt()).Sub(closesAt).Round(time.Millisecond), 25*time.Second)
+		}
+	})
 }
 
 // The west has missed "trading on", and answers the south before the east does.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
@@ -234,33 +235,37 @@ func TestFreezeDuringPauseAffectsOnlyAuctionWithTimeLeft(t *testing.T) {
 
 func TestRestrictionUnderWrongDateCountsAfterCorrection(t *testing.T) {
 	t.Parallel()
-	w := newVersion3World(t)
-	seller, trueTime := w.addPlayer(southShard, 1000), w.now
-	w.setFrozen(seller, true)
-	w.advanceTime(2 * hlc.MaxGap)
-	w.setFrozen(seller, false)
-	w.acceptClocks(trueTime)
-	id, bidder := w.listOre(seller, 1, "auction {starting_bid: 10}"), w.addPlayer(0, 1000)
-	w.requireWrite("ok", bidder, bidFormat, id, 10)
-	w.advanceWithEntries(time.Minute)
-	w.requireCloseResult(id, false)
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		w := newCheckedWorldAt(t, version)
+		seller, trueTime := w.addPlayer(southShard, 1000), w.now
+		w.setFrozen(seller, true)
+		w.advanceTime(2 * hlc.MaxGap)
+		w.setFrozen(seller, false)
+		w.acceptClocks(trueTime)
+		id, bidder := w.listOre(seller, 1, "auction {starting_bid: 10}"), w.addPlayer(0, 1000)
+		w.requireWrite("ok", bidder, bidFormat, id, 10)
+		w.advanceWithEntries(time.Minute)
+		w.requireCloseResult(id, false)
+	})
 }
 
 // More listings are due than an entry expires, and the freeze is in the first such entry.
 func TestFreezeDuringTimerBacklogDoesNotAffectDueListings(t *testing.T) {
 	t.Parallel()
-	w := newVersion3World(t)
-	seller := w.addPlayer(0, 100_000)
-	var ids []uint64
-	for range 10 {
-		ids = append(ids, w.listOre(seller, 1, "unit_price: 100"))
-	}
-	w.advanceWithEntries(time.Minute - time.Microsecond)
-	w.now = w.now.Add(2 * time.Microsecond)
-	w.setFrozen(seller, true)
-	for _, id := range ids {
-		requireEqual(t, "state", w.getListing(id).GetState().String(), "LISTING_STATE_EXPIRED")
-	}
+	runInServingVersions(t, func(t *testing.T, version format.Version) {
+		w := newCheckedWorldAt(t, version)
+		seller := w.addPlayer(0, 100_000)
+		var ids []uint64
+		for range 10 {
+			ids = append(ids, w.listOre(seller, 1, "unit_price: 100"))
+		}
+		w.advanceWithEntries(time.Minute - time.Microsecond)
+		w.now = w.now.Add(2 * time.Microsecond)
+		w.setFrozen(seller, true)
+		for _, id := range ids {
+			requireEqual(t, "state", w.getListing(id).GetState().String(), "LISTING_STATE_EXPIRED")
+		}
+	})
 }
 
 func TestRestrictionHistoryKeepsOnlyChangesAfterDeadlineOfOpenListing(t *testing.T) {
