@@ -80,8 +80,6 @@ func runRollbackCases(t *testing.T, versions []format.Version, body func(*testin
 	}
 }
 
-var latestVersions = []format.Version{format.Latest}
-
 func (s *script) getState(shard topology.ShardID) *economy.State {
 	return s.findLeader(shard).process.engine.GetState(shard)
 }
@@ -223,7 +221,7 @@ func TestIsolatedShardOnOldDisksIsCreditedNothing(t *testing.T) {
 // The second shard of the cell has lost nothing, but what it sends comes from the forked one.
 func TestForkedValueDoesNotLeaveThroughIdleShard(t *testing.T) {
 	t.Parallel()
-	runRollbackCases(t, latestVersions, func(t *testing.T, c rollbackCase) {
+	runRollbackCases(t, allVersions, func(t *testing.T, c rollbackCase) {
 		c.runUntilHalted(t, 3, func(s *script) {
 			var heal func()
 			neighbor := s.createPlayer(1, 2000)
@@ -252,7 +250,7 @@ func TestThirdRegionDoesNotCreditSpentValue(t *testing.T) {
 
 func TestShardWithoutMessagesOnOldDisksHalts(t *testing.T) {
 	t.Parallel()
-	runRollbackCases(t, latestVersions, func(t *testing.T, c rollbackCase) {
+	runRollbackCases(t, allVersions, func(t *testing.T, c rollbackCase) {
 		c.runUntilHalted(t, 0, func(s *script) {
 			s.loseMint(func() {})
 			s.requireNoError(s.checkWriteRefused())

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 )
@@ -94,19 +93,21 @@ func TestSettlementFromOldDisksDoesNotCrashItsDestination(t *testing.T) {
 // A settlement names its hold only by ID, which the old disks assign again, here to a bid on a local auction.
 func TestSettlementOfLostHoldLeavesOtherHolds(t *testing.T) {
 	t.Parallel()
-	newRollbackCase(directSeed, format.OldestServing, newRegion(0, 3, 1), newRegion(1, 3, 1)).runWithoutAudit(t, func(s *script) {
-		bidder, listingID := s.createPlayer(s.shard, 2000), s.requireAuction(time.Hour)
-		var heal func()
-		s.loseBid(func() { heal = s.isolateFirstCell() })
-		s.requireBid(bidder, listingID, 30)
-		countHolds := func() int { return len(slices.Collect(s.getState(s.shard).Holds())) }
-		if holdCount := countHolds(); holdCount != 1 {
-			s.failRun("the shard has %d holds before the heal, expected 1", holdCount)
-		}
-		heal()
-		s.runFor(10 * time.Second)
-		if countHolds() == 0 {
-			s.failRun("the settlement of a lost bid of player=%s has released the leading bid of player=%s", s.sender, bidder)
-		}
-	})
+	for _, version := range allVersions {
+		newRollbackCase(directSeed, version, newRegion(0, 3, 1), newRegion(1, 3, 1)).runWithoutAudit(t, func(s *script) {
+			bidder, listingID := s.createPlayer(s.shard, 2000), s.requireAuction(time.Hour)
+			var heal func()
+			s.loseBid(func() { heal = s.isolateFirstCell() })
+			s.requireBid(bidder, listingID, 30)
+			countHolds := func() int { return len(slices.Collect(s.getState(s.shard).Holds())) }
+			if holdCount := countHolds(); holdCount != 1 {
+				s.failRun("the shard has %d holds before the heal, expected 1", holdCount)
+			}
+			heal()
+			s.runFor(10 * time.Second)
+			if countHolds() == 0 {
+				s.failRun("the settlement of a lost bid of player=%s has released the leading bid of player=%s", s.sender, bidder)
+			}
+		})
+	}
 }

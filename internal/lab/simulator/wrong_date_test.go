@@ -118,7 +118,7 @@ func TestLeaderWaitsForTwoNodesWithWrongDateToCheckIt(t *testing.T) {
 
 func TestCellThatStartsInThePastTakesTheOthersTime(t *testing.T) {
 	t.Parallel()
-	runDateCases(t, latestVersions, func(t *testing.T, s *script) {
+	runDateCases(t, allVersions, func(t *testing.T, s *script) {
 		s.restartFirstCell(-clockError)
 		s.checkWorldTime(t)
 		s.requireTrueTime(s.sender)
@@ -131,7 +131,7 @@ func TestWorldStartsAfterDowntimeWithOneWrongDate(t *testing.T) {
 		regionCount int
 		offset      time.Duration
 	}{{3, clockError}, {3, -clockError}, {2, -clockError}} {
-		runDateCasesWithRegions(t, test.regionCount, latestVersions, func(_ *testing.T, s *script) {
+		runDateCasesWithRegions(t, test.regionCount, allVersions, func(_ *testing.T, s *script) {
 			s.restartAfterDowntime(s.machines, time.Hour, func() { setClockOffsets(s.machines[:3], test.offset) })
 			s.awaitRecovery()
 			s.runFor(time.Second)
@@ -162,7 +162,7 @@ func TestCellWithStoppedClocksDoesNotSetTheOthersDate(t *testing.T) {
 
 func TestCellWhoseLogLeadsItsClocksChecksItsDateOnce(t *testing.T) {
 	t.Parallel()
-	runDateCases(t, latestVersions, func(_ *testing.T, s *script) {
+	runDateCases(t, allVersions, func(_ *testing.T, s *script) {
 		s.startIsolatedWithWrongDate()()
 		s.restartFirstCell(0)
 		s.runFor(5 * time.Second)
@@ -201,7 +201,7 @@ func (s *script) startIsolatedWithWrongDate() (heal func()) {
 // An isolated cell cannot tell a wrong date from downtime, after which it must serve by its date.
 func TestIsolatedCellWithWrongDateKeepsItsAuctionOpen(t *testing.T) {
 	t.Parallel()
-	runRollbackCases(t, latestVersions, func(t *testing.T, c rollbackCase) {
+	runRollbackCases(t, []format.Version{format.Latest}, func(t *testing.T, c rollbackCase) {
 		c.runWithoutAudit(t, func(s *script) {
 			listingID, bidder := s.requireAuction(time.Hour), s.createPlayer(0, 2000)
 			s.startIsolatedWithWrongDate()

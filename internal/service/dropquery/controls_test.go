@@ -21,7 +21,7 @@ var shardPhases = map[string]uint32{"open": 1, "sold_out": 1, "paused": 2, "clos
 
 // readControlledDrop reads a drop whose creator has creatorState for laggingReadCount reads, and then westState, which is empty if the west does not answer.
 func readControlledDrop(t *testing.T, hasBucket bool, creatorState, westState string, laggingReadCount int) *sunreachv1.Drop {
-	reader := newDropReader(func(id topology.ShardID) *sunreachv1.Drop {
+	reader := newDropReader(format.Version3, func(id topology.ShardID) *sunreachv1.Drop {
 		state := westState
 		if id == 0 && laggingReadCount > 0 {
 			laggingReadCount--
@@ -83,7 +83,7 @@ func TestGetDropNoticesAControlOfAnyShard(t *testing.T) {
 	for creatorState, deciders := range map[string][]topology.ShardID{"open": {1, westShards[0], westShards[1]}, "sold_out": westShards} {
 		for _, decider := range deciders {
 			virtualtime.RunTest(t, func(t *testing.T) {
-				reader := newDropReader(func(id topology.ShardID) *sunreachv1.Drop {
+				reader := newDropReader(format.Version3, func(id topology.ShardID) *sunreachv1.Drop {
 					state := creatorState
 					if id == decider {
 						state = "cancelled"
@@ -106,7 +106,7 @@ func TestGetDropIsStaleWhileAnAuctionsShardHasAnotherControl(t *testing.T) {
 		auctionChangedAt int64
 	}{"a close that the shard lacks": {"closed", 0}, "a pause and a resumption that the creator lacks": {"open", 5}} {
 		virtualtime.RunTest(t, func(t *testing.T) {
-			reader := newDropReader(func(id topology.ShardID) *sunreachv1.Drop {
+			reader := newDropReader(format.Version3, func(id topology.ShardID) *sunreachv1.Drop {
 				view := &sunreachv1.Drop{
 					DropId: 1, State: test.creatorState, Terms: &sunreachv1.CreateDrop{AuctionCount: 1}, OpenAuctionCount: 1,
 					AuctionListingIds: []uint64{objectid.NewDropAuction(westShards[1], 0, 0)},
@@ -131,7 +131,7 @@ func TestGetDropIsStaleWhileAnAuctionsShardHasAnotherControl(t *testing.T) {
 func readCurrentDrop(t *testing.T, editView func(id topology.ShardID, view *sunreachv1.Drop) *sunreachv1.Drop) (*sunreachv1.Drop, []topology.ShardID) {
 	var mutex sync.Mutex
 	askedShards := map[topology.ShardID]bool{}
-	reader := newDropReader(func(id topology.ShardID) *sunreachv1.Drop {
+	reader := newDropReader(format.Latest, func(id topology.ShardID) *sunreachv1.Drop {
 		mutex.Lock()
 		defer mutex.Unlock()
 		askedShards[id] = true

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
@@ -24,8 +25,8 @@ var (
 )
 
 // newDropReader returns a reader of drop 1, which shard 0 created. A shard whose view is nil does not answer.
-func newDropReader(getView func(topology.ShardID) *sunreachv1.Drop) *Reader {
-	return newVersion3Reader(func(_ context.Context, id topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+func newDropReader(version format.Version, getView func(topology.ShardID) *sunreachv1.Drop) *Reader {
+	return newReaderAt(version, func(_ context.Context, id topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
 		switch view := proto.CloneOf(getView(id)); {
 		case view == nil:
 			return nil, errors.New("the shard is unreachable")
@@ -39,147 +40,157 @@ func newDropReader(getView func(topology.ShardID) *sunreachv1.Drop) *Reader {
 
 // The creator has sold its own auction, and the west one that the creator hears of after laggingReadCount reads.
 func TestGetDropWaitsForReportsOfAuctionedCopies(t *testing.T) {
-	for _, test := range []struct {
-		laggingReadCount int
-		isCut            bool
-		expected         string
-	}{{0, false, "2 false"}, {3, false, "2 false"}, {1000, false, "1 true"}, {1000, true, "1 true"}} {
-		virtualtime.RunTest(t, func(t *testing.T) {
-			reader := newDropReader(func(id topology.ShardID) *sunreachv1.Drop {
-				view := &sunreachv1.Drop{
-					DropId: 1, State: "open", Terms: &sunreachv1.CreateDrop{AuctionCount: 3}, ShardEndedAuctionCount: 1, OpenAuctionCount: 1, SoldAuctionCount: 2,
-					AuctionListingIds: []uint64{objectid.NewDropAuction(0, 0, 0), objectid.NewDropAuction(westShards[0], 0, 1), objectid.NewDropAuction(0, 0, 2)},
+	runWithServingVersions(t, func(t *testing.T, version format.Version) {
+		for _, test := range []struct {
+			laggingReadCount int
+			isCut            bool
+			expected         string
+		}{{0, false, "2 false"}, {3, false, "2 false"}, {1000, false, "1 true"}, {1000, true, "1 true"}} {
+			virtualtime.RunTest(t, func(t *testing.T) {
+				reader := newDropReader(version, func(id topology.ShardID) *sunreachv1.Drop {
+					view := &sunreachv1.Drop{
+						DropId: 1, State: "open", Terms: &sunreachv1.CreateDrop{AuctionCount: 3}, ShardEndedAuctionCount: 1, OpenAuctionCount: 1, SoldAuctionCount: 2,
+						AuctionListingIds: []uint64{objectid.NewDropAuction(0, 0, 0), objectid.NewDropAuction(westShards[0], 0, 1), objectid.NewDropAuction(0, 0, 2)},
+					}
+					if id != 0 && test.isCut {
+						return nil
+					}
+					if id == 0 && test.laggingReadCount > 0 {
+						test.laggingReadCount--
+						view.OpenAuctionCount, view.SoldAuctionCount = 2, 1
+					}
+					return view
+				})
+				response, err := reader.ReadDrop(t.Context(), getDropRequest)
+				if actual := fmt.Sprint(response.GetDrop().GetSoldAuctionCount(), response.GetDrop().GetStale()); err != nil || actual != test.expected {
+					t.Errorf("sold_auction_count and stale = %q with error=%v, expected %q", actual, err, test.expected)
 				}
-				if id != 0 && test.isCut {
-					return nil
-				}
-				if id == 0 && test.laggingReadCount > 0 {
-					test.laggingReadCount--
-					view.OpenAuctionCount, view.SoldAuctionCount = 2, 1
-				}
-				return view
 			})
-			response, err := reader.ReadDrop(t.Context(), getDropRequest)
-			if actual := fmt.Sprint(response.GetDrop().GetSoldAuctionCount(), response.GetDrop().GetStale()); err != nil || actual != test.expected {
-				t.Errorf("sold_auction_count and stale = %q with error=%v, expected %q", actual, err, test.expected)
-			}
-		})
-	}
+		}
+	})
 }
 
 // The west's bucket shows laggingView for laggingReadCount reads. It then has heard of the end and sold one more copy, which the creator knows.
 func TestEndedDropWaitsForTheLastSaleOfEachBucket(t *testing.T) {
-	newView := func(state string, soldCount, waitingCount uint32) *sunreachv1.Drop {
-		return &sunreachv1.Drop{
-			DropId: 1, State: state, SoldCount: soldCount, Terms: &sunreachv1.CreateDrop{StockCount: 10},
-			Buckets: []*sunreachv1.DropBucket{{Shard: uint32(westShards[0]), SoldCount: soldCount, WaitingCount: waitingCount}},
-		}
-	}
-	for _, state := range []string{"closed", "cancelled"} {
-		for _, laggingView := range []*sunreachv1.Drop{newView("open", 1, 0), newView("paused", 1, 0), newView("closed", 1, 1)} {
-			for laggingReadCount, expected := range map[int]string{3: "2 false false", 1000: "1 true true"} {
-				virtualtime.RunTest(t, func(t *testing.T) {
-					var bucketReadCount atomic.Int64
-					reader := newDropReader(func(id topology.ShardID) *sunreachv1.Drop {
-						switch {
-						case id != 0 && bucketReadCount.Add(1) <= int64(laggingReadCount):
-							return laggingView
-						case bucketReadCount.Load() <= int64(laggingReadCount):
-							return newView(state, 1, 0)
-						}
-						return newView(state, 2, 0)
-					})
-					response, err := reader.ReadDrop(t.Context(), getDropRequest)
-					drop := response.GetDrop()
-					if actual := fmt.Sprint(drop.GetSoldCount(), drop.GetStale(), drop.GetBuckets()[0].GetStale()); err != nil || actual != expected {
-						t.Errorf("state=%s, bucket %v: sold_count and stale flags = %q with error=%v, expected %q", state, laggingView, actual, err, expected)
-					}
-				})
+	runWithServingVersions(t, func(t *testing.T, version format.Version) {
+		newView := func(state string, soldCount, waitingCount uint32) *sunreachv1.Drop {
+			return &sunreachv1.Drop{
+				DropId: 1, State: state, SoldCount: soldCount, Terms: &sunreachv1.CreateDrop{StockCount: 10},
+				Buckets: []*sunreachv1.DropBucket{{Shard: uint32(westShards[0]), SoldCount: soldCount, WaitingCount: waitingCount}},
 			}
 		}
-	}
+		for _, state := range []string{"closed", "cancelled"} {
+			for _, laggingView := range []*sunreachv1.Drop{newView("open", 1, 0), newView("paused", 1, 0), newView("closed", 1, 1)} {
+				for laggingReadCount, expected := range map[int]string{3: "2 false false", 1000: "1 true true"} {
+					virtualtime.RunTest(t, func(t *testing.T) {
+						var bucketReadCount atomic.Int64
+						reader := newDropReader(version, func(id topology.ShardID) *sunreachv1.Drop {
+							switch {
+							case id != 0 && bucketReadCount.Add(1) <= int64(laggingReadCount):
+								return laggingView
+							case bucketReadCount.Load() <= int64(laggingReadCount):
+								return newView(state, 1, 0)
+							}
+							return newView(state, 2, 0)
+						})
+						response, err := reader.ReadDrop(t.Context(), getDropRequest)
+						drop := response.GetDrop()
+						if actual := fmt.Sprint(drop.GetSoldCount(), drop.GetStale(), drop.GetBuckets()[0].GetStale()); err != nil || actual != expected {
+							t.Errorf("state=%s, bucket %v: sold_count and stale flags = %q with error=%v, expected %q", state, laggingView, actual, err, expected)
+						}
+					})
+				}
+			}
+		}
+	})
 }
 
 // The west has missed a postponement, and may have sold its auction.
 func TestScheduledDropIsStaleIfShardOfAuctionDoesNotAnswer(t *testing.T) {
 	t.Parallel()
-	reader := newDropReader(func(id topology.ShardID) *sunreachv1.Drop {
-		if id != 0 {
-			return nil
-		}
-		return &sunreachv1.Drop{
-			DropId: 1, State: "scheduled", Terms: &sunreachv1.CreateDrop{AuctionCount: 1}, OpenAuctionCount: 1,
-			AuctionListingIds: []uint64{objectid.NewDropAuction(westShards[0], 0, 0)},
+	runWithServingVersions(t, func(t *testing.T, version format.Version) {
+		reader := newDropReader(version, func(id topology.ShardID) *sunreachv1.Drop {
+			if id != 0 {
+				return nil
+			}
+			return &sunreachv1.Drop{
+				DropId: 1, State: "scheduled", Terms: &sunreachv1.CreateDrop{AuctionCount: 1}, OpenAuctionCount: 1,
+				AuctionListingIds: []uint64{objectid.NewDropAuction(westShards[0], 0, 0)},
+			}
+		})
+		if response, err := reader.ReadDrop(t.Context(), getDropRequest); err != nil || !response.GetDrop().GetStale() {
+			t.Errorf("stale = %t with error=%v, expected true", response.GetDrop().GetStale(), err)
 		}
 	})
-	if response, err := reader.ReadDrop(t.Context(), getDropRequest); err != nil || !response.GetDrop().GetStale() {
-		t.Errorf("stale = %t with error=%v, expected true", response.GetDrop().GetStale(), err)
-	}
 }
 
 // The west's first shard has no bucket, and so no counts. Its bucket has heard of one of the two sales.
 func TestListOfDropsKeepsItsCountsWhileCreatorIsUnreachable(t *testing.T) {
-	for isCutFromStart, expected := range map[bool]string{true: "open 1 true", false: "sold_out 2 true"} {
-		virtualtime.RunTest(t, func(t *testing.T) {
-			isCut := isCutFromStart
-			reader := newDropReader(func(id topology.ShardID) *sunreachv1.Drop {
-				view := &sunreachv1.Drop{DropId: 1, State: "open", Terms: &sunreachv1.CreateDrop{StockCount: 2}, Buckets: []*sunreachv1.DropBucket{{Shard: 0}, {Shard: uint32(westShards[1])}}}
-				switch {
-				case id == 0 && isCut:
-					return nil
-				case id == 0:
-					view.State, view.SoldCount = "sold_out", 2
-				case id == westShards[1]:
-					view.SoldCount = 1
+	runWithServingVersions(t, func(t *testing.T, version format.Version) {
+		for isCutFromStart, expected := range map[bool]string{true: "open 1 true", false: "sold_out 2 true"} {
+			virtualtime.RunTest(t, func(t *testing.T) {
+				isCut := isCutFromStart
+				reader := newDropReader(version, func(id topology.ShardID) *sunreachv1.Drop {
+					view := &sunreachv1.Drop{DropId: 1, State: "open", Terms: &sunreachv1.CreateDrop{StockCount: 2}, Buckets: []*sunreachv1.DropBucket{{Shard: 0}, {Shard: uint32(westShards[1])}}}
+					switch {
+					case id == 0 && isCut:
+						return nil
+					case id == 0:
+						view.State, view.SoldCount = "sold_out", 2
+					case id == westShards[1]:
+						view.SoldCount = 1
+					}
+					return view
+				})
+				var actual string
+				for range 2 {
+					response, _ := reader.ReadPage(t.Context(), dropTestLayout, 1, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrops{ListDrops: &sunreachv1.ListDropsRequest{}}})
+					row := response.GetDropPage().GetDrops()[0]
+					actual, isCut = fmt.Sprint(row.GetState(), " ", row.GetSoldCount(), row.GetStale()), true
 				}
-				return view
+				if actual != expected {
+					t.Errorf("state, sold_count and stale = %q, expected %q", actual, expected)
+				}
 			})
-			var actual string
-			for range 2 {
-				response, _ := reader.ReadPage(t.Context(), dropTestLayout, 1, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrops{ListDrops: &sunreachv1.ListDropsRequest{}}})
-				row := response.GetDropPage().GetDrops()[0]
-				actual, isCut = fmt.Sprint(row.GetState(), " ", row.GetSoldCount(), row.GetStale()), true
-			}
-			if actual != expected {
-				t.Errorf("state, sold_count and stale = %q, expected %q", actual, expected)
-			}
-		})
-	}
+		}
+	})
 }
 
 // The west has not heard of drops 5 and 2, nor the east of drop 4.
 func TestListOfDropsHasEveryRegionsDropsOrNamesRegion(t *testing.T) {
 	t.Parallel()
-	for isCut, expected := range map[bool]string{false: "[[5 4] [3 2] [1]] []", true: "[[4 3] [1]] [east]"} {
-		reader := newVersion3Reader(func(_ context.Context, shard topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
-			if shard == 0 && isCut || request.GetListDrops() == nil {
-				return nil, errors.New("the shard is unreachable")
+	runWithServingVersions(t, func(t *testing.T, version format.Version) {
+		for isCut, expected := range map[bool]string{false: "[[5 4] [3 2] [1]] []", true: "[[4 3] [1]] [east]"} {
+			reader := newReaderAt(version, func(_ context.Context, shard topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+				if shard == 0 && isCut || request.GetListDrops() == nil {
+					return nil, errors.New("the shard is unreachable")
+				}
+				firstID, _ := strconv.ParseUint(request.GetListDrops().GetPageToken(), 10, 64)
+				ids, page := slices.DeleteFunc([][]uint64{{5, 3, 2, 1}, {4, 3, 1}}[shard.Region()], func(id uint64) bool { return firstID != 0 && id > firstID }), &sunreachv1.DropPage{}
+				for _, id := range ids[:min(len(ids), 2)] {
+					page.Drops = append(page.Drops, &sunreachv1.Drop{DropId: id})
+				}
+				if len(ids) > 2 {
+					page.NextPageToken = fmt.Sprint(ids[2])
+				}
+				return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_DropPage{DropPage: page}}, nil
+			})
+			var pages [][]uint64
+			var page *sunreachv1.DropPage
+			for page == nil || page.GetNextPageToken() != "" {
+				query := &sunreachv1.ListDropsRequest{PageSize: 2, PageToken: page.GetNextPageToken()}
+				response, err := reader.ReadPage(t.Context(), dropTestLayout, 1, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrops{ListDrops: query}})
+				if err != nil {
+					t.Fatal(err)
+				}
+				page, pages = response.GetDropPage(), append(pages, nil)
+				for _, drop := range page.GetDrops() {
+					pages[len(pages)-1] = append(pages[len(pages)-1], drop.GetDropId())
+				}
 			}
-			firstID, _ := strconv.ParseUint(request.GetListDrops().GetPageToken(), 10, 64)
-			ids, page := slices.DeleteFunc([][]uint64{{5, 3, 2, 1}, {4, 3, 1}}[shard.Region()], func(id uint64) bool { return firstID != 0 && id > firstID }), &sunreachv1.DropPage{}
-			for _, id := range ids[:min(len(ids), 2)] {
-				page.Drops = append(page.Drops, &sunreachv1.Drop{DropId: id})
-			}
-			if len(ids) > 2 {
-				page.NextPageToken = fmt.Sprint(ids[2])
-			}
-			return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_DropPage{DropPage: page}}, nil
-		})
-		var pages [][]uint64
-		var page *sunreachv1.DropPage
-		for page == nil || page.GetNextPageToken() != "" {
-			query := &sunreachv1.ListDropsRequest{PageSize: 2, PageToken: page.GetNextPageToken()}
-			response, err := reader.ReadPage(t.Context(), dropTestLayout, 1, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrops{ListDrops: query}})
-			if err != nil {
-				t.Fatal(err)
-			}
-			page, pages = response.GetDropPage(), append(pages, nil)
-			for _, drop := range page.GetDrops() {
-				pages[len(pages)-1] = append(pages[len(pages)-1], drop.GetDropId())
+			if actual := fmt.Sprint(pages, page.GetMissingRegions()); actual != expected {
+				t.Errorf("pages and missing_regions = %q, expected %q", actual, expected)
 			}
 		}
-		if actual := fmt.Sprint(pages, page.GetMissingRegions()); actual != expected {
-			t.Errorf("pages and missing_regions = %q, expected %q", actual, expected)
-		}
-	}
+	})
 }

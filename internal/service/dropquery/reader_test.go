@@ -26,6 +26,26 @@ func newVersion3Reader(readShard readShardFunc) *Reader {
 	}}
 }
 
+// runWithServingVersions runs body once for each cluster version that serves requests.
+func runWithServingVersions(t *testing.T, body func(*testing.T, format.Version)) {
+	for version := format.OldestServing; version <= format.Latest; version++ {
+		t.Run(fmt.Sprint("version=", version), func(t *testing.T) { body(t, version) })
+	}
+}
+
+// newReaderAt is newVersion3Reader for a world and shards of version.
+func newReaderAt(version format.Version, readShard readShardFunc) *Reader {
+	reader := newVersion3Reader(func(ctx context.Context, id topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+		response, err := readShard(ctx, id, request)
+		if drop := response.GetDrop(); drop != nil {
+			drop.ShardTracksConfirmations = version >= format.Version4
+		}
+		return response, err
+	})
+	reader.GetWorld().ClusterVersion = version
+	return reader
+}
+
 func newDropResponse(soldCounts ...uint32) *sunreachv1.ReadResponse {
 	drop := &sunreachv1.Drop{Terms: &sunreachv1.CreateDrop{StockCount: 10}}
 	for index, soldCount := range soldCounts {
@@ -38,30 +58,32 @@ func newDropResponse(soldCounts ...uint32) *sunreachv1.ReadResponse {
 // Shard 0 created the drop. The bucket on shard 1 has sold two copies, and the
 // one on shard 2 is unreachable.
 func TestGetDropWaitsForReportsOfEarlierSales(t *testing.T) {
-	for laggingReadCount, expected := range map[int]string{0: "2 false true", 3: "2 false true", 1000: "0 true true"} {
-		virtualtime.RunTest(t, func(t *testing.T) {
-			reader := newVersion3Reader(func(_ context.Context, id topology.ShardID, _ *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
-				if id == 2 {
-					return nil, errors.New("shard 2 is unreachable")
+	runWithServingVersions(t, func(t *testing.T, version format.Version) {
+		for laggingReadCount, expected := range map[int]string{0: "2 false true", 3: "2 false true", 1000: "0 true true"} {
+			virtualtime.RunTest(t, func(t *testing.T) {
+				reader := newReaderAt(version, func(_ context.Context, id topology.ShardID, _ *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+					if id == 2 {
+						return nil, errors.New("shard 2 is unreachable")
+					}
+					if id == 0 && laggingReadCount > 0 {
+						laggingReadCount--
+						return newDropResponse(0, 0), nil
+					}
+					return newDropResponse(2, 0), nil
+				})
+				response, err := reader.ReadDrop(t.Context(), &sunreachv1.ReadRequest{
+					Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: 1}},
+				})
+				if err != nil {
+					t.Fatal(err)
 				}
-				if id == 0 && laggingReadCount > 0 {
-					laggingReadCount--
-					return newDropResponse(0, 0), nil
+				drop := response.GetDrop()
+				if actual := fmt.Sprint(drop.GetSoldCount(), drop.GetBuckets()[0].GetStale(), drop.GetBuckets()[1].GetStale()); actual != expected {
+					t.Errorf("sold count and stale flags = %q, expected %q", actual, expected)
 				}
-				return newDropResponse(2, 0), nil
 			})
-			response, err := reader.ReadDrop(t.Context(), &sunreachv1.ReadRequest{
-				Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: 1}},
-			})
-			if err != nil {
-				t.Fatal(err)
-			}
-			drop := response.GetDrop()
-			if actual := fmt.Sprint(drop.GetSoldCount(), drop.GetBuckets()[0].GetStale(), drop.GetBuckets()[1].GetStale()); actual != expected {
-				t.Errorf("sold count and stale flags = %q, expected %q", actual, expected)
-			}
-		})
-	}
+		}
+	})
 }
 
 // The creator's clocks are behind those of the node's region, whose shards may have sold copies.
@@ -129,40 +151,44 @@ func TestOnlyAConfirmedTimeShowsThatAnAnnouncementIsDue(t *testing.T) {
 
 func TestOnlyPlayersGetDropNotFoundForTheEntriesOfAnUnannouncedDrop(t *testing.T) {
 	t.Parallel()
-	for expectedCode, draw := range map[string]*sunreachv1.Draw{"draw_not_decided": {}, "": {Seed: []byte{1}}} {
-		reader := newVersion3Reader(func(_ context.Context, _ topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
-			if request.GetGetDrop() == nil {
-				return newErrorResponse("drop_not_found"), nil
+	runWithServingVersions(t, func(t *testing.T, version format.Version) {
+		for expectedCode, draw := range map[string]*sunreachv1.Draw{"draw_not_decided": {}, "": {Seed: []byte{1}}} {
+			reader := newReaderAt(version, func(_ context.Context, _ topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+				if request.GetGetDrop() == nil {
+					return newErrorResponse("drop_not_found"), nil
+				}
+				view := newHiddenDropResponse("closed", math.MaxInt64)
+				view.GetDrop().Draw = draw
+				return view, nil
+			})
+			response, err := reader.ReadFirstEntryPageForService(t.Context(), &sunreachv1.ReadRequest{})
+			if err != nil || response.GetError().GetCode() != expectedCode || (response.GetDrawEntryPage() != nil) != (expectedCode == "") {
+				t.Errorf("a service got {%v} and error=%v, expected code=%q", response, err, expectedCode)
 			}
-			view := newHiddenDropResponse("closed", math.MaxInt64)
-			view.GetDrop().Draw = draw
-			return view, nil
-		})
-		response, err := reader.ReadFirstEntryPageForService(t.Context(), &sunreachv1.ReadRequest{})
-		if err != nil || response.GetError().GetCode() != expectedCode || (response.GetDrawEntryPage() != nil) != (expectedCode == "") {
-			t.Errorf("a service got {%v} and error=%v, expected code=%q", response, err, expectedCode)
+			if response, err := reader.ReadFirstEntryPage(t.Context(), &sunreachv1.ReadRequest{}); err != nil || !isDropNotFound(response) {
+				t.Errorf("a player got {%v} and error=%v, expected drop_not_found", response, err)
+			}
 		}
-		if response, err := reader.ReadFirstEntryPage(t.Context(), &sunreachv1.ReadRequest{}); err != nil || !isDropNotFound(response) {
-			t.Errorf("a player got {%v} and error=%v, expected drop_not_found", response, err)
-		}
-	}
+	})
 }
 
 func TestEntryPageIsNotReportedMissingAfterConcurrentAnnouncement(t *testing.T) {
 	t.Parallel()
-	for expectedCode, view := range map[string]*sunreachv1.ReadResponse{
-		"draw_not_decided":   {Result: &sunreachv1.ReadResponse_Drop{Drop: &sunreachv1.Drop{State: "open"}}},
-		"region_unreachable": newErrorResponse("region_unreachable"),
-	} {
-		responses := []*sunreachv1.ReadResponse{newErrorResponse("drop_not_found"), view, newErrorResponse("draw_not_decided")}
-		reader := newVersion3Reader(func(context.Context, topology.ShardID, *sunreachv1.ReadRequest) (next *sunreachv1.ReadResponse, _ error) {
-			next, responses = responses[0], responses[1:]
-			return next, nil
-		})
-		if response, err := reader.ReadFirstEntryPage(t.Context(), &sunreachv1.ReadRequest{}); err != nil || response.GetError().GetCode() != expectedCode {
-			t.Errorf("got response {%v} and error %v, expected code=%s", response, err, expectedCode)
+	runWithServingVersions(t, func(t *testing.T, version format.Version) {
+		for expectedCode, view := range map[string]*sunreachv1.ReadResponse{
+			"draw_not_decided":   {Result: &sunreachv1.ReadResponse_Drop{Drop: &sunreachv1.Drop{State: "open"}}},
+			"region_unreachable": newErrorResponse("region_unreachable"),
+		} {
+			responses := []*sunreachv1.ReadResponse{newErrorResponse("drop_not_found"), view, newErrorResponse("draw_not_decided")}
+			reader := newReaderAt(version, func(context.Context, topology.ShardID, *sunreachv1.ReadRequest) (next *sunreachv1.ReadResponse, _ error) {
+				next, responses = responses[0], responses[1:]
+				return next, nil
+			})
+			if response, err := reader.ReadFirstEntryPage(t.Context(), &sunreachv1.ReadRequest{}); err != nil || response.GetError().GetCode() != expectedCode {
+				t.Errorf("got response {%v} and error %v, expected code=%s", response, err, expectedCode)
+			}
 		}
-	}
+	})
 }
 
 func newErrorResponse(code string) *sunreachv1.ReadResponse {
