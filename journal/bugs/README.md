@@ -48,6 +48,7 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [K63: the checker excused wrongly returned transfers](K63-checker-allowances.md)
 - [K64: the history checker's allowances](K64-checker-limits.md)
 - [K66: two fuzz tests were loosened after they failed](K66-fuzz-oracles.md)
+- [Tests that changed with cluster version 4: a second reading](changed-tests.md)
 - [K67, K71: a loosened bound, and tests that CI did not run](K67-K71-tests-not-run.md)
 - [K68: the overload benchmark was weakened](K68-overload-figures.md)
 - [K69: what the simulator does not cover](K69-simulator-limits.md)

@@ -11,6 +11,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/replication"
 	"github.com/sulvane/sunreach/internal/platform/storage"
 )
 
@@ -102,6 +103,25 @@ func (c *cluster) requireRecoveredHistory() {
 	}
 }
 
+// requireUnrepairedReplicas checks what `status` needs to name the cause, and that no node may delete its salvage copies.
+func (c *cluster) requireUnrepairedReplicas(expected replication.ReplicaState) {
+	c.t.Helper()
+	hasExpectedState := false
+	for _, n := range c.nodes {
+		status := n.getReplicaStatus()
+		hasExpectedState = hasExpectedState || status.State == expected
+		if status.IsReady || expected == replication.StateJoining && status.State != expected {
+			c.failf("node=%d has state=%s and is_ready=%t; expected state=%s", n.id, status.State, status.IsReady, expected)
+		}
+		if n.pollPeerHistory(time.Second) {
+			c.failf("node=%d has confirmed its peers' history; expected it to keep its copies", n.id)
+		}
+	}
+	if !hasExpectedState {
+		c.failf("no replica has state=%s", expected)
+	}
+}
+
 func formatUnitRange(first, end int) kv.Range {
 	return kv.Range{Lower: formatUnitPrefix(uint64(first) * rowsPerUnit), Upper: formatUnitPrefix(uint64(end) * rowsPerUnit)}
 }
@@ -190,6 +210,7 @@ func TestReplicasWithDifferentDamageToLiveStateRecover(t *testing.T) {
 	if c.runFor(20 * time.Second); c.findLeader(c.shards[0]) == nil {
 		failure = errors.New("the shard has no leader, although each register is intact on two disks")
 	}
+	c.requireUnrepairedReplicas(replication.StateJoining)
 	expectedfailure.Require(t, "live-state-damaged-on-every-replica", failure)
 }
 
@@ -203,6 +224,7 @@ func TestReplicasMergeUncountedHistory(t *testing.T) {
 	if c.runFor(20 * time.Second); c.countFullCopies() == 0 {
 		failure = errors.New("no replica has its history, although each page is intact on two disks")
 	}
+	c.requireUnrepairedReplicas(replication.StateCopyingHistory)
 	expectedfailure.Require(t, "salvage-deleted-the-last-intact-copy", failure)
 }
 
@@ -310,6 +332,7 @@ func TestDiscardedReplicaWithOldestCheckpointSuppliesUncountedHistory(t *testing
 	if c.runFor(20 * time.Second); c.countFullCopies() == 0 {
 		failure = errors.New("no replica has its history, although one salvage copy has every page")
 	}
+	c.requireUnrepairedReplicas(replication.StateCopyingHistory)
 	expectedfailure.Require(t, "disks-2-history-only-in-a-discarded-replica", failure)
 }
 
@@ -371,6 +394,7 @@ func TestReplicasWithDifferentDamageToUnsealedHistoryRecover(t *testing.T) {
 	if c.runFor(20 * time.Second); c.findLeader(c.shards[0]) == nil {
 		failure = errors.New("the shard has no leader, although each row is intact on two disks")
 	}
+	c.requireUnrepairedReplicas(replication.StateJoining)
 	expectedfailure.Require(t, "disks-4-recent-keys-damaged-on-every-replica", failure)
 }
 
