@@ -91,8 +91,10 @@ func (w *workload) toggleSwitch(ctx context.Context, seed uint64, feature sunrea
 		for _, isEnabled := range []bool{false, true} {
 			control := newSetSwitch(feature, isEnabled)
 			s.sendControl(control)
+			// The predecessor has the other value, so its replay is superseded.
+			s.replayControl(controls[max(0, len(controls)-1):])
 			controls = append(controls, control)
-			if s.sleepUpTo(1500*time.Millisecond) && (isEnabled || s.IntN(2) == 0) {
+			if s.sleepUpTo(time.Second) && isEnabled {
 				s.replayControl(controls)
 			}
 		}

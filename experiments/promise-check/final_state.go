@@ -29,11 +29,14 @@ const (
 	finalConcurrencyPerCore = 16
 )
 
+// runConcurrently starts no further value after an error.
 func runConcurrently[T any](values []T, run func(T) error) error {
-	var group errgroup.Group
+	group, groupContext := errgroup.WithContext(context.Background())
 	group.SetLimit(finalConcurrencyPerCore * runtime.GOMAXPROCS(0))
 	for _, value := range values {
-		group.Go(func() error { return run(value) })
+		if groupContext.Err() == nil {
+			group.Go(func() error { return run(value) })
+		}
 	}
 	return group.Wait()
 }
@@ -136,17 +139,8 @@ func (s *session) waitUntilSettled() error {
 	for _, player := range s.players {
 		requests = append(requests, newGetPlayer(player))
 	}
-	for len(requests) > 0 && time.Now().Before(deadline) {
-		responses := make([]*sunreachv1.ReadResponse, len(requests))
-		var group errgroup.Group
-		group.SetLimit(finalConcurrencyPerCore * runtime.GOMAXPROCS(0))
-		for index, request := range requests {
-			group.Go(func() error {
-				responses[index] = s.sendRead(s.ctx, rand.IntN(len(regionNames)), request)
-				return nil
-			})
-		}
-		_ = group.Wait()
+	for len(requests) > 0 && time.Now().Before(deadline) && s.ctx.Err() == nil {
+		responses := s.sendReads(s.ctx, requests)
 		var unsettled []*sunreachv1.ReadRequest
 		for index, response := range responses {
 			if drop := response.GetDrop(); drop.GetState() == "paused" {
@@ -164,6 +158,16 @@ func (s *session) waitUntilSettled() error {
 	}
 	time.Sleep(convergenceTime)
 	return s.ctx.Err()
+}
+
+// sendReads returns each request's response, or nil where it has failed.
+func (w *workload) sendReads(ctx context.Context, requests []*sunreachv1.ReadRequest) []*sunreachv1.ReadResponse {
+	responses := make([]*sunreachv1.ReadResponse, len(requests))
+	_ = runConcurrently(requests, func(request *sunreachv1.ReadRequest) error {
+		responses[slices.Index(requests, request)] = w.sendRead(ctx, rand.IntN(len(regionNames)), request)
+		return nil
+	})
+	return responses
 }
 
 func isSettled(response *sunreachv1.ReadResponse) bool {
