@@ -7,7 +7,7 @@ Go tests were compared function by function. The browser tests were compared onl
 
 | Loss | Now |
 | --- | --- |
-| 114 economy tests were pinned to version 3. With their worlds switched to version 4, 50 passed | 33 run in both versions; the others name an old version or mechanism. `testdata/drop/overlaps.txt` and two scripts in `testdata/market/restrictions.txt` have version 4's results for overlapping pauses, outages, downtime and restores. Their expected output was computed from the rules, and not recorded |
+| 114 economy tests were pinned to version 3. With their worlds switched to version 4, 50 passed | 33 run in both versions. The other 17 name an old version or mechanism, or share a fixture with such tests. `testdata/drop/overlaps.txt` and four scripts in `testdata/market/restrictions.txt` have version 4's results for overlapping pauses, outages, downtime and restores. Their expected output was computed from the rules, and not recorded |
 | Nine tests of `dropquery` ran only in version 3 | Both versions |
 | Five simulator tests of old disks and dates ran only in version 4, and one of lost holds only in version 3 | Both versions |
 | No test had the checker's allowance for a gap | `TestGapExcusesOnlyADelayOnItsOwnShard` |
