@@ -17,3 +17,15 @@ The histograms said that some write was slow, not which or where.
 
 The server compares a request's age with the threshold, not the router. Only the server knows the caller, the reads that bypass the event loop and the wait for a slow client, and it
 runs off the loop. A caller that times out ends its RPC first, which would have hidden the slowest requests, so calls that complete afterwards are reported too.
+
+## Cost
+
+A call has grown by 56 bytes, and a write makes three transitions. Only a machine with 32 cores and a load average near 300 was available, so every `transfer-peak` run (scale 0.01) was invalid for its send lag.
+
+| Measurement | Before | After |
+| --- | --- | --- |
+| Writes per CPU-second, alternately, with a profiler on some runs | 66,054; 54,450; 65,174; 59,856 | 52,294; 53,943; 58,349; 51,425 |
+| The same, with both worlds running at once | 47,728; 59,864; 70,984 | 48,805; 71,806; 73,216 |
+| Share of user-space samples in the packages and functions that changed, and in prefetching; one pair of about 18,000 samples each | 4.9% | 6.0% |
+
+The two timings contradict each other, so they show only the noise. The profile suggests about 1% of user CPU, of which the `tracing` package has under 0.1%. It needs a repetition on an idle machine.
