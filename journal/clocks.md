@@ -61,6 +61,9 @@ to correct its peers' reports. That made 1,030 lines, about 50 bug files and fiv
 | | **A contradiction needs a second round, read after the first** | A true step of most clocks takes effect one round later |
 | The cell's time within an accurate interval | Always the lower bound | Every timestamp and buy's date would trail a right clock by a network delay, and version 3's rules reject a buy that is dated before the opening |
 | | **The own clock, limited to the interval** | Exact with right clocks. With a wrong one it is within the 100 ms by which a timestamp could already raise the time |
+| Whose clocks count | The cell's nodes in the topology, with a departing node in the position of one that was never heard | Built, and undone. Two voters of a cell of five had leaders but no bounds after a restart, because three unstarted successors counted as silent. A successor that started and died displaced a voter's clock |
+| | Only the voters | Not built: two voters could not tell which clock is wrong although a successor runs |
+| | **The voters, any other node while it is heard, and at least three** | A voting majority is a majority of the clocks. A cell of five with three voters tolerates one wrong clock, not two. `TestIntervalContainsTrueTimeWithOneWrongClockAndAnyRequiredPeers` |
 | Who gives up leading | A wide interval or a wrong clock makes a node unfit | Built, and undone. With one node down, the node with the wrong clock can be the only one with a narrow interval, and it did not take over. A cell that is wide everywhere could not drain a node |
 | | **They are conditions, like slowness** | A node hands over only to a peer that is better off |
 | Tokens without an upper bound | A nonce of the process in an operator's token | Repairs would need the authority's key |

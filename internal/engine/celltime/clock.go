@@ -17,6 +17,8 @@ const (
 	adoptionPeriod = 10 * time.Second
 	// maxAdoptionError exceeds the error of a time from another region.
 	maxAdoptionError = time.Second
+	// minClockCount is the smallest round in which one wrong clock is a minority.
+	minClockCount = 3
 )
 
 // peerClock has the latest sample of a peer's steady clock. Its bounds are unbounded while the peer is silent.
@@ -24,6 +26,8 @@ type peerClock struct {
 	node      topology.NodeID
 	bounds    interval
 	sampledAt time.Duration
+	// isOptional means that the clock is part of a round only while it has bounds.
+	isOptional bool
 }
 
 // Clock measures the interval of one node. Each cycle of the event loop starts with Advance.
@@ -55,6 +59,14 @@ func (c *Clock) SetPeers(nodes []topology.NodeID) {
 		}
 	}
 	c.peers = peers
+}
+
+// SelectRequiredPeers sets the peers that count towards a majority even while they are silent. By default all do.
+// The others count while they are heard. No selection lets one wrong clock move the interval.
+func (c *Clock) SelectRequiredPeers(isRequired func(topology.NodeID) bool) {
+	for index := range c.peers {
+		c.peers[index].isOptional = !isRequired(c.peers[index].node)
+	}
 }
 
 func (c *Clock) findPeer(node topology.NodeID) *peerClock {
@@ -95,11 +107,16 @@ func (c *Clock) Advance(monotonic time.Duration, wall hlc.Timestamp) {
 func (c *Clock) measureRound() interval {
 	c.lowerBounds, c.upperBounds = append(c.lowerBounds[:0], c.steady.Now()), append(c.upperBounds[:0], c.steady.Now())
 	for _, peer := range c.peers {
-		c.lowerBounds, c.upperBounds = append(c.lowerBounds, peer.bounds.earliest), append(c.upperBounds, peer.bounds.latest)
+		if !peer.isOptional || peer.bounds != unbounded {
+			c.lowerBounds, c.upperBounds = append(c.lowerBounds, peer.bounds.earliest), append(c.upperBounds, peer.bounds.latest)
+		}
+	}
+	for len(c.lowerBounds) < min(minClockCount, len(c.peers)+1) {
+		c.lowerBounds, c.upperBounds = append(c.lowerBounds, MinTime), append(c.upperBounds, MaxTime)
 	}
 	slices.Sort(c.lowerBounds)
 	slices.Sort(c.upperBounds)
-	return interval{c.lowerBounds[len(c.peers)/2], c.upperBounds[(len(c.peers)+1)/2]}
+	return interval{c.lowerBounds[(len(c.lowerBounds)-1)/2], c.upperBounds[len(c.upperBounds)/2]}
 }
 
 // applyRound accepts a contradiction only from readings that were all taken after it first showed. The samples
@@ -128,7 +145,7 @@ func (c *Clock) correctSteadyClock(wall hlc.Timestamp) {
 	}
 }
 
-// isConfirmed reports whether reading, as this node's clock, would agree with the interval and with a majority of the cell.
+// isConfirmed reports whether reading, as this node's clock, would agree with the interval and with a majority of the last round.
 func (c *Clock) isConfirmed(reading hlc.Timestamp) bool {
 	agreeingCount := 1
 	for _, peer := range c.peers {
@@ -136,7 +153,7 @@ func (c *Clock) isConfirmed(reading hlc.Timestamp) bool {
 			agreeingCount++
 		}
 	}
-	return agreeingCount > (len(c.peers)+1)/2 && c.bounds.getDistance(reading) <= maxClockSkew
+	return agreeingCount > len(c.lowerBounds)/2 && c.bounds.getDistance(reading) <= maxClockSkew
 }
 
 // GetInterval returns the bounds of the true time as of the last Advance: MinTime and MaxTime until the node has heard a majority of its cell.

@@ -90,6 +90,27 @@ func TestIntervalContainsTrueTimeWithMinorityOfWrongClocks(t *testing.T) {
 	}
 }
 
+func TestIntervalContainsTrueTimeWithOneWrongClockAndAnyRequiredPeers(t *testing.T) {
+	t.Parallel()
+	wrongOffsets := []time.Duration{-time.Hour, -900 * time.Millisecond, 600 * time.Millisecond, time.Hour}
+	for seed := range uint64(2000) {
+		random, peerCount := rand.New(rand.NewPCG(seed, 0)), 2+int(seed%4)
+		n, wrongIndex := newTestNode(peerCount), random.IntN(peerCount+1)
+		for range 20 {
+			paths := make([]peerPath, peerCount+1)
+			for index := range paths {
+				paths[index] = peerPath{isSilent: random.IntN(2) == 0, inbound: time.Duration(random.IntN(2)) * 450 * time.Millisecond}
+			}
+			paths[wrongIndex].offset = wrongOffsets[random.IntN(len(wrongOffsets))]
+			n.SelectRequiredPeers(func(topology.NodeID) bool { return random.IntN(3) == 0 })
+			for range 1 + random.IntN(20) {
+				n.runRounds(roundInterval, paths[0].offset, paths[1:]...)
+				n.requireSound(t, time.Millisecond)
+			}
+		}
+	}
+}
+
 func TestAccuracyAfterFaults(t *testing.T) {
 	t.Parallel()
 	right, silent := peerPath{outbound: time.Millisecond, inbound: time.Millisecond}, peerPath{isSilent: true}

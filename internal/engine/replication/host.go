@@ -59,7 +59,7 @@ type Host struct {
 	incarnation uint64
 	peers       []*peer
 	peersByNode map[topology.NodeID]*peer
-	// cellPeers are those whose clocks and delays count; see selectCellPeers.
+	// cellPeers are those whose delays count; see selectCellPeers.
 	cellPeers, unselectedPeers []*peer
 
 	// groups is sorted by shard. A change replaces the slice, so that a loop
@@ -155,6 +155,7 @@ func (h *Host) Advance(monotonic time.Duration, wall hlc.Timestamp) {
 	}
 	h.transfers.Tick()
 	h.repair.Tick()
+	h.selectRequiredClocks()
 	h.tickComparison()
 	h.tickPeers()
 }

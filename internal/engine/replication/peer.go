@@ -53,7 +53,7 @@ func (h *Host) getPeer(node topology.NodeID) *peer {
 	return existing
 }
 
-// selectCellPeers keeps the number of the cell's clocks at its size. A departing node
+// selectCellPeers keeps the number of nodes whose delays are compared at the cell's size. A departing node
 // has the position of a node that this one has never heard from, such as its successor.
 func (h *Host) selectCellPeers() {
 	h.cellPeers, h.unselectedPeers = nil, nil
@@ -79,8 +79,24 @@ func (h *Host) selectCellPeers() {
 	for _, unselected := range h.unselectedPeers {
 		unselectedNodes = append(unselectedNodes, unselected.node)
 	}
-	h.clock.SetPeers(nodes)
+	h.clock.SetPeers(slices.Concat(nodes, unselectedNodes))
 	h.comparison.SetPeers(nodes, unselectedNodes...)
+	h.selectRequiredClocks()
+}
+
+// selectRequiredClocks makes a majority of the voters enough to measure the time, as it is to commit.
+// A node that votes in no shard may not know the voters, and requires the cell's nodes instead.
+func (h *Host) selectRequiredClocks() {
+	isVoter := func(node topology.NodeID) bool {
+		return slices.ContainsFunc(h.groups, func(g *group) bool {
+			return findReplica(g.data.Configuration.Voters, node) != 0 || findReplica(g.data.Configuration.Outgoing, node) != 0
+		})
+	}
+	if isVoter(h.config.Node) {
+		h.clock.SelectRequiredPeers(isVoter)
+	} else {
+		h.clock.SelectRequiredPeers(func(node topology.NodeID) bool { return !h.world.IsDeparting(node) })
+	}
 }
 
 // send queues a message for the current cycle's frame.
