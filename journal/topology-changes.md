@@ -46,3 +46,6 @@ voter, so one restart stopped the cell for as long as it took to obtain a machin
 
 A cell of three is left with two voters. Each write is then on both disks, as it was with the dead voter. The model checks each pair of steps with an old disk
 (`TestProductRuleIsSafeWithoutARemovedNodesSuccessor`). The command reports the removal once every leader has settled such a membership.
+
+A departing voter that died stayed one in the same way. `status` omitted every silent departing node, and a repeated command assumed that it still ran. Both now ask: the report is omitted only
+once no shard has the node as a voter, and the command removes a node that is silent. Fewer voters also changed [whose clocks count](clocks.md#time-as-an-interval).

@@ -72,3 +72,31 @@ func TestSurvivorsRestartAfterReplaceNodeWithoutTheSuccessor(t *testing.T) {
 	sunreach.runCommand("status --wait 2m")
 	sunreach.runCommand("audit")
 }
+
+func TestRepeatedReplaceNodeRemovesDepartingVoterThatHasDied(t *testing.T) {
+	t.Parallel()
+	sunreach := newShell(t)
+	running := clustertest.Start(t, cluster.Config{
+		Directory: sunreach.directory + "/" + defaultWorldDirectory, Regions: []cluster.Region{{Name: "europe", ShardCount: 2}},
+	})
+	replace := "topology replace-node europe-1-c " + reserveMachines(t, 1)[0]
+	for range 2 {
+		sunreach.waitForOutput(replace, "Keep node europe-1-c running")
+	}
+	if err := running.Kill(3); err != nil {
+		t.Fatal(err)
+	}
+	sunreach.waitForOutput("status", "node europe-1-c does not answer, and still votes")
+	sunreach.waitForOutput(replace, "Node europe-1-c is removed")
+	if err := errors.Join(running.Kill(1), running.Restart(1)); err != nil {
+		t.Fatal(err)
+	}
+	sunreach.waitForOutput("player grant europe:7 gold=5 --key first", "OUTCOME_OK")
+
+	// Without a leader, the command cannot confirm the removal.
+	if err := running.Kill(1); err != nil {
+		t.Fatal(err)
+	}
+	sunreach.waitForOutput("status", "has no leader")
+	sunreach.expectFailure(replace, "may still be a voter")
+}

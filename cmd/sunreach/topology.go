@@ -146,13 +146,21 @@ func (c *replaceNodeCommand) Run(ctx context.Context) error {
 		}
 		printNodeDirectories(c.Directory, []topology.Node{*replacement})
 		if previous, _ := editor.GetWorld().FindNodeByName(c.Node); previous != nil {
-			fmt.Fprintf(standardOutput, "Keep node %s running: it votes until node %s does. Then repeat this command to remove it.\n", c.Node, replacement.Name)
-		} else if reason := editor.ConfirmRemoval(ctx, replacement, mode); reason != nil {
-			fmt.Fprintf(standardOutput, "Node %s has lost its access, but may still be a voter: %v. Start node %s, follow `sunreach status`, "+
-				"and restart no other node of the cell until a repetition of this command reports the removal.\n", c.Node, reason, replacement.Name)
-		} else {
-			fmt.Fprintf(standardOutput, "Node %s is removed.\n", c.Node)
+			fmt.Fprintf(standardOutput, "Keep node %s running: it votes until node %s does. Then, or if it is lost, repeat this command to remove it.\n", c.Node, replacement.Name)
+			return nil
 		}
+		reason := editor.ConfirmRemoval(ctx, replacement, mode)
+		if reason == nil {
+			fmt.Fprintf(standardOutput, "Node %s is removed.\n", c.Node)
+			return nil
+		}
+		incomplete := fmt.Errorf("%s has lost its access, but may still be a voter: %w. Start node %s, follow `sunreach status`, "+
+			"and restart no other node of the cell until a repetition of this command reports the removal", c.Node, reason, replacement.Name)
+		if mode != provision.RemovalUnchecked || ctx.Err() != nil {
+			return fmt.Errorf("node %w", incomplete)
+		}
+		// --accept-data-loss asks only for the change of the topology, because the shards need an override first.
+		fmt.Fprintf(standardOutput, "Node %v.\n", incomplete)
 		return nil
 	})
 }

@@ -149,9 +149,26 @@ func listRegionPeers(world *topology.World, region topology.RegionID) (nodes []t
 	return nodes
 }
 
-// collectPeerReports omits the departing nodes that do not answer, because their shards show whether that matters.
+// collectPeerReports omits a departing node that does not answer, unless it is still a voter.
 func (c *Client) collectPeerReports(ctx context.Context, world *topology.World, nodes []topology.Node, request *sunreachv1.GetNodeStatusRequest) []NodeReport {
-	return slices.DeleteFunc(c.collectReports(ctx, nodes, request), func(report NodeReport) bool { return report.isUnreachable && world.IsDeparting(report.ID) })
+	reports := c.collectReports(ctx, nodes, request)
+	voters := listVoters(reports)
+	return slices.DeleteFunc(reports, func(report NodeReport) bool {
+		return report.isUnreachable && world.IsDeparting(report.ID) && !slices.Contains(voters, uint32(report.ID))
+	})
+}
+
+// listVoters returns the node IDs of each shard's voters, according to its leader, or without one to any of its replicas.
+func listVoters(reports []NodeReport) (voters []uint32) {
+	for _, replicas := range groupReplicasByShard(reports) {
+		if leader := findLeader(replicas); leader != nil {
+			replicas = []replicaReport{*leader}
+		}
+		for _, replica := range replicas {
+			voters = append(voters, replica.VoterNodeIds...)
+		}
+	}
+	return voters
 }
 
 var (

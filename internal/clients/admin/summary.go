@@ -139,6 +139,9 @@ func (s *WorldStatus) addNode(node *NodeReport) {
 	switch {
 	case node.IsTokenDenied:
 		s.addProblem("node %s runs, but denies this token. If it lacks the current token-keys.toml, copy that to it; until then it accepts retired tokens. The error is: %s", node.Name, node.Error)
+	case node.isUnreachable && s.World.IsDeparting(node.ID):
+		s.addProblem("node %s does not answer, and still votes. Start it, or if its machine is lost repeat its `sunreach topology replace-node` command "+
+			"before another node of its cell restarts. The error is: %s", node.Name, node.Error)
 	case node.Status == nil:
 		s.addProblem("node %s does not answer. Start it, or if its machine is lost run `sunreach topology replace-node %[1]s ADDRESS`. The error is: %s", node.Name, node.Error)
 	case node.isLate:

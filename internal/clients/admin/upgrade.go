@@ -107,7 +107,7 @@ func (c *Client) FinalizeUpgrade(ctx context.Context, target format.Version, rep
 		}
 		reportProgress(fmt.Sprintf("Every node has promised cluster version %d.", target))
 	}
-	if errs := c.sendClusterVersion(ctx, world, target, sunreachv1.AdminServiceClient.RaiseClusterVersion); !slices.Contains(errs, nil) {
+	if errs := c.sendClusterVersion(ctx, world.ListPeers(), target, sunreachv1.AdminServiceClient.RaiseClusterVersion); !slices.Contains(errs, nil) {
 		return fmt.Errorf("no node confirmed cluster version %d; run the command again: %w", target, errs[0])
 	}
 	ctx, cancel := context.WithTimeout(ctx, adoptionTimeout)
@@ -123,18 +123,22 @@ func (c *Client) collectPromises(ctx context.Context, status *WorldStatus, targe
 	if err := status.CheckFinalizable(target); err != nil {
 		return err
 	}
-	if err := errors.Join(c.sendClusterVersion(ctx, status.World, target, sunreachv1.AdminServiceClient.PromiseClusterVersion)...); err != nil {
+	// The reports include each departing node that runs or votes.
+	nodes := make([]topology.Node, len(status.Nodes))
+	for index, report := range status.Nodes {
+		nodes[index] = report.Node
+	}
+	if err := errors.Join(c.sendClusterVersion(ctx, nodes, target, sunreachv1.AdminServiceClient.PromiseClusterVersion)...); err != nil {
 		return err
 	}
 	// A topology change in the meantime could have added a node without a promise.
 	return c.GetBriefStatus(ctx, status.World).CheckFinalizable(target)
 }
 
-// sendClusterVersion calls method on every node, and returns each node's error.
-func (c *Client) sendClusterVersion(ctx context.Context, world *topology.World, version format.Version,
+// sendClusterVersion calls method on each of nodes, and returns each node's error.
+func (c *Client) sendClusterVersion(ctx context.Context, nodes []topology.Node, version format.Version,
 	method func(sunreachv1.AdminServiceClient, context.Context, *sunreachv1.ClusterVersionRequest, ...grpc.CallOption) (*sunreachv1.ClusterVersionResponse, error),
 ) []error {
-	nodes := world.ListNodes()
 	_, errs := callNodes(ctx, c, listGRPCAddresses(nodes),
 		func(ctx context.Context, service sunreachv1.AdminServiceClient) (*sunreachv1.ClusterVersionResponse, error) {
 			return method(service, ctx, &sunreachv1.ClusterVersionRequest{ClusterVersion: uint32(version)})

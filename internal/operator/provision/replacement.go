@@ -49,8 +49,12 @@ func (e *Editor) ReplaceNodeInMode(ctx context.Context, name string, machine top
 	if isRepeated && (successor == nil || !cell.MayBeSuccessor(successor, name)) {
 		return nil, fmt.Errorf("node %q is already replaced, and %s is not the successor's address", name, machine.GetPeerAddress())
 	}
-	if isDeparting && mode != RemovalDeferred {
-		if _, err := e.checkRemoval(ctx, previous, mode); err != nil {
+	if isDeparting {
+		isRunning, err := e.checkRemoval(ctx, previous, mode)
+		if isRunning && mode == RemovalDeferred {
+			return successor, context.Cause(ctx) // The node stays, so a refusal of its removal does not matter.
+		}
+		if err != nil {
 			return nil, err
 		}
 		if err := e.removeDepartingNode(ctx, *previous); err != nil {
