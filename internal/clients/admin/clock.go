@@ -40,7 +40,7 @@ func describeClockTie(nodeName string, status *sunreachv1.NodeStatus) string {
 
 func describeInterval(status *sunreachv1.NodeStatus) string {
 	if status.TimeIntervalWidthMs == 0 {
-		return "it reports no upper bound"
+		return "it reports no upper bound, and a node without one refuses every request until it hears most of its cell's voters"
 	}
 	return fmt.Sprintf("its interval is %.0f ms wide", status.TimeIntervalWidthMs)
 }

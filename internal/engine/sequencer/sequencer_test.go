@@ -2,8 +2,10 @@ package sequencer
 
 import (
 	"errors"
+	"log/slog"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -244,5 +246,17 @@ func TestLeaderOfARestoredShardWaitsForItsLedgerRange(t *testing.T) {
 	applyEntry(10 * time.Millisecond)
 	if s.finishCycle(); s.sequencer.summary.EntryDelay != 0 {
 		t.Errorf("delay = %v, expected none once the shard owns its positions", s.sequencer.summary.EntryDelay)
+	}
+}
+
+func TestFailedKeyLookupIsLoggedUnlessHistoryIsBeingCopied(t *testing.T) {
+	t.Parallel()
+	for lookupError, expectedLineCount := range map[error]int{replication.ErrHistoryMissing: 0, errors.New("input/output error"): 1} {
+		s, output := newTestShard(t), new(strings.Builder)
+		s.replica.Node.Logger = slog.New(slog.NewTextHandler(output, nil))
+		s.sequencer.finishLookups([]keyLookup{{acceptedWrite: acceptedWrite{call: s.replica.NewWrite(t, 1, workertest.MintGold)}, err: lookupError}})
+		if s.RequireCodes(t, command.CodeUnavailable); strings.Count(output.String(), "\n") != expectedLineCount {
+			t.Errorf("error=%v logged %q, expected %d lines", lookupError, output, expectedLineCount)
+		}
 	}
 }

@@ -1,11 +1,13 @@
 package sequencer
 
 import (
+	"errors"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/executor"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/engine/replication"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 )
 
@@ -166,7 +168,10 @@ func (s *Sequencer) finishLookups(lookups []keyLookup) {
 			// The store may have been replaced under the lookup.
 			s.router.RouteCall(lookup.call)
 		case lookup.err != nil:
-			s.node.Logger.Error("idempotency key lookup failed", "shard", s.shard, "error", lookup.err)
+			// A repair fails every lookup until it ends, and the replica's status reports it.
+			if !errors.Is(lookup.err, replication.ErrHistoryMissing) {
+				s.node.Logger.Error("idempotency key lookup failed", "shard", s.shard, "error", lookup.err)
+			}
 			s.router.FailCall(lookup.call, command.CodeUnavailable)
 		case !s.answerDuplicate(lookup.call):
 			s.enqueueWrite(lookup.acceptedWrite)
