@@ -58,3 +58,8 @@ from the shard. The cost is a dependence on clocks: a remote cell that is over a
 
 A lagging node answered `unknown_asset`, which is final. Refusing whenever the node has not heard from a leader recently would rest on elapsed time, and fails
 after a pause. So a node asks a shard for its asset count after the request has arrived. Only failing requests pay for it, and they share the read.
+
+## Pages of different versions
+
+A craft between two pages of `get_player` showed both its gold and its product, and nothing said so. A snapshot for each reader would hold memory on the leader and be lost in a failover, and an error would
+keep released programs from ever reading a busy player. So the page token has the first page's version, and a page of another one has `changed_since_first_page`. Version 3's binary refuses such a token, so it starts with version 4.

@@ -15,5 +15,6 @@ Rounding yields either the double's exact value, a multiple of 256 in the second
 
 A range of 100 serials cannot be consecutive, safe from rounding and usable as exact JSON numbers at once. Giving up the last fails loudly, and quoting the ID cures it.
 What remains is a client that rounds such a serial, a ledger entry's ID or an older ID, and then sends it as a string or over gRPC.
+That is the open bug defaults-3, whose expected failure is `TestRoundedSerialInAStringNamesNoOtherItem`.
 
 **Tests.** `TestRoundedIDNamesNoOtherObject`, and `TestEveryRoundingMayBeRounded`, which prints random IDs with 14 to 31 digits.

@@ -28,3 +28,20 @@ It confines a player token by the request's `player` field, whatever the RPC, so
 The first version authenticated HTTP only in that interceptor, after the gateway had parsed up to 4 MiB of JSON. It now also
 checks before reading the body. The authorization test found another flaw: a stream that was denied answered with the
 gateway's error format instead of ours.
+
+## What a player token reads
+
+A model that used the product as a new integrator read an operator's name and the reason `suspected_rmt_case_77` with a player token. `redactResponse` now filters every unary response and stream message for that role.
+An entry recorded its caller's subject but not its role, so an operator's grant looked like a game server's loot.
+
+| Option | Verdict |
+| --- | --- |
+| Hide every reason that a caller supplied | It covers old entries, but breaks each client that shows `loot` or `craft` in a player's history |
+| Hide only the reasons of compensations and of `operator` entries | No format changes, but `player grant --reason` still leaks |
+| Also mark an operator's reason in the ledger, from version 4 | Chosen. The mark is an entry's last unused flag, so it takes no space |
+
+| Open bug | Why it stays | Expected failure |
+| --- | --- | --- |
+| defaults-1: the `richest` leaderboard shows exact balances to any player token | Every release documents it, and game clients show that board | `TestPlayerTokenReadsNoBalanceOfAnotherPlayer` |
+| defaults-2: `create_drop` without `announces_at` is public at once | Every release documents it. A refusal would break programs, and a later default would hide drops that they mean to publish | `TestFutureDropIsHiddenByDefault` |
+| defaults-5: a grant from before version 4 has no mark | The trail has the action, but not its ledger entries. The retention ends the leak | `TestGrantOfAnOperatorHasAMarkedReason` |

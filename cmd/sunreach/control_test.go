@@ -3,7 +3,6 @@ package main
 import (
 	"encoding/json"
 	"fmt"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -114,22 +113,13 @@ func TestOnlySellerAndServicesReadReserve(t *testing.T) {
 	t.Parallel()
 	sunreach := newShell(t)
 	sunreach.startDev("--region europe")
-	address := sunreach.loadWorld().ListRegionNodes(0)[0].HTTPAddress
-	newCaller := func(role string) func(path, body string) string {
-		headers := [][]string{{"", "Authorization", "Bearer " + strings.TrimSpace(sunreach.runCommand("token issue "+role))}}
-		return func(path, body string) string { return curlRequest{"http://" + address + path, body, headers}.send(t) }
-	}
-	seller, bidder, operator := newCaller("player europe:1"), newCaller("player europe:2"), newCaller("operator support")
-	findID := func(response string) string {
-		requireText(t, response, "OUTCOME_OK", true)
-		return regexp.MustCompile(`"id":\s*"(\d+)"`).FindStringSubmatch(response)[1]
-	}
+	seller, bidder, operator := sunreach.newHTTPCaller("player europe:1"), sunreach.newHTTPCaller("player europe:2"), sunreach.newHTTPCaller("operator support")
 	sunreach.runCommand("player grant europe:1 gold=10 copper_ore=1")
 	sunreach.runCommand("player grant europe:2 gold=9000")
 	const terms = `"currency": "gold", "auction": {"starting_bid": 10, "reserve_price": 7531}`
-	listing := findID(seller("/v1/write", `{"player": "europe:1", "idempotency_key": "list", "create_listing": {
+	listing := findID(t, seller("/v1/write", `{"player": "europe:1", "idempotency_key": "list", "create_listing": {
 		"item": {"asset": "copper_ore", "quantity": 1}, "duration_ms": 600000, `+terms+`}}`))
-	drop := findID(operator("/v1/write", `{"idempotency_key": "drop", "create_drop": {
+	drop := findID(t, operator("/v1/write", `{"idempotency_key": "drop", "create_drop": {
 		"item": "sunblade", "auction_count": 1, "auction_duration_ms": 600000, `+terms+`}}`))
 	listingPaths := []string{"/v1/listings/" + listing, "/v1/listings/" + listing + "/watch", "/v1/listings?assets=copper_ore"}
 	// Repetition makes the reads shared or cached.

@@ -122,23 +122,37 @@ func (p *player) grantLoot(ctx context.Context, event kill) (uint64, error) {
 	return response.GetSerial(), err
 }
 
-func (p *player) printInventory(ctx context.Context) error {
-	var amounts []string
-	request := &sunreachv1.GetPlayerRequest{Player: p.id}
-	for {
+// readInventory returns one state of the inventory. It starts again if the player changes between two pages.
+func (p *player) readInventory(ctx context.Context) (amounts []*sunreachv1.Amount, err error) {
+	request := &sunreachv1.GetPlayerRequest{Player: p.id, PageSize: 10_000}
+	for restartCount := 0; restartCount < 5; {
 		response, err := p.session.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPlayer{GetPlayer: request}})
 		if err != nil {
-			return err
+			return nil, err
 		}
-		for _, amount := range response.GetPlayer().Available {
-			amounts = append(amounts, fmt.Sprintf("%s=%d", amount.Asset, amount.Quantity))
-		}
-		if request.PageToken = response.GetPlayer().NextPageToken; request.PageToken == "" {
-			slices.Sort(amounts)
-			fmt.Println(p.id, "has", strings.Join(amounts, " "))
-			return nil
+		page := response.GetPlayer()
+		amounts, request.PageToken = append(amounts, page.Available...), page.NextPageToken
+		if page.ChangedSinceFirstPage {
+			amounts, request.PageToken, restartCount = nil, "", restartCount+1
+		} else if request.PageToken == "" {
+			return amounts, nil
 		}
 	}
+	return nil, fmt.Errorf("player=%s changed during every read of its pages", p.id)
+}
+
+func (p *player) printInventory(ctx context.Context) error {
+	amounts, err := p.readInventory(ctx)
+	if err != nil {
+		return err
+	}
+	var texts []string
+	for _, amount := range amounts {
+		texts = append(texts, fmt.Sprintf("%s=%d", amount.Asset, amount.Quantity))
+	}
+	slices.Sort(texts)
+	fmt.Println(p.id, "has", strings.Join(texts, " "))
+	return nil
 }
 
 func (p *player) createAuction(ctx context.Context, key string, item *sunreachv1.Amount) error {

@@ -44,10 +44,11 @@ type LedgerEntry struct {
 	Serial   uint64 `protobuf:"varint,9,opt,name=serial,proto3" json:"serial,omitempty"`
 	// The available quantity after the change, if holding is "available" and the
 	// asset is not a unique item type.
-	Balance int64  `protobuf:"varint,10,opt,name=balance,proto3" json:"balance,omitempty"`
-	Reason  string `protobuf:"bytes,11,opt,name=reason,proto3" json:"reason,omitempty"`
+	Balance int64 `protobuf:"varint,10,opt,name=balance,proto3" json:"balance,omitempty"`
+	// A player token gets "operator" instead of a reason that is an operator's.
+	Reason string `protobuf:"bytes,11,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The caller that made the write. It is empty for the effect of another
-	// player's write or of a timer.
+	// player's write or of a timer. A player token gets "service" for any caller but "player".
 	Service      string `protobuf:"bytes,12,opt,name=service,proto3" json:"service,omitempty"`
 	Counterparty string `protobuf:"bytes,13,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
 	// The listing, drop or trade.
@@ -58,8 +59,10 @@ type LedgerEntry struct {
 	// the player's shard did not answer then. Compare version with the player's
 	// last known one.
 	MayPrecedeStart bool `protobuf:"varint,16,opt,name=may_precede_start,json=mayPrecedeStart,proto3" json:"may_precede_start,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From cluster version 4: a write with an operator's token has supplied reason.
+	HasOperatorReason bool `protobuf:"varint,17,opt,name=has_operator_reason,json=hasOperatorReason,proto3" json:"has_operator_reason,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LedgerEntry) Reset() {
@@ -200,6 +203,13 @@ func (x *LedgerEntry) GetCorrectedEntryId() uint64 {
 func (x *LedgerEntry) GetMayPrecedeStart() bool {
 	if x != nil {
 		return x.MayPrecedeStart
+	}
+	return false
+}
+
+func (x *LedgerEntry) GetHasOperatorReason() bool {
+	if x != nil {
+		return x.HasOperatorReason
 	}
 	return false
 }
@@ -1140,7 +1150,7 @@ var File_sunreach_v1_history_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"\x19sunreach/v1/history.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\xd2\x03\n" +
+	"\x19sunreach/v1/history.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\x82\x04\n" +
 	"\vLedgerEntry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12\x16\n" +
@@ -1158,7 +1168,8 @@ const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\fcounterparty\x18\r \x01(\tR\fcounterparty\x12!\n" +
 	"\freference_id\x18\x0e \x01(\x04R\vreferenceId\x12,\n" +
 	"\x12corrected_entry_id\x18\x0f \x01(\x04R\x10correctedEntryId\x12*\n" +
-	"\x11may_precede_start\x18\x10 \x01(\bR\x0fmayPrecedeStart\"\xd2\x01\n" +
+	"\x11may_precede_start\x18\x10 \x01(\bR\x0fmayPrecedeStart\x12.\n" +
+	"\x13has_operator_reason\x18\x11 \x01(\bR\x11hasOperatorReason\"\xd2\x01\n" +
 	"\x18ListLedgerEntriesRequest\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12'\n" +

@@ -49,6 +49,18 @@ func (m *LedgerEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasOperatorReason {
+		i--
+		if m.HasOperatorReason {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.MayPrecedeStart {
 		i--
 		if m.MayPrecedeStart {
@@ -1043,6 +1055,9 @@ func (m *LedgerEntry) SizeVT() (n int) {
 	if m.MayPrecedeStart {
 		n += 3
 	}
+	if m.HasOperatorReason {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1822,6 +1837,26 @@ func (m *LedgerEntry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayPrecedeStart = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOperatorReason", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOperatorReason = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4609,6 +4644,26 @@ func (m *LedgerEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayPrecedeStart = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOperatorReason", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOperatorReason = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

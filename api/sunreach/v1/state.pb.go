@@ -175,6 +175,8 @@ type Player struct {
 	LeaseEpoch uint64    `protobuf:"varint,8,opt,name=lease_epoch,json=leaseEpoch,proto3" json:"lease_epoch,omitempty"`
 	// Set while any of the lists has more entries.
 	NextPageToken string `protobuf:"bytes,9,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// From cluster version 4: version differs from the first page's, so the pages are not one state of the player.
+	ChangedSinceFirstPage bool `protobuf:"varint,10,opt,name=changed_since_first_page,json=changedSinceFirstPage,proto3" json:"changed_since_first_page,omitempty"`
 	// The player's value in bids, trades and draws, and with include_listings in listings. At most 100 entries on a page.
 	Escrow []*Escrow `protobuf:"bytes,100,rep,name=escrow,proto3" json:"escrow,omitempty"`
 	// Covers the changes of listings that this shows. Pass it to later searches. In a batch, the ReadResponse has it.
@@ -274,6 +276,13 @@ func (x *Player) GetNextPageToken() string {
 		return x.NextPageToken
 	}
 	return ""
+}
+
+func (x *Player) GetChangedSinceFirstPage() bool {
+	if x != nil {
+		return x.ChangedSinceFirstPage
+	}
+	return false
 }
 
 func (x *Player) GetEscrow() []*Escrow {
@@ -2364,7 +2373,7 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x04 \x01(\tR\tpageToken\x12)\n" +
-	"\x10include_listings\x18d \x01(\bR\x0fincludeListings\"\xcd\x03\n" +
+	"\x10include_listings\x18d \x01(\bR\x0fincludeListings\"\x86\x04\n" +
 	"\x06Player\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
@@ -2375,7 +2384,9 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\x06frozen\x18\a \x01(\bR\x06frozen\x12\x1f\n" +
 	"\vlease_epoch\x18\b \x01(\x04R\n" +
 	"leaseEpoch\x12&\n" +
-	"\x0fnext_page_token\x18\t \x01(\tR\rnextPageToken\x12+\n" +
+	"\x0fnext_page_token\x18\t \x01(\tR\rnextPageToken\x127\n" +
+	"\x18changed_since_first_page\x18\n" +
+	" \x01(\bR\x15changedSinceFirstPage\x12+\n" +
 	"\x06escrow\x18d \x03(\v2\x13.sunreach.v1.EscrowR\x06escrow\x12,\n" +
 	"\x11consistency_token\x18\x96\x01 \x01(\tR\x10consistencyToken\"p\n" +
 	"\x06Escrow\x12\x1a\n" +

@@ -32,6 +32,7 @@ func (r *Rules) exchangeAmounts(request *command.Command, owner *holdings.Player
 	owner = r.Holdings.CreateOrChangePlayer(owner, request.Player.Account)
 	available, supply := holdings.InInventory(owner), holdings.InSupply(owner)
 	cause := holdings.Cause{Kind: ledger.KindSink, Reason: request.Reason, Corrects: corrects}
+	cause.HasOperatorReason = len(request.OperatorRequest) > 0 && !r.Superseded.OmitsOperatorReasonMarks
 	r.Holdings.MoveAll(available, supply, debits, &cause)
 	r.Holdings.MoveAll(holdings.InClaimable(owner), supply, claimableDebits, &cause)
 

@@ -95,6 +95,8 @@ type Entry struct {
 	Holding Holding
 	// HasCounterparty says whether Counterparty is set.
 	HasCounterparty bool
+	// HasOperatorReason says that an operator has supplied Reason. Only format.Version4 sets it.
+	HasOperatorReason bool
 	// Asset is a catalog asset ID.
 	Asset uint32
 	// Account is the player's account number. The region is the shard's.

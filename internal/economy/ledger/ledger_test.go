@@ -30,6 +30,7 @@ func makeEntry(random *rand.Rand) Entry {
 		Asset: random.Uint32N(4) << 29, Account: random.Uint64N(testPlayerCount), Version: random.Uint64N(2),
 		Amount: int64(random.Uint64()) >> random.IntN(64), Balance: random.Int64() >> random.IntN(64),
 	}
+	entry.HasOperatorReason = entry.Amount%3 == 0
 	for _, text := range []*[]byte{&entry.Reason, &entry.Service} {
 		if choice := random.IntN(3); choice > 0 {
 			*text = fmt.Appendf(nil, "text-%d", random.IntN(100*choice-98))

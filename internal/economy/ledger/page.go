@@ -29,6 +29,8 @@ const (
 	flagSerial
 	flagReference
 	flagCorrects
+	// flagOperatorReason has no field.
+	flagOperatorReason
 )
 
 // pageContext is what an entry's encoding depends on.
@@ -98,6 +100,9 @@ func (e *pageEncoder) appendEntry(entry *Entry) {
 	if entry.Corrects != 0 {
 		flags |= flagCorrects
 		data = binary.AppendUvarint(data, entry.Corrects)
+	}
+	if entry.HasOperatorReason {
+		flags |= flagOperatorReason
 	}
 	data[len(e.data)+1] = flags
 	data = binary.AppendVarint(binary.AppendUvarint(data, uint64(entry.Asset)), entry.Amount)
@@ -176,7 +181,7 @@ func (d *pageDecoder) readEntry(entry *Entry) bool {
 	header, flags := decoder.ReadUint8(), decoder.ReadUint8()
 	*entry = Entry{
 		Kind: Kind(header % (1 << holdingShift)), Holding: Holding(header >> holdingShift),
-		Sequence: d.sequence + 1, Previous: d.sequence,
+		Sequence: d.sequence + 1, Previous: d.sequence, HasOperatorReason: flags&flagOperatorReason != 0,
 	}
 	d.sequence++
 	if flags&flagTimestamp != 0 {

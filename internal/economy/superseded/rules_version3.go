@@ -16,6 +16,10 @@ type untilVersion3 struct {
 	RejectsPausedBidsAtBidder bool
 	// OmitsDefinitionToCreator sends a request to a drop's creator without the sender's copy of the definition.
 	OmitsDefinitionToCreator bool
+	// OmitsOperatorReasonMarks does not mark the ledger entries whose reason an operator has supplied.
+	OmitsOperatorReasonMarks bool
+	// OmitsVersionInPageTokens issues page tokens of get_player that a leader with the binary of format.Version3 accepts.
+	OmitsVersionInPageTokens bool
 }
 
 var rulesOfVersion3 = untilVersion3{
@@ -26,4 +30,6 @@ var rulesOfVersion3 = untilVersion3{
 	AnnouncesOnEveryShard:       true,
 	RejectsPausedBidsAtBidder:   true,
 	OmitsDefinitionToCreator:    true,
+	OmitsOperatorReasonMarks:    true,
+	OmitsVersionInPageTokens:    true,
 }

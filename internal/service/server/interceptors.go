@@ -160,7 +160,7 @@ func (s *Server) guardUnary(fullMethod string, handler grpc.MethodHandler) grpc.
 		err = s.serveAdmitted(ctx, fullMethod, func(ctx context.Context) (err error) {
 			response, err = handler(service, ctx, func(request any) error { return s.receiveRequest(ctx, receive, request) }, nil)
 			if err == nil {
-				response, err = s.countUnaryResponse(ctx, hideReserves(ctx, response))
+				response, err = s.countUnaryResponse(ctx, redactResponse(auth.FromContext(ctx), response))
 			}
 			return err
 		})
@@ -228,6 +228,7 @@ func (g *guardedStream) SendMsg(message any) error {
 			return convertError(failure)
 		}
 	}
+	message = redactResponse(g.principal, message)
 	if g.unsent == nil {
 		return g.ServerStream.SendMsg(message)
 	}

@@ -40,7 +40,7 @@ func BuildLedgerEntry(entry *ledger.Entry, shard topology.ShardID, layout topolo
 		Player: layout.FormatPlayer(topology.PlayerID{Region: shard.Region(), Account: entry.Account}), Version: entry.Version,
 		Kind: entry.Kind.String(), Holding: entry.Holding.String(),
 		Asset: assets.GetAssetName(catalog.AssetID(entry.Asset)), Quantity: entry.Amount, Serial: entry.Serial, Balance: entry.Balance,
-		Reason: string(entry.Reason), Service: string(entry.Service), ReferenceId: entry.Reference,
+		Reason: string(entry.Reason), Service: string(entry.Service), ReferenceId: entry.Reference, HasOperatorReason: entry.HasOperatorReason,
 	}
 	if entry.HasCounterparty {
 		result.Counterparty = layout.FormatPlayer(entry.Counterparty)

@@ -52,7 +52,7 @@ func (r *Reader) queryPlayer(request *sunreachv1.GetPlayerRequest) *sunreachv1.R
 	if failure != nil {
 		return failure
 	}
-	cursor, failure := parsePlayerCursor(request.GetPageToken())
+	position, failure := parsePlayerPosition(request.GetPageToken())
 	if failure != nil {
 		return failure
 	}
@@ -73,7 +73,7 @@ func (r *Reader) queryPlayer(request *sunreachv1.GetPlayerRequest) *sunreachv1.R
 	})
 	storage.response.Result, storage.result.Player = &storage.result, &storage.player
 	storage.response.ConsistencyToken = r.formatPlayerToken(owner)
-	r.fillPlayer(&storage.player, owner, slices.Compact(filter), cursor, request)
+	r.fillPlayer(&storage.player, owner, slices.Compact(filter), position, request)
 	return &storage.response
 }
 

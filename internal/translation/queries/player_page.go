@@ -14,6 +14,7 @@ import (
 )
 
 // playerCursor has the first key of a page in each list of a Player. It is zero on the first page.
+// A page token is a playerCursor, optionally followed by versionSeparator and the player's version on the first page.
 type playerCursor [cursorCount]uint64
 
 const (
@@ -31,46 +32,69 @@ const (
 
 	// endKey follows the keys of every list.
 	endKey = math.MaxUint64
+
+	versionSeparator = "v"
 )
 
-// parsePlayerCursor reads a value written by formatToken.
-func parsePlayerCursor(token string) (cursor playerCursor, failure *sunreachv1.ReadResponse) {
+// playerPosition is a parsed page token of get_player.
+type playerPosition struct {
+	cursor playerCursor
+	// firstVersion is the player's version on the first page, or zero if the token has none.
+	firstVersion uint64
+}
+
+// parsePlayerPosition reads a value written by formatToken.
+func parsePlayerPosition(token string) (position playerPosition, failure *sunreachv1.ReadResponse) {
 	if token == "" {
-		return cursor, nil
+		return position, nil
 	}
-	rest := token
+	rest, versionText, hasVersion := strings.Cut(token, versionSeparator)
+	if hasVersion {
+		var err error
+		if position.firstVersion, err = strconv.ParseUint(versionText, 10, 64); err != nil || rest == "" {
+			return position, buildPageTokenError(token)
+		}
+	}
+	cursor := &position.cursor
 	for index := range cursor {
 		var field string
 		var err error
 		if field, rest, _ = strings.Cut(rest, "."); field == "" {
 			cursor[index] = endKey
 		} else if cursor[index], err = strconv.ParseUint(field, 10, 64); err != nil {
-			return cursor, buildPageTokenError(token)
+			return position, buildPageTokenError(token)
 		}
 	}
 	if rest != "" {
-		return cursor, buildPageTokenError(token)
+		return position, buildPageTokenError(token)
 	}
-	return cursor, nil
+	return position, nil
 }
 
 // formatToken joins the keys with periods, and omits those of complete lists.
-func (c *playerCursor) formatToken() string {
+func (p *playerPosition) formatToken() string {
 	token := make([]byte, 0, 32)
-	for _, key := range c {
+	for _, key := range p.cursor {
 		if key != endKey {
 			token = strconv.AppendUint(token, key, 10)
 		}
 		token = append(token, '.')
 	}
-	return string(bytes.TrimRight(token, "."))
+	if token = bytes.TrimRight(token, "."); len(token) > 0 && p.firstVersion != 0 {
+		token = strconv.AppendUint(append(token, versionSeparator...), p.firstVersion, 10)
+	}
+	return string(token)
 }
 
-func (r *Reader) fillPlayer(response *sunreachv1.Player, owner *holdings.Player, filter []catalog.AssetID, cursor playerCursor, request *sunreachv1.GetPlayerRequest) {
-	value, pageSize := &owner.Value, int(cmp.Or(request.GetPageSize(), DefaultInventoryPageSize))
+func (r *Reader) fillPlayer(response *sunreachv1.Player, owner *holdings.Player, filter []catalog.AssetID, position playerPosition, request *sunreachv1.GetPlayerRequest) {
+	cursor, value, pageSize := position.cursor, &owner.Value, int(cmp.Or(request.GetPageSize(), DefaultInventoryPageSize))
 	response.Player = r.Layout.FormatPlayer(r.GetPlayerID(owner.Key))
 	response.Version, response.Frozen, response.LeaseEpoch = value.Version, value.IsFrozen, value.LeaseEpoch
+	response.ChangedSinceFirstPage = position.firstVersion != 0 && position.firstVersion != value.Version
 	if cursor == (playerCursor{}) {
+		if !r.Superseded.OmitsVersionInPageTokens {
+			position.firstVersion = value.Version
+		}
 		for currency, sum := range r.Holdings.HeldFunds(owner) {
 			for quantity := range sum.Portions {
 				response.Held = append(response.Held, r.getFormatter().buildAmount(command.Amount{Asset: currency, Quantity: quantity}))
@@ -89,7 +113,8 @@ func (r *Reader) fillPlayer(response *sunreachv1.Player, owner *holdings.Player,
 		}
 		response.Escrow = r.buildEscrow(owner, &cursor, &next, budget)
 	}
-	response.NextPageToken = next.formatToken()
+	position.cursor = next
+	response.NextPageToken = position.formatToken()
 }
 
 // scanIndex calls visit for the IDs from firstKey on, until budget is full. It returns the next ID, or endKey.

@@ -100,6 +100,18 @@ test("Back and a reload restore the market's search, region and prices", async (
   }
 });
 
+test("a later page of an inventory says that the player has changed", async (context) => {
+  const getPlayer = ({ page_token: token }) => ({
+    player: token ? { version: "8", changed_since_first_page: true } : { version: "7", next_page_token: "5v7" },
+  });
+  const tab = await openTab(context, { queries: { get_player: getPlayer } });
+  await tab.openAddress("player/europe:1");
+  await tab.waitForText("Inventory", "Version 7");
+  assert.doesNotMatch(await tab.findPanel("Inventory").innerText(), /has changed/);
+  await clickButton(tab.findPanel("Inventory"), "Next page");
+  await tab.waitForText("Inventory", "The player has changed since the first page");
+});
+
 test("a reload restores the ledger's filter and page", async (context) => {
   const listEntries = ({ asset, page_token: token = "first" }) => ({
     ledger_entry_page: {
@@ -188,7 +200,7 @@ test("a drop shows its stale buckets and the regions that it waits for", async (
   const drop = { ...DROP, stale: true, unconfirmed_regions: ["asia"], draw: { closes_at: "1", awaited_regions: ["oceania"] } };
   const tab = await openTab(context, { queries: { watch_drop: () => ({ drop }) }, overview: { latest_drop_id: DROP.drop_id } });
   await tab.findPanel("Latest drop").getByRole("row", { name: "europe stale" }).waitFor();
-  await tab.waitForText("Latest drop", "Not confirmed in asia");
+  await tab.waitForText("Latest drop", "creator has no confirmation from asia");
   await tab.waitForText("Latest drop", "The draw waits for oceania");
 });
 

@@ -26,8 +26,9 @@ namespace Sunreach.V1
         public ulong Serial { get; set; }
         /// <summary>The available quantity after the change, if holding is "available" and the asset is not a unique item type.</summary>
         public long Balance { get; set; }
+        /// <summary>A player token gets "operator" instead of a reason that is an operator's.</summary>
         public string Reason { get; set; } = "";
-        /// <summary>The caller that made the write. It is empty for the effect of another player's write or of a timer.</summary>
+        /// <summary>The caller that made the write. It is empty for the effect of another player's write or of a timer. A player token gets "service" for any caller but "player".</summary>
         public string Service { get; set; } = "";
         public string Counterparty { get; set; } = "";
         /// <summary>The listing, drop or trade.</summary>
@@ -36,6 +37,8 @@ namespace Sunreach.V1
         public ulong CorrectedEntryId { get; set; }
         /// <summary>In an event stream: the entry may be from before the stream's start, because the player's shard did not answer then. Compare version with the player's last known one.</summary>
         public bool MayPrecedeStart { get; set; }
+        /// <summary>From cluster version 4: a write with an operator's token has supplied reason.</summary>
+        public bool HasOperatorReason { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static LedgerEntry Parse(string json) => Codecs.LedgerEntry.Decode(JsonParser.ParseObject(json));
@@ -58,6 +61,7 @@ namespace Sunreach.V1
             json.Set("reference_id", Codecs.UInt64, ReferenceId);
             json.Set("corrected_entry_id", Codecs.UInt64, CorrectedEntryId);
             json.Set("may_precede_start", Codecs.Boolean, MayPrecedeStart);
+            json.Set("has_operator_reason", Codecs.Boolean, HasOperatorReason);
         }
 
         internal override void ReadField(string name, object value)
@@ -80,6 +84,7 @@ namespace Sunreach.V1
                 case "reference_id": ReferenceId = Codecs.UInt64.Decode(value); break;
                 case "corrected_entry_id": CorrectedEntryId = Codecs.UInt64.Decode(value); break;
                 case "may_precede_start": MayPrecedeStart = Codecs.Boolean.Decode(value); break;
+                case "has_operator_reason": HasOperatorReason = Codecs.Boolean.Decode(value); break;
             }
         }
     }

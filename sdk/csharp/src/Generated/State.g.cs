@@ -71,6 +71,8 @@ namespace Sunreach.V1
         public ulong LeaseEpoch { get; set; }
         /// <summary>Set while any of the lists has more entries.</summary>
         public string NextPageToken { get; set; } = "";
+        /// <summary>From cluster version 4: version differs from the first page's, so the pages are not one state of the player.</summary>
+        public bool ChangedSinceFirstPage { get; set; }
         /// <summary>The player's value in bids, trades and draws, and with include_listings in listings. At most 100 entries on a page.</summary>
         public List<Escrow> Escrow { get; set; } = new List<Escrow>();
         /// <summary>Covers the changes of listings that this shows. Pass it to later searches. In a batch, the ReadResponse has it.</summary>
@@ -90,6 +92,7 @@ namespace Sunreach.V1
             json.Set("frozen", Codecs.Boolean, Frozen);
             json.Set("lease_epoch", Codecs.UInt64, LeaseEpoch);
             json.Set("next_page_token", Codecs.String, NextPageToken);
+            json.Set("changed_since_first_page", Codecs.Boolean, ChangedSinceFirstPage);
             json.SetList("escrow", Codecs.Escrow, Escrow);
             json.Set("consistency_token", Codecs.String, ConsistencyToken);
         }
@@ -107,6 +110,7 @@ namespace Sunreach.V1
                 case "frozen": Frozen = Codecs.Boolean.Decode(value); break;
                 case "lease_epoch": LeaseEpoch = Codecs.UInt64.Decode(value); break;
                 case "next_page_token": NextPageToken = Codecs.String.Decode(value); break;
+                case "changed_since_first_page": ChangedSinceFirstPage = Codecs.Boolean.Decode(value); break;
                 case "escrow": Escrow = Codecs.Escrow.DecodeList(value); break;
                 case "consistency_token": ConsistencyToken = Codecs.String.Decode(value); break;
             }

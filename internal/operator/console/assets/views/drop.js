@@ -6,6 +6,11 @@ import { Resource } from "../resource.js";
 
 const STATE_TONES = { scheduled: "info", open: "ok", drawing: "info", paused: "warning", sold_out: "warning", cancelled: "error" };
 
+// This is the creator's view. A region that is cut off from the creator may have the control from the operator.
+function describeUnconfirmedRegions(drop) {
+  return `The drop's creator has no confirmation from ${drop.unconfirmed_regions.join(", ")}. Its state may be in force there already.`;
+}
+
 export function renderDropState(drop) {
   const awaitedRegions = drop.draw?.awaited_regions;
   return html`
@@ -14,7 +19,7 @@ export function renderDropState(drop) {
       ${drop.unannounced && renderBadge("muted", "unannounced")}
       ${drop.stale && renderBadge("warning", "stale")}
     </div>
-    ${drop.unconfirmed_regions && renderNote(`Not confirmed in ${drop.unconfirmed_regions.join(", ")}`)}
+    ${drop.unconfirmed_regions && renderNote(describeUnconfirmedRegions(drop))}
     ${awaitedRegions && renderNote(`The draw waits for ${awaitedRegions.join(", ")}`)}`;
 }
 

@@ -72,6 +72,7 @@ function renderInventory(state, assets) {
   ];
   return html`
     <div class="row">${renderNote(`Version ${formatInteger(state.version)}`)}${state.frozen && renderBadge("error", "frozen")}</div>
+    ${state.changed_since_first_page && renderWarning("The player has changed since the first page, so the pages do not add up to one inventory.")}
     ${state.pending_requests?.map(renderPending)}
     <${Table} columns=${columns} rows=${rows} placeholder="The inventory is empty." />`;
 }
