@@ -34,3 +34,8 @@ CPU per write of client and server together, in µs, in four alternating runs on
 | `BenchmarkUnaryWrite`, player | 268, 198, 219, 149 | 277, 246, 206, 209 | 186 and 190 |
 
 A game server's batch stream touches its account only when it opens. Admitting a unary call takes 0.7 µs for a game server and 1.2 µs for a player (`BenchmarkAdmitCall`, one run).
+
+## Limits that were outside the table
+
+A model that tested the release opened 16 exports with one `read_only` token, and the operator's was refused. Exports, item queries and watches had counters of their own, and queries one pool for all roles. Each now has pools by role in the table.
+Game servers' watches reserve nothing, so their path is unchanged: the pools of the other roles add up to less than the node's limit.

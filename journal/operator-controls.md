@@ -100,3 +100,5 @@ The load generator used the operator's token, so its loot would have filled the 
 
 The keys that a file omits travel in the command, one byte per asset, outside the fingerprint: otherwise a retry across the upgrade would be a `key_conflict`.
 A result has no room for a list of changes, so the receiving node explains the shard's refusal from its own catalog.
+
+A model that tested the release closed a drop that another operator had cancelled behind a cut, and got a plain `ok`: `drop_closed` still counted as a confirmation, as in version 3. From version 4 it means that another value prevails, so the result names that region and warns.

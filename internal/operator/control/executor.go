@@ -48,6 +48,8 @@ type protocol interface {
 	execute(ctx context.Context, write Write) (*Result, error)
 	// isRepetitionLate reports whether the regions that repetition confirms must still be reported, after the response first.
 	isRepetitionLate(first, repetition *sunreachv1.WriteResponse) bool
+	// isOverruled reports whether response says that a close or cancellation prevails over request in its region.
+	isOverruled(request *sunreachv1.WriteRequest, response *sunreachv1.WriteResponse) bool
 	// describeExposure says what the players of response's unconfirmed regions can get of the drop, if anything.
 	describeExposure(control *sunreachv1.ControlDrop, response *sunreachv1.WriteResponse) string
 }
@@ -85,6 +87,8 @@ type Result struct {
 	UndecidedRegions []string
 	// UndecidedEarlierKeys maps each of Write.EarlierKeys that may still undo the Write to the regions in which it may.
 	UndecidedEarlierKeys map[string][]string
+	// overruledRegions are those of Response's unconfirmed regions in which a close or cancellation prevails.
+	overruledRegions []string
 	// expiresAt, if not zero, is when the attempts in UndecidedRegions can no longer execute.
 	expiresAt time.Time
 }
@@ -127,7 +131,7 @@ func (e *Executor) Execute(ctx context.Context, write Write) (result *Result, er
 	if err != nil {
 		return nil, err
 	}
-	result.UndecidedEarlierKeys, result.Warning = undecidedKeys, e.formatWarning(write.Request, result.Response)
+	result.UndecidedEarlierKeys, result.Warning = undecidedKeys, e.formatWarning(write.Request, result)
 	return result, nil
 }
 

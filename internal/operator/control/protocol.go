@@ -65,6 +65,11 @@ func (p currentProtocol) execute(ctx context.Context, write Write) (*Result, err
 
 func (currentProtocol) isRepetitionLate(_, _ *sunreachv1.WriteResponse) bool { return false }
 
+// isOverruled relies on the rule that the repetition of a close or cancellation succeeds. Nothing prevails over a cancellation.
+func (currentProtocol) isOverruled(request *sunreachv1.WriteRequest, response *sunreachv1.WriteResponse) bool {
+	return isAlreadyStopped(request, response) && request.GetControlDrop().GetAction() != sunreachv1.DropAction_DROP_ACTION_CANCEL
+}
+
 // describeExposure relies on the rule that only a drop's creator announces it.
 func (p currentProtocol) describeExposure(control *sunreachv1.ControlDrop, response *sunreachv1.WriteResponse) string {
 	creator := p.layout[min(int(topology.GetObjectRegion(control.GetDropId())), len(p.layout)-1)].Name

@@ -67,6 +67,11 @@ func (p version3Protocol) execute(ctx context.Context, write Write) (*Result, er
 	return result, nil
 }
 
+// isOverruled cannot tell, because drop_closed also answers a repetition.
+func (version3Protocol) isOverruled(*sunreachv1.WriteRequest, *sunreachv1.WriteResponse) bool {
+	return false
+}
+
 // isRepetitionLate reports whether the regions that repetition confirms may have got the action after the confirmation_deadline of first.
 // A response with the same deadline confirms only regions that have met it, whatever its timestamp.
 // A success without a deadline may be from a region that has missed a postponement and announced the drop.

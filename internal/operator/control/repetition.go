@@ -145,6 +145,12 @@ func (e *Executor) combineAttempts(request *sunreachv1.WriteRequest, attempts []
 	for _, attempt := range attempts {
 		result.Response.SupersededBy = max(result.Response.GetSupersededBy(), attempt.response.GetSupersededBy())
 		result.Response.DropAnnounced = result.Response.GetDropAnnounced() || attempt.response.GetDropAnnounced()
+		if isSuccess(first) && e.protocol.isOverruled(request, attempt.response) {
+			result.overruledRegions = append(result.overruledRegions, attempt.region)
+			if !slices.Contains(result.Response.GetUnconfirmedRegions(), attempt.region) {
+				result.Response.UnconfirmedRegions = append(result.Response.UnconfirmedRegions, attempt.region)
+			}
+		}
 		if IsUncertain(attempt.response) {
 			result.UndecidedRegions = append(result.UndecidedRegions, attempt.region)
 		}

@@ -186,3 +186,18 @@ func TestRepeatedCancellationSaysWhetherTheCreatorHadAnnounced(t *testing.T) {
 		}
 	}
 }
+
+func TestControlReportsARegionInWhichTheEndOfTheDropPrevails(t *testing.T) {
+	t.Parallel()
+	for _, action := range []sunreachv1.DropAction{pause, sunreachv1.DropAction_DROP_ACTION_CLOSE} {
+		for ended, responses := range map[string]responseMap{
+			"a": {"a": closed, "b": newSuccess("a")},
+			"b": {"a": newSuccess("b"), "b": closed},
+		} {
+			_, result := executeAction(t, newExecutor(testLayout, format.Version4, &scriptedRegions{responses: responses}), newDropControl(action))
+			if regions := result.Response.GetUnconfirmedRegions(); !slices.Equal(regions, []string{ended}) || !strings.Contains(result.Warning, "cancellation in "+ended) {
+				t.Errorf("%s has unconfirmed_regions=%v and warning=%q, expected both to name %s", action, regions, result.Warning, ended)
+			}
+		}
+	}
+}

@@ -24,7 +24,11 @@ func FormatWarning(response *sunreachv1.WriteResponse) string {
 }
 
 // formatWarning is FormatWarning with the consequence for a drop's players.
-func (e *Executor) formatWarning(request *sunreachv1.WriteRequest, response *sunreachv1.WriteResponse) string {
+func (e *Executor) formatWarning(request *sunreachv1.WriteRequest, result *Result) string {
+	if regions := result.overruledRegions; len(regions) > 0 {
+		return fmt.Sprintf("Superseded by the drop's close or cancellation in %s, which prevails in every region that it reaches.", strings.Join(regions, ", "))
+	}
+	response := result.Response
 	warning := FormatWarning(response)
 	if warning == "" || response.GetSupersededBy() != 0 || request.GetControlDrop() == nil {
 		return warning

@@ -24,10 +24,6 @@ const omittedPosition = math.MaxUint64
 // shard, because an item's path crosses escrow and regions that may be
 // unreachable. Hybrid timestamps order the entries.
 func (s *Service) ReadItemHistory(ctx context.Context, query *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
-	if !s.itemQuerySlots.TryAcquire(1) {
-		return nil, newOverloadedError(maxItemQueryCount, "item queries")
-	}
-	defer s.itemQuerySlots.Release(1)
 	request, world := query.GetGetItemHistory(), s.reader.backend.GetWorld()
 	token, err := parseCursor("page_token", request.GetPageToken(), world)
 	if err != nil {

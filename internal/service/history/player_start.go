@@ -99,8 +99,12 @@ func (b *backfill) run(ctx context.Context) error {
 	newest, err := b.readPage(ctx, "")
 	oldest, tokens := newest, []string(nil)
 	for err == nil && oldest.GetNextPageToken() != "" && !b.reachesStart(oldest) {
-		tokens = append(tokens, oldest.GetNextPageToken())
-		oldest, err = b.readPage(ctx, oldest.GetNextPageToken())
+		var older *sunreachv1.LedgerEntryPage
+		if older, err = b.readPage(ctx, oldest.GetNextPageToken()); older.GetPruned() && len(older.GetEntries()) == 0 {
+			oldest.Pruned = true // It ends with the oldest retained entry, which checkPrunedEntries needs.
+			break
+		}
+		oldest, tokens = older, append(tokens, oldest.GetNextPageToken())
 	}
 	if err != nil {
 		return err

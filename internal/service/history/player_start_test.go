@@ -9,6 +9,7 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -126,10 +127,13 @@ func TestAfterVersionExpiresOnlyIfALaterEntryMayBePruned(t *testing.T) {
 		retainedCount int
 		isExpired     bool
 	}{
-		"idle player":                   {2, 0, false},
-		"next version is retained":      {2, 2, false},
-		"next version is pruned":        {1, 2, true},
-		"all later versions are pruned": {1, 0, true},
+		"idle player":                          {2, 0, false},
+		"next version is retained":             {2, 2, false},
+		"retained entries fill a page":         {2, firstBackfillPageSize, false},
+		"retained entries fill two pages":      {2, firstBackfillPageSize + backfillPageSize, false},
+		"a full page follows a pruned version": {1, firstBackfillPageSize, true},
+		"next version is pruned":               {1, 2, true},
+		"all later versions are pruned":        {1, 0, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			virtualtime.RunTest(t, func(t *testing.T) {
@@ -149,6 +153,20 @@ func TestAfterVersionExpiresOnlyIfALaterEntryMayBePruned(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAfterVersionDoesNotExpireForALeaseAfterPrunedEntries(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		w := newFinalizedWorld(t)
+		version := w.mintAsset("oceania:1", "gold", 1).Version
+		w.advanceTime(pruningAge)
+		w.executeWrite(&sunreachv1.WriteRequest{Player: "oceania:1", Operation: &sunreachv1.WriteRequest_AcquireLease{AcquireLease: &sunreachv1.AcquireLease{}}})
+		events := openStream(t, w.service.StreamEvents, &sunreachv1.StreamEventsRequest{
+			Players: []string{"oceania:1"}, AfterVersions: map[string]uint64{"oceania:1": version},
+		})
+		checkQuantities(t, events.receiveEntries(time.Second))
+		expectedfailure.Require(t, "defaults-6", events.err)
+	})
 }
 
 func TestAfterVersionDoesNotReadTheEntriesOfOtherPlayers(t *testing.T) {

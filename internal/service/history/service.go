@@ -9,26 +9,16 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
-	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
-const (
-	// MaxPlayerCount bounds the players of one event stream.
-	MaxPlayerCount = 20_000
-
-	// These bound a node's concurrent exports and item queries. The server
-	// bounds event streams, separately for players and for services.
-	maxExportCount    = 16
-	maxItemQueryCount = 256
-)
+// MaxPlayerCount bounds the players of one event stream. The server bounds the number of streams, exports and item queries.
+const MaxPlayerCount = 20_000
 
 // Backend is the node that reads the shards. It is safe for concurrent use.
 type Backend interface {
@@ -50,18 +40,14 @@ type Service struct {
 	read   ReadFunc
 	index  Index
 	reader *shardReader
-
-	exportSlots, itemQuerySlots *semaphore.Weighted
 }
 
 // NewService returns the history service of a node.
 func NewService(backend Backend, index Index, read ReadFunc) *Service {
 	return &Service{
-		read:           read,
-		index:          index,
-		reader:         &shardReader{backend: backend, polls: map[topology.ShardID]*poll{}, dispatchers: map[topology.ShardID]*dispatcher{}},
-		exportSlots:    semaphore.NewWeighted(maxExportCount),
-		itemQuerySlots: semaphore.NewWeighted(maxItemQueryCount),
+		read:   read,
+		index:  index,
+		reader: &shardReader{backend: backend, polls: map[topology.ShardID]*poll{}, dispatchers: map[topology.ShardID]*dispatcher{}},
 	}
 }
 
@@ -88,19 +74,11 @@ func (s *Service) StreamEvents(request *sunreachv1.StreamEventsRequest, output g
 
 // ExportLedger streams every retained entry.
 func (s *Service) ExportLedger(request *sunreachv1.ExportLedgerRequest, output grpc.ServerStreamingServer[sunreachv1.LedgerBatch]) error {
-	if !s.exportSlots.TryAcquire(1) {
-		return newOverloadedError(maxExportCount, "ledger exports")
-	}
-	defer s.exportSlots.Release(1)
 	export, err := newExportStream(s.reader, request)
 	if err != nil {
 		return err
 	}
 	return export.run(output.Context(), output.Send)
-}
-
-func newOverloadedError(limit int, resource string) error {
-	return protocol.NewErrorf(command.CodeOverloaded, "the node has reached its limit of %d %s", limit, resource)
 }
 
 func listRegionNames(layout topology.Layout, regions topology.RegionSet) (names []string) {

@@ -236,10 +236,6 @@ func TestStreamsRejectBadInput(t *testing.T) {
 		}
 		export := openStream(t, w.service.ExportLedger, &sunreachv1.ExportLedgerRequest{Regions: []string{"mars"}})
 		checkErrorCode(t, export.err, command.CodeInvalidArgument, `regions[0]="mars"`)
-		for range maxExportCount + 1 {
-			export = openStream(t, w.service.ExportLedger, &sunreachv1.ExportLedgerRequest{Follow: true})
-		}
-		checkErrorCode(t, export.err, command.CodeOverloaded, "16 ledger exports")
 	})
 }
 

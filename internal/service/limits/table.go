@@ -31,6 +31,12 @@ const (
 	DecodingBytes
 	// Queries counts the reads that run on a goroutine of their own, most of which are waiting, not computing.
 	Queries
+	// ItemQueries counts the queries of an item's history, each of which reads every shard. They are not Queries too.
+	ItemQueries
+	// WaitingReads counts watches and shared reads. The node also bounds those of all callers together.
+	WaitingReads
+	// LedgerExports counts open exports of the ledger.
+	LedgerExports
 	resourceCount
 )
 
@@ -41,6 +47,10 @@ const (
 	MaxReadOnlyBatchBytes = 128 << 20
 	// DefaultPlayerRequestsPerSecond is the default of Config.PlayerRequestsPerSecond.
 	DefaultPlayerRequestsPerSecond = 20
+
+	maxQueryCount        = 1 << 16
+	maxItemQueryCount    = 256
+	maxLedgerExportCount = 16
 
 	// roleAnonymous is that of the RPCs that need no token.
 	roleAnonymous auth.Role = ""
@@ -77,12 +87,13 @@ type roleLimits struct {
 }
 
 var (
-	nodeQueries     = limit{max: 1 << 16, policy: refuseExcess, pool: "node"}
 	serviceDecoding = limit{max: 4 * FullMessageBytes, policy: waitInOrder, pool: "services"}
 	writerLimits    = roleLimits{maxRequestBytes: FullMessageBytes, resources: [resourceCount]limit{
 		Streams:       {max: 8192, policy: refuseExcess, pool: "writers"},
 		DecodingBytes: serviceDecoding,
-		Queries:       nodeQueries,
+		Queries:       {max: maxQueryCount, policy: refuseExcess, pool: "writers"},
+		ItemQueries:   {max: maxItemQueryCount, policy: refuseExcess, pool: "writers"},
+		LedgerExports: {max: maxLedgerExportCount, policy: refuseExcess, pool: "writers"},
 	}}
 )
 
@@ -97,20 +108,28 @@ var limitsByRole = map[auth.Role]roleLimits{
 		BatchBytes:    {max: MaxReadOnlyBatchBytes, policy: refuseWhenFull},
 		BufferedBytes: {max: 128 << 20, policy: refuseWhenFull},
 		DecodingBytes: {max: FullMessageBytes, policy: waitInOrder, pool: "readers"},
-		Queries:       nodeQueries,
+		Queries:       {max: maxQueryCount, policy: refuseExcess, pool: "readers"},
+		ItemQueries:   {max: maxItemQueryCount, policy: refuseExcess, pool: "readers"},
+		LedgerExports: {max: maxLedgerExportCount, policy: refuseExcess, pool: "readers"},
+		WaitingReads:  {max: 1 << 16, policy: refuseExcess, pool: "readers"},
 	}},
 	// The size is far above any request that a player may make, and needs no limit on DecodingBytes.
 	auth.RolePlayer: {maxRequestBytes: 64 << 10, hasRate: true, resources: [resourceCount]limit{
 		Calls:         {max: 16, policy: refuseExcess},
 		Streams:       {max: 8192, policy: refuseExcess, pool: "players"},
 		BufferedBytes: {max: 4 << 20, policy: refuseWhenFull},
-		Queries:       nodeQueries,
+		Queries:       {max: maxQueryCount, policy: refuseExcess, pool: "players"},
+		WaitingReads:  {max: 1 << 17, policy: refuseExcess, pool: "players"},
 	}},
 	// gRPC buffers a whole message for each of these calls before its size can be checked.
 	roleAnonymous: {maxRequestBytes: 4 << 10, resources: [resourceCount]limit{
 		Calls:   {max: 32, policy: evictOldest, pool: "anonymous"},
-		Queries: nodeQueries,
+		Queries: {max: maxQueryCount, policy: refuseExcess, pool: "anonymous"},
 	}},
+}
+
+var countedNames = map[Resource]string{
+	Queries: "running queries", ItemQueries: "item queries", WaitingReads: "watches and shared reads", LedgerExports: "ledger exports",
 }
 
 // newRefusal returns the error for an account that is at its limit of resource.
@@ -122,8 +141,8 @@ func (a *Account) newRefusal(resource Resource) *protocol.Error {
 		return protocol.NewErrorf(command.CodeRateLimited, "player=%q has reached the limit of %d concurrent requests", a.subject, maxAmount)
 	case Streams:
 		return protocol.NewErrorf(command.CodeOverloaded, "the node has reached its limit of open streams for role=%s", a.roleName)
-	case Queries:
-		return protocol.NewErrorf(command.CodeOverloaded, "the node has reached its limit of %d running queries", maxAmount)
+	case Queries, ItemQueries, WaitingReads, LedgerExports:
+		return protocol.NewErrorf(command.CodeOverloaded, "the node has reached its limit of %d %s for role=%s", maxAmount, countedNames[resource], a.roleName)
 	case StreamBytes:
 		reached = fmt.Sprint(maxAmount/FullMessageBytes, " open streams")
 	case ArrivingBytes:

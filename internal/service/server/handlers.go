@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"reflect"
@@ -21,6 +22,8 @@ type ReadHandler struct {
 	Accepts func(request *sunreachv1.ReadRequest) bool
 	// Read runs on a goroutine of its own and may block until ctx ends.
 	Read func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error)
+	// Resource, if set, replaces limits.Queries as what a call of Read reserves. Every role that may send the query needs a limit on it.
+	Resource limits.Resource
 	// TryRead, if set, runs first and must not wait for anything. It returns nil
 	// to fall back to Read. The queries of one batch share one goroutine and one
 	// response message, which saves a wake-up for each.
@@ -56,10 +59,17 @@ func (h *ReadHandler) tryRead(call *rpc.Call) bool {
 
 // startReadHandler passes call to receiver once handler.Start has answered it.
 func (s *Server) startReadHandler(ctx context.Context, handler *ReadHandler, call *rpc.Call, receiver rpc.Receiver) {
+	reservation, err := s.accounts.Find(ctx).Reserve(ctx, limits.Cost{Resource: limits.WaitingReads, Amount: 1})
+	if refusal, isRefused := errors.AsType[*protocol.Error](err); isRefused {
+		failCall(call, refusal)
+		receiver.Complete([]*rpc.Call{call})
+		return
+	}
 	isCancelled := func() bool { return ctx.Err() != nil || s.serving.Err() != nil }
 	// A watch or a shared read is no load while it waits.
 	s.shedder.runningCount.Add(-1)
 	handler.Start(call.Query, isCancelled, func(response *sunreachv1.ReadResponse) {
+		reservation.Release()
 		s.shedder.runningCount.Add(1)
 		// A client that can still receive the answer was cancelled by a drain.
 		if call.Response = response; response == nil {
@@ -75,7 +85,7 @@ func (s *Server) tryOrReserveRead(ctx context.Context, handler *ReadHandler, cal
 		return nil
 	}
 	// Every role has this limit, so only a refusal has no reservation.
-	reservation, err := s.accounts.Find(ctx).Reserve(ctx, limits.Cost{Resource: limits.Queries, Amount: 1})
+	reservation, err := s.accounts.Find(ctx).Reserve(ctx, limits.Cost{Resource: cmp.Or(handler.Resource, limits.Queries), Amount: 1})
 	if refusal, isRefused := errors.AsType[*protocol.Error](err); isRefused {
 		failCall(call, refusal)
 	}

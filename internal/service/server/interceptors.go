@@ -187,6 +187,13 @@ func (s *Server) serveStream(service any, guarded *guardedStream, info *grpc.Str
 			return err
 		}
 		defer reservation.Release()
+		if info.FullMethod == sunreachv1.HistoryService_ExportLedger_FullMethodName {
+			export, err := s.accounts.Find(guarded.ctx).Reserve(guarded.ctx, limits.Cost{Resource: limits.LedgerExports, Amount: 1})
+			if err != nil {
+				return err
+			}
+			defer export.Release()
+		}
 		// A batch answers its outstanding requests before it ends for a drain or an expiry.
 		if info.FullMethod == sunreachv1.EconomyService_Batch_FullMethodName || info.FullMethod == sunreachv1.EconomyService_SendBatch_FullMethodName {
 			guarded.isBatch = true

@@ -142,3 +142,27 @@ func findID(t *testing.T, response string) string {
 	}
 	return match[1]
 }
+
+func TestExportsOfAReadOnlyTokenDoNotLockAnOperatorOut(t *testing.T) {
+	t.Parallel()
+	sunreach := newShell(t)
+	sunreach.startDev("--region europe")
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	openExport := func(history sunreachv1.HistoryServiceClient) error {
+		export, err := history.ExportLedger(ctx, &sunreachv1.ExportLedgerRequest{Follow: true})
+		if err == nil {
+			_, err = export.Recv()
+		}
+		return err
+	}
+	for _, roleAndSubject := range []string{"read-only dashboard", "operator support"} {
+		history := sunreach.connectHistory(roleAndSubject)
+		for index := range 16 {
+			if err := openExport(history); err != nil {
+				t.Fatalf("the export of %s at index=%d failed: %v", roleAndSubject, index, err)
+			}
+		}
+		requireText(t, fmt.Sprint(openExport(history)), "16 ledger exports", true)
+	}
+}
