@@ -45,7 +45,7 @@ and deferring its expiry until the creator answers would bring the permit back.
 
 With closes in open time, the simulator's cancellation at a fixed time caught `draw-early-refund` in 1 of 200 seeds. It now waits until the creator has every close, and 16 of 200 do.
 
-The scripted schedules are in `internal/economy/testdata/drop`.
+The scripted schedules are in `internal/economy/drop/testdata/scripts`.
 
 ## Bugs of this cause
 

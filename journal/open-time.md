@@ -58,7 +58,7 @@ With over 160,000 auctions on a shard, "trading on" is in force at once, but its
 
 `TestRandomFaultsGiveEveryListingExactlyItsOpenTime` follows one shard in true time under downtime, cuts, clock steps, switches, freezes and bindings. 300 seeds broke no invariant.
 Its 12 default seeds find each of six planted defects: no limit on the grace period (2 seeds), restrictions dated by the open time instead of the cutoff (7), counting the time while trading is off (11), no sweep after a gap (11),
-no grace period (12) and counting gaps (12). The scripted schedules are in `internal/economy/testdata/market`.
+no grace period (12) and counting gaps (12). The scripted schedules are in `internal/economy/market/testdata/scripts`.
 
 The history checker cannot know when a shard had a gap. The audit tells it which shards have had one, and it requires exact deadlines only of the others.
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/sulvane/sunreach/internal/base/expectedfailure"
+	"github.com/sulvane/sunreach/internal/economy/economytest"
 )
 
 // The busiest players of launch-day collect the most item types, and are read the most.
@@ -14,22 +15,22 @@ func TestReadOfAnAgedInventoryFitsItsShareOfTheLink(t *testing.T) {
 	// A machine of the full scale carries about 70 MB/s, and one of europe answers 25,000 inventory reads a second.
 	const maxSizeBytes = 70_000_000 / 25_000
 	const newStackCount, agedStackCount = 20, 1000
-	w := newWorld(t, testLayout, 1)
+	w := economytest.NewWorld(t, economytest.DefaultLayout, 1)
 	var assets strings.Builder
 	for index := range agedStackCount {
 		fmt.Fprintf(&assets, `{ id = %d, name = "worn_iron_helmet_%d", kind = "stackable" },`, 100+index, index)
 	}
-	w.broadcastWrite(updateCatalogFormat, strings.Replace(formatCatalogWith(assets.String()), "capacity_slots = 4", "capacity_slots = 10000", 1))
-	ana, stackCount := w.addPlayer(0, 100), 0
+	w.BroadcastWrite(economytest.UpdateCatalogFormat, strings.Replace(economytest.FormatCatalogWith(assets.String()), "capacity_slots = 4", "capacity_slots = 10000", 1))
+	ana, stackCount := w.AddPlayer(0, 100), 0
 	measureRead := func(targetStackCount int) (sizeBytes int) {
 		for ; stackCount < targetStackCount; stackCount++ {
-			w.mintAsset(ana, fmt.Sprint("worn_iron_helmet_", stackCount), 1)
+			w.MintAsset(ana, fmt.Sprint("worn_iron_helmet_", stackCount), 1)
 		}
-		response := w.sendQuery("get_player {player: %q}", ana)
-		requireEqual(t, "code", response.GetError().GetCode(), "")
+		response := w.SendQuery("get_player {player: %q}", ana)
+		economytest.RequireEqual(t, "code", response.GetError().GetCode(), "")
 		return response.SizeVT()
 	}
-	requireEqual(t, "a new inventory fits", measureRead(newStackCount) <= maxSizeBytes, true)
+	economytest.RequireEqual(t, "a new inventory fits", measureRead(newStackCount) <= maxSizeBytes, true)
 	var failure error
 	if sizeBytes := measureRead(agedStackCount); sizeBytes > maxSizeBytes {
 		failure = fmt.Errorf("a read with the default page_size has size_bytes=%d, and the link has %d for each", sizeBytes, maxSizeBytes)

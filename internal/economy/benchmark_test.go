@@ -16,6 +16,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/economytest"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/process/heap"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
@@ -60,13 +61,13 @@ type cell struct {
 func newCell(b testing.TB, shardCount int) *cell {
 	c := &cell{
 		layout: topology.Layout{{Name: "east", ShardCount: shardCount}}, builders: make([]economy.EntryBuilder, shardCount),
-		random: rand.New(rand.NewPCG(1, 2)), now: startTime, commandsPerEntry: saturatedEntryLength,
+		random: rand.New(rand.NewPCG(1, 2)), now: economytest.StartTime, commandsPerEntry: saturatedEntryLength,
 	}
 	for _, shard := range c.layout.ListShards() {
 		store := kv.NewMemory()
 		store.Apply(economy.NewGenesis(shard, c.layout, catalog.GetDefault()))
 		state, err := economy.Load(shard, store)
-		requireNoError(b, err)
+		economytest.RequireNoError(b, err)
 		c.states = append(c.states, state)
 	}
 	return c
@@ -79,7 +80,7 @@ func (c *cell) queueCommand(request *command.Command) {
 	builder.AddCommand(request.Append(nil), nil)
 }
 
-// runCycle applies one entry on each shard, and queues their messages for the next.
+// RunCycle applies one entry on each shard, and queues their messages for the next.
 func (c *cell) runCycle() {
 	c.now = c.now.Add(benchmarkEntryInterval)
 	for index, state := range c.states {
@@ -296,7 +297,7 @@ func BenchmarkQuery(b *testing.B) {
 	runBenchmark("wallet", newPlayerQuery("gold"))
 	runBenchmark("inventory", newPlayerQuery())
 	runBenchmark("listing", func(request *sunreachv1.ReadRequest) {
-		request.Query = &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: choose(c.random, c.createdIDs...)}}
+		request.Query = &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: economytest.ChooseValue(c.random, c.createdIDs...)}}
 	})
 }
 
@@ -348,10 +349,10 @@ func BenchmarkLoad(b *testing.B) {
 	c.advancePastKeyWindow()
 	for b.Loop() {
 		_, err := economy.Load(0, c.store)
-		requireNoError(b, err)
+		economytest.RequireNoError(b, err)
 	}
 	stateBytes := 0
-	requireNoError(b, kv.ScanPrefix(c.store, []byte{kv.SpaceState}, func(suffix, value []byte) error {
+	economytest.RequireNoError(b, kv.ScanPrefix(c.store, []byte{kv.SpaceState}, func(suffix, value []byte) error {
 		stateBytes += 1 + len(suffix) + len(value)
 		return nil
 	}))
@@ -375,44 +376,44 @@ func runDropBurst(b *testing.B) {
 	for _, name := range []string{"east", "west", "europe", "asia", "oceania"} {
 		layout = append(layout, topology.Region{Name: name, ShardCount: 6})
 	}
-	w := newWorld(b, layout, 1)
-	w.hasFollowers = false
+	w := economytest.NewWorld(b, layout, 1)
+	w.HasFollowers = false
 	buyers := make([]topology.PlayerID, requestCount)
 	for index := range buyers {
-		buyers[index] = topology.PlayerID{Account: uint64(index + 1), Region: choose[topology.RegionID](w.random, 0, 0, 1, 2, 2, 2, 3)}
+		buyers[index] = topology.PlayerID{Account: uint64(index + 1), Region: economytest.ChooseValue[topology.RegionID](w.Random, 0, 0, 1, 2, 2, 2, 3)}
 		if index%(requestCount/10) == 0 {
 			buyers[index].Region = 4
 		}
-		w.queueCommand(&command.Command{
-			Operation: command.OperationMint, Player: buyers[index], Key: command.NewKeyID(buyers[index], w.newKey()),
+		w.QueueCommand(&command.Command{
+			Operation: command.OperationMint, Player: buyers[index], Key: command.NewKeyID(buyers[index], w.NewKey()),
 			Credits: []command.Amount{{Asset: goldID, Quantity: 100}},
 		})
 	}
-	id := w.createDrop("stock_count: 200")
-	w.remoteMessageCount = 0
-	w.getDelay = func(source, destination topology.ShardID) time.Duration {
+	id := w.CreateDrop("stock_count: 200")
+	w.RemoteMessageCount = 0
+	w.GetDelay = func(source, destination topology.ShardID) time.Duration {
 		return roundTripMilliseconds[min(source.Region(), destination.Region())][max(source.Region(), destination.Region())] * time.Millisecond / 2
 	}
 
 	var keys []command.KeyID
-	openedAt := w.now
-	for ; w.now < openedAt.Add(4*time.Second); w.now = w.now.Add(cycleTime) {
+	openedAt := w.Now
+	for ; w.Now < openedAt.Add(4*time.Second); w.Now = w.Now.Add(cycleTime) {
 		for _, buyer := range buyers[len(keys):min(len(keys)+requestsPerCycle, requestCount)] {
-			keys = append(keys, command.NewKeyID(buyer, w.newKey()))
-			w.queueCommand(&command.Command{Operation: command.OperationBuyDrop, Player: buyer, Key: keys[len(keys)-1], Target: id, ReceivedAt: w.now})
+			keys = append(keys, command.NewKeyID(buyer, w.NewKey()))
+			w.QueueCommand(&command.Command{Operation: command.OperationBuyDrop, Player: buyer, Key: keys[len(keys)-1], Target: id, ReceivedAt: w.Now})
 		}
-		w.runCycle()
+		w.RunCycle()
 	}
-	requireEqual(b, "codes", w.countCodes(keys), fmt.Sprintf("ok:200 sold_out:%d", requestCount-200))
+	economytest.RequireEqual(b, "codes", w.CountCodes(keys), fmt.Sprintf("ok:200 sold_out:%d", requestCount-200))
 
 	var latencies []float64
 	var slowCount, heldCount float64
 	for _, key := range keys {
-		latencies = append(latencies, float64(w.decidedAt[key].Add(cycleTime)-key.GetTimestamp())/1000)
+		latencies = append(latencies, float64(w.DecidedAt[key].Add(cycleTime)-key.GetTimestamp())/1000)
 		if latencies[len(latencies)-1] > 150 {
 			slowCount++
 		}
-		if !w.results[key].IsFromFact {
+		if !w.Results[key].IsFromFact {
 			heldCount++
 		}
 	}
@@ -421,5 +422,5 @@ func runDropBurst(b *testing.B) {
 	b.ReportMetric(latencies[requestCount-1], "max-ms")
 	b.ReportMetric(slowCount, "over-150-ms")
 	b.ReportMetric(heldCount, "held-requests")
-	b.ReportMetric(float64(w.remoteMessageCount), "wan-messages")
+	b.ReportMetric(float64(w.RemoteMessageCount), "wan-messages")
 }

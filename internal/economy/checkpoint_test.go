@@ -14,50 +14,51 @@ import (
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/economytest"
 )
 
 // newPopulatedWorld returns a checkpointed world whose first shard has records of every type.
-func newPopulatedWorld(t testing.TB) (w *world, ana string) {
-	w = newWorld(t, testLayout, 1)
-	ana, kai := w.addPlayer(0, 1000), w.addPlayer(westShard, 1000)
-	w.openSwordTrade(ana, kai)
-	w.requireWrite("ok", kai, bidFormat, w.listOre(ana, 2, "auction {starting_bid: 5}"), 5)
-	w.requireWrite("ok", kai, buyFormat, w.listOre(ana, 1, "unit_price: 20"), 1, 20)
-	w.requireWrite("ok", ana, bidFormat, w.listOre(kai, 2, "auction {starting_bid: 5}"), 5)
-	w.requireWrite("ok", ana, buyDropFormat, w.createDrop("stock_count: 3 "+dropAuctionTerms))
-	w.requireWrite("ok", operator, "set_switch {feature: FEATURE_MINT_REASON reason: 'exploit'}")
-	w.isolateRegion(1, true)
-	w.requireWrite("ok", ana, transferFormat, kai, 1)
-	w.restartLeaders()
+func newPopulatedWorld(t testing.TB) (w *economytest.World, ana string) {
+	w = economytest.NewWorld(t, economytest.DefaultLayout, 1)
+	ana, kai := w.AddPlayer(0, 1000), w.AddPlayer(economytest.WestShard, 1000)
+	w.OpenSwordTrade(ana, kai)
+	w.RequireWrite("ok", kai, economytest.BidFormat, w.ListOre(ana, 2, "auction {starting_bid: 5}"), 5)
+	w.RequireWrite("ok", kai, economytest.BuyFormat, w.ListOre(ana, 1, "unit_price: 20"), 1, 20)
+	w.RequireWrite("ok", ana, economytest.BidFormat, w.ListOre(kai, 2, "auction {starting_bid: 5}"), 5)
+	w.RequireWrite("ok", ana, economytest.BuyDropFormat, w.CreateDrop("stock_count: 3 "+economytest.DropAuctionTerms))
+	w.RequireWrite("ok", economytest.Operator, "set_switch {feature: FEATURE_MINT_REASON reason: 'exploit'}")
+	w.IsolateRegion(1, true)
+	w.RequireWrite("ok", ana, economytest.TransferFormat, kai, 1)
+	w.RestartLeaders()
 	return w, ana
 }
 
 func TestCheckpointIsTheStateAtItsBeginning(t *testing.T) {
 	t.Parallel()
-	w := newCheckedWorld(t)
+	w := economytest.NewCheckedWorld(t)
 	var players []string
 	for range 3 {
-		players = append(players, w.addPlayer(0, 0))
-		w.mintAsset(players[len(players)-1], "sword", 400)
+		players = append(players, w.AddPlayer(0, 0))
+		w.MintAsset(players[len(players)-1], "sword", 400)
 	}
-	leader := &w.shards[0].leader
-	expectedHash := leader.state.GetHash()
-	leader.state.BeginCheckpoint()
-	requireEqual(t, "the first step is the last", leader.state.ContinueCheckpoint() != nil, false)
+	leader := &w.Shards[0].Leader
+	expectedHash := leader.State.GetHash()
+	leader.State.BeginCheckpoint()
+	economytest.RequireEqual(t, "the first step is the last", leader.State.ContinueCheckpoint() != nil, false)
 	for _, player := range players {
-		w.requireWrite("ok", player, "sink {reason: 'r' amounts {asset: 'sword' quantity: 1 serial: %d}}", w.getPlayer(player).GetAvailable()[0].GetSerial())
-		w.requireWrite("ok", player, "claim_deliveries {}")
+		w.RequireWrite("ok", player, "sink {reason: 'r' amounts {asset: 'sword' quantity: 1 serial: %d}}", w.GetPlayer(player).GetAvailable()[0].GetSerial())
+		w.RequireWrite("ok", player, "claim_deliveries {}")
 	}
-	finishCheckpoint(leader.state, leader.store)
-	loaded, err := economy.Load(0, leader.store)
-	requireNoError(t, err)
-	requireEqual(t, "hash", loaded.GetHash(), expectedHash)
-	requireEqual(t, "the state changed", leader.state.GetHash() != expectedHash, true)
+	economytest.FinishCheckpoint(leader.State, leader.Store)
+	loaded, err := economy.Load(0, leader.Store)
+	economytest.RequireNoError(t, err)
+	economytest.RequireEqual(t, "hash", loaded.GetHash(), expectedHash)
+	economytest.RequireEqual(t, "the state changed", leader.State.GetHash() != expectedHash, true)
 }
 
 func TestLoadRejectsForeignRecords(t *testing.T) {
 	t.Parallel()
-	store := newWorld(t, testLayout, 1).shards[0].leader.store
+	store := economytest.NewWorld(t, economytest.DefaultLayout, 1).Shards[0].Leader.Store
 	for expected, load := range map[string]func() (*economy.State, error){
 		"belong to shard 0.0":      func() (*economy.State, error) { return economy.Load(1, store) },
 		"header record is missing": func() (*economy.State, error) { return economy.Load(0, kv.NewMemory()) },
@@ -71,20 +72,20 @@ func TestLoadRejectsForeignRecords(t *testing.T) {
 func TestViewsAgreeWithQueries(t *testing.T) {
 	t.Parallel()
 	w, ana := newPopulatedWorld(t)
-	leader := &w.shards[0].leader
+	leader := &w.Shards[0].Leader
 	var summary []string
-	requireNoError(t, leader.reader.VisitListingsAndTrades(leader.store,
+	economytest.RequireNoError(t, leader.Reader.VisitListingsAndTrades(leader.Store,
 		func(listing *sunreachv1.Listing) {
-			requireEqual(t, "listing", listing.String(), w.getListing(listing.GetListingId()).String())
+			economytest.RequireEqual(t, "listing", listing.String(), w.GetListing(listing.GetListingId()).String())
 			if listing.GetSeller() == ana {
 				summary = append(summary, listing.GetState().String())
 			}
 		},
 		func(trade *sunreachv1.Trade) { summary = append(summary, trade.GetState()) }))
-	requireEqual(t, "objects", fmt.Sprint(summary), "[LISTING_STATE_OPEN open LISTING_STATE_SOLD]")
-	requireEqual(t, "drop count", len(leader.reader.ListDrops()), 1)
-	for player := range leader.state.Players() {
-		requireEqual(t, "version", player.Version, w.getPlayer(w.layout.FormatPlayer(player.ID)).GetVersion())
+	economytest.RequireEqual(t, "objects", fmt.Sprint(summary), "[LISTING_STATE_OPEN open LISTING_STATE_SOLD]")
+	economytest.RequireEqual(t, "drop count", len(leader.Reader.ListDrops()), 1)
+	for player := range leader.State.Players() {
+		economytest.RequireEqual(t, "version", player.Version, w.GetPlayer(w.Layout.FormatPlayer(player.ID)).GetVersion())
 	}
 }
 
@@ -94,15 +95,15 @@ func TestOutputsAgreeWithScans(t *testing.T) {
 	l := newWorkload(t, 7)
 	for range 100 {
 		for _, next := range l.generateAttempts() {
-			l.queueWrite(next.player, next.key, "%s", next.text)
+			l.QueueWrite(next.player, next.key, "%s", next.text)
 		}
-		l.advanceTime(50 * time.Millisecond)
+		l.AdvanceTime(50 * time.Millisecond)
 		l.collectResults()
 	}
-	for _, shard := range l.shards {
-		replayed := replica{store: shard.leader.store} // It still holds only the genesis.
-		state, err := economy.Load(shard.id, replayed.store)
-		requireNoError(t, err)
+	for _, shard := range l.Shards {
+		replayed := economytest.Replica{Store: shard.Leader.Store} // It still holds only the genesis.
+		state, err := economy.Load(shard.ID, replayed.Store)
+		economytest.RequireNoError(t, err)
 		followed, scanned := map[string]string{}, map[string]string{}
 		putListing := func(target map[string]string, image economy.ListingImage) {
 			if target[fmt.Sprint(image.ID)] = fmt.Sprint(image); image.State != economy.ListingOpen {
@@ -115,12 +116,12 @@ func TestOutputsAgreeWithScans(t *testing.T) {
 				delete(target, key)
 			}
 		}
-		for index, entry := range shard.log {
-			state.Apply(uint64(index+1), entry, &replayed.output)
-			for _, image := range replayed.output.ListingChanges {
+		for index, entry := range shard.Log {
+			state.Apply(uint64(index+1), entry, &replayed.Output)
+			for _, image := range replayed.Output.ListingChanges {
 				putListing(followed, image)
 			}
-			for _, change := range replayed.output.ScoreChanges {
+			for _, change := range replayed.Output.ScoreChanges {
 				putScore(followed, change)
 			}
 		}
@@ -131,32 +132,32 @@ func TestOutputsAgreeWithScans(t *testing.T) {
 			cursor = state.ScanScores(cursor, 1, func(change economy.ScoreChange) { putScore(scanned, change) })
 		}
 		if len(scanned) == 0 || !maps.Equal(followed, scanned) {
-			t.Errorf("shard %s: outputs give %v, and scans give %v", shard.id, followed, scanned)
+			t.Errorf("shard %s: outputs give %v, and scans give %v", shard.ID, followed, scanned)
 		}
 	}
 }
 
 func TestFindResultKnowsOnlyRecordedKeys(t *testing.T) {
 	t.Parallel()
-	w := newCheckedWorld(t)
-	ana, key := w.addPlayer(0, 10), w.newKey()
+	w := economytest.NewCheckedWorld(t)
+	ana, key := w.AddPlayer(0, 10), w.NewKey()
 	findCode := func(quantity int) string {
-		request, _ := w.translateWrite(ana, key, fmt.Sprintf(transferFormat, "west:1", quantity))
-		result, isFound := w.shards[0].leader.state.FindResult(request.Append(nil), nil)
+		request, _ := w.TranslateWrite(ana, key, fmt.Sprintf(economytest.TransferFormat, "west:1", quantity))
+		result, isFound := w.Shards[0].Leader.State.FindResult(request.Append(nil), nil)
 		return fmt.Sprint(result.Code, " ", isFound)
 	}
-	requireEqual(t, "before", findCode(1), "unspecified false")
-	w.requireKeyedWrite("ok", ana, key, transferFormat, "west:1", 1)
-	requireEqual(t, "retry", findCode(1), "ok true")
-	requireEqual(t, "another payload", findCode(2), "key_conflict true")
+	economytest.RequireEqual(t, "before", findCode(1), "unspecified false")
+	w.RequireKeyedWrite("ok", ana, key, economytest.TransferFormat, "west:1", 1)
+	economytest.RequireEqual(t, "retry", findCode(1), "ok true")
+	economytest.RequireEqual(t, "another payload", findCode(2), "key_conflict true")
 }
 
 // FuzzLoad replaces one state record. Load may fail, but must not panic.
 func FuzzLoad(f *testing.F) {
 	w, _ := newPopulatedWorld(f)
-	store := w.shards[0].leader.store
+	store := w.Shards[0].Leader.Store
 	var keys [][]byte
-	requireNoError(f, store.Scan([]byte{kv.SpaceState}, []byte{kv.SpaceState + 1}, func(key, value []byte) bool {
+	economytest.RequireNoError(f, store.Scan([]byte{kv.SpaceState}, []byte{kv.SpaceState + 1}, func(key, value []byte) bool {
 		f.Add(uint8(len(keys)), bytes.Clone(value))
 		keys = append(keys, bytes.Clone(key))
 		return true
@@ -175,13 +176,13 @@ func FuzzLoad(f *testing.F) {
 func FuzzApplyCommand(f *testing.F) {
 	w, ana := newPopulatedWorld(f)
 	for _, text := range []string{
-		fmt.Sprintf(transferFormat, "west:1", 1), fmt.Sprintf(buyFormat, 1, 1, 5), fmt.Sprintf(bidFormat, 1, 9), fmt.Sprintf(cancelFormat, 1),
-		fmt.Sprintf(offerFormat, 3<<45|1, 5), fmt.Sprintf(buyDropFormat, 2<<45|1), fmt.Sprintf(controlDropFormat, 2<<45|1, "CANCEL"),
+		fmt.Sprintf(economytest.TransferFormat, "west:1", 1), fmt.Sprintf(economytest.BuyFormat, 1, 1, 5), fmt.Sprintf(economytest.BidFormat, 1, 9), fmt.Sprintf(economytest.CancelFormat, 1),
+		fmt.Sprintf(economytest.OfferFormat, 3<<45|1, 5), fmt.Sprintf(economytest.BuyDropFormat, 2<<45|1), fmt.Sprintf(economytest.ControlDropFormat, 2<<45|1, "CANCEL"),
 		"exchange {reason: 'r' sink {asset: 'gold' quantity: 1} mint {asset: 'sword' quantity: 2}}",
 		"create_listing {item {asset: 'gold' quantity: 5} currency: 'gold' auction {starting_bid: 100} duration_ms: 5000}",
-		"create_drop {item: 'sword' currency: 'gold' price: 1 stock_count: 2 " + dropAuctionTerms + "}",
+		"create_drop {item: 'sword' currency: 'gold' price: 1 stock_count: 2 " + economytest.DropAuctionTerms + "}",
 	} {
-		request, _ := w.translateWrite(ana, w.newKey(), text)
+		request, _ := w.TranslateWrite(ana, w.NewKey(), text)
 		f.Add(request.Append(nil))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
@@ -189,28 +190,28 @@ func FuzzApplyCommand(f *testing.F) {
 		if _, isUnknown := command.FindUnknownOperation(encoded); isUnknown {
 			// Only in an entry of version 1 can it not be the operation of a later binary.
 			requireUnappliedCommand(t, w, encoded)
-			w.shards[0].builder.Version = format.Version1
+			w.Shards[0].Builder.Version = format.Version1
 		}
-		w.shards[0].builder.AddCommand(encoded, nil)
-		w.shards[0].queuedKeys = append(w.shards[0].queuedKeys, command.Peek(encoded).Key)
-		w.commitEntry(w.shards[0])
-		w.setVersion(format.Latest)
-		w.healNetwork()
-		w.advanceTime(time.Hour)
-		w.checkInvariants()
-		w.checkDrained()
+		w.Shards[0].Builder.AddCommand(encoded, nil)
+		w.Shards[0].QueuedKeys = append(w.Shards[0].QueuedKeys, command.Peek(encoded).Key)
+		w.CommitEntry(w.Shards[0])
+		w.SetVersion(format.Latest)
+		w.HealNetwork()
+		w.AdvanceTime(time.Hour)
+		w.CheckInvariants()
+		w.CheckDrained()
 	})
 }
 
 // requireUnappliedCommand checks that a replica stops before it applies any of an entry with encoded.
-func requireUnappliedCommand(t *testing.T, w *world, encoded []byte) {
+func requireUnappliedCommand(t *testing.T, w *economytest.World, encoded []byte) {
 	var builder economy.EntryBuilder
 	builder.AddCommand(encoded, nil)
-	state := w.shards[0].leader.state
+	state := w.Shards[0].Leader.State
 	hash := state.GetHash()
 	defer func() {
-		requireEqual(t, "the replica stops at the operation", strings.Contains(fmt.Sprint(recover()), "is unknown to this binary"), true)
-		requireEqual(t, "hash", state.GetHash(), hash)
+		economytest.RequireEqual(t, "the replica stops at the operation", strings.Contains(fmt.Sprint(recover()), "is unknown to this binary"), true)
+		economytest.RequireEqual(t, "hash", state.GetHash(), hash)
 	}()
-	state.Apply(uint64(len(w.shards[0].log)+1), builder.Finish(w.now.Add(time.Hour), 0), new(economy.Output))
+	state.Apply(uint64(len(w.Shards[0].Log)+1), builder.Finish(w.Now.Add(time.Hour), 0), new(economy.Output))
 }

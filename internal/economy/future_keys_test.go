@@ -3,21 +3,23 @@ package economy_test
 import (
 	"testing"
 	"time"
+
+	"github.com/sulvane/sunreach/internal/economy/economytest"
 )
 
 func TestRetryFindsItsResultAfterTheClockIsSetBack(t *testing.T) {
 	t.Parallel()
-	w := newCheckedWorld(t)
-	ana, trueTime := w.addPlayer(0, 1000), w.now
-	w.advanceTime(time.Hour)
-	executedKey, unusedKey := w.newKey(), w.newKey()
-	original := w.requireKeyedWrite("ok", ana, executedKey, chargeText)
-	w.acceptClocks(trueTime)
+	w := economytest.NewCheckedWorld(t)
+	ana, trueTime := w.AddPlayer(0, 1000), w.Now
+	w.AdvanceTime(time.Hour)
+	executedKey, unusedKey := w.NewKey(), w.NewKey()
+	original := w.RequireKeyedWrite("ok", ana, executedKey, chargeText)
+	w.AcceptClocks(trueTime)
 	for range 2 {
-		requireEqual(t, "result of the retry", w.requireKeyedWrite("ok", ana, executedKey, chargeText), original)
-		requireEqual(t, "error of the status read", w.getKeyStatus(ana, executedKey, ""), "")
-		w.requireKeyedWrite("key_in_future", ana, unusedKey, chargeText)
-		w.restartLeaders()
+		economytest.RequireEqual(t, "result of the retry", w.RequireKeyedWrite("ok", ana, executedKey, chargeText), original)
+		economytest.RequireEqual(t, "error of the status read", getKeyStatus(w, ana, executedKey, ""), "")
+		w.RequireKeyedWrite("key_in_future", ana, unusedKey, chargeText)
+		w.RestartLeaders()
 	}
-	w.requireAssets(ana, "gold=900")
+	w.RequireAssets(ana, "gold=900")
 }

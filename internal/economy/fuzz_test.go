@@ -5,6 +5,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/economytest"
 )
 
 // Any page token gives a page of the player's own data, or invalid_argument.
@@ -17,17 +18,17 @@ func FuzzPageToken(f *testing.F) {
 		if !utf8.ValidString(pageToken) {
 			t.Skip("the text format has only UTF-8 strings")
 		}
-		w.t = t
+		w.T = t
 		for _, query := range []string{"get_player", "list_player_listings", "list_player_bids", "list_ledger_entries"} {
-			response := w.sendQuery("%s {player: %q page_token: %+q page_size: %d}", query, player, pageToken, pageSize)
+			response := w.SendQuery("%s {player: %q page_token: %+q page_size: %d}", query, player, pageToken, pageSize)
 			if failure := response.GetError(); failure != nil && failure.GetCode() != command.CodeInvalidArgument.String() {
 				t.Fatalf("%s: error = %v", query, failure)
 			}
 			for _, entry := range response.GetLedgerEntryPage().GetEntries() {
-				requireEqual(t, "the entry's player", entry.GetPlayer(), player)
+				economytest.RequireEqual(t, "the entry's player", entry.GetPlayer(), player)
 			}
 			for _, listing := range response.GetListingPage().GetListings() {
-				requireEqual(t, "the listing's seller", listing.GetSeller(), player)
+				economytest.RequireEqual(t, "the listing's seller", listing.GetSeller(), player)
 			}
 		}
 	})

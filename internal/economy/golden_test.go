@@ -15,6 +15,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/economy/economytest"
 )
 
 // A golden replay is a log that a released version recorded, with the hashes of
@@ -37,10 +38,10 @@ type goldenShard struct {
 
 func readGoldenLog(t *testing.T, path string) (shards []goldenShard) {
 	compressed, err := os.ReadFile(path)
-	requireNoError(t, err)
+	economytest.RequireNoError(t, err)
 	reader, err := gzip.NewReader(bytes.NewReader(compressed))
-	requireNoError(t, err)
-	requireNoError(t, gob.NewDecoder(reader).Decode(&shards))
+	economytest.RequireNoError(t, err)
+	economytest.RequireNoError(t, gob.NewDecoder(reader).Decode(&shards))
 	return shards
 }
 
@@ -88,7 +89,7 @@ func replayGoldenShard(t *testing.T, shard goldenShard, isReloaded bool) (lines 
 		store.Set([]byte(key), value)
 	}
 	state, err := economy.Load(shard.ID, store)
-	requireNoError(t, err)
+	economytest.RequireNoError(t, err)
 	var output economy.Output
 	for first := 0; first < len(shard.Entries); first += goldenBlockLength {
 		var hashes goldenHashes
@@ -102,11 +103,11 @@ func replayGoldenShard(t *testing.T, shard goldenShard, isReloaded bool) (lines 
 		if isReloaded {
 			state.BeginCheckpoint()
 		}
-		if finishCheckpoint(state, store); isReloaded {
+		if economytest.FinishCheckpoint(state, store); isReloaded {
 			state, err = economy.Load(shard.ID, store)
-			requireNoError(t, err)
+			economytest.RequireNoError(t, err)
 		}
-		requireNoError(t, store.Scan([]byte{0}, []byte{0xff}, func(key, value []byte) bool {
+		economytest.RequireNoError(t, store.Scan([]byte{0}, []byte{0xff}, func(key, value []byte) bool {
 			hashes.records += economy.HashRecord(key, value)
 			return true
 		}))
@@ -123,24 +124,39 @@ func replayGoldenLog(t *testing.T, shards []goldenShard) (lines []string) {
 	return lines
 }
 
+func requireGoldenLines(t *testing.T, actual, expected []string) {
+	economytest.RequireEqual(t, "line count", len(actual), len(expected))
+	for index := range expected {
+		if actual[index] != expected[index] {
+			t.Fatalf("the replay differs from the released version's:\n  actual %s\nexpected %s", actual[index], expected[index])
+		}
+	}
+}
+
 func TestGoldenReplays(t *testing.T) {
 	t.Parallel()
 	paths, err := filepath.Glob(filepath.Join(goldenDirectory, "*.log.gz"))
-	requireNoError(t, err)
-	requireEqual(t, "a golden replay exists", len(paths) > 0, true)
+	economytest.RequireNoError(t, err)
+	economytest.RequireEqual(t, "a golden replay exists", len(paths) > 0, true)
 	for _, path := range paths {
 		name := strings.TrimSuffix(path, ".log.gz")
 		t.Run(filepath.Base(name), func(t *testing.T) {
 			t.Parallel()
 			recorded, err := os.ReadFile(name + ".hashes")
-			requireNoError(t, err)
-			expected, actual := strings.Split(strings.TrimSpace(string(recorded)), "\n"), replayGoldenLog(t, readGoldenLog(t, path))
-			requireEqual(t, "line count", len(actual), len(expected))
-			for index := range expected {
-				if actual[index] != expected[index] {
-					t.Fatalf("the replay differs from the released version's:\n  actual %s\nexpected %s", actual[index], expected[index])
+			economytest.RequireNoError(t, err)
+			remainingLines := strings.Split(strings.TrimSpace(string(recorded)), "\n")
+			for _, shard := range readGoldenLog(t, path) {
+				blockCount := (len(shard.Entries) + goldenBlockLength - 1) / goldenBlockLength
+				for _, isReloaded := range []bool{false, true} {
+					expected := remainingLines[:min(blockCount, len(remainingLines))]
+					remainingLines = remainingLines[len(expected):]
+					t.Run(fmt.Sprintf("shard=%s/reloaded=%t", shard.ID, isReloaded), func(t *testing.T) {
+						t.Parallel()
+						requireGoldenLines(t, replayGoldenShard(t, shard, isReloaded), expected)
+					})
 				}
 			}
+			economytest.RequireEqual(t, "count of recorded lines without a replayed block", len(remainingLines), 0)
 		})
 	}
 }

@@ -8,36 +8,35 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/economy/economytest"
 )
-
-const lowerCaseUUID = "9b2e6f0a-1c3d-4e5f-8a7b-0c1d2e3f4a5b"
 
 func TestKeyOfVersion1IsFoundInItsOtherSpellings(t *testing.T) {
 	t.Parallel()
 	for _, keys := range [][]string{
-		{strings.ToUpper(lowerCaseUUID), lowerCaseUUID, "9B" + lowerCaseUUID[2:]}, {lowerCaseUUID, strings.ToUpper(lowerCaseUUID)},
+		{strings.ToUpper(economytest.LowerCaseUUID), economytest.LowerCaseUUID, "9B" + economytest.LowerCaseUUID[2:]}, {economytest.LowerCaseUUID, strings.ToUpper(economytest.LowerCaseUUID)},
 		{"e\u0301e\u0301", "\u00e9\u00e9", "\u00e9e\u0301"}, {`{\"order\":\"a\\b\"}`, `{"order":"a\b"}`},
 	} {
 		for _, versions := range [][]format.Version{{format.Version3}, {format.Version2, format.Version3}} {
-			w := newCheckedWorld(t)
-			w.setVersion(format.Version1)
-			ana := w.addPlayer(0, 1000)
-			w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: keys[0], text: chargeText, isFromOldNode: true})
+			w := economytest.NewCheckedWorld(t)
+			w.SetVersion(format.Version1)
+			ana := w.AddPlayer(0, 1000)
+			w.RequireRedirectedWrite("ok", economytest.KeyedWrite{Player: ana, Key: keys[0], Text: chargeText, IsFromOldNode: true})
 			for _, version := range versions {
-				w.setVersion(version)
-				w.mintAsset(w.addPlayer(0, 0), "gems", 1)
+				w.SetVersion(version)
+				w.MintAsset(w.AddPlayer(0, 0), "gems", 1)
 			}
 			// The later rounds find the key on disk.
 			for range 4 {
 				for _, key := range keys {
-					w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: key, text: chargeText})
-					w.requireAssets(ana, "gold=900")
-					w.requireRedirectedWrite("key_conflict", keyedWrite{player: ana, key: key, text: "claim_deliveries {}"})
-					w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: key, text: "abandon_key {}"})
-					requireEqual(t, "status", w.getKeyStatus(ana, key, ""), "")
+					w.RequireRedirectedWrite("ok", economytest.KeyedWrite{Player: ana, Key: key, Text: chargeText})
+					w.RequireAssets(ana, "gold=900")
+					w.RequireRedirectedWrite("key_conflict", economytest.KeyedWrite{Player: ana, Key: key, Text: "claim_deliveries {}"})
+					w.RequireRedirectedWrite("ok", economytest.KeyedWrite{Player: ana, Key: key, Text: "abandon_key {}"})
+					economytest.RequireEqual(t, "status", getKeyStatus(w, ana, key, ""), "")
 				}
-				w.advanceTime(2 * time.Minute)
-				w.restartLeaders()
+				w.AdvanceTime(2 * time.Minute)
+				w.RestartLeaders()
 			}
 		}
 	}
@@ -45,16 +44,16 @@ func TestKeyOfVersion1IsFoundInItsOtherSpellings(t *testing.T) {
 
 func TestMixedCaseKeyOfVersion1IsFoundInLowerCase(t *testing.T) {
 	t.Parallel()
-	w := newCheckedWorld(t)
-	w.setVersion(format.Version1)
-	ana := w.addPlayer(0, 1000)
-	w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: "9B" + lowerCaseUUID[2:], text: chargeText, isFromOldNode: true})
-	w.setVersion(format.Latest)
-	w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: "9B" + lowerCaseUUID[2:], text: chargeText})
-	w.requireAssets(ana, "gold=900")
-	w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: lowerCaseUUID, text: chargeText})
+	w := economytest.NewCheckedWorld(t)
+	w.SetVersion(format.Version1)
+	ana := w.AddPlayer(0, 1000)
+	w.RequireRedirectedWrite("ok", economytest.KeyedWrite{Player: ana, Key: "9B" + economytest.LowerCaseUUID[2:], Text: chargeText, IsFromOldNode: true})
+	w.SetVersion(format.Latest)
+	w.RequireRedirectedWrite("ok", economytest.KeyedWrite{Player: ana, Key: "9B" + economytest.LowerCaseUUID[2:], Text: chargeText})
+	w.RequireAssets(ana, "gold=900")
+	w.RequireRedirectedWrite("ok", economytest.KeyedWrite{Player: ana, Key: economytest.LowerCaseUUID, Text: chargeText})
 	var failure error
-	if balance := w.readOwnership(ana, "gold").total; balance != 900 {
+	if balance := w.ReadOwnership(ana, "gold").Total; balance != 900 {
 		failure = fmt.Errorf("gold=%d after one charge of 100 and its retry, expected 900", balance)
 	}
 	expectedfailure.Require(t, "K8", failure)
@@ -62,42 +61,42 @@ func TestMixedCaseKeyOfVersion1IsFoundInLowerCase(t *testing.T) {
 
 func TestEscapedKeyIsAnotherKeyAfterVersion1(t *testing.T) {
 	t.Parallel()
-	w := newCheckedWorld(t)
-	w.setVersion(format.Version1)
-	ana := w.addPlayer(0, 1000)
-	w.setVersion(format.Version3)
-	w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: `a\\b`, text: chargeText})
-	requireEqual(t, "status", w.getKeyStatus(ana, `a\b`, ""), "key_not_found")
-	w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: `a\b`, text: chargeText})
-	w.requireAssets(ana, "gold=800")
+	w := economytest.NewCheckedWorld(t)
+	w.SetVersion(format.Version1)
+	ana := w.AddPlayer(0, 1000)
+	w.SetVersion(format.Version3)
+	w.RequireRedirectedWrite("ok", economytest.KeyedWrite{Player: ana, Key: `a\\b`, Text: chargeText})
+	economytest.RequireEqual(t, "status", getKeyStatus(w, ana, `a\b`, ""), "key_not_found")
+	w.RequireRedirectedWrite("ok", economytest.KeyedWrite{Player: ana, Key: `a\b`, Text: chargeText})
+	w.RequireAssets(ana, "gold=800")
 }
 
 func TestNodeOfVersion1CannotExecuteAnotherSpellingAfterTheFinalization(t *testing.T) {
 	t.Parallel()
-	w := newCheckedWorld(t)
-	w.setVersion(format.Version1)
-	ana := w.addPlayer(0, 1000)
-	w.setVersion(format.Version3)
-	w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: `a"b`, text: chargeText})
-	w.restartLeaders()
-	w.requireRedirectedWrite("unavailable", keyedWrite{player: ana, key: `a\"b`, text: chargeText, isFromOldNode: true})
-	w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: w.newKey(), text: chargeText, isFromOldNode: true})
-	w.requireAssets(ana, "gold=800")
+	w := economytest.NewCheckedWorld(t)
+	w.SetVersion(format.Version1)
+	ana := w.AddPlayer(0, 1000)
+	w.SetVersion(format.Version3)
+	w.RequireRedirectedWrite("ok", economytest.KeyedWrite{Player: ana, Key: `a"b`, Text: chargeText})
+	w.RestartLeaders()
+	w.RequireRedirectedWrite("unavailable", economytest.KeyedWrite{Player: ana, Key: `a\"b`, Text: chargeText, IsFromOldNode: true})
+	w.RequireRedirectedWrite("ok", economytest.KeyedWrite{Player: ana, Key: w.NewKey(), Text: chargeText, IsFromOldNode: true})
+	w.RequireAssets(ana, "gold=800")
 }
 
 func TestWriteOfVersion1IsFoundWithItsAmountsInAnotherOrder(t *testing.T) {
 	t.Parallel()
 	const gold, ore, herb, oneOre = "{asset: 'gold' quantity: 1}", "{asset: 'ore' quantity: 2}", "{asset: 'herb' quantity: 3}", "{asset: 'ore' quantity: 1}"
-	w := newCheckedWorld(t)
-	w.setVersion(format.Version1)
-	ana := w.addPlayer(0, 0)
-	buildMint := func(amounts ...string) keyedWrite {
-		return keyedWrite{player: ana, key: "loot", text: fmt.Sprintf("mint {reason: 'loot' amounts [%s]}", strings.Join(amounts, ", "))}
+	w := economytest.NewCheckedWorld(t)
+	w.SetVersion(format.Version1)
+	ana := w.AddPlayer(0, 0)
+	buildMint := func(amounts ...string) economytest.KeyedWrite {
+		return economytest.KeyedWrite{Player: ana, Key: "loot", Text: fmt.Sprintf("mint {reason: 'loot' amounts [%s]}", strings.Join(amounts, ", "))}
 	}
-	w.requireRedirectedWrite("ok", buildMint(herb, gold, ore))
-	w.setVersion(format.Version3)
-	w.requireRedirectedWrite("ok", buildMint(gold, ore, herb))
-	w.requireRedirectedWrite("ok", buildMint(oneOre, herb, gold, oneOre))
-	w.requireRedirectedWrite("key_conflict", buildMint(herb, gold, oneOre))
-	w.requireAssets(ana, "gold=1 ore=2 herb=3")
+	w.RequireRedirectedWrite("ok", buildMint(herb, gold, ore))
+	w.SetVersion(format.Version3)
+	w.RequireRedirectedWrite("ok", buildMint(gold, ore, herb))
+	w.RequireRedirectedWrite("ok", buildMint(oneOre, herb, gold, oneOre))
+	w.RequireRedirectedWrite("key_conflict", buildMint(herb, gold, oneOre))
+	w.RequireAssets(ana, "gold=1 ore=2 herb=3")
 }

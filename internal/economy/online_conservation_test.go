@@ -5,20 +5,21 @@ import (
 	"testing"
 
 	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/economy/economytest"
 )
 
 func TestOnlineCheckFindsAListingThatDiffersFromWhatWasMoved(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, testLayout, 1)
-	w.hasFollowers = false
-	seller, buyer := w.addPlayer(0, 1000), w.addPlayer(0, 1000)
-	listingID, state := w.listOre(seller, 5, "unit_price: 1"), w.shards[0].leader.state
+	w := economytest.NewWorld(t, economytest.DefaultLayout, 1)
+	w.HasFollowers = false
+	seller, buyer := w.AddPlayer(0, 1000), w.AddPlayer(0, 1000)
+	listingID, state := w.ListOre(seller, 5, "unit_price: 1"), w.Shards[0].Leader.State
 	isBalanced := func() bool {
 		return !slices.ContainsFunc(state.GetTotals(), func(totals economy.Totals) bool { return !totals.IsBalanced() })
 	}
-	w.requireWrite("ok", buyer, buyFormat, listingID, 1, 1)
-	requireEqual(t, "balanced", isBalanced(), true)
+	w.RequireWrite("ok", buyer, economytest.BuyFormat, listingID, 1, 1)
+	economytest.RequireEqual(t, "balanced", isBalanced(), true)
 	state.GetView().Listings.ExpireIfDue(listingID).Value.Quantity++
-	w.requireWrite("ok", buyer, buyFormat, listingID, 1, 1)
-	requireEqual(t, "balanced after the record has gained a unit", isBalanced(), false)
+	w.RequireWrite("ok", buyer, economytest.BuyFormat, listingID, 1, 1)
+	economytest.RequireEqual(t, "balanced after the record has gained a unit", isBalanced(), false)
 }

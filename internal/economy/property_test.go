@@ -3,19 +3,19 @@ package economy_test
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/economytest"
 )
 
 // workload generates writes of every kind. It knows objects and serials only
 // from earlier results, so many writes race or fail.
 type workload struct {
-	*world
+	*economytest.World
 	choices *rand.Rand
 	players []string
 	// attempts has every write so far, for retries.
@@ -28,9 +28,6 @@ type workload struct {
 	authors map[uint64]string
 }
 
-// fiveRegionLayout has shard IDs of more than 14 bits.
-var fiveRegionLayout = slices.Concat(testLayout, topology.Layout{{Name: "asia", ShardCount: 1}, {Name: "oceania", ShardCount: 2}})
-
 type attempt struct {
 	player, key, text string
 	id                command.KeyID
@@ -38,16 +35,14 @@ type attempt struct {
 
 func newWorkload(t *testing.T, seed uint64) *workload {
 	l := &workload{
-		world: newWorld(t, fiveRegionLayout, seed), choices: rand.New(rand.NewPCG(seed, 1)),
+		World: economytest.NewWorld(t, economytest.FiveRegionLayout, seed), choices: rand.New(rand.NewPCG(seed, 1)),
 		finalResults: map[command.KeyID]command.Result{}, objects: map[command.Operation][]uint64{}, authors: map[uint64]string{},
 	}
 	for index := range 9 {
-		l.players = append(l.players, l.addPlayer(l.shards[index%len(l.shards)].id, 100_000))
+		l.players = append(l.players, l.AddPlayer(l.Shards[index%len(l.Shards)].ID, 100_000))
 	}
 	return l
 }
-
-func choose[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
 
 // chooseObject prefers recent objects, which are likely to be open.
 func (l *workload) chooseObject(operation command.Operation) uint64 {
@@ -55,12 +50,12 @@ func (l *workload) chooseObject(operation command.Operation) uint64 {
 	if len(ids) == 0 {
 		return 1
 	}
-	return choose(l.choices, ids[max(len(ids)-4, 0):]...)
+	return economytest.ChooseValue(l.choices, ids[max(len(ids)-4, 0):]...)
 }
 
 func (l *workload) chooseAmount(player string) string {
-	if available := l.getPlayer(player).GetAvailable(); len(available) > 0 && l.choices.IntN(8) != 0 {
-		amount := choose(l.choices, available...)
+	if available := l.GetPlayer(player).GetAvailable(); len(available) > 0 && l.choices.IntN(8) != 0 {
+		amount := economytest.ChooseValue(l.choices, available...)
 		return fmt.Sprintf("{asset: %q quantity: %d serial: %d}", amount.GetAsset(), 1+l.choices.Int64N(min(amount.GetQuantity(), 50)), amount.GetSerial())
 	}
 	return "{asset: 'herb' quantity: 7}"
@@ -78,38 +73,38 @@ func (l *workload) getPartner(player string) string {
 
 func (l *workload) generateWrite() (player, text string) {
 	random := l.choices
-	player, price := choose(random, l.players...), 1+random.IntN(300)
+	player, price := economytest.ChooseValue(random, l.players...), 1+random.IntN(300)
 	listing, drop := l.chooseObject(command.OperationCreateListing), l.chooseObject(command.OperationCreateDrop)
 	const mintFormat = "exchange {reason: 'loot' mint %s}"
 	switch roll := random.IntN(100); {
 	case roll < 10:
-		return player, fmt.Sprintf(mintFormat, choose(random, "{asset: 'ore' quantity: 9}", "{asset: 'wood' quantity: 9}",
+		return player, fmt.Sprintf(mintFormat, economytest.ChooseValue(random, "{asset: 'ore' quantity: 9}", "{asset: 'wood' quantity: 9}",
 			"{asset: 'gold' quantity: 299000}", fmt.Sprintf("{asset: 'sword' quantity: 2 attributes: '%0*d'}", price, price)))
 	case roll < 16:
 		return player, fmt.Sprintf("sink {reason: 'use' amounts %s}", l.chooseAmount(player))
 	case roll < 26:
-		return player, fmt.Sprintf("transfer {recipient: %q amounts %s}", choose(random, "west:404", l.getPartner(player), l.getPartner(player)), l.chooseAmount(player))
+		return player, fmt.Sprintf("transfer {recipient: %q amounts %s}", economytest.ChooseValue(random, "west:404", l.getPartner(player), l.getPartner(player)), l.chooseAmount(player))
 	case roll < 36:
-		terms := choose(random, "unit_price: 40", "auction {starting_bid: 20 buyout_price: 280}",
+		terms := economytest.ChooseValue(random, "unit_price: 40", "auction {starting_bid: 20 buyout_price: 280}",
 			"auction {starting_bid: 100 reserve_price: 250 min_increment: 9 extension_ms: 900 max_extension_ms: 2000}")
 		return player, fmt.Sprintf("create_listing {item %s currency: 'gold' duration_ms: %d %s}", l.chooseAmount(player), 1000+10*price, terms)
 	case roll < 45:
-		return player, fmt.Sprintf(buyFormat, listing, 1+random.IntN(2), price)
+		return player, fmt.Sprintf(economytest.BuyFormat, listing, 1+random.IntN(2), price)
 	case roll < 57:
-		return player, fmt.Sprintf(bidFormat, listing, price)
+		return player, fmt.Sprintf(economytest.BidFormat, listing, price)
 	case roll < 59 && l.authors[listing] != "":
-		return l.authors[listing], fmt.Sprintf(cancelFormat, listing)
+		return l.authors[listing], fmt.Sprintf(economytest.CancelFormat, listing)
 	case roll < 63:
 		return player, "claim_deliveries {}"
 	case roll < 74:
-		return player, fmt.Sprintf(buyDropFormat, drop)
+		return player, fmt.Sprintf(economytest.BuyDropFormat, drop)
 	case roll < 79 && drop != 1:
-		return player, fmt.Sprintf(bidFormat, choose(random, l.getDrop(drop).GetAuctionListingIds()...), price)
+		return player, fmt.Sprintf(economytest.BidFormat, economytest.ChooseValue(random, l.GetDrop(drop).GetAuctionListingIds()...), price)
 	case roll < 81:
-		return choose(random, operator, player), fmt.Sprintf(`create_drop {item: 'sword' currency: 'gold' price: 10 stock_count: %d player_limit: 2
+		return economytest.ChooseValue(random, economytest.Operator, player), fmt.Sprintf(`create_drop {item: 'sword' currency: 'gold' price: 10 stock_count: %d player_limit: 2
 			buckets_per_region: %d auction_count: 2 auction {starting_bid: 5 buyout_price: 250} auction_duration_ms: 3000}`, 1+random.IntN(7), 1+random.IntN(3))
 	case roll < 82:
-		return player, fmt.Sprintf(controlDropFormat, drop, choose(random, "PAUSE", "RESUME", "CLOSE", "CANCEL"))
+		return player, fmt.Sprintf(economytest.ControlDropFormat, drop, economytest.ChooseValue(random, "PAUSE", "RESUME", "CLOSE", "CANCEL"))
 	case roll < 83:
 		return player, fmt.Sprintf("remove_listing {listing_id: %d}", listing)
 	case roll < 84:
@@ -123,30 +118,30 @@ func (l *workload) generateTradeWrite(player string) (string, string) {
 	if roll < 2 || l.authors[id] == "" || id == 1 {
 		return player, fmt.Sprintf("open_trade {counterparty: %q amounts %s duration_ms: 9000}", l.getPartner(player), l.chooseAmount(player))
 	}
-	player = choose(l.choices, l.authors[id], l.getPartner(l.authors[id]))
+	player = economytest.ChooseValue(l.choices, l.authors[id], l.getPartner(l.authors[id]))
 	switch {
 	case roll < 5:
 		return player, fmt.Sprintf("offer_trade {trade_id: %d amounts %s}", id, l.chooseAmount(player))
 	case roll < 6:
 		return player, fmt.Sprintf("cancel_trade {trade_id: %d}", id)
 	}
-	return player, fmt.Sprintf(confirmFormat, id, l.sendQuery("get_trade {trade_id: %d}", id).GetTrade().GetOfferVersion())
+	return player, fmt.Sprintf(economytest.ConfirmFormat, id, l.SendQuery("get_trade {trade_id: %d}", id).GetTrade().GetOfferVersion())
 }
 
 // generateAttempts returns new writes and retries of earlier ones.
 func (l *workload) generateAttempts() (attempts []attempt) {
 	for range 1 + l.choices.IntN(8) {
 		if len(l.attempts) > 0 && l.choices.IntN(6) == 0 {
-			attempts = append(attempts, choose(l.choices, l.attempts...))
+			attempts = append(attempts, economytest.ChooseValue(l.choices, l.attempts...))
 			continue
 		}
-		created := attempt{key: l.newKey()}
+		created := attempt{key: l.NewKey()}
 		if l.choices.IntN(5) == 0 {
 			created.key = "opaque-" + created.key
 		}
 		created.player, created.text = l.generateWrite()
-		player, err := l.layout.ParsePlayer(created.player)
-		requireNoError(l.t, err)
+		player, err := l.Layout.ParsePlayer(created.player)
+		economytest.RequireNoError(l.T, err)
 		created.id = command.NewKeyID(player, created.key)
 		attempts, l.attempts = append(attempts, created), append(l.attempts, created)
 	}
@@ -155,22 +150,22 @@ func (l *workload) generateAttempts() (attempts []attempt) {
 
 // queueAttempt sends the writes of half the keys with a player token. The key decides, so a retry has the same caller.
 func (l *workload) queueAttempt(next attempt) {
-	request, failure := l.translateWrite(next.player, next.key, next.text)
+	request, failure := l.TranslateWrite(next.player, next.key, next.text)
 	if failure != nil {
-		l.t.Fatal(failure)
+		l.T.Fatal(failure)
 	}
 	if next.id.Hash()%2 == 0 && !request.Operation.IsOperator() && len(request.Credits) == 0 {
 		request.Caller = []byte(command.PlayerCaller)
 	}
-	l.queueCommand(request)
+	l.QueueCommand(request)
 }
 
 // collectResults checks that a key's final result never changes, and learns new objects.
 func (l *workload) collectResults() {
 	for _, previous := range l.attempts {
-		result := l.results[previous.id]
+		result := l.Results[previous.id]
 		if first, isFinal := l.finalResults[previous.id]; isFinal {
-			requireEqual(l.t, "result of a retry", result, first)
+			economytest.RequireEqual(l.T, "result of a retry", result, first)
 		} else if outcome := result.GetOutcome(); outcome == command.OutcomeOK || outcome == command.OutcomeRejected {
 			l.finalResults[previous.id] = result
 			if outcome == command.OutcomeOK {
@@ -185,13 +180,13 @@ func (l *workload) collectResults() {
 func (l *workload) injectFault() {
 	switch l.choices.IntN(40) {
 	case 0:
-		l.isolateRegion(topology.RegionID(l.choices.IntN(len(l.layout))), l.choices.IntN(2) == 0)
+		l.IsolateRegion(topology.RegionID(l.choices.IntN(len(l.Layout))), l.choices.IntN(2) == 0)
 	case 1:
-		l.dropsAcknowledgements = true
+		l.DropsAcknowledgements = true
 	case 2:
-		l.restartLeaders()
+		l.RestartLeaders()
 	case 3, 4, 5, 6, 7:
-		l.restoreLinks()
+		l.RestoreLinks()
 	}
 }
 
@@ -201,80 +196,80 @@ func (l *workload) checkDrops() {
 	soldCounts, playerCounts, hasSoldOut := map[uint64]uint32{}, map[string]int{}, map[uint64]bool{}
 	for _, previous := range l.attempts {
 		var id uint64
-		if _, err := fmt.Sscanf(previous.text, buyDropFormat, &id); err != nil {
+		if _, err := fmt.Sscanf(previous.text, economytest.BuyDropFormat, &id); err != nil {
 			continue
 		}
-		switch l.results[previous.id].Code {
+		switch l.Results[previous.id].Code {
 		case command.CodeOK:
 			soldCounts[id]++
 			playerKey := fmt.Sprint(previous.player, " ", id)
 			playerCounts[playerKey]++
-			requireEqual(l.t, "copies of "+playerKey+" are within the limit", playerCounts[playerKey] <= 2, true)
+			economytest.RequireEqual(l.T, "copies of "+playerKey+" are within the limit", playerCounts[playerKey] <= 2, true)
 		case command.CodeSoldOut:
 			hasSoldOut[id] = true
 		}
 	}
 	for _, id := range l.objects[command.OperationCreateDrop] {
-		drop := l.getDrop(id)
-		requireEqual(l.t, "sold count", drop.GetSoldCount(), soldCounts[id])
-		requireEqual(l.t, "sales are within the stock", soldCounts[id] <= drop.GetTerms().GetStockCount(), true)
+		drop := l.GetDrop(id)
+		economytest.RequireEqual(l.T, "sold count", drop.GetSoldCount(), soldCounts[id])
+		economytest.RequireEqual(l.T, "sales are within the stock", soldCounts[id] <= drop.GetTerms().GetStockCount(), true)
 		if hasSoldOut[id] && drop.GetState() != "cancelled" {
-			requireEqual(l.t, "sales after sold_out", soldCounts[id], drop.GetTerms().GetStockCount())
+			economytest.RequireEqual(l.T, "sales after sold_out", soldCounts[id], drop.GetTerms().GetStockCount())
 		}
 	}
-}
-
-func getSeedCount() uint64 {
-	if testing.Short() {
-		return 2
-	}
-	return 12
 }
 
 // runRandomHistory returns the operations that succeeded at least once.
 func runRandomHistory(t *testing.T, seed uint64) map[command.Operation][]uint64 {
 	l := newWorkload(t, seed)
-	l.getDelay = func(source, destination topology.ShardID) time.Duration {
+	l.GetDelay = func(source, destination topology.ShardID) time.Duration {
 		return time.Duration((uint64(source)*31+uint64(destination)*17+seed)%5) * 40 * time.Millisecond
 	}
 	for step := range 200 {
 		for _, next := range l.generateAttempts() {
 			l.queueAttempt(next)
 		}
-		l.now = l.now.Add(time.Duration(l.choices.IntN(100)) * time.Millisecond)
-		l.runCycle()
+		l.Now = l.Now.Add(time.Duration(l.choices.IntN(100)) * time.Millisecond)
+		l.RunCycle()
 		l.collectResults()
 		if l.injectFault(); step%20 == 0 {
-			l.checkInvariants()
+			l.CheckInvariants()
 		}
 	}
-	l.restoreLinks()
+	l.RestoreLinks()
 	for range 60 {
-		l.advanceTime(250 * time.Millisecond)
+		l.AdvanceTime(250 * time.Millisecond)
 	}
 	l.collectResults()
-	l.checkInvariants()
-	l.checkDrained()
-	l.checkVisibility(l.players...)
+	l.CheckInvariants()
+	l.CheckDrained()
+	l.CheckVisibility(l.players...)
 	l.checkDrops()
 	for _, previous := range l.attempts {
-		requireEqual(t, previous.text+" is still pending", l.results[previous.id].Code == command.CodePending, false)
+		economytest.RequireEqual(t, previous.text+" is still pending", l.Results[previous.id].Code == command.CodePending, false)
 	}
 	return l.objects
 }
 
 func TestRandomHistoriesKeepInvariants(t *testing.T) {
 	t.Parallel()
-	succeeded := map[command.Operation]bool{}
-	for seed := range getSeedCount() {
-		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
-			for operation := range runRandomHistory(t, seed) {
+	objectsBySeed := make([]map[command.Operation][]uint64, economytest.GetSeedCount())
+	t.Cleanup(func() { // Runs after all subtests.
+		succeeded := map[command.Operation]bool{}
+		for _, objects := range objectsBySeed {
+			for operation := range objects {
 				succeeded[operation] = true
 			}
+		}
+		if len(succeeded) < 17 && !t.Failed() {
+			t.Errorf("only %d operations ever succeeded, expected the 17 that the workload generates", len(succeeded))
+		}
+	})
+	for seed := range economytest.GetSeedCount() {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			objectsBySeed[seed] = runRandomHistory(t, seed)
 		})
-	}
-	if len(succeeded) < 17 && !t.Failed() {
-		t.Errorf("only %d operations ever succeeded, expected the 17 that the workload generates", len(succeeded))
 	}
 }
 
@@ -288,39 +283,42 @@ func FuzzRandomHistory(f *testing.F) {
 // on how commands are grouped.
 func TestResultsDoNotDependOnBatchSize(t *testing.T) {
 	t.Parallel()
-	for seed := range getSeedCount() / 2 {
-		var summaries [2]string
-		for index, isBatched := range []bool{true, false} {
-			l := newWorkload(t, seed)
-			for range 100 {
-				for _, next := range l.generateAttempts() {
-					request, _ := l.translateWrite(next.player, next.key, next.text)
-					if shard := l.queueCommand(request); !isBatched {
-						l.commitEntry(shard)
+	for seed := range economytest.GetSeedCount() / 2 {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			var summaries [2]string
+			for index, isBatched := range []bool{true, false} {
+				l := newWorkload(t, seed)
+				for range 100 {
+					for _, next := range l.generateAttempts() {
+						request, _ := l.TranslateWrite(next.player, next.key, next.text)
+						if shard := l.QueueCommand(request); !isBatched {
+							l.CommitEntry(shard)
+						}
 					}
+					for _, shard := range l.Shards {
+						l.CommitEntry(shard)
+					}
+					l.RunUntilIdle()
+					l.AdvanceTime(100 * time.Millisecond)
+					l.collectResults()
 				}
-				for _, shard := range l.shards {
-					l.commitEntry(shard)
-				}
-				l.runUntilIdle()
-				l.advanceTime(100 * time.Millisecond)
-				l.collectResults()
+				summaries[index] = l.summarizeOutcome()
 			}
-			summaries[index] = l.summarizeOutcome()
-		}
-		if summaries[0] != summaries[1] {
-			t.Fatalf("seed=%d: batched and unbatched runs differ", seed)
-		}
+			if summaries[0] != summaries[1] {
+				t.Fatalf("seed=%d: batched and unbatched runs differ", seed)
+			}
+		})
 	}
 }
 
 func (l *workload) summarizeOutcome() string {
 	codes, holdings := map[string]command.Code{}, map[string]int64{}
 	for _, previous := range l.attempts {
-		codes[previous.key] = l.results[previous.id].Code
+		codes[previous.key] = l.Results[previous.id].Code
 	}
-	for _, shard := range l.shards {
-		requireNoError(l.t, shard.leader.state.VisitHoldings(func(holding economy.Holding) {
+	for _, shard := range l.Shards {
+		economytest.RequireNoError(l.T, shard.Leader.State.VisitHoldings(func(holding economy.Holding) {
 			holdings[fmt.Sprint(holding.Location, holding.Player, holding.ObjectID, holding.Asset, holding.Serial)] += holding.Quantity
 		}))
 	}

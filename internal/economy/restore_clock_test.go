@@ -2,37 +2,13 @@ package economy_test
 
 import (
 	"fmt"
-	"math"
 	"testing"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/hlc"
-	"github.com/sulvane/sunreach/internal/base/kv"
-	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/economy/economytest"
 )
-
-// backUpForRestoreAt returns a function that restores the whole world on a machine whose clock reads restoredAt.
-func (w *world) backUpForRestoreAt() func(restoredAt hlc.Timestamp) {
-	var backups []*kv.Memory
-	for index, shard := range w.shards {
-		backups = append(backups, kv.NewMemory())
-		backups[index].Apply(w.copyRecords(shard, false))
-	}
-	return func(restoredAt hlc.Timestamp) {
-		for index, shard := range w.shards {
-			batch := new(kv.Batch)
-			requireNoError(w.t, kv.ScanRange(backups[index], []byte{0}, []byte{math.MaxUint8}, func(key, value []byte) error {
-				value, err := economy.MarkRestored(shard.id, restoredAt, key, value)
-				batch.Set(key, value)
-				return err
-			}))
-			w.installRecords(shard, batch)
-			w.commitEntry(shard)
-		}
-		w.now = w.now.Add(time.Millisecond)
-	}
-}
 
 func TestRestoreUnderWrongClockIssuesNoSerialTwice(t *testing.T) {
 	t.Parallel()
@@ -51,21 +27,21 @@ func TestRestoreUnderWrongClockIssuesNoSerialTwice(t *testing.T) {
 		"operator behind at any restore": {{operatorError: -offset, isBackedUp: true}, {operatorError: -offset}, {}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, testLayout, 1)
-			ana := w.addPlayer(0, 1000)
-			restoreAt, startTime, trueTime := w.backUpForRestoreAt(), w.now, w.now
+			w := economytest.NewWorld(t, economytest.DefaultLayout, 1)
+			ana := w.AddPlayer(0, 1000)
+			restoreAt, startTime, trueTime := w.BackUpForRestoreAt(), w.Now, w.Now
 			issued := map[uint64]bool{}
 			for index, step := range steps {
 				trueTime = trueTime.Add(time.Minute)
-				if w.now = trueTime.Add(step.cellError); step.isCellClockReset {
-					w.now = startTime
+				if w.Now = trueTime.Add(step.cellError); step.isCellClockReset {
+					w.Now = startTime
 				}
 				restoreAt(trueTime.Add(step.operatorError))
 				if step.isBackedUp {
-					restoreAt = w.backUpForRestoreAt()
+					restoreAt = w.BackUpForRestoreAt()
 				}
-				serial := w.requireWrite("ok", ana, "mint {reason: 'r' amounts {asset: 'sword' quantity: 1}}").Reference
-				requireEqual(t, fmt.Sprintf("serial=%d of step=%d was issued before", serial, index), issued[serial], false)
+				serial := w.RequireWrite("ok", ana, "mint {reason: 'r' amounts {asset: 'sword' quantity: 1}}").Reference
+				economytest.RequireEqual(t, fmt.Sprintf("serial=%d of step=%d was issued before", serial, index), issued[serial], false)
 				issued[serial] = true
 			}
 		})
@@ -74,14 +50,14 @@ func TestRestoreUnderWrongClockIssuesNoSerialTwice(t *testing.T) {
 
 func TestRestoreUnderTwoWrongClocksIssuesNoSerialTwice(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, testLayout, 1)
-	ana := w.addPlayer(0, 1000)
-	restoreAt, startTime := w.backUpForRestoreAt(), w.now
+	w := economytest.NewWorld(t, economytest.DefaultLayout, 1)
+	ana := w.AddPlayer(0, 1000)
+	restoreAt, startTime := w.BackUpForRestoreAt(), w.Now
 	var serials [2]uint64
 	for index := range serials {
-		w.now = startTime // The cells and the operator's machine start at one fixed time.
+		w.Now = startTime // The cells and the operator's machine start at one fixed time.
 		restoreAt(startTime)
-		serials[index] = w.requireWrite("ok", ana, "mint {reason: 'r' amounts {asset: 'sword' quantity: 1}}").Reference
+		serials[index] = w.RequireWrite("ok", ana, "mint {reason: 'r' amounts {asset: 'sword' quantity: 1}}").Reference
 	}
 	var failure error
 	if serials[0] == serials[1] {
@@ -92,14 +68,14 @@ func TestRestoreUnderTwoWrongClocksIssuesNoSerialTwice(t *testing.T) {
 
 func TestRestoredShardIssuesIDsAfterItsClockIsSetBack(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, testLayout, 1)
-	ana, trueTime := w.addPlayer(0, 1000), w.now
-	restore := w.backUp()
-	w.now = w.now.Add(time.Hour)
+	w := economytest.NewWorld(t, economytest.DefaultLayout, 1)
+	ana, trueTime := w.AddPlayer(0, 1000), w.Now
+	restore := w.BackUp()
+	w.Now = w.Now.Add(time.Hour)
 	restore()
-	w.now = trueTime.Add(time.Minute)
-	w.shards[0].builder.AddCellTime(hlc.EntryTime{CellTime: w.now, Continuity: hlc.Accepted})
-	w.commitEntry(w.shards[0])
-	w.now = w.now.Add(time.Millisecond)
-	w.requireWrite("ok", ana, "mint {reason: 'r' amounts {asset: 'sword' quantity: 1}}")
+	w.Now = trueTime.Add(time.Minute)
+	w.Shards[0].Builder.AddCellTime(hlc.EntryTime{CellTime: w.Now, Continuity: hlc.Accepted})
+	w.CommitEntry(w.Shards[0])
+	w.Now = w.Now.Add(time.Millisecond)
+	w.RequireWrite("ok", ana, "mint {reason: 'r' amounts {asset: 'sword' quantity: 1}}")
 }

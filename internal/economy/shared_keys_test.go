@@ -11,6 +11,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/economytest"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -51,7 +52,7 @@ func forgeFingerprint(t *testing.T, operation command.Operation) func(*command.C
 		var original, forged command.Command
 		encodePayload := func(decoded *command.Command) []byte {
 			encoded := request.Append(nil)
-			requireNoError(t, decoded.Decode(encoded))
+			economytest.RequireNoError(t, decoded.Decode(encoded))
 			return slices.Clone(encoded[len(encoded)-payloadSizeBytes:])
 		}
 		expected := encodePayload(&original)
@@ -61,7 +62,7 @@ func forgeFingerprint(t *testing.T, operation command.Operation) func(*command.C
 		mixed := absorbLane(initialState, expected) ^ mixLane(binary.LittleEndian.Uint64(expected[8:])) ^ absorbLane(initialState, encodePayload(&forged))
 		binary.LittleEndian.PutUint64(request.Reason, bits.RotateLeft64(mixed*invertOdd(xxhPrime1), -31)*invertOdd(xxhPrime2))
 		encodePayload(&forged)
-		requireEqual(t, "forged fingerprint", forged.Fingerprint, original.Fingerprint)
+		economytest.RequireEqual(t, "forged fingerprint", forged.Fingerprint, original.Fingerprint)
 	}
 }
 
@@ -73,164 +74,164 @@ func TestServiceDoesNotShareAPlayerWriteWithAForgedFingerprint(t *testing.T) {
 		operation command.Operation
 	}{{format.Latest, command.OperationSink}, {format.Version3, command.OperationSink}, {format.Version3, command.OperationMint}, {format.Version2, command.OperationMint}} {
 		for _, delay := range []time.Duration{0, 2 * time.Minute} {
-			w := newCheckedWorld(t)
-			w.setVersion(testCase.version)
-			ana := w.addPlayer(0, 1000)
-			w.requireRedirectedWrite("ok", keyedWrite{
-				player: ana, key: "order-1002", text: conditionalChargeText, isByPlayer: true, modify: forgeFingerprint(t, testCase.operation),
+			w := economytest.NewCheckedWorld(t)
+			w.SetVersion(testCase.version)
+			ana := w.AddPlayer(0, 1000)
+			w.RequireRedirectedWrite("ok", economytest.KeyedWrite{
+				Player: ana, Key: "order-1002", Text: conditionalChargeText, IsByPlayer: true, Modify: forgeFingerprint(t, testCase.operation),
 			})
-			w.setVersion(format.Latest)
+			w.SetVersion(format.Latest)
 			for range 3 {
-				w.advanceTime(delay)
-				w.mintAsset(ana, "gems", 1)
-				w.restartLeaders()
+				w.AdvanceTime(delay)
+				w.MintAsset(ana, "gems", 1)
+				w.RestartLeaders()
 			}
 			// The charge has been decided on its own, after the player's write has raised the version.
-			w.requireRedirectedWrite("version_mismatch", keyedWrite{player: ana, key: "order-1002", text: conditionalChargeText})
+			w.RequireRedirectedWrite("version_mismatch", economytest.KeyedWrite{Player: ana, Key: "order-1002", Text: conditionalChargeText})
 		}
 	}
 }
 
 func TestServiceSharesAnHonestPlayerWriteFromVersion2(t *testing.T) {
 	t.Parallel()
-	w := newCheckedWorld(t)
-	w.setVersion(format.Version2)
-	ana := w.addPlayer(0, 1000)
-	w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: "order-1002", text: chargeText, isByPlayer: true})
-	w.setVersion(format.Latest)
-	w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: "order-1002", text: chargeText})
-	w.requireAssets(ana, "gold=900")
+	w := economytest.NewCheckedWorld(t)
+	w.SetVersion(format.Version2)
+	ana := w.AddPlayer(0, 1000)
+	w.RequireRedirectedWrite("ok", economytest.KeyedWrite{Player: ana, Key: "order-1002", Text: chargeText, IsByPlayer: true})
+	w.SetVersion(format.Latest)
+	w.RequireRedirectedWrite("ok", economytest.KeyedWrite{Player: ana, Key: "order-1002", Text: chargeText})
+	w.RequireAssets(ana, "gold=900")
 }
 
 func TestServiceDoesNotShareAForgedWriteOfItsOwnOperationFromVersion2(t *testing.T) {
 	t.Parallel()
-	w := newCheckedWorld(t)
-	w.setVersion(format.Version2)
-	ana := w.addPlayer(0, 1000)
-	charge := keyedWrite{player: ana, key: "order-1002", text: conditionalChargeText}
+	w := economytest.NewCheckedWorld(t)
+	w.SetVersion(format.Version2)
+	ana := w.AddPlayer(0, 1000)
+	charge := economytest.KeyedWrite{Player: ana, Key: "order-1002", Text: conditionalChargeText}
 	forged := charge
-	forged.isByPlayer, forged.modify = true, forgeFingerprint(t, command.OperationSink)
-	w.requireRedirectedWrite("ok", forged)
-	w.setVersion(format.Version3)
-	w.mintAsset(ana, "gems", 1)
-	key := w.queueWrite(charge.player, charge.key, "%s", charge.text)
-	w.runUntilIdle()
+	forged.IsByPlayer, forged.Modify = true, forgeFingerprint(t, command.OperationSink)
+	w.RequireRedirectedWrite("ok", forged)
+	w.SetVersion(format.Version3)
+	w.MintAsset(ana, "gems", 1)
+	key := w.QueueWrite(charge.Player, charge.Key, "%s", charge.Text)
+	w.RunUntilIdle()
 	var failure error
-	if w.results[key].Code == command.CodeOK {
-		failure = fmt.Errorf("the charge of 100 is ok, and gold=%d of 1000", w.readOwnership(ana, "gold").total)
+	if w.Results[key].Code == command.CodeOK {
+		failure = fmt.Errorf("the charge of 100 is ok, and gold=%d of 1000", w.ReadOwnership(ana, "gold").Total)
 	}
 	expectedfailure.Require(t, "guards-1", failure)
 }
 
 func TestExecutedRetryOfARejectedPlayerWriteIsTheStatusOfItsKey(t *testing.T) {
 	t.Parallel()
-	w := newCheckedWorld(t)
-	for _, key := range []string{"payment", w.newKey()} {
-		ana, shop := w.addPlayer(0, 50), w.addPlayer(1, 0)
-		payment := keyedWrite{player: ana, key: key, text: fmt.Sprintf(transferFormat, shop, 100), isByPlayer: true}
-		w.requireRedirectedWrite("insufficient_funds", payment)
-		w.mintAsset(ana, "gold", 50)
-		executed := w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: key, text: payment.text})
+	w := economytest.NewCheckedWorld(t)
+	for _, key := range []string{"payment", w.NewKey()} {
+		ana, shop := w.AddPlayer(0, 50), w.AddPlayer(1, 0)
+		payment := economytest.KeyedWrite{Player: ana, Key: key, Text: fmt.Sprintf(economytest.TransferFormat, shop, 100), IsByPlayer: true}
+		w.RequireRedirectedWrite("insufficient_funds", payment)
+		w.MintAsset(ana, "gold", 50)
+		executed := w.RequireRedirectedWrite("ok", economytest.KeyedWrite{Player: ana, Key: key, Text: payment.Text})
 		for range 4 {
-			requireEqual(t, "status", w.getKeyStatus(ana, key, includePlayerWrites), "")
-			requireEqual(t, "result", w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: key, text: inclusiveAbandonText}), executed)
-			w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: key, text: exclusiveAbandonText, isByPlayer: true})
-			w.requireRedirectedWrite("insufficient_funds", payment)
-			w.advanceTime(2 * time.Minute)
-			w.mintAsset(shop, "gems", 1)
-			w.restartLeaders()
+			economytest.RequireEqual(t, "status", getKeyStatus(w, ana, key, includePlayerWrites), "")
+			economytest.RequireEqual(t, "result", w.RequireRedirectedWrite("ok", economytest.KeyedWrite{Player: ana, Key: key, Text: inclusiveAbandonText}), executed)
+			w.RequireRedirectedWrite("ok", economytest.KeyedWrite{Player: ana, Key: key, Text: exclusiveAbandonText, IsByPlayer: true})
+			w.RequireRedirectedWrite("insufficient_funds", payment)
+			w.AdvanceTime(2 * time.Minute)
+			w.MintAsset(shop, "gems", 1)
+			w.RestartLeaders()
 		}
 	}
 }
 
 func TestRejectionFromAbandonKeyIsFinalForALateRetryOfTheService(t *testing.T) {
 	t.Parallel()
-	w := newCheckedWorld(t)
-	for _, key := range []string{"payment", w.newKey()} {
-		ana, shop := w.addPlayer(0, 50), w.addPlayer(1, 0)
-		text := fmt.Sprintf(transferFormat, shop, 100)
-		rejection := w.requireRedirectedWrite("insufficient_funds", keyedWrite{player: ana, key: key, text: text, isByPlayer: true})
-		w.mintAsset(ana, "gold", 50)
+	w := economytest.NewCheckedWorld(t)
+	for _, key := range []string{"payment", w.NewKey()} {
+		ana, shop := w.AddPlayer(0, 50), w.AddPlayer(1, 0)
+		text := fmt.Sprintf(economytest.TransferFormat, shop, 100)
+		rejection := w.RequireRedirectedWrite("insufficient_funds", economytest.KeyedWrite{Player: ana, Key: key, Text: text, IsByPlayer: true})
+		w.MintAsset(ana, "gold", 50)
 		for range 2 {
-			requireEqual(t, "result", w.requireRedirectedWrite("insufficient_funds", keyedWrite{player: ana, key: key, text: inclusiveAbandonText}), rejection)
-			w.requireRedirectedWrite("key_abandoned", keyedWrite{player: ana, key: key, text: text})
-			requireEqual(t, "status", w.getKeyStatus(ana, key, includePlayerWrites), "insufficient_funds")
+			economytest.RequireEqual(t, "result", w.RequireRedirectedWrite("insufficient_funds", economytest.KeyedWrite{Player: ana, Key: key, Text: inclusiveAbandonText}), rejection)
+			w.RequireRedirectedWrite("key_abandoned", economytest.KeyedWrite{Player: ana, Key: key, Text: text})
+			economytest.RequireEqual(t, "status", getKeyStatus(w, ana, key, includePlayerWrites), "insufficient_funds")
 		}
-		w.requireAssets(ana, "gold=100")
+		w.RequireAssets(ana, "gold=100")
 	}
 }
 
 func TestAnswerThatIgnoresAPlayerWriteSaysThatThereIsOne(t *testing.T) {
 	t.Parallel()
-	w := newCheckedWorld(t)
-	ana := w.addPlayer(0, 1000)
-	w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: "used", text: "claim_deliveries {}", isByPlayer: true})
+	w := economytest.NewCheckedWorld(t)
+	ana := w.AddPlayer(0, 1000)
+	w.RequireRedirectedWrite("ok", economytest.KeyedWrite{Player: ana, Key: "used", Text: "claim_deliveries {}", IsByPlayer: true})
 	for key, expectedValue := range map[string]int64{"used": 1, "unused": 0} {
-		failure := w.sendQuery("get_request_status {player: %q idempotency_key: %q}", ana, key).GetError()
-		requireEqual(t, "status of "+key, fmt.Sprint(failure.GetCode(), " ", failure.GetValue()), fmt.Sprint("key_not_found ", expectedValue))
+		failure := w.SendQuery("get_request_status {player: %q idempotency_key: %q}", ana, key).GetError()
+		economytest.RequireEqual(t, "status of "+key, fmt.Sprint(failure.GetCode(), " ", failure.GetValue()), fmt.Sprint("key_not_found ", expectedValue))
 		for range 2 {
-			result := w.requireRedirectedWrite("key_abandoned", keyedWrite{player: ana, key: key, text: exclusiveAbandonText})
-			requireEqual(t, "value for "+key, protocol.BuildResultError(&result, w.layout, nil).GetValue(), expectedValue)
+			result := w.RequireRedirectedWrite("key_abandoned", economytest.KeyedWrite{Player: ana, Key: key, Text: exclusiveAbandonText})
+			economytest.RequireEqual(t, "value for "+key, protocol.BuildResultError(&result, w.Layout, nil).GetValue(), expectedValue)
 		}
 	}
-	requireEqual(t, "status with players' writes", w.getKeyStatus(ana, "used", includePlayerWrites), "")
+	economytest.RequireEqual(t, "status with players' writes", getKeyStatus(w, ana, "used", includePlayerWrites), "")
 }
 
 func TestResultOfServiceOutlastsTheRecordOfAPlayerWithItsKey(t *testing.T) {
 	t.Parallel()
-	w := newCheckedWorld(t)
-	ana, key, playerOnlyKey := w.addPlayer(0, 1000), w.newKey(), w.newKey()
-	claim := keyedWrite{player: ana, text: "claim_deliveries {}", isByPlayer: true}
-	for _, claim.key = range []string{playerOnlyKey, key} {
-		w.requireRedirectedWrite("ok", claim)
+	w := economytest.NewCheckedWorld(t)
+	ana, key, playerOnlyKey := w.AddPlayer(0, 1000), w.NewKey(), w.NewKey()
+	claim := economytest.KeyedWrite{Player: ana, Text: "claim_deliveries {}", IsByPlayer: true}
+	for _, claim.Key = range []string{playerOnlyKey, key} {
+		w.RequireRedirectedWrite("ok", claim)
 	}
-	lateClaim := keyedWrite{player: ana, key: w.newKey(), text: claim.text, isByPlayer: true}
+	lateClaim := economytest.KeyedWrite{Player: ana, Key: w.NewKey(), Text: claim.Text, IsByPlayer: true}
 	for _, delay := range []time.Duration{23 * time.Hour, 2 * time.Hour, time.Hour, 20 * time.Hour} {
-		w.advanceTime(delay)
-		w.mintAsset(ana, "gems", 1)
-		w.restartLeaders()
-		w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: key, text: chargeText})
-		w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: key, text: exclusiveAbandonText})
-		requireEqual(t, "status for the store", w.getKeyStatus(ana, key, ""), "")
-		w.requireRedirectedWrite("ok", lateClaim)
+		w.AdvanceTime(delay)
+		w.MintAsset(ana, "gems", 1)
+		w.RestartLeaders()
+		w.RequireRedirectedWrite("ok", economytest.KeyedWrite{Player: ana, Key: key, Text: chargeText})
+		w.RequireRedirectedWrite("ok", economytest.KeyedWrite{Player: ana, Key: key, Text: exclusiveAbandonText})
+		economytest.RequireEqual(t, "status for the store", getKeyStatus(w, ana, key, ""), "")
+		w.RequireRedirectedWrite("ok", lateClaim)
 	}
-	w.requireRedirectedWrite("key_expired", keyedWrite{player: ana, key: lateClaim.key, text: chargeText})
-	requireEqual(t, "status of a player's late write for the store", w.getKeyStatus(ana, lateClaim.key, ""), "key_expired")
-	w.requireRedirectedWrite("key_expired", claim)
-	w.requireRedirectedWrite("key_expired", keyedWrite{player: ana, key: playerOnlyKey, text: chargeText})
-	w.requireAssets(ana, "gold=900 gems=4")
+	w.RequireRedirectedWrite("key_expired", economytest.KeyedWrite{Player: ana, Key: lateClaim.Key, Text: chargeText})
+	economytest.RequireEqual(t, "status of a player's late write for the store", getKeyStatus(w, ana, lateClaim.Key, ""), "key_expired")
+	w.RequireRedirectedWrite("key_expired", claim)
+	w.RequireRedirectedWrite("key_expired", economytest.KeyedWrite{Player: ana, Key: playerOnlyKey, Text: chargeText})
+	w.RequireAssets(ana, "gold=900 gems=4")
 }
 
 func TestStaleLeaseFencesAbandonKeyAndAcquireLease(t *testing.T) {
 	t.Parallel()
-	w := newCheckedWorld(t)
-	ana := w.addPlayer(0, 1000)
+	w := economytest.NewCheckedWorld(t)
+	ana := w.AddPlayer(0, 1000)
 	for range 2 {
-		w.requireWrite("ok", ana, "acquire_lease {}")
+		w.RequireWrite("ok", ana, "acquire_lease {}")
 	}
-	w.requireKeyedWrite("stale_lease", ana, "event", "lease_epoch: 1 abandon_key {}")
-	w.requireWrite("stale_lease", ana, "lease_epoch: 1 acquire_lease {}")
-	w.requireKeyedWrite("ok", ana, "event", "lease_epoch: 2 %s", chargeText)
-	w.requireWrite("ok", ana, "lease_epoch: 1 freeze_player {frozen: true}")
-	w.requireWrite("key_abandoned", ana, "lease_epoch: 2 abandon_key {}")
-	w.requireWrite("ok", ana, "acquire_lease {}")
+	w.RequireKeyedWrite("stale_lease", ana, "event", "lease_epoch: 1 abandon_key {}")
+	w.RequireWrite("stale_lease", ana, "lease_epoch: 1 acquire_lease {}")
+	w.RequireKeyedWrite("ok", ana, "event", "lease_epoch: 2 %s", chargeText)
+	w.RequireWrite("ok", ana, "lease_epoch: 1 freeze_player {frozen: true}")
+	w.RequireWrite("key_abandoned", ana, "lease_epoch: 2 abandon_key {}")
+	w.RequireWrite("ok", ana, "acquire_lease {}")
 }
 
 // An execution adds a listing's deposit to the command's debits, and a unique item's attributes to its amount.
 func TestRetryMatchesAPlayerWriteWhoseExecutionChangedItsAmounts(t *testing.T) {
 	t.Parallel()
-	w := newCheckedWorld(t)
-	ana, kai := w.addPlayer(0, 1000), w.addPlayer(1, 0)
-	w.mintAsset(ana, "ore", 10)
-	serial := w.requireWrite("ok", ana, "mint {reason: 'r' amounts {asset: 'sword' quantity: 1 attributes: 'keen'}}").Reference
+	w := economytest.NewCheckedWorld(t)
+	ana, kai := w.AddPlayer(0, 1000), w.AddPlayer(1, 0)
+	w.MintAsset(ana, "ore", 10)
+	serial := w.RequireWrite("ok", ana, "mint {reason: 'r' amounts {asset: 'sword' quantity: 1 attributes: 'keen'}}").Reference
 	for _, text := range []string{
-		fmt.Sprintf(listOreFormat, "unit_price: 100"),
+		fmt.Sprintf(economytest.ListOreFormat, "unit_price: 100"),
 		fmt.Sprintf("transfer {recipient: %q amounts {asset: 'sword' quantity: 1 serial: %d}}", kai, serial),
 	} {
-		write := keyedWrite{player: ana, key: w.newKey(), text: text, isByPlayer: true}
-		original := w.requireRedirectedWrite("ok", write)
-		for _, write.isByPlayer = range []bool{true, false} {
-			requireEqual(t, "result of the retry", w.requireRedirectedWrite("ok", write), original)
+		write := economytest.KeyedWrite{Player: ana, Key: w.NewKey(), Text: text, IsByPlayer: true}
+		original := w.RequireRedirectedWrite("ok", write)
+		for _, write.IsByPlayer = range []bool{true, false} {
+			economytest.RequireEqual(t, "result of the retry", w.RequireRedirectedWrite("ok", write), original)
 		}
 	}
 }

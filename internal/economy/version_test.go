@@ -12,40 +12,41 @@ import (
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/economytest"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 )
 
 func TestMessageKeepsItsVersionAndRaisesItsDestination(t *testing.T) {
 	t.Parallel()
-	w := newCheckedWorld(t)
-	w.setVersion(format.Version1)
-	source, destination := w.shards[0], w.byID[topology.NewShardID(1, 0)]
-	ana, kai := w.addPlayer(source.id, 1000), w.addPlayer(destination.id, 1000)
-	listingID := w.listOre(kai, 1, "auction {starting_bid: 10}")
-	w.requireWrite("ok", ana, bidFormat, listingID, 10)
+	w := economytest.NewCheckedWorld(t)
+	w.SetVersion(format.Version1)
+	source, destination := w.Shards[0], w.ByID[topology.NewShardID(1, 0)]
+	ana, kai := w.AddPlayer(source.ID, 1000), w.AddPlayer(destination.ID, 1000)
+	listingID := w.ListOre(kai, 1, "auction {starting_bid: 10}")
+	w.RequireWrite("ok", ana, economytest.BidFormat, listingID, 10)
 
-	w.isolateRegion(1, false)
-	w.requireWrite("ok", ana, transferFormat, kai, 1)
-	source.builder.Version = format.Version2
-	w.requireWrite("ok", ana, transferFormat, kai, 2)
-	w.restartLeaders()
+	w.IsolateRegion(1, false)
+	w.RequireWrite("ok", ana, economytest.TransferFormat, kai, 1)
+	source.Builder.Version = format.Version2
+	w.RequireWrite("ok", ana, economytest.TransferFormat, kai, 2)
+	w.RestartLeaders()
 	var versions []int
-	for _, message := range source.leader.state.Outbox().Messages(destination.id, outbox.LaneTransfer) {
+	for _, message := range source.Leader.State.Outbox().Messages(destination.ID, outbox.LaneTransfer) {
 		version, _ := outbox.SplitMessageVersion(message)
 		versions = append(versions, int(version))
 	}
-	requireEqual(t, "versions of the queued messages", fmt.Sprint(versions), "[1 2]")
-	requireEqual(t, "destination's version during the partition", destination.leader.state.GetVersion(), format.Version1)
+	economytest.RequireEqual(t, "versions of the queued messages", fmt.Sprint(versions), "[1 2]")
+	economytest.RequireEqual(t, "destination's version during the partition", destination.Leader.State.GetVersion(), format.Version1)
 
-	w.healNetwork()
-	w.restartLeaders()
-	w.requireAssets(kai, "gold=1003")
-	w.requireWrite("ok", ana, bidFormat, listingID, 20)
-	w.restartLeaders()
-	w.advanceTime(time.Minute)
-	w.requireAssets(ana, "gold=977 ore=1")
-	requireEqual(t, "destination's version after entries of version 1", destination.leader.state.GetVersion(), format.Version2)
-	requireEqual(t, "uninvolved shard's version", w.shards[1].leader.state.GetVersion(), format.Version1)
+	w.HealNetwork()
+	w.RestartLeaders()
+	w.RequireAssets(kai, "gold=1003")
+	w.RequireWrite("ok", ana, economytest.BidFormat, listingID, 20)
+	w.RestartLeaders()
+	w.AdvanceTime(time.Minute)
+	w.RequireAssets(ana, "gold=977 ore=1")
+	economytest.RequireEqual(t, "destination's version after entries of version 1", destination.Leader.State.GetVersion(), format.Version2)
+	economytest.RequireEqual(t, "uninvolved shard's version", w.Shards[1].Leader.State.GetVersion(), format.Version1)
 }
 
 func TestUnknownPartStopsReplicaBeforeItAppliesAnything(t *testing.T) {
@@ -64,21 +65,21 @@ func TestUnknownPartStopsReplicaBeforeItAppliesAnything(t *testing.T) {
 		"version=101 is not supported": func(builder *economy.EntryBuilder) { builder.Version = 101 },
 	} {
 		t.Run(expected, func(t *testing.T) {
-			w := newWorld(t, testLayout, 1)
-			ana, shard := w.addPlayer(0, 1), w.shards[0]
+			w := economytest.NewWorld(t, economytest.DefaultLayout, 1)
+			ana, shard := w.AddPlayer(0, 1), w.Shards[0]
 			// More commands than the window holds, so that some would execute before the last part is decoded.
 			for range 100 {
-				w.queueWrite(ana, w.newKey(), "acquire_lease {}")
+				w.QueueWrite(ana, w.NewKey(), "acquire_lease {}")
 			}
-			addPart(&shard.builder)
-			hash := shard.leader.state.GetHash()
+			addPart(&shard.Builder)
+			hash := shard.Leader.State.GetHash()
 			defer func() {
 				if reason := fmt.Sprint(recover()); !strings.Contains(reason, expected) {
 					t.Errorf("panic = %q, expected it to contain %q", reason, expected)
 				}
-				requireEqual(t, "hash", shard.leader.state.GetHash(), hash)
+				economytest.RequireEqual(t, "hash", shard.Leader.State.GetHash(), hash)
 			}()
-			shard.leader.state.Apply(2, shard.builder.Finish(w.now+1, 0), &shard.leader.output)
+			shard.Leader.State.Apply(2, shard.Builder.Finish(w.Now+1, 0), &shard.Leader.Output)
 		})
 	}
 }
@@ -86,7 +87,7 @@ func TestUnknownPartStopsReplicaBeforeItAppliesAnything(t *testing.T) {
 func TestLoadRefusesUnknownRecordType(t *testing.T) {
 	t.Parallel()
 	for _, recordType := range []byte{0, '#', 'z' + 1, 0xff} {
-		store, batch := newWorld(t, testLayout, 1).shards[0].leader.store, new(kv.Batch)
+		store, batch := economytest.NewWorld(t, economytest.DefaultLayout, 1).Shards[0].Leader.Store, new(kv.Batch)
 		batch.Set([]byte{kv.SpaceState, recordType, 1}, []byte{1})
 		store.Apply(batch)
 		if _, err := economy.Load(0, store); err == nil || !strings.Contains(err.Error(), fmt.Sprintf("record type=%q is unknown", recordType)) {

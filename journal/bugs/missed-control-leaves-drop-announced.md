@@ -21,4 +21,4 @@ Announcing the drop everywhere once one region has was rejected on paper: a stal
 A player who bid or entered in such a region cannot read the drop while it is hidden ([an auction with a bid stays readable](sold-auction-is-not-found.md)), and the funds stay held. What players saw during the cut cannot be undone.
 
 **Tests.** `TestLatePostponementHidesDropUntilItsAnnouncement`, `TestLateCloseOrCancellationHidesDrop`, `TestControlThatArrivesAfterAnnouncementIsUnconfirmed`
-and the others in `internal/economy/drop_late_announcement_test.go`.
+and the others in `internal/economy/drop/late_announcement_version3_test.go`.

@@ -13,7 +13,15 @@ import (
 	"testing"
 )
 
-const modulePrefix = "github.com/sulvane/sunreach/"
+const (
+	modulePrefix = "github.com/sulvane/sunreach/"
+	// testSupportDirectory is exempt from the rules, like a test file, so only test files may import it.
+	testSupportDirectory = "internal/economy/economytest"
+)
+
+func isTestCode(name string) bool {
+	return strings.HasSuffix(name, "_test.go") || isWithin(name, testSupportDirectory)
+}
 
 var (
 	// The simulator replays a seed only if these have no clock, goroutine or I/O of their own.
@@ -42,6 +50,7 @@ func findLayer(name string) int {
 func isImportForbidden(name, imported string) bool {
 	layer, importedLayer := findLayer(name), findLayer(strings.TrimPrefix(imported, modulePrefix))
 	return layer >= 0 && importedLayer > layer ||
+		isWithin(imported, modulePrefix+testSupportDirectory) ||
 		isWithin(imported, modulePrefix+"internal/lab") && !isWithin(name, "cmd", "experiments", "internal/lab") ||
 		isWithin(name, deterministicDirectories...) && isWithin(imported, nondeterministicImports...) ||
 		isWithin(name, "internal/economy") && isWithin(imported, schemaImports...)
@@ -95,7 +104,7 @@ func TestProductFollowsTheRules(t *testing.T) {
 		}
 	}
 	for name, source := range readFiles(t, module, ".go") {
-		if !strings.HasSuffix(name, "_test.go") {
+		if !isTestCode(name) {
 			for _, violation := range findViolations(t, name, source) {
 				t.Error(violation)
 			}
@@ -122,6 +131,16 @@ import ("google.golang.org/protobuf/proto"; "` + modulePrefix + `api/token"; "` 
 	} {
 		if violations := findViolations(t, name, source); len(violations) != expectedCount {
 			t.Errorf("%s: violations = %q, expected %d", name, violations, expectedCount)
+		}
+	}
+}
+
+func TestImportOfTestSupportIsDetected(t *testing.T) {
+	source := []byte(`package sample
+import "` + modulePrefix + testSupportDirectory + `"`)
+	for _, name := range []string{"internal/economy/market/sample.go", "internal/lab/simulator/sample.go", "cmd/sunreach/sample.go"} {
+		if violations := findViolations(t, name, source); len(violations) != 1 {
+			t.Errorf("%s: violations = %q, expected 1", name, violations)
 		}
 	}
 }

@@ -58,7 +58,7 @@ func findVersionViolations(t *testing.T, module fs.FS) (violations []string) {
 	positions := token.NewFileSet()
 	currentFiles, supersededNames := map[string]*ast.File{}, map[string]bool{}
 	for name, source := range readFiles(t, module, ".go") {
-		if strings.HasSuffix(name, "_test.go") || isWithin(name, "internal/lab", "experiments", "tools") || selectingFilePattern.MatchString(name) {
+		if isTestCode(name) || isWithin(name, "internal/lab", "experiments", "tools") || selectingFilePattern.MatchString(name) {
 			continue
 		}
 		file, err := parser.ParseFile(positions, name, source, 0) // Resolves local names.

@@ -1,0 +1,88 @@
+package settings_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/economytest"
+)
+
+func TestSwitchThatExecutesAgainUndoesNothing(t *testing.T) {
+	t.Parallel()
+	w := economytest.NewCheckedWorld(t)
+	offVersion, onVersion := w.Now, w.Now+1
+	w.SetVersionedTrading(economytest.Operator, false, offVersion)
+	repeated := w.SetVersionedTrading("west:0", false, offVersion)
+	economytest.RequireEqual(t, "unconfirmed regions of a repeated control", repeated.GetUnconfirmedRegions(), 0)
+
+	w.SetVersionedTrading(economytest.Operator, true, onVersion)
+	w.AdvanceTime(time.Second)
+	superseded := w.SetVersionedTrading("south:0", false, offVersion)
+	w.RequireTradingEverywhere(true)
+	economytest.RequireEqual(t, "unconfirmed regions of a superseded control", superseded.GetUnconfirmedRegions(), topology.RegionSet(0).With(0).With(1).With(2))
+	economytest.RequireEqual(t, "superseded_by", superseded.GetSupersededBy(), onVersion)
+}
+
+func TestControlIsUnconfirmedOnlyWhereAnotherValuePrevails(t *testing.T) {
+	t.Parallel()
+	w := economytest.NewCheckedWorld(t)
+	w.IsolateRegion(1, false)
+	offVersion := w.Now.Add(time.Minute)
+	w.QueueWrite("west:0", w.NewKey(), "control_version: %d set_switch {feature: FEATURE_TRADING}", offVersion)
+	key := w.QueueWrite(economytest.Operator, w.NewKey(), "set_switch {feature: FEATURE_TRADING enabled: true}")
+	w.RunUntilIdle()
+	w.HealNetwork()
+	result := w.Results[key]
+	economytest.RequireEqual(t, "unconfirmed regions", result.GetUnconfirmedRegions(), topology.RegionSet(0).With(1))
+	economytest.RequireEqual(t, "superseded_by", result.GetSupersededBy(), offVersion)
+	w.RequireTradingEverywhere(false)
+
+	lowerOff := w.SetVersionedTrading(economytest.Operator, false, offVersion-1)
+	economytest.RequireEqual(t, "unconfirmed regions of a lower version with the prevailing value", lowerOff.GetUnconfirmedRegions(), 0)
+}
+
+func TestOffPrevailsAmongEqualControlVersions(t *testing.T) {
+	t.Parallel()
+	w := economytest.NewCheckedWorld(t)
+	w.SetVersionedTrading("west:0", true, w.Now)
+	w.SetVersionedTrading(economytest.Operator, false, w.Now)
+	w.SetVersionedTrading("south:0", true, w.Now)
+	w.RequireTradingEverywhere(false)
+}
+
+func TestControlVersionIsLimitedByTimeAndPrevailingVersion(t *testing.T) {
+	t.Parallel()
+	w := economytest.NewCheckedWorld(t)
+	const offFormat = "control_version: %d set_switch {feature: FEATURE_TRADING}"
+	limit := w.Now.Add(5 * time.Minute)
+	w.RequireWrite("invalid_argument", economytest.Operator, offFormat, limit+1)
+	w.RequireTradingEverywhere(true)
+	w.RequireWrite("ok", economytest.Operator, offFormat, limit)
+	w.RequireWrite("invalid_argument", economytest.Operator, offFormat, limit.Add(5*time.Minute)+1)
+	w.SetVersionedTrading(economytest.Operator, true, limit.Add(5*time.Minute))
+	w.RequireWrite("ok", economytest.Operator, "set_switch {feature: FEATURE_TRADING}")
+	w.RequireTradingEverywhere(false)
+}
+
+func TestControlVersionIsPartOfThePayload(t *testing.T) {
+	t.Parallel()
+	w := economytest.NewCheckedWorld(t)
+	const offFormat = "control_version: %d set_switch {feature: FEATURE_TRADING}"
+	key := w.NewKey()
+	w.RequireKeyedWrite("ok", economytest.Operator, key, offFormat, w.Now)
+	w.RequireKeyedWrite("ok", economytest.Operator, key, offFormat, w.Now)
+	w.RequireKeyedWrite("key_conflict", economytest.Operator, key, offFormat, w.Now+1)
+
+	_, failure := w.TranslateWrite("east:1", key, "control_version: 1 create_player {}")
+	economytest.RequireEqual(t, "message", failure.Error(), "invalid_argument: control_version=1 is set, but create_player does not use it")
+}
+
+func TestControlVersionNeedsVersion4(t *testing.T) {
+	t.Parallel()
+	w := economytest.NewCheckedWorld(t)
+	w.SetVersion(format.Version3)
+	w.RequireWrite("invalid_argument", economytest.Operator, "control_version: %d set_switch {feature: FEATURE_TRADING}", w.Now)
+	w.RequireTradingEverywhere(true)
+}
