@@ -357,3 +357,46 @@ discards and draws, whose winners it computes from the seed. Where the results a
 
 **G1 to G8 had no violation of the 64 rules,** and no node crashed. The machine's load average was about 100 to 200, so G9 was not checked, and the recovery times are
 not measurements; that of 21.3 s followed a shard move. No run used gateways, the race detector, wrong clocks, or a history too large for memory.
+
+## Cluster version 4: deadlines, clocks, power loss, libraries and the upgrade
+
+A language model that wrote none of the product extended the check from `docs/`. On version 4 the earlier model failed five rules, because it took each close from the listing's creation time.
+
+| Need | Chosen | Not chosen |
+| --- | --- | --- |
+| A shard's open time, which no client sees | Two bounds: confirmed controls and killed regions below, unconfirmed controls and silences of the ledger above | A fixed slack, which is either blind or fails on a slow machine. Trusting `closes_at`, which is the thing checked |
+| Wrong clocks | An overlay of Go's `time` package that adds an offset from a mapped file. Nodes' log lines then had the shifted dates | Time namespaces do not shift the wall clock, and Go reads it without libc |
+| Lost unsynced writes | ext4 on a loop device, shut down without a flush. An unsynced canary file shows each loss | A kill, which keeps the page cache |
+| Other clients | The conformance suite's drivers | A second workload in each language |
+| Tests of the rules | Falsified copies of a stored record | A short real run, whose contents depend on the machine's load. One remains, and asserts only rules that no delay can change |
+
+| Planted in the nodes | Result |
+| --- | --- |
+| The log is not synced | After a power loss of the world, shards halt on their lost entries. The run fails before its rules |
+| No grace period | 3 of 44 timed closes are early |
+| A drop's time runs during a pause | 20 of 151 are early, and `suspended` is wrong 3 times |
+| A superseded switch is confirmed | It survived one run, which replayed no such switch. The workload now replays each, and 12 of 30 confirmations are false |
+
+The runs were on a shared machine of 32 cores, at a load average of 50 to 300, while the product was still changing.
+
+| Seed | Options | Keys | Reads | Episodes | Result |
+| --- | --- | --- | --- | --- | --- |
+| 1 | Clocks, libraries | 8,753 | 5,905 | 4 | No violation, once the rule below was corrected |
+| 2 | Power loss | 7,073 | 3,577 | 3 | Likewise |
+| 3 | Upgrade | 25,866 | 16,692 | 14 | Five drop IDs rounded to another drop's. The binary preceded `f17d71fb`, which fixed that; no later run repeated it |
+| 5 | Cuts, libraries; the stored record | 3,959 | 2,997 | 2 | No violation |
+| 6 | Kills 12 s apart | 20,049 | 14,141 | 4 | No violation |
+| 7, 11, 31 | Clocks, power loss, libraries | 77,939 | 52,337 | 33 | No violation |
+| 12, 32 | Upgrade, power loss, libraries | 85,159 | 54,532 | 31 | No violation |
+| 33 | Faults 12 s apart | 40,483 | 27,965 | 4 | No violation |
+| 34 | Cells of five, power loss, libraries | 4,479 | 2,108 | 2 | **Failed:** see below |
+| 34 | The same again | 12,344 | 8,722 | 7 | No violation |
+
+**One rule was wrong.** It took a drop's default opening from the result's timestamp, which is that of the last confirmation, and so called up to 30 closes of a run early. It now takes the drop's `opens_at`.
+
+**Seed 34's first run** served almost no write for 100 s after a cut, so 27 transfers missed G7's 30 s, and one side of the cut accepted no transfer. No other rule failed. The load average was about 290,
+round trips within a cell took 0.8 s, and connections timed out in all regions, as they do when the WAN emulator in the check's process is starved. At a load average of about 70 the same episode recovered in 0.6 s.
+Starvation is the likely cause and not a proven one.
+
+The upper bound of a deadline is exact only 10 s after a shard's last possible gap. Seed 6 had 31 such closes, and 647 accepted requests with a finite bound; runs with dense faults have few.
+[The README](../experiments/promise-check/README.md#what-it-does-not-cover) lists what is not covered.
