@@ -168,8 +168,10 @@ type NodeStatus struct {
 	DiskSizeBytes      uint64 `protobuf:"varint,171,opt,name=disk_size_bytes,json=diskSizeBytes,proto3" json:"disk_size_bytes,omitempty"`
 	// Only the reserve is free, so the shards that the node leads refuse all writes but operators' actions.
 	DiskNearlyFull bool `protobuf:"varint,172,opt,name=disk_nearly_full,json=diskNearlyFull,proto3" json:"disk_nearly_full,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The number of updates in the catalog that GetCatalog returns.
+	CatalogRevision uint64 `protobuf:"varint,173,opt,name=catalog_revision,json=catalogRevision,proto3" json:"catalog_revision,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -592,6 +594,13 @@ func (x *NodeStatus) GetDiskNearlyFull() bool {
 		return x.DiskNearlyFull
 	}
 	return false
+}
+
+func (x *NodeStatus) GetCatalogRevision() uint64 {
+	if x != nil {
+		return x.CatalogRevision
+	}
+	return 0
 }
 
 // FeedStatus says how much of one region the node's search index has.
@@ -1889,7 +1898,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x14GetNodeStatusRequest\x12\x1f\n" +
 	"\vomit_totals\x18\x01 \x01(\bR\n" +
 	"omitTotals\x12.\n" +
-	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\"\xd6\x11\n" +
+	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\"\x82\x12\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
@@ -1953,7 +1962,8 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x15issuer_oldest_key_ids\x18\x9f\x01 \x03(\tR\x12issuerOldestKeyIds\x121\n" +
 	"\x14disk_available_bytes\x18\xaa\x01 \x01(\x04R\x12diskAvailableBytes\x12'\n" +
 	"\x0fdisk_size_bytes\x18\xab\x01 \x01(\x04R\rdiskSizeBytes\x12)\n" +
-	"\x10disk_nearly_full\x18\xac\x01 \x01(\bR\x0ediskNearlyFull\"S\n" +
+	"\x10disk_nearly_full\x18\xac\x01 \x01(\bR\x0ediskNearlyFull\x12*\n" +
+	"\x10catalog_revision\x18\xad\x01 \x01(\x04R\x0fcatalogRevision\"S\n" +
 	"\n" +
 	"FeedStatus\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x16\n" +

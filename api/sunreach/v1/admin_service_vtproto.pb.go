@@ -136,6 +136,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.CatalogRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CatalogRevision))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.DiskNearlyFull {
 		i--
 		if m.DiskNearlyFull {
@@ -1935,6 +1942,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.DiskNearlyFull {
 		n += 3
+	}
+	if m.CatalogRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CatalogRevision))
 	}
 	if m.ClockTied {
 		n += 3
@@ -3760,6 +3770,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DiskNearlyFull = bool(v != 0)
+		case 173:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatalogRevision", wireType)
+			}
+			m.CatalogRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CatalogRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 190:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClockTied", wireType)
@@ -7787,6 +7816,25 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DiskNearlyFull = bool(v != 0)
+		case 173:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatalogRevision", wireType)
+			}
+			m.CatalogRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CatalogRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 190:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClockTied", wireType)

@@ -35,6 +35,8 @@ type overview struct {
 	Conservation   conservationOverview `json:"conservation"`
 	LatestDropID   uint64               `json:"latest_drop_id,string,omitempty"`
 	Development    *developmentOverview `json:"development,omitempty"`
+	// CatalogRevision is the highest of any node. The page reloads a catalog with a lower one.
+	CatalogRevision uint64 `json:"catalog_revision"`
 }
 
 type nodeOverview struct {
@@ -110,6 +112,7 @@ func buildOverview(status *admin.WorldStatus, currencies []string) *overview {
 	}
 	for _, node := range status.Nodes {
 		result.Nodes = append(result.Nodes, describeNode(status.World, node))
+		result.CatalogRevision = max(result.CatalogRevision, node.Status.GetCatalogRevision())
 		for _, replica := range node.Status.GetReplicas() {
 			result.addReplica(&result.Shards[shardIndexes[topology.ShardID(replica.GetShard())]], node.Name, replica)
 		}

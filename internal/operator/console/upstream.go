@@ -116,6 +116,11 @@ type assetDescription struct {
 	Kind        string `json:"kind"`
 }
 
+type catalogDescription struct {
+	Revision uint64             `json:"revision"`
+	Assets   []assetDescription `json:"assets"`
+}
+
 func listAssets(r *http.Request, node *upstream) (any, error) {
 	assets, err := node.getCatalog(r.Context())
 	if err != nil {
@@ -125,7 +130,7 @@ func listAssets(r *http.Request, node *upstream) (any, error) {
 	for _, asset := range assets.ListAssets() {
 		descriptions = append(descriptions, assetDescription{asset.Name, asset.DisplayName, asset.Category, asset.Kind.String()})
 	}
-	return descriptions, nil
+	return catalogDescription{assets.GetRevision(), descriptions}, nil
 }
 
 func decodeJSON(r *http.Request, value any) error {

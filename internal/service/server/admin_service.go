@@ -63,6 +63,9 @@ func (a *adminService) GetNodeStatus(ctx context.Context, request *sunreachv1.Ge
 	status, err := a.backend.GetStatus(ctx, request)
 	if err == nil {
 		status.TokenKeyIds, status.IssuerOldestKeyIds = a.verifier.ListKeyIDs()
+		if assets := a.backend.GetCatalog(); assets != nil {
+			status.CatalogRevision = assets.GetRevision()
+		}
 	}
 	return status, err
 }

@@ -96,7 +96,8 @@ export function Button({ action, isPrimary, children }) {
 export function Field({ label, options, initialValue = "", ...attributes }) {
   const renderOption = (option) => {
     const [value, text] = Array.isArray(option) ? option : [option, option];
-    return html`<option value=${value} defaultSelected=${value === initialValue}>${text}</option>`;
+    // The key keeps the selection on its value when a catalog update inserts an option.
+    return html`<option key=${value} value=${value} defaultSelected=${value === initialValue}>${text}</option>`;
   };
   const control = options
     ? html`<select aria-label=${label} ...${attributes}>${options.map(renderOption)}</select>`

@@ -26,7 +26,7 @@ const VIEWS = new Map([
   ["controls", { title: "Controls", View: ControlsView }],
 ]);
 
-// assets and refreshedAt are set by the first successful poll, and error by a failed one.
+// assets, catalogRevision and refreshedAt are set by the first successful poll, and error by a failed one.
 const state = { history: new History(), assets: undefined, refreshedAt: undefined, error: undefined, signInMessage: undefined };
 let isReloading = false;
 
@@ -99,12 +99,21 @@ function showSignIn(message) {
   renderPage();
 }
 
+/** Returns { assets, catalogRevision }. It loads them again if the last overview has shown a later revision. */
+async function loadCatalog() {
+  if (state.assets && state.catalogRevision >= state.history.overview.catalog_revision) {
+    return state;
+  }
+  const { assets, revision } = await callApi("assets");
+  return { assets: new Map(assets.map((asset) => [asset.name, asset])), catalogRevision: revision };
+}
+
 async function refreshOverview() {
-  const assets = state.assets ?? new Map((await callApi("assets")).map((asset) => [asset.name, asset]));
+  const { assets, catalogRevision } = await loadCatalog();
   const overview = await callApi(`overview?${new URLSearchParams(listAssetNames(assets, "currency").map((name) => ["currency", name]))}`);
   await selectWorld(overview.epoch);
   state.history.addOverview(overview);
-  Object.assign(state, { assets, refreshedAt: Date.now(), error: undefined });
+  Object.assign(state, { assets, catalogRevision, refreshedAt: Date.now(), error: undefined });
 }
 
 async function pollOverview() {

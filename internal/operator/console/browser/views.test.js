@@ -1,6 +1,8 @@
 // These tests check the views against a world of one region, whose responses some of them replace. Each has its own tab.
 
 import assert from "node:assert/strict";
+import { writeFile } from "node:fs/promises";
+import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { clickButton, createSignal } from "./tab.js";
 import { startWorld } from "./world.js";
@@ -293,4 +295,22 @@ test("a token that cannot be sent leads back to the sign-in form", async (contex
   const tab = await openTab(context);
   await tab.page.goto(`${new URL(world.consoleUrl).origin}/#token=${encodeURIComponent("eyJhb…")}`);
   await tab.waitForText("Sign in", "The token was not accepted");
+});
+
+test("an open page follows a catalog update, and keeps a form's selection", async (context) => {
+  const tab = await openTab(context);
+  await tab.openAddress("controls");
+  const currency = tab.page.getByRole("combobox", { name: "Currency" });
+  await currency.selectOption("gems");
+  const path = join(world.directory, "catalog.toml");
+  await writeFile(
+    path,
+    world.runCommand("catalog", "export").replace(/^assets = \[/m, '$&{ id = 99, name = "tokens", kind = "currency" },'),
+  );
+  world.runCommand("catalog", "update", path);
+  world.runCommand("player", "grant", "europe:77", "tokens=777");
+  await currency.getByRole("option", { name: "tokens" }).waitFor({ state: "attached" });
+  assert.equal(await currency.inputValue(), "gems");
+  await tab.openAddress("overview");
+  await tab.waitForText("Money supply", "777");
 });

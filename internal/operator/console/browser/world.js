@@ -10,6 +10,8 @@ import { createInterface } from "node:readline";
 import { chromium } from "playwright-core";
 import { ACTION_TIMEOUT_MS, ConsoleTab } from "./tab.js";
 
+const EXECUTABLE = new URL("../../../../bin/sunreach", import.meta.url).pathname;
+
 async function readConsoleUrl(child) {
   let consoleUrl;
   for await (const line of createInterface({ input: child.stdout })) {
@@ -22,14 +24,14 @@ async function readConsoleUrl(child) {
   throw new Error("sunreach dev exited before the world was ready");
 }
 
-/** Returns { consoleUrl, openProfile, openTab, stop }. CHROMIUM overrides the browser on PATH. */
+/** Returns { consoleUrl, directory, openProfile, openTab, runCommand, stop }. CHROMIUM overrides the browser on PATH. */
 export async function startWorld(...regions) {
   const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
   const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
   const directory = await mkdtemp(join(tmpdir(), "sunreach-console-"));
   // With port 0, the world locks a free block of ports against other worlds.
   const child = spawn(
-    new URL("../../../../bin/sunreach", import.meta.url).pathname,
+    EXECUTABLE,
     ["dev", "--directory", join(directory, "world"), "--port", 0, ...regions.flatMap((region) => ["--region", region])],
     { stdio: ["ignore", "pipe", "inherit"] },
   );
@@ -58,5 +60,7 @@ export async function startWorld(...regions) {
     await tab.findPanel("Money supply").waitFor();
     return tab;
   };
-  return { consoleUrl, openProfile, openTab, stop };
+  /** Returns the output of a sunreach command on the world. */
+  const runCommand = (...words) => execFileSync(EXECUTABLE, [...words, "--directory", join(directory, "world")], { encoding: "utf8" });
+  return { consoleUrl, directory, openProfile, openTab, runCommand, stop };
 }
