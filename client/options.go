@@ -24,7 +24,7 @@ type Options struct {
 	// client learns the others from the first that answers.
 	Addresses []string
 	// Region is the name of the region whose nodes receive the requests. The
-	// default is the region of the node that answers first.
+	// default is the region of the first node that answers and is not impaired.
 	Region string
 	// Token is the bearer token.
 	Token string

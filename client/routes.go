@@ -37,8 +37,8 @@ type routeTable struct {
 	offset int
 }
 
-// fetchRoutes asks all addresses at once and returns the first answer of a node
-// that is in the world, or else that of a removed node.
+// fetchRoutes asks all addresses at once and returns the first answer. Without options.Region the answering node
+// decides the region, so it prefers a node that is in the world, and then for one SilenceTimeout one that is not impaired.
 func fetchRoutes(ctx context.Context, addresses []string, options Options) (*sunreachv1.Routes, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -59,13 +59,21 @@ func fetchRoutes(ctx context.Context, addresses []string, options Options) (*sun
 		}()
 	}
 	var fallback *sunreachv1.Routes
+	var fallbackTimeout <-chan time.Time
 	for range addresses {
-		index := <-finishedIndexes
-		if failures[index] != nil {
-			continue
-		}
-		if fallback = answers[index]; options.Region != "" || isFromMember(fallback) {
-			break
+		select {
+		case <-fallbackTimeout:
+			return fallback, nil
+		case index := <-finishedIndexes:
+			switch answer := answers[index]; {
+			case failures[index] != nil:
+			case options.Region != "" || isFromMember(answer) && !answer.GetImpaired():
+				return answer, nil
+			case fallbackTimeout == nil:
+				if fallback = answer; isFromMember(answer) {
+					fallbackTimeout = time.After(options.SilenceTimeout)
+				}
+			}
 		}
 	}
 	if fallback == nil {

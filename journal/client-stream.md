@@ -91,3 +91,8 @@ before, and 3.6, 3.7 and 3.7 s after, in alternating runs on a shared machine. T
 
 A `Close` inside a callback cannot wait for that callback, and stays forbidden. We tried detecting the case on the caller's stack, and removed it as too fragile.
 The tests in `client/close_test.go` fail on the earlier client.
+
+## The region of a client without one
+
+A model that tested the release killed two of a cell's three nodes, and 7 to 11 of 30 commands omitted a healthy region: the survivor had answered `GetRoutes` first, and so decided the client's region.
+That answer now says whether its node is impaired. The client then waits one `SilenceTimeout` for another, since a silent address would otherwise use up the whole timeout.

@@ -12,6 +12,7 @@ Rounding yields either the double's exact value, a multiple of 256 in the second
 | Skip only the values that rounding yields | Chosen for listings, drops, trades and ranges of serials that fit between them. A skipped listing or trade gets an archived record of one byte, so the counts stay as they are |
 | The same for a drop's auctions | Their IDs are on different shards, which round differently, so they are odd instead. That doubles [K58](bugs/K58-drop-auctions-after-restore.md)'s wait |
 | Refuse those values as JSON numbers | Chosen for what must stay consecutive, and for IDs from before version 4. It also gives a rounding client a message that names the cause |
+| Refuse an ID with an exponent that is a multiple of 10, at any size | Added after a model that tested the release bought a neighbouring listing in the first region with Lua's 14 digits. An encoder that trims the zeros of an exact ID is refused too, and must quote it |
 
 A range of 100 serials cannot be consecutive, safe from rounding and usable as exact JSON numbers at once. Giving up the last fails loudly, and quoting the ID cures it.
 What remains is a client that rounds such a serial, a ledger entry's ID or an older ID, and then sends it as a string or over gRPC.

@@ -247,8 +247,10 @@ type Routes struct {
 	Leaders []*ShardRoute  `protobuf:"bytes,4,rep,name=leaders,proto3" json:"leaders,omitempty"`
 	// The world's cluster version. A binary that supports only versions 1 and 2 omits it.
 	ClusterVersion uint32 `protobuf:"varint,5,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The answering node is impaired or cut off from its cell, as in BatchResponse.
+	Impaired      bool `protobuf:"varint,6,opt,name=impaired,proto3" json:"impaired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Routes) Reset() {
@@ -314,6 +316,13 @@ func (x *Routes) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *Routes) GetImpaired() bool {
+	if x != nil {
+		return x.Impaired
+	}
+	return false
 }
 
 // RegionRoute lists a region's nodes.
@@ -948,13 +957,14 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\x10topology_version\x18\x06 \x01(\x04R\x0ftopologyVersion\x12\x1a\n" +
 	"\bdraining\x18\a \x01(\bR\bdraining\x12\x1a\n" +
 	"\bimpaired\x18\b \x01(\bR\bimpaired\"\x12\n" +
-	"\x10GetRoutesRequest\"\xdc\x01\n" +
+	"\x10GetRoutesRequest\"\xf8\x01\n" +
 	"\x06Routes\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x122\n" +
 	"\aregions\x18\x03 \x03(\v2\x18.sunreach.v1.RegionRouteR\aregions\x121\n" +
 	"\aleaders\x18\x04 \x03(\v2\x17.sunreach.v1.ShardRouteR\aleaders\x12'\n" +
-	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\"p\n" +
+	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\x12\x1a\n" +
+	"\bimpaired\x18\x06 \x01(\bR\bimpaired\"p\n" +
 	"\vRegionRoute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +

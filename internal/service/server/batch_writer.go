@@ -144,7 +144,7 @@ func (w *batchWriter) sendFullMessage() error {
 func (w *batchWriter) sendMessage() error {
 	w.control.TopologyVersion, w.control.Leaders = w.server.config.Backend.GetWorld().Version, w.control.GetLeaders()[:0]
 	w.control.Draining = w.isDraining.Load()
-	w.control.Impaired = w.server.config.IsImpaired != nil && w.server.config.IsImpaired()
+	w.control.Impaired = w.server.isImpaired()
 	for id, leader := range w.leaders {
 		w.control.Leaders = append(w.control.Leaders, newShardRoute(id, leader))
 	}

@@ -111,6 +111,7 @@ func (e *economyService) GetRoutes(context.Context, *sunreachv1.GetRoutesRequest
 	backend := e.server.config.Backend
 	world := backend.GetWorld()
 	routes := &sunreachv1.Routes{TopologyVersion: world.Version, NodeId: uint32(e.server.config.Node), ClusterVersion: uint32(world.GetClusterVersion())}
+	routes.Impaired = e.server.isImpaired()
 	for _, region := range world.Regions {
 		routes.Regions = append(routes.Regions, &sunreachv1.RegionRoute{Name: region.Name, ShardCount: uint32(region.ShardCount)})
 	}

@@ -82,7 +82,7 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (s *Server) serveGateway(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
-	if s.config.IsImpaired != nil && s.config.IsImpaired() {
+	if s.isImpaired() {
 		w.Header().Set(impairedHeader, "true")
 	}
 	principal, err := s.AuthenticateHTTP(r)

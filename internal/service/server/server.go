@@ -231,3 +231,5 @@ func (s *Server) Shutdown(ctx context.Context) {
 		s.config.Logger.Warn("closed client connections that did not drain in time", "error", err)
 	}
 }
+
+func (s *Server) isImpaired() bool { return s.config.IsImpaired != nil && s.config.IsImpaired() }

@@ -142,6 +142,9 @@ func (d *document) checkField(path string, first token, parent protoreflect.Mess
 		if bitCount, _ := getIntegerType(element); bitCount > 0 && isInexactLiteral(fmt.Sprint(first.value)) {
 			return newInexactError(path, string(first.text))
 		}
+		if isIDField(element) && mayOmitDigits(fmt.Sprint(first.value)) {
+			return newErrorf("%s=%.64s has an exponent, and may be another ID rounded to fewer digits; send IDs as strings of digits", path, first.text)
+		}
 		if number, isNumber := first.value.(json.Number); isNumber && !d.AcceptsRoundedIDs && isIDField(element) && mayBeRoundedID(string(number)) {
 			return newErrorf("%s=%s is a JSON number that may be another ID rounded to a double; send IDs as strings of digits", path, number)
 		}

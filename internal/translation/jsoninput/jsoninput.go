@@ -83,7 +83,7 @@ func mayHaveInexactLiteral(data []byte) bool {
 		return c <= ' ' || c == '"' || c == ',' || c == ':' || c == '[' || c == ']' || c == '}'
 	}) {
 		if (word[0] == '-' || '0' <= word[0] && word[0] <= '9') && len(bytes.Trim(word, "0123456789+-.eE")) == 0 &&
-			(isInexactLiteral(string(word)) || mayBeRoundedID(string(word))) {
+			(isInexactLiteral(string(word)) || mayOmitDigits(string(word)) || mayBeRoundedID(string(word))) {
 			return true
 		}
 	}
@@ -97,6 +97,16 @@ func isInexactLiteral(text string) bool {
 	}
 	value, err := strconv.ParseFloat(text, 64)
 	return err == nil && math.Abs(value) >= minInexactMagnitude
+}
+
+// mayOmitDigits reports whether text is a multiple of 10 with an exponent. An encoder with a limited precision,
+// such as the 14 digits of Lua's, prints every longer integer in that form.
+func mayOmitDigits(text string) bool {
+	if !strings.ContainsAny(text, "eE") {
+		return false
+	}
+	value, err := strconv.ParseFloat(text, 64)
+	return err == nil && value != 0 && math.Mod(value, 10) == 0
 }
 
 func isIDField(field protoreflect.FieldDescriptor) bool {

@@ -65,6 +65,8 @@ var refusedInputs = []struct {
 	sparesRetry     bool
 }{
 	{write, `{"buy": {"listing_id": 1.1543288794904005e+18}}`, `buy.listing_id=1.1543288794904005e+18 is a floating-point number`, true},
+	{write, `{"buy": {"listing_id": 2.8147497671067e+14}}`, `buy.listing_id=2.8147497671067e+14 has an exponent`, true},
+	{write, `{"sink": {"amounts": [{"serial": "2.81475E14"}]}}`, `sink.amounts[0].serial="2.81475E14" has an exponent`, true},
 	{write, `{"buy":{"listingId":"1.1543288794904005E18"}}`, `buy.listing_id="1.1543288794904005E18" is a floating-point number`, true},
 	{write, `{"buy": {"listing_id": "\u0031e18"}}`, `buy.listing_id="\u0031e18" is a floating-point number`, true},
 	{write, `{"buy": {"listing_id": 9007199254740992.0}}`, `buy.listing_id=9007199254740992.0 is a floating-point number`, true},

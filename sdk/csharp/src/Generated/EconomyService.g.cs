@@ -25,6 +25,8 @@ namespace Sunreach.V1
         public List<ShardRoute> Leaders { get; set; } = new List<ShardRoute>();
         /// <summary>The world's cluster version. A binary that supports only versions 1 and 2 omits it.</summary>
         public uint ClusterVersion { get; set; }
+        /// <summary>The answering node is impaired or cut off from its cell, as in BatchResponse.</summary>
+        public bool Impaired { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static Routes Parse(string json) => Codecs.Routes.Decode(JsonParser.ParseObject(json));
@@ -36,6 +38,7 @@ namespace Sunreach.V1
             json.SetList("regions", Codecs.RegionRoute, Regions);
             json.SetList("leaders", Codecs.ShardRoute, Leaders);
             json.Set("cluster_version", Codecs.UInt32, ClusterVersion);
+            json.Set("impaired", Codecs.Boolean, Impaired);
         }
 
         internal override void ReadField(string name, object value)
@@ -47,6 +50,7 @@ namespace Sunreach.V1
                 case "regions": Regions = Codecs.RegionRoute.DecodeList(value); break;
                 case "leaders": Leaders = Codecs.ShardRoute.DecodeList(value); break;
                 case "cluster_version": ClusterVersion = Codecs.UInt32.Decode(value); break;
+                case "impaired": Impaired = Codecs.Boolean.Decode(value); break;
             }
         }
     }
