@@ -377,7 +377,7 @@ A language model that wrote none of the product extended the check from `docs/`.
 | A drop's time runs during a pause | 20 of 151 are early, and `suspended` is wrong 3 times |
 | A superseded switch is confirmed | It survived one run, which replayed no such switch. The workload now replays each, and 12 of 30 confirmations are false |
 
-The runs were on a shared machine of 32 cores, at a load average of 50 to 300, while the product was still changing.
+The runs were on a shared machine of 32 cores, at a load average of 50 to 300, while the product was still changing. The six steps of an upgrade count as episodes.
 
 | Seed | Options | Keys | Reads | Episodes | Result |
 | --- | --- | --- | --- | --- | --- |
@@ -391,6 +391,7 @@ The runs were on a shared machine of 32 cores, at a load average of 50 to 300, w
 | 33 | Faults 12 s apart | 40,483 | 27,965 | 4 | No violation |
 | 34 | Cells of five, power loss, libraries | 4,479 | 2,108 | 2 | **Failed:** see below |
 | 34 | The same again | 12,344 | 8,722 | 7 | No violation |
+| 4, 5, 6 | On `be9da522`: clocks; an upgrade; faults 12 s apart. The first two with power loss and libraries | 114,562 | 78,171 | 37 | No violation |
 
 **One rule was wrong.** It took a drop's default opening from the result's timestamp, which is that of the last confirmation, and so called up to 30 closes of a run early. It now takes the drop's `opens_at`.
 
@@ -398,5 +399,5 @@ The runs were on a shared machine of 32 cores, at a load average of 50 to 300, w
 round trips within a cell took 0.8 s, and connections timed out in all regions, as they do when the WAN emulator in the check's process is starved. At a load average of about 70 the same episode recovered in 0.6 s.
 Starvation is the likely cause and not a proven one.
 
-The upper bound of a deadline is exact only 10 s after a shard's last possible gap. Seed 6 had 31 such closes, and 647 accepted requests with a finite bound; runs with dense faults have few.
+The upper bound of a deadline is exact only 10 s after a shard's last possible gap. Seed 6 with kills had 31 such closes, and 647 accepted requests with a finite bound; runs with dense faults have few.
 [The README](../experiments/promise-check/README.md#what-it-does-not-cover) lists what is not covered.
