@@ -401,3 +401,9 @@ Starvation is the likely cause and not a proven one.
 
 The upper bound of a deadline is exact only 10 s after a shard's last possible gap. Seed 6 with kills had 31 such closes, and 647 accepted requests with a finite bound; runs with dense faults have few.
 [The README](../experiments/promise-check/README.md#what-it-does-not-cover) lists what is not covered.
+
+## At commit c31cd376
+
+Three runs (wrong clocks and power loss; an upgrade with a rollback; overlapping faults) had 113,410 keys, 78,118 reads and 42 episodes. One case of "no listing closes early" failed, in seed 6.
+A drop's auction was sold 11.7 s after its cell had been killed and restarted, and the drop had been paused for 3.5 s of those. The rule had counted the grace period in the drop's open time.
+The grace period is in the shard's, because it only lets queued messages arrive, and they arrive during a pause too. The rule now uses the shard's, and the saved record passes it; docs/listings.md says so.

@@ -72,6 +72,8 @@ func (c *checker) listCertainGaps(region int) (gaps intervalSet) {
 type deadline struct {
 	// The open time has stopped during certainStops, and has run outside possibleStops.
 	certainStops, possibleStops, certainGaps, possibleGaps intervalSet
+	// certainShardStops omits a drop's pauses. A grace period is in the shard's open time, which they do not stop.
+	certainShardStops intervalSet
 	// The open time has begun to run within opening, and runs out within due.
 	opening, due interval
 	duration     int64
@@ -94,6 +96,7 @@ func (c *checker) newDeadline(shard topology.ShardID, opening interval, duration
 		opening: opening, duration: duration, graceStart: opening.end,
 	}
 	d.certainStops = mergeIntervals(slices.DeleteFunc(certain.widen(-c.clockError), isEarlier), d.certainGaps)
+	d.certainShardStops = mergeIntervals(slices.DeleteFunc(c.switchBlocks[featureTrading].certain[region].widen(-c.clockError), isEarlier), d.certainGaps)
 	d.possibleStops = mergeIntervals(possible.widen(c.clockError), d.possibleGaps)
 	d.due = d.advance(opening, duration)
 	d.hasUpperBound = c.isVersion4(createdAt) || !possible.overlaps(interval{createdAt - maxGraceTotal, d.getLatest()})
@@ -119,7 +122,7 @@ func (d *deadline) getEarliest() int64 {
 	earliest := d.due.start
 	for _, gap := range d.certainGaps {
 		if d.graceStart < gap.start && gap.start < earliest && gap.start-d.findGraceChainStart(gap.start) < maxGraceTotal-2*gracePeriod {
-			earliest = max(earliest, d.certainStops.advance(gap.end, gracePeriod))
+			earliest = max(earliest, d.certainShardStops.advance(gap.end, gracePeriod))
 		}
 	}
 	return earliest
