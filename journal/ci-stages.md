@@ -13,3 +13,5 @@
 | The simulator's tests are parallel | Without the race detector, on 4 cores: 102 s in sequence, 42 s in parallel. With it they take 30 CPU-minutes |
 
 Ports need no plan: each world locks the blocks that it uses.
+
+**Result.** With warm caches on 32 idle cores a run takes 458 s, all of it the stage `test`. At a load average of 150 to 245 an earlier tree passed in 1,078 s. A run with cold caches is not measured.
