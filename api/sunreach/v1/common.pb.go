@@ -190,8 +190,16 @@ type Amount struct {
 	Quantity int64  `protobuf:"varint,2,opt,name=quantity,proto3" json:"quantity,omitempty"`
 	// Identifies an existing unique item; quantity is then 1.
 	Serial uint64 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`
-	// Game-defined data of a unique item, set when it is minted.
-	Attributes    string `protobuf:"bytes,4,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	// Game-defined data of a unique item. A mint sets this and the next two fields, and
+	// Exchange.update changes them. An amount that names an existing item ignores them, and item_version.
+	Attributes string `protobuf:"bytes,4,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	// From cluster version 4: up to 32 numbers of a unique item, such as its level. A name
+	// has 1 to 32 ASCII letters, digits or underscores.
+	Properties map[string]int64 `protobuf:"bytes,5,rep,name=properties,proto3" json:"properties,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// From cluster version 4: this unique item cannot pass to another player. It does not show the catalog's soulbound.
+	Soulbound bool `protobuf:"varint,6,opt,name=soulbound,proto3" json:"soulbound,omitempty"`
+	// Zero at the mint of a unique item, and higher after each update.
+	ItemVersion   uint64 `protobuf:"varint,7,opt,name=item_version,json=itemVersion,proto3" json:"item_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +262,27 @@ func (x *Amount) GetAttributes() string {
 	return ""
 }
 
+func (x *Amount) GetProperties() map[string]int64 {
+	if x != nil {
+		return x.Properties
+	}
+	return nil
+}
+
+func (x *Amount) GetSoulbound() bool {
+	if x != nil {
+		return x.Soulbound
+	}
+	return false
+}
+
+func (x *Amount) GetItemVersion() uint64 {
+	if x != nil {
+		return x.ItemVersion
+	}
+	return 0
+}
+
 var File_sunreach_v1_common_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_common_proto_rawDesc = "" +
@@ -265,14 +294,22 @@ const file_sunreach_v1_common_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\x16\n" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12\x14\n" +
 	"\x05asset\x18\x05 \x01(\tR\x05asset\x12\x14\n" +
-	"\x05value\x18\x06 \x01(\x03R\x05value\"r\n" +
+	"\x05value\x18\x06 \x01(\x03R\x05value\"\xb7\x02\n" +
 	"\x06Amount\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\tR\x05asset\x12\x1a\n" +
 	"\bquantity\x18\x02 \x01(\x03R\bquantity\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x04 \x01(\tR\n" +
-	"attributes*\x9a\x01\n" +
+	"attributes\x12C\n" +
+	"\n" +
+	"properties\x18\x05 \x03(\v2#.sunreach.v1.Amount.PropertiesEntryR\n" +
+	"properties\x12\x1c\n" +
+	"\tsoulbound\x18\x06 \x01(\bR\tsoulbound\x12!\n" +
+	"\fitem_version\x18\a \x01(\x04R\vitemVersion\x1a=\n" +
+	"\x0fPropertiesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01*\x9a\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -296,18 +333,20 @@ func file_sunreach_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_sunreach_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_sunreach_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_sunreach_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_sunreach_v1_common_proto_goTypes = []any{
 	(Outcome)(0),   // 0: sunreach.v1.Outcome
 	(*Error)(nil),  // 1: sunreach.v1.Error
 	(*Amount)(nil), // 2: sunreach.v1.Amount
+	nil,            // 3: sunreach.v1.Amount.PropertiesEntry
 }
 var file_sunreach_v1_common_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	3, // 0: sunreach.v1.Amount.properties:type_name -> sunreach.v1.Amount.PropertiesEntry
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_common_proto_init() }
@@ -321,7 +360,7 @@ func file_sunreach_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_common_proto_rawDesc), len(file_sunreach_v1_common_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,8 +32,8 @@ type LedgerEntry struct {
 	// The player's version after the change. One change may have several entries.
 	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	// "mint", "sink", "sent", "received", "returned", "listed", "unlisted",
-	// "held", "refunded", "outbid", "bought", "won", "sold", "traded", "claimed"
-	// or "operator".
+	// "held", "refunded", "outbid", "bought", "won", "sold", "traded", "claimed",
+	// "updated" or "operator".
 	Kind string `protobuf:"bytes,5,opt,name=kind,proto3" json:"kind,omitempty"`
 	// What quantity changes: "available", "claimable", or "escrow" for value that
 	// the player no longer holds, such as a fee.
@@ -61,8 +61,12 @@ type LedgerEntry struct {
 	MayPrecedeStart bool `protobuf:"varint,16,opt,name=may_precede_start,json=mayPrecedeStart,proto3" json:"may_precede_start,omitempty"`
 	// From cluster version 4: a write with an operator's token has supplied reason.
 	HasOperatorReason bool `protobuf:"varint,17,opt,name=has_operator_reason,json=hasOperatorReason,proto3" json:"has_operator_reason,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For the kind "updated", whose quantity is 0: the item after the update.
+	Item *Amount `protobuf:"bytes,18,opt,name=item,proto3" json:"item,omitempty"`
+	// In an item's first update: the item as it was minted.
+	MintedItem    *Amount `protobuf:"bytes,19,opt,name=minted_item,json=mintedItem,proto3" json:"minted_item,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerEntry) Reset() {
@@ -212,6 +216,20 @@ func (x *LedgerEntry) GetHasOperatorReason() bool {
 		return x.HasOperatorReason
 	}
 	return false
+}
+
+func (x *LedgerEntry) GetItem() *Amount {
+	if x != nil {
+		return x.Item
+	}
+	return nil
+}
+
+func (x *LedgerEntry) GetMintedItem() *Amount {
+	if x != nil {
+		return x.MintedItem
+	}
+	return nil
 }
 
 // ListLedgerEntriesRequest reads one page of a player's ledger.
@@ -1150,7 +1168,7 @@ var File_sunreach_v1_history_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"\x19sunreach/v1/history.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\x82\x04\n" +
+	"\x19sunreach/v1/history.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\xe1\x04\n" +
 	"\vLedgerEntry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12\x16\n" +
@@ -1169,7 +1187,10 @@ const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\freference_id\x18\x0e \x01(\x04R\vreferenceId\x12,\n" +
 	"\x12corrected_entry_id\x18\x0f \x01(\x04R\x10correctedEntryId\x12*\n" +
 	"\x11may_precede_start\x18\x10 \x01(\bR\x0fmayPrecedeStart\x12.\n" +
-	"\x13has_operator_reason\x18\x11 \x01(\bR\x11hasOperatorReason\"\xd2\x01\n" +
+	"\x13has_operator_reason\x18\x11 \x01(\bR\x11hasOperatorReason\x12'\n" +
+	"\x04item\x18\x12 \x01(\v2\x13.sunreach.v1.AmountR\x04item\x124\n" +
+	"\vminted_item\x18\x13 \x01(\v2\x13.sunreach.v1.AmountR\n" +
+	"mintedItem\"\xd2\x01\n" +
 	"\x18ListLedgerEntriesRequest\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12'\n" +
@@ -1286,29 +1307,31 @@ var file_sunreach_v1_history_proto_goTypes = []any{
 	(*Amount)(nil),                   // 13: sunreach.v1.Amount
 }
 var file_sunreach_v1_history_proto_depIdxs = []int32{
-	0,  // 0: sunreach.v1.LedgerEntryPage.entries:type_name -> sunreach.v1.LedgerEntry
-	5,  // 1: sunreach.v1.ItemHistory.location:type_name -> sunreach.v1.ItemLocation
-	0,  // 2: sunreach.v1.ItemHistory.entries:type_name -> sunreach.v1.LedgerEntry
-	13, // 3: sunreach.v1.ItemLocation.item:type_name -> sunreach.v1.Amount
-	12, // 4: sunreach.v1.StreamEventsRequest.after_versions:type_name -> sunreach.v1.StreamEventsRequest.AfterVersionsEntry
-	0,  // 5: sunreach.v1.LedgerBatch.entries:type_name -> sunreach.v1.LedgerEntry
-	9,  // 6: sunreach.v1.LedgerBatch.opening_totals:type_name -> sunreach.v1.OpeningTotals
-	0,  // 7: sunreach.v1.ShardLedger.item_entries:type_name -> sunreach.v1.LedgerEntry
-	0,  // 8: sunreach.v1.ShardLedger.last_item_entry:type_name -> sunreach.v1.LedgerEntry
-	5,  // 9: sunreach.v1.ShardLedger.item_location:type_name -> sunreach.v1.ItemLocation
-	1,  // 10: sunreach.v1.HistoryService.ListLedgerEntries:input_type -> sunreach.v1.ListLedgerEntriesRequest
-	3,  // 11: sunreach.v1.HistoryService.GetItemHistory:input_type -> sunreach.v1.GetItemHistoryRequest
-	6,  // 12: sunreach.v1.HistoryService.StreamEvents:input_type -> sunreach.v1.StreamEventsRequest
-	7,  // 13: sunreach.v1.HistoryService.ExportLedger:input_type -> sunreach.v1.ExportLedgerRequest
-	2,  // 14: sunreach.v1.HistoryService.ListLedgerEntries:output_type -> sunreach.v1.LedgerEntryPage
-	4,  // 15: sunreach.v1.HistoryService.GetItemHistory:output_type -> sunreach.v1.ItemHistory
-	8,  // 16: sunreach.v1.HistoryService.StreamEvents:output_type -> sunreach.v1.LedgerBatch
-	8,  // 17: sunreach.v1.HistoryService.ExportLedger:output_type -> sunreach.v1.LedgerBatch
-	14, // [14:18] is the sub-list for method output_type
-	10, // [10:14] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	13, // 0: sunreach.v1.LedgerEntry.item:type_name -> sunreach.v1.Amount
+	13, // 1: sunreach.v1.LedgerEntry.minted_item:type_name -> sunreach.v1.Amount
+	0,  // 2: sunreach.v1.LedgerEntryPage.entries:type_name -> sunreach.v1.LedgerEntry
+	5,  // 3: sunreach.v1.ItemHistory.location:type_name -> sunreach.v1.ItemLocation
+	0,  // 4: sunreach.v1.ItemHistory.entries:type_name -> sunreach.v1.LedgerEntry
+	13, // 5: sunreach.v1.ItemLocation.item:type_name -> sunreach.v1.Amount
+	12, // 6: sunreach.v1.StreamEventsRequest.after_versions:type_name -> sunreach.v1.StreamEventsRequest.AfterVersionsEntry
+	0,  // 7: sunreach.v1.LedgerBatch.entries:type_name -> sunreach.v1.LedgerEntry
+	9,  // 8: sunreach.v1.LedgerBatch.opening_totals:type_name -> sunreach.v1.OpeningTotals
+	0,  // 9: sunreach.v1.ShardLedger.item_entries:type_name -> sunreach.v1.LedgerEntry
+	0,  // 10: sunreach.v1.ShardLedger.last_item_entry:type_name -> sunreach.v1.LedgerEntry
+	5,  // 11: sunreach.v1.ShardLedger.item_location:type_name -> sunreach.v1.ItemLocation
+	1,  // 12: sunreach.v1.HistoryService.ListLedgerEntries:input_type -> sunreach.v1.ListLedgerEntriesRequest
+	3,  // 13: sunreach.v1.HistoryService.GetItemHistory:input_type -> sunreach.v1.GetItemHistoryRequest
+	6,  // 14: sunreach.v1.HistoryService.StreamEvents:input_type -> sunreach.v1.StreamEventsRequest
+	7,  // 15: sunreach.v1.HistoryService.ExportLedger:input_type -> sunreach.v1.ExportLedgerRequest
+	2,  // 16: sunreach.v1.HistoryService.ListLedgerEntries:output_type -> sunreach.v1.LedgerEntryPage
+	4,  // 17: sunreach.v1.HistoryService.GetItemHistory:output_type -> sunreach.v1.ItemHistory
+	8,  // 18: sunreach.v1.HistoryService.StreamEvents:output_type -> sunreach.v1.LedgerBatch
+	8,  // 19: sunreach.v1.HistoryService.ExportLedger:output_type -> sunreach.v1.LedgerBatch
+	16, // [16:20] is the sub-list for method output_type
+	12, // [12:16] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_history_proto_init() }

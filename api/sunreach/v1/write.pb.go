@@ -786,7 +786,9 @@ type WriteResponse struct {
 	DropAnnounced bool `protobuf:"varint,300,opt,name=drop_announced,json=dropAnnounced,proto3" json:"drop_announced,omitempty"`
 	// For set_switch and control_drop, from cluster version 4: zero, or the highest version with another value
 	// that prevails over this control on some shard. Such a shard's region is in unconfirmed_regions.
-	SupersededBy  int64 `protobuf:"varint,202,opt,name=superseded_by,json=supersededBy,proto3" json:"superseded_by,omitempty"`
+	SupersededBy int64 `protobuf:"varint,202,opt,name=superseded_by,json=supersededBy,proto3" json:"superseded_by,omitempty"`
+	// The item_version of every item that an exchange has updated.
+	ItemVersion   uint64 `protobuf:"varint,13,opt,name=item_version,json=itemVersion,proto3" json:"item_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -936,6 +938,13 @@ func (x *WriteResponse) GetDropAnnounced() bool {
 func (x *WriteResponse) GetSupersededBy() int64 {
 	if x != nil {
 		return x.SupersededBy
+	}
+	return 0
+}
+
+func (x *WriteResponse) GetItemVersion() uint64 {
+	if x != nil {
+		return x.ItemVersion
 	}
 	return 0
 }
@@ -1131,12 +1140,14 @@ func (x *Sink) GetReason() string {
 	return ""
 }
 
-// Exchange sinks and mints atomically: loot, a vendor sale, crafting.
+// Exchange sinks, updates and mints atomically: loot, a vendor sale, crafting, an enchantment.
 type Exchange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sink          []*Amount              `protobuf:"bytes,1,rep,name=sink,proto3" json:"sink,omitempty"`
-	Mint          []*Amount              `protobuf:"bytes,2,rep,name=mint,proto3" json:"mint,omitempty"`
-	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Sink   []*Amount              `protobuf:"bytes,1,rep,name=sink,proto3" json:"sink,omitempty"`
+	Mint   []*Amount              `protobuf:"bytes,2,rep,name=mint,proto3" json:"mint,omitempty"`
+	Reason string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// From cluster version 4: changes of up to 64 different items that the player has available.
+	Update        []*ItemUpdate `protobuf:"bytes,4,rep,name=update,proto3" json:"update,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1192,6 +1203,103 @@ func (x *Exchange) GetReason() string {
 	return ""
 }
 
+func (x *Exchange) GetUpdate() []*ItemUpdate {
+	if x != nil {
+		return x.Update
+	}
+	return nil
+}
+
+// ItemUpdate changes a unique item, which keeps its serial and whatever is not set here.
+type ItemUpdate struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Serial uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	// If set, the write is rejected with item_version_mismatch unless this is the item's item_version.
+	ExpectedItemVersion *uint64 `protobuf:"varint,2,opt,name=expected_item_version,json=expectedItemVersion,proto3,oneof" json:"expected_item_version,omitempty"`
+	// Replaces the attributes. An empty string clears them.
+	Attributes *string `protobuf:"bytes,3,opt,name=attributes,proto3,oneof" json:"attributes,omitempty"`
+	// Adds or replaces these properties.
+	Properties map[string]int64 `protobuf:"bytes,4,rep,name=properties,proto3" json:"properties,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Removes these properties, if the item has them.
+	RemovedProperties []string `protobuf:"bytes,5,rep,name=removed_properties,json=removedProperties,proto3" json:"removed_properties,omitempty"`
+	// Binds the item to its owner, or ends that binding.
+	Soulbound     *bool `protobuf:"varint,6,opt,name=soulbound,proto3,oneof" json:"soulbound,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ItemUpdate) Reset() {
+	*x = ItemUpdate{}
+	mi := &file_sunreach_v1_write_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ItemUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ItemUpdate) ProtoMessage() {}
+
+func (x *ItemUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_write_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ItemUpdate.ProtoReflect.Descriptor instead.
+func (*ItemUpdate) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ItemUpdate) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *ItemUpdate) GetExpectedItemVersion() uint64 {
+	if x != nil && x.ExpectedItemVersion != nil {
+		return *x.ExpectedItemVersion
+	}
+	return 0
+}
+
+func (x *ItemUpdate) GetAttributes() string {
+	if x != nil && x.Attributes != nil {
+		return *x.Attributes
+	}
+	return ""
+}
+
+func (x *ItemUpdate) GetProperties() map[string]int64 {
+	if x != nil {
+		return x.Properties
+	}
+	return nil
+}
+
+func (x *ItemUpdate) GetRemovedProperties() []string {
+	if x != nil {
+		return x.RemovedProperties
+	}
+	return nil
+}
+
+func (x *ItemUpdate) GetSoulbound() bool {
+	if x != nil && x.Soulbound != nil {
+		return *x.Soulbound
+	}
+	return false
+}
+
 // Transfer sends assets to a player in any region. A transfer to an unreachable
 // region is queued, and one to an unknown recipient is returned.
 type Transfer struct {
@@ -1204,7 +1312,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[7]
+	mi := &file_sunreach_v1_write_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1324,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[7]
+	mi := &file_sunreach_v1_write_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1337,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{7}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Transfer) GetRecipient() string {
@@ -1262,7 +1370,7 @@ type CreateListing struct {
 
 func (x *CreateListing) Reset() {
 	*x = CreateListing{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[8]
+	mi := &file_sunreach_v1_write_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1382,7 @@ func (x *CreateListing) String() string {
 func (*CreateListing) ProtoMessage() {}
 
 func (x *CreateListing) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[8]
+	mi := &file_sunreach_v1_write_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1395,7 @@ func (x *CreateListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateListing.ProtoReflect.Descriptor instead.
 func (*CreateListing) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{8}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CreateListing) GetItem() *Amount {
@@ -1346,7 +1454,7 @@ type AuctionTerms struct {
 
 func (x *AuctionTerms) Reset() {
 	*x = AuctionTerms{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[9]
+	mi := &file_sunreach_v1_write_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1466,7 @@ func (x *AuctionTerms) String() string {
 func (*AuctionTerms) ProtoMessage() {}
 
 func (x *AuctionTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[9]
+	mi := &file_sunreach_v1_write_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1479,7 @@ func (x *AuctionTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuctionTerms.ProtoReflect.Descriptor instead.
 func (*AuctionTerms) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{9}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AuctionTerms) GetStartingBid() int64 {
@@ -1426,7 +1534,7 @@ type CancelListing struct {
 
 func (x *CancelListing) Reset() {
 	*x = CancelListing{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[10]
+	mi := &file_sunreach_v1_write_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1546,7 @@ func (x *CancelListing) String() string {
 func (*CancelListing) ProtoMessage() {}
 
 func (x *CancelListing) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[10]
+	mi := &file_sunreach_v1_write_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1559,7 @@ func (x *CancelListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelListing.ProtoReflect.Descriptor instead.
 func (*CancelListing) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{10}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CancelListing) GetListingId() uint64 {
@@ -1475,7 +1583,7 @@ type Buy struct {
 
 func (x *Buy) Reset() {
 	*x = Buy{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[11]
+	mi := &file_sunreach_v1_write_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1595,7 @@ func (x *Buy) String() string {
 func (*Buy) ProtoMessage() {}
 
 func (x *Buy) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[11]
+	mi := &file_sunreach_v1_write_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1608,7 @@ func (x *Buy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Buy.ProtoReflect.Descriptor instead.
 func (*Buy) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{11}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Buy) GetListingId() uint64 {
@@ -1544,7 +1652,7 @@ type Bid struct {
 
 func (x *Bid) Reset() {
 	*x = Bid{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[12]
+	mi := &file_sunreach_v1_write_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1664,7 @@ func (x *Bid) String() string {
 func (*Bid) ProtoMessage() {}
 
 func (x *Bid) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[12]
+	mi := &file_sunreach_v1_write_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1677,7 @@ func (x *Bid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bid.ProtoReflect.Descriptor instead.
 func (*Bid) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{12}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Bid) GetListingId() uint64 {
@@ -1603,7 +1711,7 @@ type BuyDrop struct {
 
 func (x *BuyDrop) Reset() {
 	*x = BuyDrop{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[13]
+	mi := &file_sunreach_v1_write_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1723,7 @@ func (x *BuyDrop) String() string {
 func (*BuyDrop) ProtoMessage() {}
 
 func (x *BuyDrop) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[13]
+	mi := &file_sunreach_v1_write_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1736,7 @@ func (x *BuyDrop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyDrop.ProtoReflect.Descriptor instead.
 func (*BuyDrop) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{13}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BuyDrop) GetDropId() uint64 {
@@ -1649,7 +1757,7 @@ type EnterDraw struct {
 
 func (x *EnterDraw) Reset() {
 	*x = EnterDraw{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[14]
+	mi := &file_sunreach_v1_write_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1769,7 @@ func (x *EnterDraw) String() string {
 func (*EnterDraw) ProtoMessage() {}
 
 func (x *EnterDraw) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[14]
+	mi := &file_sunreach_v1_write_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1782,7 @@ func (x *EnterDraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterDraw.ProtoReflect.Descriptor instead.
 func (*EnterDraw) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{14}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EnterDraw) GetDropId() uint64 {
@@ -1695,7 +1803,7 @@ type ClaimDeliveries struct {
 
 func (x *ClaimDeliveries) Reset() {
 	*x = ClaimDeliveries{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[15]
+	mi := &file_sunreach_v1_write_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1815,7 @@ func (x *ClaimDeliveries) String() string {
 func (*ClaimDeliveries) ProtoMessage() {}
 
 func (x *ClaimDeliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[15]
+	mi := &file_sunreach_v1_write_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1828,7 @@ func (x *ClaimDeliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimDeliveries.ProtoReflect.Descriptor instead.
 func (*ClaimDeliveries) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{15}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ClaimDeliveries) GetAmounts() []*Amount {
@@ -1740,7 +1848,7 @@ type DiscardDeliveries struct {
 
 func (x *DiscardDeliveries) Reset() {
 	*x = DiscardDeliveries{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[16]
+	mi := &file_sunreach_v1_write_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1860,7 @@ func (x *DiscardDeliveries) String() string {
 func (*DiscardDeliveries) ProtoMessage() {}
 
 func (x *DiscardDeliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[16]
+	mi := &file_sunreach_v1_write_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1873,7 @@ func (x *DiscardDeliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardDeliveries.ProtoReflect.Descriptor instead.
 func (*DiscardDeliveries) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{16}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DiscardDeliveries) GetAmounts() []*Amount {
@@ -1784,7 +1892,7 @@ type AcquireLease struct {
 
 func (x *AcquireLease) Reset() {
 	*x = AcquireLease{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[17]
+	mi := &file_sunreach_v1_write_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1904,7 @@ func (x *AcquireLease) String() string {
 func (*AcquireLease) ProtoMessage() {}
 
 func (x *AcquireLease) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[17]
+	mi := &file_sunreach_v1_write_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1917,7 @@ func (x *AcquireLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireLease.ProtoReflect.Descriptor instead.
 func (*AcquireLease) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{17}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{18}
 }
 
 // OpenTrade starts a two-party trade, which the acting player's shard decides.
@@ -1825,7 +1933,7 @@ type OpenTrade struct {
 
 func (x *OpenTrade) Reset() {
 	*x = OpenTrade{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[18]
+	mi := &file_sunreach_v1_write_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1945,7 @@ func (x *OpenTrade) String() string {
 func (*OpenTrade) ProtoMessage() {}
 
 func (x *OpenTrade) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[18]
+	mi := &file_sunreach_v1_write_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1958,7 @@ func (x *OpenTrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenTrade.ProtoReflect.Descriptor instead.
 func (*OpenTrade) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{18}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OpenTrade) GetCounterparty() string {
@@ -1886,7 +1994,7 @@ type OfferTrade struct {
 
 func (x *OfferTrade) Reset() {
 	*x = OfferTrade{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[19]
+	mi := &file_sunreach_v1_write_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +2006,7 @@ func (x *OfferTrade) String() string {
 func (*OfferTrade) ProtoMessage() {}
 
 func (x *OfferTrade) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[19]
+	mi := &file_sunreach_v1_write_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +2019,7 @@ func (x *OfferTrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferTrade.ProtoReflect.Descriptor instead.
 func (*OfferTrade) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{19}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OfferTrade) GetTradeId() uint64 {
@@ -1939,7 +2047,7 @@ type ConfirmTrade struct {
 
 func (x *ConfirmTrade) Reset() {
 	*x = ConfirmTrade{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[20]
+	mi := &file_sunreach_v1_write_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2059,7 @@ func (x *ConfirmTrade) String() string {
 func (*ConfirmTrade) ProtoMessage() {}
 
 func (x *ConfirmTrade) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[20]
+	mi := &file_sunreach_v1_write_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2072,7 @@ func (x *ConfirmTrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTrade.ProtoReflect.Descriptor instead.
 func (*ConfirmTrade) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{20}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ConfirmTrade) GetTradeId() uint64 {
@@ -1991,7 +2099,7 @@ type CancelTrade struct {
 
 func (x *CancelTrade) Reset() {
 	*x = CancelTrade{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[21]
+	mi := &file_sunreach_v1_write_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2111,7 @@ func (x *CancelTrade) String() string {
 func (*CancelTrade) ProtoMessage() {}
 
 func (x *CancelTrade) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[21]
+	mi := &file_sunreach_v1_write_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2124,7 @@ func (x *CancelTrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTrade.ProtoReflect.Descriptor instead.
 func (*CancelTrade) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{21}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CancelTrade) GetTradeId() uint64 {
@@ -2067,7 +2175,7 @@ type CreateDrop struct {
 
 func (x *CreateDrop) Reset() {
 	*x = CreateDrop{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[22]
+	mi := &file_sunreach_v1_write_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2187,7 @@ func (x *CreateDrop) String() string {
 func (*CreateDrop) ProtoMessage() {}
 
 func (x *CreateDrop) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[22]
+	mi := &file_sunreach_v1_write_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2200,7 @@ func (x *CreateDrop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDrop.ProtoReflect.Descriptor instead.
 func (*CreateDrop) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{22}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CreateDrop) GetItem() string {
@@ -2226,7 +2334,7 @@ type ReverseDropSale struct {
 
 func (x *ReverseDropSale) Reset() {
 	*x = ReverseDropSale{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[23]
+	mi := &file_sunreach_v1_write_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2346,7 @@ func (x *ReverseDropSale) String() string {
 func (*ReverseDropSale) ProtoMessage() {}
 
 func (x *ReverseDropSale) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[23]
+	mi := &file_sunreach_v1_write_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2359,7 @@ func (x *ReverseDropSale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReverseDropSale.ProtoReflect.Descriptor instead.
 func (*ReverseDropSale) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{23}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReverseDropSale) GetDropId() uint64 {
@@ -2279,7 +2387,7 @@ type RegionWeight struct {
 
 func (x *RegionWeight) Reset() {
 	*x = RegionWeight{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[24]
+	mi := &file_sunreach_v1_write_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2399,7 @@ func (x *RegionWeight) String() string {
 func (*RegionWeight) ProtoMessage() {}
 
 func (x *RegionWeight) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[24]
+	mi := &file_sunreach_v1_write_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2412,7 @@ func (x *RegionWeight) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionWeight.ProtoReflect.Descriptor instead.
 func (*RegionWeight) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{24}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RegionWeight) GetRegion() string {
@@ -2334,7 +2442,7 @@ type ControlDrop struct {
 
 func (x *ControlDrop) Reset() {
 	*x = ControlDrop{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[25]
+	mi := &file_sunreach_v1_write_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2346,7 +2454,7 @@ func (x *ControlDrop) String() string {
 func (*ControlDrop) ProtoMessage() {}
 
 func (x *ControlDrop) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[25]
+	mi := &file_sunreach_v1_write_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2359,7 +2467,7 @@ func (x *ControlDrop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlDrop.ProtoReflect.Descriptor instead.
 func (*ControlDrop) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{25}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ControlDrop) GetDropId() uint64 {
@@ -2394,7 +2502,7 @@ type FreezePlayer struct {
 
 func (x *FreezePlayer) Reset() {
 	*x = FreezePlayer{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[26]
+	mi := &file_sunreach_v1_write_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2514,7 @@ func (x *FreezePlayer) String() string {
 func (*FreezePlayer) ProtoMessage() {}
 
 func (x *FreezePlayer) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[26]
+	mi := &file_sunreach_v1_write_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2527,7 @@ func (x *FreezePlayer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezePlayer.ProtoReflect.Descriptor instead.
 func (*FreezePlayer) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{26}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FreezePlayer) GetFrozen() bool {
@@ -2439,7 +2547,7 @@ type RemoveListing struct {
 
 func (x *RemoveListing) Reset() {
 	*x = RemoveListing{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[27]
+	mi := &file_sunreach_v1_write_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2451,7 +2559,7 @@ func (x *RemoveListing) String() string {
 func (*RemoveListing) ProtoMessage() {}
 
 func (x *RemoveListing) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[27]
+	mi := &file_sunreach_v1_write_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2464,7 +2572,7 @@ func (x *RemoveListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveListing.ProtoReflect.Descriptor instead.
 func (*RemoveListing) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{27}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RemoveListing) GetListingId() uint64 {
@@ -2487,7 +2595,7 @@ type SetSwitch struct {
 
 func (x *SetSwitch) Reset() {
 	*x = SetSwitch{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[28]
+	mi := &file_sunreach_v1_write_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2499,7 +2607,7 @@ func (x *SetSwitch) String() string {
 func (*SetSwitch) ProtoMessage() {}
 
 func (x *SetSwitch) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[28]
+	mi := &file_sunreach_v1_write_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2512,7 +2620,7 @@ func (x *SetSwitch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSwitch.ProtoReflect.Descriptor instead.
 func (*SetSwitch) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{28}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetSwitch) GetFeature() Feature {
@@ -2552,7 +2660,7 @@ type Compensate struct {
 
 func (x *Compensate) Reset() {
 	*x = Compensate{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[29]
+	mi := &file_sunreach_v1_write_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2672,7 @@ func (x *Compensate) String() string {
 func (*Compensate) ProtoMessage() {}
 
 func (x *Compensate) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[29]
+	mi := &file_sunreach_v1_write_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2685,7 @@ func (x *Compensate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Compensate.ProtoReflect.Descriptor instead.
 func (*Compensate) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{29}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Compensate) GetCorrectedEntryId() uint64 {
@@ -2631,7 +2739,7 @@ type UpdateCatalog struct {
 
 func (x *UpdateCatalog) Reset() {
 	*x = UpdateCatalog{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[30]
+	mi := &file_sunreach_v1_write_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +2751,7 @@ func (x *UpdateCatalog) String() string {
 func (*UpdateCatalog) ProtoMessage() {}
 
 func (x *UpdateCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[30]
+	mi := &file_sunreach_v1_write_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2656,7 +2764,7 @@ func (x *UpdateCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCatalog.ProtoReflect.Descriptor instead.
 func (*UpdateCatalog) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{30}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UpdateCatalog) GetCatalogToml() string {
@@ -2733,7 +2841,7 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\toperationB\x13\n" +
 	"\x11_expected_versionB\n" +
 	"\n" +
-	"\b_wait_ms\"\xf3\x04\n" +
+	"\b_wait_ms\"\x96\x05\n" +
 	"\rWriteResponse\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x14.sunreach.v1.OutcomeR\aoutcome\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.sunreach.v1.ErrorR\x05error\x12\x18\n" +
@@ -2753,7 +2861,8 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\x13unconfirmed_regions\x18\xc8\x01 \x03(\tR\x12unconfirmedRegions\x124\n" +
 	"\x15confirmation_deadline\x18\xc9\x01 \x01(\x03R\x14confirmationDeadline\x12&\n" +
 	"\x0edrop_announced\x18\xac\x02 \x01(\bR\rdropAnnounced\x12$\n" +
-	"\rsuperseded_by\x18\xca\x01 \x01(\x03R\fsupersededBy\"@\n" +
+	"\rsuperseded_by\x18\xca\x01 \x01(\x03R\fsupersededBy\x12!\n" +
+	"\fitem_version\x18\r \x01(\x04R\vitemVersion\"@\n" +
 	"\n" +
 	"AbandonKey\x122\n" +
 	"\x15include_player_writes\x18\x01 \x01(\bR\x13includePlayerWrites\"\x0e\n" +
@@ -2763,11 +2872,31 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"M\n" +
 	"\x04Sink\x12-\n" +
 	"\aamounts\x18\x01 \x03(\v2\x13.sunreach.v1.AmountR\aamounts\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"t\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xa5\x01\n" +
 	"\bExchange\x12'\n" +
 	"\x04sink\x18\x01 \x03(\v2\x13.sunreach.v1.AmountR\x04sink\x12'\n" +
 	"\x04mint\x18\x02 \x03(\v2\x13.sunreach.v1.AmountR\x04mint\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"W\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12/\n" +
+	"\x06update\x18\x04 \x03(\v2\x17.sunreach.v1.ItemUpdateR\x06update\"\x93\x03\n" +
+	"\n" +
+	"ItemUpdate\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x127\n" +
+	"\x15expected_item_version\x18\x02 \x01(\x04H\x00R\x13expectedItemVersion\x88\x01\x01\x12#\n" +
+	"\n" +
+	"attributes\x18\x03 \x01(\tH\x01R\n" +
+	"attributes\x88\x01\x01\x12G\n" +
+	"\n" +
+	"properties\x18\x04 \x03(\v2'.sunreach.v1.ItemUpdate.PropertiesEntryR\n" +
+	"properties\x12-\n" +
+	"\x12removed_properties\x18\x05 \x03(\tR\x11removedProperties\x12!\n" +
+	"\tsoulbound\x18\x06 \x01(\bH\x02R\tsoulbound\x88\x01\x01\x1a=\n" +
+	"\x0fPropertiesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x18\n" +
+	"\x16_expected_item_versionB\r\n" +
+	"\v_attributesB\f\n" +
+	"\n" +
+	"_soulbound\"W\n" +
 	"\bTransfer\x12\x1c\n" +
 	"\trecipient\x18\x01 \x01(\tR\trecipient\x12-\n" +
 	"\aamounts\x18\x02 \x03(\v2\x13.sunreach.v1.AmountR\aamounts\"\xc9\x01\n" +
@@ -2908,7 +3037,7 @@ func file_sunreach_v1_write_proto_rawDescGZIP() []byte {
 }
 
 var file_sunreach_v1_write_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_sunreach_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_sunreach_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_sunreach_v1_write_proto_goTypes = []any{
 	(DropMode)(0),             // 0: sunreach.v1.DropMode
 	(DropAction)(0),           // 1: sunreach.v1.DropAction
@@ -2920,87 +3049,91 @@ var file_sunreach_v1_write_proto_goTypes = []any{
 	(*Mint)(nil),              // 7: sunreach.v1.Mint
 	(*Sink)(nil),              // 8: sunreach.v1.Sink
 	(*Exchange)(nil),          // 9: sunreach.v1.Exchange
-	(*Transfer)(nil),          // 10: sunreach.v1.Transfer
-	(*CreateListing)(nil),     // 11: sunreach.v1.CreateListing
-	(*AuctionTerms)(nil),      // 12: sunreach.v1.AuctionTerms
-	(*CancelListing)(nil),     // 13: sunreach.v1.CancelListing
-	(*Buy)(nil),               // 14: sunreach.v1.Buy
-	(*Bid)(nil),               // 15: sunreach.v1.Bid
-	(*BuyDrop)(nil),           // 16: sunreach.v1.BuyDrop
-	(*EnterDraw)(nil),         // 17: sunreach.v1.EnterDraw
-	(*ClaimDeliveries)(nil),   // 18: sunreach.v1.ClaimDeliveries
-	(*DiscardDeliveries)(nil), // 19: sunreach.v1.DiscardDeliveries
-	(*AcquireLease)(nil),      // 20: sunreach.v1.AcquireLease
-	(*OpenTrade)(nil),         // 21: sunreach.v1.OpenTrade
-	(*OfferTrade)(nil),        // 22: sunreach.v1.OfferTrade
-	(*ConfirmTrade)(nil),      // 23: sunreach.v1.ConfirmTrade
-	(*CancelTrade)(nil),       // 24: sunreach.v1.CancelTrade
-	(*CreateDrop)(nil),        // 25: sunreach.v1.CreateDrop
-	(*ReverseDropSale)(nil),   // 26: sunreach.v1.ReverseDropSale
-	(*RegionWeight)(nil),      // 27: sunreach.v1.RegionWeight
-	(*ControlDrop)(nil),       // 28: sunreach.v1.ControlDrop
-	(*FreezePlayer)(nil),      // 29: sunreach.v1.FreezePlayer
-	(*RemoveListing)(nil),     // 30: sunreach.v1.RemoveListing
-	(*SetSwitch)(nil),         // 31: sunreach.v1.SetSwitch
-	(*Compensate)(nil),        // 32: sunreach.v1.Compensate
-	(*UpdateCatalog)(nil),     // 33: sunreach.v1.UpdateCatalog
-	(Outcome)(0),              // 34: sunreach.v1.Outcome
-	(*Error)(nil),             // 35: sunreach.v1.Error
-	(*Amount)(nil),            // 36: sunreach.v1.Amount
+	(*ItemUpdate)(nil),        // 10: sunreach.v1.ItemUpdate
+	(*Transfer)(nil),          // 11: sunreach.v1.Transfer
+	(*CreateListing)(nil),     // 12: sunreach.v1.CreateListing
+	(*AuctionTerms)(nil),      // 13: sunreach.v1.AuctionTerms
+	(*CancelListing)(nil),     // 14: sunreach.v1.CancelListing
+	(*Buy)(nil),               // 15: sunreach.v1.Buy
+	(*Bid)(nil),               // 16: sunreach.v1.Bid
+	(*BuyDrop)(nil),           // 17: sunreach.v1.BuyDrop
+	(*EnterDraw)(nil),         // 18: sunreach.v1.EnterDraw
+	(*ClaimDeliveries)(nil),   // 19: sunreach.v1.ClaimDeliveries
+	(*DiscardDeliveries)(nil), // 20: sunreach.v1.DiscardDeliveries
+	(*AcquireLease)(nil),      // 21: sunreach.v1.AcquireLease
+	(*OpenTrade)(nil),         // 22: sunreach.v1.OpenTrade
+	(*OfferTrade)(nil),        // 23: sunreach.v1.OfferTrade
+	(*ConfirmTrade)(nil),      // 24: sunreach.v1.ConfirmTrade
+	(*CancelTrade)(nil),       // 25: sunreach.v1.CancelTrade
+	(*CreateDrop)(nil),        // 26: sunreach.v1.CreateDrop
+	(*ReverseDropSale)(nil),   // 27: sunreach.v1.ReverseDropSale
+	(*RegionWeight)(nil),      // 28: sunreach.v1.RegionWeight
+	(*ControlDrop)(nil),       // 29: sunreach.v1.ControlDrop
+	(*FreezePlayer)(nil),      // 30: sunreach.v1.FreezePlayer
+	(*RemoveListing)(nil),     // 31: sunreach.v1.RemoveListing
+	(*SetSwitch)(nil),         // 32: sunreach.v1.SetSwitch
+	(*Compensate)(nil),        // 33: sunreach.v1.Compensate
+	(*UpdateCatalog)(nil),     // 34: sunreach.v1.UpdateCatalog
+	nil,                       // 35: sunreach.v1.ItemUpdate.PropertiesEntry
+	(Outcome)(0),              // 36: sunreach.v1.Outcome
+	(*Error)(nil),             // 37: sunreach.v1.Error
+	(*Amount)(nil),            // 38: sunreach.v1.Amount
 }
 var file_sunreach_v1_write_proto_depIdxs = []int32{
-	10, // 0: sunreach.v1.WriteRequest.transfer:type_name -> sunreach.v1.Transfer
+	11, // 0: sunreach.v1.WriteRequest.transfer:type_name -> sunreach.v1.Transfer
 	9,  // 1: sunreach.v1.WriteRequest.exchange:type_name -> sunreach.v1.Exchange
 	7,  // 2: sunreach.v1.WriteRequest.mint:type_name -> sunreach.v1.Mint
 	8,  // 3: sunreach.v1.WriteRequest.sink:type_name -> sunreach.v1.Sink
-	11, // 4: sunreach.v1.WriteRequest.create_listing:type_name -> sunreach.v1.CreateListing
-	13, // 5: sunreach.v1.WriteRequest.cancel_listing:type_name -> sunreach.v1.CancelListing
-	14, // 6: sunreach.v1.WriteRequest.buy:type_name -> sunreach.v1.Buy
-	15, // 7: sunreach.v1.WriteRequest.bid:type_name -> sunreach.v1.Bid
-	16, // 8: sunreach.v1.WriteRequest.buy_drop:type_name -> sunreach.v1.BuyDrop
+	12, // 4: sunreach.v1.WriteRequest.create_listing:type_name -> sunreach.v1.CreateListing
+	14, // 5: sunreach.v1.WriteRequest.cancel_listing:type_name -> sunreach.v1.CancelListing
+	15, // 6: sunreach.v1.WriteRequest.buy:type_name -> sunreach.v1.Buy
+	16, // 7: sunreach.v1.WriteRequest.bid:type_name -> sunreach.v1.Bid
+	17, // 8: sunreach.v1.WriteRequest.buy_drop:type_name -> sunreach.v1.BuyDrop
 	6,  // 9: sunreach.v1.WriteRequest.create_player:type_name -> sunreach.v1.CreatePlayer
-	18, // 10: sunreach.v1.WriteRequest.claim_deliveries:type_name -> sunreach.v1.ClaimDeliveries
-	20, // 11: sunreach.v1.WriteRequest.acquire_lease:type_name -> sunreach.v1.AcquireLease
-	21, // 12: sunreach.v1.WriteRequest.open_trade:type_name -> sunreach.v1.OpenTrade
-	22, // 13: sunreach.v1.WriteRequest.offer_trade:type_name -> sunreach.v1.OfferTrade
-	23, // 14: sunreach.v1.WriteRequest.confirm_trade:type_name -> sunreach.v1.ConfirmTrade
-	24, // 15: sunreach.v1.WriteRequest.cancel_trade:type_name -> sunreach.v1.CancelTrade
+	19, // 10: sunreach.v1.WriteRequest.claim_deliveries:type_name -> sunreach.v1.ClaimDeliveries
+	21, // 11: sunreach.v1.WriteRequest.acquire_lease:type_name -> sunreach.v1.AcquireLease
+	22, // 12: sunreach.v1.WriteRequest.open_trade:type_name -> sunreach.v1.OpenTrade
+	23, // 13: sunreach.v1.WriteRequest.offer_trade:type_name -> sunreach.v1.OfferTrade
+	24, // 14: sunreach.v1.WriteRequest.confirm_trade:type_name -> sunreach.v1.ConfirmTrade
+	25, // 15: sunreach.v1.WriteRequest.cancel_trade:type_name -> sunreach.v1.CancelTrade
 	5,  // 16: sunreach.v1.WriteRequest.abandon_key:type_name -> sunreach.v1.AbandonKey
-	19, // 17: sunreach.v1.WriteRequest.discard_deliveries:type_name -> sunreach.v1.DiscardDeliveries
-	17, // 18: sunreach.v1.WriteRequest.enter_draw:type_name -> sunreach.v1.EnterDraw
-	25, // 19: sunreach.v1.WriteRequest.create_drop:type_name -> sunreach.v1.CreateDrop
-	28, // 20: sunreach.v1.WriteRequest.control_drop:type_name -> sunreach.v1.ControlDrop
-	29, // 21: sunreach.v1.WriteRequest.freeze_player:type_name -> sunreach.v1.FreezePlayer
-	30, // 22: sunreach.v1.WriteRequest.remove_listing:type_name -> sunreach.v1.RemoveListing
-	31, // 23: sunreach.v1.WriteRequest.set_switch:type_name -> sunreach.v1.SetSwitch
-	32, // 24: sunreach.v1.WriteRequest.compensate:type_name -> sunreach.v1.Compensate
-	33, // 25: sunreach.v1.WriteRequest.update_catalog:type_name -> sunreach.v1.UpdateCatalog
-	26, // 26: sunreach.v1.WriteRequest.reverse_drop_sale:type_name -> sunreach.v1.ReverseDropSale
-	34, // 27: sunreach.v1.WriteResponse.outcome:type_name -> sunreach.v1.Outcome
-	35, // 28: sunreach.v1.WriteResponse.error:type_name -> sunreach.v1.Error
-	36, // 29: sunreach.v1.Mint.amounts:type_name -> sunreach.v1.Amount
-	36, // 30: sunreach.v1.Sink.amounts:type_name -> sunreach.v1.Amount
-	36, // 31: sunreach.v1.Exchange.sink:type_name -> sunreach.v1.Amount
-	36, // 32: sunreach.v1.Exchange.mint:type_name -> sunreach.v1.Amount
-	36, // 33: sunreach.v1.Transfer.amounts:type_name -> sunreach.v1.Amount
-	36, // 34: sunreach.v1.CreateListing.item:type_name -> sunreach.v1.Amount
-	12, // 35: sunreach.v1.CreateListing.auction:type_name -> sunreach.v1.AuctionTerms
-	36, // 36: sunreach.v1.ClaimDeliveries.amounts:type_name -> sunreach.v1.Amount
-	36, // 37: sunreach.v1.DiscardDeliveries.amounts:type_name -> sunreach.v1.Amount
-	36, // 38: sunreach.v1.OpenTrade.amounts:type_name -> sunreach.v1.Amount
-	36, // 39: sunreach.v1.OfferTrade.amounts:type_name -> sunreach.v1.Amount
-	27, // 40: sunreach.v1.CreateDrop.region_weights:type_name -> sunreach.v1.RegionWeight
-	12, // 41: sunreach.v1.CreateDrop.auction:type_name -> sunreach.v1.AuctionTerms
-	0,  // 42: sunreach.v1.CreateDrop.mode:type_name -> sunreach.v1.DropMode
-	1,  // 43: sunreach.v1.ControlDrop.action:type_name -> sunreach.v1.DropAction
-	2,  // 44: sunreach.v1.SetSwitch.feature:type_name -> sunreach.v1.Feature
-	36, // 45: sunreach.v1.Compensate.sink:type_name -> sunreach.v1.Amount
-	36, // 46: sunreach.v1.Compensate.mint:type_name -> sunreach.v1.Amount
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	20, // 17: sunreach.v1.WriteRequest.discard_deliveries:type_name -> sunreach.v1.DiscardDeliveries
+	18, // 18: sunreach.v1.WriteRequest.enter_draw:type_name -> sunreach.v1.EnterDraw
+	26, // 19: sunreach.v1.WriteRequest.create_drop:type_name -> sunreach.v1.CreateDrop
+	29, // 20: sunreach.v1.WriteRequest.control_drop:type_name -> sunreach.v1.ControlDrop
+	30, // 21: sunreach.v1.WriteRequest.freeze_player:type_name -> sunreach.v1.FreezePlayer
+	31, // 22: sunreach.v1.WriteRequest.remove_listing:type_name -> sunreach.v1.RemoveListing
+	32, // 23: sunreach.v1.WriteRequest.set_switch:type_name -> sunreach.v1.SetSwitch
+	33, // 24: sunreach.v1.WriteRequest.compensate:type_name -> sunreach.v1.Compensate
+	34, // 25: sunreach.v1.WriteRequest.update_catalog:type_name -> sunreach.v1.UpdateCatalog
+	27, // 26: sunreach.v1.WriteRequest.reverse_drop_sale:type_name -> sunreach.v1.ReverseDropSale
+	36, // 27: sunreach.v1.WriteResponse.outcome:type_name -> sunreach.v1.Outcome
+	37, // 28: sunreach.v1.WriteResponse.error:type_name -> sunreach.v1.Error
+	38, // 29: sunreach.v1.Mint.amounts:type_name -> sunreach.v1.Amount
+	38, // 30: sunreach.v1.Sink.amounts:type_name -> sunreach.v1.Amount
+	38, // 31: sunreach.v1.Exchange.sink:type_name -> sunreach.v1.Amount
+	38, // 32: sunreach.v1.Exchange.mint:type_name -> sunreach.v1.Amount
+	10, // 33: sunreach.v1.Exchange.update:type_name -> sunreach.v1.ItemUpdate
+	35, // 34: sunreach.v1.ItemUpdate.properties:type_name -> sunreach.v1.ItemUpdate.PropertiesEntry
+	38, // 35: sunreach.v1.Transfer.amounts:type_name -> sunreach.v1.Amount
+	38, // 36: sunreach.v1.CreateListing.item:type_name -> sunreach.v1.Amount
+	13, // 37: sunreach.v1.CreateListing.auction:type_name -> sunreach.v1.AuctionTerms
+	38, // 38: sunreach.v1.ClaimDeliveries.amounts:type_name -> sunreach.v1.Amount
+	38, // 39: sunreach.v1.DiscardDeliveries.amounts:type_name -> sunreach.v1.Amount
+	38, // 40: sunreach.v1.OpenTrade.amounts:type_name -> sunreach.v1.Amount
+	38, // 41: sunreach.v1.OfferTrade.amounts:type_name -> sunreach.v1.Amount
+	28, // 42: sunreach.v1.CreateDrop.region_weights:type_name -> sunreach.v1.RegionWeight
+	13, // 43: sunreach.v1.CreateDrop.auction:type_name -> sunreach.v1.AuctionTerms
+	0,  // 44: sunreach.v1.CreateDrop.mode:type_name -> sunreach.v1.DropMode
+	1,  // 45: sunreach.v1.ControlDrop.action:type_name -> sunreach.v1.DropAction
+	2,  // 46: sunreach.v1.SetSwitch.feature:type_name -> sunreach.v1.Feature
+	38, // 47: sunreach.v1.Compensate.sink:type_name -> sunreach.v1.Amount
+	38, // 48: sunreach.v1.Compensate.mint:type_name -> sunreach.v1.Amount
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_write_proto_init() }
@@ -3038,13 +3171,14 @@ func file_sunreach_v1_write_proto_init() {
 		(*WriteRequest_UpdateCatalog)(nil),
 		(*WriteRequest_ReverseDropSale)(nil),
 	}
+	file_sunreach_v1_write_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_write_proto_rawDesc), len(file_sunreach_v1_write_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -74,8 +74,14 @@ namespace Sunreach.V1
         public long Quantity { get; set; }
         /// <summary>Identifies an existing unique item; quantity is then 1.</summary>
         public ulong Serial { get; set; }
-        /// <summary>Game-defined data of a unique item, set when it is minted.</summary>
+        /// <summary>Game-defined data of a unique item. A mint sets this and the next two fields, and Exchange.update changes them. An amount that names an existing item ignores them, and item_version.</summary>
         public string Attributes { get; set; } = "";
+        /// <summary>From cluster version 4: up to 32 numbers of a unique item, such as its level. A name has 1 to 32 ASCII letters, digits or underscores.</summary>
+        public Dictionary<string, long> Properties { get; set; } = new Dictionary<string, long>();
+        /// <summary>From cluster version 4: this unique item cannot pass to another player. It does not show the catalog's soulbound.</summary>
+        public bool Soulbound { get; set; }
+        /// <summary>Zero at the mint of a unique item, and higher after each update.</summary>
+        public ulong ItemVersion { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static Amount Parse(string json) => Codecs.Amount.Decode(JsonParser.ParseObject(json));
@@ -86,6 +92,9 @@ namespace Sunreach.V1
             json.Set("quantity", Codecs.Int64, Quantity);
             json.Set("serial", Codecs.UInt64, Serial);
             json.Set("attributes", Codecs.String, Attributes);
+            json.SetMap("properties", Codecs.Int64, Properties);
+            json.Set("soulbound", Codecs.Boolean, Soulbound);
+            json.Set("item_version", Codecs.UInt64, ItemVersion);
         }
 
         internal override void ReadField(string name, object value)
@@ -96,6 +105,9 @@ namespace Sunreach.V1
                 case "quantity": Quantity = Codecs.Int64.Decode(value); break;
                 case "serial": Serial = Codecs.UInt64.Decode(value); break;
                 case "attributes": Attributes = Codecs.String.Decode(value); break;
+                case "properties": Properties = Codecs.Int64.DecodeMap(value); break;
+                case "soulbound": Soulbound = Codecs.Boolean.Decode(value); break;
+                case "item_version": ItemVersion = Codecs.UInt64.Decode(value); break;
             }
         }
     }

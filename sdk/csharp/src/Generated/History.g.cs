@@ -16,7 +16,7 @@ namespace Sunreach.V1
         public string Player { get; set; } = "";
         /// <summary>The player's version after the change. One change may have several entries.</summary>
         public ulong Version { get; set; }
-        /// <summary>"mint", "sink", "sent", "received", "returned", "listed", "unlisted", "held", "refunded", "outbid", "bought", "won", "sold", "traded", "claimed" or "operator".</summary>
+        /// <summary>"mint", "sink", "sent", "received", "returned", "listed", "unlisted", "held", "refunded", "outbid", "bought", "won", "sold", "traded", "claimed", "updated" or "operator".</summary>
         public string Kind { get; set; } = "";
         /// <summary>What quantity changes: "available", "claimable", or "escrow" for value that the player no longer holds, such as a fee.</summary>
         public string Holding { get; set; } = "";
@@ -39,6 +39,10 @@ namespace Sunreach.V1
         public bool MayPrecedeStart { get; set; }
         /// <summary>From cluster version 4: a write with an operator's token has supplied reason.</summary>
         public bool HasOperatorReason { get; set; }
+        /// <summary>For the kind "updated", whose quantity is 0: the item after the update.</summary>
+        public Amount? Item { get; set; }
+        /// <summary>In an item's first update: the item as it was minted.</summary>
+        public Amount? MintedItem { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static LedgerEntry Parse(string json) => Codecs.LedgerEntry.Decode(JsonParser.ParseObject(json));
@@ -62,6 +66,8 @@ namespace Sunreach.V1
             json.Set("corrected_entry_id", Codecs.UInt64, CorrectedEntryId);
             json.Set("may_precede_start", Codecs.Boolean, MayPrecedeStart);
             json.Set("has_operator_reason", Codecs.Boolean, HasOperatorReason);
+            json.SetOptional("item", Codecs.Amount, Item);
+            json.SetOptional("minted_item", Codecs.Amount, MintedItem);
         }
 
         internal override void ReadField(string name, object value)
@@ -85,6 +91,8 @@ namespace Sunreach.V1
                 case "corrected_entry_id": CorrectedEntryId = Codecs.UInt64.Decode(value); break;
                 case "may_precede_start": MayPrecedeStart = Codecs.Boolean.Decode(value); break;
                 case "has_operator_reason": HasOperatorReason = Codecs.Boolean.Decode(value); break;
+                case "item": Item = Codecs.Amount.Decode(value); break;
+                case "minted_item": MintedItem = Codecs.Amount.Decode(value); break;
             }
         }
     }

@@ -203,6 +203,8 @@ namespace Sunreach.V1
         public bool DropAnnounced { get; set; }
         /// <summary>For set_switch and control_drop, from cluster version 4: zero, or the highest version with another value that prevails over this control on some shard. Such a shard's region is in unconfirmed_regions.</summary>
         public long SupersededBy { get; set; }
+        /// <summary>The item_version of every item that an exchange has updated.</summary>
+        public ulong ItemVersion { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static WriteResponse Parse(string json) => Codecs.WriteResponse.Decode(JsonParser.ParseObject(json));
@@ -226,6 +228,7 @@ namespace Sunreach.V1
             json.Set("confirmation_deadline", Codecs.Int64, ConfirmationDeadline);
             json.Set("drop_announced", Codecs.Boolean, DropAnnounced);
             json.Set("superseded_by", Codecs.Int64, SupersededBy);
+            json.Set("item_version", Codecs.UInt64, ItemVersion);
         }
 
         internal override void ReadField(string name, object value)
@@ -249,6 +252,7 @@ namespace Sunreach.V1
                 case "confirmation_deadline": ConfirmationDeadline = Codecs.Int64.Decode(value); break;
                 case "drop_announced": DropAnnounced = Codecs.Boolean.Decode(value); break;
                 case "superseded_by": SupersededBy = Codecs.Int64.Decode(value); break;
+                case "item_version": ItemVersion = Codecs.UInt64.Decode(value); break;
             }
         }
     }
@@ -334,12 +338,14 @@ namespace Sunreach.V1
         }
     }
 
-    /// <summary>Exchange sinks and mints atomically: loot, a vendor sale, crafting.</summary>
+    /// <summary>Exchange sinks, updates and mints atomically: loot, a vendor sale, crafting, an enchantment.</summary>
     public sealed class Exchange : Message
     {
         public List<Amount> Sink { get; set; } = new List<Amount>();
         public List<Amount> Mint { get; set; } = new List<Amount>();
         public string Reason { get; set; } = "";
+        /// <summary>From cluster version 4: changes of up to 64 different items that the player has available.</summary>
+        public List<ItemUpdate> Update { get; set; } = new List<ItemUpdate>();
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static Exchange Parse(string json) => Codecs.Exchange.Decode(JsonParser.ParseObject(json));
@@ -349,6 +355,7 @@ namespace Sunreach.V1
             json.SetList("sink", Codecs.Amount, Sink);
             json.SetList("mint", Codecs.Amount, Mint);
             json.Set("reason", Codecs.String, Reason);
+            json.SetList("update", Codecs.ItemUpdate, Update);
         }
 
         internal override void ReadField(string name, object value)
@@ -358,6 +365,49 @@ namespace Sunreach.V1
                 case "sink": Sink = Codecs.Amount.DecodeList(value); break;
                 case "mint": Mint = Codecs.Amount.DecodeList(value); break;
                 case "reason": Reason = Codecs.String.Decode(value); break;
+                case "update": Update = Codecs.ItemUpdate.DecodeList(value); break;
+            }
+        }
+    }
+
+    /// <summary>ItemUpdate changes a unique item, which keeps its serial and whatever is not set here.</summary>
+    public sealed class ItemUpdate : Message
+    {
+        public ulong Serial { get; set; }
+        /// <summary>If set, the write is rejected with item_version_mismatch unless this is the item's item_version.</summary>
+        public ulong? ExpectedItemVersion { get; set; }
+        /// <summary>Replaces the attributes. An empty string clears them.</summary>
+        public string? Attributes { get; set; }
+        /// <summary>Adds or replaces these properties.</summary>
+        public Dictionary<string, long> Properties { get; set; } = new Dictionary<string, long>();
+        /// <summary>Removes these properties, if the item has them.</summary>
+        public List<string> RemovedProperties { get; set; } = new List<string>();
+        /// <summary>Binds the item to its owner, or ends that binding.</summary>
+        public bool? Soulbound { get; set; }
+
+        /// <summary>Parses the JSON that ToString returns.</summary>
+        public static ItemUpdate Parse(string json) => Codecs.ItemUpdate.Decode(JsonParser.ParseObject(json));
+
+        internal override void WriteFields(JsonObject json)
+        {
+            json.Set("serial", Codecs.UInt64, Serial);
+            json.SetOptional("expected_item_version", Codecs.UInt64, ExpectedItemVersion);
+            json.SetOptional("attributes", Codecs.String, Attributes);
+            json.SetMap("properties", Codecs.Int64, Properties);
+            json.SetList("removed_properties", Codecs.String, RemovedProperties);
+            json.SetOptional("soulbound", Codecs.Boolean, Soulbound);
+        }
+
+        internal override void ReadField(string name, object value)
+        {
+            switch (name)
+            {
+                case "serial": Serial = Codecs.UInt64.Decode(value); break;
+                case "expected_item_version": ExpectedItemVersion = Codecs.UInt64.Decode(value); break;
+                case "attributes": Attributes = Codecs.String.Decode(value); break;
+                case "properties": Properties = Codecs.Int64.DecodeMap(value); break;
+                case "removed_properties": RemovedProperties = Codecs.String.DecodeList(value); break;
+                case "soulbound": Soulbound = Codecs.Boolean.Decode(value); break;
             }
         }
     }
@@ -1061,6 +1111,7 @@ namespace Sunreach
         internal static readonly Codec<Mint> Mint = CreateMessageCodec(() => new Mint());
         internal static readonly Codec<Sink> Sink = CreateMessageCodec(() => new Sink());
         internal static readonly Codec<Exchange> Exchange = CreateMessageCodec(() => new Exchange());
+        internal static readonly Codec<ItemUpdate> ItemUpdate = CreateMessageCodec(() => new ItemUpdate());
         internal static readonly Codec<Transfer> Transfer = CreateMessageCodec(() => new Transfer());
         internal static readonly Codec<CreateListing> CreateListing = CreateMessageCodec(() => new CreateListing());
         internal static readonly Codec<AuctionTerms> AuctionTerms = CreateMessageCodec(() => new AuctionTerms());

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file sunreach/v1/common.proto.
  */
 export const file_sunreach_v1_common: GenFile = /*@__PURE__*/
-  fileDesc("ChhzdW5yZWFjaC92MS9jb21tb24ucHJvdG8SC3N1bnJlYWNoLnYxImwKBUVycm9yEgwKBGNvZGUYASABKAkSDwoHbWVzc2FnZRgCIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgDIAEoDRIOCgZyZWdpb24YBCABKAkSDQoFYXNzZXQYBSABKAkSDQoFdmFsdWUYBiABKAMiTQoGQW1vdW50Eg0KBWFzc2V0GAEgASgJEhAKCHF1YW50aXR5GAIgASgDEg4KBnNlcmlhbBgDIAEoBBISCgphdHRyaWJ1dGVzGAQgASgJKpoBCgdPdXRjb21lEhcKE09VVENPTUVfVU5TUEVDSUZJRUQQABIOCgpPVVRDT01FX09LEAESFAoQT1VUQ09NRV9SRUpFQ1RFRBACEhMKD09VVENPTUVfUkVGVVNFRBADEhMKD09VVENPTUVfUEVORElORxAEEhMKD09VVENPTUVfVU5LTk9XThAFEhEKDU9VVENPTUVfRVJST1IQBkI4WjZnaXRodWIuY29tL3N1bHZhbmUvc3VucmVhY2gvYXBpL3N1bnJlYWNoL3YxO3N1bnJlYWNodjFiBnByb3RvMw");
+  fileDesc("ChhzdW5yZWFjaC92MS9jb21tb24ucHJvdG8SC3N1bnJlYWNoLnYxImwKBUVycm9yEgwKBGNvZGUYASABKAkSDwoHbWVzc2FnZRgCIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgDIAEoDRIOCgZyZWdpb24YBCABKAkSDQoFYXNzZXQYBSABKAkSDQoFdmFsdWUYBiABKAMi4gEKBkFtb3VudBINCgVhc3NldBgBIAEoCRIQCghxdWFudGl0eRgCIAEoAxIOCgZzZXJpYWwYAyABKAQSEgoKYXR0cmlidXRlcxgEIAEoCRI3Cgpwcm9wZXJ0aWVzGAUgAygLMiMuc3VucmVhY2gudjEuQW1vdW50LlByb3BlcnRpZXNFbnRyeRIRCglzb3VsYm91bmQYBiABKAgSFAoMaXRlbV92ZXJzaW9uGAcgASgEGjEKD1Byb3BlcnRpZXNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBKpoBCgdPdXRjb21lEhcKE09VVENPTUVfVU5TUEVDSUZJRUQQABIOCgpPVVRDT01FX09LEAESFAoQT1VUQ09NRV9SRUpFQ1RFRBACEhMKD09VVENPTUVfUkVGVVNFRBADEhMKD09VVENPTUVfUEVORElORxAEEhMKD09VVENPTUVfVU5LTk9XThAFEhEKDU9VVENPTUVfRVJST1IQBkI4WjZnaXRodWIuY29tL3N1bHZhbmUvc3VucmVhY2gvYXBpL3N1bnJlYWNoL3YxO3N1bnJlYWNodjFiBnByb3RvMw");
 
 /**
  * Error explains an outcome other than OUTCOME_OK and OUTCOME_PENDING.
@@ -94,11 +94,34 @@ export type Amount = Message<"sunreach.v1.Amount"> & {
   serial: bigint;
 
   /**
-   * Game-defined data of a unique item, set when it is minted.
+   * Game-defined data of a unique item. A mint sets this and the next two fields, and
+   * Exchange.update changes them. An amount that names an existing item ignores them, and item_version.
    *
    * @generated from field: string attributes = 4;
    */
   attributes: string;
+
+  /**
+   * From cluster version 4: up to 32 numbers of a unique item, such as its level. A name
+   * has 1 to 32 ASCII letters, digits or underscores.
+   *
+   * @generated from field: map<string, int64> properties = 5;
+   */
+  properties: { [key: string]: bigint };
+
+  /**
+   * From cluster version 4: this unique item cannot pass to another player. It does not show the catalog's soulbound.
+   *
+   * @generated from field: bool soulbound = 6;
+   */
+  soulbound: boolean;
+
+  /**
+   * Zero at the mint of a unique item, and higher after each update.
+   *
+   * @generated from field: uint64 item_version = 7;
+   */
+  itemVersion: bigint;
 };
 
 /**

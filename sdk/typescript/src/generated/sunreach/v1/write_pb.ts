@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file sunreach/v1/write.proto.
  */
 export const file_sunreach_v1_write: GenFile = /*@__PURE__*/
-  fileDesc("ChdzdW5yZWFjaC92MS93cml0ZS5wcm90bxILc3VucmVhY2gudjEi7wsKDFdyaXRlUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSFwoPaWRlbXBvdGVuY3lfa2V5GAIgASgJEh0KEGV4cGVjdGVkX3ZlcnNpb24YAyABKARIAYgBARITCgtsZWFzZV9lcG9jaBgEIAEoBBIUCgd3YWl0X21zGAUgASgNSAKIAQESEgoJbm90X2FmdGVyGJADIAEoAxIYCg9jb250cm9sX3ZlcnNpb24YkQMgASgDEikKCHRyYW5zZmVyGAYgASgLMhUuc3VucmVhY2gudjEuVHJhbnNmZXJIABIpCghleGNoYW5nZRgHIAEoCzIVLnN1bnJlYWNoLnYxLkV4Y2hhbmdlSAASIQoEbWludBgIIAEoCzIRLnN1bnJlYWNoLnYxLk1pbnRIABIhCgRzaW5rGAkgASgLMhEuc3VucmVhY2gudjEuU2lua0gAEjQKDmNyZWF0ZV9saXN0aW5nGAogASgLMhouc3VucmVhY2gudjEuQ3JlYXRlTGlzdGluZ0gAEjQKDmNhbmNlbF9saXN0aW5nGAsgASgLMhouc3VucmVhY2gudjEuQ2FuY2VsTGlzdGluZ0gAEh8KA2J1eRgMIAEoCzIQLnN1bnJlYWNoLnYxLkJ1eUgAEh8KA2JpZBgNIAEoCzIQLnN1bnJlYWNoLnYxLkJpZEgAEigKCGJ1eV9kcm9wGA4gASgLMhQuc3VucmVhY2gudjEuQnV5RHJvcEgAEjIKDWNyZWF0ZV9wbGF5ZXIYDyABKAsyGS5zdW5yZWFjaC52MS5DcmVhdGVQbGF5ZXJIABI4ChBjbGFpbV9kZWxpdmVyaWVzGBAgASgLMhwuc3VucmVhY2gudjEuQ2xhaW1EZWxpdmVyaWVzSAASMgoNYWNxdWlyZV9sZWFzZRgRIAEoCzIZLnN1bnJlYWNoLnYxLkFjcXVpcmVMZWFzZUgAEiwKCm9wZW5fdHJhZGUYEiABKAsyFi5zdW5yZWFjaC52MS5PcGVuVHJhZGVIABIuCgtvZmZlcl90cmFkZRgTIAEoCzIXLnN1bnJlYWNoLnYxLk9mZmVyVHJhZGVIABIyCg1jb25maXJtX3RyYWRlGBQgASgLMhkuc3VucmVhY2gudjEuQ29uZmlybVRyYWRlSAASMAoMY2FuY2VsX3RyYWRlGBUgASgLMhguc3VucmVhY2gudjEuQ2FuY2VsVHJhZGVIABIuCgthYmFuZG9uX2tleRgWIAEoCzIXLnN1bnJlYWNoLnYxLkFiYW5kb25LZXlIABI8ChJkaXNjYXJkX2RlbGl2ZXJpZXMYZCABKAsyHi5zdW5yZWFjaC52MS5EaXNjYXJkRGVsaXZlcmllc0gAEi0KCmVudGVyX2RyYXcYrAIgASgLMhYuc3VucmVhY2gudjEuRW50ZXJEcmF3SAASLgoLY3JlYXRlX2Ryb3AYKCABKAsyFy5zdW5yZWFjaC52MS5DcmVhdGVEcm9wSAASMAoMY29udHJvbF9kcm9wGCkgASgLMhguc3VucmVhY2gudjEuQ29udHJvbERyb3BIABIyCg1mcmVlemVfcGxheWVyGCogASgLMhkuc3VucmVhY2gudjEuRnJlZXplUGxheWVySAASNAoOcmVtb3ZlX2xpc3RpbmcYKyABKAsyGi5zdW5yZWFjaC52MS5SZW1vdmVMaXN0aW5nSAASLAoKc2V0X3N3aXRjaBgsIAEoCzIWLnN1bnJlYWNoLnYxLlNldFN3aXRjaEgAEi0KCmNvbXBlbnNhdGUYLSABKAsyFy5zdW5yZWFjaC52MS5Db21wZW5zYXRlSAASNAoOdXBkYXRlX2NhdGFsb2cYLiABKAsyGi5zdW5yZWFjaC52MS5VcGRhdGVDYXRhbG9nSAASOgoRcmV2ZXJzZV9kcm9wX3NhbGUYrQIgASgLMhwuc3VucmVhY2gudjEuUmV2ZXJzZURyb3BTYWxlSABCCwoJb3BlcmF0aW9uQhMKEV9leHBlY3RlZF92ZXJzaW9uQgoKCF93YWl0X21zIqEDCg1Xcml0ZVJlc3BvbnNlEiUKB291dGNvbWUYASABKA4yFC5zdW5yZWFjaC52MS5PdXRjb21lEiEKBWVycm9yGAIgASgLMhIuc3VucmVhY2gudjEuRXJyb3ISDwoHdmVyc2lvbhgDIAEoBBIRCgl0aW1lc3RhbXAYBCABKAMSFgoOdGltZXN0YW1wX2xlYWQYRiABKAMSCgoCaWQYBSABKAQSDgoGc2VyaWFsGAYgASgEEg0KBXByaWNlGAcgASgDEhMKC2xlYXNlX2Vwb2NoGAggASgEEhkKEWNvbnNpc3RlbmN5X3Rva2VuGAkgASgJEhUKDW9mZmVyX3ZlcnNpb24YCiABKAQSDwoHZGVwb3NpdBgLIAEoAxIYChByZWplY3RlZF9ieV9mYWN0GAwgASgIEhwKE3VuY29uZmlybWVkX3JlZ2lvbnMYyAEgAygJEh4KFWNvbmZpcm1hdGlvbl9kZWFkbGluZRjJASABKAMSFwoOZHJvcF9hbm5vdW5jZWQYrAIgASgIEhYKDXN1cGVyc2VkZWRfYnkYygEgASgDIisKCkFiYW5kb25LZXkSHQoVaW5jbHVkZV9wbGF5ZXJfd3JpdGVzGAEgASgIIg4KDENyZWF0ZVBsYXllciI8CgRNaW50EiQKB2Ftb3VudHMYASADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSDgoGcmVhc29uGAIgASgJIjwKBFNpbmsSJAoHYW1vdW50cxgBIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIOCgZyZWFzb24YAiABKAkiYAoIRXhjaGFuZ2USIQoEc2luaxgBIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIhCgRtaW50GAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50Eg4KBnJlYXNvbhgDIAEoCSJDCghUcmFuc2ZlchIRCglyZWNpcGllbnQYASABKAkSJAoHYW1vdW50cxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudCKZAQoNQ3JlYXRlTGlzdGluZxIhCgRpdGVtGAEgASgLMhMuc3VucmVhY2gudjEuQW1vdW50EhAKCGN1cnJlbmN5GAIgASgJEhIKCnVuaXRfcHJpY2UYAyABKAMSKgoHYXVjdGlvbhgEIAEoCzIZLnN1bnJlYWNoLnYxLkF1Y3Rpb25UZXJtcxITCgtkdXJhdGlvbl9tcxgFIAEoBCKYAQoMQXVjdGlvblRlcm1zEhQKDHN0YXJ0aW5nX2JpZBgBIAEoAxIVCg1taW5faW5jcmVtZW50GAIgASgDEhQKDGJ1eW91dF9wcmljZRgDIAEoAxIVCg1yZXNlcnZlX3ByaWNlGAQgASgDEhQKDGV4dGVuc2lvbl9tcxgFIAEoBBIYChBtYXhfZXh0ZW5zaW9uX21zGAYgASgEIiMKDUNhbmNlbExpc3RpbmcSEgoKbGlzdGluZ19pZBgBIAEoBCJVCgNCdXkSEgoKbGlzdGluZ19pZBgBIAEoBBIQCghxdWFudGl0eRgCIAEoAxIQCghjdXJyZW5jeRgDIAEoCRIWCg5tYXhfdW5pdF9wcmljZRgEIAEoAyI7CgNCaWQSEgoKbGlzdGluZ19pZBgBIAEoBBIQCghjdXJyZW5jeRgCIAEoCRIOCgZhbW91bnQYAyABKAMiGgoHQnV5RHJvcBIPCgdkcm9wX2lkGAEgASgEIhwKCUVudGVyRHJhdxIPCgdkcm9wX2lkGAEgASgEIjcKD0NsYWltRGVsaXZlcmllcxIkCgdhbW91bnRzGGQgAygLMhMuc3VucmVhY2gudjEuQW1vdW50IjkKEURpc2NhcmREZWxpdmVyaWVzEiQKB2Ftb3VudHMYASADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQiDgoMQWNxdWlyZUxlYXNlIlwKCU9wZW5UcmFkZRIUCgxjb3VudGVycGFydHkYASABKAkSJAoHYW1vdW50cxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBITCgtkdXJhdGlvbl9tcxgDIAEoBCJECgpPZmZlclRyYWRlEhAKCHRyYWRlX2lkGAEgASgEEiQKB2Ftb3VudHMYAiADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQiNwoMQ29uZmlybVRyYWRlEhAKCHRyYWRlX2lkGAEgASgEEhUKDW9mZmVyX3ZlcnNpb24YAiABKAQiHwoLQ2FuY2VsVHJhZGUSEAoIdHJhZGVfaWQYASABKAQixAMKCkNyZWF0ZURyb3ASDAoEaXRlbRgBIAEoCRIQCghjdXJyZW5jeRgCIAEoCRINCgVwcmljZRgDIAEoAxITCgtzdG9ja19jb3VudBgEIAEoDRIUCgxwbGF5ZXJfbGltaXQYBSABKA0SEAoIb3BlbnNfYXQYBiABKAMSMQoOcmVnaW9uX3dlaWdodHMYByADKAsyGS5zdW5yZWFjaC52MS5SZWdpb25XZWlnaHQSGgoSYnVja2V0c19wZXJfcmVnaW9uGAggASgNEhUKDWF1Y3Rpb25fY291bnQYCSABKA0SKgoHYXVjdGlvbhgKIAEoCzIZLnN1bnJlYWNoLnYxLkF1Y3Rpb25UZXJtcxIbChNhdWN0aW9uX2R1cmF0aW9uX21zGAsgASgEEhUKDGFubm91bmNlc19hdBisAiABKAMSJAoEbW9kZRitAiABKA4yFS5zdW5yZWFjaC52MS5Ecm9wTW9kZRIaChFlbnRyeV9kdXJhdGlvbl9tcxiuAiABKAQSGgoRZWxpZ2liaWxpdHlfYXNzZXQYrwIgASgJEhAKB3JlZ2lvbnMYsAIgAygJEhQKC2xpbWl0X2dyb3VwGLECIAEoCSIyCg9SZXZlcnNlRHJvcFNhbGUSDwoHZHJvcF9pZBgBIAEoBBIOCgZzZXJpYWwYAiABKAQiLgoMUmVnaW9uV2VpZ2h0Eg4KBnJlZ2lvbhgBIAEoCRIOCgZ3ZWlnaHQYAiABKA0iWQoLQ29udHJvbERyb3ASDwoHZHJvcF9pZBgBIAEoBBInCgZhY3Rpb24YAiABKA4yFy5zdW5yZWFjaC52MS5Ecm9wQWN0aW9uEhAKCG9wZW5zX2F0GAMgASgDIh4KDEZyZWV6ZVBsYXllchIOCgZmcm96ZW4YASABKAgiIwoNUmVtb3ZlTGlzdGluZxISCgpsaXN0aW5nX2lkGAEgASgEIlMKCVNldFN3aXRjaBIlCgdmZWF0dXJlGAEgASgOMhQuc3VucmVhY2gudjEuRmVhdHVyZRIOCgZyZWFzb24YAiABKAkSDwoHZW5hYmxlZBgDIAEoCCKTAQoKQ29tcGVuc2F0ZRIaChJjb3JyZWN0ZWRfZW50cnlfaWQYASABKAQSIQoEc2luaxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIhCgRtaW50GAMgAygLMhMuc3VucmVhY2gudjEuQW1vdW50Eg4KBnJlYXNvbhgEIAEoCRITCgphZGRpdGlvbmFsGMgBIAEoCCJVCg1VcGRhdGVDYXRhbG9nEhQKDGNhdGFsb2dfdG9tbBgBIAEoCRIXCg9jb25maXJtX3BydW5pbmcYAiABKAgSFQoNbWVyZ2VkX3NoYTI1NhgDIAEoCSpTCghEcm9wTW9kZRIZChVEUk9QX01PREVfVU5TUEVDSUZJRUQQABIYChREUk9QX01PREVfRklSU1RfQ09NRRABEhIKDkRST1BfTU9ERV9EUkFXEAIqowEKCkRyb3BBY3Rpb24SGwoXRFJPUF9BQ1RJT05fVU5TUEVDSUZJRUQQABIVChFEUk9QX0FDVElPTl9QQVVTRRABEhYKEkRST1BfQUNUSU9OX1JFU1VNRRACEhoKFkRST1BfQUNUSU9OX1JFU0NIRURVTEUQAxIVChFEUk9QX0FDVElPTl9DTE9TRRAEEhYKEkRST1BfQUNUSU9OX0NBTkNFTBAFKmcKB0ZlYXR1cmUSFwoTRkVBVFVSRV9VTlNQRUNJRklFRBAAEhMKD0ZFQVRVUkVfVFJBRElORxABEhUKEUZFQVRVUkVfVFJBTlNGRVJTEAISFwoTRkVBVFVSRV9NSU5UX1JFQVNPThADQjhaNmdpdGh1Yi5jb20vc3VsdmFuZS9zdW5yZWFjaC9hcGkvc3VucmVhY2gvdjE7c3VucmVhY2h2MWIGcHJvdG8z", [file_sunreach_v1_common]);
+  fileDesc("ChdzdW5yZWFjaC92MS93cml0ZS5wcm90bxILc3VucmVhY2gudjEi7wsKDFdyaXRlUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSFwoPaWRlbXBvdGVuY3lfa2V5GAIgASgJEh0KEGV4cGVjdGVkX3ZlcnNpb24YAyABKARIAYgBARITCgtsZWFzZV9lcG9jaBgEIAEoBBIUCgd3YWl0X21zGAUgASgNSAKIAQESEgoJbm90X2FmdGVyGJADIAEoAxIYCg9jb250cm9sX3ZlcnNpb24YkQMgASgDEikKCHRyYW5zZmVyGAYgASgLMhUuc3VucmVhY2gudjEuVHJhbnNmZXJIABIpCghleGNoYW5nZRgHIAEoCzIVLnN1bnJlYWNoLnYxLkV4Y2hhbmdlSAASIQoEbWludBgIIAEoCzIRLnN1bnJlYWNoLnYxLk1pbnRIABIhCgRzaW5rGAkgASgLMhEuc3VucmVhY2gudjEuU2lua0gAEjQKDmNyZWF0ZV9saXN0aW5nGAogASgLMhouc3VucmVhY2gudjEuQ3JlYXRlTGlzdGluZ0gAEjQKDmNhbmNlbF9saXN0aW5nGAsgASgLMhouc3VucmVhY2gudjEuQ2FuY2VsTGlzdGluZ0gAEh8KA2J1eRgMIAEoCzIQLnN1bnJlYWNoLnYxLkJ1eUgAEh8KA2JpZBgNIAEoCzIQLnN1bnJlYWNoLnYxLkJpZEgAEigKCGJ1eV9kcm9wGA4gASgLMhQuc3VucmVhY2gudjEuQnV5RHJvcEgAEjIKDWNyZWF0ZV9wbGF5ZXIYDyABKAsyGS5zdW5yZWFjaC52MS5DcmVhdGVQbGF5ZXJIABI4ChBjbGFpbV9kZWxpdmVyaWVzGBAgASgLMhwuc3VucmVhY2gudjEuQ2xhaW1EZWxpdmVyaWVzSAASMgoNYWNxdWlyZV9sZWFzZRgRIAEoCzIZLnN1bnJlYWNoLnYxLkFjcXVpcmVMZWFzZUgAEiwKCm9wZW5fdHJhZGUYEiABKAsyFi5zdW5yZWFjaC52MS5PcGVuVHJhZGVIABIuCgtvZmZlcl90cmFkZRgTIAEoCzIXLnN1bnJlYWNoLnYxLk9mZmVyVHJhZGVIABIyCg1jb25maXJtX3RyYWRlGBQgASgLMhkuc3VucmVhY2gudjEuQ29uZmlybVRyYWRlSAASMAoMY2FuY2VsX3RyYWRlGBUgASgLMhguc3VucmVhY2gudjEuQ2FuY2VsVHJhZGVIABIuCgthYmFuZG9uX2tleRgWIAEoCzIXLnN1bnJlYWNoLnYxLkFiYW5kb25LZXlIABI8ChJkaXNjYXJkX2RlbGl2ZXJpZXMYZCABKAsyHi5zdW5yZWFjaC52MS5EaXNjYXJkRGVsaXZlcmllc0gAEi0KCmVudGVyX2RyYXcYrAIgASgLMhYuc3VucmVhY2gudjEuRW50ZXJEcmF3SAASLgoLY3JlYXRlX2Ryb3AYKCABKAsyFy5zdW5yZWFjaC52MS5DcmVhdGVEcm9wSAASMAoMY29udHJvbF9kcm9wGCkgASgLMhguc3VucmVhY2gudjEuQ29udHJvbERyb3BIABIyCg1mcmVlemVfcGxheWVyGCogASgLMhkuc3VucmVhY2gudjEuRnJlZXplUGxheWVySAASNAoOcmVtb3ZlX2xpc3RpbmcYKyABKAsyGi5zdW5yZWFjaC52MS5SZW1vdmVMaXN0aW5nSAASLAoKc2V0X3N3aXRjaBgsIAEoCzIWLnN1bnJlYWNoLnYxLlNldFN3aXRjaEgAEi0KCmNvbXBlbnNhdGUYLSABKAsyFy5zdW5yZWFjaC52MS5Db21wZW5zYXRlSAASNAoOdXBkYXRlX2NhdGFsb2cYLiABKAsyGi5zdW5yZWFjaC52MS5VcGRhdGVDYXRhbG9nSAASOgoRcmV2ZXJzZV9kcm9wX3NhbGUYrQIgASgLMhwuc3VucmVhY2gudjEuUmV2ZXJzZURyb3BTYWxlSABCCwoJb3BlcmF0aW9uQhMKEV9leHBlY3RlZF92ZXJzaW9uQgoKCF93YWl0X21zIrcDCg1Xcml0ZVJlc3BvbnNlEiUKB291dGNvbWUYASABKA4yFC5zdW5yZWFjaC52MS5PdXRjb21lEiEKBWVycm9yGAIgASgLMhIuc3VucmVhY2gudjEuRXJyb3ISDwoHdmVyc2lvbhgDIAEoBBIRCgl0aW1lc3RhbXAYBCABKAMSFgoOdGltZXN0YW1wX2xlYWQYRiABKAMSCgoCaWQYBSABKAQSDgoGc2VyaWFsGAYgASgEEg0KBXByaWNlGAcgASgDEhMKC2xlYXNlX2Vwb2NoGAggASgEEhkKEWNvbnNpc3RlbmN5X3Rva2VuGAkgASgJEhUKDW9mZmVyX3ZlcnNpb24YCiABKAQSDwoHZGVwb3NpdBgLIAEoAxIYChByZWplY3RlZF9ieV9mYWN0GAwgASgIEhwKE3VuY29uZmlybWVkX3JlZ2lvbnMYyAEgAygJEh4KFWNvbmZpcm1hdGlvbl9kZWFkbGluZRjJASABKAMSFwoOZHJvcF9hbm5vdW5jZWQYrAIgASgIEhYKDXN1cGVyc2VkZWRfYnkYygEgASgDEhQKDGl0ZW1fdmVyc2lvbhgNIAEoBCIrCgpBYmFuZG9uS2V5Eh0KFWluY2x1ZGVfcGxheWVyX3dyaXRlcxgBIAEoCCIOCgxDcmVhdGVQbGF5ZXIiPAoETWludBIkCgdhbW91bnRzGAEgAygLMhMuc3VucmVhY2gudjEuQW1vdW50Eg4KBnJlYXNvbhgCIAEoCSI8CgRTaW5rEiQKB2Ftb3VudHMYASADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSDgoGcmVhc29uGAIgASgJIokBCghFeGNoYW5nZRIhCgRzaW5rGAEgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EiEKBG1pbnQYAiADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSDgoGcmVhc29uGAMgASgJEicKBnVwZGF0ZRgEIAMoCzIXLnN1bnJlYWNoLnYxLkl0ZW1VcGRhdGUitAIKCkl0ZW1VcGRhdGUSDgoGc2VyaWFsGAEgASgEEiIKFWV4cGVjdGVkX2l0ZW1fdmVyc2lvbhgCIAEoBEgAiAEBEhcKCmF0dHJpYnV0ZXMYAyABKAlIAYgBARI7Cgpwcm9wZXJ0aWVzGAQgAygLMicuc3VucmVhY2gudjEuSXRlbVVwZGF0ZS5Qcm9wZXJ0aWVzRW50cnkSGgoScmVtb3ZlZF9wcm9wZXJ0aWVzGAUgAygJEhYKCXNvdWxib3VuZBgGIAEoCEgCiAEBGjEKD1Byb3BlcnRpZXNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBQhgKFl9leHBlY3RlZF9pdGVtX3ZlcnNpb25CDQoLX2F0dHJpYnV0ZXNCDAoKX3NvdWxib3VuZCJDCghUcmFuc2ZlchIRCglyZWNpcGllbnQYASABKAkSJAoHYW1vdW50cxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudCKZAQoNQ3JlYXRlTGlzdGluZxIhCgRpdGVtGAEgASgLMhMuc3VucmVhY2gudjEuQW1vdW50EhAKCGN1cnJlbmN5GAIgASgJEhIKCnVuaXRfcHJpY2UYAyABKAMSKgoHYXVjdGlvbhgEIAEoCzIZLnN1bnJlYWNoLnYxLkF1Y3Rpb25UZXJtcxITCgtkdXJhdGlvbl9tcxgFIAEoBCKYAQoMQXVjdGlvblRlcm1zEhQKDHN0YXJ0aW5nX2JpZBgBIAEoAxIVCg1taW5faW5jcmVtZW50GAIgASgDEhQKDGJ1eW91dF9wcmljZRgDIAEoAxIVCg1yZXNlcnZlX3ByaWNlGAQgASgDEhQKDGV4dGVuc2lvbl9tcxgFIAEoBBIYChBtYXhfZXh0ZW5zaW9uX21zGAYgASgEIiMKDUNhbmNlbExpc3RpbmcSEgoKbGlzdGluZ19pZBgBIAEoBCJVCgNCdXkSEgoKbGlzdGluZ19pZBgBIAEoBBIQCghxdWFudGl0eRgCIAEoAxIQCghjdXJyZW5jeRgDIAEoCRIWCg5tYXhfdW5pdF9wcmljZRgEIAEoAyI7CgNCaWQSEgoKbGlzdGluZ19pZBgBIAEoBBIQCghjdXJyZW5jeRgCIAEoCRIOCgZhbW91bnQYAyABKAMiGgoHQnV5RHJvcBIPCgdkcm9wX2lkGAEgASgEIhwKCUVudGVyRHJhdxIPCgdkcm9wX2lkGAEgASgEIjcKD0NsYWltRGVsaXZlcmllcxIkCgdhbW91bnRzGGQgAygLMhMuc3VucmVhY2gudjEuQW1vdW50IjkKEURpc2NhcmREZWxpdmVyaWVzEiQKB2Ftb3VudHMYASADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQiDgoMQWNxdWlyZUxlYXNlIlwKCU9wZW5UcmFkZRIUCgxjb3VudGVycGFydHkYASABKAkSJAoHYW1vdW50cxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBITCgtkdXJhdGlvbl9tcxgDIAEoBCJECgpPZmZlclRyYWRlEhAKCHRyYWRlX2lkGAEgASgEEiQKB2Ftb3VudHMYAiADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQiNwoMQ29uZmlybVRyYWRlEhAKCHRyYWRlX2lkGAEgASgEEhUKDW9mZmVyX3ZlcnNpb24YAiABKAQiHwoLQ2FuY2VsVHJhZGUSEAoIdHJhZGVfaWQYASABKAQixAMKCkNyZWF0ZURyb3ASDAoEaXRlbRgBIAEoCRIQCghjdXJyZW5jeRgCIAEoCRINCgVwcmljZRgDIAEoAxITCgtzdG9ja19jb3VudBgEIAEoDRIUCgxwbGF5ZXJfbGltaXQYBSABKA0SEAoIb3BlbnNfYXQYBiABKAMSMQoOcmVnaW9uX3dlaWdodHMYByADKAsyGS5zdW5yZWFjaC52MS5SZWdpb25XZWlnaHQSGgoSYnVja2V0c19wZXJfcmVnaW9uGAggASgNEhUKDWF1Y3Rpb25fY291bnQYCSABKA0SKgoHYXVjdGlvbhgKIAEoCzIZLnN1bnJlYWNoLnYxLkF1Y3Rpb25UZXJtcxIbChNhdWN0aW9uX2R1cmF0aW9uX21zGAsgASgEEhUKDGFubm91bmNlc19hdBisAiABKAMSJAoEbW9kZRitAiABKA4yFS5zdW5yZWFjaC52MS5Ecm9wTW9kZRIaChFlbnRyeV9kdXJhdGlvbl9tcxiuAiABKAQSGgoRZWxpZ2liaWxpdHlfYXNzZXQYrwIgASgJEhAKB3JlZ2lvbnMYsAIgAygJEhQKC2xpbWl0X2dyb3VwGLECIAEoCSIyCg9SZXZlcnNlRHJvcFNhbGUSDwoHZHJvcF9pZBgBIAEoBBIOCgZzZXJpYWwYAiABKAQiLgoMUmVnaW9uV2VpZ2h0Eg4KBnJlZ2lvbhgBIAEoCRIOCgZ3ZWlnaHQYAiABKA0iWQoLQ29udHJvbERyb3ASDwoHZHJvcF9pZBgBIAEoBBInCgZhY3Rpb24YAiABKA4yFy5zdW5yZWFjaC52MS5Ecm9wQWN0aW9uEhAKCG9wZW5zX2F0GAMgASgDIh4KDEZyZWV6ZVBsYXllchIOCgZmcm96ZW4YASABKAgiIwoNUmVtb3ZlTGlzdGluZxISCgpsaXN0aW5nX2lkGAEgASgEIlMKCVNldFN3aXRjaBIlCgdmZWF0dXJlGAEgASgOMhQuc3VucmVhY2gudjEuRmVhdHVyZRIOCgZyZWFzb24YAiABKAkSDwoHZW5hYmxlZBgDIAEoCCKTAQoKQ29tcGVuc2F0ZRIaChJjb3JyZWN0ZWRfZW50cnlfaWQYASABKAQSIQoEc2luaxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIhCgRtaW50GAMgAygLMhMuc3VucmVhY2gudjEuQW1vdW50Eg4KBnJlYXNvbhgEIAEoCRITCgphZGRpdGlvbmFsGMgBIAEoCCJVCg1VcGRhdGVDYXRhbG9nEhQKDGNhdGFsb2dfdG9tbBgBIAEoCRIXCg9jb25maXJtX3BydW5pbmcYAiABKAgSFQoNbWVyZ2VkX3NoYTI1NhgDIAEoCSpTCghEcm9wTW9kZRIZChVEUk9QX01PREVfVU5TUEVDSUZJRUQQABIYChREUk9QX01PREVfRklSU1RfQ09NRRABEhIKDkRST1BfTU9ERV9EUkFXEAIqowEKCkRyb3BBY3Rpb24SGwoXRFJPUF9BQ1RJT05fVU5TUEVDSUZJRUQQABIVChFEUk9QX0FDVElPTl9QQVVTRRABEhYKEkRST1BfQUNUSU9OX1JFU1VNRRACEhoKFkRST1BfQUNUSU9OX1JFU0NIRURVTEUQAxIVChFEUk9QX0FDVElPTl9DTE9TRRAEEhYKEkRST1BfQUNUSU9OX0NBTkNFTBAFKmcKB0ZlYXR1cmUSFwoTRkVBVFVSRV9VTlNQRUNJRklFRBAAEhMKD0ZFQVRVUkVfVFJBRElORxABEhUKEUZFQVRVUkVfVFJBTlNGRVJTEAISFwoTRkVBVFVSRV9NSU5UX1JFQVNPThADQjhaNmdpdGh1Yi5jb20vc3VsdmFuZS9zdW5yZWFjaC9hcGkvc3VucmVhY2gvdjE7c3VucmVhY2h2MWIGcHJvdG8z", [file_sunreach_v1_common]);
 
 /**
  * WriteRequest is one operation, executed at most once for each
@@ -382,6 +382,13 @@ export type WriteResponse = Message<"sunreach.v1.WriteResponse"> & {
    * @generated from field: int64 superseded_by = 202;
    */
   supersededBy: bigint;
+
+  /**
+   * The item_version of every item that an exchange has updated.
+   *
+   * @generated from field: uint64 item_version = 13;
+   */
+  itemVersion: bigint;
 };
 
 /**
@@ -478,7 +485,7 @@ export const SinkSchema: GenMessage<Sink> = /*@__PURE__*/
   messageDesc(file_sunreach_v1_write, 5);
 
 /**
- * Exchange sinks and mints atomically: loot, a vendor sale, crafting.
+ * Exchange sinks, updates and mints atomically: loot, a vendor sale, crafting, an enchantment.
  *
  * @generated from message sunreach.v1.Exchange
  */
@@ -497,6 +504,13 @@ export type Exchange = Message<"sunreach.v1.Exchange"> & {
    * @generated from field: string reason = 3;
    */
   reason: string;
+
+  /**
+   * From cluster version 4: changes of up to 64 different items that the player has available.
+   *
+   * @generated from field: repeated sunreach.v1.ItemUpdate update = 4;
+   */
+  update: ItemUpdate[];
 };
 
 /**
@@ -505,6 +519,60 @@ export type Exchange = Message<"sunreach.v1.Exchange"> & {
  */
 export const ExchangeSchema: GenMessage<Exchange> = /*@__PURE__*/
   messageDesc(file_sunreach_v1_write, 6);
+
+/**
+ * ItemUpdate changes a unique item, which keeps its serial and whatever is not set here.
+ *
+ * @generated from message sunreach.v1.ItemUpdate
+ */
+export type ItemUpdate = Message<"sunreach.v1.ItemUpdate"> & {
+  /**
+   * @generated from field: uint64 serial = 1;
+   */
+  serial: bigint;
+
+  /**
+   * If set, the write is rejected with item_version_mismatch unless this is the item's item_version.
+   *
+   * @generated from field: optional uint64 expected_item_version = 2;
+   */
+  expectedItemVersion?: bigint | undefined;
+
+  /**
+   * Replaces the attributes. An empty string clears them.
+   *
+   * @generated from field: optional string attributes = 3;
+   */
+  attributes?: string | undefined;
+
+  /**
+   * Adds or replaces these properties.
+   *
+   * @generated from field: map<string, int64> properties = 4;
+   */
+  properties: { [key: string]: bigint };
+
+  /**
+   * Removes these properties, if the item has them.
+   *
+   * @generated from field: repeated string removed_properties = 5;
+   */
+  removedProperties: string[];
+
+  /**
+   * Binds the item to its owner, or ends that binding.
+   *
+   * @generated from field: optional bool soulbound = 6;
+   */
+  soulbound?: boolean | undefined;
+};
+
+/**
+ * Describes the message sunreach.v1.ItemUpdate.
+ * Use `create(ItemUpdateSchema)` to create a new message.
+ */
+export const ItemUpdateSchema: GenMessage<ItemUpdate> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_write, 7);
 
 /**
  * Transfer sends assets to a player in any region. A transfer to an unreachable
@@ -529,7 +597,7 @@ export type Transfer = Message<"sunreach.v1.Transfer"> & {
  * Use `create(TransferSchema)` to create a new message.
  */
 export const TransferSchema: GenMessage<Transfer> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 7);
+  messageDesc(file_sunreach_v1_write, 8);
 
 /**
  * CreateListing moves an item or stack into escrow and offers it for sale.
@@ -572,7 +640,7 @@ export type CreateListing = Message<"sunreach.v1.CreateListing"> & {
  * Use `create(CreateListingSchema)` to create a new message.
  */
 export const CreateListingSchema: GenMessage<CreateListing> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 8);
+  messageDesc(file_sunreach_v1_write, 9);
 
 /**
  * AuctionTerms prices a whole lot.
@@ -627,7 +695,7 @@ export type AuctionTerms = Message<"sunreach.v1.AuctionTerms"> & {
  * Use `create(AuctionTermsSchema)` to create a new message.
  */
 export const AuctionTermsSchema: GenMessage<AuctionTerms> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 9);
+  messageDesc(file_sunreach_v1_write, 10);
 
 /**
  * CancelListing returns the unsold items of the player's own listing.
@@ -646,7 +714,7 @@ export type CancelListing = Message<"sunreach.v1.CancelListing"> & {
  * Use `create(CancelListingSchema)` to create a new message.
  */
 export const CancelListingSchema: GenMessage<CancelListing> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 10);
+  messageDesc(file_sunreach_v1_write, 11);
 
 /**
  * Buy purchases units of a fixed-price listing. It holds quantity times
@@ -681,7 +749,7 @@ export type Buy = Message<"sunreach.v1.Buy"> & {
  * Use `create(BuySchema)` to create a new message.
  */
 export const BuySchema: GenMessage<Buy> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 11);
+  messageDesc(file_sunreach_v1_write, 12);
 
 /**
  * Bid holds amount and offers it for an auction. OUTCOME_OK means that the bid
@@ -711,7 +779,7 @@ export type Bid = Message<"sunreach.v1.Bid"> & {
  * Use `create(BidSchema)` to create a new message.
  */
 export const BidSchema: GenMessage<Bid> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 12);
+  messageDesc(file_sunreach_v1_write, 13);
 
 /**
  * BuyDrop purchases one fixed-price copy of a drop.
@@ -730,7 +798,7 @@ export type BuyDrop = Message<"sunreach.v1.BuyDrop"> & {
  * Use `create(BuyDropSchema)` to create a new message.
  */
 export const BuyDropSchema: GenMessage<BuyDrop> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 13);
+  messageDesc(file_sunreach_v1_write, 14);
 
 /**
  * EnterDraw holds a drop's price, and enters the player in its draw. OUTCOME_OK
@@ -750,7 +818,7 @@ export type EnterDraw = Message<"sunreach.v1.EnterDraw"> & {
  * Use `create(EnterDrawSchema)` to create a new message.
  */
 export const EnterDrawSchema: GenMessage<EnterDraw> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 14);
+  messageDesc(file_sunreach_v1_write, 15);
 
 /**
  * ClaimDeliveries moves claimable deliveries into the inventory.
@@ -771,7 +839,7 @@ export type ClaimDeliveries = Message<"sunreach.v1.ClaimDeliveries"> & {
  * Use `create(ClaimDeliveriesSchema)` to create a new message.
  */
 export const ClaimDeliveriesSchema: GenMessage<ClaimDeliveries> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 15);
+  messageDesc(file_sunreach_v1_write, 16);
 
 /**
  * DiscardDeliveries sinks claimable deliveries, with the reason "discarded".
@@ -790,7 +858,7 @@ export type DiscardDeliveries = Message<"sunreach.v1.DiscardDeliveries"> & {
  * Use `create(DiscardDeliveriesSchema)` to create a new message.
  */
 export const DiscardDeliveriesSchema: GenMessage<DiscardDeliveries> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 16);
+  messageDesc(file_sunreach_v1_write, 17);
 
 /**
  * AcquireLease increments the player's lease epoch, which fences the previous holder.
@@ -805,7 +873,7 @@ export type AcquireLease = Message<"sunreach.v1.AcquireLease"> & {
  * Use `create(AcquireLeaseSchema)` to create a new message.
  */
 export const AcquireLeaseSchema: GenMessage<AcquireLease> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 17);
+  messageDesc(file_sunreach_v1_write, 18);
 
 /**
  * OpenTrade starts a two-party trade, which the acting player's shard decides.
@@ -836,7 +904,7 @@ export type OpenTrade = Message<"sunreach.v1.OpenTrade"> & {
  * Use `create(OpenTradeSchema)` to create a new message.
  */
 export const OpenTradeSchema: GenMessage<OpenTrade> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 18);
+  messageDesc(file_sunreach_v1_write, 19);
 
 /**
  * OfferTrade replaces the acting player's offer, increments the offer version
@@ -861,7 +929,7 @@ export type OfferTrade = Message<"sunreach.v1.OfferTrade"> & {
  * Use `create(OfferTradeSchema)` to create a new message.
  */
 export const OfferTradeSchema: GenMessage<OfferTrade> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 19);
+  messageDesc(file_sunreach_v1_write, 20);
 
 /**
  * ConfirmTrade accepts one version of both offers. The second confirmation commits.
@@ -885,7 +953,7 @@ export type ConfirmTrade = Message<"sunreach.v1.ConfirmTrade"> & {
  * Use `create(ConfirmTradeSchema)` to create a new message.
  */
 export const ConfirmTradeSchema: GenMessage<ConfirmTrade> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 20);
+  messageDesc(file_sunreach_v1_write, 21);
 
 /**
  * CancelTrade returns both offers.
@@ -904,7 +972,7 @@ export type CancelTrade = Message<"sunreach.v1.CancelTrade"> & {
  * Use `create(CancelTradeSchema)` to create a new message.
  */
 export const CancelTradeSchema: GenMessage<CancelTrade> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 21);
+  messageDesc(file_sunreach_v1_write, 22);
 
 /**
  * CreateDrop offers a limited number of copies of a unique item type in every
@@ -1030,7 +1098,7 @@ export type CreateDrop = Message<"sunreach.v1.CreateDrop"> & {
  * Use `create(CreateDropSchema)` to create a new message.
  */
 export const CreateDropSchema: GenMessage<CreateDrop> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 22);
+  messageDesc(file_sunreach_v1_write, 23);
 
 /**
  * ReverseDropSale takes a copy back from the request's player, who got it from
@@ -1055,7 +1123,7 @@ export type ReverseDropSale = Message<"sunreach.v1.ReverseDropSale"> & {
  * Use `create(ReverseDropSaleSchema)` to create a new message.
  */
 export const ReverseDropSaleSchema: GenMessage<ReverseDropSale> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 23);
+  messageDesc(file_sunreach_v1_write, 24);
 
 /**
  * RegionWeight is a region's relative share.
@@ -1079,7 +1147,7 @@ export type RegionWeight = Message<"sunreach.v1.RegionWeight"> & {
  * Use `create(RegionWeightSchema)` to create a new message.
  */
 export const RegionWeightSchema: GenMessage<RegionWeight> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 24);
+  messageDesc(file_sunreach_v1_write, 25);
 
 /**
  * ControlDrop changes a drop.
@@ -1110,7 +1178,7 @@ export type ControlDrop = Message<"sunreach.v1.ControlDrop"> & {
  * Use `create(ControlDropSchema)` to create a new message.
  */
 export const ControlDropSchema: GenMessage<ControlDrop> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 25);
+  messageDesc(file_sunreach_v1_write, 26);
 
 /**
  * FreezePlayer stops or allows the writes of the request's player, and the
@@ -1130,7 +1198,7 @@ export type FreezePlayer = Message<"sunreach.v1.FreezePlayer"> & {
  * Use `create(FreezePlayerSchema)` to create a new message.
  */
 export const FreezePlayerSchema: GenMessage<FreezePlayer> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 26);
+  messageDesc(file_sunreach_v1_write, 27);
 
 /**
  * RemoveListing cancels any player's listing and refunds its bidder.
@@ -1149,7 +1217,7 @@ export type RemoveListing = Message<"sunreach.v1.RemoveListing"> & {
  * Use `create(RemoveListingSchema)` to create a new message.
  */
 export const RemoveListingSchema: GenMessage<RemoveListing> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 27);
+  messageDesc(file_sunreach_v1_write, 28);
 
 /**
  * SetSwitch disables or enables a feature in the whole world.
@@ -1180,7 +1248,7 @@ export type SetSwitch = Message<"sunreach.v1.SetSwitch"> & {
  * Use `create(SetSwitchSchema)` to create a new message.
  */
 export const SetSwitchSchema: GenMessage<SetSwitch> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 28);
+  messageDesc(file_sunreach_v1_write, 29);
 
 /**
  * Compensate corrects an earlier ledger entry of the request's player.
@@ -1223,7 +1291,7 @@ export type Compensate = Message<"sunreach.v1.Compensate"> & {
  * Use `create(CompensateSchema)` to create a new message.
  */
 export const CompensateSchema: GenMessage<Compensate> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 29);
+  messageDesc(file_sunreach_v1_write, 30);
 
 /**
  * UpdateCatalog replaces the catalog and market rules in the whole world.
@@ -1259,7 +1327,7 @@ export type UpdateCatalog = Message<"sunreach.v1.UpdateCatalog"> & {
  * Use `create(UpdateCatalogSchema)` to create a new message.
  */
 export const UpdateCatalogSchema: GenMessage<UpdateCatalog> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 30);
+  messageDesc(file_sunreach_v1_write, 31);
 
 /**
  * DropMode says who gets a drop's fixed-price copies.
