@@ -93,6 +93,7 @@ func TestEveryKindOfTrafficIsSafeUnderFaults(t *testing.T) {
 		"remote_excess_p99_ms", "delivery_excess_p99_ms", "drop_request_count", "drop_stock_count", "drop_sold_count", "drop_result_p99_ms",
 		"hot_requests_per_second", "hot_owner_requests_per_second", "duplicate_attempt_count", "backlog_transfer_count", "drain_seconds",
 		"fault_count", "failover_max_ms", "search_lag_p99_ms", "leaderboard_lag_max_ms", "peak_rss_bytes", "cut_detection_max_ms",
+		"cpu_us_per_write", "generator_cpu_us_per_write", "election_count",
 	} {
 		if !strings.Contains(string(encoded), `"`+key+`":`) {
 			t.Errorf("the report lacks key %s", key)
@@ -127,6 +128,16 @@ func TestCutWithoutRefusalsExceedsTheDetectionLimit(t *testing.T) {
 	requireSafe(t, report, err)
 	if report.CutDetectionMax == nil || *report.CutDetectionMax <= 2000 {
 		t.Errorf("cut_detection_max_ms is %s, expected over 2000 ms", bench.FormatOptionalTime(report.CutDetectionMax))
+	}
+}
+
+func TestStallsPauseOneNodeAfterAnother(t *testing.T) {
+	t.Parallel()
+	report, err := bench.Run(t.Context(), bench.Options{Cluster: startWorld(t), Scenario: loadScenario(t, "testdata/small.toml", "duration=2s",
+		"stalls={period='1s', at='0s', min_pause='200ms', max_pause='300ms', region='europe'}", "client.largest_region_count=3")})
+	requireSafe(t, report, err)
+	if report.FaultCount != 2 || report.Faults[0].Target == report.Faults[1].Target || !strings.HasPrefix(report.Faults[0].Target, "europe") {
+		t.Errorf("faults = %+v, expected pauses of two nodes of europe", report.Faults)
 	}
 }
 

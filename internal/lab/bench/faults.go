@@ -16,7 +16,7 @@ import (
 	"github.com/sulvane/sunreach/internal/lab/scenario"
 )
 
-// faultRunner executes a scenario's timeline and chaos.
+// faultRunner executes a scenario's timeline, chaos and stalls.
 type faultRunner struct {
 	*run
 
@@ -54,6 +54,9 @@ func newFaultRunner(r *run) (*faultRunner, error) {
 			injectedKinds = append(injectedKinds, fault.Kind)
 		}
 	}
+	if r.scenario.Stalls.IsEnabled() {
+		injectedKinds = append(injectedKinds, scenario.FaultPause)
+	}
 	switch {
 	case len(injectedKinds) == 0:
 	case r.Part.Count > 1 || r.target.injector == nil:
@@ -87,6 +90,7 @@ func (f *faultRunner) runFaults(ctx context.Context) error {
 		})
 	}
 	faults.Go(func() error { return f.runChaos(ctx, faults) })
+	faults.Go(func() error { return f.runStalls(ctx) })
 	return faults.Wait()
 }
 

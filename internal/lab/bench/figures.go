@@ -84,7 +84,8 @@ func (f figures) addThroughput() {
 			f.report.InterRegionBytesPerWrite[traffic] = roundTo(float64(last[index]-first[index])/writeCount, 1)
 		}
 	}
-	if cpuSeconds > 0 {
+	if cpuSeconds > 0 && writeCount > 0 {
+		f.report.CPUMicrosecondsPerWrite = roundTo(1e6*cpuSeconds/writeCount, 1)
 		f.report.WritesPerCPUSecond = roundTo(writeCount/cpuSeconds, 0)
 	}
 }
@@ -246,6 +247,7 @@ func (f figures) addFaults() {
 		return cmp.Compare(first.start, second.start)
 	})
 	report.FaultCount, report.FaultCounts = len(report.Faults), map[scenario.FaultKind]int{}
+	report.ElectionCount = f.monitor.getSample(f.measured.End).electionCount
 	var longestGap time.Duration
 	for index := range report.Faults {
 		fault := &report.Faults[index]

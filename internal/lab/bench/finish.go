@@ -83,6 +83,9 @@ func (r *run) finish(ctx context.Context) (*Report, error) {
 
 func (r *Report) addPart(index int, result partResult) {
 	r.GeneratorCores = append(r.GeneratorCores, result.Cores)
+	if r.WritesPerSecond > 0 {
+		r.GeneratorCPUMicrosecondsPerWrite = roundTo(r.GeneratorCPUMicrosecondsPerWrite+1e6*result.Cores/r.WritesPerSecond, 1)
+	}
 	if result.Undecided != "" {
 		r.ViolationCount, r.Violations = r.ViolationCount+1, append(r.Violations, result.Undecided)
 	}

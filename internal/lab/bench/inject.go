@@ -50,11 +50,7 @@ func (f *faultRunner) injectNodeFault(ctx context.Context, fault *activeFault) e
 		return err
 	}
 	if fault.Kind == scenario.FaultPause {
-		const signalDelay, silenceTimeout = 20 * time.Millisecond, 100 * time.Millisecond
-		f.clock.SleepUntil(ctx, f.clock.Now()+signalDelay)
-		if _, err := f.target.getNodeStatus(ctx, fault.nodes[0], silenceTimeout); err == nil {
-			f.addFailure(fault, errors.New("the node still answers"))
-		}
+		f.checkPaused(ctx, fault, fault.end)
 	}
 	end := fault.end
 	if fault.Kind == scenario.FaultRollback {
@@ -70,6 +66,15 @@ func (f *faultRunner) injectNodeFault(ctx context.Context, fault *activeFault) e
 	}
 	// A cancelled run must not leave a running world with the fault.
 	return f.applySteps(context.WithoutCancel(ctx), fault.nodes, steps.end)
+}
+
+// checkPaused checks that the fault's node does not answer, unless that would delay its resumption at end.
+func (f *faultRunner) checkPaused(ctx context.Context, fault *activeFault, end time.Duration) {
+	const signalDelay, maxSilenceTimeout = 20 * time.Millisecond, 100 * time.Millisecond
+	f.clock.SleepUntil(ctx, min(f.clock.Now()+signalDelay, end))
+	if _, err := f.target.getNodeStatus(ctx, fault.nodes[0], min(maxSilenceTimeout, end-f.clock.Now())); err == nil {
+		f.addFailure(fault, errors.New("the node still answers"))
+	}
 }
 
 func (f *faultRunner) applySteps(ctx context.Context, nodes []topology.Node, steps []cluster.FaultKind) error {
@@ -89,6 +94,9 @@ func (f *faultRunner) applySteps(ctx context.Context, nodes []topology.Node, ste
 
 // exemptNodes starts the exemption of nodes that are about to fail.
 func (f *faultRunner) exemptNodes(ctx context.Context, nodes []topology.Node) {
+	if !f.scenario.HasFaultExemptions {
+		return
+	}
 	statuses := make([]*sunreachv1.NodeStatus, len(nodes))
 	for index, node := range nodes {
 		// A node that does not answer leads nothing.

@@ -24,7 +24,9 @@ type statusSample struct {
 	interRegionBytes trafficBytes
 	// queuedCount is the number of messages in all outboxes.
 	queuedCount uint64
-	links       []admin.LinkReport
+	// electionCount is the total since the first sample, over all nodes and their runs.
+	electionCount uint64
+	links         []admin.LinkReport
 	// stealSeconds is the total time that the generator's machine has waited for its hypervisor.
 	stealSeconds float64
 }
@@ -36,6 +38,9 @@ type trafficBytes [3]uint64
 type nodeUsage struct {
 	reportedCPUSeconds, totalCPUSeconds float64
 	peakRSSBytes                        uint64
+	// startedAt identifies the run of the node that reported reportedElectionCount.
+	startedAt             int64
+	reportedElectionCount uint64
 }
 
 // monitor samples the nodes' status every second, from the end of the warm-up.
@@ -75,7 +80,8 @@ func (m *monitor) addSample(status *admin.WorldStatus) {
 	defer m.mutex.Unlock()
 	sample := statusSample{cpuSeconds: map[topology.NodeID]float64{}, links: status.Links, stealSeconds: readStealSeconds()}
 	if len(m.samples) > 0 {
-		sample.interRegionBytes = m.samples[len(m.samples)-1].interRegionBytes
+		previous := m.samples[len(m.samples)-1]
+		sample.interRegionBytes, sample.electionCount = previous.interRegionBytes, previous.electionCount
 	}
 	for _, node := range status.Nodes {
 		if node.Status == nil {
@@ -84,12 +90,13 @@ func (m *monitor) addSample(status *admin.WorldStatus) {
 		usage, isKnown := m.usages[node.ID]
 		if !isKnown && node.Status.StartedAt < int64(m.clock.GetTimestamp(0)) {
 			// A node that missed the first samples must not count what it used before the run.
-			usage.reportedCPUSeconds = node.Status.CpuSeconds
+			usage.reportedCPUSeconds, usage.reportedElectionCount = node.Status.CpuSeconds, node.Status.ElectionCount
+		} else if node.Status.StartedAt != usage.startedAt {
+			usage.reportedCPUSeconds, usage.reportedElectionCount = 0, 0 // The node has restarted.
 		}
-		if node.Status.CpuSeconds < usage.reportedCPUSeconds {
-			usage.reportedCPUSeconds = 0 // The node has restarted.
-		}
+		sample.electionCount += node.Status.ElectionCount - usage.reportedElectionCount
 		m.usages[node.ID] = nodeUsage{
+			startedAt: node.Status.StartedAt, reportedElectionCount: node.Status.ElectionCount,
 			reportedCPUSeconds: node.Status.CpuSeconds,
 			totalCPUSeconds:    usage.totalCPUSeconds + node.Status.CpuSeconds - usage.reportedCPUSeconds,
 			peakRSSBytes:       max(usage.peakRSSBytes, node.Status.PeakRssBytes, node.Status.RssBytes),

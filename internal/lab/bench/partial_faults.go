@@ -37,6 +37,7 @@ func (f *faultRunner) pauseNode(ctx context.Context, fault *activeFault, end tim
 	if err := f.applySteps(ctx, fault.nodes, steps.start); err != nil {
 		return err
 	}
+	f.checkPaused(ctx, fault, end)
 	f.clock.SleepUntil(ctx, end)
 	return f.applySteps(context.WithoutCancel(ctx), fault.nodes, steps.end)
 }

@@ -33,8 +33,10 @@ type Report struct {
 	SendLagP99     float64  `json:"send_lag_p99_ms"`
 	// GeneratorCores is the mean CPU use of each part, with the WAN emulator of a local world.
 	GeneratorCores []float64 `json:"generator_cores"`
-	ViolationCount int       `json:"violation_count"`
-	Violations     []string  `json:"violations,omitempty"`
+	// GeneratorCPUMicrosecondsPerWrite is the sum of GeneratorCores for each committed write.
+	GeneratorCPUMicrosecondsPerWrite float64  `json:"generator_cpu_us_per_write"`
+	ViolationCount                   int      `json:"violation_count"`
+	Violations                       []string `json:"violations,omitempty"`
 	// IsCheckDeferred means that only a later run, or checker.CheckFile, checks this one's answers.
 	IsCheckDeferred bool `json:"check_deferred,omitempty"`
 	// Coverage says how much the checker saw.
@@ -44,8 +46,10 @@ type Report struct {
 	ReadsPerSecond     float64 `json:"reads_per_second"`
 	EventsPerSecond    float64 `json:"events_per_second,omitempty"`
 	WritesPerCPUSecond float64 `json:"writes_per_cpu_second"`
-	NodeCores          float64 `json:"node_cores"`
-	PeakRSSBytes       uint64  `json:"peak_rss_bytes"`
+	// CPUMicrosecondsPerWrite is the inverse of WritesPerCPUSecond.
+	CPUMicrosecondsPerWrite float64 `json:"cpu_us_per_write"`
+	NodeCores               float64 `json:"node_cores"`
+	PeakRSSBytes            uint64  `json:"peak_rss_bytes"`
 	// InterRegionBytesPerWrite has the TCP payload between regions, by kind of traffic.
 	InterRegionBytesPerWrite map[string]float64 `json:"inter_region_bytes_per_write,omitempty"`
 	WriteP50                 *float64           `json:"write_p50_ms,omitempty"`
@@ -87,6 +91,9 @@ type Report struct {
 	*HotReport
 	*BacklogReport
 	DuplicateAttemptCount uint64 `json:"duplicate_attempt_count"`
+
+	// ElectionCount is the number of times that a replica became its shard's leader, handovers included.
+	ElectionCount uint64 `json:"election_count"`
 
 	FaultCount  int                        `json:"fault_count"`
 	FaultCounts map[scenario.FaultKind]int `json:"fault_counts,omitempty"`

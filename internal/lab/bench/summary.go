@@ -57,8 +57,8 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	}
 	addRow("Scenario", "%s at scale %.3g with seed %d, on %d nodes", r.Scenario, r.Scale, r.Seed, r.NodeCount)
 	addRow("Throughput", "%s writes/s and %s reads/s", formatCount(r.WritesPerSecond), formatCount(r.ReadsPerSecond))
-	addRow("Cost", "%.1f cores, %s writes per CPU-second, peak RSS %s",
-		r.NodeCores, formatCount(r.WritesPerCPUSecond), humanize.IBytes(r.PeakRSSBytes))
+	addRow("Cost", "%.1f cores, %s writes per CPU-second (%.0f µs per write), peak RSS %s",
+		r.NodeCores, formatCount(r.WritesPerCPUSecond), r.CPUMicrosecondsPerWrite, humanize.IBytes(r.PeakRSSBytes))
 	if sizes := r.InterRegionBytesPerWrite; sizes != nil {
 		addRow("Between regions", "%.0f bytes per write: live %.0f, backlog %.0f, index %.0f",
 			sizes["live"]+sizes["backlog"]+sizes["index"], sizes["live"], sizes["backlog"], sizes["index"])
@@ -99,6 +99,7 @@ func (r *Report) WriteSummary(output io.Writer) error {
 		addRow("Backlog", "%s transfers, all spendable %g s after the heal", formatCount(r.BacklogTransferCount), r.DrainSeconds)
 	}
 	addRow("Duplicate attempts", "%s", formatCount(r.DuplicateAttemptCount))
+	addRow("Elections", "%s", formatCount(r.ElectionCount))
 	if r.FaultCount > 0 {
 		addRow("Faults", "%d: %s", r.FaultCount, formatCounts(r.FaultCounts))
 		addRow("", "%s", formatFigures(figure{"longest failover", r.FailoverMax}))
@@ -106,7 +107,8 @@ func (r *Report) WriteSummary(output io.Writer) error {
 			figure{"region_unreachable p99", r.UnreachableRefusalP99}, figure{"first purchase after a heal", r.HealedLinkFirstPurchase}))
 	}
 	addRow("Results", "%s", formatCounts(r.sumResults()))
-	addRow("Generator", "%s cores, send lag p99 %s, valid: %t", strings.Trim(fmt.Sprintf("%.1f", r.GeneratorCores), "[]"), formatMilliseconds(r.SendLagP99), r.Valid)
+	addRow("Generator", "%s cores (%.0f µs per write), send lag p99 %s, valid: %t",
+		strings.Trim(fmt.Sprintf("%.1f", r.GeneratorCores), "[]"), r.GeneratorCPUMicrosecondsPerWrite, formatMilliseconds(r.SendLagP99), r.Valid)
 	if r.IsCheckDeferred && r.ViolationCount == 0 {
 		addRow("Safety", "not checked until a later run or `sunreach check` reads the history")
 	} else {

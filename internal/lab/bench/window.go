@@ -25,6 +25,7 @@ type Window struct {
 	DuplicateCount   uint64  `json:"duplicate_attempt_count"`
 	UnansweredCount  uint64  `json:"unanswered_write_count"`
 	QueuedCount      uint64  `json:"queued_message_count"`
+	ElectionCount    uint64  `json:"election_count"`
 	NodeCores        float64 `json:"node_cores"`
 	StealCores       float64 `json:"steal_cores"`
 	RSSBytes         uint64  `json:"rss_bytes"`
@@ -58,6 +59,7 @@ func (w *Window) addStatus(second int, samples *monitor) {
 	last := samples.getSample(second + 1)
 	w.Second, w.QueuedCount, w.RSSBytes = second, last.queuedCount, last.rssBytes
 	w.NodeCores = roundTo(samples.sumCPUSeconds(measure.Windows{Start: second, End: second + 1}), 2)
+	w.ElectionCount = last.electionCount - samples.getSample(second).electionCount
 	w.StealCores = roundTo(last.stealSeconds-samples.getSample(second).stealSeconds, 2)
 }
 

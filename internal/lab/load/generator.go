@@ -129,6 +129,9 @@ func (g *Generator) addWorkers() {
 	for _, region := range g.regions {
 		parts, peakRate := g.config.RegionParts[region.id], g.getPeakRate(region.id)
 		clientCount := cmp.Or(settings.CountPerRegion, int(math.Ceil(peakRate/settings.PeakRequestsPerSecond)))
+		if g.layout[region.id].Name == g.scenario.World.FindLargestRegion() {
+			clientCount = cmp.Or(settings.LargestRegionCount, clientCount)
+		}
 		clientCount = (clientCount + len(parts) - 1) / len(parts) * len(parts)
 		groupSize := int(math.Ceil(peakRate * callsPerRequest / workerPeakRate / float64(clientCount)))
 		for clientIndex := range clientCount {

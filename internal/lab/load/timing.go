@@ -74,7 +74,7 @@ func (w *worker) recordLimited(kind measure.LatencyKind, index int, operation st
 // recordBystander records and returns what is not exempt of timing, minus allowance.
 func (w *worker) recordBystander(kind measure.LatencyKind, index int, timing sample, allowance time.Duration) time.Duration {
 	start := timing.scheduled
-	if w.hasNodeFaults {
+	if w.hasNodeFaults && w.scenario.HasFaultExemptions {
 		start = w.timeline.GetCountedStart(timing.route, timing.scheduled, timing.completed)
 	}
 	if timing.completed < start {

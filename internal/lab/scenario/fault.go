@@ -125,9 +125,12 @@ type Chaos struct {
 	MaxDuration  Duration `toml:"max_duration"`
 }
 
-// ListFaultKinds returns the kinds of the chaos and of the timeline.
+// ListFaultKinds returns the kinds of the chaos, the stalls and the timeline.
 func (s *Scenario) ListFaultKinds() []FaultKind {
 	kinds := slices.Clone(s.Chaos.Kinds)
+	if s.Stalls.IsEnabled() {
+		kinds = append(kinds, FaultPause)
+	}
 	for _, fault := range s.Faults {
 		kinds = append(kinds, fault.Kind)
 	}

@@ -40,6 +40,8 @@ type Scenario struct {
 	Duration Duration `toml:"duration"`
 	// Scale multiplies players, listings and background rates; see ApplyScale.
 	Scale float64 `toml:"scale"`
+	// HasFaultExemptions exempts the first seconds of each fault of Faults and Chaos from the bystanders' latency.
+	HasFaultExemptions bool `toml:"fault_exemptions"`
 
 	World      World      `toml:"world"`
 	Population Population `toml:"population"`
@@ -48,6 +50,7 @@ type Scenario struct {
 	Client     Client     `toml:"client"`
 	Probes     Probes     `toml:"probes"`
 	Chaos      Chaos      `toml:"chaos"`
+	Stalls     Stalls     `toml:"stalls"`
 
 	EventStreams EventStreams `toml:"event_streams"`
 	Monitoring   Monitoring   `toml:"monitoring"`
@@ -263,6 +266,8 @@ type Client struct {
 	CountPerRegion        int      `toml:"count_per_region"`
 	PeakRequestsPerSecond float64  `toml:"peak_requests_per_second"`
 	SendWindow            Duration `toml:"send_window"`
+	// LargestRegionCount, if positive, is the number of game servers in the region with the highest weight.
+	LargestRegionCount int `toml:"largest_region_count"`
 	// AttemptTimeout is zero for the client's default, as SendWindow is.
 	AttemptTimeout Duration `toml:"attempt_timeout"`
 	// HasSessions sends each player's requests through a client.Session of its own.
@@ -471,6 +476,9 @@ func (s *Scenario) GetEventStart() (start time.Duration, hasEvent bool) {
 	if len(s.Chaos.Kinds) > 0 {
 		include(s.Chaos.At.Duration)
 	}
+	if s.Stalls.IsEnabled() {
+		include(s.Stalls.At.Duration)
+	}
 	for index, step := range s.Background.Curve {
 		if step.RelativeRate != 1 {
 			include(GetCurveDuration(s.Background.Curve[:index]))
@@ -490,7 +498,7 @@ func (s *Scenario) GetDisturbanceEnd() (end time.Duration, hasDisturbance bool) 
 			end = max(end, GetCurveDuration(s.Background.Curve[:index+1]))
 		}
 	}
-	return end, end > 0 && end < s.Duration.Duration && len(s.Chaos.Kinds) == 0
+	return end, end > 0 && end < s.Duration.Duration && len(s.Chaos.Kinds) == 0 && !s.Stalls.IsEnabled()
 }
 
 // ListHotKeyNames returns the names by which faults and reports refer to the

@@ -97,6 +97,8 @@ func TestErrorsNameTheKeyAndValue(t *testing.T) {
 		{"drop", "drops.0.at=20s", "drops.0.at=20s plus its duration 10s is after"},
 		{"drop", "background.roaming_share=2", "background.roaming_share=2 must be between 0 and 1"},
 		{"drop", "background.reads={}", "background.reads="},
+		{"stall", "stalls.max_pause=6s", "stalls.max_pause=6s must be between 1ms and 5s"},
+		{"stall", "stalls.at=29500ms", "stalls.at=29.5s plus its duration 1s is after"},
 		{"hot-player", "hot_keys.0.kind=guild", `hot_keys.0.kind="guild"`},
 		{"backlog", "faults.0.link=['europe']", "must name two different regions"},
 		{"node-loss", "faults.0.external=true", `faults.0.node="busiest" must be a node's name`},

@@ -42,6 +42,7 @@ func (s *Scenario) Validate() error {
 	v.checkBackground()
 	v.checkClient()
 	v.checkChaos()
+	v.checkStalls()
 	v.checkObservers()
 	checkEach("drops", s.Drops, v.checkDrop)
 	checkEach("hot_keys", s.HotKeys, v.checkHotKey)
@@ -248,6 +249,7 @@ func (v *validator) checkMix(key string, mix interface{ ListWeights() []float64 
 func (v *validator) checkClient() {
 	client := v.scenario.Client
 	checkRange(v, "client.count_per_region", client.CountPerRegion, 0, 1000)
+	checkRange(v, "client.largest_region_count", client.LargestRegionCount, 0, 1000)
 	checkRange(v, "client.peak_requests_per_second", client.PeakRequestsPerSecond, 100, maxRate)
 	checkRange(v, "client.send_window", client.SendWindow.Duration, 0, time.Second)
 	checkRange(v, "client.attempt_timeout", client.AttemptTimeout.Duration, 0, time.Hour)
