@@ -53,6 +53,7 @@ One file for each design decision: the problem, every option that was tried, its
 ## The network
 
 - [Connections between nodes](node-transport.md)
+- [Wake-ups and system calls](wake-ups.md)
 - [Links that lose packets](lossy-links.md)
 - [A world of 600 nodes](large-worlds.md)
 - [WAN emulator and silent links](wan-emulator.md)

@@ -30,7 +30,7 @@ the previous segment, which covers the last batch of older segments.
 
 Damage to the very last batch cannot be told from a torn write. That is an old disk, which the quarantine handles.
 
-## Direct I/O: not taken
+## Direct I/O: taken later
 
 A sync of a tiny batch costs about 200 µs of CPU, which matters at low load. Three runs of each variant, on the same busy machine:
 
@@ -42,4 +42,4 @@ A sync of a tiny batch costs about 200 µs of CPU, which matters at low load. Th
 | `O_DIRECT` and `O_DSYNC` | 137 to 152 µs | 135 to 193 µs |
 
 About a fifth, for aligned buffers, code for one platform and a path that the simulated file system cannot exercise. Fewer
-cycles save more.
+cycles save more, so it was left out at first. [wake-ups.md](wake-ups.md) has why it is used now.

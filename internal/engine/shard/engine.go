@@ -231,6 +231,9 @@ func (e *Engine) GetNextDeadline() time.Duration {
 	return deadline
 }
 
+// GetNextRoundTime returns the monotonic time before which no commit round starts.
+func (e *Engine) GetNextRoundTime() time.Duration { return e.nextCommitAt }
+
 // IsBatching reports whether the next commit round is in the future. Calls and
 // live frames that arrive until then need not start a cycle of their own.
 func (e *Engine) IsBatching() bool { return e.node.Now < e.nextCommitAt }

@@ -62,7 +62,7 @@ type Disk struct {
 // Disk. It changes nothing on ErrNewerFormat, a failed write or a missing permission.
 func Open(directory string, options Options) (*Disk, error) {
 	if options.FileSystem == nil {
-		options.FileSystem = vfs.Default
+		options.FileSystem, options.Log.UsesDirectIO = vfs.Default, true
 	}
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)

@@ -49,6 +49,9 @@ func (t *Transport) configureSocket(current *connection, remote *peer, class Cla
 		return
 	}
 	current.socket.sentBytes = &t.paths[remote.region].sentBytes[min(class, classStream)]
+	if class != ClassRaft {
+		current.socket.SetPoller(t.config.Poller)
+	}
 	if !t.config.UsesHostCongestionControl {
 		err := setCongestionControl(current.socket.Conn, lossTolerantAlgorithm)
 		if current.isLossTolerant = err == nil; err != nil {

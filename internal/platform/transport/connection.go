@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/sulvane/sunreach/internal/platform/reactor"
 )
 
 const readBufferSizeBytes = 32 << 10
@@ -16,12 +18,14 @@ const readBufferSizeBytes = 32 << 10
 // bufferedSocket sits below TLS, which would otherwise make one system call
 // for each 16 KiB record.
 type bufferedSocket struct {
-	net.Conn
+	*reactor.Socket
 	reader *bufio.Reader
 	// batch, if set, collects the writes. The mutex is for the alerts that TLS
 	// writes on the reader's goroutine.
 	mutex sync.Mutex
 	batch *bufio.Writer
+	// unsent is the end of a batch that did not block. It precedes any other write.
+	unsent []byte
 	// sentBytes, if set, counts the writes.
 	sentBytes *atomic.Uint64
 }
@@ -37,14 +41,49 @@ func (s *bufferedSocket) Write(data []byte) (int, error) {
 	if s.batch != nil {
 		return s.batch.Write(data)
 	}
-	return s.Conn.Write(data)
+	return (*blockingWriter)(s).Write(data)
+}
+
+// blockingWriter and nonblockingWriter write a bufferedSocket, and require its mutex.
+type (
+	blockingWriter    bufferedSocket
+	nonblockingWriter bufferedSocket
+)
+
+func (w *blockingWriter) Write(data []byte) (int, error) {
+	if unsent := w.unsent; len(unsent) > 0 {
+		w.unsent = nil
+		if _, err := w.Socket.Write(unsent); err != nil {
+			return 0, err
+		}
+	}
+	return w.Socket.Write(data)
+}
+
+func (w *nonblockingWriter) Write(data []byte) (int, error) {
+	writtenCount := 0
+	if len(w.unsent) == 0 {
+		writtenCount, _ = w.TryWrite(data) // The blocking write of the rest fails too.
+	}
+	w.unsent = append(w.unsent, data[writtenCount:]...)
+	return len(data), nil
+}
+
+func (s *bufferedSocket) hasUnsentBytes() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.unsent) > 0
 }
 
 // beginBatch makes writes collect in batch until endBatch.
-func (s *bufferedSocket) beginBatch(batch *bufio.Writer) {
+func (s *bufferedSocket) beginBatch(batch *bufio.Writer, mayBlock bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	batch.Reset(s.Conn)
+	if mayBlock {
+		batch.Reset((*blockingWriter)(s))
+	} else {
+		batch.Reset((*nonblockingWriter)(s))
+	}
 	s.batch = batch
 }
 
@@ -78,7 +117,8 @@ type connection struct {
 }
 
 func newConnection(socket net.Conn) *connection {
-	buffered := &bufferedSocket{Conn: socket, reader: bufio.NewReaderSize(socket, readBufferSizeBytes)}
+	buffered := &bufferedSocket{Socket: reactor.NewSocket(socket)}
+	buffered.reader = bufio.NewReaderSize(buffered.Socket, readBufferSizeBytes)
 	created := &connection{Conn: buffered, socket: buffered, openedAt: time.Now()}
 	created.context, created.cancel = context.WithCancel(context.Background())
 	return created

@@ -37,14 +37,14 @@ func (b *writeBuffers) writeHeader(header uint32) {
 	_, _ = b.records.Write(b.header[:])
 }
 
-// writeFrames writes a keepalive if frames is empty.
-func (c *connection) writeFrames(frames [][]byte) error {
+// writeFrames writes a keepalive if frames is empty. A connection with chunks needs mayBlock.
+func (c *connection) writeFrames(frames [][]byte, mayBlock bool) error {
 	buffers := writeBufferPool.Get().(*writeBuffers)
 	defer writeBufferPool.Put(buffers)
 	buffers.records.Reset(c)
 	// Chunks bypass the batch, because the time that each takes shows congestion.
 	if c.chunks == nil {
-		c.socket.beginBatch(buffers.socket)
+		c.socket.beginBatch(buffers.socket, mayBlock)
 	}
 	if len(frames) == 0 {
 		buffers.writeHeader(keepaliveHeader)

@@ -11,9 +11,12 @@ import (
 	"golang.org/x/time/rate"
 )
 
+// maxInlineWriteSizeBytes is what a sender encrypts and writes in about the time of a wake-up.
+const maxInlineWriteSizeBytes = 32 << 10
+
 // link is the queue and the connection of one peer and class. Either node may
 // dial. A connection has one goroutine, which reads; the writer's goroutine runs
-// only while there is something to write.
+// only while there is something that the sender has not written itself.
 type link struct {
 	transport *Transport
 	peer      *peer
@@ -55,8 +58,25 @@ func (l *link) enqueueFrame(frame []byte) bool {
 	l.queueSizeBytes += sizeBytes
 	l.transport.queuedBytes.Add(int64(sizeBytes))
 	l.liveness.unansweredFrameCount.Add(1)
-	l.startWriter()
+	if !l.tryWriteQueue() {
+		l.startWriter()
+	}
 	return true
+}
+
+// tryWriteQueue writes a short queue without blocking, which costs less than waking a
+// thread for it. It requires the mutex, and reports whether nothing is left to write.
+func (l *link) tryWriteQueue() bool {
+	current := l.getWritableConnection()
+	if l.hasWriter || current == nil || current.chunks != nil || l.queueSizeBytes > maxInlineWriteSizeBytes || !current.isEstablished.Load() {
+		return false
+	}
+	frames, sizeBytes := l.takeFrames()
+	// The writer sends the rest with its keepalive, or meets the error again.
+	l.needsKeepalive = current.writeFrames(frames, false) != nil || current.socket.hasUnsentBytes()
+	l.transport.sentBytes.Add(uint64(sizeBytes))
+	clear(frames)
+	return !l.needsKeepalive
 }
 
 // enqueueKeepalive writes a keepalive, and dials if there is no connection.
@@ -125,7 +145,7 @@ func (l *link) runWriter() {
 		default:
 			frames, sizeBytes := l.takeFrames()
 			l.mutex.Unlock()
-			if err := current.writeFrames(frames); err != nil {
+			if err := current.writeFrames(frames, true); err != nil {
 				l.transport.droppedFrameCount.Add(uint64(len(frames)))
 				l.removeConnection(current, err)
 			} else {

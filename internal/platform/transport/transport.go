@@ -22,6 +22,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/platform/connlimit"
+	"github.com/sulvane/sunreach/internal/platform/reactor"
 )
 
 // Class selects a connection, so that one kind of traffic does not queue behind another.
@@ -95,7 +96,9 @@ type Config struct {
 	// RootCAs and ClientCAs. Nil means plaintext.
 	TLS     *tls.Config
 	Handler Handler
-	Logger  *slog.Logger
+	// Poller, if set, defers the reads from other regions, except those of ClassRaft.
+	Poller *reactor.Poller
+	Logger *slog.Logger
 }
 
 // Statistics are counters since the Transport started, and the current queue size.

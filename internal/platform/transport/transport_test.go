@@ -237,6 +237,25 @@ func TestBlockedHandlerLosesNoFrame(t *testing.T) {
 	}
 }
 
+// The sender writes small frames itself, until the socket accepts only a part of one.
+func TestFullSocketNeitherBlocksSenderNorLosesSmallFrame(t *testing.T) {
+	t.Parallel()
+	nodes := newNetwork(t)
+	nodes.configs[0].World.Cells[1].Region = 0
+	first, second := nodes.startEndpoints(t)
+	const frameCount, paddingSizeBytes = 40_000, 1000
+	second.Send(1, transport.ClassBulk, []byte("connect"))
+	first.receiveFrame(t)
+	for index := range uint32(frameCount) {
+		first.Send(2, transport.ClassBulk, binary.LittleEndian.AppendUint32(make([]byte, paddingSizeBytes), index))
+	}
+	for index := range uint32(frameCount) {
+		if actual := binary.LittleEndian.Uint32(second.receiveFrame(t).data[paddingSizeBytes:]); actual != index {
+			t.Fatalf("received frame %d, expected %d", actual, index)
+		}
+	}
+}
+
 func TestQueueIsBounded(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)

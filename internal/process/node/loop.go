@@ -16,6 +16,7 @@ import (
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/engine/shard"
 	"github.com/sulvane/sunreach/internal/platform/machineclock"
+	"github.com/sulvane/sunreach/internal/platform/reactor"
 	"github.com/sulvane/sunreach/internal/platform/transport"
 	"github.com/sulvane/sunreach/internal/process/parallelism"
 )
@@ -69,6 +70,7 @@ type eventLoop struct {
 	time   *publishedTime
 	engine *shard.Engine
 	wake   chan struct{}
+	poller *reactor.Poller
 	// stopped is closed by stop.
 	stopped chan struct{}
 	// unreachable is a topology.RegionSet, copied from the Engine in each cycle.
@@ -92,7 +94,7 @@ type eventLoop struct {
 }
 
 func newEventLoop() *eventLoop {
-	l := &eventLoop{wake: make(chan struct{}, 1), stopped: make(chan struct{}), time: newPublishedTime()}
+	l := &eventLoop{wake: make(chan struct{}, 1), poller: new(reactor.Poller), stopped: make(chan struct{}), time: newPublishedTime()}
 	l.hasSpace.L = &l.mutex
 	return l
 }
@@ -103,7 +105,7 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var current inputs
-	var deadline time.Duration
+	var deadline, nextRoundAt time.Duration
 	slowCycleWarnings := rate.Sometimes{Interval: time.Second}
 	for ctx.Err() == nil {
 		l.mutex.Lock()
@@ -138,6 +140,10 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 		endedAt := time.Now()
 		governor.ObserveCycle(endedAt, monotonic+endedAt.Sub(now)-min(deadline, monotonic))
 		deadline = max(l.engine.GetNextDeadline(), monotonic+endedAt.Sub(now))
+		if roundAt := l.engine.GetNextRoundTime(); roundAt != nextRoundAt {
+			nextRoundAt = roundAt
+			l.poller.Schedule(roundAt - monotonic - endedAt.Sub(now))
+		}
 		if timeout := deadline - monotonic - time.Since(now); timeout > 0 && l.beginSleep() {
 			timer.Reset(timeout)
 			select {
@@ -172,6 +178,7 @@ func (l *eventLoop) stop() {
 	if !l.isStopped {
 		l.isStopped = true
 		l.hasSpace.Broadcast()
+		l.poller.Close()
 		close(l.stopped)
 	}
 }

@@ -145,7 +145,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	defer stopTracing()
 	n.transport = transport.New(transport.Config{
 		Node: config.NodeID, World: world, Listener: listeners[0], Proxy: config.PeerProxy, TLS: credentials.peerTLS,
-		UsesHostCongestionControl: config.UsesHostCongestionControl, Handler: n.loop, Logger: logger, PromisedVersion: disk.Log.GetVersion(),
+		UsesHostCongestionControl: config.UsesHostCongestionControl, Handler: n.loop, Poller: n.loop.poller, Logger: logger, PromisedVersion: disk.Log.GetVersion(),
 	})
 	defer n.transport.Close()
 	defer n.loop.stop()
@@ -154,7 +154,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	apiServer := server.New(server.Config{
 		Node: config.NodeID, Backend: n, Logger: logger, Verifier: credentials.verifier, TLS: credentials.apiTLS,
 		PlayerRequestsPerSecond: config.Auth.PlayerRequestsPerSecond, IsImpaired: n.loop.isImpaired.Load,
-		MayCellTimeLag: n.loop.time.isUncertain, Tracer: n.tracer,
+		MayCellTimeLag: n.loop.time.isUncertain, Tracer: n.tracer, Poller: n.loop.poller,
 	})
 	n.apiServer = apiServer
 	n.registerHistory(apiServer)

@@ -18,11 +18,12 @@ import (
 // every message.
 type batchReader struct {
 	*batchStream
-	builder callBuilder
-	frame   grpccodec.Frame
-	batch   grpccodec.Batch
-	refused refusedIDs
-	write   sunreachv1.WriteRequest
+	deferral readDeferral
+	builder  callBuilder
+	frame    grpccodec.Frame
+	batch    grpccodec.Batch
+	refused  refusedIDs
+	write    sunreachv1.WriteRequest
 	// calls are those of the current message, each of which is also in one of
 	// the other three lists.
 	calls, backendCalls, handlerCalls, failedCalls []*rpc.Call
@@ -30,6 +31,8 @@ type batchReader struct {
 
 func (s *batchStream) runReader() {
 	reader := &batchReader{batchStream: s, builder: callBuilder{server: s.server, principal: auth.FromContext(s.rpc.Context())}}
+	reader.deferral = newReadDeferral(s.rpc.Context(), &s.server.config)
+	defer reader.deferral.end()
 	var err error
 	for err == nil {
 		err = reader.readMessage()
@@ -80,6 +83,7 @@ func (r *batchReader) readMessage() error {
 	r.reservation.Add(int64(sizeBytes + len(r.calls)*callSizeBytes))
 	r.mutex.Unlock()
 
+	r.deferral.observeMessage(r.backendCalls, len(r.handlerCalls))
 	if len(r.backendCalls) > 0 {
 		r.server.config.Backend.Submit(r.backendCalls)
 	}

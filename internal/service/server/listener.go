@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/sulvane/sunreach/internal/platform/connlimit"
+	"github.com/sulvane/sunreach/internal/platform/reactor"
 )
 
 // tlsHandshakeRecord is the first byte of every TLS connection, and of no HTTP request.
@@ -31,7 +32,7 @@ func newSecureListener(listener net.Listener, config *tls.Config, protocol strin
 		config.NextProtos = []string{protocol}
 	}
 	pool := &connlimit.Pool{MaxCount: getConnectionLimit(), GracePeriod: anonymousGracePeriod, AnonymousTimeout: anonymousTimeout}
-	return secureListener{connlimit.NewListener(listener, pool), config}
+	return secureListener{connlimit.NewListener(reactor.Listener{Listener: listener}, pool), config}
 }
 
 func (l secureListener) Accept() (net.Conn, error) {

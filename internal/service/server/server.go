@@ -32,6 +32,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
+	"github.com/sulvane/sunreach/internal/platform/reactor"
 	"github.com/sulvane/sunreach/internal/service/auth"
 	"github.com/sulvane/sunreach/internal/service/limits"
 	"github.com/sulvane/sunreach/internal/service/tracing"
@@ -98,6 +99,8 @@ type Config struct {
 	IsImpaired func() bool
 	// MayCellTimeLag, if set, reports whether the Backend's time may be early by a network delay.
 	MayCellTimeLag func() bool
+	// Poller, if set, defers the reads of the batch streams whose requests wait for a commit round.
+	Poller *reactor.Poller
 }
 
 // Server serves one node's API.

@@ -41,6 +41,8 @@ var (
 type Options struct {
 	// SegmentSizeBytes is the length at which the log moves to a new file.
 	SegmentSizeBytes int
+	// UsesDirectIO makes appends bypass the page cache, if the file system allows that. It must be the operating system's.
+	UsesDirectIO bool
 }
 
 // Batch is a payload that Open recovered.
@@ -55,6 +57,7 @@ type Log struct {
 	fileSystem       vfs.FS
 	directory        string
 	segmentSizeBytes int
+	usesDirectIO     bool
 	recovered        []Batch
 
 	// version is that of the last durable segment header.
@@ -63,6 +66,8 @@ type Log struct {
 	// appendMutex guards the fields below it.
 	appendMutex sync.Mutex
 	file        vfs.File
+	// directFile, if set, is the same file, and takes the appends.
+	directFile  *directFile
 	header      segmentHeader
 	length      int
 	buffer      []byte
@@ -86,6 +91,7 @@ func Open(fileSystem vfs.FS, directory string, options Options) (*Log, error) {
 		directory:        directory,
 		segmentSizeBytes: cmp.Or(options.SegmentSizeBytes, defaultSegmentSizeBytes),
 		firstSegment:     1,
+		usesDirectIO:     options.UsesDirectIO,
 	}
 	if err := log.open(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open log in %s: %w", directory, err), log.Close())
@@ -121,7 +127,19 @@ func (l *Log) open() error {
 			return fmt.Errorf("segment=%d: %w", number, err)
 		}
 	}
-	return l.reopenLastSegment()
+	if err := l.reopenLastSegment(); err != nil {
+		return err
+	}
+	l.startDirectAppends()
+	return nil
+}
+
+// startDirectAppends requires that the current segment is synced. It writes nothing.
+func (l *Log) startDirectAppends() {
+	if l.usesDirectIO {
+		// On a file system without direct I/O, appends are equally durable through the page cache.
+		l.directFile, _ = openDirectFile(l.getPath(l.header.number, segmentSuffix), l.length)
+	}
 }
 
 func parseFileNumbers(names []string, suffix string) []uint64 {
@@ -239,6 +257,13 @@ func (l *Log) RaiseVersion(version format.Version) error {
 
 func (l *Log) writeBatch(payload []byte) error {
 	l.buffer = l.header.appendBatch(l.buffer[:0], payload)
+	if l.directFile != nil {
+		err := l.directFile.appendData(l.buffer)
+		if err == nil {
+			l.length += len(l.buffer)
+		}
+		return err
+	}
 	if _, err := l.file.WriteAt(l.buffer, int64(l.length)); err != nil {
 		return err
 	}
@@ -277,6 +302,7 @@ func (l *Log) startSegment(version format.Version) error {
 		return err
 	}
 	l.version.Store(uint32(version))
+	l.startDirectAppends()
 	return nil
 }
 
@@ -299,7 +325,10 @@ func (l *Log) closeFile() error {
 	if l.file == nil {
 		return nil
 	}
-	file := l.file
-	l.file = nil
-	return file.Close()
+	err := l.file.Close()
+	if l.directFile != nil {
+		err = errors.Join(err, l.directFile.close())
+	}
+	l.file, l.directFile = nil, nil
+	return err
 }

@@ -1,0 +1,51 @@
+# Wake-ups and system calls
+
+**Problem.** A node paid about 0.75 cores whatever it served. A third of that was wake-ups: each packet woke a reader, each frame a writer, and each system call
+in an idle process the runtime's monitor thread. The figures below are from [the shard workers' patch](../experiments/shard-workers/README.md), unless they say otherwise.
+
+**Method.** On a virtual machine of 8 vCPUs, consecutive runs differed by more than any change. So two cells ran *side by side*, one for each variant, where
+variants without an effect differed by up to 3%. The *light* load is `steady` with one region and 3,000 writes/s, and the *mixed* one is `launch-day` with one region,
+15,000 to 18,000 writes/s and no drop. Each figure is one such pair of 6 to 14 s unless it says otherwise.
+
+## Polled against event-driven I/O
+
+The figure is the CPU time of the cell without the change, against all changes.
+
+| Change | Light | Mixed | Cost |
+| --- | --- | --- | --- |
+| Read sockets once per round | +6% | +9% | 1.0 to 1.2 ms of a write's median |
+| The log uses `O_DIRECT` and `O_DSYNC` | +3% | | |
+| The sender writes frames of up to 32 KiB itself | +2%, within the noise | | |
+| System calls on sockets bypass the scheduler | Not separated | | |
+| A busy client's send window is half of its latency | | +2%, within the noise | 0.9 ms of the median |
+| All of them, with the `timerfd` that was then removed | +15% | +10% | |
+
+Polling won, by less than a prototype had promised: that one also had two processors, polled searches, and blocked a processor in the log write.
+
+A polled socket stays in the runtime's poller, with `SO_RCVLOWAT` raised so that the kernel reports nothing. That keeps deadlines and `Close`, which
+the prototype's own `epoll` lost. The poll is a timer, not a step of the event loop, so a stalled loop does not stop the node from reading and refusing requests.
+
+## Designs that lost
+
+The first five are in `experiments/wake-ups` of the tree that [the shard workers' patch](../experiments/shard-workers/README.md) builds. The others were a constant or one line each.
+
+| Design | Writes per CPU-second | Why not |
+| --- | --- | --- |
+| A `timerfd` instead of the runtime's timers | Light −8%, mixed −3% | We expected fewer wake-ups. Probably the runtime's late timers merge deadlines |
+| Poll the search connections too | Light +6% | Search p99 rose from 6.9 to 10.1 ms, and a sequential caller would get one answer per round |
+| Log writes through AIO | Light +13% | `io_submit` can block on the file system's journal, and would then hold up every stop of the world |
+| Log writes through io_uring | Light +8% and −1%, mixed +9% | The mixed p99 rose from 41 to 111 ms. It also puts unsafe code under every commit |
+| The thread that delivers an input runs the cycle | Within 3% in four pairs | Also with applies of up to 800 µs on that thread, in two more |
+| Searches on the stream's reader | +1%, +2% | No gain for losing their parallelism |
+| A pause of 0.4 or 1 ms between a stream's responses | Mixed −3% | The timer costs what the write saves |
+| One processor below 0.7 cores | Light +11%; +34% with io_uring | The worst second's p99 rose from 20-25 to 56-78 ms |
+| Always one processor | Light +17%; +60% with io_uring | 100 to 124 ms. Probably a flush or a collection holds it for 10 ms at each hop of a commit |
+
+## The port
+
+The sockets, the poller, the sender's own writes and the direct log were ported. The client's send window and sockets were not: a custom dialer would disable gRPC's proxy support.
+
+- The simulated file system has no direct I/O. So `TestTornDirectAppendKeepsAcknowledgedBatchesAndLinkedSegments` tears appends sector by sector on real files:
+  preallocated, recycled and growing ones, and beside the hard links of a salvage copy.
+- Raw system calls hide from the race detector that a write happens before its read. A build with it uses the standard wrappers.
+- Tables and blob files are written in blocks of 256 KiB, which lets the page cache use large folios. In the patch, blob writes fell from 8.0% of a node to 5.9%.
