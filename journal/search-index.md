@@ -155,6 +155,45 @@ Primary collation weights handle all of those. `x/text/search` uses them, but on
 With 200,000 assets a word takes under 1 µs, and an intersection of three frequent words 90 to 140 µs. Building took 1.1 s, and 0.7 s with a table for ASCII. Searches by name would wait that long after
 every catalog update, so an update keeps the old array and indexes only the changed names: 13 ms.
 
+## Removal without a descent
+
+Applying changes was 16% of a node's CPU at full scale, on one goroutine, so at three times the load the index alone needed more than a core. A profile had half of a change's time in
+the descents' prefetching, which probed one 96-byte child per cache line, and a fifth in keeping summaries exact on the way down.
+
+| Change | Why |
+| --- | --- |
+| A listing records its leaf and index in each of its six trees, and entries never move inside a leaf | A removal clears a bit, and needs neither a descent nor the item type's books |
+| A leaf has one byte per entry for its shard | Whether a shard has another entry there is answered from one line instead of 24 |
+| Summaries are updated from the leaf upward, until one does not change | Nearly every update ends at the leaf or its parent |
+| An inner node has its 16 bounds in one array | A level of a descent is one round of prefetches instead of five |
+| A bid overwrites its entries in the three closing trees | They do not sort by price, and no longer summarize it |
+
+Together, in two pairs of runs at the same time at a load average of 47: 2.8 µs per change against 5.8, and searches 10% to 40% slower in the cache, because a child's summary is now
+one step further. The changes were not measured separately. The estimate had been 1.1 µs. The first version gained only 1.5 times: prefetching `&node.field` made Go's nil check
+load the node, which was the very miss to be hidden. What remains is about 100 prefetched lines per change, at 5 ns each, and a dozen single misses in maps and chunk lists.
+
+Sorted runs with lazy deletion, as in a log-structured store, were reasoned through and not built. Buyers remove the cheapest listings, so the dead entries would gather exactly where searches begin.
+
+### Memory
+
+The positions and the larger leaf headers raised the index from 489 to 529 bytes per listing. Six entries of 32 bytes are the floor of the trees, 192 bytes, but a leaf that had split
+kept a block of 48 entries for 24. Blocks now have ten sizes, and a leaf is compacted after a split or once 13 entries are unused. The generation of the last snapshot left the listings' map,
+whose slots shrank from 24 to 16 bytes: a snapshot now marks its listings in a temporary array.
+
+One run of `BenchmarkFullSizeIndex`, the three builds at the same time on a shared machine:
+
+| | Before | Positions | With the smaller blocks and slots |
+| --- | --- | --- | --- |
+| One change, µs | 8.0 | 3.8 | 3.9 |
+| A search of one item type: Zipf; cached, µs | 4.6; 2.3 | 5.8; 3.2 | 7.1; 2.7 |
+| Of a category; of everything, µs | 4.5; 5.5 | 4.9; 7.5 | 5.8; 6.9 |
+| Bytes per listing | 489 | 529 | 430, and 449 after 260,000 changes |
+
+A write of `launch-day` has 0.6 searches on one node, and 0.27 changes on each index node of the world. So the slower searches cost about 1 µs per write, and the changes save 3 µs in one cell.
+
+Four trees instead of six, with the world's searches merging at most 64 groups of categories, were reasoned through and not built. They would save a quarter of the memory and a third
+of each change, but a search without an item type would start at 800 roots instead of 20.
+
 ## A lagging index
 
 After a pause a node held searches for 400 ms and then returned pages with missing regions, beside healthy peers.

@@ -30,9 +30,13 @@ func AddLine[T any](queue *Queue, target *T) {
 }
 
 // AddValue adds every cache line of the value at target.
-func AddValue[T any](queue *Queue, target *T) {
+func AddValue[T any](queue *Queue, target *T) { AddPrefix(queue, target, unsafe.Sizeof(*target)) }
+
+// AddPrefix adds the cache lines of the first sizeBytes at target. Taking the address
+// of a field instead would wait for the value, because of Go's nil check.
+func AddPrefix[T any](queue *Queue, target *T, sizeBytes uintptr) {
 	start := uintptr(unsafe.Pointer(target))
-	for address := start &^ (cacheLineSizeBytes - 1); address < start+unsafe.Sizeof(*target); address += cacheLineSizeBytes {
+	for address := start &^ (cacheLineSizeBytes - 1); address < start+sizeBytes; address += cacheLineSizeBytes {
 		queue.addAddress(address)
 	}
 }

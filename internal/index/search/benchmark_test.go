@@ -48,6 +48,12 @@ func BenchmarkFullSizeIndex(b *testing.B) {
 			b.ReportMetric(float64(visitedCount), "rows/op")
 		})
 	}
+	defer func() {
+		runtime.GC()
+		runtime.ReadMemStats(&memory)
+		b.Logf("%d bytes per listing after the changes", memory.HeapAlloc/listingCount-modelBytesPerListing)
+		runtime.KeepAlive(m)
+	}()
 	b.Run("200_changes", func(b *testing.B) {
 		for b.Loop() {
 			b.StopTimer()

@@ -1,86 +1,65 @@
 package search
 
-import "slices"
+const chunkBlockCount = 512
 
-const (
-	chunkBlockCount = 64
-	blockClassCount = 4
-)
+// blockCapacities has small steps, because entries are most of the index's memory. Most of a large
+// catalog's trees are one small leaf, and a split leaves two leaves half full.
+var blockCapacities = [...]int{0, 2, 4, 8, 12, 18, 24, 30, 36, 42, leafCapacity}
 
-// block is a short slice in a blockPool. It has no pointer, because following one
-// per node took the garbage collector 0.2 CPU-seconds per cycle. The zero value is empty.
-type block struct {
-	number uint32
-	// class is valid unless length is zero.
-	length, class uint8
+const blockClassBitCount = 4
+
+// block is an array of entries in a blockPool: its number, and then its index in
+// blockCapacities. It is no pointer, because following one per leaf took the garbage
+// collector 0.2 CPU-seconds per cycle. The zero value has no entries.
+type block uint32
+
+func (b block) getClass() uint32 { return uint32(b) & (1<<blockClassBitCount - 1) }
+
+// blockPool holds blocks in size classes. Its chunks never move.
+type blockPool [len(blockCapacities)]struct {
+	chunks     [][]entry
+	freeBlocks []block
 }
 
-type blockClass[T any] struct {
-	capacity    int
-	chunks      [][]T
-	freeNumbers []uint32
-}
-
-// blockPool holds blocks in size classes of ascending capacity. Its chunks never move.
-type blockPool[T any] [blockClassCount]blockClass[T]
-
-func newBlockPool[T any](capacities [blockClassCount]int) (pool blockPool[T]) {
-	for class, capacity := range capacities {
-		pool[class].capacity = capacity
-	}
-	return pool
-}
-
-// getElements returns the elements of source, which are valid until it is modified.
-func (p *blockPool[T]) getElements(source block) []T {
-	if source.length == 0 {
+func (p *blockPool) getEntries(source block) []entry {
+	if source == 0 {
 		return nil
 	}
-	class := &p[source.class]
-	return class.chunks[source.number/chunkBlockCount][int(source.number%chunkBlockCount)*class.capacity:][:source.length:class.capacity]
+	number, capacity := int(source>>blockClassBitCount), blockCapacities[source.getClass()]
+	return p[source.getClass()].chunks[number/chunkBlockCount][number%chunkBlockCount*capacity:][:capacity]
 }
 
-func (p *blockPool[T]) allocateBlock(length int) block {
-	allocated := block{length: uint8(length)}
-	for p[allocated.class].capacity < length {
-		allocated.class++
+// growBlock makes target hold at least length entries, and returns them.
+func (p *blockPool) growBlock(target *block, length int) []entry {
+	if entries := p.getEntries(*target); length <= len(entries) {
+		return entries
 	}
-	class := &p[allocated.class]
-	if len(class.freeNumbers) == 0 {
-		class.chunks = append(class.chunks, make([]T, chunkBlockCount*class.capacity))
+	return p.resizeBlock(target, length)
+}
+
+// resizeBlock moves the first entries of target to the smallest block that holds length, which is positive.
+func (p *blockPool) resizeBlock(target *block, length int) []entry {
+	entries, classIndex := p.getEntries(*target), 1
+	for blockCapacities[classIndex] < length {
+		classIndex++
+	}
+	class := &p[classIndex]
+	if len(class.freeBlocks) == 0 {
+		class.chunks = append(class.chunks, make([]entry, chunkBlockCount*blockCapacities[classIndex]))
 		for offset := range chunkBlockCount {
-			class.freeNumbers = append(class.freeNumbers, uint32(len(class.chunks)*chunkBlockCount-1-offset))
+			class.freeBlocks = append(class.freeBlocks, block(len(class.chunks)*chunkBlockCount-1-offset)<<blockClassBitCount|block(classIndex))
 		}
 	}
-	last := len(class.freeNumbers) - 1
-	allocated.number, class.freeNumbers = class.freeNumbers[last], class.freeNumbers[:last]
-	return allocated
+	previous, last := *target, len(class.freeBlocks)-1
+	*target, class.freeBlocks = class.freeBlocks[last], class.freeBlocks[:last]
+	p.freeBlock(&previous)
+	resized := p.getEntries(*target)
+	copy(resized, entries)
+	return resized
 }
 
-// insertElements inserts added, which are not of target, before index.
-func (p *blockPool[T]) insertElements(target *block, index int, added ...T) {
-	elements := p.getElements(*target)
-	if length := len(elements) + len(added); length > cap(elements) {
-		grown := p.allocateBlock(length)
-		elements = append(p.getElements(grown)[:0], elements...)
-		p.removeElements(target, 0, int(target.length))
-		*target = grown
+func (p *blockPool) freeBlock(target *block) {
+	if class := &p[target.getClass()]; *target != 0 {
+		class.freeBlocks, *target = append(class.freeBlocks, *target), 0
 	}
-	target.length = uint8(len(slices.Insert(elements, index, added...)))
-}
-
-// removeElements deletes the elements from start to before end, and frees the block if none is left.
-func (p *blockPool[T]) removeElements(target *block, start, end int) {
-	if start == end {
-		return
-	}
-	if target.length = uint8(len(slices.Delete(p.getElements(*target), start, end))); target.length == 0 {
-		p[target.class].freeNumbers = append(p[target.class].freeNumbers, target.number)
-	}
-}
-
-// moveElements appends the elements of source from start on to destination.
-func (p *blockPool[T]) moveElements(destination, source *block, start int) {
-	p.insertElements(destination, int(destination.length), p.getElements(*source)[start:]...)
-	p.removeElements(source, start, int(source.length))
 }

@@ -5,6 +5,27 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
+// scope is the extent of a bookSet.
+type scope uint8
+
+const (
+	scopeAsset scope = iota
+	scopeCategory
+	scopeWorld
+	scopeCount
+)
+
+// treeKind is a scope and an order. A listing is in one tree of each kind.
+type treeKind uint8
+
+const treeKindCount = treeKind(scopeCount) * treeKind(orderCount)
+
+func newTreeKind(extent scope, by order) treeKind {
+	return treeKind(extent)*treeKind(orderCount) + treeKind(by)
+}
+
+func (k treeKind) getOrder() order { return order(k % treeKind(orderCount)) }
+
 // bookKey has what all listings of a book have in common.
 type bookKey struct {
 	currency  catalog.AssetID
@@ -17,7 +38,7 @@ type bookKey struct {
 // book has some listings in one tree per order.
 type book struct {
 	bookKey
-	trees [orderCount]node
+	roots [orderCount]nodeID
 }
 
 // bookSet has the listings of an item type, a category or the world.
@@ -47,16 +68,8 @@ type assetBooks struct {
 	bookSet
 	// category is nil until an installed catalog defines the item type.
 	category *bookSet
-	// move is nil unless the listings are changing their category.
-	move *categoryMove
-}
-
-// getCategory returns the category books that have the listing with the given entry, or nil.
-func (a *assetBooks) getCategory(listed *entry) *bookSet {
-	if a.move != nil && !a.move.movedThrough.IsLess(listed.getKey(orderPrice)) {
-		return a.move.destination
-	}
-	return a.category
+	// isMoving is true while some listings may still be in a previous category, or in none.
+	isMoving bool
 }
 
 // placement is an entry with the key of its books in a category or the world.
@@ -65,51 +78,76 @@ type placement struct {
 	key bookKey
 }
 
-func newPlacement(listing *Listing, stored location) placement {
+func newPlacement(listing *Listing) placement {
 	return placement{
-		entry{[orderCount]int64{orderPrice: listing.UnitPrice, orderClosing: int64(listing.ClosesAt)}, listing.ID, stored, listing.Asset},
+		entry{values: [orderCount]int64{orderPrice: listing.UnitPrice, orderClosing: int64(listing.ClosesAt)}, listingID: listing.ID, asset: listing.Asset},
 		bookKey{listing.Currency, listing.IsAuction, topology.GetObjectRegion(listing.ID)},
 	}
 }
 
-// visitBookSets calls visit for each set that has or gets a listing of the item type source.
-func (x *Index) visitBookSets(source *assetBooks, listed *placement, visit func(*bookSet, bookKey)) {
-	visit(&source.bookSet, bookKey{currency: listed.key.currency, isAuction: listed.key.isAuction})
-	if category := source.getCategory(&listed.entry); category != nil {
-		visit(category, listed.key)
+// decodePlacement reads a body that decodeListing has accepted.
+func decodePlacement(accepted []byte) placement {
+	listing, _ := decodeListing(accepted)
+	return newPlacement(&listing)
+}
+
+// canReplace reports whether p can overwrite previous in its trees of one order, because it sorts and is summarized alike there.
+func (p *placement) canReplace(previous *placement, by order) bool {
+	return p.values[by] == previous.values[by] && p.values[orderClosing] == previous.values[orderClosing] && p.key == previous.key && p.asset == previous.asset
+}
+
+// getBookSet returns the set of one scope that gets a listing of the item type source, or nil, and its key there.
+func (x *Index) getBookSet(source *assetBooks, key bookKey, extent scope) (*bookSet, bookKey) {
+	switch extent {
+	case scopeAsset:
+		return &source.bookSet, bookKey{currency: key.currency, isAuction: key.isAuction}
+	case scopeCategory:
+		return source.category, key
+	default:
+		return &x.world, key
 	}
-	visit(&x.world, listed.key)
 }
 
 func (x *Index) findOrCreateAssetBooks(asset catalog.AssetID) *assetBooks {
-	found, exists := x.assets.Get(asset)
+	found, exists := x.assets.Get(uint64(asset))
 	if !exists {
 		found = &assetBooks{}
-		x.assets.Set(asset, found)
+		x.assets.Set(uint64(asset), found)
 	}
 	return found
 }
 
-// editBook inserts an entry, or removes it if its location is zero.
-func (t *treeStore) editBook(set *bookSet, key bookKey, changed *entry) {
-	target := set.findOrCreateBook(key)
-	for by := range orderCount {
-		if changed.stored == 0 {
-			t.removeEntry(&target.trees[by], by, changed)
-		} else {
-			t.insertEntry(&target.trees[by], by, changed)
+// placeListing puts a listing into all of its trees. previous is what they have of it, if anything.
+func (x *Index) placeListing(added, previous *placement, hints *[treeKindCount]leafHint) {
+	source, current := x.findOrCreateAssetBooks(added.asset), x.getPositions(&added.entry)
+	if source.category == nil {
+		x.uncategorized[added.asset] = x.uncategorized[added.asset].With(added.key.region)
+	}
+	for extent := range scopeCount {
+		var target *book
+		if set, key := x.getBookSet(source, added.key, extent); set != nil {
+			target = set.findOrCreateBook(key)
+		}
+		for by := range orderCount {
+			tree := newTreeKind(extent, by)
+			if current[tree] != 0 && !source.isMoving && added.canReplace(previous, by) {
+				*x.trees.getEntry(current[tree]) = added.entry
+				continue
+			}
+			if current[tree] != 0 {
+				x.removeFromTree(&current[tree], &previous.entry)
+			}
+			if target != nil {
+				current[tree] = x.trees.insertEntry(&target.roots[by], tree, &added.entry, hints[tree])
+			}
 		}
 	}
 }
 
-// editListing inserts a listing into all of its books, or removes it if stored is zero.
-func (x *Index) editListing(listing *Listing, stored location) {
-	changed := newPlacement(listing, stored)
-	source := x.findOrCreateAssetBooks(listing.Asset)
-	x.visitBookSets(source, &changed, func(set *bookSet, key bookKey) {
-		x.trees.editBook(set, key, &changed.entry)
-	})
-	if source.category == nil && stored != 0 {
-		x.uncategorized[listing.Asset] = x.uncategorized[listing.Asset].With(changed.key.region)
+// removeFromTree deletes the entry at source, if there is one.
+func (x *Index) removeFromTree(source *position, removed *entry) {
+	if *source != 0 {
+		x.trees.removeEntry(*source, removed)
+		*source = 0
 	}
 }

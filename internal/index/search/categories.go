@@ -12,10 +12,10 @@ import (
 // handles in one hold of the lock, which then takes about 1 ms at most.
 const categoryStepSize = 256
 
-// categoryMove is the progress of an item type to another category.
+// categoryMove is the progress of an item type to another category. The listings of its books before
+// bookIndex have moved, and those of that book up to the price key movedThrough. So has every listing that changed since the start.
 type categoryMove struct {
-	destination *bookSet
-	// The listings whose price keys are at most movedThrough are in destination.
+	bookIndex    int
 	movedThrough Key
 }
 
@@ -27,6 +27,7 @@ func (x *Index) InstallCatalog(ctx context.Context, assets *catalog.Catalog) {
 	if x.categoryCatalog == assets {
 		return
 	}
+	var move categoryMove
 	for pending := assets.ListAssets(); len(pending) > 0 && ctx.Err() == nil; {
 		x.writerMutex.Lock()
 		x.lock.lockForWriter()
@@ -38,9 +39,11 @@ func (x *Index) InstallCatalog(ctx context.Context, assets *catalog.Catalog) {
 				x.categories[key] = &bookSet{}
 			}
 			if source.category != x.categories[key] {
-				stepSize += x.advanceMove(source, x.categories[key])
+				source.category, source.isMoving, move = x.categories[key], true, categoryMove{movedThrough: minKey}
 			}
-			if source.move == nil {
+			if source.isMoving = source.isMoving && move.bookIndex < len(source.books); source.isMoving {
+				stepSize += x.advanceMove(source, &move)
+			} else {
 				delete(x.uncategorized, pending[0].ID)
 				pending = pending[1:]
 			}
@@ -55,57 +58,24 @@ func (x *Index) InstallCatalog(ctx context.Context, assets *catalog.Catalog) {
 	}
 }
 
-// advanceMove moves at most one leaf per book of source to destination, and returns the number of entries that it has read.
-func (x *Index) advanceMove(source *assetBooks, destination *bookSet) (entryCount int) {
-	if source.move == nil {
-		source.move = &categoryMove{destination: destination, movedThrough: minKey}
+// advanceMove moves the listings of one leaf of source to its category, and returns their number.
+func (x *Index) advanceMove(source *assetBooks, move *categoryMove) (entryCount int) {
+	current := &source.books[move.bookIndex]
+	next := x.trees.findLeafAfter(current.roots[orderPrice], move.movedThrough)
+	if next == nil {
+		*move = categoryMove{move.bookIndex + 1, minKey}
+		return 0
 	}
-	// Every listing up to the least end of these leaves is in one of them.
-	leaves, end := make([]*node, len(source.books)), maxKey
-	for index := range source.books {
-		leaves[index] = x.trees.findLeafAfter(&source.books[index].trees[orderPrice], source.move.movedThrough)
-		if leaf := leaves[index]; leaf != nil && leaf.ranges[orderPrice].upper.IsLess(end) {
-			end = leaf.ranges[orderPrice].upper
-		}
-	}
-	for index, leaf := range leaves {
-		if leaf != nil {
-			x.moveEntries(source, source.books[index].bookKey, x.trees.getEntries(leaf), end)
-			entryCount += leaf.countElements()
-		}
-	}
-	if source.move.movedThrough = end; end == maxKey {
-		source.category, source.move = destination, nil
-	}
-	return entryCount
-}
-
-// findLeafAfter returns the first leaf of a price tree that has a key above key, or nil.
-func (t *treeStore) findLeafAfter(current *node, key Key) *node {
-	if current.countElements() == 0 || !key.IsLess(current.ranges[orderPrice].upper) {
-		return nil
-	}
-	for !current.isLeaf() {
-		children := t.getChildren(current)
-		index := findChild(children, orderPrice, key)
-		if !key.IsLess(children[index].ranges[orderPrice].upper) {
-			index++
-		}
-		current = &children[index]
-	}
-	return current
-}
-
-// moveEntries moves those of entries that have not moved yet, up to the price key end.
-func (x *Index) moveEntries(source *assetBooks, key bookKey, entries []entry, end Key) {
-	for _, moved := range entries {
-		if priceKey := moved.getKey(orderPrice); !source.move.movedThrough.IsLess(priceKey) || end.IsLess(priceKey) {
-			continue
-		}
+	for index := range next.iterateIndexes {
+		moved, key := &x.trees.blocks.getEntries(next.entries)[index], current.bookKey
 		key.region = topology.GetObjectRegion(moved.listingID)
-		if x.trees.editBook(source.move.destination, key, &moved); source.category != nil {
-			moved.stored = 0
-			x.trees.editBook(source.category, key, &moved)
+		destination, stored := source.category.findOrCreateBook(key), x.getPositions(moved)
+		for by := range orderCount {
+			tree := newTreeKind(scopeCategory, by)
+			x.removeFromTree(&stored[tree], moved)
+			stored[tree] = x.trees.insertEntry(&destination.roots[by], tree, moved, leafHint{})
 		}
 	}
+	move.movedThrough = next.keys.upper
+	return int(next.count)
 }

@@ -2,7 +2,6 @@ package search
 
 import (
 	"bytes"
-	"iter"
 	"sync"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
@@ -10,17 +9,37 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/flat"
 )
 
-type storedListing struct {
-	location
-	// generation is that of the last snapshot that contained the listing.
-	generation uint16
+type shardContents struct {
+	listings flat.Map[uint64, location]
+	arena    arena
+	// positions has an element for each slot of arena, which is zero if the slot is free.
+	positions flat.Array[positions]
+	prices    priceTable
+	// inSnapshot is nil unless a snapshot replaces existing listings. It then marks the locations of the snapshot's.
+	inSnapshot *flat.Array[bool]
 }
 
-type shardContents struct {
-	listings   flat.Map[uint64, storedListing]
-	arena      arena
-	prices     priceTable
-	generation uint16
+func (c *shardContents) getPositions(stored location) *positions {
+	return c.positions.Get(int(stored) - 1)
+}
+
+func (c *shardContents) getSnapshotMark(stored location) *bool {
+	for c.inSnapshot.Len() < int(stored) {
+		c.inSnapshot.Append(false)
+	}
+	return c.inSnapshot.Get(int(stored) - 1)
+}
+
+// storeBody is arena.store. The listing's positions follow it to a new location.
+func (c *shardContents) storeBody(stored location, body []byte) location {
+	updated := c.arena.store(stored, body)
+	for c.positions.Len() < int(updated) {
+		c.positions.Append(positions{})
+	}
+	if stored != 0 && stored != updated {
+		*c.getPositions(updated), *c.getPositions(stored) = *c.getPositions(stored), positions{}
+	}
+	return updated
 }
 
 // Index is safe for concurrent use, if its feed.View methods are called as that
@@ -34,7 +53,8 @@ type Index struct {
 	lock        feedLock
 	// shards is indexed by region, then by shard index.
 	shards [][]shardContents
-	assets flat.Map[catalog.AssetID, *assetBooks]
+	// assets is keyed by catalog.AssetID. flat.Map hashes a uint64 faster.
+	assets flat.Map[uint64, *assetBooks]
 	// categories is keyed by catalog.Asset.GetCategoryKey. It agrees with
 	// categoryCatalog, unless that is nil.
 	categories      map[string]*bookSet
@@ -44,15 +64,15 @@ type Index struct {
 	world         bookSet
 	prices        priceTable
 	trees         treeStore
-	prefetcher    pathPrefetcher
+	prefetcher    prefetcher
 }
 
 // NewIndex returns an empty Index.
 func NewIndex(layout topology.Layout) *Index {
 	index := &Index{layout: layout, categories: map[string]*bookSet{}, prices: priceTable{}, uncategorized: map[catalog.AssetID]topology.RegionSet{}}
 	index.lock.initialize()
-	index.trees = newTreeStore(layout)
-	index.prefetcher.trees = &index.trees
+	index.trees = newTreeStore(layout, index.getPositions)
+	index.prefetcher.Index = index
 	for _, region := range layout {
 		shards := make([]shardContents, region.ShardCount)
 		for shardIndex := range shards {
@@ -67,32 +87,33 @@ func (x *Index) getShard(shard topology.ShardID) *shardContents {
 	return &x.shards[shard.Region()][shard.Index()]
 }
 
-// ApplyChanges implements feed.View.
-func (x *Index) ApplyChanges(changes iter.Seq2[topology.ShardID, []byte]) map[topology.ShardID]error {
-	write := x.beginWrite()
-	for shard, payload := range changes {
-		write.queuePayload(shard, payload)
-	}
-	return write.finishWrite()
+func (x *Index) getPositions(listed *entry) *positions {
+	return x.getShard(x.trees.numbering.shardMap.GetObjectShard(listed.listingID)).getPositions(listed.stored)
+}
+
+func (x *Index) applyPayload(shard topology.ShardID, payload []byte) error {
+	return x.ApplyChanges(func(yield func(topology.ShardID, []byte) bool) { yield(shard, payload) })[shard]
 }
 
 // ApplySnapshot implements feed.View. It applies the difference in place, so
 // the shard's listings stay searchable, and each only moves forward.
 func (x *Index) ApplySnapshot(shard topology.ShardID, snapshot []byte) error {
-	write, contents := x.beginWrite(), x.getShard(shard)
-	hadListings := contents.listings.Len() > 0
-	contents.generation++
-	write.queuePayload(shard, snapshot)
-	if write.finishWrite(); hadListings && len(write.failures) == 0 {
-		var removals []byte
-		for body := range contents.arena.iterateStrings() {
-			if stored, _ := contents.listings.Get(getListingID(body)); stored.generation != contents.generation {
-				removals = AppendRemoval(removals, getListingID(body))
-			}
-		}
-		write.queuePayload(shard, removals)
+	contents := x.getShard(shard)
+	if contents.listings.Len() == 0 {
+		return x.applyPayload(shard, snapshot)
 	}
-	return write.finishWrite()[shard]
+	contents.inSnapshot = &flat.Array[bool]{}
+	defer func() { contents.inSnapshot = nil }()
+	if err := x.applyPayload(shard, snapshot); err != nil {
+		return err
+	}
+	var removals []byte
+	for body := range contents.arena.iterateStrings() {
+		if stored, _ := contents.listings.Get(getListingID(body)); !*contents.getSnapshotMark(stored) {
+			removals = AppendRemoval(removals, getListingID(body))
+		}
+	}
+	return x.applyPayload(shard, removals)
 }
 
 // EncodeSnapshot implements feed.View. It takes no lock, because it reads only
@@ -125,7 +146,7 @@ func (x *Index) FindDocument(listingID uint64) ([]byte, bool) {
 	if !exists {
 		return nil, false
 	}
-	return bytes.Clone(getDocument(x.getShard(shard).arena.get(stored.location))), true
+	return bytes.Clone(getDocument(x.getShard(shard).arena.get(stored))), true
 }
 
 // FindUnknownAssetRegions returns the regions that have listed an item type that assets lacks. A

@@ -150,23 +150,41 @@ func checkRandomQueries(t *testing.T, random *rand.Rand, index *Index, listings 
 	}
 }
 
-// checkSummaries returns the number of entries below current. A summary that is
-// wider than its entries would cost searches time, but change no result.
-func checkSummaries(t *testing.T, index *Index, current *node) (entryCount int) {
+// checkSubtree returns the number of entries below id, whose keys must be within bounds. A
+// summary that is wider than its entries would cost searches time, but change no result.
+func checkSubtree(t *testing.T, trees *treeStore, id, parentID nodeID, bounds keyRange) (entryCount int) {
 	t.Helper()
-	children := index.trees.getChildren(current)
-	for childIndex := range children {
-		entryCount += checkSummaries(t, index, &children[childIndex])
-	}
-	expected := node{entries: current.entries, children: current.children}
-	index.trees.recomputeSummary(&expected)
-	for wordIndex := range uint(len(current.shards.listOtherWords()) + 2) {
-		if current.ranges != expected.ranges || current.shards.getWord(wordIndex) != expected.shards.getWord(wordIndex) {
-			t.Fatalf("a node has ranges=%v and shard word %d=%x, expected %v and %x",
-				current.ranges, wordIndex, current.shards.getWord(wordIndex), expected.ranges, expected.shards.getWord(wordIndex))
+	current := trees.getNode(id)
+	if id.isInner() {
+		inner, childBounds := trees.getInner(id), bounds
+		for index, child := range inner.listChildren() {
+			if childBounds.upper = inner.upperBounds[index]; index+1 == int(inner.count) {
+				childBounds.upper = bounds.upper
+			}
+			entryCount += checkSubtree(t, trees, child, id, childBounds)
+			childBounds.lower = childBounds.upper
+		}
+	} else {
+		for index := range trees.getLeaf(id).iterateIndexes {
+			listed := trees.getEntry(newPosition(id, index))
+			if entryCount++; trees.getPositions(listed)[current.tree] != newPosition(id, index) || !bounds.contains(listed.getKey(current.tree.getOrder())) {
+				t.Fatalf("entry %v at index=%d of a leaf with bounds=%v has positions=%v", listed, index, bounds, trees.getPositions(listed))
+			}
 		}
 	}
-	return entryCount + int(current.entries.length)
+	formatNode := func() string {
+		text := fmt.Sprint(*current)
+		for wordIndex := range trees.numbering.wordCount {
+			text += fmt.Sprintf(" %x", *trees.getShardWord(id, current, wordIndex))
+		}
+		return text
+	}
+	actual := formatNode()
+	current.parent = parentID
+	if trees.recomputeSummary(id); actual != formatNode() || entryCount == 0 && parentID != 0 {
+		t.Fatalf("a node with %d entries is %s, expected %s", entryCount, actual, formatNode())
+	}
+	return entryCount
 }
 
 func checkBooks(t *testing.T, index *Index, set *bookSet, expectedCount int) {
@@ -174,7 +192,7 @@ func checkBooks(t *testing.T, index *Index, set *bookSet, expectedCount int) {
 	for by := range orderCount {
 		entryCount := 0
 		for bookIndex := range set.books {
-			entryCount += checkSummaries(t, index, &set.books[bookIndex].trees[by])
+			entryCount += checkSubtree(t, &index.trees, set.books[bookIndex].roots[by], 0, keyRange{minKey, maxKey})
 		}
 		if entryCount != expectedCount {
 			t.Fatalf("the trees of order=%d have %d entries, expected %d", by, entryCount, expectedCount)
@@ -183,7 +201,7 @@ func checkBooks(t *testing.T, index *Index, set *bookSet, expectedCount int) {
 }
 
 func TestSearchMatchesFullScan(t *testing.T) {
-	for _, layout := range []topology.Layout{testLayout, {{Name: "east", ShardCount: 70}, {Name: "west", ShardCount: 130}}} {
+	for _, layout := range []topology.Layout{testLayout, {{Name: "east", ShardCount: 70}, {Name: "west", ShardCount: 130}}, {{Name: "east", ShardCount: 255}, {Name: "west", ShardCount: 255}}} {
 		t.Run(fmt.Sprint(len(layout.ListShards()), "_shards"), func(t *testing.T) { checkSearchesDuringChurn(t, layout) })
 	}
 }
@@ -209,9 +227,12 @@ func checkSearchesDuringChurn(t *testing.T, layout topology.Layout) {
 			if random.IntN(10) == 0 {
 				listing.Document = append(listing.Document, make([]byte, random.IntN(1500))...)
 			}
-			// A partial sale changes only the document.
-			if previous, exists := listings[listingID]; exists && random.IntN(3) == 0 {
+			// A partial sale changes only the document, and a bid also the price.
+			if previous, exists := listings[listingID]; exists && random.IntN(3) > 0 {
 				previous.Document = listing.Document
+				if random.IntN(2) == 0 {
+					previous.UnitPrice = listing.UnitPrice
+				}
 				listing = previous
 			}
 			listings[listingID] = listing
@@ -226,6 +247,10 @@ func checkSearchesDuringChurn(t *testing.T, layout topology.Layout) {
 			t.Fatal(failures)
 		}
 		checkBooks(t, index, &index.world, len(listings))
+		for key, category := range index.categories {
+			members := cmp.Or(assets.SelectCategory(key), assets.SelectAssets())
+			checkBooks(t, index, category, len(searchByFullScan(listings, &Query{Assets: members, MaxPrice: math.MaxInt64})))
+		}
 		checkRandomQueries(t, random, index, listings, assets)
 		for _, shard := range shards {
 			if err := lagging.ApplySnapshot(shard, index.EncodeSnapshot(shard)); err != nil {

@@ -42,8 +42,6 @@ func (k Key) IsLess(other Key) bool {
 // keyRange has the keys from lower to upper, inclusive.
 type keyRange struct{ lower, upper Key }
 
-var emptyRange = keyRange{maxKey, minKey}
-
 func (r *keyRange) contains(key Key) bool { return !key.IsLess(r.lower) && !r.upper.IsLess(key) }
 
 func (r *keyRange) overlaps(other *keyRange) bool {

@@ -103,79 +103,101 @@ func (s *searcher) queueRoots(current *plan) {
 	ids, current.assetCursor = s.Assets.AppendIDs(s.assetIDs[:0], current.assetCursor)
 	current.hasAllRoots = len(ids) < assetGroupSize
 	for _, id := range ids {
-		s.index.assets.Prefetch(&s.prefetches, id)
+		s.index.assets.Prefetch(&s.prefetches, uint64(id))
 	}
 	s.prefetches.Flush()
 	sets := make([]*bookSet, 0, assetGroupSize)
 	for _, id := range ids {
-		if found, exists := s.index.assets.Get(id); exists {
+		if found, exists := s.index.assets.Get(uint64(id)); exists {
 			sets = append(sets, &found.bookSet)
 			prefetch.AddLine(&s.prefetches, found)
 		}
 	}
 	s.prefetches.Flush()
 	for _, set := range sets {
-		for index := range set.books {
-			prefetch.AddLine(&s.prefetches, &set.books[index].bookKey)
-			prefetch.AddValue(&s.prefetches, &set.books[index].trees[current.by])
+		if len(set.books) > 0 {
+			prefetch.AddLine(&s.prefetches, &set.books[0])
 		}
 	}
 	s.prefetches.Flush()
-	for _, set := range sets {
-		s.queueBooks(current, set)
-	}
+	s.queueBooks(current, sets...)
 }
 
-func (s *searcher) queueBooks(current *plan, set *bookSet) {
-	for index := range set.books {
-		if candidate := &set.books[index]; s.isBookSelected(candidate.bookKey) {
-			s.queueFirstMatch(current, candidate.trees[current.by:current.by+1])
+func (s *searcher) queueBooks(current *plan, sets ...*bookSet) {
+	s.roots = s.roots[:0]
+	for _, set := range sets {
+		for index := range set.books {
+			if candidate := &set.books[index]; s.isBookSelected(candidate.bookKey) && candidate.roots[current.by] != 0 {
+				s.roots = append(s.roots, candidate.roots[current.by])
+			}
 		}
+	}
+	s.queueAllMatches(current, s.roots)
+}
+
+// queueAllMatches queues those of candidates that can have a match.
+func (s *searcher) queueAllMatches(current *plan, candidates []nodeID) {
+	for _, id := range candidates {
+		if id.isInner() {
+			prefetch.AddLine(&s.prefetches, s.index.trees.getInner(id))
+		} else {
+			prefetch.AddLine(&s.prefetches, s.index.trees.getLeaf(id))
+		}
+	}
+	s.prefetches.Flush()
+	for _, id := range candidates {
+		s.queueIfMatching(current, id, nil)
 	}
 }
 
 // queueFirstMatch queues the first of siblings, in the query's direction, that can
 // have a match. The later ones wait until it is visited, because they are worse.
-func (s *searcher) queueFirstMatch(current *plan, siblings []node) {
+func (s *searcher) queueFirstMatch(current *plan, siblings []nodeID) {
 	for len(siblings) > 0 {
-		first, later := &siblings[0], siblings[1:]
+		first, later := siblings[0], siblings[1:]
 		if last := len(siblings) - 1; s.IsDescending {
-			first, later = &siblings[last], siblings[:last]
+			first, later = siblings[last], siblings[:last]
 		}
-		if s.canHaveMatch(first) {
-			current.queue.add(queuedNode{s.getBestKey(first), first, later})
+		if s.queueIfMatching(current, first, later) {
 			return
 		}
 		siblings = later
 	}
 }
 
+func (s *searcher) queueIfMatching(current *plan, id nodeID, laterSiblings []nodeID) (isQueued bool) {
+	candidate := s.index.trees.getNode(id)
+	if isQueued = s.canHaveMatch(id, candidate); isQueued {
+		current.queue.add(queuedNode{s.getBestKey(candidate), id, laterSiblings})
+	}
+	return isQueued
+}
+
 func (s *searcher) visitNode(current *plan, visited queuedNode) {
-	if children := s.index.trees.getChildren(visited.node); children == nil {
-		s.scanLeaf(s.index.trees.getEntries(visited.node), current.filter)
-	} else {
-		first, last, bounds := 0, len(children)-1, &s.ranges[current.by]
-		if visited.node.ranges[current.by].lower.IsLess(bounds.lower) {
-			first = findChild(children, current.by, bounds.lower)
+	if visited.id.isInner() {
+		parent, bounds := s.index.trees.getInner(visited.id), &s.ranges[current.by]
+		first, last := 0, int(parent.count)-1
+		if parent.keys.lower.IsLess(bounds.lower) {
+			first = parent.findChild(bounds.lower)
 		}
-		if bounds.upper.IsLess(visited.node.ranges[current.by].upper) {
-			last = findChild(children, current.by, bounds.upper)
+		if bounds.upper.IsLess(parent.keys.upper) {
+			last = parent.findChild(bounds.upper)
 		}
-		if children = children[first:max(first, last+1)]; current.by == s.by {
+		if children := parent.children[first:max(first, last+1)]; current.by == s.by {
 			s.queueFirstMatch(current, children)
 		} else {
-			for index := range children {
-				s.queueFirstMatch(current, children[index:index+1])
-			}
+			s.queueAllMatches(current, children)
 		}
+	} else {
+		s.scanLeaf(s.index.trees.getLeaf(visited.id), current.filter)
 	}
 	s.queueFirstMatch(current, visited.laterSiblings)
 }
 
 type queuedNode struct {
 	bestKey       Key
-	node          *node
-	laterSiblings []node
+	id            nodeID
+	laterSiblings []nodeID
 }
 
 // nodeQueue is a binary heap by bestKey. container/heap would allocate for each element.

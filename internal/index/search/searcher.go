@@ -2,6 +2,7 @@ package search
 
 import (
 	"math"
+	"math/bits"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/prefetch"
@@ -24,8 +25,9 @@ type searcher struct {
 	orientation int64
 	// ranges bound the keys of a match. That of the query's order narrows as the page improves.
 	ranges [orderCount]keyRange
-	shards shardSet
-	// hasExcludedShard is false if shards has every shard of the world.
+	// shardWords is the set of the selected shards.
+	shardWords []uint64
+	// hasExcludedShard is false if that has every shard of the world.
 	hasExcludedShard bool
 	page             []pageEntry
 	plans            []plan
@@ -33,6 +35,7 @@ type searcher struct {
 
 	// The remaining fields are buffers.
 	assetIDs   [assetGroupSize]catalog.AssetID
+	roots      []nodeID
 	prefetches prefetch.Queue
 	slots      [][]byte
 	results    []Result
@@ -59,19 +62,27 @@ func (s *searcher) beginSearch(index *Index, query *Query) {
 }
 
 func (s *searcher) selectShards() {
-	s.shards.removeAll()
-	s.hasExcludedShard = len(s.ExcludedShards) > 0
 	numbering := &s.index.trees.numbering
+	s.shardWords = append(s.shardWords[:0], make([]uint64, numbering.wordCount)...)
+	s.hasExcludedShard = len(s.ExcludedShards) > 0
 	for region := range topology.RegionID(len(s.index.layout)) {
 		if s.ExcludedRegions.Contains(region) {
 			s.hasExcludedShard = true
-		} else {
-			s.shards.addRange(numbering.firstNumbers[region], uint(s.index.layout[region].ShardCount))
+			continue
+		}
+		for wordIndex, word := range numbering.regionWords[region] {
+			s.shardWords[wordIndex] |= word
 		}
 	}
 	for _, shard := range s.ExcludedShards {
-		s.shards.remove(numbering.getNumber(shard))
+		wordIndex, bit := locateShard(numbering.getNumber(shard))
+		s.shardWords[wordIndex] &^= bit
 	}
+}
+
+func (s *searcher) isShardSelected(listingID uint64) bool {
+	wordIndex, bit := locateShard(s.index.trees.numbering.getOwnerNumber(listingID))
+	return s.shardWords[wordIndex]&bit != 0
 }
 
 // orientKey is its own inverse.
@@ -81,10 +92,14 @@ func (s *searcher) orientKey(key Key) Key {
 
 // getBestKey returns the oriented key that no entry of candidate precedes.
 func (s *searcher) getBestKey(candidate *node) Key {
-	if s.IsDescending {
-		return s.orientKey(candidate.ranges[s.by].upper)
+	bounds := candidate.keys
+	if candidate.tree.getOrder() != s.by {
+		bounds = keyRange{Key{candidate.minClosing, 0}, Key{candidate.maxClosing, math.MaxUint64}}
 	}
-	return candidate.ranges[s.by].lower
+	if s.IsDescending {
+		return s.orientKey(bounds.upper)
+	}
+	return bounds.lower
 }
 
 // canImprovePage reports whether an oriented key precedes the last of a full page.
@@ -100,20 +115,31 @@ func (s *searcher) isBookSelected(key bookKey) bool {
 }
 
 // canHaveMatch reads only the summary of candidate. An empty tree has no shard.
-func (s *searcher) canHaveMatch(candidate *node) bool {
+func (s *searcher) canHaveMatch(id nodeID, candidate *node) bool {
 	s.visitedCount++
-	return candidate.ranges[orderPrice].overlaps(&s.ranges[orderPrice]) &&
-		candidate.ranges[orderClosing].overlaps(&s.ranges[orderClosing]) && candidate.shards.intersects(&s.shards)
+	if closing := &s.ranges[orderClosing]; !candidate.keys.overlaps(&s.ranges[candidate.tree.getOrder()]) ||
+		candidate.maxClosing < closing.lower.Value || candidate.minClosing > closing.upper.Value {
+		return false
+	}
+	for wordIndex, word := range s.shardWords {
+		if word != 0 && *s.index.trees.getShardWord(id, candidate, uint(wordIndex))&word != 0 {
+			return true
+		}
+	}
+	return false
 }
 
-// scanLeaf offers the matches among entries. assets is nil if all are of selected item types.
-func (s *searcher) scanLeaf(entries []entry, assets *catalog.Selection) {
-	s.visitedCount += len(entries)
-	for index := range entries {
+// scanLeaf offers the matches of source. assets is nil if all are of selected item types.
+func (s *searcher) scanLeaf(source *leaf, assets *catalog.Selection) {
+	s.visitedCount += int(source.count)
+	entries := s.index.trees.blocks.getEntries(source.entries)[:bits.Len64(source.occupied)]
+	queueEntries(&s.prefetches, entries)
+	s.prefetches.Flush()
+	for index := range source.iterateIndexes {
 		current := &entries[index]
 		if price := current.values[orderPrice]; price < s.MinPrice || price > s.MaxPrice ||
 			assets != nil && !assets.Contains(current.asset) ||
-			s.hasExcludedShard && !s.shards.contains(s.index.trees.numbering.getOwnerNumber(current.listingID)) {
+			s.hasExcludedShard && !s.isShardSelected(current.listingID) {
 			continue
 		}
 		if key := current.getKey(s.by); s.ranges[s.by].contains(key) {

@@ -1,22 +1,34 @@
 package search
 
 import (
+	"math"
+
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 const bitsPerWord = 64
 
-// shardNumbering numbers a world's shards from zero.
+// shardNumbering numbers a world's shards from zero. A set of shards has a bit for each number.
 type shardNumbering struct {
 	shardMap topology.ShardMap
 	// firstNumbers has the number of each region's first shard.
 	firstNumbers [topology.MaxRegionCount]uint
+	// regionWords has the set of each region's shards, without its trailing zero words.
+	regionWords           [topology.MaxRegionCount][]uint64
+	shardCount, wordCount uint
 }
 
 func newShardNumbering(layout topology.Layout) shardNumbering {
 	numbering := shardNumbering{shardMap: layout.GetShardMap()}
-	for region := 1; region < len(layout); region++ {
-		numbering.firstNumbers[region] = numbering.firstNumbers[region-1] + uint(layout[region-1].ShardCount)
+	for region := range layout {
+		numbering.firstNumbers[region] = numbering.shardCount
+		numbering.shardCount += uint(layout[region].ShardCount)
+		numbering.wordCount = (numbering.shardCount + bitsPerWord - 1) / bitsPerWord
+		numbering.regionWords[region] = make([]uint64, numbering.wordCount)
+		for number := numbering.firstNumbers[region]; number < numbering.shardCount; number++ {
+			wordIndex, bit := locateShard(number)
+			numbering.regionWords[region][wordIndex] |= bit
+		}
 	}
 	return numbering
 }
@@ -29,84 +41,12 @@ func (n *shardNumbering) getOwnerNumber(listingID uint64) uint {
 	return n.getNumber(n.shardMap.GetObjectShard(listingID))
 }
 
-// shardSet is an exact set of shard numbers, which allocates only for those from 64 on.
-// The zero value is empty. A copy shares otherWords with the original.
-type shardSet struct {
-	firstWord  uint64
-	otherWords *[]uint64
+// locateShard returns the bit of a shard number in a set.
+func locateShard(number uint) (wordIndex uint, bit uint64) {
+	return number / bitsPerWord, 1 << (number % bitsPerWord)
 }
 
-func (s *shardSet) listOtherWords() []uint64 {
-	if s.otherWords == nil {
-		return nil
-	}
-	return *s.otherWords
-}
+// getShardTag returns a hash of a shard number that is never zero.
+func getShardTag(number uint) byte { return byte(1 + number%math.MaxUint8) }
 
-func (s *shardSet) getWord(index uint) uint64 {
-	if index == 0 {
-		return s.firstWord
-	}
-	if words := s.listOtherWords(); index <= uint(len(words)) {
-		return words[index-1]
-	}
-	return 0
-}
-
-func (s *shardSet) findOrCreateWord(index uint) *uint64 {
-	if index == 0 {
-		return &s.firstWord
-	}
-	if s.otherWords == nil {
-		s.otherWords = new([]uint64)
-	}
-	if missingCount := int(index) - len(*s.otherWords); missingCount > 0 {
-		*s.otherWords = append(*s.otherWords, make([]uint64, missingCount)...)
-	}
-	return &(*s.otherWords)[index-1]
-}
-
-func (s *shardSet) contains(number uint) bool {
-	return s.getWord(number/bitsPerWord)&(1<<(number%bitsPerWord)) != 0
-}
-
-func (s *shardSet) add(number uint) {
-	*s.findOrCreateWord(number / bitsPerWord) |= 1 << (number % bitsPerWord)
-}
-
-// addRange adds count numbers from first on.
-func (s *shardSet) addRange(first, count uint) {
-	for count > 0 {
-		bitCount := min(count, bitsPerWord-first%bitsPerWord)
-		*s.findOrCreateWord(first / bitsPerWord) |= (1<<bitCount - 1) << (first % bitsPerWord)
-		first, count = first+bitCount, count-bitCount
-	}
-}
-
-func (s *shardSet) addSet(other *shardSet) {
-	s.firstWord |= other.firstWord
-	for index, word := range other.listOtherWords() {
-		*s.findOrCreateWord(uint(index + 1)) |= word
-	}
-}
-
-func (s *shardSet) remove(number uint) {
-	*s.findOrCreateWord(number / bitsPerWord) &^= 1 << (number % bitsPerWord)
-}
-
-func (s *shardSet) removeAll() {
-	s.firstWord = 0
-	clear(s.listOtherWords())
-}
-
-func (s *shardSet) intersects(other *shardSet) bool {
-	if s.firstWord&other.firstWord != 0 {
-		return true
-	}
-	for index, word := range s.listOtherWords() {
-		if word&other.getWord(uint(index+1)) != 0 {
-			return true
-		}
-	}
-	return false
-}
+func (n *shardNumbering) hasUniqueTags() bool { return n.shardCount <= math.MaxUint8 }

@@ -1,13 +1,13 @@
 package search
 
 import (
-	"bytes"
 	"fmt"
+	"iter"
+	"sync"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
-	"github.com/sulvane/sunreach/internal/economy/flat"
 )
 
 const (
@@ -18,15 +18,20 @@ const (
 	maxLockExtension = 25 * time.Millisecond
 )
 
-// queuedItem is an item of a payload, which its body aliases.
+// queuedItem is a valid item of a payload, which its body aliases.
 type queuedItem struct {
-	shard topology.ShardID
-	kind  byte
-	body  []byte
-	// listings is the shard's map, or nil if the item is not about a listing.
-	listings *flat.Map[uint64, storedListing]
-	// The item's paths are those of the prefetcher from firstPathIndex to endPathIndex.
-	firstPathIndex, endPathIndex int
+	shard    topology.ShardID
+	kind     byte
+	body     []byte
+	contents *shardContents
+	// added has only the listing's ID in a removal.
+	added placement
+	hints [treeKindCount]leafHint
+
+	// The prefetcher passes these between its steps. Each is nil if it does not exist or is not needed.
+	storedSlot []byte
+	positions  *positions
+	source     *assetBooks
 }
 
 // writer applies items in groups. It warms the cache for a group while searches
@@ -43,14 +48,16 @@ type writer struct {
 	lockedUntil time.Time
 }
 
-func (x *Index) beginWrite() *writer {
-	write := &writer{Index: x}
-	write.items = write.itemBuffer[:0]
-	return write
-}
+var writers = sync.Pool{New: func() any { return &writer{} }}
 
-// finishWrite applies the queued items. It returns an error for each shard that had a malformed one.
-func (w *writer) finishWrite() map[topology.ShardID]error {
+// ApplyChanges implements feed.View.
+func (x *Index) ApplyChanges(changes iter.Seq2[topology.ShardID, []byte]) map[topology.ShardID]error {
+	w := writers.Get().(*writer)
+	defer writers.Put(w)
+	w.Index, w.items, w.failures = x, w.itemBuffer[:0], nil
+	for shard, payload := range changes {
+		w.queuePayload(shard, payload)
+	}
 	if len(w.items) > 0 {
 		w.applyItems()
 	}
@@ -75,94 +82,57 @@ func (w *writer) recordFailure(shard topology.ShardID, err error) {
 
 func (w *writer) queuePayload(shard topology.ShardID, payload []byte) {
 	for decoder := wire.NewDecoder(payload); decoder.Len() > 0; {
-		item := queuedItem{shard: shard}
-		if item.kind, item.body = readItem(&decoder); item.kind == itemListing || item.kind == itemRemoval {
-			if item.listings = &w.getShard(shard).listings; len(item.body) < listingIDSizeBytes {
-				decoder.Fail()
-			}
-		}
-		if err := decoder.Err(); err != nil {
+		item := &w.itemBuffer[len(w.items)]
+		*item = queuedItem{shard: shard, contents: w.getShard(shard)}
+		if err := w.decodeItem(&decoder, item); err != nil {
 			w.recordFailure(shard, err)
-		} else if w.items = append(w.items, item); len(w.items) == groupItemCount {
+		} else if w.items = w.items[:len(w.items)+1]; len(w.items) == groupItemCount {
 			w.applyItems()
 		}
 	}
 }
 
-// prefetchListings warms the cache with the items' map slots, and then with their stored listings.
-func (w *writer) prefetchListings() {
-	for index := range w.items {
-		if item := &w.items[index]; item.listings != nil {
-			item.listings.Prefetch(&w.prefetcher.queue, getListingID(item.body))
+func (w *writer) decodeItem(decoder *wire.Decoder, item *queuedItem) error {
+	switch item.kind, item.body = readItem(decoder); {
+	case decoder.Err() != nil || item.kind == itemPriceRow:
+	case item.kind == itemListing:
+		listing, err := decodeListing(item.body)
+		if err == nil && w.trees.numbering.shardMap.GetObjectShard(listing.ID) != item.shard {
+			return fmt.Errorf("listing id=%d belongs to another shard", listing.ID)
 		}
+		item.added = newPlacement(&listing)
+		return err
+	case item.kind != itemRemoval:
+		return fmt.Errorf("item has unknown kind=%d", item.kind)
+	case len(item.body) < listingIDSizeBytes:
+		decoder.Fail()
+	default:
+		item.added.listingID = getListingID(item.body)
 	}
-	w.prefetcher.queue.Flush()
-	slots := make([][]byte, 0, groupItemCount)
-	for index := range w.items {
-		if item := &w.items[index]; item.listings != nil {
-			if stored, exists := item.listings.Get(getListingID(item.body)); exists {
-				slots = append(slots, w.getShard(item.shard).arena.getSlot(stored.location))
-			}
-		}
-	}
-	prefetchSlots(slots)
-}
-
-// prefetchEdits warms the cache with the paths that the items will probably edit.
-func (w *writer) prefetchEdits() {
-	w.prefetchListings()
-	w.prefetcher.paths = w.prefetcher.paths[:0]
-	for index := range w.items {
-		item := &w.items[index]
-		if item.listings == nil {
-			continue
-		}
-		firstPathIndex := len(w.prefetcher.paths)
-		if stored, exists := item.listings.Get(getListingID(item.body)); exists {
-			previousBody := w.getShard(item.shard).arena.get(stored.location)
-			if item.kind == itemListing && hasSameHeader(previousBody, item.body) {
-				continue
-			}
-			w.addPaths(previousBody, 0)
-		}
-		if item.kind == itemListing {
-			w.addPaths(item.body, 1)
-		}
-		item.firstPathIndex, item.endPathIndex = firstPathIndex, len(w.prefetcher.paths)
-	}
-	w.prefetcher.prefetchPaths()
-}
-
-// addPaths adds the paths of a listing's insertion, or of its removal if stored is zero.
-func (w *writer) addPaths(body []byte, stored location) {
-	listing, err := decodeListing(body)
-	source, exists := w.assets.Get(listing.Asset)
-	if err != nil || !exists {
-		return
-	}
-	changed := newPlacement(&listing, stored)
-	w.visitBookSets(source, &changed, func(set *bookSet, key bookKey) {
-		if target := set.findBook(key); target != nil {
-			w.prefetcher.addBook(target, &changed.entry)
-		}
-	})
+	return decoder.Err()
 }
 
 func (w *writer) applyItems() {
 	if w.lockedUntil.IsZero() {
 		w.writerMutex.Lock()
-		w.prefetchEdits()
+		w.prefetcher.prefetchItems(w.items)
 		requestedAt := time.Now()
 		w.lock.lockForWriter()
 		lockedAt := time.Now()
 		w.lockedUntil = lockedAt.Add(min(lockedAt.Sub(requestedAt), maxLockExtension))
 	} else {
-		w.prefetchEdits()
+		w.prefetcher.prefetchItems(w.items)
 	}
-	for _, item := range w.items {
-		w.trees.paths = w.prefetcher.paths[item.firstPathIndex:item.endPathIndex]
-		if err := w.applyItem(item); err != nil {
-			w.recordFailure(item.shard, err)
+	for index := range w.items {
+		switch item := &w.items[index]; item.kind {
+		case itemListing:
+			w.putListing(item)
+		case itemRemoval:
+			w.removeListing(item.contents, item.added.listingID)
+		default:
+			if err := w.putPriceRow(item.contents, item.body); err != nil {
+				w.recordFailure(item.shard, err)
+			}
 		}
 	}
 	if w.items = w.items[:0]; !time.Now().Before(w.lockedUntil) {
@@ -170,50 +140,26 @@ func (w *writer) applyItems() {
 	}
 }
 
-func (w *writer) applyItem(item queuedItem) error {
-	switch contents := w.getShard(item.shard); item.kind {
-	case itemListing:
-		return w.putListing(item.shard, item.body)
-	case itemRemoval:
-		w.removeListing(contents, getListingID(item.body))
-		return nil
-	case itemPriceRow:
-		return w.putPriceRow(contents, item.body)
-	default:
-		return fmt.Errorf("item has unknown kind=%d", item.kind)
-	}
-}
-
-func (w *writer) putListing(shard topology.ShardID, body []byte) error {
-	listing, err := decodeListing(body)
-	if err != nil {
-		return err
-	}
-	if w.layout.GetShardMap().GetObjectShard(listing.ID) != shard {
-		return fmt.Errorf("listing id=%d belongs to another shard", listing.ID)
-	}
-	contents := w.getShard(shard)
-	stored, exists := contents.listings.Get(listing.ID)
-	var previous Listing
+func (w *writer) putListing(item *queuedItem) {
+	contents, added := item.contents, &item.added
+	stored, exists := contents.listings.Get(added.listingID)
+	var previous placement
 	keepsKeys := false
 	if exists {
-		previousBody := contents.arena.get(stored.location)
-		if bytes.Equal(previousBody, body) {
-			contents.listings.Set(listing.ID, storedListing{stored.location, contents.generation})
-			return nil
+		previousBody := contents.arena.get(stored)
+		if previous, keepsKeys = *added, hasSameHeader(previousBody, item.body); !keepsKeys {
+			previous = decodePlacement(previousBody)
 		}
-		keepsKeys = hasSameHeader(previousBody, body)
-		previous, _ = decodeListing(previousBody) // It was validated when it was stored.
 	}
-	updated := contents.arena.store(stored.location, body)
-	if updated != stored.location || !keepsKeys {
-		if exists {
-			w.editListing(&previous, 0)
-		}
-		w.editListing(&listing, updated)
+	if added.stored = contents.storeBody(stored, item.body); added.stored != stored || !keepsKeys {
+		w.placeListing(added, &previous, &item.hints)
 	}
-	contents.listings.Set(listing.ID, storedListing{updated, contents.generation})
-	return nil
+	if added.stored != stored {
+		contents.listings.Set(added.listingID, added.stored)
+	}
+	if contents.inSnapshot != nil {
+		*contents.getSnapshotMark(added.stored) = true
+	}
 }
 
 func (w *writer) removeListing(contents *shardContents, listingID uint64) {
@@ -221,8 +167,10 @@ func (w *writer) removeListing(contents *shardContents, listingID uint64) {
 	if !exists {
 		return
 	}
-	listing, _ := decodeListing(contents.arena.get(stored.location)) // It was validated when it was stored.
-	w.editListing(&listing, 0)
-	contents.arena.free(stored.location)
+	removed, current := decodePlacement(contents.arena.get(stored)), contents.getPositions(stored)
+	for tree := range current {
+		w.removeFromTree(&current[tree], &removed.entry)
+	}
+	contents.arena.free(stored)
 	contents.listings.Delete(listingID)
 }
