@@ -51,6 +51,24 @@ flushes and compactions (22%). Packed runs would avoid one store key per write, 
 own. We did not build that for the less common kind of key. Once the filters (10 bits per key) outgrow the cache, at roughly
 100M opaque keys per node, lookups will slow down again; we did not measure that size.
 
+## An absent key among 200M
+
+`go test ./internal/platform/storage -run AbsentKey -full-scale`, one run each on a busy machine, with [the shard workers' patch](../experiments/shard-workers/README.md):
+
+| Design | 40M keys | 200M keys | Memory |
+| --- | --- | --- | --- |
+| Pebble's filters, in the block cache | 2.7 µs | 187 µs: each lookup reads an evicted filter | The cache |
+| The last level's filters only while they fit; blocks of 16 KiB | 4 µs | 52 µs | The cache |
+| No filter in the last level; blocks of 4 KiB | 16 µs | 21 µs | The cache |
+| **Our own filter of the whole store, in front of that** | **0.6 µs** | **1.0 µs** | 3 bytes per key, at most 256 MiB |
+
+A larger cache was rejected on paper: its shards hold only a few filters each, and ledger reads would fill the rest with small heap objects.
+The filter is not stored. Its build starts at the first lookup of an absent key, so that every test with an opaque key uses it. It uses half a core, and took 4 minutes for 200M; until then lookups cost as in the third row.
+A node that starts with over 1,000M keys builds none.
+
+A false "absent" would execute a key twice. `Store.Write` is the only way into the store, so checkpoints, snapshots, history repair and restores all maintain the filter.
+A restart, which every salvage includes, starts without one, and a build that fails on damage is discarded. `key_filter_test.go` has each of these.
+
 ## The fingerprint
 
 `key_conflict` first compared a CRC-32C of the payload, so one reuse of a key in 2^32 got the first request's result instead of an

@@ -55,3 +55,9 @@ took the same CPU, 169 and 170 s. State is now kept out of blob files, because i
 
 Deletions are limited to 16 MiB/s, because freeing much page cache at once stalled the network of those virtual machines for 40 to 100 ms.
 The limit was not measured by itself.
+
+## Pacing compactions
+
+At full speed a compaction takes a core, and enough of the disk to delay the log's syncs. With [the shard workers' patch](../experiments/shard-workers/README.md), 15 nodes on one disk had seconds
+with a p99 of 128 ms while all were compacting, and 23 ms with a limit of 12 MiB/s per node. The limit is 6 MiB/s, and doubles with every two sublevels of level 0 beyond eight,
+so that it keeps up with any load. At 67,000 writes/s in one cell for 170 s, level 0 reached 11 sublevels and fell to 2 or 3 again. Flushes are not paced, and nothing is while the store closes.

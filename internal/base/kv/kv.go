@@ -23,6 +23,10 @@ const (
 	SpaceState byte = 's'
 )
 
+// KindProbed is the second byte of the keys in SpaceHistory that are looked up
+// often and are usually absent. A store may keep a filter of them in memory.
+const KindProbed byte = 'T'
+
 // Reader reads one shard's records. It is safe for concurrent use.
 type Reader interface {
 	// Get returns a copy of the value of key, or nil if key is absent.

@@ -25,7 +25,7 @@ var (
 	// generationPrefix and a pageID map to the rows of one hash partition.
 	generationPrefix = keyPrefix{kv.SpaceHistory, 'K'}
 	// individualPrefix and a KeyID map to the Record of a key that is in no generation.
-	individualPrefix = keyPrefix{kv.SpaceHistory, 'T'}
+	individualPrefix = keyPrefix{kv.SpaceHistory, kv.KindProbed}
 )
 
 func makeRecordKey(prefix keyPrefix, id command.KeyID) (key [2 + fullKeySizeBytes]byte) {

@@ -22,7 +22,7 @@ var isFullScale = flag.Bool("full-scale", false, "look up absent keys among 200M
 
 // formatOpaqueKey returns the store key of an opaque idempotency key, without the replica's prefix.
 func formatOpaqueKey(high, low uint64) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{kv.SpaceHistory, 'T'}, high|1<<63), low)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{kv.SpaceHistory, kv.KindProbed}, high|1<<63), low)
 }
 
 // writeOpaqueKeys writes keyCount uniformly distributed keys in ascending order, which is the store's best case.
@@ -71,14 +71,13 @@ func (c countingFile) ReadAt(buffer []byte, offset int64) (int, error) {
 // Opaque keys are never deleted, and each write with one first looks up an absent key. By default
 // the keys and the limit for filters are scaled down together; -full-scale takes minutes and 10 GB of disk.
 func TestAbsentKeyLookupCostDoesNotGrowWithKeyCount(t *testing.T) {
-	const lookupCount, maxBytesPerLookup = 20_000, 20 << 10
+	t.Parallel()
+	const lookupCount, maxBytesPerLookup = 20_000, 400
 	keyCounts := []uint64{40_000_000, 200_000_000}
 	if !*isFullScale {
 		keyCounts = []uint64{100_000, 1_200_000}
-		defer func(original uint64) { maxFilterBytes = original }(maxFilterBytes)
-		maxFilterBytes = 1 << 20
 	}
-	for index, keyCount := range keyCounts {
+	for _, keyCount := range keyCounts {
 		var readBytes atomic.Int64
 		directory, random := t.TempDir(), rand.New(rand.NewPCG(1, 1))
 		disk, err := Open(directory, Options{FileSystem: countingFileSystem{vfs.Default, &readBytes}})
@@ -87,8 +86,16 @@ func TestAbsentKeyLookupCostDoesNotGrowWithKeyCount(t *testing.T) {
 		}
 		err = errors.Join(writeOpaqueKeys(disk.Store, random, keyCount), disk.store.database.Compact(t.Context(), []byte{0}, []byte{1}, false))
 		var duration time.Duration
-		for range 2 { // The first pass fills the cache.
+		filter := disk.store.filter
+		if !*isFullScale {
+			filter.maxSizeBytes = 3 << 19
+		}
+		for range 2 { // The first pass starts the build of the filter.
+			waitStart := time.Now()
+			filter.waitForBuild()
+			t.Logf("previous_lookup_duration=%v build_wait=%v", duration, time.Since(waitStart))
 			readBytes.Store(0)
+			filter.missCount.Store(0)
 			startedAt := time.Now()
 			for range lookupCount {
 				key := append([]byte{0, byte(random.IntN(opaqueKeyShardCount)), 0, 1}, formatOpaqueKey(random.Uint64(), random.Uint64())...)
@@ -98,11 +105,11 @@ func TestAbsentKeyLookupCostDoesNotGrowWithKeyCount(t *testing.T) {
 			}
 			duration = time.Since(startedAt) / lookupCount
 		}
-		bytesPerLookup, usesFilters := readBytes.Load()/lookupCount, disk.store.filters.usesLastLevel()
+		bytesPerLookup, missCount := readBytes.Load()/lookupCount, filter.missCount.Load()
 		t.Logf("key_count=%d lookup_duration=%v bytes_per_lookup=%d", keyCount, duration, bytesPerLookup)
-		if bytesPerLookup > maxBytesPerLookup || usesFilters != (index == 0) {
-			t.Errorf("key_count=%d: bytes_per_lookup=%d and uses_filters=%t; expected at most %d, and filters only for the smaller count",
-				keyCount, bytesPerLookup, usesFilters, maxBytesPerLookup)
+		if bytesPerLookup > maxBytesPerLookup || missCount > lookupCount/25 {
+			t.Errorf("key_count=%d: bytes_per_lookup=%d and store_read_count=%d; expected at most %d and %d",
+				keyCount, bytesPerLookup, missCount, maxBytesPerLookup, lookupCount/25)
 		}
 		if err := errors.Join(err, disk.Close(), os.RemoveAll(directory)); err != nil {
 			t.Fatal(err)

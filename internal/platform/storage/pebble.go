@@ -41,6 +41,8 @@ type pebbleStore struct {
 	database      *pebble.DB
 	readerOptions sstable.ReaderOptions
 	fileSystem    *closingFileSystem
+	filter        *keyFilter
+	pacer         *compactionPacer
 }
 
 // closingFileSystem reports a full disk once the store is closing. Pebble's Close waits
@@ -62,9 +64,11 @@ func (c *closingFileSystem) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 // Unwrap implements vfs.FS.
 func (c *closingFileSystem) Unwrap() vfs.FS { return c.FS }
 
-// Close closes the database.
+// Close closes the database. No other call may be in progress.
 func (s *pebbleStore) Close() error {
 	s.fileSystem.isClosing.Store(true)
+	s.pacer.stop() // Pebble waits for its compactions.
+	s.filter.close()
 	return s.database.Close()
 }
 
@@ -118,15 +122,20 @@ func newPebbleOptions(fileSystem vfs.FS, directory string, logger *slog.Logger, 
 }
 
 func openPebbleWith(directory string, options *pebble.Options, failure *failure) (*pebbleStore, error) {
-	fileSystem := &closingFileSystem{FS: options.FS}
+	pacer := newCompactionPacer(options.FS)
+	fileSystem := &closingFileSystem{FS: pacer}
 	options.FS = fileSystem
 	database, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, err
 	}
 	options.EnsureDefaults()
-	reader := pebbleReader{database, failure, &filterPolicy{database: database}}
-	return &pebbleStore{pebbleReader: reader, database: database, readerOptions: options.MakeReaderOptions(), fileSystem: fileSystem}, nil
+	pacer.start(func() int { return int(database.Metrics().Levels[0].Sublevels) })
+	reader := pebbleReader{database, failure}
+	return &pebbleStore{
+		pebbleReader: reader, database: database, readerOptions: options.MakeReaderOptions(), fileSystem: fileSystem,
+		filter: &keyFilter{database: database, source: reader, maxSizeBytes: defaultMaxFilterBytes}, pacer: pacer,
+	}, nil
 }
 
 // getSpanPolicy gives a replica's state, and each kind of its history, tables of
@@ -153,7 +162,15 @@ func classifyPebbleError(err error) error {
 	return err
 }
 
-// Write implements Store.
+// Get implements kv.Reader.
+func (s *pebbleStore) Get(key []byte) ([]byte, error) {
+	if isProbed(key) {
+		return s.filter.getValue(key)
+	}
+	return s.pebbleReader.Get(key)
+}
+
+// Write implements Store. It must stay the only way to add a key, because it maintains the filter.
 func (s *pebbleStore) Write(prefix []byte, batches ...*kv.Batch) error {
 	sizeBytes := 0
 	for _, batch := range batches {
@@ -161,12 +178,15 @@ func (s *pebbleStore) Write(prefix []byte, batches ...*kv.Batch) error {
 	}
 	target := s.database.NewBatchWithSize(sizeBytes + sizeBytes/4)
 	key, end := bytes.Clone(prefix), bytes.Clone(prefix)
+	s.filter.mutex.RLock()
+	defer s.filter.mutex.RUnlock()
 	for _, batch := range batches {
 		for mutation := range batch.All() {
 			var err error
 			key = append(key[:len(prefix)], mutation.Key...)
 			switch mutation.Kind {
 			case kv.MutationSet:
+				s.filter.addKey(key)
 				err = target.Set(key, mutation.Value, nil)
 			case kv.MutationDelete:
 				err = target.Delete(key, nil)
@@ -198,14 +218,13 @@ func (s *pebbleStore) Flush() error {
 
 // NewSnapshot implements Store.
 func (s *pebbleStore) NewSnapshot() kv.Snapshot {
-	return pebbleReader{s.database.NewSnapshot(), s.failure, s.filters}
+	return pebbleReader{s.database.NewSnapshot(), s.failure}
 }
 
 // pebbleReader adapts a database or one of its snapshots.
 type pebbleReader struct {
 	reader  pebble.Reader
 	failure *failure
-	filters *filterPolicy
 }
 
 // checkError reports corruption, whoever the caller is and whatever it does with the result.
@@ -225,11 +244,9 @@ func (r pebbleReader) readValue(iterator *pebble.Iterator) ([]byte, error) {
 	return value, err
 }
 
-// Get implements kv.Reader. Most calls are for a new idempotency key, which is
-// absent. Pebble's own Get skips the last level's Bloom filters, and would read
-// a data block for each; an iterator can use them.
+// Get implements kv.Reader. It skips the last level's Bloom filters, which are large and rarely in the cache.
 func (r pebbleReader) Get(key []byte) ([]byte, error) {
-	iterator, err := r.reader.NewIter(&pebble.IterOptions{UseL6Filters: r.filters.usesLastLevel()})
+	iterator, err := r.reader.NewIter(nil)
 	if err != nil {
 		return nil, r.checkError(err)
 	}
