@@ -41,6 +41,7 @@ One file for each design decision: the problem, every option that was tried, its
 
 - [The Raft log: Pebble or recycled files](raft-log.md)
 - [Failure detection without Raft's ticks](failover.md)
+- [Replacing a stalled leader within 100 ms](fast-failover.md)
 - [Restarting safely with any disk](quarantine.md)
 - [One transfer protocol, and the split of `replication`](state-transfer.md)
 - [Repairing a replica of an old world](history-transfer.md)

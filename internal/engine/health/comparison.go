@@ -34,6 +34,9 @@ const (
 	maxStall          = 600 * time.Millisecond
 	maxStallSum       = 3 * time.Second
 	stallDecayDivisor = 48
+	// maxCoveredStall replaces maxStall for a pause that a verdict covers. Such a pause costs
+	// little, and a backoff for each would leave a cell's shards on one node.
+	maxCoveredStall = 100 * time.Millisecond
 	// A node stalls if its sum is at least stallLimit and stallFactor times a peer's,
 	// for stallWindowCount windows, in which a stall of the whole cell is reported.
 	// One pause that starts no election is below the limit.
@@ -91,6 +94,8 @@ type window struct {
 	frameCount, receivedBytes, sentBytes int
 	// pause is the longest time for which this node did not run.
 	pause time.Duration
+	// isCovered is set by CoverStall.
+	isCovered bool
 }
 
 func (w *window) getMeanDelay() time.Duration { return w.delaySum / time.Duration(w.frameCount) }
@@ -121,6 +126,9 @@ func (p *path) measureWindow(now time.Duration) {
 	}
 	// A clock step or a new constant delay moves the minimum on one side too.
 	stall := max(p.earlier[1].maxDelay-max(p.earlier[0].minDelay, p.current.minDelay), p.earlier[1].pause)
+	if p.earlier[1].isCovered {
+		stall = min(stall, maxCoveredStall)
+	}
 	if stall >= minStall && p.earlier[0].frameCount > 0 {
 		p.inboundStalls = min(p.inboundStalls+min(stall, maxStall), maxStallSum)
 	}
@@ -209,6 +217,13 @@ func (c *Comparison) RecordPeerRestart(node topology.NodeID) {
 func (c *Comparison) RecordPause(duration time.Duration) {
 	for index := range c.paths {
 		c.paths[index].current.pause = max(c.paths[index].current.pause, duration)
+	}
+}
+
+// CoverStall says that the path to node has just resumed after a pause of either end, which a StallDetector was timing.
+func (c *Comparison) CoverStall(node topology.NodeID) {
+	if found := c.findPath(node); found != nil {
+		found.current.isCovered = true
 	}
 }
 

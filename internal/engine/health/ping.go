@@ -1,9 +1,10 @@
 // Package health is a node's failure detector. Reachability finds from pings which
 // peers and regions answer. Comparison finds from the delays of replication frames, and
 // from Reachability, whether this node is less fit to lead than the others of its cell.
+// StallDetector finds from overdue frames which node of the cell has stopped running.
 //
 // The results steer routing, leadership, feeds and clients. A wrong one costs time and
-// never a right answer, because no safety rule reads them. Both types are deterministic.
+// never a right answer, because no safety rule reads them. All types are deterministic.
 package health
 
 import (

@@ -9,12 +9,13 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/health"
 )
 
 const (
-	// leaderTimeout is the silence after which a follower gives its leader up.
+	// leaderTimeout is the silence after which a follower gives its leader up, even without a verdict.
 	// An election starts only once a majority has done so.
-	leaderTimeout = 400 * time.Millisecond
+	leaderTimeout = health.MaxSilence
 	// campaignStagger separates the first campaigns of a group's replicas.
 	campaignStagger = 30 * time.Millisecond
 	// campaignRetryDelay doubles with each term that ends without a leader, so
@@ -35,8 +36,11 @@ const (
 
 // election decides when a replica gives up its leader, and when it campaigns.
 type election struct {
-	group                       *group
-	leaderContactAt, campaignAt time.Duration
+	group                                     *group
+	leaderContactAt, leaderLostAt, campaignAt time.Duration
+	// The messages of the leader of rejectedTerm are dropped until rejectedUntil.
+	rejectedTerm  uint64
+	rejectedUntil time.Duration
 	// lastLeaderTerm is the latest term in which a leader was known.
 	lastLeaderTerm uint64
 	// voteCountSinceLeader counts the later terms in which this replica has voted.
@@ -128,7 +132,10 @@ func (e *election) suspectLeader() {
 
 func (e *election) scheduleFirstCampaign(skipped topology.NodeID) {
 	g := e.group
-	e.campaignAt = g.host.now
+	if e.campaignAt = g.host.now; e.isEarly() {
+		e.campaignAt += e.getEarlyCampaignDelay(skipped)
+		return
+	}
 	for _, node := range g.placement {
 		if node == g.host.config.Node {
 			break
@@ -144,6 +151,10 @@ func (e *election) scheduleFirstCampaign(skipped topology.NodeID) {
 
 func (e *election) postponeCampaign() {
 	g := e.group
+	if e.isEarly() {
+		e.campaignAt = g.host.now + e.getEarlyRetryDelay()
+		return
+	}
 	delay := campaignRetryDelay << max(min(g.term-min(e.lastLeaderTerm, g.term), maxCampaignDoublings), min(e.voteCountSinceLeader, maxVoteDoublings))
 	if e.shouldCampaignLast() {
 		delay += ineligibleCampaignDelay
@@ -172,7 +183,7 @@ func (g *group) updateRole(state *raft.SoftState) {
 	if state != nil {
 		hadLeader := g.leader != 0
 		if g.leader = replicaID(state.Lead); hadLeader && g.leader == 0 {
-			g.lag.isUnknown = true
+			g.lag.isUnknown, g.election.leaderLostAt = true, g.host.now
 			g.election.postponeCampaign()
 		}
 		if isLeader := state.RaftState == raft.StateLeader; isLeader && g.leadership == nil {

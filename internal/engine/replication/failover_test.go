@@ -73,7 +73,13 @@ func TestNoElectionWithoutLeaderFailure(t *testing.T) {
 				n.stalledUntil = c.now + 2*time.Second
 			}
 		},
-		"short pause":      func(c *cluster) { c.getNode(1).pausedUntil = c.now + 300*time.Millisecond },
+		"short pause": func(c *cluster) { c.getNode(1).pausedUntil = c.now + 30*time.Millisecond },
+		"pause of an idle node": func(c *cluster) {
+			c.isIdle = true
+			c.runFor(1100 * time.Millisecond)
+			c.getNode(1).pausedUntil = c.now + 300*time.Millisecond
+			c.schedule(time.Second, func() { c.isIdle = false })
+		},
 		"connection reset": func(c *cluster) { c.getNode(2).process.host.OnConnectionReset(1) },
 	}
 	for name, inject := range cases {

@@ -150,12 +150,17 @@ func (g *group) receive(message *raftpb.Message) {
 		} else {
 			g.step(message)
 		}
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		g.election.receiveVoteRequest(message)
 	default:
 		g.step(message)
 	}
 }
 
 func (g *group) receiveFromLeader(message *raftpb.Message) {
+	if g.election.isLeaderRejected(message.GetTerm()) {
+		return
+	}
 	if message.GetTerm() >= g.term {
 		g.election.leaderContactAt = g.host.now
 	}

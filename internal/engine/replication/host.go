@@ -20,7 +20,7 @@ import (
 
 const (
 	// tickInterval is the period of heartbeats and of all housekeeping.
-	tickInterval = 50 * time.Millisecond
+	tickInterval = health.IdleFrameInterval
 	// maxTimeStep is the most that one Advance adds to Host.now.
 	maxTimeStep = tickInterval * 3 / 2
 	// initialTime is far from zero, so that a zero time field means "long ago".
@@ -54,6 +54,7 @@ type Host struct {
 	nextTickAt     time.Duration
 	clock          *celltime.Clock
 	comparison     health.Comparison
+	stalls         health.StallDetector
 
 	// incarnation identifies this run of the node. It is never zero.
 	incarnation uint64
@@ -134,10 +135,11 @@ func (h *Host) Advance(monotonic time.Duration, wall hlc.Timestamp) {
 	step := min(monotonic-h.monotonic, maxTimeStep)
 	if step == maxTimeStep {
 		// The pause belongs to the window of the frames that it has delayed, which may begin below.
-		defer h.comparison.RecordPause(monotonic - h.monotonic - tickInterval)
+		defer h.recordPause(monotonic - h.monotonic - tickInterval)
 	}
 	h.monotonic = monotonic
 	h.now += step
+	h.stalls.Advance(monotonic)
 	h.clock.Advance(monotonic, wall)
 	h.logWriter.cycleTime.Store(int64(h.clock.GetSteadyTime()))
 	if h.hasFailed {
@@ -166,11 +168,13 @@ func (h *Host) Flush() {
 	if h.hasFailed {
 		return
 	}
+	h.checkLiveness()
 	h.dispatch()
 	h.startBackgroundApplies()
 	h.applyCommitted()
 	h.advanceCheckpoints()
 	h.dispatch()
+	h.stalls.EndCycle()
 }
 
 func (h *Host) dispatch() {
@@ -188,7 +192,7 @@ func (h *Host) GetNextDeadline() time.Duration {
 	if h.hasFailed {
 		return h.monotonic + tickInterval
 	}
-	deadline := h.nextTickAt
+	deadline := min(h.nextTickAt, h.now+h.stalls.GetNextDeadline()-h.monotonic)
 	if h.logWriter.filling != nil {
 		deadline = min(deadline, h.logWriter.delayedUntil)
 	}

@@ -41,8 +41,7 @@ func (t *leadershipTransfer) tick() {
 	now := g.host.now
 	if t.target != 0 {
 		if now >= t.expiresAt {
-			g.node.TransferLeader(uint64(g.replica)) // A transfer to the leader itself cancels the one in progress.
-			t.target, t.failedTarget, t.failedAt = 0, t.target, now
+			t.cancel()
 		}
 		return
 	}
@@ -68,9 +67,15 @@ func (t *leadershipTransfer) tick() {
 	}
 }
 
+func (t *leadershipTransfer) cancel() {
+	g := t.group
+	g.node.TransferLeader(uint64(g.replica)) // A transfer to the leader itself cancels the one in progress.
+	t.target, t.failedTarget, t.failedAt = 0, t.target, g.host.now
+}
+
 // canTakeOver reports whether a transfer to follower is possible, even if it is not eligible.
 func (t *leadershipTransfer) canTakeOver(follower *follower) bool {
-	return follower != nil && follower.isCaughtUp() &&
+	return follower != nil && follower.isCaughtUp() && !t.group.host.stalls.IsSuspected(follower.replica.GetNode()) &&
 		slices.Contains(t.group.data.Configuration.Voters, follower.replica) &&
 		(follower.replica != t.failedTarget || t.group.host.now-t.failedAt >= rebalanceDelay)
 }

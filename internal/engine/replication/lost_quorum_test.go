@@ -217,7 +217,7 @@ func TestOverrideDropsFloorOfSilentNode(t *testing.T) {
 	c := newSingleShardCluster(t, 3)
 	leader, restarted := c.getNode(1), c.getNode(2)
 	c.isolate(leader)
-	c.runFor(10 * loadInterval)
+	c.runFor(2 * loadInterval) // A verdict would replace the leader.
 	leader.kill()
 	restarted.kill()
 	clear(c.partitionedLinks)

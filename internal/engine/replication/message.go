@@ -38,6 +38,7 @@ const (
 	kindTransferRequest         uint8 = 14
 	kindTransferChunk           uint8 = 15
 	kindTransferAcknowledgement uint8 = 16
+	kindLivenessReport          uint8 = 17
 )
 
 // frameHeader carries the session handshake (see peer) and the sender's condition.
@@ -93,6 +94,8 @@ func decodeFrame(frame []byte) (frameHeader, []message, error) {
 			messages = append(messages, readReport(&decoder, shard))
 		case kindConditionReport:
 			messages = append(messages, readConditionReport(&decoder))
+		case kindLivenessReport:
+			messages = append(messages, readLivenessReport(&decoder))
 		case kindReplicaStatus:
 			messages = append(messages, readReplicaStatus(&decoder, shard))
 		default:

@@ -189,6 +189,7 @@ func (p *process) submitLoad() {
 		if !p.host.GetGroupStatus(shard).IsServing {
 			continue
 		}
+		p.host.StallDetector().RecordWork()
 		c.proposalCount++
 		_, err := p.host.Propose(shard, encodeProposal(c.proposalCount))
 		c.requireNoError(err)

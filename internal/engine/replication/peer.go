@@ -33,6 +33,8 @@ type peer struct {
 	outgoing          []message
 	outgoingDataBytes int
 	isFrameDue        bool
+	// livenessReport is the buffer of the one in outgoing.
+	livenessReport livenessReport
 	// A read acknowledgement leaves with the responses of the cycle's log batch,
 	// or at the end of the cycle if there are none.
 	hasReadAcknowledgement bool
@@ -81,6 +83,9 @@ func (h *Host) selectCellPeers() {
 	}
 	h.clock.SetPeers(slices.Concat(nodes, unselectedNodes))
 	h.comparison.SetPeers(nodes, unselectedNodes...)
+	if h.protocol.hasFastFailover {
+		h.stalls.SetPeers(nodes)
+	}
 	h.selectRequiredClocks()
 }
 
@@ -165,6 +170,7 @@ func (h *Host) sendFrames() {
 }
 
 func (h *Host) sendOutgoing(to *peer) {
+	h.prependLivenessReport(to)
 	h.encodeOutgoing(to, func(frame []byte) { h.config.Send(to.node, false, frame) })
 }
 
@@ -205,6 +211,7 @@ func (h *Host) Receive(from topology.NodeID, frame []byte) {
 	if !h.acceptHeader(peer, header) {
 		return
 	}
+	h.recordPeerFrame(from)
 	h.comparison.RecordReceivedFrame(from, h.clock.GetSteadyTime().Sub(header.wall), len(frame))
 	if header.avoidsLeading {
 		peer.avoidsLeadingAt = h.now
@@ -248,6 +255,7 @@ func (h *Host) acceptHeader(from *peer, header frameHeader) bool {
 // That usually means that its process has ended, so the election for the
 // shards that it led starts without a timeout.
 func (h *Host) OnConnectionReset(node topology.NodeID) {
+	h.stalls.RecordRefusal(node)
 	for _, group := range h.groups {
 		group.onPeerLoss(node)
 	}

@@ -13,6 +13,8 @@ type protocol struct {
 	startLogTransfer func(*catchUp) logTransfer
 	snapshotEncoding catchup.Encoding
 	historyCopyMode  repair.Mode
+	// hasFastFailover enables liveness reports and early elections.
+	hasFastFailover bool
 }
 
 func newCurrentProtocol() protocol {
@@ -21,5 +23,6 @@ func newCurrentProtocol() protocol {
 		startLogTransfer: startArchiveTransfer,
 		snapshotEncoding: catchup.CurrentEncoding{},
 		historyCopyMode:  repair.ModeTransfer,
+		hasFastFailover:  true,
 	}
 }

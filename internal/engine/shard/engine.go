@@ -132,7 +132,12 @@ func (e *Engine) Advance(now time.Duration, wall hlc.Timestamp) {
 }
 
 // Submit starts calls. It does not retain the slice.
-func (e *Engine) Submit(calls []*rpc.Call) { e.router.Submit(calls) }
+func (e *Engine) Submit(calls []*rpc.Call) {
+	if len(calls) > 0 {
+		e.host.StallDetector().RecordWork()
+	}
+	e.router.Submit(calls)
+}
 
 // prepareCall is router.Config.PrepareCall.
 func (e *Engine) prepareCall(call *rpc.Call) bool {
@@ -185,6 +190,9 @@ func (e *Engine) runCommitRound(isTick bool) {
 		leader.Propose(isTick)
 		leader.RequestReads()
 	})
+	if hasWork {
+		e.host.StallDetector().RecordWork()
+	}
 	if pacer := &e.sequencers.Pacer; hasWork && e.router.GetOpenCallCount() > 1 {
 		pacer.AddWork(e.router.TakeStartedCallCount())
 		interval := cmp.Or(e.config.CommitInterval, pacer.RecordRound(e.node.Now, commitLatency))

@@ -74,6 +74,7 @@ func TestCellWithNearlyFullDisksAbandonsAnOperatorsKey(t *testing.T) {
 		for _, member := range s.machines {
 			member.isDiskNearlyFull = true
 		}
+		s.runFor(time.Second) // A leader may transfer its shard before it learns that its followers are nearly full too.
 		operator := s.world.Regions.FormatPlayer(topology.PlayerID{})
 		s.requireOutcome(s.beginAttempt(write{request: s.newRequest(operator, "abandon_key{}"), entry: s.machines[0]}), sunreachv1.Outcome_OUTCOME_REJECTED, "key_abandoned")
 		s.requireOutcome(s.beginAttempt(write{request: s.newRequest(s.sender, "abandon_key{}"), entry: s.machines[0], acceptsRefusal: true}), outcomeRefused, "overloaded")

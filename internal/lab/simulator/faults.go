@@ -59,6 +59,7 @@ var faultKinds = slices.Concat(abruptFaults, []faultKind{
 	{"lossy_node", (*faultInjector).dropNodePackets},
 	{"limited_bandwidth", (*faultInjector).limitBandwidth},
 	{"repeated_pauses", (*faultInjector).pauseRepeatedly},
+	{"short_pauses", (*faultInjector).pauseNearTheStallTimeout},
 	{"node_without_other_regions", (*faultInjector).cutFromRegions},
 	{"lossy_network", (*faultInjector).degradeNetwork},
 	{"replace_node_command", (*faultInjector).runReplaceNode},

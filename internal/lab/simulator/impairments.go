@@ -65,6 +65,11 @@ func (f *faultInjector) pauseRepeatedly(target *machine) func() {
 	return f.pausePeriodically(target, f.random.drawDuration(100*time.Millisecond, 600*time.Millisecond), f.random.drawDuration(time.Second, 2*time.Second))
 }
 
+// pauseNearTheStallTimeout makes target resume before, during or just after the election that a verdict starts.
+func (f *faultInjector) pauseNearTheStallTimeout(target *machine) func() {
+	return f.pausePeriodically(target, f.random.drawDuration(40*time.Millisecond, 150*time.Millisecond), f.random.drawDuration(300*time.Millisecond, 3*time.Second))
+}
+
 // pausePeriodically pauses target for duration at the start of each period.
 func (f *faultInjector) pausePeriodically(target *machine, duration, period time.Duration) (heal func()) {
 	isHealed := false

@@ -41,13 +41,17 @@ func runLatencyCase(t *testing.T, tuning replication.Tuning, body func(*script))
 
 // sendWrites sends actor's leader a write in each interval of duration, and returns the longest time
 // to a final result. The keys have a time, so that no lookup on the simulated disk adds to it.
-func (s *script) sendWrites(interval, duration time.Duration, actor, format string, arguments ...any) (maxLatency time.Duration) {
+func (s *script) sendWrites(interval, duration time.Duration, actor, format string, arguments ...any) time.Duration {
+	return s.sendWritesThrough(func() *machine { return s.findLeader(s.getShard(actor)) }, interval, duration, actor, format, arguments...)
+}
+
+func (s *script) sendWritesThrough(getEntry func() *machine, interval, duration time.Duration, actor, format string, arguments ...any) (maxLatency time.Duration) {
 	runningCount := 0
 	for end := s.now + duration; s.now < end; s.runFor(interval) {
 		request, startedAt := s.newRequest(actor, format, arguments...), s.now
 		request.IdempotencyKey = client.DeriveKey(s.getWallTime().Time(), fmt.Sprint(s.now))
 		runningCount++
-		s.startWrite(write{request: request, entry: s.findLeader(s.getShard(actor)), wait: 2 * time.Second, done: func(response *sunreachv1.WriteResponse) {
+		s.startWrite(write{request: request, entry: getEntry(), wait: 2 * time.Second, done: func(response *sunreachv1.WriteResponse) {
 			if response.GetOutcome() != sunreachv1.Outcome_OUTCOME_OK {
 				s.failRun("request {%v} has response {%v}, expected ok", request, response)
 			}

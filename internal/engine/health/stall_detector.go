@@ -1,0 +1,264 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+// journal/fast-failover.md has the measurements behind these constants.
+const (
+	// IdleFrameInterval is the longest time between two frames to a peer of the cell.
+	IdleFrameInterval = 50 * time.Millisecond
+	// busyFrameInterval replaces it for busyDuration after two cycles with work within that time. It exceeds
+	// the longest commit interval, so that a node with rounds sends no frame only to keep its promise.
+	busyFrameInterval = 25 * time.Millisecond
+	busyDuration      = 2 * IdleFrameInterval
+	// workDuration is how long a call or a message keeps the cell's timeout short.
+	workDuration = time.Second
+
+	// A frame may be overdue by minStallMargin, and by jitterFactor times what is usual.
+	minStallMargin = 30 * time.Millisecond
+	jitterFactor   = 3
+	// MaxSilence bounds the timeout that results, and is the timeout of a cell without work.
+	MaxSilence = 400 * time.Millisecond
+	// minPause is the lateness of a cycle from which none of the time since the previous one counts as a peer's silence.
+	minPause = 20 * time.Millisecond
+
+	// Each failover adds failoverPenalty to the margin, because the new leaders have a burst of work.
+	// The sum falls by failoverPenalty in each penaltyDecayDuration, which bounds the rate of elections.
+	failoverPenalty      = 75 * time.Millisecond
+	penaltyDecayDuration = 3 * time.Second
+)
+
+// StallDetector finds the nodes of the cell that have stopped running, within tens of milliseconds.
+//
+// Each node states when its next frame is due. A node suspects a peer whose frame is overdue by a
+// margin, and reports that. A suspicion has no effect until a majority of the cell shares it. That is
+// a verdict, which lasts until the peer's next frame. A peer that sends no reports is never suspected.
+type StallDetector struct {
+	peers []peerLiveness
+	// now is the monotonic time. runningTime excludes the time by which this node's cycles were late.
+	now, runningTime time.Duration
+	// These are monotonic times.
+	cycleDueAt, windowEndsAt, workedAt, busyUntil, penaltyEndsAt time.Duration
+	cycleLateness                                                jitterEstimate
+	// suspectedNodes and stalledNodes are replaced on a change, and never modified.
+	suspectedNodes, stalledNodes []topology.NodeID
+}
+
+type peerLiveness struct {
+	node topology.NodeID
+	// report is the latest. Its FrameInterval is zero before the first.
+	report LivenessReport
+	// receivedAt is the runningTime of the latest frame.
+	receivedAt    time.Duration
+	frameLateness jitterEstimate
+	// reportDueAt is the monotonic time by which this node must send its next report.
+	reportDueAt time.Duration
+	// Each of these is set until the peer's next frame.
+	isSuspected, isStalled bool
+}
+
+// SetPeers replaces the other nodes of the cell.
+func (d *StallDetector) SetPeers(nodes []topology.NodeID) {
+	peers := make([]peerLiveness, len(nodes))
+	for index, node := range nodes {
+		if peers[index].node = node; d.findPeer(node) != nil {
+			peers[index] = *d.findPeer(node)
+		}
+	}
+	d.peers = peers
+	d.updateLists()
+}
+
+func (d *StallDetector) findPeer(node topology.NodeID) *peerLiveness {
+	for index := range d.peers {
+		if d.peers[index].node == node {
+			return &d.peers[index]
+		}
+	}
+	return nil
+}
+
+// Advance begins a cycle at the monotonic time now.
+func (d *StallDetector) Advance(now time.Duration) {
+	lateness := max(now-max(d.cycleDueAt, d.now), 0)
+	if lateness < minPause {
+		d.runningTime += now - d.now - lateness
+	}
+	d.now = now
+	if d.cycleLateness.addSample(lateness); now < d.windowEndsAt {
+		return
+	}
+	d.windowEndsAt = now + windowDuration
+	d.cycleLateness.endWindow()
+	for index := range d.peers {
+		d.peers[index].frameLateness.endWindow()
+	}
+}
+
+// RecordWork records a call or a message. Only a cell with work has a short timeout.
+func (d *StallDetector) RecordWork() {
+	if d.now > d.workedAt && d.hasWorkedWithin(busyDuration) {
+		d.busyUntil = d.now + busyDuration
+	}
+	d.workedAt = d.now
+}
+
+func (d *StallDetector) hasWorkedWithin(duration time.Duration) bool {
+	return d.workedAt != 0 && d.now-d.workedAt < duration
+}
+
+// RecordFailover records that a verdict has moved a leadership.
+func (d *StallDetector) RecordFailover() {
+	d.penaltyEndsAt = max(d.penaltyEndsAt, d.now) + penaltyDecayDuration
+}
+
+// RecordFrame records any frame of a peer. It ends a suspicion and a verdict.
+func (d *StallDetector) RecordFrame(from topology.NodeID) {
+	peer := d.findPeer(from)
+	if peer == nil {
+		return
+	}
+	peer.frameLateness.addSample(d.runningTime - peer.receivedAt - peer.report.FrameInterval)
+	if peer.receivedAt = d.runningTime; peer.isSuspected {
+		peer.isSuspected, peer.isStalled = false, false
+		d.updateLists()
+	}
+}
+
+// RecordRefusal suspects a peer that has refused a connection.
+func (d *StallDetector) RecordRefusal(node topology.NodeID) {
+	if peer := d.findPeer(node); peer != nil && peer.report.FrameInterval != 0 {
+		peer.isSuspected = true
+		d.updateLists()
+	}
+}
+
+// ReceiveReport records a peer's report, after RecordFrame.
+func (d *StallDetector) ReceiveReport(from topology.NodeID, report LivenessReport) {
+	if peer := d.findPeer(from); peer != nil {
+		peer.report = report
+	}
+}
+
+// UpdateSuspicions suspects each peer whose frame is overdue. It must follow all of a cycle's frames.
+func (d *StallDetector) UpdateSuspicions() {
+	for index := range d.peers {
+		if peer := &d.peers[index]; peer.mayBecomeSuspected() && d.getTimeUntilSuspicion(peer) <= 0 {
+			peer.isSuspected = true
+			d.updateLists()
+		}
+	}
+}
+
+func (p *peerLiveness) mayBecomeSuspected() bool {
+	return !p.isSuspected && p.report.FrameInterval != 0
+}
+
+// UpdateVerdicts calls onVerdict for each suspicion that a majority of the cell has come to share.
+func (d *StallDetector) UpdateVerdicts(onVerdict func(node topology.NodeID, silence time.Duration)) {
+	for _, node := range d.suspectedNodes {
+		voteCount := 1
+		for index := range d.peers {
+			if voter := &d.peers[index]; !voter.isSuspected && slices.Contains(voter.report.SuspectedNodes, node) {
+				voteCount++
+			}
+		}
+		if peer := d.findPeer(node); !peer.isStalled && voteCount >= d.getQuorumSize() {
+			peer.isStalled = true
+			d.updateLists()
+			onVerdict(node, d.runningTime-peer.receivedAt)
+		}
+	}
+}
+
+func (d *StallDetector) getQuorumSize() int { return (len(d.peers)+1)/2 + 1 }
+
+// updateLists follows a change of a peer's flags, and makes a change of the suspicions due for reporting.
+func (d *StallDetector) updateLists() {
+	previous := d.suspectedNodes
+	d.suspectedNodes, d.stalledNodes = nil, nil
+	for index := range d.peers {
+		if peer := &d.peers[index]; peer.isSuspected {
+			if d.suspectedNodes = append(d.suspectedNodes, peer.node); peer.isStalled {
+				d.stalledNodes = append(d.stalledNodes, peer.node)
+			}
+		}
+	}
+	if !slices.Equal(previous, d.suspectedNodes) {
+		for index := range d.peers {
+			d.peers[index].reportDueAt = 0
+		}
+	}
+}
+
+// HasCellWork reports whether the short timeout applies.
+func (d *StallDetector) HasCellWork() bool {
+	for index := range d.peers {
+		if peer := &d.peers[index]; d.hasWorkedWithin(workDuration) || peer.report.HasWork && d.runningTime-peer.receivedAt < workDuration {
+			return true
+		}
+	}
+	return false
+}
+
+func (d *StallDetector) getPenalty() time.Duration {
+	return max(d.penaltyEndsAt-d.now, 0) / (penaltyDecayDuration / failoverPenalty)
+}
+
+func (d *StallDetector) getTimeUntilSuspicion(peer *peerLiveness) time.Duration {
+	timeout := MaxSilence
+	if d.HasCellWork() {
+		margin := max(minStallMargin+jitterFactor*peer.frameLateness.value, jitterFactor*d.cycleLateness.value)
+		timeout = min(timeout, peer.report.FrameInterval+margin+d.getPenalty())
+	}
+	return peer.receivedAt + timeout - d.runningTime
+}
+
+// IsReportDue reports whether this cycle must send node a frame.
+func (d *StallDetector) IsReportDue(node topology.NodeID) bool {
+	peer := d.findPeer(node)
+	return peer != nil && d.now >= peer.reportDueAt
+}
+
+// TakeReport returns the report for a frame that leaves now. It returns false if node is not a peer.
+func (d *StallDetector) TakeReport(node topology.NodeID) (LivenessReport, bool) {
+	peer := d.findPeer(node)
+	if peer == nil {
+		return LivenessReport{}, false
+	}
+	report := LivenessReport{FrameInterval: IdleFrameInterval, HasWork: d.hasWorkedWithin(workDuration), SuspectedNodes: d.suspectedNodes}
+	if d.now < d.busyUntil && !peer.isSuspected {
+		report.FrameInterval = busyFrameInterval
+	}
+	peer.reportDueAt = d.now + report.FrameInterval
+	return report, true
+}
+
+// EndCycle sets the time of the next report or suspicion.
+func (d *StallDetector) EndCycle() {
+	d.cycleDueAt = d.now + IdleFrameInterval
+	for index := range d.peers {
+		peer := &d.peers[index]
+		if d.cycleDueAt = min(d.cycleDueAt, peer.reportDueAt); peer.mayBecomeSuspected() {
+			d.cycleDueAt = min(d.cycleDueAt, d.now+d.getTimeUntilSuspicion(peer))
+		}
+	}
+}
+
+// GetNextDeadline returns the monotonic time by which the next cycle must start, as of EndCycle.
+func (d *StallDetector) GetNextDeadline() time.Duration { return d.cycleDueAt }
+
+// HasSuspicion reports whether a suspicion of this node awaits a verdict.
+func (d *StallDetector) HasSuspicion() bool { return len(d.suspectedNodes) > len(d.stalledNodes) }
+
+// IsSuspected reports whether this node suspects node, with or without a verdict.
+func (d *StallDetector) IsSuspected(node topology.NodeID) bool {
+	return slices.Contains(d.suspectedNodes, node)
+}
+
+// ListStalledNodes returns the peers that have a verdict. The result never changes, and the caller must not modify it.
+func (d *StallDetector) ListStalledNodes() []topology.NodeID { return d.stalledNodes }
