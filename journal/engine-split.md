@@ -42,17 +42,15 @@ After the split and the other changes of version 4, `transfer-peak` at scale 0.0
 
 The shares are from one 8 s profile of each build, and two of 959f11a, on an overloaded machine.
 
-`launch-day` with seed 2, in six alternating pairs on a quiet machine, shows no change from the split. The worst bystander p99 was 66, 54, 32, 43, 40 and 43 ms for 959f11a,
-and 50, 53, 39, 35, 70 and 38 for 120ebeba. The medians of writes per CPU-second were 988 and 973.
+## A serial queue per worker
 
-## What a serial queue per worker still needs
+The loop still waited for each leader's apply and reads, and encoded every checkpoint. An `executor.SerialQueue` per replica replaced four mechanisms: parallel apply behind a barrier,
+background apply for followers, parallel reads, and checkpoint steps on the loop.
 
-`Worker.Apply` no longer calls the sequencer. The sequencer learns of applied entries from `Summary`, after the turn, and decides from that alone when to propose. These still assume that
-no leader's turn overlaps the event loop:
-
-| Use | Needs |
+| Design | Verdict |
 | --- | --- |
-| `Worker.GetState` in the sequencer: key checks, mint costs, undecidable messages, entropy; and in `divergence`, checksum probes | To wait for the end of the turn, without blocking |
-| `relay.Sender` and `relay.Receiver`, which hold the state's outbox and inbox | The same |
-| `AddProposal`, `TakeCallList`, `AddRead`, `ExpireWaiters`, `BeginTerm` and `EndTerm`, which change `turnData` | To be deferred to between turns |
-| `Progress`, whose atomics exist for followers' background applies | To merge into `Summary` |
+| As in `experiments/shard-workers`: the sequencer proposes during a turn, and a new key skips its check | Not ported. Four later rules read the state while an entry is built or a write is admitted, and each would need a second path |
+| **The sequencer runs only between turns.** A round that starts during one is proposed at its end | Chosen. There is one rule, and `Worker.GetState` panics if it is broken. A late proposal costs a frame and a log write of its own |
+
+One cell at 30,000 writes/s, one run each on 8 CPUs of a shared and overloaded machine: 153 µs per write and a write p99 of 182 ms before, 146 µs and 124 ms after.
+Status reports and the check for lost entries still block the loop until a turn's work ends.

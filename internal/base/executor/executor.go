@@ -15,7 +15,7 @@ const (
 	QueueLookup
 	// QueueBulk runs long tasks, such as loading a shard, concurrently.
 	QueueBulk
-	// QueueApply applies the entries of followers concurrently.
+	// QueueApply runs the turns of different SerialQueues concurrently.
 	QueueApply
 	// QueueScan runs clients' long store reads concurrently.
 	QueueScan
@@ -28,7 +28,4 @@ type Executor interface {
 	// Run never blocks. It calls work off the event loop, then done on it.
 	// work must not access state that the event loop uses in the meantime.
 	Run(queue Queue, work, done func())
-	// RunParallel calls task for each index below count, possibly
-	// concurrently, and returns when all calls have returned.
-	RunParallel(count int, task func(index int))
 }

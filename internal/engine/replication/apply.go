@@ -2,35 +2,24 @@ package replication
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/sulvane/sunreach/internal/base/executor"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/replicastore"
 )
 
-// parallelApplyBytes is the work above which waking other threads pays off.
-const parallelApplyBytes = 12 << 10
+// applyCostPerByte is about what an entry of mixed commands takes to apply.
+const applyCostPerByte = 100 * time.Nanosecond
 
 // applier passes a group's committed entries to its machine.
 type applier struct {
 	group *group
-	// committed holds the entries that Raft has released for the machine.
-	committed  []*raftpb.Entry
-	background *backgroundApply
-}
-
-// applyTask is the part of a group's committed entries that one cycle applies.
-type applyTask struct {
-	group   *group
-	machine Machine
-	entries []*raftpb.Entry
-}
-
-func (t applyTask) run() {
-	for _, entry := range t.entries {
-		t.machine.Apply(entry.GetIndex(), entry.GetTerm(), getCommandData(entry))
-	}
+	// committed holds the entries that Raft has released for the machine, until their turn has ended.
+	committed []*raftpb.Entry
 }
 
 // getCommandData returns what was passed to Propose, or nil for Raft's entries.
@@ -43,41 +32,62 @@ func getCommandData(entry *raftpb.Entry) []byte {
 
 func (a *applier) canApply() bool {
 	g := a.group
-	if len(a.committed) == 0 || g.data.machine == nil || a.background != nil {
+	if len(a.committed) == 0 || g.data.machine == nil || g.data.queue.IsRunning() {
 		return false
 	}
 	// A capture that is due must wait for the checkpoint in progress.
 	return g.data.checkpointJob == nil || !g.checkpointer.isCaptureDue(a.committed[0])
 }
 
-func (h *Host) applyCommitted() {
-	tasks, sizeBytes := h.applyTasks[:0], 0
+// submitEntries queues the committed entries, up to the next capture, for the machine's next turn.
+func (a *applier) submitEntries() {
+	g := a.group
+	g.checkpointer.beginDueCaptures()
+	count := slices.IndexFunc(a.committed, g.checkpointer.isCaptureDue)
+	if count < 0 {
+		count = len(a.committed)
+	}
+	machine, entries := g.data.machine, a.committed[:count:count]
+	g.data.queue.Submit(executor.Task{
+		Cost: time.Duration(count+replicastore.SumDataBytes(entries)) * applyCostPerByte,
+		Work: func() {
+			for _, entry := range entries {
+				machine.Apply(entry.GetIndex(), entry.GetTerm(), getCommandData(entry))
+			}
+		},
+		Done: func() {
+			a.committed = a.committed[count:]
+			a.finishEntries(entries)
+			g.election.tryTakeover()
+		},
+	})
+}
+
+// startTurns begins a turn of each idle machine that has committed entries or other tasks.
+func (h *Host) startTurns() {
+	if h.config.BeforeTurns != nil {
+		h.config.BeforeTurns()
+	}
 	for _, group := range h.groups {
-		if !group.applier.canApply() {
-			continue
+		if group.applier.canApply() {
+			group.applier.submitEntries()
 		}
-		group.checkpointer.beginDueCaptures()
-		count := slices.IndexFunc(group.applier.committed, group.checkpointer.isCaptureDue)
-		if count < 0 {
-			count = len(group.applier.committed)
-		}
-		tasks = append(tasks, applyTask{group, group.data.machine, group.applier.committed[:count]})
-		sizeBytes += replicastore.SumDataBytes(group.applier.committed[:count])
-		group.applier.committed = group.applier.committed[count:]
+		h.queues = append(h.queues, &group.data.queue)
 	}
-	if len(tasks) > 1 && sizeBytes >= parallelApplyBytes {
-		h.config.Executor.RunParallel(len(tasks), func(index int) { tasks[index].run() })
-	} else {
-		for _, task := range tasks {
-			task.run()
-		}
-	}
-	for _, task := range tasks {
-		task.group.applier.finishEntries(task.entries)
-		task.group.election.tryTakeover()
-	}
-	clear(tasks)
-	h.applyTasks = tasks
+	executor.StartTurns(h.queues, h.config.Tuning.MinOffloadCost, func(work, done func()) {
+		h.runTask(executor.QueueApply, func() error {
+			work()
+			return nil
+		}, done)
+	})
+	clear(h.queues)
+	h.queues = h.queues[:0]
+}
+
+// GetQueue returns the queue that serializes access to the machine that OnMachine has
+// last announced for shard. Flush starts its turns. It is closed before the next OnMachine.
+func (h *Host) GetQueue(shard topology.ShardID) *executor.SerialQueue {
+	return &h.groupsByShard[shard].data.queue
 }
 
 func (a *applier) finishEntries(entries []*raftpb.Entry) {

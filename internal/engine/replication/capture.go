@@ -38,7 +38,7 @@ func (c *capture) isDue(entry *raftpb.Entry) bool {
 }
 
 // CaptureBefore takes a checkpoint just before the first entry, of those not
-// yet applied, whose data satisfies isAfterSnapshotTimestamp. It calls done exactly once, on
+// yet in a turn, whose data satisfies isAfterSnapshotTimestamp. It calls done exactly once, on
 // the event loop, with an error or with the shard's stored records at that
 // point and the index of the last entry in them. done owns the snapshot.
 func (h *Host) CaptureBefore(shard topology.ShardID, isAfterSnapshotTimestamp func(data []byte) bool, done func(snapshot kv.Snapshot, index uint64, err error)) {
@@ -51,7 +51,6 @@ func (h *Host) CaptureBefore(shard topology.ShardID, isAfterSnapshotTimestamp fu
 	case len(group.checkpointer.captures) >= maxCaptureCount:
 		done(nil, 0, fmt.Errorf("shard=%s: %w", shard, ErrTooManyCaptures))
 	default:
-		group.applier.finishBackgroundApply()
 		group.checkpointer.captures = append(group.checkpointer.captures, &capture{isAfterSnapshotTimestamp: isAfterSnapshotTimestamp, done: done, expiresAt: h.now + captureTimeout})
 	}
 }

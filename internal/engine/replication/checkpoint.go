@@ -15,6 +15,9 @@ import (
 // or after the last shard. A lightly loaded node would otherwise create many small files.
 const minFlushSizeDivisor = 64
 
+// checkpointStepCost is about the CPU time of one Machine.ContinueCheckpoint.
+const checkpointStepCost = 500 * time.Microsecond
+
 // checkpointRound checkpoints one shard, flushes the store, and then truncates
 // the log. The shards take turns at even intervals, so that their cost in CPU,
 // memory and disk writes is steady (journal/tails.md).
@@ -88,17 +91,11 @@ func (h *Host) advanceCheckpoints() {
 		round.isActive && !round.isFlushing {
 		h.flushCheckpoints()
 	}
-	stepCount := h.getCheckpointStepCount()
-	for _, group := range h.groups {
-		for ; stepCount > 0 && group.data.isEncodingCheckpoint(); stepCount-- {
-			group.checkpointer.continueCheckpoint()
-		}
-	}
 }
 
-// getCheckpointStepCount returns how many encoding steps this cycle takes. It
+// getCheckpointStepCount returns how many encoding steps one turn takes. It
 // grows with the log written since the round began, because a saturated node
-// has few cycles, and its rounds would otherwise fall further and further behind.
+// has few turns, and its rounds would otherwise fall further and further behind.
 func (h *Host) getCheckpointStepCount() int {
 	const maxStepCount = 8
 	if !h.checkpoints.isActive {
@@ -138,29 +135,46 @@ func (c *checkpointer) ensureCheckpoint(index uint64) bool {
 	return g.data.checkpoint.Applied.Index >= index
 }
 
+// beginCheckpoint takes the state at the start of the machine's next turn.
 func (c *checkpointer) beginCheckpoint(captures []*capture) {
-	g := c.group
-	g.applier.finishBackgroundApply()
-	g.data.checkpointJob = &checkpointJob{metadata: g.data.Metadata, captures: captures}
-	g.data.machine.BeginCheckpoint()
+	data := c.group.data
+	data.checkpointJob = &checkpointJob{captures: captures}
+	data.queue.Submit(executor.Task{Work: data.machine.BeginCheckpoint, Done: func() {
+		data.checkpointJob.metadata = data.Metadata
+		c.continueCheckpoint()
+	}})
 }
 
 func (c *checkpointer) continueCheckpoint() {
+	data, stepCount := c.group.data, c.group.host.getCheckpointStepCount()
+	var batch *kv.Batch
+	data.queue.Submit(executor.Task{
+		Cost: time.Duration(stepCount) * checkpointStepCost,
+		Work: func() {
+			for ; stepCount > 0 && batch == nil; stepCount-- {
+				batch = data.machine.ContinueCheckpoint()
+			}
+		},
+		Done: func() {
+			if batch == nil {
+				c.continueCheckpoint()
+			} else {
+				c.writeCheckpoint(batch)
+			}
+		},
+	})
+}
+
+func (c *checkpointer) writeCheckpoint(batch *kv.Batch) {
 	g := c.group
 	host, data, job := g.host, g.data, g.data.checkpointJob
-	batch := data.machine.ContinueCheckpoint()
-	if batch == nil {
-		return
-	}
 	job.isWriting, job.archive = true, c.updateArchive(job.metadata.Applied.Index)
 	host.counters.checkpointBytes += uint64(batch.SizeBytes())
 	missing := g.repair.SubtractDeletions(batch)
 	host.runTask(executor.QueueStore, func() error { return job.write(host, data.reader.Prefix, batch, missing) }, func() {
 		data.checkpointJob, data.checkpoint = nil, job.metadata
 		host.checkpoints.hasUnflushedWrites = true
-		if !data.isRetired() {
-			data.machine.FinishCheckpoint()
-		}
+		data.queue.Submit(executor.Task{Work: data.machine.FinishCheckpoint})
 		for _, capture := range job.captures {
 			capture.done(capture.snapshot, job.metadata.Applied.Index, nil)
 		}

@@ -100,7 +100,7 @@ func newCluster(t testing.TB, seed uint64, shardCount int, cellSizes ...int) *cl
 		wrapStore:         func(n *node) storage.Store { return n.disk.store },
 	}
 	if seed%2 == 1 {
-		c.tuning.BackgroundApplyBytes = 1
+		c.tuning.MinOffloadCost = 1
 	}
 	if c.world.ClusterVersion = format.Version3; seed%3 != 0 {
 		c.world.ClusterVersion = format.Latest

@@ -89,12 +89,10 @@ func (m *recordingMachine) Apply(index, _ uint64, _ []byte) {
 	m.appliedIndexes = append(m.appliedIndexes, index)
 }
 
-func (*recordingMachine) CanApplyInBackground() bool { return true }
-
-func TestAcquireMachineEndsABackgroundApply(t *testing.T) {
+func TestEntryCountsAsAppliedOnceItsTurnHasEnded(t *testing.T) {
 	t.Parallel()
 	n, machine := newScriptedNode(t, 1), &recordingMachine{}
-	n.host.groups[0].data.machine, n.host.config.Tuning.BackgroundApplyBytes = machine, 1
+	n.host.groups[0].data.machine, n.host.config.Tuning.MinOffloadCost = machine, 1
 	n.receiveAppend(2)
 	n.finishTasks()
 	n.receiveAppend(3)
@@ -105,8 +103,8 @@ func TestAcquireMachineEndsABackgroundApply(t *testing.T) {
 		}
 	}
 	requireApplied("before the worker ran", 1)
-	n.host.AcquireMachine(0)
-	requireApplied("after AcquireMachine", 2, 2)
+	n.host.GetQueue(0).Wait()
+	requireApplied("after Wait", 1, 2)
 	n.finishTasks()
 	requireApplied("after the worker ran", 2, 2)
 }

@@ -30,16 +30,12 @@ import (
 )
 
 // Machine is one shard's replicated state machine. Its store keys must not
-// start with 0x00 or 0xff.
+// start with 0x00 or 0xff. Its methods run in the turns of Host.GetQueue, possibly
+// off the event loop, so they must not call the Host.
 type Machine interface {
 	// Apply receives every committed entry in order. data is nil for Raft's own
-	// entries, and otherwise stays valid and immutable. Machines of different
-	// shards may be called concurrently, so Apply must not call the Host.
+	// entries, and otherwise stays valid and immutable.
 	Apply(index, term uint64, data []byte)
-	// CanApplyInBackground reports whether Apply may now run concurrently with the
-	// event loop, which must call Host.AcquireMachine before it accesses the state
-	// of a shard that it does not serve.
-	CanApplyInBackground() bool
 	// BeginCheckpoint starts a checkpoint of the current state.
 	BeginCheckpoint()
 	// ContinueCheckpoint does a bounded amount of work; Apply calls may come in
@@ -77,6 +73,9 @@ type Config struct {
 	// OnMachine announces the machine that receives a shard's entries from now
 	// on. It is nil when the previous one is removed or about to be replaced.
 	OnMachine func(shard topology.ShardID, machine Machine)
+	// BeforeTurns, if set, runs in each Flush before the turns begin, so between any two turns of a machine.
+	// GetGroupStatus is current then, and the tasks that it submits are part of those turns.
+	BeforeTurns func()
 	// Fatal reports a storage failure. The Host does nothing afterwards.
 	Fatal func(error)
 	// IsDiskNearlyFull, if set, reports that only the disk's reserve is free.
@@ -104,10 +103,9 @@ type Tuning struct {
 	ArchivePageBytes int
 	// SnapshotChunkBytes is the size of a transfer's chunk, of a snapshot, archived log or history. The default is 64 KiB.
 	SnapshotChunkBytes int
-	// BackgroundApplyBytes is the size of a cycle's entries for followers from
-	// which they are applied off the event loop. Less is not worth two wake-ups.
-	// The default is 2 KiB.
-	BackgroundApplyBytes int
+	// MinOffloadCost is the estimated CPU time of a cycle's turns from which they run
+	// off the event loop. Less is not worth two wake-ups. The default is 1 ms.
+	MinOffloadCost time.Duration
 }
 
 const maxArchivedLogBytes = 16 << 30
@@ -120,12 +118,12 @@ func GetArchivedLogBytes(availableBytes uint64) int {
 
 func (t Tuning) withDefaults() Tuning {
 	return Tuning{
-		CheckpointInterval:   cmp.Or(t.CheckpointInterval, 10*time.Second),
-		CheckpointLogBytes:   cmp.Or(t.CheckpointLogBytes, 256<<20),
-		RetainedLogBytes:     cmp.Or(t.RetainedLogBytes, 32<<20),
-		ArchivedLogBytes:     cmp.Or(t.ArchivedLogBytes, maxArchivedLogBytes),
-		ArchivePageBytes:     cmp.Or(t.ArchivePageBytes, maxInflightBytes),
-		BackgroundApplyBytes: cmp.Or(t.BackgroundApplyBytes, 2<<10),
-		SnapshotChunkBytes:   cmp.Or(t.SnapshotChunkBytes, 64<<10),
+		CheckpointInterval: cmp.Or(t.CheckpointInterval, 10*time.Second),
+		CheckpointLogBytes: cmp.Or(t.CheckpointLogBytes, 256<<20),
+		RetainedLogBytes:   cmp.Or(t.RetainedLogBytes, 32<<20),
+		ArchivedLogBytes:   cmp.Or(t.ArchivedLogBytes, maxArchivedLogBytes),
+		ArchivePageBytes:   cmp.Or(t.ArchivePageBytes, maxInflightBytes),
+		MinOffloadCost:     cmp.Or(t.MinOffloadCost, time.Millisecond),
+		SnapshotChunkBytes: cmp.Or(t.SnapshotChunkBytes, 64<<10),
 	}
 }

@@ -27,6 +27,8 @@ type replicaData struct {
 	reader     *replicastore.Reader
 	// machine is nil until it is loaded.
 	machine Machine
+	// queue has every call of machine.
+	queue executor.SerialQueue
 	// Metadata describes the machine, and checkpoint the store.
 	replicastore.Metadata
 	checkpoint replicastore.Metadata
@@ -84,7 +86,7 @@ func (g *group) retireData() {
 	if g.isEmpty() {
 		return
 	}
-	g.applier.finishBackgroundApply()
+	g.data.queue.Close()
 	g.data.reader.Retire()
 	g.checkpointer.failCaptures(ErrNoReplica)
 	if g.data.machine != nil {

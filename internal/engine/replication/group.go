@@ -20,7 +20,7 @@ const (
 	// leader's other traffic, when the network is the bottleneck.
 	maxInflightBytes    = 512 << 10
 	maxUncommittedBytes = 32 << 20
-	// maxApplyBytes bounds the time that one cycle spends on one machine.
+	// maxApplyBytes bounds the time of one turn of one machine.
 	maxApplyBytes = 512 << 10
 )
 
@@ -216,7 +216,7 @@ func (g *group) routeMessage(message *raftpb.Message) {
 			g.respondWhenDurable(response)
 		}
 	case raftpb.MsgStorageApply:
-		// applyCommitted acknowledges the entries as it applies them.
+		// finishEntries acknowledges the entries once they are applied.
 	case raftpb.MsgVote:
 		// Raft would send this before the term is durable, and a candidate that
 		// crashed in between could win the same term twice.

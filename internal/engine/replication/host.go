@@ -73,8 +73,9 @@ type Host struct {
 	protocol    protocol
 	transfers   *catchup.Transfers
 	repair      *repair.Node
-	applyTasks  []applyTask
-	counters    counters
+	// queues is the buffer of startTurns.
+	queues   []*executor.SerialQueue
+	counters counters
 
 	lastGeneration, lastReadTicket uint64
 	nextRebalanceAt                time.Duration
@@ -162,17 +163,16 @@ func (h *Host) Advance(monotonic time.Duration, wall hlc.Timestamp) {
 	h.tickPeers()
 }
 
-// Flush hands the cycle's work on: one log write, one frame per peer, the
-// committed entries to their machines, and a step of the current checkpoint.
+// Flush hands the cycle's work on: one log write, one frame per peer, and
+// a turn of each machine that has committed entries or a checkpoint in progress.
 func (h *Host) Flush() {
 	if h.hasFailed {
 		return
 	}
 	h.checkLiveness()
 	h.dispatch()
-	h.startBackgroundApplies()
-	h.applyCommitted()
 	h.advanceCheckpoints()
+	h.startTurns()
 	h.dispatch()
 	h.stalls.EndCycle()
 }
@@ -197,7 +197,7 @@ func (h *Host) GetNextDeadline() time.Duration {
 		deadline = min(deadline, h.logWriter.delayedUntil)
 	}
 	for _, group := range h.groups {
-		if group.hasInput || group.reads.requestedTicket != 0 || group.applier.canApply() || group.data.isEncodingCheckpoint() {
+		if group.hasInput || group.reads.requestedTicket != 0 || group.applier.canApply() || group.data.queue.IsReady() {
 			return h.monotonic
 		}
 		deadline = min(deadline, group.election.getDeadline())

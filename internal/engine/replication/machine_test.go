@@ -56,8 +56,6 @@ func (m *registerMachine) Apply(index, term uint64, data []byte) {
 	m.rows.addRow(index, computeDigest(m.registers))
 }
 
-func (*registerMachine) CanApplyInBackground() bool { return true }
-
 func (m *registerMachine) BeginCheckpoint() {
 	if m.pendingBatch != nil {
 		m.cluster.failf("shard=%s began a checkpoint during another", m.shard)

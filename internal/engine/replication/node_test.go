@@ -231,13 +231,6 @@ func (p *process) Run(queue executor.Queue, work, done func()) {
 	c.schedule(c.drawDuration(c.diskLatency)+p.node.queueLatencies[queue]+p.node.workLatencies[queue], attempt)
 }
 
-// RunParallel implements executor.Executor.
-func (*process) RunParallel(count int, task func(int)) {
-	for index := range count {
-		task(index)
-	}
-}
-
 func (c *cluster) loadMachine(shard topology.ShardID, reader kv.Reader, appliedIndex uint64) (replication.Machine, error) {
 	registers, err := loadRegisters(reader)
 	if err != nil {

@@ -34,13 +34,10 @@ type scriptedNode struct {
 type idleMachine struct{ Machine }
 
 func (idleMachine) Apply(uint64, uint64, []byte) {}
-func (idleMachine) CanApplyInBackground() bool   { return false }
 
 func (n *scriptedNode) Run(_ executor.Queue, work, done func()) {
 	n.tasks = append(n.tasks, work, done)
 }
-
-func (n *scriptedNode) RunParallel(int, func(int)) { n.t.Fatal("one shard needs no parallel apply") }
 
 func (n *scriptedNode) recordFrame(to topology.NodeID, _ bool, frame []byte) {
 	_, messages, err := decodeFrame(frame)

@@ -19,6 +19,12 @@ func (s *Sequencer) AcceptSegment(segment relay.Segment, previousHop topology.No
 	s.observeTimestamp(segment.Timestamp)
 	switch {
 	case s.summary.IsHalted:
+	case !s.replica.Worker.IsIdle():
+		s.replica.Worker.RunWhenIdle(func() {
+			if !s.AcceptSegment(segment, previousHop) {
+				s.router.ReturnSegment(segment, previousHop)
+			}
+		})
 	case segment.Count > 0 && !s.replica.Check.MayExchangeMessages(segment.Source), s.hasUndecidableMessage(segment.Batch):
 		return false
 	default:
@@ -41,6 +47,10 @@ func (s *Sequencer) addMessages(builder *economy.EntryBuilder, commandCount int)
 
 // AcceptAcknowledgement advances one of the outbox's channels.
 func (s *Sequencer) AcceptAcknowledgement(acknowledgement relay.Acknowledgement) {
+	if !s.replica.Worker.IsIdle() {
+		s.replica.Worker.RunWhenIdle(func() { s.AcceptAcknowledgement(acknowledgement) })
+		return
+	}
 	// The entry that trims the outbox must follow the one that applied the
 	// messages, or a snapshot between them would lose the messages.
 	s.observeTimestamp(acknowledgement.Timestamp)
@@ -52,11 +62,13 @@ func (s *Sequencer) AcceptAcknowledgement(acknowledgement relay.Acknowledgement)
 }
 
 // Rewind retransmits everything unacknowledged to destination.
-func (s *Sequencer) Rewind(destination topology.ShardID) { s.sender.Rewind(destination) }
+func (s *Sequencer) Rewind(destination topology.ShardID) {
+	s.replica.Worker.RunWhenIdle(func() { s.sender.Rewind(destination) })
+}
 
 // RewindMatching retransmits everything unacknowledged on the channels that match.
 func (s *Sequencer) RewindMatching(matches func(destination topology.ShardID, lane outbox.Lane) bool) {
-	s.sender.RewindMatching(matches)
+	s.replica.Worker.RunWhenIdle(func() { s.sender.RewindMatching(matches) })
 }
 
 // ReleaseWithheldMessages retransmits the segments that the DivergenceCheck had forbidden and allows again.
@@ -64,7 +76,7 @@ func (s *Sequencer) ReleaseWithheldMessages() {
 	s.withheldDestinations = slices.DeleteFunc(s.withheldDestinations, func(destination topology.ShardID) bool {
 		isAllowed := s.replica.Check.MayExchangeMessages(destination)
 		if isAllowed {
-			s.sender.Rewind(destination)
+			s.Rewind(destination)
 		}
 		return isAllowed
 	})
@@ -76,13 +88,15 @@ func (s *Sequencer) SendProbes() { s.sender.Probe(s.node.Now) }
 // NeedsReport reports whether any channel may need an acknowledgement.
 func (s *Sequencer) NeedsReport() bool { return s.receiver.NeedsReport() }
 
-// SendAcknowledgements acknowledges the applied messages. It runs once per ReportInterval.
-func (s *Sequencer) SendAcknowledgements() {
-	s.receiver.Report(s.summary.Timestamp, s.router.RouteAcknowledgement)
-}
+// ScheduleReport makes the next SendMessages acknowledge the applied messages. It runs once per ReportInterval.
+func (s *Sequencer) ScheduleReport() { s.isReportDue = true }
 
-// SendMessages sends the outbox's new messages.
+// SendMessages sends the due acknowledgements and the outbox's new messages. The worker must be idle.
 func (s *Sequencer) SendMessages() {
+	if s.isReportDue {
+		s.isReportDue = false
+		s.receiver.Report(s.summary.Timestamp, s.router.RouteAcknowledgement)
+	}
 	if !s.summary.IsHalted {
 		s.sender.Transmit(s.node.Now, s.summary.Timestamp)
 	}

@@ -2,7 +2,8 @@
 // orders them into log entries, and sends the outbox.
 //
 // It runs on the event loop. It decides when to propose from its worker's Summary,
-// and reads the state only between that worker's turns.
+// and reads the state only between that worker's turns. Its inputs, and a round that
+// starts during a turn, wait for the end of that turn.
 package sequencer
 
 import (
@@ -111,6 +112,8 @@ type Sequencer struct {
 	// refusingSince is zero, or the monotonic time of the first of the consecutive entries that have lacked disk space.
 	refusingSince time.Duration
 
+	// waitingWrites have arrived during the running turn.
+	waitingWrites    []*rpc.Call
 	queue            *admission.Queue[*rpc.Call]
 	hotKeys          *hotKeyLimiter
 	shedCount        uint64
@@ -120,6 +123,8 @@ type Sequencer struct {
 
 	proposals      deque.Deque[proposal]
 	lastProposedAt time.Duration
+	// hasMissedRound and hasMissedTick say that the running turn has delayed a proposal.
+	hasMissedRound, hasMissedTick bool
 	// timestamp is the greatest one that this leader has proposed or observed.
 	timestamp hlc.Timestamp
 	// cellTime is that of the last proposed entry.
@@ -129,6 +134,7 @@ type Sequencer struct {
 	receiver *relay.Receiver
 	// acknowledgementsLoggedAt limits how often entries trim the outbox.
 	acknowledgementsLoggedAt time.Duration
+	isReportDue              bool
 	// withheldDestinations have had a segment dropped by the DivergenceCheck.
 	withheldDestinations []topology.ShardID
 }
@@ -156,7 +162,7 @@ func (s *Sequencer) GetCommitLatency() time.Duration { return s.hotKeys.congesti
 
 // HasWork reports whether a commit round would propose an entry or start reads.
 func (s *Sequencer) HasWork() bool {
-	return s.isServing && (len(s.reads.unrequested) > 0 || s.canPropose() && s.needsEntry())
+	return s.isServing && (len(s.reads.unrequested) > 0 || !s.hasMissedRound && s.canPropose() && s.needsEntry())
 }
 
 func (s *Sequencer) canPropose() bool {
@@ -165,7 +171,7 @@ func (s *Sequencer) canPropose() bool {
 }
 
 func (s *Sequencer) needsEntry() bool {
-	if s.queue.Len() > 0 || s.receiver.HasMessages() || s.replica.Check.HasSuspectPositions() {
+	if s.queue.Len()+len(s.waitingWrites) > 0 || s.receiver.HasMessages() || s.replica.Check.HasSuspectPositions() {
 		return true
 	}
 	if s.summary.IsHalted || s.proposals.Len() > 0 {
@@ -182,6 +188,10 @@ func (s *Sequencer) Propose(isTick bool) {
 	// A search with a fresh token waits for the next entry of every shard of the region.
 	isIdle := isTick && now-s.lastProposedAt >= health.TickInterval/10
 	if !s.canPropose() || !isIdle && !s.needsEntry() {
+		return
+	}
+	if !replica.IsIdle() {
+		s.hasMissedRound, s.hasMissedTick = true, s.hasMissedTick || isTick
 		return
 	}
 	builder := &s.shared.builder
@@ -212,6 +222,15 @@ func (s *Sequencer) Propose(isTick bool) {
 	replica.AddProposal(index, s.term, calls)
 }
 
+// ProposeMissedRound makes the proposal that a turn has delayed, if that has ended.
+func (s *Sequencer) ProposeMissedRound() {
+	if s.hasMissedRound && s.replica.Worker.IsIdle() {
+		isTick := s.hasMissedTick
+		s.hasMissedRound, s.hasMissedTick = false, false
+		s.Propose(isTick)
+	}
+}
+
 // addCommands moves one entry's share of the queued writes to builder, and returns their calls.
 func (s *Sequencer) addCommands(builder *economy.EntryBuilder) []*rpc.Call {
 	calls := s.replica.Worker.TakeCallList()
@@ -227,11 +246,18 @@ func (s *Sequencer) addCommands(builder *economy.EntryBuilder) []*rpc.Call {
 	return calls
 }
 
-// ObserveAppliedEntries follows the worker's turns. It precedes every other use of the Sequencer after one.
-func (s *Sequencer) ObserveAppliedEntries() {
-	if !s.replica.Worker.Synchronize() {
-		return
+// FinishTurn follows each turn of the worker, before any other use of the Sequencer.
+func (s *Sequencer) FinishTurn() {
+	if s.replica.Worker.Synchronize() {
+		s.observeAppliedEntries()
 	}
+	for _, call := range rpc.IterateCalls(s.waitingWrites, false) {
+		s.AcceptCall(call)
+	}
+	s.waitingWrites = rpc.Truncate(s.waitingWrites)
+}
+
+func (s *Sequencer) observeAppliedEntries() {
 	s.updateCatalogRevision()
 	for s.proposals.Len() > 0 && s.proposals.At(0).index <= s.summary.ProposalIndex {
 		applied, congestion := s.proposals.PopFront(), &s.hotKeys.congestion
@@ -244,7 +270,7 @@ func (s *Sequencer) ObserveAppliedEntries() {
 	}
 }
 
-// ObserveStatus follows the shard's log, whose term is the Sequencer's, and passes the confirmed reads to the worker.
+// ObserveStatus follows the shard's log, whose term is the Sequencer's, and passes the confirmed reads to the worker, which must be idle.
 func (s *Sequencer) ObserveStatus(status replication.GroupStatus) {
 	s.isServing, s.needsNearlyFullFollower = status.IsServing, status.NeedsNearlyFullFollower
 	for requested := &s.reads.requested; requested.Len() > 0 && requested.At(0).ticket <= status.ConfirmedReadTicket; {
@@ -252,7 +278,7 @@ func (s *Sequencer) ObserveStatus(status replication.GroupStatus) {
 	}
 }
 
-// Close returns every call and queued message to the Router, at the end of the term.
+// Close returns every call and queued message to the Router, at the end of the term. The worker must be idle.
 func (s *Sequencer) Close() {
 	s.isClosed = true
 	s.replica.Worker.AbandonProposals(s.router.DeferCall)

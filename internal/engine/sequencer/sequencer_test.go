@@ -98,11 +98,11 @@ func (s *testShard) finishCycle() {
 		s.replica.Apply(s.replica.LastIndex, testTerm, entry)
 	}
 	s.entries = nil
-	s.sequencer.ObserveAppliedEntries()
+	s.sequencer.FinishTurn()
 	s.sequencer.ObserveStatus(s.status)
 	s.replica.FinishWrites()
 	s.sequencer.SendMessages()
-	s.sequencer.shared.Workers.ServeReads(s.replica.Node.Executor)
+	s.replica.ServeReads(s.sequencer.shared.Workers)
 }
 
 func TestWritesQueueBehindTheUnappliedProposals(t *testing.T) {
@@ -119,6 +119,21 @@ func TestWritesQueueBehindTheUnappliedProposals(t *testing.T) {
 	s.sequencer.Propose(false)
 	s.finishCycle()
 	s.RequireCodes(t, command.CodeOK, command.CodeOK)
+}
+
+func TestRoundDuringATurnIsProposedAtItsEnd(t *testing.T) {
+	t.Parallel()
+	s := newTestShard(t)
+	s.replica.BeginTurn()
+	s.proposeWrite(1, workertest.MintGold)
+	if s.sequencer.ProposeMissedRound(); len(s.entries) != 0 || s.sequencer.HasWork() {
+		t.Fatalf("entry_count=%d has_work=%t during the turn, expected 0 and false", len(s.entries), s.sequencer.HasWork())
+	}
+	localtest.RunTasks(s.replica.Node)
+	s.sequencer.FinishTurn()
+	s.sequencer.ProposeMissedRound()
+	s.finishCycle()
+	s.RequireCodes(t, command.CodeOK)
 }
 
 func TestReadWaitsForARoundThatStartsAfterIt(t *testing.T) {

@@ -46,6 +46,9 @@ func (s *Sequencer) AcceptCall(call *rpc.Call) {
 		s.router.DeferCall(call)
 	case call.Command == nil:
 		s.enqueueRead(call)
+	case !s.replica.Worker.IsIdle():
+		call.EnterStage(rpc.StageQueue, s.node.Now)
+		s.waitingWrites = append(s.waitingWrites, call)
 	default:
 		s.acceptWrite(call)
 	}
@@ -155,7 +158,7 @@ func (s *Sequencer) StartLookups() {
 				lookup := &lookups[index]
 				lookup.call.KeyLookupResult, lookup.err = lookup.run(reader)
 			}
-		}, func() { s.finishLookups(lookups) })
+		}, func() { s.replica.Worker.RunWhenIdle(func() { s.finishLookups(lookups) }) })
 	}
 	s.unstartedLookups = nil
 }

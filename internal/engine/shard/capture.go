@@ -21,12 +21,14 @@ func NewGenesisSource(layout topology.Layout, initialCatalog *catalog.Catalog) r
 // CaptureShard calls done once, with the local replica's records after exactly
 // the entries whose timestamps are at most snapshotTimestamp. done owns the snapshot.
 func (e *Engine) CaptureShard(shard topology.ShardID, snapshotTimestamp hlc.Timestamp, done func(snapshot kv.Snapshot, index uint64, err error)) {
-	switch state := e.GetState(shard); {
-	case state == nil:
-		done(nil, 0, fmt.Errorf("shard=%v: %w", shard, replication.ErrNoReplica))
-	case state.GetTimestamp() > snapshotTimestamp:
-		done(nil, 0, fmt.Errorf("shard=%v is at timestamp=%d, already past cut_timestamp=%d", shard, state.GetTimestamp(), snapshotTimestamp))
-	default:
-		e.host.CaptureBefore(shard, func(entry []byte) bool { return economy.GetEntryTimestamp(entry) > snapshotTimestamp }, done)
-	}
+	e.InspectShard(shard, func(state *economy.State, _ uint64) {
+		switch {
+		case state == nil:
+			done(nil, 0, fmt.Errorf("shard=%v: %w", shard, replication.ErrNoReplica))
+		case state.GetTimestamp() > snapshotTimestamp:
+			done(nil, 0, fmt.Errorf("shard=%v is at timestamp=%d, already past cut_timestamp=%d", shard, state.GetTimestamp(), snapshotTimestamp))
+		default:
+			e.host.CaptureBefore(shard, func(entry []byte) bool { return economy.GetEntryTimestamp(entry) > snapshotTimestamp }, done)
+		}
+	})
 }

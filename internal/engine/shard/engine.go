@@ -37,7 +37,7 @@ const tickInterval = health.TickInterval
 // Config configures an Engine.
 type Config struct {
 	// Replication has the node's identity, storage and executor. The Engine sets
-	// its Send, LoadMachine and OnMachine.
+	// its Send, LoadMachine, OnMachine and BeforeTurns.
 	Replication replication.Config
 	// CommitInterval is the time between rounds of proposals while the node has
 	// concurrent calls. A lone call does not wait for it. Zero adapts it to the load.
@@ -85,6 +85,8 @@ type Engine struct {
 	nextCommitAt, nextTickAt, nextReportAt time.Duration
 	tickCount                              int
 	cycleCount                             uint64
+	// hasTurnEnded says that a turn has ended since the last collectOutputs.
+	hasTurnEnded bool
 	// decodedCommand is the buffer of checkCommandVersion.
 	decodedCommand command.Command
 }
@@ -107,6 +109,7 @@ func NewEngine(config Config) (*Engine, error) {
 	e.buyDates = buydate.NewDater(node, e.peers, e.router.HasReplica)
 	e.installWorld(hostConfig.World)
 	hostConfig.Send, hostConfig.OnMachine = e.peers.SendReplicationFrame, e.installReplica
+	hostConfig.BeforeTurns = e.prepareTurns
 	hostConfig.History = economy.HistoryLayout{}
 	hostConfig.LoadMachine = func(shard topology.ShardID, reader kv.Reader, appliedIndex uint64) (replication.Machine, error) {
 		return worker.Load(shard, reader, appliedIndex, config.Observers)
@@ -161,24 +164,41 @@ func (e *Engine) Flush() {
 	if isTick || !e.IsBatching() {
 		e.runCommitRound(isTick)
 	}
-	e.host.Flush()
-	e.visitSequencers((*sequencer.Sequencer).ObserveAppliedEntries)
-	for _, replica := range e.replicas {
-		e.collectOutputs(replica)
-	}
-	e.router.RetryDeferred()
+	e.visitSequencers((*sequencer.Sequencer).ProposeMissedRound)
 	if e.node.Now >= e.nextReportAt {
 		e.nextReportAt = e.node.Now + sequencer.ReportInterval
-		e.visitSequencers((*sequencer.Sequencer).SendAcknowledgements)
+		e.visitSequencers((*sequencer.Sequencer).ScheduleReport)
 	}
-	e.visitSequencers(func(leader *sequencer.Sequencer) {
-		leader.SendMessages()
-		leader.StartLookups()
-	})
-	e.workers.ServeReads(e.node.Executor)
+	if e.host.Flush(); e.hasTurnEnded {
+		e.collectOutputs()
+	}
 	e.peers.SendFrames()
 	e.router.DeliverCompletions()
 }
+
+// prepareTurns is replication.Config.BeforeTurns.
+func (e *Engine) prepareTurns() {
+	e.collectOutputs()
+	e.workers.SubmitReads()
+}
+
+// collectOutputs follows the replicas' leadership, and sends what the idle leaders have produced.
+func (e *Engine) collectOutputs() {
+	e.hasTurnEnded = false
+	for _, replica := range e.replicas {
+		e.observeReplica(replica)
+	}
+	e.router.RetryDeferred()
+	for _, replica := range e.replicas {
+		if replica.sequencer != nil && replica.Worker.IsIdle() {
+			replica.sequencer.SendMessages()
+			replica.sequencer.StartLookups()
+		}
+	}
+}
+
+// GetTurnDelay is that of worker.Set.
+func (e *Engine) GetTurnDelay() time.Duration { return e.workers.GetTurnDelay() }
 
 // runCommitRound gives each shard that this node leads one entry and one read
 // round. Doing so for all of them at once is what lets them share a log write
@@ -211,7 +231,7 @@ func (e *Engine) runTick() {
 	e.router.Tick()
 	e.runDateCheck()
 	for _, replica := range e.replicas {
-		replica.Worker.ExpireWaiters(e.node.Now)
+		replica.Worker.RunWhenIdle(func() { replica.Worker.ExpireWaiters(e.node.Now) })
 		if replica.sequencer != nil {
 			replica.sequencer.SendProbes()
 		}

@@ -22,6 +22,7 @@ type replica struct {
 	// sequencer is nil unless this node leads the shard.
 	sequencer       *sequencer.Sequencer
 	reportedCatalog *catalog.Catalog
+	isRemoved       bool
 }
 
 // HasReplica reports whether the node has loaded a shard, and so gets catalog updates from a log.
@@ -31,12 +32,30 @@ func (e *Engine) searchReplica(shard topology.ShardID) (index int, exists bool) 
 	return slices.BinarySearchFunc(e.replicas, shard, func(candidate *replica, shard topology.ShardID) int { return cmp.Compare(candidate.shard, shard) })
 }
 
-// GetState returns the local replica's state, or nil. It is for reading only.
+// GetState returns the local replica's state, or nil, as worker.Worker.AcquireState does.
 func (e *Engine) GetState(shard topology.ShardID) *economy.State {
 	if index, exists := e.searchReplica(shard); exists {
 		return e.replicas[index].Worker.AcquireState()
 	}
 	return nil
+}
+
+// InspectShard calls inspect once, between two turns, with the local replica's state and the index of its
+// last entry. The state is for reading during the call, and is nil if there is no replica.
+func (e *Engine) InspectShard(shard topology.ShardID, inspect func(state *economy.State, appliedIndex uint64)) {
+	index, exists := e.searchReplica(shard)
+	if !exists {
+		inspect(nil, 0)
+		return
+	}
+	inspected := e.replicas[index]
+	inspected.Worker.RunWhenIdle(func() {
+		if inspected.isRemoved {
+			inspect(nil, 0)
+		} else {
+			inspect(inspected.Worker.GetState(), inspected.Worker.GetAppliedIndex())
+		}
+	})
 }
 
 func (e *Engine) visitSequencers(visit func(*sequencer.Sequencer)) {
@@ -52,8 +71,9 @@ func (e *Engine) installReplica(shard topology.ShardID, machine replication.Mach
 	index, exists := e.searchReplica(shard)
 	if exists {
 		previous := e.replicas[index]
+		previous.isRemoved = true
 		previous.Worker.ExpireWaiters(math.MaxInt64)
-		previous.Worker.FinishWrites()
+		previous.Worker.FinishTurn()
 		e.resignLeadership(previous)
 		e.replicas = slices.Delete(e.replicas, index, index+1)
 		e.workers.Remove(previous.Worker)
@@ -64,15 +84,27 @@ func (e *Engine) installReplica(shard topology.ShardID, machine replication.Mach
 		return
 	}
 	loaded := machine.(*worker.Worker)
-	loaded.Install(worker.Config{Node: e.node, Router: e.router, Store: e.host})
+	added := &replica{Replica: sequencer.Replica{Worker: loaded}, shard: shard}
+	loaded.Install(worker.Config{Node: e.node, Router: e.router, Store: e.host, OnTurnEnd: func() {
+		if e.hasTurnEnded = true; added.sequencer != nil {
+			added.sequencer.FinishTurn()
+		}
+	}})
 	e.workers.Add(loaded)
-	check := e.divergence.AddReplica(loaded)
-	e.replicas = slices.Insert(e.replicas, index, &replica{Replica: sequencer.Replica{Worker: loaded, Check: check}, shard: shard, divergence: check})
+	added.divergence = e.divergence.AddReplica(loaded)
+	added.Check = added.divergence
+	e.replicas = slices.Insert(e.replicas, index, added)
 }
 
-// collectOutputs handles what applying did to replica, and its leadership changes.
-func (e *Engine) collectOutputs(replica *replica) {
-	replica.Worker.FinishWrites()
+// observeReplica handles what applying did to replica, and its leadership changes.
+// A term begins and ends only between turns. The next one needs an applied entry, so no sequencer outlives its start.
+func (e *Engine) observeReplica(replica *replica) {
+	isIdle := replica.Worker.IsIdle()
+	if isIdle {
+		replica.Worker.FinishWrites()
+	} else if replica.sequencer != nil {
+		return
+	}
 	if current := replica.Worker.GetProgress().GetCatalog(); current != replica.reportedCatalog && e.config.OnCatalog != nil {
 		replica.reportedCatalog = current
 		e.config.OnCatalog(current)
@@ -83,7 +115,7 @@ func (e *Engine) collectOutputs(replica *replica) {
 	if replica.sequencer != nil && (status.Leader != e.node.ID || status.Term != replica.sequencer.GetTerm()) {
 		e.resignLeadership(replica)
 	}
-	if replica.sequencer == nil && status.IsServing {
+	if replica.sequencer == nil && status.IsServing && isIdle {
 		replica.sequencer = sequencer.New(&e.sequencers, &replica.Replica, status.Term)
 		e.router.AddSequencer(replica.shard, status.Term, replica.sequencer)
 		replica.divergence.BeginTerm(replica.sequencer.ReleaseWithheldMessages)

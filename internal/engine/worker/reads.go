@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// maxReadCostPerTurn bounds how long one shard's reads delay the next commit round.
+	// maxReadCostPerTurn bounds how long one shard's reads delay its next entry.
 	// A read costs one unit, and one more for each readCostUnitSizeBytes of its
 	// response and each skippedRowsPerCostUnit that it has examined and left out.
 	maxReadCostPerTurn     = 1024
@@ -47,7 +47,7 @@ type readQueue struct {
 	now time.Duration
 	// confirmed is fair between keys, as the queue of writes is.
 	confirmed *admission.Queue[*rpc.Call]
-	// These are empty between cycles. executeReads takes arrived, and leaves the others to finishReads.
+	// executeReads takes arrived, and leaves the others to finishReads.
 	arrived, shed []*rpc.Call
 	served        []servedRead
 	// postponed has the reads that wait for an entry. They were last repeated at resumedAt.
@@ -71,7 +71,10 @@ func (q *readQueue) drain(visit func(*rpc.Call)) {
 		queue.Drain(func(read *servedRead) { visit(read.call) })
 	}
 	q.confirmed.Drain(visit)
-	for _, call := range slices.Concat(q.postponed, q.arrived) {
+	for _, read := range q.served {
+		visit(read.call)
+	}
+	for _, call := range slices.Concat(q.postponed, q.arrived, q.shed) {
 		visit(call)
 	}
 }
@@ -100,6 +103,8 @@ func getFairnessKey(query *sunreachv1.ReadRequest) uint64 {
 	return key.ObjectID ^ xxhash.Sum64String(key.Player)
 }
 
+func (q *readQueue) countWaitingReads() int { return len(q.arrived) + q.confirmed.Len() }
+
 // prepareTurn copies what executeReads needs of the node, and returns the number of reads that wait.
 func (q *readQueue) prepareTurn() (readCount int) {
 	node, reader := q.worker.config.Node, q.worker.reader
@@ -107,7 +112,7 @@ func (q *readQueue) prepareTurn() (readCount int) {
 		q.arrived, q.resumedAt = append(q.arrived, q.postponed...), q.now
 		q.postponed = rpc.Truncate(q.postponed)
 	}
-	if readCount = len(q.arrived) + q.confirmed.Len(); readCount == 0 {
+	if readCount = q.countWaitingReads(); readCount == 0 {
 		return 0
 	}
 	reader.CellTime, reader.MaxTimeLag, reader.RecentStep = node.Time.Now(), 0, node.Time.GetRecentStep()

@@ -3,21 +3,19 @@ package worker
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/sulvane/sunreach/internal/base/executor"
 	"github.com/sulvane/sunreach/internal/base/hlc"
-	"github.com/sulvane/sunreach/internal/engine/rpc"
 )
 
-// parallelReadCount is the number of reads from which waking other threads pays off.
-const parallelReadCount = 96
+// readDuration is about the CPU time of one read.
+const readDuration = 3 * time.Microsecond
 
 // Set has the workers of one node. The zero value is empty.
 type Set struct {
 	// workers is sorted by shard.
 	workers []*Worker
-	// readers is the buffer of ServeReads.
-	readers []*Worker
 }
 
 // Add adds a Worker whose shard is not in the Set.
@@ -54,31 +52,32 @@ func (s *Set) CountDrainingShards(own *Worker, now hlc.Timestamp) (count int) {
 	return count
 }
 
-// HasUnservedReads reports whether ServeReads has left reads for its next call.
+// HasUnservedReads reports whether SubmitReads would submit any.
 func (s *Set) HasUnservedReads() bool {
-	return slices.ContainsFunc(s.workers, func(w *Worker) bool { return w.reads != nil && w.reads.confirmed.Len() > 0 })
+	return slices.ContainsFunc(s.workers, func(w *Worker) bool { return w.reads != nil && w.IsIdle() && w.reads.countWaitingReads() > 0 })
 }
 
-// ServeReads gives a turn to each leader that has reads, and returns once those have ended.
-func (s *Set) ServeReads(workers executor.Executor) {
-	readers, readCount := s.readers, 0
+// SubmitReads adds the reads of each idle leader to its next turn. That must begin before any other use of the Set.
+func (s *Set) SubmitReads() {
 	for _, w := range s.workers {
-		if w.reads == nil {
+		if !w.IsIdle() {
+			continue
+		}
+		if w.turns.idleAt = w.config.Node.Now; w.reads == nil {
 			continue
 		}
 		if count := w.reads.prepareTurn(); count > 0 {
-			readers, readCount = append(readers, w), readCount+count
+			w.turns.queue.Submit(executor.Task{Cost: time.Duration(count) * readDuration, Work: w.reads.executeReads})
 		}
 	}
-	if len(readers) > 1 && readCount >= parallelReadCount {
-		workers.RunParallel(len(readers), func(index int) { readers[index].reads.executeReads() })
-	} else {
-		for _, w := range readers {
-			w.reads.executeReads()
+}
+
+// GetTurnDelay returns for how long the longest running turn of a leader has kept its requests waiting.
+func (s *Set) GetTurnDelay() (delay time.Duration) {
+	for _, w := range s.workers {
+		if w.reads != nil && !w.IsIdle() {
+			delay = max(delay, w.config.Node.Now-w.turns.idleAt)
 		}
 	}
-	for _, w := range readers {
-		w.reads.finishReads()
-	}
-	s.readers = rpc.Truncate(readers)
+	return delay
 }

@@ -1,16 +1,17 @@
 // Package worker owns the state of one local replica: it applies committed entries,
 // resolves the calls that wait for them, and answers reads.
 //
-// Work on the state happens in turns: Apply, the reads of Set.ServeReads and the checkpoint methods. A turn touches only
-// turnData, so the turns of different shards run concurrently, and it leaves its effects there. Between
-// turns, the event loop takes those effects with Synchronize and FinishWrites. A follower's
-// turn may also overlap the event loop, which then sees only its Progress.
+// Work on the state happens in the turns of an executor.SerialQueue, which may overlap the event loop: Apply, the
+// reads of Set.SubmitReads and the checkpoint methods. A turn touches only turnData, and leaves its effects there.
+// During a turn the event loop sees only the Progress and the Summary, and defers the rest with RunWhenIdle.
+// So nothing is locked, and the simulator replays any interleaving from its seed.
 package worker
 
 import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/deque"
+	"github.com/sulvane/sunreach/internal/base/executor"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
@@ -48,7 +49,7 @@ type Router interface {
 // Store is the replication layer. *replication.Host documents the methods.
 type Store interface {
 	GetReader(shard topology.ShardID) kv.Reader
-	AcquireMachine(shard topology.ShardID)
+	GetQueue(shard topology.ShardID) *executor.SerialQueue
 }
 
 // Config holds what a Worker needs once it is in service.
@@ -56,6 +57,8 @@ type Config struct {
 	Node   *local.Node
 	Router Router
 	Store  Store
+	// OnTurnEnd, if set, runs after each turn, before the callbacks of RunWhenIdle.
+	OnTurnEnd func()
 }
 
 // Summary is what a leader needs of the state in each cycle, as of the last Synchronize.
@@ -82,7 +85,7 @@ type proposal struct {
 }
 
 // Worker is the local copy of one shard, and its replication.Machine. Only the
-// event loop may call its other methods.
+// event loop may call its other methods, and those that use turnData only while IsIdle.
 type Worker struct {
 	shard     topology.ShardID
 	observers []Observer
@@ -92,15 +95,17 @@ type Worker struct {
 	config           Config
 	installCallbacks []func()
 	summary          Summary
+	turns            turnScheduler
 
 	turnData
 }
 
 // turnData belongs to the running turn, or to the event loop if there is none.
 type turnData struct {
-	state  *economy.State
-	reader *queries.Reader
-	output economy.Output
+	state        *economy.State
+	reader       *queries.Reader
+	output       economy.Output
+	appliedIndex uint64
 	// hasApplied says that the state has changed since Worker.summary was built.
 	hasApplied bool
 
@@ -123,7 +128,7 @@ func Load(shard topology.ShardID, reader kv.Reader, appliedIndex uint64, observe
 		return nil, err
 	}
 	w := &Worker{shard: shard, observers: observers}
-	w.turnData = turnData{state: state, reader: queries.NewReader(state), waiters: waiterSet{byKey: map[command.KeyID]*waiter{}}}
+	w.turnData = turnData{state: state, appliedIndex: appliedIndex, reader: queries.NewReader(state), waiters: waiterSet{byKey: map[command.KeyID]*waiter{}}}
 	w.progress.recordState(state)
 	for _, observer := range observers {
 		w.installCallbacks = append(w.installCallbacks, observer.OnLoad(shard, appliedIndex, state))
@@ -133,7 +138,8 @@ func Load(shard topology.ShardID, reader kv.Reader, appliedIndex uint64, observe
 
 // Install puts the Worker in service.
 func (w *Worker) Install(config Config) {
-	w.config = config
+	w.config, w.turns.queue = config, config.Store.GetQueue(w.shard)
+	w.turns.queue.OnTurnEnd = w.FinishTurn
 	for _, onInstall := range w.installCallbacks {
 		onInstall()
 	}
@@ -155,15 +161,6 @@ func (w *Worker) GetProgress() *Progress { return &w.progress }
 
 // GetSummary returns a value that is valid from BeginTerm to EndTerm, and that Synchronize updates.
 func (w *Worker) GetSummary() *Summary { return &w.summary }
-
-// GetState returns a leader's state, for bounded reading between turns.
-func (w *Worker) GetState() *economy.State { return w.state }
-
-// AcquireState returns any replica's state, for reading until the next cycle ends. It blocks until a follower's turn has ended.
-func (w *Worker) AcquireState() *economy.State {
-	w.config.Store.AcquireMachine(w.shard)
-	return w.state
-}
 
 // GetReader returns the replica's stored records.
 func (w *Worker) GetReader() kv.Reader { return w.config.Store.GetReader(w.shard) }
@@ -242,7 +239,7 @@ func (w *Worker) FinishWrites() {
 // Apply implements replication.Machine.
 func (w *Worker) Apply(index, term uint64, data []byte) {
 	defer w.progress.appliedTerm.Store(term)
-	if len(data) == 0 {
+	if w.appliedIndex = index; len(data) == 0 {
 		return
 	}
 	_, ledgerSequence := w.state.Ledger().GetRange()
@@ -264,10 +261,6 @@ func (w *Worker) Apply(index, term uint64, data []byte) {
 		observer.OnApply(w.shard, index, &w.output)
 	}
 }
-
-// CanApplyInBackground implements replication.Machine. Without a leader and
-// waiters, Apply changes only the state, which AcquireState then waits for.
-func (w *Worker) CanApplyInBackground() bool { return w.reads == nil && len(w.waiters.byKey) == 0 }
 
 // BeginCheckpoint implements replication.Machine.
 func (w *Worker) BeginCheckpoint() { w.state.BeginCheckpoint() }

@@ -72,13 +72,20 @@ func TestPendingWriteOutlivesTheTermAndWaitsUntilItsDeadline(t *testing.T) {
 	replica.EndTerm(replica.Router.RepeatCall)
 	replica.ExpireWaiters(buy.SubmittedAt + buy.Wait - 1)
 	replica.FinishWrites()
-	if replica.Router.RequireCodes(t); replica.CanApplyInBackground() {
-		t.Error("a follower with a waiter may apply in the background")
-	}
+	replica.Router.RequireCodes(t)
 	replica.ExpireWaiters(buy.SubmittedAt + buy.Wait)
 	replica.FinishWrites()
-	if replica.Router.RequireCodes(t, command.CodePending); !replica.CanApplyInBackground() {
-		t.Error("a follower without waiters may not apply in the background")
+	replica.Router.RequireCodes(t, command.CodePending)
+}
+
+func TestTurnDelayIsTheAgeOfALeadersRunningTurn(t *testing.T) {
+	replica, set := newLeader(t)
+	set.SubmitReads()
+	replica.BeginTurn()
+	localtest.AdvanceTime(replica.Node, 7*time.Millisecond)
+	during := set.GetTurnDelay()
+	if localtest.RunTasks(replica.Node); during != 7*time.Millisecond || set.GetTurnDelay() != 0 {
+		t.Errorf("delay=%v during the turn and %v after it, expected 7ms and 0", during, set.GetTurnDelay())
 	}
 }
 
@@ -90,7 +97,7 @@ func TestReadsBeyondOneTurnWaitForTheNextOrTheEndOfTheTerm(t *testing.T) {
 	for range readCount {
 		replica.AddRead(replica.NewPlayerRead())
 	}
-	set.ServeReads(replica.Node.Executor)
+	replica.ServeReads(set)
 	servedCount := len(replica.Router.Completed)
 	if servedCount == 0 || !set.HasUnservedReads() || replica.Router.Completed[0].Response.GetPlayer().GetVersion() != 1 {
 		t.Fatalf("served_count=%d has_unserved_reads=%t, expected a part with version 1", servedCount, set.HasUnservedReads())
@@ -104,7 +111,7 @@ func TestDiskReadOfAnEndedTermIsRepeated(t *testing.T) {
 	replica, set := newLeader(t)
 	for _, endsTerm := range []bool{false, true} {
 		replica.AddRead(&rpc.Call{Query: &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ReadCatalog{ReadCatalog: &sunreachv1.ReadCatalogRequest{}}}})
-		if set.ServeReads(replica.Node.Executor); endsTerm {
+		if replica.ServeReads(set); endsTerm {
 			replica.EndTerm(replica.Router.RepeatCall)
 			replica.BeginTerm()
 		}

@@ -277,7 +277,7 @@ func (p *process) Run(queue executor.Queue, work, done func()) {
 		if !p.isAlive() {
 			return
 		}
-		if p.isPaused || p.isDiskStalled {
+		if p.isPaused || p.isDiskStalled && queue != executor.QueueApply {
 			p.blockedWork = append(p.blockedWork, finish)
 			return
 		}
@@ -299,18 +299,24 @@ func (p *process) Run(queue executor.Queue, work, done func()) {
 	}
 }
 
+func (p *process) drawTurnDuration() time.Duration {
+	limit := 300 * time.Microsecond
+	if p.random.drawBool(0.02) {
+		limit = p.maxTurnDuration
+	} else if p.random.drawBool(0.25) {
+		limit = p.maxTurnDuration / 8
+	}
+	return p.random.drawDuration(0, limit)
+}
+
 func (p *process) drawLatency(queue executor.Queue) time.Duration {
+	if queue == executor.QueueApply {
+		return p.drawTurnDuration()
+	}
 	if queue != executor.QueueLog && p.random.drawBool(0.05) {
 		return p.random.drawDuration(0, 200*time.Millisecond)
 	}
 	return p.random.drawDuration(100*time.Microsecond, p.maxSyncLatency)
-}
-
-// RunParallel implements executor.Executor.
-func (p *process) RunParallel(count int, task func(index int)) {
-	for _, index := range p.random.Perm(count) {
-		task(index)
-	}
 }
 
 // faultyStore fails when the disk is full, and sometimes flushes by itself, as Pebble does.

@@ -96,6 +96,8 @@ type simulation struct {
 	historyBuffer bytes.Buffer
 	recorder      *history.Recorder
 	writer        *history.Writer
+	// maxTurnDuration bounds the time that a worker's turn takes off the event loop.
+	maxTurnDuration time.Duration
 	// unfinishedCount is the number of writes that clients are still retrying.
 	unfinishedCount int
 }
@@ -108,6 +110,8 @@ func Run(options Options) *Result {
 	}
 	return runScript(options, options.drawRegions, func(s *simulation) {
 		duration := s.random.drawDuration(6*time.Second, 14*time.Second)
+		// A long turn spans several commit rounds, or a change of leader.
+		s.maxTurnDuration = drawElement(s.random, []time.Duration{4 * time.Millisecond, 40 * time.Millisecond, 240 * time.Millisecond})
 		workload, faults := newWorkload(s), newFaultInjector(s)
 		workload.start(duration)
 		faults.start(duration)
@@ -152,7 +156,7 @@ func overloadShard(w *workload, faults *faultInjector) {
 // runScript starts a world, runs script and checks the result.
 func runScript(options Options, getRegions func(source) []topology.RegionSpecification, script func(*simulation)) (result *Result) {
 	result = &Result{Seed: options.Seed, FaultCounts: map[string]int{}, EventCounts: map[string]int{}}
-	s := &simulation{random: source{rand.New(rand.NewPCG(options.Seed, 0))}, result: result, digests: map[entryID]uint64{}}
+	s := &simulation{maxTurnDuration: 4 * time.Millisecond, random: source{rand.New(rand.NewPCG(options.Seed, 0))}, result: result, digests: map[entryID]uint64{}}
 	defer func() {
 		if cause := recover(); cause != nil && cause != errRunFailed { //nolint:errorlint // The value is never wrapped.
 			result.Failures = append(result.Failures, fmt.Sprintf("at %v: panic: %v\n%s", s.now, cause, debug.Stack()))
@@ -273,13 +277,13 @@ func (s *simulation) buildWorld(regions []topology.RegionSpecification, initialV
 	s.requireNoError(err)
 	s.segmentSizeBytes = drawElement(s.random, []int{4 << 10, 32 << 10})
 	s.tuning = replication.Tuning{
-		CheckpointInterval:   drawElement(s.random, []time.Duration{200 * time.Millisecond, time.Second, 10 * time.Second}),
-		CheckpointLogBytes:   drawElement(s.random, []int{8 << 10, 1 << 20}),
-		RetainedLogBytes:     drawElement(s.random, []int{1, 2 << 10, 1 << 20}),
-		ArchivedLogBytes:     drawElement(s.random, []int{1, 16 << 10, 16 << 20}),
-		ArchivePageBytes:     drawElement(s.random, []int{4 << 10, 128 << 10}),
-		SnapshotChunkBytes:   drawElement(s.random, []int{1 << 10, 256 << 10}),
-		BackgroundApplyBytes: []int{1, 256, 2 << 10}[s.result.Seed%3],
+		CheckpointInterval: drawElement(s.random, []time.Duration{200 * time.Millisecond, time.Second, 10 * time.Second}),
+		CheckpointLogBytes: drawElement(s.random, []int{8 << 10, 1 << 20}),
+		RetainedLogBytes:   drawElement(s.random, []int{1, 2 << 10, 1 << 20}),
+		ArchivedLogBytes:   drawElement(s.random, []int{1, 16 << 10, 16 << 20}),
+		ArchivePageBytes:   drawElement(s.random, []int{4 << 10, 128 << 10}),
+		SnapshotChunkBytes: drawElement(s.random, []int{1 << 10, 256 << 10}),
+		MinOffloadCost:     []time.Duration{1, 25 * time.Microsecond, 0}[s.result.Seed%3],
 	}
 	s.logger.Info("world", "regions", s.world.Regions, "cell_count", len(s.world.Cells), "tuning", s.tuning)
 

@@ -20,7 +20,7 @@ import (
 // Submit starts calls. It does not retain the slice.
 func (n *Node) Submit(calls []*rpc.Call) { n.loop.submit(calls) }
 
-// GetQueueDelay returns how long inputs have recently waited for the event loop.
+// GetQueueDelay returns how long inputs have recently waited for the event loop or for a leader's worker.
 func (n *Node) GetQueueDelay() time.Duration { return time.Duration(n.loop.queueDelay.Load()) }
 
 // GetWorld returns the current topology.
@@ -37,14 +37,22 @@ func (n *Node) GetLeader(id topology.ShardID) topology.NodeID {
 // InspectShard calls inspect on the event loop with the local replica's state,
 // which it must not change or retain, and the index of its last entry.
 func (n *Node) InspectShard(ctx context.Context, id topology.ShardID, inspect func(state *economy.State, appliedIndex uint64)) error {
-	return n.executeWithError(ctx, func() error {
-		state := n.loop.engine.GetState(id)
-		if state == nil {
-			return fmt.Errorf("shard=%v: %w", id, replication.ErrNoReplica)
+	var state *economy.State
+	var appliedIndex uint64
+	err := n.loop.executeScheduled(ctx, func(run func()) {
+		n.loop.engine.InspectShard(id, func(current *economy.State, index uint64) {
+			state, appliedIndex = current, index
+			run()
+		})
+	}, func() {
+		if state != nil {
+			inspect(state, appliedIndex)
 		}
-		inspect(state, n.loop.engine.Host().GetGroupStatus(id).AppliedIndex)
-		return nil
 	})
+	if err == nil && state == nil {
+		return fmt.Errorf("shard=%v: %w", id, replication.ErrNoReplica)
+	}
+	return err
 }
 
 // CaptureShard returns the local replica's records and applied index at snapshotTimestamp.

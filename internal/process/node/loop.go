@@ -81,7 +81,7 @@ type eventLoop struct {
 	isIsolated atomic.Bool
 	// hasSpareCapacity is set while the cell's round trips show no queue.
 	hasSpareCapacity atomic.Bool
-	// queueDelay is a time.Duration: the average over time of how long each cycle's first input waited.
+	// queueDelay is a time.Duration: the average over time of how long each cycle's first input waited, or a leader's turn had run.
 	queueDelay     atomic.Int64
 	cycleStartedAt time.Time
 
@@ -115,8 +115,8 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 
 		monotonic, now := machineclock.Read()
 		monotonic -= startedAt
-		l.recordQueueDelay(&current, now)
 		l.engine.Advance(monotonic, hlc.FromTime(now))
+		l.recordQueueDelay(&current, l.engine.GetTurnDelay(), now)
 		l.time.update(l.engine.Time(), monotonic, now)
 		for _, frame := range current.frames {
 			l.engine.Receive(frame.from, frame.class, frame.data)
@@ -154,11 +154,12 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 	}
 }
 
-func (l *eventLoop) recordQueueDelay(current *inputs, now time.Time) {
-	var sample time.Duration
+func (l *eventLoop) recordQueueDelay(current *inputs, turnDelay time.Duration, now time.Time) {
+	sample := turnDelay
 	if !current.firstQueuedAt.IsZero() {
-		sample = min(now.Sub(current.firstQueuedAt), maxQueueDelaySample)
+		sample = max(sample, now.Sub(current.firstQueuedAt))
 	}
+	sample = min(sample, maxQueueDelaySample)
 	weight := min(1, float64(now.Sub(l.cycleStartedAt))/float64(queueDelayTimeConstant))
 	l.cycleStartedAt = now
 	l.queueDelay.Add(int64(weight * float64(int64(sample)-l.queueDelay.Load())))
@@ -215,12 +216,20 @@ func (l *eventLoop) post(task func()) {
 // execute runs task in the next cycle and waits for it. When it returns an
 // error, task has not run and never will.
 func (l *eventLoop) execute(ctx context.Context, task func()) error {
+	return l.executeScheduled(ctx, func(run func()) { run() }, task)
+}
+
+// executeScheduled is execute for a task that may have to wait. schedule runs in
+// the next cycle, and arranges for run to be called on the event loop.
+func (l *eventLoop) executeScheduled(ctx context.Context, schedule func(run func()), task func()) error {
 	var once sync.Once
 	finished := make(chan struct{})
 	l.post(func() {
-		once.Do(func() {
-			task()
-			close(finished)
+		schedule(func() {
+			once.Do(func() {
+				task()
+				close(finished)
+			})
 		})
 	})
 	select {

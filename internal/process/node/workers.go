@@ -73,18 +73,6 @@ func (p *workerPool) Run(queue executor.Queue, work, done func()) {
 	target.hasTask.Signal()
 }
 
-// RunParallel implements executor.Executor.
-func (p *workerPool) RunParallel(count int, task func(index int)) {
-	var group sync.WaitGroup
-	for index := 1; index < count; index++ {
-		group.Go(func() { task(index) })
-	}
-	if count > 0 {
-		task(0)
-	}
-	group.Wait()
-}
-
 // close waits for the running tasks and drops the queued ones, as a crash would.
 func (p *workerPool) close() {
 	for index := range p.queues {

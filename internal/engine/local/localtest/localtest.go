@@ -58,13 +58,6 @@ type Executor struct{ tasks []func() }
 // Run implements executor.Executor.
 func (e *Executor) Run(_ executor.Queue, work, done func()) { e.tasks = append(e.tasks, work, done) }
 
-// RunParallel implements executor.Executor.
-func (*Executor) RunParallel(count int, task func(index int)) {
-	for index := range count {
-		task(index)
-	}
-}
-
 // RunTasks runs the tasks that node has started.
 func RunTasks(node *local.Node) {
 	for queue := node.Executor.(*Executor); len(queue.tasks) > 0; queue.tasks = queue.tasks[1:] {

@@ -3,6 +3,7 @@ package workertest
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/executor"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -61,14 +63,18 @@ type Replica struct {
 	*worker.Worker
 	Node   *local.Node
 	Router *Router
+	Queue  executor.SerialQueue
 	// LastIndex is the index of the last applied entry.
 	LastIndex uint64
 }
 
-type store struct{ kv.Reader }
+type store struct {
+	kv.Reader
+	queue *executor.SerialQueue
+}
 
-func (s store) GetReader(topology.ShardID) kv.Reader { return s.Reader }
-func (store) AcquireMachine(topology.ShardID)        {}
+func (s store) GetReader(topology.ShardID) kv.Reader            { return s.Reader }
+func (s store) GetQueue(topology.ShardID) *executor.SerialQueue { return s.queue }
 
 // NewGenesis returns the records of a new shard of node.
 func NewGenesis(node *local.Node) *kv.Memory {
@@ -85,8 +91,20 @@ func Load(t *testing.T, node *local.Node, records kv.Reader) *Replica {
 		t.Fatal(err)
 	}
 	replica := &Replica{Worker: loaded, Node: node, Router: new(Router)}
-	loaded.Install(worker.Config{Node: node, Router: replica.Router, Store: store{records}})
+	loaded.Install(worker.Config{Node: node, Router: replica.Router, Store: store{records, &replica.Queue}})
 	return replica
+}
+
+// ServeReads gives the Replica, which is in set, one turn with its reads.
+func (r *Replica) ServeReads(set *worker.Set) {
+	set.SubmitReads()
+	executor.StartTurns([]*executor.SerialQueue{&r.Queue}, math.MaxInt64, nil)
+}
+
+// BeginTurn starts a turn that lasts until localtest.RunTasks.
+func (r *Replica) BeginTurn() {
+	r.Queue.Submit(executor.Task{Work: func() {}})
+	executor.StartTurns([]*executor.SerialQueue{&r.Queue}, 0, func(work, done func()) { r.Node.Executor.Run(executor.QueueApply, work, done) })
 }
 
 // ApplyEntry applies an entry with what build adds, a millisecond after the node's time.
