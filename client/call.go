@@ -29,8 +29,6 @@ const (
 	attemptTimeoutMargin = time.Second
 
 	idempotencyKeyField protowire.Number = 2
-	// lastReadEnvelopeField is the last field of a ReadResponse before its results.
-	lastReadEnvelopeField protowire.Number = 2
 )
 
 // Call is one request over all of its attempts. The caller owns it, except
@@ -104,6 +102,9 @@ type callState struct {
 	// untrustedToken is the request's own token in a shared session. It may be
 	// forged, and the node echoes it, so its elements must not enter the session.
 	untrustedToken *token.Token
+	// assetNameCache is set for a get_player whose stacks the client unpacks, and assetNames if its request has their checksum.
+	assetNameCache *assetNameCache
+	assetNames     *assetNames
 	// hedge is set once an attempt has been superseded.
 	hedge *hedge
 	// holdsRetryToken is true if the attempt retries a refusal from the retry budget.
@@ -135,6 +136,7 @@ func (c *Client) Submit(call *Call) {
 	} else {
 		key = routing.GetReadKey(call.Read)
 		call.encodeRead()
+		call.requestPackedStacks(&c.assetNameCache)
 		call.appendSessionToken()
 		call.recordWatch()
 		if serverWait = getWatchWait(call.Read); !call.timeoutIncludesWatch {
@@ -198,12 +200,7 @@ func (call *Call) decodeResponse(data []byte) {
 		err = call.WriteResponse.UnmarshalVT(data)
 		consistencyToken = call.WriteResponse.GetConsistencyToken()
 	} else {
-		if call.KeepsResultEncoded {
-			call.EncodedReadResponse = append(call.EncodedReadResponse[:0], data...)
-			data = removeReadResult(data)
-		}
-		call.ReadResponse = &sunreachv1.ReadResponse{}
-		err = call.ReadResponse.UnmarshalVT(data)
+		err = call.decodeReadResponse(data)
 		consistencyToken = call.ReadResponse.GetConsistencyToken()
 	}
 	if err == nil && consistencyToken != "" && call.Session != nil {
@@ -212,22 +209,6 @@ func (call *Call) decodeResponse(data []byte) {
 	if err != nil {
 		call.setFailure(sunreachv1.Outcome_OUTCOME_UNKNOWN, codeUnknown, "decode response: "+err.Error())
 	}
-}
-
-// removeReadResult returns the other fields of an encoded ReadResponse, or all
-// of a malformed one.
-func removeReadResult(data []byte) (kept []byte) {
-	for rest := data; len(rest) > 0; {
-		number, _, length := protowire.ConsumeField(rest)
-		if length < 0 {
-			return data
-		}
-		if number <= lastReadEnvelopeField {
-			kept = append(kept, rest[:length]...)
-		}
-		rest = rest[length:]
-	}
-	return kept
 }
 
 // setFailure stores a response that did not come from a server.

@@ -45,6 +45,7 @@ type Client struct {
 	retryBudget      retryBudget
 	streamQueue      streamQueue
 	defaultSession   *Session
+	assetNameCache   assetNameCache
 }
 
 // Connect fetches the routes from one of options.Addresses, and returns once a
@@ -61,6 +62,7 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 		return nil, fmt.Errorf("connect: %w", err)
 	}
 	client := &Client{options: options, startTime: time.Now(), refreshSignal: make(chan struct{}, 1)}
+	client.assetNameCache.fetchSignal = make(chan struct{}, 1)
 	client.defaultSession = &Session{client: client, isShared: true}
 	client.lifetime, client.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	client.clusterVersion.observeRoutes(routes, 0)
@@ -73,6 +75,7 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 		return nil, fmt.Errorf("connect: %w", err)
 	}
 	client.goroutines.Go(client.refreshRoutes)
+	client.goroutines.Go(client.refreshAssetNames)
 	return client, nil
 }
 

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/economy/economytest"
 )
 
@@ -26,14 +25,13 @@ func TestReadOfAnAgedInventoryFitsItsShareOfTheLink(t *testing.T) {
 		for ; stackCount < targetStackCount; stackCount++ {
 			w.MintAsset(ana, fmt.Sprint("worn_iron_helmet_", stackCount), 1)
 		}
-		response := w.SendQuery("get_player {player: %q}", ana)
+		// The client libraries add the checksum.
+		response := w.SendQuery("get_player {player: %q known_name_checksum: %d}", ana, w.Shards[0].Leader.State.GetCatalog().GetNameChecksum())
 		economytest.RequireEqual(t, "code", response.GetError().GetCode(), "")
 		return response.SizeVT()
 	}
 	economytest.RequireEqual(t, "a new inventory fits", measureRead(newStackCount) <= maxSizeBytes, true)
-	var failure error
 	if sizeBytes := measureRead(agedStackCount); sizeBytes > maxSizeBytes {
-		failure = fmt.Errorf("a read with the default page_size has size_bytes=%d, and the link has %d for each", sizeBytes, maxSizeBytes)
+		t.Errorf("a read with the default page_size has size_bytes=%d, and the link has %d for each", sizeBytes, maxSizeBytes)
 	}
-	expectedfailure.Require(t, "K30", failure)
 }

@@ -680,7 +680,9 @@ type CatalogPage struct {
 	// Rises with every update. If two pages differ in it, read the catalog again.
 	Revision uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The region that orders the updates has not answered, so there may be a later revision.
-	Stale         bool `protobuf:"varint,5,opt,name=stale,proto3" json:"stale,omitempty"`
+	Stale bool `protobuf:"varint,5,opt,name=stale,proto3" json:"stale,omitempty"`
+	// From cluster version 4: identifies the IDs and names of all assets. See GetPlayerRequest.known_name_checksum.
+	NameChecksum  uint64 `protobuf:"varint,6,opt,name=name_checksum,json=nameChecksum,proto3" json:"name_checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -748,6 +750,13 @@ func (x *CatalogPage) GetStale() bool {
 		return x.Stale
 	}
 	return false
+}
+
+func (x *CatalogPage) GetNameChecksum() uint64 {
+	if x != nil {
+		return x.NameChecksum
+	}
+	return 0
 }
 
 // CatalogAsset is a currency or an item type.
@@ -989,13 +998,14 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\x11ListAssetsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\tR\tpageToken\"\xcb\x01\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\"\xf0\x01\n" +
 	"\vCatalogPage\x121\n" +
 	"\x06assets\x18\x01 \x03(\v2\x19.sunreach.v1.CatalogAssetR\x06assets\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12/\n" +
 	"\x05rules\x18\x03 \x01(\v2\x19.sunreach.v1.CatalogRulesR\x05rules\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x14\n" +
-	"\x05stale\x18\x05 \x01(\bR\x05stale\"\xc8\x01\n" +
+	"\x05stale\x18\x05 \x01(\bR\x05stale\x12#\n" +
+	"\rname_checksum\x18\x06 \x01(\x04R\fnameChecksum\"\xc8\x01\n" +
 	"\fCatalogAsset\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

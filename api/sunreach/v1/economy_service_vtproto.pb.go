@@ -689,6 +689,11 @@ func (m *CatalogPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NameChecksum != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NameChecksum))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Stale {
 		i--
 		if m.Stale {
@@ -1156,6 +1161,9 @@ func (m *CatalogPage) SizeVT() (n int) {
 	}
 	if m.Stale {
 		n += 2
+	}
+	if m.NameChecksum != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NameChecksum))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2976,6 +2984,25 @@ func (m *CatalogPage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stale = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NameChecksum", wireType)
+			}
+			m.NameChecksum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NameChecksum |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5200,6 +5227,25 @@ func (m *CatalogPage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Stale = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NameChecksum", wireType)
+			}
+			m.NameChecksum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NameChecksum |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -88,8 +88,11 @@ type GetPlayerRequest struct {
 	PageToken string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Also list the goods and deposit of each open listing in escrow.
 	IncludeListings bool `protobuf:"varint,100,opt,name=include_listings,json=includeListings,proto3" json:"include_listings,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The name_checksum of the caller's copy of the catalog. If the player's shard knows that catalog, it returns
+	// currencies and stacks in packed_stacks instead of available. The client libraries set this themselves.
+	KnownNameChecksum uint64 `protobuf:"varint,11,opt,name=known_name_checksum,json=knownNameChecksum,proto3" json:"known_name_checksum,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetPlayerRequest) Reset() {
@@ -157,6 +160,13 @@ func (x *GetPlayerRequest) GetIncludeListings() bool {
 	return false
 }
 
+func (x *GetPlayerRequest) GetKnownNameChecksum() uint64 {
+	if x != nil {
+		return x.KnownNameChecksum
+	}
+	return 0
+}
+
 // Player is the state of one player. Each page continues all of its lists.
 type Player struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -177,6 +187,10 @@ type Player struct {
 	NextPageToken string `protobuf:"bytes,9,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// From cluster version 4: version differs from the first page's, so the pages are not one state of the player.
 	ChangedSinceFirstPage bool `protobuf:"varint,10,opt,name=changed_since_first_page,json=changedSinceFirstPage,proto3" json:"changed_since_first_page,omitempty"`
+	// Only with known_name_checksum: the entries that precede those in available. Each is two varints: the asset's ID minus that
+	// of the entry before, and the quantity. For an asset that the caller's catalog lacks, a zero byte, the name's length
+	// as a varint and the name come before the quantity. An ID without a name has the name "#ID".
+	PackedStacks []byte `protobuf:"bytes,11,opt,name=packed_stacks,json=packedStacks,proto3" json:"packed_stacks,omitempty"`
 	// The player's value in bids, trades and draws, and with include_listings in listings. At most 100 entries on a page.
 	Escrow []*Escrow `protobuf:"bytes,100,rep,name=escrow,proto3" json:"escrow,omitempty"`
 	// Covers the changes of listings that this shows. Pass it to later searches. In a batch, the ReadResponse has it.
@@ -283,6 +297,13 @@ func (x *Player) GetChangedSinceFirstPage() bool {
 		return x.ChangedSinceFirstPage
 	}
 	return false
+}
+
+func (x *Player) GetPackedStacks() []byte {
+	if x != nil {
+		return x.PackedStacks
+	}
+	return nil
 }
 
 func (x *Player) GetEscrow() []*Escrow {
@@ -2366,14 +2387,15 @@ var File_sunreach_v1_state_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x17sunreach/v1/state.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\x1a\x17sunreach/v1/write.proto\"\xa9\x01\n" +
+	"\x17sunreach/v1/state.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\x1a\x17sunreach/v1/write.proto\"\xd9\x01\n" +
 	"\x10GetPlayerRequest\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12\x16\n" +
 	"\x06assets\x18\x02 \x03(\tR\x06assets\x12\x1b\n" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x04 \x01(\tR\tpageToken\x12)\n" +
-	"\x10include_listings\x18d \x01(\bR\x0fincludeListings\"\x86\x04\n" +
+	"\x10include_listings\x18d \x01(\bR\x0fincludeListings\x12.\n" +
+	"\x13known_name_checksum\x18\v \x01(\x04R\x11knownNameChecksum\"\xab\x04\n" +
 	"\x06Player\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
@@ -2386,7 +2408,8 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"leaseEpoch\x12&\n" +
 	"\x0fnext_page_token\x18\t \x01(\tR\rnextPageToken\x127\n" +
 	"\x18changed_since_first_page\x18\n" +
-	" \x01(\bR\x15changedSinceFirstPage\x12+\n" +
+	" \x01(\bR\x15changedSinceFirstPage\x12#\n" +
+	"\rpacked_stacks\x18\v \x01(\fR\fpackedStacks\x12+\n" +
 	"\x06escrow\x18d \x03(\v2\x13.sunreach.v1.EscrowR\x06escrow\x12,\n" +
 	"\x11consistency_token\x18\x96\x01 \x01(\tR\x10consistencyToken\"p\n" +
 	"\x06Escrow\x12\x1a\n" +

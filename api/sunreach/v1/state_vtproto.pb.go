@@ -61,6 +61,11 @@ func (m *GetPlayerRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.KnownNameChecksum != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownNameChecksum))
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.PageToken) > 0 {
 		i -= len(m.PageToken)
 		copy(dAtA[i:], m.PageToken)
@@ -144,6 +149,13 @@ func (m *Player) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa2
 		}
+	}
+	if len(m.PackedStacks) > 0 {
+		i -= len(m.PackedStacks)
+		copy(dAtA[i:], m.PackedStacks)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PackedStacks)))
+		i--
+		dAtA[i] = 0x5a
 	}
 	if m.ChangedSinceFirstPage {
 		i--
@@ -2109,6 +2121,9 @@ func (m *GetPlayerRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.KnownNameChecksum != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownNameChecksum))
+	}
 	if m.IncludeListings {
 		n += 3
 	}
@@ -2165,6 +2180,10 @@ func (m *Player) SizeVT() (n int) {
 	}
 	if m.ChangedSinceFirstPage {
 		n += 2
+	}
+	l = len(m.PackedStacks)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Escrow) > 0 {
 		for _, e := range m.Escrow {
@@ -3076,6 +3095,25 @@ func (m *GetPlayerRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PageToken = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownNameChecksum", wireType)
+			}
+			m.KnownNameChecksum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownNameChecksum |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 100:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IncludeListings", wireType)
@@ -3425,6 +3463,40 @@ func (m *Player) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ChangedSinceFirstPage = bool(v != 0)
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PackedStacks", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PackedStacks = append(m.PackedStacks[:0], dAtA[iNdEx:postIndex]...)
+			if m.PackedStacks == nil {
+				m.PackedStacks = []byte{}
+			}
+			iNdEx = postIndex
 		case 100:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Escrow", wireType)
@@ -8419,6 +8491,25 @@ func (m *GetPlayerRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.PageToken = stringValue
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownNameChecksum", wireType)
+			}
+			m.KnownNameChecksum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownNameChecksum |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 100:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IncludeListings", wireType)
@@ -8776,6 +8867,37 @@ func (m *Player) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ChangedSinceFirstPage = bool(v != 0)
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PackedStacks", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PackedStacks = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		case 100:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Escrow", wireType)

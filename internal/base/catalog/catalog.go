@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // AssetID identifies a currency or an item type. Zero means no asset.
@@ -97,6 +99,9 @@ type Rules struct {
 // denseIDCount bounds the table that resolves small IDs without hashing.
 const denseIDCount = 1 << 18
 
+// checksumMultiplier is odd, so that multiplying by it loses no bit.
+const checksumMultiplier = 0x9e3779b97f4a7c15
+
 // contents is what the encoding of a catalog or a patch has.
 type contents struct {
 	rules Rules
@@ -105,13 +110,14 @@ type contents struct {
 	revision uint64
 }
 
-// idIndex depends only on the IDs and kinds of a catalog's assets.
+// idIndex depends only on the IDs, names and kinds of a catalog's assets.
 type idIndex struct {
 	// ids and currencies have the order of assets.
 	ids, currencies []AssetID
 	// byDenseID and bySparseID have indexes of assets plus one, so that zero means none.
-	byDenseID  []int32
-	bySparseID map[AssetID]int32
+	byDenseID    []int32
+	bySparseID   map[AssetID]int32
+	nameChecksum uint64
 }
 
 // Catalog is an immutable, validated set of assets and rules. It is safe for
@@ -166,6 +172,7 @@ func buildIDIndex(assets []Asset) idIndex {
 	for index := range assets {
 		asset := &assets[index]
 		built.ids[index] = asset.ID
+		built.nameChecksum = (built.nameChecksum^uint64(asset.ID))*checksumMultiplier + xxhash.Sum64String(asset.Name)
 		if asset.Kind == KindCurrency {
 			built.currencies = append(built.currencies, asset.ID)
 		}
@@ -226,6 +233,12 @@ func (c *Catalog) GetAssetName(id AssetID) string {
 
 // ListAssets returns all assets in ascending order of ID.
 func (c *Catalog) ListAssets() []Asset { return c.assets }
+
+// ListIDs returns the IDs of all assets in ascending order.
+func (c *Catalog) ListIDs() []AssetID { return c.ids }
+
+// GetNameChecksum identifies the IDs and names of all assets. It is the same in every process.
+func (c *Catalog) GetNameChecksum() uint64 { return c.nameChecksum }
 
 // CountCurrencies returns the number of assets of KindCurrency.
 func (c *Catalog) CountCurrencies() int { return len(c.currencies) }

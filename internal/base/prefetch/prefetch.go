@@ -41,6 +41,18 @@ func AddPrefix[T any](queue *Queue, target *T, sizeBytes uintptr) {
 	}
 }
 
+// AddSlice adds every cache line of values.
+func AddSlice[T any](queue *Queue, values []T) {
+	start := uintptr(unsafe.Pointer(unsafe.SliceData(values)))
+	end := start + uintptr(len(values))*unsafe.Sizeof(values[0])
+	for address := start &^ (cacheLineSizeBytes - 1); address < end; address += cacheLineSizeBytes {
+		queue.addAddress(address)
+	}
+}
+
+// AddText adds the first cache line of text.
+func AddText(queue *Queue, text string) { AddLine(queue, unsafe.StringData(text)) }
+
 // Flush starts the loads, and empties the queue.
 func (q *Queue) Flush() {
 	prefetchLines(q.addresses[:min(q.addedCount, queueCapacity)])

@@ -62,7 +62,12 @@ func (l Layout) ParsePlayer(text string) (PlayerID, error) {
 // FormatPlayer returns the API form of player.
 func (l Layout) FormatPlayer(player PlayerID) string {
 	var buffer [64]byte
-	return string(strconv.AppendUint(append(append(buffer[:0], l[player.Region].Name...), ':'), player.Account, 10))
+	return string(l.AppendPlayer(buffer[:0], player))
+}
+
+// AppendPlayer appends the API form of player.
+func (l Layout) AppendPlayer(buffer []byte, player PlayerID) []byte {
+	return strconv.AppendUint(append(append(buffer, l[player.Region].Name...), ':'), player.Account, 10)
 }
 
 // FormatShard returns the operator's form of shard, such as "europe/3".

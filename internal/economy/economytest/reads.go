@@ -5,10 +5,13 @@ import (
 	"strings"
 
 	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/proto"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
+	"github.com/sulvane/sunreach/internal/translation/queries"
 )
 
 // SendQuery returns a leader's response to a valid ReadRequest in the text format.
@@ -22,13 +25,22 @@ func (w *World) SendQuery(format string, arguments ...any) *sunreachv1.ReadRespo
 		w.T.Fatal(failure)
 	}
 	leader := &w.ByID[id].Leader
-	response, readDisk := leader.Reader.Query(request)
-	if readDisk != nil {
-		var err error
-		response, err = readDisk(leader.Store)
-		RequireNoError(w.T, err)
+	finishRead := func(encoded []byte, response *sunreachv1.ReadResponse, readDisk queries.DiskQuery) *sunreachv1.ReadResponse {
+		if readDisk != nil {
+			var err error
+			response, err = readDisk(leader.Store)
+			RequireNoError(w.T, err)
+		}
+		decoded := new(sunreachv1.ReadResponse)
+		RequireNoError(w.T, decoded.UnmarshalVT(grpccodec.AppendMessage(encoded, response)))
+		return decoded
 	}
-	RequireNoError(w.T, protocol.DecodeRows(response.GetPlayer()))
+	built, readDisk := leader.Reader.Query(request)
+	// A batch stream's reads take the second path.
+	response, streamed := finishRead(nil, built, readDisk), finishRead(leader.Reader.AppendResponse(nil, request))
+	if !proto.Equal(response, streamed) {
+		w.T.Fatalf("query {%v} has the encoded response {%v}, expected {%v}", request, streamed, response)
+	}
 	return response
 }
 

@@ -41,17 +41,12 @@ type Pool[K cmp.Ordered, V any] struct {
 	directories Slab[[]leaf[K]]
 }
 
-type vectorEntry[K cmp.Ordered, V any] struct {
-	value V
-	key   K
-}
-
 // blockClass holds the blocks of one capacity.
 type blockClass[K cmp.Ordered, V any] struct {
-	chunks     [][]vectorEntry[K, V]
+	chunks     [][]Entry[K, V]
 	blockCount uint32
 	free       Array[uint32]
-	allocator  Allocator[vectorEntry[K, V]]
+	allocator  Allocator[Entry[K, V]]
 }
 
 // leaf is one non-empty block of a large Vector.
@@ -63,7 +58,7 @@ type leaf[K cmp.Ordered] struct {
 
 func getClassIndex(length uint32) uint32 { return (length - 1) / blockGranularity }
 
-func (p *Pool[K, V]) getBlock(block Vector) []vectorEntry[K, V] {
+func (p *Pool[K, V]) getBlock(block Vector) []Entry[K, V] {
 	if block.length == 0 {
 		return nil
 	}
@@ -108,12 +103,12 @@ func (p *Pool[K, V]) resizeBlock(block *Vector, length uint32) {
 }
 
 // searchBlock returns the index of the first entry whose key is at least key.
-func searchBlock[K cmp.Ordered, V any](entries []vectorEntry[K, V], key K) (index int, found bool) {
+func searchBlock[K cmp.Ordered, V any](entries []Entry[K, V], key K) (index int, found bool) {
 	// A linear scan lets the processor prefetch, and beats a binary search on
 	// blocks that are not in the cache.
 	for index := range entries {
-		if entries[index].key >= key {
-			return index, entries[index].key == key
+		if entries[index].Key >= key {
+			return index, entries[index].Key == key
 		}
 	}
 	return len(entries), false
@@ -144,7 +139,7 @@ func (p *Pool[K, V]) Get(vector Vector, key K) *V {
 	}
 	entries := p.getBlock(vector)
 	if index, found := searchBlock(entries, key); found {
-		return &entries[index].value
+		return &entries[index].Value
 	}
 	return nil
 }
@@ -194,7 +189,7 @@ func (p *Pool[K, V]) Build(length int, readEntry func() (K, V)) Vector {
 	vector := p.allocateBlock(uint32(min(length, maxBlockLength)))
 	entries := p.getBlock(vector)
 	for index := range entries {
-		entries[index].key, entries[index].value = readEntry()
+		entries[index].Key, entries[index].Value = readEntry()
 	}
 	for range length - len(entries) {
 		key, value := readEntry()
@@ -208,15 +203,15 @@ func (p *Pool[K, V]) insertIntoBlock(block *Vector, key K) *V {
 	p.resizeBlock(block, block.length+1)
 	entries := p.getBlock(*block)
 	copy(entries[index+1:], entries[index:])
-	entries[index] = vectorEntry[K, V]{key: key}
-	return &entries[index].value
+	entries[index] = Entry[K, V]{Key: key}
+	return &entries[index].Value
 }
 
 // splitBlock moves the upper half of a full block to a new leaf.
 func (p *Pool[K, V]) splitBlock(block *Vector) leaf[K] {
 	const halfLength = maxBlockLength / 2
 	upperEntries := p.getBlock(*block)[halfLength:]
-	upper := leaf[K]{lowerBound: upperEntries[0].key, block: p.allocateBlock(halfLength)}
+	upper := leaf[K]{lowerBound: upperEntries[0].Key, block: p.allocateBlock(halfLength)}
 	copy(p.getBlock(upper.block), upperEntries)
 	p.resizeBlock(block, halfLength)
 	return upper
@@ -308,9 +303,9 @@ func (p *Pool[K, V]) visitLeaves(leaves []leaf[K], yield func(K, *V) bool) {
 	}
 }
 
-func visitEntries[K cmp.Ordered, V any](entries []vectorEntry[K, V], yield func(K, *V) bool) bool {
+func visitEntries[K cmp.Ordered, V any](entries []Entry[K, V], yield func(K, *V) bool) bool {
 	for index := range entries {
-		if !yield(entries[index].key, &entries[index].value) {
+		if !yield(entries[index].Key, &entries[index].Value) {
 			return false
 		}
 	}

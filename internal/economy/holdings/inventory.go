@@ -3,9 +3,11 @@ package holdings
 import (
 	"iter"
 	"math"
+	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/flat"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 )
 
@@ -120,13 +122,22 @@ func (h *Holdings) changeClaimable(owner *Player, asset catalog.AssetID, change 
 	h.changeHeld(asset, change)
 }
 
-// VisitStacks visits the available stacks from firstAsset on, until visit returns false.
-func (h *Holdings) VisitStacks(owner *Player, firstAsset catalog.AssetID, visit func(catalog.AssetID, int64) bool) {
-	for asset, quantity := range h.stacks.AllFrom(owner.Value.stacks, firstAsset) {
-		if !visit(asset, h.quantities.unpack(quantity)) {
-			return
+// Stack is a positive balance of a currency or stackable item.
+type Stack struct {
+	Asset    catalog.AssetID
+	Quantity int64
+}
+
+// AppendStacks appends the first maxCount available stacks of owner from firstAsset on.
+func (h *Holdings) AppendStacks(stacks []Stack, owner *Player, firstAsset catalog.AssetID, maxCount int) []Stack {
+	h.stacks.VisitBlocks(&h.context.PrefetchQueue, owner.Value.stacks, firstAsset, maxCount, func(entries []flat.Entry[catalog.AssetID, packedQuantity]) {
+		stacks = slices.Grow(stacks, len(entries))[:len(stacks)+len(entries)]
+		added := stacks[len(stacks)-len(entries):]
+		for index := range added {
+			added[index] = Stack{entries[index].Key, h.quantities.unpack(&entries[index].Value)}
 		}
-	}
+	})
+	return stacks
 }
 
 // ClaimableStacks iterates over the claimable currencies and stackable items, by asset ID.

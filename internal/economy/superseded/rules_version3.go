@@ -20,6 +20,8 @@ type untilVersion3 struct {
 	OmitsOperatorReasonMarks bool
 	// OmitsVersionInPageTokens issues page tokens of get_player that a leader with the binary of format.Version3 accepts.
 	OmitsVersionInPageTokens bool
+	// OmitsNameChecksum keeps clients from sending known_name_checksum, which the binary of format.Version3 refuses over HTTP.
+	OmitsNameChecksum bool
 }
 
 var rulesOfVersion3 = untilVersion3{
@@ -32,4 +34,5 @@ var rulesOfVersion3 = untilVersion3{
 	OmitsDefinitionToCreator:    true,
 	OmitsOperatorReasonMarks:    true,
 	OmitsVersionInPageTokens:    true,
+	OmitsNameChecksum:           true,
 }

@@ -30,7 +30,8 @@ func (r *Router) SubmitInternal(call *rpc.Call) {
 }
 
 func (r *Router) startCall(call *rpc.Call) {
-	call.SubmittedAt, call.Response, call.Leader = r.node.Now, nil, 0
+	call.SubmittedAt, call.Leader = r.node.Now, 0
+	call.SetResponse(nil)
 	if call.Command != nil && call.Header.Operation == 0 {
 		call.SetCommand(call.Command)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/peer"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
 
 // vtMessage is a protobuf message with generated marshalling.
@@ -60,7 +61,7 @@ func (r *Router) receiveCall(from *peer.Peer, decoder *wire.Decoder) {
 		if call.Command = payload; len(payload) == 0 {
 			decoder.Fail()
 		}
-	} else if call.Query = new(sunreachv1.ReadRequest); call.Query.UnmarshalVT(payload) != nil {
+	} else if call.Query, call.EncodedResponse = new(sunreachv1.ReadRequest), []byte{}; call.Query.UnmarshalVT(payload) != nil {
 		decoder.Fail()
 	}
 	if decoder.Err() == nil {
@@ -75,8 +76,10 @@ func (r *Router) sendResult(call *rpc.Call) {
 	}
 	buffer := binary.LittleEndian.AppendUint64(r.peers.BeginRecord(to, peer.RecordResult), call.Tag)
 	buffer = wire.AppendBool(binary.AppendUvarint(buffer, uint64(call.Leader)), call.HasWaited)
-	if to.Live = wire.AppendBool(call.Result.Append(buffer), call.Response != nil); call.Response != nil {
+	if to.Live = wire.AppendBool(call.Result.Append(buffer), call.HasResponse()); call.Response != nil {
 		to.Live = appendMessage(to.Live, call.Response)
+	} else if call.HasResponse() {
+		to.Live = wire.AppendBytes(to.Live, call.EncodedResponse)
 	}
 }
 
@@ -85,11 +88,10 @@ func (r *Router) receiveResult(from *link, decoder *wire.Decoder) {
 	id, leader, hasWaited := decoder.ReadUint64(), topology.NodeID(decoder.ReadUvarint()), decoder.ReadBool()
 	var result command.Result
 	result.Decode(decoder)
-	var response *sunreachv1.ReadResponse
-	if decoder.ReadBool() {
-		if response = new(sunreachv1.ReadResponse); response.UnmarshalVT(decoder.ReadBytes()) != nil {
-			decoder.Fail()
-		}
+	var encoded []byte
+	hasResponse := decoder.ReadBool()
+	if hasResponse {
+		encoded = decoder.ReadBytes()
 	}
 	if decoder.Err() != nil || from == nil {
 		return
@@ -99,12 +101,32 @@ func (r *Router) receiveResult(from *link, decoder *wire.Decoder) {
 		return
 	}
 	from.confirmRoute()
-	call.Result, call.Response, call.Leader, call.HasWaited = result, response, leader, hasWaited
+	call.Result, call.Leader, call.HasWaited = result, leader, hasWaited
+	if call.SetResponse(nil); hasResponse && setEncodedResponse(call, encoded) != nil {
+		decoder.Fail()
+		call.SetFailure(command.CodeUnavailable)
+	}
 	r.recordRelay(call.Shard, result.Code != command.CodeUnavailable && result.Code != command.CodeUnknown)
 	if r.links[leader] != nil && r.getRoute(call.Shard).sequencer == nil {
 		r.setLeaderHint(call.Shard, leader)
 	}
 	r.CompleteCall(call)
+}
+
+var errorField = grpccodec.GetFieldNumber[*sunreachv1.ReadResponse]("error")
+
+// setEncodedResponse decodes a ReadResponse unless it is a success that call's submitter only marshals.
+func setEncodedResponse(call *rpc.Call, encoded []byte) error {
+	if _, failure, _ := grpccodec.CutField(encoded, errorField); failure == nil && call.EncodedResponse != nil && len(encoded) > 0 {
+		call.EncodedResponse = append(call.EncodedResponse, encoded...)
+		return nil
+	}
+	response := new(sunreachv1.ReadResponse)
+	if err := response.UnmarshalVT(encoded); err != nil {
+		return err
+	}
+	call.Response = response
+	return nil
 }
 
 // takeCall returns nil if the call with id has been answered or recalled.

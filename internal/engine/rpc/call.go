@@ -26,6 +26,8 @@ type Call struct {
 	// uses SetCommand spares the event loop that. One that reuses a Call must use it, or zero the Call.
 	Header command.Header
 	Query  *sunreachv1.ReadRequest
+	// EncodedQuery is for the caller's use, as the memory of Query's strings.
+	EncodedQuery []byte
 	// Wait is how long a pending write waits for its final result.
 	Wait     time.Duration
 	Receiver Receiver
@@ -35,9 +37,12 @@ type Call struct {
 	// ReceivedAt is the monotonic time at which the request reached this node. Only tracing reads it.
 	ReceivedAt time.Duration
 
-	// Result is the result of a write, or the reason that a read has no Response.
+	// Result is the result of a write, or the reason that a read has no response.
 	Result   command.Result
 	Response *sunreachv1.ReadResponse
+	// EncodedResponse is an empty buffer, and not nil, in the call of a submitter that only marshals a read's response.
+	// The Engine may then append a successful response to it and leave Response nil, and Response may have encoded rows.
+	EncodedResponse []byte
 	// Leader is the node that executed the call, or zero.
 	Leader topology.NodeID
 
@@ -78,9 +83,20 @@ type Attempt struct {
 // SetCommand replaces Command and its Header.
 func (c *Call) SetCommand(encoded []byte) { c.Command, c.Header = encoded, command.Peek(encoded) }
 
+// HasResponse reports whether a read has a Response or an EncodedResponse.
+func (c *Call) HasResponse() bool { return c.Response != nil || len(c.EncodedResponse) > 0 }
+
+// GetResponseSize returns the size of the encoding of a read's response, or zero.
+func (c *Call) GetResponseSize() int { return len(c.EncodedResponse) + c.Response.SizeVT() }
+
+// SetResponse replaces a read's response.
+func (c *Call) SetResponse(response *sunreachv1.ReadResponse) {
+	c.Response, c.EncodedResponse = response, c.EncodedResponse[:0]
+}
+
 // SetFailure sets the Result of a call that has no answer from its shard.
 func (c *Call) SetFailure(code command.Code) {
-	c.Result = command.Result{Code: code, Region: c.Shard.Region()}
+	c.Result, c.EncodedResponse = command.Result{Code: code, Region: c.Shard.Region()}, c.EncodedResponse[:0]
 }
 
 // IterateCalls is slices.All, and loads the next calls into the processor's

@@ -142,13 +142,19 @@ func (q *readQueue) executeRead(call *rpc.Call) (cost int) {
 	}
 	skippedBefore := reader.GetSkippedRowCount()
 	reader.IsEntryImminent = false
-	response, readDisk := reader.Query(call.Query)
+	var response *sunreachv1.ReadResponse
+	var readDisk queries.DiskQuery
+	if call.EncodedResponse != nil {
+		call.EncodedResponse, response, readDisk = reader.AppendResponse(call.EncodedResponse[:0], call.Query)
+	} else {
+		response, readDisk = reader.Query(call.Query)
+	}
 	if reader.IsEntryImminent && len(q.postponed) < maxPostponedReadCount {
 		q.postponed = append(q.postponed, call)
 		return 1
 	}
 	q.served = append(q.served, servedRead{call, response, readDisk, reader.PrepareReadLookup(call.Query)})
-	return 1 + response.SizeVT()/readCostUnitSizeBytes + (reader.GetSkippedRowCount()-skippedBefore)/skippedRowsPerCostUnit
+	return 1 + (len(call.EncodedResponse)+response.SizeVT())/readCostUnitSizeBytes + (reader.GetSkippedRowCount()-skippedBefore)/skippedRowsPerCostUnit
 }
 
 func (q *readQueue) finishReads() {

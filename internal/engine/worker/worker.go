@@ -245,6 +245,7 @@ func (w *Worker) Apply(index, term uint64, data []byte) {
 	_, ledgerSequence := w.state.Ledger().GetRange()
 	w.state.Apply(index, data, &w.output)
 	w.hasApplied = true
+	w.reader.ObserveCatalog()
 	w.progress.recordEntry(w.state, term, &w.output, ledgerSequence)
 	if w.proposals.Len() > 0 && w.proposals.At(0).index == index && w.proposals.At(0).term == term {
 		calls := w.proposals.PopFront().calls

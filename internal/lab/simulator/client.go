@@ -10,6 +10,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/lab/history"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -155,11 +156,11 @@ func (s *simulation) startRead(entry *machine, request *sunreachv1.ReadRequest, 
 		s.failRun("the workload made an invalid read {%v}: %v", request, failure)
 	}
 	invoked := s.getWallTime()
-	s.sendCall(entry, &rpc.Call{Shard: owner, Query: request}, func(call *rpc.Call) {
+	s.sendCall(entry, &rpc.Call{Shard: owner, Query: request, EncodedResponse: []byte{}}, func(call *rpc.Call) {
 		var response *sunreachv1.ReadResponse
-		if call != nil && call.Response != nil {
-			response = call.Response
-			s.requireNoError(protocol.DecodeRows(response.GetPlayer()))
+		if call != nil && call.HasResponse() {
+			response = new(sunreachv1.ReadResponse)
+			s.requireNoError(response.UnmarshalVT(grpccodec.AppendMessage(call.EncodedResponse, call.Response)))
 			s.result.EventCounts["read_answered"]++
 			s.logger.Debug("read", "invoked", invoked-startTime, "leader", call.Leader, "request", request, "response", response)
 			s.writer.RecordRead(request, response, invoked, s.getWallTime())

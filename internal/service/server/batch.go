@@ -36,13 +36,6 @@ const (
 
 	// callSizeBytes is about what a call occupies without its request and response.
 	callSizeBytes = 512
-
-	minCallSlabSize = 16
-	// maxIdleCallCount bounds the calls that a stream keeps after a burst.
-	maxIdleCallCount = 8192
-	// commandCapacityBytes holds a typical command. A larger buffer is not reused.
-	commandCapacityBytes    = 96
-	maxCommandCapacityBytes = 1024
 )
 
 // batchStream is one Batch RPC. Its reader goroutine turns requests into calls,
@@ -64,8 +57,7 @@ type batchStream struct {
 	completed []*rpc.Call
 	// refused are the shed requests that wait for the writer. They count as outstanding.
 	refused refusedIDs
-	// free holds cleared calls by grpccodec.Kind. Those for writes own a buffer.
-	free [2][]*rpc.Call
+	free    callPool
 	// The outstanding calls are those whose response has not been sent.
 	outstandingCount, outstandingSizeBytes int
 	unsentReadCount, unsentReadSizeBytes   int
@@ -108,18 +100,18 @@ func (s *batchStream) Complete(calls []*rpc.Call) {
 	s.mutex.Lock()
 	isCongested := !s.sendStartedAt.IsZero() && time.Since(s.sendStartedAt) > congestionTimeout
 	for _, call := range calls {
-		if call.Query == nil || call.Response == nil {
+		if call.Query == nil || !call.HasResponse() {
 			continue
 		}
 		if s.unsentReadCount++; s.unsentReadSizeBytes > maxUnsentReadSizeBytes {
-			call.Response = slowClientResponse
+			call.SetResponse(slowClientResponse)
 		} else if isCongested && s.unsentReadSizeBytes > maxCongestedReadSizeBytes {
-			call.Response = congestedStreamResponse
+			call.SetResponse(congestedStreamResponse)
 		} else if s.reservation.IsAtLimit() {
-			call.Response = exhaustedAccountResponse
+			call.SetResponse(exhaustedAccountResponse)
 		} else if s.unsentReadCount > unmeasuredReadCount || s.reservation != nil {
-			if call.Response != s.measuredResponse {
-				s.measuredResponse, s.measuredSizeBytes = call.Response, call.Response.SizeVT()
+			if call.Response == nil || call.Response != s.measuredResponse {
+				s.measuredResponse, s.measuredSizeBytes = call.Response, call.GetResponseSize()
 			}
 			if s.unsentReadSizeBytes += s.measuredSizeBytes; s.reservation != nil {
 				call.ReservedSizeBytes += s.measuredSizeBytes
@@ -175,27 +167,11 @@ func (s *batchStream) acquireCalls(calls []*rpc.Call, batch *grpccodec.Batch, re
 	s.outstandingCount += batch.Len() + refused.Len()
 	for kind, elements := range batch.Elements {
 		s.refused[kind] = append(s.refused[kind], refused[kind]...)
-		if missingCount := len(elements) - len(s.free[kind]); missingCount > 0 {
-			s.allocateSlab(grpccodec.Kind(kind), max(missingCount, minCallSlabSize))
+		for _, element := range elements {
+			calls = append(calls, s.free.take(classifyRequest(grpccodec.Kind(kind), element), s))
 		}
-		remainingCount := len(s.free[kind]) - len(elements)
-		calls, s.free[kind] = append(calls, s.free[kind][remainingCount:]...), s.free[kind][:remainingCount]
 	}
 	return calls
-}
-
-func (s *batchStream) allocateSlab(kind grpccodec.Kind, callCount int) {
-	slab := make([]rpc.Call, callCount)
-	for index := range slab {
-		slab[index].Receiver = s
-		s.free[kind] = append(s.free[kind], &slab[index])
-	}
-	if kind == grpccodec.KindWrite {
-		commands := make([]byte, callCount*commandCapacityBytes)
-		for index := range slab {
-			slab[index].Command = commands[index*commandCapacityBytes:][:0:commandCapacityBytes]
-		}
-	}
 }
 
 // releaseCalls clears calls whose responses have been sent, along with those
@@ -205,26 +181,18 @@ func (s *batchStream) releaseCalls(calls []*rpc.Call, refusedCount int) (remaini
 	sizeBytes := 0
 	for _, call := range calls {
 		sizeBytes += call.ReservedSizeBytes
-		buffer := call.Command[:0]
-		if cap(buffer) > maxCommandCapacityBytes {
-			buffer = []byte{}
-		}
-		*call = rpc.Call{Receiver: s, Command: buffer}
+		clearCall(call)
 	}
 	s.mutex.Lock()
 	for _, call := range calls {
-		kind := grpccodec.KindWrite
-		if call.Command == nil {
-			kind = grpccodec.KindRead
-		}
-		s.free[kind] = append(s.free[kind], call)
+		s.free.put(call)
 	}
 	s.sendStartedAt = time.Time{}
 	s.outstandingCount -= len(calls) + refusedCount
 	s.outstandingSizeBytes -= sizeBytes
 	s.reservation.Add(-int64(sizeBytes + len(calls)*callSizeBytes))
-	if s.outstandingCount == 0 && len(s.free[grpccodec.KindWrite])+len(s.free[grpccodec.KindRead]) > maxIdleCallCount {
-		s.free = [2][]*rpc.Call{}
+	if s.outstandingCount == 0 {
+		s.free.trim()
 	}
 	if s.refused.Len() > 0 {
 		// The writer may have found nothing outstanding before these arrived.

@@ -5,6 +5,8 @@ import (
 	"io"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
@@ -64,21 +66,25 @@ func (r *batchReader) readMessage() error {
 	r.server.shedLoad(&r.batch, &r.refused)
 	r.calls = r.acquireCalls(r.calls[:0], &r.batch, &r.refused)
 	r.backendCalls, r.handlerCalls, r.failedCalls = r.backendCalls[:0], r.handlerCalls[:0], r.failedCalls[:0]
-	calls, sizeBytes := r.calls, 0
+	calls, sizeBytes, bufferSizeBytes := r.calls, 0, 0
 	for kind, elements := range r.batch.Elements {
 		for index, call := range rpc.IterateCalls(calls[:len(elements)], true) {
 			call.Tag, call.ReceivedAt = r.batch.IDs[kind][index], receivedAt
+			bufferSizeBytes += cap(call.EncodedResponse)
 			if failure := r.addCall(call, grpccodec.Kind(kind), elements[index]); failure != nil {
 				failCall(call, failure)
 				r.failedCalls = append(r.failedCalls, call)
 			}
 			// The Backend may replace the command, so the size is recorded.
-			call.ReservedSizeBytes = len(call.Command) + call.Query.SizeVT()
+			if call.ReservedSizeBytes = len(call.Command); call.Query != nil {
+				call.ReservedSizeBytes = min(len(elements[index]), maxSmallRequestSizeBytes)
+			}
 			sizeBytes += call.ReservedSizeBytes
 		}
 		calls = calls[len(elements):]
 	}
 	r.mutex.Lock()
+	r.free.recordUse(bufferSizeBytes)
 	r.outstandingSizeBytes += sizeBytes
 	r.reservation.Add(int64(sizeBytes + len(r.calls)*callSizeBytes))
 	r.mutex.Unlock()
@@ -120,8 +126,8 @@ func (r *batchReader) addCall(call *rpc.Call, kind grpccodec.Kind, element []byt
 			failure, err = r.buildWrite(call, element)
 			return err
 		})
-	} else if call.Query, failure = (&sunreachv1.ReadRequest{}), checkReadSize(len(element)); failure == nil {
-		if err = call.Query.UnmarshalVT(element); err == nil {
+	} else if failure = checkReadSize(len(element)); failure == nil {
+		if err = decodeQuery(call, element); err == nil {
 			handler, failure = r.builder.buildRead(call)
 		}
 	}
@@ -185,6 +191,7 @@ func (s *batchStream) runHandlers(calls []*rpc.Call) {
 		} else if reservation := s.server.tryOrReserveRead(s.rpc.Context(), handler, call); reservation != nil {
 			go func() {
 				s.server.runReadHandler(s.rpc.Context(), handler, call, reservation)
+				call.Query = proto.CloneOf(call.Query) // A handler's hedged request may outlive the call, whose Query is reused.
 				s.Complete([]*rpc.Call{call})
 			}()
 		} else if answered = append(answered, call); len(answered) == unmeasuredReadCount {

@@ -108,6 +108,8 @@ func (w *batchWriter) sendResponses(calls []*rpc.Call, refused *refusedIDs) erro
 		case call.Query == nil:
 			w.builder.fillWriteResponse(&w.write, call)
 			w.frame.Data = grpccodec.AppendElementMessage(w.frame.Data, grpccodec.KindWrite, call.Tag, &w.write)
+		case call.Response == nil && call.HasResponse():
+			w.frame.Data = grpccodec.AppendElement(w.frame.Data, grpccodec.KindRead, call.Tag, call.EncodedResponse)
 		case call.Response != nil && call.Response == previous:
 			if len(w.sharedResponse) == 0 {
 				w.sharedResponse = grpccodec.AppendMessage(w.sharedResponse, previous)

@@ -9,6 +9,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/superseded"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -50,6 +51,9 @@ func (e *economyService) ListAssets(ctx context.Context, request *sunreachv1.Lis
 	}
 	page := buildCatalogPage(assets, catalog.AssetID(firstID), int(cmp.Or(request.GetPageSize(), maxCatalogPageSize)))
 	page.Stale = !isConfirmed
+	if !superseded.SelectRules(e.server.config.Backend.GetWorld().GetClusterVersion()).OmitsNameChecksum {
+		page.NameChecksum = assets.GetNameChecksum()
+	}
 	return page, nil
 }
 
@@ -66,11 +70,13 @@ func buildCatalogPage(source *catalog.Catalog, firstID catalog.AssetID, pageSize
 	if assets = assets[firstIndex:]; len(assets) > pageSize {
 		assets, page.NextPageToken = assets[:pageSize], strconv.FormatUint(uint64(assets[pageSize].ID), 10)
 	}
-	for _, asset := range assets {
-		page.Assets = append(page.Assets, &sunreachv1.CatalogAsset{
+	rows := make([]sunreachv1.CatalogAsset, len(assets))
+	page.Assets = make([]*sunreachv1.CatalogAsset, len(assets))
+	for index, asset := range assets {
+		rows[index], page.Assets[index] = sunreachv1.CatalogAsset{
 			Id: uint32(asset.ID), Name: asset.Name, Kind: asset.Kind.String(), DisplayName: asset.DisplayName, Category: asset.Category,
 			Soulbound: asset.IsSoulbound, BalanceLimit: asset.BalanceLimit,
-		})
+		}, &rows[index]
 	}
 	return page
 }

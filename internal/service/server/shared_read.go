@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/routing"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -84,7 +86,7 @@ func (r *sharedReader) startRead(request *sunreachv1.ReadRequest, _ func() bool,
 	defer r.mutex.Unlock()
 	joined := r.next[id]
 	if joined == nil {
-		joined = &refresh{request: request}
+		joined = &refresh{request: proto.CloneOf(request)} // Its call reuses request once it is answered.
 		r.next[id] = joined
 		go r.runRefresh(id)
 	}

@@ -132,7 +132,7 @@ func getCode(call *rpc.Call) command.Code {
 	switch failure := call.Response.GetError(); {
 	case failure != nil:
 		return protocol.FindCode(failure.GetCode())
-	case call.Response != nil:
+	case call.HasResponse():
 		return command.CodeOK
 	}
 	return call.Result.Code

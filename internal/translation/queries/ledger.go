@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"strings"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -28,6 +30,8 @@ type ledgerQuery struct {
 	Formatter
 	shard topology.ShardID
 	view  ledger.View
+	// encodesRows is set if the response is only marshalled.
+	encodesRows bool
 }
 
 func (r *Reader) newLedgerQuery() *ledgerQuery {
@@ -52,7 +56,8 @@ func (r *Reader) queryLedgerEntries(request *sunreachv1.ListLedgerEntriesRequest
 		return buildPageTokenError(request.GetPageToken()), nil
 	}
 	account, sequence := owner.Key, cmp.Or(sequence, owner.Value.LedgerHead)
-	consistencyToken := r.formatPlayerToken(owner)
+	consistencyToken := strings.Clone(r.formatPlayerToken(owner))
+	query.encodesRows = r.arena != nil
 	return nil, func(reader kv.Reader) (*sunreachv1.ReadResponse, error) {
 		response, err := query.readPlayerEntries(reader, request, account, sequence)
 		if response.GetLedgerEntryPage() != nil {
@@ -60,6 +65,32 @@ func (r *Reader) queryLedgerEntries(request *sunreachv1.ListLedgerEntriesRequest
 		}
 		return response, err
 	}
+}
+
+var entriesField = grpccodec.GetFieldNumber[*sunreachv1.LedgerEntryPage]("entries")
+
+// typicalEntrySizeBytes is about the encoding of a LedgerEntry.
+const typicalEntrySizeBytes = 112
+
+// entryRows collects the entries of a page, as messages or as their encoding.
+type entryRows struct {
+	page    *sunreachv1.LedgerEntryPage
+	count   int
+	encoded []byte
+	row     sunreachv1.LedgerEntry
+	text    []byte
+}
+
+func (e *entryRows) addEntry(query *ledgerQuery, entry *ledger.Entry) {
+	if e.count++; !query.encodesRows {
+		e.page.Entries = append(e.page.Entries, query.buildEntry(entry))
+		return
+	}
+	if e.encoded == nil {
+		e.encoded = make([]byte, 0, protocol.DefaultLedgerPageSize/4*typicalEntrySizeBytes)
+	}
+	e.text = protocol.FillLedgerEntry(&e.row, e.text[:0], entry, query.shard, query.Layout, query.Catalog)
+	e.encoded = grpccodec.AppendField(e.encoded, entriesField, &e.row)
 }
 
 // readPlayerEntries reads one page of the chain of account, from sequence back.
@@ -72,6 +103,7 @@ func (q *ledgerQuery) readPlayerEntries(reader kv.Reader, request *sunreachv1.Li
 	if asset == nil && request.GetAsset() != "" {
 		return buildOutdatedCatalogError(request.GetAsset()), nil
 	}
+	rows := entryRows{page: page}
 	var cost uint64
 	err := q.view.WalkChain(reader, account, sequence, func(entry *ledger.Entry) bool {
 		if entry.Account != account {
@@ -84,14 +116,15 @@ func (q *ledgerQuery) readPlayerEntries(reader kv.Reader, request *sunreachv1.Li
 		}
 		isAssetSelected := asset == nil || entry.Asset == uint32(asset.ID)
 		if isAssetSelected && (request.GetEndTimestamp() == 0 || timestamp < request.GetEndTimestamp()) {
-			page.Entries = append(page.Entries, q.buildEntry(entry))
+			rows.addEntry(q, entry)
 		}
 		cost += min(entry.Sequence-entry.Previous, ledgerPageCost)
-		if entry.Previous != 0 && (len(page.Entries) == pageSize || cost >= maxLedgerWalkCost) {
+		if entry.Previous != 0 && (rows.count == pageSize || cost >= maxLedgerWalkCost) {
 			page.NextPageToken = formatPageToken(entry.Previous)
 		}
 		return page.NextPageToken == ""
 	})
+	page.ProtoReflect().SetUnknown(rows.encoded)
 	if page.Pruned = errors.Is(err, ledger.ErrPruned); err != nil && !page.Pruned {
 		return nil, err
 	}

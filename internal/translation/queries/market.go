@@ -1,10 +1,10 @@
 package queries
 
 import (
-	"slices"
-
 	"encoding/binary"
 	"errors"
+	"slices"
+	"strings"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/kv"
@@ -27,12 +27,19 @@ var unsoldEventKinds = map[market.State]string{market.StateCancelled: "cancelled
 type listingStorage struct {
 	listing      sunreachv1.Listing
 	item         sunreachv1.Amount
+	auction      sunreachv1.AuctionTerms
 	isReserveMet bool
+}
+
+type listingResponseStorage struct {
+	listingStorage
+	response sunreachv1.ReadResponse
+	result   sunreachv1.ReadResponse_Listing
 }
 
 // BuildListing returns the API form of a listing, without its history.
 func (f Formatter) BuildListing(image *market.Image) *sunreachv1.Listing {
-	return f.fillListing(new(listingStorage), image)
+	return f.fillListing(f.arena.newListing(), image)
 }
 
 func (f Formatter) fillListing(storage *listingStorage, image *market.Image) *sunreachv1.Listing {
@@ -40,15 +47,18 @@ func (f Formatter) fillListing(storage *listingStorage, image *market.Image) *su
 	f.fillAmount(&storage.item, command.Amount{Asset: image.Asset, Quantity: image.Quantity, Serial: image.Serial, Attributes: image.Attributes})
 	response.ListingId, response.Version, response.State, response.DropId = image.ID, image.Version, sunreachv1.ListingState(image.State), image.DropID
 	response.Item, response.Currency, response.UnitPrice = &storage.item, f.Catalog.GetAssetName(image.Currency), image.UnitPrice
-	response.Auction, response.HighestBid, response.ClosesAt = buildAuctionTerms(&image.Auction), image.HighestBid, int64(image.ClosesAt)
+	response.HighestBid, response.ClosesAt = image.HighestBid, int64(image.ClosesAt)
+	if image.Auction.StartingBid != 0 {
+		response.Auction = fillAuctionTerms(&storage.auction, &image.Auction)
+	}
 	if image.DropID == 0 {
-		response.Seller = f.Layout.FormatPlayer(image.Seller)
+		response.Seller = f.formatPlayer(image.Seller)
 	}
 	if image.Auction.ReservePrice > 0 {
 		storage.isReserveMet, response.ReserveMet = image.HighestBid >= image.Auction.ReservePrice, &storage.isReserveMet
 	}
 	if image.HighestBid > 0 {
-		response.HighestBidder = f.Layout.FormatPlayer(image.HighestBidder)
+		response.HighestBidder = f.formatPlayer(image.HighestBidder)
 	}
 	return response
 }
@@ -57,10 +67,13 @@ func buildAuctionTerms(terms *command.AuctionTerms) *sunreachv1.AuctionTerms {
 	if terms.StartingBid == 0 {
 		return nil
 	}
-	return &sunreachv1.AuctionTerms{
-		StartingBid: terms.StartingBid, MinIncrement: terms.MinIncrement, BuyoutPrice: terms.BuyoutPrice, ReservePrice: terms.ReservePrice,
-		ExtensionMs: terms.ExtensionMilliseconds, MaxExtensionMs: terms.MaxExtensionMilliseconds,
-	}
+	return fillAuctionTerms(new(sunreachv1.AuctionTerms), terms)
+}
+
+func fillAuctionTerms(target *sunreachv1.AuctionTerms, terms *command.AuctionTerms) *sunreachv1.AuctionTerms {
+	target.StartingBid, target.MinIncrement, target.BuyoutPrice, target.ReservePrice = terms.StartingBid, terms.MinIncrement, terms.BuyoutPrice, terms.ReservePrice
+	target.ExtensionMs, target.MaxExtensionMs = terms.ExtensionMilliseconds, terms.MaxExtensionMilliseconds
+	return target
 }
 
 func (r *Reader) queryListing(id uint64) (*sunreachv1.ReadResponse, DiskQuery) {
@@ -72,10 +85,10 @@ func (r *Reader) queryListing(id uint64) (*sunreachv1.ReadResponse, DiskQuery) {
 			return refusal, nil
 		}
 	}
-	formatter, consistencyToken := r.getFormatter(), r.formatToken()
 	if report := r.Listings.EncodeReport(id); report != nil {
-		return formatter.buildListingResponse(id, report, consistencyToken), nil
+		return r.getTemporaryFormatter().buildListingResponse(id, report, r.formatToken()), nil
 	}
+	formatter, consistencyToken := r.getFormatter(), strings.Clone(r.formatToken())
 	if !r.Listings.HasCreated(id) {
 		return r.delayLikeArchive(id, formatter.buildListingResponse(id, nil, consistencyToken))
 	}
@@ -130,11 +143,7 @@ func (f Formatter) buildListingResponse(id uint64, report []byte, consistencyTok
 	if report == nil {
 		return protocol.BuildReadError(command.CodeListingNotFound, "listing_id=%d does not exist, or closed before the retention", id)
 	}
-	storage := new(struct {
-		listingStorage
-		response sunreachv1.ReadResponse
-		result   sunreachv1.ReadResponse_Listing
-	})
+	storage := f.arena.newListingResponse()
 	built, err := f.decodeListingReport(&storage.listingStorage, report)
 	if err != nil {
 		return protocol.BuildReadError(command.CodeInternal, "listing_id=%d: %v", id, err)
@@ -159,11 +168,11 @@ func (f Formatter) buildListingHistory(report *market.Report, seller string) []*
 	if unsoldKind != "" {
 		count++
 	}
-	storage, history := make([]sunreachv1.ListingEvent, count), make([]*sunreachv1.ListingEvent, count)
+	history := f.arena.newEvents(count)
 	addEvent := func(kind string, timestamp int64, player string, quantity, price int64) {
 		count--
-		added := &storage[count]
-		added.Kind, added.Timestamp, added.Player, added.Quantity, added.Price, history[count] = kind, timestamp, player, quantity, price, added
+		added := history[count]
+		added.Kind, added.Timestamp, added.Player, added.Quantity, added.Price = kind, timestamp, player, quantity, price
 	}
 	addEvent("created", int64(report.CreatedAt), seller, report.InitialQuantity, max(report.UnitPrice, report.Auction.StartingBid))
 	for _, event := range report.ListEvents() {
@@ -171,7 +180,7 @@ func (f Formatter) buildListingHistory(report *market.Report, seller string) []*
 		if event.IsSale {
 			kind = "sold"
 		}
-		addEvent(kind, int64(event.Timestamp), f.Layout.FormatPlayer(event.Player), event.Quantity, event.Price)
+		addEvent(kind, int64(event.Timestamp), f.formatPlayer(event.Player), event.Quantity, event.Price)
 	}
 	if unsoldKind != "" {
 		addEvent(unsoldKind, int64(report.ReportedAt), "", report.Quantity, 0)
@@ -206,7 +215,7 @@ func (f Formatter) decodeTradeReport(id uint64, encoded []byte) (*sunreachv1.Tra
 	err := report.Decode(encoded)
 	response := &sunreachv1.Trade{TradeId: id, OfferVersion: report.OfferVersion, State: tradeStateNames[report.State], ExpiresAt: int64(report.ExpiresAt)}
 	for _, side := range report.Sides {
-		built := &sunreachv1.TradeSide{Player: f.Layout.FormatPlayer(side.Player), Confirmed: side.IsConfirmed}
+		built := &sunreachv1.TradeSide{Player: f.formatPlayer(side.Player), Confirmed: side.IsConfirmed}
 		for _, amount := range side.Offer {
 			built.Amounts = append(built.Amounts, f.buildAmount(amount))
 		}

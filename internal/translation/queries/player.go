@@ -2,7 +2,6 @@ package queries
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -47,6 +46,19 @@ func buildOutdatedCatalogError(name string) *sunreachv1.ReadResponse {
 	return protocol.BuildReadError(command.CodeUnavailable, "the player's shard has not received the catalog update that adds asset %q", name)
 }
 
+// playerStorage backs the nested messages of a response with one allocation.
+type playerStorage struct {
+	response sunreachv1.ReadResponse
+	result   sunreachv1.ReadResponse_Player
+	player   sunreachv1.Player
+}
+
+type listingPageStorage struct {
+	response sunreachv1.ReadResponse
+	result   sunreachv1.ReadResponse_ListingPage
+	page     sunreachv1.ListingPage
+}
+
 func (r *Reader) queryPlayer(request *sunreachv1.GetPlayerRequest) *sunreachv1.ReadResponse {
 	owner, failure := r.findQueriedPlayer(request.GetPlayer())
 	if failure != nil {
@@ -65,76 +77,18 @@ func (r *Reader) queryPlayer(request *sunreachv1.GetPlayerRequest) *sunreachv1.R
 		filter = append(filter, asset.ID)
 	}
 	slices.Sort(filter)
-	// One allocation backs the three nested messages.
-	storage := new(struct {
-		response sunreachv1.ReadResponse
-		result   sunreachv1.ReadResponse_Player
-		player   sunreachv1.Player
-	})
+	storage := r.arena.newPlayer()
 	storage.response.Result, storage.result.Player = &storage.result, &storage.player
 	storage.response.ConsistencyToken = r.formatPlayerToken(owner)
 	r.fillPlayer(&storage.player, owner, slices.Compact(filter), position, request)
 	return &storage.response
 }
 
-// encodeInventoryPage puts stacks by asset ID, and then unique items by serial, into encodedRows.
-// Both are one key space, because every serial exceeds every asset ID.
-func (r *Reader) encodeInventoryPage(owner *holdings.Player, filter []catalog.AssetID, firstKey uint64, pageSize int) (nextKey uint64) {
-	r.encodedRows, nextKey = r.encodedRows[:0], endKey
-	budget := newPageBudget(pageSize)
-	appendAmount := func(amount command.Amount) {
-		name := r.Catalog.GetAssetName(amount.Asset)
-		r.encodedRows = protocol.AppendAvailable(r.encodedRows, name, &amount)
-		budget.addRow(len(name) + len(amount.Attributes))
-	}
-	r.visitStacks(owner, filter, catalog.AssetID(min(firstKey, math.MaxUint32)), func(asset catalog.AssetID, quantity int64) bool {
-		switch {
-		case uint64(asset) < firstKey:
-		case budget.isFull():
-			nextKey = uint64(asset)
-		default:
-			appendAmount(command.Amount{Asset: asset, Quantity: quantity})
-		}
-		return nextKey == endKey
-	})
-	isUnique := func(id catalog.AssetID) bool { return r.Catalog.GetAsset(id).Kind == catalog.KindUnique }
-	if nextKey != endKey || r.Holdings.CountIndexedIDs(owner, holdings.IndexSerials) == 0 || len(filter) > 0 && !slices.ContainsFunc(filter, isUnique) {
-		return nextKey
-	}
-	var attributes []byte
-	scanCount := 0
-	for serial := range r.Holdings.IndexedIDs(owner, holdings.IndexSerials, firstKey) {
-		if scanCount++; budget.isFull() || scanCount > maxScanCount {
-			return serial
-		}
-		if _, isSelected := slices.BinarySearch(filter, r.Holdings.GetItemAsset(serial)); isSelected || len(filter) == 0 {
-			item := r.Holdings.ReadItem(serial, attributes[:0])
-			attributes = item.Attributes
-			appendAmount(item)
-		} else {
-			r.skippedRowCount++
-		}
-	}
-	return endKey
-}
-
-// visitStacks visits the stacks in filter or, if it is empty, those from firstAsset on, until visit returns false.
-func (r *Reader) visitStacks(owner *holdings.Player, filter []catalog.AssetID, firstAsset catalog.AssetID, visit func(catalog.AssetID, int64) bool) {
-	if len(filter) == 0 {
-		r.Holdings.VisitStacks(owner, firstAsset, visit)
-	}
-	for _, asset := range filter {
-		if quantity := r.Holdings.GetBalance(owner, asset); quantity > 0 && !visit(asset, quantity) {
-			return
-		}
-	}
-}
-
 func (r *Reader) buildHeldAmount(held *holds.Record) *sunreachv1.Amount {
 	if held.Quantity == 0 {
 		return nil
 	}
-	return r.getFormatter().buildAmount(command.Amount{Asset: held.Currency, Quantity: held.Quantity})
+	return r.getTemporaryFormatter().buildAmount(command.Amount{Asset: held.Currency, Quantity: held.Quantity})
 }
 
 // pageRequest is a request for a page of one of a player's ID sets.
@@ -163,17 +117,17 @@ func (r *Reader) scanPage(request pageRequest, index holdings.Index, visit func(
 }
 
 func (r *Reader) queryPlayerListings(request *sunreachv1.ListPlayerListingsRequest) *sunreachv1.ReadResponse {
-	page := &sunreachv1.ListingPage{ConsistencyToken: r.formatToken()}
+	storage := r.arena.newListingPage()
+	page := &storage.page
 	nextPageToken, failure := r.scanPage(request, holdings.IndexListings, func(id uint64) int {
 		image := r.Listings.ReadListing(id)
-		built := r.getFormatter().BuildListing(&image)
-		page.Listings = append(page.Listings, built)
+		built := r.getTemporaryFormatter().BuildListing(&image)
+		page.Listings = r.arena.appendListing(page.Listings, built)
 		return getTextSize(built.GetItem()) + len(built.GetCurrency()) + len(built.GetSeller()) + len(built.GetHighestBidder())
 	})
-	page.NextPageToken = nextPageToken
-	return cmp.Or(failure, &sunreachv1.ReadResponse{
-		ConsistencyToken: page.ConsistencyToken, Result: &sunreachv1.ReadResponse_ListingPage{ListingPage: page},
-	})
+	page.NextPageToken, page.ConsistencyToken = nextPageToken, r.formatToken()
+	storage.response.ConsistencyToken, storage.response.Result, storage.result.ListingPage = page.ConsistencyToken, &storage.result, page
+	return cmp.Or(failure, &storage.response)
 }
 
 func (r *Reader) queryPlayerBids(request *sunreachv1.ListPlayerBidsRequest) *sunreachv1.ReadResponse {

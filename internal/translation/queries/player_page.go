@@ -33,7 +33,8 @@ const (
 	// endKey follows the keys of every list.
 	endKey = math.MaxUint64
 
-	versionSeparator = "v"
+	versionSeparator          = "v"
+	typicalPageTokenSizeBytes = 32
 )
 
 // playerPosition is a parsed page token of get_player.
@@ -72,8 +73,8 @@ func parsePlayerPosition(token string) (position playerPosition, failure *sunrea
 }
 
 // formatToken joins the keys with periods, and omits those of complete lists.
-func (p *playerPosition) formatToken() string {
-	token := make([]byte, 0, 32)
+func (p *playerPosition) formatToken(buffer *[typicalPageTokenSizeBytes]byte) []byte {
+	token := buffer[:0]
 	for _, key := range p.cursor {
 		if key != endKey {
 			token = strconv.AppendUint(token, key, 10)
@@ -83,12 +84,12 @@ func (p *playerPosition) formatToken() string {
 	if token = bytes.TrimRight(token, "."); len(token) > 0 && p.firstVersion != 0 {
 		token = strconv.AppendUint(append(token, versionSeparator...), p.firstVersion, 10)
 	}
-	return string(token)
+	return token
 }
 
 func (r *Reader) fillPlayer(response *sunreachv1.Player, owner *holdings.Player, filter []catalog.AssetID, position playerPosition, request *sunreachv1.GetPlayerRequest) {
 	cursor, value, pageSize := position.cursor, &owner.Value, int(cmp.Or(request.GetPageSize(), DefaultInventoryPageSize))
-	response.Player = r.Layout.FormatPlayer(r.GetPlayerID(owner.Key))
+	response.Player = r.arena.formatPlayer(r.Layout, r.GetPlayerID(owner.Key))
 	response.Version, response.Frozen, response.LeaseEpoch = value.Version, value.IsFrozen, value.LeaseEpoch
 	response.ChangedSinceFirstPage = position.firstVersion != 0 && position.firstVersion != value.Version
 	if cursor == (playerCursor{}) {
@@ -97,13 +98,12 @@ func (r *Reader) fillPlayer(response *sunreachv1.Player, owner *holdings.Player,
 		}
 		for currency, sum := range r.Holdings.HeldFunds(owner) {
 			for quantity := range sum.Portions {
-				response.Held = append(response.Held, r.getFormatter().buildAmount(command.Amount{Asset: currency, Quantity: quantity}))
+				response.Held = r.arena.appendAmount(response.Held, r.getTemporaryFormatter().buildAmount(command.Amount{Asset: currency, Quantity: quantity}))
 			}
 		}
 	}
 	next := playerCursor{endKey, endKey, endKey, endKey, endKey, endKey, endKey, endKey}
-	next[cursorAvailable] = r.encodeInventoryPage(owner, filter, cursor[cursorAvailable], pageSize)
-	response.ProtoReflect().SetUnknown(bytes.Clone(r.encodedRows))
+	next[cursorAvailable] = r.fillInventoryPage(response, owner, filter, cursor[cursorAvailable], pageSize, request.GetKnownNameChecksum())
 	budget := newPageBudget(min(pageSize, defaultPageSize))
 	response.Claimable = r.buildClaimable(owner, &cursor, &next, newPageBudget(pageSize))
 	if len(filter) == 0 {
@@ -114,7 +114,8 @@ func (r *Reader) fillPlayer(response *sunreachv1.Player, owner *holdings.Player,
 		response.Escrow = r.buildEscrow(owner, &cursor, &next, budget)
 	}
 	position.cursor = next
-	response.NextPageToken = position.formatToken()
+	var buffer [typicalPageTokenSizeBytes]byte
+	response.NextPageToken = r.arena.copyText(position.formatToken(&buffer))
 }
 
 // scanIndex calls visit for the IDs from firstKey on, until budget is full. It returns the next ID, or endKey.
@@ -128,10 +129,10 @@ func (r *Reader) scanIndex(owner *holdings.Player, index holdings.Index, firstKe
 	return endKey
 }
 
-// buildClaimable has the order and the keys of encodeInventoryPage.
+// buildClaimable has the order and the keys of fillInventoryPage.
 func (r *Reader) buildClaimable(owner *holdings.Player, cursor, next *playerCursor, budget pageBudget) (amounts []*sunreachv1.Amount) {
 	appendAmount := func(source command.Amount) {
-		amounts = append(amounts, r.getFormatter().buildAmount(source))
+		amounts = r.arena.appendAmount(amounts, r.getTemporaryFormatter().buildAmount(source))
 		budget.addRow(getTextSize(amounts[len(amounts)-1]))
 	}
 	firstKey := cursor[cursorClaimable]
@@ -156,14 +157,12 @@ func (r *Reader) buildClaimable(owner *holdings.Player, cursor, next *playerCurs
 }
 
 func (r *Reader) buildPendingRequests(owner *holdings.Player, firstKey uint64, budget pageBudget) ([]*sunreachv1.PendingRequest, uint64) {
-	// One allocation backs all requests.
-	storage := make([]sunreachv1.PendingRequest, min(r.Holdings.CountIndexedIDs(owner, holdings.IndexPendingHolds), budget.rowCount))
-	requests := make([]*sunreachv1.PendingRequest, 0, len(storage))
+	var requests []*sunreachv1.PendingRequest
 	nextKey := r.scanIndex(owner, holdings.IndexPendingHolds, firstKey, &budget, func(holdID uint64) {
-		held, request := &r.Holds.Find(holdID).Value, &storage[len(requests)]
+		held, request := &r.Holds.Find(holdID).Value, r.arena.newPendingRequest()
 		request.Operation, request.TargetId, request.Held = held.Operation.String(), held.Target, r.buildHeldAmount(held)
 		request.Timestamp, request.OwnerShard = int64(held.CreatedAt), uint32(held.Decider)
-		request.OwnerRegion, requests = r.Layout[held.Decider.Region()].Name, append(requests, request)
+		request.OwnerRegion, requests = r.Layout[held.Decider.Region()].Name, r.arena.appendPendingRequest(requests, request)
 		budget.addRow(0)
 	})
 	return requests, nextKey
@@ -175,12 +174,13 @@ func (r *Reader) buildEscrow(owner *holdings.Player, cursor, next *playerCursor,
 		if len(amounts) == 0 || amounts[0].Quantity == 0 {
 			return 0
 		}
-		entry := &sunreachv1.Escrow{Location: location.String(), ObjectId: objectID, Amounts: make([]*sunreachv1.Amount, len(amounts))}
+		entry := r.arena.newEscrow()
+		entry.Location, entry.ObjectId = location.String(), objectID
 		for index, amount := range amounts {
-			entry.Amounts[index] = r.getFormatter().buildAmount(amount)
+			entry.Amounts = r.arena.appendAmount(entry.Amounts, r.getTemporaryFormatter().buildAmount(amount))
 			sizeBytes += rowOverheadBytes + getTextSize(entry.Amounts[index])
 		}
-		entries = append(entries, entry)
+		entries = r.arena.appendEscrow(entries, entry)
 		return sizeBytes
 	}
 	next[cursorListings] = r.scanIndex(owner, holdings.IndexListings, cursor[cursorListings], &budget, func(id uint64) {

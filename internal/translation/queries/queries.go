@@ -15,7 +15,9 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
+	"github.com/sulvane/sunreach/internal/economy/objectid"
 	"github.com/sulvane/sunreach/internal/economy/records"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -34,13 +36,23 @@ type Reader struct {
 	IsEntryImminent bool
 	state           *economy.State
 	skippedRowCount int
-	// encodedRows is the buffer of encodeInventoryPage.
-	encodedRows []byte
+	inventory       inventoryBuffers
+	knownCatalogs   knownCatalogs
+	// arena is &reusedArena during AppendResponse, and otherwise nil.
+	arena       *arena
+	reusedArena arena
 	dropTokens  map[auctionState]string
 }
 
 // NewReader returns a reader that follows state.
-func NewReader(state *economy.State) *Reader { return &Reader{View: state.GetView(), state: state} }
+func NewReader(state *economy.State) *Reader {
+	r := &Reader{View: state.GetView(), state: state}
+	r.ObserveCatalog()
+	return r
+}
+
+// ObserveCatalog lets clients that have the state's current catalog keep reading packed stacks after its next updates.
+func (r *Reader) ObserveCatalog() { r.knownCatalogs.observeCatalog(r.Catalog) }
 
 // PrefetchQueries loads into the processor's cache the players and listings that count requests name.
 func (r *Reader) PrefetchQueries(count int, getRequest func(index int) *sunreachv1.ReadRequest) {
@@ -96,31 +108,70 @@ func (r *Reader) Query(request *sunreachv1.ReadRequest) (*sunreachv1.ReadRespons
 	return protocol.BuildReadError(command.CodeInvalidArgument, "query=%T is not one that a shard answers", request.GetQuery()), nil
 }
 
+// AppendResponse is Query for a caller that only marshals the response. It appends a frequent kind
+// of successful response to buffer, without allocating. It returns any other as Query does, and buffer unchanged.
+func (r *Reader) AppendResponse(buffer []byte, request *sunreachv1.ReadRequest) ([]byte, *sunreachv1.ReadResponse, DiskQuery) {
+	if !r.canUseArena(request) {
+		response, readDisk := r.Query(request)
+		return buffer, response, readDisk
+	}
+	r.arena = &r.reusedArena
+	response, readDisk := r.Query(request)
+	if response.GetResult() != nil { // An error is on the heap.
+		buffer, response = grpccodec.AppendMessage(buffer, response), nil
+	}
+	r.arena.reset()
+	r.arena = nil
+	return buffer, response, readDisk
+}
+
+// canUseArena excludes a drop's auction, whose response may wait for a DiskQuery or a TargetLookup.
+func (r *Reader) canUseArena(request *sunreachv1.ReadRequest) bool {
+	switch query := request.GetQuery().(type) {
+	case *sunreachv1.ReadRequest_GetPlayer, *sunreachv1.ReadRequest_ListPlayerListings, *sunreachv1.ReadRequest_ListPlayerBids,
+		*sunreachv1.ReadRequest_ListLedgerEntries:
+		return true
+	case *sunreachv1.ReadRequest_GetListing:
+		return objectid.GetKind(query.GetListing.GetListingId()) == objectid.Listing
+	}
+	return false
+}
+
 // GetSkippedRowCount returns how many records all queries so far have examined
 // and left out of their responses. With a response's size, it gives a query's cost.
 func (r *Reader) GetSkippedRowCount() int { return r.skippedRowCount }
 
-// Formatter converts IDs to the API's names. It is immutable, so a DiskQuery may keep it.
+// Formatter converts IDs to the API's names. Without an arena it is immutable, so a DiskQuery may keep it.
 type Formatter struct {
 	Layout  topology.Layout
 	Catalog *catalog.Catalog
+	arena   *arena
 }
 
-func (r *Reader) getFormatter() Formatter { return Formatter{r.Layout, r.Catalog} }
+func (r *Reader) getFormatter() Formatter { return Formatter{Layout: r.Layout, Catalog: r.Catalog} }
+
+// getTemporaryFormatter returns a Formatter that is valid until the current query returns.
+func (r *Reader) getTemporaryFormatter() Formatter { return Formatter{r.Layout, r.Catalog, r.arena} }
+
+func (f Formatter) formatPlayer(player topology.PlayerID) string {
+	return f.arena.formatPlayer(f.Layout, player)
+}
 
 func (f Formatter) buildAmount(amount command.Amount) *sunreachv1.Amount {
-	built := new(sunreachv1.Amount)
+	built := f.arena.newAmount()
 	f.fillAmount(built, amount)
 	return built
 }
 
 func (f Formatter) fillAmount(target *sunreachv1.Amount, amount command.Amount) {
 	target.Asset, target.Quantity = f.Catalog.GetAssetName(amount.Asset), amount.Quantity
-	target.Serial, target.Attributes = amount.Serial, string(amount.Attributes)
+	target.Serial, target.Attributes = amount.Serial, f.arena.copyText(amount.Attributes)
 }
 
 func (r *Reader) formatToken() string {
-	return token.Format(uint8(r.Shard.Region()), int64(r.Clock.Timestamp))
+	var covered token.Token
+	covered[r.Shard.Region()] = int64(r.Clock.Timestamp)
+	return r.arena.formatToken(&covered)
 }
 
 // parseOwnPlayer returns the ID of a player of this shard, or an error response.

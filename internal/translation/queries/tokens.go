@@ -20,7 +20,7 @@ func (r *Reader) formatPlayerToken(owner *holdings.Player) string {
 	for region := range topology.RegionID(len(r.Layout)) {
 		covered[region] = int64(r.Holdings.GetListingActivity(owner.Key, region))
 	}
-	return covered.String()
+	return r.arena.formatToken(&covered)
 }
 
 // auctionState is what a drop's view says about its auctions.

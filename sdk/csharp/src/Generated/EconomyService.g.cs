@@ -228,6 +228,8 @@ namespace Sunreach.V1
         public ulong Revision { get; set; }
         /// <summary>The region that orders the updates has not answered, so there may be a later revision.</summary>
         public bool Stale { get; set; }
+        /// <summary>From cluster version 4: identifies the IDs and names of all assets. See GetPlayerRequest.known_name_checksum.</summary>
+        public ulong NameChecksum { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static CatalogPage Parse(string json) => Codecs.CatalogPage.Decode(JsonParser.ParseObject(json));
@@ -239,6 +241,7 @@ namespace Sunreach.V1
             json.SetOptional("rules", Codecs.CatalogRules, Rules);
             json.Set("revision", Codecs.UInt64, Revision);
             json.Set("stale", Codecs.Boolean, Stale);
+            json.Set("name_checksum", Codecs.UInt64, NameChecksum);
         }
 
         internal override void ReadField(string name, object value)
@@ -250,6 +253,7 @@ namespace Sunreach.V1
                 case "rules": Rules = Codecs.CatalogRules.Decode(value); break;
                 case "revision": Revision = Codecs.UInt64.Decode(value); break;
                 case "stale": Stale = Codecs.Boolean.Decode(value); break;
+                case "name_checksum": NameChecksum = Codecs.UInt64.Decode(value); break;
             }
         }
     }

@@ -27,6 +27,8 @@ namespace Sunreach.V1
         public string PageToken { get; set; } = "";
         /// <summary>Also list the goods and deposit of each open listing in escrow.</summary>
         public bool IncludeListings { get; set; }
+        /// <summary>The name_checksum of the caller's copy of the catalog. If the player's shard knows that catalog, it returns currencies and stacks in packed_stacks instead of available. The client libraries set this themselves.</summary>
+        public ulong KnownNameChecksum { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static GetPlayerRequest Parse(string json) => Codecs.GetPlayerRequest.Decode(JsonParser.ParseObject(json));
@@ -38,6 +40,7 @@ namespace Sunreach.V1
             json.Set("page_size", Codecs.UInt32, PageSize);
             json.Set("page_token", Codecs.String, PageToken);
             json.Set("include_listings", Codecs.Boolean, IncludeListings);
+            json.Set("known_name_checksum", Codecs.UInt64, KnownNameChecksum);
         }
 
         internal override void ReadField(string name, object value)
@@ -49,6 +52,7 @@ namespace Sunreach.V1
                 case "page_size": PageSize = Codecs.UInt32.Decode(value); break;
                 case "page_token": PageToken = Codecs.String.Decode(value); break;
                 case "include_listings": IncludeListings = Codecs.Boolean.Decode(value); break;
+                case "known_name_checksum": KnownNameChecksum = Codecs.UInt64.Decode(value); break;
             }
         }
     }
@@ -73,6 +77,8 @@ namespace Sunreach.V1
         public string NextPageToken { get; set; } = "";
         /// <summary>From cluster version 4: version differs from the first page's, so the pages are not one state of the player.</summary>
         public bool ChangedSinceFirstPage { get; set; }
+        /// <summary>Only with known_name_checksum: the entries that precede those in available. Each is two varints: the asset's ID minus that of the entry before, and the quantity. For an asset that the caller's catalog lacks, a zero byte, the name's length as a varint and the name come before the quantity. An ID without a name has the name "#ID".</summary>
+        public byte[] PackedStacks { get; set; } = System.Array.Empty<byte>();
         /// <summary>The player's value in bids, trades and draws, and with include_listings in listings. At most 100 entries on a page.</summary>
         public List<Escrow> Escrow { get; set; } = new List<Escrow>();
         /// <summary>Covers the changes of listings that this shows. Pass it to later searches. In a batch, the ReadResponse has it.</summary>
@@ -93,6 +99,7 @@ namespace Sunreach.V1
             json.Set("lease_epoch", Codecs.UInt64, LeaseEpoch);
             json.Set("next_page_token", Codecs.String, NextPageToken);
             json.Set("changed_since_first_page", Codecs.Boolean, ChangedSinceFirstPage);
+            json.Set("packed_stacks", Codecs.Bytes, PackedStacks);
             json.SetList("escrow", Codecs.Escrow, Escrow);
             json.Set("consistency_token", Codecs.String, ConsistencyToken);
         }
@@ -111,6 +118,7 @@ namespace Sunreach.V1
                 case "lease_epoch": LeaseEpoch = Codecs.UInt64.Decode(value); break;
                 case "next_page_token": NextPageToken = Codecs.String.Decode(value); break;
                 case "changed_since_first_page": ChangedSinceFirstPage = Codecs.Boolean.Decode(value); break;
+                case "packed_stacks": PackedStacks = Codecs.Bytes.Decode(value); break;
                 case "escrow": Escrow = Codecs.Escrow.DecodeList(value); break;
                 case "consistency_token": ConsistencyToken = Codecs.String.Decode(value); break;
             }

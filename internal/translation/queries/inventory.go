@@ -1,0 +1,143 @@
+package queries
+
+import (
+	"math"
+	"slices"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/prefetch"
+	"github.com/sulvane/sunreach/internal/economy/holdings"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
+)
+
+// inventoryBuffers are reused for each page of Player.available.
+type inventoryBuffers struct {
+	stacks []holdings.Stack
+	// rows has encoded elements of Player.available, which follow packedStacks.
+	rows, packedStacks []byte
+	item               sunreachv1.Amount
+}
+
+// fillInventoryPage gives response its stacks by asset ID, and then its unique items by serial.
+// Both are one key space, because every serial exceeds every asset ID.
+func (r *Reader) fillInventoryPage(response *sunreachv1.Player, owner *holdings.Player, filter []catalog.AssetID, firstKey uint64, pageSize int,
+	knownChecksum uint64,
+) (nextKey uint64) {
+	buffers, budget := &r.inventory, newPageBudget(pageSize)
+	buffers.rows, buffers.packedStacks = buffers.rows[:0], buffers.packedStacks[:0]
+	stacks := r.listStacks(owner, filter, firstKey, pageSize+1)
+	r.ObserveCatalog()
+	if addedIDs, isKnown := r.knownCatalogs.findAddedIDs(knownChecksum); isKnown {
+		stacks = r.packStacks(stacks, addedIDs, &budget)
+	} else {
+		stacks = r.encodeStacks(stacks, &budget)
+	}
+	if len(stacks) > 0 {
+		nextKey = uint64(stacks[0].Asset)
+	} else {
+		nextKey = r.encodeItems(owner, filter, firstKey, &budget)
+	}
+	if len(buffers.packedStacks) > 0 {
+		response.PackedStacks = r.arena.retainBytes(buffers.packedStacks)
+	}
+	if len(buffers.rows) > 0 {
+		response.ProtoReflect().SetUnknown(r.arena.retainBytes(buffers.rows))
+	}
+	return nextKey
+}
+
+// listStacks returns the stacks from firstKey on: those in filter or, if that is empty, the first maxCount.
+func (r *Reader) listStacks(owner *holdings.Player, filter []catalog.AssetID, firstKey uint64, maxCount int) []holdings.Stack {
+	stacks := r.inventory.stacks[:0]
+	if len(filter) == 0 && firstKey <= math.MaxUint32 {
+		stacks = r.Holdings.AppendStacks(stacks, owner, catalog.AssetID(firstKey), maxCount)
+	}
+	for _, asset := range filter {
+		if quantity := r.Holdings.GetBalance(owner, asset); quantity > 0 && uint64(asset) >= firstKey {
+			stacks = append(stacks, holdings.Stack{Asset: asset, Quantity: quantity})
+		}
+	}
+	r.inventory.stacks = stacks
+	return stacks
+}
+
+// packStacks names only the assets in addedIDs, and returns the stacks that exceed budget.
+func (r *Reader) packStacks(stacks []holdings.Stack, addedIDs []catalog.AssetID, budget *pageBudget) (rest []holdings.Stack) {
+	packed, previousID := r.inventory.packedStacks, catalog.AssetID(0)
+	for ; len(stacks) > 0 && !budget.isFull(); stacks = stacks[1:] {
+		stack, isAdded := stacks[0], false
+		if len(addedIDs) > 0 && addedIDs[0] <= stack.Asset {
+			var index int
+			index, isAdded = slices.BinarySearch(addedIDs, stack.Asset)
+			addedIDs = addedIDs[index:]
+		}
+		if isAdded {
+			name := r.Catalog.GetAssetName(stack.Asset)
+			packed = grpccodec.AppendNamedStack(packed, uint32(stack.Asset-previousID), name, stack.Quantity)
+			budget.addRow(len(name))
+		} else {
+			packed = grpccodec.AppendPackedStack(packed, uint32(stack.Asset-previousID), stack.Quantity)
+			budget.addRow(0)
+		}
+		previousID = stack.Asset
+	}
+	r.inventory.packedStacks = packed
+	return stacks
+}
+
+// encodeStacks returns the stacks that exceed budget.
+func (r *Reader) encodeStacks(stacks []holdings.Stack, budget *pageBudget) (rest []holdings.Stack) {
+	for index, stack := range stacks {
+		if budget.isFull() {
+			return stacks[index:]
+		}
+		if index%namePrefetchCount == 0 {
+			r.prefetchNames(stacks[index:min(index+namePrefetchCount, len(stacks))])
+		}
+		name := r.Catalog.GetAssetName(stack.Asset)
+		r.inventory.rows = grpccodec.AppendStack(r.inventory.rows, name, stack.Quantity)
+		budget.addRow(len(name))
+	}
+	return nil
+}
+
+const namePrefetchCount = 128
+
+// prefetchNames overlaps the two cache misses of each name in a large catalog.
+func (r *Reader) prefetchNames(stacks []holdings.Stack) {
+	for _, stack := range stacks {
+		prefetch.AddLine(&r.PrefetchQueue, r.Catalog.GetAsset(stack.Asset))
+	}
+	r.PrefetchQueue.Flush()
+	for _, stack := range stacks {
+		prefetch.AddText(&r.PrefetchQueue, r.Catalog.GetAssetName(stack.Asset))
+	}
+	r.PrefetchQueue.Flush()
+}
+
+// encodeItems adds the unique items from firstKey on.
+func (r *Reader) encodeItems(owner *holdings.Player, filter []catalog.AssetID, firstKey uint64, budget *pageBudget) (nextKey uint64) {
+	isUnique := func(id catalog.AssetID) bool { return r.Catalog.GetAsset(id).Kind == catalog.KindUnique }
+	if r.Holdings.CountIndexedIDs(owner, holdings.IndexSerials) == 0 || len(filter) > 0 && !slices.ContainsFunc(filter, isUnique) {
+		return endKey
+	}
+	buffers, formatter := &r.inventory, r.getTemporaryFormatter()
+	var attributes []byte
+	scanCount := 0
+	for serial := range r.Holdings.IndexedIDs(owner, holdings.IndexSerials, firstKey) {
+		if scanCount++; budget.isFull() || scanCount > maxScanCount {
+			return serial
+		}
+		if _, isSelected := slices.BinarySearch(filter, r.Holdings.GetItemAsset(serial)); isSelected || len(filter) == 0 {
+			item := r.Holdings.ReadItem(serial, attributes[:0])
+			attributes, buffers.item = item.Attributes, sunreachv1.Amount{}
+			formatter.fillAmount(&buffers.item, item)
+			buffers.rows = grpccodec.AppendField(buffers.rows, grpccodec.AvailableField, &buffers.item)
+			budget.addRow(getTextSize(&buffers.item))
+		} else {
+			r.skippedRowCount++
+		}
+	}
+	return endKey
+}
