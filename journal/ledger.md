@@ -66,4 +66,18 @@ of 24M; one run each, at the same time on a busy machine:
 
 The block size also applies to the players' records, so the smallest was not taken. What remains is about 22 µs per page, of which decoding is 5%:
 half is the blob read, and a third a new iterator's seek. Only a second copy of the entries, ordered by player, would remove that; it is not built.
-A cache of recent pages was rejected by estimate: a player makes about 55 entries between two reads, so it would save at most half.
+
+## Recent pages in memory
+
+At 30,000 writes/s, ledger reads took 7 µs per write in a new world and 13 after 100 s, two thirds of it in the store. A cache of recent pages had been rejected by an estimate that it
+would save at most half. The better estimates below are stored pages per read of 100 entries, which lie in about 43 pages, for players whose rates follow `launch-day`:
+
+| Design | After 15 minutes | After a month | Cost |
+| --- | --- | --- | --- |
+| Only the pages since the last checkpoint in memory | 23 | 30 | |
+| A cache of each player's last answer | 15 | 19 | A player makes about 100 entries between two reads |
+| The last three minutes' pages, at most 64 MiB per shard | 8 | 15 | Up to 400 MB per node |
+| That, and a second store with each player's last 128 entries, merged in every minute | 2 | 2 | Its compactions on all three replicas equal about 6 pages per read, and it needs up to 3 KB per player |
+
+The third was built, with five minutes and 128 MiB, but only on a replica whose chains are being read. Followers keep nothing, so a cell needs less memory than with the smaller limits on
+all replicas, and a new leader starts cold. The cached pages stay in the list of unstored ones, so event streams and exports that are behind read them from memory too.

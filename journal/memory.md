@@ -53,3 +53,9 @@ above it, three of the five in americas-east, and no cause was established. The 
 last four runs, each of which left its listings open.
 
 Scale `background.own_search_share` with the reads. Those searches wait for a feed, and once they exceed 1% of reads they can set the p99.
+
+## A listing's events
+
+An open listing's last 16 bids and sales took 56 bytes each, in blocks of at least four. They are now kept in their stored encoding, in chunks of 64 bytes: 197 bytes instead of 2,301 for a listing
+with 20 sales (measured on [the shard workers' patch](../experiments/shard-workers/README.md)), and a checkpoint or read copies them instead of encoding them.
+That patch's ordered set of open IDs was not ported. Version 4's sweep orders listings by their close, and the set's other use saves 10 ms once in ten hours.

@@ -81,7 +81,7 @@ func (l *Ledger) BeginCheckpoint(batch *kv.Batch) {
 		}
 	}
 	writer.pageCount, writer.itemCount = len(l.pages), len(l.items)
-	writer.unwrittenPages, writer.unwrittenItems = l.pages[findPage(l.pages, l.firstSequence):], l.items
+	writer.unwrittenPages, writer.unwrittenItems = l.pages[max(l.cache.pageCount, findPage(l.pages, l.firstSequence)):], l.items
 }
 
 // ContinueCheckpoint does a bounded amount of work, and reports whether the
@@ -104,9 +104,9 @@ func (l *Ledger) ContinueCheckpoint() (isComplete bool) {
 	return true
 }
 
-// FinishCheckpoint releases the pages of the batch, now that the store has it.
+// FinishCheckpoint releases or caches the pages of the batch, now that the store has it.
 func (l *Ledger) FinishCheckpoint() {
-	l.pages = slices.Clone(l.pages[l.writer.pageCount:])
+	l.pages = slices.Clone(l.pages[l.cache.evictPages(l.pages[:l.writer.pageCount], l.firstSequence, l.now):])
 	l.items = slices.Clone(l.items[l.writer.itemCount:])
 	l.writer.pageCount, l.writer.itemCount = 0, 0
 }

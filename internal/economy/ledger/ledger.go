@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"hash/crc32"
+	"sync/atomic"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/format"
@@ -33,6 +34,7 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 // page is an immutable page.
 type page struct {
 	firstSequence, lastSequence uint64
+	lastTimestamp               hlc.Timestamp
 	data                        []byte
 }
 
@@ -89,10 +91,11 @@ type Ledger struct {
 	openTotals, prunedTotals Totals
 	itemEncoder              pageEncoder
 
-	// pages and items are not yet readable in the store. Their elements are
-	// never overwritten, so views and checkpoints alias them.
+	// pages has the cached pages, and then those that are not yet readable in the store, which items are
+	// not either. The elements of both are never overwritten, so views and checkpoints alias them.
 	pages  []page
 	items  []itemRecord
+	cache  pageCache
 	writer checkpointWriter
 }
 
@@ -101,6 +104,7 @@ func New() *Ledger {
 	return &Ledger{
 		header: header{retention: DefaultRetention, firstSequence: 1, nextSequence: 1},
 		writer: checkpointWriter{storedFirstSequence: 1},
+		cache:  pageCache{isUsed: new(atomic.Bool)},
 
 		pageCapacityBytes: version1PageCapacityBytes, superseded: superseded.SelectRules(format.Oldest),
 	}
@@ -165,7 +169,7 @@ func (l *Ledger) closeSegment() {
 }
 
 func (l *Ledger) getOpenPage() page {
-	return page{firstSequence: l.openPageSequence, lastSequence: l.nextSequence - 1, data: l.openPage.data}
+	return page{firstSequence: l.openPageSequence, lastSequence: l.nextSequence - 1, lastTimestamp: l.lastTimestamp, data: l.openPage.data}
 }
 
 func (l *Ledger) sealPage() {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/sulvane/sunreach/internal/base/kv"
 )
@@ -20,17 +21,18 @@ type View struct {
 	// The entries in [FirstSequence, NextSequence) are retained.
 	FirstSequence, NextSequence uint64
 
-	pages    []page
-	openPage page
-	items    []itemRecord
-	gaps     []gap
+	pages       []page
+	openPage    page
+	items       []itemRecord
+	gaps        []gap
+	isCacheUsed *atomic.Bool
 }
 
 // GetView returns a view of the current entries, in constant time.
 func (l *Ledger) GetView() View {
 	return View{
 		FirstSequence: l.firstSequence, NextSequence: l.nextSequence,
-		pages: l.pages, openPage: l.getOpenPage(), items: l.items, gaps: l.gaps,
+		pages: l.pages, openPage: l.getOpenPage(), items: l.items, gaps: l.gaps, isCacheUsed: l.cache.isUsed,
 	}
 }
 
@@ -101,7 +103,7 @@ func (v *View) scanStoredPages(reader kv.Reader, sequence uint64, visit func(pag
 type chainReader struct {
 	decoder pageDecoder
 	page    []byte
-	// entries are in ascending order, and alias page.
+	// entries are in ascending order, and alias page, or a page of the View.
 	entries []Entry
 }
 
@@ -110,15 +112,20 @@ var chainReaderPool = sync.Pool{New: func() any { return new(chainReader) }}
 // readEntries replaces the reader's entries with that of sequence, and those of account before it in its page.
 func (r *chainReader) readEntries(view *View, reader kv.Reader, account, sequence uint64) error {
 	r.page, r.entries = r.page[:0], r.entries[:0]
+	var source []byte
 	err := view.ScanPages(reader, sequence, func(page []byte) bool {
-		r.page = append(r.page, page...)
+		// A page in memory never changes, but a stored one is valid only during the call.
+		if source = page; !view.IsInMemory(sequence) {
+			r.page = append(r.page, page...)
+			source = r.page
+		}
 		return false
 	})
 	if err != nil {
 		return err
 	}
 	var entry Entry
-	for r.decoder.resetPage(r.page); entry.Sequence != sequence; r.entries = append(r.entries, entry) {
+	for r.decoder.resetPage(source); entry.Sequence != sequence; r.entries = append(r.entries, entry) {
 		if r.decoder.skipOtherAccounts(account, sequence); !r.decoder.readEntry(&entry) {
 			return errors.Join(fmt.Errorf("ledger has no entry with sequence=%d", sequence), r.decoder.Err())
 		}
@@ -131,6 +138,7 @@ func (r *chainReader) readEntries(view *View, reader kv.Reader, account, sequenc
 // ErrPruned if the chain continues before FirstSequence. The entry is valid only
 // during the call. If expectedAccount is not the player's, the first page is read twice.
 func (v *View) WalkChain(reader kv.Reader, expectedAccount, sequence uint64, visit func(*Entry) bool) error {
+	v.isCacheUsed.Store(true)
 	chain := chainReaderPool.Get().(*chainReader)
 	defer chainReaderPool.Put(chain)
 	for chain.entries = chain.entries[:0]; sequence != 0; {

@@ -107,11 +107,11 @@ type record struct {
 	// bidHoldID is the highest bidder's hold, on the bidder's shard.
 	bidHoldID uint64
 	// bidSource is 1 more than the shard that sent the highest bid, and zero for a bid of format.Version1.
-	bidSource uint64
-	// events is keyed by a sequence number, in Listings.events.
-	events     flat.Vector
+	bidSource  uint64
 	eventCount uint64
-	timer      flat.Handle
+	// events has the last maxEventCount in their stored encoding, a quarter of their size, in Listings.events.
+	events flat.Handle
+	timer  flat.Handle
 	supersededListing
 	// saleFee is fixed at creation, so a catalog update never changes a seller's terms.
 	saleFee catalog.BasisPoints
@@ -181,12 +181,27 @@ type Event struct {
 	IsSale          bool
 }
 
-func (l *Listings) recordEvent(value *record, event Event) {
-	value.eventCount++
-	if value.events.Len() == maxEventCount {
-		l.events.Delete(&value.events, value.eventCount-maxEventCount)
+func (e *Event) append(buffer []byte, createdAt hlc.Timestamp) []byte {
+	buffer = records.AppendIntegers(buffer, uint64(e.Timestamp-createdAt), uint64(e.Quantity), uint64(e.Price))
+	return wire.AppendBool(command.AppendPlayer(buffer, e.Player), e.IsSale)
+}
+
+func readEvent(decoder *wire.Decoder, createdAt hlc.Timestamp) Event {
+	return Event{
+		Timestamp: createdAt + hlc.Timestamp(decoder.ReadUvarint()),
+		Quantity:  int64(decoder.ReadUvarint()), Price: int64(decoder.ReadUvarint()),
+		Player: command.ReadPlayer(decoder), IsSale: decoder.ReadBool(),
 	}
-	*l.events.Put(&value.events, value.eventCount) = event
+}
+
+func (l *Listings) recordEvent(value *record, event Event) {
+	l.eventBuffer = event.append(l.events.AppendContents(l.eventBuffer[:0], value.events), value.CreatedAt)
+	kept := wire.NewDecoder(l.eventBuffer)
+	if value.eventCount++; value.eventCount > maxEventCount {
+		readEvent(&kept, 0)
+	}
+	l.events.Free(value.events)
+	value.events = l.events.Store(kept.ReadFixed(kept.Len()))
 }
 
 // insertListing adds an open listing with terms. The caller gives it a deadline, and publishes it.
@@ -228,7 +243,7 @@ func (l *Listings) closeListing(target *Row, state State, attributes []byte) {
 		l.Drops.ReportAuctionEnd(value.ID, state == StateSold)
 	}
 	l.Records.ArchiveObject(value.ID, l.encodeReport(target, attributes))
-	l.events.Clear(&value.events)
+	l.events.Free(value.events)
 	l.rows.Remove(target)
 }
 
@@ -236,16 +251,13 @@ func (l *Listings) appendListing(buffer []byte, source *Row) []byte {
 	value := &source.Value
 	buffer = records.AppendIntegers(value.Append(buffer), uint64(value.initialQuantity), uint64(value.deposit),
 		uint64(value.latestDeadline-int64(value.CreatedAt)), value.bidHoldID, uint64(value.saleFee), value.eventCount)
-	for _, event := range l.events.All(value.events) {
-		buffer = records.AppendIntegers(buffer, uint64(event.Timestamp-value.CreatedAt), uint64(event.Quantity), uint64(event.Price))
-		buffer = wire.AppendBool(command.AppendPlayer(buffer, event.Player), event.IsSale)
-	}
+	buffer = l.events.AppendContents(buffer, value.events)
 	buffer = wire.AppendOptional(buffer, listingTagBidSource, value.bidSource)
 	return wire.AppendOptional(value.appendSuperseded(buffer), listingTagClosesAtOffset, uint64(value.closesAtOffset))
 }
 
 // decode reads what appendListing wrote, and passes each event to visit.
-func (r *record) decode(decoder *wire.Decoder, visit func(sequence uint64, event Event)) {
+func (r *record) decode(decoder *wire.Decoder, visit func(Event)) {
 	r.Decode(decoder)
 	records.ReadInteger(decoder, &r.initialQuantity)
 	records.ReadInteger(decoder, &r.deposit)
@@ -253,12 +265,8 @@ func (r *record) decode(decoder *wire.Decoder, visit func(sequence uint64, event
 	r.bidHoldID = decoder.ReadUvarint()
 	records.ReadInteger(decoder, &r.saleFee)
 	r.eventCount = decoder.ReadUvarint()
-	for remaining := min(r.eventCount, maxEventCount); remaining > 0; remaining-- {
-		visit(r.eventCount-remaining+1, Event{
-			Timestamp: r.CreatedAt + hlc.Timestamp(decoder.ReadUvarint()),
-			Quantity:  int64(decoder.ReadUvarint()), Price: int64(decoder.ReadUvarint()),
-			Player: command.ReadPlayer(decoder), IsSale: decoder.ReadBool(),
-		})
+	for range min(r.eventCount, maxEventCount) {
+		visit(readEvent(decoder, r.CreatedAt))
 	}
 	r.bidSource = decoder.ReadOptional(listingTagBidSource)
 	r.decodeSuperseded(decoder)
@@ -267,7 +275,9 @@ func (r *record) decode(decoder *wire.Decoder, visit func(sequence uint64, event
 
 func (l *Listings) loadListing(decoder *wire.Decoder, target *Row) {
 	value := &target.Value
-	value.decode(decoder, func(sequence uint64, event Event) { *l.events.Put(&value.events, sequence) = event })
+	l.eventBuffer = l.eventBuffer[:0]
+	value.decode(decoder, func(event Event) { l.eventBuffer = event.append(l.eventBuffer, value.CreatedAt) })
+	value.events = l.events.Store(l.eventBuffer)
 	l.rules.loadDeadline(value)
 	l.countEscrow(value)
 	if value.DropID == 0 {

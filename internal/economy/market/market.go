@@ -13,7 +13,6 @@ import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/economy/flat"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/holds"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
@@ -73,7 +72,7 @@ type Listings struct {
 	supersededState
 
 	rows   records.Table[record]
-	events flat.Pool[uint64, Event]
+	events records.Blobs
 	prices priceHistory
 	facts  factCache
 	// rules is current, unless the shard has an earlier cluster version.
@@ -81,9 +80,9 @@ type Listings struct {
 	current openTimeRules
 
 	// Changes and PriceChanges have those of the current entry, in order.
-	Changes      []Image
-	PriceChanges []prices.Row
-	reportBuffer []byte
+	Changes                   []Image
+	PriceChanges              []prices.Row
+	reportBuffer, eventBuffer []byte
 }
 
 // NewListings returns an empty market, and registers its records.

@@ -17,12 +17,12 @@ func (l *Listings) PrefetchFact(id uint64) { prefetch.AddLine(&l.PrefetchQueue, 
 func (l *Listings) PrefetchSale(target *Row) {
 	queue, value := &l.PrefetchQueue, &target.Value
 	l.rows.PrefetchDirtyMark(queue, target)
-	l.events.Prefetch(queue, value.events, value.eventCount)
+	l.events.Prefetch(queue, value.events)
 	l.prices.keys.Prefetch(queue, l.getPriceKey(value))
 	l.rules.prefetchDeadline(value)
 }
 
 // PrefetchReport queues what EncodeReport reads besides the row.
 func (l *Listings) PrefetchReport(source *Row) {
-	l.events.Prefetch(&l.PrefetchQueue, source.Value.events, 0)
+	l.events.Prefetch(&l.PrefetchQueue, source.Value.events)
 }

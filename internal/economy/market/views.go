@@ -82,7 +82,7 @@ func (r *Report) Decode(encoded []byte) error {
 	decoder := wire.NewDecoder(encoded)
 	r.ReportedAt, r.Attributes, r.eventCount = hlc.Timestamp(decoder.ReadUvarint()), decoder.ReadBytes(), 0
 	var value record
-	value.decode(&decoder, func(_ uint64, event Event) {
+	value.decode(&decoder, func(event Event) {
 		r.events[r.eventCount] = event
 		r.eventCount++
 	})

@@ -3,6 +3,7 @@ package records
 import (
 	"encoding/binary"
 
+	"github.com/sulvane/sunreach/internal/base/prefetch"
 	"github.com/sulvane/sunreach/internal/economy/flat"
 )
 
@@ -46,6 +47,13 @@ func (b *Blobs) AppendWithLength(buffer []byte, first flat.Handle) []byte {
 		length += uint64(b.chunks.Get(handle).length)
 	}
 	return b.AppendContents(binary.AppendUvarint(buffer, length), first)
+}
+
+// Prefetch queues the first chunk of a blob.
+func (b *Blobs) Prefetch(queue *prefetch.Queue, handle flat.Handle) {
+	if handle != 0 {
+		prefetch.AddLine(queue, b.chunks.Get(handle))
+	}
 }
 
 // Free releases a blob.
