@@ -43,6 +43,7 @@ func (r *run) newReport(measurements *measure.Measurements) *Report {
 	f.addHotKeys()
 	f.addBacklogs()
 	f.addFaults()
+	f.addHeavyCallers()
 	for result, count := range measurements.Results {
 		if report.Results[result.Operation] == nil {
 			report.Results[result.Operation] = map[string]uint64{}

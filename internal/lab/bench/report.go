@@ -90,7 +90,8 @@ type Report struct {
 	*DropReport
 	*HotReport
 	*BacklogReport
-	DuplicateAttemptCount uint64 `json:"duplicate_attempt_count"`
+	HeavyCallers          []HeavyCallerReport `json:"heavy_callers,omitempty"`
+	DuplicateAttemptCount uint64              `json:"duplicate_attempt_count"`
 
 	// ElectionCount is the number of times that a replica became its shard's leader, handovers included.
 	ElectionCount uint64 `json:"election_count"`

@@ -74,11 +74,15 @@ func (r *run) connectGenerator(ctx context.Context) error {
 	if r.parts.regionParts, err = assignRegions(r.target.world.Regions, partRegions); err != nil {
 		return err
 	}
+	readOnlyToken, err := r.issueReadOnlyToken()
+	if err != nil {
+		return err
+	}
 	r.generator, err = load.NewGenerator(ctx, load.Config{
 		Scenario: r.scenario, World: r.target.world, Catalog: r.target.catalog, CatalogFile: r.Catalog, RoundTrips: r.target.roundTrips,
 		ClientOptions: client.Options{Token: cmp.Or(r.target.profile.GameServerToken, r.target.profile.Token), TLS: r.target.profile.GetTLSConfig()},
-		OperatorToken: r.target.profile.Token,
-		Seed:          r.Seed, FirstAccount: agreements[0].FirstAccount, ReusesPlayers: r.ReusesPlayers,
+		OperatorToken: r.target.profile.Token, ReadOnlyToken: readOnlyToken, Admin: r.target.admin,
+		Seed: r.Seed, FirstAccount: agreements[0].FirstAccount, ReusesPlayers: r.ReusesPlayers,
 		RegionParts: r.parts.regionParts, PartIndex: r.Part.Index, HasPartAffinity: r.HasPartAffinity, Clock: r.clock, Recorder: r.recorder, Timeline: r.timeline, LatencyLimit: r.LatencyLimit,
 	})
 	if err != nil {
@@ -127,6 +131,9 @@ func (r *run) seedWorld(ctx context.Context) (err error) {
 		return err
 	}
 	if err := r.shareFixtures(ctx, fixtures); err != nil {
+		return err
+	}
+	if err := r.generator.PrepareHeavyCallers(ctx); err != nil {
 		return err
 	}
 	r.ballast = make([]byte, getBallastSize(r.generator.GetPeakRate()))

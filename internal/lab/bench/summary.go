@@ -98,6 +98,10 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	if r.BacklogReport != nil {
 		addRow("Backlog", "%s transfers, all spendable %g s after the heal", formatCount(r.BacklogTransferCount), r.DrainSeconds)
 	}
+	for _, caller := range r.HeavyCallers {
+		addRow("Heavy "+string(caller.Kind), "%s at %g s: %s", formatCount(caller.RequestCount), caller.StartSeconds,
+			formatFigures(figure{"duration", &caller.Duration}, figure{"bystander p99", caller.BystanderP99}, figure{"remote excess p99", caller.RemoteExcessP99}))
+	}
 	addRow("Duplicate attempts", "%s", formatCount(r.DuplicateAttemptCount))
 	addRow("Elections", "%s", formatCount(r.ElectionCount))
 	if r.FaultCount > 0 {

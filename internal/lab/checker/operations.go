@@ -136,7 +136,7 @@ func (c *checker) applyToObjects(decided operation) {
 	case *sunreachv1.WriteRequest_OpenTrade, *sunreachv1.WriteRequest_OfferTrade, *sunreachv1.WriteRequest_ConfirmTrade, *sunreachv1.WriteRequest_CancelTrade:
 		c.addTradeWrite(decided)
 	case *sunreachv1.WriteRequest_UpdateCatalog:
-		c.addCatalogUpdate(decided, request.UpdateCatalog.GetCatalogToml())
+		c.addCatalogUpdate(decided, request.UpdateCatalog.GetCatalogToml(), request.UpdateCatalog.GetMergedSha256() != "")
 	case *sunreachv1.WriteRequest_FreezePlayer:
 		c.addFreeze(decided, request.FreezePlayer.GetFrozen())
 	}

@@ -38,11 +38,15 @@ func (c *checker) addFreeze(decided operation, isFrozen bool) {
 	}
 }
 
-func (c *checker) addCatalogUpdate(decided operation, text string) {
+func (c *checker) addCatalogUpdate(decided operation, text string, isPartial bool) {
 	if !decided.isOK {
 		return
 	}
-	parsed, err := catalog.Parse([]byte(text))
+	parse := catalog.Parse
+	if isPartial {
+		parse = catalog.ParsePartial
+	}
+	parsed, err := parse([]byte(text))
 	if c.addRules(parsed, err) != nil {
 		c.addViolation(Rules, "an invalid catalog was accepted: %s", describeWrite(decided.Write))
 		return
@@ -60,8 +64,10 @@ func (c *checker) listBindings() map[catalog.AssetID][]toggle {
 		isBound := func(source *catalog.Catalog) bool {
 			return source != nil && source.GetAsset(asset.ID) != nil && source.GetAsset(asset.ID).IsSoulbound
 		}
-		if slices.ContainsFunc(c.catalogUpdates, func(update catalogUpdate) bool { return isBound(update.catalog) != isBound(initial) }) {
-			for _, update := range c.catalogUpdates {
+		// A partial update lacks the assets that it leaves unchanged.
+		updates := slices.DeleteFunc(slices.Clone(c.catalogUpdates), func(update catalogUpdate) bool { return update.catalog.GetAsset(asset.ID) == nil })
+		if slices.ContainsFunc(updates, func(update catalogUpdate) bool { return isBound(update.catalog) != isBound(initial) }) {
+			for _, update := range updates {
 				bindings[asset.ID] = append(bindings[asset.ID], toggle{update.Call, isBound(update.catalog), update.isConfirmed})
 			}
 		}

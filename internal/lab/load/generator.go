@@ -21,6 +21,7 @@ import (
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/lab/history"
 	"github.com/sulvane/sunreach/internal/lab/measure"
 	"github.com/sulvane/sunreach/internal/lab/scenario"
@@ -47,6 +48,9 @@ type Config struct {
 	ClientOptions client.Options
 	// OperatorToken, if set, replaces that token for the writes that only an operator may make.
 	OperatorToken string
+	// ReadOnlyToken, if set, is for the heavy callers of that role, and Admin for their exports.
+	ReadOnlyToken string
+	Admin         *admin.Client
 	Seed          uint64
 	// FirstAccount starts the range of accounts that the run creates for its own
 	// purposes. It must be unused, and above the population.
@@ -65,14 +69,15 @@ type Config struct {
 	LatencyLimit time.Duration
 }
 
-// Generator runs one part of a scenario. Its phases are Seed, CreateEvents and
+// Generator runs one part of a scenario. Its phases are Seed, PrepareHeavyCallers, CreateEvents and
 // Run, and each needs the Fixtures that all parts created in the earlier ones.
 type Generator struct {
 	*plan
-	config   Config
-	clock    measure.Clock
-	timeline *measure.Timeline
-	workers  []*worker
+	config       Config
+	clock        measure.Clock
+	timeline     *measure.Timeline
+	workers      []*worker
+	heavyCallers []*heavyCaller
 	// clientGroups has the workers of each client.
 	clientGroups [][]*worker
 	// operatorClients has a client with the OperatorToken for each region that has workers.
@@ -96,6 +101,7 @@ func NewGenerator(ctx context.Context, config Config) (*Generator, error) {
 		return nil, err
 	}
 	g.addWorkers()
+	g.addHeavyCallers()
 	connections, ctx := errgroup.WithContext(ctx)
 	for _, workers := range g.clientGroups {
 		connections.Go(func() error { return g.connectClient(ctx, workers) })
@@ -283,6 +289,9 @@ func (g *Generator) runSetup(ctx context.Context, traffics []*traffic) error {
 func (g *Generator) Run(ctx context.Context) error {
 	g.scheduleEnd = g.scenario.Duration.Duration
 	workers, ctx := errgroup.WithContext(ctx)
+	for _, caller := range g.heavyCallers {
+		workers.Go(func() error { caller.run(ctx); return nil })
+	}
 	for _, w := range g.workers {
 		workers.Go(func() error {
 			if w.ownTraffic == nil {
@@ -315,6 +324,11 @@ func (g *Generator) mergeMeasurements(merge func(sum, own *measure.Measurements)
 		w.attemptMutex.Lock()
 		merge(sum, w.attemptMeasurements)
 		w.attemptMutex.Unlock()
+	}
+	for _, caller := range g.heavyCallers {
+		caller.mutex.Lock()
+		merge(sum, caller.measurements)
+		caller.mutex.Unlock()
 	}
 	return sum
 }

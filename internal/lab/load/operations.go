@@ -116,3 +116,17 @@ func newSearch(query *sunreachv1.SearchListingsRequest) *sunreachv1.ReadRequest 
 func newGetLeaderboard(query *sunreachv1.GetLeaderboardRequest) *sunreachv1.ReadRequest {
 	return &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetLeaderboard{GetLeaderboard: query}}
 }
+
+func newGetPriceHistory(item string) *sunreachv1.ReadRequest {
+	return &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPriceHistory{
+		GetPriceHistory: &sunreachv1.GetPriceHistoryRequest{Asset: item, Currency: currency},
+	}}
+}
+
+func newListLedger(query *sunreachv1.ListLedgerEntriesRequest) *sunreachv1.ReadRequest {
+	return &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListLedgerEntries{ListLedgerEntries: query}}
+}
+
+func newFreeze(isFrozen bool) *sunreachv1.WriteRequest {
+	return &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_FreezePlayer{FreezePlayer: &sunreachv1.FreezePlayer{Frozen: isFrozen}}}
+}

@@ -13,9 +13,6 @@ var defaultOperator topology.PlayerID
 
 // buildFreeze freezes a player until the response has arrived.
 func buildFreeze(w *worker, r *request) {
-	newFreeze := func(isFrozen bool) *sunreachv1.WriteRequest {
-		return &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_FreezePlayer{FreezePlayer: &sunreachv1.FreezePlayer{Frozen: isFrozen}}}
-	}
 	r.operation, r.write = "freeze", newFreeze(true)
 	r.continueIfOK(func(*sunreachv1.WriteResponse) {
 		release := w.newFollowUp("freeze", r.player, newFreeze(false))

@@ -41,9 +41,7 @@ func (w *worker) sendOwnSearch(seller topology.PlayerID, terms listingTerms, con
 
 func buildPriceHistoryRead(w *worker, r *request) {
 	r.operation = "get_price_history"
-	r.setDerivedRead(&sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPriceHistory{
-		GetPriceHistory: &sunreachv1.GetPriceHistoryRequest{Asset: w.itemNames[w.itemRanks.draw(w.random)], Currency: currency},
-	}})
+	r.setDerivedRead(newGetPriceHistory(w.itemNames[w.itemRanks.draw(w.random)]))
 }
 
 func buildLeaderboardRead(w *worker, r *request) {
@@ -71,9 +69,8 @@ func buildOwnBidsRead(w *worker, r *request) {
 }
 
 func buildLedgerRead(w *worker, r *request) {
-	r.operation, r.read = "list_ledger", &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListLedgerEntries{
-		ListLedgerEntries: &sunreachv1.ListLedgerEntriesRequest{Player: w.layout.FormatPlayer(r.player), PageSize: uint32(w.scenario.Background.ListPageSize)},
-	}}
+	query := &sunreachv1.ListLedgerEntriesRequest{Player: w.layout.FormatPlayer(r.player), PageSize: uint32(w.scenario.Background.ListPageSize)}
+	r.operation, r.read = "list_ledger", newListLedger(query)
 }
 
 // buildLogin reads a whole inventory and a page of the ledger. Any active player is equally likely to log in.

@@ -52,6 +52,8 @@ const (
 	Monitoring
 	// DrawResult is the time from the close of a draw until a read shows that every entry is settled.
 	DrawResult
+	// HeavyCallerDuration is the time until a heavy caller's last result, and is indexed as Scenario.HeavyCallers is.
+	HeavyCallerDuration
 	latencyKindCount
 )
 
@@ -75,6 +77,8 @@ const (
 	HotOwnerAnswers
 	// StreamedEvents counts the ledger entries that event streams delivered.
 	StreamedEvents
+	// EndedHeavyCallers marks the window in which a heavy caller finished or failed, and is indexed as HeavyCallerDuration is.
+	EndedHeavyCallers
 	counterKindCount
 )
 
@@ -110,7 +114,7 @@ type Measurements struct {
 	ShardActivity map[topology.ShardID]Activity
 	// DrainEnds has the time at which each backlog's last transfer was spendable.
 	DrainEnds []time.Duration
-	// Violations describes the first wrong entry of each event stream that had one.
+	// Violations describes the first wrong entry of each event stream that had one, and each heavy caller that failed.
 	Violations []string
 }
 

@@ -61,6 +61,8 @@ type Scenario struct {
 	Expiries []Expiry  `toml:"expiries,omitempty"`
 	Replays  []Replay  `toml:"replays,omitempty"`
 	Faults   []Fault   `toml:"faults,omitempty"`
+
+	HeavyCallers []HeavyCaller `toml:"heavy_callers,omitempty"`
 }
 
 // World describes the regions and the links between them. For a running world,
@@ -419,7 +421,7 @@ func (s *Scenario) ApplyScale() {
 }
 
 // ScaleEvents multiplies what Scale leaves alone by factor: participants, viewers, hot
-// rates, backlogs, expiries, replayed events and the probes.
+// rates, backlogs, expiries, replayed events, heavy callers and the probes.
 func (s *Scenario) ScaleEvents(factor float64) {
 	scaleCount := func(count *int) { *count = max(int(float64(*count)*factor), 1) }
 	for index := range s.Drops {
@@ -438,6 +440,9 @@ func (s *Scenario) ScaleEvents(factor float64) {
 	for index := range s.Replays {
 		s.Replays[index].EventsPerSecond *= factor
 	}
+	for index := range s.HeavyCallers {
+		scaleCount(&s.HeavyCallers[index].RequestCount)
+	}
 	// Probes shrink less, so that their figures keep enough samples.
 	probeFactor := math.Sqrt(factor)
 	s.Probes.HotShardWritesPerSecond *= probeFactor
@@ -448,7 +453,7 @@ func (s *Scenario) ScaleEvents(factor float64) {
 }
 
 // GetEventStart returns the time of the first drop, hot key, backlog, expiry,
-// crash, fault or change of the background rate. hasEvent is false without any.
+// crash, fault, heavy caller or change of the background rate. hasEvent is false without any.
 func (s *Scenario) GetEventStart() (start time.Duration, hasEvent bool) {
 	include := func(at time.Duration) {
 		if !hasEvent || at < start {
@@ -472,6 +477,9 @@ func (s *Scenario) GetEventStart() (start time.Duration, hasEvent bool) {
 	}
 	for _, fault := range s.Faults {
 		include(fault.At.Duration)
+	}
+	for _, caller := range s.HeavyCallers {
+		include(caller.At.Duration)
 	}
 	if len(s.Chaos.Kinds) > 0 {
 		include(s.Chaos.At.Duration)

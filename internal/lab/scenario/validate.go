@@ -49,6 +49,7 @@ func (s *Scenario) Validate() error {
 	checkEach("backlogs", s.Backlogs, v.checkBacklog)
 	checkEach("expiries", s.Expiries, v.checkExpiry)
 	checkEach("replays", s.Replays, v.checkReplay)
+	checkEach("heavy_callers", s.HeavyCallers, v.checkHeavyCaller)
 	checkEach("faults", s.Faults, v.checkFault)
 	return errors.Join(v.errors...)
 }
