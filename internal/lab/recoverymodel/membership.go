@@ -8,21 +8,29 @@ const (
 	// outgoing is a voter of the previous set, during joint consensus.
 	outgoing
 	learner
+	// suspended is a learner whose report no replica awaits.
+	suspended
 )
 
 func (r *replica) isVoter(configuration uint8) bool {
 	return r.memberships[configuration]&(voter|outgoing) != 0
 }
 
-func (m *model) hasQuorum(configuration uint8, isCounted func(index int) bool) bool {
+// hasQuorum also counts the voters that the rule substitutes, if allowsSubstitution is set.
+func (m *model) hasQuorum(configuration uint8, allowsSubstitution bool, isCounted func(index int) bool) bool {
 	for _, set := range [...]membership{voter, outgoing} {
-		memberCount, countedCount := 0, 0
+		memberCount, countedCount, substitutableCount := 0, 0, 0
 		for index := range m.replicaCount {
-			if m.current.replicas[index].memberships[configuration]&set != 0 {
+			if member := &m.current.replicas[index]; member.memberships[configuration]&set != 0 {
 				if memberCount++; isCounted(index) {
 					countedCount++
+				} else if member.role == roleLost || m.substitutesSilentVoter {
+					substitutableCount++
 				}
 			}
+		}
+		if allowsSubstitution && memberCount >= 2 && memberCount <= m.maxSubstitutedSetSize {
+			countedCount += min(substitutableCount, 1)
 		}
 		if memberCount > 0 && countedCount <= memberCount/2 {
 			return false
@@ -34,7 +42,7 @@ func (m *model) hasQuorum(configuration uint8, isCounted func(index int) bool) b
 // hasCountedQuorum reports whether a quorum of self's configuration has voted
 // for it, or has acknowledged minimum entries.
 func (m *model) hasCountedQuorum(self *replica, minimum uint8) bool {
-	return m.hasQuorum(self.configuration, func(index int) bool { return self.peers[index].counted >= minimum })
+	return m.hasQuorum(self.configuration, true, func(index int) bool { return self.peers[index].counted >= minimum })
 }
 
 // isSettled reports whether leader has applied all that it has committed, which
@@ -67,5 +75,17 @@ func (m *model) applyChange(actor int) {
 				return
 			}
 		}
+	}
+}
+
+// substituteLostVoter lets a candidate win, or a leader commit, without a further response.
+func (m *model) substituteLostVoter(actor int) {
+	switch self := &m.current.replicas[actor]; {
+	case m.maxSubstitutedSetSize == 0:
+	case self.role == roleCandidate && m.hasCountedQuorum(self, 1):
+		m.becomeLeader(m.beginStep(actor), actor)
+		m.visit(&m.next, step{format: "%[1]c substitutes a vote, and leads term %[3]d", actor: actor, term: self.term})
+	case self.role == roleLeader && m.advanceCommit(m.beginStep(actor)):
+		m.visit(&m.next, step{format: "%[1]c substitutes an acknowledgement, and commits", actor: actor})
 	}
 }

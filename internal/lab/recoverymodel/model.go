@@ -8,7 +8,7 @@
 // response arrives at once or never, which covers a late one because counting
 // it earlier only enables more steps.
 //
-// Not modelled are snapshots, reads, the new ID of a replica on an empty disk, a
+// Not modelled are snapshots, reads, the replica that replaces a lost one, a
 // follower's commit index beyond membership changes, and the handshake that
 // fences an earlier run.
 package recoverymodel
@@ -48,6 +48,10 @@ type rule struct {
 	awaitsLearners bool
 	// releasesLearner lets a learner do with the reports of a settled leader and a quorum.
 	releasesLearner bool
+	// maxSubstitutedSetSize is the largest set of voters in which a lost one counts as agreeing. Zero is none.
+	maxSubstitutedSetSize int
+	// substitutesSilentVoter does that without proof that the voter is lost.
+	substitutesSilentVoter bool
 }
 
 type bounds struct {
@@ -59,6 +63,8 @@ type bounds struct {
 	restartCount, oldDiskCount, powerLossCount uint8
 	// hasUnsyncedTail lets a leader send entries before it has synced them.
 	hasUnsyncedTail bool
+	// hasEmptyDisks makes each disk fault the permanent loss of a replica, instead of an old disk.
+	hasEmptyDisks bool
 	// keepsTerm limits an old disk to forgetting entries, not votes.
 	keepsTerm bool
 	// initialTerm is that of all replicas in the initial state.
@@ -95,7 +101,7 @@ func (m *model) visitSuccessors(current *state, visit func(*state, step)) {
 	m.current, m.visit = current, visit
 	for actor := range m.replicaCount {
 		self := &current.replicas[actor]
-		if self.role == roleAbsent {
+		if self.role >= roleLost {
 			continue
 		}
 		m.restartReplica(actor)
@@ -105,6 +111,7 @@ func (m *model) visitSuccessors(current *state, visit func(*state, step)) {
 			m.writeLeaderLog(actor)
 			m.receiveAppends(actor)
 			m.reportReady(actor)
+			m.substituteLostVoter(actor)
 		}
 		for peer := range m.replicaCount {
 			if peer != actor && current.replicas[peer].role != roleAbsent {
@@ -118,7 +125,9 @@ func (m *model) visitSuccessors(current *state, visit func(*state, step)) {
 		m.next = *current
 		m.next.powerLossCount++
 		for index := range m.replicaCount {
-			m.beginQuarantine(&m.next.replicas[index], index)
+			if self := &m.next.replicas[index]; self.role != roleLost {
+				m.beginQuarantine(self, index)
+			}
 		}
 		visit(&m.next, step{format: "all replicas, %[1]c included, lose power"})
 	}
@@ -181,13 +190,17 @@ func (m *model) receiveVote(actor, peer int) {
 	}
 	taken := step{format: "%[2]c votes for %[1]c in term %[3]d", actor: actor, peer: peer, term: self.term}
 	if m.hasCountedQuorum(self, 1) {
-		self.setRole(roleLeader)
-		self.peers[actor].counted = self.log.getLength()
-		m.next.terms[self.term].leaderCount++
-		m.next.terms[self.term].log = self.log
+		m.becomeLeader(self, actor)
 		taken.format = "%[2]c votes for %[1]c, which leads term %[3]d"
 	}
 	m.visit(&m.next, taken)
+}
+
+func (m *model) becomeLeader(self *replica, actor int) {
+	self.setRole(roleLeader)
+	self.peers[actor].counted = self.log.getLength()
+	m.next.terms[self.term].leaderCount++
+	m.next.terms[self.term].log = self.log
 }
 
 // mergeVector discards what receiver holds from superseded incarnations, and

@@ -16,7 +16,7 @@ const outcomeNone = ""
 
 var (
 	// product is the rule of package replication.
-	product = rule{repeatsReports: true, awaitsLearners: true, releasesLearner: true}
+	product = rule{repeatsReports: true, awaitsLearners: true, releasesLearner: true, maxSubstitutedSetSize: 2}
 
 	// singleRound has every behavior of product in fewer states, so where it is safe, product is.
 	singleRound    = rule{awaitsLearners: true, releasesLearner: true}
@@ -115,7 +115,7 @@ func (c check) createInitialState() (initial state) {
 		initial.terms[1] = termHistory{commitLength: 2, log: initial.replicas[0].log}
 		initial.replicas[0].peers[0].counted, initial.replicas[0].peers[1].counted = 2, 2
 	}
-	if c.plan != nil {
+	if c.plan != nil && c.roles == nil {
 		initial.replicas[0].role, initial.terms[1].leaderCount = roleLeader, 1
 	}
 	return initial

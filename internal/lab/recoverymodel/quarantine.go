@@ -32,6 +32,13 @@ func (m *model) restartReplica(actor int) {
 			return // The fault assumption: one old disk until its replica is ready.
 		}
 	}
+	if m.hasEmptyDisks {
+		self := m.beginStep(actor)
+		*self = replica{role: roleLost, memberships: self.memberships, hasOldDisk: true}
+		m.next.oldDiskCount++
+		m.visit(&m.next, step{format: "%[1]c loses its disk and its ID", actor: actor})
+		return
+	}
 	// An old disk has any earlier term, and any prefix of a log that a leader had by then.
 	currentTerm := m.current.replicas[actor].term
 	for term := range currentTerm + 1 {
@@ -149,7 +156,7 @@ func (m *model) hasSufficientReports(actor int) bool {
 	if self.memberships[newest] == 0 {
 		return false
 	}
-	if m.releasesLearner && hasSettledLeader && !self.isVoter(newest) && m.hasQuorum(newest, func(peer int) bool { return self.peers[peer].hasReported }) {
+	if m.releasesLearner && hasSettledLeader && !self.isVoter(newest) && m.hasQuorum(newest, false, func(peer int) bool { return self.peers[peer].hasReported }) {
 		return true
 	}
 	silentCount := 0

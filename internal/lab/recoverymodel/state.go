@@ -83,6 +83,8 @@ const (
 	roleQuerying
 	// roleQuarantined is the round of reports that ends a quarantine.
 	roleQuarantined
+	// roleLost is a replica whose node has an empty disk. It only reports that, with term zero and no log.
+	roleLost
 	// roleAbsent takes part in no step.
 	roleAbsent
 )
