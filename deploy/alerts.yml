@@ -63,6 +63,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is over capacity and refuses requests."}
 
+      - alert: SunreachNodeDemoted
+        expr: max by (shard) (sunreach_replica_demoted_nodes) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Shard {{ $labels.shard }} has demoted a silent node, and has one voter less."}
+
       - alert: SunreachReplicaNotReady
         expr: sunreach_replica_ready == 0
         for: 15m

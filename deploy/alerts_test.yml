@@ -65,3 +65,14 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
         exp_samples: [{labels: '{}', value: 11}]
+
+  - name: a demotion is reported once per shard, unless the node returns soon
+    interval: 1m
+    input_series:
+      - {series: 'sunreach_replica_demoted_nodes{instance="a", shard="europe/0"}', values: 1+0x20}
+      - {series: 'sunreach_replica_demoted_nodes{instance="b", shard="europe/0"}', values: 1+0x20}
+      - {series: 'sunreach_replica_demoted_nodes{instance="a", shard="europe/1"}', values: 1+0x5 0+0x15}
+    promql_expr_test:
+      - expr: count by (alertname, shard) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{alertname="SunreachNodeDemoted", shard="europe/0"}', value: 1}]

@@ -43,6 +43,7 @@ One file for each design decision: the problem, every option that was tried, its
 - [Failure detection without Raft's ticks](failover.md)
 - [Replacing a stalled leader within 100 ms](fast-failover.md)
 - [Restarting safely with any disk](quarantine.md)
+- [Serving while a node is down](demotion.md)
 - [One transfer protocol, and the split of `replication`](state-transfer.md)
 - [Repairing a replica of an old world](history-transfer.md)
 - [A shard that has lost entries](lost-entries.md)

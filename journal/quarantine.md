@@ -62,7 +62,7 @@ Every option was put through `internal/lab/recoverymodel`, which has no time:
 | Crash vectors on votes, acknowledgements and reports | Safe, and survives a power loss with one node absent. It changes the log and every message |
 | **Reports from all members** | **Safe. Chosen:** it changes no format, so it works beside nodes of the first release |
 
-The cost is that a cell of five stops if one node is down and two others restart. Crash vectors are the way to remove it.
+The cost is that a cell of five stops if one node is down and two others restart. [Demoting the dead node](demotion.md) later removed most of it.
 
 ### Membership changes
 

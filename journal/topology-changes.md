@@ -41,7 +41,7 @@ voter, so one restart stopped the cell for as long as it took to obtain a machin
 | Option | Result |
 | --- | --- |
 | A restarted replica skips the nodes that its topology has removed | Not built: that is the rule `one-report-of-two`, which loses an entry. The removed node may have committed it with the old disk |
-| Demote any voter that has been silent for long | Not built: a timeout would then lower the number of copies without an operator |
+| Demote any voter that has been silent for long | Not built then, for fear that a timeout would lower the number of copies. [One demotion does not](demotion.md) |
 | The leader demotes and removes the voters of removed nodes at once | Chosen. It uses the existing steps, so the released binaries follow it, and promote the successor |
 
 A cell of three is left with two voters. Each write is then on both disks, as it was with the dead voter. The model checks each pair of steps with an old disk

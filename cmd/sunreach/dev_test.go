@@ -137,12 +137,14 @@ func TestDevFaultsAppearInStatus(t *testing.T) {
 	sunreach.runCommand("dev fault kill europe-1-a")
 	sunreach.runCommand("dev fault restart europe-1-c")
 	var status admin.WorldStatus
-	output := sunreach.waitForOutput("status", "sunreach override --node europe-1-c --shard europe/5")
+	output := sunreach.waitForOutput("status", "sunreach override --cell europe-1 --accept-data-loss")
 	if !strings.Contains(output, "health: unavailable") {
 		t.Errorf("expected an unavailable world in:\n%s", output)
 	}
 	sunreach.expectFailure("override --node europe-1-c --shard europe/0", "--accept-data-loss")
-	sunreach.runCommand("override --node europe-1-c --shard europe/0,europe/1,europe/2,europe/3,europe/4,europe/5 --accept-data-loss")
+	sunreach.expectFailure("override --cell europe-1 --node europe-1-c --accept-data-loss", "either --cell, or --node with --shard")
+	sunreach.expectFailure("override --cell europe-9 --accept-data-loss", "europe-9")
+	sunreach.runCommand("override --cell europe-1 --accept-data-loss")
 	sunreach.waitForOutput("status", "health: degraded")
 	if actual := formatAvailable(t, sunreach.runCommand("player show europe:7")); actual != "gold=5" {
 		t.Errorf("the player has %s, expected gold=5", actual)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
@@ -11,19 +12,23 @@ import (
 
 type overrideCommand struct {
 	connectionFlags
-	Node           string   `required:"" help:"Node of the blocked replica."`
-	Shards         []string `name:"shard" required:"" placeholder:"REGION/INDEX" help:"Blocked shards, as status names them."`
+	Cell           string   `help:"Override every blocked replica of this cell's shards, and wait for their leaders."`
+	Node           string   `help:"Instead of --cell: the node of the blocked replicas."`
+	Shards         []string `name:"shard" placeholder:"REGION/INDEX" help:"With --node: the blocked shards, as status names them."`
 	AcceptDataLoss bool     `help:"Confirm that acknowledged writes may be lost."`
 }
 
 func (c *overrideCommand) Help() string {
 	return "A restarted replica votes only after its peers confirm that its disk is not an old copy. " +
 		"Override that only if the missing peer is lost for good. If the disk is an old copy, acknowledged writes are lost.\n\n" +
-		"If most of a shard's disks are empty, or their nodes have been replaced, the shard continues from this node's disk. " +
+		"If most of a shard's disks are empty, or their nodes have been replaced, the shard continues from the most complete of the other disks. " +
 		"Writes that only the lost disks had are lost."
 }
 
 func (c *overrideCommand) Run(ctx context.Context) error {
+	if isCell := c.Cell != ""; isCell == (c.Node != "") || isCell == (len(c.Shards) > 0) {
+		return fmt.Errorf("expected either --cell, or --node with --shard; got cell=%q, node=%q and shard=%q", c.Cell, c.Node, c.Shards)
+	}
 	if !c.AcceptDataLoss {
 		return errors.New("an override can lose acknowledged writes; confirm it with --accept-data-loss")
 	}
@@ -32,6 +37,9 @@ func (c *overrideCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer adminClient.Close()
+	if c.Cell != "" {
+		return c.overrideCell(ctx, adminClient, world)
+	}
 	node, _, err := world.ResolveNode(c.Node)
 	if err != nil {
 		return err
@@ -47,10 +55,32 @@ func (c *overrideCommand) Run(ctx context.Context) error {
 		if effect, err := adminClient.OverrideReplica(ctx, node, shard); err != nil {
 			errs = append(errs, fmt.Errorf("shard %s on node %s: %w", c.Shards[index], node.Name, err))
 		} else {
-			fmt.Fprintf(standardOutput, "Shard %s on node %s %s.\n", c.Shards[index], node.Name, overrideEffectTexts[effect])
+			printOverrideEffect(c.Shards[index], node, effect)
 		}
 	}
 	return errors.Join(errs...)
+}
+
+func (c *overrideCommand) overrideCell(ctx context.Context, adminClient *admin.Client, world *topology.World) error {
+	// A replica counts as blocked after 5 s, and each round of requests can wait for a silent node.
+	const timeout = time.Minute
+	cell, err := world.ResolveCell(c.Cell)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if err := adminClient.OverrideCell(ctx, world, cell, func(node *topology.Node, shard topology.ShardID, effect admin.OverrideEffect) {
+		printOverrideEffect(world.Regions.FormatShard(shard), node, effect)
+	}); err != nil {
+		return err
+	}
+	fmt.Fprintf(standardOutput, "Every shard of cell %s has a leader, and no replica is blocked.\n", cell.Name)
+	return nil
+}
+
+func printOverrideEffect(shardName string, node *topology.Node, effect admin.OverrideEffect) {
+	fmt.Fprintf(standardOutput, "Shard %s on node %s %s.\n", shardName, node.Name, overrideEffectTexts[effect])
 }
 
 var overrideEffectTexts = map[admin.OverrideEffect]string{

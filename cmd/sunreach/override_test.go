@@ -34,7 +34,7 @@ func TestOverrideContinuesCellFromItsOneIntactDisk(t *testing.T) {
 	replace := "topology replace-node europe-1-a " + reserveMachines(t, 1)[0]
 	sunreach.waitForOutput(replace, "has no leader")
 	sunreach.waitForOutput(replace+" --accept-data-loss", "Node europe-1-a has lost its access, but may still be a voter: shard europe/0 has no leader")
-	sunreach.waitForOutput("status", "sunreach override --node europe-1-c --shard europe/0")
+	sunreach.waitForOutput("status", "sunreach override --cell europe-1 --accept-data-loss")
 	sunreach.waitForOutput(override, "continues without the lost voters")
 	sunreach.deployNode("europe-1-n4")
 	sunreach.runCommand("status --wait 2m")

@@ -6,10 +6,10 @@
 
 **Cause.** A restarted replica cannot tell its disk from an old copy, and only the absent node may know.
 
-**Fix.** None in general. For three nodes the model checker loses an entry under each rule that does without the report (`one-report-of-two`, `vector-of-three`,
+**Fix.** From cluster version 4 a running majority [demotes the silent node](../demotion.md). What stays open is a restart before that, which `override --cell` ends. For three nodes the model checker loses an entry under each rule that does without the report (`one-report-of-two`, `vector-of-three`,
 `barrier-pre-vote-of-three`). Without a learner's report it finds two leaders (`voters-only`). For five nodes crash vectors are safe, but change the log and every message, and
 are unchecked with membership changes; that risk to data was not taken for an outage that one command ends. A node that only [reopens its store](reopened-store-stops-cell.md) does not wait, and nobody waits for a node that [`replace-node` has removed](../topology-changes.md#a-removed-node-stayed-a-voter).
 
-**Cost.** None.
+**Cost.** Two voters need each other, also after the demoted node has returned and until it is promoted.
 
-**Tests.** `TestMajorityServesAfterRestartsWhileOneNodeIsDown` is the expected failure.
+**Tests.** `TestMajorityServesAfterRestartsWhileOneNodeIsDown`, `TestRestartWhileNodeIsDown`; `TestMajorityServesAfterRestartsBeforeTheDemotion` is the expected failure.

@@ -754,9 +754,11 @@ type ReplicaStatus struct {
 	ClusterVersion uint32 `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// If not empty, the shard has lost entries that another shard depends on, and has
 	// stopped. The text names that shard.
-	HaltReason    string `protobuf:"bytes,91,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HaltReason string `protobuf:"bytes,91,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
+	// The nodes that were silent for long, and have no vote until they have caught up. No restart waits for them.
+	DemotedNodeIds []uint32 `protobuf:"varint,100,rep,packed,name=demoted_node_ids,json=demotedNodeIds,proto3" json:"demoted_node_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -948,6 +950,13 @@ func (x *ReplicaStatus) GetHaltReason() string {
 		return x.HaltReason
 	}
 	return ""
+}
+
+func (x *ReplicaStatus) GetDemotedNodeIds() []uint32 {
+	if x != nil {
+		return x.DemotedNodeIds
+	}
+	return nil
 }
 
 // HotKey is a player, listing or drop with a high request rate.
@@ -1971,7 +1980,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x03 \x01(\x01R\x05lagMs\"5\n" +
 	"\tCodeCount\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xeb\x06\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\x95\a\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12$\n" +
@@ -1999,7 +2008,8 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x12retention_delay_ms\x18G \x01(\x01R\x10retentionDelayMs\x12'\n" +
 	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\x12\x1f\n" +
 	"\vhalt_reason\x18[ \x01(\tR\n" +
-	"haltReason\"h\n" +
+	"haltReason\x12(\n" +
+	"\x10demoted_node_ids\x18d \x03(\rR\x0edemotedNodeIds\"h\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
 	"\x13requests_per_second\x18\x02 \x01(\x01R\x11requestsPerSecond\x12\x1c\n" +

@@ -98,6 +98,11 @@ func summarizeShards(world *topology.World, nodes []NodeReport, shards []topolog
 		summary.addNode(&nodes[index])
 	}
 	replicas := groupReplicasByShard(nodes)
+	for index := range world.Cells {
+		if cell := &world.Cells[index]; len(cell.Shards) > 0 && slices.Contains(shards, cell.Shards[0]) {
+			summary.addCellRecovery(cell, replicas)
+		}
+	}
 	for _, shard := range shards {
 		summary.addShard(shard, replicas[shard])
 	}
@@ -189,13 +194,11 @@ func (s *WorldStatus) addShard(shard topology.ShardID, replicas []replicaReport)
 			s.addProblem("shard %s has stopped on node %s: %s. Put its cell's latest disks back, or restore the world from a backup",
 				report.Name, replica.node.Name, replica.HaltReason)
 			s.Health = HealthUnavailable
-		case replica.BlockedReason != "" && slices.ContainsFunc(replicas, func(other replicaReport) bool { return s.hasIncompatibleBinary(other.node) }):
+		case replica.BlockedReason != "" && s.hasIncompatibleReplica(replicas):
 			s.addProblem("shard %s is blocked on node %s until every node of its cell has a binary for cluster version %d",
 				report.Name, replica.node.Name, s.ClusterVersion)
 		case replica.BlockedReason != "":
-			s.addProblem("shard %s is blocked on node %s: %s. If the missing replicas are lost for good, run "+
-				"`sunreach override --node %[2]s --shard %[1]s --accept-data-loss`",
-				report.Name, replica.node.Name, replica.BlockedReason)
+			s.addProblem("shard %s is blocked on node %s: %s", report.Name, replica.node.Name, replica.BlockedReason)
 		case !replica.Ready:
 			s.addProblem("shard %s on node %s is not ready: state %s, leader %d",
 				report.Name, replica.node.Name, replica.State, replica.LeaderNodeId)
@@ -266,7 +269,15 @@ func (s *WorldStatus) checkPlacement(name string, cell *topology.Cell, leader *r
 			s.addProblem("shard %s has no replica on node %s yet", name, node.Name)
 		}
 	}
-	if !leader.Placed {
+	if leader.Placed {
+		return
+	}
+	isVoterOrDemoted := func(node topology.Node) bool {
+		return slices.Contains(leader.VoterNodeIds, uint32(node.ID)) || slices.Contains(leader.DemotedNodeIds, uint32(node.ID))
+	}
+	if len(leader.DemotedNodeIds) > 0 && !slices.ContainsFunc(cell.Nodes, func(node topology.Node) bool { return !isVoterOrDemoted(node) }) {
+		s.addProblem("shard %s has voters %v, and has demoted nodes %v", name, leader.VoterNodeIds, leader.DemotedNodeIds)
+	} else {
 		s.addProblem("shard %s has voters %v and is moving to the nodes of cell %s", name, leader.VoterNodeIds, cell.Name)
 	}
 }

@@ -87,7 +87,18 @@ func TestSummaryNamesEachProblem(t *testing.T) {
 		{HealthDegraded, "no replica on node east-1-c", func(n []NodeReport) { n[2].Status.Replicas = nil }},
 		{HealthDegraded, "has voters [1 2 3] and is moving", func(n []NodeReport) { n[0].Status.Replicas[0].Placed = false }},
 		{HealthDegraded, "violates conservation of [gold]", func(n []NodeReport) { n[5].Status.Replicas[0].Totals[0].Held = "9" }},
-		{HealthDegraded, "sunreach override --node west-1-b --shard west/0", func(n []NodeReport) { n[4].Status.Replicas[0].BlockedReason = "waiting" }},
+		{HealthDegraded, "sunreach override --cell west-1 --accept-data-loss", func(n []NodeReport) { n[4].Status.Replicas[0].BlockedReason = "waiting" }},
+		{HealthDegraded, "node west-1-c is demoted in 1 of the", func(n []NodeReport) {
+			for _, report := range n[3:] {
+				report.Status.Replicas[0].DemotedNodeIds = []uint32{6}
+			}
+		}},
+		{HealthUnavailable, "sunreach topology replace-node west-1-a ADDRESS --accept-data-loss", func(n []NodeReport) {
+			n[3].Status = nil
+			for _, report := range n[4:] {
+				report.Status.Replicas[0].State, report.Status.Replicas[0].VoterNodeIds = "leaderless", []uint32{4, 5}
+			}
+		}},
 	} {
 		world, reports := createHealthyReports(t)
 		test.change(reports)

@@ -67,17 +67,36 @@ type Configuration struct {
 	// Outgoing holds the previous voters during joint consensus. Those that
 	// will become learners are also in Learners.
 	Voters, Outgoing, Learners []ReplicaID
+	// Suspended holds the learners that no restarted replica awaits. It is empty before cluster version 4.
+	Suspended []ReplicaID
 }
 
-// NewConfiguration returns the configuration that Raft has after the change at position.
-func NewConfiguration(position Position, worldVersion uint64, state *raftpb.ConfState) Configuration {
-	return Configuration{
+// suspendedFlag marks a learner's encoded ID. No ID has this bit, so a configuration
+// without a suspended learner has the encoding of every earlier version.
+const suspendedFlag ReplicaID = 1 << 63
+
+// EncodeChangeContext returns the context of a membership change, which has what Raft's own state lacks.
+func EncodeChangeContext(worldVersion uint64, suspended []ReplicaID) []byte {
+	return wire.AppendUvarints(binary.AppendUvarint(nil, worldVersion), convertIDs[uint64](suspended)...)
+}
+
+// NewConfiguration returns the configuration that Raft has after the change at position, whose context is from EncodeChangeContext.
+func NewConfiguration(position Position, context []byte, state *raftpb.ConfState) Configuration {
+	decoder := wire.NewDecoder(context)
+	created := Configuration{
 		Position:     position,
-		WorldVersion: worldVersion,
+		WorldVersion: decoder.ReadUvarint(),
 		Voters:       convertIDs[ReplicaID](state.GetVoters()),
 		Outgoing:     convertIDs[ReplicaID](state.GetVotersOutgoing()),
 		Learners:     convertIDs[ReplicaID](slices.Concat(state.GetLearners(), state.GetLearnersNext())),
 	}
+	for decoder.Len() > 0 {
+		if suspended := ReplicaID(decoder.ReadUvarint()); slices.Contains(created.Learners, suspended) {
+			created.Suspended = append(created.Suspended, suspended)
+		}
+	}
+	slices.Sort(created.Suspended)
+	return created
 }
 
 func convertIDs[To, From ~uint64](ids []From) []To {
@@ -114,6 +133,11 @@ func (c Configuration) IsMember(replica ReplicaID) bool {
 	return c.IsVoter(replica) || slices.Contains(c.Learners, replica)
 }
 
+// IsSuspended reports whether replica is a suspended learner.
+func (c Configuration) IsSuspended(replica ReplicaID) bool {
+	return slices.Contains(c.Suspended, replica)
+}
+
 // HasOneVoter is true only after a forced membership. Such a group serves nothing, because one disk would have its writes.
 func (c Configuration) HasOneVoter() bool { return len(c.Voters) == 1 && !c.IsJoint() }
 
@@ -122,6 +146,11 @@ func (c Configuration) ListMembers() []ReplicaID {
 	members := slices.Concat(c.Voters, c.Outgoing, c.Learners)
 	slices.Sort(members)
 	return slices.Compact(members)
+}
+
+// ListAwaitedMembers returns the members that are not suspended, in ascending order.
+func (c Configuration) ListAwaitedMembers() []ReplicaID {
+	return slices.DeleteFunc(c.ListMembers(), c.IsSuspended)
 }
 
 // HasQuorum reports whether the replicas that satisfy isCounted are a quorum.
@@ -150,7 +179,12 @@ func (c Configuration) AppendTo(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(c.Position.AppendTo(buffer), c.WorldVersion)
 	for _, replicas := range [][]ReplicaID{c.Voters, c.Outgoing, c.Learners} {
 		buffer = binary.AppendUvarint(buffer, uint64(len(replicas)))
-		buffer = wire.AppendUvarints(buffer, convertIDs[uint64](replicas)...)
+		for _, replica := range replicas {
+			if c.IsSuspended(replica) {
+				replica |= suspendedFlag
+			}
+			buffer = binary.AppendUvarint(buffer, uint64(replica))
+		}
 	}
 	return buffer
 }
@@ -160,7 +194,10 @@ func ReadConfiguration(decoder *wire.Decoder) Configuration {
 	decoded := Configuration{Position: ReadPosition(decoder), WorldVersion: decoder.ReadUvarint()}
 	for _, replicas := range []*[]ReplicaID{&decoded.Voters, &decoded.Outgoing, &decoded.Learners} {
 		for range decoder.ReadCount() {
-			*replicas = append(*replicas, ReplicaID(decoder.ReadUvarint()))
+			encoded := ReplicaID(decoder.ReadUvarint())
+			if *replicas = append(*replicas, encoded&^suspendedFlag); encoded&suspendedFlag != 0 {
+				decoded.Suspended = append(decoded.Suspended, encoded&^suspendedFlag)
+			}
 		}
 	}
 	return decoded

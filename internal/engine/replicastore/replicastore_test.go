@@ -18,14 +18,14 @@ func TestJointConsensusNeedsBothMajorities(t *testing.T) {
 			t.Errorf("replicas=%v have is_quorum=%t; expected %t", counted, actual, expected)
 		}
 	}
-	if restored := NewConfiguration(Position{}, 0, joint.ToRaft()); !reflect.DeepEqual(restored.ListMembers(), joint.ListMembers()) || !restored.IsVoter(3) || restored.IsVoter(5) {
+	if restored := NewConfiguration(Position{}, nil, joint.ToRaft()); !reflect.DeepEqual(restored.ListMembers(), joint.ListMembers()) || !restored.IsVoter(3) || restored.IsVoter(5) {
 		t.Errorf("Raft's form of %+v gives %+v", joint, restored)
 	}
 }
 
 func TestReaderSeesOneGenerationUntilItIsRetired(t *testing.T) {
 	t.Parallel()
-	store, expected := memory.NewStore(), Metadata{Position{2, 9}, Configuration{Position{1, 3}, 4, []ReplicaID{1, 2}, []ReplicaID{3}, []ReplicaID{4}}}
+	store, expected := memory.NewStore(), Metadata{Position{2, 9}, Configuration{Position{1, 3}, 4, []ReplicaID{1, 2}, []ReplicaID{3}, []ReplicaID{4, 5}, []ReplicaID{5}}}
 	for generation := range uint16(3) {
 		batch := expected.ToBatch()
 		batch.Set([]byte{kv.SpaceState}, []byte{byte(generation)})

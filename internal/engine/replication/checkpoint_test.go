@@ -150,7 +150,7 @@ func TestRoundsDoNotReadRetainedLogOfUnchangedShard(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2, 2, 3)
 	c.getNode(3).kill()
-	c.runFor(2 * time.Second)
+	c.runFor(10 * time.Second) // The node's demotion changes every shard.
 	host, idleShard := c.getNode(1).process.host, c.shards[1]
 	c.shards = c.shards[:1]
 	c.runFor(3 * c.tuning.CheckpointInterval)

@@ -67,13 +67,13 @@ func newSampleStatus(messageType raftpb.MessageType) replicaStatus {
 }
 
 func FuzzDecodeFrame(f *testing.F) {
-	members := configuration{Position: position{Term: 2, Index: 5}, WorldVersion: 6, Voters: []replicaID{1, 2}, Outgoing: []replicaID{3}, Learners: []replicaID{4}}
+	members := configuration{Position: position{Term: 2, Index: 5}, WorldVersion: 6, Voters: []replicaID{1, 2}, Outgoing: []replicaID{3}, Learners: []replicaID{4, 5}, Suspended: []replicaID{5}}
 	sample := encodeFrame(frameHeader{1, 2, 3, 4, 5, true}, []message{
 		conditionReport{-1, 2, 3, 4, 5},
 		newSampleStatus(raftpb.MsgHeartbeatResp),
 		raftMessage{7, &raftpb.Message{Type: raftpb.MsgApp.Enum(), Term: new(uint64(4)), Index: new(uint64(7)), Entries: listSampleEntries()}},
 		&probe{shard: 7, sender: 1, sentAt: 2},
-		&report{7, 1, 2, 3, 4, 5, position{Term: 6, Index: 7}, members, position{Term: 8, Index: 9}, true, false},
+		&report{7, 1, 2, 3, 4, 5, position{Term: 6, Index: 7}, members, position{Term: 8, Index: 9}, true, false, 0},
 		stateMessage{7, newSampleChunk()},
 		stateMessage{7, catchup.Version3Chunk{Chunk: newSampleChunk()}},
 		stateMessage{7, &catchup.Acknowledgement{TransferID: 1, NextSequence: 2}},

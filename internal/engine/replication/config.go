@@ -106,6 +106,8 @@ type Tuning struct {
 	// MinOffloadCost is the estimated CPU time of a cycle's turns from which they run
 	// off the event loop. Less is not worth two wake-ups. The default is 1 ms.
 	MinOffloadCost time.Duration
+	// DemotionDelay is the silence after which a leader demotes a voter whose process has ended. The default is 5 s.
+	DemotionDelay time.Duration
 }
 
 const maxArchivedLogBytes = 16 << 30
@@ -125,5 +127,6 @@ func (t Tuning) withDefaults() Tuning {
 		ArchivePageBytes:   cmp.Or(t.ArchivePageBytes, maxInflightBytes),
 		MinOffloadCost:     cmp.Or(t.MinOffloadCost, time.Millisecond),
 		SnapshotChunkBytes: cmp.Or(t.SnapshotChunkBytes, 64<<10),
+		DemotionDelay:      cmp.Or(t.DemotionDelay, 5*time.Second),
 	}
 }

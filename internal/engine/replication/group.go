@@ -51,6 +51,7 @@ type group struct {
 	leadership *leadership
 	quarantine quarantine
 	reports    reportCollector
+	substitute lostVoterSubstitute
 	// incomingSnapshot is nil unless one is being received or loaded.
 	incomingSnapshot *incomingSnapshot
 	repair           *repair.Replica
@@ -68,6 +69,7 @@ func newGroup(host *Host, state durableState, data *replicaData, start position,
 		lag:          lagEstimate{recentCommit: state.commit, laggedCommit: state.commit},
 	}
 	g.log.group, g.applier.group, g.checkpointer.group, g.quarantine.group = g, g, g, g
+	g.substitute.group = g
 	g.election = election{group: g, leaderContactAt: host.now}
 	g.reports = reportCollector{group: g, byNode: map[topology.NodeID]*report{}}
 	g.repair = host.repair.AddReplica(state.shard, repairedGroup{g}, g.logger)
@@ -113,6 +115,7 @@ func (g *group) tick() {
 	g.processReady()
 	g.quarantine.trustCurrentLog()
 	g.quarantine.checkRecovery()
+	g.substitute.tick()
 	if g.leadership != nil {
 		g.leadership.tick()
 	}
@@ -140,6 +143,9 @@ func (g *group) receive(message *raftpb.Message) {
 		if g.processReady(); replicaID(message.GetFrom()) == g.leader && message.GetTerm() == g.term {
 			g.election.suspectLeader()
 		}
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		g.substitute.recordResponse(message)
+		g.step(message)
 	case raftpb.MsgTimeoutNow:
 		g.election.takeoverRequest, g.election.takeoverExpiresAt = message, g.host.now+transferTimeout
 		g.processReady()
@@ -210,6 +216,9 @@ func (g *group) persist(ready *raft.Ready) {
 }
 
 func (g *group) routeMessage(message *raftpb.Message) {
+	if message.GetType() == raftpb.MsgPreVote || message.GetType() == raftpb.MsgVote {
+		g.substitute.recordRequest(message)
+	}
 	switch message.GetType() {
 	case raftpb.MsgStorageAppend:
 		for _, response := range message.GetResponses() {

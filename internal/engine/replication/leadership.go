@@ -64,7 +64,9 @@ func (g *group) findFollower(replica replicaID) *follower {
 	return g.leadership.findFollower(replica)
 }
 
-func (g *group) isServing() bool { return g.canPropose() && !g.data.Configuration.HasOneVoter() }
+func (g *group) isServing() bool {
+	return g.canPropose() && !g.data.Configuration.HasOneVoter() && g.substitute.voter == 0
+}
 
 func (g *group) canPropose() bool {
 	return g.leadership != nil && g.data.Applied.Term == g.term && g.leadership.transfer.target == 0
@@ -144,7 +146,7 @@ func (l *leadership) needsNearlyFullFollower() bool {
 func (l *leadership) tick() {
 	g := l.group
 	hasResponded := func(replica replicaID) bool { return l.hasRespondedWithin(replica, quorumTimeout) }
-	if g.host.now-l.startedAt >= quorumTimeout && !g.data.Configuration.HasQuorum(hasResponded) {
+	if g.host.now-l.startedAt >= quorumTimeout && !g.hasQuorum(hasResponded) {
 		g.logger.Warn("stepping down: no response from a quorum", "term", g.term)
 		g.raiseTerm(g.term + 1)
 		return

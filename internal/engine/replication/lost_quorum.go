@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -73,7 +72,7 @@ func (g *group) forceMembership() {
 	term := g.reports.getReportedTerm() + ForcedTermStep
 	var entries []*raftpb.Entry
 	appendChange := func(changes ...*raftpb.ConfChangeSingle) {
-		data, err := proto.Marshal(&raftpb.ConfChangeV2{Changes: changes, Context: binary.AppendUvarint(nil, g.host.world.Version)})
+		data, err := proto.Marshal(&raftpb.ConfChangeV2{Changes: changes, Context: replicastore.EncodeChangeContext(g.host.world.Version, nil)})
 		mustSucceed(err)
 		index := g.log.last.Index + uint64(len(entries)) + 1
 		entries = append(entries, &raftpb.Entry{Term: &term, Index: &index, Type: raftpb.EntryConfChangeV2.Enum(), Data: data})

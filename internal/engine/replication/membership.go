@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"encoding/binary"
-
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -31,14 +29,14 @@ func (g *group) applyMembershipChange(entry *raftpb.Entry) {
 	change := &raftpb.ConfChangeV2{}
 	mustSucceed(proto.Unmarshal(entry.GetData(), change))
 	state := g.node.ApplyConfChange(change)
-	worldVersion, _ := binary.Uvarint(change.GetContext())
-	current := replicastore.NewConfiguration(replicastore.GetPosition(entry), worldVersion, state)
+	current := replicastore.NewConfiguration(replicastore.GetPosition(entry), change.GetContext(), state)
 	g.data.Configuration = current
 	if g.leadership != nil {
 		g.leadership.reconciler.settleIndex = g.log.last.Index + 1
 		g.leadership.updateFollowers()
 		g.logger.Info("changed membership", "index", entry.GetIndex(),
-			"voters", replicastore.ListNodes(current.Voters), "outgoing", replicastore.ListNodes(current.Outgoing), "learners", replicastore.ListNodes(current.Learners))
+			"voters", replicastore.ListNodes(current.Voters), "outgoing", replicastore.ListNodes(current.Outgoing), "learners", replicastore.ListNodes(current.Learners),
+			"suspended", replicastore.ListNodes(current.Suspended))
 	}
 }
 
@@ -51,7 +49,8 @@ func (g *group) learnConfiguration(report *report) {
 	if g.isEmpty() || reported.Position.Index < g.data.Configuration.Position.Index {
 		return
 	}
-	if report.isSettled && !reported.IsMember(g.replica) {
+	// lostVoterSubstitute.isLossProven relies on the topology of a node that has deleted its replica.
+	if report.isSettled && !reported.IsMember(g.replica) && g.host.world.Version >= reported.WorldVersion {
 		g.logger.Info("deleting a replica that is no longer a member", "replica", uint64(g.replica))
 		g.host.removeGroup(g)
 		return

@@ -111,7 +111,6 @@ func TestEitherOfTwoRemainingVotersHasEveryWrite(t *testing.T) {
 		c.getNode(lostID).restartWithEmptyDisk()
 		clear(c.partitionedLinks)
 		successor.start()
-		c.continueFrom(c.getNode(survivorID))
 		c.waitUntilHealthy()
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/sulvane/sunreach/internal/platform/storage"
 )
 
-func TestMajorityServesAfterRestartsWhileOneNodeIsDown(t *testing.T) {
+func TestMajorityServesAfterRestartsBeforeTheDemotion(t *testing.T) {
 	t.Parallel()
 	for _, nodeCount := range []int{3, 5} {
 		c := newSingleShardCluster(t, nodeCount)

@@ -28,6 +28,8 @@ type peer struct {
 	// incarnation is the peer's accepted run, or zero before the handshake.
 	incarnation uint64
 	challenges  challenges
+	// hasEnded means that a connection was reset or refused after the peer's last frame.
+	hasEnded bool
 
 	// outgoing is emptied at the latest on the next tick.
 	outgoing          []message
@@ -212,6 +214,7 @@ func (h *Host) Receive(from topology.NodeID, frame []byte) {
 		return
 	}
 	h.recordPeerFrame(from)
+	peer.hasEnded = false
 	h.comparison.RecordReceivedFrame(from, h.clock.GetSteadyTime().Sub(header.wall), len(frame))
 	if header.avoidsLeading {
 		peer.avoidsLeadingAt = h.now
@@ -256,6 +259,9 @@ func (h *Host) acceptHeader(from *peer, header frameHeader) bool {
 // shards that it led starts without a timeout.
 func (h *Host) OnConnectionReset(node topology.NodeID) {
 	h.stalls.RecordRefusal(node)
+	if known := h.peersByNode[node]; known != nil {
+		known.hasEnded = true
+	}
 	for _, group := range h.groups {
 		group.onPeerLoss(node)
 	}

@@ -15,14 +15,17 @@ type protocol struct {
 	historyCopyMode  repair.Mode
 	// hasFastFailover enables liveness reports and early elections.
 	hasFastFailover bool
+	// demotesSilentVoters permits suspended learners, and the substitution of a lost voter that two voters need.
+	demotesSilentVoters bool
 }
 
 func newCurrentProtocol() protocol {
 	return protocol{
-		encodeStatus:     func(status replicaStatus) message { return status },
-		startLogTransfer: startArchiveTransfer,
-		snapshotEncoding: catchup.CurrentEncoding{},
-		historyCopyMode:  repair.ModeTransfer,
-		hasFastFailover:  true,
+		encodeStatus:        func(status replicaStatus) message { return status },
+		startLogTransfer:    startArchiveTransfer,
+		snapshotEncoding:    catchup.CurrentEncoding{},
+		historyCopyMode:     repair.ModeTransfer,
+		hasFastFailover:     true,
+		demotesSilentVoters: true,
 	}
 }

@@ -17,7 +17,7 @@ import (
 // protocol tolerates one old or lost disk per group, until hasRecovered is set.
 //
 // While the quarantine is active the replica exchanges no Raft messages. It
-// ends when every other member has reported: however long one has been silent,
+// ends when every other member that is not suspended has reported: however long one has been silent,
 // it may be a leader or candidate that counts on this replica's earlier run.
 // The reports bound what the replica may have forgotten: votes by term, and
 // acknowledged entries by floor. internal/lab/recoverymodel checks these rules.
@@ -125,9 +125,10 @@ func (q *quarantine) hasHeardFromGroup() bool {
 
 // listRequiredNodes returns the nodes whose reports the replica needs. A learner
 // may be a voter in the next configuration, or still act as one of the previous
-// configuration. Only a settled leader of the latest term rules out both. If this
+// configuration. Only its suspension, or a settled leader of the latest term, rules out both. If this
 // replica is such a learner, nobody counts on it, and it must not wait for the
 // lost voter that it replaces: a quorum suffices to show which term is the latest.
+// So does the leader alone if it is one of two voters, because every quorum includes it.
 func (q *quarantine) listRequiredNodes() []topology.NodeID {
 	g := q.group
 	newest := g.reports.getNewestConfiguration()
@@ -137,8 +138,8 @@ func (q *quarantine) listRequiredNodes() []topology.NodeID {
 	}
 	switch {
 	case !g.reports.hasSettledLeader(newest):
-		return replicastore.ListNodes(newest.ListMembers())
-	case !newest.IsVoter(g.replica) && newest.HasQuorum(hasReported):
+		return replicastore.ListNodes(newest.ListAwaitedMembers())
+	case !newest.IsVoter(g.replica) && (newest.HasQuorum(hasReported) || len(newest.Voters) == 2 && !newest.IsJoint()):
 		return nil
 	default:
 		return replicastore.ListNodes(newest.Voters, newest.Outgoing)

@@ -53,6 +53,8 @@ func runRandomFaults(t *testing.T, seed uint64, options ...func(*cluster)) *clus
 	injector := &faultInjector{cluster: newCluster(t, seed, 2, cellSizes...), diskCopies: map[*node][]disk{}}
 	c := injector.cluster
 	c.tuning.ArchivedLogBytes, c.tuning.RetainedLogBytes = []int{1, 4 << 10, 1 << 20}[c.random.IntN(3)], []int{1, 8 << 10}[c.random.IntN(2)]
+	// Most runs demote a voter during its faults, which last up to 3 s.
+	c.tuning.DemotionDelay = []time.Duration{0, 100 * time.Millisecond, 500 * time.Millisecond, 100 * time.Millisecond, time.Second}[seed%5]
 	for _, apply := range options {
 		apply(c)
 	}
@@ -73,10 +75,26 @@ func runRandomFaults(t *testing.T, seed uint64, options ...func(*cluster)) *clus
 		n.clockOffset = 0
 	}
 	c.runFor(4 * time.Second)
+	if c.tuning.DemotionDelay != 0 && c.world.Version > 1 {
+		c.continueFromRestartedSurvivors()
+	}
 	c.waitUntilHealthy()
 	readCount := c.readCount
 	c.waitUntil("a read is confirmed", func() bool { return c.readCount > readCount })
 	return c
+}
+
+// continueFromRestartedSurvivors is the operator of the one case that needs one: of two voters, one has
+// lost its disk and the other has restarted, and the topology has changed since the demotion.
+func (c *cluster) continueFromRestartedSurvivors() {
+	c.runFor(6 * time.Second)
+	for _, n := range c.nodes {
+		for _, status := range n.process.host.GetStatus().Replicas {
+			if status.HasLostQuorum && !status.IsPlaced {
+				n.process.runCycle(func() { c.requireNoError(n.process.host.OverrideQuarantine(status.Shard)) })
+			}
+		}
+	}
 }
 
 func (f *faultInjector) injectFault() {

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -41,10 +40,15 @@ func (m *membershipReconciler) takeStep() {
 	case g.host.world.Version >= current.WorldVersion && len(g.placement) > 0:
 		if change := m.findLearnerChange(); change != nil {
 			m.proposeChange(raftpb.ConfChangeTransitionAuto, change)
+		} else if learner := m.findSuspensionChange(); learner != 0 {
+			m.toggleSuspension(learner)
 		} else if changes := m.listRemovedVoterDemotions(); len(changes) > 0 {
 			m.proposeChange(raftpb.ConfChangeTransitionJointExplicit, changes...)
 		} else if changes := m.listVoterChanges(); len(changes) > 0 {
 			m.proposeChange(raftpb.ConfChangeTransitionJointExplicit, changes...)
+		} else if voter := m.findAbsentVoter(); voter != 0 {
+			g.logger.Warn("demoting a silent voter", "silent_node", voter.GetNode(), "silence", m.getSilence(voter))
+			m.proposeChange(raftpb.ConfChangeTransitionJointExplicit, newChange(raftpb.ConfChangeAddLearnerNode, voter))
 		}
 	}
 }
@@ -119,8 +123,8 @@ func (m *membershipReconciler) listVoterChanges() []*raftpb.ConfChangeSingle {
 	}
 	current := g.data.Configuration
 	getReadyMember := func(node topology.NodeID) replicaID {
-		if learner := g.findFollower(findReplica(current.Learners, node)); learner != nil && learner.isCaughtUp() {
-			return learner.replica
+		if learner := findReplica(current.Learners, node); m.canPromote(learner) {
+			return learner
 		}
 		return findReplica(current.Voters, node)
 	}
@@ -143,19 +147,21 @@ func (m *membershipReconciler) listVoterChanges() []*raftpb.ConfChangeSingle {
 			changes = append(changes, newChange(raftpb.ConfChangeAddLearnerNode, voter))
 		}
 	}
-	if !replicastore.IsMajority(voters, m.leadership.isResponsive) || !replicastore.IsMajority(voters, m.leadership.hasAllHistory) {
+	// The replacement of one of two voters deletes no history, and the shard serves nothing until then.
+	replacesLostVoter := g.substitute.voter != 0 && len(voters) == 2
+	if !replicastore.IsMajority(voters, m.leadership.isResponsive) || !replacesLostVoter && !replicastore.IsMajority(voters, m.leadership.hasAllHistory) {
 		return nil
 	}
 	return changes
 }
 
-// listRegrowthChanges promotes the caught-up learners of a group that forceMembership or a removed
+// listRegrowthChanges promotes the caught-up learners of a group that forceMembership, a demotion or a removed
 // node has left with fewer voters than any cell has. No voter leaves, so the promotion need not wait for history.
 func (m *membershipReconciler) listRegrowthChanges() (changes []*raftpb.ConfChangeSingle) {
 	const minCellSize = 3
 	if current := m.group.data.Configuration; len(current.Voters) < minCellSize {
 		for _, learner := range current.Learners {
-			if findReplica(current.Voters, learner.GetNode()) == 0 && m.group.findFollower(learner).isCaughtUp() {
+			if findReplica(current.Voters, learner.GetNode()) == 0 && m.canPromote(learner) {
 				changes = append(changes, newChange(raftpb.ConfChangeAddNode, learner))
 			}
 		}
@@ -165,12 +171,16 @@ func (m *membershipReconciler) listRegrowthChanges() (changes []*raftpb.ConfChan
 
 // proposeChange proposes changes, or without any the end of joint consensus.
 func (m *membershipReconciler) proposeChange(transition raftpb.ConfChangeTransition, changes ...*raftpb.ConfChangeSingle) {
+	m.proposeConfiguration(m.group.data.Configuration.Suspended, transition, changes...)
+}
+
+func (m *membershipReconciler) proposeConfiguration(suspended []replicaID, transition raftpb.ConfChangeTransition, changes ...*raftpb.ConfChangeSingle) {
 	g := m.group
 	worldVersion := g.host.world.Version
 	if len(changes) == 0 {
 		worldVersion = g.data.Configuration.WorldVersion
 	}
-	change := &raftpb.ConfChangeV2{Transition: &transition, Changes: changes, Context: binary.AppendUvarint(nil, worldVersion)}
+	change := &raftpb.ConfChangeV2{Transition: &transition, Changes: changes, Context: replicastore.EncodeChangeContext(worldVersion, suspended)}
 	if err := g.node.ProposeConfChange(change); err != nil {
 		g.logger.Warn("cannot change the membership yet", "error", err)
 	}

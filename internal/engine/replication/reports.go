@@ -59,6 +59,8 @@ type report struct {
 	// its leader. Its term is zero if the leader has truncated that entry.
 	match               position
 	isLeader, isSettled bool
+	// incarnation is the run of the node that has sent the report. It is not encoded.
+	incarnation uint64
 }
 
 func (r *report) isJoining() bool { return r.replica != 0 && r.last.Index == 0 }
@@ -114,7 +116,7 @@ func (r *report) deliver(host *Host, from *peer) {
 		return
 	}
 	g.processReady()
-	g.reports.byNode[from.node] = r
+	r.incarnation, g.reports.byNode[from.node] = from.incarnation, r
 	if previous == nil {
 		g.quarantine.checkAcknowledgements(r)
 	}

@@ -52,6 +52,8 @@ const (
 	// StateCatchingUp is a replica that is loading or behind the leader.
 	StateCatchingUp ReplicaState = "catching_up"
 	StateLearner    ReplicaState = "learner"
+	// StateDemoted is a suspended learner. It is promoted once it has caught up.
+	StateDemoted ReplicaState = "demoted"
 	// StateCopyingHistory is a caught-up voter that lacks part of its history.
 	StateCopyingHistory ReplicaState = "copying_history"
 	StateFollower       ReplicaState = "follower"
@@ -88,6 +90,8 @@ type ReplicaStatus struct {
 
 	CommitIndex, LastIndex, CheckpointIndex uint64
 	Voters, Learners                        []topology.NodeID
+	// Demoted has the nodes of the suspended learners, which no restarted replica awaits.
+	Demoted []topology.NodeID
 	// Followers is set on the leader.
 	Followers []FollowerStatus
 }
@@ -154,6 +158,7 @@ func (g *group) getStatus() ReplicaStatus {
 		CheckpointIndex: g.data.durableIndex,
 		Voters:          replicastore.ListNodes(configuration.Voters, configuration.Outgoing),
 		Learners:        replicastore.ListNodes(configuration.Learners),
+		Demoted:         replicastore.ListNodes(configuration.Suspended),
 	}
 	status.IsReady = g.quarantine.hasRecovered && !g.repair.LacksHistory() && (status.State == StateLeader || status.State == StateFollower)
 	// No override lowers the floor while a peer that has reached it answers.
@@ -183,6 +188,8 @@ func (g *group) getState() ReplicaState {
 		return StateQuarantined
 	case g.leadership != nil:
 		return StateLeader
+	case g.data.Configuration.IsSuspended(g.replica):
+		return StateDemoted
 	case !g.data.Configuration.IsVoter(g.replica):
 		return StateLearner
 	case !g.isCaughtUp():

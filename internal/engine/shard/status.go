@@ -89,6 +89,9 @@ func describeRaftState(source replication.ReplicaStatus) *sunreachv1.ReplicaStat
 	for _, voter := range source.Voters {
 		status.VoterNodeIds = append(status.VoterNodeIds, uint32(voter))
 	}
+	for _, demoted := range source.Demoted {
+		status.DemotedNodeIds = append(status.DemotedNodeIds, uint32(demoted))
+	}
 	if source.HasLostQuorum {
 		status.BlockedReason = "a majority of the voters has lost its data or has been removed, and this replica has the most complete log"
 	} else if source.IsBlocked {

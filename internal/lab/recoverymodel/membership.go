@@ -16,6 +16,19 @@ func (r *replica) isVoter(configuration uint8) bool {
 	return r.memberships[configuration]&(voter|outgoing) != 0
 }
 
+// hasTwoVoters is false during joint consensus.
+func (m *model) hasTwoVoters(configuration uint8) bool {
+	voterCount := 0
+	for _, member := range m.current.replicas[:m.replicaCount] {
+		if member.memberships[configuration]&outgoing != 0 {
+			return false
+		} else if member.isVoter(configuration) {
+			voterCount++
+		}
+	}
+	return voterCount == 2
+}
+
 // hasQuorum also counts the voters that the rule substitutes, if allowsSubstitution is set.
 func (m *model) hasQuorum(configuration uint8, allowsSubstitution bool, isCounted func(index int) bool) bool {
 	for _, set := range [...]membership{voter, outgoing} {

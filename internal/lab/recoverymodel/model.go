@@ -46,7 +46,7 @@ type rule struct {
 	repeatsReports bool
 	// awaitsLearners requires the learners' reports too, unless a settled leader has reported.
 	awaitsLearners bool
-	// releasesLearner lets a learner do with the reports of a settled leader and a quorum.
+	// releasesLearner lets a learner do with the reports of a settled leader and a quorum, or of a settled leader of two voters.
 	releasesLearner bool
 	// maxSubstitutedSetSize is the largest set of voters in which a lost one counts as agreeing. Zero is none.
 	maxSubstitutedSetSize int

@@ -156,7 +156,8 @@ func (m *model) hasSufficientReports(actor int) bool {
 	if self.memberships[newest] == 0 {
 		return false
 	}
-	if m.releasesLearner && hasSettledLeader && !self.isVoter(newest) && m.hasQuorum(newest, false, func(peer int) bool { return self.peers[peer].hasReported }) {
+	if m.releasesLearner && hasSettledLeader && !self.isVoter(newest) &&
+		(m.hasTwoVoters(newest) || m.hasQuorum(newest, false, func(peer int) bool { return self.peers[peer].hasReported })) {
 		return true
 	}
 	silentCount := 0

@@ -51,6 +51,8 @@ type Options struct {
 	initialVersion format.Version
 	// checksDeadlines is false for the scripts of tests, some of which leave the fault model.
 	checksDeadlines bool
+	// demotionDelay is that of replication.Tuning.
+	demotionDelay time.Duration
 }
 
 // Result is the outcome of one run.
@@ -105,6 +107,8 @@ type simulation struct {
 // Run simulates one seed. A panic of a node is a failure of the run.
 func Run(options Options) *Result {
 	options.initialVersion, options.checksDeadlines = getInitialVersion(options.Seed), true
+	// Few faults last as long as the default.
+	options.demotionDelay = [...]time.Duration{0, 100 * time.Millisecond, 0, 500 * time.Millisecond, 0, 100 * time.Millisecond, time.Second}[options.Seed%7]
 	if isControlSeed(options.Seed) {
 		return runScript(options, drawControlRegions, (*simulation).runControls)
 	}
@@ -166,6 +170,7 @@ func runScript(options Options, getRegions func(source) []topology.RegionSpecifi
 	// By seed, gateways serve no region, the regions of over three nodes, or every region.
 	s.maxDirectNodeCount = [...]int{0, 3, 1}[options.Seed%3]
 	s.buildWorld(getRegions(s.random), cmp.Or(options.initialVersion, format.Latest))
+	s.tuning.DemotionDelay = options.demotionDelay
 	if options.checksDeadlines {
 		s.observer = deadlinechecker.NewObserver(s.world.Regions)
 	}

@@ -169,6 +169,7 @@ func (w metricWriter) writeReplica(replica *sunreachv1.ReplicaStatus) {
 	w.writeGauge("replica_retention_delay_seconds", "The unconfirmed gaps that delay key expiry and pruning.", replica.RetentionDelayMs/1e3)
 	w.writeFlag("replica_ready", "1 if this replica is a caught-up voter with a leader.", replica.Ready)
 	w.writeFlag("replica_blocked", "1 if safety keeps this replica from voting.", replica.BlockedReason != "")
+	w.writeGauge("replica_demoted_nodes", "The nodes that the shard has demoted for their silence.", float64(len(replica.DemotedNodeIds)))
 	w.writeFlag("replica_halted", "1 if the shard has lost entries that another shard depends on, and has stopped.", replica.HaltReason != "")
 	w.writeGauge("replica_cluster_version", "The cluster version whose rules the replica applies.", float64(replica.ClusterVersion))
 	w.writeGauge("replica_term", "The Raft term.", float64(replica.Term))

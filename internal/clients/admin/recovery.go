@@ -1,0 +1,95 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+// addCellRecovery reports each demoted node of cell, and the one command that ends its outage if it needs an operator.
+func (s *WorldStatus) addCellRecovery(cell *topology.Cell, replicas map[topology.ShardID][]replicaReport) {
+	demotedShardCounts, requiredNodes := map[uint32]int{}, map[uint32]bool{}
+	for _, shard := range cell.Shards {
+		current := findLeader(replicas[shard])
+		hasLeader := current != nil
+		if !hasLeader {
+			current = findMostAdvancedReplica(replicas[shard])
+		}
+		if current == nil {
+			continue
+		}
+		for _, id := range current.DemotedNodeIds {
+			demotedShardCounts[id]++
+		}
+		for _, id := range current.VoterNodeIds {
+			requiredNodes[id] = requiredNodes[id] || !hasLeader && len(current.VoterNodeIds) == 2
+		}
+	}
+	for _, node := range cell.Nodes {
+		if count := demotedShardCounts[uint32(node.ID)]; count > 0 {
+			s.addProblem("node %s is demoted in %d of the %d shards of cell %s: it has no vote there until it has returned and caught up, and no restart waits for it",
+				node.Name, count, len(cell.Shards), cell.Name)
+		}
+		if requiredNodes[uint32(node.ID)] && !s.IsRunning(node.ID) {
+			s.addProblem("cell %s has two voters, and serves only with both. Start node %s, or if its machine is lost run "+
+				"`sunreach topology replace-node %[2]s ADDRESS --accept-data-loss`", cell.Name, node.Name)
+		}
+	}
+	if len(s.listBlockedReplicas(cell, replicas)) > 0 {
+		s.addProblem("cell %s has blocked replicas. Start the nodes that they wait for. If those cannot return, run `sunreach override --cell %[1]s --accept-data-loss`", cell.Name)
+	}
+}
+
+// findMostAdvancedReplica returns the one with the highest applied index, or nil.
+func findMostAdvancedReplica(replicas []replicaReport) (best *replicaReport) {
+	for index := range replicas {
+		if best == nil || replicas[index].AppliedIndex > best.AppliedIndex {
+			best = &replicas[index]
+		}
+	}
+	return best
+}
+
+func (s *WorldStatus) hasIncompatibleReplica(replicas []replicaReport) bool {
+	return slices.ContainsFunc(replicas, func(replica replicaReport) bool { return s.hasIncompatibleBinary(replica.node) })
+}
+
+// listBlockedReplicas returns the replicas of cell's shards that an override can help.
+func (s *WorldStatus) listBlockedReplicas(cell *topology.Cell, replicas map[topology.ShardID][]replicaReport) (blocked []replicaReport) {
+	for _, shard := range cell.Shards {
+		for _, replica := range replicas[shard] {
+			if replica.BlockedReason != "" && replica.HaltReason == "" && !s.hasIncompatibleReplica(replicas[shard]) {
+				blocked = append(blocked, replica)
+			}
+		}
+	}
+	return blocked
+}
+
+// OverrideCell overrides each blocked replica of cell's shards, and calls onEffect for it. It repeats that, because one
+// override can reveal the next, and returns once none is blocked and each shard has a leader, or when ctx ends.
+func (c *Client) OverrideCell(ctx context.Context, world *topology.World, cell *topology.Cell, onEffect func(*topology.Node, topology.ShardID, OverrideEffect)) error {
+	return PollUntil(ctx, func() error {
+		status := c.GetFreshRegionStatus(ctx, world, cell.Region)
+		replicas := groupReplicasByShard(status.Nodes)
+		var errs []error
+		for _, replica := range status.listBlockedReplicas(cell, replicas) {
+			shard := topology.ShardID(replica.Shard)
+			effect, err := c.OverrideReplica(ctx, &replica.node.Node, shard)
+			if err == nil {
+				onEffect(&replica.node.Node, shard, effect)
+				err = errors.New("the override is not confirmed yet")
+			}
+			errs = append(errs, fmt.Errorf("shard %s on node %s: %w", world.Regions.FormatShard(shard), replica.node.Name, err))
+		}
+		for _, shard := range cell.Shards {
+			if findLeader(replicas[shard]) == nil {
+				errs = append(errs, fmt.Errorf("shard %s has no leader; see `sunreach status`", world.Regions.FormatShard(shard)))
+			}
+		}
+		return errors.Join(errs...)
+	})
+}

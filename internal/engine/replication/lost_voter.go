@@ -1,0 +1,143 @@
+package replication
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
+)
+
+// lostVoterSubstitute lets a group of two voters replace one whose disk is lost. Every quorum of two
+// includes the survivor, so it has every committed entry and has seen every term. The substitute gives
+// Raft the lost voter's responses once the survivor, and a majority of any other set of a joint
+// configuration, have given theirs. The group serves nothing meanwhile, because one disk would have its writes.
+type lostVoterSubstitute struct {
+	group *group
+	// voter is the result of findLostVoter as of the last tick.
+	voter replicaID
+	// request is the last MsgPreVote or MsgVote of this replica, and supporters have granted it.
+	request    *raftpb.Message
+	supporters []replicaID
+	// term is the last one in which a vote was substituted. An earlier leader may have clients
+	// that await its entries, so it gets no acknowledgement, and steps down.
+	term uint64
+}
+
+// findLostVoter returns the member of a set of two voters that is lost, or zero.
+func (s *lostVoterSubstitute) findLostVoter() replicaID {
+	g := s.group
+	current := g.data.Configuration
+	for _, set := range [...][]replicaID{current.Voters, current.Outgoing} {
+		if len(set) != 2 || !g.host.protocol.demotesSilentVoters {
+			continue
+		}
+		if index := slices.IndexFunc(set, s.isLossProven); index >= 0 && g.reports.getNewestConfiguration().Position == current.Position {
+			return set[index]
+		}
+	}
+	return 0
+}
+
+// isLossProven reports whether the current run of voter's node has another replica or none, or the topology has removed that node.
+// After a later membership change both are true without any fault, so this replica must also rule out that its own disk is an old
+// copy: it has recovered, or both nodes have the configuration's topology, which no move or removal has followed.
+func (s *lostVoterSubstitute) isLossProven(voter replicaID) bool {
+	g := s.group
+	if g.isOnRemovedNode(voter) {
+		return g.quarantine.hasRecovered && !g.isOnRemovedNode(g.replica)
+	}
+	report := g.reports.byNode[voter.GetNode()]
+	return report != nil && report.replica != voter && report.incarnation == g.host.getPeer(voter.GetNode()).incarnation &&
+		(g.quarantine.hasRecovered || max(report.worldVersion, g.host.world.Version) <= g.data.Configuration.WorldVersion)
+}
+
+// hasQuorumWithout counts lost only in a set of two voters.
+func (s *lostVoterSubstitute) hasQuorumWithout(lost replicaID, isCounted func(replicaID) bool) bool {
+	hasMajority := func(set []replicaID) bool {
+		return len(set) == 0 || replicastore.IsMajority(set, func(voter replicaID) bool {
+			if voter == lost {
+				return len(set) == 2
+			}
+			return isCounted(voter)
+		})
+	}
+	return hasMajority(s.group.data.Configuration.Voters) && hasMajority(s.group.data.Configuration.Outgoing)
+}
+
+// hasQuorum reports whether a leader can commit with the replicas that satisfy isCounted.
+func (g *group) hasQuorum(isCounted func(replicaID) bool) bool {
+	if s := &g.substitute; s.voter != 0 && s.term == g.term {
+		return s.hasQuorumWithout(s.voter, isCounted)
+	}
+	return g.data.Configuration.HasQuorum(isCounted)
+}
+
+// recordRequest takes each MsgPreVote and MsgVote that Raft emits.
+func (s *lostVoterSubstitute) recordRequest(request *raftpb.Message) {
+	s.request, s.supporters = request, nil
+}
+
+// recordResponse takes each MsgPreVoteResp and MsgVoteResp of a peer.
+func (s *lostVoterSubstitute) recordResponse(response *raftpb.Message) {
+	if s.request != nil && response.GetType() == getResponseType(s.request) && response.GetTerm() == s.request.GetTerm() && !response.GetReject() {
+		s.supporters = append(s.supporters, replicaID(response.GetFrom()))
+	}
+}
+
+func getResponseType(request *raftpb.Message) raftpb.MessageType {
+	if request.GetType() == raftpb.MsgPreVote {
+		return raftpb.MsgPreVoteResp
+	}
+	return raftpb.MsgVoteResp
+}
+
+func (s *lostVoterSubstitute) tick() {
+	g := s.group
+	switch s.voter = s.findLostVoter(); {
+	case s.voter == 0:
+	case g.leadership == nil:
+		s.substituteVote()
+	case s.term == g.term:
+		s.substituteAcknowledgement()
+	}
+}
+
+// substituteVote waits for the log write, because this replica's own vote counts only once it is durable.
+func (s *lostVoterSubstitute) substituteVote() {
+	g, request := s.group, s.request
+	isSupporter := func(voter replicaID) bool { return voter == g.replica || slices.Contains(s.supporters, voter) }
+	if request == nil || g.logUsage.pendingBatch != nil || !s.hasQuorumWithout(s.voter, isSupporter) {
+		return
+	}
+	if s.request = nil; request.GetType() == raftpb.MsgVote && request.GetTerm() == g.term {
+		s.term = g.term
+		g.logger.Warn("one of two voters has lost its disk; continuing from the other", "lost_node", s.voter.GetNode(), "term", g.term)
+	}
+	s.respond(&raftpb.Message{Type: getResponseType(request).Enum(), Term: request.Term})
+}
+
+// substituteAcknowledgement acknowledges what the quorum without the lost voter has stored.
+func (s *lostVoterSubstitute) substituteAcknowledgement() {
+	g, matches := s.group, map[replicaID]uint64{}
+	g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		matches[replicaID(id)] = progress.Match
+	})
+	index := matches[s.voter]
+	for _, match := range matches {
+		if match > index && s.hasQuorumWithout(s.voter, func(voter replicaID) bool { return matches[voter] >= match }) {
+			index = match
+		}
+	}
+	if index > matches[s.voter] {
+		s.respond(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), Term: new(g.term), Index: &index})
+	}
+}
+
+func (s *lostVoterSubstitute) respond(response *raftpb.Message) {
+	response.From, response.To = new(uint64(s.voter)), new(uint64(s.group.replica))
+	s.group.step(response)
+	s.group.processReady()
+}

@@ -1,0 +1,51 @@
+# Serving while a node is down
+
+**Problem.** A restarted replica awaits every member, so with one node down one restart stopped a cell of three, and two a cell of five, until an operator ran one
+override per shard and node. With hundreds of machines one is always down. docs/node-outages.md has the rules that were chosen.
+
+## Not awaiting the dead node
+
+| Option | Result |
+| --- | --- |
+| Crash vectors | Safe for five, but not for three, and they change every message ([quarantine.md](quarantine.md)) |
+| Demote the voter to a learner | Not enough. A learner is awaited unless a settled leader reports, and a restart of one of two voters leaves no leader (`3-restart-before-suspension`) |
+| Await no learner | Two leaders, both when the learner still acts as a voter (`direct-suspension`) and when only it knows of its promotion (`direct-promotion`) |
+| Remove the member | Safe, but the node deletes its replica when it returns, the archive is no longer kept for it, and it copies all history |
+| Keep its vote, and agree only that its acknowledgements do not count | Rejected on paper. To be of use, it must be able to lift that agreement with one voter, whose old disk then serves with the other |
+| **A suspended learner** | Chosen. For the quarantine it is a removal and a later addition, and for Raft nothing changes. One bit of the learner's encoded ID stores it, so no existing byte changes |
+
+Only one node is demoted. Three voters of five would commit on two disks.
+
+## The price in a cell of three
+
+Two voters need each other. Before, a node that returned from a partition could replace a second one that failed at once; now it must be promoted first. A node that has
+restarted could never do that, because it needs all reports. Hence two delays: 5 s if connections are refused, and 20 s for silence.
+
+An empty disk on one of the two voters is within the fault model, and would have needed an override.
+
+| Option | Result |
+| --- | --- |
+| Run the override's forced membership automatically | Rejected on paper. In joint consensus two survivors can each see its own log as the longest, from reports of different ages, and commit different entries |
+| Let the empty replica take the lost ID, as an old disk | Not built: `isLost` and the quarantine rely on a lost ID never returning |
+| **The survivor substitutes the lost voter's responses** | Chosen. Elections and commits stay Raft's. The model finds two leaders if silence suffices, or if the set has three voters |
+
+A node without a replica need not have lost a disk: the shard may have moved away and back, while the "survivor" has an old disk. The model has no moves, and this was found on
+paper (`TestOldDiskDoesNotSubstituteVoterOfAShardThatHasMoved`). So the survivor must have recovered in this run, or the topology must be the configuration's, and a replica
+deletes itself only once its node has the topology that removed it. Seed 88 of `TestRandomFaults` reaches the remaining case, which needs the override; that test now has an operator for it.
+
+The first version left a returning learner in quarantine when the other voter had been removed: it wanted reports of a quorum. The leader's own suffices among two.
+
+## The model
+
+All checks have one old or lost disk and two terms, and found no violation. Those of three replicas have two successive changes.
+
+| Check | States |
+| --- | --- |
+| `suspended-of-five` | 5.8M |
+| `suspension` | 7.8M |
+| `promotion-of-five` | 3.3M |
+| `resumption` | 7.0M |
+| `interrupted-demotion` | 7.8M |
+| `repeated-suspension` | 6.7M |
+| `suspended-power-loss` | 13.9M |
+| `demotion-of-five` | 5.9M |
