@@ -78,7 +78,9 @@ lint-shell:
 	shellcheck .ci/run $$(git ls-files '*.sh')
 
 # $(call generate_code,DIRECTORY) writes all generated code to its path under DIRECTORY.
-generate_code = (cd api && $(BUF) generate --output $(1)) && (cd sdk/typescript && $(BUF) generate --output $(1)) && \
+generate_code = (cd api && $(BUF) generate --output $(1)) && \
+  perl -pi -e 's/for k := range (m\.\w+) \{/for _, k := range listKeysDescending(\1) {/' $(1)/api/sunreach/v1/*_vtproto.pb.go && \
+  (cd sdk/typescript && $(BUF) generate --output $(1)) && \
   go run -C tools/generate ./openapi $(1)/bin/openapi.swagger.json $(1)/api/openapi.json && rm $(1)/bin/openapi.swagger.json
 
 # Regenerates the Go, TypeScript and C# code and the OpenAPI document from the schema. Needs Node.js.

@@ -102,7 +102,7 @@ func (s *State) checkPlayer(request *command.Command, owner *holdings.Player) co
 	case request.LeaseEpoch != 0 && request.LeaseEpoch != leaseEpoch && !s.ignoresLease(request):
 		// This does not consume the key, so the new lease holder can still execute the same event.
 		return command.NewStaleLeaseResult(leaseEpoch)
-	case owner == nil && (descriptor.Player == command.PlayerMustExist || len(request.Debits) > 0):
+	case owner == nil && (descriptor.Player == command.PlayerMustExist || len(request.Debits)+len(request.Updates) > 0):
 		return command.NewResult(command.CodePlayerNotFound)
 	case owner != nil && owner.Value.IsFrozen && !s.ignoresFreeze(request):
 		return command.NewResult(command.CodePlayerFrozen)

@@ -5,7 +5,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/command"
 )
 
-// CountMintedItems returns the most unique items that the encoded command can mint. Its size does not tell.
+// CountMintedItems returns the most unique items that the encoded command can mint or update. Its size does not tell.
 func (s *State) CountMintedItems(encoded []byte) (count int) {
 	if s.lookupCommand.Decode(encoded) != nil {
 		return 0
@@ -15,5 +15,5 @@ func (s *State) CountMintedItems(encoded []byte) (count int) {
 			count += int(min(max(credit.Quantity, 0), command.MaxUniqueMintCount))
 		}
 	}
-	return min(count, command.MaxUniqueMintCount)
+	return min(count, command.MaxUniqueMintCount) + len(s.lookupCommand.Updates)
 }

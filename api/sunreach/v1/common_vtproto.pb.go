@@ -136,7 +136,7 @@ func (m *Amount) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x30
 	}
 	if len(m.Properties) > 0 {
-		for k := range m.Properties {
+		for _, k := range listKeysDescending(m.Properties) {
 			v := m.Properties[k]
 			baseI := i
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(v))

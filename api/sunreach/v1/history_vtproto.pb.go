@@ -552,7 +552,7 @@ func (m *StreamEventsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if len(m.AfterVersions) > 0 {
-		for k := range m.AfterVersions {
+		for _, k := range listKeysDescending(m.AfterVersions) {
 			v := m.AfterVersions[k]
 			baseI := i
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(v))

@@ -1254,7 +1254,7 @@ func (m *ItemUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 	}
 	if len(m.Properties) > 0 {
-		for k := range m.Properties {
+		for _, k := range listKeysDescending(m.Properties) {
 			v := m.Properties[k]
 			baseI := i
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(v))

@@ -50,7 +50,7 @@ const (
 	CodeBalanceLimit      // Asset, Value: the limit
 	CodeAmountOverflow
 	CodeSelfTransfer
-	CodeNotTradable // Asset
+	CodeNotTradable // Asset, Reference: the serial, if only that item is soulbound
 	CodeFeatureDisabled
 	CodeListingNotFound
 	CodeListingClosed
@@ -93,6 +93,8 @@ const (
 	CodeDrawNotDecided
 	CodeQuotaExceeded // Reference: the Quota, Value: its limit
 	CodeListingSuspended
+	CodeItemVersionMismatch // Asset, Reference: the serial, Value: its version
+	CodeTooManyProperties   // Asset, Reference: the serial, Value: the limit
 	// CodeCount exceeds every code.
 	CodeCount
 )
@@ -175,6 +177,8 @@ var codeDescriptions = [CodeCount]codeDescription{
 	CodeSaleNotFound:         {"sale_not_found", OutcomeRejected, "the player did not get that copy from the drop, or its sale is already reversed"},
 	CodeDrawNotDecided:       {"draw_not_decided", OutcomeError, "the drop is not a draw whose winners have been decided"},
 	CodeListingSuspended:     {"listing_suspended", OutcomeRejected, "closes_at has passed, and the auction's shard is checking whether trading was off during its downtime"},
+	CodeItemVersionMismatch:  {"item_version_mismatch", OutcomeRejected, "expected_item_version is not the item's version"},
+	CodeTooManyProperties:    {"too_many_properties", OutcomeRejected, "the update would give the item too many properties"},
 	CodeUpgradeNotFinalized:  {"upgrade_not_finalized", OutcomeError, "the request needs a later cluster version; an operator must run `sunreach upgrade finalize`"},
 }
 

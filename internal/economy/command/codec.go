@@ -244,6 +244,9 @@ func (c *Command) appendPayload(buffer []byte) []byte {
 	if fields.contains(fieldDropOptions) {
 		buffer = c.DropOptions.Append(buffer)
 	}
+	if fields.contains(fieldUpdates) {
+		buffer = appendUpdates(buffer, c.Updates)
+	}
 	return buffer
 }
 
@@ -320,6 +323,9 @@ func (c *Command) Decode(encoded []byte) error {
 	}
 	if fields.contains(fieldDropOptions) {
 		c.DropOptions.Decode(&decoder)
+	}
+	if c.Updates = c.Updates[:0]; fields.contains(fieldUpdates) {
+		c.Updates = readUpdates(&decoder, c.Updates)
 	}
 	c.Fingerprint = xxhash.Sum64(payload[:len(payload)-decoder.Len()])
 	if c.hasDrawSeed() {

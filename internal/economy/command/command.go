@@ -72,7 +72,8 @@ type Amount struct {
 	Quantity int64
 	// Serial is set in debits of unique items, whose Quantity is 1. A credit of
 	// a unique item type has no Serial and mints Quantity new items.
-	Serial     uint64
+	Serial uint64
+	// Attributes is the encoded ItemState of a unique item.
 	Attributes []byte
 }
 
@@ -102,7 +103,7 @@ type DropTerms struct {
 }
 
 // Command is one write. It is reusable: Decode and Reset keep the capacity of
-// Debits and Credits. Fields that the operation does not use are not encoded,
+// Debits, Credits and Updates. Fields that the operation does not use are not encoded,
 // and Decode leaves them unspecified.
 type Command struct {
 	Operation Operation
@@ -136,6 +137,7 @@ type Command struct {
 	Counterparty topology.PlayerID
 	// Debits leave the player, and Credits are minted for the player.
 	Debits, Credits      []Amount
+	Updates              []ItemUpdate
 	Reason               []byte
 	Currency             catalog.AssetID
 	Price                int64
@@ -182,4 +184,6 @@ func (c *Command) IsByPlayer() bool { return string(c.Caller) == PlayerCaller }
 func (c *Command) HasCanonicalKey() bool { return c.CanonicalKey != KeyID{} }
 
 // Reset clears the command for reuse.
-func (c *Command) Reset() { *c = Command{Debits: c.Debits[:0], Credits: c.Credits[:0]} }
+func (c *Command) Reset() {
+	*c = Command{Debits: c.Debits[:0], Credits: c.Credits[:0], Updates: c.Updates[:0]}
+}

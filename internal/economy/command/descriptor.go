@@ -9,7 +9,7 @@ type Operation uint8
 // part of the stored format, and their order has no meaning. They are below flagTimestampLead.
 const (
 	OperationTransfer          Operation = 1  // Counterparty, Debits
-	OperationExchange          Operation = 2  // Debits (sunk), Credits (minted), Reason
+	OperationExchange          Operation = 2  // Debits (sunk), Credits (minted), Updates, Reason
 	OperationMint              Operation = 3  // Credits, Reason
 	OperationSink              Operation = 4  // Debits, Reason
 	OperationCreateListing     Operation = 5  // Debits (one), Currency, Price or Auction, DurationMilliseconds
@@ -98,7 +98,7 @@ type PlayerRule uint8
 const (
 	// PlayerMustExist rejects an unknown player.
 	PlayerMustExist PlayerRule = iota
-	// PlayerIsCreated creates an unknown player, unless the command has debits.
+	// PlayerIsCreated creates an unknown player, unless the command has debits or updates.
 	PlayerIsCreated
 	// PlayerIsOptional is PlayerIsCreated for an action on something else. The
 	// player scopes the key and has the ledger entry, and defaults to the zero PlayerID.
@@ -141,6 +141,8 @@ const (
 	fieldAdditional
 	// fieldOptionalDebits is Debits, omitted if empty. format.Version1 has none.
 	fieldOptionalDebits
+	// fieldUpdates is Updates, omitted if empty.
+	fieldUpdates
 )
 
 func (f field) contains(part field) bool { return f&part != 0 }
@@ -153,8 +155,8 @@ var descriptors = []Descriptor{
 	},
 	{
 		Code: OperationExchange, Name: "exchange", MinVersion: format.Version1, Roles: serviceRoles,
-		Feature: FeatureMintReason, Player: PlayerIsCreated,
-		fields: fieldDebits | fieldCredits | fieldReason,
+		Feature: FeatureMintReason, Player: PlayerIsCreated, Result: ResultExchange,
+		fields: fieldDebits | fieldCredits | fieldReason | fieldUpdates, isValid: areUpdatesValid,
 	},
 	{
 		Code: OperationMint, Name: "mint", MinVersion: format.Version1, Roles: serviceRoles,

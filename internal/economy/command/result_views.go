@@ -28,6 +28,8 @@ const (
 	ResultOfferVersion
 	// ResultControl is the version that supersedes a control, and the time by which a region had to confirm it. Both may be zero.
 	ResultControl
+	// ResultExchange is the serial that was first minted, and the version of the updated items. Both may be zero.
+	ResultExchange
 )
 
 // A check returns Passed, which has no code, or the result that ends the command.
@@ -42,6 +44,16 @@ func NewResult(code Code) Result { return Result{Code: code} }
 // NewGoodsResult returns a ResultGoods.
 func NewGoodsResult(serial uint64, price int64) Result {
 	return Result{Code: CodeOK, Reference: serial, Value: price}
+}
+
+// NewExchangeResult returns a ResultExchange. Without itemVersion, that is also a ResultGoods without a price.
+func NewExchangeResult(serial, itemVersion uint64) Result {
+	return Result{Code: CodeOK, Reference: serial, Value: int64(itemVersion)}
+}
+
+// NewItemResult returns a rejection that concerns one unique item.
+func NewItemResult(code Code, item *Amount, value int64) Result {
+	return Result{Code: code, Asset: item.Asset, Reference: item.Serial, Value: value}
 }
 
 // NewListingResult returns a ResultListing.
@@ -84,8 +96,18 @@ func selectIf[T uint64 | int64](condition bool, value T) T {
 	return value
 }
 
-// GetSerial returns the serial of a ResultGoods.
-func (r *Result) GetSerial() uint64 { return selectIf(r.hasKind(ResultGoods), r.Reference) }
+// GetSerial returns the serial of a ResultGoods or ResultExchange.
+func (r *Result) GetSerial() uint64 {
+	return selectIf(r.hasKind(ResultGoods) || r.hasKind(ResultExchange), r.Reference)
+}
+
+// GetItemVersion returns the version of a ResultExchange.
+func (r *Result) GetItemVersion() uint64 { return selectIf(r.hasKind(ResultExchange), uint64(r.Value)) }
+
+// GetRejectedSerial reverses NewItemResult.
+func (r *Result) GetRejectedSerial() uint64 {
+	return selectIf(r.Code == CodeNotTradable || r.Code == CodeItemVersionMismatch || r.Code == CodeTooManyProperties, r.Reference)
+}
 
 // GetPrice returns the price of a ResultGoods.
 func (r *Result) GetPrice() int64 { return selectIf(r.hasKind(ResultGoods), r.Value) }

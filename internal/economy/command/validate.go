@@ -35,7 +35,7 @@ func isValidDrop(c *Command) bool {
 func areAmountsValid(amounts []Amount) bool {
 	for index := range amounts {
 		amount := &amounts[index]
-		if amount.Quantity <= 0 || amount.Serial != 0 && amount.Quantity != 1 || len(amount.Attributes) > MaxAttributesSizeBytes {
+		if amount.Quantity <= 0 || amount.Serial != 0 && amount.Quantity != 1 || !isValidMintedState(amount.Attributes) {
 			return false
 		}
 	}

@@ -19,8 +19,11 @@ func (h *Holdings) CheckDebits(owner *Player, debits []command.Amount, mustBeTra
 		case mustBeTradable && asset.IsSoulbound:
 			return newNotTradableResult(debit.Asset)
 		case debit.Serial != 0:
-			if !h.hasItem(owner, debit, LocationAvailable) || containsSerial(debits[:index], debit.Serial) {
+			if !h.hasItem(owner, debit, LocationAvailable) || command.ContainsSerial(debits[:index], debit.Serial) {
 				return command.NewMissingItemResult(debit)
+			}
+			if mustBeTradable && h.isItemSoulbound(debit.Serial) {
+				return command.NewItemResult(command.CodeNotTradable, debit, 0)
 			}
 		default:
 			if balance := h.GetBalance(owner, debit.Asset); debit.Quantity > balance-sumQuantities(debits[:index], debit.Asset) {
@@ -82,15 +85,5 @@ func sumQuantities(amounts []command.Amount, asset catalog.AssetID) (total int64
 
 func (h *Holdings) hasItem(owner *Player, amount *command.Amount, location Location) bool {
 	stored := h.items.Find(amount.Serial)
-	return stored != nil && stored.Value.location == location &&
-		stored.Value.owner.Account == owner.Key && stored.Value.asset == amount.Asset
-}
-
-func containsSerial(amounts []command.Amount, serial uint64) bool {
-	for index := range amounts {
-		if amounts[index].Serial == serial {
-			return true
-		}
-	}
-	return false
+	return stored != nil && stored.Value.isAt(owner, location) && stored.Value.asset == amount.Asset
 }

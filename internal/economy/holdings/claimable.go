@@ -10,7 +10,7 @@ func (h *Holdings) CheckClaimable(owner *Player, amounts []command.Amount) comma
 	for index := range amounts {
 		amount := &amounts[index]
 		var quantity int64
-		if amount.Serial != 0 && h.hasItem(owner, amount, LocationClaimable) && !containsSerial(amounts[:index], amount.Serial) {
+		if amount.Serial != 0 && h.hasItem(owner, amount, LocationClaimable) && !command.ContainsSerial(amounts[:index], amount.Serial) {
 			continue
 		}
 		if sum := h.sums.Get(h.getExtension(owner).claimableStacks, amount.Asset); sum != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/economy/apply"
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/flat"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 	"github.com/sulvane/sunreach/internal/economy/records"
@@ -64,6 +65,9 @@ type Holdings struct {
 	ledgerEntry                    ledger.Entry
 	// attributeBuffer backs the attributes of items that the current entry has moved.
 	attributeBuffer []byte
+	// itemState is that of the last readItemState, and itemStateBuffer backs it.
+	itemState       command.ItemState
+	itemStateBuffer []byte
 }
 
 // New returns empty holdings, and registers their records.

@@ -19,6 +19,11 @@ type item struct {
 	location   Location
 }
 
+// isAt takes a location in an inventory, whose owner is always of this shard.
+func (i *item) isAt(owner *Player, location Location) bool {
+	return i.location == location && i.owner.Account == owner.Key
+}
+
 // putItem records where a unique item is.
 func (h *Holdings) putItem(amount *command.Amount, location Location, owner topology.PlayerID, objectID uint64) {
 	h.items.Insert(amount.Serial).Value = item{owner, objectID, amount.Asset, h.attributes.Store(amount.Attributes), location}

@@ -21,6 +21,8 @@ type Cause struct {
 	Reason   []byte
 	// HasOperatorReason says that an operator has supplied Reason.
 	HasOperatorReason bool
+	// Details is ledger.Entry.Details.
+	Details []byte
 }
 
 // Move moves amount, which from must have. It cannot fail.
@@ -124,7 +126,7 @@ func (h *Holdings) appendLedgerEntry(owner *Player, cause *Cause, holding ledger
 	entry.Asset, entry.Amount, entry.Balance, entry.Serial = uint32(amount.Asset), sign*amount.Quantity, balance, amount.Serial
 	entry.HasCounterparty, entry.Counterparty = cause.HasCounterparty, cause.Counterparty
 	entry.Reference, entry.Corrects, entry.Reason, entry.Service = cause.Reference, cause.Corrects, cause.Reason, h.context.Caller
-	entry.HasOperatorReason = cause.HasOperatorReason
+	entry.HasOperatorReason, entry.Details = cause.HasOperatorReason, cause.Details
 	h.Ledger.Append(entry, &owner.Value.LedgerHead)
 	// A debit for another region's listing only holds funds.
 	if cause.Reference != 0 && (sign > 0 || topology.GetObjectRegion(cause.Reference) == h.context.Shard.Region()) {

@@ -12,8 +12,8 @@ func (r *Rules) executeExchange(request *command.Command, owner *holdings.Player
 	return r.exchangeAmounts(request, owner, 0)
 }
 
-// exchangeAmounts sinks the debits and mints the credits. owner may be nil if
-// there are no debits. corrects is a ledger sequence number, or zero.
+// exchangeAmounts sinks the debits, applies the updates and mints the credits. owner may be nil if
+// there are only credits. corrects is a ledger sequence number, or zero.
 func (r *Rules) exchangeAmounts(request *command.Command, owner *holdings.Player, corrects uint64) command.Result {
 	debits, claimableDebits := request.Debits, []command.Amount(nil)
 	if result := r.Holdings.CheckDebits(owner, debits, false); result.Code != 0 {
@@ -26,6 +26,10 @@ func (r *Rules) exchangeAmounts(request *command.Command, owner *holdings.Player
 			return result
 		}
 	}
+	itemVersion, result := r.Holdings.CheckUpdates(owner, request.Updates)
+	if result.Code != 0 {
+		return result
+	}
 	if result := r.Holdings.CheckMints(owner, debits, request.Credits); result.Code != 0 {
 		return result
 	}
@@ -36,6 +40,9 @@ func (r *Rules) exchangeAmounts(request *command.Command, owner *holdings.Player
 	r.Holdings.MoveAll(available, supply, debits, &cause)
 	r.Holdings.MoveAll(holdings.InClaimable(owner), supply, claimableDebits, &cause)
 
+	for index := range request.Updates {
+		r.Holdings.UpdateItem(owner, &request.Updates[index], itemVersion, cause)
+	}
 	cause.Kind = ledger.KindMint
 	firstSerial := r.allocateSerials(request.Credits)
 	nextSerial := firstSerial
@@ -51,7 +58,7 @@ func (r *Rules) exchangeAmounts(request *command.Command, owner *holdings.Player
 			nextSerial++
 		}
 	}
-	return command.NewGoodsResult(firstSerial, 0)
+	return command.NewExchangeResult(firstSerial, itemVersion)
 }
 
 // allocateSerials returns the first serial of the unique items among credits, or zero if there are none.

@@ -50,13 +50,19 @@ const (
 	KindClaimed
 	// KindOperator logs an operator's action, which Reason describes. It has no asset.
 	KindOperator
+	// KindUpdated changes the state of a unique item, and moves nothing. Its Details are the length-prefixed
+	// state after the update and, in the item's first one, that before it.
+	KindUpdated
 	kindCount
 )
 
 var kindNames = [kindCount]string{
 	"", "mint", "sink", "sent", "received", "returned", "listed", "unlisted",
-	"held", "refunded", "outbid", "bought", "won", "sold", "traded", "claimed", "operator",
+	"held", "refunded", "outbid", "bought", "won", "sold", "traded", "claimed", "operator", "updated",
 }
+
+// hasDetails reports whether an entry of the kind ends with its Details.
+func (k Kind) hasDetails() bool { return k >= KindUpdated }
 
 // String returns the kind's name.
 func (k Kind) String() string {
@@ -118,6 +124,8 @@ type Entry struct {
 	// Reason and Service, the name of the caller, may be empty. Append copies
 	// them; in a decoded entry they alias the page.
 	Reason, Service []byte
+	// Details depends on Kind, and is empty for most. It is copied and aliased like Reason.
+	Details []byte
 
 	// Sequence is the entry's number in its shard's ledger. Append sets it.
 	Sequence uint64

@@ -31,6 +31,9 @@ func makeEntry(random *rand.Rand) Entry {
 		Amount: int64(random.Uint64()) >> random.IntN(64), Balance: random.Int64() >> random.IntN(64),
 	}
 	entry.HasOperatorReason = entry.Amount%3 == 0
+	if entry.Kind.hasDetails() {
+		entry.Details = bytes.Repeat([]byte{0xff}, 1+random.IntN(200))
+	}
 	for _, text := range []*[]byte{&entry.Reason, &entry.Service} {
 		if choice := random.IntN(3); choice > 0 {
 			*text = fmt.Appendf(nil, "text-%d", random.IntN(100*choice-98))
@@ -48,7 +51,7 @@ func makeEntry(random *rand.Rand) Entry {
 
 func cloneEntry(entry *Entry) Entry {
 	cloned := *entry
-	cloned.Reason, cloned.Service = bytes.Clone(entry.Reason), bytes.Clone(entry.Service)
+	cloned.Reason, cloned.Service, cloned.Details = bytes.Clone(entry.Reason), bytes.Clone(entry.Service), bytes.Clone(entry.Details)
 	return cloned
 }
 

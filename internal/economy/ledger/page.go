@@ -106,7 +106,9 @@ func (e *pageEncoder) appendEntry(entry *Entry) {
 	}
 	data[len(e.data)+1] = flags
 	data = binary.AppendVarint(binary.AppendUvarint(data, uint64(entry.Asset)), entry.Amount)
-	e.data = binary.AppendUvarint(data, uint64(entry.Balance))
+	if e.data = binary.AppendUvarint(data, uint64(entry.Balance)); entry.Kind.hasDetails() {
+		e.data = wire.AppendBytes(e.data, entry.Details)
+	}
 	e.sequence++
 }
 
@@ -210,6 +212,9 @@ func (d *pageDecoder) readEntry(entry *Entry) bool {
 		entry.Corrects = decoder.ReadUvarint()
 	}
 	entry.Asset, entry.Amount, entry.Balance = uint32(decoder.ReadUvarint()), decoder.ReadVarint(), int64(decoder.ReadUvarint())
+	if entry.Kind.hasDetails() {
+		entry.Details = decoder.ReadBytes()
+	}
 	entry.Timestamp, entry.Account, entry.Version = d.timestamp, d.account, d.version
 	entry.Reason, entry.Service = d.reason, d.service
 	if entry.Kind == 0 || entry.Kind >= kindCount || entry.Holding >= holdingCount || entry.Previous >= entry.Sequence {
@@ -224,8 +229,7 @@ func (d *pageDecoder) skipOtherAccounts(account, sequence uint64) {
 	decoder := &d.decoder
 	for decoder.Len() > 0 && d.sequence+1 < sequence {
 		start, timestamp := *decoder, d.timestamp
-		decoder.ReadUint8()
-		flags := decoder.ReadUint8()
+		kind, flags := Kind(decoder.ReadUint8()%(1<<holdingShift)), decoder.ReadUint8()
 		if flags&flagTimestamp != 0 {
 			timestamp += hlc.Timestamp(decoder.ReadVarint())
 		}
@@ -246,6 +250,9 @@ func (d *pageDecoder) skipOtherAccounts(account, sequence uint64) {
 		const requiredFieldCount = 3
 		pairCount := bits.OnesCount8(flags & (flagCounterparty | flagSerial | flagReference))
 		decoder.SkipUvarints(requiredFieldCount + 2*pairCount + bits.OnesCount8(flags&flagCorrects))
+		if kind.hasDetails() {
+			decoder.ReadBytes()
+		}
 	}
 }
 

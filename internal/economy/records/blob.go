@@ -64,3 +64,12 @@ func (b *Blobs) Free(handle flat.Handle) {
 		handle = next
 	}
 }
+
+// GetPrefix returns the first bytes of a blob, which are valid until it is freed.
+func (b *Blobs) GetPrefix(handle flat.Handle) []byte {
+	if handle == 0 {
+		return nil
+	}
+	chunk := b.chunks.Get(handle)
+	return chunk.data[:chunk.length]
+}

@@ -64,7 +64,7 @@ func (r *Registers) IsBlocked(request *command.Command) bool {
 
 func (w switchSet) isBlocked(request *command.Command) bool {
 	feature := request.Operation.GetDescriptor().Feature
-	if feature == command.FeatureMintReason && len(request.Credits) == 0 {
+	if feature == command.FeatureMintReason && len(request.Credits)+len(request.Updates) == 0 {
 		return false
 	}
 	var buffer [1 + command.MaxReasonSizeBytes]byte

@@ -50,6 +50,7 @@ func listPlayerWrites() []benchmarkCase {
 		{name: "transfer", text: own + `transfer {recipient: "$other" amounts ` + oneGold + `}`},
 		{name: "transfer/unique", setup: own + mintUnique, text: own + `transfer {recipient: "$other" amounts {asset: "sunblade" serial: $serial}}`},
 		{name: "exchange", text: own + `exchange {reason: "vendor" sink {asset: "copper_ore" quantity: 1} mint ` + oneGold + `}`},
+		{name: "exchange/update", setup: own + mintUnique, text: own + `exchange {reason: "enchant" sink ` + oneGold + ` update {serial: $serial properties {key: "level" value: 8}}}`},
 		{name: "mint", text: own + `mint {reason: "loot" amounts ` + oneGold + `}`},
 		{name: "sink", text: own + `sink {reason: "repair" amounts ` + oneGold + `}`},
 		{name: "create_listing", text: own + createListing},

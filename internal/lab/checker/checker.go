@@ -52,6 +52,7 @@ type checker struct {
 	offers       table[offerKey, []offer]
 	drops        table[uint64, drop]
 	trades       table[uint64, trade]
+	items        table[uint64, item]
 	freezes      table[topology.PlayerID, []toggle]
 	// grants has the players who may have been minted each soulbound asset, and whether such a mint is confirmed.
 	grants table[grant, bool]
@@ -131,7 +132,7 @@ func Check(recorded *history.History, workerCount int) (*Report, error) {
 }
 
 func (c *checker) runPasses() error {
-	for _, pass := range []func() error{c.loadSetup, c.loadInitialState, c.scanWrites, c.checkControls, c.indexOffers, c.scanReads, c.settleObjects, c.compareAccounts} {
+	for _, pass := range []func() error{c.loadSetup, c.loadInitialState, c.scanWrites, c.checkControls, c.indexOffers, c.replayItems, c.scanReads, c.settleObjects, c.compareAccounts} {
 		if err := pass(); err != nil {
 			return err
 		}
@@ -213,6 +214,7 @@ func (c *checker) loadInitialState() error {
 func (c *checker) scanReads() error {
 	return c.history.ScanReads(c.workerCount, func(_ int, read history.Read) {
 		atomic.AddInt64(&c.coverage.ReadCount, 1)
+		c.checkShownItems(read)
 		switch query := read.Request.Query.(type) {
 		case *sunreachv1.ReadRequest_GetPlayer:
 			c.addPlayerRead(query.GetPlayer, read)

@@ -31,6 +31,7 @@ func (c *checker) applyOperation(write *history.Write) {
 	switch write.Response.Outcome {
 	case sunreachv1.Outcome_OUTCOME_OK, sunreachv1.Outcome_OUTCOME_REJECTED:
 		c.applyToObjects(decided)
+		c.addItemWrite(decided)
 		c.addControl(decided)
 		changes := c.listOwnChanges(decided)
 		c.applyToAccount(decided, changes)

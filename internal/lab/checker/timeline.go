@@ -105,7 +105,7 @@ func (c *checker) addPlayerWrite(decided operation, changes []amount) {
 		step.isChange, step.control.grantedEpoch = true, response.LeaseEpoch
 	case decided.isOK && request.GetFreezePlayer() != nil:
 		step.isChange, step.control = true, controlStep{setsFreeze: true, isFrozen: request.GetFreezePlayer().Frozen}
-	case decided.isOK && len(changes) > 0:
+	case decided.isOK && len(changes)+len(request.GetExchange().GetUpdate()) > 0:
 		if step.isChange = true; request.ExpectedVersion != nil {
 			step.expectedVersion = int64(*request.ExpectedVersion)
 		}

@@ -227,6 +227,7 @@ type WriteMix struct {
 	// Most of the rest start a sequence of requests.
 	Trade        float64 `toml:"trade"`
 	UniqueItem   float64 `toml:"unique_item"`
+	ItemUpdate   float64 `toml:"item_update"`
 	Lease        float64 `toml:"lease"`
 	Freeze       float64 `toml:"freeze"`
 	Removal      float64 `toml:"removal"`
@@ -526,7 +527,7 @@ func (s *Scenario) ListHotKeyNames() []string {
 func (m WriteMix) ListWeights() []float64 {
 	return []float64{
 		m.Loot, m.Vendor, m.Transfer, m.List, m.Buy, m.Bid, m.Cancel, m.Trade, m.UniqueItem, m.Lease, m.Freeze, m.Removal,
-		m.Claim, m.Compensation, m.Switch, m.CatalogUpdate, m.DropControl,
+		m.Claim, m.Compensation, m.Switch, m.CatalogUpdate, m.DropControl, m.ItemUpdate,
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/lab/history"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
@@ -136,7 +137,8 @@ func (s *simulation) attemptWrite(pending *write, owner topology.ShardID, encode
 			pending.onAttempt(response)
 		}
 		switch outcome := response.GetOutcome(); {
-		case outcome == sunreachv1.Outcome_OUTCOME_OK, outcome == sunreachv1.Outcome_OUTCOME_REJECTED, outcome == sunreachv1.Outcome_OUTCOME_ERROR,
+		case outcome == sunreachv1.Outcome_OUTCOME_OK, outcome == sunreachv1.Outcome_OUTCOME_REJECTED,
+			outcome == sunreachv1.Outcome_OUTCOME_ERROR && call.Result.Code != command.CodeUpgradeNotFinalized, // Another node knows of the finalization.
 			outcome == sunreachv1.Outcome_OUTCOME_REFUSED && pending.acceptsRefusal:
 			if s.unfinishedCount--; pending.done != nil {
 				pending.done(response)

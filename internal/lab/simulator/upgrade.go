@@ -2,9 +2,11 @@ package simulator
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 // getInitialVersion starts every fourth seed at the released version, from which it upgrades.
@@ -42,14 +44,17 @@ func (s *simulation) scheduleFinalization(duration time.Duration) {
 	})
 }
 
+// isLatestVersionKnown reports whether some node has stored format.Latest, which all then reach.
+func (s *simulation) isLatestVersionKnown() bool {
+	return slices.ContainsFunc(s.world.ListNodes(), func(node topology.Node) bool {
+		return s.machines[node.ID-1].disk.world.GetClusterVersion() == format.Latest
+	})
+}
+
 // raiseClusterVersion tells one node, and repeats that for as long as crashes
 // and disk faults leave no node that knows.
 func (s *simulation) raiseClusterVersion() {
-	isKnown := false
-	for _, node := range s.world.ListNodes() {
-		isKnown = isKnown || s.machines[node.ID-1].disk.world.GetClusterVersion() == format.Latest
-	}
-	if process := s.machines[drawElement(s.random, s.world.ListNodes()).ID-1].process; process != nil && !isKnown {
+	if process := s.machines[drawElement(s.random, s.world.ListNodes()).ID-1].process; process != nil && !s.isLatestVersionKnown() {
 		process.post(func() { process.engine.RaiseClusterVersion(format.Latest) })
 	}
 	s.scheduleAfter(time.Second, s.raiseClusterVersion)

@@ -24,6 +24,8 @@ type workload struct {
 	trades   []*knownTrade
 	// lastBidders is keyed by listing ID.
 	lastBidders map[uint64]*player
+	// itemVersions has the highest acknowledged version of each serial.
+	itemVersions map[uint64]uint64
 	// requests has every request so far, for replays.
 	requests []*sunreachv1.WriteRequest
 	keyCount int
@@ -42,7 +44,7 @@ type player struct {
 }
 
 func newWorkload(s *simulation) *workload {
-	w := &workload{simulation: s, lastBidders: map[uint64]*player{}}
+	w := &workload{simulation: s, lastBidders: map[uint64]*player{}, itemVersions: map[uint64]uint64{}}
 	for region, description := range s.world.Regions {
 		for account := range uint64(4 * description.ShardCount) {
 			created := &player{id: s.world.Regions.FormatPlayer(topology.PlayerID{Region: topology.RegionID(region), Account: account + 1})}

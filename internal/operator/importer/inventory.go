@@ -9,6 +9,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 // inventory is the rows of one player.
@@ -37,7 +38,7 @@ func (v *inventory) normalizeRows(rules catalog.Rules) error {
 		if a.asset != b.asset {
 			return cmp.Compare(a.asset.ID, b.asset.ID)
 		}
-		return cmp.Or(cmp.Compare(a.attributes, b.attributes), cmp.Compare(a.quantity, b.quantity))
+		return cmp.Or(cmp.Compare(a.state, b.state), cmp.Compare(a.quantity, b.quantity))
 	})
 	merged := v.rows[:0]
 	var assetTotal, slotCount int64
@@ -81,7 +82,9 @@ func (v *inventory) splitMints() [][]*sunreachv1.Amount {
 			mints, uniqueCount = append(mints, make([]*sunreachv1.Amount, 0, min(len(v.rows)-index, command.MaxAmountCount))), 0
 		}
 		amount := &amounts[index]
-		amount.Asset, amount.Quantity, amount.Attributes = next.asset.Name, next.quantity, next.attributes
+		if amount.Asset, amount.Quantity = next.asset.Name, next.quantity; next.state != "" {
+			protocol.FillItemState(amount, []byte(next.state))
+		}
 		mints[len(mints)-1] = append(mints[len(mints)-1], amount)
 		uniqueCount += addedUniqueCount
 	}

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -20,19 +19,22 @@ const (
 	columnPlayer = iota
 	columnAsset
 	columnQuantity
-	columnAttributes // Optional.
+	columnAttributes // This and the following are optional.
+	columnProperties
+	columnSoulbound
 	columnCount
 	// columnIgnored is that of a heading in Importer.IgnoredColumns.
 	columnIgnored = -2
 )
 
-var columnNames = [columnCount]string{"player", "asset", "quantity", "attributes"}
+var columnNames = [columnCount]string{"player", "asset", "quantity", "attributes", "properties", "soulbound"}
 
 // row is one valid line of the file, without its player.
 type row struct {
-	asset      *catalog.Asset
-	quantity   int64
-	attributes string
+	asset    *catalog.Asset
+	quantity int64
+	// state is an encoded command.ItemState.
+	state string
 }
 
 // fileFormat is what the header says about the rows. Goroutines share it.
@@ -144,16 +146,7 @@ func (r *rowReader) parseRecord(record []string) (parsed row, err error) {
 		return row{}, fmt.Errorf("quantity %.80q must be an integer from 0 to %d, without separators or decimals",
 			fields[columnQuantity], maxQuantity)
 	}
-	attributes := fields[columnAttributes]
-	if attributes == `\N` || attributes == "NULL" { // Databases export a missing value in these forms.
-		attributes = ""
-	}
-	if attributes != "" && parsed.asset.Kind != catalog.KindUnique {
-		return row{}, fmt.Errorf("asset %q is not a unique item, so it cannot have attributes %.80q", parsed.asset.Name, attributes)
-	}
-	if len(attributes) > command.MaxAttributesSizeBytes || !utf8.ValidString(attributes) {
-		return row{}, fmt.Errorf("attributes %.80q must be UTF-8 text of at most %d bytes", attributes, command.MaxAttributesSizeBytes)
-	}
-	parsed.quantity, parsed.attributes = quantity, attributes
-	return parsed, nil
+	parsed.quantity = quantity
+	parsed.state, err = parseItemState(&fields, parsed.asset)
+	return parsed, err
 }

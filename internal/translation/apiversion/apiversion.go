@@ -6,6 +6,7 @@ package apiversion
 
 import (
 	"fmt"
+	"slices"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/format"
@@ -14,10 +15,31 @@ import (
 // GetMinVersion returns the first cluster version from format.OldestServing on whose binaries all know the fields that request sets.
 // It ignores the operation itself, because a node executes nothing of one that it does not know.
 func GetMinVersion(request *sunreachv1.WriteRequest) format.Version {
-	if request.GetControlVersion() != 0 {
+	if request.GetControlVersion() != 0 || usesItemState(request) {
 		return format.Version4
 	}
 	return format.OldestServing
+}
+
+// usesItemState reports whether request updates an item, or has an amount with more state than attributes.
+func usesItemState(request *sunreachv1.WriteRequest) bool {
+	switch operation := request.GetOperation().(type) {
+	case *sunreachv1.WriteRequest_Exchange:
+		return len(operation.Exchange.GetUpdate()) > 0 || hasItemState(operation.Exchange.GetSink()...) || hasItemState(operation.Exchange.GetMint()...)
+	case *sunreachv1.WriteRequest_Compensate:
+		return hasItemState(operation.Compensate.GetSink()...) || hasItemState(operation.Compensate.GetMint()...)
+	case *sunreachv1.WriteRequest_CreateListing:
+		return hasItemState(operation.CreateListing.GetItem())
+	}
+	return hasItemState(request.GetTransfer().GetAmounts()...) || hasItemState(request.GetMint().GetAmounts()...) || hasItemState(request.GetSink().GetAmounts()...) ||
+		hasItemState(request.GetClaimDeliveries().GetAmounts()...) || hasItemState(request.GetDiscardDeliveries().GetAmounts()...) ||
+		hasItemState(request.GetOpenTrade().GetAmounts()...) || hasItemState(request.GetOfferTrade().GetAmounts()...)
+}
+
+func hasItemState(amounts ...*sunreachv1.Amount) bool {
+	return slices.ContainsFunc(amounts, func(amount *sunreachv1.Amount) bool {
+		return len(amount.GetProperties()) > 0 || amount.GetSoulbound() || amount.GetItemVersion() != 0
+	})
 }
 
 // BuildRefusal returns the response to a write that is not sent, because the world lacks minVersion.

@@ -56,6 +56,9 @@ func setField(message protoreflect.Message, path []protoreflect.FieldDescriptor)
 	if field.IsList() {
 		value = value.List().NewElement()
 	}
+	if field.IsMap() {
+		value.Map().Set(protoreflect.ValueOfString("name").MapKey(), value.Map().NewValue())
+	}
 	switch value.Interface().(type) {
 	case bool:
 		value = protoreflect.ValueOf(true)

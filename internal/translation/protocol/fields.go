@@ -214,9 +214,7 @@ func (t *Translator) translateAmount(amount *sunreachv1.Amount, asset *catalog.A
 		if result.Serial != 0 {
 			t.failField("serial", "=%d is set, but %q is not a unique item type", result.Serial, asset.Name)
 		}
-		if amount.GetAttributes() != "" {
-			t.failField("attributes", "=%s is set, but %q is not a unique item type", quote(amount.GetAttributes()), asset.Name)
-		}
+		t.checkStateIsAbsent(amount)
 	case side == directionCredit:
 		if t.uniqueMintCount += checkRange(t, "quantity", result.Quantity, 1, command.MaxUniqueMintCount); t.uniqueMintCount > command.MaxUniqueMintCount {
 			t.failField("quantity", "=%d exceeds the limit of %d unique items per request", result.Quantity, command.MaxUniqueMintCount)
@@ -224,11 +222,10 @@ func (t *Translator) translateAmount(amount *sunreachv1.Amount, asset *catalog.A
 		if result.Serial != 0 {
 			t.failField("serial", "=%d is set, but a mint assigns the serials", result.Serial)
 		}
-		if amount.GetAttributes() != "" {
-			result.Attributes = t.copyText("attributes", amount.GetAttributes(), command.MaxAttributesSizeBytes)
-		}
+		result.Attributes = t.translateMintedState(amount)
 	default:
-		// Attributes are ignored, so that an Amount from GetPlayer can be sent as it is.
+		// The state is ignored, so that an Amount from GetPlayer can be sent as it is. The operator trail stores the names.
+		t.translateProperties(amount.GetProperties())
 		if result.Serial == 0 {
 			t.failField("serial", " is required, because %q is a unique item type", asset.Name)
 		}

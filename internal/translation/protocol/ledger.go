@@ -59,6 +59,9 @@ func FillLedgerEntry(result *sunreachv1.LedgerEntry, text []byte, entry *ledger.
 	result.Player = adoptText(layout.AppendPlayer(text, topology.PlayerID{Region: shard.Region(), Account: entry.Account}))
 	result.Reason = adoptText(append(text, entry.Reason...))
 	result.Service = adoptText(append(text, entry.Service...))
+	if entry.Kind == ledger.KindUpdated {
+		fillUpdatedItems(result, entry.Details)
+	}
 	if entry.HasCounterparty {
 		result.Counterparty = adoptText(layout.AppendPlayer(text, entry.Counterparty))
 	}

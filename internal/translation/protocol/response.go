@@ -23,6 +23,8 @@ var valueNames = [command.CodeCount]string{
 	command.CodePlayerLimit:          "limit",
 	command.CodeOfferChanged:         "offer_version",
 	command.CodeInvalidDuration:      "max_duration_ms",
+	command.CodeItemVersionMismatch:  "item_version",
+	command.CodeTooManyProperties:    "limit",
 }
 
 // plainErrors holds the immutable error of each code without parameters, so
@@ -80,7 +82,7 @@ func changesListingsEverywhere(operation command.Operation) bool {
 
 func fillOperationResult(response *sunreachv1.WriteResponse, result *command.Result) {
 	response.Id, response.Deposit = result.GetCreatedID(), result.GetDeposit()
-	response.Serial, response.Price = result.GetSerial(), result.GetPrice()
+	response.Serial, response.Price, response.ItemVersion = result.GetSerial(), result.GetPrice(), result.GetItemVersion()
 	response.LeaseEpoch, response.OfferVersion = result.GetLeaseEpoch(), result.GetOfferVersion()
 	response.ConfirmationDeadline, response.SupersededBy = int64(result.GetConfirmationDeadline()), int64(result.GetSupersededBy())
 }
@@ -119,6 +121,9 @@ func BuildResultError(result *command.Result, layout topology.Layout, assets *ca
 	if result.Asset != 0 {
 		asset = assets.GetAssetName(result.Asset)
 		parameters = fmt.Appendf(parameters, " asset=%s", asset)
+	}
+	if serial := result.GetRejectedSerial(); serial != 0 {
+		parameters = fmt.Appendf(parameters, " serial=%d", serial)
 	}
 	switch {
 	case code == command.CodeRegionUnreachable && int(result.Region) < len(layout):

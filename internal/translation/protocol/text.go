@@ -21,7 +21,7 @@ func HasInvalidText(message proto.Message) bool {
 	return err != nil
 }
 
-// RepairText makes every string of message, which has no map, UTF-8.
+// RepairText makes every string of message, whose maps have UTF-8 keys and no string values, UTF-8.
 func RepairText(message proto.Message) {
 	_ = protorange.Range(message.ProtoReflect(), func(path protopath.Values) error { // Only the function could fail.
 		last := path.Index(-1)

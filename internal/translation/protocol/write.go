@@ -87,7 +87,7 @@ func (t *Translator) translateInventoryOperation(request *sunreachv1.WriteReques
 		t.addAmounts("amounts", operation.Transfer.GetAmounts(), directionDebit, 1)
 	case *sunreachv1.WriteRequest_Exchange:
 		t.beginOperation(command.OperationExchange)
-		t.translateExchange(operation.Exchange.GetSink(), operation.Exchange.GetMint(), operation.Exchange.GetReason())
+		t.translateExchange(operation.Exchange.GetSink(), operation.Exchange.GetMint(), operation.Exchange.GetUpdate(), operation.Exchange.GetReason())
 	case *sunreachv1.WriteRequest_Mint:
 		t.beginOperation(command.OperationMint)
 		t.addAmounts("amounts", operation.Mint.GetAmounts(), directionCredit, 1)
@@ -117,12 +117,13 @@ func (t *Translator) translateInventoryOperation(request *sunreachv1.WriteReques
 	return true
 }
 
-func (t *Translator) translateExchange(sink, mint []*sunreachv1.Amount, reason string) {
-	if len(sink)+len(mint) == 0 {
+func (t *Translator) translateExchange(sink, mint []*sunreachv1.Amount, updates []*sunreachv1.ItemUpdate, reason string) {
+	if len(sink)+len(mint)+len(updates) == 0 {
 		t.failField("sink", " and mint are both empty")
 	}
 	t.addAmounts("sink", sink, directionDebit, 0)
 	t.addAmounts("mint", mint, directionCredit, 0)
+	t.addUpdates(updates)
 	t.command.Reason = t.copyReason(reason)
 }
 
@@ -231,7 +232,7 @@ func (t *Translator) translateOperatorOperation(request *sunreachv1.WriteRequest
 		c := t.beginOperation(command.OperationCompensate)
 		c.Target = t.checkObjectID("corrected_entry_id", operation.Compensate.GetCorrectedEntryId())
 		c.IsAdditional = operation.Compensate.GetAdditional()
-		t.translateExchange(operation.Compensate.GetSink(), operation.Compensate.GetMint(), operation.Compensate.GetReason())
+		t.translateExchange(operation.Compensate.GetSink(), operation.Compensate.GetMint(), nil, operation.Compensate.GetReason())
 	case *sunreachv1.WriteRequest_UpdateCatalog:
 		t.translateUpdateCatalog(operation.UpdateCatalog)
 	default:

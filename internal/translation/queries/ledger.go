@@ -190,7 +190,7 @@ func (q *ledgerQuery) readItemEntries(reader kv.Reader, request *sunreachv1.Read
 			result.ItemEntries = append(result.ItemEntries, q.buildEntry(entry))
 		}
 		last = *entry
-		last.Reason, last.Service = nil, nil
+		last.Reason, last.Service, last.Details = nil, nil, nil
 		return needsLastEntry || !isFull
 	})
 	if needsLastEntry && last.Sequence != 0 {

@@ -38,7 +38,11 @@ func (b *pageBudget) addRow(textSizeBytes int) {
 }
 
 func getTextSize(amount *sunreachv1.Amount) int {
-	return len(amount.GetAsset()) + len(amount.GetAttributes())
+	sizeBytes := len(amount.GetAsset()) + len(amount.GetAttributes())
+	for name := range amount.GetProperties() {
+		sizeBytes += rowOverheadBytes + len(name)
+	}
+	return sizeBytes
 }
 
 // buildOutdatedCatalogError refuses a read of an asset that the shard lacks. The node that received the read has it.

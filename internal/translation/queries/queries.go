@@ -165,7 +165,11 @@ func (f Formatter) buildAmount(amount command.Amount) *sunreachv1.Amount {
 
 func (f Formatter) fillAmount(target *sunreachv1.Amount, amount command.Amount) {
 	target.Asset, target.Quantity = f.Catalog.GetAssetName(amount.Asset), amount.Quantity
-	target.Serial, target.Attributes = amount.Serial, f.arena.copyText(amount.Attributes)
+	if target.Serial = amount.Serial; command.IsPlainItemState(amount.Attributes) {
+		target.Attributes = f.arena.copyText(amount.Attributes)
+	} else {
+		protocol.FillItemState(target, amount.Attributes)
+	}
 }
 
 func (r *Reader) formatToken() string {

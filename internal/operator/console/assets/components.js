@@ -121,3 +121,10 @@ export function Form({ submitText, action, initialValues, children }) {
 export function FormPanel({ title, note, ...form }) {
   return html`<${Panel} title=${title} span=${6}>${renderNote(note)}<${Form} ...${form} /><//>`;
 }
+
+// renderItemState shows what is known of a unique item's mutable state.
+export function renderItemState({ attributes, properties = {}, soulbound, item_version: version }) {
+  const pairs = Object.entries(properties).map(([name, value]) => `${name}=${value}`);
+  const details = [...pairs.sort(), soulbound && "soulbound", version && `version ${version}`].filter(Boolean);
+  return [attributes && renderNote(attributes), details.length > 0 && renderNote(details.join(", "))];
+}

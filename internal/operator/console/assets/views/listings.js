@@ -1,5 +1,5 @@
 import { executeRead } from "../api.js";
-import { Button, renderBadge, renderIdentifier, renderNote, renderPlayerLink, Table } from "../components.js";
+import { Button, renderBadge, renderIdentifier, renderItemState, renderNote, renderPlayerLink, Table } from "../components.js";
 import { formatInteger, formatTimeUntil, getDisplayName } from "../format.js";
 import { html } from "../html.js";
 import { formatAddress } from "../route.js";
@@ -31,7 +31,7 @@ function renderPrice(listing) {
 export function ListingTable({ listings, assets, regions, placeholder }) {
   const renderItem = ({ listing_id: listingId, item, currency }) => html`
     <a href=${formatAddress({ price_asset: item.asset, price_currency: currency })}>${getDisplayName(item.asset, assets)}</a>
-    ${item.attributes && renderNote(item.attributes)}
+    ${renderItemState(item)}
     ${renderNote(renderIdentifier(listingId))}`;
   const renderClose = (listing) => (listing.suspended ? renderBadge("warning", "suspended") : formatTimeUntil(listing.closes_at));
   const columns = [

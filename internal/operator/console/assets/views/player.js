@@ -5,6 +5,7 @@ import {
   Panel,
   renderBadge,
   renderIdentifier,
+  renderItemState,
   renderNote,
   renderPlaceholder,
   renderPlayerLink,
@@ -20,9 +21,10 @@ const PAGE_SIZE = 20;
 // Player.held includes the escrow of these locations.
 const HELD_LOCATIONS = ["bid", "draw"];
 
-function renderAmount({ asset, serial, attributes }, assets) {
+function renderAmount(amount, assets) {
+  const { asset, serial } = amount;
   const link = serial && html`<a class="identifier" href="#player/${serial}">#${serial}</a>`;
-  return [getDisplayName(asset, assets), " ", link, attributes && renderNote(attributes)];
+  return [getDisplayName(asset, assets), " ", link, renderItemState(amount)];
 }
 
 function renderCause(entry) {
@@ -38,12 +40,13 @@ function renderCause(entry) {
 function renderEntries(entries, assets, isPlayerShown) {
   const renderChange = ({ quantity = "0" }) =>
     quantity.startsWith("-") ? renderBadge("warning", formatInteger(quantity)) : renderBadge("ok", `+${formatInteger(quantity)}`);
+  const renderAsset = (entry) => [renderAmount(entry.item ?? entry, assets), entry.holding !== "available" && renderNote(entry.holding)];
   const columns = [
     { title: "Time and entry ID", render: (entry) => [formatTimestamp(entry.timestamp), renderNote(renderIdentifier(entry.id))] },
     isPlayerShown && { title: "Player", render: (entry) => renderPlayerLink(entry.player) },
     { title: "Cause", render: renderCause },
-    { title: "Asset", render: (entry) => [renderAmount(entry, assets), entry.holding !== "available" && renderNote(entry.holding)] },
-    { title: "Change", isNumeric: true, render: renderChange },
+    { title: "Asset", render: renderAsset },
+    { title: "Change", isNumeric: true, render: (entry) => !entry.item && renderChange(entry) },
     {
       title: "Balance",
       isNumeric: true,
