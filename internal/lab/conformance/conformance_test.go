@@ -25,6 +25,7 @@ var cases = []struct {
 	{"ConcurrentCalls", testConcurrentCalls},
 	{"PlayerToken", testPlayerToken},
 	{"EveryRead", testEveryRead},
+	{"LargeInventory", testLargeInventory},
 	{"SessionToken", testSessionToken},
 	{"ForgedToken", testForgedToken},
 	{"MalformedToken", testMalformedToken},

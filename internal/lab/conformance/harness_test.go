@@ -50,7 +50,7 @@ func startWorld(t *testing.T) *world {
 			{ id = 2, name = "gems", kind = "currency" },
 			{ id = 3, name = "copper_ore", category = "ore", kind = "stackable" },
 			{ id = 4, name = "sunblade", category = "weapon", kind = "unique" },
-		]`))
+		` + formatRuneAssets() + `]`))
 	requireNoError(t, err)
 	running := clustertest.Start(t, cluster.Config{Catalog: assets, Regions: []cluster.Region{{Name: "europe", ShardCount: 3}, {Name: "oceania", ShardCount: 1}}})
 	options := running.GetProfile().GetClientOptions()

@@ -18,11 +18,12 @@ type faultyNetwork struct {
 	proxyAddresses map[string]string
 	listeners      []net.Listener
 
-	mutex          sync.Mutex
-	connections    []*proxiedConnection
-	dropsResponses bool
-	silentNodeName string
-	isClosed       bool
+	mutex             sync.Mutex
+	connections       []*proxiedConnection
+	dropsResponses    bool
+	silentNodeName    string
+	isClosed          bool
+	responseSizeBytes int
 }
 
 type proxiedConnection struct {
@@ -81,6 +82,7 @@ func (n *faultyNetwork) forwardConnection(client net.Conn, nodeName, address str
 	_, _ = io.Copy(writerFunc(func(data []byte) (int, error) {
 		n.mutex.Lock()
 		isSilent := connection.isSilent
+		n.responseSizeBytes += len(data)
 		n.mutex.Unlock()
 		if isSilent {
 			return len(data), nil
@@ -104,6 +106,13 @@ func (n *faultyNetwork) countRequests(text string) (count int) {
 		count += bytes.Count(connection.requestBytes, []byte(text))
 	}
 	return count
+}
+
+// getResponseSize returns how many bytes the nodes have sent.
+func (n *faultyNetwork) getResponseSize() int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.responseSizeBytes
 }
 
 // listReceivers returns the names of the nodes to which text has been sent.

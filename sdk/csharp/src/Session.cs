@@ -16,9 +16,18 @@ namespace Sunreach
         private readonly object _mutex = new object();
         // A session that unrelated callers share does not adopt a request's own token, which may be forged.
         private readonly bool _isShared;
+        private readonly AssetNameCache _assetNames;
         private volatile ConsistencyToken _token = ConsistencyToken.Empty;
 
-        internal Session(Caller caller, bool isShared) => (Caller, _isShared) = (caller, isShared);
+        /// <summary>Creates the session that a client's callers share.</summary>
+        internal Session(Caller caller)
+        {
+            (Caller, _isShared) = (caller, true);
+            _assetNames = new AssetNameCache(pageToken => ListAssetsAsync(new ListAssetsRequest { PageToken = pageToken }));
+        }
+
+        /// <summary>Creates another session of the client of shared.</summary>
+        internal Session(Session shared) => (Caller, _assetNames) = (shared.Caller, shared._assetNames);
 
         /// <summary>The session's consistency token, to hand to another process.</summary>
         public string Token => _token.ToString();
@@ -58,8 +67,14 @@ namespace Sunreach
             var wait = TimeSpan.FromMilliseconds(request is WatchRequest watch ? (watch.WaitMs == 0 ? DefaultWatchWaitMs : watch.WaitMs) : 0);
             var defaultTimeout = Caller.Transport.Options.Timeout;
             timeout ??= Timing.IsInfinite(defaultTimeout) ? defaultTimeout : defaultTimeout + wait;
+            // A caller with a catalog of its own unpacks the stacks itself.
+            var unpacksStacks = request is GetPlayerRequest { KnownNameChecksum: 0 };
+            var names = unpacksStacks ? _assetNames.Names : null;
+            if (names != null) json.Set("known_name_checksum", Codecs.UInt64, names.Checksum);
             var call = new Call(route, json, wait);
-            return codec.Decode(await ExecuteAsync(call, _isShared ? requestToken : null, timeout.Value, cancellationToken).ConfigureAwait(false));
+            var response = codec.Decode(await ExecuteAsync(call, _isShared ? requestToken : null, timeout.Value, cancellationToken).ConfigureAwait(false));
+            if (unpacksStacks && response is Player player) _assetNames.UnpackStacks(player, names);
+            return response;
         }
 
         private async Task<JsonObject> ExecuteAsync(Call call, ConsistencyToken? untrusted, TimeSpan timeout, CancellationToken cancellationToken)

@@ -10,10 +10,10 @@ namespace Sunreach
     {
         /// <summary>Creates a client, which connects on its first call.</summary>
         /// <exception cref="ArgumentException">options is invalid.</exception>
-        public SunreachClient(ClientOptions options) : base(new Caller(new Transport(options.CopyValidated())), isShared: true) { }
+        public SunreachClient(ClientOptions options) : base(new Caller(new Transport(options.CopyValidated()))) { }
 
         /// <summary>Returns a session with a consistency token of its own.</summary>
-        public Session CreateSession() => new Session(Caller, isShared: false);
+        public Session CreateSession() => new Session(this);
 
         /// <summary>
         /// Yields each new ledger entry of the request's players, once and in order, and resumes on another node after a failure.

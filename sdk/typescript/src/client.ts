@@ -1,4 +1,5 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
+import { AssetNameCache } from "./asset-names.js";
 import { Caller } from "./caller.js";
 import {
   ExportLedgerRequestSchema,
@@ -13,12 +14,12 @@ import { type CallOptions, type ClientOptions, Transport } from "./transport.js"
 /** A connection to one region of a world. It is also the default Session. */
 export class Client extends Session {
   constructor(options: ClientOptions) {
-    super(new Caller(new Transport(options)), true);
+    super(new Caller(new Transport(options)), new AssetNameCache((pageToken) => this.listAssets({ pageToken })), true);
   }
 
   /** Returns a session with a consistency token of its own. */
   newSession(): Session {
-    return new Session(this.caller);
+    return new Session(this.caller, this.assetNames);
   }
 
   /**

@@ -1,9 +1,11 @@
 import type { DescMessage, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
+import type { AssetNameCache } from "./asset-names.js";
 import type { Caller } from "./caller.js";
 import { EconomyService } from "./generated/sunreach/v1/economy_service_pb.js";
 import { HistoryService } from "./generated/sunreach/v1/history_pb.js";
 import { ReadRequestSchema } from "./generated/sunreach/v1/read_pb.js";
 import { MarketService, WatchRequestSchema } from "./generated/sunreach/v1/search_pb.js";
+import type { GetPlayerRequestSchema } from "./generated/sunreach/v1/state_pb.js";
 import type { WriteRequestSchema, WriteResponse } from "./generated/sunreach/v1/write_pb.js";
 import { newKey } from "./key.js";
 import { buildCall, type Method, parseResponse } from "./routes.js";
@@ -28,6 +30,7 @@ export class Session {
 
   constructor(
     protected readonly caller: Caller,
+    protected readonly assetNames: AssetNameCache,
     /** A session that unrelated callers share does not adopt a request's own token, which may be forged. */
     private readonly isShared = false,
   ) {}
@@ -58,7 +61,12 @@ export class Session {
     );
   }
 
-  readonly getPlayer = this.#bind(economy.getPlayer, "GET /v1/players/{player}");
+  readonly #readPlayer = this.#bind(economy.getPlayer, "GET /v1/players/{player}");
+  readonly getPlayer = (request: MessageInitShape<typeof GetPlayerRequestSchema>, options?: CallOptions) =>
+    // A caller with a catalog of its own unpacks the stacks itself.
+    request.knownNameChecksum
+      ? this.#readPlayer(request, options)
+      : this.assetNames.readPlayer((knownNameChecksum) => this.#readPlayer({ ...request, knownNameChecksum }, options));
   readonly getRequestStatus = this.#bind(
     economy.getRequestStatus,
     "GET /v1/players/{player}/requests/{idempotency_key}",
