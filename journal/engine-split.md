@@ -42,6 +42,9 @@ After the split and the other changes of version 4, `transfer-peak` at scale 0.0
 
 The shares are from one 8 s profile of each build, and two of 959f11a, on an overloaded machine.
 
+`launch-day` with seed 2, in six alternating pairs on a quiet machine, shows no change from the split. The worst bystander p99 was 66, 54, 32, 43, 40 and 43 ms for 959f11a,
+and 50, 53, 39, 35, 70 and 38 for 120ebeba. The medians of writes per CPU-second were 988 and 973.
+
 ## A serial queue per worker
 
 The loop still waited for each leader's apply and reads, and encoded every checkpoint. An `executor.SerialQueue` per replica replaced four mechanisms: parallel apply behind a barrier,

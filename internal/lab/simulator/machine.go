@@ -313,7 +313,7 @@ func (p *process) drawLatency(queue executor.Queue) time.Duration {
 	if queue == executor.QueueApply {
 		return p.drawTurnDuration()
 	}
-	if queue != executor.QueueLog && p.random.drawBool(0.05) {
+	if queue != executor.QueueLog && p.random.drawBool(0.05) && (queue != executor.QueueLookup || !p.hasFastLookups) {
 		return p.random.drawDuration(0, 200*time.Millisecond)
 	}
 	return p.random.drawDuration(100*time.Microsecond, p.maxSyncLatency)

@@ -78,7 +78,7 @@ func (s *script) buyThroughOtherRegion(clockOffset, sinceOpening time.Duration) 
 			entry, member.clockOffset = member, clockOffset
 		}
 	}
-	s.cellClockLead = max(s.cellClockLead, clockOffset)
+	s.cellClockLead, s.hasFastLookups = max(s.cellClockLead, clockOffset), true
 	opensAt := s.getWallTime().Add(5 * time.Second)
 	id := s.requireWrite(s.sender, `create_drop{item:"mount" currency:"gold" price:10 stock_count:10 opens_at:%d}`, opensAt).Id
 	s.runFor(opensAt.Sub(s.getWallTime()) + sinceOpening)

@@ -100,6 +100,8 @@ type simulation struct {
 	writer        *history.Writer
 	// maxTurnDuration bounds the time that a worker's turn takes off the event loop.
 	maxTurnDuration time.Duration
+	// hasFastLookups leaves out the rare slow store reads, for a script that depends on when a write reaches the log.
+	hasFastLookups bool
 	// unfinishedCount is the number of writes that clients are still retrying.
 	unfinishedCount int
 }
