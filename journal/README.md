@@ -67,6 +67,7 @@ One file for each design decision: the problem, every option that was tried, its
 - [The search index](search-index.md)
 - [Change feeds, leaderboards and watches](change-feeds.md)
 - [Where an event stream starts](stream-start.md)
+- [The cost of event streams](event-stream-cost.md)
 
 ## Clients and callers
 

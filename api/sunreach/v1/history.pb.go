@@ -928,8 +928,10 @@ type ReadShardLedgerRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FirstSequence uint64                 `protobuf:"varint,1,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
 	// If set, read at most max_count entries of this item, instead of pages.
-	Serial        uint64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
-	MaxCount      uint32 `protobuf:"varint,3,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
+	Serial   uint64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	MaxCount uint32 `protobuf:"varint,3,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
+	// From cluster version 4: read only the entries of these accounts, if the leader has the filter.
+	Filter        *ShardLedgerFilter `protobuf:"bytes,4,opt,name=filter,proto3" json:"filter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -985,6 +987,86 @@ func (x *ReadShardLedgerRequest) GetMaxCount() uint32 {
 	return 0
 }
 
+func (x *ReadShardLedgerRequest) GetFilter() *ShardLedgerFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+// ShardLedgerFilter names or describes a Bloom filter of accounts, which the leader keeps in memory.
+type ShardLedgerFilter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A random number. If the leader has this filter, it ignores the other fields.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The filter that this one replaces.
+	BaseId uint64 `protobuf:"fixed64,2,opt,name=base_id,json=baseId,proto3" json:"base_id,omitempty"`
+	// If set, the filter starts as this many empty words of 64 bits, instead of as the base.
+	WordCount uint32 `protobuf:"varint,3,opt,name=word_count,json=wordCount,proto3" json:"word_count,omitempty"`
+	// The accounts to add.
+	Accounts      []uint64 `protobuf:"varint,4,rep,packed,name=accounts,proto3" json:"accounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardLedgerFilter) Reset() {
+	*x = ShardLedgerFilter{}
+	mi := &file_sunreach_v1_history_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardLedgerFilter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardLedgerFilter) ProtoMessage() {}
+
+func (x *ShardLedgerFilter) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_history_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardLedgerFilter.ProtoReflect.Descriptor instead.
+func (*ShardLedgerFilter) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ShardLedgerFilter) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ShardLedgerFilter) GetBaseId() uint64 {
+	if x != nil {
+		return x.BaseId
+	}
+	return 0
+}
+
+func (x *ShardLedgerFilter) GetWordCount() uint32 {
+	if x != nil {
+		return x.WordCount
+	}
+	return 0
+}
+
+func (x *ShardLedgerFilter) GetAccounts() []uint64 {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
 // ShardLedger is a range of one shard's ledger.
 type ShardLedger struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1017,14 +1099,18 @@ type ShardLedger struct {
 	// The revision of the shard's catalog.
 	CatalogRevision uint64 `protobuf:"varint,350,opt,name=catalog_revision,json=catalogRevision,proto3" json:"catalog_revision,omitempty"`
 	// The microseconds from the last applied log entry to the read, without steps of the cell's time.
-	EntryAge      int64 `protobuf:"varint,15,opt,name=entry_age,json=entryAge,proto3" json:"entry_age,omitempty"`
+	EntryAge int64 `protobuf:"varint,15,opt,name=entry_age,json=entryAge,proto3" json:"entry_age,omitempty"`
+	// The leader has the request's filter. selection then replaces pages: it has the
+	// entries of the filter's accounts in the same range, and a few others.
+	IsFiltered    bool   `protobuf:"varint,16,opt,name=is_filtered,json=isFiltered,proto3" json:"is_filtered,omitempty"`
+	Selection     []byte `protobuf:"bytes,17,opt,name=selection,proto3" json:"selection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardLedger) Reset() {
 	*x = ShardLedger{}
-	mi := &file_sunreach_v1_history_proto_msgTypes[11]
+	mi := &file_sunreach_v1_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1122,7 @@ func (x *ShardLedger) String() string {
 func (*ShardLedger) ProtoMessage() {}
 
 func (x *ShardLedger) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_history_proto_msgTypes[11]
+	mi := &file_sunreach_v1_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1135,7 @@ func (x *ShardLedger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLedger.ProtoReflect.Descriptor instead.
 func (*ShardLedger) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{11}
+	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShardLedger) GetFirstRetained() uint64 {
@@ -1164,6 +1250,20 @@ func (x *ShardLedger) GetEntryAge() int64 {
 	return 0
 }
 
+func (x *ShardLedger) GetIsFiltered() bool {
+	if x != nil {
+		return x.IsFiltered
+	}
+	return false
+}
+
+func (x *ShardLedger) GetSelection() []byte {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
+}
+
 var File_sunreach_v1_history_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_history_proto_rawDesc = "" +
@@ -1246,11 +1346,18 @@ const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\x06minted\x18\x03 \x01(\x04R\x06minted\x12\x12\n" +
 	"\x04sunk\x18\x04 \x01(\x04R\x04sunk\x12\x1c\n" +
 	"\tavailable\x18\x05 \x01(\x04R\tavailable\x12\x1c\n" +
-	"\tclaimable\x18\x06 \x01(\x04R\tclaimable\"t\n" +
+	"\tclaimable\x18\x06 \x01(\x04R\tclaimable\"\xac\x01\n" +
 	"\x16ReadShardLedgerRequest\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x1b\n" +
-	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"\x9b\x05\n" +
+	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\x126\n" +
+	"\x06filter\x18\x04 \x01(\v2\x1e.sunreach.v1.ShardLedgerFilterR\x06filter\"w\n" +
+	"\x11ShardLedgerFilter\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
+	"\abase_id\x18\x02 \x01(\x06R\x06baseId\x12\x1d\n" +
+	"\n" +
+	"word_count\x18\x03 \x01(\rR\twordCount\x12\x1a\n" +
+	"\baccounts\x18\x04 \x03(\x04R\baccounts\"\xda\x05\n" +
 	"\vShardLedger\x12%\n" +
 	"\x0efirst_retained\x18\x01 \x01(\x04R\rfirstRetained\x12#\n" +
 	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\x12\x1c\n" +
@@ -1270,7 +1377,10 @@ const file_sunreach_v1_history_proto_rawDesc = "" +
 	"gap_bounds\x18\r \x03(\x04R\tgapBounds\x12*\n" +
 	"\x11clock_step_bounds\x18\x0e \x03(\x03R\x0fclockStepBounds\x12*\n" +
 	"\x10catalog_revision\x18\xde\x02 \x01(\x04R\x0fcatalogRevision\x12\x1b\n" +
-	"\tentry_age\x18\x0f \x01(\x03R\bentryAge2\xd6\x02\n" +
+	"\tentry_age\x18\x0f \x01(\x03R\bentryAge\x12\x1f\n" +
+	"\vis_filtered\x18\x10 \x01(\bR\n" +
+	"isFiltered\x12\x1c\n" +
+	"\tselection\x18\x11 \x01(\fR\tselection2\xd6\x02\n" +
 	"\x0eHistoryService\x12X\n" +
 	"\x11ListLedgerEntries\x12%.sunreach.v1.ListLedgerEntriesRequest\x1a\x1c.sunreach.v1.LedgerEntryPage\x12N\n" +
 	"\x0eGetItemHistory\x12\".sunreach.v1.GetItemHistoryRequest\x1a\x18.sunreach.v1.ItemHistory\x12L\n" +
@@ -1289,7 +1399,7 @@ func file_sunreach_v1_history_proto_rawDescGZIP() []byte {
 	return file_sunreach_v1_history_proto_rawDescData
 }
 
-var file_sunreach_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_sunreach_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_sunreach_v1_history_proto_goTypes = []any{
 	(*LedgerEntry)(nil),              // 0: sunreach.v1.LedgerEntry
 	(*ListLedgerEntriesRequest)(nil), // 1: sunreach.v1.ListLedgerEntriesRequest
@@ -1302,36 +1412,38 @@ var file_sunreach_v1_history_proto_goTypes = []any{
 	(*LedgerBatch)(nil),              // 8: sunreach.v1.LedgerBatch
 	(*OpeningTotals)(nil),            // 9: sunreach.v1.OpeningTotals
 	(*ReadShardLedgerRequest)(nil),   // 10: sunreach.v1.ReadShardLedgerRequest
-	(*ShardLedger)(nil),              // 11: sunreach.v1.ShardLedger
-	nil,                              // 12: sunreach.v1.StreamEventsRequest.AfterVersionsEntry
-	(*Amount)(nil),                   // 13: sunreach.v1.Amount
+	(*ShardLedgerFilter)(nil),        // 11: sunreach.v1.ShardLedgerFilter
+	(*ShardLedger)(nil),              // 12: sunreach.v1.ShardLedger
+	nil,                              // 13: sunreach.v1.StreamEventsRequest.AfterVersionsEntry
+	(*Amount)(nil),                   // 14: sunreach.v1.Amount
 }
 var file_sunreach_v1_history_proto_depIdxs = []int32{
-	13, // 0: sunreach.v1.LedgerEntry.item:type_name -> sunreach.v1.Amount
-	13, // 1: sunreach.v1.LedgerEntry.minted_item:type_name -> sunreach.v1.Amount
+	14, // 0: sunreach.v1.LedgerEntry.item:type_name -> sunreach.v1.Amount
+	14, // 1: sunreach.v1.LedgerEntry.minted_item:type_name -> sunreach.v1.Amount
 	0,  // 2: sunreach.v1.LedgerEntryPage.entries:type_name -> sunreach.v1.LedgerEntry
 	5,  // 3: sunreach.v1.ItemHistory.location:type_name -> sunreach.v1.ItemLocation
 	0,  // 4: sunreach.v1.ItemHistory.entries:type_name -> sunreach.v1.LedgerEntry
-	13, // 5: sunreach.v1.ItemLocation.item:type_name -> sunreach.v1.Amount
-	12, // 6: sunreach.v1.StreamEventsRequest.after_versions:type_name -> sunreach.v1.StreamEventsRequest.AfterVersionsEntry
+	14, // 5: sunreach.v1.ItemLocation.item:type_name -> sunreach.v1.Amount
+	13, // 6: sunreach.v1.StreamEventsRequest.after_versions:type_name -> sunreach.v1.StreamEventsRequest.AfterVersionsEntry
 	0,  // 7: sunreach.v1.LedgerBatch.entries:type_name -> sunreach.v1.LedgerEntry
 	9,  // 8: sunreach.v1.LedgerBatch.opening_totals:type_name -> sunreach.v1.OpeningTotals
-	0,  // 9: sunreach.v1.ShardLedger.item_entries:type_name -> sunreach.v1.LedgerEntry
-	0,  // 10: sunreach.v1.ShardLedger.last_item_entry:type_name -> sunreach.v1.LedgerEntry
-	5,  // 11: sunreach.v1.ShardLedger.item_location:type_name -> sunreach.v1.ItemLocation
-	1,  // 12: sunreach.v1.HistoryService.ListLedgerEntries:input_type -> sunreach.v1.ListLedgerEntriesRequest
-	3,  // 13: sunreach.v1.HistoryService.GetItemHistory:input_type -> sunreach.v1.GetItemHistoryRequest
-	6,  // 14: sunreach.v1.HistoryService.StreamEvents:input_type -> sunreach.v1.StreamEventsRequest
-	7,  // 15: sunreach.v1.HistoryService.ExportLedger:input_type -> sunreach.v1.ExportLedgerRequest
-	2,  // 16: sunreach.v1.HistoryService.ListLedgerEntries:output_type -> sunreach.v1.LedgerEntryPage
-	4,  // 17: sunreach.v1.HistoryService.GetItemHistory:output_type -> sunreach.v1.ItemHistory
-	8,  // 18: sunreach.v1.HistoryService.StreamEvents:output_type -> sunreach.v1.LedgerBatch
-	8,  // 19: sunreach.v1.HistoryService.ExportLedger:output_type -> sunreach.v1.LedgerBatch
-	16, // [16:20] is the sub-list for method output_type
-	12, // [12:16] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // 9: sunreach.v1.ReadShardLedgerRequest.filter:type_name -> sunreach.v1.ShardLedgerFilter
+	0,  // 10: sunreach.v1.ShardLedger.item_entries:type_name -> sunreach.v1.LedgerEntry
+	0,  // 11: sunreach.v1.ShardLedger.last_item_entry:type_name -> sunreach.v1.LedgerEntry
+	5,  // 12: sunreach.v1.ShardLedger.item_location:type_name -> sunreach.v1.ItemLocation
+	1,  // 13: sunreach.v1.HistoryService.ListLedgerEntries:input_type -> sunreach.v1.ListLedgerEntriesRequest
+	3,  // 14: sunreach.v1.HistoryService.GetItemHistory:input_type -> sunreach.v1.GetItemHistoryRequest
+	6,  // 15: sunreach.v1.HistoryService.StreamEvents:input_type -> sunreach.v1.StreamEventsRequest
+	7,  // 16: sunreach.v1.HistoryService.ExportLedger:input_type -> sunreach.v1.ExportLedgerRequest
+	2,  // 17: sunreach.v1.HistoryService.ListLedgerEntries:output_type -> sunreach.v1.LedgerEntryPage
+	4,  // 18: sunreach.v1.HistoryService.GetItemHistory:output_type -> sunreach.v1.ItemHistory
+	8,  // 19: sunreach.v1.HistoryService.StreamEvents:output_type -> sunreach.v1.LedgerBatch
+	8,  // 20: sunreach.v1.HistoryService.ExportLedger:output_type -> sunreach.v1.LedgerBatch
+	17, // [17:21] is the sub-list for method output_type
+	13, // [13:17] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_history_proto_init() }
@@ -1347,7 +1459,7 @@ func file_sunreach_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_history_proto_rawDesc), len(file_sunreach_v1_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -223,9 +223,9 @@ func (d *pageDecoder) readEntry(entry *Entry) bool {
 	return decoder.Err() == nil
 }
 
-// skipOtherAccounts skips entries until the next one has the given sequence or
+// skipEntries skips entries until the next one has the given sequence or a selected
 // account. It decodes only the fields that later entries may omit.
-func (d *pageDecoder) skipOtherAccounts(account, sequence uint64) {
+func (d *pageDecoder) skipEntries(sequence uint64, isSelected func(account uint64) bool) {
 	decoder := &d.decoder
 	for decoder.Len() > 0 && d.sequence+1 < sequence {
 		start, timestamp := *decoder, d.timestamp
@@ -237,7 +237,7 @@ func (d *pageDecoder) skipOtherAccounts(account, sequence uint64) {
 			d.account, d.version = decoder.ReadUvarint(), decoder.ReadUvarint()
 			decoder.ReadUvarint()
 		}
-		if d.account == account {
+		if isSelected(d.account) {
 			*decoder = start
 			return
 		}

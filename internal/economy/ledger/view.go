@@ -126,7 +126,7 @@ func (r *chainReader) readEntries(view *View, reader kv.Reader, account, sequenc
 	}
 	var entry Entry
 	for r.decoder.resetPage(source); entry.Sequence != sequence; r.entries = append(r.entries, entry) {
-		if r.decoder.skipOtherAccounts(account, sequence); !r.decoder.readEntry(&entry) {
+		if r.decoder.skipEntries(sequence, func(other uint64) bool { return other == account }); !r.decoder.readEntry(&entry) {
 			return errors.Join(fmt.Errorf("ledger has no entry with sequence=%d", sequence), r.decoder.Err())
 		}
 	}

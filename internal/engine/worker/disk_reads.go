@@ -36,7 +36,7 @@ func newDiskReadQueue(reads *readQueue, executorQueue executor.Queue, concurrenc
 // isScan reports whether a query follows a chain of ledger entries or encodes the catalog, instead of reading one range.
 func isScan(query *sunreachv1.ReadRequest) bool {
 	return query.GetListLedgerEntries() != nil || query.GetReadShardLedger().GetSerial() != 0 || query.GetReadCatalog() != nil ||
-		query.GetListOperatorActions() != nil
+		query.GetListOperatorActions() != nil || query.GetReadShardLedger().GetFilter() != nil
 }
 
 func (q *readQueue) enqueueDiskRead(read servedRead) {

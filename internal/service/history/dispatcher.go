@@ -2,207 +2,204 @@ package history
 
 import (
 	"context"
-	"slices"
+	"math"
 	"sync"
+	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 )
 
-// recentChunkCount is the number of chunks that a dispatcher keeps, so that a
-// stream can join although the dispatcher has advanced since its last read.
-const recentChunkCount = 32
+// maxJoinDistance is how many entries a stream may be behind the live dispatcher when it joins. One filtered read covers them.
+const maxJoinDistance = 1 << 15
 
-// dispatcher follows one shard for all event streams that have caught up with it.
-// It looks each entry up once, so its cost does not depend on the number of
-// streams, and it wakes only those that have an entry.
+// dispatcherKey names one of a shard's two dispatchers.
+type dispatcherKey struct {
+	shard topology.ShardID
+	// isCatchUp selects the dispatcher of the streams that are behind, which therefore delay no live stream.
+	isCatchUp bool
+}
+
+// dispatcher reads one shard for a set of event streams, each at its own sequence. The shard's leader
+// selects the entries of their accounts. The dispatcher looks each up once, and wakes only the streams that have one.
 type dispatcher struct {
 	reader *shardReader
-	shard  topology.ShardID
+	dispatcherKey
 
 	mutex sync.Mutex
 	// stop ends the goroutine that reads the shard. It is nil while there is no subscription.
-	stop      context.CancelFunc
-	byAccount map[uint64][]*subscription
-	// The entries before nextSequence have been dispatched, and recent has the last of them.
-	nextSequence uint64
-	recent       []dispatchedChunk
+	stop context.CancelFunc
+	// wake tells that goroutine that a subscription can take entries.
+	wake          chan struct{}
+	subscriptions map[*subscription]struct{}
+	accounts      accountTable
+	// readIndex counts the reads that have started.
+	readIndex uint64
+	// ledgerEnd is the ledger's next sequence number as of the last answer.
+	ledgerEnd uint64
 	// isMissing says that the last read failed.
 	isMissing bool
 }
 
-// dispatchedChunk is a chunk of which the entries from firstSequence on were new.
-type dispatchedChunk struct {
-	*chunk
-	firstSequence uint64
-}
-
-// subscription is one stream's interest in one shard. The dispatcher's mutex guards it.
-type subscription struct {
-	dispatcher *dispatcher
-	accounts   map[uint64]struct{}
-	// wake has capacity for one signal, which says that collect has a result.
-	wake chan<- struct{}
-	// sequence is the first entry to receive or, once isDetached, the first that was not received.
-	sequence   uint64
-	entries    []*sunreachv1.LedgerEntry
-	isDetached bool
-}
-
-// subscribe returns nil if sequence is too old for the shard's dispatcher. The
-// caller must have seen that the shard's ledger ended at sequence.
-func (r *shardReader) subscribe(shard topology.ShardID, accounts map[uint64]struct{}, sequence uint64, wake chan<- struct{}) *subscription {
-	r.mutex.Lock()
-	d := r.dispatchers[shard]
-	if d == nil {
-		d = &dispatcher{reader: r, shard: shard}
-		r.dispatchers[shard] = d
+// subscribe adds a subscription to the shard's live dispatcher if it is close to that, and otherwise to the catch-up.
+// hasCaughtUp says that the ledger has recently ended at its sequence.
+func (r *shardReader) subscribe(shard topology.ShardID, added *subscription, hasCaughtUp bool) {
+	live := r.getDispatcher(dispatcherKey{shard: shard})
+	live.mutex.Lock()
+	if live.stop == nil && hasCaughtUp || live.stop != nil && added.nextSequence+maxJoinDistance >= live.ledgerEnd {
+		defer live.mutex.Unlock()
+		live.addSubscription(added)
+		return
 	}
-	r.mutex.Unlock()
+	live.mutex.Unlock()
+	catchUp := r.getDispatcher(dispatcherKey{shard: shard, isCatchUp: true})
+	catchUp.mutex.Lock()
+	defer catchUp.mutex.Unlock()
+	catchUp.addSubscription(added)
+}
 
+func (r *shardReader) getDispatcher(key dispatcherKey) *dispatcher {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.dispatchers[key] == nil {
+		r.dispatchers[key] = &dispatcher{reader: r, dispatcherKey: key}
+	}
+	return r.dispatchers[key]
+}
+
+func (d *dispatcher) addSubscription(added *subscription) {
+	if d.stop == nil {
+		var ctx context.Context
+		ctx, d.stop = context.WithCancel(context.Background())
+		d.wake, d.subscriptions, d.ledgerEnd, d.isMissing = make(chan struct{}, 1), map[*subscription]struct{}{}, added.nextSequence, false
+		d.accounts.subscriptions = map[uint64][]*subscription{}
+		go d.run(ctx, d.wake)
+	}
+	added.dispatcher, added.joinedReadIndex, d.subscriptions[added] = d, d.readIndex, struct{}{}
+	d.accounts.addSubscription(added)
+	notify(d.wake)
+}
+
+func (d *dispatcher) removeSubscription(removed *subscription) {
+	if delete(d.subscriptions, removed); len(d.subscriptions) > 0 {
+		d.accounts.removeSubscription(removed)
+		return
+	}
+	d.stop()
+	// The next filter names this one as its base, so that the leader frees it.
+	d.stop, d.accounts = nil, accountTable{filter: &sunreachv1.ShardLedgerFilter{Id: d.accounts.filter.GetId()}}
+}
+
+// run reads the shard until ctx ends. It waits for the next poll after a read that has failed or reached the ledger's end.
+func (d *dispatcher) run(ctx context.Context, wake <-chan struct{}) {
+	for isBehind := d.isCatchUp; ctx.Err() == nil; {
+		if !isBehind {
+			sleep(ctx, d.reader.getPollDelay(d.shard))
+		}
+		request := d.beginRead(ctx)
+		if request == nil {
+			select {
+			case <-wake:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		answer := d.reader.readShard(ctx, d.shard, request)
+		entryCount := d.finishRead(ctx, request, answer)
+		if isBehind = answer.GetEndSequence() < answer.GetNextSequence(); isBehind || d.isCatchUp {
+			d.reader.paceCatchUp(ctx, request, answer, entryCount)
+		}
+		isBehind = isBehind || d.isCatchUp && answer.err == nil
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+}
+
+// beginRead returns nil if no subscription can take entries.
+func (d *dispatcher) beginRead(ctx context.Context) *sunreachv1.ReadShardLedgerRequest {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.stop == nil {
-		d.start(sequence)
-	} else if sequence < d.getFirstSequence() {
+	if ctx.Err() != nil {
 		return nil
 	}
-	added := &subscription{dispatcher: d, accounts: accounts, wake: wake, sequence: sequence}
-	// Most accounts have one subscription. They share a list, so that the collector has no object to mark for each.
-	onlyAdded := []*subscription{added}
-	for account := range accounts {
-		if others := d.byAccount[account]; len(others) > 0 {
-			d.byAccount[account] = slices.Concat(others, onlyAdded)
+	d.readIndex++
+	selectSequence := d.selectLiveSequence
+	if d.isCatchUp {
+		selectSequence = d.selectCatchUpSequence
+	}
+	sequence, isFound := selectSequence()
+	if !isFound {
+		return nil
+	}
+	request := &sunreachv1.ReadShardLedgerRequest{FirstSequence: sequence}
+	if filter := d.accounts.prepareFilter(); hasFilteringLeaders(d.reader.backend.GetWorld()) {
+		request.Filter = filter
+	}
+	return request
+}
+
+// selectLiveSequence returns the least sequence of the subscriptions. It first detaches those whose streams are too slow.
+func (d *dispatcher) selectLiveSequence() (selected uint64, isFound bool) {
+	selected = math.MaxUint64
+	for subscribed := range d.subscriptions {
+		if subscribed.isFull() {
+			subscribed.hasCaughtUp = false
+			subscribed.detach(nil)
 		} else {
-			d.byAccount[account] = onlyAdded
+			selected = min(selected, subscribed.nextSequence)
 		}
 	}
-	for _, dispatched := range d.recent {
-		if sequence < dispatched.GetEndSequence() {
-			_ = dispatched.visitEntries(shard, max(sequence, dispatched.firstSequence), func(entry *ledger.Entry) { // It has been decoded before.
-				if _, isSelected := accounts[entry.Account]; isSelected {
-					added.deliver(entry, r.buildEntry(entry, shard, dispatched.GetAssetCount()))
-				}
-			})
-		}
-	}
-	return added
+	return selected, len(d.subscriptions) > 0
 }
 
-func (d *dispatcher) getFirstSequence() uint64 {
-	if len(d.recent) == 0 {
-		return d.nextSequence
-	}
-	return d.recent[0].firstSequence
-}
-
-func (d *dispatcher) start(sequence uint64) {
-	var ctx context.Context
-	ctx, d.stop = context.WithCancel(context.Background())
-	d.byAccount, d.recent, d.nextSequence, d.isMissing = map[uint64][]*subscription{}, nil, sequence, false
-	go d.reader.followPages(ctx, d.shard, sequence, d.reader.pollPages, func(next *chunk) bool {
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		if ctx.Err() == nil {
-			d.dispatchChunk(next)
-		}
-		return ctx.Err() == nil
-	})
-}
-
-func (d *dispatcher) dispatchChunk(next *chunk) {
-	if d.isMissing = next.err != nil; d.isMissing {
-		return
-	}
-	firstSequence := d.nextSequence
-	err := next.visitEntries(d.shard, firstSequence, func(entry *ledger.Entry) {
-		if subscriptions := d.byAccount[entry.Account]; len(subscriptions) > 0 {
-			built := d.reader.buildEntry(entry, d.shard, next.GetAssetCount())
-			for _, subscribed := range subscriptions {
-				subscribed.deliver(entry, built)
-			}
-		}
-		d.nextSequence = entry.Sequence + 1
-	})
-	if err != nil {
-		d.detachAll() // Each stream's own read reports the error.
-	} else if d.nextSequence = max(d.nextSequence, next.GetEndSequence()); d.nextSequence > firstSequence {
-		if d.recent = append(d.recent, dispatchedChunk{next, firstSequence}); len(d.recent) > recentChunkCount {
-			d.recent = slices.Delete(d.recent, 0, 1)
-		}
-	}
-}
-
-// deliver queues built, unless that is nil or the stream is too slow. The stream then reads the entry by itself.
-func (s *subscription) deliver(entry *ledger.Entry, built *sunreachv1.LedgerEntry) {
-	switch {
-	case s.isDetached || entry.Sequence < s.sequence:
-	case built == nil || len(s.entries) == maxBatchEntryCount:
-		s.detach(entry.Sequence)
-	default:
-		if s.entries = append(s.entries, built); len(s.entries) == 1 {
-			s.signal()
-		}
-	}
-}
-
-func (s *subscription) signal() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
-}
-
-// detach ends the subscription before sequence.
-func (s *subscription) detach(sequence uint64) {
-	if s.isDetached {
-		return
-	}
-	s.isDetached, s.sequence = true, max(s.sequence, sequence)
-	s.signal()
-	d := s.dispatcher
-	for account := range s.accounts {
-		// A dispatch may be iterating over the list.
-		remaining := slices.DeleteFunc(slices.Clone(d.byAccount[account]), func(other *subscription) bool { return other == s })
-		if d.byAccount[account] = remaining; len(remaining) == 0 {
-			delete(d.byAccount, account)
-		}
-	}
-	if len(d.byAccount) == 0 {
-		d.stop()
-		d.stop, d.byAccount, d.recent = nil, nil, nil
-	}
-}
-
-func (d *dispatcher) detachAll() {
-	for _, subscriptions := range d.byAccount {
-		for _, subscribed := range subscriptions {
-			subscribed.detach(d.nextSequence)
-		}
-	}
-}
-
-// collection is all of a subscription's new entries before nextSequence.
-type collection struct {
-	entries               []*sunreachv1.LedgerEntry
-	nextSequence          uint64
-	isMissing, isDetached bool
-}
-
-func (s *subscription) collect() collection {
-	d := s.dispatcher
+// finishRead serves the subscriptions whose sequences are within answer, and returns the number of entries that they have got.
+func (d *dispatcher) finishRead(ctx context.Context, request *sunreachv1.ReadShardLedgerRequest, answer *chunk) (entryCount int) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	result := collection{entries: s.entries, nextSequence: s.sequence, isDetached: s.isDetached}
-	if s.entries = nil; !s.isDetached {
-		result.nextSequence, result.isMissing = max(s.sequence, d.nextSequence), d.isMissing
+	if ctx.Err() != nil {
+		return 0
 	}
-	return result
-}
-
-func (s *subscription) close() {
-	s.dispatcher.mutex.Lock()
-	defer s.dispatcher.mutex.Unlock()
-	s.detach(0)
+	if request.GetFilter() != nil {
+		d.accounts.recordAnswer(answer)
+	}
+	if d.isMissing = answer.err != nil; d.isMissing {
+		return 0
+	}
+	d.ledgerEnd = answer.GetNextSequence()
+	served := make([]*subscription, 0, len(d.subscriptions))
+	for subscribed := range d.subscriptions {
+		if subscribed.joinedReadIndex == d.readIndex {
+			continue // The filter may lack its accounts, and the answer may be older than its sequence.
+		}
+		if err := answer.checkPosition(d.shard, subscribed.nextSequence); err != nil {
+			subscribed.detach(err)
+		} else if sequence := subscribed.nextSequence; request.GetFirstSequence() <= sequence && sequence <= answer.GetEndSequence() && !subscribed.isFull() {
+			subscribed.servedReadIndex, served = d.readIndex, append(served, subscribed)
+		}
+	}
+	err := answer.visitEntries(d.shard, 0, func(entry *ledger.Entry) {
+		if entry.Sequence < request.GetFirstSequence() {
+			return
+		}
+		for _, subscribed := range d.accounts.subscriptions[entry.Account] {
+			if subscribed.servedReadIndex == d.readIndex && entry.Sequence >= subscribed.nextSequence {
+				subscribed.entries.AddEntry(entry)
+				subscribed.nextSequence, entryCount = entry.Sequence+1, entryCount+1
+			}
+		}
+	})
+	for _, subscribed := range served {
+		if err != nil {
+			subscribed.detach(err)
+		} else {
+			subscribed.advance(answer)
+		}
+	}
+	return entryCount
 }

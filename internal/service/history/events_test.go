@@ -100,6 +100,7 @@ func TestStreamsWithoutEventsCostNothing(t *testing.T) {
 			w.mintRepeatedly("oceania:1000", 10)
 			time.Sleep(minPollInterval)
 		}
+		time.Sleep(collectionDelay)
 		synctest.Wait()
 		if count := w.catalogReadCount.Load(); count != pollCount {
 			t.Errorf("200 streams read the catalog %d times, expected once for each of the %d events", count, pollCount)
@@ -109,9 +110,16 @@ func TestStreamsWithoutEventsCostNothing(t *testing.T) {
 
 // The streams overlap in their players, and stall and reopen at random, so they join and leave the dispatchers.
 func TestEveryStreamGetsEachEventOnceAndInOrder(t *testing.T) {
+	t.Parallel()
+	checkRandomStreams(t, format.Version3)
+	checkRandomStreams(t, format.Latest)
+}
+
+func checkRandomStreams(t *testing.T, version format.Version) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		const roundCount, streamCount = 60, 12
 		w, random := newTestWorld(t), rand.New(rand.NewPCG(1, 1))
+		w.world = w.world.WithClusterVersion(version)
 		players := []string{"europe:1", "europe:2", "europe:3", "oceania:1", "oceania:2"}
 		var consumers sync.WaitGroup
 		var received [streamCount]map[string][]int64
@@ -141,6 +149,7 @@ func TestEveryStreamGetsEachEventOnceAndInOrder(t *testing.T) {
 			}
 			w.setUnreachable(oceaniaOnly * topology.RegionSet(random.IntN(4)/3))
 			w.advanceTime(time.Duration(random.IntN(200)) * time.Millisecond)
+			time.Sleep(time.Duration(random.IntN(2)) * 2 * minPollInterval) // A reloaded shard gets its filters again.
 		}
 		w.setUnreachable(0)
 		consumers.Wait()

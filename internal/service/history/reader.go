@@ -7,8 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
@@ -25,15 +26,19 @@ const (
 	readTimeout = 2 * time.Second
 )
 
-// shardReader reads shards' ledgers from their leaders. All streams that have
-// caught up with a shard share one poll of it, so the load on a leader depends
-// on the number of nodes, not on the number of streams.
+// shardReader reads shards' ledgers from their leaders. A node's streams share
+// their reads, so the load on a leader does not depend on the number of streams.
 type shardReader struct {
 	backend Backend
 	mutex   sync.Mutex
 	// polls has the polls that have not started.
-	polls       map[topology.ShardID]*poll
-	dispatchers map[topology.ShardID]*dispatcher
+	polls          map[topology.ShardID]*poll
+	dispatchers    map[dispatcherKey]*dispatcher
+	catchUpLimiter *rate.Limiter
+}
+
+func newShardReader(backend Backend) *shardReader {
+	return &shardReader{backend: backend, polls: map[topology.ShardID]*poll{}, dispatchers: map[dispatcherKey]*dispatcher{}, catchUpLimiter: newCatchUpLimiter()}
 }
 
 // poll is one read on behalf of every stream that joined it before it started.
@@ -139,9 +144,8 @@ func (c *chunk) isInsideGap(position uint64) bool {
 	return c.skipGaps(position) != position && !slices.Contains(c.GetGapBounds(), position)
 }
 
-// visitEntries visits the entries from position on, which is zero for the oldest retained one.
-// An entry is valid only during the call, and its texts alias the chunk.
-func (c *chunk) visitEntries(id topology.ShardID, position uint64, visit func(*ledger.Entry)) error {
+// checkPosition returns an error unless a reader at position, which is zero for the oldest retained entry, can continue.
+func (c *chunk) checkPosition(id topology.ShardID, position uint64) error {
 	switch {
 	case c.err != nil:
 		return c.err
@@ -153,43 +157,43 @@ func (c *chunk) visitEntries(id topology.ShardID, position uint64, visit func(*l
 		return protocol.NewErrorf(command.CodeInvalidArgument, "cursor is at sequence %d of shard %s, which has only %d entries",
 			position, id, c.GetNextSequence()-1)
 	}
-	for _, page := range c.GetPages() {
-		err := ledger.VisitPage(page, func(entry *ledger.Entry) {
-			if entry.Sequence >= position {
-				visit(entry)
-			}
-		})
-		if err != nil {
-			return fmt.Errorf("decode the ledger of shard %s: %w", id, err)
+	return nil
+}
+
+// visitEntries visits the entries from position on, if checkPosition accepts it.
+// An entry is valid only during the call, and its texts alias the chunk.
+func (c *chunk) visitEntries(id topology.ShardID, position uint64, visit func(*ledger.Entry)) error {
+	if err := c.checkPosition(id, position); err != nil {
+		return err
+	}
+	visitFromPosition := func(entry *ledger.Entry) {
+		if entry.Sequence >= position {
+			visit(entry)
 		}
+	}
+	err := ledger.VisitSelection(c.GetSelection(), visitFromPosition)
+	for pages := c.GetPages(); len(pages) > 0 && err == nil; pages = pages[1:] {
+		err = ledger.VisitPage(pages[0], visitFromPosition)
+	}
+	if err != nil {
+		return fmt.Errorf("decode the ledger of shard %s: %w", id, err)
 	}
 	return nil
 }
 
-// buildEntry returns nil if the node's catalog is older than the shard's, which has shardAssetCount assets, and lacks the entry's.
-func (r *shardReader) buildEntry(entry *ledger.Entry, id topology.ShardID, shardAssetCount uint32) *sunreachv1.LedgerEntry {
-	assets := r.backend.GetCatalog()
-	if len(assets.ListAssets()) < int(shardAssetCount) && entry.Asset != 0 && assets.GetAsset(catalog.AssetID(entry.Asset)) == nil {
-		return nil
-	}
-	return protocol.BuildLedgerEntry(entry, id, r.backend.GetWorld().Regions, assets)
-}
-
-type pageReader func(ctx context.Context, id topology.ShardID, firstSequence uint64) *chunk
-
-// followPages passes a shard's chunks from sequence on to visit, failed reads
-// included, until that returns false. read makes the first read.
-func (r *shardReader) followPages(ctx context.Context, id topology.ShardID, sequence uint64, read pageReader, visit func(*chunk) bool) {
-	for next := read(ctx, id, sequence); visit(next); next = read(ctx, id, sequence) {
-		if sequence, read = max(sequence, next.GetEndSequence()), r.pollPages; sequence < next.GetNextSequence() {
-			read = r.readPages
-		}
-	}
+func (r *shardReader) readShard(ctx context.Context, id topology.ShardID, request *sunreachv1.ReadShardLedgerRequest) *chunk {
+	return r.readShards(ctx, map[topology.ShardID]*sunreachv1.ReadShardLedgerRequest{id: request})[id]
 }
 
 // readPages reads a shard's pages from firstSequence on.
 func (r *shardReader) readPages(ctx context.Context, id topology.ShardID, firstSequence uint64) *chunk {
-	return r.readShards(ctx, map[topology.ShardID]*sunreachv1.ReadShardLedgerRequest{id: {FirstSequence: firstSequence}})[id]
+	return r.readShard(ctx, id, &sunreachv1.ReadShardLedgerRequest{FirstSequence: firstSequence})
+}
+
+// getPollDelay returns the time until the shard's next poll. Aligned polls of different shards share a cycle of the event loop.
+func (r *shardReader) getPollDelay(id topology.ShardID) time.Duration {
+	interval := max(minPollInterval, time.Duration(r.backend.GetWorld().Regions[id.Region()].ShardCount)*pollIntervalPerShard)
+	return interval - time.Duration(time.Now().UnixNano())%interval
 }
 
 // pollPages is like readPages, but waits for the shard's next poll. The chunk
@@ -200,10 +204,7 @@ func (r *shardReader) pollPages(ctx context.Context, id topology.ShardID, firstS
 	if next == nil {
 		next = &poll{firstSequence: firstSequence, done: make(chan struct{})}
 		r.polls[id] = next
-		// Aligned polls of different shards share a cycle of the event loop.
-		shardCount := r.backend.GetWorld().Regions[id.Region()].ShardCount
-		interval := max(minPollInterval, time.Duration(shardCount)*pollIntervalPerShard)
-		time.AfterFunc(interval-time.Duration(time.Now().UnixNano())%interval, func() { r.runPoll(id, next) })
+		time.AfterFunc(r.getPollDelay(id), func() { r.runPoll(id, next) })
 	}
 	next.firstSequence = min(next.firstSequence, firstSequence)
 	r.mutex.Unlock()

@@ -44,11 +44,7 @@ type Service struct {
 
 // NewService returns the history service of a node.
 func NewService(backend Backend, index Index, read ReadFunc) *Service {
-	return &Service{
-		read:   read,
-		index:  index,
-		reader: &shardReader{backend: backend, polls: map[topology.ShardID]*poll{}, dispatchers: map[topology.ShardID]*dispatcher{}},
-	}
+	return &Service{read: read, index: index, reader: newShardReader(backend)}
 }
 
 // ListLedgerEntries returns one page of a player's ledger.

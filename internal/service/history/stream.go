@@ -19,13 +19,16 @@ const (
 	heartbeatInterval  = time.Second
 	// collectionDelay lets the shards that are polled at one instant share a batch.
 	collectionDelay = 10 * time.Millisecond
+	// After a batch, a stream waits batchDelayPerEntry for each of its entries, and at most maxBatchDelay, before it collects the
+	// next. A batch costs as much as 30 entries, so a busy stream sends fewer of them, and a quiet one delays nothing.
+	batchDelayPerEntry = 10 * time.Millisecond
+	maxBatchDelay      = 200 * time.Millisecond
 )
 
 // stream sends the entries of a set of shards. It holds about one chunk for
 // each shard and one batch, so a slow consumer only slows its own reads.
 //
-// A stream reads a shard by itself. An event stream does so only until it has
-// caught up, and then subscribes to the shard's dispatcher.
+// An export reads each shard by itself. An event stream subscribes to the shard's dispatchers.
 type stream struct {
 	reader *shardReader
 	world  *topology.World
@@ -41,16 +44,19 @@ type stream struct {
 	cursor
 	afterVersionCount uint32
 	entries           []*sunreachv1.LedgerEntry
+	builder           entryBuilder
 	openingTotals     []*sunreachv1.OpeningTotals
 	missingShards     map[topology.ShardID]struct{}
 
-	// Each shard has either a goroutine that sends to updates, or a subscription that signals wake.
+	// Each shard has either a goroutine that sends to updates, or a subscription that uses signals.
 	updates       chan update
 	subscriptions map[topology.ShardID]*subscription
-	wake          chan struct{}
+	signals       streamSignals
+	// nextCollectionAt is when entries that are not urgent are next collected, at the earliest.
+	nextCollectionAt time.Time
 }
 
-// update is a shard's next chunk, of which the entries before endSequence are selected.
+// update is a shard's next chunk in an export, of which the entries before endSequence are selected.
 type update struct {
 	shard topology.ShardID
 	*chunk
@@ -72,7 +78,8 @@ func newStream(reader *shardReader, cursorText string) (*stream, error) {
 	return &stream{
 		reader: reader, world: world, cursor: progress,
 		accounts: map[topology.ShardID]map[uint64]struct{}{}, missingShards: map[topology.ShardID]struct{}{},
-		updates: make(chan update, 1), subscriptions: map[topology.ShardID]*subscription{}, wake: make(chan struct{}, 1),
+		updates: make(chan update, 1), subscriptions: map[topology.ShardID]*subscription{},
+		signals: streamSignals{pending: make(chan struct{}, 1), urgent: make(chan struct{}, 1)},
 	}, err
 }
 
@@ -161,7 +168,7 @@ func (s *stream) run(ctx context.Context, send func(*sunreachv1.LedgerBatch) err
 	heartbeat, collection := time.NewTicker(heartbeatInterval), time.NewTimer(math.MaxInt64)
 	defer heartbeat.Stop()
 	defer collection.Stop()
-	wake, isBackfilling, err := s.wake, false, s.sendBatch()
+	pending, isBackfilling, err := s.signals.pending, false, s.sendBatch()
 	for remainingCount := len(s.accounts); remainingCount > 0 && err == nil; {
 		// Waiting updates go first, so that the chunks of one poll share a batch.
 		if len(s.entries) > 0 && len(s.updates) == 0 && !isBackfilling {
@@ -171,18 +178,18 @@ func (s *stream) run(ctx context.Context, send func(*sunreachv1.LedgerBatch) err
 		isBackfilling = false
 		select {
 		case next := <-s.updates:
-			if isBackfilling, err = next.isBackfill, s.applyUpdate(next); next.isLast && !s.isEndless {
+			if isBackfilling, err = next.isBackfill, s.applyUpdate(next); next.isLast {
 				remainingCount--
-			} else if next.isLast && err == nil {
-				s.subscribeShard(ctx, next.shard)
 			}
-		case <-wake:
-			wake = nil
-			collection.Reset(collectionDelay)
+		case <-pending:
+			pending = nil
+			collection.Reset(max(collectionDelay, time.Until(s.nextCollectionAt)))
 		case <-collection.C:
-			wake, err = s.wake, s.collectEntries(ctx)
+			pending, err = s.signals.pending, s.collectEntries()
+		case <-s.signals.urgent:
+			err = s.collectEntries()
 		case <-heartbeat.C:
-			if err = s.collectEntries(ctx); err == nil {
+			if err = s.collectEntries(); err == nil {
 				err = s.sendBatch()
 			}
 		case <-ctx.Done():
@@ -229,56 +236,65 @@ func (s *stream) startShard(ctx context.Context, shard topology.ShardID, start s
 	}
 	if err := s.backfillPlayers(ctx, shard, playerStarts, start.position); err != nil {
 		s.sendUpdate(ctx, update{apply: func() error { return err }})
-	} else if ctx.Err() == nil {
-		s.followShard(ctx, shard, start.position)
+	} else if s.accounts[shard] == nil {
+		s.exportShard(ctx, shard, start.position)
+	} else {
+		s.sendUpdate(ctx, update{apply: func() error {
+			s.subscribeShard(shard, false)
+			return nil
+		}})
 	}
 }
 
-// followShard reads a shard's chunks from position on. It retries a failed read.
-func (s *stream) followShard(ctx context.Context, shard topology.ShardID, position uint64) {
+// exportShard reads a shard's chunks from position on. It retries a failed read.
+func (s *stream) exportShard(ctx context.Context, shard topology.ShardID, position uint64) {
 	if hasUnsentTotals(position) {
 		position = 0 // Only such a read returns the totals.
 	}
-	limit, isEventStream := uint64(math.MaxUint64), s.accounts[shard] != nil
-	s.reader.followPages(ctx, shard, position, s.reader.readPages, func(result *chunk) bool {
-		next := update{shard: shard, chunk: result}
+	for limit, read := uint64(math.MaxUint64), s.reader.readPages; ctx.Err() == nil; {
+		next := update{shard: shard, chunk: read(ctx, shard, position)}
 		if next.err == nil {
 			if !s.isEndless {
 				limit = min(limit, next.GetNextSequence())
 			}
 			next.endSequence = min(next.GetEndSequence(), limit)
-			next.isLast = next.endSequence == limit || isEventStream && next.endSequence == next.GetNextSequence()
+			next.isLast = next.endSequence == limit
 		}
-		return s.sendUpdate(ctx, next)
-	})
-}
-
-// subscribeShard hands a shard that the stream has caught up with to its dispatcher.
-// All later entries follow the shard's first answer and every player's start.
-func (s *stream) subscribeShard(ctx context.Context, shard topology.ShardID) {
-	delete(s.markEnds, shard)
-	delete(s.playerStarts, shard)
-	if subscribed := s.reader.subscribe(shard, s.accounts[shard], s.positions[shard], s.wake); subscribed != nil {
-		s.subscriptions[shard] = subscribed
-	} else {
-		go s.followShard(ctx, shard, s.positions[shard])
+		if !s.sendUpdate(ctx, next) {
+			return
+		}
+		if position, read = max(position, next.GetEndSequence()), s.reader.pollPages; position < next.GetNextSequence() {
+			read = s.reader.readPages
+		}
 	}
 }
 
+func (s *stream) subscribeShard(shard topology.ShardID, hasCaughtUp bool) {
+	s.subscriptions[shard] = &subscription{accounts: s.accounts[shard], signals: s.signals, collection: collection{nextSequence: s.positions[shard]}}
+	s.reader.subscribe(shard, s.subscriptions[shard], hasCaughtUp)
+}
+
 // collectEntries takes what the dispatchers have found since its last call.
-func (s *stream) collectEntries(ctx context.Context) error {
+func (s *stream) collectEntries() error {
 	for shard, subscribed := range s.subscriptions {
-		collected := subscribed.collect()
-		for _, entry := range collected.entries {
-			if err := s.addEntry(shard, entry); err != nil {
-				return err
+		collected, isMissing := subscribed.collect()
+		var addErr error
+		err := ledger.VisitSelection(collected.entries.GetData(), func(entry *ledger.Entry) {
+			if addErr == nil {
+				addErr = s.addChunkEntry(shard, entry, collected.assetCount)
 			}
+		})
+		if err := cmp.Or(addErr, err, collected.err); err != nil {
+			return err
 		}
 		s.positions[shard] = collected.nextSequence
-		s.setMissing(shard, collected.isMissing)
+		if s.setMissing(shard, isMissing); collected.hasCaughtUp {
+			// All later entries follow the shard's first answer and every player's start.
+			delete(s.markEnds, shard)
+			delete(s.playerStarts, shard)
+		}
 		if collected.isDetached {
-			delete(s.subscriptions, shard)
-			go s.followShard(ctx, shard, collected.nextSequence)
+			s.subscribeShard(shard, collected.hasCaughtUp)
 		}
 	}
 	return nil
@@ -299,8 +315,8 @@ func (s *stream) applyUpdate(next update) error {
 	if s.setMissing(next.shard, next.err != nil); next.err != nil {
 		return nil
 	}
-	position, accounts := s.positions[next.shard], s.accounts[next.shard]
-	if accounts == nil && hasUnsentTotals(position) {
+	position := s.positions[next.shard]
+	if hasUnsentTotals(position) {
 		if err := s.startShardExport(next.shard, next.chunk); err != nil {
 			return err
 		}
@@ -308,7 +324,7 @@ func (s *stream) applyUpdate(next update) error {
 	}
 	var addErr error
 	err := next.visitEntries(next.shard, position, func(entry *ledger.Entry) {
-		if addErr == nil && entry.Sequence < next.endSequence && (accounts == nil || s.isSelected(next.shard, entry.Account)) {
+		if addErr == nil && entry.Sequence < next.endSequence {
 			addErr = s.addChunkEntry(next.shard, entry, next.GetAssetCount())
 		}
 	})
@@ -325,7 +341,7 @@ func (s *stream) addChunkEntry(shard topology.ShardID, entry *ledger.Entry, shar
 	if hasStart && !start.includes(entry.Version, entry.Sequence) {
 		return nil
 	}
-	built := s.reader.buildEntry(entry, shard, shardAssetCount)
+	built := s.builder.buildEntry(s.reader.backend, entry, shard, shardAssetCount)
 	switch {
 	case built == nil:
 		return newOlderCatalogError(shard, entry.Asset)
@@ -355,6 +371,9 @@ func (s *stream) sendBatch() error {
 		Entries: s.entries, Cursor: formatCursor(s.cursor, s.world), MissingRegions: listRegionNames(s.world.Regions, missingRegions),
 		IsLast: new(s.isComplete), OpeningTotals: s.openingTotals, AfterVersionCount: s.afterVersionCount,
 	}
-	s.entries, s.openingTotals = nil, nil
+	if len(s.entries) > 0 {
+		s.nextCollectionAt = time.Now().Add(min(maxBatchDelay, time.Duration(len(s.entries))*batchDelayPerEntry))
+	}
+	s.entries, s.builder, s.openingTotals = nil, entryBuilder{}, nil
 	return s.send(batch)
 }

@@ -33,6 +33,7 @@ type testWorld struct {
 	mutex       sync.Mutex
 	now         hlc.Timestamp
 	states      map[topology.ShardID]*economy.State
+	readers     map[topology.ShardID]*queries.Reader
 	stores      map[topology.ShardID]*kv.Memory
 	unreachable topology.RegionSet
 	// clockLags has how far each region's clocks are behind now.
@@ -42,6 +43,8 @@ type testWorld struct {
 	watermarks map[topology.ShardID]hlc.Timestamp
 	writeCount int
 	readCount  int
+	// readSizeBytes is the size of all requests and responses.
+	readSizeBytes int
 
 	isTimeUnconfirmed atomic.Bool
 }
@@ -50,7 +53,7 @@ func newTestWorld(t testing.TB) *testWorld {
 	w := &testWorld{
 		t: t, catalog: catalog.GetDefault(), now: 1_800_000_000_000_000,
 		world:  &topology.World{Epoch: 7, Regions: topology.Layout{{Name: "europe", ShardCount: 2}, {Name: "oceania", ShardCount: 1}}},
-		states: map[topology.ShardID]*economy.State{}, stores: map[topology.ShardID]*kv.Memory{},
+		states: map[topology.ShardID]*economy.State{}, stores: map[topology.ShardID]*kv.Memory{}, readers: map[topology.ShardID]*queries.Reader{},
 	}
 	for _, id := range w.world.Regions.ListShards() {
 		w.stores[id] = kv.NewMemory()
@@ -66,6 +69,7 @@ func (w *testWorld) loadShard(id topology.ShardID) {
 	if w.states[id], err = economy.Load(id, w.stores[id]); err != nil {
 		w.t.Fatal(err)
 	}
+	w.readers[id] = queries.NewReader(w.states[id])
 }
 
 func (w *testWorld) GetWorld() *topology.World { return w.world }
@@ -81,7 +85,7 @@ func (w *testWorld) GetCellTime() time.Time { return time.Now().Add(-w.clockLags
 func (w *testWorld) IsCellTimeConfirmed() bool { return !w.isTimeUnconfirmed.Load() }
 
 func (w *testWorld) newReader(id topology.ShardID) *queries.Reader {
-	reader := queries.NewReader(w.states[id])
+	reader := w.readers[id]
 	reader.CellTime, reader.RecentStep = hlc.FromTime(time.Now().Add(-w.clockLags[id.Region()])), w.recentStep
 	return reader
 }
@@ -100,6 +104,7 @@ func (w *testWorld) Submit(calls []*rpc.Call) {
 		} else {
 			w.t.Error(err)
 		}
+		w.readSizeBytes += call.Query.SizeVT() + call.Response.SizeVT()
 		call.Receiver.Complete([]*rpc.Call{call})
 	}
 }

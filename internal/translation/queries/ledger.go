@@ -152,11 +152,18 @@ func (r *Reader) queryShardLedger(request *sunreachv1.ReadShardLedgerRequest) (*
 		result.PrunedTotals = r.Holdings.Ledger.EncodePrunedTotals()
 	}
 	sequence := max(request.GetFirstSequence(), query.view.FirstSequence)
-	if query.view.IsInMemory(sequence) && query.readPages(nil, sequence, result) == nil {
+	read := func(reader kv.Reader) error { return query.readPages(reader, sequence, result) }
+	if filter := r.ledgerFilters.resolveFilter(request.GetFilter()); filter != nil {
+		if selection := new(ledger.Selection); r.ledgerTail.Select(&query.view, sequence, filter, selection) {
+			result.EndSequence, result.IsFiltered, result.Selection = query.view.NextSequence, true, selection.GetData()
+			return response, nil
+		}
+		read = func(reader kv.Reader) error { return query.selectEntries(reader, sequence, filter, result) }
+	} else if query.view.IsInMemory(sequence) && read(nil) == nil {
 		return response, nil
 	}
 	return nil, func(reader kv.Reader) (*sunreachv1.ReadResponse, error) {
-		err := query.readPages(reader, sequence, result)
+		err := read(reader)
 		if errors.Is(err, ledger.ErrPruned) {
 			return protocol.BuildReadError(command.CodeUnavailable, "sequence=%d was pruned during the read", sequence), nil
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
+	"github.com/sulvane/sunreach/internal/economy/ledger"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
 	"github.com/sulvane/sunreach/internal/economy/records"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
@@ -39,9 +40,11 @@ type Reader struct {
 	inventory       inventoryBuffers
 	knownCatalogs   knownCatalogs
 	// arena is &reusedArena during AppendResponse, and otherwise nil.
-	arena       *arena
-	reusedArena arena
-	dropTokens  map[auctionState]string
+	arena         *arena
+	reusedArena   arena
+	ledgerFilters filterCache
+	ledgerTail    ledger.Tail
+	dropTokens    map[auctionState]string
 }
 
 // NewReader returns a reader that follows state.

@@ -1,0 +1,59 @@
+package ledger
+
+// tailLength covers one poll interval of an event stream at 40,000 entries/s.
+const tailLength = 2048
+
+// Tail has the newest entries of one ledger in decoded form. All nodes' event streams poll
+// a shard's leader for them, which so decodes each once. The zero value is empty.
+type Tail struct {
+	// The entries in [firstSequence, nextSequence) are at their sequence numbers modulo tailLength. Their texts alias pages in memory.
+	firstSequence, nextSequence uint64
+	entries                     *[tailLength]Entry
+	accounts                    *[tailLength]uint64
+}
+
+// Select adds to selection the entries of view from sequence on whose accounts filter may contain.
+// It returns false, and adds nothing, unless those are in memory and few. view must be the ledger's current one.
+func (t *Tail) Select(view *View, sequence uint64, filter AccountFilter, selection *Selection) bool {
+	if sequence >= view.NextSequence {
+		return true
+	}
+	if view.NextSequence-sequence > tailLength {
+		return false
+	}
+	if sequence < t.firstSequence || sequence > t.nextSequence {
+		t.firstSequence, t.nextSequence = sequence, sequence
+	}
+	if t.nextSequence < view.NextSequence && !t.decodeNewEntries(view) {
+		return false
+	}
+	for ; sequence < t.nextSequence; sequence++ {
+		if filter.MayContain(t.accounts[sequence%tailLength]) {
+			selection.AddEntry(&t.entries[sequence%tailLength])
+		}
+	}
+	return true
+}
+
+// decodeNewEntries returns false unless the entries from nextSequence on are in memory and consecutive.
+func (t *Tail) decodeNewEntries(view *View) bool {
+	if !view.IsInMemory(t.nextSequence) {
+		return false
+	}
+	if t.entries == nil {
+		t.entries, t.accounts = new([tailLength]Entry), new([tailLength]uint64)
+	}
+	var decoder pageDecoder
+	var entry Entry
+	err := view.ScanPages(nil, t.nextSequence, func(page []byte) bool {
+		decoder.resetPage(page)
+		decoder.skipEntries(t.nextSequence, selectNoAccount)
+		for decoder.readEntry(&entry) && entry.Sequence == t.nextSequence {
+			t.entries[entry.Sequence%tailLength], t.accounts[entry.Sequence%tailLength] = entry, entry.Account
+			t.nextSequence++
+		}
+		return true
+	})
+	t.firstSequence = max(t.firstSequence, t.nextSequence-min(t.nextSequence, tailLength))
+	return err == nil && t.nextSequence == view.NextSequence
+}
