@@ -61,3 +61,21 @@ The limit was not measured by itself.
 At full speed a compaction takes a core, and enough of the disk to delay the log's syncs. With [the shard workers' patch](../experiments/shard-workers/README.md), 15 nodes on one disk had seconds
 with a p99 of 128 ms while all were compacting, and 23 ms with a limit of 12 MiB/s per node. The limit is 6 MiB/s, and doubles with every two sublevels of level 0 beyond eight,
 so that it keeps up with any load. At 67,000 writes/s in one cell for 170 s, level 0 reached 11 sublevels and fell to 2 or 3 again. Flushes are not paced, and nothing is while the store closes.
+
+## The interval between checkpoints
+
+One cell with `launch-day`'s mix, 4M players of whom 400,000 are active, and 30,000 writes/s, on 8 CPUs of a shared machine; µs per write over three nodes, from one profile each in the run's second minute:
+
+| Part | Every 10 s | Every 40 s |
+| --- | --- | --- |
+| Encoding the changed records | 1.6 | 0.9 |
+| Building and sorting Pebble's batch | 1.9 | 1.3 |
+| Flushing | 3.0 | 1.6 |
+| Writing tables and blob files, mostly new pages of the page cache | 2.1 | 0.5 |
+| Compactions | 0.6 | Under 0.2 |
+| Reading closed listings, which stay in memory until their checkpoint | 2.3 | 1.8 |
+| **Total** | **11.7** | **6.0** |
+
+The cost is per key, and nearly all keys are state: players, listings, and the totals of 55,000 assets on each shard. Those change again and again, so a longer interval writes fewer.
+It therefore grows once checkpoints exceed 512 KiB/s, which leaves a lightly loaded node as it was. It costs a restart up to 256 MiB of log, the existing limit, instead of 10 s, and makes
+each checkpoint 2.3 times as large: about 250 ms of CPU, of which 50 are in the shard's turns. A fixed factor kept a cell's nodes in phase for the whole run, so the delay is now random.

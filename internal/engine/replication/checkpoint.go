@@ -18,6 +18,9 @@ const minFlushSizeDivisor = 64
 // checkpointStepCost is about the CPU time of one Machine.ContinueCheckpoint.
 const checkpointStepCost = 500 * time.Microsecond
 
+// maxCheckpointIntervalFactor bounds how far large checkpoints stretch Tuning.CheckpointInterval (journal/store-tuning.md).
+const maxCheckpointIntervalFactor = 5
+
 // checkpointRound checkpoints one shard, flushes the store, and then truncates
 // the log. The shards take turns at even intervals, so that their cost in CPU,
 // memory and disk writes is steady (journal/tails.md).
@@ -33,6 +36,8 @@ type checkpointRound struct {
 	flushedBytes         uint64
 	isActive, isFlushing bool
 	hasUnflushedWrites   bool
+	// isPostponed is set once a checkpoint of the current round has moved startAt.
+	isPostponed bool
 }
 
 // checkpointer takes one group's checkpoints: in its turn, and before the entries that captures name.
@@ -70,9 +75,25 @@ func (h *Host) scheduleCheckpointRound() {
 	h.checkpoints.startLogBytes = h.counters.logBytes + uint64(logBytes-h.config.Random.IntN(logBytes/4+1))
 }
 
+// postponeCheckpointRound follows a checkpoint of sizeBytes. Busy records change many times between two
+// checkpoints, so a longer interval writes fewer per request. The limit on the log still bounds a restart.
+func (h *Host) postponeCheckpointRound(sizeBytes int) {
+	round := &h.checkpoints
+	if !round.isActive || round.isPostponed {
+		return
+	}
+	interval, _ := h.getRoundLimits()
+	paced := time.Duration(sizeBytes) * (time.Second / time.Duration(h.config.Tuning.CheckpointBytesPerSecond))
+	if delay := min(paced, maxCheckpointIntervalFactor*interval) - interval; delay > 0 {
+		// Nodes with equal loads would otherwise stay in phase.
+		round.startAt += delay - h.drawDuration(delay/2)
+	}
+	round.isPostponed = true
+}
+
 func (h *Host) startCheckpointRound() {
 	round := &h.checkpoints
-	round.isActive, round.startedLogBytes = true, h.counters.logBytes
+	round.isActive, round.isPostponed, round.startedLogBytes = true, false, h.counters.logBytes
 	h.scheduleCheckpointRound()
 	if round.nextGroupIndex < len(h.groups) {
 		h.groups[round.nextGroupIndex].checkpointer.isDue = true
@@ -170,6 +191,7 @@ func (c *checkpointer) writeCheckpoint(batch *kv.Batch) {
 	host, data, job := g.host, g.data, g.data.checkpointJob
 	job.isWriting, job.archive = true, c.updateArchive(job.metadata.Applied.Index)
 	host.counters.checkpointBytes += uint64(batch.SizeBytes())
+	host.postponeCheckpointRound(batch.SizeBytes())
 	missing := g.repair.SubtractDeletions(batch)
 	host.runTask(executor.QueueStore, func() error { return job.write(host, data.reader.Prefix, batch, missing) }, func() {
 		data.checkpointJob, data.checkpoint = nil, job.metadata

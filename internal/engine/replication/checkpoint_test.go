@@ -146,6 +146,22 @@ func TestShardsCheckpointInTurn(t *testing.T) {
 	}
 }
 
+func TestLargeCheckpointsAreRarerWithinTheLimitOnTheLog(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2, 6, 3)
+	interval := c.tuning.CheckpointInterval
+	c.tuning.CheckpointBytesPerSecond = 1
+	c.restartNodes()
+	if _, gap := c.measureCheckpoints(10 * time.Second); gap < 2*interval || gap > 5*interval {
+		c.failf("a checkpoint did not advance for %v; expected 2 to 5 times CheckpointInterval=%v", gap, interval)
+	}
+	c.tuning.CheckpointLogBytes = 512
+	c.restartNodes()
+	if _, gap := c.measureCheckpoints(5 * time.Second); gap > interval/2 {
+		c.failf("a checkpoint did not advance for %v; expected at most %v", gap, interval/2)
+	}
+}
+
 func TestRoundsDoNotReadRetainedLogOfUnchangedShard(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2, 2, 3)

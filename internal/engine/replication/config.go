@@ -85,10 +85,13 @@ type Config struct {
 // Tuning holds the sizes and intervals that trade memory against restart and
 // catch-up time. A zero field selects its default.
 type Tuning struct {
-	// CheckpointInterval is the longest time between checkpoints of a changed
+	// CheckpointInterval is the time between small checkpoints of a changed
 	// shard. The shards take turns, so one is due every CheckpointInterval divided
 	// by the node's shard count. The default is 10 s.
 	CheckpointInterval time.Duration
+	// CheckpointBytesPerSecond is the rate of checkpoints beyond which their interval
+	// grows, up to maxCheckpointIntervalFactor times. The default is 512 KiB.
+	CheckpointBytesPerSecond int
 	// CheckpointLogBytes is the amount of new log, over all shards, within which
 	// each shard has a turn: the next one is due early after CheckpointLogBytes
 	// divided by the node's shard count. The default is 256 MiB.
@@ -120,13 +123,14 @@ func GetArchivedLogBytes(availableBytes uint64) int {
 
 func (t Tuning) withDefaults() Tuning {
 	return Tuning{
-		CheckpointInterval: cmp.Or(t.CheckpointInterval, 10*time.Second),
-		CheckpointLogBytes: cmp.Or(t.CheckpointLogBytes, 256<<20),
-		RetainedLogBytes:   cmp.Or(t.RetainedLogBytes, 32<<20),
-		ArchivedLogBytes:   cmp.Or(t.ArchivedLogBytes, maxArchivedLogBytes),
-		ArchivePageBytes:   cmp.Or(t.ArchivePageBytes, maxInflightBytes),
-		MinOffloadCost:     cmp.Or(t.MinOffloadCost, time.Millisecond),
-		SnapshotChunkBytes: cmp.Or(t.SnapshotChunkBytes, 64<<10),
-		DemotionDelay:      cmp.Or(t.DemotionDelay, 5*time.Second),
+		CheckpointInterval:       cmp.Or(t.CheckpointInterval, 10*time.Second),
+		CheckpointBytesPerSecond: cmp.Or(t.CheckpointBytesPerSecond, 512<<10),
+		CheckpointLogBytes:       cmp.Or(t.CheckpointLogBytes, 256<<20),
+		RetainedLogBytes:         cmp.Or(t.RetainedLogBytes, 32<<20),
+		ArchivedLogBytes:         cmp.Or(t.ArchivedLogBytes, maxArchivedLogBytes),
+		ArchivePageBytes:         cmp.Or(t.ArchivePageBytes, maxInflightBytes),
+		MinOffloadCost:           cmp.Or(t.MinOffloadCost, time.Millisecond),
+		SnapshotChunkBytes:       cmp.Or(t.SnapshotChunkBytes, 64<<10),
+		DemotionDelay:            cmp.Or(t.DemotionDelay, 5*time.Second),
 	}
 }
