@@ -2,7 +2,8 @@
 //
 // By default the heap grows to twice its live size between collections. Most of
 // a node's heap is pointer-free state, which a collection does not scan, so the
-// cost of a collection does not grow with it, and neither need the headroom.
+// cost of a collection does not grow with it. The headroom follows the allocation
+// rate instead; see journal/memory.md.
 package heap
 
 import (
@@ -15,13 +16,6 @@ import (
 )
 
 const (
-	// The headroom is targetHeadroomBytes, within these percentages of the live heap.
-	targetHeadroomBytes    = 512 << 20
-	minPercent, maxPercent = 20, 100
-
-	// During a burst of allocations, a collection waits until burstFactor times the headroom is used.
-	burstFactor = 2
-
 	sampleInterval       = 100 * time.Millisecond
 	samplesPerAdjustment = 10
 
@@ -29,10 +23,6 @@ const (
 	// profile. Each unwinds a stack, and the runtime's default is 512 KiB.
 	profileIntervalBytes = 8 << 20
 )
-
-func computePercent(liveBytes uint64) int {
-	return int(min(max(100*targetHeadroomBytes/max(liveBytes, 1), minPercent), maxPercent))
-}
 
 // StartTuning reserves huge pages for the heap, and then follows it until ctx
 // ends. Call it once, before the heap grows.
@@ -51,7 +41,7 @@ func ReserveHugePages() (prefault func()) {
 		metrics.Read(goal)
 		const maxGrowthBytes = 4 << 30
 		goalBytes := goal[0].Value.Uint64()
-		reserved.prefault(min(3*goalBytes, goalBytes+maxGrowthBytes))
+		reserved.prefault(0, min(3*goalBytes, goalBytes+maxGrowthBytes))
 	}
 }
 
@@ -62,10 +52,11 @@ func ReserveHugePages() (prefault func()) {
 func followHeap(ctx context.Context, reserved reservation) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/allocs:bytes"},
+		{Name: "/memory/classes/heap/unused:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
 	}
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
-	var bursts burstDetector
+	var allocations allocationMeter
 	for currentPercent, hasFixedPercent, sampleCount := maxPercent, os.Getenv("GOGC") != "", 1; ; sampleCount++ {
 		select {
 		case <-ctx.Done():
@@ -74,41 +65,22 @@ func followHeap(ctx context.Context, reserved reservation) {
 		}
 		metrics.Read(samples)
 		liveBytes, goalBytes, usedBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
-		percent, isBurst := computePercent(liveBytes), bursts.observeAllocations(time.Now(), samples[3].Value.Uint64())
-		if !hasFixedPercent && percent < maxPercent && !isBurst && usedBytes > liveBytes+liveBytes*uint64(percent)/100 {
+		isBurst := allocations.observeTotal(time.Now(), samples[3].Value.Uint64())
+		headroomBytes := computeHeadroom(liveBytes, allocations.meanRate)
+		if !hasFixedPercent && headroomBytes < liveBytes && !isBurst && usedBytes > liveBytes+headroomBytes {
 			runtime.GC()
 		}
 		if sampleCount%samplesPerAdjustment != 0 {
 			continue
 		}
-		// SetGCPercent stops the world, so small changes are skipped.
-		if percent = min(burstFactor*percent, maxPercent) / 10 * 10; percent != currentPercent && !hasFixedPercent {
+		if percent := computePercent(liveBytes, headroomBytes); !hasFixedPercent && needsAdjustment(currentPercent, percent) {
 			currentPercent = percent
 			debug.SetGCPercent(percent)
 		}
-		// The goal is unbounded with GOGC=off. The margin covers stacks and fragmentation.
+		// The goal is unbounded with GOGC=off.
 		goalBytes = min(goalBytes, liveBytes+liveBytes*uint64(currentPercent)/100)
-		reserved.prefault(goalBytes + goalBytes/16)
+		endBytes := goalBytes + samples[4].Value.Uint64() + samples[5].Value.Uint64()
+		// The runtime allocates the lowest free addresses and releases the highest, so those below stay resident.
+		reserved.prefault(liveBytes-liveBytes/16, endBytes)
 	}
-}
-
-// burstDetector compares the allocation rate with its moving average. A burst of requests
-// allocates quickly, so the collector by itself would tend to run just when the node is busiest.
-type burstDetector struct {
-	sampledAt      time.Time
-	allocatedBytes uint64
-	// The rates are in bytes per second. recentRate spans a few samples, so that a short stall does not end a burst.
-	recentRate, meanRate float64
-}
-
-// observeAllocations takes the total allocated so far, and reports whether a burst is in progress.
-func (d *burstDetector) observeAllocations(now time.Time, allocatedBytes uint64) bool {
-	const recentSampleCount, meanSampleCount, burstRatio = 3, 100, 1.1
-	if !d.sampledAt.IsZero() {
-		rate := float64(allocatedBytes-d.allocatedBytes) / max(now.Sub(d.sampledAt), sampleInterval).Seconds()
-		d.recentRate += (rate - d.recentRate) / recentSampleCount
-		d.meanRate += (rate - d.meanRate) / meanSampleCount
-	}
-	d.sampledAt, d.allocatedBytes = now, allocatedBytes
-	return d.recentRate > burstRatio*d.meanRate
 }

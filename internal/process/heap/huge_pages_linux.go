@@ -60,10 +60,10 @@ func allocateUntouched(sizeBytes int) uintptr {
 	return uintptr(unsafe.Pointer(unsafe.StringData(builder.String())))
 }
 
-// prefault makes the first sizeBytes resident, and changes none of their contents.
+// prefault makes the bytes from startOffset to endOffset resident, and changes none of their contents.
 // Each call covers one page, because it holds the address space's lock for reading.
-func (r reservation) prefault(sizeBytes uint64) {
-	for offset := uintptr(0); offset < min(uintptr(sizeBytes), r.sizeBytes); offset += hugePageSizeBytes {
+func (r reservation) prefault(startOffset, endOffset uint64) {
+	for offset := uintptr(startOffset) &^ (hugePageSizeBytes - 1); offset < min(uintptr(endOffset), r.sizeBytes); offset += hugePageSizeBytes {
 		if _, _, errno := unix.Syscall(unix.SYS_MADVISE, r.start+offset, hugePageSizeBytes, unix.MADV_POPULATE_WRITE); errno != 0 {
 			return // Linux before 5.14 faults on first use instead.
 		}

@@ -34,7 +34,7 @@ func TestHeapGrowsIntoUntouchedReservation(t *testing.T) {
 	if end := reflect.ValueOf(object).Pointer() + objectSizeBytes; end-reserved.start > 2*objectSizeBytes {
 		t.Errorf("a new object ends at %#x, expected it at the start of the reservation %#x", end, reserved.start)
 	}
-	reserved.prefault(2 * objectSizeBytes)
+	reserved.prefault(0, 2*objectSizeBytes)
 	if count := bytes.Count(object, []byte{1}); count != objectSizeBytes {
 		t.Errorf("%d bytes kept their value through prefault, expected %d", count, objectSizeBytes)
 	}

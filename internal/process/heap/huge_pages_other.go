@@ -8,4 +8,4 @@ type reservation struct{}
 
 func reserveAddresses() reservation { return reservation{} }
 
-func (reservation) prefault(uint64) {}
+func (reservation) prefault(_, _ uint64) {}
