@@ -36,8 +36,9 @@ import (
 )
 
 const (
-	leadershipTransferTimeout = 5 * time.Second
-	shutdownTimeout           = 10 * time.Second
+	// These count from the request to stop.
+	leadershipTransferTimeout = time.Second
+	drainTimeout              = 1500 * time.Millisecond
 )
 
 // Node is a running server. Its exported methods are safe for concurrent use.
@@ -85,21 +86,23 @@ func BootstrapFrom(config Config, world *topology.World, source replication.Shar
 	return errors.Join(err, disk.Close())
 }
 
-// Run serves until ctx is done, and then transfers its leaderships and answers
-// the requests that it has accepted. It returns early only with an error.
+// Run serves until ctx is done, and then transfers its leaderships and answers the requests that it has
+// accepted, within stopTimeout. It returns early only with an error. The process must exit afterwards.
 func Run(ctx context.Context, config Config) error {
 	level := new(slog.LevelVar)
 	level.Set(config.LogLevel)
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", config.NodeID)
 	governor := parallelism.StartGovernor(ctx, cputime.GetProcessTime)
-	var previousRun replication.RunSummary
-	for {
-		err := runOnce(ctx, config, governor, logger, level, &previousRun)
-		if !errors.Is(err, storage.ErrCorrupt) || ctx.Err() != nil {
-			return err
+	return runWithStopTimeout(ctx, logger, func() error {
+		var previousRun replication.RunSummary
+		for {
+			err := runOnce(ctx, config, governor, logger, level, &previousRun)
+			if !errors.Is(err, storage.ErrCorrupt) || ctx.Err() != nil {
+				return err
+			}
+			logger.Error("restarting to rebuild corrupt data from the cell", "error", err)
 		}
-		logger.Error("restarting to rebuild corrupt data from the cell", "error", err)
-	}
+	})
 }
 
 // runOnce reads previousRun, and replaces it with this run's summary.
@@ -190,11 +193,13 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 		defer close(shutDown)
 		select {
 		case <-ctx.Done():
-			n.transferLeaderships(loopContext)
 		case <-loopContext.Done():
 		}
-		shutdownContext, cancel := context.WithTimeout(loopContext, shutdownTimeout)
+		shutdownContext, cancel := context.WithTimeout(loopContext, drainTimeout)
 		defer cancel()
+		if loopContext.Err() == nil {
+			n.transferLeaderships(loopContext)
+		}
 		apiServer.Shutdown(shutdownContext)
 		stopLoop(nil)
 	}()
