@@ -1,5 +1,7 @@
 package economy
 
+import "github.com/sulvane/sunreach/internal/base/prefetch"
+
 // ReadPrediction is the record that a read is expected to use: a player if
 // HasAccount is set, or else a listing, or none.
 type ReadPrediction struct {
@@ -26,6 +28,7 @@ func (s *State) prefetchReadRecords(reads []stepRecords) {
 	for index := range reads {
 		if current := &reads[index]; current.owner.isExpected {
 			s.holdings.PrefetchPlayerSlot(current.owner.account)
+			s.holdings.PrefetchListingActivity(current.owner.account)
 		} else if current.listingID != 0 {
 			s.listings.PrefetchSlot(current.listingID)
 		}
@@ -44,6 +47,15 @@ func (s *State) prefetchReadRecords(reads []stepRecords) {
 			s.holdings.PrefetchPlayerRecord(current.owner.row)
 		} else if current.listing != nil {
 			s.listings.PrefetchReport(current.listing)
+			prefetch.AddLine(queue, s.context.Catalog.GetAsset(current.listing.Value.Asset))
+		}
+	}
+	queue.Flush()
+	for index := range reads {
+		if current := &reads[index]; current.owner.row != nil {
+			s.holdings.PrefetchPlayerIndexes(current.owner.row)
+		} else if current.listing != nil {
+			prefetch.AddText(queue, s.context.Catalog.GetAssetName(current.listing.Value.Asset))
 		}
 	}
 	queue.Flush()

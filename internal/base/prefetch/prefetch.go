@@ -43,10 +43,8 @@ func AddPrefix[T any](queue *Queue, target *T, sizeBytes uintptr) {
 
 // AddSlice adds every cache line of values.
 func AddSlice[T any](queue *Queue, values []T) {
-	start := uintptr(unsafe.Pointer(unsafe.SliceData(values)))
-	end := start + uintptr(len(values))*unsafe.Sizeof(values[0])
-	for address := start &^ (cacheLineSizeBytes - 1); address < end; address += cacheLineSizeBytes {
-		queue.addAddress(address)
+	if len(values) > 0 {
+		AddPrefix(queue, unsafe.SliceData(values), uintptr(len(values))*unsafe.Sizeof(values[0]))
 	}
 }
 

@@ -23,6 +23,21 @@ func (h *Holdings) PrefetchPlayerRecord(owner *Player) {
 	prefetch.AddLine(&h.context.PrefetchQueue, h.getExtension(owner))
 }
 
+// PrefetchPlayerIndexes queues what reading all of owner continues with.
+func (h *Holdings) PrefetchPlayerIndexes(owner *Player) {
+	queue, extension := &h.context.PrefetchQueue, h.getExtension(owner)
+	h.sums.Prefetch(queue, extension.heldFunds, 0)
+	h.idSets.Prefetch(queue, extension.indexes[IndexLeadingHolds], 0)
+	h.idSets.Prefetch(queue, owner.Value.serials, 0)
+}
+
+// PrefetchListingActivity queues what GetListingActivity reads.
+func (h *Holdings) PrefetchListingActivity(account uint64) {
+	if h.activity.timestamps != nil {
+		prefetch.AddSlice(&h.context.PrefetchQueue, h.getActivityRow(account))
+	}
+}
+
 // PrefetchAsset queues what every Move of asset uses.
 func (h *Holdings) PrefetchAsset(asset catalog.AssetID) {
 	queue := &h.context.PrefetchQueue

@@ -3,11 +3,9 @@
 package rpc
 
 import (
-	"iter"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/prefetch"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 )
@@ -34,6 +32,9 @@ type Call struct {
 	// Tag and ReservedSizeBytes are for the caller's use.
 	Tag               uint64
 	ReservedSizeBytes int
+	// PoolClass and IsQueryRetained are for a caller that reuses the call: what memory it has, and that Query must not be reused.
+	PoolClass       uint8
+	IsQueryRetained bool
 	// ReceivedAt is the monotonic time at which the request reached this node. Only tracing reads it.
 	ReceivedAt time.Duration
 
@@ -97,43 +98,6 @@ func (c *Call) SetResponse(response *sunreachv1.ReadResponse) {
 // SetFailure sets the Result of a call that has no answer from its shard.
 func (c *Call) SetFailure(code command.Code) {
 	c.Result, c.EncodedResponse = command.Result{Code: code, Region: c.Shard.Region()}, c.EncodedResponse[:0]
-}
-
-// IterateCalls is slices.All, and loads the next calls into the processor's
-// cache, with their commands if usesCommands. A call passes through several
-// threads, each of which would otherwise wait for its cache lines one by one.
-func IterateCalls(calls []*Call, usesCommands bool) iter.Seq2[int, *Call] {
-	return func(yield func(int, *Call) bool) {
-		for index, call := range calls {
-			if index%callPrefetchCount == 0 && index+1 < len(calls) {
-				prefetchCalls(calls[index:min(index+callPrefetchCount, len(calls))], usesCommands)
-			}
-			if !yield(index, call) {
-				return
-			}
-		}
-	}
-}
-
-const (
-	callPrefetchCount       = 64
-	typicalCommandSizeBytes = 48
-)
-
-func prefetchCalls(calls []*Call, usesCommands bool) {
-	var queue prefetch.Queue
-	for _, call := range calls {
-		prefetch.AddValue(&queue, call)
-	}
-	if queue.Flush(); !usesCommands {
-		return
-	}
-	for _, call := range calls {
-		if cap(call.Command) >= typicalCommandSizeBytes {
-			prefetch.AddValue(&queue, (*[typicalCommandSizeBytes]byte)(call.Command[:typicalCommandSizeBytes]))
-		}
-	}
-	queue.Flush()
 }
 
 // Receiver takes completed calls. Its dynamic type must be comparable.

@@ -126,6 +126,7 @@ func (q *readQueue) prepareTurn() (readCount int) {
 
 // executeReads is a turn.
 func (q *readQueue) executeReads() {
+	rpc.PrefetchReads(q.arrived[:min(len(q.arrived), maxReadCostPerTurn)])
 	q.worker.reader.PrefetchQueries(min(len(q.arrived), maxReadCostPerTurn), func(index int) *sunreachv1.ReadRequest { return q.arrived[index].Query })
 	for _, call := range q.arrived {
 		q.confirmed.Enqueue(call, getFairnessKey(call.Query), 1, q.now)

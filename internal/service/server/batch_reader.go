@@ -5,9 +5,6 @@ import (
 	"io"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
-	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/auth"
@@ -25,7 +22,7 @@ type batchReader struct {
 	frame    grpccodec.Frame
 	batch    grpccodec.Batch
 	refused  refusedIDs
-	write    sunreachv1.WriteRequest
+	writes   writeDecoder
 	// calls are those of the current message, each of which is also in one of
 	// the other three lists.
 	calls, backendCalls, handlerCalls, failedCalls []*rpc.Call
@@ -126,10 +123,10 @@ func (r *batchReader) addCall(call *rpc.Call, kind grpccodec.Kind, element []byt
 			failure, err = r.buildWrite(call, element)
 			return err
 		})
-	} else if failure = checkReadSize(len(element)); failure == nil {
-		if err = decodeQuery(call, element); err == nil {
-			handler, failure = r.builder.buildRead(call)
-		}
+	} else if failure = checkReadSize(len(element)); failure != nil {
+		call.Query.Reset()
+	} else if err = decodeQuery(call, element); err == nil {
+		handler, failure = r.builder.buildRead(call)
 	}
 	switch {
 	case err != nil:
@@ -145,40 +142,14 @@ func (r *batchReader) addCall(call *rpc.Call, kind grpccodec.Kind, element []byt
 }
 
 // buildWrite decodes a write into call. The error is for malformed protobuf.
-//
-// Decoding merges into r.write, which keeps the emptied messages of the previous
-// transfer or exchange, so that a run of those allocates nothing.
 func (r *batchReader) buildWrite(call *rpc.Call, element []byte) (failure *protocol.Error, err error) {
-	kept := r.write.Operation
 	// The request's strings alias the frame. The command copies what it needs.
-	if err = r.write.UnmarshalVTUnsafe(element); err == nil {
-		failure = r.builder.buildWrite(call, &r.write)
+	request, err := r.writes.decodeRequest(element)
+	if err == nil {
+		failure = r.builder.buildWrite(call, request)
 	}
-	if err != nil || failure != nil {
-		// An invalid request may be too large to keep for reuse.
-		if r.write.Reset(); kept != nil {
-			// A request without an operation has been taken for an empty one of the kept type.
-			return r.buildWrite(call, element)
-		}
-		return failure, err
-	}
-	operation := r.write.Operation
-	if kept != nil && kept != operation {
-		r.write.Operation = kept
-		r.write.ResetVT()
-	}
-	switch typed := operation.(type) {
-	case *sunreachv1.WriteRequest_Transfer:
-		typed.Transfer.ResetVT()
-		r.write = sunreachv1.WriteRequest{Operation: operation}
-	case *sunreachv1.WriteRequest_Exchange:
-		typed.Exchange.ResetVT()
-		r.write = sunreachv1.WriteRequest{Operation: operation}
-	default:
-		r.write.Operation = operation
-		r.write.ResetVT()
-	}
-	return nil, nil
+	r.writes.releaseRequest(len(element))
+	return failure, err
 }
 
 // runHandlers answers the reads of one message that have a ReadHandler.
@@ -191,7 +162,7 @@ func (s *batchStream) runHandlers(calls []*rpc.Call) {
 		} else if reservation := s.server.tryOrReserveRead(s.rpc.Context(), handler, call); reservation != nil {
 			go func() {
 				s.server.runReadHandler(s.rpc.Context(), handler, call, reservation)
-				call.Query = proto.CloneOf(call.Query) // A handler's hedged request may outlive the call, whose Query is reused.
+				call.IsQueryRetained = true // A handler's hedged request may outlive the call.
 				s.Complete([]*rpc.Call{call})
 			}()
 		} else if answered = append(answered, call); len(answered) == unmeasuredReadCount {

@@ -100,7 +100,7 @@ func (s *batchStream) runWriter() error {
 func (w *batchWriter) sendResponses(calls []*rpc.Call, refused *refusedIDs) error {
 	w.builder.loadConfiguration()
 	var previous *sunreachv1.ReadResponse
-	for _, call := range rpc.IterateCalls(calls, false) {
+	for _, call := range rpc.IterateAnsweredCalls(calls) {
 		if err := w.sendFullMessage(); err != nil {
 			return err
 		}

@@ -13,7 +13,8 @@ const (
 	// maxIdleCallCount and maxIdleBufferSizeBytes bound what a stream keeps after a burst.
 	maxIdleCallCount       = 8192
 	maxIdleBufferSizeBytes = 8 << 20
-	// commandCapacityBytes holds a typical command or encoded query. A buffer above maxCommandCapacityBytes is not reused.
+	// These hold a typical command and encoded query. Neither is reused above maxCommandCapacityBytes.
+	queryCapacityBytes      = 64
 	commandCapacityBytes    = 96
 	maxCommandCapacityBytes = 1024
 	// maxKeptNameCount bounds the capacity of a reused list of asset names.
@@ -60,55 +61,87 @@ func classifyRequest(kind grpccodec.Kind, element []byte) callClass {
 	}
 }
 
-// decodeQuery decodes element into the Query of a cleared call. The strings of the most frequent query alias a buffer
-// of the call. No other query's do, because its handler may keep them.
+// queryStorage keeps a query and its strings in the consecutive cache lines that rpc.IterateCalls loads.
+type queryStorage[Wrapper, Message any] struct {
+	request sunreachv1.ReadRequest
+	wrapper Wrapper
+	message Message
+	encoded [queryCapacityBytes]byte
+}
+
+// allocateQuery gives call a new, empty Query of its class.
+func allocateQuery(call *rpc.Call) {
+	switch callClass(call.PoolClass) {
+	case classGetPlayer:
+		storage := new(queryStorage[sunreachv1.ReadRequest_GetPlayer, sunreachv1.GetPlayerRequest])
+		storage.request.Query, storage.wrapper.GetPlayer = &storage.wrapper, &storage.message
+		call.Query, call.EncodedQuery = &storage.request, storage.encoded[:0]
+	case classGetListing:
+		storage := new(queryStorage[sunreachv1.ReadRequest_GetListing, sunreachv1.GetListingRequest])
+		call.Query, storage.request.Query, storage.wrapper.GetListing = &storage.request, &storage.wrapper, &storage.message
+	case classListPlayerListings:
+		storage := new(queryStorage[sunreachv1.ReadRequest_ListPlayerListings, sunreachv1.ListPlayerListingsRequest])
+		storage.request.Query, storage.wrapper.ListPlayerListings = &storage.wrapper, &storage.message
+		call.Query, call.EncodedQuery = &storage.request, storage.encoded[:0]
+	case classSearch:
+		storage := new(queryStorage[sunreachv1.ReadRequest_SearchListings, sunreachv1.SearchListingsRequest])
+		call.Query, storage.request.Query, storage.wrapper.SearchListings = &storage.request, &storage.wrapper, &storage.message
+	default:
+		call.Query = new(sunreachv1.ReadRequest)
+	}
+}
+
+// decodeQuery replaces the Query of a call from the pool. The strings of a query that only a shard answers
+// alias a buffer of the call. No other query's do, because its handler may keep them.
 func decodeQuery(call *rpc.Call, element []byte) error {
-	if classifyRequest(grpccodec.KindRead, element) == classGetPlayer {
+	class := callClass(call.PoolClass)
+	if !clearQuery(call.Query, class) {
+		allocateQuery(call)
+	}
+	if class == classGetPlayer || class == classListPlayerListings {
+		kept := call.Query.GetQuery()
 		call.EncodedQuery = append(call.EncodedQuery[:0], element...)
-		if err := call.Query.UnmarshalVTUnsafe(call.EncodedQuery); err != nil || call.Query.GetGetPlayer() != nil {
+		if err := call.Query.UnmarshalVTUnsafe(call.EncodedQuery); err != nil || call.Query.GetQuery() == kept {
 			return err
 		}
-		call.Query.Reset() // A later field has replaced get_player.
+		call.Query.Reset() // A later field has replaced the first.
 	}
 	return call.Query.UnmarshalVT(element)
 }
 
-// clearCall prepares an answered call for callPool.put, with its class as its Tag.
-func clearCall(call *rpc.Call) {
-	class := classWrite
-	if call.Query != nil {
-		class = clearQuery(call.Query)
-	}
-	*call = rpc.Call{
-		Receiver: call.Receiver, Tag: uint64(class), Command: clearBuffer(call.Command), Query: call.Query,
-		EncodedQuery: clearBuffer(call.EncodedQuery), EncodedResponse: call.EncodedResponse[:0],
-	}
-}
-
-// clearBuffer returns nil only for nil.
-func clearBuffer(buffer []byte) []byte {
-	if cap(buffer) > maxCommandCapacityBytes {
-		return []byte{}
-	}
-	return buffer[:0]
-}
-
-func clearQuery(request *sunreachv1.ReadRequest) (class callClass) {
-	kept := request.GetQuery()
+// clearQuery reports whether request has the message of class. It runs when a call is taken, because
+// the query is in the processor's cache then, and not when the call is released.
+func clearQuery(request *sunreachv1.ReadRequest, class callClass) bool {
+	kept, keptClass := request.GetQuery(), classOtherRead
 	switch query := kept.(type) {
 	case *sunreachv1.ReadRequest_GetPlayer:
-		class, *query.GetPlayer = classGetPlayer, sunreachv1.GetPlayerRequest{Assets: clearNames(query.GetPlayer.GetAssets())}
+		keptClass, *query.GetPlayer = classGetPlayer, sunreachv1.GetPlayerRequest{Assets: clearNames(query.GetPlayer.GetAssets())}
 	case *sunreachv1.ReadRequest_GetListing:
-		class, *query.GetListing = classGetListing, sunreachv1.GetListingRequest{}
+		keptClass, *query.GetListing = classGetListing, sunreachv1.GetListingRequest{}
 	case *sunreachv1.ReadRequest_ListPlayerListings:
-		class, *query.ListPlayerListings = classListPlayerListings, sunreachv1.ListPlayerListingsRequest{}
+		keptClass, *query.ListPlayerListings = classListPlayerListings, sunreachv1.ListPlayerListingsRequest{}
 	case *sunreachv1.ReadRequest_SearchListings:
-		class, *query.SearchListings = classSearch, sunreachv1.SearchListingsRequest{Assets: clearNames(query.SearchListings.GetAssets())}
+		keptClass, *query.SearchListings = classSearch, sunreachv1.SearchListingsRequest{Assets: clearNames(query.SearchListings.GetAssets())}
 	default:
-		class, kept = classOtherRead, nil
+		kept = nil
 	}
 	*request = sunreachv1.ReadRequest{Query: kept}
-	return class
+	return keptClass == class
+}
+
+// clearCall prepares an answered call for callPool.put.
+func clearCall(call *rpc.Call) {
+	isQueryDropped := call.Query != nil && (call.IsQueryRetained || call.ReservedSizeBytes > maxCommandCapacityBytes+len(call.EncodedResponse))
+	if cap(call.Command) > maxCommandCapacityBytes {
+		call.Command = []byte{}
+	}
+	*call = rpc.Call{
+		Receiver: call.Receiver, PoolClass: call.PoolClass, Command: call.Command[:0], Query: call.Query,
+		EncodedQuery: call.EncodedQuery[:0], EncodedResponse: call.EncodedResponse[:0],
+	}
+	if isQueryDropped {
+		allocateQuery(call)
+	}
 }
 
 func clearNames(names []string) []string {
@@ -142,13 +175,17 @@ func (p *callPool) recordUse(bufferSizeBytes int) { p.bufferSizeBytes -= bufferS
 
 func (p *callPool) allocateSlab(class callClass, receiver rpc.Receiver) {
 	slab := make([]rpc.Call, callSlabSize)
-	buffers := make([]byte, callSlabSize*commandCapacityBytes)
+	var commands []byte
+	if class == classWrite {
+		commands = make([]byte, callSlabSize*commandCapacityBytes)
+	}
 	for index := range slab {
-		call, buffer := &slab[index], buffers[index*commandCapacityBytes:][:0:commandCapacityBytes]
-		if call.Receiver, call.Tag = receiver, uint64(class); class == classWrite {
-			call.Command = buffer
+		call := &slab[index]
+		if call.Receiver, call.PoolClass = receiver, uint8(class); class == classWrite {
+			call.Command = commands[index*commandCapacityBytes:][:0:commandCapacityBytes]
 		} else {
-			call.Query, call.EncodedQuery, call.EncodedResponse = new(sunreachv1.ReadRequest), buffer, []byte{}
+			call.EncodedResponse = []byte{}
+			allocateQuery(call)
 		}
 		p.put(call)
 	}
@@ -159,7 +196,7 @@ func (p *callPool) put(call *rpc.Call) {
 		call.EncodedResponse = []byte{}
 	}
 	p.bufferSizeBytes += cap(call.EncodedResponse)
-	p.calls[call.Tag], p.callCount = append(p.calls[call.Tag], call), p.callCount+1
+	p.calls[call.PoolClass], p.callCount = append(p.calls[call.PoolClass], call), p.callCount+1
 }
 
 // trim drops the calls of a burst. No call may be outstanding.

@@ -9,6 +9,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/prefetch"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 )
@@ -118,15 +119,52 @@ func (r *Reader) fillPlayer(response *sunreachv1.Player, owner *holdings.Player,
 	response.NextPageToken = r.arena.copyText(position.formatToken(&buffer))
 }
 
-// scanIndex calls visit for the IDs from firstKey on, until budget is full. It returns the next ID, or endKey.
+// scanIndex calls visit, which adds one row to budget, for the IDs from firstKey on, until budget is full. It returns the next ID, or endKey.
 func (r *Reader) scanIndex(owner *holdings.Player, index holdings.Index, firstKey uint64, budget *pageBudget, visit func(id uint64)) uint64 {
+	if r.Holdings.CountIndexedIDs(owner, index) == 0 || firstKey == endKey {
+		return endKey
+	}
+	ids := r.scannedIDs[:0]
 	for id := range r.Holdings.IndexedIDs(owner, index, firstKey) {
+		if ids = append(ids, id); len(ids) > budget.rowCount {
+			break
+		}
+	}
+	r.scannedIDs = ids
+	for position, id := range ids {
 		if budget.isFull() {
 			return id
+		}
+		if position%rowPrefetchCount == 0 && position+1 < len(ids) {
+			r.prefetchRows(index, ids[position:min(position+rowPrefetchCount, len(ids))])
 		}
 		visit(id)
 	}
 	return endKey
+}
+
+const rowPrefetchCount = 128
+
+// prefetchRows overlaps the cache misses of the records that ids name, level by level.
+func (r *Reader) prefetchRows(index holdings.Index, ids []uint64) {
+	visitLevel := func(addAddresses func(id uint64)) {
+		for _, id := range ids {
+			addAddresses(id)
+		}
+		r.PrefetchQueue.Flush()
+	}
+	switch index {
+	case holdings.IndexPendingHolds, holdings.IndexLeadingHolds:
+		visitLevel(r.Holds.PrefetchSlot)
+		visitLevel(r.Holds.PrefetchRow)
+	case holdings.IndexListings:
+		visitLevel(r.Listings.PrefetchSlot)
+		visitLevel(func(id uint64) { r.Listings.PrefetchRow(id) })
+		visitLevel(func(id uint64) {
+			prefetch.AddLine(&r.PrefetchQueue, r.Catalog.GetAsset(r.Listings.PrefetchRow(id).Value.Asset))
+		})
+	default:
+	}
 }
 
 // buildClaimable has the order and the keys of fillInventoryPage.

@@ -39,6 +39,8 @@ type Reader struct {
 	skippedRowCount int
 	inventory       inventoryBuffers
 	knownCatalogs   knownCatalogs
+	// scannedIDs is the buffer of scanIndex.
+	scannedIDs []uint64
 	// arena is &reusedArena during AppendResponse, and otherwise nil.
 	arena         *arena
 	reusedArena   arena
@@ -63,6 +65,9 @@ func (r *Reader) PrefetchQueries(count int, getRequest func(index int) *sunreach
 		switch query := getRequest(index).GetQuery().(type) {
 		case *sunreachv1.ReadRequest_GetPlayer:
 			id, err := r.Layout.ParsePlayer(query.GetPlayer.GetPlayer())
+			prediction.HasAccount, prediction.Account = err == nil, id.Account
+		case *sunreachv1.ReadRequest_ListPlayerListings:
+			id, err := r.Layout.ParsePlayer(query.ListPlayerListings.GetPlayer())
 			prediction.HasAccount, prediction.Account = err == nil, id.Account
 		case *sunreachv1.ReadRequest_GetListing:
 			prediction.ListingID = query.GetListing.GetListingId()
