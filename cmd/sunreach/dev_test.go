@@ -133,23 +133,14 @@ func TestDevFaultsAppearInStatus(t *testing.T) {
 		sunreach.runCommand("status --wait 2m")
 	}
 
-	// With one replica gone, a restarted second one is blocked until the override.
 	sunreach.runCommand("dev fault kill europe-1-a")
-	sunreach.runCommand("dev fault restart europe-1-c")
-	var status admin.WorldStatus
-	output := sunreach.waitForOutput("status", "sunreach override --cell europe-1 --accept-data-loss")
-	if !strings.Contains(output, "health: unavailable") {
-		t.Errorf("expected an unavailable world in:\n%s", output)
-	}
-	sunreach.expectFailure("override --node europe-1-c --shard europe/0", "--accept-data-loss")
-	sunreach.expectFailure("override --cell europe-1 --node europe-1-c --accept-data-loss", "either --cell, or --node with --shard")
-	sunreach.expectFailure("override --cell europe-9 --accept-data-loss", "europe-9")
-	sunreach.runCommand("override --cell europe-1 --accept-data-loss")
+	sunreach.waitForOutput("status", "node europe-1-a is demoted in 6 of the 6 shards of cell europe-1")
 	sunreach.waitForOutput("status", "health: degraded")
 	if actual := formatAvailable(t, sunreach.runCommand("player show europe:7")); actual != "gold=5" {
 		t.Errorf("the player has %s, expected gold=5", actual)
 	}
 	sunreach.runCommand("dev fault restart europe-1-a")
+	var status admin.WorldStatus
 	if err := json.Unmarshal([]byte(sunreach.runCommand("status --wait 2m --json")), &status); err != nil || len(status.Shards) != 12 {
 		t.Errorf("status has %d shards: %v", len(status.Shards), err)
 	}

@@ -16,6 +16,7 @@ func TestOverrideContinuesCellFromItsOneIntactDisk(t *testing.T) {
 	sunreach := newShell(t)
 	running := clustertest.Start(t, cluster.Config{
 		Directory: sunreach.directory + "/" + defaultWorldDirectory, Regions: []cluster.Region{{Name: "europe", ShardCount: 1}},
+		DemotionDelaySeconds: 3600, // With a demotion between the two losses, the cell would need no override.
 	})
 	const override, grant = "override --node europe-1-c --shard europe/0 --accept-data-loss", "player grant europe:7 gold=5 --key first"
 	if output := sunreach.waitForOutput(override, "Shard europe/0"); !strings.Contains(output, "nothing has changed") {
@@ -42,6 +43,47 @@ func TestOverrideContinuesCellFromItsOneIntactDisk(t *testing.T) {
 	if result := sunreach.runCommand(grant); result != firstResult {
 		t.Errorf("the repeated grant returned %s, expected %s", result, firstResult)
 	}
+	sunreach.runCommand("audit")
+}
+
+func TestOneCommandRecoversCellAfterPowerLossWithoutOneNode(t *testing.T) {
+	t.Parallel()
+	sunreach := newShell(t)
+	running := clustertest.Start(t, cluster.Config{
+		Directory: sunreach.directory + "/" + defaultWorldDirectory, Regions: []cluster.Region{{Name: "europe", ShardCount: 3}}, DemotionDelaySeconds: 3600,
+	})
+	const override, grant = "override --cell europe-1 --accept-data-loss", "player grant europe:7 gold=5 --key first"
+	firstResult := sunreach.runCommand(grant)
+	requireNoError(t, running.Kill(1), running.Kill(2), running.Kill(3), running.Restart(2), running.Restart(3))
+	if output := sunreach.waitForOutput("status", "sunreach "+override); !strings.Contains(output, "health: unavailable") || strings.Count(output, "sunreach override") != 1 {
+		t.Errorf("expected an unavailable world and one command in:\n%s", output)
+	}
+	sunreach.expectFailure("override --cell europe-1", "--accept-data-loss")
+	sunreach.expectFailure("override --cell europe-1 --node europe-1-c --accept-data-loss", "either --cell, or --node with --shard")
+	sunreach.expectFailure("override --cell europe-9 --accept-data-loss", "europe-9")
+	sunreach.runCommand(override)
+	sunreach.waitForOutput(grant, firstResult)
+	requireNoError(t, running.Restart(1))
+	sunreach.runCommand("status --wait 2m")
+	sunreach.runCommand("audit")
+}
+
+func TestOneCommandRecoversCellThatLosesOneOfItsTwoVoters(t *testing.T) {
+	t.Parallel()
+	sunreach := newShell(t)
+	running := clustertest.Start(t, cluster.Config{
+		Directory: sunreach.directory + "/" + defaultWorldDirectory, Regions: []cluster.Region{{Name: "europe", ShardCount: 1}}, DemotionDelaySeconds: 1,
+	})
+	const grant = "player grant europe:7 gold=5 --key first"
+	requireNoError(t, running.Kill(1))
+	sunreach.waitForOutput("status", "node europe-1-a is demoted in 1 of the 1 shards")
+	firstResult := sunreach.runCommand(grant)
+	requireNoError(t, running.Wipe(2), running.Restart(1))
+	sunreach.waitForOutput("status", "sunreach topology replace-node europe-1-b ADDRESS --accept-data-loss")
+	sunreach.waitForOutput("topology replace-node europe-1-b "+reserveMachines(t, 1)[0]+" --accept-data-loss", "Node europe-1-b ")
+	sunreach.waitForOutput(grant, firstResult)
+	sunreach.deployNode("europe-1-n4")
+	sunreach.runCommand("status --wait 2m")
 	sunreach.runCommand("audit")
 }
 

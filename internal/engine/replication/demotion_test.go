@@ -201,6 +201,34 @@ func TestSurvivorServesNothingUntilLostVoterIsReplaced(t *testing.T) {
 	wiped.waitUntilReady()
 }
 
+func TestOverrideOfRestartedSurvivorDoesNotAwaitDemotedNode(t *testing.T) {
+	t.Parallel()
+	c := newDemotedCluster(t, 3)
+	survivor := c.getNode(3)
+	c.getNode(2).kill()
+	survivor.kill()
+	survivor.start()
+	successor := c.replaceNode(1)
+	successor.start()
+	c.continueFrom(survivor)
+	successor.waitUntilReady()
+	c.waitUntilDemoted(c.getNode(1))
+}
+
+// A readiness probe permits the next restart. The leader's term is the one in which the node has stopped.
+func TestReturningNodeIsNotReadyBeforeItsPromotion(t *testing.T) {
+	t.Parallel()
+	c := newArchivingCluster(t, 3, archivedLogBytes)
+	returning := c.getNode(3)
+	c.runFor(2 * time.Second)
+	returning.kill()
+	c.waitUntilDemoted(returning)
+	returning.bulkBytesPerSecond = 20 << 10
+	returning.start()
+	c.stepUntil("the node is ready", func() bool { return returning.getReplicaStatus().IsReady })
+	c.getNode(1).requireVoterCount(3)
+}
+
 // Node 3 is empty because the shard has left it, not because its disk is lost.
 func TestOldDiskDoesNotSubstituteVoterOfAShardThatHasMoved(t *testing.T) {
 	t.Parallel()

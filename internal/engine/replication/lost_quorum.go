@@ -36,7 +36,11 @@ func (g *group) hasLostQuorum() bool {
 // checkForcedMembership returns the reason for which this replica must not continue a group that has lost its quorum.
 func (g *group) checkForcedMembership() error {
 	newest := g.reports.getNewestConfiguration()
-	survivors := replicastore.ListNodes(slices.DeleteFunc(newest.ListMembers(), g.isLost))
+	members := newest.ListMembers()
+	if len(newest.Voters) == 2 && !newest.IsJoint() && newest.IsVoter(g.replica) {
+		members = newest.ListAwaitedMembers() // This replica was in every quorum, so a suspended one has no other committed entry.
+	}
+	survivors := replicastore.ListNodes(slices.DeleteFunc(members, g.isLost))
 	silent := g.reports.listUnreportedNodes(survivors)
 	// The voters may have deleted their replicas because the shard has moved; see isStateLossCredible.
 	if absent := g.reports.listUnreportedNodes(g.placement); len(silent) == 0 && 2*len(absent) >= len(g.placement) {

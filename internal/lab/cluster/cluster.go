@@ -68,6 +68,8 @@ type Config struct {
 	CPUs []int
 	// Environment has additional "NAME=value" entries for the nodes, such as GOMAXPROCS.
 	Environment []string
+	// DemotionDelaySeconds is each node's demotion_delay_seconds.
+	DemotionDelaySeconds int
 	// Tunings has the settings of each region's nodes, by the region's name.
 	Tunings map[string]Tuning
 	// ConfigureNode, if not nil, changes a node's configuration before it is written.
@@ -179,6 +181,7 @@ func (c *Cluster) configureNode(member topology.Node, config *node.Config) {
 	if _, cell := c.world.FindNode(member.ID); cell != nil {
 		config.CommitIntervalMilliseconds = c.config.Tunings[c.world.Regions[cell.Region].Name].CommitIntervalMilliseconds
 	}
+	config.DemotionDelaySeconds = c.config.DemotionDelaySeconds
 	if c.config.ConfigureNode != nil {
 		c.config.ConfigureNode(member, config)
 	}

@@ -37,7 +37,7 @@ func TestRestartWhileNodeIsDown(t *testing.T) {
 	t.Parallel()
 	for _, nodeCount := range []int{3, 5} {
 		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
-			runDuringDropOn(t, cluster.Config{Executable: clustertest.BuildExecutable(t)}, func(ctx context.Context, running *cluster.Cluster) error {
+			runDuringDropOn(t, cluster.Config{Executable: clustertest.BuildExecutable(t), DemotionDelaySeconds: 1}, func(ctx context.Context, running *cluster.Cluster) error {
 				nodes := running.GetWorld().Cells[0].Nodes
 				if len(nodes) != nodeCount {
 					return fmt.Errorf("the cell has %d nodes, expected %d", len(nodes), nodeCount)
@@ -57,7 +57,7 @@ func TestRestartWhileNodeIsDown(t *testing.T) {
 					}
 				}
 				return errors.Join(restart(nodes[1].ID, running.RestoreDisk), restart(nodes[2].ID, running.Wipe), running.Restart(nodes[0].ID), running.WaitUntilHealthy(ctx))
-			}, fmt.Sprintf("world.nodes_per_cell=%d", nodeCount), "duration=18s")
+			}, fmt.Sprintf("world.nodes_per_cell=%d", nodeCount))
 		})
 	}
 }

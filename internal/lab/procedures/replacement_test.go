@@ -38,7 +38,8 @@ type editedWorld struct {
 func startEditedWorld(t *testing.T, replicaCount int) *editedWorld {
 	t.Parallel()
 	running := clustertest.Start(t, cluster.Config{
-		Directory: t.TempDir(), Regions: []cluster.Region{{Name: "europe", ReplicaCount: replicaCount, ShardCount: 2}},
+		DemotionDelaySeconds: 3600, // The voters must not depend on how slow the machine is.
+		Directory:            t.TempDir(), Regions: []cluster.Region{{Name: "europe", ReplicaCount: replicaCount, ShardCount: 2}},
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), procedureTimeout)
 	t.Cleanup(cancel)

@@ -24,6 +24,8 @@ const (
 	maxSlowRequestThresholdMilliseconds = 3_600_000
 )
 
+const maxDemotionDelaySeconds = 24 * 60 * 60
+
 // Config is the content of node.toml. Paths in the file are relative to its
 // directory, so that a node's directory can be copied to another machine.
 type Config struct {
@@ -43,10 +45,12 @@ type Config struct {
 	// default adapts between 5 and 20 ms. A shorter one lowers latency and a longer
 	// one saves CPU and packets. Set it, to a divisor of 100 and alike in a cell,
 	// only if one of those matters alone. See journal/commit-interval.md.
-	CommitIntervalMilliseconds float64           `toml:"commit_interval_ms,omitempty"`
-	Listen                     ListenConfig      `toml:"listen"`
-	TLS                        credentials.Files `toml:"tls"`
-	Auth                       AuthConfig        `toml:"auth"`
+	CommitIntervalMilliseconds float64 `toml:"commit_interval_ms,omitempty"`
+	// DemotionDelaySeconds is replication.Tuning.DemotionDelay. journal/demotion.md has the trade-off.
+	DemotionDelaySeconds int               `toml:"demotion_delay_seconds,omitempty"`
+	Listen               ListenConfig      `toml:"listen"`
+	TLS                  credentials.Files `toml:"tls"`
+	Auth                 AuthConfig        `toml:"auth"`
 	// UsesHostCongestionControl keeps the host's TCP algorithm between regions, instead of BBR. Under
 	// loss that takes parallel connections and is slower. Set it only if the network's operator forbids
 	// BBR. See journal/lossy-links.md.
@@ -120,6 +124,9 @@ func (c *Config) validate() error {
 	}
 	if interval := c.CommitIntervalMilliseconds; interval != 0 && !(interval >= 1 && interval <= 50) {
 		return fmt.Errorf("commit_interval_ms=%v must be from 1 to 50, or 0 for an adaptive interval", interval)
+	}
+	if delay := c.DemotionDelaySeconds; delay < 0 || delay > maxDemotionDelaySeconds {
+		return fmt.Errorf("demotion_delay_seconds=%d must be from 1 to %d, or 0 for the default", delay, maxDemotionDelaySeconds)
 	}
 	if threshold := c.SlowRequestThresholdMilliseconds; threshold < 0 || threshold > maxSlowRequestThresholdMilliseconds {
 		return fmt.Errorf("slow_request_threshold_ms=%d must be from 1 to %d, or 0 for the default", threshold, maxSlowRequestThresholdMilliseconds)

@@ -237,7 +237,10 @@ func (n *Node) newEngine(disk *storage.Disk, previousRun replication.RunSummary,
 		Replication: replication.Config{
 			Node: n.config.NodeID, World: n.GetWorld(), Log: disk.Log, Store: disk.Store, Executor: n.workers,
 			Random: rand.New(rand.NewChaCha8(seed)), Logger: n.logger, Fatal: fail, PreviousRun: previousRun,
-			Tuning:           replication.Tuning{ArchivedLogBytes: replication.GetArchivedLogBytes(n.diskUsage.Load().AvailBytes)},
+			Tuning: replication.Tuning{
+				ArchivedLogBytes: replication.GetArchivedLogBytes(n.diskUsage.Load().AvailBytes),
+				DemotionDelay:    time.Duration(n.config.DemotionDelaySeconds) * time.Second,
+			},
 			SalvageCopies:    disk.ListSalvageReaders(),
 			IsDiskNearlyFull: func() bool { return isNearlyFull(n.diskUsage.Load()) },
 		},
