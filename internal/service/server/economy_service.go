@@ -34,7 +34,7 @@ func (e *economyService) Write(ctx context.Context, request *sunreachv1.WriteReq
 
 func (e *economyService) GetPlayer(ctx context.Context, request *sunreachv1.GetPlayerRequest) (*sunreachv1.Player, error) {
 	response, err := e.server.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPlayer{GetPlayer: request}})
-	return response.GetPlayer(), cmp.Or(err, protocol.DecodeRows(response.GetPlayer()))
+	return response.GetPlayer(), err
 }
 
 func (e *economyService) GetListing(ctx context.Context, request *sunreachv1.GetListingRequest) (*sunreachv1.Listing, error) {

@@ -13,7 +13,9 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/superseded"
 	"github.com/sulvane/sunreach/internal/service/limits"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/jsoninput"
+	"github.com/sulvane/sunreach/internal/translation/jsonoutput"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -25,10 +27,43 @@ type requestBody struct {
 	ctx context.Context
 }
 
-// bodyMarshaler decodes a requestBody with package jsoninput.
+// bodyMarshaler decodes a requestBody with package jsoninput, and encodes a response with package jsonoutput.
 type bodyMarshaler struct{ *runtime.JSONPb }
 
 func (bodyMarshaler) NewDecoder(body io.Reader) runtime.Decoder { return body.(requestBody) }
+
+// Marshal takes a response, or the object in which the gateway wraps a stream's message or error.
+func (m bodyMarshaler) Marshal(value any) ([]byte, error) {
+	prefix, suffix := "", ""
+	if wrapper, isWrapper := value.(map[string]any); isWrapper && wrapper["result"] != nil {
+		prefix, value, suffix = `{"result":`, wrapper["result"], "}"
+	}
+	message, isGenerated := value.(interface {
+		proto.Message
+		grpccodec.Message
+	})
+	if !isGenerated {
+		return m.JSONPb.Marshal(value)
+	}
+	encoded := message.ProtoReflect().GetUnknown()
+	if len(encoded) != message.SizeVT() {
+		encoded = grpccodec.AppendMessage(nil, message)
+	}
+	const typicalSizeRatio, minCapacityBytes = 3, 128
+	text := append(make([]byte, 0, typicalSizeRatio*len(encoded)+minCapacityBytes), prefix...)
+	text, err := jsonoutput.Append(text, message.ProtoReflect().Descriptor(), encoded)
+	return append(text, suffix...), err
+}
+
+// decodePlainJSON is the fast path of requestBody.Decode. It leaves a batch encoded, as receiveEncodedBatch takes it.
+func decodePlainJSON(text []byte, message proto.Message) (isPlain bool) {
+	encoded, isPlain := jsoninput.AppendEncoded(nil, text, message.ProtoReflect().Descriptor())
+	if _, isBatch := message.(*sunreachv1.BatchRequest); isBatch && isPlain {
+		message.ProtoReflect().SetUnknown(encoded)
+		return true
+	}
+	return isPlain && message.(grpccodec.Message).UnmarshalVT(encoded) == nil
+}
 
 // Decode returns io.EOF for a body without text, as the gateway expects.
 func (b requestBody) Decode(message any) error {
@@ -39,7 +74,12 @@ func (b requestBody) Decode(message any) error {
 		return io.EOF
 	}
 	options := jsoninput.Options{AcceptsRoundedIDs: superseded.SelectRules(b.server.config.Backend.GetWorld().GetClusterVersion()).IssuesRoundedIDs}
-	err = b.server.runWithRequest(b.ctx, limits.DecodingBytes, len(text), func() error { return options.Unmarshal(text, message.(proto.Message)) })
+	err = b.server.runWithRequest(b.ctx, limits.DecodingBytes, len(text), func() error {
+		if decodePlainJSON(text, message.(proto.Message)) {
+			return nil
+		}
+		return options.Unmarshal(text, message.(proto.Message))
+	})
 	failure, isFailure := errors.AsType[*protocol.Error](err)
 	if !isFailure {
 		return err

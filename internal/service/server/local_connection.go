@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"slices"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
@@ -62,6 +64,26 @@ func copyMessage(destination, source any) (err error) {
 	return nil
 }
 
+// encodeResponse returns a copy of the encoding of a handler's response, which is a message or a Frame.
+func encodeResponse(response any) ([]byte, error) {
+	if frame, isFrame := response.(*grpccodec.Frame); isFrame {
+		return slices.Clone(frame.Data), nil
+	}
+	if message, isGenerated := response.(grpccodec.Message); isGenerated {
+		return grpccodec.AppendMessage(nil, message), nil
+	}
+	return proto.Marshal(response.(proto.Message))
+}
+
+// setEncodedReply gives reply an encoded response as its unknown fields, which bodyMarshaler converts without decoding them.
+func setEncodedReply(reply any, encoded []byte) error {
+	if write, isWrite := reply.(*sunreachv1.WriteResponse); isWrite {
+		return write.UnmarshalVTUnsafe(encoded) // setWriteStatus reads its outcome.
+	}
+	reply.(proto.Message).ProtoReflect().SetUnknown(encoded)
+	return nil
+}
+
 // Invoke runs a unary handler.
 func (l *localConnection) Invoke(ctx context.Context, name string, request, reply any, _ ...grpc.CallOption) error {
 	method := l.methods[name]
@@ -73,7 +95,11 @@ func (l *localConnection) Invoke(ctx context.Context, name string, request, repl
 	if err != nil {
 		return err
 	}
-	return copyMessage(reply, response)
+	encoded, err := encodeResponse(response)
+	if err != nil {
+		return err
+	}
+	return setEncodedReply(reply, encoded)
 }
 
 // NewStream starts a server-streaming handler.
@@ -82,7 +108,7 @@ func (l *localConnection) NewStream(ctx context.Context, _ *grpc.StreamDesc, nam
 	if method.streamHandler == nil {
 		return nil, status.Errorf(codes.Unimplemented, "method %s is not registered", name)
 	}
-	stream := &localStream{ctx: newHandlerContext(ctx), requests: make(chan any, 1), responses: make(chan proto.Message)}
+	stream := &localStream{ctx: newHandlerContext(ctx), requests: make(chan any, 1), responses: make(chan []byte)}
 	go func() {
 		defer close(stream.responses)
 		info := &grpc.StreamServerInfo{FullMethod: name, IsServerStream: true}
@@ -93,9 +119,10 @@ func (l *localConnection) NewStream(ctx context.Context, _ *grpc.StreamDesc, nam
 
 // localStream carries one request and any number of responses, without metadata.
 type localStream struct {
-	ctx       context.Context
-	requests  chan any
-	responses chan proto.Message
+	ctx      context.Context
+	requests chan any
+	// responses has encoded messages.
+	responses chan []byte
 	// err is the handler's result. It is set before responses is closed.
 	err error
 }
@@ -105,7 +132,8 @@ func (l *localStream) Context() context.Context { return l.ctx }
 type localClientStream struct {
 	*localStream
 	// first is the response that Header waited for, until RecvMsg returns it.
-	first proto.Message
+	first    []byte
+	hasFirst bool
 }
 
 func (*localClientStream) Trailer() metadata.MD { return nil }
@@ -114,7 +142,7 @@ func (*localClientStream) CloseSend() error     { return nil }
 // Header waits for the first response, so that a stream that fails at once has
 // the HTTP status and body of any other error.
 func (l *localClientStream) Header() (metadata.MD, error) {
-	if l.first = <-l.responses; l.first == nil {
+	if l.first, l.hasFirst = <-l.responses; !l.hasFirst {
 		return nil, l.err
 	}
 	return nil, nil
@@ -126,14 +154,14 @@ func (l *localClientStream) SendMsg(message any) error {
 }
 
 func (l *localClientStream) RecvMsg(message any) error {
-	response := l.first
-	if l.first = nil; response == nil {
-		response = <-l.responses
+	response, exists := l.first, l.hasFirst
+	if l.first, l.hasFirst = nil, false; !exists {
+		response, exists = <-l.responses
 	}
-	if response == nil {
+	if !exists {
 		return cmp.Or(l.err, io.EOF)
 	}
-	return copyMessage(message, response)
+	return setEncodedReply(message, response)
 }
 
 type localServerStream struct{ *localStream }
@@ -143,9 +171,12 @@ func (localServerStream) SendHeader(metadata.MD) error { return nil }
 func (localServerStream) SetTrailer(metadata.MD)       {}
 
 func (l localServerStream) SendMsg(message any) error {
+	encoded, err := encodeResponse(message)
+	if err != nil {
+		return err
+	}
 	select {
-	// The handler may reuse message once SendMsg returns.
-	case l.responses <- proto.Clone(message.(proto.Message)):
+	case l.responses <- encoded:
 		return nil
 	case <-l.ctx.Done():
 		return l.ctx.Err()

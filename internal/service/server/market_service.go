@@ -5,6 +5,7 @@ import (
 	"context"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/service/auth"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -61,7 +62,10 @@ type marketService struct {
 
 func (m *marketService) SearchListings(ctx context.Context, request *sunreachv1.SearchListingsRequest) (*sunreachv1.ListingPage, error) {
 	response, err := m.server.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_SearchListings{SearchListings: request}})
-	return response.GetListingPage(), cmp.Or(err, protocol.DecodeRows(response.GetListingPage()))
+	if err == nil && auth.FromContext(ctx).Role == auth.RolePlayer {
+		err = protocol.DecodeRows(response.GetListingPage()) // redactResponse reads the listings.
+	}
+	return response.GetListingPage(), err
 }
 
 func (m *marketService) GetPriceHistory(ctx context.Context, request *sunreachv1.GetPriceHistoryRequest) (*sunreachv1.PriceHistory, error) {

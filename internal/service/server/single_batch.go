@@ -48,11 +48,3 @@ func (s *singleBatchStream) RecvMsg(frame any) error {
 	frame.(*grpccodec.Frame).Data, s.request = s.request, nil
 	return nil
 }
-
-func (s *singleBatchStream) SendMsg(frame any) error {
-	response := &sunreachv1.BatchResponse{}
-	if err := response.UnmarshalVT(frame.(*grpccodec.Frame).Data); err != nil {
-		return err
-	}
-	return s.ServerStream.SendMsg(response)
-}
