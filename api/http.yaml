@@ -19,6 +19,7 @@ http:
     - {selector: sunreach.v1.EconomyService.ListOperatorActions, get: /v1/operator-actions}
     - {selector: sunreach.v1.EconomyService.ListAssets, get: /v1/catalog}
     - {selector: sunreach.v1.EconomyService.GetRoutes, get: /v1/routes}
+    - {selector: sunreach.v1.EconomyService.WatchNode, get: "/v1/nodes/{node_id}/watch"}
     - {selector: sunreach.v1.EconomyService.IssuePlayerToken, post: "/v1/players/{player}/tokens", body: "*"}
     - {selector: sunreach.v1.MarketService.SearchListings, get: /v1/listings}
     - {selector: sunreach.v1.MarketService.GetPriceHistory, get: "/v1/assets/{asset}/prices"}

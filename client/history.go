@@ -102,7 +102,7 @@ func (c *Client) followLedger(ctx context.Context, cursor string, handle LedgerH
 	for nodeIndex := rand.IntN(1 << 16); ; nodeIndex++ {
 		nodes := c.routes.Load().localNodes
 		follower.mayMove = len(nodes) > 1
-		hasReceived, err := follower.receiveBatches(ctx, nodes[nodeIndex%len(nodes)].address)
+		hasReceived, err := follower.receiveBatches(ctx, nodes[nodeIndex%len(nodes)])
 		switch {
 		case follower.handlerErr != nil:
 			return follower.handlerErr
@@ -132,8 +132,9 @@ func (c *Client) followLedger(ctx context.Context, cursor string, handle LedgerH
 }
 
 // receiveBatches runs one stream on one node. The error is io.EOF after the last batch.
-func (f *ledgerFollower) receiveBatches(ctx context.Context, address string) (hasReceived bool, err error) {
+func (f *ledgerFollower) receiveBatches(ctx context.Context, source *node) (hasReceived bool, err error) {
 	f.hasProgressed = false
+	address, longStallSignal := source.address, *source.longStallSignal.Load()
 	connection, err := Dial(address, f.options)
 	if err != nil {
 		return false, err
@@ -143,6 +144,13 @@ func (f *ledgerFollower) receiveBatches(ctx context.Context, address string) (ha
 	defer cancel()
 	silence := time.AfterFunc(ledgerSilenceTimeout, cancel)
 	defer silence.Stop()
+	go func() {
+		select {
+		case <-longStallSignal:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
 	batches, err := f.open(ctx, sunreachv1.NewHistoryServiceClient(connection), f.cursor)
 	if err != nil {
 		return false, status.Convert(err).Err()

@@ -41,6 +41,8 @@ type node struct {
 	// suspectedUntil is a time on the client's clock. Until then, requests that
 	// any node can take prefer other nodes.
 	suspectedUntil atomic.Int64
+	// longStallSignal is closed and replaced when a verdict on the node has lasted for longStallDuration.
+	longStallSignal atomic.Pointer[chan struct{}]
 }
 
 // link is the state of one lane to one node. Requests go only to an established
@@ -53,7 +55,9 @@ type link struct {
 }
 
 func newNode(client *Client, route *sunreachv1.NodeRoute) *node {
-	return &node{client: client, id: route.GetNodeId(), address: route.GetGrpcAddress()}
+	created := &node{client: client, id: route.GetNodeId(), address: route.GetGrpcAddress()}
+	created.longStallSignal.Store(new(make(chan struct{})))
+	return created
 }
 
 // start begins connecting, unless it has been called before.
@@ -84,7 +88,7 @@ func (n *node) getStream(class lane) *stream {
 	return nil
 }
 
-// isSuspected reports whether the node has recently failed to reach a leader, or said that it is impaired.
+// isSuspected reports whether the node has recently failed to reach a leader, said that it is impaired, or been stalled.
 func (n *node) isSuspected() bool {
 	until := n.suspectedUntil.Load()
 	if until != 0 && int64(n.client.getTime()) >= until {

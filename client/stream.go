@@ -48,6 +48,8 @@ type stream struct {
 	// once and upwards as a moving average, so that requests that wait for other
 	// regions do not raise it.
 	baseLatency atomic.Int64
+	// stalledNodeIDs are those of the latest message, or nil.
+	stalledNodeIDs atomic.Pointer[[]uint32]
 
 	mutex    sync.Mutex
 	attempts attemptTable
@@ -303,6 +305,7 @@ func (s *stream) dispatchResponses(batch *grpccodec.Batch, recipients []recipien
 func (s *stream) applyControlFields(response *sunreachv1.BatchResponse) {
 	if table := s.client.routes.Load(); table != nil {
 		table.applyLeaderHints(response.GetLeaders())
+		s.applyVerdicts(table, response.GetStalledNodeIds())
 		if response.GetTopologyVersion() > table.version {
 			s.client.requestRefresh()
 		}

@@ -108,9 +108,12 @@ type BatchResponse struct {
 	Draining bool `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
 	// The node is slower than its peers, or cut off from a region. The client prefers other nodes for
 	// requests that any can serve. While that lasts, the server sends a message every 100 ms.
-	Impaired      bool `protobuf:"varint,8,opt,name=impaired,proto3" json:"impaired,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Impaired bool `protobuf:"varint,8,opt,name=impaired,proto3" json:"impaired,omitempty"`
+	// The nodes of the region that their cells have declared stalled. The client repeats its outstanding
+	// requests to them on other nodes. A change also sends a message on an idle stream.
+	StalledNodeIds []uint32 `protobuf:"varint,9,rep,packed,name=stalled_node_ids,json=stalledNodeIds,proto3" json:"stalled_node_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BatchResponse) Reset() {
@@ -199,6 +202,114 @@ func (x *BatchResponse) GetImpaired() bool {
 	return false
 }
 
+func (x *BatchResponse) GetStalledNodeIds() []uint32 {
+	if x != nil {
+		return x.StalledNodeIds
+	}
+	return nil
+}
+
+// WatchNodeRequest names the node that has the caller's outstanding requests.
+type WatchNodeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Over HTTP, a node's responses have its ID in the header Sunreach-Node.
+	NodeId uint32 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The default is 1000 and the limit is 30000.
+	WaitMs        uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchNodeRequest) Reset() {
+	*x = WatchNodeRequest{}
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchNodeRequest) ProtoMessage() {}
+
+func (x *WatchNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchNodeRequest.ProtoReflect.Descriptor instead.
+func (*WatchNodeRequest) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *WatchNodeRequest) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *WatchNodeRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+// NodeLiveness answers a WatchNodeRequest.
+type NodeLiveness struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node is in BatchResponse.stalled_node_ids. False means that the wait has ended first.
+	Stalled       bool `protobuf:"varint,1,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeLiveness) Reset() {
+	*x = NodeLiveness{}
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeLiveness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeLiveness) ProtoMessage() {}
+
+func (x *NodeLiveness) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeLiveness.ProtoReflect.Descriptor instead.
+func (*NodeLiveness) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *NodeLiveness) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
+}
+
 // GetRoutesRequest has no parameters.
 type GetRoutesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -208,7 +319,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_sunreach_v1_economy_service_proto_msgTypes[2]
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -220,7 +331,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_economy_service_proto_msgTypes[2]
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -233,7 +344,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{2}
+	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{4}
 }
 
 // Routes is the topology as one node knows it.
@@ -255,7 +366,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_sunreach_v1_economy_service_proto_msgTypes[3]
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +378,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_economy_service_proto_msgTypes[3]
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +391,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{3}
+	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Routes) GetTopologyVersion() uint64 {
@@ -337,7 +448,7 @@ type RegionRoute struct {
 
 func (x *RegionRoute) Reset() {
 	*x = RegionRoute{}
-	mi := &file_sunreach_v1_economy_service_proto_msgTypes[4]
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +460,7 @@ func (x *RegionRoute) String() string {
 func (*RegionRoute) ProtoMessage() {}
 
 func (x *RegionRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_economy_service_proto_msgTypes[4]
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +473,7 @@ func (x *RegionRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionRoute.ProtoReflect.Descriptor instead.
 func (*RegionRoute) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{4}
+	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RegionRoute) GetName() string {
@@ -399,7 +510,7 @@ type NodeRoute struct {
 
 func (x *NodeRoute) Reset() {
 	*x = NodeRoute{}
-	mi := &file_sunreach_v1_economy_service_proto_msgTypes[5]
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +522,7 @@ func (x *NodeRoute) String() string {
 func (*NodeRoute) ProtoMessage() {}
 
 func (x *NodeRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_economy_service_proto_msgTypes[5]
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +535,7 @@ func (x *NodeRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRoute.ProtoReflect.Descriptor instead.
 func (*NodeRoute) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{5}
+	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeRoute) GetNodeId() uint32 {
@@ -466,7 +577,7 @@ type ShardRoute struct {
 
 func (x *ShardRoute) Reset() {
 	*x = ShardRoute{}
-	mi := &file_sunreach_v1_economy_service_proto_msgTypes[6]
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +589,7 @@ func (x *ShardRoute) String() string {
 func (*ShardRoute) ProtoMessage() {}
 
 func (x *ShardRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_economy_service_proto_msgTypes[6]
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +602,7 @@ func (x *ShardRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRoute.ProtoReflect.Descriptor instead.
 func (*ShardRoute) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{6}
+	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardRoute) GetShard() uint32 {
@@ -520,7 +631,7 @@ type IssuePlayerTokenRequest struct {
 
 func (x *IssuePlayerTokenRequest) Reset() {
 	*x = IssuePlayerTokenRequest{}
-	mi := &file_sunreach_v1_economy_service_proto_msgTypes[7]
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +643,7 @@ func (x *IssuePlayerTokenRequest) String() string {
 func (*IssuePlayerTokenRequest) ProtoMessage() {}
 
 func (x *IssuePlayerTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_economy_service_proto_msgTypes[7]
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +656,7 @@ func (x *IssuePlayerTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuePlayerTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssuePlayerTokenRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{7}
+	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IssuePlayerTokenRequest) GetPlayer() string {
@@ -574,7 +685,7 @@ type PlayerToken struct {
 
 func (x *PlayerToken) Reset() {
 	*x = PlayerToken{}
-	mi := &file_sunreach_v1_economy_service_proto_msgTypes[8]
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +697,7 @@ func (x *PlayerToken) String() string {
 func (*PlayerToken) ProtoMessage() {}
 
 func (x *PlayerToken) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_economy_service_proto_msgTypes[8]
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +710,7 @@ func (x *PlayerToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlayerToken.ProtoReflect.Descriptor instead.
 func (*PlayerToken) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{8}
+	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PlayerToken) GetToken() string {
@@ -628,7 +739,7 @@ type ListAssetsRequest struct {
 
 func (x *ListAssetsRequest) Reset() {
 	*x = ListAssetsRequest{}
-	mi := &file_sunreach_v1_economy_service_proto_msgTypes[9]
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +751,7 @@ func (x *ListAssetsRequest) String() string {
 func (*ListAssetsRequest) ProtoMessage() {}
 
 func (x *ListAssetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_economy_service_proto_msgTypes[9]
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +764,7 @@ func (x *ListAssetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAssetsRequest.ProtoReflect.Descriptor instead.
 func (*ListAssetsRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{9}
+	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListAssetsRequest) GetPageSize() uint32 {
@@ -689,7 +800,7 @@ type CatalogPage struct {
 
 func (x *CatalogPage) Reset() {
 	*x = CatalogPage{}
-	mi := &file_sunreach_v1_economy_service_proto_msgTypes[10]
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +812,7 @@ func (x *CatalogPage) String() string {
 func (*CatalogPage) ProtoMessage() {}
 
 func (x *CatalogPage) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_economy_service_proto_msgTypes[10]
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +825,7 @@ func (x *CatalogPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogPage.ProtoReflect.Descriptor instead.
 func (*CatalogPage) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{10}
+	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CatalogPage) GetAssets() []*CatalogAsset {
@@ -776,7 +887,7 @@ type CatalogAsset struct {
 
 func (x *CatalogAsset) Reset() {
 	*x = CatalogAsset{}
-	mi := &file_sunreach_v1_economy_service_proto_msgTypes[11]
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +899,7 @@ func (x *CatalogAsset) String() string {
 func (*CatalogAsset) ProtoMessage() {}
 
 func (x *CatalogAsset) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_economy_service_proto_msgTypes[11]
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +912,7 @@ func (x *CatalogAsset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogAsset.ProtoReflect.Descriptor instead.
 func (*CatalogAsset) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{11}
+	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CatalogAsset) GetId() uint32 {
@@ -870,7 +981,7 @@ type CatalogRules struct {
 
 func (x *CatalogRules) Reset() {
 	*x = CatalogRules{}
-	mi := &file_sunreach_v1_economy_service_proto_msgTypes[12]
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +993,7 @@ func (x *CatalogRules) String() string {
 func (*CatalogRules) ProtoMessage() {}
 
 func (x *CatalogRules) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_economy_service_proto_msgTypes[12]
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +1006,7 @@ func (x *CatalogRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRules.ProtoReflect.Descriptor instead.
 func (*CatalogRules) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{12}
+	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CatalogRules) GetListingDepositBasisPoints() uint32 {
@@ -956,7 +1067,7 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\twrite_ids\x18\x01 \x03(\x04R\bwriteIds\x121\n" +
 	"\x06writes\x18\x02 \x03(\v2\x19.sunreach.v1.WriteRequestR\x06writes\x12\x19\n" +
 	"\bread_ids\x18\x03 \x03(\x04R\areadIds\x12.\n" +
-	"\x05reads\x18\x04 \x03(\v2\x18.sunreach.v1.ReadRequestR\x05reads\"\xc2\x02\n" +
+	"\x05reads\x18\x04 \x03(\v2\x18.sunreach.v1.ReadRequestR\x05reads\"\xec\x02\n" +
 	"\rBatchResponse\x12\x1b\n" +
 	"\twrite_ids\x18\x01 \x03(\x04R\bwriteIds\x122\n" +
 	"\x06writes\x18\x02 \x03(\v2\x1a.sunreach.v1.WriteResponseR\x06writes\x12\x19\n" +
@@ -965,7 +1076,13 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\aleaders\x18\x05 \x03(\v2\x17.sunreach.v1.ShardRouteR\aleaders\x12)\n" +
 	"\x10topology_version\x18\x06 \x01(\x04R\x0ftopologyVersion\x12\x1a\n" +
 	"\bdraining\x18\a \x01(\bR\bdraining\x12\x1a\n" +
-	"\bimpaired\x18\b \x01(\bR\bimpaired\"\x12\n" +
+	"\bimpaired\x18\b \x01(\bR\bimpaired\x12(\n" +
+	"\x10stalled_node_ids\x18\t \x03(\rR\x0estalledNodeIds\"D\n" +
+	"\x10WatchNodeRequest\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x17\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"(\n" +
+	"\fNodeLiveness\x12\x18\n" +
+	"\astalled\x18\x01 \x01(\bR\astalled\"\x12\n" +
 	"\x10GetRoutesRequest\"\xf8\x01\n" +
 	"\x06Routes\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12\x17\n" +
@@ -1021,8 +1138,7 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\x18inventory_capacity_slots\x18\x04 \x01(\x03R\x16inventoryCapacitySlots\x12.\n" +
 	"\x13ledger_retention_ms\x18\x05 \x01(\x03R\x11ledgerRetentionMs\x123\n" +
 	"\x16ledger_bytes_per_shard\x18\x06 \x01(\x03R\x13ledgerBytesPerShard\x12?\n" +
-	"\x1cidempotency_key_retention_ms\x18\a \x01(\x03R\x19idempotencyKeyRetentionMs2\xc3\n" +
-	"\n" +
+	"\x1cidempotency_key_retention_ms\x18\a \x01(\x03R\x19idempotencyKeyRetentionMs2\x8a\v\n" +
 	"\x0eEconomyService\x12B\n" +
 	"\x05Batch\x12\x19.sunreach.v1.BatchRequest\x1a\x1a.sunreach.v1.BatchResponse(\x010\x01\x12D\n" +
 	"\tSendBatch\x12\x19.sunreach.v1.BatchRequest\x1a\x1a.sunreach.v1.BatchResponse0\x01\x12>\n" +
@@ -1042,7 +1158,8 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\x13ListOperatorActions\x12'.sunreach.v1.ListOperatorActionsRequest\x1a\x1f.sunreach.v1.OperatorActionPage\x12F\n" +
 	"\n" +
 	"ListAssets\x12\x1e.sunreach.v1.ListAssetsRequest\x1a\x18.sunreach.v1.CatalogPage\x12?\n" +
-	"\tGetRoutes\x12\x1d.sunreach.v1.GetRoutesRequest\x1a\x13.sunreach.v1.Routes\x12R\n" +
+	"\tGetRoutes\x12\x1d.sunreach.v1.GetRoutesRequest\x1a\x13.sunreach.v1.Routes\x12E\n" +
+	"\tWatchNode\x12\x1d.sunreach.v1.WatchNodeRequest\x1a\x19.sunreach.v1.NodeLiveness\x12R\n" +
 	"\x10IssuePlayerToken\x12$.sunreach.v1.IssuePlayerTokenRequest\x1a\x18.sunreach.v1.PlayerTokenB8Z6github.com/sulvane/sunreach/api/sunreach/v1;sunreachv1b\x06proto3"
 
 var (
@@ -1057,98 +1174,102 @@ func file_sunreach_v1_economy_service_proto_rawDescGZIP() []byte {
 	return file_sunreach_v1_economy_service_proto_rawDescData
 }
 
-var file_sunreach_v1_economy_service_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_sunreach_v1_economy_service_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_sunreach_v1_economy_service_proto_goTypes = []any{
 	(*BatchRequest)(nil),               // 0: sunreach.v1.BatchRequest
 	(*BatchResponse)(nil),              // 1: sunreach.v1.BatchResponse
-	(*GetRoutesRequest)(nil),           // 2: sunreach.v1.GetRoutesRequest
-	(*Routes)(nil),                     // 3: sunreach.v1.Routes
-	(*RegionRoute)(nil),                // 4: sunreach.v1.RegionRoute
-	(*NodeRoute)(nil),                  // 5: sunreach.v1.NodeRoute
-	(*ShardRoute)(nil),                 // 6: sunreach.v1.ShardRoute
-	(*IssuePlayerTokenRequest)(nil),    // 7: sunreach.v1.IssuePlayerTokenRequest
-	(*PlayerToken)(nil),                // 8: sunreach.v1.PlayerToken
-	(*ListAssetsRequest)(nil),          // 9: sunreach.v1.ListAssetsRequest
-	(*CatalogPage)(nil),                // 10: sunreach.v1.CatalogPage
-	(*CatalogAsset)(nil),               // 11: sunreach.v1.CatalogAsset
-	(*CatalogRules)(nil),               // 12: sunreach.v1.CatalogRules
-	(*WriteRequest)(nil),               // 13: sunreach.v1.WriteRequest
-	(*ReadRequest)(nil),                // 14: sunreach.v1.ReadRequest
-	(*WriteResponse)(nil),              // 15: sunreach.v1.WriteResponse
-	(*ReadResponse)(nil),               // 16: sunreach.v1.ReadResponse
-	(*GetPlayerRequest)(nil),           // 17: sunreach.v1.GetPlayerRequest
-	(*GetListingRequest)(nil),          // 18: sunreach.v1.GetListingRequest
-	(*GetDropRequest)(nil),             // 19: sunreach.v1.GetDropRequest
-	(*ListDropsRequest)(nil),           // 20: sunreach.v1.ListDropsRequest
-	(*ListDrawEntriesRequest)(nil),     // 21: sunreach.v1.ListDrawEntriesRequest
-	(*ListDropWinnersRequest)(nil),     // 22: sunreach.v1.ListDropWinnersRequest
-	(*GetRequestStatusRequest)(nil),    // 23: sunreach.v1.GetRequestStatusRequest
-	(*GetTradeRequest)(nil),            // 24: sunreach.v1.GetTradeRequest
-	(*ListPlayerListingsRequest)(nil),  // 25: sunreach.v1.ListPlayerListingsRequest
-	(*ListPlayerBidsRequest)(nil),      // 26: sunreach.v1.ListPlayerBidsRequest
-	(*GetSwitchesRequest)(nil),         // 27: sunreach.v1.GetSwitchesRequest
-	(*ListOperatorActionsRequest)(nil), // 28: sunreach.v1.ListOperatorActionsRequest
-	(*Player)(nil),                     // 29: sunreach.v1.Player
-	(*Listing)(nil),                    // 30: sunreach.v1.Listing
-	(*Drop)(nil),                       // 31: sunreach.v1.Drop
-	(*DropPage)(nil),                   // 32: sunreach.v1.DropPage
-	(*DrawEntryPage)(nil),              // 33: sunreach.v1.DrawEntryPage
-	(*DropWinnerPage)(nil),             // 34: sunreach.v1.DropWinnerPage
-	(*Trade)(nil),                      // 35: sunreach.v1.Trade
-	(*ListingPage)(nil),                // 36: sunreach.v1.ListingPage
-	(*BidPage)(nil),                    // 37: sunreach.v1.BidPage
-	(*Switches)(nil),                   // 38: sunreach.v1.Switches
-	(*OperatorActionPage)(nil),         // 39: sunreach.v1.OperatorActionPage
+	(*WatchNodeRequest)(nil),           // 2: sunreach.v1.WatchNodeRequest
+	(*NodeLiveness)(nil),               // 3: sunreach.v1.NodeLiveness
+	(*GetRoutesRequest)(nil),           // 4: sunreach.v1.GetRoutesRequest
+	(*Routes)(nil),                     // 5: sunreach.v1.Routes
+	(*RegionRoute)(nil),                // 6: sunreach.v1.RegionRoute
+	(*NodeRoute)(nil),                  // 7: sunreach.v1.NodeRoute
+	(*ShardRoute)(nil),                 // 8: sunreach.v1.ShardRoute
+	(*IssuePlayerTokenRequest)(nil),    // 9: sunreach.v1.IssuePlayerTokenRequest
+	(*PlayerToken)(nil),                // 10: sunreach.v1.PlayerToken
+	(*ListAssetsRequest)(nil),          // 11: sunreach.v1.ListAssetsRequest
+	(*CatalogPage)(nil),                // 12: sunreach.v1.CatalogPage
+	(*CatalogAsset)(nil),               // 13: sunreach.v1.CatalogAsset
+	(*CatalogRules)(nil),               // 14: sunreach.v1.CatalogRules
+	(*WriteRequest)(nil),               // 15: sunreach.v1.WriteRequest
+	(*ReadRequest)(nil),                // 16: sunreach.v1.ReadRequest
+	(*WriteResponse)(nil),              // 17: sunreach.v1.WriteResponse
+	(*ReadResponse)(nil),               // 18: sunreach.v1.ReadResponse
+	(*GetPlayerRequest)(nil),           // 19: sunreach.v1.GetPlayerRequest
+	(*GetListingRequest)(nil),          // 20: sunreach.v1.GetListingRequest
+	(*GetDropRequest)(nil),             // 21: sunreach.v1.GetDropRequest
+	(*ListDropsRequest)(nil),           // 22: sunreach.v1.ListDropsRequest
+	(*ListDrawEntriesRequest)(nil),     // 23: sunreach.v1.ListDrawEntriesRequest
+	(*ListDropWinnersRequest)(nil),     // 24: sunreach.v1.ListDropWinnersRequest
+	(*GetRequestStatusRequest)(nil),    // 25: sunreach.v1.GetRequestStatusRequest
+	(*GetTradeRequest)(nil),            // 26: sunreach.v1.GetTradeRequest
+	(*ListPlayerListingsRequest)(nil),  // 27: sunreach.v1.ListPlayerListingsRequest
+	(*ListPlayerBidsRequest)(nil),      // 28: sunreach.v1.ListPlayerBidsRequest
+	(*GetSwitchesRequest)(nil),         // 29: sunreach.v1.GetSwitchesRequest
+	(*ListOperatorActionsRequest)(nil), // 30: sunreach.v1.ListOperatorActionsRequest
+	(*Player)(nil),                     // 31: sunreach.v1.Player
+	(*Listing)(nil),                    // 32: sunreach.v1.Listing
+	(*Drop)(nil),                       // 33: sunreach.v1.Drop
+	(*DropPage)(nil),                   // 34: sunreach.v1.DropPage
+	(*DrawEntryPage)(nil),              // 35: sunreach.v1.DrawEntryPage
+	(*DropWinnerPage)(nil),             // 36: sunreach.v1.DropWinnerPage
+	(*Trade)(nil),                      // 37: sunreach.v1.Trade
+	(*ListingPage)(nil),                // 38: sunreach.v1.ListingPage
+	(*BidPage)(nil),                    // 39: sunreach.v1.BidPage
+	(*Switches)(nil),                   // 40: sunreach.v1.Switches
+	(*OperatorActionPage)(nil),         // 41: sunreach.v1.OperatorActionPage
 }
 var file_sunreach_v1_economy_service_proto_depIdxs = []int32{
-	13, // 0: sunreach.v1.BatchRequest.writes:type_name -> sunreach.v1.WriteRequest
-	14, // 1: sunreach.v1.BatchRequest.reads:type_name -> sunreach.v1.ReadRequest
-	15, // 2: sunreach.v1.BatchResponse.writes:type_name -> sunreach.v1.WriteResponse
-	16, // 3: sunreach.v1.BatchResponse.reads:type_name -> sunreach.v1.ReadResponse
-	6,  // 4: sunreach.v1.BatchResponse.leaders:type_name -> sunreach.v1.ShardRoute
-	4,  // 5: sunreach.v1.Routes.regions:type_name -> sunreach.v1.RegionRoute
-	6,  // 6: sunreach.v1.Routes.leaders:type_name -> sunreach.v1.ShardRoute
-	5,  // 7: sunreach.v1.RegionRoute.nodes:type_name -> sunreach.v1.NodeRoute
-	11, // 8: sunreach.v1.CatalogPage.assets:type_name -> sunreach.v1.CatalogAsset
-	12, // 9: sunreach.v1.CatalogPage.rules:type_name -> sunreach.v1.CatalogRules
+	15, // 0: sunreach.v1.BatchRequest.writes:type_name -> sunreach.v1.WriteRequest
+	16, // 1: sunreach.v1.BatchRequest.reads:type_name -> sunreach.v1.ReadRequest
+	17, // 2: sunreach.v1.BatchResponse.writes:type_name -> sunreach.v1.WriteResponse
+	18, // 3: sunreach.v1.BatchResponse.reads:type_name -> sunreach.v1.ReadResponse
+	8,  // 4: sunreach.v1.BatchResponse.leaders:type_name -> sunreach.v1.ShardRoute
+	6,  // 5: sunreach.v1.Routes.regions:type_name -> sunreach.v1.RegionRoute
+	8,  // 6: sunreach.v1.Routes.leaders:type_name -> sunreach.v1.ShardRoute
+	7,  // 7: sunreach.v1.RegionRoute.nodes:type_name -> sunreach.v1.NodeRoute
+	13, // 8: sunreach.v1.CatalogPage.assets:type_name -> sunreach.v1.CatalogAsset
+	14, // 9: sunreach.v1.CatalogPage.rules:type_name -> sunreach.v1.CatalogRules
 	0,  // 10: sunreach.v1.EconomyService.Batch:input_type -> sunreach.v1.BatchRequest
 	0,  // 11: sunreach.v1.EconomyService.SendBatch:input_type -> sunreach.v1.BatchRequest
-	13, // 12: sunreach.v1.EconomyService.Write:input_type -> sunreach.v1.WriteRequest
-	17, // 13: sunreach.v1.EconomyService.GetPlayer:input_type -> sunreach.v1.GetPlayerRequest
-	18, // 14: sunreach.v1.EconomyService.GetListing:input_type -> sunreach.v1.GetListingRequest
-	19, // 15: sunreach.v1.EconomyService.GetDrop:input_type -> sunreach.v1.GetDropRequest
-	20, // 16: sunreach.v1.EconomyService.ListDrops:input_type -> sunreach.v1.ListDropsRequest
-	21, // 17: sunreach.v1.EconomyService.ListDrawEntries:input_type -> sunreach.v1.ListDrawEntriesRequest
-	22, // 18: sunreach.v1.EconomyService.ListDropWinners:input_type -> sunreach.v1.ListDropWinnersRequest
-	23, // 19: sunreach.v1.EconomyService.GetRequestStatus:input_type -> sunreach.v1.GetRequestStatusRequest
-	24, // 20: sunreach.v1.EconomyService.GetTrade:input_type -> sunreach.v1.GetTradeRequest
-	25, // 21: sunreach.v1.EconomyService.ListPlayerListings:input_type -> sunreach.v1.ListPlayerListingsRequest
-	26, // 22: sunreach.v1.EconomyService.ListPlayerBids:input_type -> sunreach.v1.ListPlayerBidsRequest
-	27, // 23: sunreach.v1.EconomyService.GetSwitches:input_type -> sunreach.v1.GetSwitchesRequest
-	28, // 24: sunreach.v1.EconomyService.ListOperatorActions:input_type -> sunreach.v1.ListOperatorActionsRequest
-	9,  // 25: sunreach.v1.EconomyService.ListAssets:input_type -> sunreach.v1.ListAssetsRequest
-	2,  // 26: sunreach.v1.EconomyService.GetRoutes:input_type -> sunreach.v1.GetRoutesRequest
-	7,  // 27: sunreach.v1.EconomyService.IssuePlayerToken:input_type -> sunreach.v1.IssuePlayerTokenRequest
-	1,  // 28: sunreach.v1.EconomyService.Batch:output_type -> sunreach.v1.BatchResponse
-	1,  // 29: sunreach.v1.EconomyService.SendBatch:output_type -> sunreach.v1.BatchResponse
-	15, // 30: sunreach.v1.EconomyService.Write:output_type -> sunreach.v1.WriteResponse
-	29, // 31: sunreach.v1.EconomyService.GetPlayer:output_type -> sunreach.v1.Player
-	30, // 32: sunreach.v1.EconomyService.GetListing:output_type -> sunreach.v1.Listing
-	31, // 33: sunreach.v1.EconomyService.GetDrop:output_type -> sunreach.v1.Drop
-	32, // 34: sunreach.v1.EconomyService.ListDrops:output_type -> sunreach.v1.DropPage
-	33, // 35: sunreach.v1.EconomyService.ListDrawEntries:output_type -> sunreach.v1.DrawEntryPage
-	34, // 36: sunreach.v1.EconomyService.ListDropWinners:output_type -> sunreach.v1.DropWinnerPage
-	15, // 37: sunreach.v1.EconomyService.GetRequestStatus:output_type -> sunreach.v1.WriteResponse
-	35, // 38: sunreach.v1.EconomyService.GetTrade:output_type -> sunreach.v1.Trade
-	36, // 39: sunreach.v1.EconomyService.ListPlayerListings:output_type -> sunreach.v1.ListingPage
-	37, // 40: sunreach.v1.EconomyService.ListPlayerBids:output_type -> sunreach.v1.BidPage
-	38, // 41: sunreach.v1.EconomyService.GetSwitches:output_type -> sunreach.v1.Switches
-	39, // 42: sunreach.v1.EconomyService.ListOperatorActions:output_type -> sunreach.v1.OperatorActionPage
-	10, // 43: sunreach.v1.EconomyService.ListAssets:output_type -> sunreach.v1.CatalogPage
-	3,  // 44: sunreach.v1.EconomyService.GetRoutes:output_type -> sunreach.v1.Routes
-	8,  // 45: sunreach.v1.EconomyService.IssuePlayerToken:output_type -> sunreach.v1.PlayerToken
-	28, // [28:46] is the sub-list for method output_type
-	10, // [10:28] is the sub-list for method input_type
+	15, // 12: sunreach.v1.EconomyService.Write:input_type -> sunreach.v1.WriteRequest
+	19, // 13: sunreach.v1.EconomyService.GetPlayer:input_type -> sunreach.v1.GetPlayerRequest
+	20, // 14: sunreach.v1.EconomyService.GetListing:input_type -> sunreach.v1.GetListingRequest
+	21, // 15: sunreach.v1.EconomyService.GetDrop:input_type -> sunreach.v1.GetDropRequest
+	22, // 16: sunreach.v1.EconomyService.ListDrops:input_type -> sunreach.v1.ListDropsRequest
+	23, // 17: sunreach.v1.EconomyService.ListDrawEntries:input_type -> sunreach.v1.ListDrawEntriesRequest
+	24, // 18: sunreach.v1.EconomyService.ListDropWinners:input_type -> sunreach.v1.ListDropWinnersRequest
+	25, // 19: sunreach.v1.EconomyService.GetRequestStatus:input_type -> sunreach.v1.GetRequestStatusRequest
+	26, // 20: sunreach.v1.EconomyService.GetTrade:input_type -> sunreach.v1.GetTradeRequest
+	27, // 21: sunreach.v1.EconomyService.ListPlayerListings:input_type -> sunreach.v1.ListPlayerListingsRequest
+	28, // 22: sunreach.v1.EconomyService.ListPlayerBids:input_type -> sunreach.v1.ListPlayerBidsRequest
+	29, // 23: sunreach.v1.EconomyService.GetSwitches:input_type -> sunreach.v1.GetSwitchesRequest
+	30, // 24: sunreach.v1.EconomyService.ListOperatorActions:input_type -> sunreach.v1.ListOperatorActionsRequest
+	11, // 25: sunreach.v1.EconomyService.ListAssets:input_type -> sunreach.v1.ListAssetsRequest
+	4,  // 26: sunreach.v1.EconomyService.GetRoutes:input_type -> sunreach.v1.GetRoutesRequest
+	2,  // 27: sunreach.v1.EconomyService.WatchNode:input_type -> sunreach.v1.WatchNodeRequest
+	9,  // 28: sunreach.v1.EconomyService.IssuePlayerToken:input_type -> sunreach.v1.IssuePlayerTokenRequest
+	1,  // 29: sunreach.v1.EconomyService.Batch:output_type -> sunreach.v1.BatchResponse
+	1,  // 30: sunreach.v1.EconomyService.SendBatch:output_type -> sunreach.v1.BatchResponse
+	17, // 31: sunreach.v1.EconomyService.Write:output_type -> sunreach.v1.WriteResponse
+	31, // 32: sunreach.v1.EconomyService.GetPlayer:output_type -> sunreach.v1.Player
+	32, // 33: sunreach.v1.EconomyService.GetListing:output_type -> sunreach.v1.Listing
+	33, // 34: sunreach.v1.EconomyService.GetDrop:output_type -> sunreach.v1.Drop
+	34, // 35: sunreach.v1.EconomyService.ListDrops:output_type -> sunreach.v1.DropPage
+	35, // 36: sunreach.v1.EconomyService.ListDrawEntries:output_type -> sunreach.v1.DrawEntryPage
+	36, // 37: sunreach.v1.EconomyService.ListDropWinners:output_type -> sunreach.v1.DropWinnerPage
+	17, // 38: sunreach.v1.EconomyService.GetRequestStatus:output_type -> sunreach.v1.WriteResponse
+	37, // 39: sunreach.v1.EconomyService.GetTrade:output_type -> sunreach.v1.Trade
+	38, // 40: sunreach.v1.EconomyService.ListPlayerListings:output_type -> sunreach.v1.ListingPage
+	39, // 41: sunreach.v1.EconomyService.ListPlayerBids:output_type -> sunreach.v1.BidPage
+	40, // 42: sunreach.v1.EconomyService.GetSwitches:output_type -> sunreach.v1.Switches
+	41, // 43: sunreach.v1.EconomyService.ListOperatorActions:output_type -> sunreach.v1.OperatorActionPage
+	12, // 44: sunreach.v1.EconomyService.ListAssets:output_type -> sunreach.v1.CatalogPage
+	5,  // 45: sunreach.v1.EconomyService.GetRoutes:output_type -> sunreach.v1.Routes
+	3,  // 46: sunreach.v1.EconomyService.WatchNode:output_type -> sunreach.v1.NodeLiveness
+	10, // 47: sunreach.v1.EconomyService.IssuePlayerToken:output_type -> sunreach.v1.PlayerToken
+	29, // [29:48] is the sub-list for method output_type
+	10, // [10:29] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -1169,7 +1290,7 @@ func file_sunreach_v1_economy_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_economy_service_proto_rawDesc), len(file_sunreach_v1_economy_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

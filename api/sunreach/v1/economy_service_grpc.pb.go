@@ -36,6 +36,7 @@ const (
 	EconomyService_ListOperatorActions_FullMethodName = "/sunreach.v1.EconomyService/ListOperatorActions"
 	EconomyService_ListAssets_FullMethodName          = "/sunreach.v1.EconomyService/ListAssets"
 	EconomyService_GetRoutes_FullMethodName           = "/sunreach.v1.EconomyService/GetRoutes"
+	EconomyService_WatchNode_FullMethodName           = "/sunreach.v1.EconomyService/WatchNode"
 	EconomyService_IssuePlayerToken_FullMethodName    = "/sunreach.v1.EconomyService/IssuePlayerToken"
 )
 
@@ -81,6 +82,8 @@ type EconomyServiceClient interface {
 	ListAssets(ctx context.Context, in *ListAssetsRequest, opts ...grpc.CallOption) (*CatalogPage, error)
 	// GetRoutes returns what a client needs to send requests straight to leaders.
 	GetRoutes(ctx context.Context, in *GetRoutesRequest, opts ...grpc.CallOption) (*Routes, error)
+	// WatchNode waits until another node of the region is stalled, for a client without a batch stream.
+	WatchNode(ctx context.Context, in *WatchNodeRequest, opts ...grpc.CallOption) (*NodeLiveness, error)
 	// IssuePlayerToken returns a token with which a player's own client can trade.
 	IssuePlayerToken(ctx context.Context, in *IssuePlayerTokenRequest, opts ...grpc.CallOption) (*PlayerToken, error)
 }
@@ -275,6 +278,16 @@ func (c *economyServiceClient) GetRoutes(ctx context.Context, in *GetRoutesReque
 	return out, nil
 }
 
+func (c *economyServiceClient) WatchNode(ctx context.Context, in *WatchNodeRequest, opts ...grpc.CallOption) (*NodeLiveness, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NodeLiveness)
+	err := c.cc.Invoke(ctx, EconomyService_WatchNode_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *economyServiceClient) IssuePlayerToken(ctx context.Context, in *IssuePlayerTokenRequest, opts ...grpc.CallOption) (*PlayerToken, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(PlayerToken)
@@ -327,6 +340,8 @@ type EconomyServiceServer interface {
 	ListAssets(context.Context, *ListAssetsRequest) (*CatalogPage, error)
 	// GetRoutes returns what a client needs to send requests straight to leaders.
 	GetRoutes(context.Context, *GetRoutesRequest) (*Routes, error)
+	// WatchNode waits until another node of the region is stalled, for a client without a batch stream.
+	WatchNode(context.Context, *WatchNodeRequest) (*NodeLiveness, error)
 	// IssuePlayerToken returns a token with which a player's own client can trade.
 	IssuePlayerToken(context.Context, *IssuePlayerTokenRequest) (*PlayerToken, error)
 	mustEmbedUnimplementedEconomyServiceServer()
@@ -389,6 +404,9 @@ func (UnimplementedEconomyServiceServer) ListAssets(context.Context, *ListAssets
 }
 func (UnimplementedEconomyServiceServer) GetRoutes(context.Context, *GetRoutesRequest) (*Routes, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRoutes not implemented")
+}
+func (UnimplementedEconomyServiceServer) WatchNode(context.Context, *WatchNodeRequest) (*NodeLiveness, error) {
+	return nil, status.Error(codes.Unimplemented, "method WatchNode not implemented")
 }
 func (UnimplementedEconomyServiceServer) IssuePlayerToken(context.Context, *IssuePlayerTokenRequest) (*PlayerToken, error) {
 	return nil, status.Error(codes.Unimplemented, "method IssuePlayerToken not implemented")
@@ -702,6 +720,24 @@ func _EconomyService_GetRoutes_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _EconomyService_WatchNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(WatchNodeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EconomyServiceServer).WatchNode(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: EconomyService_WatchNode_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EconomyServiceServer).WatchNode(ctx, req.(*WatchNodeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _EconomyService_IssuePlayerToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(IssuePlayerTokenRequest)
 	if err := dec(in); err != nil {
@@ -786,6 +822,10 @@ var EconomyService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetRoutes",
 			Handler:    _EconomyService_GetRoutes_Handler,
+		},
+		{
+			MethodName: "WatchNode",
+			Handler:    _EconomyService_WatchNode_Handler,
 		},
 		{
 			MethodName: "IssuePlayerToken",

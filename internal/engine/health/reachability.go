@@ -130,8 +130,8 @@ func (r *Reachability) ConfirmPath(node topology.NodeID, region topology.RegionI
 	r.regions[region].confirmNode(node, sentAt, now)
 }
 
-// ReportRefusal records that node, in region, refuses connections.
-func (r *Reachability) ReportRefusal(node topology.NodeID, region topology.RegionID, now time.Duration) {
+// AvoidTarget stops using node, in region, as a ping target and gateway until it answers: it refuses connections, or is stalled.
+func (r *Reachability) AvoidTarget(node topology.NodeID, region topology.RegionID, now time.Duration) {
 	r.regions[region].expireNode(node, now)
 }
 

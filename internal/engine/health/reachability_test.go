@@ -84,7 +84,7 @@ func TestGatewayLeavesASilentNodeAndReturns(t *testing.T) {
 	if w.runTicks(6 * time.Second); first.GetGateway(1) != preferred {
 		t.Errorf("the gateway is node %d, expected node %d again", first.GetGateway(1), preferred)
 	}
-	if first.ReportRefusal(preferred, 1, w.now); first.GetGateway(1) == preferred {
+	if first.AvoidTarget(preferred, 1, w.now); first.GetGateway(1) == preferred {
 		t.Errorf("node %d is the gateway after it refused a connection", preferred)
 	}
 }

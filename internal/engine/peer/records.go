@@ -43,6 +43,9 @@ const (
 	RecordDate
 )
 
+// RecordVerdict says that a node of the sender's cell, or of another region, is stalled or has resumed.
+const RecordVerdict RecordKind = 20
+
 // AppendPing adds a ping, with the rank of this node's topology, to the peer's next frame.
 func (s *Set) AppendPing(to *Peer, ping health.Ping) {
 	to.Live = binary.AppendUvarint(ping.Append(append(to.Live, byte(RecordPing))), s.node.WorldRank)

@@ -71,6 +71,7 @@ type Router struct {
 	unroutedCalls    []*rpc.Call
 	unroutedSegments []unroutedSegment
 	hasRouteChange   bool
+	stalled          stalledNodes
 
 	callCount, startedCallCount int
 	completions                 completions
@@ -144,6 +145,8 @@ func (r *Router) ReceiveRecord(from *peer.Peer, kind peer.RecordKind, decoder *w
 		r.receiveAcknowledgement(from, decoder.ReadUint64(), decoder)
 	case peer.RecordLeader:
 		r.receiveLeader(decoder)
+	case peer.RecordVerdict:
+		r.receiveVerdict(from, decoder)
 	default:
 		decoder.Fail()
 	}
@@ -153,6 +156,7 @@ func (r *Router) ReceiveRecord(from *peer.Peer, kind peer.RecordKind, decoder *w
 func (r *Router) Tick() {
 	r.checkAwaitedLinks()
 	r.expireForwardedCalls()
+	r.expireVerdicts()
 	r.ScheduleRetry()
 }
 

@@ -172,6 +172,7 @@ func (e *Engine) Flush() {
 	if e.host.Flush(); e.hasTurnEnded {
 		e.collectOutputs()
 	}
+	e.router.ObserveVerdicts(e.host.StallDetector().ListStalledNodes())
 	e.peers.SendFrames()
 	e.router.DeliverCompletions()
 }

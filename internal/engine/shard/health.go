@@ -30,6 +30,9 @@ func (e *Engine) IsIsolated() bool { return e.health.IsIsolated() }
 // GetUnreachableRegions returns the regions that this node cannot reach.
 func (e *Engine) GetUnreachableRegions() topology.RegionSet { return e.node.Unreachable }
 
+// ListStalledNodes is that of router.Router.
+func (e *Engine) ListStalledNodes() []topology.NodeID { return e.router.ListStalledNodes() }
+
 // checkHealth runs once per tick.
 func (e *Engine) checkHealth() {
 	now := e.node.Now
@@ -127,7 +130,7 @@ func (e *Engine) OnConnectionReset(node topology.NodeID) {
 	e.host.OnConnectionReset(node)
 	if failed := e.peers.Find(node); failed != nil {
 		failed.HasRefused = true
-		e.health.ReportRefusal(node, failed.Cell.Region, e.node.Now)
+		e.health.AvoidTarget(node, failed.Cell.Region, e.node.Now)
 		e.router.AvoidPeer(failed)
 	}
 }

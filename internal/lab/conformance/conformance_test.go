@@ -47,6 +47,7 @@ var cases = []struct {
 	{"CancelledExportFails", testCancelledExportFails},
 	{"StreamRenewsItsToken", testStreamRenewsItsToken},
 	{"StreamLeavesANodeThatMissesARegion", testStreamLeavesANodeThatMissesARegion},
+	{"VerdictMovesAWrite", testVerdictMovesAWrite},
 	{"PausedNodes", testPausedNodes},
 	{"KilledNodes", testKilledNodes},
 }

@@ -3,10 +3,12 @@ package conformance
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
 	"github.com/sulvane/sunreach/internal/service/auth"
 )
@@ -148,6 +150,20 @@ func testStreamLeavesANodeThatMissesARegion(h *harness) {
 }
 
 func testKilledNodes(h *harness) { h.checkFailover(cluster.FaultKill, cluster.FaultRestart) }
+
+func testVerdictMovesAWrite(h *harness) {
+	// The attempt timeout exceeds the write's wait, and so the call's timeout.
+	const wait = 30 * time.Second
+	mint := newMint(h.allocatePlayer("europe"), "gold", 1)
+	mint.IdempotencyKey, mint.WaitMs = client.NewKey(), new(uint32(wait.Milliseconds()))
+	h.expectCommit(mint)
+	receivers := h.network.listReceivers(mint.IdempotencyKey)
+	h.injectFault(cluster.FaultPause, receivers[len(receivers)-1])
+	defer h.injectFault(cluster.FaultResume, receivers[len(receivers)-1])
+	mint.IdempotencyKey = client.NewKey()
+	h.expectOutcome(h.runCall(newWrite(mint, wait)), outcomeOK, "")
+	h.expectGold(mint.Player, 2)
+}
 
 func testPausedNodes(h *harness) { h.checkFailover(cluster.FaultPause, cluster.FaultResume) }
 

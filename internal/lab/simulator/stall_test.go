@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -55,4 +56,63 @@ func TestBusyWorldHasNoElection(t *testing.T) {
 			s.failRun("%d elections took place; expected none", count)
 		}
 	}).Failures)
+}
+
+// runLargeRegionCase runs body in two regions of two cells each, which reach each other through gateways.
+func runLargeRegionCase(t *testing.T, body func(*script)) {
+	getRegions := func(source) []topology.RegionSpecification {
+		return []topology.RegionSpecification{newRegion(0, 6, 6), newRegion(1, 6, 2)}
+	}
+	reportFailures(t, runScript(Options{Seed: 1}, getRegions, func(s *simulation) {
+		current := &script{faultInjector: newFaultInjector(s), requests: &workload{simulation: s}}
+		for _, member := range s.machines {
+			member.maxSyncLatency = time.Millisecond
+		}
+		current.sender = current.createPlayer(0, 0)
+		s.runFor(20 * time.Second)
+		body(current)
+	}).Failures)
+}
+
+func TestRegionLearnsOfAVerdictAndOfItsEnd(t *testing.T) {
+	t.Parallel()
+	runLargeRegionCase(t, func(s *script) {
+		cell := s.getCell()
+		requireStalledNodes := func(expected ...topology.NodeID) {
+			s.sendWritesThrough(func() *machine { return cell[1] }, 10*time.Millisecond, 100*time.Millisecond, s.sender, lootFormat)
+			for _, member := range s.machines[:6] {
+				if actual := member.process.engine.ListStalledNodes(); member != cell[2] && !slices.Equal(actual, expected) {
+					s.failRun("node=%d has stalled_nodes=%v; expected %v", member.id, actual, expected)
+				}
+			}
+		}
+		resume := s.pauseNode(cell[2])
+		requireStalledNodes(cell[2].id)
+		resume()
+		requireStalledNodes()
+	})
+}
+
+// The verdict takes one way to the caller's region, and the repeated call the other.
+func TestStalledGatewayOrLeaderCostsAnotherRegionOneRoundTrip(t *testing.T) {
+	t.Parallel()
+	runLargeRegionCase(t, func(s *script) {
+		entry, localPlayer := s.machines[6], ""
+		for shard := range topology.ShardID(6) {
+			if !slices.Contains(s.getCell(), s.findLeader(shard)) {
+				localPlayer = s.createPlayer(shard, 2000)
+			}
+		}
+		// Local writes give each cell work.
+		for index := range 6000 {
+			s.scheduleAfter(time.Duration(index)*10*time.Millisecond, func() { s.beginWrite([]string{s.sender, localPlayer}[index%2], lootFormat) })
+		}
+		baseline := s.measureFault(entry, 0, func() func() { return func() {} })
+		for _, stalled := range s.machines[:6] {
+			if latency := s.measureFault(entry, time.Second, func() func() { return s.pauseNode(stalled) }); latency > 2*baseline+maxStallLatency {
+				s.failRun("a stall of node=%d gives max_latency=%v; expected at most %v more than twice %v", stalled.id, latency, maxStallLatency, baseline)
+			}
+			s.runFor(7 * time.Second)
+		}
+	})
 }

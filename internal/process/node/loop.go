@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -84,6 +85,9 @@ type eventLoop struct {
 	// queueDelay is a time.Duration: the average over time of how long each cycle's first input waited, or a leader's turn had run.
 	queueDelay     atomic.Int64
 	cycleStartedAt time.Time
+	// onStalledNodes is called on the event loop when stalledNodes changes.
+	onStalledNodes func([]topology.NodeID)
+	stalledNodes   []topology.NodeID
 
 	mutex      sync.Mutex
 	hasSpace   sync.Cond
@@ -126,6 +130,10 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 		}
 		l.engine.Submit(current.calls)
 		l.engine.Flush()
+		if latest := l.engine.ListStalledNodes(); !slices.Equal(latest, l.stalledNodes) {
+			l.stalledNodes = latest
+			l.onStalledNodes(latest)
+		}
 		l.unreachable.Store(uint32(l.engine.GetUnreachableRegions()))
 		l.isIsolated.Store(l.engine.IsIsolated())
 		l.isImpaired.Store(l.engine.Host().Comparison().ShouldBeAvoided() || l.engine.IsIsolated())

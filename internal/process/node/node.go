@@ -159,7 +159,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 		PlayerRequestsPerSecond: config.Auth.PlayerRequestsPerSecond, IsImpaired: n.loop.isImpaired.Load,
 		MayCellTimeLag: n.loop.time.isUncertain, Tracer: n.tracer, Poller: n.loop.poller,
 	})
-	n.apiServer = apiServer
+	n.apiServer, n.loop.onStalledNodes = apiServer, apiServer.AnnounceStalledNodes
 	n.registerHistory(apiServer)
 	apiServer.RegisterMarket(n.derived)
 	if n.loop.engine, err = n.newEngine(disk, *previousRun, stopLoop, []worker.Observer{n.derived}); err != nil {

@@ -35,6 +35,7 @@ var methodRoles = map[string][]Role{
 	"EconomyService/ListOperatorActions": auditRoles,
 	"EconomyService/ListAssets":          serviceRoles,
 	"EconomyService/GetRoutes":           serviceRoles,
+	"EconomyService/WatchNode":           serviceRoles,
 	"EconomyService/IssuePlayerToken":    {RoleOperator, RoleGameServer},
 
 	"MarketService/SearchListings":  everyRole,

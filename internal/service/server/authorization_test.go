@@ -31,7 +31,7 @@ import (
 // A permission lists the tokens that are admitted: Operator, Game server,
 // Read-only, the Player that the request names, and Another player.
 var methodPermissions = map[string]string{
-	"Batch": "OGR", "SendBatch": "OGR", "Write": "OGP", "GetRoutes": "OGR", "ListAssets": "OGR", "IssuePlayerToken": "OG",
+	"Batch": "OGR", "SendBatch": "OGR", "Write": "OGP", "GetRoutes": "OGR", "WatchNode": "OGR", "ListAssets": "OGR", "IssuePlayerToken": "OG",
 	"GetPlayer": "OGRP", "GetRequestStatus": "OGRP", "ListPlayerListings": "OGRP", "ListPlayerBids": "OGRP", "GetTrade": "OGRP",
 	"GetListing": "OGRPA", "GetDrop": "OGRPA", "ListDrops": "OGR", "ListDrawEntries": "OGRPA", "ListDropWinners": "OGR",
 	"SearchListings": "OGRPA", "GetPriceHistory": "OGRPA", "GetLeaderboard": "OGRPA", "WatchListing": "OGRPA", "WatchDrop": "OGRPA",

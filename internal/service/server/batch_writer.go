@@ -147,6 +147,7 @@ func (w *batchWriter) sendMessage() error {
 	w.control.TopologyVersion, w.control.Leaders = w.server.config.Backend.GetWorld().Version, w.control.GetLeaders()[:0]
 	w.control.Draining = w.isDraining.Load()
 	w.control.Impaired = w.server.isImpaired()
+	w.control.StalledNodeIds = *w.server.stalledNodeIDs.Load()
 	for id, leader := range w.leaders {
 		w.control.Leaders = append(w.control.Leaders, newShardRoute(id, leader))
 	}

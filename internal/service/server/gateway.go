@@ -72,7 +72,7 @@ func (s *Server) registerHTTPRoutes() {
 	// Any origin may call, because browsers never attach a bearer token by themselves.
 	s.httpRoutes.Handle("/v1/", cors.New(cors.Options{
 		AllowedHeaders: []string{authorizationHeader, "content-type", idempotencyKeyHeader, tracing.ParentHeader, "tracestate"},
-		ExposedHeaders: []string{"Retry-After", impairedHeader}, MaxAge: int(time.Hour.Seconds()),
+		ExposedHeaders: []string{"Retry-After", impairedHeader, nodeHeader}, MaxAge: int(time.Hour.Seconds()),
 	}).Handler(http.HandlerFunc(s.serveGateway)))
 }
 
@@ -89,6 +89,9 @@ func (s *Server) serveGateway(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		rejectRequest(w, r, err)
 		return
+	}
+	if principal.Role.CanCall(sunreachv1.EconomyService_WatchNode_FullMethodName) {
+		w.Header().Set(nodeHeader, strconv.Itoa(int(s.config.Node)))
 	}
 	ctx := tracing.WithParent(r.Context(), r.Header.Get(tracing.ParentHeader))
 	ctx, account := s.openAccount(context.WithValue(ctx, envelopeKey{}, &envelope{}), principal)

@@ -128,6 +128,7 @@ type Server struct {
 	beginDrain context.CancelFunc
 	// topologySignal is closed and replaced by AnnounceTopology.
 	topologySignal atomic.Pointer[chan struct{}]
+	stalledNodeIDs atomic.Pointer[[]uint32]
 }
 
 // New returns a Server with the economy, admin, health and reflection services.
@@ -140,7 +141,7 @@ func New(config Config) *Server {
 		accounts:     limits.NewAccounts(limits.Config{PlayerRequestsPerSecond: config.PlayerRequestsPerSecond}),
 	}
 	s.serving, s.beginDrain = context.WithCancel(context.Background())
-	s.AnnounceTopology()
+	s.AnnounceStalledNodes(nil)
 	s.grpcServer = grpc.NewServer(
 		grpc.ForceServerCodecV2(grpccodec.Codec{}),
 		grpc.InTapHandle(s.admitPublicCall),

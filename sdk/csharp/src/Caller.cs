@@ -130,24 +130,25 @@ namespace Sunreach
                 else if (result.Outcome == Outcome.Unknown || mayAnswerResentCopy) _uncertainOutcome ??= Outcome.Unknown;
             }
 
-            /// <summary>After its timeout the attempt stays outstanding, and counts as unknown only if the budget allows a retry.</summary>
+            /// <summary>After its timeout the attempt stays outstanding, and counts as unknown only if the budget allows a retry or its node stalls.</summary>
             private async Task<AttemptResult> RunAttemptAsync()
             {
                 var endpointIndex = _caller.Transport.Endpoints.GetIndex();
                 var attempt = (_call.IsWrite ? _caller._writes : _caller._reads).SendAsync(_call, _lifetime);
-                var first = Task.WhenAny(_lateResult.Task, attempt).Unwrap();
+                using var stall = _caller.Transport.Stalls[endpointIndex].Subscribe();
+                var first = Task.WhenAny(_lateResult.Task, attempt, stall.Task);
                 var timeout = _caller.Transport.GetAttemptTimeout(_call, _timeoutFactor);
                 do
                 {
                     if (await Timing.TryWaitAsync(first, timeout, _lifetime).ConfigureAwait(false)) break;
                 } while (!_lifetime.IsCancellationRequested && !_caller._budget.TryTakeToken());
                 var isLate = !first.IsCompleted;
-                if (isLate)
+                if (isLate || first.Result == stall.Task)
                 {
                     _ = attempt.ContinueWith(late => late.Result.IsFinal && _lateResult.TrySetResult(late.Result), TaskScheduler.Default);
                     _timeoutFactor *= AttemptTimeoutFactor;
                 }
-                var result = isLate ? AttemptResult.CreateUnknown("no response before the timeout") : first.Result;
+                var result = isLate ? AttemptResult.CreateUnknown("no response before the timeout") : first.Result.Result;
                 // Calls whose timeout is shorter than the attempt timeout leave a silent node too.
                 if (!_cancellationToken.IsCancellationRequested) _caller.Transport.Endpoints.RecordResult(endpointIndex, result);
                 return result;

@@ -48,14 +48,21 @@ namespace Sunreach
             }
         }
 
-        /// <summary>Leaves an impaired endpoint for a random one, because the next one would get all of its clients.</summary>
         internal void RecordResponse(int index, bool isImpaired)
         {
             lock (_mutex)
             {
-                if (index != _index) return;
-                _silenceDeadline = null;
-                if (!isImpaired || _endpointCount == 1) return;
+                if (index == _index) _silenceDeadline = null;
+            }
+            if (isImpaired) AvoidEndpoint(index);
+        }
+
+        /// <summary>Leaves an impaired or stalled endpoint for a random one, because the next one would get all of its clients.</summary>
+        internal void AvoidEndpoint(int index)
+        {
+            lock (_mutex)
+            {
+                if (index != _index || _endpointCount == 1) return;
                 _avoided ??= (index, Timing.Now + AvoidanceDuration);
                 SelectEndpoint(index + RandomNumberGenerator.GetInt32(1, _endpointCount));
             }

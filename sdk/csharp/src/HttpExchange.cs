@@ -28,8 +28,10 @@ namespace Sunreach
         /// buildTarget is called after the wait for a token. The client leaves an endpoint that responds to nothing for headerTimeout,
         /// even if the exchange has been cancelled.
         /// </summary>
-        internal HttpExchange(Transport transport, Func<HttpTarget> buildTarget, TimeSpan headerTimeout) =>
-            (_transport, _buildTarget, _headerTimeout, _endpointIndex) = (transport, buildTarget, headerTimeout, transport.Endpoints.GetIndex());
+        internal HttpExchange(Transport transport, Func<HttpTarget> buildTarget, TimeSpan headerTimeout, int? endpointIndex = null) =>
+            (_transport, _buildTarget, _headerTimeout, _endpointIndex) = (transport, buildTarget, headerTimeout, endpointIndex ?? transport.Endpoints.GetIndex());
+
+        internal StallWatcher StallWatcher => _transport.Stalls[_endpointIndex];
 
         /// <summary>The explanation with which a node has ended the stream after its first message.</summary>
         internal Error? StreamError { get; private set; }

@@ -41,7 +41,7 @@ namespace Sunreach
                 AttemptResult? failure = null;
                 while (failure == null)
                 {
-                    var result = await exchange.ReadMessageAsync(SilenceTimeout, lifetime.Token).ConfigureAwait(false);
+                    var result = await ReadMessageUnlessStalledAsync(exchange, lifetime.Token).ConfigureAwait(false);
                     lifetime.Token.ThrowIfCancellationRequested();
                     if (result.Outcome != Outcome.Ok)
                     {
@@ -59,6 +59,15 @@ namespace Sunreach
                 exchange.RecordResult(failure);
                 await Task.Delay(stream.PrepareReconnection(failure), lifetime.Token).ConfigureAwait(false);
             }
+        }
+
+        private static async Task<AttemptResult> ReadMessageUnlessStalledAsync(HttpExchange exchange, CancellationToken cancellationToken)
+        {
+            using var stall = exchange.StallWatcher.Subscribe();
+            using var cancellation = CancellationTokenSource.CreateLinkedTokenSource(cancellationToken);
+            var message = exchange.ReadMessageAsync(SilenceTimeout, cancellation.Token);
+            if (await Task.WhenAny(message, stall.Task).ConfigureAwait(false) != message) cancellation.Cancel();
+            return await message.ConfigureAwait(false);
         }
 
         private void RecordProgress(LedgerBatch batch)

@@ -21,6 +21,7 @@ namespace Sunreach
         internal Transport(ClientOptions options)
         {
             (Options, Endpoints) = (options, new EndpointSelector(options.Endpoints.Count));
+            Stalls = options.Endpoints.Select((_, index) => new StallWatcher(this, index)).ToArray();
             _http = new HttpClient(options.HttpHandler ?? CreateHandler(options.RootCertificate), disposeHandler: options.HttpHandler == null)
             {
                 Timeout = Timeout.InfiniteTimeSpan,
@@ -35,6 +36,8 @@ namespace Sunreach
 
         internal ClientOptions Options { get; }
         internal EndpointSelector Endpoints { get; }
+        /// <summary>Has the watcher of each endpoint.</summary>
+        internal StallWatcher[] Stalls { get; }
         /// <summary>Is cancelled by Dispose.</summary>
         internal CancellationToken Lifetime => _lifetime.Token;
 
@@ -66,6 +69,10 @@ namespace Sunreach
             };
             var response = await _http.SendAsync(request, HttpCompletionOption.ResponseHeadersRead, cancellationToken).ConfigureAwait(false);
             Endpoints.RecordResponse(endpointIndex, isImpaired: response.Headers.Contains("Sunreach-Impaired"));
+            if (Stalls.Length > 1 && response.Headers.TryGetValues("Sunreach-Node", out var values) && uint.TryParse(values.First(), out var nodeId))
+            {
+                Stalls[endpointIndex].RecordNodeId(nodeId);
+            }
             return response;
         }
 

@@ -140,13 +140,20 @@ export class Caller {
 
   /**
    * Returns the result of a new attempt, or the final result of a superseded one. After its timeout, or that of its
-   * batch, the attempt stays outstanding, and counts as unknown only if the retry budget allows a retry.
+   * batch, the attempt stays outstanding, and counts as unknown only if the retry budget allows a retry. A retry
+   * after a stall needs no token, because the stalled node does no work.
    */
   async #runAttempt(execution: Execution): Promise<AttemptResult> {
     const { call, deadline, lateResults } = execution;
     const { endpointIndex } = this.transport;
     let expire = () => {};
+    let stopWatchingStall = () => {};
+    let cause = "no response before the timeout";
     const timeout = new Promise<undefined>((resolve) => {
+      stopWatchingStall = this.transport.stalls.subscribe(endpointIndex, () => {
+        cause = "the node's cell has declared it stalled";
+        resolve(undefined);
+      });
       expire = () => this.#budget.takeToken() && resolve(undefined);
     });
     const timeoutFactor = ATTEMPT_TIMEOUT_FACTOR ** lateResults.length;
@@ -156,13 +163,14 @@ export class Caller {
     const timer = setSilenceInterval(expire, this.transport.getAttemptTimeoutMs(call, timeoutFactor));
     const result = await Promise.race([...lateResults, attempt, timeout]).finally(() => {
       clearInterval(timer);
+      stopWatchingStall();
       remainingSilenceCount = Infinity;
     });
     if (result) {
       return result;
     }
     lateResults.push(new Promise((resolve) => attempt.then((late) => isFinal(late) && resolve(late))));
-    const failure = describeFailure("no response before the timeout", true);
+    const failure = describeFailure(cause, true);
     this.transport.recordResult(endpointIndex, failure);
     return failure;
   }

@@ -3,7 +3,7 @@ import { Outcome } from "./generated/sunreach/v1/common_pb.js";
 import { type LedgerBatch, LedgerBatchSchema } from "./generated/sunreach/v1/history_pb.js";
 import { type OpenResult, openStream, readMessages, StreamError } from "./message-stream.js";
 import { parseResponse } from "./routes.js";
-import { sleep } from "./timing.js";
+import { sleep, watchAbort } from "./timing.js";
 import { type CallOptions, classifyDetail, describeFailure, type HttpCall, type Transport } from "./transport.js";
 
 /** Allows for a stream's start and for two lost heartbeats. */
@@ -47,11 +47,15 @@ export async function* followLedger(
     if (result.stream) {
       mayRefreshToken = transport.refreshesToken;
       let hasProgressed = false;
+      const connection = new AbortController();
+      const abortConnection = () => connection.abort();
+      const stopWatchingAbort = watchAbort(options?.signal, abortConnection);
+      const stopWatchingStall = transport.stalls.subscribe(endpointIndex, abortConnection);
       try {
         let hasReceived = false;
         const openedAt = performance.now();
         let completeAt = openedAt;
-        for await (const message of readMessages(result.stream, SILENCE_TIMEOUT_MS, options?.signal)) {
+        for await (const message of readMessages(result.stream, SILENCE_TIMEOUT_MS, connection.signal)) {
           const batch = parseResponse(LedgerBatchSchema, message);
           // Any node sends a first batch, even one that then fails at each attempt.
           hasProgressed = hasReceived || batch.cursor !== cursor;
@@ -83,6 +87,9 @@ export async function* followLedger(
         const detail = error instanceof StreamError ? error.detail : undefined;
         result = detail && detail.code !== "unauthenticated" ? classifyDetail(detail) : describeFailure(error, true);
         transport.recordResult(endpointIndex, result);
+      } finally {
+        stopWatchingAbort();
+        stopWatchingStall();
       }
     }
     const isFinal = result.outcome === Outcome.ERROR && !needsToken;

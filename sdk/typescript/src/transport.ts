@@ -1,5 +1,6 @@
 import { create, fromJson, type JsonObject, type JsonValue } from "@bufbuild/protobuf";
 import { type Error as ErrorDetail, ErrorSchema, Outcome } from "./generated/sunreach/v1/common_pb.js";
+import { StallWatcher } from "./stall-watcher.js";
 import { clampDelay, watchAbort } from "./timing.js";
 
 export interface ClientOptions {
@@ -57,12 +58,18 @@ export interface AttemptResult {
 }
 
 const ATTEMPT_TIMEOUT_MARGIN_MS = 1000;
-/** How long the client avoids a node that has said that it is impaired. It then returns, which evens the load again. */
+/** How long the client avoids a node that is impaired or stalled. It then returns, which evens the load again. */
 const AVOIDANCE_DURATION_MS = 30_000;
+/** Exceeds the default wait of WatchNode. */
+const NODE_WATCH_TIMEOUT_MS = 2000;
 const LOOPBACK_HOST = /^(localhost|127(\.\d+){3}|\[::1\])$/;
 
 /** Sends single attempts to one of several nodes. */
 export class Transport {
+  readonly stalls = new StallWatcher(
+    (index, nodeId) => this.#watchNode(index, nodeId),
+    (index) => this.#avoidEndpoint(index),
+  );
   readonly #options: ClientOptions;
   #endpointIndex: number;
   #avoidedEndpoint: { index: number; until: number } | undefined;
@@ -121,7 +128,7 @@ export class Transport {
     timeoutMs: number,
     consume: (response: Response) => Promise<Result>,
   ): Promise<Result | AttemptResult> {
-    const { endpoints, token, fetch: send = fetch } = this.#options;
+    const { endpoints, fetch: send = fetch } = this.#options;
     const [index, timeout] = [this.endpointIndex, new AbortController()];
     const { signal } = timeout;
     const expire = () => timeout.abort(new Error("no response before the timeout"));
@@ -130,11 +137,8 @@ export class Transport {
     let result: Result | AttemptResult;
     let isSent = false;
     try {
-      const bearer =
-        typeof token === "string"
-          ? token
-          : await Promise.race([token(), new Promise<void>((end) => watchAbort(signal, end))]);
-      const authorization = `Bearer ${bearer}`;
+      const pendingToken = this.#getToken(signal);
+      const authorization = `Bearer ${typeof pendingToken === "string" ? pendingToken : await pendingToken}`;
       signal.throwIfAborted();
       isSent = true;
       const body = call.buildBody?.() ?? call.body;
@@ -154,6 +158,10 @@ export class Transport {
       if (index === this.#endpointIndex) {
         this.#silenceDeadline = Infinity;
       }
+      const nodeId = response.headers.get("Sunreach-Node");
+      if (nodeId && this.endpointCount > 1) {
+        this.stalls.recordNodeId(index, nodeId);
+      }
       if (response.headers.has("Sunreach-Impaired")) {
         this.#avoidEndpoint(index);
       }
@@ -168,6 +176,31 @@ export class Transport {
       this.recordResult(index, result);
     }
     return result;
+  }
+
+  /** The promise has no token if signal is aborted first. */
+  #getToken(signal: AbortSignal): string | Promise<unknown> {
+    const { token } = this.#options;
+    return typeof token === "string"
+      ? token
+      : Promise.race([token(), new Promise<void>((end) => watchAbort(signal, end))]);
+  }
+
+  /** Returns whether the node of the endpoint with the given index is stalled, according to another. It throws without an answer. */
+  async #watchNode(index: number, nodeId: string): Promise<boolean> {
+    const { endpoints, fetch: send = fetch } = this.#options;
+    const signal = AbortSignal.timeout(NODE_WATCH_TIMEOUT_MS);
+    const headers = { authorization: `Bearer ${await this.#getToken(signal)}` };
+    const url = `${endpoints[this.#drawOtherIndex(index)]}/v1/nodes/${encodeURIComponent(nodeId)}/watch`;
+    const { outcome, detail, body } = await readResult(await send(url, { headers, signal }));
+    if (outcome !== Outcome.OK) {
+      throw new Error(`${url} has answered code=${detail?.code}`);
+    }
+    return body?.stalled === true;
+  }
+
+  #drawOtherIndex(index: number): number {
+    return (index + 1 + Math.floor(Math.random() * (this.endpointCount - 1))) % this.endpointCount;
   }
 
   /** The index of the endpoint that the next attempt goes to. */
@@ -189,10 +222,9 @@ export class Transport {
 
   /** Moves to a random other endpoint, because the next one would get all clients of the one with the given index. */
   #avoidEndpoint(index: number): void {
-    const { length } = this.#options.endpoints;
     if (index === this.#endpointIndex) {
       this.#avoidedEndpoint ??= { index, until: performance.now() + AVOIDANCE_DURATION_MS };
-      this.#selectEndpoint(index + 1 + Math.floor(Math.random() * (length - 1)));
+      this.#selectEndpoint(this.#drawOtherIndex(index));
     }
   }
 

@@ -6,6 +6,56 @@ using Sunreach.V1;
 
 namespace Sunreach.V1
 {
+    /// <summary>WatchNodeRequest names the node that has the caller's outstanding requests.</summary>
+    public sealed class WatchNodeRequest : Message
+    {
+        /// <summary>Over HTTP, a node's responses have its ID in the header Sunreach-Node.</summary>
+        public uint NodeId { get; set; }
+        /// <summary>The default is 1000 and the limit is 30000.</summary>
+        public uint WaitMs { get; set; }
+
+        /// <summary>Parses the JSON that ToString returns.</summary>
+        public static WatchNodeRequest Parse(string json) => Codecs.WatchNodeRequest.Decode(JsonParser.ParseObject(json));
+
+        internal override void WriteFields(JsonObject json)
+        {
+            json.Set("node_id", Codecs.UInt32, NodeId);
+            json.Set("wait_ms", Codecs.UInt32, WaitMs);
+        }
+
+        internal override void ReadField(string name, object value)
+        {
+            switch (name)
+            {
+                case "node_id": NodeId = Codecs.UInt32.Decode(value); break;
+                case "wait_ms": WaitMs = Codecs.UInt32.Decode(value); break;
+            }
+        }
+    }
+
+    /// <summary>NodeLiveness answers a WatchNodeRequest.</summary>
+    public sealed class NodeLiveness : Message
+    {
+        /// <summary>The node is in BatchResponse.stalled_node_ids. False means that the wait has ended first.</summary>
+        public bool Stalled { get; set; }
+
+        /// <summary>Parses the JSON that ToString returns.</summary>
+        public static NodeLiveness Parse(string json) => Codecs.NodeLiveness.Decode(JsonParser.ParseObject(json));
+
+        internal override void WriteFields(JsonObject json)
+        {
+            json.Set("stalled", Codecs.Boolean, Stalled);
+        }
+
+        internal override void ReadField(string name, object value)
+        {
+            switch (name)
+            {
+                case "stalled": Stalled = Codecs.Boolean.Decode(value); break;
+            }
+        }
+    }
+
     /// <summary>GetRoutesRequest has no parameters.</summary>
     public sealed class GetRoutesRequest : Message
     {
@@ -346,6 +396,8 @@ namespace Sunreach
 {
     internal static partial class Codecs
     {
+        internal static readonly Codec<WatchNodeRequest> WatchNodeRequest = CreateMessageCodec(() => new WatchNodeRequest());
+        internal static readonly Codec<NodeLiveness> NodeLiveness = CreateMessageCodec(() => new NodeLiveness());
         internal static readonly Codec<GetRoutesRequest> GetRoutesRequest = CreateMessageCodec(() => new GetRoutesRequest());
         internal static readonly Codec<Routes> Routes = CreateMessageCodec(() => new Routes());
         internal static readonly Codec<RegionRoute> RegionRoute = CreateMessageCodec(() => new RegionRoute());

@@ -35,6 +35,7 @@ namespace Sunreach
         internal static readonly Route ListOperatorActions = new Route(HttpMethod.Get, "/v1/operator-actions", "list_operator_actions", takesToken: false);
         internal static readonly Route ListAssets = new Route(HttpMethod.Get, "/v1/catalog", null, takesToken: false);
         internal static readonly Route GetRoutes = new Route(HttpMethod.Get, "/v1/routes", null, takesToken: false);
+        internal static readonly Route WatchNode = new Route(HttpMethod.Get, "/v1/nodes/{node_id}/watch", null, takesToken: false);
         internal static readonly Route IssuePlayerToken = new Route(HttpMethod.Post, "/v1/players/{player}/tokens", null, takesToken: false);
     }
 
@@ -103,6 +104,9 @@ namespace Sunreach
         /// <summary>GetRoutes returns what a client needs to send requests straight to leaders.</summary>
         public Task<Routes> GetRoutesAsync(GetRoutesRequest request, TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
             ReadAsync(Route.GetRoutes, request, Codecs.Routes, timeout, cancellationToken);
+        /// <summary>WatchNode waits until another node of the region is stalled, for a client without a batch stream.</summary>
+        public Task<NodeLiveness> WatchNodeAsync(WatchNodeRequest request, TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
+            ReadAsync(Route.WatchNode, request, Codecs.NodeLiveness, timeout, cancellationToken);
         /// <summary>IssuePlayerToken returns a token with which a player's own client can trade.</summary>
         public Task<PlayerToken> IssuePlayerTokenAsync(IssuePlayerTokenRequest request, TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
             ReadAsync(Route.IssuePlayerToken, request, Codecs.PlayerToken, timeout, cancellationToken);

@@ -18,7 +18,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file sunreach/v1/economy_service.proto.
  */
 export const file_sunreach_v1_economy_service: GenFile = /*@__PURE__*/
-  fileDesc("CiFzdW5yZWFjaC92MS9lY29ub215X3NlcnZpY2UucHJvdG8SC3N1bnJlYWNoLnYxIocBCgxCYXRjaFJlcXVlc3QSEQoJd3JpdGVfaWRzGAEgAygEEikKBndyaXRlcxgCIAMoCzIZLnN1bnJlYWNoLnYxLldyaXRlUmVxdWVzdBIQCghyZWFkX2lkcxgDIAMoBBInCgVyZWFkcxgEIAMoCzIYLnN1bnJlYWNoLnYxLlJlYWRSZXF1ZXN0IvIBCg1CYXRjaFJlc3BvbnNlEhEKCXdyaXRlX2lkcxgBIAMoBBIqCgZ3cml0ZXMYAiADKAsyGi5zdW5yZWFjaC52MS5Xcml0ZVJlc3BvbnNlEhAKCHJlYWRfaWRzGAMgAygEEigKBXJlYWRzGAQgAygLMhkuc3VucmVhY2gudjEuUmVhZFJlc3BvbnNlEigKB2xlYWRlcnMYBSADKAsyFy5zdW5yZWFjaC52MS5TaGFyZFJvdXRlEhgKEHRvcG9sb2d5X3ZlcnNpb24YBiABKAQSEAoIZHJhaW5pbmcYByABKAgSEAoIaW1wYWlyZWQYCCABKAgiEgoQR2V0Um91dGVzUmVxdWVzdCKzAQoGUm91dGVzEhgKEHRvcG9sb2d5X3ZlcnNpb24YASABKAQSDwoHbm9kZV9pZBgCIAEoDRIpCgdyZWdpb25zGAMgAygLMhguc3VucmVhY2gudjEuUmVnaW9uUm91dGUSKAoHbGVhZGVycxgEIAMoCzIXLnN1bnJlYWNoLnYxLlNoYXJkUm91dGUSFwoPY2x1c3Rlcl92ZXJzaW9uGAUgASgNEhAKCGltcGFpcmVkGAYgASgIIlcKC1JlZ2lvblJvdXRlEgwKBG5hbWUYASABKAkSEwoLc2hhcmRfY291bnQYAiABKA0SJQoFbm9kZXMYAyADKAsyFi5zdW5yZWFjaC52MS5Ob2RlUm91dGUiVgoJTm9kZVJvdXRlEg8KB25vZGVfaWQYASABKA0SDAoEbmFtZRgCIAEoCRIUCgxncnBjX2FkZHJlc3MYAyABKAkSFAoMaHR0cF9hZGRyZXNzGAQgASgJIiwKClNoYXJkUm91dGUSDQoFc2hhcmQYASABKA0SDwoHbm9kZV9pZBgCIAEoDSJDChdJc3N1ZVBsYXllclRva2VuUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSGAoQbGlmZXRpbWVfc2Vjb25kcxgCIAEoDSIwCgtQbGF5ZXJUb2tlbhINCgV0b2tlbhgBIAEoCRISCgpleHBpcmVzX2F0GAIgASgDIjoKEUxpc3RBc3NldHNSZXF1ZXN0EhEKCXBhZ2Vfc2l6ZRgBIAEoDRISCgpwYWdlX3Rva2VuGAIgASgJIrMBCgtDYXRhbG9nUGFnZRIpCgZhc3NldHMYASADKAsyGS5zdW5yZWFjaC52MS5DYXRhbG9nQXNzZXQSFwoPbmV4dF9wYWdlX3Rva2VuGAIgASgJEigKBXJ1bGVzGAMgASgLMhkuc3VucmVhY2gudjEuQ2F0YWxvZ1J1bGVzEhAKCHJldmlzaW9uGAQgASgEEg0KBXN0YWxlGAUgASgIEhUKDW5hbWVfY2hlY2tzdW0YBiABKAQiiAEKDENhdGFsb2dBc3NldBIKCgJpZBgBIAEoDRIMCgRuYW1lGAIgASgJEgwKBGtpbmQYAyABKAkSFAoMZGlzcGxheV9uYW1lGAQgASgJEhAKCGNhdGVnb3J5GAUgASgJEhEKCXNvdWxib3VuZBgGIAEoCBIVCg1iYWxhbmNlX2xpbWl0GAcgASgDIvkBCgxDYXRhbG9nUnVsZXMSJAocbGlzdGluZ19kZXBvc2l0X2Jhc2lzX3BvaW50cxgBIAEoDRIdChVzYWxlX2ZlZV9iYXNpc19wb2ludHMYAiABKA0SHwoXbWF4X2xpc3RpbmdfZHVyYXRpb25fbXMYAyABKAMSIAoYaW52ZW50b3J5X2NhcGFjaXR5X3Nsb3RzGAQgASgDEhsKE2xlZGdlcl9yZXRlbnRpb25fbXMYBSABKAMSHgoWbGVkZ2VyX2J5dGVzX3Blcl9zaGFyZBgGIAEoAxIkChxpZGVtcG90ZW5jeV9rZXlfcmV0ZW50aW9uX21zGAcgASgDMsMKCg5FY29ub215U2VydmljZRJCCgVCYXRjaBIZLnN1bnJlYWNoLnYxLkJhdGNoUmVxdWVzdBoaLnN1bnJlYWNoLnYxLkJhdGNoUmVzcG9uc2UoATABEkQKCVNlbmRCYXRjaBIZLnN1bnJlYWNoLnYxLkJhdGNoUmVxdWVzdBoaLnN1bnJlYWNoLnYxLkJhdGNoUmVzcG9uc2UwARI+CgVXcml0ZRIZLnN1bnJlYWNoLnYxLldyaXRlUmVxdWVzdBoaLnN1bnJlYWNoLnYxLldyaXRlUmVzcG9uc2USPwoJR2V0UGxheWVyEh0uc3VucmVhY2gudjEuR2V0UGxheWVyUmVxdWVzdBoTLnN1bnJlYWNoLnYxLlBsYXllchJCCgpHZXRMaXN0aW5nEh4uc3VucmVhY2gudjEuR2V0TGlzdGluZ1JlcXVlc3QaFC5zdW5yZWFjaC52MS5MaXN0aW5nEjkKB0dldERyb3ASGy5zdW5yZWFjaC52MS5HZXREcm9wUmVxdWVzdBoRLnN1bnJlYWNoLnYxLkRyb3ASQQoJTGlzdERyb3BzEh0uc3VucmVhY2gudjEuTGlzdERyb3BzUmVxdWVzdBoVLnN1bnJlYWNoLnYxLkRyb3BQYWdlElIKD0xpc3REcmF3RW50cmllcxIjLnN1bnJlYWNoLnYxLkxpc3REcmF3RW50cmllc1JlcXVlc3QaGi5zdW5yZWFjaC52MS5EcmF3RW50cnlQYWdlElMKD0xpc3REcm9wV2lubmVycxIjLnN1bnJlYWNoLnYxLkxpc3REcm9wV2lubmVyc1JlcXVlc3QaGy5zdW5yZWFjaC52MS5Ecm9wV2lubmVyUGFnZRJUChBHZXRSZXF1ZXN0U3RhdHVzEiQuc3VucmVhY2gudjEuR2V0UmVxdWVzdFN0YXR1c1JlcXVlc3QaGi5zdW5yZWFjaC52MS5Xcml0ZVJlc3BvbnNlEjwKCEdldFRyYWRlEhwuc3VucmVhY2gudjEuR2V0VHJhZGVSZXF1ZXN0GhIuc3VucmVhY2gudjEuVHJhZGUSVgoSTGlzdFBsYXllckxpc3RpbmdzEiYuc3VucmVhY2gudjEuTGlzdFBsYXllckxpc3RpbmdzUmVxdWVzdBoYLnN1bnJlYWNoLnYxLkxpc3RpbmdQYWdlEkoKDkxpc3RQbGF5ZXJCaWRzEiIuc3VucmVhY2gudjEuTGlzdFBsYXllckJpZHNSZXF1ZXN0GhQuc3VucmVhY2gudjEuQmlkUGFnZRJFCgtHZXRTd2l0Y2hlcxIfLnN1bnJlYWNoLnYxLkdldFN3aXRjaGVzUmVxdWVzdBoVLnN1bnJlYWNoLnYxLlN3aXRjaGVzEl8KE0xpc3RPcGVyYXRvckFjdGlvbnMSJy5zdW5yZWFjaC52MS5MaXN0T3BlcmF0b3JBY3Rpb25zUmVxdWVzdBofLnN1bnJlYWNoLnYxLk9wZXJhdG9yQWN0aW9uUGFnZRJGCgpMaXN0QXNzZXRzEh4uc3VucmVhY2gudjEuTGlzdEFzc2V0c1JlcXVlc3QaGC5zdW5yZWFjaC52MS5DYXRhbG9nUGFnZRI/CglHZXRSb3V0ZXMSHS5zdW5yZWFjaC52MS5HZXRSb3V0ZXNSZXF1ZXN0GhMuc3VucmVhY2gudjEuUm91dGVzElIKEElzc3VlUGxheWVyVG9rZW4SJC5zdW5yZWFjaC52MS5Jc3N1ZVBsYXllclRva2VuUmVxdWVzdBoYLnN1bnJlYWNoLnYxLlBsYXllclRva2VuQjhaNmdpdGh1Yi5jb20vc3VsdmFuZS9zdW5yZWFjaC9hcGkvc3VucmVhY2gvdjE7c3VucmVhY2h2MWIGcHJvdG8z", [file_sunreach_v1_controls, file_sunreach_v1_read, file_sunreach_v1_state, file_sunreach_v1_write]);
+  fileDesc("CiFzdW5yZWFjaC92MS9lY29ub215X3NlcnZpY2UucHJvdG8SC3N1bnJlYWNoLnYxIocBCgxCYXRjaFJlcXVlc3QSEQoJd3JpdGVfaWRzGAEgAygEEikKBndyaXRlcxgCIAMoCzIZLnN1bnJlYWNoLnYxLldyaXRlUmVxdWVzdBIQCghyZWFkX2lkcxgDIAMoBBInCgVyZWFkcxgEIAMoCzIYLnN1bnJlYWNoLnYxLlJlYWRSZXF1ZXN0IowCCg1CYXRjaFJlc3BvbnNlEhEKCXdyaXRlX2lkcxgBIAMoBBIqCgZ3cml0ZXMYAiADKAsyGi5zdW5yZWFjaC52MS5Xcml0ZVJlc3BvbnNlEhAKCHJlYWRfaWRzGAMgAygEEigKBXJlYWRzGAQgAygLMhkuc3VucmVhY2gudjEuUmVhZFJlc3BvbnNlEigKB2xlYWRlcnMYBSADKAsyFy5zdW5yZWFjaC52MS5TaGFyZFJvdXRlEhgKEHRvcG9sb2d5X3ZlcnNpb24YBiABKAQSEAoIZHJhaW5pbmcYByABKAgSEAoIaW1wYWlyZWQYCCABKAgSGAoQc3RhbGxlZF9ub2RlX2lkcxgJIAMoDSI0ChBXYXRjaE5vZGVSZXF1ZXN0Eg8KB25vZGVfaWQYASABKA0SDwoHd2FpdF9tcxgCIAEoDSIfCgxOb2RlTGl2ZW5lc3MSDwoHc3RhbGxlZBgBIAEoCCISChBHZXRSb3V0ZXNSZXF1ZXN0IrMBCgZSb3V0ZXMSGAoQdG9wb2xvZ3lfdmVyc2lvbhgBIAEoBBIPCgdub2RlX2lkGAIgASgNEikKB3JlZ2lvbnMYAyADKAsyGC5zdW5yZWFjaC52MS5SZWdpb25Sb3V0ZRIoCgdsZWFkZXJzGAQgAygLMhcuc3VucmVhY2gudjEuU2hhcmRSb3V0ZRIXCg9jbHVzdGVyX3ZlcnNpb24YBSABKA0SEAoIaW1wYWlyZWQYBiABKAgiVwoLUmVnaW9uUm91dGUSDAoEbmFtZRgBIAEoCRITCgtzaGFyZF9jb3VudBgCIAEoDRIlCgVub2RlcxgDIAMoCzIWLnN1bnJlYWNoLnYxLk5vZGVSb3V0ZSJWCglOb2RlUm91dGUSDwoHbm9kZV9pZBgBIAEoDRIMCgRuYW1lGAIgASgJEhQKDGdycGNfYWRkcmVzcxgDIAEoCRIUCgxodHRwX2FkZHJlc3MYBCABKAkiLAoKU2hhcmRSb3V0ZRINCgVzaGFyZBgBIAEoDRIPCgdub2RlX2lkGAIgASgNIkMKF0lzc3VlUGxheWVyVG9rZW5SZXF1ZXN0Eg4KBnBsYXllchgBIAEoCRIYChBsaWZldGltZV9zZWNvbmRzGAIgASgNIjAKC1BsYXllclRva2VuEg0KBXRva2VuGAEgASgJEhIKCmV4cGlyZXNfYXQYAiABKAMiOgoRTGlzdEFzc2V0c1JlcXVlc3QSEQoJcGFnZV9zaXplGAEgASgNEhIKCnBhZ2VfdG9rZW4YAiABKAkiswEKC0NhdGFsb2dQYWdlEikKBmFzc2V0cxgBIAMoCzIZLnN1bnJlYWNoLnYxLkNhdGFsb2dBc3NldBIXCg9uZXh0X3BhZ2VfdG9rZW4YAiABKAkSKAoFcnVsZXMYAyABKAsyGS5zdW5yZWFjaC52MS5DYXRhbG9nUnVsZXMSEAoIcmV2aXNpb24YBCABKAQSDQoFc3RhbGUYBSABKAgSFQoNbmFtZV9jaGVja3N1bRgGIAEoBCKIAQoMQ2F0YWxvZ0Fzc2V0EgoKAmlkGAEgASgNEgwKBG5hbWUYAiABKAkSDAoEa2luZBgDIAEoCRIUCgxkaXNwbGF5X25hbWUYBCABKAkSEAoIY2F0ZWdvcnkYBSABKAkSEQoJc291bGJvdW5kGAYgASgIEhUKDWJhbGFuY2VfbGltaXQYByABKAMi+QEKDENhdGFsb2dSdWxlcxIkChxsaXN0aW5nX2RlcG9zaXRfYmFzaXNfcG9pbnRzGAEgASgNEh0KFXNhbGVfZmVlX2Jhc2lzX3BvaW50cxgCIAEoDRIfChdtYXhfbGlzdGluZ19kdXJhdGlvbl9tcxgDIAEoAxIgChhpbnZlbnRvcnlfY2FwYWNpdHlfc2xvdHMYBCABKAMSGwoTbGVkZ2VyX3JldGVudGlvbl9tcxgFIAEoAxIeChZsZWRnZXJfYnl0ZXNfcGVyX3NoYXJkGAYgASgDEiQKHGlkZW1wb3RlbmN5X2tleV9yZXRlbnRpb25fbXMYByABKAMyigsKDkVjb25vbXlTZXJ2aWNlEkIKBUJhdGNoEhkuc3VucmVhY2gudjEuQmF0Y2hSZXF1ZXN0Ghouc3VucmVhY2gudjEuQmF0Y2hSZXNwb25zZSgBMAESRAoJU2VuZEJhdGNoEhkuc3VucmVhY2gudjEuQmF0Y2hSZXF1ZXN0Ghouc3VucmVhY2gudjEuQmF0Y2hSZXNwb25zZTABEj4KBVdyaXRlEhkuc3VucmVhY2gudjEuV3JpdGVSZXF1ZXN0Ghouc3VucmVhY2gudjEuV3JpdGVSZXNwb25zZRI/CglHZXRQbGF5ZXISHS5zdW5yZWFjaC52MS5HZXRQbGF5ZXJSZXF1ZXN0GhMuc3VucmVhY2gudjEuUGxheWVyEkIKCkdldExpc3RpbmcSHi5zdW5yZWFjaC52MS5HZXRMaXN0aW5nUmVxdWVzdBoULnN1bnJlYWNoLnYxLkxpc3RpbmcSOQoHR2V0RHJvcBIbLnN1bnJlYWNoLnYxLkdldERyb3BSZXF1ZXN0GhEuc3VucmVhY2gudjEuRHJvcBJBCglMaXN0RHJvcHMSHS5zdW5yZWFjaC52MS5MaXN0RHJvcHNSZXF1ZXN0GhUuc3VucmVhY2gudjEuRHJvcFBhZ2USUgoPTGlzdERyYXdFbnRyaWVzEiMuc3VucmVhY2gudjEuTGlzdERyYXdFbnRyaWVzUmVxdWVzdBoaLnN1bnJlYWNoLnYxLkRyYXdFbnRyeVBhZ2USUwoPTGlzdERyb3BXaW5uZXJzEiMuc3VucmVhY2gudjEuTGlzdERyb3BXaW5uZXJzUmVxdWVzdBobLnN1bnJlYWNoLnYxLkRyb3BXaW5uZXJQYWdlElQKEEdldFJlcXVlc3RTdGF0dXMSJC5zdW5yZWFjaC52MS5HZXRSZXF1ZXN0U3RhdHVzUmVxdWVzdBoaLnN1bnJlYWNoLnYxLldyaXRlUmVzcG9uc2USPAoIR2V0VHJhZGUSHC5zdW5yZWFjaC52MS5HZXRUcmFkZVJlcXVlc3QaEi5zdW5yZWFjaC52MS5UcmFkZRJWChJMaXN0UGxheWVyTGlzdGluZ3MSJi5zdW5yZWFjaC52MS5MaXN0UGxheWVyTGlzdGluZ3NSZXF1ZXN0Ghguc3VucmVhY2gudjEuTGlzdGluZ1BhZ2USSgoOTGlzdFBsYXllckJpZHMSIi5zdW5yZWFjaC52MS5MaXN0UGxheWVyQmlkc1JlcXVlc3QaFC5zdW5yZWFjaC52MS5CaWRQYWdlEkUKC0dldFN3aXRjaGVzEh8uc3VucmVhY2gudjEuR2V0U3dpdGNoZXNSZXF1ZXN0GhUuc3VucmVhY2gudjEuU3dpdGNoZXMSXwoTTGlzdE9wZXJhdG9yQWN0aW9ucxInLnN1bnJlYWNoLnYxLkxpc3RPcGVyYXRvckFjdGlvbnNSZXF1ZXN0Gh8uc3VucmVhY2gudjEuT3BlcmF0b3JBY3Rpb25QYWdlEkYKCkxpc3RBc3NldHMSHi5zdW5yZWFjaC52MS5MaXN0QXNzZXRzUmVxdWVzdBoYLnN1bnJlYWNoLnYxLkNhdGFsb2dQYWdlEj8KCUdldFJvdXRlcxIdLnN1bnJlYWNoLnYxLkdldFJvdXRlc1JlcXVlc3QaEy5zdW5yZWFjaC52MS5Sb3V0ZXMSRQoJV2F0Y2hOb2RlEh0uc3VucmVhY2gudjEuV2F0Y2hOb2RlUmVxdWVzdBoZLnN1bnJlYWNoLnYxLk5vZGVMaXZlbmVzcxJSChBJc3N1ZVBsYXllclRva2VuEiQuc3VucmVhY2gudjEuSXNzdWVQbGF5ZXJUb2tlblJlcXVlc3QaGC5zdW5yZWFjaC52MS5QbGF5ZXJUb2tlbkI4WjZnaXRodWIuY29tL3N1bHZhbmUvc3VucmVhY2gvYXBpL3N1bnJlYWNoL3YxO3N1bnJlYWNodjFiBnByb3RvMw", [file_sunreach_v1_controls, file_sunreach_v1_read, file_sunreach_v1_state, file_sunreach_v1_write]);
 
 /**
  * BatchRequest has parallel lists: write_ids[i] is the client's ID for writes[i].
@@ -111,6 +111,14 @@ export type BatchResponse = Message<"sunreach.v1.BatchResponse"> & {
    * @generated from field: bool impaired = 8;
    */
   impaired: boolean;
+
+  /**
+   * The nodes of the region that their cells have declared stalled. The client repeats its outstanding
+   * requests to them on other nodes. A change also sends a message on an idle stream.
+   *
+   * @generated from field: repeated uint32 stalled_node_ids = 9;
+   */
+  stalledNodeIds: number[];
 };
 
 /**
@@ -119,6 +127,55 @@ export type BatchResponse = Message<"sunreach.v1.BatchResponse"> & {
  */
 export const BatchResponseSchema: GenMessage<BatchResponse> = /*@__PURE__*/
   messageDesc(file_sunreach_v1_economy_service, 1);
+
+/**
+ * WatchNodeRequest names the node that has the caller's outstanding requests.
+ *
+ * @generated from message sunreach.v1.WatchNodeRequest
+ */
+export type WatchNodeRequest = Message<"sunreach.v1.WatchNodeRequest"> & {
+  /**
+   * Over HTTP, a node's responses have its ID in the header Sunreach-Node.
+   *
+   * @generated from field: uint32 node_id = 1;
+   */
+  nodeId: number;
+
+  /**
+   * The default is 1000 and the limit is 30000.
+   *
+   * @generated from field: uint32 wait_ms = 2;
+   */
+  waitMs: number;
+};
+
+/**
+ * Describes the message sunreach.v1.WatchNodeRequest.
+ * Use `create(WatchNodeRequestSchema)` to create a new message.
+ */
+export const WatchNodeRequestSchema: GenMessage<WatchNodeRequest> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_economy_service, 2);
+
+/**
+ * NodeLiveness answers a WatchNodeRequest.
+ *
+ * @generated from message sunreach.v1.NodeLiveness
+ */
+export type NodeLiveness = Message<"sunreach.v1.NodeLiveness"> & {
+  /**
+   * The node is in BatchResponse.stalled_node_ids. False means that the wait has ended first.
+   *
+   * @generated from field: bool stalled = 1;
+   */
+  stalled: boolean;
+};
+
+/**
+ * Describes the message sunreach.v1.NodeLiveness.
+ * Use `create(NodeLivenessSchema)` to create a new message.
+ */
+export const NodeLivenessSchema: GenMessage<NodeLiveness> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_economy_service, 3);
 
 /**
  * GetRoutesRequest has no parameters.
@@ -133,7 +190,7 @@ export type GetRoutesRequest = Message<"sunreach.v1.GetRoutesRequest"> & {
  * Use `create(GetRoutesRequestSchema)` to create a new message.
  */
 export const GetRoutesRequestSchema: GenMessage<GetRoutesRequest> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_economy_service, 2);
+  messageDesc(file_sunreach_v1_economy_service, 4);
 
 /**
  * Routes is the topology as one node knows it.
@@ -185,7 +242,7 @@ export type Routes = Message<"sunreach.v1.Routes"> & {
  * Use `create(RoutesSchema)` to create a new message.
  */
 export const RoutesSchema: GenMessage<Routes> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_economy_service, 3);
+  messageDesc(file_sunreach_v1_economy_service, 5);
 
 /**
  * RegionRoute lists a region's nodes.
@@ -214,7 +271,7 @@ export type RegionRoute = Message<"sunreach.v1.RegionRoute"> & {
  * Use `create(RegionRouteSchema)` to create a new message.
  */
 export const RegionRouteSchema: GenMessage<RegionRoute> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_economy_service, 4);
+  messageDesc(file_sunreach_v1_economy_service, 6);
 
 /**
  * NodeRoute is a node's client addresses.
@@ -248,7 +305,7 @@ export type NodeRoute = Message<"sunreach.v1.NodeRoute"> & {
  * Use `create(NodeRouteSchema)` to create a new message.
  */
 export const NodeRouteSchema: GenMessage<NodeRoute> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_economy_service, 5);
+  messageDesc(file_sunreach_v1_economy_service, 7);
 
 /**
  * ShardRoute is a hint about a shard's leader.
@@ -272,7 +329,7 @@ export type ShardRoute = Message<"sunreach.v1.ShardRoute"> & {
  * Use `create(ShardRouteSchema)` to create a new message.
  */
 export const ShardRouteSchema: GenMessage<ShardRoute> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_economy_service, 6);
+  messageDesc(file_sunreach_v1_economy_service, 8);
 
 /**
  * IssuePlayerTokenRequest names a player whom the caller has authenticated.
@@ -298,7 +355,7 @@ export type IssuePlayerTokenRequest = Message<"sunreach.v1.IssuePlayerTokenReque
  * Use `create(IssuePlayerTokenRequestSchema)` to create a new message.
  */
 export const IssuePlayerTokenRequestSchema: GenMessage<IssuePlayerTokenRequest> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_economy_service, 7);
+  messageDesc(file_sunreach_v1_economy_service, 9);
 
 /**
  * PlayerToken is a bearer token that acts only as one player.
@@ -324,7 +381,7 @@ export type PlayerToken = Message<"sunreach.v1.PlayerToken"> & {
  * Use `create(PlayerTokenSchema)` to create a new message.
  */
 export const PlayerTokenSchema: GenMessage<PlayerToken> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_economy_service, 8);
+  messageDesc(file_sunreach_v1_economy_service, 10);
 
 /**
  * ListAssetsRequest reads one page of the catalog.
@@ -350,7 +407,7 @@ export type ListAssetsRequest = Message<"sunreach.v1.ListAssetsRequest"> & {
  * Use `create(ListAssetsRequestSchema)` to create a new message.
  */
 export const ListAssetsRequestSchema: GenMessage<ListAssetsRequest> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_economy_service, 9);
+  messageDesc(file_sunreach_v1_economy_service, 11);
 
 /**
  * CatalogPage is a part of the catalog.
@@ -402,7 +459,7 @@ export type CatalogPage = Message<"sunreach.v1.CatalogPage"> & {
  * Use `create(CatalogPageSchema)` to create a new message.
  */
 export const CatalogPageSchema: GenMessage<CatalogPage> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_economy_service, 10);
+  messageDesc(file_sunreach_v1_economy_service, 12);
 
 /**
  * CatalogAsset is a currency or an item type.
@@ -453,7 +510,7 @@ export type CatalogAsset = Message<"sunreach.v1.CatalogAsset"> & {
  * Use `create(CatalogAssetSchema)` to create a new message.
  */
 export const CatalogAssetSchema: GenMessage<CatalogAsset> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_economy_service, 11);
+  messageDesc(file_sunreach_v1_economy_service, 13);
 
 /**
  * CatalogRules are the settings that do not belong to one asset.
@@ -504,7 +561,7 @@ export type CatalogRules = Message<"sunreach.v1.CatalogRules"> & {
  * Use `create(CatalogRulesSchema)` to create a new message.
  */
 export const CatalogRulesSchema: GenMessage<CatalogRules> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_economy_service, 12);
+  messageDesc(file_sunreach_v1_economy_service, 14);
 
 /**
  * EconomyService is the API of game servers and players' clients. Any node
@@ -683,6 +740,16 @@ export const EconomyService: GenService<{
     methodKind: "unary";
     input: typeof GetRoutesRequestSchema;
     output: typeof RoutesSchema;
+  },
+  /**
+   * WatchNode waits until another node of the region is stalled, for a client without a batch stream.
+   *
+   * @generated from rpc sunreach.v1.EconomyService.WatchNode
+   */
+  watchNode: {
+    methodKind: "unary";
+    input: typeof WatchNodeRequestSchema;
+    output: typeof NodeLivenessSchema;
   },
   /**
    * IssuePlayerToken returns a token with which a player's own client can trade.
