@@ -18,6 +18,8 @@ const (
 type cellPeer struct {
 	node                topology.NodeID
 	unansweredPingCount int
+	// isNeeded is the latest StallDetector.IsPeerNeeded.
+	isNeeded bool
 	// stableRegions is the peer's latest GetStableRegions.
 	stableRegions topology.RegionSet
 }
@@ -147,17 +149,23 @@ func (r *Reachability) findCellPeer(node topology.NodeID) *cellPeer {
 // IsUnresponsive reports whether node is a peer of the cell that has stopped answering.
 func (r *Reachability) IsUnresponsive(node topology.NodeID) bool {
 	peer := r.findCellPeer(node)
-	return peer != nil && peer.unansweredPingCount > maxUnansweredPingCount
+	return peer != nil && !peer.isResponsive()
+}
+
+// SelectNeededPeers lengthens the wait for the peers that match to MaxNeededPeerSilence.
+func (r *Reachability) SelectNeededPeers(isNeeded func(topology.NodeID) bool) {
+	for index := range r.cellPeers {
+		r.cellPeers[index].isNeeded = isNeeded(r.cellPeers[index].node)
+	}
+}
+
+func (peer cellPeer) isResponsive() bool {
+	return peer.unansweredPingCount <= maxUnansweredPingCount || peer.isNeeded && peer.unansweredPingCount <= int(MaxNeededPeerSilence/TickInterval)
 }
 
 // IsIsolated reports whether no peer of the cell answers.
 func (r *Reachability) IsIsolated() bool {
-	for _, peer := range r.cellPeers {
-		if peer.unansweredPingCount <= maxUnansweredPingCount {
-			return false
-		}
-	}
-	return len(r.cellPeers) > 0
+	return len(r.cellPeers) > 0 && !slices.ContainsFunc(r.cellPeers, cellPeer.isResponsive)
 }
 
 func (r *Reachability) selectRegions(matches func(topology.RegionID) bool) (selected topology.RegionSet) {

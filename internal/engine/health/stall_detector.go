@@ -23,6 +23,8 @@ const (
 	jitterFactor   = 3
 	// MaxSilence bounds the timeout that results, and is the timeout of a cell without work.
 	MaxSilence = 400 * time.Millisecond
+	// MaxNeededPeerSilence is how long a node waits for a silent peer for which IsPeerNeeded holds.
+	MaxNeededPeerSilence = 1500 * time.Millisecond
 	// minPause is the lateness of a cycle from which none of the time since the previous one counts as a peer's silence.
 	minPause = 20 * time.Millisecond
 
@@ -44,6 +46,7 @@ type StallDetector struct {
 	// These are monotonic times.
 	cycleDueAt, windowEndsAt, workedAt, busyUntil, penaltyEndsAt time.Duration
 	cycleLateness                                                jitterEstimate
+	log                                                          logWatch
 	// suspectedNodes and stalledNodes are replaced on a change, and never modified.
 	suspectedNodes, stalledNodes []topology.NodeID
 }
@@ -58,7 +61,7 @@ type peerLiveness struct {
 	// reportDueAt is the monotonic time by which this node must send its next report.
 	reportDueAt time.Duration
 	// Each of these is set until the peer's next frame.
-	isSuspected, isStalled bool
+	isSuspected, isStalled, hasRefused bool
 }
 
 // SetPeers replaces the other nodes of the cell.
@@ -94,6 +97,7 @@ func (d *StallDetector) Advance(now time.Duration) {
 	}
 	d.windowEndsAt = now + windowDuration
 	d.cycleLateness.endWindow()
+	d.log.durations.endWindow()
 	for index := range d.peers {
 		d.peers[index].frameLateness.endWindow()
 	}
@@ -124,7 +128,7 @@ func (d *StallDetector) RecordFrame(from topology.NodeID) {
 	}
 	peer.frameLateness.addSample(d.runningTime - peer.receivedAt - peer.report.FrameInterval)
 	if peer.receivedAt = d.runningTime; peer.isSuspected {
-		peer.isSuspected, peer.isStalled = false, false
+		peer.isSuspected, peer.isStalled, peer.hasRefused = false, false, false
 		d.updateLists()
 	}
 }
@@ -132,7 +136,7 @@ func (d *StallDetector) RecordFrame(from topology.NodeID) {
 // RecordRefusal suspects a peer that has refused a connection.
 func (d *StallDetector) RecordRefusal(node topology.NodeID) {
 	if peer := d.findPeer(node); peer != nil && peer.report.FrameInterval != 0 {
-		peer.isSuspected = true
+		peer.isSuspected, peer.hasRefused = true, true
 		d.updateLists()
 	}
 }
@@ -230,7 +234,7 @@ func (d *StallDetector) TakeReport(node topology.NodeID) (LivenessReport, bool) 
 	if peer == nil {
 		return LivenessReport{}, false
 	}
-	report := LivenessReport{FrameInterval: IdleFrameInterval, HasWork: d.hasWorkedWithin(workDuration), SuspectedNodes: d.suspectedNodes}
+	report := LivenessReport{FrameInterval: IdleFrameInterval, HasWork: d.hasWorkedWithin(workDuration), WriteDuration: d.log.getDuration(d.runningTime), SuspectedNodes: d.suspectedNodes}
 	if d.now < d.busyUntil && !peer.isSuspected {
 		report.FrameInterval = busyFrameInterval
 	}
@@ -251,6 +255,18 @@ func (d *StallDetector) EndCycle() {
 
 // GetNextDeadline returns the monotonic time by which the next cycle must start, as of EndCycle.
 func (d *StallDetector) GetNextDeadline() time.Duration { return d.cycleDueAt }
+
+// IsPeerNeeded reports whether so many other peers are stalled or down that every majority has both this node and node.
+// If that goes silent, no other node can serve instead, and waiting costs less than an election and the clients' retries.
+func (d *StallDetector) IsPeerNeeded(node topology.NodeID) bool {
+	runningCount, isRunning := 1, false
+	for index := range d.peers {
+		if peer := &d.peers[index]; !peer.isStalled && !peer.hasRefused {
+			runningCount, isRunning = runningCount+1, isRunning || peer.node == node
+		}
+	}
+	return isRunning && runningCount == d.getQuorumSize()
+}
 
 // HasSuspicion reports whether a suspicion of this node awaits a verdict.
 func (d *StallDetector) HasSuspicion() bool { return len(d.suspectedNodes) > len(d.stalledNodes) }

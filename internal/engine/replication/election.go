@@ -68,7 +68,7 @@ func listPreferredLeaders(world *topology.World, shard topology.ShardID) []topol
 
 // mustGiveUpLeadership reports whether another node would lead better.
 func (g *group) mustGiveUpLeadership() bool {
-	return g.hasLeadershipRestriction() || g.host.getLogWriteAge() >= stalledDiskTimeout
+	return g.hasLeadershipRestriction() || g.host.stalls.IsDiskStalled() || g.host.getLogWriteAge() >= stalledDiskTimeout
 }
 
 // hasLeadershipRestriction reports whether even a node with a slower disk would lead better.

@@ -7,6 +7,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/sulvane/sunreach/internal/engine/health"
 )
 
 // quorumTimeout is how long a leader lasts without responses from a quorum.
@@ -145,7 +147,10 @@ func (l *leadership) needsNearlyFullFollower() bool {
 
 func (l *leadership) tick() {
 	g := l.group
-	hasResponded := func(replica replicaID) bool { return l.hasRespondedWithin(replica, quorumTimeout) }
+	hasResponded := func(replica replicaID) bool {
+		return l.hasRespondedWithin(replica, quorumTimeout) ||
+			g.host.stalls.IsPeerNeeded(replica.GetNode()) && l.hasRespondedWithin(replica, health.MaxNeededPeerSilence)
+	}
 	if g.host.now-l.startedAt >= quorumTimeout && !g.hasQuorum(hasResponded) {
 		g.logger.Warn("stepping down: no response from a quorum", "term", g.term)
 		g.raiseTerm(g.term + 1)

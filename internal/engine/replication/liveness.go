@@ -61,6 +61,9 @@ func (h *Host) recordPeerFrame(from topology.NodeID) {
 func (h *Host) checkLiveness() {
 	h.stalls.UpdateSuspicions()
 	h.stalls.UpdateVerdicts(h.applyVerdict)
+	if h.stalls.ObserveLog(h.counters.logWriteCount, h.logWriter.submitted.Len() > 0) {
+		h.onDiskStall()
+	}
 	for _, peer := range h.cellPeers {
 		peer.isFrameDue = peer.isFrameDue || h.stalls.IsReportDue(peer.node)
 	}
@@ -69,6 +72,21 @@ func (h *Host) checkLiveness() {
 			group.election.checkDeadline()
 		}
 	}
+}
+
+// onDiskStall starts the transfers, which need no write of this node, without waiting for a tick.
+func (h *Host) onDiskStall() {
+	ledShardCount := 0
+	for _, group := range h.groups {
+		if group.processReady(); group.leadership != nil {
+			ledShardCount++
+			group.leadership.transfer.tick()
+		}
+	}
+	if ledShardCount > 0 {
+		h.stalls.RecordFailover()
+	}
+	h.logger.Info("the log write is overdue by comparison with the cell's other disks", "age", h.getLogWriteAge().String(), "led_shard_count", ledShardCount)
 }
 
 func (h *Host) applyVerdict(node topology.NodeID, silence time.Duration) {

@@ -69,6 +69,18 @@ func TestCellOfFiveHidesAStallWhileOneNodeIsDown(t *testing.T) {
 	})
 }
 
+func TestStalledDiskCostsOneTimeout(t *testing.T) {
+	t.Parallel()
+	runWithFastFailover(t, func(t *testing.T, seed uint64) {
+		c := newBalancedCluster(t, seed)
+		c.getNode(1).stalledUntil = c.now + 300*time.Millisecond
+		if gap := c.measureWriteGap(3 * time.Second); gap > maxStallGap+loadInterval {
+			c.failf("a stalled disk stopped writes for %v; expected at most %v", gap, maxStallGap+loadInterval)
+		}
+		c.waitUntilBalanced()
+	})
+}
+
 func TestVersion3HasNoEarlyElectionUntilItIsFinalized(t *testing.T) {
 	t.Parallel()
 	c := newBalancedCluster(t, 0)

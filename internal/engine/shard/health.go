@@ -2,6 +2,7 @@ package shard
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -30,12 +31,23 @@ func (e *Engine) IsIsolated() bool { return e.health.IsIsolated() }
 // GetUnreachableRegions returns the regions that this node cannot reach.
 func (e *Engine) GetUnreachableRegions() topology.RegionSet { return e.node.Unreachable }
 
-// ListStalledNodes is that of router.Router.
-func (e *Engine) ListStalledNodes() []topology.NodeID { return e.router.ListStalledNodes() }
+// ListStalledNodes is that of router.Router, and this node while its disk is stalled, because its replicas and indexes then apply nothing.
+func (e *Engine) ListStalledNodes() []topology.NodeID {
+	if e.host.StallDetector().IsDiskStalled() {
+		return append(slices.Clone(e.router.ListStalledNodes()), e.node.ID)
+	}
+	return e.router.ListStalledNodes()
+}
+
+// ShouldBeAvoided reports whether clients and feeds should prefer other nodes.
+func (e *Engine) ShouldBeAvoided() bool {
+	return e.host.Comparison().ShouldBeAvoided() || e.host.StallDetector().IsDiskStalled() || e.IsIsolated()
+}
 
 // checkHealth runs once per tick.
 func (e *Engine) checkHealth() {
 	now := e.node.Now
+	e.health.SelectNeededPeers(e.host.StallDetector().IsPeerNeeded)
 	e.health.Tick(now, func(node topology.NodeID, ping health.Ping) {
 		to := e.peers.Find(node)
 		if e.peers.SendPing(to, ping); to.Cell == e.node.Cell {

@@ -33,6 +33,60 @@ func TestWritesThroughAHealthyNodeFollowAStalledLeadersSuccessor(t *testing.T) {
 	})
 }
 
+func TestLeaderWithAStalledDiskHandsOverPromptly(t *testing.T) {
+	t.Parallel()
+	runLatencyCase(t, replication.Tuning{}, func(s *script) {
+		for index, duration := range []time.Duration{300, 1000} {
+			cell := s.getCell()
+			if latency := s.measureFault(cell[index], duration*time.Millisecond, func() func() { return s.stallDisk(cell[0]) }); latency > maxStallLatency {
+				s.failRun("a disk stall of %d ms gives max_latency=%v; expected at most %v", duration, latency, maxStallLatency)
+			}
+			s.runFor(5 * time.Second)
+		}
+	})
+}
+
+func TestStallOfAllDisksOrNodesOfABusyCellMovesNoLeadership(t *testing.T) {
+	t.Parallel()
+	runLatencyCase(t, replication.Tuning{}, func(s *script) {
+		cell, expectedCount := s.getCell(), s.countElections()
+		for _, inject := range []func(*machine) func(){s.stallDisk, s.pauseNode} {
+			s.measureFault(cell[0], 300*time.Millisecond, func() func() {
+				for _, member := range cell {
+					s.scheduleAfter(300*time.Millisecond, inject(member))
+				}
+				return func() {}
+			})
+			s.runFor(3 * time.Second)
+		}
+		if count := s.countElections() - expectedCount; count != 0 {
+			s.failRun("%d elections took place; expected none", count)
+		}
+	})
+}
+
+// No election can hide this stall, so it must cost no more than its length.
+func TestCellWithoutOneMachineHoldsRequestsDuringAStall(t *testing.T) {
+	t.Parallel()
+	runLatencyCase(t, replication.Tuning{}, func(s *script) {
+		cell := s.getCell()
+		cell[2].killProcess()
+		s.runFor(10 * time.Second)
+		term := cell[0].process.engine.Host().GetGroupStatus(s.shard).Term
+		for index, stalled := range cell[:2] {
+			const duration, maxExcess = time.Second, 25 * time.Millisecond
+			if latency := s.measureFault(cell[1-index], duration, func() func() { return s.pauseNode(stalled) }); latency > duration+maxExcess {
+				s.failRun("a stall of node=%d for %v gives max_latency=%v; expected at most %v more", stalled.id, duration, latency, maxExcess)
+			}
+			s.runFor(5 * time.Second)
+		}
+		if actual := cell[0].process.engine.Host().GetGroupStatus(s.shard).Term; actual != term {
+			s.failRun("term=%d; expected %d, as before the stalls", actual, term)
+		}
+		cell[2].startProcess()
+	})
+}
+
 func TestBusyWorldHasNoElection(t *testing.T) {
 	t.Parallel()
 	getRegions := func(source) []topology.RegionSpecification {

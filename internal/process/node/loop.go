@@ -136,7 +136,7 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 		}
 		l.unreachable.Store(uint32(l.engine.GetUnreachableRegions()))
 		l.isIsolated.Store(l.engine.IsIsolated())
-		l.isImpaired.Store(l.engine.Host().Comparison().ShouldBeAvoided() || l.engine.IsIsolated())
+		l.isImpaired.Store(l.engine.ShouldBeAvoided())
 		l.hasSpareCapacity.Store(l.engine.Host().Comparison().HasSpareCapacity())
 		if duration := time.Since(now); duration > slowCycleDuration {
 			slowCycleWarnings.Do(func() {
