@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +11,6 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/routing"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -19,18 +19,22 @@ const (
 	minRefreshInterval = time.Second
 	// maxRefreshNodeCount is the number of known nodes that a refresh asks.
 	maxRefreshNodeCount = 3
-	// maxIndexNodeDrawCount leaves one search in 6,000 to the successor of one unusable node of three.
-	maxIndexNodeDrawCount = 8
+	// maxIndexNodeDrawCount leaves one search in 4,000 to the successor of one unusable node of two.
+	maxIndexNodeDrawCount = 12
 )
 
 // routeTable is one version of the topology. Only its leaders change.
 type routeTable struct {
 	version uint64
-	layout  topology.Layout
-	region  topology.RegionID
+	// clusterVersion selects the index nodes.
+	clusterVersion uint32
+	layout         topology.Layout
+	region         topology.RegionID
 	// localNodes are the nodes of region, and nodes are those of the world by ID.
 	localNodes []*node
 	nodes      map[uint32]*node
+	// indexNodeIndexes are those of the index nodes in localNodes.
+	indexNodeIndexes []int
 	// leaders holds the latest hint for each shard of region, by shard index.
 	leaders []atomic.Pointer[node]
 	// offset makes different clients choose different nodes for remote shards.
@@ -115,7 +119,7 @@ func (c *Client) refreshRoutes() {
 		routes, err := fetchRoutes(ctx, slices.Compact(addresses), c.options)
 		cancel()
 		c.clusterVersion.observeRoutes(routes, requestedAt)
-		if err == nil && routes.GetTopologyVersion() > table.version {
+		if err == nil && cmp.Or(cmp.Compare(routes.GetTopologyVersion(), table.version), cmp.Compare(routes.GetClusterVersion(), table.clusterVersion)) > 0 {
 			// On an error the current table stays, which is all that a client can do.
 			_ = c.installRoutes(routes)
 		}
@@ -126,7 +130,7 @@ func (c *Client) refreshRoutes() {
 // installRoutes replaces the route table. It keeps the connections to the
 // nodes that remain. Calls to it do not overlap.
 func (c *Client) installRoutes(routes *sunreachv1.Routes) error {
-	table := &routeTable{version: routes.GetTopologyVersion(), nodes: map[uint32]*node{}, offset: rand.IntN(1 << 16)}
+	table := &routeTable{version: routes.GetTopologyVersion(), clusterVersion: routes.GetClusterVersion(), nodes: map[uint32]*node{}, offset: rand.IntN(1 << 16)}
 	regionName := c.options.Region
 	var previousNodes map[uint32]*node
 	if previous := c.routes.Load(); previous != nil {
@@ -147,6 +151,7 @@ func (c *Client) installRoutes(routes *sunreachv1.Routes) error {
 		}
 		if region.GetName() == regionName {
 			table.region, table.localNodes = topology.RegionID(regionID), regionNodes
+			table.indexNodeIndexes = listIndexNodeIndexes(region.GetNodes())
 		}
 	}
 	if regionName == "" {
@@ -167,6 +172,17 @@ func (c *Client) installRoutes(routes *sunreachv1.Routes) error {
 		}
 	}
 	return nil
+}
+
+// listIndexNodeIndexes returns all indexes if no route is marked. A node without an index relays a search.
+func listIndexNodeIndexes(routes []*sunreachv1.NodeRoute) (indexes []int) {
+	isAnyMarked := slices.ContainsFunc(routes, (*sunreachv1.NodeRoute).GetIsIndexNode)
+	for index, route := range routes {
+		if route.GetIsIndexNode() || !isAnyMarked {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }
 
 func (t *routeTable) getRegionName() string { return t.layout[t.region].Name }
@@ -192,7 +208,7 @@ func (t *routeTable) selectStream(call *Call) *stream {
 	}
 	if !call.hasShard {
 		startIndex := rand.IntN(len(t.localNodes))
-		if call.lane == laneDerivedRead {
+		if call.lane == laneDerivedRead && call.Read.GetWatchDrop() == nil {
 			startIndex = t.drawIndexNode(call.avoidedNode)
 		}
 		return t.findStream(call.lane, startIndex, call.avoidedNode)
@@ -225,7 +241,7 @@ func (t *routeTable) selectStream(call *Call) *stream {
 // which would get twice its share.
 func (t *routeTable) drawIndexNode(avoidedNode *node) (index int) {
 	for range maxIndexNodeDrawCount {
-		index = rand.IntN(routing.CountIndexNodes(len(t.localNodes)))
+		index = t.indexNodeIndexes[rand.IntN(len(t.indexNodeIndexes))]
 		if drawn := t.localNodes[index]; drawn != avoidedNode && drawn.getStream(laneDerivedRead) != nil && !drawn.isSuspected() {
 			break
 		}

@@ -285,6 +285,9 @@ func (s *stream) dispatchResponses(batch *grpccodec.Batch, recipients []recipien
 				if detail.GetCode() == codeUnavailable || detail.GetCode() == codeUnknown || call.ReadResponse.GetRelayed() {
 					s.client.routes.Load().suspectNode(s.node, call, now)
 				}
+				if call.ReadResponse.GetRelayed() {
+					s.client.requestRefresh() // A finalization changes the index nodes, but not the topology's version.
+				}
 				retryTokenCount += call.getRetryTokens(detail.GetCode())
 				if detail.GetCode() != codeOverloaded {
 					latestStart = max(latestStart, call.attemptStart)

@@ -82,12 +82,4 @@ func TestRoutingMatchesTheVectors(t *testing.T) {
 			t.Errorf("shard=%d exists=%t, expected %+v", shard, exists, vector)
 		}
 	}
-	for _, vector := range loadVectors[struct {
-		NodeCount      int `json:"node_count"`
-		IndexNodeCount int `json:"index_node_count"`
-	}](t, "index_nodes") {
-		if count := routing.CountIndexNodes(vector.NodeCount); count != vector.IndexNodeCount {
-			t.Errorf("count=%d, expected %+v", count, vector)
-		}
-	}
 }

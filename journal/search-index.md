@@ -42,6 +42,23 @@ gives 165 index nodes. A third of the nodes would be 200, and a fixed number wou
 A relay through unary gRPC costs more than the search, so the Go client computes the index nodes itself, and the `relayed` flag takes
 it away from one that is still loading. A refusal would have done that too, but HTTP clients would have seen it.
 
+### Every other node
+
+The square root left 18 copies at the full scale, which were half of `launch-day-cell`'s memory. The count is a trade-off: a copy costs the same CPU on each node that has one, so fewer
+copies lower the total, but concentrate the searches. By arithmetic, with searches at 22% of the work:
+
+| Index nodes of 3; 6; 12; 30 | Copies at the full scale | Capacity of 4 cells, relative to 4 times one |
+| --- | --- | --- |
+| All, up to 12 nodes: 3; 6; 12; 18 | 18 | 100% |
+| Two per region | 10 | 53% |
+| The square root: 2; 3; 4; 6 | 11 | 77% |
+| **Every other node: 2; 3; 6; 15** | 11 | 91% |
+
+Taking every other node instead of the first half keeps an index in the second cell, so a region searches while its first cell is stopped. Clients no longer compute the set: the routes mark it.
+
+By itself that would have saved nothing in a region of one cell. A node without an index still kept its cell's listings in all six trees, since it serves snapshots from the same structure. It now only stores them.
+If it becomes an index node, it sorts them in steps and relays until it has finished.
+
 ## The first structure
 
 Version 1 had two sorted lists (by price, by closing time) per item type, currency and listing type. Each is a two-level B+

@@ -499,11 +499,14 @@ func (x *RegionRoute) GetNodes() []*NodeRoute {
 
 // NodeRoute is a node's client addresses.
 type NodeRoute struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	GrpcAddress   string                 `protobuf:"bytes,3,opt,name=grpc_address,json=grpcAddress,proto3" json:"grpc_address,omitempty"`
-	HttpAddress   string                 `protobuf:"bytes,4,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	NodeId      uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Name        string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	GrpcAddress string                 `protobuf:"bytes,3,opt,name=grpc_address,json=grpcAddress,proto3" json:"grpc_address,omitempty"`
+	HttpAddress string                 `protobuf:"bytes,4,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	// The node holds the search index. Any other relays searches, price histories
+	// and leaderboards to one. Released binaries up to cluster version 3 omit it.
+	IsIndexNode   bool `protobuf:"varint,5,opt,name=is_index_node,json=isIndexNode,proto3" json:"is_index_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,6 +567,13 @@ func (x *NodeRoute) GetHttpAddress() string {
 		return x.HttpAddress
 	}
 	return ""
+}
+
+func (x *NodeRoute) GetIsIndexNode() bool {
+	if x != nil {
+		return x.IsIndexNode
+	}
+	return false
 }
 
 // ShardRoute is a hint about a shard's leader.
@@ -1095,12 +1105,13 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x12,\n" +
-	"\x05nodes\x18\x03 \x03(\v2\x16.sunreach.v1.NodeRouteR\x05nodes\"~\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x16.sunreach.v1.NodeRouteR\x05nodes\"\xa2\x01\n" +
 	"\tNodeRoute\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
 	"\fgrpc_address\x18\x03 \x01(\tR\vgrpcAddress\x12!\n" +
-	"\fhttp_address\x18\x04 \x01(\tR\vhttpAddress\";\n" +
+	"\fhttp_address\x18\x04 \x01(\tR\vhttpAddress\x12\"\n" +
+	"\ris_index_node\x18\x05 \x01(\bR\visIndexNode\";\n" +
 	"\n" +
 	"ShardRoute\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +

@@ -82,10 +82,12 @@ func readSlot(slot []byte) []byte {
 	return slot[slotHeaderSizeBytes:][:binary.LittleEndian.Uint16(slot)]
 }
 
+func (a *arena) countSlots() int { return len(a.chunks) * arenaChunkSlotCount }
+
 // iterateStrings iterates over the stored strings in memory order.
 func (a *arena) iterateStrings() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for index := range location(len(a.chunks) * arenaChunkSlotCount) {
+		for index := range location(a.countSlots()) {
 			if data := a.get(index + 1); len(data) > 0 && !yield(data) {
 				return
 			}

@@ -2,15 +2,10 @@ package search
 
 import (
 	"context"
-	"time"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
-
-// categoryStepSize is the number of item types and listings that InstallCatalog
-// handles in one hold of the lock, which then takes about 1 ms at most.
-const categoryStepSize = 256
 
 // categoryMove is the progress of an item type to another category. The listings of its books before
 // bookIndex have moved, and those of that book up to the price key movedThrough. So has every listing that changed since the start.
@@ -28,12 +23,10 @@ func (x *Index) InstallCatalog(ctx context.Context, assets *catalog.Catalog) {
 		return
 	}
 	var move categoryMove
-	for pending := assets.ListAssets(); len(pending) > 0 && ctx.Err() == nil; {
-		x.writerMutex.Lock()
-		x.lock.lockForWriter()
-		lockedAt := time.Now()
+	pending := assets.ListAssets()
+	x.runSteps(ctx, func() bool {
 		x.categoryCatalog = nil
-		for stepSize := 0; stepSize < categoryStepSize && len(pending) > 0; stepSize++ {
+		for count := 0; count < stepSize && len(pending) > 0; count++ {
 			source, key := x.findOrCreateAssetBooks(pending[0].ID), pending[0].GetCategoryKey()
 			if x.categories[key] == nil {
 				x.categories[key] = &bookSet{}
@@ -42,7 +35,7 @@ func (x *Index) InstallCatalog(ctx context.Context, assets *catalog.Catalog) {
 				source.category, source.isMoving, move = x.categories[key], true, categoryMove{movedThrough: minKey}
 			}
 			if source.isMoving = source.isMoving && move.bookIndex < len(source.books); source.isMoving {
-				stepSize += x.advanceMove(source, &move)
+				count += x.advanceMove(source, &move)
 			} else {
 				delete(x.uncategorized, pending[0].ID)
 				pending = pending[1:]
@@ -51,11 +44,8 @@ func (x *Index) InstallCatalog(ctx context.Context, assets *catalog.Catalog) {
 		if len(pending) == 0 {
 			x.categoryCatalog = assets
 		}
-		x.lock.unlockForWriter()
-		x.writerMutex.Unlock()
-		// Waiting searches have no claim to the lock, so they need time to take it.
-		time.Sleep(time.Since(lockedAt))
-	}
+		return len(pending) == 0
+	})
 }
 
 // advanceMove moves the listings of one leaf of source to its category, and returns their number.

@@ -3,6 +3,7 @@ package search
 import (
 	"bytes"
 	"sync"
+	"sync/atomic"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -12,7 +13,7 @@ import (
 type shardContents struct {
 	listings flat.Map[uint64, location]
 	arena    arena
-	// positions has an element for each slot of arena, which is zero if the slot is free.
+	// positions has an element for each slot of arena that is in the trees. That of any other is zero or absent.
 	positions flat.Array[positions]
 	prices    priceTable
 	// inSnapshot is nil unless a snapshot replaces existing listings. It then marks the locations of the snapshot's.
@@ -30,22 +31,18 @@ func (c *shardContents) getSnapshotMark(stored location) *bool {
 	return c.inSnapshot.Get(int(stored) - 1)
 }
 
-// storeBody is arena.store. The listing's positions follow it to a new location.
-func (c *shardContents) storeBody(stored location, body []byte) location {
-	updated := c.arena.store(stored, body)
-	for c.positions.Len() < int(updated) {
+func (c *shardContents) findOrCreatePositions(stored location) *positions {
+	for c.positions.Len() < int(stored) {
 		c.positions.Append(positions{})
 	}
-	if stored != 0 && stored != updated {
-		*c.getPositions(updated), *c.getPositions(stored) = *c.getPositions(stored), positions{}
-	}
-	return updated
+	return c.getPositions(stored)
 }
 
 // Index is safe for concurrent use, if its feed.View methods are called as that
 // interface specifies.
 type Index struct {
-	layout topology.Layout
+	layout    topology.Layout
+	numbering shardNumbering
 
 	// writerMutex admits one writer at a time, which may read everything without
 	// lock. It holds both to modify what searches read.
@@ -53,25 +50,20 @@ type Index struct {
 	lock        feedLock
 	// shards is indexed by region, then by shard index.
 	shards [][]shardContents
-	// assets is keyed by catalog.AssetID. flat.Map hashes a uint64 faster.
-	assets flat.Map[uint64, *assetBooks]
-	// categories is keyed by catalog.Asset.GetCategoryKey. It agrees with
-	// categoryCatalog, unless that is nil.
-	categories      map[string]*bookSet
-	categoryCatalog *catalog.Catalog
-	// uncategorized has the regions that have listed each item type that no installed catalog has defined.
-	uncategorized map[catalog.AssetID]topology.RegionSet
-	world         bookSet
-	prices        priceTable
-	trees         treeStore
-	prefetcher    prefetcher
+	prices priceTable
+	// isSorting is false while the Index only stores listings. isSearchable also says that the trees have all of them.
+	isSorting    bool
+	isSearchable atomic.Bool
+	sortedListings
+	prefetcher prefetcher
 }
 
 // NewIndex returns an empty Index.
 func NewIndex(layout topology.Layout) *Index {
-	index := &Index{layout: layout, categories: map[string]*bookSet{}, prices: priceTable{}, uncategorized: map[catalog.AssetID]topology.RegionSet{}}
+	index := &Index{layout: layout, numbering: newShardNumbering(layout), prices: priceTable{}, isSorting: true}
 	index.lock.initialize()
-	index.trees = newTreeStore(layout, index.getPositions)
+	index.isSearchable.Store(true)
+	index.resetSortedListings()
 	index.prefetcher.Index = index
 	for _, region := range layout {
 		shards := make([]shardContents, region.ShardCount)
@@ -88,7 +80,7 @@ func (x *Index) getShard(shard topology.ShardID) *shardContents {
 }
 
 func (x *Index) getPositions(listed *entry) *positions {
-	return x.getShard(x.trees.numbering.shardMap.GetObjectShard(listed.listingID)).getPositions(listed.stored)
+	return x.getShard(x.numbering.shardMap.GetObjectShard(listed.listingID)).getPositions(listed.stored)
 }
 
 func (x *Index) applyPayload(shard topology.ShardID, payload []byte) error {

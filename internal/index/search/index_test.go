@@ -210,6 +210,7 @@ func checkSearchesDuringChurn(t *testing.T, layout topology.Layout) {
 	const assetCount, listingIDCount = 600, 8000
 	random, shards := rand.New(rand.NewPCG(1, 2)), layout.ListShards()
 	index, lagging, listings := NewIndex(layout), NewIndex(layout), map[uint64]Listing{}
+	unsorted := NewIndex(layout)
 	// The index grows, churns, shrinks until nodes merge, and grows again.
 	for round, removalPercent := range []int{0, 30, 80, 99, 100, 100, 10} {
 		payloads := map[topology.ShardID][]byte{}
@@ -258,6 +259,23 @@ func checkSearchesDuringChurn(t *testing.T, layout topology.Layout) {
 			}
 		}
 		checkRandomQueries(t, random, lagging, listings, assets)
+
+		// unsorted only stores the changes of even rounds, and sorts its listings during those of odd ones.
+		if round%2 == 0 {
+			unsorted.StopSorting(t.Context())
+		} else {
+			group.Go(func() { unsorted.StartSorting(t.Context()) })
+		}
+		failures = unsorted.ApplyChanges(maps.All(payloads))
+		if group.Wait(); len(failures) > 0 || unsorted.IsSearchable() != (round%2 == 1) || unsorted.CountListings() != len(listings) {
+			t.Fatalf("round %d has failures=%v, searchable=%t and %d listings, expected %d", round, failures, unsorted.IsSearchable(), unsorted.CountListings(), len(listings))
+		}
+		if unsorted.IsSearchable() {
+			checkBooks(t, unsorted, &unsorted.world, len(listings))
+			checkRandomQueries(t, random, unsorted, listings, assets)
+		} else if leafCount := unsorted.trees.leaves.Len(); leafCount != 0 {
+			t.Fatalf("an index that does not sort has %d leaves", leafCount)
+		}
 	}
 }
 

@@ -3,7 +3,6 @@ package search
 import (
 	"math/bits"
 
-	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/flat"
 )
 
@@ -81,7 +80,7 @@ type positions [treeKindCount]position
 
 // treeStore holds the nodes of all trees, without pointers, and modifies them.
 type treeStore struct {
-	numbering  shardNumbering
+	numbering  *shardNumbering
 	leaves     flat.Slab[leaf]
 	innerNodes flat.Slab[innerNode]
 	blocks     blockPool
@@ -92,8 +91,8 @@ type treeStore struct {
 	getPositions func(*entry) *positions
 }
 
-func newTreeStore(layout topology.Layout, getPositions func(*entry) *positions) treeStore {
-	return treeStore{numbering: newShardNumbering(layout), getPositions: getPositions}
+func newTreeStore(numbering *shardNumbering, getPositions func(*entry) *positions) treeStore {
+	return treeStore{numbering: numbering, getPositions: getPositions}
 }
 
 func (t *treeStore) getLeaf(id nodeID) *leaf { return t.leaves.Get(id.getHandle()) }

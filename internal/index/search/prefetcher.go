@@ -63,10 +63,13 @@ func (p *prefetcher) prefetchMapSlots(item *queuedItem) {
 
 func (p *prefetcher) prefetchStoredListing(item *queuedItem) {
 	if stored, exists := item.contents.listings.Get(item.added.listingID); exists {
-		item.storedSlot, item.positions = item.contents.arena.getSlot(stored), item.contents.getPositions(stored)
+		item.storedSlot = item.contents.arena.getSlot(stored)
 		prefetch.AddLine(&p.queue, &item.storedSlot[0])
 		prefetch.AddLine(&p.queue, &item.storedSlot[len(item.storedSlot)/2])
-		prefetch.AddValue(&p.queue, item.positions)
+		if int(stored) <= item.contents.positions.Len() {
+			item.positions = item.contents.getPositions(stored)
+			prefetch.AddValue(&p.queue, item.positions)
+		}
 	}
 	if item.kind == itemListing {
 		item.source, _ = p.assets.Get(uint64(item.added.asset))

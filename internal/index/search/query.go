@@ -40,7 +40,7 @@ type Result struct {
 var searchers = sync.Pool{New: func() any { return &searcher{} }}
 
 // Search calls copyPage once, with a page that is valid only during the call.
-// It returns the start of the next page, or nil.
+// It returns the start of the next page, or nil. The page is complete only if IsSearchable holds before and after.
 func (x *Index) Search(query *Query, copyPage func([]Result)) *Key {
 	next, _ := x.searchAndCount(query, copyPage)
 	return next

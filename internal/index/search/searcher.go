@@ -62,7 +62,7 @@ func (s *searcher) beginSearch(index *Index, query *Query) {
 }
 
 func (s *searcher) selectShards() {
-	numbering := &s.index.trees.numbering
+	numbering := &s.index.numbering
 	s.shardWords = append(s.shardWords[:0], make([]uint64, numbering.wordCount)...)
 	s.hasExcludedShard = len(s.ExcludedShards) > 0
 	for region := range topology.RegionID(len(s.index.layout)) {
@@ -81,7 +81,7 @@ func (s *searcher) selectShards() {
 }
 
 func (s *searcher) isShardSelected(listingID uint64) bool {
-	wordIndex, bit := locateShard(s.index.trees.numbering.getOwnerNumber(listingID))
+	wordIndex, bit := locateShard(s.index.numbering.getOwnerNumber(listingID))
 	return s.shardWords[wordIndex]&bit != 0
 }
 

@@ -97,7 +97,7 @@ func (w *writer) decodeItem(decoder *wire.Decoder, item *queuedItem) error {
 	case decoder.Err() != nil || item.kind == itemPriceRow:
 	case item.kind == itemListing:
 		listing, err := decodeListing(item.body)
-		if err == nil && w.trees.numbering.shardMap.GetObjectShard(listing.ID) != item.shard {
+		if err == nil && w.numbering.shardMap.GetObjectShard(listing.ID) != item.shard {
 			return fmt.Errorf("listing id=%d belongs to another shard", listing.ID)
 		}
 		item.added = newPlacement(&listing)
@@ -151,7 +151,11 @@ func (w *writer) putListing(item *queuedItem) {
 			previous = decodePlacement(previousBody)
 		}
 	}
-	if added.stored = contents.storeBody(stored, item.body); added.stored != stored || !keepsKeys {
+	if added.stored = contents.arena.store(stored, item.body); w.isSorting && (added.stored != stored || !keepsKeys) {
+		if current := contents.findOrCreatePositions(added.stored); exists && added.stored != stored {
+			moved := contents.findOrCreatePositions(stored)
+			*current, *moved = *moved, positions{}
+		}
 		w.placeListing(added, &previous, &item.hints)
 	}
 	if added.stored != stored {
@@ -167,9 +171,11 @@ func (w *writer) removeListing(contents *shardContents, listingID uint64) {
 	if !exists {
 		return
 	}
-	removed, current := decodePlacement(contents.arena.get(stored)), contents.getPositions(stored)
-	for tree := range current {
-		w.removeFromTree(&current[tree], &removed.entry)
+	if w.isSorting {
+		removed, current := decodePlacement(contents.arena.get(stored)), contents.findOrCreatePositions(stored)
+		for tree := range current {
+			w.removeFromTree(&current[tree], &removed.entry)
+		}
 	}
 	contents.arena.free(stored)
 	contents.listings.Delete(listingID)

@@ -27,7 +27,7 @@ const (
 	remoteRegion = "americas-east"
 )
 
-// testWorld has five cells in homeRegion, so that feeds also cross cells, and the nodes of the last hold no index.
+// testWorld has five cells in homeRegion, so that feeds also cross cells, and every other node holds no index.
 type testWorld struct {
 	*testing.T
 	ctx     context.Context
@@ -276,9 +276,9 @@ func checkRelay(w *testWorld) {
 			w.Fatal("the client sent a search to a node without an index")
 		}
 	}
-	// The last node's first peer is the fourth.
+	// The second node has no index, and its first peer is the third.
 	homeNodes := w.cluster.GetWorld().ListRegionNodes(0)
-	relaying, peer := homeNodes[len(homeNodes)-1], homeNodes[3]
+	relaying, peer := homeNodes[1], homeNodes[2]
 	connection, err := w.cluster.GetAdmin().GetConnection(relaying.GRPCAddress)
 	w.requireNoError(err)
 	w.requireNoError(w.cluster.Pause(peer.ID))

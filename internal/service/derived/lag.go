@@ -158,11 +158,11 @@ func (s *Service) isPeerBetter(required *requirement, local, peer *watermarks, m
 // findBetterPeer returns a random one of the better peers, or nil. It does not
 // block: isKnown is false while the first report is on its way.
 func (s *Service) findBetterPeer(required *requirement, minLead time.Duration) (better *relayPeer, isKnown bool) {
-	now, local, peers := time.Now(), s.getWatermarks(), s.role.Load().peers
+	now, local, current := time.Now(), s.getWatermarks(), s.role.Load()
 	betterCount, silentCount := 0, 0
-	for _, peer := range peers {
+	for _, peer := range current.peers {
 		report, isSilent := peer.getReport(now)
-		if isKnown = isKnown || report != nil; isSilent {
+		if isKnown = isKnown || report != nil; isSilent || current.isPeerStalled(peer) {
 			silentCount++
 		} else if report != nil && s.isPeerBetter(required, &local, &report.watermarks, minLead, now) {
 			if betterCount++; rand.IntN(betterCount) == 0 {
@@ -170,7 +170,7 @@ func (s *Service) findBetterPeer(required *requirement, minLead time.Duration) (
 			}
 		}
 	}
-	return better, isKnown || silentCount == len(peers)
+	return better, isKnown || silentCount == len(current.peers)
 }
 
 // waitForToken reports, at deadline at the latest, whether more waiting is useless:

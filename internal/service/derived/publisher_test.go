@@ -45,7 +45,7 @@ func TestListingOfLateCatalogShowsAssetNames(t *testing.T) {
 	if err := service.mirror.ApplyRegion(0, time.Now()); err != nil {
 		t.Fatal(err)
 	}
-	service.installCatalog(t.Context())
+	service.prepareIndex(t.Context())
 	page := &sunreachv1.ListingPage{}
 	encoded, _ := service.readListings(&sunreachv1.SearchListingsRequest{Category: "fencing"}).GetListingPage().MarshalVT()
 	if err := page.UnmarshalVT(encoded); err != nil || len(page.GetListings()) != 1 {
@@ -137,7 +137,7 @@ func TestTextSearchNamesTheRegionOfAnUnknownItemType(t *testing.T) {
 	service := New(layout, catalogBackend{assets: catalog.GetDefault()}, slog.New(slog.DiscardHandler))
 	service.role.Store(&role{isIndexNode: true})
 	loadEmptyReplica(t, service, 1)()
-	service.installCatalog(t.Context())
+	service.prepareIndex(t.Context())
 	listing := economy.Listing{ID: 2, State: economy.ListingOpen, Asset: 9002, Currency: 1, Quantity: 1, UnitPrice: 1}
 	service.OnApply(0, 2, &economy.Output{Timestamp: 2, ListingChanges: []economy.ListingImage{{Listing: listing}}})
 	if err := service.mirror.ApplyRegion(0, time.Now()); err != nil {

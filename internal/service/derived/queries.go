@@ -37,7 +37,7 @@ func (s *Service) answerQuery(ctx context.Context, request *sunreachv1.ReadReque
 		if peer := s.waitForIndex(ctx, &required); peer != nil {
 			response = peer.relayQuery(ctx, request)
 		}
-	} else if response = current.relayQuery(ctx, request, methodReadComplete); response == nil && current.isIndexNode {
+	} else if response = current.relayQuery(ctx, request, methodReadComplete); response == nil && s.hasIndex() {
 		s.waitForToken(ctx, &required, time.Now().Add(maxTokenWait))
 	} else if response == nil {
 		if response = current.relayQuery(ctx, request, methodReadPartial); response == nil {

@@ -61,20 +61,19 @@ func (s *Service) newRelayServer() *grpc.Server {
 			return s.readLocally(ctx, request), nil
 		}
 	}
-	isIndexNode := func() bool { return s.role.Load().isIndexNode }
 	server.RegisterService(&grpc.ServiceDesc{ServiceName: relayServiceName, Methods: []grpc.MethodDesc{
 		{MethodName: methodReadComplete, Handler: newReadHandler(func(ctx context.Context, required *requirement) bool {
 			return s.isIndexComplete() && s.waitForIndex(ctx, required) == nil
 		})},
 		{MethodName: methodReadPartial, Handler: newReadHandler(func(ctx context.Context, required *requirement) bool {
-			if !isIndexNode() {
+			if !s.hasIndex() {
 				return false
 			}
 			s.waitForToken(ctx, required, time.Now().Add(maxTokenWait))
 			return true
 		})},
 		{MethodName: methodGetFloors, Handler: func(any, context.Context, func(any) error, grpc.UnaryServerInterceptor) (any, error) {
-			if !isIndexNode() {
+			if !s.hasIndex() {
 				return nil, errNoIndex
 			}
 			return &grpccodec.Frame{Data: s.encodeFloors()}, nil
@@ -132,6 +131,21 @@ func (p *relayPeer) relayQuery(ctx context.Context, request *sunreachv1.ReadRequ
 	return p.readIndex(ctx, request)
 }
 
+func (r *role) isPeerStalled(peer *relayPeer) bool {
+	return r.isNodeStalled != nil && r.isNodeStalled(peer.node)
+}
+
+// selectFirstPeer returns the index of the preferred peer, or of the next that has not stalled.
+func (r *role) selectFirstPeer() int {
+	preferredIndex := int(r.preferredIndex.Load())
+	for offset := range r.peers {
+		if index := (preferredIndex + offset) % len(r.peers); !r.isPeerStalled(r.peers[index]) {
+			return index
+		}
+	}
+	return preferredIndex
+}
+
 // invokePeers calls method on the preferred peer, and on the next one after each
 // failure or relayHedgeDelay. It returns the first response, or nil, and prefers its peer from then on.
 func invokePeers[Response any](ctx context.Context, r *role, method string, request any) *Response {
@@ -141,7 +155,7 @@ func invokePeers[Response any](ctx context.Context, r *role, method string, requ
 	}
 	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
-	results, firstIndex := make(chan result, len(r.peers)), int(r.preferredIndex.Load())
+	results, firstIndex := make(chan result, len(r.peers)), r.selectFirstPeer()
 	for startedCount, failedCount := 0, 0; failedCount < len(r.peers); {
 		var hedge <-chan time.Time
 		if startedCount < len(r.peers) {

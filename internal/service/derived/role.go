@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/sulvane/sunreach/internal/base/routing"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/service/feed"
 )
@@ -19,18 +20,25 @@ type role struct {
 	// peers are other index nodes of region. The one at preferredIndex is asked first.
 	peers          []*relayPeer
 	preferredIndex atomic.Int32
+	// isNodeStalled may be nil.
+	isNodeStalled func(topology.NodeID) bool
 }
 
 // updateRole follows a change of the topology. Calls to it do not overlap.
 func (s *Service) updateRole(config feed.Config) {
-	previous, next := s.role.Load(), &role{world: config.GetWorld()}
+	previous, next := s.role.Load(), &role{world: config.GetWorld(), isNodeStalled: config.IsNodeStalled}
 	if next.world == previous.world {
 		return
 	}
 	if _, cell := next.world.FindNode(config.Node); cell != nil {
-		indexNodes := feed.ListIndexNodes(next.world, cell.Region)
+		indexNodes := routing.ListIndexNodes(next.world, cell.Region)
 		next.region, next.isIndexNode = cell.Region, slices.Contains(indexNodes, config.Node)
-		position := slices.IndexFunc(next.world.ListRegionNodes(cell.Region), func(node topology.Node) bool { return node.ID == config.Node })
+		// Each index node is the first peer of as many other nodes.
+		position := slices.Index(indexNodes, config.Node)
+		if position < 0 {
+			others := slices.DeleteFunc(next.world.ListRegionNodes(cell.Region), func(node topology.Node) bool { return slices.Contains(indexNodes, node.ID) })
+			position = slices.IndexFunc(others, func(node topology.Node) bool { return node.ID == config.Node })
+		}
 		// Consecutive nodes are in different failure domains.
 		for offset := range min(relayPeerCount, len(indexNodes)) {
 			node := indexNodes[(position+1+offset)%len(indexNodes)]
@@ -60,5 +68,8 @@ func (s *Service) isIndexComplete() bool {
 			return false
 		}
 	}
-	return s.role.Load().isIndexNode
+	return s.hasIndex()
 }
+
+// hasIndex reports whether the node is an index node, and has sorted the listings that it had before it became one.
+func (s *Service) hasIndex() bool { return s.role.Load().isIndexNode && s.index.IsSearchable() }

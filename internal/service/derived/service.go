@@ -109,7 +109,7 @@ func (s *Service) Start(config feed.Config) (stop func()) {
 			s.floors.Store(new(s.getFloors(ctx)))
 		})
 	})
-	group.Go(func() { runPeriodically(ctx, catalogPollInterval, func(time.Time) { s.installCatalog(ctx) }) })
+	group.Go(func() { runPeriodically(ctx, catalogPollInterval, func(time.Time) { s.prepareIndex(ctx) }) })
 	return func() {
 		cancel()
 		_ = config.Listener.Close()
@@ -129,9 +129,18 @@ func (s *Service) getCatalog() *catalog.Catalog {
 	return assets
 }
 
-// installCatalog prepares an index node for searches by the names and categories of the current catalog.
-func (s *Service) installCatalog(ctx context.Context) {
-	if assets := s.getCatalog(); assets != nil && s.role.Load().isIndexNode {
+// prepareIndex makes the index follow the node's role, and prepares it for searches by the names and categories of the current catalog.
+func (s *Service) prepareIndex(ctx context.Context) {
+	if !s.role.Load().isIndexNode {
+		if s.index.IsSearchable() {
+			s.index.StopSorting(ctx)
+		}
+		return
+	}
+	if !s.index.IsSearchable() {
+		s.index.StartSorting(ctx)
+	}
+	if assets := s.getCatalog(); assets != nil {
 		s.index.InstallCatalog(ctx, assets)
 		assets.PrepareNameSearch()
 	}

@@ -14,7 +14,7 @@ func (s *Service) AddStatus(status *sunreachv1.NodeStatus) {
 	status.IndexedListingCount = uint64(s.index.CountListings())
 	for region := range topology.RegionID(len(s.layout)) {
 		feedStatus := &sunreachv1.FeedStatus{Region: s.layout[region].Name}
-		if watermark := s.mirror.GetStatus(region).Watermark; watermark != 0 {
+		if watermark := s.mirror.GetStatus(region).Watermark; watermark != 0 && s.index.IsSearchable() {
 			feedStatus.Loaded, feedStatus.LagMs = true, max(0, s.backend.GetCellTime().Sub(watermark.Time()).Seconds()*1000)
 		}
 		status.Feeds = append(status.Feeds, feedStatus)

@@ -15,7 +15,7 @@ const (
 	// While a region is unreachable, and for holdDuration afterwards, a shard also keeps
 	// older history, as long as that is smaller than the snapshot that it replaces.
 	holdDuration = time.Minute
-	// maxRetentionFactor bounds a busy shard's history, as a multiple of its share of the retained size.
+	// maxRetentionFactor bounds a busy shard's history, as a multiple of its share of the retained size. Half of it applies unless history is held.
 	maxRetentionFactor = 16
 	// maxSegmentSizeBytes bounds the search for a cursor's record, which holds the log's mutex.
 	maxSegmentSizeBytes = 128 << 10
@@ -51,7 +51,7 @@ func (h *history) discardSegments(limits retention, now hlc.Timestamp, heldSizeB
 	count := 0
 	for _, oldest := range h.segments {
 		remainingSizeBytes := h.sizeBytes - len(oldest.data)
-		isNeeded := h.sizeBytes <= heldSizeBytes || now < oldest.end.Timestamp.Add(retentionDuration)
+		isNeeded := h.sizeBytes <= heldSizeBytes || h.sizeBytes <= limits.maxSizeBytes/2 && now < oldest.end.Timestamp.Add(retentionDuration)
 		if remainingSizeBytes < limits.minSizeBytes || h.sizeBytes <= limits.maxSizeBytes && isNeeded {
 			break
 		}

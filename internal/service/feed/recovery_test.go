@@ -33,13 +33,15 @@ func TestFeedsBypassAllAggregatorsOfAGroup(t *testing.T) {
 
 func TestFeedsBypassAllCollectorsOfARegion(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
-		// A cell that has been added has no shards, and its nodes have not started.
+		// Cells that have been added have no shards, and their nodes have not started.
 		world := buildWorld(1, 1)
-		world.Cells = append(world.Cells, topology.Cell{Region: 1, Nodes: []topology.Node{{ID: 7}, {ID: 8}, {ID: 9}}})
+		for first := topology.NodeID(7); first <= 13; first += 3 {
+			world.Cells = append(world.Cells, topology.Cell{Region: 1, Nodes: []topology.Node{{ID: first}, {ID: first + 1}, {ID: first + 2}}})
+		}
 		n := startNetwork(t, world, 0)
 		for _, node := range listTreeNodes(world, 1, 1)[:collectorCount] {
 			if node < 7 {
-				t.Fatalf("node %d is a collector, but not of the new cell", node)
+				t.Fatalf("node %d is a collector, but not of a new cell", node)
 			}
 			n.stopNode(node)
 		}

@@ -34,12 +34,6 @@ type Route struct {
 	Fallbacks []Route
 }
 
-// ListIndexNodes returns the nodes of region that mirror every shard of world.
-func ListIndexNodes(world *topology.World, region topology.RegionID) []topology.NodeID {
-	nodes := world.ListRegionNodes(region)
-	return listNodeIDs(nodes[:routing.CountIndexNodes(len(nodes))])
-}
-
 // ComputeRoutes returns routes that give an index node each shard of world
 // exactly once, and any other node the shards of its cell.
 //
@@ -55,7 +49,7 @@ func ComputeRoutes(world *topology.World, node topology.NodeID) []Route {
 	home := homeCell.Region
 	builder := routeBuilder{routedShards: map[topology.ShardID]bool{}}
 	builder.addCellRoute(homeCell, slices.Index(listNodeIDs(homeCell.ListPeers()), node))
-	if !slices.Contains(ListIndexNodes(world, home), node) {
+	if !slices.Contains(routing.ListIndexNodes(world, home), node) {
 		return builder.routes
 	}
 	builder.addCollectionRoutes(world, home, node)
@@ -130,7 +124,7 @@ func (b *routeBuilder) addCollectionRoutes(world *topology.World, region topolog
 	for groupIndex, group := range slices.Collect(slices.Chunk(cells, groupCellCount)) {
 		mergingNodes := tree[:min(collectorCount, len(tree))]
 		if len(cells) > groupCellCount {
-			// The tree's last nodes have no children. routing.CountIndexNodes leaves enough of them.
+			// The tree's last nodes have no children. routing.ListIndexNodes leaves enough of them.
 			mergingNodes = tree[len(tree)-(groupIndex+1)*aggregatorCount:][:aggregatorCount]
 		}
 		if mergingIndex := slices.Index(mergingNodes, node); mergingIndex >= 0 {
@@ -150,7 +144,7 @@ func (b *routeBuilder) addCollectionRoutes(world *topology.World, region topolog
 // listTreeNodes returns the index nodes of region in the order of its tree for
 // source. Each tree starts at another node, which spreads the relaying.
 func listTreeNodes(world *topology.World, region, source topology.RegionID) []topology.NodeID {
-	nodes := ListIndexNodes(world, region)
+	nodes := routing.ListIndexNodes(world, region)
 	return rotateNodes(nodes, int(source)*max(1, len(nodes)/len(world.Regions)))
 }
 

@@ -21,8 +21,7 @@ const (
 	largeWorldFlushInterval = 50 * time.Millisecond
 	// smallWorldCellCount is the size up to which packets are a small part of a node's work.
 	smallWorldCellCount = 10
-	// remoteFlushCount is the number of flushes per batch across the WAN in a larger
-	// world. Such batches are four fifths of an index node's feed packets.
+	// remoteFlushCount is the number of flushes per batch across the WAN. Such batches are four fifths of an index node's feed packets.
 	remoteFlushCount = 2
 )
 
@@ -33,6 +32,8 @@ type Config struct {
 	GetUnreachableRegions func() topology.RegionSet
 	// IsImpaired, if set, reports whether subscribers should prefer other sources.
 	IsImpaired func() bool
+	// IsNodeStalled, if set, reports whether a node of the region is known to have stopped answering.
+	IsNodeStalled func(topology.NodeID) bool
 	// HasSpareCapacity, if set, reports whether snapshots may exceed their base rates.
 	HasSpareCapacity func() bool
 	// GetCellTime, if set, replaces the wall clock for times that other nodes compare or have dated.
@@ -119,8 +120,8 @@ func (s *service) getFlushInterval() time.Duration {
 func (s *service) getBatchInterval(source topology.NodeID) time.Duration {
 	world := s.GetWorld()
 	_, ownCell := world.FindNode(s.Node)
-	if _, cell := world.FindNode(source); cell != nil && ownCell != nil && cell.Region != ownCell.Region && len(world.Cells) > smallWorldCellCount {
-		return remoteFlushCount * largeWorldFlushInterval
+	if _, cell := world.FindNode(source); cell != nil && ownCell != nil && cell.Region != ownCell.Region {
+		return remoteFlushCount * s.getFlushInterval()
 	}
 	return minBatchInterval
 }
@@ -148,7 +149,7 @@ func (s *service) superviseRoutes(ctx context.Context) {
 			world = current
 			supervisors = s.replaceRoutes(ctx, supervisors, ComputeRoutes(world, s.Node))
 		}
-		if !sleep(ctx, healthCheckInterval) {
+		if !s.watchForStalls(ctx, supervisors) {
 			return
 		}
 		unreachable := s.GetUnreachableRegions()
@@ -160,6 +161,23 @@ func (s *service) superviseRoutes(ctx context.Context) {
 			supervisor.checkHealth(ctx, unreachable)
 		}
 	}
+}
+
+// watchForStalls waits for healthCheckInterval, and meanwhile gives a route whose source has stalled a second one. It returns false if ctx ends.
+func (s *service) watchForStalls(ctx context.Context, supervisors []*routeSupervisor) bool {
+	if s.IsNodeStalled == nil || !slices.ContainsFunc(supervisors, func(r *routeSupervisor) bool { return r.primary != nil }) {
+		return sleep(ctx, healthCheckInterval)
+	}
+	for range healthCheckInterval / stallCheckInterval {
+		// The wall clock's grid lets the wake-up coincide with a flush.
+		if now := time.Now(); !sleep(ctx, now.Truncate(stallCheckInterval).Add(stallCheckInterval).Sub(now)) {
+			return false
+		}
+		for _, supervisor := range supervisors {
+			supervisor.bypassStalledSource(ctx)
+		}
+	}
+	return true
 }
 
 // replaceRoutes returns a supervisor for each route. It keeps those whose route is unchanged.

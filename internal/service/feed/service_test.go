@@ -12,14 +12,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/routing"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
 )
 
 // buildWorld returns a world whose cells have three nodes and two shards.
 func buildWorld(cellCounts ...int) *topology.World {
-	world := &topology.World{}
+	world := &topology.World{ClusterVersion: format.Latest}
 	for regionIndex, cellCount := range cellCounts {
 		region := topology.RegionID(regionIndex)
 		world.Regions = append(world.Regions, topology.Region{Name: fmt.Sprint(region), ShardCount: 2 * cellCount})
@@ -38,7 +40,7 @@ func buildWorld(cellCounts ...int) *topology.World {
 // listMirroredShards returns the shards that node must have.
 func listMirroredShards(world *topology.World, node topology.NodeID) []topology.ShardID {
 	_, cell := world.FindNode(node)
-	if slices.Contains(ListIndexNodes(world, cell.Region), node) {
+	if slices.Contains(routing.ListIndexNodes(world, cell.Region), node) {
 		return world.Regions.ListShards()
 	}
 	return cell.Shards
@@ -78,7 +80,10 @@ func checkRoutes(t *testing.T, world *topology.World) map[topology.NodeID][]Rout
 
 func TestRoutesAreCompleteForEveryRegionSize(t *testing.T) {
 	for cellCount := 1; cellCount <= 100; cellCount += 1 + cellCount/16 {
-		checkRoutes(t, buildWorld(1, cellCount))
+		world := buildWorld(1, cellCount)
+		checkRoutes(t, world)
+		world.ClusterVersion = format.Version3
+		checkRoutes(t, world)
 	}
 }
 
@@ -103,7 +108,7 @@ func TestRoutesOf600NodesHaveFewPeers(t *testing.T) {
 	}
 	for node, count := range connectionCounts {
 		_, cell := world.FindNode(node)
-		if count > 26 || count > 1 && !slices.Contains(ListIndexNodes(world, cell.Region), node) {
+		if count > 26 || count > 1 && !slices.Contains(routing.ListIndexNodes(world, cell.Region), node) {
 			t.Errorf("node %d has %d connections", node, count)
 		}
 	}
@@ -149,8 +154,8 @@ type network struct {
 	// isPartitioned separates the regions.
 	isPartitioned    atomic.Bool
 	hasSpareCapacity atomic.Bool
-	// impairedNode is zero or a topology.NodeID.
-	impairedNode atomic.Uint32
+	// impairedNode and stalledNode are zero or a topology.NodeID.
+	impairedNode, stalledNode atomic.Uint32
 	// dialedPairs has a [2]topology.NodeID for each subscriber and source.
 	dialedPairs sync.Map
 }
@@ -227,6 +232,7 @@ func (n *network) startNode(id topology.NodeID) {
 			GetWorld: n.publishedWorld.Load, GetUnreachableRegions: func() topology.RegionSet { return n.getUnreachableRegions(id) },
 			Dial:             func(ctx context.Context, to topology.NodeID) (net.Conn, error) { return n.dial(ctx, id, to) },
 			HasSpareCapacity: n.hasSpareCapacity.Load,
+			IsNodeStalled:    func(node topology.NodeID) bool { return n.stalledNode.Load() == uint32(node) },
 			IsImpaired:       func() bool { return n.impairedNode.Load() == uint32(id) },
 		})
 	})
@@ -362,5 +368,33 @@ func TestSnapshotsArePacedAndSentOnce(t *testing.T) {
 		n.startNode(root)
 		n.runAndCheck(15 * time.Second)
 		checkSnapshotCount(shardCount - 2)
+	})
+}
+
+func TestStalledSourceIsBypassedAtOnce(t *testing.T) {
+	t.Parallel()
+	virtualtime.RunTest(t, func(t *testing.T) {
+		// Nodes 1, 3 and 5 hold the index, and the first gets the second cell from node 4.
+		const stalledID = 4
+		n := startNetwork(t, buildWorld(2), 0)
+		n.runAndCheck(5 * time.Second)
+		n.stopNode(stalledID)
+		n.stalledNode.Store(stalledID)
+		for range 20 {
+			n.runAndCheck(100 * time.Millisecond)
+		}
+	})
+}
+
+func TestFeedsContinueWhenAFinalizationChangesTheIndexNodes(t *testing.T) {
+	t.Parallel()
+	virtualtime.RunTest(t, func(t *testing.T) {
+		world := buildWorld(7, 1)
+		world.ClusterVersion = format.Version3
+		n := startNetwork(t, world, 0)
+		n.runAndCheck(5 * time.Second)
+		n.world = world.WithClusterVersion(format.Latest)
+		n.publishedWorld.Store(n.world)
+		n.runAndCheck(5 * time.Second)
 	})
 }

@@ -12,6 +12,8 @@ import (
 const (
 	// healthCheckInterval is the unit of the counts below.
 	healthCheckInterval = 250 * time.Millisecond
+	// stallCheckInterval is how often a node consults Config.IsNodeStalled.
+	stallCheckInterval = 25 * time.Millisecond
 	// stalledCheckCount is the number of checks without progress after which a source has failed.
 	stalledCheckCount = 2
 	// relayCheckCount replaces it for a source that is responsive and has routes
@@ -92,7 +94,7 @@ func (r *routeSupervisor) listStalledShards() (stalled []topology.ShardID) {
 	isImpaired := false
 	if r.primary != nil {
 		impairedCount := r.primary.impairedCount.Load()
-		isImpaired = r.impairmentDetector.countIdleChecks(impairedCount) < relayCheckCount && impairedCount > 0
+		isImpaired = r.impairmentDetector.countIdleChecks(impairedCount) < relayCheckCount && impairedCount > 0 || r.isPrimaryStalled()
 	}
 	for index, shard := range r.route.Shards {
 		if r.shardDetectors[index].countIdleChecks(r.getPrimaryProgress(shard)) >= limit || isImpaired {
@@ -128,7 +130,23 @@ func (r *routeSupervisor) checkHealth(ctx context.Context, unreachable topology.
 		}
 		r.stopBackup()
 	}
-	r.backup = r.service.startSubscriber(ctx, alternatives[r.backupIndex%len(alternatives)], stalled)
+	r.startBackup(ctx, stalled)
+}
+
+func (r *routeSupervisor) isPrimaryStalled() bool {
+	return r.primary != nil && r.service.IsNodeStalled != nil && r.service.IsNodeStalled(r.primary.source)
+}
+
+// bypassStalledSource starts a backup before the next health check, because searches with fresh tokens wait for the route.
+func (r *routeSupervisor) bypassStalledSource(ctx context.Context) {
+	if r.backup == nil && len(r.route.Sources) > 1 && r.isPrimaryStalled() && !r.service.GetUnreachableRegions().Contains(r.route.Shards[0].Region()) {
+		r.startBackup(ctx, r.route.Shards)
+	}
+}
+
+func (r *routeSupervisor) startBackup(ctx context.Context, shards []topology.ShardID) {
+	alternatives := r.route.Sources[1:]
+	r.backup = r.service.startSubscriber(ctx, alternatives[r.backupIndex%len(alternatives)], shards)
 	r.backupDetector = stallDetector{}
 	r.backupDetector.grantGrace()
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/routing"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -109,7 +110,7 @@ func TestTrafficOf600NodesIsBounded(t *testing.T) {
 			if counts[300] > load.maxMedianCount || counts[599] > load.maxNodeCount {
 				t.Errorf("%s: expected at most %d writes at the median node and %d at any", load.name, load.maxMedianCount, load.maxNodeCount)
 			}
-			for _, node := range ListIndexNodes(w.World, 0) {
+			for _, node := range routing.ListIndexNodes(w.World, 0) {
 				for region := range topology.RegionID(len(w.Regions)) {
 					if lag := time.Since(w.mirrors[node].GetStatus(region).Watermark.Time()); lag > 300*time.Millisecond {
 						t.Errorf("%s: node %d has a lag of %v in region %d", load.name, node, lag, region)

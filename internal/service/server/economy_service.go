@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/routing"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/service/auth"
@@ -112,7 +113,9 @@ func (e *economyService) GetRoutes(context.Context, *sunreachv1.GetRoutesRequest
 	world := backend.GetWorld()
 	routes := &sunreachv1.Routes{TopologyVersion: world.Version, NodeId: uint32(e.server.config.Node), ClusterVersion: uint32(world.GetClusterVersion())}
 	routes.Impaired = e.server.isImpaired()
-	for _, region := range world.Regions {
+	indexNodes := make([][]topology.NodeID, len(world.Regions))
+	for id, region := range world.Regions {
+		indexNodes[id] = routing.ListIndexNodes(world, topology.RegionID(id))
 		routes.Regions = append(routes.Regions, &sunreachv1.RegionRoute{Name: region.Name, ShardCount: uint32(region.ShardCount)})
 	}
 	for _, cell := range world.Cells {
@@ -120,6 +123,7 @@ func (e *economyService) GetRoutes(context.Context, *sunreachv1.GetRoutesRequest
 		for _, node := range cell.Nodes {
 			region.Nodes = append(region.Nodes, &sunreachv1.NodeRoute{
 				NodeId: uint32(node.ID), Name: node.Name, GrpcAddress: node.GRPCAddress, HttpAddress: node.HTTPAddress,
+				IsIndexNode: slices.Contains(indexNodes[cell.Region], node.ID),
 			})
 		}
 		for _, id := range cell.Shards {

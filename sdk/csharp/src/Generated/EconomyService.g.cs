@@ -140,6 +140,8 @@ namespace Sunreach.V1
         public string Name { get; set; } = "";
         public string GrpcAddress { get; set; } = "";
         public string HttpAddress { get; set; } = "";
+        /// <summary>The node holds the search index. Any other relays searches, price histories and leaderboards to one. Released binaries up to cluster version 3 omit it.</summary>
+        public bool IsIndexNode { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static NodeRoute Parse(string json) => Codecs.NodeRoute.Decode(JsonParser.ParseObject(json));
@@ -150,6 +152,7 @@ namespace Sunreach.V1
             json.Set("name", Codecs.String, Name);
             json.Set("grpc_address", Codecs.String, GrpcAddress);
             json.Set("http_address", Codecs.String, HttpAddress);
+            json.Set("is_index_node", Codecs.Boolean, IsIndexNode);
         }
 
         internal override void ReadField(string name, object value)
@@ -160,6 +163,7 @@ namespace Sunreach.V1
                 case "name": Name = Codecs.String.Decode(value); break;
                 case "grpc_address": GrpcAddress = Codecs.String.Decode(value); break;
                 case "http_address": HttpAddress = Codecs.String.Decode(value); break;
+                case "is_index_node": IsIndexNode = Codecs.Boolean.Decode(value); break;
             }
         }
     }
