@@ -58,7 +58,10 @@ type Options struct {
 	// OnAttempt, if set, observes the end of every attempt, under the same rules
 	// as Call.Done.
 	OnAttempt func(*Call, Attempt)
-	// DialOptions are applied after the client's own.
+	// DialContext, if set, opens the client's TCP connections.
+	DialContext func(ctx context.Context, address string) (net.Conn, error)
+	// DialOptions are applied after the client's own. With any, batch streams use gRPC,
+	// which costs the client and the nodes about twice as much for each message.
 	DialOptions []grpc.DialOption
 }
 
@@ -79,9 +82,8 @@ const (
 // Dial returns a plain gRPC connection to one node, with the TLS, token and
 // dial options of options. Use it for the generated service clients.
 func Dial(address string, options Options) (*grpc.ClientConn, error) {
-	host, _, err := net.SplitHostPort(address)
-	if err != nil {
-		return nil, fmt.Errorf("address=%q: %w", address, err)
+	if _, err := options.checkAddress(address); err != nil {
+		return nil, err
 	}
 	transportCredentials := insecure.NewCredentials()
 	if options.TLS != nil {
@@ -98,13 +100,26 @@ func Dial(address string, options Options) (*grpc.ClientConn, error) {
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(grpccodec.Codec{}), grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 	}
 	if options.Token != "" || options.GetToken != nil {
-		if options.TLS == nil && host != "localhost" && !net.ParseIP(host).IsLoopback() {
-			return nil, fmt.Errorf("address=%q is not a loopback address, so sending a token requires TLS", address)
-		}
 		dialOptions = append(dialOptions, grpc.WithPerRPCCredentials(bearerCredentials{options.Token, options.GetToken}))
+	}
+	if options.DialContext != nil {
+		dialOptions = append(dialOptions, grpc.WithContextDialer(options.DialContext))
 	}
 	return grpc.NewClient("passthrough:///"+address, append(dialOptions, options.DialOptions...)...)
 }
+
+// checkAddress returns the host of address, unless a token would reach it unencrypted.
+func (o *Options) checkAddress(address string) (host string, err error) {
+	if host, _, err = net.SplitHostPort(address); err != nil {
+		return "", fmt.Errorf("address=%q: %w", address, err)
+	}
+	if (o.Token != "" || o.GetToken != nil) && o.TLS == nil && host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		return "", fmt.Errorf("address=%q is not a loopback address, so sending a token requires TLS", address)
+	}
+	return host, nil
+}
+
+const authorizationHeader = "authorization"
 
 type bearerCredentials struct {
 	token    string
@@ -120,7 +135,7 @@ func (b bearerCredentials) GetRequestMetadata(ctx context.Context, _ ...string) 
 			return nil, status.Errorf(codes.Unavailable, "get token: %v", err)
 		}
 	}
-	return map[string]string{"authorization": "Bearer " + token}, nil
+	return map[string]string{authorizationHeader: "Bearer " + token}, nil
 }
 
 // RequireTransportSecurity is false because Dial has checked the address.

@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
@@ -34,7 +32,7 @@ type stream struct {
 	client *Client
 	node   *node
 	lane   lane
-	rpc    grpc.ClientStream
+	rpc    batchTransport
 	cancel context.CancelCauseFunc
 	// isUsable is false while the stream is silent, and once it is retired.
 	isUsable atomic.Bool
@@ -73,26 +71,17 @@ type sendBuffer struct {
 // openStream connects to member and waits for its first message.
 func openStream(ctx context.Context, member *node, class lane) (*stream, error) {
 	client := member.client
-	connection, err := Dial(member.address, client.options)
-	if err != nil {
-		return nil, err
-	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	timeout := time.AfterFunc(connectTimeout, func() { cancel(context.DeadlineExceeded) })
 	defer timeout.Stop()
-	var greeting sunreachv1.BatchResponse
-	rpc, err := sunreachv1.NewEconomyServiceClient(connection).Batch(ctx)
-	if err == nil {
-		err = rpc.RecvMsg(&greeting)
-	}
+	rpc, connection, greeting, err := openTransport(ctx, member.address, client.options)
 	if err != nil {
 		cancel(err)
-		_ = connection.Close()
 		return nil, err
 	}
 	s := &stream{client: client, node: member, lane: class, rpc: rpc, cancel: cancel, retired: make(chan struct{}), sendSignal: make(chan struct{}, 1)}
 	s.isUsable.Store(true)
-	s.applyControlFields(&greeting)
+	s.applyControlFields(greeting)
 	client.goroutines.Go(s.runSender)
 	client.goroutines.Go(func() {
 		cancel(s.runReceiver())

@@ -40,6 +40,19 @@ schema a second time for about 0.05 µs.
 gRPC's default buffer pool has no tier between 32 KiB and 1 MiB, so the codec has its own. That came from reading its
 source, and was not measured by itself.
 
+## Frames instead of gRPC
+
+With 100 clients a message has three or four requests, so the cost of a message is the cost of a request. A profile of one cell at 15,000 writes/s had 176 µs per write in sockets, coding and
+the scheduler, of which system calls on client sockets were 44. gRPC reads on one goroutine and hands each message to another, writes through a third, and sends window updates. Each hop runs on cold caches.
+
+| Option | Verdict |
+| --- | --- |
+| Tune gRPC | Windows were static and buffers large already. The hops are its structure |
+| An HTTP upgrade on the HTTP port | Rejected on paper. Go programs' firewalls and proxies know only the gRPC port |
+| Choose the protocol by the cluster version | Rejected on paper. It would break a client behind a gRPC proxy |
+| Length-prefixed frames on the gRPC port, chosen by ALPN or the first byte, with gRPC as the fallback | **Chosen.** The stream passes the same admission as a `Batch` RPC. A fallback costs a second handshake |
+| Also for read-only tokens | No. Their memory bounds are built on gRPC's buffers, and would be written twice |
+
 ## Telling silence from slowness
 
 A remote purchase takes up to 250 ms and a pending one 2 s, so no request timeout can detect a paused node in 300 ms. The

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -34,9 +33,9 @@ func startGoClient(t *testing.T, network *faultyNetwork, token string, deliverRe
 	}
 	economy, err := client.Connect(t.Context(), client.Options{
 		Addresses: []string{network.nodes[0].GRPCAddress}, GetToken: getToken, Timeout: testTimeout,
-		DialOptions: []grpc.DialOption{grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		DialContext: func(ctx context.Context, address string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", network.proxyAddresses[address])
-		})},
+		},
 	})
 	requireNoError(t, err)
 	t.Cleanup(economy.Close)

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -26,10 +25,10 @@ type secureListener struct {
 // getConnectionLimit leaves half of the file descriptors to the rest of the node.
 func getConnectionLimit() int { return connlimit.GetDescriptorShare(4, maxConnectionCount) }
 
-// newSecureListener negotiates protocol with ALPN, and bounds the connection count.
-func newSecureListener(listener net.Listener, config *tls.Config, protocol string) net.Listener {
+// newSecureListener negotiates one of protocols with ALPN, and bounds the connection count.
+func newSecureListener(listener net.Listener, config *tls.Config, protocols ...string) net.Listener {
 	if config = config.Clone(); config != nil {
-		config.NextProtos = []string{protocol}
+		config.NextProtos = protocols
 	}
 	pool := &connlimit.Pool{MaxCount: getConnectionLimit(), GracePeriod: anonymousGracePeriod, AnonymousTimeout: anonymousTimeout}
 	return secureListener{connlimit.NewListener(reactor.Listener{Listener: listener}, pool), config}
@@ -49,7 +48,7 @@ func (l secureListener) detectTransport(raw net.Conn) (net.Conn, error) {
 	if _, err := io.ReadFull(raw, first); err != nil {
 		return nil, err
 	}
-	replayed := &replayedConnection{Conn: raw, reader: io.MultiReader(bytes.NewReader(first), raw)}
+	replayed := &replayedConnection{Conn: raw, first: first[0]}
 	switch {
 	case first[0] == tlsHandshakeRecord && l.config != nil:
 		return tls.Server(replayed, l.config), nil
@@ -91,7 +90,14 @@ func (c *secureConnection) Write(data []byte) (int, error) {
 // replayedConnection yields the byte that detection consumed before the rest.
 type replayedConnection struct {
 	net.Conn
-	reader io.Reader
+	first      byte
+	isReplayed bool
 }
 
-func (c *replayedConnection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+func (c *replayedConnection) Read(buffer []byte) (int, error) {
+	if c.isReplayed || len(buffer) == 0 {
+		return c.Conn.Read(buffer)
+	}
+	buffer[0], c.isReplayed = c.first, true
+	return 1, nil
+}

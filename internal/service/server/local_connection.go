@@ -112,7 +112,7 @@ func (l *localConnection) NewStream(ctx context.Context, _ *grpc.StreamDesc, nam
 	go func() {
 		defer close(stream.responses)
 		info := &grpc.StreamServerInfo{FullMethod: name, IsServerStream: true}
-		stream.err = l.interceptStream(method.service, localServerStream{stream}, info, method.streamHandler)
+		stream.err = l.interceptStream(method.service, localServerStream{localStream: stream}, info, method.streamHandler)
 	}()
 	return &localClientStream{localStream: stream}, nil
 }
@@ -164,11 +164,17 @@ func (l *localClientStream) RecvMsg(message any) error {
 	return setEncodedReply(message, response)
 }
 
-type localServerStream struct{ *localStream }
+type localServerStream struct {
+	*localStream
+	withoutMetadata
+}
 
-func (localServerStream) SetHeader(metadata.MD) error  { return nil }
-func (localServerStream) SendHeader(metadata.MD) error { return nil }
-func (localServerStream) SetTrailer(metadata.MD)       {}
+// withoutMetadata has the methods of a grpc.ServerStream that sends no headers or trailers.
+type withoutMetadata struct{}
+
+func (withoutMetadata) SetHeader(metadata.MD) error  { return nil }
+func (withoutMetadata) SendHeader(metadata.MD) error { return nil }
+func (withoutMetadata) SetTrailer(metadata.MD)       {}
 
 func (l localServerStream) SendMsg(message any) error {
 	encoded, err := encodeResponse(message)

@@ -117,6 +117,7 @@ type Server struct {
 	httpRoutes     *http.ServeMux
 	// localConnection carries the gateway's calls to the gRPC handlers.
 	localConnection *localConnection
+	framedStreams   framedStreams
 	readHandlers    map[reflect.Type]*ReadHandler
 	accounts        *limits.Accounts
 	shedder         loadShedder
@@ -142,6 +143,8 @@ func New(config Config) *Server {
 	}
 	s.serving, s.beginDrain = context.WithCancel(context.Background())
 	s.AnnounceStalledNodes(nil)
+	s.framedStreams.open = map[net.Conn]struct{}{}
+	s.AnnounceTopology()
 	s.grpcServer = grpc.NewServer(
 		grpc.ForceServerCodecV2(grpccodec.Codec{}),
 		grpc.InTapHandle(s.admitPublicCall),
@@ -204,7 +207,7 @@ func (s *Server) Serve(grpcListener, httpListener net.Listener) error {
 		return nil
 	})
 	group.Go(func() error {
-		if err := s.grpcServer.Serve(newSecureListener(grpcListener, s.config.TLS, "h2")); err != nil && !errors.Is(err, grpc.ErrServerStopped) {
+		if err := s.grpcServer.Serve(s.newProtocolListener(grpcListener)); err != nil && !errors.Is(err, grpc.ErrServerStopped) {
 			return errors.Join(fmt.Errorf("serve gRPC: %w", err), s.httpServer.Close())
 		}
 		return nil
@@ -228,6 +231,10 @@ func (s *Server) Shutdown(ctx context.Context) {
 	var group errgroup.Group
 	group.Go(func() error {
 		s.grpcServer.GracefulStop()
+		return ctx.Err()
+	})
+	group.Go(func() error {
+		s.framedStreams.drainStreams(ctx)
 		return ctx.Err()
 	})
 	group.Go(func() error { return errors.Join(s.httpServer.Shutdown(ctx), s.httpServer.Close()) })
