@@ -70,6 +70,7 @@ type batchStream struct {
 	isReaderDone bool
 	readerError  error
 	isWriterDone bool
+	events       streamEvents
 }
 
 func (e *economyService) Batch(rpc grpc.BidiStreamingServer[sunreachv1.BatchRequest, sunreachv1.BatchResponse]) error {
@@ -161,8 +162,9 @@ func (s *batchStream) acquireCalls(calls []*rpc.Call, batch *grpccodec.Batch, re
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.outstandingCount == 0 {
-		// The writer starts its heartbeats. Otherwise refusals wait for its next message.
-		notify(s.writerSignal)
+		if s.armHeartbeat(); refused.Len() > 0 {
+			notify(s.writerSignal) // Otherwise refusals wait for the next message.
+		}
 	}
 	s.outstandingCount += batch.Len() + refused.Len()
 	for kind, elements := range batch.Elements {
@@ -175,9 +177,9 @@ func (s *batchStream) acquireCalls(calls []*rpc.Call, batch *grpccodec.Batch, re
 }
 
 // releaseCalls clears calls whose responses have been sent, along with those
-// of refusedCount shed requests. It returns the number still outstanding. Only
-// if that is zero does the next request signal the writer.
-func (s *batchStream) releaseCalls(calls []*rpc.Call, refusedCount int) (remainingCount int) {
+// of refusedCount shed requests. It returns the number still outstanding.
+// isImpaired is what the message has said.
+func (s *batchStream) releaseCalls(calls []*rpc.Call, refusedCount int, isImpaired bool) (remainingCount int) {
 	sizeBytes := 0
 	for _, call := range calls {
 		sizeBytes += call.ReservedSizeBytes
@@ -198,7 +200,9 @@ func (s *batchStream) releaseCalls(calls []*rpc.Call, refusedCount int) (remaini
 		// The writer may have found nothing outstanding before these arrived.
 		notify(s.writerSignal)
 	}
-	remainingCount = s.outstandingCount
+	if remainingCount, s.events.isImpaired = s.outstandingCount, isImpaired; remainingCount > 0 || isImpaired {
+		s.armHeartbeat()
+	}
 	s.mutex.Unlock()
 	clear(calls)
 	notify(s.readerSignal)

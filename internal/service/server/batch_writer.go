@@ -9,13 +9,9 @@ import (
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
 
-const (
-	// heartbeatInterval is the longest silence of a stream with outstanding calls.
-	heartbeatInterval = 100 * time.Millisecond
-	// responseSizeBytes is the size at which a BatchResponse is sent. It is far
-	// below gRPC's default limit of 4 MiB for a client.
-	responseSizeBytes = 120 << 10
-)
+// responseSizeBytes is the size at which a BatchResponse is sent. It is far
+// below gRPC's default limit of 4 MiB for a client.
+const responseSizeBytes = 120 << 10
 
 // batchWriter is the state of a stream's writer goroutine.
 type batchWriter struct {
@@ -46,14 +42,16 @@ func (s *batchStream) runWriter() error {
 	if _, cell := s.server.config.Backend.GetWorld().FindNode(s.server.config.Node); cell != nil {
 		writer.region = cell.Region
 	}
-	ctx, drainSignal, topologySignal := s.rpc.Context(), s.server.serving.Done(), *s.server.topologySignal.Load()
-	heartbeat := time.NewTimer(heartbeatInterval)
-	defer heartbeat.Stop()
+	ctx, done := s.rpc.Context(), make(chan struct{})
+	defer close(done)
+	go s.watchEvents(*s.server.topologySignal.Load(), done)
 	var calls []*rpc.Call
 	var refused refusedIDs
 	// The first message tells the client that the stream is accepted.
-	for isMessageDue, isHeartbeatScheduled := true, false; ; {
+	for isFirst := true; ; isFirst = false {
 		s.mutex.Lock()
+		isMessageDue := isFirst || s.events.isMessageDue
+		s.events.isMessageDue = false
 		calls, s.completed = s.completed, calls[:0]
 		refused.reset()
 		refused, s.refused = s.refused, refused
@@ -68,29 +66,12 @@ func (s *batchStream) runWriter() error {
 			if s.server.config.Tracer.ObserveRequests(s.traceSource, calls...); err != nil {
 				return err
 			}
-			remainingCount, isHeartbeatScheduled = s.releaseCalls(calls, refused.Len()), false
+			remainingCount = s.releaseCalls(calls, refused.Len(), writer.control.Impaired)
 		}
-		switch {
-		case remainingCount == 0 && isReaderDone:
+		if remainingCount == 0 && isReaderDone {
 			return readerError
-		case remainingCount == 0 && !writer.control.Impaired: // The client learns that an impairment lasts without sending a request.
-			heartbeat.Stop()
-			isHeartbeatScheduled = false
-		case !isHeartbeatScheduled:
-			heartbeat.Reset(heartbeatInterval)
-			isHeartbeatScheduled = true
 		}
-		select {
-		case <-s.writerSignal:
-			isMessageDue = false
-		case <-heartbeat.C:
-			isMessageDue = true
-		case <-topologySignal:
-			isMessageDue, topologySignal = true, *s.server.topologySignal.Load()
-		case <-drainSignal:
-			s.isDraining.Store(true)
-			isMessageDue, drainSignal = true, nil
-		case <-ctx.Done():
+		if <-s.writerSignal; ctx.Err() != nil {
 			return convertError(ctx.Err())
 		}
 	}
