@@ -3,6 +3,8 @@ package client
 import (
 	"math"
 	"time"
+
+	"github.com/sulvane/sunreach/internal/base/prefetch"
 )
 
 // slotIndexBits can address every attempt of maxCallCount calls.
@@ -25,6 +27,25 @@ type recipient struct {
 	call *Call
 	// hedge is set for an attempt that a retry has superseded.
 	hedge *hedge
+}
+
+const recipientPrefetchCount = 32
+
+// prefetchRecipients overlaps the cache misses of calls that have waited for a round trip, and of what their responses change.
+func prefetchRecipients(recipients []recipient) {
+	const bufferPrefixSizeBytes = 256
+	var queue prefetch.Queue
+	for _, next := range recipients {
+		prefetch.AddValue(&queue, next.call)
+	}
+	queue.Flush()
+	for _, next := range recipients {
+		if call := next.call; call != nil {
+			prefetch.AddLine(&queue, call.Session)
+			prefetch.AddSlice(&queue, call.EncodedReadResponse[:min(cap(call.EncodedReadResponse), bufferPrefixSizeBytes)])
+		}
+	}
+	queue.Flush()
 }
 
 type attemptSlot struct {

@@ -7,7 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/api/token"
@@ -71,20 +73,15 @@ func (call *Call) appendSessionToken() {
 	if call.Session == nil {
 		return
 	}
-	var addition sunreachv1.ReadRequest
+	var fields tokenFields
+	var requestToken string
 	switch query := call.Read.GetQuery().(type) {
 	case *sunreachv1.ReadRequest_SearchListings:
-		addition.Query = &sunreachv1.ReadRequest_SearchListings{
-			SearchListings: &sunreachv1.SearchListingsRequest{ConsistencyToken: call.mergeRequestToken(query.SearchListings.GetConsistencyToken())},
-		}
+		fields, requestToken = searchTokenFields, query.SearchListings.GetConsistencyToken()
 	case *sunreachv1.ReadRequest_GetPriceHistory:
-		addition.Query = &sunreachv1.ReadRequest_GetPriceHistory{
-			GetPriceHistory: &sunreachv1.GetPriceHistoryRequest{ConsistencyToken: call.mergeRequestToken(query.GetPriceHistory.GetConsistencyToken())},
-		}
+		fields, requestToken = priceHistoryTokenFields, query.GetPriceHistory.GetConsistencyToken()
 	case *sunreachv1.ReadRequest_WatchListing:
-		addition.Query = &sunreachv1.ReadRequest_WatchListing{
-			WatchListing: &sunreachv1.WatchRequest{ConsistencyToken: call.mergeRequestToken(query.WatchListing.GetConsistencyToken())},
-		}
+		fields, requestToken = watchTokenFields, query.WatchListing.GetConsistencyToken()
 	case *sunreachv1.ReadRequest_GetLeaderboard:
 		// A leaderboard gets only the request's own token.
 		call.mergeRequestToken(query.GetLeaderboard.GetConsistencyToken())
@@ -92,15 +89,34 @@ func (call *Call) appendSessionToken() {
 	default:
 		return
 	}
-	call.encoded = grpccodec.AppendMessage(call.encoded, &addition)
+	if merged, isValid := call.mergeRequestToken(requestToken); isValid {
+		const typicalSizeBytes = 128
+		text := merged.Append(make([]byte, 0, typicalSizeBytes))
+		call.encoded = protowire.AppendTag(call.encoded, fields.query, protowire.BytesType)
+		call.encoded = protowire.AppendVarint(call.encoded, uint64(protowire.SizeTag(fields.token)+protowire.SizeBytes(len(text))))
+		call.encoded = protowire.AppendBytes(protowire.AppendTag(call.encoded, fields.token, protowire.BytesType), text)
+	}
 }
 
+// tokenFields has the number of a query in ReadRequest, and that of its consistency_token.
+type tokenFields struct{ query, token protowire.Number }
+
+func findTokenFields[Query proto.Message](name protoreflect.Name) tokenFields {
+	return tokenFields{grpccodec.GetFieldNumber[*sunreachv1.ReadRequest](name), grpccodec.GetFieldNumber[Query]("consistency_token")}
+}
+
+var (
+	searchTokenFields       = findTokenFields[*sunreachv1.SearchListingsRequest]("search_listings")
+	priceHistoryTokenFields = findTokenFields[*sunreachv1.GetPriceHistoryRequest]("get_price_history")
+	watchTokenFields        = findTokenFields[*sunreachv1.WatchRequest]("watch_listing")
+)
+
 // mergeRequestToken returns the merge of the session's token and the request's
-// own. It returns a malformed token as it is, for the node to reject.
-func (call *Call) mergeRequestToken(requestToken string) string {
+// own. A malformed token stays in the request, for the node to reject.
+func (call *Call) mergeRequestToken(requestToken string) (merged token.Token, isValid bool) {
 	merged, err := token.Parse(requestToken)
 	if err != nil {
-		return requestToken
+		return merged, false
 	}
 	session := call.Session
 	if session.isShared && requestToken != "" {
@@ -109,7 +125,7 @@ func (call *Call) mergeRequestToken(requestToken string) string {
 	session.mutex.Lock()
 	defer session.mutex.Unlock()
 	merged.Merge(session.token)
-	return merged.String()
+	return merged, true
 }
 
 // SearchListings returns one page of open listings. It is at least as recent as

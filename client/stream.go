@@ -268,6 +268,9 @@ func (s *stream) dispatchResponses(batch *grpccodec.Batch, recipients []recipien
 	now, retryTokenCount, latestStart := s.client.getTime(), 0.0, time.Duration(0)
 	for kind, elements := range batch.Elements {
 		for index, element := range elements {
+			if index%recipientPrefetchCount == 0 && index+1 < len(elements) {
+				prefetchRecipients(recipients[index:min(index+recipientPrefetchCount, len(elements))])
+			}
 			if call := recipients[index].call; call != nil {
 				call.decodeResponse(element)
 				_, detail := call.getOutcome()

@@ -1,7 +1,11 @@
 package server_test
 
 import (
+	"bufio"
 	"fmt"
+	"net"
+	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -103,6 +107,42 @@ func BenchmarkUnaryWrite(b *testing.B) {
 				if response, err := economy.Write(b.Context(), request); response.GetOutcome() != sunreachv1.Outcome_OUTCOME_OK {
 					b.Fatal(response, err)
 				}
+			}
+			b.ReportMetric(float64(cputime.GetProcessTime()-startCPU)/float64(b.N), "cpu-ns/op")
+		})
+	}
+}
+
+// BenchmarkHTTP measures the same CPU for HTTP/JSON, with a client that does little more than its system calls.
+func BenchmarkHTTP(b *testing.B) {
+	const write = `{"player":"europe:1","idempotency_key":"018f3c5e-7b1a-7c3d-9e4f-0123456789ab","transfer":{"recipient":"europe:2","amounts":[{"asset":"gold","quantity":"5"}]}}`
+	formatBatch := func(count int) string {
+		return `{"write_ids":[` + strings.Repeat("1,", count-1) + `1],"writes":[` + strings.Repeat(write+",", count-1) + write + "]}"
+	}
+	for _, testCase := range []struct{ name, target, body string }{
+		{"write", "POST /v1/write", write},
+		{"get_player", "GET /v1/players/europe:1?assets=gold&page_size=5", ""},
+		{"batch_of_4", "POST /v1/batch", formatBatch(4)},
+		{"batch_of_100", "POST /v1/batch", formatBatch(100)},
+	} {
+		b.Run(testCase.name, func(b *testing.B) {
+			world := servertest.Start(b, servertest.Options{NodeCount: 1})
+			socket, err := net.Dial("tcp", world.Nodes[0].HTTPAddress)
+			if err != nil {
+				b.Fatal(err)
+			}
+			defer socket.Close()
+			request := fmt.Appendf(nil, "%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s",
+				testCase.target, world.Token, len(testCase.body), testCase.body)
+			reader, startCPU := bufio.NewReader(socket), cputime.GetProcessTime()
+			b.ReportAllocs()
+			for b.Loop() {
+				_, writeError := socket.Write(request)
+				response, err := http.ReadResponse(reader, nil)
+				if writeError != nil || err != nil || response.StatusCode != http.StatusOK {
+					b.Fatal(response, writeError, err)
+				}
+				_ = response.Body.Close() // It reads the body to its end.
 			}
 			b.ReportMetric(float64(cputime.GetProcessTime()-startCPU)/float64(b.N), "cpu-ns/op")
 		})

@@ -142,3 +142,15 @@ func TestGrantOfAnOperatorHasAMarkedReason(t *testing.T) {
 	}
 	expectedfailure.Require(t, "defaults-5", checkMark(format.Version3))
 }
+
+// testing.AllocsPerRun counts the whole process, so this test is not parallel.
+func TestEncodedInventoryAllocatesNothing(t *testing.T) {
+	s := newTestShard(t, format.Latest)
+	s.grantItems(3)
+	reader := NewReader(s.state)
+	request := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPlayer{GetPlayer: &sunreachv1.GetPlayerRequest{Player: testPlayer, PageSize: 2}}}
+	var encoded []byte
+	if count := testing.AllocsPerRun(1000, func() { encoded, _, _ = reader.AppendResponse(encoded[:0], request) }); count != 0 || len(encoded) == 0 {
+		t.Errorf("allocation_count=%v size_bytes=%d, expected a response without an allocation", count, len(encoded))
+	}
+}
