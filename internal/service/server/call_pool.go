@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	callSlabSize = 16
+	maxCallSlabSize = 16
 	// maxIdleCallCount and maxIdleBufferSizeBytes bound what a stream keeps after a burst.
 	maxIdleCallCount       = 8192
 	maxIdleBufferSizeBytes = 8 << 20
@@ -155,6 +155,7 @@ func clearNames(names []string) []string {
 // callPool holds a stream's cleared calls. Every call of a pool has the same Receiver.
 type callPool struct {
 	calls     [callClassCount][]*rpc.Call
+	slabSizes [callClassCount]int
 	callCount int
 	// bufferSizeBytes is the capacity of the calls' response buffers.
 	bufferSizeBytes int
@@ -174,10 +175,12 @@ func (p *callPool) take(class callClass, receiver rpc.Receiver) *rpc.Call {
 func (p *callPool) recordUse(bufferSizeBytes int) { p.bufferSizeBytes -= bufferSizeBytes }
 
 func (p *callPool) allocateSlab(class callClass, receiver rpc.Receiver) {
-	slab := make([]rpc.Call, callSlabSize)
+	// The slabs grow, because a stream over HTTP has only one batch, which is often small.
+	p.slabSizes[class] = min(maxCallSlabSize, max(1, 2*p.slabSizes[class]))
+	slab := make([]rpc.Call, p.slabSizes[class])
 	var commands []byte
 	if class == classWrite {
-		commands = make([]byte, callSlabSize*commandCapacityBytes)
+		commands = make([]byte, len(slab)*commandCapacityBytes)
 	}
 	for index := range slab {
 		call := &slab[index]

@@ -184,9 +184,10 @@ func TestClientUsesFramesOrFallsBackToGRPC(t *testing.T) {
 			if usesTLS {
 				options.TLS, proxyOptions = certificateSource.Client().Transport.(*http.Transport).TLSClientConfig.Clone(), append(proxyOptions, grpc.Creds(grpccredentials.NewTLS(serverTLS)))
 			}
-			if route == "proxy" {
+			switch route {
+			case "proxy":
 				target = startGRPCProxy(t, address, options, proxyOptions...)
-			} else if route == "read-only" {
+			case "read-only":
 				options.Token = world.IssueToken(t, auth.RoleReadOnly, "website")
 			}
 			if usesTLS {
