@@ -48,6 +48,7 @@ type stream struct {
 	baseLatency atomic.Int64
 	// stalledNodeIDs are those of the latest message, or nil.
 	stalledNodeIDs atomic.Pointer[[]uint32]
+	rounds         roundSchedule
 
 	mutex    sync.Mutex
 	attempts attemptTable
@@ -147,7 +148,7 @@ func (s *stream) enqueue(call *Call, now time.Duration) (id uint64, isEnqueued b
 	return id, true
 }
 
-// runSender sends at most one batch per send window, unless batches fill up.
+// runSender sends at most one batch per send window, or per round of a busy node, unless batches fill up.
 func (s *stream) runSender() {
 	var sending sendBuffer
 	var windowEnd time.Duration
@@ -158,12 +159,18 @@ func (s *stream) runSender() {
 		case <-s.retired:
 			isLast = true
 		}
-		if delay := windowEnd - s.client.getTime(); delay > 0 && s.shouldWaitForWindow(&sending) {
+		now := s.client.getTime()
+		earliest := max(now, windowEnd)
+		roundDelay, isAligned := s.rounds.getSendDelay(earliest)
+		if delay := earliest + roundDelay - now; delay > 0 && !isLast && s.shouldWaitForWindow(&sending) {
 			timer.Reset(delay)
 			select {
 			case <-timer.C:
 			case <-s.sendSignal:
+				isAligned = false
 			}
+		} else {
+			isAligned = false
 		}
 		windowEnd = s.client.getTime() + s.getSendWindow()
 		s.mutex.Lock()
@@ -171,8 +178,12 @@ func (s *stream) runSender() {
 		s.mutex.Unlock()
 		start := 0
 		for _, end := range append(sending.batchEnds, len(sending.data)) {
+			batch := s.prepareBatch(sending.data[start:end], &sending)
+			if isAligned && len(batch) > 0 && end == len(sending.data) {
+				batch = append(batch, encodedAlignedField...)
+			}
 			// The receiver reports the cause of a failed send.
-			if batch := s.prepareBatch(sending.data[start:end], &sending); len(batch) > 0 && s.rpc.SendMsg(&grpccodec.Frame{Data: batch}) != nil {
+			if len(batch) > 0 && s.rpc.SendMsg(&grpccodec.Frame{Data: batch}) != nil {
 				return
 			}
 			start = end
@@ -248,6 +259,7 @@ func (s *stream) runReceiver() error {
 			return err
 		}
 		s.applyControlFields(&control)
+		s.rounds.observeResponse(&control, len(frame.Data), s.client.getTime())
 
 		recipients = recipients[:0]
 		s.mutex.Lock()

@@ -30,6 +30,7 @@ One file for each design decision: the problem, every option that was tried, its
 - [The event loop and its commit rounds](event-loop.md)
 - [Splitting the engine](engine-split.md)
 - [A fixed or an adaptive commit interval](commit-interval.md)
+- [Rounds from the client to the log](aligned-rounds.md)
 - [Delivering the outbox](relay.md)
 - [Wrong clocks](clocks.md)
 - [The cluster version](cluster-version.md)

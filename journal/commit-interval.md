@@ -41,3 +41,5 @@ Both sides had the two-processor limit of [parallelism.md](parallelism.md), whic
 slower in two runs of three. The host kept the machine waiting for 81 and 115 CPU-seconds in the series of those two, against 23 in the third, so
 the likely cause is that small regions took a noisy host for slow commits. That is the rule's cost. It was kept for the lone write, and for
 the quarter of the CPU and nearly half of the syncs that it saves at light load on a real network.
+
+The rule has since been replaced: see [aligned-rounds.md](aligned-rounds.md).

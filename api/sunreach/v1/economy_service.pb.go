@@ -23,11 +23,13 @@ const (
 
 // BatchRequest has parallel lists: write_ids[i] is the client's ID for writes[i].
 type BatchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	WriteIds      []uint64               `protobuf:"varint,1,rep,packed,name=write_ids,json=writeIds,proto3" json:"write_ids,omitempty"`
-	Writes        []*WriteRequest        `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
-	ReadIds       []uint64               `protobuf:"varint,3,rep,packed,name=read_ids,json=readIds,proto3" json:"read_ids,omitempty"`
-	Reads         []*ReadRequest         `protobuf:"bytes,4,rep,name=reads,proto3" json:"reads,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	WriteIds []uint64               `protobuf:"varint,1,rep,packed,name=write_ids,json=writeIds,proto3" json:"write_ids,omitempty"`
+	Writes   []*WriteRequest        `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
+	ReadIds  []uint64               `protobuf:"varint,3,rep,packed,name=read_ids,json=readIds,proto3" json:"read_ids,omitempty"`
+	Reads    []*ReadRequest         `protobuf:"bytes,4,rep,name=reads,proto3" json:"reads,omitempty"`
+	// The client has sent this message at the time that send_delay_us asked for.
+	Aligned       bool `protobuf:"varint,5,opt,name=aligned,proto3" json:"aligned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +92,13 @@ func (x *BatchRequest) GetReads() []*ReadRequest {
 	return nil
 }
 
+func (x *BatchRequest) GetAligned() bool {
+	if x != nil {
+		return x.Aligned
+	}
+	return false
+}
+
 // BatchResponse answers requests of any earlier BatchRequest, by ID. The server
 // sends one without answers when the stream opens, and every 100 ms while it
 // owes answers, so that a client can tell a slow request from a silent node.
@@ -112,8 +121,13 @@ type BatchResponse struct {
 	// The nodes of the region that their cells have declared stalled. The client repeats its outstanding
 	// requests to them on other nodes. A change also sends a message on an idle stream.
 	StalledNodeIds []uint32 `protobuf:"varint,9,rep,packed,name=stalled_node_ids,json=stalledNodeIds,proto3" json:"stalled_node_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If not zero, the node is busy and starts requests only once in this interval, in microseconds.
+	// A client that sends once per interval then costs less, and gets its answers no later.
+	RoundIntervalUs uint32 `protobuf:"varint,10,opt,name=round_interval_us,json=roundIntervalUs,proto3" json:"round_interval_us,omitempty"`
+	// The time from the arrival of this message until the best moment to send, which recurs every round_interval_us.
+	SendDelayUs   uint32 `protobuf:"varint,11,opt,name=send_delay_us,json=sendDelayUs,proto3" json:"send_delay_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BatchResponse) Reset() {
@@ -207,6 +221,20 @@ func (x *BatchResponse) GetStalledNodeIds() []uint32 {
 		return x.StalledNodeIds
 	}
 	return nil
+}
+
+func (x *BatchResponse) GetRoundIntervalUs() uint32 {
+	if x != nil {
+		return x.RoundIntervalUs
+	}
+	return 0
+}
+
+func (x *BatchResponse) GetSendDelayUs() uint32 {
+	if x != nil {
+		return x.SendDelayUs
+	}
+	return 0
 }
 
 // WatchNodeRequest names the node that has the caller's outstanding requests.
@@ -1072,12 +1100,13 @@ var File_sunreach_v1_economy_service_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\n" +
-	"!sunreach/v1/economy_service.proto\x12\vsunreach.v1\x1a\x1asunreach/v1/controls.proto\x1a\x16sunreach/v1/read.proto\x1a\x17sunreach/v1/state.proto\x1a\x17sunreach/v1/write.proto\"\xa9\x01\n" +
+	"!sunreach/v1/economy_service.proto\x12\vsunreach.v1\x1a\x1asunreach/v1/controls.proto\x1a\x16sunreach/v1/read.proto\x1a\x17sunreach/v1/state.proto\x1a\x17sunreach/v1/write.proto\"\xc3\x01\n" +
 	"\fBatchRequest\x12\x1b\n" +
 	"\twrite_ids\x18\x01 \x03(\x04R\bwriteIds\x121\n" +
 	"\x06writes\x18\x02 \x03(\v2\x19.sunreach.v1.WriteRequestR\x06writes\x12\x19\n" +
 	"\bread_ids\x18\x03 \x03(\x04R\areadIds\x12.\n" +
-	"\x05reads\x18\x04 \x03(\v2\x18.sunreach.v1.ReadRequestR\x05reads\"\xec\x02\n" +
+	"\x05reads\x18\x04 \x03(\v2\x18.sunreach.v1.ReadRequestR\x05reads\x12\x18\n" +
+	"\aaligned\x18\x05 \x01(\bR\aaligned\"\xbc\x03\n" +
 	"\rBatchResponse\x12\x1b\n" +
 	"\twrite_ids\x18\x01 \x03(\x04R\bwriteIds\x122\n" +
 	"\x06writes\x18\x02 \x03(\v2\x1a.sunreach.v1.WriteResponseR\x06writes\x12\x19\n" +
@@ -1087,7 +1116,10 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\x10topology_version\x18\x06 \x01(\x04R\x0ftopologyVersion\x12\x1a\n" +
 	"\bdraining\x18\a \x01(\bR\bdraining\x12\x1a\n" +
 	"\bimpaired\x18\b \x01(\bR\bimpaired\x12(\n" +
-	"\x10stalled_node_ids\x18\t \x03(\rR\x0estalledNodeIds\"D\n" +
+	"\x10stalled_node_ids\x18\t \x03(\rR\x0estalledNodeIds\x12*\n" +
+	"\x11round_interval_us\x18\n" +
+	" \x01(\rR\x0froundIntervalUs\x12\"\n" +
+	"\rsend_delay_us\x18\v \x01(\rR\vsendDelayUs\"D\n" +
 	"\x10WatchNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"(\n" +

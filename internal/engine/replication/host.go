@@ -194,7 +194,7 @@ func (h *Host) GetNextDeadline() time.Duration {
 	}
 	deadline := min(h.nextTickAt, h.now+h.stalls.GetNextDeadline()-h.monotonic)
 	if h.logWriter.filling != nil {
-		deadline = min(deadline, h.logWriter.delayedUntil)
+		deadline = min(deadline, h.logWriter.getSubmitTime(h.now))
 	}
 	for _, group := range h.groups {
 		if group.hasInput || group.reads.requestedTicket != 0 || group.applier.canApply() || group.data.queue.IsReady() {

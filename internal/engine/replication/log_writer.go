@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// maxLogWriteDelay is how long DelayLogWrite waits for the appends of peers.
+	// maxLogWriteDelay is how long a write waits for the appends of the round's other leaders.
 	maxLogWriteDelay = 2 * time.Millisecond
 	// maxReadAcknowledgementDelay is the age of a log write at which heartbeat
 	// responses stop waiting for the frame that follows the next write.
@@ -37,6 +37,7 @@ type logWriter struct {
 	filling *logBatch
 	// filling is not submitted before delayedUntil, unless a peer waits for it.
 	delayedUntil time.Duration
+	rounds       roundAppends
 	// submitted has the batches that the event loop has yet to see written.
 	submitted deque.Deque[*logBatch]
 	// lastWriteAt is when the event loop saw the end of the latest write.
@@ -65,9 +66,9 @@ type logWriter struct {
 type logBatch struct {
 	records []pendingRecord
 	// frames has the responses to peers as of submittedAt.
-	frames      []pendingFrame
-	responses   []pendingResponse
-	submittedAt time.Duration
+	frames                 []pendingFrame
+	responses              []pendingResponse
+	createdAt, submittedAt time.Duration
 }
 
 type pendingFrame struct {
@@ -133,12 +134,13 @@ func (u *logUsage) addRecord(record *logRecord, segment uint64) {
 func (g *group) writeRecord(entries []*raftpb.Entry, replacedData *replicaData) {
 	writer := &g.host.logWriter
 	if writer.filling == nil {
-		writer.filling = &logBatch{}
+		writer.filling = &logBatch{createdAt: g.host.now}
 	}
 	record := logRecord{durableState: g.durableState, isReset: g.logUsage.mustReset, entries: entries}
 	record.generation = g.data.generation
 	if len(entries) > 0 {
 		g.logUsage.appendedAtBytes = g.host.counters.logBytes
+		writer.rounds.recordAppend(g.leader.GetNode(), g.host.now)
 	}
 	if g.logUsage.mustReset {
 		g.logUsage.mustReset = false
@@ -186,7 +188,7 @@ func (h *Host) DelayLogWrite() {
 func (h *Host) submitLogBatch() {
 	writer := &h.logWriter
 	batch := writer.filling
-	if batch == nil || h.now < writer.delayedUntil && !slices.ContainsFunc(batch.responses, pendingResponse.isForPeer) {
+	if batch == nil || h.now < writer.getSubmitTime(h.now) {
 		return
 	}
 	writer.filling, writer.delayedUntil, batch.submittedAt = nil, 0, h.now

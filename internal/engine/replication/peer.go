@@ -165,7 +165,7 @@ func (h *Host) sendBulk(to topology.NodeID, dataBytes int, outgoing message) {
 
 func (h *Host) sendFrames() {
 	for _, peer := range h.peers {
-		if peer.isFrameDue || peer.hasReadAcknowledgement {
+		if peer.isFrameDue || peer.hasReadAcknowledgement && !h.logWriter.holdsResponse(peer) {
 			h.sendOutgoing(peer)
 		}
 	}

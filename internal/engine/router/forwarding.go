@@ -187,3 +187,13 @@ func (r *Router) expireForwardedCalls() {
 		return !to.isOpen
 	})
 }
+
+// AppendAwaitedPeers appends the nodes of this region that have yet to answer a forwarded call.
+func (r *Router) AppendAwaitedPeers(peers []topology.NodeID) []topology.NodeID {
+	for _, to := range r.openLinks {
+		if to.calls.Len() > 0 && to.Cell.Region == r.node.Region {
+			peers = append(peers, to.ID)
+		}
+	}
+	return peers
+}

@@ -2,45 +2,123 @@ package sequencer
 
 import "time"
 
+// journal/aligned-rounds.md has the measurements behind these constants.
 const (
-	// The adaptive interval is minCommitInterval times a power of two, so that
-	// the rounds of nodes with different intervals still coincide.
-	minCommitInterval = 5 * time.Millisecond
-	maxCommitInterval = 20 * time.Millisecond
-	// efficientWorkCount is the number of calls and messages from which a round's
-	// frames, syncs and wake-ups no longer cost more than its work.
-	efficientWorkCount = 32
+	// ShortRoundInterval and LongRoundInterval divide the intervals of all ticks, so that a tick needs no frame of its own.
+	ShortRoundInterval = 5 * time.Millisecond
+	LongRoundInterval  = 12500 * time.Microsecond
+
+	// A node is busy from minBusyWorkCount calls and messages per round, until it has under maxIdleWorkCount.
+	// A round counts with at most maxWorkSample, so that the end of any load shows within a few.
+	minBusyWorkCount = 2.5
+	maxIdleWorkCount = 1.5
+	maxWorkSample    = 8
+	// From amortizedWorkPerSecond a short round's frames, syncs and wake-ups cost little beside its work.
+	amortizedWorkPerSecond = 160_000
+
+	// Each probePeriod of the cell's time begins with probeDuration of short rounds, and then as much of long ones.
+	probePeriod   = 2 * time.Second
+	probeDuration = 50 * time.Millisecond
+	// minClosedLoopGain is the ratio of the two request rates from which the callers count as waiting for their answers.
+	minClosedLoopGain = 1.6
+
 	// The averages forget with these time constants. A burst must show at once,
 	// and a single stall must not.
 	workTimeConstant    = 50 * time.Millisecond
 	latencyTimeConstant = 500 * time.Millisecond
 )
 
-// RoundPacer chooses the time between commit rounds. It lengthens small rounds
-// up to the commit latency: a client or a message that follows a commit misses
-// the rounds that start during it anyway. Commits also slow down when a machine
-// of the cell is short of CPU, and fewer rounds then relieve it.
+// Round describes a commit round that has just started.
+type Round struct {
+	// Now is the monotonic time, and CellTime the time since the epoch on which the cell's nodes agree.
+	Now, CellTime time.Duration
+	CommitLatency time.Duration
+	// HasRemainder says that an entry was full.
+	HasRemainder bool
+}
+
+// RoundPacer chooses the time between commit rounds. A round costs about as much CPU time as a hundred requests,
+// so a steady load gets long ones. They stay short while that would save little, or would lower the throughput.
 type RoundPacer struct {
 	// workCount is the number of calls and messages since lastRoundAt.
-	workCount     int
-	lastRoundAt   time.Duration
-	workPerSecond float64
-	commitLatency time.Duration
+	workCount                   int
+	lastRoundAt                 time.Duration
+	workPerSecond, workPerRound float64
+	commitLatency               time.Duration
+	isBusy, isLong              bool
+
+	// isOpenLoop is set once the last probe has shown that the requests arrive at their own rate.
+	isOpenLoop          bool
+	shortRate, longRate workRate
+	// nextDecisionAt is the cell's time at the end of the next probe.
+	nextDecisionAt time.Duration
 }
+
+type workRate struct {
+	count    int
+	duration time.Duration
+}
+
+func (r workRate) getPerSecond() float64 { return float64(r.count) / r.duration.Seconds() }
 
 // AddWork counts calls or messages for the next round.
 func (p *RoundPacer) AddWork(count int) { p.workCount += count }
 
-// RecordRound updates the averages, and returns the interval until the next round.
-func (p *RoundPacer) RecordRound(now, commitLatency time.Duration) time.Duration {
-	elapsed := now - p.lastRoundAt
-	p.workPerSecond = (p.workPerSecond*workTimeConstant.Seconds() + float64(p.workCount)) / (workTimeConstant + elapsed).Seconds()
-	p.commitLatency += (min(commitLatency, maxCommitInterval) - p.commitLatency) * min(elapsed, latencyTimeConstant) / latencyTimeConstant
-	p.workCount, p.lastRoundAt = 0, now
+// IsSteady reports whether the next round is a long one under load. It then starts on time even without work, and nothing starts before it.
+func (p *RoundPacer) IsSteady() bool { return p.isLong && p.isBusy }
 
-	interval := minCommitInterval
-	for interval < p.commitLatency && p.workPerSecond*interval.Seconds() < efficientWorkCount {
-		interval *= 2
+// GetInterval returns the time from the last round to the next.
+func (p *RoundPacer) GetInterval() time.Duration {
+	if p.isLong {
+		return LongRoundInterval
 	}
-	return interval
+	return ShortRoundInterval
+}
+
+// RecordRound chooses the interval until the next round.
+func (p *RoundPacer) RecordRound(round Round) {
+	elapsed := round.Now - p.lastRoundAt
+	p.updateAverages(elapsed, round.CommitLatency)
+	p.compareRates(elapsed, round.CellTime)
+	p.workCount, p.lastRoundAt = 0, round.Now
+
+	switch phase := round.CellTime % probePeriod; {
+	case round.HasRemainder || p.workPerSecond >= amortizedWorkPerSecond:
+		p.isLong = false
+	case p.commitLatency > 2*ShortRoundInterval:
+		// A caller misses the short rounds during a commit anyway, and fewer rounds relieve a cell that lacks CPU time.
+		p.isLong = true
+	case p.isBusy && phase < 2*probeDuration:
+		p.isLong = phase >= probeDuration
+	default:
+		p.isLong = p.isOpenLoop
+	}
+}
+
+func (p *RoundPacer) updateAverages(elapsed, commitLatency time.Duration) {
+	p.workPerSecond = (p.workPerSecond*workTimeConstant.Seconds() + float64(p.workCount)) / (workTimeConstant + elapsed).Seconds()
+	p.commitLatency += (min(commitLatency, 2*LongRoundInterval) - p.commitLatency) * min(elapsed, latencyTimeConstant) / latencyTimeConstant
+	sample := float64(p.workCount) * float64(p.GetInterval()) / float64(max(elapsed, p.GetInterval()))
+	p.workPerRound += (min(sample, maxWorkSample) - p.workPerRound) / 4
+	p.isBusy = p.workPerRound >= minBusyWorkCount || p.isBusy && p.workPerRound >= maxIdleWorkCount
+}
+
+// compareRates finds callers that send their next request when they get an answer, whose throughput long rounds would divide.
+// They use all nodes of the cell, so those must probe at the same time.
+func (p *RoundPacer) compareRates(elapsed, cellTime time.Duration) {
+	rate := &p.shortRate
+	if p.isLong {
+		rate = &p.longRate
+	}
+	rate.count, rate.duration = rate.count+p.workCount, rate.duration+elapsed
+	if p.isBusy && cellTime < p.nextDecisionAt && cellTime >= p.nextDecisionAt-probePeriod {
+		return
+	}
+	if !p.isBusy {
+		p.isOpenLoop = false
+	} else if p.shortRate.duration > 0 && p.longRate.duration > 0 {
+		p.isOpenLoop = p.shortRate.getPerSecond() < minClosedLoopGain*p.longRate.getPerSecond()
+	}
+	p.shortRate, p.longRate = workRate{}, workRate{}
+	p.nextDecisionAt = (cellTime - 2*probeDuration).Truncate(probePeriod) + probePeriod + 2*probeDuration
 }

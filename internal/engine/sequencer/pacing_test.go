@@ -1,51 +1,82 @@
 package sequencer
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 )
 
-// runRounds feeds the pacer a constant load for duration and returns its last interval.
-func runRounds(pacer *RoundPacer, duration time.Duration, workPerSecond float64, commitLatency time.Duration) time.Duration {
-	interval := minCommitInterval
-	for end := pacer.lastRoundAt + duration; pacer.lastRoundAt < end; {
-		pacer.workCount = int(workPerSecond * interval.Seconds())
-		interval = pacer.RecordRound(pacer.lastRoundAt+interval, commitLatency)
+// pacedLoad returns the work of a round that follows the previous one after interval.
+type pacedLoad func(interval time.Duration) (workCount int)
+
+func newOpenLoop(workPerSecond float64) pacedLoad {
+	random := rand.New(rand.NewPCG(1, 2))
+	return func(interval time.Duration) (workCount int) {
+		for elapsed := random.ExpFloat64(); elapsed < workPerSecond*interval.Seconds(); elapsed += random.ExpFloat64() {
+			workCount++
+		}
+		return workCount
 	}
-	return interval
 }
 
-func TestOnlySmallRoundsFollowTheCommitLatency(t *testing.T) {
-	for _, testCase := range []struct {
-		workPerSecond           float64
-		commitLatency, expected time.Duration
+func newClosedLoop(callerCount int) pacedLoad { return func(time.Duration) int { return callerCount } }
+
+// runRounds returns the share of duration that had long rounds.
+func runRounds(pacer *RoundPacer, duration time.Duration, load pacedLoad, round Round) (longShare float64) {
+	for end := pacer.lastRoundAt + duration; pacer.lastRoundAt < end; {
+		interval := pacer.GetInterval()
+		if interval == LongRoundInterval {
+			longShare += interval.Seconds() / duration.Seconds()
+		}
+		round.Now = pacer.lastRoundAt + interval
+		round.CellTime = time.Hour + round.Now
+		pacer.AddWork(load(interval))
+		pacer.RecordRound(round)
+	}
+	return longShare
+}
+
+func TestRoundsAreLongWhereThatCostsNoThroughput(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		load   pacedLoad
+		round  Round
+		isLong bool
 	}{
-		{1000, 2 * time.Millisecond, 5 * time.Millisecond},
-		{1000, 7 * time.Millisecond, 10 * time.Millisecond},
-		{1000, 15 * time.Millisecond, 20 * time.Millisecond},
-		{1000, time.Minute, maxCommitInterval},
-		{4000, time.Second, 10 * time.Millisecond},
-		{40_000, time.Second, minCommitInterval},
+		"a few calls":    {newOpenLoop(100), Round{}, false},
+		"a small region": {newOpenLoop(1200), Round{}, true},
+		"a busy cell":    {newOpenLoop(80_000), Round{}, true},
+		"large rounds":   {newOpenLoop(2 * amortizedWorkPerSecond), Round{CommitLatency: time.Second}, false},
+		"full entries":   {newOpenLoop(80_000), Round{HasRemainder: true}, false},
+		"eight callers":  {newClosedLoop(8), Round{}, false},
+		"a bulk job":     {newClosedLoop(500), Round{}, false},
+		"a slow cell":    {newClosedLoop(2), Round{CommitLatency: 15 * time.Millisecond}, true},
 	} {
-		if interval := runRounds(&RoundPacer{}, 5*time.Second, testCase.workPerSecond, testCase.commitLatency); interval != testCase.expected {
-			t.Errorf("interval = %v for %+v", interval, testCase)
+		var pacer RoundPacer
+		runRounds(&pacer, 2*probePeriod, test.load, test.round)
+		if longShare := runRounds(&pacer, 20*probePeriod, test.load, test.round); test.isLong && longShare < 0.9 || !test.isLong && longShare > 0.05 {
+			t.Errorf("%s: long_share=%.2f, expected is_long=%t", name, longShare, test.isLong)
 		}
 	}
 }
 
-func TestBurstShortensTheNextRound(t *testing.T) {
-	var pacer RoundPacer
-	runRounds(&pacer, 5*time.Second, 1000, time.Second)
-	pacer.workCount = 1000
-	if interval := pacer.RecordRound(pacer.lastRoundAt+maxCommitInterval, time.Second); interval != minCommitInterval {
-		t.Errorf("interval = %v after a round of 1000 calls, expected %v", interval, minCommitInterval)
+func TestSteadyRoundsEndWithABurstOrWithTheLoad(t *testing.T) {
+	t.Parallel()
+	for workCount, duration := range map[int]time.Duration{20_000: LongRoundInterval, 0: 8 * LongRoundInterval} {
+		var pacer RoundPacer
+		runRounds(&pacer, 5*probePeriod/2, newOpenLoop(30_000), Round{})
+		wasSteady := pacer.IsSteady()
+		if runRounds(&pacer, duration, newClosedLoop(workCount), Round{}); !wasSteady || pacer.IsSteady() {
+			t.Errorf("is_steady=%t before and %t after %v with work_count=%d, expected true and false", wasSteady, pacer.IsSteady(), duration, workCount)
+		}
 	}
 }
 
 func TestBriefStallKeepsTheInterval(t *testing.T) {
+	t.Parallel()
 	var pacer RoundPacer
-	runRounds(&pacer, 5*time.Second, 1000, 2*time.Millisecond)
-	if interval := runRounds(&pacer, 50*time.Millisecond, 1000, 200*time.Millisecond); interval != minCommitInterval {
-		t.Errorf("interval = %v after slow commits for 50 ms, expected %v", interval, minCommitInterval)
+	runRounds(&pacer, 5*time.Second, newClosedLoop(2), Round{CommitLatency: 2 * time.Millisecond})
+	if longShare := runRounds(&pacer, 50*time.Millisecond, newClosedLoop(2), Round{CommitLatency: 200 * time.Millisecond}); longShare > 0 {
+		t.Errorf("long_share=%.2f during slow commits for 50 ms, expected 0", longShare)
 	}
 }

@@ -165,6 +165,11 @@ func (s *Sequencer) HasWork() bool {
 	return s.isServing && (len(s.reads.unrequested) > 0 || !s.hasMissedRound && s.canPropose() && s.needsEntry())
 }
 
+// HasRemainder reports whether the entry of this cycle has left commands or messages for the next.
+func (s *Sequencer) HasRemainder() bool {
+	return s.lastProposedAt == s.node.Now && (s.queue.Len() > 0 || s.receiver.HasMessages())
+}
+
 func (s *Sequencer) canPropose() bool {
 	return s.isServing && s.proposals.Len() < maxProposalCount && s.replica.Check.MayPropose() && s.node.Time.CanDateEntries() &&
 		s.node.Now-s.lastProposedAt >= s.summary.EntryDelay

@@ -7,7 +7,6 @@
 package shard
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
@@ -201,29 +200,6 @@ func (e *Engine) collectOutputs() {
 // GetTurnDelay is that of worker.Set.
 func (e *Engine) GetTurnDelay() time.Duration { return e.workers.GetTurnDelay() }
 
-// runCommitRound gives each shard that this node leads one entry and one read
-// round. Doing so for all of them at once is what lets them share a log write
-// and a frame per peer.
-func (e *Engine) runCommitRound(isTick bool) {
-	hasWork, commitLatency := false, time.Duration(0)
-	e.visitSequencers(func(leader *sequencer.Sequencer) {
-		hasWork, commitLatency = hasWork || leader.HasWork(), max(commitLatency, leader.GetCommitLatency())
-		leader.Propose(isTick)
-		leader.RequestReads()
-	})
-	if hasWork {
-		e.host.StallDetector().RecordWork()
-	}
-	if pacer := &e.sequencers.Pacer; hasWork && e.router.GetOpenCallCount() > 1 {
-		pacer.AddWork(e.router.TakeStartedCallCount())
-		interval := cmp.Or(e.config.CommitInterval, pacer.RecordRound(e.node.Now, commitLatency))
-		e.nextCommitAt = e.node.Now + e.node.Time.GetDelayUntilMultiple(interval)
-	}
-	if isTick || e.IsBatching() {
-		e.host.DelayLogWrite()
-	}
-}
-
 func (e *Engine) runTick() {
 	e.nextTickAt = e.node.Now + e.node.Time.GetDelayUntilMultiple(tickInterval)
 	e.tickCount++
@@ -259,10 +235,3 @@ func (e *Engine) GetNextDeadline() time.Duration {
 	})
 	return deadline
 }
-
-// GetNextRoundTime returns the monotonic time before which no commit round starts.
-func (e *Engine) GetNextRoundTime() time.Duration { return e.nextCommitAt }
-
-// IsBatching reports whether the next commit round is in the future. Calls and
-// live frames that arrive until then need not start a cycle of their own.
-func (e *Engine) IsBatching() bool { return e.node.Now < e.nextCommitAt }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
@@ -18,7 +19,16 @@ import (
 )
 
 // Submit starts calls. It does not retain the slice.
-func (n *Node) Submit(calls []*rpc.Call) { n.loop.submit(calls) }
+func (n *Node) Submit(calls []*rpc.Call) {
+	const maxSampleCount = 16
+	n.loop.submit(calls, slices.ContainsFunc(calls[:min(len(calls), maxSampleCount)], n.isLedByRegionPeer))
+}
+
+// isLedByRegionPeer reports whether call would miss its leader's next commit round if it waited for this node's.
+func (n *Node) isLedByRegionPeer(call *rpc.Call) bool {
+	region, index := call.Shard.Region(), call.Shard.Index()
+	return region == n.region && index < len(n.leaders[region]) && n.GetLeader(call.Shard) != n.config.NodeID
+}
 
 // GetQueueDelay returns how long inputs have recently waited for the event loop or for a leader's worker.
 func (n *Node) GetQueueDelay() time.Duration { return time.Duration(n.loop.queueDelay.Load()) }

@@ -72,6 +72,7 @@ type eventLoop struct {
 	engine *shard.Engine
 	wake   chan struct{}
 	poller *reactor.Poller
+	rounds reactor.RoundSchedule
 	// stopped is closed by stop.
 	stopped chan struct{}
 	// unreachable is a topology.RegionSet, copied from the Engine in each cycle.
@@ -94,7 +95,9 @@ type eventLoop struct {
 	queued     inputs
 	isSleeping bool
 	isBatching bool
-	isStopped  bool
+	// awaitedPeers owe this node the results of forwarded calls.
+	awaitedPeers []topology.NodeID
+	isStopped    bool
 }
 
 func newEventLoop() *eventLoop {
@@ -151,6 +154,7 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 		if roundAt := l.engine.GetNextRoundTime(); roundAt != nextRoundAt {
 			nextRoundAt = roundAt
 			l.poller.Schedule(roundAt - monotonic - endedAt.Sub(now))
+			l.rounds.Publish(now.Add(roundAt-monotonic), l.engine.GetSteadyInterval())
 		}
 		if timeout := deadline - monotonic - time.Since(now); timeout > 0 && l.beginSleep() {
 			timer.Reset(timeout)
@@ -177,6 +181,7 @@ func (l *eventLoop) beginSleep() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.isSleeping, l.isBatching = l.queued.isEmpty(), l.engine.IsBatching()
+	l.awaitedPeers = l.engine.AppendAwaitedPeers(l.awaitedPeers[:0])
 	return l.isSleeping
 }
 
@@ -208,10 +213,11 @@ func (l *eventLoop) unlockAndWake(isUrgent bool) {
 	}
 }
 
-func (l *eventLoop) submit(calls []*rpc.Call) {
+// submit queues calls. Unless isUrgent, they start with the next commit round at the latest.
+func (l *eventLoop) submit(calls []*rpc.Call, isUrgent bool) {
 	l.mutex.Lock()
 	l.queued.calls = append(l.queued.calls, calls...)
-	l.unlockAndWake(false)
+	l.unlockAndWake(isUrgent)
 }
 
 // post runs task in the next cycle.
@@ -258,7 +264,7 @@ func (l *eventLoop) OnFrame(from topology.NodeID, class transport.Class, frame [
 	}
 	l.queued.frames = append(l.queued.frames, receivedFrame{from, class, frame})
 	l.queued.frameBytes += len(frame)
-	l.unlockAndWake(class == transport.ClassRaft)
+	l.unlockAndWake(class == transport.ClassRaft || slices.Contains(l.awaitedPeers, from))
 }
 
 // OnConnectionReset implements transport.Handler.

@@ -63,10 +63,11 @@ func TestOnlyUrgentInputsWakeABatchingLoop(t *testing.T) {
 		queueInput func(*eventLoop)
 		isUrgent   bool
 	}{
-		"call":       {func(loop *eventLoop) { loop.submit([]*rpc.Call{{}}) }, false},
-		"live frame": {func(loop *eventLoop) { loop.OnFrame(2, transport.ClassLive, []byte{1}) }, false},
-		"Raft frame": {func(loop *eventLoop) { loop.OnFrame(2, transport.ClassRaft, []byte{1}) }, true},
-		"task":       {func(loop *eventLoop) { loop.post(func() {}) }, true},
+		"call":           {func(loop *eventLoop) { loop.submit([]*rpc.Call{{}}, false) }, false},
+		"forwarded call": {func(loop *eventLoop) { loop.submit([]*rpc.Call{{}}, true) }, true},
+		"live frame":     {func(loop *eventLoop) { loop.OnFrame(2, transport.ClassLive, []byte{1}) }, false},
+		"Raft frame":     {func(loop *eventLoop) { loop.OnFrame(2, transport.ClassRaft, []byte{1}) }, true},
+		"task":           {func(loop *eventLoop) { loop.post(func() {}) }, true},
 	} {
 		for _, isBatching := range []bool{false, true} {
 			loop := newEventLoop()

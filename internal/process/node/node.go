@@ -45,6 +45,7 @@ const (
 type Node struct {
 	apiServer *server.Server
 	config    Config
+	region    topology.RegionID
 	logger    *slog.Logger
 	startedAt time.Time
 	loop      *eventLoop
@@ -157,7 +158,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	apiServer := server.New(server.Config{
 		Node: config.NodeID, Backend: n, Logger: logger, Verifier: credentials.verifier, TLS: credentials.apiTLS,
 		PlayerRequestsPerSecond: config.Auth.PlayerRequestsPerSecond, IsImpaired: n.loop.isImpaired.Load,
-		MayCellTimeLag: n.loop.time.isUncertain, Tracer: n.tracer, Poller: n.loop.poller,
+		MayCellTimeLag: n.loop.time.isUncertain, Tracer: n.tracer, Poller: n.loop.poller, Rounds: &n.loop.rounds,
 	})
 	n.apiServer, n.loop.onStalledNodes = apiServer, apiServer.AnnounceStalledNodes
 	n.registerHistory(apiServer)
@@ -219,6 +220,9 @@ func newNode(config Config, world *topology.World, logger *slog.Logger) *Node {
 	n.workers = startWorkerPool(n.loop.post)
 	n.derived = derived.New(world.Regions, n, logger)
 	n.world.Store(world)
+	if _, cell := world.FindNode(config.NodeID); cell != nil {
+		n.region = cell.Region
+	}
 	for _, region := range world.Regions {
 		n.leaders = append(n.leaders, make([]atomic.Uint32, region.ShardCount))
 	}

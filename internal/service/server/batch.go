@@ -51,6 +51,7 @@ type batchStream struct {
 	writerSignal, readerSignal chan struct{}
 	// isDraining is set when the server stops or the token is no longer valid.
 	isDraining atomic.Bool
+	alignment  roundAlignment
 
 	mutex sync.Mutex
 	// completed are the calls that wait for the writer.
@@ -97,6 +98,7 @@ func notify(signal chan struct{}) {
 
 // Complete implements rpc.Receiver.
 func (s *batchStream) Complete(calls []*rpc.Call) {
+	isHeld := s.alignment.holdsAnswers(calls)
 	s.server.finishCalls(calls)
 	s.mutex.Lock()
 	isCongested := !s.sendStartedAt.IsZero() && time.Since(s.sendStartedAt) > congestionTimeout
@@ -126,7 +128,10 @@ func (s *batchStream) Complete(calls []*rpc.Call) {
 	}
 	s.completed = append(s.completed, calls...)
 	s.mutex.Unlock()
-	notify(s.writerSignal)
+	// The round's first answer may have come since isHeld was set.
+	if !isHeld || !s.alignment.awaitsRound.Load() {
+		notify(s.writerSignal)
+	}
 }
 
 var slowClientResponse = protocol.BuildReadError(command.CodeOverloaded,

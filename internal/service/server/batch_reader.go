@@ -86,7 +86,7 @@ func (r *batchReader) readMessage() error {
 	r.reservation.Add(int64(sizeBytes + len(r.calls)*callSizeBytes))
 	r.mutex.Unlock()
 
-	r.deferral.observeMessage(r.backendCalls, len(r.handlerCalls))
+	r.alignRounds()
 	if len(r.backendCalls) > 0 {
 		r.server.config.Backend.Submit(r.backendCalls)
 	}

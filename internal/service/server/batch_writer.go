@@ -129,6 +129,8 @@ func (w *batchWriter) sendMessage() error {
 	w.control.Draining = w.isDraining.Load()
 	w.control.Impaired = w.server.isImpaired()
 	w.control.StalledNodeIds = *w.server.stalledNodeIDs.Load()
+	delay, interval := w.server.config.Rounds.GetDelay(time.Now())
+	w.alignment.describeRounds(&w.control, delay, interval)
 	for id, leader := range w.leaders {
 		w.control.Leaders = append(w.control.Leaders, newShardRoute(id, leader))
 	}

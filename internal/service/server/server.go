@@ -101,6 +101,8 @@ type Config struct {
 	MayCellTimeLag func() bool
 	// Poller, if set, defers the reads of the batch streams whose requests wait for a commit round.
 	Poller *reactor.Poller
+	// Rounds, if set, is announced to the clients of batch streams.
+	Rounds *reactor.RoundSchedule
 }
 
 // Server serves one node's API.

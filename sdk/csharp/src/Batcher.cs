@@ -21,6 +21,7 @@ namespace Sunreach
         private readonly bool _isWrite;
         private readonly string _idsField, _elementsField;
         private readonly object _mutex = new object();
+        private readonly RoundSchedule _rounds = new RoundSchedule();
         private List<Attempt> _queue = new List<Attempt>();
         private int _outstandingCount;
         // False once a node has denied a batch, as it does for a player token.
@@ -45,7 +46,11 @@ namespace Sunreach
                 lock (_mutex)
                 {
                     _queue.Add(attempt);
-                    if (_queue.Count == 1) _ = Task.Delay(SendWindowMs, CancellationToken.None).ContinueWith(_ => FlushQueue(), TaskScheduler.Default);
+                    if (_queue.Count == 1)
+                    {
+                        var delayMs = Math.Max(SendWindowMs, _rounds.GetSendDelayMs(Timing.Now) ?? 0);
+                        _ = Task.Delay(delayMs, CancellationToken.None).ContinueWith(_ => FlushQueue(), TaskScheduler.Default);
+                    }
                 }
             }
             var result = await attempt.Task.ConfigureAwait(false);
@@ -106,6 +111,7 @@ namespace Sunreach
                 if (result.Outcome != Outcome.Ok) return result;
                 try
                 {
+                    _rounds.ObserveMessage(result.Body!, Timing.Now);
                     var (ids, responses) = (result.Body!.GetList(_idsField), result.Body.GetList(_elementsField));
                     for (var index = 0; index < ids.Count; index++)
                     {

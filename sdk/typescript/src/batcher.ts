@@ -1,6 +1,7 @@
 import type { JsonObject } from "@bufbuild/protobuf";
 import { Outcome } from "./generated/sunreach/v1/common_pb.js";
 import { type OpenResult, openStream, readMessages } from "./message-stream.js";
+import { RoundSchedule } from "./rounds.js";
 import { clampDelay, setSilenceInterval, watchAbort } from "./timing.js";
 import {
   type AttemptResult,
@@ -37,6 +38,7 @@ function hasEnded({ call, deadline }: Attempt, now: number): boolean {
 /** Sends concurrent attempts of one kind in one HTTP request, which costs both sides far less than one each. */
 export class Batcher {
   readonly #queue: Attempt[] = [];
+  readonly #rounds = new RoundSchedule();
   #outstandingCount = 0;
   /** False once the node has denied a batch, as it does for a player token. */
   #isPermitted = true;
@@ -55,7 +57,7 @@ export class Batcher {
     if (++this.#outstandingCount === 1) {
       queueMicrotask(() => this.#flush());
     } else if (this.#queue.length === 1) {
-      setTimeout(() => this.#flush(), SEND_WINDOW_MS);
+      setTimeout(() => this.#flush(), this.#rounds.getSendDelayMs(performance.now()) ?? SEND_WINDOW_MS);
     }
     return result.finally(() => this.#outstandingCount--);
   }
@@ -115,6 +117,7 @@ export class Batcher {
     if (result.stream) {
       try {
         for await (const message of readMessages(result.stream, SILENCE_TIMEOUT_MS)) {
+          this.#rounds.observeMessage(message, performance.now());
           const responses = (message[`${kind}s`] ?? []) as ResponseBody[];
           for (const [index, response] of responses.entries()) {
             const id = Number((message[`${kind}_ids`] as string[])[index]);

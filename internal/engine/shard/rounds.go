@@ -1,0 +1,58 @@
+package shard
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/sequencer"
+)
+
+// runCommitRound gives each shard that this node leads one entry and one read
+// round. Doing so for all of them at once is what lets them share a log write
+// and a frame per peer.
+func (e *Engine) runCommitRound(isTick bool) {
+	round, hasWork := sequencer.Round{Now: e.node.Now, CellTime: time.Duration(e.node.Time.Now()) * time.Microsecond}, false
+	e.visitSequencers(func(leader *sequencer.Sequencer) {
+		hasWork, round.CommitLatency = hasWork || leader.HasWork(), max(round.CommitLatency, leader.GetCommitLatency())
+		leader.Propose(isTick)
+		leader.RequestReads()
+		round.HasRemainder = round.HasRemainder || leader.HasRemainder()
+	})
+	if hasWork {
+		e.host.StallDetector().RecordWork()
+	}
+	if pacer := &e.sequencers.Pacer; hasWork && e.router.GetOpenCallCount() > 1 || pacer.IsSteady() {
+		pacer.AddWork(e.router.TakeStartedCallCount())
+		pacer.RecordRound(round)
+		e.nextCommitAt = e.node.Now + e.node.Time.GetDelayUntilMultiple(e.getRoundInterval())
+		e.host.ExpectRounds(e.GetSteadyInterval())
+	}
+	if isTick || e.IsBatching() {
+		e.host.DelayLogWrite()
+	}
+}
+
+func (e *Engine) getRoundInterval() time.Duration {
+	return cmp.Or(e.config.CommitInterval, e.sequencers.Pacer.GetInterval())
+}
+
+// GetSteadyInterval returns the time between rounds while the load keeps them at its multiples, and otherwise zero.
+func (e *Engine) GetSteadyInterval() time.Duration {
+	if e.sequencers.Pacer.IsSteady() {
+		return e.getRoundInterval()
+	}
+	return 0
+}
+
+// GetNextRoundTime returns the monotonic time before which no commit round starts.
+func (e *Engine) GetNextRoundTime() time.Duration { return e.nextCommitAt }
+
+// IsBatching reports whether the next commit round is in the future. Calls and
+// live frames that arrive until then need not start a cycle of their own.
+func (e *Engine) IsBatching() bool { return e.node.Now < e.nextCommitAt }
+
+// AppendAwaitedPeers is that of router.Router. A frame of such a peer should not wait for the next round.
+func (e *Engine) AppendAwaitedPeers(peers []topology.NodeID) []topology.NodeID {
+	return e.router.AppendAwaitedPeers(peers)
+}
