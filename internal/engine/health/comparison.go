@@ -158,8 +158,8 @@ type Comparison struct {
 	// pendingWriteDelay is the same part of the write in progress.
 	pendingWriteDelay time.Duration
 
-	isDisconnected bool
-	condition      Condition
+	isDisconnected, isResuming bool
+	condition                  Condition
 	// backoff has run since impairedAt, the last window with a fault.
 	backoff, impairedAt time.Duration
 	// isRepeated is set if the latest fault began within maxBackoff of another.
@@ -254,6 +254,9 @@ func (c *Comparison) ReceiveReport(from topology.NodeID, report Report, now time
 // SetDisconnected records whether Reachability uses an alternate route.
 func (c *Comparison) SetDisconnected(isDisconnected bool) { c.isDisconnected = isDisconnected }
 
+// SetResuming records whether the node is catching up after a verdict. It leads nothing then, and its windows are not slow.
+func (c *Comparison) SetResuming(isResuming bool) { c.isResuming = isResuming }
+
 // Tick ends a window if one is due, and then sends a report to each peer that was heard in it.
 func (c *Comparison) Tick(now time.Duration, send func(topology.NodeID, Report)) {
 	if now < c.windowEndsAt {
@@ -314,6 +317,7 @@ func (c *Comparison) compareWithPeers() {
 		}
 	}
 	switch {
+	case c.isResuming:
 	case c.excess >= severeMargin:
 		c.slowCount += 2
 	// A node that sends most of its cell's entries is a little late because of that load, which would move too.

@@ -60,7 +60,8 @@ func (d *StallDetector) getWriteTimeout() time.Duration {
 		return math.MaxInt64
 	}
 	slices.Sort(durations)
-	return max(minWriteTimeout, jitterFactor*d.cycleLateness.value) + durations[d.getQuorumSize()-1] + d.getPenalty()
+	// A disk that is always slow is left to the Comparison.
+	return max(minWriteTimeout, jitterFactor*max(d.cycleLateness.value, d.log.durations.value)) + durations[d.getQuorumSize()-1] + d.getPenalty()
 }
 
 // IsDiskStalled reports whether this node's log write in progress is stalled.

@@ -165,18 +165,23 @@ func (p *peerLiveness) mayBecomeSuspected() bool {
 // UpdateVerdicts calls onVerdict for each suspicion that a majority of the cell has come to share.
 func (d *StallDetector) UpdateVerdicts(onVerdict func(node topology.NodeID, silence time.Duration)) {
 	for _, node := range d.suspectedNodes {
-		voteCount := 1
-		for index := range d.peers {
-			if voter := &d.peers[index]; !voter.isSuspected && slices.Contains(voter.report.SuspectedNodes, node) {
-				voteCount++
-			}
-		}
-		if peer := d.findPeer(node); !peer.isStalled && voteCount >= d.getQuorumSize() {
+		if peer := d.findPeer(node); !peer.isStalled && d.IsSuspectedByMajority(node) {
 			peer.isStalled = true
 			d.updateLists()
 			onVerdict(node, d.runningTime-peer.receivedAt)
 		}
 	}
+}
+
+// IsSuspectedByMajority counts the current suspicions of node, which may be this node.
+func (d *StallDetector) IsSuspectedByMajority(node topology.NodeID) bool {
+	voteCount := 0
+	for index := range d.peers {
+		if peer := &d.peers[index]; peer.isSuspected && peer.node == node || !peer.isSuspected && slices.Contains(peer.report.SuspectedNodes, node) {
+			voteCount++
+		}
+	}
+	return voteCount >= d.getQuorumSize()
 }
 
 func (d *StallDetector) getQuorumSize() int { return (len(d.peers)+1)/2 + 1 }

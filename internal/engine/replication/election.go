@@ -83,7 +83,7 @@ func (e *election) shouldCampaignLast() bool {
 }
 
 func (g *group) isEligibleLeader() bool {
-	return !g.mustGiveUpLeadership() && g.host.getLogWriteAge() < slowDiskTimeout && g.isCaughtUp()
+	return !g.mustGiveUpLeadership() && g.host.getLogWriteAge() < slowDiskTimeout && g.isCaughtUp() && !g.host.IsResuming()
 }
 
 func (e *election) canCampaign() bool {

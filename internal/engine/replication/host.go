@@ -55,6 +55,7 @@ type Host struct {
 	clock          *celltime.Clock
 	comparison     health.Comparison
 	stalls         health.StallDetector
+	resumption     resumption
 
 	// incarnation identifies this run of the node. It is never zero.
 	incarnation uint64
@@ -156,6 +157,7 @@ func (h *Host) Advance(monotonic time.Duration, wall hlc.Timestamp) {
 	for _, group := range h.groups {
 		group.tick()
 	}
+	h.resumption.tick(h.groups)
 	h.transfers.Tick()
 	h.repair.Tick()
 	h.selectRequiredClocks()

@@ -11,6 +11,8 @@ type lagEstimate struct {
 	// two multiples of lagInterval, and leaderCommit as of the last heartbeat.
 	recentCommit, laggedCommit, leaderCommit uint64
 	nextSampleAt                             time.Duration
+	// resumeIndex is leaderCommit as of the previous tick of a resumption.
+	resumeIndex uint64
 	// isUnknown is set from the loss of a leader until the next heartbeat.
 	isUnknown bool
 }

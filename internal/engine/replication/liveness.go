@@ -28,6 +28,9 @@ func readLivenessReport(decoder *wire.Decoder) *livenessReport {
 func (r *livenessReport) deliver(host *Host, from *peer) {
 	host.stalls.ReceiveReport(from.node, r.LivenessReport)
 	host.stalls.UpdateVerdicts(host.applyVerdict)
+	if host.stalls.IsSuspectedByMajority(host.config.Node) {
+		host.resumption.begin()
+	}
 }
 
 // StallDetector returns the detector of the cell's stalled nodes. Its RecordWork is for the caller of Propose.
@@ -76,6 +79,7 @@ func (h *Host) checkLiveness() {
 
 // onDiskStall starts the transfers, which need no write of this node, without waiting for a tick.
 func (h *Host) onDiskStall() {
+	h.resumption.begin()
 	ledShardCount := 0
 	for _, group := range h.groups {
 		if group.processReady(); group.leadership != nil {

@@ -35,6 +35,7 @@ func (h *Host) Comparison() *health.Comparison { return &h.comparison }
 func (h *Host) tickComparison() {
 	previous := h.comparison.GetCondition()
 	h.comparison.SetPendingWriteDelay(max(h.getLogWriteAge()-maxChargedWriteDelay, 0))
+	h.comparison.SetResuming(h.IsResuming())
 	h.comparison.Tick(h.now, func(node topology.NodeID, report health.Report) {
 		report.Condition = h.getOwnCondition()
 		h.getPeer(node).sendLater(conditionReport(report))

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/executor"
 	"github.com/sulvane/sunreach/internal/base/format"
 )
 
@@ -66,6 +67,24 @@ func TestCellOfFiveHidesAStallWhileOneNodeIsDown(t *testing.T) {
 				c.failf("a stall of node=%d stopped writes for %v; expected at most %v", stalled.id, gap, limit)
 			}
 		}
+	})
+}
+
+func TestNodeIsResumingUntilItAppliesPromptly(t *testing.T) {
+	t.Parallel()
+	runWithFastFailover(t, func(t *testing.T, seed uint64) {
+		c := newBalancedCluster(t, seed)
+		stalled := c.getNode(1)
+		// It applies only what it has stored.
+		c.schedule(100*time.Millisecond, func() { stalled.workLatencies[executor.QueueLog] = 200 * time.Millisecond })
+		if stalled.measureStall(200 * time.Millisecond); stalled.countLeaderships() != 0 || !stalled.process.host.IsResuming() {
+			c.failf("the node leads %d shards and has is_resuming=%t; expected 0 and true", stalled.countLeaderships(), stalled.process.host.IsResuming())
+		}
+		stalled.workLatencies[executor.QueueLog] = 0
+		if c.runFor(time.Second); stalled.process.host.IsResuming() {
+			c.failf("is_resuming=true after the catch-up; expected false")
+		}
+		c.waitUntilBalanced()
 	})
 }
 

@@ -31,9 +31,9 @@ func (e *Engine) IsIsolated() bool { return e.health.IsIsolated() }
 // GetUnreachableRegions returns the regions that this node cannot reach.
 func (e *Engine) GetUnreachableRegions() topology.RegionSet { return e.node.Unreachable }
 
-// ListStalledNodes is that of router.Router, and this node while its disk is stalled, because its replicas and indexes then apply nothing.
+// ListStalledNodes is that of router.Router, and this node while its replicas and indexes are behind: its disk is stalled, or it is resuming.
 func (e *Engine) ListStalledNodes() []topology.NodeID {
-	if e.host.StallDetector().IsDiskStalled() {
+	if e.host.StallDetector().IsDiskStalled() || e.host.IsResuming() {
 		return append(slices.Clone(e.router.ListStalledNodes()), e.node.ID)
 	}
 	return e.router.ListStalledNodes()

@@ -135,7 +135,7 @@ func TestRegionLearnsOfAVerdictAndOfItsEnd(t *testing.T) {
 		requireStalledNodes := func(expected ...topology.NodeID) {
 			s.sendWritesThrough(func() *machine { return cell[1] }, 10*time.Millisecond, 100*time.Millisecond, s.sender, lootFormat)
 			for _, member := range s.machines[:6] {
-				if actual := member.process.engine.ListStalledNodes(); member != cell[2] && !slices.Equal(actual, expected) {
+				if actual := member.process.engine.ListStalledNodes(); !member.process.isPaused && !slices.Equal(actual, expected) {
 					s.failRun("node=%d has stalled_nodes=%v; expected %v", member.id, actual, expected)
 				}
 			}
@@ -143,6 +143,10 @@ func TestRegionLearnsOfAVerdictAndOfItsEnd(t *testing.T) {
 		resume := s.pauseNode(cell[2])
 		requireStalledNodes(cell[2].id)
 		resume()
+		if s.runFor(50 * time.Millisecond); !slices.Equal(cell[2].process.engine.ListStalledNodes(), []topology.NodeID{cell[2].id}) {
+			s.failRun("the resumed node has stalled_nodes=%v; expected itself, until it has caught up", cell[2].process.engine.ListStalledNodes())
+		}
+		s.runFor(200 * time.Millisecond)
 		requireStalledNodes()
 	})
 }
