@@ -65,6 +65,6 @@ That patch's ordered set of open IDs was not ported. Version 4's sweep orders li
 A node's resident size was 1.5 times its live heap at any size from 2.5 GiB: 20% of headroom, twice that for a burst, and a sixteenth more. But a collection marks only the objects with pointers,
 about 110 ms of CPU whatever the number of players, so a large heap gained nothing from it. And a small region's nodes, which hold the whole search index and allocate little, kept 1 GiB each.
 
-The headroom now holds 10 s of the mean allocation rate, between 128 and 512 MiB, and a burst may use up to 256 MiB more. A busy node with 2.3 GiB is unchanged: 3.5 GB resident, and 4.4 µs per write in collections against 4.8.
+The headroom now holds 10 s of the mean allocation rate, between 128 and 512 MiB, and a burst may use half as much again. Seeding gives every node a high rate, and the peak counts, so the headroom is also limited to 128 MiB per core. A busy node with 2.3 GiB is unchanged: 3.5 GB resident, and 4.4 µs per write in collections against 4.8.
 
-Making the whole heap resident once a second walked every page table, for 0.9 µs per write with 3 GiB. Only the part above the live size is walked now.
+Making the whole heap resident once a second walked every page table, for 0.9 µs per write with 3 GiB. Only the part above the live size is walked now, every 10 s, and new addresses once a second.

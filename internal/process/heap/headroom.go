@@ -6,23 +6,37 @@ const (
 	// The headroom holds the allocations of collectionInterval, within these limits.
 	collectionInterval                 = 10 * time.Second
 	minHeadroomBytes, maxHeadroomBytes = 128 << 20, 512 << 20
+	// A machine with few cores has little memory, and a low rate outside an import.
+	maxHeadroomBytesPerCore = 128 << 20
 	// A very large heap has at least 1/liveDivisor as headroom, so that its growth needs few collections.
 	liveDivisor = 25
-	// During a burst of allocations, a collection waits for up to twice the headroom, and at most maxBurstBytes more.
-	maxBurstBytes = 256 << 20
-	maxPercent    = 100
+	// During a burst of allocations, a collection waits until burstFactor times the headroom is used.
+	burstFactor = 1.5
+	maxPercent  = 100
 )
 
 // computeHeadroom returns by how much the heap may exceed liveBytes outside a burst.
-func computeHeadroom(liveBytes uint64, bytesPerSecond float64) uint64 {
-	headroomBytes := min(max(uint64(bytesPerSecond*collectionInterval.Seconds()), minHeadroomBytes), maxHeadroomBytes)
-	return max(headroomBytes, liveBytes/liveDivisor)
+func computeHeadroom(liveBytes uint64, bytesPerSecond float64, coreCount int) uint64 {
+	allocatedBytes := uint64(bytesPerSecond * collectionInterval.Seconds())
+	return max(min(allocatedBytes, maxHeadroomBytes, uint64(coreCount)*maxHeadroomBytesPerCore), minHeadroomBytes, liveBytes/liveDivisor)
 }
 
-// computePercent returns the collector's target, which ends a burst.
+// computePercent returns the collector's own target, which ends a burst.
 func computePercent(liveBytes, headroomBytes uint64) int {
-	limitBytes := headroomBytes + min(headroomBytes, maxBurstBytes)
-	return int(min(100*limitBytes/max(liveBytes, 1)+1, maxPercent))
+	return int(min(100*burstFactor*headroomBytes/max(liveBytes, 1)+1, maxPercent))
+}
+
+// peakSize is the recent maximum of the heap's limit, in bytes. Fresh memory is slow, so the heap
+// keeps using what a peak has made resident, and releases it over minutes instead of after each lull.
+type peakSize float64
+
+// extendHeadroom takes one sample, and returns at least headroomBytes.
+func (p *peakSize) extendHeadroom(liveBytes, headroomBytes uint64) uint64 {
+	const decaySampleCount = float64(5 * time.Minute / sampleInterval)
+	limitBytes := float64(liveBytes) + burstFactor*float64(headroomBytes)
+	excessBytes := max(float64(*p)-limitBytes, 0) * (1 - 1/decaySampleCount)
+	*p = peakSize(limitBytes + excessBytes)
+	return headroomBytes + uint64(excessBytes/burstFactor)
 }
 
 // needsAdjustment skips small changes, because each stops the world.

@@ -10,18 +10,44 @@ func TestHeadroomFollowsTheAllocationRate(t *testing.T) {
 	for _, test := range []struct {
 		liveBytes      uint64
 		bytesPerSecond float64
+		coreCount      int
 		headroomBytes  uint64
 		percent        int
 	}{
-		{0, 0, 128 << 20, 100},
-		{2 << 30, 1 << 20, 128 << 20, 13},
-		{2 << 30, 30 << 20, 300 << 20, 28},
-		{8 << 30, 500 << 20, 512 << 20, 10},
-		{50 << 30, 0, 2 << 30, 5},
+		{0, 0, 1, 128 << 20, 100},
+		{2 << 30, 1 << 20, 8, 128 << 20, 10},
+		{2 << 30, 30 << 20, 8, 300 << 20, 22},
+		{2 << 30, 30 << 20, 2, 256 << 20, 19},
+		{8 << 30, 500 << 20, 8, 512 << 20, 10},
+		{50 << 30, 0, 8, 2 << 30, 7},
 	} {
-		headroomBytes := computeHeadroom(test.liveBytes, test.bytesPerSecond)
+		headroomBytes := computeHeadroom(test.liveBytes, test.bytesPerSecond, test.coreCount)
 		if percent := computePercent(test.liveBytes, headroomBytes); headroomBytes != test.headroomBytes || percent != test.percent {
 			t.Errorf("headroom_bytes=%d and percent=%d; expected %+v", headroomBytes, percent, test)
+		}
+	}
+}
+
+func TestHeadroomUsesTheMemoryOfARecentPeak(t *testing.T) {
+	t.Parallel()
+	var peak peakSize
+	for _, step := range []struct {
+		duration                          time.Duration
+		liveMiB, headroomMiB, expectedMiB uint64
+	}{
+		{time.Second, 1000, 500, 500},
+		{sampleInterval, 1000, 200, 499},
+		{sampleInterval, 1300, 200, 299},
+		{sampleInterval, 2000, 200, 200},
+		{sampleInterval, 500, 200, 1199},
+		{time.Hour, 500, 200, 200},
+	} {
+		var headroomBytes uint64
+		for range step.duration / sampleInterval {
+			headroomBytes = peak.extendHeadroom(step.liveMiB<<20, step.headroomMiB<<20)
+		}
+		if headroomBytes>>20 != step.expectedMiB {
+			t.Errorf("headroom_mib=%d after step %+v", headroomBytes>>20, step)
 		}
 	}
 }

@@ -18,6 +18,8 @@ import (
 const (
 	sampleInterval       = 100 * time.Millisecond
 	samplesPerAdjustment = 10
+	// Checking that memory is still resident walks its page tables.
+	samplesPerResidencyCheck = 10 * samplesPerAdjustment
 
 	// profileIntervalBytes is the mean allocation between samples of the heap
 	// profile. Each unwinds a stack, and the runtime's default is 512 KiB.
@@ -28,7 +30,7 @@ const (
 // ends. Call it once, before the heap grows.
 func StartTuning(ctx context.Context) {
 	runtime.MemProfileRate = profileIntervalBytes
-	go followHeap(ctx, reserveAddresses())
+	go followHeap(ctx, reserveAddresses(), runtime.GOMAXPROCS(0))
 }
 
 // ReserveHugePages is StartTuning for a process that sets its own target percentage. The returned
@@ -49,7 +51,7 @@ func ReserveHugePages() (prefault func()) {
 // set GOGC, and keeps resident the memory that the heap may use before the next
 // collection. In a virtual machine the first touch of a huge page can take 10 ms,
 // during which the thread also holds up any stop of the world.
-func followHeap(ctx context.Context, reserved reservation) {
+func followHeap(ctx context.Context, reserved reservation, coreCount int) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/allocs:bytes"},
 		{Name: "/memory/classes/heap/unused:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
@@ -57,6 +59,8 @@ func followHeap(ctx context.Context, reserved reservation) {
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
 	var allocations allocationMeter
+	var peak peakSize
+	var residentBytes uint64
 	for currentPercent, hasFixedPercent, sampleCount := maxPercent, os.Getenv("GOGC") != "", 1; ; sampleCount++ {
 		select {
 		case <-ctx.Done():
@@ -66,7 +70,7 @@ func followHeap(ctx context.Context, reserved reservation) {
 		metrics.Read(samples)
 		liveBytes, goalBytes, usedBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
 		isBurst := allocations.observeTotal(time.Now(), samples[3].Value.Uint64())
-		headroomBytes := computeHeadroom(liveBytes, allocations.meanRate)
+		headroomBytes := peak.extendHeadroom(liveBytes, computeHeadroom(liveBytes, allocations.meanRate, coreCount))
 		if !hasFixedPercent && headroomBytes < liveBytes && !isBurst && usedBytes > liveBytes+headroomBytes {
 			runtime.GC()
 		}
@@ -80,7 +84,11 @@ func followHeap(ctx context.Context, reserved reservation) {
 		// The goal is unbounded with GOGC=off.
 		goalBytes = min(goalBytes, liveBytes+liveBytes*uint64(currentPercent)/100)
 		endBytes := goalBytes + samples[4].Value.Uint64() + samples[5].Value.Uint64()
-		// The runtime allocates the lowest free addresses and releases the highest, so those below stay resident.
-		reserved.prefault(liveBytes-liveBytes/16, endBytes)
+		if sampleCount%samplesPerResidencyCheck == 0 {
+			// The runtime allocates the lowest free addresses and releases the highest, so those below stay resident.
+			residentBytes = min(residentBytes, liveBytes-liveBytes/16)
+		}
+		reserved.prefault(residentBytes, endBytes)
+		residentBytes = max(residentBytes, endBytes)
 	}
 }
