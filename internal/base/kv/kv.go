@@ -67,9 +67,9 @@ const chunkSizeBytes = 256 << 10
 // Batch is an ordered list of mutations that a store applies atomically. It
 // copies its arguments. The zero value is an empty batch.
 type Batch struct {
-	chunks       [][]byte
-	sharedValues [][]byte
-	sizeBytes    int
+	chunks                   [][]byte
+	sharedValues             [][]byte
+	sizeBytes, mutationCount int
 }
 
 // Set stores value, which must not be empty, under key.
@@ -101,26 +101,42 @@ func (b *Batch) appendMutation(kind MutationKind, key, value []byte) {
 	chunk = binary.LittleEndian.AppendUint32(chunk, uint32(len(value)))
 	b.chunks[len(b.chunks)-1] = append(append(chunk, key...), value...)
 	b.sizeBytes += len(key) + len(value)
+	b.mutationCount++
 }
 
 // All iterates over the mutations in order. Their slices alias the batch.
 func (b *Batch) All() iter.Seq[Mutation] {
-	const headerSizeBytes = 9
 	return func(yield func(Mutation) bool) {
-		sharedValues := b.sharedValues
-		for _, chunk := range b.chunks {
-			for len(chunk) > 0 {
-				keyEnd := headerSizeBytes + int(binary.LittleEndian.Uint32(chunk[1:]))
-				valueEnd := keyEnd + int(binary.LittleEndian.Uint32(chunk[5:]))
-				mutation := Mutation{MutationKind(chunk[0]), chunk[headerSizeBytes:keyEnd], chunk[keyEnd:valueEnd]}
-				if mutation.Kind == mutationSetShared {
-					mutation.Kind, mutation.Value, sharedValues = MutationSet, sharedValues[0], sharedValues[1:]
-				}
-				if !yield(mutation) {
-					return
-				}
-				chunk = chunk[valueEnd:]
+		b.iteratePositions(func(_ mutationPosition, mutation Mutation) bool { return yield(mutation) })
+	}
+}
+
+// mutationPosition locates a mutation in a Batch. sharedIndex is the number of shared values before it.
+type mutationPosition struct{ chunkIndex, offset, sharedIndex uint32 }
+
+func (b *Batch) iteratePositions(yield func(mutationPosition, Mutation) bool) {
+	var position mutationPosition
+	for chunkIndex, chunk := range b.chunks {
+		for position.chunkIndex, position.offset = uint32(chunkIndex), 0; int(position.offset) < len(chunk); {
+			mutation, next := b.readMutation(position)
+			if !yield(position, mutation) {
+				return
 			}
+			position = next
 		}
 	}
+}
+
+// readMutation also returns the position after the mutation, in the same chunk.
+func (b *Batch) readMutation(position mutationPosition) (Mutation, mutationPosition) {
+	const headerSizeBytes = 9
+	data := b.chunks[position.chunkIndex][position.offset:]
+	keyEnd := headerSizeBytes + binary.LittleEndian.Uint32(data[1:])
+	valueEnd := keyEnd + binary.LittleEndian.Uint32(data[5:])
+	mutation := Mutation{MutationKind(data[0]), data[headerSizeBytes:keyEnd], data[keyEnd:valueEnd]}
+	if position.offset += valueEnd; mutation.Kind == mutationSetShared {
+		mutation.Kind, mutation.Value = MutationSet, b.sharedValues[position.sharedIndex]
+		position.sharedIndex++
+	}
+	return mutation, position
 }

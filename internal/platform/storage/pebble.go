@@ -69,6 +69,7 @@ func (s *pebbleStore) Close() error {
 	s.fileSystem.isClosing.Store(true)
 	s.pacer.stop() // Pebble waits for its compactions.
 	s.filter.close()
+	s.iterators.discardIterators()
 	return s.database.Close()
 }
 
@@ -131,7 +132,7 @@ func openPebbleWith(directory string, options *pebble.Options, failure *failure)
 	}
 	options.EnsureDefaults()
 	pacer.start(func() int { return int(database.Metrics().Levels[0].Sublevels) })
-	reader := pebbleReader{database, failure}
+	reader := pebbleReader{database, failure, new(iteratorPool)}
 	return &pebbleStore{
 		pebbleReader: reader, database: database, readerOptions: options.MakeReaderOptions(), fileSystem: fileSystem,
 		filter: &keyFilter{database: database, source: reader, maxSizeBytes: defaultMaxFilterBytes}, pacer: pacer,
@@ -181,7 +182,7 @@ func (s *pebbleStore) Write(prefix []byte, batches ...*kv.Batch) error {
 	s.filter.mutex.RLock()
 	defer s.filter.mutex.RUnlock()
 	for _, batch := range batches {
-		for mutation := range batch.All() {
+		for mutation := range batch.AllSorted() {
 			var err error
 			key = append(key[:len(prefix)], mutation.Key...)
 			switch mutation.Kind {
@@ -199,6 +200,7 @@ func (s *pebbleStore) Write(prefix []byte, batches ...*kv.Batch) error {
 			}
 		}
 	}
+	defer s.iterators.discardIterators()
 	return errors.Join(target.Commit(pebble.NoSync), target.Close())
 }
 
@@ -218,13 +220,15 @@ func (s *pebbleStore) Flush() error {
 
 // NewSnapshot implements Store.
 func (s *pebbleStore) NewSnapshot() kv.Snapshot {
-	return pebbleReader{s.database.NewSnapshot(), s.failure}
+	return pebbleReader{s.database.NewSnapshot(), s.failure, nil}
 }
 
 // pebbleReader adapts a database or one of its snapshots.
 type pebbleReader struct {
 	reader  pebble.Reader
 	failure *failure
+	// iterators is nil for a snapshot.
+	iterators *iteratorPool
 }
 
 // checkError reports corruption, whoever the caller is and whatever it does with the result.
@@ -245,34 +249,45 @@ func (r pebbleReader) readValue(iterator *pebble.Iterator) ([]byte, error) {
 }
 
 // Get implements kv.Reader. It skips the last level's Bloom filters, which are large and rarely in the cache.
-func (r pebbleReader) Get(key []byte) ([]byte, error) {
-	iterator, err := r.reader.NewIter(nil)
+func (r pebbleReader) Get(key []byte) (value []byte, err error) {
+	err = r.useIterator(nil, nil, func(iterator *pebble.Iterator) {
+		// With the default comparer, a key's prefix is the whole key.
+		if iterator.SeekPrefixGE(key) {
+			stored, _ := r.readValue(iterator)
+			value = bytes.Clone(stored)
+		}
+	})
 	if err != nil {
-		return nil, r.checkError(err)
-	}
-	var value []byte
-	// With the default comparer, a key's prefix is the whole key.
-	if iterator.SeekPrefixGE(key) {
-		stored, _ := r.readValue(iterator) // Close returns the iterator's error.
-		value = bytes.Clone(stored)
-	}
-	if err := iterator.Close(); err != nil {
-		return nil, r.checkError(err)
+		return nil, err
 	}
 	return value, nil
 }
 
 // Scan implements kv.Reader.
 func (r pebbleReader) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
-	iterator, err := r.reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	if err != nil {
+	return r.useIterator(lower, upper, func(iterator *pebble.Iterator) {
+		for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+			if value, err := r.readValue(iterator); err != nil || !visit(iterator.Key(), value) {
+				break
+			}
+		}
+	})
+}
+
+// useIterator calls read with an iterator that has every completed write, and returns the iterator's error.
+func (r pebbleReader) useIterator(lower, upper []byte, read func(*pebble.Iterator)) (err error) {
+	var iterator *pebble.Iterator
+	var epoch uint64
+	if r.iterators != nil {
+		iterator, epoch = r.iterators.takeIterator()
+	}
+	if iterator != nil {
+		iterator.SetBounds(lower, upper)
+	} else if iterator, err = r.reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper}); err != nil {
 		return r.checkError(err)
 	}
-	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		value, err := r.readValue(iterator)
-		if err != nil || !visit(iterator.Key(), value) {
-			break // Close returns the iterator's error.
-		}
+	if read(iterator); r.iterators != nil && iterator.Error() == nil && r.iterators.tryRelease(iterator, epoch) {
+		return nil
 	}
 	return r.checkError(iterator.Close())
 }

@@ -153,8 +153,11 @@ func TestScrubSkipsFilesThatACompactionHasDeleted(t *testing.T) {
 	if err = errors.Join(err, listError, deletePages(t, disk, 2)); err != nil || len(files) != 2 {
 		t.Fatalf("got files=%v and error=%v; expected a table and a blob file", files, err)
 	}
-	disk.store.database.TestOnlyWaitForCleaning()
 	for name := range files {
+		// Pebble's collection of table statistics may still refer to the file.
+		for deadline := time.Now().Add(time.Minute); disk.verifyFileOnDevice(name) == nil && time.Now().Before(deadline); {
+			time.Sleep(time.Millisecond)
+		}
 		if deviceError := disk.verifyFileOnDevice(name); !errors.Is(deviceError, fs.ErrNotExist) {
 			t.Errorf("file=%s has error=%v; expected it to be deleted", name, deviceError)
 		}

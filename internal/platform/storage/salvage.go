@@ -159,6 +159,7 @@ type Exciser interface {
 
 // ExciseRange implements Exciser.
 func (s *pebbleStore) ExciseRange(keys kv.Range) error {
+	defer s.iterators.discardIterators()
 	return s.checkError(s.database.Excise(context.Background(), pebble.KeyRange{Start: keys.Lower, End: keys.Upper}))
 }
 
