@@ -11,8 +11,9 @@
 
 **Tests.** `TestWindowsWithoutFramesDoNotHideStalls`, `TestPathIsReportedSilentOnlyAfterASecond`.
 
-**Still open.** A healthy node is flagged while it sends a snapshot to a resumed peer, if that fills its link: its other frames wait in the same queue. The
-expected failure `TestCatchUpOfAPausedNodeLeavesItsPeersHealthy` shows it in the simulator at 100 kB/s, and does not at 100 MB/s. That this caused the flag on real machines is
-not shown. Thresholds that follow the load are tuning, and were not changed. A wrong flag costs only time.
+**A third defect.** A healthy node was flagged while it sent a snapshot to a resumed peer, if that filled its link: its other frames waited in the same queue.
+Its successor would have started the snapshot again. A smaller window does not help, because one chunk takes 640 ms at the 100 kB/s of the test. So the counts of slow
+windows and recent stalls now do not rise while a node has chunks in flight, and for a second afterwards. The cost is that a fault that begins during a transfer is found
+only by verdicts until the transfer ends. `TestCatchUpOfAPausedNodeLeavesItsPeersHealthy` was the expected failure.
 
-The p99 of 5.1 s was not measured again. It has no deterministic test, because the suspect is a saturated generator machine; the scenario that failed is `slow-node`.
+That this caused the flag on real machines is not shown. The p99 of 5.1 s in `slow-node` there was not measured again; the suspect is a saturated generator machine.

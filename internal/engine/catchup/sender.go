@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -61,6 +62,11 @@ func (t *Transfers) StartSender(transfer Transfer) *Sender {
 	}
 	t.senders = append(t.senders, sender)
 	return sender
+}
+
+// HasChunksInFlight reports whether any sender awaits an acknowledgement.
+func (t *Transfers) HasChunksInFlight() bool {
+	return slices.ContainsFunc(t.senders, func(sender *Sender) bool { return len(sender.unacknowledged) > 0 })
 }
 
 // Stop ends the transfer without a call of OnEnd.

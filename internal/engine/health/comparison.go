@@ -17,6 +17,8 @@ const (
 	reportTimeout = 3 * time.Second
 	// silentWindowCount exceeds the windows that a new path needs for its first report.
 	silentWindowCount = 4
+	// transferDelay covers the windows and reports in which the end of a transfer still shows.
+	transferDelay = 4 * windowDuration
 
 	// A window is slow if the round trip exceeds 1.5 times a peer's by slowMargin, and
 	// counts twice from severeMargin. Any other window lowers the count by one. One
@@ -159,7 +161,9 @@ type Comparison struct {
 	pendingWriteDelay time.Duration
 
 	isDisconnected, isResuming bool
-	condition                  Condition
+	// transferEndsAt is transferDelay after the latest RecordTransfer.
+	transferEndsAt time.Duration
+	condition      Condition
 	// backoff has run since impairedAt, the last window with a fault.
 	backoff, impairedAt time.Duration
 	// isRepeated is set if the latest fault began within maxBackoff of another.
@@ -257,6 +261,10 @@ func (c *Comparison) SetDisconnected(isDisconnected bool) { c.isDisconnected = i
 // SetResuming records whether the node is catching up after a verdict. It leads nothing then, and its windows are not slow.
 func (c *Comparison) SetResuming(isResuming bool) { c.isResuming = isResuming }
 
+// RecordTransfer says that the node is sending state to a replica. Delays that begin then are no fault: the
+// transfer may fill the node's link, and would start again at the node that took over its shards.
+func (c *Comparison) RecordTransfer(now time.Duration) { c.transferEndsAt = now + transferDelay }
+
 // Tick ends a window if one is due, and then sends a report to each peer that was heard in it.
 func (c *Comparison) Tick(now time.Duration, send func(topology.NodeID, Report)) {
 	if now < c.windowEndsAt {
@@ -273,13 +281,14 @@ func (c *Comparison) Tick(now time.Duration, send func(topology.NodeID, Report))
 		c.writeStalls = min(c.writeStalls+min(c.maxWriteDelay, maxStall), maxStallSum)
 	}
 	c.maxWriteDelay = 0
+	isTransferring := now < c.transferEndsAt
 	// A window without frames is no sign of health: the fault itself may hold them back.
 	if c.excess = 0; c.quorumRoundTrip != 0 {
 		previousStalls, writeStalls := c.quorumStalls, max(c.writeStalls, min(c.pendingWriteDelay, maxStallSum))
-		if c.quorumStalls = c.findQuorumValue(func(p *path) time.Duration { return max(p.getStalls(), writeStalls) }); c.quorumStalls > previousStalls {
+		if c.quorumStalls = c.findQuorumValue(func(p *path) time.Duration { return max(p.getStalls(), writeStalls) }); c.quorumStalls > previousStalls && !isTransferring {
 			c.stalledAt = now
 		}
-		c.compareWithPeers()
+		c.compareWithPeers(isTransferring || c.isResuming)
 	}
 	c.updateCondition(now)
 	for index := range c.reportedPaths {
@@ -307,7 +316,8 @@ func (c *Comparison) findQuorumValue(getValue func(*path) time.Duration) time.Du
 	return values[quorumPeerCount-1]
 }
 
-func (c *Comparison) compareWithPeers() {
+// compareWithPeers counts no slow window if isDelayExpected.
+func (c *Comparison) compareWithPeers(isDelayExpected bool) {
 	isStalling, receivedBytes, sentBytes := false, 0, 0
 	for _, p := range c.paths {
 		receivedBytes, sentBytes = receivedBytes+p.current.receivedBytes, max(sentBytes, p.current.sentBytes)
@@ -317,7 +327,7 @@ func (c *Comparison) compareWithPeers() {
 		}
 	}
 	switch {
-	case c.isResuming:
+	case isDelayExpected && c.excess >= slowMargin:
 	case c.excess >= severeMargin:
 		c.slowCount += 2
 	// A node that sends most of its cell's entries is a little late because of that load, which would move too.

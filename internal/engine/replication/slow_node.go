@@ -36,6 +36,9 @@ func (h *Host) tickComparison() {
 	previous := h.comparison.GetCondition()
 	h.comparison.SetPendingWriteDelay(max(h.getLogWriteAge()-maxChargedWriteDelay, 0))
 	h.comparison.SetResuming(h.IsResuming())
+	if h.transfers.HasChunksInFlight() {
+		h.comparison.RecordTransfer(h.now)
+	}
 	h.comparison.Tick(h.now, func(node topology.NodeID, report health.Report) {
 		report.Condition = h.getOwnCondition()
 		h.getPeer(node).sendLater(conditionReport(report))

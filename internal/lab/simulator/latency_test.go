@@ -99,15 +99,13 @@ func TestCatchUpOfAPausedNodeLeavesItsPeersHealthy(t *testing.T) {
 		s.sendWrites(10*time.Millisecond, 15*time.Second, s.sender, lootFormat)
 		s.requireConditions(nil, "")
 		resume()
-		var failure error
-		for end := s.now + 10*time.Second; s.now < end && failure == nil; s.runFor(pollInterval) {
+		for end := s.now + 10*time.Second; s.now < end; s.runFor(pollInterval) {
 			for _, member := range cell[:2] {
 				if condition := member.process.engine.GetStatus().Condition; condition != "healthy" {
-					failure = fmt.Errorf("node=%d has condition=%q while its peer catches up", member.id, condition)
+					s.failRun("node=%d has condition=%q while its peer catches up", member.id, condition)
 				}
 			}
 		}
-		expectedfailure.Require(t, "K50", failure)
 	})
 }
 
