@@ -34,7 +34,7 @@ func (s *State) pruneArchive() {
 	}
 	lastSequences := s.context.IDs.LastSequences
 	if !s.context.Superseded.PrunesOpenObjects {
-		for _, openIDs := range [...]iter.Seq[uint64]{s.listings.OpenIDs, s.trades.OpenIDs} {
+		for _, openIDs := range [...]iter.Seq[uint64]{s.listings.OpenIDs, s.visitOpenTradesAndOrders} {
 			for id := range openIDs {
 				kind := objectid.GetKind(id)
 				lastSequences[kind] = min(lastSequences[kind], objectid.GetSequence(id)-1)
@@ -46,4 +46,14 @@ func (s *State) pruneArchive() {
 
 func (s *State) deleteArchiveRange(kind objectid.Kind, lastSequence uint64) {
 	s.context.Records.DeleteArchived(objectid.New(s.context.Shard, kind, 0), objectid.New(s.context.Shard, kind, lastSequence+1))
+}
+
+// visitOpenTradesAndOrders iterates over the IDs of objectid.Trade, which orders share, that are not archived yet.
+func (s *State) visitOpenTradesAndOrders(yield func(uint64) bool) {
+	for id := range s.trades.OpenIDs {
+		if !yield(id) {
+			return
+		}
+	}
+	s.orders.Orders.OpenIDs(yield)
 }

@@ -44,7 +44,7 @@ func (s *State) ListArchiveLosses(stored *ArchiveSummary) (losses []string) {
 		openIDs      iter.Seq[uint64]
 	}{
 		{"listings", objectid.Listing, s.archiveMarks[0].listingSequence, s.listings.OpenIDs},
-		{"trades", objectid.Trade, s.archiveMarks[0].tradeSequence, s.trades.OpenIDs},
+		{"trades or orders", objectid.Trade, s.archiveMarks[0].tradeSequence, s.visitOpenTradesAndOrders},
 	} {
 		nextID, endID := objectid.New(s.context.Shard, source.kind, source.markSequence+1), s.context.IDs.GetLastID(source.kind)+1
 		ranges := append(slices.Clone(stored.ranges), idRange{endID, endID})

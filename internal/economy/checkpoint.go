@@ -60,6 +60,7 @@ func Load(shard topology.ShardID, reader kv.Reader) (*State, error) {
 	}
 	s.holdings.ResetListingActivity()
 	s.listings.FinishLoad()
+	s.orders.Books.ScheduleExpiry()
 	return s, nil
 }
 

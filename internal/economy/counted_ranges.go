@@ -73,7 +73,7 @@ func newArchiveRange(shard topology.ShardID, checkpoint kv.Reader, kind objectid
 			return false, err
 		}
 		closedCount := s.countAssignedIDs(idRange{markID + 1, s.context.IDs.GetLastID(kind) + 1})
-		for _, id := range slices.AppendSeq(slices.Collect(s.listings.OpenIDs), s.trades.OpenIDs) {
+		for _, id := range slices.AppendSeq(slices.Collect(s.listings.OpenIDs), s.visitOpenTradesAndOrders) {
 			if objectid.GetKind(id) == kind && id > markID {
 				closedCount--
 			}

@@ -90,6 +90,10 @@ func (s *State) applyMessage(incoming *message.Incoming) {
 	}
 	switch incoming.Kind {
 	case message.KindCredit:
+		if incoming.Credit.OrderState != 0 {
+			s.requireValidMessage(incoming, s.orders.Orders.ApplyCredit(&incoming.Credit))
+			return
+		}
 		s.trades.ForgetOffer(&incoming.Credit)
 		s.inventory.ApplyCredit(&incoming.Credit)
 	case message.KindRequest:

@@ -156,6 +156,7 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	s.pruneArchive()
 	s.listings.BeginEntry(previousTime, s.context.OpenClock.Advance(s.context.Clock.Now, s.context.FollowsGap || transition.IsRestore))
 	s.drops.BeginEntry(transition)
+	s.orders.Books.BeginEntry()
 	s.deliverLocalMessages()
 	s.fireTimers(previousTime)
 
@@ -163,6 +164,7 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	s.drops.EndEntry()
 	s.deliverLocalMessages()
 	s.listings.EndEntry()
+	s.orders.Books.ScheduleExpiry()
 	for index := 0; s.trail.HasPendingActions() && index < len(s.holds.Completions); index++ {
 		s.trail.CompleteAction(s.holds.Completions[index].KeyID, s.holds.Completions[index].Result)
 	}

@@ -155,6 +155,18 @@ func (r *pathRun) buildSale(seller, terms, requestFormat string, hasClose bool) 
 	return steps
 }
 
+const orderFormat = "create_order {side: ORDER_SIDE_%s asset: 'ore' currency: 'gold' quantity: 5 limit_unit_price: 8 duration_ms: %d}"
+
+// buildFill returns the steps in which an order of maker rests, and the other player's fills it.
+func (r *pathRun) buildFill(seller, maker string) []pathStep {
+	r.MintAsset(seller, "ore", 5)
+	sides, taker := map[string]string{seller: "SELL", r.getOther(seller): "BUY"}, r.getOther(maker)
+	return []pathStep{
+		r.newWriteStep(r.getMarketStops(maker, stops{binding: "not_tradable"}), maker, orderFormat, sides[maker], 60_000),
+		r.newWriteStep(r.getMarketStops(taker, stops{binding: "not_tradable", r.getFreeze(maker): "insufficient_quantity"}), taker, orderFormat, sides[taker], 0),
+	}
+}
+
 // buildTrade returns the steps in which the giver gives ore, and lastConfirmer commits.
 func (r *pathRun) buildTrade(opener, lastConfirmer string) []pathStep {
 	r.MintAsset(r.giver, "ore", 5)
@@ -248,6 +260,10 @@ func listValuePaths() map[string]valuePath {
 			return r.buildSale(r.receiver, sale.terms, sale.requestFormat, sale.hasClose)
 		})
 	}
+	addHandover("resting_order_goods", "ore", func(r *pathRun) []pathStep { return r.buildFill(r.giver, r.giver) })
+	addHandover("incoming_order_goods", "ore", func(r *pathRun) []pathStep { return r.buildFill(r.giver, r.receiver) })
+	addHandover("resting_order_payment", "gold", func(r *pathRun) []pathStep { return r.buildFill(r.receiver, r.giver) })
+	addHandover("incoming_order_payment", "gold", func(r *pathRun) []pathStep { return r.buildFill(r.receiver, r.receiver) })
 	addHandover("opening_offer_confirmed_last_by_giver", "ore", func(r *pathRun) []pathStep { return r.buildTrade(r.giver, r.giver) })
 	addHandover("opening_offer_confirmed_last_by_receiver", "ore", func(r *pathRun) []pathStep { return r.buildTrade(r.giver, r.receiver) })
 	addHandover("later_offer_confirmed_last_by_giver", "ore", func(r *pathRun) []pathStep { return r.buildTrade(r.receiver, r.giver) })
@@ -317,6 +333,10 @@ func listValuePaths() map[string]valuePath {
 		r.MintAsset(r.receiver, "ore", 5)
 		id := r.RequireWrite("ok", r.receiver, economytest.OpenTradeFormat, r.giver, "amounts "+economytest.FiveOre).Reference
 		return r.newWriteStep(nil, r.giver, "cancel_trade {trade_id: %d}", id)
+	})
+	addDelivery("cancelled_order", "ore", func(r *pathRun) pathStep {
+		r.MintAsset(r.receiver, "ore", 5)
+		return r.newWriteStep(nil, r.receiver, "cancel_order {order_id: %d}", r.RequireWrite("ok", r.receiver, orderFormat, "SELL", 60_000).Reference)
 	})
 	addDelivery("cancelled_draw", "gold", func(r *pathRun) pathStep {
 		id := r.CreateDrop("stock_count: 1 " + economytest.DrawTerms)

@@ -1,14 +1,14 @@
 // Package economy is the replicated state machine of one shard: players and
-// their assets, transfers, listings, auctions, drops and trades.
+// their assets, transfers, listings, auctions, drops, trades and order books.
 //
 // It is pure. Log entries go in; results, ledger entries and outbox messages
 // come out. It has no I/O, clock or goroutine, and neither map order nor slab
 // handles influence a result, so every replica reaches the same state.
 //
 // Invariant: value is in exactly one location: a player's inventory or
-// claimable deliveries, the escrow of a listing, waitlist or trade, or a message.
+// claimable deliveries, the escrow of a listing, waitlist, trade or order, or a message.
 // Only holdings.Move changes that, and the rules are in modules: packages
-// inventory, market, drop, trade and settings.
+// inventory, market, drop, trade, orderbook and settings.
 //
 // Invalid commands get an error result. A corrupt entry or message panics.
 // A State is not safe for concurrent use.
@@ -29,6 +29,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/market"
 	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/module"
+	"github.com/sulvane/sunreach/internal/economy/orderbook"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/economy/prices"
 	"github.com/sulvane/sunreach/internal/economy/quota"
@@ -50,6 +51,7 @@ type State struct {
 	listings  *market.Listings
 	drops     *drop.Module
 	trades    *trade.Set
+	orders    *orderbook.Module
 	settings  *settings.Registers
 	trail     *trail.Trail
 	quotas    *quota.Meter
@@ -86,10 +88,11 @@ func newState(shard topology.ShardID) *State {
 	s.drops, s.trades, s.settings = drop.NewModule(services, s.listings), trade.NewSet(services), settings.NewRegisters(services)
 	s.settings.OnTradingSwitch, s.settings.OnTradingChange = s.listings.SetTradingEnabled, s.recordTradingChange
 	s.settings.AppendTradingHistory, s.listings.Switch = s.listings.AppendSwitchHistory, s.settings
+	s.orders = orderbook.NewModule(services, orderbook.Hooks{IsRequestBlocked: s.settings.IsRequestBlocked, RecordSale: s.listings.RecordSale})
 	s.trail = trail.New(&s.context)
 	s.quotas = quota.NewMeter(services)
 	s.quotas.CountOpenTrades = s.trades.CountOpened
-	s.registerModules(s.quotas, s.inventory, s.listings, s.drops, s.trades, s.settings)
+	s.registerModules(s.quotas, s.inventory, s.listings, s.drops, s.trades, s.orders, s.settings)
 	return s
 }
 
@@ -103,11 +106,13 @@ type View struct {
 	Trades   *trade.Set
 	Settings *settings.Registers
 	Trail    *trail.Trail
+	Orders   *orderbook.Orders
+	Books    *orderbook.Books
 }
 
 // GetView returns the view, which follows the state.
 func (s *State) GetView() View {
-	return View{&s.context, s.holdings, s.holds, s.listings, s.drops, s.trades, s.settings, s.trail}
+	return View{&s.context, s.holdings, s.holds, s.listings, s.drops, s.trades, s.settings, s.trail, &s.orders.Orders, &s.orders.Books}
 }
 
 // Output is what one entry produced. It is valid until the next Apply.
@@ -161,7 +166,7 @@ func (s *State) Ledger() *ledger.Ledger { return s.holdings.Ledger }
 // GetNextDeadline returns the cell time at which an entry, even an empty one, has
 // work to do, or zero if there is none.
 func (s *State) GetNextDeadline() hlc.Timestamp {
-	if s.drops.Draws.NeedsEntropy() {
+	if s.drops.Draws.NeedsEntropy() || s.orders.Books.HasWaitingOrders() {
 		return s.context.Clock.Now
 	}
 	timer, _ := s.context.Timers.Peek()

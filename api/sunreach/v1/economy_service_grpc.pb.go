@@ -32,6 +32,9 @@ const (
 	EconomyService_GetTrade_FullMethodName            = "/sunreach.v1.EconomyService/GetTrade"
 	EconomyService_ListPlayerListings_FullMethodName  = "/sunreach.v1.EconomyService/ListPlayerListings"
 	EconomyService_ListPlayerBids_FullMethodName      = "/sunreach.v1.EconomyService/ListPlayerBids"
+	EconomyService_GetOrder_FullMethodName            = "/sunreach.v1.EconomyService/GetOrder"
+	EconomyService_ListPlayerOrders_FullMethodName    = "/sunreach.v1.EconomyService/ListPlayerOrders"
+	EconomyService_GetOrderBook_FullMethodName        = "/sunreach.v1.EconomyService/GetOrderBook"
 	EconomyService_GetSwitches_FullMethodName         = "/sunreach.v1.EconomyService/GetSwitches"
 	EconomyService_ListOperatorActions_FullMethodName = "/sunreach.v1.EconomyService/ListOperatorActions"
 	EconomyService_ListAssets_FullMethodName          = "/sunreach.v1.EconomyService/ListAssets"
@@ -74,6 +77,12 @@ type EconomyServiceClient interface {
 	ListPlayerListings(ctx context.Context, in *ListPlayerListingsRequest, opts ...grpc.CallOption) (*ListingPage, error)
 	// ListPlayerBids returns the auctions that a player leads.
 	ListPlayerBids(ctx context.Context, in *ListPlayerBidsRequest, opts ...grpc.CallOption) (*BidPage, error)
+	// GetOrder returns an order and its fills so far.
+	GetOrder(ctx context.Context, in *GetOrderRequest, opts ...grpc.CallOption) (*Order, error)
+	// ListPlayerOrders returns a player's pending and open orders.
+	ListPlayerOrders(ctx context.Context, in *ListPlayerOrdersRequest, opts ...grpc.CallOption) (*OrderPage, error)
+	// GetOrderBook returns the best prices of an order book, with their quantities.
+	GetOrderBook(ctx context.Context, in *GetOrderBookRequest, opts ...grpc.CallOption) (*OrderBook, error)
 	// GetSwitches returns the switches that are in force in each region.
 	GetSwitches(ctx context.Context, in *GetSwitchesRequest, opts ...grpc.CallOption) (*Switches, error)
 	// ListOperatorActions returns the operators' actions, with parameters and outcomes.
@@ -238,6 +247,36 @@ func (c *economyServiceClient) ListPlayerBids(ctx context.Context, in *ListPlaye
 	return out, nil
 }
 
+func (c *economyServiceClient) GetOrder(ctx context.Context, in *GetOrderRequest, opts ...grpc.CallOption) (*Order, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Order)
+	err := c.cc.Invoke(ctx, EconomyService_GetOrder_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *economyServiceClient) ListPlayerOrders(ctx context.Context, in *ListPlayerOrdersRequest, opts ...grpc.CallOption) (*OrderPage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OrderPage)
+	err := c.cc.Invoke(ctx, EconomyService_ListPlayerOrders_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *economyServiceClient) GetOrderBook(ctx context.Context, in *GetOrderBookRequest, opts ...grpc.CallOption) (*OrderBook, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OrderBook)
+	err := c.cc.Invoke(ctx, EconomyService_GetOrderBook_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *economyServiceClient) GetSwitches(ctx context.Context, in *GetSwitchesRequest, opts ...grpc.CallOption) (*Switches, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Switches)
@@ -332,6 +371,12 @@ type EconomyServiceServer interface {
 	ListPlayerListings(context.Context, *ListPlayerListingsRequest) (*ListingPage, error)
 	// ListPlayerBids returns the auctions that a player leads.
 	ListPlayerBids(context.Context, *ListPlayerBidsRequest) (*BidPage, error)
+	// GetOrder returns an order and its fills so far.
+	GetOrder(context.Context, *GetOrderRequest) (*Order, error)
+	// ListPlayerOrders returns a player's pending and open orders.
+	ListPlayerOrders(context.Context, *ListPlayerOrdersRequest) (*OrderPage, error)
+	// GetOrderBook returns the best prices of an order book, with their quantities.
+	GetOrderBook(context.Context, *GetOrderBookRequest) (*OrderBook, error)
 	// GetSwitches returns the switches that are in force in each region.
 	GetSwitches(context.Context, *GetSwitchesRequest) (*Switches, error)
 	// ListOperatorActions returns the operators' actions, with parameters and outcomes.
@@ -392,6 +437,15 @@ func (UnimplementedEconomyServiceServer) ListPlayerListings(context.Context, *Li
 }
 func (UnimplementedEconomyServiceServer) ListPlayerBids(context.Context, *ListPlayerBidsRequest) (*BidPage, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListPlayerBids not implemented")
+}
+func (UnimplementedEconomyServiceServer) GetOrder(context.Context, *GetOrderRequest) (*Order, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetOrder not implemented")
+}
+func (UnimplementedEconomyServiceServer) ListPlayerOrders(context.Context, *ListPlayerOrdersRequest) (*OrderPage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListPlayerOrders not implemented")
+}
+func (UnimplementedEconomyServiceServer) GetOrderBook(context.Context, *GetOrderBookRequest) (*OrderBook, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetOrderBook not implemented")
 }
 func (UnimplementedEconomyServiceServer) GetSwitches(context.Context, *GetSwitchesRequest) (*Switches, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetSwitches not implemented")
@@ -648,6 +702,60 @@ func _EconomyService_ListPlayerBids_Handler(srv interface{}, ctx context.Context
 	return interceptor(ctx, in, info, handler)
 }
 
+func _EconomyService_GetOrder_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetOrderRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EconomyServiceServer).GetOrder(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: EconomyService_GetOrder_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EconomyServiceServer).GetOrder(ctx, req.(*GetOrderRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _EconomyService_ListPlayerOrders_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListPlayerOrdersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EconomyServiceServer).ListPlayerOrders(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: EconomyService_ListPlayerOrders_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EconomyServiceServer).ListPlayerOrders(ctx, req.(*ListPlayerOrdersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _EconomyService_GetOrderBook_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetOrderBookRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EconomyServiceServer).GetOrderBook(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: EconomyService_GetOrderBook_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EconomyServiceServer).GetOrderBook(ctx, req.(*GetOrderBookRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _EconomyService_GetSwitches_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetSwitchesRequest)
 	if err := dec(in); err != nil {
@@ -806,6 +914,18 @@ var EconomyService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListPlayerBids",
 			Handler:    _EconomyService_ListPlayerBids_Handler,
+		},
+		{
+			MethodName: "GetOrder",
+			Handler:    _EconomyService_GetOrder_Handler,
+		},
+		{
+			MethodName: "ListPlayerOrders",
+			Handler:    _EconomyService_ListPlayerOrders_Handler,
+		},
+		{
+			MethodName: "GetOrderBook",
+			Handler:    _EconomyService_GetOrderBook_Handler,
 		},
 		{
 			MethodName: "GetSwitches",

@@ -33,7 +33,7 @@ type LedgerEntry struct {
 	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	// "mint", "sink", "sent", "received", "returned", "listed", "unlisted",
 	// "held", "refunded", "outbid", "bought", "won", "sold", "traded", "claimed",
-	// "updated" or "operator".
+	// "updated", "filled" or "operator".
 	Kind string `protobuf:"bytes,5,opt,name=kind,proto3" json:"kind,omitempty"`
 	// What quantity changes: "available", "claimable", or "escrow" for value that
 	// the player no longer holds, such as a fee.
@@ -51,7 +51,7 @@ type LedgerEntry struct {
 	// player's write or of a timer. A player token gets "service" for any caller but "player".
 	Service      string `protobuf:"bytes,12,opt,name=service,proto3" json:"service,omitempty"`
 	Counterparty string `protobuf:"bytes,13,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
-	// The listing, drop or trade.
+	// The listing, drop, trade or order.
 	ReferenceId uint64 `protobuf:"varint,14,opt,name=reference_id,json=referenceId,proto3" json:"reference_id,omitempty"`
 	// The id of the entry that this one compensates.
 	CorrectedEntryId uint64 `protobuf:"varint,15,opt,name=corrected_entry_id,json=correctedEntryId,proto3" json:"corrected_entry_id,omitempty"`
@@ -64,7 +64,9 @@ type LedgerEntry struct {
 	// For the kind "updated", whose quantity is 0: the item after the update.
 	Item *Amount `protobuf:"bytes,18,opt,name=item,proto3" json:"item,omitempty"`
 	// In an item's first update: the item as it was minted.
-	MintedItem    *Amount `protobuf:"bytes,19,opt,name=minted_item,json=mintedItem,proto3" json:"minted_item,omitempty"`
+	MintedItem *Amount `protobuf:"bytes,19,opt,name=minted_item,json=mintedItem,proto3" json:"minted_item,omitempty"`
+	// For the kind "filled", whose quantity is a buyer's goods or a seller's proceeds.
+	Fill          *Fill `protobuf:"bytes,20,opt,name=fill,proto3" json:"fill,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +234,76 @@ func (x *LedgerEntry) GetMintedItem() *Amount {
 	return nil
 }
 
+func (x *LedgerEntry) GetFill() *Fill {
+	if x != nil {
+		return x.Fill
+	}
+	return nil
+}
+
+// Fill is the units of an order that were bought or sold in one step.
+type Fill struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Quantity int64                  `protobuf:"varint,1,opt,name=quantity,proto3" json:"quantity,omitempty"`
+	// The total price, before a seller's fee.
+	Price int64 `protobuf:"varint,2,opt,name=price,proto3" json:"price,omitempty"`
+	// The units that still rest on the book. If zero, the order has ended.
+	RestingQuantity int64 `protobuf:"varint,3,opt,name=resting_quantity,json=restingQuantity,proto3" json:"resting_quantity,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Fill) Reset() {
+	*x = Fill{}
+	mi := &file_sunreach_v1_history_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fill) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fill) ProtoMessage() {}
+
+func (x *Fill) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_history_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fill.ProtoReflect.Descriptor instead.
+func (*Fill) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Fill) GetQuantity() int64 {
+	if x != nil {
+		return x.Quantity
+	}
+	return 0
+}
+
+func (x *Fill) GetPrice() int64 {
+	if x != nil {
+		return x.Price
+	}
+	return 0
+}
+
+func (x *Fill) GetRestingQuantity() int64 {
+	if x != nil {
+		return x.RestingQuantity
+	}
+	return 0
+}
+
 // ListLedgerEntriesRequest reads one page of a player's ledger.
 type ListLedgerEntriesRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -250,7 +322,7 @@ type ListLedgerEntriesRequest struct {
 
 func (x *ListLedgerEntriesRequest) Reset() {
 	*x = ListLedgerEntriesRequest{}
-	mi := &file_sunreach_v1_history_proto_msgTypes[1]
+	mi := &file_sunreach_v1_history_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -262,7 +334,7 @@ func (x *ListLedgerEntriesRequest) String() string {
 func (*ListLedgerEntriesRequest) ProtoMessage() {}
 
 func (x *ListLedgerEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_history_proto_msgTypes[1]
+	mi := &file_sunreach_v1_history_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -275,7 +347,7 @@ func (x *ListLedgerEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLedgerEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ListLedgerEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{1}
+	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ListLedgerEntriesRequest) GetPlayer() string {
@@ -335,7 +407,7 @@ type LedgerEntryPage struct {
 
 func (x *LedgerEntryPage) Reset() {
 	*x = LedgerEntryPage{}
-	mi := &file_sunreach_v1_history_proto_msgTypes[2]
+	mi := &file_sunreach_v1_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +419,7 @@ func (x *LedgerEntryPage) String() string {
 func (*LedgerEntryPage) ProtoMessage() {}
 
 func (x *LedgerEntryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_history_proto_msgTypes[2]
+	mi := &file_sunreach_v1_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +432,7 @@ func (x *LedgerEntryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerEntryPage.ProtoReflect.Descriptor instead.
 func (*LedgerEntryPage) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{2}
+	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LedgerEntryPage) GetEntries() []*LedgerEntry {
@@ -403,7 +475,7 @@ type GetItemHistoryRequest struct {
 
 func (x *GetItemHistoryRequest) Reset() {
 	*x = GetItemHistoryRequest{}
-	mi := &file_sunreach_v1_history_proto_msgTypes[3]
+	mi := &file_sunreach_v1_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +487,7 @@ func (x *GetItemHistoryRequest) String() string {
 func (*GetItemHistoryRequest) ProtoMessage() {}
 
 func (x *GetItemHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_history_proto_msgTypes[3]
+	mi := &file_sunreach_v1_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +500,7 @@ func (x *GetItemHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetItemHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetItemHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{3}
+	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetItemHistoryRequest) GetSerial() uint64 {
@@ -469,7 +541,7 @@ type ItemHistory struct {
 
 func (x *ItemHistory) Reset() {
 	*x = ItemHistory{}
-	mi := &file_sunreach_v1_history_proto_msgTypes[4]
+	mi := &file_sunreach_v1_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +553,7 @@ func (x *ItemHistory) String() string {
 func (*ItemHistory) ProtoMessage() {}
 
 func (x *ItemHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_history_proto_msgTypes[4]
+	mi := &file_sunreach_v1_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +566,7 @@ func (x *ItemHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemHistory.ProtoReflect.Descriptor instead.
 func (*ItemHistory) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{4}
+	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ItemHistory) GetLocation() *ItemLocation {
@@ -551,7 +623,7 @@ type ItemLocation struct {
 
 func (x *ItemLocation) Reset() {
 	*x = ItemLocation{}
-	mi := &file_sunreach_v1_history_proto_msgTypes[5]
+	mi := &file_sunreach_v1_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +635,7 @@ func (x *ItemLocation) String() string {
 func (*ItemLocation) ProtoMessage() {}
 
 func (x *ItemLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_history_proto_msgTypes[5]
+	mi := &file_sunreach_v1_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +648,7 @@ func (x *ItemLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemLocation.ProtoReflect.Descriptor instead.
 func (*ItemLocation) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{5}
+	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ItemLocation) GetState() string {
@@ -624,7 +696,7 @@ type StreamEventsRequest struct {
 
 func (x *StreamEventsRequest) Reset() {
 	*x = StreamEventsRequest{}
-	mi := &file_sunreach_v1_history_proto_msgTypes[6]
+	mi := &file_sunreach_v1_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +708,7 @@ func (x *StreamEventsRequest) String() string {
 func (*StreamEventsRequest) ProtoMessage() {}
 
 func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_history_proto_msgTypes[6]
+	mi := &file_sunreach_v1_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +721,7 @@ func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsRequest.ProtoReflect.Descriptor instead.
 func (*StreamEventsRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{6}
+	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StreamEventsRequest) GetPlayers() []string {
@@ -689,7 +761,7 @@ type ExportLedgerRequest struct {
 
 func (x *ExportLedgerRequest) Reset() {
 	*x = ExportLedgerRequest{}
-	mi := &file_sunreach_v1_history_proto_msgTypes[7]
+	mi := &file_sunreach_v1_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +773,7 @@ func (x *ExportLedgerRequest) String() string {
 func (*ExportLedgerRequest) ProtoMessage() {}
 
 func (x *ExportLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_history_proto_msgTypes[7]
+	mi := &file_sunreach_v1_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +786,7 @@ func (x *ExportLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportLedgerRequest.ProtoReflect.Descriptor instead.
 func (*ExportLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{7}
+	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExportLedgerRequest) GetRegions() []string {
@@ -765,7 +837,7 @@ type LedgerBatch struct {
 
 func (x *LedgerBatch) Reset() {
 	*x = LedgerBatch{}
-	mi := &file_sunreach_v1_history_proto_msgTypes[8]
+	mi := &file_sunreach_v1_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +849,7 @@ func (x *LedgerBatch) String() string {
 func (*LedgerBatch) ProtoMessage() {}
 
 func (x *LedgerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_history_proto_msgTypes[8]
+	mi := &file_sunreach_v1_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +862,7 @@ func (x *LedgerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerBatch.ProtoReflect.Descriptor instead.
 func (*LedgerBatch) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{8}
+	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LedgerBatch) GetEntries() []*LedgerEntry {
@@ -852,7 +924,7 @@ type OpeningTotals struct {
 
 func (x *OpeningTotals) Reset() {
 	*x = OpeningTotals{}
-	mi := &file_sunreach_v1_history_proto_msgTypes[9]
+	mi := &file_sunreach_v1_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +936,7 @@ func (x *OpeningTotals) String() string {
 func (*OpeningTotals) ProtoMessage() {}
 
 func (x *OpeningTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_history_proto_msgTypes[9]
+	mi := &file_sunreach_v1_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +949,7 @@ func (x *OpeningTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpeningTotals.ProtoReflect.Descriptor instead.
 func (*OpeningTotals) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{9}
+	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OpeningTotals) GetShard() string {
@@ -938,7 +1010,7 @@ type ReadShardLedgerRequest struct {
 
 func (x *ReadShardLedgerRequest) Reset() {
 	*x = ReadShardLedgerRequest{}
-	mi := &file_sunreach_v1_history_proto_msgTypes[10]
+	mi := &file_sunreach_v1_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1022,7 @@ func (x *ReadShardLedgerRequest) String() string {
 func (*ReadShardLedgerRequest) ProtoMessage() {}
 
 func (x *ReadShardLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_history_proto_msgTypes[10]
+	mi := &file_sunreach_v1_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1035,7 @@ func (x *ReadShardLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadShardLedgerRequest.ProtoReflect.Descriptor instead.
 func (*ReadShardLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{10}
+	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadShardLedgerRequest) GetFirstSequence() uint64 {
@@ -1011,7 +1083,7 @@ type ShardLedgerFilter struct {
 
 func (x *ShardLedgerFilter) Reset() {
 	*x = ShardLedgerFilter{}
-	mi := &file_sunreach_v1_history_proto_msgTypes[11]
+	mi := &file_sunreach_v1_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1095,7 @@ func (x *ShardLedgerFilter) String() string {
 func (*ShardLedgerFilter) ProtoMessage() {}
 
 func (x *ShardLedgerFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_history_proto_msgTypes[11]
+	mi := &file_sunreach_v1_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1108,7 @@ func (x *ShardLedgerFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLedgerFilter.ProtoReflect.Descriptor instead.
 func (*ShardLedgerFilter) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{11}
+	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShardLedgerFilter) GetId() uint64 {
@@ -1110,7 +1182,7 @@ type ShardLedger struct {
 
 func (x *ShardLedger) Reset() {
 	*x = ShardLedger{}
-	mi := &file_sunreach_v1_history_proto_msgTypes[12]
+	mi := &file_sunreach_v1_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1194,7 @@ func (x *ShardLedger) String() string {
 func (*ShardLedger) ProtoMessage() {}
 
 func (x *ShardLedger) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_history_proto_msgTypes[12]
+	mi := &file_sunreach_v1_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1207,7 @@ func (x *ShardLedger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLedger.ProtoReflect.Descriptor instead.
 func (*ShardLedger) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{12}
+	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardLedger) GetFirstRetained() uint64 {
@@ -1268,7 +1340,7 @@ var File_sunreach_v1_history_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"\x19sunreach/v1/history.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\xe1\x04\n" +
+	"\x19sunreach/v1/history.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\x88\x05\n" +
 	"\vLedgerEntry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12\x16\n" +
@@ -1290,7 +1362,12 @@ const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\x13has_operator_reason\x18\x11 \x01(\bR\x11hasOperatorReason\x12'\n" +
 	"\x04item\x18\x12 \x01(\v2\x13.sunreach.v1.AmountR\x04item\x124\n" +
 	"\vminted_item\x18\x13 \x01(\v2\x13.sunreach.v1.AmountR\n" +
-	"mintedItem\"\xd2\x01\n" +
+	"mintedItem\x12%\n" +
+	"\x04fill\x18\x14 \x01(\v2\x11.sunreach.v1.FillR\x04fill\"c\n" +
+	"\x04Fill\x12\x1a\n" +
+	"\bquantity\x18\x01 \x01(\x03R\bquantity\x12\x14\n" +
+	"\x05price\x18\x02 \x01(\x03R\x05price\x12)\n" +
+	"\x10resting_quantity\x18\x03 \x01(\x03R\x0frestingQuantity\"\xd2\x01\n" +
 	"\x18ListLedgerEntriesRequest\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12'\n" +
@@ -1399,51 +1476,53 @@ func file_sunreach_v1_history_proto_rawDescGZIP() []byte {
 	return file_sunreach_v1_history_proto_rawDescData
 }
 
-var file_sunreach_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_sunreach_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_sunreach_v1_history_proto_goTypes = []any{
 	(*LedgerEntry)(nil),              // 0: sunreach.v1.LedgerEntry
-	(*ListLedgerEntriesRequest)(nil), // 1: sunreach.v1.ListLedgerEntriesRequest
-	(*LedgerEntryPage)(nil),          // 2: sunreach.v1.LedgerEntryPage
-	(*GetItemHistoryRequest)(nil),    // 3: sunreach.v1.GetItemHistoryRequest
-	(*ItemHistory)(nil),              // 4: sunreach.v1.ItemHistory
-	(*ItemLocation)(nil),             // 5: sunreach.v1.ItemLocation
-	(*StreamEventsRequest)(nil),      // 6: sunreach.v1.StreamEventsRequest
-	(*ExportLedgerRequest)(nil),      // 7: sunreach.v1.ExportLedgerRequest
-	(*LedgerBatch)(nil),              // 8: sunreach.v1.LedgerBatch
-	(*OpeningTotals)(nil),            // 9: sunreach.v1.OpeningTotals
-	(*ReadShardLedgerRequest)(nil),   // 10: sunreach.v1.ReadShardLedgerRequest
-	(*ShardLedgerFilter)(nil),        // 11: sunreach.v1.ShardLedgerFilter
-	(*ShardLedger)(nil),              // 12: sunreach.v1.ShardLedger
-	nil,                              // 13: sunreach.v1.StreamEventsRequest.AfterVersionsEntry
-	(*Amount)(nil),                   // 14: sunreach.v1.Amount
+	(*Fill)(nil),                     // 1: sunreach.v1.Fill
+	(*ListLedgerEntriesRequest)(nil), // 2: sunreach.v1.ListLedgerEntriesRequest
+	(*LedgerEntryPage)(nil),          // 3: sunreach.v1.LedgerEntryPage
+	(*GetItemHistoryRequest)(nil),    // 4: sunreach.v1.GetItemHistoryRequest
+	(*ItemHistory)(nil),              // 5: sunreach.v1.ItemHistory
+	(*ItemLocation)(nil),             // 6: sunreach.v1.ItemLocation
+	(*StreamEventsRequest)(nil),      // 7: sunreach.v1.StreamEventsRequest
+	(*ExportLedgerRequest)(nil),      // 8: sunreach.v1.ExportLedgerRequest
+	(*LedgerBatch)(nil),              // 9: sunreach.v1.LedgerBatch
+	(*OpeningTotals)(nil),            // 10: sunreach.v1.OpeningTotals
+	(*ReadShardLedgerRequest)(nil),   // 11: sunreach.v1.ReadShardLedgerRequest
+	(*ShardLedgerFilter)(nil),        // 12: sunreach.v1.ShardLedgerFilter
+	(*ShardLedger)(nil),              // 13: sunreach.v1.ShardLedger
+	nil,                              // 14: sunreach.v1.StreamEventsRequest.AfterVersionsEntry
+	(*Amount)(nil),                   // 15: sunreach.v1.Amount
 }
 var file_sunreach_v1_history_proto_depIdxs = []int32{
-	14, // 0: sunreach.v1.LedgerEntry.item:type_name -> sunreach.v1.Amount
-	14, // 1: sunreach.v1.LedgerEntry.minted_item:type_name -> sunreach.v1.Amount
-	0,  // 2: sunreach.v1.LedgerEntryPage.entries:type_name -> sunreach.v1.LedgerEntry
-	5,  // 3: sunreach.v1.ItemHistory.location:type_name -> sunreach.v1.ItemLocation
-	0,  // 4: sunreach.v1.ItemHistory.entries:type_name -> sunreach.v1.LedgerEntry
-	14, // 5: sunreach.v1.ItemLocation.item:type_name -> sunreach.v1.Amount
-	13, // 6: sunreach.v1.StreamEventsRequest.after_versions:type_name -> sunreach.v1.StreamEventsRequest.AfterVersionsEntry
-	0,  // 7: sunreach.v1.LedgerBatch.entries:type_name -> sunreach.v1.LedgerEntry
-	9,  // 8: sunreach.v1.LedgerBatch.opening_totals:type_name -> sunreach.v1.OpeningTotals
-	11, // 9: sunreach.v1.ReadShardLedgerRequest.filter:type_name -> sunreach.v1.ShardLedgerFilter
-	0,  // 10: sunreach.v1.ShardLedger.item_entries:type_name -> sunreach.v1.LedgerEntry
-	0,  // 11: sunreach.v1.ShardLedger.last_item_entry:type_name -> sunreach.v1.LedgerEntry
-	5,  // 12: sunreach.v1.ShardLedger.item_location:type_name -> sunreach.v1.ItemLocation
-	1,  // 13: sunreach.v1.HistoryService.ListLedgerEntries:input_type -> sunreach.v1.ListLedgerEntriesRequest
-	3,  // 14: sunreach.v1.HistoryService.GetItemHistory:input_type -> sunreach.v1.GetItemHistoryRequest
-	6,  // 15: sunreach.v1.HistoryService.StreamEvents:input_type -> sunreach.v1.StreamEventsRequest
-	7,  // 16: sunreach.v1.HistoryService.ExportLedger:input_type -> sunreach.v1.ExportLedgerRequest
-	2,  // 17: sunreach.v1.HistoryService.ListLedgerEntries:output_type -> sunreach.v1.LedgerEntryPage
-	4,  // 18: sunreach.v1.HistoryService.GetItemHistory:output_type -> sunreach.v1.ItemHistory
-	8,  // 19: sunreach.v1.HistoryService.StreamEvents:output_type -> sunreach.v1.LedgerBatch
-	8,  // 20: sunreach.v1.HistoryService.ExportLedger:output_type -> sunreach.v1.LedgerBatch
-	17, // [17:21] is the sub-list for method output_type
-	13, // [13:17] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	15, // 0: sunreach.v1.LedgerEntry.item:type_name -> sunreach.v1.Amount
+	15, // 1: sunreach.v1.LedgerEntry.minted_item:type_name -> sunreach.v1.Amount
+	1,  // 2: sunreach.v1.LedgerEntry.fill:type_name -> sunreach.v1.Fill
+	0,  // 3: sunreach.v1.LedgerEntryPage.entries:type_name -> sunreach.v1.LedgerEntry
+	6,  // 4: sunreach.v1.ItemHistory.location:type_name -> sunreach.v1.ItemLocation
+	0,  // 5: sunreach.v1.ItemHistory.entries:type_name -> sunreach.v1.LedgerEntry
+	15, // 6: sunreach.v1.ItemLocation.item:type_name -> sunreach.v1.Amount
+	14, // 7: sunreach.v1.StreamEventsRequest.after_versions:type_name -> sunreach.v1.StreamEventsRequest.AfterVersionsEntry
+	0,  // 8: sunreach.v1.LedgerBatch.entries:type_name -> sunreach.v1.LedgerEntry
+	10, // 9: sunreach.v1.LedgerBatch.opening_totals:type_name -> sunreach.v1.OpeningTotals
+	12, // 10: sunreach.v1.ReadShardLedgerRequest.filter:type_name -> sunreach.v1.ShardLedgerFilter
+	0,  // 11: sunreach.v1.ShardLedger.item_entries:type_name -> sunreach.v1.LedgerEntry
+	0,  // 12: sunreach.v1.ShardLedger.last_item_entry:type_name -> sunreach.v1.LedgerEntry
+	6,  // 13: sunreach.v1.ShardLedger.item_location:type_name -> sunreach.v1.ItemLocation
+	2,  // 14: sunreach.v1.HistoryService.ListLedgerEntries:input_type -> sunreach.v1.ListLedgerEntriesRequest
+	4,  // 15: sunreach.v1.HistoryService.GetItemHistory:input_type -> sunreach.v1.GetItemHistoryRequest
+	7,  // 16: sunreach.v1.HistoryService.StreamEvents:input_type -> sunreach.v1.StreamEventsRequest
+	8,  // 17: sunreach.v1.HistoryService.ExportLedger:input_type -> sunreach.v1.ExportLedgerRequest
+	3,  // 18: sunreach.v1.HistoryService.ListLedgerEntries:output_type -> sunreach.v1.LedgerEntryPage
+	5,  // 19: sunreach.v1.HistoryService.GetItemHistory:output_type -> sunreach.v1.ItemHistory
+	9,  // 20: sunreach.v1.HistoryService.StreamEvents:output_type -> sunreach.v1.LedgerBatch
+	9,  // 21: sunreach.v1.HistoryService.ExportLedger:output_type -> sunreach.v1.LedgerBatch
+	18, // [18:22] is the sub-list for method output_type
+	14, // [14:18] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_history_proto_init() }
@@ -1452,14 +1531,14 @@ func file_sunreach_v1_history_proto_init() {
 		return
 	}
 	file_sunreach_v1_common_proto_init()
-	file_sunreach_v1_history_proto_msgTypes[8].OneofWrappers = []any{}
+	file_sunreach_v1_history_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_history_proto_rawDesc), len(file_sunreach_v1_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -47,6 +47,9 @@ type ReadRequest struct {
 	//	*ReadRequest_ListDrops
 	//	*ReadRequest_ListDrawEntries
 	//	*ReadRequest_ListDropWinners
+	//	*ReadRequest_GetOrder
+	//	*ReadRequest_ListPlayerOrders
+	//	*ReadRequest_GetOrderBook
 	Query         isReadRequest_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -278,6 +281,33 @@ func (x *ReadRequest) GetListDropWinners() *ListDropWinnersRequest {
 	return nil
 }
 
+func (x *ReadRequest) GetGetOrder() *GetOrderRequest {
+	if x != nil {
+		if x, ok := x.Query.(*ReadRequest_GetOrder); ok {
+			return x.GetOrder
+		}
+	}
+	return nil
+}
+
+func (x *ReadRequest) GetListPlayerOrders() *ListPlayerOrdersRequest {
+	if x != nil {
+		if x, ok := x.Query.(*ReadRequest_ListPlayerOrders); ok {
+			return x.ListPlayerOrders
+		}
+	}
+	return nil
+}
+
+func (x *ReadRequest) GetGetOrderBook() *GetOrderBookRequest {
+	if x != nil {
+		if x, ok := x.Query.(*ReadRequest_GetOrderBook); ok {
+			return x.GetOrderBook
+		}
+	}
+	return nil
+}
+
 type isReadRequest_Query interface {
 	isReadRequest_Query()
 }
@@ -366,6 +396,18 @@ type ReadRequest_ListDropWinners struct {
 	ListDropWinners *ListDropWinnersRequest `protobuf:"bytes,302,opt,name=list_drop_winners,json=listDropWinners,proto3,oneof"`
 }
 
+type ReadRequest_GetOrder struct {
+	GetOrder *GetOrderRequest `protobuf:"bytes,30,opt,name=get_order,json=getOrder,proto3,oneof"`
+}
+
+type ReadRequest_ListPlayerOrders struct {
+	ListPlayerOrders *ListPlayerOrdersRequest `protobuf:"bytes,31,opt,name=list_player_orders,json=listPlayerOrders,proto3,oneof"`
+}
+
+type ReadRequest_GetOrderBook struct {
+	GetOrderBook *GetOrderBookRequest `protobuf:"bytes,32,opt,name=get_order_book,json=getOrderBook,proto3,oneof"`
+}
+
 func (*ReadRequest_GetPlayer) isReadRequest_Query() {}
 
 func (*ReadRequest_GetListing) isReadRequest_Query() {}
@@ -408,6 +450,12 @@ func (*ReadRequest_ListDrawEntries) isReadRequest_Query() {}
 
 func (*ReadRequest_ListDropWinners) isReadRequest_Query() {}
 
+func (*ReadRequest_GetOrder) isReadRequest_Query() {}
+
+func (*ReadRequest_ListPlayerOrders) isReadRequest_Query() {}
+
+func (*ReadRequest_GetOrderBook) isReadRequest_Query() {}
+
 // ReadResponse has either an error or the result that matches the query.
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -434,6 +482,9 @@ type ReadResponse struct {
 	//	*ReadResponse_DropPage
 	//	*ReadResponse_DrawEntryPage
 	//	*ReadResponse_DropWinnerPage
+	//	*ReadResponse_Order
+	//	*ReadResponse_OrderPage
+	//	*ReadResponse_OrderBook
 	Result isReadResponse_Result `protobuf_oneof:"result"`
 	// The node has no complete search index, and another node answered for it.
 	// Later queries on derived data are faster on another node.
@@ -655,6 +706,33 @@ func (x *ReadResponse) GetDropWinnerPage() *DropWinnerPage {
 	return nil
 }
 
+func (x *ReadResponse) GetOrder() *Order {
+	if x != nil {
+		if x, ok := x.Result.(*ReadResponse_Order); ok {
+			return x.Order
+		}
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetOrderPage() *OrderPage {
+	if x != nil {
+		if x, ok := x.Result.(*ReadResponse_OrderPage); ok {
+			return x.OrderPage
+		}
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetOrderBook() *OrderBook {
+	if x != nil {
+		if x, ok := x.Result.(*ReadResponse_OrderBook); ok {
+			return x.OrderBook
+		}
+	}
+	return nil
+}
+
 func (x *ReadResponse) GetRelayed() bool {
 	if x != nil {
 		return x.Relayed
@@ -738,6 +816,18 @@ type ReadResponse_DropWinnerPage struct {
 	DropWinnerPage *DropWinnerPage `protobuf:"bytes,302,opt,name=drop_winner_page,json=dropWinnerPage,proto3,oneof"`
 }
 
+type ReadResponse_Order struct {
+	Order *Order `protobuf:"bytes,30,opt,name=order,proto3,oneof"`
+}
+
+type ReadResponse_OrderPage struct {
+	OrderPage *OrderPage `protobuf:"bytes,31,opt,name=order_page,json=orderPage,proto3,oneof"`
+}
+
+type ReadResponse_OrderBook struct {
+	OrderBook *OrderBook `protobuf:"bytes,32,opt,name=order_book,json=orderBook,proto3,oneof"`
+}
+
 func (*ReadResponse_Player) isReadResponse_Result() {}
 
 func (*ReadResponse_Listing) isReadResponse_Result() {}
@@ -773,6 +863,12 @@ func (*ReadResponse_DropPage) isReadResponse_Result() {}
 func (*ReadResponse_DrawEntryPage) isReadResponse_Result() {}
 
 func (*ReadResponse_DropWinnerPage) isReadResponse_Result() {}
+
+func (*ReadResponse_Order) isReadResponse_Result() {}
+
+func (*ReadResponse_OrderPage) isReadResponse_Result() {}
+
+func (*ReadResponse_OrderBook) isReadResponse_Result() {}
 
 // ReadCatalogRequest is the query with which a node that has no shard gets the
 // catalog. Clients cannot send it.
@@ -895,7 +991,7 @@ var File_sunreach_v1_read_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_read_proto_rawDesc = "" +
 	"\n" +
-	"\x16sunreach/v1/read.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\x1a\x1asunreach/v1/controls.proto\x1a\x19sunreach/v1/history.proto\x1a\x18sunreach/v1/search.proto\x1a\x17sunreach/v1/state.proto\x1a\x17sunreach/v1/write.proto\"\xd3\f\n" +
+	"\x16sunreach/v1/read.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\x1a\x1asunreach/v1/controls.proto\x1a\x19sunreach/v1/history.proto\x1a\x18sunreach/v1/orders.proto\x1a\x18sunreach/v1/search.proto\x1a\x17sunreach/v1/state.proto\x1a\x17sunreach/v1/write.proto\"\xb0\x0e\n" +
 	"\vReadRequest\x12>\n" +
 	"\n" +
 	"get_player\x18\x01 \x01(\v2\x1d.sunreach.v1.GetPlayerRequestH\x00R\tgetPlayer\x12A\n" +
@@ -922,8 +1018,12 @@ const file_sunreach_v1_read_proto_rawDesc = "" +
 	"\n" +
 	"list_drops\x18\xac\x02 \x01(\v2\x1d.sunreach.v1.ListDropsRequestH\x00R\tlistDrops\x12R\n" +
 	"\x11list_draw_entries\x18\xad\x02 \x01(\v2#.sunreach.v1.ListDrawEntriesRequestH\x00R\x0flistDrawEntries\x12R\n" +
-	"\x11list_drop_winners\x18\xae\x02 \x01(\v2#.sunreach.v1.ListDropWinnersRequestH\x00R\x0flistDropWinnersB\a\n" +
-	"\x05query\"\xd3\t\n" +
+	"\x11list_drop_winners\x18\xae\x02 \x01(\v2#.sunreach.v1.ListDropWinnersRequestH\x00R\x0flistDropWinners\x12;\n" +
+	"\tget_order\x18\x1e \x01(\v2\x1c.sunreach.v1.GetOrderRequestH\x00R\bgetOrder\x12T\n" +
+	"\x12list_player_orders\x18\x1f \x01(\v2$.sunreach.v1.ListPlayerOrdersRequestH\x00R\x10listPlayerOrders\x12H\n" +
+	"\x0eget_order_book\x18  \x01(\v2 .sunreach.v1.GetOrderBookRequestH\x00R\fgetOrderBookB\a\n" +
+	"\x05query\"\xf1\n" +
+	"\n" +
 	"\fReadResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.sunreach.v1.ErrorR\x05error\x12+\n" +
 	"\x11consistency_token\x18\x02 \x01(\tR\x10consistencyToken\x12-\n" +
@@ -944,7 +1044,12 @@ const file_sunreach_v1_read_proto_rawDesc = "" +
 	"\x14operator_action_page\x18\xc9\x01 \x01(\v2\x1f.sunreach.v1.OperatorActionPageH\x00R\x12operatorActionPage\x125\n" +
 	"\tdrop_page\x18\xac\x02 \x01(\v2\x15.sunreach.v1.DropPageH\x00R\bdropPage\x12E\n" +
 	"\x0fdraw_entry_page\x18\xad\x02 \x01(\v2\x1a.sunreach.v1.DrawEntryPageH\x00R\rdrawEntryPage\x12H\n" +
-	"\x10drop_winner_page\x18\xae\x02 \x01(\v2\x1b.sunreach.v1.DropWinnerPageH\x00R\x0edropWinnerPage\x12\x18\n" +
+	"\x10drop_winner_page\x18\xae\x02 \x01(\v2\x1b.sunreach.v1.DropWinnerPageH\x00R\x0edropWinnerPage\x12*\n" +
+	"\x05order\x18\x1e \x01(\v2\x12.sunreach.v1.OrderH\x00R\x05order\x127\n" +
+	"\n" +
+	"order_page\x18\x1f \x01(\v2\x16.sunreach.v1.OrderPageH\x00R\torderPage\x127\n" +
+	"\n" +
+	"order_book\x18  \x01(\v2\x16.sunreach.v1.OrderBookH\x00R\torderBook\x12\x18\n" +
 	"\arelayed\x18\x16 \x01(\bR\arelayedB\b\n" +
 	"\x06result\"S\n" +
 	"\x12ReadCatalogRequest\x12%\n" +
@@ -993,24 +1098,30 @@ var file_sunreach_v1_read_proto_goTypes = []any{
 	(*ListDropsRequest)(nil),           // 20: sunreach.v1.ListDropsRequest
 	(*ListDrawEntriesRequest)(nil),     // 21: sunreach.v1.ListDrawEntriesRequest
 	(*ListDropWinnersRequest)(nil),     // 22: sunreach.v1.ListDropWinnersRequest
-	(*Error)(nil),                      // 23: sunreach.v1.Error
-	(*Player)(nil),                     // 24: sunreach.v1.Player
-	(*Listing)(nil),                    // 25: sunreach.v1.Listing
-	(*Drop)(nil),                       // 26: sunreach.v1.Drop
-	(*WriteResponse)(nil),              // 27: sunreach.v1.WriteResponse
-	(*Trade)(nil),                      // 28: sunreach.v1.Trade
-	(*ListingPage)(nil),                // 29: sunreach.v1.ListingPage
-	(*BidPage)(nil),                    // 30: sunreach.v1.BidPage
-	(*LedgerEntryPage)(nil),            // 31: sunreach.v1.LedgerEntryPage
-	(*ItemHistory)(nil),                // 32: sunreach.v1.ItemHistory
-	(*ShardLedger)(nil),                // 33: sunreach.v1.ShardLedger
-	(*PriceHistory)(nil),               // 34: sunreach.v1.PriceHistory
-	(*Leaderboard)(nil),                // 35: sunreach.v1.Leaderboard
-	(*Switches)(nil),                   // 36: sunreach.v1.Switches
-	(*OperatorActionPage)(nil),         // 37: sunreach.v1.OperatorActionPage
-	(*DropPage)(nil),                   // 38: sunreach.v1.DropPage
-	(*DrawEntryPage)(nil),              // 39: sunreach.v1.DrawEntryPage
-	(*DropWinnerPage)(nil),             // 40: sunreach.v1.DropWinnerPage
+	(*GetOrderRequest)(nil),            // 23: sunreach.v1.GetOrderRequest
+	(*ListPlayerOrdersRequest)(nil),    // 24: sunreach.v1.ListPlayerOrdersRequest
+	(*GetOrderBookRequest)(nil),        // 25: sunreach.v1.GetOrderBookRequest
+	(*Error)(nil),                      // 26: sunreach.v1.Error
+	(*Player)(nil),                     // 27: sunreach.v1.Player
+	(*Listing)(nil),                    // 28: sunreach.v1.Listing
+	(*Drop)(nil),                       // 29: sunreach.v1.Drop
+	(*WriteResponse)(nil),              // 30: sunreach.v1.WriteResponse
+	(*Trade)(nil),                      // 31: sunreach.v1.Trade
+	(*ListingPage)(nil),                // 32: sunreach.v1.ListingPage
+	(*BidPage)(nil),                    // 33: sunreach.v1.BidPage
+	(*LedgerEntryPage)(nil),            // 34: sunreach.v1.LedgerEntryPage
+	(*ItemHistory)(nil),                // 35: sunreach.v1.ItemHistory
+	(*ShardLedger)(nil),                // 36: sunreach.v1.ShardLedger
+	(*PriceHistory)(nil),               // 37: sunreach.v1.PriceHistory
+	(*Leaderboard)(nil),                // 38: sunreach.v1.Leaderboard
+	(*Switches)(nil),                   // 39: sunreach.v1.Switches
+	(*OperatorActionPage)(nil),         // 40: sunreach.v1.OperatorActionPage
+	(*DropPage)(nil),                   // 41: sunreach.v1.DropPage
+	(*DrawEntryPage)(nil),              // 42: sunreach.v1.DrawEntryPage
+	(*DropWinnerPage)(nil),             // 43: sunreach.v1.DropWinnerPage
+	(*Order)(nil),                      // 44: sunreach.v1.Order
+	(*OrderPage)(nil),                  // 45: sunreach.v1.OrderPage
+	(*OrderBook)(nil),                  // 46: sunreach.v1.OrderBook
 }
 var file_sunreach_v1_read_proto_depIdxs = []int32{
 	4,  // 0: sunreach.v1.ReadRequest.get_player:type_name -> sunreach.v1.GetPlayerRequest
@@ -1034,30 +1145,36 @@ var file_sunreach_v1_read_proto_depIdxs = []int32{
 	20, // 18: sunreach.v1.ReadRequest.list_drops:type_name -> sunreach.v1.ListDropsRequest
 	21, // 19: sunreach.v1.ReadRequest.list_draw_entries:type_name -> sunreach.v1.ListDrawEntriesRequest
 	22, // 20: sunreach.v1.ReadRequest.list_drop_winners:type_name -> sunreach.v1.ListDropWinnersRequest
-	23, // 21: sunreach.v1.ReadResponse.error:type_name -> sunreach.v1.Error
-	24, // 22: sunreach.v1.ReadResponse.player:type_name -> sunreach.v1.Player
-	25, // 23: sunreach.v1.ReadResponse.listing:type_name -> sunreach.v1.Listing
-	26, // 24: sunreach.v1.ReadResponse.drop:type_name -> sunreach.v1.Drop
-	27, // 25: sunreach.v1.ReadResponse.request_status:type_name -> sunreach.v1.WriteResponse
-	28, // 26: sunreach.v1.ReadResponse.trade:type_name -> sunreach.v1.Trade
-	29, // 27: sunreach.v1.ReadResponse.listing_page:type_name -> sunreach.v1.ListingPage
-	30, // 28: sunreach.v1.ReadResponse.bid_page:type_name -> sunreach.v1.BidPage
-	31, // 29: sunreach.v1.ReadResponse.ledger_entry_page:type_name -> sunreach.v1.LedgerEntryPage
-	32, // 30: sunreach.v1.ReadResponse.item_history:type_name -> sunreach.v1.ItemHistory
-	33, // 31: sunreach.v1.ReadResponse.shard_ledger:type_name -> sunreach.v1.ShardLedger
-	3,  // 32: sunreach.v1.ReadResponse.catalog_part:type_name -> sunreach.v1.CatalogPart
-	34, // 33: sunreach.v1.ReadResponse.price_history:type_name -> sunreach.v1.PriceHistory
-	35, // 34: sunreach.v1.ReadResponse.leaderboard:type_name -> sunreach.v1.Leaderboard
-	36, // 35: sunreach.v1.ReadResponse.switches:type_name -> sunreach.v1.Switches
-	37, // 36: sunreach.v1.ReadResponse.operator_action_page:type_name -> sunreach.v1.OperatorActionPage
-	38, // 37: sunreach.v1.ReadResponse.drop_page:type_name -> sunreach.v1.DropPage
-	39, // 38: sunreach.v1.ReadResponse.draw_entry_page:type_name -> sunreach.v1.DrawEntryPage
-	40, // 39: sunreach.v1.ReadResponse.drop_winner_page:type_name -> sunreach.v1.DropWinnerPage
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	23, // 21: sunreach.v1.ReadRequest.get_order:type_name -> sunreach.v1.GetOrderRequest
+	24, // 22: sunreach.v1.ReadRequest.list_player_orders:type_name -> sunreach.v1.ListPlayerOrdersRequest
+	25, // 23: sunreach.v1.ReadRequest.get_order_book:type_name -> sunreach.v1.GetOrderBookRequest
+	26, // 24: sunreach.v1.ReadResponse.error:type_name -> sunreach.v1.Error
+	27, // 25: sunreach.v1.ReadResponse.player:type_name -> sunreach.v1.Player
+	28, // 26: sunreach.v1.ReadResponse.listing:type_name -> sunreach.v1.Listing
+	29, // 27: sunreach.v1.ReadResponse.drop:type_name -> sunreach.v1.Drop
+	30, // 28: sunreach.v1.ReadResponse.request_status:type_name -> sunreach.v1.WriteResponse
+	31, // 29: sunreach.v1.ReadResponse.trade:type_name -> sunreach.v1.Trade
+	32, // 30: sunreach.v1.ReadResponse.listing_page:type_name -> sunreach.v1.ListingPage
+	33, // 31: sunreach.v1.ReadResponse.bid_page:type_name -> sunreach.v1.BidPage
+	34, // 32: sunreach.v1.ReadResponse.ledger_entry_page:type_name -> sunreach.v1.LedgerEntryPage
+	35, // 33: sunreach.v1.ReadResponse.item_history:type_name -> sunreach.v1.ItemHistory
+	36, // 34: sunreach.v1.ReadResponse.shard_ledger:type_name -> sunreach.v1.ShardLedger
+	3,  // 35: sunreach.v1.ReadResponse.catalog_part:type_name -> sunreach.v1.CatalogPart
+	37, // 36: sunreach.v1.ReadResponse.price_history:type_name -> sunreach.v1.PriceHistory
+	38, // 37: sunreach.v1.ReadResponse.leaderboard:type_name -> sunreach.v1.Leaderboard
+	39, // 38: sunreach.v1.ReadResponse.switches:type_name -> sunreach.v1.Switches
+	40, // 39: sunreach.v1.ReadResponse.operator_action_page:type_name -> sunreach.v1.OperatorActionPage
+	41, // 40: sunreach.v1.ReadResponse.drop_page:type_name -> sunreach.v1.DropPage
+	42, // 41: sunreach.v1.ReadResponse.draw_entry_page:type_name -> sunreach.v1.DrawEntryPage
+	43, // 42: sunreach.v1.ReadResponse.drop_winner_page:type_name -> sunreach.v1.DropWinnerPage
+	44, // 43: sunreach.v1.ReadResponse.order:type_name -> sunreach.v1.Order
+	45, // 44: sunreach.v1.ReadResponse.order_page:type_name -> sunreach.v1.OrderPage
+	46, // 45: sunreach.v1.ReadResponse.order_book:type_name -> sunreach.v1.OrderBook
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_read_proto_init() }
@@ -1068,6 +1185,7 @@ func file_sunreach_v1_read_proto_init() {
 	file_sunreach_v1_common_proto_init()
 	file_sunreach_v1_controls_proto_init()
 	file_sunreach_v1_history_proto_init()
+	file_sunreach_v1_orders_proto_init()
 	file_sunreach_v1_search_proto_init()
 	file_sunreach_v1_state_proto_init()
 	file_sunreach_v1_write_proto_init()
@@ -1093,6 +1211,9 @@ func file_sunreach_v1_read_proto_init() {
 		(*ReadRequest_ListDrops)(nil),
 		(*ReadRequest_ListDrawEntries)(nil),
 		(*ReadRequest_ListDropWinners)(nil),
+		(*ReadRequest_GetOrder)(nil),
+		(*ReadRequest_ListPlayerOrders)(nil),
+		(*ReadRequest_GetOrderBook)(nil),
 	}
 	file_sunreach_v1_read_proto_msgTypes[1].OneofWrappers = []any{
 		(*ReadResponse_Player)(nil),
@@ -1113,6 +1234,9 @@ func file_sunreach_v1_read_proto_init() {
 		(*ReadResponse_DropPage)(nil),
 		(*ReadResponse_DrawEntryPage)(nil),
 		(*ReadResponse_DropWinnerPage)(nil),
+		(*ReadResponse_Order)(nil),
+		(*ReadResponse_OrderPage)(nil),
+		(*ReadResponse_OrderBook)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -86,7 +86,7 @@ type GetPlayerRequest struct {
 	// The most entries of each list to return. The default is 1000.
 	PageSize  uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	// Also list the goods and deposit of each open listing in escrow.
+	// Also list the goods and deposit of each open listing, and what each open order holds, in escrow.
 	IncludeListings bool `protobuf:"varint,100,opt,name=include_listings,json=includeListings,proto3" json:"include_listings,omitempty"`
 	// The name_checksum of the caller's copy of the catalog. If the player's shard knows that catalog, it returns
 	// currencies and stacks in packed_stacks instead of available. The client libraries set this themselves.
@@ -175,7 +175,7 @@ type Player struct {
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// Spendable currencies, stacks and unique items.
 	Available []*Amount `protobuf:"bytes,3,rep,name=available,proto3" json:"available,omitempty"`
-	// Funds behind pending requests, leading bids and entries of draws, by currency. Only the first page has them.
+	// Funds behind pending requests, leading bids and entries of draws, by currency, and the goods of pending sell orders. Only the first page has them.
 	Held []*Amount `protobuf:"bytes,4,rep,name=held,proto3" json:"held,omitempty"`
 	// Oldest first, at most 100 on a page.
 	PendingRequests []*PendingRequest `protobuf:"bytes,5,rep,name=pending_requests,json=pendingRequests,proto3" json:"pending_requests,omitempty"`
@@ -191,7 +191,7 @@ type Player struct {
 	// of the entry before, and the quantity. For an asset that the caller's catalog lacks, a zero byte, the name's length
 	// as a varint and the name come before the quantity. An ID without a name has the name "#ID".
 	PackedStacks []byte `protobuf:"bytes,11,opt,name=packed_stacks,json=packedStacks,proto3" json:"packed_stacks,omitempty"`
-	// The player's value in bids, trades and draws, and with include_listings in listings. At most 100 entries on a page.
+	// The player's value in bids, trades and draws, and with include_listings in listings and orders. At most 100 entries on a page.
 	Escrow []*Escrow `protobuf:"bytes,100,rep,name=escrow,proto3" json:"escrow,omitempty"`
 	// Covers the changes of listings that this shows. Pass it to later searches. In a batch, the ReadResponse has it.
 	ConsistencyToken string `protobuf:"bytes,150,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
@@ -323,9 +323,9 @@ func (x *Player) GetConsistencyToken() string {
 // Escrow is value that has left a player's inventory and not yet changed its owner.
 type Escrow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "listed", "deposit", "bid", "trade", "draw", or "in_transit" for a pending offer_trade.
+	// "listed", "deposit", "bid", "trade", "draw", "order", or "in_transit" for a pending offer_trade.
 	Location string `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
-	// The listing, trade or drop.
+	// The listing, trade, drop or order.
 	ObjectId      uint64    `protobuf:"varint,2,opt,name=object_id,json=objectId,proto3" json:"object_id,omitempty"`
 	Amounts       []*Amount `protobuf:"bytes,3,rep,name=amounts,proto3" json:"amounts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -388,7 +388,7 @@ type PendingRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The operation's field name in WriteRequest, such as "bid".
 	Operation string `protobuf:"bytes,1,opt,name=operation,proto3" json:"operation,omitempty"`
-	// The listing, drop or trade.
+	// The listing, drop, trade or order.
 	TargetId  uint64  `protobuf:"varint,2,opt,name=target_id,json=targetId,proto3" json:"target_id,omitempty"`
 	Held      *Amount `protobuf:"bytes,3,opt,name=held,proto3" json:"held,omitempty"`
 	Timestamp int64   `protobuf:"varint,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`

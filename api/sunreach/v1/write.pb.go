@@ -21,6 +21,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// OrderSide says whether an order buys or sells.
+type OrderSide int32
+
+const (
+	OrderSide_ORDER_SIDE_UNSPECIFIED OrderSide = 0
+	OrderSide_ORDER_SIDE_BUY         OrderSide = 1
+	OrderSide_ORDER_SIDE_SELL        OrderSide = 2
+)
+
+// Enum value maps for OrderSide.
+var (
+	OrderSide_name = map[int32]string{
+		0: "ORDER_SIDE_UNSPECIFIED",
+		1: "ORDER_SIDE_BUY",
+		2: "ORDER_SIDE_SELL",
+	}
+	OrderSide_value = map[string]int32{
+		"ORDER_SIDE_UNSPECIFIED": 0,
+		"ORDER_SIDE_BUY":         1,
+		"ORDER_SIDE_SELL":        2,
+	}
+)
+
+func (x OrderSide) Enum() *OrderSide {
+	p := new(OrderSide)
+	*p = x
+	return p
+}
+
+func (x OrderSide) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (OrderSide) Descriptor() protoreflect.EnumDescriptor {
+	return file_sunreach_v1_write_proto_enumTypes[0].Descriptor()
+}
+
+func (OrderSide) Type() protoreflect.EnumType {
+	return &file_sunreach_v1_write_proto_enumTypes[0]
+}
+
+func (x OrderSide) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use OrderSide.Descriptor instead.
+func (OrderSide) EnumDescriptor() ([]byte, []int) {
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{0}
+}
+
 // DropMode says who gets a drop's fixed-price copies.
 type DropMode int32
 
@@ -58,11 +108,11 @@ func (x DropMode) String() string {
 }
 
 func (DropMode) Descriptor() protoreflect.EnumDescriptor {
-	return file_sunreach_v1_write_proto_enumTypes[0].Descriptor()
+	return file_sunreach_v1_write_proto_enumTypes[1].Descriptor()
 }
 
 func (DropMode) Type() protoreflect.EnumType {
-	return &file_sunreach_v1_write_proto_enumTypes[0]
+	return &file_sunreach_v1_write_proto_enumTypes[1]
 }
 
 func (x DropMode) Number() protoreflect.EnumNumber {
@@ -71,7 +121,7 @@ func (x DropMode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DropMode.Descriptor instead.
 func (DropMode) EnumDescriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{0}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{1}
 }
 
 // DropAction is an operator's change to a drop.
@@ -119,11 +169,11 @@ func (x DropAction) String() string {
 }
 
 func (DropAction) Descriptor() protoreflect.EnumDescriptor {
-	return file_sunreach_v1_write_proto_enumTypes[1].Descriptor()
+	return file_sunreach_v1_write_proto_enumTypes[2].Descriptor()
 }
 
 func (DropAction) Type() protoreflect.EnumType {
-	return &file_sunreach_v1_write_proto_enumTypes[1]
+	return &file_sunreach_v1_write_proto_enumTypes[2]
 }
 
 func (x DropAction) Number() protoreflect.EnumNumber {
@@ -132,7 +182,7 @@ func (x DropAction) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DropAction.Descriptor instead.
 func (DropAction) EnumDescriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{1}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{2}
 }
 
 // Feature is something that an operator can switch off.
@@ -172,11 +222,11 @@ func (x Feature) String() string {
 }
 
 func (Feature) Descriptor() protoreflect.EnumDescriptor {
-	return file_sunreach_v1_write_proto_enumTypes[2].Descriptor()
+	return file_sunreach_v1_write_proto_enumTypes[3].Descriptor()
 }
 
 func (Feature) Type() protoreflect.EnumType {
-	return &file_sunreach_v1_write_proto_enumTypes[2]
+	return &file_sunreach_v1_write_proto_enumTypes[3]
 }
 
 func (x Feature) Number() protoreflect.EnumNumber {
@@ -185,7 +235,7 @@ func (x Feature) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Feature.Descriptor instead.
 func (Feature) EnumDescriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{2}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{3}
 }
 
 // WriteRequest is one operation, executed at most once for each
@@ -236,6 +286,8 @@ type WriteRequest struct {
 	//	*WriteRequest_AbandonKey
 	//	*WriteRequest_DiscardDeliveries
 	//	*WriteRequest_EnterDraw
+	//	*WriteRequest_CreateOrder
+	//	*WriteRequest_CancelOrder
 	//	*WriteRequest_CreateDrop
 	//	*WriteRequest_ControlDrop
 	//	*WriteRequest_FreezePlayer
@@ -506,6 +558,24 @@ func (x *WriteRequest) GetEnterDraw() *EnterDraw {
 	return nil
 }
 
+func (x *WriteRequest) GetCreateOrder() *CreateOrder {
+	if x != nil {
+		if x, ok := x.Operation.(*WriteRequest_CreateOrder); ok {
+			return x.CreateOrder
+		}
+	}
+	return nil
+}
+
+func (x *WriteRequest) GetCancelOrder() *CancelOrder {
+	if x != nil {
+		if x, ok := x.Operation.(*WriteRequest_CancelOrder); ok {
+			return x.CancelOrder
+		}
+	}
+	return nil
+}
+
 func (x *WriteRequest) GetCreateDrop() *CreateDrop {
 	if x != nil {
 		if x, ok := x.Operation.(*WriteRequest_CreateDrop); ok {
@@ -658,6 +728,14 @@ type WriteRequest_EnterDraw struct {
 	EnterDraw *EnterDraw `protobuf:"bytes,300,opt,name=enter_draw,json=enterDraw,proto3,oneof"`
 }
 
+type WriteRequest_CreateOrder struct {
+	CreateOrder *CreateOrder `protobuf:"bytes,23,opt,name=create_order,json=createOrder,proto3,oneof"`
+}
+
+type WriteRequest_CancelOrder struct {
+	CancelOrder *CancelOrder `protobuf:"bytes,24,opt,name=cancel_order,json=cancelOrder,proto3,oneof"`
+}
+
 type WriteRequest_CreateDrop struct {
 	CreateDrop *CreateDrop `protobuf:"bytes,40,opt,name=create_drop,json=createDrop,proto3,oneof"`
 }
@@ -728,6 +806,10 @@ func (*WriteRequest_DiscardDeliveries) isWriteRequest_Operation() {}
 
 func (*WriteRequest_EnterDraw) isWriteRequest_Operation() {}
 
+func (*WriteRequest_CreateOrder) isWriteRequest_Operation() {}
+
+func (*WriteRequest_CancelOrder) isWriteRequest_Operation() {}
+
 func (*WriteRequest_CreateDrop) isWriteRequest_Operation() {}
 
 func (*WriteRequest_ControlDrop) isWriteRequest_Operation() {}
@@ -757,12 +839,12 @@ type WriteResponse struct {
 	// Zero, unless another region's clocks are fast. Subtract it from timestamp
 	// before comparing that with a deadline, such as closes_at.
 	TimestampLead int64 `protobuf:"varint,70,opt,name=timestamp_lead,json=timestampLead,proto3" json:"timestamp_lead,omitempty"`
-	// The listing, drop or trade that the write created.
+	// The listing, drop, trade or order that the write created, or the order that it cancelled.
 	Id uint64 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
 	// The unique item that was bought, or the first of the consecutive serials
 	// that were minted.
 	Serial uint64 `protobuf:"varint,6,opt,name=serial,proto3" json:"serial,omitempty"`
-	// The total price charged by buy, buy_drop or a bid that bought out.
+	// The total price charged by buy, buy_drop or a bid that bought out. For create_order, that of filled_quantity, before a seller's fee.
 	Price int64 `protobuf:"varint,7,opt,name=price,proto3" json:"price,omitempty"`
 	// The epoch granted by acquire_lease.
 	LeaseEpoch uint64 `protobuf:"varint,8,opt,name=lease_epoch,json=leaseEpoch,proto3" json:"lease_epoch,omitempty"`
@@ -788,7 +870,11 @@ type WriteResponse struct {
 	// that prevails over this control on some shard. Such a shard's region is in unconfirmed_regions.
 	SupersededBy int64 `protobuf:"varint,202,opt,name=superseded_by,json=supersededBy,proto3" json:"superseded_by,omitempty"`
 	// The item_version of every item that an exchange has updated.
-	ItemVersion   uint64 `protobuf:"varint,13,opt,name=item_version,json=itemVersion,proto3" json:"item_version,omitempty"`
+	ItemVersion uint64 `protobuf:"varint,13,opt,name=item_version,json=itemVersion,proto3" json:"item_version,omitempty"`
+	// The units that create_order has bought or sold at once, or that an order had before cancel_order.
+	FilledQuantity int64 `protobuf:"varint,14,opt,name=filled_quantity,json=filledQuantity,proto3" json:"filled_quantity,omitempty"`
+	// The other units of create_order rest on the book. If false, their escrow has returned.
+	Resting       bool `protobuf:"varint,15,opt,name=resting,proto3" json:"resting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -947,6 +1033,20 @@ func (x *WriteResponse) GetItemVersion() uint64 {
 		return x.ItemVersion
 	}
 	return 0
+}
+
+func (x *WriteResponse) GetFilledQuantity() int64 {
+	if x != nil {
+		return x.FilledQuantity
+	}
+	return 0
+}
+
+func (x *WriteResponse) GetResting() bool {
+	if x != nil {
+		return x.Resting
+	}
+	return false
 }
 
 // AbandonKey settles a write whose outcome is unknown, under that write's player
@@ -2134,6 +2234,150 @@ func (x *CancelTrade) GetTradeId() uint64 {
 	return 0
 }
 
+// CreateOrder, from cluster version 4, buys or sells on the world's order book of asset and currency. It holds the goods, or
+// quantity times limit_unit_price. It fills from the best resting orders, the earliest first, each at that order's price.
+type CreateOrder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Side  OrderSide              `protobuf:"varint,1,opt,name=side,proto3,enum=sunreach.v1.OrderSide" json:"side,omitempty"`
+	// A stackable item type, or another currency.
+	Asset string `protobuf:"bytes,2,opt,name=asset,proto3" json:"asset,omitempty"`
+	// At most 1,000,000,000.
+	Quantity int64  `protobuf:"varint,3,opt,name=quantity,proto3" json:"quantity,omitempty"`
+	Currency string `protobuf:"bytes,4,opt,name=currency,proto3" json:"currency,omitempty"`
+	// The most that a buyer pays for a unit, or the least that a seller accepts.
+	LimitUnitPrice int64 `protobuf:"varint,5,opt,name=limit_unit_price,json=limitUnitPrice,proto3" json:"limit_unit_price,omitempty"`
+	// How long the units that do not fill at once rest on the book. If zero, they return at once.
+	DurationMs uint64 `protobuf:"varint,6,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	// Fill the whole quantity at once, or nothing. duration_ms must be zero.
+	AllOrNone     bool `protobuf:"varint,7,opt,name=all_or_none,json=allOrNone,proto3" json:"all_or_none,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateOrder) Reset() {
+	*x = CreateOrder{}
+	mi := &file_sunreach_v1_write_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateOrder) ProtoMessage() {}
+
+func (x *CreateOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_write_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateOrder.ProtoReflect.Descriptor instead.
+func (*CreateOrder) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *CreateOrder) GetSide() OrderSide {
+	if x != nil {
+		return x.Side
+	}
+	return OrderSide_ORDER_SIDE_UNSPECIFIED
+}
+
+func (x *CreateOrder) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
+}
+
+func (x *CreateOrder) GetQuantity() int64 {
+	if x != nil {
+		return x.Quantity
+	}
+	return 0
+}
+
+func (x *CreateOrder) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
+func (x *CreateOrder) GetLimitUnitPrice() int64 {
+	if x != nil {
+		return x.LimitUnitPrice
+	}
+	return 0
+}
+
+func (x *CreateOrder) GetDurationMs() uint64 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+func (x *CreateOrder) GetAllOrNone() bool {
+	if x != nil {
+		return x.AllOrNone
+	}
+	return false
+}
+
+// CancelOrder returns the escrow of the unfilled units of the player's own order.
+type CancelOrder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OrderId       uint64                 `protobuf:"varint,1,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelOrder) Reset() {
+	*x = CancelOrder{}
+	mi := &file_sunreach_v1_write_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelOrder) ProtoMessage() {}
+
+func (x *CancelOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_write_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelOrder.ProtoReflect.Descriptor instead.
+func (*CancelOrder) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *CancelOrder) GetOrderId() uint64 {
+	if x != nil {
+		return x.OrderId
+	}
+	return 0
+}
+
 // CreateDrop offers a limited number of copies of a unique item type in every
 // region. Each copy is minted for its buyer, and its price is sunk.
 type CreateDrop struct {
@@ -2175,7 +2419,7 @@ type CreateDrop struct {
 
 func (x *CreateDrop) Reset() {
 	*x = CreateDrop{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[23]
+	mi := &file_sunreach_v1_write_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2431,7 @@ func (x *CreateDrop) String() string {
 func (*CreateDrop) ProtoMessage() {}
 
 func (x *CreateDrop) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[23]
+	mi := &file_sunreach_v1_write_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2444,7 @@ func (x *CreateDrop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDrop.ProtoReflect.Descriptor instead.
 func (*CreateDrop) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{23}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CreateDrop) GetItem() string {
@@ -2334,7 +2578,7 @@ type ReverseDropSale struct {
 
 func (x *ReverseDropSale) Reset() {
 	*x = ReverseDropSale{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[24]
+	mi := &file_sunreach_v1_write_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2346,7 +2590,7 @@ func (x *ReverseDropSale) String() string {
 func (*ReverseDropSale) ProtoMessage() {}
 
 func (x *ReverseDropSale) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[24]
+	mi := &file_sunreach_v1_write_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2359,7 +2603,7 @@ func (x *ReverseDropSale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReverseDropSale.ProtoReflect.Descriptor instead.
 func (*ReverseDropSale) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{24}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReverseDropSale) GetDropId() uint64 {
@@ -2387,7 +2631,7 @@ type RegionWeight struct {
 
 func (x *RegionWeight) Reset() {
 	*x = RegionWeight{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[25]
+	mi := &file_sunreach_v1_write_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2643,7 @@ func (x *RegionWeight) String() string {
 func (*RegionWeight) ProtoMessage() {}
 
 func (x *RegionWeight) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[25]
+	mi := &file_sunreach_v1_write_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2656,7 @@ func (x *RegionWeight) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionWeight.ProtoReflect.Descriptor instead.
 func (*RegionWeight) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{25}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RegionWeight) GetRegion() string {
@@ -2442,7 +2686,7 @@ type ControlDrop struct {
 
 func (x *ControlDrop) Reset() {
 	*x = ControlDrop{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[26]
+	mi := &file_sunreach_v1_write_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2454,7 +2698,7 @@ func (x *ControlDrop) String() string {
 func (*ControlDrop) ProtoMessage() {}
 
 func (x *ControlDrop) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[26]
+	mi := &file_sunreach_v1_write_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2467,7 +2711,7 @@ func (x *ControlDrop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlDrop.ProtoReflect.Descriptor instead.
 func (*ControlDrop) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{26}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ControlDrop) GetDropId() uint64 {
@@ -2502,7 +2746,7 @@ type FreezePlayer struct {
 
 func (x *FreezePlayer) Reset() {
 	*x = FreezePlayer{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[27]
+	mi := &file_sunreach_v1_write_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2758,7 @@ func (x *FreezePlayer) String() string {
 func (*FreezePlayer) ProtoMessage() {}
 
 func (x *FreezePlayer) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[27]
+	mi := &file_sunreach_v1_write_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2771,7 @@ func (x *FreezePlayer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezePlayer.ProtoReflect.Descriptor instead.
 func (*FreezePlayer) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{27}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FreezePlayer) GetFrozen() bool {
@@ -2547,7 +2791,7 @@ type RemoveListing struct {
 
 func (x *RemoveListing) Reset() {
 	*x = RemoveListing{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[28]
+	mi := &file_sunreach_v1_write_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2559,7 +2803,7 @@ func (x *RemoveListing) String() string {
 func (*RemoveListing) ProtoMessage() {}
 
 func (x *RemoveListing) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[28]
+	mi := &file_sunreach_v1_write_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2572,7 +2816,7 @@ func (x *RemoveListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveListing.ProtoReflect.Descriptor instead.
 func (*RemoveListing) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{28}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RemoveListing) GetListingId() uint64 {
@@ -2595,7 +2839,7 @@ type SetSwitch struct {
 
 func (x *SetSwitch) Reset() {
 	*x = SetSwitch{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[29]
+	mi := &file_sunreach_v1_write_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2851,7 @@ func (x *SetSwitch) String() string {
 func (*SetSwitch) ProtoMessage() {}
 
 func (x *SetSwitch) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[29]
+	mi := &file_sunreach_v1_write_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2864,7 @@ func (x *SetSwitch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSwitch.ProtoReflect.Descriptor instead.
 func (*SetSwitch) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{29}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetSwitch) GetFeature() Feature {
@@ -2660,7 +2904,7 @@ type Compensate struct {
 
 func (x *Compensate) Reset() {
 	*x = Compensate{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[30]
+	mi := &file_sunreach_v1_write_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2916,7 @@ func (x *Compensate) String() string {
 func (*Compensate) ProtoMessage() {}
 
 func (x *Compensate) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[30]
+	mi := &file_sunreach_v1_write_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2929,7 @@ func (x *Compensate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Compensate.ProtoReflect.Descriptor instead.
 func (*Compensate) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{30}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Compensate) GetCorrectedEntryId() uint64 {
@@ -2739,7 +2983,7 @@ type UpdateCatalog struct {
 
 func (x *UpdateCatalog) Reset() {
 	*x = UpdateCatalog{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[31]
+	mi := &file_sunreach_v1_write_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2751,7 +2995,7 @@ func (x *UpdateCatalog) String() string {
 func (*UpdateCatalog) ProtoMessage() {}
 
 func (x *UpdateCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[31]
+	mi := &file_sunreach_v1_write_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +3008,7 @@ func (x *UpdateCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCatalog.ProtoReflect.Descriptor instead.
 func (*UpdateCatalog) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{31}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *UpdateCatalog) GetCatalogToml() string {
@@ -2792,7 +3036,7 @@ var File_sunreach_v1_write_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\n" +
-	"\x17sunreach/v1/write.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\x8d\x0f\n" +
+	"\x17sunreach/v1/write.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\x8b\x10\n" +
 	"\fWriteRequest\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12.\n" +
@@ -2825,7 +3069,9 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"abandonKey\x12O\n" +
 	"\x12discard_deliveries\x18d \x01(\v2\x1e.sunreach.v1.DiscardDeliveriesH\x00R\x11discardDeliveries\x128\n" +
 	"\n" +
-	"enter_draw\x18\xac\x02 \x01(\v2\x16.sunreach.v1.EnterDrawH\x00R\tenterDraw\x12:\n" +
+	"enter_draw\x18\xac\x02 \x01(\v2\x16.sunreach.v1.EnterDrawH\x00R\tenterDraw\x12=\n" +
+	"\fcreate_order\x18\x17 \x01(\v2\x18.sunreach.v1.CreateOrderH\x00R\vcreateOrder\x12=\n" +
+	"\fcancel_order\x18\x18 \x01(\v2\x18.sunreach.v1.CancelOrderH\x00R\vcancelOrder\x12:\n" +
 	"\vcreate_drop\x18( \x01(\v2\x17.sunreach.v1.CreateDropH\x00R\n" +
 	"createDrop\x12=\n" +
 	"\fcontrol_drop\x18) \x01(\v2\x18.sunreach.v1.ControlDropH\x00R\vcontrolDrop\x12@\n" +
@@ -2841,7 +3087,7 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\toperationB\x13\n" +
 	"\x11_expected_versionB\n" +
 	"\n" +
-	"\b_wait_ms\"\x96\x05\n" +
+	"\b_wait_ms\"\xd9\x05\n" +
 	"\rWriteResponse\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x14.sunreach.v1.OutcomeR\aoutcome\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.sunreach.v1.ErrorR\x05error\x12\x18\n" +
@@ -2862,7 +3108,9 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\x15confirmation_deadline\x18\xc9\x01 \x01(\x03R\x14confirmationDeadline\x12&\n" +
 	"\x0edrop_announced\x18\xac\x02 \x01(\bR\rdropAnnounced\x12$\n" +
 	"\rsuperseded_by\x18\xca\x01 \x01(\x03R\fsupersededBy\x12!\n" +
-	"\fitem_version\x18\r \x01(\x04R\vitemVersion\"@\n" +
+	"\fitem_version\x18\r \x01(\x04R\vitemVersion\x12'\n" +
+	"\x0ffilled_quantity\x18\x0e \x01(\x03R\x0efilledQuantity\x12\x18\n" +
+	"\aresting\x18\x0f \x01(\bR\aresting\"@\n" +
 	"\n" +
 	"AbandonKey\x122\n" +
 	"\x15include_player_writes\x18\x01 \x01(\bR\x13includePlayerWrites\"\x0e\n" +
@@ -2951,7 +3199,18 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\btrade_id\x18\x01 \x01(\x04R\atradeId\x12#\n" +
 	"\roffer_version\x18\x02 \x01(\x04R\fofferVersion\"(\n" +
 	"\vCancelTrade\x12\x19\n" +
-	"\btrade_id\x18\x01 \x01(\x04R\atradeId\"\x93\x05\n" +
+	"\btrade_id\x18\x01 \x01(\x04R\atradeId\"\xf2\x01\n" +
+	"\vCreateOrder\x12*\n" +
+	"\x04side\x18\x01 \x01(\x0e2\x16.sunreach.v1.OrderSideR\x04side\x12\x14\n" +
+	"\x05asset\x18\x02 \x01(\tR\x05asset\x12\x1a\n" +
+	"\bquantity\x18\x03 \x01(\x03R\bquantity\x12\x1a\n" +
+	"\bcurrency\x18\x04 \x01(\tR\bcurrency\x12(\n" +
+	"\x10limit_unit_price\x18\x05 \x01(\x03R\x0elimitUnitPrice\x12\x1f\n" +
+	"\vduration_ms\x18\x06 \x01(\x04R\n" +
+	"durationMs\x12\x1e\n" +
+	"\vall_or_none\x18\a \x01(\bR\tallOrNone\"(\n" +
+	"\vCancelOrder\x12\x19\n" +
+	"\border_id\x18\x01 \x01(\x04R\aorderId\"\x93\x05\n" +
 	"\n" +
 	"CreateDrop\x12\x12\n" +
 	"\x04item\x18\x01 \x01(\tR\x04item\x12\x1a\n" +
@@ -3005,7 +3264,11 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\rUpdateCatalog\x12!\n" +
 	"\fcatalog_toml\x18\x01 \x01(\tR\vcatalogToml\x12'\n" +
 	"\x0fconfirm_pruning\x18\x02 \x01(\bR\x0econfirmPruning\x12#\n" +
-	"\rmerged_sha256\x18\x03 \x01(\tR\fmergedSha256*S\n" +
+	"\rmerged_sha256\x18\x03 \x01(\tR\fmergedSha256*P\n" +
+	"\tOrderSide\x12\x1a\n" +
+	"\x16ORDER_SIDE_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eORDER_SIDE_BUY\x10\x01\x12\x13\n" +
+	"\x0fORDER_SIDE_SELL\x10\x02*S\n" +
 	"\bDropMode\x12\x19\n" +
 	"\x15DROP_MODE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14DROP_MODE_FIRST_COME\x10\x01\x12\x12\n" +
@@ -3036,104 +3299,110 @@ func file_sunreach_v1_write_proto_rawDescGZIP() []byte {
 	return file_sunreach_v1_write_proto_rawDescData
 }
 
-var file_sunreach_v1_write_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_sunreach_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_sunreach_v1_write_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_sunreach_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_sunreach_v1_write_proto_goTypes = []any{
-	(DropMode)(0),             // 0: sunreach.v1.DropMode
-	(DropAction)(0),           // 1: sunreach.v1.DropAction
-	(Feature)(0),              // 2: sunreach.v1.Feature
-	(*WriteRequest)(nil),      // 3: sunreach.v1.WriteRequest
-	(*WriteResponse)(nil),     // 4: sunreach.v1.WriteResponse
-	(*AbandonKey)(nil),        // 5: sunreach.v1.AbandonKey
-	(*CreatePlayer)(nil),      // 6: sunreach.v1.CreatePlayer
-	(*Mint)(nil),              // 7: sunreach.v1.Mint
-	(*Sink)(nil),              // 8: sunreach.v1.Sink
-	(*Exchange)(nil),          // 9: sunreach.v1.Exchange
-	(*ItemUpdate)(nil),        // 10: sunreach.v1.ItemUpdate
-	(*Transfer)(nil),          // 11: sunreach.v1.Transfer
-	(*CreateListing)(nil),     // 12: sunreach.v1.CreateListing
-	(*AuctionTerms)(nil),      // 13: sunreach.v1.AuctionTerms
-	(*CancelListing)(nil),     // 14: sunreach.v1.CancelListing
-	(*Buy)(nil),               // 15: sunreach.v1.Buy
-	(*Bid)(nil),               // 16: sunreach.v1.Bid
-	(*BuyDrop)(nil),           // 17: sunreach.v1.BuyDrop
-	(*EnterDraw)(nil),         // 18: sunreach.v1.EnterDraw
-	(*ClaimDeliveries)(nil),   // 19: sunreach.v1.ClaimDeliveries
-	(*DiscardDeliveries)(nil), // 20: sunreach.v1.DiscardDeliveries
-	(*AcquireLease)(nil),      // 21: sunreach.v1.AcquireLease
-	(*OpenTrade)(nil),         // 22: sunreach.v1.OpenTrade
-	(*OfferTrade)(nil),        // 23: sunreach.v1.OfferTrade
-	(*ConfirmTrade)(nil),      // 24: sunreach.v1.ConfirmTrade
-	(*CancelTrade)(nil),       // 25: sunreach.v1.CancelTrade
-	(*CreateDrop)(nil),        // 26: sunreach.v1.CreateDrop
-	(*ReverseDropSale)(nil),   // 27: sunreach.v1.ReverseDropSale
-	(*RegionWeight)(nil),      // 28: sunreach.v1.RegionWeight
-	(*ControlDrop)(nil),       // 29: sunreach.v1.ControlDrop
-	(*FreezePlayer)(nil),      // 30: sunreach.v1.FreezePlayer
-	(*RemoveListing)(nil),     // 31: sunreach.v1.RemoveListing
-	(*SetSwitch)(nil),         // 32: sunreach.v1.SetSwitch
-	(*Compensate)(nil),        // 33: sunreach.v1.Compensate
-	(*UpdateCatalog)(nil),     // 34: sunreach.v1.UpdateCatalog
-	nil,                       // 35: sunreach.v1.ItemUpdate.PropertiesEntry
-	(Outcome)(0),              // 36: sunreach.v1.Outcome
-	(*Error)(nil),             // 37: sunreach.v1.Error
-	(*Amount)(nil),            // 38: sunreach.v1.Amount
+	(OrderSide)(0),            // 0: sunreach.v1.OrderSide
+	(DropMode)(0),             // 1: sunreach.v1.DropMode
+	(DropAction)(0),           // 2: sunreach.v1.DropAction
+	(Feature)(0),              // 3: sunreach.v1.Feature
+	(*WriteRequest)(nil),      // 4: sunreach.v1.WriteRequest
+	(*WriteResponse)(nil),     // 5: sunreach.v1.WriteResponse
+	(*AbandonKey)(nil),        // 6: sunreach.v1.AbandonKey
+	(*CreatePlayer)(nil),      // 7: sunreach.v1.CreatePlayer
+	(*Mint)(nil),              // 8: sunreach.v1.Mint
+	(*Sink)(nil),              // 9: sunreach.v1.Sink
+	(*Exchange)(nil),          // 10: sunreach.v1.Exchange
+	(*ItemUpdate)(nil),        // 11: sunreach.v1.ItemUpdate
+	(*Transfer)(nil),          // 12: sunreach.v1.Transfer
+	(*CreateListing)(nil),     // 13: sunreach.v1.CreateListing
+	(*AuctionTerms)(nil),      // 14: sunreach.v1.AuctionTerms
+	(*CancelListing)(nil),     // 15: sunreach.v1.CancelListing
+	(*Buy)(nil),               // 16: sunreach.v1.Buy
+	(*Bid)(nil),               // 17: sunreach.v1.Bid
+	(*BuyDrop)(nil),           // 18: sunreach.v1.BuyDrop
+	(*EnterDraw)(nil),         // 19: sunreach.v1.EnterDraw
+	(*ClaimDeliveries)(nil),   // 20: sunreach.v1.ClaimDeliveries
+	(*DiscardDeliveries)(nil), // 21: sunreach.v1.DiscardDeliveries
+	(*AcquireLease)(nil),      // 22: sunreach.v1.AcquireLease
+	(*OpenTrade)(nil),         // 23: sunreach.v1.OpenTrade
+	(*OfferTrade)(nil),        // 24: sunreach.v1.OfferTrade
+	(*ConfirmTrade)(nil),      // 25: sunreach.v1.ConfirmTrade
+	(*CancelTrade)(nil),       // 26: sunreach.v1.CancelTrade
+	(*CreateOrder)(nil),       // 27: sunreach.v1.CreateOrder
+	(*CancelOrder)(nil),       // 28: sunreach.v1.CancelOrder
+	(*CreateDrop)(nil),        // 29: sunreach.v1.CreateDrop
+	(*ReverseDropSale)(nil),   // 30: sunreach.v1.ReverseDropSale
+	(*RegionWeight)(nil),      // 31: sunreach.v1.RegionWeight
+	(*ControlDrop)(nil),       // 32: sunreach.v1.ControlDrop
+	(*FreezePlayer)(nil),      // 33: sunreach.v1.FreezePlayer
+	(*RemoveListing)(nil),     // 34: sunreach.v1.RemoveListing
+	(*SetSwitch)(nil),         // 35: sunreach.v1.SetSwitch
+	(*Compensate)(nil),        // 36: sunreach.v1.Compensate
+	(*UpdateCatalog)(nil),     // 37: sunreach.v1.UpdateCatalog
+	nil,                       // 38: sunreach.v1.ItemUpdate.PropertiesEntry
+	(Outcome)(0),              // 39: sunreach.v1.Outcome
+	(*Error)(nil),             // 40: sunreach.v1.Error
+	(*Amount)(nil),            // 41: sunreach.v1.Amount
 }
 var file_sunreach_v1_write_proto_depIdxs = []int32{
-	11, // 0: sunreach.v1.WriteRequest.transfer:type_name -> sunreach.v1.Transfer
-	9,  // 1: sunreach.v1.WriteRequest.exchange:type_name -> sunreach.v1.Exchange
-	7,  // 2: sunreach.v1.WriteRequest.mint:type_name -> sunreach.v1.Mint
-	8,  // 3: sunreach.v1.WriteRequest.sink:type_name -> sunreach.v1.Sink
-	12, // 4: sunreach.v1.WriteRequest.create_listing:type_name -> sunreach.v1.CreateListing
-	14, // 5: sunreach.v1.WriteRequest.cancel_listing:type_name -> sunreach.v1.CancelListing
-	15, // 6: sunreach.v1.WriteRequest.buy:type_name -> sunreach.v1.Buy
-	16, // 7: sunreach.v1.WriteRequest.bid:type_name -> sunreach.v1.Bid
-	17, // 8: sunreach.v1.WriteRequest.buy_drop:type_name -> sunreach.v1.BuyDrop
-	6,  // 9: sunreach.v1.WriteRequest.create_player:type_name -> sunreach.v1.CreatePlayer
-	19, // 10: sunreach.v1.WriteRequest.claim_deliveries:type_name -> sunreach.v1.ClaimDeliveries
-	21, // 11: sunreach.v1.WriteRequest.acquire_lease:type_name -> sunreach.v1.AcquireLease
-	22, // 12: sunreach.v1.WriteRequest.open_trade:type_name -> sunreach.v1.OpenTrade
-	23, // 13: sunreach.v1.WriteRequest.offer_trade:type_name -> sunreach.v1.OfferTrade
-	24, // 14: sunreach.v1.WriteRequest.confirm_trade:type_name -> sunreach.v1.ConfirmTrade
-	25, // 15: sunreach.v1.WriteRequest.cancel_trade:type_name -> sunreach.v1.CancelTrade
-	5,  // 16: sunreach.v1.WriteRequest.abandon_key:type_name -> sunreach.v1.AbandonKey
-	20, // 17: sunreach.v1.WriteRequest.discard_deliveries:type_name -> sunreach.v1.DiscardDeliveries
-	18, // 18: sunreach.v1.WriteRequest.enter_draw:type_name -> sunreach.v1.EnterDraw
-	26, // 19: sunreach.v1.WriteRequest.create_drop:type_name -> sunreach.v1.CreateDrop
-	29, // 20: sunreach.v1.WriteRequest.control_drop:type_name -> sunreach.v1.ControlDrop
-	30, // 21: sunreach.v1.WriteRequest.freeze_player:type_name -> sunreach.v1.FreezePlayer
-	31, // 22: sunreach.v1.WriteRequest.remove_listing:type_name -> sunreach.v1.RemoveListing
-	32, // 23: sunreach.v1.WriteRequest.set_switch:type_name -> sunreach.v1.SetSwitch
-	33, // 24: sunreach.v1.WriteRequest.compensate:type_name -> sunreach.v1.Compensate
-	34, // 25: sunreach.v1.WriteRequest.update_catalog:type_name -> sunreach.v1.UpdateCatalog
-	27, // 26: sunreach.v1.WriteRequest.reverse_drop_sale:type_name -> sunreach.v1.ReverseDropSale
-	36, // 27: sunreach.v1.WriteResponse.outcome:type_name -> sunreach.v1.Outcome
-	37, // 28: sunreach.v1.WriteResponse.error:type_name -> sunreach.v1.Error
-	38, // 29: sunreach.v1.Mint.amounts:type_name -> sunreach.v1.Amount
-	38, // 30: sunreach.v1.Sink.amounts:type_name -> sunreach.v1.Amount
-	38, // 31: sunreach.v1.Exchange.sink:type_name -> sunreach.v1.Amount
-	38, // 32: sunreach.v1.Exchange.mint:type_name -> sunreach.v1.Amount
-	10, // 33: sunreach.v1.Exchange.update:type_name -> sunreach.v1.ItemUpdate
-	35, // 34: sunreach.v1.ItemUpdate.properties:type_name -> sunreach.v1.ItemUpdate.PropertiesEntry
-	38, // 35: sunreach.v1.Transfer.amounts:type_name -> sunreach.v1.Amount
-	38, // 36: sunreach.v1.CreateListing.item:type_name -> sunreach.v1.Amount
-	13, // 37: sunreach.v1.CreateListing.auction:type_name -> sunreach.v1.AuctionTerms
-	38, // 38: sunreach.v1.ClaimDeliveries.amounts:type_name -> sunreach.v1.Amount
-	38, // 39: sunreach.v1.DiscardDeliveries.amounts:type_name -> sunreach.v1.Amount
-	38, // 40: sunreach.v1.OpenTrade.amounts:type_name -> sunreach.v1.Amount
-	38, // 41: sunreach.v1.OfferTrade.amounts:type_name -> sunreach.v1.Amount
-	28, // 42: sunreach.v1.CreateDrop.region_weights:type_name -> sunreach.v1.RegionWeight
-	13, // 43: sunreach.v1.CreateDrop.auction:type_name -> sunreach.v1.AuctionTerms
-	0,  // 44: sunreach.v1.CreateDrop.mode:type_name -> sunreach.v1.DropMode
-	1,  // 45: sunreach.v1.ControlDrop.action:type_name -> sunreach.v1.DropAction
-	2,  // 46: sunreach.v1.SetSwitch.feature:type_name -> sunreach.v1.Feature
-	38, // 47: sunreach.v1.Compensate.sink:type_name -> sunreach.v1.Amount
-	38, // 48: sunreach.v1.Compensate.mint:type_name -> sunreach.v1.Amount
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	12, // 0: sunreach.v1.WriteRequest.transfer:type_name -> sunreach.v1.Transfer
+	10, // 1: sunreach.v1.WriteRequest.exchange:type_name -> sunreach.v1.Exchange
+	8,  // 2: sunreach.v1.WriteRequest.mint:type_name -> sunreach.v1.Mint
+	9,  // 3: sunreach.v1.WriteRequest.sink:type_name -> sunreach.v1.Sink
+	13, // 4: sunreach.v1.WriteRequest.create_listing:type_name -> sunreach.v1.CreateListing
+	15, // 5: sunreach.v1.WriteRequest.cancel_listing:type_name -> sunreach.v1.CancelListing
+	16, // 6: sunreach.v1.WriteRequest.buy:type_name -> sunreach.v1.Buy
+	17, // 7: sunreach.v1.WriteRequest.bid:type_name -> sunreach.v1.Bid
+	18, // 8: sunreach.v1.WriteRequest.buy_drop:type_name -> sunreach.v1.BuyDrop
+	7,  // 9: sunreach.v1.WriteRequest.create_player:type_name -> sunreach.v1.CreatePlayer
+	20, // 10: sunreach.v1.WriteRequest.claim_deliveries:type_name -> sunreach.v1.ClaimDeliveries
+	22, // 11: sunreach.v1.WriteRequest.acquire_lease:type_name -> sunreach.v1.AcquireLease
+	23, // 12: sunreach.v1.WriteRequest.open_trade:type_name -> sunreach.v1.OpenTrade
+	24, // 13: sunreach.v1.WriteRequest.offer_trade:type_name -> sunreach.v1.OfferTrade
+	25, // 14: sunreach.v1.WriteRequest.confirm_trade:type_name -> sunreach.v1.ConfirmTrade
+	26, // 15: sunreach.v1.WriteRequest.cancel_trade:type_name -> sunreach.v1.CancelTrade
+	6,  // 16: sunreach.v1.WriteRequest.abandon_key:type_name -> sunreach.v1.AbandonKey
+	21, // 17: sunreach.v1.WriteRequest.discard_deliveries:type_name -> sunreach.v1.DiscardDeliveries
+	19, // 18: sunreach.v1.WriteRequest.enter_draw:type_name -> sunreach.v1.EnterDraw
+	27, // 19: sunreach.v1.WriteRequest.create_order:type_name -> sunreach.v1.CreateOrder
+	28, // 20: sunreach.v1.WriteRequest.cancel_order:type_name -> sunreach.v1.CancelOrder
+	29, // 21: sunreach.v1.WriteRequest.create_drop:type_name -> sunreach.v1.CreateDrop
+	32, // 22: sunreach.v1.WriteRequest.control_drop:type_name -> sunreach.v1.ControlDrop
+	33, // 23: sunreach.v1.WriteRequest.freeze_player:type_name -> sunreach.v1.FreezePlayer
+	34, // 24: sunreach.v1.WriteRequest.remove_listing:type_name -> sunreach.v1.RemoveListing
+	35, // 25: sunreach.v1.WriteRequest.set_switch:type_name -> sunreach.v1.SetSwitch
+	36, // 26: sunreach.v1.WriteRequest.compensate:type_name -> sunreach.v1.Compensate
+	37, // 27: sunreach.v1.WriteRequest.update_catalog:type_name -> sunreach.v1.UpdateCatalog
+	30, // 28: sunreach.v1.WriteRequest.reverse_drop_sale:type_name -> sunreach.v1.ReverseDropSale
+	39, // 29: sunreach.v1.WriteResponse.outcome:type_name -> sunreach.v1.Outcome
+	40, // 30: sunreach.v1.WriteResponse.error:type_name -> sunreach.v1.Error
+	41, // 31: sunreach.v1.Mint.amounts:type_name -> sunreach.v1.Amount
+	41, // 32: sunreach.v1.Sink.amounts:type_name -> sunreach.v1.Amount
+	41, // 33: sunreach.v1.Exchange.sink:type_name -> sunreach.v1.Amount
+	41, // 34: sunreach.v1.Exchange.mint:type_name -> sunreach.v1.Amount
+	11, // 35: sunreach.v1.Exchange.update:type_name -> sunreach.v1.ItemUpdate
+	38, // 36: sunreach.v1.ItemUpdate.properties:type_name -> sunreach.v1.ItemUpdate.PropertiesEntry
+	41, // 37: sunreach.v1.Transfer.amounts:type_name -> sunreach.v1.Amount
+	41, // 38: sunreach.v1.CreateListing.item:type_name -> sunreach.v1.Amount
+	14, // 39: sunreach.v1.CreateListing.auction:type_name -> sunreach.v1.AuctionTerms
+	41, // 40: sunreach.v1.ClaimDeliveries.amounts:type_name -> sunreach.v1.Amount
+	41, // 41: sunreach.v1.DiscardDeliveries.amounts:type_name -> sunreach.v1.Amount
+	41, // 42: sunreach.v1.OpenTrade.amounts:type_name -> sunreach.v1.Amount
+	41, // 43: sunreach.v1.OfferTrade.amounts:type_name -> sunreach.v1.Amount
+	0,  // 44: sunreach.v1.CreateOrder.side:type_name -> sunreach.v1.OrderSide
+	31, // 45: sunreach.v1.CreateDrop.region_weights:type_name -> sunreach.v1.RegionWeight
+	14, // 46: sunreach.v1.CreateDrop.auction:type_name -> sunreach.v1.AuctionTerms
+	1,  // 47: sunreach.v1.CreateDrop.mode:type_name -> sunreach.v1.DropMode
+	2,  // 48: sunreach.v1.ControlDrop.action:type_name -> sunreach.v1.DropAction
+	3,  // 49: sunreach.v1.SetSwitch.feature:type_name -> sunreach.v1.Feature
+	41, // 50: sunreach.v1.Compensate.sink:type_name -> sunreach.v1.Amount
+	41, // 51: sunreach.v1.Compensate.mint:type_name -> sunreach.v1.Amount
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_write_proto_init() }
@@ -3162,6 +3431,8 @@ func file_sunreach_v1_write_proto_init() {
 		(*WriteRequest_AbandonKey)(nil),
 		(*WriteRequest_DiscardDeliveries)(nil),
 		(*WriteRequest_EnterDraw)(nil),
+		(*WriteRequest_CreateOrder)(nil),
+		(*WriteRequest_CancelOrder)(nil),
 		(*WriteRequest_CreateDrop)(nil),
 		(*WriteRequest_ControlDrop)(nil),
 		(*WriteRequest_FreezePlayer)(nil),
@@ -3177,8 +3448,8 @@ func file_sunreach_v1_write_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_write_proto_rawDesc), len(file_sunreach_v1_write_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   33,
+			NumEnums:      4,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -14,13 +14,17 @@ import (
 type Key struct {
 	// Field is the name of the field, for error messages.
 	Field string
-	// Player is set if Field is FieldPlayer, and ObjectID otherwise.
+	// Player is set if Field is FieldPlayer, Book if it is FieldBook, and ObjectID otherwise.
 	Player   string
+	Book     *sunreachv1.GetOrderBookRequest
 	ObjectID uint64
 }
 
 // FieldPlayer is the Field of a Key that holds a player ID.
 const FieldPlayer = "player"
+
+// FieldBook is the Field of a Key that names an order book.
+const FieldBook = "asset"
 
 // NewPlayerKey returns the key of a request that the shard of player answers.
 func NewPlayerKey(player string) Key { return Key{Field: FieldPlayer, Player: player} }
@@ -52,6 +56,12 @@ func GetReadKey(request *sunreachv1.ReadRequest) Key {
 		return Key{Field: "drop_id", ObjectID: query.ListDrawEntries.GetDropId()}
 	case *sunreachv1.ReadRequest_GetTrade:
 		return Key{Field: "trade_id", ObjectID: query.GetTrade.GetTradeId()}
+	case *sunreachv1.ReadRequest_GetOrder:
+		return Key{Field: "order_id", ObjectID: query.GetOrder.GetOrderId()}
+	case *sunreachv1.ReadRequest_ListPlayerOrders:
+		return NewPlayerKey(query.ListPlayerOrders.GetPlayer())
+	case *sunreachv1.ReadRequest_GetOrderBook:
+		return Key{Field: FieldBook, Book: query.GetOrderBook}
 	default:
 		return Key{}
 	}
@@ -66,6 +76,9 @@ func (k Key) FindShard(layout topology.Layout) (topology.ShardID, bool) {
 			return 0, false
 		}
 		return layout.GetShardMap().GetPlayerShard(player), true
+	}
+	if k.Field == FieldBook {
+		k.ObjectID = layout.GetShardMap().GetBookID(k.Book.GetAsset(), k.Book.GetCurrency())
 	}
 	shard, exists := layout.GetShardMap().FindObjectShard(k.ObjectID)
 	return shard, k.ObjectID != 0 && exists

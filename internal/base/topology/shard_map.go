@@ -1,6 +1,10 @@
 package topology
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
+)
 
 // ShardMap says which shard owns a key. Code that routes, or that checks
 // ownership, asks it instead of computing a shard from an ID.
@@ -30,6 +34,21 @@ func (m ShardMap) GetObjectShard(objectID uint64) ShardID { return GetObjectCrea
 func (m ShardMap) FindObjectShard(objectID uint64) (shard ShardID, exists bool) {
 	shard = m.GetObjectShard(objectID)
 	return shard, m.layout.HasShard(shard)
+}
+
+// GetBookID returns the key of the order book of an asset and a currency, for GetObjectShard and for rate limits. Two books of
+// a shard can share one. The hash is of the names, which never change and which a client knows, and is part of the stored format.
+func (m ShardMap) GetBookID(asset, currency string) uint64 {
+	hash := xxhash.Sum64String(asset) ^ bits.RotateLeft64(xxhash.Sum64String(currency), 1)
+	var shardCount, region int
+	for _, counted := range m.layout {
+		shardCount += counted.ShardCount
+	}
+	index, _ := bits.Mul64(hash, uint64(shardCount))
+	for ; int(index) >= m.layout[region].ShardCount; region++ {
+		index -= uint64(m.layout[region].ShardCount)
+	}
+	return NewObjectID(NewShardID(RegionID(region), int(index)), uint64(uint32(hash))|1)
 }
 
 // GetControlShard returns the shard of account 0 of region, which decides the controls of drops there.

@@ -31,6 +31,7 @@ const (
 	TimerOutageSync
 	TimerListingExpiry
 	TimerListingSweep
+	TimerOrderExpiry
 )
 
 // Context is shared by the modules of one replica. Only economy.State, and

@@ -95,6 +95,9 @@ const (
 	CodeListingSuspended
 	CodeItemVersionMismatch // Asset, Reference: the serial, Value: its version
 	CodeTooManyProperties   // Asset, Reference: the serial, Value: the limit
+	CodeOrderNotFound
+	CodeOrderClosed
+	CodeSelfTrade
 	// CodeCount exceeds every code.
 	CodeCount
 )
@@ -148,7 +151,7 @@ var codeDescriptions = [CodeCount]codeDescription{
 	CodeListingHasBids:       {"listing_has_bids", OutcomeRejected, "an auction with a bid cannot be cancelled by its seller"},
 	CodeCurrencyMismatch:     {"currency_mismatch", OutcomeRejected, "the listing is priced in another currency"},
 	CodePriceTooHigh:         {"price_too_high", OutcomeRejected, "the listing's unit price exceeds max_unit_price"},
-	CodeInsufficientQuantity: {"insufficient_quantity", OutcomeRejected, "the listing has fewer units than requested"},
+	CodeInsufficientQuantity: {"insufficient_quantity", OutcomeRejected, "the listing, or the order book within the limit, has fewer units than requested"},
 	CodeBidTooLow:            {"bid_too_low", OutcomeRejected, "the bid is below the least acceptable bid"},
 	CodeDropNotFound:         {"drop_not_found", OutcomeRejected, "the drop does not exist"},
 	CodeDropNotOpen:          {"drop_not_open", OutcomeRejected, "the drop has not opened yet"},
@@ -179,6 +182,9 @@ var codeDescriptions = [CodeCount]codeDescription{
 	CodeListingSuspended:     {"listing_suspended", OutcomeRejected, "closes_at has passed, and the auction's shard is checking whether trading was off during its downtime"},
 	CodeItemVersionMismatch:  {"item_version_mismatch", OutcomeRejected, "expected_item_version is not the item's version"},
 	CodeTooManyProperties:    {"too_many_properties", OutcomeRejected, "the update would give the item too many properties"},
+	CodeOrderNotFound:        {"order_not_found", OutcomeRejected, "the player has no order with that ID"},
+	CodeOrderClosed:          {"order_closed", OutcomeRejected, "the order is filled, cancelled or expired"},
+	CodeSelfTrade:            {"self_trade", OutcomeRejected, "the order would rest at a price that crosses another order of the player"},
 	CodeUpgradeNotFinalized:  {"upgrade_not_finalized", OutcomeError, "the request needs a later cluster version; an operator must run `sunreach upgrade finalize`"},
 }
 

@@ -244,6 +244,9 @@ func (c *Command) appendPayload(buffer []byte) []byte {
 	if fields.contains(fieldDropOptions) {
 		buffer = c.DropOptions.Append(buffer)
 	}
+	if fields.contains(fieldOrder) {
+		buffer = c.Order.append(buffer)
+	}
 	if fields.contains(fieldUpdates) {
 		buffer = appendUpdates(buffer, c.Updates)
 	}
@@ -323,6 +326,9 @@ func (c *Command) Decode(encoded []byte) error {
 	}
 	if fields.contains(fieldDropOptions) {
 		c.DropOptions.Decode(&decoder)
+	}
+	if fields.contains(fieldOrder) {
+		c.Order.decode(&decoder)
 	}
 	if c.Updates = c.Updates[:0]; fields.contains(fieldUpdates) {
 		c.Updates = readUpdates(&decoder, c.Updates)

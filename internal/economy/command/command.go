@@ -132,7 +132,7 @@ type Command struct {
 	HasExpectedVersion bool
 	ExpectedVersion    uint64
 
-	// Target is a listing, drop or trade.
+	// Target is a listing, drop, trade, order or order book.
 	Target       uint64
 	Counterparty topology.PlayerID
 	// Debits leave the player, and Credits are minted for the player.
@@ -146,6 +146,7 @@ type Command struct {
 	Auction              AuctionTerms
 	OfferVersion         uint64
 	Drop                 DropTerms
+	Order                OrderTerms
 	// Serial is a copy of the drop Target.
 	Serial      uint64
 	DropOptions DropOptions

@@ -35,6 +35,8 @@ const (
 	OperationDiscardDeliveries Operation = 25 // Debits (claimable)
 	OperationEnterDraw         Operation = 35 // Target
 	OperationReverseDropSale   Operation = 36 // Target, Serial
+	OperationCreateOrder       Operation = 40 // Target (the book), Order, Currency, Price (the limit per unit), Quantity, DurationMilliseconds
+	OperationCancelOrder       Operation = 41 // Target
 )
 
 // Descriptor has everything that code outside an operation's module knows about it.
@@ -54,7 +56,7 @@ type Descriptor struct {
 	// OnlyReturnsEscrow says that no value changes its owner, so a freeze stops only a player's token.
 	OnlyReturnsEscrow bool
 	Target            TargetKind
-	// HasPayment says that the operation holds funds for its target to decide on.
+	// HasPayment says that the operation holds funds, or the goods of a sell order, for its target to decide on.
 	HasPayment bool
 	Result     ResultKind
 
@@ -85,7 +87,7 @@ const (
 	RateLimitPlayerOnly RateLimitKey = iota
 	// RateLimitRecipient is Counterparty, whose shard gets a message for each write.
 	RateLimitRecipient
-	// RateLimitListing is Target, whose shard gets a message for each write.
+	// RateLimitListing is Target, a listing or an order book, whose shard gets a message for each write.
 	RateLimitListing
 	// RateLimitDrop is Target, for which each region has its own buckets.
 	RateLimitDrop
@@ -118,6 +120,9 @@ const (
 	TargetTrade
 	// TargetLedgerEntry is on disk, so the command needs evidence of its owner.
 	TargetLedgerEntry
+	// TargetBook is a topology.ShardMap.GetBookID.
+	TargetBook
+	TargetOrder
 )
 
 // field is a bit set of the parts of a Command.
@@ -143,6 +148,7 @@ const (
 	fieldOptionalDebits
 	// fieldUpdates is Updates, omitted if empty.
 	fieldUpdates
+	fieldOrder
 )
 
 func (f field) contains(part field) bool { return f&part != 0 }
@@ -272,6 +278,15 @@ var descriptors = []Descriptor{
 		Code: OperationReverseDropSale, Name: "reverse_drop_sale", MinVersion: format.Version2, Roles: RoleOperator,
 		IsUnrestricted: true, Target: TargetDrop,
 		fields: fieldSerial,
+	},
+	{
+		Code: OperationCreateOrder, Name: "create_order", MinVersion: format.Version4, Roles: everyRole,
+		Feature: FeatureTrading, RateLimitKey: RateLimitListing, Target: TargetBook, HasPayment: true, Result: ResultOrder,
+		fields: fieldOrder | fieldPrice | fieldQuantity | fieldDuration, isValid: isValidOrder,
+	},
+	{
+		Code: OperationCancelOrder, Name: "cancel_order", MinVersion: format.Version4, Roles: everyRole,
+		OnlyReturnsEscrow: true, Target: TargetOrder, Result: ResultOrder,
 	},
 }
 

@@ -12,11 +12,12 @@ const (
 	QuotaDailyRecords
 	// QuotaDailyPermanentRecords counts each key that never expires, and each unique item that a write names.
 	QuotaDailyPermanentRecords
+	QuotaOpenOrders
 )
 
 var quotaNames = map[Quota]string{
 	QuotaOpenListings: "open_listings", QuotaOpenTrades: "open_trades", QuotaPendingRequests: "pending_requests",
-	QuotaDailyRecords: "records_per_day", QuotaDailyPermanentRecords: "permanent_records_per_day",
+	QuotaDailyRecords: "records_per_day", QuotaDailyPermanentRecords: "permanent_records_per_day", QuotaOpenOrders: "open_orders",
 }
 
 // String returns the quota's name in an error message.

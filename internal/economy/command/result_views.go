@@ -30,6 +30,8 @@ const (
 	ResultControl
 	// ResultExchange is the serial that was first minted, and the version of the updated items. Both may be zero.
 	ResultExchange
+	// ResultOrder is an order's ID, its filled quantity, the total price of that, and whether the remainder rests.
+	ResultOrder
 )
 
 // A check returns Passed, which has no code, or the result that ends the command.
@@ -109,12 +111,14 @@ func (r *Result) GetRejectedSerial() uint64 {
 	return selectIf(r.Code == CodeNotTradable || r.Code == CodeItemVersionMismatch || r.Code == CodeTooManyProperties, r.Reference)
 }
 
-// GetPrice returns the price of a ResultGoods.
-func (r *Result) GetPrice() int64 { return selectIf(r.hasKind(ResultGoods), r.Value) }
+// GetPrice returns the price of a ResultGoods or ResultOrder.
+func (r *Result) GetPrice() int64 {
+	return selectIf(r.hasKind(ResultGoods) || r.hasKind(ResultOrder), r.Value)
+}
 
-// GetCreatedID returns the ID of a ResultListing or ResultObject.
+// GetCreatedID returns the ID of a ResultListing, ResultObject or ResultOrder.
 func (r *Result) GetCreatedID() uint64 {
-	return selectIf(r.hasKind(ResultListing) || r.hasKind(ResultObject), r.Reference)
+	return selectIf(r.hasKind(ResultListing) || r.hasKind(ResultObject) || r.hasKind(ResultOrder), r.Reference)
 }
 
 // GetDeposit returns the deposit of a ResultListing.
@@ -155,7 +159,7 @@ func (r *Result) SetUnconfirmedRegions(regions topology.RegionSet) {
 
 // GetUnconfirmedRegions reverses SetUnconfirmedRegions.
 func (r *Result) GetUnconfirmedRegions() topology.RegionSet {
-	return topology.RegionSet(selectIf(r.Code == CodeOK, uint64(r.Asset)))
+	return topology.RegionSet(selectIf(r.Code == CodeOK && !r.hasKind(ResultOrder), uint64(r.Asset)))
 }
 
 // SetConfirmationDeadline sets the time of a ResultControl.

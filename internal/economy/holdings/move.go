@@ -41,7 +41,7 @@ func (h *Holdings) Move(from, to Position, amount *command.Amount, cause *Cause)
 	case LocationClaimable:
 		h.takeClaimable(from.player, amount)
 		h.appendLedgerEntry(from.player, cause, ledger.HoldingClaimable, amount, -1, 0)
-	case LocationListing, LocationDeposit, LocationBid, LocationWaitlist, LocationTrade, LocationDraw:
+	case LocationListing, LocationDeposit, LocationBid, LocationWaitlist, LocationTrade, LocationDraw, LocationOrder:
 		h.takeEscrow(from, amount)
 	case locationSupply:
 		h.editTotals(amount.Asset).Minted.Add(amount.Quantity)
@@ -53,7 +53,7 @@ func (h *Holdings) Move(from, to Position, amount *command.Amount, cause *Cause)
 	case LocationAvailable:
 		holding, balance := h.putAvailable(to.player, amount, to.ignoresLimits)
 		h.appendLedgerEntry(to.player, cause, holding, amount, 1, balance)
-	case LocationListing, LocationDeposit, LocationBid, LocationWaitlist, LocationTrade, LocationDraw:
+	case LocationListing, LocationDeposit, LocationBid, LocationWaitlist, LocationTrade, LocationDraw, LocationOrder:
 		h.putEscrow(to, amount)
 	case locationSupply:
 		if h.editTotals(amount.Asset).Sunk.Add(amount.Quantity); from.player == nil {

@@ -41,6 +41,8 @@ const (
 	IndexTradeOffers
 	// IndexDrawEntries has the drops in which the player has an unsettled entry.
 	IndexDrawEntries
+	// IndexOrders has the pending and open orders.
+	IndexOrders
 	// IndexSerials has the available unique items. It is last, because it is not in the extension.
 	IndexSerials
 )

@@ -31,13 +31,15 @@ const (
 	LocationMessage
 	// LocationDraw is the payment of an entry in a draw.
 	LocationDraw
+	// LocationOrder is the goods or funds of an order on the shard of its book.
+	LocationOrder
 	// locationSupply is where mints come from and sinks go. It holds nothing.
 	locationSupply
 )
 
 var locationNames = [...]string{
 	LocationAvailable: "available", LocationClaimable: "claimable", LocationListing: "listed", LocationDeposit: "deposit",
-	LocationBid: "bid", LocationWaitlist: "waitlist", LocationTrade: "trade", LocationMessage: "in_transit", LocationDraw: "draw",
+	LocationBid: "bid", LocationWaitlist: "waitlist", LocationTrade: "trade", LocationMessage: "in_transit", LocationDraw: "draw", LocationOrder: "order",
 }
 
 // String returns the location's name.

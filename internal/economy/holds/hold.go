@@ -113,11 +113,17 @@ func (t *Table) HasPendingRequest(target uint64) bool {
 
 // CheckDecider refuses a request before it has any effect.
 func (t *Table) CheckDecider(decider topology.ShardID, target uint64) command.Result {
+	pendingCount, _ := t.pendingCounts.Get(target)
+	return t.CheckDeciderLoad(decider, int(pendingCount))
+}
+
+// CheckDeciderLoad is CheckDecider for a key on which pendingCount requests of this shard are undecided.
+func (t *Table) CheckDeciderLoad(decider topology.ShardID, pendingCount int) command.Result {
 	if !t.context.IsReachable(decider.Region()) {
 		return t.context.CheckReachable(decider.Region())
 	}
 	shardCount := t.context.Layout[t.context.Shard.Region()].ShardCount
-	if pendingCount, _ := t.pendingCounts.Get(target); int(pendingCount) >= max(regionPendingLimit/shardCount, minShardPendingLimit) {
+	if pendingCount >= max(regionPendingLimit/shardCount, minShardPendingLimit) {
 		return command.NewResult(command.CodeOverloaded)
 	}
 	return t.messages.CheckCapacity(decider.Region())

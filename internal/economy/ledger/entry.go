@@ -53,12 +53,15 @@ const (
 	// KindUpdated changes the state of a unique item, and moves nothing. Its Details are the length-prefixed
 	// state after the update and, in the item's first one, that before it.
 	KindUpdated
+	// KindFilled credits the goods or the proceeds of an order. Its Details are three uvarints: the
+	// quantity, its total price, and the quantity that still rests.
+	KindFilled
 	kindCount
 )
 
 var kindNames = [kindCount]string{
 	"", "mint", "sink", "sent", "received", "returned", "listed", "unlisted",
-	"held", "refunded", "outbid", "bought", "won", "sold", "traded", "claimed", "operator", "updated",
+	"held", "refunded", "outbid", "bought", "won", "sold", "traded", "claimed", "operator", "updated", "filled",
 }
 
 // hasDetails reports whether an entry of the kind ends with its Details.

@@ -18,26 +18,10 @@ type openTimeRules struct {
 	// deadlines has each listing whose stopwatch runs, at its deadline in the shard's open time.
 	deadlines flat.TimerHeap
 	// expiry is the shard's timer for the earliest of deadlines.
-	expiry sharedTimer
+	expiry apply.SharedTimer
 	sweep  sweep
 	// loadedDropAuctionIDs waits for finishLoad, because the drops are loaded after their auctions.
 	loadedDropAuctionIDs []uint64
-}
-
-// sharedTimer is one of the shard's timers that stands for many listings. firesAt is zero if it is not set.
-type sharedTimer struct {
-	firesAt hlc.Timestamp
-	handle  flat.Handle
-}
-
-func (t *sharedTimer) setTime(timers *flat.TimerHeap, kind uint8, firesAt hlc.Timestamp) {
-	if firesAt == t.firesAt {
-		return
-	}
-	timers.Remove(t.handle)
-	if *t = (sharedTimer{firesAt: firesAt}); firesAt != 0 {
-		t.handle = timers.Add(flat.Timer{Deadline: firesAt, Kind: kind})
-	}
 }
 
 func (r *record) getDeadline() opentime.Time { return opentime.Time(r.ClosesAt - r.closesAtOffset) }
@@ -112,11 +96,7 @@ func (o *openTimeRules) peekDeadline() (id uint64, deadline opentime.Time) {
 }
 
 func (o *openTimeRules) scheduleExpiry() {
-	var firesAt hlc.Timestamp
-	if _, deadline := o.peekDeadline(); o.deadlines.Len() > 0 && (o.OpenClock.IsRunning() || o.OpenClock.IsDue(deadline)) {
-		firesAt = o.OpenClock.GetEarliestClose(deadline)
-	}
-	o.expiry.setTime(&o.Timers, apply.TimerListingExpiry, firesAt)
+	o.ScheduleEarliest(&o.expiry, apply.TimerListingExpiry, &o.deadlines)
 }
 
 // expireEarliest handles apply.TimerListingExpiry.

@@ -61,11 +61,11 @@ func (l *Listings) getPriceKey(value *record) priceKey {
 	return priceKey{prices.GetHour(l.Clock.Now), prices.Market{Asset: value.Asset, Currency: value.Currency}}
 }
 
-// recordSalePrice adds a sale from a listing to the current hour's row.
-func (l *Listings) recordSalePrice(value *record, sold *sale) {
-	key := l.getPriceKey(value)
+// RecordSale adds a sale from a listing or an order book to the current hour's row. price is for the whole quantity.
+func (l *Listings) RecordSale(market prices.Market, quantity, price int64) {
+	key := priceKey{prices.GetHour(l.Clock.Now), market}
 	changed := l.prices.rows.Edit(l.prices.findOrInsertRow(key))
-	if changed.Add(prices.NewSale(sold.quantity, sold.price)); l.Superseded.SaturatesPriceSums {
+	if changed.Add(prices.NewSale(quantity, price)); l.Superseded.SaturatesPriceSums {
 		changed.Saturate()
 	}
 	changes := l.PriceChanges

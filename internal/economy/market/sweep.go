@@ -26,7 +26,7 @@ const (
 // It visits the earliest ClosesAt first. A fixed-price listing waits until its ClosesAt has passed, so most are never visited.
 type sweep struct {
 	rules *openTimeRules
-	timer sharedTimer
+	timer apply.SharedTimer
 	// isUrgent is set from "trading on" until only waiting listings remain. unacknowledged has the Player and HoldID of the switches that wait for that.
 	isUrgent       bool
 	unacknowledged []message.Notice
@@ -44,7 +44,7 @@ func (s *sweep) restart() {
 }
 
 func (s *sweep) scheduleStep(firesAt hlc.Timestamp) {
-	s.timer.setTime(&s.rules.Timers, apply.TimerListingSweep, firesAt)
+	s.timer.SetTime(&s.rules.Timers, apply.TimerListingSweep, firesAt)
 }
 
 // endUrgency acknowledges the waiting switches. supersededBy is zero, or the version of the "trading off" that has interrupted them.
@@ -89,7 +89,7 @@ func (s *sweep) runStep(uint64) {
 		s.queues = s.buildQueues()
 	}
 	now := s.rules.Clock.Now
-	nextStepAt := max(s.timer.firesAt, now.Add(-maxSweepLag)).Add(sweepStepInterval)
+	nextStepAt := max(s.timer.FiresAt, now.Add(-maxSweepLag)).Add(sweepStepInterval)
 	for range sweepStepListingCount {
 		immediate, waiting := s.peekStale(&s.queues.immediate), s.peekStale(&s.queues.waiting)
 		switch {
@@ -118,7 +118,7 @@ func (s *sweep) runStep(uint64) {
 var sweepKey = []byte{kv.SpaceState, recordDeadlines, 's'}
 
 func (s *sweep) visitRecord(visit func(key, value []byte)) {
-	value := wire.AppendBool(records.AppendIntegers(nil, uint64(s.timer.firesAt)), s.isUrgent)
+	value := wire.AppendBool(records.AppendIntegers(nil, uint64(s.timer.FiresAt)), s.isUrgent)
 	for index := range s.unacknowledged {
 		value = records.AppendIntegers(command.AppendPlayer(value, s.unacknowledged[index].Player), s.unacknowledged[index].HoldID)
 	}

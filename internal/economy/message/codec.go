@@ -20,6 +20,9 @@ const settlementTagSupersededBy = 1
 // creditTagUnpaid ends a credit that has IsUnpaid.
 const creditTagUnpaid = 1
 
+// creditTagOrderState precedes the OrderState of a credit.
+const creditTagOrderState = 2
+
 func appendHead(buffer []byte, ledgerKind ledger.Kind, player, counterparty topology.PlayerID, objectID uint64) []byte {
 	buffer = command.AppendPlayer(append(buffer, byte(ledgerKind)), player)
 	return binary.AppendUvarint(command.AppendPlayer(buffer, counterparty), objectID)
@@ -38,7 +41,7 @@ func (c *Credit) append(buffer []byte) []byte {
 	if buffer = command.AppendAmounts(buffer, c.Amounts); c.IsUnpaid {
 		buffer = append(buffer, creditTagUnpaid)
 	}
-	return buffer
+	return wire.AppendOptional(buffer, creditTagOrderState, uint64(c.OrderState))
 }
 
 func (r *Request) append(buffer []byte) []byte {
@@ -87,7 +90,7 @@ func (m *Incoming) Decode(source topology.ShardID, encoded []byte) error {
 		c := &m.Credit
 		c.LedgerKind, c.Recipient, c.Counterparty, c.TradeID = ledgerKind, player, counterparty, objectID
 		c.Amounts = command.ReadAmounts(&decoder, c.Amounts[:0])
-		c.IsUnpaid = decoder.SkipTag(creditTagUnpaid)
+		c.IsUnpaid, c.OrderState = decoder.SkipTag(creditTagUnpaid), uint8(decoder.ReadOptional(creditTagOrderState))
 	case KindRequest:
 		r := &m.Request
 		r.Source, r.Player, r.Target = source, player, objectID

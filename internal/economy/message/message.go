@@ -70,16 +70,18 @@ const (
 	SettingKindCount
 )
 
-// Credit gives value to a player: a transfer, its return, or a trade's outcome.
+// Credit gives value to a player: a transfer, its return, a trade's outcome, or a fill or refund of an order.
 type Credit struct {
 	Envelope
 	LedgerKind              ledger.Kind
 	Recipient, Counterparty topology.PlayerID
-	// TradeID is zero for a transfer.
+	// TradeID is the trade or order, and zero for a transfer.
 	TradeID uint64
 	Amounts []command.Amount
 	// IsUnpaid marks a trade's offer for which Recipient has given nothing, from format.Version3.
 	IsUnpaid bool
+	// OrderState is zero unless TradeID is an order. A refund has the order's final state. It needs format.Version4.
+	OrderState uint8
 }
 
 // Arguments is the encoded parameters of a Request or Notice. The module that

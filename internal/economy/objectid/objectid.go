@@ -1,4 +1,4 @@
-// Package objectid encodes the IDs of listings, unique items, drops and trades.
+// Package objectid encodes the IDs of listings, unique items, drops, trades and orders.
 //
 // An ID is a shard, a kind and that kind's sequence number. So the ID of one
 // kind never names an object of another, and a listing or trade that is not in
@@ -22,6 +22,9 @@ const (
 	DropAuction
 	kindCount
 )
+
+// Order shares the sequence of trades, and so their archive, because an ID has no bit for another kind.
+const Order = Trade
 
 const (
 	kindShift               = 45

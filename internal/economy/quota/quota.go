@@ -36,6 +36,9 @@ const (
 	maxPendingRequestCount = 1000
 )
 
+// maxOpenOrderCount includes the pending orders.
+const maxOpenOrderCount = 1000
+
 // dailyLimits is indexed by bucket. The last is small because every write of a frozen player is rejected.
 var dailyLimits = [bucketCount]struct {
 	quota command.Quota
@@ -121,7 +124,9 @@ func (m *Meter) countOpenObjects(request *command.Command, owner *holdings.Playe
 		return command.QuotaOpenListings, m.Holdings.CountIndexedIDs(owner, holdings.IndexListings), maxOpenListingCount
 	case request.Operation == command.OperationOpenTrade:
 		return command.QuotaOpenTrades, m.CountOpenTrades(owner.Key), maxOpenTradeCount
-	case descriptor.HasPayment || descriptor.Target == command.TargetTrade:
+	case request.Operation == command.OperationCreateOrder && m.Holdings.CountIndexedIDs(owner, holdings.IndexOrders) >= maxOpenOrderCount:
+		return command.QuotaOpenOrders, maxOpenOrderCount, maxOpenOrderCount
+	case descriptor.HasPayment || descriptor.Target == command.TargetTrade || descriptor.Target == command.TargetOrder:
 		return command.QuotaPendingRequests, m.Holdings.CountIndexedIDs(owner, holdings.IndexPendingHolds), maxPendingRequestCount
 	}
 	return 0, 0, 0

@@ -40,6 +40,8 @@ const (
 	openTrade     = `open_trade {counterparty: "$other" duration_ms: 3600000 amounts ` + oneGold + `}`
 	createDrop    = `create_drop {item: "phoenix_mount" currency: "gold" price: 1 stock_count: $count player_limit: $count}`
 	createDraw    = `create_drop {item: "phoenix_mount" currency: "gold" price: 1 stock_count: 1 mode: DROP_MODE_DRAW entry_duration_ms: 3600000}`
+	orderFields   = `asset: "copper_ore" currency: "gold" quantity: 1 `
+	sellOrder     = `create_order {side: ORDER_SIDE_SELL ` + orderFields + `limit_unit_price: 100 duration_ms: 3600000}`
 	mintUnique    = `mint {reason: "loot" amounts {asset: "sunblade" quantity: 1 attributes: "level=7"}}`
 	own           = `player: "$player" `
 	operatorCount = 200
@@ -59,6 +61,9 @@ func listPlayerWrites() []benchmarkCase {
 		{name: "bid", setup: otherAuction, text: own + `bid {listing_id: $id currency: "gold" amount: 100}`},
 		{name: "buy_drop", maxCount: operatorCount, setup: createDrop, isSetupShared: true, text: own + `buy_drop {drop_id: $id}`},
 		{name: "enter_draw", maxCount: operatorCount, setup: createDraw, text: own + `enter_draw {drop_id: $id}`},
+		{name: "create_order/resting", text: own + strings.Replace(sellOrder, "100", "200", 1)},
+		{name: "create_order", setup: `player: "$other" ` + sellOrder, text: own + `create_order {side: ORDER_SIDE_BUY ` + orderFields + `limit_unit_price: 200}`},
+		{name: "cancel_order", setup: own + sellOrder, text: own + `cancel_order {order_id: $id}`},
 		{name: "claim_deliveries", text: own + `claim_deliveries {}`},
 		{name: "discard_deliveries", isLarge: true, text: own + `discard_deliveries {amounts {asset: "gems" quantity: 1}}`},
 		{name: "abandon_key", text: own + `idempotency_key: "` + fundingKey + `" abandon_key {}`},
@@ -103,6 +108,9 @@ func listReads() []benchmarkCase {
 		{name: "list_drop_winners", maxCount: 200, setup: createDrop, isSetupShared: true, text: `list_drop_winners {drop_id: $id}`},
 		{name: "list_draw_entries", maxCount: 200, setup: strings.Replace(createDraw, "3600000", "1", 1), isSetupShared: true, isAwaited: true, text: `list_draw_entries {drop_id: $id}`},
 		{name: "get_trade", setup: own + openTrade, isSetupShared: true, text: `get_trade {trade_id: $id}`},
+		{name: "get_order", setup: own + sellOrder, isSetupShared: true, text: `get_order {order_id: $id}`},
+		{name: "list_player_orders", setup: own + sellOrder, text: `list_player_orders {player: "$player" page_size: 20}`, maxCount: 1000},
+		{name: "get_order_book", setup: own + sellOrder, isSetupShared: true, text: `get_order_book {asset: "copper_ore" currency: "gold"}`},
 		{name: "list_player_listings", text: `list_player_listings {player: "$player" page_size: 20}`},
 		{name: "list_player_bids", text: `list_player_bids {player: "$player" page_size: 20}`},
 		{name: "list_ledger_entries", text: `list_ledger_entries {player: "$player" page_size: 20}`},

@@ -52,6 +52,7 @@ type checker struct {
 	offers       table[offerKey, []offer]
 	drops        table[uint64, drop]
 	trades       table[uint64, trade]
+	orders       table[uint64, order]
 	items        table[uint64, item]
 	freezes      table[topology.PlayerID, []toggle]
 	// grants has the players who may have been minted each soulbound asset, and whether such a mint is confirmed.
@@ -207,6 +208,8 @@ func (c *checker) loadInitialState() error {
 				c.addInitialDrop(result.Drop)
 			case *sunreachv1.ReadResponse_Trade:
 				c.addInitialTrade(result.Trade)
+			case *sunreachv1.ReadResponse_Order:
+				c.orders.update(result.Order.GetOrderId(), func(target *order) { target.initial = result.Order })
 			}
 		}))
 }
@@ -234,6 +237,10 @@ func (c *checker) scanReads() error {
 			c.addOwnListings(query.ListPlayerListings, read)
 		case *sunreachv1.ReadRequest_GetTrade:
 			c.addTradeRead(read)
+		case *sunreachv1.ReadRequest_GetOrder:
+			c.addOrderRead(read)
+		case *sunreachv1.ReadRequest_GetOrderBook:
+			c.checkDepth(read.Response.GetOrderBook())
 		case *sunreachv1.ReadRequest_GetRequestStatus:
 			c.checkRequestStatus(query.GetRequestStatus, read)
 		case *sunreachv1.ReadRequest_SearchListings:
@@ -248,7 +255,7 @@ func (c *checker) scanReads() error {
 	})
 }
 
-// settleObjects applies to the accounts what listings, drops and trades owe them.
+// settleObjects applies to the accounts what listings, drops, trades and orders owe them.
 func (c *checker) settleObjects() error {
 	// Only the reads needed these.
 	c.repeatedKeys, c.offers = table[keyID, keyCalls]{}, table[offerKey, []offer]{}
@@ -260,6 +267,8 @@ func (c *checker) settleObjects() error {
 			c.drops.update(result.Drop.GetDropId(), func(target *drop) { target.final = result.Drop })
 		case *sunreachv1.ReadResponse_Trade:
 			c.trades.update(result.Trade.GetTradeId(), func(target *trade) { target.final = result.Trade })
+		case *sunreachv1.ReadResponse_Order:
+			c.orders.update(result.Order.GetOrderId(), func(target *order) { target.final = result.Order })
 		}
 	})
 	c.drops.visitAll(1, c.defineDropAuctions)
@@ -267,6 +276,7 @@ func (c *checker) settleObjects() error {
 	c.drops.visitAll(c.workerCount, c.settleDrop)
 	c.groupCounts.visitAll(1, c.checkGroupLimit)
 	c.trades.visitAll(c.workerCount, c.settleTrade)
+	c.settleOrders()
 	c.settleTransfers()
 	return err
 }

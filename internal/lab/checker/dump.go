@@ -39,7 +39,7 @@ func FinishDump(recorder *history.Recorder, phase history.Phase, report *audit.R
 	for _, message := range report.InTransit {
 		stack := history.Stack{Asset: uint32(message.Asset), Quantity: message.Quantity}
 		dump.InTransit = append(dump.InTransit, history.Delivery{
-			Player: message.Player, Stack: stack, Serial: message.Serial, IsTransfer: message.Lane != outbox.LaneMarket,
+			Player: message.Player, Stack: stack, Serial: message.Serial, ObjectID: message.ObjectID, IsTransfer: message.Lane != outbox.LaneMarket,
 		})
 	}
 	recorder.RecordDump(dump)
@@ -107,6 +107,12 @@ func recordObjects(writer *history.Writer, state *economy.State, archive kv.Read
 			drop.UnconfirmedRegions = append(drop.UnconfirmedRegions, state.GetLayout()[region].Name)
 		}
 		writer.RecordObject(phase, &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Drop{Drop: drop}})
+	}
+	err := reader.VisitOrders(archive, func(order *sunreachv1.Order) {
+		writer.RecordObject(phase, &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Order{Order: order}})
+	})
+	if err != nil {
+		return err
 	}
 	return reader.VisitListingsAndTrades(archive, func(listing *sunreachv1.Listing) {
 		// The last event is the creation, which has the terms of the deposit.

@@ -136,6 +136,8 @@ func (c *checker) applyToObjects(decided operation) {
 		c.addEntryOrReversal(decided)
 	case *sunreachv1.WriteRequest_OpenTrade, *sunreachv1.WriteRequest_OfferTrade, *sunreachv1.WriteRequest_ConfirmTrade, *sunreachv1.WriteRequest_CancelTrade:
 		c.addTradeWrite(decided)
+	case *sunreachv1.WriteRequest_CreateOrder, *sunreachv1.WriteRequest_CancelOrder:
+		c.addOrderWrite(decided)
 	case *sunreachv1.WriteRequest_UpdateCatalog:
 		c.addCatalogUpdate(decided, request.UpdateCatalog.GetCatalogToml(), request.UpdateCatalog.GetMergedSha256() != "")
 	case *sunreachv1.WriteRequest_FreezePlayer:

@@ -129,6 +129,8 @@ func (w *Writer) hashReadSubject(request *sunreachv1.ReadRequest) uint32 {
 		return HashPlayer(query.GetPlayer.GetPlayer())
 	case *sunreachv1.ReadRequest_GetListing:
 		return HashObject(query.GetListing.GetListingId())
+	case *sunreachv1.ReadRequest_GetOrder:
+		return HashObject(query.GetOrder.GetOrderId())
 	case *sunreachv1.ReadRequest_GetTrade:
 		return HashObject(query.GetTrade.GetTradeId())
 	default:

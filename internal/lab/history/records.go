@@ -66,6 +66,8 @@ type Delivery struct {
 	Player topology.PlayerID `json:"player"`
 	Stack
 	Serial uint64 `json:"serial"`
+	// ObjectID is the listing, drop, trade or order that the message names, or zero.
+	ObjectID uint64 `json:"object_id,omitempty"`
 	// IsTransfer is false for what a listing, drop or trade sent.
 	IsTransfer bool `json:"is_transfer"`
 }

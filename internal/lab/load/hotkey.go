@@ -40,9 +40,12 @@ func (p *plan) planHotKey(settings scenario.HotKey) error {
 	}
 	key.shard = topology.NewShardID(key.home.id, key.ShardIndex)
 	p.hotShards = append(p.hotShards, key.shard)
-	if key.Kind == scenario.HotPlayer {
+	switch key.Kind {
+	case scenario.HotOrderBook:
+		return p.planHotOrderBook(key)
+	case scenario.HotPlayer:
 		p.planHotPlayer(key)
-	} else {
+	default:
 		p.planHotListing(key)
 	}
 	return nil

@@ -93,6 +93,8 @@ type worker struct {
 	lastFailure    string
 	// ownListings are recent listings of this worker, for it to cancel.
 	ownListings []ownListing
+	// ownOrders are its recent resting orders on hot books, by the index of the hot key.
+	ownOrders map[int][]ownOrder
 	// players has the worker's active players by region, in the order of their ranks.
 	players [topology.MaxRegionCount][]playerState
 	// watched is the last response to a watch, and encodedWatched its encoding.

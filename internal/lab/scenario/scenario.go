@@ -228,6 +228,7 @@ type WriteMix struct {
 	Trade        float64 `toml:"trade"`
 	UniqueItem   float64 `toml:"unique_item"`
 	ItemUpdate   float64 `toml:"item_update"`
+	Order        float64 `toml:"order"`
 	Lease        float64 `toml:"lease"`
 	Freeze       float64 `toml:"freeze"`
 	Removal      float64 `toml:"removal"`
@@ -353,9 +354,11 @@ const (
 	HotListing HotKeyKind = "listing"
 	// HotPlayer is transfers, half into and half out of one account.
 	HotPlayer HotKeyKind = "player"
+	// HotOrderBook is resting orders, their cancellations and immediate orders on one book.
+	HotOrderBook HotKeyKind = "order_book"
 )
 
-// HotKey is a high request rate on one listing or player.
+// HotKey is a high request rate on one listing, player or order book.
 type HotKey struct {
 	Kind              HotKeyKind `toml:"kind"`
 	At                Duration   `toml:"at"`
@@ -368,6 +371,8 @@ type HotKey struct {
 	CrossRegionShare float64 `toml:"cross_region_share"`
 	// MaxAttemptCount overrides the client's setting for these requests.
 	MaxAttemptCount int `toml:"max_attempt_count"`
+	// RestingOrderCount orders are on a HotOrderBook before the run, at prices that it does not reach.
+	RestingOrderCount int `toml:"resting_order_count,omitzero"`
 }
 
 // Backlog is a volume of transfers from one region to another. A fault cuts the
@@ -431,6 +436,7 @@ func (s *Scenario) ScaleEvents(factor float64) {
 	}
 	for index := range s.HotKeys {
 		s.HotKeys[index].RequestsPerSecond *= factor
+		s.HotKeys[index].RestingOrderCount = int(float64(s.HotKeys[index].RestingOrderCount) * factor)
 	}
 	for index := range s.Backlogs {
 		scaleCount(&s.Backlogs[index].TransferCount)
@@ -527,7 +533,7 @@ func (s *Scenario) ListHotKeyNames() []string {
 func (m WriteMix) ListWeights() []float64 {
 	return []float64{
 		m.Loot, m.Vendor, m.Transfer, m.List, m.Buy, m.Bid, m.Cancel, m.Trade, m.UniqueItem, m.Lease, m.Freeze, m.Removal,
-		m.Claim, m.Compensation, m.Switch, m.CatalogUpdate, m.DropControl, m.ItemUpdate,
+		m.Claim, m.Compensation, m.Switch, m.CatalogUpdate, m.DropControl, m.ItemUpdate, m.Order,
 	}
 }
 

@@ -315,7 +315,7 @@ func (v *validator) checkDrop(prefix string, drop Drop) {
 }
 
 func (v *validator) checkHotKey(prefix string, hotKey HotKey) {
-	if kinds := []HotKeyKind{HotAuction, HotListing, HotPlayer}; !slices.Contains(kinds, hotKey.Kind) {
+	if kinds := []HotKeyKind{HotAuction, HotListing, HotPlayer, HotOrderBook}; !slices.Contains(kinds, hotKey.Kind) {
 		v.addError("%skind=%q must be one of %v", prefix, hotKey.Kind, kinds)
 	}
 	v.checkEventCurve(prefix, hotKey.At, hotKey.Curve)
@@ -323,6 +323,9 @@ func (v *validator) checkHotKey(prefix string, hotKey HotKey) {
 	v.checkOptionalRegion(prefix+"region", hotKey.Region)
 	checkRange(v, prefix+"shard_index", hotKey.ShardIndex, 0, topology.MaxShardsPerRegion-1)
 	v.checkShare(prefix+"cross_region_share", hotKey.CrossRegionShare)
+	if checkRange(v, prefix+"resting_order_count", hotKey.RestingOrderCount, 0, maxCount); hotKey.RestingOrderCount > 0 && hotKey.Kind != HotOrderBook {
+		v.addError("%sresting_order_count=%d needs kind=%q", prefix, hotKey.RestingOrderCount, HotOrderBook)
+	}
 	checkRange(v, prefix+"max_attempt_count", hotKey.MaxAttemptCount, 0, maxCount)
 }
 

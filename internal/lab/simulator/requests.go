@@ -20,7 +20,7 @@ var requestKinds = []requestKind{
 	{1, (*workload).issueDrop}, {15, (*workload).issueDropPurchase}, {1, (*workload).issueDropControl}, {2, (*workload).issueReversal},
 	{2, (*workload).issueTrade}, {12, (*workload).issueTradeStep},
 	{2, (*workload).issueLease}, {1, (*workload).issueFreeze}, {1, (*workload).issueSetting}, {2, (*workload).issueCompensation},
-	{8, (*workload).issueItemUpdate},
+	{8, (*workload).issueItemUpdate}, {25, (*workload).issueOrder}, {5, (*workload).issueOrderCancellation},
 }
 
 type knownListing struct {

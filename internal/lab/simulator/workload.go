@@ -22,6 +22,7 @@ type workload struct {
 	drawIDs  []uint64
 	drops    []uint64
 	trades   []*knownTrade
+	orders   []knownOrder
 	// lastBidders is keyed by listing ID.
 	lastBidders map[uint64]*player
 	// itemVersions has the highest acknowledged version of each serial.

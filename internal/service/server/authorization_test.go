@@ -33,6 +33,7 @@ import (
 var methodPermissions = map[string]string{
 	"Batch": "OGR", "SendBatch": "OGR", "Write": "OGP", "GetRoutes": "OGR", "WatchNode": "OGR", "ListAssets": "OGR", "IssuePlayerToken": "OG",
 	"GetPlayer": "OGRP", "GetRequestStatus": "OGRP", "ListPlayerListings": "OGRP", "ListPlayerBids": "OGRP", "GetTrade": "OGRP",
+	"GetOrder": "OGRP", "ListPlayerOrders": "OGRP", "GetOrderBook": "OGRPA",
 	"GetListing": "OGRPA", "GetDrop": "OGRPA", "ListDrops": "OGR", "ListDrawEntries": "OGRPA", "ListDropWinners": "OGR",
 	"SearchListings": "OGRPA", "GetPriceHistory": "OGRPA", "GetLeaderboard": "OGRPA", "WatchListing": "OGRPA", "WatchDrop": "OGRPA",
 	"ListLedgerEntries": "OGRP", "StreamEvents": "OGRP", "GetItemHistory": "OGR", "ExportLedger": "OR",
@@ -44,7 +45,7 @@ var methodPermissions = map[string]string{
 
 var operationPermissions = map[string]string{
 	"transfer": "OGP", "discard_deliveries": "OGP", "claim_deliveries": "OGP", "create_listing": "OGP", "cancel_listing": "OGP", "buy": "OGP", "bid": "OGP", "buy_drop": "OGP",
-	"open_trade": "OGP", "offer_trade": "OGP", "confirm_trade": "OGP", "cancel_trade": "OGP",
+	"open_trade": "OGP", "offer_trade": "OGP", "confirm_trade": "OGP", "cancel_trade": "OGP", "create_order": "OGP", "cancel_order": "OGP",
 	"mint": "OG", "sink": "OG", "exchange": "OG", "create_player": "OG", "acquire_lease": "OG", "abandon_key": "OGP",
 	"enter_draw": "OGP", "reverse_drop_sale": "O",
 	"create_drop": "O", "control_drop": "O", "freeze_player": "O", "remove_listing": "O", "set_switch": "O", "compensate": "O", "update_catalog": "O",
@@ -146,7 +147,9 @@ func startAuthorizationWorld(t *testing.T) (*servertest.World, chan string) {
 		Configure: func(config *server.Config) { config.PlayerRequestsPerSecond = 1000 },
 		Script: func(_ topology.NodeID, call *rpc.Call) bool {
 			var decoded command.Command
-			if call.Query != nil {
+			if call.Query.GetGetOrder() != nil {
+				call.Response = &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Order{Order: &sunreachv1.Order{Player: namedPlayer}}}
+			} else if call.Query != nil {
 				trade := &sunreachv1.Trade{Sides: []*sunreachv1.TradeSide{{Player: "europe:2"}, {Player: namedPlayer}}}
 				call.Response = &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Trade{Trade: trade}}
 			} else if decoded.Decode(call.Command) == nil {

@@ -26,7 +26,8 @@ func getTransportStatus(code command.Code) (codes.Code, int) {
 	case command.CodeOverloaded, command.CodeRateLimited, command.CodeQuotaExceeded:
 		return codes.ResourceExhausted, http.StatusTooManyRequests
 	case command.CodeKeyNotFound, command.CodePlayerNotFound, command.CodeListingNotFound,
-		command.CodeDropNotFound, command.CodeTradeNotFound, command.CodeEntryNotFound, command.CodeItemNotFound, command.CodeSaleNotFound:
+		command.CodeDropNotFound, command.CodeTradeNotFound, command.CodeEntryNotFound, command.CodeItemNotFound, command.CodeSaleNotFound,
+		command.CodeOrderNotFound:
 		return codes.NotFound, http.StatusNotFound
 	case command.CodeKeyConflict, command.CodeKeyExpired, command.CodeStaleLease, command.CodeCursorExpired, command.CodeDrawNotDecided, command.CodeUpgradeNotFinalized:
 		return codes.FailedPrecondition, http.StatusUnprocessableEntity

@@ -59,8 +59,11 @@ func FillLedgerEntry(result *sunreachv1.LedgerEntry, text []byte, entry *ledger.
 	result.Player = adoptText(layout.AppendPlayer(text, topology.PlayerID{Region: shard.Region(), Account: entry.Account}))
 	result.Reason = adoptText(append(text, entry.Reason...))
 	result.Service = adoptText(append(text, entry.Service...))
-	if entry.Kind == ledger.KindUpdated {
+	switch entry.Kind {
+	case ledger.KindUpdated:
 		fillUpdatedItems(result, entry.Details)
+	case ledger.KindFilled:
+		result.Fill = buildFill(entry.Details)
 	}
 	if entry.HasCounterparty {
 		result.Counterparty = adoptText(layout.AppendPlayer(text, entry.Counterparty))

@@ -22,6 +22,8 @@ func (t *Translator) ValidateRead(request *sunreachv1.ReadRequest) (shard topolo
 	case "":
 	case routing.FieldPlayer:
 		shard, hasShard = t.Layout.GetShardMap().GetPlayerShard(t.parsePlayer(key.Field, key.Player)), true
+	case routing.FieldBook:
+		shard, hasShard = t.Layout.GetShardMap().GetObjectShard(t.validateBookQuery(key.Book)), true
 	default:
 		shard, hasShard = t.Layout.GetShardMap().GetObjectShard(t.checkObjectID(key.Field, key.ObjectID)), true
 	}
@@ -58,6 +60,8 @@ func (t *Translator) ValidateRead(request *sunreachv1.ReadRequest) (shard topolo
 		checkRange(t, "page_size", query.ListDropWinners.GetPageSize(), 0, MaxPageSize)
 	case *sunreachv1.ReadRequest_ListDrops:
 		checkRange(t, "page_size", query.ListDrops.GetPageSize(), 0, maxDropPageSize)
+	case *sunreachv1.ReadRequest_ListPlayerOrders:
+		checkRange(t, "page_size", query.ListPlayerOrders.GetPageSize(), 0, MaxPageSize)
 	case *sunreachv1.ReadRequest_ListPlayerBids:
 		checkRange(t, "page_size", query.ListPlayerBids.GetPageSize(), 0, MaxPageSize)
 	}

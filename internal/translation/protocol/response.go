@@ -83,6 +83,7 @@ func changesListingsEverywhere(operation command.Operation) bool {
 func fillOperationResult(response *sunreachv1.WriteResponse, result *command.Result) {
 	response.Id, response.Deposit = result.GetCreatedID(), result.GetDeposit()
 	response.Serial, response.Price, response.ItemVersion = result.GetSerial(), result.GetPrice(), result.GetItemVersion()
+	response.FilledQuantity, response.Resting = result.GetFilledQuantity(), result.IsOrderResting()
 	response.LeaseEpoch, response.OfferVersion = result.GetLeaseEpoch(), result.GetOfferVersion()
 	response.ConfirmationDeadline, response.SupersededBy = int64(result.GetConfirmationDeadline()), int64(result.GetSupersededBy())
 }

@@ -149,6 +149,10 @@ func (t *Translator) translateMarketOperation(request *sunreachv1.WriteRequest) 
 		c := t.beginTargetedOperation(command.OperationBid, "listing_id", operation.Bid.GetListingId())
 		c.Currency = t.findCurrency(operation.Bid.GetCurrency())
 		c.Price = t.checkPositive("amount", operation.Bid.GetAmount())
+	case *sunreachv1.WriteRequest_CreateOrder:
+		t.translateCreateOrder(operation.CreateOrder)
+	case *sunreachv1.WriteRequest_CancelOrder:
+		t.beginTargetedOperation(command.OperationCancelOrder, "order_id", operation.CancelOrder.GetOrderId())
 	case *sunreachv1.WriteRequest_EnterDraw:
 		t.beginTargetedOperation(command.OperationEnterDraw, "drop_id", operation.EnterDraw.GetDropId())
 	case *sunreachv1.WriteRequest_BuyDrop:

@@ -12,6 +12,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/market"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
+	"github.com/sulvane/sunreach/internal/economy/orderbook"
 	"github.com/sulvane/sunreach/internal/economy/records"
 	"github.com/sulvane/sunreach/internal/economy/trade"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
@@ -191,7 +192,7 @@ func (f Formatter) buildListingHistory(report *market.Report, seller string) []*
 func (r *Reader) queryTrade(id uint64) (*sunreachv1.ReadResponse, DiskQuery) {
 	formatter := r.getFormatter()
 	buildResponse := func(report []byte) *sunreachv1.ReadResponse {
-		if report == nil {
+		if report == nil || orderbook.IsArchivedOrder(report) {
 			return protocol.BuildReadError(command.CodeTradeNotFound, "trade_id=%d does not exist, or closed before the retention", id)
 		}
 		response, err := formatter.decodeTradeReport(id, report)
@@ -231,6 +232,9 @@ func (r *Reader) VisitListingsAndTrades(store kv.Reader, visitListing func(*sunr
 	formatter := r.getFormatter()
 	visitReport := func(id uint64, report []byte) error {
 		if objectid.GetKind(id) == objectid.Trade {
+			if orderbook.IsArchivedOrder(report) {
+				return nil
+			}
 			decoded, err := formatter.decodeTradeReport(id, report)
 			visitTrade(decoded)
 			return err

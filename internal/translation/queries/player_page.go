@@ -29,6 +29,7 @@ const (
 	cursorBids
 	cursorOffers
 	cursorEntries
+	cursorOrders
 	cursorCount
 
 	// endKey follows the keys of every list.
@@ -103,14 +104,14 @@ func (r *Reader) fillPlayer(response *sunreachv1.Player, owner *holdings.Player,
 			}
 		}
 	}
-	next := playerCursor{endKey, endKey, endKey, endKey, endKey, endKey, endKey, endKey}
+	next := playerCursor{endKey, endKey, endKey, endKey, endKey, endKey, endKey, endKey, endKey}
 	next[cursorAvailable] = r.fillInventoryPage(response, owner, filter, cursor[cursorAvailable], pageSize, request.GetKnownNameChecksum())
 	budget := newPageBudget(min(pageSize, defaultPageSize))
 	response.Claimable = r.buildClaimable(owner, &cursor, &next, newPageBudget(pageSize))
 	if len(filter) == 0 {
 		response.PendingRequests, next[cursorPending] = r.buildPendingRequests(owner, cursor[cursorPending], budget)
 		if !request.GetIncludeListings() {
-			cursor[cursorListings] = endKey // A busy seller has thousands, and most reads are of busy players.
+			cursor[cursorListings], cursor[cursorOrders] = endKey, endKey // A busy seller has thousands, and most reads are of busy players.
 		}
 		response.Escrow = r.buildEscrow(owner, &cursor, &next, budget)
 	}
@@ -240,6 +241,10 @@ func (r *Reader) buildEscrow(owner *holdings.Player, cursor, next *playerCursor,
 	next[cursorEntries] = r.scanIndex(owner, holdings.IndexDrawEntries, cursor[cursorEntries], &budget, func(id uint64) {
 		entered := r.Drops.Find(id)
 		budget.addRow(appendEntry(holdings.LocationDraw, id, command.Amount{Asset: entered.Currency, Quantity: entered.Price}))
+	})
+	next[cursorOrders] = r.scanIndex(owner, holdings.IndexOrders, cursor[cursorOrders], &budget, func(id uint64) {
+		order := r.Orders.Find(id)
+		budget.addRow(appendEntry(holdings.LocationOrder, id, order.GetEscrow(order.GetRestingQuantity())))
 	})
 	return entries
 }

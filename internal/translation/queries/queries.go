@@ -99,6 +99,12 @@ func (r *Reader) Query(request *sunreachv1.ReadRequest) (*sunreachv1.ReadRespons
 		return r.queryRequestStatus(query.GetRequestStatus)
 	case *sunreachv1.ReadRequest_GetTrade:
 		return r.queryTrade(query.GetTrade.GetTradeId())
+	case *sunreachv1.ReadRequest_GetOrder:
+		return r.queryOrder(query.GetOrder.GetOrderId())
+	case *sunreachv1.ReadRequest_ListPlayerOrders:
+		return r.queryPlayerOrders(query.ListPlayerOrders), nil
+	case *sunreachv1.ReadRequest_GetOrderBook:
+		return r.queryOrderBook(query.GetOrderBook), nil
 	case *sunreachv1.ReadRequest_ListPlayerListings:
 		return r.queryPlayerListings(query.ListPlayerListings), nil
 	case *sunreachv1.ReadRequest_ListPlayerBids:

@@ -79,6 +79,9 @@ export class Session {
   readonly listDrawEntries = this.#bind(economy.listDrawEntries, "GET /v1/drops/{drop_id}/entries");
   readonly listDropWinners = this.#bind(economy.listDropWinners, "GET /v1/drops/{drop_id}/winners");
   readonly getTrade = this.#bind(economy.getTrade, "GET /v1/trades/{trade_id}");
+  readonly getOrder = this.#bind(economy.getOrder, "GET /v1/orders/{order_id}");
+  readonly listPlayerOrders = this.#bind(economy.listPlayerOrders, "GET /v1/players/{player}/orders");
+  readonly getOrderBook = this.#bind(economy.getOrderBook, "GET /v1/assets/{asset}/depth");
   readonly listAssets = this.#bind(economy.listAssets, "GET /v1/catalog");
   readonly getSwitches = this.#bind(economy.getSwitches, "GET /v1/switches");
   readonly listOperatorActions = this.#bind(economy.listOperatorActions, "GET /v1/operator-actions");

@@ -34,6 +34,8 @@ var operationTexts = map[string]string{
 	"offer_trade":        `trade_id: 1 amounts ` + gold,
 	"confirm_trade":      `trade_id: 1 offer_version: 1`,
 	"cancel_trade":       `trade_id: 1`,
+	"create_order":       `side: ORDER_SIDE_BUY asset: "copper_ore" quantity: 5 currency: "gold" limit_unit_price: 3 duration_ms: 1000`,
+	"cancel_order":       `order_id: 1`,
 	"enter_draw":         `drop_id: 1`,
 	"reverse_drop_sale":  `drop_id: 1 serial: 1`,
 	"create_drop":        `item: "sunblade" currency: "gold" price: 3 stock_count: 2`,
@@ -86,6 +88,8 @@ func FillRequest(message protoreflect.Message, player string) {
 			message.Set(field, protoreflect.ValueOfString(player))
 		case field.Name() == "players":
 			message.Mutable(field).List().Append(protoreflect.ValueOfString(player))
+		case message.Descriptor().Name() == "GetOrderBookRequest" && field.Kind() == protoreflect.StringKind:
+			message.Set(field, protoreflect.ValueOfString(map[protoreflect.Name]string{"asset": "copper_ore", "currency": "gold"}[field.Name()]))
 		case field.Name() == "idempotency_key":
 			message.Set(field, protoreflect.ValueOfString("key"))
 		case field.Kind() == protoreflect.Uint64Kind && (strings.HasSuffix(string(field.Name()), "_id") || field.Name() == "serial"):

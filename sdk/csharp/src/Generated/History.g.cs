@@ -16,7 +16,7 @@ namespace Sunreach.V1
         public string Player { get; set; } = "";
         /// <summary>The player's version after the change. One change may have several entries.</summary>
         public ulong Version { get; set; }
-        /// <summary>"mint", "sink", "sent", "received", "returned", "listed", "unlisted", "held", "refunded", "outbid", "bought", "won", "sold", "traded", "claimed", "updated" or "operator".</summary>
+        /// <summary>"mint", "sink", "sent", "received", "returned", "listed", "unlisted", "held", "refunded", "outbid", "bought", "won", "sold", "traded", "claimed", "updated", "filled" or "operator".</summary>
         public string Kind { get; set; } = "";
         /// <summary>What quantity changes: "available", "claimable", or "escrow" for value that the player no longer holds, such as a fee.</summary>
         public string Holding { get; set; } = "";
@@ -31,7 +31,7 @@ namespace Sunreach.V1
         /// <summary>The caller that made the write. It is empty for the effect of another player's write or of a timer. A player token gets "service" for any caller but "player".</summary>
         public string Service { get; set; } = "";
         public string Counterparty { get; set; } = "";
-        /// <summary>The listing, drop or trade.</summary>
+        /// <summary>The listing, drop, trade or order.</summary>
         public ulong ReferenceId { get; set; }
         /// <summary>The id of the entry that this one compensates.</summary>
         public ulong CorrectedEntryId { get; set; }
@@ -43,6 +43,8 @@ namespace Sunreach.V1
         public Amount? Item { get; set; }
         /// <summary>In an item's first update: the item as it was minted.</summary>
         public Amount? MintedItem { get; set; }
+        /// <summary>For the kind "filled", whose quantity is a buyer's goods or a seller's proceeds.</summary>
+        public Fill? Fill { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static LedgerEntry Parse(string json) => Codecs.LedgerEntry.Decode(JsonParser.ParseObject(json));
@@ -68,6 +70,7 @@ namespace Sunreach.V1
             json.Set("has_operator_reason", Codecs.Boolean, HasOperatorReason);
             json.SetOptional("item", Codecs.Amount, Item);
             json.SetOptional("minted_item", Codecs.Amount, MintedItem);
+            json.SetOptional("fill", Codecs.Fill, Fill);
         }
 
         internal override void ReadField(string name, object value)
@@ -93,6 +96,37 @@ namespace Sunreach.V1
                 case "has_operator_reason": HasOperatorReason = Codecs.Boolean.Decode(value); break;
                 case "item": Item = Codecs.Amount.Decode(value); break;
                 case "minted_item": MintedItem = Codecs.Amount.Decode(value); break;
+                case "fill": Fill = Codecs.Fill.Decode(value); break;
+            }
+        }
+    }
+
+    /// <summary>Fill is the units of an order that were bought or sold in one step.</summary>
+    public sealed class Fill : Message
+    {
+        public long Quantity { get; set; }
+        /// <summary>The total price, before a seller's fee.</summary>
+        public long Price { get; set; }
+        /// <summary>The units that still rest on the book. If zero, the order has ended.</summary>
+        public long RestingQuantity { get; set; }
+
+        /// <summary>Parses the JSON that ToString returns.</summary>
+        public static Fill Parse(string json) => Codecs.Fill.Decode(JsonParser.ParseObject(json));
+
+        internal override void WriteFields(JsonObject json)
+        {
+            json.Set("quantity", Codecs.Int64, Quantity);
+            json.Set("price", Codecs.Int64, Price);
+            json.Set("resting_quantity", Codecs.Int64, RestingQuantity);
+        }
+
+        internal override void ReadField(string name, object value)
+        {
+            switch (name)
+            {
+                case "quantity": Quantity = Codecs.Int64.Decode(value); break;
+                case "price": Price = Codecs.Int64.Decode(value); break;
+                case "resting_quantity": RestingQuantity = Codecs.Int64.Decode(value); break;
             }
         }
     }
@@ -417,6 +451,7 @@ namespace Sunreach
     internal static partial class Codecs
     {
         internal static readonly Codec<LedgerEntry> LedgerEntry = CreateMessageCodec(() => new LedgerEntry());
+        internal static readonly Codec<Fill> Fill = CreateMessageCodec(() => new Fill());
         internal static readonly Codec<ListLedgerEntriesRequest> ListLedgerEntriesRequest = CreateMessageCodec(() => new ListLedgerEntriesRequest());
         internal static readonly Codec<LedgerEntryPage> LedgerEntryPage = CreateMessageCodec(() => new LedgerEntryPage());
         internal static readonly Codec<GetItemHistoryRequest> GetItemHistoryRequest = CreateMessageCodec(() => new GetItemHistoryRequest());

@@ -31,6 +31,9 @@ namespace Sunreach
         internal static readonly Route GetTrade = new Route(HttpMethod.Get, "/v1/trades/{trade_id}", "get_trade", takesToken: false);
         internal static readonly Route ListPlayerListings = new Route(HttpMethod.Get, "/v1/players/{player}/listings", "list_player_listings", takesToken: false);
         internal static readonly Route ListPlayerBids = new Route(HttpMethod.Get, "/v1/players/{player}/bids", "list_player_bids", takesToken: false);
+        internal static readonly Route GetOrder = new Route(HttpMethod.Get, "/v1/orders/{order_id}", "get_order", takesToken: false);
+        internal static readonly Route ListPlayerOrders = new Route(HttpMethod.Get, "/v1/players/{player}/orders", "list_player_orders", takesToken: false);
+        internal static readonly Route GetOrderBook = new Route(HttpMethod.Get, "/v1/assets/{asset}/depth", "get_order_book", takesToken: false);
         internal static readonly Route GetSwitches = new Route(HttpMethod.Get, "/v1/switches", "get_switches", takesToken: false);
         internal static readonly Route ListOperatorActions = new Route(HttpMethod.Get, "/v1/operator-actions", "list_operator_actions", takesToken: false);
         internal static readonly Route ListAssets = new Route(HttpMethod.Get, "/v1/catalog", null, takesToken: false);
@@ -92,6 +95,15 @@ namespace Sunreach
         /// <summary>ListPlayerBids returns the auctions that a player leads.</summary>
         public Task<BidPage> ListPlayerBidsAsync(ListPlayerBidsRequest request, TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
             ReadAsync(Route.ListPlayerBids, request, Codecs.BidPage, timeout, cancellationToken);
+        /// <summary>GetOrder returns an order and its fills so far.</summary>
+        public Task<Order> GetOrderAsync(GetOrderRequest request, TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
+            ReadAsync(Route.GetOrder, request, Codecs.Order, timeout, cancellationToken);
+        /// <summary>ListPlayerOrders returns a player's pending and open orders.</summary>
+        public Task<OrderPage> ListPlayerOrdersAsync(ListPlayerOrdersRequest request, TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
+            ReadAsync(Route.ListPlayerOrders, request, Codecs.OrderPage, timeout, cancellationToken);
+        /// <summary>GetOrderBook returns the best prices of an order book, with their quantities.</summary>
+        public Task<OrderBook> GetOrderBookAsync(GetOrderBookRequest request, TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
+            ReadAsync(Route.GetOrderBook, request, Codecs.OrderBook, timeout, cancellationToken);
         /// <summary>GetSwitches returns the switches that are in force in each region.</summary>
         public Task<Switches> GetSwitchesAsync(GetSwitchesRequest request, TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
             ReadAsync(Route.GetSwitches, request, Codecs.Switches, timeout, cancellationToken);

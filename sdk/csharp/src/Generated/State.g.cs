@@ -25,7 +25,7 @@ namespace Sunreach.V1
         /// <summary>The most entries of each list to return. The default is 1000.</summary>
         public uint PageSize { get; set; }
         public string PageToken { get; set; } = "";
-        /// <summary>Also list the goods and deposit of each open listing in escrow.</summary>
+        /// <summary>Also list the goods and deposit of each open listing, and what each open order holds, in escrow.</summary>
         public bool IncludeListings { get; set; }
         /// <summary>The name_checksum of the caller's copy of the catalog. If the player's shard knows that catalog, it returns currencies and stacks in packed_stacks instead of available. The client libraries set this themselves.</summary>
         public ulong KnownNameChecksum { get; set; }
@@ -65,7 +65,7 @@ namespace Sunreach.V1
         public ulong Version { get; set; }
         /// <summary>Spendable currencies, stacks and unique items.</summary>
         public List<Amount> Available { get; set; } = new List<Amount>();
-        /// <summary>Funds behind pending requests, leading bids and entries of draws, by currency. Only the first page has them.</summary>
+        /// <summary>Funds behind pending requests, leading bids and entries of draws, by currency, and the goods of pending sell orders. Only the first page has them.</summary>
         public List<Amount> Held { get; set; } = new List<Amount>();
         /// <summary>Oldest first, at most 100 on a page.</summary>
         public List<PendingRequest> PendingRequests { get; set; } = new List<PendingRequest>();
@@ -79,7 +79,7 @@ namespace Sunreach.V1
         public bool ChangedSinceFirstPage { get; set; }
         /// <summary>Only with known_name_checksum: the entries that precede those in available. Each is two varints: the asset's ID minus that of the entry before, and the quantity. For an asset that the caller's catalog lacks, a zero byte, the name's length as a varint and the name come before the quantity. An ID without a name has the name "#ID".</summary>
         public byte[] PackedStacks { get; set; } = System.Array.Empty<byte>();
-        /// <summary>The player's value in bids, trades and draws, and with include_listings in listings. At most 100 entries on a page.</summary>
+        /// <summary>The player's value in bids, trades and draws, and with include_listings in listings and orders. At most 100 entries on a page.</summary>
         public List<Escrow> Escrow { get; set; } = new List<Escrow>();
         /// <summary>Covers the changes of listings that this shows. Pass it to later searches. In a batch, the ReadResponse has it.</summary>
         public string ConsistencyToken { get; set; } = "";
@@ -128,9 +128,9 @@ namespace Sunreach.V1
     /// <summary>Escrow is value that has left a player's inventory and not yet changed its owner.</summary>
     public sealed class Escrow : Message
     {
-        /// <summary>"listed", "deposit", "bid", "trade", "draw", or "in_transit" for a pending offer_trade.</summary>
+        /// <summary>"listed", "deposit", "bid", "trade", "draw", "order", or "in_transit" for a pending offer_trade.</summary>
         public string Location { get; set; } = "";
-        /// <summary>The listing, trade or drop.</summary>
+        /// <summary>The listing, trade, drop or order.</summary>
         public ulong ObjectId { get; set; }
         public List<Amount> Amounts { get; set; } = new List<Amount>();
 
@@ -160,7 +160,7 @@ namespace Sunreach.V1
     {
         /// <summary>The operation's field name in WriteRequest, such as "bid".</summary>
         public string Operation { get; set; } = "";
-        /// <summary>The listing, drop or trade.</summary>
+        /// <summary>The listing, drop, trade or order.</summary>
         public ulong TargetId { get; set; }
         public Amount? Held { get; set; }
         public long Timestamp { get; set; }

@@ -6,6 +6,14 @@ using Sunreach.V1;
 
 namespace Sunreach.V1
 {
+    /// <summary>OrderSide says whether an order buys or sells.</summary>
+    public enum OrderSide
+    {
+        Unspecified = 0,
+        Buy = 1,
+        Sell = 2,
+    }
+
     /// <summary>DropMode says who gets a drop's fixed-price copies.</summary>
     public enum DropMode
     {
@@ -76,6 +84,8 @@ namespace Sunreach.V1
         public AbandonKey? AbandonKey { get => _operation.FieldNumber == 22 ? (AbandonKey?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 22) _operation = (22, value); } }
         public DiscardDeliveries? DiscardDeliveries { get => _operation.FieldNumber == 100 ? (DiscardDeliveries?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 100) _operation = (100, value); } }
         public EnterDraw? EnterDraw { get => _operation.FieldNumber == 300 ? (EnterDraw?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 300) _operation = (300, value); } }
+        public CreateOrder? CreateOrder { get => _operation.FieldNumber == 23 ? (CreateOrder?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 23) _operation = (23, value); } }
+        public CancelOrder? CancelOrder { get => _operation.FieldNumber == 24 ? (CancelOrder?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 24) _operation = (24, value); } }
         public CreateDrop? CreateDrop { get => _operation.FieldNumber == 40 ? (CreateDrop?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 40) _operation = (40, value); } }
         public ControlDrop? ControlDrop { get => _operation.FieldNumber == 41 ? (ControlDrop?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 41) _operation = (41, value); } }
         public FreezePlayer? FreezePlayer { get => _operation.FieldNumber == 42 ? (FreezePlayer?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 42) _operation = (42, value); } }
@@ -116,6 +126,8 @@ namespace Sunreach.V1
             json.SetOptional("abandon_key", Codecs.AbandonKey, AbandonKey);
             json.SetOptional("discard_deliveries", Codecs.DiscardDeliveries, DiscardDeliveries);
             json.SetOptional("enter_draw", Codecs.EnterDraw, EnterDraw);
+            json.SetOptional("create_order", Codecs.CreateOrder, CreateOrder);
+            json.SetOptional("cancel_order", Codecs.CancelOrder, CancelOrder);
             json.SetOptional("create_drop", Codecs.CreateDrop, CreateDrop);
             json.SetOptional("control_drop", Codecs.ControlDrop, ControlDrop);
             json.SetOptional("freeze_player", Codecs.FreezePlayer, FreezePlayer);
@@ -156,6 +168,8 @@ namespace Sunreach.V1
                 case "abandon_key": AbandonKey = Codecs.AbandonKey.Decode(value); break;
                 case "discard_deliveries": DiscardDeliveries = Codecs.DiscardDeliveries.Decode(value); break;
                 case "enter_draw": EnterDraw = Codecs.EnterDraw.Decode(value); break;
+                case "create_order": CreateOrder = Codecs.CreateOrder.Decode(value); break;
+                case "cancel_order": CancelOrder = Codecs.CancelOrder.Decode(value); break;
                 case "create_drop": CreateDrop = Codecs.CreateDrop.Decode(value); break;
                 case "control_drop": ControlDrop = Codecs.ControlDrop.Decode(value); break;
                 case "freeze_player": FreezePlayer = Codecs.FreezePlayer.Decode(value); break;
@@ -179,11 +193,11 @@ namespace Sunreach.V1
         public long Timestamp { get; set; }
         /// <summary>Zero, unless another region's clocks are fast. Subtract it from timestamp before comparing that with a deadline, such as closes_at.</summary>
         public long TimestampLead { get; set; }
-        /// <summary>The listing, drop or trade that the write created.</summary>
+        /// <summary>The listing, drop, trade or order that the write created, or the order that it cancelled.</summary>
         public ulong Id { get; set; }
         /// <summary>The unique item that was bought, or the first of the consecutive serials that were minted.</summary>
         public ulong Serial { get; set; }
-        /// <summary>The total price charged by buy, buy_drop or a bid that bought out.</summary>
+        /// <summary>The total price charged by buy, buy_drop or a bid that bought out. For create_order, that of filled_quantity, before a seller's fee.</summary>
         public long Price { get; set; }
         /// <summary>The epoch granted by acquire_lease.</summary>
         public ulong LeaseEpoch { get; set; }
@@ -205,6 +219,10 @@ namespace Sunreach.V1
         public long SupersededBy { get; set; }
         /// <summary>The item_version of every item that an exchange has updated.</summary>
         public ulong ItemVersion { get; set; }
+        /// <summary>The units that create_order has bought or sold at once, or that an order had before cancel_order.</summary>
+        public long FilledQuantity { get; set; }
+        /// <summary>The other units of create_order rest on the book. If false, their escrow has returned.</summary>
+        public bool Resting { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static WriteResponse Parse(string json) => Codecs.WriteResponse.Decode(JsonParser.ParseObject(json));
@@ -229,6 +247,8 @@ namespace Sunreach.V1
             json.Set("drop_announced", Codecs.Boolean, DropAnnounced);
             json.Set("superseded_by", Codecs.Int64, SupersededBy);
             json.Set("item_version", Codecs.UInt64, ItemVersion);
+            json.Set("filled_quantity", Codecs.Int64, FilledQuantity);
+            json.Set("resting", Codecs.Boolean, Resting);
         }
 
         internal override void ReadField(string name, object value)
@@ -253,6 +273,8 @@ namespace Sunreach.V1
                 case "drop_announced": DropAnnounced = Codecs.Boolean.Decode(value); break;
                 case "superseded_by": SupersededBy = Codecs.Int64.Decode(value); break;
                 case "item_version": ItemVersion = Codecs.UInt64.Decode(value); break;
+                case "filled_quantity": FilledQuantity = Codecs.Int64.Decode(value); break;
+                case "resting": Resting = Codecs.Boolean.Decode(value); break;
             }
         }
     }
@@ -794,6 +816,73 @@ namespace Sunreach.V1
         }
     }
 
+    /// <summary>CreateOrder, from cluster version 4, buys or sells on the world's order book of asset and currency. It holds the goods, or quantity times limit_unit_price. It fills from the best resting orders, the earliest first, each at that order's price.</summary>
+    public sealed class CreateOrder : Message
+    {
+        public OrderSide Side { get; set; }
+        /// <summary>A stackable item type, or another currency.</summary>
+        public string Asset { get; set; } = "";
+        /// <summary>At most 1,000,000,000.</summary>
+        public long Quantity { get; set; }
+        public string Currency { get; set; } = "";
+        /// <summary>The most that a buyer pays for a unit, or the least that a seller accepts.</summary>
+        public long LimitUnitPrice { get; set; }
+        /// <summary>How long the units that do not fill at once rest on the book. If zero, they return at once.</summary>
+        public ulong DurationMs { get; set; }
+        /// <summary>Fill the whole quantity at once, or nothing. duration_ms must be zero.</summary>
+        public bool AllOrNone { get; set; }
+
+        /// <summary>Parses the JSON that ToString returns.</summary>
+        public static CreateOrder Parse(string json) => Codecs.CreateOrder.Decode(JsonParser.ParseObject(json));
+
+        internal override void WriteFields(JsonObject json)
+        {
+            json.Set("side", Codecs.OrderSide, Side);
+            json.Set("asset", Codecs.String, Asset);
+            json.Set("quantity", Codecs.Int64, Quantity);
+            json.Set("currency", Codecs.String, Currency);
+            json.Set("limit_unit_price", Codecs.Int64, LimitUnitPrice);
+            json.Set("duration_ms", Codecs.UInt64, DurationMs);
+            json.Set("all_or_none", Codecs.Boolean, AllOrNone);
+        }
+
+        internal override void ReadField(string name, object value)
+        {
+            switch (name)
+            {
+                case "side": Side = Codecs.OrderSide.Decode(value); break;
+                case "asset": Asset = Codecs.String.Decode(value); break;
+                case "quantity": Quantity = Codecs.Int64.Decode(value); break;
+                case "currency": Currency = Codecs.String.Decode(value); break;
+                case "limit_unit_price": LimitUnitPrice = Codecs.Int64.Decode(value); break;
+                case "duration_ms": DurationMs = Codecs.UInt64.Decode(value); break;
+                case "all_or_none": AllOrNone = Codecs.Boolean.Decode(value); break;
+            }
+        }
+    }
+
+    /// <summary>CancelOrder returns the escrow of the unfilled units of the player's own order.</summary>
+    public sealed class CancelOrder : Message
+    {
+        public ulong OrderId { get; set; }
+
+        /// <summary>Parses the JSON that ToString returns.</summary>
+        public static CancelOrder Parse(string json) => Codecs.CancelOrder.Decode(JsonParser.ParseObject(json));
+
+        internal override void WriteFields(JsonObject json)
+        {
+            json.Set("order_id", Codecs.UInt64, OrderId);
+        }
+
+        internal override void ReadField(string name, object value)
+        {
+            switch (name)
+            {
+                case "order_id": OrderId = Codecs.UInt64.Decode(value); break;
+            }
+        }
+    }
+
     /// <summary>CreateDrop offers a limited number of copies of a unique item type in every region. Each copy is minted for its buyer, and its price is sunk.</summary>
     public sealed class CreateDrop : Message
     {
@@ -1101,6 +1190,7 @@ namespace Sunreach
 {
     internal static partial class Codecs
     {
+        internal static readonly Codec<OrderSide> OrderSide = CreateEnumCodec((V1.OrderSide.Unspecified, "ORDER_SIDE_UNSPECIFIED"), (V1.OrderSide.Buy, "ORDER_SIDE_BUY"), (V1.OrderSide.Sell, "ORDER_SIDE_SELL"));
         internal static readonly Codec<DropMode> DropMode = CreateEnumCodec((V1.DropMode.Unspecified, "DROP_MODE_UNSPECIFIED"), (V1.DropMode.FirstCome, "DROP_MODE_FIRST_COME"), (V1.DropMode.Draw, "DROP_MODE_DRAW"));
         internal static readonly Codec<DropAction> DropAction = CreateEnumCodec((V1.DropAction.Unspecified, "DROP_ACTION_UNSPECIFIED"), (V1.DropAction.Pause, "DROP_ACTION_PAUSE"), (V1.DropAction.Resume, "DROP_ACTION_RESUME"), (V1.DropAction.Reschedule, "DROP_ACTION_RESCHEDULE"), (V1.DropAction.Close, "DROP_ACTION_CLOSE"), (V1.DropAction.Cancel, "DROP_ACTION_CANCEL"));
         internal static readonly Codec<Feature> Feature = CreateEnumCodec((V1.Feature.Unspecified, "FEATURE_UNSPECIFIED"), (V1.Feature.Trading, "FEATURE_TRADING"), (V1.Feature.Transfers, "FEATURE_TRANSFERS"), (V1.Feature.MintReason, "FEATURE_MINT_REASON"));
@@ -1127,6 +1217,8 @@ namespace Sunreach
         internal static readonly Codec<OfferTrade> OfferTrade = CreateMessageCodec(() => new OfferTrade());
         internal static readonly Codec<ConfirmTrade> ConfirmTrade = CreateMessageCodec(() => new ConfirmTrade());
         internal static readonly Codec<CancelTrade> CancelTrade = CreateMessageCodec(() => new CancelTrade());
+        internal static readonly Codec<CreateOrder> CreateOrder = CreateMessageCodec(() => new CreateOrder());
+        internal static readonly Codec<CancelOrder> CancelOrder = CreateMessageCodec(() => new CancelOrder());
         internal static readonly Codec<CreateDrop> CreateDrop = CreateMessageCodec(() => new CreateDrop());
         internal static readonly Codec<ReverseDropSale> ReverseDropSale = CreateMessageCodec(() => new ReverseDropSale());
         internal static readonly Codec<RegionWeight> RegionWeight = CreateMessageCodec(() => new RegionWeight());

@@ -27,10 +27,15 @@ function renderAmount(amount, assets) {
   return [getDisplayName(asset, assets), " ", link, renderItemState(amount)];
 }
 
+function describeFill({ quantity, price, resting_quantity: restingQuantity = "0" }) {
+  return `${formatInteger(quantity)} for ${formatInteger(price)}, ${formatInteger(restingQuantity)} still on the book`;
+}
+
 function renderCause(entry) {
   return [
     `${entry.kind}${entry.reason ? `: ${entry.reason}` : ""} `,
     renderPlayerLink(entry.counterparty),
+    entry.fill && renderNote(describeFill(entry.fill)),
     entry.corrected_entry_id && renderNote("corrects entry ", renderIdentifier(entry.corrected_entry_id)),
     entry.reference_id && renderNote("for ", renderIdentifier(entry.reference_id)),
     entry.service && renderNote(`by ${entry.service}`),

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file sunreach/v1/history.proto.
  */
 export const file_sunreach_v1_history: GenFile = /*@__PURE__*/
-  fileDesc("ChlzdW5yZWFjaC92MS9oaXN0b3J5LnByb3RvEgtzdW5yZWFjaC52MSKcAwoLTGVkZ2VyRW50cnkSCgoCaWQYASABKAQSEQoJdGltZXN0YW1wGAIgASgDEg4KBnBsYXllchgDIAEoCRIPCgd2ZXJzaW9uGAQgASgEEgwKBGtpbmQYBSABKAkSDwoHaG9sZGluZxgGIAEoCRINCgVhc3NldBgHIAEoCRIQCghxdWFudGl0eRgIIAEoAxIOCgZzZXJpYWwYCSABKAQSDwoHYmFsYW5jZRgKIAEoAxIOCgZyZWFzb24YCyABKAkSDwoHc2VydmljZRgMIAEoCRIUCgxjb3VudGVycGFydHkYDSABKAkSFAoMcmVmZXJlbmNlX2lkGA4gASgEEhoKEmNvcnJlY3RlZF9lbnRyeV9pZBgPIAEoBBIZChFtYXlfcHJlY2VkZV9zdGFydBgQIAEoCBIbChNoYXNfb3BlcmF0b3JfcmVhc29uGBEgASgIEiEKBGl0ZW0YEiABKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSKAoLbWludGVkX2l0ZW0YEyABKAsyEy5zdW5yZWFjaC52MS5BbW91bnQikAEKGExpc3RMZWRnZXJFbnRyaWVzUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSDQoFYXNzZXQYAiABKAkSFwoPc3RhcnRfdGltZXN0YW1wGAMgASgDEhUKDWVuZF90aW1lc3RhbXAYBCABKAMSEQoJcGFnZV9zaXplGAUgASgNEhIKCnBhZ2VfdG9rZW4YBiABKAkigQEKD0xlZGdlckVudHJ5UGFnZRIpCgdlbnRyaWVzGAEgAygLMhguc3VucmVhY2gudjEuTGVkZ2VyRW50cnkSFwoPbmV4dF9wYWdlX3Rva2VuGAIgASgJEg4KBnBydW5lZBgDIAEoCBIaChFjb25zaXN0ZW5jeV90b2tlbhiWASABKAkiTgoVR2V0SXRlbUhpc3RvcnlSZXF1ZXN0Eg4KBnNlcmlhbBgBIAEoBBIRCglwYWdlX3NpemUYAiABKA0SEgoKcGFnZV90b2tlbhgDIAEoCSKzAQoLSXRlbUhpc3RvcnkSKwoIbG9jYXRpb24YASABKAsyGS5zdW5yZWFjaC52MS5JdGVtTG9jYXRpb24SKQoHZW50cmllcxgCIAMoCzIYLnN1bnJlYWNoLnYxLkxlZGdlckVudHJ5EhcKD25leHRfcGFnZV90b2tlbhgDIAEoCRIXCg9taXNzaW5nX3JlZ2lvbnMYBCADKAkSGgoRY29uc2lzdGVuY3lfdG9rZW4YlgEgASgJImYKDEl0ZW1Mb2NhdGlvbhINCgVzdGF0ZRgBIAEoCRIOCgZwbGF5ZXIYAiABKAkSFAoMcmVmZXJlbmNlX2lkGAMgASgEEiEKBGl0ZW0YBCABKAsyEy5zdW5yZWFjaC52MS5BbW91bnQiuQEKE1N0cmVhbUV2ZW50c1JlcXVlc3QSDwoHcGxheWVycxgBIAMoCRIOCgZjdXJzb3IYAiABKAkSSwoOYWZ0ZXJfdmVyc2lvbnMYAyADKAsyMy5zdW5yZWFjaC52MS5TdHJlYW1FdmVudHNSZXF1ZXN0LkFmdGVyVmVyc2lvbnNFbnRyeRo0ChJBZnRlclZlcnNpb25zRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgEOgI4ASJGChNFeHBvcnRMZWRnZXJSZXF1ZXN0Eg8KB3JlZ2lvbnMYASADKAkSDgoGY3Vyc29yGAIgASgJEg4KBmZvbGxvdxgDIAEoCCLUAQoLTGVkZ2VyQmF0Y2gSKQoHZW50cmllcxgBIAMoCzIYLnN1bnJlYWNoLnYxLkxlZGdlckVudHJ5Eg4KBmN1cnNvchgCIAEoCRIXCg9taXNzaW5nX3JlZ2lvbnMYAyADKAkSFAoHaXNfbGFzdBgEIAEoCEgAiAEBEjIKDm9wZW5pbmdfdG90YWxzGAUgAygLMhouc3VucmVhY2gudjEuT3BlbmluZ1RvdGFscxIbChNhZnRlcl92ZXJzaW9uX2NvdW50GAYgASgNQgoKCF9pc19sYXN0InEKDU9wZW5pbmdUb3RhbHMSDQoFc2hhcmQYASABKAkSDQoFYXNzZXQYAiABKAkSDgoGbWludGVkGAMgASgEEgwKBHN1bmsYBCABKAQSEQoJYXZhaWxhYmxlGAUgASgEEhEKCWNsYWltYWJsZRgGIAEoBCKDAQoWUmVhZFNoYXJkTGVkZ2VyUmVxdWVzdBIWCg5maXJzdF9zZXF1ZW5jZRgBIAEoBBIOCgZzZXJpYWwYAiABKAQSEQoJbWF4X2NvdW50GAMgASgNEi4KBmZpbHRlchgEIAEoCzIeLnN1bnJlYWNoLnYxLlNoYXJkTGVkZ2VyRmlsdGVyIlYKEVNoYXJkTGVkZ2VyRmlsdGVyEgoKAmlkGAEgASgGEg8KB2Jhc2VfaWQYAiABKAYSEgoKd29yZF9jb3VudBgDIAEoDRIQCghhY2NvdW50cxgEIAMoBCLsAwoLU2hhcmRMZWRnZXISFgoOZmlyc3RfcmV0YWluZWQYASABKAQSFQoNbmV4dF9zZXF1ZW5jZRgCIAEoBBIRCgl0aW1lc3RhbXAYAyABKAMSDQoFcGFnZXMYBCADKAwSFAoMZW5kX3NlcXVlbmNlGAUgASgEEi4KDGl0ZW1fZW50cmllcxgGIAMoCzIYLnN1bnJlYWNoLnYxLkxlZGdlckVudHJ5EjEKD2xhc3RfaXRlbV9lbnRyeRgHIAEoCzIYLnN1bnJlYWNoLnYxLkxlZGdlckVudHJ5EjAKDWl0ZW1fbG9jYXRpb24YCCABKAsyGS5zdW5yZWFjaC52MS5JdGVtTG9jYXRpb24SEwoLYXNzZXRfY291bnQYCSABKA0SFQoNcHJ1bmVkX3RvdGFscxgKIAEoDBIWCg50aW1lc3RhbXBfbGVhZBgLIAEoAxIYChBwcnVuZWRfdGltZXN0YW1wGAwgASgDEhIKCmdhcF9ib3VuZHMYDSADKAQSGQoRY2xvY2tfc3RlcF9ib3VuZHMYDiADKAMSGQoQY2F0YWxvZ19yZXZpc2lvbhjeAiABKAQSEQoJZW50cnlfYWdlGA8gASgDEhMKC2lzX2ZpbHRlcmVkGBAgASgIEhEKCXNlbGVjdGlvbhgRIAEoDDLWAgoOSGlzdG9yeVNlcnZpY2USWAoRTGlzdExlZGdlckVudHJpZXMSJS5zdW5yZWFjaC52MS5MaXN0TGVkZ2VyRW50cmllc1JlcXVlc3QaHC5zdW5yZWFjaC52MS5MZWRnZXJFbnRyeVBhZ2USTgoOR2V0SXRlbUhpc3RvcnkSIi5zdW5yZWFjaC52MS5HZXRJdGVtSGlzdG9yeVJlcXVlc3QaGC5zdW5yZWFjaC52MS5JdGVtSGlzdG9yeRJMCgxTdHJlYW1FdmVudHMSIC5zdW5yZWFjaC52MS5TdHJlYW1FdmVudHNSZXF1ZXN0Ghguc3VucmVhY2gudjEuTGVkZ2VyQmF0Y2gwARJMCgxFeHBvcnRMZWRnZXISIC5zdW5yZWFjaC52MS5FeHBvcnRMZWRnZXJSZXF1ZXN0Ghguc3VucmVhY2gudjEuTGVkZ2VyQmF0Y2gwAUI4WjZnaXRodWIuY29tL3N1bHZhbmUvc3VucmVhY2gvYXBpL3N1bnJlYWNoL3YxO3N1bnJlYWNodjFiBnByb3RvMw", [file_sunreach_v1_common]);
+  fileDesc("ChlzdW5yZWFjaC92MS9oaXN0b3J5LnByb3RvEgtzdW5yZWFjaC52MSK9AwoLTGVkZ2VyRW50cnkSCgoCaWQYASABKAQSEQoJdGltZXN0YW1wGAIgASgDEg4KBnBsYXllchgDIAEoCRIPCgd2ZXJzaW9uGAQgASgEEgwKBGtpbmQYBSABKAkSDwoHaG9sZGluZxgGIAEoCRINCgVhc3NldBgHIAEoCRIQCghxdWFudGl0eRgIIAEoAxIOCgZzZXJpYWwYCSABKAQSDwoHYmFsYW5jZRgKIAEoAxIOCgZyZWFzb24YCyABKAkSDwoHc2VydmljZRgMIAEoCRIUCgxjb3VudGVycGFydHkYDSABKAkSFAoMcmVmZXJlbmNlX2lkGA4gASgEEhoKEmNvcnJlY3RlZF9lbnRyeV9pZBgPIAEoBBIZChFtYXlfcHJlY2VkZV9zdGFydBgQIAEoCBIbChNoYXNfb3BlcmF0b3JfcmVhc29uGBEgASgIEiEKBGl0ZW0YEiABKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSKAoLbWludGVkX2l0ZW0YEyABKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSHwoEZmlsbBgUIAEoCzIRLnN1bnJlYWNoLnYxLkZpbGwiQQoERmlsbBIQCghxdWFudGl0eRgBIAEoAxINCgVwcmljZRgCIAEoAxIYChByZXN0aW5nX3F1YW50aXR5GAMgASgDIpABChhMaXN0TGVkZ2VyRW50cmllc1JlcXVlc3QSDgoGcGxheWVyGAEgASgJEg0KBWFzc2V0GAIgASgJEhcKD3N0YXJ0X3RpbWVzdGFtcBgDIAEoAxIVCg1lbmRfdGltZXN0YW1wGAQgASgDEhEKCXBhZ2Vfc2l6ZRgFIAEoDRISCgpwYWdlX3Rva2VuGAYgASgJIoEBCg9MZWRnZXJFbnRyeVBhZ2USKQoHZW50cmllcxgBIAMoCzIYLnN1bnJlYWNoLnYxLkxlZGdlckVudHJ5EhcKD25leHRfcGFnZV90b2tlbhgCIAEoCRIOCgZwcnVuZWQYAyABKAgSGgoRY29uc2lzdGVuY3lfdG9rZW4YlgEgASgJIk4KFUdldEl0ZW1IaXN0b3J5UmVxdWVzdBIOCgZzZXJpYWwYASABKAQSEQoJcGFnZV9zaXplGAIgASgNEhIKCnBhZ2VfdG9rZW4YAyABKAkiswEKC0l0ZW1IaXN0b3J5EisKCGxvY2F0aW9uGAEgASgLMhkuc3VucmVhY2gudjEuSXRlbUxvY2F0aW9uEikKB2VudHJpZXMYAiADKAsyGC5zdW5yZWFjaC52MS5MZWRnZXJFbnRyeRIXCg9uZXh0X3BhZ2VfdG9rZW4YAyABKAkSFwoPbWlzc2luZ19yZWdpb25zGAQgAygJEhoKEWNvbnNpc3RlbmN5X3Rva2VuGJYBIAEoCSJmCgxJdGVtTG9jYXRpb24SDQoFc3RhdGUYASABKAkSDgoGcGxheWVyGAIgASgJEhQKDHJlZmVyZW5jZV9pZBgDIAEoBBIhCgRpdGVtGAQgASgLMhMuc3VucmVhY2gudjEuQW1vdW50IrkBChNTdHJlYW1FdmVudHNSZXF1ZXN0Eg8KB3BsYXllcnMYASADKAkSDgoGY3Vyc29yGAIgASgJEksKDmFmdGVyX3ZlcnNpb25zGAMgAygLMjMuc3VucmVhY2gudjEuU3RyZWFtRXZlbnRzUmVxdWVzdC5BZnRlclZlcnNpb25zRW50cnkaNAoSQWZ0ZXJWZXJzaW9uc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAEiRgoTRXhwb3J0TGVkZ2VyUmVxdWVzdBIPCgdyZWdpb25zGAEgAygJEg4KBmN1cnNvchgCIAEoCRIOCgZmb2xsb3cYAyABKAgi1AEKC0xlZGdlckJhdGNoEikKB2VudHJpZXMYASADKAsyGC5zdW5yZWFjaC52MS5MZWRnZXJFbnRyeRIOCgZjdXJzb3IYAiABKAkSFwoPbWlzc2luZ19yZWdpb25zGAMgAygJEhQKB2lzX2xhc3QYBCABKAhIAIgBARIyCg5vcGVuaW5nX3RvdGFscxgFIAMoCzIaLnN1bnJlYWNoLnYxLk9wZW5pbmdUb3RhbHMSGwoTYWZ0ZXJfdmVyc2lvbl9jb3VudBgGIAEoDUIKCghfaXNfbGFzdCJxCg1PcGVuaW5nVG90YWxzEg0KBXNoYXJkGAEgASgJEg0KBWFzc2V0GAIgASgJEg4KBm1pbnRlZBgDIAEoBBIMCgRzdW5rGAQgASgEEhEKCWF2YWlsYWJsZRgFIAEoBBIRCgljbGFpbWFibGUYBiABKAQigwEKFlJlYWRTaGFyZExlZGdlclJlcXVlc3QSFgoOZmlyc3Rfc2VxdWVuY2UYASABKAQSDgoGc2VyaWFsGAIgASgEEhEKCW1heF9jb3VudBgDIAEoDRIuCgZmaWx0ZXIYBCABKAsyHi5zdW5yZWFjaC52MS5TaGFyZExlZGdlckZpbHRlciJWChFTaGFyZExlZGdlckZpbHRlchIKCgJpZBgBIAEoBhIPCgdiYXNlX2lkGAIgASgGEhIKCndvcmRfY291bnQYAyABKA0SEAoIYWNjb3VudHMYBCADKAQi7AMKC1NoYXJkTGVkZ2VyEhYKDmZpcnN0X3JldGFpbmVkGAEgASgEEhUKDW5leHRfc2VxdWVuY2UYAiABKAQSEQoJdGltZXN0YW1wGAMgASgDEg0KBXBhZ2VzGAQgAygMEhQKDGVuZF9zZXF1ZW5jZRgFIAEoBBIuCgxpdGVtX2VudHJpZXMYBiADKAsyGC5zdW5yZWFjaC52MS5MZWRnZXJFbnRyeRIxCg9sYXN0X2l0ZW1fZW50cnkYByABKAsyGC5zdW5yZWFjaC52MS5MZWRnZXJFbnRyeRIwCg1pdGVtX2xvY2F0aW9uGAggASgLMhkuc3VucmVhY2gudjEuSXRlbUxvY2F0aW9uEhMKC2Fzc2V0X2NvdW50GAkgASgNEhUKDXBydW5lZF90b3RhbHMYCiABKAwSFgoOdGltZXN0YW1wX2xlYWQYCyABKAMSGAoQcHJ1bmVkX3RpbWVzdGFtcBgMIAEoAxISCgpnYXBfYm91bmRzGA0gAygEEhkKEWNsb2NrX3N0ZXBfYm91bmRzGA4gAygDEhkKEGNhdGFsb2dfcmV2aXNpb24Y3gIgASgEEhEKCWVudHJ5X2FnZRgPIAEoAxITCgtpc19maWx0ZXJlZBgQIAEoCBIRCglzZWxlY3Rpb24YESABKAwy1gIKDkhpc3RvcnlTZXJ2aWNlElgKEUxpc3RMZWRnZXJFbnRyaWVzEiUuc3VucmVhY2gudjEuTGlzdExlZGdlckVudHJpZXNSZXF1ZXN0Ghwuc3VucmVhY2gudjEuTGVkZ2VyRW50cnlQYWdlEk4KDkdldEl0ZW1IaXN0b3J5EiIuc3VucmVhY2gudjEuR2V0SXRlbUhpc3RvcnlSZXF1ZXN0Ghguc3VucmVhY2gudjEuSXRlbUhpc3RvcnkSTAoMU3RyZWFtRXZlbnRzEiAuc3VucmVhY2gudjEuU3RyZWFtRXZlbnRzUmVxdWVzdBoYLnN1bnJlYWNoLnYxLkxlZGdlckJhdGNoMAESTAoMRXhwb3J0TGVkZ2VyEiAuc3VucmVhY2gudjEuRXhwb3J0TGVkZ2VyUmVxdWVzdBoYLnN1bnJlYWNoLnYxLkxlZGdlckJhdGNoMAFCOFo2Z2l0aHViLmNvbS9zdWx2YW5lL3N1bnJlYWNoL2FwaS9zdW5yZWFjaC92MTtzdW5yZWFjaHYxYgZwcm90bzM", [file_sunreach_v1_common]);
 
 /**
  * LedgerEntry is one change of one asset of one player.
@@ -49,7 +49,7 @@ export type LedgerEntry = Message<"sunreach.v1.LedgerEntry"> & {
   /**
    * "mint", "sink", "sent", "received", "returned", "listed", "unlisted",
    * "held", "refunded", "outbid", "bought", "won", "sold", "traded", "claimed",
-   * "updated" or "operator".
+   * "updated", "filled" or "operator".
    *
    * @generated from field: string kind = 5;
    */
@@ -109,7 +109,7 @@ export type LedgerEntry = Message<"sunreach.v1.LedgerEntry"> & {
   counterparty: string;
 
   /**
-   * The listing, drop or trade.
+   * The listing, drop, trade or order.
    *
    * @generated from field: uint64 reference_id = 14;
    */
@@ -151,6 +151,13 @@ export type LedgerEntry = Message<"sunreach.v1.LedgerEntry"> & {
    * @generated from field: sunreach.v1.Amount minted_item = 19;
    */
   mintedItem?: Amount | undefined;
+
+  /**
+   * For the kind "filled", whose quantity is a buyer's goods or a seller's proceeds.
+   *
+   * @generated from field: sunreach.v1.Fill fill = 20;
+   */
+  fill?: Fill | undefined;
 };
 
 /**
@@ -159,6 +166,39 @@ export type LedgerEntry = Message<"sunreach.v1.LedgerEntry"> & {
  */
 export const LedgerEntrySchema: GenMessage<LedgerEntry> = /*@__PURE__*/
   messageDesc(file_sunreach_v1_history, 0);
+
+/**
+ * Fill is the units of an order that were bought or sold in one step.
+ *
+ * @generated from message sunreach.v1.Fill
+ */
+export type Fill = Message<"sunreach.v1.Fill"> & {
+  /**
+   * @generated from field: int64 quantity = 1;
+   */
+  quantity: bigint;
+
+  /**
+   * The total price, before a seller's fee.
+   *
+   * @generated from field: int64 price = 2;
+   */
+  price: bigint;
+
+  /**
+   * The units that still rest on the book. If zero, the order has ended.
+   *
+   * @generated from field: int64 resting_quantity = 3;
+   */
+  restingQuantity: bigint;
+};
+
+/**
+ * Describes the message sunreach.v1.Fill.
+ * Use `create(FillSchema)` to create a new message.
+ */
+export const FillSchema: GenMessage<Fill> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_history, 1);
 
 /**
  * ListLedgerEntriesRequest reads one page of a player's ledger.
@@ -207,7 +247,7 @@ export type ListLedgerEntriesRequest = Message<"sunreach.v1.ListLedgerEntriesReq
  * Use `create(ListLedgerEntriesRequestSchema)` to create a new message.
  */
 export const ListLedgerEntriesRequestSchema: GenMessage<ListLedgerEntriesRequest> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_history, 1);
+  messageDesc(file_sunreach_v1_history, 2);
 
 /**
  * LedgerEntryPage may be short or empty even though it has a next_page_token.
@@ -245,7 +285,7 @@ export type LedgerEntryPage = Message<"sunreach.v1.LedgerEntryPage"> & {
  * Use `create(LedgerEntryPageSchema)` to create a new message.
  */
 export const LedgerEntryPageSchema: GenMessage<LedgerEntryPage> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_history, 2);
+  messageDesc(file_sunreach_v1_history, 3);
 
 /**
  * GetItemHistoryRequest reads one page of a unique item's history.
@@ -274,7 +314,7 @@ export type GetItemHistoryRequest = Message<"sunreach.v1.GetItemHistoryRequest">
  * Use `create(GetItemHistoryRequestSchema)` to create a new message.
  */
 export const GetItemHistoryRequestSchema: GenMessage<GetItemHistoryRequest> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_history, 3);
+  messageDesc(file_sunreach_v1_history, 4);
 
 /**
  * ItemHistory is a unique item's location and provenance.
@@ -319,7 +359,7 @@ export type ItemHistory = Message<"sunreach.v1.ItemHistory"> & {
  * Use `create(ItemHistorySchema)` to create a new message.
  */
 export const ItemHistorySchema: GenMessage<ItemHistory> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_history, 4);
+  messageDesc(file_sunreach_v1_history, 5);
 
 /**
  * ItemLocation is where a unique item is.
@@ -363,7 +403,7 @@ export type ItemLocation = Message<"sunreach.v1.ItemLocation"> & {
  * Use `create(ItemLocationSchema)` to create a new message.
  */
 export const ItemLocationSchema: GenMessage<ItemLocation> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_history, 5);
+  messageDesc(file_sunreach_v1_history, 6);
 
 /**
  * StreamEventsRequest subscribes to a set of players. To change the set, open a
@@ -399,7 +439,7 @@ export type StreamEventsRequest = Message<"sunreach.v1.StreamEventsRequest"> & {
  * Use `create(StreamEventsRequestSchema)` to create a new message.
  */
 export const StreamEventsRequestSchema: GenMessage<StreamEventsRequest> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_history, 6);
+  messageDesc(file_sunreach_v1_history, 7);
 
 /**
  * ExportLedgerRequest selects the entries to export.
@@ -435,7 +475,7 @@ export type ExportLedgerRequest = Message<"sunreach.v1.ExportLedgerRequest"> & {
  * Use `create(ExportLedgerRequestSchema)` to create a new message.
  */
 export const ExportLedgerRequestSchema: GenMessage<ExportLedgerRequest> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_history, 7);
+  messageDesc(file_sunreach_v1_history, 8);
 
 /**
  * LedgerBatch is the next part of a stream. Each player's entries come in order,
@@ -496,7 +536,7 @@ export type LedgerBatch = Message<"sunreach.v1.LedgerBatch"> & {
  * Use `create(LedgerBatchSchema)` to create a new message.
  */
 export const LedgerBatchSchema: GenMessage<LedgerBatch> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_history, 8);
+  messageDesc(file_sunreach_v1_history, 9);
 
 /**
  * OpeningTotals sums one shard's pruned entries of one asset, modulo 2^64.
@@ -543,7 +583,7 @@ export type OpeningTotals = Message<"sunreach.v1.OpeningTotals"> & {
  * Use `create(OpeningTotalsSchema)` to create a new message.
  */
 export const OpeningTotalsSchema: GenMessage<OpeningTotals> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_history, 9);
+  messageDesc(file_sunreach_v1_history, 10);
 
 /**
  * ReadShardLedgerRequest is the query between nodes behind item histories and
@@ -582,7 +622,7 @@ export type ReadShardLedgerRequest = Message<"sunreach.v1.ReadShardLedgerRequest
  * Use `create(ReadShardLedgerRequestSchema)` to create a new message.
  */
 export const ReadShardLedgerRequestSchema: GenMessage<ReadShardLedgerRequest> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_history, 10);
+  messageDesc(file_sunreach_v1_history, 11);
 
 /**
  * ShardLedgerFilter names or describes a Bloom filter of accounts, which the leader keeps in memory.
@@ -624,7 +664,7 @@ export type ShardLedgerFilter = Message<"sunreach.v1.ShardLedgerFilter"> & {
  * Use `create(ShardLedgerFilterSchema)` to create a new message.
  */
 export const ShardLedgerFilterSchema: GenMessage<ShardLedgerFilter> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_history, 11);
+  messageDesc(file_sunreach_v1_history, 12);
 
 /**
  * ShardLedger is a range of one shard's ledger.
@@ -757,7 +797,7 @@ export type ShardLedger = Message<"sunreach.v1.ShardLedger"> & {
  * Use `create(ShardLedgerSchema)` to create a new message.
  */
 export const ShardLedgerSchema: GenMessage<ShardLedger> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_history, 12);
+  messageDesc(file_sunreach_v1_history, 13);
 
 /**
  * HistoryService reads the ledger. Any node accepts any request.

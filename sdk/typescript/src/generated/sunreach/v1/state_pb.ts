@@ -47,7 +47,7 @@ export type GetPlayerRequest = Message<"sunreach.v1.GetPlayerRequest"> & {
   pageToken: string;
 
   /**
-   * Also list the goods and deposit of each open listing in escrow.
+   * Also list the goods and deposit of each open listing, and what each open order holds, in escrow.
    *
    * @generated from field: bool include_listings = 100;
    */
@@ -95,7 +95,7 @@ export type Player = Message<"sunreach.v1.Player"> & {
   available: Amount[];
 
   /**
-   * Funds behind pending requests, leading bids and entries of draws, by currency. Only the first page has them.
+   * Funds behind pending requests, leading bids and entries of draws, by currency, and the goods of pending sell orders. Only the first page has them.
    *
    * @generated from field: repeated sunreach.v1.Amount held = 4;
    */
@@ -149,7 +149,7 @@ export type Player = Message<"sunreach.v1.Player"> & {
   packedStacks: Uint8Array;
 
   /**
-   * The player's value in bids, trades and draws, and with include_listings in listings. At most 100 entries on a page.
+   * The player's value in bids, trades and draws, and with include_listings in listings and orders. At most 100 entries on a page.
    *
    * @generated from field: repeated sunreach.v1.Escrow escrow = 100;
    */
@@ -177,14 +177,14 @@ export const PlayerSchema: GenMessage<Player> = /*@__PURE__*/
  */
 export type Escrow = Message<"sunreach.v1.Escrow"> & {
   /**
-   * "listed", "deposit", "bid", "trade", "draw", or "in_transit" for a pending offer_trade.
+   * "listed", "deposit", "bid", "trade", "draw", "order", or "in_transit" for a pending offer_trade.
    *
    * @generated from field: string location = 1;
    */
   location: string;
 
   /**
-   * The listing, trade or drop.
+   * The listing, trade, drop or order.
    *
    * @generated from field: uint64 object_id = 2;
    */
@@ -217,7 +217,7 @@ export type PendingRequest = Message<"sunreach.v1.PendingRequest"> & {
   operation: string;
 
   /**
-   * The listing, drop or trade.
+   * The listing, drop, trade or order.
    *
    * @generated from field: uint64 target_id = 2;
    */

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file sunreach/v1/write.proto.
  */
 export const file_sunreach_v1_write: GenFile = /*@__PURE__*/
-  fileDesc("ChdzdW5yZWFjaC92MS93cml0ZS5wcm90bxILc3VucmVhY2gudjEi7wsKDFdyaXRlUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSFwoPaWRlbXBvdGVuY3lfa2V5GAIgASgJEh0KEGV4cGVjdGVkX3ZlcnNpb24YAyABKARIAYgBARITCgtsZWFzZV9lcG9jaBgEIAEoBBIUCgd3YWl0X21zGAUgASgNSAKIAQESEgoJbm90X2FmdGVyGJADIAEoAxIYCg9jb250cm9sX3ZlcnNpb24YkQMgASgDEikKCHRyYW5zZmVyGAYgASgLMhUuc3VucmVhY2gudjEuVHJhbnNmZXJIABIpCghleGNoYW5nZRgHIAEoCzIVLnN1bnJlYWNoLnYxLkV4Y2hhbmdlSAASIQoEbWludBgIIAEoCzIRLnN1bnJlYWNoLnYxLk1pbnRIABIhCgRzaW5rGAkgASgLMhEuc3VucmVhY2gudjEuU2lua0gAEjQKDmNyZWF0ZV9saXN0aW5nGAogASgLMhouc3VucmVhY2gudjEuQ3JlYXRlTGlzdGluZ0gAEjQKDmNhbmNlbF9saXN0aW5nGAsgASgLMhouc3VucmVhY2gudjEuQ2FuY2VsTGlzdGluZ0gAEh8KA2J1eRgMIAEoCzIQLnN1bnJlYWNoLnYxLkJ1eUgAEh8KA2JpZBgNIAEoCzIQLnN1bnJlYWNoLnYxLkJpZEgAEigKCGJ1eV9kcm9wGA4gASgLMhQuc3VucmVhY2gudjEuQnV5RHJvcEgAEjIKDWNyZWF0ZV9wbGF5ZXIYDyABKAsyGS5zdW5yZWFjaC52MS5DcmVhdGVQbGF5ZXJIABI4ChBjbGFpbV9kZWxpdmVyaWVzGBAgASgLMhwuc3VucmVhY2gudjEuQ2xhaW1EZWxpdmVyaWVzSAASMgoNYWNxdWlyZV9sZWFzZRgRIAEoCzIZLnN1bnJlYWNoLnYxLkFjcXVpcmVMZWFzZUgAEiwKCm9wZW5fdHJhZGUYEiABKAsyFi5zdW5yZWFjaC52MS5PcGVuVHJhZGVIABIuCgtvZmZlcl90cmFkZRgTIAEoCzIXLnN1bnJlYWNoLnYxLk9mZmVyVHJhZGVIABIyCg1jb25maXJtX3RyYWRlGBQgASgLMhkuc3VucmVhY2gudjEuQ29uZmlybVRyYWRlSAASMAoMY2FuY2VsX3RyYWRlGBUgASgLMhguc3VucmVhY2gudjEuQ2FuY2VsVHJhZGVIABIuCgthYmFuZG9uX2tleRgWIAEoCzIXLnN1bnJlYWNoLnYxLkFiYW5kb25LZXlIABI8ChJkaXNjYXJkX2RlbGl2ZXJpZXMYZCABKAsyHi5zdW5yZWFjaC52MS5EaXNjYXJkRGVsaXZlcmllc0gAEi0KCmVudGVyX2RyYXcYrAIgASgLMhYuc3VucmVhY2gudjEuRW50ZXJEcmF3SAASLgoLY3JlYXRlX2Ryb3AYKCABKAsyFy5zdW5yZWFjaC52MS5DcmVhdGVEcm9wSAASMAoMY29udHJvbF9kcm9wGCkgASgLMhguc3VucmVhY2gudjEuQ29udHJvbERyb3BIABIyCg1mcmVlemVfcGxheWVyGCogASgLMhkuc3VucmVhY2gudjEuRnJlZXplUGxheWVySAASNAoOcmVtb3ZlX2xpc3RpbmcYKyABKAsyGi5zdW5yZWFjaC52MS5SZW1vdmVMaXN0aW5nSAASLAoKc2V0X3N3aXRjaBgsIAEoCzIWLnN1bnJlYWNoLnYxLlNldFN3aXRjaEgAEi0KCmNvbXBlbnNhdGUYLSABKAsyFy5zdW5yZWFjaC52MS5Db21wZW5zYXRlSAASNAoOdXBkYXRlX2NhdGFsb2cYLiABKAsyGi5zdW5yZWFjaC52MS5VcGRhdGVDYXRhbG9nSAASOgoRcmV2ZXJzZV9kcm9wX3NhbGUYrQIgASgLMhwuc3VucmVhY2gudjEuUmV2ZXJzZURyb3BTYWxlSABCCwoJb3BlcmF0aW9uQhMKEV9leHBlY3RlZF92ZXJzaW9uQgoKCF93YWl0X21zIrcDCg1Xcml0ZVJlc3BvbnNlEiUKB291dGNvbWUYASABKA4yFC5zdW5yZWFjaC52MS5PdXRjb21lEiEKBWVycm9yGAIgASgLMhIuc3VucmVhY2gudjEuRXJyb3ISDwoHdmVyc2lvbhgDIAEoBBIRCgl0aW1lc3RhbXAYBCABKAMSFgoOdGltZXN0YW1wX2xlYWQYRiABKAMSCgoCaWQYBSABKAQSDgoGc2VyaWFsGAYgASgEEg0KBXByaWNlGAcgASgDEhMKC2xlYXNlX2Vwb2NoGAggASgEEhkKEWNvbnNpc3RlbmN5X3Rva2VuGAkgASgJEhUKDW9mZmVyX3ZlcnNpb24YCiABKAQSDwoHZGVwb3NpdBgLIAEoAxIYChByZWplY3RlZF9ieV9mYWN0GAwgASgIEhwKE3VuY29uZmlybWVkX3JlZ2lvbnMYyAEgAygJEh4KFWNvbmZpcm1hdGlvbl9kZWFkbGluZRjJASABKAMSFwoOZHJvcF9hbm5vdW5jZWQYrAIgASgIEhYKDXN1cGVyc2VkZWRfYnkYygEgASgDEhQKDGl0ZW1fdmVyc2lvbhgNIAEoBCIrCgpBYmFuZG9uS2V5Eh0KFWluY2x1ZGVfcGxheWVyX3dyaXRlcxgBIAEoCCIOCgxDcmVhdGVQbGF5ZXIiPAoETWludBIkCgdhbW91bnRzGAEgAygLMhMuc3VucmVhY2gudjEuQW1vdW50Eg4KBnJlYXNvbhgCIAEoCSI8CgRTaW5rEiQKB2Ftb3VudHMYASADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSDgoGcmVhc29uGAIgASgJIokBCghFeGNoYW5nZRIhCgRzaW5rGAEgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EiEKBG1pbnQYAiADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSDgoGcmVhc29uGAMgASgJEicKBnVwZGF0ZRgEIAMoCzIXLnN1bnJlYWNoLnYxLkl0ZW1VcGRhdGUitAIKCkl0ZW1VcGRhdGUSDgoGc2VyaWFsGAEgASgEEiIKFWV4cGVjdGVkX2l0ZW1fdmVyc2lvbhgCIAEoBEgAiAEBEhcKCmF0dHJpYnV0ZXMYAyABKAlIAYgBARI7Cgpwcm9wZXJ0aWVzGAQgAygLMicuc3VucmVhY2gudjEuSXRlbVVwZGF0ZS5Qcm9wZXJ0aWVzRW50cnkSGgoScmVtb3ZlZF9wcm9wZXJ0aWVzGAUgAygJEhYKCXNvdWxib3VuZBgGIAEoCEgCiAEBGjEKD1Byb3BlcnRpZXNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBQhgKFl9leHBlY3RlZF9pdGVtX3ZlcnNpb25CDQoLX2F0dHJpYnV0ZXNCDAoKX3NvdWxib3VuZCJDCghUcmFuc2ZlchIRCglyZWNpcGllbnQYASABKAkSJAoHYW1vdW50cxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudCKZAQoNQ3JlYXRlTGlzdGluZxIhCgRpdGVtGAEgASgLMhMuc3VucmVhY2gudjEuQW1vdW50EhAKCGN1cnJlbmN5GAIgASgJEhIKCnVuaXRfcHJpY2UYAyABKAMSKgoHYXVjdGlvbhgEIAEoCzIZLnN1bnJlYWNoLnYxLkF1Y3Rpb25UZXJtcxITCgtkdXJhdGlvbl9tcxgFIAEoBCKYAQoMQXVjdGlvblRlcm1zEhQKDHN0YXJ0aW5nX2JpZBgBIAEoAxIVCg1taW5faW5jcmVtZW50GAIgASgDEhQKDGJ1eW91dF9wcmljZRgDIAEoAxIVCg1yZXNlcnZlX3ByaWNlGAQgASgDEhQKDGV4dGVuc2lvbl9tcxgFIAEoBBIYChBtYXhfZXh0ZW5zaW9uX21zGAYgASgEIiMKDUNhbmNlbExpc3RpbmcSEgoKbGlzdGluZ19pZBgBIAEoBCJVCgNCdXkSEgoKbGlzdGluZ19pZBgBIAEoBBIQCghxdWFudGl0eRgCIAEoAxIQCghjdXJyZW5jeRgDIAEoCRIWCg5tYXhfdW5pdF9wcmljZRgEIAEoAyI7CgNCaWQSEgoKbGlzdGluZ19pZBgBIAEoBBIQCghjdXJyZW5jeRgCIAEoCRIOCgZhbW91bnQYAyABKAMiGgoHQnV5RHJvcBIPCgdkcm9wX2lkGAEgASgEIhwKCUVudGVyRHJhdxIPCgdkcm9wX2lkGAEgASgEIjcKD0NsYWltRGVsaXZlcmllcxIkCgdhbW91bnRzGGQgAygLMhMuc3VucmVhY2gudjEuQW1vdW50IjkKEURpc2NhcmREZWxpdmVyaWVzEiQKB2Ftb3VudHMYASADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQiDgoMQWNxdWlyZUxlYXNlIlwKCU9wZW5UcmFkZRIUCgxjb3VudGVycGFydHkYASABKAkSJAoHYW1vdW50cxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBITCgtkdXJhdGlvbl9tcxgDIAEoBCJECgpPZmZlclRyYWRlEhAKCHRyYWRlX2lkGAEgASgEEiQKB2Ftb3VudHMYAiADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQiNwoMQ29uZmlybVRyYWRlEhAKCHRyYWRlX2lkGAEgASgEEhUKDW9mZmVyX3ZlcnNpb24YAiABKAQiHwoLQ2FuY2VsVHJhZGUSEAoIdHJhZGVfaWQYASABKAQixAMKCkNyZWF0ZURyb3ASDAoEaXRlbRgBIAEoCRIQCghjdXJyZW5jeRgCIAEoCRINCgVwcmljZRgDIAEoAxITCgtzdG9ja19jb3VudBgEIAEoDRIUCgxwbGF5ZXJfbGltaXQYBSABKA0SEAoIb3BlbnNfYXQYBiABKAMSMQoOcmVnaW9uX3dlaWdodHMYByADKAsyGS5zdW5yZWFjaC52MS5SZWdpb25XZWlnaHQSGgoSYnVja2V0c19wZXJfcmVnaW9uGAggASgNEhUKDWF1Y3Rpb25fY291bnQYCSABKA0SKgoHYXVjdGlvbhgKIAEoCzIZLnN1bnJlYWNoLnYxLkF1Y3Rpb25UZXJtcxIbChNhdWN0aW9uX2R1cmF0aW9uX21zGAsgASgEEhUKDGFubm91bmNlc19hdBisAiABKAMSJAoEbW9kZRitAiABKA4yFS5zdW5yZWFjaC52MS5Ecm9wTW9kZRIaChFlbnRyeV9kdXJhdGlvbl9tcxiuAiABKAQSGgoRZWxpZ2liaWxpdHlfYXNzZXQYrwIgASgJEhAKB3JlZ2lvbnMYsAIgAygJEhQKC2xpbWl0X2dyb3VwGLECIAEoCSIyCg9SZXZlcnNlRHJvcFNhbGUSDwoHZHJvcF9pZBgBIAEoBBIOCgZzZXJpYWwYAiABKAQiLgoMUmVnaW9uV2VpZ2h0Eg4KBnJlZ2lvbhgBIAEoCRIOCgZ3ZWlnaHQYAiABKA0iWQoLQ29udHJvbERyb3ASDwoHZHJvcF9pZBgBIAEoBBInCgZhY3Rpb24YAiABKA4yFy5zdW5yZWFjaC52MS5Ecm9wQWN0aW9uEhAKCG9wZW5zX2F0GAMgASgDIh4KDEZyZWV6ZVBsYXllchIOCgZmcm96ZW4YASABKAgiIwoNUmVtb3ZlTGlzdGluZxISCgpsaXN0aW5nX2lkGAEgASgEIlMKCVNldFN3aXRjaBIlCgdmZWF0dXJlGAEgASgOMhQuc3VucmVhY2gudjEuRmVhdHVyZRIOCgZyZWFzb24YAiABKAkSDwoHZW5hYmxlZBgDIAEoCCKTAQoKQ29tcGVuc2F0ZRIaChJjb3JyZWN0ZWRfZW50cnlfaWQYASABKAQSIQoEc2luaxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIhCgRtaW50GAMgAygLMhMuc3VucmVhY2gudjEuQW1vdW50Eg4KBnJlYXNvbhgEIAEoCRITCgphZGRpdGlvbmFsGMgBIAEoCCJVCg1VcGRhdGVDYXRhbG9nEhQKDGNhdGFsb2dfdG9tbBgBIAEoCRIXCg9jb25maXJtX3BydW5pbmcYAiABKAgSFQoNbWVyZ2VkX3NoYTI1NhgDIAEoCSpTCghEcm9wTW9kZRIZChVEUk9QX01PREVfVU5TUEVDSUZJRUQQABIYChREUk9QX01PREVfRklSU1RfQ09NRRABEhIKDkRST1BfTU9ERV9EUkFXEAIqowEKCkRyb3BBY3Rpb24SGwoXRFJPUF9BQ1RJT05fVU5TUEVDSUZJRUQQABIVChFEUk9QX0FDVElPTl9QQVVTRRABEhYKEkRST1BfQUNUSU9OX1JFU1VNRRACEhoKFkRST1BfQUNUSU9OX1JFU0NIRURVTEUQAxIVChFEUk9QX0FDVElPTl9DTE9TRRAEEhYKEkRST1BfQUNUSU9OX0NBTkNFTBAFKmcKB0ZlYXR1cmUSFwoTRkVBVFVSRV9VTlNQRUNJRklFRBAAEhMKD0ZFQVRVUkVfVFJBRElORxABEhUKEUZFQVRVUkVfVFJBTlNGRVJTEAISFwoTRkVBVFVSRV9NSU5UX1JFQVNPThADQjhaNmdpdGh1Yi5jb20vc3VsdmFuZS9zdW5yZWFjaC9hcGkvc3VucmVhY2gvdjE7c3VucmVhY2h2MWIGcHJvdG8z", [file_sunreach_v1_common]);
+  fileDesc("ChdzdW5yZWFjaC92MS93cml0ZS5wcm90bxILc3VucmVhY2gudjEi0wwKDFdyaXRlUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSFwoPaWRlbXBvdGVuY3lfa2V5GAIgASgJEh0KEGV4cGVjdGVkX3ZlcnNpb24YAyABKARIAYgBARITCgtsZWFzZV9lcG9jaBgEIAEoBBIUCgd3YWl0X21zGAUgASgNSAKIAQESEgoJbm90X2FmdGVyGJADIAEoAxIYCg9jb250cm9sX3ZlcnNpb24YkQMgASgDEikKCHRyYW5zZmVyGAYgASgLMhUuc3VucmVhY2gudjEuVHJhbnNmZXJIABIpCghleGNoYW5nZRgHIAEoCzIVLnN1bnJlYWNoLnYxLkV4Y2hhbmdlSAASIQoEbWludBgIIAEoCzIRLnN1bnJlYWNoLnYxLk1pbnRIABIhCgRzaW5rGAkgASgLMhEuc3VucmVhY2gudjEuU2lua0gAEjQKDmNyZWF0ZV9saXN0aW5nGAogASgLMhouc3VucmVhY2gudjEuQ3JlYXRlTGlzdGluZ0gAEjQKDmNhbmNlbF9saXN0aW5nGAsgASgLMhouc3VucmVhY2gudjEuQ2FuY2VsTGlzdGluZ0gAEh8KA2J1eRgMIAEoCzIQLnN1bnJlYWNoLnYxLkJ1eUgAEh8KA2JpZBgNIAEoCzIQLnN1bnJlYWNoLnYxLkJpZEgAEigKCGJ1eV9kcm9wGA4gASgLMhQuc3VucmVhY2gudjEuQnV5RHJvcEgAEjIKDWNyZWF0ZV9wbGF5ZXIYDyABKAsyGS5zdW5yZWFjaC52MS5DcmVhdGVQbGF5ZXJIABI4ChBjbGFpbV9kZWxpdmVyaWVzGBAgASgLMhwuc3VucmVhY2gudjEuQ2xhaW1EZWxpdmVyaWVzSAASMgoNYWNxdWlyZV9sZWFzZRgRIAEoCzIZLnN1bnJlYWNoLnYxLkFjcXVpcmVMZWFzZUgAEiwKCm9wZW5fdHJhZGUYEiABKAsyFi5zdW5yZWFjaC52MS5PcGVuVHJhZGVIABIuCgtvZmZlcl90cmFkZRgTIAEoCzIXLnN1bnJlYWNoLnYxLk9mZmVyVHJhZGVIABIyCg1jb25maXJtX3RyYWRlGBQgASgLMhkuc3VucmVhY2gudjEuQ29uZmlybVRyYWRlSAASMAoMY2FuY2VsX3RyYWRlGBUgASgLMhguc3VucmVhY2gudjEuQ2FuY2VsVHJhZGVIABIuCgthYmFuZG9uX2tleRgWIAEoCzIXLnN1bnJlYWNoLnYxLkFiYW5kb25LZXlIABI8ChJkaXNjYXJkX2RlbGl2ZXJpZXMYZCABKAsyHi5zdW5yZWFjaC52MS5EaXNjYXJkRGVsaXZlcmllc0gAEi0KCmVudGVyX2RyYXcYrAIgASgLMhYuc3VucmVhY2gudjEuRW50ZXJEcmF3SAASMAoMY3JlYXRlX29yZGVyGBcgASgLMhguc3VucmVhY2gudjEuQ3JlYXRlT3JkZXJIABIwCgxjYW5jZWxfb3JkZXIYGCABKAsyGC5zdW5yZWFjaC52MS5DYW5jZWxPcmRlckgAEi4KC2NyZWF0ZV9kcm9wGCggASgLMhcuc3VucmVhY2gudjEuQ3JlYXRlRHJvcEgAEjAKDGNvbnRyb2xfZHJvcBgpIAEoCzIYLnN1bnJlYWNoLnYxLkNvbnRyb2xEcm9wSAASMgoNZnJlZXplX3BsYXllchgqIAEoCzIZLnN1bnJlYWNoLnYxLkZyZWV6ZVBsYXllckgAEjQKDnJlbW92ZV9saXN0aW5nGCsgASgLMhouc3VucmVhY2gudjEuUmVtb3ZlTGlzdGluZ0gAEiwKCnNldF9zd2l0Y2gYLCABKAsyFi5zdW5yZWFjaC52MS5TZXRTd2l0Y2hIABItCgpjb21wZW5zYXRlGC0gASgLMhcuc3VucmVhY2gudjEuQ29tcGVuc2F0ZUgAEjQKDnVwZGF0ZV9jYXRhbG9nGC4gASgLMhouc3VucmVhY2gudjEuVXBkYXRlQ2F0YWxvZ0gAEjoKEXJldmVyc2VfZHJvcF9zYWxlGK0CIAEoCzIcLnN1bnJlYWNoLnYxLlJldmVyc2VEcm9wU2FsZUgAQgsKCW9wZXJhdGlvbkITChFfZXhwZWN0ZWRfdmVyc2lvbkIKCghfd2FpdF9tcyLhAwoNV3JpdGVSZXNwb25zZRIlCgdvdXRjb21lGAEgASgOMhQuc3VucmVhY2gudjEuT3V0Y29tZRIhCgVlcnJvchgCIAEoCzISLnN1bnJlYWNoLnYxLkVycm9yEg8KB3ZlcnNpb24YAyABKAQSEQoJdGltZXN0YW1wGAQgASgDEhYKDnRpbWVzdGFtcF9sZWFkGEYgASgDEgoKAmlkGAUgASgEEg4KBnNlcmlhbBgGIAEoBBINCgVwcmljZRgHIAEoAxITCgtsZWFzZV9lcG9jaBgIIAEoBBIZChFjb25zaXN0ZW5jeV90b2tlbhgJIAEoCRIVCg1vZmZlcl92ZXJzaW9uGAogASgEEg8KB2RlcG9zaXQYCyABKAMSGAoQcmVqZWN0ZWRfYnlfZmFjdBgMIAEoCBIcChN1bmNvbmZpcm1lZF9yZWdpb25zGMgBIAMoCRIeChVjb25maXJtYXRpb25fZGVhZGxpbmUYyQEgASgDEhcKDmRyb3BfYW5ub3VuY2VkGKwCIAEoCBIWCg1zdXBlcnNlZGVkX2J5GMoBIAEoAxIUCgxpdGVtX3ZlcnNpb24YDSABKAQSFwoPZmlsbGVkX3F1YW50aXR5GA4gASgDEg8KB3Jlc3RpbmcYDyABKAgiKwoKQWJhbmRvbktleRIdChVpbmNsdWRlX3BsYXllcl93cml0ZXMYASABKAgiDgoMQ3JlYXRlUGxheWVyIjwKBE1pbnQSJAoHYW1vdW50cxgBIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIOCgZyZWFzb24YAiABKAkiPAoEU2luaxIkCgdhbW91bnRzGAEgAygLMhMuc3VucmVhY2gudjEuQW1vdW50Eg4KBnJlYXNvbhgCIAEoCSKJAQoIRXhjaGFuZ2USIQoEc2luaxgBIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIhCgRtaW50GAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50Eg4KBnJlYXNvbhgDIAEoCRInCgZ1cGRhdGUYBCADKAsyFy5zdW5yZWFjaC52MS5JdGVtVXBkYXRlIrQCCgpJdGVtVXBkYXRlEg4KBnNlcmlhbBgBIAEoBBIiChVleHBlY3RlZF9pdGVtX3ZlcnNpb24YAiABKARIAIgBARIXCgphdHRyaWJ1dGVzGAMgASgJSAGIAQESOwoKcHJvcGVydGllcxgEIAMoCzInLnN1bnJlYWNoLnYxLkl0ZW1VcGRhdGUuUHJvcGVydGllc0VudHJ5EhoKEnJlbW92ZWRfcHJvcGVydGllcxgFIAMoCRIWCglzb3VsYm91bmQYBiABKAhIAogBARoxCg9Qcm9wZXJ0aWVzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgDOgI4AUIYChZfZXhwZWN0ZWRfaXRlbV92ZXJzaW9uQg0KC19hdHRyaWJ1dGVzQgwKCl9zb3VsYm91bmQiQwoIVHJhbnNmZXISEQoJcmVjaXBpZW50GAEgASgJEiQKB2Ftb3VudHMYAiADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQimQEKDUNyZWF0ZUxpc3RpbmcSIQoEaXRlbRgBIAEoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIQCghjdXJyZW5jeRgCIAEoCRISCgp1bml0X3ByaWNlGAMgASgDEioKB2F1Y3Rpb24YBCABKAsyGS5zdW5yZWFjaC52MS5BdWN0aW9uVGVybXMSEwoLZHVyYXRpb25fbXMYBSABKAQimAEKDEF1Y3Rpb25UZXJtcxIUCgxzdGFydGluZ19iaWQYASABKAMSFQoNbWluX2luY3JlbWVudBgCIAEoAxIUCgxidXlvdXRfcHJpY2UYAyABKAMSFQoNcmVzZXJ2ZV9wcmljZRgEIAEoAxIUCgxleHRlbnNpb25fbXMYBSABKAQSGAoQbWF4X2V4dGVuc2lvbl9tcxgGIAEoBCIjCg1DYW5jZWxMaXN0aW5nEhIKCmxpc3RpbmdfaWQYASABKAQiVQoDQnV5EhIKCmxpc3RpbmdfaWQYASABKAQSEAoIcXVhbnRpdHkYAiABKAMSEAoIY3VycmVuY3kYAyABKAkSFgoObWF4X3VuaXRfcHJpY2UYBCABKAMiOwoDQmlkEhIKCmxpc3RpbmdfaWQYASABKAQSEAoIY3VycmVuY3kYAiABKAkSDgoGYW1vdW50GAMgASgDIhoKB0J1eURyb3ASDwoHZHJvcF9pZBgBIAEoBCIcCglFbnRlckRyYXcSDwoHZHJvcF9pZBgBIAEoBCI3Cg9DbGFpbURlbGl2ZXJpZXMSJAoHYW1vdW50cxhkIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudCI5ChFEaXNjYXJkRGVsaXZlcmllcxIkCgdhbW91bnRzGAEgAygLMhMuc3VucmVhY2gudjEuQW1vdW50Ig4KDEFjcXVpcmVMZWFzZSJcCglPcGVuVHJhZGUSFAoMY291bnRlcnBhcnR5GAEgASgJEiQKB2Ftb3VudHMYAiADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSEwoLZHVyYXRpb25fbXMYAyABKAQiRAoKT2ZmZXJUcmFkZRIQCgh0cmFkZV9pZBgBIAEoBBIkCgdhbW91bnRzGAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50IjcKDENvbmZpcm1UcmFkZRIQCgh0cmFkZV9pZBgBIAEoBBIVCg1vZmZlcl92ZXJzaW9uGAIgASgEIh8KC0NhbmNlbFRyYWRlEhAKCHRyYWRlX2lkGAEgASgEIqoBCgtDcmVhdGVPcmRlchIkCgRzaWRlGAEgASgOMhYuc3VucmVhY2gudjEuT3JkZXJTaWRlEg0KBWFzc2V0GAIgASgJEhAKCHF1YW50aXR5GAMgASgDEhAKCGN1cnJlbmN5GAQgASgJEhgKEGxpbWl0X3VuaXRfcHJpY2UYBSABKAMSEwoLZHVyYXRpb25fbXMYBiABKAQSEwoLYWxsX29yX25vbmUYByABKAgiHwoLQ2FuY2VsT3JkZXISEAoIb3JkZXJfaWQYASABKAQixAMKCkNyZWF0ZURyb3ASDAoEaXRlbRgBIAEoCRIQCghjdXJyZW5jeRgCIAEoCRINCgVwcmljZRgDIAEoAxITCgtzdG9ja19jb3VudBgEIAEoDRIUCgxwbGF5ZXJfbGltaXQYBSABKA0SEAoIb3BlbnNfYXQYBiABKAMSMQoOcmVnaW9uX3dlaWdodHMYByADKAsyGS5zdW5yZWFjaC52MS5SZWdpb25XZWlnaHQSGgoSYnVja2V0c19wZXJfcmVnaW9uGAggASgNEhUKDWF1Y3Rpb25fY291bnQYCSABKA0SKgoHYXVjdGlvbhgKIAEoCzIZLnN1bnJlYWNoLnYxLkF1Y3Rpb25UZXJtcxIbChNhdWN0aW9uX2R1cmF0aW9uX21zGAsgASgEEhUKDGFubm91bmNlc19hdBisAiABKAMSJAoEbW9kZRitAiABKA4yFS5zdW5yZWFjaC52MS5Ecm9wTW9kZRIaChFlbnRyeV9kdXJhdGlvbl9tcxiuAiABKAQSGgoRZWxpZ2liaWxpdHlfYXNzZXQYrwIgASgJEhAKB3JlZ2lvbnMYsAIgAygJEhQKC2xpbWl0X2dyb3VwGLECIAEoCSIyCg9SZXZlcnNlRHJvcFNhbGUSDwoHZHJvcF9pZBgBIAEoBBIOCgZzZXJpYWwYAiABKAQiLgoMUmVnaW9uV2VpZ2h0Eg4KBnJlZ2lvbhgBIAEoCRIOCgZ3ZWlnaHQYAiABKA0iWQoLQ29udHJvbERyb3ASDwoHZHJvcF9pZBgBIAEoBBInCgZhY3Rpb24YAiABKA4yFy5zdW5yZWFjaC52MS5Ecm9wQWN0aW9uEhAKCG9wZW5zX2F0GAMgASgDIh4KDEZyZWV6ZVBsYXllchIOCgZmcm96ZW4YASABKAgiIwoNUmVtb3ZlTGlzdGluZxISCgpsaXN0aW5nX2lkGAEgASgEIlMKCVNldFN3aXRjaBIlCgdmZWF0dXJlGAEgASgOMhQuc3VucmVhY2gudjEuRmVhdHVyZRIOCgZyZWFzb24YAiABKAkSDwoHZW5hYmxlZBgDIAEoCCKTAQoKQ29tcGVuc2F0ZRIaChJjb3JyZWN0ZWRfZW50cnlfaWQYASABKAQSIQoEc2luaxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIhCgRtaW50GAMgAygLMhMuc3VucmVhY2gudjEuQW1vdW50Eg4KBnJlYXNvbhgEIAEoCRITCgphZGRpdGlvbmFsGMgBIAEoCCJVCg1VcGRhdGVDYXRhbG9nEhQKDGNhdGFsb2dfdG9tbBgBIAEoCRIXCg9jb25maXJtX3BydW5pbmcYAiABKAgSFQoNbWVyZ2VkX3NoYTI1NhgDIAEoCSpQCglPcmRlclNpZGUSGgoWT1JERVJfU0lERV9VTlNQRUNJRklFRBAAEhIKDk9SREVSX1NJREVfQlVZEAESEwoPT1JERVJfU0lERV9TRUxMEAIqUwoIRHJvcE1vZGUSGQoVRFJPUF9NT0RFX1VOU1BFQ0lGSUVEEAASGAoURFJPUF9NT0RFX0ZJUlNUX0NPTUUQARISCg5EUk9QX01PREVfRFJBVxACKqMBCgpEcm9wQWN0aW9uEhsKF0RST1BfQUNUSU9OX1VOU1BFQ0lGSUVEEAASFQoRRFJPUF9BQ1RJT05fUEFVU0UQARIWChJEUk9QX0FDVElPTl9SRVNVTUUQAhIaChZEUk9QX0FDVElPTl9SRVNDSEVEVUxFEAMSFQoRRFJPUF9BQ1RJT05fQ0xPU0UQBBIWChJEUk9QX0FDVElPTl9DQU5DRUwQBSpnCgdGZWF0dXJlEhcKE0ZFQVRVUkVfVU5TUEVDSUZJRUQQABITCg9GRUFUVVJFX1RSQURJTkcQARIVChFGRUFUVVJFX1RSQU5TRkVSUxACEhcKE0ZFQVRVUkVfTUlOVF9SRUFTT04QA0I4WjZnaXRodWIuY29tL3N1bHZhbmUvc3VucmVhY2gvYXBpL3N1bnJlYWNoL3YxO3N1bnJlYWNodjFiBnByb3RvMw", [file_sunreach_v1_common]);
 
 /**
  * WriteRequest is one operation, executed at most once for each
@@ -198,6 +198,18 @@ export type WriteRequest = Message<"sunreach.v1.WriteRequest"> & {
     case: "enterDraw";
   } | {
     /**
+     * @generated from field: sunreach.v1.CreateOrder create_order = 23;
+     */
+    value: CreateOrder;
+    case: "createOrder";
+  } | {
+    /**
+     * @generated from field: sunreach.v1.CancelOrder cancel_order = 24;
+     */
+    value: CancelOrder;
+    case: "cancelOrder";
+  } | {
+    /**
      * @generated from field: sunreach.v1.CreateDrop create_drop = 40;
      */
     value: CreateDrop;
@@ -294,7 +306,7 @@ export type WriteResponse = Message<"sunreach.v1.WriteResponse"> & {
   timestampLead: bigint;
 
   /**
-   * The listing, drop or trade that the write created.
+   * The listing, drop, trade or order that the write created, or the order that it cancelled.
    *
    * @generated from field: uint64 id = 5;
    */
@@ -309,7 +321,7 @@ export type WriteResponse = Message<"sunreach.v1.WriteResponse"> & {
   serial: bigint;
 
   /**
-   * The total price charged by buy, buy_drop or a bid that bought out.
+   * The total price charged by buy, buy_drop or a bid that bought out. For create_order, that of filled_quantity, before a seller's fee.
    *
    * @generated from field: int64 price = 7;
    */
@@ -389,6 +401,20 @@ export type WriteResponse = Message<"sunreach.v1.WriteResponse"> & {
    * @generated from field: uint64 item_version = 13;
    */
   itemVersion: bigint;
+
+  /**
+   * The units that create_order has bought or sold at once, or that an order had before cancel_order.
+   *
+   * @generated from field: int64 filled_quantity = 14;
+   */
+  filledQuantity: bigint;
+
+  /**
+   * The other units of create_order rest on the book. If false, their escrow has returned.
+   *
+   * @generated from field: bool resting = 15;
+   */
+  resting: boolean;
 };
 
 /**
@@ -975,6 +1001,85 @@ export const CancelTradeSchema: GenMessage<CancelTrade> = /*@__PURE__*/
   messageDesc(file_sunreach_v1_write, 22);
 
 /**
+ * CreateOrder, from cluster version 4, buys or sells on the world's order book of asset and currency. It holds the goods, or
+ * quantity times limit_unit_price. It fills from the best resting orders, the earliest first, each at that order's price.
+ *
+ * @generated from message sunreach.v1.CreateOrder
+ */
+export type CreateOrder = Message<"sunreach.v1.CreateOrder"> & {
+  /**
+   * @generated from field: sunreach.v1.OrderSide side = 1;
+   */
+  side: OrderSide;
+
+  /**
+   * A stackable item type, or another currency.
+   *
+   * @generated from field: string asset = 2;
+   */
+  asset: string;
+
+  /**
+   * At most 1,000,000,000.
+   *
+   * @generated from field: int64 quantity = 3;
+   */
+  quantity: bigint;
+
+  /**
+   * @generated from field: string currency = 4;
+   */
+  currency: string;
+
+  /**
+   * The most that a buyer pays for a unit, or the least that a seller accepts.
+   *
+   * @generated from field: int64 limit_unit_price = 5;
+   */
+  limitUnitPrice: bigint;
+
+  /**
+   * How long the units that do not fill at once rest on the book. If zero, they return at once.
+   *
+   * @generated from field: uint64 duration_ms = 6;
+   */
+  durationMs: bigint;
+
+  /**
+   * Fill the whole quantity at once, or nothing. duration_ms must be zero.
+   *
+   * @generated from field: bool all_or_none = 7;
+   */
+  allOrNone: boolean;
+};
+
+/**
+ * Describes the message sunreach.v1.CreateOrder.
+ * Use `create(CreateOrderSchema)` to create a new message.
+ */
+export const CreateOrderSchema: GenMessage<CreateOrder> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_write, 23);
+
+/**
+ * CancelOrder returns the escrow of the unfilled units of the player's own order.
+ *
+ * @generated from message sunreach.v1.CancelOrder
+ */
+export type CancelOrder = Message<"sunreach.v1.CancelOrder"> & {
+  /**
+   * @generated from field: uint64 order_id = 1;
+   */
+  orderId: bigint;
+};
+
+/**
+ * Describes the message sunreach.v1.CancelOrder.
+ * Use `create(CancelOrderSchema)` to create a new message.
+ */
+export const CancelOrderSchema: GenMessage<CancelOrder> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_write, 24);
+
+/**
  * CreateDrop offers a limited number of copies of a unique item type in every
  * region. Each copy is minted for its buyer, and its price is sunk.
  *
@@ -1098,7 +1203,7 @@ export type CreateDrop = Message<"sunreach.v1.CreateDrop"> & {
  * Use `create(CreateDropSchema)` to create a new message.
  */
 export const CreateDropSchema: GenMessage<CreateDrop> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 23);
+  messageDesc(file_sunreach_v1_write, 25);
 
 /**
  * ReverseDropSale takes a copy back from the request's player, who got it from
@@ -1123,7 +1228,7 @@ export type ReverseDropSale = Message<"sunreach.v1.ReverseDropSale"> & {
  * Use `create(ReverseDropSaleSchema)` to create a new message.
  */
 export const ReverseDropSaleSchema: GenMessage<ReverseDropSale> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 24);
+  messageDesc(file_sunreach_v1_write, 26);
 
 /**
  * RegionWeight is a region's relative share.
@@ -1147,7 +1252,7 @@ export type RegionWeight = Message<"sunreach.v1.RegionWeight"> & {
  * Use `create(RegionWeightSchema)` to create a new message.
  */
 export const RegionWeightSchema: GenMessage<RegionWeight> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 25);
+  messageDesc(file_sunreach_v1_write, 27);
 
 /**
  * ControlDrop changes a drop.
@@ -1178,7 +1283,7 @@ export type ControlDrop = Message<"sunreach.v1.ControlDrop"> & {
  * Use `create(ControlDropSchema)` to create a new message.
  */
 export const ControlDropSchema: GenMessage<ControlDrop> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 26);
+  messageDesc(file_sunreach_v1_write, 28);
 
 /**
  * FreezePlayer stops or allows the writes of the request's player, and the
@@ -1198,7 +1303,7 @@ export type FreezePlayer = Message<"sunreach.v1.FreezePlayer"> & {
  * Use `create(FreezePlayerSchema)` to create a new message.
  */
 export const FreezePlayerSchema: GenMessage<FreezePlayer> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 27);
+  messageDesc(file_sunreach_v1_write, 29);
 
 /**
  * RemoveListing cancels any player's listing and refunds its bidder.
@@ -1217,7 +1322,7 @@ export type RemoveListing = Message<"sunreach.v1.RemoveListing"> & {
  * Use `create(RemoveListingSchema)` to create a new message.
  */
 export const RemoveListingSchema: GenMessage<RemoveListing> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 28);
+  messageDesc(file_sunreach_v1_write, 30);
 
 /**
  * SetSwitch disables or enables a feature in the whole world.
@@ -1248,7 +1353,7 @@ export type SetSwitch = Message<"sunreach.v1.SetSwitch"> & {
  * Use `create(SetSwitchSchema)` to create a new message.
  */
 export const SetSwitchSchema: GenMessage<SetSwitch> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 29);
+  messageDesc(file_sunreach_v1_write, 31);
 
 /**
  * Compensate corrects an earlier ledger entry of the request's player.
@@ -1291,7 +1396,7 @@ export type Compensate = Message<"sunreach.v1.Compensate"> & {
  * Use `create(CompensateSchema)` to create a new message.
  */
 export const CompensateSchema: GenMessage<Compensate> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 30);
+  messageDesc(file_sunreach_v1_write, 32);
 
 /**
  * UpdateCatalog replaces the catalog and market rules in the whole world.
@@ -1327,7 +1432,35 @@ export type UpdateCatalog = Message<"sunreach.v1.UpdateCatalog"> & {
  * Use `create(UpdateCatalogSchema)` to create a new message.
  */
 export const UpdateCatalogSchema: GenMessage<UpdateCatalog> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 31);
+  messageDesc(file_sunreach_v1_write, 33);
+
+/**
+ * OrderSide says whether an order buys or sells.
+ *
+ * @generated from enum sunreach.v1.OrderSide
+ */
+export enum OrderSide {
+  /**
+   * @generated from enum value: ORDER_SIDE_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * @generated from enum value: ORDER_SIDE_BUY = 1;
+   */
+  BUY = 1,
+
+  /**
+   * @generated from enum value: ORDER_SIDE_SELL = 2;
+   */
+  SELL = 2,
+}
+
+/**
+ * Describes the enum sunreach.v1.OrderSide.
+ */
+export const OrderSideSchema: GenEnum<OrderSide> = /*@__PURE__*/
+  enumDesc(file_sunreach_v1_write, 0);
 
 /**
  * DropMode says who gets a drop's fixed-price copies.
@@ -1361,7 +1494,7 @@ export enum DropMode {
  * Describes the enum sunreach.v1.DropMode.
  */
 export const DropModeSchema: GenEnum<DropMode> = /*@__PURE__*/
-  enumDesc(file_sunreach_v1_write, 0);
+  enumDesc(file_sunreach_v1_write, 1);
 
 /**
  * DropAction is an operator's change to a drop.
@@ -1408,7 +1541,7 @@ export enum DropAction {
  * Describes the enum sunreach.v1.DropAction.
  */
 export const DropActionSchema: GenEnum<DropAction> = /*@__PURE__*/
-  enumDesc(file_sunreach_v1_write, 1);
+  enumDesc(file_sunreach_v1_write, 2);
 
 /**
  * Feature is something that an operator can switch off.
@@ -1441,5 +1574,5 @@ export enum Feature {
  * Describes the enum sunreach.v1.Feature.
  */
 export const FeatureSchema: GenEnum<Feature> = /*@__PURE__*/
-  enumDesc(file_sunreach_v1_write, 2);
+  enumDesc(file_sunreach_v1_write, 3);
 

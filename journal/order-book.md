@@ -1,0 +1,34 @@
+# The order book
+
+**Problem.** Materials sold through listings, so all buyers raced for the cheapest ones. In a trial, 51 buyers of 500 ore from 600 sellers made 20,048 buys, of which 94% were rejected, and the median buyer waited 28 s.
+There were no buy orders.
+
+## Decisions
+
+Only the chosen options were built.
+
+| Question | Chosen | Not chosen |
+| --- | --- | --- |
+| Where a book lives | One shard in the world, by a hash of the two names. Clients route its depth without a catalog | A book in each region: local answers, and trading during a cut, but five prices, and thin books in small regions. A catalog field: changing it would need a migration of the escrow |
+| Who numbers an order | The player's shard, which also keeps the record that reads show | The book's: `held` could not name the order, a player's orders would be on all shards, and a restored shard's 32,000 IDs a second would bound a book |
+| The kind of its ID | That of trades. It inherits their archive, its pruning, the audit's and the repair's counts, and the skipping of rounded values | A new kind: a drop's auctions use the remaining four values of the three bits |
+| The result | `filled_quantity` and `resting` share the 32 bits of `Result.Asset`, which bounds a quantity to 10^9 | A third integer in every stored result |
+| Who sinks the fee | The seller's shard, from the order's total so far | The book's, which has no ledger for a remote player |
+| Time priority after a restart | Rows are keyed by arrival, so loading rebuilds each level's list | Storing the links, which makes each change dirty three rows |
+| A frozen player's resting order | Cancelled when an order reaches it | Skipped, as a listing is: every later order would pay for passing it |
+| One's own orders | Skipped, and an order that would rest across one is rejected | Rejecting every order that meets one: a seller of ore could not buy any. Cancelling the resting one: a surprise |
+| A cancellation's rate limit | Its player's only | The book's: a hot book would keep players from their escrow. Each cancellation that reaches the book needs an admitted order |
+
+## Bounded work
+
+A limit for each order does not bound an entry: 2,048 orders of 1,000 fills each fit in one. So an entry has a budget, and an order that arrives after it is spent waits in a replicated queue.
+
+- An order that starts runs to its end, at most 1,000 comparisons. Suspending it halfway would make `all_or_none` depend on freezes and expiries between two entries.
+- A failed `all_or_none` removes nothing, so it can be repeated without end. With one queue for a shard, that would starve its other books. The queue is fair between books, by each order's possible fills.
+- Expired orders and those of frozen players do not count towards the 1,000, or a mass expiry would hide the live ones. An order that meets 1,000 of them removes those, and waits for the next entry.
+- Refusing the excess as `overloaded` at the book was not an option: a refusal must have no effect, and the funds have left the player's shard by then.
+
+## Checks
+
+`TestBookMatchesModel` compares every result and the depth with a list that is sorted for each order. The history checker cannot replay a book, because a history does not show the order within one entry.
+It checks each order against its results, that a book's purchases equal its sales, and that no order rests across, or fills before, an earlier one that is still open at the end.
