@@ -30,8 +30,9 @@ An empty disk on one of the two voters is within the fault model, and would have
 | **The survivor substitutes the lost voter's responses** | Chosen. Elections and commits stay Raft's. The model finds two leaders if silence suffices, or if the set has three voters |
 
 A node without a replica need not have lost a disk: the shard may have moved away and back, while the "survivor" has an old disk. The model has no moves, and this was found on
-paper (`TestOldDiskDoesNotSubstituteVoterOfAShardThatHasMoved`). So the survivor must have recovered in this run, or the topology must be the configuration's, and a replica
-deletes itself only once its node has the topology that removed it. Seed 88 of `TestRandomFaults` reaches the remaining case, which needs the override; that test now has an operator for it.
+paper (`TestOldDiskDoesNotSubstituteVoterOfAShardThatHasMoved`). So the survivor must have recovered in this run, or the topology must be the configuration's or give the region no other cell, and a replica
+deletes itself only once its node has the topology that removed it. The last condition came late: without it, a replacement in another region made a cell need an
+override, in about one simulator seed of 800. The remaining case does need one, so `TestRandomFaults` and the simulator have an operator for exactly that. The version of each shard's last move, in the topology, would narrow it further.
 
 The first version left a returning learner in quarantine when the other voter had been removed: it wanted reports of a quorum. The leader's own suffices among two.
 
@@ -49,3 +50,7 @@ All checks have one old or lost disk and two terms, and found no violation. Thos
 | `repeated-suspension` | 6.7M |
 | `suspended-power-loss` | 13.9M |
 | `demotion-of-five` | 5.9M |
+| `resumption-of-four` | 71.3M |
+
+`suspension-of-four` did not finish in 20 minutes on a busy machine. The removal of a learner, which the quarantine treats alike, is [checked at that size](bugs/K70-two-membership-changes.md).
+These ran before a learner could do with the report of one of two voters; the small bounds include that rule.

@@ -201,6 +201,16 @@ func TestSurvivorServesNothingUntilLostVoterIsReplaced(t *testing.T) {
 	wiped.waitUntilReady()
 }
 
+func TestRestartedSurvivorOfAnOnlyCellSubstitutesAfterATopologyChange(t *testing.T) {
+	t.Parallel()
+	c := newDemotedCluster(t, 3)
+	c.changeWorld(func(*topology.World) {})
+	c.getNode(3).kill()
+	c.getNode(3).start()
+	c.getNode(2).restartWithEmptyDisk()
+	c.getNode(2).waitUntilReady()
+}
+
 func TestOverrideOfRestartedSurvivorDoesNotAwaitDemotedNode(t *testing.T) {
 	t.Parallel()
 	c := newDemotedCluster(t, 3)

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/replicastore"
 )
 
@@ -43,7 +44,7 @@ func (s *lostVoterSubstitute) findLostVoter() replicaID {
 
 // isLossProven reports whether the current run of voter's node has another replica or none, or the topology has removed that node.
 // After a later membership change both are true without any fault, so this replica must also rule out that its own disk is an old
-// copy: it has recovered, or both nodes have the configuration's topology, which no move or removal has followed.
+// copy, or that the shard has left the node.
 func (s *lostVoterSubstitute) isLossProven(voter replicaID) bool {
 	g := s.group
 	if g.isOnRemovedNode(voter) {
@@ -51,7 +52,20 @@ func (s *lostVoterSubstitute) isLossProven(voter replicaID) bool {
 	}
 	report := g.reports.byNode[voter.GetNode()]
 	return report != nil && report.replica != voter && report.incarnation == g.host.getPeer(voter.GetNode()).incarnation &&
-		(g.quarantine.hasRecovered || max(report.worldVersion, g.host.world.Version) <= g.data.Configuration.WorldVersion)
+		(g.quarantine.hasRecovered || s.isMoveRuledOut(voter, report))
+}
+
+// isMoveRuledOut relies on the reporter's topology, which is at least that of any move for which it has deleted a replica.
+// Either that topology is still the configuration's, or it leaves the shard no other cell to be in.
+func (s *lostVoterSubstitute) isMoveRuledOut(voter replicaID, report *report) bool {
+	g, world := s.group, s.group.host.world
+	if max(report.worldVersion, world.Version) <= g.data.Configuration.WorldVersion {
+		return true
+	}
+	isOtherCell := func(cell topology.Cell) bool {
+		return cell.Region == g.shard.Region() && !slices.Contains(cell.Shards, g.shard)
+	}
+	return report.worldVersion == world.Version && slices.Contains(g.placement, voter.GetNode()) && !slices.ContainsFunc(world.Cells, isOtherCell)
 }
 
 // hasQuorumWithout counts lost only in a set of two voters.

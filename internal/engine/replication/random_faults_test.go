@@ -75,7 +75,7 @@ func runRandomFaults(t *testing.T, seed uint64, options ...func(*cluster)) *clus
 		n.clockOffset = 0
 	}
 	c.runFor(4 * time.Second)
-	if c.tuning.DemotionDelay != 0 && c.world.Version > 1 {
+	if c.tuning.DemotionDelay != 0 && c.world.Version > 1 && len(c.world.Cells) > 1 {
 		c.continueFromRestartedSurvivors()
 	}
 	c.waitUntilHealthy()
@@ -85,7 +85,7 @@ func runRandomFaults(t *testing.T, seed uint64, options ...func(*cluster)) *clus
 }
 
 // continueFromRestartedSurvivors is the operator of the one case that needs one: of two voters, one has
-// lost its disk and the other has restarted, and the topology has changed since the demotion.
+// lost its disk and the other has restarted, and the topology of a region of several cells has changed since the demotion.
 func (c *cluster) continueFromRestartedSurvivors() {
 	c.runFor(6 * time.Second)
 	for _, n := range c.nodes {

@@ -239,3 +239,23 @@ func (f *faultInjector) overrideBlockedReplicas() {
 	}
 	f.scheduleAfter(time.Second, f.overrideBlockedReplicas)
 }
+
+// continueDemotedShards is an operator who follows the advice of status in the one case of the fault model in which a shard loses its
+// quorum. It has demoted a voter, another is lost, the survivor has restarted, and a node has been replaced or the region has several cells.
+func (f *faultInjector) continueDemotedShards() {
+	for _, member := range f.listMachines(func(member *machine) bool { return member.process != nil && member != f.damaged[member.region] }) {
+		process := member.process
+		for _, status := range process.engine.Host().GetStatus().Replicas {
+			hasReplacedVoter := slices.ContainsFunc(status.Voters, func(id topology.NodeID) bool { return f.machines[id-1].isReplaced })
+			hasOtherCell := len(f.world.ListRegionNodes(member.region)) > len(f.world.FindShardCell(status.Shard).Nodes)
+			if status.HasLostQuorum && !status.IsPlaced && (hasReplacedVoter || hasOtherCell && f.world.Version > 1) {
+				process.post(func() {
+					err := process.engine.Host().OverrideQuarantine(status.Shard)
+					f.logger.Info("overriding a lost quorum", "node", member.id, "shard", status.Shard, "error", err)
+					f.result.EventCounts["lost_quorum_override"]++
+				})
+			}
+		}
+	}
+	f.scheduleAfter(time.Second, f.continueDemotedShards)
+}
