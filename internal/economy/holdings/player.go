@@ -151,6 +151,16 @@ func (h *Holdings) IndexedIDs(owner *Player, index Index, firstID uint64) iter.S
 	return func(yield func(uint64, *struct{}) bool) { h.visitIndex(owner, index, firstID, yield) }
 }
 
+// AppendIndexedIDs appends the first maxCount IDs of an index of owner from firstID on.
+func (h *Holdings) AppendIndexedIDs(ids []uint64, owner *Player, index Index, firstID uint64, maxCount int) []uint64 {
+	h.idSets.VisitBlocks(&h.context.PrefetchQueue, h.getIndex(owner, index), firstID, maxCount, func(entries []flat.Entry[uint64, struct{}]) {
+		for _, entry := range entries {
+			ids = append(ids, entry.Key)
+		}
+	})
+	return ids
+}
+
 // The iterators only wrap these methods, so that they are inlined and a loop over them does not allocate.
 
 func (h *Holdings) visitIndex(owner *Player, index Index, firstID uint64, yield func(uint64, *struct{}) bool) {

@@ -33,10 +33,19 @@ func AppendStack(buffer []byte, assetName string, quantity int64) []byte {
 
 // AppendPackedStack appends to Player.packed_stacks a stack whose asset ID exceeds that of the previous one by idIncrease.
 func AppendPackedStack(packed []byte, idIncrease uint32, quantity int64) []byte {
-	if uint64(idIncrease)|uint64(quantity) < 0x80 {
-		return append(packed, byte(idIncrease), byte(quantity))
+	if uint64(idIncrease)|uint64(quantity) < 1<<14 {
+		// Whether a number takes one byte or two is unpredictable, so this has no branch on that.
+		idBytes, idLength := encodeShortVarint(idIncrease)
+		quantityBytes, quantityLength := encodeShortVarint(uint32(quantity))
+		return binary.LittleEndian.AppendUint32(packed, idBytes|quantityBytes<<(8*idLength))[:len(packed)+int(idLength+quantityLength)]
 	}
 	return binary.AppendUvarint(binary.AppendUvarint(packed, uint64(idIncrease)), uint64(quantity))
+}
+
+// encodeShortVarint returns the little-endian bytes of the varint of a number below 2^14.
+func encodeShortVarint(number uint32) (encoded, length uint32) {
+	isLong := (number + 1<<14 - 1<<7) >> 14
+	return number&0x7f | isLong<<7 | number>>7<<8, 1 + isLong
 }
 
 // AppendNamedStack is AppendPackedStack for an asset that the client's catalog lacks.

@@ -2,6 +2,7 @@ package grpccodec
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
@@ -28,6 +29,17 @@ func TestPackedStacksRoundTrip(t *testing.T) {
 	expected := []Stack{{1, "", 127}, {128, "", 128}, {256, "rune", 5}, {math.MaxUint32, "", math.MaxInt64}}
 	if actual, err := DecodePackedStacks(nil, packed); err != nil || !slices.Equal(actual, expected) {
 		t.Errorf("stacks=%v err=%v, expected %v", actual, err, expected)
+	}
+}
+
+func TestShortNumbersAreVarints(t *testing.T) {
+	t.Parallel()
+	for number := range uint32(1<<14 + 2) {
+		quantity := int64(number * 7919 % (1<<14 + 2))
+		expected := binary.AppendUvarint(binary.AppendUvarint([]byte{9}, uint64(number)), uint64(quantity))
+		if actual := AppendPackedStack([]byte{9}, number, quantity); !bytes.Equal(actual, expected) {
+			t.Fatalf("id_increase=%d quantity=%d have the encoding %x, expected %x", number, quantity, actual, expected)
+		}
 	}
 }
 

@@ -38,12 +38,10 @@ type arena struct {
 	listings        slab[listingStorage]
 	amounts         slab[sunreachv1.Amount]
 	pendingRequests slab[sunreachv1.PendingRequest]
-	escrows         slab[sunreachv1.Escrow]
 	events          slab[sunreachv1.ListingEvent]
 
 	amountLists         slab[*sunreachv1.Amount]
 	pendingRequestLists slab[*sunreachv1.PendingRequest]
-	escrowLists         slab[*sunreachv1.Escrow]
 	eventLists          slab[*sunreachv1.ListingEvent]
 	listingLists        slab[*sunreachv1.Listing]
 }
@@ -57,11 +55,9 @@ func (a *arena) reset() {
 	a.listings.reset()
 	a.amounts.reset()
 	a.pendingRequests.reset()
-	a.escrows.reset()
 	a.events.reset()
 	a.amountLists.reset()
 	a.pendingRequestLists.reset()
-	a.escrowLists.reset()
 	a.eventLists.reset()
 	a.listingLists.reset()
 }
@@ -107,10 +103,6 @@ func (a *arena) newPendingRequest() *sunreachv1.PendingRequest {
 	return &allocate(a, 1, func(a *arena) *slab[sunreachv1.PendingRequest] { return &a.pendingRequests })[0]
 }
 
-func (a *arena) newEscrow() *sunreachv1.Escrow {
-	return &allocate(a, 1, func(a *arena) *slab[sunreachv1.Escrow] { return &a.escrows })[0]
-}
-
 // newEvents returns a list of count empty events.
 func (a *arena) newEvents(count int) []*sunreachv1.ListingEvent {
 	events := allocate(a, count, func(a *arena) *slab[sunreachv1.ListingEvent] { return &a.events })
@@ -127,10 +119,6 @@ func (a *arena) appendAmount(rows []*sunreachv1.Amount, row *sunreachv1.Amount) 
 
 func (a *arena) appendPendingRequest(rows []*sunreachv1.PendingRequest, row *sunreachv1.PendingRequest) []*sunreachv1.PendingRequest {
 	return appendRow(a, rows, row, func(a *arena) *slab[*sunreachv1.PendingRequest] { return &a.pendingRequestLists })
-}
-
-func (a *arena) appendEscrow(rows []*sunreachv1.Escrow, row *sunreachv1.Escrow) []*sunreachv1.Escrow {
-	return appendRow(a, rows, row, func(a *arena) *slab[*sunreachv1.Escrow] { return &a.escrowLists })
 }
 
 func (a *arena) appendListing(rows []*sunreachv1.Listing, row *sunreachv1.Listing) []*sunreachv1.Listing {

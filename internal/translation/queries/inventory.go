@@ -1,6 +1,7 @@
 package queries
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -11,15 +12,16 @@ import (
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
 
-// inventoryBuffers are reused for each page of Player.available.
+// inventoryBuffers are reused for each Player.
 type inventoryBuffers struct {
 	stacks []holdings.Stack
-	// rows has encoded elements of Player.available, which follow packedStacks.
+	// rows has encoded elements of Player.available, which follow packedStacks, and of Player.escrow.
 	rows, packedStacks []byte
 	item               sunreachv1.Amount
+	escrow             sunreachv1.Escrow
 }
 
-// fillInventoryPage gives response its stacks by asset ID, and then its unique items by serial.
+// fillInventoryPage encodes the stacks by asset ID, and then the unique items by serial, into r.inventory and response.PackedStacks.
 // Both are one key space, because every serial exceeds every asset ID.
 func (r *Reader) fillInventoryPage(response *sunreachv1.Player, owner *holdings.Player, filter []catalog.AssetID, firstKey uint64, pageSize int,
 	knownChecksum uint64,
@@ -40,9 +42,6 @@ func (r *Reader) fillInventoryPage(response *sunreachv1.Player, owner *holdings.
 	}
 	if len(buffers.packedStacks) > 0 {
 		response.PackedStacks = r.arena.retainBytes(buffers.packedStacks)
-	}
-	if len(buffers.rows) > 0 {
-		response.ProtoReflect().SetUnknown(r.arena.retainBytes(buffers.rows))
 	}
 	return nextKey
 }
@@ -65,22 +64,28 @@ func (r *Reader) listStacks(owner *holdings.Player, filter []catalog.AssetID, fi
 // packStacks names only the assets in addedIDs, and returns the stacks that exceed budget.
 func (r *Reader) packStacks(stacks []holdings.Stack, addedIDs []catalog.AssetID, budget *pageBudget) (rest []holdings.Stack) {
 	packed, previousID := r.inventory.packedStacks, catalog.AssetID(0)
-	for ; len(stacks) > 0 && !budget.isFull(); stacks = stacks[1:] {
-		stack, isAdded := stacks[0], false
-		if len(addedIDs) > 0 && addedIDs[0] <= stack.Asset {
-			var index int
-			index, isAdded = slices.BinarySearch(addedIDs, stack.Asset)
+	for len(stacks) > 0 && !budget.isFull() {
+		// A run of stacks without a name ends at the budget, or at the next added asset.
+		run := stacks[:min(len(stacks), budget.rowCount, (budget.sizeBytes-1)/rowOverheadBytes+1)]
+		if len(addedIDs) > 0 && addedIDs[0] < run[0].Asset {
+			index, _ := slices.BinarySearch(addedIDs, run[0].Asset)
 			addedIDs = addedIDs[index:]
 		}
-		if isAdded {
-			name := r.Catalog.GetAssetName(stack.Asset)
-			packed = grpccodec.AppendNamedStack(packed, uint32(stack.Asset-previousID), name, stack.Quantity)
+		if len(addedIDs) > 0 && addedIDs[0] == run[0].Asset {
+			name := r.Catalog.GetAssetName(run[0].Asset)
+			packed = grpccodec.AppendNamedStack(packed, uint32(run[0].Asset-previousID), name, run[0].Quantity)
+			previousID, stacks = run[0].Asset, stacks[1:]
 			budget.addRow(len(name))
-		} else {
-			packed = grpccodec.AppendPackedStack(packed, uint32(stack.Asset-previousID), stack.Quantity)
-			budget.addRow(0)
+			continue
 		}
-		previousID = stack.Asset
+		if len(addedIDs) > 0 {
+			length, _ := slices.BinarySearchFunc(run, addedIDs[0], func(stack holdings.Stack, id catalog.AssetID) int { return cmp.Compare(stack.Asset, id) })
+			run = run[:length]
+		}
+		for _, stack := range run {
+			packed, previousID = grpccodec.AppendPackedStack(packed, uint32(stack.Asset-previousID), stack.Quantity), stack.Asset
+		}
+		stacks, budget.rowCount, budget.sizeBytes = stacks[len(run):], budget.rowCount-len(run), budget.sizeBytes-len(run)*rowOverheadBytes
 	}
 	r.inventory.packedStacks = packed
 	return stacks

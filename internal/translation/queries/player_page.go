@@ -113,7 +113,10 @@ func (r *Reader) fillPlayer(response *sunreachv1.Player, owner *holdings.Player,
 		if !request.GetIncludeListings() {
 			cursor[cursorListings], cursor[cursorOrders] = endKey, endKey // A busy seller has thousands, and most reads are of busy players.
 		}
-		response.Escrow = r.buildEscrow(owner, &cursor, &next, budget)
+		r.encodeEscrow(owner, &cursor, &next, budget)
+	}
+	if len(r.inventory.rows) > 0 {
+		response.ProtoReflect().SetUnknown(r.arena.retainBytes(r.inventory.rows))
 	}
 	position.cursor = next
 	var buffer [typicalPageTokenSizeBytes]byte
@@ -122,32 +125,37 @@ func (r *Reader) fillPlayer(response *sunreachv1.Player, owner *holdings.Player,
 
 // scanIndex calls visit, which adds one row to budget, for the IDs from firstKey on, until budget is full. It returns the next ID, or endKey.
 func (r *Reader) scanIndex(owner *holdings.Player, index holdings.Index, firstKey uint64, budget *pageBudget, visit func(id uint64)) uint64 {
-	if r.Holdings.CountIndexedIDs(owner, index) == 0 || firstKey == endKey {
-		return endKey
-	}
-	ids := r.scannedIDs[:0]
-	for id := range r.Holdings.IndexedIDs(owner, index, firstKey) {
-		if ids = append(ids, id); len(ids) > budget.rowCount {
-			break
-		}
-	}
-	r.scannedIDs = ids
+	ids, nextKey := r.listIndexedIDs(owner, index, firstKey, max(budget.rowCount, 0))
 	for position, id := range ids {
 		if budget.isFull() {
 			return id
 		}
-		if position%rowPrefetchCount == 0 && position+1 < len(ids) {
+		if position%rowPrefetchCount == 0 {
 			r.prefetchRows(index, ids[position:min(position+rowPrefetchCount, len(ids))])
 		}
 		visit(id)
 	}
-	return endKey
+	return nextKey
+}
+
+// listIndexedIDs returns the first maxCount IDs from firstKey on, which are valid until its next call, and the next ID or endKey.
+func (r *Reader) listIndexedIDs(owner *holdings.Player, index holdings.Index, firstKey uint64, maxCount int) (ids []uint64, nextKey uint64) {
+	if firstKey == endKey || r.Holdings.CountIndexedIDs(owner, index) == 0 {
+		return nil, endKey
+	}
+	if r.scannedIDs = r.Holdings.AppendIndexedIDs(r.scannedIDs[:0], owner, index, firstKey, maxCount+1); len(r.scannedIDs) > maxCount {
+		return r.scannedIDs[:maxCount], r.scannedIDs[maxCount]
+	}
+	return r.scannedIDs, endKey
 }
 
 const rowPrefetchCount = 128
 
 // prefetchRows overlaps the cache misses of the records that ids name, level by level.
 func (r *Reader) prefetchRows(index holdings.Index, ids []uint64) {
+	if len(ids) < 2 {
+		return
+	}
 	visitLevel := func(addAddresses func(id uint64)) {
 		for _, id := range ids {
 			addAddresses(id)
@@ -205,46 +213,4 @@ func (r *Reader) buildPendingRequests(owner *holdings.Player, firstKey uint64, b
 		budget.addRow(0)
 	})
 	return requests, nextKey
-}
-
-// buildEscrow counts the goods and the deposit of one listing as one row.
-func (r *Reader) buildEscrow(owner *holdings.Player, cursor, next *playerCursor, budget pageBudget) (entries []*sunreachv1.Escrow) {
-	appendEntry := func(location holdings.Location, objectID uint64, amounts ...command.Amount) (sizeBytes int) {
-		if len(amounts) == 0 || amounts[0].Quantity == 0 {
-			return 0
-		}
-		entry := r.arena.newEscrow()
-		entry.Location, entry.ObjectId = location.String(), objectID
-		for index, amount := range amounts {
-			entry.Amounts = r.arena.appendAmount(entry.Amounts, r.getTemporaryFormatter().buildAmount(amount))
-			sizeBytes += rowOverheadBytes + getTextSize(entry.Amounts[index])
-		}
-		entries = r.arena.appendEscrow(entries, entry)
-		return sizeBytes
-	}
-	next[cursorListings] = r.scanIndex(owner, holdings.IndexListings, cursor[cursorListings], &budget, func(id uint64) {
-		goods, deposit := r.Listings.ReadSellerEscrow(id)
-		budget.addRow(appendEntry(holdings.LocationListing, id, goods) + appendEntry(holdings.LocationDeposit, id, deposit))
-	})
-	next[cursorBids] = r.scanIndex(owner, holdings.IndexLeadingHolds, cursor[cursorBids], &budget, func(id uint64) {
-		held := &r.Holds.Find(id).Value
-		budget.addRow(appendEntry(holdings.LocationBid, held.Target, command.Amount{Asset: held.Currency, Quantity: held.Quantity}))
-	})
-	next[cursorOffers] = r.scanIndex(owner, holdings.IndexTradeOffers, cursor[cursorOffers], &budget, func(id uint64) {
-		location := holdings.LocationTrade
-		tradeID, amounts, isPending := r.Trades.ReadOfferView(id)
-		if isPending {
-			location = holdings.LocationMessage
-		}
-		budget.addRow(appendEntry(location, tradeID, amounts...))
-	})
-	next[cursorEntries] = r.scanIndex(owner, holdings.IndexDrawEntries, cursor[cursorEntries], &budget, func(id uint64) {
-		entered := r.Drops.Find(id)
-		budget.addRow(appendEntry(holdings.LocationDraw, id, command.Amount{Asset: entered.Currency, Quantity: entered.Price}))
-	})
-	next[cursorOrders] = r.scanIndex(owner, holdings.IndexOrders, cursor[cursorOrders], &budget, func(id uint64) {
-		order := r.Orders.Find(id)
-		budget.addRow(appendEntry(holdings.LocationOrder, id, order.GetEscrow(order.GetRestingQuantity())))
-	})
-	return entries
 }

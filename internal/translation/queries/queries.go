@@ -38,8 +38,10 @@ type Reader struct {
 	skippedRowCount int
 	inventory       inventoryBuffers
 	knownCatalogs   knownCatalogs
-	// scannedIDs is the buffer of scanIndex.
+	// scannedIDs is the buffer of listIndexedIDs.
 	scannedIDs []uint64
+	// bidCache is indexed by a hash of the account.
+	bidCache []cachedBids
 	// arena is &reusedArena during AppendResponse, and otherwise nil.
 	arena         *arena
 	reusedArena   arena
