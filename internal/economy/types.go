@@ -35,6 +35,7 @@ const (
 	LocationBid       = holdings.LocationBid
 	LocationWaitlist  = holdings.LocationWaitlist
 	LocationTrade     = holdings.LocationTrade
+	LocationOrder     = holdings.LocationOrder
 	LocationMessage   = holdings.LocationMessage
 
 	ScoreBalance = holdings.ScoreBalance

@@ -848,7 +848,7 @@ type WriteResponse struct {
 	Price int64 `protobuf:"varint,7,opt,name=price,proto3" json:"price,omitempty"`
 	// The epoch granted by acquire_lease.
 	LeaseEpoch uint64 `protobuf:"varint,8,opt,name=lease_epoch,json=leaseEpoch,proto3" json:"lease_epoch,omitempty"`
-	// Set when the write involves a listing. Pass it to later searches.
+	// Set when the write involves a listing or a fill. Pass it to later searches.
 	ConsistencyToken string `protobuf:"bytes,9,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
 	// The trade's offer version after offer_trade.
 	OfferVersion uint64 `protobuf:"varint,10,opt,name=offer_version,json=offerVersion,proto3" json:"offer_version,omitempty"`

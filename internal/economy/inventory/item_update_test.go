@@ -154,6 +154,20 @@ func TestUpdatedStateTravelsWithTheItem(t *testing.T) {
 	})
 }
 
+func TestRestoredItemReusesNoVersion(t *testing.T) {
+	t.Parallel()
+	w := economytest.NewCheckedWorld(t)
+	ana := w.AddPlayer(0, 1000)
+	serial := w.RequireWrite("ok", ana, mintSword, "").Reference
+	w.RequireWrite("ok", ana, "%s", formatUpdate(serial, "soulbound: true"))
+	restore := w.BackUp()
+	w.RequireWrite("ok", ana, "%s", formatUpdate(serial, "attributes: 'lost'"))
+	restore()
+	requireItemState(t, w.GetPlayer(ana).GetAvailable(), serial, `"plain" map[level:5] soulbound=true version=1`)
+	w.RequireWrite("ok", ana, "%s", formatUpdate(serial, "expected_item_version: 1 attributes: 'new'"))
+	w.RequireWrite("item_version_mismatch", ana, "%s", formatUpdate(serial, "expected_item_version: 2 attributes: 'stale'"))
+}
+
 func TestItemStateNeedsVersion4(t *testing.T) {
 	t.Parallel()
 	w := economytest.NewVersion3World(t)

@@ -7,12 +7,14 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/api/token"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/economytest"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
 	"github.com/sulvane/sunreach/internal/economy/orderbook"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 const (
@@ -139,6 +141,38 @@ func TestFillIsAtTheRestingPrice(t *testing.T) {
 		w.requireState(purchase, "cancelled 20 for 160 fee=0")
 		w.requireEvents(ana, purchase, "held gold=-250; filled ore=20 (20 for 160, 0 rest); refunded gold=90")
 		w.requireEvents(kai, ask, "held ore=-30; filled gold=95 (10 for 100, 20 rest); sink gold=-5 sale_fee; filled gold=152 (20 for 160, 0 rest); sink gold=-8 sale_fee")
+	})
+}
+
+func TestTokensCoverAFillInThePriceHistory(t *testing.T) {
+	t.Parallel()
+	runPlacements(t, func(t *testing.T, w bookWorld, ana, kai string) {
+		w.addRestingOrder(ana, sell, 3, 1)
+		w.AdvanceWithEntries(time.Second)
+		result := w.RequireWrite("ok", kai, "%s", formatOrder(buy, 1, 1, ""))
+		for _, text := range []string{
+			protocol.BuildWriteResponse(&result, w.Layout, nil).GetConsistencyToken(), w.SendQuery("get_player {player: %q}", ana).GetConsistencyToken(),
+		} {
+			covered, err := token.Parse(text)
+			economytest.RequireNoError(t, err)
+			economytest.RequireEqual(t, "the token covers the fill", covered[w.getBookShard("ore").Region()] >= int64(result.Timestamp), true)
+		}
+	})
+}
+
+func TestRestoredBookKeepsItsPriority(t *testing.T) {
+	t.Parallel()
+	runPlacements(t, func(t *testing.T, w bookWorld, ana, kai string) {
+		first := w.addRestingOrder(ana, sell, 3, 10)
+		restore := w.BackUp()
+		lost := w.addRestingOrder(ana, sell, 3, 9)
+		restore()
+		second := w.addRestingOrder(ana, sell, 3, 10)
+		economytest.RequireEqual(t, "the ID of the lost order is reused", second == lost, false)
+		w.RestartLeaders()
+		w.requireOrder("4 for 40 resting=false", kai, formatOrder(buy, 4, 10, ""))
+		w.requireState(first, "filled 3 for 30 fee=2")
+		w.requireState(second, "open 1 for 10 fee=1")
 	})
 }
 

@@ -49,8 +49,12 @@ func (o *Orders) changePendingCount(market prices.Market, change int) {
 	}
 }
 
+func (o *Orders) getBookID(market prices.Market) uint64 {
+	return o.Shards.GetBookID(o.Catalog.GetAssetName(market.Asset), o.Catalog.GetAssetName(market.Currency))
+}
+
 func (o *Orders) getBookShard(market prices.Market) topology.ShardID {
-	return o.Shards.GetObjectShard(o.Shards.GetBookID(o.Catalog.GetAssetName(market.Asset), o.Catalog.GetAssetName(market.Currency)))
+	return o.Shards.GetObjectShard(o.getBookID(market))
 }
 
 func (o *Orders) checkTerms(terms *Terms) command.Result {
@@ -123,6 +127,8 @@ func (o *Orders) settleCreate(hold *holds.Hold, settlement *message.Settlement) 
 func (o *Orders) creditFill(owner *holdings.Player, target *orderRow, quantity, price int64, cause holdings.Cause) {
 	order, from := &target.Value, holdings.InMessage(o.GetPlayerID(owner.Key))
 	earlierFee := order.GetFee()
+	// A book's ID has the form of a listing's. The tokens of the player's reads then cover the fill in the price history.
+	o.Holdings.RecordListingActivity(owner, o.getBookID(order.Market))
 	if order.FilledQuantity, order.TotalPrice = order.FilledQuantity+quantity, order.TotalPrice+price; order.FilledQuantity == order.Quantity {
 		order.State = StateFilled
 	}

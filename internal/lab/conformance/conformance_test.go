@@ -25,6 +25,8 @@ var cases = []struct {
 	{"ConcurrentCalls", testConcurrentCalls},
 	{"PlayerToken", testPlayerToken},
 	{"EveryRead", testEveryRead},
+	{"ItemUpdate", testItemUpdate},
+	{"Orders", testOrders},
 	{"LargeInventory", testLargeInventory},
 	{"SessionToken", testSessionToken},
 	{"ForgedToken", testForgedToken},

@@ -153,6 +153,7 @@ func (a *Auditor) Finish(layout topology.Layout, cut hlc.Timestamp) (_ *Report, 
 	report.checkReplicas()
 	report.checkChannels(summaries)
 	report.checkSerials(summaries)
+	report.checkOrders(summaries)
 	report.checkSupply(summaries)
 	return &report, nil
 }

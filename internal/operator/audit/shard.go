@@ -27,6 +27,7 @@ type ShardSummary struct {
 	HasHadGap bool
 	Assets    map[catalog.AssetID]*assetSums
 	Items     []itemLocation
+	Orders    []orderEscrow
 	Messages  []economy.Holding
 	Inbound   []inboundChannel
 	Outbound  []outboundChannel
@@ -218,6 +219,7 @@ func (s *replicaAudit) addFirstPart(part *economy.State) error {
 	s.catalog, s.retained = part.GetCatalog(), part.Ledger()
 	s.Catalog, s.AssetCount = s.catalog.Append(nil), len(s.catalog.ListAssets())
 	s.addChannels(part.Inbox(), part.Outbox())
+	s.addOrders(part)
 	if peer, isHalted := part.GetHaltCause(); isHalted {
 		s.addViolation("the shard has halted, because it has lost entries that shard=%s depends on", peer)
 	}
@@ -291,6 +293,9 @@ func (s *replicaAudit) addHolding(holding economy.Holding) {
 		sums.Available.Add(holding.Quantity)
 	case economy.LocationClaimable:
 		sums.Claimable.Add(holding.Quantity)
+	case economy.LocationOrder:
+		s.Orders = append(s.Orders, orderEscrow{ID: holding.ObjectID, QuantityOnBook: holding.Quantity})
+		fallthrough
 	default:
 		sums.Escrow.Add(holding.Quantity)
 	}

@@ -64,7 +64,8 @@ func FillWriteResponse(response *sunreachv1.WriteResponse, result *command.Resul
 		response.Error = BuildResultError(result, layout, assets)
 	}
 	isDecided := outcome == command.OutcomeOK || outcome == command.OutcomeRejected
-	if isDecided && result.Operation.GetDescriptor().InvolvesListing() && int(result.Region) < len(layout) {
+	changesIndexes := result.Operation.GetDescriptor().InvolvesListing() || response.FilledQuantity > 0 // A fill is in the price history.
+	if isDecided && changesIndexes && int(result.Region) < len(layout) {
 		response.ConsistencyToken = token.Format(uint8(result.Region), int64(result.Timestamp))
 	} else if outcome == command.OutcomeOK && changesListingsEverywhere(result.Operation) {
 		var covered token.Token

@@ -201,7 +201,7 @@ namespace Sunreach.V1
         public long Price { get; set; }
         /// <summary>The epoch granted by acquire_lease.</summary>
         public ulong LeaseEpoch { get; set; }
-        /// <summary>Set when the write involves a listing. Pass it to later searches.</summary>
+        /// <summary>Set when the write involves a listing or a fill. Pass it to later searches.</summary>
         public string ConsistencyToken { get; set; } = "";
         /// <summary>The trade's offer version after offer_trade.</summary>
         public ulong OfferVersion { get; set; }

@@ -335,7 +335,7 @@ export type WriteResponse = Message<"sunreach.v1.WriteResponse"> & {
   leaseEpoch: bigint;
 
   /**
-   * Set when the write involves a listing. Pass it to later searches.
+   * Set when the write involves a listing or a fill. Pass it to later searches.
    *
    * @generated from field: string consistency_token = 9;
    */

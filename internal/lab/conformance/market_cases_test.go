@@ -1,0 +1,44 @@
+package conformance
+
+import (
+	"fmt"
+	"slices"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+)
+
+// testItemUpdate sends optional fields with their zero values, and a property that a double cannot hold.
+func testItemUpdate(h *harness) {
+	player := h.createPlayer("europe", 100)
+	mint := newMint(player, "sunblade", 1)
+	minted := mint.GetMint().Amounts[0]
+	minted.Attributes, minted.Soulbound, minted.Properties = "old", true, map[string]int64{"level": 5, "fire": 0}
+	serial := h.expectCommit(mint).Serial
+	update := &sunreachv1.ItemUpdate{
+		Serial: serial, ExpectedItemVersion: new(uint64(0)), Attributes: new(""), Soulbound: new(false),
+		Properties: map[string]int64{"kill_count": -(1<<53 + 1)}, RemovedProperties: []string{"level"},
+	}
+	request := &sunreachv1.WriteRequest{Player: player, Operation: &sunreachv1.WriteRequest_Exchange{
+		Exchange: &sunreachv1.Exchange{Reason: "enchant", Update: []*sunreachv1.ItemUpdate{update}},
+	}}
+	expectEqual(h, "item_version", h.expectCommit(request).ItemVersion, 1)
+	expectEqual(h, "code of the repetition under a new key", h.runCall(command{method: "Write", request: request}).code, "item_version_mismatch")
+	item := expectResponse(h, command{method: "GetPlayer", request: &sunreachv1.GetPlayerRequest{Player: player}}, &sunreachv1.Player{}).Available[1]
+	expectEqual(h, "item", fmt.Sprintf("%q %v %t %d", item.Attributes, item.Properties, item.Soulbound, item.ItemVersion), `"" map[fire:0 kill_count:-9007199254740993] false 1`)
+}
+
+// testOrders leaves the book, which other clients' cases share, without orders.
+func testOrders(h *harness) {
+	player := h.createPlayer("europe", 100)
+	created := h.expectCommit(&sunreachv1.WriteRequest{Player: player, Operation: &sunreachv1.WriteRequest_CreateOrder{CreateOrder: &sunreachv1.CreateOrder{
+		Side: sunreachv1.OrderSide_ORDER_SIDE_BUY, Asset: "copper_ore", Currency: "gold", Quantity: 3, LimitUnitPrice: 7, DurationMs: 3_600_000,
+	}}})
+	expectEqual(h, "resting", created.Resting, true)
+	book := expectResponse(h, command{method: "GetOrderBook", request: &sunreachv1.GetOrderBookRequest{Asset: "copper_ore", Currency: "gold"}}, &sunreachv1.OrderBook{})
+	expectEqual(h, "the book has the bid", slices.ContainsFunc(book.Bids, func(level *sunreachv1.PriceLevel) bool { return level.UnitPrice == 7 }), true)
+	page := expectResponse(h, command{method: "ListPlayerOrders", request: &sunreachv1.ListPlayerOrdersRequest{Player: player}}, &sunreachv1.OrderPage{})
+	expectEqual(h, "the player has exactly that order", len(page.Orders) == 1 && page.Orders[0].OrderId == created.Id, true)
+	h.expectCommit(&sunreachv1.WriteRequest{Player: player, Operation: &sunreachv1.WriteRequest_CancelOrder{CancelOrder: &sunreachv1.CancelOrder{OrderId: created.Id}}})
+	order := expectResponse(h, command{method: "GetOrder", request: &sunreachv1.GetOrderRequest{OrderId: created.Id}}, &sunreachv1.Order{})
+	expectEqual(h, "order", fmt.Sprint(order.State, " ", order.Terms.GetSide()), "cancelled ORDER_SIDE_BUY")
+}
