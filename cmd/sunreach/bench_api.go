@@ -13,6 +13,7 @@ import (
 type benchAPICommand struct {
 	Filter        string `arg:"" optional:"" help:"A regular expression on \"OPERATION INTERFACE KEYS\", such as '^transfer .* opaque'."`
 	Count         int    `default:"2000" help:"Requests per row. Interfaces that batch send ten times as many."`
+	EqualLoad     bool   `help:"Give the other interfaces as many requests, and 640 in flight instead of 64, so that all share a commit round's cost equally."`
 	InventorySize int    `default:"50000" help:"Unique items of the player in the /large rows."`
 	ListingCount  int    `default:"200000" help:"Open listings of the searched item type."`
 	TypeScript    string `name:"typescript" type:"existingfile" placeholder:"FILE" help:"Also time the TypeScript client, through sdk/typescript/dist/bench/driver.js."`
@@ -20,7 +21,7 @@ type benchAPICommand struct {
 
 func (c *benchAPICommand) Run(ctx context.Context) (err error) {
 	const maxCount, maxSize = 9000, 10_000_000
-	options := apibench.Options{RequestCount: c.Count, InventorySize: c.InventorySize, ListingCount: c.ListingCount, TypeScriptDriver: c.TypeScript}
+	options := apibench.Options{RequestCount: c.Count, HasEqualLoad: c.EqualLoad, InventorySize: c.InventorySize, ListingCount: c.ListingCount, TypeScriptDriver: c.TypeScript}
 	if options.Filter, err = regexp.Compile(c.Filter); err != nil {
 		return fmt.Errorf("filter=%q: %w", c.Filter, err)
 	}

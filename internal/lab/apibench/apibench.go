@@ -37,6 +37,8 @@ type Options struct {
 	Filter *regexp.Regexp
 	// RequestCount is the number of requests per row, before batchedFactor.
 	RequestCount int
+	// HasEqualLoad gives every interface the request count and the concurrency of one that batches.
+	HasEqualLoad bool
 	// InventorySize is the number of unique items of the large player.
 	InventorySize int
 	// ListingCount is the number of open listings of the searched item type.
@@ -104,7 +106,7 @@ type benchmark struct {
 
 func (b *benchmark) measureRow(ctx context.Context, row *Row, operation benchmarkCase, target driver) error {
 	count, workerCount := b.options.RequestCount, concurrency
-	if target.isBatched {
+	if target.isBatched || b.options.HasEqualLoad {
 		count, workerCount = count*batchedFactor, workerCount*batchedFactor
 	}
 	if operation.maxCount > 0 {

@@ -46,7 +46,7 @@ type httpDriver struct {
 }
 
 func newHTTPDriver(address string, options client.Options) *httpDriver {
-	transport := &http.Transport{TLSClientConfig: options.TLS, MaxIdleConnsPerHost: concurrency}
+	transport := &http.Transport{TLSClientConfig: options.TLS, MaxIdleConnsPerHost: concurrency * batchedFactor}
 	baseURL := "https://" + address
 	if options.TLS == nil {
 		baseURL = "http://" + address

@@ -48,6 +48,8 @@ func (s *Server) newGateway() *runtime.ServeMux {
 		// An idempotency key in a path may contain an escaped slash or percent sign.
 		runtime.WithUnescapingMode(runtime.UnescapingModeAllExceptReserved),
 		runtime.WithDisablePathLengthFallback(),
+		// The last chunk of a response above 2 KiB would be a system call of its own.
+		runtime.WithWriteContentLength(),
 		runtime.WithIncomingHeaderMatcher(func(header string) (string, bool) {
 			return idempotencyKeyHeader, strings.EqualFold(header, idempotencyKeyHeader)
 		}),
