@@ -82,6 +82,7 @@ func (s *Server) serveBatchStream(rpc grpc.ServerStream) error {
 	stream := &batchStream{server: s, rpc: rpc, writerSignal: make(chan struct{}, 1), readerSignal: make(chan struct{}, 1)}
 	stream.reservation = s.accounts.Find(rpc.Context()).Charge(limits.Cost{Resource: limits.BatchBytes})
 	defer stream.reservation.Release()
+	stream.free.dropsBuffers = stream.reservation != nil
 	stream.traceSource = getTraceSource(rpc.Context())
 	defer stream.traceUnsentCalls()
 	// Returning cancels the RPC's context, which ends the reader.
@@ -107,11 +108,11 @@ func (s *batchStream) Complete(calls []*rpc.Call) {
 			continue
 		}
 		if s.unsentReadCount++; s.unsentReadSizeBytes > maxUnsentReadSizeBytes {
-			call.SetResponse(slowClientResponse)
+			replaceResponse(call, slowClientResponse)
 		} else if isCongested && s.unsentReadSizeBytes > maxCongestedReadSizeBytes {
-			call.SetResponse(congestedStreamResponse)
+			replaceResponse(call, congestedStreamResponse)
 		} else if s.reservation.IsAtLimit() {
-			call.SetResponse(exhaustedAccountResponse)
+			replaceResponse(call, exhaustedAccountResponse)
 		} else if s.unsentReadCount > unmeasuredReadCount || s.reservation != nil {
 			if call.Response == nil || call.Response != s.measuredResponse {
 				s.measuredResponse, s.measuredSizeBytes = call.Response, call.GetResponseSize()
@@ -132,6 +133,11 @@ func (s *batchStream) Complete(calls []*rpc.Call) {
 	if !isHeld || !s.alignment.awaitsRound.Load() {
 		notify(s.writerSignal)
 	}
+}
+
+// replaceResponse also frees the call's buffer, which no bound would count.
+func replaceResponse(call *rpc.Call, refusal *sunreachv1.ReadResponse) {
+	call.Response, call.EncodedResponse = refusal, []byte{}
 }
 
 var slowClientResponse = protocol.BuildReadError(command.CodeOverloaded,

@@ -159,6 +159,8 @@ type callPool struct {
 	callCount int
 	// bufferSizeBytes is the capacity of the calls' response buffers.
 	bufferSizeBytes int
+	// dropsBuffers is set for a caller whose memory is limited, because its account does not count idle buffers.
+	dropsBuffers bool
 }
 
 func (p *callPool) take(class callClass, receiver rpc.Receiver) *rpc.Call {
@@ -195,7 +197,7 @@ func (p *callPool) allocateSlab(class callClass, receiver rpc.Receiver) {
 }
 
 func (p *callPool) put(call *rpc.Call) {
-	if p.bufferSizeBytes+cap(call.EncodedResponse) > maxIdleBufferSizeBytes && call.Query != nil {
+	if call.Query != nil && (p.dropsBuffers || p.bufferSizeBytes+cap(call.EncodedResponse) > maxIdleBufferSizeBytes) {
 		call.EncodedResponse = []byte{}
 	}
 	p.bufferSizeBytes += cap(call.EncodedResponse)
@@ -205,6 +207,6 @@ func (p *callPool) put(call *rpc.Call) {
 // trim drops the calls of a burst. No call may be outstanding.
 func (p *callPool) trim() {
 	if p.callCount > maxIdleCallCount {
-		*p = callPool{}
+		*p = callPool{dropsBuffers: p.dropsBuffers}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol/protocoltest"
 )
@@ -80,5 +81,37 @@ func TestFrequentRequestsAreDecodedWithoutAllocations(t *testing.T) {
 	})
 	if allocationCount != 0 {
 		t.Errorf("allocation_count=%v, expected 0", allocationCount)
+	}
+}
+
+func TestStreamBoundsTheBuffersOfUnsentAndIdleCalls(t *testing.T) {
+	t.Parallel()
+	const callCount, responseSizeBytes = 400, 128 << 10
+	backend := &inventoryBackend{}
+	s, limited := newLimitedStream(t, backend, backend)
+	for _, dropsBuffers := range []bool{false, true} {
+		stream := &batchStream{server: s, rpc: limited, free: callPool{dropsBuffers: dropsBuffers}}
+		var calls []*rpc.Call
+		for range callCount {
+			calls = append(calls, stream.free.take(classGetPlayer, stream))
+			calls[len(calls)-1].EncodedResponse = make([]byte, responseSizeBytes)
+		}
+		sumCapacities := func() (sizeBytes int) {
+			for _, call := range calls {
+				sizeBytes += cap(call.EncodedResponse)
+			}
+			return sizeBytes
+		}
+		stream.Complete(calls)
+		if limit := maxUnsentReadSizeBytes + (unmeasuredReadCount+1)*responseSizeBytes; sumCapacities() > limit {
+			t.Errorf("unsent responses hold %d bytes, expected at most %d", sumCapacities(), limit)
+		}
+		for _, call := range calls {
+			clearCall(call)
+			stream.free.put(call)
+		}
+		if limit := map[bool]int{false: maxIdleBufferSizeBytes}[dropsBuffers]; sumCapacities() > limit {
+			t.Errorf("drops_buffers=%t: idle calls hold %d bytes, expected at most %d", dropsBuffers, sumCapacities(), limit)
+		}
 	}
 }
