@@ -36,21 +36,26 @@ override, in about one simulator seed of 800. The remaining case does need one, 
 
 The first version left a returning learner in quarantine when the other voter had been removed: it wanted reports of a quorum. The leader's own suffices among two.
 
+## On real processes
+
+Two runs of 100 s at 1,600 writes/s overlapped a long outage with kills, pauses, isolation and empty, old and corrupt disks, 11 faults in a cell of three and 12 in one of five. Neither history had a violation,
+and neither run needed an operator. The first showed that a shard measured the silence from the start of each leadership: two transfers postponed a demotion past the next restart, which stopped
+that shard for 11 s. The node's silence now counts (`TestChangesOfLeaderDoNotPostponeADemotion`).
+
 ## The model
 
-All checks have one old or lost disk and two terms, and found no violation. Those of three replicas have two successive changes.
+The large checks have one old disk and two or three terms, and found no violation. Those with a lost disk are small, and run in CI.
 
 | Check | States |
 | --- | --- |
 | `suspended-of-five` | 5.8M |
 | `suspension` | 7.8M |
 | `promotion-of-five` | 3.3M |
-| `resumption` | 7.0M |
+| `resumption` | 6.8M |
 | `interrupted-demotion` | 7.8M |
-| `repeated-suspension` | 6.7M |
+| `repeated-suspension` | 6.5M |
 | `suspended-power-loss` | 13.9M |
 | `demotion-of-five` | 5.9M |
 | `resumption-of-four` | 71.3M |
 
 `suspension-of-four` did not finish in 20 minutes on a busy machine. The removal of a learner, which the quarantine treats alike, is [checked at that size](bugs/K70-two-membership-changes.md).
-These ran before a learner could do with the report of one of two voters; the small bounds include that rule.

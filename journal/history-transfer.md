@@ -82,6 +82,26 @@ read one block of 16 KiB: 52 µs on the busy machine, against 4 µs among 40M. T
 
 Ledger pages are most of a month's bytes, so `backup --base` links them from the previous backup and exports the rest whole. `audit --no-history` reads only the live state.
 
+## Replay in cluster version 4
+
+One cell with 400,000 players, on 8 CPUs of a shared machine, one run each. The time runs from the node's start until all six shards have promoted it, which needs the log stored; up to 16 MiB per shard is applied after that.
+
+| Missed | Meanwhile | Time | Worst bystander p99 |
+| --- | --- | --- | --- |
+| 2.7M writes, 90 s | 30,000 writes/s, and all processes saturate the 8 CPUs | 10.5 s | 1,130 ms, against 50 to 100 before the return |
+| 1.7M writes, 55 s | The same on a later build, with the returning node at the lowest priority, as if on its own machine | 6 s | 207 ms, against 40 to 80 |
+| 3M writes, 100 s | The load ends after 1 s | 4.2 s | |
+| About 10M writes, 530 MB of log | No load | 9.2 s, with 56 CPU-seconds | |
+
+So ten minutes at 30,000 writes/s should take about 20 s on a node with six free cores, and at 67,000 about 45 s. Neither was run, nor an aged world, although replay reads no history.
+Replay is bound by apply, one core per shard: 78% of the profile, and 13% more is the search index following it.
+
+| Tried on the last row | Result |
+| --- | --- |
+| A sender's budget of 640 instead of 80 MiB/s | 9.7 s. Dropped |
+| That, and chunks of 256 KiB | Promoted after 4.0 s, but only because four times as much waits unapplied in memory. Dropped |
+| The incremental snapshots of `experiments/shard-workers` | Not ported. They overwrite a checkpoint in place, which would need a new review against salvage and forced membership, and took 37 s at 67,500 writes/s |
+
 ## Open
 
 - **A replica that has missed more than the archive holds copies all history again**, although it has most of it. The design: keep the old generation's ledger pages and key generations

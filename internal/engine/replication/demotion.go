@@ -41,10 +41,12 @@ func (m *membershipReconciler) isAbsent(member replicaID) bool {
 	if !g.host.protocol.demotesSilentVoters || silence < min(delay, urgentDemotionDelay) {
 		return false
 	}
-	if !g.host.getPeer(member.GetNode()).hasEnded {
+	session := g.host.getPeer(member.GetNode())
+	if !session.hasEnded {
 		delay *= silenceDelayFactor
 	}
-	return silence >= delay || slices.ContainsFunc(g.data.Configuration.Voters, m.isQuarantined)
+	// The node's silence also counts from before this leadership, which may be one of several short ones.
+	return max(silence, g.host.now-session.heardAt) >= delay || slices.ContainsFunc(g.data.Configuration.Voters, m.isQuarantined)
 }
 
 // isQuarantined reports whether voter answers probes, and no Raft messages.

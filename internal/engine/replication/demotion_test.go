@@ -160,6 +160,19 @@ func TestUnreachableNodeIsDemotedLaterThanOneThatHasEnded(t *testing.T) {
 	c.waitUntilHealthy()
 }
 
+func TestChangesOfLeaderDoNotPostponeADemotion(t *testing.T) {
+	t.Parallel()
+	c := newSingleShardCluster(t, 5)
+	c.getNode(5).cutPower()
+	for range 3 {
+		c.runFor(silentDemotionDelay/3 - time.Second)
+		c.findLeader(c.shards[0]).pausedUntil = c.now + time.Second
+		c.runFor(time.Second)
+	}
+	c.runFor(4 * time.Second)
+	c.findLeader(c.shards[0]).requireVoterCount(4)
+}
+
 // Three voters would commit on two of the five disks.
 func TestCellOfFiveKeepsItsQuorumOfThree(t *testing.T) {
 	t.Parallel()

@@ -30,6 +30,8 @@ type peer struct {
 	challenges  challenges
 	// hasEnded means that a connection was reset or refused after the peer's last frame.
 	hasEnded bool
+	// heardAt is the time of the peer's last frame, or that at which the session was created.
+	heardAt time.Duration
 
 	// outgoing is emptied at the latest on the next tick.
 	outgoing          []message
@@ -49,7 +51,7 @@ type peer struct {
 func (h *Host) getPeer(node topology.NodeID) *peer {
 	existing := h.peersByNode[node]
 	if existing == nil {
-		existing = &peer{node: node}
+		existing = &peer{node: node, heardAt: h.now}
 		existing.challenges.renew(h.config.Random.Uint64())
 		h.peersByNode[node] = existing
 		h.peers = append(h.peers, existing)
@@ -214,7 +216,7 @@ func (h *Host) Receive(from topology.NodeID, frame []byte) {
 		return
 	}
 	h.recordPeerFrame(from)
-	peer.hasEnded = false
+	peer.hasEnded, peer.heardAt = false, h.now
 	h.comparison.RecordReceivedFrame(from, h.clock.GetSteadyTime().Sub(header.wall), len(frame))
 	if header.avoidsLeading {
 		peer.avoidsLeadingAt = h.now

@@ -47,7 +47,7 @@ func (m *membershipReconciler) takeStep() {
 		} else if changes := m.listVoterChanges(); len(changes) > 0 {
 			m.proposeChange(raftpb.ConfChangeTransitionJointExplicit, changes...)
 		} else if voter := m.findAbsentVoter(); voter != 0 {
-			g.logger.Warn("demoting a silent voter", "silent_node", voter.GetNode(), "silence", m.getSilence(voter))
+			g.logger.Warn("demoting a silent voter", "silent_node", voter.GetNode())
 			m.proposeChange(raftpb.ConfChangeTransitionJointExplicit, newChange(raftpb.ConfChangeAddLearnerNode, voter))
 		}
 	}
