@@ -49,17 +49,6 @@ func (a *arena) getSlot(stored location) []byte {
 	return chunk[int((stored-1)%arenaChunkSlotCount)*sizeBytes:][:sizeBytes]
 }
 
-// prefetchSlots loads the first, middle and last byte of each slot, in a loop
-// short enough for the cache misses to overlap. The result is meaningless.
-//
-//go:noinline
-func prefetchSlots(slots [][]byte) (checksum byte) {
-	for _, slot := range slots {
-		checksum += slot[0] + slot[len(slot)/2] + slot[len(slot)-1]
-	}
-	return checksum
-}
-
 // store replaces the string at stored, if any, with a copy of data, which has at
 // most maxListingSizeBytes. The location changes only with the size class.
 func (a *arena) store(stored location, data []byte) location {

@@ -2,6 +2,7 @@ package search
 
 import (
 	"flag"
+	"fmt"
 	"maps"
 	"math"
 	"runtime"
@@ -27,23 +28,28 @@ func BenchmarkFullSizeIndex(b *testing.B) {
 	const modelBytesPerListing = 64
 	b.Logf("generated and loaded in %v, %d bytes per listing", loadDuration, memory.HeapAlloc/listingCount-modelBytesPerListing)
 
-	var page []byte
-	copyPage := func(results []Result) {
-		page = page[:0]
-		for _, result := range results {
-			page = append(page, result.Document...)
+	var copied []byte
+	visitedCount := 0
+	copyPage := func(_ int, page Page) {
+		copied, visitedCount = copied[:0], page.visitedCount
+		for _, result := range page.Results {
+			copied = append(copied, result.Document...)
 		}
 	}
-	b.Run("zipf_item", func(b *testing.B) {
-		for b.Loop() {
-			m.index.Search(&Query{Assets: m.assets.SelectAssets(drawAsset(m.random, assetCount)), MaxPrice: math.MaxInt64, Limit: 20}, copyPage)
-		}
-	})
+	for _, batchSize := range []int{1, maxGroupSize} {
+		b.Run(fmt.Sprint("zipf_item_in_batch_of_", batchSize), func(b *testing.B) {
+			for queries := make([]*Query, 0, batchSize); b.Loop(); {
+				if queries = append(queries, &Query{Assets: m.assets.SelectAssets(drawAsset(m.random, assetCount)), MaxPrice: math.MaxInt64, Limit: 20}); len(queries) == batchSize {
+					m.index.Search(queries, copyPage)
+					queries = queries[:0]
+				}
+			}
+		})
+	}
 	for _, query := range m.listQueries() {
 		b.Run(query.name, func(b *testing.B) {
-			visitedCount := 0
-			for b.Loop() {
-				_, visitedCount = m.index.searchAndCount(&query.Query, copyPage)
+			for queries := []*Query{&query.Query}; b.Loop(); {
+				m.index.Search(queries, copyPage)
 			}
 			b.ReportMetric(float64(visitedCount), "rows/op")
 		})

@@ -25,7 +25,7 @@ func (x *Index) InstallCatalog(ctx context.Context, assets *catalog.Catalog) {
 	var move categoryMove
 	pending := assets.ListAssets()
 	x.runSteps(ctx, func() bool {
-		x.categoryCatalog = nil
+		x.categoryCatalog, x.categorizedCount = nil, max(x.categorizedCount, len(assets.ListAssets()))
 		for count := 0; count < stepSize && len(pending) > 0; count++ {
 			source, key := x.findOrCreateAssetBooks(pending[0].ID), pending[0].GetCategoryKey()
 			if x.categories[key] == nil {

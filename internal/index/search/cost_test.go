@@ -40,7 +40,7 @@ func TestSearchVisitsAboutOnePage(t *testing.T) {
 			t.Run(fmt.Sprint(query.name, "/", regionShardCount, "_shards_per_region"), func(t *testing.T) {
 				expected, maxVisitedCount := searchByFullScan(listings, &query.Query), computeMaxVisitedCount(&query.Query)
 				for pageIndex := range 5 {
-					_, visitedCount := m.index.searchAndCount(&query.Query, func([]Result) {})
+					visitedCount := searchPages(m.index, &query.Query)[0].visitedCount
 					page, next := searchPage(m.index, &query.Query)
 					if expectedPage := expected[:min(len(expected), query.Limit)]; len(page)+len(expectedPage) > 0 && !reflect.DeepEqual(page, expectedPage) {
 						t.Fatalf("page %d differs from a full scan's", pageIndex)
@@ -72,7 +72,7 @@ func TestExcludedListingsAreNotVisited(t *testing.T) {
 		{"cheapest_regions", Query{ExcludedRegions: ^topology.RegionSet(0).With(agedRegion)}, 300},
 	} {
 		test.query.MaxPrice, test.query.Limit = math.MaxInt64, 20
-		if _, visitedCount := m.index.searchAndCount(&test.query, func([]Result) {}); visitedCount > test.maxVisitedCount {
+		if visitedCount := searchPages(m.index, &test.query)[0].visitedCount; visitedCount > test.maxVisitedCount {
 			t.Errorf("the search without %s visited %d rows, expected at most %d", test.name, visitedCount, test.maxVisitedCount)
 		}
 	}

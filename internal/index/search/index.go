@@ -141,11 +141,11 @@ func (x *Index) FindDocument(listingID uint64) ([]byte, bool) {
 	return bytes.Clone(getDocument(x.getShard(shard).arena.get(stored))), true
 }
 
-// FindUnknownAssetRegions returns the regions that have listed an item type that assets lacks. A
-// region can publish such a listing before the catalog update reaches this node.
-func (x *Index) FindUnknownAssetRegions(assets *catalog.Catalog) (regions topology.RegionSet) {
-	x.lock.lockForReader()
-	defer x.lock.unlockForReader()
+// findUnknownAssetRegions returns the regions that may have listed an item type that assets lacks. The caller holds the lock.
+func (x *Index) findUnknownAssetRegions(assets *catalog.Catalog) (regions topology.RegionSet) {
+	if x.categorizedCount > len(assets.ListAssets()) {
+		return ^regions // A newer catalog has taken item types out of uncategorized.
+	}
 	for id, listing := range x.uncategorized {
 		if assets.GetAsset(id) == nil {
 			regions |= listing

@@ -57,13 +57,25 @@ func generateListing(random *rand.Rand, listingID uint64, asset catalog.AssetID,
 	}
 }
 
-func searchPage(index *Index, query *Query) (page []Result, next *Key) {
-	next = index.Search(query, func(results []Result) {
-		for _, result := range results {
-			page = append(page, Result{result.ListingID, bytes.Clone(result.Document)})
+// searchPages returns copies of the pages of queries.
+func searchPages(index *Index, queries ...*Query) []Page {
+	pages := make([]Page, len(queries))
+	index.Search(queries, func(queryIndex int, page Page) {
+		copied := Page{visitedCount: page.visitedCount}
+		for _, result := range page.Results {
+			copied.Results = append(copied.Results, Result{result.ListingID, bytes.Clone(result.Document)})
 		}
+		if page.Next != nil {
+			copied.Next = new(*page.Next)
+		}
+		pages[queryIndex] = copied
 	})
-	return page, next
+	return pages
+}
+
+func searchPage(index *Index, query *Query) (results []Result, next *Key) {
+	page := searchPages(index, query)[0]
+	return page.Results, page.Next
 }
 
 // searchByFullScan is the reference implementation, without pagination.
@@ -132,8 +144,16 @@ func generateQuery(random *rand.Rand, layout topology.Layout, assets *catalog.Ca
 
 func checkRandomQueries(t *testing.T, random *rand.Rand, index *Index, listings map[uint64]Listing, assets *catalog.Catalog) {
 	t.Helper()
-	for range 15 {
-		query := generateQuery(random, index.layout, assets)
+	batch := make([]*Query, 40)
+	for queryIndex := range batch {
+		batch[queryIndex] = generateQuery(random, index.layout, assets)
+	}
+	for queryIndex, page := range searchPages(index, batch...) {
+		if expected := searchPages(index, batch[queryIndex])[0]; !reflect.DeepEqual(page, expected) {
+			t.Fatalf("query %+v returned %d listings in a batch that differ from its %d alone", batch[queryIndex], len(page.Results), len(expected.Results))
+		}
+	}
+	for _, query := range batch[:15] {
 		var actual []Result
 		for {
 			page, next := searchPage(index, query)
@@ -273,8 +293,8 @@ func checkSearchesDuringChurn(t *testing.T, layout topology.Layout) {
 		if unsorted.IsSearchable() {
 			checkBooks(t, unsorted, &unsorted.world, len(listings))
 			checkRandomQueries(t, random, unsorted, listings, assets)
-		} else if leafCount := unsorted.trees.leaves.Len(); leafCount != 0 {
-			t.Fatalf("an index that does not sort has %d leaves", leafCount)
+		} else if leafCount := unsorted.trees.leaves.Len(); leafCount != 0 || unsorted.Search([]*Query{{Limit: 1}}, nil) != 0 {
+			t.Fatalf("an index that does not sort has %d leaves, or answers a search", leafCount)
 		}
 	}
 }

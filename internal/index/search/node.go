@@ -106,6 +106,11 @@ func (t *treeStore) getNode(id nodeID) *node {
 	return &t.getLeaf(id).node
 }
 
+// getOccupiedEntries returns the entries of source up to its last occupied index.
+func (t *treeStore) getOccupiedEntries(source *leaf) []entry {
+	return t.blocks.getEntries(source.entries)[:bits.Len64(source.occupied)]
+}
+
 func (t *treeStore) getEntry(source position) *entry {
 	return &t.blocks.getEntries(t.getLeaf(source.getLeafID()).entries)[source.getIndex()]
 }

@@ -1,6 +1,8 @@
 package search
 
 import (
+	"unsafe"
+
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/prefetch"
 )
@@ -70,83 +72,141 @@ func (s *searcher) choosePlans() {
 	}
 }
 
-// runPlans fills the page. The caller holds the Index's lock.
-func (s *searcher) runPlans() {
-	for s.choosePlans(); ; {
-		cheapest := &s.plans[0]
-		for index := range s.plans {
-			if s.plans[index].cost < cheapest.cost {
-				cheapest = &s.plans[index]
-			}
+// The methods from here to finishVisit are the steps of a search. Each reads what the one before
+// has prefetched, prefetches what the next will read, and returns that. Other searches run in between.
+type step func(*searcher) step
+
+// advanceCheapestPlan returns nil once the page is complete.
+func (s *searcher) advanceCheapestPlan() step {
+	s.current = &s.plans[0]
+	for index := range s.plans {
+		if s.plans[index].cost < s.current.cost {
+			s.current = &s.plans[index]
 		}
-		previousVisitedCount := s.visitedCount
-		switch {
-		case !cheapest.hasAllRoots:
-			s.queueRoots(cheapest)
-		case len(cheapest.queue) > 0 && s.canImprovePage(cheapest.queue[0].bestKey):
-			s.visitNode(cheapest, cheapest.queue.removeFirst())
-			cheapest.cost += nodeCost + s.visitedCount - previousVisitedCount
-		default:
-			return
+	}
+	switch current := s.current; {
+	case !current.hasAllRoots && current.set != nil:
+		s.sets, current.hasAllRoots = append(s.sets[:0], current.set), true
+		return s.prefetchRoots()
+	case !current.hasAllRoots:
+		s.assetIDs, current.assetCursor = s.Assets.AppendIDs(s.assetIDBuffer[:0], current.assetCursor)
+		current.hasAllRoots = len(s.assetIDs) < assetGroupSize
+		for _, id := range s.assetIDs {
+			s.index.assets.Prefetch(s.prefetches, uint64(id))
 		}
+		return (*searcher).prefetchBookSets
+	case len(current.queue) > 0 && s.canImprovePage(current.queue[0].bestKey):
+		return s.beginVisit()
+	default:
+		return nil
 	}
 }
 
-// queueRoots queues the trees of a set, or of the next group of item types.
-func (s *searcher) queueRoots(current *plan) {
-	if current.set != nil {
-		s.queueBooks(current, current.set)
-		current.hasAllRoots = true
-		return
-	}
-	var ids []catalog.AssetID
-	ids, current.assetCursor = s.Assets.AppendIDs(s.assetIDs[:0], current.assetCursor)
-	current.hasAllRoots = len(ids) < assetGroupSize
-	for _, id := range ids {
-		s.index.assets.Prefetch(&s.prefetches, uint64(id))
-	}
-	s.prefetches.Flush()
-	sets := make([]*bookSet, 0, assetGroupSize)
-	for _, id := range ids {
+func (s *searcher) prefetchBookSets() step {
+	s.sets = s.sets[:0]
+	for _, id := range s.assetIDs {
 		if found, exists := s.index.assets.Get(uint64(id)); exists {
-			sets = append(sets, &found.bookSet)
-			prefetch.AddLine(&s.prefetches, found)
+			s.sets = append(s.sets, &found.bookSet)
+			prefetch.AddLine(s.prefetches, found)
 		}
 	}
-	s.prefetches.Flush()
-	for _, set := range sets {
-		if len(set.books) > 0 {
-			prefetch.AddLine(&s.prefetches, &set.books[0])
-		}
-	}
-	s.prefetches.Flush()
-	s.queueBooks(current, sets...)
+	return (*searcher).prefetchBooks
 }
 
-func (s *searcher) queueBooks(current *plan, sets ...*bookSet) {
+func (s *searcher) prefetchBooks() step {
+	for _, set := range s.sets {
+		if len(set.books) > 0 {
+			prefetch.AddLine(s.prefetches, &set.books[0])
+		}
+	}
+	return (*searcher).prefetchRoots
+}
+
+func (s *searcher) prefetchRoots() step {
 	s.roots = s.roots[:0]
-	for _, set := range sets {
+	for _, set := range s.sets {
 		for index := range set.books {
-			if candidate := &set.books[index]; s.isBookSelected(candidate.bookKey) && candidate.roots[current.by] != 0 {
-				s.roots = append(s.roots, candidate.roots[current.by])
+			if candidate := &set.books[index]; s.isBookSelected(candidate.bookKey) && candidate.roots[s.current.by] != 0 {
+				s.roots = append(s.roots, candidate.roots[s.current.by])
 			}
 		}
 	}
-	s.queueAllMatches(current, s.roots)
+	s.prefetchNodes(s.roots)
+	return (*searcher).queueRoots
 }
 
-// queueAllMatches queues those of candidates that can have a match.
-func (s *searcher) queueAllMatches(current *plan, candidates []nodeID) {
-	for _, id := range candidates {
-		if id.isInner() {
-			prefetch.AddLine(&s.prefetches, s.index.trees.getInner(id))
-		} else {
-			prefetch.AddLine(&s.prefetches, s.index.trees.getLeaf(id))
+func (s *searcher) queueRoots() step {
+	for _, id := range s.roots {
+		s.queueIfMatching(s.current, id, nil)
+	}
+	return s.advanceCheapestPlan()
+}
+
+func (s *searcher) beginVisit() step {
+	s.visited, s.children = s.current.queue.removeFirst(), nil
+	s.prefetchNodes(s.selectFirstSiblings(s.visited.laterSiblings, 1))
+	if !s.visited.id.isInner() {
+		queueEntries(s.prefetches, s.index.trees.getOccupiedEntries(s.index.trees.getLeaf(s.visited.id)))
+		return (*searcher).finishVisit
+	}
+	parent, bounds := s.index.trees.getInner(s.visited.id), &s.ranges[s.current.by]
+	if bounds.contains(parent.keys.lower) && bounds.contains(parent.keys.upper) {
+		return s.prefetchChildren()
+	}
+	prefetch.AddValue(s.prefetches, parent)
+	return (*searcher).prefetchChildren
+}
+
+func (s *searcher) prefetchChildren() step {
+	parent, bounds := s.index.trees.getInner(s.visited.id), &s.ranges[s.current.by]
+	first, last := 0, int(parent.count)-1
+	if parent.keys.lower.IsLess(bounds.lower) {
+		first = parent.findChild(bounds.lower)
+	}
+	if bounds.upper.IsLess(parent.keys.upper) {
+		last = parent.findChild(bounds.upper)
+	}
+	if s.children = parent.children[first:max(first, last+1)]; s.current.by == s.by {
+		s.prefetchNodes(s.selectFirstSiblings(s.children, 2))
+	} else {
+		s.prefetchNodes(s.children)
+	}
+	return (*searcher).finishVisit
+}
+
+func (s *searcher) finishVisit() step {
+	current, previousVisitedCount := s.current, s.visitedCount
+	switch {
+	case !s.visited.id.isInner():
+		s.scanLeaf(s.index.trees.getLeaf(s.visited.id), current.filter)
+	case current.by == s.by:
+		s.queueFirstMatch(current, s.children)
+	default:
+		for _, id := range s.children {
+			s.queueIfMatching(current, id, nil)
 		}
 	}
-	s.prefetches.Flush()
-	for _, id := range candidates {
-		s.queueIfMatching(current, id, nil)
+	s.queueFirstMatch(current, s.visited.laterSiblings)
+	current.cost += nodeCost + s.visitedCount - previousVisitedCount
+	return s.advanceCheapestPlan()
+}
+
+// selectFirstSiblings returns the first count of siblings in the query's direction, or all.
+func (s *searcher) selectFirstSiblings(siblings []nodeID, count int) []nodeID {
+	if s.IsDescending {
+		return siblings[max(0, len(siblings)-count):]
+	}
+	return siblings[:min(count, len(siblings))]
+}
+
+// prefetchNodes prefetches the summary of each node, and what locates its children or entries.
+func (s *searcher) prefetchNodes(ids []nodeID) {
+	for _, id := range ids {
+		if id.isInner() {
+			prefetch.AddPrefix(s.prefetches, s.index.trees.getInner(id), unsafe.Offsetof(innerNode{}.upperBounds))
+		} else {
+			prefetch.AddValue(s.prefetches, s.index.trees.getLeaf(id))
+		}
 	}
 }
 
@@ -171,27 +231,6 @@ func (s *searcher) queueIfMatching(current *plan, id nodeID, laterSiblings []nod
 		current.queue.add(queuedNode{s.getBestKey(candidate), id, laterSiblings})
 	}
 	return isQueued
-}
-
-func (s *searcher) visitNode(current *plan, visited queuedNode) {
-	if visited.id.isInner() {
-		parent, bounds := s.index.trees.getInner(visited.id), &s.ranges[current.by]
-		first, last := 0, int(parent.count)-1
-		if parent.keys.lower.IsLess(bounds.lower) {
-			first = parent.findChild(bounds.lower)
-		}
-		if bounds.upper.IsLess(parent.keys.upper) {
-			last = parent.findChild(bounds.upper)
-		}
-		if children := parent.children[first:max(first, last+1)]; current.by == s.by {
-			s.queueFirstMatch(current, children)
-		} else {
-			s.queueAllMatches(current, children)
-		}
-	} else {
-		s.scanLeaf(s.index.trees.getLeaf(visited.id), current.filter)
-	}
-	s.queueFirstMatch(current, visited.laterSiblings)
 }
 
 type queuedNode struct {

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/prefetch"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -12,6 +13,8 @@ import (
 type Query struct {
 	// Assets is nil to match all item types.
 	Assets *catalog.Selection
+	// TextCatalog is the catalog in which a category or name has selected Assets, or nil.
+	TextCatalog *catalog.Catalog
 	// Currency is zero to match all currencies.
 	Currency                             catalog.AssetID
 	ExcludesAuctions, ExcludesFixedPrice bool
@@ -37,36 +40,90 @@ type Result struct {
 	Document  []byte
 }
 
-var searchers = sync.Pool{New: func() any { return &searcher{} }}
-
-// Search calls copyPage once, with a page that is valid only during the call.
-// It returns the start of the next page, or nil. The page is complete only if IsSearchable holds before and after.
-func (x *Index) Search(query *Query, copyPage func([]Result)) *Key {
-	next, _ := x.searchAndCount(query, copyPage)
-	return next
+// Page is the answer to a Query.
+type Page struct {
+	Results []Result
+	// Next is the start of the next page, or nil.
+	Next *Key
+	// UnknownAssetRegions may have listed an item type that the query's TextCatalog lacks. A
+	// region can publish such a listing before the catalog update reaches this node.
+	UnknownAssetRegions topology.RegionSet
+	// visitedCount is the number of entries and node summaries that the search has read.
+	visitedCount int
 }
 
-// searchAndCount also returns the number of entries and node summaries that it has read.
-func (x *Index) searchAndCount(query *Query, copyPage func([]Result)) (next *Key, visitedCount int) {
-	s := searchers.Get().(*searcher)
-	defer searchers.Put(s)
-	s.beginSearch(x, query)
+const (
+	// maxGroupSize is the number of searches whose cache misses overlap.
+	maxGroupSize = 16
+	// maxGroupCost bounds the sum of a group's estimateCost, and so its hold of the lock to about that of the largest search.
+	maxGroupCost = 512
+)
+
+// estimateCost is in units of about one result.
+func (q *Query) estimateCost() int {
+	const assetsPerResult = 8
+	if q.Assets == nil {
+		return q.Limit
+	}
+	if _, isCategory := q.Assets.GetCategoryKey(); isCategory {
+		return q.Limit
+	}
+	return q.Limit + q.Assets.Len()/assetsPerResult
+}
+
+// searchGroup runs searches in lockstep. A lone one waits for about ten cache misses, one after the other.
+type searchGroup struct {
+	searchers  [maxGroupSize]searcher
+	prefetches prefetch.Queue
+}
+
+var searchGroups = sync.Pool{New: func() any { return &searchGroup{} }}
+
+// Search calls copyPage with the index of each query, in any order, and a page that is valid only during the call.
+// It returns the number of queries that it has answered, which are all unless the Index is not searchable.
+func (x *Index) Search(queries []*Query, copyPage func(index int, page Page)) (answeredCount int) {
+	group := searchGroups.Get().(*searchGroup)
+	defer searchGroups.Put(group)
+	for answeredCount < len(queries) {
+		end := answeredCount
+		for cost := 0; end < min(len(queries), answeredCount+maxGroupSize) && cost < maxGroupCost; end++ {
+			cost += queries[end].estimateCost()
+		}
+		if !group.run(x, queries[answeredCount:end], func(index int, page Page) { copyPage(answeredCount+index, page) }) {
+			break
+		}
+		answeredCount = end
+	}
+	return answeredCount
+}
+
+// run returns false, and answers no query, if the Index is not searchable.
+func (g *searchGroup) run(x *Index, queries []*Query, copyPage func(index int, page Page)) bool {
 	x.lock.lockForReader()
 	defer x.lock.unlockForReader()
-	s.runPlans()
-	s.slots, s.results = s.slots[:0], s.results[:0]
-	for _, found := range s.page[:min(len(s.page), query.Limit)] {
-		listingID := s.orientKey(found.key).ListingID
-		s.slots = append(s.slots, x.getShard(x.layout.GetShardMap().GetObjectShard(listingID)).arena.getSlot(found.stored))
-		s.results = append(s.results, Result{ListingID: listingID})
+	if !x.IsSearchable() {
+		return false
 	}
-	prefetchSlots(s.slots)
-	for index, slot := range s.slots {
-		s.results[index].Document = getDocument(readSlot(slot))
+	running := make([]int, 0, maxGroupSize)
+	for index, query := range queries {
+		g.searchers[index].prefetches, running = &g.prefetches, append(running, index)
+		g.searchers[index].beginSearch(x, query)
 	}
-	copyPage(s.results)
-	if len(s.page) > query.Limit {
-		next = new(s.orientKey(s.page[query.Limit].key))
+	for len(running) > 0 {
+		remaining := running[:0]
+		for _, index := range running {
+			s := &g.searchers[index]
+			if s.nextStep == nil {
+				copyPage(index, s.finishPage())
+				continue
+			}
+			if s.nextStep = s.nextStep(s); s.nextStep == nil {
+				s.prefetchResults()
+			}
+			g.prefetches.Flush()
+			remaining = append(remaining, index)
+		}
+		running = remaining
 	}
-	return next, s.visitedCount
+	return true
 }

@@ -2,12 +2,15 @@ package search
 
 import (
 	"math"
-	"math/bits"
+	"unsafe"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/prefetch"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
+
+// maxPrefetchedSlotSizeBytes covers a listing without attributes.
+const maxPrefetchedSlotSizeBytes = 192
 
 // pageEntry has an oriented key.
 type pageEntry struct {
@@ -33,14 +36,21 @@ type searcher struct {
 	plans            []plan
 	visitedCount     int
 
-	// The remaining fields are buffers.
-	assetIDs   [assetGroupSize]catalog.AssetID
-	roots      []nodeID
-	prefetches prefetch.Queue
-	slots      [][]byte
-	results    []Result
+	// nextStep is nil once the page is complete. The fields below pass a step's work on to the next.
+	nextStep      step
+	prefetches    *prefetch.Queue
+	current       *plan
+	assetIDs      []catalog.AssetID
+	assetIDBuffer [assetGroupSize]catalog.AssetID
+	sets          []*bookSet
+	roots         []nodeID
+	visited       queuedNode
+	children      []nodeID
+	// results have whole slots as their documents until finishPage.
+	results []Result
 }
 
+// beginSearch needs the Index's lock, like every later step.
 func (s *searcher) beginSearch(index *Index, query *Query) {
 	s.Query, s.index, s.by, s.orientation = *query, index, orderPrice, 0
 	s.page, s.plans, s.visitedCount = s.page[:0], s.plans[:0], 0
@@ -59,6 +69,8 @@ func (s *searcher) beginSearch(index *Index, query *Query) {
 		bounds.lower = *start
 	}
 	s.selectShards()
+	s.choosePlans()
+	s.nextStep = (*searcher).advanceCheapestPlan
 }
 
 func (s *searcher) selectShards() {
@@ -132,9 +144,7 @@ func (s *searcher) canHaveMatch(id nodeID, candidate *node) bool {
 // scanLeaf offers the matches of source. assets is nil if all are of selected item types.
 func (s *searcher) scanLeaf(source *leaf, assets *catalog.Selection) {
 	s.visitedCount += int(source.count)
-	entries := s.index.trees.blocks.getEntries(source.entries)[:bits.Len64(source.occupied)]
-	queueEntries(&s.prefetches, entries)
-	s.prefetches.Flush()
+	entries := s.index.trees.blocks.getEntries(source.entries)
 	for index := range source.iterateIndexes {
 		current := &entries[index]
 		if price := current.values[orderPrice]; price < s.MinPrice || price > s.MaxPrice ||
@@ -169,4 +179,31 @@ func (s *searcher) offerEntry(offered pageEntry) {
 	} else {
 		s.ranges[s.by].upper = last
 	}
+}
+
+// prefetchResults locates the listings of a complete page.
+func (s *searcher) prefetchResults() {
+	s.results = s.results[:0]
+	for _, found := range s.page[:min(len(s.page), s.Limit)] {
+		listingID := s.orientKey(found.key).ListingID
+		s.results = append(s.results, Result{listingID, s.index.getShard(s.index.numbering.shardMap.GetObjectShard(listingID)).arena.getSlot(found.stored)})
+	}
+	for _, result := range s.results {
+		prefetch.AddPrefix(s.prefetches, unsafe.SliceData(result.Document), min(uintptr(len(result.Document)), maxPrefetchedSlotSizeBytes))
+	}
+}
+
+func (s *searcher) finishPage() Page {
+	for index := range s.results {
+		s.results[index].Document = getDocument(readSlot(s.results[index].Document))
+	}
+	page := Page{Results: s.results, visitedCount: s.visitedCount}
+	if s.TextCatalog != nil {
+		page.UnknownAssetRegions = s.index.findUnknownAssetRegions(s.TextCatalog)
+	}
+	if len(s.page) > s.Limit {
+		s.page[s.Limit].key = s.orientKey(s.page[s.Limit].key)
+		page.Next = &s.page[s.Limit].key
+	}
+	return page
 }

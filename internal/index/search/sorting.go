@@ -36,8 +36,10 @@ type sortedListings struct {
 	categoryCatalog *catalog.Catalog
 	// uncategorized has the regions that have listed each item type that no installed catalog has defined.
 	uncategorized map[catalog.AssetID]topology.RegionSet
-	world         bookSet
-	trees         treeStore
+	// categorizedCount is the size of the largest catalog whose installation has begun.
+	categorizedCount int
+	world            bookSet
+	trees            treeStore
 }
 
 func (x *Index) resetSortedListings() {

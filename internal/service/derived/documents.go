@@ -6,29 +6,15 @@ import (
 	"strconv"
 	"strings"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
-	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/index/search"
 	"github.com/sulvane/sunreach/internal/translation/queries"
 )
 
-// The index's document of a listing is its encoded sunreachv1.Listing. A listing
-// is encoded once per replica and change, instead of once per search result.
-var (
-	listingsField = (&sunreachv1.ListingPage{}).ProtoReflect().Descriptor().Fields().ByName("listings").Number()
-	// unreachableSuffix sets the field in a document, because concatenated messages merge.
-	unreachableSuffix, _ = (&sunreachv1.Listing{Unreachable: true}).MarshalVT()
-)
-
-// maxFieldHeaderSizeBytes covers the tag and the length of a document.
-const maxFieldHeaderSizeBytes = 3
-
-// listingEncoder converts a replica's listings to items of the feed. It reads
-// state, so it runs only where the state may be read.
+// listingEncoder converts a replica's listings to items of the feed. It reads state, so it runs only where the state may be read.
+// A listing's document is its encoded sunreachv1.Listing, so it is encoded once per replica and change, instead of once per search result.
 type listingEncoder struct {
 	state    *economy.State
 	document []byte
@@ -104,27 +90,4 @@ func resolveAssetNames(document []byte, assets *catalog.Catalog) []byte {
 	}
 	resolved, _ := listing.MarshalVT() // It has no failure case.
 	return resolved
-}
-
-// setEncodedListings stores results as page's unknown fields, which marshal to
-// the same bytes as its Listings would.
-func setEncodedListings(page *sunreachv1.ListingPage, results []search.Result, assets *catalog.Catalog, shardMap topology.ShardMap,
-	isStale func(topology.ShardID) bool,
-) {
-	sizeBytes := 0
-	for _, result := range results {
-		sizeBytes += maxFieldHeaderSizeBytes + len(result.Document) + len(unreachableSuffix)
-	}
-	encoded := make([]byte, 0, sizeBytes)
-	for _, result := range results {
-		document := resolveAssetNames(result.Document, assets)
-		var suffix []byte
-		if isStale(shardMap.GetObjectShard(result.ListingID)) {
-			suffix = unreachableSuffix
-		}
-		encoded = protowire.AppendTag(encoded, listingsField, protowire.BytesType)
-		encoded = protowire.AppendVarint(encoded, uint64(len(document)+len(suffix)))
-		encoded = append(append(encoded, document...), suffix...)
-	}
-	page.ProtoReflect().SetUnknown(encoded)
 }

@@ -186,14 +186,13 @@ func (s *Service) waitForToken(ctx context.Context, required *requirement, deadl
 	return isSettled
 }
 
-// isIndexReady reports whether waitForIndex would return nil without waiting.
-func (s *Service) isIndexReady(required *requirement) bool {
-	now, local := time.Now(), s.getWatermarks()
-	if unmet, _ := s.listUnmetRegions(required, &local, now); unmet == 0 {
+// isIndexReady reports whether waitForIndex would return nil without waiting, for the index as of view.
+func (s *Service) isIndexReady(view *indexView, required *requirement) bool {
+	if unmet, _ := s.listUnmetRegions(required, &view.watermarks, view.now); unmet == 0 {
 		return true
 	}
 	for region := range topology.RegionID(len(s.layout)) {
-		if required.regions.Contains(region) && !s.mirror.GetStatus(region).HasReached(hlc.Timestamp(required.token[region])) {
+		if required.regions.Contains(region) && !view.statuses[region].HasReached(hlc.Timestamp(required.token[region])) {
 			return false
 		}
 	}
@@ -201,13 +200,27 @@ func (s *Service) isIndexReady(required *requirement) bool {
 	return better == nil && isKnown
 }
 
+// isTokenImminent reports whether waitForIndex would begin by waiting for the local index, as of view.
+func (s *Service) isTokenImminent(view *indexView, required *requirement) (isImminent bool) {
+	if _, old := s.listUnmetRegions(required, &view.watermarks, view.now); old != 0 {
+		return false
+	}
+	for region := range topology.RegionID(len(s.layout)) {
+		isImminent = isImminent || required.regions.Contains(region) && view.statuses[region].ShouldWait(hlc.Timestamp(required.token[region]), view.now)
+	}
+	return isImminent
+}
+
 // waitForIndex returns a peer that can answer a query better or sooner. Otherwise
 // it returns nil, once the local index has reached the token or will not do so in time.
 func (s *Service) waitForIndex(ctx context.Context, required *requirement) *relayPeer {
 	startedAt, local := time.Now(), s.getWatermarks()
 	unmet, old := s.listUnmetRegions(required, &local, startedAt)
+	if batchStartedAt, hasWaited := ctx.Value(waitStartKey{}).(time.Time); hasWaited {
+		startedAt = batchStartedAt
+	}
 	// A current index reaches most tokens with its next batch. An old one asks its peers at once.
-	delay := peerCheckInterval
+	delay := peerCheckInterval - time.Since(startedAt)
 	if old != 0 {
 		delay = 0
 	}

@@ -81,9 +81,9 @@ func TestShardIsStaleWhileItsFeedAdvancesWithOldData(t *testing.T) {
 	for lag, expected := range map[time.Duration]bool{0: false, 1900 * time.Millisecond: false, 2100 * time.Millisecond: true, time.Minute: true} {
 		virtualtime.RunTest(t, func(t *testing.T) {
 			node := startLaggingNodes(t, regionLags{0, lag})[0]
-			staleRegions := node.getStaleRegions(time.Now())
-			isEastStale := node.isShardStale(topology.NewShardID(0, 0), staleRegions, time.Now())
-			if isWestStale := node.isShardStale(topology.NewShardID(1, 0), staleRegions, time.Now()); isEastStale || isWestStale != expected {
+			view := node.takeIndexView()
+			isEastStale := view.isShardStale(topology.NewShardID(0, 0))
+			if isWestStale := view.isShardStale(topology.NewShardID(1, 0)); isEastStale || isWestStale != expected {
 				t.Errorf("the west has lag=%v: got stale=%t for the east and %t for the west, expected false and %t", lag, isEastStale, isWestStale, expected)
 			}
 		})
@@ -121,10 +121,7 @@ func TestLaggingIndexRelaysOnlyToBetterPeer(t *testing.T) {
 					if test.hasToken {
 						request.ConsistencyToken = token.Format(0, int64(hlc.FromTime(startedAt)))
 					}
-					response := node.TrySearchListings(request)
-					if response == nil {
-						response = node.SearchListings(t.Context(), request)
-					}
+					response := answerSearches(t, node, request)[0].response
 					page, duration := response.GetListingPage(), time.Since(startedAt)
 					if page == nil || response.GetRelayed() != test.isRelayed || (len(page.GetMissingRegions()) > 0) != test.isMissing || duration > test.maxDuration {
 						t.Fatalf("response = %v after %v, expected relayed=%v and is_missing=%v within %v", response, duration, test.isRelayed, test.isMissing, test.maxDuration)
@@ -155,7 +152,7 @@ func TestSilentPeersDelayOnlyFirstSearch(t *testing.T) {
 			t.Errorf("response = %v, expected a page", response)
 		}
 		time.Sleep(5 * time.Second)
-		if node.TrySearchListings(&sunreachv1.SearchListingsRequest{}) == nil {
+		if answerSearches(t, node, &sunreachv1.SearchListingsRequest{})[0].hasFallenBack {
 			t.Error("a later search had to wait for the silent peers again")
 		}
 	})

@@ -66,6 +66,8 @@ func (s *Service) addUnreachableRegions(response *sunreachv1.ReadResponse, regio
 	}
 }
 
+var errNoLongerIndexNode = protocol.NewErrorf(command.CodeUnavailable, "the node is no longer an index node")
+
 var errPeerCatalogDiffers = protocol.NewErrorf(command.CodeUnavailable, "the query is valid on this node, but not on its index node, whose catalog may be outdated")
 
 // validateQuery returns the failure of request under this node's catalog, or nil.

@@ -8,13 +8,13 @@ package derived
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
-	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
@@ -67,6 +67,8 @@ type Service struct {
 	queryCount atomic.Uint64
 	// lastCatalog is the last result of getCatalog.
 	lastCatalog atomic.Pointer[catalog.Catalog]
+	// preparedCatalog is the last catalog whose name index is known to be built.
+	preparedCatalog atomic.Pointer[catalog.Catalog]
 }
 
 // New returns an empty Service. It uses backend only after Start and in queries.
@@ -143,6 +145,7 @@ func (s *Service) prepareIndex(ctx context.Context) {
 	if assets := s.getCatalog(); assets != nil {
 		s.index.InstallCatalog(ctx, assets)
 		assets.PrepareNameSearch()
+		s.preparedCatalog.Store(assets)
 	}
 }
 
@@ -174,26 +177,17 @@ func (s *Service) getStaleRegions(now time.Time) topology.RegionSet {
 	return stale
 }
 
-// isShardStale reports whether shard is in staleRegions, or the index is behind its region's timestamp or cellTime on it.
-// A feed that has just advanced can have old data, as after a peer's snapshot or a partition.
-func (s *Service) isShardStale(shard topology.ShardID, staleRegions topology.RegionSet, cellTime time.Time) bool {
-	status := s.mirror.GetStatus(shard.Region())
-	return staleRegions.Contains(shard.Region()) || isWatermarkStale(status, status.Watermarks[shard.Index()], cellTime)
-}
-
-// listStaleRegionNames returns those of regions for which isShardStale holds for any shard.
-func (s *Service) listStaleRegionNames(regions, staleRegions topology.RegionSet, cellTime time.Time) (names []string) {
-	for region := range topology.RegionID(len(s.layout)) {
-		status := s.mirror.GetStatus(region)
-		if regions.Contains(region) && (staleRegions.Contains(region) || isWatermarkStale(status, status.Watermark, cellTime)) {
-			names = append(names, s.layout[region].Name)
+// addRegionNames returns the union of previous and regions, in the order of the layout.
+func (s *Service) addRegionNames(previous []string, regions topology.RegionSet) (names []string) {
+	if regions == 0 {
+		return previous
+	}
+	for id, region := range s.layout {
+		if regions.Contains(topology.RegionID(id)) || slices.Contains(previous, region.Name) {
+			names = append(names, region.Name)
 		}
 	}
 	return names
-}
-
-func isWatermarkStale(status *feed.RegionStatus, watermark hlc.Timestamp, cellTime time.Time) bool {
-	return max(status.GetLag(watermark), cellTime.Sub(watermark.Time())) > silenceThreshold
 }
 
 func buildFailure(failure *protocol.Error) *sunreachv1.ReadResponse {

@@ -52,16 +52,16 @@ func (s *Service) observeIndex(target watchTarget) *observation {
 		return nil
 	}
 	owner := s.layout.GetShardMap().GetObjectShard(target.id)
-	watermark := s.mirror.GetStatus(owner.Region()).Watermarks[owner.Index()]
+	view := s.takeIndexView()
 	document, exists := s.index.FindDocument(target.id)
 	listing := &sunreachv1.Listing{}
 	if !exists || listing.UnmarshalVT(resolveAssetNames(document, s.backend.GetCatalog())) != nil {
 		return nil
 	}
-	listing.Unreachable = s.isShardStale(owner, s.getStaleRegions(time.Now()), s.backend.GetCellTime())
+	listing.Unreachable = view.isShardStale(owner)
 	listing.ConsistencyToken = token.Format(uint8(owner.Region()), int64(s.mirror.GetChangeTimestamp(owner.Region())))
 	response := &sunreachv1.ReadResponse{ConsistencyToken: listing.GetConsistencyToken(), Result: &sunreachv1.ReadResponse_Listing{Listing: listing}}
-	return &observation{response: response, version: listing.GetVersion(), watermark: watermark}
+	return &observation{response: response, version: listing.GetVersion(), watermark: view.getShardWatermark(owner)}
 }
 
 func (s *Service) observeOwner(target watchTarget) *observation {

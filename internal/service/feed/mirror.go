@@ -97,7 +97,7 @@ func (m *Mirror) Publish(shard topology.ShardID, previousIndex uint64, position 
 	}
 	feed.publishedAt.Store(int64(position.Timestamp))
 	trySend(m.published)
-	if region := &m.regions[shard.Region()]; region.waiters.count.Load() > 0 {
+	if region := &m.regions[shard.Region()]; region.waiters.count.Load() > 0 && !region.status.Load().HasReached(computeRegionTimestamp(region.shards)) {
 		trySend(region.applyRequests)
 	}
 	return nil

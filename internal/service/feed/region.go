@@ -231,25 +231,13 @@ func (m *Mirror) finishApply(feed *shardFeed, reached Position, err error) hlc.T
 // or until ctx ends, and returns the region's status. It does not wait for a
 // stalled shard or region, nor beyond maxAwaitedLag, so the caller must check the watermarks.
 func (m *Mirror) WaitForTimestamp(ctx context.Context, regionID topology.RegionID, timestamp hlc.Timestamp, deadline time.Time) *RegionStatus {
-	region := &m.regions[regionID]
-	status := region.status.Load()
-	if !status.ShouldWait(timestamp, time.Now()) {
-		return status
-	}
-	// The status is read again after joining the list, so no wake-up is lost.
-	reached := region.waiters.addWaiter(timestamp)
-	defer region.waiters.removeWaiter(reached)
-	trySend(region.applyRequests)
-	for status = region.status.Load(); !status.HasReached(timestamp); status = region.status.Load() {
-		timeout := min(time.Until(deadline), time.Until(status.AdvancedAt.Add(stallThreshold)))
-		if timeout <= 0 || ctx.Err() != nil {
-			break
+	var timestamps [topology.MaxRegionCount]hlc.Timestamp
+	timestamps[regionID] = timestamp
+	for {
+		status, now := m.GetStatus(regionID), time.Now()
+		if !status.ShouldWait(timestamp, now) || !now.Before(deadline) || ctx.Err() != nil {
+			return status
 		}
-		select {
-		case <-reached:
-		case <-time.After(timeout):
-		case <-ctx.Done():
-		}
+		m.WaitForAny(ctx, &timestamps, now.Add(min(deadline.Sub(now), status.AdvancedAt.Add(stallThreshold).Sub(now))))
 	}
-	return status
 }

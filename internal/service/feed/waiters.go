@@ -1,10 +1,13 @@
 package feed
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 // waiterList has the readers that wait for a region. Each is woken once, by the
@@ -16,9 +19,8 @@ type waiterList struct {
 	count atomic.Int64
 }
 
-// addWaiter returns a channel that is closed once a status has reached timestamp.
-func (l *waiterList) addWaiter(timestamp hlc.Timestamp) chan struct{} {
-	reached := make(chan struct{})
+// addWaiter signals reached, which has capacity, once a status has reached timestamp.
+func (l *waiterList) addWaiter(reached chan struct{}, timestamp hlc.Timestamp) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.timestamps == nil {
@@ -26,7 +28,6 @@ func (l *waiterList) addWaiter(timestamp hlc.Timestamp) chan struct{} {
 	}
 	l.timestamps[reached] = timestamp
 	l.count.Add(1)
-	return reached
 }
 
 func (l *waiterList) removeWaiter(reached chan struct{}) {
@@ -42,12 +43,35 @@ func (l *waiterList) wakeWaiters(status *RegionStatus) {
 	for reached, timestamp := range l.timestamps {
 		if status.HasReached(timestamp) {
 			delete(l.timestamps, reached)
-			close(reached)
+			trySend(reached)
 		}
 	}
 	l.count.Store(int64(len(l.timestamps)))
 	// A map never shrinks, and an iteration costs its greatest size.
 	if len(l.timestamps) == 0 {
 		l.timestamps = nil
+	}
+}
+
+// WaitForAny waits until one region reaches its element of timestamps, until deadline, or until ctx ends. It ignores the elements that are zero.
+func (m *Mirror) WaitForAny(ctx context.Context, timestamps *[topology.MaxRegionCount]hlc.Timestamp, deadline time.Time) {
+	reached := make(chan struct{}, 1)
+	for id := range m.regions {
+		if region := &m.regions[id]; timestamps[id] != 0 {
+			region.waiters.addWaiter(reached, timestamps[id])
+			defer region.waiters.removeWaiter(reached)
+			// The status is read after joining the list, so no wake-up is lost.
+			if region.status.Load().HasReached(timestamps[id]) {
+				return
+			}
+			if computeRegionTimestamp(region.shards) >= timestamps[id] {
+				trySend(region.applyRequests)
+			}
+		}
+	}
+	select {
+	case <-reached:
+	case <-time.After(time.Until(deadline)):
+	case <-ctx.Done():
 	}
 }

@@ -151,26 +151,3 @@ func (r *batchReader) buildWrite(call *rpc.Call, element []byte) (failure *proto
 	r.writes.releaseRequest(len(element))
 	return failure, err
 }
-
-// runHandlers answers the reads of one message that have a ReadHandler.
-func (s *batchStream) runHandlers(calls []*rpc.Call) {
-	answered := calls[:0]
-	for _, call := range calls {
-		handler := s.server.findReadHandler(call.Query)
-		if handler.Start != nil {
-			s.server.startReadHandler(s.rpc.Context(), handler, call, s)
-		} else if reservation := s.server.tryOrReserveRead(s.rpc.Context(), handler, call); reservation != nil {
-			go func() {
-				s.server.runReadHandler(s.rpc.Context(), handler, call, reservation)
-				call.IsQueryRetained = true // A handler's hedged request may outlive the call.
-				s.Complete([]*rpc.Call{call})
-			}()
-		} else if answered = append(answered, call); len(answered) == unmeasuredReadCount {
-			s.Complete(answered)
-			answered = answered[:0]
-		}
-	}
-	if len(answered) > 0 {
-		s.Complete(answered)
-	}
-}

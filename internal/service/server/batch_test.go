@@ -25,6 +25,7 @@ import (
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/server"
 	"github.com/sulvane/sunreach/internal/service/server/servertest"
+	"github.com/sulvane/sunreach/internal/service/synchronous"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -242,11 +243,15 @@ func TestLargeUnreadResponsesBecomeRefusals(t *testing.T) {
 
 func TestReadHandlerServesBatchAndUnaryReads(t *testing.T) {
 	handler := server.ReadHandler{
-		TryRead: func(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
-			if request.GetGetPlayer().GetPlayer() != "europe:1" {
-				return nil
+		ReadBatch: func(ctx context.Context, calls []*rpc.Call, receiver synchronous.BatchReceiver) {
+			for index, call := range calls {
+				if call.Query.GetGetPlayer().GetPlayer() != "europe:1" {
+					receiver.FallBack(ctx, call)
+					continue
+				}
+				call.Response = &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Player{Player: &sunreachv1.Player{Version: 9}}}
+				receiver.CompleteBatch(calls[index:index+1], 0)
 			}
-			return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Player{Player: &sunreachv1.Player{Version: 9}}}
 		},
 		Read: func(context.Context, *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
 			return nil, protocol.NewErrorf(command.CodePlayerNotFound, "from the handler")
@@ -306,9 +311,10 @@ func TestUnknownAssetIsFinalOnlyIfTheCatalogIsCurrent(t *testing.T) {
 		Register: func(target *server.Server) {
 			target.RegisterReadHandler((*sunreachv1.ReadRequest_SearchListings)(nil), server.ReadHandler{
 				Read: failSearch,
-				TryRead: func(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
-					response, _ := failSearch(t.Context(), request)
-					return response
+				ReadBatch: func(ctx context.Context, calls []*rpc.Call, receiver synchronous.BatchReceiver) {
+					for _, call := range calls {
+						receiver.FallBack(ctx, call)
+					}
 				},
 			})
 		},

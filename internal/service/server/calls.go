@@ -232,9 +232,7 @@ func (s *Server) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*su
 			return nil, convertError(ctx.Err())
 		}
 	case handler != nil:
-		if reservation := s.tryOrReserveRead(ctx, handler, call); reservation != nil {
-			s.runReadHandler(ctx, handler, call, reservation)
-		}
+		s.runUnaryHandler(ctx, handler, call)
 	default:
 		if err := s.executeCall(ctx, call); err != nil {
 			s.traceAbandonedCall(ctx, call)

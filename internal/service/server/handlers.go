@@ -9,6 +9,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/limits"
+	"github.com/sulvane/sunreach/internal/service/synchronous"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -24,10 +25,9 @@ type ReadHandler struct {
 	Read func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error)
 	// Resource, if set, replaces limits.Queries as what a call of Read reserves. Every role that may send the query needs a limit on it.
 	Resource limits.Resource
-	// TryRead, if set, runs first and must not wait for anything. It returns nil
-	// to fall back to Read. The queries of one batch share one goroutine and one
-	// response message, which saves a wake-up for each.
-	TryRead func(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse
+	// ReadBatch, if set, runs first, for all such queries of one message. They so share a goroutine, their
+	// cache misses and their response messages. It returns once receiver has every call, and waits for tens of milliseconds at most.
+	ReadBatch func(ctx context.Context, calls []*rpc.Call, receiver synchronous.BatchReceiver)
 	// Start replaces Read for a query that waits without a goroutine, and bounds
 	// the number of those itself. It must not block. It calls answer once: with a
 	// response, or with nil soon after isCancelled has become true. Calls may
@@ -45,16 +45,6 @@ func (s *Server) RegisterReadHandler(query any, handler ReadHandler) {
 
 func (s *Server) findReadHandler(request *sunreachv1.ReadRequest) *ReadHandler {
 	return s.readHandlers[reflect.TypeOf(request.GetQuery())]
-}
-
-// tryRead reports whether TryRead has answered call.
-func (h *ReadHandler) tryRead(call *rpc.Call) bool {
-	if h.TryRead != nil {
-		if call.Response = h.TryRead(call.Query); hasUnknownAsset(call) {
-			call.Response = nil // Checking the catalog blocks.
-		}
-	}
-	return call.Response != nil
 }
 
 // startReadHandler passes call to receiver once handler.Start has answered it.
@@ -79,11 +69,8 @@ func (s *Server) startReadHandler(ctx context.Context, handler *ReadHandler, cal
 	})
 }
 
-// tryOrReserveRead returns the reservation for runReadHandler, or nil if it has answered or refused call.
-func (s *Server) tryOrReserveRead(ctx context.Context, handler *ReadHandler, call *rpc.Call) *limits.Reservation {
-	if handler.tryRead(call) {
-		return nil
-	}
+// reserveRead returns the reservation for runReadHandler, or nil if it has refused call.
+func (s *Server) reserveRead(ctx context.Context, handler *ReadHandler, call *rpc.Call) *limits.Reservation {
 	// Every role has this limit, so only a refusal has no reservation.
 	reservation, err := s.accounts.Find(ctx).Reserve(ctx, limits.Cost{Resource: cmp.Or(handler.Resource, limits.Queries), Amount: 1})
 	if refusal, isRefused := errors.AsType[*protocol.Error](err); isRefused {

@@ -5,15 +5,17 @@ import (
 	"context"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/service/synchronous"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 // Market answers the queries on derived data. Failures are in ReadResponse.Error.
 // A search may return its listings encoded, as the page's unknown fields.
 type Market interface {
-	// TrySearchListings returns nil if the search would wait or take long.
-	TrySearchListings(request *sunreachv1.SearchListingsRequest) *sunreachv1.ReadResponse
+	// AnswerSearches is the ReadHandler.ReadBatch of search_listings.
+	AnswerSearches(ctx context.Context, calls []*rpc.Call, receiver synchronous.BatchReceiver)
 	SearchListings(ctx context.Context, request *sunreachv1.SearchListingsRequest) *sunreachv1.ReadResponse
 	GetPriceHistory(ctx context.Context, request *sunreachv1.GetPriceHistoryRequest) *sunreachv1.ReadResponse
 	GetLeaderboard(ctx context.Context, request *sunreachv1.GetLeaderboardRequest) *sunreachv1.ReadResponse
@@ -34,9 +36,7 @@ func (s *Server) readSharedDrop(request *sunreachv1.ReadRequest) *sunreachv1.Rea
 func (s *Server) RegisterMarket(market Market) {
 	market.SetDropReader(s.readSharedDrop)
 	search := newMarketHandler((*sunreachv1.ReadRequest).GetSearchListings, market.SearchListings)
-	search.TryRead = func(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
-		return market.TrySearchListings(request.GetSearchListings())
-	}
+	search.ReadBatch = market.AnswerSearches
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_SearchListings)(nil), search)
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_GetPriceHistory)(nil), newMarketHandler((*sunreachv1.ReadRequest).GetGetPriceHistory, market.GetPriceHistory))
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_GetLeaderboard)(nil), newMarketHandler((*sunreachv1.ReadRequest).GetGetLeaderboard, market.GetLeaderboard))

@@ -25,6 +25,7 @@ const (
 	defaultSearchPageSize    = 20
 	maxSearchPageSize        = 200
 	maxSearchTextSizeBytes   = 128
+	typicalSearchAssetCount  = 16
 	searchPageTokenVersion   = 1
 	searchPageTokenSizeBytes = 18
 )
@@ -70,16 +71,20 @@ type Search struct {
 	search.Query
 	Regions topology.RegionSet
 	Token   token.Token
-	// TextCatalog is the catalog in which a category or name has selected the item types, or nil.
-	TextCatalog *catalog.Catalog
-	order       byte
+	order   byte
 }
 
 // TranslateSearch validates request.
 func (t *Translator) TranslateSearch(request *sunreachv1.SearchListingsRequest) (*Search, *Error) {
+	result := &Search{}
+	return result, t.FillSearch(result, request)
+}
+
+// FillSearch is TranslateSearch, and overwrites result.
+func (t *Translator) FillSearch(result *Search, request *sunreachv1.SearchListingsRequest) *Error {
 	t.failure, t.scope = nil, ""
 	order, listingType := t.findChoice("order", request.GetOrder(), searchOrders), t.findChoice("type", request.GetType(), listingTypes)
-	result := &Search{Regions: t.findRegions(request.GetRegion()), Token: t.parseToken(request.GetConsistencyToken()), order: byte(order)}
+	*result = Search{Regions: t.findRegions(request.GetRegion()), Token: t.parseToken(request.GetConsistencyToken()), order: byte(order)}
 	result.Query = search.Query{
 		ExcludesAuctions:   listingTypes[listingType] == "fixed_price",
 		ExcludesFixedPrice: listingTypes[listingType] == "auction",
@@ -97,7 +102,7 @@ func (t *Translator) TranslateSearch(request *sunreachv1.SearchListingsRequest) 
 	if result.Assets != nil && len(request.GetAssets()) == 0 {
 		result.TextCatalog = t.Catalog
 	}
-	return result, t.failure
+	return t.failure
 }
 
 // selectAssets intersects the request's filters on the item type. It returns nil if there is none.
@@ -105,7 +110,7 @@ func (t *Translator) selectAssets(request *sunreachv1.SearchListingsRequest) (se
 	if names := request.GetAssets(); len(names) > command.MaxAmountCount {
 		t.failField("assets", " has %d elements; the limit is %d", len(names), command.MaxAmountCount)
 	} else if len(names) > 0 {
-		ids := make([]catalog.AssetID, 0, len(names))
+		ids := make([]catalog.AssetID, 0, typicalSearchAssetCount)
 		for _, name := range names {
 			if asset := t.findAsset("assets", name); asset != nil {
 				ids = append(ids, asset.ID)
@@ -126,14 +131,14 @@ func (t *Translator) selectAssets(request *sunreachv1.SearchListingsRequest) (se
 	return selected
 }
 
-// FormatPageToken returns the page_token of the page that begins at start, which may be nil.
-func (s *Search) FormatPageToken(start *search.Key) string {
+// AppendPageToken appends the page_token of the page that begins at start, which is empty for nil.
+func (s *Search) AppendPageToken(text []byte, start *search.Key) []byte {
 	if start == nil {
-		return ""
+		return text
 	}
 	encoded := append(make([]byte, 0, searchPageTokenSizeBytes), searchPageTokenVersion, s.order)
 	encoded = binary.LittleEndian.AppendUint64(encoded, uint64(start.Value))
-	return base64.RawURLEncoding.EncodeToString(binary.LittleEndian.AppendUint64(encoded, start.ListingID))
+	return base64.RawURLEncoding.AppendEncode(text, binary.LittleEndian.AppendUint64(encoded, start.ListingID))
 }
 
 func (t *Translator) parseSearchPageToken(text string, order byte) *search.Key {

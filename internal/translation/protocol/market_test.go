@@ -26,7 +26,7 @@ func TestTranslateSearchIntersectsAssetFilters(t *testing.T) {
 }
 
 func TestTranslateSearchNamesInvalidField(t *testing.T) {
-	closingToken := (&Search{order: 2}).FormatPageToken(&search.Key{})
+	closingToken := string((&Search{order: 2}).AppendPageToken(nil, &search.Key{}))
 	for expected, request := range map[string]*sunreachv1.SearchListingsRequest{
 		`assets="tin"`:       {Assets: []string{"tin"}},
 		`category="ores"`:    {Category: "ores"},
@@ -48,13 +48,13 @@ func TestTranslateSearchNamesInvalidField(t *testing.T) {
 }
 
 func FuzzSearchPageToken(f *testing.F) {
-	f.Add((&Search{}).FormatPageToken(&search.Key{Value: 5, ListingID: 7}))
+	f.Add(string((&Search{}).AppendPageToken(nil, &search.Key{Value: 5, ListingID: 7})))
 	f.Fuzz(func(t *testing.T, pageToken string) {
 		query, failure := newMarketTranslator().TranslateSearch(&sunreachv1.SearchListingsRequest{PageToken: pageToken})
 		if failure != nil || query.Start == nil {
 			return
 		}
-		if again := newMarketTranslator().parseSearchPageToken(query.FormatPageToken(query.Start), 0); again == nil || *again != *query.Start {
+		if again := newMarketTranslator().parseSearchPageToken(string(query.AppendPageToken(nil, query.Start)), 0); again == nil || *again != *query.Start {
 			t.Errorf("start = %v after a round trip, expected %v", again, query.Start)
 		}
 	})

@@ -1,0 +1,68 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/engine/rpc"
+)
+
+// runHandlers answers the reads of one message that have a ReadHandler. It reuses calls.
+func (s *batchStream) runHandlers(calls []*rpc.Call) {
+	ctx, batch := s.rpc.Context(), calls[:0]
+	var batchHandler *ReadHandler
+	for _, call := range calls {
+		switch handler := s.server.findReadHandler(call.Query); {
+		case handler.Start != nil:
+			s.server.startReadHandler(ctx, handler, call, s)
+		case handler.ReadBatch != nil && (batchHandler == nil || batchHandler == handler):
+			batch, batchHandler = append(batch, call), handler
+		default:
+			s.FallBack(ctx, call)
+		}
+	}
+	if batchHandler != nil {
+		batchHandler.ReadBatch(ctx, batch, s)
+	}
+}
+
+// CompleteBatch implements synchronous.BatchReceiver.
+func (s *batchStream) CompleteBatch(calls []*rpc.Call, _ time.Duration) { s.Complete(calls) }
+
+// FallBack implements synchronous.BatchReceiver. It runs the call's ReadHandler.Read on a new goroutine.
+func (s *batchStream) FallBack(ctx context.Context, call *rpc.Call) {
+	handler := s.server.findReadHandler(call.Query)
+	reservation := s.server.reserveRead(ctx, handler, call)
+	if reservation == nil {
+		s.Complete([]*rpc.Call{call})
+		return
+	}
+	go func() {
+		s.server.runReadHandler(ctx, handler, call, reservation)
+		call.IsQueryRetained = true // A handler's hedged request may outlive the call.
+		s.Complete([]*rpc.Call{call})
+	}()
+}
+
+// unaryReceiver is the synchronous.BatchReceiver of a lone call. It runs the ReadHandler.Read of that on the caller's goroutine.
+type unaryReceiver struct {
+	server  *Server
+	handler *ReadHandler
+}
+
+func (r unaryReceiver) CompleteBatch([]*rpc.Call, time.Duration) {}
+
+func (r unaryReceiver) FallBack(ctx context.Context, call *rpc.Call) {
+	if reservation := r.server.reserveRead(ctx, r.handler, call); reservation != nil {
+		r.server.runReadHandler(ctx, r.handler, call, reservation)
+	}
+}
+
+// runUnaryHandler answers a lone call whose handler has no Start.
+func (s *Server) runUnaryHandler(ctx context.Context, handler *ReadHandler, call *rpc.Call) {
+	if receiver := (unaryReceiver{s, handler}); handler.ReadBatch != nil {
+		handler.ReadBatch(ctx, []*rpc.Call{call}, receiver)
+	} else {
+		receiver.FallBack(ctx, call)
+	}
+}
