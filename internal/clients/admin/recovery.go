@@ -28,17 +28,20 @@ func (s *WorldStatus) addCellRecovery(cell *topology.Cell, replicas map[topology
 			requiredNodes[id] = requiredNodes[id] || !hasLeader && len(current.VoterNodeIds) == 2
 		}
 	}
+	lacksRequiredNode := false
 	for _, node := range cell.Nodes {
 		if count := demotedShardCounts[uint32(node.ID)]; count > 0 {
 			s.addProblem("node %s is demoted in %d of the %d shards of cell %s: it has no vote there until it has returned and caught up, and no restart waits for it",
 				node.Name, count, len(cell.Shards), cell.Name)
 		}
 		if requiredNodes[uint32(node.ID)] && !s.IsRunning(node.ID) {
+			lacksRequiredNode = true
 			s.addProblem("cell %s has two voters, and serves only with both. Start node %s, or if its machine is lost run "+
 				"`sunreach topology replace-node %[2]s ADDRESS --accept-data-loss`", cell.Name, node.Name)
 		}
 	}
-	if len(s.listBlockedReplicas(cell, replicas)) > 0 {
+	// No override gives one of two voters a quorum while the other is only silent.
+	if !lacksRequiredNode && len(s.listBlockedReplicas(cell, replicas)) > 0 {
 		s.addProblem("cell %s has blocked replicas. Start the nodes that they wait for. If those cannot return, run `sunreach override --cell %[1]s --accept-data-loss`", cell.Name)
 	}
 }

@@ -109,6 +109,19 @@ func TestSummaryNamesEachProblem(t *testing.T) {
 	}
 }
 
+func TestNoOverrideIsAdvisedWhileOneOfTwoVotersIsSilent(t *testing.T) {
+	t.Parallel()
+	world, reports := createHealthyReports(t)
+	reports[3].Status = nil
+	for _, report := range reports[4:] {
+		replica := report.Status.Replicas[0]
+		replica.State, replica.VoterNodeIds, replica.BlockedReason = "quarantined", []uint32{4, 5}, "waiting"
+	}
+	if problems := strings.Join(SummarizeStatus(world, reports).Problems, "\n"); strings.Contains(problems, "sunreach override") || !strings.Contains(problems, "has two voters") {
+		t.Errorf("problems = %q, expected the replacement of the silent voter and no override", problems)
+	}
+}
+
 func TestKeyThatAnotherNodeHasRetiredIsAProblem(t *testing.T) {
 	world, reports := createHealthyReports(t)
 	for _, report := range reports {
