@@ -51,7 +51,7 @@ func (l secureListener) detectTransport(raw net.Conn) (net.Conn, error) {
 	replayed := &replayedConnection{Conn: raw, first: first[0]}
 	switch {
 	case first[0] == tlsHandshakeRecord && l.config != nil:
-		return tls.Server(replayed, l.config), nil
+		return tls.Server(&coalescingConnection{Conn: replayed}, l.config), nil
 	case isLoopback(raw.LocalAddr()) && isLoopback(raw.RemoteAddr()):
 		return replayed, nil
 	default:
@@ -83,6 +83,10 @@ func (c *secureConnection) Write(data []byte) (int, error) {
 	transport, err := c.getTransport()
 	if err != nil {
 		return 0, err
+	}
+	// A handshake waits for the answer to its writes, so those must not be held back.
+	if secured, isTLS := transport.(*tls.Conn); isTLS && len(data) > maxRecordSizeBytes && secured.Handshake() == nil {
+		return secured.NetConn().(*coalescingConnection).writeCoalesced(secured, data)
 	}
 	return transport.Write(data)
 }
