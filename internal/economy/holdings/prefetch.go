@@ -38,6 +38,16 @@ func (h *Holdings) PrefetchListingActivity(account uint64) {
 	}
 }
 
+// PrefetchItemSlot queues what PrefetchItemRow reads.
+func (h *Holdings) PrefetchItemSlot(serial uint64) {
+	h.items.PrefetchSlot(&h.context.PrefetchQueue, serial)
+}
+
+// PrefetchItemRow queues a unique item, without its attributes.
+func (h *Holdings) PrefetchItemRow(serial uint64) {
+	h.items.PrefetchRow(&h.context.PrefetchQueue, serial)
+}
+
 // PrefetchAsset queues what every Move of asset uses.
 func (h *Holdings) PrefetchAsset(asset catalog.AssetID) {
 	queue := &h.context.PrefetchQueue

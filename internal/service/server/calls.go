@@ -21,6 +21,11 @@ var errNoCatalog = protocol.NewErrorf(command.CodeUnavailable, "the node has not
 
 var errUncertainTime = protocol.NewErrorf(command.CodeUnavailable, "the node cannot date buy_drop, because it does not know its cell's time within 100 ms; retry on another node")
 
+var (
+	playerField           = grpccodec.GetFieldNumber[*sunreachv1.ReadResponse]("player")
+	consistencyTokenField = grpccodec.GetFieldNumber[*sunreachv1.ReadResponse]("consistency_token")
+)
+
 // callBuilder turns one caller's requests into calls. Every interface uses it.
 type callBuilder struct {
 	server     *Server
@@ -169,6 +174,13 @@ func (b *callBuilder) getReadResponse(call *rpc.Call) *sunreachv1.ReadResponse {
 	if call.Response != nil {
 		return call.Response
 	}
+	if _, encoded, _ := grpccodec.CutField(call.EncodedResponse, playerField); encoded != nil {
+		// The Player stays encoded, as its unknown fields.
+		player := new(sunreachv1.Player)
+		player.ProtoReflect().SetUnknown(encoded)
+		_, consistencyToken, _ := grpccodec.CutField(call.EncodedResponse, consistencyTokenField)
+		return &sunreachv1.ReadResponse{ConsistencyToken: string(consistencyToken), Result: &sunreachv1.ReadResponse_Player{Player: player}}
+	}
 	return &sunreachv1.ReadResponse{Error: protocol.BuildResultError(&call.Result, b.translator.Layout, b.translator.Catalog)}
 }
 
@@ -215,6 +227,9 @@ func (s *Server) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*su
 	defer s.shedder.finishRequests(1, 0)
 	builder, call := callBuilder{server: s, principal: auth.FromContext(ctx)}, &rpc.Call{Query: request, ReceivedAt: s.config.Tracer.GetTime()}
 	builder.beginRequests()
+	if request.GetGetPlayer() != nil {
+		call.EncodedResponse = []byte{} // A Player may be large, and no caller's rights change it.
+	}
 	switch handler, failure := builder.buildRead(call); {
 	case failure != nil:
 		failCall(call, failure)

@@ -1,7 +1,7 @@
 // Package jsonoutput converts encoded protobuf messages to the JSON that protojson prints with the schema's field names.
 //
 // A node has its responses as bytes. Decoding them for protojson costs ten times as much as this
-// conversion, and was most of the cost of a batch over HTTP. See journal/unbatched-callers.md.
+// conversion, and was most of the cost of a batch over HTTP. See journal/interface-gaps.md.
 package jsonoutput
 
 import (

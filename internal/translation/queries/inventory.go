@@ -129,20 +129,28 @@ func (r *Reader) encodeItems(owner *holdings.Player, filter []catalog.AssetID, f
 	}
 	buffers, formatter := &r.inventory, r.getTemporaryFormatter()
 	var attributes []byte
-	scanCount := 0
-	for serial := range r.Holdings.IndexedIDs(owner, holdings.IndexSerials, firstKey) {
-		if scanCount++; budget.isFull() || scanCount > maxScanCount {
-			return serial
-		}
-		if _, isSelected := slices.BinarySearch(filter, r.Holdings.GetItemAsset(serial)); isSelected || len(filter) == 0 {
+	nextKey = firstKey
+	for scanCount := 0; nextKey != endKey && scanCount < maxScanCount; {
+		var serials []uint64
+		serials, nextKey = r.listIndexedIDs(owner, holdings.IndexSerials, nextKey, min(rowPrefetchCount, maxScanCount-scanCount))
+		scanCount += len(serials)
+		r.prefetchRows(holdings.IndexSerials, serials[:min(len(serials), budget.rowCount)])
+		for _, serial := range serials {
+			if budget.isFull() {
+				return serial
+			}
+			if len(filter) > 0 {
+				if _, isSelected := slices.BinarySearch(filter, r.Holdings.GetItemAsset(serial)); !isSelected {
+					r.skippedRowCount++
+					continue
+				}
+			}
 			item := r.Holdings.ReadItem(serial, attributes[:0])
 			attributes, buffers.item = item.Attributes, sunreachv1.Amount{}
 			formatter.fillAmount(&buffers.item, item)
 			buffers.rows = grpccodec.AppendField(buffers.rows, grpccodec.AvailableField, &buffers.item)
 			budget.addRow(getTextSize(&buffers.item))
-		} else {
-			r.skippedRowCount++
 		}
 	}
-	return endKey
+	return nextKey
 }

@@ -166,6 +166,9 @@ func (r *Reader) prefetchRows(index holdings.Index, ids []uint64) {
 	case holdings.IndexPendingHolds, holdings.IndexLeadingHolds:
 		visitLevel(r.Holds.PrefetchSlot)
 		visitLevel(r.Holds.PrefetchRow)
+	case holdings.IndexSerials, holdings.IndexClaimableSerials:
+		visitLevel(r.Holdings.PrefetchItemSlot)
+		visitLevel(r.Holdings.PrefetchItemRow)
 	case holdings.IndexListings:
 		visitLevel(r.Listings.PrefetchSlot)
 		visitLevel(func(id uint64) { r.Listings.PrefetchRow(id) })
