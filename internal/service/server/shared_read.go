@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"hash/maphash"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,9 +19,9 @@ import (
 
 const (
 	// These are the least times between the starts of two refreshes of one object.
-	dropRefreshInterval    = 50 * time.Millisecond
-	listingRefreshInterval = 20 * time.Millisecond
-	// maxUnsharedReadCount is the number of a listing's reads in one interval
+	dropRefreshInterval   = 50 * time.Millisecond
+	marketRefreshInterval = 20 * time.Millisecond
+	// maxUnsharedReadCount is the number of a listing's or an order book's reads in one interval
 	// that go to its owner at once. Sharing them would only delay them.
 	maxUnsharedReadCount = 2
 	// maxSharedCallCount bounds the calls of one sharedReader that have no answer yet.
@@ -30,23 +31,49 @@ const (
 var tooManySharedCallsResponse = protocol.BuildReadError(command.CodeOverloaded,
 	"the node has reached its limit of %d queries that wait for a shared read", maxSharedCallCount)
 
-// registerSharedReads makes the load on the owner of a drop or a hot listing independent of its number of viewers.
+// registerSharedReads makes the load on the owner of a drop, a hot listing or a hot order book independent of its number of viewers.
 func (s *Server) registerSharedReads() {
 	s.registerDropReads()
-	counter := new(readCounter)
-	listings := s.newSharedReader(listingRefreshInterval, func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
-		return s.readShard(ctx, s.config.Backend.GetWorld().GetShardMap().GetObjectShard(request.GetGetListing().GetListingId()), request)
+	s.registerHotReads((*sunreachv1.ReadRequest_GetListing)(nil))
+	s.registerHotReads((*sunreachv1.ReadRequest_GetOrderBook)(nil))
+}
+
+// registerHotReads shares the reads of query's type that repeat within marketRefreshInterval.
+func (s *Server) registerHotReads(query any) {
+	counter, seed := new(readCounter), maphash.MakeSeed()
+	reader := s.newSharedReader(marketRefreshInterval, func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+		id, _ := routing.GetReadKey(request).FindShard(s.config.Backend.GetWorld().Regions) // ValidateRead has found it.
+		return s.readShard(ctx, id, request)
 	})
-	s.RegisterReadHandler((*sunreachv1.ReadRequest_GetListing)(nil), ReadHandler{
+	s.RegisterReadHandler(query, ReadHandler{
 		Accepts: func(request *sunreachv1.ReadRequest) bool {
-			return counter.countRead(request.GetGetListing().GetListingId(), uint64(time.Since(s.startedAt)/listingRefreshInterval))
+			return counter.countRead(getSharedKey(request).computeHash(seed), uint64(time.Since(s.startedAt)/marketRefreshInterval))
 		},
-		Start: listings.startRead,
+		Start: reader.startRead,
 	})
 }
 
+// sharedKey has every parameter of a query that a sharedReader answers.
+type sharedKey struct {
+	objectID        uint64
+	asset, currency string
+	levelCount      uint32
+}
+
+func getSharedKey(request *sunreachv1.ReadRequest) sharedKey {
+	key := routing.GetReadKey(request)
+	return sharedKey{objectID: key.ObjectID, asset: key.Book.GetAsset(), currency: key.Book.GetCurrency(), levelCount: key.Book.GetLevelCount()}
+}
+
+func (k sharedKey) computeHash(seed maphash.Seed) uint64 {
+	if k.objectID != 0 {
+		return k.objectID
+	}
+	return maphash.Comparable(seed, k)
+}
+
 func (s *Server) newSharedReader(interval time.Duration, read func(context.Context, *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error)) *sharedReader {
-	return &sharedReader{interval: interval, next: map[uint64]*refresh{}, read: func(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
+	return &sharedReader{interval: interval, next: map[sharedKey]*refresh{}, read: func(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
 		// A refresh is load, although the calls that wait for it are not.
 		s.shedder.runningCount.Add(1)
 		defer s.shedder.runningCount.Add(-1)
@@ -65,7 +92,7 @@ type sharedReader struct {
 
 	mutex sync.Mutex
 	// next has each object's refresh that has not started, until an interval passes without a call.
-	next      map[uint64]*refresh
+	next      map[sharedKey]*refresh
 	callCount int
 }
 
@@ -74,9 +101,8 @@ type refresh struct {
 	answers []func(*sunreachv1.ReadResponse)
 }
 
-// startRead is a ReadHandler.Start for a query that has no parameter but an object's ID, if that.
+// startRead is a ReadHandler.Start for a query that has no parameter outside its sharedKey.
 func (r *sharedReader) startRead(request *sunreachv1.ReadRequest, _ func() bool, answer func(*sunreachv1.ReadResponse)) {
-	id := routing.GetReadKey(request).ObjectID
 	r.mutex.Lock()
 	if r.callCount >= maxSharedCallCount {
 		r.mutex.Unlock()
@@ -84,27 +110,28 @@ func (r *sharedReader) startRead(request *sunreachv1.ReadRequest, _ func() bool,
 		return
 	}
 	defer r.mutex.Unlock()
-	joined := r.next[id]
+	joined := r.next[getSharedKey(request)]
 	if joined == nil {
 		joined = &refresh{request: proto.CloneOf(request)} // Its call reuses request once it is answered.
-		r.next[id] = joined
-		go r.runRefresh(id)
+		key := getSharedKey(joined.request)
+		r.next[key] = joined
+		go r.runRefresh(key)
 	}
 	joined.answers = append(joined.answers, answer)
 	r.callCount++
 }
 
-func (r *sharedReader) runRefresh(id uint64) {
+func (r *sharedReader) runRefresh(key sharedKey) {
 	r.mutex.Lock()
-	started := r.next[id]
+	started := r.next[key]
 	if len(started.answers) == 0 {
-		delete(r.next, id)
+		delete(r.next, key)
 		r.mutex.Unlock()
 		return
 	}
-	r.next[id] = &refresh{request: started.request}
+	r.next[key] = &refresh{request: started.request}
 	r.mutex.Unlock()
-	time.AfterFunc(r.interval, func() { r.runRefresh(id) })
+	time.AfterFunc(r.interval, func() { r.runRefresh(key) })
 
 	response := r.read(started.request)
 	for _, answer := range started.answers {

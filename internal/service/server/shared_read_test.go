@@ -45,6 +45,10 @@ func (b *remoteBackend) Submit(calls []*rpc.Call) {
 		if call.Query.GetGetDrop() != nil {
 			call.Response = newDropResponse(1, 1, 1, 1, 1)
 			call.Response.GetDrop().Version, call.Response.GetDrop().Unannounced = b.version.Load(), b.isUnannounced
+		} else if query := call.Query.GetGetOrderBook(); query != nil {
+			call.Response = &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_OrderBook{OrderBook: &sunreachv1.OrderBook{
+				Timestamp: int64(b.version.Load()), Region: query.GetAsset(), Asks: []*sunreachv1.PriceLevel{{OrderCount: query.GetLevelCount()}},
+			}}}
 		} else {
 			call.Response = &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Listing{Listing: &sunreachv1.Listing{Version: b.version.Load()}}}
 		}
@@ -93,6 +97,29 @@ func newListingQuery(id uint64) *sunreachv1.ReadRequest {
 	return &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: id}}}
 }
 
+func newBookQuery(asset string, levelCount uint32) *sunreachv1.ReadRequest {
+	return &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetOrderBook{
+		GetOrderBook: &sunreachv1.GetOrderBookRequest{Asset: asset, Currency: "gold", LevelCount: levelCount},
+	}}
+}
+
+// remoteBackend echoes the asset as region, and level_count as order_count.
+func TestDepthQueriesWithDifferentParametersShareNoRefresh(t *testing.T) {
+	runWithRemoteBackend(t, func(t *testing.T, _ *Server, _ *remoteBackend, read func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse) {
+		var callers sync.WaitGroup
+		for index := range uint32(100) {
+			asset, levelCount := []string{"iron_ore", "copper_ore"}[index%2], 1+index%3
+			callers.Go(func() {
+				response := read(newBookQuery(asset, levelCount))
+				if book := response.GetOrderBook(); book.GetRegion() != asset || book.GetAsks()[0].GetOrderCount() != levelCount {
+					t.Errorf("asset=%s level_count=%d got the response {%v} of another query", asset, levelCount, response)
+				}
+			})
+		}
+		callers.Wait()
+	})
+}
+
 func TestPollsOfAHotKeyShareARefreshThatStartsAfterThem(t *testing.T) {
 	const callCount, duration = 5000, time.Second
 	for _, testCase := range []struct {
@@ -101,6 +128,7 @@ func TestPollsOfAHotKeyShareARefreshThatStartsAfterThem(t *testing.T) {
 	}{
 		{dropQuery, 6 * (duration/(50*time.Millisecond) + 1)},
 		{newListingQuery(1), 3 * (duration/(20*time.Millisecond) + 1)},
+		{newBookQuery("iron_ore", 20), 3 * (duration/(20*time.Millisecond) + 1)},
 	} {
 		runWithRemoteBackend(t, func(t *testing.T, server *Server, backend *remoteBackend, read func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse) {
 			var callers sync.WaitGroup
@@ -109,7 +137,7 @@ func TestPollsOfAHotKeyShareARefreshThatStartsAfterThem(t *testing.T) {
 				written := backend.version.Add(1)
 				callers.Go(func() {
 					response := read(testCase.query)
-					if version := response.GetDrop().GetVersion() + response.GetListing().GetVersion(); version < written {
+					if version := response.GetDrop().GetVersion() + response.GetListing().GetVersion() + uint64(response.GetOrderBook().GetTimestamp()); version < written {
 						t.Errorf("version=%d is older than %d, which was written before the read", version, written)
 					}
 					if _, isShared := responses.LoadOrStore(response, true); isShared {
