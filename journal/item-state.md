@@ -14,6 +14,9 @@
 
 Only the chosen options were built.
 
+**Cost.** On a shared machine, `BenchmarkApply/loot` took 2,036 ns before and 2,041 ns after when both ran at the same time. Run one after the other, it was 16 to 22% slower after, within that machine's noise.
+In `bench-api`, a batch stream makes 57,000 updates a second, against 69,000 exchanges without one.
+
 **What went wrong.** `properties` is the first map in a write request, and the generated marshaller writes a map in random order. The history checker hashes payloads with it, the operator trail stores
 requests with it, and nodes forward responses with it, so one simulator seed gave two traces. Using the reflective marshaller in the first two places missed the third. `make generate` now makes the generated code sort the keys. The command itself sorts updates and properties, so a retry in another order is the same request.
 

@@ -28,6 +28,25 @@ A limit for each order does not bound an entry: 2,048 orders of 1,000 fills each
 - Expired orders and those of frozen players do not count towards the 1,000, or a mass expiry would hide the live ones. An order that meets 1,000 of them removes those, and waits for the next entry.
 - Refusing the excess as `overloaded` at the book was not an option: a refusal must have no effect, and the funds have left the player's shard by then.
 
+## Measurements
+
+All are from 8 CPUs of a shared machine, where one run of a benchmark differs from the next by up to 70%.
+
+| `BenchmarkBook`, on the book's shard | Empty book | 1M resting orders |
+| --- | --- | --- |
+| An order that rests | 1.2 µs | 1.6 to 2.3 µs |
+| A purchase with one fill | 1.6 µs | 2.2 µs |
+| Each fill of a large purchase | 0.9 µs | 1.4 µs |
+| An entry that spends its whole budget | 2.0 ms | 2.9 ms |
+
+So 1M resting orders add up to 1.1 µs to a request that costs 90 µs or more in all. A prefetch of the resting rows was not tried.
+
+- **One cell**, with 4,000 background writes/s, 1M resting orders and 40,000 requests/s on the book: all were answered, with no violation. The bystanders' p99 rose from 41.5 ms to 51.7 ms in the worst second,
+  and from 18.4 ms to 30.2 ms on the book's shard, which misses the target of 10 ms. The same run with an empty book was invalid, and slower: 46.6 ms to 86.0 ms.
+- **`order-book`** itself overloads those CPUs with its 15 nodes: 36,430 answers/s and no violation, in an invalid run.
+- **Other operations.** `BenchmarkApply/mixed`, run at the same time for both builds, took 5.3 µs before item states and order books and 5.4 µs with them. `BenchmarkPlayerSize` has 260.6 bytes for both.
+- **The slowest order** skips 1,000 of its player's own, so 16 spend an entry's budget. One player that sends only those gets 6,500 to 16,600 requests/s in `bench-api` (`create_order/large`), against about 34,000 for ordinary ones.
+
 ## Checks
 
 `TestBookMatchesModel` compares every result and the depth with a list that is sorted for each order. The history checker cannot replay a book, because a history does not show the order within one entry.
