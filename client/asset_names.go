@@ -99,7 +99,7 @@ func (c *Client) fetchAssetNames(previous *assetNames) (*assetNames, error) {
 		return nil, err
 	}
 	defer connection.Close()
-	names, request := &assetNames{ends: []uint32{0}, bySparseID: map[uint32]string{}}, &sunreachv1.ListAssetsRequest{}
+	names, request := &assetNames{ends: []uint32{0}, bySparseID: map[uint32]string{}}, &sunreachv1.ListAssetsRequest{NamesOnly: true}
 	var text strings.Builder
 	for {
 		ctx, cancel := context.WithTimeout(c.lifetime, connectTimeout)

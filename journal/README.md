@@ -66,6 +66,7 @@ One file for each design decision: the problem, every option that was tried, its
 ## Reads, search and streams
 
 - [What a read costs](read-cost.md)
+- [Encoded responses and packed inventories](encoded-responses.md)
 - [The search index](search-index.md)
 - [Change feeds, leaderboards and watches](change-feeds.md)
 - [Where an event stream starts](stream-start.md)

@@ -9,14 +9,17 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 )
 
-// runeCount gives the catalog two pages, and an inventory of all runes two too.
-const runeCount = 1100
+// runeCount gives an inventory of all runes two pages, and fillerCount the catalog's names.
+const runeCount, fillerCount = 1100, 9000
 
 // formatRuneAssets returns entries of a catalog whose IDs need varints of several lengths.
 func formatRuneAssets() string {
 	var assets strings.Builder
 	for index := range runeCount {
 		fmt.Fprintf(&assets, "{ id = %d, name = \"rune_%d\", kind = \"stackable\" },\n", 10+index*index*index, index)
+	}
+	for index := range fillerCount {
+		fmt.Fprintf(&assets, "{ id = %d, name = \"filler_%d\", kind = \"stackable\" },\n", 1_000_000_011+index, index)
 	}
 	return assets.String()
 }

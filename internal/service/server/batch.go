@@ -51,7 +51,9 @@ type batchStream struct {
 	writerSignal, readerSignal chan struct{}
 	// isDraining is set when the server stops or the token is no longer valid.
 	isDraining atomic.Bool
-	alignment  roundAlignment
+	// isCancelled is set once the RPC's context has ended. Asking that would visit each of its parents.
+	isCancelled atomic.Bool
+	alignment   roundAlignment
 
 	mutex sync.Mutex
 	// completed are the calls that wait for the writer.

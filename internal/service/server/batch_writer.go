@@ -71,7 +71,7 @@ func (s *batchStream) runWriter() error {
 		if remainingCount == 0 && isReaderDone {
 			return readerError
 		}
-		if <-s.writerSignal; ctx.Err() != nil {
+		if <-s.writerSignal; s.isCancelled.Load() {
 			return convertError(ctx.Err())
 		}
 	}

@@ -5,15 +5,17 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"sync"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/superseded"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
-const maxCatalogPageSize = 1000
+const maxCatalogPageSize, maxNamePageSize = 1000, 10_000
 
 var (
 	errCatalogOutdated    = protocol.NewErrorf(command.CodeUnavailable, "the node has not received the latest catalog update yet")
@@ -38,8 +40,12 @@ func (s *Server) readCatalog(ctx context.Context) (assets *catalog.Catalog, isCo
 }
 
 func (e *economyService) ListAssets(ctx context.Context, request *sunreachv1.ListAssetsRequest) (*sunreachv1.CatalogPage, error) {
-	if request.GetPageSize() > maxCatalogPageSize {
-		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "page_size=%d must be at most %d", request.GetPageSize(), maxCatalogPageSize)
+	maxPageSize := uint32(maxCatalogPageSize)
+	if request.GetNamesOnly() {
+		maxPageSize = maxNamePageSize
+	}
+	if request.GetPageSize() > maxPageSize {
+		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "page_size=%d must be at most %d", request.GetPageSize(), maxPageSize)
 	}
 	firstID, err := strconv.ParseUint(cmp.Or(request.GetPageToken(), "0"), 10, 32)
 	if err != nil {
@@ -49,7 +55,12 @@ func (e *economyService) ListAssets(ctx context.Context, request *sunreachv1.Lis
 	if err != nil {
 		return nil, err
 	}
-	page := buildCatalogPage(assets, catalog.AssetID(firstID), int(cmp.Or(request.GetPageSize(), maxCatalogPageSize)))
+	page, start, end := buildCatalogPage(assets, catalog.AssetID(firstID), int(cmp.Or(request.GetPageSize(), maxPageSize)))
+	if request.GetNamesOnly() {
+		page.ProtoReflect().SetUnknown(e.server.assetNames.getRows(assets, start, end))
+	} else {
+		page.Assets = buildCatalogAssets(assets.ListAssets()[start:end])
+	}
 	page.Stale = !isConfirmed
 	if !superseded.SelectRules(e.server.config.Backend.GetWorld().GetClusterVersion()).OmitsNameChecksum {
 		page.NameChecksum = assets.GetNameChecksum()
@@ -57,28 +68,59 @@ func (e *economyService) ListAssets(ctx context.Context, request *sunreachv1.Lis
 	return page, nil
 }
 
-func buildCatalogPage(source *catalog.Catalog, firstID catalog.AssetID, pageSize int) *sunreachv1.CatalogPage {
+// buildCatalogPage returns a page without its assets, and their range in the catalog's list.
+func buildCatalogPage(source *catalog.Catalog, firstID catalog.AssetID, pageSize int) (page *sunreachv1.CatalogPage, start, end int) {
 	rules := source.GetRules()
-	page := &sunreachv1.CatalogPage{Revision: source.GetRevision(), Rules: &sunreachv1.CatalogRules{
+	page = &sunreachv1.CatalogPage{Revision: source.GetRevision(), Rules: &sunreachv1.CatalogRules{
 		ListingDepositBasisPoints: uint32(rules.ListingDeposit), SaleFeeBasisPoints: uint32(rules.SaleFee),
 		MaxListingDurationMs: rules.MaxListingDuration.Milliseconds(), InventoryCapacitySlots: int64(rules.InventoryCapacity),
 		LedgerRetentionMs: rules.LedgerRetention.Milliseconds(), LedgerBytesPerShard: rules.LedgerSizeLimitBytes,
 		IdempotencyKeyRetentionMs: rules.KeyRetention.Milliseconds(),
 	}}
-	assets := source.ListAssets()
-	firstIndex, _ := slices.BinarySearchFunc(assets, firstID, func(asset catalog.Asset, id catalog.AssetID) int { return cmp.Compare(asset.ID, id) })
-	if assets = assets[firstIndex:]; len(assets) > pageSize {
-		assets, page.NextPageToken = assets[:pageSize], strconv.FormatUint(uint64(assets[pageSize].ID), 10)
+	ids := source.ListIDs()
+	start, _ = slices.BinarySearch(ids, firstID)
+	if end = min(start+pageSize, len(ids)); end < len(ids) {
+		page.NextPageToken = strconv.FormatUint(uint64(ids[end]), 10)
 	}
-	rows := make([]sunreachv1.CatalogAsset, len(assets))
-	page.Assets = make([]*sunreachv1.CatalogAsset, len(assets))
+	return page, start, end
+}
+
+func buildCatalogAssets(assets []catalog.Asset) []*sunreachv1.CatalogAsset {
+	rows, built := make([]sunreachv1.CatalogAsset, len(assets)), make([]*sunreachv1.CatalogAsset, len(assets))
 	for index, asset := range assets {
-		rows[index], page.Assets[index] = sunreachv1.CatalogAsset{
+		rows[index], built[index] = sunreachv1.CatalogAsset{
 			Id: uint32(asset.ID), Name: asset.Name, Kind: asset.Kind.String(), DisplayName: asset.DisplayName, Category: asset.Category,
 			Soulbound: asset.IsSoulbound, BalanceLimit: asset.BalanceLimit,
 		}, &rows[index]
 	}
-	return page
+	return built
+}
+
+var catalogAssetsField = grpccodec.GetFieldNumber[*sunreachv1.CatalogPage]("assets")
+
+// encodedAssetNames has the rows of the pages with names_only for one catalog, which every client of a region fetches.
+type encodedAssetNames struct {
+	mutex        sync.Mutex
+	nameChecksum uint64
+	// The row of the asset with index n starts at offsets[n] in rows, which never change.
+	rows    []byte
+	offsets []int
+}
+
+// getRows returns encoded elements of CatalogPage.assets for a range in the list of source.
+func (n *encodedAssetNames) getRows(source *catalog.Catalog, start, end int) []byte {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.nameChecksum != source.GetNameChecksum() {
+		n.nameChecksum, n.rows, n.offsets = source.GetNameChecksum(), nil, append(n.offsets[:0], 0)
+		var row sunreachv1.CatalogAsset
+		for _, asset := range source.ListAssets() {
+			row.Id, row.Name = uint32(asset.ID), asset.Name
+			n.rows = grpccodec.AppendField(n.rows, catalogAssetsField, &row)
+			n.offsets = append(n.offsets, len(n.rows))
+		}
+	}
+	return slices.Clip(n.rows[n.offsets[start]:n.offsets[end]])
 }
 
 func (a *adminService) GetCatalog(ctx context.Context, request *sunreachv1.GetCatalogRequest) (*sunreachv1.GetCatalogResponse, error) {

@@ -124,6 +124,7 @@ type Server struct {
 	accounts        *limits.Accounts
 	shedder         loadShedder
 	catalogChecker  *sharedReader
+	assetNames      encodedAssetNames
 	// startedAt is the origin of the shedder's time.
 	startedAt time.Time
 	// serving is cancelled when Shutdown begins.

@@ -58,6 +58,7 @@ func (s *batchStream) watchEvents(topologySignal, writerDone <-chan struct{}) {
 			s.isDraining.Store(true)
 			drainSignal = nil
 		case <-s.rpc.Context().Done():
+			s.isCancelled.Store(true)
 			notify(s.writerSignal)
 			return
 		case <-writerDone:

@@ -23,7 +23,7 @@ namespace Sunreach
         internal Session(Caller caller)
         {
             (Caller, _isShared) = (caller, true);
-            _assetNames = new AssetNameCache(pageToken => ListAssetsAsync(new ListAssetsRequest { PageToken = pageToken }));
+            _assetNames = new AssetNameCache(pageToken => ListAssetsAsync(new ListAssetsRequest { PageToken = pageToken, NamesOnly = true }));
         }
 
         /// <summary>Creates another session of the client of shared.</summary>

@@ -14,7 +14,11 @@ import { type CallOptions, type ClientOptions, Transport } from "./transport.js"
 /** A connection to one region of a world. It is also the default Session. */
 export class Client extends Session {
   constructor(options: ClientOptions) {
-    super(new Caller(new Transport(options)), new AssetNameCache((pageToken) => this.listAssets({ pageToken })), true);
+    super(
+      new Caller(new Transport(options)),
+      new AssetNameCache((pageToken) => this.listAssets({ pageToken, namesOnly: true })),
+      true,
+    );
   }
 
   /** Returns a session with a consistency token of its own. */

@@ -248,9 +248,11 @@ namespace Sunreach.V1
     /// <summary>ListAssetsRequest reads one page of the catalog.</summary>
     public sealed class ListAssetsRequest : Message
     {
-        /// <summary>The default and the limit are 1000.</summary>
+        /// <summary>The default and the limit are 1000, or 10,000 with names_only.</summary>
         public uint PageSize { get; set; }
         public string PageToken { get; set; } = "";
+        /// <summary>Return only id and name of each asset, which is all that unpacking an inventory needs.</summary>
+        public bool NamesOnly { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static ListAssetsRequest Parse(string json) => Codecs.ListAssetsRequest.Decode(JsonParser.ParseObject(json));
@@ -259,6 +261,7 @@ namespace Sunreach.V1
         {
             json.Set("page_size", Codecs.UInt32, PageSize);
             json.Set("page_token", Codecs.String, PageToken);
+            json.Set("names_only", Codecs.Boolean, NamesOnly);
         }
 
         internal override void ReadField(string name, object value)
@@ -267,6 +270,7 @@ namespace Sunreach.V1
             {
                 case "page_size": PageSize = Codecs.UInt32.Decode(value); break;
                 case "page_token": PageToken = Codecs.String.Decode(value); break;
+                case "names_only": NamesOnly = Codecs.Boolean.Decode(value); break;
             }
         }
     }
