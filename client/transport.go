@@ -9,6 +9,7 @@ import (
 	"net"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -28,7 +29,8 @@ type batchTransport interface {
 // of package framed, which costs both sides half as much for each message. An earlier release and a gRPC proxy lack that.
 func openTransport(ctx context.Context, address string, options Options) (batchTransport, io.Closer, *sunreachv1.BatchResponse, error) {
 	openers := []func(context.Context, string, Options) (batchTransport, io.Closer, error){openFramedTransport, openGRPCTransport}
-	if len(options.DialOptions) > 0 {
+	// Only gRPC applies dial options, and sends the metadata of the context of Connect, which may have the token.
+	if _, hasMetadata := metadata.FromOutgoingContext(ctx); hasMetadata || len(options.DialOptions) > 0 {
 		openers = openers[1:]
 	}
 	var err error

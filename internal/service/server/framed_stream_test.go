@@ -175,7 +175,7 @@ func TestClientUsesFramesOrFallsBackToGRPC(t *testing.T) {
 	world := servertest.Start(t, servertest.Options{NodeCount: 1, Configure: func(config *server.Config) { config.TLS = serverTLS }})
 	address := world.Nodes[0].GRPCAddress
 	for _, usesTLS := range []bool{false, true} {
-		for _, route := range []string{"direct", "read-only", "proxy"} {
+		for _, route := range []string{"direct", "read-only", "proxy", "metadata"} {
 			var mutex sync.Mutex
 			var firstBytes []byte
 			var protocols []string
@@ -184,7 +184,10 @@ func TestClientUsesFramesOrFallsBackToGRPC(t *testing.T) {
 			if usesTLS {
 				options.TLS, proxyOptions = certificateSource.Client().Transport.(*http.Transport).TLSClientConfig.Clone(), append(proxyOptions, grpc.Creds(grpccredentials.NewTLS(serverTLS)))
 			}
+			ctx := t.Context()
 			switch route {
+			case "metadata":
+				ctx, options.Token = withToken(t, world.Token), ""
 			case "proxy":
 				target = startGRPCProxy(t, address, options, proxyOptions...)
 			case "read-only":
@@ -207,7 +210,7 @@ func TestClientUsesFramesOrFallsBackToGRPC(t *testing.T) {
 					firstBytes = append(firstBytes, first)
 				}}, err
 			}
-			connected, err := client.Connect(t.Context(), options)
+			connected, err := client.Connect(ctx, options)
 			requireSuccess(t, err)
 			_, err = connected.Read(t.Context(), &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPlayer{GetPlayer: &sunreachv1.GetPlayerRequest{Player: "europe:1"}}})
 			connected.Close()
