@@ -50,8 +50,6 @@ type Store struct {
 	sets []registeredSet
 	// nextArchive and runningArchive have the archived records of the batches of the same names.
 	nextArchive, runningArchive archiveGeneration
-	// archiveCache is nil until a read needs it.
-	archiveCache *ArchiveCache
 
 	keyBuffer   [10]byte
 	valueBuffer []byte
@@ -137,7 +135,7 @@ func (s *Store) WriteDirtyRows(queue *prefetch.Queue) *kv.Batch {
 
 // FinishCheckpoint says that the running checkpoint is readable on disk.
 func (s *Store) FinishCheckpoint() {
-	s.running, s.archiveCache = nil, nil
+	s.running = nil
 	s.runningArchive.reset()
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
+	"github.com/sulvane/sunreach/internal/economy/records"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -248,12 +249,8 @@ func (r *Reader) queryArchive(id uint64, build func(record []byte) *sunreachv1.R
 	if record := r.Records.FindArchived(id); record != nil {
 		return buildUsed(record), nil
 	}
-	cache := r.Records.GetArchiveCache()
-	if record := cache.FindRecord(id); record != nil {
-		return buildUsed(record), nil
-	}
 	return nil, func(reader kv.Reader) (*sunreachv1.ReadResponse, error) {
-		record, err := cache.ReadRecord(reader, id)
+		record, err := reader.Get(records.FormatArchiveKey(id))
 		if err != nil {
 			return nil, err
 		}
