@@ -81,3 +81,6 @@ would save at most half. The better estimates below are stored pages per read of
 
 The third was built, with five minutes and 128 MiB, but only on a replica whose chains are being read. Followers keep nothing, so a cell needs less memory than with the smaller limits on
 all replicas, and a new leader starts cold. The cached pages stay in the list of unstored ones, so event streams and exports that are behind read them from memory too.
+
+In the second minute at 30,000 writes/s, ledger reads fell from 13.4 to 6.7 µs per write, in one profile each on a shared machine. The store's part fell from 9.1 to 1.5. Skipping other players' entries
+is now the largest part, at 2.5. A page is read about 38 times while it is cached, so an index of every eighth entry's context, built at its first read, should save about 1.6; it is not built.

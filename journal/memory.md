@@ -68,3 +68,29 @@ about 110 ms of CPU whatever the number of players, so a large heap gained nothi
 The headroom now holds 10 s of the mean allocation rate, between 128 and 512 MiB, and a burst may use half as much again. Seeding gives every node a high rate, and the peak counts, so the headroom is also limited to 128 MiB per core. A busy node with 2.3 GiB is unchanged: 3.5 GB resident, and 4.4 µs per write in collections against 4.8.
 
 Making the whole heap resident once a second walked every page table, for 0.9 µs per write with 3 GiB. Only the part above the live size is walked now, every 10 s, and new addresses once a second.
+
+Fresh pages took another 2.5 to 2.9 µs per write during a new world's first 25 s, while its keys, log and feeds fill. The runtime had also released memory after seeding, which was then made resident again.
+So the heap now keeps using the memory of its last peak as headroom, and releases the excess with a time constant of five minutes. With all of these changes, making memory resident took 0.6 µs per write in the second minute, against 1.9.
+
+## Where `launch-day-cell`'s bytes are
+
+Heap profiles straight after seeding at `--scale 0.25`, when the 15 nodes had 27 GiB resident, every node had the search index, and the headroom had no limit per core. The samples are 8 MiB each.
+
+| Part | A node of europe, MB | A node of a small region, MB | At the full scale |
+| --- | --- | --- | --- |
+| Stacks | 740 | 25 | 165 bytes per player and replica |
+| Players' rows and their index | 400 | 20 | 90 bytes |
+| Listings | 90 | 15 to 90 | About 350 bytes per listing and replica |
+| Search index | 360 | 210 to 330 | About 400 bytes per listing and index node |
+| Change feeds | 120 | 190 | |
+| Keys, log, ledger pages and checkpoints in progress | 440 | 100 | Bounded by 256 MiB of log and 2^20 keys per shard |
+| Totals of 55,000 assets, catalog and names | 140 | 100 | Constant |
+| Headroom | 850 | 550 | |
+
+Extrapolated to the full scale, with two index nodes per region and the limit per core, that is about 44 GiB. **It is an estimate:** the full scale was not run for this.
+
+| Not built | Estimated gain at the full scale | Why not |
+| --- | --- | --- |
+| Idle players' stacks in their stored encoding, expanded on first use | 4 GiB | A drop brings 288,000 idle players at once, and each is expanded on three replicas: about 2 µs per write in that run |
+| Auction terms and superseded fields outside a listing's row | 0.9 GiB | A second cache miss for each bid |
+| Index slots without the key | 1 GiB | A prefetch would wait for the row |

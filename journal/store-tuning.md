@@ -79,3 +79,23 @@ One cell with `launch-day`'s mix, 4M players of whom 400,000 are active, and 30,
 The cost is per key, and nearly all keys are state: players, listings, and the totals of 55,000 assets on each shard. Those change again and again, so a longer interval writes fewer.
 It therefore grows once checkpoints exceed 512 KiB/s, which leaves a lightly loaded node as it was. It costs a restart up to 256 MiB of log, the existing limit, instead of 10 s, and makes
 each checkpoint 2.3 times as large: about 250 ms of CPU, of which 50 are in the shard's turns. A fixed factor kept a cell's nodes in phase for the whole run, so the delay is now random.
+
+## Smaller changes, and what remains
+
+| Change | Gain by itself, on a shared machine |
+| --- | --- |
+| A batch is sorted before Pebble sees it, by comparing key prefixes in one array | `BenchmarkCheckpointWrite`: 1,852 to 2,037 ns per record, then 1,550 to 1,591. None in a node's profile |
+| **The same with a radix sort** | 1,220 to 1,333 ns. In a node, `Write` fell from 1.3 µs per write to under 0.2 |
+| **Iterators are reused until the next write** | `BenchmarkAgedLedgerPage`: 2,281 and 1,888 µs per read, then 1,876 and 1,540, with half the allocated bytes |
+| *Removed:* a cache of 16,384 archived records per shard, emptied by each checkpoint | 1.8 µs per write for closed listings, with and without it. We had guessed that the same few are read again and again |
+| *Not kept:* prefetching a cached ledger page, and finding it by interpolation | None. Skipping a page's other entries costs instructions and mispredictions, not cache misses |
+
+In the second minute of the run above, checkpoints and Pebble's writes now take about 4 µs per write, against 9.4 before and a floor of 2: flushing 1.5, new pages of the page cache 1.1, and encoding 0.7.
+Reads of the store take 3.4 more, half for ledger pages and half for closed listings.
+
+**Append-only segments were not built.** They would hold ledger and key pages in files of their own, named by their first sequence number, with a sparse index in memory, and the checkpoint's batch would record each file's durable length.
+But those pages are already written once, to blob files that no compaction rewrites, and cost 0.6 µs per write, nearly all of it in the page cache, which segments would need too. They would save the seek of a stored
+page, 1 µs per write here and an estimated 3 in a month-old world. For that they need their own migration, salvage, history repair, snapshots, backup and scrub. The rest of the cost is state, which they do not touch.
+
+Ingesting sorted tables was rejected by reading: it builds the same tables as the flush, and Pebble cannot separate their values into blob files.
+No run of more than two minutes was profiled, so the compactions of an old world are in the earlier sections only.

@@ -49,3 +49,13 @@ The sockets, the poller, the sender's own writes and the direct log were ported.
   preallocated, recycled and growing ones, and beside the hard links of a salvage copy.
 - Raw system calls hide from the race detector that a write happens before its read. A build with it uses the standard wrappers.
 - Tables and blob files are written in blocks of 256 KiB, which lets the page cache use large folios. In the patch, blob writes fell from 8.0% of a node to 5.9%.
+
+On a quiet machine of 32 cores, `one-cell` for 40 s alternated three times between a build with these changes and one with them switched off. It also had off those of [checkpoints](store-tuning.md#the-interval-between-checkpoints),
+[ledger pages](ledger.md#recent-pages-in-memory) and [the heap](memory.md#headroom), which explain about 12 µs by their profiles.
+
+| | Off | On |
+| --- | --- | --- |
+| µs per write | 193, 164, 164 | 133, 130, 131 |
+| Median write, ms | 7.6, 7.4, 7.4 | 8.1, 8.0, 8.1 |
+| Worst bystander p99, ms | 26.6, 20.2, 20.2 | 21.2, 21.2, 21.2 |
+| Peak RSS, GiB | 6.5, 6.5, 6.5 | 6.4, 6.2, 6.4 |
