@@ -34,6 +34,8 @@ paper (`TestOldDiskDoesNotSubstituteVoterOfAShardThatHasMoved`). So the survivor
 deletes itself only once its node has the topology that removed it. The last condition came late: without it, a replacement in another region made a cell need an
 override, in about one simulator seed of 800. The remaining case does need one, so `TestRandomFaults` and the simulator have an operator for exactly that. The version of each shard's last move, in the topology, would narrow it further.
 
+Seed 5476 of `TestRandomFaults` lost the replacement's disk too, during joint consensus, so each of the two sets may have a substituted voter.
+
 The first version left a returning learner in quarantine when the other voter had been removed: it wanted reports of a quorum. The leader's own suffices among two.
 
 ## On real processes

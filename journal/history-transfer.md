@@ -91,9 +91,10 @@ One cell with 400,000 players, on 8 CPUs of a shared machine, one run each. The 
 | 2.7M writes, 90 s | 30,000 writes/s, and all processes saturate the 8 CPUs | 10.5 s | 1,130 ms, against 50 to 100 before the return |
 | 1.7M writes, 55 s | The same on a later build, with the returning node at the lowest priority, as if on its own machine | 6 s | 207 ms, against 40 to 80 |
 | 3M writes, 100 s | The load ends after 1 s | 4.2 s | |
+| 3M writes, ten minutes, in a world with 800 MiB of history | 5,000 writes/s, on 16 CPUs with a load average of 120 | 24 s, and healthy after 32 s | |
 | About 10M writes, 530 MB of log | No load | 9.2 s, with 56 CPU-seconds | |
 
-So ten minutes at 30,000 writes/s should take about 20 s on a node with six free cores, and at 67,000 about 45 s. Neither was run, nor an aged world, although replay reads no history.
+So ten minutes at 30,000 writes/s should take about 20 s on a node with six free cores, and at 67,000 about 45 s. Neither was run.
 Replay is bound by apply, one core per shard: 78% of the profile, and 13% more is the search index following it.
 
 | Tried on the last row | Result |

@@ -214,6 +214,17 @@ func TestSurvivorServesNothingUntilLostVoterIsReplaced(t *testing.T) {
 	wiped.waitUntilReady()
 }
 
+// The second loss comes during joint consensus, each of whose two sets then has a lost voter.
+func TestSurvivorSubstitutesReplacementThatLosesItsDiskToo(t *testing.T) {
+	t.Parallel()
+	c := newDemotedCluster(t, 3)
+	wiped, survivor := c.getNode(2), c.getNode(3)
+	wiped.restartWithEmptyDisk()
+	c.stepUntil("the survivor has applied the joint configuration", func() bool { return survivor.process.host.IsJoint(c.shards[0]) })
+	wiped.restartWithEmptyDisk()
+	wiped.waitUntilReady()
+}
+
 func TestRestartedSurvivorOfAnOnlyCellSubstitutesAfterATopologyChange(t *testing.T) {
 	t.Parallel()
 	c := newDemotedCluster(t, 3)

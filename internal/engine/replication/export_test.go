@@ -11,3 +11,8 @@ import (
 func (h *Host) GetLogReadCount(shard topology.ShardID) int64 {
 	return reflect.ValueOf(h.groupsByShard[shard].log.MemoryStorage).Elem().FieldByName("callStats").FieldByName("entries").Int()
 }
+
+// IsJoint reports whether the shard's replica has applied a joint configuration.
+func (h *Host) IsJoint(shard topology.ShardID) bool {
+	return h.groupsByShard[shard].data.Configuration.IsJoint()
+}

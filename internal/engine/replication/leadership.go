@@ -67,7 +67,7 @@ func (g *group) findFollower(replica replicaID) *follower {
 }
 
 func (g *group) isServing() bool {
-	return g.canPropose() && !g.data.Configuration.HasOneVoter() && g.substitute.voter == 0
+	return g.canPropose() && !g.data.Configuration.HasOneVoter() && !g.substitute.isActive()
 }
 
 func (g *group) canPropose() bool {

@@ -17,8 +17,8 @@ import (
 // configuration, have given theirs. The group serves nothing meanwhile, because one disk would have its writes.
 type lostVoterSubstitute struct {
 	group *group
-	// voter is the result of findLostVoter as of the last tick.
-	voter replicaID
+	// voters is the result of listLostVoters as of the last tick.
+	voters []replicaID
 	// request is the last MsgPreVote or MsgVote of this replica, and supporters have granted it.
 	request    *raftpb.Message
 	supporters []replicaID
@@ -27,8 +27,8 @@ type lostVoterSubstitute struct {
 	term uint64
 }
 
-// findLostVoter returns the member of a set of two voters that is lost, or zero.
-func (s *lostVoterSubstitute) findLostVoter() replicaID {
+// listLostVoters returns the lost member of each set of two voters. A joint configuration has two if the replacement's disk is lost too.
+func (s *lostVoterSubstitute) listLostVoters() (lost []replicaID) {
 	g := s.group
 	current := g.data.Configuration
 	for _, set := range [...][]replicaID{current.Voters, current.Outgoing} {
@@ -36,10 +36,16 @@ func (s *lostVoterSubstitute) findLostVoter() replicaID {
 			continue
 		}
 		if index := slices.IndexFunc(set, s.isLossProven); index >= 0 && g.reports.getNewestConfiguration().Position == current.Position {
-			return set[index]
+			lost = append(lost, set[index])
 		}
 	}
-	return 0
+	return slices.Compact(lost)
+}
+
+func (s *lostVoterSubstitute) isActive() bool { return len(s.voters) > 0 }
+
+func (s *lostVoterSubstitute) isSubstituted(voter replicaID) bool {
+	return slices.Contains(s.voters, voter)
 }
 
 // isLossProven reports whether the current run of voter's node has another replica or none, or the topology has removed that node.
@@ -68,23 +74,22 @@ func (s *lostVoterSubstitute) isMoveRuledOut(voter replicaID, report *report) bo
 	return report.worldVersion == world.Version && slices.Contains(g.placement, voter.GetNode()) && !slices.ContainsFunc(world.Cells, isOtherCell)
 }
 
-// hasQuorumWithout counts lost only in a set of two voters.
-func (s *lostVoterSubstitute) hasQuorumWithout(lost replicaID, isCounted func(replicaID) bool) bool {
+// hasQuorum counts a lost voter only in a set of two whose other voter is counted.
+func (s *lostVoterSubstitute) hasQuorum(isCounted func(replicaID) bool) bool {
+	isCountedSurvivor := func(voter replicaID) bool { return !s.isSubstituted(voter) && isCounted(voter) }
 	hasMajority := func(set []replicaID) bool {
-		return len(set) == 0 || replicastore.IsMajority(set, func(voter replicaID) bool {
-			if voter == lost {
-				return len(set) == 2
-			}
-			return isCounted(voter)
-		})
+		if len(set) == 2 && slices.ContainsFunc(set, s.isSubstituted) {
+			return slices.ContainsFunc(set, isCountedSurvivor)
+		}
+		return len(set) == 0 || replicastore.IsMajority(set, isCountedSurvivor)
 	}
 	return hasMajority(s.group.data.Configuration.Voters) && hasMajority(s.group.data.Configuration.Outgoing)
 }
 
 // hasQuorum reports whether a leader can commit with the replicas that satisfy isCounted.
 func (g *group) hasQuorum(isCounted func(replicaID) bool) bool {
-	if s := &g.substitute; s.voter != 0 && s.term == g.term {
-		return s.hasQuorumWithout(s.voter, isCounted)
+	if s := &g.substitute; s.isActive() && s.term == g.term {
+		return s.hasQuorum(isCounted)
 	}
 	return g.data.Configuration.HasQuorum(isCounted)
 }
@@ -110,8 +115,8 @@ func getResponseType(request *raftpb.Message) raftpb.MessageType {
 
 func (s *lostVoterSubstitute) tick() {
 	g := s.group
-	switch s.voter = s.findLostVoter(); {
-	case s.voter == 0:
+	switch s.voters = s.listLostVoters(); {
+	case !s.isActive():
 	case g.leadership == nil:
 		s.substituteVote()
 	case s.term == g.term:
@@ -123,14 +128,14 @@ func (s *lostVoterSubstitute) tick() {
 func (s *lostVoterSubstitute) substituteVote() {
 	g, request := s.group, s.request
 	isSupporter := func(voter replicaID) bool { return voter == g.replica || slices.Contains(s.supporters, voter) }
-	if request == nil || g.logUsage.pendingBatch != nil || !s.hasQuorumWithout(s.voter, isSupporter) {
+	if request == nil || g.logUsage.pendingBatch != nil || !s.hasQuorum(isSupporter) {
 		return
 	}
 	if s.request = nil; request.GetType() == raftpb.MsgVote && request.GetTerm() == g.term {
 		s.term = g.term
-		g.logger.Warn("one of two voters has lost its disk; continuing from the other", "lost_node", s.voter.GetNode(), "term", g.term)
+		g.logger.Warn("one of two voters has lost its disk; continuing from the other", "lost_nodes", replicastore.ListNodes(s.voters), "term", g.term)
 	}
-	s.respond(&raftpb.Message{Type: getResponseType(request).Enum(), Term: request.Term})
+	s.respond(getResponseType(request), request.GetTerm(), 0)
 }
 
 // substituteAcknowledgement acknowledges what the quorum without the lost voter has stored.
@@ -139,19 +144,21 @@ func (s *lostVoterSubstitute) substituteAcknowledgement() {
 	g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		matches[replicaID(id)] = progress.Match
 	})
-	index := matches[s.voter]
+	acknowledgedIndex := min(matches[s.voters[0]], matches[s.voters[len(s.voters)-1]])
+	index := acknowledgedIndex
 	for _, match := range matches {
-		if match > index && s.hasQuorumWithout(s.voter, func(voter replicaID) bool { return matches[voter] >= match }) {
+		if match > index && s.hasQuorum(func(voter replicaID) bool { return matches[voter] >= match }) {
 			index = match
 		}
 	}
-	if index > matches[s.voter] {
-		s.respond(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), Term: new(g.term), Index: &index})
+	if index > acknowledgedIndex {
+		s.respond(raftpb.MsgAppResp, g.term, index)
 	}
 }
 
-func (s *lostVoterSubstitute) respond(response *raftpb.Message) {
-	response.From, response.To = new(uint64(s.voter)), new(uint64(s.group.replica))
-	s.group.step(response)
+func (s *lostVoterSubstitute) respond(messageType raftpb.MessageType, term, index uint64) {
+	for _, voter := range s.voters {
+		s.group.step(&raftpb.Message{Type: &messageType, From: new(uint64(voter)), To: new(uint64(s.group.replica)), Term: &term, Index: &index})
+	}
 	s.group.processReady()
 }

@@ -148,7 +148,7 @@ func (m *membershipReconciler) listVoterChanges() []*raftpb.ConfChangeSingle {
 		}
 	}
 	// The replacement of one of two voters deletes no history, and the shard serves nothing until then.
-	replacesLostVoter := g.substitute.voter != 0 && len(voters) == 2
+	replacesLostVoter := g.substitute.isActive() && len(voters) == 2
 	if !replicastore.IsMajority(voters, m.leadership.isResponsive) || !replacesLostVoter && !replicastore.IsMajority(voters, m.leadership.hasAllHistory) {
 		return nil
 	}
