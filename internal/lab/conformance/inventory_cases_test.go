@@ -26,7 +26,7 @@ func formatRuneAssets() string {
 
 // Once a client has the catalog, it gets stacks by asset ID. Its callers see no difference.
 func testLargeInventory(h *harness) {
-	const mintLength = 50
+	const mintLength, warmUpReadCount = 220, 20
 	player := h.createPlayer("oceania", 99_000_000_000_000_001)
 	expected := []*sunreachv1.Amount{{Asset: "gold", Quantity: 99_000_000_000_000_001}}
 	for index := range runeCount {
@@ -39,6 +39,13 @@ func testLargeInventory(h *harness) {
 		}
 	}
 	expected = append(expected, &sunreachv1.Amount{Asset: "sunblade", Quantity: 1, Serial: h.expectCommit(newMint(player, "sunblade", 1)).Serial})
+	var warmUpReads []call
+	for range warmUpReadCount {
+		warmUpReads = append(warmUpReads, h.startCall(command{method: "GetPlayer", request: &sunreachv1.GetPlayerRequest{Player: player}}))
+	}
+	for _, read := range warmUpReads {
+		h.expectOutcome(read.waitForReply(), outcomeOK, "")
+	}
 	h.waitUntil("an inventory arrives without the names of its stacks", func() bool {
 		previousSizeBytes, actual := h.network.getResponseSize(), &sunreachv1.Player{}
 		for request := (&sunreachv1.GetPlayerRequest{Player: player}); ; {
