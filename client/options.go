@@ -61,7 +61,7 @@ type Options struct {
 	// DialContext, if set, opens the client's TCP connections.
 	DialContext func(ctx context.Context, address string) (net.Conn, error)
 	// DialOptions are applied after the client's own. With any, batch streams use gRPC,
-	// which costs the client and the nodes about twice as much for each message.
+	// which costs the client and the nodes more for each message.
 	DialOptions []grpc.DialOption
 }
 

@@ -53,6 +53,19 @@ the scheduler, of which system calls on client sockets were 44. gRPC reads on on
 | Length-prefixed frames on the gRPC port, chosen by ALPN or the first byte, with gRPC as the fallback | **Chosen.** The stream passes the same admission as a `Batch` RPC. A fallback costs a second handshake |
 | Also for read-only tokens | No. Their memory bounds are built on gRPC's buffers, and would be written twice |
 
+One cell at 15,000 writes/s with 100 clients, before aligned rounds, on eight saturated CPUs of a shared machine, one run each:
+
+| | Sockets, coding and scheduler, µs per write | Worst bystander p99 | The generator's send lag, p99 |
+| --- | --- | --- | --- |
+| gRPC | 176 | 279 ms | 32 ms |
+| Frames | 167 | 87 ms | 6 ms |
+
+We expected half the CPU. But a saturated machine batches by itself, so the saving became more and earlier messages, which we did not count. System calls are now a third of that figure, and only [fewer messages](aligned-rounds.md) lower them.
+Another 19 µs were the writer's own loop: a select over five channels, a timer, and a wake-up to start the heartbeats. It now waits on one channel, and costs 2.5 µs at 30,000 writes/s with aligned rounds.
+Joining the TLS records of a large response into one system call took client sockets from 7.7 to 6.8 µs per write, with two clients.
+
+**A mistake.** The console passes its token as gRPC metadata in the context of `Connect`, which frames dropped. Such a client now uses gRPC.
+
 ## Telling silence from slowness
 
 A remote purchase takes up to 250 ms and a pending one 2 s, so no request timeout can detect a paused node in 300 ms. The

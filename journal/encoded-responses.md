@@ -47,7 +47,14 @@ A shard remembers earlier catalogs only in memory. After a restart it answers ol
 
 Fifteen minutes were compressed into 165 s by raising `max_player_writes_per_second` from 20 to 110, on `one-cell` at 15,000 writes/s. That ages the busiest players as much, but the others less.
 
-AGED_TABLE
+| Nodes | Shard reads at 6 s; at 2.5 minutes | Cores in the first 20 s; the last | Bytes written at 6 s; at 2.5 minutes | Refusals |
+| --- | --- | --- | --- | --- |
+| Before | 31; 97 | 4.7; 5.4 | 61; 157 MB/s | None, on loopback |
+| Packed stacks | 11; 20 | 3.3; 3.1 | 58 MB/s; not recorded | None. Writes stalled for 1.2 s once, without an election; the disk was shared |
+| And cached bids, with aligned rounds | 6.2; 11.6 | 1.7; 2.1, and 1.7 to 2.0 between | 53 MB/s; not recorded | None |
+
+The machine's other load moved every component by about 15% within the last run, so its cores cannot show whether an aged world is within 15% of a new one. Age added 5.4 µs to shard reads
+and 1.6 to ledger reads, which is 6% of that run's 111 µs.
 
 With stacks packed, half of an aged read was its `escrow`: the same players lead hundreds of auctions, and each of 100 rows took two cache misses and two messages.
 A whole response cannot be cached, because the player's gold changes between reads. Their bids seldom do, so a shard caches those rows, and checks the cache against the list of hold IDs.

@@ -28,6 +28,32 @@ Alternating, 8,000 requests with 640 in flight:
 
 `get_player` went from about 2,000 to 16,800 a second. A lone call is sent as before.
 
+## The next gap: JSON
+
+The TypeScript and C# clients send every batch as JSON. A response was decoded from bytes, cloned, merged into the gateway's message and printed by reflection.
+
+| Option | Verdict |
+| --- | --- |
+| Protobuf over HTTP | Rejected on paper. C# has no binary codec, and scripts would keep the cost |
+| Generated JSON code for each message | Rejected on paper. It needs decoded messages, which a node no longer has |
+| Convert between JSON and the wire format with tables from the descriptors | **Chosen.** Input that is not plain falls back to protojson, which keeps its errors. Tests compare both directions with protojson on random messages of every type |
+
+## Equal load
+
+Most of the "8 to 13 times" was this benchmark's own: 64 requests in flight share a commit round's cost, against 640. With `--equal-load --count 200`, on eight CPUs of a shared machine, one run, server µs per request:
+
+| | Stream | Unary gRPC | HTTP/JSON |
+| --- | --- | --- | --- |
+| `transfer` | 30 | 110 | 145 |
+| `buy` | 70 | 135 | 175 |
+| `get_request_status` | 25 | 75 | 135 |
+| `search_listings` | 15 | 65 | 80 |
+| `list_ledger_entries` | 60 | 100 | 185 |
+| `get_player`, 10,000 items | 2,000 | 3,000 | 7,000 |
+
+CPU time has a resolution of 5 µs there. An unbatched request costs about 60 µs more over gRPC and 100 over HTTP, whatever its operation. In profiles, gRPC's part is 43 µs and net/http's with the gateway 107,
+and no function of ours has over 3. The gateway is a third of HTTP's; a second, hand-written set of routes was not worth that. The last row's unary cost was a forwarded page that the entry node decoded, which it no longer does.
+
 ## What was not a gap
 
 - No write costs more with a 50,000-item inventory than with two stacks.
@@ -39,9 +65,8 @@ Alternating, 8,000 requests with 640 in flight:
 | Operation | Cost | Cause |
 | --- | --- | --- |
 | `list_ledger_entries`, 20 entries | 240 to 540 µs of server CPU | Each link of the player's chain decodes a page |
-| `get_player`, 10,000 items, over HTTP | 62 ms alone, against 11 ms over gRPC | JSON through reflection, on both sides |
 | First `watch_drop` poll | 200 ms | It waits for the node's next refresh of the drop |
-| Unary gRPC and plain HTTP | 8 to 13 times the stream's server CPU | Wake-ups and system calls per request |
+| Unary gRPC and plain HTTP | 2 to 5 times the stream's server CPU at equal load | Wake-ups and system calls per request |
 
 For the ledger, the guess was that keeping every decoded entry of a page cost as much as decoding it. Keeping only the
 player's changed nothing: a page of 100 scattered entries took 2.0, 2.1 and 1.8 ms against 2.0, 1.7 and 2.1 ms

@@ -1,4 +1,4 @@
-# K30: requests are refused after 15 minutes of `launch-day` (open)
+# K30: requests are refused after 15 minutes of `launch-day`
 
 **Found by** a model running `launch-day-aged` at full scale: two nodes had latencies of 8 s, and 2.9M attempts were refused.
 
@@ -16,10 +16,10 @@ so only counts and shares mean anything. The cell did not collapse.
 each with its asset's name. The [unreleased work](../../experiments/shard-workers/README.md) measured 135 MB/s of responses per node at full scale, over what those machines' links carry.
 The node did not notice a full link and queued seconds of responses, which fits the 8 s.
 
-**Fixed:** [that queue](K31-recovery-from-a-surge.md). The excess reads are refused early instead.
+**Fix.** [That queue](K31-recovery-from-a-surge.md) is bounded. The clients get [stacks by asset ID](../encoded-responses.md), at a tenth of the bytes, and a shard caches the rows of a busy player's bids.
+In a compressed ageing of one cell, age added 5 µs per write to shard reads instead of 66. A smaller default page would have broken callers that read one page. The full scale on real machines was not run again.
 
-**Not fixed:** the load still exceeds those machines, so reads would still be refused; the full scale was not run again. Stacks by asset ID cut it to 51 MB/s in the unreleased work, but that is a new protocol,
-and it [failed reads during an upgrade](K72-upgrade-test-failure.md). A smaller default page would break callers that read one page. A caller can name `assets` or a `page_size`.
+**Cost.** Each client fetches the catalog's names once. A program without a client library still gets names, unless it asks otherwise.
 
-**Test.** The expected failure `TestReadOfAnAgedInventoryFitsItsShareOfTheLink` in `internal/economy` counts bytes: 26 kB for one read, where the link has 2.8 kB for the mean one.
-The refusals themselves need real machines and `launch-day-aged`.
+**Tests.** `TestReadOfAnAgedInventoryFitsItsShareOfTheLink` in `internal/economy` counts bytes: a read had 26 kB, where the link has 2.8 kB for the mean one.
+It now sends the checksum that the libraries send, and the conformance case `LargeInventory` checks that each of them does.

@@ -6,5 +6,5 @@
   to a timed-out attempt completed the call with no retry. That needs mixed binaries and a stall, which is why an idle machine passed.
 - **How it was shown.** With a log line at the decoding error, 7 runs under the race detector, 6 of them on one core, had 235 such errors. None was in a timed-out call, and all 7 passed.
   With `attempt_timeout = "1ms"`, 1 of 4 runs failed as in CI, and each of its 4 unknown reads had that decoding error.
-- **Fix.** Main has no packed inventories. The test is unchanged, and runs from each release.
+- **Fix.** Main [packs inventories](../encoded-responses.md) only from cluster version 4, and a request carries all that its response needs. The test is unchanged, and runs from each release.
 - **Cost.** None.

@@ -368,7 +368,7 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [guards-3: one player token took every connection of a port](guards-3-player-takes-all-connections.md)
 - [guards-4: 32 requests of a read-only token took a node above 4 GiB](guards-4-batch-decode-memory.md)
 - [K29: SIGHUP ended a node, and a limit on the address space kept it from starting](K29-hangup-and-address-limit.md)
-- [K30: requests are refused after 15 minutes of `launch-day` (open)](K30-aged-world-refuses-requests.md)
+- [K30: requests are refused after 15 minutes of `launch-day`](K30-aged-world-refuses-requests.md)
 - [K31: no recovery after a surge (partly fixed)](K31-recovery-from-a-surge.md)
 - [K40: a node with an outdated key file accepted retired tokens unnoticed](K40-retired-token-accepted.md)
 - [K41: a player token could fill a node's disk and memory](K41-player-quotas.md)

@@ -1,7 +1,7 @@
 // Package framed carries one batch stream on a connection of its own, as length-prefixed frames.
 //
 // gRPC passes each message through one more goroutine in each direction, on both sides, and adds frames for its own flow
-// control. That doubled the cost of a small message; see journal/client-stream.md. Here the goroutine that has a
+// control. That weighs on small messages; see journal/client-stream.md. Here the goroutine that has a
 // message reads or writes the socket, and TCP is the flow control. A node serves this protocol on its gRPC port.
 //
 // A frame is its kind, the size of its payload as four big-endian bytes, and the payload. The client

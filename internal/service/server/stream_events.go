@@ -8,7 +8,7 @@ const heartbeatInterval = 100 * time.Millisecond
 // streamEvents are the reasons, other than responses, for which a stream sends a message. The stream's mutex guards them.
 //
 // They are rare, so the writer waits on one channel, and no message touches a timer. With a select and a
-// timer for each message, and a wake-up to start the heartbeats, the writer cost as much as its system call.
+// timer for each message, and a wake-up to start the heartbeats, the writer's loop cost over half as much as its system call.
 type streamEvents struct {
 	isMessageDue bool
 	// silentSince is the time of the last message, or of the first request that the stream owes an answer since.
