@@ -213,6 +213,9 @@ func (t *routeTable) selectStream(call *Call) *stream {
 		}
 		return t.findStream(call.lane, startIndex, call.avoidedNode)
 	}
+	if call.Read.GetGetDrop() != nil { // Every node shares the region's read, so no viewer needs the creator's leader.
+		return t.findStream(call.lane, rand.IntN(len(t.localNodes)), call.avoidedNode)
+	}
 	startIndex := t.offset + int(call.shard) + call.AttemptCount
 	if call.shard.Region() != t.region {
 		return t.findStream(call.lane, startIndex, call.avoidedNode)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -153,7 +154,7 @@ func (s *stream) runSender() {
 	var sending sendBuffer
 	var windowEnd time.Duration
 	timer := time.NewTimer(0)
-	for isLast := false; !isLast; {
+	for isLast, isFirstBatch := false, true; !isLast; {
 		select {
 		case <-s.sendSignal:
 		case <-s.retired:
@@ -181,6 +182,9 @@ func (s *stream) runSender() {
 			batch := s.prepareBatch(sending.data[start:end], &sending)
 			if isAligned && len(batch) > 0 && end == len(sending.data) {
 				batch = append(batch, encodedAlignedField...)
+			}
+			if isFirstBatch && len(batch) > 0 {
+				batch, isFirstBatch = slices.Concat(batch, encodedRepeatedReadsField), false
 			}
 			// The receiver reports the cause of a failed send.
 			if len(batch) > 0 && s.rpc.SendMsg(&grpccodec.Frame{Data: batch}) != nil {
@@ -280,6 +284,9 @@ func (s *stream) dispatchResponses(batch *grpccodec.Batch, recipients []recipien
 	now, retryTokenCount, latestStart := s.client.getTime(), 0.0, time.Duration(0)
 	for kind, elements := range batch.Elements {
 		for index, element := range elements {
+			if len(element) == 0 && index > 0 && grpccodec.Kind(kind) == grpccodec.KindRead {
+				element, elements[index] = elements[index-1], elements[index-1]
+			}
 			if index%recipientPrefetchCount == 0 && index+1 < len(elements) {
 				prefetchRecipients(recipients[index:min(index+recipientPrefetchCount, len(elements))])
 			}
@@ -324,3 +331,5 @@ func (s *stream) applyControlFields(response *sunreachv1.BatchResponse) {
 		s.retire()
 	}
 }
+
+var encodedRepeatedReadsField = grpccodec.AppendMessage(nil, &sunreachv1.BatchRequest{AcceptsRepeatedReads: true})

@@ -71,6 +71,7 @@ One file for each design decision: the problem, every option that was tried, its
 - [Change feeds, leaderboards and watches](change-feeds.md)
 - [Where an event stream starts](stream-start.md)
 - [The cost of event streams](event-stream-cost.md)
+- [One reader of a drop per region](drop-readers.md)
 
 ## Clients and callers
 

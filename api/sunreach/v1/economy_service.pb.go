@@ -29,9 +29,12 @@ type BatchRequest struct {
 	ReadIds  []uint64               `protobuf:"varint,3,rep,packed,name=read_ids,json=readIds,proto3" json:"read_ids,omitempty"`
 	Reads    []*ReadRequest         `protobuf:"bytes,4,rep,name=reads,proto3" json:"reads,omitempty"`
 	// The client has sent this message at the time that send_delay_us asked for.
-	Aligned       bool `protobuf:"varint,5,opt,name=aligned,proto3" json:"aligned,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Aligned bool `protobuf:"varint,5,opt,name=aligned,proto3" json:"aligned,omitempty"`
+	// From this message on, an empty element of BatchResponse.reads may stand for the element before it
+	// in its message. The viewers of a drop share one response, which is then sent once. A stream needs it only in its first message.
+	AcceptsRepeatedReads bool `protobuf:"varint,6,opt,name=accepts_repeated_reads,json=acceptsRepeatedReads,proto3" json:"accepts_repeated_reads,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *BatchRequest) Reset() {
@@ -95,6 +98,13 @@ func (x *BatchRequest) GetReads() []*ReadRequest {
 func (x *BatchRequest) GetAligned() bool {
 	if x != nil {
 		return x.Aligned
+	}
+	return false
+}
+
+func (x *BatchRequest) GetAcceptsRepeatedReads() bool {
+	if x != nil {
+		return x.AcceptsRepeatedReads
 	}
 	return false
 }
@@ -1109,13 +1119,14 @@ var File_sunreach_v1_economy_service_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\n" +
-	"!sunreach/v1/economy_service.proto\x12\vsunreach.v1\x1a\x1asunreach/v1/controls.proto\x1a\x18sunreach/v1/orders.proto\x1a\x16sunreach/v1/read.proto\x1a\x17sunreach/v1/state.proto\x1a\x17sunreach/v1/write.proto\"\xc3\x01\n" +
+	"!sunreach/v1/economy_service.proto\x12\vsunreach.v1\x1a\x1asunreach/v1/controls.proto\x1a\x18sunreach/v1/orders.proto\x1a\x16sunreach/v1/read.proto\x1a\x17sunreach/v1/state.proto\x1a\x17sunreach/v1/write.proto\"\xf9\x01\n" +
 	"\fBatchRequest\x12\x1b\n" +
 	"\twrite_ids\x18\x01 \x03(\x04R\bwriteIds\x121\n" +
 	"\x06writes\x18\x02 \x03(\v2\x19.sunreach.v1.WriteRequestR\x06writes\x12\x19\n" +
 	"\bread_ids\x18\x03 \x03(\x04R\areadIds\x12.\n" +
 	"\x05reads\x18\x04 \x03(\v2\x18.sunreach.v1.ReadRequestR\x05reads\x12\x18\n" +
-	"\aaligned\x18\x05 \x01(\bR\aaligned\"\xbc\x03\n" +
+	"\aaligned\x18\x05 \x01(\bR\aaligned\x124\n" +
+	"\x16accepts_repeated_reads\x18\x06 \x01(\bR\x14acceptsRepeatedReads\"\xbc\x03\n" +
 	"\rBatchResponse\x12\x1b\n" +
 	"\twrite_ids\x18\x01 \x03(\x04R\bwriteIds\x122\n" +
 	"\x06writes\x18\x02 \x03(\v2\x1a.sunreach.v1.WriteResponseR\x06writes\x12\x19\n" +

@@ -25,6 +25,8 @@ const (
 	methodReadComplete = "ReadComplete"
 	// methodReadPartial takes a ReadRequest, and fails unless the node is an index node.
 	methodReadPartial = "ReadPartial"
+	// methodReadDrop takes a get_drop, which the node shares with those of other nodes. It fails if the node is impaired.
+	methodReadDrop = "ReadDrop"
 	// methodGetFloors returns the result of leaderboard.Rankings.EncodeFloors.
 	methodGetFloors = "GetFloors"
 )
@@ -40,7 +42,10 @@ const (
 	relayWindowSizeBytes = 4 << 20
 )
 
-var errNoIndex = status.Error(codes.Unavailable, "the node has no such index")
+var (
+	errNoIndex      = status.Error(codes.Unavailable, "the node has no such index")
+	errNoDropReader = status.Error(codes.Unavailable, "the node cannot read drops for its region")
+)
 
 func (s *Service) newRelayServer() *grpc.Server {
 	server := grpc.NewServer(
@@ -72,6 +77,16 @@ func (s *Service) newRelayServer() *grpc.Server {
 			s.waitForToken(ctx, required, time.Now().Add(maxTokenWait))
 			return true
 		})},
+		{MethodName: methodReadDrop, Handler: func(_ any, _ context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+			request := &sunreachv1.ReadRequest{}
+			if err := decode(request); err != nil {
+				return nil, err
+			}
+			if response := s.answerRelayedDropRead(request); response != nil {
+				return response, nil
+			}
+			return nil, errNoDropReader
+		}},
 		{MethodName: methodGetFloors, Handler: func(any, context.Context, func(any) error, grpc.UnaryServerInterceptor) (any, error) {
 			if !s.hasIndex() {
 				return nil, errNoIndex
@@ -82,7 +97,7 @@ func (s *Service) newRelayServer() *grpc.Server {
 	return server
 }
 
-// relayPeer is an index node. Its connection stays open, so that a failover waits for no dial.
+// relayPeer is an index node, or the reader of a drop. Its connection stays open, so that a failover waits for no dial.
 type relayPeer struct {
 	node       topology.NodeID
 	connection *grpc.ClientConn

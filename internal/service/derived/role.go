@@ -16,6 +16,7 @@ const relayPeerCount = 3
 type role struct {
 	world       *topology.World
 	region      topology.RegionID
+	regionNodes []topology.NodeID
 	isIndexNode bool
 	// peers are other index nodes of region. The one at preferredIndex is asked first.
 	peers          []*relayPeer
@@ -33,11 +34,15 @@ func (s *Service) updateRole(config feed.Config) {
 	if _, cell := next.world.FindNode(config.Node); cell != nil {
 		indexNodes := routing.ListIndexNodes(next.world, cell.Region)
 		next.region, next.isIndexNode = cell.Region, slices.Contains(indexNodes, config.Node)
+		for _, node := range next.world.ListRegionNodes(cell.Region) {
+			next.regionNodes = append(next.regionNodes, node.ID)
+		}
+		s.dropRelay.Load().closePeers(next.regionNodes)
 		// Each index node is the first peer of as many other nodes.
 		position := slices.Index(indexNodes, config.Node)
 		if position < 0 {
-			others := slices.DeleteFunc(next.world.ListRegionNodes(cell.Region), func(node topology.Node) bool { return slices.Contains(indexNodes, node.ID) })
-			position = slices.IndexFunc(others, func(node topology.Node) bool { return node.ID == config.Node })
+			others := slices.DeleteFunc(slices.Clone(next.regionNodes), func(node topology.NodeID) bool { return slices.Contains(indexNodes, node) })
+			position = slices.Index(others, config.Node)
 		}
 		// Consecutive nodes are in different failure domains.
 		for offset := range min(relayPeerCount, len(indexNodes)) {

@@ -59,11 +59,13 @@ type Service struct {
 	// publishers has an element for each shard of the world, and is never modified.
 	publishers map[topology.ShardID]*publisher
 	// floors and role are never nil.
-	floors     atomic.Pointer[leaderboard.Rankings]
-	role       atomic.Pointer[role]
-	rankings   rankingCache
-	watches    watchHub
-	readDrop   func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse
+	floors                             atomic.Pointer[leaderboard.Rankings]
+	role                               atomic.Pointer[role]
+	rankings                           rankingCache
+	watches                            watchHub
+	readDropForNode, readDropForRegion func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse
+	// dropRelay is nil before Start.
+	dropRelay  atomic.Pointer[dropRelay]
 	queryCount atomic.Uint64
 	// lastCatalog is the last result of getCatalog.
 	lastCatalog atomic.Pointer[catalog.Catalog]
@@ -94,6 +96,7 @@ func (s *Service) Start(config feed.Config) (stop func()) {
 	feedConfig := config
 	feedConfig.Listener, feedConfig.Dial = streams.listeners[streamFeed], newStreamDialer(config.Dial, streamFeed)
 	relayServer := s.newRelayServer()
+	s.dropRelay.Store(&dropRelay{config: config, peers: map[topology.NodeID]*dropPeer{}})
 	s.updateRole(config)
 	group.Go(streams.acceptStreams)
 	group.Go(func() { _ = relayServer.Serve(streams.listeners[streamRelay]) }) // It fails only once the listener is closed.
@@ -118,6 +121,7 @@ func (s *Service) Start(config feed.Config) (stop func()) {
 		relayServer.Stop()
 		group.Wait()
 		s.role.Load().closePeers(nil)
+		s.dropRelay.Load().closePeers(nil)
 	}
 }
 

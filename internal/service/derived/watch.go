@@ -41,9 +41,9 @@ func (s *Service) StartWatch(request *sunreachv1.ReadRequest, isCancelled func()
 	}
 }
 
-// SetDropReader implements server.Market.
-func (s *Service) SetDropReader(read func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse) {
-	s.readDrop = read
+// SetDropReaders implements server.Market.
+func (s *Service) SetDropReaders(readForNode, readForRegion func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse) {
+	s.readDropForNode, s.readDropForRegion = readForNode, readForRegion
 }
 
 // observeIndex returns an open listing. The index has no closed listing and no drop.
@@ -82,7 +82,7 @@ func isListingFinal(listing *sunreachv1.Listing) bool {
 
 func (s *Service) readFromOwner(target watchTarget) *sunreachv1.ReadResponse {
 	if target.isDrop {
-		return s.readDrop(&sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: target.id}}})
+		return s.readDropForNode(&sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: target.id}}})
 	}
 	request := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: target.id}}}
 	ctx, cancel := context.WithTimeout(context.Background(), ownerReadTimeout)

@@ -14,6 +14,10 @@ const (
 	// rate of a viewer's updates, and of a node's reads of one object's owner.
 	watchInterval  = 200 * time.Millisecond
 	maxViewerCount = 250_000
+	// A read of the owner pauses for answerPause after each answerSliceSize of its viewers. The answers to other requests
+	// would otherwise wait behind all of them, in the connections and in the clients.
+	answerSliceSize = 1024
+	answerPause     = 3 * time.Millisecond
 )
 
 // watchTarget is a listing or a drop.
@@ -113,8 +117,16 @@ func (h *watchHub) startOwnerRead(target watchTarget, watched *topic, viewers []
 	watched.isReading = true
 	go func() {
 		current := h.readOwner(target)
-		now, takenCount := time.Now(), len(viewers)
-		viewers = slices.DeleteFunc(viewers, func(v *viewer) bool { return current.tryAnswer(v, now) })
+		now, takenCount, answeredCount := time.Now(), len(viewers), 0
+		viewers = slices.DeleteFunc(viewers, func(v *viewer) bool {
+			if !current.tryAnswer(v, now) {
+				return false
+			}
+			if answeredCount++; answeredCount%answerSliceSize == 0 {
+				time.Sleep(answerPause)
+			}
+			return true
+		})
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
 		h.viewerCount -= takenCount - len(viewers)

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/api/token"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -115,12 +117,13 @@ func (r *Reader) readPageRow(ctx context.Context, region topology.RegionID, list
 	request := buildGetDropRequest(listed.GetDropId())
 	creatorContext, cancel := context.WithTimeout(ctx, pageRowTimeout)
 	defer cancel()
-	response, _ := r.ReadDrop(creatorContext, request)
+	response, _ := r.ReadNodeDrop(creatorContext, request)
 	if row = response.GetDrop(); row == nil {
 		row = r.readRegionView(ctx, region, request, listed)
 	}
 	if row.GetStale() {
 		known := r.recordProgress(row)
+		row = proto.CloneOf(row)
 		row.Version, row.State, row.SoldCount, row.SoldAuctionCount = known.version, known.state, known.soldCount, known.soldAuctionCount
 		if row.OpenAuctionCount = row.GetTerms().GetAuctionCount() - known.endedAuctionCount; known.draw != nil {
 			row.Draw = known.draw

@@ -28,9 +28,12 @@ const (
 
 // Node is what a Reader needs from its node.
 type Node struct {
-	ReadShard   func(ctx context.Context, id topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error)
-	GetWorld    func() *topology.World
-	GetCellTime func() time.Time
+	ReadShard func(ctx context.Context, id topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error)
+	// ReadRegionDrop returns the result of a ReadDrop that starts after the call, on any node of the region. ReadNodeDrop
+	// shares one such call with the node's other requests. The responses of both must not be modified.
+	ReadRegionDrop, ReadNodeDrop func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error)
+	GetWorld                     func() *topology.World
+	GetCellTime                  func() time.Time
 	// IsTimeConfirmed reports whether a later GetCellTime is reliable.
 	IsTimeConfirmed func() bool
 }
@@ -55,7 +58,7 @@ type Reader struct {
 	progress map[uint64]dropProgress
 }
 
-// ReadDrop answers get_drop for a token that may read an unannounced drop.
+// ReadDrop answers get_drop from the shards, for a token that may read an unannounced drop.
 func (r *Reader) ReadDrop(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
 	schedule := r.startScheduleCheck()
 	for deadline := time.Now().Add(bucketTimeout); ; time.Sleep(reportPollInterval) {
@@ -79,7 +82,6 @@ func (r *Reader) ReadDrop(ctx context.Context, request *sunreachv1.ReadRequest) 
 				slices.ContainsFunc(drop.GetBuckets(), (*sunreachv1.DropBucket).GetStale)
 			mergeControlVersions(drop, shardResponses)
 			clearShardFields(drop)
-			r.recordProgress(drop)
 			return response, err
 		}
 	}
@@ -96,7 +98,16 @@ func (r *Reader) ReadDropForPlayer(ctx context.Context, request *sunreachv1.Read
 		}
 		r.announcedIDs.Store(id, nil)
 	}
-	return r.ReadDrop(ctx, request)
+	return r.RefreshDrop(ctx, request)
+}
+
+// RefreshDrop answers get_drop for the node's viewers, from the region's reader.
+func (r *Reader) RefreshDrop(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+	response, err := r.ReadRegionDrop(ctx, request)
+	if drop := response.GetDrop(); drop != nil {
+		r.recordProgress(drop)
+	}
+	return response, err
 }
 
 func isDropNotFound(response *sunreachv1.ReadResponse) bool {

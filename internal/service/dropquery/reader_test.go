@@ -21,9 +21,11 @@ type readShardFunc = func(context.Context, topology.ShardID, *sunreachv1.ReadReq
 // newVersion3Reader returns a reader in a world of format.Version3 without cells, so it asks only the shards of buckets and auctions.
 func newVersion3Reader(readShard readShardFunc) *Reader {
 	world := &topology.World{ClusterVersion: format.Version3, Regions: dropTestLayout}
-	return &Reader{Node: Node{
+	reader := &Reader{Node: Node{
 		ReadShard: readShard, GetWorld: func() *topology.World { return world }, GetCellTime: time.Now, IsTimeConfirmed: func() bool { return true },
 	}}
+	reader.ReadRegionDrop, reader.ReadNodeDrop = reader.ReadDrop, reader.RefreshDrop
+	return reader
 }
 
 // runWithServingVersions runs body once for each cluster version that serves requests.

@@ -53,7 +53,9 @@ type batchStream struct {
 	isDraining atomic.Bool
 	// isCancelled is set once the RPC's context has ended. Asking that would visit each of its parents.
 	isCancelled atomic.Bool
-	alignment   roundAlignment
+	// acceptsRepeatedReads is BatchRequest.accepts_repeated_reads.
+	acceptsRepeatedReads atomic.Bool
+	alignment            roundAlignment
 
 	mutex sync.Mutex
 	// completed are the calls that wait for the writer.

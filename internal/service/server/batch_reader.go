@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/auth"
@@ -86,7 +87,11 @@ func (r *batchReader) readMessage() error {
 	r.reservation.Add(int64(sizeBytes + len(r.calls)*callSizeBytes))
 	r.mutex.Unlock()
 
-	r.alignRounds()
+	var control sunreachv1.BatchRequest
+	if control.UnmarshalVT(r.batch.OtherFields) == nil && control.GetAcceptsRepeatedReads() {
+		r.acceptsRepeatedReads.Store(true)
+	}
+	r.alignRounds(&control)
 	if len(r.backendCalls) > 0 {
 		r.server.config.Backend.Submit(r.backendCalls)
 	}

@@ -23,6 +23,8 @@ type batchWriter struct {
 	region  topology.RegionID
 	// sharedResponse is the encoding of a response that consecutive reads share.
 	sharedResponse []byte
+	// lastRead is the Response of the last read in the current message, or nil.
+	lastRead *sunreachv1.ReadResponse
 	// leaders are the hints for the current message.
 	leaders map[topology.ShardID]topology.NodeID
 }
@@ -91,6 +93,8 @@ func (w *batchWriter) sendResponses(calls []*rpc.Call, refused *refusedIDs) erro
 			w.frame.Data = grpccodec.AppendElementMessage(w.frame.Data, grpccodec.KindWrite, call.Tag, &w.write)
 		case call.Response == nil && call.HasResponse():
 			w.frame.Data = grpccodec.AppendElement(w.frame.Data, grpccodec.KindRead, call.Tag, call.EncodedResponse)
+		case call.Response != nil && call.Response == w.lastRead && w.acceptsRepeatedReads.Load():
+			w.frame.Data = grpccodec.AppendElement(w.frame.Data, grpccodec.KindRead, call.Tag, nil)
 		case call.Response != nil && call.Response == previous:
 			if len(w.sharedResponse) == 0 {
 				w.sharedResponse = grpccodec.AppendMessage(w.sharedResponse, previous)
@@ -99,6 +103,9 @@ func (w *batchWriter) sendResponses(calls []*rpc.Call, refused *refusedIDs) erro
 		default:
 			previous, w.sharedResponse = call.Response, w.sharedResponse[:0]
 			w.frame.Data = grpccodec.AppendElementMessage(w.frame.Data, grpccodec.KindRead, call.Tag, w.builder.getReadResponse(call))
+		}
+		if call.Query != nil {
+			w.lastRead = call.Response
 		}
 		// A client sends to nodes of one region only, so it cannot use other hints.
 		if call.Leader != 0 && call.Leader != w.server.config.Node && call.Shard.Region() == w.region {
@@ -137,6 +144,6 @@ func (w *batchWriter) sendMessage() error {
 	clear(w.leaders)
 	w.frame.Data = grpccodec.AppendMessage(w.frame.Data, &w.control)
 	err := w.rpc.SendMsg(&w.frame)
-	w.frame.Data = w.frame.Data[:0]
+	w.frame.Data, w.lastRead = w.frame.Data[:0], nil
 	return err
 }

@@ -33,7 +33,7 @@ func (s *Server) registerControlReads() {
 
 // newWorldReadHandler returns the handler of a query that every shard answers a part of.
 func (s *Server) newWorldReadHandler(fullMethod string, merge func(*sunreachv1.ReadRequest, []regionAnswers) *sunreachv1.ReadResponse) ReadHandler {
-	return ReadHandler{FullMethod: fullMethod, Read: func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+	return ReadHandler{FullMethod: fullMethod, Read: s.newWorldReader(func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
 		world := s.config.Backend.GetWorld()
 		shardContext, cancel := context.WithTimeout(ctx, shardAnswerTimeout)
 		defer cancel()
@@ -54,7 +54,7 @@ func (s *Server) newWorldReadHandler(fullMethod string, merge func(*sunreachv1.R
 			}
 		}
 		return merge(request, regions), ctx.Err()
-	}}
+	})}
 }
 
 func mergeSwitches(request *sunreachv1.ReadRequest, regions []regionAnswers) *sunreachv1.ReadResponse {

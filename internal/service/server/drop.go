@@ -16,15 +16,17 @@ func (s *Server) registerDropReads() {
 		ReadShard: s.readShard, GetCellTime: s.getCellTime, GetWorld: func() *topology.World { return s.config.Backend.GetWorld() },
 		IsTimeConfirmed: func() bool { return s.config.Verifier == nil || s.config.Verifier.IsTimeConfirmed() },
 	}}
+	s.regionDrops, s.nodeDrops = s.newSharedReader(dropRefreshInterval, drops.ReadDrop), s.newSharedReader(dropRefreshInterval, drops.RefreshDrop)
+	drops.ReadRegionDrop, drops.ReadNodeDrop = s.readRegionDrop, s.nodeDrops.waitForRead
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_GetDrop)(nil), ReadHandler{
-		Start:         s.newSharedReader(dropRefreshInterval, drops.ReadDrop).startRead,
+		Start:         s.nodeDrops.startRead,
 		playerHandler: &ReadHandler{Start: s.newSharedReader(dropRefreshInterval, drops.ReadDropForPlayer).startRead},
 	})
 
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_ListDrops)(nil), ReadHandler{
-		Read: func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+		Read: s.newWorldReader(func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
 			return s.readDropPage(ctx, drops, request)
-		},
+		}),
 	})
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_ListDrawEntries)(nil), ReadHandler{
 		Accepts: func(request *sunreachv1.ReadRequest) bool { return request.GetListDrawEntries().GetPageToken() == "" },
@@ -32,7 +34,17 @@ func (s *Server) registerDropReads() {
 
 		playerHandler: &ReadHandler{Read: drops.ReadFirstEntryPage},
 	})
-	s.RegisterReadHandler((*sunreachv1.ReadRequest_ListDropWinners)(nil), ReadHandler{Read: drops.ReadWinnerPage})
+	s.RegisterReadHandler((*sunreachv1.ReadRequest_ListDropWinners)(nil), ReadHandler{Read: s.newWorldReader(drops.ReadWinnerPage)})
+}
+
+// readRegionDrop is dropquery.Node.ReadRegionDrop.
+func (s *Server) readRegionDrop(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+	if s.market != nil {
+		if response := s.market.RelayDropRead(ctx, request); response != nil {
+			return response, nil
+		}
+	}
+	return s.regionDrops.waitForRead(ctx, request)
 }
 
 // readVisibleDrop executes a get_drop or watch_drop. For a player, an unannounced drop does not exist.

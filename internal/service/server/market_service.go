@@ -21,20 +21,23 @@ type Market interface {
 	GetLeaderboard(ctx context.Context, request *sunreachv1.GetLeaderboardRequest) *sunreachv1.ReadResponse
 	// StartWatch is the ReadHandler.Start of watch_listing and watch_drop.
 	StartWatch(request *sunreachv1.ReadRequest, isCancelled func() bool, answer func(*sunreachv1.ReadResponse))
-	// SetDropReader gives watch_drop the function that answers a get_drop, before the first query.
-	SetDropReader(read func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse)
-}
-
-// readSharedDrop answers a get_drop, without a check of permissions. The response is shared.
-func (s *Server) readSharedDrop(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
-	responses := make(chan *sunreachv1.ReadResponse, 1)
-	s.findReadHandler(request).Start(request, nil, func(response *sunreachv1.ReadResponse) { responses <- response })
-	return cmp.Or(<-responses, &sunreachv1.ReadResponse{Error: describeError(errDraining)})
+	// SetDropReaders gives the Market two functions that answer a get_drop with a shared response, before the first query.
+	// readForNode serves watch_drop. readForRegion serves another node's RelayDropRead, and returns nil during a drain.
+	SetDropReaders(readForNode, readForRegion func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse)
+	// RelayDropRead returns the answer of the region's reader of a drop, or nil if this node must read the shards.
+	RelayDropRead(ctx context.Context, request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse
 }
 
 // RegisterMarket serves market's queries on every interface.
 func (s *Server) RegisterMarket(market Market) {
-	market.SetDropReader(s.readSharedDrop)
+	s.market = market
+	market.SetDropReaders(func(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
+		response, _ := s.nodeDrops.waitForRead(s.serving, request)
+		return cmp.Or(response, &sunreachv1.ReadResponse{Error: describeError(errDraining)})
+	}, func(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
+		response, _ := s.regionDrops.waitForRead(s.serving, request)
+		return response
+	})
 	search := newMarketHandler((*sunreachv1.ReadRequest).GetSearchListings, market.SearchListings)
 	search.ReadBatch = market.AnswerSearches
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_SearchListings)(nil), search)

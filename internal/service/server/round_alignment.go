@@ -61,13 +61,12 @@ func (a *roundAlignment) holdsAnswers(calls []*rpc.Call) bool {
 }
 
 // alignRounds follows the decoding of a message, and precedes the start of its calls.
-func (r *batchReader) alignRounds() {
-	var control sunreachv1.BatchRequest
+func (r *batchReader) alignRounds(control *sunreachv1.BatchRequest) {
 	delay, interval := r.server.config.Rounds.GetDelay(time.Now())
 	if r.alignment.awaitsRound.Swap(false) {
 		notify(r.writerSignal) // The previous round is late, and the answers that it holds have waited long enough.
 	}
-	if interval == 0 || control.UnmarshalVT(r.batch.OtherFields) != nil || !control.GetAligned() {
+	if interval == 0 || !control.GetAligned() {
 		r.deferral.observeMessage(r.backendCalls, len(r.handlerCalls))
 		return
 	}

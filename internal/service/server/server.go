@@ -125,6 +125,10 @@ type Server struct {
 	shedder         loadShedder
 	catalogChecker  *sharedReader
 	assetNames      encodedAssetNames
+	// nodeDrops shares a drop's reads between the node's viewers, and regionDrops between the region's nodes.
+	nodeDrops, regionDrops *sharedReader
+	// market is nil until RegisterMarket.
+	market Market
 	// startedAt is the origin of the shedder's time.
 	startedAt time.Time
 	// serving is cancelled when Shutdown begins.
