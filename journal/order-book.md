@@ -41,8 +41,11 @@ All are from 8 CPUs of a shared machine, where one run of a benchmark differs fr
 
 So 1M resting orders add up to 1.1 µs to a request that costs 90 µs or more in all. A prefetch of the resting rows was not tried.
 
-- **One cell**, with 4,000 background writes/s, 1M resting orders and 40,000 requests/s on the book: all were answered, with no violation. The bystanders' p99 rose from 41.5 ms to 51.7 ms in the worst second,
-  and from 18.4 ms to 30.2 ms on the book's shard, which misses the target of 10 ms. The same run with an empty book was invalid, and slower: 46.6 ms to 86.0 ms.
+- **One cell**, with 4,000 background writes/s, 1M resting orders and 40,000 requests/s on the book: all were answered in two valid runs, and the one that was checked had no violation. In the worst second,
+  the bystanders' p99 was 10.2 and 6.7 ms above its baseline, and 11.8 and 22.3 ms on the book's shard. That misses the target of 10 ms; the median second is within it.
+- **An empty book** gave two invalid runs, whose generator stalled. The second one's last six seconds had a p99 of 47 to 48 ms, against 46 ms with 1M resting orders.
+- **The ceiling** of one cell was 91,000 to 95,000 answers/s of 130,000 offered, in an invalid run without a violation. Before that, all processes stalled for about 1 s at 80,000/s, for an unknown reason:
+  there were 4 elections, and some bystanders got no result for 3 s.
 - **`order-book`** itself overloads those CPUs with its 15 nodes: 36,430 answers/s and no violation, in an invalid run.
 - **Other operations.** `BenchmarkApply/mixed`, run at the same time for both builds, took 5.3 µs before item states and order books and 5.4 µs with them. `BenchmarkPlayerSize` has 260.6 bytes for both.
 - **The slowest order** skips 1,000 of its player's own, so 16 spend an entry's budget. One player that sends only those gets 6,500 to 16,600 requests/s in `bench-api` (`create_order/large`), against about 34,000 for ordinary ones.
