@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// maxCallCount bounds the outstanding calls of one Client.
+	// maxCallCount bounds the outstanding calls of one Client, apart from its backlog.
 	maxCallCount = 1 << 20
 	// maxRequestSizeBytes leaves room for the rest of a batch.
 	maxRequestSizeBytes = grpccodec.MaxMessageSizeBytes - 2*batchSizeBytes
@@ -109,7 +109,12 @@ type callState struct {
 	hedge *hedge
 	// holdsRetryToken is true if the attempt retries a refusal from the retry budget.
 	holdsRetryToken bool
-	watch           watchState
+	// isDelayed is true once the call has been in the backlog, or has waited to retry after overloaded.
+	isDelayed, isBulk, hasDefaultTimeout bool
+	// counter, if set, has counted the call in counterEpoch.
+	counter      *recentCallCounter
+	counterEpoch uint32
+	watch        watchState
 }
 
 // Attempt describes one finished attempt of a call.
@@ -128,6 +133,7 @@ type Attempt struct {
 func (c *Client) Submit(call *Call) {
 	now, table := c.getTime(), c.routes.Load()
 	call.callState = callState{submittedAt: now, deadline: now + cmp.Or(call.Timeout, c.options.Timeout)}
+	call.hasDefaultTimeout = call.Timeout == 0 && c.options.hasDefaultTimeout
 	call.AttemptCount, call.FirstNode, call.Key, call.ReadResponse = 0, 0, "", nil
 	var key routing.Key
 	var serverWait time.Duration
@@ -161,8 +167,11 @@ func (c *Client) Submit(call *Call) {
 	case len(call.encoded) > maxRequestSizeBytes:
 		call.setFailure(sunreachv1.Outcome_OUTCOME_ERROR, codeInvalidArgument,
 			fmt.Sprintf("request size %d exceeds the limit of %d bytes", len(call.encoded), maxRequestSizeBytes))
-	default:
+	case c.backlog.admitCall(call, now):
 		c.startAttempt(call, now)
+		return
+	default:
+		c.addToBacklog(call)
 		return
 	}
 	c.completeCall(call)

@@ -42,6 +42,7 @@ type Client struct {
 	cancelCount atomic.Uint64
 	// retryQueueLength counts the calls that wait to retry an overloaded refusal.
 	retryQueueLength atomic.Int64
+	backlog          backlog
 	retryBudget      retryBudget
 	streamQueue      streamQueue
 	defaultSession   *Session

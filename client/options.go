@@ -39,7 +39,8 @@ type Options struct {
 	// A longer window costs latency and saves CPU. The default is 1 ms. The client
 	// lengthens it to an eighth of a node's lowest recent latency, up to 10 ms.
 	SendWindow time.Duration
-	// Timeout bounds a call over all of its attempts. The default is 10 s.
+	// Timeout bounds a call over all of its attempts. The default is 10 s, which for a call that waits
+	// for capacity counts from the last result of such a call, so that a job of any size can finish.
 	Timeout time.Duration
 	// AttemptTimeout is the time after which an unanswered request is also sent to
 	// another node, if the retry budget allows. It quadruples after each such retry,
@@ -52,8 +53,8 @@ type Options struct {
 	// the round trip to the region exceeds 150 ms.
 	SilenceTimeout time.Duration
 	// MaxRetryQueueLength bounds the calls that wait to retry after overloaded.
-	// Further ones end with that refusal, which limits the backlog that an overload
-	// leaves. The default is 16,384.
+	// Further ones end with that refusal. The default is 16,384, beyond which calls
+	// with the default timeout are sent later, as bulk work.
 	MaxRetryQueueLength int
 	// OnAttempt, if set, observes the end of every attempt, under the same rules
 	// as Call.Done.
@@ -63,9 +64,12 @@ type Options struct {
 	// DialOptions are applied after the client's own. With any, batch streams use gRPC,
 	// which costs the client and the nodes more for each message.
 	DialOptions []grpc.DialOption
+
+	hasDefaultTimeout, hasDefaultRetryQueue bool
 }
 
 func (o *Options) applyDefaults() {
+	o.hasDefaultTimeout, o.hasDefaultRetryQueue = o.Timeout == 0, o.MaxRetryQueueLength == 0
 	o.SendWindow = cmp.Or(o.SendWindow, time.Millisecond)
 	o.Timeout = cmp.Or(o.Timeout, 10*time.Second)
 	o.MaxRetryQueueLength = cmp.Or(o.MaxRetryQueueLength, 1<<14)

@@ -91,14 +91,21 @@ func (c *Client) scheduleBudgetedAttempt(call *Call, now, delay time.Duration) {
 		c.retryQueueLength.Add(-1)
 		now := c.getTime()
 		if call.holdsRetryToken = c.retryBudget.take(now); call.holdsRetryToken {
+			if c.extendDeadline(call); now-call.submittedAt >= minBulkRetryAge {
+				call.markBulk()
+			}
 			c.scheduleAttempt(call, now, 0)
 		} else {
 			c.scheduleBudgetedAttempt(call, now, addJitter(min(2*delay, maxBudgetBackoff)))
 		}
 	}
 	isQueueFull := c.retryQueueLength.Add(1) > int64(c.options.MaxRetryQueueLength)
-	if isQueueFull || now+delay >= call.deadline || c.isAbandoned(call) || !c.startTimer(delay, retryCall) {
-		c.retryQueueLength.Add(-1)
+	if c.extendDeadline(call); !isQueueFull && now+delay < call.deadline && !c.isAbandoned(call) && c.startTimer(delay, retryCall) {
+		return
+	}
+	if c.retryQueueLength.Add(-1); isQueueFull && call.hasDefaultTimeout && c.options.hasDefaultRetryQueue && call.watch.wait == 0 {
+		c.addToBacklog(call)
+	} else {
 		c.completeCall(call)
 	}
 }
@@ -167,6 +174,7 @@ func getBackoff(attemptCount int) time.Duration {
 // completeCall hands call back to its owner.
 func (c *Client) completeCall(call *Call) {
 	call.restoreUncertainOutcome()
+	c.recordCompletion(call)
 	c.callCount.Add(-1)
 	call.Done(call)
 }

@@ -1,20 +1,18 @@
 package client_test
 
 import (
-	"fmt"
 	"sync"
 	"testing"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/service/server/servertest"
 )
 
 // measureSurgeRecovery sends writes at 60% of a node's capacity, and three times as many during a surge. It
-// returns how long after the surge the node's queue was last over half full.
+// returns how long after the surge the node's queue was last over half full. As a real node, this one serves bulk work only with spare capacity.
 func measureSurgeRecovery(t *testing.T, configure func(*client.Options)) (recoveryTime time.Duration) {
 	const (
 		serviceTime, maxQueueDelay = time.Millisecond, 100 * time.Millisecond
@@ -24,12 +22,12 @@ func measureSurgeRecovery(t *testing.T, configure func(*client.Options)) (recove
 	virtualtime.RunTest(t, func(t *testing.T) {
 		var idleAt time.Time
 		surgeEndsAt := time.Now().Add(surgeDuration)
-		connected := connectToMock(t, &mockNode{configure: configure, answerWrite: func(*sunreachv1.WriteRequest) *sunreachv1.WriteResponse {
+		connected := connectToMock(t, &mockNode{configure: configure, answerWrite: func(write *sunreachv1.WriteRequest) *sunreachv1.WriteResponse {
 			queueDelay := max(time.Until(idleAt), 0)
 			if queueDelay > maxQueueDelay/2 {
 				recoveryTime = time.Since(surgeEndsAt)
 			}
-			if queueDelay >= maxQueueDelay {
+			if queueDelay >= maxQueueDelay || write.GetBulk() && queueDelay >= maxQueueDelay/4 {
 				return &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome_OUTCOME_REFUSED, Error: &sunreachv1.Error{Code: "overloaded"}}
 			}
 			idleAt = time.Now().Add(queueDelay + serviceTime)
@@ -53,15 +51,14 @@ func measureSurgeRecovery(t *testing.T, configure func(*client.Options)) (recove
 }
 
 // The surge leaves thousands of refused calls in the client, and the node has capacity for
-// 400 of them a second. That ratio decides the result, whatever the jitter of the retries.
+// 400 of them a second. Unless they are retried as bulk work, they fill its queue for 13 s.
 func TestNodeRecoversFromASurgeWhileClientsRetry(t *testing.T) {
-	const maxRecoveryTime = 5 * time.Second
-	if actual := measureSurgeRecovery(t, func(options *client.Options) { options.MaxRetryQueueLength = 1 }); actual <= 0 || actual > time.Second {
-		t.Fatalf("with MaxRetryQueueLength=1, recovery_time=%v, expected up to 1s", actual)
+	t.Parallel()
+	const maxRecoveryTime = time.Second
+	for _, queueLength := range []int{0, 1} {
+		actual := measureSurgeRecovery(t, func(options *client.Options) { options.MaxRetryQueueLength = queueLength })
+		if actual <= 0 || actual > maxRecoveryTime {
+			t.Errorf("with MaxRetryQueueLength=%d, recovery_time=%v, expected up to %v", queueLength, actual, maxRecoveryTime)
+		}
 	}
-	var failure error
-	if actual := measureSurgeRecovery(t, nil); actual > maxRecoveryTime {
-		failure = fmt.Errorf("retries fill the node's queue for recovery_time=%v, expected at most %v", actual, maxRecoveryTime)
-	}
-	expectedfailure.Require(t, "K31", failure)
 }

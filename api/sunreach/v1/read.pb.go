@@ -24,6 +24,8 @@ const (
 // ReadRequest is any one read.
 type ReadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in WriteRequest.
+	Bulk bool `protobuf:"varint,402,opt,name=bulk,proto3" json:"bulk,omitempty"`
 	// Types that are valid to be assigned to Query:
 	//
 	//	*ReadRequest_GetPlayer
@@ -83,6 +85,13 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
 	return file_sunreach_v1_read_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ReadRequest) GetBulk() bool {
+	if x != nil {
+		return x.Bulk
+	}
+	return false
 }
 
 func (x *ReadRequest) GetQuery() isReadRequest_Query {
@@ -991,8 +1000,9 @@ var File_sunreach_v1_read_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_read_proto_rawDesc = "" +
 	"\n" +
-	"\x16sunreach/v1/read.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\x1a\x1asunreach/v1/controls.proto\x1a\x19sunreach/v1/history.proto\x1a\x18sunreach/v1/orders.proto\x1a\x18sunreach/v1/search.proto\x1a\x17sunreach/v1/state.proto\x1a\x17sunreach/v1/write.proto\"\xb0\x0e\n" +
-	"\vReadRequest\x12>\n" +
+	"\x16sunreach/v1/read.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\x1a\x1asunreach/v1/controls.proto\x1a\x19sunreach/v1/history.proto\x1a\x18sunreach/v1/orders.proto\x1a\x18sunreach/v1/search.proto\x1a\x17sunreach/v1/state.proto\x1a\x17sunreach/v1/write.proto\"\xc5\x0e\n" +
+	"\vReadRequest\x12\x13\n" +
+	"\x04bulk\x18\x92\x03 \x01(\bR\x04bulk\x12>\n" +
 	"\n" +
 	"get_player\x18\x01 \x01(\v2\x1d.sunreach.v1.GetPlayerRequestH\x00R\tgetPlayer\x12A\n" +
 	"\vget_listing\x18\x02 \x01(\v2\x1e.sunreach.v1.GetListingRequestH\x00R\n" +

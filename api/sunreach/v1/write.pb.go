@@ -265,6 +265,9 @@ type WriteRequest struct {
 	// undoes nothing. Choose one above your clock and above every version that you have read. It may exceed the
 	// shard's time and the prevailing version by 5 minutes. If zero, the shard chooses one above both.
 	ControlVersion int64 `protobuf:"varint,401,opt,name=control_version,json=controlVersion,proto3" json:"control_version,omitempty"`
+	// The request is part of a job, and may wait for capacity that other requests leave. It is not part of
+	// the payload that key_conflict compares. Over HTTP, only a node that supports cluster version 4 accepts it.
+	Bulk bool `protobuf:"varint,402,opt,name=bulk,proto3" json:"bulk,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*WriteRequest_Transfer
@@ -378,6 +381,13 @@ func (x *WriteRequest) GetControlVersion() int64 {
 		return x.ControlVersion
 	}
 	return 0
+}
+
+func (x *WriteRequest) GetBulk() bool {
+	if x != nil {
+		return x.Bulk
+	}
+	return false
 }
 
 func (x *WriteRequest) GetOperation() isWriteRequest_Operation {
@@ -3036,7 +3046,7 @@ var File_sunreach_v1_write_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\n" +
-	"\x17sunreach/v1/write.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\x8b\x10\n" +
+	"\x17sunreach/v1/write.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\xa0\x10\n" +
 	"\fWriteRequest\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12.\n" +
@@ -3045,7 +3055,8 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"leaseEpoch\x12\x1c\n" +
 	"\await_ms\x18\x05 \x01(\rH\x02R\x06waitMs\x88\x01\x01\x12\x1c\n" +
 	"\tnot_after\x18\x90\x03 \x01(\x03R\bnotAfter\x12(\n" +
-	"\x0fcontrol_version\x18\x91\x03 \x01(\x03R\x0econtrolVersion\x123\n" +
+	"\x0fcontrol_version\x18\x91\x03 \x01(\x03R\x0econtrolVersion\x12\x13\n" +
+	"\x04bulk\x18\x92\x03 \x01(\bR\x04bulk\x123\n" +
 	"\btransfer\x18\x06 \x01(\v2\x15.sunreach.v1.TransferH\x00R\btransfer\x123\n" +
 	"\bexchange\x18\a \x01(\v2\x15.sunreach.v1.ExchangeH\x00R\bexchange\x12'\n" +
 	"\x04mint\x18\b \x01(\v2\x11.sunreach.v1.MintH\x00R\x04mint\x12'\n" +

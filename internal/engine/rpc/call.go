@@ -35,6 +35,7 @@ type Call struct {
 	// PoolClass and IsQueryRetained are for a caller that reuses the call: what memory it has, and that Query must not be reused.
 	PoolClass       uint8
 	IsQueryRetained bool
+	Charge          Charge
 	// ReceivedAt is the monotonic time at which the request reached this node. Only tracing reads it.
 	ReceivedAt time.Duration
 

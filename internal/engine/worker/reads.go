@@ -155,7 +155,9 @@ func (q *readQueue) executeRead(call *rpc.Call) (cost int) {
 		return 1
 	}
 	q.served = append(q.served, servedRead{call, response, readDisk, reader.PrepareReadLookup(call.Query)})
-	return 1 + (len(call.EncodedResponse)+response.SizeVT())/readCostUnitSizeBytes + (reader.GetSkippedRowCount()-skippedBefore)/skippedRowsPerCostUnit
+	cost = 1 + (len(call.EncodedResponse)+response.SizeVT())/readCostUnitSizeBytes + (reader.GetSkippedRowCount()-skippedBefore)/skippedRowsPerCostUnit
+	call.Charge.Used = uint32(cost)
+	return cost
 }
 
 func (q *readQueue) finishReads() {

@@ -8,6 +8,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/service/scheduler"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -87,8 +88,10 @@ func (s *Service) validateQuery(request *sunreachv1.ReadRequest) (failure *proto
 func (s *Service) readLocally(ctx context.Context, request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
 	switch query := request.GetQuery().(type) {
 	case *sunreachv1.ReadRequest_SearchListings:
+		defer scheduler.AddCPUTime(ctx, time.Now())
 		return s.readListings(query.SearchListings)
 	case *sunreachv1.ReadRequest_GetPriceHistory:
+		defer scheduler.AddCPUTime(ctx, time.Now())
 		return s.readPriceHistory(query.GetPriceHistory)
 	case *sunreachv1.ReadRequest_GetLeaderboard:
 		return s.readLeaderboard(ctx, query.GetLeaderboard)

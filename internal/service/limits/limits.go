@@ -4,7 +4,7 @@
 // interfaces. The server reserves each cost from that account before it incurs it. table.go
 // has every limit by role, and says whether callers share it and what happens at it.
 //
-// The node's own overload is not a caller's limit; the server's load shedder handles it.
+// The node's CPU and disk time are no fixed limit; service/scheduler divides them between the accounts.
 package limits
 
 import (

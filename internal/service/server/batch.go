@@ -12,6 +12,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/limits"
+	"github.com/sulvane/sunreach/internal/service/scheduler"
 	"github.com/sulvane/sunreach/internal/service/tracing"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
@@ -27,7 +28,7 @@ const (
 	maxUnsentReadSizeBytes = 32 << 20
 	// A stream is congested once its writer has spent congestionTimeout on one set of
 	// responses. maxCongestedReadSizeBytes then applies, because the larger bound is
-	// seconds of a saturated link, and the load shedder sees only the wait for the CPU.
+	// seconds of a saturated link, and the scheduler sees only the wait for the CPU.
 	congestionTimeout         = 250 * time.Millisecond
 	maxCongestedReadSizeBytes = 1 << 20
 	// unmeasuredReadCount is the number of waiting responses whose size is not
@@ -45,6 +46,7 @@ type batchStream struct {
 	server      *Server
 	rpc         grpc.ServerStream
 	traceSource tracing.Source
+	flow        *scheduler.Flow
 	// reservation has the outstanding calls and their responses. It is nil unless the caller has a limit on those.
 	reservation *limits.Reservation
 	// writerSignal reports completed calls, and readerSignal reports capacity.
@@ -87,6 +89,9 @@ func (s *Server) serveBatchStream(rpc grpc.ServerStream) error {
 	stream.reservation = s.accounts.Find(rpc.Context()).Charge(limits.Cost{Resource: limits.BatchBytes})
 	defer stream.reservation.Release()
 	stream.free.dropsBuffers = stream.reservation != nil
+	_, isSingleBatch := rpc.(*singleBatchStream)
+	stream.flow = s.openFlow(rpc.Context(), !isSingleBatch)
+	defer s.scheduler.CloseFlow(stream.flow)
 	stream.traceSource = getTraceSource(rpc.Context())
 	defer stream.traceUnsentCalls()
 	// Returning cancels the RPC's context, which ends the reader.
@@ -104,7 +109,10 @@ func notify(signal chan struct{}) {
 // Complete implements rpc.Receiver.
 func (s *batchStream) Complete(calls []*rpc.Call) {
 	isHeld := s.alignment.holdsAnswers(calls)
-	s.server.finishCalls(calls)
+	for _, call := range calls {
+		chargeScan(call)
+	}
+	s.server.scheduler.Finish(s.flow, calls)
 	s.mutex.Lock()
 	isCongested := !s.sendStartedAt.IsZero() && time.Since(s.sendStartedAt) > congestionTimeout
 	for _, call := range calls {

@@ -27,7 +27,10 @@ func (s *batchStream) runHandlers(calls []*rpc.Call) {
 }
 
 // CompleteBatch implements synchronous.BatchReceiver.
-func (s *batchStream) CompleteBatch(calls []*rpc.Call, _ time.Duration) { s.Complete(calls) }
+func (s *batchStream) CompleteBatch(calls []*rpc.Call, elapsed time.Duration) {
+	chargeBatchTime(calls, elapsed)
+	s.Complete(calls)
+}
 
 // FallBack implements synchronous.BatchReceiver. It runs the call's ReadHandler.Read on a new goroutine.
 func (s *batchStream) FallBack(ctx context.Context, call *rpc.Call) {
@@ -50,7 +53,9 @@ type unaryReceiver struct {
 	handler *ReadHandler
 }
 
-func (r unaryReceiver) CompleteBatch([]*rpc.Call, time.Duration) {}
+func (r unaryReceiver) CompleteBatch(calls []*rpc.Call, elapsed time.Duration) {
+	chargeBatchTime(calls, elapsed)
+}
 
 func (r unaryReceiver) FallBack(ctx context.Context, call *rpc.Call) {
 	if reservation := r.server.reserveRead(ctx, r.handler, call); reservation != nil {

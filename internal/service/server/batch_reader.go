@@ -24,6 +24,8 @@ type batchReader struct {
 	batch    grpccodec.Batch
 	refused  refusedIDs
 	writes   writeDecoder
+	// hotFlags is empty, or says for each of calls whether its key is hot.
+	hotFlags []bool
 	// calls are those of the current message, each of which is also in one of
 	// the other three lists.
 	calls, backendCalls, handlerCalls, failedCalls []*rpc.Call
@@ -31,6 +33,7 @@ type batchReader struct {
 
 func (s *batchStream) runReader() {
 	reader := &batchReader{batchStream: s, builder: callBuilder{server: s.server, principal: auth.FromContext(s.rpc.Context())}}
+	reader.builder.isBulk = s.rpc.Context().Value(bulkKey{}) != nil
 	reader.deferral = newReadDeferral(s.rpc.Context(), &s.server.config)
 	defer reader.deferral.end()
 	var err error
@@ -61,7 +64,7 @@ func (r *batchReader) readMessage() error {
 		r.isDraining.Store(true)
 	}
 	r.refused.reset()
-	r.server.shedLoad(&r.batch, &r.refused)
+	r.hotFlags = r.server.shedLoad(r.flow, r.builder.isBulk, &r.batch, &r.refused, r.hotFlags[:0])
 	r.calls = r.acquireCalls(r.calls[:0], &r.batch, &r.refused)
 	r.backendCalls, r.handlerCalls, r.failedCalls = r.backendCalls[:0], r.handlerCalls[:0], r.failedCalls[:0]
 	calls, sizeBytes, bufferSizeBytes := r.calls, 0, 0
@@ -92,11 +95,16 @@ func (r *batchReader) readMessage() error {
 		r.acceptsRepeatedReads.Store(true)
 	}
 	r.alignRounds(&control)
-	if len(r.backendCalls) > 0 {
-		r.server.config.Backend.Submit(r.backendCalls)
+	for index, isHot := range r.hotFlags {
+		if isHot {
+			markHot(r.calls[index])
+		}
 	}
-	if len(r.handlerCalls) > 0 {
-		go r.runHandlers(slices.Clone(r.handlerCalls))
+	if started := r.server.admitCalls(r.flow, r.backendCalls); len(started) > 0 {
+		r.server.config.Backend.Submit(started)
+	}
+	if started := r.server.admitCalls(r.flow, r.handlerCalls); len(started) > 0 {
+		go r.runHandlers(slices.Clone(started))
 	}
 	if len(r.failedCalls) > 0 {
 		r.completeFailedCalls()

@@ -6,11 +6,13 @@ import (
 	"hash/crc32"
 	"io"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"go.uber.org/goleak"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
@@ -151,38 +153,42 @@ func newWriteBatch(count int) *sunreachv1.BatchRequest {
 }
 
 func TestShedRequestsAreRefusedWithoutEffect(t *testing.T) {
+	t.Parallel()
+	const batchLength = 8000
+	var heldCalls sync.Map
 	var startedCount atomic.Uint64
-	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(topology.NodeID, *rpc.Call) bool {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(node topology.NodeID, call *rpc.Call) bool {
+		heldCalls.Store(call, servertest.AnswerOK(node, call))
 		startedCount.Add(1)
 		return false
 	}})
 	node := world.Nodes[0]
 	node.QueueDelay.Store(int64(time.Second))
+	var exchanges errgroup.Group
 	var sentCount uint64
+	var refusedCount atomic.Uint64
 	servertest.WaitUntil(t, "the node sheds", func() bool {
-		if sentCount += 500; openBatch(t, world).Send(newWriteBatch(500)) != nil {
-			t.Fatal("could not send a batch")
+		for range 4 {
+			stream := openBatch(t, world)
+			sentCount += batchLength
+			exchanges.Go(func() error {
+				writes, _, err := exchangeBatch(stream, newWriteBatch(batchLength))
+				for _, response := range writes {
+					if response.GetOutcome() == sunreachv1.Outcome_OUTCOME_REFUSED && response.GetError().GetCode() == "overloaded" && response.GetError().GetRetryAfterMs() > 0 {
+						refusedCount.Add(1)
+					}
+				}
+				return err
+			})
 		}
 		servertest.WaitUntil(t, "each request is started or shed", func() bool { return startedCount.Load()+node.Server.GetShedCount() == sentCount })
 		return node.Server.GetShedCount() > 0
 	})
-
-	expectedCount, batch := startedCount.Load(), newWriteBatch(8000)
-	batch.ReadIds, batch.Reads = []uint64{0}, []*sunreachv1.ReadRequest{servertest.NewGetPlayer("europe:1")}
-	writes, reads, err := exchangeBatch(openBatch(t, world), batch)
-	if err != nil || len(writes) != len(batch.GetWrites()) || reads[0].GetError().GetRetryAfterMs() == 0 {
-		t.Fatalf("%d write responses, reads = %v, error = %v", len(writes), reads, err)
+	for call := range heldCalls.Range {
+		servertest.Complete(call.(*rpc.Call))
 	}
-	if writes[0], err = sunreachv1.NewEconomyServiceClient(dial(t, world)).Write(withToken(t, world.Token), batch.GetWrites()[0]); err != nil {
-		t.Fatal(err)
-	}
-	for _, response := range writes {
-		if response.GetOutcome() != sunreachv1.Outcome_OUTCOME_REFUSED || response.GetError().GetCode() != "overloaded" {
-			t.Fatalf("response = %v, expected overloaded", response)
-		}
-	}
-	if count := startedCount.Load(); count != expectedCount {
-		t.Errorf("%d refused requests reached the backend", count-expectedCount)
+	if err := exchanges.Wait(); err != nil || refusedCount.Load() != sentCount-startedCount.Load() {
+		t.Errorf("refused_count=%d with error %v, expected the %d of %d that did not reach the backend", refusedCount.Load(), err, sentCount-startedCount.Load(), sentCount)
 	}
 }
 

@@ -31,6 +31,8 @@ type callBuilder struct {
 	server     *Server
 	principal  *auth.Principal
 	translator protocol.Translator
+	// isBulk is true for a batch with bulkHeader.
+	isBulk bool
 	// logsEveryWrite caches whether the logger has the debug level.
 	logsEveryWrite bool
 	// failure, if set, is the answer to every request until the next beginRequests.
@@ -87,6 +89,7 @@ func (b *callBuilder) buildWrite(call *rpc.Call, request *sunreachv1.WriteReques
 	translated.Caller = b.principal.GetCaller()
 	call.Shard, call.Wait = b.translator.Layout.GetShardMap().GetPlayerShard(translated.Player), protocol.GetWait(request)
 	call.SetCommand(translated.Append(call.Command[:0]))
+	call.Charge = b.estimateWrite(translated, len(call.Command), request.GetBulk())
 	if failure != nil {
 		b.addRetryCheck(call, translated.Player, request.GetIdempotencyKey())
 		if isLookupOnly {
@@ -123,6 +126,14 @@ func checkReadSize(sizeBytes int) *protocol.Error {
 // buildRead fills in call from its Query. It returns the query's handler, or
 // nil if the Backend answers it.
 func (b *callBuilder) buildRead(call *rpc.Call) (*ReadHandler, *protocol.Error) {
+	handler, failure := b.routeRead(call)
+	if failure == nil {
+		call.Charge = b.estimateRead(call.Query, handler)
+	}
+	return handler, failure
+}
+
+func (b *callBuilder) routeRead(call *rpc.Call) (*ReadHandler, *protocol.Error) {
 	if b.failure != nil {
 		return nil, b.failure
 	}
@@ -192,10 +203,11 @@ func (s *Server) executeCall(ctx context.Context, call *rpc.Call) error {
 // Write executes one write for the auth.Principal of ctx. Every outcome is a
 // response; the error is for a context that ends first.
 func (s *Server) Write(ctx context.Context, request *sunreachv1.WriteRequest) (*sunreachv1.WriteResponse, error) {
-	if !s.admitUnary(grpccodec.KindWrite, request) {
+	ticket := s.openTicket(ctx, grpccodec.KindWrite, request)
+	if ticket == nil {
 		return newWriteRefusal(), nil
 	}
-	defer s.shedder.finishRequests(1, 0)
+	defer ticket.close()
 	builder, call := callBuilder{server: s, principal: auth.FromContext(ctx), envelopeFailure: getEnvelopeFailure(ctx)}, &rpc.Call{ReceivedAt: s.config.Tracer.GetTime()}
 	builder.beginRequests()
 	failure := builder.buildWrite(call, request)
@@ -205,10 +217,13 @@ func (s *Server) Write(ctx context.Context, request *sunreachv1.WriteRequest) (*
 	if failure != nil {
 		failCall(call, failure)
 		s.checkCatalog(call, builder.translator.Catalog)
-	} else if err := s.executeCall(ctx, call); err != nil {
-		s.traceAbandonedCall(ctx, call)
-		return nil, err
+	} else if ticket.waitForStart(ctx, call) {
+		if err := s.executeCall(ctx, call); err != nil {
+			s.traceAbandonedCall(ctx, call)
+			return nil, err
+		}
 	}
+	ticket.recordResult(call)
 	response := &sunreachv1.WriteResponse{}
 	builder.fillWriteResponse(response, call)
 	s.config.Tracer.ObserveRequests(getTraceSource(ctx), call)
@@ -221,10 +236,11 @@ func (s *Server) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*su
 	if failure := checkReadSize(request.SizeVT()); failure != nil {
 		return nil, convertError(failure)
 	}
-	if !s.admitUnary(grpccodec.KindRead, request) {
+	ticket := s.openTicket(ctx, grpccodec.KindRead, request)
+	if ticket == nil {
 		return nil, newStatusError(errNodeOverloaded.BuildDetail())
 	}
-	defer s.shedder.finishRequests(1, 0)
+	defer ticket.close()
 	builder, call := callBuilder{server: s, principal: auth.FromContext(ctx)}, &rpc.Call{Query: request, ReceivedAt: s.config.Tracer.GetTime()}
 	builder.beginRequests()
 	if request.GetGetPlayer() != nil {
@@ -234,6 +250,7 @@ func (s *Server) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*su
 	case failure != nil:
 		failCall(call, failure)
 		s.checkCatalog(call, builder.translator.Catalog)
+	case !ticket.waitForStart(ctx, call):
 	case handler != nil && handler.Start != nil:
 		done := make(synchronous.Signal)
 		call.Receiver = done
@@ -254,6 +271,7 @@ func (s *Server) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*su
 			return nil, err
 		}
 	}
+	ticket.recordResult(call)
 	s.config.Tracer.ObserveRequests(getTraceSource(ctx), call)
 	response := builder.getReadResponse(call)
 	if response.GetError() != nil {

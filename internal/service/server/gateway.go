@@ -73,8 +73,8 @@ func (s *Server) registerHTTPRoutes() {
 	})
 	// Any origin may call, because browsers never attach a bearer token by themselves.
 	s.httpRoutes.Handle("/v1/", cors.New(cors.Options{
-		AllowedHeaders: []string{authorizationHeader, "content-type", idempotencyKeyHeader, tracing.ParentHeader, "tracestate"},
 		ExposedHeaders: []string{"Retry-After", impairedHeader, nodeHeader}, MaxAge: int(time.Hour.Seconds()),
+		AllowedHeaders: []string{authorizationHeader, "content-type", idempotencyKeyHeader, bulkHeader, tracing.ParentHeader, "tracestate"},
 	}).Handler(http.HandlerFunc(s.serveGateway)))
 }
 
@@ -96,6 +96,9 @@ func (s *Server) serveGateway(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(nodeHeader, strconv.Itoa(int(s.config.Node)))
 	}
 	ctx := tracing.WithParent(r.Context(), r.Header.Get(tracing.ParentHeader))
+	if r.Header.Get(bulkHeader) == "true" {
+		ctx = context.WithValue(ctx, bulkKey{}, true)
+	}
 	ctx, account := s.openAccount(context.WithValue(ctx, envelopeKey{}, &envelope{}), principal)
 	defer account.Close()
 	r = r.WithContext(ctx)

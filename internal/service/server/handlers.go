@@ -9,6 +9,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/limits"
+	"github.com/sulvane/sunreach/internal/service/scheduler"
 	"github.com/sulvane/sunreach/internal/service/synchronous"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -56,11 +57,8 @@ func (s *Server) startReadHandler(ctx context.Context, handler *ReadHandler, cal
 		return
 	}
 	isCancelled := func() bool { return ctx.Err() != nil || s.serving.Err() != nil }
-	// A watch or a shared read is no load while it waits.
-	s.shedder.runningCount.Add(-1)
 	handler.Start(call.Query, isCancelled, func(response *sunreachv1.ReadResponse) {
 		reservation.Release()
-		s.shedder.runningCount.Add(1)
 		// A client that can still receive the answer was cancelled by a drain.
 		if call.Response = response; response == nil {
 			call.Response = &sunreachv1.ReadResponse{Error: describeError(errDraining)}
@@ -85,7 +83,11 @@ func (s *Server) runReadHandler(ctx context.Context, handler *ReadHandler, call 
 	ctx, cancel := s.cancelOnDrain(ctx)
 	defer cancel()
 	used := s.config.Backend.GetCatalog()
-	response, err := handler.Read(ctx, call.Query)
+	var timer scheduler.CPUTimer
+	response, err := handler.Read(scheduler.WithCPUTimer(ctx, &timer), call.Query)
+	if elapsed := timer.GetDuration(); elapsed > 0 {
+		chargeTime(call, elapsed)
+	}
 	if err != nil {
 		if s.serving.Err() != nil {
 			err = errDraining

@@ -5,7 +5,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/engine/rpc"
+	"github.com/sulvane/sunreach/internal/service/scheduler"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -33,38 +33,36 @@ func (r *refusedIDs) reset() {
 	}
 }
 
-func (s *Server) admitUnlessBusy(count int) (isAdmitted bool) {
-	return s.shedder.admitUnlessBusy(count, time.Since(s.startedAt), s.config.Backend.GetQueueDelay())
-}
-
-// shedLoad moves the requests that the node has no capacity for from batch to refused.
-func (s *Server) shedLoad(batch *grpccodec.Batch, refused *refusedIDs) {
-	if !s.admitUnlessBusy(batch.Len()) {
-		s.shedder.filterBatch(batch, refused)
+// shedLoad moves the requests for which flow's queues are full from batch to refused, before they are decoded
+// (journal/overload.md). Unless all will probably start at once, it appends to hotFlags whether each other one has a hot key.
+func (s *Server) shedLoad(flow *scheduler.Flow, isBulk bool, batch *grpccodec.Batch, refused *refusedIDs, hotFlags []bool) []bool {
+	if pressure := s.scheduler.GetPressure(flow, batch.Len(), time.Since(s.startedAt)); pressure.MayWait {
+		return s.filterBatch(&pressure, isBulk, batch, refused, hotFlags)
 	}
+	return hotFlags
 }
 
-// admitUnary is shedLoad for a single request. The caller finishes an admitted one.
-func (s *Server) admitUnary(kind grpccodec.Kind, request grpccodec.Message) (isAdmitted bool) {
-	if s.admitUnlessBusy(1) {
-		return true
-	}
-	var batch grpccodec.Batch
-	batch.IDs[kind], batch.Elements[kind] = []uint64{0}, [][]byte{grpccodec.AppendMessage(nil, request)}
-	s.shedder.filterBatch(&batch, new(refusedIDs))
-	return batch.Len() > 0
-}
-
-// GetShedCount returns the number of requests that were refused before decoding.
-func (s *Server) GetShedCount() uint64 { return s.shedder.refusedCount.Load() }
-
-// finishCalls tells the shedder that the admitted calls have a result.
-func (s *Server) finishCalls(calls []*rpc.Call) {
-	overloadedCount := 0
-	for _, call := range calls {
-		if call.Result.Code == command.CodeOverloaded {
-			overloadedCount++
+func (s *Server) filterBatch(pressure *scheduler.Pressure, isBulk bool, batch *grpccodec.Batch, refused *refusedIDs, hotFlags []bool) []bool {
+	hotKeys := s.keys.sampleBatch(batch, time.Since(s.startedAt))
+	for kind, elements := range batch.Elements {
+		ids, admittedCount := batch.IDs[kind], 0
+		for index, element := range elements {
+			class := scheduler.ClassExempt
+			if len(hotKeys) > 0 || pressure.HasRefusals() {
+				request := peekRequest(grpccodec.Kind(kind), element)
+				if class = request.classify(hotKeys); pressure.IsRefused(class, isBulk || request.isBulk) {
+					refused[kind] = append(refused[kind], ids[index])
+					continue
+				}
+			}
+			ids[admittedCount], elements[admittedCount], hotFlags = ids[index], element, append(hotFlags, class == scheduler.ClassHot)
+			admittedCount++
 		}
+		batch.IDs[kind], batch.Elements[kind] = ids[:admittedCount], elements[:admittedCount]
 	}
-	s.shedder.finishRequests(len(calls), overloadedCount)
+	s.shedCount.Add(uint64(refused.Len()))
+	return hotFlags
 }
+
+// GetShedCount returns the number of requests that were refused for lack of capacity.
+func (s *Server) GetShedCount() uint64 { return s.shedCount.Load() }

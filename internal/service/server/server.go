@@ -35,6 +35,7 @@ import (
 	"github.com/sulvane/sunreach/internal/platform/reactor"
 	"github.com/sulvane/sunreach/internal/service/auth"
 	"github.com/sulvane/sunreach/internal/service/limits"
+	"github.com/sulvane/sunreach/internal/service/scheduler"
 	"github.com/sulvane/sunreach/internal/service/tracing"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
@@ -122,14 +123,16 @@ type Server struct {
 	framedStreams   framedStreams
 	readHandlers    map[reflect.Type]*ReadHandler
 	accounts        *limits.Accounts
-	shedder         loadShedder
+	scheduler       *scheduler.Scheduler
+	keys            keySketch
+	shedCount       atomic.Uint64
 	catalogChecker  *sharedReader
 	assetNames      encodedAssetNames
 	// nodeDrops shares a drop's reads between the node's viewers, and regionDrops between the region's nodes.
 	nodeDrops, regionDrops *sharedReader
 	// market is nil until RegisterMarket.
 	market Market
-	// startedAt is the origin of the shedder's time.
+	// startedAt is the origin of the scheduler's time.
 	startedAt time.Time
 	// serving is cancelled when Shutdown begins.
 	serving    context.Context
@@ -146,6 +149,7 @@ func New(config Config) *Server {
 
 		config: config, startedAt: time.Now(), healthServer: health.NewServer(), httpRoutes: http.NewServeMux(),
 		readHandlers: map[reflect.Type]*ReadHandler{},
+		scheduler:    scheduler.New(),
 		accounts:     limits.NewAccounts(limits.Config{PlayerRequestsPerSecond: config.PlayerRequestsPerSecond}),
 	}
 	s.serving, s.beginDrain = context.WithCancel(context.Background())

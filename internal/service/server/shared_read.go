@@ -48,9 +48,6 @@ func (s *Server) registerHotReads(query any) {
 
 func (s *Server) newSharedReader(interval time.Duration, read readFunc) *sharedReader {
 	return &sharedReader{interval: interval, topics: map[sharedKey]*sharedTopic{}, read: func(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
-		// A refresh is load, although the calls that wait for it are not.
-		s.shedder.runningCount.Add(1)
-		defer s.shedder.runningCount.Add(-1)
 		response, _ := read(s.serving, request) // Only a drain causes an error, and a nil response reports that.
 		return response
 	}}

@@ -70,8 +70,8 @@ func runWithRemoteBackend(t *testing.T, test func(*testing.T, *Server, *remoteBa
 			return response
 		})
 		time.Sleep(time.Second)
-		if count := server.shedder.runningCount.Load(); count != 0 {
-			t.Errorf("running_count=%d at the end, expected 0", count)
+		if count := server.scheduler.GetRunningCost(); count != 0 {
+			t.Errorf("running_cost=%d at the end, expected 0", count)
 		}
 	})
 }
@@ -147,8 +147,8 @@ func TestPollsOfAHotKeyShareARefreshThatStartsAfterThem(t *testing.T) {
 				time.Sleep(duration / callCount)
 			}
 			synctest.Wait() // A refresh ends at this instant, and its calls count while they are being answered.
-			if count := server.shedder.runningCount.Load(); count > 50 {
-				t.Errorf("{%v}: running_count=%d, expected only the refreshes to be load", testCase.query, count)
+			if count := server.scheduler.GetRunningCost(); count > 50 {
+				t.Errorf("{%v}: running_cost=%d, expected only the unshared reads to be load", testCase.query, count)
 			}
 			callers.Wait()
 			if count := backend.readCount.Load(); count > uint64(testCase.maxReadCount) {

@@ -89,6 +89,9 @@ func TestEveryFieldThatAReleaseLacksNeedsALaterVersion(t *testing.T) {
 	var checkedCount int
 	for commit, version := range map[string]format.Version{"959f11a": format.Version3} {
 		for _, path := range listNewFieldPaths(new(sunreachv1.WriteRequest).ProtoReflect().Descriptor(), loadReleasedSchema(t, commit)) {
+			if path[0].FullName() == "sunreach.v1.WriteRequest.bulk" {
+				continue // It changes when a write runs, and not what it does.
+			}
 			request := &sunreachv1.WriteRequest{}
 			setField(request.ProtoReflect(), path)
 			if checkedCount++; apiversion.GetMinVersion(request) <= version {

@@ -257,3 +257,6 @@ func (t *Translator) translateSetSwitch(setting *sunreachv1.SetSwitch) {
 		t.failField("reason", "=%s is set, but feature=%v does not use it", quote(setting.GetReason()), feature)
 	}
 }
+
+// GetUniqueMintCount returns the number of unique items that the last translated write mints.
+func (t *Translator) GetUniqueMintCount() int { return int(t.uniqueMintCount) }

@@ -18,7 +18,7 @@ namespace Sunreach
         private static readonly TimeSpan SilenceTimeout = TimeSpan.FromSeconds(1);
 
         private readonly Transport _transport;
-        private readonly bool _isWrite;
+        private readonly bool _isWrite, _isBulk;
         private readonly string _idsField, _elementsField;
         private readonly object _mutex = new object();
         private readonly RoundSchedule _rounds = new RoundSchedule();
@@ -27,9 +27,9 @@ namespace Sunreach
         // False once a node has denied a batch, as it does for a player token.
         private volatile bool _isPermitted = true;
 
-        internal Batcher(Transport transport, bool isWrite)
+        internal Batcher(Transport transport, bool isWrite, bool isBulk)
         {
-            (_transport, _isWrite) = (transport, isWrite);
+            (_transport, _isWrite, _isBulk) = (transport, isWrite, isBulk);
             (_idsField, _elementsField) = isWrite ? ("write_ids", "writes") : ("read_ids", "reads");
         }
 
@@ -79,7 +79,7 @@ namespace Sunreach
 
         private async Task SendBatchAsync(List<Attempt> attempts)
         {
-            using var exchange = new HttpExchange(_transport, () => BuildBatchTarget(attempts), OpenTimeout);
+            using var exchange = new HttpExchange(_transport, () => BuildBatchTarget(attempts), OpenTimeout) { IsBulk = _isBulk };
             var failure = await ReceiveAnswersAsync(exchange, attempts).ConfigureAwait(false);
             // After an error nothing was executed. Alone, only the request at fault fails.
             var needsSplit = failure.Code is "invalid_argument" or "permission_denied";

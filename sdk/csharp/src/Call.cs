@@ -23,6 +23,7 @@ namespace Sunreach
         internal TimeSpan ServerWait { get; }
         internal bool IsWrite { get; }
         internal bool IsWatch => !IsWrite && ServerWait > TimeSpan.Zero;
+        internal bool IsBulk => _request.GetValue("bulk") is true;
         internal string Key { get; }
         /// <summary>The request as an element of a batch, if it can be one.</summary>
         internal JsonObject? BatchElement { get; }

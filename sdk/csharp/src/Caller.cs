@@ -18,25 +18,37 @@ namespace Sunreach
         // Bounds the running calls that cannot be batched, such as IssuePlayerToken, because each occupies a connection.
         private const int MaxUnbatchedCallCount = 64;
         private const int AttemptTimeoutFactor = 4;
+        // The age from which a refused call is retried as bulk work, so that new calls precede it.
+        private static readonly TimeSpan MinBulkRetryAge = TimeSpan.FromMilliseconds(250);
 
         // Writes have batches of their own, so that large responses never delay them.
-        private readonly Batcher _writes, _reads;
+        private readonly Batcher _writes, _reads, _bulkWrites, _bulkReads;
+        private readonly Backlog _backlog;
         private readonly RetryBudget _budget = new RetryBudget();
         private readonly SemaphoreSlim _unbatchedCalls = new SemaphoreSlim(MaxUnbatchedCallCount);
         private int _retryQueueLength;
 
-        internal Caller(Transport transport) =>
-            (Transport, _writes, _reads) = (transport, new Batcher(transport, isWrite: true), new Batcher(transport, isWrite: false));
+        internal Caller(Transport transport)
+        {
+            (Transport, _backlog) = (transport, new Backlog(transport.Lifetime));
+            (_writes, _reads) = (new Batcher(transport, isWrite: true, isBulk: false), new Batcher(transport, isWrite: false, isBulk: false));
+            (_bulkWrites, _bulkReads) = (new Batcher(transport, isWrite: true, isBulk: true), new Batcher(transport, isWrite: false, isBulk: true));
+        }
 
         internal Transport Transport { get; }
 
         /// <summary>Returns a result that is Ok or Rejected, and throws for every other outcome.</summary>
-        internal async Task<AttemptResult> ExecuteAsync(Call call, TimeSpan timeout, CancellationToken cancellationToken)
+        internal async Task<AttemptResult> ExecuteAsync(Call call, TimeSpan? timeout, CancellationToken cancellationToken)
         {
             if (Transport.Lifetime.IsCancellationRequested) throw new ObjectDisposedException(nameof(SunreachClient));
-            using var lifetime = Timing.CreateTimeout(timeout, cancellationToken, Transport.Lifetime);
-            var execution = new Execution(this, call, lifetime.Token, cancellationToken);
+            var admission = new Backlog.Admission(
+                timeout ?? Transport.Options.Timeout, timeout == null && Transport.Options.HasDefaultTimeout, call.IsBulk, cancellationToken);
+            // A watch waits without load.
+            var isStarted = call.BatchElement == null || call.IsWatch || await _backlog.WaitForStartAsync(admission).ConfigureAwait(false);
+            using var lifetime = Timing.CreateTimeout(isStarted ? admission.GetRemainingTime() : TimeSpan.Zero, cancellationToken, Transport.Lifetime);
+            var execution = new Execution(this, call, admission, lifetime);
             var last = await (call.BatchElement == null ? RunUnbatchedAsync(execution, lifetime.Token) : execution.RunAttemptsAsync()).ConfigureAwait(false);
+            _backlog.FinishCall(admission, last.IsFinal || last.Outcome == Outcome.Error);
             lifetime.Cancel(); // Ends the superseded attempts.
             if (last.IsFinal) return last;
             if (!call.IsWrite) cancellationToken.ThrowIfCancellationRequested();
@@ -68,6 +80,8 @@ namespace Sunreach
         {
             private readonly Caller _caller;
             private Call _call;
+            private readonly Backlog.Admission _admission;
+            private readonly CancellationTokenSource _timer;
             // _lifetime also ends at the call's timeout.
             private readonly CancellationToken _lifetime, _cancellationToken;
             // The first final result of an attempt that a retry has superseded.
@@ -76,8 +90,8 @@ namespace Sunreach
             // Once an attempt of a write may have taken effect, only a final result replaces this.
             private Outcome? _uncertainOutcome;
 
-            internal Execution(Caller caller, Call call, CancellationToken lifetime, CancellationToken cancellationToken) =>
-                (_caller, _call, _lifetime, _cancellationToken) = (caller, call, lifetime, cancellationToken);
+            internal Execution(Caller caller, Call call, Backlog.Admission admission, CancellationTokenSource timer) =>
+                (_caller, _call, _admission, _timer, _lifetime, _cancellationToken) = (caller, call, admission, timer, timer.Token, admission.CancellationToken);
 
             /// <summary>Returns a final result, or else that of the last attempt.</summary>
             internal async Task<AttemptResult> RunAttemptsAsync()
@@ -134,7 +148,8 @@ namespace Sunreach
             private async Task<AttemptResult> RunAttemptAsync()
             {
                 var endpointIndex = _caller.Transport.Endpoints.GetIndex();
-                var attempt = (_call.IsWrite ? _caller._writes : _caller._reads).SendAsync(_call, _lifetime);
+                var (writes, reads) = _admission.IsBulk ? (_caller._bulkWrites, _caller._bulkReads) : (_caller._writes, _caller._reads);
+                var attempt = (_call.IsWrite ? writes : reads).SendAsync(_call, _lifetime);
                 using var stall = _caller.Transport.Stalls[endpointIndex].Subscribe();
                 var first = Task.WhenAny(_lateResult.Task, attempt, stall.Task);
                 var timeout = _caller.Transport.GetAttemptTimeout(_call, _timeoutFactor);
@@ -165,8 +180,10 @@ namespace Sunreach
                 try
                 {
                     if (Interlocked.Increment(ref _caller._retryQueueLength) > MaxRetryQueueLength) return false;
-                    for (; await TrySleepAsync(delayMs).ConfigureAwait(false); delayMs = Math.Min(2 * delayMs, MaxBudgetBackoffMs))
+                    for (ExtendDeadline(); await TrySleepAsync(delayMs).ConfigureAwait(false); delayMs = Math.Min(2 * delayMs, MaxBudgetBackoffMs))
                     {
+                        ExtendDeadline();
+                        _admission.IsBulk |= Timing.Now - _admission.SubmittedAt >= MinBulkRetryAge;
                         if (_caller._budget.TryTakeToken()) return true;
                     }
                     return false;
@@ -175,6 +192,12 @@ namespace Sunreach
                 {
                     Interlocked.Decrement(ref _caller._retryQueueLength);
                 }
+            }
+
+            private void ExtendDeadline()
+            {
+                _caller._backlog.ExtendDeadline(_admission);
+                if (_admission.HasDefaultTimeout) _timer.CancelAfter(_admission.GetRemainingTime());
             }
 
             private async Task<bool> TrySleepAsync(double delayMs) =>

@@ -13,6 +13,8 @@ namespace Sunreach
         // Also true in Unity, with either scripting backend.
         private static readonly bool IsMono = typeof(object).Assembly.GetName().Name == "mscorlib";
 
+        private TimeSpan? _timeout;
+
         /// <summary>The base URLs of nodes of one region, such as "https://europe-1-a.example.com:7402".</summary>
         public List<string> Endpoints { get; set; } = new List<string>();
 
@@ -22,8 +24,17 @@ namespace Sunreach
         /// <summary>Replaces Token. It is called for each HTTP request, on any thread, and returns an unexpired token.</summary>
         public Func<CancellationToken, Task<string>>? TokenProvider { get; set; }
 
-        /// <summary>Bounds a call over all of its attempts. The default is 10 s, and Timeout.InfiniteTimeSpan is allowed.</summary>
-        public TimeSpan Timeout { get; set; } = TimeSpan.FromSeconds(10);
+        /// <summary>
+        /// Bounds a call over all of its attempts, and may be Timeout.InfiniteTimeSpan. The default is 10 s, which for a call
+        /// that waits for capacity counts from the last result of such a call, so that a job of any size can finish.
+        /// </summary>
+        public TimeSpan Timeout
+        {
+            get => _timeout ?? TimeSpan.FromSeconds(10);
+            set => _timeout = value;
+        }
+
+        internal bool HasDefaultTimeout => _timeout == null;
 
         /// <summary>
         /// The time after which an unanswered request is also sent to another node, if the retry budget allows.

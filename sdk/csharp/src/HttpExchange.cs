@@ -33,6 +33,9 @@ namespace Sunreach
 
         internal StallWatcher StallWatcher => _transport.Stalls[_endpointIndex];
 
+        /// <summary>Makes the requests of a batch bulk work.</summary>
+        internal bool IsBulk { get; set; }
+
         /// <summary>The explanation with which a node has ended the stream after its first message.</summary>
         internal Error? StreamError { get; private set; }
 
@@ -75,7 +78,7 @@ namespace Sunreach
                     var target = _buildTarget();
                     _body = target.Body == null ? null : new RequestBody(target.Body);
                     _transport.Endpoints.RecordRequest(_endpointIndex, _headerTimeout);
-                    _response = await _transport.SendAsync(_endpointIndex, token, target.Path, _body, timer.Token).ConfigureAwait(false);
+                    _response = await _transport.SendAsync(_endpointIndex, token, target.Path, _body, IsBulk, timer.Token).ConfigureAwait(false);
                     _stream = await _response.Content.ReadAsStreamAsync().ConfigureAwait(false);
                 }
                 if (_response.StatusCode == HttpStatusCode.OK) return await readSuccess(timer.Token).ConfigureAwait(false);

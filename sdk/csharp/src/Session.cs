@@ -50,7 +50,7 @@ namespace Sunreach
             // AbandonKey needs the key of another write, so the node reports a missing one.
             if (string.IsNullOrEmpty(request.IdempotencyKey) && request.AbandonKey == null) json["idempotency_key"] = IdempotencyKeys.NewKey();
             var call = new Call(Route.Write, json, TimeSpan.FromMilliseconds(request.WaitMs ?? DefaultWriteWaitMs));
-            var body = await ExecuteAsync(call, null, timeout ?? Caller.Transport.Options.Timeout, cancellationToken).ConfigureAwait(false);
+            var body = await ExecuteAsync(call, null, timeout, cancellationToken).ConfigureAwait(false);
             return Codecs.WriteResponse.Decode(body);
         }
 
@@ -66,18 +66,18 @@ namespace Sunreach
             }
             var wait = TimeSpan.FromMilliseconds(request is WatchRequest watch ? (watch.WaitMs == 0 ? DefaultWatchWaitMs : watch.WaitMs) : 0);
             var defaultTimeout = Caller.Transport.Options.Timeout;
-            timeout ??= Timing.IsInfinite(defaultTimeout) ? defaultTimeout : defaultTimeout + wait;
+            if (wait > TimeSpan.Zero) timeout ??= Timing.IsInfinite(defaultTimeout) ? defaultTimeout : defaultTimeout + wait;
             // A caller with a catalog of its own unpacks the stacks itself.
             var unpacksStacks = request is GetPlayerRequest { KnownNameChecksum: 0 };
             var names = unpacksStacks ? _assetNames.Names : null;
             if (names != null) json.Set("known_name_checksum", Codecs.UInt64, names.Checksum);
             var call = new Call(route, json, wait);
-            var response = codec.Decode(await ExecuteAsync(call, _isShared ? requestToken : null, timeout.Value, cancellationToken).ConfigureAwait(false));
+            var response = codec.Decode(await ExecuteAsync(call, _isShared ? requestToken : null, timeout, cancellationToken).ConfigureAwait(false));
             if (unpacksStacks && response is Player player) _assetNames.UnpackStacks(player, names);
             return response;
         }
 
-        private async Task<JsonObject> ExecuteAsync(Call call, ConsistencyToken? untrusted, TimeSpan timeout, CancellationToken cancellationToken)
+        private async Task<JsonObject> ExecuteAsync(Call call, ConsistencyToken? untrusted, TimeSpan? timeout, CancellationToken cancellationToken)
         {
             var result = await Caller.ExecuteAsync(call, timeout, cancellationToken).ConfigureAwait(false);
             if (result.Body!.GetValue(ConsistencyToken.FieldName) is string text && ConsistencyToken.ParseOrNull(text) is { } observed)

@@ -60,13 +60,14 @@ namespace Sunreach
 
         /// <summary>Returns once the headers have arrived, because a stream's body may never end.</summary>
         internal async Task<HttpResponseMessage> SendAsync(
-            int endpointIndex, string token, string path, RequestBody? body, CancellationToken cancellationToken)
+            int endpointIndex, string token, string path, RequestBody? body, bool isBulk, CancellationToken cancellationToken)
         {
             var request = new HttpRequestMessage(body == null ? HttpMethod.Get : HttpMethod.Post, Options.Endpoints[endpointIndex] + path)
             {
                 Content = body,
                 Headers = { Authorization = new AuthenticationHeaderValue("Bearer", token), ExpectContinue = false },
             };
+            if (isBulk) request.Headers.Add("Sunreach-Bulk", "true");
             var response = await _http.SendAsync(request, HttpCompletionOption.ResponseHeadersRead, cancellationToken).ConfigureAwait(false);
             Endpoints.RecordResponse(endpointIndex, isImpaired: response.Headers.Contains("Sunreach-Impaired"));
             if (Stalls.Length > 1 && response.Headers.TryGetValues("Sunreach-Node", out var values) && uint.TryParse(values.First(), out var nodeId))

@@ -3,7 +3,7 @@ using System.Text;
 
 namespace Sunreach.Tests;
 
-internal sealed record MockRequest(Uri Url, string Token, JsonObject Body);
+internal sealed record MockRequest(Uri Url, string Token, JsonObject Body, bool IsBulk = false);
 
 /// <summary>Two endpoints that answer the write with each index, alone or in a batch, as answerWrite says.</summary>
 internal sealed class MockNodes(Func<int, Task<string>> answerWrite) : HttpMessageHandler
@@ -34,7 +34,7 @@ internal sealed class MockNodes(Func<int, Task<string>> answerWrite) : HttpMessa
     protected override async Task<HttpResponseMessage> SendAsync(HttpRequestMessage request, CancellationToken cancellationToken)
     {
         var body = JsonParser.ParseObject(await request.Content!.ReadAsStringAsync(cancellationToken));
-        Requests.Enqueue(new(request.RequestUri!, request.Headers.Authorization!.Parameter!, body));
+        Requests.Enqueue(new(request.RequestUri!, request.Headers.Authorization!.Parameter!, body, request.Headers.Contains("Sunreach-Bulk")));
         var text = new StringBuilder(body.ContainsKey("writes") ? "" : await AnswerNextWriteAsync());
         foreach (var id in body.GetList("write_ids"))
         {

@@ -46,6 +46,7 @@ export class Batcher {
   constructor(
     readonly transport: Transport,
     readonly kind: "write" | "read",
+    readonly isBulk: boolean,
   ) {}
 
   /** Sends call once. A call with none other outstanding leaves without waiting for the send window. */
@@ -106,7 +107,7 @@ export class Batcher {
       };
     };
     const timeoutMs = Math.max(...attempts.map((attempt) => attempt.deadline)) - performance.now();
-    let result: OpenResult = await transport.attempt({ path, buildBody }, timeoutMs, openStream);
+    let result: OpenResult = await transport.attempt({ path, buildBody, isBulk: this.isBulk }, timeoutMs, openStream);
     clearInterval(silenceTimer);
     if (result.outcome === Outcome.ERROR && result.detail?.code !== "unauthenticated") {
       // Nothing was executed. Alone, only the request at fault fails.

@@ -1,4 +1,5 @@
-import { create, type JsonValue } from "@bufbuild/protobuf";
+import { create, type JsonObject, type JsonValue } from "@bufbuild/protobuf";
+import { type Admission, Backlog } from "./backlog.js";
 import { Batcher } from "./batcher.js";
 import { SunreachError } from "./error.js";
 import { type Error as ErrorDetail, ErrorSchema, Outcome } from "./generated/sunreach/v1/common_pb.js";
@@ -16,6 +17,8 @@ const MAX_UNREACHABLE_BACKOFF_MS = 500;
 const MAX_BUDGET_BACKOFF_MS = 1000;
 /** Bounds the calls that wait to retry after `overloaded`, so that an overload leaves no backlog behind. */
 const MAX_RETRY_QUEUE_LENGTH = 16_384;
+/** The age from which a refused call is retried as bulk work, so that new calls precede it. */
+const MIN_BULK_RETRY_AGE_MS = 250;
 /** Bounds the running calls that cannot be batched, such as issuePlayerToken, because each occupies a connection. */
 const MAX_UNBATCHED_CALL_COUNT = 64;
 /** Lengthens a call's attempts after each timeout, so that a slow call makes few of them. */
@@ -26,7 +29,7 @@ const TRANSIENT_ERROR_CODES = ["unauthenticated", "internal"];
 /** The state of one call over its attempts. */
 interface Execution {
   call: HttpCall;
-  deadline: number;
+  admission: Admission;
   /** Each resolves if an attempt that a retry has superseded gets a final result. */
   lateResults: Promise<AttemptResult>[];
 }
@@ -34,15 +37,18 @@ interface Execution {
 /** Retries calls by the rules of the outcomes. */
 export class Caller {
   // Writes have batches of their own, so that large responses never delay them.
-  readonly #writes: Batcher;
-  readonly #reads: Batcher;
+  readonly #batchers: Record<"live" | "bulk", Record<"write" | "read", Batcher>>;
+  readonly #backlog = new Backlog();
   readonly #budget = new RetryBudget();
   readonly #unbatchedCalls = new Semaphore(MAX_UNBATCHED_CALL_COUNT);
   #retryQueueLength = 0;
 
   constructor(readonly transport: Transport) {
-    this.#writes = new Batcher(transport, "write");
-    this.#reads = new Batcher(transport, "read");
+    const createBatchers = (isBulk: boolean) => ({
+      write: new Batcher(transport, "write", isBulk),
+      read: new Batcher(transport, "read", isBulk),
+    });
+    this.#batchers = { live: createBatchers(false), bulk: createBatchers(true) };
   }
 
   /**
@@ -50,18 +56,48 @@ export class Caller {
    * response, a rejection's too, to observeToken.
    */
   async execute(call: HttpCall, observeToken: (token: string) => void): Promise<JsonValue> {
-    const completion = new AbortController();
-    const timeoutMs = call.timeoutMs ?? this.transport.timeoutMs;
-    const execution: Execution = {
-      call: { ...call, signal: completion.signal },
-      deadline: performance.now() + timeoutMs,
-      lateResults: [],
+    const [submittedAt, timeoutMs] = [performance.now(), call.timeoutMs ?? this.transport.timeoutMs];
+    const admission: Admission = {
+      submittedAt,
+      deadline: submittedAt + timeoutMs,
+      defaultTimeoutMs: call.timeoutMs === undefined && this.transport.hasDefaultTimeout ? timeoutMs : undefined,
+      signal: call.signal,
+      isBulk: (call.element as JsonObject | undefined)?.bulk === true,
+      isDelayed: false,
     };
+    // A watch waits without load.
+    if (call.element === undefined || call.buildWatchRetry || this.#backlog.tryStart(admission)) {
+      if (admission.defaultTimeoutMs !== undefined) {
+        // Nothing is sent before the code that submits a job yields, which can take longer than the timeout.
+        await undefined;
+        admission.deadline = performance.now() + timeoutMs;
+      }
+    } else if (!(await this.#backlog.waitForStart(admission))) {
+      const detail = create(ErrorSchema, { code: "overloaded", message: "the call ended in the client's backlog" });
+      throw new SunreachError(Outcome.REFUSED, detail, call.key);
+    }
+    let hasResult = true;
+    try {
+      return await this.#runCall(call, admission, observeToken);
+    } catch (error) {
+      hasResult = error instanceof SunreachError && [Outcome.REJECTED, Outcome.ERROR].includes(error.outcome);
+      throw error;
+    } finally {
+      this.#backlog.finishCall(admission, hasResult);
+    }
+  }
+
+  async #runCall(call: HttpCall, admission: Admission, observeToken: (token: string) => void): Promise<JsonValue> {
+    const completion = new AbortController();
+    const execution: Execution = { call: { ...call, signal: completion.signal }, admission, lateResults: [] };
     const stopWatching = watchAbort(call.signal, () => completion.abort(call.signal?.reason));
     let holdsPermit = false;
     try {
       if (call.element === undefined) {
-        holdsPermit = await this.#unbatchedCalls.acquirePermit(timeoutMs, completion.signal);
+        holdsPermit = await this.#unbatchedCalls.acquirePermit(
+          admission.deadline - performance.now(),
+          completion.signal,
+        );
         if (!holdsPermit) {
           const { outcome, detail } = describeFailure("the call ended before it was sent", false);
           throw new SunreachError(outcome, detail, call.key);
@@ -144,7 +180,7 @@ export class Caller {
    * after a stall needs no token, because the stalled node does no work.
    */
   async #runAttempt(execution: Execution): Promise<AttemptResult> {
-    const { call, deadline, lateResults } = execution;
+    const { call, admission, lateResults } = execution;
     const { endpointIndex } = this.transport;
     let expire = () => {};
     let stopWatchingStall = () => {};
@@ -159,7 +195,8 @@ export class Caller {
     const timeoutFactor = ATTEMPT_TIMEOUT_FACTOR ** lateResults.length;
     let remainingSilenceCount = timeoutFactor;
     const onSilence = () => --remainingSilenceCount <= 0 && expire();
-    const attempt = (call.key ? this.#writes : this.#reads).attempt(call, deadline, onSilence);
+    const batcher = this.#batchers[admission.isBulk ? "bulk" : "live"][call.key ? "write" : "read"];
+    const attempt = batcher.attempt(call, admission.deadline, onSilence);
     const timer = setSilenceInterval(expire, this.transport.getAttemptTimeoutMs(call, timeoutFactor));
     const result = await Promise.race([...lateResults, attempt, timeout]).finally(() => {
       clearInterval(timer);
@@ -176,14 +213,22 @@ export class Caller {
   }
 
   /** Returns false if the call ends before its retry may start. It doubles delayMs while a needed token is missing. */
-  async #waitForRetry({ call, deadline }: Execution, delayMs: number, needsToken: boolean): Promise<boolean> {
+  async #waitForRetry({ call, admission }: Execution, delayMs: number, needsToken: boolean): Promise<boolean> {
     for (let baseMs = delayMs; ; baseMs = Math.min(2 * baseMs, MAX_BUDGET_BACKOFF_MS)) {
       // Jitter spreads the retries of requests that failed together.
       const jitteredMs = baseMs * (1 + Math.random() / 4);
-      if (performance.now() + jitteredMs >= deadline || !(await sleep(jitteredMs, call.signal))) {
+      if (needsToken) {
+        this.#backlog.extendDeadline(admission);
+      }
+      if (performance.now() + jitteredMs >= admission.deadline || !(await sleep(jitteredMs, call.signal))) {
         return false;
       }
-      if (!needsToken || this.#budget.takeToken()) {
+      if (!needsToken) {
+        return true;
+      }
+      if (this.#budget.takeToken()) {
+        this.#backlog.extendDeadline(admission);
+        admission.isBulk ||= performance.now() - admission.submittedAt >= MIN_BULK_RETRY_AGE_MS;
         return true;
       }
     }

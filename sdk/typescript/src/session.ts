@@ -107,12 +107,12 @@ export class Session {
         fields.consistencyToken = mergeTokens(this.#token, requestToken);
       }
       const waitMs = "waitMs" in method.input.field ? fields.waitMs || DEFAULT_WATCH_WAIT_MS : 0;
-      const timeoutMs = options?.timeoutMs ?? this.caller.transport.timeoutMs + waitMs;
+      const watchOptions = waitMs > 0 && { timeoutMs: options?.timeoutMs ?? this.caller.transport.timeoutMs + waitMs };
       return this.#call(
         method,
         route,
         fields as MessageInitShape<Input>,
-        { ...options, timeoutMs, waitMs },
+        { ...options, ...watchOptions, waitMs },
         untrustedToken,
       );
     };

@@ -8,7 +8,10 @@ export interface ClientOptions {
   endpoints: string[];
   /** The bearer token, or a function that is called for each attempt and returns an unexpired one. */
   token: string | (() => string | Promise<string>);
-  /** Bounds a call over all of its attempts. The default is 10,000, and Infinity is allowed. */
+  /**
+   * Bounds a call over all of its attempts, and may be Infinity. The default is 10,000, which for a call that waits for
+   * capacity counts from the last result of such a call, so that a job of any size can finish.
+   */
   timeoutMs?: number;
   /**
    * The time after which an unanswered request is also sent to another node, if the retry budget allows. The default is
@@ -40,6 +43,8 @@ export interface HttpCall extends CallOptions {
   buildBody?: () => JsonValue;
   /** The request as an element of a batch, if it can be one. */
   element?: JsonValue;
+  /** Makes the requests of a batch bulk work. */
+  isBulk?: boolean;
   /** The idempotency key, for a write. */
   key?: string;
   /** How long the server may wait before it answers. */
@@ -97,6 +102,10 @@ export class Transport {
     return this.#options.timeoutMs ?? 10_000;
   }
 
+  get hasDefaultTimeout(): boolean {
+    return this.#options.timeoutMs === undefined;
+  }
+
   get resendsRequests(): boolean {
     // Node.js has no navigator before version 21.
     const { navigator } = globalThis as { navigator?: { userAgent?: string } };
@@ -147,7 +156,11 @@ export class Transport {
           ? { headers: { authorization } }
           : {
               method: "POST",
-              headers: { authorization, "content-type": "application/json" },
+              headers: {
+                authorization,
+                "content-type": "application/json",
+                ...(call.isBulk && { "sunreach-bulk": "true" }),
+              },
               body: JSON.stringify(body),
             };
       if (index === this.#endpointIndex) {

@@ -65,6 +65,8 @@ namespace Sunreach.V1
         public long NotAfter { get; set; }
         /// <summary>For set_switch and control_drop, from cluster version 4: the control's version, in microseconds since the Unix epoch. The highest version prevails, so executing a control again, under any key and in any region, undoes nothing. Choose one above your clock and above every version that you have read. It may exceed the shard's time and the prevailing version by 5 minutes. If zero, the shard chooses one above both.</summary>
         public long ControlVersion { get; set; }
+        /// <summary>The request is part of a job, and may wait for capacity that other requests leave. It is not part of the payload that key_conflict compares. Over HTTP, only a node that supports cluster version 4 accepts it.</summary>
+        public bool Bulk { get; set; }
         public Transfer? Transfer { get => _operation.FieldNumber == 6 ? (Transfer?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 6) _operation = (6, value); } }
         public Exchange? Exchange { get => _operation.FieldNumber == 7 ? (Exchange?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 7) _operation = (7, value); } }
         public Mint? Mint { get => _operation.FieldNumber == 8 ? (Mint?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 8) _operation = (8, value); } }
@@ -107,6 +109,7 @@ namespace Sunreach.V1
             json.SetOptional("wait_ms", Codecs.UInt32, WaitMs);
             json.Set("not_after", Codecs.Int64, NotAfter);
             json.Set("control_version", Codecs.Int64, ControlVersion);
+            json.Set("bulk", Codecs.Boolean, Bulk);
             json.SetOptional("transfer", Codecs.Transfer, Transfer);
             json.SetOptional("exchange", Codecs.Exchange, Exchange);
             json.SetOptional("mint", Codecs.Mint, Mint);
@@ -149,6 +152,7 @@ namespace Sunreach.V1
                 case "wait_ms": WaitMs = Codecs.UInt32.Decode(value); break;
                 case "not_after": NotAfter = Codecs.Int64.Decode(value); break;
                 case "control_version": ControlVersion = Codecs.Int64.Decode(value); break;
+                case "bulk": Bulk = Codecs.Boolean.Decode(value); break;
                 case "transfer": Transfer = Codecs.Transfer.Decode(value); break;
                 case "exchange": Exchange = Codecs.Exchange.Decode(value); break;
                 case "mint": Mint = Codecs.Mint.Decode(value); break;

@@ -1,0 +1,221 @@
+package client
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
+)
+
+const (
+	// A new call joins the backlog while the outstanding calls of the last one or two liveEpochDuration
+	// exceed minLiveCount plus liveFactor times their usual number. The second pair applies while there is a backlog.
+	minLiveCount, liveFactor                       = 1 << 14, 16
+	minLiveCountWithBacklog, liveFactorWithBacklog = 256, 2
+	liveEpochDuration                              = 100 * time.Millisecond
+	// usualCountEpochCount is the time constant of the usual number.
+	usualCountEpochCount = 8
+	// The backlog starts calls until maxBulkCount of the last one or two bulkEpochDuration are outstanding.
+	maxBulkCount      = 1 << 12
+	bulkEpochDuration = time.Second
+	maxBacklogLength  = 1 << 22
+	backlogInterval   = 5 * time.Millisecond
+	// minSweepInterval bounds how often the whole backlog is searched for calls that have ended.
+	minSweepInterval = 100 * time.Millisecond
+	// maxDefaultTimeout bounds the extensions of the default timeout.
+	maxDefaultTimeout = 15 * time.Minute
+	// minBulkRetryAge is the age from which a refused call is retried as bulk work, so that new calls precede it.
+	minBulkRetryAge = 250 * time.Millisecond
+)
+
+// encodedBulkField has the same number in a write and in a read.
+var encodedBulkField = protowire.AppendVarint(protowire.AppendTag(nil, grpccodec.GetFieldNumber[*sunreachv1.WriteRequest]("bulk"), protowire.VarintType), 1)
+
+// backlog holds the calls of a job that is submitted faster than the nodes serve it, and sends them as
+// bulk work. New calls pass it, so the process's other requests stay prompt. See docs/overload.md.
+type backlog struct {
+	liveCalls, bulkCalls recentCallCounter
+	length               atomic.Int64
+	// usualCount is the mean of liveCalls without a backlog, up to sampledEpoch.
+	usualCount   atomic.Int64
+	sampledEpoch atomic.Uint32
+	// progressedAt is when a call that had been refused or in the backlog last got a final result.
+	progressedAt atomic.Int64
+
+	mutex sync.Mutex
+	calls []*Call
+	// isPolling is true from the first call until a poll leaves none.
+	isPolling bool
+	// The calls are swept at earliestDeadline, or once the client's cancelCount differs.
+	earliestDeadline, sweptAt time.Duration
+	cancelCount               uint64
+}
+
+// recentCallCounter counts the outstanding calls of the current and the previous epoch. Older ones
+// wait for an election or another region, and must not hold other calls back.
+type recentCallCounter struct {
+	// Each slot has an epoch in its upper half, and a count in its lower.
+	slots [4]atomic.Uint64
+}
+
+func (r *recentCallCounter) getCount(epoch uint32) (count int) {
+	for _, counted := range [...]uint32{epoch - 1, epoch} {
+		if value := r.slots[counted%uint32(len(r.slots))].Load(); uint32(value>>32) == counted {
+			count += int(uint32(value))
+		}
+	}
+	return count
+}
+
+func (r *recentCallCounter) add(call *Call, epoch uint32) {
+	call.counter, call.counterEpoch = r, epoch
+	slot := &r.slots[epoch%uint32(len(r.slots))]
+	if value := slot.Load(); uint32(value>>32) == epoch || !slot.CompareAndSwap(value, uint64(epoch)<<32|1) {
+		slot.Add(1)
+	}
+}
+
+func (r *recentCallCounter) remove(epoch uint32) {
+	slot := &r.slots[epoch%uint32(len(r.slots))]
+	for value := slot.Load(); uint32(value>>32) == epoch && uint32(value) > 0 && !slot.CompareAndSwap(value, value-1); {
+		value = slot.Load()
+	}
+}
+
+// admitCall reports whether a new call starts now. A watch always does, because it waits without load, and so does
+// an entry to a drop, for which the nodes have a queue.
+func (b *backlog) admitCall(call *Call, now time.Duration) bool {
+	if call.watch.wait > 0 || call.Write.GetBuyDrop() != nil || call.Write.GetEnterDraw() != nil {
+		return true
+	}
+	epoch, usualCount := uint32(now/liveEpochDuration), b.usualCount.Load()
+	count, maxCount := int64(b.liveCalls.getCount(epoch)), minLiveCountWithBacklog+liveFactorWithBacklog*usualCount
+	if b.length.Load() == 0 {
+		if sampled := b.sampledEpoch.Load(); epoch > sampled && b.sampledEpoch.CompareAndSwap(sampled, epoch) {
+			// The start of a job must not count as usual.
+			b.usualCount.Store(usualCount + (min(count, maxCount)-usualCount)/usualCountEpochCount)
+		}
+		maxCount = minLiveCount + liveFactor*usualCount
+	}
+	if call.Write.GetBulk() || call.Read.GetBulk() || count >= maxCount {
+		return false
+	}
+	b.liveCalls.add(call, epoch)
+	return true
+}
+
+// markBulk makes the call's further attempts bulk work.
+func (call *Call) markBulk() {
+	if !call.isBulk && call.watch.wait == 0 {
+		call.isBulk, call.encoded = true, append(call.encoded, encodedBulkField...)
+	}
+}
+
+// extendDeadline lets the default timeout of a delayed call count from the last result of such a call.
+func (c *Client) extendDeadline(call *Call) {
+	if call.isDelayed = true; call.hasDefaultTimeout {
+		progressedAt := time.Duration(c.backlog.progressedAt.Load())
+		call.deadline = max(call.deadline, min(progressedAt+c.options.Timeout, call.submittedAt+maxDefaultTimeout))
+	}
+}
+
+// recordCompletion is for every call that completes.
+func (c *Client) recordCompletion(call *Call) {
+	if call.counter != nil {
+		call.counter.remove(call.counterEpoch)
+	}
+	if !call.isDelayed {
+		return
+	}
+	if outcome, _ := call.getOutcome(); outcome == sunreachv1.Outcome_OUTCOME_OK || outcome == sunreachv1.Outcome_OUTCOME_REJECTED || outcome == sunreachv1.Outcome_OUTCOME_ERROR {
+		c.backlog.progressedAt.Store(int64(c.getTime()))
+	}
+}
+
+// addToBacklog takes a new call, or a refused one. That one keeps its count until its epoch ends, which limits the rate of refusals.
+func (c *Client) addToBacklog(call *Call) {
+	b := &c.backlog
+	call.counter = nil
+	call.markBulk()
+	c.callCount.Add(-1)
+	b.mutex.Lock()
+	if !b.isPolling {
+		b.isPolling, b.earliestDeadline = c.startTimer(0, c.pollBacklog), call.deadline
+	}
+	isAdded := b.isPolling && len(b.calls) < maxBacklogLength
+	if isAdded {
+		b.calls, b.earliestDeadline = append(b.calls, call), min(b.earliestDeadline, call.deadline)
+		b.length.Store(int64(len(b.calls)))
+	}
+	b.mutex.Unlock()
+	if !isAdded {
+		c.failBacklogCall(call)
+	}
+}
+
+// failBacklogCall leaves a call that has been refused its response.
+func (c *Client) failBacklogCall(call *Call) {
+	if c.callCount.Add(1); call.AttemptCount == 0 {
+		call.setFailure(sunreachv1.Outcome_OUTCOME_REFUSED, codeOverloaded,
+			fmt.Sprintf("the call ended unsent, in the client's backlog of %d calls", c.backlog.length.Load()))
+	}
+	c.completeCall(call)
+}
+
+func (c *Client) pollBacklog() {
+	b, now := &c.backlog, c.getTime()
+	epoch := uint32(now / bulkEpochDuration)
+	b.mutex.Lock()
+	ended := c.sweepBacklog(now)
+	count := min(max(maxBulkCount-b.bulkCalls.getCount(epoch), 0), len(b.calls))
+	started := b.calls[:count]
+	b.calls = b.calls[count:]
+	if b.isPolling = len(b.calls) > 0 && c.startTimer(backlogInterval, c.pollBacklog); !b.isPolling {
+		ended, b.calls = append(ended, b.calls...), nil
+	}
+	b.length.Store(int64(len(b.calls)))
+	b.mutex.Unlock()
+	for _, call := range started {
+		if c.hasEnded(call, now) {
+			ended = append(ended, call)
+			continue
+		}
+		c.callCount.Add(1)
+		b.bulkCalls.add(call, epoch)
+		c.startAttempt(call, now)
+	}
+	clear(started)
+	for _, call := range ended {
+		c.failBacklogCall(call)
+	}
+}
+
+func (c *Client) hasEnded(call *Call, now time.Duration) bool {
+	c.extendDeadline(call)
+	return now >= call.deadline || c.isAbandoned(call)
+}
+
+// sweepBacklog removes and returns the calls that have ended. The caller holds the backlog's mutex.
+func (c *Client) sweepBacklog(now time.Duration) (ended []*Call) {
+	b, cancelCount := &c.backlog, c.cancelCount.Load()
+	if now < b.earliestDeadline && cancelCount == b.cancelCount || now < b.sweptAt+minSweepInterval {
+		return nil
+	}
+	b.earliestDeadline, b.sweptAt, b.cancelCount = math.MaxInt64, now, cancelCount
+	b.calls = slices.DeleteFunc(b.calls, func(call *Call) bool {
+		if c.hasEnded(call, now) {
+			ended = append(ended, call)
+			return true
+		}
+		b.earliestDeadline = min(b.earliestDeadline, call.deadline)
+		return false
+	})
+	return ended
+}

@@ -1,0 +1,15 @@
+package rpc
+
+// Charge is what a Call counts against its caller's share of the node that received it. Costs are
+// in the units of service/scheduler. Of the Engine, only a worker touches it, to set Used.
+type Charge struct {
+	// Estimate is the cost that the request itself implies. Used is the real cost, or zero if that was not measured.
+	Estimate, Used uint32
+	// Amount was charged in Epoch, when the call left Queue.
+	Amount, Epoch uint32
+	Class, Queue  uint8
+	// IsBulk says that the caller has declared the request as bulk work.
+	IsBulk bool
+	// HasHandler says that the server answers the call without the Engine.
+	HasHandler bool
+}

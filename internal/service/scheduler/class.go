@@ -1,0 +1,80 @@
+package scheduler
+
+import (
+	"math"
+	"time"
+)
+
+// Class is a kind of request. A Flow has one queue for each.
+type Class uint8
+
+// The classes.
+const (
+	// ClassExempt is not scheduled: a request that has failed, or one that waits for a shared answer.
+	ClassExempt Class = iota
+	ClassWrite
+	// ClassRead is answered from memory.
+	ClassRead
+	// ClassHot is a write or such a read with a hot key.
+	ClassHot
+	// ClassDrop is a purchase in a drop or an entry to a draw. A drop's peak is short, so these wait instead of being refused.
+	ClassDrop
+	// ClassScan reads pages from the disk, or is a search that may compute for a millisecond.
+	ClassScan
+	// ClassOperator is an operator's action. It is never refused.
+	ClassOperator
+	classBulk
+	classBulkScan
+	classCount
+)
+
+const (
+	// maxLiveWait is the wait after which a request is late. Late requests continue as bulk work if their
+	// queue holds minBacklogRatio times its pool's limit, which a caller's ordinary traffic on a saturated node does not.
+	maxLiveWait     = 100 * time.Millisecond
+	minBacklogRatio = 2
+	// A queue that holds maxBacklogRatio times that limit becomes bulk work at once, because most of it would be late.
+	maxBacklogRatio = 8
+	// maxWaitingRatio is the share of its limit that may wait for an overloaded pool.
+	maxWaitingRatio = 0.125
+	// These two are below the clients' attempt timeouts, so that a waiting request is not repeated.
+	maxOtherWait, maxDropWait = 500 * time.Millisecond, time.Second
+	// These two together are below a batch stream's bound on its outstanding requests, so that they do not block it.
+	maxBulkLength, maxDropLength = 1 << 14, 1 << 15
+	// callerShare is policy.share for all flows of one caller together.
+	callerShare = 4
+)
+
+// policy says how the requests of a class are scheduled.
+type policy struct {
+	pool poolIndex
+	// share is the multiple of the pool's free capacity that one flow's running requests may reach.
+	share float64
+	// bulkClass, if set, takes the requests that are declared as bulk, and the late ones of a large backlog.
+	bulkClass Class
+	// maxWait is the wait after which a request is refused.
+	maxWait time.Duration
+	// maxLength, if positive, is the length of a queue from which new requests are refused.
+	maxLength int
+	// isPaced limits the class to the capacity that other requests leave.
+	isPaced bool
+}
+
+var policies = [classCount]policy{
+	ClassWrite:    {pool: poolLive, share: 1, bulkClass: classBulk, maxWait: maxOtherWait},
+	ClassRead:     {pool: poolLive, share: 1, bulkClass: classBulk, maxWait: maxOtherWait},
+	ClassHot:      {pool: poolLive, share: 0.25, bulkClass: classBulk, maxWait: maxOtherWait},
+	ClassDrop:     {pool: poolLive, share: 0.25, maxWait: maxDropWait, maxLength: maxDropLength},
+	ClassScan:     {pool: poolScan, share: 1, bulkClass: classBulkScan, maxWait: maxOtherWait},
+	ClassOperator: {pool: poolOperator, share: 1, maxWait: math.MaxInt64},
+	classBulk:     {pool: poolBulk, share: 2, maxWait: maxOtherWait, maxLength: maxBulkLength, isPaced: true},
+	classBulkScan: {pool: poolScan, share: 0.25, maxWait: maxOtherWait, maxLength: maxBulkLength, isPaced: true},
+}
+
+// selectQueue returns the class whose queue takes a new request of c.
+func (c Class) selectQueue(isBulk bool) Class {
+	if bulkClass := policies[c].bulkClass; isBulk && bulkClass != ClassExempt {
+		return bulkClass
+	}
+	return c
+}

@@ -1,0 +1,110 @@
+package server
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
+	"github.com/sulvane/sunreach/internal/service/scheduler"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+// A request costs one unit of the scheduler, and one more for each of these.
+const (
+	costUnitDuration     = 10 * time.Microsecond
+	commandBytesPerUnit  = 256
+	itemsPerUnit         = 2
+	memoryRowsPerUnit    = 32
+	diskRowsPerUnit      = 4
+	diskBytesPerUnit     = 512
+	operatorActionCost   = 32
+	searchCost, scanCost = 4, 4
+	// A search of minScanSearchCost is a scan, of which few run at once.
+	minScanSearchCost = 64
+	// fanOutCost is for each shard that a query asks.
+	fanOutCost = 2
+)
+
+// estimateWrite returns the charge of a write. A write's cost is known before it runs.
+func (b *callBuilder) estimateWrite(translated *command.Command, sizeBytes int, isBulk bool) rpc.Charge {
+	class := scheduler.ClassWrite
+	cost := 1 + sizeBytes/commandBytesPerUnit + (b.translator.GetUniqueMintCount()+len(translated.Debits)+len(translated.Credits)-1)/itemsPerUnit
+	if !translated.Key.IsTimed() {
+		cost++ // The key is looked up in the store, and stays there.
+	}
+	switch operation := translated.Operation; {
+	case operation.IsOperator() || operation == command.OperationAbandonKey && translated.Player.Account == 0:
+		class, cost = scheduler.ClassOperator, cost+operatorActionCost
+	case operation == command.OperationBuyDrop || operation == command.OperationEnterDraw:
+		class = scheduler.ClassDrop
+	}
+	return rpc.Charge{Class: uint8(class), Estimate: uint32(cost), IsBulk: b.isBulk || isBulk}
+}
+
+// estimateRead returns the charge of a valid read. The scheduler corrects it by what its flow's recent reads have used.
+func (b *callBuilder) estimateRead(request *sunreachv1.ReadRequest, handler *ReadHandler) rpc.Charge {
+	class, cost := scheduler.ClassRead, uint32(1)
+	switch query := request.GetQuery().(type) {
+	case *sunreachv1.ReadRequest_GetPlayer:
+		cost += query.GetPlayer.GetPageSize() / memoryRowsPerUnit
+	case *sunreachv1.ReadRequest_SearchListings:
+		// Each word of a name is looked up, and many words are short and frequent ones.
+		search, separatorCount := query.SearchListings, strings.Count(query.SearchListings.GetName(), " ")
+		cost = searchCost + search.GetPageSize()/memoryRowsPerUnit + uint32(len(search.GetAssets())+separatorCount*separatorCount)
+		if cost >= minScanSearchCost {
+			class = scheduler.ClassScan
+		}
+	case *sunreachv1.ReadRequest_ListLedgerEntries:
+		class, cost = scheduler.ClassScan, scanCost+cmp.Or(query.ListLedgerEntries.GetPageSize(), protocol.DefaultLedgerPageSize)/diskRowsPerUnit
+	case *sunreachv1.ReadRequest_ReadShardLedger, *sunreachv1.ReadRequest_ReadCatalog:
+		class, cost = scheduler.ClassScan, scanCost+protocol.MaxPageSize/diskRowsPerUnit
+	case *sunreachv1.ReadRequest_GetItemHistory, *sunreachv1.ReadRequest_GetSwitches, *sunreachv1.ReadRequest_ListOperatorActions,
+		*sunreachv1.ReadRequest_ListDrops, *sunreachv1.ReadRequest_ListDropWinners:
+		for _, region := range b.translator.Layout {
+			cost += fanOutCost * uint32(region.ShardCount)
+		}
+	}
+	if handler != nil && handler.Start != nil {
+		class = scheduler.ClassExempt
+	}
+	return rpc.Charge{Class: uint8(class), Estimate: cost, IsBulk: b.isBulk || request.GetBulk(), HasHandler: handler != nil}
+}
+
+// markHot moves a call whose key is hot to the class of such calls.
+func markHot(call *rpc.Call) {
+	switch charge := &call.Charge; scheduler.Class(charge.Class) {
+	case scheduler.ClassWrite:
+		// The class has one correction for its writes and reads.
+		charge.Class, charge.Used = uint8(scheduler.ClassHot), charge.Estimate
+	case scheduler.ClassRead:
+		charge.Class = uint8(scheduler.ClassHot)
+	}
+}
+
+// chargeTime records that call has computed for elapsed. The upper bound is for a goroutine that was descheduled meanwhile,
+// and the lower one keeps the cheap searches of a batch, which end first, from lowering the charges of its costly ones.
+func chargeTime(call *rpc.Call, elapsed time.Duration) {
+	const maxTimeCostFactor = 16
+	estimate := int64(call.Charge.Estimate)
+	call.Charge.Used = uint32(min(max(1+int64(elapsed/costUnitDuration), estimate/2), maxTimeCostFactor*estimate))
+}
+
+// chargeBatchTime divides elapsed equally between calls.
+func chargeBatchTime(calls []*rpc.Call, elapsed time.Duration) {
+	for _, call := range calls {
+		chargeTime(call, elapsed/time.Duration(len(calls)))
+	}
+}
+
+// chargeScan records the cost of a completed call if it has read the disk, of which its worker reports nothing.
+func chargeScan(call *rpc.Call) {
+	if scheduler.Class(call.Charge.Class) != scheduler.ClassScan || call.Charge.HasHandler {
+		return
+	}
+	if call.Charge.Used = 0; call.HasResponse() {
+		call.Charge.Used = scanCost + uint32(call.GetResponseSize()/diskBytesPerUnit)
+	}
+}

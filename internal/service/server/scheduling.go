@@ -1,0 +1,166 @@
+package server
+
+import (
+	"context"
+	"net"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/peer"
+
+	"github.com/sulvane/sunreach/internal/engine/rpc"
+	"github.com/sulvane/sunreach/internal/service/scheduler"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
+)
+
+// dispatchInterval is a fraction of a commit round, and long enough to start calls in batches.
+const dispatchInterval = 2 * time.Millisecond
+
+// bulkHeader sets the field bulk of every request of a batch over HTTP. Unlike that field, it is harmless to an earlier release.
+const bulkHeader = "Sunreach-Bulk"
+
+// bulkKey is in the context of a request with bulkHeader.
+type bulkKey struct{}
+
+// scheduledReceiver is the rpc.Receiver of a call that may wait in the scheduler.
+type scheduledReceiver interface {
+	rpc.Receiver
+	// startCalls does not retain calls, and may reorder it.
+	startCalls(calls []*rpc.Call)
+}
+
+func (s *Server) getLoad() scheduler.Load {
+	return scheduler.Load{Now: time.Since(s.startedAt), QueueDelay: s.config.Backend.GetQueueDelay()}
+}
+
+// openFlow returns the flow of the RPC of ctx. A client that keeps a stream open has one for its
+// connection. Others may use a new connection for each request, so those of one host share a flow.
+func (s *Server) openFlow(ctx context.Context, isPerConnection bool) *scheduler.Flow {
+	var client string
+	if caller, found := peer.FromContext(ctx); found && caller.Addr != nil {
+		if client = caller.Addr.String(); !isPerConnection {
+			client, _, _ = net.SplitHostPort(client)
+		}
+	}
+	return s.scheduler.OpenFlow(s.accounts.Find(ctx), client)
+}
+
+// admitCalls returns those of calls that start now. The others are passed to their scheduledReceiver later.
+func (s *Server) admitCalls(flow *scheduler.Flow, calls []*rpc.Call) []*rpc.Call {
+	if len(calls) == 0 {
+		return calls
+	}
+	started, needsDispatch := s.scheduler.Admit(flow, calls, s.getLoad())
+	if needsDispatch {
+		go s.dispatchCalls()
+	}
+	return started
+}
+
+// dispatchCalls runs for as long as calls wait. Completions cannot start them, because those run on the event loop.
+func (s *Server) dispatchCalls() {
+	var dispatched scheduler.Dispatched
+	for isComplete := false; !isComplete; {
+		time.Sleep(dispatchInterval)
+		isComplete = s.scheduler.Dispatch(s.getLoad(), &dispatched)
+		s.shedCount.Add(uint64(len(dispatched.Refused)))
+		for _, call := range dispatched.Refused {
+			failCall(call, errNodeOverloaded)
+		}
+		visitByReceiver(dispatched.Started, scheduledReceiver.startCalls)
+		visitByReceiver(dispatched.Refused, scheduledReceiver.Complete)
+		dispatched.Started, dispatched.Refused = rpc.Truncate(dispatched.Started), rpc.Truncate(dispatched.Refused)
+	}
+}
+
+func visitByReceiver(calls []*rpc.Call, visit func(scheduledReceiver, []*rpc.Call)) {
+	groups := map[rpc.Receiver][]*rpc.Call{}
+	for len(calls) > 0 {
+		receiver, count := calls[0].Receiver, 1
+		for count < len(calls) && calls[count].Receiver == receiver {
+			count++
+		}
+		groups[receiver], calls = append(groups[receiver], calls[:count]...), calls[count:]
+	}
+	for receiver, group := range groups {
+		visit(receiver.(scheduledReceiver), group)
+	}
+}
+
+func (s *batchStream) startCalls(calls []*rpc.Call) {
+	if s.rpc.Context().Err() != nil {
+		for _, call := range calls {
+			failCall(call, errNodeOverloaded)
+		}
+		s.Complete(calls)
+		return
+	}
+	var handlerCalls []*rpc.Call
+	calls = slices.DeleteFunc(calls, func(call *rpc.Call) bool {
+		if call.Charge.HasHandler {
+			handlerCalls = append(handlerCalls, call)
+		}
+		return call.Charge.HasHandler
+	})
+	if len(calls) > 0 {
+		s.server.config.Backend.Submit(calls)
+	}
+	if len(handlerCalls) > 0 {
+		go s.runHandlers(handlerCalls)
+	}
+}
+
+// unaryTicket takes the place of a unary RPC's call in the scheduler, because the Backend may keep that call after the RPC.
+type unaryTicket struct {
+	server *Server
+	flow   *scheduler.Flow
+	call   rpc.Call
+	isHot  bool
+	// isStarted gets one value if the ticket has had to wait.
+	isStarted chan bool
+}
+
+func (t *unaryTicket) startCalls([]*rpc.Call) { t.isStarted <- true }
+
+func (t *unaryTicket) Complete([]*rpc.Call) { t.isStarted <- false }
+
+// openTicket is shedLoad for a single request. It returns nil for a refusal. The caller closes a ticket.
+func (s *Server) openTicket(ctx context.Context, kind grpccodec.Kind, request grpccodec.Message) *unaryTicket {
+	ticket := &unaryTicket{server: s, flow: s.openFlow(ctx, false), isStarted: make(chan bool, 1)}
+	pressure := s.scheduler.GetPressure(ticket.flow, 1, time.Since(s.startedAt))
+	if !pressure.MayWait {
+		return ticket
+	}
+	var batch grpccodec.Batch
+	batch.IDs[kind], batch.Elements[kind] = []uint64{0}, [][]byte{grpccodec.AppendMessage(nil, request)}
+	hotFlags := s.filterBatch(&pressure, false, &batch, new(refusedIDs), nil)
+	if len(hotFlags) == 0 {
+		ticket.close()
+		return nil
+	}
+	ticket.isHot = hotFlags[0]
+	return ticket
+}
+
+// waitForStart reports whether call may start. Otherwise it gives call a refusal. The scheduler bounds the wait.
+func (t *unaryTicket) waitForStart(ctx context.Context, call *rpc.Call) bool {
+	if t.call.Charge, t.call.Receiver = call.Charge, t; t.isHot {
+		markHot(&t.call)
+	}
+	if len(t.server.admitCalls(t.flow, []*rpc.Call{&t.call})) > 0 || <-t.isStarted && ctx.Err() == nil {
+		return true
+	}
+	failCall(call, errNodeOverloaded)
+	return false
+}
+
+// recordResult takes the cost of a completed call.
+func (t *unaryTicket) recordResult(call *rpc.Call) {
+	chargeScan(call)
+	t.call.Charge.Used, t.call.Result.Code = call.Charge.Used, call.Result.Code
+}
+
+func (t *unaryTicket) close() {
+	t.server.scheduler.Finish(t.flow, []*rpc.Call{&t.call})
+	t.server.scheduler.CloseFlow(t.flow)
+}

@@ -1,0 +1,149 @@
+using System;
+using System.Collections.Generic;
+using System.Threading;
+using System.Threading.Tasks;
+
+namespace Sunreach
+{
+    /// <summary>Holds the calls of a job that is submitted faster than the nodes serve it. New calls pass it. See docs/overload.md.</summary>
+    internal sealed class Backlog
+    {
+        private const int PollIntervalMs = 5;
+        // Bounds how often the whole backlog is searched for calls that have ended.
+        private const int PollsPerSweep = 50;
+        // Bounds the extensions of the default timeout.
+        private static readonly TimeSpan MaxDefaultTimeout = TimeSpan.FromMinutes(15);
+
+        private readonly object _mutex = new object();
+        private readonly Window _live = new Window(maxCount: 8192, pollsPerReset: 40), _bulk = new Window(maxCount: 2048, pollsPerReset: 200);
+        private readonly Queue<(Admission Admission, TaskCompletionSource<bool> Start)> _waiters = new Queue<(Admission, TaskCompletionSource<bool>)>();
+        private readonly CancellationToken _lifetime;
+        private bool _isPolling;
+        // When a delayed call last got a result.
+        private long _progressedAtTicks;
+
+        internal Backlog(CancellationToken lifetime) => _lifetime = lifetime;
+
+        /// <summary>Returns false if the call ends before it may start.</summary>
+        internal ValueTask<bool> WaitForStartAsync(Admission admission)
+        {
+            lock (_mutex)
+            {
+                if (!admission.IsBulk && _live.TryAdd(admission)) return new ValueTask<bool>(true);
+                var start = new TaskCompletionSource<bool>(TaskCreationOptions.RunContinuationsAsynchronously);
+                admission.IsBulk = true;
+                _waiters.Enqueue((admission, start));
+                if (!_isPolling) _ = Task.Run(PollAsync, CancellationToken.None);
+                _isPolling = true;
+                return new ValueTask<bool>(start.Task);
+            }
+        }
+
+        /// <summary>Lets the default timeout of a delayed call count from the last result of such a call.</summary>
+        internal void ExtendDeadline(Admission admission)
+        {
+            admission.IsDelayed = true;
+            if (!admission.HasDefaultTimeout) return;
+            var ticks = Math.Min(Interlocked.Read(ref _progressedAtTicks) + admission.Timeout.Ticks, (admission.SubmittedAt + MaxDefaultTimeout).Ticks);
+            if (ticks > admission.Deadline.Ticks) admission.Deadline = TimeSpan.FromTicks(ticks);
+        }
+
+        internal void FinishCall(Admission admission, bool hasResult)
+        {
+            if (admission.Slots != null) Interlocked.Decrement(ref admission.Slots.UsedCount);
+            if (admission.IsDelayed && hasResult) Interlocked.Exchange(ref _progressedAtTicks, Timing.Now.Ticks);
+        }
+
+        private async Task PollAsync()
+        {
+            for (var pollCount = 1; PollWaiters(isSweep: pollCount % PollsPerSweep == 0); pollCount++)
+            {
+                await Task.Delay(PollIntervalMs, CancellationToken.None).ConfigureAwait(false);
+            }
+        }
+
+        /// <summary>Returns whether calls still wait.</summary>
+        private bool PollWaiters(bool isSweep)
+        {
+            var now = Timing.Now;
+            bool EndIfExpired((Admission Admission, TaskCompletionSource<bool> Start) waiter)
+            {
+                ExtendDeadline(waiter.Admission);
+                var hasEnded = now >= waiter.Admission.Deadline || waiter.Admission.CancellationToken.IsCancellationRequested || _lifetime.IsCancellationRequested;
+                return hasEnded && waiter.Start.TrySetResult(false);
+            }
+            lock (_mutex)
+            {
+                _live.CountPoll();
+                _bulk.CountPoll();
+                for (var count = isSweep ? _waiters.Count : 0; count > 0; count--)
+                {
+                    var waiter = _waiters.Dequeue();
+                    if (!EndIfExpired(waiter)) _waiters.Enqueue(waiter);
+                }
+                for (; _waiters.Count > 0; _waiters.Dequeue())
+                {
+                    if (EndIfExpired(_waiters.Peek())) continue;
+                    if (!_bulk.TryAdd(_waiters.Peek().Admission)) return true;
+                    _waiters.Peek().Start.SetResult(true);
+                }
+                _waiters.TrimExcess();
+                return _isPolling = false;
+            }
+        }
+
+        /// <summary>What the backlog needs to know of a call. Times are on the clock of Timing.Now.</summary>
+        internal sealed class Admission
+        {
+            internal Admission(TimeSpan timeout, bool hasDefaultTimeout, bool isBulk, CancellationToken cancellationToken)
+            {
+                (Timeout, HasDefaultTimeout, IsBulk, CancellationToken) = (timeout, hasDefaultTimeout, isBulk, cancellationToken);
+                Deadline = Timing.IsInfinite(timeout) ? TimeSpan.MaxValue : SubmittedAt + timeout;
+            }
+
+            internal TimeSpan SubmittedAt { get; } = Timing.Now;
+            internal TimeSpan Timeout { get; }
+            internal bool HasDefaultTimeout { get; }
+            internal CancellationToken CancellationToken { get; }
+            internal TimeSpan Deadline { get; set; }
+            internal bool IsBulk { get; set; }
+            /// <summary>Is true once the call has been in the backlog, or has waited to retry after "overloaded".</summary>
+            internal bool IsDelayed { get; set; }
+            /// <summary>Counts the call while it runs.</summary>
+            internal Slots? Slots { get; set; }
+
+            internal TimeSpan GetRemainingTime() => TimeSpan.FromTicks(Math.Max((Deadline - Timing.Now).Ticks, 0));
+        }
+
+        internal sealed class Slots
+        {
+            internal int UsedCount;
+        }
+
+        /// <summary>Bounds running calls. A full window forgets its calls periodically: they may wait for an election or another region.</summary>
+        private sealed class Window
+        {
+            private readonly int _maxCount, _pollsPerReset;
+            private Slots _slots = new Slots();
+            private int _pollCount;
+
+            internal Window(int maxCount, int pollsPerReset) => (_maxCount, _pollsPerReset) = (maxCount, pollsPerReset);
+
+            private bool IsFull => Volatile.Read(ref _slots.UsedCount) >= _maxCount;
+
+            internal bool TryAdd(Admission admission)
+            {
+                if (IsFull) return false;
+                admission.Slots = _slots;
+                Interlocked.Increment(ref _slots.UsedCount);
+                return true;
+            }
+
+            internal void CountPoll()
+            {
+                _pollCount = IsFull ? _pollCount + 1 : 0;
+                if (_pollCount >= _pollsPerReset) (_slots, _pollCount) = (new Slots(), 0);
+            }
+        }
+    }
+}

@@ -1,0 +1,40 @@
+namespace Sunreach.Tests;
+
+internal static class BacklogTests
+{
+    private const string Success = """{"outcome":"OUTCOME_OK"}""";
+
+    public static async Task ExcessOfAJobIsSentAsBulkWork()
+    {
+        const int jobLength = 12_000;
+        var isSubmitted = new TaskCompletionSource<string>();
+        var nodes = new MockNodes(_ => isSubmitted.Task);
+        var client = nodes.CreateClient();
+        var writes = Enumerable.Range(0, jobLength).Select(_ => client.WriteAsync(new() { Player = "europe:1", Bulk = true, CreatePlayer = new() })).ToList();
+        isSubmitted.SetResult(Success);
+        ExpectEqual((await Task.WhenAll(writes)).Count(response => response.Outcome == Outcome.Ok), jobLength);
+        ExpectEqual(nodes.Requests.Where(request => request.Body.ContainsKey("writes")).Select(request => request.IsBulk).Distinct().Single(), true);
+    }
+
+    public static async Task CallBeyondTheWindowWaitsUntilItsTimeout()
+    {
+        var backlog = new Backlog(CancellationToken.None);
+        Backlog.Admission CreateAdmission(TimeSpan timeout) => new(timeout, hasDefaultTimeout: false, isBulk: false, CancellationToken.None);
+        for (var index = 0; index < 8192; index++) ExpectEqual(await backlog.WaitForStartAsync(CreateAdmission(TimeSpan.Zero)), true);
+        ExpectEqual(await backlog.WaitForStartAsync(CreateAdmission(TimeSpan.Zero)), false);
+    }
+
+    public static void OnlyTheDefaultTimeoutCountsFromTheLastResultOfADelayedCall()
+    {
+        foreach (var hasDefaultTimeout in new[] { true, false })
+        {
+            var backlog = new Backlog(CancellationToken.None);
+            var admission = new Backlog.Admission(TimeSpan.FromSeconds(10), hasDefaultTimeout, isBulk: true, CancellationToken.None) { IsDelayed = true };
+            var deadline = admission.Deadline;
+            Thread.Sleep(2);
+            backlog.FinishCall(admission, hasResult: true);
+            backlog.ExtendDeadline(admission);
+            ExpectEqual(admission.Deadline > deadline, hasDefaultTimeout);
+        }
+    }
+}

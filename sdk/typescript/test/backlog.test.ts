@@ -1,0 +1,42 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { type Admission, Backlog } from "../src/backlog.js";
+import { Client, Outcome } from "../src/index.js";
+
+test("a job's excess is sent as bulk work", async () => {
+  const jobLength = 12_000;
+  let bulkCount = 0;
+  const send: typeof fetch = async (_, init) => {
+    const ids = (JSON.parse(String(init?.body)) as { write_ids?: number[] }).write_ids;
+    const ok = { outcome: "OUTCOME_OK" };
+    bulkCount += new Headers(init?.headers).has("sunreach-bulk") ? (ids?.length ?? 0) : 0;
+    const body = ids ? { result: { write_ids: ids, writes: ids.map(() => ok) } } : ok;
+    return new Response(`${JSON.stringify(body)}\n`);
+  };
+  const options = { timeoutMs: Infinity, attemptTimeoutMs: Infinity };
+  const client = new Client({ endpoints: ["https://a.invalid"], token: "t", fetch: send, ...options });
+  const write = () => client.write({ player: "europe:1", operation: { case: "createPlayer", value: {} } });
+  const responses = await Promise.all(Array.from({ length: jobLength }, write));
+  assert.ok(responses.every((response) => response.outcome === Outcome.OK));
+  // A call that is alone in its send window has no batch.
+  assert.ok(bulkCount > 3000 && bulkCount <= jobLength - 8192, `bulkCount=${bulkCount}`);
+});
+
+test("only the default timeout counts from the last result of a delayed call", async () => {
+  const backlog = new Backlog();
+  const createAdmission = (defaultTimeoutMs?: number): Admission => {
+    const submittedAt = performance.now() - 20_000;
+    const deadline = submittedAt + 10_000;
+    return { submittedAt, deadline, defaultTimeoutMs, signal: undefined, isBulk: true, isDelayed: true };
+  };
+  const late = createAdmission(600_000);
+  backlog.extendDeadline(late);
+  assert.ok(late.deadline < performance.now());
+  backlog.finishCall(createAdmission(), true);
+  backlog.extendDeadline(late);
+  assert.ok(late.deadline > performance.now());
+  assert.deepEqual(await Promise.all([late, createAdmission()].map((call) => backlog.waitForStart(call))), [
+    true,
+    false,
+  ]);
+});
