@@ -122,7 +122,7 @@ func (r *Reachability) ReceivePing(node topology.NodeID, region topology.RegionI
 	if peer := r.findCellPeer(node); peer != nil {
 		peer.unansweredPingCount = 0
 	} else if region != r.ownRegion {
-		r.regions[region].roundTrip = max(0, now-ping.EchoedSentAt-ping.EchoDelay)
+		r.regions[region].recordRoundTrip(max(0, now-ping.EchoedSentAt-ping.EchoDelay), now)
 		r.ConfirmPath(node, region, ping.EchoedSentAt, now)
 	}
 }
@@ -231,6 +231,11 @@ func (r *Reachability) GetGateway(region topology.RegionID) topology.NodeID {
 // RejectGateway records that a gateway in cell answers pings, but does not reach the other cells of its region.
 func (r *Reachability) RejectGateway(cell *topology.Cell, now time.Duration) {
 	r.regions[cell.Region].rejectCell(cell, now)
+}
+
+// GetBaseRoundTrip returns the least round trip to region of the last one or two baseRoundTripPeriod, which is that without a queue.
+func (r *Reachability) GetBaseRoundTrip(region topology.RegionID) time.Duration {
+	return slices.Min(r.regions[region].leastRoundTrips[:])
 }
 
 // GetRoundTrip returns the latest measured round trip to region.

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -56,6 +57,20 @@ type regionHealth struct {
 	confirmedAt, roundTrip time.Duration
 	// silentAt is the latest tick at which the region was silent, or the node's start.
 	silentAt time.Duration
+	// leastRoundTrips are those of the period that ends at periodEndsAt, and of the one before it.
+	leastRoundTrips [2]time.Duration
+	periodEndsAt    time.Duration
+}
+
+// baseRoundTripPeriod exceeds a drain, and lets the base follow a new route.
+const baseRoundTripPeriod = 5 * time.Minute
+
+func (r *regionHealth) recordRoundTrip(roundTrip, now time.Duration) {
+	least := &r.leastRoundTrips
+	if now >= r.periodEndsAt {
+		least[0], least[1], r.periodEndsAt = roundTrip, cmp.Or(least[0], roundTrip), now+baseRoundTripPeriod
+	}
+	r.roundTrip, least[0] = roundTrip, min(least[0], roundTrip)
 }
 
 func (r *regionHealth) isSilent(now time.Duration) bool {

@@ -28,6 +28,8 @@ type testLink struct {
 	appendedCounts   [outbox.LaneCount]uint64
 	appliedCounts    [outbox.LaneCount]uint64
 	sentMessageCount int
+	// queueDelay is what pings report. It delays no segment.
+	queueDelay time.Duration
 	// commandCount and drainingShardCount are the arguments of Dequeue.
 	commandCount, drainingShardCount int
 }
@@ -66,6 +68,10 @@ func (l *testLink) SendSegment(segment Segment) {
 }
 
 func (l *testLink) GetAcknowledgementDelay(topology.ShardID) time.Duration { return 0 }
+
+func (l *testLink) GetPath(topology.ShardID) Path {
+	return Path{RoundTrip: 250*time.Millisecond + l.queueDelay, BaseRoundTrip: 250 * time.Millisecond}
+}
 
 func (l *testLink) ReportUnresponsive(topology.ShardID) {}
 
@@ -181,13 +187,23 @@ func TestBacklogDelaysNoLiveMessageAndIsSentOnce(t *testing.T) {
 	}
 }
 
+func TestBacklogYieldsToAQueueButDrainsInTime(t *testing.T) {
+	t.Parallel()
+	link := newTestLink(t, 1)
+	link.queueDelay = time.Second
+	link.appendMessages(outbox.LaneBacklog, 60_000)
+	if link.runUntilDelivered(maxDrainDuration + time.Second); link.now < maxDrainDuration*3/4 {
+		t.Errorf("drain_duration=%v beside a queue, expected about %v", link.now, maxDrainDuration)
+	}
+}
+
 func TestDrainingShardsShareTheBudgetOfTheirCell(t *testing.T) {
 	for _, test := range []struct{ commandCount, drainingShardCount, expectedCount int }{
 		{0, 6, 640}, {100, 6, 540}, {2048, 6, 256}, {0, 3, 1280}, {0, 24, 160}, {0, 1, 1536}, {2048, 1, 1536},
 	} {
 		link := newTestLink(t, 1)
 		link.commandCount, link.drainingShardCount = test.commandCount, test.drainingShardCount
-		link.appendMessages(outbox.LaneBacklog, 10_000)
+		link.appendMessages(outbox.LaneBacklog, 200_000)
 		for link.appliedCounts[outbox.LaneBacklog] == 0 {
 			link.runCycle()
 		}

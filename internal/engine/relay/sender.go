@@ -11,13 +11,11 @@ import (
 )
 
 const (
-	maxSegmentSizeBytes = 32 << 10
+	minSegmentSizeBytes, maxSegmentSizeBytes = 1 << 10, 32 << 10
 	// A channel's unapplied bytes are bounded by its window, so the receiver
 	// grants credit by applying. At a 250 ms round trip a live window carries
-	// about 100,000 messages/s. The backlog's is smaller because every channel
-	// between two regions fills it at once, ahead of live traffic on the link.
-	liveWindowSizeBytes    = 1 << 20
-	backlogWindowSizeBytes = 512 << 10
+	// about 100,000 messages/s. A backlog's channel has a backlogWindow.
+	liveWindowSizeBytes = 1 << 20
 	// probeInterval is how long a channel goes without progress before it
 	// probes. A timeout never retransmits: on a slow link that adds to the delay.
 	probeInterval = 300 * time.Millisecond
@@ -34,6 +32,7 @@ type Network interface {
 	// GetAcknowledgementDelay returns how long destination may hold back the
 	// acknowledgement of messages. It answers a probe at once.
 	GetAcknowledgementDelay(destination topology.ShardID) time.Duration
+	GetPath(destination topology.ShardID) Path
 	// ReportUnresponsive says that the presumed leader of destination does not answer.
 	ReportUnresponsive(destination topology.ShardID)
 	// SendsCatalogPatches reports whether the channel has the catalog updates among its messages, so that it must not wait for them.
@@ -43,6 +42,7 @@ type Network interface {
 type sentSegment struct {
 	lastSequence uint64
 	sizeBytes    int
+	sentAt       time.Duration
 }
 
 type outboundChannel struct {
@@ -54,6 +54,7 @@ type outboundChannel struct {
 	sent                 outbox.Position
 	inFlight             deque.Deque[sentSegment]
 	inFlightBytes        int
+	backlog              backlogWindow
 	probeAt              time.Duration
 	unansweredProbeCount int
 	// Whether the channel is in the Sender's list of that name.
@@ -109,20 +110,24 @@ func (s *Sender) Transmit(now time.Duration, timestamp hlc.Timestamp) {
 }
 
 func (s *Sender) fillWindow(channel *outboundChannel, now time.Duration, timestamp hlc.Timestamp) {
-	windowSizeBytes := liveWindowSizeBytes
-	if channel.lane == outbox.LaneBacklog {
-		windowSizeBytes = backlogWindowSizeBytes
-	}
 	_, last := s.outbox.GetRange(channel.remote, channel.lane)
-	for channel.sent.Sequence < last && channel.inFlightBytes < windowSizeBytes {
+	if channel.acknowledged.Sequence >= last {
+		channel.backlog = backlogWindow{}
+	}
+	for channel.sent.Sequence < last {
+		freeSizeBytes := s.getWindowSizeBytes(channel, last) - channel.inFlightBytes
+		if freeSizeBytes <= 0 {
+			return
+		}
 		// An entry of an earlier leader may have trimmed the outbox further.
 		start := s.outbox.Seek(channel.remote, channel.lane, channel.sent, 0)
-		batch := s.outbox.Read(channel.remote, channel.lane, start.Sequence+1, maxSegmentSizeBytes)
+		batch := s.outbox.Read(channel.remote, channel.lane, start.Sequence+1, min(max(freeSizeBytes, minSegmentSizeBytes), maxSegmentSizeBytes))
+		channel.backlog.messageSizeBytes = float64(len(batch.Data)) / float64(max(batch.Count, 1))
 		if channel.inFlight.Len() == 0 {
 			s.postponeProbe(channel, now)
 		}
 		channel.sent = start.Extend(batch)
-		channel.inFlight.PushBack(sentSegment{batch.GetLastSequence(), len(batch.Data)})
+		channel.inFlight.PushBack(sentSegment{batch.GetLastSequence(), len(batch.Data), now})
 		channel.inFlightBytes += len(batch.Data)
 		addOnce(&s.active, channel, &channel.isActive)
 		segment := Segment{Batch: batch, Generation: channel.generation, Timestamp: timestamp, StartChecksum: start.Checksum}
@@ -131,6 +136,22 @@ func (s *Sender) fillWindow(channel *outboundChannel, now time.Duration, timesta
 		}
 		s.network.SendSegment(segment)
 	}
+}
+
+func (s *Sender) getWindowSizeBytes(channel *outboundChannel, lastSequence uint64) int {
+	drainDuration := maxDrainDuration
+	switch {
+	case channel.lane == outbox.LaneTransfer && s.hasBacklog(channel.remote):
+		drainDuration = maxTransferDrainDuration
+	case channel.lane != outbox.LaneBacklog:
+		return liveWindowSizeBytes
+	}
+	return channel.backlog.getSizeBytes(lastSequence-channel.acknowledged.Sequence, drainDuration, s.network.GetPath(channel.remote))
+}
+
+func (s *Sender) hasBacklog(destination topology.ShardID) bool {
+	acknowledged, last := s.outbox.GetRange(destination, outbox.LaneBacklog)
+	return acknowledged < last
 }
 
 func (s *Sender) postponeProbe(channel *outboundChannel, now time.Duration) {
@@ -175,7 +196,10 @@ func (s *Sender) Acknowledge(acknowledgement Acknowledgement, now time.Duration)
 		}
 		s.postponeProbe(channel, now)
 		for channel.inFlight.Len() > 0 && channel.inFlight.At(0).lastSequence <= applied.Sequence {
-			channel.inFlightBytes -= channel.inFlight.PopFront().sizeBytes
+			delivered := channel.inFlight.PopFront()
+			if channel.inFlightBytes -= delivered.sizeBytes; channel.backlog.isInUse() {
+				channel.backlog.observeDelivery(delivered.sentAt, now, s.network.GetAcknowledgementDelay(channel.remote), s.network.GetPath(channel.remote))
+			}
 		}
 		addOnce(&s.unlogged, channel, &channel.isUnlogged)
 		addOnce(&s.ready, channel, &channel.isReady)

@@ -200,6 +200,11 @@ func (r *Router) GetAcknowledgementDelay(destination topology.ShardID) time.Dura
 	return 3 * acknowledgementDelay / 2
 }
 
+// GetPath is that of relay.Network.
+func (r *Router) GetPath(destination topology.ShardID) relay.Path {
+	return relay.Path{RoundTrip: r.health.GetRoundTrip(destination.Region()), BaseRoundTrip: r.health.GetBaseRoundTrip(destination.Region())}
+}
+
 // ReportUnresponsive is that of relay.Network. A partition leaves the hints as they
 // are, because they are likely to be right after the heal.
 func (r *Router) ReportUnresponsive(destination topology.ShardID) {

@@ -52,6 +52,7 @@ type Router interface {
 	ReturnSegment(segment relay.Segment, previousHop topology.NodeID)
 	RouteAcknowledgement(nextHop topology.NodeID, acknowledgement relay.Acknowledgement)
 	GetAcknowledgementDelay(destination topology.ShardID) time.Duration
+	GetPath(destination topology.ShardID) relay.Path
 	ReportUnresponsive(destination topology.ShardID)
 }
 

@@ -59,6 +59,7 @@ func (s *testShard) DeferCall(call *rpc.Call)                                  {
 func (s *testShard) SendSegment(segment relay.Segment)                         { s.sentCount += segment.Count }
 func (*testShard) ReturnSegment(relay.Segment, topology.NodeID)                {}
 func (*testShard) RouteAcknowledgement(topology.NodeID, relay.Acknowledgement) {}
+func (*testShard) GetPath(topology.ShardID) relay.Path                         { return relay.Path{} }
 func (*testShard) GetAcknowledgementDelay(topology.ShardID) time.Duration      { return 0 }
 func (*testShard) ReportUnresponsive(topology.ShardID)                         {}
 func (*testShard) HasSeenService() bool                                        { return true }

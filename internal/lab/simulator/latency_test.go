@@ -137,10 +137,8 @@ func TestDrainOverASlowLinkDoesNotDelayRemoteBuys(t *testing.T) {
 		heal()
 		engine := s.findLeader(s.getShard(buyer)).process.engine
 		s.runUntil(s.now+recoveryTimeout, func() bool { return engine.GetUnreachableRegions() == 0 })
-		var failure error
 		if latency := measureBuys(); latency > baseline+maxBystanderLatency {
-			failure = fmt.Errorf("remote buys have max_latency=%v during the drain, and %v before the cut", latency, baseline)
+			t.Errorf("remote buys have max_latency=%v during the drain, and %v before the cut", latency, baseline)
 		}
-		expectedfailure.Require(t, "K51", failure)
 	})
 }
