@@ -17,7 +17,7 @@ func TestHeavyCallersFinishOrAreViolations(t *testing.T) {
 		rowCounts[caller.Kind] = min(caller.RowCount, 100)
 	}
 	for _, kind := range scenario.ListHeavyCallerKinds() {
-		described.HeavyCallers = append(described.HeavyCallers, scenario.HeavyCaller{Kind: kind, RequestCount: 5, InFlightCount: 3, RowCount: rowCounts[kind]})
+		described.HeavyCallers = append(described.HeavyCallers, scenario.HeavyCaller{Kind: kind, RequestCount: 5, InFlightCount: 3, RowCount: rowCounts[kind], Timeout: scenario.Duration{Duration: 5 * time.Minute}})
 	}
 	// The ledger has fewer entries than this caller expects.
 	described.HeavyCallers = append(described.HeavyCallers,

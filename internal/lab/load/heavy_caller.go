@@ -131,10 +131,11 @@ func (c *heavyCaller) runWithClient(ctx context.Context, role auth.Role, action 
 	return nil
 }
 
-// getClientOptions leaves every option but the token and the addresses at its default.
+// getClientOptions leaves every option at its default, but for the token, the addresses and a timeout that the scenario sets.
 func (c *heavyCaller) getClientOptions(role auth.Role) client.Options {
 	options := c.config.ClientOptions
 	options.Region, options.Addresses = c.layout[c.home.id].Name, c.listAddresses()
+	options.Timeout = c.Timeout.Duration
 	switch {
 	case role == auth.RoleReadOnly && c.config.ReadOnlyToken != "":
 		options.Token = c.config.ReadOnlyToken

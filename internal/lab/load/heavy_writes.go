@@ -7,6 +7,9 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -65,7 +68,27 @@ func (c *heavyCaller) prepareNestedCatalogs(context.Context) (heavyLoad, error) 
 	const nestingDepth = 1_500_000
 	c.expectedCode = command.CodePermissionDenied.String()
 	document := "[" + strings.Repeat("a.", nestingDepth) + "a]"
-	return c.newBatchLoad(func(int) *heavyCall { return newCatalogWrite(&sunreachv1.UpdateCatalog{CatalogToml: document}) }), nil
+	return c.newConcurrentLoad(func(ctx context.Context, index int) error {
+		return c.callNode(index, func(connection *grpc.ClientConn) error {
+			return c.sendOnce(ctx, connection, newCatalogWrite(&sunreachv1.UpdateCatalog{CatalogToml: document}))
+		})
+	}), nil
+}
+
+// sendOnce sends write in a batch of its own. A client would repeat a slow attempt, and a denial of the second leaves the first unknown.
+func (c *heavyCaller) sendOnce(ctx context.Context, connection *grpc.ClientConn, write *heavyCall) error {
+	write.timing.Invoked = c.getTimestamp()
+	stream, err := sunreachv1.NewEconomyServiceClient(connection).SendBatch(ctx, &sunreachv1.BatchRequest{WriteIds: []uint64{0}, Writes: []*sunreachv1.WriteRequest{write.Write}})
+	var response *sunreachv1.BatchResponse
+	for err == nil && len(response.GetWrites()) == 0 {
+		response, err = stream.Recv()
+	}
+	if err != nil {
+		return err
+	}
+	proto.Merge(&write.WriteResponse, response.GetWrites()[0])
+	write.timing.Completed = c.getTimestamp()
+	return c.recordCall(write)
 }
 
 // prepareCatalogUpdates adds up to RowCount item types with each request. Once the catalog is full, requests

@@ -58,7 +58,7 @@ type HeavyCaller struct {
 	InFlightCount int `toml:"in_flight_count"`
 	// RowCount is the size of the ledger or inventory that the requests read, or the items or assets of each write.
 	RowCount int `toml:"row_count"`
-	// Timeout covers all requests.
+	// Timeout covers all requests. If set, it is also the client's timeout.
 	Timeout Duration `toml:"timeout"`
 }
 
