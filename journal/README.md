@@ -81,6 +81,7 @@ One file for each design decision: the problem, every option that was tried, its
 - [Client tokens](tokens.md)
 - [Input guards](input-guards.md)
 - [One account per caller](caller-accounts.md)
+- [Dividing a node between callers](fair-scheduling.md)
 
 ## Speed
 

@@ -66,7 +66,19 @@ Sent on every tick, they also let TCP recover a lost one from its successors ins
 
 Separate connections share a link equally, and DSCP marks do not survive most paths. So a node slows its own lower classes while a write of a higher one blocks.
 That does not see another node's traffic, nor a queue that BBR builds in the network: during a drain, remote buys took 1 to 3 s more than the round trip at the p99.
-Shrinking the backlog's windows when the pings' round trip rises would address that. It is not built.
+
+## The backlog's window
+
+So a backlog's window now follows the pings: about once per round trip it is multiplied by (least round trip + 50 ms) / latest round trip, within 0.5 and 1.5.
+
+| Option | Result |
+| --- | --- |
+| The segments' own round trip as the signal | Rejected on paper. It includes the receiver's queue, a gateway's delayed acknowledgements and, at 1% loss, a retransmission in nearly every round trip. The window would shrink on exactly the links where G7 is tight |
+| Pings, without a floor | Rejected on paper. The index's catch-up or a longer route raises the pings too, and would starve the backlog |
+| Pings, with a floor that drains the channel's peak in 15 s | The floor is also the initial window, so a large backlog needs no slow start. In the simulator's test, remote buys went from 1.7 s to 1.24 s |
+| **The same for the transfer lane beside a backlog, with 2 s** | Within 150 ms of their baseline. The rest had been the last second of the cut, which joins the transfer lane at once |
+
+The cost is that a drain over a fast link takes some round trips to reach its full rate, and that the cut's last second of transfers takes up to 2 s.
 
 ## Bytes
 

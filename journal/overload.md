@@ -34,6 +34,8 @@ were invalid, with the bound too.
 
 ## Shedding at the node
 
+[The scheduler](fair-scheduling.md) has since replaced this limit, and kept its refusal before decoding and its hot keys.
+
 **Problem.** At two to three times the capacity of three cores, goodput fell to a third of the peak or less, and stayed low
 after the load: the backlog sat in gRPC's buffers, and was executed after its clients had given up. In a profile, the
 admission queue and its refusals took 21% of the CPU and the stream reader 23%, much of it in cache misses on calls that

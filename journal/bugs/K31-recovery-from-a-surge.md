@@ -54,10 +54,9 @@ Which of them caused the miss at full scale is not known.
 
 Both fail calls for which the node has capacity. Without the returned token, 8,944 of 10,000 writes failed after a refusal of only 500 ms by an otherwise idle node; none does now.
 That is worse than the bug. Its one usable run with real nodes, which got only 2 to 2.5 cores, did not recover either.
-Pacing retries by latency might keep both properties, but is a new congestion control in two clients, and was not built.
 
-**Test.** The expected failure `TestNodeRecoversFromASurgeWhileClientsRetry` in `client` shows the first cause: the real client against a modelled queue, in virtual time.
-It first requires a recovery within 1 s without the backlog. The retries' jitter is random, but the backlog and the spare capacity decide the result: 12.8 to 13.3 s in 100 runs, against a limit of 5 s.
+**The first is fixed** by [the scheduler](../fair-scheduling.md): a retry of a call that is 250 ms old is bulk work, which nodes serve with spare capacity only. That paces retries by latency, in one place.
+`TestNodeRecoversFromASurgeWhileClientsRetry` in `client` runs the real client against a modelled queue, in virtual time, which recovered after 13 s and now does within 1 s.
 
 The second cause has no test, because the simulator has no CPU cost. Saturated links were tried in its place. From 60 kB/s nothing was saturated. At 25 and 30 kB/s the cell lost its leaders,
 and had not finished its writes 30 s later. That was not examined: the simulator has neither the node's load shedder nor the clients' retry budget, so it does not show this bug.

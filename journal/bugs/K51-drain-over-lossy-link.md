@@ -11,6 +11,6 @@
 
 **Tests.** `TestReaderDoesNotWaitForARegionThatIsFarBehind`.
 
-**Still open.** The backlog's window is a constant 512 KiB per channel, so a drain fills a queue in the network, where live frames wait behind it. The expected failure
-`TestDrainOverASlowLinkDoesNotDelayRemoteBuys` puts a router of 50 kB/s between two simulated regions: remote buys take 1.7 s instead of 0.2 s. At 50 MB/s they are not delayed.
-It stands for a lossy link, since the simulator has no TCP. The remedy, a window that follows the pings' round trip, is a congestion control and was not built.
+**Remote buys.** The backlog's window was a constant 512 KiB per channel, so a drain filled a queue in the network, where live frames waited behind it. It now
+[follows the pings' round trip](../lossy-links.md#the-backlogs-window). `TestDrainOverASlowLinkDoesNotDelayRemoteBuys` puts a router of 50 kB/s between two simulated regions, where remote buys took 1.7 s instead of 0.2 s.
+It stands for a lossy link, since the simulator has no TCP.

@@ -1,4 +1,4 @@
-# K54: resumed event streams and a surge of logins stall others (open)
+# K54: resumed event streams and a surge of logins stall others
 
 **Found by** a model testing the first release under load: stalls of 0.3 to 3.5 s. Both reads have become cheaper since (69ebea1, d542ed8), and the stalls were not measured again.
 
@@ -8,3 +8,5 @@
 
 **Tests.** The logins' stall is a shortage of real CPU time, so it has no deterministic test;
 `launch-day` with a higher `background.reads.login` offers that load.
+
+**Logins** are fixed by [the scheduler](../fair-scheduling.md), whose class for scans bounds a flow's running pages of the ledger. The `logins` of `noisy-neighbor` measure it.

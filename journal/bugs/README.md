@@ -343,7 +343,7 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [K19: the search index kept the entries that an override had lost](K19-feed-misses-rewind.md)
 - [K20: an auction that moves between pages, and a due listing that reads as open](K20-paging-and-due-listings.md)
 - [K37 and K54: the capacity of event streams](K37-event-stream-capacity.md)
-- [K54: resumed event streams and a surge of logins stall others (open)](K54-resumed-streams-and-logins.md)
+- [K54: resumed event streams and a surge of logins stall others](K54-resumed-streams-and-logins.md)
 - [K56: the index takes tens of seconds to reload](K56-index-reload.md)
 - [K7 and reports-5: the start of a stream that opened during a cut](K7-stream-start-during-a-cut.md)
 - [A Thai or Lao query that was cut at a leading vowel found nothing](name-search-thai-leading-vowel.md)

@@ -24,6 +24,8 @@ const (
 	searchCost, scanCost = 4, 4
 	// A search of minScanSearchCost is a scan, of which few run at once.
 	minScanSearchCost = 64
+	// dropRowCost is for each row of list_drops, which joins a shared read.
+	dropRowCost = 4
 	// fanOutCost is for each shard that a query asks.
 	fanOutCost = 2
 )
@@ -61,8 +63,10 @@ func (b *callBuilder) estimateRead(request *sunreachv1.ReadRequest, handler *Rea
 		class, cost = scheduler.ClassScan, scanCost+cmp.Or(query.ListLedgerEntries.GetPageSize(), protocol.DefaultLedgerPageSize)/diskRowsPerUnit
 	case *sunreachv1.ReadRequest_ReadShardLedger, *sunreachv1.ReadRequest_ReadCatalog:
 		class, cost = scheduler.ClassScan, scanCost+protocol.MaxPageSize/diskRowsPerUnit
+	case *sunreachv1.ReadRequest_ListDrops:
+		cost += dropRowCost * cmp.Or(query.ListDrops.GetPageSize(), protocol.DefaultDropPageSize)
 	case *sunreachv1.ReadRequest_GetItemHistory, *sunreachv1.ReadRequest_GetSwitches, *sunreachv1.ReadRequest_ListOperatorActions,
-		*sunreachv1.ReadRequest_ListDrops, *sunreachv1.ReadRequest_ListDropWinners:
+		*sunreachv1.ReadRequest_ListDropWinners:
 		for _, region := range b.translator.Layout {
 			cost += fanOutCost * uint32(region.ShardCount)
 		}
