@@ -49,6 +49,8 @@ type batchStream struct {
 	flow        *scheduler.Flow
 	// reservation has the outstanding calls and their responses. It is nil unless the caller has a limit on those.
 	reservation *limits.Reservation
+	// single is rpc if that is a SendBatch.
+	single *singleBatchStream
 	// writerSignal reports completed calls, and readerSignal reports capacity.
 	writerSignal, readerSignal chan struct{}
 	// isDraining is set when the server stops or the token is no longer valid.
@@ -94,8 +96,17 @@ func (s *Server) serveBatchStream(rpc grpc.ServerStream) error {
 	defer s.scheduler.CloseFlow(stream.flow)
 	stream.traceSource = getTraceSource(rpc.Context())
 	defer stream.traceUnsentCalls()
-	// Returning cancels the RPC's context, which ends the reader.
-	go stream.runReader()
+	if stream.single, _ = rpc.(*singleBatchStream); stream.single != nil {
+		// Its message has arrived, and it ends by itself with the last answer, so it needs no further goroutine.
+		stream.runReader()
+		defer context.AfterFunc(rpc.Context(), stream.cancelWriter)()
+	} else {
+		// Returning cancels the RPC's context, which ends the reader.
+		go stream.runReader()
+		done := make(chan struct{})
+		defer close(done)
+		go stream.watchEvents(*s.topologySignal.Load(), done)
+	}
 	return stream.runWriter()
 }
 

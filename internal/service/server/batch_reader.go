@@ -37,7 +37,7 @@ func (s *batchStream) runReader() {
 	reader.deferral = newReadDeferral(s.rpc.Context(), &s.server.config)
 	defer reader.deferral.end()
 	var err error
-	for err == nil {
+	for isFirst := true; err == nil && (isFirst || s.single == nil); isFirst = false {
 		err = reader.readMessage()
 	}
 	if errors.Is(err, io.EOF) {

@@ -44,9 +44,6 @@ func (s *batchStream) runWriter() error {
 	if _, cell := s.server.config.Backend.GetWorld().FindNode(s.server.config.Node); cell != nil {
 		writer.region = cell.Region
 	}
-	ctx, done := s.rpc.Context(), make(chan struct{})
-	defer close(done)
-	go s.watchEvents(*s.server.topologySignal.Load(), done)
 	var calls []*rpc.Call
 	var refused refusedIDs
 	// The first message tells the client that the stream is accepted.
@@ -65,6 +62,9 @@ func (s *batchStream) runWriter() error {
 		s.mutex.Unlock()
 		if isMessageDue || len(calls)+refused.Len() > 0 {
 			err := writer.sendResponses(calls, &refused)
+			if err == nil && s.single != nil && s.single.flush != nil && remainingCount > len(calls)+refused.Len() {
+				err = s.single.flush()
+			}
 			if s.server.config.Tracer.ObserveRequests(s.traceSource, calls...); err != nil {
 				return err
 			}
@@ -74,7 +74,7 @@ func (s *batchStream) runWriter() error {
 			return readerError
 		}
 		if <-s.writerSignal; s.isCancelled.Load() {
-			return convertError(ctx.Err())
+			return convertError(s.rpc.Context().Err())
 		}
 	}
 }
@@ -133,7 +133,7 @@ func (w *batchWriter) sendFullMessage() error {
 
 func (w *batchWriter) sendMessage() error {
 	w.control.TopologyVersion, w.control.Leaders = w.server.config.Backend.GetWorld().Version, w.control.GetLeaders()[:0]
-	w.control.Draining = w.isDraining.Load()
+	w.control.Draining = w.isDraining.Load() || w.single != nil && w.server.serving.Err() != nil
 	w.control.Impaired = w.server.isImpaired()
 	w.control.StalledNodeIds = *w.server.stalledNodeIDs.Load()
 	delay, interval := w.server.config.Rounds.GetDelay(time.Now())

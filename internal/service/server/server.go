@@ -187,6 +187,10 @@ func New(config Config) *Server {
 	economy := &economyService{server: s}
 	sunreachv1.RegisterEconomyServiceServer(s, economy)
 	RegisterHTTPRoutes(s, sunreachv1.RegisterEconomyServiceHandlerClient, sunreachv1.NewEconomyServiceClient)
+	// The later handler of a route takes precedence.
+	if err := s.gateway.HandlePath(http.MethodPost, "/v1/batch", s.serveHTTPBatch); err != nil {
+		panic(fmt.Sprintf("register the constant route of a batch: %v", err))
+	}
 	sunreachv1.RegisterAdminServiceServer(s, &adminService{backend: config.Backend, verifier: config.Verifier, serving: s.serving, readCatalog: s.readCatalog})
 	RegisterHTTPRoutes(s, sunreachv1.RegisterAdminServiceHandlerClient, sunreachv1.NewAdminServiceClient)
 	grpc_health_v1.RegisterHealthServer(s, s.healthServer)

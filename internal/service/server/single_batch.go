@@ -28,9 +28,13 @@ func receiveEncodedBatch(receive func(any) error, request *sunreachv1.BatchReque
 
 // SendBatch serves a request from receiveEncodedBatch.
 func (e *economyService) SendBatch(request *sunreachv1.BatchRequest, rpc grpc.ServerStreamingServer[sunreachv1.BatchResponse]) error {
+	return e.server.serveSingleBatch(rpc, request, nil)
+}
+
+func (s *Server) serveSingleBatch(rpc grpc.ServerStream, request *sunreachv1.BatchRequest, flush func() error) error {
 	encoded := request.ProtoReflect().GetUnknown()
 	reduceMessageReservation(rpc.Context(), len(encoded))
-	return e.server.serveBatchStream(&singleBatchStream{ServerStream: rpc, request: encoded})
+	return s.serveBatchStream(&singleBatchStream{ServerStream: rpc, request: encoded, flush: flush})
 }
 
 // singleBatchStream presents a SendBatch RPC as a Batch RPC whose client
@@ -39,6 +43,8 @@ type singleBatchStream struct {
 	grpc.ServerStream
 	// request is nil once it has been received.
 	request []byte
+	// flush, if set, transmits the messages so far. The last ones need none, and leave with the end of the response.
+	flush func() error
 }
 
 func (s *singleBatchStream) RecvMsg(frame any) error {

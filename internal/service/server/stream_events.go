@@ -48,6 +48,12 @@ func (s *batchStream) checkSilence() {
 	}
 }
 
+// cancelWriter follows the end of the RPC's context.
+func (s *batchStream) cancelWriter() {
+	s.isCancelled.Store(true)
+	notify(s.writerSignal)
+}
+
 // watchEvents wakes the writer for a new topology, a drain and the end of the RPC, until writerDone is closed.
 func (s *batchStream) watchEvents(topologySignal, writerDone <-chan struct{}) {
 	for drainSignal := s.server.serving.Done(); ; {
@@ -58,8 +64,7 @@ func (s *batchStream) watchEvents(topologySignal, writerDone <-chan struct{}) {
 			s.isDraining.Store(true)
 			drainSignal = nil
 		case <-s.rpc.Context().Done():
-			s.isCancelled.Store(true)
-			notify(s.writerSignal)
+			s.cancelWriter()
 			return
 		case <-writerDone:
 			return
