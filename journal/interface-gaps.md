@@ -38,6 +38,17 @@ The TypeScript and C# clients send every batch as JSON. A response was decoded f
 | Generated JSON code for each message | Rejected on paper. It needs decoded messages, which a node no longer has |
 | Convert between JSON and the wire format with tables from the descriptors | **Chosen.** Input that is not plain falls back to protojson, which keeps its errors. Tests compare both directions with protojson on random messages of every type |
 
+`BenchmarkHTTP`, one request at a time, with a backend that does nothing. CPU of the server and a minimal client in µs, three alternating runs on a shared machine:
+
+| | protojson | Converted | Converted, measured again | With the batch on its request's goroutine |
+| --- | --- | --- | --- | --- |
+| One write | 245, 234, 234 | 177, 223, 167 | 227, 210, 213 | Not changed: 219, 182, 183 |
+| A batch of 4 | 622, 711, 748 | 583, 448, 494 | 389, 464, 365 | 259, 275, 253 |
+| A batch of 100 | 3,599, 3,614, 3,923 | 1,135, 1,312, 1,336 | 1,221, 871, 986 | 830, 834, 813 |
+
+By themselves, a transfer is parsed in 0.67 µs instead of 9.2, and a page of 20 listings printed in 12 instead of 107. The last column drops three goroutines, and the flush of the last message.
+The first message, which has no answers, is still a system call of its own: the API promises it.
+
 ## Equal load
 
 Most of the "8 to 13 times" was this benchmark's own: 64 requests in flight share a commit round's cost, against 640. With `--equal-load --count 200`, on eight CPUs of a shared machine, one run, server µs per request:
