@@ -149,7 +149,7 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 		current.reset()
 
 		endedAt := time.Now()
-		governor.ObserveCycle(endedAt, monotonic+endedAt.Sub(now)-min(deadline, monotonic))
+		governor.ObserveCycle(endedAt, monotonic+endedAt.Sub(now)-min(deadline, monotonic), l.engine.GetSteadyInterval() != 0)
 		deadline = max(l.engine.GetNextDeadline(), monotonic+endedAt.Sub(now))
 		if roundAt := l.engine.GetNextRoundTime(); roundAt != nextRoundAt {
 			nextRoundAt = roundAt

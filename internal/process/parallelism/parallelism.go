@@ -1,8 +1,8 @@
-// Package parallelism runs a nearly idle node on one Go processor.
+// Package parallelism runs a node on no more Go processors than its load needs.
 //
-// While a processor is idle, the Go scheduler wakes a thread for nearly every
-// goroutine that becomes runnable. That is a quarter of an idle node's CPU use.
-// A limit under real load costs tail latency; see journal/parallelism.md.
+// While a processor is idle, the Go scheduler wakes a thread for nearly every goroutine that becomes
+// runnable, on a core with cold caches. That is a third of a lightly loaded node's CPU use.
+// See journal/parallelism.md.
 package parallelism
 
 import (
@@ -23,17 +23,23 @@ const (
 	maxUtilization = 0.85
 	maxCycleDelay  = 10 * time.Millisecond
 	// A new limit is chosen from the mean CPU use in a period without either event.
-	period = time.Second
+	period = 250 * time.Millisecond
 	// maxIdleCores is the mean CPU use below which a node is nearly idle.
 	maxIdleCores = 0.12
+	// During steady commit rounds, whose latency hardly depends on the processors, a node has one
+	// or two while its mean CPU use is below maxSteadyUtilization of them.
+	maxSteadyUtilization = 0.6
+	maxSteadyLimit       = 2
 )
 
 // Governor chooses the limit. One goroutine may call ObserveCycle.
 type Governor struct {
 	getCPUTime func() time.Duration
 	// limits holds the latest limit until it is applied.
-	limits                   chan int
-	limit                    int
+	limits chan int
+	limit  int
+	// hasSteadyRound is about the current period.
+	hasSteadyRound           bool
 	sampleStart, periodStart reading
 }
 
@@ -52,12 +58,10 @@ func newGovernor(now time.Time, getCPUTime func() time.Duration) *Governor {
 }
 
 // StartGovernor returns a Governor that sets GOMAXPROCS until ctx is done,
-// unless the operator has set it. getCPUTime returns that of the process.
+// never above the value at the start. getCPUTime returns that of the process.
 func StartGovernor(ctx context.Context, getCPUTime func() time.Duration) *Governor {
 	governor := newGovernor(time.Now(), getCPUTime)
-	if os.Getenv("GOMAXPROCS") == "" {
-		go applyLimits(ctx, governor.limits)
-	}
+	go applyLimits(ctx, governor.limits)
 	return governor
 }
 
@@ -65,25 +69,30 @@ func StartGovernor(ctx context.Context, getCPUTime func() time.Duration) *Govern
 // for a garbage collection to end.
 func applyLimits(ctx context.Context, limits <-chan int) {
 	defaultCount := runtime.GOMAXPROCS(0)
+	liftLimit := runtime.SetDefaultGOMAXPROCS
+	if os.Getenv("GOMAXPROCS") != "" {
+		liftLimit = func() { runtime.GOMAXPROCS(defaultCount) }
+	}
 	for {
 		select {
 		case <-ctx.Done():
-			runtime.SetDefaultGOMAXPROCS()
+			liftLimit()
 			return
 		case limit := <-limits:
 			if limit != unlimited && limit < defaultCount {
 				runtime.GOMAXPROCS(limit)
 			} else {
-				runtime.SetDefaultGOMAXPROCS()
+				liftLimit()
 			}
 		}
 	}
 }
 
 // ObserveCycle records that a cycle of the event loop ended at now, which is
-// delay after it was due to start. It does not block.
-func (g *Governor) ObserveCycle(now time.Time, delay time.Duration) {
+// delay after it was due to start. isSteady says that commit rounds follow a fixed interval. It does not block.
+func (g *Governor) ObserveCycle(now time.Time, delay time.Duration, isSteady bool) {
 	isLate := delay > maxCycleDelay
+	g.hasSteadyRound = g.hasSteadyRound || isSteady
 	if !isLate && now.Sub(g.sampleStart.takenAt) < sampleInterval {
 		return
 	}
@@ -92,20 +101,21 @@ func (g *Governor) ObserveCycle(now time.Time, delay time.Duration) {
 	case isLate || g.limit != unlimited && current.getCoresSince(g.sampleStart) > maxUtilization*float64(g.limit):
 		g.setLimit(unlimited, current)
 	case now.Sub(g.periodStart.takenAt) >= period:
-		g.setLimit(chooseLimit(current.getCoresSince(g.periodStart)), current)
+		g.setLimit(g.chooseLimit(current.getCoresSince(g.periodStart)), current)
 	}
 	g.sampleStart = current
 }
 
-func chooseLimit(meanCores float64) int {
-	if meanCores < maxIdleCores {
-		return 1
+func (g *Governor) chooseLimit(meanCores float64) int {
+	limit := 1 + int(meanCores/maxSteadyUtilization)
+	if meanCores < maxIdleCores || g.hasSteadyRound && limit <= maxSteadyLimit {
+		return limit
 	}
 	return unlimited
 }
 
 func (g *Governor) setLimit(limit int, current reading) {
-	g.periodStart = current
+	g.periodStart, g.hasSteadyRound = current, false
 	if limit == g.limit {
 		return
 	}

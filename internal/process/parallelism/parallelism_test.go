@@ -10,8 +10,9 @@ import (
 
 type simulatedProcess struct {
 	*Governor
-	now     time.Time
-	cpuTime time.Duration
+	now      time.Time
+	cpuTime  time.Duration
+	isSteady bool
 }
 
 func newSimulatedProcess() *simulatedProcess {
@@ -23,7 +24,7 @@ func newSimulatedProcess() *simulatedProcess {
 func (p *simulatedProcess) runCycles(duration time.Duration, cores float64) {
 	for range duration / time.Millisecond {
 		p.now, p.cpuTime = p.now.Add(time.Millisecond), p.cpuTime+time.Duration(cores*float64(time.Millisecond))
-		p.ObserveCycle(p.now, time.Millisecond)
+		p.ObserveCycle(p.now, time.Millisecond, p.isSteady)
 	}
 }
 
@@ -38,10 +39,12 @@ func TestLimitFollowsTheMeanLoad(t *testing.T) {
 	process := newSimulatedProcess()
 	for _, step := range []struct {
 		cores    float64
+		isSteady bool
 		expected int
-	}{{3, unlimited}, {0.05, 1}, {0.5, unlimited}, {0.1, 1}} {
-		process.runCycles(2*period, step.cores)
-		process.requireLimit(t, "after two periods", step.expected)
+	}{{3, true, unlimited}, {0.05, false, 1}, {0.5, false, unlimited}, {0.5, true, 1}, {1, true, 2}, {1.3, true, unlimited}, {0.1, false, 1}} {
+		process.isSteady = step.isSteady
+		process.runCycles(3*period, step.cores)
+		process.requireLimit(t, "after three periods", step.expected)
 	}
 	if limit := <-process.limits; limit != 1 {
 		t.Errorf("unapplied limit = %d, expected the latest one, 1", limit)
@@ -59,7 +62,7 @@ func TestSaturationLiftsTheLimitWithinTwoSamples(t *testing.T) {
 func TestLateCycleLiftsTheLimitForAPeriod(t *testing.T) {
 	process := newSimulatedProcess()
 	process.runCycles(period+period/2, 0.05)
-	process.ObserveCycle(process.now, 2*maxCycleDelay)
+	process.ObserveCycle(process.now, 2*maxCycleDelay, false)
 	process.runCycles(period-sampleInterval, 0.05)
 	process.requireLimit(t, "after a late cycle", unlimited)
 	process.runCycles(2*sampleInterval, 0.05)
