@@ -24,6 +24,8 @@ type Node struct {
 	Now time.Duration
 	// Time is the cell's time, as of the current cycle.
 	Time *celltime.Source
+	// SteadyInterval is the time between commit rounds while the load keeps them at its multiples, and otherwise zero.
+	SteadyInterval time.Duration
 	// Unreachable has the regions that the node's cell cannot reach.
 	Unreachable topology.RegionSet
 

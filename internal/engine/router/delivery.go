@@ -19,6 +19,8 @@ const (
 	// for another frame to its peer. There most segments have a single message,
 	// and a frame for each acknowledgement would double their cost.
 	acknowledgementDelay = time.Second
+	// acknowledgementRoundCount is that wait in a small region, during steady rounds.
+	acknowledgementRoundCount = 4
 	// A segment of busySegmentSizeBytes per commit round could fill its channel's
 	// window within that delay.
 	busySegmentSizeBytes = 1 << 10
@@ -154,9 +156,14 @@ func (r *Router) sendAcknowledgement(nextHop topology.NodeID, acknowledgement re
 		return
 	}
 	sendAt := r.node.Now
-	isUrgent := acknowledgement.ResumeSequence != 0 || acknowledgement.Congestion != admission.NoCongestion || r.node.Now < to.needsAcknowledgementsUntil
-	if !isUrgent && r.regions[acknowledgement.Destination.Region()].isLarge {
+	switch {
+	case acknowledgement.ResumeSequence != 0:
+	case acknowledgement.Congestion != admission.NoCongestion || r.node.Now < to.needsAcknowledgementsUntil:
+		sendAt += r.node.SteadyInterval // A busy peer gets the messages of this round within that.
+	case r.regions[acknowledgement.Destination.Region()].isLarge:
 		sendAt += acknowledgementDelay
+	default:
+		sendAt += acknowledgementRoundCount * r.node.SteadyInterval
 	}
 	r.peers.ScheduleFrame(to.Peer, sendAt)
 	to.Live = acknowledgement.Append(appendChecksumKind(to.Live, peer.RecordAcknowledgement, peer.RecordChecksumAcknowledgement, acknowledgement.Checksum))
@@ -193,7 +200,7 @@ func (r *Router) acceptAcknowledgement(acknowledgement relay.Acknowledgement) {
 func (r *Router) GetAcknowledgementDelay(destination topology.ShardID) time.Duration {
 	switch region := destination.Region(); {
 	case !r.regions[region].isLarge:
-		return 0
+		return acknowledgementRoundCount * r.node.SteadyInterval
 	case region == r.node.Region:
 		return acknowledgementDelay
 	}

@@ -25,25 +25,20 @@ func (e *Engine) runCommitRound(isTick bool) {
 	if pacer := &e.sequencers.Pacer; hasWork && e.router.GetOpenCallCount() > 1 || pacer.IsSteady() {
 		pacer.AddWork(e.router.TakeStartedCallCount())
 		pacer.RecordRound(round)
-		e.nextCommitAt = e.node.Now + e.node.Time.GetDelayUntilMultiple(e.getRoundInterval())
-		e.host.ExpectRounds(e.GetSteadyInterval())
+		interval := cmp.Or(e.config.CommitInterval, pacer.GetInterval())
+		e.nextCommitAt, e.node.SteadyInterval = e.node.Now+e.node.Time.GetDelayUntilMultiple(interval), 0
+		if pacer.IsSteady() {
+			e.node.SteadyInterval = interval
+		}
+		e.host.ExpectRounds(e.node.SteadyInterval)
 	}
 	if isTick || e.IsBatching() {
 		e.host.DelayLogWrite()
 	}
 }
 
-func (e *Engine) getRoundInterval() time.Duration {
-	return cmp.Or(e.config.CommitInterval, e.sequencers.Pacer.GetInterval())
-}
-
-// GetSteadyInterval returns the time between rounds while the load keeps them at its multiples, and otherwise zero.
-func (e *Engine) GetSteadyInterval() time.Duration {
-	if e.sequencers.Pacer.IsSteady() {
-		return e.getRoundInterval()
-	}
-	return 0
-}
+// GetSteadyInterval returns local.Node.SteadyInterval.
+func (e *Engine) GetSteadyInterval() time.Duration { return e.node.SteadyInterval }
 
 // GetNextRoundTime returns the monotonic time before which no commit round starts.
 func (e *Engine) GetNextRoundTime() time.Duration { return e.nextCommitAt }
