@@ -2,3 +2,46 @@
 
 **Problem.** One cell used 2.3 cores at 3,000 writes/s, which is 4 ms of CPU time per node and round. Caches do not survive the pause between two rounds, so each
 wake-up fetches its code and data again. Clients sent a message per millisecond on each of three connections, and the log had two writes per round.
+
+## What was built
+
+| Change | How |
+| --- | --- |
+| Long rounds | 12.5 ms from 2.5 calls and messages per round, up to 160,000/s per node or a full entry. That length divides every tick |
+| A probe for closed loops | Long rounds would divide the throughput of callers that wait for their answers by 2.5. Every 2 s the cell has 50 ms of each length, and stays short if the rate differs by 1.6 times |
+| Aligned clients | Each response says when to send. The node adapts each stream's lead to when its batches are decoded, so no side measures a round trip |
+| One message each way | Reads join the writes' connection while batches are small, and searches' answers wait for the round's first |
+| One log write | It waits up to 2 ms for each leader that had an entry in the previous round |
+| Acknowledgements | They wait for the frame of a round's messages |
+| Forwarded calls | They and their results wake the loop at once. Otherwise each would wait for a round of both nodes |
+
+Not built: a client that computes the phase from its own round trip. A deferred read hides a message's arrival time, so every estimate includes the client's own margin, and drifts.
+
+## Each change's gain
+
+One run per column on a quiet machine of 32 vCPUs, in which [the switches](../experiments/aligned-rounds/README.md) alternated every 2 s. The figures are cores, and in parentheses the
+bystander write p99 in ms, for each repetition. "Before" is 5f358099, a run of its own. The rows after "With timer slack" have 500 µs of it too, and compare with that row.
+
+| | `launch-day` without its drop | `one-cell` | `one-cell` with 100 clients |
+| --- | --- | --- | --- |
+| Before | 11.1, 9.9, 10.6 (20) | 3.1, 3.6, 3.5 (21) | 6.3, 7.0, 6.5 (139 to 188) |
+| Rounds, without [a limit on processors](parallelism.md) | 5.9, 5.8 (44) | 2.5, 2.7 (46) | |
+| **With that limit** | 5.4, 5.0 (53, 73) | 1.9, 2.4 (47) | 4.1, 4.7 (53, 61) |
+| With timer slack | 5.5, 5.0, 4.9, 4.6 (46 to 55) | 2.2, 2.5 (48) | 4.3, 4.1 (55, 71) |
+| Rounds of 5 ms | | 2.9, 2.9 (23) | |
+| Of 10 ms | 5.6, 4.9 (36) | | |
+| Of 16.7 ms | 4.2, 4.1 (59, 63) | 2.0, 2.1 (58, 60) | |
+| Of 25 ms | | 1.8, 2.4 (87) | |
+| Clients not aligned | | 2.5, 2.8 (54) | 5.0, 5.6 (110) |
+| Three connections | | | 5.1, 5.5 (72, 84) |
+| Searches answered at once | | | 4.6, 4.9 (76, 88) |
+| A log write per leader | 4.9, 4.6 (44, 46) | | |
+| Acknowledgements at once | 4.7, 4.5 (45, 74) | | |
+| Followers apply every 50 ms | 4.5, 4.4 (46, 55) | 2.2, 2.5 (48) | |
+| All turns on the event loop | | 2.7, 2.4 (49) | |
+
+- **A buy takes three rounds, so the write p99 is three rounds and 8 ms.** 12.5 ms is the longest length that stays under 50 ms. `commit_interval_ms = 20` or `25` trades more.
+- The shared log write and the delayed acknowledgements are within the noise. On a shared machine the first removed 7% of the context switches. Both stay, because they save syncs and packets.
+- **Followers that apply in batches were not kept.** They saved about 5% of `launch-day` and nothing in `one-cell`, and the read p99 rose by up to 12 ms.
+- **Timer slack was not kept.** It removes a third of the context switches, but at most 5% of the CPU time, and `transfer-peak` fell from 829,000 to 789,000 writes/s in one pair.
+- **One leading node per cell was not kept.** It should have had a third of the frames, but used 4.4 and 4.8 cores, with a p99 of 47 and 100 ms, in the 2 s after the move.

@@ -39,3 +39,11 @@ The worst p99 matters more, so only the idle limit was kept, with its threshold 
 `sunreach dev` also routes all traffic through its WAN emulator, which takes another 0.43 cores, so the total is not under one. A third of an idle node's CPU is `sysmon`.
 A node still syncs 20 times and writes about 150 frames per second, for idle entries, heartbeats, pings and feeds. Idle entries were left at 100 ms,
 because a search with a consistency token waits for every shard of a region.
+
+## With long rounds
+
+Under [steady rounds](aligned-rounds.md) a request's latency is mostly its wait for the round, so the limit was tried again: one processor below 0.6 cores, and two below 1.2. It saved 11% of `launch-day`
+and 17% of `one-cell`. The p99 of `one-cell` stayed at 47 ms, and that of `launch-day`, whose nodes have one processor, rose from 44 to 53 and 73.
+
+The likely cause is that one long task then delays each step of a commit by 10 ms. So checkpoint writes, flushes, loads and collections now get a second processor while they run,
+and saturation lifts the limit after one round. `GOMAXPROCS` became an upper bound.

@@ -13,6 +13,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/sulvane/sunreach/internal/process/parallelism"
 )
 
 const (
@@ -72,7 +74,7 @@ func followHeap(ctx context.Context, reserved reservation, coreCount int) {
 		isBurst := allocations.observeTotal(time.Now(), samples[3].Value.Uint64())
 		headroomBytes := peak.extendHeadroom(liveBytes, computeHeadroom(liveBytes, allocations.meanRate, coreCount))
 		if !hasFixedPercent && headroomBytes < liveBytes && !isBurst && usedBytes > liveBytes+headroomBytes {
-			runtime.GC()
+			parallelism.RunInBackground(runtime.GC)
 		}
 		if sampleCount%samplesPerAdjustment != 0 {
 			continue

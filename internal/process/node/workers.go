@@ -5,6 +5,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/deque"
 	"github.com/sulvane/sunreach/internal/base/executor"
+	"github.com/sulvane/sunreach/internal/process/parallelism"
 )
 
 // workerCounts is the concurrency of each executor queue.
@@ -43,7 +44,11 @@ func startWorkerPool(post func(func())) *workerPool {
 		for range workerCounts[index] {
 			p.workers.Go(func() {
 				for next, isOpen := queue.take(); isOpen; next, isOpen = queue.take() {
-					next.work()
+					if queueID := executor.Queue(index); queueID == executor.QueueStore || queueID == executor.QueueBulk {
+						parallelism.RunInBackground(next.work)
+					} else {
+						next.work()
+					}
 					post(next.done)
 				}
 			})

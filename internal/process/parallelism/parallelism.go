@@ -7,8 +7,6 @@ package parallelism
 
 import (
 	"context"
-	"os"
-	"runtime"
 	"time"
 )
 
@@ -16,8 +14,8 @@ import (
 const unlimited = 0
 
 const (
-	// sampleInterval is the shortest time over which CPU use is measured.
-	sampleInterval = 20 * time.Millisecond
+	// sampleInterval is the shortest time over which CPU use is measured. It spans one commit round.
+	sampleInterval = 12 * time.Millisecond
 	// A limit is lifted by one sample that uses more than maxUtilization of it,
 	// or by one cycle that ends more than maxCycleDelay after it was due.
 	maxUtilization = 0.85
@@ -68,22 +66,13 @@ func StartGovernor(ctx context.Context, getCPUTime func() time.Duration) *Govern
 // applyLimits has a goroutine of its own, because a change of GOMAXPROCS waits
 // for a garbage collection to end.
 func applyLimits(ctx context.Context, limits <-chan int) {
-	defaultCount := runtime.GOMAXPROCS(0)
-	liftLimit := runtime.SetDefaultGOMAXPROCS
-	if os.Getenv("GOMAXPROCS") != "" {
-		liftLimit = func() { runtime.GOMAXPROCS(defaultCount) }
-	}
 	for {
 		select {
 		case <-ctx.Done():
-			liftLimit()
+			processors.update(func() { processors.limit = unlimited })
 			return
 		case limit := <-limits:
-			if limit != unlimited && limit < defaultCount {
-				runtime.GOMAXPROCS(limit)
-			} else {
-				liftLimit()
-			}
+			processors.update(func() { processors.limit = limit })
 		}
 	}
 }

@@ -83,6 +83,14 @@ func TestLimitsNeverExceedTheDefaultAndEndWithTheContext(t *testing.T) {
 				t.Errorf("GOMAXPROCS = %d with limit=%d, expected %d", runtime.GOMAXPROCS(0), step[0], step[1])
 			}
 		}
+		RunInBackground(func() {
+			if expected := min(2, defaultCount); runtime.GOMAXPROCS(0) != expected {
+				t.Errorf("GOMAXPROCS = %d beside a background task, expected %d", runtime.GOMAXPROCS(0), expected)
+			}
+		})
+		if runtime.GOMAXPROCS(0) != 1 {
+			t.Errorf("GOMAXPROCS = %d after a background task, expected 1", runtime.GOMAXPROCS(0))
+		}
 		cancel()
 		if synctest.Wait(); runtime.GOMAXPROCS(0) != defaultCount {
 			t.Errorf("GOMAXPROCS = %d after the context ended, expected %d", runtime.GOMAXPROCS(0), defaultCount)
