@@ -85,12 +85,12 @@ each checkpoint 2.3 times as large: about 250 ms of CPU, of which 50 are in the 
 | Change | Gain by itself, on a shared machine |
 | --- | --- |
 | A batch is sorted before Pebble sees it, by comparing key prefixes in one array | `BenchmarkCheckpointWrite`: 1,852 to 2,037 ns per record, then 1,550 to 1,591. None in a node's profile |
-| **The same with a radix sort** | 1,220 to 1,333 ns. In a node, `Write` fell from 1.3 µs per write to under 0.2 |
+| **The same with a radix sort** | 1,220 to 1,333 ns. In a node, `Write` fell from 1.3 µs per write to about 0.9 |
 | **Iterators are reused until the next write** | `BenchmarkAgedLedgerPage`: 2,281 and 1,888 µs per read, then 1,876 and 1,540, with half the allocated bytes |
 | *Removed:* a cache of 16,384 archived records per shard, emptied by each checkpoint | 1.8 µs per write for closed listings, with and without it. We had guessed that the same few are read again and again |
 | *Not kept:* prefetching a cached ledger page, and finding it by interpolation | None. Skipping a page's other entries costs instructions and mispredictions, not cache misses |
 
-In the second minute of the run above, checkpoints and Pebble's writes now take about 4 µs per write, against 9.4 before and a floor of 2: flushing 1.5, new pages of the page cache 1.1, and encoding 0.7.
+In the second minute of the run above, checkpoints and Pebble's writes now take about 4 µs per write, against 9.4 before and a floor of 2: flushing 1.5, new pages of the page cache 1.1, building the batch 0.9 and encoding 0.7.
 Reads of the store take 3.4 more, half for ledger pages and half for closed listings.
 
 **Append-only segments were not built.** They would hold ledger and key pages in files of their own, named by their first sequence number, with a sparse index in memory, and the checkpoint's batch would record each file's durable length.
