@@ -52,3 +52,9 @@ Each was checked against Pebble 2.1.7's source. All tests but the last failed be
 | `BackgroundError` is fatal | It also reports a failed `statfs` and failed table statistics | Only corruption and the errors of flushes, compactions and rewrites stop the node | `TestStoreWorksWithoutStatistics` |
 | `BackgroundError` has every failed job | A failed rewrite returns nil, and is repeated at once | `BlobFileRewriteEnd` reports it | `TestFailedBlobRewriteStopsTheNode` |
 | `Close` stops pacing deletions, as its comment says | It drains them at 16 MiB/s, which delayed SIGTERM | While closing, the store reports a full disk, at which the pacer allows 1 GiB/s. With 80 MB obsolete, `Close` took 0.13 s instead of 3.4 s (one run each) | `TestDeletionsAreNotPacedDuringClose` |
+
+## Stopping within 2 s
+
+With deletions unpaced, three waits remained: 5 s for leaderships, 10 s for a client that keeps its stream open, and any load of a large state or write to a stalled disk.
+The first two now end 1 s and 1.5 s after the signal. The process exits at 1.8 s whatever still runs, which is a crash as far as the disk is concerned.
+Under `one-cell` and `transfer-peak`, four nodes exited 58 to 195 ms after SIGTERM, without reaching any of these limits.

@@ -38,8 +38,11 @@ a run with 3 s of warm-up on a busy machine. It is paid once per byte of heap, w
 prefetch to gain most; its share barely moved, and system calls and `memmove` nearly halved in the pair that we compared, so much of the gain is probably fewer page faults.
 
 **Profile-guided builds** recompile every dependency, about 6 CPU-minutes, so only `make release` uses one. `cmd/sunreach/node.pgo` is
-`go tool pprof -proto` of 10 s of `/debug/pprof/profile` from every node during `transfer-peak` and `launch-day`, with file paths reduced to base names. The current one is from scale 0.02 on six cores, and has the seconds before the drop opens.
+`go tool pprof -proto` of `/debug/pprof/profile` from every node of a `-trimpath` build, 12 s during `one-cell` and 5 s during `transfer-peak --scale 0.02`, with file paths reduced to base names.
 The compiler matches it by function name, so it must be collected again when packages move; `TestReleaseProfileNamesExistingPackages` then fails.
+
+Making it every build's default was measured with that profile, on two cells side by side on 8 CPUs of a shared machine. Writes per CPU-second changed by −2%, +4% and −2% on `launch-day`'s mix,
+and by +10% and +2% on `transfer-peak`. That does not pay for compiling every package twice in each test run, so it stays with releases.
 
 ## Second round
 
