@@ -34,6 +34,9 @@ counts each node's socket writes and bytes per second, sent and received, at the
 
 These changes were measured only together.
 
+A small world now also sends across the WAN only every second flush, 50 ms. 100 ms would halve those packets again, but a search that follows a remote purchase waits for the next batch, and counts as a bystander.
+The index's own cost would hardly fall: at the full scale a batch of 25 ms already has three groups of 64 changes. Neither interval was timed alone.
+
 **Snapshots.** On real machines, a restarted node's unpaced snapshots raised its round trip, and its peers', to 300 to 600 ms. Pacing alone would
 have broken three things:
 

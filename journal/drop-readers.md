@@ -17,3 +17,16 @@ A time-based hedge, as for searches, does not fit: a healthy read takes up to th
 **Overlap.** A queue for a fixed number of refreshes would let one caller's many distinct IDs delay everyone's drop. So the limits apply only to a second refresh of the same object, and distinct objects are bounded like any other reads.
 
 ## What viewers cost
+
+One cell with 8,000 writes/s, 72,000 polls/s, 72,000 watchers and a drop of 60,000 requests, on 8 CPUs of a shared machine, one run each. A viewer's read cost about 2 µs of the nodes' CPU, so the CPU was not the problem.
+The order of the answers was: each new version sent all watchers the same drop, with its 50 auction IDs, in one burst ahead of the searches on their connection.
+
+| In the drop's first second, ms | Before | After |
+| --- | --- | --- |
+| Bystander read p99 | 73 | 30 |
+| Bystander write p99 | 73 | 50 |
+| The generator's send lag | 24 | 7 |
+| Poll p99, over the run | 133 | 148 |
+
+"After" sends a shared response once per message, answers watchers in slices of 1,024 every 3 ms, spreads polls over the nodes instead of sending all to the creator's leader, and has the region's reader.
+These were measured only together, and the build also had 20 minutes of other work on the engine. Its CPU time is not comparable, because the cell left its long rounds for three seconds after the drop.

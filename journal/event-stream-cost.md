@@ -27,3 +27,9 @@ That patch queued encoded protobuf messages. Here a subscription queues entries 
 ## Batches
 
 The prototype polled every 200 ms, which delays a lone event by as much. Polls stay at 50 ms, and a stream delays its next batch by 10 ms per entry of its last, up to 200 ms.
+
+## Result
+
+The profile's share of event streams in `one-cell`, on a shared machine, fell from 7.1 µs per write to 5.5, 4.8 and 6.9 in three later builds, whose totals were 141, 135 and 124 instead of 165. That is far from the floor of 1.5 for
+streams and ledger reads together. Every entry of that load belongs to some stream, and with three nodes the filter saves only two lookups per entry, against one more encoding and decoding. The gain is in what no longer grows with the nodes.
+What remains is flat: about 1 µs each for the leader's selection, the lookups, the queues, building the messages and sending them.

@@ -211,6 +211,22 @@ A write of `launch-day` has 0.6 searches on one node, and 0.27 changes on each i
 Four trees instead of six, with the world's searches merging at most 64 groups of categories, were reasoned through and not built. They would save a quarter of the memory and a third
 of each change, but a search without an item type would start at 800 roots instead of 20.
 
+## Searches in stages
+
+In `one-cell` a search cost about 21 µs, against 3 to 6 in the benchmark, and a third of them had a goroutine of their own for a name or a token. The searches of a message now share a goroutine, one view of the watermarks and one wait
+for their tokens. Each is a sequence of steps that prefetch for the next, 16 of them take turns, and a page is encoded straight into its call's buffer.
+
+| On a shared machine | Before | In stages |
+| --- | --- | --- |
+| A Zipf item type in `BenchmarkFullSizeIndex`, µs, two runs | 6.0, 3.8 | 6.7, 5.8 alone; 5.7, 3.5 in a batch |
+| Searches in the profile of `one-cell`, µs per write | 13.0, 12.2 | 10.9 |
+| Of those, allocation | 1.5 | 0.2 |
+
+The wrong guess was that overlapping the misses would halve the cost. The benchmark's working set fits the last-level cache, so it shows nothing, and in a node the prefetch instructions themselves take 1.4 µs per write.
+The profile does not count the goroutines' wake-ups that are saved. The largest remaining part belongs to searches by name, which run two plans and tested each row through the catalog's table of IDs; a selection now tests a dense ID directly.
+
+A queue of searches across streams would give larger batches with many clients. It was not built: one caller's costly searches would then delay the others'.
+
 ## A lagging index
 
 After a pause a node held searches for 400 ms and then returned pages with missing regions, beside healthy peers.

@@ -158,16 +158,16 @@ func (c *Catalog) selectWord(word string) *Selection {
 	if len(weights) == 0 {
 		return nil
 	}
-	var indexes []int32
+	var slots []int32
 	for _, part := range names.parts {
 		for _, offset := range part.findOffsets(weights) {
 			if textNumber, _ := slices.BinarySearch(part.endOffsets, int32(offset)); part.assetIndexes[textNumber] >= 0 {
-				indexes = append(indexes, part.assetIndexes[textNumber])
+				slots = append(slots, c.findSlot(c.ids[part.assetIndexes[textNumber]]))
 			}
 		}
 	}
-	matches := c.newSelection(indexes)
-	if len(indexes) > maxListedAssetCount {
+	matches := c.newSelection(slots)
+	if len(slots) > maxListedAssetCount {
 		names.frequentWords.Add(word, matches)
 	}
 	return matches

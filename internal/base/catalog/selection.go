@@ -16,28 +16,52 @@ const (
 // and testing one costs microseconds, however many assets it has.
 type Selection struct {
 	catalog *Catalog
-	// The members are in indexes, in ascending order, unless bitSet is not nil.
-	// Both refer to elements of catalog.assets.
-	indexes []int32
-	bitSet  []uint64
-	count   int
+	// The members are in slots, in ascending order, unless bitSet is not nil.
+	// Both have the results of Catalog.findSlot.
+	slots  []int32
+	bitSet []uint64
+	count  int
 	// category is in lower case. If it is not empty, all members are in it.
 	category string
 }
 
-// newSelection takes ownership of indexes, which may be unordered and repeated.
-func (c *Catalog) newSelection(indexes []int32) *Selection {
+// findSlot numbers the assets in the order of their IDs. A dense ID is its own slot, so that a
+// search tests it without a cache miss in byDenseID. It returns -1 for an unknown sparse ID.
+func (c *Catalog) findSlot(id AssetID) int32 {
+	if id < AssetID(len(c.byDenseID)) {
+		return int32(id)
+	}
+	if index := c.findIndex(id); index >= 0 {
+		return index + c.getSparseSlotOffset()
+	}
+	return -1
+}
+
+// getSparseSlotOffset returns the difference between the slot and the index of an asset with a sparse ID.
+func (c *Catalog) getSparseSlotOffset() int32 {
+	return int32(len(c.byDenseID) - (len(c.assets) - len(c.bySparseID)))
+}
+
+func (c *Catalog) getSlotID(slot int32) AssetID {
+	if int(slot) < len(c.byDenseID) {
+		return AssetID(slot)
+	}
+	return c.ids[slot-c.getSparseSlotOffset()]
+}
+
+// newSelection takes ownership of slots, which may be unordered and repeated.
+func (c *Catalog) newSelection(slots []int32) *Selection {
 	selection := &Selection{catalog: c}
-	if len(indexes) <= maxListedAssetCount {
-		slices.Sort(indexes)
-		selection.indexes = slices.Compact(indexes)
-		selection.count = len(selection.indexes)
+	if len(slots) <= maxListedAssetCount {
+		slices.Sort(slots)
+		selection.slots = slices.Compact(slots)
+		selection.count = len(selection.slots)
 		return selection
 	}
-	selection.bitSet = make([]uint64, (len(c.assets)+bitsPerWord-1)/bitsPerWord)
-	for _, index := range indexes {
-		if !selection.hasIndex(index) {
-			selection.bitSet[index/bitsPerWord] |= 1 << (index % bitsPerWord)
+	selection.bitSet = make([]uint64, (len(c.byDenseID)+len(c.bySparseID)+bitsPerWord-1)/bitsPerWord)
+	for _, slot := range slots {
+		if !selection.hasSlot(slot) {
+			selection.bitSet[slot/bitsPerWord] |= 1 << (slot % bitsPerWord)
 			selection.count++
 		}
 	}
@@ -46,13 +70,13 @@ func (c *Catalog) newSelection(indexes []int32) *Selection {
 
 // SelectAssets returns the assets with the given IDs. It ignores unknown IDs.
 func (c *Catalog) SelectAssets(ids ...AssetID) *Selection {
-	indexes := make([]int32, 0, len(ids))
+	slots := make([]int32, 0, len(ids))
 	for _, id := range ids {
-		if index := c.findIndex(id); index >= 0 {
-			indexes = append(indexes, index)
+		if c.findIndex(id) >= 0 {
+			slots = append(slots, c.findSlot(id))
 		}
 	}
-	return c.newSelection(indexes)
+	return c.newSelection(slots)
 }
 
 // SelectCategory returns the assets of category, in any letter case, or nil if it has none.
@@ -69,11 +93,11 @@ func (c *Catalog) buildCategories() map[string]*Selection {
 	members := map[string][]int32{}
 	for index := range c.assets {
 		category := c.assets[index].GetCategoryKey()
-		members[category] = append(members[category], int32(index))
+		members[category] = append(members[category], c.findSlot(c.ids[index]))
 	}
 	categories := make(map[string]*Selection, len(members))
-	for category, indexes := range members {
-		categories[category] = c.newSelection(indexes)
+	for category, slots := range members {
+		categories[category] = c.newSelection(slots)
 		categories[category].category = category
 	}
 	return categories
@@ -96,30 +120,30 @@ func (s *Selection) GetCategoryKey() (key string, isComplete bool) {
 
 // Contains reports whether the asset with the given ID is a member.
 func (s *Selection) Contains(id AssetID) bool {
-	index := s.catalog.findIndex(id)
-	return index >= 0 && s.hasIndex(index)
+	slot := s.catalog.findSlot(id)
+	return slot >= 0 && s.hasSlot(slot)
 }
 
-func (s *Selection) hasIndex(index int32) bool {
+func (s *Selection) hasSlot(slot int32) bool {
 	if s.bitSet != nil {
-		return s.bitSet[uint32(index)/bitsPerWord]&(1<<(uint32(index)%bitsPerWord)) != 0
+		return s.bitSet[uint32(slot)/bitsPerWord]&(1<<(uint32(slot)%bitsPerWord)) != 0
 	}
-	_, exists := slices.BinarySearch(s.indexes, index)
+	_, exists := slices.BinarySearch(s.slots, slot)
 	return exists
 }
 
 // AppendIDs appends the IDs of the members from cursor on, in ascending order,
 // until ids is at its capacity or none is left. The first cursor is zero.
 func (s *Selection) AppendIDs(ids []AssetID, cursor int) (extended []AssetID, nextCursor int) {
-	for ; cursor < len(s.indexes) && len(ids) < cap(ids); cursor++ {
-		ids = append(ids, s.catalog.ids[s.indexes[cursor]])
+	for ; cursor < len(s.slots) && len(ids) < cap(ids); cursor++ {
+		ids = append(ids, s.catalog.getSlotID(s.slots[cursor]))
 	}
 	for cursor < len(s.bitSet)*bitsPerWord && len(ids) < cap(ids) {
 		if remaining := s.bitSet[cursor/bitsPerWord] >> (cursor % bitsPerWord); remaining == 0 {
 			cursor += bitsPerWord - cursor%bitsPerWord
 		} else {
 			cursor += bits.TrailingZeros64(remaining) + 1
-			ids = append(ids, s.catalog.ids[cursor-1])
+			ids = append(ids, s.catalog.getSlotID(int32(cursor-1)))
 		}
 	}
 	return ids, cursor
@@ -143,11 +167,11 @@ func (s *Selection) Intersect(other *Selection) *Selection {
 	if s.bitSet != nil {
 		s, other = other, s
 	}
-	for _, index := range s.indexes {
-		if other.hasIndex(index) {
-			common.indexes = append(common.indexes, index)
+	for _, slot := range s.slots {
+		if other.hasSlot(slot) {
+			common.slots = append(common.slots, slot)
 		}
 	}
-	common.count = len(common.indexes)
+	common.count = len(common.slots)
 	return common
 }

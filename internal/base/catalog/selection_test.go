@@ -17,6 +17,9 @@ func createNamedCatalog(t testing.TB, displayNames []string) *Catalog {
 			ID: AssetID(3 * (index + 1)), Name: fmt.Sprint("0_", index), DisplayName: displayName,
 			Category: fmt.Sprint("Category_", index%3), Kind: KindCurrency, BalanceLimit: 1,
 		}
+		if index >= 2000 { // A large catalog has sparse IDs too.
+			assets[index].ID += denseIDCount
+		}
 	}
 	created, err := New(GetDefault().GetRules(), assets)
 	if err != nil {

@@ -8,7 +8,9 @@ import (
 // Selection encodes some entries of one ledger, in ascending order. It is a page in
 // which each entry follows the number of entries skipped before it. The zero value is empty.
 type Selection struct {
-	encoder pageEncoder
+	// ExpectedSizeBytes, if set, saves the growth of the encoding.
+	ExpectedSizeBytes int
+	encoder           pageEncoder
 }
 
 // initialSelectionSizeBytes holds about ten entries.
@@ -18,7 +20,7 @@ const initialSelectionSizeBytes = 256
 func (s *Selection) AddEntry(entry *Entry) {
 	e := &s.encoder
 	if e.data == nil {
-		e.startPage(entry.Sequence, initialSelectionSizeBytes)
+		e.startPage(entry.Sequence, max(s.ExpectedSizeBytes, initialSelectionSizeBytes))
 	}
 	e.data, e.sequence = binary.AppendUvarint(e.data, entry.Sequence-1-e.sequence), entry.Sequence-1
 	e.appendEntry(entry)

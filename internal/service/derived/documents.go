@@ -2,6 +2,7 @@ package derived
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,23 +17,22 @@ import (
 // listingEncoder converts a replica's listings to items of the feed. It reads state, so it runs only where the state may be read.
 // A listing's document is its encoded sunreachv1.Listing, so it is encoded once per replica and change, instead of once per search result.
 type listingEncoder struct {
-	state    *economy.State
-	document []byte
-	// lastChangeIndexes is keyed by listing ID, and empty between calls.
-	lastChangeIndexes map[uint64]int
+	state     *economy.State
+	documents queries.ListingEncoder
+	// changeIndexes is the buffer of appendChanges.
+	changeIndexes []int
 }
 
 // appendChanges appends the last image of each listing in an entry's changes.
 // The index applies an entry in steps, between which a search would see the others.
 func (e *listingEncoder) appendChanges(payload []byte, changes []economy.ListingImage) []byte {
+	e.changeIndexes = e.changeIndexes[:0]
 	for index := range changes {
-		e.lastChangeIndexes[changes[index].ID] = index
+		e.changeIndexes = append(e.changeIndexes, index)
 	}
-	for index := range changes {
-		if e.lastChangeIndexes[changes[index].ID] == index {
-			delete(e.lastChangeIndexes, changes[index].ID)
-			payload = e.appendListing(payload, &changes[index])
-		}
+	slices.SortFunc(e.changeIndexes, func(a, b int) int { return cmp.Or(cmp.Compare(changes[a].ID, changes[b].ID), b-a) })
+	for _, index := range slices.CompactFunc(e.changeIndexes, func(a, b int) bool { return changes[a].ID == changes[b].ID }) {
+		payload = e.appendListing(payload, &changes[index])
 	}
 	return payload
 }
@@ -41,13 +41,9 @@ func (e *listingEncoder) appendListing(payload []byte, listing *economy.ListingI
 	if listing.State != economy.ListingOpen {
 		return search.AppendRemoval(payload, listing.ID)
 	}
-	message := queries.Formatter{Layout: e.state.GetLayout(), Catalog: e.state.GetCatalog()}.BuildListing(listing)
-	size := message.SizeVT()
-	e.document = slices.Grow(e.document[:0], size)[:size]
-	_, _ = message.MarshalToSizedBufferVT(e.document) // It has no failure case.
 	indexed := search.Listing{
 		ID: listing.ID, Asset: listing.Asset, Currency: listing.Currency, IsAuction: listing.IsAuction(),
-		UnitPrice: listing.UnitPrice, ClosesAt: listing.ClosesAt, Document: e.document,
+		UnitPrice: listing.UnitPrice, ClosesAt: listing.ClosesAt, Document: e.documents.Encode(listing, e.state.GetLayout(), e.state.GetCatalog()),
 	}
 	if indexed.IsAuction {
 		indexed.UnitPrice = (max(listing.HighestBid, listing.Auction.StartingBid)-1)/listing.Quantity + 1

@@ -79,7 +79,7 @@ func newGapShard(b *testing.B, version format.Version, auctionPercent int) *gapS
 	if s.state, err = economy.Load(0, store); err != nil {
 		b.Fatal(err)
 	}
-	s.encoder = listingEncoder{state: s.state, lastChangeIndexes: map[uint64]int{}}
+	s.encoder = listingEncoder{state: s.state}
 	random := rand.New(rand.NewPCG(1, 0))
 	for account := range uint64(gapSellerCount) {
 		seller := topology.PlayerID{Account: account + 1}

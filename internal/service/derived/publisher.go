@@ -51,7 +51,7 @@ func updateTracker(tracker *leaderboard.Tracker, shard topology.ShardID, change 
 // whole shard delays no write. The state is committed, so its listings are
 // published even if it is never installed.
 func (s *Service) OnLoad(shard topology.ShardID, appliedIndex uint64, state *economy.State) (onInstall func()) {
-	encoder := listingEncoder{state: state, lastChangeIndexes: map[uint64]int{}}
+	encoder := listingEncoder{state: state}
 	position := feed.Position{Index: appliedIndex, Timestamp: state.GetTimestamp()}
 	s.publishSnapshot(shard, position, &encoder)
 	tracker := &leaderboard.Tracker{}

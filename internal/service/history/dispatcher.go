@@ -14,6 +14,9 @@ import (
 // maxJoinDistance is how many entries a stream may be behind the live dispatcher when it joins. One filtered read covers them.
 const maxJoinDistance = 1 << 15
 
+// lookupGroupSize is the number of entries whose accounts are looked up in one loop, so that their cache misses overlap.
+const lookupGroupSize = 32
+
 // dispatcherKey names one of a shard's two dispatchers.
 type dispatcherKey struct {
 	shard topology.ShardID
@@ -40,6 +43,8 @@ type dispatcher struct {
 	ledgerEnd uint64
 	// isMissing says that the last read failed.
 	isMissing bool
+	// entries is the buffer of dispatchEntries.
+	entries []ledger.Entry
 }
 
 // subscribe adds a subscription to the shard's live dispatcher if it is close to that, and otherwise to the catch-up.
@@ -187,13 +192,11 @@ func (d *dispatcher) finishRead(ctx context.Context, request *sunreachv1.ReadSha
 		if entry.Sequence < request.GetFirstSequence() {
 			return
 		}
-		for _, subscribed := range d.accounts.subscriptions[entry.Account] {
-			if subscribed.servedReadIndex == d.readIndex && entry.Sequence >= subscribed.nextSequence {
-				subscribed.entries.AddEntry(entry)
-				subscribed.nextSequence, entryCount = entry.Sequence+1, entryCount+1
-			}
+		if d.entries = append(d.entries, *entry); len(d.entries) == lookupGroupSize {
+			entryCount += d.dispatchEntries()
 		}
 	})
+	entryCount += d.dispatchEntries()
 	for _, subscribed := range served {
 		if err != nil {
 			subscribed.detach(err)
@@ -202,4 +205,23 @@ func (d *dispatcher) finishRead(ctx context.Context, request *sunreachv1.ReadSha
 		}
 	}
 	return entryCount
+}
+
+// dispatchEntries empties entries, and returns the number of copies that the subscriptions of the current read have got.
+func (d *dispatcher) dispatchEntries() (copyCount int) {
+	var recipients [lookupGroupSize][]*subscription
+	for index := range d.entries {
+		recipients[index] = d.accounts.subscriptions[d.entries[index].Account]
+	}
+	for index := range d.entries {
+		for _, subscribed := range recipients[index] {
+			if entry := &d.entries[index]; subscribed.servedReadIndex == d.readIndex && entry.Sequence >= subscribed.nextSequence {
+				subscribed.entries.AddEntry(entry)
+				subscribed.nextSequence, copyCount = entry.Sequence+1, copyCount+1
+			}
+		}
+	}
+	clear(d.entries)
+	d.entries = d.entries[:0]
+	return copyCount
 }

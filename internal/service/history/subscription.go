@@ -76,7 +76,7 @@ func (s *subscription) collect() (collected collection, isMissing bool) {
 	if s.isFull() {
 		notify(d.wake)
 	}
-	collected, s.entries = s.collection, ledger.Selection{}
+	collected, s.entries = s.collection, ledger.Selection{ExpectedSizeBytes: min(maxPendingSizeBytes, len(s.entries.GetData())*3/2)}
 	return collected, d.isMissing && !s.isDetached
 }
 
