@@ -151,7 +151,9 @@ func (o *Observer) checkListingDeadline(log *timeline, changes []listingChange, 
 		}
 		switch {
 		case isDue:
-			o.checkClose(log, index, before, listing)
+			if settled, isFound := o.findSettlement(log, index, listing, changes); isFound {
+				o.checkClose(log, index, before, settled)
+			}
 			return
 		case isClosedByTime(listing):
 			o.addViolation("short-auction", log, "listing=%d closes in %v with accepted_time=%v, deadline=%v and is_in_grace_period=%t",
@@ -164,6 +166,20 @@ func (o *Observer) checkListingDeadline(log *timeline, changes []listingChange, 
 			o.checkAcceptedBid(log, index, listing)
 		}
 	}
+}
+
+// findSettlement takes listing as of the entry at index, in which it became due, and its later changes.
+// It returns the listing as of the last entry in which its shard may settle it, unless the log ends before that.
+func (o *Observer) findSettlement(log *timeline, index int, listing market.Listing, changes []listingChange) (settled market.Listing, isFound bool) {
+	for ; listing.State == market.StateOpen && log.entries[index].mayDeferSettlement(); index++ {
+		if o.countCase("settlement_deferred"); index+1 == len(log.entries) {
+			return listing, false
+		}
+		for ; len(changes) > 0 && changes[0].entryIndex == index+1; changes = changes[1:] {
+			listing = changes[0].Listing
+		}
+	}
+	return listing, true
 }
 
 func (o *Observer) hasCancellation(listingID uint64) bool {
@@ -184,7 +200,7 @@ func (o *Observer) checkAcceptedBid(log *timeline, index int, listing market.Lis
 	}
 }
 
-// checkClose requires that the entry at index ends a due listing, as its state and the restrictions before that entry decide.
+// checkClose requires that a listing that is due in the entry at index ends as its state and the restrictions before that entry decide.
 func (o *Observer) checkClose(log *timeline, index int, before, after market.Listing) {
 	previous, current := &log.entries[index-1], &log.entries[index]
 	hasWinner := before.HighestBid > 0 && before.HighestBid >= before.Auction.ReservePrice
@@ -229,22 +245,24 @@ func (o *Observer) checkEntryWindow(log *timeline, id uint64) {
 		o.checkUpgradedDeadline(log, log.findEntryWindow(id, first), timer, 0)
 		return
 	}
+	isDeferred := false
 	for index := first + 1; index < len(log.entries); index++ {
 		previous, current := &log.entries[index-1], &log.entries[index]
 		state := current.drops[id]
 		if state.phase >= drop.PhaseClosed {
 			return
 		}
-		isDue := !previous.drops[id].takesEntries || timer.advance(previous, current)
+		isDue := !previous.drops[id].takesEntries || timer.advance(previous, current) || isDeferred
 		timer.applyPostponement(previous, current)
+		isDeferred = isDue && state.takesEntries && state.opensAt <= previous.drops[id].opensAt
 		switch {
-		case isDue && state.takesEntries && state.opensAt <= previous.drops[id].opensAt:
+		case isDeferred && !current.mayDeferSettlement():
 			o.addViolation("long-auction", log, "draw=%d takes entries after %v, although their time has run out", id, current)
 			return
 		case !isDue && !state.takesEntries:
 			o.addViolation("short-auction", log, "draw=%d closes its entries in %v with accepted_time=%v and deadline=%v", id, current, timer.accepted, timer.deadline)
 			return
-		case isDue && previous.drops[id].takesEntries:
+		case isDue && !isDeferred && previous.drops[id].takesEntries:
 			o.countCase("close_of_draw")
 		}
 	}

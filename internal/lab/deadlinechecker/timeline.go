@@ -1,6 +1,7 @@
 package deadlinechecker
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -22,7 +23,12 @@ const (
 	maxEntryInterval = time.Second
 	gracePeriod      = 10 * time.Second
 	maxGraceDuration = time.Minute
+	// timerInterval is the cell time in which a shard settles at least one due object.
+	timerInterval = time.Second / 4000
 )
+
+// maxBacklogDuration is the time to settle 256 objects, which is more than a simulated shard has due at once.
+const maxBacklogDuration = 256 * timerInterval
 
 // dropState is a shard's copy of a drop. The zero value is that of an unknown one.
 type dropState struct {
@@ -49,6 +55,8 @@ type entry struct {
 	hasOpenTime, isGap, refusesWrites bool
 	// elapsed is the open time since the previous entry, and openTime the sum of that. No deadline is due before graceEnd.
 	elapsed, openTime, cutoff, graceEnd time.Duration
+	// backlogStart is the cell time of the last entry that left no due timer, or zero if this entry left none.
+	backlogStart hlc.Timestamp
 
 	isTradingOff   bool
 	tradingVersion hlc.Timestamp
@@ -59,6 +67,11 @@ type entry struct {
 }
 
 func (e *entry) isInGracePeriod() bool { return e.openTime < e.graceEnd }
+
+// mayDeferSettlement reports whether the documented rate of settlements lets a due object stay open after the entry.
+func (e *entry) mayDeferSettlement() bool {
+	return e.backlogStart != 0 && e.cellTime.Sub(e.backlogStart) < maxBacklogDuration
+}
 
 // String returns the entry's true time, as the simulator's log has it.
 func (e *entry) String() string { return fmt.Sprintf("the entry at %s", formatTime(e.appliedAt)) }
@@ -85,6 +98,9 @@ func (t *timeline) appendEntry(view economy.View, output *economy.Output, trueTi
 	next := entry{appliedAt: trueTime, cellTime: view.Clock.Now, hasOpenTime: view.Version >= format.Version4, isGap: view.FollowsGap, refusesWrites: view.RefusesWrites, drops: readDrops(view)}
 	if next.advanceOpenTime(previous); maps.Equal(next.drops, previous.drops) {
 		next.drops = previous.drops
+	}
+	if timer, handle := view.Timers.Peek(); handle != 0 && timer.Deadline <= next.cellTime {
+		next.backlogStart = cmp.Or(previous.backlogStart, previous.cellTime)
 	}
 	for _, value := range view.Settings.ListSwitches() {
 		if value.Feature == command.FeatureTrading {

@@ -129,7 +129,7 @@ func (w *workload) crowdDraw(id uint64, terms *sunreachv1.CreateDrop) {
 // cancelAfterSeed polls the draw id, whose close any gap or delay moves. Once its creator has every close,
 // it sends cancellation during the round trip in which the shards report their tickets.
 func (w *workload) cancelAfterSeed(id uint64, cancellation *sunreachv1.WriteRequest) {
-	w.startRead(nil, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: id}}}, func(response *sunreachv1.ReadResponse) {
+	w.readBeforeWrite(&sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: id}}}, func(response *sunreachv1.ReadResponse) {
 		switch drop := response.GetDrop(); {
 		case drop.GetState() == "drawing" && !drop.GetStale():
 			w.scheduleRequest(w.random.drawDuration(0, 100*time.Millisecond), func() { w.issueWrite(w.drawPlayer(), cancellation, nil) })
@@ -176,9 +176,7 @@ func (w *workload) issueReversal(*player) {
 		return
 	}
 	query := &sunreachv1.ListDropWinnersRequest{DropId: drawRecent(w.random, w.drops)}
-	w.unfinishedCount++
-	w.startRead(nil, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDropWinners{ListDropWinners: query}}, func(response *sunreachv1.ReadResponse) {
-		w.unfinishedCount--
+	w.readBeforeWrite(&sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDropWinners{ListDropWinners: query}}, func(response *sunreachv1.ReadResponse) {
 		if winners := response.GetDropWinnerPage().GetWinners(); len(winners) > 0 {
 			winner := drawElement(w.random, winners)
 			buyer := w.players[slices.IndexFunc(w.players, func(candidate *player) bool { return candidate.id == winner.Player })]

@@ -222,9 +222,7 @@ func (w *workload) issueFreeze(actor *player) {
 // issueCompensation corrects one of a player's recent ledger entries, which may be pruned meanwhile.
 func (w *workload) issueCompensation(actor *player) {
 	query := &sunreachv1.ReadRequest_ListLedgerEntries{ListLedgerEntries: &sunreachv1.ListLedgerEntriesRequest{Player: actor.id}}
-	w.unfinishedCount++
-	w.startRead(nil, &sunreachv1.ReadRequest{Query: query}, func(response *sunreachv1.ReadResponse) {
-		w.unfinishedCount--
+	w.readBeforeWrite(&sunreachv1.ReadRequest{Query: query}, func(response *sunreachv1.ReadResponse) {
 		if entries := response.GetLedgerEntryPage().GetEntries(); len(entries) > 0 {
 			w.issueWrite(actor, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_Compensate{Compensate: &sunreachv1.Compensate{
 				CorrectedEntryId: entries[(len(entries)-1)*w.random.IntN(2)].Id, Reason: "support",

@@ -53,6 +53,8 @@ type Options struct {
 	checksDeadlines bool
 	// demotionDelay is that of replication.Tuning.
 	demotionDelay time.Duration
+	// minChunkBytes is a lower bound for the drawn replication.Tuning.SnapshotChunkBytes.
+	minChunkBytes int
 }
 
 // Result is the outcome of one run.
@@ -114,6 +116,10 @@ func Run(options Options) *Result {
 	if isControlSeed(options.Seed) {
 		return runScript(options, drawControlRegions, (*simulation).runControls)
 	}
+	hasOverload := options.Seed%overloadSeedInterval == 0
+	if hasOverload {
+		options.minChunkBytes = overloadChunkBytes
+	}
 	return runScript(options, options.drawRegions, func(s *simulation) {
 		duration := s.random.drawDuration(6*time.Second, 14*time.Second)
 		// A long turn spans several commit rounds, or a change of leader.
@@ -124,7 +130,7 @@ func Run(options Options) *Result {
 		if options.initialVersion < format.Latest {
 			s.scheduleFinalization(duration)
 		}
-		if s.random.drawBool(0.05) {
+		if hasOverload {
 			s.scheduleAfter(s.random.drawDuration(0, duration-time.Second), func() { overloadShard(workload, faults) })
 		}
 		if s.random.drawBool(0.02) {
@@ -144,6 +150,13 @@ func Run(options Options) *Result {
 		workload.replayKeys()
 	})
 }
+
+const (
+	overloadSeedInterval = 19
+	// overloadChunkBytes keeps the chunk count of an overloaded shard near that of the others. A simulated
+	// store write takes up to 20 ms on average whatever its size, so that count sets the time of a transfer.
+	overloadChunkBytes = 8 << 10
+)
 
 // overloadShard sends one player more writes than an entry holds, while its
 // leader's disk stalls, so that admission sheds some.
@@ -172,7 +185,7 @@ func runScript(options Options, getRegions func(source) []topology.RegionSpecifi
 	// By seed, gateways serve no region, the regions of over three nodes, or every region.
 	s.maxDirectNodeCount = [...]int{0, 3, 1}[options.Seed%3]
 	s.buildWorld(getRegions(s.random), cmp.Or(options.initialVersion, format.Latest))
-	s.tuning.DemotionDelay = options.demotionDelay
+	s.tuning.DemotionDelay, s.tuning.SnapshotChunkBytes = options.demotionDelay, max(s.tuning.SnapshotChunkBytes, options.minChunkBytes)
 	if options.checksDeadlines {
 		s.observer = deadlinechecker.NewObserver(s.world.Regions)
 	}

@@ -167,6 +167,15 @@ func (w *workload) replayKeys() {
 	}
 }
 
+// readBeforeWrite keeps the run going until done, which may issue a write, has the answer or nil.
+func (w *workload) readBeforeWrite(request *sunreachv1.ReadRequest, done func(*sunreachv1.ReadResponse)) {
+	w.unfinishedCount++
+	w.startRead(nil, request, func(response *sunreachv1.ReadResponse) {
+		w.unfinishedCount--
+		done(response)
+	})
+}
+
 func (w *workload) readPlayer(target *player) {
 	request := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPlayer{GetPlayer: &sunreachv1.GetPlayerRequest{Player: target.id}}}
 	w.startRead(nil, request, func(response *sunreachv1.ReadResponse) {
