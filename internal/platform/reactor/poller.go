@@ -9,9 +9,11 @@ import (
 
 const (
 	// pollLead is how long before a round its poll is, so that the readers can decode what has arrived.
-	pollLead = time.Millisecond
+	// A long round has up to twice that, because a request that misses it waits longer.
+	pollLead      = time.Millisecond
+	leadsPerRound = 6
 	// pollGracePeriod is how long after a poll the Poller waits for the next Schedule.
-	pollGracePeriod = pollLead + 2*time.Millisecond
+	pollGracePeriod = 2*pollLead + 2*time.Millisecond
 	// A socket that has maxDeferredSizeBytes at a poll needs more than pollLead to be decoded,
 	// and amortizes its wake-ups anyway. Its next busyReadCount reads are not deferred.
 	maxDeferredSizeBytes = 32 << 10
@@ -43,7 +45,7 @@ func (p *Poller) Schedule(delay time.Duration) {
 			p.timer = time.AfterFunc(math.MaxInt64, p.pollSockets)
 		}
 		p.isScheduled, p.isActive = true, true
-		p.timer.Reset(delay - pollLead)
+		p.timer.Reset(delay - min(max(delay/leadsPerRound, pollLead), 2*pollLead))
 	}
 }
 

@@ -111,7 +111,7 @@ func TestInputWaitsForPollButNotForAnotherSchedule(t *testing.T) {
 	transferByte(t, writer, reader)
 	const delay = 200 * time.Millisecond
 	startedAt := time.Now()
-	poller.Schedule(delay + pollLead)
+	poller.Schedule(delay + 2*pollLead)
 	if transferByte(t, writer, reader); time.Since(startedAt) < delay {
 		t.Errorf("the read ended after %v, expected it at the poll after %v", time.Since(startedAt), delay)
 	}

@@ -48,11 +48,11 @@ type receivedFrame struct {
 // inputs is what other goroutines have queued for the next cycle.
 type inputs struct {
 	calls []*rpc.Call
-	// firstQueuedAt is when the first input was queued, or zero.
-	firstQueuedAt time.Time
-	frames        []receivedFrame
-	frameBytes    int
-	tasks         []func()
+	// dueAt is when the first input should have started a cycle, or zero. The wait for a commit round precedes it.
+	dueAt      time.Time
+	frames     []receivedFrame
+	frameBytes int
+	tasks      []func()
 }
 
 func (i *inputs) isEmpty() bool { return len(i.calls)+len(i.frames)+len(i.tasks) == 0 }
@@ -90,11 +90,12 @@ type eventLoop struct {
 	onStalledNodes func([]topology.NodeID)
 	stalledNodes   []topology.NodeID
 
-	mutex      sync.Mutex
-	hasSpace   sync.Cond
-	queued     inputs
-	isSleeping bool
-	isBatching bool
+	mutex       sync.Mutex
+	hasSpace    sync.Cond
+	queued      inputs
+	isSleeping  bool
+	isBatching  bool
+	sleepEndsAt time.Time
 	// awaitedPeers owe this node the results of forwarded calls.
 	awaitedPeers []topology.NodeID
 	isStopped    bool
@@ -156,7 +157,7 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 			l.poller.Schedule(roundAt - monotonic - endedAt.Sub(now))
 			l.rounds.Publish(now.Add(roundAt-monotonic), l.engine.GetSteadyInterval())
 		}
-		if timeout := deadline - monotonic - time.Since(now); timeout > 0 && l.beginSleep() {
+		if timeout := deadline - monotonic - time.Since(now); timeout > 0 && l.beginSleep(now.Add(deadline-monotonic)) {
 			timer.Reset(timeout)
 			select {
 			case <-l.wake:
@@ -168,8 +169,8 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 
 func (l *eventLoop) recordQueueDelay(current *inputs, turnDelay time.Duration, now time.Time) {
 	sample := turnDelay
-	if !current.firstQueuedAt.IsZero() {
-		sample = max(sample, now.Sub(current.firstQueuedAt))
+	if !current.dueAt.IsZero() {
+		sample = max(sample, now.Sub(current.dueAt))
 	}
 	sample = min(sample, maxQueueDelaySample)
 	weight := min(1, float64(now.Sub(l.cycleStartedAt))/float64(queueDelayTimeConstant))
@@ -177,10 +178,10 @@ func (l *eventLoop) recordQueueDelay(current *inputs, turnDelay time.Duration, n
 	l.queueDelay.Add(int64(weight * float64(int64(sample)-l.queueDelay.Load())))
 }
 
-func (l *eventLoop) beginSleep() bool {
+func (l *eventLoop) beginSleep(endsAt time.Time) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.isSleeping, l.isBatching = l.queued.isEmpty(), l.engine.IsBatching()
+	l.isSleeping, l.isBatching, l.sleepEndsAt = l.queued.isEmpty(), l.engine.IsBatching(), endsAt
 	l.awaitedPeers = l.engine.AppendAwaitedPeers(l.awaitedPeers[:0])
 	return l.isSleeping
 }
@@ -199,10 +200,12 @@ func (l *eventLoop) stop() {
 
 // unlockAndWake releases the mutex after an input was queued.
 func (l *eventLoop) unlockAndWake(isUrgent bool) {
-	if l.queued.firstQueuedAt.IsZero() {
-		l.queued.firstQueuedAt = time.Now()
-	}
 	needsWake := l.isSleeping && (isUrgent || !l.isBatching)
+	if l.isSleeping && !needsWake {
+		l.queued.dueAt = l.sleepEndsAt
+	} else if now := time.Now(); l.queued.dueAt.IsZero() || now.Before(l.queued.dueAt) {
+		l.queued.dueAt = now
+	}
 	l.isSleeping = l.isSleeping && !needsWake
 	l.mutex.Unlock()
 	if needsWake {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
@@ -77,5 +78,20 @@ func TestOnlyUrgentInputsWakeABatchingLoop(t *testing.T) {
 				t.Errorf("%s with isBatching=%t: isWoken=%t, expected %t", name, isBatching, isWoken, expected)
 			}
 		}
+	}
+}
+
+func TestQueueDelayExcludesTheWaitForARound(t *testing.T) {
+	const roundDelay, lateness = 12 * time.Millisecond, 3 * time.Millisecond
+	for isUrgent, expected := range map[bool]time.Duration{false: lateness, true: roundDelay + lateness} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			loop := newEventLoop()
+			loop.isSleeping, loop.isBatching, loop.sleepEndsAt = true, true, time.Now().Add(roundDelay)
+			loop.submit([]*rpc.Call{{}}, false)
+			loop.submit([]*rpc.Call{{}}, isUrgent)
+			if loop.recordQueueDelay(&loop.queued, 0, time.Now().Add(roundDelay+lateness)); time.Duration(loop.queueDelay.Load()) != expected {
+				t.Errorf("is_urgent=%t: queue_delay=%v, expected %v", isUrgent, time.Duration(loop.queueDelay.Load()), expected)
+			}
+		})
 	}
 }
