@@ -15,6 +15,12 @@ wake-up fetches its code and data again. Clients sent a message per millisecond 
 | Acknowledgements | They wait for the frame of a round's messages |
 | Forwarded calls | They and their results wake the loop at once. Otherwise each would wait for a round of both nodes |
 
+Two mistakes were found after the first version:
+
+- The probe compared its 50 ms with the whole period, so the short rounds of a drop's burst looked like a closed loop, and the cell used 3.5 cores instead of 2.0 for the next seconds.
+  It now compares 200 ms, and long rounds end only after two such results.
+- The node's queue delay included the wait for the round, which alone was above the 5 ms up to which a node counts as idle.
+
 Not built: a client that computes the phase from its own round trip. A deferred read hides a message's arrival time, so every estimate includes the client's own margin, and drifts.
 
 ## Each change's gain

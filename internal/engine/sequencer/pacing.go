@@ -21,6 +21,8 @@ const (
 	probeDuration = 50 * time.Millisecond
 	// minClosedLoopGain is the ratio of the two request rates from which the callers count as waiting for their answers.
 	minClosedLoopGain = 1.6
+	// closedLoopProbeCount such probes in a row end long rounds. A single one may have met the end of a burst.
+	closedLoopProbeCount = 2
 
 	// The averages forget with these time constants. A burst must show at once,
 	// and a single stall must not.
@@ -47,8 +49,8 @@ type RoundPacer struct {
 	commitLatency               time.Duration
 	isBusy, isLong              bool
 
-	// isOpenLoop is set once the last probe has shown that the requests arrive at their own rate.
-	isOpenLoop          bool
+	// remainingProbeCount is positive while a recent probe has shown that the requests arrive at their own rate.
+	remainingProbeCount int
 	shortRate, longRate workRate
 	// nextDecisionAt is the cell's time at the end of the next probe.
 	nextDecisionAt time.Duration
@@ -91,7 +93,7 @@ func (p *RoundPacer) RecordRound(round Round) {
 	case p.isBusy && phase < 2*probeDuration:
 		p.isLong = phase >= probeDuration
 	default:
-		p.isLong = p.isOpenLoop
+		p.isLong = p.remainingProbeCount > 0
 	}
 }
 
@@ -110,14 +112,20 @@ func (p *RoundPacer) compareRates(elapsed, cellTime time.Duration) {
 	if p.isLong {
 		rate = &p.longRate
 	}
-	rate.count, rate.duration = rate.count+p.workCount, rate.duration+elapsed
+	// The load may change over a longer time.
+	if p.nextDecisionAt-cellTime <= 4*probeDuration {
+		rate.count, rate.duration = rate.count+p.workCount, rate.duration+elapsed
+	}
 	if p.isBusy && cellTime < p.nextDecisionAt && cellTime >= p.nextDecisionAt-probePeriod {
 		return
 	}
 	if !p.isBusy {
-		p.isOpenLoop = false
+		p.remainingProbeCount = 0
 	} else if p.shortRate.duration > 0 && p.longRate.duration > 0 {
-		p.isOpenLoop = p.shortRate.getPerSecond() < minClosedLoopGain*p.longRate.getPerSecond()
+		p.remainingProbeCount = max(p.remainingProbeCount-1, 0)
+		if p.shortRate.getPerSecond() < minClosedLoopGain*p.longRate.getPerSecond() {
+			p.remainingProbeCount = closedLoopProbeCount
+		}
 	}
 	p.shortRate, p.longRate = workRate{}, workRate{}
 	p.nextDecisionAt = (cellTime - 2*probeDuration).Truncate(probePeriod) + probePeriod + 2*probeDuration

@@ -72,6 +72,28 @@ func TestSteadyRoundsEndWithABurstOrWithTheLoad(t *testing.T) {
 	}
 }
 
+func TestBurstIsNotTakenForAClosedLoop(t *testing.T) {
+	t.Parallel()
+	for offset := time.Duration(0); offset < probePeriod; offset += probeDuration {
+		var pacer RoundPacer
+		runRounds(&pacer, 2*probePeriod+offset, newOpenLoop(10_000), Round{})
+		runRounds(&pacer, time.Second, newOpenLoop(2*amortizedWorkPerSecond), Round{})
+		if longShare := runRounds(&pacer, 2*probePeriod, newOpenLoop(10_000), Round{}); longShare < 0.9 {
+			t.Errorf("offset=%v: long_share=%.2f after a burst, expected at least 0.9", offset, longShare)
+		}
+	}
+}
+
+func TestClosedLoopEndsLongRounds(t *testing.T) {
+	t.Parallel()
+	var pacer RoundPacer
+	runRounds(&pacer, 2*probePeriod, newOpenLoop(10_000), Round{})
+	runRounds(&pacer, (closedLoopProbeCount+1)*probePeriod, newClosedLoop(100), Round{})
+	if longShare := runRounds(&pacer, probePeriod, newClosedLoop(100), Round{}); longShare > 0.05 {
+		t.Errorf("long_share=%.2f, expected only the probe's", longShare)
+	}
+}
+
 func TestBriefStallKeepsTheInterval(t *testing.T) {
 	t.Parallel()
 	var pacer RoundPacer
