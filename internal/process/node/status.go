@@ -61,6 +61,9 @@ func (n *Node) GetStatus(ctx context.Context, request *sunreachv1.GetNodeStatusR
 		return status, err
 	}
 	var group errgroup.Group
+	if !request.GetOmitBalancedItems() {
+		group.SetLimit(1) // Formatting the totals of every asset would otherwise occupy all processors.
+	}
 	for _, replica := range status.Replicas {
 		inspect := func(step func(*economy.State)) error {
 			return n.runTotalsStep(ctx, topology.ShardID(replica.Shard), step)

@@ -37,6 +37,8 @@ const (
 	WaitingReads
 	// LedgerExports counts open exports of the ledger.
 	LedgerExports
+	// StatusScans counts the running status reads that total every asset.
+	StatusScans
 	resourceCount
 )
 
@@ -94,6 +96,7 @@ var (
 		Queries:       {max: maxQueryCount, policy: refuseExcess, pool: "writers"},
 		ItemQueries:   {max: maxItemQueryCount, policy: refuseExcess, pool: "writers"},
 		LedgerExports: {max: maxLedgerExportCount, policy: refuseExcess, pool: "writers"},
+		StatusScans:   {max: 1, policy: waitInOrder, pool: "writers"},
 	}}
 )
 
@@ -111,6 +114,7 @@ var limitsByRole = map[auth.Role]roleLimits{
 		Queries:       {max: maxQueryCount, policy: refuseExcess, pool: "readers"},
 		ItemQueries:   {max: maxItemQueryCount, policy: refuseExcess, pool: "readers"},
 		LedgerExports: {max: maxLedgerExportCount, policy: refuseExcess, pool: "readers"},
+		StatusScans:   {max: 1, policy: waitInOrder, pool: "readers"},
 		WaitingReads:  {max: 1 << 16, policy: refuseExcess, pool: "readers"},
 	}},
 	// The size is far above any request that a player may make, and needs no limit on DecodingBytes.

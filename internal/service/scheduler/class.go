@@ -23,6 +23,8 @@ const (
 	ClassScan
 	// ClassOperator is an operator's action. It is never refused.
 	ClassOperator
+	// ClassExport is a message of an export. It is bulk work that is never refused.
+	ClassExport
 	classBulk
 	classBulkScan
 	classCount
@@ -67,6 +69,7 @@ var policies = [classCount]policy{
 	ClassDrop:     {pool: poolLive, share: 0.25, maxWait: maxDropWait, maxLength: maxDropLength},
 	ClassScan:     {pool: poolScan, share: 1, bulkClass: classBulkScan, maxWait: maxOtherWait},
 	ClassOperator: {pool: poolOperator, share: 1, maxWait: math.MaxInt64},
+	ClassExport:   {pool: poolBulk, share: 2, maxWait: math.MaxInt64, isPaced: true},
 	classBulk:     {pool: poolBulk, share: 2, maxWait: maxOtherWait, maxLength: maxBulkLength, isPaced: true},
 	classBulkScan: {pool: poolScan, share: 0.25, maxWait: maxOtherWait, maxLength: maxBulkLength, isPaced: true},
 }

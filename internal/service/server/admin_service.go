@@ -21,6 +21,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/service/limits"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -31,6 +32,7 @@ type adminService struct {
 	sunreachv1.UnsafeAdminServiceServer
 	backend  Backend
 	verifier *auth.Verifier
+	accounts *limits.Accounts
 	// serving is the Server's.
 	serving context.Context
 	// readOnlyCaptureSlots has a *semaphore.Weighted for each topology.ShardID.
@@ -60,6 +62,13 @@ func (a *adminService) captureShard(ctx context.Context, id topology.ShardID, cu
 }
 
 func (a *adminService) GetNodeStatus(ctx context.Context, request *sunreachv1.GetNodeStatusRequest) (*sunreachv1.NodeStatus, error) {
+	if !request.GetOmitTotals() {
+		reservation, err := a.accounts.Find(ctx).Reserve(ctx, limits.Cost{Resource: limits.StatusScans, Amount: 1})
+		if err != nil {
+			return nil, err
+		}
+		defer reservation.Release()
+	}
 	status, err := a.backend.GetStatus(ctx, request)
 	if err == nil {
 		status.TokenKeyIds, status.IssuerOldestKeyIds = a.verifier.ListKeyIDs()

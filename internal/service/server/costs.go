@@ -30,6 +30,12 @@ const (
 	fanOutCost = 2
 )
 
+// exportBytesPerUnit has the streams whose messages are bulk work. A ledger's entries are decoded, and a shard's records only copied.
+var exportBytesPerUnit = map[string]int{
+	sunreachv1.HistoryService_ExportLedger_FullMethodName: diskBytesPerUnit,
+	sunreachv1.AdminService_ExportShard_FullMethodName:    4096,
+}
+
 // estimateWrite returns the charge of a write. A write's cost is known before it runs.
 func (b *callBuilder) estimateWrite(translated *command.Command, sizeBytes int, isBulk bool) rpc.Charge {
 	class := scheduler.ClassWrite

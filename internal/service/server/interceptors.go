@@ -171,7 +171,7 @@ func (s *Server) guardUnary(fullMethod string, handler grpc.MethodHandler) grpc.
 func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 	return s.serveAdmitted(stream.Context(), info.FullMethod, func(ctx context.Context) error {
 		return s.runWithMessage(ctx, limits.StreamBytes, func(ctx context.Context) error {
-			guarded := &guardedStream{ServerStream: stream, server: s, ctx: ctx, principal: auth.FromContext(ctx), unsent: s.newUnsentResponses(ctx)}
+			guarded := &guardedStream{ServerStream: stream, server: s, ctx: ctx, fullMethod: info.FullMethod, principal: auth.FromContext(ctx), unsent: s.newUnsentResponses(ctx)}
 			if guarded.unsent != nil {
 				defer guarded.unsent.chargeAccount()
 			}
@@ -214,8 +214,9 @@ func (s *Server) serveStream(service any, guarded *guardedStream, info *grpc.Str
 // batch, it sends nothing once the token is no longer valid.
 type guardedStream struct {
 	grpc.ServerStream
-	server *Server
-	ctx    context.Context
+	server     *Server
+	ctx        context.Context
+	fullMethod string
 	// principal is nil for a public RPC.
 	principal *auth.Principal
 	isBatch   bool
@@ -231,6 +232,7 @@ func (g *guardedStream) RecvMsg(message any) error {
 
 func (g *guardedStream) SendMsg(message any) error {
 	if g.principal != nil && !g.isBatch {
+		g.server.paceExport(g.ctx, g.fullMethod, message)
 		if failure := checkValidity(g.principal); failure != nil {
 			return convertError(failure)
 		}

@@ -124,9 +124,23 @@ func (t *unaryTicket) startCalls([]*rpc.Call) { t.isStarted <- true }
 
 func (t *unaryTicket) Complete([]*rpc.Call) { t.isStarted <- false }
 
+func (s *Server) newTicket(ctx context.Context) *unaryTicket {
+	return &unaryTicket{server: s, flow: s.openFlow(ctx, false), isStarted: make(chan bool, 1)}
+}
+
+// paceExport waits until the node has spare capacity for a message that the stream of fullMethod is about to send, if that is an export.
+func (s *Server) paceExport(ctx context.Context, fullMethod string, message any) {
+	bytesPerUnit, isExport := exportBytesPerUnit[fullMethod]
+	if sized, hasSize := message.(interface{ SizeVT() int }); isExport && hasSize {
+		ticket := s.newTicket(ctx)
+		defer ticket.close()
+		ticket.waitForStart(ctx, &rpc.Call{Charge: rpc.Charge{Class: uint8(scheduler.ClassExport), Estimate: uint32(1 + sized.SizeVT()/bytesPerUnit)}})
+	}
+}
+
 // openTicket is shedLoad for a single request. It returns nil for a refusal. The caller closes a ticket.
 func (s *Server) openTicket(ctx context.Context, kind grpccodec.Kind, request grpccodec.Message) *unaryTicket {
-	ticket := &unaryTicket{server: s, flow: s.openFlow(ctx, false), isStarted: make(chan bool, 1)}
+	ticket := s.newTicket(ctx)
 	pressure := s.scheduler.GetPressure(ticket.flow, 1, time.Since(s.startedAt))
 	if !pressure.MayWait {
 		return ticket

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/service/limits"
 	"github.com/sulvane/sunreach/internal/service/scheduler"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
@@ -276,6 +278,32 @@ func TestJobFinishesWithoutDelayingAnotherClientOfItsToken(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestExportIsPacedOnlyBesideOtherRequests(t *testing.T) {
+	t.Parallel()
+	const messageCount = 200
+	message := &sunreachv1.LedgerBatch{Cursor: strings.Repeat("x", 256<<10)}
+	runModel(t, modelCapacity, func(t *testing.T, model *nodeModel) {
+		model.server.accounts = limits.NewAccounts(limits.Config{})
+		measureExport := func(groups ...*modelGroup) (duration time.Duration) {
+			var export sync.WaitGroup
+			model.run(time.Second, groups...)
+			export.Go(func() {
+				startedAt := time.Now()
+				for range messageCount {
+					model.server.paceExport(t.Context(), sunreachv1.HistoryService_ExportLedger_FullMethodName, message)
+				}
+				duration = time.Since(startedAt)
+			})
+			model.run(3*time.Second, groups...)
+			export.Wait()
+			return duration
+		}
+		if alone, beside := measureExport(), measureExport(model.addGroup("a", encodeTransfers(1, "", ""))); alone > 0 || beside < 500*time.Millisecond || beside > 3*time.Second {
+			t.Errorf("the export took %v alone and %v beside writes, expected 0s and 500ms to 3s", alone, beside)
+		}
+	})
 }
 
 func TestExcessUnaryReadsAreRefusedWithoutEffect(t *testing.T) {

@@ -191,7 +191,7 @@ func New(config Config) *Server {
 	if err := s.gateway.HandlePath(http.MethodPost, "/v1/batch", s.serveHTTPBatch); err != nil {
 		panic(fmt.Sprintf("register the constant route of a batch: %v", err))
 	}
-	sunreachv1.RegisterAdminServiceServer(s, &adminService{backend: config.Backend, verifier: config.Verifier, serving: s.serving, readCatalog: s.readCatalog})
+	sunreachv1.RegisterAdminServiceServer(s, &adminService{backend: config.Backend, verifier: config.Verifier, accounts: s.accounts, serving: s.serving, readCatalog: s.readCatalog})
 	RegisterHTTPRoutes(s, sunreachv1.RegisterAdminServiceHandlerClient, sunreachv1.NewAdminServiceClient)
 	grpc_health_v1.RegisterHealthServer(s, s.healthServer)
 	reflection.Register(s.grpcServer)
