@@ -3,7 +3,7 @@ package relay
 import "time"
 
 const (
-	minBacklogWindowSizeBytes, maxBacklogWindowSizeBytes = 2 << 10, 512 << 10
+	minBacklogWindowSizeBytes, maxBacklogWindowSizeBytes = 1 << 10, 512 << 10
 	// targetQueueDelay is how long a backlog may make live frames wait in the network.
 	targetQueueDelay = 50 * time.Millisecond
 	// A window grows by maxWindowFactor while pings wait less than idleQueueDelay, and shrinks by at most minWindowFactor at a time.
@@ -14,7 +14,7 @@ const (
 	// maxDrainDuration is half of the time that the guarantee of delivery allows.
 	maxDrainDuration = 15 * time.Second
 	// maxTransferDrainDuration replaces it for the transfer lane beside a backlog, which gets the last second of the cut at once.
-	maxTransferDrainDuration = 2 * time.Second
+	maxTransferDrainDuration = 3 * time.Second
 )
 
 // Path is what pings show of the link to a shard's region.

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	minSegmentSizeBytes, maxSegmentSizeBytes = 1 << 10, 32 << 10
+	minSegmentSizeBytes, maxSegmentSizeBytes = 512, 32 << 10
 	// A channel's unapplied bytes are bounded by its window, so the receiver
 	// grants credit by applying. At a 250 ms round trip a live window carries
 	// about 100,000 messages/s. A backlog's channel has a backlogWindow.

@@ -31,7 +31,7 @@ const (
 	bulkRateStep             = 2500
 	bulkRateDecreaseFactor   = 0.8
 	// Bulk work slows down while inputs wait more than bulkDelayFactor times their usual delay, plus bulkDelayMargin.
-	bulkDelayFactor, bulkDelayMargin = 1.25, 300 * time.Microsecond
+	bulkDelayFactor, bulkDelayMargin = 1.25, 500 * time.Microsecond
 	// usualDelayIntervalCount is the time constant of the usual delay.
 	usualDelayIntervalCount = 80
 	// bulkBurstDuration is how much of its rate bulk work may start at once, and bulkWindow how much may be running.
