@@ -28,3 +28,67 @@ What the product does differently from that prototype:
 - **Only a stall that a verdict covers is capped in the `stalling` sum.** Capping all of them would need a third retransmission to find a lossy node.
 - **Every election starts with quick retries,** also after a kill or a step-down. Two simulator cases failed at first. A verdict on the previous leader restarted a
   campaign that was about to succeed. And a congested node's quick pre-vote succeeded a second late, and deposed the winner; such a node now keeps the long delays.
+
+## What each part gains
+
+One cell at 20,000 writes/s with two processors per node, on 8 CPUs of a shared machine, with seven stalls. One run each.
+
+| | Worst write p99 around a stall, ms | Duplicate attempts |
+| --- | --- | --- |
+| The verdict alone | 705; most stalls cost 315 to 410. The generator fell behind | 13,292 |
+| Clients are told | 71 to 85, and once 133 in the following second | 3,225 |
+
+The verdict comes 55 to 64 ms after the last frame, and the election takes 1 to 13 ms more.
+At 32,000 writes/s the worst seconds were 154 and 188 in two runs, both invalid for their send lag. They mostly followed the stall's own second, at a survivor that led three
+shards and used 1.5 to 1.8 of its two processors. So a cell needs the headroom to serve from two nodes.
+
+At full scale, on a quiet machine of 32 vCPUs, without exemptions. Every run was valid, and had no violation and no election but those of its faults.
+
+| Scenario | Worst bystander p99, ms | Writes | Reads | The drop's shard |
+| --- | --- | --- | --- | --- |
+| `stall`, seed 11 | 92 | 87 | 79 | 92 |
+| `stall`, seed 13 | 100 | 94 | 85 | 100 |
+| `launch-day-cell-kill`, down for 16 s | 86 | 77 | 86 | 77 |
+
+An ordinary second has about 70 ms for writes. The kill's second had a search p99 of 160 ms, and the return cost nothing visible.
+Two untried ways to about 10 ms less: a promise of 15 ms during steady rounds, which would also make shorter pauses elect, and sending moved requests before the next round is due.
+
+With 70,000 writes/s offered to nodes of one processor, goodput was 33,300 writes/s, against 34,900 for the same binary at cluster version 3, which has no verdicts.
+Both had two leader changes in 20 s. That is one run each, on a shared machine.
+
+## Telling clients
+
+| Option | Verdict |
+| --- | --- |
+| Move a node's attempts in each message that names it, unless it has just answered | Replaced. Acting once per stream and verdict needs no such guard, and also moves attempts that were sent before the node's last message |
+| Move watches and event streams at once | Not tried. A drop has tens of thousands per node, just when the successors are busiest. They move after 100 ms |
+| HTTP clients keep a stream to a second node | Rejected: it doubles the connections of idle clients, and would keep a Node.js process alive |
+| HTTP clients ask a second node while theirs has owed a response for 30 ms | Chosen. It costs at most a request per second. The cell tells its whole region, so any endpoint can answer |
+| Send each message between regions to the leader's successor too | Not built. It doubles the WAN traffic to save one round trip per stall |
+
+## A stalled disk
+
+The loop keeps sending frames, so peers suspect nothing. The node compares its own write with the durations in its peers' reports, and hands over, which needs no write of its own.
+Applying entries that only the followers have stored would avoid even that, but Raft releases only stable entries, and a checkpoint could then pass the log.
+The first version fired on every write of a disk that always took 90 ms, so the node's own usual duration now counts too. This is tested in the simulator only.
+
+## Why a stall cost several times its length
+
+With one node of three down at 26,000 writes/s, on a shared machine, one run each:
+
+| Stall, ms | Before: write p99, read p99 | After |
+| --- | --- | --- |
+| 300 | 467, 508 | 385, 365 |
+| 600 | 1,065, 803 | 1,016, 713 |
+| 1,000 | 1,311, and reads failed | 1,589, 1,229 |
+| Duplicate attempts; requests refused | 216,084; 5,576 | 31,440; 0 |
+
+The other survivor called itself isolated after 400 ms and stepped down after 600. Clients then retried every request about every 80 ms, until the resumed node shed load.
+Both waits are now 1.5 s while every majority needs the silent peer. That removed the refusals and six sevenths of the duplicates, but not the rest of the excess,
+and the longest stall's writes got slower, probably because no reads were shed.
+
+That rest was not profiled. It fits the backlog: the nodes were about 60% busy, so a stall leaves 0.6 times its length in work, and a request that needs several
+steps waits behind that work at least once. With all nodes up, the backlog is that of 55 ms, whatever the stall's length, which is why the amplification is gone there.
+
+A backlog can also look like slowness: a restarted node was flagged for it, and got its shards back only after 20 s. After a verdict, a node now counts no slow window
+until it has caught up, and declines searches and shards meanwhile. A restarted node keeps the backoff, because it is also rebuilding its index. This was not measured alone.

@@ -4,8 +4,10 @@
 
 **Cause.** The other two machines take over its work, and every commit needs both. So a stall of either delays every shard, where a third replica would hide it.
 
-**Not fixed.** A write cannot be acknowledged from one disk, so a cell of three has no remedy for the second part. A cell of five keeps a spare replica, and larger machines
-leave room for the first part.
+**The first part is gone.** In one run of `launch-day-cell-kill` with the node down for 16 s, the p99 of those seconds was at most 77 ms after the kill's own second
+([fast-failover.md](../fast-failover.md)). The survivors also no longer refuse requests during a stall.
+
+**Not fixed.** A write cannot be acknowledged from one disk, so a cell of three has no remedy for the second part. A cell of five keeps a spare replica.
 
 **Test.** The expected failure `TestCellWithoutOneMachineHidesAShortStallOfAFollower` in `internal/lab/simulator`: a follower's pause of 200 ms delays no write beyond 150 ms with three
-machines, and one by 201 ms with two. The simulator has no CPU cost, so the added load needs `node-loss` at full scale.
+machines, and one by 201 ms with two. `TestCellOfFiveHidesAStallWhileOneNodeIsDown` shows the remedy.
