@@ -33,3 +33,30 @@ None of the new tests found a bug in the product.
 | Pauses after an auction's old close let a freeze cancel it | Nobody wins during downtime. The reproduction bounds the extension only from below; `testdata/drop/pauses.txt` has the exact one |
 
 No released fixture changed. The checker's own `history.txt` gained two operator actions, which the stricter rule of version 2 counts.
+
+## Demotion, early elections, turns and the scheduler
+
+A model that wrote none of these changes read them, as diffs from c0a5e35b. The economy's tests were moved, and were compared only by name.
+
+| Change | Verdict |
+| --- | --- |
+| The simulator and `TestRandomFaults` gained an operator who overrides a lost quorum | **Weaker, and replaced.** It also overrode a survivor that had not restarted, which would have hidden a failed substitution. It now requires `!HasRecovered`, the one documented case |
+| The promise check counts a grace period in the shard's open time (`certainShardStops`) | Right. The product and `deadlinechecker`, which shares no code with it, have that rule. In the reported case the gap ended at 185.5 s and trading was off for 0.5 s, so the bound is 196.0 s, and the sale was at 197.18 s. A pause still stops the auction's own duration, and the upper bound is unchanged |
+| `TestNoElectionWithoutLeaderFailure` pauses a busy leader for 30 ms instead of 300 | Follows the new rule. The 300 ms remain for an idle node, and `TestVersion3HasNoEarlyElectionUntilItIsFinalized` has 200 ms |
+| `TestOverrideDropsFloorOfSilentNode` isolates the leader for 20 ms instead of 100 | As strict: the shard must still have no leader until the override, which shows that the floor was set |
+| `TestEitherOfTwoRemainingVotersHasEveryWrite` | Stricter: it has no override |
+| `TestMajorityServesAfterRestartsBeforeTheDemotion` | Only renamed, and still an expected failure of K27 |
+| `TestRoundsDoNotReadRetainedLogOfUnchangedShard` waits 10 s instead of 2 | As strict. Only the setup waits, and the log is retained for a learner too |
+| The replacement tests and two override tests set the demotion delay to an hour | Their assertions are the same, for the membership that they were written for. Demotions during replacements are in the simulator and `TestRandomFaults` |
+| `TestDevFaultsAppearInStatus` has no override | `TestOneCommandRecoversCellAfterPowerLossWithoutOneNode` has it |
+| The simulated client retries `upgrade_not_finalized` | As strict: a node that keeps answering so fails the 30 s limit |
+| A stalled simulated disk does not block apply | Right: a turn reads no disk |
+| `TestOpeningDoesNotDependOnClocksOfReceivingRegion` has no slow key lookups | With one, the early buy gets `unavailable`, as documented, and never `ok`. The expected codes are the same |
+| `TestCellWithNearlyFullDisksAbandonsAnOperatorsKey` first waits 1 s | The same assertions. Each is on one attempt, which a leadership transfer could refuse |
+| The checker skips an order's credit in transit | `orders.go` marks that order instead, and the audit counts the value |
+| `TestShedRequestsAreRefusedWithoutEffect` | Follows the scheduler: every request either reaches the backend or is `overloaded`, and the counts must be equal |
+| The limit of 16 exports left `TestStreamsRejectBadInput`; pools of queries are per role | Follows the new rule. `limits_test.go` and `roles_test.go` have the limit |
+| Tests of pacing, the heap's percentage, `AcquireMachine`, `AppendAvailable` and `CountIndexNodes` | Those mechanisms are gone, and their successors have tests |
+| The tests of K30, K37, K50, K51 and K54, and the cost of an absent key | Stricter: ordinary tests with the same or tighter limits |
+
+The three changes of the simulator in [simulator.md](../simulator.md#false-alarms-at-the-rate-of-one-in-a-thousand-seeds) are that reader's own.

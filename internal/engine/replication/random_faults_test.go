@@ -90,7 +90,7 @@ func (c *cluster) continueFromRestartedSurvivors() {
 	c.runFor(6 * time.Second)
 	for _, n := range c.nodes {
 		for _, status := range n.process.host.GetStatus().Replicas {
-			if status.HasLostQuorum && !status.IsPlaced {
+			if status.HasLostQuorum && !status.IsPlaced && !status.HasRecovered {
 				n.process.runCycle(func() { c.requireNoError(n.process.host.OverrideQuarantine(status.Shard)) })
 			}
 		}

@@ -74,6 +74,8 @@ type ReplicaStatus struct {
 	// IsReady means that the replica is a caught-up voter with a leader and all history, so that
 	// another node of the cell may be stopped, or lose its disk.
 	IsReady bool
+	// HasRecovered means that the shard no longer depends on anything that this replica may have lost before its start.
+	HasRecovered bool
 	// LacksHistory means that the replica has the live state, and is copying its history.
 	LacksHistory bool
 	// IsPlaced means that the membership equals the world's placement.
@@ -150,6 +152,7 @@ func (g *group) getStatus() ReplicaStatus {
 		Shard:           g.shard,
 		Replica:         uint64(g.replica),
 		State:           g.getState(),
+		HasRecovered:    g.quarantine.hasRecovered,
 		LacksHistory:    g.repair.LacksHistory(),
 		IsPlaced:        configuration.MatchesPlacement(g.placement),
 		WaitingFor:      g.quarantine.listAwaitedNodes(),
@@ -160,7 +163,7 @@ func (g *group) getStatus() ReplicaStatus {
 		Learners:        replicastore.ListNodes(configuration.Learners),
 		Demoted:         replicastore.ListNodes(configuration.Suspended),
 	}
-	status.IsReady = g.quarantine.hasRecovered && !g.repair.LacksHistory() && (status.State == StateLeader || status.State == StateFollower)
+	status.IsReady = status.HasRecovered && !status.LacksHistory && (status.State == StateLeader || status.State == StateFollower)
 	// No override lowers the floor while a peer that has reached it answers.
 	hasPeerAtFloor := !g.quarantine.isActive && slices.ContainsFunc(status.WaitingFor, func(node topology.NodeID) bool { return g.reports.findFreshReport(node) != nil })
 	status.IsBlocked = len(status.WaitingFor) > 0 && !hasPeerAtFloor && g.host.now-g.election.leaderContactAt >= blockedDelay

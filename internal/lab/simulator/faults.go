@@ -112,9 +112,7 @@ func (f *faultInjector) start(duration time.Duration) {
 	for _, member := range f.listShardMachines(0) {
 		f.saveDisk(member)
 	}
-	if f.tuning.DemotionDelay != 0 {
-		f.continueDemotedShards()
-	}
+	f.continueDemotedShards()
 	maxInterval := drawElement(f.random, []time.Duration{600 * time.Millisecond, 1500 * time.Millisecond, 3 * time.Second})
 	firstAt := time.Duration(0)
 	if f.random.drawBool(0.12 * float64(len(openings))) {

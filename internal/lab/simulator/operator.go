@@ -248,7 +248,7 @@ func (f *faultInjector) continueDemotedShards() {
 		for _, status := range process.engine.Host().GetStatus().Replicas {
 			hasReplacedVoter := slices.ContainsFunc(status.Voters, func(id topology.NodeID) bool { return f.machines[id-1].isReplaced })
 			hasOtherCell := len(f.world.ListRegionNodes(member.region)) > len(f.world.FindShardCell(status.Shard).Nodes)
-			if status.HasLostQuorum && !status.IsPlaced && (hasReplacedVoter || hasOtherCell && f.world.Version > 1) {
+			if status.HasLostQuorum && !status.IsPlaced && !status.HasRecovered && (hasReplacedVoter || hasOtherCell && f.world.Version > 1) {
 				process.post(func() {
 					err := process.engine.Host().OverrideQuarantine(status.Shard)
 					f.logger.Info("overriding a lost quorum", "node", member.id, "shard", status.Shard, "error", err)
