@@ -40,7 +40,10 @@ func TestSlowRefreshesLimitTheirOverlap(t *testing.T) {
 				time.Sleep(dropRefreshInterval)
 			}
 			calls.Wait()
-			if time.Sleep(time.Second); len(reader.topics)+reader.callCount+reader.runningCount != 0 {
+			time.Sleep(time.Second)
+			reader.mutex.Lock()
+			defer reader.mutex.Unlock()
+			if len(reader.topics)+reader.callCount+reader.runningCount != 0 {
 				t.Errorf("case=%+v leaves %d topics, %d calls and %d refreshes", test, len(reader.topics), reader.callCount, reader.runningCount)
 			}
 		})
