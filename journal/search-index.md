@@ -211,6 +211,10 @@ A write of `launch-day` has 0.6 searches on one node, and 0.27 changes on each i
 Four trees instead of six, with the world's searches merging at most 64 groups of categories, were reasoned through and not built. They would save a quarter of the memory and a third
 of each change, but a search without an item type would start at 800 roots instead of 20.
 
+| Bug | Cause | Fix |
+| --- | --- | --- |
+| One listing with 1 KiB of attributes and 32 properties took its shard out of every search. A model found it by testing the unreleased build | The index rejected a listing over 2,048 bytes as malformed, a copy of the item's limits from before properties | The arena stores any size that the feed can frame, with four size classes per doubling above 512 bytes. `TestListingWithTheLargestItemStateIsSearchable` builds its listing from the item's own limits |
+
 ## Searches in stages
 
 In `one-cell` a search cost about 21 µs, against 3 to 6 in the benchmark, and a third of them had a goroutine of their own for a name or a token. The searches of a message now share a goroutine, one view of the watermarks and one wait

@@ -3,10 +3,16 @@ package search
 import (
 	"encoding/binary"
 	"iter"
+	"math/bits"
 )
 
 const (
-	sizeClassStepBytes  = 16
+	// Size classes are sizeClassStepBytes apart up to maxSmallSlotSizeBytes. Each later doubling has 1<<largeClassBitCount.
+	sizeClassStepBytes    = 16
+	maxSmallSlotSizeBytes = 512
+	largeClassBitCount    = 2
+	// sizeClassCount covers strings of math.MaxUint16 bytes.
+	sizeClassCount      = 64
 	arenaChunkSlotCount = 256
 	// slotHeaderSizeBytes is the length prefix of each string. It is zero in a free slot.
 	slotHeaderSizeBytes = 2
@@ -16,18 +22,30 @@ const (
 // counted through all chunks, plus one. The zero value addresses none.
 type location uint32
 
-// arena stores short, non-empty byte strings in size classes, without a pointer per string.
+// arena stores non-empty byte strings in size classes, without a pointer per string.
 type arena struct {
 	// Each chunk has arenaChunkSlotCount slots of one size.
 	chunks [][]byte
-	// freeSlots is indexed by the size of a slot, in units of sizeClassStepBytes.
-	freeSlots [(maxListingSizeBytes+slotHeaderSizeBytes)/sizeClassStepBytes + 2][]location
+	// freeSlots is indexed by size class.
+	freeSlots [sizeClassCount][]location
 }
 
-func (a *arena) allocate(class int) location {
+// findSizeClass returns the smallest class whose slots have at least sizeBytes, and their size.
+func findSizeClass(sizeBytes int) (class, slotSizeBytes int) {
+	if sizeBytes <= maxSmallSlotSizeBytes {
+		class = (sizeBytes + sizeClassStepBytes - 1) / sizeClassStepBytes
+		return class, class * sizeClassStepBytes
+	}
+	bitCount := bits.Len(uint(sizeBytes - 1))
+	shift, doublingCount := bitCount-1-largeClassBitCount, bitCount-bits.Len(maxSmallSlotSizeBytes)
+	stepCount := (sizeBytes-1)>>shift + 1
+	return maxSmallSlotSizeBytes/sizeClassStepBytes + (doublingCount-1)<<largeClassBitCount + stepCount, stepCount << shift
+}
+
+func (a *arena) allocate(class, slotSizeBytes int) location {
 	freeSlots := a.freeSlots[class]
 	if len(freeSlots) == 0 {
-		a.chunks = append(a.chunks, make([]byte, arenaChunkSlotCount*class*sizeClassStepBytes))
+		a.chunks = append(a.chunks, make([]byte, arenaChunkSlotCount*slotSizeBytes))
 		for offset := range arenaChunkSlotCount {
 			freeSlots = append(freeSlots, location(len(a.chunks)*arenaChunkSlotCount-offset))
 		}
@@ -40,7 +58,8 @@ func (a *arena) allocate(class int) location {
 func (a *arena) free(stored location) {
 	slot := a.getSlot(stored)
 	binary.LittleEndian.PutUint16(slot, 0)
-	a.freeSlots[len(slot)/sizeClassStepBytes] = append(a.freeSlots[len(slot)/sizeClassStepBytes], stored)
+	class, _ := findSizeClass(len(slot))
+	a.freeSlots[class] = append(a.freeSlots[class], stored)
 }
 
 func (a *arena) getSlot(stored location) []byte {
@@ -50,13 +69,13 @@ func (a *arena) getSlot(stored location) []byte {
 }
 
 // store replaces the string at stored, if any, with a copy of data, which has at
-// most maxListingSizeBytes. The location changes only with the size class.
+// most math.MaxUint16 bytes. The location changes only with the size class.
 func (a *arena) store(stored location, data []byte) location {
-	if class := (slotHeaderSizeBytes + len(data) + sizeClassStepBytes - 1) / sizeClassStepBytes; stored == 0 {
-		stored = a.allocate(class)
-	} else if len(a.getSlot(stored)) != class*sizeClassStepBytes {
+	if class, slotSizeBytes := findSizeClass(slotHeaderSizeBytes + len(data)); stored == 0 {
+		stored = a.allocate(class, slotSizeBytes)
+	} else if len(a.getSlot(stored)) != slotSizeBytes {
 		a.free(stored)
-		stored = a.allocate(class)
+		stored = a.allocate(class, slotSizeBytes)
 	}
 	slot := a.getSlot(stored)
 	binary.LittleEndian.PutUint16(slot, uint16(len(data)))

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/hlc"
@@ -20,9 +21,8 @@ const (
 	itemPriceRow
 )
 
-// maxListingSizeBytes bounds the body of an itemListing. The longest has 1 KiB
-// of attributes and about 500 bytes of names and numbers.
-const maxListingSizeBytes = 2048
+// MaxDocumentSizeBytes is what an item's length prefix leaves for a listing's document. The index has no lower limit.
+const MaxDocumentSizeBytes = math.MaxUint16 - math.MaxUint8
 
 const listingIDSizeBytes = 8
 
@@ -86,7 +86,7 @@ func decodeListing(body []byte) (Listing, error) {
 		UnitPrice: int64(decoder.ReadUvarint()),
 		ClosesAt:  hlc.Timestamp(decoder.ReadUvarint()),
 	}
-	if decoder.Err() != nil || documentOffset != len(body)-decoder.Len() || len(body) > maxListingSizeBytes {
+	if decoder.Err() != nil || documentOffset != len(body)-decoder.Len() {
 		return Listing{}, fmt.Errorf("listing id=%d: %w", listing.ID, wire.ErrMalformed)
 	}
 	listing.Document = getDocument(body)

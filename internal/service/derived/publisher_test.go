@@ -2,7 +2,9 @@ package derived
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +15,8 @@ import (
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/index/search"
 	"github.com/sulvane/sunreach/internal/service/feed"
 )
 
@@ -149,5 +153,30 @@ func TestTextSearchNamesTheRegionOfAnUnknownItemType(t *testing.T) {
 		if response := service.readListings(request); response.GetError() != nil || !slices.Equal(response.GetListingPage().GetMissingRegions(), expected) {
 			t.Errorf("search {%v}: response = %v, expected missing_regions=%q", request, response, expected)
 		}
+	}
+}
+
+func TestListingWithTheLargestItemStateIsSearchable(t *testing.T) {
+	t.Parallel()
+	state := command.ItemState{Attributes: bytes.Repeat([]byte{'x'}, command.MaxAttributesSizeBytes), Version: math.MaxUint64, IsSoulbound: true}
+	for index := range command.MaxPropertyCount {
+		state.Properties = append(state.Properties, command.Property{Name: fmt.Appendf(nil, "%0*d", command.MaxPropertyNameSizeBytes, index), Value: math.MinInt64})
+	}
+	service := New(topology.Layout{{Name: "europe", ShardCount: 1}}, catalogBackend{assets: catalog.GetDefault()}, slog.New(slog.DiscardHandler))
+	loadEmptyReplica(t, service, 1)()
+	image := economy.ListingImage{Listing: economy.Listing{ID: 2, State: economy.ListingOpen, Asset: catalog.GetDefault().FindAsset("sunblade").ID, Currency: 1, Quantity: 1, UnitPrice: 1}}
+	image.Attributes = state.Append(nil)
+	service.OnApply(0, 2, &economy.Output{Timestamp: 2, ListingChanges: []economy.ListingImage{image}})
+	if err := service.mirror.ApplyRegion(0, time.Now()); err != nil {
+		t.Fatal(err)
+	}
+	page := &sunreachv1.ListingPage{}
+	encoded, _ := service.readListings(&sunreachv1.SearchListingsRequest{}).GetListingPage().MarshalVT()
+	if err := page.UnmarshalVT(encoded); err != nil || len(page.GetListings()) != 1 || len(page.GetListings()[0].GetItem().GetProperties()) != command.MaxPropertyCount {
+		t.Fatalf("page = %v, expected one listing with %d properties: err=%v", page, command.MaxPropertyCount, err)
+	}
+	// The margin is for the names and numbers that this listing lacks.
+	if sizeBytes := page.GetListings()[0].SizeVT(); sizeBytes > search.MaxDocumentSizeBytes/2 {
+		t.Errorf("the listing has %d bytes, expected at most half of the %d that a feed can carry", sizeBytes, search.MaxDocumentSizeBytes)
 	}
 }
