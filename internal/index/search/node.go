@@ -3,6 +3,7 @@ package search
 import (
 	"math/bits"
 
+	"github.com/sulvane/sunreach/internal/base/prefetch"
 	"github.com/sulvane/sunreach/internal/economy/flat"
 )
 
@@ -87,6 +88,7 @@ type treeStore struct {
 	// laterShardWords continues summary.firstShardWord of the leaves and of the inner nodes.
 	laterShardWords [2]flat.Array[uint64]
 	lastVersion     uint32
+	prefetches      prefetch.Queue
 	// getPositions returns those of an entry's listing.
 	getPositions func(*entry) *positions
 }

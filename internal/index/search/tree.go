@@ -3,6 +3,8 @@ package search
 import (
 	"math/bits"
 	"slices"
+
+	"github.com/sulvane/sunreach/internal/base/prefetch"
 )
 
 // A leaf with at most maxMergeSourceCount entries joins a sibling, if that then has at most maxMergedCount.
@@ -118,6 +120,11 @@ func findMedian(entries []entry, by order) Key {
 // splitLeaf moves the upper half of a full leaf to a new one.
 func (t *treeStore) splitLeaf(root *nodeID, id nodeID) {
 	full := t.getLeaf(id)
+	// Three in four of the entries move, and each has its positions in another cache line.
+	for index, entries := 0, t.blocks.getEntries(full.entries); index < leafCapacity; index++ {
+		prefetch.AddLine(&t.prefetches, t.getPositions(&entries[index]))
+	}
+	t.prefetches.Flush()
 	upperID, median := t.allocateLeaf(full.tree), findMedian(t.blocks.getEntries(full.entries), full.tree.getOrder())
 	t.blocks.growBlock(&t.getLeaf(upperID).entries, leafCapacity/2)
 	t.moveEntries(upperID, full, median)
