@@ -208,12 +208,15 @@ One run of `BenchmarkFullSizeIndex`, the three builds at the same time on a shar
 
 A write of `launch-day` has 0.6 searches on one node, and 0.27 changes on each index node of the world. So the slower searches cost about 1 µs per write, and the changes save 3 µs in one cell.
 
+On 18 machines, splits were 12% of applying changes. Prefetching the moved entries' positions gave 4.1, 3.3 and 3.0 µs per change against 4.0, 3.8 and 4.3, and a load of 16 s against 20, at the same time on a shared machine.
+
 Four trees instead of six, with the world's searches merging at most 64 groups of categories, were reasoned through and not built. They would save a quarter of the memory and a third
 of each change, but a search without an item type would start at 800 roots instead of 20.
 
 | Bug | Cause | Fix |
 | --- | --- | --- |
 | One listing with 1 KiB of attributes and 32 properties took its shard out of every search. A model found it by testing the unreleased build | The index rejected a listing over 2,048 bytes as malformed, a copy of the item's limits from before properties | The arena stores any size that the feed can frame, with four size classes per doubling above 512 bytes. `TestListingWithTheLargestItemStateIsSearchable` builds its listing from the item's own limits |
+| That shard stayed out after the listing was cancelled, and `status` said ok | All replicas discarded it alike, so none had a snapshot for the others | A replica publishes a discarded shard again, at most every 10 s, and `status` names it meanwhile. Skipping only the bad record was rejected: a page would lack a listing without naming its region |
 
 ## Searches in stages
 

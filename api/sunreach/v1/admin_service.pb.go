@@ -608,10 +608,12 @@ type FeedStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Region string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
 	// The index has all of the region's shards.
-	Loaded        bool    `protobuf:"varint,2,opt,name=loaded,proto3" json:"loaded,omitempty"`
-	LagMs         float64 `protobuf:"fixed64,3,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Loaded bool    `protobuf:"varint,2,opt,name=loaded,proto3" json:"loaded,omitempty"`
+	LagMs  float64 `protobuf:"fixed64,3,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// The index has discarded a shard of the region because its feed was malformed, and has not loaded it again.
+	HasDiscardedShard bool `protobuf:"varint,4,opt,name=has_discarded_shard,json=hasDiscardedShard,proto3" json:"has_discarded_shard,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FeedStatus) Reset() {
@@ -663,6 +665,13 @@ func (x *FeedStatus) GetLagMs() float64 {
 		return x.LagMs
 	}
 	return 0
+}
+
+func (x *FeedStatus) GetHasDiscardedShard() bool {
+	if x != nil {
+		return x.HasDiscardedShard
+	}
+	return false
 }
 
 // CodeCount counts one result code.
@@ -1972,12 +1981,13 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x14disk_available_bytes\x18\xaa\x01 \x01(\x04R\x12diskAvailableBytes\x12'\n" +
 	"\x0fdisk_size_bytes\x18\xab\x01 \x01(\x04R\rdiskSizeBytes\x12)\n" +
 	"\x10disk_nearly_full\x18\xac\x01 \x01(\bR\x0ediskNearlyFull\x12*\n" +
-	"\x10catalog_revision\x18\xad\x01 \x01(\x04R\x0fcatalogRevision\"S\n" +
+	"\x10catalog_revision\x18\xad\x01 \x01(\x04R\x0fcatalogRevision\"\x83\x01\n" +
 	"\n" +
 	"FeedStatus\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x16\n" +
 	"\x06loaded\x18\x02 \x01(\bR\x06loaded\x12\x15\n" +
-	"\x06lag_ms\x18\x03 \x01(\x01R\x05lagMs\"5\n" +
+	"\x06lag_ms\x18\x03 \x01(\x01R\x05lagMs\x12.\n" +
+	"\x13has_discarded_shard\x18\x04 \x01(\bR\x11hasDiscardedShard\"5\n" +
 	"\tCodeCount\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"\x95\a\n" +

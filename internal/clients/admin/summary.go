@@ -178,6 +178,11 @@ func (s *WorldStatus) addNode(node *NodeReport) {
 		report.Reachable = report.Reachable && link.Reachable
 		report.RoundTripMilliseconds = max(report.RoundTripMilliseconds, link.RoundTripMs)
 	}
+	for _, feed := range node.Status.GetFeeds() {
+		if feed.GetHasDiscardedShard() {
+			s.addProblem("the search index of node %s lacks a shard of region %s, whose feed was malformed; the node's log has the cause", node.Name, feed.GetRegion())
+		}
+	}
 }
 
 func (s *WorldStatus) addShard(shard topology.ShardID, replicas []replicaReport) {

@@ -66,6 +66,9 @@ func TestSummaryNamesEachProblem(t *testing.T) {
 		change  func([]NodeReport)
 	}{
 		{HealthDegraded, "node east-1-b does not answer", func(n []NodeReport) { n[1].Status = nil }},
+		{HealthDegraded, "the search index of node east-1-a lacks a shard of region west", func(n []NodeReport) {
+			n[0].Status.Feeds = []*sunreachv1.FeedStatus{{Region: "west", HasDiscardedShard: true}}
+		}},
 		{HealthUnavailable, "shard east/0 has no leader", func(n []NodeReport) { n[0].Status = nil }},
 		{HealthDegraded, "region west cannot reach region east", func(n []NodeReport) { n[4].Status.Links[0].Reachable = false }},
 		{HealthDegraded, "topology version 2", func(n []NodeReport) { n[1].Status.TopologyVersion = 2 }},

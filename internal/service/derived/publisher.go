@@ -18,6 +18,8 @@ import (
 
 const (
 	summaryInterval = time.Second
+	// republicationInterval is the least time between two snapshots of a shard that the index has discarded. Each occupies its replica.
+	republicationInterval = 10 * time.Second
 	// A rescan occupies the event loop for about 0.2 ms at a time.
 	rescanStepPlayerCount = 2000
 	rescanStepInterval    = time.Millisecond
@@ -38,6 +40,8 @@ type publisher struct {
 	lacksCurrency bool
 	encoder       listingEncoder
 	payload       []byte
+	// republishedAt is the timestamp of the last snapshot of a discarded shard.
+	republishedAt hlc.Timestamp
 }
 
 func updateTracker(tracker *leaderboard.Tracker, shard topology.ShardID, change economy.ScoreChange) {
@@ -122,6 +126,10 @@ func (s *Service) OnApply(shard topology.ShardID, index uint64, output *economy.
 	// missing part from another replica. Publishing then succeeds again.
 	if err := s.mirror.Publish(shard, previousIndex, p.position, p.payload); errors.Is(err, feed.ErrRewound) {
 		// The Mirror got the lost entries from a peer, so no other source may have the shard's contents.
+		s.publishSnapshot(shard, p.position, &p.encoder)
+	} else if err != nil && s.mirror.IsDiscarded(shard) && output.Timestamp.Sub(p.republishedAt) >= republicationInterval {
+		// Every replica publishes the same changes, so the other sources may have discarded the shard too.
+		p.republishedAt = output.Timestamp
 		s.publishSnapshot(shard, p.position, &p.encoder)
 	}
 }

@@ -180,3 +180,25 @@ func TestListingWithTheLargestItemStateIsSearchable(t *testing.T) {
 		t.Errorf("the listing has %d bytes, expected at most half of the %d that a feed can carry", sizeBytes, search.MaxDocumentSizeBytes)
 	}
 }
+
+func TestDiscardedShardIsReportedAndPublishedAgain(t *testing.T) {
+	t.Parallel()
+	service := New(topology.Layout{{Name: "europe", ShardCount: 2}}, catalogBackend{assets: catalog.GetDefault()}, slog.New(slog.DiscardHandler))
+	service.role.Store(&role{isIndexNode: true})
+	loadEmptyReplica(t, service, 1)()
+	// The index rejects a listing of another shard.
+	foreign := []economy.ListingImage{{Listing: economy.Listing{ID: topology.NewObjectID(1, 7), State: economy.ListingOpen, Asset: 100, Currency: 1, Quantity: 1, UnitPrice: 1}}}
+	for index, step := range []struct {
+		elapsed     time.Duration
+		changes     []economy.ListingImage
+		isDiscarded bool
+	}{{0, foreign, true}, {time.Second, nil, false}, {2 * time.Second, foreign, true}, {3 * time.Second, nil, true}, {time.Second + republicationInterval, nil, false}} {
+		service.OnApply(0, uint64(2+index), &economy.Output{Timestamp: hlc.FromTime(time.Unix(1000, 0).Add(step.elapsed)), ListingChanges: step.changes})
+		err, status := service.mirror.ApplyRegion(0, time.Now()), &sunreachv1.NodeStatus{}
+		service.AddStatus(status)
+		isLoaded := service.mirror.GetStatus(0).Watermarks[0] != 0
+		if (err != nil) != (step.changes != nil) || status.GetFeeds()[0].GetHasDiscardedShard() != step.isDiscarded || isLoaded == step.isDiscarded {
+			t.Fatalf("step %d has err=%v, loaded=%t and feeds=%v, expected discarded=%t", index, err, isLoaded, status.GetFeeds(), step.isDiscarded)
+		}
+	}
+}

@@ -17,6 +17,9 @@ func (s *Service) AddStatus(status *sunreachv1.NodeStatus) {
 		if watermark := s.mirror.GetStatus(region).Watermark; watermark != 0 && s.index.IsSearchable() {
 			feedStatus.Loaded, feedStatus.LagMs = true, max(0, s.backend.GetCellTime().Sub(watermark.Time()).Seconds()*1000)
 		}
+		for index := range s.layout[region].ShardCount {
+			feedStatus.HasDiscardedShard = feedStatus.GetHasDiscardedShard() || s.mirror.IsDiscarded(topology.NewShardID(region, index))
+		}
 		status.Feeds = append(status.Feeds, feedStatus)
 	}
 }

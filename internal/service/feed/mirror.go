@@ -33,6 +33,8 @@ type shardFeed struct {
 	// These two mirror the log, for readers that take no lock.
 	hasPendingSnapshot atomic.Bool
 	headTimestamp      atomic.Int64
+	// isDiscarded is set from a malformed update until the View has applied a snapshot.
+	isDiscarded atomic.Bool
 	// publishedAt is the timestamp of the last entry from the local replica.
 	publishedAt atomic.Int64
 }
@@ -125,6 +127,11 @@ func (m *Mirror) Receive(update Update) error {
 		return fmt.Errorf("feed update has unknown kind=%d", update.Kind)
 	}
 	return nil
+}
+
+// IsDiscarded reports whether the View has rejected an update of shard, and has applied no snapshot of it since.
+func (m *Mirror) IsDiscarded(shard topology.ShardID) bool {
+	return m.getShard(shard).isDiscarded.Load()
 }
 
 // GetCursor returns the cursor from which the Mirror subscribes to shard.

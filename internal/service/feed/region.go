@@ -217,6 +217,7 @@ func (m *Mirror) finishApply(feed *shardFeed, reached Position, err error) hlc.T
 	feed.mutex.Lock()
 	defer feed.unlockLog()
 	log := &feed.log
+	feed.isDiscarded.Store(err != nil)
 	if log.applied = reached; err != nil {
 		*log = changeLog{}
 	}
