@@ -56,6 +56,21 @@ Two untried ways to about 10 ms less: a promise of 15 ms during steady rounds, w
 With 70,000 writes/s offered to nodes of one processor, goodput was 33,300 writes/s, against 34,900 for the same binary at cluster version 3, which has no verdicts.
 Both had two leader changes in 20 s. That is one run each, on a shared machine.
 
+## On separate machines
+
+Two runs of `launch-day` at full scale on 18 shared machines had no injected fault, and 60 and 4 leader changes in 30 s, returns included. Their worst seconds were 182 and 97 ms.
+In the second, the one machine that was inspected lost 9% to 15% of its CPU time to its host, and its longest stop for a collection in either was 10 ms.
+So the verdicts were probably of real pauses. But most were short: of 57 deposed leaders, 39 learned of their successor within 15 ms of its election, and none later than 80 ms.
+Such a failover gains nothing, and leaves a node with three shards instead of two for 2 s. The 182 ms were at such a node, 1.3 s after the verdict, with no election or duplicate
+at that moment. Their cause was not found.
+
+**So "no election in a healthy world" holds on a quiet machine and in the simulator, and not on those hosts.** Two changes were not tried, because only such machines can judge them:
+
+| Change | Expected gain | Expected cost |
+| --- | --- | --- |
+| Remember for a minute a peer's pauses that ended within 100 ms, and raise its timeout to at most 80 ms | About two thirds of these failovers | 25 ms more for a long stall of that machine |
+| Return the shards after 300 ms if the stall was short | A quarter of the time on two nodes | A starved node gets shards before it is found to be slow |
+
 ## Telling clients
 
 | Option | Verdict |
