@@ -2,8 +2,10 @@ package catalog
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -136,4 +138,31 @@ func TestDecodeSharesOnlyEqualCatalogs(t *testing.T) {
 	if first == nil || first != second || len(third.ListAssets()) != 3 {
 		t.Errorf("decoded %p and %p from one encoding and %d assets from another, expected one catalog and 3 assets", first, second, len(third.ListAssets()))
 	}
+}
+
+func BenchmarkLargeCatalog(b *testing.B) {
+	assets := []Asset{{ID: 1, Name: "gold", DisplayName: "Gold", Category: "misc", Kind: KindCurrency, BalanceLimit: 1}}
+	for id := range AssetID(MaxAssetCount - 2) {
+		assets = append(assets, Asset{ID: id + 2, Name: fmt.Sprint("worn_iron_helmet_", id), DisplayName: "Helmet", Category: "misc", Kind: KindStackable, BalanceLimit: 1})
+	}
+	large, err := New(GetDefault().GetRules(), assets)
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.Run("find_asset", func(b *testing.B) {
+		var name []byte
+		// Each name depends on the previous result, so that the cache misses do not overlap.
+		for id := AssetID(0); b.Loop(); {
+			name = strconv.AppendUint(append(name[:0], "worn_iron_helmet_"...), uint64(id), 10)
+			id = (large.FindAsset(string(name)).ID + 7917) % (MaxAssetCount - 2)
+		}
+	})
+	b.Run("add_asset", func(b *testing.B) {
+		patch := &contents{rules: large.rules, assets: []Asset{{ID: MaxAssetCount, Name: "rune", DisplayName: "Rune", Category: "misc", Kind: KindStackable, BalanceLimit: 1}}}
+		for b.Loop() {
+			if _, err := large.buildPatched(patch); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
 }
