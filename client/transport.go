@@ -47,6 +47,10 @@ func openTransport(ctx context.Context, address string, options Options) (batchT
 				return transport, connection, greeting, nil
 			}
 			_ = connection.Close()
+			// Without TLS there is no negotiation, and a proxy may close a connection that is not HTTP/2 without sending anything.
+			if options.TLS == nil && status.Code(err) == codes.Unavailable && ctx.Err() == nil {
+				continue
+			}
 		}
 		if !errors.Is(err, framed.ErrUnsupported) {
 			break

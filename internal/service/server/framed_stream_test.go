@@ -225,6 +225,30 @@ func TestClientUsesFramesOrFallsBackToGRPC(t *testing.T) {
 	}
 }
 
+func TestClientFallsBackToGRPCIfAProxyClosesItsConnection(t *testing.T) {
+	t.Parallel()
+	world := servertest.Start(t, servertest.Options{NodeCount: 1})
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		return strictProxySocket{socket}, err
+	}
+	connected, err := client.Connect(t.Context(), client.Options{Addresses: []string{world.Nodes[0].GRPCAddress}, Token: world.Token, Timeout: time.Minute, DialContext: dial})
+	requireSuccess(t, err)
+	defer connected.Close()
+	_, err = connected.Write(t.Context(), servertest.NewTransfer("europe:1", ""))
+	requireSuccess(t, err)
+}
+
+// strictProxySocket closes itself instead of sending the opening of a framed stream.
+type strictProxySocket struct{ net.Conn }
+
+func (s strictProxySocket) Write(data []byte) (int, error) {
+	if len(data) > 0 && framed.Kind(data[0]) == framed.KindOpen {
+		return len(data), s.Close()
+	}
+	return s.Conn.Write(data)
+}
+
 // observedSocket reports the first byte that it reads.
 type observedSocket struct {
 	net.Conn
