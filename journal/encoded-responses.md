@@ -28,6 +28,8 @@ Cloning the query of a handler that may outlive its call cost 0.7; the call now 
 
 **A mistake.** A slow stream replaces further responses by refusals, to bound its memory. With pooled buffers that kept each response's memory. We found it by rereading the bounds.
 
+Dropping the reused messages after every write above 1 KiB made large mints a tenth of a node's allocations while a world was seeded. Only an invalid write drops them now.
+
 Searches' and watches' strings are still allocated, as are a listing's item and a write's `wait_ms`. The Go client allocates a key for a write without one, and one `ReadResponse` for each read, which its documentation says is not reused.
 
 ## Stacks by asset ID

@@ -161,6 +161,6 @@ func (r *batchReader) buildWrite(call *rpc.Call, element []byte) (failure *proto
 	if err == nil {
 		failure = r.builder.buildWrite(call, request)
 	}
-	r.writes.releaseRequest(len(element))
+	r.writes.releaseRequest(len(element), err == nil && failure == nil)
 	return failure, err
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -35,7 +36,7 @@ func TestReusedMessagesKeepNothingOfEarlierRequests(t *testing.T) {
 		if actual, err := writes.decodeRequest(encoded); err != nil || !proto.Equal(actual, expectedWrite) {
 			t.Fatalf("write {%v} with err=%v, expected {%v}", actual, err, expectedWrite)
 		}
-		writes.releaseRequest(len(encoded))
+		writes.releaseRequest(len(encoded), random.IntN(2) == 0)
 
 		encoded = drawEncoded(expectedRead)
 		call := pool.take(classifyRequest(grpccodec.KindRead, encoded), nil)
@@ -56,6 +57,7 @@ func TestFrequentRequestsAreDecodedWithoutAllocations(t *testing.T) {
 	for _, request := range []*sunreachv1.WriteRequest{
 		{Operation: &sunreachv1.WriteRequest_Transfer{Transfer: &sunreachv1.Transfer{Recipient: "europe:2", Amounts: amounts}}},
 		{Operation: &sunreachv1.WriteRequest_Exchange{Exchange: &sunreachv1.Exchange{Sink: amounts, Mint: amounts, Reason: "vendor"}}},
+		{Operation: &sunreachv1.WriteRequest_Mint{Mint: &sunreachv1.Mint{Amounts: slices.Repeat(amounts, 200)}}},
 		{Operation: &sunreachv1.WriteRequest_Buy{Buy: &sunreachv1.Buy{ListingId: 1, Quantity: 1, Currency: "gold"}}},
 	} {
 		request.Player, request.IdempotencyKey = "europe:1", "key"
@@ -71,6 +73,7 @@ func TestFrequentRequestsAreDecodedWithoutAllocations(t *testing.T) {
 			if _, err := writes.decodeRequest(encoded); err != nil {
 				t.Fatal(err)
 			}
+			writes.releaseRequest(len(encoded), true)
 		}
 		call := pool.take(classGetPlayer, nil)
 		if err := decodeQuery(call, encodedRead); err != nil {

@@ -7,8 +7,8 @@ import (
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
 
-// maxReusedWriteSizeBytes bounds the requests whose messages a writeDecoder keeps.
-const maxReusedWriteSizeBytes = 1024
+// These bound the requests whose messages a writeDecoder keeps. Validation bounds the number of a valid one's messages.
+const maxReusedWriteSizeBytes, maxReusedInvalidWriteSizeBytes = maxSmallRequestSizeBytes, 1024
 
 var (
 	exchangeField      = grpccodec.GetFieldNumber[*sunreachv1.WriteRequest]("exchange")
@@ -82,8 +82,8 @@ func (d *writeDecoder) prepareOperation(field protowire.Number) {
 }
 
 // releaseRequest drops the messages of a large request, which may be fifty times its size.
-func (d *writeDecoder) releaseRequest(sizeBytes int) {
-	if sizeBytes > maxReusedWriteSizeBytes {
+func (d *writeDecoder) releaseRequest(sizeBytes int, isValid bool) {
+	if sizeBytes > maxReusedWriteSizeBytes || !isValid && sizeBytes > maxReusedInvalidWriteSizeBytes {
 		*d = writeDecoder{}
 	}
 }
