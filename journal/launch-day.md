@@ -105,3 +105,8 @@ europe and southeast-asia had been flagged as slow, up to 13 times each, and one
 
 Two minutes later, new generators with another seed and no drop ran on the same nodes: baseline 44 ms, worst 58, 49 cores, and ledger reads at 4.3% of the CPU. So the amount of stored history is not the cause.
 It is the busiest players' inventories: see [K30](bugs/K30-aged-world-refuses-requests.md).
+
+## Cluster version 4 on separate machines
+
+**Question.** With workers, aligned rounds, packed inventories and early elections, does the full scale keep 150 ms on 18 machines: in a new world, with a machine lost at the drop's peak, and after 15 minutes?
+One machine of 32 cores cannot hold the nodes and the generators of that load, and has no real links.
