@@ -1,6 +1,6 @@
 # Dividing a node between callers
 
-Every figure is from one run on 8 cores of a shared machine: one cell with `launch-day`'s mix at 6,900 writes/s, and the generator on the same cores.
+Unless stated, a figure is from one run on 8 cores of a shared machine: one cell with `launch-day`'s mix at 6,900 writes/s, and the generator on the same cores.
 
 ## Problem
 
@@ -36,8 +36,28 @@ The worst bystander p99 in ms, against a baseline of 21 ms, or of 44 ms with ali
 
 A million rewards at once also all succeeded with the default options of the TypeScript client (179 s) and the C# client (61 s), on cores that builds were saturating.
 
+One valid run of `noisy-neighbor` on a quiet machine of 32 cores, at 78a33244, had a baseline of 48 ms:
+
+| Callers | Worst bystander p99, ms |
+| --- | --- |
+| Rewards in a closed loop, transfers, inventory pages, trade offers, nested catalogs, compensations | 47 to 52 |
+| Logins, inventory filters, resumed streams | 65 to 78 |
+| A million rewards at once, in 9 s | 87 |
+| Ledger pages, statuses, item histories, unique mints | 82 to 92 |
+| Searches and market reads, which overlapped | 107 |
+| Exports of the ledger and of shards, which overlapped | 135 |
+| Freezes | Some timed out. They lasted into the catalog updates |
+| Eight catalog updates of 20,000 assets | **877**; the run had 59 elections. Not profiled; see [K53](bugs/reports-6-K53-large-catalog.md) |
+
+So most callers miss the target of 15 ms over the baseline. In the runs on 8 cores, a job's worst second was mostly its first, in which it competes as an equal.
+Capping a flow that dominates a pool would shorten that, but a region's only game server dominates it too. That was not tried.
+One run of `stall` on the same machine had 87 ms and no refusal.
+
+Before exports were paced and statuses scanned one at a time, 16 ledger exports gave bystanders 274 ms and 48 statuses 623 ms, on 8 cores.
+
 Wrong guesses:
 
+- **An operator's actions can simply wait.** At 33 units each, a node started 200 freezes a second, because each waits for every region. Their clients timed out, since only a refusal extends a timeout. They now cost 9, and a large backlog of them is bulk work. 2,000 and 10,000 freezes at once then finished in five regions, in 6 and 21 s on busy cores.
 - **The queue delay shows a saturated CPU.** It read 2 ms while searches filled every core, and rose 100 ms later. By then the pool had grown 2.4 times. It now grows only while requests complete.
 - **A correction by real cost is enough.** The cheap searches of a batch end first, and lowered the charges of the costly ones. A search now counts as at least half of its estimate, and costly ones share the small pool of scans.
 - **A pool of 40 ms keeps the goodput.** At three times the capacity of three cores it served 109,000 writes/s, against the shedder's 186,000. With 150 ms while nearly all load is overloaded, another pair of runs gave 117,000 against 111,000.

@@ -21,7 +21,7 @@ const (
 	ClassDrop
 	// ClassScan reads pages from the disk, or is a search that may compute for a millisecond.
 	ClassScan
-	// ClassOperator is an operator's action. It is never refused.
+	// ClassOperator is an operator's action. It is refused only as bulk work.
 	ClassOperator
 	// ClassExport is a message of an export. It is bulk work that is never refused.
 	ClassExport
@@ -68,7 +68,7 @@ var policies = [classCount]policy{
 	ClassHot:      {pool: poolLive, share: 0.25, bulkClass: classBulk, maxWait: maxOtherWait},
 	ClassDrop:     {pool: poolLive, share: 0.25, maxWait: maxDropWait, maxLength: maxDropLength},
 	ClassScan:     {pool: poolScan, share: 1, bulkClass: classBulkScan, maxWait: maxOtherWait},
-	ClassOperator: {pool: poolOperator, share: 1, maxWait: math.MaxInt64},
+	ClassOperator: {pool: poolOperator, share: 1, bulkClass: classBulk, maxWait: math.MaxInt64},
 	ClassExport:   {pool: poolBulk, share: 2, maxWait: math.MaxInt64, isPaced: true},
 	classBulk:     {pool: poolBulk, share: 2, maxWait: maxOtherWait, maxLength: maxBulkLength, isPaced: true},
 	classBulkScan: {pool: poolScan, share: 0.25, maxWait: maxOtherWait, maxLength: maxBulkLength, isPaced: true},

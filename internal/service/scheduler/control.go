@@ -24,7 +24,7 @@ const (
 	// and has served minServedShare of it. The queue delay alone shows a saturated CPU too late.
 	limitGrowthFactor, minServedShare = 1.25, 0.125
 	scanLimit                         = 2048
-	operatorLimit                     = 2048
+	operatorLimit                     = 4096
 
 	// The rates of bulk work are in cost units per second.
 	minBulkRate, maxBulkRate = 6000, 200_000

@@ -111,7 +111,7 @@ func (s *Scheduler) GetPressure(flow *Flow, count int, now time.Duration) (press
 		q, rules := &flow.queues[class], &policies[class]
 		if shared := &s.pools[rules.pool]; rules.maxLength > 0 {
 			pressure.isFull[class] = q.waiting.Len() >= rules.maxLength
-		} else if now < q.overloadedUntil && q.waiting.Len() > 0 && float64(shared.liveWaitingCost) >= maxWaitingRatio*shared.limit {
+		} else if Class(class) != ClassOperator && now < q.overloadedUntil && q.waiting.Len() > 0 && float64(shared.liveWaitingCost) >= maxWaitingRatio*shared.limit {
 			pressure.isFull[class], q.overloadedUntil = true, now+overloadDuration
 		}
 	}

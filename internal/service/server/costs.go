@@ -20,12 +20,13 @@ const (
 	memoryRowsPerUnit    = 32
 	diskRowsPerUnit      = 4
 	diskBytesPerUnit     = 512
-	operatorActionCost   = 32
 	searchCost, scanCost = 4, 4
 	// A search of minScanSearchCost is a scan, of which few run at once.
 	minScanSearchCost = 64
 	// dropRowCost is for each row of list_drops, which joins a shared read.
 	dropRowCost = 4
+	// The bound keeps a catalog update from filling the operators' pool.
+	operatorActionCost, maxOperatorActionCost = 8, 1024
 	// fanOutCost is for each shard that a query asks.
 	fanOutCost = 2
 )
@@ -45,7 +46,7 @@ func (b *callBuilder) estimateWrite(translated *command.Command, sizeBytes int, 
 	}
 	switch operation := translated.Operation; {
 	case operation.IsOperator() || operation == command.OperationAbandonKey && translated.Player.Account == 0:
-		class, cost = scheduler.ClassOperator, cost+operatorActionCost
+		class, cost = scheduler.ClassOperator, min(cost+operatorActionCost, maxOperatorActionCost)
 	case operation == command.OperationBuyDrop || operation == command.OperationEnterDraw:
 		class = scheduler.ClassDrop
 	}

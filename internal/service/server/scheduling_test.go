@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -278,6 +279,19 @@ func TestJobFinishesWithoutDelayingAnotherClientOfItsToken(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A request that waited without a bound would outlast its client's timeout, which only a refusal extends.
+func TestLargeBacklogOfOperatorActionsHasABoundedWait(t *testing.T) {
+	t.Parallel()
+	runModel(t, modelCapacity/10, func(t *testing.T, model *nodeModel) {
+		freeze := grpccodec.AppendMessage(nil, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_FreezePlayer{FreezePlayer: &sunreachv1.FreezePlayer{}}})
+		job := model.addGroup("a", slices.Repeat([][]byte{freeze}, 8192))
+		job.remainingCount, job.inFlightCount = 60_000, 60_000
+		if model.run(6*time.Second, job); job.servedCount != 60_000 || job.worstLatency > 2*time.Second {
+			t.Errorf("served %d with a latency of %v, expected all within 2s of their last attempt", job.servedCount, job.worstLatency)
+		}
+	})
 }
 
 func TestExportIsPacedOnlyBesideOtherRequests(t *testing.T) {
