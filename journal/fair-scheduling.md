@@ -47,13 +47,13 @@ One valid run of `noisy-neighbor` on a quiet machine of 32 cores, at 78a33244, h
 | Searches and market reads, which overlapped | 107 |
 | Exports of the ledger and of shards, which overlapped | 135 |
 | Freezes | Some timed out. They lasted into the catalog updates |
-| Eight catalog updates of 20,000 assets | **877**; the run had 59 elections. Not profiled; see [K53](bugs/reports-6-K53-large-catalog.md) |
+| Eight catalog updates of 20,000 assets | **877**; the run had 59 elections. The profile is in [K53](bugs/reports-6-K53-large-catalog.md) |
 
 So most callers miss the target of 15 ms over the baseline. In the runs on 8 cores, a job's worst second was mostly its first, in which it competes as an equal.
 Capping a flow that dominates a pool would shorten that, but a region's only game server dominates it too. That was not tried.
 One run of `stall` on the same machine had 87 ms and no refusal.
 
-Before exports were paced and statuses scanned one at a time, 16 ledger exports gave bystanders 274 ms and 48 statuses 623 ms, on 8 cores.
+Before exports were paced and statuses scanned one at a time, 16 ledger exports gave bystanders 274 ms and 48 statuses 623 ms, on 8 cores. With those changes and one region, they gave 47 and 152 ms against a baseline of 48, and costly searches 49 ms.
 
 Wrong guesses:
 

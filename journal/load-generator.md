@@ -43,6 +43,9 @@ For 600 nodes, three things grew with the world. A status carried every replica'
 second. Every health poll fetched and parsed the topology from every node. Each client dialled all nodes of its region for the
 routes, and again every second while one was down. Polls now omit the totals and reuse the topology, and a client knows six seeds.
 
+With aligned rounds and plain frames, the generator of `stall` used 4.4 cores, or 59 µs for each write and its reads, on a quiet machine. Its profile around a drop's peak is flat:
+decoding responses, recording the history, faulting in fresh memory and scheduling goroutines have 6% to 10% each. Nothing was changed, and `launch-day --scale 1` was not tried on one machine.
+
 ## Stalls in the first collections
 
 `backlog-leader-loss` and `backlog-slow-link` once had a worst bystander p99 of 274 and 238 ms, and `backlog-isolation` 116 ms. We suspected the failover, the

@@ -78,7 +78,7 @@ So a backlog's window now follows the pings: about once per round trip it is mul
 | Pings, with a floor that drains the channel's peak in 15 s | The floor is also the initial window, so a large backlog needs no slow start. In the simulator's test, remote buys went from 1.7 s to 1.24 s |
 | **The same for the transfer lane beside a backlog, with 3 s** | Within 150 ms of their baseline. The rest had been the last second of the cut, which joins the transfer lane at once |
 
-The cost is that a drain over a fast link takes some round trips to reach its full rate, and that the cut's last second of transfers takes up to 3 s.
+Only the simulator has run it. The cost is that a drain over a fast link takes some round trips to reach its full rate, and that the cut's last second of transfers takes up to 3 s.
 
 ## Bytes
 

@@ -18,6 +18,9 @@ Since the fix of [ledger-2](ledger-2-queued-catalog-updates.md) it takes about 0
 **Open.** Some work still grows with the catalog: the digest on the first shard, the record in the next checkpoint, and a copy of the assets for each patch that changes one.
 So 20 such patches that arrive together stop a region of six shards for 1.3 s at 200,000 assets. Removing that needs another representation of the catalog, which was not tried.
 
+In `noisy-neighbor`, updates of 20,000 assets each gave writes a p99 of 180 to 380 ms and reads up to 700 ms (one cell on 8 shared cores, one run). The profile of all processes had 16% in rebuilding
+the name index, inside searches by name, which wait for it, and 13% in `reserveCatalog` and `applyCatalogPatch`, which a shard's other requests wait for. Neither is a caller's queue, so [the scheduler](../fair-scheduling.md) cannot help.
+
 **Cost.** A field in `UpdateCatalog` and in the command. One update adds or changes at most 3.9 MB of assets.
 
 **Tests.** `TestCatalogLargerThanARequestIsUpdated`, `TestPartialCatalogMustGiveTheCatalogOfItsDigest`; `TestFeeUpdateDoesNotRewriteEveryAsset` is an expected failure.
