@@ -53,6 +53,9 @@ At full scale, on a quiet machine of 32 vCPUs, without exemptions. Every run was
 An ordinary second has about 70 ms for writes. The kill's second had a search p99 of 160 ms, and the return cost nothing visible.
 Two untried ways to about 10 ms less: a promise of 15 ms during steady rounds, which would also make shorter pauses elect, and sending moved requests before the next round is due.
 
+`slow-node` at its default scale had a worst second of 64 ms, against 70 for 959f11a, in one run each on that machine. At the end of the lossy node's
+exemption, 13 searches took up to about 154 ms, in a window that the report does not count as its worst.
+
 With 70,000 writes/s offered to nodes of one processor, goodput was 33,300 writes/s, against 34,900 for the same binary at cluster version 3, which has no verdicts.
 Both had two leader changes in 20 s. That is one run each, on a shared machine.
 
