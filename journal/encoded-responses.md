@@ -26,6 +26,9 @@ Errors, shared reads and a drop's auctions stay on the heap: they outlive their 
 A new allocation had at least been warm. Now a query is one allocation that is prefetched with its call, and is cleared when it is taken, not when it is released.
 Cloning the query of a handler that may outlive its call cost 0.7; the call now drops that query instead.
 
+**Dropped: a flat table of asset names.** Finding a name has five dependent cache misses, and is 1% of a node's CPU. A table with three took 359, 417 and 429 ns against 446, 563 and 499
+(`BenchmarkLargeCatalog`). But an update that adds an asset had to rebuild it, in 46 to 79 ms instead of 14 to 17, while its shard waits.
+
 **A mistake.** A slow stream replaces further responses by refusals, to bound its memory. With pooled buffers that kept each response's memory. We found it by rereading the bounds.
 
 Dropping the reused messages after every write above 1 KiB made large mints a tenth of a node's allocations while a world was seeded. Only an invalid write drops them now.
@@ -54,8 +57,9 @@ Fifteen minutes were compressed into 165 s by raising `max_player_writes_per_sec
 | Before | 31; 97 | 4.7; 5.4 | 61; 157 MB/s | None, on loopback |
 | Packed stacks | 11; 20 | 3.3; 3.1 | 58 MB/s; not recorded | None. Writes stalled for 1.2 s once, without an election; the disk was shared |
 | And cached bids, with aligned rounds | 6.2; 11.6 | 1.7; 2.1, and 1.7 to 2.0 between | 53 MB/s; not recorded | None |
+| The same with the scheduler, while the machine's other load fell | 9.0; 12.4 | 2.2; 1.8 | 53; 55 MB/s | None |
 
-The machine's other load moved every component by about 15% within the last run, so its cores cannot show whether an aged world is within 15% of a new one. Age added 5.4 µs to shard reads
+The machine's other load moved every component by about 15% within each of the last two runs, so their cores cannot show whether an aged world is within 15% of a new one. In the first of them, age added 5.4 µs to shard reads
 and 1.6 to ledger reads, which is 6% of that run's 111 µs.
 
 With stacks packed, half of an aged read was its `escrow`: the same players lead hundreds of auctions, and each of 100 rows took two cache misses and two messages.

@@ -8,6 +8,7 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -116,7 +117,6 @@ type idIndex struct {
 	// byDenseID and bySparseID have indexes of assets plus one, so that zero means none.
 	byDenseID    []int32
 	bySparseID   map[AssetID]int32
-	byName       nameTable
 	nameChecksum uint64
 }
 
@@ -125,6 +125,8 @@ type idIndex struct {
 type Catalog struct {
 	contents
 	idIndex
+	// idsByFoldedName has the names in lower case.
+	idsByFoldedName map[string]AssetID
 	// assetHashSum is the sum of hashAsset over assets.
 	assetHashSum uint64
 	// categories and names are built at their first use, so only a catalog that serves searches has them.
@@ -149,10 +151,12 @@ func newPartial(rules Rules, assets []Asset) (*Catalog, error) {
 		return nil, err
 	}
 	catalog := &Catalog{
-		contents: contents{rules: rules, assets: slices.SortedFunc(slices.Values(assets), func(a, b Asset) int { return int(int64(a.ID) - int64(b.ID)) })},
+		contents:        contents{rules: rules, assets: slices.SortedFunc(slices.Values(assets), func(a, b Asset) int { return int(int64(a.ID) - int64(b.ID)) })},
+		idsByFoldedName: make(map[string]AssetID, len(assets)),
 	}
 	catalog.idIndex = buildIDIndex(catalog.assets)
 	for _, asset := range catalog.assets {
+		catalog.idsByFoldedName[strings.ToLower(asset.Name)] = asset.ID
 		catalog.assetHashSum += hashAsset(asset)
 	}
 	return catalog, nil
@@ -161,7 +165,7 @@ func newPartial(rules Rules, assets []Asset) (*Catalog, error) {
 // buildIDIndex takes assets in ascending order of ID.
 func buildIDIndex(assets []Asset) idIndex {
 	denseCount := sort.Search(len(assets), func(index int) bool { return assets[index].ID >= denseIDCount })
-	built := idIndex{ids: make([]AssetID, len(assets)), bySparseID: make(map[AssetID]int32, len(assets)-denseCount), byName: buildNameTable(assets)}
+	built := idIndex{ids: make([]AssetID, len(assets)), bySparseID: make(map[AssetID]int32, len(assets)-denseCount)}
 	if len(assets) > 0 {
 		built.byDenseID = make([]int32, min(assets[len(assets)-1].ID, denseIDCount-1)+1)
 	}
@@ -202,7 +206,14 @@ func (c *Catalog) findIndex(id AssetID) int32 {
 
 // FindAsset returns the asset with the given name, or nil.
 func (c *Catalog) FindAsset(name string) *Asset {
-	if asset := c.findFoldedName(name); asset != nil && asset.Name == name {
+	// Unlike strings.ToLower, this does not allocate for a valid name.
+	folded := append(make([]byte, 0, 64), name...)
+	for index, character := range folded {
+		if 'A' <= character && character <= 'Z' {
+			folded[index] += 'a' - 'A'
+		}
+	}
+	if asset := c.GetAsset(c.idsByFoldedName[string(folded)]); asset != nil && asset.Name == name {
 		return asset
 	}
 	return nil

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"maps"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"weak"
 )
@@ -117,30 +119,31 @@ func (c *Catalog) buildPatched(patch *contents) (*Catalog, error) {
 	}
 	patched := &Catalog{
 		contents: contents{patch.rules, c.assets, patch.revision},
-		idIndex:  c.idIndex, assetHashSum: c.assetHashSum,
+		idIndex:  c.idIndex, idsByFoldedName: c.idsByFoldedName, assetHashSum: c.assetHashSum,
 	}
-	addedCount := 0
+	addedIDs := map[string]AssetID{}
 	for index, asset := range patch.assets {
 		patched.assetHashSum += hashAsset(asset)
-		switch current, namesake := c.GetAsset(asset.ID), c.findFoldedName(asset.Name); {
-		case current == nil && namesake != nil:
-			return nil, wrapAssetError(index, asset.Name, fmt.Errorf("name is already used by id=%d", namesake.ID))
+		switch current, foldedName := c.GetAsset(asset.ID), strings.ToLower(asset.Name); {
+		case current == nil && c.idsByFoldedName[foldedName] != 0:
+			return nil, wrapAssetError(index, asset.Name, fmt.Errorf("name is already used by id=%d", c.idsByFoldedName[foldedName]))
 		case current == nil:
-			addedCount++
+			addedIDs[foldedName] = asset.ID
 		case current.Name != asset.Name || current.Kind != asset.Kind:
 			return nil, wrapAssetError(index, asset.Name, fmt.Errorf("id=%d must keep name=%q and kind=%q", asset.ID, current.Name, current.Kind))
 		default:
 			patched.assetHashSum -= hashAsset(*current)
 		}
 	}
-	if err := checkRange("asset_count", len(c.assets)+addedCount, 0, MaxAssetCount); err != nil {
+	if err := checkRange("asset_count", len(c.assets)+len(addedIDs), 0, MaxAssetCount); err != nil {
 		return nil, err
 	}
 	if len(patch.assets) > 0 {
 		patched.assets = c.mergeAssets(patch.assets)
 	}
-	if addedCount > 0 {
-		patched.idIndex = buildIDIndex(patched.assets)
+	if len(addedIDs) > 0 {
+		patched.idIndex, patched.idsByFoldedName = buildIDIndex(patched.assets), maps.Clone(c.idsByFoldedName)
+		maps.Copy(patched.idsByFoldedName, addedIDs)
 	}
 	return patched, nil
 }

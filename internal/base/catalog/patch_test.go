@@ -33,7 +33,7 @@ func TestPatchedCatalogEqualsOneBuiltFromAllAssets(t *testing.T) {
 		patched, hasLowerLimit, err := current.ApplyPatch(patch.append(nil))
 		if (err == nil) != (expectedErr == nil) {
 			t.Fatalf("patch=%+v has err=%v, expected %v", patch, err, expectedErr)
-		} else if !bytes.Equal(current.Append(nil), encodedBefore) || !slices.Equal(current.byName, buildNameTable(current.assets)) {
+		} else if !bytes.Equal(current.Append(nil), encodedBefore) || len(current.idsByFoldedName) != len(current.assets) {
 			t.Fatalf("patch=%+v has modified the previous revision", patch)
 		} else if err != nil {
 			continue
