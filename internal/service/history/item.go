@@ -49,13 +49,13 @@ func (s *Service) ReadItemHistory(ctx context.Context, query *sunreachv1.ReadReq
 		}
 	}
 	history := &sunreachv1.ItemHistory{
-		Location: locateItem(chunks, missingRegions != 0), Entries: entries[:min(len(entries), int(pageSize))],
+		Location: locateItem(chunks, missingRegions != 0), Entries: truncatePage(entries, int(pageSize)),
 		MissingRegions: listRegionNames(world.Regions, missingRegions|omittedRegions),
 	}
 	if history.GetLocation() == nil {
 		return nil, protocol.NewErrorf(command.CodeItemNotFound, "no unique item has serial=%d", request.GetSerial())
 	}
-	if len(entries) > int(pageSize) {
+	if len(entries) > len(history.GetEntries()) {
 		for _, entry := range history.GetEntries() {
 			positions[topology.GetObjectCreator(entry.GetId())] = topology.GetObjectSequence(entry.GetId()) + 1
 		}
@@ -67,6 +67,15 @@ func (s *Service) ReadItemHistory(ctx context.Context, query *sunreachv1.ReadReq
 		history.NextPageToken = formatCursor(token, world)
 	}
 	return &sunreachv1.ReadResponse{ConsistencyToken: formatItemToken(chunks), Result: &sunreachv1.ReadResponse_ItemHistory{ItemHistory: history}}, nil
+}
+
+// truncatePage ends a page at pageSize entries, or once the item's states in them reach protocol.MaxPageSizeBytes.
+func truncatePage(entries []*sunreachv1.LedgerEntry, pageSize int) []*sunreachv1.LedgerEntry {
+	count := 0
+	for sizeBytes := 0; count < min(len(entries), pageSize) && sizeBytes < protocol.MaxPageSizeBytes; count++ {
+		sizeBytes += entries[count].GetItem().SizeVT() + entries[count].GetMintedItem().SizeVT()
+	}
+	return entries[:count]
 }
 
 // formatItemToken covers the listings that an item has passed through. An entry

@@ -12,6 +12,8 @@ const (
 	MaxInventoryPageSize = 10_000
 	// MaxPageSize bounds every other page_size.
 	MaxPageSize = 1000
+	// MaxPageSizeBytes is the size of names and attributes at which a page ends early.
+	MaxPageSizeBytes = 128 << 10
 )
 
 // ValidateRead checks request and returns the shard that owns it. hasShard is

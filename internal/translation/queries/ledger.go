@@ -75,14 +75,14 @@ const typicalEntrySizeBytes = 112
 // entryRows collects the entries of a page, as messages or as their encoding.
 type entryRows struct {
 	page    *sunreachv1.LedgerEntryPage
-	count   int
+	budget  pageBudget
 	encoded []byte
 	row     sunreachv1.LedgerEntry
 	text    []byte
 }
 
 func (e *entryRows) addEntry(query *ledgerQuery, entry *ledger.Entry) {
-	if e.count++; !query.encodesRows {
+	if e.budget.addRow(len(entry.Reason) + len(entry.Service) + len(entry.Details)); !query.encodesRows {
 		e.page.Entries = append(e.page.Entries, query.buildEntry(entry))
 		return
 	}
@@ -103,7 +103,7 @@ func (q *ledgerQuery) readPlayerEntries(reader kv.Reader, request *sunreachv1.Li
 	if asset == nil && request.GetAsset() != "" {
 		return buildOutdatedCatalogError(request.GetAsset()), nil
 	}
-	rows := entryRows{page: page}
+	rows := entryRows{page: page, budget: newPageBudget(pageSize)}
 	var cost uint64
 	err := q.view.WalkChain(reader, account, sequence, func(entry *ledger.Entry) bool {
 		if entry.Account != account {
@@ -119,7 +119,7 @@ func (q *ledgerQuery) readPlayerEntries(reader kv.Reader, request *sunreachv1.Li
 			rows.addEntry(q, entry)
 		}
 		cost += min(entry.Sequence-entry.Previous, ledgerPageCost)
-		if entry.Previous != 0 && (rows.count == pageSize || cost >= maxLedgerWalkCost) {
+		if entry.Previous != 0 && (rows.budget.isFull() || cost >= maxLedgerWalkCost) {
 			page.NextPageToken = formatPageToken(entry.Previous)
 		}
 		return page.NextPageToken == ""

@@ -22,7 +22,7 @@ const (
 	maxScanCount = 10_000
 	// maxPageSizeBytes bounds the rows of one list in the same way. A row counts
 	// as its texts and rowOverheadBytes.
-	maxPageSizeBytes = 128 << 10
+	maxPageSizeBytes = protocol.MaxPageSizeBytes
 	rowOverheadBytes = 16
 )
 
