@@ -51,3 +51,27 @@ bystander write p99 in ms, for each repetition. "Before" is 5f358099, a run of i
 - **Followers that apply in batches were not kept.** They saved about 5% of `launch-day` and nothing in `one-cell`, and the read p99 rose by up to 12 ms.
 - **Timer slack was not kept.** It removes a third of the context switches, but at most 5% of the CPU time, and `transfer-peak` fell from 829,000 to 789,000 writes/s in one pair.
 - **One leading node per cell was not kept.** It should have had a third of the frames, but used 4.4 and 4.8 cores, with a p99 of 47 and 100 ms, in the 2 s after the move.
+
+From a shared machine:
+
+- A lone write's median, at 40 writes/s in three alternating pairs, was 3.4, 3.2 and 2.8 ms on 120ebeba, and 3.1, 2.7 and 2.4 ms with all of the changes.
+- An aligned stream keeps a goroutine for its searches. With 100 clients, growing new stacks fell from 1.3% to 0.3% of the profile.
+
+`transfer-peak` stays on short rounds. In the one pair on the quiet machine it had 86,500 transfers per CPU-second before and 82,400 after, a difference that was not repeated or explained.
+
+## The distance to the roofline
+
+`one-cell` took 63 to 79 µs per write on the quiet machine, against a target of 55 and an estimated floor of 27. With 100 clients it took 136 to 156, against 80.
+
+| Share of `one-cell`, on a shared machine | |
+| --- | --- |
+| Apply, on three replicas | 20% |
+| Searches and the index | 15% |
+| Client streams: sockets, TLS, decoding and encoding | 13% |
+| Scheduler and `sysmon` | 12% |
+| Raft, routing, frames and the log | 15% |
+| Ledger reads and event streams | 10% |
+| Shard reads | 7% |
+
+Apply already prefetches 32 steps at a time, and its largest function has under 4% of it, so prefetching a whole entry was not built. Each of 100 clients still costs every node a socket read and a write
+per round, about a third of that profile. Only fewer rounds, or fewer connections per client, would reduce that.

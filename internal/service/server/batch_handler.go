@@ -7,6 +7,35 @@ import (
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 )
 
+// handlerRunner keeps a goroutine for the handlers of a stream that has a message in each round.
+// A new one would grow its stack several times for every message.
+type handlerRunner struct{ messages chan []*rpc.Call }
+
+// start runs the handlers of calls without blocking. It starts the kept goroutine only if isRecurring.
+func (r *handlerRunner) start(stream *batchStream, calls []*rpc.Call, isRecurring bool) {
+	select {
+	case r.messages <- calls:
+		return
+	default:
+	}
+	if r.messages != nil || !isRecurring {
+		go stream.runHandlers(calls)
+		return
+	}
+	r.messages = make(chan []*rpc.Call)
+	go func() {
+		for isOpen := true; isOpen; calls, isOpen = <-r.messages {
+			stream.runHandlers(calls)
+		}
+	}()
+}
+
+func (r *handlerRunner) close() {
+	if r.messages != nil {
+		close(r.messages)
+	}
+}
+
 // runHandlers answers the reads of one message that have a ReadHandler. It reuses calls.
 func (s *batchStream) runHandlers(calls []*rpc.Call) {
 	ctx, batch := s.rpc.Context(), calls[:0]

@@ -19,6 +19,7 @@ import (
 type batchReader struct {
 	*batchStream
 	deferral readDeferral
+	handlers handlerRunner
 	builder  callBuilder
 	frame    grpccodec.Frame
 	batch    grpccodec.Batch
@@ -36,6 +37,7 @@ func (s *batchStream) runReader() {
 	reader.builder.isBulk = s.rpc.Context().Value(bulkKey{}) != nil
 	reader.deferral = newReadDeferral(s.rpc.Context(), &s.server.config)
 	defer reader.deferral.end()
+	defer reader.handlers.close()
 	var err error
 	for isFirst := true; err == nil && (isFirst || s.single == nil); isFirst = false {
 		err = reader.readMessage()
@@ -104,7 +106,7 @@ func (r *batchReader) readMessage() error {
 		r.server.config.Backend.Submit(started)
 	}
 	if started := r.server.admitCalls(r.flow, r.handlerCalls); len(started) > 0 {
-		go r.runHandlers(slices.Clone(started))
+		r.handlers.start(r.batchStream, slices.Clone(started), control.GetAligned())
 	}
 	if len(r.failedCalls) > 0 {
 		r.completeFailedCalls()
