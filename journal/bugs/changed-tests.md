@@ -40,7 +40,7 @@ A model that wrote none of these changes read them, as diffs from c0a5e35b. The 
 
 | Change | Verdict |
 | --- | --- |
-| The simulator and `TestRandomFaults` gained an operator who overrides a lost quorum | **Weaker, and replaced.** It also overrode a survivor that had not restarted, which would have hidden a failed substitution. It now requires `!HasRecovered`, the one documented case |
+| The simulator and `TestRandomFaults` gained an operator who overrides a lost quorum | **Weaker, and replaced.** It also overrode a survivor that had not restarted, which would have hidden a failed substitution. It now requires a voter that has its log and has not recovered since its start, which is the one documented case. Requiring that of the overridden replica itself was too strict: in joint consensus the longest log can be on the node that is being demoted |
 | The promise check counts a grace period in the shard's open time (`certainShardStops`) | Right. The product and `deadlinechecker`, which shares no code with it, have that rule. In the reported case the gap ended at 185.5 s and trading was off for 0.5 s, so the bound is 196.0 s, and the sale was at 197.18 s. A pause still stops the auction's own duration, and the upper bound is unchanged |
 | `TestNoElectionWithoutLeaderFailure` pauses a busy leader for 30 ms instead of 300 | Follows the new rule. The 300 ms remain for an idle node, and `TestVersion3HasNoEarlyElectionUntilItIsFinalized` has 200 ms |
 | `TestOverrideDropsFloorOfSilentNode` isolates the leader for 20 ms instead of 100 | As strict: the shard must still have no leader until the override, which shows that the floor was set |
@@ -56,6 +56,8 @@ A model that wrote none of these changes read them, as diffs from c0a5e35b. The 
 | The checker skips an order's credit in transit | `orders.go` marks that order instead, and the audit counts the value |
 | `TestShedRequestsAreRefusedWithoutEffect` | Follows the scheduler: every request either reaches the backend or is `overloaded`, and the counts must be equal |
 | The limit of 16 exports left `TestStreamsRejectBadInput`; pools of queries are per role | Follows the new rule. `limits_test.go` and `roles_test.go` have the limit |
+| `TestStreamsWithoutEventsCostNothing`, `TestScrubSkipsFilesThatACompactionHasDeleted` | Each waits for a delay of the product or of Pebble, and then has the same assertion |
+| `TestFeedsBypassAllCollectorsOfARegion`, `checkRelay` | Their setups follow the new choice of index nodes. The assertions are the same |
 | Tests of pacing, the heap's percentage, `AcquireMachine`, `AppendAvailable` and `CountIndexNodes` | Those mechanisms are gone, and their successors have tests |
 | The tests of K30, K37, K50, K51 and K54, and the cost of an absent key | Stricter: ordinary tests with the same or tighter limits |
 

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/replication"
 )
 
 var (
@@ -90,7 +92,12 @@ func (c *cluster) continueFromRestartedSurvivors() {
 	c.runFor(6 * time.Second)
 	for _, n := range c.nodes {
 		for _, status := range n.process.host.GetStatus().Replicas {
-			if status.HasLostQuorum && !status.IsPlaced && !status.HasRecovered {
+			isRestartedSurvivor := func(id topology.NodeID) bool {
+				return slices.ContainsFunc(c.getNode(id).process.host.GetStatus().Replicas, func(other replication.ReplicaStatus) bool {
+					return other.Shard == status.Shard && other.LastIndex > 0 && !other.HasRecovered
+				})
+			}
+			if status.HasLostQuorum && !status.IsPlaced && slices.ContainsFunc(status.Voters, isRestartedSurvivor) {
 				n.process.runCycle(func() { c.requireNoError(n.process.host.OverrideQuarantine(status.Shard)) })
 			}
 		}

@@ -248,7 +248,12 @@ func (f *faultInjector) continueDemotedShards() {
 		for _, status := range process.engine.Host().GetStatus().Replicas {
 			hasReplacedVoter := slices.ContainsFunc(status.Voters, func(id topology.NodeID) bool { return f.machines[id-1].isReplaced })
 			hasOtherCell := len(f.world.ListRegionNodes(member.region)) > len(f.world.FindShardCell(status.Shard).Nodes)
-			if status.HasLostQuorum && !status.IsPlaced && !status.HasRecovered && (hasReplacedVoter || hasOtherCell && f.world.Version > 1) {
+			// In joint consensus, the replica with the most complete log may be another than the survivor.
+			isRestartedSurvivor := func(id topology.NodeID) bool {
+				other := f.machines[id-1].getReplicaStatus(status.Shard)
+				return other.LastIndex > 0 && !other.HasRecovered
+			}
+			if status.HasLostQuorum && !status.IsPlaced && slices.ContainsFunc(status.Voters, isRestartedSurvivor) && (hasReplacedVoter || hasOtherCell && f.world.Version > 1) {
 				process.post(func() {
 					err := process.engine.Host().OverrideQuarantine(status.Shard)
 					f.logger.Info("overriding a lost quorum", "node", member.id, "shard", status.Shard, "error", err)
