@@ -62,7 +62,7 @@ type Options struct {
 	// DialContext, if set, opens the client's TCP connections.
 	DialContext func(ctx context.Context, address string) (net.Conn, error)
 	// DialOptions are applied after the client's own. With any, batch streams use gRPC,
-	// which costs the client and the nodes more for each message.
+	// which passes each message through two more goroutines on each side.
 	DialOptions []grpc.DialOption
 
 	hasDefaultTimeout, hasDefaultRetryQueue bool

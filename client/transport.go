@@ -26,7 +26,7 @@ type batchTransport interface {
 }
 
 // openTransport returns a Batch RPC that ends with ctx, its connection and its first message. It prefers the protocol
-// of package framed, which costs both sides less for each message. An earlier release and a gRPC proxy lack that.
+// of package framed, which spares each message two goroutine switches on each side. An earlier release and a gRPC proxy lack that.
 func openTransport(ctx context.Context, address string, options Options) (batchTransport, io.Closer, *sunreachv1.BatchResponse, error) {
 	openers := []func(context.Context, string, Options) (batchTransport, io.Closer, error){openFramedTransport, openGRPCTransport}
 	// Only gRPC applies dial options, and sends the metadata of the context of Connect, which may have the token.

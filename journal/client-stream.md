@@ -64,6 +64,16 @@ We expected half the CPU. But a saturated machine batches by itself, so the savi
 Another 19 µs were the writer's own loop: a select over five channels, a timer, and a wake-up to start the heartbeats. It now waits on one channel, and costs 2.5 µs at 30,000 writes/s with aligned rounds.
 Joining the TLS records of a large response into one system call took client sockets from 7.7 to 6.8 µs per write, with two clients.
 
+On a quiet machine of 32 cores, frames and the writer's change against their parent, alternately: `one-cell` with 100 clients and 100,000 players for 12 s, before aligned rounds.
+The generator's three cores were saturated in all six runs, and only one was valid.
+
+| | Nodes' CPU, µs per write | Median write, ms | Worst bystander p99, ms |
+| --- | --- | --- | --- |
+| gRPC | 204, 187, 208 | 64, 72, 59 | 219, 240, 170 |
+| Frames | 211, 202, 209 | 47, 32, 32 | 156, 115, 162 |
+
+**So frames lowered latency, and not the nodes' CPU per write.** They should save CPU once rounds fix the number of messages, but the two transports were not compared under aligned rounds.
+
 **A mistake.** The console passes its token as gRPC metadata in the context of `Connect`, which frames dropped. Such a client now uses gRPC.
 
 ## Telling silence from slowness
