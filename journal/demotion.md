@@ -38,6 +38,28 @@ Seed 5476 of `TestRandomFaults` lost the replacement's disk too, during joint co
 
 The first version left a returning learner in quarantine when the other voter had been removed: it wanted reports of a quorum. The leader's own suffices among two.
 
+## One rule for the voters
+
+The first version had four functions that changed voters: removal, regrowth, move and demotion. Each had its own conditions, and tests on real processes found three gaps between them.
+
+| Bug | Cause | Test |
+| --- | --- | --- |
+| A node that failed during its rebuild was never demoted, and `status` said that it was | Demotion required that the membership match the placement, which any learner prevents. So did an unfinished move | `TestNodeThatFailsDuringItsRebuildIsDemoted`, `TestVoterIsDemotedDuringAnUnfinishedMove` |
+| A cell of five with one demoted and one removed node kept three voters, also after the first had returned | Removal ignored the demoted replica, regrowth stopped at three voters, and a move waits for every node | `TestCellOfFiveKeepsItsQuorumOfThreeAfterARemoval` |
+| A rebooting node was demoted while the third had a stalled disk, which the shard then needed | The remaining voters were judged by heartbeats | `TestVoterIsNotDemotedInFavorOfAStalledDisk` |
+
+`voter_selection.go` now lists candidate sets, and one predicate admits them.
+
+| Option | Result |
+| --- | --- |
+| Judge the next voters by `isCaughtUp` alone | Rejected on paper. A stalled disk has every committed entry if the shard is idle, or if the other follower fails first |
+| **Also require an entry appended after the selection** | Chosen. It costs one entry and one tick per change. A disk that stalls after storing it is a second failure before the promotion |
+| Never shrink the quorum, except to the placement | Built, and dropped. A cell of five that has lost two machines for good could no longer restart a node before a successor runs, which is released behavior (`TestTwoVotersOfCellOfFiveKnowTheTimeAfterRestart`) |
+| **Keep the quorum a majority of the replicas that are not removed** | Chosen: it is G1's wording. The price is that `replace-node` cannot confirm a removal in a cell of five with a demoted node until that one or the successor votes |
+| Demote a voter whose disk is stalled | Not built. It answers probes, so no restart waits for it, and the quorum would keep its size |
+
+Silence is now that of a node, not of a replica. Otherwise the lost replica of a node that rebuilds its disk would count as absent.
+
 ## On real processes
 
 Two runs of 100 s at 1,600 writes/s overlapped a long outage with kills, pauses, isolation and empty, old and corrupt disks, 11 faults in a cell of three and 12 in one of five. Neither history had a violation,
@@ -59,5 +81,7 @@ The large checks have one old disk and two or three terms, and found no violatio
 | `suspended-power-loss` | 13.9M |
 | `demotion-of-five` | 5.9M |
 | `resumption-of-four` | 71.3M |
+| `demotion-beside-learner` | 2.6M |
+| `promotion-to-four` | 3.3M |
 
 `suspension-of-four` did not finish in 20 minutes on a busy machine. The removal of a learner, which the quarantine treats alike, is [checked at that size](bugs/K70-two-membership-changes.md).

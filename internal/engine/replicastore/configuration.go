@@ -153,6 +153,12 @@ func (c Configuration) ListAwaitedMembers() []ReplicaID {
 	return slices.DeleteFunc(c.ListMembers(), c.IsSuspended)
 }
 
+// ListSuspendedNodes returns the nodes all of whose members are suspended, in ascending order.
+func (c Configuration) ListSuspendedNodes() []topology.NodeID {
+	awaited := ListNodes(c.ListAwaitedMembers())
+	return slices.DeleteFunc(ListNodes(c.Suspended), func(node topology.NodeID) bool { return slices.Contains(awaited, node) })
+}
+
 // HasQuorum reports whether the replicas that satisfy isCounted are a quorum.
 func (c Configuration) HasQuorum(isCounted func(ReplicaID) bool) bool {
 	return IsMajority(c.Voters, isCounted) && (!c.IsJoint() || IsMajority(c.Outgoing, isCounted))

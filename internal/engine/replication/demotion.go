@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/sulvane/sunreach/internal/engine/replicastore"
 )
 
 // A restarted replica awaits every voter and learner, so a leader demotes a voter that has long been
@@ -21,13 +19,19 @@ const (
 	urgentDemotionDelay = quorumTimeout
 )
 
-// getSilence returns how long member has sent this leader neither a Raft response nor a report.
+// getSilence returns how long member's node has sent this leader neither a report nor a Raft response.
+// The response of any member counts, because a restarted replica awaits nodes, and one that rebuilds a disk has two members.
 func (m *membershipReconciler) getSilence(member replicaID) time.Duration {
 	g := m.group
-	if member == g.replica {
+	if member.GetNode() == g.host.config.Node {
 		return 0
 	}
-	heardAt := max(m.leadership.startedAt, m.leadership.findFollower(member).respondedAt)
+	heardAt := m.leadership.startedAt
+	for _, follower := range m.leadership.followers {
+		if follower.replica.GetNode() == member.GetNode() {
+			heardAt = max(heardAt, follower.respondedAt)
+		}
+	}
 	if report := g.reports.byNode[member.GetNode()]; report != nil {
 		heardAt = max(heardAt, report.probedAt)
 	}
@@ -55,23 +59,6 @@ func (m *membershipReconciler) isQuarantined(voter replicaID) bool {
 	return report != nil && report.replica == voter && m.group.host.now-report.probedAt < leaderTimeout && !m.leadership.isResponsive(voter)
 }
 
-// findAbsentVoter returns the voter to demote, or zero. Only one of a placement's odd number of
-// voters is demoted: the quorum then keeps its size, so a write is on as many disks as before.
-func (m *membershipReconciler) findAbsentVoter() replicaID {
-	current := m.group.data.Configuration
-	index := slices.IndexFunc(current.Voters, m.isAbsent)
-	if index < 0 || len(current.Voters)%2 == 0 || !current.MatchesPlacement(m.group.placement) {
-		return 0
-	}
-	remaining := slices.Delete(slices.Clone(current.Voters), index, index+1)
-	// While a second voter is silent, a restart would still wait.
-	if slices.ContainsFunc(remaining, func(voter replicaID) bool { return m.getSilence(voter) >= leaderTimeout }) ||
-		!replicastore.IsMajority(remaining, m.leadership.isResponsive) || !replicastore.IsMajority(remaining, m.leadership.hasAllHistory) {
-		return 0
-	}
-	return current.Voters[index]
-}
-
 // findSuspensionChange returns a learner that is to be suspended or resumed, or zero.
 func (m *membershipReconciler) findSuspensionChange() replicaID {
 	current := m.group.data.Configuration
@@ -81,16 +68,6 @@ func (m *membershipReconciler) findSuspensionChange() replicaID {
 		}
 	}
 	return 0
-}
-
-func (m *membershipReconciler) isCaughtUp(learner replicaID) bool {
-	follower := m.group.findFollower(learner)
-	return follower != nil && follower.isCaughtUp()
-}
-
-// canPromote is false for a suspended learner: a replica that does not await it must not meet it as a voter.
-func (m *membershipReconciler) canPromote(learner replicaID) bool {
-	return m.isCaughtUp(learner) && !m.group.data.Configuration.IsSuspended(learner)
 }
 
 // toggleSuspension proposes a change that has no effect on Raft, for which learner stays a learner.

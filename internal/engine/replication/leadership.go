@@ -23,9 +23,11 @@ type leadership struct {
 	followers []*follower
 	// historyIndex is at least the index up to which any member lacks history.
 	historyIndex uint64
-	transfer     leadershipTransfer
-	reconciler   membershipReconciler
-	commitTimer  commitTimer
+	// ownMatch is the last index that this replica has stored, as of the last tick.
+	ownMatch    uint64
+	transfer    leadershipTransfer
+	reconciler  membershipReconciler
+	commitTimer commitTimer
 }
 
 func (g *group) beginLeadership() {
@@ -116,6 +118,14 @@ func (l *leadership) findFollower(replica replicaID) *follower {
 	return nil
 }
 
+// getMatch returns the last index that member is known to have stored, as of the last tick.
+func (l *leadership) getMatch(member replicaID) uint64 {
+	if member == l.group.replica {
+		return l.ownMatch
+	}
+	return l.findFollower(member).match
+}
+
 func (l *leadership) hasRespondedWithin(replica replicaID, timeout time.Duration) bool {
 	follower := l.findFollower(replica)
 	return replica == l.group.replica || follower != nil && follower.hasRespondedWithin(timeout)
@@ -179,6 +189,8 @@ func (l *leadership) updateProgress() {
 		if follower := l.findFollower(replicaID(id)); follower != nil {
 			follower.match, follower.isReplicating = progress.Match, progress.State == tracker.StateReplicate
 			g.log.replicatedIndex = min(g.log.replicatedIndex, progress.Match)
+		} else {
+			l.ownMatch = progress.Match
 		}
 	})
 }

@@ -16,6 +16,7 @@ type membershipReconciler struct {
 	// settleIndex is that of the first entry appended under the current
 	// configuration. Replicas that have it know that configuration is committed.
 	settleIndex uint64
+	writeProbe  writeProbe
 }
 
 // takeStep takes one step from the configuration towards the
@@ -42,13 +43,8 @@ func (m *membershipReconciler) takeStep() {
 			m.proposeChange(raftpb.ConfChangeTransitionAuto, change)
 		} else if learner := m.findSuspensionChange(); learner != 0 {
 			m.toggleSuspension(learner)
-		} else if changes := m.listRemovedVoterDemotions(); len(changes) > 0 {
-			m.proposeChange(raftpb.ConfChangeTransitionJointExplicit, changes...)
-		} else if changes := m.listVoterChanges(); len(changes) > 0 {
-			m.proposeChange(raftpb.ConfChangeTransitionJointExplicit, changes...)
-		} else if voter := m.findAbsentVoter(); voter != 0 {
-			g.logger.Warn("demoting a silent voter", "silent_node", voter.GetNode())
-			m.proposeChange(raftpb.ConfChangeTransitionJointExplicit, newChange(raftpb.ConfChangeAddLearnerNode, voter))
+		} else {
+			m.changeVoters()
 		}
 	}
 }
@@ -65,10 +61,12 @@ func (m *membershipReconciler) getIntendedMember(node topology.NodeID) replicaID
 	return findReplica(m.group.data.Configuration.Voters, node)
 }
 
-// hasUnresponsivePlacement reports whether some node of the placement may hold
+// hasUnresponsiveNode reports whether a node of the placement or of a voter may be in quarantine, or hold
 // a replica that is not a member.
-func (m *membershipReconciler) hasUnresponsivePlacement() bool {
-	return slices.ContainsFunc(m.group.placement, func(node topology.NodeID) bool { return !m.leadership.isResponsive(m.getIntendedMember(node)) })
+func (m *membershipReconciler) hasUnresponsiveNode() bool {
+	isUnresponsive := func(node topology.NodeID) bool { return !m.leadership.isResponsive(m.getIntendedMember(node)) }
+	return slices.ContainsFunc(m.group.placement, isUnresponsive) ||
+		slices.ContainsFunc(m.group.data.Configuration.Voters, func(voter replicaID) bool { return isUnresponsive(voter.GetNode()) })
 }
 
 func (m *membershipReconciler) findLearnerChange() *raftpb.ConfChangeSingle {
@@ -95,78 +93,25 @@ func (m *membershipReconciler) findLearnerChange() *raftpb.ConfChangeSingle {
 	return nil
 }
 
-// listRemovedVoterDemotions does not wait for the successors of removed nodes, because a restarted replica
-// awaits every voter. No reachable copy is deleted, and every write is still on at least two disks.
-func (m *membershipReconciler) listRemovedVoterDemotions() (changes []*raftpb.ConfChangeSingle) {
-	const minVoterCount = 2
-	var remaining []replicaID
-	for _, voter := range m.group.data.Configuration.Voters {
-		if m.group.isOnRemovedNode(voter) {
-			changes = append(changes, newChange(raftpb.ConfChangeAddLearnerNode, voter))
-		} else {
-			remaining = append(remaining, voter)
-		}
-	}
-	if len(remaining) < minVoterCount || !replicastore.IsMajority(remaining, m.leadership.isResponsive) {
-		return nil
-	}
-	return changes
-}
-
-// listVoterChanges moves to the placement once each of its nodes has a voter
-// or a caught-up learner. Until then it only replaces voters whose nodes have
-// lost them. The previous voters delete their data, so a majority of the next ones must have all history.
-func (m *membershipReconciler) listVoterChanges() []*raftpb.ConfChangeSingle {
-	g := m.group
-	if changes := m.listRegrowthChanges(); len(changes) > 0 {
-		return changes
-	}
-	current := g.data.Configuration
-	getReadyMember := func(node topology.NodeID) replicaID {
-		if learner := findReplica(current.Learners, node); m.canPromote(learner) {
-			return learner
-		}
-		return findReplica(current.Voters, node)
-	}
-	nodes := g.placement
-	if slices.ContainsFunc(nodes, func(node topology.NodeID) bool { return getReadyMember(node) == 0 }) {
-		nodes = replicastore.ListNodes(current.Voters)
-	}
-	var voters []replicaID
+// proposeVoters proposes the joint consensus of the current voters and next. A voter that has yet to apply
+// its removal can still campaign and lead. As a learner, it remains among the members that a restarted replica asks.
+func (m *membershipReconciler) proposeVoters(next []replicaID) {
+	g, current := m.group, m.group.data.Configuration
 	var changes []*raftpb.ConfChangeSingle
-	for _, node := range nodes {
-		voter := getReadyMember(node)
-		if voters = append(voters, voter); !current.IsVoter(voter) {
+	for _, voter := range next {
+		if !current.IsVoter(voter) {
 			changes = append(changes, newChange(raftpb.ConfChangeAddNode, voter))
 		}
 	}
-	// A voter that has yet to apply its removal can still campaign and lead. As a
-	// learner, it remains among the members that a restarted replica asks.
 	for _, voter := range current.Voters {
-		if !slices.Contains(voters, voter) {
-			changes = append(changes, newChange(raftpb.ConfChangeAddLearnerNode, voter))
+		if slices.Contains(next, voter) {
+			continue
+		}
+		if changes = append(changes, newChange(raftpb.ConfChangeAddLearnerNode, voter)); m.isAbsent(voter) {
+			g.logger.Warn("demoting a silent voter", "silent_node", voter.GetNode())
 		}
 	}
-	// The replacement of one of two voters deletes no history, and the shard serves nothing until then.
-	replacesLostVoter := g.substitute.isActive() && len(voters) == 2
-	if !replicastore.IsMajority(voters, m.leadership.isResponsive) || !replacesLostVoter && !replicastore.IsMajority(voters, m.leadership.hasAllHistory) {
-		return nil
-	}
-	return changes
-}
-
-// listRegrowthChanges promotes the caught-up learners of a group that forceMembership, a demotion or a removed
-// node has left with fewer voters than any cell has. No voter leaves, so the promotion need not wait for history.
-func (m *membershipReconciler) listRegrowthChanges() (changes []*raftpb.ConfChangeSingle) {
-	const minCellSize = 3
-	if current := m.group.data.Configuration; len(current.Voters) < minCellSize {
-		for _, learner := range current.Learners {
-			if findReplica(current.Voters, learner.GetNode()) == 0 && m.canPromote(learner) {
-				changes = append(changes, newChange(raftpb.ConfChangeAddNode, learner))
-			}
-		}
-	}
-	return changes
+	m.proposeChange(raftpb.ConfChangeTransitionJointExplicit, changes...)
 }
 
 // proposeChange proposes changes, or without any the end of joint consensus.

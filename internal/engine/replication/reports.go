@@ -131,7 +131,7 @@ func (r *report) deliver(host *Host, from *peer) {
 func (r *reportCollector) needsReports() bool {
 	g := r.group
 	if g.leadership != nil {
-		return g.leadership.reconciler.hasUnresponsivePlacement()
+		return g.leadership.reconciler.hasUnresponsiveNode()
 	}
 	return g.quarantine.isActive || !g.isEmpty() && g.leader == 0 && g.host.now-g.election.leaderContactAt >= leaderTimeout
 }

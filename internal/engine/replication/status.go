@@ -92,7 +92,7 @@ type ReplicaStatus struct {
 
 	CommitIndex, LastIndex, CheckpointIndex uint64
 	Voters, Learners                        []topology.NodeID
-	// Demoted has the nodes of the suspended learners, which no restarted replica awaits.
+	// Demoted has the nodes that have only suspended learners, which no restarted replica awaits.
 	Demoted []topology.NodeID
 	// Followers is set on the leader.
 	Followers []FollowerStatus
@@ -161,7 +161,7 @@ func (g *group) getStatus() ReplicaStatus {
 		CheckpointIndex: g.data.durableIndex,
 		Voters:          replicastore.ListNodes(configuration.Voters, configuration.Outgoing),
 		Learners:        replicastore.ListNodes(configuration.Learners),
-		Demoted:         replicastore.ListNodes(configuration.Suspended),
+		Demoted:         configuration.ListSuspendedNodes(),
 	}
 	status.IsReady = status.HasRecovered && !status.LacksHistory && (status.State == StateLeader || status.State == StateFollower)
 	// No override lowers the floor while a peer that has reached it answers.

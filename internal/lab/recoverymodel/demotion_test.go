@@ -18,6 +18,11 @@ var (
 	promotionOfFive = plan{{voter, both}, {voter, both}, {voter, both}, {voter, both}, {learner, voter}}
 	suspendedOfFive = plan{{voter}, {voter}, {voter}, {voter}, {suspended}}
 
+	// A voter is demoted while a learner exists: its node's next replica, or the destination of a move.
+	demotionBesideLearner = plan{{both, voter}, {both, voter}, {outgoing, learner}, {learner, learner}}
+	// A learner fills one of two vacancies in a cell of five, which raises the quorum from two to three.
+	promotionToFour = plan{{voter, both}, {voter, both}, {voter, both}, {learner, voter}}
+
 	// Three voters have the smallest quorum that can omit one of them, so these plans have the shortest violations.
 	suspensionOfFour = plan{{both, voter, voter}, {both, voter, voter}, {outgoing, learner, suspended}, {both, voter, voter}}
 	resumptionOfFour = plan{{voter, voter, both}, {voter, voter, both}, {voter, voter, both}, {suspended, learner, voter}}
@@ -49,6 +54,8 @@ func TestDemotionIsSafe(t *testing.T) {
 			name: "resumption-of-four", rule: product, plan: resumptionOfFour, bounds: twoChanges,
 			startsCommitted: true, startsSettled: true, damaged: []int{1}, isSlow: true,
 		},
+		{name: "demotion-beside-learner", rule: product, plan: demotionBesideLearner, bounds: oneChange, isSlow: true},
+		{name: "promotion-to-four", rule: product, plan: promotionToFour, bounds: oneChange, isSlow: true},
 		{name: "demotion-of-five", rule: product, plan: demotionOfFive, bounds: oneChangeOfFive, startsCommitted: true, damaged: []int{0}, isSlow: true},
 		{name: "promotion-of-five", rule: product, plan: promotionOfFive, bounds: oneChangeOfFive, startsCommitted: true, damaged: []int{0}, isSlow: true},
 		{name: "suspended-of-five", rule: product, plan: suspendedOfFive, bounds: newBounds(5, 2, 1, 1, 0, 0), damaged: []int{0, 1}, isSlow: true},
@@ -64,6 +71,7 @@ func TestSubstitutionOfLostVoterIsSafe(t *testing.T) {
 		{name: "suspension", rule: product, plan: suspensionOfThree, bounds: limits},
 		{name: "resumption", rule: product, plan: resumptionOfThree, bounds: limits},
 		{name: "promotion", rule: product, plan: regrowth, bounds: limits},
+		{name: "demotion-beside-learner", rule: product, plan: demotionBesideLearner, bounds: oneChange.emptyDisks()},
 		{name: "demotion-and-restart", rule: product, plan: shrinkage, bounds: newBounds(3, 3, 2, 1, 1, 0).allowChanges(1).emptyDisks(), isSlow: true},
 	})
 }
