@@ -178,6 +178,7 @@ func TestEconomyCommands(t *testing.T) {
 	sunreach.waitForOutput("player claim europe:7 copper_ore=1", "not_claimable")
 	sunreach.waitForOutput("player discard europe:7 copper_ore=1", "not_claimable")
 	sunreach.waitForOutput("player cancel-trade europe:7 1", "trade_not_found")
+	sunreach.waitForOutput("player cancel-order europe:7 1", "order_not_found")
 	sunreach.runCommand("switch mint-reason off --reason exploit")
 	sunreach.waitForOutput("player grant europe:8 gold=1 --reason exploit", "OUTCOME_REJECTED")
 

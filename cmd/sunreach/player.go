@@ -19,6 +19,7 @@ type playerCommand struct {
 	Claim       playerClaimCommand       `cmd:"" help:"Move a player's claimable deliveries into the inventory."`
 	Discard     playerDiscardCommand     `cmd:"" help:"Sink a player's claimable deliveries."`
 	CancelTrade playerCancelTradeCommand `cmd:"" help:"Cancel a trade of a player, even a frozen one, and return both offers."`
+	CancelOrder playerCancelOrderCommand `cmd:"" help:"Cancel an order of a player, even a frozen one, and return its escrow."`
 	Freeze      playerFreezeCommand      `cmd:"" help:"Reject a player's writes, and stop that player's escrow from settling."`
 	Unfreeze    playerFreezeCommand      `cmd:"" help:"Allow a player's writes again."`
 }
@@ -152,6 +153,18 @@ type playerCancelTradeCommand struct {
 func (c *playerCancelTradeCommand) Run(ctx context.Context) error {
 	return c.runWrite(ctx, &sunreachv1.WriteRequest{Player: c.Player, Operation: &sunreachv1.WriteRequest_CancelTrade{
 		CancelTrade: &sunreachv1.CancelTrade{TradeId: c.TradeID},
+	}})
+}
+
+type playerCancelOrderCommand struct {
+	writeFlags
+	playerArgument
+	OrderID uint64 `arg:"" help:"The object_id of the player's escrow."`
+}
+
+func (c *playerCancelOrderCommand) Run(ctx context.Context) error {
+	return c.runWrite(ctx, &sunreachv1.WriteRequest{Player: c.Player, Operation: &sunreachv1.WriteRequest_CancelOrder{
+		CancelOrder: &sunreachv1.CancelOrder{OrderId: c.OrderID},
 	}})
 }
 

@@ -21,6 +21,8 @@ type Result struct {
 	Timestamp hlc.Timestamp
 	// TimestampLead is Timestamp minus that shard's cell time. It is zero unless clocks disagree.
 	TimestampLead hlc.Timestamp
+	// SettlementDelay is the timestamp of the settlement on the player's shard minus Timestamp. Only a ResultOrder has it.
+	SettlementDelay hlc.Timestamp
 	// Reference and Value store the details; use the constructors and getters of
 	// result_views.go. With CodeRegionUnreachable, Value is a retry delay in
 	// milliseconds, or zero for the default.
@@ -47,6 +49,10 @@ const (
 
 // flagTimestampLead shares a byte with the operation.
 const flagTimestampLead = 1 << 7
+
+func (r *Result) hasSettlementDelay() bool {
+	return r.Operation == OperationCreateOrder && r.Code == CodeOK
+}
 
 // SetDecision records when and where the result was decided.
 func (r *Result) SetDecision(clock *hlc.LogClock, region topology.RegionID) {
@@ -77,6 +83,9 @@ func (r *Result) AppendRelative(buffer []byte, base hlc.Timestamp) []byte {
 		buffer[flagsIndex-1] |= flagTimestampLead
 		buffer = binary.AppendVarint(buffer, int64(r.TimestampLead))
 	}
+	if r.hasSettlementDelay() {
+		buffer = binary.AppendVarint(buffer, int64(r.SettlementDelay))
+	}
 	if r.IsFromFact {
 		buffer[flagsIndex] |= flagFromFact
 	}
@@ -100,5 +109,8 @@ func (r *Result) Decode(decoder *wire.Decoder) {
 	}
 	if r.Operation&flagTimestampLead != 0 {
 		r.Operation, r.TimestampLead = r.Operation&^flagTimestampLead, hlc.Timestamp(decoder.ReadVarint())
+	}
+	if r.hasSettlementDelay() {
+		r.SettlementDelay = hlc.Timestamp(decoder.ReadVarint())
 	}
 }

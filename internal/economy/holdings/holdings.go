@@ -114,6 +114,7 @@ func (h *Holdings) AddSales(seller *Player, currency catalog.AssetID, price int6
 	total := previous + min(price, math.MaxInt64-previous)
 	h.quantities.pack(stored, total)
 	h.ScoreChanges = append(h.ScoreChanges, ScoreChange{seller.Key, currency, ScoreSales, previous, total})
+	h.recordActivity(seller, h.context.Shard.Region()) // The tokens of the seller's reads then cover the score.
 }
 
 // ScanScores visits the positive scores of at most maxPlayerCount players, with

@@ -32,10 +32,12 @@ func (h *Holdings) ResetListingActivity() {
 // RecordListingActivity notes that owner's holdings show a change of objectID, if that is a listing.
 // The current entry's timestamp exceeds that of the change, which has caused it.
 func (h *Holdings) RecordListingActivity(owner *Player, objectID uint64) {
-	region := topology.GetObjectRegion(objectID)
-	if !objectid.IsListing(objectID) || int(region) >= len(h.context.Layout) {
-		return
+	if region := topology.GetObjectRegion(objectID); objectid.IsListing(objectID) && int(region) < len(h.context.Layout) {
+		h.recordActivity(owner, region)
 	}
+}
+
+func (h *Holdings) recordActivity(owner *Player, region topology.RegionID) {
 	if h.activity.timestamps == nil {
 		h.activity.timestamps = make([]hlc.Timestamp, len(h.context.Layout)<<activityRowBits)
 	}

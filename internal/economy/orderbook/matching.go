@@ -77,8 +77,8 @@ func checkMatch(incoming *bookOrder, found match) command.Result {
 	case found.overflows:
 		return command.NewResult(command.CodeAmountOverflow)
 	case found.quantity == incoming.Quantity:
-	case incoming.DurationMilliseconds > 0 && found.reachesOwnOrder:
-		return command.NewResult(command.CodeSelfTrade) // Its remainder would cross the book.
+	case incoming.DurationMilliseconds > 0 && found.reachesOwnOrder && (!found.isTruncated || found.quantity == 0):
+		return command.NewResult(command.CodeSelfTrade) // Its remainder would cross the book, or it has met only its player's orders.
 	case incoming.IsAllOrNone, incoming.DurationMilliseconds == 0 && found.quantity == 0:
 		return command.Result{Code: command.CodeInsufficientQuantity, Value: found.quantity}
 	}

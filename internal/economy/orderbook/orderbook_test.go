@@ -160,6 +160,32 @@ func TestTokensCoverAFillInThePriceHistory(t *testing.T) {
 	})
 }
 
+// A seller's score changes on its own shard, in an entry after the book's.
+func TestTokensCoverASaleInTopSellers(t *testing.T) {
+	t.Parallel()
+	runPlacements(t, func(t *testing.T, w bookWorld, ana, kai string) {
+		w.addRestingOrder(ana, buy, 3, 10)
+		w.AdvanceWithEntries(time.Second)
+		key, text := w.NewKey(), formatOrder(sell, 1, 10, "")
+		keyID := w.QueueWrite(kai, key, "%s", text)
+		w.RunUntilIdle()
+		result := w.Results[keyID]
+		w.RestartLeaders()
+		sale := w.SendQuery("list_ledger_entries {player: %q page_size: 1}", kai).GetLedgerEntryPage().GetEntries()[0]
+		requireCoverage := func(source, text string) {
+			covered, err := token.Parse(text)
+			economytest.RequireNoError(t, err)
+			economytest.RequireEqual(t, source+" covers the sale", covered[topology.GetObjectRegion(sale.GetId())] >= sale.GetTimestamp(), true)
+		}
+		requireCoverage("the write", protocol.BuildWriteResponse(&result, w.Layout, nil).GetConsistencyToken())
+		requireCoverage("the stored result", w.SendQuery("get_request_status {player: %q idempotency_key: %q}", kai, key).GetRequestStatus().GetConsistencyToken())
+		w.AdvanceWithEntries(time.Second)
+		w.RequireWrite("ok", kai, "%s", text)
+		sale = w.SendQuery("list_ledger_entries {player: %q page_size: 1}", kai).GetLedgerEntryPage().GetEntries()[0]
+		requireCoverage("get_player", w.SendQuery("get_player {player: %q}", kai).GetConsistencyToken())
+	})
+}
+
 func TestRestoredBookKeepsItsPriority(t *testing.T) {
 	t.Parallel()
 	runPlacements(t, func(t *testing.T, w bookWorld, ana, kai string) {
@@ -382,6 +408,21 @@ func TestOrderStopsAtMaxMatchCount(t *testing.T) {
 	w.requireOrder("1000 for 1000 resting=false", buyer, formatOrder(buy, 2000, 1, rest))
 	w.RequireAssets(buyer, "gold=4000 ore=1000")
 	w.requireDepth("[] [1@1/1]")
+}
+
+func TestTruncatedOrderIsASelfTradeOnlyIfItFillsNothing(t *testing.T) {
+	t.Parallel()
+	w := newBookWorld(t)
+	buyer := w.addTrader(0)
+	w.MintAsset(buyer, "gold", 1000)
+	w.addRestingOrder(buyer, sell, 1, 1)
+	w.addUnitOrders(0, orderbook.MaxMatchCount, rest)
+	w.requireOrder("999 for 999 resting=false", buyer, formatOrder(buy, 1200, 1, rest))
+
+	w = newBookWorld(t)
+	seller, _ := w.addUnitOrders(0, orderbook.MaxMatchCount+1, rest)
+	w.MintAsset(seller, "gold", 1)
+	w.requireOrder("self_trade 0", seller, formatOrder(buy, 1, 1, rest))
 }
 
 func TestOrderPassesAnyNumberOfObsoleteOrders(t *testing.T) {

@@ -64,8 +64,13 @@ func FillWriteResponse(response *sunreachv1.WriteResponse, result *command.Resul
 		response.Error = BuildResultError(result, layout, assets)
 	}
 	isDecided := outcome == command.OutcomeOK || outcome == command.OutcomeRejected
-	changesIndexes := result.Operation.GetDescriptor().InvolvesListing() || response.FilledQuantity > 0 // A fill is in the price history.
-	if isDecided && changesIndexes && int(result.Region) < len(layout) {
+	if response.FilledQuantity > 0 {
+		// A fill is in the price history of the book's region, and in the scores of the region that has created the order.
+		var covered token.Token
+		covered.Observe(uint8(result.Region), int64(result.Timestamp))
+		covered.Observe(uint8(topology.GetObjectRegion(response.Id)), int64(result.Timestamp+result.SettlementDelay))
+		response.ConsistencyToken = covered.String()
+	} else if isDecided && result.Operation.GetDescriptor().InvolvesListing() && int(result.Region) < len(layout) {
 		response.ConsistencyToken = token.Format(uint8(result.Region), int64(result.Timestamp))
 	} else if outcome == command.OutcomeOK && changesListingsEverywhere(result.Operation) {
 		var covered token.Token
