@@ -16,7 +16,9 @@ import (
 
 const (
 	maxBatchEntryCount = 1000
-	heartbeatInterval  = time.Second
+	// maxBatchSizeBytes is the size of its entries at which a batch ends early. A generated gRPC stub accepts 4 MiB by default.
+	maxBatchSizeBytes = 512 << 10
+	heartbeatInterval = time.Second
 	// collectionDelay lets the shards that are polled at one instant share a batch.
 	collectionDelay = 10 * time.Millisecond
 	// After a batch, a stream waits batchDelayPerEntry for each of its entries, and at most maxBatchDelay, before it collects the
@@ -44,6 +46,7 @@ type stream struct {
 	cursor
 	afterVersionCount uint32
 	entries           []*sunreachv1.LedgerEntry
+	entriesSizeBytes  int
 	builder           entryBuilder
 	openingTotals     []*sunreachv1.OpeningTotals
 	missingShards     map[topology.ShardID]struct{}
@@ -355,11 +358,16 @@ func (s *stream) addChunkEntry(shard topology.ShardID, entry *ledger.Entry, shar
 
 // addEntry adds the shard's next selected entry to the batch, and sends a full one.
 func (s *stream) addEntry(shard topology.ShardID, entry *sunreachv1.LedgerEntry) error {
-	if s.entries = append(s.entries, entry); len(s.entries) < maxBatchEntryCount {
+	if isFull := s.appendEntry(entry); !isFull {
 		return nil
 	}
 	s.positions[shard] = getSequence(entry) + 1
 	return s.sendBatch()
+}
+
+func (s *stream) appendEntry(entry *sunreachv1.LedgerEntry) (isFull bool) {
+	s.entries, s.entriesSizeBytes = append(s.entries, entry), s.entriesSizeBytes+entry.SizeVT()
+	return len(s.entries) >= maxBatchEntryCount || s.entriesSizeBytes >= maxBatchSizeBytes
 }
 
 func (s *stream) sendBatch() error {
@@ -374,6 +382,6 @@ func (s *stream) sendBatch() error {
 	if len(s.entries) > 0 {
 		s.nextCollectionAt = time.Now().Add(min(maxBatchDelay, time.Duration(len(s.entries))*batchDelayPerEntry))
 	}
-	s.entries, s.builder, s.openingTotals = nil, entryBuilder{}, nil
+	s.entries, s.entriesSizeBytes, s.builder, s.openingTotals = nil, 0, entryBuilder{}, nil
 	return s.send(batch)
 }
