@@ -57,7 +57,8 @@ From a shared machine:
 - A lone write's median, at 40 writes/s in three alternating pairs, was 3.4, 3.2 and 2.8 ms on 120ebeba, and 3.1, 2.7 and 2.4 ms with all of the changes.
 - An aligned stream keeps a goroutine for its searches. With 100 clients, growing new stacks fell from 1.3% to 0.3% of the profile.
 
-`transfer-peak` stays on short rounds. In the one pair on the quiet machine it had 86,500 transfers per CPU-second before and 82,400 after, a difference that was not repeated or explained.
+`transfer-peak` seems to have lost 3% to 5%, and we did not find why; other changes lie between these commits too. In transfers per CPU-second on the quiet machine, 5f358099 had 86,500 against 82,400 in one pair.
+Three later pairs at scale 0.05 had 66,500 (on a starved host), 93,600 and 92,100, against 89,900, 86,900 and 89,700 for c0341c04.
 
 ## The distance to the roofline
 
