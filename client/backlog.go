@@ -46,7 +46,7 @@ type backlog struct {
 	// usualCount is the mean of liveCalls without a backlog, up to sampledEpoch.
 	usualCount   atomic.Int64
 	sampledEpoch atomic.Uint32
-	// progressedAt is when a call that had been refused or in the backlog last got a final result.
+	// progressedAt is when a call that had been refused or in the backlog last got a result.
 	progressedAt atomic.Int64
 
 	mutex sync.Mutex
@@ -134,8 +134,18 @@ func (c *Client) recordCompletion(call *Call) {
 	if !call.isDelayed {
 		return
 	}
-	if outcome, _ := call.getOutcome(); outcome == sunreachv1.Outcome_OUTCOME_OK || outcome == sunreachv1.Outcome_OUTCOME_REJECTED || outcome == sunreachv1.Outcome_OUTCOME_ERROR {
+	if call.hasResult() {
 		c.backlog.progressedAt.Store(int64(c.getTime()))
+	}
+}
+
+// hasResult reports whether a completed call has the answer that it asked for. That is pending for a write with wait_ms=0.
+func (call *Call) hasResult() bool {
+	switch outcome, _ := call.getOutcome(); outcome {
+	case sunreachv1.Outcome_OUTCOME_OK, sunreachv1.Outcome_OUTCOME_REJECTED, sunreachv1.Outcome_OUTCOME_ERROR:
+		return true
+	default:
+		return outcome == sunreachv1.Outcome_OUTCOME_PENDING && !call.waitsForPending
 	}
 }
 

@@ -33,9 +33,13 @@ func newLimitedNode(writesPerSecond int, bulkCount *atomic.Int64) *mockNode {
 
 // submitJob submits jobLength writes at once. The returned function waits for them, and counts their outcomes.
 func submitJob(connected *client.Client) (waitForOutcomes func() map[sunreachv1.Outcome]int) {
+	return submitWrites(connected, servertest.NewTransfer("europe:1", ""))
+}
+
+func submitWrites(connected *client.Client, write *sunreachv1.WriteRequest) (waitForOutcomes func() map[sunreachv1.Outcome]int) {
 	var outstanding sync.WaitGroup
 	outstanding.Add(jobLength)
-	calls, write := make([]client.Call, jobLength), servertest.NewTransfer("europe:1", "")
+	calls := make([]client.Call, jobLength)
 	for index := range calls {
 		calls[index].Write, calls[index].Done = write, func(*client.Call) { outstanding.Done() }
 		connected.Submit(&calls[index])
@@ -87,6 +91,29 @@ func TestJobEndsAtItsTimeoutOrAtClose(t *testing.T) {
 			}
 			if counts := waitForOutcomes(); counts[sunreachv1.Outcome_OUTCOME_REFUSED] < jobLength/2 || time.Since(startedAt) > test.maxDuration {
 				t.Errorf("%s: outcomes=%v after %v, expected refusals within %v", name, counts, time.Since(startedAt), test.maxDuration)
+			}
+		})
+	}
+}
+
+func TestPendingIsProgressOnlyIfTheWriteDoesNotWait(t *testing.T) {
+	t.Parallel()
+	for _, waitMilliseconds := range []uint32{0, 100} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			limiter := rate.NewLimiter(2000, 2000)
+			connected := connectToMock(t, &mockNode{answerWrite: func(*sunreachv1.WriteRequest) *sunreachv1.WriteResponse {
+				if !limiter.Allow() {
+					return &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome_OUTCOME_REFUSED, Error: &sunreachv1.Error{Code: "overloaded"}}
+				}
+				return &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome_OUTCOME_PENDING}
+			}})
+			write, startedAt := servertest.NewTransfer("europe:1", ""), time.Now()
+			write.WaitMs = &waitMilliseconds
+			counts := submitWrites(connected, write)()
+			if waitMilliseconds == 0 && counts[sunreachv1.Outcome_OUTCOME_PENDING] != jobLength {
+				t.Errorf("with wait_ms=0, outcomes=%v; expected all pending", counts)
+			} else if waitMilliseconds > 0 && time.Since(startedAt) > 11*time.Second {
+				t.Errorf("with wait_ms=%d the job ended after %v; expected the default timeout", waitMilliseconds, time.Since(startedAt))
 			}
 		})
 	}

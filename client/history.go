@@ -98,11 +98,15 @@ func (c *Client) followLedger(ctx context.Context, cursor string, handle LedgerH
 	defer context.AfterFunc(c.lifetime, cancel)()
 	follower := ledgerFollower{options: c.options, open: open, handle: handle, cursor: cursor, missingTimeout: minMissingTimeout}
 	deadline := c.getTime() + c.options.Timeout
-	wasUnauthenticated := false
+	wasUnauthenticated, rejections := false, cursorRejections{}
 	for nodeIndex := rand.IntN(1 << 16); ; nodeIndex++ {
 		nodes := c.routes.Load().localNodes
 		follower.mayMove = len(nodes) > 1
-		hasReceived, err := follower.receiveBatches(ctx, nodes[nodeIndex%len(nodes)])
+		source := nodes[nodeIndex%len(nodes)]
+		hasReceived, err := follower.receiveBatches(ctx, source)
+		if hasReceived {
+			clear(rejections)
+		}
 		switch {
 		case follower.handlerErr != nil:
 			return follower.handlerErr
@@ -113,7 +117,7 @@ func (c *Client) followLedger(ctx context.Context, cursor string, handle LedgerH
 			// The failed node's successor would otherwise have to catch up all of its streams.
 			nodeIndex += rand.IntN(max(len(nodes)-1, 1))
 		}
-		detail := describeStreamError(err)
+		detail := c.reviseCursorRejection(rejections, source, follower.cursor, describeStreamError(err))
 		outcome := getReadOutcome(detail)
 		// A node ends a stream whose token has expired; the next one has a fresh token.
 		// A token can also expire before the first batch, so GetToken gets a second call then.

@@ -48,12 +48,16 @@ namespace Sunreach
             using var lifetime = Timing.CreateTimeout(isStarted ? admission.GetRemainingTime() : TimeSpan.Zero, cancellationToken, Transport.Lifetime);
             var execution = new Execution(this, call, admission, lifetime);
             var last = await (call.BatchElement == null ? RunUnbatchedAsync(execution, lifetime.Token) : execution.RunAttemptsAsync()).ConfigureAwait(false);
-            _backlog.FinishCall(admission, last.IsFinal || last.Outcome == Outcome.Error);
+            _backlog.FinishCall(admission, last.IsFinal || IsExpectedAnswer(last.Outcome, call.ServerWait));
             lifetime.Cancel(); // Ends the superseded attempts.
             if (last.IsFinal) return last;
             if (!call.IsWrite) cancellationToken.ThrowIfCancellationRequested();
             throw execution.CreateException(last);
         }
+
+        /// <summary>Returns whether an outcome that is not final ends a call before its timeout, and so counts as progress of a job.</summary>
+        internal static bool IsExpectedAnswer(Outcome outcome, TimeSpan serverWait) =>
+            outcome == Outcome.Error || (outcome == Outcome.Pending && serverWait == TimeSpan.Zero);
 
         private async Task<AttemptResult> RunUnbatchedAsync(Execution execution, CancellationToken lifetime)
         {

@@ -24,6 +24,13 @@ internal static class BacklogTests
         ExpectEqual(await backlog.WaitForStartAsync(CreateAdmission(TimeSpan.Zero)), false);
     }
 
+    public static void PendingIsProgressOnlyIfTheWriteDoesNotWait()
+    {
+        ExpectEqual(Caller.IsExpectedAnswer(Outcome.Pending, TimeSpan.Zero), true);
+        ExpectEqual(Caller.IsExpectedAnswer(Outcome.Pending, TimeSpan.FromMilliseconds(100)), false);
+        ExpectEqual(Caller.IsExpectedAnswer(Outcome.Refused, TimeSpan.Zero), false);
+    }
+
     public static void OnlyTheDefaultTimeoutCountsFromTheLastResultOfADelayedCall()
     {
         foreach (var hasDefaultTimeout in new[] { true, false })

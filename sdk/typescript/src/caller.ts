@@ -80,7 +80,8 @@ export class Caller {
     try {
       return await this.#runCall(call, admission, observeToken);
     } catch (error) {
-      hasResult = error instanceof SunreachError && [Outcome.REJECTED, Outcome.ERROR].includes(error.outcome);
+      const resultOutcomes = [Outcome.REJECTED, Outcome.ERROR, ...(call.waitMs === 0 ? [Outcome.PENDING] : [])];
+      hasResult = error instanceof SunreachError && resultOutcomes.includes(error.outcome);
       throw error;
     } finally {
       this.#backlog.finishCall(admission, hasResult);

@@ -40,3 +40,17 @@ test("only the default timeout counts from the last result of a delayed call", a
     false,
   ]);
 });
+
+test("pending is a result only for a write that does not wait", async (context) => {
+  const finishCall = context.mock.method(Backlog.prototype, "finishCall");
+  for (const waitMs of [0, 100]) {
+    // The write that waits is retried, and then meets a quota, which ends it as pending.
+    const bodies = [{ outcome: "OUTCOME_PENDING" }, { outcome: "OUTCOME_REFUSED", error: { code: "quota_exceeded" } }];
+    const send: typeof fetch = async () => new Response(JSON.stringify(bodies.shift()));
+    const options = { timeoutMs: Infinity, attemptTimeoutMs: Infinity };
+    const client = new Client({ endpoints: ["https://a.invalid"], token: "t", fetch: send, ...options });
+    const write = client.write({ player: "europe:1", waitMs, operation: { case: "createPlayer", value: {} } });
+    await assert.rejects(write, { outcome: Outcome.PENDING });
+    assert.equal(finishCall.mock.calls.at(-1)?.arguments[1], waitMs === 0);
+  }
+});
