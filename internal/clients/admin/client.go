@@ -248,6 +248,12 @@ func (c *Client) OverrideQuarantine(ctx context.Context, node *topology.Node, sh
 	return errs[0]
 }
 
+// hasEnded also checks the deadline of ctx, which an RPC can report before ctx does.
+func hasEnded(ctx context.Context) bool {
+	deadline, hasDeadline := ctx.Deadline()
+	return ctx.Err() != nil || hasDeadline && !time.Now().Before(deadline)
+}
+
 // PollUntil calls check until it returns nil or ctx ends. The error then includes check's last one.
 func PollUntil(ctx context.Context, check func() error) error {
 	var lastErr error
@@ -256,8 +262,7 @@ func PollUntil(ctx context.Context, check func() error) error {
 		if err == nil {
 			return nil
 		}
-		// An RPC can report the deadline before ctx does.
-		if deadline, hasDeadline := ctx.Deadline(); lastErr == nil || ctx.Err() == nil && (!hasDeadline || time.Now().Before(deadline)) {
+		if lastErr == nil || !hasEnded(ctx) {
 			lastErr = err
 		}
 		select {

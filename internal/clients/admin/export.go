@@ -153,7 +153,8 @@ func (c *Client) collectExportReports(ctx context.Context, world *topology.World
 		}
 	}
 	requestedAt := time.Now()
-	return exportReports{&WorldStatus{World: world, Nodes: c.collectReports(ctx, nodes, withoutTotals)}, shards, requestedAt}
+	reports := c.waitForElections(ctx, c.collectReports(ctx, nodes, withoutTotals), withoutTotals)
+	return exportReports{&WorldStatus{World: world, Nodes: reports}, shards, requestedAt}
 }
 
 // captureWorld returns once every selected replica holds a snapshot at the cut.

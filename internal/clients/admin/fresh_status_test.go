@@ -26,7 +26,7 @@ func (s scriptedStatusService) GetNodeStatus(ctx context.Context, _ *sunreachv1.
 	return s.status, s.respond(ctx)
 }
 
-func serveStatus(t *testing.T, service scriptedStatusService) (address string) {
+func serveStatus(t *testing.T, service sunreachv1.AdminServiceServer) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

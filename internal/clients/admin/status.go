@@ -98,27 +98,33 @@ type LinkReport struct {
 }
 
 // GetStatus asks every node of world for its status. A node that does not
-// answer is a problem in the result, not an error.
+// answer is a problem in the result, not an error. It waits for elections
+// in progress, for at most leaderWaitTimeout.
 func (c *Client) GetStatus(ctx context.Context, world *topology.World) *WorldStatus {
-	return SummarizeStatus(world, c.collectPeerReports(ctx, world, world.ListPeers(), withTotals))
+	return SummarizeStatus(world, c.collectSettledReports(ctx, world, world.ListPeers(), withTotals))
 }
 
 // GetBriefStatus is GetStatus without the replicas' asset totals, and so without
 // their check, for which a node scans every asset.
 func (c *Client) GetBriefStatus(ctx context.Context, world *topology.World) *WorldStatus {
+	return SummarizeStatus(world, c.collectSettledReports(ctx, world, world.ListPeers(), withoutTotals))
+}
+
+// SampleStatus is GetBriefStatus without the wait for elections, for callers that measure or keep a schedule.
+func (c *Client) SampleStatus(ctx context.Context, world *topology.World) *WorldStatus {
 	return SummarizeStatus(world, c.collectPeerReports(ctx, world, world.ListPeers(), withoutTotals))
 }
 
 // GetRegionStatus is GetStatus for one region's nodes and shards. An
 // unreachable link is not a problem in it.
 func (c *Client) GetRegionStatus(ctx context.Context, world *topology.World, region topology.RegionID) *WorldStatus {
-	return SummarizeRegion(world, c.collectPeerReports(ctx, world, listRegionPeers(world, region), withTotals), region)
+	return SummarizeRegion(world, c.collectSettledReports(ctx, world, listRegionPeers(world, region), withTotals), region)
 }
 
 const maxReportAge = time.Second
 
-// GetFreshRegionStatus is GetRegionStatus without totals, in which no report is older than
-// maxReportAge. While a silent node uses up requestTimeout, another one can fail.
+// GetFreshRegionStatus is GetRegionStatus without totals or the wait for elections, for callers that poll.
+// No report is older than maxReportAge. While a silent node uses up requestTimeout, another one can fail.
 func (c *Client) GetFreshRegionStatus(ctx context.Context, world *topology.World, region topology.RegionID) *WorldStatus {
 	startedAt := time.Now()
 	reports := c.collectPeerReports(ctx, world, listRegionPeers(world, region), withoutTotals)
@@ -147,6 +153,10 @@ func listRegionPeers(world *topology.World, region topology.RegionID) (nodes []t
 		}
 	}
 	return nodes
+}
+
+func (c *Client) collectSettledReports(ctx context.Context, world *topology.World, nodes []topology.Node, request *sunreachv1.GetNodeStatusRequest) []NodeReport {
+	return c.waitForElections(ctx, c.collectPeerReports(ctx, world, nodes, request), request)
 }
 
 // collectPeerReports omits a departing node that does not answer, unless it is still a voter.

@@ -72,7 +72,7 @@ func (m *monitor) start(ctx context.Context) (stop func()) {
 func (m *monitor) fetchStatus(ctx context.Context) *admin.WorldStatus {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	return m.target.admin.GetBriefStatus(ctx, m.target.getKnownWorld())
+	return m.target.admin.SampleStatus(ctx, m.target.getKnownWorld())
 }
 
 func (m *monitor) addSample(status *admin.WorldStatus) {

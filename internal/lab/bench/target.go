@@ -165,7 +165,7 @@ func (t *target) getKnownWorld() *topology.World {
 // getStatus fetches the topology, which is large in a large world, only if a node has a newer one.
 func (t *target) getStatus(ctx context.Context) (*admin.WorldStatus, error) {
 	world := t.getKnownWorld()
-	status := t.admin.GetBriefStatus(ctx, world)
+	status := t.admin.SampleStatus(ctx, world)
 	isOutdated := slices.ContainsFunc(status.Nodes, func(node admin.NodeReport) bool { return node.Status.GetTopologyVersion() > world.Version })
 	if !isOutdated {
 		return status, nil
@@ -175,7 +175,7 @@ func (t *target) getStatus(ctx context.Context) (*admin.WorldStatus, error) {
 		return status, err
 	}
 	t.latestWorld.Store(world)
-	return t.admin.GetBriefStatus(ctx, world), nil
+	return t.admin.SampleStatus(ctx, world), nil
 }
 
 // waitForStatus polls the world's status until check accepts it.
