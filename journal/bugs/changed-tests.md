@@ -58,6 +58,8 @@ A model that wrote none of these changes read them, as diffs from c0a5e35b. The 
 | The limit of 16 exports left `TestStreamsRejectBadInput`; pools of queries are per role | Follows the new rule. `limits_test.go` and `roles_test.go` have the limit |
 | `TestStreamsWithoutEventsCostNothing`, `TestScrubSkipsFilesThatACompactionHasDeleted` | Each waits for a delay of the product or of Pebble, and then has the same assertion |
 | `TestFeedsBypassAllCollectorsOfARegion`, `checkRelay` | Their setups follow the new choice of index nodes. The assertions are the same |
+| `TestEntryCountsAsAppliedOnceItsTurnHasEnded`, `TestPendingWriteOutlivesTheTermAndWaitsUntilItsDeadline` | Follow the turns, which any replica may run off the event loop. The applied entries and the calls' codes are asserted as before |
+| `TestInputWaitsForPollButNotForAnotherSchedule` schedules its poll later | The same lower bound, with a margin for the timer |
 | Tests of pacing, the heap's percentage, `AcquireMachine`, `AppendAvailable` and `CountIndexNodes` | Those mechanisms are gone, and their successors have tests |
 | The tests of K30, K37, K50, K51 and K54, and the cost of an absent key | Stricter: ordinary tests with the same or tighter limits |
 
