@@ -84,6 +84,12 @@ at that moment. Their cause was not found.
 | HTTP clients ask a second node while theirs has owed a response for 30 ms | Chosen. It costs at most a request per second. The cell tells its whole region, so any endpoint can answer |
 | Send each message between regions to the leader's successor too | Not built. It doubles the WAN traffic to save one round trip per stall |
 
+## Operators' commands during an election
+
+With early elections, a healthy shard on a loaded machine is leaderless for some milliseconds at any time. An import failed so in CI, with "no ready replica", because it judged one round of status reports.
+A retry in each command would have repeated the logic, and would have delayed the report of every real outage. So the admin client asks again, only the nodes of a shard whose running voters are a majority:
+for up to 3 s without a leader, and 1 s while a voter does not follow the leader yet. The cost is that second for each `status` while a node is cut off or catches up. The benchmark samples without the wait, to keep its schedule.
+
 ## A stalled disk
 
 The loop keeps sending frames, so peers suspect nothing. The node compares its own write with the durations in its peers' reports, and hands over, which needs no write of its own.

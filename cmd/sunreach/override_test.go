@@ -120,6 +120,7 @@ func TestRepeatedReplaceNodeRemovesDepartingVoterThatHasDied(t *testing.T) {
 	sunreach := newShell(t)
 	running := clustertest.Start(t, cluster.Config{
 		Directory: sunreach.directory + "/" + defaultWorldDirectory, Regions: []cluster.Region{{Name: "europe", ShardCount: 2}},
+		DemotionDelaySeconds: 3600, // The dead node must still vote when status runs, however late that is.
 	})
 	replace := "topology replace-node europe-1-c " + reserveMachines(t, 1)[0]
 	for range 2 {
