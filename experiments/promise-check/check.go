@@ -44,7 +44,10 @@ type checker struct {
 	expected map[string]inventory
 	// listingRegions has the owning region of each listing and trade.
 	listingRegions map[uint64]int
-	freezes        map[string]*freeze
+	// bookRegions has the owning region of each asset's order book.
+	bookRegions map[string]int
+	items       map[uint64]itemHistory
+	freezes     map[string]*freeze
 	// finalListings has the last get_listing of each listing, and openListings every view of it while it was open.
 	finalListings map[uint64]*sunreachv1.Listing
 	openListings  map[uint64][]*sunreachv1.Listing
@@ -61,7 +64,7 @@ type checker struct {
 func checkRecord(recorded *record) *checker {
 	c := &checker{
 		record: recorded, verdicts: map[string]*verdict{}, byTarget: map[uint64][]decision{},
-		expected: map[string]inventory{}, listingRegions: map[uint64]int{},
+		expected: map[string]inventory{}, listingRegions: map[uint64]int{}, bookRegions: map[string]int{}, items: map[uint64]itemHistory{},
 		freezes: map[string]*freeze{}, finalListings: map[uint64]*sunreachv1.Listing{}, openListings: map[uint64][]*sunreachv1.Listing{},
 		drops: map[uint64]*dropModel{}, auctionDrops: map[uint64]*dropModel{},
 		switches: map[sunreachv1.Feature]controlHistory{}, switchBlocks: map[sunreachv1.Feature]regionalBlocks{},
@@ -80,6 +83,8 @@ func checkRecord(recorded *record) *checker {
 	c.collectGaps()
 	c.collectDrops()
 	c.checkMarket()
+	c.checkOrders()
+	c.checkItems()
 	c.checkSwitches()
 	c.checkRoundedIDs()
 	c.checkVersionProbes()
@@ -87,6 +92,7 @@ func checkRecord(recorded *record) *checker {
 	c.checkFailedReads()
 	c.checkPlayers()
 	c.checkPartitions()
+	c.checkAvailability()
 	return c
 }
 
@@ -95,6 +101,14 @@ func getTarget(request *sunreachv1.WriteRequest) uint64 {
 	return max(request.GetBuy().GetListingId(), request.GetBid().GetListingId(), request.GetCancelListing().GetListingId(),
 		request.GetRemoveListing().GetListingId(), request.GetBuyDrop().GetDropId(), request.GetEnterDraw().GetDropId(),
 		request.GetOfferTrade().GetTradeId(), request.GetConfirmTrade().GetTradeId(), request.GetCancelTrade().GetTradeId())
+}
+
+// findDecidingRegion returns the region of the listing, trade or order book that decides request.
+func (c *checker) findDecidingRegion(request *sunreachv1.WriteRequest) (region int, isKnown bool) {
+	if region, isKnown = c.bookRegions[request.GetCreateOrder().GetAsset()]; !isKnown {
+		region, isKnown = c.listingRegions[getTarget(request)]
+	}
+	return region, isKnown
 }
 
 // expect counts one case of rule. details describes a violation.
@@ -203,7 +217,7 @@ func (c *checker) checkPartitions() {
 			result, end := current.getResult()
 			isAccepted := result.GetOutcome() == outcomeOK && end < cut.end
 			isDetected := !cut.hasNodeFault && current.start > cut.start+detectionTimeout && first.end < cut.end
-			if owner, isKnown := c.listingRegions[getTarget(current.request)]; isKnown && isCut(home, owner) {
+			if owner, isKnown := c.findDecidingRegion(current.request); isKnown && isCut(home, owner) {
 				c.expect("G8 nothing is accepted across a cut", !isAccepted, current)
 				if isDetected {
 					c.expect("G8 a detected cut refuses instead of holding funds", first.response.Outcome != outcomePending, current)
@@ -232,6 +246,23 @@ func (c *checker) checkPartitions() {
 					c.checkStaleMarks(current, name)
 				}
 			}
+		}
+	}
+}
+
+// checkAvailability expects a ledger entry of every shard in each episode of cellFaults.
+func (c *checker) checkAvailability() {
+	for _, current := range c.episodes {
+		if !current.mustServe {
+			continue
+		}
+		hasServed := map[topology.ShardID]bool{}
+		for _, entry := range c.ledger {
+			shard := getShard(entry.Id)
+			hasServed[shard] = hasServed[shard] || current.start < entry.Timestamp && entry.Timestamp < current.end+c.clockError
+		}
+		for shard, isServing := range hasServed {
+			c.expect("NO a cell serves with a demoted node, after restarts, damaged disks and stalls", isServing, shard, current)
 		}
 	}
 }

@@ -116,7 +116,8 @@ func getFeature(request *sunreachv1.WriteRequest) sunreachv1.Feature {
 	case *sunreachv1.WriteRequest_Transfer:
 		return featureTransfers
 	case *sunreachv1.WriteRequest_CreateListing, *sunreachv1.WriteRequest_Buy, *sunreachv1.WriteRequest_Bid, *sunreachv1.WriteRequest_BuyDrop,
-		*sunreachv1.WriteRequest_EnterDraw, *sunreachv1.WriteRequest_OpenTrade, *sunreachv1.WriteRequest_OfferTrade, *sunreachv1.WriteRequest_ConfirmTrade:
+		*sunreachv1.WriteRequest_EnterDraw, *sunreachv1.WriteRequest_OpenTrade, *sunreachv1.WriteRequest_OfferTrade, *sunreachv1.WriteRequest_ConfirmTrade,
+		*sunreachv1.WriteRequest_CreateOrder:
 		return featureTrading
 	}
 	return sunreachv1.Feature_FEATURE_UNSPECIFIED
@@ -126,7 +127,7 @@ func (c *checker) checkSwitches() {
 	for _, decided := range c.decisions {
 		blocks, hasSwitch := c.switchBlocks[getFeature(decided.request)]
 		regions := []int{getRegion(decided.request.Player)}
-		if owner, isKnown := c.listingRegions[getTarget(decided.request)]; isKnown {
+		if owner, isKnown := c.findDecidingRegion(decided.request); isKnown {
 			regions = append(regions, owner)
 		}
 		if hasSwitch && slices.ContainsFunc(regions, func(region int) bool { return blocks.certain[region].contains(decided.getInterval()) }) {

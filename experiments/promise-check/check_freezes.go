@@ -57,7 +57,8 @@ func (c *checker) checkFrozenPlayers() {
 		}
 		isSpending := cmp.Or(request.GetTransfer() != nil, request.GetSink() != nil, request.GetCreateListing() != nil, request.GetBuy() != nil,
 			request.GetBid() != nil, request.GetBuyDrop() != nil, request.GetEnterDraw() != nil, request.GetOpenTrade() != nil,
-			request.GetOfferTrade() != nil, request.GetConfirmTrade() != nil, request.GetDiscardDeliveries() != nil)
+			request.GetOfferTrade() != nil, request.GetConfirmTrade() != nil, request.GetDiscardDeliveries() != nil,
+			request.GetCreateOrder() != nil, request.GetExchange() != nil)
 		if isSpending && c.isFrozen(decided.start, decided.end, request.Player) {
 			c.expect("G3 a frozen player spends nothing", decided.result.Outcome != outcomeOK, decided)
 		}

@@ -81,7 +81,11 @@ func (c *checker) checkPlayers() {
 		if player := current.response.GetPlayer(); player != nil {
 			observations[player.Player] = append(observations[player.Player], observation{current.start, current.end, player.Version, current,
 				func(available, claimable inventory) {
-					c.expect("G3 a read equals the ledger at its version", maps.Equal(available, inventory{}.addAmounts(1, player.Available...)) &&
+					rule := "G3 a read equals the ledger at its version"
+					if getInterface(current.route) == packedInterface {
+						rule = "G3 a packed inventory equals the ledger at its version"
+					}
+					c.expect(rule, len(player.PackedStacks) == 0 && maps.Equal(available, inventory{}.addAmounts(1, player.Available...)) &&
 						maps.Equal(claimable, inventory{}.addAmounts(1, player.Claimable...)), current, player, available, claimable)
 				}})
 		}
@@ -131,11 +135,11 @@ func groupByPlayer(entries []*sunreachv1.LedgerEntry) map[string][]*sunreachv1.L
 	return groups
 }
 
-// observeDecision also applies a mint, sink, discard or transfer to the expected inventories.
+// observeDecision also applies a mint, sink, exchange, discard or transfer to the expected inventories.
 func (c *checker) observeDecision(decided decision) observation {
 	request, result := decided.request, decided.result
 	observed := observation{start: decided.start, end: decided.end, version: result.Version, source: decided}
-	debits := slices.Concat(request.GetSink().GetAmounts(), request.GetTransfer().GetAmounts(), request.GetDiscardDeliveries().GetAmounts())
+	debits := slices.Concat(request.GetSink().GetAmounts(), request.GetTransfer().GetAmounts(), request.GetDiscardDeliveries().GetAmounts(), request.GetExchange().GetSink())
 	switch recipient := request.GetTransfer().GetRecipient(); {
 	case decided.getCode() == "insufficient_funds":
 		observed.compare = func(available, _ inventory) {
@@ -158,6 +162,9 @@ func (c *checker) observeDecision(decided decision) observation {
 		}
 	case recipient != unknownPlayer:
 		c.moveAmounts(request.Player, recipient, debits...)
+	}
+	if request.GetExchange() != nil && observed.compare == nil {
+		observed.compare = func(available, _ inventory) { c.checkExchange(decided, available) }
 	}
 	if request.ExpectedVersion != nil && result.Outcome == outcomeOK {
 		c.expect("G6 expected_version admits only that version", result.Version == *request.ExpectedVersion+1, decided)

@@ -84,10 +84,17 @@ func addEventStream(falsify func(*eventStream)) func(*testing.T, *record) {
 // loadFixture reads a real run's record; README.md has the command that made it.
 var loadFixture = sync.OnceValues(func() (*record, error) { return loadRecord("testdata/record.json.gz") })
 
+// loadOrderFixture reads the record of a run with orders, item updates, packed inventories and a demotion.
+var loadOrderFixture = sync.OnceValues(func() (*record, error) { return loadRecord("testdata/orders.json.gz") })
+
 // expectViolations falsifies a copy of the fixture, and expects a violation of a rule with each of rulePrefixes.
 func expectViolations(t *testing.T, falsify func(*testing.T, *record), rulePrefixes ...string) {
+	expectViolationsIn(t, loadFixture, falsify, rulePrefixes...)
+}
+
+func expectViolationsIn(t *testing.T, load func() (*record, error), falsify func(*testing.T, *record), rulePrefixes ...string) {
 	t.Parallel()
-	original, err := loadFixture()
+	original, err := load()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -104,12 +111,14 @@ func expectViolations(t *testing.T, falsify func(*testing.T, *record), rulePrefi
 
 func TestFixtureHasNoViolation(t *testing.T) {
 	t.Parallel()
-	recorded, err := loadFixture()
-	if err == nil {
-		err = checkRecord(recorded).printVerdicts()
-	}
-	if err != nil {
-		t.Fatal(err)
+	for _, load := range []func() (*record, error){loadFixture, loadOrderFixture} {
+		recorded, err := load()
+		if err == nil {
+			err = checkRecord(recorded).printVerdicts()
+		}
+		if err != nil {
+			t.Error(err)
+		}
 	}
 }
 

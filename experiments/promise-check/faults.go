@@ -205,7 +205,7 @@ func (i *injector) cutRegion(region int, peers []int, isInboundCut bool) error {
 
 // selectFaultKinds validates parsed.Faults, and returns all kinds that the other options allow if it is empty.
 func selectFaultKinds(parsed options) ([]string, error) {
-	all := slices.Concat(slices.Sorted(maps.Keys(nodeFaults)), slices.Sorted(maps.Keys(worldFaults)))
+	all := slices.Concat(slices.Sorted(maps.Keys(nodeFaults)), slices.Sorted(maps.Keys(worldFaults)), slices.Sorted(maps.Keys(cellFaults)))
 	if parsed.WrongClocks {
 		all = append(all, slices.Sorted(maps.Keys(clockFaults))...)
 	}
@@ -227,21 +227,24 @@ func selectFaultKinds(parsed options) ([]string, error) {
 
 // schedule runs a world's episodes, and passes each to addEpisode.
 type schedule struct {
-	world                 *cluster.Cluster
-	disks                 *diskSet
-	random                *rand.Rand
-	addEpisode            func(episode)
-	nodeKinds, worldKinds []string
+	world                            *cluster.Cluster
+	disks                            *diskSet
+	random                           *rand.Rand
+	addEpisode                       func(episode)
+	probePlayers                     func(context.Context)
+	nodeKinds, worldKinds, cellKinds []string
 	// interval is added to the time before each episode.
 	interval          time.Duration
 	faultEpisodeCount int
 }
 
 // run takes the steps of an upgrade, if any, and then injects faults for duration. Kinds repeat in a random order.
+// Every fourth episode of that duration has cellFaults.
 func (s *schedule) run(ctx context.Context, kinds []string, steps []upgradeStep, duration time.Duration) error {
 	s.random.Shuffle(len(kinds), func(a, b int) { kinds[a], kinds[b] = kinds[b], kinds[a] })
 	s.nodeKinds = slices.DeleteFunc(slices.Clone(kinds), func(kind string) bool { return findNodeFault(kind) == nil })
 	s.worldKinds = slices.DeleteFunc(slices.Clone(kinds), func(kind string) bool { return worldFaults[kind] == nil })
+	s.cellKinds = slices.DeleteFunc(slices.Clone(kinds), func(kind string) bool { return cellFaults[kind] == nil })
 	for _, step := range steps {
 		err := s.runEpisode(ctx, s.injectFaults)
 		if err == nil {
@@ -254,8 +257,12 @@ func (s *schedule) run(ctx context.Context, kinds []string, steps []upgradeStep,
 			return err
 		}
 	}
-	for deadline := time.Now().Add(duration); time.Now().Before(deadline); {
-		if err := s.runEpisode(ctx, s.injectFaults); err != nil {
+	for index, deadline := 0, time.Now().Add(duration); time.Now().Before(deadline); index++ {
+		inject := s.injectFaults
+		if len(s.cellKinds) > 0 && (index%4 == 1 || len(s.cellKinds) == len(kinds)) {
+			inject = s.injectCellFaults
+		}
+		if err := s.runEpisode(ctx, inject); err != nil {
 			return err
 		}
 	}

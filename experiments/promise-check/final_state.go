@@ -70,6 +70,9 @@ func (w *workload) readFinalState(ctx context.Context) error {
 	for _, player := range w.players {
 		requests = append(requests, newGetPlayer(player))
 	}
+	for _, asset := range bookAssets {
+		requests = append(requests, newGetOrderBook(asset))
+	}
 	for _, serial := range w.itemSerials[:min(len(w.itemSerials), 200)] {
 		requests = append(requests, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetItemHistory{
 			GetItemHistory: &sunreachv1.GetItemHistoryRequest{Serial: serial, PageSize: 1000},
@@ -98,7 +101,7 @@ func (w *workload) readStatuses(ctx context.Context, isSelected func(*write) boo
 	})
 }
 
-// listObjectReads returns a read of each listing, drop and trade that a result has revealed.
+// listObjectReads returns a read of each listing, drop, trade and order that a result has revealed.
 func (w *workload) listObjectReads() (requests []*sunreachv1.ReadRequest) {
 	for _, current := range w.record.writes {
 		switch result, _ := current.getResult(); {
@@ -109,6 +112,8 @@ func (w *workload) listObjectReads() (requests []*sunreachv1.ReadRequest) {
 			requests = append(requests, newGetDrop(result.Id))
 		case current.request.GetOpenTrade() != nil:
 			requests = append(requests, newGetTrade(result.Id))
+		case current.request.GetCreateOrder() != nil && result.Outcome == outcomeOK:
+			requests = append(requests, newGetOrder(result.Id))
 		}
 	}
 	return requests

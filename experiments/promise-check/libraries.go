@@ -31,6 +31,7 @@ var libraryMethods = map[protoreflect.Name]struct {
 }{
 	"get_player": {"GetPlayer", "player"}, "get_listing": {"GetListing", "listing"}, "get_drop": {"GetDrop", "drop"},
 	"get_trade": {"GetTrade", "trade"}, "search_listings": {"SearchListings", "listing_page"},
+	"get_order": {"GetOrder", "order"}, "get_order_book": {"GetOrderBook", "order_book"},
 }
 
 // libraryReply ends a call, unless its outcome is unspecified: then it is a batch of a stream.
@@ -133,6 +134,14 @@ func (l *library) sendWrite(ctx context.Context, request *sunreachv1.WriteReques
 	}
 	parsePayload(reply.payload, response)
 	return response
+}
+
+// sendTimedRead is sendRead with its times and route.
+func (l *library) sendTimedRead(ctx context.Context, request *sunreachv1.ReadRequest) *read {
+	result := &read{start: getTime(), route: l.name, request: request}
+	result.response = l.sendRead(ctx, request)
+	result.end = getTime()
+	return result
 }
 
 // sendRead returns nil for a query that is not in libraryMethods.

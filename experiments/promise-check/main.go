@@ -27,13 +27,13 @@ import (
 )
 
 // The small inventory makes some deliveries claimable.
-const catalogFile = `format_version = 1
+var catalogFile = `format_version = 1
 assets = [
   { id = 1, name = "gold", kind = "currency" },
   { id = 2, name = "copper", kind = "stackable" }, { id = 3, name = "tin", kind = "stackable" },
   { id = 4, name = "iron", kind = "stackable" }, { id = 5, name = "silver", kind = "stackable" },
   { id = 6, name = "sword", kind = "unique" }, { id = 7, name = "crown", kind = "unique" },
-]
+` + formatFillerAssets() + `]
 market = { listing_deposit_basis_points = 100, sale_fee_basis_points = 500 }
 inventory = { capacity_slots = 10 }
 `
@@ -169,13 +169,14 @@ func (w *workload) run(ctx context.Context, parsed options, faults *schedule) er
 	workers.Go(func() { w.runWorkers(loadContext, parsed.Seed, parsed.Rate) })
 	workers.Go(func() { w.openLateStreams(loadContext, streamContext, &streams, parsed.Duration) })
 	workers.Go(func() { w.probeFinalization(loadContext) })
+	workers.Go(func() { w.enablePackedReads(loadContext) })
 	for _, feature := range switchFeatures {
 		workers.Go(func() { w.toggleSwitch(loadContext, parsed.Seed, feature) })
 	}
 	if parsed.FloodRate > 0 {
 		workers.Go(func() { w.runFlood(loadContext, parsed.FloodRate) })
 	}
-	faults.addEpisode = w.addEpisode
+	faults.addEpisode, faults.probePlayers = w.addEpisode, w.probePlayers
 	err := faults.run(ctx, parsed.Faults, steps, parsed.Duration)
 	stopLoad()
 	workers.Wait()

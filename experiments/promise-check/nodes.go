@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -43,6 +44,8 @@ type nodeSet struct {
 	libraries          [][]*library
 	httpClient         http.Client
 	token, playerToken string
+	// nameChecksum is the catalog's, or zero until enablePackedReads has fetched it.
+	nameChecksum atomic.Uint64
 }
 
 func connectNodes(ctx context.Context, world *cluster.Cluster, clientDirectory string) (*nodeSet, error) {
@@ -154,10 +157,17 @@ func (n *nodeSet) sendWrite(ctx context.Context, request *sunreachv1.WriteReques
 
 // sendRead returns a nil response if none arrived.
 func (n *nodeSet) sendRead(ctx context.Context, region int, request *sunreachv1.ReadRequest) *read {
-	if selected, start := n.selectLibrary(region), getTime(); selected != nil {
-		if response := selected.sendRead(ctx, request); response != nil {
-			return &read{start: start, end: getTime(), route: selected.name, request: request, response: response}
+	if selected := n.selectLibrary(region); selected != nil {
+		if result := selected.sendTimedRead(ctx, request); result.response != nil {
+			return result
 		}
+	}
+	if rand.IntN(4) == 0 && request.GetGetPlayer() != nil {
+		return n.sendClientRead(ctx, region, request)
+	}
+	if request.GetGetPlayer() != nil && rand.IntN(2) == 0 {
+		request = proto.CloneOf(request)
+		request.GetGetPlayer().KnownNameChecksum = n.nameChecksum.Load()
 	}
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
@@ -166,6 +176,20 @@ func (n *nodeSet) sendRead(ctx context.Context, region int, request *sunreachv1.
 	if batch := node.sendBatch(ctx, &sunreachv1.BatchRequest{ReadIds: []uint64{1}, Reads: []*sunreachv1.ReadRequest{request}}); batch != nil {
 		result.response = batch.Reads[0]
 	}
+	if player := result.response.GetPlayer(); len(player.GetPackedStacks()) > 0 {
+		result.route = packedInterface + "/" + node.Name
+		unpackStacks(player)
+	}
+	result.end = getTime()
+	return result
+}
+
+// sendClientRead reads through the Go client, which has no DialOptions and so sends frames. Its response is nil after any failure.
+func (n *nodeSet) sendClientRead(ctx context.Context, region int, request *sunreachv1.ReadRequest) *read {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	result := &read{start: getTime(), route: "client", request: request}
+	result.response, _ = n.clients[region].Read(ctx, request)
 	result.end = getTime()
 	return result
 }

@@ -25,9 +25,9 @@ func (s *session) runOperation() {
 	}{
 		{12, s.mintAssets}, {6, s.sinkAssets}, {16, s.transferAssets}, {3, s.createListing}, {7, s.buyListing}, {8, s.placeBid},
 		{4, s.buyDrop}, {2, s.runTrade}, {2, s.changePlayer}, {14, s.replayWrite}, {19, s.readPlayer}, {6, s.readObject},
-		{1, s.removeListing}, {2, s.enterDraw}, {3, s.chooseDelivery}, {2, s.readDropAsPlayer},
+		{1, s.removeListing}, {2, s.enterDraw}, {3, s.chooseDelivery}, {2, s.readDropAsPlayer}, {12, s.createOrder}, {6, s.updateItems},
 	}
-	choice := s.IntN(107)
+	choice := s.IntN(125)
 	for _, operation := range operations {
 		if choice -= operation.weight; choice < 0 {
 			operation.run()
@@ -60,8 +60,8 @@ func (s *session) selectDuration() uint64 { return 500 + s.Uint64N(6000) }
 
 func (s *session) mintAssets() {
 	goods := newAmount(stackNames[s.IntN(len(stackNames))], 1+s.Int64N(10))
-	if s.IntN(8) == 0 {
-		goods = newAmount("sword", 1)
+	if s.IntN(5) == 0 {
+		goods = s.newSword()
 	}
 	if serial := s.sendWrite(&sunreachv1.WriteRequest{Operation: newMint(newAmount("gold", 1+s.Int64N(200)), goods)}).GetSerial(); serial != 0 {
 		appendShared(s, &s.itemSerials, serial)

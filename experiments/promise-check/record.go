@@ -110,6 +110,10 @@ type episode struct {
 	downRegions []int
 	// lostCanaryCount is the number of power losses that have demonstrably discarded unsynced data.
 	lostCanaryCount int
+	// mustServe is set if every shard is promised to serve at some time from start to end, when probePlayers runs.
+	mustServe bool
+	// stallElectionCount is the number of elections that the nodes have counted during stalls.
+	stallElectionCount int
 	// cuts has the pairs of regions with a direction cut from start to end.
 	cuts [][2]int
 }
@@ -141,9 +145,10 @@ func getRegion(player string) int {
 
 func (r *record) printSummary() {
 	counts, faultCounts, writeCounts, readCounts := map[string]int{}, map[string]int{}, map[string]int{}, map[string]int{}
-	lostCanaryCount := 0
+	lostCanaryCount, stallElectionCount := 0, 0
 	for _, current := range r.episodes {
 		lostCanaryCount += current.lostCanaryCount
+		stallElectionCount += current.stallElectionCount
 		for _, kind := range current.kinds {
 			faultCounts[kind]++
 		}
@@ -161,7 +166,8 @@ func (r *record) printSummary() {
 			writeCounts[getInterface(sent.route)]++
 		}
 	}
-	fmt.Printf("keys=%d reads=%d ledger_entries=%d fault_episodes=%d lost_canaries=%d\n", len(r.writes), len(r.reads), len(r.ledger), len(r.episodes), lostCanaryCount)
+	fmt.Printf("keys=%d reads=%d ledger_entries=%d fault_episodes=%d lost_canaries=%d stall_elections=%d\n",
+		len(r.writes), len(r.reads), len(r.ledger), len(r.episodes), lostCanaryCount, stallElectionCount)
 	fmt.Printf("faults: %v\nreads: %v\nattempts: %v\n", faultCounts, readCounts, writeCounts)
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		fmt.Printf("%9d %s\n", counts[name], name)

@@ -69,7 +69,10 @@ func (r *read) listFields() []any {
 }
 
 func (e *episode) listFields() []any {
-	return []any{&e.injectedAt, &e.start, &e.end, &e.recoveredAt, &e.kinds, &e.hasNodeFault, &e.hasClockSkew, &e.cuts, &e.downRegions, &e.lostCanaryCount}
+	return []any{
+		&e.injectedAt, &e.start, &e.end, &e.recoveredAt, &e.kinds, &e.hasNodeFault, &e.hasClockSkew, &e.cuts, &e.downRegions, &e.lostCanaryCount,
+		&e.mustServe, &e.stallElectionCount,
+	}
 }
 
 func (s *eventStream) listFields() []any {

@@ -23,6 +23,8 @@ const (
 	maxConcurrencyPerCore = 125
 	// unlimitedAttemptCount makes retryWrite continue until its context ends.
 	unlimitedAttemptCount = -1
+	// probeTimeout lets a node with an empty disk obtain the live state on a starved machine.
+	probeTimeout = 30 * time.Second
 )
 
 // workload generates requests from what earlier responses have revealed.
@@ -55,6 +57,16 @@ func (w *workload) createPlayers(ctx context.Context) error {
 		if result := w.retryWrite(ctx, created, 20); result.Outcome != outcomeOK {
 			return fmt.Errorf("create player %s: %v", player, result)
 		}
+		return nil
+	})
+}
+
+// probePlayers retries a mint for every player, and so on every shard, until it is final or probeTimeout has passed.
+func (w *workload) probePlayers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	_ = runConcurrently(w.players, func(player string) error {
+		w.retryWrite(ctx, w.addWrite(&sunreachv1.WriteRequest{Player: player, IdempotencyKey: client.NewKey(), Operation: newMint(newAmount("gold", 1))}), unlimitedAttemptCount)
 		return nil
 	})
 }
