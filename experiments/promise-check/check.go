@@ -167,6 +167,9 @@ func (c *checker) checkKey(current *write) {
 			continue
 		case isFinal(sent.response) && sent.isPartial():
 			c.expect("G4 a library reports the key's rejection", outcome == result.GetOutcome() && code == result.GetError().GetCode(), current)
+		case isFinal(sent.response) && !c.isVersion4(current.start):
+			// Two binaries may answer, and docs/errors.md calls only the code stable, not the message.
+			c.expect("G4 every final answer of a key is the same, but for its message, across an upgrade", proto.Equal(clearMessage(sent.response), clearMessage(result)), current)
 		case isFinal(sent.response):
 			c.expect("G4 every final answer of a key is the same", proto.Equal(sent.response, result), current)
 		case outcome == outcomePending:
@@ -199,6 +202,14 @@ func (c *checker) checkKey(current *write) {
 	} else if !mayHaveEffect && !isAbandoned {
 		c.expect("G8 refused attempts leave no record", recordedAt == 0, current)
 	}
+}
+
+// clearMessage returns a copy of response without its error's message.
+func clearMessage(response *sunreachv1.WriteResponse) *sunreachv1.WriteResponse {
+	if response = proto.CloneOf(response); response.GetError() != nil {
+		response.Error.Message = ""
+	}
+	return response
 }
 
 // detectionTimeout is the documented 2 s, and slack for a loaded machine.

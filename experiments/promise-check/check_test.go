@@ -343,6 +343,10 @@ func TestPlantedDefectsOfVersion4AreFound(t *testing.T) {
 			forged, _ := findWrite(t, recorded, isTransfer)
 			forged.attempts[len(forged.attempts)-1].route = "csharp"
 		}, []string{"G4 a library"}},
+		"an upgrade changes a result": {func(t *testing.T, recorded *record) {
+			appendAttempt(attemptWrite, &sunreachv1.WriteResponse{Outcome: outcomeRejected})(t, recorded)
+			recorded.finalization = interval{recorded.finalStart, recorded.finalStart}
+		}, []string{"G4 every final answer of a key is the same, but"}},
 		"an unfinalized world executes control_version": {func(_ *testing.T, recorded *record) {
 			recorded.finalization, recorded.versionProbes = interval{2, 3}, []attempt{{end: 1, response: &sunreachv1.WriteResponse{Outcome: outcomeOK}}}
 		}, []string{"UP a request"}},
