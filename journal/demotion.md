@@ -54,7 +54,7 @@ The first version had four functions that changed voters: removal, regrowth, mov
 | --- | --- |
 | Judge the next voters by `isCaughtUp` alone | Rejected on paper. A stalled disk has every committed entry if the shard is idle, or if the other follower fails first |
 | **Also require an entry appended after the selection** | Chosen. It costs one entry and one tick per change. A disk that stalls after storing it is a second failure before the promotion |
-| Never shrink the quorum, except to the placement | Built, and dropped. A cell of five that has lost two machines for good could no longer restart a node before a successor runs, which is released behavior (`TestTwoVotersOfCellOfFiveKnowTheTimeAfterRestart`) |
+| Never shrink the quorum, except to the placement | Built, and dropped. A cell of five that has lost two machines for good could no longer restart a node before a successor runs (`TestTwoVotersOfCellOfFiveKnowTheTimeAfterRestart`) |
 | **Keep the quorum a majority of the replicas that are not removed** | Chosen: it is G1's wording. The price is that `replace-node` cannot confirm a removal in a cell of five with a demoted node until that one or the successor votes |
 | Demote a voter whose disk is stalled | Not built. It answers probes, so no restart waits for it, and the quorum would keep its size |
 

@@ -50,8 +50,16 @@ const (
 // flagTimestampLead shares a byte with the operation.
 const flagTimestampLead = 1 << 7
 
+// hasSettlementDelay does not use the descriptor, because Decode calls it for an operation that is not validated yet.
 func (r *Result) hasSettlementDelay() bool {
-	return r.Operation == OperationCreateOrder && r.Code == CodeOK
+	return (r.Operation == OperationCreateOrder || r.Operation == OperationCancelOrder) && r.Code == CodeOK
+}
+
+// SetSettlement records the timestamp of the entry in which the player's shard completes the request.
+func (r *Result) SetSettlement(timestamp hlc.Timestamp) {
+	if r.hasSettlementDelay() {
+		r.SettlementDelay = timestamp - r.Timestamp
+	}
 }
 
 // SetDecision records when and where the result was decided.

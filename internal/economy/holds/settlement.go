@@ -55,6 +55,7 @@ func (t *Table) completeRequest(hold *Hold, owner *holdings.Player, decision *co
 		t.holdings.LogOperatorAction(&command.Command{Operation: value.Operation}, owner, value.Target, "rejected="+result.Code.String())
 	}
 	result.Operation, result.Version = value.Operation, owner.Value.Version
+	result.SetSettlement(t.context.Clock.Timestamp)
 	if hold.Key == t.commandHoldID {
 		t.commandResult = result
 		return

@@ -186,6 +186,27 @@ func TestTokensCoverASaleInTopSellers(t *testing.T) {
 	})
 }
 
+// Over a slow link, the seller's entry is much later than the book's.
+func TestTokenOfARemoteSellerCoversItsSettlement(t *testing.T) {
+	t.Parallel()
+	w := newBookWorld(t)
+	ana, kai := w.addTrader(w.getBookShard("ore")), w.addTrader(w.getRemoteShard())
+	w.addRestingOrder(ana, buy, 1, 10)
+	w.SetDelay(time.Second)
+	requireCoverage := func(text string) (orderID uint64) {
+		key := w.QueueWrite(kai, w.NewKey(), "%s", text)
+		w.RunUntilIdle()
+		w.AdvanceWithEntries(time.Second)
+		w.AdvanceWithEntries(4 * time.Second)
+		result, newest := w.Results[key], w.SendQuery("list_ledger_entries {player: %q page_size: 1}", kai).GetLedgerEntryPage().GetEntries()[0]
+		covered, err := token.Parse(protocol.BuildWriteResponse(&result, w.Layout, nil).GetConsistencyToken())
+		economytest.RequireNoError(t, err)
+		economytest.RequireEqual(t, text+" is covered", covered[w.getRemoteShard().Region()] >= newest.GetTimestamp(), true)
+		return result.GetCreatedID()
+	}
+	requireCoverage(fmt.Sprintf(cancelFormat, requireCoverage(formatOrder(sell, 2, 10, rest))))
+}
+
 func TestRestoredBookKeepsItsPriority(t *testing.T) {
 	t.Parallel()
 	runPlacements(t, func(t *testing.T, w bookWorld, ana, kai string) {

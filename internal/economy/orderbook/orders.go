@@ -117,7 +117,6 @@ func (o *Orders) settleCreate(hold *holds.Hold, settlement *message.Settlement) 
 		order.State = StateCancelled
 	}
 	if quantity := result.GetFilledQuantity(); quantity > 0 {
-		result.SettlementDelay = o.Clock.Timestamp - result.Timestamp
 		o.creditFill(owner, target, quantity, result.GetPrice(), holdings.Cause{})
 	}
 	o.archiveIfEnded(owner, target)
