@@ -39,6 +39,27 @@ namespace Sunreach
             }
         }
 
+        /// <summary>Returns false if the call ends before it has a permit. One that waits is delayed, like a call in the backlog.</summary>
+        internal async Task<bool> WaitForPermitAsync(SemaphoreSlim permits, Admission admission)
+        {
+            var holdsPermit = permits.Wait(0, CancellationToken.None);
+            while (!holdsPermit && admission.GetRemainingTime() > TimeSpan.Zero && !admission.CancellationToken.IsCancellationRequested && !_lifetime.IsCancellationRequested)
+            {
+                using var timer = Timing.CreateTimeout(admission.GetRemainingTime(), admission.CancellationToken, _lifetime);
+                try
+                {
+                    await permits.WaitAsync(timer.Token).ConfigureAwait(false);
+                    holdsPermit = true;
+                }
+                catch (OperationCanceledException)
+                {
+                    // The call goes on waiting if its deadline is extended.
+                }
+                ExtendDeadline(admission);
+            }
+            return holdsPermit;
+        }
+
         /// <summary>Lets the default timeout of a delayed call count from the last result of such a call.</summary>
         internal void ExtendDeadline(Admission admission)
         {
@@ -107,7 +128,7 @@ namespace Sunreach
             internal CancellationToken CancellationToken { get; }
             internal TimeSpan Deadline { get; set; }
             internal bool IsBulk { get; set; }
-            /// <summary>Is true once the call has been in the backlog, or has waited to retry after "overloaded".</summary>
+            /// <summary>Is true once the call has been in the backlog, or has waited for a permit or to retry after "overloaded".</summary>
             internal bool IsDelayed { get; set; }
             /// <summary>Counts the call while it runs.</summary>
             internal Slots? Slots { get; set; }

@@ -44,10 +44,12 @@ namespace Sunreach
             var admission = new Backlog.Admission(
                 timeout ?? Transport.Options.Timeout, timeout == null && Transport.Options.HasDefaultTimeout, call.IsBulk, cancellationToken);
             // A watch waits without load.
-            var isStarted = call.BatchElement == null || call.IsWatch || await _backlog.WaitForStartAsync(admission).ConfigureAwait(false);
+            var isStarted = call.BatchElement == null
+                ? await _backlog.WaitForPermitAsync(_unbatchedCalls, admission).ConfigureAwait(false)
+                : call.IsWatch || await _backlog.WaitForStartAsync(admission).ConfigureAwait(false);
             using var lifetime = Timing.CreateTimeout(isStarted ? admission.GetRemainingTime() : TimeSpan.Zero, cancellationToken, Transport.Lifetime);
             var execution = new Execution(this, call, admission, lifetime);
-            var last = await (call.BatchElement == null ? RunUnbatchedAsync(execution, lifetime.Token) : execution.RunAttemptsAsync()).ConfigureAwait(false);
+            var last = await (call.BatchElement == null && isStarted ? RunUnbatchedAsync(execution) : execution.RunAttemptsAsync()).ConfigureAwait(false);
             _backlog.FinishCall(admission, last.IsFinal || IsExpectedAnswer(last.Outcome, call.ServerWait));
             lifetime.Cancel(); // Ends the superseded attempts.
             if (last.IsFinal) return last;
@@ -59,16 +61,9 @@ namespace Sunreach
         internal static bool IsExpectedAnswer(Outcome outcome, TimeSpan serverWait) =>
             outcome == Outcome.Error || (outcome == Outcome.Pending && serverWait == TimeSpan.Zero);
 
-        private async Task<AttemptResult> RunUnbatchedAsync(Execution execution, CancellationToken lifetime)
+        /// <summary>Runs a call that holds a permit, and releases that.</summary>
+        private async Task<AttemptResult> RunUnbatchedAsync(Execution execution)
         {
-            try
-            {
-                await _unbatchedCalls.WaitAsync(lifetime).ConfigureAwait(false);
-            }
-            catch (OperationCanceledException)
-            {
-                return AttemptResult.CreateUnsent();
-            }
             try
             {
                 return await execution.RunAttemptsAsync().ConfigureAwait(false);

@@ -24,6 +24,23 @@ internal static class BacklogTests
         ExpectEqual(await backlog.WaitForStartAsync(CreateAdmission(TimeSpan.Zero)), false);
     }
 
+    public static async Task WaitForAPermitExtendsTheDefaultTimeout()
+    {
+        var backlog = new Backlog(CancellationToken.None);
+        using var permits = new SemaphoreSlim(0);
+        Backlog.Admission CreateAdmission(TimeSpan timeout) => new(timeout, hasDefaultTimeout: true, isBulk: false, CancellationToken.None);
+        ExpectEqual(await backlog.WaitForPermitAsync(permits, CreateAdmission(TimeSpan.FromMilliseconds(1))), false);
+        var (first, second) = (CreateAdmission(TimeSpan.FromMinutes(10)), CreateAdmission(TimeSpan.FromMinutes(10)));
+        var (deadline, firstWait) = (second.Deadline, backlog.WaitForPermitAsync(permits, first));
+        permits.Release();
+        ExpectEqual(await firstWait, true);
+        var secondWait = backlog.WaitForPermitAsync(permits, second);
+        Thread.Sleep(2);
+        backlog.FinishCall(first, hasResult: true);
+        permits.Release();
+        ExpectEqual(await secondWait && second.Deadline > deadline, true);
+    }
+
     public static void PendingIsProgressOnlyIfTheWriteDoesNotWait()
     {
         ExpectEqual(Caller.IsExpectedAnswer(Outcome.Pending, TimeSpan.Zero), true);

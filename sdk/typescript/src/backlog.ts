@@ -1,3 +1,5 @@
+import type { Semaphore } from "./semaphore.js";
+
 const POLL_INTERVAL_MS = 5;
 /** Bounds how often the whole backlog is searched for calls that have ended. */
 const POLLS_PER_SWEEP = 50;
@@ -12,7 +14,7 @@ export interface Admission {
   defaultTimeoutMs: number | undefined;
   signal: AbortSignal | undefined;
   isBulk: boolean;
-  /** Is true once the call has been in the backlog, or has waited to retry after `overloaded`. */
+  /** Is true once the call has been in the backlog, or has waited for a permit or to retry after `overloaded`. */
   isDelayed: boolean;
   /** Counts the call while it runs. */
   slots?: { usedCount: number };
@@ -71,6 +73,19 @@ export class Backlog {
     admission.isBulk = true;
     this.#timer ??= setInterval(() => this.#poll(), POLL_INTERVAL_MS);
     return new Promise((resolve) => this.#waiters.push({ admission, resolve }));
+  }
+
+  /** Returns false if the call ends before it has a permit. One that waits is delayed, like a call in the backlog. */
+  async waitForPermit(permits: Semaphore, admission: Admission, signal: AbortSignal): Promise<boolean> {
+    if (permits.hasPermit) {
+      return permits.acquirePermit(0, signal);
+    }
+    let holdsPermit: boolean;
+    do {
+      holdsPermit = await permits.acquirePermit(admission.deadline - performance.now(), signal);
+      this.extendDeadline(admission);
+    } while (!holdsPermit && !signal.aborted && performance.now() < admission.deadline);
+    return holdsPermit;
   }
 
   /** Lets the default timeout of a delayed call count from the last result of such a call. */

@@ -95,10 +95,7 @@ export class Caller {
     let holdsPermit = false;
     try {
       if (call.element === undefined) {
-        holdsPermit = await this.#unbatchedCalls.acquirePermit(
-          admission.deadline - performance.now(),
-          completion.signal,
-        );
+        holdsPermit = await this.#backlog.waitForPermit(this.#unbatchedCalls, admission, completion.signal);
         if (!holdsPermit) {
           const { outcome, detail } = describeFailure("the call ended before it was sent", false);
           throw new SunreachError(outcome, detail, call.key);

@@ -17,9 +17,13 @@ export class Semaphore {
     this.#permitCount = permitCount;
   }
 
+  get hasPermit(): boolean {
+    return this.#permitCount > 0;
+  }
+
   /** Returns false, without a permit, after timeoutMs or once signal is aborted. */
   async acquirePermit(timeoutMs: number, signal: AbortSignal): Promise<boolean> {
-    if (this.#permitCount > 0) {
+    if (this.hasPermit) {
       this.#permitCount--;
       return true;
     }

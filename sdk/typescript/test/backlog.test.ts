@@ -54,3 +54,16 @@ test("pending is a result only for a write that does not wait", async (context) 
     assert.equal(finishCall.mock.calls.at(-1)?.arguments[1], waitMs === 0);
   }
 });
+
+test("the default timeout of an unbatched call counts from the last result of one that has waited", async (context) => {
+  // Each request takes 20 ms of the mocked clock, so the job takes twice the default timeout.
+  let now = performance.now();
+  context.mock.method(performance, "now", () => now);
+  const send: typeof fetch = async () => {
+    now += 20;
+    return new Response("{}");
+  };
+  const client = new Client({ endpoints: ["https://a.invalid"], token: "t", fetch: send, attemptTimeoutMs: Infinity });
+  const calls = Array.from({ length: 1000 }, () => client.issuePlayerToken({ player: "europe:1" }));
+  assert.equal((await Promise.allSettled(calls)).filter(({ status }) => status === "rejected").length, 0);
+});
