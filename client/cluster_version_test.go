@@ -14,6 +14,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 )
 
 // upgradingNode reports clusterVersion in its routes.
@@ -63,4 +64,25 @@ func TestWriteIsNotSentToANodeThatMayIgnoreItsFields(t *testing.T) {
 	if err := sendSwitch(1); err != nil {
 		t.Fatalf("the first switch after the finalization: %v", err)
 	}
+}
+
+// The upgrade may have been finalized since the last routes.
+func TestFailedRefreshDoesNotConfirmTheClusterVersion(t *testing.T) {
+	t.Parallel()
+	virtualtime.RunTest(t, func(t *testing.T) {
+		var isDown atomic.Bool
+		connected := connectToMock(t, &mockNode{checkRoutes: func() error {
+			if isDown.Load() {
+				return errors.New("the node is down")
+			}
+			return nil
+		}})
+		isDown.Store(true)
+		_, err := connected.Write(t.Context(), &sunreachv1.WriteRequest{
+			ControlVersion: 1, Operation: &sunreachv1.WriteRequest_SetSwitch{SetSwitch: &sunreachv1.SetSwitch{}},
+		})
+		if failure, _ := errors.AsType[*client.Error](err); failure == nil || failure.Code != "unavailable" {
+			t.Errorf("error=%v, expected unavailable", err)
+		}
+	})
 }

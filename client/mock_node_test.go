@@ -23,6 +23,8 @@ type mockNode struct {
 	history sunreachv1.HistoryServiceServer
 	// aliases are further nodes of the region, whose addresses lead to this one.
 	aliases []*sunreachv1.NodeRoute
+	// checkRoutes, if set, returns the error of each GetRoutes.
+	checkRoutes func() error
 	// isDraining is that field of each message with responses.
 	isDraining bool
 	// configure, if set, edits the client's options.
@@ -32,6 +34,11 @@ type mockNode struct {
 const mockAddress = "localhost:1"
 
 func (n *mockNode) GetRoutes(context.Context, *sunreachv1.GetRoutesRequest) (*sunreachv1.Routes, error) {
+	if n.checkRoutes != nil {
+		if err := n.checkRoutes(); err != nil {
+			return nil, err
+		}
+	}
 	return &sunreachv1.Routes{TopologyVersion: 1, NodeId: 1, Regions: []*sunreachv1.RegionRoute{
 		{Name: "europe", ShardCount: 1, Nodes: append([]*sunreachv1.NodeRoute{{NodeId: 1, GrpcAddress: mockAddress}}, n.aliases...)},
 	}}, nil

@@ -118,7 +118,9 @@ func (c *Client) refreshRoutes() {
 		requestedAt := c.getTime()
 		routes, err := fetchRoutes(ctx, slices.Compact(addresses), c.options)
 		cancel()
-		c.clusterVersion.observeRoutes(routes, requestedAt)
+		if err == nil {
+			c.clusterVersion.observeRoutes(routes, requestedAt)
+		}
 		if err == nil && cmp.Or(cmp.Compare(routes.GetTopologyVersion(), table.version), cmp.Compare(routes.GetClusterVersion(), table.clusterVersion)) > 0 {
 			// On an error the current table stays, which is all that a client can do.
 			_ = c.installRoutes(routes)
