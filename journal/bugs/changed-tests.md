@@ -63,4 +63,4 @@ A model that wrote none of these changes read them, as diffs from c0a5e35b. The 
 | Tests of pacing, the heap's percentage, `AcquireMachine`, `AppendAvailable` and `CountIndexNodes` | Those mechanisms are gone, and their successors have tests |
 | The tests of K30, K37, K50, K51 and K54, and the cost of an absent key | Stricter: ordinary tests with the same or tighter limits |
 
-The three changes of the simulator in [simulator.md](../simulator.md#false-alarms-at-the-rate-of-one-in-a-thousand-seeds) are that reader's own.
+The changes of the simulator in [simulator.md](../simulator.md#false-alarms-at-the-rate-of-one-in-a-thousand-seeds) are that reader's own.

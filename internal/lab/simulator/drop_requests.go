@@ -139,13 +139,6 @@ func (w *workload) cancelAfterSeed(id uint64, cancellation *sunreachv1.WriteRequ
 	})
 }
 
-// followDuplicateDraw follows a draw that a duplicate has created after the original request was refused.
-func (w *workload) followDuplicateDraw(request *sunreachv1.WriteRequest, response *sunreachv1.WriteResponse) {
-	if request.GetCreateDrop().GetEntryDurationMs() > 0 && response.Outcome == sunreachv1.Outcome_OUTCOME_OK && !slices.Contains(w.drawIDs, response.Id) {
-		w.followDraw(response.Id)
-	}
-}
-
 // followDraw keeps the run going until the draw is over or paused, and then reads its entries.
 func (w *workload) followDraw(id uint64) {
 	w.unfinishedCount++

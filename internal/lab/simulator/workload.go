@@ -119,9 +119,16 @@ func (w *workload) newRequest(actor *player, request *sunreachv1.WriteRequest) *
 	return request
 }
 
-// issueWrite sends a new request, and sometimes duplicates of it. onSuccess may be nil.
+// issueWrite sends a new request, and sometimes duplicates of it. onSuccess, which may be nil,
+// gets the first ok response. That may be a duplicate's, which can execute after the original has been refused.
 func (w *workload) issueWrite(actor *player, request *sunreachv1.WriteRequest, onSuccess func(*sunreachv1.WriteResponse)) {
 	w.newRequest(actor, request)
+	reportSuccess := func(response *sunreachv1.WriteResponse) {
+		if callback := onSuccess; callback != nil && response.Outcome == sunreachv1.Outcome_OUTCOME_OK {
+			onSuccess = nil
+			callback(response)
+		}
+	}
 	w.startWrite(write{request: request, acceptsRefusal: w.random.drawBool(0.5), done: func(response *sunreachv1.WriteResponse) {
 		if actor != nil {
 			actor.version = max(actor.version, response.Version)
@@ -129,17 +136,11 @@ func (w *workload) issueWrite(actor *player, request *sunreachv1.WriteRequest, o
 				w.readPlayer(actor)
 			}
 		}
-		if onSuccess != nil && response.Outcome == sunreachv1.Outcome_OUTCOME_OK {
-			onSuccess(response)
-		}
+		reportSuccess(response)
 	}})
 	if w.random.drawBool(0.1) {
-		w.unfinishedCount++
-		w.scheduleAfter(w.network.drawLongDelay(), func() {
-			w.unfinishedCount--
-			w.startWrite(write{request: request, isRepeat: true, acceptsRefusal: true, done: func(response *sunreachv1.WriteResponse) {
-				w.followDuplicateDraw(request, response)
-			}})
+		w.scheduleRequest(w.network.drawLongDelay(), func() {
+			w.startWrite(write{request: request, isRepeat: true, acceptsRefusal: true, done: reportSuccess})
 		})
 	}
 }
