@@ -27,9 +27,13 @@ func (c *simulateCommand) Run(ctx context.Context) error {
 	if c.Verbose {
 		simulator.Run(simulator.Options{Seed: c.Seed, Log: standardOutput})
 	}
-	// A run allocates quickly and keeps a few megabytes.
-	debug.SetGCPercent(800)
-	summary := simulator.RunSeeds(ctx, c.Seed, c.SeedCount, cmp.Or(int(c.Workers), runtime.GOMAXPROCS(0)), func(result *simulator.Result) {
+	// A run allocates quickly and keeps little, but a finished run survives one more collection.
+	// Without the limit, each cycle would keep more runs than the last, and the heap would grow without bound.
+	const gcPercent, workerHeapSizeBytes = 800, 256 << 20
+	workerCount := cmp.Or(int(c.Workers), runtime.GOMAXPROCS(0))
+	debug.SetGCPercent(gcPercent)
+	debug.SetMemoryLimit(int64(workerCount+2) * workerHeapSizeBytes)
+	summary := simulator.RunSeeds(ctx, c.Seed, c.SeedCount, workerCount, func(result *simulator.Result) {
 		fmt.Fprint(os.Stderr, result.FormatFailures())
 	})
 	err := ctx.Err()
