@@ -110,3 +110,17 @@ It is the busiest players' inventories: see [K30](bugs/K30-aged-world-refuses-re
 
 **Question.** With workers, aligned rounds, packed inventories and early elections, does the full scale keep 150 ms on 18 machines: in a new world, with a machine lost at the drop's peak, and after 15 minutes?
 One machine of 32 cores cannot hold the nodes and the generators of that load, and has no real links.
+
+**Runs** at 8418abdb, on 18 nodes and 10 generators of 8 vCPUs, one after another on one world. [performance.md](../docs/performance.md#the-full-scale) has their figures.
+
+| Observation | What is known |
+| --- | --- |
+| 30 cores instead of 53 | The profile is flat: apply 16%, the index's changes 12%, system calls 10%, searches 9%, the scheduler 7%, ledger reads 5% |
+| 182 ms, in second 21 of the first run | One node led three shards after a verdict on its peer, and was slow without an election. The cause was not found |
+| 60 changes of leader in that run | All verdicts followed 55 to 65 ms of silence. Most deposed leaders were back within 15 ms, so those elections gained nothing ([fast-failover.md](fast-failover.md)) |
+| A baseline of 68 to 83 ms | In the second run one region set it. Two of its three machines lost 10% of their CPU to the host |
+| The aged world uses 30% more CPU | Profiles of 8 s on every node have 269 CPU-seconds against 206. Ledger chains through Pebble add 16, the index's removals 8, archived listings 7 and inventories 7. Some ledger pages took over 500 ms |
+| The aged world refused writes from second 18 | Our mistake: the data disks had 8 GiB, and three earlier runs had left 4. A node refuses writes when under 1 GiB is free. Use a new world or a larger disk |
+| Drop polls have a p99 of 1.3 to 1.5 s | Not profiled. A poll waits for several round trips between regions |
+
+No echo probe ran beside these, so the links' own pauses are unknown.

@@ -1,6 +1,6 @@
 # K48: bystanders wait over 150 ms during a drop (open)
 
-**Found by** a model running `launch-day` at full scale (174, 373 and 135 ms) and `launch-day-cell` (199 to 262 ms). Neither was run again.
+**Found by** a model running `launch-day` at full scale (174, 373 and 135 ms) and `launch-day-cell` (199 to 262 ms). [The later runs](../launch-day.md#cluster-version-4-on-separate-machines) still miss at full scale, by less.
 
 **One cause** reproduced in the load shedder's model. A node limited nothing until its event loop had been behind for 200 ms, so that one stall refused nobody. A burst of
 2.75 times its capacity has by then queued 350 ms of work, and bystanders wait behind it. That fits the measured misses in a drop's first seconds, but was not shown on real nodes.
