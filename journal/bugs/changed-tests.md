@@ -60,6 +60,8 @@ A model that wrote none of these changes read them, as diffs from c0a5e35b. The 
 | `TestFeedsBypassAllCollectorsOfARegion`, `checkRelay` | Their setups follow the new choice of index nodes. The assertions are the same |
 | `TestEntryCountsAsAppliedOnceItsTurnHasEnded`, `TestPendingWriteOutlivesTheTermAndWaitsUntilItsDeadline` | Follow the turns, which any replica may run off the event loop. The applied entries and the calls' codes are asserted as before |
 | `TestInputWaitsForPollButNotForAnotherSchedule` schedules its poll later | The same lower bound, with a margin for the timer |
+| The promise check ignores an error's message for keys from before a finalization | Right: only the code is stable between releases. Every other field is compared, and a planted defect shows that |
+| `TestRepeatedReplaceNodeRemovesDepartingVoterThatHasDied` has a demotion delay of an hour | The same assertions, which no longer race with the demotion |
 | Tests of pacing, the heap's percentage, `AcquireMachine`, `AppendAvailable` and `CountIndexNodes` | Those mechanisms are gone, and their successors have tests |
 | The tests of K30, K37, K50, K51 and K54, and the cost of an absent key | Stricter: ordinary tests with the same or tighter limits |
 
