@@ -11,3 +11,6 @@ captures of a replica, and keep them after cancelling its RPCs.
 **Fix.** Checkpoints are deferred for at most 30 s in all. `read_only` tokens get 8 captures per shard, which count until the replica has ended them.
 
 **Tests.** `TestOverlappingCapturesDoNotStopCheckpoints`, `TestReadOnlyTokensLeaveCapturesForABackup`.
+
+The same skip delayed a snapshot, which needs a checkpoint that lists its recipient. A shard that had lost one of its two voters served nothing, so it never reached an audit's cut, and
+its repair waited 26 s for that capture's timeout. A simulator seed with a recovery of 28 s showed it. A checkpoint that a peer awaits is now never skipped (`TestPendingCaptureDoesNotDelayASnapshot`).

@@ -107,7 +107,7 @@ func (c *catchUp) receiveAppendResponse(response *raftpb.Message) {
 func (c *catchUp) BeginSnapshot() []byte {
 	g := c.follower.group
 	if !g.data.checkpoint.Configuration.IsMember(c.follower.replica) {
-		g.checkpointer.isDue = g.data.checkpointJob == nil
+		g.checkpointer.requestForPeer()
 		return nil
 	}
 	c.snapshotIndex = g.data.checkpoint.Applied.Index

@@ -44,7 +44,8 @@ type checkpointRound struct {
 type checkpointer struct {
 	group    *group
 	captures []*capture
-	isDue    bool
+	// isAwaited means that a transfer to a peer cannot start before the due checkpoint.
+	isDue, isAwaited bool
 	// allowedAt is the last time at which a due checkpoint was not skipped for a capture.
 	allowedAt time.Duration
 }
@@ -130,13 +131,15 @@ func (h *Host) getCheckpointStepCount() int {
 // beginDueCheckpoint reports whether it began one. It skips a shard that waits
 // for a capture, whose apply a checkpoint in progress would hold up, but only for
 // captureTimeout: overlapping captures would otherwise let the log fill the disk.
+// It skips none that a peer awaits, because the shard may need that peer to reach the cut.
 func (h *Host) beginDueCheckpoint() bool {
 	for _, group := range h.groups {
 		if !group.checkpointer.isDue {
 			continue
 		}
-		group.checkpointer.isDue = false
-		if len(group.checkpointer.captures) > 0 && h.now-group.checkpointer.allowedAt < captureTimeout {
+		isAwaited := group.checkpointer.isAwaited
+		group.checkpointer.isDue, group.checkpointer.isAwaited = false, false
+		if !isAwaited && len(group.checkpointer.captures) > 0 && h.now-group.checkpointer.allowedAt < captureTimeout {
 			continue
 		}
 		if group.checkpointer.allowedAt = h.now; group.data.Applied != group.data.checkpoint.Applied {
@@ -150,10 +153,17 @@ func (h *Host) beginDueCheckpoint() bool {
 // ensureCheckpoint reports whether the store has the entry at index, and otherwise brings the next checkpoint forward.
 func (c *checkpointer) ensureCheckpoint(index uint64) bool {
 	g := c.group
-	if g.data.checkpoint.Applied.Index < index && g.data.Applied.Index >= index && g.data.checkpointJob == nil {
-		c.isDue = true
+	if g.data.checkpoint.Applied.Index < index && g.data.Applied.Index >= index {
+		c.requestForPeer()
 	}
 	return g.data.checkpoint.Applied.Index >= index
+}
+
+// requestForPeer brings the next checkpoint forward, unless one is in progress.
+func (c *checkpointer) requestForPeer() {
+	if c.group.data.checkpointJob == nil {
+		c.isDue, c.isAwaited = true, true
+	}
 }
 
 // beginCheckpoint takes the state at the start of the machine's next turn.

@@ -250,3 +250,17 @@ func TestDataDirectoryIsNotReused(t *testing.T) {
 		t.Errorf("Bootstrap returned %v; expected ErrAlreadyBootstrapped", err)
 	}
 }
+
+func TestPendingCaptureDoesNotDelayASnapshot(t *testing.T) {
+	t.Parallel()
+	c := newSingleShardCluster(t, 3)
+	c.runFor(2 * c.tuning.CheckpointInterval)
+	for _, n := range c.nodes[:2] {
+		n.process.host.CaptureBefore(c.shards[0], func([]byte) bool { return false }, func(kv.Snapshot, uint64, error) {})
+	}
+	rebuilt := c.getNode(3)
+	rebuilt.restartWithEmptyDisk()
+	if c.runFor(10 * time.Second); !rebuilt.getReplicaStatus().IsReady {
+		c.failf("node=%d has state=%s after 10 s; expected it to be ready", rebuilt.id, rebuilt.getReplicaStatus().State)
+	}
+}
