@@ -40,7 +40,7 @@ A model that wrote none of these changes read them, as diffs from c0a5e35b. The 
 
 | Change | Verdict |
 | --- | --- |
-| The simulator and `TestRandomFaults` gained an operator who overrides a lost quorum | **Weaker, and replaced.** It also overrode a survivor that had not restarted, which would have hidden a failed substitution. It now requires a voter that has its log and has not recovered since its start, which is the one documented case. Requiring that of the overridden replica itself was too strict: in joint consensus the longest log can be on the node that is being demoted |
+| The simulator and `TestRandomFaults` gained an operator who overrides a lost quorum | **Weaker, and replaced.** It also overrode a survivor that had not restarted, which would have hidden a failed substitution. It now requires a voter that has its log and has not recovered since its start. That is still wider than the documented case (see below). Requiring that of the overridden replica itself was too strict: in joint consensus the longest log can be on the node that is being demoted |
 | The promise check counts a grace period in the shard's open time (`certainShardStops`) | Right. The product and `deadlinechecker`, which shares no code with it, have that rule. In the reported case the gap ended at 185.5 s and trading was off for 0.5 s, so the bound is 196.0 s, and the sale was at 197.18 s. A pause still stops the auction's own duration, and the upper bound is unchanged |
 | `TestNoElectionWithoutLeaderFailure` pauses a busy leader for 30 ms instead of 300 | Follows the new rule. The 300 ms remain for an idle node, and `TestVersion3HasNoEarlyElectionUntilItIsFinalized` has 200 ms |
 | `TestOverrideDropsFloorOfSilentNode` isolates the leader for 20 ms instead of 100 | As strict: the shard must still have no leader until the override, which shows that the floor was set |
@@ -65,4 +65,18 @@ A model that wrote none of these changes read them, as diffs from c0a5e35b. The 
 | Tests of pacing, the heap's percentage, `AcquireMachine`, `AppendAvailable` and `CountIndexNodes` | Those mechanisms are gone, and their successors have tests |
 | The tests of K30, K37, K50, K51 and K54, and the cost of an absent key | Stricter: ordinary tests with the same or tighter limits |
 
-The changes of the simulator in [simulator.md](../simulator.md#false-alarms-at-the-rate-of-one-in-a-thousand-seeds) are that reader's own.
+## The simulator's false alarms and the override operator
+
+The previous section's reader wrote the override condition and the [changes of the simulator](../simulator.md#false-alarms-at-the-rate-of-one-in-a-thousand-seeds).
+Another model, which wrote none of the following, compared their diffs with the docs. The checks marked weaker have not been restored.
+
+| Change | Verdict |
+| --- | --- |
+| A run waits for reads that start writes (3e0698cd) | As strict. No assertion changed, and the poll of `cancelAfterSeed` now counts toward the 30 s limit |
+| A due listing may stay open for 64 ms of a timer backlog (3e0698cd) | Follows [listings.md](../../docs/listings.md): it reads as open until its turn. A late bid or a wrong final state is still a violation. The bound is looser than the documented 4,000 a second: it assumes 256 due timers, so a shard that settles none for 63 ms passes. A bound of 250 µs per due timer would be exact |
+| A due draw has the same 64 ms (3e0698cd) | **Weaker.** The deadline checker no longer notices an `enter_draw` that is accepted in that interval, although [drops.md](../../docs/drops.md#draws) allows only `entry_duration_ms`. The product closes a due window first, in `checkEntryWindow`. To restore: require that the shard's entry count does not grow once the draw is due |
+| Overload seeds have chunks of at least 8 KiB (3e0698cd) | **Weaker.** The workload changed after seed 371 missed the 30 s limit, and `Run` no longer combines an overload with chunks of 1 KiB. Overloads are now chosen by `seed % 19`, so seed 371 has none, and its passing shows nothing. The diagnosis is plausible, and the product's chunks have 64 KiB. With the minimum back at 1 KiB, 114 overload seeds passed at e6f3c82d; each draws 1 KiB or 256 KiB. To restore: remove `minChunkBytes`, make the latency of an unsynced simulated write proportional to its size, and script that seed's case |
+| The override operator requires a voter with a log and `!HasRecovered` (a7b60a29, 3d5b8286) | Stricter than the first operator, but **weaker than [node-outages.md](../../docs/node-outages.md#when-a-cell-needs-an-operator)**. It accepts any topology change (`Version > 1`), not only one since the demotion, and does not require a set of two voters. A joining voter also has `!HasRecovered`. In the simulator it now runs in seeds with the default demotion delay too. So it can hide a shard that should have recovered by itself. To restore: require two voters, a survivor that has restarted, and a removed voter or a topology newer than the configuration's `WorldVersion` |
+| The first `ok` of a write or its duplicate starts the follow-up (963b14b9) | As strict. It fixes the workload, changes no assertion or limit, and includes the case of `followDuplicateDraw` |
+| The promise check ignores messages across an upgrade (89de4dbd) | Follows [errors.md](../../docs/errors.md), where only `code` is stable. All other fields are compared. The exemption covers every key that starts before the finalization ends, even if one binary gave all its answers; runs without an upgrade compare messages |
+| Other tests from 963b14b9 to e6f3c82d | Only `TestPendingCaptureDoesNotDelayASnapshot`, which is new. The sweep's heap limit changes no check |
