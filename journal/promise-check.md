@@ -407,3 +407,38 @@ The upper bound of a deadline is exact only 10 s after a shard's last possible g
 Three runs (wrong clocks and power loss; an upgrade with a rollback; overlapping faults) had 113,410 keys, 78,118 reads and 42 episodes. One case of "no listing closes early" failed, in seed 6.
 A drop's auction was sold 11.7 s after its cell had been killed and restarted, and the drop had been paused for 3.5 s of those. The rule had counted the grace period in the drop's open time.
 The grace period is in the shard's, because it only lets queued messages arrive, and they arrive during a pause too. The rule now uses the shard's, and the saved record passes it; docs/listings.md says so.
+
+## Orders, item updates, demotion and stalls
+
+A language model that wrote none of the product extended the check from `docs/` and the API's schema. Each new rule has a falsified record that violates it. No defect was planted in the nodes.
+
+| Need | Chosen | Not chosen |
+| --- | --- | --- |
+| A book's priority | The interval in which each order has certainly rested, and a bound on each fill's time from its counterparty's orders | A replay of the book: orders of one entry share a timestamp, and no client sees when one expires |
+| Conservation | Each order's entries add up to its fills and fee; each taker's fills equal its makers'; the final inventories | Totals alone, which hide a refund to the wrong player |
+| Faults around a demotion | Episodes of their own, with one fault per cell, which wait for `sunreach_replica_demoted_nodes` | Ordinary node faults, which end before the 5 s, and would get few turns among about 35 kinds |
+| Packed inventories | The check decodes them itself, and makes each client read 12,000 stacks first | The workload alone, which reaches a client's 10,000 stacks too late |
+
+The runs shared 16 cores with builds and tests, at a load average of 20 to 420. Seeds 1 and 2 preceded the new rules.
+
+| Seed | Commit | Options | Keys | Reads | Episodes | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | `a6d3e143` | Clocks, power loss, libraries | 33,742 | 22,168 | 16 | No violation |
+| 2 | `a6d3e143` | Upgrade, power loss, libraries | 41,830 | 23,689 | 13 | **Two rules failed:** see below |
+| 4 | `a6d3e143` | Only demotions and stalls, libraries | 16,578 | 10,521 | 2 | No violation |
+| 6 | `89de4dbd` | Clocks, power loss, libraries | 31,112 | 23,856 | 10 | No violation |
+| 7 | `89de4dbd` | Only demotions and stalls | 37,591 | 26,521 | 10 | No violation |
+| 8 | `c26cee22` | The same, in cells of five | 18,564 | 14,444 | 6 | No violation |
+| 11 | `b23f3d87` | Clocks, power loss, libraries | 42,580 | 33,827 | 14 | No violation |
+| 12 | `b23f3d87` | Upgrade, power loss, libraries | 30,919 | 22,319 | 15 | No violation |
+| 13 | `b23f3d87` | Faults 12 s apart | 50,050 | 42,198 | 7 | No violation |
+| 14 | `3453c180` | Clocks, power loss, libraries | 34,431 | 27,042 | 10 | No violation |
+| 15 | `3453c180` | Upgrade, power loss, libraries | 27,637 | 20,392 | 14 | No violation |
+
+Seeds 11 to 13 had 3,023 fills of resting orders, 22,938 comparisons of priority, 5,918 item updates, 13,941 packed inventories, and 28 elections during stalls. The check cannot tell an early election from one by the ordinary timeout.
+
+**A wrong answer.** In seed 2 the Go client answered 13 valid writes with `upgrade_not_finalized`, 2 to 26 s after the finalization, in an episode with a power loss of the world. It counted a failed refresh of its routes
+as a confirmation of version 3. `3e6a5ec5` has the fix.
+
+**One rule was relaxed.** In the same run 28 answers differed from their key's first in the message of `insufficient_quantity`, which the two binaries word differently. docs/errors.md calls only the code stable,
+so a key that starts before the finalization is now compared without its message. All other keys are compared whole.
