@@ -69,7 +69,9 @@ func TestConformance(t *testing.T) {
 		},
 		// Unity's runtime and class library derive from Mono's.
 		"mono": func(t *testing.T) implementation {
-			return implementation{driver: newProcessDriver("mono", installNuGetProgram(t, readFile(t, csharpDriverPath), "netstandard2.1"))}
+			// With its default, hybrid thread suspension, Mono 6.12 hangs in about 1 of 300 starts on a loaded machine.
+			const suspendPolicy = "MONO_THREADS_SUSPEND=preemptive"
+			return implementation{driver: newProcessDriver("mono", installNuGetProgram(t, readFile(t, csharpDriverPath), "netstandard2.1"), suspendPolicy)}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -46,10 +46,10 @@ type driver func(t *testing.T, network *faultyNetwork, token string, deliverRepl
 
 // newProcessDriver runs a program with the token and the endpoints as further arguments.
 // A command and a reply are each one line, with the ID and the other fields separated by tabs.
-func newProcessDriver(program, path string) driver {
+func newProcessDriver(program, path string, environment ...string) driver {
 	return func(t *testing.T, network *faultyNetwork, token string, deliverReply func(int, reply)) func(command) {
 		process := exec.Command(program, append([]string{path, token}, network.listEndpoints()...)...)
-		process.Stderr = t.Output()
+		process.Env, process.Stderr = append(process.Environ(), environment...), t.Output()
 		input, err := process.StdinPipe()
 		requireNoError(t, err)
 		output, err := process.StdoutPipe()
