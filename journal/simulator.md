@@ -158,4 +158,4 @@ Each landed change shifts every schedule, so a failure of that rate fails one CI
 | G1 or G7 on a drop's cancellation, in 3 of about 1,600 seeds | The run did not wait for a read whose answer starts a write, so the write followed the final export | `readBeforeWrite` counts every such read as unfinished work |
 | `long-auction` for three listings at once | An upgrade's grace period ended with more listings due than an entry's budget of timers, which is 4 right after another entry. The documented rule lets a due listing read as open until its turn, and the checker demanded its close in that very entry | The checker permits the delay only while the shard has a backlog of due timers, for at most 64 ms. The listing must still end with the bid and the restrictions that it had when it became due |
 | A draw never closed | The original "trading off" was refused and its duplicate executed, so the workload never turned trading on again | The first `ok` of either copy starts the follow-up, for every kind of write |
-| A replica was still copying history after 30 s | 3,000 writes of an overload, chunks of 1 KiB and a disk with 20 ms per operation: three successive transfers took 10 to 12 s each, and all made progress. The product's chunks have 64 KiB | Seeds with an overload have chunks of at least 8 KiB. The limit stays at 30 s. Batching the chunks' writes in the product was rejected, because a real store write is not synced |
+| A replica was still copying history after 30 s | 3,000 writes of an overload, chunks of 1 KiB and a disk with 20 ms per operation: three successive transfers took 10 to 12 s each, and all made progress. The product's chunks have 64 KiB | Open. Larger chunks for overloads were tried and withdrawn, because they only hid the case. The limit stays at 30 s. Batching the chunks' writes in the product was rejected, because a real store write is not synced |

@@ -75,7 +75,7 @@ Another model, which wrote none of the following, compared their diffs with the 
 | A run waits for reads that start writes (3e0698cd) | As strict. No assertion changed, and the poll of `cancelAfterSeed` now counts toward the 30 s limit |
 | A due listing may stay open for 64 ms of a timer backlog (3e0698cd) | Follows [listings.md](../../docs/listings.md): it reads as open until its turn. A late bid or a wrong final state is still a violation. The bound is looser than the documented 4,000 a second: it assumes 256 due timers, so a shard that settles none for 63 ms passes. A bound of 250 µs per due timer would be exact |
 | A due draw has the same 64 ms (3e0698cd) | **Weaker.** The deadline checker no longer notices an `enter_draw` that is accepted in that interval, although [drops.md](../../docs/drops.md#draws) allows only `entry_duration_ms`. The product closes a due window first, in `checkEntryWindow`. To restore: require that the shard's entry count does not grow once the draw is due |
-| Overload seeds have chunks of at least 8 KiB (3e0698cd) | **Weaker.** The workload changed after seed 371 missed the 30 s limit, and `Run` no longer combines an overload with chunks of 1 KiB. Overloads are now chosen by `seed % 19`, so seed 371 has none, and its passing shows nothing. The diagnosis is plausible, and the product's chunks have 64 KiB. With the minimum back at 1 KiB, 114 overload seeds passed at e6f3c82d; each draws 1 KiB or 256 KiB. To restore: remove `minChunkBytes`, make the latency of an unsynced simulated write proportional to its size, and script that seed's case |
+| Overload seeds have chunks of at least 8 KiB (3e0698cd) | **Weaker.** The workload changed after seed 371 missed the 30 s limit, and `Run` no longer combines an overload with chunks of 1 KiB. Overloads are now chosen by `seed % 19`, so seed 371 has none, and its passing shows nothing. The diagnosis is plausible, and the product's chunks have 64 KiB. With the minimum back at 1 KiB, 114 overload seeds passed at e6f3c82d; each draws 1 KiB or 256 KiB. That minimum is removed again, so such a seed can fail. Still to do: make the latency of an unsynced simulated write proportional to its size, and script that seed's case |
 | The override operator requires a voter with a log and `!HasRecovered` (a7b60a29, 3d5b8286) | Stricter than the first operator, but **weaker than [node-outages.md](../../docs/node-outages.md#when-a-cell-needs-an-operator)**. It accepts any topology change (`Version > 1`), not only one since the demotion, and does not require a set of two voters. A joining voter also has `!HasRecovered`. In the simulator it now runs in seeds with the default demotion delay too. So it can hide a shard that should have recovered by itself. To restore: require two voters, a survivor that has restarted, and a removed voter or a topology newer than the configuration's `WorldVersion` |
 | The first `ok` of a write or its duplicate starts the follow-up (963b14b9) | As strict. It fixes the workload, changes no assertion or limit, and includes the case of `followDuplicateDraw` |
 | The promise check ignores messages across an upgrade (89de4dbd) | Follows [errors.md](../../docs/errors.md), where only `code` is stable. All other fields are compared. The exemption covers every key that starts before the finalization ends, even if one binary gave all its answers; runs without an upgrade compare messages |

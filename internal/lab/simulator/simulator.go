@@ -53,8 +53,6 @@ type Options struct {
 	checksDeadlines bool
 	// demotionDelay is that of replication.Tuning.
 	demotionDelay time.Duration
-	// minChunkBytes is a lower bound for the drawn replication.Tuning.SnapshotChunkBytes.
-	minChunkBytes int
 }
 
 // Result is the outcome of one run.
@@ -117,9 +115,6 @@ func Run(options Options) *Result {
 		return runScript(options, drawControlRegions, (*simulation).runControls)
 	}
 	hasOverload := options.Seed%overloadSeedInterval == 0
-	if hasOverload {
-		options.minChunkBytes = overloadChunkBytes
-	}
 	return runScript(options, options.drawRegions, func(s *simulation) {
 		duration := s.random.drawDuration(6*time.Second, 14*time.Second)
 		// A long turn spans several commit rounds, or a change of leader.
@@ -153,9 +148,6 @@ func Run(options Options) *Result {
 
 const (
 	overloadSeedInterval = 19
-	// overloadChunkBytes keeps the chunk count of an overloaded shard near that of the others. A simulated
-	// store write takes up to 20 ms on average whatever its size, so that count sets the time of a transfer.
-	overloadChunkBytes = 8 << 10
 )
 
 // overloadShard sends one player more writes than an entry holds, while its
@@ -185,7 +177,7 @@ func runScript(options Options, getRegions func(source) []topology.RegionSpecifi
 	// By seed, gateways serve no region, the regions of over three nodes, or every region.
 	s.maxDirectNodeCount = [...]int{0, 3, 1}[options.Seed%3]
 	s.buildWorld(getRegions(s.random), cmp.Or(options.initialVersion, format.Latest))
-	s.tuning.DemotionDelay, s.tuning.SnapshotChunkBytes = options.demotionDelay, max(s.tuning.SnapshotChunkBytes, options.minChunkBytes)
+	s.tuning.DemotionDelay = options.demotionDelay
 	if options.checksDeadlines {
 		s.observer = deadlinechecker.NewObserver(s.world.Regions)
 	}
