@@ -188,7 +188,7 @@ func (b *backfill) readShard(ctx context.Context, query *sunreachv1.ReadRequest)
 		} else if isAnswered {
 			return nil, fmt.Errorf("read the ledger of player=%s: %w", b.player, failure)
 		}
-		time.Sleep(backfillRetryDelay)
+		sleep(ctx, backfillRetryDelay)
 	}
 	return nil, ctx.Err()
 }
