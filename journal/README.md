@@ -92,6 +92,7 @@ One file for each design decision: the problem, every option that was tried, its
 - [The Go runtime's overhead at low load](parallelism.md)
 - [Background work and tail latency](tails.md)
 - [Launch day: a benchmark that uses the product as an integrator does](launch-day.md)
+- [Where the time goes](time-breakdown.md)
 - [The load generator](load-generator.md)
 - [The figures of the first release](first-release-figures.md)
 

@@ -1,5 +1,5 @@
 // Package monitoring serves a node's Prometheus metrics, health checks and
-// profiles. The metrics derive from the node's status at scrape time, so they
+// profiles. Its own metrics derive from the node's status at scrape time, so they
 // add no work to the request path.
 package monitoring
 
@@ -40,20 +40,21 @@ type Source interface {
 }
 
 // StartServer serves newHandler on address until the server is closed.
-func StartServer(address string, source Source) (*http.Server, error) {
+func StartServer(address string, source Source, otherCollectors ...prometheus.Collector) (*http.Server, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("listen.monitoring_address: %w", err)
 	}
-	server := &http.Server{Handler: newHandler(source), ReadTimeout: statusTimeout, IdleTimeout: 5 * time.Minute}
+	server := &http.Server{Handler: newHandler(source, otherCollectors...), ReadTimeout: statusTimeout, IdleTimeout: 5 * time.Minute}
 	listener = connlimit.NewListener(listener, &connlimit.Pool{MaxCount: connlimit.GetDescriptorShare(32, maxConnectionCount), GracePeriod: connectionGracePeriod})
 	go func() { _ = server.Serve(listener) }() // Serve retries failed accepts and returns on Close.
 	return server, nil
 }
 
 // newHandler returns the handler of /metrics, /healthz, /readyz and /debug/pprof/.
-func newHandler(source Source) http.Handler {
+func newHandler(source Source, otherCollectors ...prometheus.Collector) http.Handler {
 	registry := prometheus.NewRegistry()
+	registry.MustRegister(otherCollectors...)
 	registry.MustRegister(collector{source}, collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux := http.NewServeMux()

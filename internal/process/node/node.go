@@ -175,7 +175,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	defer n.startScrubbing(disk)()
 	defer n.startDiskUsagePolling(disk)()
 	if addresses.MonitoringAddress != "" {
-		monitoringServer, err := monitoring.StartServer(addresses.MonitoringAddress, n)
+		monitoringServer, err := monitoring.StartServer(addresses.MonitoringAddress, n, n.tracer.GetCollector())
 		if err != nil {
 			return err
 		}

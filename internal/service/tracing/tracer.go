@@ -1,5 +1,5 @@
 // Package tracing reports the stages of slow requests in the log, and those of slow and
-// caller-sampled requests to an OpenTelemetry collector.
+// caller-sampled requests to an OpenTelemetry collector. Histograms have those of a random sample.
 //
 // The Engine only adds up stage times in each rpc.Call. A report is built from those after the
 // call has completed, so any other request costs one comparison here. Logging and exporting
@@ -79,6 +79,7 @@ type Tracer struct {
 	// suppressedCount is the number of slow requests that were dropped since the last log record.
 	suppressedCount atomic.Int64
 	records         chan *record
+	stages          stageMetrics
 	// exporter is nil without an Endpoint.
 	exporter *exporter
 	reporter sync.WaitGroup
@@ -87,7 +88,7 @@ type Tracer struct {
 // Start returns a Tracer with DefaultThreshold. It does not contact the collector.
 func Start(config Config) (*Tracer, error) {
 	t := &Tracer{
-		config: config, records: make(chan *record, maxQueuedRecordCount),
+		config: config, records: make(chan *record, maxQueuedRecordCount), stages: newStageMetrics(),
 		slowLimiter: rate.NewLimiter(slowReportsPerSecond, slowReportBurst), sampledLimiter: rate.NewLimiter(sampledReportsPerSecond, sampledReportBurst),
 	}
 	t.SetThreshold(DefaultThreshold)
@@ -128,6 +129,7 @@ func (t *Tracer) ObserveRequests(source Source, calls ...*rpc.Call) {
 	}
 	now, threshold := t.GetTime(), time.Duration(t.threshold.Load())
 	isSampled := t.exporter != nil && source.Parent.IsSampled()
+	t.stages.observeSample(calls, now)
 	for _, call := range calls {
 		duration := now - call.ReceivedAt
 		if isSlow := duration > threshold && duration-getRequestedWait(call.Query) > threshold; isSlow || isSampled {
