@@ -170,8 +170,15 @@ type NodeStatus struct {
 	DiskNearlyFull bool `protobuf:"varint,172,opt,name=disk_nearly_full,json=diskNearlyFull,proto3" json:"disk_nearly_full,omitempty"`
 	// The number of updates in the catalog that GetCatalog returns.
 	CatalogRevision uint64 `protobuf:"varint,173,opt,name=catalog_revision,json=catalogRevision,proto3" json:"catalog_revision,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The frames that the node has received from other nodes, by class of connection: "raft", "live" and "bulk".
+	ReceivedFrameCounts []*CodeCount `protobuf:"bytes,300,rep,name=received_frame_counts,json=receivedFrameCounts,proto3" json:"received_frame_counts,omitempty"`
+	// The records in those frames, other than Raft's, by kind: "call", "result", "segment", "ping" and others.
+	ReceivedRecordCounts []*CodeCount `protobuf:"bytes,301,rep,name=received_record_counts,json=receivedRecordCounts,proto3" json:"received_record_counts,omitempty"`
+	// The TCP segments sent and the established TCP sockets of the node's network namespace, with those of its other processes.
+	HostSentPacketCount uint64 `protobuf:"varint,302,opt,name=host_sent_packet_count,json=hostSentPacketCount,proto3" json:"host_sent_packet_count,omitempty"`
+	HostSocketCount     uint64 `protobuf:"varint,303,opt,name=host_socket_count,json=hostSocketCount,proto3" json:"host_socket_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -599,6 +606,34 @@ func (x *NodeStatus) GetDiskNearlyFull() bool {
 func (x *NodeStatus) GetCatalogRevision() uint64 {
 	if x != nil {
 		return x.CatalogRevision
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetReceivedFrameCounts() []*CodeCount {
+	if x != nil {
+		return x.ReceivedFrameCounts
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetReceivedRecordCounts() []*CodeCount {
+	if x != nil {
+		return x.ReceivedRecordCounts
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetHostSentPacketCount() uint64 {
+	if x != nil {
+		return x.HostSentPacketCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetHostSocketCount() uint64 {
+	if x != nil {
+		return x.HostSocketCount
 	}
 	return 0
 }
@@ -1916,7 +1951,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x14GetNodeStatusRequest\x12\x1f\n" +
 	"\vomit_totals\x18\x01 \x01(\bR\n" +
 	"omitTotals\x12.\n" +
-	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\"\x82\x12\n" +
+	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\"\x81\x14\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
@@ -1981,7 +2016,11 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x14disk_available_bytes\x18\xaa\x01 \x01(\x04R\x12diskAvailableBytes\x12'\n" +
 	"\x0fdisk_size_bytes\x18\xab\x01 \x01(\x04R\rdiskSizeBytes\x12)\n" +
 	"\x10disk_nearly_full\x18\xac\x01 \x01(\bR\x0ediskNearlyFull\x12*\n" +
-	"\x10catalog_revision\x18\xad\x01 \x01(\x04R\x0fcatalogRevision\"\x83\x01\n" +
+	"\x10catalog_revision\x18\xad\x01 \x01(\x04R\x0fcatalogRevision\x12K\n" +
+	"\x15received_frame_counts\x18\xac\x02 \x03(\v2\x16.sunreach.v1.CodeCountR\x13receivedFrameCounts\x12M\n" +
+	"\x16received_record_counts\x18\xad\x02 \x03(\v2\x16.sunreach.v1.CodeCountR\x14receivedRecordCounts\x124\n" +
+	"\x16host_sent_packet_count\x18\xae\x02 \x01(\x04R\x13hostSentPacketCount\x12+\n" +
+	"\x11host_socket_count\x18\xaf\x02 \x01(\x04R\x0fhostSocketCount\"\x83\x01\n" +
 	"\n" +
 	"FeedStatus\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x16\n" +
@@ -2132,32 +2171,34 @@ var file_sunreach_v1_admin_service_proto_depIdxs = []int32{
 	3,  // 2: sunreach.v1.NodeStatus.write_counts:type_name -> sunreach.v1.CodeCount
 	9,  // 3: sunreach.v1.NodeStatus.paths:type_name -> sunreach.v1.PathStatus
 	2,  // 4: sunreach.v1.NodeStatus.feeds:type_name -> sunreach.v1.FeedStatus
-	5,  // 5: sunreach.v1.ReplicaStatus.hot_keys:type_name -> sunreach.v1.HotKey
-	6,  // 6: sunreach.v1.ReplicaStatus.outbox:type_name -> sunreach.v1.OutboxStatus
-	7,  // 7: sunreach.v1.ReplicaStatus.totals:type_name -> sunreach.v1.AssetTotals
-	0,  // 8: sunreach.v1.AdminService.GetNodeStatus:input_type -> sunreach.v1.GetNodeStatusRequest
-	10, // 9: sunreach.v1.AdminService.ExportShard:input_type -> sunreach.v1.ExportShardRequest
-	12, // 10: sunreach.v1.AdminService.GetWorld:input_type -> sunreach.v1.GetWorldRequest
-	13, // 11: sunreach.v1.AdminService.UpdateWorld:input_type -> sunreach.v1.WorldDocument
-	14, // 12: sunreach.v1.AdminService.GetCatalog:input_type -> sunreach.v1.GetCatalogRequest
-	16, // 13: sunreach.v1.AdminService.OverrideQuarantine:input_type -> sunreach.v1.OverrideQuarantineRequest
-	18, // 14: sunreach.v1.AdminService.AcceptClock:input_type -> sunreach.v1.AcceptClockRequest
-	20, // 15: sunreach.v1.AdminService.PromiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
-	20, // 16: sunreach.v1.AdminService.RaiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
-	1,  // 17: sunreach.v1.AdminService.GetNodeStatus:output_type -> sunreach.v1.NodeStatus
-	11, // 18: sunreach.v1.AdminService.ExportShard:output_type -> sunreach.v1.ExportShardResponse
-	13, // 19: sunreach.v1.AdminService.GetWorld:output_type -> sunreach.v1.WorldDocument
-	13, // 20: sunreach.v1.AdminService.UpdateWorld:output_type -> sunreach.v1.WorldDocument
-	15, // 21: sunreach.v1.AdminService.GetCatalog:output_type -> sunreach.v1.GetCatalogResponse
-	17, // 22: sunreach.v1.AdminService.OverrideQuarantine:output_type -> sunreach.v1.OverrideQuarantineResponse
-	19, // 23: sunreach.v1.AdminService.AcceptClock:output_type -> sunreach.v1.AcceptClockResponse
-	21, // 24: sunreach.v1.AdminService.PromiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
-	21, // 25: sunreach.v1.AdminService.RaiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
-	17, // [17:26] is the sub-list for method output_type
-	8,  // [8:17] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	3,  // 5: sunreach.v1.NodeStatus.received_frame_counts:type_name -> sunreach.v1.CodeCount
+	3,  // 6: sunreach.v1.NodeStatus.received_record_counts:type_name -> sunreach.v1.CodeCount
+	5,  // 7: sunreach.v1.ReplicaStatus.hot_keys:type_name -> sunreach.v1.HotKey
+	6,  // 8: sunreach.v1.ReplicaStatus.outbox:type_name -> sunreach.v1.OutboxStatus
+	7,  // 9: sunreach.v1.ReplicaStatus.totals:type_name -> sunreach.v1.AssetTotals
+	0,  // 10: sunreach.v1.AdminService.GetNodeStatus:input_type -> sunreach.v1.GetNodeStatusRequest
+	10, // 11: sunreach.v1.AdminService.ExportShard:input_type -> sunreach.v1.ExportShardRequest
+	12, // 12: sunreach.v1.AdminService.GetWorld:input_type -> sunreach.v1.GetWorldRequest
+	13, // 13: sunreach.v1.AdminService.UpdateWorld:input_type -> sunreach.v1.WorldDocument
+	14, // 14: sunreach.v1.AdminService.GetCatalog:input_type -> sunreach.v1.GetCatalogRequest
+	16, // 15: sunreach.v1.AdminService.OverrideQuarantine:input_type -> sunreach.v1.OverrideQuarantineRequest
+	18, // 16: sunreach.v1.AdminService.AcceptClock:input_type -> sunreach.v1.AcceptClockRequest
+	20, // 17: sunreach.v1.AdminService.PromiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
+	20, // 18: sunreach.v1.AdminService.RaiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
+	1,  // 19: sunreach.v1.AdminService.GetNodeStatus:output_type -> sunreach.v1.NodeStatus
+	11, // 20: sunreach.v1.AdminService.ExportShard:output_type -> sunreach.v1.ExportShardResponse
+	13, // 21: sunreach.v1.AdminService.GetWorld:output_type -> sunreach.v1.WorldDocument
+	13, // 22: sunreach.v1.AdminService.UpdateWorld:output_type -> sunreach.v1.WorldDocument
+	15, // 23: sunreach.v1.AdminService.GetCatalog:output_type -> sunreach.v1.GetCatalogResponse
+	17, // 24: sunreach.v1.AdminService.OverrideQuarantine:output_type -> sunreach.v1.OverrideQuarantineResponse
+	19, // 25: sunreach.v1.AdminService.AcceptClock:output_type -> sunreach.v1.AcceptClockResponse
+	21, // 26: sunreach.v1.AdminService.PromiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
+	21, // 27: sunreach.v1.AdminService.RaiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
+	19, // [19:28] is the sub-list for method output_type
+	10, // [10:19] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_admin_service_proto_init() }

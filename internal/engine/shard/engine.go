@@ -84,6 +84,7 @@ type Engine struct {
 	nextCommitAt, nextTickAt, nextReportAt time.Duration
 	tickCount                              int
 	cycleCount                             uint64
+	received                               peer.ReceiveCounts
 	// hasTurnEnded says that a turn has ended since the last collectOutputs.
 	hasTurnEnded bool
 	// decodedCommand is the buffer of checkCommandVersion.

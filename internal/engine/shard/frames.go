@@ -17,6 +17,7 @@ func (e *Engine) Receive(from topology.NodeID, class transport.Class, frame []by
 		return
 	}
 	sender.ReceivedAt, sender.HasRefused = e.node.Now, false
+	e.received.CountFrame(class)
 	body, kind := frame[:len(frame)-1], frame[len(frame)-1]
 	switch {
 	case class == transport.ClassRaft && sender.Cell.Region != e.node.Region:
@@ -37,7 +38,9 @@ func (e *Engine) Receive(from topology.NodeID, class transport.Class, frame []by
 }
 
 func (e *Engine) receiveRecord(from *peer.Peer, decoder *wire.Decoder) {
-	switch kind := peer.RecordKind(decoder.ReadUint8()); kind {
+	kind := peer.RecordKind(decoder.ReadUint8())
+	e.received.CountRecord(kind)
+	switch kind {
 	case peer.RecordPositionRequest:
 		e.divergence.ReceiveRequest(from, decoder)
 	case peer.RecordPositions:

@@ -54,6 +54,7 @@ func (e *Engine) GetStatus() *sunreachv1.NodeStatus {
 		status.Name, status.Cell = node.Name, cell.Name
 	}
 	e.router.DescribeCalls(status)
+	e.received.Describe(status)
 	for _, path := range e.host.Comparison().ListPaths() {
 		status.Paths = append(status.Paths, &sunreachv1.PathStatus{NodeId: uint32(path.Node), RoundTripMs: toMilliseconds(path.RoundTrip), StallMs: toMilliseconds(path.Stalls)})
 	}

@@ -37,6 +37,7 @@ func (r *run) newReport(measurements *measure.Measurements) *Report {
 	}
 	f := figures{r, measurements, report, measure.Windows{End: int(r.scenario.Duration.Duration / time.Second)}}
 	f.addThroughput()
+	f.addTraffic()
 	f.addLatencies()
 	f.addBystanders()
 	f.addDrops()

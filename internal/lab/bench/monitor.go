@@ -22,6 +22,7 @@ type statusSample struct {
 	rssBytes   uint64
 	// interRegionBytes is the total over all nodes and their runs.
 	interRegionBytes trafficBytes
+	traffic          trafficCounts
 	// queuedCount is the number of messages in all outboxes.
 	queuedCount uint64
 	// electionCount is the total since the first sample, over all nodes and their runs.
@@ -53,10 +54,14 @@ type monitor struct {
 	usages  map[topology.NodeID]nodeUsage
 	// reportedBytes has each node's latest counters.
 	reportedBytes map[topology.NodeID]trafficBytes
+	traffic       *trafficCounter
 }
 
 func newMonitor(world *target, clock measure.Clock) *monitor {
-	return &monitor{target: world, clock: clock, usages: map[topology.NodeID]nodeUsage{}, reportedBytes: map[topology.NodeID]trafficBytes{}}
+	return &monitor{
+		target: world, clock: clock, usages: map[topology.NodeID]nodeUsage{},
+		reportedBytes: map[topology.NodeID]trafficBytes{}, traffic: newTrafficCounter(),
+	}
 }
 
 func (m *monitor) start(ctx context.Context) (stop func()) {
@@ -107,7 +112,7 @@ func (m *monitor) addSample(status *admin.WorldStatus) {
 	for id, usage := range m.usages {
 		sample.cpuSeconds[id] = usage.totalCPUSeconds
 	}
-	sample.queuedCount = countQueuedMessages(status)
+	sample.queuedCount, sample.traffic = countQueuedMessages(status), m.traffic.addSample(status, m.target.getKnownWorld())
 	m.samples = append(m.samples, sample)
 }
 

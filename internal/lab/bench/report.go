@@ -87,6 +87,7 @@ type Report struct {
 	Goodputs                 []Goodput `json:"goodputs,omitempty"`
 	OverloadGoodputShare     *float64  `json:"overload_goodput_share,omitempty"`
 
+	*TrafficReport
 	*DropReport
 	*HotReport
 	*BacklogReport

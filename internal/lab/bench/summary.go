@@ -63,6 +63,11 @@ func (r *Report) WriteSummary(output io.Writer) error {
 		addRow("Between regions", "%.0f bytes per write: live %.0f, backlog %.0f, index %.0f",
 			sizes["live"]+sizes["backlog"]+sizes["index"], sizes["live"], sizes["backlog"], sizes["index"])
 	}
+	if r.TrafficReport != nil {
+		addRow("Between nodes", "%g messages and %g packets per write, %g sockets per node", r.MessagesPerWrite, r.PacketsPerWrite, r.SocketsPerNode)
+		addRow("  frames per write", "%s", formatRatios(r.FramesPerWrite))
+		addRow("  records per write", "%s", formatRatios(r.RecordsPerWrite))
+	}
 	addRow("Local writes", "%s", formatFigures(figure{"p50", r.WriteP50}, figure{"p99", r.WriteP99}))
 	if r.BystanderP99 != nil {
 		addRow("Bystander p99", "%s (%s)", formatFigures(figure{"baseline", r.BaselineP99}, figure{"worst", r.BystanderP99}), r.BystanderWorst)

@@ -86,7 +86,7 @@ func (r *run) newClusterConfig(worldCatalog *catalog.Catalog) cluster.Config {
 	config.Tunings = map[string]cluster.Tuning{}
 	for _, region := range world.Regions {
 		config.Tunings[region.Name] = cluster.Tuning{CoreCount: region.NodeCoreCount, CommitIntervalMilliseconds: region.CommitIntervalMilliseconds}
-		cellCount := max(region.CellCount, 1)
+		cellCount := cmp.Or(region.CellCount, world.CellsPerRegion, 1)
 		config.Regions = append(config.Regions, cluster.Region{
 			Name: region.Name, CellCount: cellCount, ReplicaCount: world.NodesPerCell, ShardCount: cellCount * world.ShardsPerCell,
 		})

@@ -88,6 +88,7 @@ func newPlan(config Config) (*plan, error) {
 			return nil, fmt.Errorf("hot_keys.%d: %w", index, err)
 		}
 	}
+	p.planOpenDrops()
 	for index, backlog := range p.scenario.Backlogs {
 		p.planBacklog(index, backlog)
 	}

@@ -19,6 +19,24 @@ const (
 	watchWaitMilliseconds = 5000
 )
 
+// planOpenDrops plans the drops that have only viewers. They follow the hot keys in Fixtures.HotObjects.
+func (p *plan) planOpenDrops() {
+	const stockCount, participantCount = 100, 1000
+	settings := p.scenario.OpenDrops
+	for offset := range settings.Count {
+		// No participant is sent: their count divides the viewers among the regions.
+		drop := scenario.Drop{
+			Item: p.uniqueItems[offset%len(p.uniqueItems)].Name, Price: defaultDropPrice, StockCount: stockCount, ParticipantCount: participantCount,
+			Curve: []scenario.Step{{Duration: p.scenario.Duration}}, ViewerCount: settings.ViewerCount, WatcherShare: settings.WatcherShare,
+		}
+		index, home := len(p.scenario.Drops)+len(p.scenario.HotKeys)+offset, p.regions[offset%len(p.regions)]
+		p.addHotObject(index, p.addAccountRange(home.id, 1, newCreatePlayer).first, func(w *worker) *sunreachv1.WriteRequest {
+			return w.newCreateDrop(drop)
+		})
+		p.planViewers(index, drop)
+	}
+}
+
 // planViewers divides the drop's viewers among the regions as its participants are.
 func (p *plan) planViewers(dropIndex int, drop scenario.Drop) {
 	if drop.ViewerCount == 0 {

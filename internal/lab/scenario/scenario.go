@@ -54,6 +54,7 @@ type Scenario struct {
 
 	EventStreams EventStreams `toml:"event_streams"`
 	Monitoring   Monitoring   `toml:"monitoring"`
+	OpenDrops    OpenDrops    `toml:"open_drops"`
 
 	Drops    []Drop    `toml:"drops,omitempty"`
 	HotKeys  []HotKey  `toml:"hot_keys,omitempty"`
@@ -70,6 +71,8 @@ type Scenario struct {
 type World struct {
 	NodesPerCell  int `toml:"nodes_per_cell"`
 	ShardsPerCell int `toml:"shards_per_cell"`
+	// CellsPerRegion applies to the regions without a CellCount. The default is 1.
+	CellsPerRegion int `toml:"cells_per_region"`
 	// NodeCPUs pins all nodes to these CPUs. Empty means no pinning.
 	NodeCPUs []int `toml:"node_cpus,omitempty"`
 	// GeneratorCoreCount, if positive, is the GOMAXPROCS of the load generator during the load.
@@ -205,6 +208,15 @@ type SearchTypeMix struct {
 type EventStreams struct {
 	// PlayersPerStream is zero for no streams.
 	PlayersPerStream int `toml:"players_per_stream"`
+}
+
+// OpenDrops describes drops that are open and have viewers for the whole measured time, and no buyers.
+type OpenDrops struct {
+	// Count drops are created in the regions in turn.
+	Count int `toml:"count"`
+	// ViewerCount and WatcherShare are those of Drop, for each drop.
+	ViewerCount  int     `toml:"viewer_count"`
+	WatcherShare float64 `toml:"watcher_share"`
 }
 
 // Monitoring has the intervals of the requests to each node's monitoring port. Zero sends none.
@@ -434,6 +446,7 @@ func (s *Scenario) ScaleEvents(factor float64) {
 		scaleCount(&s.Drops[index].ParticipantCount)
 		s.Drops[index].ViewerCount = int(float64(s.Drops[index].ViewerCount) * factor)
 	}
+	s.OpenDrops.ViewerCount = int(float64(s.OpenDrops.ViewerCount) * factor)
 	for index := range s.HotKeys {
 		s.HotKeys[index].RequestsPerSecond *= factor
 		s.HotKeys[index].RestingOrderCount = int(float64(s.HotKeys[index].RestingOrderCount) * factor)

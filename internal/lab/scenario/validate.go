@@ -131,6 +131,7 @@ func (v *validator) checkWorld() {
 		v.addError("world.nodes_per_cell=%d must be 3 or 5", world.NodesPerCell)
 	}
 	checkRange(v, "world.shards_per_cell", world.ShardsPerCell, 1, topology.MaxShardsPerRegion)
+	checkRange(v, "world.cells_per_region", world.CellsPerRegion, 0, topology.MaxShardsPerRegion)
 	checkRange(v, "the length of world.regions", len(world.Regions), 1, topology.MaxRegionCount)
 	checkRange(v, "world.generator_core_count", world.GeneratorCoreCount, 0, 1024)
 	for _, cpu := range world.NodeCPUs {
@@ -235,6 +236,9 @@ func (v *validator) checkSearches() {
 
 func (v *validator) checkObservers() {
 	checkRange(v, "event_streams.players_per_stream", v.scenario.EventStreams.PlayersPerStream, 0, 20_000)
+	checkRange(v, "open_drops.count", v.scenario.OpenDrops.Count, 0, 1000)
+	checkRange(v, "open_drops.viewer_count", v.scenario.OpenDrops.ViewerCount, 0, maxCount)
+	v.checkShare("open_drops.watcher_share", v.scenario.OpenDrops.WatcherShare)
 	checkRange(v, "monitoring.scrape_interval", v.scenario.Monitoring.ScrapeInterval.Duration, 0, time.Hour)
 	checkRange(v, "monitoring.probe_interval", v.scenario.Monitoring.ProbeInterval.Duration, 0, time.Hour)
 }
