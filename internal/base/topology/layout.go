@@ -10,11 +10,22 @@ import (
 type Region struct {
 	Name       string `toml:"name" json:"name"`
 	ShardCount int    `toml:"shard_count" json:"shard_count"`
+	// IsAdded is set for a region that the world did not have at init.
+	IsAdded bool `toml:"added,omitempty" json:"added,omitempty"`
 }
 
-// Layout is the part of a world that is fixed at init, indexed by RegionID.
-// It is the only topology that the state machine depends on.
+// Layout has a world's regions, indexed by RegionID. It changes only by an appended
+// region, and is the only topology that the state machine depends on.
 type Layout []Region
+
+// GetInitial returns the regions that the world had at init. Whatever derives a
+// permanent owner from a hash over the world uses them, so that AddRegion moves nothing.
+func (l Layout) GetInitial() Layout {
+	for len(l) > 0 && l[len(l)-1].IsAdded {
+		l = l[:len(l)-1]
+	}
+	return l
+}
 
 // HasShard reports whether shard exists.
 func (l Layout) HasShard(shard ShardID) bool {

@@ -40,15 +40,20 @@ func (m ShardMap) FindObjectShard(objectID uint64) (shard ShardID, exists bool) 
 // a shard can share one. The hash is of the names, which never change and which a client knows, and is part of the stored format.
 func (m ShardMap) GetBookID(asset, currency string) uint64 {
 	hash := xxhash.Sum64String(asset) ^ bits.RotateLeft64(xxhash.Sum64String(currency), 1)
+	return NewObjectID(m.getHashedShard(hash), uint64(uint32(hash))|1)
+}
+
+// getHashedShard maps hash uniformly to the shards of the initial regions, so the result never changes.
+func (m ShardMap) getHashedShard(hash uint64) ShardID {
 	var shardCount, region int
-	for _, counted := range m.layout {
+	for _, counted := range m.layout.GetInitial() {
 		shardCount += counted.ShardCount
 	}
 	index, _ := bits.Mul64(hash, uint64(shardCount))
 	for ; int(index) >= m.layout[region].ShardCount; region++ {
 		index -= uint64(m.layout[region].ShardCount)
 	}
-	return NewObjectID(NewShardID(RegionID(region), int(index)), uint64(uint32(hash))|1)
+	return NewShardID(RegionID(region), int(index))
 }
 
 // GetControlShard returns the shard of account 0 of region, which decides the controls of drops there.
