@@ -90,12 +90,7 @@ func (s *State) applyMessage(incoming *message.Incoming) {
 	}
 	switch incoming.Kind {
 	case message.KindCredit:
-		if incoming.Credit.OrderState != 0 {
-			s.requireValidMessage(incoming, s.orders.Orders.ApplyCredit(&incoming.Credit))
-			return
-		}
-		s.trades.ForgetOffer(&incoming.Credit)
-		s.inventory.ApplyCredit(&incoming.Credit)
+		s.requireValidMessage(incoming, s.applyCredit(&incoming.Credit))
 	case message.KindRequest:
 		s.requireValidMessage(incoming, s.applyRequest(&incoming.Request))
 	case message.KindSettlement:
@@ -103,6 +98,16 @@ func (s *State) applyMessage(incoming *message.Incoming) {
 	default:
 		s.requireValidMessage(incoming, s.handlers.notices[incoming.Kind](&incoming.Notice))
 	}
+	s.context.ExternalReference = nil
+}
+
+func (s *State) applyCredit(credit *message.Credit) error {
+	if s.context.ExternalReference = credit.ExternalReference; credit.OrderState != 0 {
+		return s.orders.Orders.ApplyCredit(credit)
+	}
+	s.trades.ForgetOffer(credit)
+	s.inventory.ApplyCredit(credit)
+	return nil
 }
 
 func (s *State) applyRequest(request *message.Request) error {
@@ -115,6 +120,7 @@ func (s *State) applyRequest(request *message.Request) error {
 			return err
 		}
 	}
+	s.context.ExternalReference = request.ExternalReference
 	if !s.context.Superseded.IgnoresSwitchesAtOwner && s.settings.IsRequestBlocked(request.Operation) {
 		s.messages.SendDecision(request, command.NewResult(command.CodeFeatureDisabled))
 	} else if rejection := decide(request); rejection.Code != 0 {
@@ -131,6 +137,7 @@ func (s *State) applySettlement(settlement *message.Settlement) error {
 		}
 		return fmt.Errorf("hold_id=%d does not exist; the shard has lost committed entries", settlement.HoldID)
 	}
+	s.context.ExternalReference = s.holds.GetAnnotation(hold.Key).ExternalReference
 	s.handlers.operations[hold.Value.Operation].Settle(hold, settlement)
 	return nil
 }

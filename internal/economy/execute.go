@@ -43,13 +43,13 @@ func (s *State) executeCommand(request *command.Command, evidence []byte, result
 
 	owner := s.holdings.FindPlayer(request.Player.Account)
 	if *result = s.checkPlayer(request, owner); result.Code == 0 {
-		s.context.Caller, s.context.Evidence = request.Caller, evidence
+		s.context.Caller, s.context.Evidence, s.context.ExternalReference = request.Caller, evidence, request.ExternalReference
 		if steps := &s.handlers.operations[request.Operation]; steps.Execute != nil {
 			*result = steps.Execute(request, owner)
 		} else {
 			*result = steps.Reserve(request, owner)
 		}
-		s.context.Caller, s.context.Evidence = nil, nil
+		s.context.Caller, s.context.Evidence, s.context.ExternalReference = nil, nil, nil
 		s.deliverLocalMessages()
 		s.holds.EndCommand(result)
 	}

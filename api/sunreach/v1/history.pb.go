@@ -66,9 +66,11 @@ type LedgerEntry struct {
 	// In an item's first update: the item as it was minted.
 	MintedItem *Amount `protobuf:"bytes,19,opt,name=minted_item,json=mintedItem,proto3" json:"minted_item,omitempty"`
 	// For the kind "filled", whose quantity is a buyer's goods or a seller's proceeds.
-	Fill          *Fill `protobuf:"bytes,20,opt,name=fill,proto3" json:"fill,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fill *Fill `protobuf:"bytes,20,opt,name=fill,proto3" json:"fill,omitempty"`
+	// That of the write which has caused the entry, whichever player has made it. A player token does not get it.
+	ExternalReference string `protobuf:"bytes,21,opt,name=external_reference,json=externalReference,proto3" json:"external_reference,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LedgerEntry) Reset() {
@@ -239,6 +241,13 @@ func (x *LedgerEntry) GetFill() *Fill {
 		return x.Fill
 	}
 	return nil
+}
+
+func (x *LedgerEntry) GetExternalReference() string {
+	if x != nil {
+		return x.ExternalReference
+	}
+	return ""
 }
 
 // Fill is the units of an order that were bought or sold in one step.
@@ -1340,7 +1349,7 @@ var File_sunreach_v1_history_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"\x19sunreach/v1/history.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\x88\x05\n" +
+	"\x19sunreach/v1/history.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\xb7\x05\n" +
 	"\vLedgerEntry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12\x16\n" +
@@ -1363,7 +1372,8 @@ const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\x04item\x18\x12 \x01(\v2\x13.sunreach.v1.AmountR\x04item\x124\n" +
 	"\vminted_item\x18\x13 \x01(\v2\x13.sunreach.v1.AmountR\n" +
 	"mintedItem\x12%\n" +
-	"\x04fill\x18\x14 \x01(\v2\x11.sunreach.v1.FillR\x04fill\"c\n" +
+	"\x04fill\x18\x14 \x01(\v2\x11.sunreach.v1.FillR\x04fill\x12-\n" +
+	"\x12external_reference\x18\x15 \x01(\tR\x11externalReference\"c\n" +
 	"\x04Fill\x12\x1a\n" +
 	"\bquantity\x18\x01 \x01(\x03R\bquantity\x12\x14\n" +
 	"\x05price\x18\x02 \x01(\x03R\x05price\x12)\n" +

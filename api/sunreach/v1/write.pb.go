@@ -268,6 +268,9 @@ type WriteRequest struct {
 	// The request is part of a job, and may wait for capacity that other requests leave. It is not part of
 	// the payload that key_conflict compares. Over HTTP, only a node that supports cluster version 4 accepts it.
 	Bulk bool `protobuf:"varint,402,opt,name=bulk,proto3" json:"bulk,omitempty"`
+	// From cluster version 4: the caller's own ID of the write, of at most 128 bytes. The write's ledger entries repeat
+	// it, the counterparty's too. It is part of the payload that key_conflict compares. A player token cannot set it.
+	ExternalReference string `protobuf:"bytes,403,opt,name=external_reference,json=externalReference,proto3" json:"external_reference,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*WriteRequest_Transfer
@@ -388,6 +391,13 @@ func (x *WriteRequest) GetBulk() bool {
 		return x.Bulk
 	}
 	return false
+}
+
+func (x *WriteRequest) GetExternalReference() string {
+	if x != nil {
+		return x.ExternalReference
+	}
+	return ""
 }
 
 func (x *WriteRequest) GetOperation() isWriteRequest_Operation {
@@ -3046,7 +3056,7 @@ var File_sunreach_v1_write_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\n" +
-	"\x17sunreach/v1/write.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\xa0\x10\n" +
+	"\x17sunreach/v1/write.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\xd0\x10\n" +
 	"\fWriteRequest\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12.\n" +
@@ -3056,7 +3066,8 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\await_ms\x18\x05 \x01(\rH\x02R\x06waitMs\x88\x01\x01\x12\x1c\n" +
 	"\tnot_after\x18\x90\x03 \x01(\x03R\bnotAfter\x12(\n" +
 	"\x0fcontrol_version\x18\x91\x03 \x01(\x03R\x0econtrolVersion\x12\x13\n" +
-	"\x04bulk\x18\x92\x03 \x01(\bR\x04bulk\x123\n" +
+	"\x04bulk\x18\x92\x03 \x01(\bR\x04bulk\x12.\n" +
+	"\x12external_reference\x18\x93\x03 \x01(\tR\x11externalReference\x123\n" +
 	"\btransfer\x18\x06 \x01(\v2\x15.sunreach.v1.TransferH\x00R\btransfer\x123\n" +
 	"\bexchange\x18\a \x01(\v2\x15.sunreach.v1.ExchangeH\x00R\bexchange\x12'\n" +
 	"\x04mint\x18\b \x01(\v2\x11.sunreach.v1.MintH\x00R\x04mint\x12'\n" +

@@ -178,6 +178,22 @@ func (d *Decoder) ReadOptional(tag uint8) uint64 {
 	return d.ReadUvarint()
 }
 
+// AppendOptionalBytes is AppendOptional for a byte string, which is omitted if it is empty.
+func AppendOptionalBytes(buffer []byte, tag uint8, value []byte) []byte {
+	if len(value) == 0 {
+		return buffer
+	}
+	return AppendBytes(append(buffer, tag), value)
+}
+
+// ReadOptionalBytes reads a value written by AppendOptionalBytes, or returns nil. The result aliases the input.
+func (d *Decoder) ReadOptionalBytes(tag uint8) []byte {
+	if !d.SkipTag(tag) {
+		return nil
+	}
+	return d.ReadBytes()
+}
+
 // SkipTag reads the next byte if it is tag, and reports whether it was.
 func (d *Decoder) SkipTag(tag uint8) bool {
 	if d.Len() == 0 || d.data[d.offset] != tag {

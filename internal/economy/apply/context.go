@@ -75,6 +75,9 @@ type Context struct {
 	RefusesWrites bool
 	// Caller and Evidence are the current command's, and nil while a message is applied.
 	Caller, Evidence []byte
+	// ExternalReference is that of the write whose command, request, credit or settlement is being applied.
+	// Ledger entries, holds, requests and credits copy it.
+	ExternalReference []byte
 	// SettingDecidedAt is the sender's cell time at which the current message.KindSetting was first sent, or zero if it has none.
 	SettingDecidedAt hlc.Timestamp
 	// IsTargetAbsent says that the current command's target is known not to exist.
@@ -90,6 +93,14 @@ func NewContext(shard topology.ShardID) Context {
 // SetVersion selects the rules of version.
 func (c *Context) SetVersion(version format.Version) {
 	c.Version, c.Superseded = version, superseded.SelectRules(version)
+}
+
+// RunWithReference runs action with another ExternalReference, which is nil for an expiry that the current write has only uncovered.
+func (c *Context) RunWithReference(externalReference []byte, action func()) {
+	previous := c.ExternalReference
+	c.ExternalReference = externalReference
+	action()
+	c.ExternalReference = previous
 }
 
 // GetPlayerID returns the ID of the shard's player with the given account number.

@@ -30,6 +30,9 @@ const tagDebits = 100
 // tagControlVersion precedes the ControlVersion of a fieldControl.
 const tagControlVersion = 101
 
+// tagExternalReference precedes the last field of the fingerprinted part. Every operation can have it.
+const tagExternalReference = 103
+
 // tagAdditional ends a compensation that has IsAdditional.
 const tagAdditional = 1
 
@@ -250,7 +253,7 @@ func (c *Command) appendPayload(buffer []byte) []byte {
 	if fields.contains(fieldUpdates) {
 		buffer = appendUpdates(buffer, c.Updates)
 	}
-	return buffer
+	return wire.AppendOptionalBytes(buffer, tagExternalReference, c.ExternalReference)
 }
 
 // Decode overwrites the command with encoded. Byte slices alias encoded.
@@ -333,6 +336,7 @@ func (c *Command) Decode(encoded []byte) error {
 	if c.Updates = c.Updates[:0]; fields.contains(fieldUpdates) {
 		c.Updates = readUpdates(&decoder, c.Updates)
 	}
+	c.ExternalReference = decoder.ReadOptionalBytes(tagExternalReference)
 	c.Fingerprint = xxhash.Sum64(payload[:len(payload)-decoder.Len()])
 	if c.hasDrawSeed() {
 		if !decoder.SkipTag(tagDrawSeed) {

@@ -19,6 +19,8 @@ const (
 	MaxAttributesSizeBytes = 1024
 	// MaxReasonSizeBytes bounds Reason and Caller, each.
 	MaxReasonSizeBytes = 64
+	// MaxExternalReferenceSizeBytes bounds ExternalReference.
+	MaxExternalReferenceSizeBytes = 128
 	// MaxDurationMilliseconds bounds every duration. It is 365 days.
 	MaxDurationMilliseconds = 365 * 24 * 3600 * 1000
 	// MaxDropStockCount bounds a drop's fixed-price copies.
@@ -131,6 +133,9 @@ type Command struct {
 	LeaseEpoch         uint64
 	HasExpectedVersion bool
 	ExpectedVersion    uint64
+
+	// ExternalReference is empty, or the caller's own ID of the write, which its ledger entries repeat.
+	ExternalReference []byte
 
 	// Target is a listing, drop, trade, order or order book.
 	Target       uint64

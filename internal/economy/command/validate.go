@@ -11,6 +11,7 @@ func (c *Command) IsValid(layout topology.Layout) bool {
 	switch {
 	case int(c.Player.Region) >= len(layout),
 		len(c.Reason) > MaxReasonSizeBytes,
+		len(c.ExternalReference) > MaxExternalReferenceSizeBytes,
 		c.ControlVersion < 0,
 		!areAmountsValid(c.Debits), !areAmountsValid(c.Credits),
 		fields.contains(fieldCounterparty) && int(c.Counterparty.Region) >= len(layout),

@@ -126,7 +126,7 @@ func (h *Holdings) appendLedgerEntry(owner *Player, cause *Cause, holding ledger
 	entry.Asset, entry.Amount, entry.Balance, entry.Serial = uint32(amount.Asset), sign*amount.Quantity, balance, amount.Serial
 	entry.HasCounterparty, entry.Counterparty = cause.HasCounterparty, cause.Counterparty
 	entry.Reference, entry.Corrects, entry.Reason, entry.Service = cause.Reference, cause.Corrects, cause.Reason, h.context.Caller
-	entry.HasOperatorReason, entry.Details = cause.HasOperatorReason, cause.Details
+	entry.HasOperatorReason, entry.Details, entry.ExternalReference = cause.HasOperatorReason, cause.Details, h.context.ExternalReference
 	h.Ledger.Append(entry, &owner.Value.LedgerHead)
 	// A debit for another region's listing only holds funds.
 	if cause.Reference != 0 && (sign > 0 || topology.GetObjectRegion(cause.Reference) == h.context.Shard.Region()) {

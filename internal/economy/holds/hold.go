@@ -76,6 +76,8 @@ type Table struct {
 	refundLimitCounts map[uint64]int
 	// offeredStacks is by hold ID, for the pending trade offers from format.Version3.
 	offeredStacks map[uint64]offeredStacks
+	// annotations is by hold ID.
+	annotations map[uint64]Annotation
 
 	// Completions has those of the current entry, in order.
 	Completions []Completion
@@ -89,7 +91,7 @@ type Table struct {
 func NewTable(context *apply.Context, shardHoldings *holdings.Holdings, messages *message.Sender) *Table {
 	t := &Table{
 		context: context, holdings: shardHoldings, messages: messages, leadingBids: map[bidKey]uint64{},
-		refundLimitCounts: map[uint64]int{}, offeredStacks: map[uint64]offeredStacks{},
+		refundLimitCounts: map[uint64]int{}, offeredStacks: map[uint64]offeredStacks{}, annotations: map[uint64]Annotation{},
 	}
 	t.rows.Register(&context.Records, recordHold, records.Codec[Record]{Append: t.appendHold, Load: t.loadHold})
 	t.broadcasts.Register(&context.Records, recordBroadcast, records.Codec[broadcast]{Append: appendBroadcast, Load: t.loadBroadcast})
@@ -169,6 +171,7 @@ func (t *Table) createHold(request *command.Command, owner *holdings.Player, tar
 	if request.Operation.HasPayment() {
 		created.Value.Currency, created.Value.Quantity = request.Debits[0].Asset, request.Debits[0].Quantity
 	}
+	t.setAnnotation(created.Key, Annotation{ExternalReference: t.context.ExternalReference})
 	t.indexHold(owner, created)
 	return created
 }
@@ -215,7 +218,8 @@ func (t *Table) appendHold(buffer []byte, source *Hold) []byte {
 	buffer = records.AppendIntegers(command.AppendKeyID(buffer, value.Key), value.Account, value.Target, uint64(value.CreatedAt),
 		uint64(value.Quantity), uint64(value.Currency), uint64(value.Decider), uint64(value.Operation), uint64(value.acknowledgementCount))
 	buffer = wire.AppendOptional(wire.AppendBool(buffer, value.IsPending), holdTagRefundBalance, uint64(value.refundLimits.Balance))
-	return appendOfferedStacks(wire.AppendOptional(buffer, holdTagRefundSlotCount, uint64(value.refundLimits.SlotCount)), t.offeredStacks[source.Key])
+	buffer = appendOfferedStacks(wire.AppendOptional(buffer, holdTagRefundSlotCount, uint64(value.refundLimits.SlotCount)), t.offeredStacks[source.Key])
+	return t.annotations[source.Key].append(buffer)
 }
 
 func (t *Table) loadHold(decoder *wire.Decoder, target *Hold) {
@@ -230,5 +234,6 @@ func (t *Table) loadHold(decoder *wire.Decoder, target *Hold) {
 	value.IsPending = decoder.ReadBool()
 	t.setRefundLimits(value, holdings.Limits{Balance: int64(decoder.ReadOptional(holdTagRefundBalance)), SlotCount: int(decoder.ReadOptional(holdTagRefundSlotCount))})
 	t.setOfferedStacks(target, readOfferedStacks(decoder))
+	t.setAnnotation(target.Key, readAnnotation(decoder))
 	t.indexHold(t.holdings.FindLoadedPlayer(decoder, value.Account), target)
 }

@@ -32,6 +32,6 @@ func (t *Table) MergeLeadingBid(hold *Hold, owner *holdings.Player) bool {
 	}
 	hold.Value.Quantity += leading.Value.Quantity
 	t.unindexLeadingBid(leading, owner)
-	t.rows.Remove(leading)
+	t.removeHold(leading)
 	return true
 }

@@ -33,9 +33,14 @@ func (t *Table) ReleaseHold(hold *Hold, owner *holdings.Player, settlement *mess
 		t.unindexLeadingBid(hold, owner)
 	}
 	t.holdings.ChangeHeldFunds(owner, value.Currency, -value.Quantity)
+	t.removeHold(hold)
+}
+
+func (t *Table) removeHold(hold *Hold) {
 	id := hold.Key
-	t.rows.Remove(hold) // A running checkpoint encodes the hold with its offeredStacks.
+	t.rows.Remove(hold) // A running checkpoint encodes the hold with its offeredStacks and its annotation.
 	delete(t.offeredStacks, id)
+	delete(t.annotations, id)
 }
 
 // KeepLeadingBid completes the request, and keeps hold for a second settlement.

@@ -56,16 +56,20 @@ const (
 	// KindFilled credits the goods or the proceeds of an order. Its Details are three uvarints: the
 	// quantity, its total price, and the quantity that still rests.
 	KindFilled
+	// KindRepaid is the pair of entries that reduces a balance and a debt by the same quantity.
+	KindRepaid
+	// KindNotified tells the player of the event that Reason names. It has no asset.
+	KindNotified
 	kindCount
 )
 
 var kindNames = [kindCount]string{
 	"", "mint", "sink", "sent", "received", "returned", "listed", "unlisted",
-	"held", "refunded", "outbid", "bought", "won", "sold", "traded", "claimed", "operator", "updated", "filled",
+	"held", "refunded", "outbid", "bought", "won", "sold", "traded", "claimed", "operator", "updated", "filled", "repaid", "notified",
 }
 
 // hasDetails reports whether an entry of the kind ends with its Details.
-func (k Kind) hasDetails() bool { return k >= KindUpdated }
+func (k Kind) hasDetails() bool { return k == KindUpdated || k == KindFilled }
 
 // String returns the kind's name.
 func (k Kind) String() string {
@@ -87,6 +91,8 @@ const (
 	// HoldingEscrow is value that no player holds. A mint or sink uses it, such as a drop's
 	// stock or a fee taken from a payment in escrow, and so does an entry without an asset.
 	HoldingEscrow
+	// HoldingDebt is the negative of what the player owes. The entry's Balance is the debt after it.
+	HoldingDebt
 	holdingCount
 )
 
@@ -95,7 +101,7 @@ func (h Holding) String() string {
 	if h >= holdingCount {
 		return fmt.Sprintf("holding(%d)", uint8(h))
 	}
-	return [holdingCount]string{"available", "claimable", "escrow"}[h]
+	return [holdingCount]string{"available", "claimable", "escrow", "debt"}[h]
 }
 
 // Entry is one change of one asset.
@@ -115,7 +121,7 @@ type Entry struct {
 	// Amount is positive for a credit or mint, and negative for a debit or sink.
 	Amount int64
 	// Balance is the player's available quantity of Asset after the entry. It
-	// is zero for a unique item, and if Holding is not HoldingAvailable.
+	// is zero for a unique item, and for HoldingClaimable and HoldingEscrow.
 	Balance int64
 	// Serial is the serial number of a unique item, or zero.
 	Serial uint64
@@ -129,6 +135,8 @@ type Entry struct {
 	Reason, Service []byte
 	// Details depends on Kind, and is empty for most. It is copied and aliased like Reason.
 	Details []byte
+	// ExternalReference is empty, or that of the write which has caused the entry. It is copied and aliased like Reason.
+	ExternalReference []byte
 
 	// Sequence is the entry's number in its shard's ledger. Append sets it.
 	Sequence uint64

@@ -34,7 +34,7 @@ func makeEntry(random *rand.Rand) Entry {
 	if entry.Kind.hasDetails() {
 		entry.Details = bytes.Repeat([]byte{0xff}, 1+random.IntN(200))
 	}
-	for _, text := range []*[]byte{&entry.Reason, &entry.Service} {
+	for _, text := range []*[]byte{&entry.Reason, &entry.Service, &entry.ExternalReference} {
 		if choice := random.IntN(3); choice > 0 {
 			*text = fmt.Appendf(nil, "text-%d", random.IntN(100*choice-98))
 		}
@@ -52,6 +52,7 @@ func makeEntry(random *rand.Rand) Entry {
 func cloneEntry(entry *Entry) Entry {
 	cloned := *entry
 	cloned.Reason, cloned.Service, cloned.Details = bytes.Clone(entry.Reason), bytes.Clone(entry.Service), bytes.Clone(entry.Details)
+	cloned.ExternalReference = bytes.Clone(entry.ExternalReference)
 	return cloned
 }
 

@@ -18,6 +18,9 @@ const (
 	pageFormatVersion = 1
 	maxDictionarySize = 64
 	holdingShift      = 6
+	// An entry's first byte has its kind, headerExternalReference and its holding.
+	headerExternalReference = 1 << 5
+	kindMask                = headerExternalReference - 1
 )
 
 // An entry's flags say which optional fields follow.
@@ -104,6 +107,10 @@ func (e *pageEncoder) appendEntry(entry *Entry) {
 	if entry.HasOperatorReason {
 		flags |= flagOperatorReason
 	}
+	if len(entry.ExternalReference) > 0 {
+		data[len(e.data)] |= headerExternalReference
+		data, _ = e.appendText(data, entry.ExternalReference)
+	}
 	data[len(e.data)+1] = flags
 	data = binary.AppendVarint(binary.AppendUvarint(data, uint64(entry.Asset)), entry.Amount)
 	if e.data = binary.AppendUvarint(data, uint64(entry.Balance)); entry.Kind.hasDetails() {
@@ -182,7 +189,7 @@ func (d *pageDecoder) readEntry(entry *Entry) bool {
 	}
 	header, flags := decoder.ReadUint8(), decoder.ReadUint8()
 	*entry = Entry{
-		Kind: Kind(header % (1 << holdingShift)), Holding: Holding(header >> holdingShift),
+		Kind: Kind(header & kindMask), Holding: Holding(header >> holdingShift),
 		Sequence: d.sequence + 1, Previous: d.sequence, HasOperatorReason: flags&flagOperatorReason != 0,
 	}
 	d.sequence++
@@ -211,13 +218,16 @@ func (d *pageDecoder) readEntry(entry *Entry) bool {
 	if flags&flagCorrects != 0 {
 		entry.Corrects = decoder.ReadUvarint()
 	}
+	if header&headerExternalReference != 0 {
+		entry.ExternalReference = d.readText()
+	}
 	entry.Asset, entry.Amount, entry.Balance = uint32(decoder.ReadUvarint()), decoder.ReadVarint(), int64(decoder.ReadUvarint())
 	if entry.Kind.hasDetails() {
 		entry.Details = decoder.ReadBytes()
 	}
 	entry.Timestamp, entry.Account, entry.Version = d.timestamp, d.account, d.version
 	entry.Reason, entry.Service = d.reason, d.service
-	if entry.Kind == 0 || entry.Kind >= kindCount || entry.Holding >= holdingCount || entry.Previous >= entry.Sequence {
+	if entry.Kind == 0 || entry.Kind >= kindCount || entry.Previous >= entry.Sequence {
 		decoder.Fail()
 	}
 	return decoder.Err() == nil
@@ -229,7 +239,7 @@ func (d *pageDecoder) skipEntries(sequence uint64, isSelected func(account uint6
 	decoder := &d.decoder
 	for decoder.Len() > 0 && d.sequence+1 < sequence {
 		start, timestamp := *decoder, d.timestamp
-		kind, flags := Kind(decoder.ReadUint8()%(1<<holdingShift)), decoder.ReadUint8()
+		header, flags := decoder.ReadUint8(), decoder.ReadUint8()
 		if flags&flagTimestamp != 0 {
 			timestamp += hlc.Timestamp(decoder.ReadVarint())
 		}
@@ -249,8 +259,13 @@ func (d *pageDecoder) skipEntries(sequence uint64, isSelected func(account uint6
 		// A counterparty's region is below 128, so it is a valid uvarint too.
 		const requiredFieldCount = 3
 		pairCount := bits.OnesCount8(flags & (flagCounterparty | flagSerial | flagReference))
-		decoder.SkipUvarints(requiredFieldCount + 2*pairCount + bits.OnesCount8(flags&flagCorrects))
-		if kind.hasDetails() {
+		fieldCount := 2*pairCount + bits.OnesCount8(flags&flagCorrects)
+		if header&headerExternalReference != 0 {
+			decoder.SkipUvarints(fieldCount)
+			d.readText()
+			fieldCount = 0
+		}
+		if decoder.SkipUvarints(fieldCount + requiredFieldCount); Kind(header & kindMask).hasDetails() {
 			decoder.ReadBytes()
 		}
 	}

@@ -18,6 +18,7 @@ func encodeRandomPage(random *rand.Rand, entryCount int, accountCount uint64) []
 		if random.IntN(3) > 0 {
 			entry.Account, entry.Version, entry.Timestamp = random.Uint64N(accountCount), index, entry.Timestamp+hlc.Timestamp(random.IntN(2))
 			entry.Reason, entry.Service = fmt.Append(nil, "reason-", random.IntN(5)), []byte("zone-1")
+			entry.ExternalReference = [][]byte{nil, fmt.Append(nil, "order-", index)}[random.IntN(2)]
 		}
 		entry.Sequence, entry.Previous, entry.Amount, entry.Reference = 100+index, heads[entry.Account], random.Int64N(1000), random.Uint64N(2)<<20
 		heads[entry.Account] = entry.Sequence

@@ -72,7 +72,7 @@ func (l *Listings) ExpireIfDue(id uint64) *Row {
 	if !l.Superseded.AttributesExpiryToCaller {
 		l.Caller = nil // The ledger has no caller for the effect of a timer.
 	}
-	l.rules.expireListing(target)
+	l.RunWithReference(nil, func() { l.rules.expireListing(target) })
 	l.Caller = caller
 	return l.rows.Find(id)
 }

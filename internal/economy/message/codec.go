@@ -17,6 +17,9 @@ const requestTagDetails = 100
 // The tags of a settlement's optional fields.
 const settlementTagSupersededBy = 1
 
+// tagExternalReference precedes the last field of a credit or a request.
+const tagExternalReference = 101
+
 // creditTagUnpaid ends a credit that has IsUnpaid.
 const creditTagUnpaid = 1
 
@@ -41,16 +44,15 @@ func (c *Credit) append(buffer []byte) []byte {
 	if buffer = command.AppendAmounts(buffer, c.Amounts); c.IsUnpaid {
 		buffer = append(buffer, creditTagUnpaid)
 	}
-	return wire.AppendOptional(buffer, creditTagOrderState, uint64(c.OrderState))
+	buffer = wire.AppendOptional(buffer, creditTagOrderState, uint64(c.OrderState))
+	return wire.AppendOptionalBytes(buffer, tagExternalReference, c.ExternalReference)
 }
 
 func (r *Request) append(buffer []byte) []byte {
 	buffer = appendHead(r.Envelope.append(buffer, KindRequest), 0, r.Player, topology.PlayerID{}, r.Target)
 	buffer = appendTail(command.AppendAmounts(buffer, r.Amounts), r.Operation, r.HoldID, r.Arguments)
-	if buffer = wire.AppendBytes(buffer, r.Setting); len(r.Arguments.Details) > 0 {
-		buffer = wire.AppendBytes(append(buffer, requestTagDetails), r.Arguments.Details)
-	}
-	return buffer
+	buffer = wire.AppendOptionalBytes(wire.AppendBytes(buffer, r.Setting), requestTagDetails, r.Arguments.Details)
+	return wire.AppendOptionalBytes(buffer, tagExternalReference, r.ExternalReference)
 }
 
 func (s *Settlement) append(buffer []byte) []byte {
@@ -91,14 +93,14 @@ func (m *Incoming) Decode(source topology.ShardID, encoded []byte) error {
 		c.LedgerKind, c.Recipient, c.Counterparty, c.TradeID = ledgerKind, player, counterparty, objectID
 		c.Amounts = command.ReadAmounts(&decoder, c.Amounts[:0])
 		c.IsUnpaid, c.OrderState = decoder.SkipTag(creditTagUnpaid), uint8(decoder.ReadOptional(creditTagOrderState))
+		c.ExternalReference = decoder.ReadOptionalBytes(tagExternalReference)
 	case KindRequest:
 		r := &m.Request
 		r.Source, r.Player, r.Target = source, player, objectID
 		r.Amounts = command.ReadAmounts(&decoder, r.Amounts[:0])
 		r.Operation, r.HoldID, r.Arguments = readTail(&decoder)
-		if r.Setting = decoder.ReadBytes(); decoder.SkipTag(requestTagDetails) {
-			r.Arguments.Details = decoder.ReadBytes()
-		}
+		r.Setting, r.Arguments.Details = decoder.ReadBytes(), decoder.ReadOptionalBytes(requestTagDetails)
+		r.ExternalReference = decoder.ReadOptionalBytes(tagExternalReference)
 	case KindSettlement:
 		s := &m.Settlement
 		s.RefundKind, s.Player, s.Seller = ledgerKind, player, counterparty

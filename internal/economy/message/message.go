@@ -82,6 +82,8 @@ type Credit struct {
 	IsUnpaid bool
 	// OrderState is zero unless TradeID is an order. A refund has the order's final state. It needs format.Version4.
 	OrderState uint8
+	// ExternalReference is set by the Sender. It needs format.Version4.
+	ExternalReference []byte
 }
 
 // Arguments is the encoded parameters of a Request or Notice. The module that
@@ -107,6 +109,8 @@ type Request struct {
 	Arguments Arguments
 	// Setting is empty, or defines the drop that is or auctions Target.
 	Setting []byte
+	// ExternalReference is set by the Sender. It needs format.Version4.
+	ExternalReference []byte
 }
 
 // Settlement decides a pending hold of Player, or ends a leading bid.

@@ -51,7 +51,7 @@ func (s *Sender) CheckCapacity(region topology.RegionID) command.Result {
 
 // SendCredit sends credit to the shard of its recipient.
 func (s *Sender) SendCredit(lane outbox.Lane, credit *Credit) {
-	credit.Version, credit.Epoch = s.context.Version, s.context.Epoch
+	credit.Version, credit.Epoch, credit.ExternalReference = s.context.Version, s.context.Epoch, s.context.ExternalReference
 	s.buffer = credit.append(s.buffer[:0])
 	s.queueBuffer(s.context.Shards.GetPlayerShard(credit.Recipient), lane, credit.Amounts, nil)
 }
@@ -68,7 +68,7 @@ func (s *Sender) SendTransfer(credit *Credit) {
 
 // SendRequest sends request to decider.
 func (s *Sender) SendRequest(decider topology.ShardID, request *Request) {
-	request.Version, request.Epoch = s.context.Version, s.context.Epoch
+	request.Version, request.Epoch, request.ExternalReference = s.context.Version, s.context.Epoch, s.context.ExternalReference
 	s.buffer = request.append(s.buffer[:0])
 	s.queueBuffer(decider, outbox.LaneMarket, request.Amounts, nil)
 }

@@ -73,7 +73,7 @@ type Books struct {
 
 func (b *Books) registerRecords() {
 	b.resting.Register(&b.Records, recordResting, records.Codec[restingOrder]{Append: appendResting, Load: b.loadResting})
-	b.queue.rows.Register(&b.Records, recordWaiting, records.Codec[waitingOrder]{Append: appendWaiting, Load: b.loadWaiting})
+	b.queue.rows.Register(&b.Records, recordWaiting, records.Codec[waitingOrder]{Append: b.queue.appendWaiting, Load: b.loadWaiting})
 }
 
 func appendResting(buffer []byte, source *restingRow) []byte {
@@ -181,9 +181,11 @@ func (b *Books) decideCancel(request *message.Request) command.Result {
 		return command.NewResult(command.CodeOrderClosed)
 	}
 	order := target.Value
-	if b.closeResting(target); b.OpenClock.IsDue(order.deadline) {
+	if b.OpenClock.IsDue(order.deadline) {
+		b.RunWithReference(nil, func() { b.closeResting(target) })
 		return command.NewResult(command.CodeOrderClosed)
 	}
+	b.closeResting(target)
 	b.Messages.SendDecision(request, command.NewOrderResult(order.id, order.Quantity-order.remaining, 0, false))
 	return command.Passed
 }

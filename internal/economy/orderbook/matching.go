@@ -105,7 +105,7 @@ func (b *Books) executeOrder(incoming *bookOrder, holdID uint64) (isDecided bool
 	if rejection.Code == 0 {
 		found = b.findMatches(incoming)
 		for _, obsolete := range b.obsolete {
-			b.closeResting(obsolete)
+			b.RunWithReference(nil, func() { b.closeResting(obsolete) })
 		}
 		if b.workBudget -= changeCost * len(b.obsolete); len(b.obsolete) == MaxMatchCount {
 			b.workBudget = 0

@@ -16,6 +16,8 @@ type waitingOrder struct {
 	holdID uint64
 	// startTag is the order's position in the queue.
 	startTag int64
+	// externalReference is in queue.references.
+	externalReference flat.Handle
 }
 
 // getFinishTag adds the most resting orders that the order can fill.
@@ -31,6 +33,7 @@ type queue struct {
 	// byStartTag and backlogs are indexes of rows. The latter is keyed by getMarketKey.
 	byStartTag flat.TimerHeap
 	backlogs   flat.Map[uint64, backlog]
+	references records.Blobs
 }
 
 // backlog is the waiting orders of one book.
@@ -39,23 +42,25 @@ type backlog struct {
 	finishTag  int64
 }
 
-func appendWaiting(buffer []byte, source *waitingRow) []byte {
-	return records.AppendIntegers(source.Value.append(buffer), source.Value.holdID, uint64(source.Value.startTag))
+func (q *queue) appendWaiting(buffer []byte, source *waitingRow) []byte {
+	buffer = records.AppendIntegers(source.Value.append(buffer), source.Value.holdID, uint64(source.Value.startTag))
+	return q.references.AppendWithLength(buffer, source.Value.externalReference)
 }
 
 func (b *Books) loadWaiting(decoder *wire.Decoder, target *waitingRow) {
 	order := &target.Value
 	order.decode(decoder)
 	order.holdID, order.startTag = decoder.ReadUvarint(), int64(decoder.ReadUvarint())
+	order.externalReference = b.queue.references.Store(decoder.ReadBytes())
 	b.Holdings.LoadEscrow(order.getHolding(order.Quantity))
 	b.queue.indexRow(target)
 }
 
-func (q *queue) addOrder(key uint64, order *bookOrder, holdID uint64) {
+func (q *queue) addOrder(key uint64, order *bookOrder, holdID uint64, externalReference []byte) {
 	first, _ := q.byStartTag.Peek()
 	earlier, _ := q.backlogs.Get(getMarketKey(order.Market))
 	created := q.rows.Insert(key)
-	created.Value = waitingOrder{*order, holdID, max(int64(first.Deadline), earlier.finishTag)}
+	created.Value = waitingOrder{*order, holdID, max(int64(first.Deadline), earlier.finishTag), q.references.Store(externalReference)}
 	q.indexRow(created)
 }
 
@@ -81,7 +86,9 @@ func (q *queue) removeFirst() {
 	}
 	_, handle := q.byStartTag.Peek()
 	q.byStartTag.Remove(handle)
+	externalReference := target.Value.externalReference
 	q.rows.Remove(target)
+	q.references.Free(externalReference)
 }
 
 // decideCreate never overtakes the queue, which is empty while the entry has budget left.
@@ -89,7 +96,7 @@ func (b *Books) decideCreate(request *message.Request) command.Result {
 	incoming, decoder := bookOrder{id: request.Target, player: request.Player}, wire.NewDecoder(request.Arguments.Details)
 	if incoming.Terms.decode(&decoder); b.workBudget <= 0 || !b.executeOrder(&incoming, request.HoldID) {
 		b.Holdings.MoveAll(holdings.InMessage(incoming.player), incoming.getPosition(), request.Amounts, nil)
-		b.queue.addOrder(b.allocateKey(), &incoming, request.HoldID)
+		b.queue.addOrder(b.allocateKey(), &incoming, request.HoldID, request.ExternalReference)
 	}
 	return command.Passed
 }
@@ -100,11 +107,13 @@ func (b *Books) HasWaitingOrders() bool { return b.queue.rows.Len() > 0 }
 // BeginEntry renews the budget, and spends it on the waiting orders. It follows the advance of the open time.
 func (b *Books) BeginEntry() {
 	for b.workBudget = entryWorkBudget; b.workBudget > 0 && b.HasWaitingOrders(); {
-		if order := &b.queue.getFirst().Value; b.executeOrder(&order.bookOrder, order.holdID) {
+		order := &b.queue.getFirst().Value
+		if b.ExternalReference = b.queue.references.AppendContents(nil, order.externalReference); b.executeOrder(&order.bookOrder, order.holdID) {
 			escrow := order.GetEscrow(order.Quantity)
 			b.Holdings.Move(order.getPosition(), holdings.InMessage(order.player), &escrow, nil)
 			b.queue.removeFirst()
 		}
 	}
+	b.ExternalReference = nil
 	b.ScheduleExpiry()
 }

@@ -185,7 +185,7 @@ func (s *Set) sendRequest(request *command.Command, party *holdings.Player, argu
 // the other party, or the rejection. It closes a trade whose timer is due.
 func (s *Set) findOpenTrade(request *message.Request) (target *row, party, other *side, rejection command.Result) {
 	if target = s.rows.Find(request.Target); target != nil && s.Clock.Now >= target.Value.expiresAt {
-		s.closeTrade(target, StateExpired)
+		s.RunWithReference(nil, func() { s.closeTrade(target, StateExpired) })
 		target = nil
 	}
 	switch {

@@ -143,7 +143,7 @@ func hasSamePayload(a, b *sunreachv1.WriteRequest) bool {
 
 // hashPayload hashes the fields of a request that key_conflict compares.
 func hashPayload(request *sunreachv1.WriteRequest) uint64 {
-	encoded, _ := (&sunreachv1.WriteRequest{ExpectedVersion: request.ExpectedVersion, Operation: request.Operation}).MarshalVT()
+	encoded, _ := (&sunreachv1.WriteRequest{ExpectedVersion: request.ExpectedVersion, ExternalReference: request.ExternalReference, Operation: request.Operation}).MarshalVT()
 	return maphash.Bytes(stripeSeed, encoded)
 }
 

@@ -11,6 +11,10 @@ import (
 // operator can make the node parse a catalog. It denies an operation that it does not know.
 func authorizeWrite(role auth.Role, request *sunreachv1.WriteRequest) *protocol.Error {
 	operation := protocol.GetOperation(request)
+	if role == auth.RolePlayer && request.GetExternalReference() != "" {
+		// The counterparty's entry names no caller, so a player could forge a service's reference there.
+		return protocol.NewErrorf(command.CodePermissionDenied, "a token with role=%s cannot set external_reference", role)
+	}
 	// The translator reports a missing operation.
 	if request.GetOperation() == nil || role.CanWrite(operation) {
 		return nil

@@ -44,7 +44,7 @@ func listLedgerEntries(response any) []*sunreachv1.LedgerEntry {
 }
 
 func needsRedaction(entry *sunreachv1.LedgerEntry) bool {
-	return isByService(entry) || hasOperatorReason(entry)
+	return isByService(entry) || hasOperatorReason(entry) || entry.GetExternalReference() != ""
 }
 
 func isByService(entry *sunreachv1.LedgerEntry) bool {
@@ -57,6 +57,7 @@ func hasOperatorReason(entry *sunreachv1.LedgerEntry) bool {
 }
 
 func redactLedgerEntry(entry *sunreachv1.LedgerEntry) {
+	entry.ExternalReference = ""
 	if isByService(entry) {
 		entry.Service = redactedService
 	}

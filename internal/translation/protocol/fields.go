@@ -114,9 +114,14 @@ func (t *Translator) copyText(field, text string, maxSizeBytes int) []byte {
 }
 
 func (t *Translator) copyReason(reason string) []byte {
-	text := t.copyText("reason", reason, command.MaxReasonSizeBytes)
-	if text != nil && strings.ContainsFunc(reason, unicode.IsControl) {
-		t.failField("reason", "=%s contains a control character", quote(reason))
+	return t.copyLabel("reason", reason, command.MaxReasonSizeBytes)
+}
+
+// copyLabel is copyText for text without control characters.
+func (t *Translator) copyLabel(field, label string, maxSizeBytes int) []byte {
+	text := t.copyText(field, label, maxSizeBytes)
+	if text != nil && strings.ContainsFunc(label, unicode.IsControl) {
+		t.failField(field, "=%s contains a control character", quote(label))
 	}
 	return text
 }

@@ -59,6 +59,7 @@ func FillLedgerEntry(result *sunreachv1.LedgerEntry, text []byte, entry *ledger.
 	result.Player = adoptText(layout.AppendPlayer(text, topology.PlayerID{Region: shard.Region(), Account: entry.Account}))
 	result.Reason = adoptText(append(text, entry.Reason...))
 	result.Service = adoptText(append(text, entry.Service...))
+	result.ExternalReference = adoptText(append(text, entry.ExternalReference...))
 	switch entry.Kind {
 	case ledger.KindUpdated:
 		fillUpdatedItems(result, entry.Details)

@@ -56,6 +56,9 @@ func (t *Translator) TranslateWrite(request *sunreachv1.WriteRequest) (*command.
 	checkRange(t, "wait_ms", request.GetWaitMs(), 0, maxWaitMilliseconds)
 	c.NotAfter = t.checkControlTimestamp("not_after", request.GetNotAfter())
 	c.ControlVersion = t.checkControlTimestamp("control_version", request.GetControlVersion())
+	if reference := request.GetExternalReference(); reference != "" {
+		c.ExternalReference = t.copyLabel("external_reference", reference, command.MaxExternalReferenceSizeBytes)
+	}
 	if t.failure != nil {
 		return nil, t.failure
 	}

@@ -82,7 +82,7 @@ type entryRows struct {
 }
 
 func (e *entryRows) addEntry(query *ledgerQuery, entry *ledger.Entry) {
-	if e.budget.addRow(len(entry.Reason) + len(entry.Service) + len(entry.Details)); !query.encodesRows {
+	if e.budget.addRow(len(entry.Reason) + len(entry.Service) + len(entry.Details) + len(entry.ExternalReference)); !query.encodesRows {
 		e.page.Entries = append(e.page.Entries, query.buildEntry(entry))
 		return
 	}
@@ -197,7 +197,7 @@ func (q *ledgerQuery) readItemEntries(reader kv.Reader, request *sunreachv1.Read
 			result.ItemEntries = append(result.ItemEntries, q.buildEntry(entry))
 		}
 		last = *entry
-		last.Reason, last.Service, last.Details = nil, nil, nil
+		last.Reason, last.Service, last.Details, last.ExternalReference = nil, nil, nil, nil
 		return needsLastEntry || !isFull
 	})
 	if needsLastEntry && last.Sequence != 0 {

@@ -45,6 +45,8 @@ namespace Sunreach.V1
         public Amount? MintedItem { get; set; }
         /// <summary>For the kind "filled", whose quantity is a buyer's goods or a seller's proceeds.</summary>
         public Fill? Fill { get; set; }
+        /// <summary>That of the write which has caused the entry, whichever player has made it. A player token does not get it.</summary>
+        public string ExternalReference { get; set; } = "";
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static LedgerEntry Parse(string json) => Codecs.LedgerEntry.Decode(JsonParser.ParseObject(json));
@@ -71,6 +73,7 @@ namespace Sunreach.V1
             json.SetOptional("item", Codecs.Amount, Item);
             json.SetOptional("minted_item", Codecs.Amount, MintedItem);
             json.SetOptional("fill", Codecs.Fill, Fill);
+            json.Set("external_reference", Codecs.String, ExternalReference);
         }
 
         internal override void ReadField(string name, object value)
@@ -97,6 +100,7 @@ namespace Sunreach.V1
                 case "item": Item = Codecs.Amount.Decode(value); break;
                 case "minted_item": MintedItem = Codecs.Amount.Decode(value); break;
                 case "fill": Fill = Codecs.Fill.Decode(value); break;
+                case "external_reference": ExternalReference = Codecs.String.Decode(value); break;
             }
         }
     }

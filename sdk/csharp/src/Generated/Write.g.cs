@@ -67,6 +67,8 @@ namespace Sunreach.V1
         public long ControlVersion { get; set; }
         /// <summary>The request is part of a job, and may wait for capacity that other requests leave. It is not part of the payload that key_conflict compares. Over HTTP, only a node that supports cluster version 4 accepts it.</summary>
         public bool Bulk { get; set; }
+        /// <summary>From cluster version 4: the caller's own ID of the write, of at most 128 bytes. The write's ledger entries repeat it, the counterparty's too. It is part of the payload that key_conflict compares. A player token cannot set it.</summary>
+        public string ExternalReference { get; set; } = "";
         public Transfer? Transfer { get => _operation.FieldNumber == 6 ? (Transfer?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 6) _operation = (6, value); } }
         public Exchange? Exchange { get => _operation.FieldNumber == 7 ? (Exchange?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 7) _operation = (7, value); } }
         public Mint? Mint { get => _operation.FieldNumber == 8 ? (Mint?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 8) _operation = (8, value); } }
@@ -110,6 +112,7 @@ namespace Sunreach.V1
             json.Set("not_after", Codecs.Int64, NotAfter);
             json.Set("control_version", Codecs.Int64, ControlVersion);
             json.Set("bulk", Codecs.Boolean, Bulk);
+            json.Set("external_reference", Codecs.String, ExternalReference);
             json.SetOptional("transfer", Codecs.Transfer, Transfer);
             json.SetOptional("exchange", Codecs.Exchange, Exchange);
             json.SetOptional("mint", Codecs.Mint, Mint);
@@ -153,6 +156,7 @@ namespace Sunreach.V1
                 case "not_after": NotAfter = Codecs.Int64.Decode(value); break;
                 case "control_version": ControlVersion = Codecs.Int64.Decode(value); break;
                 case "bulk": Bulk = Codecs.Boolean.Decode(value); break;
+                case "external_reference": ExternalReference = Codecs.String.Decode(value); break;
                 case "transfer": Transfer = Codecs.Transfer.Decode(value); break;
                 case "exchange": Exchange = Codecs.Exchange.Decode(value); break;
                 case "mint": Mint = Codecs.Mint.Decode(value); break;

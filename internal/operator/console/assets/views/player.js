@@ -38,6 +38,7 @@ function renderCause(entry) {
     entry.fill && renderNote(describeFill(entry.fill)),
     entry.corrected_entry_id && renderNote("corrects entry ", renderIdentifier(entry.corrected_entry_id)),
     entry.reference_id && renderNote("for ", renderIdentifier(entry.reference_id)),
+    entry.external_reference && renderNote(`reference ${entry.external_reference}`),
     entry.service && renderNote(`by ${entry.service}`),
   ];
 }
