@@ -53,6 +53,9 @@ type Call struct {
 	// has only the error and the consistency token. It is for a caller that stores or
 	// forwards EncodedReadResponse: a page of listings takes 100 allocations to decode.
 	KeepsResultEncoded bool
+	// DiscardsResult is KeepsResultEncoded without EncodedReadResponse and the consistency token,
+	// which only Session gets. The next Submit reuses ReadResponse. It is for probes and load tests.
+	DiscardsResult bool
 	// Done is called exactly once, on any goroutine, possibly before Submit
 	// returns. It must not block. It may call Submit.
 	Done func(*Call)
@@ -72,6 +75,9 @@ type Call struct {
 	AttemptCount int
 	// FirstNode is the ID of the node that received the first attempt.
 	FirstNode uint32
+
+	// envelope is the ReadResponse of DiscardsResult.
+	envelope *sunreachv1.ReadResponse
 
 	encoded     []byte
 	isCancelled atomic.Bool
@@ -209,8 +215,7 @@ func (call *Call) decodeResponse(data []byte) {
 		err = call.WriteResponse.UnmarshalVT(data)
 		consistencyToken = call.WriteResponse.GetConsistencyToken()
 	} else {
-		err = call.decodeReadResponse(data)
-		consistencyToken = call.ReadResponse.GetConsistencyToken()
+		consistencyToken, err = call.decodeReadResponse(data)
 	}
 	if err == nil && consistencyToken != "" && call.Session != nil {
 		err = call.Session.observeToken(consistencyToken, call.untrustedToken)

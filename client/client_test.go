@@ -126,6 +126,24 @@ func TestEncodedResultDecodesToTheSameResponse(t *testing.T) {
 	}
 }
 
+func TestDiscardedResultKeepsTheErrorAndTheSessionToken(t *testing.T) {
+	const consistencyToken = "abc"
+	connected := connect(t, servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(_ topology.NodeID, call *rpc.Call) bool {
+		call.Response = &sunreachv1.ReadResponse{ConsistencyToken: consistencyToken, Result: &sunreachv1.ReadResponse_Player{Player: &sunreachv1.Player{Version: 1}}}
+		return true
+	}}), client.Options{})
+	call := &client.Call{DiscardsResult: true, Session: connected.NewSession()}
+	for _, step := range []struct{ player, expectedCode string }{{"nowhere:1", "invalid_argument"}, {"europe:1", ""}} {
+		call.Read = &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPlayer{GetPlayer: &sunreachv1.GetPlayerRequest{Player: step.player}}}
+		if <-startCall(connected, call); call.ReadResponse.Result != nil || call.ReadResponse.GetError().GetCode() != step.expectedCode {
+			t.Errorf("player=%s: ReadResponse is {%v}, expected no result and the error code %q", step.player, call.ReadResponse, step.expectedCode)
+		}
+	}
+	if actual := call.Session.GetToken(); actual != consistencyToken {
+		t.Errorf("the session has token %q, expected %q", actual, consistencyToken)
+	}
+}
+
 func TestWriteWithZeroWaitReturnsPending(t *testing.T) {
 	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: servertest.AnswerCode(command.CodePending)})
 	request := servertest.NewTransfer("europe:1", "key")

@@ -65,7 +65,8 @@ func (b *stackBuffers) unpackStacks(call *Call, packed []byte) (err error) {
 }
 
 // decodeReadResponse is the only code that sees packed stacks: it stores them as elements of available.
-func (call *Call) decodeReadResponse(data []byte) error {
+// The consistency token may alias data.
+func (call *Call) decodeReadResponse(data []byte) (consistencyToken string, err error) {
 	var beforePlayer, afterPlayer, beforeStacks, packed, afterStacks []byte
 	if call.assetNameCache != nil {
 		var player []byte
@@ -77,21 +78,29 @@ func (call *Call) decodeReadResponse(data []byte) error {
 			call.assetNameCache.recordNamedBytes(len(player))
 		}
 	}
+	if call.DiscardsResult {
+		if call.envelope == nil {
+			call.envelope = new(sunreachv1.ReadResponse)
+		}
+		call.ReadResponse, *call.envelope = call.envelope, sunreachv1.ReadResponse{}
+		value, err := decodeReadEnvelope(call.envelope, data)
+		return unsafe.String(unsafe.SliceData(value), len(value)), err
+	}
 	var buffers *stackBuffers
 	if packed != nil {
 		buffers = stackBufferPool.Get().(*stackBuffers)
 		defer stackBufferPool.Put(buffers)
 		if err := buffers.unpackStacks(call, packed); err != nil {
-			return err
+			return "", err
 		}
 	}
 	if !call.KeepsResultEncoded {
 		// One copy backs all strings of the response.
 		call.ReadResponse = &sunreachv1.ReadResponse{}
-		if err := call.ReadResponse.UnmarshalVTUnsafe(slices.Clone(data)); err != nil || packed == nil {
-			return err
+		if err = call.ReadResponse.UnmarshalVTUnsafe(slices.Clone(data)); err == nil && packed != nil {
+			err = buffers.prependStacks(call.ReadResponse.GetPlayer())
 		}
-		return buffers.prependStacks(call.ReadResponse.GetPlayer())
+		return call.ReadResponse.GetConsistencyToken(), err
 	}
 	if packed == nil {
 		call.EncodedReadResponse = append(call.EncodedReadResponse[:0], data...)
@@ -101,7 +110,15 @@ func (call *Call) decodeReadResponse(data []byte) error {
 		encoded = binary.AppendUvarint(encoded, uint64(len(rows)+len(beforeStacks)+len(afterStacks)))
 		call.EncodedReadResponse = append(append(append(encoded, rows...), beforeStacks...), afterStacks...)
 	}
-	return call.decodeReadEnvelope(data)
+	// One allocation backs the response and a typical token.
+	storage := new(struct {
+		response sunreachv1.ReadResponse
+		text     [56]byte
+	})
+	value, err := decodeReadEnvelope(&storage.response, data)
+	text := append(storage.text[:0], value...)
+	call.ReadResponse, storage.response.ConsistencyToken = &storage.response, unsafe.String(unsafe.SliceData(text), len(text))
+	return storage.response.ConsistencyToken, err
 }
 
 func (b *stackBuffers) prependStacks(player *sunreachv1.Player) error {
@@ -130,30 +147,20 @@ func (b *stackBuffers) encodeStacks() []byte {
 	return b.rows
 }
 
-// decodeReadEnvelope stores all of an encoded ReadResponse but its result.
-func (call *Call) decodeReadEnvelope(data []byte) error {
-	// One allocation backs the response and a typical token.
-	storage := new(struct {
-		response sunreachv1.ReadResponse
-		text     [56]byte
-	})
-	call.ReadResponse = &storage.response
-	for len(data) > 0 {
+// decodeReadEnvelope stores all of an encoded ReadResponse but its result and its consistency token, which it returns.
+func decodeReadEnvelope(response *sunreachv1.ReadResponse, data []byte) (consistencyToken []byte, err error) {
+	for len(data) > 0 && err == nil {
 		number, wireType, length := protowire.ConsumeField(data)
 		if length < 0 {
-			return protowire.ParseError(length)
+			return nil, protowire.ParseError(length)
 		}
 		switch field := data[:length]; {
 		case number == consistencyTokenField && wireType == protowire.BytesType:
-			_, value, _ := grpccodec.CutField(field, number)
-			text := append(storage.text[:0], value...)
-			storage.response.ConsistencyToken = unsafe.String(unsafe.SliceData(text), len(text))
+			_, consistencyToken, _ = grpccodec.CutField(field, number)
 		case number == errorField || number == relayedField:
-			if err := storage.response.UnmarshalVT(field); err != nil {
-				return err
-			}
+			err = response.UnmarshalVT(field)
 		}
 		data = data[length:]
 	}
-	return nil
+	return consistencyToken, err
 }

@@ -136,10 +136,7 @@ func (c *benchCommand) saveReport(report *bench.Report) error {
 
 // runBench runs a scenario and prints the summary of its report, if it has one.
 func runBench(ctx context.Context, options bench.Options) (*bench.Report, error) {
-	// The generator's live heap is small and its allocation rate high, so the
-	// default setting would collect many times a second and delay its sends.
-	const generatorGCPercent = 400
-	debug.SetGCPercent(generatorGCPercent)
+	debug.SetGCPercent(bench.MaxGCPercent)
 	options.PrefaultHeap = heap.ReserveHugePages()
 	report, err := bench.Run(ctx, options)
 	if report != nil {

@@ -33,7 +33,7 @@ type run struct {
 	monitor   *monitor
 	faults    *faultRunner
 	scraper   *scraper
-	// ballast is never used; see getBallastSize.
+	// ballast is never used; see sizeHeap.
 	ballast []byte
 	// undecided describes the requests that had no final result at the end.
 	undecided string

@@ -61,7 +61,7 @@ type Options struct {
 	// StartAt, if set, is the end of the warm-up on part 0's clock.
 	StartAt time.Time
 
-	// PrefaultHeap, if set, is called before the load starts; see heap.ReserveHugePages.
+	// PrefaultHeap, if set, is called before the load starts; see heap.ReserveHugePages. The run then also sets the process's GC percentage.
 	PrefaultHeap func()
 
 	// Action, if set, runs from the start of the warm-up. The final check waits

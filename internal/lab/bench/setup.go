@@ -9,13 +9,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shirou/gopsutil/v4/mem"
-
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/lab/history"
 	"github.com/sulvane/sunreach/internal/lab/load"
-	"github.com/sulvane/sunreach/internal/process/heap"
 )
 
 const (
@@ -136,22 +133,8 @@ func (r *run) seedWorld(ctx context.Context) (err error) {
 	if err := r.generator.PrepareHeavyCallers(ctx); err != nil {
 		return err
 	}
-	r.ballast = make([]byte, getBallastSize(r.generator.GetPeakRate()))
-	if heap.PrefaultMarkBitmaps(); r.PrefaultHeap != nil {
-		r.PrefaultHeap()
-	}
+	r.sizeHeap()
 	return nil
-}
-
-// getBallastSize returns the bytes by which to enlarge the heap, so that collections, which
-// delay the sends, take a small share of the time at peakRate requests per second.
-func getBallastSize(peakRate float64) uint64 {
-	const bytesPerRequestPerSecond, maxSizeBytes, memoryDivisor = 4 << 10, 1 << 30, 40
-	memory, err := mem.VirtualMemory()
-	if err != nil {
-		return 0
-	}
-	return min(uint64(peakRate*bytesPerRequestPerSecond), maxSizeBytes, memory.Total/memoryDivisor)
 }
 
 func (r *run) shareFixtures(ctx context.Context, own *load.Fixtures) error {

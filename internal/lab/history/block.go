@@ -15,7 +15,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/golang/snappy"
+	"github.com/klauspost/compress/s2"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -52,9 +52,9 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // appendBlock appends records to buffer as one block.
 func appendBlock(buffer []byte, kind blockKind, records []byte) []byte {
-	buffer = slices.Grow(buffer, blockHeaderSizeBytes+snappy.MaxEncodedLen(len(records)))
+	buffer = slices.Grow(buffer, blockHeaderSizeBytes+s2.MaxEncodedLen(len(records)))
 	payloadOffset := len(buffer) + blockHeaderSizeBytes
-	payload := snappy.Encode(buffer[payloadOffset:cap(buffer)], records)
+	payload := s2.EncodeSnappy(buffer[payloadOffset:cap(buffer)], records)
 	buffer = append(append(buffer, blockMagic...), FormatVersion, byte(kind))
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(payload)))
 	buffer = binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(payload, checksumTable))
@@ -110,14 +110,14 @@ func (b *blockBuffers) readRecords(source io.ReaderAt, location block) ([]byte, 
 	if crc32.Checksum(b.payload, checksumTable) != location.checksum {
 		return nil, errors.New("checksum mismatch")
 	}
-	length, err := snappy.DecodedLen(b.payload)
+	length, err := s2.DecodedLen(b.payload)
 	if err != nil {
 		return nil, err
 	}
 	if length > maxBlockSizeBytes {
 		return nil, fmt.Errorf("decoded length %d exceeds %d", length, maxBlockSizeBytes)
 	}
-	b.records, err = snappy.Decode(b.records[:cap(b.records)], b.payload)
+	b.records, err = s2.Decode(b.records[:cap(b.records)], b.payload)
 	return b.records, err
 }
 

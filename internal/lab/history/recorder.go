@@ -105,20 +105,19 @@ func (w *Writer) RecordWrite(request *sunreachv1.WriteRequest, response *sunreac
 
 // RecordRead records one answered read, if it is in the sample.
 func (w *Writer) RecordRead(request *sunreachv1.ReadRequest, response *sunreachv1.ReadResponse, invoked, completed hlc.Timestamp) {
-	if response != nil && w.isSampled(request) {
+	if response != nil && w.SampleRead(request) {
 		w.recordCall(kindRead, request, response, Call{Invoked: invoked, Completed: completed})
 	}
 }
 
-// RecordEncodedRead is RecordRead for an encoded response.
+// RecordEncodedRead records one answered read for which SampleRead has returned true.
 func (w *Writer) RecordEncodedRead(request *sunreachv1.ReadRequest, response []byte, invoked, completed hlc.Timestamp) {
-	if w.isSampled(request) {
-		w.encoded = response
-		w.recordCall(kindRead, request, &w.encoded, Call{Invoked: invoked, Completed: completed})
-	}
+	w.encoded = response
+	w.recordCall(kindRead, request, &w.encoded, Call{Invoked: invoked, Completed: completed})
 }
 
-func (w *Writer) isSampled(request *sunreachv1.ReadRequest) bool {
+// SampleRead reports whether a read is in the sample. It counts the read, so call it once for each.
+func (w *Writer) SampleRead(request *sunreachv1.ReadRequest) bool {
 	interval := w.recorder.readSamplingInterval.Load()
 	return interval <= 1 || w.hashReadSubject(request)%interval == 0
 }

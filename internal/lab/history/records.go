@@ -3,6 +3,7 @@ package history
 import (
 	"hash/crc32"
 	"time"
+	"unsafe"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/format"
@@ -153,7 +154,7 @@ type PlayerState struct {
 
 // HashPlayer returns the sampling hash of a player ID in its API form.
 func HashPlayer(player string) uint32 {
-	return HashObject(uint64(crc32.Checksum([]byte(player), checksumTable)))
+	return HashObject(uint64(crc32.Checksum(unsafe.Slice(unsafe.StringData(player), len(player)), checksumTable)))
 }
 
 // HashObject returns the sampling hash of a listing, drop or trade ID.

@@ -239,7 +239,9 @@ func (c *heavyCaller) recordCall(completed *heavyCall) error {
 		code = getResultCode(&completed.WriteResponse)
 		c.history.RecordWrite(completed.Write, &completed.WriteResponse, timing)
 	case completed.KeepsResultEncoded:
-		c.history.RecordEncodedRead(completed.Read, completed.EncodedReadResponse, timing.Invoked, timing.Completed)
+		if c.history.SampleRead(completed.Read) {
+			c.history.RecordEncodedRead(completed.Read, completed.EncodedReadResponse, timing.Invoked, timing.Completed)
+		}
 	default:
 		c.history.RecordRead(completed.Read, completed.ReadResponse, timing.Invoked, timing.Completed)
 	}

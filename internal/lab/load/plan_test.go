@@ -1,6 +1,7 @@
 package load
 
 import (
+	"io"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/lab/history"
 	"github.com/sulvane/sunreach/internal/lab/measure"
 	"github.com/sulvane/sunreach/internal/lab/scenario"
 )
@@ -94,7 +96,7 @@ func emitByPart(t *testing.T, hasAffinity bool, name string, overrides ...string
 		generator := &Generator{plan: planned, config: config, clock: measure.NewClock(0)}
 		w := &worker{
 			Generator: generator, region: topology.RegionID(workerIndex / workerCount), index: workerIndex % workerCount,
-			count: workerCount, random: rand.New(rand.NewPCG(1, uint64(workerIndex))),
+			count: workerCount, random: rand.New(rand.NewPCG(1, uint64(workerIndex))), history: history.NewRecorder(io.Discard).NewWriter(),
 		}
 		for w.startCursors(planned.loadTraffics); len(w.cursors) > 0; {
 			w.emitDue(time.Hour)

@@ -71,6 +71,8 @@ type request struct {
 	// Neither may retain its argument.
 	onDecided func(response *sunreachv1.WriteResponse)
 	onRead    func(response *sunreachv1.ReadResponse)
+	// onEncodedRead replaces onRead for a request that needs only a part of a large response.
+	onEncodedRead func(failure *sunreachv1.Error, response []byte)
 
 	cursor                          *cursor
 	route                           measure.Route
@@ -98,6 +100,8 @@ type call struct {
 	role               callRole
 	invoked, completed time.Duration
 	isWatch            bool
+	// isRecorded is true for a read in the history's sample.
+	isRecorded bool
 	// sessionToken is at most the token that the client adds to a search.
 	sessionToken string
 }
@@ -152,9 +156,10 @@ func (w *worker) sendFirstCall(r *request) {
 func (w *worker) sendCall(r *request, role callRole) *call {
 	next := w.takeCall()
 	next.request, next.role, next.isWatch = r, role, r.class == classWatch
-	next.Write, next.Read, next.KeepsResultEncoded = r.write, r.read, r.onRead == nil || r.class == classWatch
+	next.Write, next.Read, next.isRecorded = r.write, r.read, r.read != nil && w.history.SampleRead(r.read)
+	next.KeepsResultEncoded, next.DiscardsResult = true, !next.isRecorded && r.onRead == nil && r.onEncodedRead == nil
 	next.AttemptTimeout, next.Timeout, next.MaxAttemptCount, next.Node = 0, 0, 0, 0
-	if next.Session, next.sessionToken = w.getSession(r), ""; next.Session != nil && r.read.GetSearchListings() != nil {
+	if next.Session, next.sessionToken = w.getSession(r), ""; next.isRecorded && next.Session != nil && r.read.GetSearchListings() != nil {
 		next.sessionToken = next.Session.GetToken()
 	}
 	if r.class < classSetup && role != roleResolve {
@@ -222,14 +227,12 @@ func (w *worker) completeCall(c *call) {
 
 func (w *worker) completeRead(c *call, now time.Duration) {
 	r, response := c.request, c.ReadResponse
-	if query := r.read.GetSearchListings(); query != nil && c.sessionToken != "" {
+	if c.sessionToken != "" {
 		// The checker holds the answer to the session's token.
-		query.ConsistencyToken = c.sessionToken
+		r.read.GetSearchListings().ConsistencyToken = c.sessionToken
 	}
-	if invoked, completed := w.clock.GetTimestamp(c.invoked), w.clock.GetTimestamp(now); c.KeepsResultEncoded {
-		w.history.RecordEncodedRead(r.read, c.EncodedReadResponse, invoked, completed)
-	} else {
-		w.history.RecordRead(r.read, response, invoked, completed)
+	if c.isRecorded {
+		w.history.RecordEncodedRead(r.read, c.EncodedReadResponse, w.clock.GetTimestamp(c.invoked), w.clock.GetTimestamp(now))
 	}
 	// An error without retry_after_ms, such as a listing that is gone, is an answer too.
 	failure := response.GetError()
@@ -240,11 +243,22 @@ func (w *worker) completeRead(c *call, now time.Duration) {
 			w.measurements.AddCount(measure.AnsweredReads, 0, now, 1)
 		}
 	}
-	if r.class == classWatch {
-		response = w.decodeWatched(c.EncodedReadResponse)
-	}
-	if r.onRead != nil {
+	switch {
+	case r.onEncodedRead != nil:
+		r.onEncodedRead(failure, c.EncodedReadResponse)
+	case r.class == classWatch:
+		r.onRead(w.decodeWatched(c.EncodedReadResponse))
+	case r.onRead != nil:
+		response = new(sunreachv1.ReadResponse)
+		w.decodeMessage(response, c.EncodedReadResponse)
 		r.onRead(response)
+	}
+}
+
+// decodeMessage fails the run if encoded, a part of a response, is malformed.
+func (w *worker) decodeMessage(message interface{ UnmarshalVT([]byte) error }, encoded []byte) {
+	if err := message.UnmarshalVT(encoded); err != nil {
+		w.err = fmt.Errorf("decode the %T of a response: %w", message, err)
 	}
 }
 

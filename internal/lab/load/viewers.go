@@ -2,7 +2,6 @@ package load
 
 import (
 	"bytes"
-	"fmt"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -90,9 +89,7 @@ func (w *worker) watchDrop(viewer topology.PlayerID, dropID, version uint64, sch
 func (w *worker) decodeWatched(encoded []byte) *sunreachv1.ReadResponse {
 	if !bytes.Equal(encoded, w.encodedWatched) {
 		w.watched, w.encodedWatched = &sunreachv1.ReadResponse{}, append(w.encodedWatched[:0], encoded...)
-		if err := w.watched.UnmarshalVT(encoded); err != nil {
-			w.err = fmt.Errorf("decode the response to a watch: %w", err)
-		}
+		w.decodeMessage(w.watched, encoded)
 	}
 	return w.watched
 }

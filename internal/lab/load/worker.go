@@ -13,6 +13,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/deque"
+	"github.com/sulvane/sunreach/internal/base/prefetch"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/lab/history"
 	"github.com/sulvane/sunreach/internal/lab/measure"
@@ -28,6 +29,7 @@ const (
 	// maxWatchCompletionCount is the number of watches that a worker renews in a tick. A node answers
 	// all of them at once, and the timed requests must not wait for that.
 	maxWatchCompletionCount = 48
+	prefetchCount           = 32
 	// maxCallCount bounds a client's outstanding calls. At the bound its workers fall
 	// behind their schedule, which invalidates the run.
 	maxCallCount = 500_000
@@ -76,6 +78,7 @@ type worker struct {
 	// handling has the completed calls that are being handled, from handledCount on.
 	handling     []*call
 	handledCount int
+	prefetches   prefetch.Queue
 	// completedWatches wait until the timed requests have been handled, and watchesHandledAt limits their rate.
 	completedWatches deque.Deque[*call]
 	watchesHandledAt time.Duration
@@ -197,6 +200,9 @@ func (w *worker) handleCompletion() bool {
 			return false
 		}
 	}
+	if w.handledCount%prefetchCount == 0 {
+		w.prefetchCalls(w.handling[w.handledCount:min(w.handledCount+prefetchCount, len(w.handling))])
+	}
 	w.handledCount++
 	if next := w.handling[w.handledCount-1]; next.isWatch {
 		w.completedWatches.PushBack(next)
@@ -204,6 +210,21 @@ func (w *worker) handleCompletion() bool {
 		w.completeCall(next)
 	}
 	return true
+}
+
+// prefetchCalls overlaps the cache misses of calls that another core has completed, and of their requests.
+func (w *worker) prefetchCalls(calls []*call) {
+	for _, next := range calls {
+		prefetch.AddValue(&w.prefetches, next)
+	}
+	w.prefetches.Flush()
+	for _, next := range calls {
+		prefetch.AddValue(&w.prefetches, next.request)
+		if next.Write != nil {
+			prefetch.AddValue(&w.prefetches, next.Write)
+		}
+	}
+	w.prefetches.Flush()
 }
 
 func (w *worker) handleWatches(maxCount int) {

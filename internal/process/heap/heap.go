@@ -43,7 +43,7 @@ func ReserveHugePages() (prefault func()) {
 	return func() {
 		goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
 		metrics.Read(goal)
-		const maxGrowthBytes = 4 << 30
+		const maxGrowthBytes = 1 << 30
 		goalBytes := goal[0].Value.Uint64()
 		reserved.prefault(0, min(3*goalBytes, goalBytes+maxGrowthBytes))
 	}
