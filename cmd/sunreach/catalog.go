@@ -16,6 +16,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 type catalogCommand struct {
@@ -48,12 +49,20 @@ func (f *connectionFlags) getCatalog(ctx context.Context) (*catalog.Catalog, err
 	return adminClient.ReadShardCatalog(ctx, world, admin.GetCatalogShard(world.Regions))
 }
 
-type catalogExportCommand struct{ connectionFlags }
+type catalogExportCommand struct {
+	connectionFlags
+	JSON bool `name:"json" help:"Print the catalog as JSON, in the form of GET /v1/catalog with every asset."`
+}
 
 func (c *catalogExportCommand) Run(ctx context.Context) error {
 	current, err := c.getCatalog(ctx)
 	if err != nil {
 		return err
+	}
+	if c.JSON {
+		page, _, _ := protocol.BuildCatalogPage(current, 0, current.CountAssets())
+		page.Assets = protocol.BuildCatalogAssets(current, current.ListIDs())
+		return printMessage(page)
 	}
 	content, err := current.FormatFile()
 	if err == nil {
@@ -71,7 +80,7 @@ func (c *catalogCheckCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(standardOutput, "The catalog is valid: %d assets.\n", len(assets.ListAssets()))
+	fmt.Fprintf(standardOutput, "The catalog is valid: %d assets.\n", assets.CountAssets())
 	return nil
 }
 
@@ -126,7 +135,7 @@ func (c *catalogUpdateCommand) buildUpdate(content []byte, getCurrent func() (*c
 	}
 	if err == nil && len(content) > maxCatalogRequestSizeBytes {
 		err = fmt.Errorf("its %d new or changed assets have %d bytes, above the limit of %d; make the changes in several updates",
-			len(partial.ListAssets()), len(content), maxCatalogRequestSizeBytes)
+			partial.CountAssets(), len(content), maxCatalogRequestSizeBytes)
 	}
 	return &sunreachv1.UpdateCatalog{CatalogToml: string(content), ConfirmPruning: c.ConfirmPruning, MergedSha256: hex.EncodeToString(next.ComputeDigest())}, err
 }

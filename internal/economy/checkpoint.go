@@ -174,7 +174,7 @@ func (s *State) BeginCheckpoint() {
 // checkpoint up to BeginCheckpoint.
 func (s *State) ContinueCheckpoint() *kv.Batch {
 	batch := s.context.Records.WriteDirtyRows(&s.context.PrefetchQueue)
-	if batch == nil || !s.messages.Outbox.ContinueCheckpoint() || !s.context.Keys.ContinueCheckpoint() || !s.holdings.Ledger.ContinueCheckpoint() {
+	if batch == nil || !s.settings.ContinueCheckpoint() || !s.messages.Outbox.ContinueCheckpoint() || !s.context.Keys.ContinueCheckpoint() || !s.holdings.Ledger.ContinueCheckpoint() {
 		return nil
 	}
 	return batch

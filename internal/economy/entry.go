@@ -144,6 +144,7 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	s.finishUpgrade(transition.PreviousVersion)
 	if !s.context.Superseded.KeepsDelaysAfterStepBack && previousTime.Sub(checked.time.CellTime) > hlc.MaxFollowedStep {
 		s.drops.EndDelays()
+		s.settings.EndDelay()
 	}
 	s.context.Keys.Advance(s.context.Clock.Now, s.context.Clock.GetRetentionTime())
 	s.holdings.Ledger.Advance(s.context.Clock.Timestamp, s.context.Clock.GetRetentionTime())

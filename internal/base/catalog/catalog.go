@@ -4,16 +4,12 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
-	"slices"
-	"sort"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // AssetID identifies a currency or an item type. Zero means no asset.
@@ -96,45 +92,21 @@ type Rules struct {
 	KeyRetention time.Duration
 }
 
-// denseIDCount bounds the table that resolves small IDs without hashing.
-const denseIDCount = 1 << 18
-
-// checksumMultiplier is odd, so that multiplying by it loses no bit.
-const checksumMultiplier = 0x9e3779b97f4a7c15
-
-// contents is what the encoding of a catalog or a patch has.
-type contents struct {
-	rules Rules
-	// assets is sorted by ID.
-	assets   []Asset
-	revision uint64
-}
-
-// idIndex depends only on the IDs, names and kinds of a catalog's assets.
-type idIndex struct {
-	// ids and currencies have the order of assets.
-	ids, currencies []AssetID
-	// byDenseID and bySparseID have indexes of assets plus one, so that zero means none.
-	byDenseID    []int32
-	bySparseID   map[AssetID]int32
-	nameChecksum uint64
-}
-
 // Catalog is an immutable, validated set of assets and rules. It is safe for
 // concurrent use. Callers must not modify what its methods return.
 type Catalog struct {
-	contents
-	idIndex
-	// idsByFoldedName has the names in lower case.
-	idsByFoldedName map[string]AssetID
-	// assetHashSum is the sum of hashAsset over assets.
-	assetHashSum uint64
+	rules    Rules
+	revision uint64
+	assetTable
 	// categories and names are built at their first use, so only a catalog that serves searches has them.
 	categories                map[string]*Selection
-	names                     *nameIndex
+	names                     atomic.Pointer[nameIndex]
 	categoriesOnce, namesOnce sync.Once
-	// baseTexts is the first part of names, or that of an earlier catalog, or nil.
+	// baseTexts is the index with a suffix array of this catalog or an earlier one, or nil.
 	baseTexts atomic.Pointer[textIndex]
+	// sortedAssets is the result of ListAssets.
+	sortedAssets     []Asset
+	sortedAssetsOnce sync.Once
 }
 
 // New validates rules and a copy of assets and returns their Catalog.
@@ -147,77 +119,23 @@ func newPartial(rules Rules, assets []Asset) (*Catalog, error) {
 	if err := validateRules(rules); err != nil {
 		return nil, err
 	}
-	if err := validateAssets(assets); err != nil {
-		return nil, err
+	if len(assets) > MaxAssetCount {
+		return nil, fmt.Errorf("assets has %d entries; the limit is %d", len(assets), MaxAssetCount)
 	}
-	catalog := &Catalog{
-		contents:        contents{rules: rules, assets: slices.SortedFunc(slices.Values(assets), func(a, b Asset) int { return int(int64(a.ID) - int64(b.ID)) })},
-		idsByFoldedName: make(map[string]AssetID, len(assets)),
-	}
-	catalog.idIndex = buildIDIndex(catalog.assets)
-	for _, asset := range catalog.assets {
-		catalog.idsByFoldedName[strings.ToLower(asset.Name)] = asset.ID
-		catalog.assetHashSum += hashAsset(asset)
-	}
-	return catalog, nil
-}
-
-// buildIDIndex takes assets in ascending order of ID.
-func buildIDIndex(assets []Asset) idIndex {
-	denseCount := sort.Search(len(assets), func(index int) bool { return assets[index].ID >= denseIDCount })
-	built := idIndex{ids: make([]AssetID, len(assets)), bySparseID: make(map[AssetID]int32, len(assets)-denseCount)}
-	if len(assets) > 0 {
-		built.byDenseID = make([]int32, min(assets[len(assets)-1].ID, denseIDCount-1)+1)
-	}
+	created := &Catalog{rules: rules}
 	for index := range assets {
 		asset := &assets[index]
-		built.ids[index] = asset.ID
-		built.nameChecksum = (built.nameChecksum^uint64(asset.ID))*checksumMultiplier + xxhash.Sum64String(asset.Name)
-		if asset.Kind == KindCurrency {
-			built.currencies = append(built.currencies, asset.ID)
+		if err := cmp.Or(validateAsset(asset), created.checkUnused(asset)); err != nil {
+			return nil, wrapAssetError(index, asset.Name, err)
 		}
-		if asset.ID < denseIDCount {
-			built.byDenseID[asset.ID] = int32(index + 1)
-		} else {
-			built.bySparseID[asset.ID] = int32(index + 1)
-		}
+		created.addAsset(asset)
 	}
-	return built
+	created.finishChanges()
+	return created, nil
 }
 
 // GetRules returns the catalog's rules.
 func (c *Catalog) GetRules() Rules { return c.rules }
-
-// GetAsset returns the asset with the given ID, or nil.
-func (c *Catalog) GetAsset(id AssetID) *Asset {
-	if index := c.findIndex(id); index >= 0 {
-		return &c.assets[index]
-	}
-	return nil
-}
-
-// findIndex returns the index in assets of the asset with the given ID, or -1.
-func (c *Catalog) findIndex(id AssetID) int32 {
-	if id < AssetID(len(c.byDenseID)) {
-		return c.byDenseID[id] - 1
-	}
-	return c.bySparseID[id] - 1
-}
-
-// FindAsset returns the asset with the given name, or nil.
-func (c *Catalog) FindAsset(name string) *Asset {
-	// Unlike strings.ToLower, this does not allocate for a valid name.
-	folded := append(make([]byte, 0, 64), name...)
-	for index, character := range folded {
-		if 'A' <= character && character <= 'Z' {
-			folded[index] += 'a' - 'A'
-		}
-	}
-	if asset := c.GetAsset(c.idsByFoldedName[string(folded)]); asset != nil && asset.Name == name {
-		return asset
-	}
-	return nil
-}
 
 // GetAssetName returns the name of the asset with the given ID: "" for zero,
 // and "#ID" for an asset that only a later catalog defines.
@@ -231,26 +149,25 @@ func (c *Catalog) GetAssetName(id AssetID) string {
 	return fmt.Sprintf("#%d", id)
 }
 
-// ListAssets returns all assets in ascending order of ID.
-func (c *Catalog) ListAssets() []Asset { return c.assets }
+// ListAssets returns all assets in ascending order of ID. The first call copies them, so a node uses ListIDs or ListChangedAssets.
+func (c *Catalog) ListAssets() []Asset {
+	c.sortedAssetsOnce.Do(func() { c.sortedAssets = copyAssets(c.ListChangedAssets(nil)) })
+	return c.sortedAssets
+}
 
-// ListIDs returns the IDs of all assets in ascending order.
-func (c *Catalog) ListIDs() []AssetID { return c.ids }
-
-// GetNameChecksum identifies the IDs and names of all assets. It is the same in every process.
-func (c *Catalog) GetNameChecksum() uint64 { return c.nameChecksum }
-
-// CountCurrencies returns the number of assets of KindCurrency.
-func (c *Catalog) CountCurrencies() int { return len(c.currencies) }
-
-// ListCurrencies returns the IDs of the assets of KindCurrency in ascending order.
-func (c *Catalog) ListCurrencies() []AssetID { return c.currencies }
+func copyAssets(assets []*Asset) []Asset {
+	copied := make([]Asset, len(assets))
+	for index, asset := range assets {
+		copied[index] = *asset
+	}
+	return copied
+}
 
 // CheckUpdate returns an error unless next can replace c. Stored balances,
 // listings and ledger entries refer to assets by ID, so an update cannot
 // remove an asset or change its name or kind. Everything else may change.
 func (c *Catalog) CheckUpdate(next *Catalog) error {
-	for _, asset := range c.assets {
+	for _, asset := range c.ListChangedAssets(next) {
 		switch updated := next.GetAsset(asset.ID); {
 		case updated == nil:
 			return fmt.Errorf("asset id=%d (%q) is missing; an update cannot remove an asset", asset.ID, asset.Name)

@@ -157,12 +157,20 @@ func BenchmarkLargeCatalog(b *testing.B) {
 			id = (large.FindAsset(string(name)).ID + 7917) % (MaxAssetCount - 2)
 		}
 	})
-	b.Run("add_asset", func(b *testing.B) {
-		patch := &contents{rules: large.rules, assets: []Asset{{ID: MaxAssetCount, Name: "rune", DisplayName: "Rune", Category: "misc", Kind: KindStackable, BalanceLimit: 1}}}
-		for b.Loop() {
-			if _, err := large.buildPatched(patch); err != nil {
-				b.Fatal(err)
-			}
+	for _, count := range []int{1, 20_000} {
+		added := &contents{rules: large.rules, assets: assets[len(assets)-count:]}
+		base, err := New(large.rules, assets[:len(assets)-count])
+		if err != nil {
+			b.Fatal(err)
 		}
-	})
+		encoded := appendEncoding(nil, added.rules, listPointers(added.assets), 1)
+		b.Run(fmt.Sprint("add_assets/", count), func(b *testing.B) {
+			for b.Loop() {
+				patch, _ := decodeContents(encoded)
+				if _, _, err := base.buildPatched(patch); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
 }

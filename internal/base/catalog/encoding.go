@@ -17,34 +17,65 @@ const (
 	encodingVersion = 1
 	// tagRevision is that of the optional field that ends the encoding.
 	tagRevision = 1
+	// typicalAssetSizeBytes sizes a buffer, whose growth by append would copy a large catalog five times.
+	typicalAssetSizeBytes = 72
 )
+
+// contents is what the encoding of a catalog or a patch has.
+type contents struct {
+	rules Rules
+	// assets is sorted by ID.
+	assets   []Asset
+	revision uint64
+}
 
 // Append appends the catalog's binary encoding to buffer. Catalogs with equal
 // contents and revisions have equal encodings, whatever the order of their source files.
-func (c *Catalog) Append(buffer []byte) []byte { return c.append(buffer) }
-
-func (c *contents) append(buffer []byte) []byte {
-	buffer = c.appendHeader(buffer)
-	// Growth by append would copy a large catalog five times.
-	const typicalOverheadBytes = 20
-	sizeBytes := 0
-	for index := range c.assets {
-		asset := &c.assets[index]
-		sizeBytes += len(asset.Name) + len(asset.DisplayName) + len(asset.Category) + typicalOverheadBytes
-	}
-	buffer = slices.Grow(buffer, sizeBytes)
-	for index := range c.assets {
-		buffer = appendAsset(buffer, &c.assets[index])
-	}
-	return wire.AppendOptional(buffer, tagRevision, c.revision)
+func (c *Catalog) Append(buffer []byte) []byte {
+	return c.newEncoder(buffer).EncodeAssets(c.CountAssets())
 }
 
-func (c *contents) appendHeader(buffer []byte) []byte {
+// Encoder is Append in steps.
+type Encoder struct {
+	source       *Catalog
+	remainingIDs []AssetID
+	buffer       []byte
+}
+
+// NewEncoder returns an Encoder that has encoded no asset.
+func (c *Catalog) NewEncoder() *Encoder { return c.newEncoder(nil) }
+
+func (c *Catalog) newEncoder(buffer []byte) *Encoder {
+	return &Encoder{c, c.ListIDs(), slices.Grow(appendHeader(buffer, c.rules, c.CountAssets()), c.CountAssets()*typicalAssetSizeBytes)}
+}
+
+// EncodeAssets encodes at most maxCount further assets. It returns the encoding if that is complete, and otherwise nil.
+func (e *Encoder) EncodeAssets(maxCount int) []byte {
+	count := min(maxCount, len(e.remainingIDs))
+	for _, id := range e.remainingIDs[:count] {
+		e.buffer = appendAsset(e.buffer, e.source.GetAsset(id))
+	}
+	if e.remainingIDs = e.remainingIDs[count:]; len(e.remainingIDs) > 0 {
+		return nil
+	}
+	return wire.AppendOptional(e.buffer, tagRevision, e.source.revision)
+}
+
+// appendEncoding takes assets in ascending order of ID.
+func appendEncoding(buffer []byte, rules Rules, assets []*Asset, revision uint64) []byte {
+	buffer = slices.Grow(appendHeader(buffer, rules, len(assets)), len(assets)*typicalAssetSizeBytes)
+	for _, asset := range assets {
+		buffer = appendAsset(buffer, asset)
+	}
+	return wire.AppendOptional(buffer, tagRevision, revision)
+}
+
+func appendHeader(buffer []byte, rules Rules, assetCount int) []byte {
 	buffer = append(buffer, encodingVersion)
 	for _, value := range [...]int64{
-		int64(c.rules.ListingDeposit), int64(c.rules.SaleFee), int64(c.rules.MaxListingDuration),
-		int64(c.rules.InventoryCapacity), int64(c.rules.LedgerRetention), c.rules.LedgerSizeLimitBytes,
-		int64(c.rules.KeyRetention), int64(len(c.assets)),
+		int64(rules.ListingDeposit), int64(rules.SaleFee), int64(rules.MaxListingDuration),
+		int64(rules.InventoryCapacity), int64(rules.LedgerRetention), rules.LedgerSizeLimitBytes,
+		int64(rules.KeyRetention), int64(assetCount),
 	} {
 		buffer = binary.AppendUvarint(buffer, uint64(value))
 	}

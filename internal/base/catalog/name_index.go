@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"index/suffixarray"
 	"slices"
 	"unicode/utf8"
@@ -11,46 +12,68 @@ import (
 const (
 	// cachedWordCount bounds the cache of frequent words to 25 MB in the largest catalog.
 	cachedWordCount = 1024
-	// rebuildDivisor sets the share of new and renamed assets from which a catalog indexes all of its names again.
-	rebuildDivisor = 4
+	// rebuildDivisor sets the share of new and renamed assets from which PrepareNameSearch indexes all names again.
+	rebuildDivisor = 16
+	// maxLookupCount is the number of occurrences from which a scan of the text is faster than the random accesses of a suffix array.
+	maxLookupCount = 16_384
 )
 
-// textIndex is a suffix array of the folded names and display names of some assets. It is immutable.
+// textIndex has the folded names and display names of some assets of source. It is immutable.
 type textIndex struct {
-	assets []Asset
+	source *Catalog
+	assets []*Asset
 	// symbols numbers the weights in use, so that most take one byte of the text.
 	// The text has them in UTF-8, in which a match cannot begin inside a symbol.
-	symbols  map[uint32]rune
-	suffixes *suffixarray.Index
+	symbols map[uint32]rune
+	text    []byte
 	// endOffsets has the end of each asset's text, which is a space.
 	endOffsets []int32
+	// suffixes takes much longer to build than the rest. Without it, a search scans text.
+	suffixes *suffixarray.Index
 }
 
-func buildTextIndex(assets []Asset) *textIndex {
-	const surrogateStart, surrogateCount = 0xD800, 0x800
+func buildTextIndex(source *Catalog, assets []*Asset) *textIndex {
 	folder := textFolders.Get().(*textFolder)
 	defer textFolders.Put(folder)
-	texts := &textIndex{assets: assets, symbols: map[uint32]rune{}, endOffsets: make([]int32, len(assets))}
-	var text []byte
-	for index := range assets {
-		for _, weight := range folder.listWeights(normalizeText(assets[index].Name + " " + assets[index].DisplayName + " ")) {
-			symbol, exists := texts.symbols[weight]
-			if !exists {
-				if symbol = rune(len(texts.symbols)); symbol >= surrogateStart {
-					symbol += surrogateCount
-				}
-				texts.symbols[weight] = symbol
-			}
-			text = utf8.AppendRune(text, symbol)
-		}
-		texts.endOffsets[index] = int32(len(text) - 1)
+	texts := &textIndex{source: source, assets: assets, symbols: map[uint32]rune{}, endOffsets: make([]int32, len(assets))}
+	var asciiSymbols [utf8.RuneSelf][]byte
+	for character := range asciiSymbols {
+		asciiSymbols[character] = texts.appendSymbols(nil, folder.listWeights(normalizeText(string(rune(character)))))
 	}
-	texts.suffixes = suffixarray.New(text)
+	for index, asset := range assets {
+		for _, name := range [...]string{asset.Name, " ", asset.DisplayName, " "} {
+			if utf8.RuneCountInString(name) != len(name) {
+				texts.text = texts.appendSymbols(texts.text, folder.listWeights(normalizeText(name)))
+				continue
+			}
+			for _, character := range []byte(name) {
+				for _, symbolByte := range asciiSymbols[character] {
+					texts.text = append(texts.text, symbolByte)
+				}
+			}
+		}
+		texts.endOffsets[index] = int32(len(texts.text) - 1)
+	}
 	return texts
 }
 
-// findOffsets returns the offsets in the text of a word's occurrences.
-func (t *textIndex) findOffsets(weights []uint32) []int {
+func (t *textIndex) appendSymbols(text []byte, weights []uint32) []byte {
+	const surrogateStart, surrogateCount = 0xD800, 0x800
+	for _, weight := range weights {
+		symbol, exists := t.symbols[weight]
+		if !exists {
+			if symbol = rune(len(t.symbols)); symbol >= surrogateStart {
+				symbol += surrogateCount
+			}
+			t.symbols[weight] = symbol
+		}
+		text = utf8.AppendRune(text, symbol)
+	}
+	return text
+}
+
+// findAssets returns the assets whose text has a word, possibly with repetitions.
+func (t *textIndex) findAssets(weights []uint32) (found []*Asset) {
 	var word []byte
 	for _, weight := range weights {
 		symbol, exists := t.symbols[weight]
@@ -59,75 +82,75 @@ func (t *textIndex) findOffsets(weights []uint32) []int {
 		}
 		word = utf8.AppendRune(word, symbol)
 	}
-	return t.suffixes.Lookup(word, -1)
-}
-
-// namePart is a textIndex as one catalog uses it.
-type namePart struct {
-	*textIndex
-	// assetIndexes has the catalog's index of each of the assets, or -1 if it has other names there.
-	assetIndexes []int32
-}
-
-func (c *Catalog) newNamePart(texts *textIndex) namePart {
-	part := namePart{texts, make([]int32, len(texts.assets))}
-	for textNumber := range texts.assets {
-		indexed := &texts.assets[textNumber]
-		index := c.findIndex(indexed.ID)
-		if index >= 0 && (c.assets[index].Name != indexed.Name || c.assets[index].DisplayName != indexed.DisplayName) {
-			index = -1
+	if t.suffixes != nil {
+		if offsets := t.suffixes.Lookup(word, maxLookupCount); len(offsets) < maxLookupCount {
+			for _, offset := range offsets {
+				index, _ := slices.BinarySearch(t.endOffsets, int32(offset))
+				found = append(found, t.assets[index])
+			}
+			return found
 		}
-		part.assetIndexes[textNumber] = index
 	}
-	return part
+	for start, index := 0, 0; ; start = int(t.endOffsets[index]) + 1 {
+		offset := bytes.Index(t.text[start:], word)
+		if offset < 0 {
+			return found
+		}
+		for int(t.endOffsets[index]) < start+offset {
+			index++
+		}
+		found = append(found, t.assets[index])
+	}
 }
 
-// nameIndex has each asset of a catalog in one of its parts.
+// nameIndex has the current names of each asset of a catalog in one of its parts.
 type nameIndex struct {
-	parts []namePart
+	parts []*textIndex
 	// frequentWords has the matches of normalized words with more than maxListedAssetCount occurrences.
 	frequentWords *lru.Cache[string, *Selection]
 }
 
+func newNameIndex(parts ...*textIndex) *nameIndex {
+	frequentWords, _ := lru.New[string, *Selection](cachedWordCount) // It fails only for a size below 1.
+	return &nameIndex{parts, frequentWords}
+}
+
+// hasSameNames reports whether c has asset with the texts that a search matches.
+func (c *Catalog) hasSameNames(asset *Asset) bool {
+	current := c.GetAsset(asset.ID)
+	return current == asset || current != nil && current.Name == asset.Name && current.DisplayName == asset.DisplayName
+}
+
 // InheritNameIndex lets c reuse the name index of previous, which may be nil. A
-// search by name then waits only for the new and renamed assets to be indexed.
+// search by name then waits only for the new and renamed assets to be folded.
 func (c *Catalog) InheritNameIndex(previous *Catalog) {
 	if previous != nil {
 		c.baseTexts.CompareAndSwap(nil, previous.baseTexts.Load())
 	}
 }
 
-// PrepareNameSearch builds the index that the first SelectName would otherwise wait for.
-func (c *Catalog) PrepareNameSearch() { c.getNameIndex() }
-
-func (c *Catalog) getNameIndex() *nameIndex {
-	c.namesOnce.Do(func() {
-		c.names = &nameIndex{parts: c.buildNameParts()}
-		c.names.frequentWords, _ = lru.New[string, *Selection](cachedWordCount) // It fails only for a size below 1.
-		c.baseTexts.Store(c.names.parts[0].textIndex)
-	})
-	return c.names
+// PrepareNameSearch builds a suffix array if SelectName would otherwise scan many names. Searches do not wait for it.
+func (c *Catalog) PrepareNameSearch() {
+	parts := c.getNameIndex().parts
+	if scanned := parts[len(parts)-1]; scanned.suffixes == nil && len(scanned.assets) > c.CountAssets()/rebuildDivisor {
+		texts := buildTextIndex(c, c.ListChangedAssets(nil))
+		texts.suffixes = suffixarray.New(texts.text)
+		c.baseTexts.Store(texts)
+		c.names.Store(newNameIndex(texts))
+	}
 }
 
-func (c *Catalog) buildNameParts() []namePart {
-	if texts := c.baseTexts.Load(); texts != nil {
-		base, isIndexed := c.newNamePart(texts), make([]bool, len(c.assets))
-		for _, index := range base.assetIndexes {
-			if index >= 0 {
-				isIndexed[index] = true
-			}
-		}
-		var changed []Asset
-		for index := range c.assets {
-			if !isIndexed[index] {
-				changed = append(changed, c.assets[index])
-			}
-		}
-		if len(changed) <= len(c.assets)/rebuildDivisor {
-			return []namePart{base, c.newNamePart(buildTextIndex(changed))}
-		}
+func (c *Catalog) getNameIndex() *nameIndex {
+	c.namesOnce.Do(func() { c.names.Store(newNameIndex(c.buildNameParts()...)) })
+	return c.names.Load()
+}
+
+func (c *Catalog) buildNameParts() []*textIndex {
+	base := c.baseTexts.Load()
+	if base == nil {
+		return []*textIndex{buildTextIndex(c, c.ListChangedAssets(nil))}
 	}
-	return []namePart{c.newNamePart(buildTextIndex(c.assets))}
+	return []*textIndex{base, buildTextIndex(c, slices.DeleteFunc(c.ListChangedAssets(base.source), base.source.hasSameNames))}
 }
 
 // SelectName returns the assets in whose name or display name every word of text
@@ -160,9 +183,9 @@ func (c *Catalog) selectWord(word string) *Selection {
 	}
 	var slots []int32
 	for _, part := range names.parts {
-		for _, offset := range part.findOffsets(weights) {
-			if textNumber, _ := slices.BinarySearch(part.endOffsets, int32(offset)); part.assetIndexes[textNumber] >= 0 {
-				slots = append(slots, c.findSlot(c.ids[part.assetIndexes[textNumber]]))
+		for _, asset := range part.findAssets(weights) {
+			if part.source == c || c.hasSameNames(asset) {
+				slots = append(slots, c.findSlot(asset.ID))
 			}
 		}
 	}

@@ -14,10 +14,10 @@ import (
 
 // ComputeDigest returns the SHA-256 of the catalog's rules and assets.
 func (c *Catalog) ComputeDigest() []byte {
-	digest, buffer := sha256.New(), c.appendHeader(nil)
+	digest, buffer := sha256.New(), appendHeader(nil, c.rules, c.CountAssets())
 	digest.Write(buffer)
-	for index := range c.assets {
-		buffer = appendAsset(buffer[:0], &c.assets[index])
+	for _, id := range c.ListIDs() {
+		buffer = appendAsset(buffer[:0], c.GetAsset(id))
 		digest.Write(buffer)
 	}
 	return digest.Sum(nil)
@@ -25,12 +25,28 @@ func (c *Catalog) ComputeDigest() []byte {
 
 // BuildPartial returns the partial catalog that MergePartial turns into next.
 func (c *Catalog) BuildPartial(next *Catalog) (*Catalog, error) {
-	return newPartial(next.rules, c.listChangedAssets(next))
+	return newPartial(next.rules, copyAssets(next.ListChangedAssets(c)))
 }
 
 // MergePartial returns a catalog with the rules and assets of partial, and the other assets of c.
 func (c *Catalog) MergePartial(partial *Catalog) (*Catalog, error) {
-	return c.buildPatched(&contents{rules: partial.rules, assets: partial.assets})
+	merged, _, err := c.buildPatched(&contents{rules: partial.rules, assets: partial.ListAssets()})
+	return merged, err
+}
+
+// AppendPartial appends the encoding of partial. If merging it into c gives mergedDigest, the encoding has
+// the revision of c, so that MatchesDigest need not hash every asset while a shard's other requests wait.
+func (c *Catalog) AppendPartial(buffer []byte, partial *Catalog, mergedDigest []byte) []byte {
+	var verifiedRevision uint64
+	if merged, err := c.MergePartial(partial); err == nil && bytes.Equal(merged.ComputeDigest(), mergedDigest) {
+		verifiedRevision = c.revision
+	}
+	return appendEncoding(buffer, partial.rules, partial.ListChangedAssets(nil), verifiedRevision)
+}
+
+// MatchesDigest reports whether merged, the result of c.MergePartial(partial), has the mergedDigest that AppendPartial was given.
+func (c *Catalog) MatchesDigest(partial, merged *Catalog, mergedDigest []byte) bool {
+	return c.revision > 0 && partial.revision == c.revision || bytes.Equal(merged.ComputeDigest(), mergedDigest)
 }
 
 // FilterFile returns file without the assets that c lacks. Unlike FormatFile, it omits exactly the keys that file omits.

@@ -1,8 +1,8 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 )
 
@@ -17,24 +17,26 @@ const (
 	refusalOmittedAssetShift
 )
 
-// SummarizeRefusal returns zero if CheckChanges passes changes, which are those of c.ListChanges.
-// firstAsset is the first whose key would be reset, or zero.
-func (c *Catalog) SummarizeRefusal(changes []Change, isPruningConfirmed bool) (refusal Refusal, firstAsset AssetID) {
-	findBit := func(settings []setting, key string) Refusal {
-		return 1 << slices.IndexFunc(settings, func(candidate setting) bool { return candidate.key == key })
+// SummarizeRefusal returns zero if CheckChanges passes c.ListChanges(next, omissions). Unlike
+// those, it formats no asset. firstAsset is the first whose key would be reset, or zero.
+func (c *Catalog) SummarizeRefusal(next *Catalog, omissions Omissions, isPruningConfirmed bool) (refusal Refusal, firstAsset AssetID) {
+	currentSettings := c.rules.listSettings()
+	for index, updated := range next.rules.listSettings() {
+		switch {
+		case currentSettings[index] == updated:
+		case omissions.contains(0, index):
+			refusal |= 1 << index << refusalOmittedRuleShift
+		case c.rules.isPruning(updated.key, next.rules) && !isPruningConfirmed:
+			refusal |= 1 << index << refusalPruningShift
+		}
 	}
-	rules, assetSettings := c.rules.listSettings(), Asset{}.listSettings()
-	for _, change := range changes {
-		switch assetKey, isAsset := strings.CutPrefix(change.Key, "assets."); {
-		case change.IsOmitted && isAsset:
-			separatorIndex := strings.LastIndexByte(assetKey, '.')
-			if refusal |= findBit(assetSettings, assetKey[separatorIndex+1:]) << refusalOmittedAssetShift; firstAsset == 0 {
-				firstAsset = c.FindAsset(assetKey[:separatorIndex]).ID
-			}
-		case change.IsOmitted:
-			refusal |= findBit(rules, change.Key) << refusalOmittedRuleShift
-		case change.IsPruning && !isPruningConfirmed:
-			refusal |= findBit(rules, change.Key) << refusalPruningShift
+	for assetIndex, id := range next.ListIDs() {
+		current, updated := c.GetAsset(id), next.GetAsset(id)
+		if current == nil || 1+assetIndex >= len(omissions) {
+			continue
+		}
+		if reset := current.findChangedSettings(updated) & omissions[1+assetIndex]; reset != 0 {
+			refusal, firstAsset = refusal|Refusal(reset)<<refusalOmittedAssetShift, cmp.Or(firstAsset, id)
 		}
 	}
 	return refusal, firstAsset

@@ -25,28 +25,26 @@ type Selection struct {
 	category string
 }
 
-// findSlot numbers the assets in the order of their IDs. A dense ID is its own slot, so that a
-// search tests it without a cache miss in byDenseID. It returns -1 for an unknown sparse ID.
+// countDenseSlots returns a number above every dense ID.
+func (c *Catalog) countDenseSlots() int32 { return int32(len(c.byDenseID.pages) * pageLength) }
+
+// findSlot numbers the assets. A dense ID is its own slot, so that a search tests
+// it without a cache miss in byDenseID. It returns -1 for an unknown ID above those.
 func (c *Catalog) findSlot(id AssetID) int32 {
-	if id < AssetID(len(c.byDenseID)) {
+	if id < AssetID(c.countDenseSlots()) {
 		return int32(id)
 	}
-	if index := c.findIndex(id); index >= 0 {
-		return index + c.getSparseSlotOffset()
+	if number := c.findNumber(id); number > 0 {
+		return c.countDenseSlots() + int32(number-1)
 	}
 	return -1
 }
 
-// getSparseSlotOffset returns the difference between the slot and the index of an asset with a sparse ID.
-func (c *Catalog) getSparseSlotOffset() int32 {
-	return int32(len(c.byDenseID) - (len(c.assets) - len(c.bySparseID)))
-}
-
 func (c *Catalog) getSlotID(slot int32) AssetID {
-	if int(slot) < len(c.byDenseID) {
+	if slot < c.countDenseSlots() {
 		return AssetID(slot)
 	}
-	return c.ids[slot-c.getSparseSlotOffset()]
+	return c.getByNumber(uint32(slot-c.countDenseSlots()) + 1).ID
 }
 
 // newSelection takes ownership of slots, which may be unordered and repeated.
@@ -58,7 +56,11 @@ func (c *Catalog) newSelection(slots []int32) *Selection {
 		selection.count = len(selection.slots)
 		return selection
 	}
-	selection.bitSet = make([]uint64, (len(c.byDenseID)+len(c.bySparseID)+bitsPerWord-1)/bitsPerWord)
+	slotCount := int(c.countDenseSlots())
+	if c.bySparseID.count > 0 {
+		slotCount += c.CountAssets()
+	}
+	selection.bitSet = make([]uint64, (slotCount+bitsPerWord-1)/bitsPerWord)
 	for _, slot := range slots {
 		if !selection.hasSlot(slot) {
 			selection.bitSet[slot/bitsPerWord] |= 1 << (slot % bitsPerWord)
@@ -72,7 +74,7 @@ func (c *Catalog) newSelection(slots []int32) *Selection {
 func (c *Catalog) SelectAssets(ids ...AssetID) *Selection {
 	slots := make([]int32, 0, len(ids))
 	for _, id := range ids {
-		if c.findIndex(id) >= 0 {
+		if c.findNumber(id) > 0 {
 			slots = append(slots, c.findSlot(id))
 		}
 	}
@@ -91,9 +93,10 @@ func (c *Catalog) getCategories() map[string]*Selection {
 
 func (c *Catalog) buildCategories() map[string]*Selection {
 	members := map[string][]int32{}
-	for index := range c.assets {
-		category := c.assets[index].GetCategoryKey()
-		members[category] = append(members[category], c.findSlot(c.ids[index]))
+	for index := range c.count {
+		asset := c.getByNumber(index + 1)
+		category := asset.GetCategoryKey()
+		members[category] = append(members[category], c.findSlot(asset.ID))
 	}
 	categories := make(map[string]*Selection, len(members))
 	for category, slots := range members {
@@ -132,7 +135,7 @@ func (s *Selection) hasSlot(slot int32) bool {
 	return exists
 }
 
-// AppendIDs appends the IDs of the members from cursor on, in ascending order,
+// AppendIDs appends the IDs of the members from cursor on, in no particular order,
 // until ids is at its capacity or none is left. The first cursor is zero.
 func (s *Selection) AppendIDs(ids []AssetID, cursor int) (extended []AssetID, nextCursor int) {
 	for ; cursor < len(s.slots) && len(ids) < cap(ids); cursor++ {

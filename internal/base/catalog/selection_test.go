@@ -32,7 +32,7 @@ func listIDs(selection *Selection) (ids []AssetID) {
 	for cursor := 0; ; {
 		var group []AssetID
 		if group, cursor = selection.AppendIDs(make([]AssetID, 0, 7), cursor); len(group) == 0 {
-			return ids
+			return slices.Sorted(slices.Values(ids))
 		}
 		ids = append(ids, group...)
 	}
@@ -69,7 +69,7 @@ func TestSelectNameMatchesAsPlayersExpect(t *testing.T) {
 	assets := createNamedCatalog(t, names)
 	for index, name := range names {
 		for _, text := range queriesByName[name] {
-			if actual, expected := listIDs(assets.SelectName(text)), []AssetID{assets.ids[index]}; !slices.Equal(actual, expected) {
+			if actual, expected := listIDs(assets.SelectName(text)), []AssetID{assets.ListIDs()[index]}; !slices.Equal(actual, expected) {
 				t.Errorf("SelectName(%q) = %v, expected only %v (%q)", text, actual, expected, name)
 			}
 		}
@@ -96,15 +96,17 @@ func TestSelectionsMatchFullScan(t *testing.T) {
 	}
 	// Each update renames some assets and adds others. The last renames too many to keep the first index.
 	var previous *Catalog
-	for _, update := range []struct{ renamedCount, expectedPartCount int }{{0, 1}, {0, 2}, {200, 2}, {200, 2}, {2000, 1}} {
+	for _, update := range []struct{ renamedCount, expectedPartCount int }{{0, 1}, {0, 2}, {50, 2}, {50, 2}, {2000, 1}} {
 		for range update.renamedCount {
 			names[random.IntN(len(names))] = generateWord(random, 7)
 		}
 		names = append(names, names[:update.renamedCount/10]...)
 		assets := createNamedCatalog(t, names)
 		assets.InheritNameIndex(previous)
-		if checkSelections(t, random, assets); len(assets.names.parts) != update.expectedPartCount {
-			t.Errorf("the name index has %d parts after %d renames, expected %d", len(assets.names.parts), update.renamedCount, update.expectedPartCount)
+		checkSelections(t, random, assets)
+		assets.PrepareNameSearch()
+		if checkSelections(t, random, assets); len(assets.names.Load().parts) != update.expectedPartCount {
+			t.Errorf("the name index has %d parts after %d renames, expected %d", len(assets.names.Load().parts), update.renamedCount, update.expectedPartCount)
 		}
 		previous = assets
 	}
@@ -142,9 +144,9 @@ func BenchmarkSelectName(b *testing.B) {
 		names[index] = fmt.Sprint([]string{"Épée", "Longsword", "Shield"}[index%3], " of the ", generateWord(random, 8))
 	}
 	assets := createNamedCatalog(b, names)
-	b.Run("build_index", func(b *testing.B) {
+	b.Run("fold_names", func(b *testing.B) {
 		for b.Loop() {
-			buildTextIndex(assets.assets)
+			buildTextIndex(assets, assets.ListChangedAssets(nil))
 		}
 	})
 	assets.PrepareNameSearch()

@@ -74,6 +74,18 @@ func (a Asset) listSettings() []setting {
 	}
 }
 
+// findChangedSettings returns a bit for each element of listSettings that differs in next.
+func (a *Asset) findChangedSettings(next *Asset) (mask byte) {
+	for index, isChanged := range [...]bool{
+		a.DisplayName != next.DisplayName, a.Category != next.Category, a.IsSoulbound != next.IsSoulbound, a.BalanceLimit != next.BalanceLimit,
+	} {
+		if isChanged {
+			mask |= 1 << index
+		}
+	}
+	return mask
+}
+
 // isPruning reports whether the value of key in next keeps less history than that in r.
 func (r Rules) isPruning(key string, next Rules) bool {
 	switch key {
@@ -101,7 +113,7 @@ func FindOmissions(parsed *Catalog, file []byte) (Omissions, error) {
 	if err != nil {
 		return nil, err
 	}
-	omissions := make(Omissions, 1+len(parsed.assets))
+	omissions := make(Omissions, 1+parsed.CountAssets())
 	for index, rule := range parsed.rules.listSettings() {
 		tableName, key, _ := strings.Cut(rule.key, ".")
 		if table, _ := tables[tableName].(map[string]any); table[key] == nil {
@@ -116,7 +128,7 @@ func FindOmissions(parsed *Catalog, file []byte) (Omissions, error) {
 		tablesByID[AssetID(id)] = table
 	}
 	assetSettings := Asset{}.listSettings()
-	for assetIndex, asset := range parsed.assets {
+	for assetIndex, asset := range parsed.ListAssets() {
 		for index, value := range assetSettings {
 			if tablesByID[asset.ID][value.key] == nil {
 				omissions[1+assetIndex] |= 1 << index
@@ -134,7 +146,7 @@ func (c *Catalog) ListChanges(next *Catalog, omissions Omissions) (changes []Cha
 			changes = append(changes, Change{updated.key, current.value, updated.value, omissions.contains(0, index), c.rules.isPruning(updated.key, next.rules)})
 		}
 	}
-	for assetIndex, updated := range next.assets {
+	for assetIndex, updated := range next.ListAssets() {
 		switch current := c.GetAsset(updated.ID); {
 		case current == nil:
 			changes = append(changes, Change{Key: "assets." + updated.Name, New: fmt.Sprintf("id=%d kind=%s", updated.ID, updated.Kind)})
@@ -183,7 +195,7 @@ func (c *Catalog) FormatFile() ([]byte, error) {
 	var list struct {
 		Assets []fileAsset `toml:"assets,inline,multiline"`
 	}
-	for _, asset := range c.assets {
+	for _, asset := range c.ListAssets() {
 		entry := fileAsset{ID: int64(asset.ID), Name: asset.Name, Kind: asset.Kind.String(), IsSoulbound: asset.IsSoulbound}
 		if asset.DisplayName != deriveDisplayName(asset.Name) {
 			entry.DisplayName = asset.DisplayName

@@ -3,7 +3,6 @@ package catalog
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"strings"
 	"time"
 	"unicode"
@@ -17,11 +16,10 @@ const (
 	// MinKeyRetention is the retention that the idempotency guarantee promises.
 	MinKeyRetention = 24 * time.Hour
 
+	maxNameSizeBytes        = 64
 	maxDisplayNameSizeBytes = 128
 	maxDuration             = 100 * 365 * 24 * time.Hour
 )
-
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$`)
 
 func checkRange[T ~int | ~int64 | ~uint16](field string, value, minimum, maximum T) error {
 	if value < minimum || value > maximum {
@@ -30,8 +28,18 @@ func checkRange[T ~int | ~int64 | ~uint16](field string, value, minimum, maximum
 	return nil
 }
 
+func isValidName(name string) bool {
+	for index, character := range []byte(name) {
+		isAlphanumeric := 'a' <= character && character <= 'z' || 'A' <= character && character <= 'Z' || '0' <= character && character <= '9'
+		if !isAlphanumeric && (index == 0 || character != '_' && character != '.' && character != '-') {
+			return false
+		}
+	}
+	return len(name) > 0 && len(name) <= maxNameSizeBytes
+}
+
 func checkName(field, value string) error {
-	if !namePattern.MatchString(value) {
+	if !isValidName(value) {
 		return fmt.Errorf("%s=%q must be 1 to 64 ASCII letters, digits, '_', '.' or '-', starting with a letter or digit",
 			field, value)
 	}
@@ -50,25 +58,13 @@ func validateRules(rules Rules) error {
 	)
 }
 
-func validateAssets(assets []Asset) error {
-	if len(assets) > MaxAssetCount {
-		return fmt.Errorf("assets has %d entries; the limit is %d", len(assets), MaxAssetCount)
+// checkUnused also refuses a name that differs from another only in letter case, because they would be mistaken for each other.
+func (t *assetTable) checkUnused(asset *Asset) error {
+	if other := t.GetAsset(asset.ID); other != nil {
+		return fmt.Errorf("id=%d is already used by %q", asset.ID, other.Name)
 	}
-	namesByID := make(map[AssetID]string, len(assets))
-	// Names that differ only in letter case would be mistaken for each other.
-	idsByFoldedName := make(map[string]AssetID, len(assets))
-	for index, asset := range assets {
-		if err := validateAsset(asset); err != nil {
-			return wrapAssetError(index, asset.Name, err)
-		}
-		if name, exists := namesByID[asset.ID]; exists {
-			return wrapAssetError(index, asset.Name, fmt.Errorf("id=%d is already used by %q", asset.ID, name))
-		}
-		foldedName := strings.ToLower(asset.Name)
-		if id, exists := idsByFoldedName[foldedName]; exists {
-			return wrapAssetError(index, asset.Name, fmt.Errorf("name is already used by id=%d (%q)", id, namesByID[id]))
-		}
-		namesByID[asset.ID], idsByFoldedName[foldedName] = asset.Name, asset.ID
+	if other := t.findFoldedName(asset.Name); other != nil {
+		return fmt.Errorf("name is already used by id=%d (%q)", other.ID, other.Name)
 	}
 	return nil
 }
@@ -85,7 +81,7 @@ func wrapAssetError(index int, name string, err error) error {
 	return fmt.Errorf("assets[%d] (name=%q): %w", index, name, err)
 }
 
-func validateAsset(asset Asset) error {
+func validateAsset(asset *Asset) error {
 	switch {
 	case asset.ID == 0:
 		return errors.New("id=0 must be positive")

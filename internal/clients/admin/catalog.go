@@ -27,20 +27,19 @@ func GetCatalogShard(layout topology.Layout) topology.ShardID {
 // ReadShardCatalog returns a catalog with every update that shard had applied before the call, whereas GetCatalog
 // returns a node's copy of any age. It exports the shard at a cut, which nodes of every cluster version support.
 func (c *Client) ReadShardCatalog(ctx context.Context, world *topology.World, shard topology.ShardID) (current *catalog.Catalog, err error) {
-	errFound := errors.New("the catalog record has been read")
+	errFound := errors.New("the catalog records have been read")
 	_, err = c.ExportWorld(ctx, world, ExportOptions{Group: singleShardExporter{shard: shard}}, func(export *ShardExport) error {
 		err := export.ReadRecords(func(key, value []byte) (err error) {
-			if !bytes.Equal(key, settings.CatalogKey) {
-				return nil
+			if bytes.HasPrefix(key, settings.CatalogKey) {
+				current, err = settings.ApplyCatalogRecord(current, key, value)
+			} else if current != nil {
+				return errFound
 			}
-			if current, err = catalog.Decode(value); err != nil {
-				return err
-			}
-			return errFound
+			return err
 		})
 		if errors.Is(err, errFound) {
 			return nil
-		} else if err == nil {
+		} else if err == nil && current == nil {
 			return errors.New("the catalog record is missing")
 		}
 		return err

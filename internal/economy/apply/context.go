@@ -32,6 +32,7 @@ const (
 	TimerListingExpiry
 	TimerListingSweep
 	TimerOrderExpiry
+	TimerCatalogPart
 )
 
 // Context is shared by the modules of one replica. Only economy.State, and
@@ -54,8 +55,6 @@ type Context struct {
 	Catalog   *catalog.Catalog
 	// Currencies caches the catalog's currency IDs.
 	Currencies []catalog.AssetID
-	// IsCatalogDirty means that a patch has changed Catalog since the last checkpoint began.
-	IsCatalogDirty bool
 
 	IDs     objectid.Allocator
 	Timers  flat.TimerHeap

@@ -12,6 +12,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/settings"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -201,8 +202,18 @@ func (w *World) BroadcastWrite(format string, arguments ...any) {
 	w.T.Helper()
 	key := w.QueueWrite(Operator, w.NewKey(), format, arguments...)
 	w.RunUntilIdle()
+	w.SendCatalogParts(key)
 	w.AdvanceTime(5 * time.Second)
 	w.RequireCode(key, "ok")
+}
+
+// SendCatalogParts advances the time while the write with key is a catalog update that has parts left to send.
+func (w *World) SendCatalogParts(key command.KeyID) {
+	const partInterval = 20 * time.Millisecond
+	origin := w.ByID[settings.GetCatalogShard(w.Layout)]
+	for w.Results[key].Code == command.CodePending && origin.Leader.State.GetNextDeadline() == w.GetCellTime(origin.ID).Add(partInterval) {
+		w.AdvanceTime(partInterval)
+	}
 }
 
 // EncodeOperatorWrite returns the command that a node with the current catalog makes of an operator's request.

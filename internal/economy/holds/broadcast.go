@@ -61,10 +61,22 @@ func (t *Table) Broadcast(request *command.Command, operator *holdings.Player, r
 
 // StartBroadcast is Broadcast for a caller that needs the ID of the hold.
 func (t *Table) StartBroadcast(request *command.Command, operator *holdings.Player, reference uint64, parameters string, setting []byte) (holdID uint64) {
+	holdID = t.PrepareBroadcast(request, operator, reference, parameters)
+	t.SendBroadcast(holdID, setting)
+	return holdID
+}
+
+// PrepareBroadcast is StartBroadcast for a caller that calls SendBroadcast in a later entry.
+func (t *Table) PrepareBroadcast(request *command.Command, operator *holdings.Player, reference uint64, parameters string) (holdID uint64) {
 	operator = t.holdings.LogOperatorAction(request, operator, reference, parameters)
-	hold := t.createHold(request, operator, reference, t.context.Shard)
+	return t.createHold(request, operator, reference, t.context.Shard).Key
+}
+
+// SendBroadcast sends the setting of a hold from PrepareBroadcast.
+func (t *Table) SendBroadcast(holdID uint64, setting []byte) {
+	hold := t.rows.Find(holdID)
+	t.rows.Edit(hold)
 	t.sendSetting(hold, setting)
-	return hold.Key
 }
 
 func (t *Table) sendSetting(hold *Hold, setting []byte) {

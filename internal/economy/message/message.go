@@ -66,6 +66,8 @@ const (
 	SettingCatalogPatch
 	// SettingDropControl is an operator's action followed by a SettingDrop. It needs format.Version4.
 	SettingDropControl
+	// SettingCatalogPart is a part of a large SettingCatalogPatch. It needs format.Version4.
+	SettingCatalogPart
 	// SettingKindCount exceeds every kind.
 	SettingKindCount
 )

@@ -3,6 +3,7 @@ package settings
 import (
 	"slices"
 
+	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
@@ -30,5 +31,9 @@ func (r *Registers) applyCatalog(encoded []byte) error {
 
 func (r *Registers) storeCatalog(encoded []byte) error {
 	r.Records.Next.Set(CatalogKey, encoded)
-	return r.installCatalog(encoded)
+	decoded, err := catalog.Decode(encoded)
+	if err == nil {
+		r.setCatalog(decoded)
+	}
+	return err
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/economy/economytest"
 )
 
@@ -96,9 +95,7 @@ func TestFeeUpdateDoesNotRewriteEveryAsset(t *testing.T) {
 	w.BroadcastWrite(economytest.UpdateCatalogFormat, strings.Replace(file, "points = 500", "points = 400", 1))
 	leader := &w.ByID[economytest.WestShard].Leader
 	leader.State.BeginCheckpoint()
-	var failure error
 	if sizeBytes := economytest.FinishCheckpoint(leader.State, leader.Store).SizeBytes(); sizeBytes > assetCount {
-		failure = fmt.Errorf("a new fee has a checkpoint of size_bytes=%d with asset_count=%d", sizeBytes, assetCount)
+		t.Errorf("a new fee has a checkpoint of size_bytes=%d with asset_count=%d", sizeBytes, assetCount)
 	}
-	expectedfailure.Require(t, "K53", failure)
 }

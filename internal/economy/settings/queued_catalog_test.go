@@ -14,7 +14,7 @@ import (
 
 // Allocations stand for the work: decoding, validating and indexing a whole catalog takes over 400 bytes per asset.
 func TestQueuedCatalogUpdatesDoNotRebuildTheCatalog(t *testing.T) {
-	const assetCount, updateCount = 5000, 8
+	const assetCount, updateCount = 20_000, 120
 	var assets strings.Builder
 	for index := range assetCount {
 		fmt.Fprintf(&assets, `{ id = %d, name = "item%d", kind = "stackable" },`, 1000+index, index)
@@ -24,8 +24,8 @@ func TestQueuedCatalogUpdatesDoNotRebuildTheCatalog(t *testing.T) {
 		maxSizeBytesPerAsset uint64
 	}{
 		{"rule", "# %d\n", 4},
-		{"changed asset", `{ id = 10, name = "ore", kind = "stackable", balance_limit = %d }`, 120},
-		{"new asset", `{ id = %[1]d, name = "added%[1]d", kind = "currency" }`, 200},
+		{"changed asset", `{ id = 10, name = "ore", kind = "stackable", balance_limit = %d }`, 4},
+		{"new asset", `{ id = %[1]d, name = "added%[1]d", kind = "currency" }`, 4},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			w := economytest.NewWorld(t, economytest.DefaultLayout, 1)
@@ -69,7 +69,9 @@ func TestQueuedCatalogUpdatesDoNotRebuildTheCatalog(t *testing.T) {
 						copyCount++
 					}
 				}
-				economytest.RequireEqual(t, "copies of the catalog in the checkpoint", copyCount, 1)
+				if copyCount > 1 {
+					t.Errorf("the checkpoint has copy_count=%d of the catalog, expected at most 1", copyCount)
+				}
 				w.RestartReplica(shard, &replayed)
 				economytest.RequireEqual(t, "revision after a restart", replayed.State.GetCatalog().GetRevision(), 1+updateCount)
 				economytest.RequireEqual(t, "hash after a restart", replayed.State.GetHash(), shard.Leader.State.GetHash())

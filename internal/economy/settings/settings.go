@@ -4,6 +4,7 @@ package settings
 
 import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/module"
@@ -16,12 +17,15 @@ type Registers struct {
 	OnTradingSwitch func(isEnabled bool, version hlc.Timestamp)
 	supersededState
 	switches switchSet
+	stored   catalogRecords
+	parts    catalogParts
 }
 
 // NewRegisters returns registers without a catalog, and registers their records.
 func NewRegisters(services module.Services) *Registers {
 	r := &Registers{Services: services, switches: switchSet{}}
-	r.Records.Register(recordCatalog, catalogRecord{r})
+	r.stored.registers = r
+	r.Records.Register(recordCatalog, &r.stored)
 	r.Records.Register(recordSwitch, r.switches)
 	return r
 }
@@ -39,8 +43,10 @@ func (r *Registers) ListHandlers() module.Handlers {
 			command.OperationUpdateCatalog: {Reserve: r.reserveCatalog, Settle: r.Holds.SettleBroadcast},
 		},
 		Settings: map[message.SettingKind]func([]byte) error{
-			message.SettingCatalog: r.applyCatalog, message.SettingCatalogPatch: r.applyCatalogPatch, message.SettingSwitch: r.applySwitch,
+			message.SettingCatalog: r.applyCatalog, message.SettingCatalogPatch: r.applyCatalogPatch, message.SettingCatalogPart: r.applyCatalogPart,
+			message.SettingSwitch: r.applySwitch,
 		},
+		Timers:      map[uint8]func(uint64){apply.TimerCatalogPart: r.sendNextPart},
 		Superseding: map[message.SettingKind]func([]byte) hlc.Timestamp{message.SettingSwitch: r.findSupersedingVersion},
 	}
 }

@@ -8,6 +8,10 @@ type untilVersion3 struct {
 	DatesRestrictionsByDecision bool
 	// IssuesRoundedIDs also issues the IDs that a client can produce by rounding another one to a double.
 	IssuesRoundedIDs bool
+	// OmitsCatalogParts sends a catalog patch of any size in one message.
+	OmitsCatalogParts bool
+	// OmitsStoredCatalogPatches writes the whole catalog to the checkpoint after each update.
+	OmitsStoredCatalogPatches bool
 	// OmitsEmptyCredits writes no ledger entry for a sale without proceeds, or a trade in which the player gets nothing.
 	OmitsEmptyCredits bool
 	// AnnouncesOnEveryShard lets each shard announce a drop by its own time, and create its auctions while it is hidden.
@@ -26,6 +30,8 @@ type untilVersion3 struct {
 
 var rulesOfVersion3 = untilVersion3{
 	IssuesRoundedIDs:            true,
+	OmitsCatalogParts:           true,
+	OmitsStoredCatalogPatches:   true,
 	OmitsEmptyCredits:           true,
 	DatesRestrictionsByDecision: true,
 	ConfirmsSupersededControls:  true,

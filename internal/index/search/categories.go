@@ -23,9 +23,9 @@ func (x *Index) InstallCatalog(ctx context.Context, assets *catalog.Catalog) {
 		return
 	}
 	var move categoryMove
-	pending := assets.ListAssets()
+	pending := assets.ListChangedAssets(x.categoryCatalog)
 	x.runSteps(ctx, func() bool {
-		x.categoryCatalog, x.categorizedCount = nil, max(x.categorizedCount, len(assets.ListAssets()))
+		x.categoryCatalog, x.categorizedCount = nil, max(x.categorizedCount, assets.CountAssets())
 		for count := 0; count < stepSize && len(pending) > 0; count++ {
 			source, key := x.findOrCreateAssetBooks(pending[0].ID), pending[0].GetCategoryKey()
 			if x.categories[key] == nil {

@@ -143,7 +143,7 @@ func (x *Index) FindDocument(listingID uint64) ([]byte, bool) {
 
 // findUnknownAssetRegions returns the regions that may have listed an item type that assets lacks. The caller holds the lock.
 func (x *Index) findUnknownAssetRegions(assets *catalog.Catalog) (regions topology.RegionSet) {
-	if x.categorizedCount > len(assets.ListAssets()) {
+	if x.categorizedCount > assets.CountAssets() {
 		return ^regions // A newer catalog has taken item types out of uncategorized.
 	}
 	for id, listing := range x.uncategorized {

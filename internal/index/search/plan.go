@@ -60,7 +60,7 @@ func (s *searcher) choosePlans() {
 		return
 	}
 	assets := s.Assets.GetCatalog()
-	superset, supersetAssetCount := &x.world, len(assets.ListAssets())
+	superset, supersetAssetCount := &x.world, assets.CountAssets()
 	if key, isComplete := s.Assets.GetCategoryKey(); key != "" && assets == x.categoryCatalog {
 		if superset, supersetAssetCount = x.categories[key], assets.SelectCategory(key).Len(); isComplete {
 			s.addPlans(superset, nil, 0)

@@ -135,7 +135,7 @@ func (c *checker) addPlayerRead(query *sunreachv1.GetPlayerRequest, read history
 	step := playerStep{Call: read.Call, version: int64(view.GetVersion()), observed: unknownBalances, expectedVersion: -1}
 	step.control = controlStep{showsFreeze: true, isFrozen: view.GetFrozen()}
 	isWhole := view != nil && query.GetPageToken() == "" && view.NextPageToken == ""
-	for index, asset := range c.catalog.ListAssets()[:min(len(c.catalog.ListAssets()), trackedCurrencyCount)] {
+	for index, asset := range c.catalog.ListAssets()[:min(c.catalog.CountAssets(), trackedCurrencyCount)] {
 		if isWhole && asset.Kind == catalog.KindCurrency && (len(query.Assets) == 0 || slices.Contains(query.Assets, asset.Name)) {
 			step.observed[index] = 0
 		}

@@ -95,7 +95,7 @@ func (c *heavyCaller) sendOnce(ctx context.Context, connection *grpc.ClientConn,
 // rename those. Each request names the digest of its result, so they are sent one at a time.
 func (c *heavyCaller) prepareCatalogUpdates(context.Context) (heavyLoad, error) {
 	const firstAddedID = 500_000
-	current, ownCount := c.catalog, len(c.catalog.ListAssets())
+	current, ownCount := c.catalog, c.catalog.CountAssets()
 	updates := make([]*sunreachv1.UpdateCatalog, c.RequestCount)
 	for index := range updates {
 		assets := slices.Clone(current.ListAssets())

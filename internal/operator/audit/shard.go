@@ -217,7 +217,7 @@ func (s *replicaAudit) addPart(part *economy.State) error {
 // addFirstPart takes the records that a shard has only once.
 func (s *replicaAudit) addFirstPart(part *economy.State) error {
 	s.catalog, s.retained = part.GetCatalog(), part.Ledger()
-	s.Catalog, s.AssetCount = s.catalog.Append(nil), len(s.catalog.ListAssets())
+	s.Catalog, s.AssetCount = s.catalog.Append(nil), s.catalog.CountAssets()
 	s.addChannels(part.Inbox(), part.Outbox())
 	s.addOrders(part)
 	if peer, isHalted := part.GetHaltCause(); isHalted {

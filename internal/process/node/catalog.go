@@ -18,7 +18,7 @@ const catalogPollInterval = 250 * time.Millisecond
 // installCatalog ignores the catalog of a replica that lags behind another.
 // Updates never remove an asset.
 func (n *Node) installCatalog(next *catalog.Catalog) {
-	if current := n.GetCatalog(); current == nil || next.GetRevision() >= current.GetRevision() && len(next.ListAssets()) >= len(current.ListAssets()) {
+	if current := n.GetCatalog(); current == nil || next.GetRevision() >= current.GetRevision() && next.CountAssets() >= current.CountAssets() {
 		n.catalog.Store(next)
 	}
 }

@@ -24,7 +24,7 @@ type entryBuilder struct {
 // buildEntry returns nil if the node's catalog is older than the shard's, which has shardAssetCount assets, and lacks the entry's.
 func (b *entryBuilder) buildEntry(backend Backend, entry *ledger.Entry, shard topology.ShardID, shardAssetCount uint32) *sunreachv1.LedgerEntry {
 	assets := backend.GetCatalog()
-	if len(assets.ListAssets()) < int(shardAssetCount) && entry.Asset != 0 && assets.GetAsset(catalog.AssetID(entry.Asset)) == nil {
+	if assets.CountAssets() < int(shardAssetCount) && entry.Asset != 0 && assets.GetAsset(catalog.AssetID(entry.Asset)) == nil {
 		return nil
 	}
 	if len(b.unused) == 0 {

@@ -55,45 +55,17 @@ func (e *economyService) ListAssets(ctx context.Context, request *sunreachv1.Lis
 	if err != nil {
 		return nil, err
 	}
-	page, start, end := buildCatalogPage(assets, catalog.AssetID(firstID), int(cmp.Or(request.GetPageSize(), maxPageSize)))
+	page, start, end := protocol.BuildCatalogPage(assets, catalog.AssetID(firstID), int(cmp.Or(request.GetPageSize(), maxPageSize)))
 	if request.GetNamesOnly() {
 		page.ProtoReflect().SetUnknown(e.server.assetNames.getRows(assets, start, end))
 	} else {
-		page.Assets = buildCatalogAssets(assets.ListAssets()[start:end])
+		page.Assets = protocol.BuildCatalogAssets(assets, assets.ListIDs()[start:end])
 	}
 	page.Stale = !isConfirmed
 	if !superseded.SelectRules(e.server.config.Backend.GetWorld().GetClusterVersion()).OmitsNameChecksum {
 		page.NameChecksum = assets.GetNameChecksum()
 	}
 	return page, nil
-}
-
-// buildCatalogPage returns a page without its assets, and their range in the catalog's list.
-func buildCatalogPage(source *catalog.Catalog, firstID catalog.AssetID, pageSize int) (page *sunreachv1.CatalogPage, start, end int) {
-	rules := source.GetRules()
-	page = &sunreachv1.CatalogPage{Revision: source.GetRevision(), Rules: &sunreachv1.CatalogRules{
-		ListingDepositBasisPoints: uint32(rules.ListingDeposit), SaleFeeBasisPoints: uint32(rules.SaleFee),
-		MaxListingDurationMs: rules.MaxListingDuration.Milliseconds(), InventoryCapacitySlots: int64(rules.InventoryCapacity),
-		LedgerRetentionMs: rules.LedgerRetention.Milliseconds(), LedgerBytesPerShard: rules.LedgerSizeLimitBytes,
-		IdempotencyKeyRetentionMs: rules.KeyRetention.Milliseconds(),
-	}}
-	ids := source.ListIDs()
-	start, _ = slices.BinarySearch(ids, firstID)
-	if end = min(start+pageSize, len(ids)); end < len(ids) {
-		page.NextPageToken = strconv.FormatUint(uint64(ids[end]), 10)
-	}
-	return page, start, end
-}
-
-func buildCatalogAssets(assets []catalog.Asset) []*sunreachv1.CatalogAsset {
-	rows, built := make([]sunreachv1.CatalogAsset, len(assets)), make([]*sunreachv1.CatalogAsset, len(assets))
-	for index, asset := range assets {
-		rows[index], built[index] = sunreachv1.CatalogAsset{
-			Id: uint32(asset.ID), Name: asset.Name, Kind: asset.Kind.String(), DisplayName: asset.DisplayName, Category: asset.Category,
-			Soulbound: asset.IsSoulbound, BalanceLimit: asset.BalanceLimit,
-		}, &rows[index]
-	}
-	return built
 }
 
 var catalogAssetsField = grpccodec.GetFieldNumber[*sunreachv1.CatalogPage]("assets")
@@ -114,8 +86,8 @@ func (n *encodedAssetNames) getRows(source *catalog.Catalog, start, end int) []b
 	if n.nameChecksum != source.GetNameChecksum() {
 		n.nameChecksum, n.rows, n.offsets = source.GetNameChecksum(), nil, append(n.offsets[:0], 0)
 		var row sunreachv1.CatalogAsset
-		for _, asset := range source.ListAssets() {
-			row.Id, row.Name = uint32(asset.ID), asset.Name
+		for _, id := range source.ListIDs() {
+			row.Id, row.Name = uint32(id), source.GetAsset(id).Name
 			n.rows = grpccodec.AppendField(n.rows, catalogAssetsField, &row)
 			n.offsets = append(n.offsets, len(n.rows))
 		}

@@ -38,7 +38,7 @@ func (s *Server) newCatalogChecker() *sharedReader {
 
 // isCatalogBehind compares used with the answer to assetCountQuery.
 func isCatalogBehind(used *catalog.Catalog, current *sunreachv1.ShardLedger) bool {
-	return int(current.GetAssetCount()) > len(used.ListAssets()) || current.GetCatalogRevision() > used.GetRevision()
+	return int(current.GetAssetCount()) > used.CountAssets() || current.GetCatalogRevision() > used.GetRevision()
 }
 
 // hasUnknownAsset also covers a search for a category that the catalog lacks.

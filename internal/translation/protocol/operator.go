@@ -59,20 +59,20 @@ func (t *Translator) translateUpdateCatalog(update *sunreachv1.UpdateCatalog) {
 	next, err := parseFile(file)
 	var omissions catalog.Omissions
 	if err == nil {
-		c.Text = next.Append(nil)
 		omissions, err = catalog.FindOmissions(next, file)
 	}
 	switch {
 	case err != nil:
 		t.failField("catalog_toml", ": %v", err)
 	case update.GetMergedSha256() != "":
-		c.PartialCatalog, c.CatalogOmissions, c.IsPruningConfirmed = c.Text, omissions, update.GetConfirmPruning()
 		if c.Text, err = hex.DecodeString(update.GetMergedSha256()); err != nil || len(c.Text) != sha256.Size {
 			t.failField("merged_sha256", "=%s must have 64 hexadecimal digits", quote(update.GetMergedSha256()))
 		}
+		c.PartialCatalog = t.Catalog.AppendPartial(nil, next, c.Text)
 	default:
-		c.CatalogOmissions, c.IsPruningConfirmed = omissions, update.GetConfirmPruning()
+		c.Text = next.Append(nil)
 	}
+	c.CatalogOmissions, c.IsPruningConfirmed = omissions, update.GetConfirmPruning()
 }
 
 func (t *Translator) listCatalogChanges(update *command.Command) []catalog.Change {

@@ -16,7 +16,7 @@ const (
 // adds assets and keeps every name, so a copy from before it stays valid for all others.
 type knownCatalogs struct {
 	checksum uint64
-	ids      []catalog.AssetID
+	current  *catalog.Catalog
 	// earlier has the oldest catalog first.
 	earlier []earlierCatalog
 }
@@ -29,20 +29,21 @@ type earlierCatalog struct {
 
 // observeCatalog takes the shard's current catalog.
 func (k *knownCatalogs) observeCatalog(current *catalog.Catalog) {
-	if current.GetNameChecksum() == k.checksum {
+	previous := k.current
+	if k.current = current; current.GetNameChecksum() == k.checksum {
 		return
 	}
 	var addedIDs []catalog.AssetID
-	unmatchedIDs := k.ids
-	for _, id := range current.ListIDs() {
-		if len(unmatchedIDs) > 0 && unmatchedIDs[0] == id {
-			unmatchedIDs = unmatchedIDs[1:]
-		} else if addedIDs = append(addedIDs, id); len(addedIDs) > maxAddedAssetCount {
-			break
+	isExtension := previous != nil && current.CountAssets()-previous.CountAssets() <= maxAddedAssetCount
+	if isExtension {
+		for _, asset := range current.ListChangedAssets(previous) {
+			if previous.GetAsset(asset.ID) == nil {
+				addedIDs = append(addedIDs, asset.ID)
+			}
 		}
 	}
-	if len(k.ids) == 0 || len(unmatchedIDs) > 0 || len(addedIDs) == 0 {
-		k.earlier = nil // current does not extend the previous catalog.
+	if !isExtension || len(addedIDs) == 0 || previous.CountAssets()+len(addedIDs) != current.CountAssets() {
+		k.earlier = nil
 	} else {
 		k.earlier = append(k.earlier[max(0, len(k.earlier)+1-maxEarlierCatalogCount):], earlierCatalog{checksum: k.checksum})
 	}
@@ -52,7 +53,7 @@ func (k *knownCatalogs) observeCatalog(current *catalog.Catalog) {
 		slices.Sort(known.addedIDs)
 	}
 	k.earlier = slices.DeleteFunc(k.earlier, func(known earlierCatalog) bool { return len(known.addedIDs) > maxAddedAssetCount })
-	k.checksum, k.ids = current.GetNameChecksum(), current.ListIDs()
+	k.checksum = current.GetNameChecksum()
 }
 
 // findAddedIDs returns the assets that the catalog with the given name checksum lacks, in ascending order.
