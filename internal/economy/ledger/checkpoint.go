@@ -60,6 +60,8 @@ type checkpointWriter struct {
 	// The store has the pages from storedFirstSequence on, and the segments
 	// that end at or before storedSegmentEnd.
 	storedFirstSequence, storedSegmentEnd uint64
+	// cachedPageCount is the number of Ledger.pages that the store has too.
+	cachedPageCount int
 }
 
 // BeginCheckpoint starts writing the changes since the previous checkpoint to batch.
@@ -81,7 +83,7 @@ func (l *Ledger) BeginCheckpoint(batch *kv.Batch) {
 		}
 	}
 	writer.pageCount, writer.itemCount = len(l.pages), len(l.items)
-	writer.unwrittenPages, writer.unwrittenItems = l.pages[max(l.cache.pageCount, findPage(l.pages, l.firstSequence)):], l.items
+	writer.unwrittenPages, writer.unwrittenItems = l.pages[max(writer.cachedPageCount, findPage(l.pages, l.firstSequence)):], l.items
 }
 
 // ContinueCheckpoint does a bounded amount of work, and reports whether the
@@ -104,9 +106,13 @@ func (l *Ledger) ContinueCheckpoint() (isComplete bool) {
 	return true
 }
 
+// SetCachedPageCount keeps the newest pageCount stored pages in memory, from the next checkpoint on. No result depends on it.
+func (l *Ledger) SetCachedPageCount(pageCount int) { l.maxCachedPageCount = pageCount }
+
 // FinishCheckpoint releases or caches the pages of the batch, now that the store has it.
 func (l *Ledger) FinishCheckpoint() {
-	l.pages = slices.Clone(l.pages[l.cache.evictPages(l.pages[:l.writer.pageCount], l.firstSequence, l.now):])
+	evictedCount := max(l.writer.pageCount-l.maxCachedPageCount, findPage(l.pages[:l.writer.pageCount], l.firstSequence))
+	l.pages, l.writer.cachedPageCount = slices.Clone(l.pages[evictedCount:]), l.writer.pageCount-evictedCount
 	l.items = slices.Clone(l.items[l.writer.itemCount:])
 	l.writer.pageCount, l.writer.itemCount = 0, 0
 }

@@ -1,5 +1,7 @@
 package ledger
 
+import "slices"
+
 // gap is a range [first, end) of sequence numbers that a restore has skipped.
 type gap = valueRange[uint64]
 
@@ -28,6 +30,16 @@ func (v *View) skipGaps(sequence uint64) uint64 {
 // HasAssigned reports whether sequence is that of an entry, retained or not.
 func (v *View) HasAssigned(sequence uint64) bool {
 	return sequence < v.NextSequence && v.skipGaps(sequence) == sequence
+}
+
+// FindLastAssigned returns the greatest sequence number up to sequence that is in no gap.
+func (v *View) FindLastAssigned(sequence uint64) uint64 {
+	for _, skipped := range slices.Backward(v.gaps) {
+		if sequence >= skipped.first && sequence < skipped.end {
+			sequence = skipped.first - 1
+		}
+	}
+	return sequence
 }
 
 // ListGapBounds returns the first sequence number and the end of each gap.

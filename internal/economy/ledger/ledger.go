@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"hash/crc32"
-	"sync/atomic"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/format"
@@ -91,12 +90,13 @@ type Ledger struct {
 	openTotals, prunedTotals Totals
 	itemEncoder              pageEncoder
 
-	// pages has the cached pages, and then those that are not yet readable in the store, which items are
+	// pages has some stored pages, and then those that are not yet readable in the store, which items are
 	// not either. The elements of both are never overwritten, so views and checkpoints alias them.
 	pages  []page
 	items  []itemRecord
-	cache  pageCache
 	writer checkpointWriter
+	// maxCachedPageCount bounds the stored pages in pages.
+	maxCachedPageCount int
 }
 
 // New returns an empty ledger.
@@ -104,7 +104,6 @@ func New() *Ledger {
 	return &Ledger{
 		header: header{retention: DefaultRetention, firstSequence: 1, nextSequence: 1},
 		writer: checkpointWriter{storedFirstSequence: 1},
-		cache:  pageCache{isUsed: new(atomic.Bool)},
 
 		pageCapacityBytes: version1PageCapacityBytes, superseded: superseded.SelectRules(format.Oldest),
 	}

@@ -64,8 +64,12 @@ type pageEncoder struct {
 }
 
 func (e *pageEncoder) startPage(firstSequence uint64, capacityBytes int) {
+	e.startPageIn(make([]byte, 0, capacityBytes), firstSequence)
+}
+
+func (e *pageEncoder) startPageIn(emptyBuffer []byte, firstSequence uint64) {
 	e.resetContext(firstSequence)
-	e.data = binary.AppendUvarint(append(make([]byte, 0, capacityBytes), pageFormatVersion), firstSequence)
+	e.data = binary.AppendUvarint(append(emptyBuffer, pageFormatVersion), firstSequence)
 }
 
 // appendEntry encodes the entry with the page's next sequence number.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 )
 
 // Selection encodes some entries of one ledger, in ascending order. It is a page in
@@ -19,12 +20,15 @@ const initialSelectionSizeBytes = 256
 // AddEntry appends a copy of entry, whose sequence number exceeds that of the last one.
 func (s *Selection) AddEntry(entry *Entry) {
 	e := &s.encoder
-	if e.data == nil {
-		e.startPage(entry.Sequence, max(s.ExpectedSizeBytes, initialSelectionSizeBytes))
+	if len(e.data) == 0 {
+		e.startPageIn(slices.Grow(e.data, max(s.ExpectedSizeBytes, initialSelectionSizeBytes)), entry.Sequence)
 	}
 	e.data, e.sequence = binary.AppendUvarint(e.data, entry.Sequence-1-e.sequence), entry.Sequence-1
 	e.appendEntry(entry)
 }
+
+// Reset empties the selection, and invalidates the results of GetData.
+func (s *Selection) Reset() { s.encoder.data = s.encoder.data[:0] }
 
 // AddMatches appends the entries of page from firstSequence on whose accounts filter may contain. It does not decode the others.
 func (s *Selection) AddMatches(page []byte, firstSequence uint64, filter AccountFilter) error {
@@ -50,11 +54,17 @@ func VisitSelection(data []byte, visit func(*Entry)) error {
 	}
 	var decoder pageDecoder
 	var entry Entry
-	for decoder.resetPage(data); decoder.decoder.Len() > 0; visit(&entry) {
-		if decoder.sequence += decoder.decoder.ReadUvarint(); !decoder.readEntry(&entry) {
-			decoder.decoder.Fail()
-			break
-		}
+	for decoder.resetPage(data); decoder.decoder.Len() > 0 && decoder.readSelectedEntry(&entry); {
+		visit(&entry)
 	}
 	return decoder.Err()
+}
+
+// readSelectedEntry is readEntry for a selection that has not ended.
+func (d *pageDecoder) readSelectedEntry(entry *Entry) bool {
+	if d.sequence += d.decoder.ReadUvarint(); !d.readEntry(entry) {
+		d.decoder.Fail()
+		return false
+	}
+	return true
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/sulvane/sunreach/internal/base/kv"
 )
@@ -21,18 +20,17 @@ type View struct {
 	// The entries in [FirstSequence, NextSequence) are retained.
 	FirstSequence, NextSequence uint64
 
-	pages       []page
-	openPage    page
-	items       []itemRecord
-	gaps        []gap
-	isCacheUsed *atomic.Bool
+	pages    []page
+	openPage page
+	items    []itemRecord
+	gaps     []gap
 }
 
 // GetView returns a view of the current entries, in constant time.
 func (l *Ledger) GetView() View {
 	return View{
 		FirstSequence: l.firstSequence, NextSequence: l.nextSequence,
-		pages: l.pages, openPage: l.getOpenPage(), items: l.items, gaps: l.gaps, isCacheUsed: l.cache.isUsed,
+		pages: l.pages, openPage: l.getOpenPage(), items: l.items, gaps: l.gaps,
 	}
 }
 
@@ -138,7 +136,6 @@ func (r *chainReader) readEntries(view *View, reader kv.Reader, account, sequenc
 // ErrPruned if the chain continues before FirstSequence. The entry is valid only
 // during the call. If expectedAccount is not the player's, the first page is read twice.
 func (v *View) WalkChain(reader kv.Reader, expectedAccount, sequence uint64, visit func(*Entry) bool) error {
-	v.isCacheUsed.Store(true)
 	chain := chainReaderPool.Get().(*chainReader)
 	defer chainReaderPool.Put(chain)
 	for chain.entries = chain.entries[:0]; sequence != 0; {

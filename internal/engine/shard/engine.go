@@ -14,6 +14,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/economy/chainindex"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/buydate"
 	"github.com/sulvane/sunreach/internal/engine/celltime"
@@ -60,6 +61,8 @@ type Config struct {
 	// OnCatalog, if set, is called with each catalog that a local replica loads or applies.
 	OnCatalog func(*catalog.Catalog)
 	Observers []worker.Observer
+	// Scratch is that of worker.Config.
+	Scratch chainindex.Scratch
 }
 
 // Engine runs one node's shards. It is not safe for concurrent use.

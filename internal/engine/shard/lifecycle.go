@@ -85,7 +85,7 @@ func (e *Engine) installReplica(shard topology.ShardID, machine replication.Mach
 	}
 	loaded := machine.(*worker.Worker)
 	added := &replica{Replica: sequencer.Replica{Worker: loaded}, shard: shard}
-	loaded.Install(worker.Config{Node: e.node, Router: e.router, Store: e.host, OnTurnEnd: func() {
+	loaded.Install(worker.Config{Node: e.node, Router: e.router, Store: e.host, Scratch: e.config.Scratch, OnTurnEnd: func() {
 		if e.hasTurnEnded = true; added.sequencer != nil {
 			added.sequencer.FinishTurn()
 		}

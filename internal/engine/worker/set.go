@@ -63,6 +63,7 @@ func (s *Set) SubmitReads() {
 		if !w.IsIdle() {
 			continue
 		}
+		w.maintainLedgerIndex()
 		if w.turns.idleAt = w.config.Node.Now; w.reads == nil {
 			continue
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/economy/chainindex"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/local"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
@@ -57,6 +58,8 @@ type Config struct {
 	Node   *local.Node
 	Router Router
 	Store  Store
+	// Scratch, if set, holds the index of the ledger.
+	Scratch chainindex.Scratch
 	// OnTurnEnd, if set, runs after each turn, before the callbacks of RunWhenIdle.
 	OnTurnEnd func()
 }
@@ -96,6 +99,7 @@ type Worker struct {
 	installCallbacks []func()
 	summary          Summary
 	turns            turnScheduler
+	indexer          ledgerIndexer
 
 	turnData
 }
@@ -140,6 +144,8 @@ func Load(shard topology.ShardID, reader kv.Reader, appliedIndex uint64, observe
 func (w *Worker) Install(config Config) {
 	w.config, w.turns.queue = config, config.Store.GetQueue(w.shard)
 	w.turns.queue.OnTurnEnd = w.FinishTurn
+	w.indexer.index = chainindex.New(config.Scratch)
+	w.reader.LedgerIndex = w.indexer.index
 	for _, onInstall := range w.installCallbacks {
 		onInstall()
 	}
@@ -148,6 +154,8 @@ func (w *Worker) Install(config Config) {
 
 // Close tells the observers that the replica is gone. It follows EndTerm, and the expiry of all waiters.
 func (w *Worker) Close() {
+	w.indexer.isClosed = true
+	w.clearLedgerIndex()
 	for _, observer := range w.observers {
 		observer.OnReset(w.shard)
 	}
@@ -168,6 +176,7 @@ func (w *Worker) GetReader() kv.Reader { return w.config.Store.GetReader(w.shard
 // BeginTerm prepares the Worker for the proposals and reads of a leader.
 func (w *Worker) BeginTerm() {
 	w.reads, w.hasApplied = newReadQueue(w), true
+	w.state.Ledger().SetCachedPageCount(leaderPageCount)
 	w.Synchronize()
 }
 
@@ -186,6 +195,7 @@ func (w *Worker) AbandonProposals(visit func(*rpc.Call)) {
 func (w *Worker) EndTerm(visit func(*rpc.Call)) {
 	w.reads.drain(visit)
 	w.reads = nil
+	w.state.Ledger().SetCachedPageCount(0)
 }
 
 // Synchronize updates a leader's Summary, and reports whether the state has changed.

@@ -19,6 +19,7 @@ import (
 // that one rename archives both.
 const (
 	lockName             = "LOCK"
+	scratchName          = "scratch"
 	replicasName         = "replicas"
 	logName              = "log"
 	storeName            = "store"
@@ -42,8 +43,9 @@ type Options struct {
 
 // Disk is an open data directory.
 type Disk struct {
-	Log   *wal.Log
-	Store Store
+	Log     *wal.Log
+	Store   Store
+	Scratch *ScratchFile
 
 	options   Options
 	directory string
@@ -75,6 +77,7 @@ func Open(directory string, options Options) (*Disk, error) {
 		return nil, fmt.Errorf("lock data directory %s, which another process may be using: %w", directory, err)
 	}
 	disk := &Disk{options: options, directory: directory, lock: lock}
+	disk.Scratch = &ScratchFile{fileSystem: options.FileSystem, path: options.FileSystem.PathJoin(directory, scratchName)}
 	if err = disk.checkOwner(); err == nil || errors.Is(err, ErrCorrupt) {
 		if err = disk.openContents(); errors.Is(err, ErrCorrupt) {
 			err = disk.repairContents(err)
@@ -166,7 +169,7 @@ func (d *Disk) GetUsage() (vfs.DiskUsage, error) {
 
 // Close releases the directory. No call on Log or Store may be in progress.
 func (d *Disk) Close() error {
-	return errors.Join(d.closeSalvageReaders(), d.store.Close(), d.Log.Close(), d.lock.Close())
+	return errors.Join(d.Scratch.SetFreeSpace(0), d.closeSalvageReaders(), d.store.Close(), d.Log.Close(), d.lock.Close())
 }
 
 // failure records the first error that makes a store unusable.

@@ -2,12 +2,14 @@ package storage_test
 
 import (
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/sulvane/sunreach/internal/base/cputime"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/economy/chainindex"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 	"github.com/sulvane/sunreach/internal/economy/superseded"
 	"github.com/sulvane/sunreach/internal/platform/storage"
@@ -24,7 +26,7 @@ func (s prefixedStore) Scan(lower, upper []byte, visit func(key, value []byte) b
 
 func getCPUMicroseconds() float64 { return float64(cputime.GetProcessTime().Microseconds()) }
 
-// BenchmarkAgedLedgerPage reads a player's last 100 entries from a ledger that is far larger than the block cache.
+// BenchmarkAgedLedgerPage reads a player's last 100 entries from a ledger that is far larger than the block cache, without and with its index.
 func BenchmarkAgedLedgerPage(b *testing.B) {
 	const playerCount, checkpointCount, entriesPerCheckpoint = 200_000, 300, 80_000
 	disk, err := storage.Open(b.TempDir(), storage.Options{Logger: slog.New(slog.DiscardHandler), OnFailure: func(err error) { b.Error(err) }})
@@ -54,11 +56,35 @@ func BenchmarkAgedLedgerPage(b *testing.B) {
 		aged.FinishCheckpoint()
 	}
 	view, builtAt := aged.GetView(), getCPUMicroseconds()
-	b.ReportAllocs()
-	for b.Loop() {
+	requireNoError(b, disk.Scratch.SetFreeSpace(math.MaxInt64))
+	index := chainindex.New(disk.Scratch)
+	readPage := func() {
 		account, entryCount := random.Uint64N(playerCount), 0
-		requireNoError(b, view.WalkChain(store, account<<6, heads[account], func(*ledger.Entry) bool { entryCount++; return entryCount < 100 }))
+		requireNoError(b, index.WalkChain(&view, store, account<<6, heads[account], func(*ledger.Entry) bool { entryCount++; return entryCount < 100 }))
 	}
-	b.ReportMetric((getCPUMicroseconds()-builtAt)/float64(b.N), "CPU-µs/op")
-	b.ReportMetric(1000*(builtAt-startedAt)/checkpointCount/entriesPerCheckpoint, "CPU-ns/append")
+	measureReads := func(b *testing.B) {
+		b.ReportAllocs()
+		readsStartedAt := getCPUMicroseconds()
+		for b.Loop() {
+			readPage()
+		}
+		b.ReportMetric((getCPUMicroseconds()-readsStartedAt)/float64(b.N), "CPU-µs/op")
+		b.ReportMetric(1000*(builtAt-startedAt)/checkpointCount/entriesPerCheckpoint, "CPU-ns/append")
+	}
+	b.Run("pages", measureReads)
+	var indexMicroseconds float64
+	for ; index.NeedsStep(); readPage() {
+		stepsStartedAt := getCPUMicroseconds()
+		for index.NeedsStep() {
+			requireNoError(b, index.RunStep(&view, store))
+		}
+		indexMicroseconds += getCPUMicroseconds() - stepsStartedAt
+		for range 10 {
+			readPage()
+		}
+	}
+	b.Run("index", func(b *testing.B) {
+		measureReads(b)
+		b.ReportMetric(1000*indexMicroseconds/checkpointCount/entriesPerCheckpoint, "CPU-ns/indexed-entry")
+	})
 }

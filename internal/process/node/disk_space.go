@@ -23,7 +23,7 @@ func (n *Node) readDiskUsage(disk *storage.Disk) error {
 		return fmt.Errorf("read the free space of data_directory=%s: %w", n.config.DataDirectory, err)
 	}
 	n.diskUsage.Store(&usage)
-	return nil
+	return disk.Scratch.SetFreeSpace(usage.AvailBytes)
 }
 
 // startDiskUsagePolling reads the usage off the event loop, because a stalled disk can block the call.

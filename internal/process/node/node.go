@@ -258,6 +258,7 @@ func (n *Node) newEngine(disk *storage.Disk, previousRun replication.RunSummary,
 		OnCommit:        n.tracer.ObserveCommit,
 		OnForwardedCall: n.tracer.ObserveForwardedCall,
 		Observers:       observers,
+		Scratch:         disk.Scratch,
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/chainindex"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
@@ -30,12 +31,13 @@ type ledgerQuery struct {
 	Formatter
 	shard topology.ShardID
 	view  ledger.View
+	index *chainindex.Index
 	// encodesRows is set if the response is only marshalled.
 	encodesRows bool
 }
 
 func (r *Reader) newLedgerQuery() *ledgerQuery {
-	return &ledgerQuery{Formatter: r.getFormatter(), shard: r.Shard, view: r.Holdings.Ledger.GetView()}
+	return &ledgerQuery{Formatter: r.getFormatter(), shard: r.Shard, view: r.Holdings.Ledger.GetView(), index: r.LedgerIndex}
 }
 
 func (q *ledgerQuery) buildEntry(entry *ledger.Entry) *sunreachv1.LedgerEntry {
@@ -105,7 +107,7 @@ func (q *ledgerQuery) readPlayerEntries(reader kv.Reader, request *sunreachv1.Li
 	}
 	rows := entryRows{page: page, budget: newPageBudget(pageSize)}
 	var cost uint64
-	err := q.view.WalkChain(reader, account, sequence, func(entry *ledger.Entry) bool {
+	err := q.index.WalkChain(&q.view, reader, account, sequence, func(entry *ledger.Entry) bool {
 		if entry.Account != account {
 			response = buildPageTokenError(request.GetPageToken())
 			return false

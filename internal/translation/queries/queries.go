@@ -13,6 +13,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/apply"
+	"github.com/sulvane/sunreach/internal/economy/chainindex"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
@@ -35,6 +36,8 @@ type Reader struct {
 	TimestampLead time.Duration
 	// IsEntryImminent is set by a refusal that the shard's next entries should end. The caller clears it, and may repeat the query.
 	IsEntryImminent bool
+	// LedgerIndex serves players' ledgers. Its owner runs its steps.
+	LedgerIndex     *chainindex.Index
 	state           *economy.State
 	skippedRowCount int
 	inventory       inventoryBuffers
@@ -53,7 +56,7 @@ type Reader struct {
 
 // NewReader returns a reader that follows state.
 func NewReader(state *economy.State) *Reader {
-	r := &Reader{View: state.GetView(), state: state}
+	r := &Reader{View: state.GetView(), state: state, LedgerIndex: chainindex.New(nil)}
 	r.ObserveCatalog()
 	return r
 }
