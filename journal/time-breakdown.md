@@ -1,8 +1,59 @@
 # Where the time goes
 
-## Questions for real machines
-
-1. At the full scale on 18 machines, are the machines busy, slow in the tail, or waiting, and for what? How far is that from the hardware's limit?
-2. What saturates first when the same machines get up to five times that load?
-
+**Questions.** At the full scale, are the machines busy, slow in the tail, or waiting, and for what? How far is that from the hardware's limit? What saturates first under more load?
 One machine of 32 cores cannot hold that load's nodes and generators, and has no real links.
+
+**Method.** [experiments/time-breakdown](../experiments/time-breakdown/README.md) samples each machine's kernel counters and its node's stage histograms, and probes the cell's links with a TCP echo.
+The machines are virtual, with 8 vCPUs, and differ in speed by up to two times. Their traffic passes through tunnels, which use the machine's own CPUs.
+The load is open-loop, so a run always takes its 30 s. What can be late is a request, so machines are ranked by the p99 of the writes and shard reads that they received.
+
+## Before the cost work: a97ab28e
+
+`launch-day --scale 1` on 18 nodes and 14 generators. The first run had the report. The tables are from a second one on the same world, which had 6M listings by then and lost its report to a reused coordinator port. No history was checked.
+
+| | Measured | Limit | How the limit is counted |
+| --- | --- | --- | --- |
+| The nodes' cores | 30.2; 25.5 before the drop | 5.3 | 35 µs per write with its reads: the sum of each component's benchmark on warm caches, with ten index copies |
+| Typical local write, at the client | 24 ms | 13 | Two round trips of 6 ms, the echo's typical median, and one fsync |
+| Slowest 1% of local writes | 88 ms | About 30 | One of those round trips at the echo's p99, typically 23 ms |
+| Worst second's bystander p99 | 152 ms; 193 before the drop | About 80 | The echo's worst second had a p99 of 71 |
+
+The columns of CPU time are shares of the faster 90%'s machines. Their disks were 7% to 8% busy, and they sent 8 to 12 MB/s.
+
+| Phase | p99 in ms of half; 90%; the last machine | Computing | Kernel, mostly sending | Withheld by the host | Waiting for the disk | Idle | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Trading, 0 to 10 s | 22; 36; 177 | 16% | 12% | 5% | 0.6% | 66% | Its host withheld 39%, until it gave up its shards |
+| Viewers arrive, 10 to 15 s | 22; 30; 38 | 17% | 14% | 3% | 0.4% | 66% | It had taken those shards, and its own host withheld 20% |
+| The drop's peak, 15 to 20 s | 22; 36; 89 | 18% | 14% | 3% | 0.5% | 65% | The same machine, with 27% withheld |
+| After it, 20 to 30 s | 22; 31; 39 | 17% | 13% | 4% | 0.4% | 66% | The same, with 11% |
+
+One to three more machines led nothing, because their hosts withheld up to 52%.
+
+| What a request waited for in the node, while trading: median; p99 in ms | Write | Shard read |
+| --- | --- | --- |
+| The event loop | 1.1; 5.5 | 1.1; 5.5 |
+| The next round or turn | 3.1; 15 | 2.2; 8 |
+| A majority: the commit or ReadIndex | 6.5; 24 | 6.5; 22 |
+| The response's write | 0.8; 5.4 | 0.9; 5.6 |
+| In total | 11; 39 | 11; 34 |
+
+The other 13 ms of a write are the client's wait for its round, and its own round trip.
+
+**Conclusion.** At this load the machines mostly wait, for the link and for rounds that we chose to save CPU. The tail is slower machines, not more work. The cost is 5.7 times its limit:
+8.8 cores are fixed, and each further write costs 119 µs. The profile has apply 17%, system calls and futexes 14%, the index's changes 13%, searches 8% and ledger reads 4%.
+
+### Pushed
+
+The same machines, without a drop, at a rate that rose every 10 s. The world had 12M listings. The generators lagged from 600,000 on, so the run is invalid, and its history was not checked.
+
+| Offered writes/s | Committed | Worst p99 | Cores of 144 | p99 of half; 90%; the last machine | The busiest machine's idle time |
+| --- | --- | --- | --- | --- | --- |
+| 150,000 | 149,000 | 72 | 27 | | |
+| 225,000 | 223,000 | 100 | 36 | 22; 31; 32 | |
+| 300,000 | 294,000 | Infinite | 49 | 32; 448; 509 | 14% |
+| 450,000 | 416,000 | Infinite | 71 | 229; 606; 702 | 11% |
+| 750,000 | 579,000 | Infinite | 81 | | |
+
+**It collapses with two thirds of its cores idle, because three machines have more work.** Europe's three index nodes answer all of its 70,000 searches a second. Each response has about 2.3 KB, so they send 70 to 100 MB/s against
+their peers' 15, and use 5 cores against 3. Then the overload sustains itself: a lagging index sends each search to a goroutine of its own and relays it in a unary call, which took 24% of europe's CPU. Saturated nodes also
+gave up their shards, until one node led all six of its cell.

@@ -31,10 +31,15 @@ func (p phase) getStage(name string) histogram {
 	return p.last.Stages[name].addMultiple(-1, p.first.Stages[name])
 }
 
-// getP99Ms is the p99 of the requests that one shard of the node's cell decides.
-func (p phase) getP99Ms() float64 {
-	return p.getStage("write total").addMultiple(1, p.getStage("shard_read total")).getQuantileMs(0.99)
+// getLatencies has the requests that one shard of the node's cell decides.
+func (p phase) getLatencies() histogram {
+	return p.getStage("write total").addMultiple(1, p.getStage("shard_read total"))
 }
+
+func (p phase) getP99Ms() float64 { return p.getLatencies().getQuantileMs(0.99) }
+
+// hasNoClients reports that the node has too few samples for a p99, as when it has given up its leaderships.
+func (p phase) hasNoClients() bool { return p.getLatencies().Count < 100 }
 
 // usage lists, in the order of usageHeader, percentages of all of a machine's CPU time, and then other rates.
 type usage [10]float64
@@ -115,11 +120,15 @@ func listPhases(machines [][]sample, start, end int64) (phases []phase) {
 
 func printMachines(phases []phase) {
 	fmt.Printf("| Machines | p99 ms | Echo p99 ms | %s |\n", usageHeader)
-	fastCount := (9*len(phases) + 9) / 10
-	printMachineRow("The faster half", phases[:(len(phases)+1)/2])
-	printMachineRow("The faster 90%", phases[:fastCount])
-	for index := min(fastCount, len(phases)-1); index < len(phases); index++ {
-		printMachineRow(phases[index].last.Machine, phases[index:index+1])
+	if serving := slices.DeleteFunc(slices.Clone(phases), phase.hasNoClients); len(serving) > 0 {
+		printMachineRow("The faster half", serving[:(len(serving)+1)/2])
+		printMachineRow("The faster 90%", serving[:max(1, 9*len(serving)/10)])
+		printMachineRow("The slowest, "+serving[len(serving)-1].last.Machine, serving[len(serving)-1:])
+	}
+	for _, current := range phases {
+		if current.hasNoClients() {
+			printMachineRow("Without clients, "+current.last.Machine, []phase{current})
+		}
 	}
 	busiest := slices.MinFunc(phases, func(left, right phase) int { return cmp.Compare(left.getUsage()[4], right.getUsage()[4]) })
 	printMachineRow("The busiest, "+busiest.last.Machine, []phase{busiest})
