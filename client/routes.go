@@ -139,7 +139,7 @@ func (c *Client) installRoutes(routes *sunreachv1.Routes) error {
 		regionName, previousNodes = previous.getRegionName(), previous.nodes
 	}
 	for regionID, region := range routes.GetRegions() {
-		table.layout = append(table.layout, topology.Region{Name: region.GetName(), ShardCount: int(region.GetShardCount())})
+		table.layout = append(table.layout, topology.Region{Name: region.GetName(), ShardCount: int(region.GetShardCount()), IsAdded: region.GetAdded()})
 		var regionNodes []*node
 		for _, route := range region.GetNodes() {
 			member := previousNodes[route.GetNodeId()]

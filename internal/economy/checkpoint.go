@@ -34,6 +34,7 @@ const (
 	headerTagEpochClock
 	headerTagSkippedIDs
 	headerTagOpenClock
+	headerTagAddedRegion
 )
 
 // recordHeader is the second byte of the header's key. Modules register the
@@ -46,7 +47,7 @@ var headerKey = []byte{kv.SpaceState, recordHeader}
 // NewGenesis returns the records of an empty shard. Its first entry sets its version.
 func NewGenesis(shard topology.ShardID, layout topology.Layout, initialCatalog *catalog.Catalog) *kv.Batch {
 	batch, empty := new(kv.Batch), newState(shard)
-	empty.context.Layout = layout
+	empty.setGenesisLayout(layout)
 	batch.Set(headerKey, empty.appendHeader(nil))
 	batch.Set(settings.CatalogKey, initialCatalog.Append(nil))
 	return batch
@@ -114,7 +115,7 @@ func (s *State) appendHeader(buffer []byte) []byte {
 	for _, skipped := range s.skippedIDs {
 		buffer = records.AppendIntegers(append(buffer, headerTagSkippedIDs), skipped.first, skipped.end)
 	}
-	return s.context.OpenClock.Append(s.context.EpochClock.Append(buffer, headerTagEpochClock), headerTagOpenClock)
+	return s.appendAddedRegions(s.context.OpenClock.Append(s.context.EpochClock.Append(buffer, headerTagEpochClock), headerTagOpenClock))
 }
 
 func (s *State) loadHeader(header []byte) error {
@@ -152,6 +153,7 @@ func (s *State) loadHeader(header []byte) error {
 	}
 	s.context.EpochClock = apply.ReadEpochClock(&decoder, headerTagEpochClock)
 	s.context.OpenClock = opentime.ReadClock(&decoder, headerTagOpenClock)
+	s.readAddedRegions(&decoder)
 	if decoder.Err() != nil || decoder.Len() != 0 || len(s.context.Layout) > topology.MaxRegionCount || !s.context.Layout.HasShard(s.context.Shard) {
 		return fmt.Errorf("header record: %w", wire.ErrMalformed)
 	}

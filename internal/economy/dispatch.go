@@ -25,7 +25,9 @@ type dispatcher struct {
 // one complete handler, so that nothing can reach another's.
 func (s *State) registerModules(modules ...module.Module) {
 	s.modules = modules
-	s.handlers.notices = map[message.Kind]func(*message.Notice) error{message.KindSetting: s.applySettingNotice, message.KindChecksumProbe: ignoreChecksumProbe}
+	s.handlers.notices = map[message.Kind]func(*message.Notice) error{
+		message.KindSetting: s.applySettingNotice, message.KindChecksumProbe: ignoreChecksumProbe, message.KindRegionReady: s.applyRegionReady,
+	}
 	s.handlers.settings, s.handlers.timers = map[message.SettingKind]func([]byte) error{}, map[uint8]func(uint64){apply.TimerBroadcast: s.holds.ExpireBroadcast}
 	s.handlers.superseding = map[message.SettingKind]func([]byte) hlc.Timestamp{}
 	operations := map[command.Operation]module.Operation{}

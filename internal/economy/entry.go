@@ -16,8 +16,8 @@ import (
 )
 
 // An entry is a cluster version, a timestamp, the set of unreachable regions,
-// and then any number of tagged parts, which apply in order. A partCellTime, a partClockStep, a partMaxTimeLag, a partGap, a partRefusal
-// and the channel positions apply first. Without a partCellTime, the cell time is the timestamp.
+// and then any number of tagged parts, which apply in order. A partCellTime, a partClockStep, a partMaxTimeLag, a partGap, a partRefusal,
+// the added regions and the channel positions apply first. Without a partCellTime, the cell time is the timestamp.
 const entryHeaderSizeBytes = 11
 
 const (
@@ -34,6 +34,7 @@ const (
 	partMaxTimeLag
 	partGap
 	partRefusal
+	partRegion
 )
 
 // EntryBuilder encodes log entries. The zero value is ready to use.
@@ -158,6 +159,9 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	s.listings.BeginEntry(previousTime, s.context.OpenClock.Advance(s.context.Clock.Now, s.context.FollowsGap || transition.IsRestore))
 	s.drops.BeginEntry(transition)
 	s.orders.Books.BeginEntry()
+	for _, added := range checked.addedRegions {
+		s.addRegion(added)
+	}
 	s.deliverLocalMessages()
 	s.fireTimers(previousTime)
 
@@ -190,6 +194,7 @@ type entryPart struct {
 	entropy         []byte
 	clockStep       time.Duration
 	maxTimeLag      time.Duration
+	addedRegion     addedRegion
 }
 
 func (p *entryPart) decode(decoder *wire.Decoder) {
@@ -217,6 +222,8 @@ func (p *entryPart) decode(decoder *wire.Decoder) {
 		p.clockStep = time.Duration(decoder.ReadUvarint())
 	case partMaxTimeLag:
 		p.maxTimeLag = time.Duration(decoder.ReadUvarint())
+	case partRegion:
+		p.addedRegion = readAddedRegion(decoder)
 	case partGap, partRefusal:
 	default:
 		decoder.Fail()

@@ -27,6 +27,7 @@ type checkedEntry struct {
 	time             hlc.EntryTime
 	channelPositions []outbox.ChannelPosition
 	entropy          []byte
+	addedRegions     []addedRegion
 }
 
 // checkEntry returns an error if this binary cannot apply all of entry. It changes nothing.
@@ -66,6 +67,9 @@ func (s *State) checkEntry(entry []byte) (checked checkedEntry, err error) {
 		}
 		if part.tag == partEntropy {
 			checked.entropy = part.entropy
+		}
+		if part.tag == partRegion {
+			checked.addedRegions = append(checked.addedRegions, part.addedRegion)
 		}
 		if part.tag == partChannelPosition {
 			checked.channelPositions = append(checked.channelPositions, part.channelPosition)

@@ -801,8 +801,13 @@ type ReplicaStatus struct {
 	HaltReason string `protobuf:"bytes,91,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
 	// The nodes that were silent for long, and have no vote until they have caught up. No restart waits for them.
 	DemotedNodeIds []uint32 `protobuf:"varint,100,rep,packed,name=demoted_node_ids,json=demotedNodeIds,proto3" json:"demoted_node_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The number of regions that the replica has logged, and of those that it knows to serve. They differ while a region is being added.
+	RegionCount       uint32 `protobuf:"varint,300,opt,name=region_count,json=regionCount,proto3" json:"region_count,omitempty"`
+	JoinedRegionCount uint32 `protobuf:"varint,301,opt,name=joined_region_count,json=joinedRegionCount,proto3" json:"joined_region_count,omitempty"`
+	// The number of updates in the replica's catalog.
+	CatalogRevision uint64 `protobuf:"varint,302,opt,name=catalog_revision,json=catalogRevision,proto3" json:"catalog_revision,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -1001,6 +1006,27 @@ func (x *ReplicaStatus) GetDemotedNodeIds() []uint32 {
 		return x.DemotedNodeIds
 	}
 	return nil
+}
+
+func (x *ReplicaStatus) GetRegionCount() uint32 {
+	if x != nil {
+		return x.RegionCount
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetJoinedRegionCount() uint32 {
+	if x != nil {
+		return x.JoinedRegionCount
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetCatalogRevision() uint64 {
+	if x != nil {
+		return x.CatalogRevision
+	}
+	return 0
 }
 
 // HotKey is a player, listing or drop with a high request rate.
@@ -2029,7 +2055,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x13has_discarded_shard\x18\x04 \x01(\bR\x11hasDiscardedShard\"5\n" +
 	"\tCodeCount\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\x95\a\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\x96\b\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12$\n" +
@@ -2058,7 +2084,10 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\x12\x1f\n" +
 	"\vhalt_reason\x18[ \x01(\tR\n" +
 	"haltReason\x12(\n" +
-	"\x10demoted_node_ids\x18d \x03(\rR\x0edemotedNodeIds\"h\n" +
+	"\x10demoted_node_ids\x18d \x03(\rR\x0edemotedNodeIds\x12\"\n" +
+	"\fregion_count\x18\xac\x02 \x01(\rR\vregionCount\x12/\n" +
+	"\x13joined_region_count\x18\xad\x02 \x01(\rR\x11joinedRegionCount\x12*\n" +
+	"\x10catalog_revision\x18\xae\x02 \x01(\x04R\x0fcatalogRevision\"h\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
 	"\x13requests_per_second\x18\x02 \x01(\x01R\x11requestsPerSecond\x12\x1c\n" +

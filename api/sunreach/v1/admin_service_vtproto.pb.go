@@ -787,6 +787,27 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CatalogRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CatalogRevision))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.JoinedRegionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JoinedRegionCount))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.RegionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RegionCount))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.DemotedNodeIds) > 0 {
 		var pksize2 int
 		for _, num := range m.DemotedNodeIds {
@@ -2188,6 +2209,15 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.RegionCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RegionCount))
+	}
+	if m.JoinedRegionCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.JoinedRegionCount))
+	}
+	if m.CatalogRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CatalogRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4975,6 +5005,63 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DemotedNodeIds", wireType)
+			}
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegionCount", wireType)
+			}
+			m.RegionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RegionCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 301:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JoinedRegionCount", wireType)
+			}
+			m.JoinedRegionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.JoinedRegionCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 302:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatalogRevision", wireType)
+			}
+			m.CatalogRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CatalogRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -9243,6 +9330,63 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DemotedNodeIds", wireType)
+			}
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegionCount", wireType)
+			}
+			m.RegionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RegionCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 301:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JoinedRegionCount", wireType)
+			}
+			m.JoinedRegionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.JoinedRegionCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 302:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatalogRevision", wireType)
+			}
+			m.CatalogRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CatalogRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

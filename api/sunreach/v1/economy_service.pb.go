@@ -476,10 +476,12 @@ func (x *Routes) GetImpaired() bool {
 
 // RegionRoute lists a region's nodes.
 type RegionRoute struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	ShardCount    uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	Nodes         []*NodeRoute           `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	ShardCount uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	Nodes      []*NodeRoute           `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// The region was added to the running world, so it owns no order book.
+	Added         bool `protobuf:"varint,30,opt,name=added,proto3" json:"added,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,6 +535,13 @@ func (x *RegionRoute) GetNodes() []*NodeRoute {
 		return x.Nodes
 	}
 	return nil
+}
+
+func (x *RegionRoute) GetAdded() bool {
+	if x != nil {
+		return x.Added
+	}
+	return false
 }
 
 // NodeRoute is a node's client addresses.
@@ -1152,12 +1161,13 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\aregions\x18\x03 \x03(\v2\x18.sunreach.v1.RegionRouteR\aregions\x121\n" +
 	"\aleaders\x18\x04 \x03(\v2\x17.sunreach.v1.ShardRouteR\aleaders\x12'\n" +
 	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\x12\x1a\n" +
-	"\bimpaired\x18\x06 \x01(\bR\bimpaired\"p\n" +
+	"\bimpaired\x18\x06 \x01(\bR\bimpaired\"\x86\x01\n" +
 	"\vRegionRoute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x12,\n" +
-	"\x05nodes\x18\x03 \x03(\v2\x16.sunreach.v1.NodeRouteR\x05nodes\"\xa2\x01\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x16.sunreach.v1.NodeRouteR\x05nodes\x12\x14\n" +
+	"\x05added\x18\x1e \x01(\bR\x05added\"\xa2\x01\n" +
 	"\tNodeRoute\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +

@@ -80,31 +80,39 @@ func NewEpoch() int64 { return rand.Int64N(math.MaxInt64) + 1 }
 func BuildWorld(regions []RegionSpecification) (*World, error) {
 	world := &World{Epoch: NewEpoch(), Version: 1, ClusterVersion: format.Latest}
 	for _, region := range regions {
-		replicaCount := cmp.Or(region.ReplicaCount, DefaultReplicaCount)
-		if replicaCount != 3 && replicaCount != 5 {
-			return nil, fmt.Errorf("region %q: replica_count=%d must be 3 or 5", region.Name, replicaCount)
-		}
-		if len(region.Machines) == 0 || len(region.Machines)%replicaCount != 0 {
-			return nil, fmt.Errorf("region %q: machine count %d must be a positive multiple of replica_count=%d",
-				region.Name, len(region.Machines), replicaCount)
-		}
-		cellCount := len(region.Machines) / replicaCount
-		regionID := RegionID(len(world.Regions))
-		shardCount := cmp.Or(region.ShardCount, cellCount*DefaultShardsPerCell)
-		world.Regions = append(world.Regions, Region{Name: region.Name, ShardCount: shardCount})
-		if err := world.Regions.Validate(); err != nil {
+		if err := world.appendRegion(region); err != nil {
 			return nil, err
-		}
-		firstCell := len(world.Cells)
-		for machines := range slices.Chunk(region.Machines, replicaCount) {
-			world.appendCell(regionID, machines)
-		}
-		for index := range shardCount {
-			cell := &world.Cells[firstCell+index*cellCount/shardCount]
-			cell.Shards = append(cell.Shards, NewShardID(regionID, index))
 		}
 	}
 	return world, world.Validate()
+}
+
+// appendRegion adds a region and its cells.
+func (w *World) appendRegion(region RegionSpecification) error {
+	replicaCount := cmp.Or(region.ReplicaCount, DefaultReplicaCount)
+	if replicaCount != 3 && replicaCount != 5 {
+		return fmt.Errorf("region %q: replica_count=%d must be 3 or 5", region.Name, replicaCount)
+	}
+	if len(region.Machines) == 0 || len(region.Machines)%replicaCount != 0 {
+		return fmt.Errorf("region %q: machine count %d must be a positive multiple of replica_count=%d",
+			region.Name, len(region.Machines), replicaCount)
+	}
+	cellCount := len(region.Machines) / replicaCount
+	regionID := RegionID(len(w.Regions))
+	shardCount := cmp.Or(region.ShardCount, cellCount*DefaultShardsPerCell)
+	w.Regions = append(w.Regions, Region{Name: region.Name, ShardCount: shardCount})
+	if err := w.Regions.Validate(); err != nil {
+		return err
+	}
+	firstCell := len(w.Cells)
+	for machines := range slices.Chunk(region.Machines, replicaCount) {
+		w.appendCell(regionID, machines)
+	}
+	for index := range shardCount {
+		cell := &w.Cells[firstCell+index*cellCount/shardCount]
+		cell.Shards = append(cell.Shards, NewShardID(regionID, index))
+	}
+	return nil
 }
 
 // appendCell adds a cell without shards.

@@ -48,6 +48,17 @@ func (w *World) AddCell(region RegionID, machines []Machine) (*World, error) {
 	})
 }
 
+// AddRegion appends a region with its cells and shards.
+func (w *World) AddRegion(region RegionSpecification) (*World, error) {
+	return w.deriveVersion(func(next *World) error {
+		if err := next.appendRegion(region); err != nil {
+			return err
+		}
+		next.Regions[len(next.Regions)-1].IsAdded = true
+		return nil
+	})
+}
+
 // RemoveCell removes a cell that has no shards.
 func (w *World) RemoveCell(name string) (*World, error) {
 	return w.deriveVersion(func(next *World) error {

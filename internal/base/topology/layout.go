@@ -2,6 +2,7 @@ package topology
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -27,6 +28,28 @@ func (l Layout) GetInitial() Layout {
 	return l
 }
 
+// Extends reports whether l is earlier with any number of added regions.
+func (l Layout) Extends(earlier Layout) bool {
+	return len(l) >= len(earlier) && slices.Equal(l[:len(earlier)], earlier) && len(l.GetInitial()) <= len(earlier)
+}
+
+// CountShards returns the number of shards of all regions.
+func (l Layout) CountShards() (count int) {
+	for _, region := range l {
+		count += region.ShardCount
+	}
+	return count
+}
+
+// ListRegionShards returns the shards of region in ascending order.
+func (l Layout) ListRegionShards(region RegionID) []ShardID {
+	shards := make([]ShardID, l[region].ShardCount)
+	for index := range shards {
+		shards[index] = NewShardID(region, index)
+	}
+	return shards
+}
+
 // HasShard reports whether shard exists.
 func (l Layout) HasShard(shard ShardID) bool {
 	return int(shard.Region()) < len(l) && shard.Index() < l[shard.Region()].ShardCount
@@ -35,10 +58,8 @@ func (l Layout) HasShard(shard ShardID) bool {
 // ListShards returns every shard of the world in ascending order.
 func (l Layout) ListShards() []ShardID {
 	var shards []ShardID
-	for regionIndex, region := range l {
-		for index := range region.ShardCount {
-			shards = append(shards, NewShardID(RegionID(regionIndex), index))
-		}
+	for region := range RegionID(len(l)) {
+		shards = append(shards, l.ListRegionShards(region)...)
 	}
 	return shards
 }

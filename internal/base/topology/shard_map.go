@@ -45,11 +45,8 @@ func (m ShardMap) GetBookID(asset, currency string) uint64 {
 
 // getHashedShard maps hash uniformly to the shards of the initial regions, so the result never changes.
 func (m ShardMap) getHashedShard(hash uint64) ShardID {
-	var shardCount, region int
-	for _, counted := range m.layout.GetInitial() {
-		shardCount += counted.ShardCount
-	}
-	index, _ := bits.Mul64(hash, uint64(shardCount))
+	index, _ := bits.Mul64(hash, uint64(m.layout.GetInitial().CountShards()))
+	region := 0
 	for ; int(index) >= m.layout[region].ShardCount; region++ {
 		index -= uint64(m.layout[region].ShardCount)
 	}

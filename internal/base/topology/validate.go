@@ -5,8 +5,9 @@ import (
 	"fmt"
 	"net"
 	"regexp"
-	"slices"
 	"strconv"
+
+	"github.com/sulvane/sunreach/internal/base/format"
 )
 
 // Names become directory names, metric labels and parts of player IDs.
@@ -45,7 +46,10 @@ func (l Layout) Validate() error {
 		return fmt.Errorf("region count %d must be from 1 to %d", len(l), MaxRegionCount)
 	}
 	names := map[string]bool{}
-	for _, region := range l {
+	for index, region := range l {
+		if region.IsAdded && index == 0 || !region.IsAdded && index > 0 && l[index-1].IsAdded {
+			return fmt.Errorf("region %q: added=%t, but the added regions must follow those of init", region.Name, region.IsAdded)
+		}
 		if err := validateName("region name", region.Name, names); err != nil {
 			return err
 		}
@@ -65,6 +69,9 @@ func (w *World) Validate() error {
 	}
 	if err := errors.Join(w.GetClusterVersion().Check(), w.Regions.Validate()); err != nil {
 		return err
+	}
+	if last := w.Regions[len(w.Regions)-1]; last.IsAdded && w.GetClusterVersion() < format.Version4 {
+		return fmt.Errorf("adding region %q needs cluster version %d, but the world has %d; run `sunreach upgrade finalize`", last.Name, format.Version4, w.GetClusterVersion())
 	}
 	validator := worldValidator{
 		layout: w.Regions, names: map[string]bool{}, addresses: map[string]bool{},
@@ -92,8 +99,8 @@ func (w *World) ValidateSuccessor(next *World) error {
 		return fmt.Errorf("version=%d must exceed the current version %d", next.Version, w.Version)
 	case next.GetClusterVersion() > w.GetClusterVersion():
 		return fmt.Errorf("cluster_version=%d exceeds the current %d; only `sunreach upgrade finalize` raises it", next.ClusterVersion, w.GetClusterVersion())
-	case !slices.Equal(next.Regions, w.Regions):
-		return errors.New("regions and their shard_count cannot change after init")
+	case !next.Regions.Extends(w.Regions):
+		return errors.New("existing regions and their shard_count cannot change")
 	}
 	return next.Validate()
 }

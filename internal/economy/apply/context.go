@@ -41,6 +41,8 @@ type Context struct {
 	Shard  topology.ShardID
 	Layout topology.Layout
 	Shards topology.ShardMap
+	// AwaitedShardCounts has, for each added region, the number of shards whose message.KindRegionReady is outstanding.
+	AwaitedShardCounts [topology.MaxRegionCount]uint32
 	// Version selects the rules. Encoders and decoders do not consult it: they
 	// omit a field that is zero, and only the rules of its version set it.
 	Version format.Version
@@ -100,6 +102,16 @@ func (c *Context) RunWithReference(externalReference []byte, action func()) {
 	c.ExternalReference = externalReference
 	action()
 	c.ExternalReference = previous
+}
+
+// GetJoinedLayout returns the regions that serve, and that every shard of the world has logged.
+func (c *Context) GetJoinedLayout() topology.Layout {
+	for region, count := range c.AwaitedShardCounts[:len(c.Layout)] {
+		if count > 0 {
+			return c.Layout[:region]
+		}
+	}
+	return c.Layout
 }
 
 // GetPlayerID returns the ID of the shard's player with the given account number.

@@ -60,7 +60,7 @@ func (a *admission) checkBuyer(target *Drop, request *command.Command, buyer *ho
 
 func (a *admission) checkEligibility(target *Drop, owner *holdings.Player) command.Result {
 	switch asset := target.Options.EligibilityAsset; {
-	case !target.Options.IncludesRegion(a.Shard.Region()):
+	case !target.IncludesRegion(a.Layout, a.Shard.Region()):
 		return command.NewResult(command.CodeNotEligible)
 	case asset != 0 && a.Holdings.GetBalance(owner, asset) == 0:
 		return command.Result{Code: command.CodeNotEligible, Asset: asset}

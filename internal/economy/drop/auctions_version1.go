@@ -54,7 +54,7 @@ func (o *version1Auctions) reportOlderAuctionEnds() {
 
 // sendUpgradeReport follows reportOlderAuctionEnds, or the later arrival of target.
 func (o *version1Auctions) sendUpgradeReport(target *Drop) {
-	if o.Version >= format.Version3 && target.IsOfVersion1() && target.Terms.AuctionCount > 0 {
+	if o.Version >= format.Version3 && target.IsOfVersion1() && target.Terms.AuctionCount > 0 && target.IncludesRegion(o.Layout, o.Shard.Region()) {
 		o.markDirty(target)
 		o.Messages.SendNotice(o.Shards.GetObjectShard(target.ID), &message.Notice{
 			Kind: message.KindDropAuctionEnd, Target: target.ID, Arguments: message.Arguments{Unsigned: reportUpgrade, Signed: int64(target.upgrade.bidCount)},
@@ -78,7 +78,7 @@ func (a *AuctionSet) GetConfirmedEndCount(target *Drop) uint32 {
 	limit := target.EndedAuctionCount
 	switch {
 	case !target.IsOfVersion1():
-	case int(target.upgrade.reportedShardCount) < len(a.Layout.ListShards()):
+	case int(target.upgrade.reportedShardCount) < a.Layout.GetInitial().CountShards():
 		limit = target.SoldAuctionCount
 	case target.upgrade.biddingShardCount > 0:
 		limit = max(target.SoldAuctionCount, target.Terms.AuctionCount-1)

@@ -57,7 +57,13 @@ func (c *creation) reserveCreate(request *command.Command, operator *holdings.Pl
 			return result
 		}
 	}
-	if weights := terms.RegionWeights[:len(c.Layout)]; slices.Max(weights) == 0 {
+	layout := c.GetJoinedLayout()
+	for region := topology.RegionID(len(layout)); int(region) < len(c.Layout); region++ {
+		if terms.RegionWeights[region] > 0 || request.DropOptions.Regions.Contains(region) {
+			return command.Result{Code: command.CodeRegionUnreachable, Region: region}
+		}
+	}
+	if weights := terms.RegionWeights[:len(layout)]; slices.Max(weights) == 0 {
 		for index := range weights {
 			if request.DropOptions.IncludesRegion(topology.RegionID(index)) {
 				weights[index] = 1
@@ -74,7 +80,7 @@ func (c *creation) reserveCreate(request *command.Command, operator *holdings.Pl
 	}
 	if !c.Superseded.OmitsDropOptions {
 		definition.Terms.BucketsPerRegion = 1 // One queue orders all of a region's buyers.
-		definition.layout, definition.Options, definition.createdAt = c.Layout, request.DropOptions, c.Clock.Now
+		definition.layout, definition.Options, definition.createdAt = layout, request.DropOptions, c.Clock.Now
 		switch {
 		case !definition.Options.IsDraw():
 		case !c.Superseded.SharesDrawSeeds:

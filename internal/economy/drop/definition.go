@@ -62,7 +62,7 @@ type Definition struct {
 	Auction                     command.AuctionTerms
 	AuctionDurationMilliseconds uint64
 	// layout has the shard counts that locate the buckets and auctions, without
-	// names. It is nil in a drop of format.Version1, which uses the world's.
+	// names. It is nil in a drop of format.Version1, which uses the world's initial regions.
 	layout topology.Layout
 	// The remaining fields are zero in a drop of format.Version1.
 
@@ -116,9 +116,19 @@ func (d *Definition) IsOfVersion1() bool { return d.layout == nil }
 // getLayout returns the layout in which the drop was created.
 func (d *Definition) getLayout(worldLayout topology.Layout) topology.Layout {
 	if d.layout == nil {
-		return worldLayout
+		return worldLayout.GetInitial()
 	}
 	return d.layout
+}
+
+// CountRegions returns the number of regions that had joined the world at the drop's creation.
+func (d *Definition) CountRegions(worldLayout topology.Layout) int {
+	return len(d.getLayout(worldLayout))
+}
+
+// IncludesRegion reports whether the players of region may take part. Those of a later region may not.
+func (d *Definition) IncludesRegion(worldLayout topology.Layout, region topology.RegionID) bool {
+	return int(region) < d.CountRegions(worldLayout) && d.Options.IncludesRegion(region)
 }
 
 // getRotation offsets shard indexes, so that successive drops use different shards.

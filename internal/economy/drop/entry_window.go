@@ -38,7 +38,7 @@ func (w *windowRules) checkEntryWindow(target *Drop) command.Result {
 	switch w.closeEntriesIfDue(target); {
 	case target.Draw.IsOpen():
 		return command.Passed
-	case !target.Options.IncludesRegion(w.Shard.Region()):
+	case !target.IncludesRegion(w.Layout, w.Shard.Region()):
 		return command.NewResult(command.CodeNotEligible)
 	case w.mayReopen(target):
 		return command.NewResult(command.CodeUnavailable) // The shard awaits the round of the upgrade.

@@ -170,6 +170,13 @@ func (r *registry) sendSetting(setting []byte) {
 	}
 }
 
+// sendCreatedDrops implements module.Handlers.SendSettings. The new shards need the drops to answer their players and operators.
+func (r *registry) sendCreatedDrops(destinations []topology.ShardID) {
+	for _, created := range r.ListCreated() {
+		r.Messages.SendSetting(destinations, created.appendSetting(nil))
+	}
+}
+
 // encodeTargetSetting returns the setting of the drop that is, or auctions,
 // target, or nil. A request carries it, because the request can overtake the
 // broadcast, which reaches decider in another channel.

@@ -1,6 +1,8 @@
 package holdings
 
 import (
+	"slices"
+
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
@@ -17,6 +19,8 @@ type listingActivity struct {
 	timestamps []hlc.Timestamp
 	// loadedAt is the timestamp of the state that was loaded, and stands for all earlier activity.
 	loadedAt hlc.Timestamp
+	// loadedRegionCount is the number of regions that loadedAt applies to. Later ones had no listing then.
+	loadedRegionCount int
 }
 
 func (h *Holdings) getActivityRow(account uint64) []hlc.Timestamp {
@@ -26,7 +30,19 @@ func (h *Holdings) getActivityRow(account uint64) []hlc.Timestamp {
 
 // ResetListingActivity is called once the shard's records and clock are loaded.
 func (h *Holdings) ResetListingActivity() {
-	h.activity = listingActivity{loadedAt: h.context.Clock.Timestamp}
+	h.activity = listingActivity{loadedAt: h.context.Clock.Timestamp, loadedRegionCount: len(h.context.Layout)}
+	for region := len(h.context.Layout) - 1; region > int(h.context.Shard.Region()) && h.context.AwaitedShardCounts[region] == uint32(h.context.Layout[region].ShardCount); region-- {
+		h.activity.loadedRegionCount = region // No shard of the region has sent anything.
+	}
+}
+
+// AddListingActivityRegion follows the addition of a region to the layout.
+func (h *Holdings) AddListingActivityRegion() {
+	var widened []hlc.Timestamp
+	for row := range slices.Chunk(h.activity.timestamps, len(h.context.Layout)-1) {
+		widened = append(append(widened, row...), 0)
+	}
+	h.activity.timestamps = widened
 }
 
 // RecordListingActivity notes that owner's holdings show a change of objectID, if that is a listing.
@@ -46,8 +62,12 @@ func (h *Holdings) recordActivity(owner *Player, region topology.RegionID) {
 
 // GetListingActivity returns the timestamp of a player for the listings of region.
 func (h *Holdings) GetListingActivity(account uint64, region topology.RegionID) hlc.Timestamp {
-	if h.activity.timestamps == nil {
-		return h.activity.loadedAt
+	var latest hlc.Timestamp
+	if int(region) < h.activity.loadedRegionCount {
+		latest = h.activity.loadedAt
 	}
-	return max(h.activity.loadedAt, h.getActivityRow(account)[region])
+	if h.activity.timestamps == nil {
+		return latest
+	}
+	return max(latest, h.getActivityRow(account)[region])
 }

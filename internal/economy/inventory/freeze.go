@@ -35,6 +35,13 @@ func (r *Rules) BroadcastFreezes() {
 	}
 }
 
+// sendFreezes implements module.Handlers.SendSettings.
+func (r *Rules) sendFreezes(destinations []topology.ShardID) {
+	for _, account := range r.Holdings.ListFrozenAccounts() {
+		r.Messages.SendSetting(destinations, message.EncodeFreeze(r.GetPlayerID(account), true))
+	}
+}
+
 // listFreezeDestinations returns, from format.Version3, only the shards that the holds of owner name: a frozen
 // player puts nothing else into escrow. The shard of a trade gets the freeze in answer to its message.KindTradeOffer.
 func (r *Rules) listFreezeDestinations(owner *holdings.Player) (shards []topology.ShardID) {

@@ -37,7 +37,7 @@ func (r *Rules) ListHandlers() module.Handlers {
 		command.OperationFreezePlayer:      {Reserve: r.reserveFreeze, Settle: r.Holds.SettleBroadcast},
 		command.OperationDiscardDeliveries: {Execute: r.executeDiscardDeliveries},
 		command.OperationAbandonKey:        {Execute: executeAbandonKey},
-	}, Settings: map[message.SettingKind]func([]byte) error{message.SettingFreeze: r.applyFreeze}}
+	}, Settings: map[message.SettingKind]func([]byte) error{message.SettingFreeze: r.applyFreeze}, SendSettings: r.sendFreezes}
 }
 
 // executeAbandonKey runs only for a key without a record, which its rejection then is.

@@ -47,6 +47,8 @@ const (
 	KindOutageSync
 	// KindDropConfirmation gives a drop's creator the definition that a shard has reached. It needs format.Version4.
 	KindDropConfirmation
+	// KindRegionReady passes once in each direction between a shard of an added region and each earlier shard. It needs format.Version4.
+	KindRegionReady
 	// KindCount exceeds every kind.
 	KindCount
 )

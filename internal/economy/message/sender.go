@@ -96,6 +96,13 @@ func (s *Sender) SendNotice(destination topology.ShardID, notice *Notice) {
 	s.queueBuffer(destination, outbox.LaneMarket, nil, nil)
 }
 
+// SendSetting sends setting to each of destinations, and asks for no acknowledgement.
+func (s *Sender) SendSetting(destinations []topology.ShardID, setting []byte) {
+	for _, destination := range destinations {
+		s.SendNotice(destination, &Notice{Kind: KindSetting, Payload: setting})
+	}
+}
+
 func (s *Sender) queueBuffer(destination topology.ShardID, lane outbox.Lane, amounts, goods []command.Amount) {
 	if destination == s.context.Shard {
 		s.local = wire.AppendBytes(s.local, s.buffer)

@@ -4,6 +4,7 @@ package module
 
 import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
@@ -56,6 +57,8 @@ type Handlers struct {
 	Superseding map[message.SettingKind]func(setting []byte) hlc.Timestamp
 	// Timers get the ID of a due timer, which they must remove or replace.
 	Timers map[uint8]func(id uint64)
+	// SendSettings, if set, gives the shards of an added region what this shard has broadcast without them.
+	SendSettings func(destinations []topology.ShardID)
 }
 
 // Module is a package of rules.

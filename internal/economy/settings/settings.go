@@ -46,7 +46,8 @@ func (r *Registers) ListHandlers() module.Handlers {
 			message.SettingCatalog: r.applyCatalog, message.SettingCatalogPatch: r.applyCatalogPatch, message.SettingCatalogPart: r.applyCatalogPart,
 			message.SettingSwitch: r.applySwitch,
 		},
-		Timers:      map[uint8]func(uint64){apply.TimerCatalogPart: r.sendNextPart},
-		Superseding: map[message.SettingKind]func([]byte) hlc.Timestamp{message.SettingSwitch: r.findSupersedingVersion},
+		Timers:       map[uint8]func(uint64){apply.TimerCatalogPart: r.sendNextPart},
+		Superseding:  map[message.SettingKind]func([]byte) hlc.Timestamp{message.SettingSwitch: r.findSupersedingVersion},
+		SendSettings: r.sendSwitches,
 	}
 }

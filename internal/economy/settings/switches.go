@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
@@ -107,6 +109,13 @@ func (r *Registers) applySwitch(setting []byte) error {
 		}
 	}
 	return decoder.Err()
+}
+
+// sendSwitches implements module.Handlers.SendSettings. A new shard's genesis has the catalog.
+func (r *Registers) sendSwitches(destinations []topology.ShardID) {
+	for _, key := range slices.Sorted(maps.Keys(r.switches)) {
+		r.Messages.SendSetting(destinations, r.encodeSwitch([]byte(key), r.switches[key]))
+	}
 }
 
 // findSupersedingVersion implements module.Handlers.Superseding.

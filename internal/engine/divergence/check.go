@@ -52,9 +52,10 @@ type comparison struct {
 	confirmedShards, answeredShards map[topology.ShardID]bool
 	// pendingAnswers has, by cell name, the last answer that is ahead of the replica, which may only be lagging.
 	pendingAnswers map[string]positionAnswer
-	isComplete     bool
-	requestCount   int
-	nextRequestAt  time.Duration
+	// completeRegionCount is zero, or the world's region count when every cell had answered.
+	completeRegionCount int
+	requestCount        int
+	nextRequestAt       time.Duration
 	// timeoutStartedAt is, by region, the last time that it was unreachable or the replica was not current.
 	timeoutStartedAt [topology.MaxRegionCount]time.Duration
 	// clearedRegions have been reachable at a time when no answer was awaited from any region.
@@ -102,7 +103,7 @@ func (c *Check) ObserveStatus(status replication.GroupStatus) {
 func (c *Check) BeginTerm(onProgress func()) {
 	c.leadership = &leadership{onProgress: onProgress, probes: checksumProbes{probedChanges: map[topology.ShardID]hlc.Timestamp{}}}
 	clear(c.comparison.answeredShards)
-	c.comparison.isComplete, c.comparison.nextRequestAt = false, 0
+	c.comparison.completeRegionCount, c.comparison.nextRequestAt = 0, 0
 	c.Tick()
 }
 
@@ -145,7 +146,7 @@ func (c *Check) AddToEntry(builder *economy.EntryBuilder) {
 
 // Tick repeats the unanswered requests, and compares the pending answers again.
 func (c *Check) Tick() {
-	if !c.comparison.isComplete && c.node.Now >= c.comparison.nextRequestAt {
+	if c.comparison.completeRegionCount < len(c.node.World.Regions) && c.node.Now >= c.comparison.nextRequestAt {
 		c.requestPositions()
 	}
 	for _, cellName := range slices.Sorted(maps.Keys(c.comparison.pendingAnswers)) {
@@ -166,14 +167,14 @@ func (c *Check) isCurrent() bool {
 // requestPositions asks one node of each cell that has yet to answer.
 func (c *Check) requestPositions() {
 	progress := &c.comparison
-	progress.nextRequestAt, progress.isComplete = c.node.Now+requestInterval, true
+	progress.nextRequestAt, progress.completeRegionCount = c.node.Now+requestInterval, len(c.node.World.Regions)
 	for index := range c.node.World.Cells {
 		cell := &c.node.World.Cells[index]
 		unanswered := slices.DeleteFunc(slices.Clone(cell.Shards), func(shard topology.ShardID) bool { return progress.answeredShards[shard] })
 		if len(unanswered) == 0 {
 			continue
 		}
-		progress.isComplete = false
+		progress.completeRegionCount = 0
 		_, isPending := progress.pendingAnswers[cell.Name]
 		switch {
 		case isPending || c.node.Unreachable.Contains(cell.Region):

@@ -67,6 +67,10 @@ func (r *Reachability) SetWorld(world *topology.World, now time.Duration) {
 			}
 		}
 	}
+	for len(r.regions) < len(world.Regions) {
+		// An added region is silent until its nodes have started.
+		r.regions = append(r.regions, regionHealth{confirmedAt: now - unreachableTimeout - 1, silentAt: now})
+	}
 	for index := range r.regions {
 		if region := topology.RegionID(index); region != r.ownRegion {
 			r.regions[index].setNodes(world.ListRegionNodes(region), int(r.self), now)

@@ -39,7 +39,7 @@ func (r *Router) startCall(call *rpc.Call) {
 	r.startedCallCount++
 	switch {
 	case !r.node.World.Regions.HasShard(call.Shard):
-		r.FailCall(call, command.CodeInvalidArgument)
+		r.FailCall(call, command.CodeUnavailable) // The caller may know of an added region before this node does.
 	case r.callCount > maxCallCount:
 		r.FailCall(call, command.CodeOverloaded)
 	case !r.config.PrepareCall(call):

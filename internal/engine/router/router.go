@@ -105,11 +105,8 @@ func New(config Config) *Router {
 
 // InstallWorld follows a change of the node's World and peers, and keeps what the routes and links have learned.
 func (r *Router) InstallWorld() {
-	if r.routes == nil {
-		r.regions = make([]regionPath, len(r.node.World.Regions))
-		for _, region := range r.node.World.Regions {
-			r.routes = append(r.routes, make([]route, region.ShardCount))
-		}
+	for _, region := range r.node.World.Regions[len(r.routes):] {
+		r.routes, r.regions = append(r.routes, make([]route, region.ShardCount)), append(r.regions, regionPath{})
 	}
 	previousLinks, candidates := r.links, map[*topology.Cell][]topology.NodeID{}
 	r.links = map[topology.NodeID]*link{}

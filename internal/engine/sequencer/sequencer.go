@@ -203,6 +203,7 @@ func (s *Sequencer) Propose(isTick bool) {
 	builder := &s.shared.builder
 	builder.Reset()
 	builder.Version = max(s.node.World.GetClusterVersion(), s.summary.Version)
+	builder.AddRegions(replica.GetState(), s.node.World.Regions)
 	s.replica.Check.AddToEntry(builder)
 	if now-s.acknowledgementsLoggedAt >= health.TickInterval/2 {
 		s.acknowledgementsLoggedAt = now

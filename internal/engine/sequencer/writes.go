@@ -39,7 +39,7 @@ type keyLookup struct {
 // AcceptCall queues a call that has reached its shard's leader.
 func (s *Sequencer) AcceptCall(call *rpc.Call) {
 	switch {
-	case s.summary.IsHalted:
+	case s.summary.IsHalted || s.summary.IsJoining:
 		s.router.FailCall(call, command.CodeUnavailable)
 	case !s.replica.Check.HasSeenService() || !s.node.Time.CanDateEntries():
 		// The first entry after a start of the cell follows the checks of divergence and date, and decides whether the shard halts.

@@ -115,7 +115,8 @@ func (e *Engine) observeReplica(replica *replica) {
 	if replica.sequencer != nil && (status.Leader != e.node.ID || status.Term != replica.sequencer.GetTerm()) {
 		e.resignLeadership(replica)
 	}
-	if replica.sequencer == nil && status.IsServing && isIdle {
+	// A node whose topology lacks a region of the log has no route for the outbox. Gossip brings that topology.
+	if replica.sequencer == nil && status.IsServing && isIdle && len(replica.Worker.GetState().GetLayout()) <= len(e.node.World.Regions) {
 		replica.sequencer = sequencer.New(&e.sequencers, &replica.Replica, status.Term)
 		e.router.AddSequencer(replica.shard, status.Term, replica.sequencer)
 		replica.divergence.BeginTerm(replica.sequencer.ReleaseWithheldMessages)

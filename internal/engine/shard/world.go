@@ -2,7 +2,6 @@ package shard
 
 import (
 	"encoding/json"
-	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -42,7 +41,7 @@ func (e *Engine) PublishWorld(world *topology.World) {
 // come from different worlds. So a topology change never undoes a finalization.
 func (e *Engine) adoptWorld(world *topology.World) {
 	clusterVersion := max(world.GetClusterVersion(), e.node.World.GetClusterVersion())
-	if world.GetRank() <= e.node.WorldRank&(1<<topologyRankBits-1) {
+	if world.GetRank() <= e.node.WorldRank&(1<<topologyRankBits-1) || !world.Regions.Extends(e.node.World.Regions) {
 		world = e.node.World
 	}
 	if world = world.WithClusterVersion(clusterVersion); world == e.node.World {
@@ -99,7 +98,7 @@ func (e *Engine) receiveWorld(decoder *wire.Decoder) {
 func (e *Engine) readWorld(decoder *wire.Decoder) *topology.World {
 	world := new(topology.World)
 	if json.Unmarshal(decoder.ReadBytes(), world) != nil || world.Validate() != nil ||
-		world.Epoch != e.node.World.Epoch || !slices.Equal(world.Regions, e.node.World.Regions) {
+		world.Epoch != e.node.World.Epoch || !world.Regions.Extends(e.node.World.Regions) && !e.node.World.Regions.Extends(world.Regions) {
 		decoder.Fail()
 		return nil
 	}

@@ -71,10 +71,10 @@ type Summary struct {
 	// NextDeadline is that of the earliest timer, or zero.
 	NextDeadline hlc.Timestamp
 	// EntryDelay is economy.State.GetEntryDelay.
-	EntryDelay          time.Duration
-	Version             format.Version
-	CatalogRevision     uint64
-	IsInitial, IsHalted bool
+	EntryDelay                     time.Duration
+	Version                        format.Version
+	CatalogRevision                uint64
+	IsInitial, IsHalted, IsJoining bool
 	// StagedRegions are the destinations of transfers that wait for a heal.
 	StagedRegions topology.RegionSet
 	// ProposalIndex is the index of the last applied entry that was passed to AddProposal.
@@ -207,6 +207,7 @@ func (w *Worker) Synchronize() (hasApplied bool) {
 	w.hasApplied, w.summary = false, Summary{
 		Timestamp: state.GetTimestamp(), CellTime: state.GetClock().Now, NextDeadline: state.GetNextDeadline(), EntryDelay: state.GetEntryDelay(),
 		Version: state.GetVersion(), CatalogRevision: state.GetCatalog().GetRevision(), IsInitial: state.IsInitial(), IsHalted: state.IsHalted(),
+		IsJoining:     state.IsJoining(),
 		StagedRegions: state.Outbox().GetStagedRegions(), ProposalIndex: w.proposalIndex,
 	}
 	return true

@@ -91,7 +91,7 @@ func (o *Observer) checkConfirmation(name string, target *register, source contr
 		return other.value != source.value && other.invokedAt <= source.completedAt && other.completedAt >= source.invokedAt
 	})
 	for _, shard := range o.layout.ListShards() {
-		if slices.Contains(source.response.UnconfirmedRegions, o.layout[shard.Region()].Name) {
+		if slices.Contains(source.response.UnconfirmedRegions, o.layout[shard.Region()].Name) || source.invokedAt < o.timelines[shard].joinedAt {
 			continue
 		}
 		entries := o.timelines[shard].listEntriesDuring(source.write)

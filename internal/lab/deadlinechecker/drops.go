@@ -56,7 +56,7 @@ func (o *Observer) checkConfirmedState(creator *timeline, id uint64) {
 		o.countCase("confirmed_drop_state")
 		for _, shard := range o.layout.ListShards() {
 			log := o.timelines[shard]
-			if log == creator {
+			if log == creator || confirming.appliedAt < log.joinedAt {
 				continue
 			}
 			actual := log.entries[log.findIndex(confirming.appliedAt)].drops[id]

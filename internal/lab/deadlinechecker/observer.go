@@ -54,18 +54,27 @@ type Report struct {
 // NewObserver returns an Observer that must see every entry of each shard of layout.
 func NewObserver(layout topology.Layout) *Observer {
 	o := &Observer{
-		layout: layout, timelines: map[topology.ShardID]*timeline{}, writesByRequest: map[*sunreachv1.WriteRequest]*write{},
+		timelines: map[topology.ShardID]*timeline{}, writesByRequest: map[*sunreachv1.WriteRequest]*write{},
 		report: Report{CaseCounts: map[string]int{}},
 	}
-	for _, shard := range layout.ListShards() {
+	o.ExtendLayout(layout)
+	return o
+}
+
+// ExtendLayout precedes the first entry that has an added region.
+func (o *Observer) ExtendLayout(layout topology.Layout) {
+	for _, shard := range layout.ListShards()[o.layout.CountShards():] {
 		o.timelines[shard] = &timeline{shard: shard, entries: []entry{{}}, listings: map[uint64][]listingChange{}}
 	}
-	return o
+	o.layout = layout
 }
 
 // RecordEntry follows the first application of an entry, by any replica, at trueTime.
 func (o *Observer) RecordEntry(state *economy.State, output *economy.Output, trueTime hlc.Timestamp) {
-	o.timelines[state.GetShard()].appendEntry(state.GetView(), output, trueTime, o.frozenCandidates)
+	log := o.timelines[state.GetShard()]
+	if log.appendEntry(state.GetView(), output, trueTime, o.frozenCandidates); log.joinedAt == 0 && o.layout[log.shard.Region()].IsAdded && !state.IsJoining() {
+		log.joinedAt = trueTime
+	}
 }
 
 // RecordInvocation precedes each attempt of request.

@@ -86,6 +86,8 @@ type listingChange struct {
 
 // timeline is one shard's log. Its first entry is the state before any.
 type timeline struct {
+	// joinedAt is zero, or the true time from which a shard of an added region has served.
+	joinedAt hlc.Timestamp
 	shard    topology.ShardID
 	entries  []entry
 	listings map[uint64][]listingChange
@@ -153,7 +155,7 @@ func readDrops(view economy.View) map[uint64]dropState {
 			auctionDuration: time.Duration(source.AuctionDurationMilliseconds) * time.Millisecond,
 			isConfirmed:     isTracked && view.Drops.IsCreator(source) && len(unconfirmedRegions) == 0,
 		}
-		if source.Draw != nil && source.Options.IncludesRegion(view.Shard.Region()) {
+		if source.Draw != nil && source.IncludesRegion(view.Layout, view.Shard.Region()) {
 			state.entryDuration, state.takesEntries = time.Duration(source.Options.EntryDurationMilliseconds)*time.Millisecond, source.Draw.IsOpen()
 		}
 		drops[id] = state

@@ -52,6 +52,7 @@ func (s *simulation) runControls() {
 	if s.world.GetClusterVersion() < format.Latest {
 		s.scheduleFinalization(duration * 2 / 3)
 	}
+	faults.scheduleRegionAddition(workload, duration)
 	if s.runFor(duration); s.random.drawBool(0.05) {
 		faults.repeatGaps()
 	}

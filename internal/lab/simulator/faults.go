@@ -178,7 +178,9 @@ func (f *faultInjector) scheduleStep(delay time.Duration, step func()) {
 }
 
 func (f *faultInjector) listMachines(matches func(*machine) bool) []*machine {
-	return slices.DeleteFunc(slices.Clone(f.machines), func(candidate *machine) bool { return candidate.isReplaced || !matches(candidate) })
+	return slices.DeleteFunc(slices.Clone(f.machines), func(candidate *machine) bool {
+		return candidate.isReplaced || candidate.lacksDirectory || !matches(candidate)
+	})
 }
 
 func (f *faultInjector) listRegionPeers(target *machine) []*machine {

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/executor"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -53,6 +54,8 @@ type machine struct {
 	refusesConnections bool
 	// isReplaced means that the machine has left the topology for good, alone or with its cell.
 	isReplaced bool
+	// lacksDirectory is set for a machine of an added region until the operator has its directory.
+	lacksDirectory bool
 	// initialVersion is that of the topology in the machine's first directory.
 	initialVersion   uint64
 	clockOffset      time.Duration
@@ -79,15 +82,15 @@ func (m *machine) openLog() (*wal.Log, error) {
 	return wal.Open(m.disk.files, logDirectory, wal.Options{SegmentSizeBytes: m.segmentSizeBytes})
 }
 
-func (m *machine) bootstrapDisk() {
+func (m *machine) bootstrapDisk(world *topology.World, initialCatalog *catalog.Catalog) {
 	log, err := m.openLog()
 	m.requireNoError(err)
-	m.requireNoError(replication.Bootstrap(log, m.disk.store, m.id, m.world, shard.NewGenesisSource(m.world.Regions, m.catalog)))
+	m.requireNoError(replication.Bootstrap(log, m.disk.store, m.id, world, shard.NewGenesisSource(world.Regions, initialCatalog)))
 }
 
 // startProcess does what node.Run does, unless the node is running.
 func (m *machine) startProcess() {
-	if m.process != nil || m.isReplaced {
+	if m.process != nil || m.isReplaced || m.lacksDirectory {
 		return
 	}
 	m.logger.Info("starting", "node", m.id)

@@ -46,9 +46,13 @@ const (
 func newNetwork(s *simulation) *network {
 	n := &network{simulation: s, links: map[[2]topology.NodeID]*link{}, impairments: map[*machine]*impairment{}}
 	for range s.world.Regions {
-		n.regionLatencies = append(n.regionLatencies, s.random.drawDuration(20*time.Millisecond, 62*time.Millisecond))
+		n.addRegion()
 	}
 	return n
+}
+
+func (n *network) addRegion() {
+	n.regionLatencies = append(n.regionLatencies, n.random.drawDuration(20*time.Millisecond, 62*time.Millisecond))
 }
 
 func (n *network) getLink(from, to *machine) *link {

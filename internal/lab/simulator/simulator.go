@@ -79,6 +79,7 @@ type simulation struct {
 
 	// world is the latest topology that the operator has published.
 	world              *topology.World
+	initialVersion     format.Version
 	catalogFile        []byte
 	catalog            *catalog.Catalog
 	tuning             replication.Tuning
@@ -122,6 +123,7 @@ func Run(options Options) *Result {
 		workload, faults := newWorkload(s), newFaultInjector(s)
 		workload.start(duration)
 		faults.start(duration)
+		faults.scheduleRegionAddition(workload, duration)
 		if options.initialVersion < format.Latest {
 			s.scheduleFinalization(duration)
 		}
@@ -278,6 +280,10 @@ func (o Options) drawRegions(random source) []topology.RegionSpecification {
 	return regions
 }
 
+func (s *simulation) recordSetup() {
+	s.recorder.RecordSetup(history.Setup{Layout: s.world.Regions, Catalog: s.catalogFile, ClusterVersion: s.initialVersion})
+}
+
 func (s *simulation) buildWorld(regions []topology.RegionSpecification, initialVersion format.Version) {
 	var err error
 	s.world, err = topology.BuildWorld(regions)
@@ -300,11 +306,12 @@ func (s *simulation) buildWorld(regions []topology.RegionSpecification, initialV
 	s.logger.Info("world", "regions", s.world.Regions, "cell_count", len(s.world.Cells), "tuning", s.tuning)
 
 	s.recorder = history.NewRecorder(&s.historyBuffer)
-	s.recorder.RecordSetup(history.Setup{Layout: s.world.Regions, Catalog: s.catalogFile, ClusterVersion: s.world.GetClusterVersion()})
+	s.initialVersion = initialVersion
+	s.recordSetup()
 	s.writer, s.network = s.recorder.NewWriter(), newNetwork(s)
 	for _, node := range s.world.ListNodes() {
 		added := s.addMachine(node.ID)
-		added.bootstrapDisk()
+		added.bootstrapDisk(s.world, s.catalog)
 		s.scheduleAfter(s.random.drawDuration(0, 50*time.Millisecond), added.startProcess)
 	}
 }

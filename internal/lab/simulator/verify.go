@@ -181,7 +181,8 @@ func (s *simulation) startAudit(auditor *audit.Auditor, done func(*audit.Report,
 		}
 	}
 	var replicas []audit.Replica
-	for _, shard := range s.world.Regions.ListShards() {
+	layout := s.world.Regions
+	for _, shard := range layout.ListShards() {
 		for _, member := range s.listShardMachines(shard) {
 			if process := member.process; process != nil {
 				process.post(func() {
@@ -194,7 +195,7 @@ func (s *simulation) startAudit(auditor *audit.Auditor, done func(*audit.Report,
 			}
 		}
 	}
-	s.scheduleAfter(cutDelay+captureTimeout, func() { done(s.finishAudit(auditor, replicas, cut)) })
+	s.scheduleAfter(cutDelay+captureTimeout, func() { done(s.finishAudit(auditor, replicas, layout, cut)) })
 }
 
 func newAuditReplica(shard topology.ShardID, node topology.NodeID, index uint64, snapshot kv.Snapshot) audit.Replica {
@@ -203,11 +204,11 @@ func newAuditReplica(shard topology.ShardID, node topology.NodeID, index uint64,
 	}}
 }
 
-func (s *simulation) finishAudit(auditor *audit.Auditor, replicas []audit.Replica, cut hlc.Timestamp) (*audit.Report, error) {
+func (s *simulation) finishAudit(auditor *audit.Auditor, replicas []audit.Replica, layout topology.Layout, cut hlc.Timestamp) (*audit.Report, error) {
 	for _, replica := range replicas {
 		s.requireNoError(auditor.AddReplica(replica))
 	}
-	return auditor.Finish(s.world.Regions, cut)
+	return auditor.Finish(layout, cut)
 }
 
 // auditUnderLoad checks conservation on a cut through the running workload and faults.

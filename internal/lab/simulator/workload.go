@@ -46,17 +46,22 @@ type player struct {
 
 func newWorkload(s *simulation) *workload {
 	w := &workload{simulation: s, lastBidders: map[uint64]*player{}, itemVersions: map[uint64]uint64{}}
-	for region, description := range s.world.Regions {
-		for account := range uint64(4 * description.ShardCount) {
-			created := &player{id: s.world.Regions.FormatPlayer(topology.PlayerID{Region: topology.RegionID(region), Account: account + 1})}
-			w.players = append(w.players, created)
-			w.startWrite(write{request: w.newRequest(created, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_Mint{Mint: &sunreachv1.Mint{
-				Reason: "seed", Amounts: []*sunreachv1.Amount{{Asset: "gold", Quantity: 1000}, {Asset: "gems", Quantity: 200}, {Asset: "ore", Quantity: 50}},
-			}}})})
-		}
+	for region := range topology.RegionID(len(s.world.Regions)) {
+		w.addPlayers(region)
 	}
 	s.awaitRecovery()
 	return w
+}
+
+// addPlayers starts the creation of the players of region.
+func (w *workload) addPlayers(region topology.RegionID) {
+	for account := range uint64(4 * w.world.Regions[region].ShardCount) {
+		created := &player{id: w.world.Regions.FormatPlayer(topology.PlayerID{Region: region, Account: account + 1})}
+		w.players = append(w.players, created)
+		w.startWrite(write{request: w.newRequest(created, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_Mint{Mint: &sunreachv1.Mint{
+			Reason: "seed", Amounts: []*sunreachv1.Amount{{Asset: "gold", Quantity: 1000}, {Asset: "gems", Quantity: 200}, {Asset: "ore", Quantity: 50}},
+		}}})})
+	}
 }
 
 func (w *workload) start(duration time.Duration) {

@@ -26,8 +26,7 @@ func (n *Node) Submit(calls []*rpc.Call) {
 
 // isLedByRegionPeer reports whether call would miss its leader's next commit round if it waited for this node's.
 func (n *Node) isLedByRegionPeer(call *rpc.Call) bool {
-	region, index := call.Shard.Region(), call.Shard.Index()
-	return region == n.region && index < len(n.leaders[region]) && n.GetLeader(call.Shard) != n.config.NodeID
+	return call.Shard.Region() == n.region && n.GetLeader(call.Shard) != n.config.NodeID
 }
 
 // GetQueueDelay returns how long inputs have recently waited for the event loop or for a leader's worker.
@@ -41,7 +40,7 @@ func (n *Node) GetCatalog() *catalog.Catalog { return n.catalog.Load() }
 
 // GetLeader returns the presumed leader of a shard, or zero.
 func (n *Node) GetLeader(id topology.ShardID) topology.NodeID {
-	return topology.NodeID(n.leaders[id.Region()][id.Index()].Load())
+	return topology.NodeID(n.leaders[id].Load())
 }
 
 // InspectShard calls inspect on the event loop with the local replica's state,

@@ -63,8 +63,8 @@ type Node struct {
 	// Copies of the Engine's state, for other goroutines.
 	world   atomic.Pointer[topology.World]
 	catalog atomic.Pointer[catalog.Catalog]
-	// leaders is indexed by region and shard index.
-	leaders [][]atomic.Uint32
+	// leaders is indexed by shard ID.
+	leaders [topology.MaxRegionCount * topology.MaxShardsPerRegion]atomic.Uint32
 }
 
 // Bootstrap writes the data directory of a node of a new world.
@@ -223,9 +223,6 @@ func newNode(config Config, world *topology.World, logger *slog.Logger) *Node {
 	if _, cell := world.FindNode(config.NodeID); cell != nil {
 		n.region = cell.Region
 	}
-	for _, region := range world.Regions {
-		n.leaders = append(n.leaders, make([]atomic.Uint32, region.ShardCount))
-	}
 	return n
 }
 
@@ -253,7 +250,7 @@ func (n *Node) newEngine(disk *storage.Disk, previousRun replication.RunSummary,
 		OnWorld:        n.installWorld,
 		OnCatalog:      n.installCatalog,
 		OnLeader: func(id topology.ShardID, leader topology.NodeID) {
-			n.leaders[id.Region()][id.Index()].Store(uint32(leader))
+			n.leaders[id].Store(uint32(leader))
 		},
 		OnCommit:        n.tracer.ObserveCommit,
 		OnForwardedCall: n.tracer.ObserveForwardedCall,

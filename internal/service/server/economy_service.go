@@ -116,7 +116,7 @@ func (e *economyService) GetRoutes(context.Context, *sunreachv1.GetRoutesRequest
 	indexNodes := make([][]topology.NodeID, len(world.Regions))
 	for id, region := range world.Regions {
 		indexNodes[id] = routing.ListIndexNodes(world, topology.RegionID(id))
-		routes.Regions = append(routes.Regions, &sunreachv1.RegionRoute{Name: region.Name, ShardCount: uint32(region.ShardCount)})
+		routes.Regions = append(routes.Regions, &sunreachv1.RegionRoute{Name: region.Name, ShardCount: uint32(region.ShardCount), Added: region.IsAdded})
 	}
 	for _, cell := range world.Cells {
 		region := routes.GetRegions()[cell.Region]

@@ -119,7 +119,7 @@ func (t *Translator) translateRegionWeights(weights []*sunreachv1.RegionWeight) 
 			if t.command.Drop.RegionWeights[id] > 0 {
 				t.failField("region_weights", " gives a share to region=%q, which regions excludes", region.Name)
 			}
-		case len(weights) > 0 && !namedRegions.Contains(id):
+		case len(weights) > 0 && !namedRegions.Contains(id) && !region.IsAdded: // Requests from before the addition stay valid.
 			t.failUnlessRecorded("region_weights", " has no weight for region=%q; name every region, with 0 for one that gets no share", region.Name)
 		}
 	}

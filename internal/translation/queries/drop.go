@@ -149,7 +149,7 @@ func (r *Reader) buildDrop(source *drop.Drop) *sunreachv1.Drop {
 		AuctionCount: terms.AuctionCount, Auction: buildAuctionTerms(&source.Auction), AuctionDurationMs: source.AuctionDurationMilliseconds,
 		AnnouncesAt: int64(source.GetAnnouncementTime()), LimitGroup: source.Options.LimitGroup,
 	}}
-	for index, region := range r.Layout {
+	for index, region := range r.Layout[:source.CountRegions(r.Layout)] {
 		if source.Options.Regions.Contains(topology.RegionID(index)) {
 			response.Terms.Regions = append(response.Terms.Regions, region.Name)
 		}

@@ -111,6 +111,8 @@ namespace Sunreach.V1
         public string Name { get; set; } = "";
         public uint ShardCount { get; set; }
         public List<NodeRoute> Nodes { get; set; } = new List<NodeRoute>();
+        /// <summary>The region was added to the running world, so it owns no order book.</summary>
+        public bool Added { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static RegionRoute Parse(string json) => Codecs.RegionRoute.Decode(JsonParser.ParseObject(json));
@@ -120,6 +122,7 @@ namespace Sunreach.V1
             json.Set("name", Codecs.String, Name);
             json.Set("shard_count", Codecs.UInt32, ShardCount);
             json.SetList("nodes", Codecs.NodeRoute, Nodes);
+            json.Set("added", Codecs.Boolean, Added);
         }
 
         internal override void ReadField(string name, object value)
@@ -129,6 +132,7 @@ namespace Sunreach.V1
                 case "name": Name = Codecs.String.Decode(value); break;
                 case "shard_count": ShardCount = Codecs.UInt32.Decode(value); break;
                 case "nodes": Nodes = Codecs.NodeRoute.DecodeList(value); break;
+                case "added": Added = Codecs.Boolean.Decode(value); break;
             }
         }
     }

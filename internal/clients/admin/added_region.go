@@ -1,0 +1,50 @@
+package admin
+
+import (
+	"fmt"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+// The shards of an added region start with a catalog of some revision, and then get every later one as a patch. An earlier
+// shard passes on only the patches that it applies after it has logged the region, and a new shard only those after its start. Neither
+// may skip a revision, so the catalog is read after CheckRegionLogged, and is used after CheckCatalogRevision.
+
+// CheckRegionLogged returns an error unless every shard of the regions before added has logged it.
+func (s *WorldStatus) CheckRegionLogged(added topology.RegionID) error {
+	return s.checkReplicas(s.World.Regions[:added], "logged the region", func(replica *sunreachv1.ReplicaStatus) bool {
+		return replica.RegionCount > uint32(added)
+	})
+}
+
+// CheckCatalogRevision returns an error unless every shard of the regions before added has the catalog of revision.
+func (s *WorldStatus) CheckCatalogRevision(added topology.RegionID, revision uint64) error {
+	return s.checkReplicas(s.World.Regions[:added], fmt.Sprintf("applied catalog revision %d", revision), func(replica *sunreachv1.ReplicaStatus) bool {
+		return replica.RegionCount > 0 && replica.CatalogRevision >= revision
+	})
+}
+
+// CheckRegionsJoined returns an error unless every shard knows that every region serves.
+func (s *WorldStatus) CheckRegionsJoined() error {
+	layout := s.World.Regions
+	return s.checkReplicas(layout, "seen region "+layout[len(layout)-1].Name+" join", func(replica *sunreachv1.ReplicaStatus) bool {
+		return int(replica.JoinedRegionCount) >= len(layout)
+	})
+}
+
+// checkReplicas requires a replica of each shard of layout that matches. A replica applies only committed entries, so any one proves what its shard has done.
+func (s *WorldStatus) checkReplicas(layout topology.Layout, action string, matches func(*sunreachv1.ReplicaStatus) bool) error {
+	hasMatch := map[topology.ShardID]bool{}
+	for _, node := range s.Nodes {
+		for _, replica := range node.Status.GetReplicas() {
+			hasMatch[topology.ShardID(replica.Shard)] = hasMatch[topology.ShardID(replica.Shard)] || matches(replica)
+		}
+	}
+	for _, shard := range layout.ListShards() {
+		if !hasMatch[shard] {
+			return fmt.Errorf("shard %s has not %s", layout.FormatShard(shard), action)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,102 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/admin"
+	"github.com/sulvane/sunreach/internal/economy/settings"
+)
+
+// addsRegion reports whether the operator adds a region during the faults of seed.
+func addsRegion(seed uint64) bool { return seed%7 == 3 }
+
+// regionAddition runs the steps of `sunreach topology add-region`. Unlike the other commands, it continues after the faults have stopped.
+type regionAddition struct {
+	*faultInjector
+	requests *workload
+	region   topology.RegionID
+	// genesis is the topology that has added the region.
+	genesis *topology.World
+}
+
+// scheduleRegionAddition starts the command within duration, if the seed has one.
+func (f *faultInjector) scheduleRegionAddition(requests *workload, duration time.Duration) {
+	if !addsRegion(f.result.Seed) {
+		return
+	}
+	a := &regionAddition{faultInjector: f, requests: requests}
+	requests.scheduleRequest(f.random.drawDuration(0, duration/2), func() { a.runWhen(a.isLatestVersionKnown, a.publishRegion) })
+}
+
+// runWhen keeps the run going until isReady holds, and then calls step.
+func (a *regionAddition) runWhen(isReady func() bool, step func()) {
+	if isReady() {
+		step()
+	} else {
+		a.requests.scheduleRequest(pollInterval, func() { a.runWhen(isReady, step) })
+	}
+}
+
+func (a *regionAddition) getWorldStatus() *admin.WorldStatus {
+	status := &admin.WorldStatus{World: a.world}
+	for _, member := range a.listMachines(func(member *machine) bool { return member.process != nil && !member.process.isPaused }) {
+		status.Nodes = append(status.Nodes, admin.NodeReport{Status: member.process.engine.GetStatus()})
+	}
+	return status
+}
+
+func (a *regionAddition) publishRegion() {
+	specification := topology.RegionSpecification{Name: "added", ShardCount: 1 + a.random.IntN(2), Machines: a.listSpareMachines(3)}
+	next, err := a.world.WithClusterVersion(format.Latest).AddRegion(specification)
+	a.requireNoError(err)
+	a.region, a.genesis = topology.RegionID(len(a.world.Regions)), next
+	a.logger.Info("adding a region", "region", a.region)
+	a.network.addRegion()
+	if a.observer != nil {
+		a.observer.ExtendLayout(next.Regions)
+	}
+	a.publishWorld(next)
+	a.recordSetup()
+	for _, node := range next.ListRegionNodes(a.region) {
+		a.addMachine(node.ID).lacksDirectory = true
+	}
+	a.runWhen(func() bool {
+		a.republishWorld()
+		return a.getWorldStatus().CheckRegionLogged(a.region) == nil && a.findCatalog() != nil
+	}, func() {
+		initial := a.findCatalog()
+		a.runWhen(func() bool { return a.getWorldStatus().CheckCatalogRevision(a.region, initial.GetRevision()) == nil }, func() { a.startRegion(initial) })
+	})
+}
+
+// findCatalog returns the catalog of the shard that orders its updates, or nil unless that has a leader which no replica is ahead of.
+func (a *regionAddition) findCatalog() *catalog.Catalog {
+	shard := settings.GetCatalogShard(a.world.Regions)
+	leader := a.findLeader(shard)
+	if leader == nil {
+		return nil
+	}
+	current := leader.process.engine.GetState(shard).GetCatalog()
+	if slices.ContainsFunc(a.getWorldStatus().Nodes, func(node admin.NodeReport) bool {
+		return slices.ContainsFunc(node.Status.Replicas, func(replica *sunreachv1.ReplicaStatus) bool { return replica.CatalogRevision > current.GetRevision() })
+	}) {
+		return nil
+	}
+	return current
+}
+
+func (a *regionAddition) startRegion(initial *catalog.Catalog) {
+	for _, node := range a.genesis.ListRegionNodes(a.region) {
+		added := a.machines[node.ID-1]
+		added.bootstrapDisk(a.genesis, initial)
+		added.lacksDirectory = false
+		a.requests.scheduleRequest(a.random.drawDuration(0, time.Second), added.startProcess)
+	}
+	a.requests.addPlayers(a.region)
+	a.runWhen(func() bool { return a.getWorldStatus().CheckRegionsJoined() == nil }, func() { a.result.EventCounts["region_added"]++ })
+}
