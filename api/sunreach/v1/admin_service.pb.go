@@ -806,8 +806,10 @@ type ReplicaStatus struct {
 	JoinedRegionCount uint32 `protobuf:"varint,301,opt,name=joined_region_count,json=joinedRegionCount,proto3" json:"joined_region_count,omitempty"`
 	// The number of updates in the replica's catalog.
 	CatalogRevision uint64 `protobuf:"varint,302,opt,name=catalog_revision,json=catalogRevision,proto3" json:"catalog_revision,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The same, and one more while a large update is arriving in parts.
+	StartedCatalogRevision uint64 `protobuf:"varint,303,opt,name=started_catalog_revision,json=startedCatalogRevision,proto3" json:"started_catalog_revision,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -1025,6 +1027,13 @@ func (x *ReplicaStatus) GetJoinedRegionCount() uint32 {
 func (x *ReplicaStatus) GetCatalogRevision() uint64 {
 	if x != nil {
 		return x.CatalogRevision
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetStartedCatalogRevision() uint64 {
+	if x != nil {
+		return x.StartedCatalogRevision
 	}
 	return 0
 }
@@ -2055,7 +2064,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x13has_discarded_shard\x18\x04 \x01(\bR\x11hasDiscardedShard\"5\n" +
 	"\tCodeCount\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\x96\b\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xd1\b\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12$\n" +
@@ -2087,7 +2096,8 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x10demoted_node_ids\x18d \x03(\rR\x0edemotedNodeIds\x12\"\n" +
 	"\fregion_count\x18\xac\x02 \x01(\rR\vregionCount\x12/\n" +
 	"\x13joined_region_count\x18\xad\x02 \x01(\rR\x11joinedRegionCount\x12*\n" +
-	"\x10catalog_revision\x18\xae\x02 \x01(\x04R\x0fcatalogRevision\"h\n" +
+	"\x10catalog_revision\x18\xae\x02 \x01(\x04R\x0fcatalogRevision\x129\n" +
+	"\x18started_catalog_revision\x18\xaf\x02 \x01(\x04R\x16startedCatalogRevision\"h\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
 	"\x13requests_per_second\x18\x02 \x01(\x01R\x11requestsPerSecond\x12\x1c\n" +

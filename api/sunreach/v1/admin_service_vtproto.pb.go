@@ -787,6 +787,13 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StartedCatalogRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartedCatalogRevision))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.CatalogRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CatalogRevision))
 		i--
@@ -2218,6 +2225,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	}
 	if m.CatalogRevision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CatalogRevision))
+	}
+	if m.StartedCatalogRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartedCatalogRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5059,6 +5069,25 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CatalogRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 303:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartedCatalogRevision", wireType)
+			}
+			m.StartedCatalogRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartedCatalogRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9384,6 +9413,25 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CatalogRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 303:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartedCatalogRevision", wireType)
+			}
+			m.StartedCatalogRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartedCatalogRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -6,8 +6,6 @@ import (
 	"net"
 	"regexp"
 	"strconv"
-
-	"github.com/sulvane/sunreach/internal/base/format"
 )
 
 // Names become directory names, metric labels and parts of player IDs.
@@ -70,8 +68,8 @@ func (w *World) Validate() error {
 	if err := errors.Join(w.GetClusterVersion().Check(), w.Regions.Validate()); err != nil {
 		return err
 	}
-	if last := w.Regions[len(w.Regions)-1]; last.IsAdded && w.GetClusterVersion() < format.Version4 {
-		return fmt.Errorf("adding region %q needs cluster version %d, but the world has %d; run `sunreach upgrade finalize`", last.Name, format.Version4, w.GetClusterVersion())
+	if err := w.checkAddedRegionVersion(); err != nil {
+		return err
 	}
 	validator := worldValidator{
 		layout: w.Regions, names: map[string]bool{}, addresses: map[string]bool{},

@@ -9,11 +9,17 @@ import (
 
 // The shards of an added region start with a catalog of some revision, and then get every later one as a patch. An earlier
 // shard passes on only the patches that it applies after it has logged the region, and a new shard only those after its start. Neither
-// may skip a revision, so the catalog is read after CheckRegionLogged, and is used after CheckCatalogRevision.
+// may skip a revision, so that catalog needs the revision that CheckRegionLogged returns, and must pass CheckCatalogRevision.
 
-// CheckRegionLogged returns an error unless every shard of the regions before added has logged it.
-func (s *WorldStatus) CheckRegionLogged(added topology.RegionID) error {
-	return s.checkReplicas(s.World.Regions[:added], "logged the region", func(replica *sunreachv1.ReplicaStatus) bool {
+// CheckRegionLogged returns an error unless every shard of the regions before added has logged it. It also
+// returns the latest catalog revision that any of them may have begun to apply before that.
+func (s *WorldStatus) CheckRegionLogged(added topology.RegionID) (minCatalogRevision uint64, err error) {
+	for _, node := range s.Nodes {
+		for _, replica := range node.Status.GetReplicas() {
+			minCatalogRevision = max(minCatalogRevision, replica.StartedCatalogRevision)
+		}
+	}
+	return minCatalogRevision, s.checkReplicas(s.World.Regions[:added], "logged the region", func(replica *sunreachv1.ReplicaStatus) bool {
 		return replica.RegionCount > uint32(added)
 	})
 }

@@ -59,6 +59,14 @@ func (r *Registers) startPartTimer() {
 	r.parts.timer = r.Timers.Add(flat.Timer{Deadline: r.parts.sendAt, Kind: apply.TimerCatalogPart})
 }
 
+// GetStartedCatalogRevision returns the catalog's revision, or the next one if some of its parts have been applied.
+func (r *Registers) GetStartedCatalogRevision() uint64 {
+	if r.parts.received != nil {
+		return r.Catalog.GetRevision() + 1
+	}
+	return r.Catalog.GetRevision()
+}
+
 // EndDelay follows a step back of the cell's time, which would otherwise delay the next part by its length.
 func (r *Registers) EndDelay() {
 	if r.parts.outgoing != nil {

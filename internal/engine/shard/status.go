@@ -107,7 +107,7 @@ func (e *Engine) describeReplica(source replication.ReplicaStatus) *sunreachv1.R
 		status.Outbox = e.describeOutbox(state.Outbox())
 		status.ClusterVersion, status.Ready = uint32(state.GetVersion()), status.Ready && !state.IsInitial() && !state.IsJoining()
 		status.RegionCount, status.JoinedRegionCount = uint32(len(state.GetLayout())), uint32(len(state.GetJoinedLayout()))
-		status.CatalogRevision = state.GetCatalog().GetRevision()
+		status.CatalogRevision, status.StartedCatalogRevision = state.GetCatalog().GetRevision(), state.GetView().Settings.GetStartedCatalogRevision()
 		if peer, isHalted := state.GetHaltCause(); isHalted {
 			status.HaltReason = fmt.Sprintf("it has lost entries whose effects shard %s has applied", e.node.World.Regions.FormatShard(peer))
 		}

@@ -1,10 +1,8 @@
 package simulator
 
 import (
-	"slices"
 	"time"
 
-	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -21,7 +19,9 @@ type regionAddition struct {
 	requests *workload
 	region   topology.RegionID
 	// genesis is the topology that has added the region.
-	genesis *topology.World
+	genesis            *topology.World
+	minCatalogRevision uint64
+	initialCatalog     *catalog.Catalog
 }
 
 // scheduleRegionAddition starts the command within duration, if the seed has one.
@@ -65,35 +65,36 @@ func (a *regionAddition) publishRegion() {
 	for _, node := range next.ListRegionNodes(a.region) {
 		a.addMachine(node.ID).lacksDirectory = true
 	}
-	a.runWhen(func() bool {
-		a.republishWorld()
-		return a.getWorldStatus().CheckRegionLogged(a.region) == nil && a.findCatalog() != nil
-	}, func() {
-		initial := a.findCatalog()
-		a.runWhen(func() bool { return a.getWorldStatus().CheckCatalogRevision(a.region, initial.GetRevision()) == nil }, func() { a.startRegion(initial) })
+	a.runWhen(a.isRegionLogged, func() {
+		a.runWhen(a.readCatalog, func() {
+			a.runWhen(func() bool {
+				return a.getWorldStatus().CheckCatalogRevision(a.region, a.initialCatalog.GetRevision()) == nil
+			}, a.startRegion)
+		})
 	})
 }
 
-// findCatalog returns the catalog of the shard that orders its updates, or nil unless that has a leader which no replica is ahead of.
-func (a *regionAddition) findCatalog() *catalog.Catalog {
-	shard := settings.GetCatalogShard(a.world.Regions)
-	leader := a.findLeader(shard)
-	if leader == nil {
-		return nil
-	}
-	current := leader.process.engine.GetState(shard).GetCatalog()
-	if slices.ContainsFunc(a.getWorldStatus().Nodes, func(node admin.NodeReport) bool {
-		return slices.ContainsFunc(node.Status.Replicas, func(replica *sunreachv1.ReplicaStatus) bool { return replica.CatalogRevision > current.GetRevision() })
-	}) {
-		return nil
-	}
-	return current
+func (a *regionAddition) isRegionLogged() bool {
+	a.republishWorld()
+	var err error
+	a.minCatalogRevision, err = a.getWorldStatus().CheckRegionLogged(a.region)
+	return err == nil
 }
 
-func (a *regionAddition) startRegion(initial *catalog.Catalog) {
+// readCatalog sets initialCatalog, and reports whether that is recent enough.
+func (a *regionAddition) readCatalog() bool {
+	shard := settings.GetCatalogShard(a.world.Regions)
+	leader := a.findLeader(shard)
+	if leader != nil {
+		a.initialCatalog = leader.process.engine.GetState(shard).GetCatalog()
+	}
+	return leader != nil && a.initialCatalog.GetRevision() >= a.minCatalogRevision
+}
+
+func (a *regionAddition) startRegion() {
 	for _, node := range a.genesis.ListRegionNodes(a.region) {
 		added := a.machines[node.ID-1]
-		added.bootstrapDisk(a.genesis, initial)
+		added.bootstrapDisk(a.genesis, a.initialCatalog)
 		added.lacksDirectory = false
 		a.requests.scheduleRequest(a.random.drawDuration(0, time.Second), added.startProcess)
 	}

@@ -21,10 +21,10 @@ type indexView struct {
 }
 
 func (s *Service) takeIndexView() indexView {
-	view := indexView{layout: s.layout, now: time.Now(), cellTime: s.backend.GetCellTime()}
+	view := indexView{layout: s.getLayout(), now: time.Now(), cellTime: s.backend.GetCellTime()}
 	view.silentRegions = s.getStaleRegions(view.now)
 	view.staleRegions = view.silentRegions
-	for region := range topology.RegionID(len(s.layout)) {
+	for region := range topology.RegionID(len(view.layout)) {
 		status := s.mirror.GetStatus(region)
 		if view.statuses[region], view.watermarks[region] = status, int64(status.Watermark); view.isWatermarkStale(region, status.Watermark) {
 			view.staleRegions = view.staleRegions.With(region)
@@ -77,7 +77,7 @@ func (v *indexView) listLaggingShards(regions topology.RegionSet, required *toke
 
 // observeChanges raises the token of a query that has read the index to cover everything that it has seen, the absence of closed listings included.
 func (s *Service) observeChanges(seen *requirement) {
-	for region := range topology.RegionID(len(s.layout)) {
+	for region := range topology.RegionID(len(s.getLayout())) {
 		if seen.regions.Contains(region) {
 			seen.token.Observe(uint8(region), int64(s.mirror.GetChangeTimestamp(region)))
 		}

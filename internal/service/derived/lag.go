@@ -105,7 +105,7 @@ func (s *Service) findRequirement(request *sunreachv1.ReadRequest) (required req
 	required.regions = math.MaxUint16
 	if search := request.GetSearchListings(); search != nil {
 		required.token, _ = token.Parse(search.GetConsistencyToken())
-		if region, exists := s.layout.FindRegion(search.GetRegion()); exists {
+		if region, exists := s.getLayout().FindRegion(search.GetRegion()); exists {
 			required.regions = topology.RegionSet(0).With(region)
 		}
 	} else if history := request.GetGetPriceHistory(); history != nil {
@@ -118,7 +118,7 @@ func (s *Service) findRequirement(request *sunreachv1.ReadRequest) (required req
 // token or older than maxIndexAge, and those of them that are older.
 func (s *Service) listUnmetRegions(required *requirement, index *watermarks, now time.Time) (unmet, old topology.RegionSet) {
 	oldestCurrent := int64(hlc.FromTime(now.Add(-maxIndexAge)))
-	for region := range topology.RegionID(len(s.layout)) {
+	for region := range topology.RegionID(len(s.getLayout())) {
 		if index[region] < oldestCurrent {
 			old = old.With(region)
 		} else if index[region] < required.token[region] {
@@ -129,7 +129,7 @@ func (s *Service) listUnmetRegions(required *requirement, index *watermarks, now
 }
 
 func (s *Service) getWatermarks() (local watermarks) {
-	for region := range topology.RegionID(len(s.layout)) {
+	for region := range topology.RegionID(len(s.getLayout())) {
 		local[region] = int64(s.mirror.GetStatus(region).Watermark)
 	}
 	return local
@@ -146,7 +146,7 @@ func (s *Service) isPeerBetter(required *requirement, local, peer *watermarks, m
 		unmet, peerUnmet, minLead = old, peerOld, minPeerLead
 	}
 	hasLead := false
-	for region := range topology.RegionID(len(s.layout)) {
+	for region := range topology.RegionID(len(s.getLayout())) {
 		if peer[region] == 0 {
 			return false
 		}
@@ -177,7 +177,7 @@ func (s *Service) findBetterPeer(required *requirement, minLead time.Duration) (
 // every required region has reached the token, or has stalled.
 func (s *Service) waitForToken(ctx context.Context, required *requirement, deadline time.Time) (isSettled bool) {
 	isSettled = true
-	for region := range topology.RegionID(len(s.layout)) {
+	for region := range topology.RegionID(len(s.getLayout())) {
 		if timestamp := hlc.Timestamp(required.token[region]); required.regions.Contains(region) {
 			status := s.mirror.WaitForTimestamp(ctx, region, timestamp, deadline)
 			isSettled = isSettled && !status.ShouldWait(timestamp, time.Now())
@@ -191,7 +191,7 @@ func (s *Service) isIndexReady(view *indexView, required *requirement) bool {
 	if unmet, _ := s.listUnmetRegions(required, &view.watermarks, view.now); unmet == 0 {
 		return true
 	}
-	for region := range topology.RegionID(len(s.layout)) {
+	for region := range topology.RegionID(len(view.layout)) {
 		if required.regions.Contains(region) && !view.statuses[region].HasReached(hlc.Timestamp(required.token[region])) {
 			return false
 		}
@@ -205,7 +205,7 @@ func (s *Service) isTokenImminent(view *indexView, required *requirement) (isImm
 	if _, old := s.listUnmetRegions(required, &view.watermarks, view.now); old != 0 {
 		return false
 	}
-	for region := range topology.RegionID(len(s.layout)) {
+	for region := range topology.RegionID(len(view.layout)) {
 		isImminent = isImminent || required.regions.Contains(region) && view.statuses[region].ShouldWait(hlc.Timestamp(required.token[region]), view.now)
 	}
 	return isImminent

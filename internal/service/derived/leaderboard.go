@@ -50,14 +50,14 @@ func (s *Service) getRankings(maxAge time.Duration) *worldRankings {
 	s.rankings.mutex.Lock()
 	defer s.rankings.mutex.Unlock()
 	now := time.Now()
-	if latest := s.rankings.latest; latest != nil && now.Sub(latest.mergedAt) < maxAge {
+	if latest := s.rankings.latest; latest != nil && now.Sub(latest.mergedAt) < maxAge && len(latest.regions) == len(s.getLayout()) {
 		return latest
 	}
 	world := &worldRankings{mergedAt: now}
 	var parts []leaderboard.Rankings
-	for region := range topology.RegionID(len(s.layout)) {
+	for region := range topology.RegionID(len(s.getLayout())) {
 		var previous regionRankings
-		if s.rankings.latest != nil {
+		if s.rankings.latest != nil && int(region) < len(s.rankings.latest.regions) {
 			previous = s.rankings.latest.regions[region]
 		}
 		world.regions = append(world.regions, s.mergeRegion(region, previous))
@@ -150,13 +150,13 @@ func (s *Service) readLeaderboard(ctx context.Context, request *sunreachv1.GetLe
 		}
 		query.Token.Observe(uint8(region), int64(regional.newestAsOf))
 		board.Regions = append(board.Regions, &sunreachv1.LeaderboardRegion{
-			Region: s.layout[region].Name, AsOf: int64(regional.asOf), Stale: staleRegions.Contains(region),
+			Region: s.getLayout()[region].Name, AsOf: int64(regional.asOf), Stale: staleRegions.Contains(region),
 		})
 	}
 	board.ConsistencyToken = query.Token.String()
 	for index, entry := range entries[:min(len(entries), query.Limit)] {
 		board.Entries = append(board.Entries, &sunreachv1.LeaderboardEntry{
-			Rank: uint32(index + 1), Player: s.layout.FormatPlayer(entry.Player), Score: entry.Score,
+			Rank: uint32(index + 1), Player: s.getLayout().FormatPlayer(entry.Player), Score: entry.Score,
 			Stale: staleRegions.Contains(entry.Player.Region),
 		})
 	}

@@ -91,7 +91,7 @@ func getSummaryRound(timestamp hlc.Timestamp) hlc.Timestamp {
 }
 
 func (s *Service) getSummaryOptions(region topology.RegionID) leaderboard.SummaryOptions {
-	return leaderboard.SummaryOptions{Floors: *s.floors.Load(), RegionShardCount: s.layout[region].ShardCount}
+	return leaderboard.SummaryOptions{Floors: *s.floors.Load(), RegionShardCount: s.getLayout()[region].ShardCount}
 }
 
 // OnApply implements worker.Observer.

@@ -24,7 +24,7 @@ import (
 func loadEmptyReplica(t *testing.T, service *Service, appliedIndex uint64) (onInstall func()) {
 	t.Helper()
 	store := kv.NewMemory()
-	store.Apply(economy.NewGenesis(0, service.layout, catalog.GetDefault()))
+	store.Apply(economy.NewGenesis(0, service.getLayout(), catalog.GetDefault()))
 	state, err := economy.Load(0, store)
 	if err != nil {
 		t.Fatal(err)

@@ -73,7 +73,7 @@ func (s *Service) AnswerSearches(ctx context.Context, calls []*rpc.Call, receive
 }
 
 func (b *searchBatch) translateSearches(ctx context.Context, calls []*rpc.Call) {
-	translator, isComplete := protocol.Translator{Layout: b.layout, Catalog: b.getCatalog()}, b.isIndexComplete()
+	translator, isComplete := protocol.Translator{Layout: b.getLayout(), Catalog: b.getCatalog()}, b.isIndexComplete()
 	b.view = b.takeIndexView()
 	for _, call := range calls {
 		request := call.Query.GetSearchListings()
@@ -124,7 +124,7 @@ func (b *searchBatch) answerWaitingSearches(ctx context.Context, deadline time.T
 func (b *searchBatch) findEarliestTokens() *[topology.MaxRegionCount]hlc.Timestamp {
 	var earliest [topology.MaxRegionCount]hlc.Timestamp
 	for index := range b.waiting {
-		for region := range topology.RegionID(len(b.layout)) {
+		for region := range topology.RegionID(len(b.view.layout)) {
 			required := hlc.Timestamp(b.waiting[index].Token[region])
 			if b.waiting[index].Regions.Contains(region) && !b.view.statuses[region].HasReached(required) && (earliest[region] == 0 || required < earliest[region]) {
 				earliest[region] = required
@@ -165,7 +165,7 @@ func (b *searchBatch) executeReadySearches(takePage func(index int)) (answeredCo
 		b.queries = append(b.queries, &query.Query)
 	}
 	assets, fields := b.backend.GetCatalog(), &b.encoder.fields
-	fields.Watermarks = b.view.watermarks[:len(b.layout)]
+	fields.Watermarks = b.view.watermarks[:len(b.view.layout)]
 	return b.index.Search(b.queries, func(index int, page search.Page) {
 		query := &b.ready[index]
 		seen := query.getRequirement()

@@ -51,12 +51,13 @@ type Backend interface {
 
 // Service is a node's derived data. It is a worker.Observer, and is safe for concurrent use.
 type Service struct {
-	layout  topology.Layout
+	// layout has the regions that queries cover.
+	layout  atomic.Pointer[topology.Layout]
 	backend Backend
 	logger  *slog.Logger
 	index   *search.Index
 	mirror  *feed.Mirror
-	// publishers has an element for each shard of the world, and is never modified.
+	// publishers has an element for each shard of the initial layout, and is never modified.
 	publishers map[topology.ShardID]*publisher
 	// floors and role are never nil.
 	floors                             atomic.Pointer[leaderboard.Rankings]
@@ -75,7 +76,8 @@ type Service struct {
 
 // New returns an empty Service. It uses backend only after Start and in queries.
 func New(layout topology.Layout, backend Backend, logger *slog.Logger) *Service {
-	s := &Service{layout: layout, backend: backend, logger: logger, publishers: map[topology.ShardID]*publisher{}}
+	s := &Service{backend: backend, logger: logger, publishers: map[topology.ShardID]*publisher{}}
+	s.layout.Store(&layout)
 	s.role.Store(&role{})
 	s.floors.Store(&leaderboard.Rankings{})
 	s.index = search.NewIndex(layout)
@@ -166,14 +168,16 @@ func runPeriodically(ctx context.Context, interval time.Duration, task func(now 
 	}
 }
 
+func (s *Service) getLayout() topology.Layout { return *s.layout.Load() }
+
 func (s *Service) newTranslator() *protocol.Translator {
-	return &protocol.Translator{Layout: s.layout, Catalog: s.getCatalog()}
+	return &protocol.Translator{Layout: s.getLayout(), Catalog: s.getCatalog()}
 }
 
 // getStaleRegions returns the regions that are unreachable or whose feed is silent.
 func (s *Service) getStaleRegions(now time.Time) topology.RegionSet {
 	stale := s.backend.GetUnreachableRegions()
-	for region := range topology.RegionID(len(s.layout)) {
+	for region := range topology.RegionID(len(s.getLayout())) {
 		if now.Sub(s.mirror.GetStatus(region).AdvancedAt) > silenceThreshold {
 			stale = stale.With(region)
 		}
@@ -186,7 +190,7 @@ func (s *Service) addRegionNames(previous []string, regions topology.RegionSet) 
 	if regions == 0 {
 		return previous
 	}
-	for id, region := range s.layout {
+	for id, region := range s.getLayout() {
 		if regions.Contains(topology.RegionID(id)) || slices.Contains(previous, region.Name) {
 			names = append(names, region.Name)
 		}

@@ -12,12 +12,12 @@ func (s *Service) AddStatus(status *sunreachv1.NodeStatus) {
 		return
 	}
 	status.IndexedListingCount = uint64(s.index.CountListings())
-	for region := range topology.RegionID(len(s.layout)) {
-		feedStatus := &sunreachv1.FeedStatus{Region: s.layout[region].Name}
+	for region := range topology.RegionID(len(s.getLayout())) {
+		feedStatus := &sunreachv1.FeedStatus{Region: s.getLayout()[region].Name}
 		if watermark := s.mirror.GetStatus(region).Watermark; watermark != 0 && s.index.IsSearchable() {
 			feedStatus.Loaded, feedStatus.LagMs = true, max(0, s.backend.GetCellTime().Sub(watermark.Time()).Seconds()*1000)
 		}
-		for index := range s.layout[region].ShardCount {
+		for index := range s.getLayout()[region].ShardCount {
 			feedStatus.HasDiscardedShard = feedStatus.GetHasDiscardedShard() || s.mirror.IsDiscarded(topology.NewShardID(region, index))
 		}
 		status.Feeds = append(status.Feeds, feedStatus)

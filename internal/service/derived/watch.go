@@ -51,7 +51,7 @@ func (s *Service) observeIndex(target watchTarget) *observation {
 	if target.isDrop || !s.role.Load().isIndexNode {
 		return nil
 	}
-	owner := s.layout.GetShardMap().GetObjectShard(target.id)
+	owner := s.getLayout().GetShardMap().GetObjectShard(target.id)
 	view := s.takeIndexView()
 	document, exists := s.index.FindDocument(target.id)
 	listing := &sunreachv1.Listing{}
@@ -87,12 +87,12 @@ func (s *Service) readFromOwner(target watchTarget) *sunreachv1.ReadResponse {
 	request := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: target.id}}}
 	ctx, cancel := context.WithTimeout(context.Background(), ownerReadTimeout)
 	defer cancel()
-	call := &rpc.Call{Shard: s.layout.GetShardMap().GetObjectShard(target.id), Query: request}
+	call := &rpc.Call{Shard: s.getLayout().GetShardMap().GetObjectShard(target.id), Query: request}
 	if synchronous.ExecuteCall(ctx, s.backend, call) != nil {
 		return protocol.BuildReadError(command.CodeUnavailable, "the owner of id=%d did not answer within %v", target.id, ownerReadTimeout)
 	}
 	if call.Response == nil {
-		return &sunreachv1.ReadResponse{Error: protocol.BuildResultError(&call.Result, s.layout, s.backend.GetCatalog())}
+		return &sunreachv1.ReadResponse{Error: protocol.BuildResultError(&call.Result, s.getLayout(), s.backend.GetCatalog())}
 	}
 	return call.Response
 }

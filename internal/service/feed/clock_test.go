@@ -12,7 +12,7 @@ func TestLoadingExpiresByTheCellsTime(t *testing.T) {
 	for name, sourceOffset := range map[string]time.Duration{"right source": 0, "fast source": 30 * 24 * time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			cellTime := time.Unix(1_000_000_000, 0) // The wall clock is years ahead.
-			running := &service{Config: Config{GetCellTime: func() time.Time { return cellTime }}, mirror: &Mirror{regions: make([]regionFeed, 1)}}
+			running := &service{Config: Config{GetCellTime: func() time.Time { return cellTime }}, mirror: &Mirror{}}
 			isCurrent := func() bool {
 				return running.isLoadingCurrent(hlc.Timestamp(running.mirror.regions[0].loadingAt.Load()))
 			}

@@ -52,11 +52,11 @@ func (f *shardFeed) unlockLog() {
 // sources may write to it at once, in any order: it ignores what it already has.
 // It is safe for concurrent use.
 type Mirror struct {
-	layout     topology.Layout
-	view       View
-	regions    []regionFeed
-	shardCount int
-	retention  retention
+	// layout has the regions whose elements of regions are initialized.
+	layout    atomic.Pointer[topology.Layout]
+	view      View
+	regions   [topology.MaxRegionCount]regionFeed
+	retention retention
 	// isHoldingHistory is set while a region may have to resume after a partition.
 	isHoldingHistory atomic.Bool
 	// published is signaled when a local replica has published an entry.
@@ -66,18 +66,21 @@ type Mirror struct {
 // NewMirror returns an empty Mirror in front of view. Its logs together retain
 // about retainedSizeBytes, or more if that is less than retentionDuration of changes.
 func NewMirror(layout topology.Layout, view View, retainedSizeBytes int) *Mirror {
-	mirror := &Mirror{
-		layout:     layout,
-		view:       view,
-		regions:    make([]regionFeed, len(layout)),
-		shardCount: len(layout.ListShards()),
-		retention:  newRetention(retainedSizeBytes / len(layout.ListShards())),
-		published:  make(chan struct{}, 1),
-	}
-	for index, region := range layout {
-		mirror.regions[index].initialize(region.ShardCount)
-	}
+	mirror := &Mirror{view: view, retention: newRetention(retainedSizeBytes / layout.CountShards()), published: make(chan struct{}, 1)}
+	mirror.layout.Store(&topology.Layout{})
+	mirror.ExtendLayout(layout)
 	return mirror
+}
+
+// GetLayout returns the regions that the Mirror accepts.
+func (m *Mirror) GetLayout() topology.Layout { return *m.layout.Load() }
+
+// ExtendLayout adds the further regions of layout, which the View must accept already. Its calls must not overlap.
+func (m *Mirror) ExtendLayout(layout topology.Layout) {
+	for region := len(m.GetLayout()); region < len(layout); region++ {
+		m.regions[region].initialize(layout[region].ShardCount)
+	}
+	m.layout.Store(&layout)
 }
 
 func (m *Mirror) getShard(shard topology.ShardID) *shardFeed {
@@ -107,7 +110,7 @@ func (m *Mirror) Publish(shard topology.ShardID, previousIndex uint64, position 
 
 // Receive adds an update. It keeps the Data of a snapshot, and copies any other.
 func (m *Mirror) Receive(update Update) error {
-	if !m.layout.HasShard(update.Shard) {
+	if !m.GetLayout().HasShard(update.Shard) {
 		return fmt.Errorf("feed update has unknown shard=%v", update.Shard)
 	}
 	feed := m.getShard(update.Shard)

@@ -87,7 +87,7 @@ func (s *service) readSubscription(link *connection) (subscription, error) {
 	if err != nil {
 		return subscription{}, err
 	}
-	return decodeSubscription(message, s.mirror.layout)
+	return decodeSubscription(message, s.mirror.GetLayout())
 }
 
 func (s *sender) sendUpdates(ctx context.Context) (err error) {
@@ -185,7 +185,7 @@ func (s *sender) scheduleSnapshotPart() {
 	if s.HasSpareCapacity != nil && s.HasSpareCapacity() {
 		sizeBytes /= spareCapacityFactor
 	}
-	bytesPerSecond := max(minSnapshotBytesPerSecond, receivedSnapshotBytesPerSecond*len(s.cursors)/s.mirror.shardCount)
+	bytesPerSecond := max(minSnapshotBytesPerSecond, receivedSnapshotBytesPerSecond*len(s.cursors)/s.mirror.GetLayout().CountShards())
 	connectionDelay := time.Duration(sizeBytes) * time.Second / time.Duration(bytesPerSecond)
 	s.partTimer.Reset(max(connectionDelay, s.snapshotLimiter.ReserveN(time.Now(), sizeBytes).Delay()))
 }

@@ -71,9 +71,6 @@ func Run(ctx context.Context, mirror *Mirror, config Config) {
 	defer running.group.Wait()
 	defer config.Listener.Close()
 	running.group.Go(func() { running.acceptSubscribers(ctx) })
-	for region := range mirror.regions {
-		running.group.Go(func() { running.applyRegion(ctx, topology.RegionID(region)) })
-	}
 	if _, cell := config.GetWorld().FindNode(config.Node); cell != nil {
 		running.group.Go(func() { running.flushLocalChanges(ctx, cell.Region) })
 	}
@@ -144,8 +141,13 @@ func (s *service) superviseRoutes(ctx context.Context) {
 	var world *topology.World
 	var supervisors []*routeSupervisor
 	var holdsHistoryUntil time.Time
+	appliedRegionCount := 0
 	for {
-		if current := s.GetWorld(); current != world {
+		for layout := s.mirror.GetLayout(); appliedRegionCount < len(layout); appliedRegionCount++ {
+			region := topology.RegionID(appliedRegionCount)
+			s.group.Go(func() { s.applyRegion(ctx, region) })
+		}
+		if current := s.GetWorld(); current != world && len(current.Regions) <= appliedRegionCount {
 			world = current
 			supervisors = s.replaceRoutes(ctx, supervisors, ComputeRoutes(world, s.Node))
 		}

@@ -36,7 +36,7 @@ type subscriber struct {
 func (s *service) startSubscriber(ctx context.Context, source topology.NodeID, shards []topology.ShardID) *subscriber {
 	ctx, stop := context.WithCancel(ctx)
 	region := shards[0].Region()
-	started := &subscriber{service: s, source: source, shards: shards, stop: stop, updateCounts: make([]atomic.Int64, s.mirror.layout[region].ShardCount)}
+	started := &subscriber{service: s, source: source, shards: shards, stop: stop, updateCounts: make([]atomic.Int64, s.mirror.GetLayout()[region].ShardCount)}
 	s.group.Go(func() {
 		for ctx.Err() == nil {
 			err := started.receiveUpdates(ctx)
@@ -103,7 +103,7 @@ func (s *subscriber) readBatches(link *connection) error {
 		if err != nil {
 			return err
 		}
-		if update.Shard.Region() != regionID || !mirror.layout.HasShard(update.Shard) {
+		if update.Shard.Region() != regionID || !mirror.GetLayout().HasShard(update.Shard) {
 			return fmt.Errorf("feed update has shard=%v, expected one of region=%d", update.Shard, regionID)
 		}
 		switch update.Kind {

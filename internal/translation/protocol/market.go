@@ -63,6 +63,9 @@ func (t *Translator) parseToken(text string) token.Token {
 	if err != nil {
 		t.failField("consistency_token", ": %v", err)
 	}
+	if later := parsed[len(t.Layout):]; len(later) > 0 && slices.Max(later) != 0 {
+		t.failWithCode(command.CodeUnavailable, "consistency_token", " covers an added region that this node has not loaded yet")
+	}
 	return parsed
 }
 
