@@ -118,11 +118,6 @@ func TestPoolMatchesModel(t *testing.T) {
 			if random.IntN(10) == 0 {
 				pool.Clear(vector)
 				clear(expected)
-				*vector = pool.Build(random.IntN(keyCount), func() (key, value int) {
-					key, value = len(expected), random.Int()
-					expected[key] = value
-					return key, value
-				})
 			}
 			for index := range vectors {
 				checkVector(t, &pool, vectors[index], models[index], random.IntN(keyCount))

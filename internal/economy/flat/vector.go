@@ -13,8 +13,6 @@ const (
 	// blockGranularity, so a block needs no capacity field.
 	blockGranularity = 4
 	maxBlockLength   = 64
-	// blockChunkBits is the logarithm of the number of blocks in a class's first chunks.
-	blockChunkBits = 6
 )
 
 // Vector is an ordered map whose entries live in a Pool. The zero value is
@@ -37,16 +35,8 @@ func (v Vector) isLarge() bool { return v.length > maxBlockLength }
 //
 // A value pointer is valid until the next Put, Delete or Clear on its Vector.
 type Pool[K cmp.Ordered, V any] struct {
-	classes     [maxBlockLength / blockGranularity]blockClass[K, V]
+	classes     [maxBlockLength / blockGranularity]blockClass[Entry[K, V]]
 	directories Slab[[]leaf[K]]
-}
-
-// blockClass holds the blocks of one capacity.
-type blockClass[K cmp.Ordered, V any] struct {
-	chunks     [][]Entry[K, V]
-	blockCount uint32
-	free       Array[uint32]
-	allocator  Allocator[Entry[K, V]]
 }
 
 // leaf is one non-empty block of a large Vector.
@@ -63,9 +53,7 @@ func (p *Pool[K, V]) getBlock(block Vector) []Entry[K, V] {
 		return nil
 	}
 	classIndex := getClassIndex(block.length)
-	chunkIndex, offset := locateInChunks(uint(block.handle), blockChunkBits)
-	start := uint32(offset) * (classIndex + 1) * blockGranularity
-	return p.classes[classIndex].chunks[chunkIndex][start : start+block.length]
+	return p.classes[classIndex].getTail(block.handle, (classIndex+1)*blockGranularity)[:block.length]
 }
 
 func (p *Pool[K, V]) allocateBlock(length uint32) Vector {
@@ -73,15 +61,7 @@ func (p *Pool[K, V]) allocateBlock(length uint32) Vector {
 		return Vector{}
 	}
 	classIndex := getClassIndex(length)
-	class := &p.classes[classIndex]
-	if class.free.Len() > 0 {
-		return Vector{handle: class.free.Pop(), length: length}
-	}
-	if chunkIndex, offset := locateInChunks(uint(class.blockCount), blockChunkBits); offset == 0 {
-		class.chunks = append(class.chunks, class.allocator.Allocate(getChunkLength(chunkIndex, blockChunkBits)*int(classIndex+1)*blockGranularity))
-	}
-	class.blockCount++
-	return Vector{handle: class.blockCount - 1, length: length}
+	return Vector{handle: p.classes[classIndex].allocateBlock((classIndex+1)*blockGranularity, 0), length: length}
 }
 
 func (p *Pool[K, V]) freeBlock(block Vector) {
@@ -181,21 +161,6 @@ func (p *Pool[K, V]) Put(vector *Vector, key K) *V {
 		*leaves = slices.Insert(*leaves, index+1, upper)
 	}
 	return p.insertIntoBlock(&(*leaves)[searchLeaves(*leaves, key)].block, key)
-}
-
-// Build returns a vector of length entries, which readEntry returns in
-// ascending order of their keys.
-func (p *Pool[K, V]) Build(length int, readEntry func() (K, V)) Vector {
-	vector := p.allocateBlock(uint32(min(length, maxBlockLength)))
-	entries := p.getBlock(vector)
-	for index := range entries {
-		entries[index].Key, entries[index].Value = readEntry()
-	}
-	for range length - len(entries) {
-		key, value := readEntry()
-		*p.Put(&vector, key) = value
-	}
-	return vector
 }
 
 func (p *Pool[K, V]) insertIntoBlock(block *Vector, key K) *V {

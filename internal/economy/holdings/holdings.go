@@ -45,8 +45,7 @@ type Holdings struct {
 	held flat.SparseArray[Sum]
 
 	extensions flat.Slab[playerExtension]
-	stacks     flat.Pool[catalog.AssetID, packedQuantity]
-	quantities quantityStore
+	stacks     flat.PackedPool
 	sums       flat.Pool[catalog.AssetID, Sum]
 	idSets     flat.Pool[uint64, struct{}]
 	counts     flat.Pool[uint64, uint32]
@@ -109,10 +108,12 @@ type ScoreChange struct {
 
 // AddSales adds to the ScoreSales of seller, whose change has begun.
 func (h *Holdings) AddSales(seller *Player, currency catalog.AssetID, price int64) {
-	stored := h.stacks.Put(&h.editExtension(seller).sales, currency)
-	previous := h.quantities.unpack(stored)
+	var position flat.PackedPosition
+	sales := &h.editExtension(seller).sales
+	h.stacks.Find(*sales, uint32(currency), &position)
+	previous := int64(position.Value)
 	total := previous + min(price, math.MaxInt64-previous)
-	h.quantities.pack(stored, total)
+	h.stacks.Set(sales, &position, uint64(total))
 	h.ScoreChanges = append(h.ScoreChanges, ScoreChange{seller.Key, currency, ScoreSales, previous, total})
 	h.recordActivity(seller, h.context.Shard.Region()) // The tokens of the seller's reads then cover the score.
 }
@@ -126,8 +127,8 @@ func (h *Holdings) ScanScores(cursor, maxPlayerCount int, visit func(ScoreChange
 				visit(ScoreChange{Account: owner.Key, Asset: currency, Kind: ScoreBalance, Value: balance})
 			}
 		}
-		for currency, total := range h.stacks.All(h.getExtension(owner).sales) {
-			visit(ScoreChange{Account: owner.Key, Asset: currency, Kind: ScoreSales, Value: h.quantities.unpack(total)})
+		for currency, total := range h.stacks.AllFrom(h.getExtension(owner).sales, 0) {
+			visit(ScoreChange{Account: owner.Key, Asset: catalog.AssetID(currency), Kind: ScoreSales, Value: int64(total)})
 		}
 	})
 }

@@ -3,7 +3,6 @@ package holdings
 import (
 	"iter"
 	"math"
-	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -27,7 +26,7 @@ func (h *Holdings) GetBalance(owner *Player, asset catalog.AssetID) int64 {
 	if owner == nil {
 		return 0
 	}
-	return h.quantities.unpack(h.stacks.Get(owner.Value.stacks, asset))
+	return int64(h.stacks.Get(owner.Value.stacks, uint32(asset)))
 }
 
 // takeAvailable returns the remaining balance.
@@ -36,11 +35,9 @@ func (h *Holdings) takeAvailable(owner *Player, amount *command.Amount) (remaini
 		h.idSets.Delete(&owner.Value.serials, amount.Serial)
 		return 0
 	}
-	balance := h.stacks.Get(owner.Value.stacks, amount.Asset)
-	if remaining = h.changeBalance(owner, amount.Asset, balance, -amount.Quantity); remaining == 0 {
-		h.stacks.Delete(&owner.Value.stacks, amount.Asset)
-	}
-	return remaining
+	var position flat.PackedPosition
+	h.stacks.Find(owner.Value.stacks, uint32(amount.Asset), &position)
+	return h.changeBalance(owner, amount.Asset, &position, -amount.Quantity)
 }
 
 func (h *Holdings) takeClaimable(owner *Player, amount *command.Amount) {
@@ -64,28 +61,25 @@ func (h *Holdings) putAvailable(owner *Player, amount *command.Amount, ignoresLi
 		h.AddToIndex(owner, index, amount.Serial)
 		return holding, 0
 	}
-	balance := h.stacks.Get(owner.Value.stacks, amount.Asset)
-	if !ignoresLimits && amount.Quantity > h.getHeadroom(owner, h.getAsset(amount.Asset), balance) {
+	var position flat.PackedPosition
+	h.stacks.Find(owner.Value.stacks, uint32(amount.Asset), &position)
+	if !ignoresLimits && amount.Quantity > h.getHeadroom(owner, h.getAsset(amount.Asset), int64(position.Value)) {
 		h.changeClaimable(owner, amount.Asset, amount.Quantity)
 		return ledger.HoldingClaimable, 0
 	}
-	if balance == nil {
-		balance = h.stacks.Put(&owner.Value.stacks, amount.Asset)
-	}
-	return ledger.HoldingAvailable, h.changeBalance(owner, amount.Asset, balance, amount.Quantity)
+	return ledger.HoldingAvailable, h.changeBalance(owner, amount.Asset, &position, amount.Quantity)
 }
 
 // GetHeadroom returns the greatest quantity of a currency or stackable item that
 // fits in the inventory. It is negative if the balance exceeds a lowered limit.
 func (h *Holdings) GetHeadroom(owner *Player, asset catalog.AssetID) int64 {
-	return h.getHeadroom(owner, h.getAsset(asset), h.stacks.Get(owner.Value.stacks, asset))
+	return h.getHeadroom(owner, h.getAsset(asset), h.GetBalance(owner, asset))
 }
 
-// getHeadroom takes a nil balance if the player has none of asset.
-func (h *Holdings) getHeadroom(owner *Player, asset *catalog.Asset, balance *packedQuantity) int64 {
+func (h *Holdings) getHeadroom(owner *Player, asset *catalog.Asset, balance int64) int64 {
 	switch {
-	case balance != nil:
-		return asset.BalanceLimit - h.quantities.unpack(balance)
+	case balance != 0:
+		return asset.BalanceLimit - balance
 	case asset.Kind == catalog.KindCurrency || h.HasFreeSlot(owner):
 		return asset.BalanceLimit
 	}
@@ -99,7 +93,7 @@ func (h *Holdings) hasFreeSlots(owner *Player, slotCount int) bool {
 	currencies := h.context.Currencies
 	freeCount := h.context.Catalog.GetRules().InventoryCapacity - owner.Value.stacks.Len() - owner.Value.serials.Len()
 	for index := 0; freeCount < slotCount && index < len(currencies); index++ {
-		if h.stacks.Get(owner.Value.stacks, currencies[index]) != nil {
+		if h.GetBalance(owner, currencies[index]) != 0 {
 			freeCount++ // A currency is in stacks, but uses no slot.
 		}
 	}
@@ -107,9 +101,13 @@ func (h *Holdings) hasFreeSlots(owner *Player, slotCount int) bool {
 }
 
 // changeBalance returns the new balance.
-func (h *Holdings) changeBalance(owner *Player, asset catalog.AssetID, stored *packedQuantity, change int64) int64 {
-	balance := h.quantities.unpack(stored) + change
-	h.quantities.pack(stored, balance)
+func (h *Holdings) changeBalance(owner *Player, asset catalog.AssetID, position *flat.PackedPosition, change int64) int64 {
+	balance := int64(position.Value) + change
+	if balance != 0 {
+		h.stacks.Set(&owner.Value.stacks, position, uint64(balance))
+	} else {
+		h.stacks.Delete(&owner.Value.stacks, position)
+	}
 	h.changeHeld(asset, change)
 	if h.getAsset(asset).Kind == catalog.KindCurrency {
 		h.ScoreChanges = append(h.ScoreChanges, ScoreChange{owner.Key, asset, ScoreBalance, balance - change, balance})
@@ -130,14 +128,18 @@ type Stack struct {
 
 // AppendStacks appends the first maxCount available stacks of owner from firstAsset on.
 func (h *Holdings) AppendStacks(stacks []Stack, owner *Player, firstAsset catalog.AssetID, maxCount int) []Stack {
-	h.stacks.VisitBlocks(&h.context.PrefetchQueue, owner.Value.stacks, firstAsset, maxCount, func(entries []flat.Entry[catalog.AssetID, packedQuantity]) {
-		stacks = slices.Grow(stacks, len(entries))[:len(stacks)+len(entries)]
-		added := stacks[len(stacks)-len(entries):]
-		for index := range added {
-			added[index] = Stack{entries[index].Key, h.quantities.unpack(&entries[index].Value)}
+	for asset, quantity := range h.stacks.AllFrom(owner.Value.stacks, uint32(firstAsset)) {
+		if maxCount--; maxCount < 0 {
+			break
 		}
-	})
+		stacks = append(stacks, Stack{catalog.AssetID(asset), int64(quantity)})
+	}
 	return stacks
+}
+
+// AppendPackedStacks is AppendStacks in the encoding of a flat.PackedMap. nextAsset is that of the following stack, or zero.
+func (h *Holdings) AppendPackedStacks(buffer []byte, owner *Player, firstAsset catalog.AssetID, maxCount int) (extended []byte, count int, nextAsset uint32) {
+	return h.stacks.AppendEntries(buffer, &h.context.PrefetchQueue, owner.Value.stacks, uint32(firstAsset), maxCount)
 }
 
 // ClaimableStacks iterates over the claimable currencies and stackable items, by asset ID.
@@ -158,8 +160,8 @@ func (h *Holdings) VisitInventories(visit func(Holding)) {
 		visitAmount := func(location Location, amount command.Amount) {
 			visit(Holding{Location: location, Player: h.context.GetPlayerID(owner.Key), Amount: amount})
 		}
-		for asset, quantity := range h.stacks.All(owner.Value.stacks) {
-			visitAmount(LocationAvailable, command.Amount{Asset: asset, Quantity: h.quantities.unpack(quantity)})
+		for asset, quantity := range h.stacks.AllFrom(owner.Value.stacks, 0) {
+			visitAmount(LocationAvailable, command.Amount{Asset: catalog.AssetID(asset), Quantity: int64(quantity)})
 		}
 		for asset, sum := range h.ClaimableStacks(owner) {
 			for quantity := range sum.Portions {

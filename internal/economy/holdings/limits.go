@@ -20,7 +20,7 @@ func (l Limits) Max(other Limits) Limits {
 func (h *Holdings) CountUsedSlots(owner *Player) int {
 	count := owner.Value.stacks.Len() + owner.Value.serials.Len()
 	for _, currency := range h.context.Currencies {
-		if h.stacks.Get(owner.Value.stacks, currency) != nil {
+		if h.GetBalance(owner, currency) != 0 {
 			count--
 		}
 	}

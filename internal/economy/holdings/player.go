@@ -18,7 +18,7 @@ type PlayerRecord struct {
 	// LedgerHead is the sequence number of the player's last ledger entry.
 	LedgerHead uint64
 	// stacks has the positive balances of currencies and stackable items.
-	stacks flat.Vector
+	stacks flat.PackedMap
 	// serials is IndexSerials, in Holdings.idSets.
 	serials flat.Vector
 	// extension is in Holdings.extensions, or zero until the player needs one.
@@ -52,7 +52,7 @@ type playerExtension struct {
 	// claimableStacks is in Holdings.sums.
 	claimableStacks flat.Vector
 	// sales has the lifetime proceeds by currency, in Holdings.stacks.
-	sales flat.Vector
+	sales flat.PackedMap
 	// counts is in Holdings.counts; see ChangeCount.
 	counts flat.Vector
 	// heldFunds is in Holdings.sums; see ChangeHeldFunds.

@@ -36,8 +36,8 @@ func (h *Holdings) loadPlayer(decoder *wire.Decoder, target *Player) {
 	readPlayerHeader(decoder, target)
 	value := &target.Value
 	value.stacks = h.loadStacks(decoder)
-	for asset, balance := range h.stacks.All(value.stacks) {
-		h.changeHeld(asset, h.quantities.unpack(balance))
+	for asset, balance := range h.stacks.AllFrom(value.stacks, 0) {
+		h.changeHeld(catalog.AssetID(asset), int64(balance))
 	}
 	if sales := h.loadStacks(decoder); sales.Len() > 0 {
 		h.editExtension(target).sales = sales
@@ -53,25 +53,19 @@ func (h *Holdings) loadPlayer(decoder *wire.Decoder, target *Player) {
 }
 
 // appendStacks stores each asset ID as its difference from the previous one.
-func (h *Holdings) appendStacks(buffer []byte, stacks flat.Vector) []byte {
-	buffer = binary.AppendUvarint(buffer, uint64(stacks.Len()))
-	var previous catalog.AssetID
-	for asset, quantity := range h.stacks.All(stacks) {
-		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(asset-previous)), uint64(h.quantities.unpack(quantity)))
-		previous = asset
-	}
+func (h *Holdings) appendStacks(buffer []byte, stacks flat.PackedMap) []byte {
+	buffer, _, _ = h.stacks.AppendEntries(binary.AppendUvarint(buffer, uint64(stacks.Len())), &h.context.PrefetchQueue, stacks, 0, stacks.Len())
 	return buffer
 }
 
-func (h *Holdings) loadStacks(decoder *wire.Decoder) flat.Vector {
-	var asset catalog.AssetID
-	return h.stacks.Build(decoder.ReadCount(), func() (_ catalog.AssetID, quantity packedQuantity) {
+func (h *Holdings) loadStacks(decoder *wire.Decoder) flat.PackedMap {
+	var asset uint32
+	return h.stacks.BuildMap(decoder.ReadCount(), func() (uint32, uint64) {
 		previous := asset
-		if asset += catalog.AssetID(decoder.ReadUvarint()); asset <= previous {
+		if asset += uint32(decoder.ReadUvarint()); asset <= previous {
 			decoder.Fail()
 		}
-		h.quantities.pack(&quantity, int64(decoder.ReadUvarint()))
-		return asset, quantity
+		return asset, decoder.ReadUvarint()
 	})
 }
 

@@ -19,7 +19,7 @@ func (h *Holdings) PrefetchPlayerRow(account uint64) *Player {
 
 // PrefetchPlayerRecord queues what reading all of owner starts with.
 func (h *Holdings) PrefetchPlayerRecord(owner *Player) {
-	h.stacks.Prefetch(&h.context.PrefetchQueue, owner.Value.stacks, 0)
+	h.stacks.PrefetchRoot(&h.context.PrefetchQueue, owner.Value.stacks)
 	prefetch.AddLine(&h.context.PrefetchQueue, h.getExtension(owner))
 }
 
@@ -64,7 +64,7 @@ func (h *Holdings) PrefetchAsset(asset catalog.AssetID) {
 func (h *Holdings) PrefetchInventory(owner *Player, asset catalog.AssetID, usesIndexes bool) {
 	queue := &h.context.PrefetchQueue
 	h.players.PrefetchDirtyMark(queue, owner)
-	if h.stacks.Prefetch(queue, owner.Value.stacks, asset); usesIndexes {
+	if h.stacks.Prefetch(queue, owner.Value.stacks, uint32(asset)); usesIndexes {
 		prefetch.AddLine(queue, h.getExtension(owner))
 	}
 }
@@ -80,6 +80,6 @@ func (h *Holdings) PrefetchActorIndexes(owner *Player, currency catalog.AssetID,
 // PrefetchSellerIndexes queues what a sale from a listing of seller uses.
 func (h *Holdings) PrefetchSellerIndexes(seller *Player, currency catalog.AssetID, listingID uint64) {
 	queue, extension := &h.context.PrefetchQueue, h.getExtension(seller)
-	h.stacks.Prefetch(queue, extension.sales, currency)
+	h.stacks.Prefetch(queue, extension.sales, uint32(currency))
 	h.idSets.Prefetch(queue, extension.indexes[IndexListings], listingID)
 }

@@ -28,22 +28,36 @@ func (r *Reader) fillInventoryPage(response *sunreachv1.Player, owner *holdings.
 ) (nextKey uint64) {
 	buffers, budget := &r.inventory, newPageBudget(pageSize)
 	buffers.rows, buffers.packedStacks = buffers.rows[:0], buffers.packedStacks[:0]
-	stacks := r.listStacks(owner, filter, firstKey, pageSize+1)
-	r.ObserveCatalog()
-	if addedIDs, isKnown := r.knownCatalogs.findAddedIDs(knownChecksum); isKnown {
-		stacks = r.packStacks(stacks, addedIDs, &budget)
-	} else {
-		stacks = r.encodeStacks(stacks, &budget)
-	}
-	if len(stacks) > 0 {
-		nextKey = uint64(stacks[0].Asset)
-	} else {
+	if nextKey = r.fillStacks(owner, filter, firstKey, knownChecksum, &budget); nextKey == 0 {
 		nextKey = r.encodeItems(owner, filter, firstKey, &budget)
 	}
 	if len(buffers.packedStacks) > 0 {
 		response.PackedStacks = r.arena.retainBytes(buffers.packedStacks)
 	}
 	return nextKey
+}
+
+// fillStacks returns the asset of the first stack that exceeds budget, or zero.
+func (r *Reader) fillStacks(owner *holdings.Player, filter []catalog.AssetID, firstKey, knownChecksum uint64, budget *pageBudget) (nextKey uint64) {
+	r.ObserveCatalog()
+	addedIDs, isKnown := r.knownCatalogs.findAddedIDs(knownChecksum)
+	if isKnown && len(addedIDs) == 0 && len(filter) == 0 && firstKey <= math.MaxUint32 {
+		// Stacks without names have the same encoding in memory and in Player.packed_stacks.
+		packed, count, nextAsset := r.Holdings.AppendPackedStacks(r.inventory.packedStacks, owner, catalog.AssetID(firstKey), budget.countUnnamedRows())
+		r.inventory.packedStacks = packed
+		budget.addUnnamedRows(count)
+		return uint64(nextAsset)
+	}
+	stacks := r.listStacks(owner, filter, firstKey, budget.rowCount+1)
+	if isKnown {
+		stacks = r.packStacks(stacks, addedIDs, budget)
+	} else {
+		stacks = r.encodeStacks(stacks, budget)
+	}
+	if len(stacks) == 0 {
+		return 0
+	}
+	return uint64(stacks[0].Asset)
 }
 
 // listStacks returns the stacks from firstKey on: those in filter or, if that is empty, the first maxCount.
@@ -66,7 +80,7 @@ func (r *Reader) packStacks(stacks []holdings.Stack, addedIDs []catalog.AssetID,
 	packed, previousID := r.inventory.packedStacks, catalog.AssetID(0)
 	for len(stacks) > 0 && !budget.isFull() {
 		// A run of stacks without a name ends at the budget, or at the next added asset.
-		run := stacks[:min(len(stacks), budget.rowCount, (budget.sizeBytes-1)/rowOverheadBytes+1)]
+		run := stacks[:min(len(stacks), budget.countUnnamedRows())]
 		if len(addedIDs) > 0 && addedIDs[0] < run[0].Asset {
 			index, _ := slices.BinarySearch(addedIDs, run[0].Asset)
 			addedIDs = addedIDs[index:]
@@ -85,7 +99,8 @@ func (r *Reader) packStacks(stacks []holdings.Stack, addedIDs []catalog.AssetID,
 		for _, stack := range run {
 			packed, previousID = grpccodec.AppendPackedStack(packed, uint32(stack.Asset-previousID), stack.Quantity), stack.Asset
 		}
-		stacks, budget.rowCount, budget.sizeBytes = stacks[len(run):], budget.rowCount-len(run), budget.sizeBytes-len(run)*rowOverheadBytes
+		stacks = stacks[len(run):]
+		budget.addUnnamedRows(len(run))
 	}
 	r.inventory.packedStacks = packed
 	return stacks

@@ -37,6 +37,15 @@ func (b *pageBudget) addRow(textSizeBytes int) {
 	b.rowCount, b.sizeBytes = b.rowCount-1, b.sizeBytes-rowOverheadBytes-textSizeBytes
 }
 
+// countUnnamedRows returns how many rows without a text fit in a budget that is not full.
+func (b *pageBudget) countUnnamedRows() int {
+	return min(b.rowCount, (b.sizeBytes-1)/rowOverheadBytes+1)
+}
+
+func (b *pageBudget) addUnnamedRows(count int) {
+	b.rowCount, b.sizeBytes = b.rowCount-count, b.sizeBytes-count*rowOverheadBytes
+}
+
 func getTextSize(amount *sunreachv1.Amount) int {
 	sizeBytes := len(amount.GetAsset()) + len(amount.GetAttributes())
 	for name := range amount.GetProperties() {

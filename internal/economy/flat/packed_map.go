@@ -1,0 +1,294 @@
+package flat
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/base/prefetch"
+)
+
+const (
+	// A lookup decodes half of a block, which has about 45 entries when it is full.
+	maxPackedBlockBytes    = 192
+	packedGranularityBytes = 16
+	// packedPaddingBytes lets a decoder load a word at any entry, and keeps the chunks aligned.
+	packedPaddingBytes  = 64
+	maxPackedEntryBytes = binary.MaxVarintLen32 + binary.MaxVarintLen64
+	// directorySizeMark is the size of a PackedMap that has a directory.
+	directorySizeMark = 0xff
+)
+
+// PackedMap is an ordered map from positive uint32 keys to uint64 values, whose entries live in a PackedPool.
+// An entry is two uvarints: the key's increase over the preceding key, and the value. That is half the size of
+// a Vector's, and a caller that stores or sends this encoding only copies it. The zero value is empty.
+type PackedMap struct {
+	// handle is a block's index in its class, or a handle in PackedPool.directories.
+	handle uint32
+	// shape is 256 times the number of entries, plus the block's size in bytes or directorySizeMark.
+	shape uint32
+}
+
+// Len returns the number of entries.
+func (m PackedMap) Len() int { return int(m.shape >> 8) }
+
+func (m PackedMap) getSizeBytes() int  { return int(uint8(m.shape)) }
+func (m PackedMap) hasDirectory() bool { return uint8(m.shape) == directorySizeMark }
+
+// packedLeaf is one non-empty block of a large PackedMap. Its first entry continues from the preceding leaf's lastKey.
+type packedLeaf struct {
+	lastKey uint32
+	block   PackedMap
+}
+
+// PackedPool stores the entries of many PackedMaps. A small one is one block, and a large one a directory of blocks.
+type PackedPool struct {
+	classes     [maxPackedBlockBytes / packedGranularityBytes]blockClass[byte]
+	directories Slab[[]packedLeaf]
+	// buffer holds a block while it changes its size.
+	buffer [maxPackedBlockBytes + 2*maxPackedEntryBytes + packedPaddingBytes]byte
+}
+
+func getPackedClass(sizeBytes int) (index int, capacity uint32) {
+	index = (sizeBytes - 1) / packedGranularityBytes
+	return index, uint32(index+1) * packedGranularityBytes
+}
+
+// getBlock returns the entries of block. The capacity of a non-empty result includes a padding.
+func (p *PackedPool) getBlock(block PackedMap) []byte {
+	if block.shape == 0 {
+		return nil
+	}
+	index, capacity := getPackedClass(block.getSizeBytes())
+	return p.classes[index].getTail(block.handle, capacity)[:block.getSizeBytes()]
+}
+
+// replaceBlock makes block a copy of entries, which must not alias it.
+func (p *PackedPool) replaceBlock(block *PackedMap, entries []byte, count int) {
+	previousIndex, _ := getPackedClass(block.getSizeBytes())
+	index, capacity := getPackedClass(len(entries))
+	if block.shape == 0 || count == 0 || index != previousIndex {
+		if block.shape != 0 {
+			p.classes[previousIndex].free.Append(block.handle)
+		}
+		if block.handle = 0; count > 0 {
+			block.handle = p.classes[index].allocateBlock(capacity, packedPaddingBytes)
+		}
+	}
+	block.shape = uint32(count<<8 | len(entries))
+	copy(p.getBlock(*block), entries)
+}
+
+func (p *PackedPool) getLeaves(source PackedMap) *[]packedLeaf {
+	return p.directories.Get(Handle(source.handle))
+}
+
+// searchPackedLeaves returns the first leaf that ends at or after key, or else the last, and the key that precedes it.
+func searchPackedLeaves(leaves []packedLeaf, key uint32) (index int, previousKey uint32) {
+	for high := len(leaves) - 1; index < high; {
+		if middle := (index + high) / 2; leaves[middle].lastKey < key {
+			index, previousKey = middle+1, leaves[middle].lastKey
+		} else {
+			high = middle
+		}
+	}
+	return index, previousKey
+}
+
+// skipEntry returns the increase of the entry at offset of a block, and the offsets of its value and its end.
+func skipEntry(block []byte, offset int) (increase uint32, valueOffset, end int) {
+	// The lengths are unpredictable, so the usual ones need no branch.
+	word := binary.LittleEndian.Uint64(block[offset : offset+8])
+	stopBits := ^word & 0x8080808080808080
+	if laterBits := stopBits & (stopBits - 1); laterBits != 0 && stopBits&0x808080 != 0 {
+		word &= stopBits ^ (stopBits - 1)
+		return uint32(word&0x7f | word>>1&0x3f80 | word>>2&0x1fc000), offset + bits.TrailingZeros64(stopBits)/8 + 1, offset + bits.TrailingZeros64(laterBits)/8 + 1
+	}
+	return skipLongEntry(block, offset)
+}
+
+func skipLongEntry(block []byte, offset int) (increase uint32, valueOffset, end int) {
+	longIncrease, increaseLength := binary.Uvarint(block[offset:])
+	_, valueLength := binary.Uvarint(block[offset+increaseLength:])
+	return uint32(longIncrease), offset + increaseLength, offset + increaseLength + valueLength
+}
+
+func decodeValue(encoded []byte) (value uint64) {
+	for index, digit := range encoded {
+		value |= uint64(digit&0x7f) << (7 * uint(index) & 63)
+	}
+	return value
+}
+
+// PackedPosition is where a key is in a PackedMap, or belongs. It is valid until that map changes.
+type PackedPosition struct {
+	// Value is zero unless IsFound.
+	Value   uint64
+	IsFound bool
+
+	key       uint32
+	leafIndex int
+	// The block's first entry with at least key has foundKey, and is in [start, end). Without one, those are the block's size.
+	previousKey, foundKey   uint32
+	start, valueOffset, end int
+	// index is the number of the block's entries before start.
+	index int
+}
+
+// Find sets position to that of key.
+func (p *PackedPool) Find(source PackedMap, key uint32, position *PackedPosition) {
+	var previousKey uint32
+	if position.leafIndex = 0; source.hasDirectory() {
+		leaves := *p.getLeaves(source)
+		position.leafIndex, previousKey = searchPackedLeaves(leaves, key)
+		source = leaves[position.leafIndex].block
+	}
+	block, start, index := p.getBlock(source), 0, 0
+	position.Value, position.IsFound, position.key, position.valueOffset, position.end = 0, false, key, len(block), len(block)
+	for ; start < len(block); index++ {
+		increase, valueOffset, end := skipEntry(block, start)
+		if foundKey := previousKey + increase; foundKey >= key {
+			if position.foundKey, position.valueOffset, position.end = foundKey, valueOffset, end; foundKey == key {
+				position.Value, position.IsFound = decodeValue(block[valueOffset:end]), true
+			}
+			break
+		}
+		previousKey, start = previousKey+increase, end
+	}
+	position.previousKey, position.start, position.index = previousKey, start, index
+}
+
+// Get returns the value of key, or zero.
+func (p *PackedPool) Get(source PackedMap, key uint32) uint64 {
+	var position PackedPosition
+	p.Find(source, key, &position)
+	return position.Value
+}
+
+func (p *PackedPool) getLeafBlock(source PackedMap, leafIndex int) PackedMap {
+	if source.hasDirectory() {
+		return (*p.getLeaves(source))[leafIndex].block
+	}
+	return source
+}
+
+// Set stores value at position.
+func (p *PackedPool) Set(target *PackedMap, position *PackedPosition, value uint64) {
+	block := p.getBlock(p.getLeafBlock(*target, position.leafIndex))
+	if position.IsFound {
+		if (bits.Len64(value|1)+6)/7 == position.end-position.valueOffset {
+			binary.PutUvarint(block[position.valueOffset:], value)
+			return
+		}
+		entries := binary.AppendUvarint(append(p.buffer[:0], block[:position.valueOffset]...), value)
+		p.replaceLeaf(target, position.leafIndex, append(entries, block[position.end:]...), 0)
+		return
+	}
+	entries := AppendPackedEntry(append(p.buffer[:0], block[:position.start]...), position.key-position.previousKey, value)
+	if position.start < len(block) {
+		entries = append(binary.AppendUvarint(entries, uint64(position.foundKey-position.key)), block[position.valueOffset:]...)
+	} else if target.hasDirectory() {
+		(*p.getLeaves(*target))[position.leafIndex].lastKey = position.key
+	}
+	p.replaceLeaf(target, position.leafIndex, entries, 1)
+}
+
+// AppendPackedEntry appends an entry in the encoding of a PackedMap.
+func AppendPackedEntry(buffer []byte, increase uint32, value uint64) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(increase)), value)
+}
+
+// Delete removes the entry at position, which must be found.
+func (p *PackedPool) Delete(target *PackedMap, position *PackedPosition) {
+	leafIndex, increase := position.leafIndex, position.key-position.previousKey
+	block := p.getBlock(p.getLeafBlock(*target, leafIndex))
+	if position.end == len(block) && target.hasDirectory() {
+		leaves := *p.getLeaves(*target)
+		if leaves[leafIndex].lastKey = position.previousKey; leafIndex+1 < len(leaves) {
+			p.replaceLeaf(target, leafIndex+1, appendRebased(p.buffer[:0], p.getBlock(leaves[leafIndex+1].block), 0, increase), 0)
+		}
+	}
+	p.replaceLeaf(target, leafIndex, appendRebased(append(p.buffer[:0], block[:position.start]...), block, position.end, increase), -1)
+}
+
+// appendRebased appends the entries of block from offset on, and adds to the increase of the first.
+func appendRebased(buffer, block []byte, offset int, addend uint32) []byte {
+	if offset == len(block) {
+		return buffer
+	}
+	increase, valueOffset, _ := skipEntry(block, offset)
+	return append(binary.AppendUvarint(buffer, uint64(increase+addend)), block[valueOffset:]...)
+}
+
+// replaceLeaf takes the entries of a block in buffer, and splits or removes the block as they need.
+// The block's lastKey, if it has one, must be that of entries.
+func (p *PackedPool) replaceLeaf(target *PackedMap, leafIndex int, entries []byte, countChange int) {
+	if !target.hasDirectory() {
+		if len(entries) <= maxPackedBlockBytes {
+			p.replaceBlock(target, entries, target.Len()+countChange)
+			return
+		}
+		lastKey, _, _ := skipEntries(entries, 0, len(entries))
+		handle, leaves := p.directories.Allocate()
+		*leaves = append(make([]packedLeaf, 0, 2), packedLeaf{lastKey, *target})
+		target.handle, target.shape = uint32(handle), target.shape|directorySizeMark
+	}
+	target.shape += uint32(countChange << 8)
+	leaves := p.getLeaves(*target)
+	count := (*leaves)[leafIndex].block.Len() + countChange
+	if len(entries) > maxPackedBlockBytes {
+		var lower packedLeaf
+		if leafIndex > 0 {
+			lower.lastKey = (*leaves)[leafIndex-1].lastKey
+		}
+		lowerSizeBytes, lowerCount := len(entries)/2, 0
+		if countChange > 0 && leafIndex == len(*leaves)-1 {
+			lowerSizeBytes = maxPackedBlockBytes - 2*maxPackedEntryBytes // Ascending insertions, as in a load, fill their blocks.
+		}
+		lower.lastKey, lowerSizeBytes, lowerCount = skipEntries(entries, lower.lastKey, lowerSizeBytes)
+		p.replaceBlock(&lower.block, entries[:lowerSizeBytes], lowerCount)
+		*leaves = slices.Insert(*leaves, leafIndex, lower)
+		leafIndex, entries, count = leafIndex+1, entries[lowerSizeBytes:], count-lowerCount
+	}
+	if p.replaceBlock(&(*leaves)[leafIndex].block, entries, count); count > 0 {
+		return
+	}
+	if *leaves = slices.Delete(*leaves, leafIndex, leafIndex+1); len(*leaves) == 1 {
+		remaining := (*leaves)[0].block
+		p.directories.Free(Handle(target.handle))
+		*target = remaining
+	}
+}
+
+// skipEntries skips the entries of block that start before minOffset.
+func skipEntries(block []byte, previousKey uint32, minOffset int) (lastKey uint32, end, count int) {
+	for lastKey = previousKey; end < minOffset; count++ {
+		var increase uint32
+		increase, _, end = skipEntry(block, end)
+		lastKey += increase
+	}
+	return lastKey, end, count
+}
+
+// Prefetch queues the block in which key belongs.
+func (p *PackedPool) Prefetch(queue *prefetch.Queue, source PackedMap, key uint32) {
+	if source.hasDirectory() {
+		leaves := *p.getLeaves(source)
+		index, _ := searchPackedLeaves(leaves, key)
+		source = leaves[index].block
+	}
+	prefetch.AddSlice(queue, p.getBlock(source))
+}
+
+// PrefetchRoot queues the block of a small map, or the directory of a large one, which Prefetch would wait for.
+func (p *PackedPool) PrefetchRoot(queue *prefetch.Queue, source PackedMap) {
+	if source.hasDirectory() {
+		leaves := *p.getLeaves(source)
+		prefetch.AddSlice(queue, leaves[:min(len(leaves), maxPrefetchedLeafCount)])
+	} else {
+		prefetch.AddSlice(queue, p.getBlock(source))
+	}
+}
+
+// maxPrefetchedLeafCount has about 1,500 entries.
+const maxPrefetchedLeafCount = 48
