@@ -17,6 +17,8 @@ type archiveGeneration struct {
 	// offsets locates each length-prefixed record in data.
 	offsets map[uint64]int
 	data    []byte
+	// hasDeletion says that the batch deletes archived records.
+	hasDeletion bool
 }
 
 // reset keeps the memory, unless a burst made it far larger than usual.
@@ -26,7 +28,7 @@ func (g *archiveGeneration) reset() {
 		*g = archiveGeneration{}
 	}
 	clear(g.offsets)
-	g.data = g.data[:0]
+	g.data, g.hasDeletion = g.data[:0], false
 }
 
 // ArchiveObject stores a copy of the last record of a closed object.
@@ -53,6 +55,7 @@ func (s *Store) FindArchived(id uint64) []byte {
 
 // DeleteArchived deletes the archived records from firstID up to, but excluding, endID.
 func (s *Store) DeleteArchived(firstID, endID uint64) {
+	s.nextArchive.hasDeletion = true
 	s.Next.DeleteRange(FormatArchiveKey(firstID), FormatArchiveKey(endID))
 }
 

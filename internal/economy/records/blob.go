@@ -7,11 +7,13 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/flat"
 )
 
-// blobChunk is 64 bytes, one cache line.
+const blobChunkSizeBytes = 64
+
+// blobChunk is one cache line.
 type blobChunk struct {
 	next   flat.Handle
 	length uint8
-	data   [59]byte
+	data   [blobChunkSizeBytes - 5]byte
 }
 
 // Blobs holds short byte strings without pointers, as chains of chunks.
@@ -19,6 +21,8 @@ type blobChunk struct {
 type Blobs struct {
 	chunks flat.Slab[blobChunk]
 }
+
+func (b *Blobs) getSizeBytes() int { return b.chunks.Len() * blobChunkSizeBytes }
 
 // Store copies data, and returns its handle.
 func (b *Blobs) Store(data []byte) (first flat.Handle) {

@@ -50,6 +50,7 @@ type Store struct {
 	sets []registeredSet
 	// nextArchive and runningArchive have the archived records of the batches of the same names.
 	nextArchive, runningArchive archiveGeneration
+	archiveCache                *ArchiveCache
 
 	keyBuffer   [10]byte
 	valueBuffer []byte
@@ -135,7 +136,9 @@ func (s *Store) WriteDirtyRows(queue *prefetch.Queue) *kv.Batch {
 
 // FinishCheckpoint says that the running checkpoint is readable on disk.
 func (s *Store) FinishCheckpoint() {
-	s.running = nil
+	if s.running = nil; s.runningArchive.hasDeletion {
+		s.DiscardArchiveCache()
+	}
 	s.runningArchive.reset()
 }
 

@@ -10,7 +10,7 @@ import (
 const (
 	// indexStepInterval limits an index that catches up to about a fifth of a core.
 	indexStepInterval = 10 * time.Millisecond
-	// A former leader keeps its index for indexRetention, because it usually leads again soon.
+	// A former leader keeps its index and its cache of archived records for indexRetention, because it usually leads again soon.
 	indexRetention = 10 * time.Minute
 	// leaderPageCount keeps in memory the ledger pages that are not indexed yet, and those of event streams that are a few seconds behind.
 	leaderPageCount = 2048
@@ -19,7 +19,7 @@ const (
 // ledgerIndexer runs the steps of a replica's chainindex.Index off the event loop, one at a time.
 type ledgerIndexer struct {
 	index *chainindex.Index
-	// isUsed says that a step has run since the index was cleared.
+	// isUsed says that this node has led the shard since the index was cleared.
 	isUsed, isRunning, isClosed bool
 	// ledAt is the last time at which this node led the shard.
 	nextStepAt, ledAt time.Duration
@@ -30,14 +30,15 @@ func (w *Worker) maintainLedgerIndex() {
 	indexer, node := &w.indexer, w.config.Node
 	if w.reads == nil {
 		if indexer.isUsed && node.Now-indexer.ledAt > indexRetention {
+			w.state.GetView().Records.DiscardArchiveCache()
 			w.clearLedgerIndex()
 		}
 		return
 	}
-	if indexer.ledAt = node.Now; indexer.isRunning || node.Now < indexer.nextStepAt || !indexer.index.NeedsStep() {
+	if indexer.isUsed, indexer.ledAt = true, node.Now; indexer.isRunning || node.Now < indexer.nextStepAt || !indexer.index.NeedsStep() {
 		return
 	}
-	indexer.isUsed, indexer.isRunning, indexer.nextStepAt = true, true, node.Now+indexStepInterval
+	indexer.isRunning, indexer.nextStepAt = true, node.Now+indexStepInterval
 	view, reader := w.state.Ledger().GetView(), w.GetReader()
 	var err error
 	node.Executor.Run(executor.QueueScan, func() { err = indexer.index.RunStep(&view, reader) }, func() {

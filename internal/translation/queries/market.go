@@ -89,13 +89,16 @@ func (r *Reader) queryListing(id uint64) (*sunreachv1.ReadResponse, DiskQuery) {
 	if report := r.Listings.EncodeReport(id); report != nil {
 		return r.getTemporaryFormatter().buildListingResponse(id, report, r.formatToken()), nil
 	}
-	formatter, consistencyToken := r.getFormatter(), strings.Clone(r.formatToken())
 	if !r.Listings.HasCreated(id) {
-		return r.delayLikeArchive(id, formatter.buildListingResponse(id, nil, consistencyToken))
+		return r.delayLikeArchive(id, r.getFormatter().buildListingResponse(id, nil, ""))
 	}
 	if owner := r.Shards.GetObjectShard(id); owner != r.Shard { // See PrepareDropLookup.
 		return protocol.BuildReadError(command.CodeUnavailable, "listing_id=%d exists, and belongs to shard %s", id, owner), nil
 	}
+	if report := r.findArchived(id); report != nil {
+		return r.getTemporaryFormatter().buildListingResponse(id, omitUnusedRecord(report), r.formatToken()), nil
+	}
+	formatter, consistencyToken := r.getFormatter(), strings.Clone(r.formatToken())
 	return r.queryArchive(id, func(report []byte) *sunreachv1.ReadResponse {
 		return formatter.buildListingResponse(id, report, consistencyToken)
 	})

@@ -18,7 +18,6 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
-	"github.com/sulvane/sunreach/internal/economy/records"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -44,6 +43,8 @@ type Reader struct {
 	knownCatalogs   knownCatalogs
 	// scannedIDs is the buffer of listIndexedIDs.
 	scannedIDs []uint64
+	// archivedRecord is the buffer of findArchived.
+	archivedRecord []byte
 	// bidCache is indexed by a hash of the account.
 	bidCache []cachedBids
 	// arena is &reusedArena during AppendResponse, and otherwise nil.
@@ -240,23 +241,40 @@ func buildPageTokenError(text string) *sunreachv1.ReadResponse {
 
 func formatPageToken(firstKey uint64) string { return strconv.FormatUint(firstKey, 10) }
 
+// findArchived returns nil unless the record of a closed object is in memory. That is valid until the next call.
+func (r *Reader) findArchived(id uint64) []byte {
+	if record := r.Records.FindArchived(id); record != nil {
+		return record
+	}
+	// Reads of a drop's auctions must take equal times; see delayLikeArchive.
+	if objectid.IsDropAuction(id) {
+		return nil
+	}
+	if r.archivedRecord = r.Records.GetArchiveCache().AppendRecord(r.archivedRecord[:0], id); len(r.archivedRecord) == 0 {
+		return nil
+	}
+	return r.archivedRecord
+}
+
+func omitUnusedRecord(record []byte) []byte {
+	if apply.IsUnusedRecord(record) {
+		return nil
+	}
+	return record
+}
+
 // queryArchive answers a read of a closed listing or trade. build gets nil if
 // the record is pruned.
 func (r *Reader) queryArchive(id uint64, build func(record []byte) *sunreachv1.ReadResponse) (*sunreachv1.ReadResponse, DiskQuery) {
-	buildUsed := func(record []byte) *sunreachv1.ReadResponse {
-		if apply.IsUnusedRecord(record) {
-			record = nil
-		}
-		return build(record)
+	if record := r.findArchived(id); record != nil {
+		return build(omitUnusedRecord(record)), nil
 	}
-	if record := r.Records.FindArchived(id); record != nil {
-		return buildUsed(record), nil
-	}
+	cache := r.Records.GetArchiveCache()
 	return nil, func(reader kv.Reader) (*sunreachv1.ReadResponse, error) {
-		record, err := reader.Get(records.FormatArchiveKey(id))
+		record, err := cache.ReadRecord(reader, id)
 		if err != nil {
 			return nil, err
 		}
-		return buildUsed(record), nil
+		return build(omitUnusedRecord(record)), nil
 	}
 }
