@@ -38,6 +38,7 @@ func (s *Sequencer) addMessages(builder *economy.EntryBuilder, commandCount int)
 	s.receiver.Dequeue(commandCount, s.shared.Workers.CountDrainingShards(s.replica.Worker, s.timestamp), func(batch outbox.Batch) {
 		builder.AddMessages(batch)
 		s.shared.Pacer.AddWork(batch.Count)
+		s.shared.Pacer.stepCount += batch.Count
 		if batch.Lane != outbox.LaneBacklog {
 			liveCount += batch.Count
 		}

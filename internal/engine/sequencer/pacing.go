@@ -13,8 +13,9 @@ const (
 	minBusyWorkCount = 2.5
 	maxIdleWorkCount = 1.5
 	maxWorkSample    = 8
-	// From amortizedWorkPerSecond a short round's frames, syncs and wake-ups cost little beside its work.
-	amortizedWorkPerSecond = 160_000
+	// From amortizedStepsPerSecond commands and messages, a long round's entries would be nearly full. Reads do
+	// not count: at any rate they are cheapest when clients align them to long rounds.
+	amortizedStepsPerSecond = 200_000
 
 	// Each probePeriod of the cell's time begins with probeDuration of short rounds, and then as much of long ones.
 	probePeriod   = 2 * time.Second
@@ -43,11 +44,13 @@ type Round struct {
 // so a steady load gets long ones. They stay short while that would save little, or would lower the throughput.
 type RoundPacer struct {
 	// workCount is the number of calls and messages since lastRoundAt.
-	workCount                   int
-	lastRoundAt                 time.Duration
-	workPerSecond, workPerRound float64
-	commitLatency               time.Duration
-	isBusy, isLong              bool
+	workCount int
+	// stepCount is the number of commands and messages that have been proposed since lastRoundAt.
+	stepCount                    int
+	lastRoundAt                  time.Duration
+	stepsPerSecond, workPerRound float64
+	commitLatency                time.Duration
+	isBusy, isLong               bool
 
 	// remainingProbeCount is positive while a recent probe has shown that the requests arrive at their own rate.
 	remainingProbeCount int
@@ -82,10 +85,10 @@ func (p *RoundPacer) RecordRound(round Round) {
 	elapsed := round.Now - p.lastRoundAt
 	p.updateAverages(elapsed, round.CommitLatency)
 	p.compareRates(elapsed, round.CellTime)
-	p.workCount, p.lastRoundAt = 0, round.Now
+	p.workCount, p.stepCount, p.lastRoundAt = 0, 0, round.Now
 
 	switch phase := round.CellTime % probePeriod; {
-	case round.HasRemainder || p.workPerSecond >= amortizedWorkPerSecond:
+	case round.HasRemainder || p.stepsPerSecond >= amortizedStepsPerSecond:
 		p.isLong = false
 	case p.commitLatency > 2*ShortRoundInterval:
 		// A caller misses the short rounds during a commit anyway, and fewer rounds relieve a cell that lacks CPU time.
@@ -98,7 +101,7 @@ func (p *RoundPacer) RecordRound(round Round) {
 }
 
 func (p *RoundPacer) updateAverages(elapsed, commitLatency time.Duration) {
-	p.workPerSecond = (p.workPerSecond*workTimeConstant.Seconds() + float64(p.workCount)) / (workTimeConstant + elapsed).Seconds()
+	p.stepsPerSecond = (p.stepsPerSecond*workTimeConstant.Seconds() + float64(p.stepCount)) / (workTimeConstant + elapsed).Seconds()
 	p.commitLatency += (min(commitLatency, 2*LongRoundInterval) - p.commitLatency) * min(elapsed, latencyTimeConstant) / latencyTimeConstant
 	sample := float64(p.workCount) * float64(p.GetInterval()) / float64(max(elapsed, p.GetInterval()))
 	p.workPerRound += (min(sample, maxWorkSample) - p.workPerRound) / 4

@@ -30,7 +30,9 @@ func runRounds(pacer *RoundPacer, duration time.Duration, load pacedLoad, round 
 		}
 		round.Now = pacer.lastRoundAt + interval
 		round.CellTime = time.Hour + round.Now
-		pacer.AddWork(load(interval))
+		workCount := load(interval)
+		pacer.AddWork(workCount)
+		pacer.stepCount += workCount
 		pacer.RecordRound(round)
 	}
 	return longShare
@@ -46,7 +48,7 @@ func TestRoundsAreLongWhereThatCostsNoThroughput(t *testing.T) {
 		"a few calls":    {newOpenLoop(100), Round{}, false},
 		"a small region": {newOpenLoop(1200), Round{}, true},
 		"a busy cell":    {newOpenLoop(80_000), Round{}, true},
-		"large rounds":   {newOpenLoop(2 * amortizedWorkPerSecond), Round{CommitLatency: time.Second}, false},
+		"large rounds":   {newOpenLoop(2 * amortizedStepsPerSecond), Round{CommitLatency: time.Second}, false},
 		"full entries":   {newOpenLoop(80_000), Round{HasRemainder: true}, false},
 		"eight callers":  {newClosedLoop(8), Round{}, false},
 		"a bulk job":     {newClosedLoop(500), Round{}, false},
@@ -57,6 +59,19 @@ func TestRoundsAreLongWhereThatCostsNoThroughput(t *testing.T) {
 		if longShare := runRounds(&pacer, 20*probePeriod, test.load, test.round); test.isLong && longShare < 0.9 || !test.isLong && longShare > 0.05 {
 			t.Errorf("%s: long_share=%.2f, expected is_long=%t", name, longShare, test.isLong)
 		}
+	}
+}
+
+func TestReadsAtAnyRateKeepLongRounds(t *testing.T) {
+	t.Parallel()
+	var pacer RoundPacer
+	load := func(interval time.Duration) int {
+		pacer.AddWork(int(10 * amortizedStepsPerSecond * interval.Seconds()))
+		return int(amortizedStepsPerSecond / 2 * interval.Seconds())
+	}
+	runRounds(&pacer, 2*probePeriod, load, Round{})
+	if longShare := runRounds(&pacer, 5*probePeriod, load, Round{}); longShare < 0.9 {
+		t.Errorf("long_share=%.2f, expected at least 0.9", longShare)
 	}
 }
 
@@ -77,7 +92,7 @@ func TestBurstIsNotTakenForAClosedLoop(t *testing.T) {
 	for offset := time.Duration(0); offset < probePeriod; offset += probeDuration {
 		var pacer RoundPacer
 		runRounds(&pacer, 2*probePeriod+offset, newOpenLoop(10_000), Round{})
-		runRounds(&pacer, time.Second, newOpenLoop(2*amortizedWorkPerSecond), Round{})
+		runRounds(&pacer, time.Second, newOpenLoop(2*amortizedStepsPerSecond), Round{})
 		if longShare := runRounds(&pacer, 2*probePeriod, newOpenLoop(10_000), Round{}); longShare < 0.9 {
 			t.Errorf("offset=%v: long_share=%.2f after a burst, expected at least 0.9", offset, longShare)
 		}

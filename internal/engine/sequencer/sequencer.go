@@ -210,6 +210,7 @@ func (s *Sequencer) Propose(isTick bool) {
 		s.sender.DrainAcknowledgements(builder.AddAcknowledgement)
 	}
 	calls := s.addCommands(builder)
+	s.shared.Pacer.stepCount += len(calls)
 	liveWorkCount := len(calls) + s.addMessages(builder, len(calls))
 	builder.AddEntropy(replica.GetState(), s.shared.FillEntropy)
 	builder.AddCellTime(s.advanceTime())

@@ -233,7 +233,7 @@ func (e *Engine) GetNextDeadline() time.Duration {
 		if leader.HasWork() {
 			deadline = min(deadline, e.nextCommitAt)
 		}
-		if leader.NeedsReport() {
+		if leader.NeedsReport() && e.node.SteadyInterval == 0 { // Otherwise the next round's cycle reports.
 			deadline = min(deadline, e.nextReportAt)
 		}
 	})

@@ -19,6 +19,8 @@ const (
 	recordSizeBytes = 16 << 10
 	// socketBatchSizeBytes is the size of a system call's write while more is queued.
 	socketBatchSizeBytes = 256 << 10
+	// maxInlineWriteSizeBytes is what a sender encrypts and writes in about the time of a wake-up.
+	maxInlineWriteSizeBytes = 32 << 10
 )
 
 // writeBuffers are shared by all connections, of which few write at once.
@@ -37,13 +39,22 @@ func (b *writeBuffers) writeHeader(header uint32) {
 	_, _ = b.records.Write(b.header[:])
 }
 
-// writeFrames writes a keepalive if frames is empty. A connection with chunks needs mayBlock.
+// canWriteInline reports whether writeFrames can write sizeBytes without mayBlock. No other write may be running.
+// Between regions that is a single live chunk, which never yields to another class or waits for a stripe.
+func (c *connection) canWriteInline(sizeBytes int) bool {
+	if c.chunks == nil {
+		return sizeBytes <= maxInlineWriteSizeBytes
+	}
+	return c.chunks.class <= ClassLive && sizeBytes <= maxChunkSizeBytes && !c.chunks.isStriping.Load()
+}
+
+// writeFrames writes a keepalive if frames is empty.
 func (c *connection) writeFrames(frames [][]byte, mayBlock bool) error {
 	buffers := writeBufferPool.Get().(*writeBuffers)
 	defer writeBufferPool.Put(buffers)
 	buffers.records.Reset(c)
-	// Chunks bypass the batch, because the time that each takes shows congestion.
-	if c.chunks == nil {
+	// Chunks that may block bypass the batch, because the time that each takes shows congestion.
+	if c.chunks == nil || !mayBlock {
 		c.socket.beginBatch(buffers.socket, mayBlock)
 	}
 	if len(frames) == 0 {

@@ -11,9 +11,6 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// maxInlineWriteSizeBytes is what a sender encrypts and writes in about the time of a wake-up.
-const maxInlineWriteSizeBytes = 32 << 10
-
 // link is the queue and the connection of one peer and class. Either node may
 // dial. A connection has one goroutine, which reads; the writer's goroutine runs
 // only while there is something that the sender has not written itself.
@@ -68,7 +65,7 @@ func (l *link) enqueueFrame(frame []byte) bool {
 // thread for it. It requires the mutex, and reports whether nothing is left to write.
 func (l *link) tryWriteQueue() bool {
 	current := l.getWritableConnection()
-	if l.hasWriter || current == nil || current.chunks != nil || l.queueSizeBytes > maxInlineWriteSizeBytes || !current.isEstablished.Load() {
+	if l.hasWriter || current == nil || !current.isEstablished.Load() || !current.canWriteInline(l.queueSizeBytes) {
 		return false
 	}
 	frames, sizeBytes := l.takeFrames()
