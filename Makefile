@@ -28,6 +28,7 @@ release:
 check-advisories:
 	GOTOOLCHAIN=auto go run golang.org/x/vuln/cmd/govulncheck@v1.11.0 $(GOVULNCHECK_FLAGS) ./cmd/... ./client/...
 
+# The tests of S3 start rclone 1.65 or later if it is on the PATH, and otherwise use a directory or are skipped.
 # On 2 cores the simulator's tests take longer than the default timeout.
 test:
 	go test -race -timeout 90m $(TEST_FLAGS) $(PACKAGES)

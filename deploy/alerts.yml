@@ -91,6 +91,18 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has no disk space for further writes."}
 
+      - alert: SunreachArchiveLagging
+        expr: sunreach_archive_lag_seconds > 60
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The archive lacks the last {{ $value | humanizeDuration }} of a shard that {{ $labels.instance }} leads."}
+
+      - alert: SunreachArchiveIncomplete
+        expr: sunreach_archive_enabled == 0 and on () max(sunreach_archive_enabled) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has no archive, although other nodes do."}
+
       - alert: SunreachNodeSlow
         expr: sunreach_node_slow == 1
         for: 5m

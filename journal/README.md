@@ -15,6 +15,7 @@ One file for each design decision: the problem, every option that was tried, its
 - [Restrictions on value in escrow](restrictions.md)
 - [Deadlines in open time](open-time.md)
 - [IDs that a client has rounded](rounded-ids.md)
+- [The continuous archive](archive.md)
 - [Identifiers after a restore](restore-identifiers.md)
 - [Resumable import](import.md)
 

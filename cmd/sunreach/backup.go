@@ -1,16 +1,21 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/durable"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/operator/backup"
 	"github.com/sulvane/sunreach/internal/operator/provision"
 	"github.com/sulvane/sunreach/internal/process/node"
+	"github.com/sulvane/sunreach/internal/service/archive"
 )
 
 type backupCommand struct {
@@ -49,17 +54,66 @@ func describeBackup(described *backup.Backup) string {
 }
 
 type restoreCommand struct {
-	Backup string `arg:"" type:"existingdir" help:"Directory written by backup."`
+	Source string     `arg:"" placeholder:"FILE" help:"A directory written by backup, or the archive.toml of an archive."`
+	Time   *time.Time `placeholder:"TIME" help:"With an archive: the time to restore, such as 2027-01-07T18:30:00Z (default: the latest)."`
 	directoryFlag
 	machineFlags
 	VerifyOnly bool `help:"Check the backup's checksums and audit its contents, and write nothing."`
 }
 
-func (c *restoreCommand) Run(ctx context.Context) error {
-	source, err := backup.Open(c.Backup)
+func (c *restoreCommand) Run(ctx context.Context) (err error) {
+	information, err := os.Stat(c.Source)
 	if err != nil {
 		return err
 	}
+	if !information.IsDir() {
+		return c.restoreArchive(ctx)
+	} else if c.Time != nil {
+		return fmt.Errorf("--time needs an archive's settings file, but %q is a directory", c.Source)
+	}
+	source, err := backup.Open(c.Source)
+	if err != nil {
+		return err
+	}
+	return c.restoreBackup(ctx, source)
+}
+
+// restoreArchive replays the archive into a temporary backup beside the new world's directory.
+func (c *restoreCommand) restoreArchive(ctx context.Context) (err error) {
+	source, err := archive.OpenFile(c.Source)
+	if err == nil && !c.VerifyOnly {
+		err = c.Directory.CheckEmpty()
+	}
+	if err != nil {
+		return err
+	}
+	microseconds, err := convertTimeArgument("--time", c.Time)
+	if err != nil {
+		return err
+	}
+	target, err := filepath.Abs(string(c.Directory))
+	if err == nil {
+		err = durable.CreateDirectory(filepath.Dir(target))
+	}
+	if err != nil {
+		return err
+	}
+	temporary, err := os.MkdirTemp(filepath.Dir(target), filepath.Base(target)+".partial")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(temporary)) }()
+	replayed, err := backup.CreateFromArchive(ctx, source, cmp.Or(hlc.Timestamp(microseconds), archive.Latest), filepath.Join(temporary, "backup"))
+	if err == nil {
+		err = c.restoreBackup(ctx, replayed)
+	}
+	if err == nil && !c.VerifyOnly {
+		fmt.Fprintln(standardOutput, "The new world has no archive until you run `sunreach archive enable` for it.")
+	}
+	return err
+}
+
+func (c *restoreCommand) restoreBackup(ctx context.Context, source *backup.Backup) error {
 	if c.VerifyOnly {
 		report, err := source.Audit()
 		if err != nil {

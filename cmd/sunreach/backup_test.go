@@ -37,6 +37,8 @@ type transferLoad struct {
 
 	mutex        sync.Mutex
 	acknowledged []*sunreachv1.WriteRequest
+	// timestamps has that of the entry that decided each of acknowledged.
+	timestamps map[*sunreachv1.WriteRequest]int64
 }
 
 func (l *transferLoad) connect(profilePath string) {
@@ -78,11 +80,12 @@ func (l *transferLoad) transferUntil(ctx context.Context) error {
 				Recipient: formatBackupPlayer(recipient), Amounts: []*sunreachv1.Amount{{Asset: "gold", Quantity: 1 + rand.Int64N(9)}},
 			}},
 		}
-		if err := l.send(request); err != nil {
+		response, err := l.getClient(request.Player).Write(l.t.Context(), request)
+		if err != nil {
 			return err
 		}
 		l.mutex.Lock()
-		l.acknowledged = append(l.acknowledged, request)
+		l.acknowledged, l.timestamps[request] = append(l.acknowledged, request), response.Timestamp
 		l.mutex.Unlock()
 	}
 	return nil
@@ -161,20 +164,8 @@ func TestRestoreBackup(t *testing.T) {
 	t.Parallel()
 	sunreach := newShell(t)
 	dev, _ := sunreach.startDev("--region europe --region oceania")
-	load := &transferLoad{t: t}
-	load.connect(filepath.Join(sunreach.directory, defaultWorldDirectory, "client.toml"))
-	for index := range backupPlayerCount {
-		sunreach.runCommand(fmt.Sprintf("player grant %s gold=%d", formatBackupPlayer(index), backupInitialGold))
-	}
-
 	// Transfers flow before, during and after the backup, and those between the regions queue up.
-	loadContext, stopLoad := context.WithCancel(t.Context())
-	defer stopLoad()
-	var senders errgroup.Group
-	for range 8 {
-		senders.Go(func() error { return load.transferUntil(loadContext) })
-	}
-	load.waitForMoreTransfers(200)
+	load, stopLoad := startTransferLoad(sunreach)
 	sunreach.runCommand("dev fault cut europe oceania")
 	waitForText(t, "true", func() string {
 		var status admin.WorldStatus
@@ -186,9 +177,6 @@ func TestRestoreBackup(t *testing.T) {
 	sunreach.runCommand("backup nightly")
 	load.waitForMoreTransfers(200)
 	stopLoad()
-	if err := senders.Wait(); err != nil {
-		t.Fatal(err)
-	}
 	sunreach.expectFailure("backup nightly", `directory "nightly" exists`)
 	if err := dev.stopWithSignal(syscall.SIGINT); err != nil {
 		t.Fatal(err)

@@ -38,8 +38,11 @@ type benchCommand struct {
 	Quiet        bool          `group:"Output" help:"Print no progress."`
 	Keep         string        `group:"Output" xor:"world" placeholder:"DIRECTORY" help:"Create the world in this new directory, and keep its data and logs."`
 
-	Directory    string `group:"Running world" xor:"world,executable" placeholder:"DIRECTORY" help:"Use the world that sunreach dev runs in this directory."`
-	Profile      string `group:"Running world" xor:"world,executable" placeholder:"FILE" help:"Use the world of this client profile."`
+	Archive string `group:"Archive" xor:"archive" placeholder:"LOCATION" help:"Give the new world an archive, as sunreach archive enable does."`
+	archiveFlags
+
+	Directory    string `group:"Running world" xor:"world,executable,archive" placeholder:"DIRECTORY" help:"Use the world that sunreach dev runs in this directory."`
+	Profile      string `group:"Running world" xor:"world,executable,archive" placeholder:"FILE" help:"Use the world of this client profile."`
 	Catalog      string `group:"Running world" placeholder:"FILE" help:"The world's catalog (default: that of --print-catalog)."`
 	ReusePlayers bool   `group:"Running world" help:"Skip seeding the players, which an earlier run of at least this scale has done."`
 	DeferCheck   bool   `group:"Running world" help:"Leave the final export and the check to a later run with --append."`
@@ -60,6 +63,9 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	options, err := c.newOptions()
 	if err != nil {
 		return err
+	}
+	if c.Archive != "" {
+		options.Local.ConfigureArchive = c.enableAt(c.Archive)
 	}
 	if c.Print {
 		encoded, err := options.Scenario.Encode()

@@ -23,6 +23,8 @@ type shell struct {
 	t          *testing.T
 	executable string
 	directory  string
+	// environment has additional NAME=value entries.
+	environment []string
 }
 
 func newShell(t *testing.T) *shell {
@@ -32,6 +34,7 @@ func newShell(t *testing.T) *shell {
 func (s *shell) createCommand(ctx context.Context, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, s.executable, arguments...)
 	command.Dir = s.directory
+	command.Env = append(command.Environ(), s.environment...)
 	return command
 }
 

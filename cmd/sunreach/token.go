@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -51,9 +50,5 @@ func (c *tokenRetireCommand) Run() error {
 }
 
 func (f *directoryFlag) reportKeyChange(err error) error {
-	if err == nil {
-		fmt.Fprintf(standardOutput, "Copy %s to the machines. The change takes effect there within a second, without a restart.\n",
-			filepath.Join(f.Directory.GetNodePath("*"), node.TokenKeysFileName))
-	}
-	return err
+	return f.reportFileChange(node.TokenKeysFileName, err)
 }

@@ -170,6 +170,10 @@ type NodeStatus struct {
 	DiskNearlyFull bool `protobuf:"varint,172,opt,name=disk_nearly_full,json=diskNearlyFull,proto3" json:"disk_nearly_full,omitempty"`
 	// The number of updates in the catalog that GetCatalog returns.
 	CatalogRevision uint64 `protobuf:"varint,173,opt,name=catalog_revision,json=catalogRevision,proto3" json:"catalog_revision,omitempty"`
+	// Absent unless the node uploads to an archive.
+	Archive *ArchiveStatus `protobuf:"bytes,320,opt,name=archive,proto3" json:"archive,omitempty"`
+	// Why the node ignores its archive.toml.
+	ArchiveSettingsError string `protobuf:"bytes,321,opt,name=archive_settings_error,json=archiveSettingsError,proto3" json:"archive_settings_error,omitempty"`
 	// The frames that the node has received from other nodes, by class of connection: "raft", "live" and "bulk".
 	ReceivedFrameCounts []*CodeCount `protobuf:"bytes,300,rep,name=received_frame_counts,json=receivedFrameCounts,proto3" json:"received_frame_counts,omitempty"`
 	// The records in those frames, other than Raft's, by kind: "call", "result", "segment", "ping" and others.
@@ -610,6 +614,20 @@ func (x *NodeStatus) GetCatalogRevision() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetArchive() *ArchiveStatus {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetArchiveSettingsError() string {
+	if x != nil {
+		return x.ArchiveSettingsError
+	}
+	return ""
+}
+
 func (x *NodeStatus) GetReceivedFrameCounts() []*CodeCount {
 	if x != nil {
 		return x.ReceivedFrameCounts
@@ -638,6 +656,69 @@ func (x *NodeStatus) GetHostSocketCount() uint64 {
 	return 0
 }
 
+// ArchiveStatus describes a node's uploads to the continuous archive.
+type ArchiveStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The greatest age, among the shards that the node leads, of the latest state that the archive can restore.
+	LagMs float64 `protobuf:"fixed64,1,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// The failed attempts since the settings were adopted, and the last one's error.
+	ErrorCount    uint64 `protobuf:"varint,2,opt,name=error_count,json=errorCount,proto3" json:"error_count,omitempty"`
+	LastError     string `protobuf:"bytes,3,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveStatus) Reset() {
+	*x = ArchiveStatus{}
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveStatus) ProtoMessage() {}
+
+func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
+func (*ArchiveStatus) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ArchiveStatus) GetLagMs() float64 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetErrorCount() uint64 {
+	if x != nil {
+		return x.ErrorCount
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetLastError() string {
+	if x != nil {
+		return x.LastError
+	}
+	return ""
+}
+
 // FeedStatus says how much of one region the node's search index has.
 type FeedStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -653,7 +734,7 @@ type FeedStatus struct {
 
 func (x *FeedStatus) Reset() {
 	*x = FeedStatus{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[2]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +746,7 @@ func (x *FeedStatus) String() string {
 func (*FeedStatus) ProtoMessage() {}
 
 func (x *FeedStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[2]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +759,7 @@ func (x *FeedStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedStatus.ProtoReflect.Descriptor instead.
 func (*FeedStatus) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{2}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FeedStatus) GetRegion() string {
@@ -720,7 +801,7 @@ type CodeCount struct {
 
 func (x *CodeCount) Reset() {
 	*x = CodeCount{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[3]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +813,7 @@ func (x *CodeCount) String() string {
 func (*CodeCount) ProtoMessage() {}
 
 func (x *CodeCount) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[3]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +826,7 @@ func (x *CodeCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CodeCount.ProtoReflect.Descriptor instead.
 func (*CodeCount) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{3}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CodeCount) GetCode() string {
@@ -814,7 +895,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[4]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +907,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[4]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +920,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{4}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicaStatus) GetShard() uint32 {
@@ -1052,7 +1133,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[5]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1145,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[5]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1158,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{5}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HotKey) GetKey() string {
@@ -1114,7 +1195,7 @@ type OutboxStatus struct {
 
 func (x *OutboxStatus) Reset() {
 	*x = OutboxStatus{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[6]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1207,7 @@ func (x *OutboxStatus) String() string {
 func (*OutboxStatus) ProtoMessage() {}
 
 func (x *OutboxStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[6]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1220,7 @@ func (x *OutboxStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxStatus.ProtoReflect.Descriptor instead.
 func (*OutboxStatus) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{6}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OutboxStatus) GetRegion() string {
@@ -1187,7 +1268,7 @@ type AssetTotals struct {
 
 func (x *AssetTotals) Reset() {
 	*x = AssetTotals{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[7]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1280,7 @@ func (x *AssetTotals) String() string {
 func (*AssetTotals) ProtoMessage() {}
 
 func (x *AssetTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[7]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1293,7 @@ func (x *AssetTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetTotals.ProtoReflect.Descriptor instead.
 func (*AssetTotals) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{7}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AssetTotals) GetAsset() string {
@@ -1275,7 +1356,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[8]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1368,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[8]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1381,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{8}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LinkStatus) GetRegion() string {
@@ -1366,7 +1447,7 @@ type PathStatus struct {
 
 func (x *PathStatus) Reset() {
 	*x = PathStatus{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[9]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1459,7 @@ func (x *PathStatus) String() string {
 func (*PathStatus) ProtoMessage() {}
 
 func (x *PathStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[9]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1472,7 @@ func (x *PathStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathStatus.ProtoReflect.Descriptor instead.
 func (*PathStatus) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{9}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PathStatus) GetNodeId() uint32 {
@@ -1431,7 +1512,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[10]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1524,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[10]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1537,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{10}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExportShardRequest) GetShard() uint32 {
@@ -1502,7 +1583,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[11]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1595,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[11]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1608,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{11}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExportShardResponse) GetAppliedIndex() uint64 {
@@ -1567,7 +1648,7 @@ type GetWorldRequest struct {
 
 func (x *GetWorldRequest) Reset() {
 	*x = GetWorldRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[12]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1660,7 @@ func (x *GetWorldRequest) String() string {
 func (*GetWorldRequest) ProtoMessage() {}
 
 func (x *GetWorldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[12]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1673,7 @@ func (x *GetWorldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWorldRequest.ProtoReflect.Descriptor instead.
 func (*GetWorldRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{12}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{13}
 }
 
 // WorldDocument is a topology file.
@@ -1605,7 +1686,7 @@ type WorldDocument struct {
 
 func (x *WorldDocument) Reset() {
 	*x = WorldDocument{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[13]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1698,7 @@ func (x *WorldDocument) String() string {
 func (*WorldDocument) ProtoMessage() {}
 
 func (x *WorldDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[13]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1711,7 @@ func (x *WorldDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorldDocument.ProtoReflect.Descriptor instead.
 func (*WorldDocument) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{13}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WorldDocument) GetWorldToml() string {
@@ -1651,7 +1732,7 @@ type GetCatalogRequest struct {
 
 func (x *GetCatalogRequest) Reset() {
 	*x = GetCatalogRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[14]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1744,7 @@ func (x *GetCatalogRequest) String() string {
 func (*GetCatalogRequest) ProtoMessage() {}
 
 func (x *GetCatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[14]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1757,7 @@ func (x *GetCatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCatalogRequest.ProtoReflect.Descriptor instead.
 func (*GetCatalogRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{14}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetCatalogRequest) GetRequireCurrent() bool {
@@ -1696,7 +1777,7 @@ type GetCatalogResponse struct {
 
 func (x *GetCatalogResponse) Reset() {
 	*x = GetCatalogResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[15]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1789,7 @@ func (x *GetCatalogResponse) String() string {
 func (*GetCatalogResponse) ProtoMessage() {}
 
 func (x *GetCatalogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[15]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1802,7 @@ func (x *GetCatalogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCatalogResponse.ProtoReflect.Descriptor instead.
 func (*GetCatalogResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{15}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetCatalogResponse) GetCatalog() []byte {
@@ -1741,7 +1822,7 @@ type OverrideQuarantineRequest struct {
 
 func (x *OverrideQuarantineRequest) Reset() {
 	*x = OverrideQuarantineRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[16]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1834,7 @@ func (x *OverrideQuarantineRequest) String() string {
 func (*OverrideQuarantineRequest) ProtoMessage() {}
 
 func (x *OverrideQuarantineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[16]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1847,7 @@ func (x *OverrideQuarantineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideQuarantineRequest.ProtoReflect.Descriptor instead.
 func (*OverrideQuarantineRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{16}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OverrideQuarantineRequest) GetShard() uint32 {
@@ -1785,7 +1866,7 @@ type OverrideQuarantineResponse struct {
 
 func (x *OverrideQuarantineResponse) Reset() {
 	*x = OverrideQuarantineResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[17]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1878,7 @@ func (x *OverrideQuarantineResponse) String() string {
 func (*OverrideQuarantineResponse) ProtoMessage() {}
 
 func (x *OverrideQuarantineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[17]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +1891,7 @@ func (x *OverrideQuarantineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideQuarantineResponse.ProtoReflect.Descriptor instead.
 func (*OverrideQuarantineResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{17}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{18}
 }
 
 // AcceptClockRequest has the time that the node's wall clock must agree with.
@@ -1824,7 +1905,7 @@ type AcceptClockRequest struct {
 
 func (x *AcceptClockRequest) Reset() {
 	*x = AcceptClockRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[18]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1917,7 @@ func (x *AcceptClockRequest) String() string {
 func (*AcceptClockRequest) ProtoMessage() {}
 
 func (x *AcceptClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[18]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1930,7 @@ func (x *AcceptClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptClockRequest.ProtoReflect.Descriptor instead.
 func (*AcceptClockRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{18}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AcceptClockRequest) GetCurrentTime() int64 {
@@ -1868,7 +1949,7 @@ type AcceptClockResponse struct {
 
 func (x *AcceptClockResponse) Reset() {
 	*x = AcceptClockResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[19]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +1961,7 @@ func (x *AcceptClockResponse) String() string {
 func (*AcceptClockResponse) ProtoMessage() {}
 
 func (x *AcceptClockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[19]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +1974,7 @@ func (x *AcceptClockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptClockResponse.ProtoReflect.Descriptor instead.
 func (*AcceptClockResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{19}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{20}
 }
 
 // ClusterVersionRequest names a cluster version.
@@ -1906,7 +1987,7 @@ type ClusterVersionRequest struct {
 
 func (x *ClusterVersionRequest) Reset() {
 	*x = ClusterVersionRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[20]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +1999,7 @@ func (x *ClusterVersionRequest) String() string {
 func (*ClusterVersionRequest) ProtoMessage() {}
 
 func (x *ClusterVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[20]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2012,7 @@ func (x *ClusterVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterVersionRequest.ProtoReflect.Descriptor instead.
 func (*ClusterVersionRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{20}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ClusterVersionRequest) GetClusterVersion() uint32 {
@@ -1950,7 +2031,7 @@ type ClusterVersionResponse struct {
 
 func (x *ClusterVersionResponse) Reset() {
 	*x = ClusterVersionResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[21]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2043,7 @@ func (x *ClusterVersionResponse) String() string {
 func (*ClusterVersionResponse) ProtoMessage() {}
 
 func (x *ClusterVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[21]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2056,7 @@ func (x *ClusterVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterVersionResponse.ProtoReflect.Descriptor instead.
 func (*ClusterVersionResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{21}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{22}
 }
 
 var File_sunreach_v1_admin_service_proto protoreflect.FileDescriptor
@@ -1986,7 +2067,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x14GetNodeStatusRequest\x12\x1f\n" +
 	"\vomit_totals\x18\x01 \x01(\bR\n" +
 	"omitTotals\x12.\n" +
-	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\"\x81\x14\n" +
+	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\"\xef\x14\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
@@ -2051,11 +2132,19 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x14disk_available_bytes\x18\xaa\x01 \x01(\x04R\x12diskAvailableBytes\x12'\n" +
 	"\x0fdisk_size_bytes\x18\xab\x01 \x01(\x04R\rdiskSizeBytes\x12)\n" +
 	"\x10disk_nearly_full\x18\xac\x01 \x01(\bR\x0ediskNearlyFull\x12*\n" +
-	"\x10catalog_revision\x18\xad\x01 \x01(\x04R\x0fcatalogRevision\x12K\n" +
+	"\x10catalog_revision\x18\xad\x01 \x01(\x04R\x0fcatalogRevision\x125\n" +
+	"\aarchive\x18\xc0\x02 \x01(\v2\x1a.sunreach.v1.ArchiveStatusR\aarchive\x125\n" +
+	"\x16archive_settings_error\x18\xc1\x02 \x01(\tR\x14archiveSettingsError\x12K\n" +
 	"\x15received_frame_counts\x18\xac\x02 \x03(\v2\x16.sunreach.v1.CodeCountR\x13receivedFrameCounts\x12M\n" +
 	"\x16received_record_counts\x18\xad\x02 \x03(\v2\x16.sunreach.v1.CodeCountR\x14receivedRecordCounts\x124\n" +
 	"\x16host_sent_packet_count\x18\xae\x02 \x01(\x04R\x13hostSentPacketCount\x12+\n" +
-	"\x11host_socket_count\x18\xaf\x02 \x01(\x04R\x0fhostSocketCount\"\x83\x01\n" +
+	"\x11host_socket_count\x18\xaf\x02 \x01(\x04R\x0fhostSocketCount\"f\n" +
+	"\rArchiveStatus\x12\x15\n" +
+	"\x06lag_ms\x18\x01 \x01(\x01R\x05lagMs\x12\x1f\n" +
+	"\verror_count\x18\x02 \x01(\x04R\n" +
+	"errorCount\x12\x1d\n" +
+	"\n" +
+	"last_error\x18\x03 \x01(\tR\tlastError\"\x83\x01\n" +
 	"\n" +
 	"FeedStatus\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x16\n" +
@@ -2179,65 +2268,67 @@ func file_sunreach_v1_admin_service_proto_rawDescGZIP() []byte {
 	return file_sunreach_v1_admin_service_proto_rawDescData
 }
 
-var file_sunreach_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_sunreach_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_sunreach_v1_admin_service_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),       // 0: sunreach.v1.GetNodeStatusRequest
 	(*NodeStatus)(nil),                 // 1: sunreach.v1.NodeStatus
-	(*FeedStatus)(nil),                 // 2: sunreach.v1.FeedStatus
-	(*CodeCount)(nil),                  // 3: sunreach.v1.CodeCount
-	(*ReplicaStatus)(nil),              // 4: sunreach.v1.ReplicaStatus
-	(*HotKey)(nil),                     // 5: sunreach.v1.HotKey
-	(*OutboxStatus)(nil),               // 6: sunreach.v1.OutboxStatus
-	(*AssetTotals)(nil),                // 7: sunreach.v1.AssetTotals
-	(*LinkStatus)(nil),                 // 8: sunreach.v1.LinkStatus
-	(*PathStatus)(nil),                 // 9: sunreach.v1.PathStatus
-	(*ExportShardRequest)(nil),         // 10: sunreach.v1.ExportShardRequest
-	(*ExportShardResponse)(nil),        // 11: sunreach.v1.ExportShardResponse
-	(*GetWorldRequest)(nil),            // 12: sunreach.v1.GetWorldRequest
-	(*WorldDocument)(nil),              // 13: sunreach.v1.WorldDocument
-	(*GetCatalogRequest)(nil),          // 14: sunreach.v1.GetCatalogRequest
-	(*GetCatalogResponse)(nil),         // 15: sunreach.v1.GetCatalogResponse
-	(*OverrideQuarantineRequest)(nil),  // 16: sunreach.v1.OverrideQuarantineRequest
-	(*OverrideQuarantineResponse)(nil), // 17: sunreach.v1.OverrideQuarantineResponse
-	(*AcceptClockRequest)(nil),         // 18: sunreach.v1.AcceptClockRequest
-	(*AcceptClockResponse)(nil),        // 19: sunreach.v1.AcceptClockResponse
-	(*ClusterVersionRequest)(nil),      // 20: sunreach.v1.ClusterVersionRequest
-	(*ClusterVersionResponse)(nil),     // 21: sunreach.v1.ClusterVersionResponse
+	(*ArchiveStatus)(nil),              // 2: sunreach.v1.ArchiveStatus
+	(*FeedStatus)(nil),                 // 3: sunreach.v1.FeedStatus
+	(*CodeCount)(nil),                  // 4: sunreach.v1.CodeCount
+	(*ReplicaStatus)(nil),              // 5: sunreach.v1.ReplicaStatus
+	(*HotKey)(nil),                     // 6: sunreach.v1.HotKey
+	(*OutboxStatus)(nil),               // 7: sunreach.v1.OutboxStatus
+	(*AssetTotals)(nil),                // 8: sunreach.v1.AssetTotals
+	(*LinkStatus)(nil),                 // 9: sunreach.v1.LinkStatus
+	(*PathStatus)(nil),                 // 10: sunreach.v1.PathStatus
+	(*ExportShardRequest)(nil),         // 11: sunreach.v1.ExportShardRequest
+	(*ExportShardResponse)(nil),        // 12: sunreach.v1.ExportShardResponse
+	(*GetWorldRequest)(nil),            // 13: sunreach.v1.GetWorldRequest
+	(*WorldDocument)(nil),              // 14: sunreach.v1.WorldDocument
+	(*GetCatalogRequest)(nil),          // 15: sunreach.v1.GetCatalogRequest
+	(*GetCatalogResponse)(nil),         // 16: sunreach.v1.GetCatalogResponse
+	(*OverrideQuarantineRequest)(nil),  // 17: sunreach.v1.OverrideQuarantineRequest
+	(*OverrideQuarantineResponse)(nil), // 18: sunreach.v1.OverrideQuarantineResponse
+	(*AcceptClockRequest)(nil),         // 19: sunreach.v1.AcceptClockRequest
+	(*AcceptClockResponse)(nil),        // 20: sunreach.v1.AcceptClockResponse
+	(*ClusterVersionRequest)(nil),      // 21: sunreach.v1.ClusterVersionRequest
+	(*ClusterVersionResponse)(nil),     // 22: sunreach.v1.ClusterVersionResponse
 }
 var file_sunreach_v1_admin_service_proto_depIdxs = []int32{
-	4,  // 0: sunreach.v1.NodeStatus.replicas:type_name -> sunreach.v1.ReplicaStatus
-	8,  // 1: sunreach.v1.NodeStatus.links:type_name -> sunreach.v1.LinkStatus
-	3,  // 2: sunreach.v1.NodeStatus.write_counts:type_name -> sunreach.v1.CodeCount
-	9,  // 3: sunreach.v1.NodeStatus.paths:type_name -> sunreach.v1.PathStatus
-	2,  // 4: sunreach.v1.NodeStatus.feeds:type_name -> sunreach.v1.FeedStatus
-	3,  // 5: sunreach.v1.NodeStatus.received_frame_counts:type_name -> sunreach.v1.CodeCount
-	3,  // 6: sunreach.v1.NodeStatus.received_record_counts:type_name -> sunreach.v1.CodeCount
-	5,  // 7: sunreach.v1.ReplicaStatus.hot_keys:type_name -> sunreach.v1.HotKey
-	6,  // 8: sunreach.v1.ReplicaStatus.outbox:type_name -> sunreach.v1.OutboxStatus
-	7,  // 9: sunreach.v1.ReplicaStatus.totals:type_name -> sunreach.v1.AssetTotals
-	0,  // 10: sunreach.v1.AdminService.GetNodeStatus:input_type -> sunreach.v1.GetNodeStatusRequest
-	10, // 11: sunreach.v1.AdminService.ExportShard:input_type -> sunreach.v1.ExportShardRequest
-	12, // 12: sunreach.v1.AdminService.GetWorld:input_type -> sunreach.v1.GetWorldRequest
-	13, // 13: sunreach.v1.AdminService.UpdateWorld:input_type -> sunreach.v1.WorldDocument
-	14, // 14: sunreach.v1.AdminService.GetCatalog:input_type -> sunreach.v1.GetCatalogRequest
-	16, // 15: sunreach.v1.AdminService.OverrideQuarantine:input_type -> sunreach.v1.OverrideQuarantineRequest
-	18, // 16: sunreach.v1.AdminService.AcceptClock:input_type -> sunreach.v1.AcceptClockRequest
-	20, // 17: sunreach.v1.AdminService.PromiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
-	20, // 18: sunreach.v1.AdminService.RaiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
-	1,  // 19: sunreach.v1.AdminService.GetNodeStatus:output_type -> sunreach.v1.NodeStatus
-	11, // 20: sunreach.v1.AdminService.ExportShard:output_type -> sunreach.v1.ExportShardResponse
-	13, // 21: sunreach.v1.AdminService.GetWorld:output_type -> sunreach.v1.WorldDocument
-	13, // 22: sunreach.v1.AdminService.UpdateWorld:output_type -> sunreach.v1.WorldDocument
-	15, // 23: sunreach.v1.AdminService.GetCatalog:output_type -> sunreach.v1.GetCatalogResponse
-	17, // 24: sunreach.v1.AdminService.OverrideQuarantine:output_type -> sunreach.v1.OverrideQuarantineResponse
-	19, // 25: sunreach.v1.AdminService.AcceptClock:output_type -> sunreach.v1.AcceptClockResponse
-	21, // 26: sunreach.v1.AdminService.PromiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
-	21, // 27: sunreach.v1.AdminService.RaiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
-	19, // [19:28] is the sub-list for method output_type
-	10, // [10:19] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	5,  // 0: sunreach.v1.NodeStatus.replicas:type_name -> sunreach.v1.ReplicaStatus
+	9,  // 1: sunreach.v1.NodeStatus.links:type_name -> sunreach.v1.LinkStatus
+	4,  // 2: sunreach.v1.NodeStatus.write_counts:type_name -> sunreach.v1.CodeCount
+	10, // 3: sunreach.v1.NodeStatus.paths:type_name -> sunreach.v1.PathStatus
+	3,  // 4: sunreach.v1.NodeStatus.feeds:type_name -> sunreach.v1.FeedStatus
+	2,  // 5: sunreach.v1.NodeStatus.archive:type_name -> sunreach.v1.ArchiveStatus
+	4,  // 6: sunreach.v1.NodeStatus.received_frame_counts:type_name -> sunreach.v1.CodeCount
+	4,  // 7: sunreach.v1.NodeStatus.received_record_counts:type_name -> sunreach.v1.CodeCount
+	6,  // 8: sunreach.v1.ReplicaStatus.hot_keys:type_name -> sunreach.v1.HotKey
+	7,  // 9: sunreach.v1.ReplicaStatus.outbox:type_name -> sunreach.v1.OutboxStatus
+	8,  // 10: sunreach.v1.ReplicaStatus.totals:type_name -> sunreach.v1.AssetTotals
+	0,  // 11: sunreach.v1.AdminService.GetNodeStatus:input_type -> sunreach.v1.GetNodeStatusRequest
+	11, // 12: sunreach.v1.AdminService.ExportShard:input_type -> sunreach.v1.ExportShardRequest
+	13, // 13: sunreach.v1.AdminService.GetWorld:input_type -> sunreach.v1.GetWorldRequest
+	14, // 14: sunreach.v1.AdminService.UpdateWorld:input_type -> sunreach.v1.WorldDocument
+	15, // 15: sunreach.v1.AdminService.GetCatalog:input_type -> sunreach.v1.GetCatalogRequest
+	17, // 16: sunreach.v1.AdminService.OverrideQuarantine:input_type -> sunreach.v1.OverrideQuarantineRequest
+	19, // 17: sunreach.v1.AdminService.AcceptClock:input_type -> sunreach.v1.AcceptClockRequest
+	21, // 18: sunreach.v1.AdminService.PromiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
+	21, // 19: sunreach.v1.AdminService.RaiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
+	1,  // 20: sunreach.v1.AdminService.GetNodeStatus:output_type -> sunreach.v1.NodeStatus
+	12, // 21: sunreach.v1.AdminService.ExportShard:output_type -> sunreach.v1.ExportShardResponse
+	14, // 22: sunreach.v1.AdminService.GetWorld:output_type -> sunreach.v1.WorldDocument
+	14, // 23: sunreach.v1.AdminService.UpdateWorld:output_type -> sunreach.v1.WorldDocument
+	16, // 24: sunreach.v1.AdminService.GetCatalog:output_type -> sunreach.v1.GetCatalogResponse
+	18, // 25: sunreach.v1.AdminService.OverrideQuarantine:output_type -> sunreach.v1.OverrideQuarantineResponse
+	20, // 26: sunreach.v1.AdminService.AcceptClock:output_type -> sunreach.v1.AcceptClockResponse
+	22, // 27: sunreach.v1.AdminService.PromiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
+	22, // 28: sunreach.v1.AdminService.RaiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
+	20, // [20:29] is the sub-list for method output_type
+	11, // [11:20] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_admin_service_proto_init() }
@@ -2251,7 +2342,7 @@ func file_sunreach_v1_admin_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_admin_service_proto_rawDesc), len(file_sunreach_v1_admin_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

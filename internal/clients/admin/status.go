@@ -37,6 +37,8 @@ type WorldStatus struct {
 	TopologyVersion uint64          `json:"topology_version"`
 	// ClusterVersion is the highest that any node knows to be finalized.
 	ClusterVersion format.Version `json:"cluster_version"`
+	// ArchiveLagMilliseconds is the greatest of the nodes, or nil if none has an archive.
+	ArchiveLagMilliseconds *float64 `json:"archive_lag_ms,omitempty"`
 	// Problems are sentences for an operator. There is none if Health is HealthOK.
 	Problems []string `json:"problems"`
 	// Notices are sentences about what needs attention but impairs no request.

@@ -44,6 +44,7 @@ func SummarizeStatus(world *topology.World, nodes []NodeReport) *WorldStatus {
 		summary.addNetworkFaults(&nodes[index])
 	}
 	summary.addRetiredTokenKeys()
+	summary.addArchiveStatus()
 	for _, link := range summary.Links {
 		if !link.Reachable {
 			summary.addProblem("region %s cannot reach region %s", link.From, link.To)

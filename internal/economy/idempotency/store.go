@@ -201,6 +201,9 @@ func GetLoadedRange(checkpoint kv.Reader) (kv.Range, error) {
 	return kv.Range{Lower: GetGenerationPrefix(first), Upper: kv.GetPrefixEnd(generationPrefix[:])}, err
 }
 
+// GetGenerationKeys returns the store keys of the pages of all generations.
+func GetGenerationKeys() kv.Range { return kv.NewPrefixRange(generationPrefix[:]...) }
+
 // GetGenerationPrefix returns the prefix of all pages of the generation that key
 // starts with, or nil. Replicas divide a generation into pages differently.
 func GetGenerationPrefix(key []byte) []byte {

@@ -184,7 +184,9 @@ func (l *leadership) tick() {
 
 func (l *leadership) updateProgress() {
 	g := l.group
-	g.log.replicatedIndex = g.commit
+	if g.log.replicatedIndex = g.commit; g.host.isUploading {
+		g.log.replicatedIndex = min(g.commit, g.log.uploadedIndex)
+	}
 	g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if follower := l.findFollower(replicaID(id)); follower != nil {
 			follower.match, follower.isReplicating = progress.Match, progress.State == tracker.StateReplicate

@@ -26,6 +26,8 @@ type raftLog struct {
 	lastChangeIndex uint64
 	// replicatedIndex is an index that every replica has, according to a leader.
 	replicatedIndex uint64
+	// uploadedIndex limits a leader's replicatedIndex while the Host is uploading.
+	uploadedIndex uint64
 }
 
 // InitialState implements raft.Storage.

@@ -52,7 +52,7 @@ func (s replicaStatus) deliver(host *Host, from *peer) {
 		return
 	}
 	if heartbeat.GetType() == raftpb.MsgHeartbeat && heartbeat.GetTerm() >= g.term {
-		g.log.replicatedIndex = s.replicatedIndex
+		g.log.replicatedIndex, g.log.uploadedIndex = s.replicatedIndex, s.replicatedIndex
 		g.lag.recordLeaderCommit(s.commitIndex)
 	} else if follower := g.findFollower(replicaID(heartbeat.GetFrom())); follower != nil && heartbeat.GetTerm() == g.term {
 		follower.recordStatus(s)

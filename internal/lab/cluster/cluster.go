@@ -23,6 +23,7 @@ import (
 	"github.com/sulvane/sunreach/internal/operator/provision"
 	"github.com/sulvane/sunreach/internal/platform/transport"
 	"github.com/sulvane/sunreach/internal/process/node"
+	"github.com/sulvane/sunreach/internal/service/archive"
 )
 
 // readinessTimeout allows for the restart of a large world on a loaded machine.
@@ -74,6 +75,8 @@ type Config struct {
 	Tunings map[string]Tuning
 	// ConfigureNode, if not nil, changes a node's configuration before it is written.
 	ConfigureNode func(topology.Node, *node.Config)
+	// ConfigureArchive, if not nil, sets the archive of a new world.
+	ConfigureArchive func(*archive.Settings) error
 	// BootstrapNode replaces the writing of a new world's empty shards, for a restore.
 	BootstrapNode func(node.Config) error
 	// Seed determines jitter, loss and the position of disk corruption.
@@ -173,7 +176,10 @@ func (c *Cluster) initializeWorld() (err error) {
 	if options.BootstrapNode == nil {
 		options.BootstrapNode = provision.BootstrapEmpty(c.world, cmp.Or(c.config.Catalog, catalog.GetDefault()))
 	}
-	return c.directory.Initialize(c.world, options)
+	if err := c.directory.Initialize(c.world, options); err != nil || c.config.ConfigureArchive == nil {
+		return err
+	}
+	return c.directory.ChangeArchiveSettings(context.Background(), c.config.ConfigureArchive)
 }
 
 func (c *Cluster) configureNode(member topology.Node, config *node.Config) {

@@ -96,6 +96,13 @@ func Create(ctx context.Context, client *admin.Client, world *topology.World, di
 	if err := world.GetClusterVersion().CheckServing(); err != nil {
 		return nil, fmt.Errorf("%w; until then, take backups with the binary that the nodes run", err)
 	}
+	return createAtomically(directory, world, func(partial string) (Manifest, error) {
+		return writeContents(ctx, client, world, partial, base, reportShard)
+	})
+}
+
+// createAtomically creates directory from what write has put into partial.
+func createAtomically(directory string, world *topology.World, write func(partial string) (Manifest, error)) (*Backup, error) {
 	directory = filepath.Clean(directory)
 	if _, err := os.Lstat(directory); err == nil {
 		return nil, fmt.Errorf("directory %q exists; a backup needs a new directory", directory)
@@ -109,14 +116,14 @@ func Create(ctx context.Context, client *admin.Client, world *topology.World, di
 	if err != nil {
 		return nil, err
 	}
-	manifest, err := writeContents(ctx, client, world, partial, base, reportShard)
+	manifest, err := write(partial)
 	if err == nil {
 		err = durable.Rename(partial, directory)
 	}
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(partial))
 	}
-	return &Backup{Manifest: manifest, World: world, directory: directory}, nil
+	return &Backup{Manifest: manifest, World: world, directory: directory, openedAt: hlc.FromTime(time.Now())}, nil
 }
 
 func writeContents(ctx context.Context, client *admin.Client, world *topology.World, directory string, base *Backup, reportShard func(ShardFile)) (Manifest, error) {

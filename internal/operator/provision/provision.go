@@ -4,7 +4,7 @@
 //	world.toml            the topology as of the last command run on this directory
 //	published-version     the latest version of the topology that a node is known to have accepted
 //	client.toml           the operator's client profile
-//	authority/            the certificate authority and the token keys
+//	authority/            the certificate authority, the token keys and the archive's settings
 //	nodes/NAME/node.toml  with the node's topology, credentials and data directory
 package provision
 
@@ -73,24 +73,31 @@ func (d Directory) Initialize(world *topology.World, options Options) error {
 	if err := world.Validate(); err != nil {
 		return err
 	}
-	entries, err := os.ReadDir(string(d))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := d.CheckEmpty(); err != nil {
 		return err
-	}
-	if len(entries) > 0 {
-		return fmt.Errorf("directory %q is not empty; a new world needs an empty directory", d)
 	}
 	if err := durable.CreateDirectory(string(d)); err != nil {
 		return err
 	}
 	if err := d.writeWorld(world, options); err != nil {
-		entries, _ = os.ReadDir(string(d))
+		entries, _ := os.ReadDir(string(d))
 		for _, entry := range entries {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(string(d), entry.Name())))
 		}
 		return err
 	}
 	return nil
+}
+
+// CheckEmpty returns an error unless the directory is absent or empty.
+func (d Directory) CheckEmpty() error {
+	entries, err := os.ReadDir(string(d))
+	if len(entries) > 0 {
+		return fmt.Errorf("directory %q is not empty; a new world needs an empty directory", d)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 func (d Directory) writeWorld(world *topology.World, options Options) error {
@@ -192,7 +199,7 @@ func (d Directory) writeNodeIdentity(member topology.Node, options Options) (nod
 	if err != nil {
 		return node.Config{}, err
 	}
-	return config, d.writeCredentials(member, config)
+	return config, errors.Join(d.writeCredentials(member, config), d.copyArchiveSettings(config))
 }
 
 // CompleteNodes adds recorded, the directory's topology, to each node's directory that lacks a topology file, as

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/durable"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/profile"
 	"github.com/sulvane/sunreach/internal/process/node"
@@ -93,32 +92,12 @@ func (d Directory) RetireTokenKeys() error {
 	return err
 }
 
-// changeKeyRing writes the changed ring to the authority and to every node's directory.
-func (d Directory) changeKeyRing(change func(*auth.KeyRing) error) (err error) {
-	world, err := topology.LoadWorld(d.GetWorldPath())
-	if err != nil {
-		return err
-	}
-	lock, err := d.lock()
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, lock.Close()) }()
-	ring, err := auth.LoadKeyRing(d.getKeyRingPath())
-	if err != nil {
-		return err
-	}
-	if err := change(ring); err != nil {
-		return err
-	}
-	for _, member := range world.ListPeers() {
-		// The operator may have moved the node's directory to its machine.
-		if err := durable.CreateDirectory(d.GetNodePath(member.Name)); err != nil {
-			return err
+func (d Directory) changeKeyRing(change func(*auth.KeyRing) error) error {
+	return d.changeSharedFile(node.TokenKeysFileName, func(*topology.World) (savedFile, error) {
+		ring, err := auth.LoadKeyRing(d.getKeyRingPath())
+		if err != nil {
+			return nil, err
 		}
-		if err := ring.Save(filepath.Join(d.GetNodePath(member.Name), node.TokenKeysFileName)); err != nil {
-			return err
-		}
-	}
-	return ring.Save(d.getKeyRingPath())
+		return ring, change(ring)
+	})
 }

@@ -92,6 +92,12 @@ func Open(directory string, options Options) (*Disk, error) {
 	return disk, nil
 }
 
+// OpenWithSmallLog is Open without the preallocation of the first log segment, which grows to its usual size instead.
+func OpenWithSmallLog(directory string) (*Disk, error) {
+	const initialSegmentSizeBytes = 64 << 10
+	return Open(directory, Options{Log: wal.Options{SegmentSizeBytes: initialSegmentSizeBytes}})
+}
+
 // checkOwner opens the store read-only, and without looking at the files that CheckOwner does not read.
 func (d *Disk) checkOwner() error {
 	if d.options.CheckOwner == nil {

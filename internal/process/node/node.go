@@ -30,6 +30,7 @@ import (
 	"github.com/sulvane/sunreach/internal/platform/transport"
 	"github.com/sulvane/sunreach/internal/process/monitoring"
 	"github.com/sulvane/sunreach/internal/process/parallelism"
+	"github.com/sulvane/sunreach/internal/service/archive"
 	"github.com/sulvane/sunreach/internal/service/derived"
 	"github.com/sulvane/sunreach/internal/service/server"
 	"github.com/sulvane/sunreach/internal/service/tracing"
@@ -59,6 +60,9 @@ type Node struct {
 	// isStoreTrusted is set by startScrubbing.
 	isStoreTrusted atomic.Bool
 	diskUsage      atomic.Pointer[vfs.DiskUsage]
+	// These are set by startArchiving, or nil.
+	uploader             atomic.Pointer[archive.Uploader]
+	archiveSettingsError atomic.Pointer[string]
 
 	// Copies of the Engine's state, for other goroutines.
 	world   atomic.Pointer[topology.World]
@@ -74,10 +78,8 @@ func Bootstrap(config Config, world *topology.World, initialCatalog *catalog.Cat
 
 // BootstrapFrom is Bootstrap with the shards' initial records taken from source.
 func BootstrapFrom(config Config, world *topology.World, source replication.ShardSource) error {
-	// The directory is copied to its machine, so it omits the preallocation of
-	// the first log segment, which grows to its usual size instead.
-	const initialSegmentSizeBytes = 64 << 10
-	disk, err := storage.Open(config.DataDirectory, storage.Options{Log: wal.Options{SegmentSizeBytes: initialSegmentSizeBytes}})
+	// The directory is copied to its machine.
+	disk, err := storage.OpenWithSmallLog(config.DataDirectory)
 	if err != nil {
 		return err
 	}
@@ -174,6 +176,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	defer n.startCatalogPolling()()
 	defer n.startScrubbing(disk)()
 	defer n.startDiskUsagePolling(disk)()
+	defer n.startArchiving(disk)()
 	if addresses.MonitoringAddress != "" {
 		monitoringServer, err := monitoring.StartServer(addresses.MonitoringAddress, n, n.tracer.GetCollector())
 		if err != nil {

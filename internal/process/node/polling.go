@@ -8,9 +8,7 @@ import (
 
 // startPolling calls poll once every interval, on a goroutine of its own. stop cancels its context and waits for it.
 func startPolling(interval time.Duration, poll func(context.Context)) (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	var poller sync.WaitGroup
-	poller.Go(func() {
+	return startTask(func(ctx context.Context) {
 		for ticks := time.Tick(interval); ; {
 			select {
 			case <-ctx.Done():
@@ -20,8 +18,15 @@ func startPolling(interval time.Duration, poll func(context.Context)) (stop func
 			}
 		}
 	})
+}
+
+// startTask calls run on a goroutine of its own. stop cancels its context and waits for it.
+func startTask(run func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var task sync.WaitGroup
+	task.Go(func() { run(ctx) })
 	return func() {
 		cancel()
-		poller.Wait()
+		task.Wait()
 	}
 }

@@ -57,6 +57,7 @@ func (n *Node) GetStatus(ctx context.Context, request *sunreachv1.GetNodeStatusR
 	n.derived.AddStatus(status)
 	n.addVersionStatus(status)
 	n.addDiskStatus(status)
+	n.addArchiveStatus(status)
 	if err := addProcessUsage(status); err != nil || request.GetOmitTotals() {
 		return status, err
 	}

@@ -1,0 +1,136 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/platform/objectstore"
+	"github.com/sulvane/sunreach/internal/service/archive"
+)
+
+const defaultBucketRegion = "us-east-1"
+
+type archiveCommand struct {
+	Enable  archiveEnableCommand  `cmd:"" help:"Archive the world continuously, or change the archive's settings."`
+	Disable archiveDisableCommand `cmd:"" help:"Stop archiving. What is archived stays restorable."`
+	Show    archiveShowCommand    `cmd:"" help:"Print the times that the archive can restore."`
+}
+
+// archiveFlags are the settings of an archive besides its location.
+type archiveFlags struct {
+	Endpoint           string        `group:"Archive" placeholder:"URL" help:"The bucket's server. Its key is taken from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."`
+	BucketRegion       string        `group:"Archive" placeholder:"NAME" help:"The bucket's region (default: us-east-1)."`
+	Retention          time.Duration `group:"Archive" default:"48h" help:"How far back the world can be restored."`
+	CheckpointInterval time.Duration `group:"Archive" default:"1h" help:"Time between uploads of a shard's live state. A restore replays up to this much log."`
+}
+
+// enableAt returns the change that enables the archive at location.
+func (f *archiveFlags) enableAt(location string) func(*archive.Settings) error {
+	return func(settings *archive.Settings) error {
+		config := objectstore.Config{Location: location, Endpoint: f.Endpoint, Region: f.BucketRegion}
+		if config.IsBucket() {
+			config.Region = cmp.Or(config.Region, defaultBucketRegion)
+			config.AccessKeyID, config.SecretAccessKey = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+			if config.AccessKeyID == "" || config.SecretAccessKey == "" {
+				return fmt.Errorf("location=%q needs the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY", location)
+			}
+		}
+		settings.IsEnabled, settings.Config = true, config
+		settings.RetentionSeconds, settings.CheckpointIntervalSeconds = int64(f.Retention/time.Second), int64(f.CheckpointInterval/time.Second)
+		return nil
+	}
+}
+
+type archiveEnableCommand struct {
+	directoryFlag
+	Location string `arg:"" help:"s3://BUCKET/PREFIX, or the absolute path of a directory that all machines mount."`
+	archiveFlags
+}
+
+func (c *archiveEnableCommand) Run(ctx context.Context) error {
+	err := c.changeArchiveSettings(ctx, c.enableAt(c.Location))
+	if err == nil {
+		fmt.Fprintf(standardOutput, "Keep a copy of %s away from the machines: it has the only key to the archive.\n", c.Directory.GetArchiveSettingsPath())
+	}
+	return err
+}
+
+type archiveDisableCommand struct{ directoryFlag }
+
+func (c *archiveDisableCommand) Run(ctx context.Context) error {
+	return c.changeArchiveSettings(ctx, func(settings *archive.Settings) error {
+		if settings.IsEnabled = false; settings.Location == "" {
+			return errors.New("the world has no archive")
+		}
+		return nil
+	})
+}
+
+func (f *directoryFlag) changeArchiveSettings(ctx context.Context, change func(*archive.Settings) error) error {
+	return f.reportFileChange(archive.SettingsFileName, f.Directory.ChangeArchiveSettings(ctx, change))
+}
+
+type archiveShowCommand struct {
+	directoryFlag
+	Settings string `arg:"" optional:"" type:"existingfile" help:"A copy of archive.toml (default: the world directory's)."`
+}
+
+func (c *archiveShowCommand) Run(ctx context.Context) error {
+	source, err := archive.OpenFile(cmp.Or(c.Settings, c.Directory.GetArchiveSettingsPath()))
+	if err != nil {
+		return err
+	}
+	world, err := source.LoadWorld(ctx)
+	if err != nil {
+		return err
+	}
+	cut, err := source.FindCut(ctx, world.Regions, world.Regions.ListShards(), archive.Latest)
+	if err != nil {
+		return err
+	}
+	start, err := source.FindStart(ctx, world.Regions.ListShards())
+	if err != nil {
+		return err
+	}
+	ends := map[string]hlc.Timestamp{}
+	for _, chain := range cut.Chains {
+		// The cut may have taken an earlier chain of a shard that is ahead.
+		latest, err := source.FindChain(ctx, chain.Shard, archive.Latest)
+		if err != nil {
+			return err
+		}
+		name := world.FindShardCell(chain.Shard).Name
+		ends[name] = min(cmp.Or(ends[name], archive.Latest), cmp.Or(latest, chain).End.Timestamp)
+	}
+	output := newTable("CELL", "ARCHIVED THROUGH")
+	for _, cell := range world.Cells {
+		if end, hasShards := ends[cell.Name]; hasShards {
+			output.addRow(cell.Name, formatArchiveTime(end))
+		}
+	}
+	output.print()
+	fmt.Fprintf(standardOutput, "earliest: %s\nlatest: %s\n", formatArchiveTime(start), formatArchiveTime(cut.Timestamp))
+	return nil
+}
+
+func formatArchiveTime(timestamp hlc.Timestamp) string {
+	if timestamp == 0 {
+		return "the world's first start"
+	}
+	return timestamp.Time().UTC().Format(time.RFC3339Nano)
+}
+
+// reportFileChange follows a change of a file that every node has.
+func (f *directoryFlag) reportFileChange(name string, err error) error {
+	if err == nil {
+		fmt.Fprintf(standardOutput, "Copy %s to the machines. The change takes effect there within a second, without a restart.\n",
+			filepath.Join(f.Directory.GetNodePath("*"), name))
+	}
+	return err
+}

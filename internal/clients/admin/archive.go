@@ -1,0 +1,35 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+)
+
+// maxArchiveLagMilliseconds is the lag above which a node gets a notice.
+const maxArchiveLagMilliseconds = 10_000
+
+// addArchiveStatus adds notices instead of problems, because no request or restart depends on the archive.
+func (s *WorldStatus) addArchiveStatus() {
+	var namesWithoutArchive []string
+	for _, node := range s.Nodes {
+		if message := node.Status.GetArchiveSettingsError(); message != "" {
+			s.Notices = append(s.Notices, fmt.Sprintf("node %s ignores its archive settings: %s", node.Name, message))
+		}
+		status := node.Status.GetArchive()
+		if status == nil {
+			if node.Status != nil {
+				namesWithoutArchive = append(namesWithoutArchive, node.Name)
+			}
+			continue
+		}
+		if s.ArchiveLagMilliseconds == nil || status.LagMs > *s.ArchiveLagMilliseconds {
+			s.ArchiveLagMilliseconds = &status.LagMs
+		}
+		if status.LagMs > maxArchiveLagMilliseconds {
+			s.Notices = append(s.Notices, fmt.Sprintf("the archive is %.0f s behind node %s: %s", status.LagMs/1e3, node.Name, cmp.Or(status.LastError, "an upload is in progress")))
+		}
+	}
+	if s.ArchiveLagMilliseconds != nil && len(namesWithoutArchive) > 0 {
+		s.Notices = append(s.Notices, fmt.Sprintf("the nodes %v do not archive the shards that they lead; copy the current archive.toml to them", namesWithoutArchive))
+	}
+}

@@ -1,0 +1,95 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/catchup"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
+)
+
+// A node may upload the logs that it leads. The upload then counts as one more replica: all
+// replicas keep the entries that it lacks, in their stores and within the same limit.
+
+// ErrEntriesDropped means that a replica no longer has the requested entries.
+var ErrEntriesDropped = errors.New("the replica no longer has the entries")
+
+// AppliedLog is consecutive applied entries of a replica, whose data never changes.
+type AppliedLog struct {
+	Entries []*raftpb.Entry
+	// Applied describes all entries that the replica has applied.
+	Applied replicastore.Metadata
+	// storedPrefix is set if only the generation with that prefix may have the entries.
+	storedPrefix []byte
+}
+
+// SetUploading says whether the logs that the node leads wait for SetUploadedIndex.
+func (h *Host) SetUploading(isUploading bool) { h.isUploading = isUploading }
+
+// SetUploadedIndex says that the upload needs no entry of the shard up to index.
+func (h *Host) SetUploadedIndex(shard topology.ShardID, index uint64) {
+	if g := h.groupsByShard[shard]; g != nil {
+		g.log.uploadedIndex = index
+	}
+}
+
+// ListLeaderTerms returns the term of each shard that the node serves as its leader.
+func (h *Host) ListLeaderTerms() map[topology.ShardID]uint64 {
+	terms := map[topology.ShardID]uint64{}
+	for _, g := range h.groups {
+		if g.isServing() {
+			terms[g.shard] = g.term
+		}
+	}
+	return terms
+}
+
+// GetStorePrefix returns the prefix of the stored records of the shard's replica.
+func (h *Host) GetStorePrefix(shard topology.ShardID) ([]byte, error) {
+	if g := h.groupsByShard[shard]; g != nil && !g.isEmpty() {
+		return g.data.reader.Prefix, nil
+	}
+	return nil, fmt.Errorf("shard=%s: %w", shard, ErrNoReplica)
+}
+
+// ReadAppliedLog returns about limitBytes of the entries after previousIndex. LoadStored must follow.
+func (h *Host) ReadAppliedLog(shard topology.ShardID, previousIndex uint64, limitBytes int) (AppliedLog, error) {
+	prefix, err := h.GetStorePrefix(shard)
+	if err != nil {
+		return AppliedLog{}, err
+	}
+	g := h.groupsByShard[shard]
+	log := AppliedLog{Applied: g.data.Metadata}
+	if previousIndex+1 < g.log.getFirstIndex() {
+		log.storedPrefix = prefix
+	} else if previousIndex < g.data.Applied.Index {
+		entries, err := g.log.Entries(previousIndex+1, g.data.Applied.Index+1, uint64(limitBytes))
+		mustSucceed(err)
+		log.Entries = slices.Clone(entries)
+	}
+	return log, nil
+}
+
+// LoadStored completes the result of ReadAppliedLog with the same arguments, off the event loop.
+func (l *AppliedLog) LoadStored(store kv.Reader, previousIndex uint64, limitBytes int) error {
+	for l.storedPrefix != nil && limitBytes > 0 {
+		page, err := catchup.LoadPage(store, l.storedPrefix, previousIndex)
+		if err != nil {
+			return err
+		}
+		if len(page.Entries) == 0 || page.Previous.Index != previousIndex {
+			break
+		}
+		l.Entries, previousIndex = append(l.Entries, page.Entries...), page.GetLast().Index
+		limitBytes -= replicastore.SumDataBytes(page.Entries)
+	}
+	if l.storedPrefix != nil && len(l.Entries) == 0 {
+		return fmt.Errorf("%w after index=%d", ErrEntriesDropped, previousIndex)
+	}
+	return nil
+}

@@ -1,0 +1,97 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+// Latest is a timestamp after every entry.
+const Latest hlc.Timestamp = math.MaxInt64
+
+// positionFormat sorts as positions do.
+const positionFormat = "%019d.%020d"
+
+// Position identifies a state of a shard: the index of its last entry, and the latest timestamp. A shard
+// that has lost entries gives their indexes to others, but not their timestamps.
+type Position struct {
+	Timestamp hlc.Timestamp
+	Index     uint64
+}
+
+func (p Position) String() string { return fmt.Sprintf(positionFormat, p.Timestamp, p.Index) }
+
+// parsePosition reads the start of name, and reports whether that is a Position.
+func parsePosition(name string) (parsed Position, isValid bool) {
+	_, err := fmt.Sscanf(name, positionFormat, &parsed.Timestamp, &parsed.Index)
+	return parsed, err == nil
+}
+
+// segment has the entries after previous, through last.
+type segment struct{ previous, last Position }
+
+func (s segment) formatName() string { return s.last.String() + "-" + s.previous.String() }
+
+func parseSegment(name string) (parsed segment, isValid bool) {
+	_, err := fmt.Sscanf(name, positionFormat+"-"+positionFormat, &parsed.last.Timestamp, &parsed.last.Index, &parsed.previous.Timestamp, &parsed.previous.Index)
+	return parsed, err == nil
+}
+
+// continues reports whether the segment has the entry after position.
+func (s segment) continues(position Position) bool {
+	return s.previous.Index <= position.Index && position.Index < s.last.Index &&
+		s.previous.Timestamp <= position.Timestamp && position.Timestamp < s.last.Timestamp
+}
+
+// Chain is a checkpoint of a shard, and the segments that continue it without a gap.
+type Chain struct {
+	Shard      topology.ShardID
+	Checkpoint Position
+	// End is the position after the last segment.
+	End      Position
+	segments []segment
+}
+
+// listCheckpoints returns a shard's checkpoints in ascending order.
+func (a *Archive) listCheckpoints(ctx context.Context, shard topology.ShardID) (positions []Position, err error) {
+	err = a.store.List(ctx, a.getShardPath(shard, checkpointDirectory), "", func(name string) bool {
+		if position, isValid := parsePosition(name); isValid {
+			positions = append(positions, position)
+		}
+		return true
+	})
+	return positions, err
+}
+
+// countThrough returns the number of checkpoints whose timestamp is at most limit.
+func countThrough(checkpoints []Position, limit hlc.Timestamp) int {
+	if count := slices.IndexFunc(checkpoints, func(position Position) bool { return position.Timestamp > limit }); count >= 0 {
+		return count
+	}
+	return len(checkpoints)
+}
+
+// FindChain returns the chain from the shard's last checkpoint at or before limit, up to
+// the segment that reaches limit or to the first gap. It returns nil without such a checkpoint.
+func (a *Archive) FindChain(ctx context.Context, shard topology.ShardID, limit hlc.Timestamp) (*Chain, error) {
+	checkpoints, err := a.listCheckpoints(ctx, shard)
+	count := countThrough(checkpoints, limit)
+	if err != nil || count == 0 {
+		return nil, err
+	}
+	chain := &Chain{Shard: shard, Checkpoint: checkpoints[count-1], End: checkpoints[count-1]}
+	err = a.store.List(ctx, a.getShardPath(shard, logDirectory), chain.End.String(), func(name string) bool {
+		if next, isValid := parseSegment(name); isValid && next.continues(chain.End) {
+			chain.segments, chain.End = append(chain.segments, next), next.last
+		}
+		return chain.End.Timestamp < limit
+	})
+	if err != nil {
+		return nil, err
+	}
+	return chain, nil
+}

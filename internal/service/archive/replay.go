@@ -1,0 +1,136 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
+	"github.com/sulvane/sunreach/internal/platform/storage"
+)
+
+// replayCheckpointBytes of log separate the checkpoints of a replay, which release the history in its memory.
+const replayCheckpointBytes = 64 << 20
+
+// getCommandData returns what the state machine applies, or nil for Raft's own entries.
+func getCommandData(entry *raftpb.Entry) []byte {
+	if entry.GetType() != raftpb.EntryNormal {
+		return nil
+	}
+	return entry.GetData()
+}
+
+// encodeSegment takes consecutive entries, and a membership that holds from its own position through the last of them or later.
+func encodeSegment(configuration replicastore.Configuration, entries []*raftpb.Entry) []byte {
+	const entryOverheadBytes = 16
+	buffer := make([]byte, 0, replicastore.SumDataBytes(entries)+(len(entries)+16)*entryOverheadBytes)
+	return replicastore.AppendEntries(configuration.AppendTo(buffer), entries)
+}
+
+// Replay rebuilds a shard from a chain.
+type Replay struct {
+	Chain *Chain
+	// Limit is the latest timestamp of an entry to apply.
+	Limit hlc.Timestamp
+	// Store gets the records, under Prefix, where it must have none.
+	Store  storage.Store
+	Prefix []byte
+
+	state  *economy.State
+	output economy.Output
+	// metadata describes state.
+	metadata      replicastore.Metadata
+	unstoredBytes int
+}
+
+// Run writes the chain's checkpoint, applies the entries up to Limit, and returns the position of the last one.
+func (r *Replay) Run(ctx context.Context, source *Archive) (replicastore.Metadata, error) {
+	shard := r.Chain.Shard
+	if err := r.loadCheckpoint(ctx, source); err != nil {
+		return replicastore.Metadata{}, err
+	}
+	var names []string
+	for _, part := range r.Chain.segments {
+		if part.previous.Timestamp < r.Limit {
+			names = append(names, source.getShardPath(shard, logDirectory, part.formatName()))
+		}
+	}
+	err := source.visitObjects(ctx, names, func(index int, content []byte) error { return r.applySegment(r.Chain.segments[index], content) })
+	if err == nil && r.state.GetTimestamp() == 0 {
+		err = fmt.Errorf("shard %s has no entry%s", r.state.GetLayout().FormatShard(shard), describeLimit(r.Limit))
+	}
+	if err != nil {
+		return replicastore.Metadata{}, err
+	}
+	return r.metadata, r.writeCheckpoint()
+}
+
+func (r *Replay) loadCheckpoint(ctx context.Context, source *Archive) error {
+	shard := r.Chain.Shard
+	loaded, err := source.loadManifest(ctx, shard, r.Chain.Checkpoint)
+	if err != nil {
+		return err
+	}
+	var names []string
+	for _, part := range loaded.chunks {
+		names = append(names, source.getShardPath(shard, chunkDirectory, part.name))
+	}
+	err = source.visitObjects(ctx, names, func(_ int, content []byte) error {
+		batch := &kv.Batch{}
+		if err := replicastore.Records(content).Visit(batch.SetShared); err != nil {
+			return err
+		}
+		return r.Store.Write(r.Prefix, batch)
+	})
+	if r.metadata = loaded.metadata; err == nil {
+		r.state, err = economy.Load(shard, &replicastore.Reader{Source: r.Store, Prefix: r.Prefix})
+	}
+	return err
+}
+
+var errOtherLog = errors.New("the segment belongs to a log that the shard had before or after it lost entries; choose another time")
+
+func (r *Replay) applySegment(part segment, content []byte) error {
+	decoder := wire.NewDecoder(content)
+	configuration := replicastore.ReadConfiguration(&decoder)
+	entries := replicastore.ReadEntries(&decoder, part.previous.Index+1)
+	if decoder.Err() != nil || uint64(len(entries)) != part.last.Index-part.previous.Index {
+		return wire.ErrMalformed
+	}
+	appliedCount, timestamp := r.metadata.Applied.Index-part.previous.Index, part.previous.Timestamp
+	for _, entry := range entries[:appliedCount] {
+		timestamp = max(timestamp, economy.GetEntryTimestamp(getCommandData(entry)))
+	}
+	if timestamp != r.state.GetTimestamp() {
+		return errOtherLog
+	}
+	for _, entry := range entries[appliedCount:] {
+		data := getCommandData(entry)
+		if economy.GetEntryTimestamp(data) > r.Limit {
+			return nil
+		}
+		r.state.Apply(entry.GetIndex(), data, &r.output)
+		r.metadata = replicastore.Metadata{Applied: replicastore.GetPosition(entry), Configuration: configuration}
+	}
+	if r.unstoredBytes += len(content); r.unstoredBytes < replayCheckpointBytes {
+		return nil
+	}
+	return r.writeCheckpoint()
+}
+
+func (r *Replay) writeCheckpoint() error {
+	r.state.BeginCheckpoint()
+	var batch *kv.Batch
+	for batch == nil {
+		batch = r.state.ContinueCheckpoint()
+	}
+	defer r.state.FinishCheckpoint()
+	r.unstoredBytes = 0
+	return r.Store.Write(r.Prefix, batch)
+}

@@ -1,0 +1,21 @@
+# The continuous archive
+
+## Problem
+
+A backup needed every region, so the loss of one cell also prevented saving the others, and a restore lost everything since the last run.
+
+## Design
+
+Apply is deterministic, so a checkpoint and the log after it give every later state, history included. An entry's timestamp exceeds that of every message in it,
+so one timestamp is a consistent cut, and the archive needs no coordination between shards.
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Who keeps the log during an outage | The upload counts as a lagging replica, in the leader's `replicatedIndex`. All replicas then keep the entries in their stores, with the existing limit and no new format | A queue in the uploader: it is lost with the leadership. Holding back the shared log: a restart reads all of it into memory |
+| Two leaders at once | No lock. A segment's name has its two positions, and a reader skips what overlaps | Conditional writes: not every S3 server has them |
+| A shard that has lost entries | A position has the timestamp besides the index. A leader that does not find the archive's last entry in its log waits for a later checkpoint, and starts a chain there. The same handles a gap | Terms: old disks repeat them. Numbered timelines: a deposed leader could start one |
+| History | Chunks of append-only ranges are shared while their first and last records are unchanged | Content-defined chunks: they read 2 TB every hour. The nodes' incremental checkpoints: they differ between replicas. Only the log: replay is about 30 times real time, so a month takes a day |
+| One object per shard or per node | Per shard, so that one shard can be read alone | Per node: half the requests, but a repair would read every node's objects |
+| Library | minio-go with static credentials and a fixed region | The AWS SDK's default configuration asks the instance metadata service |
+
+Permanent keys, item provenance and closed listings are inserted in the middle of their ranges, so each checkpoint uploads them again. That bounds a useful `--checkpoint-interval` from below in an old world.
