@@ -48,6 +48,9 @@ func AddSlice[T any](queue *Queue, values []T) {
 	}
 }
 
+// AddElement adds the first cache line of the element of values at index.
+func AddElement[T any](queue *Queue, values []T, index int) { AddLine(queue, &values[index]) }
+
 // AddText adds the first cache line of text.
 func AddText(queue *Queue, text string) { AddLine(queue, unsafe.StringData(text)) }
 

@@ -2,8 +2,10 @@ package search
 
 import (
 	"encoding/binary"
-	"iter"
 	"math/bits"
+	"unsafe"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 const (
@@ -12,23 +14,47 @@ const (
 	maxSmallSlotSizeBytes = 512
 	largeClassBitCount    = 2
 	// sizeClassCount covers strings of math.MaxUint16 bytes.
-	sizeClassCount      = 64
-	arenaChunkSlotCount = 256
-	// slotHeaderSizeBytes is the length prefix of each string. It is zero in a free slot.
+	sizeClassCount = 64
+	// slotHeaderSizeBytes is the length prefix of each string.
 	slotHeaderSizeBytes = 2
+
+	// maxChunkSlotCount makes an arenaChunk one cache line.
+	maxChunkSlotCount = 384
+	maxChunkSizeBytes = 128 << 10
+	slotIndexBitCount = 9
 )
 
-// location addresses a byte string in an arena: it is the number of its slot,
-// counted through all chunks, plus one. The zero value addresses none.
+// location addresses a slot of the arena: it is the number of its chunk, and then its index there. The zero value addresses none.
 type location uint32
 
-// arena stores non-empty byte strings in size classes, without a pointer per string.
-type arena struct {
-	// Each chunk has arenaChunkSlotCount slots of one size.
-	chunks [][]byte
+func (l location) getChunkNumber() uint32 { return uint32(l) >> slotIndexBitCount }
+
+func (l location) getSlotIndex() uint32 { return uint32(l) & (1<<slotIndexBitCount - 1) }
+
+// arenaChunk has slots of one size, for the listings of one shard. A search that has tested a slot's bit locates it without another cache miss.
+type arenaChunk struct {
+	// liveSlots has a bit for each slot that holds the current version of a listing.
+	liveSlots     [maxChunkSlotCount / bitsPerWord]uint64
+	data          *byte
+	slotSizeBytes uint32
+	shard         topology.ShardID
+}
+
+// arenaShare is the part of the arena that belongs to one shard.
+type arenaShare struct {
+	shard        topology.ShardID
+	chunkNumbers []uint32
 	// freeSlots is indexed by size class.
 	freeSlots [sizeClassCount][]location
 }
+
+// arena stores byte strings in size classes, without a pointer per string.
+type arena struct {
+	// The first of chunks has only empty slots.
+	chunks []arenaChunk
+}
+
+func newArena() arena { return arena{chunks: make([]arenaChunk, 1)} }
 
 // findSizeClass returns the smallest class whose slots have at least sizeBytes, and their size.
 func findSizeClass(sizeBytes int) (class, slotSizeBytes int) {
@@ -42,63 +68,73 @@ func findSizeClass(sizeBytes int) (class, slotSizeBytes int) {
 	return maxSmallSlotSizeBytes/sizeClassStepBytes + (doublingCount-1)<<largeClassBitCount + stepCount, stepCount << shift
 }
 
-func (a *arena) allocate(class, slotSizeBytes int) location {
-	freeSlots := a.freeSlots[class]
+// allocate returns a slot for a string of sizeBytes, which is at most math.MaxUint16. It is not live before store.
+func (a *arena) allocate(share *arenaShare, sizeBytes int) location {
+	class, slotSizeBytes := findSizeClass(slotHeaderSizeBytes + sizeBytes)
+	freeSlots := share.freeSlots[class]
 	if len(freeSlots) == 0 {
-		a.chunks = append(a.chunks, make([]byte, arenaChunkSlotCount*slotSizeBytes))
-		for offset := range arenaChunkSlotCount {
-			freeSlots = append(freeSlots, location(len(a.chunks)*arenaChunkSlotCount-offset))
+		number, slotCount := uint32(len(a.chunks)), min(maxChunkSlotCount, maxChunkSizeBytes/slotSizeBytes)
+		a.chunks = append(a.chunks, arenaChunk{
+			data: unsafe.SliceData(make([]byte, slotCount*slotSizeBytes)), slotSizeBytes: uint32(slotSizeBytes), shard: share.shard,
+		})
+		share.chunkNumbers = append(share.chunkNumbers, number)
+		for index := slotCount - 1; index >= 0; index-- {
+			freeSlots = append(freeSlots, location(number<<slotIndexBitCount|uint32(index)))
 		}
 	}
 	last := len(freeSlots) - 1
-	a.freeSlots[class] = freeSlots[:last]
+	share.freeSlots[class] = freeSlots[:last]
 	return freeSlots[last]
 }
 
-func (a *arena) free(stored location) {
-	slot := a.getSlot(stored)
-	binary.LittleEndian.PutUint16(slot, 0)
-	class, _ := findSizeClass(len(slot))
-	a.freeSlots[class] = append(a.freeSlots[class], stored)
+// free lets allocate return a slot again. It is not live, and no entry refers to it.
+func (a *arena) free(share *arenaShare, stored location) {
+	class, _ := findSizeClass(int(a.getChunk(stored).slotSizeBytes))
+	share.freeSlots[class] = append(share.freeSlots[class], stored)
+}
+
+func (a *arena) getChunk(stored location) *arenaChunk { return &a.chunks[stored.getChunkNumber()] }
+
+// countIfLive returns 1 or 0.
+func (a *arena) countIfLive(stored location) int {
+	index := stored.getSlotIndex()
+	return int(a.getChunk(stored).liveSlots[index/bitsPerWord] >> (index % bitsPerWord) & 1)
+}
+
+func (a *arena) markDead(stored location) {
+	index := stored.getSlotIndex()
+	a.getChunk(stored).liveSlots[index/bitsPerWord] &^= 1 << (index % bitsPerWord)
 }
 
 func (a *arena) getSlot(stored location) []byte {
-	chunk := a.chunks[(stored-1)/arenaChunkSlotCount]
-	sizeBytes := len(chunk) / arenaChunkSlotCount
-	return chunk[int((stored-1)%arenaChunkSlotCount)*sizeBytes:][:sizeBytes]
+	chunk := a.getChunk(stored)
+	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(chunk.data), stored.getSlotIndex()*chunk.slotSizeBytes)), chunk.slotSizeBytes)
 }
 
-// store replaces the string at stored, if any, with a copy of data, which has at
-// most math.MaxUint16 bytes. The location changes only with the size class.
-func (a *arena) store(stored location, data []byte) location {
-	if class, slotSizeBytes := findSizeClass(slotHeaderSizeBytes + len(data)); stored == 0 {
-		stored = a.allocate(class, slotSizeBytes)
-	} else if len(a.getSlot(stored)) != slotSizeBytes {
-		a.free(stored)
-		stored = a.allocate(class, slotSizeBytes)
-	}
-	slot := a.getSlot(stored)
+func (a *arena) canHold(stored location, sizeBytes int) bool {
+	return slotHeaderSizeBytes+sizeBytes <= int(a.getChunk(stored).slotSizeBytes)
+}
+
+// store copies data to a slot that can hold it, and makes it live.
+func (a *arena) store(stored location, data []byte) {
+	slot, index := a.getSlot(stored), stored.getSlotIndex()
 	binary.LittleEndian.PutUint16(slot, uint16(len(data)))
 	copy(slot[slotHeaderSizeBytes:], data)
-	return stored
+	a.getChunk(stored).liveSlots[index/bitsPerWord] |= 1 << (index % bitsPerWord)
 }
 
-// get returns the string at stored, which is valid until it is replaced or freed.
+// get returns the string at stored, which is valid until the slot is stored to again.
 func (a *arena) get(stored location) []byte { return readSlot(a.getSlot(stored)) }
 
 func readSlot(slot []byte) []byte {
 	return slot[slotHeaderSizeBytes:][:binary.LittleEndian.Uint16(slot)]
 }
 
-func (a *arena) countSlots() int { return len(a.chunks) * arenaChunkSlotCount }
-
-// iterateStrings iterates over the stored strings in memory order.
-func (a *arena) iterateStrings() iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		for index := range location(a.countSlots()) {
-			if data := a.get(index + 1); len(data) > 0 && !yield(data) {
-				return
-			}
+// visitLiveSlots calls visit for the live slots of one chunk, in memory order.
+func (a *arena) visitLiveSlots(chunkNumber uint32, visit func(location)) {
+	for wordIndex, word := range a.chunks[chunkNumber].liveSlots {
+		for ; word != 0; word &= word - 1 {
+			visit(location(chunkNumber<<slotIndexBitCount | uint32(wordIndex*bitsPerWord+bits.TrailingZeros64(word))))
 		}
 	}
 }

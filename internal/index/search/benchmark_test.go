@@ -15,6 +15,8 @@ import (
 
 var regionShardCount = flag.Int("shards", 6, "the number of shards per region in BenchmarkFullSizeIndex")
 
+var hasUniformAssets = flag.Bool("uniform", false, "list every item type equally often, as launch-day does")
+
 // BenchmarkFullSizeIndex uses 3M listings of 55,000 item types in five regions.
 func BenchmarkFullSizeIndex(b *testing.B) {
 	const listingCount, assetCount, batchChangeCount = 3_000_000, 55_000, 200
@@ -65,10 +67,7 @@ func BenchmarkFullSizeIndex(b *testing.B) {
 			b.StopTimer()
 			payloads := map[topology.ShardID][]byte{}
 			for range batchChangeCount / 2 {
-				index := m.random.IntN(listingCount)
-				shard := topology.GetObjectCreator(m.listings[index].ID)
-				payloads[shard] = AppendRemoval(payloads[shard], m.listings[index].ID)
-				m.appendListing(payloads, index, shard)
+				m.replaceListing(payloads, m.random.IntN(listingCount))
 			}
 			b.StartTimer()
 			if failures := m.index.ApplyChanges(maps.All(payloads)); len(failures) > 0 {

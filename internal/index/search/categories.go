@@ -4,68 +4,83 @@ import (
 	"context"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
-	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
-// categoryMove is the progress of an item type to another category. The listings of its books before
-// bookIndex have moved, and those of that book up to the price key movedThrough. So has every listing that changed since the start.
-type categoryMove struct {
-	bookIndex    int
-	movedThrough Key
+// maxDenseAssetID bounds the array of categoryTable.
+const maxDenseAssetID = 1 << 22
+
+// categorySet has a bit for each category. From the 65th category on they share bits, which costs a search time but changes no result.
+type categorySet uint64
+
+// categoryNumber is one more than the index of a category's bit. It is zero for an item type that no installed catalog has defined.
+type categoryNumber uint8
+
+func (n categoryNumber) getSet() categorySet { return 1 << (n - 1) }
+
+// categoryTable has the category of each item type.
+type categoryTable struct {
+	// byKey is keyed by catalog.Asset.GetCategoryKey.
+	byKey      map[string]categoryNumber
+	byDenseID  []categoryNumber
+	bySparseID map[catalog.AssetID]categoryNumber
 }
 
-// InstallCatalog sorts the listings into the categories of assets. It works in
-// short steps, between which searches and writers run. Until it has finished, a
-// search of a category filters the world's listings instead. Calls must not
+func newCategoryTable() categoryTable {
+	return categoryTable{byKey: map[string]categoryNumber{}, bySparseID: map[catalog.AssetID]categoryNumber{}}
+}
+
+func (t *categoryTable) getAssetSet(asset catalog.AssetID) categorySet {
+	if int(asset) < len(t.byDenseID) {
+		return t.byDenseID[asset].getSet()
+	}
+	return t.bySparseID[asset].getSet()
+}
+
+// setCategory reports whether the asset's bit has changed.
+func (t *categoryTable) setCategory(asset catalog.AssetID, key string) bool {
+	number := t.byKey[key]
+	if number == 0 {
+		number = categoryNumber(1 + len(t.byKey)%bitsPerWord)
+		t.byKey[key] = number
+	}
+	if t.getAssetSet(asset) == number.getSet() {
+		return false
+	}
+	if asset >= maxDenseAssetID {
+		t.bySparseID[asset] = number
+		return true
+	}
+	t.byDenseID = append(t.byDenseID, make([]categoryNumber, max(0, int(asset)+1-len(t.byDenseID)))...)
+	t.byDenseID[asset] = number
+	return true
+}
+
+// InstallCatalog gives the summaries the categories of assets. It works in short steps, between which searches
+// and writers run. Until it has finished, a search of a category skips no subtree for lacking it. Calls must not
 // overlap. After ctx has ended it returns early, and must not be called again.
 func (x *Index) InstallCatalog(ctx context.Context, assets *catalog.Catalog) {
 	if x.categoryCatalog == assets {
 		return
 	}
-	var move categoryMove
-	pending := assets.ListChangedAssets(x.categoryCatalog)
+	const stepAssetCount = 4096
+	pending, hasMovedListings, cursor := assets.ListChangedAssets(x.categoryCatalog), false, firstSweepCursor
 	x.runSteps(ctx, func() bool {
 		x.categoryCatalog, x.categorizedCount = nil, max(x.categorizedCount, assets.CountAssets())
-		for count := 0; count < stepSize && len(pending) > 0; count++ {
-			source, key := x.findOrCreateAssetBooks(pending[0].ID), pending[0].GetCategoryKey()
-			if x.categories[key] == nil {
-				x.categories[key] = &bookSet{}
-			}
-			if source.category != x.categories[key] {
-				source.category, source.isMoving, move = x.categories[key], true, categoryMove{movedThrough: minKey}
-			}
-			if source.isMoving = source.isMoving && move.bookIndex < len(source.books); source.isMoving {
-				count += x.advanceMove(source, &move)
-			} else {
-				delete(x.uncategorized, pending[0].ID)
-				pending = pending[1:]
+		count := min(len(pending), stepAssetCount)
+		for index := range count {
+			if asset := pending[index]; x.categories.setCategory(asset.ID, asset.GetCategoryKey()) {
+				hasMovedListings = hasMovedListings || x.listBooks(getAssetScope(asset.ID)) != nil
+				delete(x.uncategorized, asset.ID)
 			}
 		}
-		if len(pending) == 0 {
+		pending = pending[count:]
+		for cost := 0; len(pending) == 0 && hasMovedListings && cost < stepEntryCount; {
+			leafCost, isDone := x.sweepLeaf(&cursor)
+			cost, hasMovedListings = cost+leafCost, !isDone
+		}
+		if len(pending) == 0 && !hasMovedListings {
 			x.categoryCatalog = assets
 		}
-		return len(pending) == 0
+		return x.categoryCatalog != nil
 	})
-}
-
-// advanceMove moves the listings of one leaf of source to its category, and returns their number.
-func (x *Index) advanceMove(source *assetBooks, move *categoryMove) (entryCount int) {
-	current := &source.books[move.bookIndex]
-	next := x.trees.findLeafAfter(current.roots[orderPrice], move.movedThrough)
-	if next == nil {
-		*move = categoryMove{move.bookIndex + 1, minKey}
-		return 0
-	}
-	for index := range next.iterateIndexes {
-		moved, key := &x.trees.blocks.getEntries(next.entries)[index], current.bookKey
-		key.region = topology.GetObjectRegion(moved.listingID)
-		destination, stored := source.category.findOrCreateBook(key), x.getPositions(moved)
-		for by := range orderCount {
-			tree := newTreeKind(scopeCategory, by)
-			x.removeFromTree(&stored[tree], moved)
-			stored[tree] = x.trees.insertEntry(&destination.roots[by], tree, moved, leafHint{})
-		}
-	}
-	move.movedThrough = next.keys.upper
-	return int(next.count)
 }

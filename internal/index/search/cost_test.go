@@ -2,6 +2,7 @@ package search
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"reflect"
 	"testing"
@@ -96,5 +97,46 @@ func TestSlowSearchesCannotStarveFeed(t *testing.T) {
 	})
 	if len(failures) > 0 || m.index.CountListings() != 0 || searchCount > groupCount*3/4 {
 		t.Errorf("%d groups of changes waited for %d searches, and left %d listings and failures=%v", groupCount, searchCount, m.index.CountListings(), failures)
+	}
+}
+
+// replaceListing removes the element of listings at index, and adds a new listing of its shard.
+func (m *market) replaceListing(payloads map[topology.ShardID][]byte, index int) {
+	shard := topology.GetObjectCreator(m.listings[index].ID)
+	payloads[shard] = AppendRemoval(payloads[shard], m.listings[index].ID)
+	m.appendListing(payloads, index, shard)
+}
+
+func TestChurnReusesSlotsAndDropsDeadEntries(t *testing.T) {
+	const listingCount = 40_000
+	m := createMarket(t, listingCount, 100, 1)
+	initialChunkCount := len(m.index.arena.chunks)
+	for range 40 {
+		payloads := map[topology.ShardID][]byte{}
+		for range listingCount / 8 {
+			// The flooded listings stay, because they change their shard.
+			m.replaceListing(payloads, listingCount/floodDivisor+m.random.IntN(listingCount-listingCount/floodDivisor))
+		}
+		if failures := m.index.ApplyChanges(maps.All(payloads)); len(failures) > 0 {
+			t.Fatal(failures)
+		}
+	}
+	checkTrees(t, m.index, listingCount)
+	if chunkCount := len(m.index.arena.chunks); chunkCount > initialChunkCount*8/5 {
+		t.Errorf("the arena has %d chunks after five times its listings were replaced, and had %d", chunkCount, initialChunkCount)
+	}
+}
+
+func TestSoldListingsSlowOnlyTheFirstSearch(t *testing.T) {
+	m := createMarket(t, costListingCount, costAssetCount, 6)
+	cheapest, _ := searchPage(m.index, &Query{MaxPrice: math.MaxInt64, Limit: 2000})
+	for _, sold := range cheapest {
+		applyChanges(t, m.index, topology.GetObjectCreator(sold.ListingID), AppendRemoval(nil, sold.ListingID))
+	}
+	query := &Query{MaxPrice: math.MaxInt64, Limit: 20}
+	first := searchPages(m.index, query)[0]
+	m.index.CompactSearchedLeaves(t.Context())
+	if second := searchPages(m.index, query)[0]; first.visitedCount < len(cheapest)/2 || second.visitedCount > 300 || !reflect.DeepEqual(first.Results, second.Results) {
+		t.Errorf("the searches visited %d and %d rows, expected over %d and at most 300, with equal pages", first.visitedCount, second.visitedCount, len(cheapest)/2)
 	}
 }

@@ -2,85 +2,67 @@ package search
 
 import (
 	"bytes"
+	"math"
 	"sync"
 	"sync/atomic"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/prefetch"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/flat"
 )
 
 type shardContents struct {
 	listings flat.Map[uint64, location]
-	arena    arena
-	// positions has an element for each slot of arena that is in the trees. That of any other is zero or absent.
-	positions flat.Array[positions]
-	prices    priceTable
-	// inSnapshot is nil unless a snapshot replaces existing listings. It then marks the locations of the snapshot's.
-	inSnapshot *flat.Array[bool]
-}
-
-func (c *shardContents) getPositions(stored location) *positions {
-	return c.positions.Get(int(stored) - 1)
-}
-
-func (c *shardContents) getSnapshotMark(stored location) *bool {
-	for c.inSnapshot.Len() < int(stored) {
-		c.inSnapshot.Append(false)
-	}
-	return c.inSnapshot.Get(int(stored) - 1)
-}
-
-func (c *shardContents) findOrCreatePositions(stored location) *positions {
-	for c.positions.Len() < int(stored) {
-		c.positions.Append(positions{})
-	}
-	return c.getPositions(stored)
+	share    arenaShare
+	prices   priceTable
+	// inSnapshot is nil unless a snapshot replaces existing listings. It then has the locations of the snapshot's.
+	inSnapshot *bitSet
 }
 
 // Index is safe for concurrent use, if its feed.View methods are called as that
-// interface specifies.
+// interface specifies. It takes any shard, so the world may gain regions.
 type Index struct {
-	layout    topology.Layout
-	numbering shardNumbering
-
 	// writerMutex admits one writer at a time, which may read everything without
 	// lock. It holds both to modify what searches read.
 	writerMutex sync.Mutex
 	lock        feedLock
-	// shards is indexed by region, then by shard index.
-	shards [][]shardContents
-	prices priceTable
-	// isSorting is false while the Index only stores listings. isSearchable also says that the trees have all of them.
-	isSorting    bool
+	// shards is indexed by topology.ShardID. Its elements are nil, except those of shardIDs.
+	shards   [topology.MaxRegionCount * topology.MaxShardsPerRegion]atomic.Pointer[shardContents]
+	shardIDs []topology.ShardID
+	arena    arena
+	prices   priceTable
+	// isSearchable says that the trees have all stored listings.
 	isSearchable atomic.Bool
 	sortedListings
-	prefetcher prefetcher
+	compactionRequests compactionRequests
+	// prefetches belongs to the holder of writerMutex.
+	prefetches prefetch.Queue
 }
 
 // NewIndex returns an empty Index.
-func NewIndex(layout topology.Layout) *Index {
-	index := &Index{layout: layout, numbering: newShardNumbering(layout), prices: priceTable{}, isSorting: true}
+func NewIndex() *Index {
+	index := &Index{arena: newArena()}
 	index.lock.initialize()
-	index.isSearchable.Store(true)
-	index.resetSortedListings()
-	index.prefetcher.Index = index
-	for _, region := range layout {
-		shards := make([]shardContents, region.ShardCount)
-		for shardIndex := range shards {
-			shards[shardIndex].prices = priceTable{}
-		}
-		index.shards = append(index.shards, shards)
-	}
+	index.resetSortedListings(math.MaxUint32)
 	return index
 }
 
-func (x *Index) getShard(shard topology.ShardID) *shardContents {
-	return &x.shards[shard.Region()][shard.Index()]
+func getListingShard(listingID uint64) topology.ShardID {
+	return topology.ShardMap{}.GetObjectShard(listingID)
 }
 
-func (x *Index) getPositions(listed *entry) *positions {
-	return x.getShard(x.numbering.shardMap.GetObjectShard(listed.listingID)).getPositions(listed.stored)
+// findShard returns nil for a shard of which the Index has never had an item.
+func (x *Index) findShard(shard topology.ShardID) *shardContents {
+	return x.shards[shard].Load()
+}
+
+// createShard needs both locks.
+func (x *Index) createShard(shard topology.ShardID) *shardContents {
+	created := &shardContents{share: arenaShare{shard: shard}}
+	x.shards[shard].Store(created)
+	x.shardIDs = append(x.shardIDs, shard)
+	return created
 }
 
 func (x *Index) applyPayload(shard topology.ShardID, payload []byte) error {
@@ -90,55 +72,69 @@ func (x *Index) applyPayload(shard topology.ShardID, payload []byte) error {
 // ApplySnapshot implements feed.View. It applies the difference in place, so
 // the shard's listings stay searchable, and each only moves forward.
 func (x *Index) ApplySnapshot(shard topology.ShardID, snapshot []byte) error {
-	contents := x.getShard(shard)
-	if contents.listings.Len() == 0 {
+	contents := x.findShard(shard)
+	if contents == nil || contents.listings.Len() == 0 {
 		return x.applyPayload(shard, snapshot)
 	}
-	contents.inSnapshot = &flat.Array[bool]{}
+	contents.inSnapshot = &bitSet{}
 	defer func() { contents.inSnapshot = nil }()
 	if err := x.applyPayload(shard, snapshot); err != nil {
 		return err
 	}
 	var removals []byte
-	for body := range contents.arena.iterateStrings() {
-		if stored, _ := contents.listings.Get(getListingID(body)); !*contents.getSnapshotMark(stored) {
-			removals = AppendRemoval(removals, getListingID(body))
+	x.visitListings(contents, func(stored location) {
+		if !contents.inSnapshot.contains(uint(stored)) {
+			removals = AppendRemoval(removals, getListingID(x.arena.get(stored)))
 		}
-	}
+	})
 	return x.applyPayload(shard, removals)
 }
 
-// EncodeSnapshot implements feed.View. It takes no lock, because it reads only
-// the shard's own contents, which nothing modifies during the call.
-func (x *Index) EncodeSnapshot(shard topology.ShardID) []byte {
-	contents := x.getShard(shard)
-	snapshot := make([]byte, 0, x.EstimateSnapshotSize(shard))
-	for body := range contents.arena.iterateStrings() {
-		header, bodyOffset := beginItem(snapshot, itemListing)
-		snapshot = finishItem(append(header, body...), bodyOffset)
+// visitListings calls visit for each listing of a shard that no writer changes meanwhile. It holds the lock for one chunk at a time.
+func (x *Index) visitListings(contents *shardContents, visit func(location)) {
+	for _, number := range contents.share.chunkNumbers {
+		x.lock.lockForReader()
+		x.arena.visitLiveSlots(number, visit)
+		x.lock.unlockForReader()
 	}
+}
+
+// EncodeSnapshot implements feed.View.
+func (x *Index) EncodeSnapshot(shard topology.ShardID) []byte {
+	contents := x.findShard(shard)
+	if contents == nil {
+		return nil
+	}
+	snapshot := make([]byte, 0, x.EstimateSnapshotSize(shard))
+	x.visitListings(contents, func(stored location) {
+		header, bodyOffset := beginItem(snapshot, itemListing)
+		snapshot = finishItem(append(header, x.arena.get(stored)...), bodyOffset)
+	})
 	return contents.prices.appendRows(snapshot)
 }
 
 // EstimateSnapshotSize returns about the length of EncodeSnapshot, and has the same preconditions.
 func (x *Index) EstimateSnapshotSize(shard topology.ShardID) int {
 	const typicalListingSizeBytes = 128
-	return x.getShard(shard).listings.Len() * typicalListingSizeBytes
+	if contents := x.findShard(shard); contents != nil {
+		return contents.listings.Len() * typicalListingSizeBytes
+	}
+	return 0
 }
 
 // FindDocument returns a copy of the document of an open listing, or false.
 func (x *Index) FindDocument(listingID uint64) ([]byte, bool) {
-	shard, exists := x.layout.GetShardMap().FindObjectShard(listingID)
-	if !exists {
+	contents := x.findShard(getListingShard(listingID))
+	if contents == nil {
 		return nil, false
 	}
 	x.lock.lockForReader()
 	defer x.lock.unlockForReader()
-	stored, exists := x.getShard(shard).listings.Get(listingID)
+	stored, exists := contents.listings.Get(listingID)
 	if !exists {
 		return nil, false
 	}
-	return bytes.Clone(getDocument(x.getShard(shard).arena.get(stored))), true
+	return bytes.Clone(getDocument(x.arena.get(stored))), true
 }
 
 // findUnknownAssetRegions returns the regions that may have listed an item type that assets lacks. The caller holds the lock.
@@ -159,10 +155,8 @@ func (x *Index) CountListings() int {
 	x.lock.lockForReader()
 	defer x.lock.unlockForReader()
 	count := 0
-	for _, shards := range x.shards {
-		for index := range shards {
-			count += shards[index].listings.Len()
-		}
+	for _, shard := range x.shardIDs {
+		count += x.findShard(shard).listings.Len()
 	}
 	return count
 }

@@ -39,8 +39,6 @@ func createCatalog(t testing.TB, assetCount, categoryCount int) *catalog.Catalog
 	return created
 }
 
-func newTestIndex() *Index { return NewIndex(testLayout) }
-
 func applyChanges(t testing.TB, index *Index, shard topology.ShardID, payload []byte) {
 	t.Helper()
 	if err := index.ApplyChanges(maps.All(map[topology.ShardID][]byte{shard: payload}))[shard]; err != nil {
@@ -107,7 +105,7 @@ func generateSelection(random *rand.Rand, assets *catalog.Catalog) (selected *ca
 	if random.IntN(2) == 0 {
 		ids := make([]catalog.AssetID, 1+random.IntN(1<<random.IntN(11)))
 		for index := range ids {
-			ids[index] = drawAsset(random, len(assets.ListAssets()))
+			ids[index] = drawAsset(random, assets.CountAssets())
 		}
 		selected = assets.SelectAssets(ids...)
 	}
@@ -142,11 +140,11 @@ func generateQuery(random *rand.Rand, layout topology.Layout, assets *catalog.Ca
 	return query
 }
 
-func checkRandomQueries(t *testing.T, random *rand.Rand, index *Index, listings map[uint64]Listing, assets *catalog.Catalog) {
+func checkRandomQueries(t *testing.T, random *rand.Rand, index *Index, layout topology.Layout, listings map[uint64]Listing, assets *catalog.Catalog) {
 	t.Helper()
 	batch := make([]*Query, 40)
 	for queryIndex := range batch {
-		batch[queryIndex] = generateQuery(random, index.layout, assets)
+		batch[queryIndex] = generateQuery(random, layout, assets)
 	}
 	for queryIndex, page := range searchPages(index, batch...) {
 		if expected := searchPages(index, batch[queryIndex])[0]; !reflect.DeepEqual(page, expected) {
@@ -170,53 +168,69 @@ func checkRandomQueries(t *testing.T, random *rand.Rand, index *Index, listings 
 	}
 }
 
-// checkSubtree returns the number of entries below id, whose keys must be within bounds. A
-// summary that is wider than its entries would cost searches time, but change no result.
-func checkSubtree(t *testing.T, trees *treeStore, id, parentID nodeID, bounds keyRange) (entryCount int) {
+// checkSubtree returns the number of live entries below source. Their keys must be within bounds, and each of summaries must cover them.
+func checkSubtree(t *testing.T, index *Index, source *node, by order, bounds keyRange, summaries []summary) (liveCount int) {
 	t.Helper()
-	current := trees.getNode(id)
-	if id.isInner() {
-		inner, childBounds := trees.getInner(id), bounds
-		for index, child := range inner.listChildren() {
-			if childBounds.upper = inner.upperBounds[index]; index+1 == int(inner.count) {
-				childBounds.upper = bounds.upper
+	if inner := source.inner; inner != nil {
+		for childIndex, current := range inner.children {
+			childBounds := bounds
+			if childIndex > 0 {
+				childBounds.lower = inner.lowerBounds[childIndex]
 			}
-			entryCount += checkSubtree(t, trees, child, id, childBounds)
-			childBounds.lower = childBounds.upper
+			if childIndex+1 < len(inner.children) {
+				childBounds.upper = inner.lowerBounds[childIndex+1]
+			}
+			liveCount += checkSubtree(t, index, &current.node, by, childBounds, append(summaries, summary{current.box, current.regions, current.categories, inner.shards[childIndex]}))
 		}
-	} else {
-		for index := range trees.getLeaf(id).iterateIndexes {
-			listed := trees.getEntry(newPosition(id, index))
-			if entryCount++; trees.getPositions(listed)[current.tree] != newPosition(id, index) || !bounds.contains(listed.getKey(current.tree.getOrder())) {
-				t.Fatalf("entry %v at index=%d of a leaf with bounds=%v has positions=%v", listed, index, bounds, trees.getPositions(listed))
+	}
+	if sorted := source.getEntries()[:source.sortedCount]; source.count > leafCapacity || !slices.IsSortedFunc(sorted, func(a, b entry) int { return -a.getKey(by).countIfLess(b.getKey(by)) }) {
+		t.Fatalf("a leaf has count=%d and sorted entries %v", source.count, sorted)
+	}
+	for _, live := range index.appendLiveEntries(nil, &node{firstEntry: source.firstEntry, count: source.count}) {
+		own := index.computeSummary(new(newSortedLeaf([]entry{live})))
+		for _, outer := range summaries {
+			for by := range orderCount {
+				own.regions &= outer.regions
+				if live.values[by] < outer.box[by].lower || live.values[by] > outer.box[by].upper || own.regions == 0 || own.categories&^outer.categories != 0 || !own.shards.intersects(&outer.shards) {
+					t.Fatalf("entry %v is outside the summary %v", live, outer)
+				}
 			}
 		}
-	}
-	formatNode := func() string {
-		text := fmt.Sprint(*current)
-		for wordIndex := range trees.numbering.wordCount {
-			text += fmt.Sprintf(" %x", *trees.getShardWord(id, current, wordIndex))
+		// A slot that was reused too early would revive the entry with another listing.
+		stored, _ := decodeListing(index.arena.get(live.stored))
+		if liveCount++; !bounds.contains(live.getKey(by)) || stored.ID != live.listingID || stored.UnitPrice != live.values[orderPrice] || int64(stored.ClosesAt) != live.values[orderClosing] {
+			t.Fatalf("entry %v of a leaf with bounds=%v has listing %v", live, bounds, stored)
 		}
-		return text
 	}
-	actual := formatNode()
-	current.parent = parentID
-	if trees.recomputeSummary(id); actual != formatNode() || entryCount == 0 && parentID != 0 {
-		t.Fatalf("a node with %d entries is %s, expected %s", entryCount, actual, formatNode())
-	}
-	return entryCount
+	return liveCount
 }
 
-func checkBooks(t *testing.T, index *Index, set *bookSet, expectedCount int) {
+// checkTrees requires each listing in the world's books and in those of one item type.
+func checkTrees(t *testing.T, index *Index, expectedCount int) {
 	t.Helper()
-	for by := range orderCount {
-		entryCount := 0
-		for bookIndex := range set.books {
-			entryCount += checkSubtree(t, &index.trees, set.books[bookIndex].roots[by], 0, keyRange{minKey, maxKey})
+	var allShards shardSet
+	for _, shard := range index.shardIDs {
+		allShards.add(shard)
+	}
+	worldCount, assetCount := 0, 0
+	for _, extent := range index.scopes {
+		for _, current := range index.listBooks(extent) {
+			var counts [orderCount]int
+			for by, root := range current.roots {
+				counts[by] = checkSubtree(t, index, &root, order(by), keyRange{minKey, maxKey}, []summary{{root.box, root.regions, math.MaxUint64, allShards}})
+			}
+			if current.hasClosingTree && counts[orderClosing] != counts[orderPrice] {
+				t.Fatalf("the trees of a book of scope=%d have %v live entries", extent, counts)
+			}
+			if extent == worldScope {
+				worldCount += counts[orderPrice]
+			} else if extent < worldScope {
+				assetCount += counts[orderPrice]
+			}
 		}
-		if entryCount != expectedCount {
-			t.Fatalf("the trees of order=%d have %d entries, expected %d", by, entryCount, expectedCount)
-		}
+	}
+	if worldCount != expectedCount || assetCount != expectedCount {
+		t.Fatalf("the world has %d live entries and the item types %d, expected %d", worldCount, assetCount, expectedCount)
 	}
 }
 
@@ -229,8 +243,8 @@ func TestSearchMatchesFullScan(t *testing.T) {
 func checkSearchesDuringChurn(t *testing.T, layout topology.Layout) {
 	const assetCount, listingIDCount = 600, 8000
 	random, shards := rand.New(rand.NewPCG(1, 2)), layout.ListShards()
-	index, lagging, listings := NewIndex(layout), NewIndex(layout), map[uint64]Listing{}
-	unsorted := NewIndex(layout)
+	index, lagging, listings := NewIndex(), NewIndex(), map[uint64]Listing{}
+	unsorted := NewIndex()
 	// The index grows, churns, shrinks until nodes merge, and grows again.
 	for round, removalPercent := range []int{0, 30, 80, 99, 100, 100, 10} {
 		payloads := map[topology.ShardID][]byte{}
@@ -267,18 +281,17 @@ func checkSearchesDuringChurn(t *testing.T, layout topology.Layout) {
 		if group.Wait(); len(failures) > 0 {
 			t.Fatal(failures)
 		}
-		checkBooks(t, index, &index.world, len(listings))
-		for key, category := range index.categories {
-			members := cmp.Or(assets.SelectCategory(key), assets.SelectAssets())
-			checkBooks(t, index, category, len(searchByFullScan(listings, &Query{Assets: members, MaxPrice: math.MaxInt64})))
-		}
-		checkRandomQueries(t, random, index, listings, assets)
+		checkTrees(t, index, len(listings))
+		checkRandomQueries(t, random, index, layout, listings, assets)
+		index.CompactSearchedLeaves(t.Context())
+		checkTrees(t, index, len(listings))
+		checkRandomQueries(t, random, index, layout, listings, assets)
 		for _, shard := range shards {
 			if err := lagging.ApplySnapshot(shard, index.EncodeSnapshot(shard)); err != nil {
 				t.Fatal(err)
 			}
 		}
-		checkRandomQueries(t, random, lagging, listings, assets)
+		checkRandomQueries(t, random, lagging, layout, listings, assets)
 
 		// unsorted only stores the changes of even rounds, and sorts its listings during those of odd ones.
 		if round%2 == 0 {
@@ -291,16 +304,16 @@ func checkSearchesDuringChurn(t *testing.T, layout topology.Layout) {
 			t.Fatalf("round %d has failures=%v, searchable=%t and %d listings, expected %d", round, failures, unsorted.IsSearchable(), unsorted.CountListings(), len(listings))
 		}
 		if unsorted.IsSearchable() {
-			checkBooks(t, unsorted, &unsorted.world, len(listings))
-			checkRandomQueries(t, random, unsorted, listings, assets)
-		} else if leafCount := unsorted.trees.leaves.Len(); leafCount != 0 || unsorted.Search([]*Query{{Limit: 1}}, nil) != 0 {
-			t.Fatalf("an index that does not sort has %d leaves, or answers a search", leafCount)
+			checkTrees(t, unsorted, len(listings))
+			checkRandomQueries(t, random, unsorted, layout, listings, assets)
+		} else if scopeCount := unsorted.books.Len(); scopeCount != 0 || unsorted.Search([]*Query{{Limit: 1}}, nil) != 0 {
+			t.Fatalf("an index that does not sort has %d scopes, or answers a search", scopeCount)
 		}
 	}
 }
 
 func TestPriceHistorySumsShardsOnce(t *testing.T) {
-	index, market := newTestIndex(), prices.Market{Asset: 100, Currency: 1}
+	index, market := NewIndex(), prices.Market{Asset: 100, Currency: 1}
 	put := func(shard topology.ShardID, hour prices.Hour, statistics prices.Statistics) {
 		applyChanges(t, index, shard, AppendPriceRow(nil, &prices.Row{Hour: hour, Market: market, Statistics: statistics}))
 	}
@@ -324,7 +337,7 @@ func TestPriceHistorySumsShardsOnce(t *testing.T) {
 }
 
 func TestMalformedChangesFailOnlyTheirShard(t *testing.T) {
-	index := newTestIndex()
+	index := NewIndex()
 	listing := generateListing(rand.New(rand.NewPCG(1, 1)), topology.NewObjectID(1, 1), 1, 100)
 	failures := index.ApplyChanges(maps.All(map[topology.ShardID][]byte{0: {itemRemoval, 1, 0, 7}, 1: AppendListing(nil, &listing)}))
 	if len(failures) != 1 || failures[0] == nil || index.CountListings() != 1 {
@@ -336,12 +349,12 @@ func FuzzApplySnapshot(f *testing.F) {
 	listing := generateListing(rand.New(rand.NewPCG(1, 1)), 1, 1, 100)
 	f.Add(AppendPriceRow(AppendRemoval(AppendListing(nil, &listing), 2), &prices.Row{Statistics: prices.NewSale(1, 1)}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		index := newTestIndex()
+		index := NewIndex()
 		if index.ApplySnapshot(0, payload) != nil {
 			return
 		}
 		searchPage(index, &Query{MaxPrice: math.MaxInt64, Limit: 10})
-		restored := newTestIndex()
+		restored := NewIndex()
 		if err := restored.ApplySnapshot(0, index.EncodeSnapshot(0)); err != nil || restored.CountListings() != index.CountListings() {
 			t.Fatalf("snapshot of %d listings restored %d: err=%v", index.CountListings(), restored.CountListings(), err)
 		}
@@ -349,7 +362,7 @@ func FuzzApplySnapshot(f *testing.F) {
 }
 
 func TestSearchesRunDuringSnapshots(t *testing.T) {
-	random, index := rand.New(rand.NewPCG(7, 8)), newTestIndex()
+	random, index := rand.New(rand.NewPCG(7, 8)), NewIndex()
 	// The two snapshots share half of their listings, which every search must find.
 	const listingCount = 128 * groupItemCount
 	var snapshots [2][]byte

@@ -25,8 +25,7 @@ type Key struct {
 
 var minKey, maxKey = Key{math.MinInt64, 0}, Key{math.MaxInt64, math.MaxUint64}
 
-// countIfLess returns 1 if k precedes other, and otherwise 0. It has no branch,
-// so the cache misses of consecutive comparisons overlap.
+// countIfLess returns 1 if k precedes other, and otherwise 0. It has no branch to mispredict.
 func (k Key) countIfLess(other Key) int {
 	const signBit = 1 << 63
 	_, borrow := bits.Sub64(k.ListingID, other.ListingID, 0)
@@ -35,30 +34,17 @@ func (k Key) countIfLess(other Key) int {
 }
 
 // IsLess reports whether k precedes other in ascending order.
-func (k Key) IsLess(other Key) bool {
-	return k.Value < other.Value || k.Value == other.Value && k.ListingID < other.ListingID
-}
+func (k Key) IsLess(other Key) bool { return k.countIfLess(other) != 0 }
 
 // keyRange has the keys from lower to upper, inclusive.
 type keyRange struct{ lower, upper Key }
 
-func (r *keyRange) contains(key Key) bool { return !key.IsLess(r.lower) && !r.upper.IsLess(key) }
-
-func (r *keyRange) overlaps(other *keyRange) bool {
-	return !other.upper.IsLess(r.lower) && !r.upper.IsLess(other.lower)
+func (r *keyRange) contains(key Key) bool {
+	return key.countIfLess(r.lower)|r.upper.countIfLess(key) == 0
 }
 
-func (r *keyRange) extend(lower, upper Key) {
-	if lower.IsLess(r.lower) {
-		r.lower = lower
-	}
-	if r.upper.IsLess(upper) {
-		r.upper = upper
-	}
-}
-
-// entry is a listing in a tree. It has all that a scan filters on, and the
-// listing's location, which saves each result two cache misses in its shard's map.
+// entry is a listing in a tree. It has all that a scan filters on. It never changes: a listing with a new
+// value gets a new location, and an entry whose location is no longer live is dead until a compaction drops it.
 type entry struct {
 	values    [orderCount]int64
 	listingID uint64
@@ -66,4 +52,4 @@ type entry struct {
 	asset     catalog.AssetID
 }
 
-func (e *entry) getKey(by order) Key { return Key{e.values[by], e.listingID} }
+func (e *entry) getKey(by order) Key { return Key{e.values[by%orderCount], e.listingID} }

@@ -38,7 +38,7 @@ func createMarket(t testing.TB, listingCount, assetCount, regionShardCount int) 
 	t.Helper()
 	layout := slices.Repeat(topology.Layout{{ShardCount: regionShardCount}}, marketRegionCount)
 	m := &market{
-		index: NewIndex(layout), assets: createCatalog(t, assetCount, marketCategoryCount), shards: layout.ListShards(),
+		index: NewIndex(), assets: createCatalog(t, assetCount, marketCategoryCount), shards: layout.ListShards(),
 		random: rand.New(rand.NewPCG(1, 2)), listings: make([]Listing, listingCount),
 	}
 	m.index.InstallCatalog(t.Context(), m.assets)
@@ -60,7 +60,7 @@ var marketDocument = make([]byte, 80)
 func (m *market) appendListing(payloads map[topology.ShardID][]byte, index int, shard topology.ShardID) {
 	m.nextSequence++
 	listing := Listing{
-		Asset: drawAsset(m.random, len(m.assets.ListAssets())), Currency: 1, IsAuction: m.random.IntN(4) == 0,
+		Asset: m.drawListedAsset(), Currency: 1, IsAuction: m.random.IntN(4) == 0,
 		UnitPrice: m.random.Int64N(900), ClosesAt: hlc.Timestamp(m.random.Int64N(closingTimeCount)), Document: marketDocument,
 	}
 	if shard.Region() == agedRegion {
@@ -76,7 +76,7 @@ func (m *market) appendListing(payloads map[topology.ShardID][]byte, index int, 
 // selectAssets returns every step-th item type from firstID on.
 func (m *market) selectAssets(firstID, step int) *catalog.Selection {
 	var ids []catalog.AssetID
-	for id := firstID; id <= len(m.assets.ListAssets()); id += step {
+	for id := firstID; id <= m.assets.CountAssets(); id += step {
 		ids = append(ids, catalog.AssetID(id))
 	}
 	return m.assets.SelectAssets(ids...)
@@ -89,7 +89,7 @@ type namedQuery struct {
 
 // listQueries returns first pages of 20 listings.
 func (m *market) listQueries() []namedQuery {
-	assetCount, lastShard := len(m.assets.ListAssets()), len(m.shards)-1
+	assetCount, lastShard := m.assets.CountAssets(), len(m.shards)-1
 	hotAsset, category := m.assets.SelectAssets(1), m.assets.SelectCategory("category_20")
 	otherRegions := ^topology.RegionSet(0).With(agedRegion)
 	queries := []namedQuery{
@@ -125,4 +125,11 @@ func (m *market) listQueries() []namedQuery {
 		}
 	}
 	return queries
+}
+
+func (m *market) drawListedAsset() catalog.AssetID {
+	if *hasUniformAssets {
+		return catalog.AssetID(1 + m.random.IntN(m.assets.CountAssets()))
+	}
+	return drawAsset(m.random, m.assets.CountAssets())
 }

@@ -2,164 +2,163 @@ package search
 
 import (
 	"math/bits"
+	"slices"
+	"unsafe"
 
-	"github.com/sulvane/sunreach/internal/base/prefetch"
-	"github.com/sulvane/sunreach/internal/economy/flat"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 const (
-	leafCapacity  = 48
-	innerCapacity = 16
+	// A node with more entries or children than its capacity is split before searches see it.
+	leafCapacity  = 128
+	innerCapacity = 32
+	// A leaf sorts its new entries once they are over one in unsortedShare, or minUnsortedCount.
+	unsortedShare, minUnsortedCount = 8, 4
 )
 
-// nodeID is the handle of a B+ tree's node, and then a bit that is set for an inner node. Zero is no node.
-type nodeID uint32
-
-func (n nodeID) isInner() bool { return n&1 != 0 }
-
-func (n nodeID) getHandle() flat.Handle { return flat.Handle(n >> 1) }
-
-// node is the first cache line of both kinds of node.
+// node is a node of a B+ tree, with the first part of its summary. It is stored in its parent or its book, so a leaf is only its entries.
 type node struct {
-	summary
-	parent nodeID
-	// count is the number of entries or children.
-	count uint8
-	tree  treeKind
+	box valueBox
+	// inner is nil in a leaf.
+	inner *innerNode
+	// firstEntry, count and capacity are a slice, packed into 14 bytes. The first
+	// sortedCount entries are in order, and the others follow as they were added: an insertion writes one line.
+	firstEntry                   *entry
+	count, capacity, sortedCount uint16
+	regions                      topology.RegionSet
 }
 
-// leaf fills two cache lines. Its entries are unsorted and rarely change their indexes, so an
-// insertion writes one of them, and most removals read none.
-type leaf struct {
+var emptyNode = node{box: emptyBox}
+
+// child has the size of a cache line, but often spans two: the allocator puts 8 bytes before a large array with pointers.
+type child struct {
 	node
-	// occupied has a bit for each index that holds an entry.
-	occupied uint64
-	// shardTags has getShardTag of each entry's shard, and zero at the other indexes.
-	shardTags [leafCapacity]byte
-	entries   block
-	// version changes whenever the range of keys that belong in the leaf shrinks.
-	version uint32
+	categories categorySet
 }
 
-// iterateIndexes iterates over the indexes of the entries.
-func (l *leaf) iterateIndexes(yield func(int) bool) {
-	for remaining := l.occupied; remaining != 0 && yield(bits.TrailingZeros64(remaining)); {
-		remaining &= remaining - 1
-	}
-}
-
+// innerNode has three slices of one length, which is not zero.
 type innerNode struct {
-	node
-	children [innerCapacity]nodeID
-	// upperBounds has the greatest key that belongs in each child. It is maxKey from the last child on.
-	upperBounds [innerCapacity]Key
+	// lowerBounds has the least key that belongs in each child. The first child also gets all lesser keys.
+	lowerBounds []Key
+	children    []child
+	shards      []shardSet
 }
 
 // findChild returns the index of the child in which key belongs.
-func (n *innerNode) findChild(key Key) int {
-	index := 8 * n.upperBounds[7].countIfLess(key)
-	index += 4 * n.upperBounds[(index+3)%innerCapacity].countIfLess(key)
-	index += 2 * n.upperBounds[(index+1)%innerCapacity].countIfLess(key)
-	return (index + n.upperBounds[index%innerCapacity].countIfLess(key)) % innerCapacity
-}
-
-// position is the handle of an entry's leaf, and then its index there. Zero is no entry.
-type position uint32
-
-const positionIndexBitCount = 6
-
-func newPosition(leafID nodeID, index int) position {
-	return position(leafID.getHandle())<<positionIndexBitCount | position(index)
-}
-
-func (p position) getLeafID() nodeID { return nodeID(p>>positionIndexBitCount) << 1 }
-
-func (p position) getIndex() int { return int(p & (1<<positionIndexBitCount - 1)) }
-
-// positions has a listing's entry in each of its trees, so that a removal needs no descent.
-type positions [treeKindCount]position
-
-// treeStore holds the nodes of all trees, without pointers, and modifies them.
-type treeStore struct {
-	numbering  *shardNumbering
-	leaves     flat.Slab[leaf]
-	innerNodes flat.Slab[innerNode]
-	blocks     blockPool
-	// laterShardWords continues summary.firstShardWord of the leaves and of the inner nodes.
-	laterShardWords [2]flat.Array[uint64]
-	lastVersion     uint32
-	prefetches      prefetch.Queue
-	// getPositions returns those of an entry's listing.
-	getPositions func(*entry) *positions
-}
-
-func newTreeStore(numbering *shardNumbering, getPositions func(*entry) *positions) treeStore {
-	return treeStore{numbering: numbering, getPositions: getPositions}
-}
-
-func (t *treeStore) getLeaf(id nodeID) *leaf { return t.leaves.Get(id.getHandle()) }
-
-func (t *treeStore) getInner(id nodeID) *innerNode { return t.innerNodes.Get(id.getHandle()) }
-
-func (t *treeStore) getNode(id nodeID) *node {
-	if id.isInner() {
-		return &t.getInner(id).node
+func (n *innerNode) findChild(key Key) (index int) {
+	for count := len(n.lowerBounds); count > 1; count -= count / 2 {
+		index += count / 2 & (key.countIfLess(n.lowerBounds[index+count/2]) - 1)
 	}
-	return &t.getLeaf(id).node
+	return index
 }
 
-// getOccupiedEntries returns the entries of source up to its last occupied index.
-func (t *treeStore) getOccupiedEntries(source *leaf) []entry {
-	return t.blocks.getEntries(source.entries)[:bits.Len64(source.occupied)]
+// insertChild adds a child that has yet to be summarized.
+func (n *innerNode) insertChild(index int, lowerBound Key, added node) {
+	n.lowerBounds, n.children = slices.Insert(n.lowerBounds, index, lowerBound), slices.Insert(n.children, index, child{node: added})
+	n.shards = slices.Insert(n.shards, index, shardSet{})
 }
 
-func (t *treeStore) getEntry(source position) *entry {
-	return &t.blocks.getEntries(t.getLeaf(source.getLeafID()).entries)[source.getIndex()]
+func (n *innerNode) removeChild(index int) {
+	n.lowerBounds, n.children, n.shards = slices.Delete(n.lowerBounds, index, index+1), slices.Delete(n.children, index, index+1), slices.Delete(n.shards, index, index+1)
 }
 
-// changeVersion never assigns zero, which is the version of a free leaf.
-func (t *treeStore) changeVersion(target *leaf) {
-	t.lastVersion = max(t.lastVersion+1, 1)
-	target.version = t.lastVersion
+// copyChildren returns a node with the children from start to before end.
+func (n *innerNode) copyChildren(start, end int) node {
+	return node{inner: &innerNode{slices.Clone(n.lowerBounds[start:end]), slices.Clone(n.children[start:end]), slices.Clone(n.shards[start:end])}}
 }
 
-func (t *treeStore) allocateLeaf(tree treeKind) nodeID {
-	handle, allocated := t.leaves.Allocate()
-	t.changeVersion(allocated)
-	return t.initializeNode(nodeID(handle)<<1, tree)
+func (n *node) isEmpty() bool {
+	return n.inner == nil && n.count == 0 || n.inner != nil && len(n.inner.children) == 0
 }
 
-func (t *treeStore) allocateInner(tree treeKind) nodeID {
-	handle, allocated := t.innerNodes.Allocate()
-	allocated.truncateChildren(0)
-	return t.initializeNode(nodeID(handle)<<1|1, tree)
+func (n *node) getEntries() []entry { return unsafe.Slice(n.firstEntry, n.count) }
+
+// getSpareEntries returns the entries and the unused ones behind them.
+func (n *node) getSpareEntries() []entry { return unsafe.Slice(n.firstEntry, n.capacity) }
+
+// getPaddedCapacity leaves room for the usual variation of a leaf's count. Entries are half of the index's memory.
+func getPaddedCapacity(count int) int { return count + count/8 + 2 }
+
+// replaceEntries gives a leaf a new array with copies of entries.
+func (n *node) replaceEntries(entries []entry) {
+	replaced := append(slices.Grow([]entry(nil), getPaddedCapacity(len(entries))), entries...)
+	n.firstEntry, n.count, n.capacity = unsafe.SliceData(replaced), uint16(len(replaced)), uint16(cap(replaced))
 }
 
-func (t *treeStore) initializeNode(id nodeID, tree treeKind) nodeID {
-	for words := &t.laterShardWords[id&1]; words.Len() < int(id.getHandle())*int(t.numbering.wordCount-1); {
-		words.Append(0)
+func newSortedLeaf(entries []entry) node {
+	created := node{sortedCount: uint16(len(entries))}
+	created.replaceEntries(entries)
+	return created
+}
+
+func (n *node) appendEntry(added *entry) {
+	if n.count == n.capacity {
+		n.replaceEntries(n.getEntries())
 	}
-	t.getNode(id).tree = tree
-	t.recomputeSummary(id)
-	return id
+	n.getSpareEntries()[n.count] = *added
+	n.count++
 }
 
-func (t *treeStore) freeNode(id nodeID) {
-	if id.isInner() {
-		t.innerNodes.Free(id.getHandle())
-	} else {
-		t.blocks.freeBlock(&t.getLeaf(id).entries)
-		t.leaves.Free(id.getHandle())
+// countExcessUnsorted returns a positive number if the leaf should be sorted.
+func (n *node) countExcessUnsorted() int {
+	return int(n.count-n.sortedCount) - max(minUnsortedCount, int(n.sortedCount)/unsortedShare)
+}
+
+// sortEntries merges the unsorted entries of a leaf into the others.
+func (n *node) sortEntries(by order) {
+	var storage [2 * leafCapacity / unsortedShare]entry
+	entries := n.getEntries()
+	added := append(storage[:0], entries[n.sortedCount:]...)
+	for end := 1; end < len(added); end++ {
+		moved, index := added[end], end
+		for ; index > 0 && moved.getKey(by).IsLess(added[index-1].getKey(by)); index-- {
+			added[index] = added[index-1]
+		}
+		added[index] = moved
 	}
+	for end, index := int(n.sortedCount), len(added)-1; index >= 0; index-- {
+		start := countLesserEntries(entries[:end], by, added[index].getKey(by))
+		copy(entries[start+index+1:], entries[start:end])
+		entries[start+index], end = added[index], start
+	}
+	n.sortedCount = n.count
 }
 
-func (n *innerNode) listChildren() []nodeID { return n.children[:n.count] }
+// countLesserEntries returns the number of sorted entries that precede key.
+func countLesserEntries(sorted []entry, by order, key Key) (index int) {
+	if len(sorted) == 0 {
+		return 0
+	}
+	for count := len(sorted); count > 1; count -= count / 2 {
+		index += count / 2 & -sorted[index+count/2].getKey(by).countIfLess(key)
+	}
+	return index + sorted[index].getKey(by).countIfLess(key)
+}
 
-// truncateChildren keeps the first count children.
-func (n *innerNode) truncateChildren(count int) {
-	n.count = uint8(count)
-	clear(n.children[count:])
-	for index := max(count-1, 0); index < innerCapacity; index++ {
-		n.upperBounds[index] = maxKey
+// dropDeadEntries removes them from a leaf. The others have distinct keys, because a listing has one live location.
+func (n *node) dropDeadEntries(slots *arena) {
+	entries, count := n.getEntries(), 0
+	keepLive := func(part []entry) {
+		for ; len(part) > 0; part = part[min(len(part), bitsPerWord):] {
+			// The bits' cache misses overlap only in a loop that does not depend on them.
+			var liveBits uint64
+			for index := range min(len(part), bitsPerWord) {
+				liveBits |= uint64(slots.countIfLive(part[index].stored)) << (index % bitsPerWord)
+			}
+			for liveBits != 0 {
+				start := bits.TrailingZeros64(liveBits)
+				end := start + bits.TrailingZeros64(^(liveBits >> start))
+				count, liveBits = count+copy(entries[count:], part[start:end]), liveBits>>end<<end
+			}
+		}
+	}
+	keepLive(entries[:n.sortedCount])
+	unsorted := entries[n.sortedCount:]
+	n.sortedCount = uint16(count)
+	keepLive(unsorted)
+	if n.count = uint16(count); count == 0 {
+		n.firstEntry, n.capacity = nil, 0
+	} else if int(n.capacity) > getPaddedCapacity(getPaddedCapacity(getPaddedCapacity(count))) {
+		n.replaceEntries(entries[:count])
 	}
 }

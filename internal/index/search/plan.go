@@ -1,7 +1,7 @@
 package search
 
 import (
-	"unsafe"
+	"math"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/prefetch"
@@ -10,11 +10,11 @@ import (
 // Costs are in units of one entry of a leaf.
 const (
 	// nodeCost is that of the cache misses of a node's entries or children.
-	nodeCost = 24
-	// assetCost is that of finding the books of an item type.
-	assetCost = 16
-	// assetGroupSize is the number of item types whose cache misses overlap.
-	assetGroupSize = 32
+	nodeCost = 48
+	// scopeCost is that of finding the books of a scope.
+	scopeCost = 32
+	// scopeGroupSize is the number of scopes whose cache misses overlap, and maxVisitedCount that of nodes.
+	scopeGroupSize, maxVisitedCount = 32, 4
 )
 
 // plan is a best-first traversal of trees that have every match of a query, so
@@ -22,27 +22,29 @@ const (
 // filters correlate with the order, which no estimate knows. So a search runs
 // all that apply, always the one with the least cost so far, until one finishes.
 type plan struct {
-	// set has the books. If it is nil, they are those of each selected item type.
-	set *bookSet
-	// filter is nil unless set has other item types too.
+	// appendScopes appends the scopes from cursor on, until scopes is at its capacity or none is left.
+	appendScopes func(s *searcher, scopes []scope, cursor int) (extended []scope, nextCursor int)
+	// filter is nil unless the scopes have other item types too.
 	filter *catalog.Selection
-	// by is the order of the trees. If it is not the query's, their price range is
+	// by is the order of the trees, in the books that have one in it. If it is not the query's, their price range is
 	// traversed by the closing times in the summaries.
 	by order
 	// cost begins with an estimate of the least that the plan needs.
 	cost int
-	// assetCursor and hasAllRoots are the progress of queueing the trees.
-	assetCursor int
+	// scopeCursor and hasAllRoots are the progress of queueing the trees.
+	scopeCursor int
 	hasAllRoots bool
 	queue       nodeQueue
 }
 
-// addPlans adds the plans that traverse set.
-func (s *searcher) addPlans(set *bookSet, filter *catalog.Selection, minCost int) {
-	s.addPlan(plan{set: set, filter: filter, by: s.by, cost: minCost})
+// addPlans adds the plans that traverse the scopes of template.
+func (s *searcher) addPlans(template plan) {
+	template.by = s.by
+	s.addPlan(template)
 	if s.by != orderPrice && s.hasPriceRange() {
 		// In a wide range, each result is in another leaf.
-		s.addPlan(plan{set: set, filter: filter, by: orderPrice, cost: minCost + s.Limit*nodeCost})
+		template.by, template.cost = orderPrice, template.cost+s.Limit*nodeCost
+		s.addPlan(template)
 	}
 }
 
@@ -54,215 +56,209 @@ func (s *searcher) addPlan(added plan) {
 }
 
 func (s *searcher) choosePlans() {
-	x := s.index
+	s.categories = 0
 	if s.Assets == nil {
-		s.addPlans(&x.world, nil, 0)
+		s.addPlans(plan{appendScopes: appendWorldScope})
+		return
+	}
+	if s.addPlans(plan{appendScopes: appendAssetScopes, cost: s.Assets.Len() * scopeCost}); s.Assets.Len() <= 1 {
 		return
 	}
 	assets := s.Assets.GetCatalog()
-	superset, supersetAssetCount := &x.world, assets.CountAssets()
-	if key, isComplete := s.Assets.GetCategoryKey(); key != "" && assets == x.categoryCatalog {
-		if superset, supersetAssetCount = x.categories[key], assets.SelectCategory(key).Len(); isComplete {
-			s.addPlans(superset, nil, 0)
-			return
-		}
+	if key, _ := s.Assets.GetCategoryKey(); key != "" && assets == s.index.categoryCatalog {
+		s.categories = s.index.categories.byKey[key].getSet()
 	}
-	if s.addPlans(nil, nil, s.Assets.Len()*assetCost); s.Assets.Len() > 1 {
-		s.addPlans(superset, s.Assets, s.Limit*(nodeCost+supersetAssetCount/s.Assets.Len()))
-	}
+	s.addPlans(plan{appendScopes: appendWorldScope, filter: s.Assets, cost: s.Limit * (nodeCost + assets.CountAssets()/s.Assets.Len())})
 }
 
-// The methods from here to finishVisit are the steps of a search. Each reads what the one before
+func appendWorldScope(_ *searcher, scopes []scope, _ int) ([]scope, int) {
+	return append(scopes, worldScope), 0
+}
+
+func appendAssetScopes(s *searcher, scopes []scope, cursor int) ([]scope, int) {
+	ids, cursor := s.Assets.AppendIDs(s.assetIDBuffer[:0], cursor)
+	for _, id := range ids {
+		scopes = append(scopes, getAssetScope(id))
+	}
+	return scopes, cursor
+}
+
+// The methods from here to finishVisits are the steps of a search. Each reads what the one before
 // has prefetched, prefetches what the next will read, and returns that. Other searches run in between.
 type step func(*searcher) step
 
 // advanceCheapestPlan returns nil once the page is complete.
 func (s *searcher) advanceCheapestPlan() step {
-	s.current = &s.plans[0]
+	current := &s.plans[0]
 	for index := range s.plans {
-		if s.plans[index].cost < s.current.cost {
-			s.current = &s.plans[index]
+		if s.plans[index].cost < current.cost {
+			current = &s.plans[index]
 		}
 	}
-	switch current := s.current; {
-	case !current.hasAllRoots && current.set != nil:
-		s.sets, current.hasAllRoots = append(s.sets[:0], current.set), true
-		return s.prefetchRoots()
-	case !current.hasAllRoots:
-		s.assetIDs, current.assetCursor = s.Assets.AppendIDs(s.assetIDBuffer[:0], current.assetCursor)
-		current.hasAllRoots = len(s.assetIDs) < assetGroupSize
-		for _, id := range s.assetIDs {
-			s.index.assets.Prefetch(s.prefetches, uint64(id))
-		}
-		return (*searcher).prefetchBookSets
-	case len(current.queue) > 0 && s.canImprovePage(current.queue[0].bestKey):
-		return s.beginVisit()
-	default:
-		return nil
+	if s.current = current; current.hasAllRoots {
+		return s.beginVisits()
 	}
-}
-
-func (s *searcher) prefetchBookSets() step {
-	s.sets = s.sets[:0]
-	for _, id := range s.assetIDs {
-		if found, exists := s.index.assets.Get(uint64(id)); exists {
-			s.sets = append(s.sets, &found.bookSet)
-			prefetch.AddLine(s.prefetches, found)
-		}
+	s.scopes, current.scopeCursor = current.appendScopes(s, s.scopeBuffer[:0], current.scopeCursor)
+	current.hasAllRoots = len(s.scopes) < scopeGroupSize
+	for _, extent := range s.scopes {
+		s.index.books.Prefetch(s.prefetches, uint64(extent))
 	}
 	return (*searcher).prefetchBooks
 }
 
 func (s *searcher) prefetchBooks() step {
-	for _, set := range s.sets {
-		if len(set.books) > 0 {
-			prefetch.AddLine(s.prefetches, &set.books[0])
-		}
+	for index, extent := range s.scopes {
+		s.scopeBooks[index] = s.index.listBooks(extent)
+		prefetch.AddSlice(s.prefetches, s.scopeBooks[index])
 	}
-	return (*searcher).prefetchRoots
-}
-
-func (s *searcher) prefetchRoots() step {
-	s.roots = s.roots[:0]
-	for _, set := range s.sets {
-		for index := range set.books {
-			if candidate := &set.books[index]; s.isBookSelected(candidate.bookKey) && candidate.roots[s.current.by] != 0 {
-				s.roots = append(s.roots, candidate.roots[s.current.by])
-			}
-		}
-	}
-	s.prefetchNodes(s.roots)
 	return (*searcher).queueRoots
 }
 
 func (s *searcher) queueRoots() step {
-	for _, id := range s.roots {
-		s.queueIfMatching(s.current, id, nil)
-	}
-	return s.advanceCheapestPlan()
-}
-
-func (s *searcher) beginVisit() step {
-	s.visited, s.children = s.current.queue.removeFirst(), nil
-	s.prefetchNodes(s.selectFirstSiblings(s.visited.laterSiblings, 1))
-	if !s.visited.id.isInner() {
-		queueEntries(s.prefetches, s.index.trees.getOccupiedEntries(s.index.trees.getLeaf(s.visited.id)))
-		return (*searcher).finishVisit
-	}
-	parent, bounds := s.index.trees.getInner(s.visited.id), &s.ranges[s.current.by]
-	if bounds.contains(parent.keys.lower) && bounds.contains(parent.keys.upper) {
-		return s.prefetchChildren()
-	}
-	prefetch.AddValue(s.prefetches, parent)
-	return (*searcher).prefetchChildren
-}
-
-func (s *searcher) prefetchChildren() step {
-	parent, bounds := s.index.trees.getInner(s.visited.id), &s.ranges[s.current.by]
-	first, last := 0, int(parent.count)-1
-	if parent.keys.lower.IsLess(bounds.lower) {
-		first = parent.findChild(bounds.lower)
-	}
-	if bounds.upper.IsLess(parent.keys.upper) {
-		last = parent.findChild(bounds.upper)
-	}
-	if s.children = parent.children[first:max(first, last+1)]; s.current.by == s.by {
-		s.prefetchNodes(s.selectFirstSiblings(s.children, 2))
-	} else {
-		s.prefetchNodes(s.children)
-	}
-	return (*searcher).finishVisit
-}
-
-func (s *searcher) finishVisit() step {
-	current, previousVisitedCount := s.current, s.visitedCount
-	switch {
-	case !s.visited.id.isInner():
-		s.scanLeaf(s.index.trees.getLeaf(s.visited.id), current.filter)
-	case current.by == s.by:
-		s.queueFirstMatch(current, s.children)
-	default:
-		for _, id := range s.children {
-			s.queueIfMatching(current, id, nil)
+	for scopeIndex, extent := range s.scopes {
+		for index, books := 0, s.scopeBooks[scopeIndex]; index < len(books); index++ {
+			by := s.current.by
+			if !books[index].hasClosingTree {
+				by = orderPrice
+			}
+			if root := &books[index].roots[by]; s.isBookSelected(books[index].bookKey) && s.canNodeMatch(root) {
+				added := s.allocateNode()
+				added.bestKey, added.target, added.parent, added.laterCount = s.getBestKey(root), root, nil, 0
+				added.extent, added.bookIndex, added.by = extent, index, by
+				s.current.queue.add(added)
+			}
 		}
 	}
-	s.queueFirstMatch(current, s.visited.laterSiblings)
-	current.cost += nodeCost + s.visitedCount - previousVisitedCount
 	return s.advanceCheapestPlan()
 }
 
-// selectFirstSiblings returns the first count of siblings in the query's direction, or all.
-func (s *searcher) selectFirstSiblings(siblings []nodeID, count int) []nodeID {
-	if s.IsDescending {
-		return siblings[max(0, len(siblings)-count):]
-	}
-	return siblings[:min(count, len(siblings))]
-}
-
-// prefetchNodes prefetches the summary of each node, and what locates its children or entries.
-func (s *searcher) prefetchNodes(ids []nodeID) {
-	for _, id := range ids {
-		if id.isInner() {
-			prefetch.AddPrefix(s.prefetches, s.index.trees.getInner(id), unsafe.Offsetof(innerNode{}.upperBounds))
+// beginVisits takes the best nodes of the current plan. No two are siblings in the query's order, so a search seldom needs only the first.
+func (s *searcher) beginVisits() step {
+	queue, hasInnerNode := &s.current.queue, false
+	for s.visited = s.visitedBuffer[:0]; len(s.visited) < maxVisitedCount && len(*queue) > 0 && s.canImprovePage((*queue)[0].bestKey); {
+		visited := queue.removeFirst()
+		s.visited = append(s.visited, visited)
+		if inner := visited.target.inner; inner != nil {
+			prefetch.AddValue(s.prefetches, inner)
+			hasInnerNode = true
 		} else {
-			prefetch.AddValue(s.prefetches, s.index.trees.getLeaf(id))
+			s.prefetchLeaf(visited)
 		}
+		if visited.parent != nil && visited.by == s.by {
+			s.prefetchChildren(visited.parent, visited.childIndex+s.stride, 1)
+		}
+	}
+	switch {
+	case len(s.visited) == 0:
+		return nil
+	case hasInnerNode:
+		return (*searcher).prefetchBounds
+	default:
+		return (*searcher).finishVisits
 	}
 }
 
-// queueFirstMatch queues the first of siblings, in the query's direction, that can
-// have a match. The later ones wait until it is visited, because they are worse.
-func (s *searcher) queueFirstMatch(current *plan, siblings []nodeID) {
-	for len(siblings) > 0 {
-		first, later := siblings[0], siblings[1:]
-		if last := len(siblings) - 1; s.IsDescending {
-			first, later = siblings[last], siblings[:last]
+func (s *searcher) prefetchBounds() step {
+	hasSeek := false
+	for _, visited := range s.visited {
+		if visited.target.inner != nil && !s.isRangeCovering(visited) {
+			prefetch.AddSlice(s.prefetches, visited.target.inner.lowerBounds)
+			hasSeek = true
 		}
-		if s.queueIfMatching(current, first, later) {
-			return
+	}
+	if hasSeek {
+		return (*searcher).selectChildren
+	}
+	return s.selectChildren()
+}
+
+// isRangeCovering reports whether every key of a node is in the query's range for its tree.
+func (s *searcher) isRangeCovering(source *queuedNode) bool {
+	values, keys := &source.target.box[source.by], &s.ranges[source.by]
+	return keys.contains(Key{values.lower, 0}) && keys.contains(Key{values.upper, math.MaxUint64})
+}
+
+// selectChildren finds the children of the visited inner nodes that are in the query's range.
+func (s *searcher) selectChildren() step {
+	for index, visited := range s.visited {
+		inner := visited.target.inner
+		if inner == nil {
+			continue
 		}
-		siblings = later
+		first, last := 0, len(inner.children)-1
+		if keys := &s.ranges[visited.by]; !s.isRangeCovering(visited) {
+			first, last = inner.findChild(keys.lower), inner.findChild(keys.upper)
+		}
+		count := max(0, last-first+1)
+		if s.IsDescending {
+			first = last
+		}
+		s.selectedChildren[index] = childRun{first, count}
+		if visited.by == s.by {
+			count = min(count, 2)
+		}
+		s.prefetchChildren(inner, first, count)
+	}
+	return (*searcher).finishVisits
+}
+
+// childRun is some consecutive children, in the query's direction.
+type childRun struct{ firstIndex, count int }
+
+// prefetchChildren takes up to count children from firstIndex on, in the query's direction.
+func (s *searcher) prefetchChildren(parent *innerNode, firstIndex, count int) {
+	for index := firstIndex; count > 0 && index >= 0 && index < len(parent.children); index, count = index+s.stride, count-1 {
+		prefetch.AddSlice(s.prefetches, parent.children[index:][:1])
+		prefetch.AddElement(s.prefetches, parent.lowerBounds, index)
 	}
 }
 
-func (s *searcher) queueIfMatching(current *plan, id nodeID, laterSiblings []nodeID) (isQueued bool) {
-	candidate := s.index.trees.getNode(id)
-	if isQueued = s.canHaveMatch(id, candidate); isQueued {
-		current.queue.add(queuedNode{s.getBestKey(candidate), id, laterSiblings})
-	}
-	return isQueued
-}
-
-type queuedNode struct {
-	bestKey       Key
-	id            nodeID
-	laterSiblings []nodeID
-}
-
-// nodeQueue is a binary heap by bestKey. container/heap would allocate for each element.
-type nodeQueue []queuedNode
-
-func (q *nodeQueue) add(added queuedNode) {
-	*q = append(*q, added)
-	nodes, index := *q, len(*q)-1
-	for ; index > 0 && added.bestKey.IsLess(nodes[(index-1)/2].bestKey); index = (index - 1) / 2 {
-		nodes[index] = nodes[(index-1)/2]
-	}
-	nodes[index] = added
-}
-
-func (q *nodeQueue) removeFirst() queuedNode {
-	nodes, last := *q, len(*q)-1
-	first, index := nodes[0], 0
-	for child := 1; child < last; index, child = child, 2*child+1 {
-		if child+1 < last {
-			child += nodes[child+1].bestKey.countIfLess(nodes[child].bestKey)
+func (s *searcher) finishVisits() step {
+	previousCount := s.visitedCount
+	for index, visited := range s.visited {
+		if inner := visited.target.inner; inner != nil {
+			s.queueChildren(visited, inner, s.selectedChildren[index])
+		} else if s.canImprovePage(visited.bestKey) {
+			s.scanLeaf(visited)
 		}
-		if !nodes[child].bestKey.IsLess(nodes[last].bestKey) {
-			break
+		if visited.laterCount > 0 {
+			s.queueChildren(visited, visited.parent, childRun{visited.childIndex + s.stride, visited.laterCount})
 		}
-		nodes[index] = nodes[child]
 	}
-	nodes[index], *q = nodes[last], nodes[:last]
-	return first
+	s.current.cost += len(s.visited)*nodeCost + s.visitedCount - previousCount
+	return s.advanceCheapestPlan()
+}
+
+// queueChildren queues the children of run that can have a match. In a tree of the query's order it
+// queues only the first: the later ones wait until that is visited, because they are worse.
+func (s *searcher) queueChildren(origin *queuedNode, parent *innerNode, run childRun) {
+	for index := run.firstIndex; run.count > 0; index, run.count = index+s.stride, run.count-1 {
+		if !s.canChildMatch(parent, index) {
+			if origin.by == s.by && !s.canImprovePage(s.getChildBound(parent, index)) {
+				return
+			}
+			continue
+		}
+		added, target := s.allocateNode(), &parent.children[index].node
+		added.bestKey, added.target, added.parent, added.childIndex, added.laterCount = s.getBestKey(target), target, parent, index, 0
+		if added.extent, added.bookIndex, added.by = origin.extent, origin.bookIndex, origin.by; origin.by != s.by {
+			s.current.queue.add(added)
+			continue
+		}
+		// Many listings can have one value, and then only the bound has the ID.
+		if bound := s.getChildBound(parent, index); added.bestKey.IsLess(bound) {
+			added.bestKey = bound
+		}
+		added.laterCount = run.count - 1
+		s.current.queue.add(added)
+		return
+	}
+}
+
+// getChildBound returns an oriented key that precedes the keys of a child, and of the later ones, in a tree of the query's order.
+func (s *searcher) getChildBound(parent *innerNode, index int) Key {
+	if index -= int(s.orientation); 0 < index && index < len(parent.lowerBounds) {
+		return s.orientKey(parent.lowerBounds[index])
+	}
+	return minKey
 }

@@ -2,30 +2,72 @@ package search
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
-	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/prefetch"
+	"github.com/sulvane/sunreach/internal/economy/flat"
 	"github.com/sulvane/sunreach/internal/economy/prices"
 )
 
-type priceTable map[prices.Hour]map[prices.Market]prices.Statistics
+// hourPrices has the rows of one hour. Its keys are results of getMarketKey.
+type hourPrices struct {
+	hour prices.Hour
+	rows flat.Map[uint64, prices.Statistics]
+	keys []uint64
+}
+
+const assetIDBitCount = 32
+
+func getMarketKey(market prices.Market) uint64 {
+	return uint64(market.Asset)<<assetIDBitCount | uint64(market.Currency)
+}
+
+// priceTable has hours in the order of their first rows. The zero value is empty.
+type priceTable []*hourPrices
+
+// findHour returns nil for an hour without rows.
+func (t priceTable) findHour(hour prices.Hour) *hourPrices {
+	for _, candidate := range slices.Backward(t) {
+		if candidate.hour == hour {
+			return candidate
+		}
+	}
+	return nil
+}
+
+func (t priceTable) prefetchRow(queue *prefetch.Queue, row *prices.Row) {
+	if found := t.findHour(row.Hour); found != nil {
+		found.rows.Prefetch(queue, getMarketKey(row.Market))
+	}
+}
+
+// getStatistics returns the zero value for a row that the table lacks.
+func (t priceTable) getStatistics(row *prices.Row) (statistics prices.Statistics) {
+	if found := t.findHour(row.Hour); found != nil {
+		statistics, _ = found.rows.Get(getMarketKey(row.Market))
+	}
+	return statistics
+}
 
 // put stores row. The first row of an hour expires the hours beyond the retention.
-func (t priceTable) put(row prices.Row) {
-	if t[row.Hour] == nil {
-		t[row.Hour] = map[prices.Market]prices.Statistics{}
-		maps.DeleteFunc(t, func(hour prices.Hour, _ map[prices.Market]prices.Statistics) bool {
-			return int64(hour) <= int64(row.Hour)-prices.RetentionHourCount
-		})
+func (t *priceTable) put(row *prices.Row) {
+	target := t.findHour(row.Hour)
+	if target == nil {
+		target = &hourPrices{hour: row.Hour}
+		*t = append(slices.DeleteFunc(*t, func(old *hourPrices) bool { return int64(old.hour) <= int64(row.Hour)-prices.RetentionHourCount }), target)
 	}
-	t[row.Hour][row.Market] = row.Statistics
+	if target.rows.Set(getMarketKey(row.Market), row.Statistics); target.rows.Len() > len(target.keys) {
+		target.keys = append(target.keys, getMarketKey(row.Market))
+	}
 }
 
 func (t priceTable) appendRows(payload []byte) []byte {
-	for hour, markets := range t {
-		for market, statistics := range markets {
-			payload = AppendPriceRow(payload, &prices.Row{Hour: hour, Market: market, Statistics: statistics})
+	for _, source := range t {
+		for _, key := range source.keys {
+			row := prices.Row{Hour: source.hour, Market: prices.Market{Asset: catalog.AssetID(key >> assetIDBitCount), Currency: catalog.AssetID(key)}}
+			row.Statistics, _ = source.rows.Get(key)
+			payload = AppendPriceRow(payload, &row)
 		}
 	}
 	return payload
@@ -39,20 +81,17 @@ func AppendPriceRow(payload []byte, row *prices.Row) []byte {
 
 // putPriceRow adds to the world's totals the sales that the shard's row has
 // gained. A row only grows, so a repeated one changes nothing.
-func (w *writer) putPriceRow(contents *shardContents, body []byte) error {
-	decoder := wire.NewDecoder(body)
-	row := prices.ReadRow(&decoder)
-	previous := contents.prices[row.Hour][row.Market]
-	if decoder.Err() != nil || row.SaleCount <= previous.SaleCount {
-		return decoder.Err()
+func (x *Index) putPriceRow(contents *shardContents, row prices.Row) {
+	previous := contents.prices.getStatistics(&row)
+	if row.SaleCount <= previous.SaleCount {
+		return
 	}
-	contents.prices.put(row)
+	contents.prices.put(&row)
 	gained := row.Statistics
 	gained.Subtract(previous)
-	row.Statistics = w.prices[row.Hour][row.Market]
+	row.Statistics = x.prices.getStatistics(&row)
 	row.Add(gained)
-	w.prices.put(row)
-	return nil
+	x.prices.put(&row)
 }
 
 // GetPriceHistory returns the world's sales in market from firstHour on, oldest
@@ -60,9 +99,9 @@ func (w *writer) putPriceRow(contents *shardContents, body []byte) error {
 func (x *Index) GetPriceHistory(market prices.Market, firstHour, intervalHourCount prices.Hour) []prices.Row {
 	var hourly []prices.Row
 	x.lock.lockForReader()
-	for hour, markets := range x.prices {
-		if statistics, exists := markets[market]; exists && hour >= firstHour {
-			hourly = append(hourly, prices.Row{Hour: hour - hour%intervalHourCount, Market: market, Statistics: statistics})
+	for _, source := range x.prices {
+		if statistics, exists := source.rows.Get(getMarketKey(market)); exists && source.hour >= firstHour {
+			hourly = append(hourly, prices.Row{Hour: source.hour - source.hour%intervalHourCount, Market: market, Statistics: statistics})
 		}
 	}
 	x.lock.unlockForReader()

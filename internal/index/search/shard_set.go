@@ -1,52 +1,47 @@
 package search
 
-import (
-	"math"
+import "github.com/sulvane/sunreach/internal/base/topology"
 
-	"github.com/sulvane/sunreach/internal/base/topology"
+const (
+	bitsPerWord = 64
+	// shardSetBitCount is one cache line.
+	shardSetBitCount = 512
+	// regionBitStride gives each shard a bit of its own in up to five regions of up to that many shards.
+	regionBitStride = 102
 )
 
-const bitsPerWord = 64
+// shardSet is a set of shards that may have false members, which cost a search time but change no result.
+type shardSet [shardSetBitCount / bitsPerWord]uint64
 
-// shardNumbering numbers a world's shards from zero. A set of shards has a bit for each number.
-type shardNumbering struct {
-	shardMap topology.ShardMap
-	// firstNumbers has the number of each region's first shard.
-	firstNumbers [topology.MaxRegionCount]uint
-	// regionWords has the set of each region's shards, without its trailing zero words.
-	regionWords           [topology.MaxRegionCount][]uint64
-	shardCount, wordCount uint
+func (s *shardSet) add(shard topology.ShardID) {
+	number := (uint(shard.Region())*regionBitStride + uint(shard.Index())) % shardSetBitCount
+	s[number/bitsPerWord] |= 1 << (number % bitsPerWord)
 }
 
-func newShardNumbering(layout topology.Layout) shardNumbering {
-	numbering := shardNumbering{shardMap: layout.GetShardMap()}
-	for region := range layout {
-		numbering.firstNumbers[region] = numbering.shardCount
-		numbering.shardCount += uint(layout[region].ShardCount)
-		numbering.wordCount = (numbering.shardCount + bitsPerWord - 1) / bitsPerWord
-		numbering.regionWords[region] = make([]uint64, numbering.wordCount)
-		for number := numbering.firstNumbers[region]; number < numbering.shardCount; number++ {
-			wordIndex, bit := locateShard(number)
-			numbering.regionWords[region][wordIndex] |= bit
-		}
+func (s *shardSet) addAll(other *shardSet) {
+	for index, word := range other {
+		s[index] |= word
 	}
-	return numbering
 }
 
-func (n *shardNumbering) getNumber(shard topology.ShardID) uint {
-	return n.firstNumbers[shard.Region()] + uint(shard.Index())
+func (s *shardSet) intersects(other *shardSet) bool {
+	var common uint64
+	for index, word := range other {
+		common |= s[index] & word
+	}
+	return common != 0
 }
 
-func (n *shardNumbering) getOwnerNumber(listingID uint64) uint {
-	return n.getNumber(n.shardMap.GetObjectShard(listingID))
+// bitSet is an exact set of small numbers. The zero value is empty.
+type bitSet []uint64
+
+func (s *bitSet) add(number uint) {
+	if missingCount := int(number/bitsPerWord) + 1 - len(*s); missingCount > 0 {
+		*s = append(*s, make([]uint64, missingCount)...)
+	}
+	(*s)[number/bitsPerWord] |= 1 << (number % bitsPerWord)
 }
 
-// locateShard returns the bit of a shard number in a set.
-func locateShard(number uint) (wordIndex uint, bit uint64) {
-	return number / bitsPerWord, 1 << (number % bitsPerWord)
+func (s bitSet) contains(number uint) bool {
+	return number/bitsPerWord < uint(len(s)) && s[number/bitsPerWord]&(1<<(number%bitsPerWord)) != 0
 }
-
-// getShardTag returns a hash of a shard number that is never zero.
-func getShardTag(number uint) byte { return byte(1 + number%math.MaxUint8) }
-
-func (n *shardNumbering) hasUniqueTags() bool { return n.shardCount <= math.MaxUint8 }

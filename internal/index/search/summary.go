@@ -1,144 +1,78 @@
 package search
 
 import (
-	"bytes"
 	"math"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
-// ranges has the least and the greatest values of some entries.
-type ranges struct {
-	// keys are in the order of the tree.
-	keys                   keyRange
-	minClosing, maxClosing int64
+// valueRange has the values from lower to upper, inclusive.
+type valueRange struct{ lower, upper int64 }
+
+// valueBox has a range of each order's values.
+type valueBox [orderCount]valueRange
+
+var emptyBox = valueBox{{math.MaxInt64, math.MinInt64}, {math.MaxInt64, math.MinInt64}}
+
+func (r *valueRange) extend(lower, upper int64) {
+	r.lower, r.upper = min(r.lower, lower), max(r.upper, upper)
 }
 
-var emptyRanges = ranges{keyRange{maxKey, minKey}, math.MaxInt64, math.MinInt64}
-
-func (e *entry) getRanges(by order) ranges {
-	return ranges{keyRange{e.getKey(by), e.getKey(by)}, e.values[orderClosing], e.values[orderClosing]}
+func (r *valueRange) overlaps(keys *keyRange) bool {
+	return r.lower <= keys.upper.Value && keys.lower.Value <= r.upper
 }
 
-func (r *ranges) extend(other *ranges) {
-	r.keys.extend(other.keys.lower, other.keys.upper)
-	r.minClosing, r.maxClosing = min(r.minClosing, other.minClosing), max(r.maxClosing, other.maxClosing)
-}
-
-// sharesBound reports whether r may shrink when it loses the entries of part.
-func (r *ranges) sharesBound(part *ranges) bool {
-	return r.keys.lower == part.keys.lower || r.keys.upper == part.keys.upper || r.minClosing == part.minClosing || r.maxClosing == part.maxClosing
-}
-
-// summary describes the entries of a subtree exactly, so that a search can skip it unread.
+// summary describes at least the live entries of a subtree, so that a search can skip it unread. A compaction makes it exact again.
 type summary struct {
-	ranges
-	// firstShardWord has a bit for each of the first 64 shard numbers that has an entry.
-	firstShardWord uint64
+	box        valueBox
+	regions    topology.RegionSet
+	categories categorySet
+	shards     shardSet
 }
 
-// getShardWord returns one word of the shard set of target, whose ID is id.
-func (t *treeStore) getShardWord(id nodeID, target *node, wordIndex uint) *uint64 {
-	if wordIndex == 0 {
-		return &target.firstShardWord
-	}
-	return t.getLaterShardWord(id, wordIndex)
-}
-
-func (t *treeStore) getLaterShardWord(id nodeID, wordIndex uint) *uint64 {
-	return t.laterShardWords[id&1].Get(int(uint(id.getHandle()-1)*(t.numbering.wordCount-1) + wordIndex - 1))
-}
-
-func (t *treeStore) computeRanges(id nodeID) ranges {
-	computed := emptyRanges
-	if id.isInner() {
-		for _, child := range t.getInner(id).listChildren() {
-			computed.extend(&t.getNode(child).ranges)
+// computeSummary reads the entries of a leaf, or the summaries of the children of an inner node.
+func (x *Index) computeSummary(source *node) summary {
+	computed := summary{box: emptyBox}
+	if inner := source.inner; inner != nil {
+		for index := range inner.children {
+			current := &inner.children[index]
+			for by := range orderCount {
+				computed.box[by].extend(current.box[by].lower, current.box[by].upper)
+			}
+			computed.regions, computed.categories = computed.regions|current.regions, computed.categories|current.categories
+			computed.shards.addAll(&inner.shards[index])
 		}
 		return computed
 	}
-	source := t.getLeaf(id)
-	entries, by := t.blocks.getEntries(source.entries), source.tree.getOrder()
-	for index := range source.iterateIndexes {
-		key, closing := entries[index].getKey(by), entries[index].values[orderClosing]
-		computed.keys.extend(key, key)
-		computed.minClosing, computed.maxClosing = min(computed.minClosing, closing), max(computed.maxClosing, closing)
+	prices, closings, entries := emptyBox[orderPrice], emptyBox[orderClosing], source.getEntries()
+	for index := range entries {
+		current := &entries[index]
+		prices.extend(current.values[orderPrice], current.values[orderPrice])
+		closings.extend(current.values[orderClosing], current.values[orderClosing])
+		shard := getListingShard(current.listingID)
+		computed.regions, computed.categories = computed.regions.With(shard.Region()), computed.categories|x.categories.getAssetSet(current.asset)
+		computed.shards.add(shard)
 	}
+	computed.box = valueBox{orderPrice: prices, orderClosing: closings}
 	return computed
 }
 
-func (t *treeStore) recomputeSummary(id nodeID) {
-	target := t.getNode(id)
-	target.ranges = t.computeRanges(id)
-	for wordIndex := range t.numbering.wordCount {
-		word := t.getShardWord(id, target, wordIndex)
-		if *word = 0; id.isInner() {
-			for _, child := range t.getInner(id).listChildren() {
-				*word |= *t.getShardWord(child, t.getNode(child), wordIndex)
-			}
-		}
-	}
-	if !id.isInner() {
-		source := t.getLeaf(id)
-		entries := t.blocks.getEntries(source.entries)
-		for index := range source.iterateIndexes {
-			wordIndex, bit := locateShard(t.numbering.getOwnerNumber(entries[index].listingID))
-			*t.getShardWord(id, target, wordIndex) |= bit
-		}
-	}
+// summarizeRoot recomputes the parts of a summary that a root has.
+func (x *Index) summarizeRoot(root *node) {
+	computed := x.computeSummary(root)
+	root.box, root.regions = computed.box, computed.regions
 }
 
-// extendSummaries adds an entry to the summaries of a leaf and of its ancestors, up to the first that covers it.
-func (t *treeStore) extendSummaries(id nodeID, target *node, added *ranges, shardNumber uint) {
-	for wordIndex, bit := locateShard(shardNumber); ; target = t.getNode(id) {
-		word := t.getShardWord(id, target, wordIndex)
-		if *word&bit != 0 && target.minClosing <= added.minClosing && added.maxClosing <= target.maxClosing && target.keys.contains(added.keys.lower) {
-			return
-		}
-		*word |= bit
-		target.extend(added)
-		if id = target.parent; id == 0 {
-			return
-		}
-	}
+func (x *Index) summarizeChild(parent *innerNode, index int) {
+	target := &parent.children[index]
+	computed := x.computeSummary(&target.node)
+	target.box, target.regions, target.categories, parent.shards[index] = computed.box, computed.regions, computed.categories, computed.shards
 }
 
-// shrinkRanges updates a leaf that has lost an entry, and its ancestors.
-func (t *treeStore) shrinkRanges(id nodeID, target *node, removed *ranges) {
-	for ; target.sharesBound(removed); target = t.getNode(id) {
-		previous := target.ranges
-		if target.ranges = t.computeRanges(id); target.ranges == previous || target.parent == 0 {
-			return
-		}
-		id = target.parent
+// includeEntry extends the node's part of its summary.
+func (n *node) includeEntry(added *entry) {
+	for by := range orderCount {
+		n.box[by].extend(added.values[by], added.values[by])
 	}
-}
-
-// shrinkShardSets updates a leaf that has lost an entry of a shard, and its ancestors.
-func (t *treeStore) shrinkShardSets(id nodeID, source *leaf, shardNumber uint) {
-	if t.hasShardEntry(source, shardNumber) {
-		return
-	}
-	wordIndex, bit := locateShard(shardNumber)
-	*t.getShardWord(id, &source.node, wordIndex) &^= bit
-	for id = source.parent; id != 0; {
-		parent := t.getInner(id)
-		for _, child := range parent.listChildren() {
-			if *t.getShardWord(child, t.getNode(child), wordIndex)&bit != 0 {
-				return
-			}
-		}
-		*t.getShardWord(id, &parent.node, wordIndex) &^= bit
-		id = parent.parent
-	}
-}
-
-func (t *treeStore) hasShardEntry(source *leaf, shardNumber uint) bool {
-	for start := 0; ; start++ {
-		offset := bytes.IndexByte(source.shardTags[start:], getShardTag(shardNumber))
-		if offset < 0 {
-			return false
-		}
-		if start += offset; t.numbering.hasUniqueTags() || t.numbering.getOwnerNumber(t.blocks.getEntries(source.entries)[start].listingID) == shardNumber {
-			return true
-		}
-	}
+	n.regions = n.regions.With(topology.GetObjectRegion(added.listingID))
 }

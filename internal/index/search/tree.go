@@ -1,229 +1,132 @@
 package search
 
-import (
-	"math/bits"
-	"slices"
+import "slices"
 
-	"github.com/sulvane/sunreach/internal/base/prefetch"
+const (
+	// maxKeptCount is what a full leaf may have after a compaction without being split. Two leaves merge if they have at most maxMergedCount.
+	maxKeptCount, maxMergedCount = leafCapacity * 7 / 8, leafCapacity * 5 / 8
 )
 
-// A leaf with at most maxMergeSourceCount entries joins a sibling, if that then has at most maxMergedCount.
-// Inner nodes do not merge: they are a small part of the memory, and are freed when empty.
-const maxMergeSourceCount, maxMergedCount = leafCapacity / 4, leafCapacity * 3 / 4
-
-// maxUnusedEntryCount is the spare capacity beyond which a leaf is compacted. It spans two size classes, so that a leaf does not alternate between them.
-const maxUnusedEntryCount = 12
-
-// leafHint is the leaf in which a key belonged when it had the given version. The zero value names none.
-type leafHint struct {
-	id      nodeID
-	version uint32
+// splitFullNodes splits the nodes on the path to key that are over their capacity.
+func (x *Index) splitFullNodes(root *node, by order, key Key) {
+	if x.prepareSplit(root, by, key) {
+		parent := &innerNode{}
+		parent.insertChild(0, minKey, *root)
+		*root = node{inner: parent}
+		x.splitChild(parent, 0, by)
+		x.summarizeRoot(root)
+	}
 }
 
-// findOrCreateLeaf returns the leaf in which key belongs. It first drops the levels that removals have made unnecessary.
-func (t *treeStore) findOrCreateLeaf(root *nodeID, tree treeKind, key Key) nodeID {
-	for root.isInner() && t.getInner(*root).count <= 1 {
-		child := t.getInner(*root).children[0]
-		t.freeNode(*root)
-		*root = child
+// prepareSplit does the splits below target, and reports whether it must be split itself.
+func (x *Index) prepareSplit(target *node, by order, key Key) bool {
+	if parent := target.inner; parent != nil {
+		if index := parent.findChild(key); x.prepareSplit(&parent.children[index].node, by, key) {
+			x.splitChild(parent, index, by)
+		}
+		return len(parent.children) > innerCapacity
 	}
-	if *root == 0 {
-		*root = t.allocateLeaf(tree)
+	if target.count <= leafCapacity {
+		return false
 	}
-	id := *root
-	for t.getNode(id).parent = 0; id.isInner(); {
-		current := t.getInner(id)
-		id = current.children[current.findChild(key)]
-	}
-	return id
+	target.dropDeadEntries(&x.arena)
+	return target.count > maxKeptCount
 }
 
-// findLeafAfter returns the first leaf below id that has a key above key, or nil.
-func (t *treeStore) findLeafAfter(id nodeID, key Key) *leaf {
-	hasLaterKey := func(id nodeID) bool { return key.IsLess(t.getNode(id).keys.upper) }
-	if id == 0 || !hasLaterKey(id) {
-		return nil
-	}
-	for id.isInner() {
-		children := t.getInner(id).listChildren()
-		id = children[slices.IndexFunc(children, hasLaterKey)]
-	}
-	return t.getLeaf(id)
-}
-
-// insertEntry adds an entry to the tree at root, and returns its position.
-func (t *treeStore) insertEntry(root *nodeID, tree treeKind, added *entry, hint leafHint) position {
-	id, addedRanges := hint.id, added.getRanges(tree.getOrder())
-	if id == 0 || t.getLeaf(id).version != hint.version {
-		id = t.findOrCreateLeaf(root, tree, addedRanges.keys.lower)
-	}
-	target := t.getLeaf(id)
-	if target.count == leafCapacity {
-		t.splitLeaf(root, id)
-		return t.insertEntry(root, tree, added, leafHint{})
-	}
-	shardNumber := t.numbering.getOwnerNumber(added.listingID)
-	t.extendSummaries(id, &target.node, &addedRanges, shardNumber)
-	return t.storeEntry(id, target, added, getShardTag(shardNumber))
-}
-
-// getFreeIndex returns the index that the next entry gets.
-func (l *leaf) getFreeIndex() int { return bits.TrailingZeros64(^l.occupied) }
-
-func (t *treeStore) storeEntry(id nodeID, target *leaf, added *entry, shardTag byte) position {
-	index := target.getFreeIndex()
-	t.blocks.growBlock(&target.entries, index+1)[index] = *added
-	target.occupied, target.shardTags[index], target.count = target.occupied|1<<index, shardTag, target.count+1
-	return newPosition(id, index)
-}
-
-func (l *leaf) clearIndex(index int) {
-	l.occupied, l.shardTags[index], l.count = l.occupied&^(1<<index), 0, l.count-1
-}
-
-// moveEntries moves the entries of source whose keys exceed lowerBound to the leaf destinationID.
-func (t *treeStore) moveEntries(destinationID nodeID, source *leaf, lowerBound Key) {
-	destination, entries := t.getLeaf(destinationID), t.blocks.getEntries(source.entries)
-	for index := range source.iterateIndexes {
-		if moved := &entries[index]; lowerBound.IsLess(moved.getKey(source.tree.getOrder())) || lowerBound == minKey {
-			t.getPositions(moved)[source.tree] = t.storeEntry(destinationID, destination, moved, source.shardTags[index])
-			source.clearIndex(index)
+// splitChild cuts an inner node in two, and a leaf without dead entries into as many as it needs.
+func (x *Index) splitChild(parent *innerNode, index int, by order) {
+	full, partCount := parent.children[index].node, 2
+	if full.inner != nil {
+		count := len(full.inner.children)
+		parent.children[index].node = full.inner.copyChildren(0, count/2)
+		parent.insertChild(index+1, full.inner.lowerBounds[count/2], full.inner.copyChildren(count/2, count))
+	} else {
+		full.sortEntries(by)
+		entries := full.getEntries()
+		partCount = len(entries)/maxKeptCount + 1
+		parent.children[index].node = newSortedLeaf(entries[:len(entries)/partCount])
+		for part := 1; part < partCount; part++ {
+			moved := entries[part*len(entries)/partCount : (part+1)*len(entries)/partCount]
+			parent.insertChild(index+part, moved[0].getKey(by), newSortedLeaf(moved))
 		}
 	}
-	t.recomputeSummary(destinationID)
-}
-
-// findMedian returns the greatest key of the lower half of a full leaf, by quickselect.
-func findMedian(entries []entry, by order) Key {
-	var storage [leafCapacity]Key
-	for index := range storage {
-		storage[index] = entries[index].getKey(by)
-	}
-	for keys, rank := storage[:], leafCapacity/2-1; ; {
-		pivot, lessCount := keys[len(keys)/2], 0
-		keys[len(keys)/2], keys = keys[0], keys[1:]
-		for index, key := range keys {
-			keys[index], keys[lessCount] = keys[lessCount], key
-			lessCount += key.countIfLess(pivot)
-		}
-		switch {
-		case rank < lessCount:
-			keys = keys[:lessCount]
-		case rank > lessCount:
-			keys, rank = keys[lessCount:], rank-lessCount-1
-		default:
-			return pivot
-		}
+	for part := range partCount {
+		x.summarizeChild(parent, index+part)
 	}
 }
 
-// splitLeaf moves the upper half of a full leaf to a new one.
-func (t *treeStore) splitLeaf(root *nodeID, id nodeID) {
-	full := t.getLeaf(id)
-	// Three in four of the entries move, and each has its positions in another cache line.
-	for index, entries := 0, t.blocks.getEntries(full.entries); index < leafCapacity; index++ {
-		prefetch.AddLine(&t.prefetches, t.getPositions(&entries[index]))
-	}
-	t.prefetches.Flush()
-	upperID, median := t.allocateLeaf(full.tree), findMedian(t.blocks.getEntries(full.entries), full.tree.getOrder())
-	t.blocks.growBlock(&t.getLeaf(upperID).entries, leafCapacity/2)
-	t.moveEntries(upperID, full, median)
-	t.compactLeaf(id, full)
-	t.recomputeSummary(id)
-	t.changeVersion(full)
-	t.insertSibling(root, id, median, upperID)
+// compaction drops the dead entries of the leaf in which key belongs, and recomputes its summary.
+type compaction struct {
+	by  order
+	key Key
+	// isSweep promises that the following leaves are compacted next, so an ancestor is summarized only after its last one.
+	isSweep bool
+
+	// nextKey is the least key of the next leaf, if hasNextLeaf. readCount is the number of entries that the leaf had.
+	nextKey     Key
+	hasNextLeaf bool
+	readCount   int
 }
 
-// insertSibling links upperID, which has taken the keys above bound from lowerID. It splits a parent that becomes full.
-func (t *treeStore) insertSibling(root *nodeID, lowerID nodeID, bound Key, upperID nodeID) {
-	lower := t.getNode(lowerID)
-	if lower.parent == 0 {
-		*root = t.allocateInner(lower.tree)
-		t.setChildren(*root, []nodeID{lowerID, upperID}, []Key{bound})
+func (x *Index) compactLeaf(root *node, task *compaction) {
+	task.hasNextLeaf = false
+	if !x.compactSubtree(root, task) {
 		return
 	}
-	parentID := lower.parent
-	parent := t.getInner(parentID)
-	index := slices.Index(parent.listChildren(), lowerID)
-	copy(parent.children[index+1:], parent.children[index:])
-	copy(parent.upperBounds[index+1:], parent.upperBounds[index:])
-	parent.children[index+1], parent.upperBounds[index], t.getNode(upperID).parent = upperID, bound, parentID
-	if parent.count++; parent.count == innerCapacity {
-		const halfCount = innerCapacity / 2
-		siblingID, median := t.allocateInner(parent.tree), parent.upperBounds[halfCount-1]
-		t.setChildren(siblingID, parent.children[halfCount:], parent.upperBounds[halfCount:])
-		parent.truncateChildren(halfCount)
-		t.recomputeSummary(parentID)
-		t.insertSibling(root, parentID, median, siblingID)
+	for root.inner != nil && len(root.inner.children) == 1 {
+		*root = root.inner.children[0].node
 	}
+	if root.isEmpty() {
+		*root = emptyNode
+	}
+	x.summarizeRoot(root)
 }
 
-// setChildren fills a new inner node.
-func (t *treeStore) setChildren(id nodeID, children []nodeID, upperBounds []Key) {
-	target := t.getInner(id)
-	target.count = uint8(copy(target.children[:], children))
-	copy(target.upperBounds[:], upperBounds)
-	for _, child := range children {
-		t.getNode(child).parent = id
+// compactSubtree reports whether target must be summarized again.
+func (x *Index) compactSubtree(target *node, task *compaction) bool {
+	parent := target.inner
+	if parent == nil {
+		task.readCount = int(target.count)
+		target.dropDeadEntries(&x.arena)
+		return true
 	}
-	t.recomputeSummary(id)
-}
-
-// removeEntry deletes the entry at source. removed is a copy of it, which saves reading it.
-func (t *treeStore) removeEntry(source position, removed *entry) {
-	id := source.getLeafID()
-	target := t.getLeaf(id)
-	target.clearIndex(source.getIndex())
-	removedRanges := removed.getRanges(target.tree.getOrder())
-	t.shrinkRanges(id, &target.node, &removedRanges)
-	t.shrinkShardSets(id, target, t.numbering.getOwnerNumber(removed.listingID))
-	switch {
-	case target.count == 0:
-		t.blocks.freeBlock(&target.entries)
-		t.unlinkNode(id)
-	case target.count <= maxMergeSourceCount && target.parent != 0:
-		t.mergeLeaf(id, target)
-	case blockCapacities[target.entries.getClass()]-int(target.count) > maxUnusedEntryCount:
-		t.compactLeaf(id, target)
-	}
-}
-
-// compactLeaf moves the entries of a leaf that has some to its first indexes, and to the smallest block that holds them.
-func (t *treeStore) compactLeaf(id nodeID, target *leaf) {
-	entries := t.blocks.getEntries(target.entries)
-	for last := bits.Len64(target.occupied) - 1; last >= int(target.count); last = bits.Len64(target.occupied) - 1 {
-		t.getPositions(&entries[last])[target.tree] = t.storeEntry(id, target, &entries[last], target.shardTags[last])
-		target.clearIndex(last)
-	}
-	t.blocks.resizeBlock(&target.entries, int(target.count))
-}
-
-// mergeLeaf moves the entries of source to an adjacent sibling, if one has room.
-func (t *treeStore) mergeLeaf(id nodeID, source *leaf) {
-	parent := t.getInner(source.parent)
-	index := slices.Index(parent.listChildren(), id)
-	for _, siblingIndex := range [...]int{index - 1, index + 1} {
-		if siblingIndex >= 0 && siblingIndex < int(parent.count) && source.count+t.getLeaf(parent.children[siblingIndex]).count <= maxMergedCount {
-			t.moveEntries(parent.children[siblingIndex], source, minKey)
-			parent.upperBounds[siblingIndex] = parent.upperBounds[max(index, siblingIndex)]
-			t.unlinkNode(id)
-			return
+	index := parent.findChild(task.key)
+	isLast := index == len(parent.children)-1
+	if !isLast {
+		task.nextKey, task.hasNextLeaf = parent.lowerBounds[index+1], true
+		if task.isSweep {
+			x.prefetchEntries(&parent.children[index+1].node)
 		}
 	}
+	switch current := &parent.children[index].node; {
+	case !x.compactSubtree(current, task):
+		return false
+	case current.isEmpty():
+		parent.removeChild(index)
+	case current.inner == nil && index > 0 && current.count+parent.children[index-1].count <= maxMergedCount:
+		previous := &parent.children[index-1].node
+		previous.sortEntries(task.by)
+		current.sortEntries(task.by)
+		*previous = newSortedLeaf(slices.Concat(previous.getEntries(), current.getEntries()))
+		parent.removeChild(index)
+		x.summarizeChild(parent, index-1)
+	default:
+		x.summarizeChild(parent, index)
+	}
+	return isLast || !task.isSweep
 }
 
-// unlinkNode frees an empty node, and the ancestors that become empty. A root stays.
-func (t *treeStore) unlinkNode(id nodeID) {
-	parentID := t.getNode(id).parent
-	if parentID == 0 {
-		return
+// appendLiveEntries appends those of a subtree.
+func (x *Index) appendLiveEntries(entries []entry, source *node) []entry {
+	if source.inner != nil {
+		for index := range source.inner.children {
+			entries = x.appendLiveEntries(entries, &source.inner.children[index].node)
+		}
 	}
-	t.freeNode(id)
-	parent := t.getInner(parentID)
-	index := slices.Index(parent.listChildren(), id)
-	copy(parent.children[index:], parent.children[index+1:])
-	copy(parent.upperBounds[index:], parent.upperBounds[index+1:])
-	if parent.truncateChildren(int(parent.count) - 1); parent.count == 0 {
-		t.unlinkNode(parentID)
+	for _, current := range source.getEntries() {
+		if x.arena.countIfLive(current.stored) != 0 {
+			entries = append(entries, current)
+		}
 	}
+	return entries
 }

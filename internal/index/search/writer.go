@@ -6,36 +6,35 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/prefetch"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/prices"
 )
 
 const (
 	// groupItemCount is the number of items whose cache misses overlap. Searches
 	// wait for about 0.1 ms while a group is applied.
-	groupItemCount = 64
+	groupItemCount = 128
 	// maxLockExtension bounds how long a writer keeps the lock to make up for its wait.
 	maxLockExtension = 25 * time.Millisecond
 )
 
 // queuedItem is a valid item of a payload, which its body aliases.
 type queuedItem struct {
-	shard    topology.ShardID
-	kind     byte
-	body     []byte
-	contents *shardContents
-	// added has only the listing's ID in a removal.
-	added placement
-	hints [treeKindCount]leafHint
+	shard topology.ShardID
+	kind  byte
+	body  []byte
+	// listing has only the ID in a removal.
+	listing Listing
+	row     prices.Row
 
-	// The prefetcher passes these between its steps. Each is nil if it does not exist or is not needed.
-	storedSlot []byte
-	positions  *positions
-	source     *assetBooks
+	// The steps of applyItems pass these on. reserved is zero unless the listing is new or an auction, which probably needs a new slot.
+	contents         *shardContents
+	stored, reserved location
 }
 
-// writer applies items in groups. It warms the cache for a group while searches
-// run, and then locks them out to apply it.
+// writer applies items in groups. It decodes a group while searches run, and then locks them out to apply it.
 //
 // A writer that had to wait for searches keeps the lock for as long as it has
 // waited. So a backlog gets half of the time, however slow or many they are.
@@ -64,6 +63,7 @@ func (x *Index) ApplyChanges(changes iter.Seq2[topology.ShardID, []byte]) map[to
 	if !w.lockedUntil.IsZero() {
 		w.releaseLocks()
 	}
+	w.Index = nil
 	return w.failures
 }
 
@@ -83,8 +83,8 @@ func (w *writer) recordFailure(shard topology.ShardID, err error) {
 func (w *writer) queuePayload(shard topology.ShardID, payload []byte) {
 	for decoder := wire.NewDecoder(payload); decoder.Len() > 0; {
 		item := &w.itemBuffer[len(w.items)]
-		*item = queuedItem{shard: shard, contents: w.getShard(shard)}
-		if err := w.decodeItem(&decoder, item); err != nil {
+		item.shard, item.contents, item.stored, item.reserved = shard, w.findShard(shard), 0, 0
+		if err := decodeItem(&decoder, item); err != nil {
 			w.recordFailure(shard, err)
 		} else if w.items = w.items[:len(w.items)+1]; len(w.items) == groupItemCount {
 			w.applyItems()
@@ -92,91 +92,127 @@ func (w *writer) queuePayload(shard topology.ShardID, payload []byte) {
 	}
 }
 
-func (w *writer) decodeItem(decoder *wire.Decoder, item *queuedItem) error {
+func decodeItem(decoder *wire.Decoder, item *queuedItem) (err error) {
 	switch item.kind, item.body = readItem(decoder); {
-	case decoder.Err() != nil || item.kind == itemPriceRow:
+	case decoder.Err() != nil:
+	case item.kind == itemPriceRow:
+		rowDecoder := wire.NewDecoder(item.body)
+		item.row = prices.ReadRow(&rowDecoder)
+		return rowDecoder.Err()
 	case item.kind == itemListing:
-		listing, err := decodeListing(item.body)
-		if err == nil && w.numbering.shardMap.GetObjectShard(listing.ID) != item.shard {
-			return fmt.Errorf("listing id=%d belongs to another shard", listing.ID)
+		if item.listing, err = decodeListing(item.body); err == nil && getListingShard(item.listing.ID) != item.shard {
+			return fmt.Errorf("listing id=%d belongs to another shard", item.listing.ID)
 		}
-		item.added = newPlacement(&listing)
 		return err
 	case item.kind != itemRemoval:
 		return fmt.Errorf("item has unknown kind=%d", item.kind)
 	case len(item.body) < listingIDSizeBytes:
 		decoder.Fail()
 	default:
-		item.added.listingID = getListingID(item.body)
+		item.listing.ID = getListingID(item.body)
 	}
 	return decoder.Err()
 }
 
+// applyItems runs in steps over all items. Each reads what the step before has prefetched.
 func (w *writer) applyItems() {
 	if w.lockedUntil.IsZero() {
 		w.writerMutex.Lock()
-		w.prefetcher.prefetchItems(w.items)
+		w.runItemStep((*writer).prefetchMapSlots)
 		requestedAt := time.Now()
 		w.lock.lockForWriter()
 		lockedAt := time.Now()
 		w.lockedUntil = lockedAt.Add(min(lockedAt.Sub(requestedAt), maxLockExtension))
 	} else {
-		w.prefetcher.prefetchItems(w.items)
+		w.runItemStep((*writer).prefetchMapSlots)
 	}
-	for index := range w.items {
-		switch item := &w.items[index]; item.kind {
-		case itemListing:
-			w.putListing(item)
-		case itemRemoval:
-			w.removeListing(item.contents, item.added.listingID)
-		default:
-			if err := w.putPriceRow(item.contents, item.body); err != nil {
-				w.recordFailure(item.shard, err)
-			}
-		}
-	}
+	w.runItemStep((*writer).prefetchChunks)
+	w.runItemStep((*writer).prefetchSlots)
+	w.runItemStep((*writer).applyItem)
+	w.insertQueued()
+	w.spendSweepBudget()
 	if w.items = w.items[:0]; !time.Now().Before(w.lockedUntil) {
 		w.releaseLocks()
 	}
 }
 
-func (w *writer) putListing(item *queuedItem) {
-	contents, added := item.contents, &item.added
-	stored, exists := contents.listings.Get(added.listingID)
-	var previous placement
-	keepsKeys := false
-	if exists {
-		previousBody := contents.arena.get(stored)
-		if previous, keepsKeys = *added, hasSameHeader(previousBody, item.body); !keepsKeys {
-			previous = decodePlacement(previousBody)
-		}
+func (w *writer) runItemStep(step func(*writer, *queuedItem)) {
+	for index := range w.items {
+		step(w, &w.items[index])
+		w.flushAtInterval(index)
 	}
-	if added.stored = contents.arena.store(stored, item.body); w.isSorting && (added.stored != stored || !keepsKeys) {
-		if current := contents.findOrCreatePositions(added.stored); exists && added.stored != stored {
-			moved := contents.findOrCreatePositions(stored)
-			*current, *moved = *moved, positions{}
-		}
-		w.placeListing(added, &previous, &item.hints)
-	}
-	if added.stored != stored {
-		contents.listings.Set(added.listingID, added.stored)
-	}
-	if contents.inSnapshot != nil {
-		*contents.getSnapshotMark(added.stored) = true
+	w.prefetches.Flush()
+}
+
+func (w *writer) prefetchMapSlots(item *queuedItem) {
+	switch {
+	case item.contents == nil:
+	case item.kind == itemPriceRow:
+		item.contents.prices.prefetchRow(&w.prefetches, &item.row)
+		w.prices.prefetchRow(&w.prefetches, &item.row)
+	default:
+		item.contents.listings.Prefetch(&w.prefetches, item.listing.ID)
 	}
 }
 
-func (w *writer) removeListing(contents *shardContents, listingID uint64) {
-	stored, exists := contents.listings.Get(listingID)
-	if !exists {
-		return
-	}
-	if w.isSorting {
-		removed, current := decodePlacement(contents.arena.get(stored)), contents.findOrCreatePositions(stored)
-		for tree := range current {
-			w.removeFromTree(&current[tree], &removed.entry)
+func (w *writer) prefetchChunks(item *queuedItem) {
+	if item.contents == nil {
+		if item.contents = w.findShard(item.shard); item.contents == nil {
+			item.contents = w.createShard(item.shard)
 		}
 	}
-	contents.arena.free(stored)
-	contents.listings.Delete(listingID)
+	if item.kind == itemPriceRow {
+		return
+	}
+	if item.stored, _ = item.contents.listings.Get(item.listing.ID); item.kind == itemListing && (item.stored == 0 || item.listing.IsAuction) {
+		item.reserved = w.arena.allocate(&item.contents.share, len(item.body))
+	}
+	for _, slot := range [...]location{item.stored, item.reserved} {
+		prefetch.AddElement(&w.prefetches, w.arena.chunks, int(slot.getChunkNumber()))
+	}
+}
+
+func (w *writer) prefetchSlots(item *queuedItem) {
+	if item.kind == itemListing {
+		prefetchSlot(&w.prefetches, w.arena.getSlot(item.stored))
+		prefetchSlot(&w.prefetches, w.arena.getSlot(item.reserved))
+		w.books.Prefetch(&w.prefetches, uint64(getAssetScope(item.listing.Asset)))
+	}
+}
+
+func (w *writer) applyItem(item *queuedItem) {
+	switch contents := item.contents; item.kind {
+	case itemListing:
+		w.putListing(item)
+	case itemRemoval:
+		if stored, exists := contents.listings.Get(item.listing.ID); exists {
+			w.retireSlot(contents, stored)
+			contents.listings.Delete(item.listing.ID)
+		}
+	default:
+		w.putPriceRow(contents, item.row)
+	}
+}
+
+// putListing overwrites a listing whose entries stay true. Any other gets a new slot, and new entries.
+func (w *writer) putListing(item *queuedItem) {
+	contents := item.contents
+	stored, exists := contents.listings.Get(item.listing.ID)
+	if !exists || !w.arena.canHold(stored, len(item.body)) || !hasSameHeader(w.arena.get(stored), item.body) {
+		if exists {
+			w.retireSlot(contents, stored)
+		}
+		if stored, item.reserved = item.reserved, 0; stored == 0 {
+			stored = w.arena.allocate(&contents.share, len(item.body))
+		}
+		if contents.listings.Set(item.listing.ID, stored); w.isSorted(stored) {
+			w.queueListing(&item.listing, stored)
+		}
+	}
+	if w.arena.store(stored, item.body); item.reserved != 0 {
+		w.arena.free(&contents.share, item.reserved)
+	}
+	if contents.inSnapshot != nil {
+		contents.inSnapshot.add(uint(stored))
+	}
 }

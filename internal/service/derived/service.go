@@ -80,7 +80,7 @@ func New(layout topology.Layout, backend Backend, logger *slog.Logger) *Service 
 	s.layout.Store(&layout)
 	s.role.Store(&role{})
 	s.floors.Store(&leaderboard.Rankings{})
-	s.index = search.NewIndex(layout)
+	s.index = search.NewIndex()
 	s.mirror = feed.NewMirror(layout, s.index, feedLogSizeBytes)
 	s.watches = watchHub{readIndex: s.observeIndex, readOwner: s.observeOwner, isIsolated: func() bool { return backend.IsIsolated() }, topics: map[watchTarget]*topic{}}
 	for _, shard := range layout.ListShards() {
@@ -148,6 +148,7 @@ func (s *Service) prepareIndex(ctx context.Context) {
 	if !s.index.IsSearchable() {
 		s.index.StartSorting(ctx)
 	}
+	s.index.CompactSearchedLeaves(ctx)
 	if assets := s.getCatalog(); assets != nil {
 		s.index.InstallCatalog(ctx, assets)
 		assets.PrepareNameSearch()
