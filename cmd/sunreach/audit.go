@@ -49,11 +49,11 @@ func printAuditReport(report *audit.Report) error {
 		report.Cut.Time().UTC().Format("2006-01-02 15:04:05.000 UTC"), report.ShardCount, len(report.Replicas),
 		report.PlayerCount, report.ListingCount, report.UniqueItemCount, report.LedgerEntryCount)
 	table := tabwriter.NewWriter(standardOutput, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "CURRENCY\tMINTED\tSUNK\tAVAILABLE\tCLAIMABLE\tESCROW\tIN TRANSIT\t")
+	fmt.Fprintln(table, "CURRENCY\tMINTED\tSUNK\tAVAILABLE\tCLAIMABLE\tESCROW\tIN TRANSIT\tDEBTS\t")
 	for _, supply := range report.Assets {
 		if asset := report.Catalog.FindAsset(supply.Name); asset != nil && asset.Kind == catalog.KindCurrency {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t\n",
-				supply.Name, supply.Minted, supply.Sunk, supply.Available, supply.Claimable, supply.Escrow, supply.InTransit)
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t\n",
+				supply.Name, supply.Minted, supply.Sunk, supply.Available, supply.Claimable, supply.Escrow, supply.InTransit, supply.Debts)
 		}
 	}
 	fmt.Fprintln(table)

@@ -16,6 +16,7 @@ type playerCommand struct {
 	Abandon     playerAbandonCommand     `cmd:"" help:"Print the result of a key, or make sure that its write never executes."`
 	Grant       playerGrantCommand       `cmd:"" help:"Mint assets for a player."`
 	Compensate  playerCompensateCommand  `cmd:"" help:"Correct a ledger entry."`
+	ClawBack    playerClawBackCommand    `cmd:"" help:"Sink what a player, even a frozen one, has of some amounts."`
 	Claim       playerClaimCommand       `cmd:"" help:"Move a player's claimable deliveries into the inventory."`
 	Discard     playerDiscardCommand     `cmd:"" help:"Sink a player's claimable deliveries."`
 	CancelTrade playerCancelTradeCommand `cmd:"" help:"Cancel a trade of a player, even a frozen one, and return both offers."`
@@ -99,6 +100,7 @@ type playerCompensateCommand struct {
 	Sink       []string `placeholder:"AMOUNT" help:"Amounts to take, available or else claimable, such as gold=100 or sunblade#SERIAL."`
 	Reason     string   `required:"" help:"Reason in the ledger."`
 	Additional bool     `help:"Add to an earlier compensation of the entry."`
+	Shortfall  string   `enum:"reject,partial,debt" default:"reject" help:"What becomes of the part of --sink that the player lacks: ${enum}."`
 }
 
 func (c *playerCompensateCommand) Run(ctx context.Context) error {
@@ -108,7 +110,9 @@ func (c *playerCompensateCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.runWrite(ctx, &sunreachv1.WriteRequest{Player: c.Player, Operation: &sunreachv1.WriteRequest_Compensate{
-		Compensate: &sunreachv1.Compensate{CorrectedEntryId: c.Entry, Mint: mint, Sink: sink, Reason: c.Reason, Additional: c.Additional},
+		Compensate: &sunreachv1.Compensate{
+			CorrectedEntryId: c.Entry, Mint: mint, Sink: sink, Reason: c.Reason, Additional: c.Additional, ShortfallPolicy: shortfallPolicies[c.Shortfall],
+		},
 	}})
 }
 

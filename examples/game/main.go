@@ -227,9 +227,11 @@ type receipt struct {
 // redeemReceipt credits a receipt that the caller has verified with the store.
 func (g *game) redeemReceipt(ctx context.Context, verified receipt) error {
 	buyer := &player{id: verified.playerID, session: g.economy.NewSession()} // Without a lease, it works wherever the player is.
-	_, err := buyer.sendWrite(ctx, "receipt:"+verified.store+":"+verified.transactionID, &sunreachv1.WriteRequest{
-		Operation: &sunreachv1.WriteRequest_Mint{Mint: &sunreachv1.Mint{
-			Reason: "store", Amounts: []*sunreachv1.Amount{{Asset: "gems", Quantity: verified.gemCount}},
+	receiptID := verified.store + ":" + verified.transactionID
+	_, err := buyer.sendWrite(ctx, "receipt:"+receiptID, &sunreachv1.WriteRequest{
+		ExternalReference: receiptID,
+		Operation: &sunreachv1.WriteRequest_RedeemReceipt{RedeemReceipt: &sunreachv1.RedeemReceipt{
+			ReceiptId: receiptID, Reason: "store", Amounts: []*sunreachv1.Amount{{Asset: "gems", Quantity: verified.gemCount}},
 		}},
 	})
 	return err

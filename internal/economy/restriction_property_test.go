@@ -282,6 +282,15 @@ func listValuePaths() map[string]valuePath {
 		addClaimableOre(r.World, r.giver)
 		return []pathStep{r.newWriteStep(nil, r.giver, "compensate {corrected_entry_id: %d reason: 'loot' sink %s}", getLastEntryID(r.World, r.giver), economytest.FiveOre)}
 	})
+	addSink("claw_back", "ore", func(r *pathRun) []pathStep {
+		addClaimableOre(r.World, r.giver)
+		return []pathStep{r.newWriteStep(nil, r.giver, "claw_back {reason: 'loot' shortfall_policy: SHORTFALL_POLICY_PARTIAL amounts %s}", economytest.FiveOre)}
+	})
+	const redeemFormat = "redeem_receipt {receipt_id: 'store:1' reason: 'loot' amounts %s}"
+	addSink("reversed_receipt", "ore", func(r *pathRun) []pathStep {
+		r.RequireWrite("ok", r.giver, redeemFormat, economytest.FiveOre)
+		return []pathStep{r.newWriteStep(nil, r.giver, "reverse_receipt {receipt_id: 'store:1' reason: 'loot' shortfall_policy: SHORTFALL_POLICY_DEBT}")}
+	})
 	addSink("deposit_at_expiry", "gold", func(r *pathRun) []pathStep {
 		return []pathStep{r.buildSale(r.giver, "unit_price: 100", economytest.BuyOreFormat, false)[0], r.newTimeStep(time.Minute, frozenGiver, binding, tradingSwitch)}
 	})
@@ -313,6 +322,9 @@ func listValuePaths() map[string]valuePath {
 
 	addDelivery("mint", "ore", func(r *pathRun) pathStep {
 		return r.newWriteStep(mintStops, r.receiver, "mint {reason: 'loot' amounts %s}", economytest.FiveOre)
+	})
+	addDelivery("receipt", "ore", func(r *pathRun) pathStep {
+		return r.newWriteStep(mintStops, r.receiver, redeemFormat, economytest.FiveOre)
 	})
 	addDelivery("exchange_output", "ore", func(r *pathRun) pathStep {
 		return r.newWriteStep(mintStops, r.receiver, "exchange {reason: 'loot' sink {asset: 'gold' quantity: 1} mint %s}", economytest.FiveOre)

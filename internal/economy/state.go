@@ -8,7 +8,7 @@
 // Invariant: value is in exactly one location: a player's inventory or
 // claimable deliveries, the escrow of a listing, waitlist, trade or order, or a message.
 // Only holdings.Move changes that, and the rules are in modules: packages
-// inventory, market, drop, trade, orderbook and settings.
+// inventory, market, drop, trade, orderbook, receipt and settings.
 //
 // Invalid commands get an error result. A corrupt entry or message panics.
 // A State is not safe for concurrent use.
@@ -33,6 +33,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/economy/prices"
 	"github.com/sulvane/sunreach/internal/economy/quota"
+	"github.com/sulvane/sunreach/internal/economy/receipt"
 	"github.com/sulvane/sunreach/internal/economy/settings"
 	"github.com/sulvane/sunreach/internal/economy/trade"
 	"github.com/sulvane/sunreach/internal/economy/trail"
@@ -52,6 +53,7 @@ type State struct {
 	drops     *drop.Module
 	trades    *trade.Set
 	orders    *orderbook.Module
+	receipts  *receipt.Module
 	settings  *settings.Registers
 	trail     *trail.Trail
 	quotas    *quota.Meter
@@ -89,10 +91,11 @@ func newState(shard topology.ShardID) *State {
 	s.settings.OnTradingSwitch, s.settings.OnTradingChange = s.listings.SetTradingEnabled, s.recordTradingChange
 	s.settings.AppendTradingHistory, s.listings.Switch = s.listings.AppendSwitchHistory, s.settings
 	s.orders = orderbook.NewModule(services, orderbook.Hooks{IsRequestBlocked: s.settings.IsRequestBlocked, RecordSale: s.listings.RecordSale})
+	s.receipts = receipt.NewModule(services)
 	s.trail = trail.New(&s.context)
 	s.quotas = quota.NewMeter(services)
 	s.quotas.CountOpenTrades = s.trades.CountOpened
-	s.registerModules(s.quotas, s.inventory, s.listings, s.drops, s.trades, s.orders, s.settings)
+	s.registerModules(s.quotas, s.inventory, s.listings, s.drops, s.trades, s.orders, s.receipts, s.settings)
 	return s
 }
 
@@ -108,11 +111,12 @@ type View struct {
 	Trail    *trail.Trail
 	Orders   *orderbook.Orders
 	Books    *orderbook.Books
+	Receipts *receipt.Registry
 }
 
 // GetView returns the view, which follows the state.
 func (s *State) GetView() View {
-	return View{&s.context, s.holdings, s.holds, s.listings, s.drops, s.trades, s.settings, s.trail, &s.orders.Orders, &s.orders.Books}
+	return View{&s.context, s.holdings, s.holds, s.listings, s.drops, s.trades, s.settings, s.trail, &s.orders.Orders, &s.orders.Books, &s.receipts.Registry}
 }
 
 // Output is what one entry produced. It is valid until the next Apply.

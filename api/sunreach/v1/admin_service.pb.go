@@ -1252,7 +1252,7 @@ func (x *OutboxStatus) GetBacklogCount() uint64 {
 }
 
 // AssetTotals are a shard's running totals of one asset, as decimal integers.
-// They satisfy held = minted - sunk + received - sent.
+// They satisfy held - debts = minted - sunk + received - sent.
 type AssetTotals struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Asset    string                 `protobuf:"bytes,1,opt,name=asset,proto3" json:"asset,omitempty"`
@@ -1261,7 +1261,9 @@ type AssetTotals struct {
 	Sent     string                 `protobuf:"bytes,4,opt,name=sent,proto3" json:"sent,omitempty"`
 	Received string                 `protobuf:"bytes,5,opt,name=received,proto3" json:"received,omitempty"`
 	// Balances, escrow and claimable deliveries.
-	Held          string `protobuf:"bytes,6,opt,name=held,proto3" json:"held,omitempty"`
+	Held string `protobuf:"bytes,6,opt,name=held,proto3" json:"held,omitempty"`
+	// What the shard's players owe. It is empty if they owe nothing.
+	Debts         string `protobuf:"bytes,7,opt,name=debts,proto3" json:"debts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1334,6 +1336,13 @@ func (x *AssetTotals) GetReceived() string {
 func (x *AssetTotals) GetHeld() string {
 	if x != nil {
 		return x.Held
+	}
+	return ""
+}
+
+func (x *AssetTotals) GetDebts() string {
+	if x != nil {
+		return x.Debts
 	}
 	return ""
 }
@@ -2195,14 +2204,15 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12!\n" +
 	"\fmarket_count\x18\x02 \x01(\x04R\vmarketCount\x12%\n" +
 	"\x0etransfer_count\x18\x03 \x01(\x04R\rtransferCount\x12#\n" +
-	"\rbacklog_count\x18\x04 \x01(\x04R\fbacklogCount\"\x93\x01\n" +
+	"\rbacklog_count\x18\x04 \x01(\x04R\fbacklogCount\"\xa9\x01\n" +
 	"\vAssetTotals\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\tR\x05asset\x12\x16\n" +
 	"\x06minted\x18\x02 \x01(\tR\x06minted\x12\x12\n" +
 	"\x04sunk\x18\x03 \x01(\tR\x04sunk\x12\x12\n" +
 	"\x04sent\x18\x04 \x01(\tR\x04sent\x12\x1a\n" +
 	"\breceived\x18\x05 \x01(\tR\breceived\x12\x12\n" +
-	"\x04held\x18\x06 \x01(\tR\x04held\"\x8c\x02\n" +
+	"\x04held\x18\x06 \x01(\tR\x04held\x12\x14\n" +
+	"\x05debts\x18\a \x01(\tR\x05debts\"\x8c\x02\n" +
 	"\n" +
 	"LinkStatus\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1c\n" +

@@ -35,6 +35,7 @@ const (
 	EconomyService_GetOrder_FullMethodName            = "/sunreach.v1.EconomyService/GetOrder"
 	EconomyService_ListPlayerOrders_FullMethodName    = "/sunreach.v1.EconomyService/ListPlayerOrders"
 	EconomyService_GetOrderBook_FullMethodName        = "/sunreach.v1.EconomyService/GetOrderBook"
+	EconomyService_GetReceipt_FullMethodName          = "/sunreach.v1.EconomyService/GetReceipt"
 	EconomyService_GetSwitches_FullMethodName         = "/sunreach.v1.EconomyService/GetSwitches"
 	EconomyService_ListOperatorActions_FullMethodName = "/sunreach.v1.EconomyService/ListOperatorActions"
 	EconomyService_ListAssets_FullMethodName          = "/sunreach.v1.EconomyService/ListAssets"
@@ -83,6 +84,8 @@ type EconomyServiceClient interface {
 	ListPlayerOrders(ctx context.Context, in *ListPlayerOrdersRequest, opts ...grpc.CallOption) (*OrderPage, error)
 	// GetOrderBook returns the best prices of an order book, with their quantities.
 	GetOrderBook(ctx context.Context, in *GetOrderBookRequest, opts ...grpc.CallOption) (*OrderBook, error)
+	// GetReceipt returns who has redeemed a store's receipt, and whether it is reversed.
+	GetReceipt(ctx context.Context, in *GetReceiptRequest, opts ...grpc.CallOption) (*Receipt, error)
 	// GetSwitches returns the switches that are in force in each region.
 	GetSwitches(ctx context.Context, in *GetSwitchesRequest, opts ...grpc.CallOption) (*Switches, error)
 	// ListOperatorActions returns the operators' actions, with parameters and outcomes.
@@ -277,6 +280,16 @@ func (c *economyServiceClient) GetOrderBook(ctx context.Context, in *GetOrderBoo
 	return out, nil
 }
 
+func (c *economyServiceClient) GetReceipt(ctx context.Context, in *GetReceiptRequest, opts ...grpc.CallOption) (*Receipt, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Receipt)
+	err := c.cc.Invoke(ctx, EconomyService_GetReceipt_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *economyServiceClient) GetSwitches(ctx context.Context, in *GetSwitchesRequest, opts ...grpc.CallOption) (*Switches, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Switches)
@@ -377,6 +390,8 @@ type EconomyServiceServer interface {
 	ListPlayerOrders(context.Context, *ListPlayerOrdersRequest) (*OrderPage, error)
 	// GetOrderBook returns the best prices of an order book, with their quantities.
 	GetOrderBook(context.Context, *GetOrderBookRequest) (*OrderBook, error)
+	// GetReceipt returns who has redeemed a store's receipt, and whether it is reversed.
+	GetReceipt(context.Context, *GetReceiptRequest) (*Receipt, error)
 	// GetSwitches returns the switches that are in force in each region.
 	GetSwitches(context.Context, *GetSwitchesRequest) (*Switches, error)
 	// ListOperatorActions returns the operators' actions, with parameters and outcomes.
@@ -446,6 +461,9 @@ func (UnimplementedEconomyServiceServer) ListPlayerOrders(context.Context, *List
 }
 func (UnimplementedEconomyServiceServer) GetOrderBook(context.Context, *GetOrderBookRequest) (*OrderBook, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetOrderBook not implemented")
+}
+func (UnimplementedEconomyServiceServer) GetReceipt(context.Context, *GetReceiptRequest) (*Receipt, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetReceipt not implemented")
 }
 func (UnimplementedEconomyServiceServer) GetSwitches(context.Context, *GetSwitchesRequest) (*Switches, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetSwitches not implemented")
@@ -756,6 +774,24 @@ func _EconomyService_GetOrderBook_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _EconomyService_GetReceipt_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetReceiptRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EconomyServiceServer).GetReceipt(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: EconomyService_GetReceipt_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EconomyServiceServer).GetReceipt(ctx, req.(*GetReceiptRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _EconomyService_GetSwitches_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetSwitchesRequest)
 	if err := dec(in); err != nil {
@@ -926,6 +962,10 @@ var EconomyService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetOrderBook",
 			Handler:    _EconomyService_GetOrderBook_Handler,
+		},
+		{
+			MethodName: "GetReceipt",
+			Handler:    _EconomyService_GetReceipt_Handler,
 		},
 		{
 			MethodName: "GetSwitches",

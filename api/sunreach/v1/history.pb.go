@@ -33,17 +33,17 @@ type LedgerEntry struct {
 	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	// "mint", "sink", "sent", "received", "returned", "listed", "unlisted",
 	// "held", "refunded", "outbid", "bought", "won", "sold", "traded", "claimed",
-	// "updated", "filled" or "operator".
+	// "updated", "filled", "repaid", "notified" or "operator".
 	Kind string `protobuf:"bytes,5,opt,name=kind,proto3" json:"kind,omitempty"`
-	// What quantity changes: "available", "claimable", or "escrow" for value that
-	// the player no longer holds, such as a fee.
+	// What quantity changes: "available", "claimable", "escrow" for value that the player
+	// no longer holds, such as a fee, or "debt", which a negative quantity increases.
 	Holding string `protobuf:"bytes,6,opt,name=holding,proto3" json:"holding,omitempty"`
 	Asset   string `protobuf:"bytes,7,opt,name=asset,proto3" json:"asset,omitempty"`
 	// Positive for a credit and negative for a debit.
 	Quantity int64  `protobuf:"varint,8,opt,name=quantity,proto3" json:"quantity,omitempty"`
 	Serial   uint64 `protobuf:"varint,9,opt,name=serial,proto3" json:"serial,omitempty"`
 	// The available quantity after the change, if holding is "available" and the
-	// asset is not a unique item type.
+	// asset is not a unique item type. If holding is "debt": the debt after the change.
 	Balance int64 `protobuf:"varint,10,opt,name=balance,proto3" json:"balance,omitempty"`
 	// A player token gets "operator" instead of a reason that is an operator's.
 	Reason string `protobuf:"bytes,11,opt,name=reason,proto3" json:"reason,omitempty"`

@@ -52,6 +52,7 @@ type ReadRequest struct {
 	//	*ReadRequest_GetOrder
 	//	*ReadRequest_ListPlayerOrders
 	//	*ReadRequest_GetOrderBook
+	//	*ReadRequest_GetReceipt
 	Query         isReadRequest_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -317,6 +318,15 @@ func (x *ReadRequest) GetGetOrderBook() *GetOrderBookRequest {
 	return nil
 }
 
+func (x *ReadRequest) GetGetReceipt() *GetReceiptRequest {
+	if x != nil {
+		if x, ok := x.Query.(*ReadRequest_GetReceipt); ok {
+			return x.GetReceipt
+		}
+	}
+	return nil
+}
+
 type isReadRequest_Query interface {
 	isReadRequest_Query()
 }
@@ -417,6 +427,10 @@ type ReadRequest_GetOrderBook struct {
 	GetOrderBook *GetOrderBookRequest `protobuf:"bytes,32,opt,name=get_order_book,json=getOrderBook,proto3,oneof"`
 }
 
+type ReadRequest_GetReceipt struct {
+	GetReceipt *GetReceiptRequest `protobuf:"bytes,33,opt,name=get_receipt,json=getReceipt,proto3,oneof"`
+}
+
 func (*ReadRequest_GetPlayer) isReadRequest_Query() {}
 
 func (*ReadRequest_GetListing) isReadRequest_Query() {}
@@ -465,6 +479,8 @@ func (*ReadRequest_ListPlayerOrders) isReadRequest_Query() {}
 
 func (*ReadRequest_GetOrderBook) isReadRequest_Query() {}
 
+func (*ReadRequest_GetReceipt) isReadRequest_Query() {}
+
 // ReadResponse has either an error or the result that matches the query.
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -494,6 +510,7 @@ type ReadResponse struct {
 	//	*ReadResponse_Order
 	//	*ReadResponse_OrderPage
 	//	*ReadResponse_OrderBook
+	//	*ReadResponse_Receipt
 	Result isReadResponse_Result `protobuf_oneof:"result"`
 	// The node has no complete search index, and another node answered for it.
 	// Later queries on derived data are faster on another node.
@@ -742,6 +759,15 @@ func (x *ReadResponse) GetOrderBook() *OrderBook {
 	return nil
 }
 
+func (x *ReadResponse) GetReceipt() *Receipt {
+	if x != nil {
+		if x, ok := x.Result.(*ReadResponse_Receipt); ok {
+			return x.Receipt
+		}
+	}
+	return nil
+}
+
 func (x *ReadResponse) GetRelayed() bool {
 	if x != nil {
 		return x.Relayed
@@ -837,6 +863,10 @@ type ReadResponse_OrderBook struct {
 	OrderBook *OrderBook `protobuf:"bytes,32,opt,name=order_book,json=orderBook,proto3,oneof"`
 }
 
+type ReadResponse_Receipt struct {
+	Receipt *Receipt `protobuf:"bytes,33,opt,name=receipt,proto3,oneof"`
+}
+
 func (*ReadResponse_Player) isReadResponse_Result() {}
 
 func (*ReadResponse_Listing) isReadResponse_Result() {}
@@ -878,6 +908,8 @@ func (*ReadResponse_Order) isReadResponse_Result() {}
 func (*ReadResponse_OrderPage) isReadResponse_Result() {}
 
 func (*ReadResponse_OrderBook) isReadResponse_Result() {}
+
+func (*ReadResponse_Receipt) isReadResponse_Result() {}
 
 // ReadCatalogRequest is the query with which a node that has no shard gets the
 // catalog. Clients cannot send it.
@@ -1000,7 +1032,7 @@ var File_sunreach_v1_read_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_read_proto_rawDesc = "" +
 	"\n" +
-	"\x16sunreach/v1/read.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\x1a\x1asunreach/v1/controls.proto\x1a\x19sunreach/v1/history.proto\x1a\x18sunreach/v1/orders.proto\x1a\x18sunreach/v1/search.proto\x1a\x17sunreach/v1/state.proto\x1a\x17sunreach/v1/write.proto\"\xc5\x0e\n" +
+	"\x16sunreach/v1/read.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\x1a\x1asunreach/v1/controls.proto\x1a\x19sunreach/v1/history.proto\x1a\x18sunreach/v1/orders.proto\x1a\x1asunreach/v1/receipts.proto\x1a\x18sunreach/v1/search.proto\x1a\x17sunreach/v1/state.proto\x1a\x17sunreach/v1/write.proto\"\x88\x0f\n" +
 	"\vReadRequest\x12\x13\n" +
 	"\x04bulk\x18\x92\x03 \x01(\bR\x04bulk\x12>\n" +
 	"\n" +
@@ -1031,9 +1063,10 @@ const file_sunreach_v1_read_proto_rawDesc = "" +
 	"\x11list_drop_winners\x18\xae\x02 \x01(\v2#.sunreach.v1.ListDropWinnersRequestH\x00R\x0flistDropWinners\x12;\n" +
 	"\tget_order\x18\x1e \x01(\v2\x1c.sunreach.v1.GetOrderRequestH\x00R\bgetOrder\x12T\n" +
 	"\x12list_player_orders\x18\x1f \x01(\v2$.sunreach.v1.ListPlayerOrdersRequestH\x00R\x10listPlayerOrders\x12H\n" +
-	"\x0eget_order_book\x18  \x01(\v2 .sunreach.v1.GetOrderBookRequestH\x00R\fgetOrderBookB\a\n" +
-	"\x05query\"\xf1\n" +
-	"\n" +
+	"\x0eget_order_book\x18  \x01(\v2 .sunreach.v1.GetOrderBookRequestH\x00R\fgetOrderBook\x12A\n" +
+	"\vget_receipt\x18! \x01(\v2\x1e.sunreach.v1.GetReceiptRequestH\x00R\n" +
+	"getReceiptB\a\n" +
+	"\x05query\"\xa3\v\n" +
 	"\fReadResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.sunreach.v1.ErrorR\x05error\x12+\n" +
 	"\x11consistency_token\x18\x02 \x01(\tR\x10consistencyToken\x12-\n" +
@@ -1059,7 +1092,8 @@ const file_sunreach_v1_read_proto_rawDesc = "" +
 	"\n" +
 	"order_page\x18\x1f \x01(\v2\x16.sunreach.v1.OrderPageH\x00R\torderPage\x127\n" +
 	"\n" +
-	"order_book\x18  \x01(\v2\x16.sunreach.v1.OrderBookH\x00R\torderBook\x12\x18\n" +
+	"order_book\x18  \x01(\v2\x16.sunreach.v1.OrderBookH\x00R\torderBook\x120\n" +
+	"\areceipt\x18! \x01(\v2\x14.sunreach.v1.ReceiptH\x00R\areceipt\x12\x18\n" +
 	"\arelayed\x18\x16 \x01(\bR\arelayedB\b\n" +
 	"\x06result\"S\n" +
 	"\x12ReadCatalogRequest\x12%\n" +
@@ -1111,27 +1145,29 @@ var file_sunreach_v1_read_proto_goTypes = []any{
 	(*GetOrderRequest)(nil),            // 23: sunreach.v1.GetOrderRequest
 	(*ListPlayerOrdersRequest)(nil),    // 24: sunreach.v1.ListPlayerOrdersRequest
 	(*GetOrderBookRequest)(nil),        // 25: sunreach.v1.GetOrderBookRequest
-	(*Error)(nil),                      // 26: sunreach.v1.Error
-	(*Player)(nil),                     // 27: sunreach.v1.Player
-	(*Listing)(nil),                    // 28: sunreach.v1.Listing
-	(*Drop)(nil),                       // 29: sunreach.v1.Drop
-	(*WriteResponse)(nil),              // 30: sunreach.v1.WriteResponse
-	(*Trade)(nil),                      // 31: sunreach.v1.Trade
-	(*ListingPage)(nil),                // 32: sunreach.v1.ListingPage
-	(*BidPage)(nil),                    // 33: sunreach.v1.BidPage
-	(*LedgerEntryPage)(nil),            // 34: sunreach.v1.LedgerEntryPage
-	(*ItemHistory)(nil),                // 35: sunreach.v1.ItemHistory
-	(*ShardLedger)(nil),                // 36: sunreach.v1.ShardLedger
-	(*PriceHistory)(nil),               // 37: sunreach.v1.PriceHistory
-	(*Leaderboard)(nil),                // 38: sunreach.v1.Leaderboard
-	(*Switches)(nil),                   // 39: sunreach.v1.Switches
-	(*OperatorActionPage)(nil),         // 40: sunreach.v1.OperatorActionPage
-	(*DropPage)(nil),                   // 41: sunreach.v1.DropPage
-	(*DrawEntryPage)(nil),              // 42: sunreach.v1.DrawEntryPage
-	(*DropWinnerPage)(nil),             // 43: sunreach.v1.DropWinnerPage
-	(*Order)(nil),                      // 44: sunreach.v1.Order
-	(*OrderPage)(nil),                  // 45: sunreach.v1.OrderPage
-	(*OrderBook)(nil),                  // 46: sunreach.v1.OrderBook
+	(*GetReceiptRequest)(nil),          // 26: sunreach.v1.GetReceiptRequest
+	(*Error)(nil),                      // 27: sunreach.v1.Error
+	(*Player)(nil),                     // 28: sunreach.v1.Player
+	(*Listing)(nil),                    // 29: sunreach.v1.Listing
+	(*Drop)(nil),                       // 30: sunreach.v1.Drop
+	(*WriteResponse)(nil),              // 31: sunreach.v1.WriteResponse
+	(*Trade)(nil),                      // 32: sunreach.v1.Trade
+	(*ListingPage)(nil),                // 33: sunreach.v1.ListingPage
+	(*BidPage)(nil),                    // 34: sunreach.v1.BidPage
+	(*LedgerEntryPage)(nil),            // 35: sunreach.v1.LedgerEntryPage
+	(*ItemHistory)(nil),                // 36: sunreach.v1.ItemHistory
+	(*ShardLedger)(nil),                // 37: sunreach.v1.ShardLedger
+	(*PriceHistory)(nil),               // 38: sunreach.v1.PriceHistory
+	(*Leaderboard)(nil),                // 39: sunreach.v1.Leaderboard
+	(*Switches)(nil),                   // 40: sunreach.v1.Switches
+	(*OperatorActionPage)(nil),         // 41: sunreach.v1.OperatorActionPage
+	(*DropPage)(nil),                   // 42: sunreach.v1.DropPage
+	(*DrawEntryPage)(nil),              // 43: sunreach.v1.DrawEntryPage
+	(*DropWinnerPage)(nil),             // 44: sunreach.v1.DropWinnerPage
+	(*Order)(nil),                      // 45: sunreach.v1.Order
+	(*OrderPage)(nil),                  // 46: sunreach.v1.OrderPage
+	(*OrderBook)(nil),                  // 47: sunreach.v1.OrderBook
+	(*Receipt)(nil),                    // 48: sunreach.v1.Receipt
 }
 var file_sunreach_v1_read_proto_depIdxs = []int32{
 	4,  // 0: sunreach.v1.ReadRequest.get_player:type_name -> sunreach.v1.GetPlayerRequest
@@ -1158,33 +1194,35 @@ var file_sunreach_v1_read_proto_depIdxs = []int32{
 	23, // 21: sunreach.v1.ReadRequest.get_order:type_name -> sunreach.v1.GetOrderRequest
 	24, // 22: sunreach.v1.ReadRequest.list_player_orders:type_name -> sunreach.v1.ListPlayerOrdersRequest
 	25, // 23: sunreach.v1.ReadRequest.get_order_book:type_name -> sunreach.v1.GetOrderBookRequest
-	26, // 24: sunreach.v1.ReadResponse.error:type_name -> sunreach.v1.Error
-	27, // 25: sunreach.v1.ReadResponse.player:type_name -> sunreach.v1.Player
-	28, // 26: sunreach.v1.ReadResponse.listing:type_name -> sunreach.v1.Listing
-	29, // 27: sunreach.v1.ReadResponse.drop:type_name -> sunreach.v1.Drop
-	30, // 28: sunreach.v1.ReadResponse.request_status:type_name -> sunreach.v1.WriteResponse
-	31, // 29: sunreach.v1.ReadResponse.trade:type_name -> sunreach.v1.Trade
-	32, // 30: sunreach.v1.ReadResponse.listing_page:type_name -> sunreach.v1.ListingPage
-	33, // 31: sunreach.v1.ReadResponse.bid_page:type_name -> sunreach.v1.BidPage
-	34, // 32: sunreach.v1.ReadResponse.ledger_entry_page:type_name -> sunreach.v1.LedgerEntryPage
-	35, // 33: sunreach.v1.ReadResponse.item_history:type_name -> sunreach.v1.ItemHistory
-	36, // 34: sunreach.v1.ReadResponse.shard_ledger:type_name -> sunreach.v1.ShardLedger
-	3,  // 35: sunreach.v1.ReadResponse.catalog_part:type_name -> sunreach.v1.CatalogPart
-	37, // 36: sunreach.v1.ReadResponse.price_history:type_name -> sunreach.v1.PriceHistory
-	38, // 37: sunreach.v1.ReadResponse.leaderboard:type_name -> sunreach.v1.Leaderboard
-	39, // 38: sunreach.v1.ReadResponse.switches:type_name -> sunreach.v1.Switches
-	40, // 39: sunreach.v1.ReadResponse.operator_action_page:type_name -> sunreach.v1.OperatorActionPage
-	41, // 40: sunreach.v1.ReadResponse.drop_page:type_name -> sunreach.v1.DropPage
-	42, // 41: sunreach.v1.ReadResponse.draw_entry_page:type_name -> sunreach.v1.DrawEntryPage
-	43, // 42: sunreach.v1.ReadResponse.drop_winner_page:type_name -> sunreach.v1.DropWinnerPage
-	44, // 43: sunreach.v1.ReadResponse.order:type_name -> sunreach.v1.Order
-	45, // 44: sunreach.v1.ReadResponse.order_page:type_name -> sunreach.v1.OrderPage
-	46, // 45: sunreach.v1.ReadResponse.order_book:type_name -> sunreach.v1.OrderBook
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	26, // 24: sunreach.v1.ReadRequest.get_receipt:type_name -> sunreach.v1.GetReceiptRequest
+	27, // 25: sunreach.v1.ReadResponse.error:type_name -> sunreach.v1.Error
+	28, // 26: sunreach.v1.ReadResponse.player:type_name -> sunreach.v1.Player
+	29, // 27: sunreach.v1.ReadResponse.listing:type_name -> sunreach.v1.Listing
+	30, // 28: sunreach.v1.ReadResponse.drop:type_name -> sunreach.v1.Drop
+	31, // 29: sunreach.v1.ReadResponse.request_status:type_name -> sunreach.v1.WriteResponse
+	32, // 30: sunreach.v1.ReadResponse.trade:type_name -> sunreach.v1.Trade
+	33, // 31: sunreach.v1.ReadResponse.listing_page:type_name -> sunreach.v1.ListingPage
+	34, // 32: sunreach.v1.ReadResponse.bid_page:type_name -> sunreach.v1.BidPage
+	35, // 33: sunreach.v1.ReadResponse.ledger_entry_page:type_name -> sunreach.v1.LedgerEntryPage
+	36, // 34: sunreach.v1.ReadResponse.item_history:type_name -> sunreach.v1.ItemHistory
+	37, // 35: sunreach.v1.ReadResponse.shard_ledger:type_name -> sunreach.v1.ShardLedger
+	3,  // 36: sunreach.v1.ReadResponse.catalog_part:type_name -> sunreach.v1.CatalogPart
+	38, // 37: sunreach.v1.ReadResponse.price_history:type_name -> sunreach.v1.PriceHistory
+	39, // 38: sunreach.v1.ReadResponse.leaderboard:type_name -> sunreach.v1.Leaderboard
+	40, // 39: sunreach.v1.ReadResponse.switches:type_name -> sunreach.v1.Switches
+	41, // 40: sunreach.v1.ReadResponse.operator_action_page:type_name -> sunreach.v1.OperatorActionPage
+	42, // 41: sunreach.v1.ReadResponse.drop_page:type_name -> sunreach.v1.DropPage
+	43, // 42: sunreach.v1.ReadResponse.draw_entry_page:type_name -> sunreach.v1.DrawEntryPage
+	44, // 43: sunreach.v1.ReadResponse.drop_winner_page:type_name -> sunreach.v1.DropWinnerPage
+	45, // 44: sunreach.v1.ReadResponse.order:type_name -> sunreach.v1.Order
+	46, // 45: sunreach.v1.ReadResponse.order_page:type_name -> sunreach.v1.OrderPage
+	47, // 46: sunreach.v1.ReadResponse.order_book:type_name -> sunreach.v1.OrderBook
+	48, // 47: sunreach.v1.ReadResponse.receipt:type_name -> sunreach.v1.Receipt
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_read_proto_init() }
@@ -1196,6 +1234,7 @@ func file_sunreach_v1_read_proto_init() {
 	file_sunreach_v1_controls_proto_init()
 	file_sunreach_v1_history_proto_init()
 	file_sunreach_v1_orders_proto_init()
+	file_sunreach_v1_receipts_proto_init()
 	file_sunreach_v1_search_proto_init()
 	file_sunreach_v1_state_proto_init()
 	file_sunreach_v1_write_proto_init()
@@ -1224,6 +1263,7 @@ func file_sunreach_v1_read_proto_init() {
 		(*ReadRequest_GetOrder)(nil),
 		(*ReadRequest_ListPlayerOrders)(nil),
 		(*ReadRequest_GetOrderBook)(nil),
+		(*ReadRequest_GetReceipt)(nil),
 	}
 	file_sunreach_v1_read_proto_msgTypes[1].OneofWrappers = []any{
 		(*ReadResponse_Player)(nil),
@@ -1247,6 +1287,7 @@ func file_sunreach_v1_read_proto_init() {
 		(*ReadResponse_Order)(nil),
 		(*ReadResponse_OrderPage)(nil),
 		(*ReadResponse_OrderBook)(nil),
+		(*ReadResponse_Receipt)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -191,6 +191,8 @@ type Player struct {
 	// of the entry before, and the quantity. For an asset that the caller's catalog lacks, a zero byte, the name's length
 	// as a varint and the name come before the quantity. An ID without a name has the name "#ID".
 	PackedStacks []byte `protobuf:"bytes,11,opt,name=packed_stacks,json=packedStacks,proto3" json:"packed_stacks,omitempty"`
+	// What the player owes, by asset. Every credit of such an asset repays it first. Only the first page has them.
+	Debts []*Amount `protobuf:"bytes,12,rep,name=debts,proto3" json:"debts,omitempty"`
 	// The player's value in bids, trades and draws, and with include_listings in listings and orders. At most 100 entries on a page.
 	Escrow []*Escrow `protobuf:"bytes,100,rep,name=escrow,proto3" json:"escrow,omitempty"`
 	// Covers the changes of listings that this shows. Pass it to later searches. In a batch, the ReadResponse has it.
@@ -302,6 +304,13 @@ func (x *Player) GetChangedSinceFirstPage() bool {
 func (x *Player) GetPackedStacks() []byte {
 	if x != nil {
 		return x.PackedStacks
+	}
+	return nil
+}
+
+func (x *Player) GetDebts() []*Amount {
+	if x != nil {
+		return x.Debts
 	}
 	return nil
 }
@@ -2395,7 +2404,7 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\x04 \x01(\tR\tpageToken\x12)\n" +
 	"\x10include_listings\x18d \x01(\bR\x0fincludeListings\x12.\n" +
-	"\x13known_name_checksum\x18\v \x01(\x04R\x11knownNameChecksum\"\xab\x04\n" +
+	"\x13known_name_checksum\x18\v \x01(\x04R\x11knownNameChecksum\"\xd6\x04\n" +
 	"\x06Player\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
@@ -2409,7 +2418,8 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\x0fnext_page_token\x18\t \x01(\tR\rnextPageToken\x127\n" +
 	"\x18changed_since_first_page\x18\n" +
 	" \x01(\bR\x15changedSinceFirstPage\x12#\n" +
-	"\rpacked_stacks\x18\v \x01(\fR\fpackedStacks\x12+\n" +
+	"\rpacked_stacks\x18\v \x01(\fR\fpackedStacks\x12)\n" +
+	"\x05debts\x18\f \x03(\v2\x13.sunreach.v1.AmountR\x05debts\x12+\n" +
 	"\x06escrow\x18d \x03(\v2\x13.sunreach.v1.EscrowR\x06escrow\x12,\n" +
 	"\x11consistency_token\x18\x96\x01 \x01(\tR\x10consistencyToken\"p\n" +
 	"\x06Escrow\x12\x1a\n" +
@@ -2650,30 +2660,31 @@ var file_sunreach_v1_state_proto_depIdxs = []int32{
 	30, // 1: sunreach.v1.Player.held:type_name -> sunreach.v1.Amount
 	4,  // 2: sunreach.v1.Player.pending_requests:type_name -> sunreach.v1.PendingRequest
 	30, // 3: sunreach.v1.Player.claimable:type_name -> sunreach.v1.Amount
-	3,  // 4: sunreach.v1.Player.escrow:type_name -> sunreach.v1.Escrow
-	30, // 5: sunreach.v1.Escrow.amounts:type_name -> sunreach.v1.Amount
-	30, // 6: sunreach.v1.PendingRequest.held:type_name -> sunreach.v1.Amount
-	0,  // 7: sunreach.v1.Listing.state:type_name -> sunreach.v1.ListingState
-	30, // 8: sunreach.v1.Listing.item:type_name -> sunreach.v1.Amount
-	31, // 9: sunreach.v1.Listing.auction:type_name -> sunreach.v1.AuctionTerms
-	7,  // 10: sunreach.v1.Listing.history:type_name -> sunreach.v1.ListingEvent
-	32, // 11: sunreach.v1.Drop.terms:type_name -> sunreach.v1.CreateDrop
-	20, // 12: sunreach.v1.Drop.buckets:type_name -> sunreach.v1.DropBucket
-	10, // 13: sunreach.v1.Drop.draw:type_name -> sunreach.v1.Draw
-	13, // 14: sunreach.v1.DrawEntryPage.entries:type_name -> sunreach.v1.DrawEntry
-	16, // 15: sunreach.v1.DropWinnerPage.winners:type_name -> sunreach.v1.DropWinner
-	17, // 16: sunreach.v1.DropWinnerPage.demand:type_name -> sunreach.v1.RegionDemand
-	9,  // 17: sunreach.v1.DropPage.drops:type_name -> sunreach.v1.Drop
-	24, // 18: sunreach.v1.Trade.sides:type_name -> sunreach.v1.TradeSide
-	30, // 19: sunreach.v1.TradeSide.amounts:type_name -> sunreach.v1.Amount
-	6,  // 20: sunreach.v1.ListingPage.listings:type_name -> sunreach.v1.Listing
-	29, // 21: sunreach.v1.BidPage.bids:type_name -> sunreach.v1.LeadingBid
-	30, // 22: sunreach.v1.LeadingBid.held:type_name -> sunreach.v1.Amount
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	30, // 4: sunreach.v1.Player.debts:type_name -> sunreach.v1.Amount
+	3,  // 5: sunreach.v1.Player.escrow:type_name -> sunreach.v1.Escrow
+	30, // 6: sunreach.v1.Escrow.amounts:type_name -> sunreach.v1.Amount
+	30, // 7: sunreach.v1.PendingRequest.held:type_name -> sunreach.v1.Amount
+	0,  // 8: sunreach.v1.Listing.state:type_name -> sunreach.v1.ListingState
+	30, // 9: sunreach.v1.Listing.item:type_name -> sunreach.v1.Amount
+	31, // 10: sunreach.v1.Listing.auction:type_name -> sunreach.v1.AuctionTerms
+	7,  // 11: sunreach.v1.Listing.history:type_name -> sunreach.v1.ListingEvent
+	32, // 12: sunreach.v1.Drop.terms:type_name -> sunreach.v1.CreateDrop
+	20, // 13: sunreach.v1.Drop.buckets:type_name -> sunreach.v1.DropBucket
+	10, // 14: sunreach.v1.Drop.draw:type_name -> sunreach.v1.Draw
+	13, // 15: sunreach.v1.DrawEntryPage.entries:type_name -> sunreach.v1.DrawEntry
+	16, // 16: sunreach.v1.DropWinnerPage.winners:type_name -> sunreach.v1.DropWinner
+	17, // 17: sunreach.v1.DropWinnerPage.demand:type_name -> sunreach.v1.RegionDemand
+	9,  // 18: sunreach.v1.DropPage.drops:type_name -> sunreach.v1.Drop
+	24, // 19: sunreach.v1.Trade.sides:type_name -> sunreach.v1.TradeSide
+	30, // 20: sunreach.v1.TradeSide.amounts:type_name -> sunreach.v1.Amount
+	6,  // 21: sunreach.v1.ListingPage.listings:type_name -> sunreach.v1.Listing
+	29, // 22: sunreach.v1.BidPage.bids:type_name -> sunreach.v1.LeadingBid
+	30, // 23: sunreach.v1.LeadingBid.held:type_name -> sunreach.v1.Amount
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_state_proto_init() }

@@ -71,6 +71,58 @@ func (OrderSide) EnumDescriptor() ([]byte, []int) {
 	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{0}
 }
 
+// ShortfallPolicy says what becomes of the units that a player has neither available nor claimable.
+type ShortfallPolicy int32
+
+const (
+	ShortfallPolicy_SHORTFALL_POLICY_UNSPECIFIED ShortfallPolicy = 0
+	// They are not taken.
+	ShortfallPolicy_SHORTFALL_POLICY_PARTIAL ShortfallPolicy = 1
+	// Currencies and stackable items become a debt, which later credits repay. Unique items are not taken.
+	ShortfallPolicy_SHORTFALL_POLICY_DEBT ShortfallPolicy = 2
+)
+
+// Enum value maps for ShortfallPolicy.
+var (
+	ShortfallPolicy_name = map[int32]string{
+		0: "SHORTFALL_POLICY_UNSPECIFIED",
+		1: "SHORTFALL_POLICY_PARTIAL",
+		2: "SHORTFALL_POLICY_DEBT",
+	}
+	ShortfallPolicy_value = map[string]int32{
+		"SHORTFALL_POLICY_UNSPECIFIED": 0,
+		"SHORTFALL_POLICY_PARTIAL":     1,
+		"SHORTFALL_POLICY_DEBT":        2,
+	}
+)
+
+func (x ShortfallPolicy) Enum() *ShortfallPolicy {
+	p := new(ShortfallPolicy)
+	*p = x
+	return p
+}
+
+func (x ShortfallPolicy) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ShortfallPolicy) Descriptor() protoreflect.EnumDescriptor {
+	return file_sunreach_v1_write_proto_enumTypes[1].Descriptor()
+}
+
+func (ShortfallPolicy) Type() protoreflect.EnumType {
+	return &file_sunreach_v1_write_proto_enumTypes[1]
+}
+
+func (x ShortfallPolicy) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ShortfallPolicy.Descriptor instead.
+func (ShortfallPolicy) EnumDescriptor() ([]byte, []int) {
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{1}
+}
+
 // DropMode says who gets a drop's fixed-price copies.
 type DropMode int32
 
@@ -108,11 +160,11 @@ func (x DropMode) String() string {
 }
 
 func (DropMode) Descriptor() protoreflect.EnumDescriptor {
-	return file_sunreach_v1_write_proto_enumTypes[1].Descriptor()
+	return file_sunreach_v1_write_proto_enumTypes[2].Descriptor()
 }
 
 func (DropMode) Type() protoreflect.EnumType {
-	return &file_sunreach_v1_write_proto_enumTypes[1]
+	return &file_sunreach_v1_write_proto_enumTypes[2]
 }
 
 func (x DropMode) Number() protoreflect.EnumNumber {
@@ -121,7 +173,7 @@ func (x DropMode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DropMode.Descriptor instead.
 func (DropMode) EnumDescriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{1}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{2}
 }
 
 // DropAction is an operator's change to a drop.
@@ -169,11 +221,11 @@ func (x DropAction) String() string {
 }
 
 func (DropAction) Descriptor() protoreflect.EnumDescriptor {
-	return file_sunreach_v1_write_proto_enumTypes[2].Descriptor()
+	return file_sunreach_v1_write_proto_enumTypes[3].Descriptor()
 }
 
 func (DropAction) Type() protoreflect.EnumType {
-	return &file_sunreach_v1_write_proto_enumTypes[2]
+	return &file_sunreach_v1_write_proto_enumTypes[3]
 }
 
 func (x DropAction) Number() protoreflect.EnumNumber {
@@ -182,7 +234,7 @@ func (x DropAction) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DropAction.Descriptor instead.
 func (DropAction) EnumDescriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{2}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{3}
 }
 
 // Feature is something that an operator can switch off.
@@ -222,11 +274,11 @@ func (x Feature) String() string {
 }
 
 func (Feature) Descriptor() protoreflect.EnumDescriptor {
-	return file_sunreach_v1_write_proto_enumTypes[3].Descriptor()
+	return file_sunreach_v1_write_proto_enumTypes[4].Descriptor()
 }
 
 func (Feature) Type() protoreflect.EnumType {
-	return &file_sunreach_v1_write_proto_enumTypes[3]
+	return &file_sunreach_v1_write_proto_enumTypes[4]
 }
 
 func (x Feature) Number() protoreflect.EnumNumber {
@@ -235,7 +287,7 @@ func (x Feature) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Feature.Descriptor instead.
 func (Feature) EnumDescriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{3}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{4}
 }
 
 // WriteRequest is one operation, executed at most once for each
@@ -294,6 +346,8 @@ type WriteRequest struct {
 	//	*WriteRequest_EnterDraw
 	//	*WriteRequest_CreateOrder
 	//	*WriteRequest_CancelOrder
+	//	*WriteRequest_RedeemReceipt
+	//	*WriteRequest_ReverseReceipt
 	//	*WriteRequest_CreateDrop
 	//	*WriteRequest_ControlDrop
 	//	*WriteRequest_FreezePlayer
@@ -302,6 +356,7 @@ type WriteRequest struct {
 	//	*WriteRequest_Compensate
 	//	*WriteRequest_UpdateCatalog
 	//	*WriteRequest_ReverseDropSale
+	//	*WriteRequest_ClawBack
 	Operation     isWriteRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -596,6 +651,24 @@ func (x *WriteRequest) GetCancelOrder() *CancelOrder {
 	return nil
 }
 
+func (x *WriteRequest) GetRedeemReceipt() *RedeemReceipt {
+	if x != nil {
+		if x, ok := x.Operation.(*WriteRequest_RedeemReceipt); ok {
+			return x.RedeemReceipt
+		}
+	}
+	return nil
+}
+
+func (x *WriteRequest) GetReverseReceipt() *ReverseReceipt {
+	if x != nil {
+		if x, ok := x.Operation.(*WriteRequest_ReverseReceipt); ok {
+			return x.ReverseReceipt
+		}
+	}
+	return nil
+}
+
 func (x *WriteRequest) GetCreateDrop() *CreateDrop {
 	if x != nil {
 		if x, ok := x.Operation.(*WriteRequest_CreateDrop); ok {
@@ -663,6 +736,15 @@ func (x *WriteRequest) GetReverseDropSale() *ReverseDropSale {
 	if x != nil {
 		if x, ok := x.Operation.(*WriteRequest_ReverseDropSale); ok {
 			return x.ReverseDropSale
+		}
+	}
+	return nil
+}
+
+func (x *WriteRequest) GetClawBack() *ClawBack {
+	if x != nil {
+		if x, ok := x.Operation.(*WriteRequest_ClawBack); ok {
+			return x.ClawBack
 		}
 	}
 	return nil
@@ -756,6 +838,14 @@ type WriteRequest_CancelOrder struct {
 	CancelOrder *CancelOrder `protobuf:"bytes,24,opt,name=cancel_order,json=cancelOrder,proto3,oneof"`
 }
 
+type WriteRequest_RedeemReceipt struct {
+	RedeemReceipt *RedeemReceipt `protobuf:"bytes,25,opt,name=redeem_receipt,json=redeemReceipt,proto3,oneof"`
+}
+
+type WriteRequest_ReverseReceipt struct {
+	ReverseReceipt *ReverseReceipt `protobuf:"bytes,26,opt,name=reverse_receipt,json=reverseReceipt,proto3,oneof"`
+}
+
 type WriteRequest_CreateDrop struct {
 	CreateDrop *CreateDrop `protobuf:"bytes,40,opt,name=create_drop,json=createDrop,proto3,oneof"`
 }
@@ -786,6 +876,10 @@ type WriteRequest_UpdateCatalog struct {
 
 type WriteRequest_ReverseDropSale struct {
 	ReverseDropSale *ReverseDropSale `protobuf:"bytes,301,opt,name=reverse_drop_sale,json=reverseDropSale,proto3,oneof"`
+}
+
+type WriteRequest_ClawBack struct {
+	ClawBack *ClawBack `protobuf:"bytes,47,opt,name=claw_back,json=clawBack,proto3,oneof"`
 }
 
 func (*WriteRequest_Transfer) isWriteRequest_Operation() {}
@@ -830,6 +924,10 @@ func (*WriteRequest_CreateOrder) isWriteRequest_Operation() {}
 
 func (*WriteRequest_CancelOrder) isWriteRequest_Operation() {}
 
+func (*WriteRequest_RedeemReceipt) isWriteRequest_Operation() {}
+
+func (*WriteRequest_ReverseReceipt) isWriteRequest_Operation() {}
+
 func (*WriteRequest_CreateDrop) isWriteRequest_Operation() {}
 
 func (*WriteRequest_ControlDrop) isWriteRequest_Operation() {}
@@ -845,6 +943,8 @@ func (*WriteRequest_Compensate) isWriteRequest_Operation() {}
 func (*WriteRequest_UpdateCatalog) isWriteRequest_Operation() {}
 
 func (*WriteRequest_ReverseDropSale) isWriteRequest_Operation() {}
+
+func (*WriteRequest_ClawBack) isWriteRequest_Operation() {}
 
 // WriteResponse is the result of one attempt. A retry of a decided key returns
 // the same response.
@@ -894,7 +994,11 @@ type WriteResponse struct {
 	// The units that create_order has bought or sold at once, or that an order had before cancel_order.
 	FilledQuantity int64 `protobuf:"varint,14,opt,name=filled_quantity,json=filledQuantity,proto3" json:"filled_quantity,omitempty"`
 	// The other units of create_order rest on the book. If false, their escrow has returned.
-	Resting       bool `protobuf:"varint,15,opt,name=resting,proto3" json:"resting,omitempty"`
+	Resting bool `protobuf:"varint,15,opt,name=resting,proto3" json:"resting,omitempty"`
+	// For a write with a shortfall_policy: the units of all its amounts that the player lacked, at most 2^63-1.
+	Shortfall int64 `protobuf:"varint,16,opt,name=shortfall,proto3" json:"shortfall,omitempty"`
+	// For reverse_receipt: nobody had redeemed the receipt, so nothing was taken. Now nobody can.
+	Unredeemed    bool `protobuf:"varint,17,opt,name=unredeemed,proto3" json:"unredeemed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1065,6 +1169,20 @@ func (x *WriteResponse) GetFilledQuantity() int64 {
 func (x *WriteResponse) GetResting() bool {
 	if x != nil {
 		return x.Resting
+	}
+	return false
+}
+
+func (x *WriteResponse) GetShortfall() int64 {
+	if x != nil {
+		return x.Shortfall
+	}
+	return 0
+}
+
+func (x *WriteResponse) GetUnredeemed() bool {
+	if x != nil {
+		return x.Unredeemed
 	}
 	return false
 }
@@ -2398,6 +2516,194 @@ func (x *CancelOrder) GetOrderId() uint64 {
 	return 0
 }
 
+// RedeemReceipt, from cluster version 4, mints what a store has sold. One receipt_id is redeemed at most once in
+// the world, by whichever player and under whichever key. The player must exist.
+type RedeemReceipt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,024 bytes, which are compared exactly. Prefix the store's ID with the name of the store.
+	ReceiptId     string    `protobuf:"bytes,1,opt,name=receipt_id,json=receiptId,proto3" json:"receipt_id,omitempty"`
+	Amounts       []*Amount `protobuf:"bytes,2,rep,name=amounts,proto3" json:"amounts,omitempty"`
+	Reason        string    `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RedeemReceipt) Reset() {
+	*x = RedeemReceipt{}
+	mi := &file_sunreach_v1_write_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RedeemReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RedeemReceipt) ProtoMessage() {}
+
+func (x *RedeemReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_write_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RedeemReceipt.ProtoReflect.Descriptor instead.
+func (*RedeemReceipt) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *RedeemReceipt) GetReceiptId() string {
+	if x != nil {
+		return x.ReceiptId
+	}
+	return ""
+}
+
+func (x *RedeemReceipt) GetAmounts() []*Amount {
+	if x != nil {
+		return x.Amounts
+	}
+	return nil
+}
+
+func (x *RedeemReceipt) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+// ReverseReceipt, from cluster version 4, sinks what a receipt has granted, after a refund or a chargeback. It applies to a
+// frozen player too, and to each receipt at most once. If the receipt has not been redeemed, it never can be.
+type ReverseReceipt struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ReceiptId string                 `protobuf:"bytes,1,opt,name=receipt_id,json=receiptId,proto3" json:"receipt_id,omitempty"`
+	// Required.
+	ShortfallPolicy ShortfallPolicy `protobuf:"varint,2,opt,name=shortfall_policy,json=shortfallPolicy,proto3,enum=sunreach.v1.ShortfallPolicy" json:"shortfall_policy,omitempty"`
+	Reason          string          `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ReverseReceipt) Reset() {
+	*x = ReverseReceipt{}
+	mi := &file_sunreach_v1_write_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReverseReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReverseReceipt) ProtoMessage() {}
+
+func (x *ReverseReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_write_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReverseReceipt.ProtoReflect.Descriptor instead.
+func (*ReverseReceipt) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ReverseReceipt) GetReceiptId() string {
+	if x != nil {
+		return x.ReceiptId
+	}
+	return ""
+}
+
+func (x *ReverseReceipt) GetShortfallPolicy() ShortfallPolicy {
+	if x != nil {
+		return x.ShortfallPolicy
+	}
+	return ShortfallPolicy_SHORTFALL_POLICY_UNSPECIFIED
+}
+
+func (x *ReverseReceipt) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+// ClawBack, from cluster version 4, sinks what the request's player has of amounts, available or else claimable.
+type ClawBack struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Amounts []*Amount              `protobuf:"bytes,1,rep,name=amounts,proto3" json:"amounts,omitempty"`
+	// Required.
+	ShortfallPolicy ShortfallPolicy `protobuf:"varint,2,opt,name=shortfall_policy,json=shortfallPolicy,proto3,enum=sunreach.v1.ShortfallPolicy" json:"shortfall_policy,omitempty"`
+	Reason          string          `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ClawBack) Reset() {
+	*x = ClawBack{}
+	mi := &file_sunreach_v1_write_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClawBack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClawBack) ProtoMessage() {}
+
+func (x *ClawBack) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_write_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClawBack.ProtoReflect.Descriptor instead.
+func (*ClawBack) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ClawBack) GetAmounts() []*Amount {
+	if x != nil {
+		return x.Amounts
+	}
+	return nil
+}
+
+func (x *ClawBack) GetShortfallPolicy() ShortfallPolicy {
+	if x != nil {
+		return x.ShortfallPolicy
+	}
+	return ShortfallPolicy_SHORTFALL_POLICY_UNSPECIFIED
+}
+
+func (x *ClawBack) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // CreateDrop offers a limited number of copies of a unique item type in every
 // region. Each copy is minted for its buyer, and its price is sunk.
 type CreateDrop struct {
@@ -2439,7 +2745,7 @@ type CreateDrop struct {
 
 func (x *CreateDrop) Reset() {
 	*x = CreateDrop{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[25]
+	mi := &file_sunreach_v1_write_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2451,7 +2757,7 @@ func (x *CreateDrop) String() string {
 func (*CreateDrop) ProtoMessage() {}
 
 func (x *CreateDrop) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[25]
+	mi := &file_sunreach_v1_write_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2464,7 +2770,7 @@ func (x *CreateDrop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDrop.ProtoReflect.Descriptor instead.
 func (*CreateDrop) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{25}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CreateDrop) GetItem() string {
@@ -2598,7 +2904,7 @@ type ReverseDropSale struct {
 
 func (x *ReverseDropSale) Reset() {
 	*x = ReverseDropSale{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[26]
+	mi := &file_sunreach_v1_write_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2916,7 @@ func (x *ReverseDropSale) String() string {
 func (*ReverseDropSale) ProtoMessage() {}
 
 func (x *ReverseDropSale) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[26]
+	mi := &file_sunreach_v1_write_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2929,7 @@ func (x *ReverseDropSale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReverseDropSale.ProtoReflect.Descriptor instead.
 func (*ReverseDropSale) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{26}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReverseDropSale) GetDropId() uint64 {
@@ -2651,7 +2957,7 @@ type RegionWeight struct {
 
 func (x *RegionWeight) Reset() {
 	*x = RegionWeight{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[27]
+	mi := &file_sunreach_v1_write_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2663,7 +2969,7 @@ func (x *RegionWeight) String() string {
 func (*RegionWeight) ProtoMessage() {}
 
 func (x *RegionWeight) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[27]
+	mi := &file_sunreach_v1_write_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2676,7 +2982,7 @@ func (x *RegionWeight) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionWeight.ProtoReflect.Descriptor instead.
 func (*RegionWeight) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{27}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RegionWeight) GetRegion() string {
@@ -2706,7 +3012,7 @@ type ControlDrop struct {
 
 func (x *ControlDrop) Reset() {
 	*x = ControlDrop{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[28]
+	mi := &file_sunreach_v1_write_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +3024,7 @@ func (x *ControlDrop) String() string {
 func (*ControlDrop) ProtoMessage() {}
 
 func (x *ControlDrop) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[28]
+	mi := &file_sunreach_v1_write_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +3037,7 @@ func (x *ControlDrop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlDrop.ProtoReflect.Descriptor instead.
 func (*ControlDrop) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{28}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ControlDrop) GetDropId() uint64 {
@@ -2766,7 +3072,7 @@ type FreezePlayer struct {
 
 func (x *FreezePlayer) Reset() {
 	*x = FreezePlayer{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[29]
+	mi := &file_sunreach_v1_write_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2778,7 +3084,7 @@ func (x *FreezePlayer) String() string {
 func (*FreezePlayer) ProtoMessage() {}
 
 func (x *FreezePlayer) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[29]
+	mi := &file_sunreach_v1_write_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +3097,7 @@ func (x *FreezePlayer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezePlayer.ProtoReflect.Descriptor instead.
 func (*FreezePlayer) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{29}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FreezePlayer) GetFrozen() bool {
@@ -2811,7 +3117,7 @@ type RemoveListing struct {
 
 func (x *RemoveListing) Reset() {
 	*x = RemoveListing{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[30]
+	mi := &file_sunreach_v1_write_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2823,7 +3129,7 @@ func (x *RemoveListing) String() string {
 func (*RemoveListing) ProtoMessage() {}
 
 func (x *RemoveListing) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[30]
+	mi := &file_sunreach_v1_write_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2836,7 +3142,7 @@ func (x *RemoveListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveListing.ProtoReflect.Descriptor instead.
 func (*RemoveListing) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{30}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RemoveListing) GetListingId() uint64 {
@@ -2859,7 +3165,7 @@ type SetSwitch struct {
 
 func (x *SetSwitch) Reset() {
 	*x = SetSwitch{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[31]
+	mi := &file_sunreach_v1_write_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +3177,7 @@ func (x *SetSwitch) String() string {
 func (*SetSwitch) ProtoMessage() {}
 
 func (x *SetSwitch) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[31]
+	mi := &file_sunreach_v1_write_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +3190,7 @@ func (x *SetSwitch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSwitch.ProtoReflect.Descriptor instead.
 func (*SetSwitch) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{31}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SetSwitch) GetFeature() Feature {
@@ -2917,14 +3223,16 @@ type Compensate struct {
 	Mint             []*Amount `protobuf:"bytes,3,rep,name=mint,proto3" json:"mint,omitempty"`
 	Reason           string    `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Add to any earlier compensation of the entry, instead of being rejected because of it.
-	Additional    bool `protobuf:"varint,200,opt,name=additional,proto3" json:"additional,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Additional bool `protobuf:"varint,200,opt,name=additional,proto3" json:"additional,omitempty"`
+	// From cluster version 4. Without it, the write is rejected unless the player has all of sink.
+	ShortfallPolicy ShortfallPolicy `protobuf:"varint,5,opt,name=shortfall_policy,json=shortfallPolicy,proto3,enum=sunreach.v1.ShortfallPolicy" json:"shortfall_policy,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Compensate) Reset() {
 	*x = Compensate{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[32]
+	mi := &file_sunreach_v1_write_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +3244,7 @@ func (x *Compensate) String() string {
 func (*Compensate) ProtoMessage() {}
 
 func (x *Compensate) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[32]
+	mi := &file_sunreach_v1_write_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3257,7 @@ func (x *Compensate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Compensate.ProtoReflect.Descriptor instead.
 func (*Compensate) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{32}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Compensate) GetCorrectedEntryId() uint64 {
@@ -2987,6 +3295,13 @@ func (x *Compensate) GetAdditional() bool {
 	return false
 }
 
+func (x *Compensate) GetShortfallPolicy() ShortfallPolicy {
+	if x != nil {
+		return x.ShortfallPolicy
+	}
+	return ShortfallPolicy_SHORTFALL_POLICY_UNSPECIFIED
+}
+
 // UpdateCatalog replaces the catalog and market rules in the whole world.
 type UpdateCatalog struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3003,7 +3318,7 @@ type UpdateCatalog struct {
 
 func (x *UpdateCatalog) Reset() {
 	*x = UpdateCatalog{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[33]
+	mi := &file_sunreach_v1_write_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3330,7 @@ func (x *UpdateCatalog) String() string {
 func (*UpdateCatalog) ProtoMessage() {}
 
 func (x *UpdateCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[33]
+	mi := &file_sunreach_v1_write_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3343,7 @@ func (x *UpdateCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCatalog.ProtoReflect.Descriptor instead.
 func (*UpdateCatalog) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{33}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *UpdateCatalog) GetCatalogToml() string {
@@ -3056,7 +3371,7 @@ var File_sunreach_v1_write_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\n" +
-	"\x17sunreach/v1/write.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\xd0\x10\n" +
+	"\x17sunreach/v1/write.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\x93\x12\n" +
 	"\fWriteRequest\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12.\n" +
@@ -3093,7 +3408,9 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\n" +
 	"enter_draw\x18\xac\x02 \x01(\v2\x16.sunreach.v1.EnterDrawH\x00R\tenterDraw\x12=\n" +
 	"\fcreate_order\x18\x17 \x01(\v2\x18.sunreach.v1.CreateOrderH\x00R\vcreateOrder\x12=\n" +
-	"\fcancel_order\x18\x18 \x01(\v2\x18.sunreach.v1.CancelOrderH\x00R\vcancelOrder\x12:\n" +
+	"\fcancel_order\x18\x18 \x01(\v2\x18.sunreach.v1.CancelOrderH\x00R\vcancelOrder\x12C\n" +
+	"\x0eredeem_receipt\x18\x19 \x01(\v2\x1a.sunreach.v1.RedeemReceiptH\x00R\rredeemReceipt\x12F\n" +
+	"\x0freverse_receipt\x18\x1a \x01(\v2\x1b.sunreach.v1.ReverseReceiptH\x00R\x0ereverseReceipt\x12:\n" +
 	"\vcreate_drop\x18( \x01(\v2\x17.sunreach.v1.CreateDropH\x00R\n" +
 	"createDrop\x12=\n" +
 	"\fcontrol_drop\x18) \x01(\v2\x18.sunreach.v1.ControlDropH\x00R\vcontrolDrop\x12@\n" +
@@ -3105,11 +3422,12 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"compensate\x18- \x01(\v2\x17.sunreach.v1.CompensateH\x00R\n" +
 	"compensate\x12C\n" +
 	"\x0eupdate_catalog\x18. \x01(\v2\x1a.sunreach.v1.UpdateCatalogH\x00R\rupdateCatalog\x12K\n" +
-	"\x11reverse_drop_sale\x18\xad\x02 \x01(\v2\x1c.sunreach.v1.ReverseDropSaleH\x00R\x0freverseDropSaleB\v\n" +
+	"\x11reverse_drop_sale\x18\xad\x02 \x01(\v2\x1c.sunreach.v1.ReverseDropSaleH\x00R\x0freverseDropSale\x124\n" +
+	"\tclaw_back\x18/ \x01(\v2\x15.sunreach.v1.ClawBackH\x00R\bclawBackB\v\n" +
 	"\toperationB\x13\n" +
 	"\x11_expected_versionB\n" +
 	"\n" +
-	"\b_wait_ms\"\xd9\x05\n" +
+	"\b_wait_ms\"\x97\x06\n" +
 	"\rWriteResponse\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x14.sunreach.v1.OutcomeR\aoutcome\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.sunreach.v1.ErrorR\x05error\x12\x18\n" +
@@ -3132,7 +3450,11 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\rsuperseded_by\x18\xca\x01 \x01(\x03R\fsupersededBy\x12!\n" +
 	"\fitem_version\x18\r \x01(\x04R\vitemVersion\x12'\n" +
 	"\x0ffilled_quantity\x18\x0e \x01(\x03R\x0efilledQuantity\x12\x18\n" +
-	"\aresting\x18\x0f \x01(\bR\aresting\"@\n" +
+	"\aresting\x18\x0f \x01(\bR\aresting\x12\x1c\n" +
+	"\tshortfall\x18\x10 \x01(\x03R\tshortfall\x12\x1e\n" +
+	"\n" +
+	"unredeemed\x18\x11 \x01(\bR\n" +
+	"unredeemed\"@\n" +
 	"\n" +
 	"AbandonKey\x122\n" +
 	"\x15include_player_writes\x18\x01 \x01(\bR\x13includePlayerWrites\"\x0e\n" +
@@ -3232,7 +3554,21 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"durationMs\x12\x1e\n" +
 	"\vall_or_none\x18\a \x01(\bR\tallOrNone\"(\n" +
 	"\vCancelOrder\x12\x19\n" +
-	"\border_id\x18\x01 \x01(\x04R\aorderId\"\x93\x05\n" +
+	"\border_id\x18\x01 \x01(\x04R\aorderId\"u\n" +
+	"\rRedeemReceipt\x12\x1d\n" +
+	"\n" +
+	"receipt_id\x18\x01 \x01(\tR\treceiptId\x12-\n" +
+	"\aamounts\x18\x02 \x03(\v2\x13.sunreach.v1.AmountR\aamounts\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x90\x01\n" +
+	"\x0eReverseReceipt\x12\x1d\n" +
+	"\n" +
+	"receipt_id\x18\x01 \x01(\tR\treceiptId\x12G\n" +
+	"\x10shortfall_policy\x18\x02 \x01(\x0e2\x1c.sunreach.v1.ShortfallPolicyR\x0fshortfallPolicy\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x9a\x01\n" +
+	"\bClawBack\x12-\n" +
+	"\aamounts\x18\x01 \x03(\v2\x13.sunreach.v1.AmountR\aamounts\x12G\n" +
+	"\x10shortfall_policy\x18\x02 \x01(\x0e2\x1c.sunreach.v1.ShortfallPolicyR\x0fshortfallPolicy\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x93\x05\n" +
 	"\n" +
 	"CreateDrop\x12\x12\n" +
 	"\x04item\x18\x01 \x01(\tR\x04item\x12\x1a\n" +
@@ -3273,7 +3609,7 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\tSetSwitch\x12.\n" +
 	"\afeature\x18\x01 \x01(\x0e2\x14.sunreach.v1.FeatureR\afeature\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
-	"\aenabled\x18\x03 \x01(\bR\aenabled\"\xc5\x01\n" +
+	"\aenabled\x18\x03 \x01(\bR\aenabled\"\x8e\x02\n" +
 	"\n" +
 	"Compensate\x12,\n" +
 	"\x12corrected_entry_id\x18\x01 \x01(\x04R\x10correctedEntryId\x12'\n" +
@@ -3282,7 +3618,8 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x1f\n" +
 	"\n" +
 	"additional\x18\xc8\x01 \x01(\bR\n" +
-	"additional\"\x80\x01\n" +
+	"additional\x12G\n" +
+	"\x10shortfall_policy\x18\x05 \x01(\x0e2\x1c.sunreach.v1.ShortfallPolicyR\x0fshortfallPolicy\"\x80\x01\n" +
 	"\rUpdateCatalog\x12!\n" +
 	"\fcatalog_toml\x18\x01 \x01(\tR\vcatalogToml\x12'\n" +
 	"\x0fconfirm_pruning\x18\x02 \x01(\bR\x0econfirmPruning\x12#\n" +
@@ -3290,7 +3627,11 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\tOrderSide\x12\x1a\n" +
 	"\x16ORDER_SIDE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eORDER_SIDE_BUY\x10\x01\x12\x13\n" +
-	"\x0fORDER_SIDE_SELL\x10\x02*S\n" +
+	"\x0fORDER_SIDE_SELL\x10\x02*l\n" +
+	"\x0fShortfallPolicy\x12 \n" +
+	"\x1cSHORTFALL_POLICY_UNSPECIFIED\x10\x00\x12\x1c\n" +
+	"\x18SHORTFALL_POLICY_PARTIAL\x10\x01\x12\x19\n" +
+	"\x15SHORTFALL_POLICY_DEBT\x10\x02*S\n" +
 	"\bDropMode\x12\x19\n" +
 	"\x15DROP_MODE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14DROP_MODE_FIRST_COME\x10\x01\x12\x12\n" +
@@ -3321,110 +3662,122 @@ func file_sunreach_v1_write_proto_rawDescGZIP() []byte {
 	return file_sunreach_v1_write_proto_rawDescData
 }
 
-var file_sunreach_v1_write_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_sunreach_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_sunreach_v1_write_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_sunreach_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_sunreach_v1_write_proto_goTypes = []any{
 	(OrderSide)(0),            // 0: sunreach.v1.OrderSide
-	(DropMode)(0),             // 1: sunreach.v1.DropMode
-	(DropAction)(0),           // 2: sunreach.v1.DropAction
-	(Feature)(0),              // 3: sunreach.v1.Feature
-	(*WriteRequest)(nil),      // 4: sunreach.v1.WriteRequest
-	(*WriteResponse)(nil),     // 5: sunreach.v1.WriteResponse
-	(*AbandonKey)(nil),        // 6: sunreach.v1.AbandonKey
-	(*CreatePlayer)(nil),      // 7: sunreach.v1.CreatePlayer
-	(*Mint)(nil),              // 8: sunreach.v1.Mint
-	(*Sink)(nil),              // 9: sunreach.v1.Sink
-	(*Exchange)(nil),          // 10: sunreach.v1.Exchange
-	(*ItemUpdate)(nil),        // 11: sunreach.v1.ItemUpdate
-	(*Transfer)(nil),          // 12: sunreach.v1.Transfer
-	(*CreateListing)(nil),     // 13: sunreach.v1.CreateListing
-	(*AuctionTerms)(nil),      // 14: sunreach.v1.AuctionTerms
-	(*CancelListing)(nil),     // 15: sunreach.v1.CancelListing
-	(*Buy)(nil),               // 16: sunreach.v1.Buy
-	(*Bid)(nil),               // 17: sunreach.v1.Bid
-	(*BuyDrop)(nil),           // 18: sunreach.v1.BuyDrop
-	(*EnterDraw)(nil),         // 19: sunreach.v1.EnterDraw
-	(*ClaimDeliveries)(nil),   // 20: sunreach.v1.ClaimDeliveries
-	(*DiscardDeliveries)(nil), // 21: sunreach.v1.DiscardDeliveries
-	(*AcquireLease)(nil),      // 22: sunreach.v1.AcquireLease
-	(*OpenTrade)(nil),         // 23: sunreach.v1.OpenTrade
-	(*OfferTrade)(nil),        // 24: sunreach.v1.OfferTrade
-	(*ConfirmTrade)(nil),      // 25: sunreach.v1.ConfirmTrade
-	(*CancelTrade)(nil),       // 26: sunreach.v1.CancelTrade
-	(*CreateOrder)(nil),       // 27: sunreach.v1.CreateOrder
-	(*CancelOrder)(nil),       // 28: sunreach.v1.CancelOrder
-	(*CreateDrop)(nil),        // 29: sunreach.v1.CreateDrop
-	(*ReverseDropSale)(nil),   // 30: sunreach.v1.ReverseDropSale
-	(*RegionWeight)(nil),      // 31: sunreach.v1.RegionWeight
-	(*ControlDrop)(nil),       // 32: sunreach.v1.ControlDrop
-	(*FreezePlayer)(nil),      // 33: sunreach.v1.FreezePlayer
-	(*RemoveListing)(nil),     // 34: sunreach.v1.RemoveListing
-	(*SetSwitch)(nil),         // 35: sunreach.v1.SetSwitch
-	(*Compensate)(nil),        // 36: sunreach.v1.Compensate
-	(*UpdateCatalog)(nil),     // 37: sunreach.v1.UpdateCatalog
-	nil,                       // 38: sunreach.v1.ItemUpdate.PropertiesEntry
-	(Outcome)(0),              // 39: sunreach.v1.Outcome
-	(*Error)(nil),             // 40: sunreach.v1.Error
-	(*Amount)(nil),            // 41: sunreach.v1.Amount
+	(ShortfallPolicy)(0),      // 1: sunreach.v1.ShortfallPolicy
+	(DropMode)(0),             // 2: sunreach.v1.DropMode
+	(DropAction)(0),           // 3: sunreach.v1.DropAction
+	(Feature)(0),              // 4: sunreach.v1.Feature
+	(*WriteRequest)(nil),      // 5: sunreach.v1.WriteRequest
+	(*WriteResponse)(nil),     // 6: sunreach.v1.WriteResponse
+	(*AbandonKey)(nil),        // 7: sunreach.v1.AbandonKey
+	(*CreatePlayer)(nil),      // 8: sunreach.v1.CreatePlayer
+	(*Mint)(nil),              // 9: sunreach.v1.Mint
+	(*Sink)(nil),              // 10: sunreach.v1.Sink
+	(*Exchange)(nil),          // 11: sunreach.v1.Exchange
+	(*ItemUpdate)(nil),        // 12: sunreach.v1.ItemUpdate
+	(*Transfer)(nil),          // 13: sunreach.v1.Transfer
+	(*CreateListing)(nil),     // 14: sunreach.v1.CreateListing
+	(*AuctionTerms)(nil),      // 15: sunreach.v1.AuctionTerms
+	(*CancelListing)(nil),     // 16: sunreach.v1.CancelListing
+	(*Buy)(nil),               // 17: sunreach.v1.Buy
+	(*Bid)(nil),               // 18: sunreach.v1.Bid
+	(*BuyDrop)(nil),           // 19: sunreach.v1.BuyDrop
+	(*EnterDraw)(nil),         // 20: sunreach.v1.EnterDraw
+	(*ClaimDeliveries)(nil),   // 21: sunreach.v1.ClaimDeliveries
+	(*DiscardDeliveries)(nil), // 22: sunreach.v1.DiscardDeliveries
+	(*AcquireLease)(nil),      // 23: sunreach.v1.AcquireLease
+	(*OpenTrade)(nil),         // 24: sunreach.v1.OpenTrade
+	(*OfferTrade)(nil),        // 25: sunreach.v1.OfferTrade
+	(*ConfirmTrade)(nil),      // 26: sunreach.v1.ConfirmTrade
+	(*CancelTrade)(nil),       // 27: sunreach.v1.CancelTrade
+	(*CreateOrder)(nil),       // 28: sunreach.v1.CreateOrder
+	(*CancelOrder)(nil),       // 29: sunreach.v1.CancelOrder
+	(*RedeemReceipt)(nil),     // 30: sunreach.v1.RedeemReceipt
+	(*ReverseReceipt)(nil),    // 31: sunreach.v1.ReverseReceipt
+	(*ClawBack)(nil),          // 32: sunreach.v1.ClawBack
+	(*CreateDrop)(nil),        // 33: sunreach.v1.CreateDrop
+	(*ReverseDropSale)(nil),   // 34: sunreach.v1.ReverseDropSale
+	(*RegionWeight)(nil),      // 35: sunreach.v1.RegionWeight
+	(*ControlDrop)(nil),       // 36: sunreach.v1.ControlDrop
+	(*FreezePlayer)(nil),      // 37: sunreach.v1.FreezePlayer
+	(*RemoveListing)(nil),     // 38: sunreach.v1.RemoveListing
+	(*SetSwitch)(nil),         // 39: sunreach.v1.SetSwitch
+	(*Compensate)(nil),        // 40: sunreach.v1.Compensate
+	(*UpdateCatalog)(nil),     // 41: sunreach.v1.UpdateCatalog
+	nil,                       // 42: sunreach.v1.ItemUpdate.PropertiesEntry
+	(Outcome)(0),              // 43: sunreach.v1.Outcome
+	(*Error)(nil),             // 44: sunreach.v1.Error
+	(*Amount)(nil),            // 45: sunreach.v1.Amount
 }
 var file_sunreach_v1_write_proto_depIdxs = []int32{
-	12, // 0: sunreach.v1.WriteRequest.transfer:type_name -> sunreach.v1.Transfer
-	10, // 1: sunreach.v1.WriteRequest.exchange:type_name -> sunreach.v1.Exchange
-	8,  // 2: sunreach.v1.WriteRequest.mint:type_name -> sunreach.v1.Mint
-	9,  // 3: sunreach.v1.WriteRequest.sink:type_name -> sunreach.v1.Sink
-	13, // 4: sunreach.v1.WriteRequest.create_listing:type_name -> sunreach.v1.CreateListing
-	15, // 5: sunreach.v1.WriteRequest.cancel_listing:type_name -> sunreach.v1.CancelListing
-	16, // 6: sunreach.v1.WriteRequest.buy:type_name -> sunreach.v1.Buy
-	17, // 7: sunreach.v1.WriteRequest.bid:type_name -> sunreach.v1.Bid
-	18, // 8: sunreach.v1.WriteRequest.buy_drop:type_name -> sunreach.v1.BuyDrop
-	7,  // 9: sunreach.v1.WriteRequest.create_player:type_name -> sunreach.v1.CreatePlayer
-	20, // 10: sunreach.v1.WriteRequest.claim_deliveries:type_name -> sunreach.v1.ClaimDeliveries
-	22, // 11: sunreach.v1.WriteRequest.acquire_lease:type_name -> sunreach.v1.AcquireLease
-	23, // 12: sunreach.v1.WriteRequest.open_trade:type_name -> sunreach.v1.OpenTrade
-	24, // 13: sunreach.v1.WriteRequest.offer_trade:type_name -> sunreach.v1.OfferTrade
-	25, // 14: sunreach.v1.WriteRequest.confirm_trade:type_name -> sunreach.v1.ConfirmTrade
-	26, // 15: sunreach.v1.WriteRequest.cancel_trade:type_name -> sunreach.v1.CancelTrade
-	6,  // 16: sunreach.v1.WriteRequest.abandon_key:type_name -> sunreach.v1.AbandonKey
-	21, // 17: sunreach.v1.WriteRequest.discard_deliveries:type_name -> sunreach.v1.DiscardDeliveries
-	19, // 18: sunreach.v1.WriteRequest.enter_draw:type_name -> sunreach.v1.EnterDraw
-	27, // 19: sunreach.v1.WriteRequest.create_order:type_name -> sunreach.v1.CreateOrder
-	28, // 20: sunreach.v1.WriteRequest.cancel_order:type_name -> sunreach.v1.CancelOrder
-	29, // 21: sunreach.v1.WriteRequest.create_drop:type_name -> sunreach.v1.CreateDrop
-	32, // 22: sunreach.v1.WriteRequest.control_drop:type_name -> sunreach.v1.ControlDrop
-	33, // 23: sunreach.v1.WriteRequest.freeze_player:type_name -> sunreach.v1.FreezePlayer
-	34, // 24: sunreach.v1.WriteRequest.remove_listing:type_name -> sunreach.v1.RemoveListing
-	35, // 25: sunreach.v1.WriteRequest.set_switch:type_name -> sunreach.v1.SetSwitch
-	36, // 26: sunreach.v1.WriteRequest.compensate:type_name -> sunreach.v1.Compensate
-	37, // 27: sunreach.v1.WriteRequest.update_catalog:type_name -> sunreach.v1.UpdateCatalog
-	30, // 28: sunreach.v1.WriteRequest.reverse_drop_sale:type_name -> sunreach.v1.ReverseDropSale
-	39, // 29: sunreach.v1.WriteResponse.outcome:type_name -> sunreach.v1.Outcome
-	40, // 30: sunreach.v1.WriteResponse.error:type_name -> sunreach.v1.Error
-	41, // 31: sunreach.v1.Mint.amounts:type_name -> sunreach.v1.Amount
-	41, // 32: sunreach.v1.Sink.amounts:type_name -> sunreach.v1.Amount
-	41, // 33: sunreach.v1.Exchange.sink:type_name -> sunreach.v1.Amount
-	41, // 34: sunreach.v1.Exchange.mint:type_name -> sunreach.v1.Amount
-	11, // 35: sunreach.v1.Exchange.update:type_name -> sunreach.v1.ItemUpdate
-	38, // 36: sunreach.v1.ItemUpdate.properties:type_name -> sunreach.v1.ItemUpdate.PropertiesEntry
-	41, // 37: sunreach.v1.Transfer.amounts:type_name -> sunreach.v1.Amount
-	41, // 38: sunreach.v1.CreateListing.item:type_name -> sunreach.v1.Amount
-	14, // 39: sunreach.v1.CreateListing.auction:type_name -> sunreach.v1.AuctionTerms
-	41, // 40: sunreach.v1.ClaimDeliveries.amounts:type_name -> sunreach.v1.Amount
-	41, // 41: sunreach.v1.DiscardDeliveries.amounts:type_name -> sunreach.v1.Amount
-	41, // 42: sunreach.v1.OpenTrade.amounts:type_name -> sunreach.v1.Amount
-	41, // 43: sunreach.v1.OfferTrade.amounts:type_name -> sunreach.v1.Amount
-	0,  // 44: sunreach.v1.CreateOrder.side:type_name -> sunreach.v1.OrderSide
-	31, // 45: sunreach.v1.CreateDrop.region_weights:type_name -> sunreach.v1.RegionWeight
-	14, // 46: sunreach.v1.CreateDrop.auction:type_name -> sunreach.v1.AuctionTerms
-	1,  // 47: sunreach.v1.CreateDrop.mode:type_name -> sunreach.v1.DropMode
-	2,  // 48: sunreach.v1.ControlDrop.action:type_name -> sunreach.v1.DropAction
-	3,  // 49: sunreach.v1.SetSwitch.feature:type_name -> sunreach.v1.Feature
-	41, // 50: sunreach.v1.Compensate.sink:type_name -> sunreach.v1.Amount
-	41, // 51: sunreach.v1.Compensate.mint:type_name -> sunreach.v1.Amount
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	13, // 0: sunreach.v1.WriteRequest.transfer:type_name -> sunreach.v1.Transfer
+	11, // 1: sunreach.v1.WriteRequest.exchange:type_name -> sunreach.v1.Exchange
+	9,  // 2: sunreach.v1.WriteRequest.mint:type_name -> sunreach.v1.Mint
+	10, // 3: sunreach.v1.WriteRequest.sink:type_name -> sunreach.v1.Sink
+	14, // 4: sunreach.v1.WriteRequest.create_listing:type_name -> sunreach.v1.CreateListing
+	16, // 5: sunreach.v1.WriteRequest.cancel_listing:type_name -> sunreach.v1.CancelListing
+	17, // 6: sunreach.v1.WriteRequest.buy:type_name -> sunreach.v1.Buy
+	18, // 7: sunreach.v1.WriteRequest.bid:type_name -> sunreach.v1.Bid
+	19, // 8: sunreach.v1.WriteRequest.buy_drop:type_name -> sunreach.v1.BuyDrop
+	8,  // 9: sunreach.v1.WriteRequest.create_player:type_name -> sunreach.v1.CreatePlayer
+	21, // 10: sunreach.v1.WriteRequest.claim_deliveries:type_name -> sunreach.v1.ClaimDeliveries
+	23, // 11: sunreach.v1.WriteRequest.acquire_lease:type_name -> sunreach.v1.AcquireLease
+	24, // 12: sunreach.v1.WriteRequest.open_trade:type_name -> sunreach.v1.OpenTrade
+	25, // 13: sunreach.v1.WriteRequest.offer_trade:type_name -> sunreach.v1.OfferTrade
+	26, // 14: sunreach.v1.WriteRequest.confirm_trade:type_name -> sunreach.v1.ConfirmTrade
+	27, // 15: sunreach.v1.WriteRequest.cancel_trade:type_name -> sunreach.v1.CancelTrade
+	7,  // 16: sunreach.v1.WriteRequest.abandon_key:type_name -> sunreach.v1.AbandonKey
+	22, // 17: sunreach.v1.WriteRequest.discard_deliveries:type_name -> sunreach.v1.DiscardDeliveries
+	20, // 18: sunreach.v1.WriteRequest.enter_draw:type_name -> sunreach.v1.EnterDraw
+	28, // 19: sunreach.v1.WriteRequest.create_order:type_name -> sunreach.v1.CreateOrder
+	29, // 20: sunreach.v1.WriteRequest.cancel_order:type_name -> sunreach.v1.CancelOrder
+	30, // 21: sunreach.v1.WriteRequest.redeem_receipt:type_name -> sunreach.v1.RedeemReceipt
+	31, // 22: sunreach.v1.WriteRequest.reverse_receipt:type_name -> sunreach.v1.ReverseReceipt
+	33, // 23: sunreach.v1.WriteRequest.create_drop:type_name -> sunreach.v1.CreateDrop
+	36, // 24: sunreach.v1.WriteRequest.control_drop:type_name -> sunreach.v1.ControlDrop
+	37, // 25: sunreach.v1.WriteRequest.freeze_player:type_name -> sunreach.v1.FreezePlayer
+	38, // 26: sunreach.v1.WriteRequest.remove_listing:type_name -> sunreach.v1.RemoveListing
+	39, // 27: sunreach.v1.WriteRequest.set_switch:type_name -> sunreach.v1.SetSwitch
+	40, // 28: sunreach.v1.WriteRequest.compensate:type_name -> sunreach.v1.Compensate
+	41, // 29: sunreach.v1.WriteRequest.update_catalog:type_name -> sunreach.v1.UpdateCatalog
+	34, // 30: sunreach.v1.WriteRequest.reverse_drop_sale:type_name -> sunreach.v1.ReverseDropSale
+	32, // 31: sunreach.v1.WriteRequest.claw_back:type_name -> sunreach.v1.ClawBack
+	43, // 32: sunreach.v1.WriteResponse.outcome:type_name -> sunreach.v1.Outcome
+	44, // 33: sunreach.v1.WriteResponse.error:type_name -> sunreach.v1.Error
+	45, // 34: sunreach.v1.Mint.amounts:type_name -> sunreach.v1.Amount
+	45, // 35: sunreach.v1.Sink.amounts:type_name -> sunreach.v1.Amount
+	45, // 36: sunreach.v1.Exchange.sink:type_name -> sunreach.v1.Amount
+	45, // 37: sunreach.v1.Exchange.mint:type_name -> sunreach.v1.Amount
+	12, // 38: sunreach.v1.Exchange.update:type_name -> sunreach.v1.ItemUpdate
+	42, // 39: sunreach.v1.ItemUpdate.properties:type_name -> sunreach.v1.ItemUpdate.PropertiesEntry
+	45, // 40: sunreach.v1.Transfer.amounts:type_name -> sunreach.v1.Amount
+	45, // 41: sunreach.v1.CreateListing.item:type_name -> sunreach.v1.Amount
+	15, // 42: sunreach.v1.CreateListing.auction:type_name -> sunreach.v1.AuctionTerms
+	45, // 43: sunreach.v1.ClaimDeliveries.amounts:type_name -> sunreach.v1.Amount
+	45, // 44: sunreach.v1.DiscardDeliveries.amounts:type_name -> sunreach.v1.Amount
+	45, // 45: sunreach.v1.OpenTrade.amounts:type_name -> sunreach.v1.Amount
+	45, // 46: sunreach.v1.OfferTrade.amounts:type_name -> sunreach.v1.Amount
+	0,  // 47: sunreach.v1.CreateOrder.side:type_name -> sunreach.v1.OrderSide
+	45, // 48: sunreach.v1.RedeemReceipt.amounts:type_name -> sunreach.v1.Amount
+	1,  // 49: sunreach.v1.ReverseReceipt.shortfall_policy:type_name -> sunreach.v1.ShortfallPolicy
+	45, // 50: sunreach.v1.ClawBack.amounts:type_name -> sunreach.v1.Amount
+	1,  // 51: sunreach.v1.ClawBack.shortfall_policy:type_name -> sunreach.v1.ShortfallPolicy
+	35, // 52: sunreach.v1.CreateDrop.region_weights:type_name -> sunreach.v1.RegionWeight
+	15, // 53: sunreach.v1.CreateDrop.auction:type_name -> sunreach.v1.AuctionTerms
+	2,  // 54: sunreach.v1.CreateDrop.mode:type_name -> sunreach.v1.DropMode
+	3,  // 55: sunreach.v1.ControlDrop.action:type_name -> sunreach.v1.DropAction
+	4,  // 56: sunreach.v1.SetSwitch.feature:type_name -> sunreach.v1.Feature
+	45, // 57: sunreach.v1.Compensate.sink:type_name -> sunreach.v1.Amount
+	45, // 58: sunreach.v1.Compensate.mint:type_name -> sunreach.v1.Amount
+	1,  // 59: sunreach.v1.Compensate.shortfall_policy:type_name -> sunreach.v1.ShortfallPolicy
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_write_proto_init() }
@@ -3455,6 +3808,8 @@ func file_sunreach_v1_write_proto_init() {
 		(*WriteRequest_EnterDraw)(nil),
 		(*WriteRequest_CreateOrder)(nil),
 		(*WriteRequest_CancelOrder)(nil),
+		(*WriteRequest_RedeemReceipt)(nil),
+		(*WriteRequest_ReverseReceipt)(nil),
 		(*WriteRequest_CreateDrop)(nil),
 		(*WriteRequest_ControlDrop)(nil),
 		(*WriteRequest_FreezePlayer)(nil),
@@ -3463,6 +3818,7 @@ func file_sunreach_v1_write_proto_init() {
 		(*WriteRequest_Compensate)(nil),
 		(*WriteRequest_UpdateCatalog)(nil),
 		(*WriteRequest_ReverseDropSale)(nil),
+		(*WriteRequest_ClawBack)(nil),
 	}
 	file_sunreach_v1_write_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
@@ -3470,8 +3826,8 @@ func file_sunreach_v1_write_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_write_proto_rawDesc), len(file_sunreach_v1_write_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   35,
+			NumEnums:      5,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -14,10 +14,11 @@ import (
 type Key struct {
 	// Field is the name of the field, for error messages.
 	Field string
-	// Player is set if Field is FieldPlayer, Book if it is FieldBook, and ObjectID otherwise.
-	Player   string
-	Book     *sunreachv1.GetOrderBookRequest
-	ObjectID uint64
+	// Player is set if Field is FieldPlayer, Book if it is FieldBook, ReceiptID if it is FieldReceipt, and ObjectID otherwise.
+	Player    string
+	Book      *sunreachv1.GetOrderBookRequest
+	ReceiptID string
+	ObjectID  uint64
 }
 
 // FieldPlayer is the Field of a Key that holds a player ID.
@@ -25,6 +26,9 @@ const FieldPlayer = "player"
 
 // FieldBook is the Field of a Key that names an order book.
 const FieldBook = "asset"
+
+// FieldReceipt is the Field of a Key that names a receipt.
+const FieldReceipt = "receipt_id"
 
 // NewPlayerKey returns the key of a request that the shard of player answers.
 func NewPlayerKey(player string) Key { return Key{Field: FieldPlayer, Player: player} }
@@ -62,6 +66,8 @@ func GetReadKey(request *sunreachv1.ReadRequest) Key {
 		return NewPlayerKey(query.ListPlayerOrders.GetPlayer())
 	case *sunreachv1.ReadRequest_GetOrderBook:
 		return Key{Field: FieldBook, Book: query.GetOrderBook}
+	case *sunreachv1.ReadRequest_GetReceipt:
+		return Key{Field: FieldReceipt, ReceiptID: query.GetReceipt.GetReceiptId()}
 	default:
 		return Key{}
 	}
@@ -76,6 +82,9 @@ func (k Key) FindShard(layout topology.Layout) (topology.ShardID, bool) {
 			return 0, false
 		}
 		return layout.GetShardMap().GetPlayerShard(player), true
+	}
+	if k.Field == FieldReceipt {
+		return layout.GetShardMap().GetReceiptShard(topology.NewReceiptKey(k.ReceiptID)), true
 	}
 	if k.Field == FieldBook {
 		k.ObjectID = layout.GetShardMap().GetBookID(k.Book.GetAsset(), k.Book.GetCurrency())

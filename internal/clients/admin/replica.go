@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"math/big"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -10,11 +11,11 @@ import (
 const StateLeader = "leader"
 
 // ListUnbalancedAssets returns the assets whose totals on replica violate
-// held = minted - sunk + received - sent.
+// held - debts = minted - sunk + received - sent.
 func ListUnbalancedAssets(replica *sunreachv1.ReplicaStatus) []string {
 	var assets []string
 	for _, totals := range replica.Totals {
-		inflow, outflow := sumDecimals(totals.Minted, totals.Received), sumDecimals(totals.Held, totals.Sunk, totals.Sent)
+		inflow, outflow := sumDecimals(totals.Minted, totals.Received, cmp.Or(totals.Debts, "0")), sumDecimals(totals.Held, totals.Sunk, totals.Sent)
 		if inflow == nil || outflow == nil || inflow.Cmp(outflow) != 0 {
 			assets = append(assets, totals.Asset)
 		}

@@ -98,6 +98,10 @@ const (
 	CodeOrderNotFound
 	CodeOrderClosed
 	CodeSelfTrade
+	CodeOrderPending
+	CodeReceiptRedeemed // see NewRedeemedResult
+	CodeReceiptReversed
+	CodeReceiptNotFound
 	// CodeCount exceeds every code.
 	CodeCount
 )
@@ -185,6 +189,10 @@ var codeDescriptions = [CodeCount]codeDescription{
 	CodeOrderNotFound:        {"order_not_found", OutcomeRejected, "the player has no order with that ID"},
 	CodeOrderClosed:          {"order_closed", OutcomeRejected, "the order is filled, cancelled or expired"},
 	CodeSelfTrade:            {"self_trade", OutcomeRejected, "the order would rest at a price that crosses another order of the player"},
+	CodeOrderPending:         {"order_pending", OutcomeRefused, "the book has yet to decide the order's creation"},
+	CodeReceiptRedeemed:      {"receipt_redeemed", OutcomeRejected, "the receipt has been redeemed"},
+	CodeReceiptReversed:      {"receipt_reversed", OutcomeRejected, "the receipt has been reversed"},
+	CodeReceiptNotFound:      {"receipt_not_found", OutcomeError, "the receipt has been neither redeemed nor reversed"},
 	CodeUpgradeNotFinalized:  {"upgrade_not_finalized", OutcomeError, "the request needs a later cluster version; an operator must run `sunreach upgrade finalize`"},
 }
 

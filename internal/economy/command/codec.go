@@ -33,6 +33,9 @@ const tagControlVersion = 101
 // tagExternalReference precedes the last field of the fingerprinted part. Every operation can have it.
 const tagExternalReference = 103
 
+// tagShortfall precedes fieldShortfall.
+const tagShortfall = 104
+
 // tagAdditional ends a compensation that has IsAdditional.
 const tagAdditional = 1
 
@@ -253,6 +256,12 @@ func (c *Command) appendPayload(buffer []byte) []byte {
 	if fields.contains(fieldUpdates) {
 		buffer = appendUpdates(buffer, c.Updates)
 	}
+	if fields.contains(fieldReceipt) {
+		buffer = append(buffer, c.Receipt[:]...)
+	}
+	if fields.contains(fieldShortfall) {
+		buffer = wire.AppendOptional(buffer, tagShortfall, uint64(c.Shortfall))
+	}
 	return wire.AppendOptionalBytes(buffer, tagExternalReference, c.ExternalReference)
 }
 
@@ -335,6 +344,12 @@ func (c *Command) Decode(encoded []byte) error {
 	}
 	if c.Updates = c.Updates[:0]; fields.contains(fieldUpdates) {
 		c.Updates = readUpdates(&decoder, c.Updates)
+	}
+	if fields.contains(fieldReceipt) {
+		copy(c.Receipt[:], decoder.ReadFixed(len(c.Receipt)))
+	}
+	if c.Shortfall = ShortfallRejects; fields.contains(fieldShortfall) {
+		c.Shortfall = ShortfallPolicy(decoder.ReadOptional(tagShortfall))
 	}
 	c.ExternalReference = decoder.ReadOptionalBytes(tagExternalReference)
 	c.Fingerprint = xxhash.Sum64(payload[:len(payload)-decoder.Len()])

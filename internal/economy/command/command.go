@@ -152,6 +152,8 @@ type Command struct {
 	OfferVersion         uint64
 	Drop                 DropTerms
 	Order                OrderTerms
+	Receipt              topology.ReceiptKey
+	Shortfall            ShortfallPolicy
 	// Serial is a copy of the drop Target.
 	Serial      uint64
 	DropOptions DropOptions

@@ -37,6 +37,9 @@ const (
 	OperationReverseDropSale   Operation = 36 // Target, Serial
 	OperationCreateOrder       Operation = 40 // Target (the book), Order, Currency, Price (the limit per unit), Quantity, DurationMilliseconds
 	OperationCancelOrder       Operation = 41 // Target
+	OperationRedeemReceipt     Operation = 50 // Receipt, Credits, Reason
+	OperationReverseReceipt    Operation = 51 // Receipt, Shortfall, Reason
+	OperationClawBack          Operation = 52 // Debits, Shortfall, Reason
 )
 
 // Descriptor has everything that code outside an operation's module knows about it.
@@ -149,6 +152,9 @@ const (
 	// fieldUpdates is Updates, omitted if empty.
 	fieldUpdates
 	fieldOrder
+	fieldReceipt
+	// fieldShortfall is Shortfall, omitted if zero.
+	fieldShortfall
 )
 
 func (f field) contains(part field) bool { return f&part != 0 }
@@ -257,8 +263,8 @@ var descriptors = []Descriptor{
 	},
 	{
 		Code: OperationCompensate, Name: "compensate", MinVersion: format.Version1, Roles: RoleOperator,
-		IsUnrestricted: true, Target: TargetLedgerEntry,
-		fields: fieldDebits | fieldCredits | fieldReason | fieldAdditional,
+		IsUnrestricted: true, Target: TargetLedgerEntry, Result: ResultShortfall,
+		fields: fieldDebits | fieldCredits | fieldReason | fieldAdditional | fieldShortfall,
 	},
 	{
 		Code: OperationUpdateCatalog, Name: "update_catalog", MinVersion: format.Version1, Roles: RoleOperator,
@@ -287,6 +293,21 @@ var descriptors = []Descriptor{
 	{
 		Code: OperationCancelOrder, Name: "cancel_order", MinVersion: format.Version4, Roles: everyRole,
 		OnlyReturnsEscrow: true, Target: TargetOrder, Result: ResultOrder,
+	},
+	{
+		Code: OperationRedeemReceipt, Name: "redeem_receipt", MinVersion: format.Version4, Roles: serviceRoles,
+		Feature: FeatureMintReason,
+		fields:  fieldReceipt | fieldCredits | fieldReason, isValid: func(c *Command) bool { return len(c.Credits) > 0 },
+	},
+	{
+		Code: OperationReverseReceipt, Name: "reverse_receipt", MinVersion: format.Version4, Roles: serviceRoles,
+		IsUnrestricted: true, Result: ResultShortfall,
+		fields: fieldReceipt | fieldShortfall | fieldReason, isValid: hasShortfallPolicy,
+	},
+	{
+		Code: OperationClawBack, Name: "claw_back", MinVersion: format.Version4, Roles: RoleOperator,
+		IsUnrestricted: true, Result: ResultShortfall,
+		fields: fieldDebits | fieldShortfall | fieldReason, isValid: hasShortfallPolicy,
 	},
 }
 
@@ -326,7 +347,7 @@ func (o Operation) IsOperator() bool { return o.GetDescriptor().Roles == RoleOpe
 // ChangesSupply reports whether the operation mints or sinks at its caller's request.
 func (o Operation) ChangesSupply() bool {
 	fields := o.GetDescriptor().fields
-	return fields.contains(fieldReason) && fields.contains(fieldDebits|fieldCredits) || o == OperationDiscardDeliveries
+	return fields.contains(fieldReason) && fields.contains(fieldDebits|fieldCredits|fieldReceipt) || o == OperationDiscardDeliveries
 }
 
 // HasPayment reports whether the operation holds funds for a listing or drop to decide on.

@@ -32,6 +32,8 @@ const (
 	ResultExchange
 	// ResultOrder is an order's ID, its filled quantity, the total price of that, and whether the remainder rests.
 	ResultOrder
+	// ResultShortfall is the serial that was first minted, and the units of the debits that the player lacked. Both may be zero.
+	ResultShortfall
 )
 
 // A check returns Passed, which has no code, or the result that ends the command.
@@ -98,9 +100,9 @@ func selectIf[T uint64 | int64](condition bool, value T) T {
 	return value
 }
 
-// GetSerial returns the serial of a ResultGoods or ResultExchange.
+// GetSerial returns the serial of a ResultGoods, ResultExchange or ResultShortfall.
 func (r *Result) GetSerial() uint64 {
-	return selectIf(r.hasKind(ResultGoods) || r.hasKind(ResultExchange), r.Reference)
+	return selectIf(r.hasKind(ResultGoods) || r.hasKind(ResultExchange) || r.hasKind(ResultShortfall), r.Reference)
 }
 
 // GetItemVersion returns the version of a ResultExchange.

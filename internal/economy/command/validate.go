@@ -13,6 +13,7 @@ func (c *Command) IsValid(layout topology.Layout) bool {
 		len(c.Reason) > MaxReasonSizeBytes,
 		len(c.ExternalReference) > MaxExternalReferenceSizeBytes,
 		c.ControlVersion < 0,
+		c.Shortfall > ShortfallIsOwed,
 		!areAmountsValid(c.Debits), !areAmountsValid(c.Credits),
 		fields.contains(fieldCounterparty) && int(c.Counterparty.Region) >= len(layout),
 		fields.contains(fieldDuration) && c.DurationMilliseconds > MaxDurationMilliseconds,

@@ -31,6 +31,7 @@ func (w *World) CheckInvariants() {
 		expectedHeld, held := assetSums{}, assetSums{}
 		for _, totals := range state.GetTotals() {
 			created := new(big.Int).Sub(totals.Minted.ToBigInt(), totals.Sunk.ToBigInt())
+			created.Add(created, totals.Debts.ToBigInt())
 			arrived := new(big.Int).Sub(totals.Received.ToBigInt(), totals.Sent.ToBigInt())
 			RequireEqual(w.T, "running total held", totals.GetHeld().String(), arrived.Add(arrived, created).String())
 			expectedHeld.addQuantity(totals.Asset, totals.GetHeld())

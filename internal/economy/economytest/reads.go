@@ -72,6 +72,7 @@ func (w *World) RequireAssets(player, expected string) {
 	response := w.GetPlayer(player)
 	fields := append(FormatAmounts("", response.GetAvailable()), FormatAmounts("held:", response.GetHeld())...)
 	fields = append(fields, FormatAmounts("claimable:", response.GetClaimable())...)
+	fields = append(fields, FormatAmounts("debt:", response.GetDebts())...)
 	RequireEqual(w.T, "assets of "+player, strings.Join(fields, " "), expected)
 }
 

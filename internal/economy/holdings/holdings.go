@@ -23,6 +23,7 @@ const (
 	recordItem   = 'i'
 	recordTotals = 't'
 	recordFreeze = 'z'
+	recordDebts  = '1'
 
 	recordRestrictionHistory = 'y'
 )
@@ -36,6 +37,7 @@ type Holdings struct {
 	players records.Table[PlayerRecord]
 	items   records.Table[item]
 	totals  records.Table[Totals]
+	debts   records.Table[debtRecord]
 	// remoteFreezes has the frozen players of other shards.
 	remoteFreezes freezeSet
 	Restrictions  RestrictionHistory
@@ -43,6 +45,8 @@ type Holdings struct {
 	totalsRows flat.SparseArray[flat.Handle]
 	// held counts the value in the shard's records, by asset. Load recomputes it from them.
 	held flat.SparseArray[Sum]
+	// owed sums debts by asset.
+	owed flat.SparseArray[Sum]
 
 	extensions flat.Slab[playerExtension]
 	stacks     flat.PackedPool
@@ -75,6 +79,7 @@ func New(context *apply.Context) *Holdings {
 	h.players.Register(&context.Records, RecordPlayer, records.Codec[PlayerRecord]{Append: h.appendPlayer, Load: h.loadPlayer, Prefetch: h.PrefetchPlayerRecord})
 	h.items.Register(&context.Records, recordItem, records.Codec[item]{Append: h.appendItem, Load: h.loadItem})
 	h.totals.Register(&context.Records, recordTotals, records.Codec[Totals]{Append: appendTotals, Load: loadTotals})
+	h.debts.Register(&context.Records, recordDebts, records.Codec[debtRecord]{Append: h.appendDebts, Load: h.loadDebts})
 	context.Records.Register(recordFreeze, h.remoteFreezes)
 	context.Records.Register(recordRestrictionHistory, &h.Restrictions)
 	return h

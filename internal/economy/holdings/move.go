@@ -25,7 +25,7 @@ type Cause struct {
 	Details []byte
 }
 
-// Move moves amount, which from must have. It cannot fail.
+// Move moves amount, which from must have. It cannot fail. What reaches an inventory repays its player's debt of that asset.
 //
 // The change of each Player in from and to must have begun, and each gets a
 // ledger entry. cause may be nil if there is none. Taking amount out of a record
@@ -45,6 +45,8 @@ func (h *Holdings) Move(from, to Position, amount *command.Amount, cause *Cause)
 		h.takeEscrow(from, amount)
 	case locationSupply:
 		h.editTotals(amount.Asset).Minted.Add(amount.Quantity)
+	case locationDebt:
+		h.appendLedgerEntry(from.player, cause, ledger.HoldingDebt, amount, -1, h.changeDebt(from.player, amount.Asset, amount.Quantity))
 	case LocationMessage:
 	default:
 		panic(fmt.Sprintf("holdings: cannot move from location=%s", from.location))
@@ -52,7 +54,11 @@ func (h *Holdings) Move(from, to Position, amount *command.Amount, cause *Cause)
 	switch to.location {
 	case LocationAvailable:
 		holding, balance := h.putAvailable(to.player, amount, to.ignoresLimits)
-		h.appendLedgerEntry(to.player, cause, holding, amount, 1, balance)
+		if h.appendLedgerEntry(to.player, cause, holding, amount, 1, balance); to.player.Value.hasDebts {
+			h.repayDebt(to.player, amount.Asset, balance)
+		}
+	case locationDebt:
+		h.appendLedgerEntry(to.player, cause, ledger.HoldingDebt, amount, 1, h.changeDebt(to.player, amount.Asset, -amount.Quantity))
 	case LocationListing, LocationDeposit, LocationBid, LocationWaitlist, LocationTrade, LocationDraw, LocationOrder:
 		h.putEscrow(to, amount)
 	case locationSupply:

@@ -24,6 +24,8 @@ type PlayerRecord struct {
 	// extension is in Holdings.extensions, or zero until the player needs one.
 	extension flat.Handle
 	IsFrozen  bool
+	// hasDebts says that Holdings.debts has a row for the player. It is not stored.
+	hasDebts bool
 }
 
 // Index is a sorted set of IDs that each player has. It is not stored: the

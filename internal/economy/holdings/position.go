@@ -34,7 +34,10 @@ const (
 	// LocationOrder is the goods or funds of an order on the shard of its book.
 	LocationOrder
 	// locationSupply is where mints come from and sinks go. It holds nothing.
+	// It and locationDebt are never stored.
 	locationSupply
+	// locationDebt is a negative quantity: what leaves it increases a debt, and what enters it repays one.
+	locationDebt
 )
 
 var locationNames = [...]string{
@@ -53,7 +56,7 @@ func (l Location) String() string {
 // Position is an owner, a location and, for escrow, the object that holds the value.
 type Position struct {
 	// player is the owner in the locations that write to a ledger: available,
-	// claimable and supply. In the others, the owner may be a player of any shard.
+	// claimable, debt and supply. In the others, the owner may be a player of any shard.
 	player                 *Player
 	ownerAccount, objectID uint64
 	positionTag

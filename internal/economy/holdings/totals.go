@@ -68,22 +68,23 @@ func readSum(decoder *wire.Decoder) Sum {
 type Totals struct {
 	Asset                        catalog.AssetID
 	Minted, Sunk, Sent, Received Sum
-	// held is set only in the copies that GetTotals and ScanTotals return.
-	held Sum
+	// Debts is what the shard's players owe. It and held are set only in the copies that GetTotals and ScanTotals return.
+	Debts, held Sum
 }
 
 // GetHeld returns the quantity in the shard's inventories, claimable deliveries
 // and escrow. Sent and Received are counted from the messages themselves, so
-// conservation can be checked online: it must equal Minted - Sunk + Received - Sent.
+// conservation can be checked online: it must equal Minted - Sunk + Received - Sent + Debts.
 func (t *Totals) GetHeld() *big.Int { return t.held.ToBigInt() }
 
 // FormatHeld formats the result of GetHeld as a decimal integer.
 func (t *Totals) FormatHeld() string { return t.held.String() }
 
-// IsBalanced reports whether the held quantity equals Minted - Sunk + Received - Sent.
+// IsBalanced reports whether the held quantity equals Minted - Sunk + Received - Sent + Debts.
 func (t *Totals) IsBalanced() bool {
 	inflow, outflow := t.Minted, t.held
 	inflow.addSum(t.Received)
+	inflow.addSum(t.Debts)
 	outflow.addSum(t.Sunk)
 	outflow.addSum(t.Sent)
 	return inflow == outflow
@@ -122,6 +123,9 @@ func (h *Holdings) ScanTotals(cursor, maxCount int, visit func(*Totals)) (nextCu
 	return h.totals.Scan(cursor, maxCount, func(source *records.Row[Totals]) {
 		copied = source.Value
 		copied.held = *h.getHeld(copied.Asset)
+		if owed := h.owed.Find(uint32(copied.Asset)); owed != nil {
+			copied.Debts = *owed
+		}
 		visit(&copied)
 	})
 }

@@ -1,11 +1,9 @@
 package inventory
 
 import (
-	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
-	"github.com/sulvane/sunreach/internal/economy/objectid"
 )
 
 func (r *Rules) executeExchange(request *command.Command, owner *holdings.Player) command.Result {
@@ -15,6 +13,9 @@ func (r *Rules) executeExchange(request *command.Command, owner *holdings.Player
 // exchangeAmounts sinks the debits, applies the updates and mints the credits. owner may be nil if
 // there are only credits. corrects is a ledger sequence number, or zero.
 func (r *Rules) exchangeAmounts(request *command.Command, owner *holdings.Player, corrects uint64) command.Result {
+	if request.Shortfall != command.ShortfallRejects {
+		return r.exchangePresentAmounts(request, owner, corrects)
+	}
 	debits, claimableDebits := request.Debits, []command.Amount(nil)
 	if result := r.Holdings.CheckDebits(owner, debits, false); result.Code != 0 {
 		if corrects == 0 || r.Superseded.OmitsCorrectionRecords {
@@ -34,43 +35,33 @@ func (r *Rules) exchangeAmounts(request *command.Command, owner *holdings.Player
 		return result
 	}
 	owner = r.Holdings.CreateOrChangePlayer(owner, request.Player.Account)
-	available, supply := holdings.InInventory(owner), holdings.InSupply(owner)
+	supply := holdings.InSupply(owner)
 	cause := holdings.Cause{Kind: ledger.KindSink, Reason: request.Reason, Corrects: corrects}
 	cause.HasOperatorReason = len(request.OperatorRequest) > 0 && !r.Superseded.OmitsOperatorReasonMarks
-	r.Holdings.MoveAll(available, supply, debits, &cause)
+	r.Holdings.MoveAll(holdings.InInventory(owner), supply, debits, &cause)
 	r.Holdings.MoveAll(holdings.InClaimable(owner), supply, claimableDebits, &cause)
-
 	for index := range request.Updates {
 		r.Holdings.UpdateItem(owner, &request.Updates[index], itemVersion, cause)
 	}
 	cause.Kind = ledger.KindMint
-	firstSerial := r.allocateSerials(request.Credits)
-	nextSerial := firstSerial
-	for index := range request.Credits {
-		credit := &request.Credits[index]
-		if r.Catalog.GetAsset(credit.Asset).Kind != catalog.KindUnique {
-			r.Holdings.Move(supply, available, credit, &cause)
-			continue
-		}
-		for range credit.Quantity {
-			minted := command.Amount{Asset: credit.Asset, Quantity: 1, Serial: nextSerial, Attributes: credit.Attributes}
-			r.Holdings.Move(supply, available, &minted, &cause)
-			nextSerial++
-		}
-	}
+	firstSerial := r.Holdings.AllocateSerials(request.Credits)
+	r.Holdings.MintAll(owner, request.Credits, firstSerial, &cause)
 	return command.NewExchangeResult(firstSerial, itemVersion)
 }
 
-// allocateSerials returns the first serial of the unique items among credits, or zero if there are none.
-func (r *Rules) allocateSerials(credits []command.Amount) uint64 {
-	var count uint64
-	for index := range credits {
-		if r.Catalog.GetAsset(credits[index].Asset).Kind == catalog.KindUnique {
-			count += uint64(credits[index].Quantity)
-		}
+// exchangePresentAmounts is exchangeAmounts for an operator's action with a shortfall policy.
+func (r *Rules) exchangePresentAmounts(request *command.Command, owner *holdings.Player, corrects uint64) command.Result {
+	if result := r.Holdings.CheckAssets(request.Debits); result.Code != 0 {
+		return result
 	}
-	if count == 0 {
-		return 0
+	availableDebits, _ := r.Holdings.SplitDebits(owner, request.Debits)
+	if result := r.Holdings.CheckMints(owner, availableDebits, request.Credits); result.Code != 0 {
+		return result
 	}
-	return r.AllocateIDs(objectid.Serial, count)
+	cause := holdings.Cause{Kind: ledger.KindSink, Reason: request.Reason, Corrects: corrects, HasOperatorReason: true}
+	shortfall := r.Holdings.SinkPresent(r.Holdings.ChangePlayer(owner), request.Debits, request.Shortfall, &cause)
+	cause.Kind = ledger.KindMint
+	firstSerial := r.Holdings.AllocateSerials(request.Credits)
+	r.Holdings.MintAll(owner, request.Credits, firstSerial, &cause)
+	return command.NewShortfallResult(firstSerial, shortfall)
 }

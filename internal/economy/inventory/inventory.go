@@ -30,6 +30,7 @@ func (r *Rules) ListHandlers() module.Handlers {
 		command.OperationExchange:          {Execute: r.executeExchange},
 		command.OperationMint:              {Execute: r.executeExchange},
 		command.OperationSink:              {Execute: r.executeExchange},
+		command.OperationClawBack:          {Execute: r.executeExchange},
 		command.OperationCompensate:        {Execute: r.executeCompensate},
 		command.OperationCreatePlayer:      {Execute: r.executeCreatePlayer},
 		command.OperationClaimDeliveries:   {Execute: r.executeClaimDeliveries},

@@ -15,7 +15,10 @@ import (
 const requestTagDetails = 100
 
 // The tags of a settlement's optional fields.
-const settlementTagSupersededBy = 1
+const (
+	settlementTagSupersededBy = iota + 1
+	settlementTagDetails
+)
 
 // tagExternalReference precedes the last field of a credit or a request.
 const tagExternalReference = 101
@@ -59,7 +62,7 @@ func (s *Settlement) append(buffer []byte) []byte {
 	buffer = appendHead(s.Envelope.append(buffer, KindSettlement), s.RefundKind, s.Player, s.Seller, 0)
 	buffer = appendTail(command.AppendAmounts(buffer, s.Refund), 0, s.HoldID, Arguments{Unsigned: s.BidFloor})
 	buffer = wire.AppendBytes(command.AppendAmounts(s.Result.Append(buffer), s.Goods), s.Setting)
-	return wire.AppendOptional(buffer, settlementTagSupersededBy, uint64(s.SupersededBy))
+	return wire.AppendOptionalBytes(wire.AppendOptional(buffer, settlementTagSupersededBy, uint64(s.SupersededBy)), settlementTagDetails, s.Details)
 }
 
 func (n *Notice) append(buffer []byte) []byte {
@@ -111,6 +114,7 @@ func (m *Incoming) Decode(source topology.ShardID, encoded []byte) error {
 		s.Goods = command.ReadAmounts(&decoder, s.Goods[:0])
 		s.Setting = decoder.ReadBytes()
 		s.SupersededBy = hlc.Timestamp(decoder.ReadOptional(settlementTagSupersededBy))
+		s.Details = decoder.ReadOptionalBytes(settlementTagDetails)
 	default:
 		n := &m.Notice
 		if amountCount := decoder.ReadCount(); amountCount != 0 || !m.Kind.isKnown() {

@@ -138,6 +138,8 @@ type Settlement struct {
 	// SupersededBy is zero, or the version of another value that prevails over the acknowledged setting.
 	// A negative value leaves the region unconfirmed without naming a version. It needs format.Version4.
 	SupersededBy hlc.Timestamp
+	// Details is empty, or defined by the module that settles the hold. It needs format.Version4.
+	Details []byte
 }
 
 // ArrivedLate is the SupersededBy of a shard that has applied a setting too late for its purpose.

@@ -181,7 +181,7 @@ func (o *Orders) reserveCancel(request *command.Command, owner *holdings.Player)
 		return result
 	}
 	if order.State == StatePending { // It may wait in the book's queue, where a cancellation would not find it.
-		return command.NewResult(command.CodeOverloaded)
+		return command.NewResult(command.CodeOrderPending)
 	}
 	return o.Holds.SendRequest(request, owner, decider, message.Arguments{})
 }

@@ -100,7 +100,7 @@ func getFairnessKey(query *sunreachv1.ReadRequest) uint64 {
 		return cmp.Or(request.GetSerial(), request.GetFirstSequence())
 	}
 	key := routing.GetReadKey(query)
-	return key.ObjectID ^ xxhash.Sum64String(cmp.Or(key.Player, key.Book.GetAsset()))
+	return key.ObjectID ^ xxhash.Sum64String(cmp.Or(key.Player, key.Book.GetAsset(), key.ReceiptID))
 }
 
 func (q *readQueue) countWaitingReads() int { return len(q.arrived) + q.confirmed.Len() }

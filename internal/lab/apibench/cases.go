@@ -9,7 +9,7 @@ import (
 )
 
 // benchmarkCase is one operation. Its texts are requests in the protobuf text
-// format, in which $player, $other, $new, $id, $serial, $entry and
+// format, in which $player, $other, $new, $receipt, $id, $serial, $entry and
 // $count are replaced.
 type benchmarkCase struct {
 	name string
@@ -43,6 +43,7 @@ const (
 	orderFields   = `asset: "copper_ore" currency: "gold" quantity: 1 `
 	sellOrder     = `create_order {side: ORDER_SIDE_SELL ` + orderFields + `limit_unit_price: 100 duration_ms: 3600000}`
 	mintUnique    = `mint {reason: "loot" amounts {asset: "sunblade" quantity: 1 attributes: "level=7"}}`
+	redeemReceipt = `redeem_receipt {receipt_id: "$receipt" reason: "store" amounts ` + oneGold + `}`
 	own           = `player: "$player" `
 	operatorCount = 200
 )
@@ -64,6 +65,8 @@ func listPlayerWrites() []benchmarkCase {
 		{name: "create_order/resting", text: own + strings.Replace(sellOrder, "100", "200", 1)},
 		{name: "create_order", setup: `player: "$other" ` + sellOrder, text: own + `create_order {side: ORDER_SIDE_BUY ` + orderFields + `limit_unit_price: 200}`},
 		{name: "cancel_order", setup: own + sellOrder, text: own + `cancel_order {order_id: $id}`},
+		{name: "redeem_receipt", text: own + redeemReceipt},
+		{name: "reverse_receipt", setup: own + redeemReceipt, text: own + `reverse_receipt {receipt_id: "$receipt" reason: "chargeback" shortfall_policy: SHORTFALL_POLICY_DEBT}`},
 		{name: "claim_deliveries", text: own + `claim_deliveries {}`},
 		{name: "discard_deliveries", isLarge: true, text: own + `discard_deliveries {amounts {asset: "gems" quantity: 1}}`},
 		{name: "abandon_key", text: own + `idempotency_key: "` + fundingKey + `" abandon_key {}`},
@@ -86,6 +89,7 @@ func listOtherWrites() []benchmarkCase {
 			text: own + `reverse_drop_sale {drop_id: $id serial: $serial}`,
 		},
 		{name: "freeze_player", text: own + `freeze_player {frozen: false}`},
+		{name: "claw_back", text: own + `claw_back {reason: "exploit" shortfall_policy: SHORTFALL_POLICY_PARTIAL amounts ` + oneGold + `}`},
 		{name: "remove_listing", setup: own + createListing, text: `remove_listing {listing_id: $id}`},
 		{name: "set_switch", maxCount: operatorCount, text: `set_switch {feature: FEATURE_TRADING enabled: true}`},
 		{name: "compensate", isLarge: true, text: own + `compensate {corrected_entry_id: $entry additional: true reason: "refund" mint ` + oneGold + `}`},
@@ -111,6 +115,7 @@ func listReads() []benchmarkCase {
 		{name: "get_order", setup: own + sellOrder, isSetupShared: true, text: `get_order {order_id: $id}`},
 		{name: "list_player_orders", setup: own + sellOrder, text: `list_player_orders {player: "$player" page_size: 20}`, maxCount: 1000},
 		{name: "get_order_book", setup: own + sellOrder, isSetupShared: true, text: `get_order_book {asset: "copper_ore" currency: "gold"}`},
+		{name: "get_receipt", setup: own + redeemReceipt, text: `get_receipt {receipt_id: "$receipt"}`, maxCount: 1000},
 		{name: "list_player_listings", text: `list_player_listings {player: "$player" page_size: 20}`},
 		{name: "list_player_bids", text: `list_player_bids {player: "$player" page_size: 20}`},
 		{name: "list_ledger_entries", text: `list_ledger_entries {player: "$player" page_size: 20}`},

@@ -36,6 +36,8 @@ type world struct {
 	entryID uint64
 	// requestCount numbers all requests, for fresh accounts and opaque keys.
 	requestCount int
+	// buildCount numbers the calls of buildRequests, so that a request and its setup share a fresh receipt.
+	buildCount int
 }
 
 func formatPlayer(account int) string { return RegionName + ":" + strconv.Itoa(account) }
@@ -82,6 +84,8 @@ func (w *world) parseRequest(request proto.Message, text string, index, count in
 			return formatPlayer(account)
 		case "other":
 			return formatPlayer(1 + (index+playerCount/2)%playerCount)
+		case "receipt":
+			return fmt.Sprintf("store:%d:%d", w.buildCount, index)
 		case "new":
 			return formatPlayer(largeAccount + w.requestCount)
 		default:
@@ -130,6 +134,7 @@ func (w *world) executePurchases(ctx context.Context, operation benchmarkCase, s
 
 // buildRequests runs the setup of a case, and returns count requests that must succeed.
 func (w *world) buildRequests(ctx context.Context, operation benchmarkCase, keyKind string, count int) ([]proto.Message, error) {
+	w.buildCount++
 	setups := []*sunreachv1.WriteResponse{nil}
 	if operation.setup != "" {
 		setupCount := count

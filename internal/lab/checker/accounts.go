@@ -49,7 +49,7 @@ func convertStack(stack history.Stack, serial uint64) amount {
 
 // account is the expected state of one player, apart from the population's grant.
 type account struct {
-	// owned is the fingerprint of what is available or claimable, and
+	// owned is the fingerprint of what is available or claimable minus the debts, and
 	// leadingBids that of the funds in open auctions.
 	owned, leadingBids  uint64
 	acknowledgedVersion uint64
@@ -61,6 +61,8 @@ type account struct {
 	possibleChanges [][]uint64
 	// needsUnconfirmedMint is set if a drop has admitted the player, whose eligibility asset can only be from a blocked receipt.
 	needsUnconfirmedMint bool
+	// mayHaveDebts says that a credit may repay a debt instead of raising a balance.
+	mayHaveDebts bool
 
 	isUndetermined, isInDump, hasRefusal, hasDeliveryInTransit bool
 }
@@ -93,6 +95,7 @@ func (c *checker) addInitialPlayer(player *history.PlayerState) {
 		target.existsSince, target.acknowledgedVersion = 1, player.Version
 		target.isUndetermined = target.isUndetermined || player.PendingCount > 0
 		for _, holding := range player.Holdings {
+			target.mayHaveDebts = target.mayHaveDebts || holding.Location == history.LocationDebt
 			// Settling the auction debits a leading bid again.
 			c.addToAccount(player.Player, target, convertStack(holding.Stack, holding.Serial))
 		}

@@ -53,8 +53,11 @@ type checker struct {
 	drops        table[uint64, drop]
 	trades       table[uint64, trade]
 	orders       table[uint64, order]
+	receipts     table[string, receipt]
 	items        table[uint64, item]
 	freezes      table[topology.PlayerID, []toggle]
+	// references has the players whose writes have had each external reference.
+	references table[string, []topology.PlayerID]
 	// grants has the players who may have been minted each soulbound asset, and whether such a mint is confirmed.
 	grants table[grant, bool]
 	// groupCounts has the copies that each player keeps of each limit_group.
@@ -239,6 +242,8 @@ func (c *checker) scanReads() error {
 			c.addTradeRead(read)
 		case *sunreachv1.ReadRequest_GetOrder:
 			c.addOrderRead(read)
+		case *sunreachv1.ReadRequest_GetReceipt:
+			c.addReceiptRead(query.GetReceipt.GetReceiptId(), read)
 		case *sunreachv1.ReadRequest_GetOrderBook:
 			c.checkDepth(read.Response.GetOrderBook())
 		case *sunreachv1.ReadRequest_GetRequestStatus:
@@ -277,6 +282,7 @@ func (c *checker) settleObjects() error {
 	c.groupCounts.visitAll(1, c.checkGroupLimit)
 	c.trades.visitAll(c.workerCount, c.settleTrade)
 	c.settleOrders()
+	c.receipts.visitAll(c.workerCount, c.settleReceipt)
 	c.settleTransfers()
 	return err
 }

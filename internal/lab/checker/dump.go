@@ -71,6 +71,10 @@ func recordPlayers(writer *history.Writer, state *economy.State, phase history.P
 				current.Holdings = append(current.Holdings, history.Holding{Stack: stack, Location: history.LocationLeadingBid})
 			}
 		}
+		for _, debt := range state.GetView().Holdings.ListDebts(state.GetView().Holdings.FindPlayer(current.Player.Account)) {
+			stack := history.Stack{Asset: uint32(debt.Asset), Quantity: -debt.Quantity}
+			current.Holdings = append(current.Holdings, history.Holding{Stack: stack, Location: history.LocationDebt})
+		}
 		writer.RecordPlayer(phase, &current)
 		current = history.PlayerState{Holdings: current.Holdings[:0]}
 	}

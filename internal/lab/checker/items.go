@@ -32,7 +32,7 @@ func (c *checker) addItemWrite(decided operation) {
 		return
 	}
 	request, nextSerial := decided.Request, decided.Response.Serial
-	for _, credit := range slices.Concat(request.GetMint().GetAmounts(), request.GetExchange().GetMint(), request.GetCompensate().GetMint()) {
+	for _, credit := range slices.Concat(request.GetMint().GetAmounts(), request.GetExchange().GetMint(), request.GetCompensate().GetMint(), request.GetRedeemReceipt().GetAmounts()) {
 		if asset := c.catalog.FindAsset(credit.GetAsset()); nextSerial != 0 && asset != nil && asset.Kind == catalog.KindUnique {
 			for range min(credit.GetQuantity(), command.MaxUniqueMintCount) {
 				c.items.update(nextSerial, func(target *item) { target.minted = credit })

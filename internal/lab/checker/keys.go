@@ -224,7 +224,7 @@ func (c *checker) checkRepeatedResult(decisive, call *history.Write) {
 func areResultsEqual(a, b *sunreachv1.WriteResponse) bool {
 	return a.Outcome == b.Outcome && a.GetError().GetCode() == b.GetError().GetCode() && a.Version == b.Version && a.Timestamp == b.Timestamp &&
 		a.Id == b.Id && a.Serial == b.Serial && a.Price == b.Price && a.LeaseEpoch == b.LeaseEpoch && a.OfferVersion == b.OfferVersion &&
-		a.Deposit == b.Deposit && a.ItemVersion == b.ItemVersion && a.FilledQuantity == b.FilledQuantity && a.Resting == b.Resting
+		a.Deposit == b.Deposit && a.ItemVersion == b.ItemVersion && a.FilledQuantity == b.FilledQuantity && a.Resting == b.Resting && a.Shortfall == b.Shortfall && a.Unredeemed == b.Unredeemed
 }
 
 // checkRequestStatus treats the read of a repeated key as one more call of it.

@@ -1,10 +1,12 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 // ledgerPosition is the latest of a player's entries that a reader has seen.
@@ -46,13 +48,29 @@ func (c *checker) checkLedgerPage(query *sunreachv1.ListLedgerEntriesRequest, pa
 		if entry.GetPlayer() != query.GetPlayer() {
 			err = fmt.Errorf("entry {%v} is of another player", entry)
 		} else if err == nil {
-			err = balance.advance(entry)
+			err = cmp.Or(balance.advance(entry), c.checkExternalReference(entry))
 		}
 		if balances[entry.GetAsset()] = balance; err != nil {
 			c.addViolation(Conservation, "ledger of player=%s: %v", query.GetPlayer(), err)
 			return
 		}
 	}
+}
+
+func (c *checker) addExternalReference(decided operation) {
+	if reference := decided.Request.ExternalReference; reference != "" {
+		c.references.update(reference, func(writers *[]topology.PlayerID) { *writers = append(*writers, decided.player) })
+	}
+}
+
+// checkExternalReference requires the reference of an entry with a counterparty to be that of a write of one of its two players.
+func (c *checker) checkExternalReference(entry *sunreachv1.LedgerEntry) error {
+	writers := c.references.find(entry.GetExternalReference())
+	if writers == nil || entry.GetCounterparty() == "" ||
+		slices.Contains(*writers, c.parsePlayer(entry.Player)) || slices.Contains(*writers, c.parsePlayer(entry.Counterparty)) {
+		return nil
+	}
+	return fmt.Errorf("entry {%v} has the external reference of a third player's write", entry)
 }
 
 // StreamVerifier checks an event stream as it arrives, because its entries are too many to record.

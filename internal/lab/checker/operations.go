@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"cmp"
+	"slices"
 	"sync/atomic"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -28,6 +30,7 @@ func (c *checker) parsePlayer(text string) topology.PlayerID {
 func (c *checker) applyOperation(write *history.Write) {
 	atomic.AddInt64(&c.coverage.WriteCount, 1)
 	decided := operation{write, c.parsePlayer(write.Request.Player), write.Response.Outcome == sunreachv1.Outcome_OUTCOME_OK}
+	c.addExternalReference(decided)
 	switch write.Response.Outcome {
 	case sunreachv1.Outcome_OUTCOME_OK, sunreachv1.Outcome_OUTCOME_REJECTED:
 		c.applyToObjects(decided)
@@ -70,6 +73,8 @@ func (c *checker) listOwnChanges(decided operation) (changes []amount) {
 		debits, credits = request.Exchange.GetSink(), request.Exchange.GetMint()
 	case *sunreachv1.WriteRequest_Compensate:
 		debits, credits = request.Compensate.GetSink(), request.Compensate.GetMint()
+	case *sunreachv1.WriteRequest_ClawBack:
+		debits = request.ClawBack.GetAmounts()
 	case *sunreachv1.WriteRequest_Transfer:
 		debits = request.Transfer.GetAmounts()
 	case *sunreachv1.WriteRequest_OpenTrade:
@@ -80,7 +85,11 @@ func (c *checker) listOwnChanges(decided operation) (changes []amount) {
 	for _, debit := range debits {
 		changes = append(changes, c.parseAmount(debit).negate())
 	}
-	nextSerial := decided.Response.Serial
+	return c.appendMints(changes, credits, decided.Response.Serial)
+}
+
+// appendMints appends credits to changes, with one amount for each unique item.
+func (c *checker) appendMints(changes []amount, credits []*sunreachv1.Amount, nextSerial uint64) []amount {
 	for _, credit := range credits {
 		minted := c.parseAmount(credit)
 		if asset := c.catalog.GetAsset(minted.asset); asset == nil || asset.Kind != catalog.KindUnique {
@@ -110,6 +119,9 @@ func (c *checker) applyToAccount(decided operation, changes []amount) {
 		return
 	}
 	atomic.AddInt64(&c.coverage.OKCount, 1)
+	if policy := cmp.Or(decided.Request.GetCompensate().GetShortfallPolicy(), decided.Request.GetClawBack().GetShortfallPolicy()); policy != 0 {
+		c.applyShortfall(decided, policy, slices.DeleteFunc(slices.Clone(changes), func(change amount) bool { return change.quantity > 0 }))
+	}
 	if request := decided.Request.GetTransfer(); request != nil {
 		c.addPossibleReturn(decided.Call, c.layout.GetShardMap().GetPlayerShard(decided.player), decided.player, c.parsePlayer(request.Recipient), changes)
 		for _, debit := range changes {
@@ -138,6 +150,8 @@ func (c *checker) applyToObjects(decided operation) {
 		c.addTradeWrite(decided)
 	case *sunreachv1.WriteRequest_CreateOrder, *sunreachv1.WriteRequest_CancelOrder:
 		c.addOrderWrite(decided)
+	case *sunreachv1.WriteRequest_RedeemReceipt, *sunreachv1.WriteRequest_ReverseReceipt:
+		c.addReceiptWrite(decided)
 	case *sunreachv1.WriteRequest_UpdateCatalog:
 		c.addCatalogUpdate(decided, request.UpdateCatalog.GetCatalogToml(), request.UpdateCatalog.GetMergedSha256() != "")
 	case *sunreachv1.WriteRequest_FreezePlayer:

@@ -144,6 +144,11 @@ func (c *checker) addPossibleReceipt(calls []history.Write) {
 		}) {
 			continue
 		}
+		if redemption := attempt.Request.GetRedeemReceipt(); redemption != nil {
+			c.receipts.update(redemption.ReceiptId, func(target *receipt) { target.mayHaveUnknownRedemption = true })
+			c.markUndetermined(player)
+			c.addGrants(player, c.appendMints(nil, redemption.Amounts, 0), false)
+		}
 		changes := c.listOwnChanges(operation{Write: &attempt, player: player})
 		c.addGrants(player, changes, false)
 		if slices.ContainsFunc(changes, func(change amount) bool {
@@ -204,7 +209,7 @@ func isBlockedReceipt(response *sunreachv1.WriteResponse) bool {
 
 func (c *checker) checkBlockedReceipt(write *history.Write) {
 	request := write.Request
-	isMint := request.GetMint() != nil || len(request.GetExchange().GetMint()) > 0 || request.GetCreatePlayer() != nil
+	isMint := request.GetMint() != nil || len(request.GetExchange().GetMint()) > 0 || request.GetCreatePlayer() != nil || request.GetRedeemReceipt() != nil
 	if isBlockedReceipt(write.Response) && (!isMint || command.NewKeyID(c.parsePlayer(request.Player), request.IdempotencyKey).IsTimed()) {
 		c.addViolation(Idempotency, "a rejection did not consume its key: %s", describeWrite(write))
 	}

@@ -47,6 +47,8 @@ type playerStep struct {
 	debits, credits balances
 	// mayDebitClaimable says that what the balance lacks of a debit was claimable.
 	mayDebitClaimable bool
+	// mayRepayDebt says that a credit to an empty balance may have repaid a debt instead.
+	mayRepayDebt bool
 	// observed has the balances that the answer showed.
 	observed balances
 	// inventory is the fingerprint of a complete read, or zero.
@@ -109,7 +111,7 @@ func (c *checker) addPlayerWrite(decided operation, changes []amount) {
 		if step.isChange = true; request.ExpectedVersion != nil {
 			step.expectedVersion = int64(*request.ExpectedVersion)
 		}
-		if step.mayDebitClaimable = request.GetCompensate() != nil; !step.mayDebitClaimable {
+		if step.mayDebitClaimable = request.GetCompensate() != nil || request.GetClawBack() != nil; !step.mayDebitClaimable {
 			step.control = controlStep{usedEpoch: request.LeaseEpoch, showsFreeze: true}
 		}
 	case hasCode(failure, command.CodePlayerFrozen):
@@ -143,6 +145,7 @@ func (c *checker) addPlayerRead(query *sunreachv1.GetPlayerRequest, read history
 	if isWhole && len(query.Assets) == 0 {
 		c.checkHeldFunds(view)
 	}
+	c.checkDebts(view)
 	for _, available := range view.GetAvailable() {
 		parsed := c.parseAmount(available)
 		if index := c.findTrackedCurrency(parsed.asset); index >= 0 {
@@ -198,7 +201,11 @@ func (m playerModel) applyStep(step *playerStep) (next playerModel, failure stri
 			if *balance < step.debits[index] && !step.mayDebitClaimable {
 				return m, "it spent more than the balance"
 			}
-			*balance += step.credits[index] - min(step.debits[index], *balance)
+			if *balance -= min(step.debits[index], *balance); *balance == 0 && step.credits[index] > 0 && step.mayRepayDebt {
+				*balance = unknownBalance
+			} else {
+				*balance += step.credits[index]
+			}
 		}
 		if observed := step.observed[index]; observed != unknownBalance {
 			if *balance != unknownBalance && *balance != observed {
@@ -230,6 +237,11 @@ func (c *checker) checkTimeline(player topology.PlayerID, target *timeline) {
 		return
 	}
 	c.relaxFreezes(steps)
+	if expected := c.accounts.find(player); expected != nil && expected.mayHaveDebts {
+		for index := range steps {
+			steps[index].mayRepayDebt = true
+		}
+	}
 	observations := make([]observation, len(steps))
 	for index, step := range steps {
 		if observations[index] = (observation{step.Call, step.version, step.version}); step.isChange {

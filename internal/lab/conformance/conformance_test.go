@@ -27,6 +27,7 @@ var cases = []struct {
 	{"EveryRead", testEveryRead},
 	{"ItemUpdate", testItemUpdate},
 	{"Orders", testOrders},
+	{"Receipts", testReceipts},
 	{"LargeInventory", testLargeInventory},
 	{"SessionToken", testSessionToken},
 	{"ForgedToken", testForgedToken},

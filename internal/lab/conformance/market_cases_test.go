@@ -42,3 +42,24 @@ func testOrders(h *harness) {
 	order := expectResponse(h, command{method: "GetOrder", request: &sunreachv1.GetOrderRequest{OrderId: created.Id}}, &sunreachv1.Order{})
 	expectEqual(h, "order", fmt.Sprint(order.State, " ", order.Terms.GetSide()), "cancelled ORDER_SIDE_BUY")
 }
+
+// testReceipts uses an ID that a URL's path must escape.
+func testReceipts(h *harness) {
+	player := h.createPlayer("europe", 100)
+	receiptID := "store/a+b %?" + player
+	redemption := &sunreachv1.WriteRequest{Player: player, ExternalReference: "order-1", Operation: &sunreachv1.WriteRequest_RedeemReceipt{
+		RedeemReceipt: &sunreachv1.RedeemReceipt{ReceiptId: receiptID, Reason: "store", Amounts: []*sunreachv1.Amount{{Asset: "gems", Quantity: 70}}},
+	}}
+	h.expectCommit(redemption)
+	expectEqual(h, "code of the repetition under a new key", h.runCall(command{method: "Write", request: redemption}).code, "receipt_redeemed")
+	receipt := expectResponse(h, command{method: "GetReceipt", request: &sunreachv1.GetReceiptRequest{ReceiptId: receiptID}}, &sunreachv1.Receipt{})
+	expectEqual(h, "receipt", receipt.State+" "+receipt.Player, "redeemed "+player)
+	h.expectCommit(&sunreachv1.WriteRequest{Player: player, Operation: &sunreachv1.WriteRequest_Sink{
+		Sink: &sunreachv1.Sink{Reason: "shop", Amounts: []*sunreachv1.Amount{{Asset: "gems", Quantity: 50}}},
+	}})
+	expectEqual(h, "shortfall", h.expectCommit(&sunreachv1.WriteRequest{Player: player, Operation: &sunreachv1.WriteRequest_ReverseReceipt{
+		ReverseReceipt: &sunreachv1.ReverseReceipt{ReceiptId: receiptID, Reason: "chargeback", ShortfallPolicy: sunreachv1.ShortfallPolicy_SHORTFALL_POLICY_DEBT},
+	}}).Shortfall, 50)
+	debts := expectResponse(h, command{method: "GetPlayer", request: &sunreachv1.GetPlayerRequest{Player: player}}, &sunreachv1.Player{}).Debts
+	expectEqual(h, "the player owes 50 gems", len(debts) == 1 && debts[0].Asset == "gems" && debts[0].Quantity == 50, true)
+}

@@ -134,6 +134,8 @@ const (
 	LocationClaimable
 	// LocationLeadingBid is the player's record of funds that an auction holds.
 	LocationLeadingBid
+	// LocationDebt has a negative quantity.
+	LocationDebt
 )
 
 // Holding is a stack or a unique item of one player.

@@ -2,14 +2,12 @@ package procedures
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"testing"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/clients/admin"
 )
 
 const orderFormat = `create_order {side: ORDER_SIDE_%s asset: "copper_ore" currency: "gold" quantity: %d limit_unit_price: %d %s}`
@@ -92,17 +90,7 @@ func TestOrderBook(t *testing.T) {
 	w.requireWrite("self_trade", remote, orderFormat, "SELL", 1, 10, rest)
 	w.setCut(true)
 	w.requireEqual("price", w.requireWrite("", local, orderFormat, "SELL", 40, 8, "").GetPrice(), "400")
-	w.requireNoError(admin.PollUntil(w.ctx, func() error {
-		// An attempt that precedes the detection of the cut is pending, and is rejected after the heal.
-		request := w.buildWrite(remote, orderFormat, "BUY", 1, 1, "")
-		request.WaitMs = new(uint32(0))
-		connection, err := w.running.GetAdmin().GetConnection(w.running.GetWorld().ListRegionNodes(1 - book.Region())[0].GRPCAddress)
-		w.requireNoError(err)
-		if response, err := sunreachv1.NewEconomyServiceClient(connection).Write(w.ctx, request); response.GetError().GetCode() != "region_unreachable" {
-			return errors.Join(err, fmt.Errorf("the response is {%v}, expected region_unreachable", response))
-		}
-		return nil
-	}))
+	w.waitForRefusal(remote, orderFormat, "BUY", 1, 1, "")
 	w.waitForOrder(bid.GetId(), "open 0 for 0")
 	w.setCut(false)
 	w.requireEqual("filled_quantity", w.requireWrite("", remote, "cancel_order {order_id: %d}", bid.GetId()).GetFilledQuantity(), "40")

@@ -241,6 +241,7 @@ type WriteMix struct {
 	UniqueItem   float64 `toml:"unique_item"`
 	ItemUpdate   float64 `toml:"item_update"`
 	Order        float64 `toml:"order"`
+	Receipt      float64 `toml:"receipt"`
 	Lease        float64 `toml:"lease"`
 	Freeze       float64 `toml:"freeze"`
 	Removal      float64 `toml:"removal"`
@@ -546,7 +547,7 @@ func (s *Scenario) ListHotKeyNames() []string {
 func (m WriteMix) ListWeights() []float64 {
 	return []float64{
 		m.Loot, m.Vendor, m.Transfer, m.List, m.Buy, m.Bid, m.Cancel, m.Trade, m.UniqueItem, m.Lease, m.Freeze, m.Removal,
-		m.Claim, m.Compensation, m.Switch, m.CatalogUpdate, m.DropControl, m.ItemUpdate, m.Order,
+		m.Claim, m.Compensation, m.Switch, m.CatalogUpdate, m.DropControl, m.ItemUpdate, m.Order, m.Receipt,
 	}
 }
 

@@ -23,6 +23,7 @@ type workload struct {
 	drops    []uint64
 	trades   []*knownTrade
 	orders   []knownOrder
+	receipts []*knownReceipt
 	// lastBidders is keyed by listing ID.
 	lastBidders map[uint64]*player
 	// itemVersions has the highest acknowledged version of each serial.
@@ -128,6 +129,9 @@ func (w *workload) newRequest(actor *player, request *sunreachv1.WriteRequest) *
 // gets the first ok response. That may be a duplicate's, which can execute after the original has been refused.
 func (w *workload) issueWrite(actor *player, request *sunreachv1.WriteRequest, onSuccess func(*sunreachv1.WriteResponse)) {
 	w.newRequest(actor, request)
+	if w.keyCount%4 == 0 && w.isLatestVersionKnown() {
+		request.ExternalReference = fmt.Sprint("reference-", w.keyCount)
+	}
 	reportSuccess := func(response *sunreachv1.WriteResponse) {
 		if callback := onSuccess; callback != nil && response.Outcome == sunreachv1.Outcome_OUTCOME_OK {
 			onSuccess = nil

@@ -37,7 +37,7 @@ type Report struct {
 	Catalog *catalog.Catalog `json:"-"`
 }
 
-// AssetReport is the supply of one asset. Minted minus Sunk equals the sum of the others.
+// AssetReport is the supply of one asset. Minted minus Sunk equals the sum of the next four minus Debts.
 type AssetReport struct {
 	Name      string   `json:"name"`
 	Minted    *big.Int `json:"minted"`
@@ -46,6 +46,7 @@ type AssetReport struct {
 	Claimable *big.Int `json:"claimable"`
 	Escrow    *big.Int `json:"escrow"`
 	InTransit *big.Int `json:"in_transit"`
+	Debts     *big.Int `json:"debts"`
 }
 
 // ReplicaHash is the hash of one replica's state at the cut.
@@ -153,7 +154,7 @@ func (r *Report) checkSupply(summaries []*ShardSummary) {
 	getSupply := func(asset catalog.AssetID) *AssetReport {
 		if supplies[asset] == nil {
 			supplies[asset] = &AssetReport{
-				r.Catalog.GetAssetName(asset), new(big.Int), new(big.Int), new(big.Int), new(big.Int), new(big.Int), new(big.Int),
+				r.Catalog.GetAssetName(asset), new(big.Int), new(big.Int), new(big.Int), new(big.Int), new(big.Int), new(big.Int), new(big.Int),
 			}
 		}
 		return supplies[asset]
@@ -166,6 +167,7 @@ func (r *Report) checkSupply(summaries []*ShardSummary) {
 			supply.Available.Add(supply.Available, sums.Available.ToBigInt())
 			supply.Claimable.Add(supply.Claimable, sums.Claimable.ToBigInt())
 			supply.Escrow.Add(supply.Escrow, sums.Escrow.ToBigInt())
+			supply.Debts.Add(supply.Debts, sums.Debts.ToBigInt())
 		}
 	}
 	for _, message := range r.InTransit {
@@ -175,9 +177,9 @@ func (r *Report) checkSupply(summaries []*ShardSummary) {
 	for _, asset := range slices.Sorted(maps.Keys(supplies)) {
 		supply := supplies[asset]
 		r.Assets = append(r.Assets, *supply)
-		if sumIntegers(supply.Available, supply.Claimable, supply.Escrow, supply.InTransit, supply.Sunk).Cmp(supply.Minted) != 0 {
-			r.addViolation("asset=%s: available=%s + claimable=%s + escrow=%s + in_transit=%s differs from minted=%s - sunk=%s",
-				supply.Name, supply.Available, supply.Claimable, supply.Escrow, supply.InTransit, supply.Minted, supply.Sunk)
+		if sumIntegers(supply.Available, supply.Claimable, supply.Escrow, supply.InTransit, supply.Sunk).Cmp(sumIntegers(supply.Minted, supply.Debts)) != 0 {
+			r.addViolation("asset=%s: available=%s + claimable=%s + escrow=%s + in_transit=%s differs from minted=%s - sunk=%s + debts=%s",
+				supply.Name, supply.Available, supply.Claimable, supply.Escrow, supply.InTransit, supply.Minted, supply.Sunk, supply.Debts)
 		}
 	}
 }

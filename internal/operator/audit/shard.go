@@ -65,9 +65,9 @@ type replicaAudit struct {
 
 // assetSums has the three records of one asset on one shard.
 type assetSums struct {
-	Available, Claimable, Escrow economy.Sum
-	Totals                       economy.Totals
-	ledger                       ledger.AssetTotals
+	Available, Claimable, Escrow, Debts economy.Sum
+	Totals                              economy.Totals
+	ledger                              ledger.AssetTotals
 }
 
 type itemLocation struct {
@@ -102,7 +102,7 @@ func (r *ledgerReplay) addEntry(entry *ledger.Entry) {
 	if isKeyedWrite(entry) {
 		r.lastKeyedWrite = entry.Timestamp
 	}
-	if entry.Holding != ledger.HoldingEscrow {
+	if entry.Holding != ledger.HoldingEscrow { // A debt counts as a negative available quantity.
 		r.fingerprints.add(entry.Account, FingerprintHolding(entry.Asset, entry.Serial, entry.Holding == ledger.HoldingClaimable, entry.Amount))
 	}
 }
@@ -220,6 +220,7 @@ func (s *replicaAudit) addFirstPart(part *economy.State) error {
 	s.Catalog, s.AssetCount = s.catalog.Append(nil), s.catalog.CountAssets()
 	s.addChannels(part.Inbox(), part.Outbox())
 	s.addOrders(part)
+	s.addPayments(part)
 	if peer, isHalted := part.GetHaltCause(); isHalted {
 		s.addViolation("the shard has halted, because it has lost entries that shard=%s depends on", peer)
 	}
@@ -312,7 +313,7 @@ func (s *replicaAudit) checkAssets() {
 		sums, name := s.Assets[asset], s.catalog.GetAssetName(asset)
 		counted := sumIntegers(sums.Available.ToBigInt(), sums.Claimable.ToBigInt(), sums.Escrow.ToBigInt())
 		totals := &sums.Totals
-		balance := sumIntegers(totals.Minted.ToBigInt(), totals.Received.ToBigInt())
+		balance := sumIntegers(totals.Minted.ToBigInt(), totals.Received.ToBigInt(), sums.Debts.ToBigInt())
 		if balance.Sub(balance, sumIntegers(totals.Sunk.ToBigInt(), totals.Sent.ToBigInt())); counted.Cmp(balance) != 0 {
 			s.addViolation("asset=%s: the state holds %s, but the running totals give %s", name, counted, balance)
 		}

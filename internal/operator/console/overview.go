@@ -71,6 +71,7 @@ type assetSupply struct {
 	Sunk      string `json:"sunk"`
 	Held      string `json:"held"`
 	InTransit string `json:"in_transit"`
+	Debts     string `json:"debts,omitempty"`
 }
 
 type conservationOverview struct {
@@ -174,20 +175,24 @@ func findLatestDrop(replicas []*sunreachv1.ReplicaStatus) uint64 {
 func sumSupply(replicas []*sunreachv1.ReplicaStatus, currencies []string) []assetSupply {
 	supply := []assetSupply{}
 	for _, currency := range currencies {
-		var minted, sunk, held, sent, received big.Int
+		var minted, sunk, held, debts, sent, received big.Int
 		for _, replica := range replicas {
 			for _, totals := range replica.GetTotals() {
 				if totals.GetAsset() == currency {
 					addDecimal(&minted, totals.GetMinted())
 					addDecimal(&sunk, totals.GetSunk())
 					addDecimal(&held, totals.GetHeld())
+					addDecimal(&debts, totals.GetDebts())
 					addDecimal(&sent, totals.GetSent())
 					addDecimal(&received, totals.GetReceived())
 				}
 			}
 		}
 		if minted.Sign() > 0 {
-			supply = append(supply, assetSupply{currency, minted.String(), sunk.String(), held.String(), sent.Sub(&sent, &received).String()})
+			supply = append(supply, assetSupply{Asset: currency, Minted: minted.String(), Sunk: sunk.String(), Held: held.String(), InTransit: sent.Sub(&sent, &received).String()})
+			if debts.Sign() > 0 {
+				supply[len(supply)-1].Debts = debts.String()
+			}
 		}
 	}
 	return supply

@@ -41,7 +41,7 @@ func TestOverviewCountsEachShardOnceAndReportsViolations(t *testing.T) {
 	result := buildTestOverview([]topology.ShardID{0, 1},
 		[]*sunreachv1.ReplicaStatus{newReplica(0, "leader", 1, "100000000000000000030", "30", "0", "100000000000000000000"), newReplica(1, "follower", 1, "0", "0", "10", "11")},
 		[]*sunreachv1.ReplicaStatus{newReplica(0, "follower", 1, "30", "30", "0", "0"), newReplica(1, "leader", 1, "0", "0", "20", "20")})
-	if expected := []assetSupply{{"gold", "100000000000000000030", "0", "100000000000000000020", "10"}}; !reflect.DeepEqual(result.Supply, expected) {
+	if expected := []assetSupply{{"gold", "100000000000000000030", "0", "100000000000000000020", "10", ""}}; !reflect.DeepEqual(result.Supply, expected) {
 		t.Errorf("supply = %v, expected %v", result.Supply, expected)
 	}
 	if expected := (conservationOverview{2, 2, []string{"gold on shard europe/1, node a"}}); !reflect.DeepEqual(result.Conservation, expected) || len(result.Outages) > 0 {

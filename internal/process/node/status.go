@@ -118,6 +118,9 @@ func collectTotals(inspect func(step func(*economy.State)) error, omitsBalancedI
 			Asset: assets.GetAssetName(totals.Asset), Minted: totals.Minted.String(), Sunk: totals.Sunk.String(),
 			Sent: totals.Sent.String(), Received: totals.Received.String(), Held: totals.FormatHeld(),
 		}
+		if totals.Debts != (economy.Sum{}) {
+			described[index].Debts = totals.Debts.String()
+		}
 	}
 	return described, nil
 }

@@ -33,6 +33,7 @@ var methodRoles = map[string][]Role{
 	"EconomyService/GetOrder":            everyRole,
 	"EconomyService/ListPlayerOrders":    everyRole,
 	"EconomyService/GetOrderBook":        everyRole,
+	"EconomyService/GetReceipt":          serviceRoles,
 	"EconomyService/ListPlayerBids":      everyRole,
 	"EconomyService/GetSwitches":         serviceRoles,
 	"EconomyService/ListOperatorActions": auditRoles,

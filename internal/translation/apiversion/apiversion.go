@@ -15,7 +15,7 @@ import (
 // GetMinVersion returns the first cluster version from format.OldestServing on whose binaries all know the fields that request sets.
 // It ignores the operation itself, because a node executes nothing of one that it does not know.
 func GetMinVersion(request *sunreachv1.WriteRequest) format.Version {
-	if request.GetControlVersion() != 0 || request.GetExternalReference() != "" || usesItemState(request) {
+	if request.GetControlVersion() != 0 || request.GetExternalReference() != "" || request.GetCompensate().GetShortfallPolicy() != 0 || usesItemState(request) {
 		return format.Version4
 	}
 	return format.OldestServing

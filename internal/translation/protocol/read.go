@@ -24,6 +24,8 @@ func (t *Translator) ValidateRead(request *sunreachv1.ReadRequest) (shard topolo
 	case "":
 	case routing.FieldPlayer:
 		shard, hasShard = t.Layout.GetShardMap().GetPlayerShard(t.parsePlayer(key.Field, key.Player)), true
+	case routing.FieldReceipt:
+		shard, hasShard = t.Layout.GetShardMap().GetReceiptShard(t.translateReceiptID(key.ReceiptID)), true
 	case routing.FieldBook:
 		shard, hasShard = t.Layout.GetShardMap().GetObjectShard(t.validateBookQuery(key.Book)), true
 	default:

@@ -90,6 +90,7 @@ func fillOperationResult(response *sunreachv1.WriteResponse, result *command.Res
 	response.Id, response.Deposit = result.GetCreatedID(), result.GetDeposit()
 	response.Serial, response.Price, response.ItemVersion = result.GetSerial(), result.GetPrice(), result.GetItemVersion()
 	response.FilledQuantity, response.Resting = result.GetFilledQuantity(), result.IsOrderResting()
+	response.Shortfall, response.Unredeemed = result.GetShortfall(), result.IsUnredeemed()
 	response.LeaseEpoch, response.OfferVersion = result.GetLeaseEpoch(), result.GetOfferVersion()
 	response.ConfirmationDeadline, response.SupersededBy = int64(result.GetConfirmationDeadline()), int64(result.GetSupersededBy())
 }
@@ -141,6 +142,14 @@ func BuildResultError(result *command.Result, layout topology.Layout, assets *ca
 	case code == command.CodeQuotaExceeded:
 		value = result.Value
 		parameters = fmt.Appendf(parameters, " %s=%d", result.GetQuota(), value)
+	case code == command.CodeReceiptRedeemed:
+		redeemer, isOwn := result.GetRedeemer()
+		if int(redeemer.Region) < len(layout) {
+			parameters = fmt.Appendf(parameters, " player=%s", layout.FormatPlayer(redeemer))
+		}
+		if isOwn {
+			value = 1
+		}
 	case code == command.CodeStaleLease:
 		parameters = fmt.Appendf(parameters, " current_epoch=%d", result.GetCurrentEpoch())
 	case result.GetMissingSerial() != 0:

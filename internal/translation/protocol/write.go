@@ -41,7 +41,7 @@ func (t *Translator) TranslateWrite(request *sunreachv1.WriteRequest) (*command.
 	c.Reset()
 	t.text, t.failure, t.deferredFailure, t.scope, t.uniqueMintCount = t.text[:0], nil, nil, "", 0
 	if !t.translateInventoryOperation(request) && !t.translateMarketOperation(request) &&
-		!t.translateTradeOperation(request) && !t.translateOperatorOperation(request) {
+		!t.translateTradeOperation(request) && !t.translateOperatorOperation(request) && !t.translatePaymentOperation(request) {
 		t.failField("operation", " is required: set one field such as transfer, buy or create_listing")
 	}
 	t.scope = ""
@@ -239,6 +239,9 @@ func (t *Translator) translateOperatorOperation(request *sunreachv1.WriteRequest
 		c := t.beginOperation(command.OperationCompensate)
 		c.Target = t.checkObjectID("corrected_entry_id", operation.Compensate.GetCorrectedEntryId())
 		c.IsAdditional = operation.Compensate.GetAdditional()
+		if policy := operation.Compensate.GetShortfallPolicy(); policy != sunreachv1.ShortfallPolicy_SHORTFALL_POLICY_UNSPECIFIED {
+			c.Shortfall = t.translateShortfallPolicy(policy)
+		}
 		t.translateExchange(operation.Compensate.GetSink(), operation.Compensate.GetMint(), nil, operation.Compensate.GetReason())
 	case *sunreachv1.WriteRequest_UpdateCatalog:
 		t.translateUpdateCatalog(operation.UpdateCatalog)

@@ -12,6 +12,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/prefetch"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
+	"github.com/sulvane/sunreach/internal/economy/objectid"
 )
 
 // playerCursor has the first key of a page in each list of a Player. It is zero on the first page.
@@ -97,6 +98,9 @@ func (r *Reader) fillPlayer(response *sunreachv1.Player, owner *holdings.Player,
 	if cursor == (playerCursor{}) {
 		if !r.Superseded.OmitsVersionInPageTokens {
 			position.firstVersion = value.Version
+		}
+		for _, debt := range r.Holdings.ListDebts(owner) {
+			response.Debts = append(response.Debts, r.getTemporaryFormatter().buildAmount(debt))
 		}
 		for currency, sum := range r.Holdings.HeldFunds(owner) {
 			for quantity := range sum.Portions {
@@ -212,6 +216,9 @@ func (r *Reader) buildPendingRequests(owner *holdings.Player, firstKey uint64, b
 		held, request := &r.Holds.Find(holdID).Value, r.arena.newPendingRequest()
 		request.Operation, request.TargetId, request.Held = held.Operation.String(), held.Target, r.buildHeldAmount(held)
 		request.Timestamp, request.OwnerShard = int64(held.CreatedAt), uint32(held.Decider)
+		if objectid.GetKind(held.Target) == objectid.Serial {
+			request.TargetId = 0 // Such a target stands for its shard.
+		}
 		request.OwnerRegion, requests = r.Layout[held.Decider.Region()].Name, r.arena.appendPendingRequest(requests, request)
 		budget.addRow(0)
 	})

@@ -110,6 +110,8 @@ func (r *Reader) Query(request *sunreachv1.ReadRequest) (*sunreachv1.ReadRespons
 		return r.queryOrder(query.GetOrder.GetOrderId())
 	case *sunreachv1.ReadRequest_ListPlayerOrders:
 		return r.queryPlayerOrders(query.ListPlayerOrders), nil
+	case *sunreachv1.ReadRequest_GetReceipt:
+		return r.queryReceipt(query.GetReceipt.GetReceiptId()), nil
 	case *sunreachv1.ReadRequest_GetOrderBook:
 		return r.queryOrderBook(query.GetOrderBook), nil
 	case *sunreachv1.ReadRequest_ListPlayerListings:

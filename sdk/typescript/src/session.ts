@@ -82,6 +82,7 @@ export class Session {
   readonly getOrder = this.#bind(economy.getOrder, "GET /v1/orders/{order_id}");
   readonly listPlayerOrders = this.#bind(economy.listPlayerOrders, "GET /v1/players/{player}/orders");
   readonly getOrderBook = this.#bind(economy.getOrderBook, "GET /v1/assets/{asset}/depth");
+  readonly getReceipt = this.#bind(economy.getReceipt, "GET /v1/receipts/{receipt_id}");
   readonly listAssets = this.#bind(economy.listAssets, "GET /v1/catalog");
   readonly getSwitches = this.#bind(economy.getSwitches, "GET /v1/switches");
   readonly listOperatorActions = this.#bind(economy.listOperatorActions, "GET /v1/operator-actions");

@@ -36,6 +36,9 @@ var operationTexts = map[string]string{
 	"cancel_trade":       `trade_id: 1`,
 	"create_order":       `side: ORDER_SIDE_BUY asset: "copper_ore" quantity: 5 currency: "gold" limit_unit_price: 3 duration_ms: 1000`,
 	"cancel_order":       `order_id: 1`,
+	"redeem_receipt":     `receipt_id: "store:1" reason: "store" amounts ` + gold,
+	"reverse_receipt":    `receipt_id: "store:1" reason: "chargeback" shortfall_policy: SHORTFALL_POLICY_DEBT`,
+	"claw_back":          `reason: "exploit" shortfall_policy: SHORTFALL_POLICY_PARTIAL amounts ` + gold,
 	"enter_draw":         `drop_id: 1`,
 	"reverse_drop_sale":  `drop_id: 1 serial: 1`,
 	"create_drop":        `item: "sunblade" currency: "gold" price: 3 stock_count: 2`,
@@ -90,7 +93,7 @@ func FillRequest(message protoreflect.Message, player string) {
 			message.Mutable(field).List().Append(protoreflect.ValueOfString(player))
 		case message.Descriptor().Name() == "GetOrderBookRequest" && field.Kind() == protoreflect.StringKind:
 			message.Set(field, protoreflect.ValueOfString(map[protoreflect.Name]string{"asset": "copper_ore", "currency": "gold"}[field.Name()]))
-		case field.Name() == "idempotency_key":
+		case field.Name() == "idempotency_key", field.Name() == "receipt_id":
 			message.Set(field, protoreflect.ValueOfString("key"))
 		case field.Kind() == protoreflect.Uint64Kind && (strings.HasSuffix(string(field.Name()), "_id") || field.Name() == "serial"):
 			message.Set(field, protoreflect.ValueOfUint64(1))

@@ -16,15 +16,15 @@ namespace Sunreach.V1
         public string Player { get; set; } = "";
         /// <summary>The player's version after the change. One change may have several entries.</summary>
         public ulong Version { get; set; }
-        /// <summary>"mint", "sink", "sent", "received", "returned", "listed", "unlisted", "held", "refunded", "outbid", "bought", "won", "sold", "traded", "claimed", "updated", "filled" or "operator".</summary>
+        /// <summary>"mint", "sink", "sent", "received", "returned", "listed", "unlisted", "held", "refunded", "outbid", "bought", "won", "sold", "traded", "claimed", "updated", "filled", "repaid", "notified" or "operator".</summary>
         public string Kind { get; set; } = "";
-        /// <summary>What quantity changes: "available", "claimable", or "escrow" for value that the player no longer holds, such as a fee.</summary>
+        /// <summary>What quantity changes: "available", "claimable", "escrow" for value that the player no longer holds, such as a fee, or "debt", which a negative quantity increases.</summary>
         public string Holding { get; set; } = "";
         public string Asset { get; set; } = "";
         /// <summary>Positive for a credit and negative for a debit.</summary>
         public long Quantity { get; set; }
         public ulong Serial { get; set; }
-        /// <summary>The available quantity after the change, if holding is "available" and the asset is not a unique item type.</summary>
+        /// <summary>The available quantity after the change, if holding is "available" and the asset is not a unique item type. If holding is "debt": the debt after the change.</summary>
         public long Balance { get; set; }
         /// <summary>A player token gets "operator" instead of a reason that is an operator's.</summary>
         public string Reason { get; set; } = "";

@@ -34,6 +34,7 @@ namespace Sunreach
         internal static readonly Route GetOrder = new Route(HttpMethod.Get, "/v1/orders/{order_id}", "get_order", takesToken: false);
         internal static readonly Route ListPlayerOrders = new Route(HttpMethod.Get, "/v1/players/{player}/orders", "list_player_orders", takesToken: false);
         internal static readonly Route GetOrderBook = new Route(HttpMethod.Get, "/v1/assets/{asset}/depth", "get_order_book", takesToken: false);
+        internal static readonly Route GetReceipt = new Route(HttpMethod.Get, "/v1/receipts/{receipt_id}", "get_receipt", takesToken: false);
         internal static readonly Route GetSwitches = new Route(HttpMethod.Get, "/v1/switches", "get_switches", takesToken: false);
         internal static readonly Route ListOperatorActions = new Route(HttpMethod.Get, "/v1/operator-actions", "list_operator_actions", takesToken: false);
         internal static readonly Route ListAssets = new Route(HttpMethod.Get, "/v1/catalog", null, takesToken: false);
@@ -104,6 +105,9 @@ namespace Sunreach
         /// <summary>GetOrderBook returns the best prices of an order book, with their quantities.</summary>
         public Task<OrderBook> GetOrderBookAsync(GetOrderBookRequest request, TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
             ReadAsync(Route.GetOrderBook, request, Codecs.OrderBook, timeout, cancellationToken);
+        /// <summary>GetReceipt returns who has redeemed a store's receipt, and whether it is reversed.</summary>
+        public Task<Receipt> GetReceiptAsync(GetReceiptRequest request, TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
+            ReadAsync(Route.GetReceipt, request, Codecs.Receipt, timeout, cancellationToken);
         /// <summary>GetSwitches returns the switches that are in force in each region.</summary>
         public Task<Switches> GetSwitchesAsync(GetSwitchesRequest request, TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
             ReadAsync(Route.GetSwitches, request, Codecs.Switches, timeout, cancellationToken);

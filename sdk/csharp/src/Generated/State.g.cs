@@ -79,6 +79,8 @@ namespace Sunreach.V1
         public bool ChangedSinceFirstPage { get; set; }
         /// <summary>Only with known_name_checksum: the entries that precede those in available. Each is two varints: the asset's ID minus that of the entry before, and the quantity. For an asset that the caller's catalog lacks, a zero byte, the name's length as a varint and the name come before the quantity. An ID without a name has the name "#ID".</summary>
         public byte[] PackedStacks { get; set; } = System.Array.Empty<byte>();
+        /// <summary>What the player owes, by asset. Every credit of such an asset repays it first. Only the first page has them.</summary>
+        public List<Amount> Debts { get; set; } = new List<Amount>();
         /// <summary>The player's value in bids, trades and draws, and with include_listings in listings and orders. At most 100 entries on a page.</summary>
         public List<Escrow> Escrow { get; set; } = new List<Escrow>();
         /// <summary>Covers the changes of listings that this shows. Pass it to later searches. In a batch, the ReadResponse has it.</summary>
@@ -100,6 +102,7 @@ namespace Sunreach.V1
             json.Set("next_page_token", Codecs.String, NextPageToken);
             json.Set("changed_since_first_page", Codecs.Boolean, ChangedSinceFirstPage);
             json.Set("packed_stacks", Codecs.Bytes, PackedStacks);
+            json.SetList("debts", Codecs.Amount, Debts);
             json.SetList("escrow", Codecs.Escrow, Escrow);
             json.Set("consistency_token", Codecs.String, ConsistencyToken);
         }
@@ -119,6 +122,7 @@ namespace Sunreach.V1
                 case "next_page_token": NextPageToken = Codecs.String.Decode(value); break;
                 case "changed_since_first_page": ChangedSinceFirstPage = Codecs.Boolean.Decode(value); break;
                 case "packed_stacks": PackedStacks = Codecs.Bytes.Decode(value); break;
+                case "debts": Debts = Codecs.Amount.DecodeList(value); break;
                 case "escrow": Escrow = Codecs.Escrow.DecodeList(value); break;
                 case "consistency_token": ConsistencyToken = Codecs.String.Decode(value); break;
             }

@@ -14,6 +14,16 @@ namespace Sunreach.V1
         Sell = 2,
     }
 
+    /// <summary>ShortfallPolicy says what becomes of the units that a player has neither available nor claimable.</summary>
+    public enum ShortfallPolicy
+    {
+        Unspecified = 0,
+        /// <summary>They are not taken.</summary>
+        Partial = 1,
+        /// <summary>Currencies and stackable items become a debt, which later credits repay. Unique items are not taken.</summary>
+        Debt = 2,
+    }
+
     /// <summary>DropMode says who gets a drop's fixed-price copies.</summary>
     public enum DropMode
     {
@@ -90,6 +100,8 @@ namespace Sunreach.V1
         public EnterDraw? EnterDraw { get => _operation.FieldNumber == 300 ? (EnterDraw?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 300) _operation = (300, value); } }
         public CreateOrder? CreateOrder { get => _operation.FieldNumber == 23 ? (CreateOrder?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 23) _operation = (23, value); } }
         public CancelOrder? CancelOrder { get => _operation.FieldNumber == 24 ? (CancelOrder?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 24) _operation = (24, value); } }
+        public RedeemReceipt? RedeemReceipt { get => _operation.FieldNumber == 25 ? (RedeemReceipt?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 25) _operation = (25, value); } }
+        public ReverseReceipt? ReverseReceipt { get => _operation.FieldNumber == 26 ? (ReverseReceipt?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 26) _operation = (26, value); } }
         public CreateDrop? CreateDrop { get => _operation.FieldNumber == 40 ? (CreateDrop?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 40) _operation = (40, value); } }
         public ControlDrop? ControlDrop { get => _operation.FieldNumber == 41 ? (ControlDrop?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 41) _operation = (41, value); } }
         public FreezePlayer? FreezePlayer { get => _operation.FieldNumber == 42 ? (FreezePlayer?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 42) _operation = (42, value); } }
@@ -98,6 +110,7 @@ namespace Sunreach.V1
         public Compensate? Compensate { get => _operation.FieldNumber == 45 ? (Compensate?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 45) _operation = (45, value); } }
         public UpdateCatalog? UpdateCatalog { get => _operation.FieldNumber == 46 ? (UpdateCatalog?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 46) _operation = (46, value); } }
         public ReverseDropSale? ReverseDropSale { get => _operation.FieldNumber == 301 ? (ReverseDropSale?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 301) _operation = (301, value); } }
+        public ClawBack? ClawBack { get => _operation.FieldNumber == 47 ? (ClawBack?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 47) _operation = (47, value); } }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static WriteRequest Parse(string json) => Codecs.WriteRequest.Decode(JsonParser.ParseObject(json));
@@ -134,6 +147,8 @@ namespace Sunreach.V1
             json.SetOptional("enter_draw", Codecs.EnterDraw, EnterDraw);
             json.SetOptional("create_order", Codecs.CreateOrder, CreateOrder);
             json.SetOptional("cancel_order", Codecs.CancelOrder, CancelOrder);
+            json.SetOptional("redeem_receipt", Codecs.RedeemReceipt, RedeemReceipt);
+            json.SetOptional("reverse_receipt", Codecs.ReverseReceipt, ReverseReceipt);
             json.SetOptional("create_drop", Codecs.CreateDrop, CreateDrop);
             json.SetOptional("control_drop", Codecs.ControlDrop, ControlDrop);
             json.SetOptional("freeze_player", Codecs.FreezePlayer, FreezePlayer);
@@ -142,6 +157,7 @@ namespace Sunreach.V1
             json.SetOptional("compensate", Codecs.Compensate, Compensate);
             json.SetOptional("update_catalog", Codecs.UpdateCatalog, UpdateCatalog);
             json.SetOptional("reverse_drop_sale", Codecs.ReverseDropSale, ReverseDropSale);
+            json.SetOptional("claw_back", Codecs.ClawBack, ClawBack);
         }
 
         internal override void ReadField(string name, object value)
@@ -178,6 +194,8 @@ namespace Sunreach.V1
                 case "enter_draw": EnterDraw = Codecs.EnterDraw.Decode(value); break;
                 case "create_order": CreateOrder = Codecs.CreateOrder.Decode(value); break;
                 case "cancel_order": CancelOrder = Codecs.CancelOrder.Decode(value); break;
+                case "redeem_receipt": RedeemReceipt = Codecs.RedeemReceipt.Decode(value); break;
+                case "reverse_receipt": ReverseReceipt = Codecs.ReverseReceipt.Decode(value); break;
                 case "create_drop": CreateDrop = Codecs.CreateDrop.Decode(value); break;
                 case "control_drop": ControlDrop = Codecs.ControlDrop.Decode(value); break;
                 case "freeze_player": FreezePlayer = Codecs.FreezePlayer.Decode(value); break;
@@ -186,6 +204,7 @@ namespace Sunreach.V1
                 case "compensate": Compensate = Codecs.Compensate.Decode(value); break;
                 case "update_catalog": UpdateCatalog = Codecs.UpdateCatalog.Decode(value); break;
                 case "reverse_drop_sale": ReverseDropSale = Codecs.ReverseDropSale.Decode(value); break;
+                case "claw_back": ClawBack = Codecs.ClawBack.Decode(value); break;
             }
         }
     }
@@ -231,6 +250,10 @@ namespace Sunreach.V1
         public long FilledQuantity { get; set; }
         /// <summary>The other units of create_order rest on the book. If false, their escrow has returned.</summary>
         public bool Resting { get; set; }
+        /// <summary>For a write with a shortfall_policy: the units of all its amounts that the player lacked, at most 2^63-1.</summary>
+        public long Shortfall { get; set; }
+        /// <summary>For reverse_receipt: nobody had redeemed the receipt, so nothing was taken. Now nobody can.</summary>
+        public bool Unredeemed { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static WriteResponse Parse(string json) => Codecs.WriteResponse.Decode(JsonParser.ParseObject(json));
@@ -257,6 +280,8 @@ namespace Sunreach.V1
             json.Set("item_version", Codecs.UInt64, ItemVersion);
             json.Set("filled_quantity", Codecs.Int64, FilledQuantity);
             json.Set("resting", Codecs.Boolean, Resting);
+            json.Set("shortfall", Codecs.Int64, Shortfall);
+            json.Set("unredeemed", Codecs.Boolean, Unredeemed);
         }
 
         internal override void ReadField(string name, object value)
@@ -283,6 +308,8 @@ namespace Sunreach.V1
                 case "item_version": ItemVersion = Codecs.UInt64.Decode(value); break;
                 case "filled_quantity": FilledQuantity = Codecs.Int64.Decode(value); break;
                 case "resting": Resting = Codecs.Boolean.Decode(value); break;
+                case "shortfall": Shortfall = Codecs.Int64.Decode(value); break;
+                case "unredeemed": Unredeemed = Codecs.Boolean.Decode(value); break;
             }
         }
     }
@@ -891,6 +918,93 @@ namespace Sunreach.V1
         }
     }
 
+    /// <summary>RedeemReceipt, from cluster version 4, mints what a store has sold. One receipt_id is redeemed at most once in the world, by whichever player and under whichever key. The player must exist.</summary>
+    public sealed class RedeemReceipt : Message
+    {
+        /// <summary>At most 1,024 bytes, which are compared exactly. Prefix the store's ID with the name of the store.</summary>
+        public string ReceiptId { get; set; } = "";
+        public List<Amount> Amounts { get; set; } = new List<Amount>();
+        public string Reason { get; set; } = "";
+
+        /// <summary>Parses the JSON that ToString returns.</summary>
+        public static RedeemReceipt Parse(string json) => Codecs.RedeemReceipt.Decode(JsonParser.ParseObject(json));
+
+        internal override void WriteFields(JsonObject json)
+        {
+            json.Set("receipt_id", Codecs.String, ReceiptId);
+            json.SetList("amounts", Codecs.Amount, Amounts);
+            json.Set("reason", Codecs.String, Reason);
+        }
+
+        internal override void ReadField(string name, object value)
+        {
+            switch (name)
+            {
+                case "receipt_id": ReceiptId = Codecs.String.Decode(value); break;
+                case "amounts": Amounts = Codecs.Amount.DecodeList(value); break;
+                case "reason": Reason = Codecs.String.Decode(value); break;
+            }
+        }
+    }
+
+    /// <summary>ReverseReceipt, from cluster version 4, sinks what a receipt has granted, after a refund or a chargeback. It applies to a frozen player too, and to each receipt at most once. If the receipt has not been redeemed, it never can be.</summary>
+    public sealed class ReverseReceipt : Message
+    {
+        public string ReceiptId { get; set; } = "";
+        /// <summary>Required.</summary>
+        public ShortfallPolicy ShortfallPolicy { get; set; }
+        public string Reason { get; set; } = "";
+
+        /// <summary>Parses the JSON that ToString returns.</summary>
+        public static ReverseReceipt Parse(string json) => Codecs.ReverseReceipt.Decode(JsonParser.ParseObject(json));
+
+        internal override void WriteFields(JsonObject json)
+        {
+            json.Set("receipt_id", Codecs.String, ReceiptId);
+            json.Set("shortfall_policy", Codecs.ShortfallPolicy, ShortfallPolicy);
+            json.Set("reason", Codecs.String, Reason);
+        }
+
+        internal override void ReadField(string name, object value)
+        {
+            switch (name)
+            {
+                case "receipt_id": ReceiptId = Codecs.String.Decode(value); break;
+                case "shortfall_policy": ShortfallPolicy = Codecs.ShortfallPolicy.Decode(value); break;
+                case "reason": Reason = Codecs.String.Decode(value); break;
+            }
+        }
+    }
+
+    /// <summary>ClawBack, from cluster version 4, sinks what the request's player has of amounts, available or else claimable.</summary>
+    public sealed class ClawBack : Message
+    {
+        public List<Amount> Amounts { get; set; } = new List<Amount>();
+        /// <summary>Required.</summary>
+        public ShortfallPolicy ShortfallPolicy { get; set; }
+        public string Reason { get; set; } = "";
+
+        /// <summary>Parses the JSON that ToString returns.</summary>
+        public static ClawBack Parse(string json) => Codecs.ClawBack.Decode(JsonParser.ParseObject(json));
+
+        internal override void WriteFields(JsonObject json)
+        {
+            json.SetList("amounts", Codecs.Amount, Amounts);
+            json.Set("shortfall_policy", Codecs.ShortfallPolicy, ShortfallPolicy);
+            json.Set("reason", Codecs.String, Reason);
+        }
+
+        internal override void ReadField(string name, object value)
+        {
+            switch (name)
+            {
+                case "amounts": Amounts = Codecs.Amount.DecodeList(value); break;
+                case "shortfall_policy": ShortfallPolicy = Codecs.ShortfallPolicy.Decode(value); break;
+                case "reason": Reason = Codecs.String.Decode(value); break;
+            }
+        }
+    }
+
     /// <summary>CreateDrop offers a limited number of copies of a unique item type in every region. Each copy is minted for its buyer, and its price is sunk.</summary>
     public sealed class CreateDrop : Message
     {
@@ -1135,6 +1249,8 @@ namespace Sunreach.V1
         public string Reason { get; set; } = "";
         /// <summary>Add to any earlier compensation of the entry, instead of being rejected because of it.</summary>
         public bool Additional { get; set; }
+        /// <summary>From cluster version 4. Without it, the write is rejected unless the player has all of sink.</summary>
+        public ShortfallPolicy ShortfallPolicy { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static Compensate Parse(string json) => Codecs.Compensate.Decode(JsonParser.ParseObject(json));
@@ -1146,6 +1262,7 @@ namespace Sunreach.V1
             json.SetList("mint", Codecs.Amount, Mint);
             json.Set("reason", Codecs.String, Reason);
             json.Set("additional", Codecs.Boolean, Additional);
+            json.Set("shortfall_policy", Codecs.ShortfallPolicy, ShortfallPolicy);
         }
 
         internal override void ReadField(string name, object value)
@@ -1157,6 +1274,7 @@ namespace Sunreach.V1
                 case "mint": Mint = Codecs.Amount.DecodeList(value); break;
                 case "reason": Reason = Codecs.String.Decode(value); break;
                 case "additional": Additional = Codecs.Boolean.Decode(value); break;
+                case "shortfall_policy": ShortfallPolicy = Codecs.ShortfallPolicy.Decode(value); break;
             }
         }
     }
@@ -1199,6 +1317,7 @@ namespace Sunreach
     internal static partial class Codecs
     {
         internal static readonly Codec<OrderSide> OrderSide = CreateEnumCodec((V1.OrderSide.Unspecified, "ORDER_SIDE_UNSPECIFIED"), (V1.OrderSide.Buy, "ORDER_SIDE_BUY"), (V1.OrderSide.Sell, "ORDER_SIDE_SELL"));
+        internal static readonly Codec<ShortfallPolicy> ShortfallPolicy = CreateEnumCodec((V1.ShortfallPolicy.Unspecified, "SHORTFALL_POLICY_UNSPECIFIED"), (V1.ShortfallPolicy.Partial, "SHORTFALL_POLICY_PARTIAL"), (V1.ShortfallPolicy.Debt, "SHORTFALL_POLICY_DEBT"));
         internal static readonly Codec<DropMode> DropMode = CreateEnumCodec((V1.DropMode.Unspecified, "DROP_MODE_UNSPECIFIED"), (V1.DropMode.FirstCome, "DROP_MODE_FIRST_COME"), (V1.DropMode.Draw, "DROP_MODE_DRAW"));
         internal static readonly Codec<DropAction> DropAction = CreateEnumCodec((V1.DropAction.Unspecified, "DROP_ACTION_UNSPECIFIED"), (V1.DropAction.Pause, "DROP_ACTION_PAUSE"), (V1.DropAction.Resume, "DROP_ACTION_RESUME"), (V1.DropAction.Reschedule, "DROP_ACTION_RESCHEDULE"), (V1.DropAction.Close, "DROP_ACTION_CLOSE"), (V1.DropAction.Cancel, "DROP_ACTION_CANCEL"));
         internal static readonly Codec<Feature> Feature = CreateEnumCodec((V1.Feature.Unspecified, "FEATURE_UNSPECIFIED"), (V1.Feature.Trading, "FEATURE_TRADING"), (V1.Feature.Transfers, "FEATURE_TRANSFERS"), (V1.Feature.MintReason, "FEATURE_MINT_REASON"));
@@ -1227,6 +1346,9 @@ namespace Sunreach
         internal static readonly Codec<CancelTrade> CancelTrade = CreateMessageCodec(() => new CancelTrade());
         internal static readonly Codec<CreateOrder> CreateOrder = CreateMessageCodec(() => new CreateOrder());
         internal static readonly Codec<CancelOrder> CancelOrder = CreateMessageCodec(() => new CancelOrder());
+        internal static readonly Codec<RedeemReceipt> RedeemReceipt = CreateMessageCodec(() => new RedeemReceipt());
+        internal static readonly Codec<ReverseReceipt> ReverseReceipt = CreateMessageCodec(() => new ReverseReceipt());
+        internal static readonly Codec<ClawBack> ClawBack = CreateMessageCodec(() => new ClawBack());
         internal static readonly Codec<CreateDrop> CreateDrop = CreateMessageCodec(() => new CreateDrop());
         internal static readonly Codec<ReverseDropSale> ReverseDropSale = CreateMessageCodec(() => new ReverseDropSale());
         internal static readonly Codec<RegionWeight> RegionWeight = CreateMessageCodec(() => new RegionWeight());

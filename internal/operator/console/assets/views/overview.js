@@ -58,6 +58,7 @@ function SupplyPanel({ history }) {
     createColumn("Minted", "minted"),
     createColumn("Sunk", "sunk"),
     createColumn("Held", "held"),
+    ...(supply.some((currency) => currency.debts) ? [createColumn("Debts", "debts")] : []),
     missingShards ? { title: "In transit", isNumeric: true, render: () => "unknown" } : createColumn("In transit", "in_transit"),
   ];
   const placeholder = missingShards ? "The shards that serve have minted nothing." : "Nothing has been minted.";
@@ -68,7 +69,7 @@ function SupplyPanel({ history }) {
       <${Table} columns=${columns} rows=${supply} placeholder=${placeholder} />
       ${supply.length > 0 && !missingShards && renderSparkline("ok", chartedValues)}
       ${renderProblemList(conservation.violations)}
-      ${renderNote("Each shard checks held = minted − sunk + received − sent for every asset.")}
+      ${renderNote("Each shard checks held − debts = minted − sunk + received − sent for every asset.")}
     <//>`;
 }
 

@@ -56,7 +56,7 @@ function renderEntries(entries, assets, isPlayerShown) {
     {
       title: "Balance",
       isNumeric: true,
-      render: (entry) => entry.holding === "available" && !entry.serial && formatInteger(entry.balance),
+      render: (entry) => ["available", "debt"].includes(entry.holding) && !entry.serial && formatInteger(entry.balance),
     },
   ];
   return html`<${Table} columns=${columns.filter(Boolean)} rows=${entries} placeholder="No entries." getKey=${(entry) => entry.id} />`;
@@ -65,6 +65,7 @@ function renderEntries(entries, assets, isPlayerShown) {
 function renderInventory(state, assets) {
   const listRows = (status, tone, amounts = []) => amounts.map((amount) => ({ amount, badge: renderBadge(tone, status) }));
   const rows = [
+    ...listRows("debt", "error", state.debts),
     ...listRows("held", "info", state.held),
     ...(state.escrow ?? [])
       .filter(({ location }) => !HELD_LOCATIONS.includes(location))
@@ -73,7 +74,11 @@ function renderInventory(state, assets) {
     ...listRows("available", "muted", state.available),
   ];
   const renderPending = (request) =>
-    renderNote(`Pending ${request.operation} on `, renderIdentifier(request.target_id), `, waiting for ${request.owner_region}`);
+    renderNote(
+      `Pending ${request.operation}`,
+      request.target_id && [" on ", renderIdentifier(request.target_id)],
+      `, waiting for ${request.owner_region}`,
+    );
   const columns = [
     { title: "Asset", render: (row) => renderAmount(row.amount, assets) },
     { title: "Status", render: (row) => row.badge },

@@ -49,15 +49,15 @@ export type LedgerEntry = Message<"sunreach.v1.LedgerEntry"> & {
   /**
    * "mint", "sink", "sent", "received", "returned", "listed", "unlisted",
    * "held", "refunded", "outbid", "bought", "won", "sold", "traded", "claimed",
-   * "updated", "filled" or "operator".
+   * "updated", "filled", "repaid", "notified" or "operator".
    *
    * @generated from field: string kind = 5;
    */
   kind: string;
 
   /**
-   * What quantity changes: "available", "claimable", or "escrow" for value that
-   * the player no longer holds, such as a fee.
+   * What quantity changes: "available", "claimable", "escrow" for value that the player
+   * no longer holds, such as a fee, or "debt", which a negative quantity increases.
    *
    * @generated from field: string holding = 6;
    */
@@ -82,7 +82,7 @@ export type LedgerEntry = Message<"sunreach.v1.LedgerEntry"> & {
 
   /**
    * The available quantity after the change, if holding is "available" and the
-   * asset is not a unique item type.
+   * asset is not a unique item type. If holding is "debt": the debt after the change.
    *
    * @generated from field: int64 balance = 10;
    */

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file sunreach/v1/write.proto.
  */
 export const file_sunreach_v1_write: GenFile = /*@__PURE__*/
-  fileDesc("ChdzdW5yZWFjaC92MS93cml0ZS5wcm90bxILc3VucmVhY2gudjEi/wwKDFdyaXRlUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSFwoPaWRlbXBvdGVuY3lfa2V5GAIgASgJEh0KEGV4cGVjdGVkX3ZlcnNpb24YAyABKARIAYgBARITCgtsZWFzZV9lcG9jaBgEIAEoBBIUCgd3YWl0X21zGAUgASgNSAKIAQESEgoJbm90X2FmdGVyGJADIAEoAxIYCg9jb250cm9sX3ZlcnNpb24YkQMgASgDEg0KBGJ1bGsYkgMgASgIEhsKEmV4dGVybmFsX3JlZmVyZW5jZRiTAyABKAkSKQoIdHJhbnNmZXIYBiABKAsyFS5zdW5yZWFjaC52MS5UcmFuc2ZlckgAEikKCGV4Y2hhbmdlGAcgASgLMhUuc3VucmVhY2gudjEuRXhjaGFuZ2VIABIhCgRtaW50GAggASgLMhEuc3VucmVhY2gudjEuTWludEgAEiEKBHNpbmsYCSABKAsyES5zdW5yZWFjaC52MS5TaW5rSAASNAoOY3JlYXRlX2xpc3RpbmcYCiABKAsyGi5zdW5yZWFjaC52MS5DcmVhdGVMaXN0aW5nSAASNAoOY2FuY2VsX2xpc3RpbmcYCyABKAsyGi5zdW5yZWFjaC52MS5DYW5jZWxMaXN0aW5nSAASHwoDYnV5GAwgASgLMhAuc3VucmVhY2gudjEuQnV5SAASHwoDYmlkGA0gASgLMhAuc3VucmVhY2gudjEuQmlkSAASKAoIYnV5X2Ryb3AYDiABKAsyFC5zdW5yZWFjaC52MS5CdXlEcm9wSAASMgoNY3JlYXRlX3BsYXllchgPIAEoCzIZLnN1bnJlYWNoLnYxLkNyZWF0ZVBsYXllckgAEjgKEGNsYWltX2RlbGl2ZXJpZXMYECABKAsyHC5zdW5yZWFjaC52MS5DbGFpbURlbGl2ZXJpZXNIABIyCg1hY3F1aXJlX2xlYXNlGBEgASgLMhkuc3VucmVhY2gudjEuQWNxdWlyZUxlYXNlSAASLAoKb3Blbl90cmFkZRgSIAEoCzIWLnN1bnJlYWNoLnYxLk9wZW5UcmFkZUgAEi4KC29mZmVyX3RyYWRlGBMgASgLMhcuc3VucmVhY2gudjEuT2ZmZXJUcmFkZUgAEjIKDWNvbmZpcm1fdHJhZGUYFCABKAsyGS5zdW5yZWFjaC52MS5Db25maXJtVHJhZGVIABIwCgxjYW5jZWxfdHJhZGUYFSABKAsyGC5zdW5yZWFjaC52MS5DYW5jZWxUcmFkZUgAEi4KC2FiYW5kb25fa2V5GBYgASgLMhcuc3VucmVhY2gudjEuQWJhbmRvbktleUgAEjwKEmRpc2NhcmRfZGVsaXZlcmllcxhkIAEoCzIeLnN1bnJlYWNoLnYxLkRpc2NhcmREZWxpdmVyaWVzSAASLQoKZW50ZXJfZHJhdxisAiABKAsyFi5zdW5yZWFjaC52MS5FbnRlckRyYXdIABIwCgxjcmVhdGVfb3JkZXIYFyABKAsyGC5zdW5yZWFjaC52MS5DcmVhdGVPcmRlckgAEjAKDGNhbmNlbF9vcmRlchgYIAEoCzIYLnN1bnJlYWNoLnYxLkNhbmNlbE9yZGVySAASLgoLY3JlYXRlX2Ryb3AYKCABKAsyFy5zdW5yZWFjaC52MS5DcmVhdGVEcm9wSAASMAoMY29udHJvbF9kcm9wGCkgASgLMhguc3VucmVhY2gudjEuQ29udHJvbERyb3BIABIyCg1mcmVlemVfcGxheWVyGCogASgLMhkuc3VucmVhY2gudjEuRnJlZXplUGxheWVySAASNAoOcmVtb3ZlX2xpc3RpbmcYKyABKAsyGi5zdW5yZWFjaC52MS5SZW1vdmVMaXN0aW5nSAASLAoKc2V0X3N3aXRjaBgsIAEoCzIWLnN1bnJlYWNoLnYxLlNldFN3aXRjaEgAEi0KCmNvbXBlbnNhdGUYLSABKAsyFy5zdW5yZWFjaC52MS5Db21wZW5zYXRlSAASNAoOdXBkYXRlX2NhdGFsb2cYLiABKAsyGi5zdW5yZWFjaC52MS5VcGRhdGVDYXRhbG9nSAASOgoRcmV2ZXJzZV9kcm9wX3NhbGUYrQIgASgLMhwuc3VucmVhY2gudjEuUmV2ZXJzZURyb3BTYWxlSABCCwoJb3BlcmF0aW9uQhMKEV9leHBlY3RlZF92ZXJzaW9uQgoKCF93YWl0X21zIuEDCg1Xcml0ZVJlc3BvbnNlEiUKB291dGNvbWUYASABKA4yFC5zdW5yZWFjaC52MS5PdXRjb21lEiEKBWVycm9yGAIgASgLMhIuc3VucmVhY2gudjEuRXJyb3ISDwoHdmVyc2lvbhgDIAEoBBIRCgl0aW1lc3RhbXAYBCABKAMSFgoOdGltZXN0YW1wX2xlYWQYRiABKAMSCgoCaWQYBSABKAQSDgoGc2VyaWFsGAYgASgEEg0KBXByaWNlGAcgASgDEhMKC2xlYXNlX2Vwb2NoGAggASgEEhkKEWNvbnNpc3RlbmN5X3Rva2VuGAkgASgJEhUKDW9mZmVyX3ZlcnNpb24YCiABKAQSDwoHZGVwb3NpdBgLIAEoAxIYChByZWplY3RlZF9ieV9mYWN0GAwgASgIEhwKE3VuY29uZmlybWVkX3JlZ2lvbnMYyAEgAygJEh4KFWNvbmZpcm1hdGlvbl9kZWFkbGluZRjJASABKAMSFwoOZHJvcF9hbm5vdW5jZWQYrAIgASgIEhYKDXN1cGVyc2VkZWRfYnkYygEgASgDEhQKDGl0ZW1fdmVyc2lvbhgNIAEoBBIXCg9maWxsZWRfcXVhbnRpdHkYDiABKAMSDwoHcmVzdGluZxgPIAEoCCIrCgpBYmFuZG9uS2V5Eh0KFWluY2x1ZGVfcGxheWVyX3dyaXRlcxgBIAEoCCIOCgxDcmVhdGVQbGF5ZXIiPAoETWludBIkCgdhbW91bnRzGAEgAygLMhMuc3VucmVhY2gudjEuQW1vdW50Eg4KBnJlYXNvbhgCIAEoCSI8CgRTaW5rEiQKB2Ftb3VudHMYASADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSDgoGcmVhc29uGAIgASgJIokBCghFeGNoYW5nZRIhCgRzaW5rGAEgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EiEKBG1pbnQYAiADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSDgoGcmVhc29uGAMgASgJEicKBnVwZGF0ZRgEIAMoCzIXLnN1bnJlYWNoLnYxLkl0ZW1VcGRhdGUitAIKCkl0ZW1VcGRhdGUSDgoGc2VyaWFsGAEgASgEEiIKFWV4cGVjdGVkX2l0ZW1fdmVyc2lvbhgCIAEoBEgAiAEBEhcKCmF0dHJpYnV0ZXMYAyABKAlIAYgBARI7Cgpwcm9wZXJ0aWVzGAQgAygLMicuc3VucmVhY2gudjEuSXRlbVVwZGF0ZS5Qcm9wZXJ0aWVzRW50cnkSGgoScmVtb3ZlZF9wcm9wZXJ0aWVzGAUgAygJEhYKCXNvdWxib3VuZBgGIAEoCEgCiAEBGjEKD1Byb3BlcnRpZXNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBQhgKFl9leHBlY3RlZF9pdGVtX3ZlcnNpb25CDQoLX2F0dHJpYnV0ZXNCDAoKX3NvdWxib3VuZCJDCghUcmFuc2ZlchIRCglyZWNpcGllbnQYASABKAkSJAoHYW1vdW50cxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudCKZAQoNQ3JlYXRlTGlzdGluZxIhCgRpdGVtGAEgASgLMhMuc3VucmVhY2gudjEuQW1vdW50EhAKCGN1cnJlbmN5GAIgASgJEhIKCnVuaXRfcHJpY2UYAyABKAMSKgoHYXVjdGlvbhgEIAEoCzIZLnN1bnJlYWNoLnYxLkF1Y3Rpb25UZXJtcxITCgtkdXJhdGlvbl9tcxgFIAEoBCKYAQoMQXVjdGlvblRlcm1zEhQKDHN0YXJ0aW5nX2JpZBgBIAEoAxIVCg1taW5faW5jcmVtZW50GAIgASgDEhQKDGJ1eW91dF9wcmljZRgDIAEoAxIVCg1yZXNlcnZlX3ByaWNlGAQgASgDEhQKDGV4dGVuc2lvbl9tcxgFIAEoBBIYChBtYXhfZXh0ZW5zaW9uX21zGAYgASgEIiMKDUNhbmNlbExpc3RpbmcSEgoKbGlzdGluZ19pZBgBIAEoBCJVCgNCdXkSEgoKbGlzdGluZ19pZBgBIAEoBBIQCghxdWFudGl0eRgCIAEoAxIQCghjdXJyZW5jeRgDIAEoCRIWCg5tYXhfdW5pdF9wcmljZRgEIAEoAyI7CgNCaWQSEgoKbGlzdGluZ19pZBgBIAEoBBIQCghjdXJyZW5jeRgCIAEoCRIOCgZhbW91bnQYAyABKAMiGgoHQnV5RHJvcBIPCgdkcm9wX2lkGAEgASgEIhwKCUVudGVyRHJhdxIPCgdkcm9wX2lkGAEgASgEIjcKD0NsYWltRGVsaXZlcmllcxIkCgdhbW91bnRzGGQgAygLMhMuc3VucmVhY2gudjEuQW1vdW50IjkKEURpc2NhcmREZWxpdmVyaWVzEiQKB2Ftb3VudHMYASADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQiDgoMQWNxdWlyZUxlYXNlIlwKCU9wZW5UcmFkZRIUCgxjb3VudGVycGFydHkYASABKAkSJAoHYW1vdW50cxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBITCgtkdXJhdGlvbl9tcxgDIAEoBCJECgpPZmZlclRyYWRlEhAKCHRyYWRlX2lkGAEgASgEEiQKB2Ftb3VudHMYAiADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQiNwoMQ29uZmlybVRyYWRlEhAKCHRyYWRlX2lkGAEgASgEEhUKDW9mZmVyX3ZlcnNpb24YAiABKAQiHwoLQ2FuY2VsVHJhZGUSEAoIdHJhZGVfaWQYASABKAQiqgEKC0NyZWF0ZU9yZGVyEiQKBHNpZGUYASABKA4yFi5zdW5yZWFjaC52MS5PcmRlclNpZGUSDQoFYXNzZXQYAiABKAkSEAoIcXVhbnRpdHkYAyABKAMSEAoIY3VycmVuY3kYBCABKAkSGAoQbGltaXRfdW5pdF9wcmljZRgFIAEoAxITCgtkdXJhdGlvbl9tcxgGIAEoBBITCgthbGxfb3Jfbm9uZRgHIAEoCCIfCgtDYW5jZWxPcmRlchIQCghvcmRlcl9pZBgBIAEoBCLEAwoKQ3JlYXRlRHJvcBIMCgRpdGVtGAEgASgJEhAKCGN1cnJlbmN5GAIgASgJEg0KBXByaWNlGAMgASgDEhMKC3N0b2NrX2NvdW50GAQgASgNEhQKDHBsYXllcl9saW1pdBgFIAEoDRIQCghvcGVuc19hdBgGIAEoAxIxCg5yZWdpb25fd2VpZ2h0cxgHIAMoCzIZLnN1bnJlYWNoLnYxLlJlZ2lvbldlaWdodBIaChJidWNrZXRzX3Blcl9yZWdpb24YCCABKA0SFQoNYXVjdGlvbl9jb3VudBgJIAEoDRIqCgdhdWN0aW9uGAogASgLMhkuc3VucmVhY2gudjEuQXVjdGlvblRlcm1zEhsKE2F1Y3Rpb25fZHVyYXRpb25fbXMYCyABKAQSFQoMYW5ub3VuY2VzX2F0GKwCIAEoAxIkCgRtb2RlGK0CIAEoDjIVLnN1bnJlYWNoLnYxLkRyb3BNb2RlEhoKEWVudHJ5X2R1cmF0aW9uX21zGK4CIAEoBBIaChFlbGlnaWJpbGl0eV9hc3NldBivAiABKAkSEAoHcmVnaW9ucxiwAiADKAkSFAoLbGltaXRfZ3JvdXAYsQIgASgJIjIKD1JldmVyc2VEcm9wU2FsZRIPCgdkcm9wX2lkGAEgASgEEg4KBnNlcmlhbBgCIAEoBCIuCgxSZWdpb25XZWlnaHQSDgoGcmVnaW9uGAEgASgJEg4KBndlaWdodBgCIAEoDSJZCgtDb250cm9sRHJvcBIPCgdkcm9wX2lkGAEgASgEEicKBmFjdGlvbhgCIAEoDjIXLnN1bnJlYWNoLnYxLkRyb3BBY3Rpb24SEAoIb3BlbnNfYXQYAyABKAMiHgoMRnJlZXplUGxheWVyEg4KBmZyb3plbhgBIAEoCCIjCg1SZW1vdmVMaXN0aW5nEhIKCmxpc3RpbmdfaWQYASABKAQiUwoJU2V0U3dpdGNoEiUKB2ZlYXR1cmUYASABKA4yFC5zdW5yZWFjaC52MS5GZWF0dXJlEg4KBnJlYXNvbhgCIAEoCRIPCgdlbmFibGVkGAMgASgIIpMBCgpDb21wZW5zYXRlEhoKEmNvcnJlY3RlZF9lbnRyeV9pZBgBIAEoBBIhCgRzaW5rGAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EiEKBG1pbnQYAyADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSDgoGcmVhc29uGAQgASgJEhMKCmFkZGl0aW9uYWwYyAEgASgIIlUKDVVwZGF0ZUNhdGFsb2cSFAoMY2F0YWxvZ190b21sGAEgASgJEhcKD2NvbmZpcm1fcHJ1bmluZxgCIAEoCBIVCg1tZXJnZWRfc2hhMjU2GAMgASgJKlAKCU9yZGVyU2lkZRIaChZPUkRFUl9TSURFX1VOU1BFQ0lGSUVEEAASEgoOT1JERVJfU0lERV9CVVkQARITCg9PUkRFUl9TSURFX1NFTEwQAipTCghEcm9wTW9kZRIZChVEUk9QX01PREVfVU5TUEVDSUZJRUQQABIYChREUk9QX01PREVfRklSU1RfQ09NRRABEhIKDkRST1BfTU9ERV9EUkFXEAIqowEKCkRyb3BBY3Rpb24SGwoXRFJPUF9BQ1RJT05fVU5TUEVDSUZJRUQQABIVChFEUk9QX0FDVElPTl9QQVVTRRABEhYKEkRST1BfQUNUSU9OX1JFU1VNRRACEhoKFkRST1BfQUNUSU9OX1JFU0NIRURVTEUQAxIVChFEUk9QX0FDVElPTl9DTE9TRRAEEhYKEkRST1BfQUNUSU9OX0NBTkNFTBAFKmcKB0ZlYXR1cmUSFwoTRkVBVFVSRV9VTlNQRUNJRklFRBAAEhMKD0ZFQVRVUkVfVFJBRElORxABEhUKEUZFQVRVUkVfVFJBTlNGRVJTEAISFwoTRkVBVFVSRV9NSU5UX1JFQVNPThADQjhaNmdpdGh1Yi5jb20vc3VsdmFuZS9zdW5yZWFjaC9hcGkvc3VucmVhY2gvdjE7c3VucmVhY2h2MWIGcHJvdG8z", [file_sunreach_v1_common]);
+  fileDesc("ChdzdW5yZWFjaC92MS93cml0ZS5wcm90bxILc3VucmVhY2gudjEimQ4KDFdyaXRlUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSFwoPaWRlbXBvdGVuY3lfa2V5GAIgASgJEh0KEGV4cGVjdGVkX3ZlcnNpb24YAyABKARIAYgBARITCgtsZWFzZV9lcG9jaBgEIAEoBBIUCgd3YWl0X21zGAUgASgNSAKIAQESEgoJbm90X2FmdGVyGJADIAEoAxIYCg9jb250cm9sX3ZlcnNpb24YkQMgASgDEg0KBGJ1bGsYkgMgASgIEhsKEmV4dGVybmFsX3JlZmVyZW5jZRiTAyABKAkSKQoIdHJhbnNmZXIYBiABKAsyFS5zdW5yZWFjaC52MS5UcmFuc2ZlckgAEikKCGV4Y2hhbmdlGAcgASgLMhUuc3VucmVhY2gudjEuRXhjaGFuZ2VIABIhCgRtaW50GAggASgLMhEuc3VucmVhY2gudjEuTWludEgAEiEKBHNpbmsYCSABKAsyES5zdW5yZWFjaC52MS5TaW5rSAASNAoOY3JlYXRlX2xpc3RpbmcYCiABKAsyGi5zdW5yZWFjaC52MS5DcmVhdGVMaXN0aW5nSAASNAoOY2FuY2VsX2xpc3RpbmcYCyABKAsyGi5zdW5yZWFjaC52MS5DYW5jZWxMaXN0aW5nSAASHwoDYnV5GAwgASgLMhAuc3VucmVhY2gudjEuQnV5SAASHwoDYmlkGA0gASgLMhAuc3VucmVhY2gudjEuQmlkSAASKAoIYnV5X2Ryb3AYDiABKAsyFC5zdW5yZWFjaC52MS5CdXlEcm9wSAASMgoNY3JlYXRlX3BsYXllchgPIAEoCzIZLnN1bnJlYWNoLnYxLkNyZWF0ZVBsYXllckgAEjgKEGNsYWltX2RlbGl2ZXJpZXMYECABKAsyHC5zdW5yZWFjaC52MS5DbGFpbURlbGl2ZXJpZXNIABIyCg1hY3F1aXJlX2xlYXNlGBEgASgLMhkuc3VucmVhY2gudjEuQWNxdWlyZUxlYXNlSAASLAoKb3Blbl90cmFkZRgSIAEoCzIWLnN1bnJlYWNoLnYxLk9wZW5UcmFkZUgAEi4KC29mZmVyX3RyYWRlGBMgASgLMhcuc3VucmVhY2gudjEuT2ZmZXJUcmFkZUgAEjIKDWNvbmZpcm1fdHJhZGUYFCABKAsyGS5zdW5yZWFjaC52MS5Db25maXJtVHJhZGVIABIwCgxjYW5jZWxfdHJhZGUYFSABKAsyGC5zdW5yZWFjaC52MS5DYW5jZWxUcmFkZUgAEi4KC2FiYW5kb25fa2V5GBYgASgLMhcuc3VucmVhY2gudjEuQWJhbmRvbktleUgAEjwKEmRpc2NhcmRfZGVsaXZlcmllcxhkIAEoCzIeLnN1bnJlYWNoLnYxLkRpc2NhcmREZWxpdmVyaWVzSAASLQoKZW50ZXJfZHJhdxisAiABKAsyFi5zdW5yZWFjaC52MS5FbnRlckRyYXdIABIwCgxjcmVhdGVfb3JkZXIYFyABKAsyGC5zdW5yZWFjaC52MS5DcmVhdGVPcmRlckgAEjAKDGNhbmNlbF9vcmRlchgYIAEoCzIYLnN1bnJlYWNoLnYxLkNhbmNlbE9yZGVySAASNAoOcmVkZWVtX3JlY2VpcHQYGSABKAsyGi5zdW5yZWFjaC52MS5SZWRlZW1SZWNlaXB0SAASNgoPcmV2ZXJzZV9yZWNlaXB0GBogASgLMhsuc3VucmVhY2gudjEuUmV2ZXJzZVJlY2VpcHRIABIuCgtjcmVhdGVfZHJvcBgoIAEoCzIXLnN1bnJlYWNoLnYxLkNyZWF0ZURyb3BIABIwCgxjb250cm9sX2Ryb3AYKSABKAsyGC5zdW5yZWFjaC52MS5Db250cm9sRHJvcEgAEjIKDWZyZWV6ZV9wbGF5ZXIYKiABKAsyGS5zdW5yZWFjaC52MS5GcmVlemVQbGF5ZXJIABI0Cg5yZW1vdmVfbGlzdGluZxgrIAEoCzIaLnN1bnJlYWNoLnYxLlJlbW92ZUxpc3RpbmdIABIsCgpzZXRfc3dpdGNoGCwgASgLMhYuc3VucmVhY2gudjEuU2V0U3dpdGNoSAASLQoKY29tcGVuc2F0ZRgtIAEoCzIXLnN1bnJlYWNoLnYxLkNvbXBlbnNhdGVIABI0Cg51cGRhdGVfY2F0YWxvZxguIAEoCzIaLnN1bnJlYWNoLnYxLlVwZGF0ZUNhdGFsb2dIABI6ChFyZXZlcnNlX2Ryb3Bfc2FsZRitAiABKAsyHC5zdW5yZWFjaC52MS5SZXZlcnNlRHJvcFNhbGVIABIqCgljbGF3X2JhY2sYLyABKAsyFS5zdW5yZWFjaC52MS5DbGF3QmFja0gAQgsKCW9wZXJhdGlvbkITChFfZXhwZWN0ZWRfdmVyc2lvbkIKCghfd2FpdF9tcyKIBAoNV3JpdGVSZXNwb25zZRIlCgdvdXRjb21lGAEgASgOMhQuc3VucmVhY2gudjEuT3V0Y29tZRIhCgVlcnJvchgCIAEoCzISLnN1bnJlYWNoLnYxLkVycm9yEg8KB3ZlcnNpb24YAyABKAQSEQoJdGltZXN0YW1wGAQgASgDEhYKDnRpbWVzdGFtcF9sZWFkGEYgASgDEgoKAmlkGAUgASgEEg4KBnNlcmlhbBgGIAEoBBINCgVwcmljZRgHIAEoAxITCgtsZWFzZV9lcG9jaBgIIAEoBBIZChFjb25zaXN0ZW5jeV90b2tlbhgJIAEoCRIVCg1vZmZlcl92ZXJzaW9uGAogASgEEg8KB2RlcG9zaXQYCyABKAMSGAoQcmVqZWN0ZWRfYnlfZmFjdBgMIAEoCBIcChN1bmNvbmZpcm1lZF9yZWdpb25zGMgBIAMoCRIeChVjb25maXJtYXRpb25fZGVhZGxpbmUYyQEgASgDEhcKDmRyb3BfYW5ub3VuY2VkGKwCIAEoCBIWCg1zdXBlcnNlZGVkX2J5GMoBIAEoAxIUCgxpdGVtX3ZlcnNpb24YDSABKAQSFwoPZmlsbGVkX3F1YW50aXR5GA4gASgDEg8KB3Jlc3RpbmcYDyABKAgSEQoJc2hvcnRmYWxsGBAgASgDEhIKCnVucmVkZWVtZWQYESABKAgiKwoKQWJhbmRvbktleRIdChVpbmNsdWRlX3BsYXllcl93cml0ZXMYASABKAgiDgoMQ3JlYXRlUGxheWVyIjwKBE1pbnQSJAoHYW1vdW50cxgBIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIOCgZyZWFzb24YAiABKAkiPAoEU2luaxIkCgdhbW91bnRzGAEgAygLMhMuc3VucmVhY2gudjEuQW1vdW50Eg4KBnJlYXNvbhgCIAEoCSKJAQoIRXhjaGFuZ2USIQoEc2luaxgBIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIhCgRtaW50GAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50Eg4KBnJlYXNvbhgDIAEoCRInCgZ1cGRhdGUYBCADKAsyFy5zdW5yZWFjaC52MS5JdGVtVXBkYXRlIrQCCgpJdGVtVXBkYXRlEg4KBnNlcmlhbBgBIAEoBBIiChVleHBlY3RlZF9pdGVtX3ZlcnNpb24YAiABKARIAIgBARIXCgphdHRyaWJ1dGVzGAMgASgJSAGIAQESOwoKcHJvcGVydGllcxgEIAMoCzInLnN1bnJlYWNoLnYxLkl0ZW1VcGRhdGUuUHJvcGVydGllc0VudHJ5EhoKEnJlbW92ZWRfcHJvcGVydGllcxgFIAMoCRIWCglzb3VsYm91bmQYBiABKAhIAogBARoxCg9Qcm9wZXJ0aWVzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgDOgI4AUIYChZfZXhwZWN0ZWRfaXRlbV92ZXJzaW9uQg0KC19hdHRyaWJ1dGVzQgwKCl9zb3VsYm91bmQiQwoIVHJhbnNmZXISEQoJcmVjaXBpZW50GAEgASgJEiQKB2Ftb3VudHMYAiADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQimQEKDUNyZWF0ZUxpc3RpbmcSIQoEaXRlbRgBIAEoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIQCghjdXJyZW5jeRgCIAEoCRISCgp1bml0X3ByaWNlGAMgASgDEioKB2F1Y3Rpb24YBCABKAsyGS5zdW5yZWFjaC52MS5BdWN0aW9uVGVybXMSEwoLZHVyYXRpb25fbXMYBSABKAQimAEKDEF1Y3Rpb25UZXJtcxIUCgxzdGFydGluZ19iaWQYASABKAMSFQoNbWluX2luY3JlbWVudBgCIAEoAxIUCgxidXlvdXRfcHJpY2UYAyABKAMSFQoNcmVzZXJ2ZV9wcmljZRgEIAEoAxIUCgxleHRlbnNpb25fbXMYBSABKAQSGAoQbWF4X2V4dGVuc2lvbl9tcxgGIAEoBCIjCg1DYW5jZWxMaXN0aW5nEhIKCmxpc3RpbmdfaWQYASABKAQiVQoDQnV5EhIKCmxpc3RpbmdfaWQYASABKAQSEAoIcXVhbnRpdHkYAiABKAMSEAoIY3VycmVuY3kYAyABKAkSFgoObWF4X3VuaXRfcHJpY2UYBCABKAMiOwoDQmlkEhIKCmxpc3RpbmdfaWQYASABKAQSEAoIY3VycmVuY3kYAiABKAkSDgoGYW1vdW50GAMgASgDIhoKB0J1eURyb3ASDwoHZHJvcF9pZBgBIAEoBCIcCglFbnRlckRyYXcSDwoHZHJvcF9pZBgBIAEoBCI3Cg9DbGFpbURlbGl2ZXJpZXMSJAoHYW1vdW50cxhkIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudCI5ChFEaXNjYXJkRGVsaXZlcmllcxIkCgdhbW91bnRzGAEgAygLMhMuc3VucmVhY2gudjEuQW1vdW50Ig4KDEFjcXVpcmVMZWFzZSJcCglPcGVuVHJhZGUSFAoMY291bnRlcnBhcnR5GAEgASgJEiQKB2Ftb3VudHMYAiADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSEwoLZHVyYXRpb25fbXMYAyABKAQiRAoKT2ZmZXJUcmFkZRIQCgh0cmFkZV9pZBgBIAEoBBIkCgdhbW91bnRzGAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50IjcKDENvbmZpcm1UcmFkZRIQCgh0cmFkZV9pZBgBIAEoBBIVCg1vZmZlcl92ZXJzaW9uGAIgASgEIh8KC0NhbmNlbFRyYWRlEhAKCHRyYWRlX2lkGAEgASgEIqoBCgtDcmVhdGVPcmRlchIkCgRzaWRlGAEgASgOMhYuc3VucmVhY2gudjEuT3JkZXJTaWRlEg0KBWFzc2V0GAIgASgJEhAKCHF1YW50aXR5GAMgASgDEhAKCGN1cnJlbmN5GAQgASgJEhgKEGxpbWl0X3VuaXRfcHJpY2UYBSABKAMSEwoLZHVyYXRpb25fbXMYBiABKAQSEwoLYWxsX29yX25vbmUYByABKAgiHwoLQ2FuY2VsT3JkZXISEAoIb3JkZXJfaWQYASABKAQiWQoNUmVkZWVtUmVjZWlwdBISCgpyZWNlaXB0X2lkGAEgASgJEiQKB2Ftb3VudHMYAiADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSDgoGcmVhc29uGAMgASgJImwKDlJldmVyc2VSZWNlaXB0EhIKCnJlY2VpcHRfaWQYASABKAkSNgoQc2hvcnRmYWxsX3BvbGljeRgCIAEoDjIcLnN1bnJlYWNoLnYxLlNob3J0ZmFsbFBvbGljeRIOCgZyZWFzb24YAyABKAkieAoIQ2xhd0JhY2sSJAoHYW1vdW50cxgBIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBI2ChBzaG9ydGZhbGxfcG9saWN5GAIgASgOMhwuc3VucmVhY2gudjEuU2hvcnRmYWxsUG9saWN5Eg4KBnJlYXNvbhgDIAEoCSLEAwoKQ3JlYXRlRHJvcBIMCgRpdGVtGAEgASgJEhAKCGN1cnJlbmN5GAIgASgJEg0KBXByaWNlGAMgASgDEhMKC3N0b2NrX2NvdW50GAQgASgNEhQKDHBsYXllcl9saW1pdBgFIAEoDRIQCghvcGVuc19hdBgGIAEoAxIxCg5yZWdpb25fd2VpZ2h0cxgHIAMoCzIZLnN1bnJlYWNoLnYxLlJlZ2lvbldlaWdodBIaChJidWNrZXRzX3Blcl9yZWdpb24YCCABKA0SFQoNYXVjdGlvbl9jb3VudBgJIAEoDRIqCgdhdWN0aW9uGAogASgLMhkuc3VucmVhY2gudjEuQXVjdGlvblRlcm1zEhsKE2F1Y3Rpb25fZHVyYXRpb25fbXMYCyABKAQSFQoMYW5ub3VuY2VzX2F0GKwCIAEoAxIkCgRtb2RlGK0CIAEoDjIVLnN1bnJlYWNoLnYxLkRyb3BNb2RlEhoKEWVudHJ5X2R1cmF0aW9uX21zGK4CIAEoBBIaChFlbGlnaWJpbGl0eV9hc3NldBivAiABKAkSEAoHcmVnaW9ucxiwAiADKAkSFAoLbGltaXRfZ3JvdXAYsQIgASgJIjIKD1JldmVyc2VEcm9wU2FsZRIPCgdkcm9wX2lkGAEgASgEEg4KBnNlcmlhbBgCIAEoBCIuCgxSZWdpb25XZWlnaHQSDgoGcmVnaW9uGAEgASgJEg4KBndlaWdodBgCIAEoDSJZCgtDb250cm9sRHJvcBIPCgdkcm9wX2lkGAEgASgEEicKBmFjdGlvbhgCIAEoDjIXLnN1bnJlYWNoLnYxLkRyb3BBY3Rpb24SEAoIb3BlbnNfYXQYAyABKAMiHgoMRnJlZXplUGxheWVyEg4KBmZyb3plbhgBIAEoCCIjCg1SZW1vdmVMaXN0aW5nEhIKCmxpc3RpbmdfaWQYASABKAQiUwoJU2V0U3dpdGNoEiUKB2ZlYXR1cmUYASABKA4yFC5zdW5yZWFjaC52MS5GZWF0dXJlEg4KBnJlYXNvbhgCIAEoCRIPCgdlbmFibGVkGAMgASgIIssBCgpDb21wZW5zYXRlEhoKEmNvcnJlY3RlZF9lbnRyeV9pZBgBIAEoBBIhCgRzaW5rGAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EiEKBG1pbnQYAyADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSDgoGcmVhc29uGAQgASgJEhMKCmFkZGl0aW9uYWwYyAEgASgIEjYKEHNob3J0ZmFsbF9wb2xpY3kYBSABKA4yHC5zdW5yZWFjaC52MS5TaG9ydGZhbGxQb2xpY3kiVQoNVXBkYXRlQ2F0YWxvZxIUCgxjYXRhbG9nX3RvbWwYASABKAkSFwoPY29uZmlybV9wcnVuaW5nGAIgASgIEhUKDW1lcmdlZF9zaGEyNTYYAyABKAkqUAoJT3JkZXJTaWRlEhoKFk9SREVSX1NJREVfVU5TUEVDSUZJRUQQABISCg5PUkRFUl9TSURFX0JVWRABEhMKD09SREVSX1NJREVfU0VMTBACKmwKD1Nob3J0ZmFsbFBvbGljeRIgChxTSE9SVEZBTExfUE9MSUNZX1VOU1BFQ0lGSUVEEAASHAoYU0hPUlRGQUxMX1BPTElDWV9QQVJUSUFMEAESGQoVU0hPUlRGQUxMX1BPTElDWV9ERUJUEAIqUwoIRHJvcE1vZGUSGQoVRFJPUF9NT0RFX1VOU1BFQ0lGSUVEEAASGAoURFJPUF9NT0RFX0ZJUlNUX0NPTUUQARISCg5EUk9QX01PREVfRFJBVxACKqMBCgpEcm9wQWN0aW9uEhsKF0RST1BfQUNUSU9OX1VOU1BFQ0lGSUVEEAASFQoRRFJPUF9BQ1RJT05fUEFVU0UQARIWChJEUk9QX0FDVElPTl9SRVNVTUUQAhIaChZEUk9QX0FDVElPTl9SRVNDSEVEVUxFEAMSFQoRRFJPUF9BQ1RJT05fQ0xPU0UQBBIWChJEUk9QX0FDVElPTl9DQU5DRUwQBSpnCgdGZWF0dXJlEhcKE0ZFQVRVUkVfVU5TUEVDSUZJRUQQABITCg9GRUFUVVJFX1RSQURJTkcQARIVChFGRUFUVVJFX1RSQU5TRkVSUxACEhcKE0ZFQVRVUkVfTUlOVF9SRUFTT04QA0I4WjZnaXRodWIuY29tL3N1bHZhbmUvc3VucmVhY2gvYXBpL3N1bnJlYWNoL3YxO3N1bnJlYWNodjFiBnByb3RvMw", [file_sunreach_v1_common]);
 
 /**
  * WriteRequest is one operation, executed at most once for each
@@ -226,6 +226,18 @@ export type WriteRequest = Message<"sunreach.v1.WriteRequest"> & {
     case: "cancelOrder";
   } | {
     /**
+     * @generated from field: sunreach.v1.RedeemReceipt redeem_receipt = 25;
+     */
+    value: RedeemReceipt;
+    case: "redeemReceipt";
+  } | {
+    /**
+     * @generated from field: sunreach.v1.ReverseReceipt reverse_receipt = 26;
+     */
+    value: ReverseReceipt;
+    case: "reverseReceipt";
+  } | {
+    /**
      * @generated from field: sunreach.v1.CreateDrop create_drop = 40;
      */
     value: CreateDrop;
@@ -272,6 +284,12 @@ export type WriteRequest = Message<"sunreach.v1.WriteRequest"> & {
      */
     value: ReverseDropSale;
     case: "reverseDropSale";
+  } | {
+    /**
+     * @generated from field: sunreach.v1.ClawBack claw_back = 47;
+     */
+    value: ClawBack;
+    case: "clawBack";
   } | { case: undefined; value?: undefined };
 };
 
@@ -431,6 +449,20 @@ export type WriteResponse = Message<"sunreach.v1.WriteResponse"> & {
    * @generated from field: bool resting = 15;
    */
   resting: boolean;
+
+  /**
+   * For a write with a shortfall_policy: the units of all its amounts that the player lacked, at most 2^63-1.
+   *
+   * @generated from field: int64 shortfall = 16;
+   */
+  shortfall: bigint;
+
+  /**
+   * For reverse_receipt: nobody had redeemed the receipt, so nothing was taken. Now nobody can.
+   *
+   * @generated from field: bool unredeemed = 17;
+   */
+  unredeemed: boolean;
 };
 
 /**
@@ -1096,6 +1128,101 @@ export const CancelOrderSchema: GenMessage<CancelOrder> = /*@__PURE__*/
   messageDesc(file_sunreach_v1_write, 24);
 
 /**
+ * RedeemReceipt, from cluster version 4, mints what a store has sold. One receipt_id is redeemed at most once in
+ * the world, by whichever player and under whichever key. The player must exist.
+ *
+ * @generated from message sunreach.v1.RedeemReceipt
+ */
+export type RedeemReceipt = Message<"sunreach.v1.RedeemReceipt"> & {
+  /**
+   * At most 1,024 bytes, which are compared exactly. Prefix the store's ID with the name of the store.
+   *
+   * @generated from field: string receipt_id = 1;
+   */
+  receiptId: string;
+
+  /**
+   * @generated from field: repeated sunreach.v1.Amount amounts = 2;
+   */
+  amounts: Amount[];
+
+  /**
+   * @generated from field: string reason = 3;
+   */
+  reason: string;
+};
+
+/**
+ * Describes the message sunreach.v1.RedeemReceipt.
+ * Use `create(RedeemReceiptSchema)` to create a new message.
+ */
+export const RedeemReceiptSchema: GenMessage<RedeemReceipt> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_write, 25);
+
+/**
+ * ReverseReceipt, from cluster version 4, sinks what a receipt has granted, after a refund or a chargeback. It applies to a
+ * frozen player too, and to each receipt at most once. If the receipt has not been redeemed, it never can be.
+ *
+ * @generated from message sunreach.v1.ReverseReceipt
+ */
+export type ReverseReceipt = Message<"sunreach.v1.ReverseReceipt"> & {
+  /**
+   * @generated from field: string receipt_id = 1;
+   */
+  receiptId: string;
+
+  /**
+   * Required.
+   *
+   * @generated from field: sunreach.v1.ShortfallPolicy shortfall_policy = 2;
+   */
+  shortfallPolicy: ShortfallPolicy;
+
+  /**
+   * @generated from field: string reason = 3;
+   */
+  reason: string;
+};
+
+/**
+ * Describes the message sunreach.v1.ReverseReceipt.
+ * Use `create(ReverseReceiptSchema)` to create a new message.
+ */
+export const ReverseReceiptSchema: GenMessage<ReverseReceipt> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_write, 26);
+
+/**
+ * ClawBack, from cluster version 4, sinks what the request's player has of amounts, available or else claimable.
+ *
+ * @generated from message sunreach.v1.ClawBack
+ */
+export type ClawBack = Message<"sunreach.v1.ClawBack"> & {
+  /**
+   * @generated from field: repeated sunreach.v1.Amount amounts = 1;
+   */
+  amounts: Amount[];
+
+  /**
+   * Required.
+   *
+   * @generated from field: sunreach.v1.ShortfallPolicy shortfall_policy = 2;
+   */
+  shortfallPolicy: ShortfallPolicy;
+
+  /**
+   * @generated from field: string reason = 3;
+   */
+  reason: string;
+};
+
+/**
+ * Describes the message sunreach.v1.ClawBack.
+ * Use `create(ClawBackSchema)` to create a new message.
+ */
+export const ClawBackSchema: GenMessage<ClawBack> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_write, 27);
+
+/**
  * CreateDrop offers a limited number of copies of a unique item type in every
  * region. Each copy is minted for its buyer, and its price is sunk.
  *
@@ -1219,7 +1346,7 @@ export type CreateDrop = Message<"sunreach.v1.CreateDrop"> & {
  * Use `create(CreateDropSchema)` to create a new message.
  */
 export const CreateDropSchema: GenMessage<CreateDrop> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 25);
+  messageDesc(file_sunreach_v1_write, 28);
 
 /**
  * ReverseDropSale takes a copy back from the request's player, who got it from
@@ -1244,7 +1371,7 @@ export type ReverseDropSale = Message<"sunreach.v1.ReverseDropSale"> & {
  * Use `create(ReverseDropSaleSchema)` to create a new message.
  */
 export const ReverseDropSaleSchema: GenMessage<ReverseDropSale> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 26);
+  messageDesc(file_sunreach_v1_write, 29);
 
 /**
  * RegionWeight is a region's relative share.
@@ -1268,7 +1395,7 @@ export type RegionWeight = Message<"sunreach.v1.RegionWeight"> & {
  * Use `create(RegionWeightSchema)` to create a new message.
  */
 export const RegionWeightSchema: GenMessage<RegionWeight> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 27);
+  messageDesc(file_sunreach_v1_write, 30);
 
 /**
  * ControlDrop changes a drop.
@@ -1299,7 +1426,7 @@ export type ControlDrop = Message<"sunreach.v1.ControlDrop"> & {
  * Use `create(ControlDropSchema)` to create a new message.
  */
 export const ControlDropSchema: GenMessage<ControlDrop> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 28);
+  messageDesc(file_sunreach_v1_write, 31);
 
 /**
  * FreezePlayer stops or allows the writes of the request's player, and the
@@ -1319,7 +1446,7 @@ export type FreezePlayer = Message<"sunreach.v1.FreezePlayer"> & {
  * Use `create(FreezePlayerSchema)` to create a new message.
  */
 export const FreezePlayerSchema: GenMessage<FreezePlayer> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 29);
+  messageDesc(file_sunreach_v1_write, 32);
 
 /**
  * RemoveListing cancels any player's listing and refunds its bidder.
@@ -1338,7 +1465,7 @@ export type RemoveListing = Message<"sunreach.v1.RemoveListing"> & {
  * Use `create(RemoveListingSchema)` to create a new message.
  */
 export const RemoveListingSchema: GenMessage<RemoveListing> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 30);
+  messageDesc(file_sunreach_v1_write, 33);
 
 /**
  * SetSwitch disables or enables a feature in the whole world.
@@ -1369,7 +1496,7 @@ export type SetSwitch = Message<"sunreach.v1.SetSwitch"> & {
  * Use `create(SetSwitchSchema)` to create a new message.
  */
 export const SetSwitchSchema: GenMessage<SetSwitch> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 31);
+  messageDesc(file_sunreach_v1_write, 34);
 
 /**
  * Compensate corrects an earlier ledger entry of the request's player.
@@ -1405,6 +1532,13 @@ export type Compensate = Message<"sunreach.v1.Compensate"> & {
    * @generated from field: bool additional = 200;
    */
   additional: boolean;
+
+  /**
+   * From cluster version 4. Without it, the write is rejected unless the player has all of sink.
+   *
+   * @generated from field: sunreach.v1.ShortfallPolicy shortfall_policy = 5;
+   */
+  shortfallPolicy: ShortfallPolicy;
 };
 
 /**
@@ -1412,7 +1546,7 @@ export type Compensate = Message<"sunreach.v1.Compensate"> & {
  * Use `create(CompensateSchema)` to create a new message.
  */
 export const CompensateSchema: GenMessage<Compensate> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 32);
+  messageDesc(file_sunreach_v1_write, 35);
 
 /**
  * UpdateCatalog replaces the catalog and market rules in the whole world.
@@ -1448,7 +1582,7 @@ export type UpdateCatalog = Message<"sunreach.v1.UpdateCatalog"> & {
  * Use `create(UpdateCatalogSchema)` to create a new message.
  */
 export const UpdateCatalogSchema: GenMessage<UpdateCatalog> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 33);
+  messageDesc(file_sunreach_v1_write, 36);
 
 /**
  * OrderSide says whether an order buys or sells.
@@ -1477,6 +1611,38 @@ export enum OrderSide {
  */
 export const OrderSideSchema: GenEnum<OrderSide> = /*@__PURE__*/
   enumDesc(file_sunreach_v1_write, 0);
+
+/**
+ * ShortfallPolicy says what becomes of the units that a player has neither available nor claimable.
+ *
+ * @generated from enum sunreach.v1.ShortfallPolicy
+ */
+export enum ShortfallPolicy {
+  /**
+   * @generated from enum value: SHORTFALL_POLICY_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * They are not taken.
+   *
+   * @generated from enum value: SHORTFALL_POLICY_PARTIAL = 1;
+   */
+  PARTIAL = 1,
+
+  /**
+   * Currencies and stackable items become a debt, which later credits repay. Unique items are not taken.
+   *
+   * @generated from enum value: SHORTFALL_POLICY_DEBT = 2;
+   */
+  DEBT = 2,
+}
+
+/**
+ * Describes the enum sunreach.v1.ShortfallPolicy.
+ */
+export const ShortfallPolicySchema: GenEnum<ShortfallPolicy> = /*@__PURE__*/
+  enumDesc(file_sunreach_v1_write, 1);
 
 /**
  * DropMode says who gets a drop's fixed-price copies.
@@ -1510,7 +1676,7 @@ export enum DropMode {
  * Describes the enum sunreach.v1.DropMode.
  */
 export const DropModeSchema: GenEnum<DropMode> = /*@__PURE__*/
-  enumDesc(file_sunreach_v1_write, 1);
+  enumDesc(file_sunreach_v1_write, 2);
 
 /**
  * DropAction is an operator's change to a drop.
@@ -1557,7 +1723,7 @@ export enum DropAction {
  * Describes the enum sunreach.v1.DropAction.
  */
 export const DropActionSchema: GenEnum<DropAction> = /*@__PURE__*/
-  enumDesc(file_sunreach_v1_write, 2);
+  enumDesc(file_sunreach_v1_write, 3);
 
 /**
  * Feature is something that an operator can switch off.
@@ -1590,5 +1756,5 @@ export enum Feature {
  * Describes the enum sunreach.v1.Feature.
  */
 export const FeatureSchema: GenEnum<Feature> = /*@__PURE__*/
-  enumDesc(file_sunreach_v1_write, 3);
+  enumDesc(file_sunreach_v1_write, 4);
 

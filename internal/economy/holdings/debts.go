@@ -1,0 +1,86 @@
+package holdings
+
+import (
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/flat"
+	"github.com/sulvane/sunreach/internal/economy/ledger"
+	"github.com/sulvane/sunreach/internal/economy/records"
+)
+
+// A debt is what a sink has taken beyond a player's holdings. It is a negative term of conservation.
+// Invariant: a player who owes an asset has none of it available, because Move repays at once.
+
+// debtRecord is keyed by account. Few players have one, so it is not part of theirs.
+type debtRecord struct {
+	// sums is in Holdings.sums, and never empty.
+	sums flat.Vector
+}
+
+// changeDebt returns the new debt, or the greatest int64 if that is less.
+func (h *Holdings) changeDebt(owner *Player, asset catalog.AssetID, change int64) int64 {
+	row := h.debts.Find(owner.Key)
+	if row == nil {
+		row = h.debts.Insert(owner.Key)
+	}
+	h.addToSum(&h.debts.Edit(row).sums, asset, change)
+	h.owed.Put(uint32(asset)).Add(change)
+	if owner.Value.hasDebts = row.Value.sums.Len() > 0; !owner.Value.hasDebts {
+		h.debts.Remove(row)
+	}
+	return h.getDebt(owner, asset)
+}
+
+func (h *Holdings) getDebt(owner *Player, asset catalog.AssetID) int64 {
+	if owner.Value.hasDebts {
+		if debt := h.sums.Get(h.debts.Find(owner.Key).Value.sums, asset); debt != nil {
+			return debt.GetPortion()
+		}
+	}
+	return 0
+}
+
+// repayDebt follows a credit that has left owner with balance of asset.
+func (h *Holdings) repayDebt(owner *Player, asset catalog.AssetID, balance int64) {
+	repayment := command.Amount{Asset: asset, Quantity: min(balance, h.getDebt(owner, asset))}
+	h.Move(InInventory(owner), newPlayerPosition(owner, locationDebt), &repayment, &Cause{Kind: ledger.KindRepaid})
+}
+
+// ListDebts returns what owner owes, by asset ID. A debt above the greatest int64 has several amounts.
+func (h *Holdings) ListDebts(owner *Player) (debts []command.Amount) {
+	if !owner.Value.hasDebts {
+		return nil
+	}
+	return h.listDebts(h.debts.Find(owner.Key))
+}
+
+func (h *Holdings) listDebts(source *records.Row[debtRecord]) (debts []command.Amount) {
+	for asset, sum := range h.sums.All(source.Value.sums) {
+		for quantity := range sum.Portions {
+			debts = append(debts, command.Amount{Asset: asset, Quantity: quantity})
+		}
+	}
+	return debts
+}
+
+// VisitDebts visits the ListDebts of every player.
+func (h *Holdings) VisitDebts(visit func(account uint64, debt command.Amount)) {
+	for source := range h.debts.All {
+		for _, debt := range h.listDebts(source) {
+			visit(source.Key, debt)
+		}
+	}
+}
+
+func (h *Holdings) appendDebts(buffer []byte, source *records.Row[debtRecord]) []byte {
+	return command.AppendAmounts(buffer, h.listDebts(source))
+}
+
+func (h *Holdings) loadDebts(decoder *wire.Decoder, target *records.Row[debtRecord]) {
+	h.FindLoadedPlayer(decoder, target.Key).Value.hasDebts = true
+	for _, debt := range command.ReadAmounts(decoder, nil) {
+		h.addToSum(&target.Value.sums, debt.Asset, debt.Quantity)
+		h.owed.Put(uint32(debt.Asset)).Add(debt.Quantity)
+	}
+}
