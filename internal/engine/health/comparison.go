@@ -52,6 +52,10 @@ const (
 	// The backoff doubles if a fault returns within maxBackoff of the previous one's end.
 	minBackoff = 15 * time.Second
 	maxBackoff = 4 * time.Minute
+	// A surge makes a sound node slow. So the backoff ends once the cell's load is below maxLoadAfterSurge
+	// of what it was during the fault. The load is an average over about loadWindowCount windows.
+	maxLoadAfterSurge = 0.75
+	loadWindowCount   = 8
 )
 
 // Condition says how fit a node is to lead. A greater one is worse. The values are part of the wire format.
@@ -168,6 +172,8 @@ type Comparison struct {
 	backoff, impairedAt time.Duration
 	// isRepeated is set if the latest fault began within maxBackoff of another.
 	isRepeated bool
+	// load is the cell's log volume in bytes per window, whichever nodes lead. faultLoad is its maximum while the latest fault was Slow.
+	load, faultLoad float64
 }
 
 // SetPeers replaces the other nodes of the cell. The unselectedNodes are not compared with this one,
@@ -326,6 +332,9 @@ func (c *Comparison) compareWithPeers(isDelayExpected bool) {
 			isStalling = isStalling || c.quorumStalls >= max(stallLimit, stallFactor*p.report.QuorumStalls)
 		}
 	}
+	if !isDelayExpected {
+		c.load += (float64(receivedBytes+sentBytes) - c.load) / loadWindowCount
+	}
 	switch {
 	case isDelayExpected && c.excess >= slowMargin:
 	case c.excess >= severeMargin:
@@ -351,6 +360,8 @@ func (c *Comparison) updateCondition(now time.Duration) {
 		c.condition = Stalling
 	case c.slowCount >= slowWindowCount:
 		c.condition = Slow
+	case previous != Healthy && c.load < maxLoadAfterSurge*c.faultLoad:
+		c.condition, c.backoff = Healthy, 0
 	case previous != Healthy && now-c.impairedAt < c.backoff && !c.isNeededByCell():
 		c.condition = Recovering
 	default:
@@ -358,6 +369,12 @@ func (c *Comparison) updateCondition(now time.Duration) {
 	}
 	if !c.condition.IsImpaired() {
 		return
+	}
+	if previous == Healthy || c.condition == Disconnected {
+		c.faultLoad = 0
+	}
+	if c.condition == Slow {
+		c.faultLoad = max(c.faultLoad, c.load)
 	}
 	if !previous.IsImpaired() {
 		if c.isRepeated = c.backoff != 0 && now-c.impairedAt < c.backoff+maxBackoff; !c.isRepeated {

@@ -15,6 +15,8 @@ type testCell struct {
 	delays, clockOffsets [5]time.Duration
 	// isFirstSilent stops the first node's frames in both directions.
 	isFirstSilent bool
+	// surgeBytes is added to the size of each frame.
+	surgeBytes int
 }
 
 func newTestCell(nodeCount int) *testCell {
@@ -39,7 +41,7 @@ func (c *testCell) runFor(duration time.Duration) {
 			id := topology.NodeID(from + 1)
 			for to := range c.nodes {
 				if !c.isFirstSilent || from != 0 && to != 0 {
-					c.nodes[to].RecordReceivedFrame(id, time.Millisecond+c.delays[from]+c.clockOffsets[to]-c.clockOffsets[from], 100)
+					c.nodes[to].RecordReceivedFrame(id, time.Millisecond+c.delays[from]+c.clockOffsets[to]-c.clockOffsets[from], 100+c.surgeBytes)
 				}
 			}
 			c.nodes[from].Tick(c.now, func(to topology.NodeID, report Report) { c.nodes[to-1].ReceiveReport(id, report, c.now) })
@@ -76,6 +78,22 @@ func TestBackoffDoublesWhileAFaultRecursAndThenResets(t *testing.T) {
 			t.Errorf("the recovery from fault %d took %v; expected %v", index, actual, expected)
 		}
 	}
+}
+
+func TestBackoffEndsWithTheSurgeThatMadeANodeSlow(t *testing.T) {
+	c := newTestCell(3)
+	for range 3 {
+		c.surgeBytes, c.delays[0] = 100, 100*time.Millisecond
+		c.runFor(5 * time.Second)
+		c.delays[0] = 0
+		c.runFor(5 * time.Second)
+		c.requireConditions(t, Recovering, Healthy, Healthy)
+		c.surgeBytes = 0
+		c.runFor(2 * time.Second)
+		c.requireConditions(t, Healthy, Healthy, Healthy)
+	}
+	c.runFor(10 * time.Second)
+	requireDuration(t, "recovery_without_surge", c.delayFirstNode(), minBackoff, minBackoff+2*time.Second)
 }
 
 func TestRecoveringNodeIsAvoidedOnlyIfItsFaultRecursAndItsPeersAreHealthy(t *testing.T) {

@@ -58,6 +58,7 @@ type peerLiveness struct {
 	// receivedAt is the runningTime of the latest frame.
 	receivedAt    time.Duration
 	frameLateness jitterEstimate
+	pauses        pauseHistory
 	// reportDueAt is the monotonic time by which this node must send its next report.
 	reportDueAt time.Duration
 	// Each of these is set until the peer's next frame.
@@ -126,7 +127,10 @@ func (d *StallDetector) RecordFrame(from topology.NodeID) {
 	if peer == nil {
 		return
 	}
-	peer.frameLateness.addSample(d.runningTime - peer.receivedAt - peer.report.FrameInterval)
+	silence := d.runningTime - peer.receivedAt
+	if peer.frameLateness.addSample(silence - peer.report.FrameInterval); peer.report.FrameInterval == busyFrameInterval {
+		peer.pauses.recordSilence(silence, d.now)
+	}
 	if peer.receivedAt = d.runningTime; peer.isSuspected {
 		peer.isSuspected, peer.isStalled, peer.hasRefused = false, false, false
 		d.updateLists()
@@ -222,7 +226,7 @@ func (d *StallDetector) getTimeUntilSuspicion(peer *peerLiveness) time.Duration 
 	timeout := MaxSilence
 	if d.HasCellWork() {
 		margin := max(minStallMargin+jitterFactor*peer.frameLateness.value, jitterFactor*d.cycleLateness.value)
-		timeout = min(timeout, peer.report.FrameInterval+margin+d.getPenalty())
+		timeout = min(timeout, max(peer.report.FrameInterval+margin+d.getPenalty(), peer.pauses.getMinTimeout(d.now)))
 	}
 	return peer.receivedAt + timeout - d.runningTime
 }

@@ -152,6 +152,31 @@ func TestFrequentLatenessRaisesTheMargin(t *testing.T) {
 	}
 }
 
+func TestRecurringShortPausesRaiseTheTimeoutOfThatPeer(t *testing.T) {
+	t.Parallel()
+	c := newDetectorCell(3)
+	countVerdicts := func(node *detectorNode, pauseCount int) int {
+		c.verdictCount = 0
+		for range pauseCount {
+			node.pausedUntil = c.now + pausingPeerTimeout - busyFrameInterval - time.Millisecond
+			c.runFor(5007 * time.Millisecond)
+		}
+		return c.verdictCount
+	}
+	if count := countVerdicts(&c.nodes[0], 2); count == 0 {
+		t.Fatal("verdict_count=0 for the first pauses; expected more")
+	}
+	if count := countVerdicts(&c.nodes[0], 30); count != 0 {
+		t.Errorf("verdict_count=%d for recurring pauses; expected 0", count)
+	}
+	if count := countVerdicts(&c.nodes[2], 2); count == 0 {
+		t.Error("verdict_count=0 for the first pauses of another node; expected more")
+	}
+	requireDuration(t, "delay", c.measureDetection(t), pausingPeerTimeout-busyFrameInterval, pausingPeerTimeout+3*time.Millisecond)
+	c.runFor(pauseMemory)
+	requireDuration(t, "delay_after_memory", c.measureDetection(t), minStallMargin, busyFrameInterval+minStallMargin+3*time.Millisecond)
+}
+
 func TestIdleCellHasNoVerdictAndNoExtraFrameInAnHour(t *testing.T) {
 	t.Parallel()
 	c, random := newDetectorCell(3), rand.New(rand.NewPCG(1, 2))
