@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/client"
 )
 
 type dropCommand struct {
@@ -48,6 +50,7 @@ type dropCreateCommand struct {
 	Auctions         uint32            `placeholder:"N" help:"Further copies that are auctioned."`
 	StartingBid      int64             `placeholder:"AMOUNT" help:"Starting bid of each auction."`
 	AuctionDuration  time.Duration     `default:"10m" help:"Time from the opening until the auctions close."`
+	Creator          string            `placeholder:"PLAYER" help:"Player whose shard creates the drop, and records --key (default: account 0 of the first region; without --key, of the first that answers)."`
 }
 
 func (c *dropCreateCommand) Run(ctx context.Context) error {
@@ -77,7 +80,15 @@ func (c *dropCreateCommand) Run(ctx context.Context) error {
 		drop.Auction = &sunreachv1.AuctionTerms{StartingBid: c.StartingBid}
 		drop.AuctionDurationMs = uint64(max(c.AuctionDuration.Milliseconds(), 0))
 	}
-	return c.runWrite(ctx, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_CreateDrop{CreateDrop: drop}})
+	// A shard that does not answer may have executed a given key.
+	if c.Creator == "" && c.Key == "" {
+		c.Creator = c.chooseCreator(ctx)
+	}
+	err = c.runWrite(ctx, &sunreachv1.WriteRequest{Player: c.Creator, Operation: &sunreachv1.WriteRequest_CreateDrop{CreateDrop: drop}})
+	if c.Creator != "" && errors.Is(err, errUncertainWrite) {
+		return fmt.Errorf("%w --creator=%s", err, c.Creator)
+	}
+	return err
 }
 
 func (c *dropCreateCommand) parseAnnouncement(opensAt int64) (int64, error) {
@@ -146,7 +157,35 @@ type dropShowCommand struct {
 }
 
 func (c *dropShowCommand) Run(ctx context.Context) error {
-	return runRead(ctx, &c.connectionFlags, buildGetDropRequest(c.Drop), (*sunreachv1.ReadResponse).GetDrop)
+	creatorContext, cancel := context.WithTimeout(ctx, creatorTimeout)
+	defer cancel()
+	err := runRead(creatorContext, &c.connectionFlags, buildGetDropRequest(c.Drop), (*sunreachv1.ReadResponse).GetDrop)
+	if failure, isFailure := errors.AsType[*client.Error](err); err == nil || isFailure && failure.Code == "drop_not_found" {
+		return err
+	}
+	row := c.readListedDrop(ctx)
+	if row == nil {
+		return err
+	} else if row.GetStale() {
+		defer fmt.Fprintf(os.Stderr, "Warning: the drop's creator did not answer (%v). This is what another shard knows.\n", err)
+	}
+	return printMessage(row)
+}
+
+// readListedDrop returns the drop's row of list_drops, which does not need its creator, or nil.
+func (c *dropShowCommand) readListedDrop(ctx context.Context) *sunreachv1.Drop {
+	economy, err := c.connectClient(ctx, "")
+	if err != nil {
+		return nil
+	}
+	defer economy.Close()
+	// A page token is the highest ID of its page.
+	query := &sunreachv1.ListDropsRequest{PageSize: 1, PageToken: strconv.FormatUint(c.Drop, 10)}
+	response, _ := economy.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrops{ListDrops: query}})
+	if rows := response.GetDropPage().GetDrops(); len(rows) > 0 && rows[0].GetDropId() == c.Drop {
+		return rows[0]
+	}
+	return nil
 }
 
 // dropControlCommand sends the DropAction that has the command's name.

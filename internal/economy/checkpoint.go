@@ -61,6 +61,7 @@ func Load(shard topology.ShardID, reader kv.Reader) (*State, error) {
 	}
 	s.holdings.ResetListingActivity()
 	s.listings.FinishLoad()
+	s.drops.EvictDormantDrops()
 	s.orders.Books.ScheduleExpiry()
 	return s, nil
 }
@@ -164,6 +165,7 @@ func (s *State) loadHeader(header []byte) error {
 // BeginCheckpoint starts a checkpoint of the current state. The previous one must be finished.
 func (s *State) BeginCheckpoint() {
 	batch := s.context.Records.BeginCheckpoint()
+	s.drops.EvictDormantDrops()
 	batch.Set(headerKey, s.appendHeader(nil))
 	s.inbox.WriteCheckpoint(batch)
 	s.messages.Outbox.BeginCheckpoint(batch)

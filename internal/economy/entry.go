@@ -13,11 +13,12 @@ import (
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/drop"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
+	"github.com/sulvane/sunreach/internal/economy/superseded"
 )
 
 // An entry is a cluster version, a timestamp, the set of unreachable regions,
 // and then any number of tagged parts, which apply in order. A partCellTime, a partClockStep, a partMaxTimeLag, a partGap, a partRefusal,
-// the added regions and the channel positions apply first. Without a partCellTime, the cell time is the timestamp.
+// the added regions, the stalled shards and the channel positions apply first. Without a partCellTime, the cell time is the timestamp.
 const entryHeaderSizeBytes = 11
 
 const (
@@ -35,6 +36,7 @@ const (
 	partGap
 	partRefusal
 	partRegion
+	partStalledShard
 )
 
 // EntryBuilder encodes log entries. The zero value is ready to use.
@@ -75,6 +77,13 @@ func (b *EntryBuilder) AddMessages(batch outbox.Batch) {
 func (b *EntryBuilder) AddAcknowledgement(destination topology.ShardID, lane outbox.Lane, sequence uint64) {
 	b.parts = binary.AppendUvarint(append(b.parts, partAcknowledgement, byte(lane)), uint64(destination))
 	b.parts = binary.AppendUvarint(b.parts, sequence)
+}
+
+// AddStalledShard says that shard does not answer the leader's messages. It adds nothing before format.Version4.
+func (b *EntryBuilder) AddStalledShard(shard topology.ShardID) {
+	if !superseded.SelectRules(cmp.Or(b.Version, format.Latest)).OmitsStalledShards {
+		b.parts = binary.AppendUvarint(append(b.parts, partStalledShard), uint64(shard))
+	}
 }
 
 // AddCellTime adds the cell time, continuity, step, lag and marks of the entry whose
@@ -140,6 +149,7 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	}
 	s.context.EpochClock.Advance(checked.time.CellTime)
 	s.output, s.context.Unreachable = output, topology.RegionSet(binary.LittleEndian.Uint16(entry[9:]))
+	s.context.StalledShards = checked.stalledShards
 	s.holdings.BeginEntry(output.ScoreChanges)
 	s.holds.Completions, s.listings.Changes, s.listings.PriceChanges = output.Completions, output.ListingChanges, output.PriceChanges
 	s.finishUpgrade(transition.PreviousVersion)
@@ -183,7 +193,7 @@ type entryPart struct {
 	// command is nil in a part that has none.
 	command, evidence []byte
 	batch             outbox.Batch
-	// An acknowledgement has these, and a partChecksumProbe has destination.
+	// An acknowledgement has these, and a partChecksumProbe or partStalledShard has destination.
 	destination topology.ShardID
 	lane        outbox.Lane
 	sequence    uint64
@@ -216,7 +226,7 @@ func (p *entryPart) decode(decoder *wire.Decoder) {
 		p.channelPosition = outbox.ReadChannelPosition(decoder)
 	case partEntropy:
 		p.entropy = decoder.ReadBytes()
-	case partChecksumProbe:
+	case partChecksumProbe, partStalledShard:
 		p.destination = topology.ShardID(decoder.ReadUvarint())
 	case partClockStep:
 		p.clockStep = time.Duration(decoder.ReadUvarint())

@@ -120,13 +120,11 @@ func (s *State) PriceRows() iter.Seq[prices.Row] { return s.listings.PriceRows()
 // FindLatestDrop returns the last to open of the drops that this shard created
 // and that open by limit, or zeros.
 func (s *State) FindLatestDrop(limit hlc.Timestamp) (dropID uint64, opensAt hlc.Timestamp) {
-	for _, created := range s.drops.ListCreated() {
-		if candidate := created.Terms.OpensAt; candidate <= limit && candidate >= opensAt {
-			dropID, opensAt = created.ID, candidate
-		}
-	}
-	return dropID, opensAt
+	return s.drops.FindLatestCreated(limit)
 }
+
+// ListWatchedShards returns the shards that the leader should probe although it has no message for them.
+func (s *State) ListWatchedShards() []topology.ShardID { return s.drops.ListWatchedShards() }
 
 // IsArchiveKey reports whether key is the store key of a closed listing or trade.
 func IsArchiveKey(key []byte) bool { return bytes.HasPrefix(key, records.ArchivePrefix) }

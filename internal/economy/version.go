@@ -7,6 +7,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/message"
@@ -28,6 +29,7 @@ type checkedEntry struct {
 	channelPositions []outbox.ChannelPosition
 	entropy          []byte
 	addedRegions     []addedRegion
+	stalledShards    []topology.ShardID
 }
 
 // checkEntry returns an error if this binary cannot apply all of entry. It changes nothing.
@@ -64,6 +66,9 @@ func (s *State) checkEntry(entry []byte) (checked checkedEntry, err error) {
 		}
 		if part.tag == partRefusal {
 			checked.time.RefusesWrites = true
+		}
+		if part.tag == partStalledShard {
+			checked.stalledShards = append(checked.stalledShards, part.destination)
 		}
 		if part.tag == partEntropy {
 			checked.entropy = part.entropy

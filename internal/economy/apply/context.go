@@ -3,6 +3,8 @@
 package apply
 
 import (
+	"slices"
+
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
@@ -66,6 +68,8 @@ type Context struct {
 	// The remaining fields do not outlive an entry.
 
 	Unreachable topology.RegionSet
+	// StalledShards has the shards of reachable regions that have stopped answering the leader. It needs format.Version4.
+	StalledShards []topology.ShardID
 	// PreviousTime is Clock.Now before the entry.
 	PreviousTime hlc.Timestamp
 	// LatestTime is the upper bound of the cell's time, as Clock.Now is the lower. A date between them may or may not have passed.
@@ -130,6 +134,19 @@ func (c *Context) CheckReachable(region topology.RegionID) command.Result {
 		return command.Result{Code: command.CodeRegionUnreachable, Region: region}
 	}
 	return command.Passed
+}
+
+// IsStalled reports whether the current entry considers shard stalled.
+func (c *Context) IsStalled(shard topology.ShardID) bool {
+	return slices.Contains(c.StalledShards, shard)
+}
+
+// CheckResponsive refuses a command that decider must decide, if that shard is unreachable or stalled.
+func (c *Context) CheckResponsive(decider topology.ShardID) command.Result {
+	if c.IsStalled(decider) {
+		return command.NewResult(command.CodeUnavailable)
+	}
+	return c.CheckReachable(decider.Region())
 }
 
 // CheckAssetKind passes if the catalog has id as an asset of kind.

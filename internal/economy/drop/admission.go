@@ -37,7 +37,7 @@ func (a *admission) checkOpenForPlayer(target *Drop) command.Result {
 
 // findOpenDrop returns the drop of a purchase or an entry, or the rejection.
 func (a *admission) findOpenDrop(id uint64, needsDraw bool) (*Drop, command.Result) {
-	switch target := a.byID[id]; {
+	switch target := a.Find(id); {
 	case target == nil || !a.IsAnnounced(target):
 		return nil, a.RejectUnknown(id, command.CodeDropNotFound)
 	case target.Options.IsDraw() != needsDraw:

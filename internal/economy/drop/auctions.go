@@ -28,35 +28,35 @@ const (
 
 // HasAuction implements market.Drops.
 func (a *AuctionSet) HasAuction(listingID uint64) bool {
-	parent := a.byListingID[listingID]
+	parent := a.findByAuction(listingID)
 	return parent != nil && parent.hasAuctions()
 }
 
 // IsOpeningDueBy reports whether listingID is an auction of an active drop that opens after the last entry and by deadline.
 func (a *AuctionSet) IsOpeningDueBy(listingID uint64, deadline hlc.Timestamp) bool {
-	parent := a.byListingID[listingID]
+	parent := a.findByAuction(listingID)
 	return parent != nil && a.checkDropOpen(parent).Code == command.CodeDropNotOpen && parent.Terms.OpensAt <= deadline
 }
 
 // GetStopwatch implements market.Drops.
 func (a *AuctionSet) GetStopwatch(listingID uint64) opentime.Stopwatch {
-	return a.byListingID[listingID].stopwatch
+	return a.findByAuction(listingID).stopwatch
 }
 
 // IsHidden implements market.Drops.
 func (a *AuctionSet) IsHidden(listingID uint64) bool {
-	parent := a.byListingID[listingID]
+	parent := a.findByAuction(listingID)
 	return parent != nil && !a.IsAnnounced(parent)
 }
 
 // CheckOpen implements market.Drops.
 func (a *AuctionSet) CheckOpen(listingID uint64) command.Result {
-	return a.checkDropOpen(a.byListingID[listingID])
+	return a.checkDropOpen(a.findByAuction(listingID))
 }
 
 // CheckBid implements market.Drops.
 func (a *AuctionSet) CheckBid(listingID uint64, bidder *holdings.Player) command.Result {
-	target := a.byListingID[listingID]
+	target := a.findByAuction(listingID)
 	if target == nil || !a.IsAnnounced(target) {
 		return a.RejectUnknown(listingID, command.CodeListingNotFound)
 	}
@@ -74,16 +74,16 @@ func (a *AuctionSet) CheckBid(listingID uint64, bidder *holdings.Player) command
 }
 
 // CountBid implements market.Drops.
-func (a *AuctionSet) CountBid(listingID uint64) { a.countRequest(a.byListingID[listingID]) }
+func (a *AuctionSet) CountBid(listingID uint64) { a.countRequest(a.findByAuction(listingID)) }
 
 // GetOpensAt implements market.Drops.
 func (a *AuctionSet) GetOpensAt(listingID uint64) hlc.Timestamp {
-	return a.byListingID[listingID].Terms.OpensAt
+	return a.findByAuction(listingID).Terms.OpensAt
 }
 
 // ReportAuctionEnd implements market.Drops.
 func (a *AuctionSet) ReportAuctionEnd(listingID uint64, isSold bool) {
-	switch parent := a.byListingID[listingID]; {
+	switch parent := a.findByAuction(listingID); {
 	case !a.CountsAuctions(parent):
 	case isSold:
 		a.sendAuctionReport(parent, reportSold)
@@ -93,7 +93,7 @@ func (a *AuctionSet) ReportAuctionEnd(listingID uint64, isSold bool) {
 }
 
 func (a *AuctionSet) applyAuctionEnd(notice *message.Notice) error {
-	target := a.byID[notice.Target]
+	target := a.Find(notice.Target)
 	switch notice.Arguments.Unsigned {
 	case reportUnsold:
 		target.EndedAuctionCount++

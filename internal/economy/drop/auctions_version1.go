@@ -25,7 +25,7 @@ type upgradeProgress struct {
 func (o *version1Auctions) reportOlderAuctionEnds() {
 	claimCounts := map[uint64]int64{}
 	for _, id := range o.ListIDs() {
-		if target := o.byID[id]; target.IsOfVersion1() {
+		if target := o.Find(id); target.IsOfVersion1() {
 			for range o.CountEndedAuctions(target) {
 				o.sendAuctionReport(target, reportUnsold)
 			}
@@ -42,12 +42,12 @@ func (o *version1Auctions) reportOlderAuctionEnds() {
 	for hold := range o.Holds.All {
 		if _, isOlder := claimCounts[hold.Value.Target]; isOlder && hold.Value.Operation == command.OperationBid {
 			claimCounts[hold.Value.Target]--
-			o.byListingID[hold.Value.Target].upgrade.bidCount++
+			o.findByAuction(hold.Value.Target).upgrade.bidCount++
 		}
 	}
 	for _, listingID := range slices.Sorted(maps.Keys(claimCounts)) {
 		if claimCounts[listingID] > 0 {
-			o.sendAuctionReport(o.byListingID[listingID], reportOlderSale)
+			o.sendAuctionReport(o.findByAuction(listingID), reportOlderSale)
 		}
 	}
 }
@@ -88,7 +88,7 @@ func (a *AuctionSet) GetConfirmedEndCount(target *Drop) uint32 {
 
 // countDelivery follows the delivery of a copy of target, a drop or its auction.
 func (o *version1Auctions) countDelivery(target uint64, settlement *message.Settlement) {
-	if parent := o.byListingID[target]; parent != nil && parent.IsOfVersion1() && !o.Superseded.OmitsOlderAuctionCounts {
+	if parent := o.findByAuction(target); parent != nil && parent.IsOfVersion1() && !o.Superseded.OmitsOlderAuctionCounts {
 		if settlement.Version < format.Version3 {
 			o.sendAuctionReport(parent, reportOlderSale) // The copy was on its way during reportOlderAuctionEnds.
 		}
@@ -99,7 +99,7 @@ func (o *version1Auctions) countDelivery(target uint64, settlement *message.Sett
 // SuspendPausedAuctions stops the time of the auctions that were paused under format.Version1.
 func (m *Module) SuspendPausedAuctions() {
 	for _, id := range m.ListIDs() {
-		if target := m.byID[id]; target.Phase == PhasePaused && m.deadlines == m.version3 {
+		if target := m.Find(id); target.Phase == PhasePaused && m.deadlines == m.version3 {
 			target.visitAuctions(m.Shard, m.Layout, func(_ int, listingID uint64) { m.listings.UpdateBlock(listingID) })
 		}
 	}

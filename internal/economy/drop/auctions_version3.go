@@ -49,21 +49,21 @@ func (v *version3Rules) applyPhaseToAuctions(target *Drop) {
 
 // IsPaused implements market.Drops.
 func (a version3Auctions) IsPaused(listingID uint64) bool {
-	return a.rules.byListingID[listingID].Phase == PhasePaused
+	return a.rules.findByAuction(listingID).Phase == PhasePaused
 }
 
 // ListAuctionBlockedPeriods implements market.Drops.
 func (a version3Auctions) ListAuctionBlockedPeriods(listingID uint64) market.Periods {
-	return a.rules.listCountedPeriods(a.rules.byListingID[listingID])
+	return a.rules.listCountedPeriods(a.rules.findByAuction(listingID))
 }
 
 // IsCloseDeferred implements market.Drops.
 func (a version3Auctions) IsCloseDeferred(listingID uint64, closesAt hlc.Timestamp) bool {
-	parent := a.rules.byListingID[listingID]
+	parent := a.rules.findByAuction(listingID)
 	return parent.sync.Deadline != 0 && parent.sync.IsDeferred(closesAt+a.rules.getPendingPauseDuration(parent))
 }
 
 // GetPendingOutageDuration implements market.Drops.
 func (a version3Auctions) GetPendingOutageDuration(listingID uint64) hlc.Timestamp {
-	return a.rules.getPendingOutageDuration(a.rules.byListingID[listingID], a.rules.Clock.Now)
+	return a.rules.getPendingOutageDuration(a.rules.findByAuction(listingID), a.rules.Clock.Now)
 }

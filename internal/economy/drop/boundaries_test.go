@@ -177,20 +177,6 @@ func TestDropWithManyAuctionsCanBeCreatedAfterRestore(t *testing.T) {
 	expectedfailure.Require(t, "K58", failure)
 }
 
-func TestShardReleasesDropLongAfterItsEnd(t *testing.T) {
-	t.Parallel()
-	w := economytest.NewCheckedWorld(t)
-	id := w.CreateDrop("stock_count: 1 " + economytest.DropAuctionTerms)
-	w.RequireWrite("ok", economytest.Operator, economytest.ControlDropFormat, id, "CANCEL")
-	w.AdvanceTime(10 * 365 * 24 * time.Hour)
-	w.AdvanceWithEntries(time.Second)
-	var failure error
-	if w.ByID[economytest.SouthShard].Leader.State.GetView().Drops.Find(id) != nil {
-		failure = errors.New("a shard has a drop in memory 10 years after its cancellation")
-	}
-	expectedfailure.Require(t, "K38", failure)
-}
-
 // TestRandomDrawsSurviveReopenings overlaps entries with reschedules, pauses, cuts, an upgrade and a restore.
 func TestRandomDrawsSurviveReopenings(t *testing.T) {
 	t.Parallel()

@@ -18,8 +18,10 @@ const (
 	version1ReservationPeriod = 500 * time.Millisecond
 	// cutoffFlag is set in the encoded stockRegions of a hint that ends with a cutoff.
 	cutoffFlag = 1 << topology.MaxRegionCount
-	// retryInterval is how often a bucket checks whether the waiters of an
-	// unreachable region can be served again.
+	// stalledFlag is set there for stockHint.isStockStalled.
+	stalledFlag = cutoffFlag << 1
+	// retryInterval is how often a bucket checks whether an unreachable
+	// or stalled one answers again.
 	retryInterval = 250 * time.Millisecond
 )
 
@@ -33,18 +35,24 @@ type stockHint struct {
 	// cutoff is zero, or the time of arrival before which a request can still
 	// displace a queued one. The hint does not apply to such a request.
 	cutoff hlc.Timestamp
+	// isStockStalled says that no bucket that answers has a copy. It only causes refusals, and needs format.Version4.
+	isStockStalled bool
 }
 
 func (h stockHint) append(buffer []byte) []byte {
-	if buffer = wire.AppendBool(buffer, h.isSoldOut); h.cutoff == 0 {
-		return records.AppendIntegers(buffer, uint64(h.stockRegions))
+	regionsField := uint64(h.stockRegions)
+	if h.isStockStalled {
+		regionsField |= stalledFlag
 	}
-	return records.AppendIntegers(buffer, uint64(h.stockRegions)|cutoffFlag, uint64(h.cutoff))
+	if buffer = wire.AppendBool(buffer, h.isSoldOut); h.cutoff == 0 {
+		return records.AppendIntegers(buffer, regionsField)
+	}
+	return records.AppendIntegers(buffer, regionsField|cutoffFlag, uint64(h.cutoff))
 }
 
 func readStockHint(decoder *wire.Decoder) stockHint {
 	isSoldOut, regionsField := decoder.ReadBool(), decoder.ReadUvarint()
-	hint := stockHint{isSoldOut: isSoldOut, stockRegions: topology.RegionSet(regionsField)}
+	hint := stockHint{isSoldOut: isSoldOut, stockRegions: topology.RegionSet(regionsField), isStockStalled: regionsField&stalledFlag != 0}
 	if regionsField&cutoffFlag != 0 {
 		records.ReadInteger(decoder, &hint.cutoff)
 	}
@@ -68,8 +76,8 @@ func (f *firstComeSale) markBucketChanged(target *Drop) {
 }
 
 func (f *firstComeSale) fireTimer(id uint64) {
-	f.setTimer(f.byID[id], 0)
-	f.serveWaitlist(f.byID[id])
+	f.setTimer(f.Find(id), 0)
+	f.serveWaitlist(f.Find(id))
 }
 
 // publishChanges runs at the end of an entry, so that a bucket sends each peer
@@ -80,7 +88,6 @@ func (f *firstComeSale) publishChanges() {
 		if saleAt := target.queue.getNextSaleTime(); saleAt != 0 && (deadline == 0 || saleAt < deadline) {
 			deadline = saleAt
 		}
-		f.setTimer(target, deadline)
 		if target.hasUnsentReport {
 			for index := range target.Buckets {
 				if index != target.ownBucket {
@@ -91,7 +98,10 @@ func (f *firstComeSale) publishChanges() {
 				f.sendBucketReport(target, creator, escrow.Copies{})
 			}
 		}
-		f.sendHint(target)
+		if f.sendHint(target); target.sentHint.isStockStalled && deadline == 0 {
+			deadline = f.Clock.Now.Add(retryInterval)
+		}
+		f.setTimer(target, deadline)
 		target.isChanged, target.hasUnsentReport, target.wasSoldOut = false, false, false
 	}
 	f.changed = f.changed[:0]
@@ -113,7 +123,7 @@ func (f *firstComeSale) rebalanceBucket(target *Drop) hlc.Timestamp {
 		return reservationEnd
 	}
 	target.Stock.Donate(
-		func(index int) bool { return f.IsReachable(target.Buckets[index].Shard.Region()) },
+		func(index int) bool { return f.CheckResponsive(target.Buckets[index].Shard).Code == 0 },
 		func(index int, copies escrow.Copies) {
 			target.hasUnsentReport = true
 			f.sendBucketReport(target, target.Buckets[index].Shard, copies)
@@ -157,8 +167,9 @@ func (f *firstComeSale) applyBucketReport(notice *message.Notice) error {
 }
 
 func (f *firstComeSale) sendHint(target *Drop) {
-	hint := stockHint{target.wasSoldOut || target.Stock.IsSoldOut(), target.getStockRegions(), target.queue.getLastArrival()}
-	if target.sentHint.isSoldOut || !hint.isSoldOut && hint.stockRegions == target.sentHint.stockRegions {
+	hint, sent := stockHint{isSoldOut: target.wasSoldOut || target.Stock.IsSoldOut(), stockRegions: target.getStockRegions(), cutoff: target.queue.getLastArrival()}, target.sentHint
+	hint.isStockStalled = !hint.isSoldOut && target.Phase < PhaseClosed && f.isStockStalled(target)
+	if sent.isSoldOut || !hint.isSoldOut && hint.stockRegions == sent.stockRegions && hint.isStockStalled == sent.isStockStalled {
 		return
 	}
 	target.sentHint = hint

@@ -89,7 +89,7 @@ func (c *controlRules) reserveControl(request *command.Command, operator *holdin
 	}
 	arguments := controlArguments{action: request.DropAction, opensAt: request.Drop.OpensAt}
 	var prevailing hlc.Timestamp
-	target := c.byID[request.Target]
+	target := c.Find(request.Target)
 	changesKnownPhase := target != nil && arguments.action != command.DropActionReschedule
 	if target != nil {
 		if target.hasEndedFor(arguments.action) {
@@ -110,7 +110,7 @@ func (c *controlRules) reserveControl(request *command.Command, operator *holdin
 }
 
 func (c *controlRules) decideControl(request *message.Request) command.Result {
-	target, arguments := c.byID[request.Target], decodeControlArguments(request.Arguments)
+	target, arguments := c.Find(request.Target), decodeControlArguments(request.Arguments)
 	switch {
 	case target == nil:
 		return command.NewResult(command.CodeDropNotFound)
@@ -187,7 +187,7 @@ func (c *controlRules) buildSupersededResult(version hlc.Timestamp) command.Resu
 
 // settleControl reports an announcement that preceded the control on the creator's shard, because that shard sent it before its acknowledgement.
 func (c *controlRules) settleControl(hold *holds.Hold, settlement *message.Settlement) {
-	if target := c.byID[hold.Value.Target]; target != nil && !target.isHidden && settlement.Result.Code == command.CodeOK {
+	if target := c.Find(hold.Value.Target); target != nil && !target.isHidden && settlement.Result.Code == command.CodeOK {
 		settlement.Result.MarkDropAnnounced()
 	}
 	c.Holds.SettleBroadcast(hold, settlement)
@@ -206,7 +206,7 @@ func (r *registry) findSupersedingVersion(setting []byte) hlc.Timestamp {
 	decoder := wire.NewDecoder(setting)
 	isReschedule := command.DropAction(decoder.ReadUint8()) == command.DropActionReschedule
 	controlled := readDefinition(&decoder, r.Layout)
-	switch target := r.byID[controlled.ID]; {
+	switch target := r.Find(controlled.ID); {
 	case !isReschedule && target.Phase != controlled.Phase:
 		return target.phaseChangedAt
 	case isReschedule && target.Terms.OpensAt != controlled.Terms.OpensAt:

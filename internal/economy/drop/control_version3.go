@@ -15,7 +15,7 @@ func (v *version3Rules) reserveControl(request *command.Command, operator *holdi
 		return result
 	}
 	arguments, parameters := controlArguments{action: request.DropAction, opensAt: request.Drop.OpensAt}, "action="+request.DropAction.String()
-	target := v.byID[request.Target]
+	target := v.Find(request.Target)
 	if v.Version < format.Version2 || target == nil || arguments.action == command.DropActionReschedule {
 		return v.Holds.SendOperatorRequest(request, operator, decider, parameters, arguments.encode())
 	}
@@ -50,7 +50,7 @@ func (v *version3Rules) getConfirmationDeadline(target *Drop, controlled *Defini
 // decideControl changes the definition and returns it to the operator's shard,
 // which broadcasts it.
 func (v *version3Rules) decideControl(request *message.Request) command.Result {
-	target := v.byID[request.Target]
+	target := v.Find(request.Target)
 	if target == nil {
 		return command.NewResult(command.CodeDropNotFound)
 	}

@@ -108,15 +108,22 @@ func (d *Drop) ListDrawShards() []topology.ShardID {
 	})...)
 }
 
+// countDrawShards returns the number of the ListDrawShards in region, which the drop's layout has.
+func (d *Drop) countDrawShards(region topology.RegionID) int {
+	switch {
+	case d.Options.IncludesRegion(region):
+		return d.layout[region].ShardCount
+	case region == topology.GetObjectRegion(d.ID):
+		return 1
+	}
+	return 0
+}
+
 // ListAwaitedRegions returns, on the creator's shard, the regions whose reports the draw waits for.
 func (d *Drop) ListAwaitedRegions() (regions []topology.RegionID) {
-	var shardCounts [topology.MaxRegionCount]uint32
-	for _, shard := range d.ListDrawShards() {
-		shardCounts[shard.Region()]++
-	}
-	for region, count := range shardCounts {
-		if d.Draw.Tally.reportCounts[region] < count {
-			regions = append(regions, topology.RegionID(region))
+	for region := range topology.RegionID(len(d.layout)) {
+		if int(d.Draw.Tally.reportCounts[region]) < d.countDrawShards(region) {
+			regions = append(regions, region)
 		}
 	}
 	return regions

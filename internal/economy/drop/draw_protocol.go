@@ -32,11 +32,15 @@ func (p *DrawProtocol) IsDrawSettled(target *Drop) bool {
 	if p.Shard != topology.GetObjectCreator(target.ID) {
 		return target.Draw.stage >= stageSettled
 	}
-	return int(target.Draw.Tally.settledShardCount) == len(target.ListDrawShards())
+	shardCount := 0
+	for region := range topology.RegionID(len(target.layout)) {
+		shardCount += target.countDrawShards(region)
+	}
+	return int(target.Draw.Tally.settledShardCount) == shardCount
 }
 
 func (p *DrawProtocol) fireDrawTimer(id uint64) {
-	target := p.byID[id]
+	target := p.Find(id)
 	switch p.markDirty(target); target.Draw.stage {
 	case stageOpen:
 		p.deadlines.advanceEntryWindow(target)
@@ -51,7 +55,7 @@ func (p *DrawProtocol) fireDrawTimer(id uint64) {
 
 // closeEntries ends stageOpen with proceed, unless the shard takes no part in the draw.
 func (p *DrawProtocol) closeEntries(target *Drop, proceed func(*Drop)) {
-	if p.setDrawTimer(target, 0); slices.Contains(target.ListDrawShards(), p.Shard) {
+	if p.setDrawTimer(target, 0); p.IsCreator(target) || target.IncludesRegion(p.Layout, p.Shard.Region()) {
 		proceed(target)
 	} else {
 		target.Draw.stage = stagePruned
@@ -128,7 +132,7 @@ func (p *DrawProtocol) sendSeed(target *Drop, seed command.DrawSeed) {
 }
 
 func (p *DrawProtocol) applyDrawSeed(notice *message.Notice) error {
-	target := p.byID[notice.Target]
+	target := p.Find(notice.Target)
 	state := target.Draw
 	if state.hasSeed = true; copy(state.seed[:], notice.Payload) != len(state.seed) {
 		return wire.ErrMalformed
@@ -154,7 +158,7 @@ func (p *DrawProtocol) sendReport(target *Drop) {
 }
 
 func (p *DrawProtocol) applyDrawReport(notice *message.Notice) error {
-	target, decoder := p.byID[notice.Target], wire.NewDecoder(notice.Payload)
+	target, decoder := p.Find(notice.Target), wire.NewDecoder(notice.Payload)
 	tally := &target.Draw.Tally
 	// Until a sealed draw's seed is sent, a report is from before the draw was sealed.
 	if tally.hasOutcome || p.hasSecretSeed(target) {
@@ -220,7 +224,7 @@ func (p *DrawProtocol) applyDrawOutcome(notice *message.Notice) error {
 }
 
 func (p *DrawProtocol) applyDrawSettled(notice *message.Notice) error {
-	target := p.byID[notice.Target]
+	target := p.Find(notice.Target)
 	target.Draw.Tally.settledShardCount++
 	p.markDirty(target)
 	return nil

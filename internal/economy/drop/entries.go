@@ -48,13 +48,9 @@ func (d *Draw) getChunkKey(entryIndex uint32) uint64 {
 	return uint64(d.number)<<32 | uint64(entryIndex/chunkEntryCount)
 }
 
-func (e *EntryBook) allocateDrawNumber() (number uint32) {
-	for _, known := range e.byID {
-		if known.Draw != nil {
-			number = max(number, known.Draw.number)
-		}
-	}
-	return number + 1
+func (e *EntryBook) allocateDrawNumber() uint32 {
+	e.lastDrawNumber++
+	return e.lastDrawNumber
 }
 
 // ReadEntry returns the account of one of this shard's entries, and the copy that it won or zero.
@@ -176,7 +172,7 @@ func (e *EntryBook) pruneEntries(target *Drop) {
 }
 
 func (e *EntryBook) visitUnsettledEntries(chunk *records.Row[entryChunk], visit func(parent *Drop, account uint64)) {
-	parent, firstIndex := e.byID[chunk.Value.dropID], uint32(chunk.Key)*chunkEntryCount
+	parent, firstIndex := e.Find(chunk.Value.dropID), uint32(chunk.Key)*chunkEntryCount
 	for offset, account := range chunk.Value.accounts[:chunk.Value.count] {
 		if firstIndex+uint32(offset) >= parent.Draw.settledCount {
 			visit(parent, account)
@@ -192,7 +188,7 @@ func appendEntryChunk(buffer []byte, source *records.Row[entryChunk]) []byte {
 func (e *EntryBook) loadEntryChunk(decoder *wire.Decoder, target *records.Row[entryChunk]) {
 	value := &target.Value
 	value.dropID, value.count = decoder.ReadUvarint(), uint32(decoder.ReadCount())
-	if parent := e.byID[value.dropID]; parent == nil || parent.Draw == nil || value.count > chunkEntryCount {
+	if parent := e.Find(value.dropID); parent == nil || parent.Draw == nil || value.count > chunkEntryCount {
 		decoder.Fail()
 		return
 	}

@@ -83,8 +83,8 @@ func (w *windowRules) reportOutageEnd() { w.countWindowChanges() }
 
 // countWindowChanges follows a period for which the shard's time has stopped, which has moved the close of each running draw.
 func (w *windowRules) countWindowChanges() {
-	for _, id := range w.ListIDs() {
-		if target := w.byID[id]; target.Draw != nil && target.Draw.IsOpen() && target.stopwatch.IsRunning() {
+	for _, id := range w.ListActiveIDs() {
+		if target := w.Find(id); target.Draw != nil && target.Draw.IsOpen() && target.stopwatch.IsRunning() {
 			w.advanceEntryWindow(target)
 			w.countDrawChange(target)
 			w.markDirty(target)
@@ -127,7 +127,7 @@ func (w *windowRules) sendSeeds(entryEntropy []byte) {
 		return
 	}
 	for _, id := range slices.Sorted(w.draws.iterateAwaitingEntropy) {
-		target := w.byID[id]
+		target := w.Find(id)
 		// Each draw publishes other bytes, and none those from which a restore derives secrets.
 		entropy := sha256.Sum256(binary.BigEndian.AppendUint64(append([]byte("entropy"), entryEntropy...), id))
 		state := target.Draw

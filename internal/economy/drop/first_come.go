@@ -59,6 +59,8 @@ func (f *firstComeSale) checkStock(target *Drop, receivedAt hlc.Timestamp) comma
 	case receivedAt < target.hint.cutoff:
 	case target.hint.isSoldOut || target.Terms.StockCount == 0:
 		return command.Result{Code: command.CodeSoldOut, IsFromFact: true}
+	case target.hint.isStockStalled:
+		return command.NewResult(command.CodeUnavailable)
 	case regions != 0 && regions&^f.Unreachable == 0 && !regions.Contains(f.Shard.Region()):
 		return command.Result{Code: command.CodeRegionUnreachable, Region: topology.RegionID(bits.TrailingZeros16(uint16(regions)))}
 	}
@@ -66,7 +68,7 @@ func (f *firstComeSale) checkStock(target *Drop, receivedAt hlc.Timestamp) comma
 }
 
 func (f *firstComeSale) decideBuy(request *message.Request) command.Result {
-	target, queued := f.byID[request.Target], newQueuedRequest(request, f.Clock.Now)
+	target, queued := f.Find(request.Target), newQueuedRequest(request, f.Clock.Now)
 	// The date is at most the time of the buyer's shard. A bucket cannot refuse, because that shard records any result as final.
 	if result := f.checkDropOpen(target); result.Code != 0 && !f.isRejectedByClockLag(result, hlc.Timestamp(request.Arguments.Signed)) {
 		return result

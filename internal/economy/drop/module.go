@@ -7,7 +7,6 @@
 package drop
 
 import (
-	"slices"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/format"
@@ -40,7 +39,7 @@ type Module struct {
 // NewModule returns a module without drops. It registers its records, and itself with listings and the holds.
 // SelectRules must precede the load of a record.
 func NewModule(services module.Services, listings *market.Listings) *Module {
-	drops := &registry{Services: services, listings: listings, byID: map[uint64]*Drop{}, byListingID: map[uint64]*Drop{}}
+	drops := &registry{Services: services, listings: listings, byID: map[uint64]*Drop{}, byListingID: map[uint64]*Drop{}, dormant: map[uint64]dormantDrop{}}
 	m := &Module{registry: drops, admission: &admission{drops, &supersededReports{drops}}}
 	m.Records.Register(recordDrop, &recordSet{drops}) // The drops load before their sales and entries.
 	m.Sales = newSaleBook(m.admission)
@@ -87,9 +86,9 @@ func (m *Module) ListHandlers() module.Handlers {
 		SendSettings: m.sendCreatedDrops,
 		Timers: map[uint8]func(uint64){
 			apply.TimerDrop:             m.firstCome.fireTimer,
-			apply.TimerDropAnnouncement: func(id uint64) { m.deadlines.advanceSchedule(m.byID[id]) },
+			apply.TimerDropAnnouncement: func(id uint64) { m.deadlines.advanceSchedule(m.Find(id)) },
 			apply.TimerDraw:             m.Draws.fireDrawTimer,
-			apply.TimerDropSync:         func(id uint64) { m.version3.finishSync(m.byID[id]) },
+			apply.TimerDropSync:         func(id uint64) { m.version3.finishSync(m.Find(id)) },
 		},
 	}
 }
@@ -105,21 +104,24 @@ type Transition struct {
 }
 
 // EndEntry runs after an entry's commands and messages.
-func (m *Module) EndEntry() { m.firstCome.publishChanges() }
+func (m *Module) EndEntry() {
+	m.firstCome.markStalledStock()
+	m.firstCome.publishChanges()
+}
 
 // EndDelays is for an entry whose cell time is well behind the shard's time, which then stands
 // still or has been set back. A reorder window or a paced settlement would otherwise not end.
 func (m *Module) EndDelays() {
 	now := m.Clock.Now
-	var delayedIDs []uint64
-	for id, known := range m.byID {
-		if len(known.queue.requests) > 0 || known.isSettling() || known.activeSince > now {
-			delayedIDs = append(delayedIDs, id)
-		}
+	ids := m.ListActiveIDs()
+	if now < m.PreviousTime {
+		ids = m.ListIDs()
 	}
-	slices.Sort(delayedIDs)
-	for _, id := range delayedIDs {
-		target := m.byID[id]
+	for _, id := range ids {
+		target := m.Find(id)
+		if len(target.queue.requests) == 0 && !target.isSettling() && target.activeSince <= now {
+			continue
+		}
 		for index := range target.queue.requests {
 			queued := &target.queue.requests[index]
 			queued.receivedAt, queued.servedFrom = min(queued.receivedAt, now), min(queued.servedFrom, now)

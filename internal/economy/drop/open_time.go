@@ -53,15 +53,15 @@ func (o *openTimeRules) beginEntry(transition Transition) {
 	}
 	if isStepBack { // Every timer is in the previous time, and an opening may be ahead again.
 		for _, id := range o.ListIDs() {
-			o.settleDueDeadlines(o.byID[id])
-			o.applyState(o.byID[id], o.OpenClock.Now)
+			o.settleDueDeadlines(o.Find(id))
+			o.applyState(o.Find(id), o.OpenClock.Now)
 		}
 	}
 	o.sendSeeds(transition.Entropy)
 }
 
 func (o *openTimeRules) learnDrop(definition *Definition) *Drop {
-	target := o.byID[definition.ID]
+	target := o.Find(definition.ID)
 	o.convertDefinition(definition, target)
 	if target == nil {
 		target = o.insertDrop(definition)

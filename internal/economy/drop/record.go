@@ -117,32 +117,47 @@ func (d *Drop) listOptionalCounts() []*uint32 {
 	}
 }
 
-// LoadRecord implements records.Set.
-func (s *recordSet) LoadRecord(_ []byte, decoder *wire.Decoder) {
-	definition := readDefinition(decoder, s.Layout)
+// decodeDrop changes nothing, and sets no timer. It returns nil if the definition is malformed.
+func (r *registry) decodeDrop(decoder *wire.Decoder) *Drop {
+	definition := readDefinition(decoder, r.Layout)
 	if decoder.Err() != nil {
-		return
+		return nil
 	}
-	loaded := s.insertDrop(definition)
+	loaded := r.buildDrop(definition)
 	loaded.Stock.Decode(decoder)
 	loaded.hint, loaded.sentHint = readStockHint(decoder), readStockHint(decoder)
-	s.setTimer(loaded, hlc.Timestamp(decoder.ReadUvarint()))
+	records.ReadInteger(decoder, &loaded.rebalanceAt)
 	if !loaded.IsOfVersion1() {
 		records.ReadInteger(decoder, &loaded.activeSince)
 		loaded.queue.decode(decoder)
 	}
 	if loaded.Draw != nil {
-		s.loadDraw(loaded, decoder)
+		r.decodeDraw(loaded, decoder)
 	}
-	loaded.visitWaitlist(s.Holdings.LoadEscrow)
 	loaded.isHidden = decoder.SkipTag(tagHidden)
 	for index, count := range loaded.listOptionalCounts() {
 		*count = uint32(decoder.ReadOptional(tagFirstCount + uint8(index)))
 	}
 	if loaded.readSupersededState(decoder); loaded.Draw != nil {
-		s.finishLoadingDraw(loaded, decoder)
+		r.finishDecodingDraw(loaded, decoder)
 	}
 	loaded.readOpenTimeState(decoder)
+	return loaded
+}
+
+// LoadRecord implements records.Set.
+func (s *recordSet) LoadRecord(_ []byte, decoder *wire.Decoder) {
+	loaded := s.decodeDrop(decoder)
+	if loaded == nil {
+		return
+	}
+	s.indexDrop(loaded)
+	s.activateDrop(loaded)
+	if s.setTimer(loaded, loaded.rebalanceAt); loaded.Draw != nil {
+		s.lastDrawNumber = max(s.lastDrawNumber, loaded.Draw.number)
+		s.setDrawTimer(loaded, loaded.Draw.dueAt)
+	}
+	loaded.visitWaitlist(s.Holdings.LoadEscrow)
 	s.deadlines.loadTimers(loaded)
 }
 
@@ -159,6 +174,9 @@ func (s *recordSet) BeginCheckpoint(batch *kv.Batch) {
 func (s *recordSet) VisitRecords(visit func(key, value []byte)) {
 	for id, known := range s.byID {
 		visit(s.Records.FormatKey(recordDrop, id), known.appendState(nil))
+	}
+	for id, known := range s.dormant {
+		visit(s.Records.FormatKey(recordDrop, id), []byte(known.record))
 	}
 }
 
@@ -182,7 +200,7 @@ func (d *Draw) append(buffer []byte) []byte {
 	return appendPlayers(appendSerials(buffer, d.serials), d.Tally.lowest)
 }
 
-func (s *recordSet) loadDraw(target *Drop, decoder *wire.Decoder) {
+func (r *registry) decodeDraw(target *Drop, decoder *wire.Decoder) {
 	state := target.Draw
 	counts, times := state.listStoredFields()
 	for _, count := range counts {
@@ -193,18 +211,17 @@ func (s *recordSet) loadDraw(target *Drop, decoder *wire.Decoder) {
 	}
 	records.ReadInteger(decoder, &state.stage)
 	state.Tally.EntryCount, state.IsDecided, state.Tally.hasOutcome = decoder.ReadUvarint(), decoder.ReadBool(), decoder.ReadBool()
-	state.serials, state.Tally.lowest = readSerials(decoder), s.readTickets(target, decoder, nil)
-	s.setDrawTimer(target, state.dueAt)
+	state.serials, state.Tally.lowest = readSerials(decoder), r.readTickets(target, decoder, nil)
 }
 
-// finishLoadingDraw reads the optional fields. The seed of a sealed draw follows the players whose tickets depend on it.
-func (s *recordSet) finishLoadingDraw(target *Drop, decoder *wire.Decoder) {
+// finishDecodingDraw reads the optional fields. The seed of a sealed draw follows the players whose tickets depend on it.
+func (r *registry) finishDecodingDraw(target *Drop, decoder *wire.Decoder) {
 	state := target.Draw
 	state.Tally.roundEntryCount = decoder.ReadOptional(tagRoundEntryCount)
 	if state.hasSeed = decoder.SkipTag(tagSeed); state.hasSeed {
 		copy(state.seed[:], decoder.ReadFixed(len(state.seed)))
 		for index, loaded := range state.Tally.lowest {
-			state.Tally.lowest[index] = s.computeTicket(target, loaded.player)
+			state.Tally.lowest[index] = r.computeTicket(target, loaded.player)
 		}
 	}
 	if decoder.SkipTag(tagSeedInputs) {

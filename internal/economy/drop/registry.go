@@ -1,10 +1,9 @@
 package drop
 
 import (
-	"cmp"
-	"maps"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/sulvane/sunreach/internal/base/draw"
 	"github.com/sulvane/sunreach/internal/base/hlc"
@@ -72,11 +71,17 @@ func (d *Drop) findBucket(shard topology.ShardID) int {
 // registry has every drop of the world that the shard has heard of, and the rules that are in force.
 type registry struct {
 	module.Services
-	listings          *market.Listings
-	deadlines         deadlineRules
+	listings  *market.Listings
+	deadlines deadlineRules
+	// byID and byListingID have the active drops, and dormant the others.
 	byID, byListingID map[uint64]*Drop
-	dirty             []*Drop
-	settingBuffer     []byte
+	dormant           map[uint64]dormantDrop
+	// ids and auctionRanges have all drops, in ascending order.
+	ids            []uint64
+	auctionRanges  []auctionRange
+	lastDrawNumber uint32
+	dirty          []*Drop
+	settingBuffer  []byte
 }
 
 // IsCreator reports whether this shard has created target.
@@ -96,20 +101,20 @@ func (r *registry) applyDefinition(setting []byte) error {
 	return decoder.Err()
 }
 
-// Find returns the drop with id, or nil.
-func (r *registry) Find(id uint64) *Drop { return r.byID[id] }
+// ListIDs returns the ID of every drop that the shard has heard of, in ascending order. The caller must not modify the result.
+func (r *registry) ListIDs() []uint64 { return r.ids }
 
-// ListIDs returns the ID of every drop that the shard has heard of, in ascending order.
-func (r *registry) ListIDs() []uint64 { return slices.Sorted(maps.Keys(r.byID)) }
+func (r *registry) listCreatedIDs() []uint64 {
+	start, _ := slices.BinarySearch(r.ids, topology.NewObjectID(r.Shard, 0))
+	count := sort.Search(len(r.ids)-start, func(offset int) bool { return topology.GetObjectCreator(r.ids[start+offset]) != r.Shard })
+	return r.ids[start : start+count]
+}
 
 // ListCreated returns the drops that this shard created, by ID.
 func (r *registry) ListCreated() (created []*Drop) {
-	for id, known := range r.byID {
-		if r.Shards.GetObjectShard(id) == r.Shard {
-			created = append(created, known)
-		}
+	for _, id := range r.listCreatedIDs() {
+		created = append(created, r.Find(id))
 	}
-	slices.SortFunc(created, func(a, b *Drop) int { return cmp.Compare(a.ID, b.ID) })
 	return created
 }
 
@@ -117,9 +122,9 @@ func (r *registry) ListCreated() (created []*Drop) {
 func (r *registry) findByTarget(target uint64) *Drop {
 	switch objectid.GetKind(target) {
 	case objectid.DropAuction:
-		return r.byListingID[target]
+		return r.findByAuction(target)
 	case objectid.Drop:
-		return r.byID[target]
+		return r.Find(target)
 	}
 	return nil
 }
@@ -130,8 +135,15 @@ func (r *registry) markDirty(target *Drop) {
 	}
 }
 
-// insertDrop derives the buckets and listing IDs, identically on every shard.
 func (r *registry) insertDrop(definition *Definition) *Drop {
+	created := r.buildDrop(definition)
+	r.indexDrop(created)
+	r.activateDrop(created)
+	return created
+}
+
+// buildDrop derives the buckets, identically on every shard.
+func (r *registry) buildDrop(definition *Definition) *Drop {
 	created := &Drop{Definition: *definition}
 	var allocations []uint32
 	layout := definition.getLayout(r.Layout)
@@ -150,10 +162,6 @@ func (r *registry) insertDrop(definition *Definition) *Drop {
 	created.Stock = escrow.NewStock(allocations, created.ownBucket, definition.FirstSerial)
 	created.hint = stockHint{stockRegions: created.getStockRegions()}
 	created.sentHint = created.hint
-	r.byID[definition.ID] = created
-	for copyIndex := range int(definition.Terms.AuctionCount) {
-		r.byListingID[definition.GetAuctionListingID(r.Layout, copyIndex)] = created
-	}
 	return created
 }
 

@@ -31,9 +31,9 @@ func (v *version3Rules) beginEntry(transition Transition) {
 		v.olderAuctions.reportOlderAuctionEnds()
 		v.draws.sealOlderDraws()
 		for _, id := range v.ListIDs() {
-			v.markOlderTimeCounted(v.byID[id], transition.PreviousTime)
-			v.olderAuctions.sendUpgradeReport(v.byID[id])
-			v.publishAnnouncement(v.byID[id])
+			v.markOlderTimeCounted(v.Find(id), transition.PreviousTime)
+			v.olderAuctions.sendUpgradeReport(v.Find(id))
+			v.publishAnnouncement(v.Find(id))
 		}
 	}
 	if v.Clock.Now.Sub(transition.PreviousTime) >= market.MinDowntime {
@@ -60,7 +60,7 @@ func (v *version3Rules) checkBuyDate(target *Drop, request *command.Command, res
 
 func (v *version3Rules) learnDrop(definition *Definition) *Drop {
 	definition.actions = v.listActions(definition)
-	target := v.byID[definition.ID]
+	target := v.Find(definition.ID)
 	isNew := target == nil
 	if isNew {
 		target = v.insertDrop(definition)

@@ -109,7 +109,7 @@ func (s *SaleBook) executeReversal(request *command.Command, buyer *holdings.Pla
 	if sold == nil || sold.Value.dropID != request.Target || sold.Value.Account != buyer.Key || sold.Value.IsReversed {
 		return command.NewResult(command.CodeSaleNotFound)
 	}
-	parent, from := s.byID[request.Target], holdings.InInventory(buyer)
+	parent, from := s.Find(request.Target), holdings.InInventory(buyer)
 	item := command.Amount{Asset: parent.Terms.Item, Quantity: 1, Serial: request.Serial}
 	switch held, _ := s.Holdings.FindItem(request.Serial); {
 	case held.Player != request.Player, held.Location != holdings.LocationAvailable && held.Location != holdings.LocationClaimable:
@@ -135,7 +135,7 @@ func appendSale(buffer []byte, source *records.Row[Sale]) []byte {
 
 func (s *SaleBook) loadSale(decoder *wire.Decoder, target *records.Row[Sale]) {
 	target.Value = Sale{decoder.ReadUvarint(), decoder.ReadUvarint(), int64(decoder.ReadUvarint()), decoder.ReadBool(), decoder.ReadOptional(saleTagAuction)}
-	if parent := s.byID[target.Value.dropID]; parent != nil {
+	if parent := s.Find(target.Value.dropID); parent != nil {
 		parent.indexSale(target.Key)
 	} else {
 		decoder.Fail()

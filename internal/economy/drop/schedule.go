@@ -73,7 +73,7 @@ func (s *scheduleRules) loadTimers(target *Drop) { s.setScheduleTimer(target) }
 // deferAnnouncements follows a gap of gapDuration.
 func (s *scheduleRules) deferAnnouncements(gapDuration hlc.Timestamp) {
 	for _, id := range slices.Sorted(maps.Keys(s.waiting)) {
-		if target := s.byID[id]; s.awaitsAnnouncement(target) {
+		if target := s.Find(id); s.awaitsAnnouncement(target) {
 			if target.deferralLimit == 0 {
 				target.deferralLimit = max(s.Clock.Now, target.Options.AnnouncesAt).Add(maxAnnouncementDelay)
 			} else {

@@ -59,7 +59,7 @@ func (p *DrawProtocol) renewRestoredDrops(transition Transition) {
 		}
 	}
 	for _, id := range p.ListIDs() {
-		if target := p.byID[id]; transition.IsRestore || p.isFromBackup(target) {
+		if target := p.Find(id); transition.IsRestore || p.isFromBackup(target) {
 			target.visitAuctions(p.Shard, p.Layout, func(_ int, id uint64) { p.listings.RenewDropAuctionSerial(id) })
 		}
 	}
@@ -76,7 +76,7 @@ func loadSecretSeed(decoder *wire.Decoder, target *records.Row[command.DrawSeed]
 // iterateAwaitingEntropy yields the IDs of the draws whose seed needs only the leader's entropy, in no order.
 func (p *DrawProtocol) iterateAwaitingEntropy(yield func(id uint64) bool) {
 	for secret := range p.secretSeeds.All {
-		if p.byID[secret.Key].Draw.awaitsEntropy && !yield(secret.Key) {
+		if p.Find(secret.Key).Draw.awaitsEntropy && !yield(secret.Key) {
 			return
 		}
 	}

@@ -60,7 +60,7 @@ func (v *version3Rules) mayBeOutdated(target *Drop) bool {
 // startSyncs follows downtime.
 func (v *version3Rules) startSyncs(downSince hlc.Timestamp) {
 	for _, id := range v.ListIDs() {
-		target := v.byID[id]
+		target := v.Find(id)
 		if sync := target.sync; sync.Deadline != 0 {
 			sync.ExtendDeadline(v.Clock.Now.Sub(downSince))
 			v.setSync(target, sync)
@@ -135,7 +135,7 @@ func (m *Module) AddAnsweredOutages(isForced bool) { m.version3.addAnsweredOutag
 
 func (v *version3Rules) addAnsweredOutages(isForced bool) {
 	for _, id := range v.ListIDs() {
-		if target := v.byID[id]; target.sync.Deadline != 0 || len(target.sync.Answered) > 0 {
+		if target := v.Find(id); target.sync.Deadline != 0 || len(target.sync.Answered) > 0 {
 			v.addMissedOutages(target, v.listings.TakeMissedOutages(&target.sync, isForced))
 			v.markDirty(target)
 		}

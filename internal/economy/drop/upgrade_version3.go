@@ -44,9 +44,9 @@ func (o *openTimeRules) convertDrops(conversions map[uint64]conversion, transiti
 	}
 	for _, id := range o.ListIDs() {
 		if skipsVersion3 {
-			o.olderAuctions.sendUpgradeReport(o.byID[id])
+			o.olderAuctions.sendUpgradeReport(o.Find(id))
 		}
-		o.convertDrop(o.byID[id], conversions[id])
+		o.convertDrop(o.Find(id), conversions[id])
 	}
 	// A shard may have closed its entries too early, or under an earlier round. Only the creator knows that no seed has been sent.
 	for _, target := range o.draws.listUndrawn() {

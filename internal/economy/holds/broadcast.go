@@ -87,7 +87,7 @@ func (t *Table) sendSetting(hold *Hold, setting []byte) {
 			// The receiver compares it with deadlines, which are in cell time. A timestamp includes any region's lead.
 			notice.Arguments.Signed = int64(t.context.Clock.Now)
 		}
-		if t.context.IsReachable(shard.Region()) {
+		if t.context.CheckResponsive(shard).Code == 0 {
 			notice.HoldID = hold.Key
 			hold.Value.acknowledgementCount++
 			sent.outstandingCounts[shard.Region()]++

@@ -121,8 +121,8 @@ func (t *Table) CheckDecider(decider topology.ShardID, target uint64) command.Re
 
 // CheckDeciderLoad is CheckDecider for a key on which pendingCount requests of this shard are undecided.
 func (t *Table) CheckDeciderLoad(decider topology.ShardID, pendingCount int) command.Result {
-	if !t.context.IsReachable(decider.Region()) {
-		return t.context.CheckReachable(decider.Region())
+	if result := t.context.CheckResponsive(decider); result.Code != 0 {
+		return result
 	}
 	shardCount := t.context.Layout[t.context.Shard.Region()].ShardCount
 	if pendingCount >= max(regionPendingLimit/shardCount, minShardPendingLimit) {
@@ -153,7 +153,7 @@ func (t *Table) SendRequest(request *command.Command, owner *holdings.Player, de
 func (t *Table) SendOperatorRequest(request *command.Command, operator *holdings.Player, decider topology.ShardID,
 	parameters string, arguments message.Arguments,
 ) command.Result {
-	if result := t.context.CheckReachable(decider.Region()); result.Code != 0 {
+	if result := t.context.CheckResponsive(decider); result.Code != 0 {
 		return result
 	}
 	return t.SendRequest(request, t.holdings.LogOperatorAction(request, operator, request.Target, parameters), decider, arguments)

@@ -12,6 +12,8 @@ type untilVersion3 struct {
 	OmitsCatalogParts bool
 	// OmitsStoredCatalogPatches writes the whole catalog to the checkpoint after each update.
 	OmitsStoredCatalogPatches bool
+	// OmitsStalledShards logs no stalled shards, so a request to one is pending until it answers.
+	OmitsStalledShards bool
 	// OmitsEmptyCredits writes no ledger entry for a sale without proceeds, or a trade in which the player gets nothing.
 	OmitsEmptyCredits bool
 	// AnnouncesOnEveryShard lets each shard announce a drop by its own time, and create its auctions while it is hidden.
@@ -32,6 +34,7 @@ var rulesOfVersion3 = untilVersion3{
 	IssuesRoundedIDs:            true,
 	OmitsCatalogParts:           true,
 	OmitsStoredCatalogPatches:   true,
+	OmitsStalledShards:          true,
 	OmitsEmptyCredits:           true,
 	DatesRestrictionsByDecision: true,
 	ConfirmsSupersededControls:  true,

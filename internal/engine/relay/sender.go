@@ -23,6 +23,11 @@ const (
 	probeMargin = 50 * time.Millisecond
 	// maxUnansweredProbeCount is the number of probes before another node is tried.
 	maxUnansweredProbeCount = 3
+	// stalledProbeCount is the number of unanswered probes from which a destination is stalled. Their 1.2 s exceed a failover.
+	// Counting probes, not time, keeps a pause of this node out of it.
+	stalledProbeCount = 5
+	// WatchInterval is the time between calls of WatchDestination.
+	WatchInterval = time.Second
 )
 
 // Network is a Sender's path to other shards.
@@ -57,6 +62,10 @@ type outboundChannel struct {
 	backlog              backlogWindow
 	probeAt              time.Duration
 	unansweredProbeCount int
+	// silentProbeCount is unansweredProbeCount without its resets for another route.
+	silentProbeCount int
+	// hasAnswered is set if an acknowledgement has arrived since the last WatchDestination, and awaitsAnswer if that call has found none.
+	hasAnswered, awaitsAnswer bool
 	// Whether the channel is in the Sender's list of that name.
 	isReady, isActive, isUnlogged bool
 }
@@ -71,6 +80,8 @@ type Sender struct {
 	// flight, and unlogged ones an acknowledgement that the log lacks.
 	ready, active, unlogged []*outboundChannel
 	catalogRevision         uint64
+	stalled                 []topology.ShardID
+	unreachable             topology.RegionSet
 }
 
 // NewSender returns a Sender that starts with all of the unacknowledged messages.
@@ -88,6 +99,11 @@ func NewSender(source topology.ShardID, messages *outbox.Outbox, network Network
 func (s *Sender) SetCatalogRevision(revision uint64) { s.catalogRevision = revision }
 
 func (s *Sender) markChanged(destination topology.ShardID, lane outbox.Lane) {
+	channel := s.getOrCreateChannel(destination, lane)
+	addOnce(&s.ready, channel, &channel.isReady)
+}
+
+func (s *Sender) getOrCreateChannel(destination topology.ShardID, lane outbox.Lane) *outboundChannel {
 	key := channelKey{destination, lane}
 	channel := s.channels[key]
 	if channel == nil {
@@ -95,8 +111,27 @@ func (s *Sender) markChanged(destination topology.ShardID, lane outbox.Lane) {
 		channel = &outboundChannel{channelKey: key, acknowledged: acknowledged, sent: acknowledged}
 		s.channels[key] = channel
 	}
-	addOnce(&s.ready, channel, &channel.isReady)
+	return channel
 }
+
+// WatchDestination probes destination until it answers, unless it has done so since the previous call.
+func (s *Sender) WatchDestination(destination topology.ShardID) {
+	channel := s.getOrCreateChannel(destination, outbox.LaneMarket)
+	isNewWatch := !channel.hasAnswered && !channel.awaitsAnswer
+	if channel.hasAnswered = false; isNewWatch {
+		channel.awaitsAnswer, channel.probeAt = true, 0
+		addOnce(&s.active, channel, &channel.isActive)
+	}
+}
+
+// SetUnreachable names the regions whose silence says nothing about their shards.
+func (s *Sender) SetUnreachable(regions topology.RegionSet) {
+	s.unreachable = regions
+	s.stalled = slices.DeleteFunc(s.stalled, func(shard topology.ShardID) bool { return regions.Contains(shard.Region()) })
+}
+
+// ListStalledDestinations returns the destinations that have stopped answering, in ascending order.
+func (s *Sender) ListStalledDestinations() []topology.ShardID { return s.stalled }
 
 // Transmit sends what the windows allow. timestamp is the shard's current one.
 func (s *Sender) Transmit(now time.Duration, timestamp hlc.Timestamp) {
@@ -123,7 +158,7 @@ func (s *Sender) fillWindow(channel *outboundChannel, now time.Duration, timesta
 		start := s.outbox.Seek(channel.remote, channel.lane, channel.sent, 0)
 		batch := s.outbox.Read(channel.remote, channel.lane, start.Sequence+1, min(max(freeSizeBytes, minSegmentSizeBytes), maxSegmentSizeBytes))
 		channel.backlog.messageSizeBytes = float64(len(batch.Data)) / float64(max(batch.Count, 1))
-		if channel.inFlight.Len() == 0 {
+		if channel.inFlight.Len() == 0 && !channel.awaitsAnswer {
 			s.postponeProbe(channel, now)
 		}
 		channel.sent = start.Extend(batch)
@@ -161,7 +196,7 @@ func (s *Sender) postponeProbe(channel *outboundChannel, now time.Duration) {
 // Probe sends a probe on each channel that has stopped making progress.
 func (s *Sender) Probe(now time.Duration) {
 	s.active = slices.DeleteFunc(s.active, func(channel *outboundChannel) bool {
-		channel.isActive = channel.acknowledged.Sequence < channel.sent.Sequence
+		channel.isActive = channel.acknowledged.Sequence < channel.sent.Sequence || channel.awaitsAnswer
 		return !channel.isActive
 	})
 	for _, channel := range s.active {
@@ -169,6 +204,14 @@ func (s *Sender) Probe(now time.Duration) {
 			continue
 		}
 		channel.probeAt = now + probeInterval
+		// Another lane's probes may wait behind a backlog.
+		if channel.silentProbeCount++; s.unreachable.Contains(channel.remote.Region()) {
+			channel.silentProbeCount = 0
+		} else if channel.silentProbeCount >= stalledProbeCount && channel.lane == outbox.LaneMarket {
+			if index, isListed := slices.BinarySearch(s.stalled, channel.remote); !isListed {
+				s.stalled = slices.Insert(s.stalled, index, channel.remote)
+			}
+		}
 		if channel.unansweredProbeCount++; channel.unansweredProbeCount > maxUnansweredProbeCount {
 			channel.unansweredProbeCount = 1
 			s.network.ReportUnresponsive(channel.remote)
@@ -185,7 +228,11 @@ func (s *Sender) Acknowledge(acknowledgement Acknowledgement, now time.Duration)
 	if channel == nil {
 		return true
 	}
-	channel.unansweredProbeCount = 0
+	if index, isListed := slices.BinarySearch(s.stalled, channel.remote); isListed {
+		s.stalled = slices.Delete(s.stalled, index, index+1)
+	}
+	// The answer to a watch does not excuse the destination from the next one.
+	channel.unansweredProbeCount, channel.silentProbeCount, channel.hasAnswered, channel.awaitsAnswer = 0, 0, !channel.awaitsAnswer, false
 	applied := outbox.Position{Sequence: acknowledgement.Sequence, Checksum: acknowledgement.Checksum}
 	if applied != channel.sent && applied.IsAheadOf(s.outbox.Seek(channel.remote, channel.lane, channel.acknowledged, applied.Sequence)) {
 		return false

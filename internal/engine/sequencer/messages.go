@@ -46,6 +46,20 @@ func (s *Sequencer) addMessages(builder *economy.EntryBuilder, commandCount int)
 	return liveCount
 }
 
+// addStalledShards lets the entry refuse the requests that a stopped shard would leave pending. The worker must be idle.
+func (s *Sequencer) addStalledShards(builder *economy.EntryBuilder) {
+	if s.node.Now-s.watchedAt >= relay.WatchInterval {
+		s.watchedAt = s.node.Now
+		for _, shard := range s.replica.Worker.GetState().ListWatchedShards() {
+			s.sender.WatchDestination(shard)
+		}
+	}
+	s.sender.SetUnreachable(s.node.Unreachable)
+	for _, shard := range s.sender.ListStalledDestinations() {
+		builder.AddStalledShard(shard)
+	}
+}
+
 // AcceptAcknowledgement advances one of the outbox's channels.
 func (s *Sequencer) AcceptAcknowledgement(acknowledgement relay.Acknowledgement) {
 	if !s.replica.Worker.IsIdle() {

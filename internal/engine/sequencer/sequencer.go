@@ -135,7 +135,9 @@ type Sequencer struct {
 	receiver *relay.Receiver
 	// acknowledgementsLoggedAt limits how often entries trim the outbox.
 	acknowledgementsLoggedAt time.Duration
-	isReportDue              bool
+	// watchedAt is the time of the last calls of relay.Sender.WatchDestination.
+	watchedAt   time.Duration
+	isReportDue bool
 	// withheldDestinations have had a segment dropped by the DivergenceCheck.
 	withheldDestinations []topology.ShardID
 }
@@ -209,6 +211,7 @@ func (s *Sequencer) Propose(isTick bool) {
 		s.acknowledgementsLoggedAt = now
 		s.sender.DrainAcknowledgements(builder.AddAcknowledgement)
 	}
+	s.addStalledShards(builder)
 	calls := s.addCommands(builder)
 	s.shared.Pacer.stepCount += len(calls)
 	liveWorkCount := len(calls) + s.addMessages(builder, len(calls))

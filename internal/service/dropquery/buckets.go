@@ -10,17 +10,11 @@ import (
 )
 
 // readFixedPriceSales returns the creator's view, with the buckets marked of which it may lack a sale, and the buckets' own views.
-func (r *Reader) readFixedPriceSales(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, []*sunreachv1.ReadResponse, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	id := request.GetGetDrop().GetDropId()
-	r.mutex.Lock()
-	knownShards := r.bucketShards[id]
-	r.mutex.Unlock()
+func (r *Reader) readFixedPriceSales(ctx context.Context, request *sunreachv1.ReadRequest, knownShards []topology.ShardID) (*sunreachv1.ReadResponse, []*sunreachv1.ReadResponse, error) {
 	waitForBuckets := r.startShardReads(ctx, request, knownShards)
-	creator := topology.GetObjectCreator(id)
+	creator := topology.GetObjectCreator(request.GetGetDrop().GetDropId())
 	response, err := r.ReadShard(ctx, creator, request)
-	shards := r.rememberBuckets(id, response.GetDrop())
+	shards := listSellingBuckets(response.GetDrop())
 	if shards == nil {
 		return response, nil, err // The read failed, or no further sale is possible.
 	}
@@ -37,21 +31,14 @@ func (r *Reader) readFixedPriceSales(ctx context.Context, request *sunreachv1.Re
 	return response, bucketResponses, err
 }
 
-// rememberBuckets returns the shards of drop's buckets, or nil if drop is nil or sold out.
-func (r *Reader) rememberBuckets(id uint64, drop *sunreachv1.Drop) (shards []topology.ShardID) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+// listSellingBuckets returns the shards of drop's buckets, or nil if drop is nil or sold out.
+func listSellingBuckets(drop *sunreachv1.Drop) (shards []topology.ShardID) {
 	if drop.GetSoldCount() == drop.GetTerms().GetStockCount() {
-		delete(r.bucketShards, id)
 		return nil
 	}
 	for _, bucket := range drop.GetBuckets() {
 		shards = append(shards, topology.ShardID(bucket.GetShard()))
 	}
-	if r.bucketShards == nil || len(r.bucketShards) >= maxKnownDropCount {
-		r.bucketShards = map[uint64][]topology.ShardID{}
-	}
-	r.bucketShards[id] = shards
 	return shards
 }
 

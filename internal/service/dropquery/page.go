@@ -58,13 +58,14 @@ func (r *Reader) ReadPage(ctx context.Context, layout topology.Layout, region to
 	var err error
 	for id := range topology.RegionID(len(layout)) {
 		group.Go(func() {
-			if id == region {
-				responses[id], err = r.ReadShard(ctx, topology.NewShardID(id, 0), request)
-				return
+			shards := r.listPageShards(id)
+			for index, shard := range shards {
+				if id == region && index == len(shards)-1 {
+					responses[id], err = r.ReadShard(ctx, shard, request)
+				} else if responses[id] = r.readOptionalShard(ctx, shard, request); responses[id].GetDropPage() != nil {
+					return
+				}
 			}
-			remoteContext, cancel := context.WithTimeout(ctx, bucketTimeout)
-			defer cancel()
-			responses[id], _ = r.ReadShard(remoteContext, topology.NewShardID(id, 0), request)
 		})
 	}
 	group.Wait()
@@ -93,6 +94,17 @@ func (r *Reader) ReadPage(ctx context.Context, layout topology.Layout, region to
 	return responses[region], nil
 }
 
+// listPageShards returns the first shard of region, and one of another cell if there is any. Each has the region's drops.
+func (r *Reader) listPageShards(region topology.RegionID) []topology.ShardID {
+	first := topology.NewShardID(region, 0)
+	for _, cell := range r.GetWorld().Cells {
+		if cell.Region == region && len(cell.Shards) > 0 && !slices.Contains(cell.Shards, first) {
+			return []topology.ShardID{first, cell.Shards[0]}
+		}
+	}
+	return []topology.ShardID{first}
+}
+
 // mergeDropPage adds the drops of other that page lacks. Both descend by ID, and a page token is the next page's first ID.
 func mergeDropPage(page, other *sunreachv1.DropPage, pageSize int) {
 	drops := slices.Concat(page.GetDrops(), other.GetDrops())
@@ -111,7 +123,7 @@ func mergeDropPage(page, other *sunreachv1.DropPage, pageSize int) {
 	}
 }
 
-// readPageRow completes listed, the view of a region's first shard. If the creator does not
+// readPageRow completes listed, the view of one of listPageShards. If the creator does not
 // answer, it returns what the region's bucket knows, and at least what this node has shown before.
 func (r *Reader) readPageRow(ctx context.Context, region topology.RegionID, listed *sunreachv1.Drop) (row *sunreachv1.Drop, consistencyToken string) {
 	request := buildGetDropRequest(listed.GetDropId())
@@ -134,11 +146,9 @@ func (r *Reader) readPageRow(ctx context.Context, region topology.RegionID, list
 
 // readRegionView returns the view of the region's bucket, which hears of every bucket's sales, or else listed. It is marked stale.
 func (r *Reader) readRegionView(ctx context.Context, region topology.RegionID, request *sunreachv1.ReadRequest, listed *sunreachv1.Drop) *sunreachv1.Drop {
-	ctx, cancel := context.WithTimeout(ctx, bucketTimeout)
-	defer cancel()
 	for _, bucket := range listed.GetBuckets() {
 		if id := topology.ShardID(bucket.GetShard()); id.Region() == region {
-			if response, _ := r.ReadShard(ctx, id, request); response.GetDrop() != nil {
+			if response := r.readOptionalShard(ctx, id, request); response.GetDrop() != nil {
 				listed = response.GetDrop()
 			}
 			break

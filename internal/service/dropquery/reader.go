@@ -22,7 +22,7 @@ const (
 	reportPollInterval = 20 * time.Millisecond
 	// maxConfirmationDelay exceeds the time from the creator's change of a drop to any shard's confirmation, which a control awaits for 5 s.
 	maxConfirmationDelay = 10 * time.Second
-	// maxKnownDropCount bounds Reader.bucketShards.
+	// maxKnownDropCount bounds Reader.plans.
 	maxKnownDropCount = 1024
 )
 
@@ -50,35 +50,45 @@ type Reader struct {
 	// announcedIDs has the drops that players have read.
 	announcedIDs sync.Map
 
-	mutex sync.Mutex
-	// bucketShards has, by ID, the buckets of drops that were not sold out when last read. They
-	// never change, so they are read together with the creator, in one round trip.
-	bucketShards map[uint64][]topology.ShardID
+	mutex        sync.Mutex
+	plans        map[uint64]readPlan
+	silentShards map[topology.ShardID]silentShard
 	// progress has, by ID, the most that this node has shown of each drop.
 	progress map[uint64]dropProgress
 }
 
 // ReadDrop answers get_drop from the shards, for a token that may read an unannounced drop.
 func (r *Reader) ReadDrop(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
-	schedule := r.startScheduleCheck()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	id := request.GetGetDrop().GetDropId()
+	schedule, plan := r.startScheduleCheck(), r.getPlan(id)
 	for deadline := time.Now().Add(bucketTimeout); ; time.Sleep(reportPollInterval) {
-		response, bucketResponses, err := r.readFixedPriceSales(ctx, request)
+		readOthers := r.startOtherReads(ctx, request, plan)
+		response, bucketResponses, err := r.readFixedPriceSales(ctx, request, plan.bucketShards)
 		drop := response.GetDrop()
 		if drop == nil {
 			return response, err
 		}
 		auctionShards := r.listAuctionShards(drop)
 		shards := slices.Concat(auctionShards, r.listControlShards(drop, auctionShards, bucketResponses != nil))
-		shardResponses := r.startShardReads(ctx, request, shards)()
+		shardResponses := readOthers(drop, shards)
+		if plan.bucketShards, plan.otherShards = listSellingBuckets(drop), nil; canReadTogether(drop, shardResponses) {
+			plan.otherShards = shards
+		}
 		drop.Stale = drop.GetStale() || r.isDrawClosedElsewhere(drop, shards, shardResponses)
 		isBehind := r.checkAuctionEnds(response, auctionShards, shardResponses[:len(auctionShards)])
 		shardResponses = append(shardResponses, bucketResponses...)
 		isBehind = isBehind || hasDifferentPhase(drop, shardResponses) || isOpenElsewhere(drop, shardResponses)
-		lacksResponse, isUnconfirmed := slices.Contains(shardResponses, nil), len(drop.GetUnconfirmedRegions()) > 0
-		// A region that does not answer will not confirm in time either.
-		isSettled := !markSellingBuckets(drop, bucketResponses) && !isBehind && (!isUnconfirmed || lacksResponse)
+		lacksResponse, unconfirmed := slices.Contains(shardResponses, nil), formatUnconfirmed(drop)
+		// A region that does not answer, or that has a stopped cell, will not confirm in time either.
+		isSettled := !markSellingBuckets(drop, bucketResponses) && !isBehind && (unconfirmed == "" || lacksResponse || unconfirmed == plan.overdueConfirmations)
 		if isSettled || isExpired(ctx, deadline) {
-			drop.Stale = drop.GetStale() || isBehind || lacksResponse || isUnconfirmed || schedule.isBehind(drop) ||
+			if !isSettled {
+				plan.overdueConfirmations = unconfirmed
+			}
+			r.setPlan(id, plan)
+			drop.Stale = drop.GetStale() || isBehind || lacksResponse || unconfirmed != "" || schedule.isBehind(drop) ||
 				slices.ContainsFunc(drop.GetBuckets(), (*sunreachv1.DropBucket).GetStale)
 			mergeControlVersions(drop, shardResponses)
 			clearShardFields(drop)
@@ -118,25 +128,6 @@ func isDropNotFound(response *sunreachv1.ReadResponse) bool {
 func parseShardToken(response *sunreachv1.ReadResponse) token.Token {
 	parsed, _ := token.Parse(response.GetConsistencyToken()) // A shard has formatted it.
 	return parsed
-}
-
-// startShardReads reads each shard's view of a drop. The response of a shard that does not return one is nil.
-func (r *Reader) startShardReads(ctx context.Context, request *sunreachv1.ReadRequest, shards []topology.ShardID) (wait func() []*sunreachv1.ReadResponse) {
-	responses := make([]*sunreachv1.ReadResponse, len(shards))
-	var group sync.WaitGroup
-	for index, id := range shards {
-		group.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, bucketTimeout)
-			defer cancel()
-			if response, err := r.ReadShard(ctx, id, request); err == nil && response.GetDrop() != nil {
-				responses[index] = response
-			}
-		})
-	}
-	return func() []*sunreachv1.ReadResponse {
-		group.Wait()
-		return responses
-	}
 }
 
 // clearShardFields removes what only nodes exchange.

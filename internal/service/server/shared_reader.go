@@ -21,7 +21,10 @@ const (
 	// A query's refreshes overlap only while it has fewer than maxTopicRefreshCount running, and its sharedReader fewer than maxRefreshCount.
 	// Slow shards so get fewer reads instead of more. A query without a running refresh always starts one, so no other can starve it.
 	maxTopicRefreshCount = 16
-	maxRefreshCount      = 64
+	maxRefreshCount      = 256
+	// A query whose refreshes are slow, as across the WAN, starts usualOverlapCount of them in the time of one, but at least one per maxRefreshInterval.
+	usualOverlapCount  = 4
+	maxRefreshInterval = 200 * time.Millisecond
 )
 
 var tooManySharedCallsResponse = protocol.BuildReadError(command.CodeOverloaded,
@@ -32,7 +35,7 @@ type readFunc = func(context.Context, *sunreachv1.ReadRequest) (*sunreachv1.Read
 // sharedReader answers all identical queries of one kind with one refresh
 // that starts after they have arrived. Each answer is therefore one that an
 // unshared read could have returned, which joining a running refresh would not
-// ensure. Refreshes overlap, so a call usually waits at most interval for its own to start.
+// ensure. Refreshes overlap, so a call waits only a fraction of one for its own to start.
 type sharedReader struct {
 	interval time.Duration
 	read     func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse
@@ -71,6 +74,8 @@ type sharedTopic struct {
 	// answers wait for the next refresh.
 	answers      []func(*sunreachv1.ReadResponse)
 	runningCount int
+	// lastDuration is that of the last refresh that has ended.
+	lastDuration time.Duration
 	// isIdle says that an interval has passed since the last start, so the next needs no timer.
 	isIdle bool
 }
@@ -127,22 +132,25 @@ func (r *sharedReader) advanceTopic(key sharedKey, topic *sharedTopic) {
 
 func (r *sharedReader) runRefresh(key sharedKey, topic *sharedTopic) {
 	r.mutex.Lock()
-	answers := topic.answers
+	answers, interval := topic.answers, max(r.interval, min(topic.lastDuration/usualOverlapCount, maxRefreshInterval))
 	topic.answers = nil
 	r.mutex.Unlock()
-	time.AfterFunc(r.interval, func() {
+	time.AfterFunc(interval, func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		topic.isIdle = true
 		r.advanceTopic(key, topic)
 	})
 
+	startedAt := time.Now()
 	response := r.read(topic.request)
+	duration := time.Since(startedAt)
 	for _, answer := range answers {
 		answer(response)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	topic.lastDuration = duration
 	topic.runningCount, r.runningCount, r.callCount = topic.runningCount-1, r.runningCount-1, r.callCount-len(answers)
 	r.advanceTopic(key, topic)
 }

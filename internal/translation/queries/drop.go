@@ -3,6 +3,7 @@ package queries
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -232,19 +233,20 @@ func (r *Reader) queryDrops(query *sunreachv1.ListDropsRequest) *sunreachv1.Read
 		return failure
 	}
 	page := &sunreachv1.DropPage{}
-	for _, id := range slices.Backward(r.Drops.ListIDs()) {
-		if r.skippedRowCount++; id > firstID && firstID != 0 || page.GetNextPageToken() != "" {
-			continue
-		}
-		if len(page.GetDrops()) < int(cmp.Or(query.GetPageSize(), protocol.DefaultDropPageSize)) {
-			source := r.Drops.Find(id)
-			if refusal := r.checkSchedule(source); refusal != nil {
-				return refusal
-			}
-			page.Drops = append(page.Drops, r.buildDrop(source))
-		} else {
+	ids := r.Drops.ListIDs()
+	if firstID != 0 {
+		ids = ids[:sort.Search(len(ids), func(index int) bool { return ids[index] > firstID })]
+	}
+	for _, id := range slices.Backward(ids) {
+		if len(page.GetDrops()) == int(cmp.Or(query.GetPageSize(), protocol.DefaultDropPageSize)) {
 			page.NextPageToken = formatPageToken(id)
+			break
 		}
+		source := r.Drops.Find(id)
+		if refusal := r.checkSchedule(source); refusal != nil {
+			return refusal
+		}
+		page.Drops = append(page.Drops, r.buildDrop(source))
 	}
 	return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_DropPage{DropPage: page}}
 }

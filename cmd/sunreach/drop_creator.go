@@ -1,0 +1,63 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+// creatorTimeout exceeds a failover. After it, the commands do without the shard that creates, or has created, a drop.
+const creatorTimeout = 5 * time.Second
+
+// listCreatorCandidates returns players whose shards are in different cells: account 0 of each region, and
+// then the highest account of another cell of the first region.
+func listCreatorCandidates(world *topology.World) (candidates []topology.PlayerID) {
+	for region := range topology.RegionID(len(world.Regions)) {
+		candidates = append(candidates, topology.PlayerID{Region: region})
+	}
+	const maxAttemptCount = 1000
+	for offset := range uint64(maxAttemptCount) {
+		player := topology.PlayerID{Account: math.MaxUint64 - offset}
+		if world.FindShardCell(world.GetShardMap().GetPlayerShard(player)) != world.FindShardCell(topology.GetControlShard(0)) {
+			return append(candidates, player)
+		}
+	}
+	return candidates
+}
+
+// chooseCreator returns the first of listCreatorCandidates whose shard answers, or "" for the default one.
+func (f *connectionFlags) chooseCreator(ctx context.Context) string {
+	adminClient, world, err := f.connectAdmin(ctx)
+	if err != nil {
+		return "" // The write reports the failure.
+	}
+	adminClient.Close()
+	for index, candidate := range listCreatorCandidates(world) {
+		if player := world.Regions.FormatPlayer(candidate); !f.isShardServing(ctx, world.Regions[candidate.Region].Name, player) {
+			continue
+		} else if index > 0 {
+			return player
+		}
+		break
+	}
+	return ""
+}
+
+func (f *connectionFlags) isShardServing(ctx context.Context, region, player string) bool {
+	ctx, cancel := context.WithTimeout(ctx, creatorTimeout)
+	defer cancel()
+	economy, err := f.connectClient(ctx, region)
+	if err != nil {
+		return false
+	}
+	defer economy.Close()
+	query := &sunreachv1.ReadRequest_GetPlayer{GetPlayer: &sunreachv1.GetPlayerRequest{Player: player, PageSize: 1}}
+	_, err = economy.Read(ctx, &sunreachv1.ReadRequest{Query: query})
+	failure, isFailure := errors.AsType[*client.Error](err)
+	return err == nil || isFailure && failure.Code == "player_not_found"
+}

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/lab/cluster"
+	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
+)
+
+func TestDropsOutliveTheCellOfTheirCreatorAndBucket(t *testing.T) {
+	t.Parallel()
+	sunreach := newShell(t)
+	running := clustertest.Start(t, cluster.Config{
+		Directory: filepath.Join(sunreach.directory, defaultWorldDirectory),
+		Regions:   []cluster.Region{{Name: "europe", CellCount: 2, ShardCount: 2}},
+	})
+	world, game := running.GetWorld(), connectFixtureClient(sunreach, defaultWorldDirectory)
+	stopped, buyer := world.FindShardCell(0), topology.PlayerID{Account: 1}
+	for world.GetShardMap().GetPlayerShard(buyer) == 0 {
+		buyer.Account++
+	}
+	player := world.Regions.FormatPlayer(buyer)
+	sunreach.runCommand("player grant " + player + " gold=21")
+	// Successive drops have their buckets on successive shards.
+	dropsByBucket := map[uint32]uint64{}
+	for range 2 {
+		created := sunreach.readDrop(game, "drop create sunblade --stock 1 --price 7")
+		dropsByBucket[created.GetBuckets()[0].GetShard()] = created.GetDropId()
+	}
+	for _, member := range stopped.Nodes {
+		requireNoError(t, running.Kill(member.ID))
+	}
+
+	// This takes at least creatorTimeout, by which the buyer's shard has noticed the stop.
+	added := sunreach.readField("drop create sunblade --stock 1 --price 7", "id")
+	if !strings.Contains(sunreach.runCommand("drop list"), added) {
+		t.Errorf("drop list lacks drop_id=%s", added)
+	}
+	game.requireWrite("", player, "buy_drop {drop_id: %d}", dropsByBucket[1])
+	if shown := sunreach.runCommand(fmt.Sprint("drop show ", dropsByBucket[1])); !strings.Contains(shown, `"sold_out"`) || !strings.Contains(shown, `"stale"`) {
+		t.Errorf("drop show without the creator printed %s, expected a stale drop that is sold out", shown)
+	}
+	connection, err := running.GetProfile().Dial(world.FindShardCell(1).Nodes[0].GRPCAddress)
+	requireNoError(t, err)
+	defer connection.Close()
+	response, err := sunreachv1.NewEconomyServiceClient(connection).Write(t.Context(), &sunreachv1.WriteRequest{
+		Player: player, IdempotencyKey: "purchase", Operation: &sunreachv1.WriteRequest_BuyDrop{BuyDrop: &sunreachv1.BuyDrop{DropId: dropsByBucket[0]}},
+	})
+	if response.GetOutcome() != sunreachv1.Outcome_OUTCOME_REFUSED {
+		t.Errorf("buy_drop from the stopped bucket has response {%v} and error=%v, expected a refusal", response, err)
+	}
+
+	for _, member := range stopped.Nodes {
+		requireNoError(t, running.Restart(member.ID))
+	}
+	requireNoError(t, running.WaitUntilHealthy(t.Context()))
+	game.requireWrite("", player, "buy_drop {drop_id: %d}", dropsByBucket[0])
+	game.requireWrite("", player, "buy_drop {drop_id: %s}", added)
+	sunreach.runCommand("audit")
+}
