@@ -242,6 +242,7 @@ func (p *entryPart) decode(decoder *wire.Decoder) {
 
 // applyParts applies parts that checkEntry has passed.
 func (s *State) applyParts(encoded []byte) {
+	s.window = windowPool.Get().(*window)
 	decoder := wire.NewDecoder(encoded)
 	var part entryPart
 	for decoder.Len() > 0 {
@@ -266,4 +267,6 @@ func (s *State) applyParts(encoded []byte) {
 		}
 	}
 	s.executeWindow()
+	windowPool.Put(s.window)
+	s.window = nil
 }

@@ -2,11 +2,13 @@ package economy
 
 import (
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/market"
 	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
 )
 
 // stepRecords are the records of this shard that a step is expected to use. A
@@ -15,8 +17,11 @@ type stepRecords struct {
 	// owner is a command's player or a message's recipient. partner is the
 	// recipient of a transfer or the seller of a listing.
 	owner, partner expectedPlayer
-	// asset is that of the step's first amount.
-	asset catalog.AssetID
+	// assets are those of the step's first and last amounts, or of its listing. The second may be zero.
+	assets [2]catalog.AssetID
+	// channel, if hasChannel is set, gets the step's message.
+	hasChannel bool
+	channel    outbox.Target
 	// isMarket is false for the steps that change only stacks.
 	isMarket bool
 	// holdID is an existing hold, and listingID an existing listing.
@@ -31,43 +36,62 @@ type expectedPlayer struct {
 	row        *holdings.Player
 }
 
-func getFirstAsset(amounts, otherAmounts []command.Amount) catalog.AssetID {
-	switch {
-	case len(amounts) > 0:
-		return amounts[0].Asset
-	case len(otherAmounts) > 0:
-		return otherAmounts[0].Asset
+func (r *stepRecords) expectAssets(amounts, otherAmounts []command.Amount) {
+	if len(amounts) == 0 {
+		amounts = otherAmounts
+	} else if len(otherAmounts) == 0 {
+		otherAmounts = amounts
 	}
-	return 0
+	if len(amounts) > 0 {
+		r.assets = [...]catalog.AssetID{amounts[0].Asset, otherAmounts[len(otherAmounts)-1].Asset}
+	}
+	if r.assets[1] == r.assets[0] {
+		r.assets[1] = 0
+	}
+}
+
+// expectMessage reports whether the step's message stays on the shard.
+func (s *State) expectMessage(expected *stepRecords, destination topology.ShardID, lane outbox.Lane) (isLocal bool) {
+	expected.hasChannel, expected.channel = destination != s.context.Shard, outbox.NewTarget(destination, lane)
+	return !expected.hasChannel
 }
 
 func (s *State) predictCommandRecords(request *command.Command, expected *stepRecords) {
 	expected.owner.isExpected, expected.owner.account = true, request.Player.Account
-	expected.asset = getFirstAsset(request.Debits, request.Credits)
+	expected.expectAssets(request.Debits, request.Credits)
 	switch descriptor := request.Operation.GetDescriptor(); {
 	case descriptor.RateLimitKey == command.RateLimitRecipient:
-		expected.partner.isExpected = s.context.Shards.GetPlayerShard(request.Counterparty) == s.context.Shard
+		expected.partner.isExpected = s.expectMessage(expected, s.context.Shards.GetPlayerShard(request.Counterparty), outbox.LaneTransfer)
 		expected.partner.account = request.Counterparty.Account
 	case descriptor.Target == command.TargetListing:
-		if expected.isMarket = true; s.context.Shards.GetObjectShard(request.Target) == s.context.Shard {
+		if expected.isMarket = true; descriptor.HasPayment {
+			expected.assets[0] = request.Currency
+		}
+		if s.expectMessage(expected, s.context.Shards.GetObjectShard(request.Target), outbox.LaneMarket) {
 			expected.listingID = request.Target
 		}
 	default:
 		expected.isMarket = descriptor.Result == command.ResultListing || descriptor.HasPayment
+		if descriptor.Result == command.ResultListing {
+			expected.assets = [...]catalog.AssetID{request.Currency, expected.assets[0]}
+		}
 	}
 }
 
-func predictMessageRecords(incoming *message.Incoming, expected *stepRecords) {
+func (s *State) predictMessageRecords(incoming *message.Incoming, expected *stepRecords) {
 	switch incoming.Kind {
 	case message.KindCredit:
 		expected.owner.isExpected, expected.owner.account = true, incoming.Credit.Recipient.Account
-		expected.asset = getFirstAsset(incoming.Credit.Amounts, nil)
+		expected.expectAssets(incoming.Credit.Amounts, nil)
 	case message.KindRequest:
-		expected.isMarket, expected.listingID, expected.asset = true, incoming.Request.Target, getFirstAsset(incoming.Request.Amounts, nil)
+		expected.isMarket, expected.listingID = true, incoming.Request.Target
+		expected.expectAssets(incoming.Request.Amounts, nil)
+		s.expectMessage(expected, incoming.Source, outbox.LaneMarket)
 	case message.KindSettlement:
 		settlement := &incoming.Settlement
 		expected.owner.isExpected, expected.owner.account = true, settlement.Player.Account
-		expected.isMarket, expected.holdID, expected.asset = true, settlement.HoldID, getFirstAsset(settlement.Goods, settlement.Refund)
+		expected.isMarket, expected.holdID = true, settlement.HoldID
+		expected.expectAssets(settlement.Refund, settlement.Goods)
 	}
 }
 
@@ -79,7 +103,30 @@ func predictMessageRecords(incoming *message.Incoming, expected *stepRecords) {
 // close together, so each level gets one short pass over the steps.
 // journal/apply-performance.md has the measurements.
 func (s *State) prefetchRecords(steps []step) {
-	queue, hasMarketStep := &s.context.PrefetchQueue, false
+	queue := &s.context.PrefetchQueue
+	if s.prefetchSlots(steps) {
+		s.prefetchMarketSlots(steps)
+		queue.Flush()
+		s.prefetchMarketRows(steps)
+		queue.Flush()
+		s.prefetchSellers(steps)
+	}
+	queue.Flush()
+	s.prefetchRows(steps)
+	queue.Flush()
+	s.prefetchInventories(steps)
+	queue.Flush()
+	s.prefetchLeaves(steps)
+	queue.Flush()
+}
+
+// isCachedAsset reports whether the records of asset need no prefetch: it is none, or the first currency, which most steps use.
+func (s *State) isCachedAsset(asset catalog.AssetID) bool {
+	return asset == 0 || len(s.context.Currencies) > 0 && asset == s.context.Currencies[0]
+}
+
+func (s *State) prefetchSlots(steps []step) (hasMarketStep bool) {
+	queue := &s.context.PrefetchQueue
 	for index := range steps {
 		current := &steps[index]
 		if current.isCommand {
@@ -91,17 +138,17 @@ func (s *State) prefetchRecords(steps []step) {
 		if current.partner.isExpected {
 			s.holdings.PrefetchPlayerSlot(current.partner.account)
 		}
+		for _, asset := range current.assets {
+			if !s.isCachedAsset(asset) {
+				s.holdings.PrefetchAssetSlots(asset)
+			}
+		}
 		hasMarketStep = hasMarketStep || current.isMarket
 	}
-	if hasMarketStep {
-		s.prefetchMarketSlots(steps)
-		queue.Flush()
-		s.prefetchMarketRows(steps)
-		queue.Flush()
-		s.prefetchSellers(steps)
-	}
-	queue.Flush()
-	var previousAsset catalog.AssetID
+	return hasMarketStep
+}
+
+func (s *State) prefetchRows(steps []step) {
 	for index := range steps {
 		current := &steps[index]
 		if current.owner.isExpected {
@@ -110,25 +157,53 @@ func (s *State) prefetchRecords(steps []step) {
 		if current.partner.isExpected {
 			current.partner.row = s.holdings.PrefetchPlayerRow(current.partner.account)
 		}
-		if current.asset != previousAsset {
-			previousAsset = current.asset
-			s.holdings.PrefetchAsset(current.asset)
+		for _, asset := range current.assets {
+			if !s.isCachedAsset(asset) {
+				s.holdings.PrefetchAsset(asset)
+			}
+		}
+		if current.listing != nil {
+			s.listings.PrefetchPriceRow(current.listing)
+		}
+		if current.hasChannel {
+			s.messages.Outbox.PrefetchChannel(&s.context.PrefetchQueue, &current.channel)
 		}
 	}
-	queue.Flush()
+}
+
+func (s *State) prefetchInventories(steps []step) {
 	for index := range steps {
 		current := &steps[index]
 		if current.owner.row != nil {
-			s.holdings.PrefetchInventory(current.owner.row, current.asset, current.isMarket)
+			s.holdings.PrefetchInventory(current.owner.row, current.isMarket)
 		}
 		if current.partner.row != nil {
-			s.holdings.PrefetchInventory(current.partner.row, current.asset, current.isMarket)
+			s.holdings.PrefetchInventory(current.partner.row, current.isMarket)
+		}
+		if current.hasChannel {
+			current.channel.PrefetchEnd(&s.context.PrefetchQueue)
 		}
 	}
-	queue.Flush()
-	if hasMarketStep {
-		s.prefetchMarketIndexes(steps)
-		queue.Flush()
+}
+
+// prefetchLeaves queues the blocks of large inventories, and the indexes that the market changes.
+func (s *State) prefetchLeaves(steps []step) {
+	lastListingID := s.context.IDs.GetLastID(objectid.Listing)
+	for index := range steps {
+		current := &steps[index]
+		if owner := current.owner.row; owner != nil {
+			if s.holdings.PrefetchStack(owner, current.assets[0]); current.assets[1] != 0 {
+				s.holdings.PrefetchStack(owner, current.assets[1])
+			}
+			if current.isMarket {
+				s.holdings.PrefetchActorIndexes(owner, current.assets[0], s.holds.LastID, lastListingID)
+			}
+		}
+		if partner := current.partner.row; partner != nil {
+			if s.holdings.PrefetchStack(partner, current.assets[0]); current.isMarket {
+				s.holdings.PrefetchSellerIndexes(partner, current.listingID)
+			}
+		}
 	}
 }
 
@@ -168,22 +243,12 @@ func (s *State) prefetchMarketRows(steps []step) {
 func (s *State) prefetchSellers(steps []step) {
 	for index := range steps {
 		if current := &steps[index]; current.listing != nil {
-			current.partner.isExpected, current.partner.account = true, current.listing.Value.Seller.Account
+			current.partner.isExpected, current.partner.account, current.assets[1] = true, current.listing.Value.Seller.Account, current.listing.Value.Asset
 			s.holdings.PrefetchPlayerSlot(current.partner.account)
+			s.holdings.PrefetchAssetSlots(current.assets[1])
 			s.listings.PrefetchSale(current.listing)
-		}
-	}
-}
-
-func (s *State) prefetchMarketIndexes(steps []step) {
-	lastListingID := s.context.IDs.GetLastID(objectid.Listing)
-	for index := range steps {
-		current := &steps[index]
-		if current.isMarket && current.owner.row != nil {
-			s.holdings.PrefetchActorIndexes(current.owner.row, current.asset, s.holds.LastID, lastListingID)
-		}
-		if current.isMarket && current.partner.row != nil {
-			s.holdings.PrefetchSellerIndexes(current.partner.row, current.asset, current.listingID)
+		} else if current.holdID != 0 {
+			s.holds.PrefetchSettlement(current.holdID)
 		}
 	}
 }

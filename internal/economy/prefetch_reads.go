@@ -47,7 +47,7 @@ func (s *State) prefetchReadRecords(reads []stepRecords) {
 			s.holdings.PrefetchPlayerRecord(current.owner.row)
 		} else if current.listing != nil {
 			s.listings.PrefetchReport(current.listing)
-			prefetch.AddLine(queue, s.context.Catalog.GetAsset(current.listing.Value.Asset))
+			s.context.Catalog.PrefetchID(queue, current.listing.Value.Asset)
 		}
 	}
 	queue.Flush()
@@ -55,6 +55,12 @@ func (s *State) prefetchReadRecords(reads []stepRecords) {
 		if current := &reads[index]; current.owner.row != nil {
 			s.holdings.PrefetchPlayerIndexes(current.owner.row)
 		} else if current.listing != nil {
+			prefetch.AddLine(queue, s.context.Catalog.GetAsset(current.listing.Value.Asset))
+		}
+	}
+	queue.Flush()
+	for index := range reads {
+		if current := &reads[index]; current.listing != nil {
 			prefetch.AddText(queue, s.context.Catalog.GetAssetName(current.listing.Value.Asset))
 		}
 	}

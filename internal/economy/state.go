@@ -74,7 +74,7 @@ type State struct {
 	// The remaining fields are buffers.
 
 	output        *Output
-	window        window
+	window        *window
 	localMessage  message.Incoming
 	lookupCommand command.Command
 	keyCheck      keyCheck

@@ -1,6 +1,8 @@
 package economy
 
 import (
+	"sync"
+
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/message"
@@ -14,6 +16,9 @@ type window struct {
 	steps  [windowLength]step
 	length int
 }
+
+// windowPool lets the shards that one thread applies in a round use the same cache lines.
+var windowPool = sync.Pool{New: func() any { return new(window) }}
 
 // step is one command or message.
 type step struct {
@@ -41,7 +46,7 @@ func (s *State) pushMessage(source topology.ShardID, encoded []byte) {
 	next := s.addStep()
 	next.isCommand = false
 	s.requireValidMessage(&next.incoming, next.incoming.Decode(source, encoded))
-	predictMessageRecords(&next.incoming, &next.stepRecords)
+	s.predictMessageRecords(&next.incoming, &next.stepRecords)
 }
 
 func (s *State) addStep() *step {

@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/sulvane/sunreach/internal/base/prefetch"
 )
 
 // denseIDCount bounds the table that resolves small IDs without hashing.
@@ -58,7 +60,11 @@ func (t *assetTable) getByNumber(number uint32) *Asset {
 	if number == 0 {
 		return nil
 	}
-	return &t.assets.pages[(number-1)>>pageShift][(number-1)%pageLength]
+	// Without this comparison, the implicit nil check would load the page's first byte, which is a cache miss.
+	if page := t.assets.pages[(number-1)>>pageShift]; page != nil {
+		return &page[(number-1)%pageLength]
+	}
+	return nil
 }
 
 // findNumber returns zero for an unknown id.
@@ -71,6 +77,13 @@ func (t *assetTable) findNumber(id AssetID) uint32 {
 
 // GetAsset returns the asset with the given ID, or nil.
 func (t *assetTable) GetAsset(id AssetID) *Asset { return t.getByNumber(t.findNumber(id)) }
+
+// PrefetchID queues what GetAsset reads.
+func (t *assetTable) PrefetchID(queue *prefetch.Queue, id AssetID) {
+	if page := getPage(t.byDenseID.pages, int(id>>pageShift)); page != nil {
+		prefetch.AddLine(queue, &page[id%pageLength])
+	}
+}
 
 // FindAsset returns the asset with the given name, or nil.
 func (t *assetTable) FindAsset(name string) *Asset {

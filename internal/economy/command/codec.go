@@ -412,11 +412,12 @@ func AppendAmounts(buffer []byte, amounts []Amount) []byte {
 func ReadAmounts(decoder *wire.Decoder, amounts []Amount) []Amount {
 	for range decoder.ReadCount() {
 		assetField := decoder.ReadUvarint()
-		amount := Amount{Asset: catalog.AssetID(assetField >> 1), Quantity: decoder.ReadVarint()}
-		if assetField&1 != 0 {
+		// Copying a finished Amount would wait for all earlier stores, because its loads span several.
+		amounts = append(amounts, Amount{})
+		amount := &amounts[len(amounts)-1]
+		if amount.Asset, amount.Quantity = catalog.AssetID(assetField>>1), decoder.ReadVarint(); assetField&1 != 0 {
 			amount.Serial, amount.Attributes = decoder.ReadUvarint(), decoder.ReadBytes()
 		}
-		amounts = append(amounts, amount)
 	}
 	return amounts
 }

@@ -19,10 +19,20 @@ type Fingerprinter struct {
 // ComputeCanonical returns the Fingerprint that request would have with its
 // amounts sorted, and those of one asset summed.
 func (f *Fingerprinter) ComputeCanonical(request *Command) uint64 {
-	if len(request.Debits) < 2 && len(request.Credits) < 2 {
+	if hasAscendingAssets(request.Debits) && hasAscendingAssets(request.Credits) {
 		return request.Fingerprint
 	}
 	return xxhash.Sum64(f.encodeCanonical(request))
+}
+
+// hasAscendingAssets implies that amounts are in their canonical form.
+func hasAscendingAssets(amounts []Amount) bool {
+	for index := 1; index < len(amounts); index++ {
+		if amounts[index-1].Asset >= amounts[index].Asset {
+			return false
+		}
+	}
+	return true
 }
 
 // Digest is a hash of a command's meaning that, unlike a Fingerprint, a caller cannot forge.

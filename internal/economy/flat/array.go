@@ -8,6 +8,8 @@
 // for concurrent use.
 package flat
 
+import "github.com/sulvane/sunreach/internal/base/prefetch"
+
 const (
 	// A container's first chunks are small, to save memory in small containers.
 	// The others are 1<<chunkGrowthBits times larger, so that the list of a large
@@ -49,6 +51,12 @@ func (a *Array[T]) Len() int { return a.length }
 func (a *Array[T]) Get(index int) *T {
 	chunkIndex, offset := locateInChunks(uint(index), arrayChunkBits)
 	return &a.chunks[chunkIndex][offset]
+}
+
+// Prefetch queues the element at index, which must be below Len.
+func (a *Array[T]) Prefetch(queue *prefetch.Queue, index int) {
+	chunkIndex, offset := locateInChunks(uint(index), arrayChunkBits)
+	prefetch.AddIndirect(queue, &a.chunks[chunkIndex], int(offset), 1)
 }
 
 // Append adds value at the end.

@@ -1,5 +1,7 @@
 package flat
 
+import "github.com/sulvane/sunreach/internal/base/prefetch"
+
 // blockChunkBits is the logarithm of the number of blocks in a class's first chunks.
 const blockChunkBits = 6
 
@@ -15,6 +17,12 @@ type blockClass[T any] struct {
 func (c *blockClass[T]) getTail(handle, capacity uint32) []T {
 	chunkIndex, offset := locateInChunks(uint(handle), blockChunkBits)
 	return c.chunks[chunkIndex][uint32(offset)*capacity:]
+}
+
+// prefetchBlock queues the first length elements of the block of handle.
+func (c *blockClass[T]) prefetchBlock(queue *prefetch.Queue, handle, capacity uint32, length int) {
+	chunkIndex, offset := locateInChunks(uint(handle), blockChunkBits)
+	prefetch.AddIndirect(queue, &c.chunks[chunkIndex], int(uint32(offset)*capacity), length)
 }
 
 // allocateBlock returns a block with any contents. At least paddingLength elements follow it in its chunk.

@@ -55,7 +55,7 @@ func (d *DirtySet) Mark(handle Handle) (mustEncode bool) {
 // Prefetch queues the memory that a Mark of handle uses.
 func (d *DirtySet) Prefetch(queue *prefetch.Queue, handle Handle) {
 	if words := &d.next.words; int(handle/64) < words.Len() {
-		prefetch.AddLine(queue, words.Get(int(handle/64)))
+		words.Prefetch(queue, int(handle/64))
 	}
 }
 

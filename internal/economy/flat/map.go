@@ -52,18 +52,27 @@ type slot[K comparable, V any] struct {
 	key   K
 }
 
-// integerSeeds are the secrets of the hash of uint64 keys.
+// integerSeeds are the secrets of the hash of integer keys.
 var integerSeeds = [2]uint64{rand.Uint64(), rand.Uint64()}
+
+// Pair is a key of two integers, which is hashed faster than other structs.
+type Pair struct{ First, Second uint64 }
 
 func hashKey[K comparable](key K) uint32 {
 	// Most keys are accounts and IDs. Two folded multiplications, as in wyhash,
 	// avoid the general hash's indirect calls.
-	if integer, isInteger := any(key).(uint64); isInteger {
-		high, low := bits.Mul64(integer^integerSeeds[0], integer^integerSeeds[1])
-		high, low = bits.Mul64(high^low, 0x9e3779b97f4a7c15)
-		return uint32(high^low) | occupiedBit
+	var pair Pair
+	switch typed := any(key).(type) {
+	case uint64:
+		pair = Pair{typed, typed}
+	case Pair:
+		pair = typed
+	default:
+		return uint32(maphash.Comparable(hashSeed, key)) | occupiedBit
 	}
-	return uint32(maphash.Comparable(hashSeed, key)) | occupiedBit
+	high, low := bits.Mul64(pair.First^integerSeeds[0], pair.Second^integerSeeds[1])
+	high, low = bits.Mul64(high^low, 0x9e3779b97f4a7c15)
+	return uint32(high^low) | occupiedBit
 }
 
 func (m *Map[K, V]) allocateSegment(length int, depth uint8) segment[K, V] {
@@ -106,11 +115,16 @@ func (m *Map[K, V]) Get(key K) (V, bool) {
 
 // Prefetch queues the memory that a lookup of key starts at.
 func (m *Map[K, V]) Prefetch(queue *prefetch.Queue, key K) {
-	if m.length > 0 {
-		hash := hashKey(key)
-		target := m.getSegment(hash)
-		prefetch.AddLine(queue, &target.slots[hash&target.getMask()])
+	if m.length == 0 {
+		return
 	}
+	// The probe sequence often continues in the next slot.
+	const slotCount = 2
+	hash, mask := hashKey(key), uint32(maxSegmentLength-1)
+	if m.depth == 0 {
+		mask = m.directory[0].getMask()
+	}
+	prefetch.AddIndirect(queue, &m.directory[hash>>(32-m.depth)].slots, int(hash&mask), slotCount)
 }
 
 // Set stores value under key.

@@ -270,25 +270,28 @@ func skipEntries(block []byte, previousKey uint32, minOffset int) (lastKey uint3
 	return lastKey, end, count
 }
 
-// Prefetch queues the block in which key belongs.
-func (p *PackedPool) Prefetch(queue *prefetch.Queue, source PackedMap, key uint32) {
+func (p *PackedPool) prefetchBlock(queue *prefetch.Queue, block PackedMap) {
+	if block.shape != 0 {
+		index, capacity := getPackedClass(block.getSizeBytes())
+		p.classes[index].prefetchBlock(queue, block.handle, capacity, block.getSizeBytes())
+	}
+}
+
+// PrefetchRoot queues the block of a small map, or the directory of a large one.
+func (p *PackedPool) PrefetchRoot(queue *prefetch.Queue, source PackedMap) {
+	const typicalLeafLength, maxLeafCount = 32, 48
+	if source.hasDirectory() {
+		prefetch.AddIndirect(queue, p.getLeaves(source), 0, min(source.Len()/typicalLeafLength+1, maxLeafCount))
+	} else {
+		p.prefetchBlock(queue, source)
+	}
+}
+
+// PrefetchLeaf follows PrefetchRoot, and queues the block of a large map in which key belongs.
+func (p *PackedPool) PrefetchLeaf(queue *prefetch.Queue, source PackedMap, key uint32) {
 	if source.hasDirectory() {
 		leaves := *p.getLeaves(source)
 		index, _ := searchPackedLeaves(leaves, key)
-		source = leaves[index].block
-	}
-	prefetch.AddSlice(queue, p.getBlock(source))
-}
-
-// PrefetchRoot queues the block of a small map, or the directory of a large one, which Prefetch would wait for.
-func (p *PackedPool) PrefetchRoot(queue *prefetch.Queue, source PackedMap) {
-	if source.hasDirectory() {
-		leaves := *p.getLeaves(source)
-		prefetch.AddSlice(queue, leaves[:min(len(leaves), maxPrefetchedLeafCount)])
-	} else {
-		prefetch.AddSlice(queue, p.getBlock(source))
+		p.prefetchBlock(queue, leaves[index].block)
 	}
 }
-
-// maxPrefetchedLeafCount has about 1,500 entries.
-const maxPrefetchedLeafCount = 48

@@ -45,7 +45,7 @@ func (p *PackedPool) AppendEntries(buffer []byte, queue *prefetch.Queue, source 
 		firstIndex, _ := searchPackedLeaves(leaves, firstKey)
 		leaves = leaves[firstIndex:]
 		for index, prefetchedCount := 0, 0; index < len(leaves) && prefetchedCount < maxCount; index++ {
-			prefetch.AddSlice(queue, p.getBlock(leaves[index].block))
+			p.prefetchBlock(queue, leaves[index].block)
 			prefetchedCount += leaves[index].block.Len()
 		}
 		queue.Flush()

@@ -1,6 +1,10 @@
 package flat
 
-import "iter"
+import (
+	"iter"
+
+	"github.com/sulvane/sunreach/internal/base/prefetch"
+)
 
 // Handle identifies an element of a Slab. Zero means no element.
 //
@@ -35,6 +39,16 @@ func (s *Slab[T]) Allocate() (Handle, *T) {
 
 // Get returns the element of an allocated handle.
 func (s *Slab[T]) Get(handle Handle) *T { return s.elements.Get(int(handle) - 1) }
+
+// Prefetch queues the element of an allocated handle.
+func (s *Slab[T]) Prefetch(queue *prefetch.Queue, handle Handle) {
+	s.elements.Prefetch(queue, int(handle)-1)
+}
+
+// PrefetchRelease queues what a Free of handle uses besides the element.
+func (s *Slab[T]) PrefetchRelease(queue *prefetch.Queue, handle Handle) {
+	s.isAllocated.Prefetch(queue, int(handle)-1)
+}
 
 // Free releases the element of an allocated handle.
 func (s *Slab[T]) Free(handle Handle) {

@@ -59,7 +59,8 @@ func (h *TimerHeap) Peek() (Timer, Handle) {
 // Prefetch queues the memory that a Remove of handle starts at.
 func (h *TimerHeap) Prefetch(queue *prefetch.Queue, handle Handle) {
 	if handle != 0 {
-		prefetch.AddLine(queue, h.nodeIndexes.Get(handle))
+		h.nodeIndexes.Prefetch(queue, handle)
+		h.nodeIndexes.PrefetchRelease(queue, handle)
 	}
 }
 

@@ -124,7 +124,7 @@ func (p *Pool[K, V]) Get(vector Vector, key K) *V {
 	return nil
 }
 
-// Prefetch queues the first, middle and last entries of the block in which key belongs.
+// Prefetch queues the block in which key belongs.
 func (p *Pool[K, V]) Prefetch(queue *prefetch.Queue, vector Vector, key K) {
 	if vector.length == 0 {
 		return
@@ -133,11 +133,8 @@ func (p *Pool[K, V]) Prefetch(queue *prefetch.Queue, vector Vector, key K) {
 		leaves := *p.getLeaves(vector)
 		vector = leaves[searchLeaves(leaves, key)].block
 	}
-	entries := p.getBlock(vector)
-	if prefetch.AddLine(queue, &entries[0]); len(entries) > blockGranularity {
-		prefetch.AddLine(queue, &entries[len(entries)/2])
-		prefetch.AddLine(queue, &entries[len(entries)-1])
-	}
+	classIndex := getClassIndex(vector.length)
+	p.classes[classIndex].prefetchBlock(queue, vector.handle, (classIndex+1)*blockGranularity, int(vector.length))
 }
 
 // Put returns the value of key in vector, after inserting a zero value if key

@@ -20,7 +20,7 @@ func (h *Holdings) PrefetchPlayerRow(account uint64) *Player {
 // PrefetchPlayerRecord queues what reading all of owner starts with.
 func (h *Holdings) PrefetchPlayerRecord(owner *Player) {
 	h.stacks.PrefetchRoot(&h.context.PrefetchQueue, owner.Value.stacks)
-	prefetch.AddLine(&h.context.PrefetchQueue, h.getExtension(owner))
+	h.prefetchExtension(owner)
 }
 
 // PrefetchPlayerIndexes queues what reading all of owner continues with.
@@ -48,25 +48,44 @@ func (h *Holdings) PrefetchItemRow(serial uint64) {
 	h.items.PrefetchRow(&h.context.PrefetchQueue, serial)
 }
 
+// PrefetchAssetSlots queues what PrefetchAsset reads.
+func (h *Holdings) PrefetchAssetSlots(asset catalog.AssetID) {
+	queue := &h.context.PrefetchQueue
+	h.context.Catalog.PrefetchID(queue, asset)
+	prefetch.AddLine(queue, h.held.Find(uint32(asset)))
+	prefetch.AddLine(queue, h.totalsRows.Find(uint32(asset)))
+	h.Ledger.PrefetchSlot(queue, uint32(asset))
+}
+
 // PrefetchAsset queues what every Move of asset uses.
 func (h *Holdings) PrefetchAsset(asset catalog.AssetID) {
 	queue := &h.context.PrefetchQueue
-	prefetch.AddLine(queue, h.context.Catalog.GetAsset(asset))
-	prefetch.AddLine(queue, h.held.Find(uint32(asset)))
+	prefetch.AddValue(queue, h.context.Catalog.GetAsset(asset))
 	if totals := h.totalsRows.Find(uint32(asset)); totals != nil && *totals != 0 {
-		prefetch.AddValue(queue, h.totals.GetRow(*totals))
+		h.totals.PrefetchEdit(queue, *totals)
 	}
 	h.Ledger.Prefetch(queue, uint32(asset))
 }
 
-// PrefetchInventory queues what a Move of asset uses of owner and, if
+// PrefetchInventory queues what PrefetchStack reads of owner and, if
 // usesIndexes, what the following methods read.
-func (h *Holdings) PrefetchInventory(owner *Player, asset catalog.AssetID, usesIndexes bool) {
+func (h *Holdings) PrefetchInventory(owner *Player, usesIndexes bool) {
 	queue := &h.context.PrefetchQueue
 	h.players.PrefetchDirtyMark(queue, owner)
-	if h.stacks.Prefetch(queue, owner.Value.stacks, uint32(asset)); usesIndexes {
-		prefetch.AddLine(queue, h.getExtension(owner))
+	if h.stacks.PrefetchRoot(queue, owner.Value.stacks); usesIndexes {
+		h.prefetchExtension(owner)
 	}
+}
+
+func (h *Holdings) prefetchExtension(owner *Player) {
+	if owner.Value.extension != 0 {
+		h.extensions.Prefetch(&h.context.PrefetchQueue, owner.Value.extension)
+	}
+}
+
+// PrefetchStack queues the rest of what a Move of asset uses of owner.
+func (h *Holdings) PrefetchStack(owner *Player, asset catalog.AssetID) {
+	h.stacks.PrefetchLeaf(&h.context.PrefetchQueue, owner.Value.stacks, uint32(asset))
 }
 
 // PrefetchActorIndexes queues what adding or removing a hold or a listing of owner uses.
@@ -78,8 +97,8 @@ func (h *Holdings) PrefetchActorIndexes(owner *Player, currency catalog.AssetID,
 }
 
 // PrefetchSellerIndexes queues what a sale from a listing of seller uses.
-func (h *Holdings) PrefetchSellerIndexes(seller *Player, currency catalog.AssetID, listingID uint64) {
+func (h *Holdings) PrefetchSellerIndexes(seller *Player, listingID uint64) {
 	queue, extension := &h.context.PrefetchQueue, h.getExtension(seller)
-	h.stacks.Prefetch(queue, extension.sales, uint32(currency))
+	h.stacks.PrefetchRoot(queue, extension.sales)
 	h.idSets.Prefetch(queue, extension.indexes[IndexListings], listingID)
 }

@@ -71,7 +71,7 @@ type Table struct {
 	// pendingCounts has the number of pending holds of each target.
 	pendingCounts flat.Map[uint64, int32]
 	// leadingBids has the ID of each hold that is not pending.
-	leadingBids map[bidKey]uint64
+	leadingBids flat.Map[flat.Pair, uint64]
 	// refundLimitCounts has the number of each account's holds that have refundLimits.
 	refundLimitCounts map[uint64]int
 	// offeredStacks is by hold ID, for the pending trade offers from format.Version3.
@@ -90,7 +90,7 @@ type Table struct {
 // NewTable returns an empty table, and registers its records.
 func NewTable(context *apply.Context, shardHoldings *holdings.Holdings, messages *message.Sender) *Table {
 	t := &Table{
-		context: context, holdings: shardHoldings, messages: messages, leadingBids: map[bidKey]uint64{},
+		context: context, holdings: shardHoldings, messages: messages,
 		refundLimitCounts: map[uint64]int{}, offeredStacks: map[uint64]offeredStacks{}, annotations: map[uint64]Annotation{},
 	}
 	t.rows.Register(&context.Records, recordHold, records.Codec[Record]{Append: t.appendHold, Load: t.loadHold})
@@ -211,6 +211,21 @@ func (t *Table) PrefetchRow(id uint64) { t.rows.PrefetchRow(&t.context.PrefetchQ
 // PrefetchPendingCount queues what CheckDecider reads.
 func (t *Table) PrefetchPendingCount(target uint64) {
 	t.pendingCounts.Prefetch(&t.context.PrefetchQueue, target)
+}
+
+// PrefetchSettlement follows PrefetchRow, and queues what the settlement of the hold with id uses besides its player.
+func (t *Table) PrefetchSettlement(id uint64) {
+	hold, queue := t.rows.Find(id), &t.context.PrefetchQueue
+	if hold == nil {
+		return
+	}
+	if t.rows.PrefetchRemoval(queue, hold); hold.Value.IsPending {
+		t.context.Keys.Prefetch(queue, hold.Value.Key)
+		t.PrefetchPendingCount(hold.Value.Target)
+	}
+	if hold.Value.Operation == command.OperationBid {
+		t.leadingBids.Prefetch(queue, newBidKey(hold.Value.Account, hold.Value.Target))
+	}
 }
 
 func (t *Table) appendHold(buffer []byte, source *Hold) []byte {

@@ -8,7 +8,7 @@ import (
 
 // pendingSet holds the keys that await another shard's decision.
 type pendingSet struct {
-	handles flat.Map[command.KeyID, flat.Handle]
+	handles flat.Map[flat.Pair, flat.Handle]
 	entries flat.Slab[pendingEntry]
 	dirty   flat.DirtySet
 	// removed has the keys whose records the next checkpoint deletes.
@@ -22,8 +22,10 @@ type pendingEntry struct {
 	isStored bool
 }
 
+func toPair(key command.KeyID) flat.Pair { return flat.Pair{First: key.High, Second: key.Low} }
+
 func (p *pendingSet) findRecord(key command.KeyID) *Record {
-	if handle, found := p.handles.Get(key); found {
+	if handle, found := p.handles.Get(toPair(key)); found {
 		return &p.entries.Get(handle).record
 	}
 	return nil
@@ -32,7 +34,7 @@ func (p *pendingSet) findRecord(key command.KeyID) *Record {
 func (p *pendingSet) insertEntry(entry pendingEntry) flat.Handle {
 	handle, allocated := p.entries.Allocate()
 	*allocated = entry
-	p.handles.Set(entry.key, handle)
+	p.handles.Set(toPair(entry.key), handle)
 	return handle
 }
 
@@ -42,7 +44,7 @@ func (p *pendingSet) insertRecord(key command.KeyID, record Record) {
 
 // removeRecord removes key, after writing it to batch if the running checkpoint needs it.
 func (p *pendingSet) removeRecord(key command.KeyID, batch *kv.Batch) (record Record, found bool) {
-	handle, found := p.handles.Get(key)
+	handle, found := p.handles.Get(toPair(key))
 	if !found {
 		return Record{}, false
 	}
@@ -53,7 +55,7 @@ func (p *pendingSet) removeRecord(key command.KeyID, batch *kv.Batch) (record Re
 	if entry.isStored {
 		p.removed = append(p.removed, key)
 	}
-	p.handles.Delete(key)
+	p.handles.Delete(toPair(key))
 	p.entries.Free(handle)
 	return entry.record, true
 }

@@ -370,7 +370,7 @@ func expireIfNew(record Record, status Status) (Record, Status) {
 
 // Prefetch queues the memory that a Check of key starts at.
 func (t *Table) Prefetch(queue *prefetch.Queue, key command.KeyID) {
-	if t.pending.handles.Prefetch(queue, key); !t.isInGeneration(key) {
+	if t.pending.handles.Prefetch(queue, toPair(key)); !t.isInGeneration(key) {
 		return
 	}
 	if generation, _ := t.findGeneration(getGeneration(key)); generation != nil && generation.keyCount > 0 {

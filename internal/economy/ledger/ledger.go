@@ -180,6 +180,11 @@ func (l *Ledger) sealPage() {
 	l.openPage.data = nil
 }
 
+// PrefetchSlot queues what Prefetch reads.
+func (l *Ledger) PrefetchSlot(queue *prefetch.Queue, asset uint32) {
+	prefetch.AddLine(queue, l.openTotals.positions.Find(asset))
+}
+
 // Prefetch queues the memory that an Append for asset uses.
 func (l *Ledger) Prefetch(queue *prefetch.Queue, asset uint32) {
 	if position := l.openTotals.positions.Find(asset); position != nil && *position != 0 {

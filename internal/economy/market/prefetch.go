@@ -16,10 +16,17 @@ func (l *Listings) PrefetchFact(id uint64) { prefetch.AddLine(&l.PrefetchQueue, 
 // PrefetchSale queues what a sale from target uses, except the seller.
 func (l *Listings) PrefetchSale(target *Row) {
 	queue, value := &l.PrefetchQueue, &target.Value
-	l.rows.PrefetchDirtyMark(queue, target)
+	l.rows.PrefetchRemoval(queue, target)
 	l.events.Prefetch(queue, value.events)
 	l.prices.keys.Prefetch(queue, l.getPriceKey(value))
 	l.rules.prefetchDeadline(value)
+}
+
+// PrefetchPriceRow follows PrefetchSale, and queues the statistics that a sale from target changes.
+func (l *Listings) PrefetchPriceRow(target *Row) {
+	if handle, exists := l.prices.keys.Get(l.getPriceKey(&target.Value)); exists {
+		l.prices.rows.PrefetchEdit(&l.PrefetchQueue, handle)
+	}
 }
 
 // PrefetchReport queues what EncodeReport reads besides the row.

@@ -13,9 +13,8 @@ import (
 // More than one lets the table shrink, with no timer and bounded work.
 const expiredPriceRowCount = 2
 
-type priceKey struct {
-	hour prices.Hour
-	prices.Market
+func newPriceKey(hour prices.Hour, market prices.Market) flat.Pair {
+	return flat.Pair{First: uint64(hour), Second: uint64(market.Asset)<<32 | uint64(market.Currency)}
 }
 
 // priceHistory has the shard's hourly sale statistics. They are replicated, so
@@ -24,7 +23,8 @@ type priceHistory struct {
 	// rows has the consecutive keys from firstKey on, in order of creation and so of hour.
 	rows     records.Table[prices.Row]
 	firstKey uint64
-	keys     flat.Map[priceKey, uint64]
+	// keys has the row of each newPriceKey.
+	keys flat.Map[flat.Pair, flat.Handle]
 }
 
 func appendPriceRow(buffer []byte, source *records.Row[prices.Row]) []byte {
@@ -37,19 +37,20 @@ func (h *priceHistory) loadRow(decoder *wire.Decoder, target *records.Row[prices
 		h.firstKey = target.Key
 	}
 	target.Value = prices.ReadRow(decoder)
-	h.keys.Set(priceKey{target.Value.Hour, target.Value.Market}, target.Key)
+	h.keys.Set(newPriceKey(target.Value.Hour, target.Value.Market), target.GetHandle())
 }
 
-func (h *priceHistory) findOrInsertRow(key priceKey) *records.Row[prices.Row] {
-	if rowKey, exists := h.keys.Get(key); exists {
-		return h.rows.Find(rowKey)
+func (h *priceHistory) findOrInsertRow(hour prices.Hour, market prices.Market) *records.Row[prices.Row] {
+	key := newPriceKey(hour, market)
+	if handle, exists := h.keys.Get(key); exists {
+		return h.rows.GetRow(handle)
 	}
 	created := h.rows.Insert(h.firstKey + uint64(h.keys.Len()))
-	created.Value = prices.Row{Hour: key.hour, Market: key.Market}
-	h.keys.Set(key, created.Key)
+	created.Value = prices.Row{Hour: hour, Market: market}
+	h.keys.Set(key, created.GetHandle())
 	for range expiredPriceRowCount {
-		if oldest := h.rows.Find(h.firstKey); oldest.Value.Hour <= key.hour-prices.RetentionHourCount {
-			h.keys.Delete(priceKey{oldest.Value.Hour, oldest.Value.Market})
+		if oldest := h.rows.Find(h.firstKey); oldest.Value.Hour <= hour-prices.RetentionHourCount {
+			h.keys.Delete(newPriceKey(oldest.Value.Hour, oldest.Value.Market))
 			h.rows.Remove(oldest)
 			h.firstKey++
 		}
@@ -57,19 +58,22 @@ func (h *priceHistory) findOrInsertRow(key priceKey) *records.Row[prices.Row] {
 	return created
 }
 
-func (l *Listings) getPriceKey(value *record) priceKey {
-	return priceKey{prices.GetHour(l.Clock.Now), prices.Market{Asset: value.Asset, Currency: value.Currency}}
+func (r *record) getMarket() prices.Market {
+	return prices.Market{Asset: r.Asset, Currency: r.Currency}
+}
+
+func (l *Listings) getPriceKey(value *record) flat.Pair {
+	return newPriceKey(prices.GetHour(l.Clock.Now), value.getMarket())
 }
 
 // RecordSale adds a sale from a listing or an order book to the current hour's row. price is for the whole quantity.
 func (l *Listings) RecordSale(market prices.Market, quantity, price int64) {
-	key := priceKey{prices.GetHour(l.Clock.Now), market}
-	changed := l.prices.rows.Edit(l.prices.findOrInsertRow(key))
+	changed := l.prices.rows.Edit(l.prices.findOrInsertRow(prices.GetHour(l.Clock.Now), market))
 	if changed.Add(prices.NewSale(quantity, price)); l.Superseded.SaturatesPriceSums {
 		changed.Saturate()
 	}
 	changes := l.PriceChanges
-	if last := len(changes) - 1; last >= 0 && changes[last].Market == key.Market {
+	if last := len(changes) - 1; last >= 0 && changes[last].Market == market {
 		changes = changes[:last]
 	}
 	l.PriceChanges = append(changes, *changed)

@@ -105,7 +105,7 @@ func (l *Listings) completeSale(target *Row, sold *sale) {
 	value := l.rows.Edit(target)
 	value.Quantity -= sold.quantity
 	l.recordEvent(value, Event{l.Clock.Now, sold.buyer, sold.quantity, sold.price, true})
-	l.RecordSale(l.getPriceKey(value).Market, sold.quantity, sold.price)
+	l.RecordSale(value.getMarket(), sold.quantity, sold.price)
 
 	goods, refund := [1]command.Amount{value.getGoods(sold.quantity)}, [1]command.Amount{value.getFunds(sold.heldQuantity)}
 	settlement := message.Settlement{Player: sold.buyer, HoldID: sold.holdID, Seller: value.Seller, Result: command.NewGoodsResult(value.Serial, sold.price)}

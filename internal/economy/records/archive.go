@@ -2,9 +2,10 @@ package records
 
 import (
 	"encoding/binary"
+	"slices"
 
+	"github.com/sulvane/sunreach/internal/base/deque"
 	"github.com/sulvane/sunreach/internal/base/kv"
-	"github.com/sulvane/sunreach/internal/base/wire"
 )
 
 // The archive holds closed listings and trades. They are only read, so they
@@ -13,44 +14,53 @@ import (
 // ArchivePrefix precedes the big-endian ID in the key of an archived record.
 var ArchivePrefix = []byte{kv.SpaceHistory, 'a'}
 
+// archiveChunkSizeBytes holds about 150 closed listings.
+const archiveChunkSizeBytes = 16 << 10
+
+type archivedRecord struct {
+	id   uint64
+	data []byte
+}
+
 type archiveGeneration struct {
-	// offsets locates each length-prefixed record in data.
-	offsets map[uint64]int
-	data    []byte
+	records deque.Deque[archivedRecord]
+	// spare is the unused capacity of the last record's chunk. The batch shares the records' data.
+	spare []byte
+	// index has the records that a read has moved out of records. Only a leader is read.
+	index map[uint64][]byte
 	// hasDeletion says that the batch deletes archived records.
 	hasDeletion bool
 }
 
-// reset keeps the memory, unless a burst made it far larger than usual.
-func (g *archiveGeneration) reset() {
-	const maxRetainedSizeBytes = 4 << 20
-	if cap(g.data) > maxRetainedSizeBytes {
-		*g = archiveGeneration{}
+func (g *archiveGeneration) findRecord(id uint64) []byte {
+	if g.index == nil && g.records.Len() > 0 {
+		g.index = map[uint64][]byte{}
 	}
-	clear(g.offsets)
-	g.data, g.hasDeletion = g.data[:0], false
+	for g.records.Len() > 0 {
+		record := g.records.PopFront()
+		g.index[record.id] = record.data
+	}
+	return g.index[id]
 }
 
 // ArchiveObject stores a copy of the last record of a closed object.
 func (s *Store) ArchiveObject(id uint64, record []byte) {
 	generation := &s.nextArchive
-	if generation.offsets == nil {
-		generation.offsets = map[uint64]int{}
+	if cap(generation.spare) < len(record) {
+		generation.spare = make([]byte, 0, max(len(record), archiveChunkSizeBytes))
 	}
-	generation.offsets[id] = len(generation.data)
-	generation.data = wire.AppendBytes(generation.data, record)
-	s.Next.Set(FormatArchiveKey(id), record)
+	data := append(generation.spare, record...)
+	data, generation.spare = slices.Clip(data), data[len(data):]
+	generation.records.PushBack(archivedRecord{id, data})
+	s.Next.SetShared(FormatArchiveKey(id), data)
 }
 
 // FindArchived returns nil unless the archived record of id is still in memory.
 func (s *Store) FindArchived(id uint64) []byte {
-	for _, generation := range [...]*archiveGeneration{&s.nextArchive, &s.runningArchive} {
-		if offset, isFound := generation.offsets[id]; isFound {
-			decoder := wire.NewDecoder(generation.data[offset:])
-			return decoder.ReadBytes()
-		}
+	if record := s.nextArchive.findRecord(id); record != nil {
+		return record
 	}
-	return nil
+	return s.runningArchive.findRecord(id)
 }
 
 // DeleteArchived deletes the archived records from firstID up to, but excluding, endID.

@@ -56,7 +56,7 @@ func (b *Blobs) AppendWithLength(buffer []byte, first flat.Handle) []byte {
 // Prefetch queues the first chunk of a blob.
 func (b *Blobs) Prefetch(queue *prefetch.Queue, handle flat.Handle) {
 	if handle != 0 {
-		prefetch.AddLine(queue, b.chunks.Get(handle))
+		b.chunks.Prefetch(queue, handle)
 	}
 }
 

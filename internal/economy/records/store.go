@@ -139,7 +139,7 @@ func (s *Store) FinishCheckpoint() {
 	if s.running = nil; s.runningArchive.hasDeletion {
 		s.DiscardArchiveCache()
 	}
-	s.runningArchive.reset()
+	s.runningArchive = archiveGeneration{}
 }
 
 // VisitRecords visits every record of every set.

@@ -101,6 +101,18 @@ func (t *Table[V]) PrefetchRow(queue *prefetch.Queue, key uint64) *Row[V] {
 	return found
 }
 
+// PrefetchEdit queues the row with handle, and what an Edit of it may need.
+func (t *Table[V]) PrefetchEdit(queue *prefetch.Queue, handle flat.Handle) {
+	t.rows.Prefetch(queue, handle)
+	t.dirty.Prefetch(queue, handle)
+}
+
+// PrefetchRemoval queues what an Edit or a Remove of target needs besides the row and its index slot.
+func (t *Table[V]) PrefetchRemoval(queue *prefetch.Queue, target *Row[V]) {
+	t.dirty.Prefetch(queue, target.handle)
+	t.rows.PrefetchRelease(queue, target.handle)
+}
+
 // PrefetchDirtyMark queues what an Edit of target needs besides the row.
 func (t *Table[V]) PrefetchDirtyMark(queue *prefetch.Queue, target *Row[V]) {
 	if target.markedIn != t.epoch {
