@@ -19,6 +19,8 @@ http:
     - {selector: sunreach.v1.EconomyService.ListPlayerOrders, get: "/v1/players/{player}/orders"}
     - {selector: sunreach.v1.EconomyService.GetOrderBook, get: "/v1/assets/{asset}/depth"}
     - {selector: sunreach.v1.EconomyService.GetReceipt, get: "/v1/receipts/{receipt_id}"}
+    - {selector: sunreach.v1.EconomyService.ListPlayerMail, get: "/v1/players/{player}/mail"}
+    - {selector: sunreach.v1.EconomyService.ListTradeInvitations, get: "/v1/players/{player}/invitations"}
     - {selector: sunreach.v1.EconomyService.GetSwitches, get: /v1/switches}
     - {selector: sunreach.v1.EconomyService.ListOperatorActions, get: /v1/operator-actions}
     - {selector: sunreach.v1.EconomyService.ListAssets, get: /v1/catalog}

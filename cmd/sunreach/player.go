@@ -21,6 +21,8 @@ type playerCommand struct {
 	Discard     playerDiscardCommand     `cmd:"" help:"Sink a player's claimable deliveries."`
 	CancelTrade playerCancelTradeCommand `cmd:"" help:"Cancel a trade of a player, even a frozen one, and return both offers."`
 	CancelOrder playerCancelOrderCommand `cmd:"" help:"Cancel an order of a player, even a frozen one, and return its escrow."`
+	Mail        playerMailCommand        `cmd:"" help:"Print a player's mailbox, or the mail that the player has sent."`
+	ReturnMail  playerReturnMailCommand  `cmd:"" help:"Return a mail in the mailbox of a player, even a frozen one, to its sender."`
 	Freeze      playerFreezeCommand      `cmd:"" help:"Reject a player's writes, and stop that player's escrow from settling."`
 	Unfreeze    playerFreezeCommand      `cmd:"" help:"Allow a player's writes again."`
 }

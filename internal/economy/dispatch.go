@@ -107,6 +107,9 @@ func (s *State) applyCredit(credit *message.Credit) error {
 	if s.context.ExternalReference = credit.ExternalReference; credit.OrderState != 0 {
 		return s.orders.Orders.ApplyCredit(credit)
 	}
+	if len(credit.Mail) > 0 {
+		return s.mail.ApplyCredit(credit)
+	}
 	s.trades.ForgetOffer(credit)
 	s.inventory.ApplyCredit(credit)
 	return nil

@@ -167,6 +167,17 @@ func (r *pathRun) buildFill(seller, maker string) []pathStep {
 	}
 }
 
+const mailFormat = "send_mail {recipient: %q duration_ms: 60000 attachments %s %s}"
+
+// buildMailSale returns the steps in which seller mails ore for gold, and the other player accepts.
+func (r *pathRun) buildMailSale(seller string) []pathStep {
+	r.MintAsset(seller, "ore", 5)
+	buyer, others := r.getOther(seller), stops{binding: "not_tradable", transfersSwitch: "feature_disabled"}
+	sending := r.newWriteStep(r.getMarketStops(seller, others), seller, mailFormat, buyer, economytest.FiveOre, "currency: 'gold' price: 40")
+	others[r.getFreeze(seller)] = "party_frozen"
+	return []pathStep{sending, r.newWriteStep(r.getMarketStops(buyer, others), buyer, "accept_mail {mail_id: %d}", &r.objectID)}
+}
+
 // buildTrade returns the steps in which the giver gives ore, and lastConfirmer commits.
 func (r *pathRun) buildTrade(opener, lastConfirmer string) []pathStep {
 	r.MintAsset(r.giver, "ore", 5)
@@ -260,6 +271,8 @@ func listValuePaths() map[string]valuePath {
 			return r.buildSale(r.receiver, sale.terms, sale.requestFormat, sale.hasClose)
 		})
 	}
+	addHandover("mail_attachment", "ore", func(r *pathRun) []pathStep { return r.buildMailSale(r.giver) })
+	addHandover("mail_payment", "gold", func(r *pathRun) []pathStep { return r.buildMailSale(r.receiver) })
 	addHandover("resting_order_goods", "ore", func(r *pathRun) []pathStep { return r.buildFill(r.giver, r.giver) })
 	addHandover("incoming_order_goods", "ore", func(r *pathRun) []pathStep { return r.buildFill(r.giver, r.receiver) })
 	addHandover("resting_order_payment", "gold", func(r *pathRun) []pathStep { return r.buildFill(r.receiver, r.giver) })
@@ -345,6 +358,10 @@ func listValuePaths() map[string]valuePath {
 		r.MintAsset(r.receiver, "ore", 5)
 		id := r.RequireWrite("ok", r.receiver, economytest.OpenTradeFormat, r.giver, "amounts "+economytest.FiveOre).Reference
 		return r.newWriteStep(nil, r.giver, "cancel_trade {trade_id: %d}", id)
+	})
+	addDelivery("returned_mail", "ore", func(r *pathRun) pathStep {
+		r.MintAsset(r.receiver, "ore", 5)
+		return r.newWriteStep(nil, r.giver, "return_mail {mail_id: %d}", r.RequireWrite("ok", r.receiver, mailFormat, r.giver, economytest.FiveOre, "").Reference)
 	})
 	addDelivery("cancelled_order", "ore", func(r *pathRun) pathStep {
 		r.MintAsset(r.receiver, "ore", 5)

@@ -8,7 +8,7 @@
 // Invariant: value is in exactly one location: a player's inventory or
 // claimable deliveries, the escrow of a listing, waitlist, trade or order, or a message.
 // Only holdings.Move changes that, and the rules are in modules: packages
-// inventory, market, drop, trade, orderbook, receipt and settings.
+// inventory, market, drop, trade, orderbook, receipt, mail and settings.
 //
 // Invalid commands get an error result. A corrupt entry or message panics.
 // A State is not safe for concurrent use.
@@ -26,6 +26,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/holds"
 	"github.com/sulvane/sunreach/internal/economy/inventory"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
+	"github.com/sulvane/sunreach/internal/economy/mail"
 	"github.com/sulvane/sunreach/internal/economy/market"
 	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/module"
@@ -54,6 +55,7 @@ type State struct {
 	trades    *trade.Set
 	orders    *orderbook.Module
 	receipts  *receipt.Module
+	mail      *mail.Module
 	settings  *settings.Registers
 	trail     *trail.Trail
 	quotas    *quota.Meter
@@ -91,11 +93,11 @@ func newState(shard topology.ShardID) *State {
 	s.settings.OnTradingSwitch, s.settings.OnTradingChange = s.listings.SetTradingEnabled, s.recordTradingChange
 	s.settings.AppendTradingHistory, s.listings.Switch = s.listings.AppendSwitchHistory, s.settings
 	s.orders = orderbook.NewModule(services, orderbook.Hooks{IsRequestBlocked: s.settings.IsRequestBlocked, RecordSale: s.listings.RecordSale})
-	s.receipts = receipt.NewModule(services)
+	s.receipts, s.mail = receipt.NewModule(services), mail.NewModule(services, s.settings.IsRequestBlocked)
 	s.trail = trail.New(&s.context)
 	s.quotas = quota.NewMeter(services)
 	s.quotas.CountOpenTrades = s.trades.CountOpened
-	s.registerModules(s.quotas, s.inventory, s.listings, s.drops, s.trades, s.orders, s.receipts, s.settings)
+	s.registerModules(s.quotas, s.inventory, s.listings, s.drops, s.trades, s.orders, s.receipts, s.mail, s.settings)
 	return s
 }
 
@@ -112,11 +114,12 @@ type View struct {
 	Orders   *orderbook.Orders
 	Books    *orderbook.Books
 	Receipts *receipt.Registry
+	Mail     *mail.Module
 }
 
 // GetView returns the view, which follows the state.
 func (s *State) GetView() View {
-	return View{&s.context, s.holdings, s.holds, s.listings, s.drops, s.trades, s.settings, s.trail, &s.orders.Orders, &s.orders.Books, &s.receipts.Registry}
+	return View{&s.context, s.holdings, s.holds, s.listings, s.drops, s.trades, s.settings, s.trail, &s.orders.Orders, &s.orders.Books, &s.receipts.Registry, s.mail}
 }
 
 // Output is what one entry produced. It is valid until the next Apply.

@@ -36,6 +36,7 @@ const (
 	LocationWaitlist  = holdings.LocationWaitlist
 	LocationTrade     = holdings.LocationTrade
 	LocationOrder     = holdings.LocationOrder
+	LocationMail      = holdings.LocationMail
 	LocationMessage   = holdings.LocationMessage
 
 	ScoreBalance = holdings.ScoreBalance

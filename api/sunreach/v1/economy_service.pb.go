@@ -1128,7 +1128,7 @@ var File_sunreach_v1_economy_service_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\n" +
-	"!sunreach/v1/economy_service.proto\x12\vsunreach.v1\x1a\x1asunreach/v1/controls.proto\x1a\x18sunreach/v1/orders.proto\x1a\x16sunreach/v1/read.proto\x1a\x1asunreach/v1/receipts.proto\x1a\x17sunreach/v1/state.proto\x1a\x17sunreach/v1/write.proto\"\xf9\x01\n" +
+	"!sunreach/v1/economy_service.proto\x12\vsunreach.v1\x1a\x1asunreach/v1/controls.proto\x1a\x16sunreach/v1/mail.proto\x1a\x18sunreach/v1/orders.proto\x1a\x16sunreach/v1/read.proto\x1a\x1asunreach/v1/receipts.proto\x1a\x17sunreach/v1/state.proto\x1a\x17sunreach/v1/write.proto\"\xf9\x01\n" +
 	"\fBatchRequest\x12\x1b\n" +
 	"\twrite_ids\x18\x01 \x03(\x04R\bwriteIds\x121\n" +
 	"\x06writes\x18\x02 \x03(\v2\x19.sunreach.v1.WriteRequestR\x06writes\x12\x19\n" +
@@ -1213,7 +1213,7 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\x18inventory_capacity_slots\x18\x04 \x01(\x03R\x16inventoryCapacitySlots\x12.\n" +
 	"\x13ledger_retention_ms\x18\x05 \x01(\x03R\x11ledgerRetentionMs\x123\n" +
 	"\x16ledger_bytes_per_shard\x18\x06 \x01(\x03R\x13ledgerBytesPerShard\x12?\n" +
-	"\x1cidempotency_key_retention_ms\x18\a \x01(\x03R\x19idempotencyKeyRetentionMs2\xa8\r\n" +
+	"\x1cidempotency_key_retention_ms\x18\a \x01(\x03R\x19idempotencyKeyRetentionMs2\xd9\x0e\n" +
 	"\x0eEconomyService\x12B\n" +
 	"\x05Batch\x12\x19.sunreach.v1.BatchRequest\x1a\x1a.sunreach.v1.BatchResponse(\x010\x01\x12D\n" +
 	"\tSendBatch\x12\x19.sunreach.v1.BatchRequest\x1a\x1a.sunreach.v1.BatchResponse0\x01\x12>\n" +
@@ -1233,7 +1233,9 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\x10ListPlayerOrders\x12$.sunreach.v1.ListPlayerOrdersRequest\x1a\x16.sunreach.v1.OrderPage\x12H\n" +
 	"\fGetOrderBook\x12 .sunreach.v1.GetOrderBookRequest\x1a\x16.sunreach.v1.OrderBook\x12B\n" +
 	"\n" +
-	"GetReceipt\x12\x1e.sunreach.v1.GetReceiptRequest\x1a\x14.sunreach.v1.Receipt\x12E\n" +
+	"GetReceipt\x12\x1e.sunreach.v1.GetReceiptRequest\x1a\x14.sunreach.v1.Receipt\x12K\n" +
+	"\x0eListPlayerMail\x12\".sunreach.v1.ListPlayerMailRequest\x1a\x15.sunreach.v1.MailPage\x12b\n" +
+	"\x14ListTradeInvitations\x12(.sunreach.v1.ListTradeInvitationsRequest\x1a .sunreach.v1.TradeInvitationPage\x12E\n" +
 	"\vGetSwitches\x12\x1f.sunreach.v1.GetSwitchesRequest\x1a\x15.sunreach.v1.Switches\x12_\n" +
 	"\x13ListOperatorActions\x12'.sunreach.v1.ListOperatorActionsRequest\x1a\x1f.sunreach.v1.OperatorActionPage\x12F\n" +
 	"\n" +
@@ -1256,56 +1258,60 @@ func file_sunreach_v1_economy_service_proto_rawDescGZIP() []byte {
 
 var file_sunreach_v1_economy_service_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_sunreach_v1_economy_service_proto_goTypes = []any{
-	(*BatchRequest)(nil),               // 0: sunreach.v1.BatchRequest
-	(*BatchResponse)(nil),              // 1: sunreach.v1.BatchResponse
-	(*WatchNodeRequest)(nil),           // 2: sunreach.v1.WatchNodeRequest
-	(*NodeLiveness)(nil),               // 3: sunreach.v1.NodeLiveness
-	(*GetRoutesRequest)(nil),           // 4: sunreach.v1.GetRoutesRequest
-	(*Routes)(nil),                     // 5: sunreach.v1.Routes
-	(*RegionRoute)(nil),                // 6: sunreach.v1.RegionRoute
-	(*NodeRoute)(nil),                  // 7: sunreach.v1.NodeRoute
-	(*ShardRoute)(nil),                 // 8: sunreach.v1.ShardRoute
-	(*IssuePlayerTokenRequest)(nil),    // 9: sunreach.v1.IssuePlayerTokenRequest
-	(*PlayerToken)(nil),                // 10: sunreach.v1.PlayerToken
-	(*ListAssetsRequest)(nil),          // 11: sunreach.v1.ListAssetsRequest
-	(*CatalogPage)(nil),                // 12: sunreach.v1.CatalogPage
-	(*CatalogAsset)(nil),               // 13: sunreach.v1.CatalogAsset
-	(*CatalogRules)(nil),               // 14: sunreach.v1.CatalogRules
-	(*WriteRequest)(nil),               // 15: sunreach.v1.WriteRequest
-	(*ReadRequest)(nil),                // 16: sunreach.v1.ReadRequest
-	(*WriteResponse)(nil),              // 17: sunreach.v1.WriteResponse
-	(*ReadResponse)(nil),               // 18: sunreach.v1.ReadResponse
-	(*GetPlayerRequest)(nil),           // 19: sunreach.v1.GetPlayerRequest
-	(*GetListingRequest)(nil),          // 20: sunreach.v1.GetListingRequest
-	(*GetDropRequest)(nil),             // 21: sunreach.v1.GetDropRequest
-	(*ListDropsRequest)(nil),           // 22: sunreach.v1.ListDropsRequest
-	(*ListDrawEntriesRequest)(nil),     // 23: sunreach.v1.ListDrawEntriesRequest
-	(*ListDropWinnersRequest)(nil),     // 24: sunreach.v1.ListDropWinnersRequest
-	(*GetRequestStatusRequest)(nil),    // 25: sunreach.v1.GetRequestStatusRequest
-	(*GetTradeRequest)(nil),            // 26: sunreach.v1.GetTradeRequest
-	(*ListPlayerListingsRequest)(nil),  // 27: sunreach.v1.ListPlayerListingsRequest
-	(*ListPlayerBidsRequest)(nil),      // 28: sunreach.v1.ListPlayerBidsRequest
-	(*GetOrderRequest)(nil),            // 29: sunreach.v1.GetOrderRequest
-	(*ListPlayerOrdersRequest)(nil),    // 30: sunreach.v1.ListPlayerOrdersRequest
-	(*GetOrderBookRequest)(nil),        // 31: sunreach.v1.GetOrderBookRequest
-	(*GetReceiptRequest)(nil),          // 32: sunreach.v1.GetReceiptRequest
-	(*GetSwitchesRequest)(nil),         // 33: sunreach.v1.GetSwitchesRequest
-	(*ListOperatorActionsRequest)(nil), // 34: sunreach.v1.ListOperatorActionsRequest
-	(*Player)(nil),                     // 35: sunreach.v1.Player
-	(*Listing)(nil),                    // 36: sunreach.v1.Listing
-	(*Drop)(nil),                       // 37: sunreach.v1.Drop
-	(*DropPage)(nil),                   // 38: sunreach.v1.DropPage
-	(*DrawEntryPage)(nil),              // 39: sunreach.v1.DrawEntryPage
-	(*DropWinnerPage)(nil),             // 40: sunreach.v1.DropWinnerPage
-	(*Trade)(nil),                      // 41: sunreach.v1.Trade
-	(*ListingPage)(nil),                // 42: sunreach.v1.ListingPage
-	(*BidPage)(nil),                    // 43: sunreach.v1.BidPage
-	(*Order)(nil),                      // 44: sunreach.v1.Order
-	(*OrderPage)(nil),                  // 45: sunreach.v1.OrderPage
-	(*OrderBook)(nil),                  // 46: sunreach.v1.OrderBook
-	(*Receipt)(nil),                    // 47: sunreach.v1.Receipt
-	(*Switches)(nil),                   // 48: sunreach.v1.Switches
-	(*OperatorActionPage)(nil),         // 49: sunreach.v1.OperatorActionPage
+	(*BatchRequest)(nil),                // 0: sunreach.v1.BatchRequest
+	(*BatchResponse)(nil),               // 1: sunreach.v1.BatchResponse
+	(*WatchNodeRequest)(nil),            // 2: sunreach.v1.WatchNodeRequest
+	(*NodeLiveness)(nil),                // 3: sunreach.v1.NodeLiveness
+	(*GetRoutesRequest)(nil),            // 4: sunreach.v1.GetRoutesRequest
+	(*Routes)(nil),                      // 5: sunreach.v1.Routes
+	(*RegionRoute)(nil),                 // 6: sunreach.v1.RegionRoute
+	(*NodeRoute)(nil),                   // 7: sunreach.v1.NodeRoute
+	(*ShardRoute)(nil),                  // 8: sunreach.v1.ShardRoute
+	(*IssuePlayerTokenRequest)(nil),     // 9: sunreach.v1.IssuePlayerTokenRequest
+	(*PlayerToken)(nil),                 // 10: sunreach.v1.PlayerToken
+	(*ListAssetsRequest)(nil),           // 11: sunreach.v1.ListAssetsRequest
+	(*CatalogPage)(nil),                 // 12: sunreach.v1.CatalogPage
+	(*CatalogAsset)(nil),                // 13: sunreach.v1.CatalogAsset
+	(*CatalogRules)(nil),                // 14: sunreach.v1.CatalogRules
+	(*WriteRequest)(nil),                // 15: sunreach.v1.WriteRequest
+	(*ReadRequest)(nil),                 // 16: sunreach.v1.ReadRequest
+	(*WriteResponse)(nil),               // 17: sunreach.v1.WriteResponse
+	(*ReadResponse)(nil),                // 18: sunreach.v1.ReadResponse
+	(*GetPlayerRequest)(nil),            // 19: sunreach.v1.GetPlayerRequest
+	(*GetListingRequest)(nil),           // 20: sunreach.v1.GetListingRequest
+	(*GetDropRequest)(nil),              // 21: sunreach.v1.GetDropRequest
+	(*ListDropsRequest)(nil),            // 22: sunreach.v1.ListDropsRequest
+	(*ListDrawEntriesRequest)(nil),      // 23: sunreach.v1.ListDrawEntriesRequest
+	(*ListDropWinnersRequest)(nil),      // 24: sunreach.v1.ListDropWinnersRequest
+	(*GetRequestStatusRequest)(nil),     // 25: sunreach.v1.GetRequestStatusRequest
+	(*GetTradeRequest)(nil),             // 26: sunreach.v1.GetTradeRequest
+	(*ListPlayerListingsRequest)(nil),   // 27: sunreach.v1.ListPlayerListingsRequest
+	(*ListPlayerBidsRequest)(nil),       // 28: sunreach.v1.ListPlayerBidsRequest
+	(*GetOrderRequest)(nil),             // 29: sunreach.v1.GetOrderRequest
+	(*ListPlayerOrdersRequest)(nil),     // 30: sunreach.v1.ListPlayerOrdersRequest
+	(*GetOrderBookRequest)(nil),         // 31: sunreach.v1.GetOrderBookRequest
+	(*GetReceiptRequest)(nil),           // 32: sunreach.v1.GetReceiptRequest
+	(*ListPlayerMailRequest)(nil),       // 33: sunreach.v1.ListPlayerMailRequest
+	(*ListTradeInvitationsRequest)(nil), // 34: sunreach.v1.ListTradeInvitationsRequest
+	(*GetSwitchesRequest)(nil),          // 35: sunreach.v1.GetSwitchesRequest
+	(*ListOperatorActionsRequest)(nil),  // 36: sunreach.v1.ListOperatorActionsRequest
+	(*Player)(nil),                      // 37: sunreach.v1.Player
+	(*Listing)(nil),                     // 38: sunreach.v1.Listing
+	(*Drop)(nil),                        // 39: sunreach.v1.Drop
+	(*DropPage)(nil),                    // 40: sunreach.v1.DropPage
+	(*DrawEntryPage)(nil),               // 41: sunreach.v1.DrawEntryPage
+	(*DropWinnerPage)(nil),              // 42: sunreach.v1.DropWinnerPage
+	(*Trade)(nil),                       // 43: sunreach.v1.Trade
+	(*ListingPage)(nil),                 // 44: sunreach.v1.ListingPage
+	(*BidPage)(nil),                     // 45: sunreach.v1.BidPage
+	(*Order)(nil),                       // 46: sunreach.v1.Order
+	(*OrderPage)(nil),                   // 47: sunreach.v1.OrderPage
+	(*OrderBook)(nil),                   // 48: sunreach.v1.OrderBook
+	(*Receipt)(nil),                     // 49: sunreach.v1.Receipt
+	(*MailPage)(nil),                    // 50: sunreach.v1.MailPage
+	(*TradeInvitationPage)(nil),         // 51: sunreach.v1.TradeInvitationPage
+	(*Switches)(nil),                    // 52: sunreach.v1.Switches
+	(*OperatorActionPage)(nil),          // 53: sunreach.v1.OperatorActionPage
 }
 var file_sunreach_v1_economy_service_proto_depIdxs = []int32{
 	15, // 0: sunreach.v1.BatchRequest.writes:type_name -> sunreach.v1.WriteRequest
@@ -1335,37 +1341,41 @@ var file_sunreach_v1_economy_service_proto_depIdxs = []int32{
 	30, // 24: sunreach.v1.EconomyService.ListPlayerOrders:input_type -> sunreach.v1.ListPlayerOrdersRequest
 	31, // 25: sunreach.v1.EconomyService.GetOrderBook:input_type -> sunreach.v1.GetOrderBookRequest
 	32, // 26: sunreach.v1.EconomyService.GetReceipt:input_type -> sunreach.v1.GetReceiptRequest
-	33, // 27: sunreach.v1.EconomyService.GetSwitches:input_type -> sunreach.v1.GetSwitchesRequest
-	34, // 28: sunreach.v1.EconomyService.ListOperatorActions:input_type -> sunreach.v1.ListOperatorActionsRequest
-	11, // 29: sunreach.v1.EconomyService.ListAssets:input_type -> sunreach.v1.ListAssetsRequest
-	4,  // 30: sunreach.v1.EconomyService.GetRoutes:input_type -> sunreach.v1.GetRoutesRequest
-	2,  // 31: sunreach.v1.EconomyService.WatchNode:input_type -> sunreach.v1.WatchNodeRequest
-	9,  // 32: sunreach.v1.EconomyService.IssuePlayerToken:input_type -> sunreach.v1.IssuePlayerTokenRequest
-	1,  // 33: sunreach.v1.EconomyService.Batch:output_type -> sunreach.v1.BatchResponse
-	1,  // 34: sunreach.v1.EconomyService.SendBatch:output_type -> sunreach.v1.BatchResponse
-	17, // 35: sunreach.v1.EconomyService.Write:output_type -> sunreach.v1.WriteResponse
-	35, // 36: sunreach.v1.EconomyService.GetPlayer:output_type -> sunreach.v1.Player
-	36, // 37: sunreach.v1.EconomyService.GetListing:output_type -> sunreach.v1.Listing
-	37, // 38: sunreach.v1.EconomyService.GetDrop:output_type -> sunreach.v1.Drop
-	38, // 39: sunreach.v1.EconomyService.ListDrops:output_type -> sunreach.v1.DropPage
-	39, // 40: sunreach.v1.EconomyService.ListDrawEntries:output_type -> sunreach.v1.DrawEntryPage
-	40, // 41: sunreach.v1.EconomyService.ListDropWinners:output_type -> sunreach.v1.DropWinnerPage
-	17, // 42: sunreach.v1.EconomyService.GetRequestStatus:output_type -> sunreach.v1.WriteResponse
-	41, // 43: sunreach.v1.EconomyService.GetTrade:output_type -> sunreach.v1.Trade
-	42, // 44: sunreach.v1.EconomyService.ListPlayerListings:output_type -> sunreach.v1.ListingPage
-	43, // 45: sunreach.v1.EconomyService.ListPlayerBids:output_type -> sunreach.v1.BidPage
-	44, // 46: sunreach.v1.EconomyService.GetOrder:output_type -> sunreach.v1.Order
-	45, // 47: sunreach.v1.EconomyService.ListPlayerOrders:output_type -> sunreach.v1.OrderPage
-	46, // 48: sunreach.v1.EconomyService.GetOrderBook:output_type -> sunreach.v1.OrderBook
-	47, // 49: sunreach.v1.EconomyService.GetReceipt:output_type -> sunreach.v1.Receipt
-	48, // 50: sunreach.v1.EconomyService.GetSwitches:output_type -> sunreach.v1.Switches
-	49, // 51: sunreach.v1.EconomyService.ListOperatorActions:output_type -> sunreach.v1.OperatorActionPage
-	12, // 52: sunreach.v1.EconomyService.ListAssets:output_type -> sunreach.v1.CatalogPage
-	5,  // 53: sunreach.v1.EconomyService.GetRoutes:output_type -> sunreach.v1.Routes
-	3,  // 54: sunreach.v1.EconomyService.WatchNode:output_type -> sunreach.v1.NodeLiveness
-	10, // 55: sunreach.v1.EconomyService.IssuePlayerToken:output_type -> sunreach.v1.PlayerToken
-	33, // [33:56] is the sub-list for method output_type
-	10, // [10:33] is the sub-list for method input_type
+	33, // 27: sunreach.v1.EconomyService.ListPlayerMail:input_type -> sunreach.v1.ListPlayerMailRequest
+	34, // 28: sunreach.v1.EconomyService.ListTradeInvitations:input_type -> sunreach.v1.ListTradeInvitationsRequest
+	35, // 29: sunreach.v1.EconomyService.GetSwitches:input_type -> sunreach.v1.GetSwitchesRequest
+	36, // 30: sunreach.v1.EconomyService.ListOperatorActions:input_type -> sunreach.v1.ListOperatorActionsRequest
+	11, // 31: sunreach.v1.EconomyService.ListAssets:input_type -> sunreach.v1.ListAssetsRequest
+	4,  // 32: sunreach.v1.EconomyService.GetRoutes:input_type -> sunreach.v1.GetRoutesRequest
+	2,  // 33: sunreach.v1.EconomyService.WatchNode:input_type -> sunreach.v1.WatchNodeRequest
+	9,  // 34: sunreach.v1.EconomyService.IssuePlayerToken:input_type -> sunreach.v1.IssuePlayerTokenRequest
+	1,  // 35: sunreach.v1.EconomyService.Batch:output_type -> sunreach.v1.BatchResponse
+	1,  // 36: sunreach.v1.EconomyService.SendBatch:output_type -> sunreach.v1.BatchResponse
+	17, // 37: sunreach.v1.EconomyService.Write:output_type -> sunreach.v1.WriteResponse
+	37, // 38: sunreach.v1.EconomyService.GetPlayer:output_type -> sunreach.v1.Player
+	38, // 39: sunreach.v1.EconomyService.GetListing:output_type -> sunreach.v1.Listing
+	39, // 40: sunreach.v1.EconomyService.GetDrop:output_type -> sunreach.v1.Drop
+	40, // 41: sunreach.v1.EconomyService.ListDrops:output_type -> sunreach.v1.DropPage
+	41, // 42: sunreach.v1.EconomyService.ListDrawEntries:output_type -> sunreach.v1.DrawEntryPage
+	42, // 43: sunreach.v1.EconomyService.ListDropWinners:output_type -> sunreach.v1.DropWinnerPage
+	17, // 44: sunreach.v1.EconomyService.GetRequestStatus:output_type -> sunreach.v1.WriteResponse
+	43, // 45: sunreach.v1.EconomyService.GetTrade:output_type -> sunreach.v1.Trade
+	44, // 46: sunreach.v1.EconomyService.ListPlayerListings:output_type -> sunreach.v1.ListingPage
+	45, // 47: sunreach.v1.EconomyService.ListPlayerBids:output_type -> sunreach.v1.BidPage
+	46, // 48: sunreach.v1.EconomyService.GetOrder:output_type -> sunreach.v1.Order
+	47, // 49: sunreach.v1.EconomyService.ListPlayerOrders:output_type -> sunreach.v1.OrderPage
+	48, // 50: sunreach.v1.EconomyService.GetOrderBook:output_type -> sunreach.v1.OrderBook
+	49, // 51: sunreach.v1.EconomyService.GetReceipt:output_type -> sunreach.v1.Receipt
+	50, // 52: sunreach.v1.EconomyService.ListPlayerMail:output_type -> sunreach.v1.MailPage
+	51, // 53: sunreach.v1.EconomyService.ListTradeInvitations:output_type -> sunreach.v1.TradeInvitationPage
+	52, // 54: sunreach.v1.EconomyService.GetSwitches:output_type -> sunreach.v1.Switches
+	53, // 55: sunreach.v1.EconomyService.ListOperatorActions:output_type -> sunreach.v1.OperatorActionPage
+	12, // 56: sunreach.v1.EconomyService.ListAssets:output_type -> sunreach.v1.CatalogPage
+	5,  // 57: sunreach.v1.EconomyService.GetRoutes:output_type -> sunreach.v1.Routes
+	3,  // 58: sunreach.v1.EconomyService.WatchNode:output_type -> sunreach.v1.NodeLiveness
+	10, // 59: sunreach.v1.EconomyService.IssuePlayerToken:output_type -> sunreach.v1.PlayerToken
+	35, // [35:60] is the sub-list for method output_type
+	10, // [10:35] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -1377,6 +1387,7 @@ func file_sunreach_v1_economy_service_proto_init() {
 		return
 	}
 	file_sunreach_v1_controls_proto_init()
+	file_sunreach_v1_mail_proto_init()
 	file_sunreach_v1_orders_proto_init()
 	file_sunreach_v1_read_proto_init()
 	file_sunreach_v1_receipts_proto_init()

@@ -775,6 +775,112 @@ func local_request_EconomyService_GetReceipt_0(ctx context.Context, marshaler ru
 	return msg, metadata, err
 }
 
+var filter_EconomyService_ListPlayerMail_0 = &utilities.DoubleArray{Encoding: map[string]int{"player": 0}, Base: []int{1, 1, 0}, Check: []int{0, 1, 2}}
+
+func request_EconomyService_ListPlayerMail_0(ctx context.Context, marshaler runtime.Marshaler, client EconomyServiceClient, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
+	var (
+		protoReq ListPlayerMailRequest
+		metadata runtime.ServerMetadata
+		err      error
+	)
+	val, ok := pathParams["player"]
+	if !ok {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "missing parameter %s", "player")
+	}
+	protoReq.Player, err = runtime.String(val)
+	if err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "type mismatch, parameter: %s, error: %v", "player", err)
+	}
+	if err := req.ParseForm(); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if err := runtime.PopulateQueryParameters(&protoReq, req.Form, filter_EconomyService_ListPlayerMail_0); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if req.Body != nil {
+		_, _ = io.Copy(io.Discard, req.Body)
+	}
+	msg, err := client.ListPlayerMail(ctx, &protoReq, grpc.Header(&metadata.HeaderMD), grpc.Trailer(&metadata.TrailerMD))
+	return msg, metadata, err
+}
+
+func local_request_EconomyService_ListPlayerMail_0(ctx context.Context, marshaler runtime.Marshaler, server EconomyServiceServer, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
+	var (
+		protoReq ListPlayerMailRequest
+		metadata runtime.ServerMetadata
+		err      error
+	)
+	val, ok := pathParams["player"]
+	if !ok {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "missing parameter %s", "player")
+	}
+	protoReq.Player, err = runtime.String(val)
+	if err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "type mismatch, parameter: %s, error: %v", "player", err)
+	}
+	if err := req.ParseForm(); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if err := runtime.PopulateQueryParameters(&protoReq, req.Form, filter_EconomyService_ListPlayerMail_0); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	msg, err := server.ListPlayerMail(ctx, &protoReq)
+	return msg, metadata, err
+}
+
+var filter_EconomyService_ListTradeInvitations_0 = &utilities.DoubleArray{Encoding: map[string]int{"player": 0}, Base: []int{1, 1, 0}, Check: []int{0, 1, 2}}
+
+func request_EconomyService_ListTradeInvitations_0(ctx context.Context, marshaler runtime.Marshaler, client EconomyServiceClient, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
+	var (
+		protoReq ListTradeInvitationsRequest
+		metadata runtime.ServerMetadata
+		err      error
+	)
+	val, ok := pathParams["player"]
+	if !ok {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "missing parameter %s", "player")
+	}
+	protoReq.Player, err = runtime.String(val)
+	if err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "type mismatch, parameter: %s, error: %v", "player", err)
+	}
+	if err := req.ParseForm(); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if err := runtime.PopulateQueryParameters(&protoReq, req.Form, filter_EconomyService_ListTradeInvitations_0); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if req.Body != nil {
+		_, _ = io.Copy(io.Discard, req.Body)
+	}
+	msg, err := client.ListTradeInvitations(ctx, &protoReq, grpc.Header(&metadata.HeaderMD), grpc.Trailer(&metadata.TrailerMD))
+	return msg, metadata, err
+}
+
+func local_request_EconomyService_ListTradeInvitations_0(ctx context.Context, marshaler runtime.Marshaler, server EconomyServiceServer, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
+	var (
+		protoReq ListTradeInvitationsRequest
+		metadata runtime.ServerMetadata
+		err      error
+	)
+	val, ok := pathParams["player"]
+	if !ok {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "missing parameter %s", "player")
+	}
+	protoReq.Player, err = runtime.String(val)
+	if err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "type mismatch, parameter: %s, error: %v", "player", err)
+	}
+	if err := req.ParseForm(); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if err := runtime.PopulateQueryParameters(&protoReq, req.Form, filter_EconomyService_ListTradeInvitations_0); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	msg, err := server.ListTradeInvitations(ctx, &protoReq)
+	return msg, metadata, err
+}
+
 var filter_EconomyService_GetSwitches_0 = &utilities.DoubleArray{Encoding: map[string]int{}, Base: []int(nil), Check: []int(nil)}
 
 func request_EconomyService_GetSwitches_0(ctx context.Context, marshaler runtime.Marshaler, client EconomyServiceClient, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
@@ -1323,6 +1429,46 @@ func RegisterEconomyServiceHandlerServer(ctx context.Context, mux *runtime.Serve
 		}
 		forward_EconomyService_GetReceipt_0(annotatedContext, mux, outboundMarshaler, w, req, resp, mux.GetForwardResponseOptions()...)
 	})
+	mux.Handle(http.MethodGet, pattern_EconomyService_ListPlayerMail_0, func(w http.ResponseWriter, req *http.Request, pathParams map[string]string) {
+		ctx, cancel := context.WithCancel(req.Context())
+		defer cancel()
+		var stream runtime.ServerTransportStream
+		ctx = grpc.NewContextWithServerTransportStream(ctx, &stream)
+		inboundMarshaler, outboundMarshaler := runtime.MarshalerForRequest(mux, req)
+		annotatedContext, err := runtime.AnnotateIncomingContext(ctx, mux, req, "/sunreach.v1.EconomyService/ListPlayerMail", runtime.WithHTTPPathPattern("/v1/players/{player}/mail"))
+		if err != nil {
+			runtime.HTTPError(ctx, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		resp, md, err := local_request_EconomyService_ListPlayerMail_0(annotatedContext, inboundMarshaler, server, req, pathParams)
+		md.HeaderMD, md.TrailerMD = metadata.Join(md.HeaderMD, stream.Header()), metadata.Join(md.TrailerMD, stream.Trailer())
+		annotatedContext = runtime.NewServerMetadataContext(annotatedContext, md)
+		if err != nil {
+			runtime.HTTPError(annotatedContext, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		forward_EconomyService_ListPlayerMail_0(annotatedContext, mux, outboundMarshaler, w, req, resp, mux.GetForwardResponseOptions()...)
+	})
+	mux.Handle(http.MethodGet, pattern_EconomyService_ListTradeInvitations_0, func(w http.ResponseWriter, req *http.Request, pathParams map[string]string) {
+		ctx, cancel := context.WithCancel(req.Context())
+		defer cancel()
+		var stream runtime.ServerTransportStream
+		ctx = grpc.NewContextWithServerTransportStream(ctx, &stream)
+		inboundMarshaler, outboundMarshaler := runtime.MarshalerForRequest(mux, req)
+		annotatedContext, err := runtime.AnnotateIncomingContext(ctx, mux, req, "/sunreach.v1.EconomyService/ListTradeInvitations", runtime.WithHTTPPathPattern("/v1/players/{player}/invitations"))
+		if err != nil {
+			runtime.HTTPError(ctx, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		resp, md, err := local_request_EconomyService_ListTradeInvitations_0(annotatedContext, inboundMarshaler, server, req, pathParams)
+		md.HeaderMD, md.TrailerMD = metadata.Join(md.HeaderMD, stream.Header()), metadata.Join(md.TrailerMD, stream.Trailer())
+		annotatedContext = runtime.NewServerMetadataContext(annotatedContext, md)
+		if err != nil {
+			runtime.HTTPError(annotatedContext, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		forward_EconomyService_ListTradeInvitations_0(annotatedContext, mux, outboundMarshaler, w, req, resp, mux.GetForwardResponseOptions()...)
+	})
 	mux.Handle(http.MethodGet, pattern_EconomyService_GetSwitches_0, func(w http.ResponseWriter, req *http.Request, pathParams map[string]string) {
 		ctx, cancel := context.WithCancel(req.Context())
 		defer cancel()
@@ -1755,6 +1901,40 @@ func RegisterEconomyServiceHandlerClient(ctx context.Context, mux *runtime.Serve
 		}
 		forward_EconomyService_GetReceipt_0(annotatedContext, mux, outboundMarshaler, w, req, resp, mux.GetForwardResponseOptions()...)
 	})
+	mux.Handle(http.MethodGet, pattern_EconomyService_ListPlayerMail_0, func(w http.ResponseWriter, req *http.Request, pathParams map[string]string) {
+		ctx, cancel := context.WithCancel(req.Context())
+		defer cancel()
+		inboundMarshaler, outboundMarshaler := runtime.MarshalerForRequest(mux, req)
+		annotatedContext, err := runtime.AnnotateContext(ctx, mux, req, "/sunreach.v1.EconomyService/ListPlayerMail", runtime.WithHTTPPathPattern("/v1/players/{player}/mail"))
+		if err != nil {
+			runtime.HTTPError(ctx, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		resp, md, err := request_EconomyService_ListPlayerMail_0(annotatedContext, inboundMarshaler, client, req, pathParams)
+		annotatedContext = runtime.NewServerMetadataContext(annotatedContext, md)
+		if err != nil {
+			runtime.HTTPError(annotatedContext, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		forward_EconomyService_ListPlayerMail_0(annotatedContext, mux, outboundMarshaler, w, req, resp, mux.GetForwardResponseOptions()...)
+	})
+	mux.Handle(http.MethodGet, pattern_EconomyService_ListTradeInvitations_0, func(w http.ResponseWriter, req *http.Request, pathParams map[string]string) {
+		ctx, cancel := context.WithCancel(req.Context())
+		defer cancel()
+		inboundMarshaler, outboundMarshaler := runtime.MarshalerForRequest(mux, req)
+		annotatedContext, err := runtime.AnnotateContext(ctx, mux, req, "/sunreach.v1.EconomyService/ListTradeInvitations", runtime.WithHTTPPathPattern("/v1/players/{player}/invitations"))
+		if err != nil {
+			runtime.HTTPError(ctx, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		resp, md, err := request_EconomyService_ListTradeInvitations_0(annotatedContext, inboundMarshaler, client, req, pathParams)
+		annotatedContext = runtime.NewServerMetadataContext(annotatedContext, md)
+		if err != nil {
+			runtime.HTTPError(annotatedContext, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		forward_EconomyService_ListTradeInvitations_0(annotatedContext, mux, outboundMarshaler, w, req, resp, mux.GetForwardResponseOptions()...)
+	})
 	mux.Handle(http.MethodGet, pattern_EconomyService_GetSwitches_0, func(w http.ResponseWriter, req *http.Request, pathParams map[string]string) {
 		ctx, cancel := context.WithCancel(req.Context())
 		defer cancel()
@@ -1861,51 +2041,55 @@ func RegisterEconomyServiceHandlerClient(ctx context.Context, mux *runtime.Serve
 }
 
 var (
-	pattern_EconomyService_SendBatch_0           = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "batch"}, ""))
-	pattern_EconomyService_Write_0               = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "write"}, ""))
-	pattern_EconomyService_GetPlayer_0           = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "players", "player"}, ""))
-	pattern_EconomyService_GetListing_0          = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "listings", "listing_id"}, ""))
-	pattern_EconomyService_GetDrop_0             = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "drops", "drop_id"}, ""))
-	pattern_EconomyService_ListDrops_0           = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "drops"}, ""))
-	pattern_EconomyService_ListDrawEntries_0     = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "drops", "drop_id", "entries"}, ""))
-	pattern_EconomyService_ListDropWinners_0     = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "drops", "drop_id", "winners"}, ""))
-	pattern_EconomyService_GetRequestStatus_0    = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3, 1, 0, 4, 1, 5, 4}, []string{"v1", "players", "player", "requests", "idempotency_key"}, ""))
-	pattern_EconomyService_GetTrade_0            = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "trades", "trade_id"}, ""))
-	pattern_EconomyService_ListPlayerListings_0  = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "players", "player", "listings"}, ""))
-	pattern_EconomyService_ListPlayerBids_0      = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "players", "player", "bids"}, ""))
-	pattern_EconomyService_GetOrder_0            = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "orders", "order_id"}, ""))
-	pattern_EconomyService_ListPlayerOrders_0    = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "players", "player", "orders"}, ""))
-	pattern_EconomyService_GetOrderBook_0        = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "assets", "asset", "depth"}, ""))
-	pattern_EconomyService_GetReceipt_0          = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "receipts", "receipt_id"}, ""))
-	pattern_EconomyService_GetSwitches_0         = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "switches"}, ""))
-	pattern_EconomyService_ListOperatorActions_0 = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "operator-actions"}, ""))
-	pattern_EconomyService_ListAssets_0          = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "catalog"}, ""))
-	pattern_EconomyService_GetRoutes_0           = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "routes"}, ""))
-	pattern_EconomyService_WatchNode_0           = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "nodes", "node_id", "watch"}, ""))
-	pattern_EconomyService_IssuePlayerToken_0    = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "players", "player", "tokens"}, ""))
+	pattern_EconomyService_SendBatch_0            = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "batch"}, ""))
+	pattern_EconomyService_Write_0                = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "write"}, ""))
+	pattern_EconomyService_GetPlayer_0            = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "players", "player"}, ""))
+	pattern_EconomyService_GetListing_0           = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "listings", "listing_id"}, ""))
+	pattern_EconomyService_GetDrop_0              = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "drops", "drop_id"}, ""))
+	pattern_EconomyService_ListDrops_0            = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "drops"}, ""))
+	pattern_EconomyService_ListDrawEntries_0      = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "drops", "drop_id", "entries"}, ""))
+	pattern_EconomyService_ListDropWinners_0      = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "drops", "drop_id", "winners"}, ""))
+	pattern_EconomyService_GetRequestStatus_0     = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3, 1, 0, 4, 1, 5, 4}, []string{"v1", "players", "player", "requests", "idempotency_key"}, ""))
+	pattern_EconomyService_GetTrade_0             = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "trades", "trade_id"}, ""))
+	pattern_EconomyService_ListPlayerListings_0   = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "players", "player", "listings"}, ""))
+	pattern_EconomyService_ListPlayerBids_0       = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "players", "player", "bids"}, ""))
+	pattern_EconomyService_GetOrder_0             = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "orders", "order_id"}, ""))
+	pattern_EconomyService_ListPlayerOrders_0     = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "players", "player", "orders"}, ""))
+	pattern_EconomyService_GetOrderBook_0         = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "assets", "asset", "depth"}, ""))
+	pattern_EconomyService_GetReceipt_0           = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "receipts", "receipt_id"}, ""))
+	pattern_EconomyService_ListPlayerMail_0       = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "players", "player", "mail"}, ""))
+	pattern_EconomyService_ListTradeInvitations_0 = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "players", "player", "invitations"}, ""))
+	pattern_EconomyService_GetSwitches_0          = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "switches"}, ""))
+	pattern_EconomyService_ListOperatorActions_0  = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "operator-actions"}, ""))
+	pattern_EconomyService_ListAssets_0           = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "catalog"}, ""))
+	pattern_EconomyService_GetRoutes_0            = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "routes"}, ""))
+	pattern_EconomyService_WatchNode_0            = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "nodes", "node_id", "watch"}, ""))
+	pattern_EconomyService_IssuePlayerToken_0     = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "players", "player", "tokens"}, ""))
 )
 
 var (
-	forward_EconomyService_SendBatch_0           = runtime.ForwardResponseStream
-	forward_EconomyService_Write_0               = runtime.ForwardResponseMessage
-	forward_EconomyService_GetPlayer_0           = runtime.ForwardResponseMessage
-	forward_EconomyService_GetListing_0          = runtime.ForwardResponseMessage
-	forward_EconomyService_GetDrop_0             = runtime.ForwardResponseMessage
-	forward_EconomyService_ListDrops_0           = runtime.ForwardResponseMessage
-	forward_EconomyService_ListDrawEntries_0     = runtime.ForwardResponseMessage
-	forward_EconomyService_ListDropWinners_0     = runtime.ForwardResponseMessage
-	forward_EconomyService_GetRequestStatus_0    = runtime.ForwardResponseMessage
-	forward_EconomyService_GetTrade_0            = runtime.ForwardResponseMessage
-	forward_EconomyService_ListPlayerListings_0  = runtime.ForwardResponseMessage
-	forward_EconomyService_ListPlayerBids_0      = runtime.ForwardResponseMessage
-	forward_EconomyService_GetOrder_0            = runtime.ForwardResponseMessage
-	forward_EconomyService_ListPlayerOrders_0    = runtime.ForwardResponseMessage
-	forward_EconomyService_GetOrderBook_0        = runtime.ForwardResponseMessage
-	forward_EconomyService_GetReceipt_0          = runtime.ForwardResponseMessage
-	forward_EconomyService_GetSwitches_0         = runtime.ForwardResponseMessage
-	forward_EconomyService_ListOperatorActions_0 = runtime.ForwardResponseMessage
-	forward_EconomyService_ListAssets_0          = runtime.ForwardResponseMessage
-	forward_EconomyService_GetRoutes_0           = runtime.ForwardResponseMessage
-	forward_EconomyService_WatchNode_0           = runtime.ForwardResponseMessage
-	forward_EconomyService_IssuePlayerToken_0    = runtime.ForwardResponseMessage
+	forward_EconomyService_SendBatch_0            = runtime.ForwardResponseStream
+	forward_EconomyService_Write_0                = runtime.ForwardResponseMessage
+	forward_EconomyService_GetPlayer_0            = runtime.ForwardResponseMessage
+	forward_EconomyService_GetListing_0           = runtime.ForwardResponseMessage
+	forward_EconomyService_GetDrop_0              = runtime.ForwardResponseMessage
+	forward_EconomyService_ListDrops_0            = runtime.ForwardResponseMessage
+	forward_EconomyService_ListDrawEntries_0      = runtime.ForwardResponseMessage
+	forward_EconomyService_ListDropWinners_0      = runtime.ForwardResponseMessage
+	forward_EconomyService_GetRequestStatus_0     = runtime.ForwardResponseMessage
+	forward_EconomyService_GetTrade_0             = runtime.ForwardResponseMessage
+	forward_EconomyService_ListPlayerListings_0   = runtime.ForwardResponseMessage
+	forward_EconomyService_ListPlayerBids_0       = runtime.ForwardResponseMessage
+	forward_EconomyService_GetOrder_0             = runtime.ForwardResponseMessage
+	forward_EconomyService_ListPlayerOrders_0     = runtime.ForwardResponseMessage
+	forward_EconomyService_GetOrderBook_0         = runtime.ForwardResponseMessage
+	forward_EconomyService_GetReceipt_0           = runtime.ForwardResponseMessage
+	forward_EconomyService_ListPlayerMail_0       = runtime.ForwardResponseMessage
+	forward_EconomyService_ListTradeInvitations_0 = runtime.ForwardResponseMessage
+	forward_EconomyService_GetSwitches_0          = runtime.ForwardResponseMessage
+	forward_EconomyService_ListOperatorActions_0  = runtime.ForwardResponseMessage
+	forward_EconomyService_ListAssets_0           = runtime.ForwardResponseMessage
+	forward_EconomyService_GetRoutes_0            = runtime.ForwardResponseMessage
+	forward_EconomyService_WatchNode_0            = runtime.ForwardResponseMessage
+	forward_EconomyService_IssuePlayerToken_0     = runtime.ForwardResponseMessage
 )

@@ -19,29 +19,31 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	EconomyService_Batch_FullMethodName               = "/sunreach.v1.EconomyService/Batch"
-	EconomyService_SendBatch_FullMethodName           = "/sunreach.v1.EconomyService/SendBatch"
-	EconomyService_Write_FullMethodName               = "/sunreach.v1.EconomyService/Write"
-	EconomyService_GetPlayer_FullMethodName           = "/sunreach.v1.EconomyService/GetPlayer"
-	EconomyService_GetListing_FullMethodName          = "/sunreach.v1.EconomyService/GetListing"
-	EconomyService_GetDrop_FullMethodName             = "/sunreach.v1.EconomyService/GetDrop"
-	EconomyService_ListDrops_FullMethodName           = "/sunreach.v1.EconomyService/ListDrops"
-	EconomyService_ListDrawEntries_FullMethodName     = "/sunreach.v1.EconomyService/ListDrawEntries"
-	EconomyService_ListDropWinners_FullMethodName     = "/sunreach.v1.EconomyService/ListDropWinners"
-	EconomyService_GetRequestStatus_FullMethodName    = "/sunreach.v1.EconomyService/GetRequestStatus"
-	EconomyService_GetTrade_FullMethodName            = "/sunreach.v1.EconomyService/GetTrade"
-	EconomyService_ListPlayerListings_FullMethodName  = "/sunreach.v1.EconomyService/ListPlayerListings"
-	EconomyService_ListPlayerBids_FullMethodName      = "/sunreach.v1.EconomyService/ListPlayerBids"
-	EconomyService_GetOrder_FullMethodName            = "/sunreach.v1.EconomyService/GetOrder"
-	EconomyService_ListPlayerOrders_FullMethodName    = "/sunreach.v1.EconomyService/ListPlayerOrders"
-	EconomyService_GetOrderBook_FullMethodName        = "/sunreach.v1.EconomyService/GetOrderBook"
-	EconomyService_GetReceipt_FullMethodName          = "/sunreach.v1.EconomyService/GetReceipt"
-	EconomyService_GetSwitches_FullMethodName         = "/sunreach.v1.EconomyService/GetSwitches"
-	EconomyService_ListOperatorActions_FullMethodName = "/sunreach.v1.EconomyService/ListOperatorActions"
-	EconomyService_ListAssets_FullMethodName          = "/sunreach.v1.EconomyService/ListAssets"
-	EconomyService_GetRoutes_FullMethodName           = "/sunreach.v1.EconomyService/GetRoutes"
-	EconomyService_WatchNode_FullMethodName           = "/sunreach.v1.EconomyService/WatchNode"
-	EconomyService_IssuePlayerToken_FullMethodName    = "/sunreach.v1.EconomyService/IssuePlayerToken"
+	EconomyService_Batch_FullMethodName                = "/sunreach.v1.EconomyService/Batch"
+	EconomyService_SendBatch_FullMethodName            = "/sunreach.v1.EconomyService/SendBatch"
+	EconomyService_Write_FullMethodName                = "/sunreach.v1.EconomyService/Write"
+	EconomyService_GetPlayer_FullMethodName            = "/sunreach.v1.EconomyService/GetPlayer"
+	EconomyService_GetListing_FullMethodName           = "/sunreach.v1.EconomyService/GetListing"
+	EconomyService_GetDrop_FullMethodName              = "/sunreach.v1.EconomyService/GetDrop"
+	EconomyService_ListDrops_FullMethodName            = "/sunreach.v1.EconomyService/ListDrops"
+	EconomyService_ListDrawEntries_FullMethodName      = "/sunreach.v1.EconomyService/ListDrawEntries"
+	EconomyService_ListDropWinners_FullMethodName      = "/sunreach.v1.EconomyService/ListDropWinners"
+	EconomyService_GetRequestStatus_FullMethodName     = "/sunreach.v1.EconomyService/GetRequestStatus"
+	EconomyService_GetTrade_FullMethodName             = "/sunreach.v1.EconomyService/GetTrade"
+	EconomyService_ListPlayerListings_FullMethodName   = "/sunreach.v1.EconomyService/ListPlayerListings"
+	EconomyService_ListPlayerBids_FullMethodName       = "/sunreach.v1.EconomyService/ListPlayerBids"
+	EconomyService_GetOrder_FullMethodName             = "/sunreach.v1.EconomyService/GetOrder"
+	EconomyService_ListPlayerOrders_FullMethodName     = "/sunreach.v1.EconomyService/ListPlayerOrders"
+	EconomyService_GetOrderBook_FullMethodName         = "/sunreach.v1.EconomyService/GetOrderBook"
+	EconomyService_GetReceipt_FullMethodName           = "/sunreach.v1.EconomyService/GetReceipt"
+	EconomyService_ListPlayerMail_FullMethodName       = "/sunreach.v1.EconomyService/ListPlayerMail"
+	EconomyService_ListTradeInvitations_FullMethodName = "/sunreach.v1.EconomyService/ListTradeInvitations"
+	EconomyService_GetSwitches_FullMethodName          = "/sunreach.v1.EconomyService/GetSwitches"
+	EconomyService_ListOperatorActions_FullMethodName  = "/sunreach.v1.EconomyService/ListOperatorActions"
+	EconomyService_ListAssets_FullMethodName           = "/sunreach.v1.EconomyService/ListAssets"
+	EconomyService_GetRoutes_FullMethodName            = "/sunreach.v1.EconomyService/GetRoutes"
+	EconomyService_WatchNode_FullMethodName            = "/sunreach.v1.EconomyService/WatchNode"
+	EconomyService_IssuePlayerToken_FullMethodName     = "/sunreach.v1.EconomyService/IssuePlayerToken"
 )
 
 // EconomyServiceClient is the client API for EconomyService service.
@@ -86,6 +88,10 @@ type EconomyServiceClient interface {
 	GetOrderBook(ctx context.Context, in *GetOrderBookRequest, opts ...grpc.CallOption) (*OrderBook, error)
 	// GetReceipt returns who has redeemed a store's receipt, and whether it is reversed.
 	GetReceipt(ctx context.Context, in *GetReceiptRequest, opts ...grpc.CallOption) (*Receipt, error)
+	// ListPlayerMail returns a player's mailbox, or the mail that the player has sent.
+	ListPlayerMail(ctx context.Context, in *ListPlayerMailRequest, opts ...grpc.CallOption) (*MailPage, error)
+	// ListTradeInvitations returns the open trades that others have opened with a player.
+	ListTradeInvitations(ctx context.Context, in *ListTradeInvitationsRequest, opts ...grpc.CallOption) (*TradeInvitationPage, error)
 	// GetSwitches returns the switches that are in force in each region.
 	GetSwitches(ctx context.Context, in *GetSwitchesRequest, opts ...grpc.CallOption) (*Switches, error)
 	// ListOperatorActions returns the operators' actions, with parameters and outcomes.
@@ -290,6 +296,26 @@ func (c *economyServiceClient) GetReceipt(ctx context.Context, in *GetReceiptReq
 	return out, nil
 }
 
+func (c *economyServiceClient) ListPlayerMail(ctx context.Context, in *ListPlayerMailRequest, opts ...grpc.CallOption) (*MailPage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MailPage)
+	err := c.cc.Invoke(ctx, EconomyService_ListPlayerMail_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *economyServiceClient) ListTradeInvitations(ctx context.Context, in *ListTradeInvitationsRequest, opts ...grpc.CallOption) (*TradeInvitationPage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TradeInvitationPage)
+	err := c.cc.Invoke(ctx, EconomyService_ListTradeInvitations_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *economyServiceClient) GetSwitches(ctx context.Context, in *GetSwitchesRequest, opts ...grpc.CallOption) (*Switches, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Switches)
@@ -392,6 +418,10 @@ type EconomyServiceServer interface {
 	GetOrderBook(context.Context, *GetOrderBookRequest) (*OrderBook, error)
 	// GetReceipt returns who has redeemed a store's receipt, and whether it is reversed.
 	GetReceipt(context.Context, *GetReceiptRequest) (*Receipt, error)
+	// ListPlayerMail returns a player's mailbox, or the mail that the player has sent.
+	ListPlayerMail(context.Context, *ListPlayerMailRequest) (*MailPage, error)
+	// ListTradeInvitations returns the open trades that others have opened with a player.
+	ListTradeInvitations(context.Context, *ListTradeInvitationsRequest) (*TradeInvitationPage, error)
 	// GetSwitches returns the switches that are in force in each region.
 	GetSwitches(context.Context, *GetSwitchesRequest) (*Switches, error)
 	// ListOperatorActions returns the operators' actions, with parameters and outcomes.
@@ -464,6 +494,12 @@ func (UnimplementedEconomyServiceServer) GetOrderBook(context.Context, *GetOrder
 }
 func (UnimplementedEconomyServiceServer) GetReceipt(context.Context, *GetReceiptRequest) (*Receipt, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetReceipt not implemented")
+}
+func (UnimplementedEconomyServiceServer) ListPlayerMail(context.Context, *ListPlayerMailRequest) (*MailPage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListPlayerMail not implemented")
+}
+func (UnimplementedEconomyServiceServer) ListTradeInvitations(context.Context, *ListTradeInvitationsRequest) (*TradeInvitationPage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListTradeInvitations not implemented")
 }
 func (UnimplementedEconomyServiceServer) GetSwitches(context.Context, *GetSwitchesRequest) (*Switches, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetSwitches not implemented")
@@ -792,6 +828,42 @@ func _EconomyService_GetReceipt_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _EconomyService_ListPlayerMail_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListPlayerMailRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EconomyServiceServer).ListPlayerMail(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: EconomyService_ListPlayerMail_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EconomyServiceServer).ListPlayerMail(ctx, req.(*ListPlayerMailRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _EconomyService_ListTradeInvitations_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListTradeInvitationsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EconomyServiceServer).ListTradeInvitations(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: EconomyService_ListTradeInvitations_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EconomyServiceServer).ListTradeInvitations(ctx, req.(*ListTradeInvitationsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _EconomyService_GetSwitches_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetSwitchesRequest)
 	if err := dec(in); err != nil {
@@ -966,6 +1038,14 @@ var EconomyService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetReceipt",
 			Handler:    _EconomyService_GetReceipt_Handler,
+		},
+		{
+			MethodName: "ListPlayerMail",
+			Handler:    _EconomyService_ListPlayerMail_Handler,
+		},
+		{
+			MethodName: "ListTradeInvitations",
+			Handler:    _EconomyService_ListTradeInvitations_Handler,
 		},
 		{
 			MethodName: "GetSwitches",

@@ -51,7 +51,7 @@ type LedgerEntry struct {
 	// player's write or of a timer. A player token gets "service" for any caller but "player".
 	Service      string `protobuf:"bytes,12,opt,name=service,proto3" json:"service,omitempty"`
 	Counterparty string `protobuf:"bytes,13,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
-	// The listing, drop, trade or order.
+	// The listing, drop, trade, order or mail.
 	ReferenceId uint64 `protobuf:"varint,14,opt,name=reference_id,json=referenceId,proto3" json:"reference_id,omitempty"`
 	// The id of the entry that this one compensates.
 	CorrectedEntryId uint64 `protobuf:"varint,15,opt,name=corrected_entry_id,json=correctedEntryId,proto3" json:"corrected_entry_id,omitempty"`
@@ -616,13 +616,13 @@ func (x *ItemHistory) GetConsistencyToken() string {
 // ItemLocation is where a unique item is.
 type ItemLocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "available", "claimable", "listed", "trade", "in_transit", "destroyed", or
+	// "available", "claimable", "listed", "trade", "mail", "in_transit", "destroyed", or
 	// "unknown" if the item may be in one of missing_regions.
 	State string `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
-	// The holder, seller or offering player; the recipient of a transfer in
+	// The holder, seller, offering player or sender of a mail; the recipient of a transfer in
 	// transit; or the player who destroyed the item.
 	Player string `protobuf:"bytes,2,opt,name=player,proto3" json:"player,omitempty"`
-	// The listing or trade that has the item or is delivering it.
+	// The listing, trade or mail that has the item or is delivering it.
 	ReferenceId uint64 `protobuf:"varint,3,opt,name=reference_id,json=referenceId,proto3" json:"reference_id,omitempty"`
 	// It has no attributes while the item is in transit or destroyed.
 	Item          *Amount `protobuf:"bytes,4,opt,name=item,proto3" json:"item,omitempty"`

@@ -53,6 +53,8 @@ type ReadRequest struct {
 	//	*ReadRequest_ListPlayerOrders
 	//	*ReadRequest_GetOrderBook
 	//	*ReadRequest_GetReceipt
+	//	*ReadRequest_ListPlayerMail
+	//	*ReadRequest_ListTradeInvitations
 	Query         isReadRequest_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -327,6 +329,24 @@ func (x *ReadRequest) GetGetReceipt() *GetReceiptRequest {
 	return nil
 }
 
+func (x *ReadRequest) GetListPlayerMail() *ListPlayerMailRequest {
+	if x != nil {
+		if x, ok := x.Query.(*ReadRequest_ListPlayerMail); ok {
+			return x.ListPlayerMail
+		}
+	}
+	return nil
+}
+
+func (x *ReadRequest) GetListTradeInvitations() *ListTradeInvitationsRequest {
+	if x != nil {
+		if x, ok := x.Query.(*ReadRequest_ListTradeInvitations); ok {
+			return x.ListTradeInvitations
+		}
+	}
+	return nil
+}
+
 type isReadRequest_Query interface {
 	isReadRequest_Query()
 }
@@ -431,6 +451,14 @@ type ReadRequest_GetReceipt struct {
 	GetReceipt *GetReceiptRequest `protobuf:"bytes,33,opt,name=get_receipt,json=getReceipt,proto3,oneof"`
 }
 
+type ReadRequest_ListPlayerMail struct {
+	ListPlayerMail *ListPlayerMailRequest `protobuf:"bytes,34,opt,name=list_player_mail,json=listPlayerMail,proto3,oneof"`
+}
+
+type ReadRequest_ListTradeInvitations struct {
+	ListTradeInvitations *ListTradeInvitationsRequest `protobuf:"bytes,35,opt,name=list_trade_invitations,json=listTradeInvitations,proto3,oneof"`
+}
+
 func (*ReadRequest_GetPlayer) isReadRequest_Query() {}
 
 func (*ReadRequest_GetListing) isReadRequest_Query() {}
@@ -481,6 +509,10 @@ func (*ReadRequest_GetOrderBook) isReadRequest_Query() {}
 
 func (*ReadRequest_GetReceipt) isReadRequest_Query() {}
 
+func (*ReadRequest_ListPlayerMail) isReadRequest_Query() {}
+
+func (*ReadRequest_ListTradeInvitations) isReadRequest_Query() {}
+
 // ReadResponse has either an error or the result that matches the query.
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -511,6 +543,8 @@ type ReadResponse struct {
 	//	*ReadResponse_OrderPage
 	//	*ReadResponse_OrderBook
 	//	*ReadResponse_Receipt
+	//	*ReadResponse_MailPage
+	//	*ReadResponse_TradeInvitationPage
 	Result isReadResponse_Result `protobuf_oneof:"result"`
 	// The node has no complete search index, and another node answered for it.
 	// Later queries on derived data are faster on another node.
@@ -768,6 +802,24 @@ func (x *ReadResponse) GetReceipt() *Receipt {
 	return nil
 }
 
+func (x *ReadResponse) GetMailPage() *MailPage {
+	if x != nil {
+		if x, ok := x.Result.(*ReadResponse_MailPage); ok {
+			return x.MailPage
+		}
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetTradeInvitationPage() *TradeInvitationPage {
+	if x != nil {
+		if x, ok := x.Result.(*ReadResponse_TradeInvitationPage); ok {
+			return x.TradeInvitationPage
+		}
+	}
+	return nil
+}
+
 func (x *ReadResponse) GetRelayed() bool {
 	if x != nil {
 		return x.Relayed
@@ -867,6 +919,14 @@ type ReadResponse_Receipt struct {
 	Receipt *Receipt `protobuf:"bytes,33,opt,name=receipt,proto3,oneof"`
 }
 
+type ReadResponse_MailPage struct {
+	MailPage *MailPage `protobuf:"bytes,34,opt,name=mail_page,json=mailPage,proto3,oneof"`
+}
+
+type ReadResponse_TradeInvitationPage struct {
+	TradeInvitationPage *TradeInvitationPage `protobuf:"bytes,35,opt,name=trade_invitation_page,json=tradeInvitationPage,proto3,oneof"`
+}
+
 func (*ReadResponse_Player) isReadResponse_Result() {}
 
 func (*ReadResponse_Listing) isReadResponse_Result() {}
@@ -910,6 +970,10 @@ func (*ReadResponse_OrderPage) isReadResponse_Result() {}
 func (*ReadResponse_OrderBook) isReadResponse_Result() {}
 
 func (*ReadResponse_Receipt) isReadResponse_Result() {}
+
+func (*ReadResponse_MailPage) isReadResponse_Result() {}
+
+func (*ReadResponse_TradeInvitationPage) isReadResponse_Result() {}
 
 // ReadCatalogRequest is the query with which a node that has no shard gets the
 // catalog. Clients cannot send it.
@@ -1032,7 +1096,7 @@ var File_sunreach_v1_read_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_read_proto_rawDesc = "" +
 	"\n" +
-	"\x16sunreach/v1/read.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\x1a\x1asunreach/v1/controls.proto\x1a\x19sunreach/v1/history.proto\x1a\x18sunreach/v1/orders.proto\x1a\x1asunreach/v1/receipts.proto\x1a\x18sunreach/v1/search.proto\x1a\x17sunreach/v1/state.proto\x1a\x17sunreach/v1/write.proto\"\x88\x0f\n" +
+	"\x16sunreach/v1/read.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\x1a\x1asunreach/v1/controls.proto\x1a\x19sunreach/v1/history.proto\x1a\x16sunreach/v1/mail.proto\x1a\x18sunreach/v1/orders.proto\x1a\x1asunreach/v1/receipts.proto\x1a\x18sunreach/v1/search.proto\x1a\x17sunreach/v1/state.proto\x1a\x17sunreach/v1/write.proto\"\xba\x10\n" +
 	"\vReadRequest\x12\x13\n" +
 	"\x04bulk\x18\x92\x03 \x01(\bR\x04bulk\x12>\n" +
 	"\n" +
@@ -1065,8 +1129,10 @@ const file_sunreach_v1_read_proto_rawDesc = "" +
 	"\x12list_player_orders\x18\x1f \x01(\v2$.sunreach.v1.ListPlayerOrdersRequestH\x00R\x10listPlayerOrders\x12H\n" +
 	"\x0eget_order_book\x18  \x01(\v2 .sunreach.v1.GetOrderBookRequestH\x00R\fgetOrderBook\x12A\n" +
 	"\vget_receipt\x18! \x01(\v2\x1e.sunreach.v1.GetReceiptRequestH\x00R\n" +
-	"getReceiptB\a\n" +
-	"\x05query\"\xa3\v\n" +
+	"getReceipt\x12N\n" +
+	"\x10list_player_mail\x18\" \x01(\v2\".sunreach.v1.ListPlayerMailRequestH\x00R\x0elistPlayerMail\x12`\n" +
+	"\x16list_trade_invitations\x18# \x01(\v2(.sunreach.v1.ListTradeInvitationsRequestH\x00R\x14listTradeInvitationsB\a\n" +
+	"\x05query\"\xb1\f\n" +
 	"\fReadResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.sunreach.v1.ErrorR\x05error\x12+\n" +
 	"\x11consistency_token\x18\x02 \x01(\tR\x10consistencyToken\x12-\n" +
@@ -1093,7 +1159,9 @@ const file_sunreach_v1_read_proto_rawDesc = "" +
 	"order_page\x18\x1f \x01(\v2\x16.sunreach.v1.OrderPageH\x00R\torderPage\x127\n" +
 	"\n" +
 	"order_book\x18  \x01(\v2\x16.sunreach.v1.OrderBookH\x00R\torderBook\x120\n" +
-	"\areceipt\x18! \x01(\v2\x14.sunreach.v1.ReceiptH\x00R\areceipt\x12\x18\n" +
+	"\areceipt\x18! \x01(\v2\x14.sunreach.v1.ReceiptH\x00R\areceipt\x124\n" +
+	"\tmail_page\x18\" \x01(\v2\x15.sunreach.v1.MailPageH\x00R\bmailPage\x12V\n" +
+	"\x15trade_invitation_page\x18# \x01(\v2 .sunreach.v1.TradeInvitationPageH\x00R\x13tradeInvitationPage\x12\x18\n" +
 	"\arelayed\x18\x16 \x01(\bR\arelayedB\b\n" +
 	"\x06result\"S\n" +
 	"\x12ReadCatalogRequest\x12%\n" +
@@ -1119,55 +1187,59 @@ func file_sunreach_v1_read_proto_rawDescGZIP() []byte {
 
 var file_sunreach_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_sunreach_v1_read_proto_goTypes = []any{
-	(*ReadRequest)(nil),                // 0: sunreach.v1.ReadRequest
-	(*ReadResponse)(nil),               // 1: sunreach.v1.ReadResponse
-	(*ReadCatalogRequest)(nil),         // 2: sunreach.v1.ReadCatalogRequest
-	(*CatalogPart)(nil),                // 3: sunreach.v1.CatalogPart
-	(*GetPlayerRequest)(nil),           // 4: sunreach.v1.GetPlayerRequest
-	(*GetListingRequest)(nil),          // 5: sunreach.v1.GetListingRequest
-	(*GetDropRequest)(nil),             // 6: sunreach.v1.GetDropRequest
-	(*GetRequestStatusRequest)(nil),    // 7: sunreach.v1.GetRequestStatusRequest
-	(*GetTradeRequest)(nil),            // 8: sunreach.v1.GetTradeRequest
-	(*ListPlayerListingsRequest)(nil),  // 9: sunreach.v1.ListPlayerListingsRequest
-	(*ListPlayerBidsRequest)(nil),      // 10: sunreach.v1.ListPlayerBidsRequest
-	(*ListLedgerEntriesRequest)(nil),   // 11: sunreach.v1.ListLedgerEntriesRequest
-	(*GetItemHistoryRequest)(nil),      // 12: sunreach.v1.GetItemHistoryRequest
-	(*ReadShardLedgerRequest)(nil),     // 13: sunreach.v1.ReadShardLedgerRequest
-	(*SearchListingsRequest)(nil),      // 14: sunreach.v1.SearchListingsRequest
-	(*GetPriceHistoryRequest)(nil),     // 15: sunreach.v1.GetPriceHistoryRequest
-	(*GetLeaderboardRequest)(nil),      // 16: sunreach.v1.GetLeaderboardRequest
-	(*WatchRequest)(nil),               // 17: sunreach.v1.WatchRequest
-	(*GetSwitchesRequest)(nil),         // 18: sunreach.v1.GetSwitchesRequest
-	(*ListOperatorActionsRequest)(nil), // 19: sunreach.v1.ListOperatorActionsRequest
-	(*ListDropsRequest)(nil),           // 20: sunreach.v1.ListDropsRequest
-	(*ListDrawEntriesRequest)(nil),     // 21: sunreach.v1.ListDrawEntriesRequest
-	(*ListDropWinnersRequest)(nil),     // 22: sunreach.v1.ListDropWinnersRequest
-	(*GetOrderRequest)(nil),            // 23: sunreach.v1.GetOrderRequest
-	(*ListPlayerOrdersRequest)(nil),    // 24: sunreach.v1.ListPlayerOrdersRequest
-	(*GetOrderBookRequest)(nil),        // 25: sunreach.v1.GetOrderBookRequest
-	(*GetReceiptRequest)(nil),          // 26: sunreach.v1.GetReceiptRequest
-	(*Error)(nil),                      // 27: sunreach.v1.Error
-	(*Player)(nil),                     // 28: sunreach.v1.Player
-	(*Listing)(nil),                    // 29: sunreach.v1.Listing
-	(*Drop)(nil),                       // 30: sunreach.v1.Drop
-	(*WriteResponse)(nil),              // 31: sunreach.v1.WriteResponse
-	(*Trade)(nil),                      // 32: sunreach.v1.Trade
-	(*ListingPage)(nil),                // 33: sunreach.v1.ListingPage
-	(*BidPage)(nil),                    // 34: sunreach.v1.BidPage
-	(*LedgerEntryPage)(nil),            // 35: sunreach.v1.LedgerEntryPage
-	(*ItemHistory)(nil),                // 36: sunreach.v1.ItemHistory
-	(*ShardLedger)(nil),                // 37: sunreach.v1.ShardLedger
-	(*PriceHistory)(nil),               // 38: sunreach.v1.PriceHistory
-	(*Leaderboard)(nil),                // 39: sunreach.v1.Leaderboard
-	(*Switches)(nil),                   // 40: sunreach.v1.Switches
-	(*OperatorActionPage)(nil),         // 41: sunreach.v1.OperatorActionPage
-	(*DropPage)(nil),                   // 42: sunreach.v1.DropPage
-	(*DrawEntryPage)(nil),              // 43: sunreach.v1.DrawEntryPage
-	(*DropWinnerPage)(nil),             // 44: sunreach.v1.DropWinnerPage
-	(*Order)(nil),                      // 45: sunreach.v1.Order
-	(*OrderPage)(nil),                  // 46: sunreach.v1.OrderPage
-	(*OrderBook)(nil),                  // 47: sunreach.v1.OrderBook
-	(*Receipt)(nil),                    // 48: sunreach.v1.Receipt
+	(*ReadRequest)(nil),                 // 0: sunreach.v1.ReadRequest
+	(*ReadResponse)(nil),                // 1: sunreach.v1.ReadResponse
+	(*ReadCatalogRequest)(nil),          // 2: sunreach.v1.ReadCatalogRequest
+	(*CatalogPart)(nil),                 // 3: sunreach.v1.CatalogPart
+	(*GetPlayerRequest)(nil),            // 4: sunreach.v1.GetPlayerRequest
+	(*GetListingRequest)(nil),           // 5: sunreach.v1.GetListingRequest
+	(*GetDropRequest)(nil),              // 6: sunreach.v1.GetDropRequest
+	(*GetRequestStatusRequest)(nil),     // 7: sunreach.v1.GetRequestStatusRequest
+	(*GetTradeRequest)(nil),             // 8: sunreach.v1.GetTradeRequest
+	(*ListPlayerListingsRequest)(nil),   // 9: sunreach.v1.ListPlayerListingsRequest
+	(*ListPlayerBidsRequest)(nil),       // 10: sunreach.v1.ListPlayerBidsRequest
+	(*ListLedgerEntriesRequest)(nil),    // 11: sunreach.v1.ListLedgerEntriesRequest
+	(*GetItemHistoryRequest)(nil),       // 12: sunreach.v1.GetItemHistoryRequest
+	(*ReadShardLedgerRequest)(nil),      // 13: sunreach.v1.ReadShardLedgerRequest
+	(*SearchListingsRequest)(nil),       // 14: sunreach.v1.SearchListingsRequest
+	(*GetPriceHistoryRequest)(nil),      // 15: sunreach.v1.GetPriceHistoryRequest
+	(*GetLeaderboardRequest)(nil),       // 16: sunreach.v1.GetLeaderboardRequest
+	(*WatchRequest)(nil),                // 17: sunreach.v1.WatchRequest
+	(*GetSwitchesRequest)(nil),          // 18: sunreach.v1.GetSwitchesRequest
+	(*ListOperatorActionsRequest)(nil),  // 19: sunreach.v1.ListOperatorActionsRequest
+	(*ListDropsRequest)(nil),            // 20: sunreach.v1.ListDropsRequest
+	(*ListDrawEntriesRequest)(nil),      // 21: sunreach.v1.ListDrawEntriesRequest
+	(*ListDropWinnersRequest)(nil),      // 22: sunreach.v1.ListDropWinnersRequest
+	(*GetOrderRequest)(nil),             // 23: sunreach.v1.GetOrderRequest
+	(*ListPlayerOrdersRequest)(nil),     // 24: sunreach.v1.ListPlayerOrdersRequest
+	(*GetOrderBookRequest)(nil),         // 25: sunreach.v1.GetOrderBookRequest
+	(*GetReceiptRequest)(nil),           // 26: sunreach.v1.GetReceiptRequest
+	(*ListPlayerMailRequest)(nil),       // 27: sunreach.v1.ListPlayerMailRequest
+	(*ListTradeInvitationsRequest)(nil), // 28: sunreach.v1.ListTradeInvitationsRequest
+	(*Error)(nil),                       // 29: sunreach.v1.Error
+	(*Player)(nil),                      // 30: sunreach.v1.Player
+	(*Listing)(nil),                     // 31: sunreach.v1.Listing
+	(*Drop)(nil),                        // 32: sunreach.v1.Drop
+	(*WriteResponse)(nil),               // 33: sunreach.v1.WriteResponse
+	(*Trade)(nil),                       // 34: sunreach.v1.Trade
+	(*ListingPage)(nil),                 // 35: sunreach.v1.ListingPage
+	(*BidPage)(nil),                     // 36: sunreach.v1.BidPage
+	(*LedgerEntryPage)(nil),             // 37: sunreach.v1.LedgerEntryPage
+	(*ItemHistory)(nil),                 // 38: sunreach.v1.ItemHistory
+	(*ShardLedger)(nil),                 // 39: sunreach.v1.ShardLedger
+	(*PriceHistory)(nil),                // 40: sunreach.v1.PriceHistory
+	(*Leaderboard)(nil),                 // 41: sunreach.v1.Leaderboard
+	(*Switches)(nil),                    // 42: sunreach.v1.Switches
+	(*OperatorActionPage)(nil),          // 43: sunreach.v1.OperatorActionPage
+	(*DropPage)(nil),                    // 44: sunreach.v1.DropPage
+	(*DrawEntryPage)(nil),               // 45: sunreach.v1.DrawEntryPage
+	(*DropWinnerPage)(nil),              // 46: sunreach.v1.DropWinnerPage
+	(*Order)(nil),                       // 47: sunreach.v1.Order
+	(*OrderPage)(nil),                   // 48: sunreach.v1.OrderPage
+	(*OrderBook)(nil),                   // 49: sunreach.v1.OrderBook
+	(*Receipt)(nil),                     // 50: sunreach.v1.Receipt
+	(*MailPage)(nil),                    // 51: sunreach.v1.MailPage
+	(*TradeInvitationPage)(nil),         // 52: sunreach.v1.TradeInvitationPage
 }
 var file_sunreach_v1_read_proto_depIdxs = []int32{
 	4,  // 0: sunreach.v1.ReadRequest.get_player:type_name -> sunreach.v1.GetPlayerRequest
@@ -1195,34 +1267,38 @@ var file_sunreach_v1_read_proto_depIdxs = []int32{
 	24, // 22: sunreach.v1.ReadRequest.list_player_orders:type_name -> sunreach.v1.ListPlayerOrdersRequest
 	25, // 23: sunreach.v1.ReadRequest.get_order_book:type_name -> sunreach.v1.GetOrderBookRequest
 	26, // 24: sunreach.v1.ReadRequest.get_receipt:type_name -> sunreach.v1.GetReceiptRequest
-	27, // 25: sunreach.v1.ReadResponse.error:type_name -> sunreach.v1.Error
-	28, // 26: sunreach.v1.ReadResponse.player:type_name -> sunreach.v1.Player
-	29, // 27: sunreach.v1.ReadResponse.listing:type_name -> sunreach.v1.Listing
-	30, // 28: sunreach.v1.ReadResponse.drop:type_name -> sunreach.v1.Drop
-	31, // 29: sunreach.v1.ReadResponse.request_status:type_name -> sunreach.v1.WriteResponse
-	32, // 30: sunreach.v1.ReadResponse.trade:type_name -> sunreach.v1.Trade
-	33, // 31: sunreach.v1.ReadResponse.listing_page:type_name -> sunreach.v1.ListingPage
-	34, // 32: sunreach.v1.ReadResponse.bid_page:type_name -> sunreach.v1.BidPage
-	35, // 33: sunreach.v1.ReadResponse.ledger_entry_page:type_name -> sunreach.v1.LedgerEntryPage
-	36, // 34: sunreach.v1.ReadResponse.item_history:type_name -> sunreach.v1.ItemHistory
-	37, // 35: sunreach.v1.ReadResponse.shard_ledger:type_name -> sunreach.v1.ShardLedger
-	3,  // 36: sunreach.v1.ReadResponse.catalog_part:type_name -> sunreach.v1.CatalogPart
-	38, // 37: sunreach.v1.ReadResponse.price_history:type_name -> sunreach.v1.PriceHistory
-	39, // 38: sunreach.v1.ReadResponse.leaderboard:type_name -> sunreach.v1.Leaderboard
-	40, // 39: sunreach.v1.ReadResponse.switches:type_name -> sunreach.v1.Switches
-	41, // 40: sunreach.v1.ReadResponse.operator_action_page:type_name -> sunreach.v1.OperatorActionPage
-	42, // 41: sunreach.v1.ReadResponse.drop_page:type_name -> sunreach.v1.DropPage
-	43, // 42: sunreach.v1.ReadResponse.draw_entry_page:type_name -> sunreach.v1.DrawEntryPage
-	44, // 43: sunreach.v1.ReadResponse.drop_winner_page:type_name -> sunreach.v1.DropWinnerPage
-	45, // 44: sunreach.v1.ReadResponse.order:type_name -> sunreach.v1.Order
-	46, // 45: sunreach.v1.ReadResponse.order_page:type_name -> sunreach.v1.OrderPage
-	47, // 46: sunreach.v1.ReadResponse.order_book:type_name -> sunreach.v1.OrderBook
-	48, // 47: sunreach.v1.ReadResponse.receipt:type_name -> sunreach.v1.Receipt
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	27, // 25: sunreach.v1.ReadRequest.list_player_mail:type_name -> sunreach.v1.ListPlayerMailRequest
+	28, // 26: sunreach.v1.ReadRequest.list_trade_invitations:type_name -> sunreach.v1.ListTradeInvitationsRequest
+	29, // 27: sunreach.v1.ReadResponse.error:type_name -> sunreach.v1.Error
+	30, // 28: sunreach.v1.ReadResponse.player:type_name -> sunreach.v1.Player
+	31, // 29: sunreach.v1.ReadResponse.listing:type_name -> sunreach.v1.Listing
+	32, // 30: sunreach.v1.ReadResponse.drop:type_name -> sunreach.v1.Drop
+	33, // 31: sunreach.v1.ReadResponse.request_status:type_name -> sunreach.v1.WriteResponse
+	34, // 32: sunreach.v1.ReadResponse.trade:type_name -> sunreach.v1.Trade
+	35, // 33: sunreach.v1.ReadResponse.listing_page:type_name -> sunreach.v1.ListingPage
+	36, // 34: sunreach.v1.ReadResponse.bid_page:type_name -> sunreach.v1.BidPage
+	37, // 35: sunreach.v1.ReadResponse.ledger_entry_page:type_name -> sunreach.v1.LedgerEntryPage
+	38, // 36: sunreach.v1.ReadResponse.item_history:type_name -> sunreach.v1.ItemHistory
+	39, // 37: sunreach.v1.ReadResponse.shard_ledger:type_name -> sunreach.v1.ShardLedger
+	3,  // 38: sunreach.v1.ReadResponse.catalog_part:type_name -> sunreach.v1.CatalogPart
+	40, // 39: sunreach.v1.ReadResponse.price_history:type_name -> sunreach.v1.PriceHistory
+	41, // 40: sunreach.v1.ReadResponse.leaderboard:type_name -> sunreach.v1.Leaderboard
+	42, // 41: sunreach.v1.ReadResponse.switches:type_name -> sunreach.v1.Switches
+	43, // 42: sunreach.v1.ReadResponse.operator_action_page:type_name -> sunreach.v1.OperatorActionPage
+	44, // 43: sunreach.v1.ReadResponse.drop_page:type_name -> sunreach.v1.DropPage
+	45, // 44: sunreach.v1.ReadResponse.draw_entry_page:type_name -> sunreach.v1.DrawEntryPage
+	46, // 45: sunreach.v1.ReadResponse.drop_winner_page:type_name -> sunreach.v1.DropWinnerPage
+	47, // 46: sunreach.v1.ReadResponse.order:type_name -> sunreach.v1.Order
+	48, // 47: sunreach.v1.ReadResponse.order_page:type_name -> sunreach.v1.OrderPage
+	49, // 48: sunreach.v1.ReadResponse.order_book:type_name -> sunreach.v1.OrderBook
+	50, // 49: sunreach.v1.ReadResponse.receipt:type_name -> sunreach.v1.Receipt
+	51, // 50: sunreach.v1.ReadResponse.mail_page:type_name -> sunreach.v1.MailPage
+	52, // 51: sunreach.v1.ReadResponse.trade_invitation_page:type_name -> sunreach.v1.TradeInvitationPage
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_read_proto_init() }
@@ -1233,6 +1309,7 @@ func file_sunreach_v1_read_proto_init() {
 	file_sunreach_v1_common_proto_init()
 	file_sunreach_v1_controls_proto_init()
 	file_sunreach_v1_history_proto_init()
+	file_sunreach_v1_mail_proto_init()
 	file_sunreach_v1_orders_proto_init()
 	file_sunreach_v1_receipts_proto_init()
 	file_sunreach_v1_search_proto_init()
@@ -1264,6 +1341,8 @@ func file_sunreach_v1_read_proto_init() {
 		(*ReadRequest_ListPlayerOrders)(nil),
 		(*ReadRequest_GetOrderBook)(nil),
 		(*ReadRequest_GetReceipt)(nil),
+		(*ReadRequest_ListPlayerMail)(nil),
+		(*ReadRequest_ListTradeInvitations)(nil),
 	}
 	file_sunreach_v1_read_proto_msgTypes[1].OneofWrappers = []any{
 		(*ReadResponse_Player)(nil),
@@ -1288,6 +1367,8 @@ func file_sunreach_v1_read_proto_init() {
 		(*ReadResponse_OrderPage)(nil),
 		(*ReadResponse_OrderBook)(nil),
 		(*ReadResponse_Receipt)(nil),
+		(*ReadResponse_MailPage)(nil),
+		(*ReadResponse_TradeInvitationPage)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

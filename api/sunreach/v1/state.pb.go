@@ -86,7 +86,7 @@ type GetPlayerRequest struct {
 	// The most entries of each list to return. The default is 1000.
 	PageSize  uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	// Also list the goods and deposit of each open listing, and what each open order holds, in escrow.
+	// Also list the goods and deposit of each open listing, what each open order holds, and the attachments of sent mail, in escrow.
 	IncludeListings bool `protobuf:"varint,100,opt,name=include_listings,json=includeListings,proto3" json:"include_listings,omitempty"`
 	// The name_checksum of the caller's copy of the catalog. If the player's shard knows that catalog, it returns
 	// currencies and stacks in packed_stacks instead of available. The client libraries set this themselves.
@@ -193,7 +193,7 @@ type Player struct {
 	PackedStacks []byte `protobuf:"bytes,11,opt,name=packed_stacks,json=packedStacks,proto3" json:"packed_stacks,omitempty"`
 	// What the player owes, by asset. Every credit of such an asset repays it first. Only the first page has them.
 	Debts []*Amount `protobuf:"bytes,12,rep,name=debts,proto3" json:"debts,omitempty"`
-	// The player's value in bids, trades and draws, and with include_listings in listings and orders. At most 100 entries on a page.
+	// The player's value in bids, trades and draws, and with include_listings in listings, orders and sent mail. At most 100 entries on a page.
 	Escrow []*Escrow `protobuf:"bytes,100,rep,name=escrow,proto3" json:"escrow,omitempty"`
 	// Covers the changes of listings that this shows. Pass it to later searches. In a batch, the ReadResponse has it.
 	ConsistencyToken string `protobuf:"bytes,150,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
@@ -332,9 +332,9 @@ func (x *Player) GetConsistencyToken() string {
 // Escrow is value that has left a player's inventory and not yet changed its owner.
 type Escrow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "listed", "deposit", "bid", "trade", "draw", "order", or "in_transit" for a pending offer_trade.
+	// "listed", "deposit", "bid", "trade", "draw", "order", "mail", or "in_transit" for a pending offer_trade.
 	Location string `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
-	// The listing, trade, drop or order.
+	// The listing, trade, drop, order or mail.
 	ObjectId      uint64    `protobuf:"varint,2,opt,name=object_id,json=objectId,proto3" json:"object_id,omitempty"`
 	Amounts       []*Amount `protobuf:"bytes,3,rep,name=amounts,proto3" json:"amounts,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -348,6 +348,9 @@ type WriteRequest struct {
 	//	*WriteRequest_CancelOrder
 	//	*WriteRequest_RedeemReceipt
 	//	*WriteRequest_ReverseReceipt
+	//	*WriteRequest_SendMail
+	//	*WriteRequest_AcceptMail
+	//	*WriteRequest_ReturnMail
 	//	*WriteRequest_CreateDrop
 	//	*WriteRequest_ControlDrop
 	//	*WriteRequest_FreezePlayer
@@ -669,6 +672,33 @@ func (x *WriteRequest) GetReverseReceipt() *ReverseReceipt {
 	return nil
 }
 
+func (x *WriteRequest) GetSendMail() *SendMail {
+	if x != nil {
+		if x, ok := x.Operation.(*WriteRequest_SendMail); ok {
+			return x.SendMail
+		}
+	}
+	return nil
+}
+
+func (x *WriteRequest) GetAcceptMail() *AcceptMail {
+	if x != nil {
+		if x, ok := x.Operation.(*WriteRequest_AcceptMail); ok {
+			return x.AcceptMail
+		}
+	}
+	return nil
+}
+
+func (x *WriteRequest) GetReturnMail() *ReturnMail {
+	if x != nil {
+		if x, ok := x.Operation.(*WriteRequest_ReturnMail); ok {
+			return x.ReturnMail
+		}
+	}
+	return nil
+}
+
 func (x *WriteRequest) GetCreateDrop() *CreateDrop {
 	if x != nil {
 		if x, ok := x.Operation.(*WriteRequest_CreateDrop); ok {
@@ -846,6 +876,18 @@ type WriteRequest_ReverseReceipt struct {
 	ReverseReceipt *ReverseReceipt `protobuf:"bytes,26,opt,name=reverse_receipt,json=reverseReceipt,proto3,oneof"`
 }
 
+type WriteRequest_SendMail struct {
+	SendMail *SendMail `protobuf:"bytes,27,opt,name=send_mail,json=sendMail,proto3,oneof"`
+}
+
+type WriteRequest_AcceptMail struct {
+	AcceptMail *AcceptMail `protobuf:"bytes,28,opt,name=accept_mail,json=acceptMail,proto3,oneof"`
+}
+
+type WriteRequest_ReturnMail struct {
+	ReturnMail *ReturnMail `protobuf:"bytes,29,opt,name=return_mail,json=returnMail,proto3,oneof"`
+}
+
 type WriteRequest_CreateDrop struct {
 	CreateDrop *CreateDrop `protobuf:"bytes,40,opt,name=create_drop,json=createDrop,proto3,oneof"`
 }
@@ -928,6 +970,12 @@ func (*WriteRequest_RedeemReceipt) isWriteRequest_Operation() {}
 
 func (*WriteRequest_ReverseReceipt) isWriteRequest_Operation() {}
 
+func (*WriteRequest_SendMail) isWriteRequest_Operation() {}
+
+func (*WriteRequest_AcceptMail) isWriteRequest_Operation() {}
+
+func (*WriteRequest_ReturnMail) isWriteRequest_Operation() {}
+
 func (*WriteRequest_CreateDrop) isWriteRequest_Operation() {}
 
 func (*WriteRequest_ControlDrop) isWriteRequest_Operation() {}
@@ -959,7 +1007,7 @@ type WriteResponse struct {
 	// Zero, unless another region's clocks are fast. Subtract it from timestamp
 	// before comparing that with a deadline, such as closes_at.
 	TimestampLead int64 `protobuf:"varint,70,opt,name=timestamp_lead,json=timestampLead,proto3" json:"timestamp_lead,omitempty"`
-	// The listing, drop, trade or order that the write created, or the order that it cancelled.
+	// The listing, drop, trade, order or mail that the write created, or the order that it cancelled.
 	Id uint64 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
 	// The unique item that was bought, or the first of the consecutive serials
 	// that were minted.
@@ -2516,6 +2564,186 @@ func (x *CancelOrder) GetOrderId() uint64 {
 	return 0
 }
 
+// SendMail, from cluster version 4, sends text and attachments to a player in any region. They wait in the
+// recipient's mailbox until they are accepted, are returned or expire. Mail to an unreachable region is queued.
+type SendMail struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Recipient string                 `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	// At most 16.
+	Attachments []*Amount `protobuf:"bytes,2,rep,name=attachments,proto3" json:"attachments,omitempty"`
+	// Cash on delivery: what the recipient pays for the attachments. Set both fields or neither.
+	Currency string `protobuf:"bytes,3,opt,name=currency,proto3" json:"currency,omitempty"`
+	Price    int64  `protobuf:"varint,4,opt,name=price,proto3" json:"price,omitempty"`
+	// Game-defined, such as a subject and a body. At most 2,048 bytes.
+	Text string `protobuf:"bytes,5,opt,name=text,proto3" json:"text,omitempty"`
+	// The time from the mail's arrival until it expires.
+	DurationMs    uint64 `protobuf:"varint,6,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SendMail) Reset() {
+	*x = SendMail{}
+	mi := &file_sunreach_v1_write_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SendMail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SendMail) ProtoMessage() {}
+
+func (x *SendMail) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_write_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SendMail.ProtoReflect.Descriptor instead.
+func (*SendMail) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *SendMail) GetRecipient() string {
+	if x != nil {
+		return x.Recipient
+	}
+	return ""
+}
+
+func (x *SendMail) GetAttachments() []*Amount {
+	if x != nil {
+		return x.Attachments
+	}
+	return nil
+}
+
+func (x *SendMail) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
+func (x *SendMail) GetPrice() int64 {
+	if x != nil {
+		return x.Price
+	}
+	return 0
+}
+
+func (x *SendMail) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *SendMail) GetDurationMs() uint64 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+// AcceptMail pays the price of a mail in the player's mailbox, takes its attachments and removes it.
+type AcceptMail struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MailId        uint64                 `protobuf:"varint,1,opt,name=mail_id,json=mailId,proto3" json:"mail_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptMail) Reset() {
+	*x = AcceptMail{}
+	mi := &file_sunreach_v1_write_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptMail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptMail) ProtoMessage() {}
+
+func (x *AcceptMail) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_write_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptMail.ProtoReflect.Descriptor instead.
+func (*AcceptMail) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *AcceptMail) GetMailId() uint64 {
+	if x != nil {
+		return x.MailId
+	}
+	return 0
+}
+
+// ReturnMail sends a mail in the player's mailbox back to its sender.
+type ReturnMail struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MailId        uint64                 `protobuf:"varint,1,opt,name=mail_id,json=mailId,proto3" json:"mail_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReturnMail) Reset() {
+	*x = ReturnMail{}
+	mi := &file_sunreach_v1_write_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReturnMail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReturnMail) ProtoMessage() {}
+
+func (x *ReturnMail) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_write_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReturnMail.ProtoReflect.Descriptor instead.
+func (*ReturnMail) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ReturnMail) GetMailId() uint64 {
+	if x != nil {
+		return x.MailId
+	}
+	return 0
+}
+
 // RedeemReceipt, from cluster version 4, mints what a store has sold. One receipt_id is redeemed at most once in
 // the world, by whichever player and under whichever key. The player must exist.
 type RedeemReceipt struct {
@@ -2530,7 +2758,7 @@ type RedeemReceipt struct {
 
 func (x *RedeemReceipt) Reset() {
 	*x = RedeemReceipt{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[25]
+	mi := &file_sunreach_v1_write_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2542,7 +2770,7 @@ func (x *RedeemReceipt) String() string {
 func (*RedeemReceipt) ProtoMessage() {}
 
 func (x *RedeemReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[25]
+	mi := &file_sunreach_v1_write_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2555,7 +2783,7 @@ func (x *RedeemReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedeemReceipt.ProtoReflect.Descriptor instead.
 func (*RedeemReceipt) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{25}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RedeemReceipt) GetReceiptId() string {
@@ -2593,7 +2821,7 @@ type ReverseReceipt struct {
 
 func (x *ReverseReceipt) Reset() {
 	*x = ReverseReceipt{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[26]
+	mi := &file_sunreach_v1_write_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2833,7 @@ func (x *ReverseReceipt) String() string {
 func (*ReverseReceipt) ProtoMessage() {}
 
 func (x *ReverseReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[26]
+	mi := &file_sunreach_v1_write_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2846,7 @@ func (x *ReverseReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReverseReceipt.ProtoReflect.Descriptor instead.
 func (*ReverseReceipt) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{26}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReverseReceipt) GetReceiptId() string {
@@ -2655,7 +2883,7 @@ type ClawBack struct {
 
 func (x *ClawBack) Reset() {
 	*x = ClawBack{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[27]
+	mi := &file_sunreach_v1_write_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2895,7 @@ func (x *ClawBack) String() string {
 func (*ClawBack) ProtoMessage() {}
 
 func (x *ClawBack) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[27]
+	mi := &file_sunreach_v1_write_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2908,7 @@ func (x *ClawBack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClawBack.ProtoReflect.Descriptor instead.
 func (*ClawBack) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{27}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ClawBack) GetAmounts() []*Amount {
@@ -2745,7 +2973,7 @@ type CreateDrop struct {
 
 func (x *CreateDrop) Reset() {
 	*x = CreateDrop{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[28]
+	mi := &file_sunreach_v1_write_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2757,7 +2985,7 @@ func (x *CreateDrop) String() string {
 func (*CreateDrop) ProtoMessage() {}
 
 func (x *CreateDrop) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[28]
+	mi := &file_sunreach_v1_write_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2770,7 +2998,7 @@ func (x *CreateDrop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDrop.ProtoReflect.Descriptor instead.
 func (*CreateDrop) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{28}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CreateDrop) GetItem() string {
@@ -2904,7 +3132,7 @@ type ReverseDropSale struct {
 
 func (x *ReverseDropSale) Reset() {
 	*x = ReverseDropSale{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[29]
+	mi := &file_sunreach_v1_write_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2916,7 +3144,7 @@ func (x *ReverseDropSale) String() string {
 func (*ReverseDropSale) ProtoMessage() {}
 
 func (x *ReverseDropSale) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[29]
+	mi := &file_sunreach_v1_write_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2929,7 +3157,7 @@ func (x *ReverseDropSale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReverseDropSale.ProtoReflect.Descriptor instead.
 func (*ReverseDropSale) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{29}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReverseDropSale) GetDropId() uint64 {
@@ -2957,7 +3185,7 @@ type RegionWeight struct {
 
 func (x *RegionWeight) Reset() {
 	*x = RegionWeight{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[30]
+	mi := &file_sunreach_v1_write_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3197,7 @@ func (x *RegionWeight) String() string {
 func (*RegionWeight) ProtoMessage() {}
 
 func (x *RegionWeight) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[30]
+	mi := &file_sunreach_v1_write_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3210,7 @@ func (x *RegionWeight) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionWeight.ProtoReflect.Descriptor instead.
 func (*RegionWeight) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{30}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RegionWeight) GetRegion() string {
@@ -3012,7 +3240,7 @@ type ControlDrop struct {
 
 func (x *ControlDrop) Reset() {
 	*x = ControlDrop{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[31]
+	mi := &file_sunreach_v1_write_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3024,7 +3252,7 @@ func (x *ControlDrop) String() string {
 func (*ControlDrop) ProtoMessage() {}
 
 func (x *ControlDrop) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[31]
+	mi := &file_sunreach_v1_write_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3037,7 +3265,7 @@ func (x *ControlDrop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlDrop.ProtoReflect.Descriptor instead.
 func (*ControlDrop) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{31}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ControlDrop) GetDropId() uint64 {
@@ -3072,7 +3300,7 @@ type FreezePlayer struct {
 
 func (x *FreezePlayer) Reset() {
 	*x = FreezePlayer{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[32]
+	mi := &file_sunreach_v1_write_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3084,7 +3312,7 @@ func (x *FreezePlayer) String() string {
 func (*FreezePlayer) ProtoMessage() {}
 
 func (x *FreezePlayer) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[32]
+	mi := &file_sunreach_v1_write_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3097,7 +3325,7 @@ func (x *FreezePlayer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezePlayer.ProtoReflect.Descriptor instead.
 func (*FreezePlayer) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{32}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FreezePlayer) GetFrozen() bool {
@@ -3117,7 +3345,7 @@ type RemoveListing struct {
 
 func (x *RemoveListing) Reset() {
 	*x = RemoveListing{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[33]
+	mi := &file_sunreach_v1_write_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3129,7 +3357,7 @@ func (x *RemoveListing) String() string {
 func (*RemoveListing) ProtoMessage() {}
 
 func (x *RemoveListing) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[33]
+	mi := &file_sunreach_v1_write_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3142,7 +3370,7 @@ func (x *RemoveListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveListing.ProtoReflect.Descriptor instead.
 func (*RemoveListing) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{33}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RemoveListing) GetListingId() uint64 {
@@ -3165,7 +3393,7 @@ type SetSwitch struct {
 
 func (x *SetSwitch) Reset() {
 	*x = SetSwitch{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[34]
+	mi := &file_sunreach_v1_write_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3177,7 +3405,7 @@ func (x *SetSwitch) String() string {
 func (*SetSwitch) ProtoMessage() {}
 
 func (x *SetSwitch) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[34]
+	mi := &file_sunreach_v1_write_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3190,7 +3418,7 @@ func (x *SetSwitch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSwitch.ProtoReflect.Descriptor instead.
 func (*SetSwitch) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{34}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SetSwitch) GetFeature() Feature {
@@ -3232,7 +3460,7 @@ type Compensate struct {
 
 func (x *Compensate) Reset() {
 	*x = Compensate{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[35]
+	mi := &file_sunreach_v1_write_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3244,7 +3472,7 @@ func (x *Compensate) String() string {
 func (*Compensate) ProtoMessage() {}
 
 func (x *Compensate) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[35]
+	mi := &file_sunreach_v1_write_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3257,7 +3485,7 @@ func (x *Compensate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Compensate.ProtoReflect.Descriptor instead.
 func (*Compensate) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{35}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Compensate) GetCorrectedEntryId() uint64 {
@@ -3318,7 +3546,7 @@ type UpdateCatalog struct {
 
 func (x *UpdateCatalog) Reset() {
 	*x = UpdateCatalog{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[36]
+	mi := &file_sunreach_v1_write_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3330,7 +3558,7 @@ func (x *UpdateCatalog) String() string {
 func (*UpdateCatalog) ProtoMessage() {}
 
 func (x *UpdateCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[36]
+	mi := &file_sunreach_v1_write_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3343,7 +3571,7 @@ func (x *UpdateCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCatalog.ProtoReflect.Descriptor instead.
 func (*UpdateCatalog) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{36}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *UpdateCatalog) GetCatalogToml() string {
@@ -3371,7 +3599,7 @@ var File_sunreach_v1_write_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\n" +
-	"\x17sunreach/v1/write.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\x93\x12\n" +
+	"\x17sunreach/v1/write.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\xc1\x13\n" +
 	"\fWriteRequest\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12.\n" +
@@ -3410,7 +3638,12 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\fcreate_order\x18\x17 \x01(\v2\x18.sunreach.v1.CreateOrderH\x00R\vcreateOrder\x12=\n" +
 	"\fcancel_order\x18\x18 \x01(\v2\x18.sunreach.v1.CancelOrderH\x00R\vcancelOrder\x12C\n" +
 	"\x0eredeem_receipt\x18\x19 \x01(\v2\x1a.sunreach.v1.RedeemReceiptH\x00R\rredeemReceipt\x12F\n" +
-	"\x0freverse_receipt\x18\x1a \x01(\v2\x1b.sunreach.v1.ReverseReceiptH\x00R\x0ereverseReceipt\x12:\n" +
+	"\x0freverse_receipt\x18\x1a \x01(\v2\x1b.sunreach.v1.ReverseReceiptH\x00R\x0ereverseReceipt\x124\n" +
+	"\tsend_mail\x18\x1b \x01(\v2\x15.sunreach.v1.SendMailH\x00R\bsendMail\x12:\n" +
+	"\vaccept_mail\x18\x1c \x01(\v2\x17.sunreach.v1.AcceptMailH\x00R\n" +
+	"acceptMail\x12:\n" +
+	"\vreturn_mail\x18\x1d \x01(\v2\x17.sunreach.v1.ReturnMailH\x00R\n" +
+	"returnMail\x12:\n" +
 	"\vcreate_drop\x18( \x01(\v2\x17.sunreach.v1.CreateDropH\x00R\n" +
 	"createDrop\x12=\n" +
 	"\fcontrol_drop\x18) \x01(\v2\x18.sunreach.v1.ControlDropH\x00R\vcontrolDrop\x12@\n" +
@@ -3554,7 +3787,21 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"durationMs\x12\x1e\n" +
 	"\vall_or_none\x18\a \x01(\bR\tallOrNone\"(\n" +
 	"\vCancelOrder\x12\x19\n" +
-	"\border_id\x18\x01 \x01(\x04R\aorderId\"u\n" +
+	"\border_id\x18\x01 \x01(\x04R\aorderId\"\xc6\x01\n" +
+	"\bSendMail\x12\x1c\n" +
+	"\trecipient\x18\x01 \x01(\tR\trecipient\x125\n" +
+	"\vattachments\x18\x02 \x03(\v2\x13.sunreach.v1.AmountR\vattachments\x12\x1a\n" +
+	"\bcurrency\x18\x03 \x01(\tR\bcurrency\x12\x14\n" +
+	"\x05price\x18\x04 \x01(\x03R\x05price\x12\x12\n" +
+	"\x04text\x18\x05 \x01(\tR\x04text\x12\x1f\n" +
+	"\vduration_ms\x18\x06 \x01(\x04R\n" +
+	"durationMs\"%\n" +
+	"\n" +
+	"AcceptMail\x12\x17\n" +
+	"\amail_id\x18\x01 \x01(\x04R\x06mailId\"%\n" +
+	"\n" +
+	"ReturnMail\x12\x17\n" +
+	"\amail_id\x18\x01 \x01(\x04R\x06mailId\"u\n" +
 	"\rRedeemReceipt\x12\x1d\n" +
 	"\n" +
 	"receipt_id\x18\x01 \x01(\tR\treceiptId\x12-\n" +
@@ -3663,7 +3910,7 @@ func file_sunreach_v1_write_proto_rawDescGZIP() []byte {
 }
 
 var file_sunreach_v1_write_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_sunreach_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_sunreach_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_sunreach_v1_write_proto_goTypes = []any{
 	(OrderSide)(0),            // 0: sunreach.v1.OrderSide
 	(ShortfallPolicy)(0),      // 1: sunreach.v1.ShortfallPolicy
@@ -3695,22 +3942,25 @@ var file_sunreach_v1_write_proto_goTypes = []any{
 	(*CancelTrade)(nil),       // 27: sunreach.v1.CancelTrade
 	(*CreateOrder)(nil),       // 28: sunreach.v1.CreateOrder
 	(*CancelOrder)(nil),       // 29: sunreach.v1.CancelOrder
-	(*RedeemReceipt)(nil),     // 30: sunreach.v1.RedeemReceipt
-	(*ReverseReceipt)(nil),    // 31: sunreach.v1.ReverseReceipt
-	(*ClawBack)(nil),          // 32: sunreach.v1.ClawBack
-	(*CreateDrop)(nil),        // 33: sunreach.v1.CreateDrop
-	(*ReverseDropSale)(nil),   // 34: sunreach.v1.ReverseDropSale
-	(*RegionWeight)(nil),      // 35: sunreach.v1.RegionWeight
-	(*ControlDrop)(nil),       // 36: sunreach.v1.ControlDrop
-	(*FreezePlayer)(nil),      // 37: sunreach.v1.FreezePlayer
-	(*RemoveListing)(nil),     // 38: sunreach.v1.RemoveListing
-	(*SetSwitch)(nil),         // 39: sunreach.v1.SetSwitch
-	(*Compensate)(nil),        // 40: sunreach.v1.Compensate
-	(*UpdateCatalog)(nil),     // 41: sunreach.v1.UpdateCatalog
-	nil,                       // 42: sunreach.v1.ItemUpdate.PropertiesEntry
-	(Outcome)(0),              // 43: sunreach.v1.Outcome
-	(*Error)(nil),             // 44: sunreach.v1.Error
-	(*Amount)(nil),            // 45: sunreach.v1.Amount
+	(*SendMail)(nil),          // 30: sunreach.v1.SendMail
+	(*AcceptMail)(nil),        // 31: sunreach.v1.AcceptMail
+	(*ReturnMail)(nil),        // 32: sunreach.v1.ReturnMail
+	(*RedeemReceipt)(nil),     // 33: sunreach.v1.RedeemReceipt
+	(*ReverseReceipt)(nil),    // 34: sunreach.v1.ReverseReceipt
+	(*ClawBack)(nil),          // 35: sunreach.v1.ClawBack
+	(*CreateDrop)(nil),        // 36: sunreach.v1.CreateDrop
+	(*ReverseDropSale)(nil),   // 37: sunreach.v1.ReverseDropSale
+	(*RegionWeight)(nil),      // 38: sunreach.v1.RegionWeight
+	(*ControlDrop)(nil),       // 39: sunreach.v1.ControlDrop
+	(*FreezePlayer)(nil),      // 40: sunreach.v1.FreezePlayer
+	(*RemoveListing)(nil),     // 41: sunreach.v1.RemoveListing
+	(*SetSwitch)(nil),         // 42: sunreach.v1.SetSwitch
+	(*Compensate)(nil),        // 43: sunreach.v1.Compensate
+	(*UpdateCatalog)(nil),     // 44: sunreach.v1.UpdateCatalog
+	nil,                       // 45: sunreach.v1.ItemUpdate.PropertiesEntry
+	(Outcome)(0),              // 46: sunreach.v1.Outcome
+	(*Error)(nil),             // 47: sunreach.v1.Error
+	(*Amount)(nil),            // 48: sunreach.v1.Amount
 }
 var file_sunreach_v1_write_proto_depIdxs = []int32{
 	13, // 0: sunreach.v1.WriteRequest.transfer:type_name -> sunreach.v1.Transfer
@@ -3734,50 +3984,54 @@ var file_sunreach_v1_write_proto_depIdxs = []int32{
 	20, // 18: sunreach.v1.WriteRequest.enter_draw:type_name -> sunreach.v1.EnterDraw
 	28, // 19: sunreach.v1.WriteRequest.create_order:type_name -> sunreach.v1.CreateOrder
 	29, // 20: sunreach.v1.WriteRequest.cancel_order:type_name -> sunreach.v1.CancelOrder
-	30, // 21: sunreach.v1.WriteRequest.redeem_receipt:type_name -> sunreach.v1.RedeemReceipt
-	31, // 22: sunreach.v1.WriteRequest.reverse_receipt:type_name -> sunreach.v1.ReverseReceipt
-	33, // 23: sunreach.v1.WriteRequest.create_drop:type_name -> sunreach.v1.CreateDrop
-	36, // 24: sunreach.v1.WriteRequest.control_drop:type_name -> sunreach.v1.ControlDrop
-	37, // 25: sunreach.v1.WriteRequest.freeze_player:type_name -> sunreach.v1.FreezePlayer
-	38, // 26: sunreach.v1.WriteRequest.remove_listing:type_name -> sunreach.v1.RemoveListing
-	39, // 27: sunreach.v1.WriteRequest.set_switch:type_name -> sunreach.v1.SetSwitch
-	40, // 28: sunreach.v1.WriteRequest.compensate:type_name -> sunreach.v1.Compensate
-	41, // 29: sunreach.v1.WriteRequest.update_catalog:type_name -> sunreach.v1.UpdateCatalog
-	34, // 30: sunreach.v1.WriteRequest.reverse_drop_sale:type_name -> sunreach.v1.ReverseDropSale
-	32, // 31: sunreach.v1.WriteRequest.claw_back:type_name -> sunreach.v1.ClawBack
-	43, // 32: sunreach.v1.WriteResponse.outcome:type_name -> sunreach.v1.Outcome
-	44, // 33: sunreach.v1.WriteResponse.error:type_name -> sunreach.v1.Error
-	45, // 34: sunreach.v1.Mint.amounts:type_name -> sunreach.v1.Amount
-	45, // 35: sunreach.v1.Sink.amounts:type_name -> sunreach.v1.Amount
-	45, // 36: sunreach.v1.Exchange.sink:type_name -> sunreach.v1.Amount
-	45, // 37: sunreach.v1.Exchange.mint:type_name -> sunreach.v1.Amount
-	12, // 38: sunreach.v1.Exchange.update:type_name -> sunreach.v1.ItemUpdate
-	42, // 39: sunreach.v1.ItemUpdate.properties:type_name -> sunreach.v1.ItemUpdate.PropertiesEntry
-	45, // 40: sunreach.v1.Transfer.amounts:type_name -> sunreach.v1.Amount
-	45, // 41: sunreach.v1.CreateListing.item:type_name -> sunreach.v1.Amount
-	15, // 42: sunreach.v1.CreateListing.auction:type_name -> sunreach.v1.AuctionTerms
-	45, // 43: sunreach.v1.ClaimDeliveries.amounts:type_name -> sunreach.v1.Amount
-	45, // 44: sunreach.v1.DiscardDeliveries.amounts:type_name -> sunreach.v1.Amount
-	45, // 45: sunreach.v1.OpenTrade.amounts:type_name -> sunreach.v1.Amount
-	45, // 46: sunreach.v1.OfferTrade.amounts:type_name -> sunreach.v1.Amount
-	0,  // 47: sunreach.v1.CreateOrder.side:type_name -> sunreach.v1.OrderSide
-	45, // 48: sunreach.v1.RedeemReceipt.amounts:type_name -> sunreach.v1.Amount
-	1,  // 49: sunreach.v1.ReverseReceipt.shortfall_policy:type_name -> sunreach.v1.ShortfallPolicy
-	45, // 50: sunreach.v1.ClawBack.amounts:type_name -> sunreach.v1.Amount
-	1,  // 51: sunreach.v1.ClawBack.shortfall_policy:type_name -> sunreach.v1.ShortfallPolicy
-	35, // 52: sunreach.v1.CreateDrop.region_weights:type_name -> sunreach.v1.RegionWeight
-	15, // 53: sunreach.v1.CreateDrop.auction:type_name -> sunreach.v1.AuctionTerms
-	2,  // 54: sunreach.v1.CreateDrop.mode:type_name -> sunreach.v1.DropMode
-	3,  // 55: sunreach.v1.ControlDrop.action:type_name -> sunreach.v1.DropAction
-	4,  // 56: sunreach.v1.SetSwitch.feature:type_name -> sunreach.v1.Feature
-	45, // 57: sunreach.v1.Compensate.sink:type_name -> sunreach.v1.Amount
-	45, // 58: sunreach.v1.Compensate.mint:type_name -> sunreach.v1.Amount
-	1,  // 59: sunreach.v1.Compensate.shortfall_policy:type_name -> sunreach.v1.ShortfallPolicy
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	33, // 21: sunreach.v1.WriteRequest.redeem_receipt:type_name -> sunreach.v1.RedeemReceipt
+	34, // 22: sunreach.v1.WriteRequest.reverse_receipt:type_name -> sunreach.v1.ReverseReceipt
+	30, // 23: sunreach.v1.WriteRequest.send_mail:type_name -> sunreach.v1.SendMail
+	31, // 24: sunreach.v1.WriteRequest.accept_mail:type_name -> sunreach.v1.AcceptMail
+	32, // 25: sunreach.v1.WriteRequest.return_mail:type_name -> sunreach.v1.ReturnMail
+	36, // 26: sunreach.v1.WriteRequest.create_drop:type_name -> sunreach.v1.CreateDrop
+	39, // 27: sunreach.v1.WriteRequest.control_drop:type_name -> sunreach.v1.ControlDrop
+	40, // 28: sunreach.v1.WriteRequest.freeze_player:type_name -> sunreach.v1.FreezePlayer
+	41, // 29: sunreach.v1.WriteRequest.remove_listing:type_name -> sunreach.v1.RemoveListing
+	42, // 30: sunreach.v1.WriteRequest.set_switch:type_name -> sunreach.v1.SetSwitch
+	43, // 31: sunreach.v1.WriteRequest.compensate:type_name -> sunreach.v1.Compensate
+	44, // 32: sunreach.v1.WriteRequest.update_catalog:type_name -> sunreach.v1.UpdateCatalog
+	37, // 33: sunreach.v1.WriteRequest.reverse_drop_sale:type_name -> sunreach.v1.ReverseDropSale
+	35, // 34: sunreach.v1.WriteRequest.claw_back:type_name -> sunreach.v1.ClawBack
+	46, // 35: sunreach.v1.WriteResponse.outcome:type_name -> sunreach.v1.Outcome
+	47, // 36: sunreach.v1.WriteResponse.error:type_name -> sunreach.v1.Error
+	48, // 37: sunreach.v1.Mint.amounts:type_name -> sunreach.v1.Amount
+	48, // 38: sunreach.v1.Sink.amounts:type_name -> sunreach.v1.Amount
+	48, // 39: sunreach.v1.Exchange.sink:type_name -> sunreach.v1.Amount
+	48, // 40: sunreach.v1.Exchange.mint:type_name -> sunreach.v1.Amount
+	12, // 41: sunreach.v1.Exchange.update:type_name -> sunreach.v1.ItemUpdate
+	45, // 42: sunreach.v1.ItemUpdate.properties:type_name -> sunreach.v1.ItemUpdate.PropertiesEntry
+	48, // 43: sunreach.v1.Transfer.amounts:type_name -> sunreach.v1.Amount
+	48, // 44: sunreach.v1.CreateListing.item:type_name -> sunreach.v1.Amount
+	15, // 45: sunreach.v1.CreateListing.auction:type_name -> sunreach.v1.AuctionTerms
+	48, // 46: sunreach.v1.ClaimDeliveries.amounts:type_name -> sunreach.v1.Amount
+	48, // 47: sunreach.v1.DiscardDeliveries.amounts:type_name -> sunreach.v1.Amount
+	48, // 48: sunreach.v1.OpenTrade.amounts:type_name -> sunreach.v1.Amount
+	48, // 49: sunreach.v1.OfferTrade.amounts:type_name -> sunreach.v1.Amount
+	0,  // 50: sunreach.v1.CreateOrder.side:type_name -> sunreach.v1.OrderSide
+	48, // 51: sunreach.v1.SendMail.attachments:type_name -> sunreach.v1.Amount
+	48, // 52: sunreach.v1.RedeemReceipt.amounts:type_name -> sunreach.v1.Amount
+	1,  // 53: sunreach.v1.ReverseReceipt.shortfall_policy:type_name -> sunreach.v1.ShortfallPolicy
+	48, // 54: sunreach.v1.ClawBack.amounts:type_name -> sunreach.v1.Amount
+	1,  // 55: sunreach.v1.ClawBack.shortfall_policy:type_name -> sunreach.v1.ShortfallPolicy
+	38, // 56: sunreach.v1.CreateDrop.region_weights:type_name -> sunreach.v1.RegionWeight
+	15, // 57: sunreach.v1.CreateDrop.auction:type_name -> sunreach.v1.AuctionTerms
+	2,  // 58: sunreach.v1.CreateDrop.mode:type_name -> sunreach.v1.DropMode
+	3,  // 59: sunreach.v1.ControlDrop.action:type_name -> sunreach.v1.DropAction
+	4,  // 60: sunreach.v1.SetSwitch.feature:type_name -> sunreach.v1.Feature
+	48, // 61: sunreach.v1.Compensate.sink:type_name -> sunreach.v1.Amount
+	48, // 62: sunreach.v1.Compensate.mint:type_name -> sunreach.v1.Amount
+	1,  // 63: sunreach.v1.Compensate.shortfall_policy:type_name -> sunreach.v1.ShortfallPolicy
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_write_proto_init() }
@@ -3810,6 +4064,9 @@ func file_sunreach_v1_write_proto_init() {
 		(*WriteRequest_CancelOrder)(nil),
 		(*WriteRequest_RedeemReceipt)(nil),
 		(*WriteRequest_ReverseReceipt)(nil),
+		(*WriteRequest_SendMail)(nil),
+		(*WriteRequest_AcceptMail)(nil),
+		(*WriteRequest_ReturnMail)(nil),
 		(*WriteRequest_CreateDrop)(nil),
 		(*WriteRequest_ControlDrop)(nil),
 		(*WriteRequest_FreezePlayer)(nil),
@@ -3827,7 +4084,7 @@ func file_sunreach_v1_write_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_write_proto_rawDesc), len(file_sunreach_v1_write_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   38,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

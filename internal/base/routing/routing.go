@@ -64,6 +64,10 @@ func GetReadKey(request *sunreachv1.ReadRequest) Key {
 		return Key{Field: "order_id", ObjectID: query.GetOrder.GetOrderId()}
 	case *sunreachv1.ReadRequest_ListPlayerOrders:
 		return NewPlayerKey(query.ListPlayerOrders.GetPlayer())
+	case *sunreachv1.ReadRequest_ListPlayerMail:
+		return NewPlayerKey(query.ListPlayerMail.GetPlayer())
+	case *sunreachv1.ReadRequest_ListTradeInvitations:
+		return NewPlayerKey(query.ListTradeInvitations.GetPlayer())
 	case *sunreachv1.ReadRequest_GetOrderBook:
 		return Key{Field: FieldBook, Book: query.GetOrderBook}
 	case *sunreachv1.ReadRequest_GetReceipt:

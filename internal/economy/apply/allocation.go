@@ -29,6 +29,13 @@ func (c *Context) AllocateIDs(kind objectid.Kind, count uint64) uint64 {
 	return c.IDs.AllocateIDs(kind, count)
 }
 
+// AllocateUnarchivedID returns a new ID of objectid.Trade for an object that the archive never has.
+func (c *Context) AllocateUnarchivedID() uint64 {
+	id := c.AllocateIDs(objectid.Trade, 1)
+	c.Records.ArchiveObject(id, unusedRecord)
+	return id
+}
+
 // AllocateDropAuctions returns the first of the sequence numbers of a drop's count auctions. Their IDs are on different
 // shards, which round differently, so each auction gets two numbers and uses the odd one.
 func (c *Context) AllocateDropAuctions(count uint64) uint64 {

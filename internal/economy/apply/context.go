@@ -34,6 +34,7 @@ const (
 	TimerListingExpiry
 	TimerListingSweep
 	TimerOrderExpiry
+	TimerMail
 	TimerCatalogPart
 )
 

@@ -102,6 +102,7 @@ const (
 	CodeReceiptRedeemed // see NewRedeemedResult
 	CodeReceiptReversed
 	CodeReceiptNotFound
+	CodeMailNotFound
 	// CodeCount exceeds every code.
 	CodeCount
 )
@@ -193,6 +194,7 @@ var codeDescriptions = [CodeCount]codeDescription{
 	CodeReceiptRedeemed:      {"receipt_redeemed", OutcomeRejected, "the receipt has been redeemed"},
 	CodeReceiptReversed:      {"receipt_reversed", OutcomeRejected, "the receipt has been reversed"},
 	CodeReceiptNotFound:      {"receipt_not_found", OutcomeError, "the receipt has been neither redeemed nor reversed"},
+	CodeMailNotFound:         {"mail_not_found", OutcomeRejected, "the mail is not in the player's mailbox: it has not arrived, or is accepted, returned or expired"},
 	CodeUpgradeNotFinalized:  {"upgrade_not_finalized", OutcomeError, "the request needs a later cluster version; an operator must run `sunreach upgrade finalize`"},
 }
 

@@ -44,7 +44,7 @@ func TestEveryOperationRoundTrips(t *testing.T) {
 			t.Errorf("%s changed in a round trip: %+v", operation, decoded)
 		}
 		expected := Header{Key: decoded.Key, Player: decoded.Player, Operation: operation, Target: decoded.Target, FairnessKey: decoded.Player.Account}
-		if operation == OperationTransfer {
+		if operation == OperationTransfer || operation == OperationOpenTrade || operation == OperationSendMail {
 			expected.Recipient = decoded.Counterparty
 		}
 		if operation.HasPayment() {

@@ -40,6 +40,9 @@ const (
 	OperationRedeemReceipt     Operation = 50 // Receipt, Credits, Reason
 	OperationReverseReceipt    Operation = 51 // Receipt, Shortfall, Reason
 	OperationClawBack          Operation = 52 // Debits, Shortfall, Reason
+	OperationSendMail          Operation = 53 // Counterparty, Debits, Currency, Price, DurationMilliseconds, Text
+	OperationAcceptMail        Operation = 54 // Target
+	OperationReturnMail        Operation = 55 // Target
 )
 
 // Descriptor has everything that code outside an operation's module knows about it.
@@ -126,6 +129,8 @@ const (
 	// TargetBook is a topology.ShardMap.GetBookID.
 	TargetBook
 	TargetOrder
+	// TargetMail is on the player's own shard, whichever has created it.
+	TargetMail
 )
 
 // field is a bit set of the parts of a Command.
@@ -220,7 +225,7 @@ var descriptors = []Descriptor{
 	},
 	{
 		Code: OperationOpenTrade, Name: "open_trade", MinVersion: format.Version1, Roles: everyRole,
-		Feature: FeatureTrading, Result: ResultObject,
+		Feature: FeatureTrading, RateLimitKey: RateLimitRecipient, Result: ResultObject,
 		fields: fieldCounterparty | fieldDebits | fieldDuration, isValid: func(c *Command) bool { return c.DurationMilliseconds > 0 },
 	},
 	{
@@ -308,6 +313,19 @@ var descriptors = []Descriptor{
 		Code: OperationClawBack, Name: "claw_back", MinVersion: format.Version4, Roles: RoleOperator,
 		IsUnrestricted: true, Result: ResultShortfall,
 		fields: fieldDebits | fieldShortfall | fieldReason, isValid: hasShortfallPolicy,
+	},
+	{
+		Code: OperationSendMail, Name: "send_mail", MinVersion: format.Version4, Roles: everyRole,
+		Feature: FeatureTransfers, RateLimitKey: RateLimitRecipient, Result: ResultObject,
+		fields: fieldCounterparty | fieldDebits | fieldPrice | fieldDuration | fieldText, isValid: isValidMail,
+	},
+	{
+		Code: OperationAcceptMail, Name: "accept_mail", MinVersion: format.Version4, Roles: everyRole,
+		Feature: FeatureTransfers, Target: TargetMail,
+	},
+	{
+		Code: OperationReturnMail, Name: "return_mail", MinVersion: format.Version4, Roles: everyRole,
+		OnlyReturnsEscrow: true, Target: TargetMail,
 	},
 }
 

@@ -13,11 +13,13 @@ const (
 	// QuotaDailyPermanentRecords counts each key that never expires, and each unique item that a write names.
 	QuotaDailyPermanentRecords
 	QuotaOpenOrders
+	QuotaOpenMail
 )
 
 var quotaNames = map[Quota]string{
 	QuotaOpenListings: "open_listings", QuotaOpenTrades: "open_trades", QuotaPendingRequests: "pending_requests",
 	QuotaDailyRecords: "records_per_day", QuotaDailyPermanentRecords: "permanent_records_per_day", QuotaOpenOrders: "open_orders",
+	QuotaOpenMail: "open_mail",
 }
 
 // String returns the quota's name in an error message.

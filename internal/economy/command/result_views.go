@@ -20,7 +20,7 @@ const (
 	ResultGoods ResultKind = iota
 	// ResultListing is the ID of a new listing and its deposit, or a refunded deposit.
 	ResultListing
-	// ResultObject is the ID of a new drop or trade.
+	// ResultObject is the ID of a new drop, trade or mail.
 	ResultObject
 	// ResultLeaseEpoch is the epoch of a new lease.
 	ResultLeaseEpoch

@@ -54,6 +54,8 @@ type Holdings struct {
 	idSets     flat.Pool[uint64, struct{}]
 	counts     flat.Pool[uint64, uint32]
 	attributes records.Blobs
+	// sparseIndexes is by Index, for those after IndexSerials, and then by account. Its vectors are in idSets.
+	sparseIndexes [indexCount]flat.Map[uint64, flat.Vector]
 
 	activity listingActivity
 

@@ -41,7 +41,7 @@ func (h *Holdings) Move(from, to Position, amount *command.Amount, cause *Cause)
 	case LocationClaimable:
 		h.takeClaimable(from.player, amount)
 		h.appendLedgerEntry(from.player, cause, ledger.HoldingClaimable, amount, -1, 0)
-	case LocationListing, LocationDeposit, LocationBid, LocationWaitlist, LocationTrade, LocationDraw, LocationOrder:
+	case LocationListing, LocationDeposit, LocationBid, LocationWaitlist, LocationTrade, LocationDraw, LocationOrder, LocationMail:
 		h.takeEscrow(from, amount)
 	case locationSupply:
 		h.editTotals(amount.Asset).Minted.Add(amount.Quantity)
@@ -59,7 +59,7 @@ func (h *Holdings) Move(from, to Position, amount *command.Amount, cause *Cause)
 		}
 	case locationDebt:
 		h.appendLedgerEntry(to.player, cause, ledger.HoldingDebt, amount, 1, h.changeDebt(to.player, amount.Asset, -amount.Quantity))
-	case LocationListing, LocationDeposit, LocationBid, LocationWaitlist, LocationTrade, LocationDraw, LocationOrder:
+	case LocationListing, LocationDeposit, LocationBid, LocationWaitlist, LocationTrade, LocationDraw, LocationOrder, LocationMail:
 		h.putEscrow(to, amount)
 	case locationSupply:
 		if h.editTotals(amount.Asset).Sunk.Add(amount.Quantity); from.player == nil {
@@ -88,6 +88,19 @@ func (h *Holdings) LogEmptyCredit(owner *Player, currency catalog.AssetID, cause
 	default:
 		h.appendLedgerEntry(owner, cause, ledger.HoldingAvailable, &command.Amount{Asset: currency}, 1, h.GetBalance(owner, currency))
 	}
+}
+
+// MoveAllOrLog is MoveAll for an event that needs an entry in the ledger of owner even if amounts is empty.
+func (h *Holdings) MoveAllOrLog(owner *Player, from, to Position, amounts []command.Amount, cause *Cause) {
+	if h.MoveAll(from, to, amounts, cause); len(amounts) == 0 {
+		h.LogEmptyCredit(owner, 0, cause)
+	}
+}
+
+// Notify begins a change of owner, and appends an entry of ledger.KindNotified.
+func (h *Holdings) Notify(owner *Player, event string, objectID uint64, counterparty topology.PlayerID) {
+	cause := Cause{Kind: ledger.KindNotified, Reason: []byte(event), Reference: objectID, HasCounterparty: true, Counterparty: counterparty}
+	h.LogEmptyCredit(h.ChangePlayer(owner), 0, &cause)
 }
 
 // isInListing reports whether CountListed, instead of Move, counts the value at location as held.

@@ -45,8 +45,13 @@ const (
 	IndexDrawEntries
 	// IndexOrders has the pending and open orders.
 	IndexOrders
-	// IndexSerials has the available unique items. It is last, because it is not in the extension.
+	// IndexSerials has the available unique items. It follows the indexes that are in the extension.
 	IndexSerials
+	// The remaining indexes are in Holdings.sparseIndexes, so they cost nothing for a player who has none of their IDs.
+	IndexReceivedMail
+	IndexSentMail
+	IndexInvitations
+	indexCount
 )
 
 // playerExtension has the vectors that are empty for most players.
@@ -120,10 +125,14 @@ func (h *Holdings) CreateOrChangePlayer(owner *Player, account uint64) *Player {
 }
 
 func (h *Holdings) getIndex(owner *Player, index Index) flat.Vector {
-	if index == IndexSerials {
+	switch {
+	case index < IndexSerials:
+		return h.getExtension(owner).indexes[index]
+	case index == IndexSerials:
 		return owner.Value.serials
 	}
-	return h.getExtension(owner).indexes[index]
+	ids, _ := h.sparseIndexes[index].Get(owner.Key)
+	return ids
 }
 
 func (h *Holdings) editIndex(owner *Player, index Index) *flat.Vector {
@@ -135,12 +144,27 @@ func (h *Holdings) editIndex(owner *Player, index Index) *flat.Vector {
 
 // AddToIndex adds id to an index of owner.
 func (h *Holdings) AddToIndex(owner *Player, index Index, id uint64) {
-	h.idSets.Put(h.editIndex(owner, index), id)
+	if index <= IndexSerials {
+		h.idSets.Put(h.editIndex(owner, index), id)
+		return
+	}
+	ids := h.getIndex(owner, index)
+	h.idSets.Put(&ids, id)
+	h.sparseIndexes[index].Set(owner.Key, ids)
 }
 
 // RemoveFromIndex reverses AddToIndex.
 func (h *Holdings) RemoveFromIndex(owner *Player, index Index, id uint64) {
-	h.idSets.Delete(h.editIndex(owner, index), id)
+	if index <= IndexSerials {
+		h.idSets.Delete(h.editIndex(owner, index), id)
+		return
+	}
+	ids := h.getIndex(owner, index)
+	if h.idSets.Delete(&ids, id); ids.Len() == 0 {
+		h.sparseIndexes[index].Delete(owner.Key)
+	} else {
+		h.sparseIndexes[index].Set(owner.Key, ids)
+	}
 }
 
 // CountIndexedIDs returns the size of an index of owner.

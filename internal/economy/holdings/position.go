@@ -33,6 +33,8 @@ const (
 	LocationDraw
 	// LocationOrder is the goods or funds of an order on the shard of its book.
 	LocationOrder
+	// LocationMail is the attachments of a mail on its recipient's shard. Their owner is still the sender.
+	LocationMail
 	// locationSupply is where mints come from and sinks go. It holds nothing.
 	// It and locationDebt are never stored.
 	locationSupply
@@ -43,6 +45,7 @@ const (
 var locationNames = [...]string{
 	LocationAvailable: "available", LocationClaimable: "claimable", LocationListing: "listed", LocationDeposit: "deposit",
 	LocationBid: "bid", LocationWaitlist: "waitlist", LocationTrade: "trade", LocationMessage: "in_transit", LocationDraw: "draw", LocationOrder: "order",
+	LocationMail: "mail",
 }
 
 // String returns the location's name.

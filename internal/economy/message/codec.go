@@ -29,6 +29,9 @@ const creditTagUnpaid = 1
 // creditTagOrderState precedes the OrderState of a credit.
 const creditTagOrderState = 2
 
+// creditTagMail precedes the Mail of a credit.
+const creditTagMail = 3
+
 func appendHead(buffer []byte, ledgerKind ledger.Kind, player, counterparty topology.PlayerID, objectID uint64) []byte {
 	buffer = command.AppendPlayer(append(buffer, byte(ledgerKind)), player)
 	return binary.AppendUvarint(command.AppendPlayer(buffer, counterparty), objectID)
@@ -47,7 +50,7 @@ func (c *Credit) append(buffer []byte) []byte {
 	if buffer = command.AppendAmounts(buffer, c.Amounts); c.IsUnpaid {
 		buffer = append(buffer, creditTagUnpaid)
 	}
-	buffer = wire.AppendOptional(buffer, creditTagOrderState, uint64(c.OrderState))
+	buffer = wire.AppendOptionalBytes(wire.AppendOptional(buffer, creditTagOrderState, uint64(c.OrderState)), creditTagMail, c.Mail)
 	return wire.AppendOptionalBytes(buffer, tagExternalReference, c.ExternalReference)
 }
 
@@ -96,7 +99,7 @@ func (m *Incoming) Decode(source topology.ShardID, encoded []byte) error {
 		c.LedgerKind, c.Recipient, c.Counterparty, c.TradeID = ledgerKind, player, counterparty, objectID
 		c.Amounts = command.ReadAmounts(&decoder, c.Amounts[:0])
 		c.IsUnpaid, c.OrderState = decoder.SkipTag(creditTagUnpaid), uint8(decoder.ReadOptional(creditTagOrderState))
-		c.ExternalReference = decoder.ReadOptionalBytes(tagExternalReference)
+		c.Mail, c.ExternalReference = decoder.ReadOptionalBytes(creditTagMail), decoder.ReadOptionalBytes(tagExternalReference)
 	case KindRequest:
 		r := &m.Request
 		r.Source, r.Player, r.Target = source, player, objectID

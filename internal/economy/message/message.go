@@ -49,6 +49,8 @@ const (
 	KindDropConfirmation
 	// KindRegionReady passes once in each direction between a shard of an added region and each earlier shard. It needs format.Version4.
 	KindRegionReady
+	// KindTradeInvitation tells the shard of a trade's counterparty that the trade has opened or ended. It needs format.Version4.
+	KindTradeInvitation
 	// KindCount exceeds every kind.
 	KindCount
 )
@@ -79,13 +81,15 @@ type Credit struct {
 	Envelope
 	LedgerKind              ledger.Kind
 	Recipient, Counterparty topology.PlayerID
-	// TradeID is the trade or order, and zero for a transfer.
+	// TradeID is the trade, order or mail, and zero for a transfer.
 	TradeID uint64
 	Amounts []command.Amount
 	// IsUnpaid marks a trade's offer for which Recipient has given nothing, from format.Version3.
 	IsUnpaid bool
 	// OrderState is zero unless TradeID is an order. A refund has the order's final state. It needs format.Version4.
 	OrderState uint8
+	// Mail is empty unless TradeID is a mail, whose package defines it. It needs format.Version4.
+	Mail []byte
 	// ExternalReference is set by the Sender. It needs format.Version4.
 	ExternalReference []byte
 }

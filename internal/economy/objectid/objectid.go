@@ -26,6 +26,9 @@ const (
 // Order shares the sequence of trades, and so their archive, because an ID has no bit for another kind.
 const Order = Trade
 
+// Mail shares that sequence too. No read finds a mail by its ID alone, so its archived record is that of an unused ID.
+const Mail = Trade
+
 const (
 	kindShift               = 45
 	sequenceMask            = 1<<kindShift - 1

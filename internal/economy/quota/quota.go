@@ -39,6 +39,9 @@ const (
 // maxOpenOrderCount includes the pending orders.
 const maxOpenOrderCount = 1000
 
+// maxOpenMailCount bounds the sent mail whose end has not come back.
+const maxOpenMailCount = 100
+
 // dailyLimits is indexed by bucket. The last is small because every write of a frozen player is rejected.
 var dailyLimits = [bucketCount]struct {
 	quota command.Quota
@@ -126,6 +129,8 @@ func (m *Meter) countOpenObjects(request *command.Command, owner *holdings.Playe
 		return command.QuotaOpenTrades, m.CountOpenTrades(owner.Key), maxOpenTradeCount
 	case request.Operation == command.OperationCreateOrder && m.Holdings.CountIndexedIDs(owner, holdings.IndexOrders) >= maxOpenOrderCount:
 		return command.QuotaOpenOrders, maxOpenOrderCount, maxOpenOrderCount
+	case request.Operation == command.OperationSendMail:
+		return command.QuotaOpenMail, m.Holdings.CountIndexedIDs(owner, holdings.IndexSentMail), maxOpenMailCount
 	case descriptor.HasPayment || descriptor.Target == command.TargetTrade || descriptor.Target == command.TargetOrder:
 		return command.QuotaPendingRequests, m.Holdings.CountIndexedIDs(owner, holdings.IndexPendingHolds), maxPendingRequestCount
 	}

@@ -28,6 +28,8 @@ type untilVersion3 struct {
 	OmitsVersionInPageTokens bool
 	// OmitsNameChecksum keeps clients from sending known_name_checksum, which the binary of format.Version3 refuses over HTTP.
 	OmitsNameChecksum bool
+	// OmitsTradeInvitations tells a trade's counterparty neither of its opening nor of its end.
+	OmitsTradeInvitations bool
 }
 
 var rulesOfVersion3 = untilVersion3{
@@ -44,4 +46,5 @@ var rulesOfVersion3 = untilVersion3{
 	OmitsOperatorReasonMarks:    true,
 	OmitsVersionInPageTokens:    true,
 	OmitsNameChecksum:           true,
+	OmitsTradeInvitations:       true,
 }

@@ -67,9 +67,10 @@ func decodeConfirmArguments(encoded message.Arguments) confirmArguments {
 // Set is the module.
 type Set struct {
 	module.Services
-	rows   records.Table[record]
-	offers records.Blobs
-	views  records.Table[offerView]
+	rows        records.Table[record]
+	offers      records.Blobs
+	views       records.Table[offerView]
+	invitations records.Table[Invitation]
 	// openedCounts has the number of open trades of each opener's account.
 	openedCounts flat.Map[uint64, int]
 	// acceptedViews has the key of each view whose offer is in escrow.
@@ -81,6 +82,7 @@ func NewSet(services module.Services) *Set {
 	s := &Set{Services: services, acceptedViews: map[offerKey]uint64{}}
 	s.rows.Register(&s.Records, recordTrade, records.Codec[record]{Append: s.appendTrade, Load: s.loadTrade})
 	s.views.Register(&s.Records, recordOfferView, records.Codec[offerView]{Append: s.appendView, Load: s.loadView})
+	s.invitations.Register(&s.Records, recordInvitation, records.Codec[Invitation]{Append: appendInvitation, Load: s.loadInvitation})
 	return s
 }
 
@@ -93,7 +95,7 @@ func (s *Set) ListHandlers() module.Handlers {
 			command.OperationConfirmTrade: {Reserve: s.reserveConfirm, Decide: s.decideConfirm, Settle: s.Holds.Settle},
 			command.OperationCancelTrade:  {Reserve: s.reserveChange, Decide: s.decideCancel, Settle: s.Holds.Settle},
 		},
-		Notices: map[message.Kind]func(*message.Notice) error{message.KindTradeOffer: s.applyOfferReport},
+		Notices: map[message.Kind]func(*message.Notice) error{message.KindTradeOffer: s.applyOfferReport, message.KindTradeInvitation: s.applyInvitation},
 		Timers:  map[uint8]func(uint64){apply.TimerTrade: func(id uint64) { s.closeTrade(s.rows.Find(id), StateExpired) }},
 	}
 }
@@ -120,6 +122,7 @@ func (s *Set) executeOpen(request *command.Command, opener *holdings.Player) com
 	value.sides[1].offer = s.storeAmounts(nil)
 	s.addAcceptedView(opener, created.Key, request.Debits)
 	s.indexTrade(created)
+	s.sendInvitation(created, StateOpen)
 	return command.NewObjectResult(created.Key)
 }
 
@@ -244,6 +247,7 @@ func (s *Set) closeTrade(target *row, state State) {
 func (s *Set) closeTradeFor(target *row, state State, confirmer topology.PlayerID) {
 	value := s.rows.Edit(target)
 	s.Records.ArchiveObject(target.Key, s.encodeReport(target, state))
+	s.sendInvitation(target, state)
 	// A party of a committed trade gets a credit even without amounts, for ForgetOffer and for its ledger.
 	hasOffer := [2]bool{len(s.readOffer(&value.sides[0])) > 0, len(s.readOffer(&value.sides[1])) > 0}
 	for index := range value.sides {

@@ -44,6 +44,7 @@ const (
 	sellOrder     = `create_order {side: ORDER_SIDE_SELL ` + orderFields + `limit_unit_price: 100 duration_ms: 3600000}`
 	mintUnique    = `mint {reason: "loot" amounts {asset: "sunblade" quantity: 1 attributes: "level=7"}}`
 	redeemReceipt = `redeem_receipt {receipt_id: "$receipt" reason: "store" amounts ` + oneGold + `}`
+	otherMail     = `player: "$other" send_mail {recipient: "$player" text: "For you" currency: "gold" price: 1 duration_ms: 3600000 attachments ` + oneGold + `}`
 	own           = `player: "$player" `
 	operatorCount = 200
 )
@@ -65,6 +66,9 @@ func listPlayerWrites() []benchmarkCase {
 		{name: "create_order/resting", text: own + strings.Replace(sellOrder, "100", "200", 1)},
 		{name: "create_order", setup: `player: "$other" ` + sellOrder, text: own + `create_order {side: ORDER_SIDE_BUY ` + orderFields + `limit_unit_price: 200}`},
 		{name: "cancel_order", setup: own + sellOrder, text: own + `cancel_order {order_id: $id}`},
+		{name: "send_mail", text: own + `send_mail {recipient: "$other" text: "For you" duration_ms: 3600000 attachments ` + oneGold + `}`},
+		{name: "accept_mail", setup: otherMail, text: own + `accept_mail {mail_id: $id}`},
+		{name: "return_mail", setup: otherMail, text: own + `return_mail {mail_id: $id}`},
 		{name: "redeem_receipt", text: own + redeemReceipt},
 		{name: "reverse_receipt", setup: own + redeemReceipt, text: own + `reverse_receipt {receipt_id: "$receipt" reason: "chargeback" shortfall_policy: SHORTFALL_POLICY_DEBT}`},
 		{name: "claim_deliveries", text: own + `claim_deliveries {}`},
@@ -115,6 +119,8 @@ func listReads() []benchmarkCase {
 		{name: "get_order", setup: own + sellOrder, isSetupShared: true, text: `get_order {order_id: $id}`},
 		{name: "list_player_orders", setup: own + sellOrder, text: `list_player_orders {player: "$player" page_size: 20}`, maxCount: 1000},
 		{name: "get_order_book", setup: own + sellOrder, isSetupShared: true, text: `get_order_book {asset: "copper_ore" currency: "gold"}`},
+		{name: "list_player_mail", setup: otherMail, text: `list_player_mail {player: "$player" page_size: 20}`, maxCount: 1000},
+		{name: "list_trade_invitations", setup: own + openTrade, text: `list_trade_invitations {player: "$other" page_size: 20}`, maxCount: 1000},
 		{name: "get_receipt", setup: own + redeemReceipt, text: `get_receipt {receipt_id: "$receipt"}`, maxCount: 1000},
 		{name: "list_player_listings", text: `list_player_listings {player: "$player" page_size: 20}`},
 		{name: "list_player_bids", text: `list_player_bids {player: "$player" page_size: 20}`},

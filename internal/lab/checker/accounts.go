@@ -146,8 +146,8 @@ func (c *checker) settleTransfers() {
 // compareAccounts compares every player of the final dump with its expected state.
 func (c *checker) compareAccounts() error {
 	for _, delivery := range c.final.InTransit {
-		if c.orders.find(delivery.ObjectID) != nil {
-			continue // The order's final state does not have it yet either.
+		if c.orders.find(delivery.ObjectID) != nil || c.mail.find(delivery.ObjectID) != nil {
+			continue // The final state of the order or mail does not have it yet either.
 		}
 		if delivery.IsTransfer {
 			c.addViolation(Delivery, "a transfer to player=%s has not arrived at the end of the run", c.formatPlayer(delivery.Player))

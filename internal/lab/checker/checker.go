@@ -54,6 +54,7 @@ type checker struct {
 	trades       table[uint64, trade]
 	orders       table[uint64, order]
 	receipts     table[string, receipt]
+	mail         table[uint64, mail]
 	items        table[uint64, item]
 	freezes      table[topology.PlayerID, []toggle]
 	// references has the players whose writes have had each external reference.
@@ -213,6 +214,8 @@ func (c *checker) loadInitialState() error {
 				c.addInitialTrade(result.Trade)
 			case *sunreachv1.ReadResponse_Order:
 				c.orders.update(result.Order.GetOrderId(), func(target *order) { target.initial = result.Order })
+			case *sunreachv1.ReadResponse_MailPage:
+				c.addInitialMail(result.MailPage.GetMail()[0])
 			}
 		}))
 }
@@ -244,6 +247,10 @@ func (c *checker) scanReads() error {
 			c.addOrderRead(read)
 		case *sunreachv1.ReadRequest_GetReceipt:
 			c.addReceiptRead(query.GetReceipt.GetReceiptId(), read)
+		case *sunreachv1.ReadRequest_ListPlayerMail:
+			c.checkMailPage(query.ListPlayerMail, read)
+		case *sunreachv1.ReadRequest_ListTradeInvitations:
+			c.checkInvitations(query.ListTradeInvitations, read)
 		case *sunreachv1.ReadRequest_GetOrderBook:
 			c.checkDepth(read.Response.GetOrderBook())
 		case *sunreachv1.ReadRequest_GetRequestStatus:
@@ -274,6 +281,8 @@ func (c *checker) settleObjects() error {
 			c.trades.update(result.Trade.GetTradeId(), func(target *trade) { target.final = result.Trade })
 		case *sunreachv1.ReadResponse_Order:
 			c.orders.update(result.Order.GetOrderId(), func(target *order) { target.final = result.Order })
+		case *sunreachv1.ReadResponse_MailPage:
+			c.addFinalMail(result.MailPage.GetMail()[0])
 		}
 	})
 	c.drops.visitAll(1, c.defineDropAuctions)
@@ -282,6 +291,7 @@ func (c *checker) settleObjects() error {
 	c.groupCounts.visitAll(1, c.checkGroupLimit)
 	c.trades.visitAll(c.workerCount, c.settleTrade)
 	c.settleOrders()
+	c.mail.visitAll(c.workerCount, c.settleMail)
 	c.receipts.visitAll(c.workerCount, c.settleReceipt)
 	c.settleTransfers()
 	return err

@@ -112,6 +112,10 @@ func recordObjects(writer *history.Writer, state *economy.State, archive kv.Read
 		}
 		writer.RecordObject(phase, &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Drop{Drop: drop}})
 	}
+	for open := range reader.Mail.All {
+		page := &sunreachv1.MailPage{Mail: []*sunreachv1.Mail{reader.BuildMail(&open)}}
+		writer.RecordObject(phase, &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_MailPage{MailPage: page}})
+	}
 	err := reader.VisitOrders(archive, func(order *sunreachv1.Order) {
 		writer.RecordObject(phase, &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Order{Order: order}})
 	})

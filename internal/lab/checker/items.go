@@ -46,6 +46,7 @@ func (c *checker) addItemWrite(decided operation) {
 	}
 	for _, offered := range [...][]*sunreachv1.Amount{
 		request.GetTransfer().GetAmounts(), request.GetOpenTrade().GetAmounts(), request.GetOfferTrade().GetAmounts(), {request.GetCreateListing().GetItem()},
+		request.GetSendMail().GetAttachments(),
 	} {
 		for _, debit := range offered {
 			if debit.GetSerial() != 0 {

@@ -77,6 +77,8 @@ func (c *checker) listOwnChanges(decided operation) (changes []amount) {
 		debits = request.ClawBack.GetAmounts()
 	case *sunreachv1.WriteRequest_Transfer:
 		debits = request.Transfer.GetAmounts()
+	case *sunreachv1.WriteRequest_SendMail:
+		debits = request.SendMail.GetAttachments()
 	case *sunreachv1.WriteRequest_OpenTrade:
 		debits = request.OpenTrade.GetAmounts()
 	case *sunreachv1.WriteRequest_CreateListing:
@@ -152,6 +154,8 @@ func (c *checker) applyToObjects(decided operation) {
 		c.addOrderWrite(decided)
 	case *sunreachv1.WriteRequest_RedeemReceipt, *sunreachv1.WriteRequest_ReverseReceipt:
 		c.addReceiptWrite(decided)
+	case *sunreachv1.WriteRequest_SendMail, *sunreachv1.WriteRequest_AcceptMail, *sunreachv1.WriteRequest_ReturnMail:
+		c.addMailWrite(decided)
 	case *sunreachv1.WriteRequest_UpdateCatalog:
 		c.addCatalogUpdate(decided, request.UpdateCatalog.GetCatalogToml(), request.UpdateCatalog.GetMergedSha256() != "")
 	case *sunreachv1.WriteRequest_FreezePlayer:

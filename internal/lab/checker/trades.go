@@ -52,6 +52,23 @@ func (c *checker) addTradeRead(read history.Read) {
 	}
 }
 
+// checkInvitations requires each invitation to be for a trade with its player, who has not cancelled it before.
+func (c *checker) checkInvitations(query *sunreachv1.ListTradeInvitationsRequest, read history.Read) {
+	player := c.parsePlayer(query.GetPlayer())
+	for _, shown := range read.Response.GetTradeInvitationPage().GetInvitations() {
+		c.trades.update(shown.GetTradeId(), func(target *trade) {
+			sides := target.initial.GetSides()
+			if len(sides) != 2 || c.parsePlayer(sides[0].Player) != c.parsePlayer(shown.Opener) || c.parsePlayer(sides[1].Player) != player {
+				c.addViolation(Rules, "player=%s has the invitation {%v}, which no open_trade explains", query.GetPlayer(), shown)
+			} else if slices.ContainsFunc(target.accepted, func(request operation) bool {
+				return request.player == player && request.Request.GetCancelTrade() != nil && c.isBefore(request.Call, read.Call)
+			}) {
+				c.addViolation(MonotonicReads, "a read invoked=%d shows the invitation {%v} after its player has cancelled the trade", read.Invoked, shown)
+			}
+		})
+	}
+}
+
 // getTradeOrder orders the requests of one entry: each offer, then the
 // confirmations of its version, and a cancellation last.
 func getTradeOrder(request operation) uint64 {

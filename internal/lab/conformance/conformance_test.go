@@ -28,6 +28,7 @@ var cases = []struct {
 	{"ItemUpdate", testItemUpdate},
 	{"Orders", testOrders},
 	{"Receipts", testReceipts},
+	{"Mail", testMail},
 	{"LargeInventory", testLargeInventory},
 	{"SessionToken", testSessionToken},
 	{"ForgedToken", testForgedToken},

@@ -1,10 +1,14 @@
 package conformance
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/clients/admin"
 )
 
 // testItemUpdate sends optional fields with their zero values, and a property that a double cannot hold.
@@ -62,4 +66,28 @@ func testReceipts(h *harness) {
 	}}).Shortfall, 50)
 	debts := expectResponse(h, command{method: "GetPlayer", request: &sunreachv1.GetPlayerRequest{Player: player}}, &sunreachv1.Player{}).Debts
 	expectEqual(h, "the player owes 50 gems", len(debts) == 1 && debts[0].Asset == "gems" && debts[0].Quantity == 50, true)
+}
+
+// testMail reads the sender's copy with a boolean parameter, and waits for the mail and an invitation to arrive.
+func testMail(h *harness) {
+	sender, recipient := h.createPlayer("europe", 100), h.createPlayer("europe", 100)
+	contents := &sunreachv1.SendMail{
+		Recipient: recipient, Attachments: []*sunreachv1.Amount{{Asset: "gold", Quantity: 5}}, Currency: "gold", Price: 2, Text: "Grüße\n\"<b>", DurationMs: 3_600_000,
+	}
+	id := h.expectCommit(&sunreachv1.WriteRequest{Player: sender, Operation: &sunreachv1.WriteRequest_SendMail{SendMail: contents}}).Id
+	h.expectCommit(&sunreachv1.WriteRequest{Player: sender, Operation: &sunreachv1.WriteRequest_OpenTrade{OpenTrade: &sunreachv1.OpenTrade{Counterparty: recipient, DurationMs: 3_600_000}}})
+	listMail := func(request *sunreachv1.ListPlayerMailRequest) []*sunreachv1.Mail {
+		return expectResponse(h, command{method: "ListPlayerMail", request: request}, &sunreachv1.MailPage{}).Mail
+	}
+	sent := listMail(&sunreachv1.ListPlayerMailRequest{Player: sender, Sent: true})
+	expectEqual(h, "the sender has exactly that mail", len(sent) == 1 && sent[0].MailId == id && proto.Equal(sent[0].Contents, contents), true)
+	listInvitations := command{method: "ListTradeInvitations", request: &sunreachv1.ListTradeInvitationsRequest{Player: recipient}}
+	expectEqual(h, "error of the wait", admin.PollUntil(h.Context(), func() error {
+		if len(listMail(&sunreachv1.ListPlayerMailRequest{Player: recipient})) == 0 || len(expectResponse(h, listInvitations, &sunreachv1.TradeInvitationPage{}).Invitations) == 0 {
+			return errors.New("the mail or the invitation has not arrived")
+		}
+		return nil
+	}), nil)
+	h.expectCommit(&sunreachv1.WriteRequest{Player: recipient, Operation: &sunreachv1.WriteRequest_AcceptMail{AcceptMail: &sunreachv1.AcceptMail{MailId: id}}})
+	expectEqual(h, "mail count after the acceptance", len(listMail(&sunreachv1.ListPlayerMailRequest{Player: recipient})), 0)
 }

@@ -21,7 +21,7 @@ var requestKinds = []requestKind{
 	{2, (*workload).issueTrade}, {12, (*workload).issueTradeStep},
 	{2, (*workload).issueLease}, {1, (*workload).issueFreeze}, {1, (*workload).issueSetting}, {2, (*workload).issueCompensation},
 	{8, (*workload).issueItemUpdate}, {25, (*workload).issueOrder}, {5, (*workload).issueOrderCancellation},
-	{8, (*workload).issueRedemption}, {4, (*workload).issueChargeback},
+	{8, (*workload).issueRedemption}, {4, (*workload).issueChargeback}, {12, (*workload).issueMail},
 }
 
 type knownListing struct {
@@ -70,10 +70,14 @@ func (w *workload) issueExchange(actor *player) {
 	w.issueWrite(actor, request, nil)
 }
 
+func (w *workload) drawUnknownPlayer() string {
+	return w.world.Regions.FormatPlayer(topology.PlayerID{Region: drawElement(w.random, w.machines).region, Account: unknownAccount})
+}
+
 func (w *workload) issueTransfer(actor *player) {
 	transfer := &sunreachv1.Transfer{Recipient: w.drawPlayer().id, Amounts: []*sunreachv1.Amount{w.drawAmount(actor)}}
 	if w.random.drawBool(0.05) {
-		transfer.Recipient = w.world.Regions.FormatPlayer(topology.PlayerID{Region: drawElement(w.random, w.machines).region, Account: unknownAccount})
+		transfer.Recipient = w.drawUnknownPlayer()
 	}
 	w.issueWrite(actor, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_Transfer{Transfer: transfer}}, nil)
 }
@@ -185,6 +189,8 @@ func (w *workload) issueTradeStep(actor *player) {
 	}
 	w.issueWrite(party, request, func(response *sunreachv1.WriteResponse) {
 		target.offerVersion = max(target.offerVersion, response.OfferVersion)
+		query := &sunreachv1.ListTradeInvitationsRequest{Player: target.parties[1].id}
+		w.startRead(nil, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListTradeInvitations{ListTradeInvitations: query}}, nil)
 	})
 }
 

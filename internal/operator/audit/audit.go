@@ -154,6 +154,7 @@ func (a *Auditor) Finish(layout topology.Layout, cut hlc.Timestamp) (_ *Report, 
 	report.checkChannels(summaries)
 	report.checkSerials(summaries)
 	report.checkOrders(summaries)
+	report.checkMail(summaries)
 	report.checkSupply(summaries)
 	return &report, nil
 }

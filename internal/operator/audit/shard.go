@@ -28,6 +28,7 @@ type ShardSummary struct {
 	Assets    map[catalog.AssetID]*assetSums
 	Items     []itemLocation
 	Orders    []orderEscrow
+	Mail      []mailRecord
 	Messages  []economy.Holding
 	Inbound   []inboundChannel
 	Outbound  []outboundChannel
@@ -221,6 +222,7 @@ func (s *replicaAudit) addFirstPart(part *economy.State) error {
 	s.addChannels(part.Inbox(), part.Outbox())
 	s.addOrders(part)
 	s.addPayments(part)
+	s.addMail(part)
 	if peer, isHalted := part.GetHaltCause(); isHalted {
 		s.addViolation("the shard has halted, because it has lost entries that shard=%s depends on", peer)
 	}

@@ -64,6 +64,10 @@ func (t *Translator) ValidateRead(request *sunreachv1.ReadRequest) (shard topolo
 		checkRange(t, "page_size", query.ListDropWinners.GetPageSize(), 0, MaxPageSize)
 	case *sunreachv1.ReadRequest_ListDrops:
 		checkRange(t, "page_size", query.ListDrops.GetPageSize(), 0, maxDropPageSize)
+	case *sunreachv1.ReadRequest_ListPlayerMail:
+		checkRange(t, "page_size", query.ListPlayerMail.GetPageSize(), 0, MaxPageSize)
+	case *sunreachv1.ReadRequest_ListTradeInvitations:
+		checkRange(t, "page_size", query.ListTradeInvitations.GetPageSize(), 0, MaxPageSize)
 	case *sunreachv1.ReadRequest_ListPlayerOrders:
 		checkRange(t, "page_size", query.ListPlayerOrders.GetPageSize(), 0, MaxPageSize)
 	case *sunreachv1.ReadRequest_ListPlayerBids:

@@ -41,7 +41,7 @@ func (t *Translator) TranslateWrite(request *sunreachv1.WriteRequest) (*command.
 	c.Reset()
 	t.text, t.failure, t.deferredFailure, t.scope, t.uniqueMintCount = t.text[:0], nil, nil, "", 0
 	if !t.translateInventoryOperation(request) && !t.translateMarketOperation(request) &&
-		!t.translateTradeOperation(request) && !t.translateOperatorOperation(request) && !t.translatePaymentOperation(request) {
+		!t.translateTradeOperation(request) && !t.translateOperatorOperation(request) && !t.translatePaymentOperation(request) && !t.translateMailOperation(request) {
 		t.failField("operation", " is required: set one field such as transfer, buy or create_listing")
 	}
 	t.scope = ""

@@ -30,6 +30,9 @@ func (r *Reader) encodeEscrow(owner *holdings.Player, cursor, next *playerCursor
 		entered := r.Drops.Find(id)
 		budget.addRow(r.encodeEscrowEntry(holdings.LocationDraw, id, command.Amount{Asset: entered.Currency, Quantity: entered.Price}))
 	})
+	next[cursorMail] = r.scanIndex(owner, holdings.IndexSentMail, cursor[cursorMail], &budget, func(id uint64) {
+		budget.addRow(r.encodeEscrowEntry(holdings.LocationMail, id, r.Mail.ReadMail(holdings.IndexSentMail, id).Attachments...))
+	})
 	next[cursorOrders] = r.scanIndex(owner, holdings.IndexOrders, cursor[cursorOrders], &budget, func(id uint64) {
 		order := r.Orders.Find(id)
 		budget.addRow(r.encodeEscrowEntry(holdings.LocationOrder, id, order.GetEscrow(order.GetRestingQuantity())))

@@ -31,6 +31,7 @@ const (
 	cursorOffers
 	cursorEntries
 	cursorOrders
+	cursorMail
 	cursorCount
 
 	// endKey follows the keys of every list.
@@ -108,14 +109,14 @@ func (r *Reader) fillPlayer(response *sunreachv1.Player, owner *holdings.Player,
 			}
 		}
 	}
-	next := playerCursor{endKey, endKey, endKey, endKey, endKey, endKey, endKey, endKey, endKey}
+	next := playerCursor{endKey, endKey, endKey, endKey, endKey, endKey, endKey, endKey, endKey, endKey}
 	next[cursorAvailable] = r.fillInventoryPage(response, owner, filter, cursor[cursorAvailable], pageSize, request.GetKnownNameChecksum())
 	budget := newPageBudget(min(pageSize, defaultPageSize))
 	response.Claimable = r.buildClaimable(owner, &cursor, &next, newPageBudget(pageSize))
 	if len(filter) == 0 {
 		response.PendingRequests, next[cursorPending] = r.buildPendingRequests(owner, cursor[cursorPending], budget)
 		if !request.GetIncludeListings() {
-			cursor[cursorListings], cursor[cursorOrders] = endKey, endKey // A busy seller has thousands, and most reads are of busy players.
+			cursor[cursorListings], cursor[cursorOrders], cursor[cursorMail] = endKey, endKey, endKey // A busy seller has thousands, and most reads are of busy players.
 		}
 		r.encodeEscrow(owner, &cursor, &next, budget)
 	}

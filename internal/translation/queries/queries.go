@@ -112,6 +112,10 @@ func (r *Reader) Query(request *sunreachv1.ReadRequest) (*sunreachv1.ReadRespons
 		return r.queryPlayerOrders(query.ListPlayerOrders), nil
 	case *sunreachv1.ReadRequest_GetReceipt:
 		return r.queryReceipt(query.GetReceipt.GetReceiptId()), nil
+	case *sunreachv1.ReadRequest_ListPlayerMail:
+		return r.queryPlayerMail(query.ListPlayerMail), nil
+	case *sunreachv1.ReadRequest_ListTradeInvitations:
+		return r.queryTradeInvitations(query.ListTradeInvitations), nil
 	case *sunreachv1.ReadRequest_GetOrderBook:
 		return r.queryOrderBook(query.GetOrderBook), nil
 	case *sunreachv1.ReadRequest_ListPlayerListings:

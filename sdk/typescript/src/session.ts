@@ -83,6 +83,8 @@ export class Session {
   readonly listPlayerOrders = this.#bind(economy.listPlayerOrders, "GET /v1/players/{player}/orders");
   readonly getOrderBook = this.#bind(economy.getOrderBook, "GET /v1/assets/{asset}/depth");
   readonly getReceipt = this.#bind(economy.getReceipt, "GET /v1/receipts/{receipt_id}");
+  readonly listPlayerMail = this.#bind(economy.listPlayerMail, "GET /v1/players/{player}/mail");
+  readonly listTradeInvitations = this.#bind(economy.listTradeInvitations, "GET /v1/players/{player}/invitations");
   readonly listAssets = this.#bind(economy.listAssets, "GET /v1/catalog");
   readonly getSwitches = this.#bind(economy.getSwitches, "GET /v1/switches");
   readonly listOperatorActions = this.#bind(economy.listOperatorActions, "GET /v1/operator-actions");

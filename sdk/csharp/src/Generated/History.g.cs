@@ -31,7 +31,7 @@ namespace Sunreach.V1
         /// <summary>The caller that made the write. It is empty for the effect of another player's write or of a timer. A player token gets "service" for any caller but "player".</summary>
         public string Service { get; set; } = "";
         public string Counterparty { get; set; } = "";
-        /// <summary>The listing, drop, trade or order.</summary>
+        /// <summary>The listing, drop, trade, order or mail.</summary>
         public ulong ReferenceId { get; set; }
         /// <summary>The id of the entry that this one compensates.</summary>
         public ulong CorrectedEntryId { get; set; }
@@ -275,11 +275,11 @@ namespace Sunreach.V1
     /// <summary>ItemLocation is where a unique item is.</summary>
     public sealed class ItemLocation : Message
     {
-        /// <summary>"available", "claimable", "listed", "trade", "in_transit", "destroyed", or "unknown" if the item may be in one of missing_regions.</summary>
+        /// <summary>"available", "claimable", "listed", "trade", "mail", "in_transit", "destroyed", or "unknown" if the item may be in one of missing_regions.</summary>
         public string State { get; set; } = "";
-        /// <summary>The holder, seller or offering player; the recipient of a transfer in transit; or the player who destroyed the item.</summary>
+        /// <summary>The holder, seller, offering player or sender of a mail; the recipient of a transfer in transit; or the player who destroyed the item.</summary>
         public string Player { get; set; } = "";
-        /// <summary>The listing or trade that has the item or is delivering it.</summary>
+        /// <summary>The listing, trade or mail that has the item or is delivering it.</summary>
         public ulong ReferenceId { get; set; }
         /// <summary>It has no attributes while the item is in transit or destroyed.</summary>
         public Amount? Item { get; set; }

@@ -35,6 +35,8 @@ namespace Sunreach
         internal static readonly Route ListPlayerOrders = new Route(HttpMethod.Get, "/v1/players/{player}/orders", "list_player_orders", takesToken: false);
         internal static readonly Route GetOrderBook = new Route(HttpMethod.Get, "/v1/assets/{asset}/depth", "get_order_book", takesToken: false);
         internal static readonly Route GetReceipt = new Route(HttpMethod.Get, "/v1/receipts/{receipt_id}", "get_receipt", takesToken: false);
+        internal static readonly Route ListPlayerMail = new Route(HttpMethod.Get, "/v1/players/{player}/mail", "list_player_mail", takesToken: false);
+        internal static readonly Route ListTradeInvitations = new Route(HttpMethod.Get, "/v1/players/{player}/invitations", "list_trade_invitations", takesToken: false);
         internal static readonly Route GetSwitches = new Route(HttpMethod.Get, "/v1/switches", "get_switches", takesToken: false);
         internal static readonly Route ListOperatorActions = new Route(HttpMethod.Get, "/v1/operator-actions", "list_operator_actions", takesToken: false);
         internal static readonly Route ListAssets = new Route(HttpMethod.Get, "/v1/catalog", null, takesToken: false);
@@ -108,6 +110,12 @@ namespace Sunreach
         /// <summary>GetReceipt returns who has redeemed a store's receipt, and whether it is reversed.</summary>
         public Task<Receipt> GetReceiptAsync(GetReceiptRequest request, TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
             ReadAsync(Route.GetReceipt, request, Codecs.Receipt, timeout, cancellationToken);
+        /// <summary>ListPlayerMail returns a player's mailbox, or the mail that the player has sent.</summary>
+        public Task<MailPage> ListPlayerMailAsync(ListPlayerMailRequest request, TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
+            ReadAsync(Route.ListPlayerMail, request, Codecs.MailPage, timeout, cancellationToken);
+        /// <summary>ListTradeInvitations returns the open trades that others have opened with a player.</summary>
+        public Task<TradeInvitationPage> ListTradeInvitationsAsync(ListTradeInvitationsRequest request, TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
+            ReadAsync(Route.ListTradeInvitations, request, Codecs.TradeInvitationPage, timeout, cancellationToken);
         /// <summary>GetSwitches returns the switches that are in force in each region.</summary>
         public Task<Switches> GetSwitchesAsync(GetSwitchesRequest request, TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
             ReadAsync(Route.GetSwitches, request, Codecs.Switches, timeout, cancellationToken);

@@ -25,7 +25,7 @@ namespace Sunreach.V1
         /// <summary>The most entries of each list to return. The default is 1000.</summary>
         public uint PageSize { get; set; }
         public string PageToken { get; set; } = "";
-        /// <summary>Also list the goods and deposit of each open listing, and what each open order holds, in escrow.</summary>
+        /// <summary>Also list the goods and deposit of each open listing, what each open order holds, and the attachments of sent mail, in escrow.</summary>
         public bool IncludeListings { get; set; }
         /// <summary>The name_checksum of the caller's copy of the catalog. If the player's shard knows that catalog, it returns currencies and stacks in packed_stacks instead of available. The client libraries set this themselves.</summary>
         public ulong KnownNameChecksum { get; set; }
@@ -81,7 +81,7 @@ namespace Sunreach.V1
         public byte[] PackedStacks { get; set; } = System.Array.Empty<byte>();
         /// <summary>What the player owes, by asset. Every credit of such an asset repays it first. Only the first page has them.</summary>
         public List<Amount> Debts { get; set; } = new List<Amount>();
-        /// <summary>The player's value in bids, trades and draws, and with include_listings in listings and orders. At most 100 entries on a page.</summary>
+        /// <summary>The player's value in bids, trades and draws, and with include_listings in listings, orders and sent mail. At most 100 entries on a page.</summary>
         public List<Escrow> Escrow { get; set; } = new List<Escrow>();
         /// <summary>Covers the changes of listings that this shows. Pass it to later searches. In a batch, the ReadResponse has it.</summary>
         public string ConsistencyToken { get; set; } = "";
@@ -132,9 +132,9 @@ namespace Sunreach.V1
     /// <summary>Escrow is value that has left a player's inventory and not yet changed its owner.</summary>
     public sealed class Escrow : Message
     {
-        /// <summary>"listed", "deposit", "bid", "trade", "draw", "order", or "in_transit" for a pending offer_trade.</summary>
+        /// <summary>"listed", "deposit", "bid", "trade", "draw", "order", "mail", or "in_transit" for a pending offer_trade.</summary>
         public string Location { get; set; } = "";
-        /// <summary>The listing, trade, drop or order.</summary>
+        /// <summary>The listing, trade, drop, order or mail.</summary>
         public ulong ObjectId { get; set; }
         public List<Amount> Amounts { get; set; } = new List<Amount>();
 

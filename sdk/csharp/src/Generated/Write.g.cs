@@ -102,6 +102,9 @@ namespace Sunreach.V1
         public CancelOrder? CancelOrder { get => _operation.FieldNumber == 24 ? (CancelOrder?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 24) _operation = (24, value); } }
         public RedeemReceipt? RedeemReceipt { get => _operation.FieldNumber == 25 ? (RedeemReceipt?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 25) _operation = (25, value); } }
         public ReverseReceipt? ReverseReceipt { get => _operation.FieldNumber == 26 ? (ReverseReceipt?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 26) _operation = (26, value); } }
+        public SendMail? SendMail { get => _operation.FieldNumber == 27 ? (SendMail?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 27) _operation = (27, value); } }
+        public AcceptMail? AcceptMail { get => _operation.FieldNumber == 28 ? (AcceptMail?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 28) _operation = (28, value); } }
+        public ReturnMail? ReturnMail { get => _operation.FieldNumber == 29 ? (ReturnMail?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 29) _operation = (29, value); } }
         public CreateDrop? CreateDrop { get => _operation.FieldNumber == 40 ? (CreateDrop?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 40) _operation = (40, value); } }
         public ControlDrop? ControlDrop { get => _operation.FieldNumber == 41 ? (ControlDrop?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 41) _operation = (41, value); } }
         public FreezePlayer? FreezePlayer { get => _operation.FieldNumber == 42 ? (FreezePlayer?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 42) _operation = (42, value); } }
@@ -149,6 +152,9 @@ namespace Sunreach.V1
             json.SetOptional("cancel_order", Codecs.CancelOrder, CancelOrder);
             json.SetOptional("redeem_receipt", Codecs.RedeemReceipt, RedeemReceipt);
             json.SetOptional("reverse_receipt", Codecs.ReverseReceipt, ReverseReceipt);
+            json.SetOptional("send_mail", Codecs.SendMail, SendMail);
+            json.SetOptional("accept_mail", Codecs.AcceptMail, AcceptMail);
+            json.SetOptional("return_mail", Codecs.ReturnMail, ReturnMail);
             json.SetOptional("create_drop", Codecs.CreateDrop, CreateDrop);
             json.SetOptional("control_drop", Codecs.ControlDrop, ControlDrop);
             json.SetOptional("freeze_player", Codecs.FreezePlayer, FreezePlayer);
@@ -196,6 +202,9 @@ namespace Sunreach.V1
                 case "cancel_order": CancelOrder = Codecs.CancelOrder.Decode(value); break;
                 case "redeem_receipt": RedeemReceipt = Codecs.RedeemReceipt.Decode(value); break;
                 case "reverse_receipt": ReverseReceipt = Codecs.ReverseReceipt.Decode(value); break;
+                case "send_mail": SendMail = Codecs.SendMail.Decode(value); break;
+                case "accept_mail": AcceptMail = Codecs.AcceptMail.Decode(value); break;
+                case "return_mail": ReturnMail = Codecs.ReturnMail.Decode(value); break;
                 case "create_drop": CreateDrop = Codecs.CreateDrop.Decode(value); break;
                 case "control_drop": ControlDrop = Codecs.ControlDrop.Decode(value); break;
                 case "freeze_player": FreezePlayer = Codecs.FreezePlayer.Decode(value); break;
@@ -220,7 +229,7 @@ namespace Sunreach.V1
         public long Timestamp { get; set; }
         /// <summary>Zero, unless another region's clocks are fast. Subtract it from timestamp before comparing that with a deadline, such as closes_at.</summary>
         public long TimestampLead { get; set; }
-        /// <summary>The listing, drop, trade or order that the write created, or the order that it cancelled.</summary>
+        /// <summary>The listing, drop, trade, order or mail that the write created, or the order that it cancelled.</summary>
         public ulong Id { get; set; }
         /// <summary>The unique item that was bought, or the first of the consecutive serials that were minted.</summary>
         public ulong Serial { get; set; }
@@ -918,6 +927,91 @@ namespace Sunreach.V1
         }
     }
 
+    /// <summary>SendMail, from cluster version 4, sends text and attachments to a player in any region. They wait in the recipient's mailbox until they are accepted, are returned or expire. Mail to an unreachable region is queued.</summary>
+    public sealed class SendMail : Message
+    {
+        public string Recipient { get; set; } = "";
+        /// <summary>At most 16.</summary>
+        public List<Amount> Attachments { get; set; } = new List<Amount>();
+        /// <summary>Cash on delivery: what the recipient pays for the attachments. Set both fields or neither.</summary>
+        public string Currency { get; set; } = "";
+        public long Price { get; set; }
+        /// <summary>Game-defined, such as a subject and a body. At most 2,048 bytes.</summary>
+        public string Text { get; set; } = "";
+        /// <summary>The time from the mail's arrival until it expires.</summary>
+        public ulong DurationMs { get; set; }
+
+        /// <summary>Parses the JSON that ToString returns.</summary>
+        public static SendMail Parse(string json) => Codecs.SendMail.Decode(JsonParser.ParseObject(json));
+
+        internal override void WriteFields(JsonObject json)
+        {
+            json.Set("recipient", Codecs.String, Recipient);
+            json.SetList("attachments", Codecs.Amount, Attachments);
+            json.Set("currency", Codecs.String, Currency);
+            json.Set("price", Codecs.Int64, Price);
+            json.Set("text", Codecs.String, Text);
+            json.Set("duration_ms", Codecs.UInt64, DurationMs);
+        }
+
+        internal override void ReadField(string name, object value)
+        {
+            switch (name)
+            {
+                case "recipient": Recipient = Codecs.String.Decode(value); break;
+                case "attachments": Attachments = Codecs.Amount.DecodeList(value); break;
+                case "currency": Currency = Codecs.String.Decode(value); break;
+                case "price": Price = Codecs.Int64.Decode(value); break;
+                case "text": Text = Codecs.String.Decode(value); break;
+                case "duration_ms": DurationMs = Codecs.UInt64.Decode(value); break;
+            }
+        }
+    }
+
+    /// <summary>AcceptMail pays the price of a mail in the player's mailbox, takes its attachments and removes it.</summary>
+    public sealed class AcceptMail : Message
+    {
+        public ulong MailId { get; set; }
+
+        /// <summary>Parses the JSON that ToString returns.</summary>
+        public static AcceptMail Parse(string json) => Codecs.AcceptMail.Decode(JsonParser.ParseObject(json));
+
+        internal override void WriteFields(JsonObject json)
+        {
+            json.Set("mail_id", Codecs.UInt64, MailId);
+        }
+
+        internal override void ReadField(string name, object value)
+        {
+            switch (name)
+            {
+                case "mail_id": MailId = Codecs.UInt64.Decode(value); break;
+            }
+        }
+    }
+
+    /// <summary>ReturnMail sends a mail in the player's mailbox back to its sender.</summary>
+    public sealed class ReturnMail : Message
+    {
+        public ulong MailId { get; set; }
+
+        /// <summary>Parses the JSON that ToString returns.</summary>
+        public static ReturnMail Parse(string json) => Codecs.ReturnMail.Decode(JsonParser.ParseObject(json));
+
+        internal override void WriteFields(JsonObject json)
+        {
+            json.Set("mail_id", Codecs.UInt64, MailId);
+        }
+
+        internal override void ReadField(string name, object value)
+        {
+            switch (name)
+            {
+                case "mail_id": MailId = Codecs.UInt64.Decode(value); break;
+            }
+        }
+    }
+
     /// <summary>RedeemReceipt, from cluster version 4, mints what a store has sold. One receipt_id is redeemed at most once in the world, by whichever player and under whichever key. The player must exist.</summary>
     public sealed class RedeemReceipt : Message
     {
@@ -1346,6 +1440,9 @@ namespace Sunreach
         internal static readonly Codec<CancelTrade> CancelTrade = CreateMessageCodec(() => new CancelTrade());
         internal static readonly Codec<CreateOrder> CreateOrder = CreateMessageCodec(() => new CreateOrder());
         internal static readonly Codec<CancelOrder> CancelOrder = CreateMessageCodec(() => new CancelOrder());
+        internal static readonly Codec<SendMail> SendMail = CreateMessageCodec(() => new SendMail());
+        internal static readonly Codec<AcceptMail> AcceptMail = CreateMessageCodec(() => new AcceptMail());
+        internal static readonly Codec<ReturnMail> ReturnMail = CreateMessageCodec(() => new ReturnMail());
         internal static readonly Codec<RedeemReceipt> RedeemReceipt = CreateMessageCodec(() => new RedeemReceipt());
         internal static readonly Codec<ReverseReceipt> ReverseReceipt = CreateMessageCodec(() => new ReverseReceipt());
         internal static readonly Codec<ClawBack> ClawBack = CreateMessageCodec(() => new ClawBack());

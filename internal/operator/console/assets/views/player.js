@@ -52,7 +52,7 @@ function renderEntries(entries, assets, isPlayerShown) {
     isPlayerShown && { title: "Player", render: (entry) => renderPlayerLink(entry.player) },
     { title: "Cause", render: renderCause },
     { title: "Asset", render: renderAsset },
-    { title: "Change", isNumeric: true, render: (entry) => !entry.item && renderChange(entry) },
+    { title: "Change", isNumeric: true, render: (entry) => entry.asset && !entry.item && renderChange(entry) },
     {
       title: "Balance",
       isNumeric: true,

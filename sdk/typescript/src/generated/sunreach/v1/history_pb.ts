@@ -109,7 +109,7 @@ export type LedgerEntry = Message<"sunreach.v1.LedgerEntry"> & {
   counterparty: string;
 
   /**
-   * The listing, drop, trade or order.
+   * The listing, drop, trade, order or mail.
    *
    * @generated from field: uint64 reference_id = 14;
    */
@@ -375,7 +375,7 @@ export const ItemHistorySchema: GenMessage<ItemHistory> = /*@__PURE__*/
  */
 export type ItemLocation = Message<"sunreach.v1.ItemLocation"> & {
   /**
-   * "available", "claimable", "listed", "trade", "in_transit", "destroyed", or
+   * "available", "claimable", "listed", "trade", "mail", "in_transit", "destroyed", or
    * "unknown" if the item may be in one of missing_regions.
    *
    * @generated from field: string state = 1;
@@ -383,7 +383,7 @@ export type ItemLocation = Message<"sunreach.v1.ItemLocation"> & {
   state: string;
 
   /**
-   * The holder, seller or offering player; the recipient of a transfer in
+   * The holder, seller, offering player or sender of a mail; the recipient of a transfer in
    * transit; or the player who destroyed the item.
    *
    * @generated from field: string player = 2;
@@ -391,7 +391,7 @@ export type ItemLocation = Message<"sunreach.v1.ItemLocation"> & {
   player: string;
 
   /**
-   * The listing or trade that has the item or is delivering it.
+   * The listing, trade or mail that has the item or is delivering it.
    *
    * @generated from field: uint64 reference_id = 3;
    */

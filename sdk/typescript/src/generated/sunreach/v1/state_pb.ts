@@ -47,7 +47,7 @@ export type GetPlayerRequest = Message<"sunreach.v1.GetPlayerRequest"> & {
   pageToken: string;
 
   /**
-   * Also list the goods and deposit of each open listing, and what each open order holds, in escrow.
+   * Also list the goods and deposit of each open listing, what each open order holds, and the attachments of sent mail, in escrow.
    *
    * @generated from field: bool include_listings = 100;
    */
@@ -156,7 +156,7 @@ export type Player = Message<"sunreach.v1.Player"> & {
   debts: Amount[];
 
   /**
-   * The player's value in bids, trades and draws, and with include_listings in listings and orders. At most 100 entries on a page.
+   * The player's value in bids, trades and draws, and with include_listings in listings, orders and sent mail. At most 100 entries on a page.
    *
    * @generated from field: repeated sunreach.v1.Escrow escrow = 100;
    */
@@ -184,14 +184,14 @@ export const PlayerSchema: GenMessage<Player> = /*@__PURE__*/
  */
 export type Escrow = Message<"sunreach.v1.Escrow"> & {
   /**
-   * "listed", "deposit", "bid", "trade", "draw", "order", or "in_transit" for a pending offer_trade.
+   * "listed", "deposit", "bid", "trade", "draw", "order", "mail", or "in_transit" for a pending offer_trade.
    *
    * @generated from field: string location = 1;
    */
   location: string;
 
   /**
-   * The listing, trade, drop or order.
+   * The listing, trade, drop, order or mail.
    *
    * @generated from field: uint64 object_id = 2;
    */

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file sunreach/v1/write.proto.
  */
 export const file_sunreach_v1_write: GenFile = /*@__PURE__*/
-  fileDesc("ChdzdW5yZWFjaC92MS93cml0ZS5wcm90bxILc3VucmVhY2gudjEimQ4KDFdyaXRlUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSFwoPaWRlbXBvdGVuY3lfa2V5GAIgASgJEh0KEGV4cGVjdGVkX3ZlcnNpb24YAyABKARIAYgBARITCgtsZWFzZV9lcG9jaBgEIAEoBBIUCgd3YWl0X21zGAUgASgNSAKIAQESEgoJbm90X2FmdGVyGJADIAEoAxIYCg9jb250cm9sX3ZlcnNpb24YkQMgASgDEg0KBGJ1bGsYkgMgASgIEhsKEmV4dGVybmFsX3JlZmVyZW5jZRiTAyABKAkSKQoIdHJhbnNmZXIYBiABKAsyFS5zdW5yZWFjaC52MS5UcmFuc2ZlckgAEikKCGV4Y2hhbmdlGAcgASgLMhUuc3VucmVhY2gudjEuRXhjaGFuZ2VIABIhCgRtaW50GAggASgLMhEuc3VucmVhY2gudjEuTWludEgAEiEKBHNpbmsYCSABKAsyES5zdW5yZWFjaC52MS5TaW5rSAASNAoOY3JlYXRlX2xpc3RpbmcYCiABKAsyGi5zdW5yZWFjaC52MS5DcmVhdGVMaXN0aW5nSAASNAoOY2FuY2VsX2xpc3RpbmcYCyABKAsyGi5zdW5yZWFjaC52MS5DYW5jZWxMaXN0aW5nSAASHwoDYnV5GAwgASgLMhAuc3VucmVhY2gudjEuQnV5SAASHwoDYmlkGA0gASgLMhAuc3VucmVhY2gudjEuQmlkSAASKAoIYnV5X2Ryb3AYDiABKAsyFC5zdW5yZWFjaC52MS5CdXlEcm9wSAASMgoNY3JlYXRlX3BsYXllchgPIAEoCzIZLnN1bnJlYWNoLnYxLkNyZWF0ZVBsYXllckgAEjgKEGNsYWltX2RlbGl2ZXJpZXMYECABKAsyHC5zdW5yZWFjaC52MS5DbGFpbURlbGl2ZXJpZXNIABIyCg1hY3F1aXJlX2xlYXNlGBEgASgLMhkuc3VucmVhY2gudjEuQWNxdWlyZUxlYXNlSAASLAoKb3Blbl90cmFkZRgSIAEoCzIWLnN1bnJlYWNoLnYxLk9wZW5UcmFkZUgAEi4KC29mZmVyX3RyYWRlGBMgASgLMhcuc3VucmVhY2gudjEuT2ZmZXJUcmFkZUgAEjIKDWNvbmZpcm1fdHJhZGUYFCABKAsyGS5zdW5yZWFjaC52MS5Db25maXJtVHJhZGVIABIwCgxjYW5jZWxfdHJhZGUYFSABKAsyGC5zdW5yZWFjaC52MS5DYW5jZWxUcmFkZUgAEi4KC2FiYW5kb25fa2V5GBYgASgLMhcuc3VucmVhY2gudjEuQWJhbmRvbktleUgAEjwKEmRpc2NhcmRfZGVsaXZlcmllcxhkIAEoCzIeLnN1bnJlYWNoLnYxLkRpc2NhcmREZWxpdmVyaWVzSAASLQoKZW50ZXJfZHJhdxisAiABKAsyFi5zdW5yZWFjaC52MS5FbnRlckRyYXdIABIwCgxjcmVhdGVfb3JkZXIYFyABKAsyGC5zdW5yZWFjaC52MS5DcmVhdGVPcmRlckgAEjAKDGNhbmNlbF9vcmRlchgYIAEoCzIYLnN1bnJlYWNoLnYxLkNhbmNlbE9yZGVySAASNAoOcmVkZWVtX3JlY2VpcHQYGSABKAsyGi5zdW5yZWFjaC52MS5SZWRlZW1SZWNlaXB0SAASNgoPcmV2ZXJzZV9yZWNlaXB0GBogASgLMhsuc3VucmVhY2gudjEuUmV2ZXJzZVJlY2VpcHRIABIuCgtjcmVhdGVfZHJvcBgoIAEoCzIXLnN1bnJlYWNoLnYxLkNyZWF0ZURyb3BIABIwCgxjb250cm9sX2Ryb3AYKSABKAsyGC5zdW5yZWFjaC52MS5Db250cm9sRHJvcEgAEjIKDWZyZWV6ZV9wbGF5ZXIYKiABKAsyGS5zdW5yZWFjaC52MS5GcmVlemVQbGF5ZXJIABI0Cg5yZW1vdmVfbGlzdGluZxgrIAEoCzIaLnN1bnJlYWNoLnYxLlJlbW92ZUxpc3RpbmdIABIsCgpzZXRfc3dpdGNoGCwgASgLMhYuc3VucmVhY2gudjEuU2V0U3dpdGNoSAASLQoKY29tcGVuc2F0ZRgtIAEoCzIXLnN1bnJlYWNoLnYxLkNvbXBlbnNhdGVIABI0Cg51cGRhdGVfY2F0YWxvZxguIAEoCzIaLnN1bnJlYWNoLnYxLlVwZGF0ZUNhdGFsb2dIABI6ChFyZXZlcnNlX2Ryb3Bfc2FsZRitAiABKAsyHC5zdW5yZWFjaC52MS5SZXZlcnNlRHJvcFNhbGVIABIqCgljbGF3X2JhY2sYLyABKAsyFS5zdW5yZWFjaC52MS5DbGF3QmFja0gAQgsKCW9wZXJhdGlvbkITChFfZXhwZWN0ZWRfdmVyc2lvbkIKCghfd2FpdF9tcyKIBAoNV3JpdGVSZXNwb25zZRIlCgdvdXRjb21lGAEgASgOMhQuc3VucmVhY2gudjEuT3V0Y29tZRIhCgVlcnJvchgCIAEoCzISLnN1bnJlYWNoLnYxLkVycm9yEg8KB3ZlcnNpb24YAyABKAQSEQoJdGltZXN0YW1wGAQgASgDEhYKDnRpbWVzdGFtcF9sZWFkGEYgASgDEgoKAmlkGAUgASgEEg4KBnNlcmlhbBgGIAEoBBINCgVwcmljZRgHIAEoAxITCgtsZWFzZV9lcG9jaBgIIAEoBBIZChFjb25zaXN0ZW5jeV90b2tlbhgJIAEoCRIVCg1vZmZlcl92ZXJzaW9uGAogASgEEg8KB2RlcG9zaXQYCyABKAMSGAoQcmVqZWN0ZWRfYnlfZmFjdBgMIAEoCBIcChN1bmNvbmZpcm1lZF9yZWdpb25zGMgBIAMoCRIeChVjb25maXJtYXRpb25fZGVhZGxpbmUYyQEgASgDEhcKDmRyb3BfYW5ub3VuY2VkGKwCIAEoCBIWCg1zdXBlcnNlZGVkX2J5GMoBIAEoAxIUCgxpdGVtX3ZlcnNpb24YDSABKAQSFwoPZmlsbGVkX3F1YW50aXR5GA4gASgDEg8KB3Jlc3RpbmcYDyABKAgSEQoJc2hvcnRmYWxsGBAgASgDEhIKCnVucmVkZWVtZWQYESABKAgiKwoKQWJhbmRvbktleRIdChVpbmNsdWRlX3BsYXllcl93cml0ZXMYASABKAgiDgoMQ3JlYXRlUGxheWVyIjwKBE1pbnQSJAoHYW1vdW50cxgBIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIOCgZyZWFzb24YAiABKAkiPAoEU2luaxIkCgdhbW91bnRzGAEgAygLMhMuc3VucmVhY2gudjEuQW1vdW50Eg4KBnJlYXNvbhgCIAEoCSKJAQoIRXhjaGFuZ2USIQoEc2luaxgBIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIhCgRtaW50GAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50Eg4KBnJlYXNvbhgDIAEoCRInCgZ1cGRhdGUYBCADKAsyFy5zdW5yZWFjaC52MS5JdGVtVXBkYXRlIrQCCgpJdGVtVXBkYXRlEg4KBnNlcmlhbBgBIAEoBBIiChVleHBlY3RlZF9pdGVtX3ZlcnNpb24YAiABKARIAIgBARIXCgphdHRyaWJ1dGVzGAMgASgJSAGIAQESOwoKcHJvcGVydGllcxgEIAMoCzInLnN1bnJlYWNoLnYxLkl0ZW1VcGRhdGUuUHJvcGVydGllc0VudHJ5EhoKEnJlbW92ZWRfcHJvcGVydGllcxgFIAMoCRIWCglzb3VsYm91bmQYBiABKAhIAogBARoxCg9Qcm9wZXJ0aWVzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgDOgI4AUIYChZfZXhwZWN0ZWRfaXRlbV92ZXJzaW9uQg0KC19hdHRyaWJ1dGVzQgwKCl9zb3VsYm91bmQiQwoIVHJhbnNmZXISEQoJcmVjaXBpZW50GAEgASgJEiQKB2Ftb3VudHMYAiADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQimQEKDUNyZWF0ZUxpc3RpbmcSIQoEaXRlbRgBIAEoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIQCghjdXJyZW5jeRgCIAEoCRISCgp1bml0X3ByaWNlGAMgASgDEioKB2F1Y3Rpb24YBCABKAsyGS5zdW5yZWFjaC52MS5BdWN0aW9uVGVybXMSEwoLZHVyYXRpb25fbXMYBSABKAQimAEKDEF1Y3Rpb25UZXJtcxIUCgxzdGFydGluZ19iaWQYASABKAMSFQoNbWluX2luY3JlbWVudBgCIAEoAxIUCgxidXlvdXRfcHJpY2UYAyABKAMSFQoNcmVzZXJ2ZV9wcmljZRgEIAEoAxIUCgxleHRlbnNpb25fbXMYBSABKAQSGAoQbWF4X2V4dGVuc2lvbl9tcxgGIAEoBCIjCg1DYW5jZWxMaXN0aW5nEhIKCmxpc3RpbmdfaWQYASABKAQiVQoDQnV5EhIKCmxpc3RpbmdfaWQYASABKAQSEAoIcXVhbnRpdHkYAiABKAMSEAoIY3VycmVuY3kYAyABKAkSFgoObWF4X3VuaXRfcHJpY2UYBCABKAMiOwoDQmlkEhIKCmxpc3RpbmdfaWQYASABKAQSEAoIY3VycmVuY3kYAiABKAkSDgoGYW1vdW50GAMgASgDIhoKB0J1eURyb3ASDwoHZHJvcF9pZBgBIAEoBCIcCglFbnRlckRyYXcSDwoHZHJvcF9pZBgBIAEoBCI3Cg9DbGFpbURlbGl2ZXJpZXMSJAoHYW1vdW50cxhkIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudCI5ChFEaXNjYXJkRGVsaXZlcmllcxIkCgdhbW91bnRzGAEgAygLMhMuc3VucmVhY2gudjEuQW1vdW50Ig4KDEFjcXVpcmVMZWFzZSJcCglPcGVuVHJhZGUSFAoMY291bnRlcnBhcnR5GAEgASgJEiQKB2Ftb3VudHMYAiADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSEwoLZHVyYXRpb25fbXMYAyABKAQiRAoKT2ZmZXJUcmFkZRIQCgh0cmFkZV9pZBgBIAEoBBIkCgdhbW91bnRzGAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50IjcKDENvbmZpcm1UcmFkZRIQCgh0cmFkZV9pZBgBIAEoBBIVCg1vZmZlcl92ZXJzaW9uGAIgASgEIh8KC0NhbmNlbFRyYWRlEhAKCHRyYWRlX2lkGAEgASgEIqoBCgtDcmVhdGVPcmRlchIkCgRzaWRlGAEgASgOMhYuc3VucmVhY2gudjEuT3JkZXJTaWRlEg0KBWFzc2V0GAIgASgJEhAKCHF1YW50aXR5GAMgASgDEhAKCGN1cnJlbmN5GAQgASgJEhgKEGxpbWl0X3VuaXRfcHJpY2UYBSABKAMSEwoLZHVyYXRpb25fbXMYBiABKAQSEwoLYWxsX29yX25vbmUYByABKAgiHwoLQ2FuY2VsT3JkZXISEAoIb3JkZXJfaWQYASABKAQiWQoNUmVkZWVtUmVjZWlwdBISCgpyZWNlaXB0X2lkGAEgASgJEiQKB2Ftb3VudHMYAiADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSDgoGcmVhc29uGAMgASgJImwKDlJldmVyc2VSZWNlaXB0EhIKCnJlY2VpcHRfaWQYASABKAkSNgoQc2hvcnRmYWxsX3BvbGljeRgCIAEoDjIcLnN1bnJlYWNoLnYxLlNob3J0ZmFsbFBvbGljeRIOCgZyZWFzb24YAyABKAkieAoIQ2xhd0JhY2sSJAoHYW1vdW50cxgBIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBI2ChBzaG9ydGZhbGxfcG9saWN5GAIgASgOMhwuc3VucmVhY2gudjEuU2hvcnRmYWxsUG9saWN5Eg4KBnJlYXNvbhgDIAEoCSLEAwoKQ3JlYXRlRHJvcBIMCgRpdGVtGAEgASgJEhAKCGN1cnJlbmN5GAIgASgJEg0KBXByaWNlGAMgASgDEhMKC3N0b2NrX2NvdW50GAQgASgNEhQKDHBsYXllcl9saW1pdBgFIAEoDRIQCghvcGVuc19hdBgGIAEoAxIxCg5yZWdpb25fd2VpZ2h0cxgHIAMoCzIZLnN1bnJlYWNoLnYxLlJlZ2lvbldlaWdodBIaChJidWNrZXRzX3Blcl9yZWdpb24YCCABKA0SFQoNYXVjdGlvbl9jb3VudBgJIAEoDRIqCgdhdWN0aW9uGAogASgLMhkuc3VucmVhY2gudjEuQXVjdGlvblRlcm1zEhsKE2F1Y3Rpb25fZHVyYXRpb25fbXMYCyABKAQSFQoMYW5ub3VuY2VzX2F0GKwCIAEoAxIkCgRtb2RlGK0CIAEoDjIVLnN1bnJlYWNoLnYxLkRyb3BNb2RlEhoKEWVudHJ5X2R1cmF0aW9uX21zGK4CIAEoBBIaChFlbGlnaWJpbGl0eV9hc3NldBivAiABKAkSEAoHcmVnaW9ucxiwAiADKAkSFAoLbGltaXRfZ3JvdXAYsQIgASgJIjIKD1JldmVyc2VEcm9wU2FsZRIPCgdkcm9wX2lkGAEgASgEEg4KBnNlcmlhbBgCIAEoBCIuCgxSZWdpb25XZWlnaHQSDgoGcmVnaW9uGAEgASgJEg4KBndlaWdodBgCIAEoDSJZCgtDb250cm9sRHJvcBIPCgdkcm9wX2lkGAEgASgEEicKBmFjdGlvbhgCIAEoDjIXLnN1bnJlYWNoLnYxLkRyb3BBY3Rpb24SEAoIb3BlbnNfYXQYAyABKAMiHgoMRnJlZXplUGxheWVyEg4KBmZyb3plbhgBIAEoCCIjCg1SZW1vdmVMaXN0aW5nEhIKCmxpc3RpbmdfaWQYASABKAQiUwoJU2V0U3dpdGNoEiUKB2ZlYXR1cmUYASABKA4yFC5zdW5yZWFjaC52MS5GZWF0dXJlEg4KBnJlYXNvbhgCIAEoCRIPCgdlbmFibGVkGAMgASgIIssBCgpDb21wZW5zYXRlEhoKEmNvcnJlY3RlZF9lbnRyeV9pZBgBIAEoBBIhCgRzaW5rGAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EiEKBG1pbnQYAyADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSDgoGcmVhc29uGAQgASgJEhMKCmFkZGl0aW9uYWwYyAEgASgIEjYKEHNob3J0ZmFsbF9wb2xpY3kYBSABKA4yHC5zdW5yZWFjaC52MS5TaG9ydGZhbGxQb2xpY3kiVQoNVXBkYXRlQ2F0YWxvZxIUCgxjYXRhbG9nX3RvbWwYASABKAkSFwoPY29uZmlybV9wcnVuaW5nGAIgASgIEhUKDW1lcmdlZF9zaGEyNTYYAyABKAkqUAoJT3JkZXJTaWRlEhoKFk9SREVSX1NJREVfVU5TUEVDSUZJRUQQABISCg5PUkRFUl9TSURFX0JVWRABEhMKD09SREVSX1NJREVfU0VMTBACKmwKD1Nob3J0ZmFsbFBvbGljeRIgChxTSE9SVEZBTExfUE9MSUNZX1VOU1BFQ0lGSUVEEAASHAoYU0hPUlRGQUxMX1BPTElDWV9QQVJUSUFMEAESGQoVU0hPUlRGQUxMX1BPTElDWV9ERUJUEAIqUwoIRHJvcE1vZGUSGQoVRFJPUF9NT0RFX1VOU1BFQ0lGSUVEEAASGAoURFJPUF9NT0RFX0ZJUlNUX0NPTUUQARISCg5EUk9QX01PREVfRFJBVxACKqMBCgpEcm9wQWN0aW9uEhsKF0RST1BfQUNUSU9OX1VOU1BFQ0lGSUVEEAASFQoRRFJPUF9BQ1RJT05fUEFVU0UQARIWChJEUk9QX0FDVElPTl9SRVNVTUUQAhIaChZEUk9QX0FDVElPTl9SRVNDSEVEVUxFEAMSFQoRRFJPUF9BQ1RJT05fQ0xPU0UQBBIWChJEUk9QX0FDVElPTl9DQU5DRUwQBSpnCgdGZWF0dXJlEhcKE0ZFQVRVUkVfVU5TUEVDSUZJRUQQABITCg9GRUFUVVJFX1RSQURJTkcQARIVChFGRUFUVVJFX1RSQU5TRkVSUxACEhcKE0ZFQVRVUkVfTUlOVF9SRUFTT04QA0I4WjZnaXRodWIuY29tL3N1bHZhbmUvc3VucmVhY2gvYXBpL3N1bnJlYWNoL3YxO3N1bnJlYWNodjFiBnByb3RvMw", [file_sunreach_v1_common]);
+  fileDesc("ChdzdW5yZWFjaC92MS93cml0ZS5wcm90bxILc3VucmVhY2gudjEipQ8KDFdyaXRlUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSFwoPaWRlbXBvdGVuY3lfa2V5GAIgASgJEh0KEGV4cGVjdGVkX3ZlcnNpb24YAyABKARIAYgBARITCgtsZWFzZV9lcG9jaBgEIAEoBBIUCgd3YWl0X21zGAUgASgNSAKIAQESEgoJbm90X2FmdGVyGJADIAEoAxIYCg9jb250cm9sX3ZlcnNpb24YkQMgASgDEg0KBGJ1bGsYkgMgASgIEhsKEmV4dGVybmFsX3JlZmVyZW5jZRiTAyABKAkSKQoIdHJhbnNmZXIYBiABKAsyFS5zdW5yZWFjaC52MS5UcmFuc2ZlckgAEikKCGV4Y2hhbmdlGAcgASgLMhUuc3VucmVhY2gudjEuRXhjaGFuZ2VIABIhCgRtaW50GAggASgLMhEuc3VucmVhY2gudjEuTWludEgAEiEKBHNpbmsYCSABKAsyES5zdW5yZWFjaC52MS5TaW5rSAASNAoOY3JlYXRlX2xpc3RpbmcYCiABKAsyGi5zdW5yZWFjaC52MS5DcmVhdGVMaXN0aW5nSAASNAoOY2FuY2VsX2xpc3RpbmcYCyABKAsyGi5zdW5yZWFjaC52MS5DYW5jZWxMaXN0aW5nSAASHwoDYnV5GAwgASgLMhAuc3VucmVhY2gudjEuQnV5SAASHwoDYmlkGA0gASgLMhAuc3VucmVhY2gudjEuQmlkSAASKAoIYnV5X2Ryb3AYDiABKAsyFC5zdW5yZWFjaC52MS5CdXlEcm9wSAASMgoNY3JlYXRlX3BsYXllchgPIAEoCzIZLnN1bnJlYWNoLnYxLkNyZWF0ZVBsYXllckgAEjgKEGNsYWltX2RlbGl2ZXJpZXMYECABKAsyHC5zdW5yZWFjaC52MS5DbGFpbURlbGl2ZXJpZXNIABIyCg1hY3F1aXJlX2xlYXNlGBEgASgLMhkuc3VucmVhY2gudjEuQWNxdWlyZUxlYXNlSAASLAoKb3Blbl90cmFkZRgSIAEoCzIWLnN1bnJlYWNoLnYxLk9wZW5UcmFkZUgAEi4KC29mZmVyX3RyYWRlGBMgASgLMhcuc3VucmVhY2gudjEuT2ZmZXJUcmFkZUgAEjIKDWNvbmZpcm1fdHJhZGUYFCABKAsyGS5zdW5yZWFjaC52MS5Db25maXJtVHJhZGVIABIwCgxjYW5jZWxfdHJhZGUYFSABKAsyGC5zdW5yZWFjaC52MS5DYW5jZWxUcmFkZUgAEi4KC2FiYW5kb25fa2V5GBYgASgLMhcuc3VucmVhY2gudjEuQWJhbmRvbktleUgAEjwKEmRpc2NhcmRfZGVsaXZlcmllcxhkIAEoCzIeLnN1bnJlYWNoLnYxLkRpc2NhcmREZWxpdmVyaWVzSAASLQoKZW50ZXJfZHJhdxisAiABKAsyFi5zdW5yZWFjaC52MS5FbnRlckRyYXdIABIwCgxjcmVhdGVfb3JkZXIYFyABKAsyGC5zdW5yZWFjaC52MS5DcmVhdGVPcmRlckgAEjAKDGNhbmNlbF9vcmRlchgYIAEoCzIYLnN1bnJlYWNoLnYxLkNhbmNlbE9yZGVySAASNAoOcmVkZWVtX3JlY2VpcHQYGSABKAsyGi5zdW5yZWFjaC52MS5SZWRlZW1SZWNlaXB0SAASNgoPcmV2ZXJzZV9yZWNlaXB0GBogASgLMhsuc3VucmVhY2gudjEuUmV2ZXJzZVJlY2VpcHRIABIqCglzZW5kX21haWwYGyABKAsyFS5zdW5yZWFjaC52MS5TZW5kTWFpbEgAEi4KC2FjY2VwdF9tYWlsGBwgASgLMhcuc3VucmVhY2gudjEuQWNjZXB0TWFpbEgAEi4KC3JldHVybl9tYWlsGB0gASgLMhcuc3VucmVhY2gudjEuUmV0dXJuTWFpbEgAEi4KC2NyZWF0ZV9kcm9wGCggASgLMhcuc3VucmVhY2gudjEuQ3JlYXRlRHJvcEgAEjAKDGNvbnRyb2xfZHJvcBgpIAEoCzIYLnN1bnJlYWNoLnYxLkNvbnRyb2xEcm9wSAASMgoNZnJlZXplX3BsYXllchgqIAEoCzIZLnN1bnJlYWNoLnYxLkZyZWV6ZVBsYXllckgAEjQKDnJlbW92ZV9saXN0aW5nGCsgASgLMhouc3VucmVhY2gudjEuUmVtb3ZlTGlzdGluZ0gAEiwKCnNldF9zd2l0Y2gYLCABKAsyFi5zdW5yZWFjaC52MS5TZXRTd2l0Y2hIABItCgpjb21wZW5zYXRlGC0gASgLMhcuc3VucmVhY2gudjEuQ29tcGVuc2F0ZUgAEjQKDnVwZGF0ZV9jYXRhbG9nGC4gASgLMhouc3VucmVhY2gudjEuVXBkYXRlQ2F0YWxvZ0gAEjoKEXJldmVyc2VfZHJvcF9zYWxlGK0CIAEoCzIcLnN1bnJlYWNoLnYxLlJldmVyc2VEcm9wU2FsZUgAEioKCWNsYXdfYmFjaxgvIAEoCzIVLnN1bnJlYWNoLnYxLkNsYXdCYWNrSABCCwoJb3BlcmF0aW9uQhMKEV9leHBlY3RlZF92ZXJzaW9uQgoKCF93YWl0X21zIogECg1Xcml0ZVJlc3BvbnNlEiUKB291dGNvbWUYASABKA4yFC5zdW5yZWFjaC52MS5PdXRjb21lEiEKBWVycm9yGAIgASgLMhIuc3VucmVhY2gudjEuRXJyb3ISDwoHdmVyc2lvbhgDIAEoBBIRCgl0aW1lc3RhbXAYBCABKAMSFgoOdGltZXN0YW1wX2xlYWQYRiABKAMSCgoCaWQYBSABKAQSDgoGc2VyaWFsGAYgASgEEg0KBXByaWNlGAcgASgDEhMKC2xlYXNlX2Vwb2NoGAggASgEEhkKEWNvbnNpc3RlbmN5X3Rva2VuGAkgASgJEhUKDW9mZmVyX3ZlcnNpb24YCiABKAQSDwoHZGVwb3NpdBgLIAEoAxIYChByZWplY3RlZF9ieV9mYWN0GAwgASgIEhwKE3VuY29uZmlybWVkX3JlZ2lvbnMYyAEgAygJEh4KFWNvbmZpcm1hdGlvbl9kZWFkbGluZRjJASABKAMSFwoOZHJvcF9hbm5vdW5jZWQYrAIgASgIEhYKDXN1cGVyc2VkZWRfYnkYygEgASgDEhQKDGl0ZW1fdmVyc2lvbhgNIAEoBBIXCg9maWxsZWRfcXVhbnRpdHkYDiABKAMSDwoHcmVzdGluZxgPIAEoCBIRCglzaG9ydGZhbGwYECABKAMSEgoKdW5yZWRlZW1lZBgRIAEoCCIrCgpBYmFuZG9uS2V5Eh0KFWluY2x1ZGVfcGxheWVyX3dyaXRlcxgBIAEoCCIOCgxDcmVhdGVQbGF5ZXIiPAoETWludBIkCgdhbW91bnRzGAEgAygLMhMuc3VucmVhY2gudjEuQW1vdW50Eg4KBnJlYXNvbhgCIAEoCSI8CgRTaW5rEiQKB2Ftb3VudHMYASADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSDgoGcmVhc29uGAIgASgJIokBCghFeGNoYW5nZRIhCgRzaW5rGAEgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EiEKBG1pbnQYAiADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSDgoGcmVhc29uGAMgASgJEicKBnVwZGF0ZRgEIAMoCzIXLnN1bnJlYWNoLnYxLkl0ZW1VcGRhdGUitAIKCkl0ZW1VcGRhdGUSDgoGc2VyaWFsGAEgASgEEiIKFWV4cGVjdGVkX2l0ZW1fdmVyc2lvbhgCIAEoBEgAiAEBEhcKCmF0dHJpYnV0ZXMYAyABKAlIAYgBARI7Cgpwcm9wZXJ0aWVzGAQgAygLMicuc3VucmVhY2gudjEuSXRlbVVwZGF0ZS5Qcm9wZXJ0aWVzRW50cnkSGgoScmVtb3ZlZF9wcm9wZXJ0aWVzGAUgAygJEhYKCXNvdWxib3VuZBgGIAEoCEgCiAEBGjEKD1Byb3BlcnRpZXNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBQhgKFl9leHBlY3RlZF9pdGVtX3ZlcnNpb25CDQoLX2F0dHJpYnV0ZXNCDAoKX3NvdWxib3VuZCJDCghUcmFuc2ZlchIRCglyZWNpcGllbnQYASABKAkSJAoHYW1vdW50cxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudCKZAQoNQ3JlYXRlTGlzdGluZxIhCgRpdGVtGAEgASgLMhMuc3VucmVhY2gudjEuQW1vdW50EhAKCGN1cnJlbmN5GAIgASgJEhIKCnVuaXRfcHJpY2UYAyABKAMSKgoHYXVjdGlvbhgEIAEoCzIZLnN1bnJlYWNoLnYxLkF1Y3Rpb25UZXJtcxITCgtkdXJhdGlvbl9tcxgFIAEoBCKYAQoMQXVjdGlvblRlcm1zEhQKDHN0YXJ0aW5nX2JpZBgBIAEoAxIVCg1taW5faW5jcmVtZW50GAIgASgDEhQKDGJ1eW91dF9wcmljZRgDIAEoAxIVCg1yZXNlcnZlX3ByaWNlGAQgASgDEhQKDGV4dGVuc2lvbl9tcxgFIAEoBBIYChBtYXhfZXh0ZW5zaW9uX21zGAYgASgEIiMKDUNhbmNlbExpc3RpbmcSEgoKbGlzdGluZ19pZBgBIAEoBCJVCgNCdXkSEgoKbGlzdGluZ19pZBgBIAEoBBIQCghxdWFudGl0eRgCIAEoAxIQCghjdXJyZW5jeRgDIAEoCRIWCg5tYXhfdW5pdF9wcmljZRgEIAEoAyI7CgNCaWQSEgoKbGlzdGluZ19pZBgBIAEoBBIQCghjdXJyZW5jeRgCIAEoCRIOCgZhbW91bnQYAyABKAMiGgoHQnV5RHJvcBIPCgdkcm9wX2lkGAEgASgEIhwKCUVudGVyRHJhdxIPCgdkcm9wX2lkGAEgASgEIjcKD0NsYWltRGVsaXZlcmllcxIkCgdhbW91bnRzGGQgAygLMhMuc3VucmVhY2gudjEuQW1vdW50IjkKEURpc2NhcmREZWxpdmVyaWVzEiQKB2Ftb3VudHMYASADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQiDgoMQWNxdWlyZUxlYXNlIlwKCU9wZW5UcmFkZRIUCgxjb3VudGVycGFydHkYASABKAkSJAoHYW1vdW50cxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBITCgtkdXJhdGlvbl9tcxgDIAEoBCJECgpPZmZlclRyYWRlEhAKCHRyYWRlX2lkGAEgASgEEiQKB2Ftb3VudHMYAiADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQiNwoMQ29uZmlybVRyYWRlEhAKCHRyYWRlX2lkGAEgASgEEhUKDW9mZmVyX3ZlcnNpb24YAiABKAQiHwoLQ2FuY2VsVHJhZGUSEAoIdHJhZGVfaWQYASABKAQiqgEKC0NyZWF0ZU9yZGVyEiQKBHNpZGUYASABKA4yFi5zdW5yZWFjaC52MS5PcmRlclNpZGUSDQoFYXNzZXQYAiABKAkSEAoIcXVhbnRpdHkYAyABKAMSEAoIY3VycmVuY3kYBCABKAkSGAoQbGltaXRfdW5pdF9wcmljZRgFIAEoAxITCgtkdXJhdGlvbl9tcxgGIAEoBBITCgthbGxfb3Jfbm9uZRgHIAEoCCIfCgtDYW5jZWxPcmRlchIQCghvcmRlcl9pZBgBIAEoBCKLAQoIU2VuZE1haWwSEQoJcmVjaXBpZW50GAEgASgJEigKC2F0dGFjaG1lbnRzGAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EhAKCGN1cnJlbmN5GAMgASgJEg0KBXByaWNlGAQgASgDEgwKBHRleHQYBSABKAkSEwoLZHVyYXRpb25fbXMYBiABKAQiHQoKQWNjZXB0TWFpbBIPCgdtYWlsX2lkGAEgASgEIh0KClJldHVybk1haWwSDwoHbWFpbF9pZBgBIAEoBCJZCg1SZWRlZW1SZWNlaXB0EhIKCnJlY2VpcHRfaWQYASABKAkSJAoHYW1vdW50cxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIOCgZyZWFzb24YAyABKAkibAoOUmV2ZXJzZVJlY2VpcHQSEgoKcmVjZWlwdF9pZBgBIAEoCRI2ChBzaG9ydGZhbGxfcG9saWN5GAIgASgOMhwuc3VucmVhY2gudjEuU2hvcnRmYWxsUG9saWN5Eg4KBnJlYXNvbhgDIAEoCSJ4CghDbGF3QmFjaxIkCgdhbW91bnRzGAEgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EjYKEHNob3J0ZmFsbF9wb2xpY3kYAiABKA4yHC5zdW5yZWFjaC52MS5TaG9ydGZhbGxQb2xpY3kSDgoGcmVhc29uGAMgASgJIsQDCgpDcmVhdGVEcm9wEgwKBGl0ZW0YASABKAkSEAoIY3VycmVuY3kYAiABKAkSDQoFcHJpY2UYAyABKAMSEwoLc3RvY2tfY291bnQYBCABKA0SFAoMcGxheWVyX2xpbWl0GAUgASgNEhAKCG9wZW5zX2F0GAYgASgDEjEKDnJlZ2lvbl93ZWlnaHRzGAcgAygLMhkuc3VucmVhY2gudjEuUmVnaW9uV2VpZ2h0EhoKEmJ1Y2tldHNfcGVyX3JlZ2lvbhgIIAEoDRIVCg1hdWN0aW9uX2NvdW50GAkgASgNEioKB2F1Y3Rpb24YCiABKAsyGS5zdW5yZWFjaC52MS5BdWN0aW9uVGVybXMSGwoTYXVjdGlvbl9kdXJhdGlvbl9tcxgLIAEoBBIVCgxhbm5vdW5jZXNfYXQYrAIgASgDEiQKBG1vZGUYrQIgASgOMhUuc3VucmVhY2gudjEuRHJvcE1vZGUSGgoRZW50cnlfZHVyYXRpb25fbXMYrgIgASgEEhoKEWVsaWdpYmlsaXR5X2Fzc2V0GK8CIAEoCRIQCgdyZWdpb25zGLACIAMoCRIUCgtsaW1pdF9ncm91cBixAiABKAkiMgoPUmV2ZXJzZURyb3BTYWxlEg8KB2Ryb3BfaWQYASABKAQSDgoGc2VyaWFsGAIgASgEIi4KDFJlZ2lvbldlaWdodBIOCgZyZWdpb24YASABKAkSDgoGd2VpZ2h0GAIgASgNIlkKC0NvbnRyb2xEcm9wEg8KB2Ryb3BfaWQYASABKAQSJwoGYWN0aW9uGAIgASgOMhcuc3VucmVhY2gudjEuRHJvcEFjdGlvbhIQCghvcGVuc19hdBgDIAEoAyIeCgxGcmVlemVQbGF5ZXISDgoGZnJvemVuGAEgASgIIiMKDVJlbW92ZUxpc3RpbmcSEgoKbGlzdGluZ19pZBgBIAEoBCJTCglTZXRTd2l0Y2gSJQoHZmVhdHVyZRgBIAEoDjIULnN1bnJlYWNoLnYxLkZlYXR1cmUSDgoGcmVhc29uGAIgASgJEg8KB2VuYWJsZWQYAyABKAgiywEKCkNvbXBlbnNhdGUSGgoSY29ycmVjdGVkX2VudHJ5X2lkGAEgASgEEiEKBHNpbmsYAiADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSIQoEbWludBgDIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIOCgZyZWFzb24YBCABKAkSEwoKYWRkaXRpb25hbBjIASABKAgSNgoQc2hvcnRmYWxsX3BvbGljeRgFIAEoDjIcLnN1bnJlYWNoLnYxLlNob3J0ZmFsbFBvbGljeSJVCg1VcGRhdGVDYXRhbG9nEhQKDGNhdGFsb2dfdG9tbBgBIAEoCRIXCg9jb25maXJtX3BydW5pbmcYAiABKAgSFQoNbWVyZ2VkX3NoYTI1NhgDIAEoCSpQCglPcmRlclNpZGUSGgoWT1JERVJfU0lERV9VTlNQRUNJRklFRBAAEhIKDk9SREVSX1NJREVfQlVZEAESEwoPT1JERVJfU0lERV9TRUxMEAIqbAoPU2hvcnRmYWxsUG9saWN5EiAKHFNIT1JURkFMTF9QT0xJQ1lfVU5TUEVDSUZJRUQQABIcChhTSE9SVEZBTExfUE9MSUNZX1BBUlRJQUwQARIZChVTSE9SVEZBTExfUE9MSUNZX0RFQlQQAipTCghEcm9wTW9kZRIZChVEUk9QX01PREVfVU5TUEVDSUZJRUQQABIYChREUk9QX01PREVfRklSU1RfQ09NRRABEhIKDkRST1BfTU9ERV9EUkFXEAIqowEKCkRyb3BBY3Rpb24SGwoXRFJPUF9BQ1RJT05fVU5TUEVDSUZJRUQQABIVChFEUk9QX0FDVElPTl9QQVVTRRABEhYKEkRST1BfQUNUSU9OX1JFU1VNRRACEhoKFkRST1BfQUNUSU9OX1JFU0NIRURVTEUQAxIVChFEUk9QX0FDVElPTl9DTE9TRRAEEhYKEkRST1BfQUNUSU9OX0NBTkNFTBAFKmcKB0ZlYXR1cmUSFwoTRkVBVFVSRV9VTlNQRUNJRklFRBAAEhMKD0ZFQVRVUkVfVFJBRElORxABEhUKEUZFQVRVUkVfVFJBTlNGRVJTEAISFwoTRkVBVFVSRV9NSU5UX1JFQVNPThADQjhaNmdpdGh1Yi5jb20vc3VsdmFuZS9zdW5yZWFjaC9hcGkvc3VucmVhY2gvdjE7c3VucmVhY2h2MWIGcHJvdG8z", [file_sunreach_v1_common]);
 
 /**
  * WriteRequest is one operation, executed at most once for each
@@ -238,6 +238,24 @@ export type WriteRequest = Message<"sunreach.v1.WriteRequest"> & {
     case: "reverseReceipt";
   } | {
     /**
+     * @generated from field: sunreach.v1.SendMail send_mail = 27;
+     */
+    value: SendMail;
+    case: "sendMail";
+  } | {
+    /**
+     * @generated from field: sunreach.v1.AcceptMail accept_mail = 28;
+     */
+    value: AcceptMail;
+    case: "acceptMail";
+  } | {
+    /**
+     * @generated from field: sunreach.v1.ReturnMail return_mail = 29;
+     */
+    value: ReturnMail;
+    case: "returnMail";
+  } | {
+    /**
      * @generated from field: sunreach.v1.CreateDrop create_drop = 40;
      */
     value: CreateDrop;
@@ -340,7 +358,7 @@ export type WriteResponse = Message<"sunreach.v1.WriteResponse"> & {
   timestampLead: bigint;
 
   /**
-   * The listing, drop, trade or order that the write created, or the order that it cancelled.
+   * The listing, drop, trade, order or mail that the write created, or the order that it cancelled.
    *
    * @generated from field: uint64 id = 5;
    */
@@ -1128,6 +1146,97 @@ export const CancelOrderSchema: GenMessage<CancelOrder> = /*@__PURE__*/
   messageDesc(file_sunreach_v1_write, 24);
 
 /**
+ * SendMail, from cluster version 4, sends text and attachments to a player in any region. They wait in the
+ * recipient's mailbox until they are accepted, are returned or expire. Mail to an unreachable region is queued.
+ *
+ * @generated from message sunreach.v1.SendMail
+ */
+export type SendMail = Message<"sunreach.v1.SendMail"> & {
+  /**
+   * @generated from field: string recipient = 1;
+   */
+  recipient: string;
+
+  /**
+   * At most 16.
+   *
+   * @generated from field: repeated sunreach.v1.Amount attachments = 2;
+   */
+  attachments: Amount[];
+
+  /**
+   * Cash on delivery: what the recipient pays for the attachments. Set both fields or neither.
+   *
+   * @generated from field: string currency = 3;
+   */
+  currency: string;
+
+  /**
+   * @generated from field: int64 price = 4;
+   */
+  price: bigint;
+
+  /**
+   * Game-defined, such as a subject and a body. At most 2,048 bytes.
+   *
+   * @generated from field: string text = 5;
+   */
+  text: string;
+
+  /**
+   * The time from the mail's arrival until it expires.
+   *
+   * @generated from field: uint64 duration_ms = 6;
+   */
+  durationMs: bigint;
+};
+
+/**
+ * Describes the message sunreach.v1.SendMail.
+ * Use `create(SendMailSchema)` to create a new message.
+ */
+export const SendMailSchema: GenMessage<SendMail> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_write, 25);
+
+/**
+ * AcceptMail pays the price of a mail in the player's mailbox, takes its attachments and removes it.
+ *
+ * @generated from message sunreach.v1.AcceptMail
+ */
+export type AcceptMail = Message<"sunreach.v1.AcceptMail"> & {
+  /**
+   * @generated from field: uint64 mail_id = 1;
+   */
+  mailId: bigint;
+};
+
+/**
+ * Describes the message sunreach.v1.AcceptMail.
+ * Use `create(AcceptMailSchema)` to create a new message.
+ */
+export const AcceptMailSchema: GenMessage<AcceptMail> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_write, 26);
+
+/**
+ * ReturnMail sends a mail in the player's mailbox back to its sender.
+ *
+ * @generated from message sunreach.v1.ReturnMail
+ */
+export type ReturnMail = Message<"sunreach.v1.ReturnMail"> & {
+  /**
+   * @generated from field: uint64 mail_id = 1;
+   */
+  mailId: bigint;
+};
+
+/**
+ * Describes the message sunreach.v1.ReturnMail.
+ * Use `create(ReturnMailSchema)` to create a new message.
+ */
+export const ReturnMailSchema: GenMessage<ReturnMail> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_write, 27);
+
+/**
  * RedeemReceipt, from cluster version 4, mints what a store has sold. One receipt_id is redeemed at most once in
  * the world, by whichever player and under whichever key. The player must exist.
  *
@@ -1157,7 +1266,7 @@ export type RedeemReceipt = Message<"sunreach.v1.RedeemReceipt"> & {
  * Use `create(RedeemReceiptSchema)` to create a new message.
  */
 export const RedeemReceiptSchema: GenMessage<RedeemReceipt> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 25);
+  messageDesc(file_sunreach_v1_write, 28);
 
 /**
  * ReverseReceipt, from cluster version 4, sinks what a receipt has granted, after a refund or a chargeback. It applies to a
@@ -1189,7 +1298,7 @@ export type ReverseReceipt = Message<"sunreach.v1.ReverseReceipt"> & {
  * Use `create(ReverseReceiptSchema)` to create a new message.
  */
 export const ReverseReceiptSchema: GenMessage<ReverseReceipt> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 26);
+  messageDesc(file_sunreach_v1_write, 29);
 
 /**
  * ClawBack, from cluster version 4, sinks what the request's player has of amounts, available or else claimable.
@@ -1220,7 +1329,7 @@ export type ClawBack = Message<"sunreach.v1.ClawBack"> & {
  * Use `create(ClawBackSchema)` to create a new message.
  */
 export const ClawBackSchema: GenMessage<ClawBack> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 27);
+  messageDesc(file_sunreach_v1_write, 30);
 
 /**
  * CreateDrop offers a limited number of copies of a unique item type in every
@@ -1346,7 +1455,7 @@ export type CreateDrop = Message<"sunreach.v1.CreateDrop"> & {
  * Use `create(CreateDropSchema)` to create a new message.
  */
 export const CreateDropSchema: GenMessage<CreateDrop> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 28);
+  messageDesc(file_sunreach_v1_write, 31);
 
 /**
  * ReverseDropSale takes a copy back from the request's player, who got it from
@@ -1371,7 +1480,7 @@ export type ReverseDropSale = Message<"sunreach.v1.ReverseDropSale"> & {
  * Use `create(ReverseDropSaleSchema)` to create a new message.
  */
 export const ReverseDropSaleSchema: GenMessage<ReverseDropSale> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 29);
+  messageDesc(file_sunreach_v1_write, 32);
 
 /**
  * RegionWeight is a region's relative share.
@@ -1395,7 +1504,7 @@ export type RegionWeight = Message<"sunreach.v1.RegionWeight"> & {
  * Use `create(RegionWeightSchema)` to create a new message.
  */
 export const RegionWeightSchema: GenMessage<RegionWeight> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 30);
+  messageDesc(file_sunreach_v1_write, 33);
 
 /**
  * ControlDrop changes a drop.
@@ -1426,7 +1535,7 @@ export type ControlDrop = Message<"sunreach.v1.ControlDrop"> & {
  * Use `create(ControlDropSchema)` to create a new message.
  */
 export const ControlDropSchema: GenMessage<ControlDrop> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 31);
+  messageDesc(file_sunreach_v1_write, 34);
 
 /**
  * FreezePlayer stops or allows the writes of the request's player, and the
@@ -1446,7 +1555,7 @@ export type FreezePlayer = Message<"sunreach.v1.FreezePlayer"> & {
  * Use `create(FreezePlayerSchema)` to create a new message.
  */
 export const FreezePlayerSchema: GenMessage<FreezePlayer> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 32);
+  messageDesc(file_sunreach_v1_write, 35);
 
 /**
  * RemoveListing cancels any player's listing and refunds its bidder.
@@ -1465,7 +1574,7 @@ export type RemoveListing = Message<"sunreach.v1.RemoveListing"> & {
  * Use `create(RemoveListingSchema)` to create a new message.
  */
 export const RemoveListingSchema: GenMessage<RemoveListing> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 33);
+  messageDesc(file_sunreach_v1_write, 36);
 
 /**
  * SetSwitch disables or enables a feature in the whole world.
@@ -1496,7 +1605,7 @@ export type SetSwitch = Message<"sunreach.v1.SetSwitch"> & {
  * Use `create(SetSwitchSchema)` to create a new message.
  */
 export const SetSwitchSchema: GenMessage<SetSwitch> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 34);
+  messageDesc(file_sunreach_v1_write, 37);
 
 /**
  * Compensate corrects an earlier ledger entry of the request's player.
@@ -1546,7 +1655,7 @@ export type Compensate = Message<"sunreach.v1.Compensate"> & {
  * Use `create(CompensateSchema)` to create a new message.
  */
 export const CompensateSchema: GenMessage<Compensate> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 35);
+  messageDesc(file_sunreach_v1_write, 38);
 
 /**
  * UpdateCatalog replaces the catalog and market rules in the whole world.
@@ -1582,7 +1691,7 @@ export type UpdateCatalog = Message<"sunreach.v1.UpdateCatalog"> & {
  * Use `create(UpdateCatalogSchema)` to create a new message.
  */
 export const UpdateCatalogSchema: GenMessage<UpdateCatalog> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 36);
+  messageDesc(file_sunreach_v1_write, 39);
 
 /**
  * OrderSide says whether an order buys or sells.

@@ -1,0 +1,71 @@
+package trade
+
+import (
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/holdings"
+	"github.com/sulvane/sunreach/internal/economy/message"
+	"github.com/sulvane/sunreach/internal/economy/records"
+)
+
+const recordInvitation = '5'
+
+// Invitation is what the shard of a trade's counterparty knows of the trade. It is keyed by the trade's ID.
+// The opening and the end travel in the channel of the trade's settlements, so a party's answer never overtakes them.
+type Invitation struct {
+	Opener topology.PlayerID
+	// ExpiresAt is a time of the trade's cell, and only shown.
+	ExpiresAt hlc.Timestamp
+	account   uint64
+}
+
+// invitationEvents has the event that a counterparty gets for each state. A commit has its own entry.
+var invitationEvents = map[State]string{StateOpen: "trade_opened", StateCancelled: "trade_cancelled", StateExpired: "trade_expired"}
+
+// sendInvitation tells the counterparty's shard that target has reached state.
+func (s *Set) sendInvitation(target *row, state State) {
+	if s.Superseded.OmitsTradeInvitations {
+		return
+	}
+	counterparty := target.Value.sides[1].player
+	s.Messages.SendNotice(s.Shards.GetPlayerShard(counterparty), &message.Notice{
+		Kind: message.KindTradeInvitation, Player: counterparty, Target: target.Key,
+		Arguments: message.Arguments{Unsigned: uint64(state), Signed: int64(target.Value.expiresAt)},
+		Payload:   wire.AppendBytes(command.AppendPlayer(nil, target.Value.sides[0].player), s.ExternalReference),
+	})
+}
+
+// applyInvitation ignores an unknown counterparty, and the end of a trade whose opening has left no record.
+func (s *Set) applyInvitation(notice *message.Notice) error {
+	decoder, state := wire.NewDecoder(notice.Payload), State(notice.Arguments.Unsigned)
+	opener, party := command.ReadPlayer(&decoder), s.Holdings.FindPlayer(notice.Player.Account)
+	s.ExternalReference = decoder.ReadBytes()
+	switch known := s.invitations.Find(notice.Target); {
+	case state == StateOpen && party != nil:
+		s.invitations.Insert(notice.Target).Value = Invitation{opener, hlc.Timestamp(notice.Arguments.Signed), party.Key}
+		s.Holdings.AddToIndex(party, holdings.IndexInvitations, notice.Target)
+	case known != nil:
+		s.invitations.Remove(known)
+		s.Holdings.RemoveFromIndex(party, holdings.IndexInvitations, notice.Target)
+	default:
+		return decoder.Err()
+	}
+	if event := invitationEvents[state]; event != "" {
+		s.Holdings.Notify(party, event, notice.Target, opener)
+	}
+	return decoder.Err()
+}
+
+// GetInvitation returns the invitation behind an ID of holdings.IndexInvitations.
+func (s *Set) GetInvitation(tradeID uint64) Invitation { return s.invitations.Find(tradeID).Value }
+
+func appendInvitation(buffer []byte, source *records.Row[Invitation]) []byte {
+	return records.AppendIntegers(command.AppendPlayer(buffer, source.Value.Opener), uint64(source.Value.ExpiresAt), source.Value.account)
+}
+
+func (s *Set) loadInvitation(decoder *wire.Decoder, target *records.Row[Invitation]) {
+	target.Value = Invitation{command.ReadPlayer(decoder), hlc.Timestamp(decoder.ReadUvarint()), decoder.ReadUvarint()}
+	s.Holdings.AddToIndex(s.Holdings.FindLoadedPlayer(decoder, target.Value.account), holdings.IndexInvitations, target.Key)
+}
