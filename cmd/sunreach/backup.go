@@ -161,5 +161,8 @@ func (c *restoreCommand) selectWorld(source *backup.Backup) (*topology.World, er
 	if err != nil {
 		return nil, err
 	}
+	for index := range min(len(world.Regions), len(source.World.Regions)) {
+		world.Regions[index].IsAdded = source.World.Regions[index].IsAdded
+	}
 	return world, source.CheckWorld(world)
 }

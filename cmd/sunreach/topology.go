@@ -13,6 +13,7 @@ import (
 type topologyCommand struct {
 	Show        topologyShowCommand `cmd:"" help:"Print the current topology."`
 	AddCell     addCellCommand      `cmd:"" help:"Add a cell without shards, and write its nodes' directories."`
+	AddRegion   addRegionCommand    `cmd:"" help:"Add a region, and write its nodes' directories."`
 	Rebalance   rebalanceCommand    `cmd:"" help:"Move shards until a region's cells have equal shares."`
 	DrainCell   drainCellCommand    `cmd:"" help:"Move all shards off a cell."`
 	RemoveCell  removeCellCommand   `cmd:"" help:"Drain a cell and remove it."`
@@ -80,6 +81,28 @@ func (c *addCellCommand) Run(ctx context.Context) error {
 		if err == nil {
 			printNodeDirectories(c.Directory, cell.Nodes)
 			fmt.Fprintf(standardOutput, "Then move shards to cell %s with: sunreach topology rebalance %s\n", cell.Name, c.Region)
+		}
+		return err
+	})
+}
+
+type addRegionCommand struct {
+	directoryFlag
+	regionArgument
+	Machines []topology.Machine `arg:"" help:"The machines of one or more cells, each HOST[:PORT][@FAILURE_DOMAIN]."`
+
+	ReplicaCount int `placeholder:"N" help:"Nodes per cell, 3 or 5 (default: 3)."`
+	ShardCount   int `placeholder:"N" help:"The region's shards. It cannot change later (default: 6 per cell)."`
+}
+
+func (addRegionCommand) Help() string { return "A region cannot be renamed or removed afterwards." }
+
+func (c *addRegionCommand) Run(ctx context.Context) error {
+	return c.editTopology(ctx, func(editor *provision.Editor) error {
+		nodes, err := editor.AddRegion(ctx, topology.RegionSpecification{Name: c.Region, ReplicaCount: c.ReplicaCount, ShardCount: c.ShardCount, Machines: c.Machines})
+		if err == nil {
+			printNodeDirectories(c.Directory, nodes)
+			fmt.Fprintf(standardOutput, "Region %s serves once this succeeds: sunreach status --wait 1m\n", c.Region)
 		}
 		return err
 	})

@@ -1,15 +1,48 @@
 package admin
 
 import (
+	"context"
 	"fmt"
+	"slices"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 // The shards of an added region start with a catalog of some revision, and then get every later one as a patch. An earlier
 // shard passes on only the patches that it applies after it has logged the region, and a new shard only those after its start. Neither
 // may skip a revision, so that catalog needs the revision that CheckRegionLogged returns, and must pass CheckCatalogRevision.
+
+// WaitForInitialCatalog returns the catalog with which the shards of added start.
+func (c *Client) WaitForInitialCatalog(ctx context.Context, world *topology.World, added topology.RegionID, reportProgress func(string)) (initial *catalog.Catalog, err error) {
+	getStatus := func() *WorldStatus {
+		nodes := slices.DeleteFunc(world.ListPeers(), func(node topology.Node) bool {
+			_, cell := world.FindNode(node.ID)
+			return cell.Region >= added
+		})
+		return &WorldStatus{World: world, Nodes: c.collectReports(ctx, nodes, withoutTotals)}
+	}
+	var minRevision uint64
+	for _, step := range []func() error{
+		func() (err error) {
+			minRevision, err = getStatus().CheckRegionLogged(added)
+			return err
+		},
+		func() (err error) {
+			if initial, err = c.ReadShardCatalog(ctx, world, GetCatalogShard(world.Regions)); err == nil && initial.GetRevision() < minRevision {
+				return fmt.Errorf("catalog revision %d is still being sent", minRevision)
+			}
+			return err
+		},
+		func() error { return getStatus().CheckCatalogRevision(added, initial.GetRevision()) },
+	} {
+		if err := pollWithProgress(ctx, reportProgress, step); err != nil {
+			return nil, err
+		}
+	}
+	return initial, nil
+}
 
 // CheckRegionLogged returns an error unless every shard of the regions before added has logged it. It also
 // returns the latest catalog revision that any of them may have begun to apply before that.
@@ -34,7 +67,7 @@ func (s *WorldStatus) CheckCatalogRevision(added topology.RegionID, revision uin
 // CheckRegionsJoined returns an error unless every shard knows that every region serves.
 func (s *WorldStatus) CheckRegionsJoined() error {
 	layout := s.World.Regions
-	return s.checkReplicas(layout, "seen region "+layout[len(layout)-1].Name+" join", func(replica *sunreachv1.ReplicaStatus) bool {
+	return s.checkReplicas(layout, "reported that region "+layout[len(layout)-1].Name+" serves", func(replica *sunreachv1.ReplicaStatus) bool {
 		return int(replica.JoinedRegionCount) >= len(layout)
 	})
 }

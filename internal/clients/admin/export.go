@@ -16,6 +16,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy"
 )
 
 const (
@@ -78,6 +79,8 @@ type ShardExport struct {
 
 	stream grpc.ServerStreamingClient[sunreachv1.ExportShardResponse]
 	cancel context.CancelFunc
+	// regionCount is that of the topology for which the export was requested.
+	regionCount int
 }
 
 // ExportWorld captures all shards at one cut, a consistent state of the world,
@@ -217,7 +220,7 @@ func selectReplicas(status *WorldStatus, shards []topology.ShardID, allReplicas 
 	followers, leaders := map[topology.ShardID][]*ShardExport{}, map[topology.ShardID][]*ShardExport{}
 	for _, node := range status.Nodes {
 		for _, replica := range node.Status.GetReplicas() {
-			export := &ShardExport{Shard: topology.ShardID(replica.Shard), Node: node.Node}
+			export := &ShardExport{Shard: topology.ShardID(replica.Shard), Node: node.Node, regionCount: len(status.World.Regions)}
 			if replica.State == StateLeader {
 				leaders[export.Shard] = append(leaders[export.Shard], export)
 			} else if replica.Ready {
@@ -283,6 +286,10 @@ func (e *ShardExport) ReadRecords(visit func(key, value []byte) error) error {
 			return fmt.Errorf("a response has %d keys and %d values", len(response.Keys), len(response.Values))
 		}
 		for index, key := range response.Keys {
+			// Such a shard may have sent value to shards that the export lacks. visit reports a malformed header.
+			if layout, _ := economy.ReadLayout(e.Shard, key, response.Values[index]); len(layout) > e.regionCount {
+				return fmt.Errorf("region %s has been added since the topology was read; repeat the command", layout[len(layout)-1].Name)
+			}
 			if err := visit(key, response.Values[index]); err != nil {
 				return err
 			}

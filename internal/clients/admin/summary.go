@@ -205,6 +205,8 @@ func (s *WorldStatus) addShard(shard topology.ShardID, replicas []replicaReport)
 				report.Name, replica.node.Name, s.ClusterVersion)
 		case replica.BlockedReason != "":
 			s.addProblem("shard %s is blocked on node %s: %s", report.Name, replica.node.Name, replica.BlockedReason)
+		case replica.RegionCount > 0 && replica.JoinedRegionCount <= uint32(shard.Region()):
+			s.addProblem("shard %s on node %s is of an added region, and serves once every shard of the earlier regions has sent it its settings", report.Name, replica.node.Name)
 		case !replica.Ready:
 			s.addProblem("shard %s on node %s is not ready: state %s, leader %d",
 				report.Name, replica.node.Name, replica.State, replica.LeaderNodeId)

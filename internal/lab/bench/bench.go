@@ -27,6 +27,7 @@ type run struct {
 	target    *target
 	history   *historyFile
 	recorder  *history.Recorder
+	setup     history.Setup
 	clock     measure.Clock
 	timeline  *measure.Timeline
 	generator *load.Generator
@@ -37,6 +38,8 @@ type run struct {
 	ballast []byte
 	// undecided describes the requests that had no final result at the end.
 	undecided string
+	// expansions has the reports of the finished ones.
+	expansions []ExpansionReport
 	// cores is the mean CPU use of this process over the scenario's duration.
 	cores float64
 	// clockStepAfter is a time by which the wall clock had not stepped.
@@ -108,6 +111,7 @@ func (r *run) generateLoad(ctx context.Context) error {
 		return err
 	})
 	tasks.Go(func() error { return r.faults.runFaults(ctx) })
+	tasks.Go(func() error { return r.runExpansions(ctx) })
 	tasks.Go(func() error { r.printWindows(ctx); return nil })
 	tasks.Go(func() error { r.cores = r.measureOwnCores(ctx); return nil })
 	tasks.Go(func() error {

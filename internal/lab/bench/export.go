@@ -25,6 +25,10 @@ func (r *run) recordState(ctx context.Context, phase history.Phase) error {
 	if err != nil {
 		return err
 	}
+	if len(world.Regions) > len(r.setup.Layout) {
+		r.setup.Layout = world.Regions
+		r.recorder.RecordSetup(r.setup)
+	}
 	options := admin.ExportOptions{AllReplicas: phase == history.PhaseFinal && !r.ExportsOneReplica, Concurrency: min(runtime.GOMAXPROCS(0), maxExportConcurrency)}
 	if r.Part.Count > 1 {
 		options.Group = r.parts

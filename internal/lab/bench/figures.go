@@ -33,7 +33,7 @@ func (r *run) newReport(measurements *measure.Measurements) *Report {
 		LatencyLimit: roundMilliseconds(r.LatencyLimit), NodeCount: len(r.target.world.ListNodes()), InvalidReasons: r.faults.failures,
 		DuplicateAttemptCount: measurements.SumCounts(measure.DuplicateAttempts, measure.AllWindows),
 		ViolationCount:        len(measurements.Violations), Violations: measurements.Violations,
-		Results: map[string]map[string]uint64{},
+		Expansions: r.expansions, Results: map[string]map[string]uint64{},
 	}
 	f := figures{r, measurements, report, measure.Windows{End: int(r.scenario.Duration.Duration / time.Second)}}
 	f.addThroughput()

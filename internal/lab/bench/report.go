@@ -91,6 +91,7 @@ type Report struct {
 	*DropReport
 	*HotReport
 	*BacklogReport
+	Expansions            []ExpansionReport   `json:"expansions,omitempty"`
 	HeavyCallers          []HeavyCallerReport `json:"heavy_callers,omitempty"`
 	DuplicateAttemptCount uint64              `json:"duplicate_attempt_count"`
 

@@ -94,11 +94,12 @@ func (r *run) connectGenerator(ctx context.Context) error {
 	if r.AppendsHistory {
 		population, clusterVersion = previous.Population, previous.ClusterVersion
 	}
-	r.recorder.RecordSetup(history.Setup{
+	r.setup = history.Setup{
 		Layout: r.target.world.Regions, Catalog: r.Catalog, Population: population, ClusterVersion: clusterVersion,
 		ReadSamplingInterval:   1 << bits.Len(uint(readCount/maxRecordedReadCount)),
 		ClockErrorMicroseconds: clockError.Microseconds(),
-	})
+	}
+	r.recorder.RecordSetup(r.setup)
 	return nil
 }
 

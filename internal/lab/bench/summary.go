@@ -107,6 +107,9 @@ func (r *Report) WriteSummary(output io.Writer) error {
 		addRow("Heavy "+string(caller.Kind), "%s at %g s: %s", formatCount(caller.RequestCount), caller.StartSeconds,
 			formatFigures(figure{"duration", &caller.Duration}, figure{"bystander p99", caller.BystanderP99}, figure{"remote excess p99", caller.RemoteExcessP99}))
 	}
+	for _, expansion := range r.Expansions {
+		addRow("Expansion", "%s %s from %g s to %g s", expansion.Kind, expansion.Region, expansion.StartSeconds, expansion.EndSeconds)
+	}
 	addRow("Duplicate attempts", "%s", formatCount(r.DuplicateAttemptCount))
 	addRow("Elections", "%s", formatCount(r.ElectionCount))
 	if r.FaultCount > 0 {

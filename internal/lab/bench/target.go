@@ -23,6 +23,9 @@ import (
 // recoveryTimeout bounds the wait for a healthy world or cell.
 const recoveryTimeout = 5 * time.Minute
 
+// addedRegionRoundTrip is that of every link of a region that is added during the run.
+const addedRegionRoundTrip = 150 * time.Millisecond
+
 // target is the world under test.
 type target struct {
 	// cluster is nil for a world that another process runs, and injector may be.
@@ -107,6 +110,11 @@ func getLinkConditions(world scenario.World, first, second string) wan.Condition
 		if first != second && slices.Contains(link.Regions, first) && slices.Contains(link.Regions, second) {
 			conditions = link.Conditions
 		}
+	}
+	if slices.ContainsFunc([]string{first, second}, func(name string) bool {
+		return !slices.ContainsFunc(world.Regions, func(region scenario.Region) bool { return region.Name == name })
+	}) {
+		return wan.Conditions{RoundTrip: addedRegionRoundTrip}
 	}
 	return convertConditions(conditions, wan.GetDefaultRoundTrip(first, second))
 }

@@ -136,7 +136,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		return err
 	}
 	c.admin = admin.NewClient(c.profile)
-	c.setInitialConditions()
+	c.setInitialConditions(c.world, 0)
 	if err := c.startNewNodes(c.world); err != nil {
 		return err
 	}
@@ -193,9 +193,11 @@ func (c *Cluster) configureNode(member topology.Node, config *node.Config) {
 	}
 }
 
-func (c *Cluster) setInitialConditions() {
-	for first, firstRegion := range c.world.Regions {
-		for second, secondRegion := range c.world.Regions[:first] {
+// setInitialConditions sets those of the links of the regions of world from firstRegionIndex on.
+func (c *Cluster) setInitialConditions(world *topology.World, firstRegionIndex int) {
+	for first := firstRegionIndex; first < len(world.Regions); first++ {
+		firstRegion := world.Regions[first]
+		for second, secondRegion := range world.Regions[:first] {
 			conditions := wan.Conditions{RoundTrip: wan.GetDefaultRoundTrip(secondRegion.Name, firstRegion.Name)}
 			if c.config.GetConditions != nil {
 				conditions = c.config.GetConditions(secondRegion.Name, firstRegion.Name)
@@ -210,7 +212,7 @@ func (c *Cluster) startNewNodes(world *topology.World) error {
 	var added []*member
 	for _, cell := range world.Cells {
 		for _, description := range cell.ListPeers() {
-			if _, err := c.findMember(description.ID); err == nil {
+			if _, err := c.findMember(description.ID); err == nil || c.directory.LacksTopology(description) {
 				continue
 			}
 			newMember, err := c.newMember(description)

@@ -20,6 +20,7 @@ func (c *Cluster) EditTopology(ctx context.Context, edit func(*provision.Editor)
 	}
 	err = edit(editor)
 	world := editor.GetWorld()
+	c.setInitialConditions(world, len(c.GetWorld().Regions))
 	c.mutex.Lock()
 	c.world = world
 	c.mutex.Unlock()

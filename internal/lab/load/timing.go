@@ -88,7 +88,7 @@ func (w *worker) recordBystander(kind measure.LatencyKind, index int, timing sam
 // recordExcess records timing minus the round trip to remote, if the link was connected.
 func (w *worker) recordExcess(kind measure.LatencyKind, remote topology.RegionID, timing sample) {
 	state := w.timeline.GetLinkState(w.region, remote, timing.scheduled, timing.completed)
-	if state == measure.LinkDisturbed {
+	if state == measure.LinkDisturbed || int(remote) >= len(w.roundTrips) { // A search can find a listing of an added region.
 		return
 	}
 	w.recordBystander(kind, 0, timing, w.roundTrips[w.region][remote])

@@ -27,6 +27,13 @@ func runDuringDrop(t *testing.T, procedure func(context.Context, *cluster.Cluste
 
 // runDuringDropOn is runDuringDrop on a cluster with the given configuration, and with overrides of the scenario.
 func runDuringDropOn(t *testing.T, config cluster.Config, procedure func(context.Context, *cluster.Cluster) error, overrides ...string) {
+	runActionDuringDrop(t, config, func(ctx context.Context, environment *bench.Environment) error {
+		return procedure(ctx, environment.Cluster)
+	}, overrides...)
+}
+
+// runActionDuringDrop is runDuringDropOn for a procedure that records writes of its own.
+func runActionDuringDrop(t *testing.T, config cluster.Config, procedure func(context.Context, *bench.Environment) error, overrides ...string) {
 	t.Parallel()
 	described, err := scenario.Load("testdata/long-drop.toml", overrides...)
 	if err != nil {
@@ -40,7 +47,7 @@ func runDuringDropOn(t *testing.T, config cluster.Config, procedure func(context
 			ctx, cancel := context.WithTimeout(ctx, procedureTimeout)
 			defer cancel()
 			defer func() { t.Logf("the procedure ended at %v", environment.Clock.Now()) }()
-			return procedure(ctx, environment.Cluster)
+			return procedure(ctx, environment)
 		},
 	})
 	if err != nil {

@@ -64,6 +64,7 @@ type Scenario struct {
 	Faults   []Fault   `toml:"faults,omitempty"`
 
 	HeavyCallers []HeavyCaller `toml:"heavy_callers,omitempty"`
+	Expansions   []Expansion   `toml:"expansions,omitempty"`
 }
 
 // World describes the regions and the links between them. For a running world,
@@ -502,6 +503,9 @@ func (s *Scenario) GetEventStart() (start time.Duration, hasEvent bool) {
 	}
 	for _, caller := range s.HeavyCallers {
 		include(caller.At.Duration)
+	}
+	for _, expansion := range s.Expansions {
+		include(expansion.At.Duration)
 	}
 	if len(s.Chaos.Kinds) > 0 {
 		include(s.Chaos.At.Duration)

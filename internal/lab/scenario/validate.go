@@ -50,6 +50,7 @@ func (s *Scenario) Validate() error {
 	checkEach("expiries", s.Expiries, v.checkExpiry)
 	checkEach("replays", s.Replays, v.checkReplay)
 	checkEach("heavy_callers", s.HeavyCallers, v.checkHeavyCaller)
+	checkEach("expansions", s.Expansions, v.checkExpansion)
 	checkEach("faults", s.Faults, v.checkFault)
 	return errors.Join(v.errors...)
 }

@@ -192,7 +192,7 @@ func Open(directory string) (*Backup, error) {
 func (b *Backup) readRecords(file ShardFile, visit func(key, value []byte) error) (pages ledger.PageSummary, err error) {
 	err = file.read(b.directory, func(key, value []byte) error {
 		layout, err := economy.ReadLayout(file.Shard, key, value)
-		if err == nil && layout != nil && !slices.Equal(layout, b.World.Regions) {
+		if err == nil && layout != nil && !b.World.Regions.Extends(layout) {
 			err = fmt.Errorf("the shard has regions=%v, but %s has %v", layout, worldName, b.World.Regions)
 		}
 		if err := errors.Join(err, pages.AddRecord(key, value)); err != nil {

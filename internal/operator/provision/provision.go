@@ -203,17 +203,30 @@ func (d Directory) writeNodeIdentity(member topology.Node, options Options) (nod
 }
 
 // CompleteNodes adds recorded, the directory's topology, to each node's directory that lacks a topology file, as
-// after a killed command. It skips a directory that was moved to its machine.
+// after a killed command. It skips a directory that was moved to its machine, and those that Editor.AddRegion must give their data first.
 func (d Directory) CompleteNodes(recorded *topology.World) error {
+	genesis, err := d.loadGenesisWorld(recorded)
+	if err != nil {
+		return err
+	}
+	genesisNodes := listGenesisNodes(genesis)
 	for _, member := range recorded.ListNodes() {
-		path := filepath.Join(d.GetNodePath(member.Name), node.NewConfig(member.ID).WorldFile)
-		if isAbsent(path) && !isAbsent(d.GetConfigPath(member.Name)) {
-			if err := topology.SaveWorld(path, recorded); err != nil {
+		if d.LacksTopology(member) && !slices.Contains(genesisNodes, member) {
+			if err := topology.SaveWorld(d.getNodeWorldPath(member), recorded); err != nil {
 				return fmt.Errorf("node %s: %w", member.Name, err)
 			}
 		}
 	}
 	return nil
+}
+
+func (d Directory) getNodeWorldPath(member topology.Node) string {
+	return filepath.Join(d.GetNodePath(member.Name), node.NewConfig(member.ID).WorldFile)
+}
+
+// LacksTopology reports whether the directory of member is here and incomplete, so that the node cannot start.
+func (d Directory) LacksTopology(member topology.Node) bool {
+	return isAbsent(d.getNodeWorldPath(member)) && !isAbsent(d.GetConfigPath(member.Name))
 }
 
 func isAbsent(path string) bool {
