@@ -114,10 +114,10 @@ func TestAddedRegionHasTheWorldsSettingsAndJoinsItsMarket(t *testing.T) {
 	t.Parallel()
 	w := startMarketWorld(t)
 	const gold, ore = `amounts {asset: "gold" quantity: %d}`, `item {asset: "copper_ore" quantity: 1} currency: "gold" unit_price: 5 duration_ms: 3600000`
-	const dropTerms = `create_drop {item: "sunfire_drake" currency: "gold" price: 1 stock_count: 30 auction_count: 3 auction {starting_bid: 1} auction_duration_ms: 3600000}`
+	const dropTerms = `create_drop {item: "phoenix_mount" currency: "gold" price: 1 stock_count: 30 auction_count: 3 auction {starting_bid: 1} auction_duration_ms: 3600000}`
 	w.requireWrite("", "europe:1", `mint {reason: "quest" `+gold+` amounts {asset: "copper_ore" quantity: 9}}`, 100)
 	oldListing := w.requireWrite("", "europe:1", `create_listing {`+ore+`}`)
-	oldOrder := w.requireWrite("", "europe:1", `place_order {asset: "copper_ore" currency: "gold" side: ORDER_SIDE_SELL quantity: 1 unit_price: 3 duration_ms: 3600000}`)
+	oldOrder := w.requireWrite("", "europe:1", orderFormat, "SELL", 1, 3, "duration_ms: 3600000")
 	oldDrop := w.requireWrite("", "europe:0", dropTerms)
 	w.requireWrite("", "oceania:0", `set_switch {feature: FEATURE_MINT_REASON reason: "exploit" enabled: false}`)
 	exported := w.startFollowingLedger("asia:1")
@@ -161,7 +161,7 @@ func TestAddedRegionHasTheWorldsSettingsAndJoinsItsMarket(t *testing.T) {
 	}
 	w.requireWrite("", "asia:1", `buy {listing_id: %d quantity: 1 currency: "gold" max_unit_price: 5}`, oldListing.Id)
 	w.requireWrite("", "europe:1", `buy {listing_id: %d quantity: 1 currency: "gold" max_unit_price: 5}`, newListing.Id)
-	fill := w.requireWrite("", "asia:1", `place_order {asset: "copper_ore" currency: "gold" side: ORDER_SIDE_BUY quantity: 1 unit_price: 3 duration_ms: 3600000}`)
+	fill := w.requireWrite("", "asia:1", orderFormat, "BUY", 1, 3, "duration_ms: 3600000")
 	w.requireEqual(fmt.Sprint("the quantity filled from order ", oldOrder.Id), fill.FilledQuantity, "1")
 	w.requireNoError(<-exported)
 
@@ -175,7 +175,7 @@ func TestAddedRegionHasTheWorldsSettingsAndJoinsItsMarket(t *testing.T) {
 // waitForListings waits until a complete search for copper_ore in region finds exactly the listings with expectedIDs, which are ascending.
 func (w *marketWorld) waitForListings(region topology.RegionID, token string, expectedIDs ...uint64) {
 	w.t.Helper()
-	w.waitForRead(region, fmt.Sprintf(`search_listings {items: "copper_ore" consistency_token: %q}`, token), func(response *sunreachv1.ReadResponse) string {
+	w.waitForRead(region, fmt.Sprintf(`search_listings {assets: "copper_ore" consistency_token: %q}`, token), func(response *sunreachv1.ReadResponse) string {
 		var ids []uint64
 		for _, listing := range response.GetListingPage().GetListings() {
 			ids = append(ids, listing.GetListingId())

@@ -23,7 +23,7 @@ type largeWorld struct {
 	listings [][]uint64
 }
 
-func runLargeWorld(t *testing.T, regionCount, nodeCount int, body func(*largeWorld)) {
+func runLargeWorld(t testing.TB, regionCount, nodeCount int, body func(*largeWorld)) {
 	getRegions := func(source) (regions []topology.RegionSpecification) {
 		for index := range regionCount {
 			regions = append(regions, newRegion(index, nodeCount, nodeCount))
@@ -72,17 +72,17 @@ func (w *largeWorld) drawShard(home topology.RegionID, remoteProbability float64
 	return topology.NewShardID(topology.RegionID(region), w.random.IntN(len(w.players[region])))
 }
 
-// runTrading gives each shard the 45 transfers and 35 purchases a second that
+// runTrading gives each shard loadFactor times the 45 transfers and 35 purchases a second that
 // it has when 600 shards carry the full load.
-func (w *largeWorld) runTrading(duration time.Duration) {
+func (w *largeWorld) runTrading(duration time.Duration, loadFactor float64) {
 	for _, shard := range w.world.Regions.ListShards() {
-		for range int(45 * duration.Seconds()) {
+		for range int(45 * loadFactor * duration.Seconds()) {
 			recipient := w.drawShard(shard.Region(), 0.15)
 			w.scheduleAfter(w.random.drawDuration(0, duration), func() {
 				w.writeAtLeader(shard, nil, transferFormat, w.players[recipient.Region()][recipient.Index()], 1)
 			})
 		}
-		for range int(35 * duration.Seconds()) {
+		for range int(35 * loadFactor * duration.Seconds()) {
 			w.scheduleAfter(w.random.drawDuration(0, duration), func() { w.beginBuy(shard, w.drawShard(shard.Region(), 0.5), nil) })
 		}
 	}
@@ -103,7 +103,7 @@ func TestPeerCountFollowsTheOwnRegion(t *testing.T) {
 			}
 			frameCounts[kind]++
 		}
-		w.runTrading(duration)
+		w.runTrading(duration, 1)
 		w.network.onFrame = nil
 		remotePeerCounts := map[*machine]int{}
 		for pair := range peers {

@@ -104,7 +104,7 @@ func (s *simulation) awaitRecovery() {
 func (s *simulation) findLeader(shard topology.ShardID) (leader *machine) {
 	var term uint64
 	for _, candidate := range s.machines {
-		if candidate.process != nil {
+		if candidate.region == shard.Region() && candidate.process != nil {
 			if status := candidate.process.engine.Host().GetGroupStatus(shard); status.IsServing && status.Term > term {
 				leader, term = candidate, status.Term
 			}

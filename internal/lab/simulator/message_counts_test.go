@@ -1,0 +1,55 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+// sumReceivedCounts returns the frames and records that all nodes have received, by kind.
+func (w *largeWorld) sumReceivedCounts() map[string]float64 {
+	counts := map[string]float64{}
+	for _, member := range w.machines {
+		status := member.process.engine.GetStatus()
+		for _, count := range slices.Concat(status.ReceivedFrameCounts, status.ReceivedRecordCounts) {
+			counts[count.Code] += float64(count.Count)
+		}
+	}
+	return counts
+}
+
+// BenchmarkMessagesPerWrite counts what the nodes of five equal regions send for the full load's
+// 150,000 writes/s, with one shard per node and without reads. Use -benchtime=1x; 600 nodes take minutes.
+func BenchmarkMessagesPerWrite(b *testing.B) {
+	const regionCount, fullShardCount, writesPerSecond, localWritesPerShard = 5, 600, 150_000, 170
+	const warmup, duration = 1500 * time.Millisecond, 500 * time.Millisecond
+	for _, nodeCount := range []int{15, 60, 150, 600} {
+		b.Run(fmt.Sprint("nodes=", nodeCount), func(b *testing.B) {
+			runLargeWorld(b, regionCount, nodeCount/regionCount, func(w *largeWorld) {
+				loadFactor := float64(fullShardCount) / float64(nodeCount)
+				runLoad := func(duration time.Duration) {
+					for _, shard := range w.world.Regions.ListShards() {
+						for range int(localWritesPerShard * loadFactor * duration.Seconds()) {
+							w.scheduleAfter(w.random.drawDuration(0, duration), func() {
+								w.writeAtLeader(shard, nil, `mint{reason:"loot" amounts{asset:"gold" quantity:1}}`)
+							})
+						}
+					}
+					w.runTrading(duration, loadFactor)
+				}
+				runLoad(warmup)
+				before := w.sumReceivedCounts()
+				runLoad(duration)
+				var messageCount float64
+				for kind, count := range w.sumReceivedCounts() {
+					perWrite := (count - before[kind]) / writesPerSecond / duration.Seconds()
+					if b.ReportMetric(perWrite, kind+"/write"); kind != "live" && kind != "bulk" {
+						messageCount += perWrite
+					}
+				}
+				b.ReportMetric(messageCount, "messages/write")
+			})
+		})
+	}
+}
