@@ -82,7 +82,10 @@ type Engine struct {
 
 	encodedWorld []byte
 	// isWorldConfirmed is set once a peer has reported no later topology than this node has.
-	isWorldConfirmed bool
+	isWorldConfirmed   bool
+	nextWorldRequestAt time.Duration
+	// receivedWorldRank is zero, or that of the last ping in the frame that is being read.
+	receivedWorldRank uint64
 
 	nextCommitAt, nextTickAt, nextReportAt time.Duration
 	tickCount                              int

@@ -31,6 +31,7 @@ func (e *Engine) Receive(from topology.NodeID, class transport.Class, frame []by
 		for decoder.Len() > 0 {
 			e.receiveRecord(sender, &decoder)
 		}
+		e.compareWorldRank(sender)
 		if err := decoder.Err(); err != nil {
 			e.node.Logger.Error("dropped the rest of a frame", "from", from, "error", err)
 		}

@@ -110,10 +110,7 @@ func (e *Engine) receivePing(from *peer.Peer, decoder *wire.Decoder) {
 	if decoder.Err() != nil {
 		return
 	}
-	e.isWorldConfirmed = e.isWorldConfirmed || worldRank <= e.node.WorldRank
-	if worldRank < e.node.WorldRank {
-		e.sendWorld(from, e.encodedWorld)
-	}
+	e.receivedWorldRank = worldRank
 	if e.router.IsIneligibleGateway(from) {
 		ping.SentAt = 0
 	}

@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"bytes"
 	"encoding/json"
+	"time"
 
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -11,7 +13,11 @@ import (
 )
 
 // The topology spreads by gossip on the pings that measure link health. A ping
-// carries the sender's world rank, and a receiver with a higher one sends its world.
+// carries the sender's world rank, and a receiver with a higher one sends its world. A receiver with a lower
+// one asks for that with a ping of its own, but only one peer at a time: a large world's topology has 100 KB.
+
+// worldRequestInterval is the time after which a node that still lacks a topology asks another peer.
+const worldRequestInterval = 300 * time.Millisecond
 
 // A rank has the cluster version above topologyRankBits, then the topology's version, then a checksum.
 const topologyRankBits = 56
@@ -24,17 +30,35 @@ func encodeWorld(world *topology.World) (encoded []byte, rank uint64) {
 // GetWorld returns the current topology.
 func (e *Engine) GetWorld() *topology.World { return e.node.World }
 
-// PublishWorld adopts a valid successor of the topology. It sends it to the direct
-// peers, and to the nodes that it removes, which nobody will ping again.
+// PublishWorld adopts a valid successor of the topology. It sends it to its cell, and to the nodes that it
+// removes, which nobody will ping again. The other direct peers get only its rank, because every node may be publishing it.
 func (e *Engine) PublishWorld(world *topology.World) {
 	encoded, _ := encodeWorld(world)
 	e.peers.Visit(func(to *peer.Peer) {
-		if remaining, _ := world.FindNode(to.ID); remaining == nil || e.router.FindGateway(to.Cell.Region) == nil {
+		if remaining, _ := world.FindNode(to.ID); remaining == nil || to.Cell == e.node.Cell {
 			e.sendWorld(to, encoded)
 		}
 	})
 	e.peers.SendFrames()
 	e.adoptWorld(world)
+	for _, to := range e.router.ListDirectPeers() {
+		e.peers.SendPing(to, health.Ping{})
+	}
+}
+
+// compareWorldRank follows a frame of from. Only the last of its pings counts, because an earlier one may have waited for seconds.
+func (e *Engine) compareWorldRank(from *peer.Peer) {
+	rank := e.receivedWorldRank
+	if e.receivedWorldRank = 0; rank == 0 {
+		return
+	}
+	e.isWorldConfirmed = e.isWorldConfirmed || rank <= e.node.WorldRank
+	if rank < e.node.WorldRank {
+		e.sendWorld(from, e.encodedWorld)
+	} else if rank > e.node.WorldRank && e.node.Now >= e.nextWorldRequestAt {
+		e.nextWorldRequestAt = e.node.Now + worldRequestInterval
+		e.peers.SendPing(from, health.Ping{})
+	}
 }
 
 // adoptWorld keeps the later topology and the higher cluster version, which may
@@ -51,6 +75,11 @@ func (e *Engine) adoptWorld(world *topology.World) {
 	e.health.SetWorld(world, e.node.Now)
 	e.installWorld(world)
 	e.host.SetWorld(world)
+	for _, to := range e.router.ListDirectPeers() {
+		if len(to.Live) > 0 {
+			e.peers.AppendPing(to, health.Ping{}) // It supersedes the rank of a waiting keepalive.
+		}
+	}
 	if e.config.OnWorld != nil {
 		e.config.OnWorld(world)
 	}
@@ -96,8 +125,11 @@ func (e *Engine) receiveWorld(decoder *wire.Decoder) {
 
 // readWorld returns nil, and fails decoder, unless the record has a valid topology of this world.
 func (e *Engine) readWorld(decoder *wire.Decoder) *topology.World {
-	world := new(topology.World)
-	if json.Unmarshal(decoder.ReadBytes(), world) != nil || world.Validate() != nil ||
+	world, encoded := new(topology.World), decoder.ReadBytes()
+	if bytes.Equal(encoded, e.encodedWorld) {
+		return e.node.World
+	}
+	if json.Unmarshal(encoded, world) != nil || world.Validate() != nil ||
 		world.Epoch != e.node.World.Epoch || !world.Regions.Extends(e.node.World.Regions) && !e.node.World.Regions.Extends(world.Regions) {
 		decoder.Fail()
 		return nil

@@ -183,3 +183,23 @@ func TestPurchaseThroughGatewaySurvivesFailures(t *testing.T) {
 		})
 	}
 }
+
+func TestTopologyThatEveryNodePublishesReachesEachOnlyAFewTimes(t *testing.T) {
+	t.Parallel()
+	runLargeWorld(t, 1, 27, func(w *largeWorld) {
+		const maxCopyCount = 5
+		next, lagging := w.world.Clone(), w.machines[len(w.machines)-3:]
+		next.Version++
+		w.world = next
+		for _, member := range w.machines[:len(w.machines)-len(lagging)] {
+			member.process.post(func() { member.process.engine.PublishWorld(next) })
+		}
+		w.runFor(100 * time.Millisecond)
+		if lagging[0].process.engine.GetWorld().Version != next.Version {
+			t.Errorf("node=%d, whose cell has not published version=%d, lacks it after 100 ms", lagging[0].id, next.Version)
+		}
+		if copyCount := w.sumReceivedCounts()["topology"] / float64(len(w.machines)); copyCount > maxCopyCount {
+			t.Errorf("a node received %.1f copies of the topology, expected at most %d", copyCount, maxCopyCount)
+		}
+	})
+}
