@@ -51,7 +51,7 @@ type Backend interface {
 
 // Service is a node's derived data. It is a worker.Observer, and is safe for concurrent use.
 type Service struct {
-	// layout has the regions that queries cover.
+	// layout has the regions that queries cover; see followRegions.
 	layout  atomic.Pointer[topology.Layout]
 	backend Backend
 	logger  *slog.Logger
@@ -116,6 +116,7 @@ func (s *Service) Start(config feed.Config) (stop func()) {
 			s.floors.Store(new(s.getFloors(ctx)))
 		})
 	})
+	group.Go(func() { s.followRegions(ctx, config) })
 	group.Go(func() { runPeriodically(ctx, catalogPollInterval, func(time.Time) { s.prepareIndex(ctx) }) })
 	return func() {
 		cancel()
