@@ -129,7 +129,13 @@ func TestAddedRegionHasTheWorldsSettingsAndJoinsItsMarket(t *testing.T) {
 	w.requireWrite("", "oceania:1", `transfer {recipient: "europe:1" `+gold+`}`, 1)
 	w.requireWrite("", "oceania:0", `set_switch {feature: FEATURE_MINT_REASON reason: "later_exploit" enabled: false}`)
 	pendingDrop := w.requireWrite("", "europe:0", dropTerms)
-	w.waitForListings(0, oldListing.ConsistencyToken, oldListing.Id)
+	w.waitForRead(0, `search_listings {assets: "copper_ore"}`, func(response *sunreachv1.ReadResponse) string {
+		// The client's token covers the drop in every region.
+		return fmt.Sprint(len(response.GetListingPage().GetListings()), response.GetListingPage().GetMissingRegions())
+	}, "1 [asia]")
+	page, err := w.clients[0].NewSession().SearchListings(w.ctx, &sunreachv1.SearchListingsRequest{Assets: []string{"copper_ore"}})
+	w.requireNoError(err)
+	w.requireEqual("the missing and stale regions of a search without a token", fmt.Sprint(page.MissingRegions, page.StaleRegions), "[] []")
 	w.requireNoError(errors.Join(addRegion(w.ctx, w.running, specification), w.running.WaitUntilHealthy(w.ctx)))
 	connected, err := connectRegion(w.ctx, w.running, "asia")
 	w.requireNoError(err)

@@ -12,34 +12,48 @@ import (
 // regionPollInterval is how long the Service may take to notice an added region.
 const regionPollInterval = 100 * time.Millisecond
 
-// followRegions subscribes to each added region at once. Queries cover it only once its feed is loaded, or has been
-// missing for silenceThreshold while it serves. So they are neither partial nor slow while its nodes have yet to start.
+func (s *Service) getLayout() topology.Layout { return s.mirror.GetLayout() }
+
+// getUnstartedRegions returns the added regions that a query leaves out unless it names them, or its token does.
+// So queries are neither partial nor slow while the nodes of such a region have yet to start.
+func (s *Service) getUnstartedRegions() topology.RegionSet {
+	return topology.RegionSet(s.unstartedRegions.Load())
+}
+
+// followRegions subscribes to each added region. The last one counts as unstarted until its
+// feed is loaded, or until it has served for silenceThreshold. An earlier one has joined before it was added.
 func (s *Service) followRegions(ctx context.Context, config feed.Config) {
-	var joinedAt time.Time
+	var unjoinedAt time.Time
+	startedRegionCount := len(s.getLayout().GetInitial())
 	runPeriodically(ctx, regionPollInterval, func(now time.Time) {
-		world, next := config.GetWorld(), topology.RegionID(len(s.getLayout()))
-		if len(world.Regions) > len(s.mirror.GetLayout()) {
-			s.mirror.ExtendLayout(world.Regions)
-		}
-		if int(next) >= len(world.Regions) {
+		world := config.GetWorld()
+		if len(world.Regions) == startedRegionCount {
 			return
 		}
-		if joinedAt.IsZero() && s.hasJoined(ctx, world, config.Node, next) {
-			joinedAt = now
+		last, isNew := topology.RegionID(len(world.Regions)-1), len(world.Regions) > len(s.getLayout())
+		hasJoined, isKnown := s.checkJoin(ctx, world, config.Node, last)
+		if isKnown && !hasJoined {
+			unjoinedAt = now
 		}
-		if !s.role.Load().isIndexNode || s.mirror.GetStatus(next).Watermark != 0 || !joinedAt.IsZero() && now.Sub(joinedAt) > silenceThreshold {
-			joinedAt = time.Time{}
-			s.layout.Store(new(world.Regions[:next+1]))
+		isLoaded := !isNew && s.mirror.GetStatus(last).Watermark != 0
+		var unstarted topology.RegionSet
+		if !isLoaded && now.Sub(unjoinedAt) < silenceThreshold {
+			unstarted = unstarted.With(last)
+		} else if isLoaded || hasJoined {
+			startedRegionCount = len(world.Regions)
+		}
+		if s.unstartedRegions.Store(uint32(unstarted)); isNew {
+			s.mirror.ExtendLayout(world.Regions)
 		}
 	})
 }
 
-// hasJoined reports whether a local replica knows that region serves. A node without a replica assumes it.
-func (s *Service) hasJoined(ctx context.Context, world *topology.World, node topology.NodeID, region topology.RegionID) bool {
-	hasJoined := true
-	if _, cell := world.FindNode(node); cell != nil && len(cell.Shards) > 0 {
-		// An error leaves hasJoined set.
-		_ = s.backend.InspectShard(ctx, cell.Shards[0], func(state *economy.State, _ uint64) { hasJoined = len(state.GetJoinedLayout()) > int(region) })
+// checkJoin reports whether a local replica knows that region serves. isKnown is false without such a replica.
+func (s *Service) checkJoin(ctx context.Context, world *topology.World, node topology.NodeID, region topology.RegionID) (hasJoined, isKnown bool) {
+	_, cell := world.FindNode(node)
+	if cell == nil || len(cell.Shards) == 0 {
+		return false, false
 	}
-	return hasJoined
+	err := s.backend.InspectShard(ctx, cell.Shards[0], func(state *economy.State, _ uint64) { hasJoined = len(state.GetJoinedLayout()) > int(region) })
+	return err == nil && hasJoined, err == nil
 }

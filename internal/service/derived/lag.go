@@ -1,6 +1,7 @@
 package derived
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"github.com/sulvane/sunreach/api/token"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 const (
@@ -102,14 +104,10 @@ type requirement struct {
 // findRequirement ignores invalid fields, which the query's translation reports. A
 // leaderboard's token is about summaries, which the watermarks do not describe.
 func (s *Service) findRequirement(request *sunreachv1.ReadRequest) (required requirement) {
-	required.regions = math.MaxUint16
-	if search := request.GetSearchListings(); search != nil {
-		required.token, _ = token.Parse(search.GetConsistencyToken())
-		if region, exists := s.getLayout().FindRegion(search.GetRegion()); exists {
-			required.regions = topology.RegionSet(0).With(region)
-		}
-	} else if history := request.GetGetPriceHistory(); history != nil {
-		required.token, _ = token.Parse(history.GetConsistencyToken())
+	required.token, _ = token.Parse(cmp.Or(request.GetSearchListings().GetConsistencyToken(), request.GetGetPriceHistory().GetConsistencyToken()))
+	required.regions = protocol.SelectDefaultRegions(s.getUnstartedRegions(), &required.token)
+	if region, exists := s.getLayout().FindRegion(request.GetSearchListings().GetRegion()); exists {
+		required.regions = topology.RegionSet(0).With(region)
 	}
 	return required
 }
@@ -147,7 +145,7 @@ func (s *Service) isPeerBetter(required *requirement, local, peer *watermarks, m
 	}
 	hasLead := false
 	for region := range topology.RegionID(len(s.getLayout())) {
-		if peer[region] == 0 {
+		if peer[region] == 0 && !s.getUnstartedRegions().Contains(region) {
 			return false
 		}
 		hasLead = hasLead || (unmet&^peerUnmet).Contains(region) && peer[region]-local[region] >= minLead.Microseconds()

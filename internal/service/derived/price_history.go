@@ -3,7 +3,6 @@ package derived
 import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/hlc"
-	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/prices"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
@@ -18,9 +17,9 @@ func (s *Service) readPriceHistory(request *sunreachv1.GetPriceHistoryRequest) *
 	if !s.backend.IsCellTimeConfirmed() {
 		return protocol.BuildReadError(command.CodeUnavailable, "the node has not confirmed its time, on which the period of a price history depends")
 	}
-	view, seen := s.takeIndexView(), requirement{^topology.RegionSet(0), query.Token}
+	view, seen := s.takeIndexView(), requirement{protocol.SelectDefaultRegions(s.getUnstartedRegions(), &query.Token), query.Token}
 	firstHour := prices.GetHour(hlc.FromTime(view.cellTime)) - prices.RetentionHourCount + 1
-	history := &sunreachv1.PriceHistory{MissingRegions: s.addRegionNames(nil, view.listMissingRegions(&seen)), StaleRegions: s.addRegionNames(nil, view.staleRegions)}
+	history := &sunreachv1.PriceHistory{MissingRegions: s.addRegionNames(nil, view.listMissingRegions(&seen)), StaleRegions: s.addRegionNames(nil, view.staleRegions&seen.regions)}
 	for _, row := range s.index.GetPriceHistory(query.Market, firstHour, query.IntervalHourCount) {
 		quantity, turnover := row.GetSums()
 		history.Points = append(history.Points, &sunreachv1.PricePoint{

@@ -69,7 +69,7 @@ func (r *role) closePeers(kept []*relayPeer) {
 // isIndexComplete reports whether the node is an index node that has loaded every shard.
 func (s *Service) isIndexComplete() bool {
 	for region := range topology.RegionID(len(s.getLayout())) {
-		if s.mirror.GetStatus(region).Watermark == 0 {
+		if s.mirror.GetStatus(region).Watermark == 0 && !s.getUnstartedRegions().Contains(region) {
 			return false
 		}
 	}

@@ -73,7 +73,7 @@ func (s *Service) AnswerSearches(ctx context.Context, calls []*rpc.Call, receive
 }
 
 func (b *searchBatch) translateSearches(ctx context.Context, calls []*rpc.Call) {
-	translator, isComplete := protocol.Translator{Layout: b.getLayout(), Catalog: b.getCatalog()}, b.isIndexComplete()
+	translator, isComplete := *b.newTranslator(), b.isIndexComplete()
 	b.view = b.takeIndexView()
 	for _, call := range calls {
 		request := call.Query.GetSearchListings()

@@ -51,12 +51,11 @@ type Backend interface {
 
 // Service is a node's derived data. It is a worker.Observer, and is safe for concurrent use.
 type Service struct {
-	// layout has the regions that queries cover; see followRegions.
-	layout  atomic.Pointer[topology.Layout]
-	backend Backend
-	logger  *slog.Logger
-	index   *search.Index
-	mirror  *feed.Mirror
+	unstartedRegions atomic.Uint32
+	backend          Backend
+	logger           *slog.Logger
+	index            *search.Index
+	mirror           *feed.Mirror
 	// publishers has an element for each shard of the initial layout, and is never modified.
 	publishers map[topology.ShardID]*publisher
 	// floors and role are never nil.
@@ -77,7 +76,6 @@ type Service struct {
 // New returns an empty Service. It uses backend only after Start and in queries.
 func New(layout topology.Layout, backend Backend, logger *slog.Logger) *Service {
 	s := &Service{backend: backend, logger: logger, publishers: map[topology.ShardID]*publisher{}}
-	s.layout.Store(&layout)
 	s.role.Store(&role{})
 	s.floors.Store(&leaderboard.Rankings{})
 	s.index = search.NewIndex()
@@ -170,10 +168,8 @@ func runPeriodically(ctx context.Context, interval time.Duration, task func(now 
 	}
 }
 
-func (s *Service) getLayout() topology.Layout { return *s.layout.Load() }
-
 func (s *Service) newTranslator() *protocol.Translator {
-	return &protocol.Translator{Layout: s.getLayout(), Catalog: s.getCatalog()}
+	return &protocol.Translator{Layout: s.getLayout(), UnstartedRegions: s.getUnstartedRegions(), Catalog: s.getCatalog()}
 }
 
 // getStaleRegions returns the regions that are unreachable or whose feed is silent.

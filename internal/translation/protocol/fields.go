@@ -21,8 +21,10 @@ const maxPlayerSizeBytes = 128
 // Translator validates requests and converts writes to commands. Set Layout
 // and Catalog before each use. It is reusable, and not safe for concurrent use.
 type Translator struct {
-	Layout  topology.Layout
-	Catalog *catalog.Catalog
+	Layout topology.Layout
+	// UnstartedRegions is the argument of SelectDefaultRegions.
+	UnstartedRegions topology.RegionSet
+	Catalog          *catalog.Catalog
 	// Version is the cluster version that the node knows of.
 	Version format.Version
 	// GetCellTime, if set, dates the requests whose order of arrival matters.

@@ -46,10 +46,21 @@ func (t *Translator) findChoice(field, value string, choices []string) int {
 	return max(index, 0)
 }
 
-// findRegions returns the named region, or all regions for an empty name.
-func (t *Translator) findRegions(name string) topology.RegionSet {
+// SelectDefaultRegions returns the regions of a query that names none: all but the unstarted ones that required does not cover.
+func SelectDefaultRegions(unstarted topology.RegionSet, required *token.Token) topology.RegionSet {
+	selected := ^unstarted
+	for region := 0; unstarted != 0 && region < len(required); region++ {
+		if required[region] != 0 {
+			selected = selected.With(topology.RegionID(region))
+		}
+	}
+	return selected
+}
+
+// findRegions returns the named region, or the default ones for an empty name.
+func (t *Translator) findRegions(name string, required *token.Token) topology.RegionSet {
 	if name == "" {
-		return topology.RegionSet(uint32(1)<<len(t.Layout) - 1)
+		return topology.RegionSet(uint32(1)<<len(t.Layout)-1) & SelectDefaultRegions(t.UnstartedRegions, required)
 	}
 	region, found := t.Layout.FindRegion(name)
 	if !found {
@@ -64,7 +75,7 @@ func (t *Translator) parseToken(text string) token.Token {
 		t.failField("consistency_token", ": %v", err)
 	}
 	if later := parsed[len(t.Layout):]; len(later) > 0 && slices.Max(later) != 0 {
-		t.failWithCode(command.CodeUnavailable, "consistency_token", " covers an added region that this node has not loaded yet")
+		t.failWithCode(command.CodeUnavailable, "consistency_token", " covers an added region that this node has not heard of yet")
 	}
 	return parsed
 }
@@ -87,7 +98,8 @@ func (t *Translator) TranslateSearch(request *sunreachv1.SearchListingsRequest) 
 func (t *Translator) FillSearch(result *Search, request *sunreachv1.SearchListingsRequest) *Error {
 	t.failure, t.scope = nil, ""
 	order, listingType := t.findChoice("order", request.GetOrder(), searchOrders), t.findChoice("type", request.GetType(), listingTypes)
-	*result = Search{Regions: t.findRegions(request.GetRegion()), Token: t.parseToken(request.GetConsistencyToken()), order: byte(order)}
+	*result = Search{Token: t.parseToken(request.GetConsistencyToken()), order: byte(order)}
+	result.Regions = t.findRegions(request.GetRegion(), &result.Token)
 	result.Query = search.Query{
 		ExcludesAuctions:   listingTypes[listingType] == "fixed_price",
 		ExcludesFixedPrice: listingTypes[listingType] == "auction",
@@ -192,10 +204,10 @@ func (t *Translator) TranslateLeaderboardQuery(request *sunreachv1.GetLeaderboar
 			Metric:   leaderboard.Metric(t.findChoice("kind", request.GetKind(), leaderboardKinds)),
 			Currency: t.findCurrency(request.GetCurrency()),
 		},
-		Regions: t.findRegions(request.GetRegion()),
-		Limit:   int(checkRange(t, "limit", cmp.Or(request.GetLimit(), leaderboard.MaxEntryCount), 1, leaderboard.MaxEntryCount)),
-		Token:   t.parseToken(request.GetConsistencyToken()),
+		Limit: int(checkRange(t, "limit", cmp.Or(request.GetLimit(), leaderboard.MaxEntryCount), 1, leaderboard.MaxEntryCount)),
+		Token: t.parseToken(request.GetConsistencyToken()),
 	}
+	query.Regions = t.findRegions(request.GetRegion(), &query.Token)
 	return query, t.failure
 }
 

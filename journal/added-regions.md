@@ -1,0 +1,42 @@
+# Adding a region
+
+## The problem
+
+The layout, the regions and their shard counts, was in every shard's genesis and never changed. Four things depended on that: hashes over all shards (order books, receipts),
+what a drop derives from the layout (buckets, auction IDs), the settings that were broadcast to every shard of the time (catalog, switches, freezes, drops), and slices sized at a node's start.
+
+## When a shard has the region
+
+A message can name a region that its receiver has not logged: a drop's definition lists the regions' shard counts, and an unknown one is malformed.
+
+| Option | Result |
+| --- | --- |
+| Each segment carries its source's region count, and waits as for a catalog revision | Not built: a new field on the hottest path, and a drop could still give stock to a region that has not started |
+| Two topology versions, "pending" and "active" | Not built: the operator must run a second command, and "every new shard has every setting" would be a command's observation, which no log records |
+| One exchange of `KindRegionReady` between each earlier and each new shard | Chosen. It follows the sender's settings in the same channel, so counting it proves both facts. It costs two messages per pair of shards, once |
+
+A leader adds the region to its next entry as soon as its node's topology has it. A node whose topology is behind its log does not start a sequencer, because it has no route for the outbox.
+
+## The catalog
+
+It can have 11 MB, so no message carries it to 40 new shards: the command puts it into their genesis. Later revisions are patches, relayed over several channels, and a skipped revision stops a shard.
+So the genesis must have at least every revision that any shard had begun before it logged the region, and at most what every shard has, since a new shard relays too. The command waits for both.
+Refusing catalog updates until the region serves was the first idea. It is not enough, because a lagging shard can still get a relayed patch too early, and it would block updates for as long as the machines take.
+
+The directories are therefore written after the publication. The world directory keeps the genesis until the last one is complete, so a repeated command gives all replicas the same one.
+
+## What stays where it is
+
+- Books and receipts hash over the regions of `init`. Moving them would need a handover of resting orders, and for receipts it is unsafe.
+- An earlier drop excludes the region, exactly as `regions` does. The new shards still get its definition. Without it they could only answer `unavailable`, since the creator says that the drop exists.
+- Frozen players are sent although they can have nothing in escrow there, to keep "every shard has the set" true. That scans each shard's players once.
+
+## Searches while the region is down
+
+A region that has never been loaded made every index incomplete, which takes all searches off the batch path. So a query leaves out the last added region until its feed is loaded or it has served for 2 s.
+The first version answered `unavailable` to a token that covers such a region. The test showed why that is wrong: the token of `create_drop` covers every region, and a client's default session keeps it, so that
+client could not search at all. Such a query now includes the region, and names it as missing.
+
+## Checks
+
+Every seventh seed of the simulator adds a region during its faults, also after an upgrade from version 3. `TestAddRegion` interrupts and repeats the command under checked load.
