@@ -1,7 +1,7 @@
 // Package client is the Go client of Sunreach.
 //
 // A Client batches requests over streams to the nodes of its region, sends each
-// straight to the leader of its shard, and retries with the same idempotency
+// to the leader of its shard, directly or through an entry node, and retries with the same idempotency
 // key until it has a final result or the timeout expires. One Client serves a
 // whole process and is safe for concurrent use.
 //

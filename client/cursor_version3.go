@@ -17,7 +17,7 @@ func (c *Client) reviseCursorRejection(rejections cursorRejections, source *node
 		return detail
 	}
 	rejections[source.address] = true
-	if !slices.ContainsFunc(c.routes.Load().localNodes, func(other *node) bool { return !rejections[other.address] }) {
+	if !slices.ContainsFunc(c.routes.Load().aggregators, func(other *node) bool { return !rejections[other.address] }) {
 		return detail
 	}
 	return &sunreachv1.Error{

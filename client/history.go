@@ -100,7 +100,7 @@ func (c *Client) followLedger(ctx context.Context, cursor string, handle LedgerH
 	deadline := c.getTime() + c.options.Timeout
 	wasUnauthenticated, rejections := false, cursorRejections{}
 	for nodeIndex := rand.IntN(1 << 16); ; nodeIndex++ {
-		nodes := c.routes.Load().localNodes
+		nodes := c.routes.Load().aggregators
 		follower.mayMove = len(nodes) > 1
 		source := nodes[nodeIndex%len(nodes)]
 		hasReceived, err := follower.receiveBatches(ctx, source)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,7 +37,11 @@ type node struct {
 	address string
 	links   [laneCount]link
 
-	startOnce sync.Once
+	rate rateMeter
+	// mutex guards neededUntil, a time on the client's clock, and each link's isMaintained.
+	mutex       sync.Mutex
+	neededUntil time.Duration
+
 	isRemoved atomic.Bool
 	// suspectedUntil is a time on the client's clock. Until then, requests that
 	// any node can take prefer other nodes.
@@ -52,6 +57,8 @@ type link struct {
 	stream atomic.Pointer[stream]
 	// failure is the error of the last connection attempt, or nil after a success.
 	failure atomic.Pointer[error]
+	// isMaintained is true while maintainStream runs.
+	isMaintained bool
 }
 
 func newNode(client *Client, route *sunreachv1.NodeRoute) *node {
@@ -60,14 +67,52 @@ func newNode(client *Client, route *sunreachv1.NodeRoute) *node {
 	return created
 }
 
-// start begins connecting, unless it has been called before.
-func (n *node) start() {
-	n.startOnce.Do(func() {
-		for class := range laneCount {
+// start keeps the node connected from now on.
+func (n *node) start() { n.connectUntil(math.MaxInt64) }
+
+// connectUntil keeps the node connected at least until a time on the client's clock.
+func (n *node) connectUntil(end time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.neededUntil = max(n.neededUntil, end)
+	for class := range laneCount {
+		if state := &n.links[class]; !state.isMaintained {
+			state.isMaintained = true
 			// Submit can get here during Close, when only startTimer may add a goroutine.
 			n.client.startTimer(0, func() { n.client.goroutines.Go(func() { n.maintainStream(n.client.lifetime, class) }) })
 		}
-	})
+	}
+}
+
+// getNeededDuration returns how much longer the node must stay connected. If that is
+// not positive, it has reset the link, and the caller, maintainStream, must return.
+func (n *node) getNeededDuration(class lane) time.Duration {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	remaining := n.neededUntil - n.client.getTime()
+	if state := &n.links[class]; remaining <= 0 {
+		if current := state.stream.Swap(nil); current != nil {
+			current.retire()
+		}
+		state.failure.Store(nil)
+		state.isMaintained = false
+	}
+	return remaining
+}
+
+// waitForRetirement returns false if the node is no longer needed; see getNeededDuration.
+func (n *node) waitForRetirement(current *stream) (isNeeded bool) {
+	for {
+		remaining := n.getNeededDuration(current.lane)
+		if remaining <= 0 {
+			return false
+		}
+		select {
+		case <-current.retired:
+			return true
+		case <-time.After(min(remaining, directConnectionTimeout)):
+		}
+	}
 }
 
 // remove lets the outstanding requests finish and stops reconnecting.
@@ -103,7 +148,7 @@ func (n *node) isFirstConnectionPending(class lane) bool {
 
 func (n *node) maintainStream(ctx context.Context, class lane) {
 	state := &n.links[class]
-	for delay := minReconnectDelay; !n.isRemoved.Load(); {
+	for delay := minReconnectDelay; !n.isRemoved.Load() && n.getNeededDuration(class) > 0; {
 		openedAt := n.client.getTime()
 		current, err := openStream(ctx, n, class)
 		if err != nil {
@@ -116,7 +161,9 @@ func (n *node) maintainStream(ctx context.Context, class lane) {
 			if n.isRemoved.Load() {
 				current.retire()
 			}
-			<-current.retired
+			if !n.waitForRetirement(current) {
+				return
+			}
 			if n.client.getTime()-openedAt > maxReconnectDelay && ctx.Err() == nil {
 				delay = minReconnectDelay
 				continue

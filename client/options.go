@@ -39,6 +39,10 @@ type Options struct {
 	// A longer window costs latency and saves CPU. The default is 1 ms. The client
 	// lengthens it to an eighth of a node's lowest recent latency, up to 10 ms.
 	SendWindow time.Duration
+	// DirectRequestsPerSecond is the rate of requests for one node from which the client sends them
+	// straight to it. Fewer go through the client's entry node, so that they share a message, and in a region of
+	// over 12 nodes a connection. That takes about 2 ms longer. The default is 800; 1 sends all directly.
+	DirectRequestsPerSecond int
 	// Timeout bounds a call over all of its attempts. The default is 10 s, which for a call that waits
 	// for capacity counts from the last result of such a call, so that a job of any size can finish.
 	Timeout time.Duration
@@ -71,6 +75,7 @@ type Options struct {
 func (o *Options) applyDefaults() {
 	o.hasDefaultTimeout, o.hasDefaultRetryQueue = o.Timeout == 0, o.MaxRetryQueueLength == 0
 	o.SendWindow = cmp.Or(o.SendWindow, time.Millisecond)
+	o.DirectRequestsPerSecond = cmp.Or(o.DirectRequestsPerSecond, defaultDirectRequestsPerSecond)
 	o.Timeout = cmp.Or(o.Timeout, 10*time.Second)
 	o.MaxRetryQueueLength = cmp.Or(o.MaxRetryQueueLength, 1<<14)
 	o.SilenceTimeout = cmp.Or(o.SilenceTimeout, 300*time.Millisecond)

@@ -34,7 +34,7 @@ func (c *Client) startAttempt(call *Call, now time.Duration) {
 	}
 	call.encodeRemainingWait(now)
 	table := c.routes.Load()
-	if target := table.selectStream(call); target != nil && now < call.deadline && call.enqueueOn(target.selectSharedStream(now), now) {
+	if target := table.selectStream(call, now); target != nil && now < call.deadline && call.enqueueOn(target.selectSharedStream(now), now) {
 		return
 	}
 	switch failure := table.findFailure(call.lane); {

@@ -35,9 +35,11 @@ type routeTable struct {
 	nodes      map[uint32]*node
 	// indexNodeIndexes are those of the index nodes in localNodes.
 	indexNodeIndexes []int
+	// aggregators may be entry nodes. entryNodes has all localNodes, and searchNodes the index nodes, in this client's order of preference.
+	aggregators, entryNodes, searchNodes []*node
 	// leaders holds the latest hint for each shard of region, by shard index.
 	leaders []atomic.Pointer[node]
-	// offset makes different clients choose different nodes for remote shards.
+	// offset makes different clients choose different entry nodes, and different nodes for remote shards.
 	offset int
 }
 
@@ -109,6 +111,7 @@ func (c *Client) refreshRoutes() {
 		case <-c.refreshSignal:
 		}
 		table := c.routes.Load()
+		table.connectEntryNodes()
 		addresses := slices.Clone(c.options.Addresses)
 		for _, index := range rand.Perm(len(table.localNodes))[:min(len(table.localNodes), maxRefreshNodeCount)] {
 			addresses = append(addresses, table.localNodes[index].address)
@@ -136,7 +139,7 @@ func (c *Client) installRoutes(routes *sunreachv1.Routes) error {
 	regionName := c.options.Region
 	var previousNodes map[uint32]*node
 	if previous := c.routes.Load(); previous != nil {
-		regionName, previousNodes = previous.getRegionName(), previous.nodes
+		regionName, previousNodes, table.offset = previous.getRegionName(), previous.nodes, previous.offset
 	}
 	for regionID, region := range routes.GetRegions() {
 		table.layout = append(table.layout, topology.Region{Name: region.GetName(), ShardCount: int(region.GetShardCount()), IsAdded: region.GetAdded()})
@@ -164,9 +167,8 @@ func (c *Client) installRoutes(routes *sunreachv1.Routes) error {
 	}
 	table.leaders = make([]atomic.Pointer[node], table.layout[table.region].ShardCount)
 	table.applyLeaderHints(routes.GetLeaders())
-	for _, member := range table.localNodes {
-		member.start()
-	}
+	table.orderEntryNodes()
+	table.connectEntryNodes()
 	c.routes.Store(table)
 	for id, member := range previousNodes {
 		if table.nodes[id] != member {
@@ -197,9 +199,8 @@ func (t *routeTable) applyLeaderHints(hints []*sunreachv1.ShardRoute) {
 	}
 }
 
-// selectStream returns the stream for the next attempt of call, or nil if the
-// call has to wait for one.
-func (t *routeTable) selectStream(call *Call) *stream {
+// selectDirectStream is selectStream without an entry node.
+func (t *routeTable) selectDirectStream(call *Call) *stream {
 	if call.Node != 0 && call.AttemptCount == 0 {
 		if requested := t.nodes[call.Node]; requested != nil {
 			requested.start()
@@ -210,7 +211,7 @@ func (t *routeTable) selectStream(call *Call) *stream {
 	}
 	if !call.hasShard {
 		startIndex := rand.IntN(len(t.localNodes))
-		if call.lane == laneDerivedRead && call.Read.GetWatchDrop() == nil {
+		if call.needsIndex() {
 			startIndex = t.drawIndexNode(call.avoidedNode)
 		}
 		return t.findStream(call.lane, startIndex, call.avoidedNode)

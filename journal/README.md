@@ -71,6 +71,7 @@ One file for each design decision: the problem, every option that was tried, its
 
 - [What a read costs](read-cost.md)
 - [Encoded responses and packed inventories](encoded-responses.md)
+- [Entry nodes](entry-nodes.md)
 - [The search index](search-index.md)
 - [Change feeds, leaderboards and watches](change-feeds.md)
 - [Where an event stream starts](stream-start.md)

@@ -46,6 +46,14 @@ routes, and again every second while one was down. Polls now omit the totals and
 With aligned rounds and plain frames, the generator of `stall` used 4.4 cores, or 59 µs for each write and its reads, on a quiet machine. Its profile around a drop's peak is flat:
 decoding responses, recording the history, faulting in fresh memory and scheduling goroutines have 6% to 10% each. Nothing was changed, and `launch-day --scale 1` was not tried on one machine.
 
+In `one-cell` the generator later took 39 µs per write and 7.1 GiB. Its heap was five times its live data and ballast, and 4 GiB more were prefaulted.
+
+| Change | Result, one run each on eight shared CPUs |
+| --- | --- |
+| The headroom follows the request rate, up to 3 GiB | 2.3 GiB |
+| Reads outside the history's sample are not unpacked or copied; a purchase decodes only the listings that it looks at; `s2` writes the Snappy blocks | Recording fell from 22% to 10% of the profile, but the total only to 37 µs |
+| A tick of 4 ms instead of 1 ms | 41 against 39.5 µs, and 3 ms more latency. Not kept |
+
 ## Stalls in the first collections
 
 `backlog-leader-loss` and `backlog-slow-link` once had a worst bystander p99 of 274 and 238 ms, and `backlog-isolation` 116 ms. We suspected the failover, the

@@ -35,7 +35,9 @@ type Call struct {
 	// PoolClass and IsQueryRetained are for a caller that reuses the call: what memory it has, and that Query must not be reused.
 	PoolClass       uint8
 	IsQueryRetained bool
-	Charge          Charge
+	// MessageNumber is for the caller's use.
+	MessageNumber uint8
+	Charge        Charge
 	// ReceivedAt is the monotonic time at which the request reached this node. Only tracing reads it.
 	ReceivedAt time.Duration
 

@@ -176,6 +176,7 @@ func (g *Generator) connectClient(ctx context.Context, workers []*worker) error 
 		options.Addresses = append(options.Addresses, nodes[index].GRPCAddress)
 	}
 	options.SendWindow, options.OnAttempt = g.scenario.Client.SendWindow.Duration, first.observeAttempt
+	options.DirectRequestsPerSecond = g.scenario.Client.DirectRequestsPerSecond
 	connected, err := client.Connect(ctx, options)
 	if err != nil {
 		return fmt.Errorf("region %s: %w", options.Region, err)

@@ -285,6 +285,8 @@ type Client struct {
 	CountPerRegion        int      `toml:"count_per_region"`
 	PeakRequestsPerSecond float64  `toml:"peak_requests_per_second"`
 	SendWindow            Duration `toml:"send_window"`
+	// DirectRequestsPerSecond is that of client.Options.
+	DirectRequestsPerSecond int `toml:"direct_requests_per_second"`
 	// LargestRegionCount, if positive, is the number of game servers in the region with the highest weight.
 	LargestRegionCount int `toml:"largest_region_count"`
 	// AttemptTimeout is zero for the client's default, as SendWindow is.

@@ -257,6 +257,7 @@ func (v *validator) checkClient() {
 	checkRange(v, "client.count_per_region", client.CountPerRegion, 0, 1000)
 	checkRange(v, "client.largest_region_count", client.LargestRegionCount, 0, 1000)
 	checkRange(v, "client.peak_requests_per_second", client.PeakRequestsPerSecond, 100, maxRate)
+	checkRange(v, "client.direct_requests_per_second", client.DirectRequestsPerSecond, 0, maxRate)
 	checkRange(v, "client.send_window", client.SendWindow.Duration, 0, time.Second)
 	checkRange(v, "client.attempt_timeout", client.AttemptTimeout.Duration, 0, time.Hour)
 	if client.AttemptTimeout.Duration == 0 && client.LostResponseShare > 0 {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/limits"
@@ -45,6 +46,7 @@ const (
 type batchStream struct {
 	server      *Server
 	rpc         grpc.ServerStream
+	region      topology.RegionID
 	traceSource tracing.Source
 	flow        *scheduler.Flow
 	// reservation has the outstanding calls and their responses. It is nil unless the caller has a limit on those.
@@ -64,6 +66,7 @@ type batchStream struct {
 	mutex sync.Mutex
 	// completed are the calls that wait for the writer.
 	completed []*rpc.Call
+	hold      answerHold
 	// refused are the shed requests that wait for the writer. They count as outstanding.
 	refused refusedIDs
 	free    callPool
@@ -88,6 +91,9 @@ func (e *economyService) Batch(rpc grpc.BidiStreamingServer[sunreachv1.BatchRequ
 
 func (s *Server) serveBatchStream(rpc grpc.ServerStream) error {
 	stream := &batchStream{server: s, rpc: rpc, writerSignal: make(chan struct{}, 1), readerSignal: make(chan struct{}, 1)}
+	if _, cell := s.config.Backend.GetWorld().FindNode(s.config.Node); cell != nil {
+		stream.region = cell.Region
+	}
 	stream.reservation = s.accounts.Find(rpc.Context()).Charge(limits.Cost{Resource: limits.BatchBytes})
 	defer stream.reservation.Release()
 	stream.free.dropsBuffers = stream.reservation != nil
@@ -119,13 +125,14 @@ func notify(signal chan struct{}) {
 
 // Complete implements rpc.Receiver.
 func (s *batchStream) Complete(calls []*rpc.Call) {
-	isHeld := s.alignment.holdsAnswers(calls)
+	now := time.Now()
 	for _, call := range calls {
 		chargeScan(call)
 	}
 	s.server.scheduler.Finish(s.flow, calls)
 	s.mutex.Lock()
-	isCongested := !s.sendStartedAt.IsZero() && time.Since(s.sendStartedAt) > congestionTimeout
+	isHeld := s.hold.holdsAnswers(calls, now.Sub(s.server.startedAt))
+	isCongested := !s.sendStartedAt.IsZero() && now.Sub(s.sendStartedAt) > congestionTimeout
 	for _, call := range calls {
 		if call.Query == nil || !call.HasResponse() {
 			continue
@@ -152,8 +159,7 @@ func (s *batchStream) Complete(calls []*rpc.Call) {
 	}
 	s.completed = append(s.completed, calls...)
 	s.mutex.Unlock()
-	// The round's first answer may have come since isHeld was set.
-	if !isHeld || !s.alignment.awaitsRound.Load() {
+	if !isHeld {
 		notify(s.writerSignal)
 	}
 }

@@ -30,6 +30,8 @@ type batchReader struct {
 	// calls are those of the current message, each of which is also in one of
 	// the other three lists.
 	calls, backendCalls, handlerCalls, failedCalls []*rpc.Call
+	// forwardedCalls and awaitedCalls are the temporary memory of divideCalls.
+	forwardedCalls, awaitedCalls []*rpc.Call
 }
 
 func (s *batchStream) runReader() {
@@ -96,15 +98,12 @@ func (r *batchReader) readMessage() error {
 	if control.UnmarshalVT(r.batch.OtherFields) == nil && control.GetAcceptsRepeatedReads() {
 		r.acceptsRepeatedReads.Store(true)
 	}
-	r.alignRounds(&control)
 	for index, isHot := range r.hotFlags {
 		if isHot {
 			markHot(r.calls[index])
 		}
 	}
-	if started := r.server.admitCalls(r.flow, r.backendCalls); len(started) > 0 {
-		r.server.config.Backend.Submit(started)
-	}
+	r.startBackendCalls(r.server.admitCalls(r.flow, r.backendCalls), control.GetAligned())
 	if started := r.server.admitCalls(r.flow, r.handlerCalls); len(started) > 0 {
 		r.handlers.start(r.batchStream, slices.Clone(started), control.GetAligned())
 	}

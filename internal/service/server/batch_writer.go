@@ -20,7 +20,6 @@ type batchWriter struct {
 	frame   grpccodec.Frame
 	write   sunreachv1.WriteResponse
 	control sunreachv1.BatchResponse
-	region  topology.RegionID
 	// sharedResponse is the encoding of a response that consecutive reads share.
 	sharedResponse []byte
 	// lastRead is the Response of the last read in the current message, or nil.
@@ -41,9 +40,6 @@ func (s *Server) AnnounceTopology() {
 // runWriter sends responses until the reader is done and nothing is outstanding.
 func (s *batchStream) runWriter() error {
 	writer := &batchWriter{batchStream: s, builder: callBuilder{server: s.server}, leaders: map[topology.ShardID]topology.NodeID{}}
-	if _, cell := s.server.config.Backend.GetWorld().FindNode(s.server.config.Node); cell != nil {
-		writer.region = cell.Region
-	}
 	var calls []*rpc.Call
 	var refused refusedIDs
 	// The first message tells the client that the stream is accepted.

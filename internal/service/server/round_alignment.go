@@ -1,12 +1,13 @@
 package server
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
+	"github.com/sulvane/sunreach/internal/service/scheduler"
 )
 
 // journal/aligned-rounds.md has the measurements behind these constants.
@@ -20,21 +21,23 @@ const (
 	leadDecrease = 10 * time.Microsecond
 	// maxClientError is how much earlier than asked a client may send.
 	maxClientError = 1500 * time.Microsecond
+
+	// forwardingLead is how long before a round the calls for the region's other nodes leave, in one frame for each.
+	// It covers a late timer, a cycle of the event loop and the network.
+	forwardingLead = 2 * time.Millisecond
 )
 
-// roundAlignment makes a stream's client send one message per commit round, just before it, and get one back.
+// roundAlignment makes a stream's client send one message per commit round, just before it.
 type roundAlignment struct {
 	// leadChange is a time.Duration, relative to initialLead. Only the reader changes it.
 	leadChange atomic.Int64
-	// awaitsRound is set from an aligned message until the first answer of its round, which then takes the message's other answers along.
-	awaitsRound atomic.Bool
 }
 
 func (a *roundAlignment) getLead() time.Duration {
 	return initialLead + time.Duration(a.leadChange.Load())
 }
 
-// observeArrival adapts the lead to an aligned message that is ready delay before the next round.
+// observeArrival adapts the lead to an aligned message that is ready delay before its calls are due.
 func (a *roundAlignment) observeArrival(delay, interval time.Duration) {
 	lead := a.getLead()
 	if delay > lead+maxClientError {
@@ -52,29 +55,61 @@ func (a *roundAlignment) describeRounds(response *sunreachv1.BatchResponse, dela
 	}
 }
 
-// holdsAnswers reports whether the completed calls can wait for those of the round.
-func (a *roundAlignment) holdsAnswers(calls []*rpc.Call) bool {
-	if a.awaitsRound.Load() && slices.ContainsFunc(calls, func(call *rpc.Call) bool { return call.HasStages }) {
-		a.awaitsRound.Store(false)
-	}
-	return a.awaitsRound.Load()
-}
-
-// alignRounds follows the decoding of a message, and precedes the start of its calls.
-func (r *batchReader) alignRounds(control *sunreachv1.BatchRequest) {
-	delay, interval := r.server.config.Rounds.GetDelay(time.Now())
-	if r.alignment.awaitsRound.Swap(false) {
-		notify(r.writerSignal) // The previous round is late, and the answers that it holds have waited long enough.
-	}
-	if interval == 0 || !control.GetAligned() {
-		r.deferral.observeMessage(r.backendCalls, len(r.handlerCalls))
+// startBackendCalls starts those of a message's calls that the scheduler has admitted. It precedes the start of the message's handlers.
+func (r *batchReader) startBackendCalls(calls []*rpc.Call, isAligned bool) {
+	server, now := r.server, time.Now()
+	delay, interval := server.config.Rounds.GetDelay(now)
+	if interval == 0 || !isAligned {
+		r.deferral.observeMessage(calls, len(r.handlerCalls))
+		server.submitCalls(calls)
 		return
 	}
 	r.deferral.end()
-	r.alignment.observeArrival(delay, interval)
-	r.alignment.awaitsRound.Store(len(r.handlerCalls) > 0 && slices.ContainsFunc(r.backendCalls, r.isAnsweredInOneRound))
+	local, forwarded, awaited := r.divideCalls(calls)
+	dueDelay := delay
+	if len(forwarded) > 0 {
+		dueDelay -= forwardingLead
+	}
+	r.alignment.observeArrival((dueDelay+interval)%interval, interval)
+	if elapsed := now.Sub(server.startedAt); len(awaited) > 0 {
+		expiresAt := elapsed + delay + interval
+		r.mutex.Lock()
+		r.hold.awaitCalls(awaited, elapsed+dueDelay, expiresAt)
+		r.mutex.Unlock()
+		server.heldStreams.add(expiresAt-elapsed, heldStream{r.batchStream, expiresAt})
+	}
+	if server.submitCalls(local); dueDelay <= 0 {
+		server.submitCalls(forwarded)
+	} else if len(forwarded) > 0 {
+		server.forwarding.add(dueDelay, forwarded...)
+	}
 }
 
-func (r *batchReader) isAnsweredInOneRound(call *rpc.Call) bool {
-	return (call.Query != nil || call.Header.Target == 0) && r.server.config.Backend.GetLeader(call.Shard) == r.server.config.Node
+// divideCalls overwrites calls. The forwarded ones are for another node of the region. The awaited
+// ones, of both lists, need one round of a node of the region, unlike those that a shard passes on to another.
+func (r *batchReader) divideCalls(calls []*rpc.Call) (local, forwarded, awaited []*rpc.Call) {
+	config := &r.server.config
+	local, forwarded, awaited = calls[:0], r.forwardedCalls[:0], r.awaitedCalls[:0]
+	for _, call := range calls {
+		leader := topology.NodeID(0)
+		if call.Shard.Region() == r.region {
+			leader = config.Backend.GetLeader(call.Shard)
+		}
+		if leader != 0 && (call.Query != nil || call.Header.Target == 0) && scheduler.Class(call.Charge.Class) != scheduler.ClassScan {
+			awaited = append(awaited, call)
+		}
+		if leader == 0 || leader == config.Node {
+			local = append(local, call)
+		} else {
+			forwarded = append(forwarded, call)
+		}
+	}
+	r.forwardedCalls, r.awaitedCalls = forwarded, awaited
+	return local, forwarded, awaited
+}
+
+func (s *Server) submitCalls(calls []*rpc.Call) {
+	if len(calls) > 0 {
+		s.config.Backend.Submit(calls)
+	}
 }

@@ -29,12 +29,28 @@ func TestLeadFollowsTheTimeThatABatchTakes(t *testing.T) {
 	}
 }
 
-func TestAnswersAreHeldOnlyUntilTheFirstOfTheRound(t *testing.T) {
+func TestAnswersAreHeldOnlyUntilTheirRoundIsComplete(t *testing.T) {
 	t.Parallel()
-	var alignment roundAlignment
-	search, write := []*rpc.Call{{}}, []*rpc.Call{{Attempt: rpc.Attempt{HasStages: true}}}
-	alignment.awaitsRound.Store(true)
-	if held := [3]bool{alignment.holdsAnswers(search), alignment.holdsAnswers(write), alignment.holdsAnswers(search)}; held != [3]bool{true} {
-		t.Errorf("held=%v for a search, a write and a search, expected only the first", held)
+	newAnswer := func() *rpc.Call { return &rpc.Call{Attempt: rpc.Attempt{HasStages: true}} }
+	search, first, second := &rpc.Call{}, []*rpc.Call{newAnswer(), newAnswer()}, []*rpc.Call{newAnswer(), newAnswer()}
+	var hold answerHold
+	hold.awaitCalls(first, 10, 30)
+	hold.awaitCalls(second, 20, 40)
+	requireHold := func(name string, call *rpc.Call, now time.Duration, expected bool) {
+		t.Helper()
+		if isHeld := hold.holdsAnswers([]*rpc.Call{call}, now); isHeld != expected {
+			t.Errorf("is_held=%t for %s, expected %t", isHeld, name, expected)
+		}
 	}
+	requireHold("a search before the round", search, 0, true)
+	requireHold("a purchase before the round", newAnswer(), 0, false)
+	requireHold("the first awaited call", first[0], 15, true)
+	requireHold("a purchase during the round", newAnswer(), 15, true)
+	requireHold("the last awaited call", first[1], 15, false)
+	requireHold("a call of the next round", second[0], 25, true)
+	if hold.removeLateMessages(39) || !hold.removeLateMessages(40) {
+		t.Error("the second message did not expire at 40")
+	}
+	requireHold("a late call", second[1], 45, false)
+	requireHold("a search without a round", search, 45, false)
 }

@@ -130,6 +130,9 @@ type Server struct {
 	assetNames      encodedAssetNames
 	// nodeDrops shares a drop's reads between the node's viewers, and regionDrops between the region's nodes.
 	nodeDrops, regionDrops *sharedReader
+	// forwarding has the calls of aligned messages for the region's other nodes, and heldStreams the streams that hold answers for a round.
+	forwarding  roundTask[*rpc.Call]
+	heldStreams roundTask[heldStream]
 	// market is nil until RegisterMarket.
 	market Market
 	// startedAt is the origin of the scheduler's time.
@@ -153,6 +156,7 @@ func New(config Config) *Server {
 		accounts:     limits.NewAccounts(limits.Config{PlayerRequestsPerSecond: config.PlayerRequestsPerSecond}),
 	}
 	s.serving, s.beginDrain = context.WithCancel(context.Background())
+	s.forwarding.handle, s.heldStreams.handle = s.submitCalls, s.releaseLateStreams
 	s.AnnounceStalledNodes(nil)
 	s.framedStreams.open = map[net.Conn]struct{}{}
 	s.AnnounceTopology()

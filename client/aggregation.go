@@ -1,0 +1,154 @@
+package client
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// A message costs a node as much CPU time as forwarding ten requests. So requests for a node that gets few of them
+// go through the client's entry node, in one message per round. journal/entry-nodes.md has the measurements.
+const (
+	// maxAggregatorCount bounds the nodes of a region that serve as entry nodes, so that their frames to
+	// each leader are batches too. A client stays connected to every node of a region that has no more nodes.
+	maxAggregatorCount = 12
+	// entryConnectionCount includes two nodes that report a stall of the entry node, and take over from it.
+	entryConnectionCount = 3
+
+	defaultDirectRequestsPerSecond = 800
+	rateEpochDuration              = 100 * time.Millisecond
+	// directDuration is how long requests go straight to a node after an epoch at the rate for that.
+	directDuration = time.Second
+	// directConnectionTimeout is how long the connections for such requests outlast them.
+	directConnectionTimeout = time.Minute
+)
+
+// rateMeter counts the requests for one node. Concurrent calls may lose a count.
+type rateMeter struct {
+	epoch, count atomic.Int64
+	// directUntil is on the client's clock.
+	directUntil atomic.Int64
+}
+
+// countRequest reports whether the node gets enough requests for messages of its own. If so, it keeps the node connected.
+func (n *node) countRequest(now time.Duration) (isDirect bool) {
+	meter := &n.rate
+	remaining := time.Duration(meter.directUntil.Load()) - now
+	if remaining > directDuration/2 {
+		return true
+	}
+	if epoch := int64(now / rateEpochDuration); meter.epoch.Swap(epoch) != epoch {
+		meter.count.Store(0)
+	}
+	if meter.count.Add(1)*int64(time.Second/rateEpochDuration) < int64(n.client.options.DirectRequestsPerSecond) {
+		return remaining > 0
+	}
+	meter.directUntil.Store(int64(now + directDuration))
+	n.connectUntil(now + directConnectionTimeout)
+	return true
+}
+
+// listAggregators returns the same nodes in every client of a region. They are in different cells as far as possible.
+func listAggregators(nodes []*node) []*node {
+	aggregators := make([]*node, min(len(nodes), maxAggregatorCount))
+	for index := range aggregators {
+		aggregators[index] = nodes[index*len(nodes)/len(aggregators)]
+	}
+	return aggregators
+}
+
+// rotate returns a copy of nodes that starts at offset, modulo their number.
+func rotate(nodes []*node, offset int) []*node {
+	return slices.Concat(nodes[offset%len(nodes):], nodes[:offset%len(nodes)])
+}
+
+// orderEntryNodes sets the lists that depend on localNodes, indexNodeIndexes and offset.
+func (t *routeTable) orderEntryNodes() {
+	t.aggregators = listAggregators(t.localNodes)
+	others := slices.DeleteFunc(slices.Clone(t.localNodes), func(member *node) bool { return slices.Contains(t.aggregators, member) })
+	t.entryNodes = append(rotate(t.aggregators, t.offset), others...)
+	for _, index := range t.indexNodeIndexes {
+		t.searchNodes = append(t.searchNodes, t.localNodes[index])
+	}
+	firstIndex := slices.Index(t.searchNodes, t.entryNodes[0])
+	if firstIndex < 0 {
+		firstIndex = t.offset
+	}
+	t.searchNodes = rotate(t.searchNodes, firstIndex)
+}
+
+// connectEntryNodes connects to the nodes that take what has no other. It adds a node for each that has failed.
+func (t *routeTable) connectEntryNodes() {
+	for _, nodes := range [][]*node{t.entryNodes, t.searchNodes} {
+		healthyCount := 0
+		for _, member := range nodes {
+			if healthyCount == entryConnectionCount && len(t.localNodes) > maxAggregatorCount {
+				break
+			}
+			if member.start(); member.links[laneWrite].failure.Load() == nil {
+				healthyCount++
+			}
+		}
+	}
+}
+
+// selectStream returns the stream for the next attempt of call, or nil if the call has to wait for one.
+func (t *routeTable) selectStream(call *Call, now time.Duration) *stream {
+	if call.AttemptCount > 0 || call.Node != 0 {
+		return t.selectDirectStream(call)
+	}
+	if leader := t.findUnconnectedLeader(call); leader != nil {
+		leader.countRequest(now)
+		if entry := findHealthyStream(t.entryNodes, call.lane); entry != nil {
+			return entry
+		}
+	}
+	direct := t.selectDirectStream(call)
+	// A lone request has no message to share.
+	if direct == nil || direct.node.countRequest(now) || direct.client.callCount.Load() == 1 {
+		return direct
+	}
+	candidates := t.entryNodes
+	if call.needsIndex() {
+		candidates = t.searchNodes
+	}
+	// Without rounds, the entry node would get as many messages as the others together.
+	if entry := findHealthyStream(candidates, call.lane); entry != nil && entry.node.hasRounds(call.lane, now) {
+		return entry
+	}
+	return direct
+}
+
+// findUnconnectedLeader returns the presumed leader of call's shard if the client has no stream to it by choice.
+func (t *routeTable) findUnconnectedLeader(call *Call) *node {
+	if !call.hasShard || call.shard.Region() != t.region || len(t.localNodes) <= maxAggregatorCount {
+		return nil
+	}
+	if leader := t.leaders[call.shard.Index()].Load(); leader != nil && leader.isFirstConnectionPending(call.lane) {
+		return leader
+	}
+	return nil
+}
+
+func findHealthyStream(nodes []*node, class lane) *stream {
+	for _, member := range nodes {
+		if found := member.getStream(class); found != nil && !member.isSuspected() {
+			return found
+		}
+	}
+	return nil
+}
+
+// hasRounds reports whether the node announces rounds on a stream that requests of class may use.
+func (n *node) hasRounds(class lane, now time.Duration) bool {
+	for _, used := range [...]lane{laneWrite, class} {
+		if current := n.getStream(used); current != nil && current.rounds.isActive(now) {
+			return true
+		}
+	}
+	return false
+}
+
+func (call *Call) needsIndex() bool {
+	return call.lane == laneDerivedRead && call.Read.GetWatchDrop() == nil
+}
