@@ -77,6 +77,7 @@ One file for each design decision: the problem, every option that was tried, its
 - [Where an event stream starts](stream-start.md)
 - [The cost of event streams](event-stream-cost.md)
 - [One reader of a drop per region](drop-readers.md)
+- [A catalog update costs what it changes](catalog-updates.md)
 
 ## Clients and callers
 

@@ -72,3 +72,20 @@ copies as before. That is one valid run each, with up to 5 cores of steal time.
 - **`get_drop` waits for the buckets.** At first it returned the creator's copy of the reports, which can lack a buyer's own
   purchase. Summing the buckets' own counts instead would let the total fall when a partition starts. So the server asks the
   buckets only for a target, and returns the creator's view once it has caught up. A watch keeps the cheap, lagging view.
+
+## A stopped cell
+
+With one cell of a region stopped, its other cells' buyers stayed `pending` in half of the drops, because the cell had their bucket. Reachability is by region, so nothing refused them.
+
+A leader now logs the destinations that have missed five probes, and `CheckDecider` refuses for those, for every operation. An idle channel has no probes, so shards also watch the buckets of their selling drops, once a second.
+
+| Option | Result |
+| --- | --- |
+| A bucket in every cell | Not built. Reports grow with the square of the buckets, and a region's order is lost (above) |
+| Send the region's buyers to another region's bucket | Not built. They would get no sold-out fact, so all would cross the WAN, and two regions' dates would be compared |
+| Reject the waiters for a stopped bucket's copies | Wrong. Other buyers have been told `sold_out` because of those claims |
+| Refuse on the first unacknowledged message's age | Leaves a whole burst pending if the cell stopped before the opening |
+
+The first version missed a stop in two of three simulated worlds: a message on the channel postponed its probe by the acknowledgement delay, which is long between large regions. A watch now overrides that.
+
+A drop that is created during the stop can still get its bucket on the stopped cell. A draw waits for every cell, because an accepted entry must take part.

@@ -30,3 +30,21 @@ The order of the answers was: each new version sent all watchers the same drop, 
 
 "After" sends a shared response once per message, answers watchers in slices of 1,024 every 3 ms, spreads polls over the nodes instead of sending all to the creator's leader, and has the region's reader.
 These were measured only together, and the build also had 20 minutes of other work on the engine. Its CPU time is not comparable, because the cell left its long rounds for three seconds after the drop.
+
+## One round trip
+
+Polls had a p99 of 1.2 to 1.5 s. A refresh read the creator and buckets, and then the auctions and control shards, because equal counts of ended auctions prove nothing if the shards are read first.
+With 20 drops and refreshes of 500 ms, the limit of 64 running refreshes also made calls wait for a whole one.
+
+A refresh now reads all shards together, from the list that the last one left, and repeats the second stage only if an auction has ended or a control differs. A topic starts four refreshes in the time of one, so slow ones no longer reach the limit, which is now 256.
+
+## Finished drops
+
+10,000 finished drops took 157 MiB on 12 shards, and 567 with 50 auctions each. `list_drops` sorted all IDs, and a new draw scanned all drops.
+
+| Option | Result |
+| --- | --- |
+| Move the drop to the archive on disk | Not built. A late buy, bid, control, report or reversal needs the drop in apply, which cannot read the disk. Each would need a lookup and evidence, messages included |
+| **Keep only its encoded record** | Chosen. It is decoded on use and evicted again at the next checkpoint. One range per drop replaces the map entry per auction. No format or result changes |
+
+Eviction differs between replicas, so every rule that visits only the active drops must be without effect on an evictable one. The test worlds' followers checkpoint at random, and compare each output with their leader's.

@@ -15,7 +15,7 @@ The script passes. On six nodes with six shards each, three updates of a catalog
 **The stall.** A bystander's worst mint took 1.8 to 2.3 s in those updates, on an overloaded machine, because shards rebuilt the whole catalog in apply.
 Since the fix of [ledger-2](ledger-2-queued-catalog-updates.md) it takes about 0.1 s for an update of a fee or of one asset.
 
-**Open.** Some work still grows with the catalog: the digest on the first shard, the record in the next checkpoint, and a copy of the assets for each patch that changes one.
+**The rest, [since removed](../catalog-updates.md).** Some work still grew with the catalog: the digest on the first shard, the record in the next checkpoint, and a copy of the assets for each patch that changes one.
 So 20 such patches that arrive together stop a region of six shards for 1.3 s at 200,000 assets. Removing that needs another representation of the catalog, which was not tried.
 
 In `noisy-neighbor`, updates of 20,000 assets each gave writes a p99 of 180 to 380 ms and reads up to 700 ms (one cell on 8 shared cores, one run). The profile of all processes had 16% in rebuilding
@@ -23,4 +23,4 @@ the name index, inside searches by name, which wait for it, and 13% in `reserveC
 
 **Cost.** A field in `UpdateCatalog` and in the command. One update adds or changes at most 3.9 MB of assets.
 
-**Tests.** `TestCatalogLargerThanARequestIsUpdated`, `TestPartialCatalogMustGiveTheCatalogOfItsDigest`; `TestFeeUpdateDoesNotRewriteEveryAsset` is an expected failure.
+**Tests.** `TestCatalogLargerThanARequestIsUpdated`, `TestPartialCatalogMustGiveTheCatalogOfItsDigest`, `TestFeeUpdateDoesNotRewriteEveryAsset`.

@@ -47,9 +47,7 @@ func buildTextIndex(source *Catalog, assets []*Asset) *textIndex {
 				continue
 			}
 			for _, character := range []byte(name) {
-				for _, symbolByte := range asciiSymbols[character] {
-					texts.text = append(texts.text, symbolByte)
-				}
+				texts.text = append(texts.text, asciiSymbols[character]...)
 			}
 		}
 		texts.endOffsets[index] = int32(len(texts.text) - 1)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"slices"
+	"sync/atomic"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -34,17 +35,39 @@ func (c *Catalog) MergePartial(partial *Catalog) (*Catalog, error) {
 	return merged, err
 }
 
-// AppendPartial appends the encoding of partial. If merging it into c gives mergedDigest, the encoding has
-// the revision of c, so that MatchesDigest need not hash every asset while a shard's other requests wait.
-func (c *Catalog) AppendPartial(buffer []byte, partial *Catalog, mergedDigest []byte) []byte {
-	var verifiedRevision uint64
-	if merged, err := c.MergePartial(partial); err == nil && bytes.Equal(merged.ComputeDigest(), mergedDigest) {
-		verifiedRevision = c.revision
-	}
-	return appendEncoding(buffer, partial.rules, partial.ListChangedAssets(nil), verifiedRevision)
+// latestMerge passes the result of EncodePartial to the next DecodeAndMerge. A client usually sends
+// an update to the node that leads its shard, whose other requests then do not wait for the merge.
+var latestMerge atomic.Pointer[mergeResult]
+
+type mergeResult struct {
+	key             patchKey
+	partial, merged *Catalog
 }
 
-// MatchesDigest reports whether merged, the result of c.MergePartial(partial), has the mergedDigest that AppendPartial was given.
+// DecodeAndMerge returns the results of DecodePartial and MergePartial.
+func (c *Catalog) DecodeAndMerge(encoded []byte) (partial, merged *Catalog, err error) {
+	if known := latestMerge.Swap(nil); known != nil && known.key == c.newPatchKey(encoded) {
+		return known.partial, known.merged, nil
+	}
+	if partial, err = DecodePartial(encoded); err == nil {
+		merged, err = c.MergePartial(partial)
+	}
+	return partial, merged, err
+}
+
+// EncodePartial returns the encoding of partial. If merging it into c gives mergedDigest, the encoding has
+// the revision of c, so that MatchesDigest need not hash every asset while a shard's other requests wait.
+func (c *Catalog) EncodePartial(partial *Catalog, mergedDigest []byte) []byte {
+	encoded := appendEncoding(nil, partial.rules, partial.ListChangedAssets(nil), c.revision)
+	decoded, merged, err := c.DecodeAndMerge(encoded)
+	if err != nil || !bytes.Equal(merged.ComputeDigest(), mergedDigest) {
+		return partial.Append(nil)
+	}
+	latestMerge.Store(&mergeResult{c.newPatchKey(encoded), decoded, merged})
+	return encoded
+}
+
+// MatchesDigest reports whether merged, the result of c.MergePartial(partial), has the mergedDigest that EncodePartial was given.
 func (c *Catalog) MatchesDigest(partial, merged *Catalog, mergedDigest []byte) bool {
 	return c.revision > 0 && partial.revision == c.revision || bytes.Equal(merged.ComputeDigest(), mergedDigest)
 }

@@ -42,6 +42,10 @@ type patchKey struct {
 	assetHashSum, patchHash uint64
 }
 
+func (c *Catalog) newPatchKey(encoded []byte) patchKey {
+	return patchKey{c.rules, c.assetHashSum, maphash.Bytes(hashSeed, encoded)}
+}
+
 type patchResult struct {
 	catalog weak.Pointer[Catalog]
 	effects PatchEffects
@@ -64,7 +68,7 @@ func (c *Catalog) ApplyPatch(encoded []byte) (*Catalog, PatchEffects, error) {
 	case revision > c.revision+1:
 		return nil, PatchEffects{}, fmt.Errorf("catalog patch with revision=%d does not follow revision=%d", revision, c.revision)
 	}
-	key := patchKey{c.rules, c.assetHashSum, maphash.Bytes(hashSeed, encoded)}
+	key := c.newPatchKey(encoded)
 	patchResultsMutex.Lock()
 	defer patchResultsMutex.Unlock()
 	known := patchResults[key]

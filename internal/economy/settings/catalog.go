@@ -44,10 +44,7 @@ func (r *Registers) decodeUpdate(request *command.Command) (stated, next *catalo
 		stated, err = catalog.Decode(request.Text)
 		return stated, stated, err
 	}
-	if stated, err = catalog.DecodePartial(request.PartialCatalog); err == nil {
-		next, err = r.Catalog.MergePartial(stated)
-	}
-	return stated, next, err
+	return r.Catalog.DecodeAndMerge(request.PartialCatalog)
 }
 
 // applyCatalogPatch gets each revision from several channels, each of which has them all in order.

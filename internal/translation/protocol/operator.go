@@ -68,7 +68,7 @@ func (t *Translator) translateUpdateCatalog(update *sunreachv1.UpdateCatalog) {
 		if c.Text, err = hex.DecodeString(update.GetMergedSha256()); err != nil || len(c.Text) != sha256.Size {
 			t.failField("merged_sha256", "=%s must have 64 hexadecimal digits", quote(update.GetMergedSha256()))
 		}
-		c.PartialCatalog = t.Catalog.AppendPartial(nil, next, c.Text)
+		c.PartialCatalog = t.Catalog.EncodePartial(next, c.Text)
 	default:
 		c.Text = next.Append(nil)
 	}

@@ -1,0 +1,25 @@
+# A catalog update costs what it changes
+
+**Problem.** Eight updates of 20,000 assets gave bystanders 877 ms in `noisy-neighbor`, with 59 elections ([K53](bugs/reports-6-K53-large-catalog.md)). An update had five costs that grew with the catalog or the world.
+
+| Cost | Now |
+| --- | --- |
+| Each patch copied the array of assets, and an addition both indexes | Assets and indexes are copy-on-write arrays with pages of 256. Adding one asset to 200,000 takes 16 µs instead of about 10 ms, and 20,000 take 12 ms, once per node |
+| Every shard decoded every copy of a patch, also the relayed duplicates | The revision is read from the patch's end, and the result is cached by the patch's hash |
+| The first shard hashed the whole catalog, and formatted each change | The node that translates the request verifies the digest, and names the revision that it used. The shard hashes only if its own differs |
+| One entry copied the patch for every shard: 1.1 MB times 600 shards, and the region's first shard got it from all the others | Parts of at most 16 KiB every 20 ms, on the same routes. The last one installs the patch |
+| Each checkpoint rewrote 11 MB per shard | It stores the patches. Once they are as costly to load as the catalog, it rewrites that in steps of 4,096 assets |
+| A search by name waited for a suffix array, and a frequent word for a million random accesses | New names are only folded and scanned, and the suffix array is rebuilt in the background. A word with over 16,384 occurrences is scanned too |
+
+These were measured only together. One cell with 10,000 writes/s on 8 quiet cores, one run: the same eight updates gave bystanders 57 ms against a baseline of 44, without an election, and took 18 s.
+
+| Option | Result |
+| --- | --- |
+| A persistent trie, with whole patches | An earlier attempt. Small updates took microseconds, but a large one blocked apply for 36 to 57 ms |
+| Build the revision before the entry is proposed | Not built. It needs a new stage in the sequencer, and leaves the bytes in the logs and links |
+| Each part is a revision | Not built. A cut would leave a region with half of an update |
+| Send the patch only to each region's first shard | Not built. One stopped cell would stop the messages to its whole region, which wait for the revision |
+
+**What remains.** The first shard decodes, merges and compares an update in one entry: 0.2 ms for one asset and 37 ms for 20,000, on a saturated machine (`BenchmarkLongestCatalogEntry`).
+Most of that is cache misses in the two hash indexes, which it fills for the partial catalog and again for the merged one. The node that translates the request does both anyway, and now keeps the result, so only followers and the leader of a forwarded request pay them. A region's first shard still gets each part once from every other shard of its region.
+A node's first search by category after an update walks all assets.
