@@ -37,6 +37,7 @@ type routeTable struct {
 	indexNodeIndexes []int
 	// aggregators may be entry nodes. entryNodes has all localNodes, and searchNodes the index nodes, in this client's order of preference.
 	aggregators, entryNodes, searchNodes []*node
+	partitions                           *partitionRoutes
 	// leaders holds the latest hint for each shard of region, by shard index.
 	leaders []atomic.Pointer[node]
 	// offset makes different clients choose different entry nodes, and different nodes for remote shards.
@@ -156,7 +157,7 @@ func (c *Client) installRoutes(routes *sunreachv1.Routes) error {
 		}
 		if region.GetName() == regionName {
 			table.region, table.localNodes = topology.RegionID(regionID), regionNodes
-			table.indexNodeIndexes = listIndexNodeIndexes(region.GetNodes())
+			table.indexNodeIndexes, table.partitions = listIndexNodeIndexes(region.GetNodes()), newPartitionRoutes(region.GetNodes(), regionNodes)
 		}
 	}
 	if regionName == "" {
@@ -207,6 +208,11 @@ func (t *routeTable) selectDirectStream(call *Call) *stream {
 			if target := requested.getStream(call.lane); target != nil || requested.isFirstConnectionPending(call.lane) {
 				return target
 			}
+		}
+	}
+	if member := t.partitions.selectNode(call.Read.GetSearchListings()); member != nil && member != call.avoidedNode && !member.isSuspected() {
+		if target := member.getStream(call.lane); target != nil {
+			return target
 		}
 	}
 	if !call.hasShard {

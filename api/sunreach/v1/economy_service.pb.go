@@ -553,9 +553,12 @@ type NodeRoute struct {
 	HttpAddress string                 `protobuf:"bytes,4,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	// The node holds the search index. Any other relays searches, price histories
 	// and leaderboards to one. Released binaries up to cluster version 3 omit it.
-	IsIndexNode   bool `protobuf:"varint,5,opt,name=is_index_node,json=isIndexNode,proto3" json:"is_index_node,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsIndexNode bool `protobuf:"varint,5,opt,name=is_index_node,json=isIndexNode,proto3" json:"is_index_node,omitempty"`
+	// One more than the index of the node's partition of the search index, or zero.
+	// The node answers searches whose assets are all in it, and relays the others.
+	IndexPartition uint32 `protobuf:"varint,6,opt,name=index_partition,json=indexPartition,proto3" json:"index_partition,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeRoute) Reset() {
@@ -621,6 +624,13 @@ func (x *NodeRoute) GetIsIndexNode() bool {
 		return x.IsIndexNode
 	}
 	return false
+}
+
+func (x *NodeRoute) GetIndexPartition() uint32 {
+	if x != nil {
+		return x.IndexPartition
+	}
+	return 0
 }
 
 // ShardRoute is a hint about a shard's leader.
@@ -1167,13 +1177,14 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x12,\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x16.sunreach.v1.NodeRouteR\x05nodes\x12\x14\n" +
-	"\x05added\x18\x1e \x01(\bR\x05added\"\xa2\x01\n" +
+	"\x05added\x18\x1e \x01(\bR\x05added\"\xcb\x01\n" +
 	"\tNodeRoute\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
 	"\fgrpc_address\x18\x03 \x01(\tR\vgrpcAddress\x12!\n" +
 	"\fhttp_address\x18\x04 \x01(\tR\vhttpAddress\x12\"\n" +
-	"\ris_index_node\x18\x05 \x01(\bR\visIndexNode\";\n" +
+	"\ris_index_node\x18\x05 \x01(\bR\visIndexNode\x12'\n" +
+	"\x0findex_partition\x18\x06 \x01(\rR\x0eindexPartition\";\n" +
 	"\n" +
 	"ShardRoute\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +

@@ -600,6 +600,11 @@ func (m *NodeRoute) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IndexPartition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexPartition))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsIndexNode {
 		i--
 		if m.IsIndexNode {
@@ -1286,6 +1291,9 @@ func (m *NodeRoute) SizeVT() (n int) {
 	}
 	if m.IsIndexNode {
 		n += 2
+	}
+	if m.IndexPartition != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IndexPartition))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2976,6 +2984,25 @@ func (m *NodeRoute) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsIndexNode = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexPartition", wireType)
+			}
+			m.IndexPartition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IndexPartition |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5577,6 +5604,25 @@ func (m *NodeRoute) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsIndexNode = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexPartition", wireType)
+			}
+			m.IndexPartition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IndexPartition |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

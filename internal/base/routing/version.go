@@ -1,15 +1,23 @@
 package routing
 
 import (
+	"math"
+	"slices"
+
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
-// getIndexNodeStride returns the distance between the index nodes of a region of nodeCount nodes.
-// The binaries of format.Version3 expect an index on each of the first nodes.
-func getIndexNodeStride(world *topology.World, nodeCount int) int {
-	if world.GetClusterVersion() <= format.Version3 || nodeCount <= minIndexNodeCount {
-		return 1
+// HasIndexPartitions reports whether every node of world can filter a feed by partition, and answer relayed batches of searches.
+func HasIndexPartitions(world *topology.World) bool {
+	return world.GetClusterVersion() >= format.Version4
+}
+
+// isIndexNodePosition reports whether the node at position, of a region's nodeCount, holds the whole index.
+// The binaries of format.Version3 expect it on each of the first nodes.
+func isIndexNodePosition(world *topology.World, position, nodeCount int) bool {
+	if !HasIndexPartitions(world) {
+		return position < 3*int(math.Ceil(math.Sqrt(float64(nodeCount))))
 	}
-	return 2
+	return nodeCount <= minIndexNodeCount || slices.Contains(indexNodePositions, position)
 }

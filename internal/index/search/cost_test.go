@@ -90,7 +90,7 @@ func TestSlowSearchesCannotStarveFeed(t *testing.T) {
 				searchCount++
 				time.AfterFunc(2*maxLockExtension, m.index.lock.unlockForReader)
 			}
-			if !yield(topology.GetObjectCreator(listing.ID), AppendRemoval(nil, listing.ID)) {
+			if !yield(topology.GetObjectCreator(listing.ID), AppendRemoval(nil, listing.ID, 0)) {
 				return
 			}
 		}
@@ -103,7 +103,7 @@ func TestSlowSearchesCannotStarveFeed(t *testing.T) {
 // replaceListing removes the element of listings at index, and adds a new listing of its shard.
 func (m *market) replaceListing(payloads map[topology.ShardID][]byte, index int) {
 	shard := topology.GetObjectCreator(m.listings[index].ID)
-	payloads[shard] = AppendRemoval(payloads[shard], m.listings[index].ID)
+	payloads[shard] = AppendRemoval(payloads[shard], m.listings[index].ID, 0)
 	m.appendListing(payloads, index, shard)
 }
 
@@ -131,7 +131,7 @@ func TestSoldListingsSlowOnlyTheFirstSearch(t *testing.T) {
 	m := createMarket(t, costListingCount, costAssetCount, 6)
 	cheapest, _ := searchPage(m.index, &Query{MaxPrice: math.MaxInt64, Limit: 2000})
 	for _, sold := range cheapest {
-		applyChanges(t, m.index, topology.GetObjectCreator(sold.ListingID), AppendRemoval(nil, sold.ListingID))
+		applyChanges(t, m.index, topology.GetObjectCreator(sold.ListingID), AppendRemoval(nil, sold.ListingID, 0))
 	}
 	query := &Query{MaxPrice: math.MaxInt64, Limit: 20}
 	first := searchPages(m.index, query)[0]

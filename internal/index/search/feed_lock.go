@@ -15,19 +15,24 @@ type feedLock struct {
 	mutex sync.RWMutex
 	// released is closed and replaced by each unlockForWriter.
 	released atomic.Pointer[chan struct{}]
+	// hasWaitingReader is set by a reader that finds the lock taken.
+	hasWaitingReader atomic.Bool
 }
 
 func (l *feedLock) initialize() { l.released.Store(new(make(chan struct{}))) }
 
 func (l *feedLock) lockForWriter() { l.mutex.Lock() }
 
-func (l *feedLock) unlockForWriter() {
+func (l *feedLock) unlockForWriter() (hasWaitingReader bool) {
+	hasWaitingReader = l.hasWaitingReader.Swap(false)
 	l.mutex.Unlock()
 	close(*l.released.Swap(new(make(chan struct{}))))
+	return hasWaitingReader
 }
 
 func (l *feedLock) lockForReader() {
 	for released := l.released.Load(); !l.mutex.TryRLock(); released = l.released.Load() {
+		l.hasWaitingReader.Store(true)
 		<-*released
 	}
 }

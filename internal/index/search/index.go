@@ -5,6 +5,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/prefetch"
@@ -23,10 +24,14 @@ type shardContents struct {
 // Index is safe for concurrent use, if its feed.View methods are called as that
 // interface specifies. It takes any shard, so the world may gain regions.
 type Index struct {
+	// isPartition is set if the Index has no books of worldScope.
+	isPartition bool
 	// writerMutex admits one writer at a time, which may read everything without
 	// lock. It holds both to modify what searches read.
 	writerMutex sync.Mutex
 	lock        feedLock
+	// lockableAt is when the next writer may take lock. It is guarded by writerMutex.
+	lockableAt time.Time
 	// shards is indexed by topology.ShardID. Its elements are nil, except those of shardIDs.
 	shards   [topology.MaxRegionCount * topology.MaxShardsPerRegion]atomic.Pointer[shardContents]
 	shardIDs []topology.ShardID
@@ -45,6 +50,13 @@ func NewIndex() *Index {
 	index := &Index{arena: newArena()}
 	index.lock.initialize()
 	index.resetSortedListings(math.MaxUint32)
+	return index
+}
+
+// NewPartitionIndex returns an empty Index for searches that name their item types. It needs no catalog, and a change costs it about half as much.
+func NewPartitionIndex() *Index {
+	index := NewIndex()
+	index.isPartition = true
 	return index
 }
 
@@ -84,7 +96,7 @@ func (x *Index) ApplySnapshot(shard topology.ShardID, snapshot []byte) error {
 	var removals []byte
 	x.visitListings(contents, func(stored location) {
 		if !contents.inSnapshot.contains(uint(stored)) {
-			removals = AppendRemoval(removals, getListingID(x.arena.get(stored)))
+			removals = AppendRemoval(removals, getListingID(x.arena.get(stored)), 0)
 		}
 	})
 	return x.applyPayload(shard, removals)
@@ -106,11 +118,20 @@ func (x *Index) EncodeSnapshot(shard topology.ShardID) []byte {
 		return nil
 	}
 	snapshot := make([]byte, 0, x.EstimateSnapshotSize(shard))
-	x.visitListings(contents, func(stored location) {
-		header, bodyOffset := beginItem(snapshot, itemListing)
-		snapshot = finishItem(append(header, x.arena.get(stored)...), bodyOffset)
-	})
-	return contents.prices.appendRows(snapshot)
+	return contents.prices.appendRows(x.appendListings(snapshot, contents, func([]byte) bool { return true }))
+}
+
+// appendListings appends an item for each listing of contents, which may be nil, whose body passes isSelected.
+func (x *Index) appendListings(payload []byte, contents *shardContents, isSelected func(body []byte) bool) []byte {
+	if contents != nil {
+		x.visitListings(contents, func(stored location) {
+			if body := x.arena.get(stored); isSelected(body) {
+				header, bodyOffset := beginItem(payload, itemListing)
+				payload = finishItem(append(header, body...), bodyOffset)
+			}
+		})
+	}
+	return payload
 }
 
 // EstimateSnapshotSize returns about the length of EncodeSnapshot, and has the same preconditions.

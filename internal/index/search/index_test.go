@@ -254,7 +254,7 @@ func checkSearchesDuringChurn(t *testing.T, layout topology.Layout) {
 			listingID := topology.NewObjectID(shard, uint64(1+sequence))
 			if random.IntN(100) < removalPercent {
 				delete(listings, listingID)
-				payloads[shard] = AppendRemoval(payloads[shard], listingID)
+				payloads[shard] = AppendRemoval(payloads[shard], listingID, 0)
 				continue
 			}
 			// Some listings are of item types that only a later catalog defines.
@@ -347,7 +347,7 @@ func TestMalformedChangesFailOnlyTheirShard(t *testing.T) {
 
 func FuzzApplySnapshot(f *testing.F) {
 	listing := generateListing(rand.New(rand.NewPCG(1, 1)), 1, 1, 100)
-	f.Add(AppendPriceRow(AppendRemoval(AppendListing(nil, &listing), 2), &prices.Row{Statistics: prices.NewSale(1, 1)}))
+	f.Add(AppendPriceRow(AppendRemoval(AppendListing(nil, &listing), 2, 1), &prices.Row{Statistics: prices.NewSale(1, 1)}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		index := NewIndex()
 		if index.ApplySnapshot(0, payload) != nil {

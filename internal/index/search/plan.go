@@ -61,7 +61,7 @@ func (s *searcher) choosePlans() {
 		s.addPlans(plan{appendScopes: appendWorldScope})
 		return
 	}
-	if s.addPlans(plan{appendScopes: appendAssetScopes, cost: s.Assets.Len() * scopeCost}); s.Assets.Len() <= 1 {
+	if s.addPlans(plan{appendScopes: appendAssetScopes, cost: s.Assets.Len() * scopeCost}); s.Assets.Len() <= 1 || s.index.isPartition {
 		return
 	}
 	assets := s.Assets.GetCatalog()

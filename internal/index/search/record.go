@@ -24,7 +24,11 @@ const (
 // MaxDocumentSizeBytes is what an item's length prefix leaves for a listing's document. The index has no lower limit.
 const MaxDocumentSizeBytes = math.MaxUint16 - math.MaxUint8
 
-const listingIDSizeBytes = 8
+const (
+	listingIDSizeBytes = 8
+	// listingAssetOffset is behind the ID, the document's offset and the listing's type.
+	listingAssetOffset = listingIDSizeBytes + 2
+)
 
 // Listing is an open listing: what it is filtered and sorted by, and what a search returns.
 type Listing struct {
@@ -68,10 +72,10 @@ func AppendListing(payload []byte, listing *Listing) []byte {
 	return finishItem(append(payload, listing.Document...), bodyOffset)
 }
 
-// AppendRemoval appends to a payload an item that removes a listing.
-func AppendRemoval(payload []byte, listingID uint64) []byte {
+// AppendRemoval appends to a payload an item that removes a listing. Its item type, which may be zero, only selects the partition.
+func AppendRemoval(payload []byte, listingID uint64, asset catalog.AssetID) []byte {
 	payload, bodyOffset := beginItem(payload, itemRemoval)
-	return finishItem(binary.LittleEndian.AppendUint64(payload, listingID), bodyOffset)
+	return finishItem(binary.AppendUvarint(binary.LittleEndian.AppendUint64(payload, listingID), uint64(asset)), bodyOffset)
 }
 
 // decodeListing parses an item's body. Document aliases body.

@@ -13,11 +13,12 @@ import (
 )
 
 const (
-	// groupItemCount is the number of items whose cache misses overlap. Searches
-	// wait for about 0.1 ms while a group is applied.
+	// groupItemCount is the number of items whose cache misses overlap.
 	groupItemCount = 128
-	// maxLockExtension bounds how long a writer keeps the lock to make up for its wait.
-	maxLockExtension = 25 * time.Millisecond
+	// minLockExtension and maxLockExtension bound how long a writer with more items keeps the lock.
+	minLockExtension, maxLockExtension = 4 * time.Millisecond, 25 * time.Millisecond
+	// readerShareDivisor is the ratio of the time that a writer has kept the lock to that which waiting searches then get.
+	readerShareDivisor = 8
 )
 
 // queuedItem is a valid item of a payload, which its body aliases.
@@ -36,15 +37,15 @@ type queuedItem struct {
 
 // writer applies items in groups. It decodes a group while searches run, and then locks them out to apply it.
 //
-// A writer that had to wait for searches keeps the lock for as long as it has
-// waited. So a backlog gets half of the time, however slow or many they are.
+// A writer has priority, because an index that lags makes every search wait. A backlog gets most of the time, and at
+// least half however slow the searches are: a writer that had to wait for them keeps the lock for as long as it has waited.
 type writer struct {
 	*Index
 	items      []queuedItem
 	itemBuffer [groupItemCount]queuedItem
 	failures   map[topology.ShardID]error
 	// lockedUntil is zero unless the writer holds writerMutex and lock.
-	lockedUntil time.Time
+	lockedAt, lockedUntil time.Time
 }
 
 var writers = sync.Pool{New: func() any { return &writer{} }}
@@ -69,7 +70,9 @@ func (x *Index) ApplyChanges(changes iter.Seq2[topology.ShardID, []byte]) map[to
 
 func (w *writer) releaseLocks() {
 	w.lockedUntil = time.Time{}
-	w.lock.unlockForWriter()
+	if now := time.Now(); w.lock.unlockForWriter() {
+		w.lockableAt = now.Add(min(now.Sub(w.lockedAt), maxLockExtension) / readerShareDivisor)
+	}
 	w.writerMutex.Unlock()
 }
 
@@ -119,10 +122,11 @@ func (w *writer) applyItems() {
 	if w.lockedUntil.IsZero() {
 		w.writerMutex.Lock()
 		w.runItemStep((*writer).prefetchMapSlots)
+		time.Sleep(time.Until(w.lockableAt))
 		requestedAt := time.Now()
 		w.lock.lockForWriter()
-		lockedAt := time.Now()
-		w.lockedUntil = lockedAt.Add(min(lockedAt.Sub(requestedAt), maxLockExtension))
+		w.lockedAt = time.Now()
+		w.lockedUntil = w.lockedAt.Add(min(max(w.lockedAt.Sub(requestedAt), minLockExtension), maxLockExtension))
 	} else {
 		w.runItemStep((*writer).prefetchMapSlots)
 	}

@@ -39,7 +39,7 @@ func (e *listingEncoder) appendChanges(payload []byte, changes []economy.Listing
 
 func (e *listingEncoder) appendListing(payload []byte, listing *economy.ListingImage) []byte {
 	if listing.State != economy.ListingOpen {
-		return search.AppendRemoval(payload, listing.ID)
+		return search.AppendRemoval(payload, listing.ID, listing.Asset)
 	}
 	indexed := search.Listing{
 		ID: listing.ID, Asset: listing.Asset, Currency: listing.Currency, IsAuction: listing.IsAuction(),

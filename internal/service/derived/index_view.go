@@ -11,6 +11,7 @@ import (
 
 // indexView is what queries know about the index before they read it. The index then contains at least what it describes.
 type indexView struct {
+	*indexCopy
 	layout     topology.Layout
 	statuses   [topology.MaxRegionCount]*feed.RegionStatus
 	watermarks watermarks
@@ -20,12 +21,16 @@ type indexView struct {
 	silentRegions, staleRegions topology.RegionSet
 }
 
-func (s *Service) takeIndexView() indexView {
-	view := indexView{layout: s.getLayout(), now: time.Now(), cellTime: s.backend.GetCellTime()}
-	view.silentRegions = s.getStaleRegions(view.now)
+// takeIndexView returns a view of the node's copy of whole shards.
+func (s *Service) takeIndexView() indexView { return s.takeCopyView(&s.indexCopy) }
+
+func (s *Service) takeCopyView(source *indexCopy) indexView {
+	view := indexView{indexCopy: source, layout: s.getLayout(), now: time.Now(), cellTime: s.backend.GetCellTime()}
+	view.layout = view.layout[:min(len(view.layout), len(source.mirror.GetLayout()))]
+	view.silentRegions = s.getStaleRegions(source.mirror, view.now)
 	view.staleRegions = view.silentRegions
 	for region := range topology.RegionID(len(view.layout)) {
-		status := s.mirror.GetStatus(region)
+		status := source.mirror.GetStatus(region)
 		if view.statuses[region], view.watermarks[region] = status, int64(status.Watermark); view.isWatermarkStale(region, status.Watermark) {
 			view.staleRegions = view.staleRegions.With(region)
 		}
@@ -76,10 +81,30 @@ func (v *indexView) listLaggingShards(regions topology.RegionSet, required *toke
 }
 
 // observeChanges raises the token of a query that has read the index to cover everything that it has seen, the absence of closed listings included.
-func (s *Service) observeChanges(seen *requirement) {
-	for region := range topology.RegionID(len(s.getLayout())) {
+func (v *indexView) observeChanges(seen *requirement) {
+	for region := range topology.RegionID(len(v.layout)) {
 		if seen.regions.Contains(region) {
-			seen.token.Observe(uint8(region), int64(s.mirror.GetChangeTimestamp(region)))
+			seen.token.Observe(uint8(region), int64(v.mirror.GetChangeTimestamp(region)))
 		}
 	}
+}
+
+// lowerAwaitedTimestamps lowers each element of awaited, or sets one that is zero, to a timestamp of required that the view lacks.
+func (v *indexView) lowerAwaitedTimestamps(awaited *[topology.MaxRegionCount]hlc.Timestamp, required *requirement) {
+	for region := range topology.RegionID(len(v.layout)) {
+		timestamp := hlc.Timestamp(required.token[region])
+		if required.regions.Contains(region) && !v.statuses[region].HasReached(timestamp) && (awaited[region] == 0 || timestamp < awaited[region]) {
+			awaited[region] = timestamp
+		}
+	}
+}
+
+// shouldWait reports whether a required region has yet to reach the token, and may do so soon.
+func (v *indexView) shouldWait(required *requirement) bool {
+	for region := range topology.RegionID(len(v.layout)) {
+		if required.regions.Contains(region) && v.statuses[region].ShouldWait(hlc.Timestamp(required.token[region]), v.now) {
+			return true
+		}
+	}
+	return false
 }

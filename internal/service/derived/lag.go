@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -126,13 +127,6 @@ func (s *Service) listUnmetRegions(required *requirement, index *watermarks, now
 	return (unmet | old) & required.regions, old & required.regions
 }
 
-func (s *Service) getWatermarks() (local watermarks) {
-	for region := range topology.RegionID(len(s.getLayout())) {
-		local[region] = int64(s.mirror.GetStatus(region).Watermark)
-	}
-	return local
-}
-
 // isPeerBetter reports whether the peer's index is current in more regions than the
 // local one, or else meets the token in more, with at least minLead in one of them.
 // A region that the peer lacks too, as during a partition, therefore moves no query.
@@ -155,14 +149,14 @@ func (s *Service) isPeerBetter(required *requirement, local, peer *watermarks, m
 
 // findBetterPeer returns a random one of the better peers, or nil. It does not
 // block: isKnown is false while the first report is on its way.
-func (s *Service) findBetterPeer(required *requirement, minLead time.Duration) (better *relayPeer, isKnown bool) {
-	now, local, current := time.Now(), s.getWatermarks(), s.role.Load()
+func (s *Service) findBetterPeer(view *indexView, required *requirement, minLead time.Duration) (better *relayPeer, isKnown bool) {
+	now, current := view.now, s.role.Load()
 	betterCount, silentCount := 0, 0
 	for _, peer := range current.peers {
 		report, isSilent := peer.getReport(now)
 		if isKnown = isKnown || report != nil; isSilent || current.isPeerStalled(peer) {
 			silentCount++
-		} else if report != nil && s.isPeerBetter(required, &local, &report.watermarks, minLead, now) {
+		} else if report != nil && s.isPeerBetter(required, &view.watermarks, &report.watermarks, minLead, now) {
 			if betterCount++; rand.IntN(betterCount) == 0 {
 				better = peer
 			}
@@ -171,76 +165,61 @@ func (s *Service) findBetterPeer(required *requirement, minLead time.Duration) (
 	return better, isKnown || silentCount == len(current.peers)
 }
 
-// waitForToken reports, at deadline at the latest, whether more waiting is useless:
-// every required region has reached the token, or has stalled.
-func (s *Service) waitForToken(ctx context.Context, required *requirement, deadline time.Time) (isSettled bool) {
-	isSettled = true
-	for region := range topology.RegionID(len(s.getLayout())) {
-		if timestamp := hlc.Timestamp(required.token[region]); required.regions.Contains(region) {
-			status := s.mirror.WaitForTimestamp(ctx, region, timestamp, deadline)
-			isSettled = isSettled && !status.ShouldWait(timestamp, time.Now())
-		}
-	}
-	return isSettled
+// hasBetterPeer reports whether a peer's index is current in a region where the whole local one is old.
+func (s *Service) hasBetterPeer() bool {
+	better, _ := s.findBetterPeer(new(s.takeIndexView()), &requirement{regions: ^s.getUnstartedRegions()}, minPeerLead)
+	return better != nil
 }
 
-// isIndexReady reports whether waitForIndex would return nil without waiting, for the index as of view.
-func (s *Service) isIndexReady(view *indexView, required *requirement) bool {
-	if unmet, _ := s.listUnmetRegions(required, &view.watermarks, view.now); unmet == 0 {
-		return true
-	}
-	for region := range topology.RegionID(len(view.layout)) {
-		if required.regions.Contains(region) && !view.statuses[region].HasReached(hlc.Timestamp(required.token[region])) {
-			return false
-		}
-	}
-	better, isKnown := s.findBetterPeer(required, 0)
-	return better == nil && isKnown
-}
+// peerPolicy says what a node does with a query that a peer's index can answer better or sooner.
+type peerPolicy uint8
 
-// isTokenImminent reports whether waitForIndex would begin by waiting for the local index, as of view.
-func (s *Service) isTokenImminent(view *indexView, required *requirement) (isImminent bool) {
-	if _, old := s.listUnmetRegions(required, &view.watermarks, view.now); old != 0 {
-		return false
-	}
-	for region := range topology.RegionID(len(view.layout)) {
-		isImminent = isImminent || required.regions.Contains(region) && view.statuses[region].ShouldWait(hlc.Timestamp(required.token[region]), view.now)
-	}
-	return isImminent
-}
+const (
+	relayToBetterPeer peerPolicy = iota
+	// refuseForBetterPeer is for a query that was relayed already.
+	refuseForBetterPeer
+	ignorePeers
+)
 
-// waitForIndex returns a peer that can answer a query better or sooner. Otherwise
-// it returns nil, once the local index has reached the token or will not do so in time.
-func (s *Service) waitForIndex(ctx context.Context, required *requirement) *relayPeer {
-	startedAt, local := time.Now(), s.getWatermarks()
-	unmet, old := s.listUnmetRegions(required, &local, startedAt)
-	if batchStartedAt, hasWaited := ctx.Value(waitStartKey{}).(time.Time); hasWaited {
-		startedAt = batchStartedAt
+// routeQuery decides about a query that has waited since startedAt. It returns a better peer, or the time until which the
+// query should wait for its token. It returns neither once the index has reached the token, or will not do so in time.
+func (s *Service) routeQuery(view *indexView, required *requirement, policy peerPolicy, startedAt time.Time) (better *relayPeer, checkAt time.Time) {
+	unmet, old := s.listUnmetRegions(required, &view.watermarks, view.now)
+	if unmet == 0 {
+		return nil, time.Time{}
 	}
+	hasExpired := view.now.Sub(startedAt) >= maxTokenWait
+	isFinal, isKnown := hasExpired || !view.shouldWait(required), true
 	// A current index reaches most tokens with its next batch. An old one asks its peers at once.
-	delay := peerCheckInterval - time.Since(startedAt)
-	if old != 0 {
-		delay = 0
+	if firstCheckAt := startedAt.Add(peerCheckInterval); old == 0 && !isFinal && view.now.Before(firstCheckAt) {
+		return nil, firstCheckAt
 	}
-	for ; unmet != 0 && ctx.Err() == nil; delay = peerReportPollInterval {
-		isFinal := s.waitForToken(ctx, required, time.Now().Add(delay)) || time.Since(startedAt) >= maxTokenWait
-		local = s.getWatermarks()
-		if unmet, _ = s.listUnmetRegions(required, &local, time.Now()); unmet == 0 {
-			break
-		}
-		minLead := minPeerLead
+	if minLead := minPeerLead; policy != ignorePeers {
 		if isFinal {
 			minLead = 0
 		}
-		better, isKnown := s.findBetterPeer(required, minLead)
-		switch {
-		case better != nil || isFinal && (isKnown || time.Since(startedAt) >= maxTokenWait):
-			return better
-		case isFinal:
-			time.Sleep(peerReportPollInterval)
-		case isKnown:
-			s.waitForToken(ctx, required, time.Now().Add(peerCheckInterval-peerReportPollInterval))
-		}
+		better, isKnown = s.findBetterPeer(view, required, minLead)
 	}
-	return nil
+	switch {
+	case better != nil || hasExpired || isFinal && isKnown:
+		return better, time.Time{}
+	case isKnown:
+		return nil, view.now.Add(peerCheckInterval)
+	default:
+		return nil, view.now.Add(peerReportPollInterval)
+	}
+}
+
+// waitForIndex is routeQuery for a lone query on the whole index. It returns a better peer, or nil once the local index is to answer.
+func (s *Service) waitForIndex(ctx context.Context, required *requirement, policy peerPolicy) *relayPeer {
+	for startedAt := time.Now(); ; {
+		view := s.takeIndexView()
+		better, checkAt := s.routeQuery(&view, required, policy, startedAt)
+		if checkAt.IsZero() || ctx.Err() != nil {
+			return better
+		}
+		var awaited [topology.MaxRegionCount]hlc.Timestamp
+		view.lowerAwaitedTimestamps(&awaited, required)
+		s.mirror.WaitForAny(ctx, &awaited, slices.MinFunc([]time.Time{checkAt, startedAt.Add(maxTokenWait)}, time.Time.Compare))
+	}
 }

@@ -116,7 +116,7 @@ func (s *Service) waitForRankings(ctx context.Context, query *protocol.Leaderboa
 	deadline := time.Now().Add(maxRankingWait)
 	for world := s.getRankings(rankingLifetime); ; world = s.getRankings(rankingPollInterval) {
 		now, isBehind := time.Now(), false
-		awaited := query.Regions &^ s.getStaleRegions(now)
+		awaited := query.Regions &^ s.getStaleRegions(s.mirror, now)
 		for region, regional := range world.regions {
 			isBehind = isBehind || awaited.Contains(topology.RegionID(region)) && int64(regional.asOf) < query.Token[region]
 		}
@@ -135,7 +135,7 @@ func (s *Service) readLeaderboard(ctx context.Context, request *sunreachv1.GetLe
 	}
 	world := s.waitForRankings(ctx, &query)
 	now := time.Now()
-	staleRegions := s.getStaleRegions(now)
+	staleRegions := s.getStaleRegions(s.mirror, now)
 	board, entries := &sunreachv1.Leaderboard{}, world.global[query.Board]
 	for index, regional := range world.regions {
 		region := topology.RegionID(index)

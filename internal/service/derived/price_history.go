@@ -27,7 +27,7 @@ func (s *Service) readPriceHistory(request *sunreachv1.GetPriceHistoryRequest) *
 			MinUnitPrice: row.MinUnitPrice, MaxUnitPrice: row.MaxUnitPrice, AverageUnitPrice: row.GetMeanUnitPrice(),
 		})
 	}
-	s.observeChanges(&seen)
+	view.observeChanges(&seen)
 	history.ConsistencyToken = seen.token.String()
 	return &sunreachv1.ReadResponse{ConsistencyToken: history.GetConsistencyToken(), Result: &sunreachv1.ReadResponse_PriceHistory{PriceHistory: history}}
 }

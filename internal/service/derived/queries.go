@@ -35,11 +35,11 @@ func (s *Service) answerQuery(ctx context.Context, request *sunreachv1.ReadReque
 	current, required := s.role.Load(), s.findRequirement(request)
 	var response *sunreachv1.ReadResponse
 	if s.isIndexComplete() {
-		if peer := s.waitForIndex(ctx, &required); peer != nil {
+		if peer := s.waitForIndex(ctx, &required, relayToBetterPeer); peer != nil {
 			response = peer.relayQuery(ctx, request)
 		}
 	} else if response = current.relayQuery(ctx, request, methodReadComplete); response == nil && s.hasIndex() {
-		s.waitForToken(ctx, &required, time.Now().Add(maxTokenWait))
+		s.waitForIndex(ctx, &required, ignorePeers)
 	} else if response == nil {
 		if response = current.relayQuery(ctx, request, methodReadPartial); response == nil {
 			return protocol.BuildReadError(command.CodeUnavailable, "none of the node's %d index nodes has answered", len(current.peers))

@@ -25,6 +25,10 @@ const (
 	methodReadComplete = "ReadComplete"
 	// methodReadPartial takes a ReadRequest, and fails unless the node is an index node.
 	methodReadPartial = "ReadPartial"
+	// methodSearchComplete and methodSearchPartial are those for several searches. A request has length-prefixed ReadRequests,
+	// and a response their ReadResponses. Each of those is a page, or is empty if the search must be sent alone.
+	methodSearchComplete = "SearchComplete"
+	methodSearchPartial  = "SearchPartial"
 	// methodReadDrop takes a get_drop, which the node shares with those of other nodes. It fails if the node is impaired.
 	methodReadDrop = "ReadDrop"
 	// methodGetFloors returns the result of leaderboard.Rankings.EncodeFloors.
@@ -68,15 +72,13 @@ func (s *Service) newRelayServer() *grpc.Server {
 	}
 	server.RegisterService(&grpc.ServiceDesc{ServiceName: relayServiceName, Methods: []grpc.MethodDesc{
 		{MethodName: methodReadComplete, Handler: newReadHandler(func(ctx context.Context, required *requirement) bool {
-			return s.isIndexComplete() && s.waitForIndex(ctx, required) == nil
+			return s.isIndexComplete() && s.waitForIndex(ctx, required, refuseForBetterPeer) == nil
 		})},
 		{MethodName: methodReadPartial, Handler: newReadHandler(func(ctx context.Context, required *requirement) bool {
-			if !s.hasIndex() {
-				return false
-			}
-			s.waitForToken(ctx, required, time.Now().Add(maxTokenWait))
-			return true
+			return s.hasIndex() && s.waitForIndex(ctx, required, ignorePeers) == nil
 		})},
+		{MethodName: methodSearchComplete, Handler: s.newSearchHandler(refuseForBetterPeer)},
+		{MethodName: methodSearchPartial, Handler: s.newSearchHandler(ignorePeers)},
 		{MethodName: methodReadDrop, Handler: func(_ any, _ context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 			request := &sunreachv1.ReadRequest{}
 			if err := decode(request); err != nil {

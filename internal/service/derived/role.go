@@ -18,6 +18,8 @@ type role struct {
 	region      topology.RegionID
 	regionNodes []topology.NodeID
 	isIndexNode bool
+	// partition is zero unless the node holds one.
+	partition routing.IndexPartition
 	// peers are other index nodes of region. The one at preferredIndex is asked first.
 	peers          []*relayPeer
 	preferredIndex atomic.Int32
@@ -33,7 +35,7 @@ func (s *Service) updateRole(config feed.Config) {
 	}
 	if _, cell := next.world.FindNode(config.Node); cell != nil {
 		indexNodes := routing.ListIndexNodes(next.world, cell.Region)
-		next.region, next.isIndexNode = cell.Region, slices.Contains(indexNodes, config.Node)
+		next.region, next.isIndexNode, next.partition = cell.Region, slices.Contains(indexNodes, config.Node), routing.FindIndexPartition(next.world, config.Node)
 		for _, node := range next.world.ListRegionNodes(cell.Region) {
 			next.regionNodes = append(next.regionNodes, node.ID)
 		}
@@ -67,14 +69,7 @@ func (r *role) closePeers(kept []*relayPeer) {
 }
 
 // isIndexComplete reports whether the node is an index node that has loaded every shard.
-func (s *Service) isIndexComplete() bool {
-	for region := range topology.RegionID(len(s.getLayout())) {
-		if s.mirror.GetStatus(region).Watermark == 0 && !s.getUnstartedRegions().Contains(region) {
-			return false
-		}
-	}
-	return s.hasIndex()
-}
+func (s *Service) isIndexComplete() bool { return s.hasIndex() && s.isLoaded(&s.indexCopy) }
 
 // hasIndex reports whether the node is an index node, and has sorted the listings that it had before it became one.
 func (s *Service) hasIndex() bool { return s.role.Load().isIndexNode && s.index.IsSearchable() }

@@ -30,127 +30,151 @@ type pendingSearch struct {
 
 func (p *pendingSearch) getRequirement() requirement { return requirement{p.Regions, p.Token} }
 
-// searchBatch answers the searches of one message on one goroutine.
+// searchBatch answers the searches of one message on one goroutine. They also wait together, and are relayed
+// together, so a search costs no goroutine or message of its own however far the index lags.
 type searchBatch struct {
 	*Service
 	receiver synchronous.BatchReceiver
-	view     indexView
-	// ready are executed next. waiting have tokens that the index is about to reach.
+	policy   peerPolicy
+	// view is of a copy that is nil if the node has none to answer from.
+	view indexView
+	// startedAt is when the searches began to wait.
+	startedAt time.Time
+	// ready are executed next. waiting are routed again when the index advances, and at checkAt.
 	ready, waiting []pendingSearch
-	queries        []*search.Query
-	answered       []*rpc.Call
-	encoder        pageEncoder
+	checkAt        time.Time
+	// relayed has the calls for each better peer. Those of nil are not for the node's copy.
+	relayed map[*relayPeer][]*rpc.Call
+	relays  sync.WaitGroup
+	queries []*search.Query
+	// failed are executed alone, once the stage has left its slot.
+	answered, failed []*rpc.Call
+	encoder          pageEncoder
 }
 
-var searchBatches = sync.Pool{New: func() any { return &searchBatch{} }}
+var searchBatches = sync.Pool{New: func() any { return &searchBatch{relayed: map[*relayPeer][]*rpc.Call{}} }}
 
-func (s *Service) takeSearchBatch(receiver synchronous.BatchReceiver) *searchBatch {
+func (s *Service) takeSearchBatch(receiver synchronous.BatchReceiver, policy peerPolicy) *searchBatch {
 	batch := searchBatches.Get().(*searchBatch)
-	batch.Service, batch.receiver = s, receiver
+	batch.Service, batch.receiver, batch.policy = s, receiver, policy
 	return batch
 }
 
 func (b *searchBatch) release() {
-	if b.receiver = nil; cap(b.waiting) <= maxPooledSearchCount {
+	if b.receiver, b.view.indexCopy = nil, nil; cap(b.waiting) <= maxPooledSearchCount {
 		searchBatches.Put(b)
 	}
 }
 
-// waitStartKey is the context key of the time.Time from which a query has waited for its token.
-type waitStartKey struct{}
-
-// AnswerSearches implements server.Market. It waits for tokens until waitForIndex would first look at the peers.
+// AnswerSearches implements server.Market.
 func (s *Service) AnswerSearches(ctx context.Context, calls []*rpc.Call, receiver synchronous.BatchReceiver) {
-	b := s.takeSearchBatch(receiver)
+	s.answerSearches(ctx, calls, receiver, s.findServingCopy(), relayToBetterPeer, time.Now())
+}
+
+// answerSearches passes each call to receiver before it returns. source may be nil.
+func (s *Service) answerSearches(ctx context.Context, calls []*rpc.Call, receiver synchronous.BatchReceiver, source *indexCopy, policy peerPolicy, startedAt time.Time) {
+	b := s.takeSearchBatch(receiver, policy)
 	defer b.release()
+	b.view.indexCopy, b.startedAt, b.checkAt = source, startedAt, startedAt.Add(maxTokenWait)
 	for stage := range slices.Chunk(calls, maxStageSize) {
-		b.translateSearches(ctx, stage)
-		b.completeReadySearches(ctx, b.view.now)
+		b.runStage(ctx, func() { b.translateSearches(ctx, stage) })
 	}
-	if len(b.waiting) > 0 {
-		b.answerWaitingSearches(context.WithValue(ctx, waitStartKey{}, b.view.now), b.view.now.Add(peerCheckInterval))
+	for b.startRelays(ctx); len(b.waiting) > 0; b.startRelays(ctx) {
+		source.mirror.WaitForAny(ctx, b.findEarliestTokens(), b.checkAt)
+		waiting := b.waiting
+		b.waiting, b.checkAt = b.waiting[:0], startedAt.Add(maxTokenWait)
+		for stage := range slices.Chunk(waiting, maxStageSize) {
+			b.runStage(ctx, func() {
+				for index := range stage {
+					b.ready = append(b.ready, stage[index])
+					b.routeLastSearch(ctx)
+				}
+			})
+		}
+	}
+	b.relays.Wait()
+}
+
+// runStage calls fillReady, and completes the searches that are then ready.
+func (b *searchBatch) runStage(ctx context.Context, fillReady func()) {
+	if b.view.indexCopy == nil {
+		fillReady()
+		return
+	}
+	b.searchSlots <- struct{}{}
+	b.view = b.takeCopyView(b.view.indexCopy)
+	fillReady()
+	b.answered = b.answered[:0]
+	answeredCount := b.executeReadySearches(b.takeResponse)
+	<-b.searchSlots
+	for index := answeredCount; index < len(b.ready); index++ {
+		b.failed = append(b.failed, b.ready[index].call)
+	}
+	for _, call := range b.failed {
+		b.receiver.FallBack(ctx, call)
+	}
+	if b.ready, b.failed = b.ready[:0], b.failed[:0]; answeredCount > 0 {
+		b.queryCount.Add(uint64(answeredCount))
+		b.receiver.CompleteBatch(b.answered, time.Since(b.view.now))
 	}
 }
 
 func (b *searchBatch) translateSearches(ctx context.Context, calls []*rpc.Call) {
-	translator, isComplete := *b.newTranslator(), b.isIndexComplete()
-	b.view = b.takeIndexView()
+	translator, source := *b.newTranslator(), b.view.indexCopy
+	translator.Layout = b.view.layout
 	for _, call := range calls {
 		request := call.Query.GetSearchListings()
+		if source == nil || source.partition.Count > 0 && (len(request.GetAssets()) == 0 || request.GetName() != "") {
+			b.relayed[nil] = append(b.relayed[nil], call)
+			continue
+		}
 		b.ready = append(b.ready, pendingSearch{call: call})
 		// A search by name may have to wait for the name index of a new catalog.
-		if isComplete && (request.GetName() == "" || translator.Catalog == b.preparedCatalog.Load()) &&
-			translator.FillSearch(&b.ready[len(b.ready)-1].Search, request) == nil {
-			b.routeLastSearch(ctx, true)
-		} else {
-			b.ready = b.ready[:len(b.ready)-1]
-			b.receiver.FallBack(ctx, call)
+		switch added := &b.ready[len(b.ready)-1]; {
+		case request.GetName() != "" && translator.Catalog != b.preparedCatalog.Load() || translator.FillSearch(&added.Search, request) != nil:
+			b.failed = append(b.failed, call)
+		case !source.hasAssets(&added.Query):
+			b.relayed[nil] = append(b.relayed[nil], call)
+		default:
+			b.routeLastSearch(ctx)
+			continue
 		}
+		b.ready = b.ready[:len(b.ready)-1]
 	}
 }
 
-// routeLastSearch removes the last element of ready, unless the index is ready for it.
-func (b *searchBatch) routeLastSearch(ctx context.Context, mayWait bool) {
+// routeLastSearch removes the last element of ready, unless the index is to answer it now.
+func (b *searchBatch) routeLastSearch(ctx context.Context) {
 	last := &b.ready[len(b.ready)-1]
-	switch required := last.getRequirement(); {
-	case b.isIndexReady(&b.view, &required):
+	switch peer, checkAt := b.routeQuery(&b.view, new(last.getRequirement()), b.policy, b.startedAt); {
+	case peer != nil:
+		b.relayed[peer] = append(b.relayed[peer], last.call)
+	case checkAt.IsZero() || ctx.Err() != nil:
 		return
-	case mayWait && b.isTokenImminent(&b.view, &required):
-		b.waiting = append(b.waiting, *last)
 	default:
-		b.receiver.FallBack(ctx, last.call)
+		if b.waiting = append(b.waiting, *last); checkAt.Before(b.checkAt) {
+			b.checkAt = checkAt
+		}
 	}
 	b.ready = b.ready[:len(b.ready)-1]
-}
-
-func (b *searchBatch) answerWaitingSearches(ctx context.Context, deadline time.Time) {
-	for len(b.waiting) > 0 {
-		b.mirror.WaitForAny(ctx, b.findEarliestTokens(), deadline)
-		b.view = b.takeIndexView()
-		waiting := b.waiting
-		b.waiting = b.waiting[:0]
-		for stage := range slices.Chunk(waiting, maxStageSize) {
-			startedAt := time.Now()
-			for index := range stage {
-				b.ready = append(b.ready, stage[index])
-				b.routeLastSearch(ctx, b.view.now.Before(deadline) && ctx.Err() == nil)
-			}
-			b.completeReadySearches(ctx, startedAt)
-		}
-	}
 }
 
 // findEarliestTokens returns, for each region, the least timestamp that a waiting search lacks, or zero.
 func (b *searchBatch) findEarliestTokens() *[topology.MaxRegionCount]hlc.Timestamp {
 	var earliest [topology.MaxRegionCount]hlc.Timestamp
 	for index := range b.waiting {
-		for region := range topology.RegionID(len(b.view.layout)) {
-			required := hlc.Timestamp(b.waiting[index].Token[region])
-			if b.waiting[index].Regions.Contains(region) && !b.view.statuses[region].HasReached(required) && (earliest[region] == 0 || required < earliest[region]) {
-				earliest[region] = required
-			}
-		}
+		b.view.lowerAwaitedTimestamps(&earliest, new(b.waiting[index].getRequirement()))
 	}
 	return &earliest
 }
 
-// completeReadySearches charges them the time since startedAt.
-func (b *searchBatch) completeReadySearches(ctx context.Context, startedAt time.Time) {
-	b.answered = b.answered[:0]
-	answeredCount := b.executeReadySearches(func(index int) {
-		call := b.ready[index].call
-		if b.answered = append(b.answered, call); call.EncodedResponse != nil {
-			call.EncodedResponse = b.encoder.appendResponse(call.EncodedResponse)
-		} else {
-			call.Response = b.encoder.buildResponse()
-		}
-	})
-	for index := answeredCount; index < len(b.ready); index++ {
-		b.receiver.FallBack(ctx, b.ready[index].call)
-	}
-	if b.ready = b.ready[:0]; answeredCount > 0 {
-		b.queryCount.Add(uint64(answeredCount))
-		b.receiver.CompleteBatch(b.answered, time.Since(startedAt))
+// takeResponse stores the encoder's page in the call of the element of ready at index.
+func (b *searchBatch) takeResponse(index int) {
+	call := b.ready[index].call
+	if b.answered = append(b.answered, call); call.EncodedResponse != nil {
+		call.EncodedResponse = b.encoder.appendResponse(call.EncodedResponse)
+	} else {
+		call.Response = b.encoder.buildResponse()
 	}
 }
 
@@ -166,12 +190,12 @@ func (b *searchBatch) executeReadySearches(takePage func(index int)) (answeredCo
 	}
 	assets, fields := b.backend.GetCatalog(), &b.encoder.fields
 	fields.Watermarks = b.view.watermarks[:len(b.view.layout)]
-	return b.index.Search(b.queries, func(index int, page search.Page) {
+	return b.view.index.Search(b.queries, func(index int, page search.Page) {
 		query := &b.ready[index]
 		seen := query.getRequirement()
 		fields.MissingRegions = b.addRegionNames(nil, b.view.listMissingRegions(&seen)|page.UnknownAssetRegions&query.Regions)
 		fields.StaleRegions = b.addRegionNames(nil, b.view.staleRegions&query.Regions)
-		b.observeChanges(&seen)
+		b.view.observeChanges(&seen)
 		text := query.AppendPageToken(b.encoder.text[:0], page.Next)
 		b.encoder.setTokens(seen.token.Append(text), len(text))
 		b.encoder.setResults(page.Results, &b.view, assets)
@@ -179,14 +203,14 @@ func (b *searchBatch) executeReadySearches(takePage func(index int)) (answeredCo
 	})
 }
 
-// readListings answers a search from the local index as it is. The page's listings are
+// readListings answers a search from the whole local index as it is. The page's listings are
 // already encoded: they appear when the page is marshaled.
 func (s *Service) readListings(request *sunreachv1.SearchListingsRequest) (response *sunreachv1.ReadResponse) {
 	query, failure := s.newTranslator().TranslateSearch(request)
 	if failure != nil {
 		return buildFailure(failure)
 	}
-	b := s.takeSearchBatch(nil)
+	b := s.takeSearchBatch(nil, ignorePeers)
 	defer b.release()
 	b.view, b.ready = s.takeIndexView(), append(b.ready, pendingSearch{Search: *query})
 	if b.executeReadySearches(func(int) { response = b.encoder.buildResponse() }) == 0 {

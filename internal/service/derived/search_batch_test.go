@@ -69,7 +69,7 @@ func TestEachSearchOfABatchWaitsOnlyForItsOwnToken(t *testing.T) {
 			expectedDuration time.Duration
 			hasFallenBack    bool
 		}{
-			{1, 80 * time.Millisecond, "", 90 * time.Millisecond, true},
+			{1, 80 * time.Millisecond, "", 90 * time.Millisecond, false},
 			{0, -time.Second, "", 0, false},
 			{1, 0, "", 15 * time.Millisecond, false},
 			{0, 0, "", 15 * time.Millisecond, false},

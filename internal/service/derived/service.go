@@ -1,13 +1,14 @@
 // Package derived serves the data that a node can recompute from the shards:
 // listing search, price history, leaderboards and watches. It publishes what
 // the local replicas apply. An index node also mirrors the other shards through
-// package feed and answers queries from memory; any other node relays them to
-// one. No write waits for it.
+// package feed and answers queries from memory. Another node may hold a partition
+// of the search index, and relays the remaining queries to an index node. No write waits for it.
 package derived
 
 import (
 	"context"
 	"log/slog"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -54,8 +55,13 @@ type Service struct {
 	unstartedRegions atomic.Uint32
 	backend          Backend
 	logger           *slog.Logger
-	index            *search.Index
-	mirror           *feed.Mirror
+	indexCopy
+	// partitionCopies has that of the node's partition, if it has one, and then maybe that of its previous one. It is never nil.
+	partitionCopies atomic.Pointer[[]*indexCopy]
+	partitionTables partitionTables
+	// searchSlots has an element for each goroutine that executes searches. Go has no priorities, so
+	// an unbounded number would keep the event loop and the feeds waiting for a processor.
+	searchSlots chan struct{}
 	// publishers has an element for each shard of the initial layout, and is never modified.
 	publishers map[topology.ShardID]*publisher
 	// floors and role are never nil.
@@ -77,6 +83,8 @@ type Service struct {
 func New(layout topology.Layout, backend Backend, logger *slog.Logger) *Service {
 	s := &Service{backend: backend, logger: logger, publishers: map[topology.ShardID]*publisher{}}
 	s.role.Store(&role{})
+	s.partitionCopies.Store(new([]*indexCopy))
+	s.searchSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/4))
 	s.floors.Store(&leaderboard.Rankings{})
 	s.index = search.NewIndex()
 	s.mirror = feed.NewMirror(layout, s.index, feedLogSizeBytes)
@@ -95,6 +103,7 @@ func (s *Service) Start(config feed.Config) (stop func()) {
 	streams := newStreamDemultiplexer(config.Listener)
 	feedConfig := config
 	feedConfig.Listener, feedConfig.Dial = streams.listeners[streamFeed], newStreamDialer(config.Dial, streamFeed)
+	feedConfig.NewFilter = s.newPartitionFilter
 	relayServer := s.newRelayServer()
 	s.dropRelay.Store(&dropRelay{config: config, peers: map[topology.NodeID]*dropPeer{}})
 	s.updateRole(config)
@@ -115,7 +124,12 @@ func (s *Service) Start(config feed.Config) (stop func()) {
 		})
 	})
 	group.Go(func() { s.followRegions(ctx, config) })
-	group.Go(func() { runPeriodically(ctx, catalogPollInterval, func(time.Time) { s.prepareIndex(ctx) }) })
+	group.Go(func() {
+		runPeriodically(ctx, catalogPollInterval, func(time.Time) {
+			s.updatePartitionCopies(ctx, &group, feedConfig)
+			s.prepareIndex(ctx)
+		})
+	})
 	return func() {
 		cancel()
 		_ = config.Listener.Close()
@@ -172,11 +186,11 @@ func (s *Service) newTranslator() *protocol.Translator {
 	return &protocol.Translator{Layout: s.getLayout(), UnstartedRegions: s.getUnstartedRegions(), Catalog: s.getCatalog()}
 }
 
-// getStaleRegions returns the regions that are unreachable or whose feed is silent.
-func (s *Service) getStaleRegions(now time.Time) topology.RegionSet {
+// getStaleRegions returns the regions that are unreachable or whose feed to mirror is silent.
+func (s *Service) getStaleRegions(mirror *feed.Mirror, now time.Time) topology.RegionSet {
 	stale := s.backend.GetUnreachableRegions()
-	for region := range topology.RegionID(len(s.getLayout())) {
-		if now.Sub(s.mirror.GetStatus(region).AdvancedAt) > silenceThreshold {
+	for region := range topology.RegionID(min(len(s.getLayout()), len(mirror.GetLayout()))) {
+		if now.Sub(mirror.GetStatus(region).AdvancedAt) > silenceThreshold {
 			stale = stale.With(region)
 		}
 	}

@@ -169,7 +169,7 @@ func (m *Mirror) AppendUpdates(updates []Update, cursor *Cursor, allowsSnapshot 
 		cursor.Position = Position{}
 	}
 	if allowsSnapshot && cursor.Index < feed.log.getOldestIndex() {
-		snapshot := m.takeSnapshotLocked(cursor.Shard)
+		snapshot := m.takeSnapshotLocked(cursor.Shard, cursor.filter)
 		if updates = append(updates, snapshot); snapshot.Index > cursor.Index {
 			cursor.Position = snapshot.Position
 		}
@@ -182,23 +182,33 @@ func (m *Mirror) AppendUpdates(updates []Update, cursor *Cursor, allowsSnapshot 
 		})
 		cursor.Position = log.head
 	}
-	if cursor.summary != feed.summary.Position {
+	if cursor.summary != feed.summary.Position && cursor.filter == nil {
 		updates = append(updates, feed.summary)
 		cursor.summary = feed.summary.Position
 	}
 	return updates
 }
 
-// takeSnapshotLocked releases the shard's mutex while it encodes the View.
-func (m *Mirror) takeSnapshotLocked(shard topology.ShardID) Update {
+// takeSnapshotLocked releases the shard's mutex while it encodes the View. filter may be nil.
+func (m *Mirror) takeSnapshotLocked(shard topology.ShardID, filter Filter) Update {
 	feed := m.getShard(shard)
 	if feed.log.hasPendingSnapshot() {
-		return Update{Kind: KindSnapshot, Shard: shard, Position: feed.log.base, Data: feed.log.snapshot}
+		pending := Update{Kind: KindSnapshot, Shard: shard, Position: feed.log.base, Data: feed.log.snapshot}
+		if filter != nil {
+			feed.mutex.Unlock()
+			pending.Data = filter.AppendSelected(nil, pending.Data)
+			feed.mutex.Lock()
+		}
+		return pending
 	}
 	feed.mutex.Unlock()
 	feed.viewMutex.Lock()
 	defer feed.viewMutex.Unlock()
-	data := m.view.EncodeSnapshot(shard)
+	encodeSnapshot := m.view.EncodeSnapshot
+	if filter != nil {
+		encodeSnapshot = filter.EncodeSnapshot
+	}
+	data := encodeSnapshot(shard)
 	feed.mutex.Lock()
 	// A subscriber applies a snapshot once its region's timestamp reaches this one. The
 	// shard's own watermark can stay beyond the region's for as long as a partition lasts.

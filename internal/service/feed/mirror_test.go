@@ -2,7 +2,6 @@ package feed
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"iter"
 	"math/rand/v2"
@@ -270,7 +269,7 @@ func TestCutHoldsChangesBackUntilShardsAdvanceOrStall(t *testing.T) {
 		t.Fatal("a change was applied before shard 2 reached its timestamp")
 	}
 	commit(1, time.Second, "")
-	status := mirror.WaitForTimestamp(context.Background(), 0, start.Add(time.Second), time.Now().Add(time.Hour))
+	status := mirror.GetStatus(0)
 	if string(view.contents[0]) != "a" || status.Watermarks[2] != start {
 		t.Errorf("contents=%q watermarks=%v, expected the change and a stalled shard 2", view.contents[0], status.Watermarks)
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
@@ -18,8 +19,7 @@ func TestFeedsBypassAllAggregatorsOfAGroup(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		n := startNetwork(t, buildWorld(9), 0)
 		n.runAndCheck(time.Second)
-		tree := listTreeNodes(n.world, 0, 0)
-		aggregators := tree[len(tree)-2*aggregatorCount:][:aggregatorCount]
+		aggregators := listAggregators(n.world, listTreeNodes(n.world, 0, 0), n.world.Cells[minGroupCellCount:], 1)
 		for _, node := range aggregators {
 			n.stopNode(node)
 		}
@@ -33,8 +33,9 @@ func TestFeedsBypassAllAggregatorsOfAGroup(t *testing.T) {
 
 func TestFeedsBypassAllCollectorsOfARegion(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
-		// Cells that have been added have no shards, and their nodes have not started.
+		// Cells that have been added have no shards, and their nodes have not started. Only before version 4 can those be the collectors.
 		world := buildWorld(1, 1)
+		world.ClusterVersion = format.Version3
 		for first := topology.NodeID(7); first <= 13; first += 3 {
 			world.Cells = append(world.Cells, topology.Cell{Region: 1, Nodes: []topology.Node{{ID: first}, {ID: first + 1}, {ID: first + 2}}})
 		}
@@ -142,7 +143,10 @@ func TestReaderDoesNotWaitForARegionThatIsFarBehind(t *testing.T) {
 			if err := errors.Join(mirror.Receive(snapshot), mirror.ApplyRegion(0, startedAt)); err != nil {
 				t.Fatal(err)
 			}
-			if mirror.WaitForTimestamp(t.Context(), 0, hlc.FromTime(startedAt), startedAt.Add(time.Hour)); time.Since(startedAt) != expected {
+			for mirror.GetStatus(0).ShouldWait(hlc.FromTime(startedAt), time.Now()) {
+				time.Sleep(time.Millisecond)
+			}
+			if time.Since(startedAt) != expected {
 				t.Errorf("the reader waited %v of virtual time at lag=%v; expected %v", time.Since(startedAt), lag, expected)
 			}
 		})

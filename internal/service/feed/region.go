@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -226,19 +225,4 @@ func (m *Mirror) finishApply(feed *shardFeed, reached Position, err error) hlc.T
 		log.sealRecords(m.retention.segmentSizeBytes)
 	}
 	return log.applied.Timestamp
-}
-
-// WaitForTimestamp waits until region's timestamp reaches timestamp, until deadline,
-// or until ctx ends, and returns the region's status. It does not wait for a
-// stalled shard or region, nor beyond maxAwaitedLag, so the caller must check the watermarks.
-func (m *Mirror) WaitForTimestamp(ctx context.Context, regionID topology.RegionID, timestamp hlc.Timestamp, deadline time.Time) *RegionStatus {
-	var timestamps [topology.MaxRegionCount]hlc.Timestamp
-	timestamps[regionID] = timestamp
-	for {
-		status, now := m.GetStatus(regionID), time.Now()
-		if !status.ShouldWait(timestamp, now) || !now.Before(deadline) || ctx.Err() != nil {
-			return status
-		}
-		m.WaitForAny(ctx, &timestamps, now.Add(min(deadline.Sub(now), status.AdvancedAt.Add(stallThreshold).Sub(now))))
-	}
 }

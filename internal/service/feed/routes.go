@@ -29,13 +29,12 @@ type Route struct {
 	Sources []topology.NodeID
 	// IsDirect is set if the sources have replicas of the shards, instead of routes of their own.
 	IsDirect bool
-	// Fallbacks are direct routes for the same shards, for when no source answers. Only
-	// routes within a region have them, so that a feed crosses the WAN as few times as possible.
+	// Fallbacks are direct routes for the same shards, for when no source answers.
 	Fallbacks []Route
 }
 
 // ComputeRoutes returns routes that give an index node each shard of world
-// exactly once, and any other node the shards of its cell.
+// exactly once, and any other node the shards of its cell, and of the group that it aggregates.
 //
 // The index nodes of a region form one tree per source region. A remote
 // region's feed crosses the WAN once, to the root of its tree. The region's own
@@ -49,13 +48,13 @@ func ComputeRoutes(world *topology.World, node topology.NodeID) []Route {
 	home := homeCell.Region
 	builder := routeBuilder{routedShards: map[topology.ShardID]bool{}}
 	builder.addCellRoute(homeCell, slices.Index(listNodeIDs(homeCell.ListPeers()), node))
-	if !slices.Contains(routing.ListIndexNodes(world, home), node) {
-		return builder.routes
-	}
 	builder.addCollectionRoutes(world, home, node)
 	for index := range world.Regions {
 		region := topology.RegionID(index)
 		tree := listTreeNodes(world, home, region)
+		if !slices.Contains(tree, node) {
+			return builder.routes
+		}
 		sources := listUpstreamNodes(tree, slices.Index(tree, node))
 		if region != home {
 			remoteTree := listTreeNodes(world, region, region)
@@ -63,11 +62,10 @@ func ComputeRoutes(world *topology.World, node topology.NodeID) []Route {
 			// The collectors may all be down, or belong to a cell that has not started yet.
 			sources = slices.Concat(sources, rotateNodes(collectors, int(home)), spreadNodes(remoteTree[len(collectors):]))
 		}
-		shards := slices.DeleteFunc(world.Regions.ListShards(), func(shard topology.ShardID) bool { return shard.Region() != region })
-		builder.addRoute(Route{Shards: shards, Sources: sources})
+		builder.addRoute(Route{Shards: listRegionShards(world, region), Sources: sources})
 	}
 	for index := range builder.routes {
-		if route := &builder.routes[index]; !route.IsDirect && route.Shards[0].Region() == home {
+		if route := &builder.routes[index]; !route.IsDirect {
 			route.Fallbacks = listDirectRoutes(world, route.Shards, int(node))
 		}
 	}
@@ -124,14 +122,13 @@ func (b *routeBuilder) addCollectionRoutes(world *topology.World, region topolog
 	for groupIndex, group := range slices.Collect(slices.Chunk(cells, groupCellCount)) {
 		mergingNodes := tree[:min(collectorCount, len(tree))]
 		if len(cells) > groupCellCount {
-			// The tree's last nodes have no children. routing.ListIndexNodes leaves enough of them.
-			mergingNodes = tree[len(tree)-(groupIndex+1)*aggregatorCount:][:aggregatorCount]
+			mergingNodes = listAggregators(world, tree, group, groupIndex)
 		}
 		if mergingIndex := slices.Index(mergingNodes, node); mergingIndex >= 0 {
 			for index := range group {
 				b.addCellRoute(&group[index], mergingIndex)
 			}
-		} else if position < collectorCount {
+		} else if position >= 0 && position < collectorCount {
 			var shards []topology.ShardID
 			for _, cell := range group {
 				shards = append(shards, cell.Shards...)
@@ -141,10 +138,36 @@ func (b *routeBuilder) addCollectionRoutes(world *topology.World, region topolog
 	}
 }
 
+// listAggregators returns the nodes that merge a group of cells. tree is that of the group's own region.
+func listAggregators(world *topology.World, tree []topology.NodeID, group []topology.Cell, groupIndex int) []topology.NodeID {
+	if !routing.HasIndexPartitions(world) {
+		// The tree's last nodes have no children, and there are enough of them.
+		return tree[len(tree)-(groupIndex+1)*aggregatorCount:][:aggregatorCount]
+	}
+	var nodes []topology.NodeID
+	for _, cell := range group {
+		nodes = append(nodes, listNodeIDs(cell.Nodes)...)
+	}
+	return slices.Compact([]topology.NodeID{nodes[len(nodes)/2], nodes[len(nodes)-1]})
+}
+
+func listRegionShards(world *topology.World, region topology.RegionID) []topology.ShardID {
+	return slices.DeleteFunc(world.Regions.ListShards(), func(shard topology.ShardID) bool { return shard.Region() != region })
+}
+
+// rotateCollectors rotates only the first nodes, so that a new index node, which has yet to load, is nobody's preferred source.
+func rotateCollectors(nodes []topology.NodeID, count int) []topology.NodeID {
+	end := min(collectorCount, len(nodes))
+	return append(rotateNodes(nodes[:end], count), nodes[end:]...)
+}
+
 // listTreeNodes returns the index nodes of region in the order of its tree for
 // source. Each tree starts at another node, which spreads the relaying.
 func listTreeNodes(world *topology.World, region, source topology.RegionID) []topology.NodeID {
 	nodes := routing.ListIndexNodes(world, region)
+	if routing.HasIndexPartitions(world) {
+		return rotateCollectors(nodes, int(source))
+	}
 	return rotateNodes(nodes, int(source)*max(1, len(nodes)/len(world.Regions)))
 }
 

@@ -51,6 +51,9 @@ type sender struct {
 	updates             []Update
 	sentAt              time.Time
 	sentRegionTimestamp hlc.Timestamp
+	// filter is that of each cursor. selectedChanges and selectedRecords are its buffers.
+	filter                           Filter
+	selectedChanges, selectedRecords []byte
 	// transfer is nil unless partTimer is running.
 	transfer              *snapshotTransfer
 	batchTimer, partTimer *time.Timer
@@ -64,8 +67,11 @@ func (s *service) serveSubscriber(ctx context.Context, link *connection) error {
 	current := &sender{service: s, link: link, subscription: requested, batchTimer: time.NewTimer(0), partTimer: time.NewTimer(0)}
 	current.region = &s.mirror.regions[requested.cursors[0].Shard.Region()]
 	current.partTimer.Stop()
-	for _, cursor := range requested.cursors {
-		current.feeds = append(current.feeds, s.mirror.getShard(cursor.Shard))
+	if requested.partition.Count > 0 && s.NewFilter != nil {
+		current.filter = s.NewFilter(requested.partition)
+	}
+	for index, cursor := range requested.cursors {
+		current.feeds, current.cursors[index].filter = append(current.feeds, s.mirror.getShard(cursor.Shard)), current.filter
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -141,7 +147,7 @@ func (s *sender) sendBatch() error {
 			case update.Kind == KindChanges && s.transfer != nil && s.transfer.remainder.Shard == update.Shard:
 				s.transfer.following = append(s.transfer.following, update)
 			default:
-				s.link.writeUpdate(&update)
+				s.writeUpdate(update)
 				isEmpty = false
 			}
 		}
@@ -201,7 +207,7 @@ func (s *sender) sendSnapshotPart() error {
 	part.Kind = kindSnapshotEnd
 	s.link.writeUpdate(&part)
 	for _, update := range s.transfer.following {
-		s.link.writeUpdate(&update)
+		s.writeUpdate(update)
 	}
 	s.transfer = nil
 	return s.link.finishBatch()

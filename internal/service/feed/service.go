@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/routing"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -38,6 +39,8 @@ type Config struct {
 	HasSpareCapacity func() bool
 	// GetCellTime, if set, replaces the wall clock for times that other nodes compare or have dated.
 	GetCellTime func() time.Time
+	// NewFilter, if set, returns the Filter for a subscriber to a partition. Without it, that gets whole shards.
+	NewFilter func(routing.IndexPartition) Filter
 	// Dial opens an authenticated stream that the Listener of node accepts.
 	Dial     func(ctx context.Context, node topology.NodeID) (net.Conn, error)
 	Listener net.Listener
@@ -47,7 +50,9 @@ type Config struct {
 type service struct {
 	Config
 	mirror *Mirror
-	group  sync.WaitGroup
+	// partition is what the node subscribes to.
+	partition routing.IndexPartition
+	group     sync.WaitGroup
 	// snapshotLimiter is shared by all of the node's subscribers.
 	snapshotLimiter *rate.Limiter
 }
@@ -74,7 +79,7 @@ func Run(ctx context.Context, mirror *Mirror, config Config) {
 	if _, cell := config.GetWorld().FindNode(config.Node); cell != nil {
 		running.group.Go(func() { running.flushLocalChanges(ctx, cell.Region) })
 	}
-	running.superviseRoutes(ctx)
+	running.superviseRoutes(ctx, ComputeRoutes)
 }
 
 // sleep returns false if ctx ends before duration has passed.
@@ -137,7 +142,7 @@ func (s *service) flushLocalChanges(ctx context.Context, home topology.RegionID)
 	}
 }
 
-func (s *service) superviseRoutes(ctx context.Context) {
+func (s *service) superviseRoutes(ctx context.Context, computeRoutes func(*topology.World, topology.NodeID) []Route) {
 	var world *topology.World
 	var supervisors []*routeSupervisor
 	var holdsHistoryUntil time.Time
@@ -149,7 +154,7 @@ func (s *service) superviseRoutes(ctx context.Context) {
 		}
 		if current := s.GetWorld(); current != world && len(current.Regions) <= appliedRegionCount {
 			world = current
-			supervisors = s.replaceRoutes(ctx, supervisors, ComputeRoutes(world, s.Node))
+			supervisors = s.replaceRoutes(ctx, supervisors, computeRoutes(world, s.Node))
 		}
 		if !s.watchForStalls(ctx, supervisors) {
 			return

@@ -59,7 +59,9 @@ func checkRoutes(t *testing.T, world *topology.World) map[topology.NodeID][]Rout
 				sources[node.ID][shard] = route.Sources[0]
 			}
 		}
-		if slices.Sort(shards); !slices.Equal(shards, listMirroredShards(world, node.ID)) {
+		// An aggregator has further shards.
+		slices.Sort(shards)
+		if len(slices.Compact(slices.Clone(shards))) != len(shards) || slices.ContainsFunc(listMirroredShards(world, node.ID), func(shard topology.ShardID) bool { return !slices.Contains(shards, shard) }) {
 			t.Fatalf("the routes of node %d do not cover each of its shards once", node.ID)
 		}
 	}
@@ -103,12 +105,13 @@ func TestRoutesOf600NodesHaveFewPeers(t *testing.T) {
 			}
 		}
 	}
-	if wanCount != 5*4 || connectionCount > 1300 {
-		t.Errorf("%d connections, %d across the WAN; expected at most 1300, and 20", connectionCount, wanCount)
+	if wanCount != 5*4 || connectionCount > 700 {
+		t.Errorf("%d connections, %d across the WAN; expected at most 700, and 20", connectionCount, wanCount)
 	}
 	for node, count := range connectionCounts {
 		_, cell := world.FindNode(node)
-		if count > 26 || count > 1 && !slices.Contains(routing.ListIndexNodes(world, cell.Region), node) {
+		// An aggregator has one to each cell of its group, and to each collector.
+		if count > 26 || count > 9+collectorCount && !slices.Contains(routing.ListIndexNodes(world, cell.Region), node) {
 			t.Errorf("node %d has %d connections", node, count)
 		}
 	}
@@ -312,7 +315,7 @@ func TestServiceRoutesAroundFailedSources(t *testing.T) {
 		tree := listTreeNodes(n.world, 1, 1)
 		for _, node := range []topology.NodeID{
 			listTreeNodes(n.world, 0, 0)[0], listTreeNodes(n.world, 0, 1)[0], listTreeNodes(n.world, 1, 0)[0], tree[0],
-			tree[len(tree)-aggregatorCount], n.world.Cells[len(n.world.Cells)-1].Nodes[0].ID,
+			listAggregators(n.world, tree, n.world.Cells[4:][:minGroupCellCount], 0)[0], n.world.Cells[len(n.world.Cells)-1].Nodes[0].ID,
 		} {
 			n.stopNode(node)
 			n.runAndCheck(2 * time.Second)

@@ -79,7 +79,7 @@ func (s *subscriber) sendCursors(link *connection) error {
 	for index, shard := range s.shards {
 		cursors[index] = s.service.mirror.GetCursor(shard)
 	}
-	link.writeMessage(nil, subscription{s.service.getBatchInterval(s.source), cursors}.append(nil))
+	link.writeMessage(nil, subscription{s.service.getBatchInterval(s.source), cursors, s.service.partition}.append(nil))
 	return link.writer.Flush()
 }
 

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/routing"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 )
@@ -109,6 +110,8 @@ type Cursor struct {
 	// Position is the last that the subscriber has.
 	Position
 	summary Position
+	// filter is nil unless the subscriber has a partition. It then gets filtered snapshots, and no summaries.
+	filter Filter
 }
 
 // protocolVersion covers the framing and the payloads of all views.
@@ -119,6 +122,8 @@ type subscription struct {
 	// batchInterval is the least time between two batches. It is below heartbeatInterval.
 	batchInterval time.Duration
 	cursors       []Cursor
+	// partition is encoded unless it is zero, which it is before cluster version 4.
+	partition routing.IndexPartition
 }
 
 func (s subscription) append(buffer []byte) []byte {
@@ -129,6 +134,9 @@ func (s subscription) append(buffer []byte) []byte {
 	}
 	for _, cursor := range s.cursors {
 		buffer = binary.AppendUvarint(buffer, uint64(cursor.Timestamp))
+	}
+	if s.partition.Count > 0 {
+		buffer = append(buffer, byte(s.partition.Index), byte(s.partition.Count))
 	}
 	return buffer
 }
@@ -152,5 +160,11 @@ func decodeSubscription(encoded []byte, layout topology.Layout) (subscription, e
 	for index := range cursors {
 		cursors[index].Timestamp = hlc.Timestamp(decoder.ReadUvarint())
 	}
-	return subscription{batchInterval, cursors}, decoder.Err()
+	var partition routing.IndexPartition
+	if decoder.Len() > 0 {
+		if partition.Index, partition.Count = int(decoder.ReadUint8()), int(decoder.ReadUint8()); partition.Index >= partition.Count || partition.Count > routing.MaxIndexPartitionCount {
+			decoder.Fail()
+		}
+	}
+	return subscription{batchInterval, cursors, partition}, decoder.Err()
 }

@@ -113,9 +113,9 @@ func (e *economyService) GetRoutes(context.Context, *sunreachv1.GetRoutesRequest
 	world := backend.GetWorld()
 	routes := &sunreachv1.Routes{TopologyVersion: world.Version, NodeId: uint32(e.server.config.Node), ClusterVersion: uint32(world.GetClusterVersion())}
 	routes.Impaired = e.server.isImpaired()
-	indexNodes := make([][]topology.NodeID, len(world.Regions))
+	indexNodes, partitionNodes := make([][]topology.NodeID, len(world.Regions)), make([][]topology.NodeID, len(world.Regions))
 	for id, region := range world.Regions {
-		indexNodes[id] = routing.ListIndexNodes(world, topology.RegionID(id))
+		indexNodes[id], partitionNodes[id] = routing.ListIndexNodes(world, topology.RegionID(id)), routing.ListPartitionNodes(world, topology.RegionID(id))
 		routes.Regions = append(routes.Regions, &sunreachv1.RegionRoute{Name: region.Name, ShardCount: uint32(region.ShardCount), Added: region.IsAdded})
 	}
 	for _, cell := range world.Cells {
@@ -123,7 +123,7 @@ func (e *economyService) GetRoutes(context.Context, *sunreachv1.GetRoutesRequest
 		for _, node := range cell.Nodes {
 			region.Nodes = append(region.Nodes, &sunreachv1.NodeRoute{
 				NodeId: uint32(node.ID), Name: node.Name, GrpcAddress: node.GRPCAddress, HttpAddress: node.HTTPAddress,
-				IsIndexNode: slices.Contains(indexNodes[cell.Region], node.ID),
+				IsIndexNode: slices.Contains(indexNodes[cell.Region], node.ID), IndexPartition: uint32(1 + slices.Index(partitionNodes[cell.Region], node.ID)),
 			})
 		}
 		for _, id := range cell.Shards {

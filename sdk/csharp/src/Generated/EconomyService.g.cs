@@ -146,6 +146,8 @@ namespace Sunreach.V1
         public string HttpAddress { get; set; } = "";
         /// <summary>The node holds the search index. Any other relays searches, price histories and leaderboards to one. Released binaries up to cluster version 3 omit it.</summary>
         public bool IsIndexNode { get; set; }
+        /// <summary>One more than the index of the node's partition of the search index, or zero. The node answers searches whose assets are all in it, and relays the others.</summary>
+        public uint IndexPartition { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static NodeRoute Parse(string json) => Codecs.NodeRoute.Decode(JsonParser.ParseObject(json));
@@ -157,6 +159,7 @@ namespace Sunreach.V1
             json.Set("grpc_address", Codecs.String, GrpcAddress);
             json.Set("http_address", Codecs.String, HttpAddress);
             json.Set("is_index_node", Codecs.Boolean, IsIndexNode);
+            json.Set("index_partition", Codecs.UInt32, IndexPartition);
         }
 
         internal override void ReadField(string name, object value)
@@ -168,6 +171,7 @@ namespace Sunreach.V1
                 case "grpc_address": GrpcAddress = Codecs.String.Decode(value); break;
                 case "http_address": HttpAddress = Codecs.String.Decode(value); break;
                 case "is_index_node": IsIndexNode = Codecs.Boolean.Decode(value); break;
+                case "index_partition": IndexPartition = Codecs.UInt32.Decode(value); break;
             }
         }
     }
