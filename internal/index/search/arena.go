@@ -101,6 +101,14 @@ func (a *arena) countIfLive(stored location) int {
 	return int(a.getChunk(stored).liveSlots[index/bitsPerWord] >> (index % bitsPerWord) & 1)
 }
 
+// selectLiveEntries returns those bits of selected whose entries are live. The loop has no branch on them, so its cache misses overlap.
+func (a *arena) selectLiveEntries(run []entry, selected uint64) (live uint64) {
+	for ; selected != 0; selected &= selected - 1 {
+		live |= selected & -selected & -uint64(a.countIfLive(run[bits.TrailingZeros64(selected)].stored))
+	}
+	return live
+}
+
 func (a *arena) markDead(stored location) {
 	index := stored.getSlotIndex()
 	a.getChunk(stored).liveSlots[index/bitsPerWord] &^= 1 << (index % bitsPerWord)

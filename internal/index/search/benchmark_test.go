@@ -15,7 +15,7 @@ import (
 
 var regionShardCount = flag.Int("shards", 6, "the number of shards per region in BenchmarkFullSizeIndex")
 
-var hasUniformAssets = flag.Bool("uniform", false, "list every item type equally often, as launch-day does")
+var hasUniformAssets = flag.Bool("uniform", false, "list every item type equally often and at the same prices, as launch-day does")
 
 // BenchmarkFullSizeIndex uses 3M listings of 55,000 item types in five regions.
 func BenchmarkFullSizeIndex(b *testing.B) {

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
@@ -11,14 +12,11 @@ import (
 const (
 	// spareCandidateCount is the number of dead entries that a page is expected to meet.
 	spareCandidateCount = 3
-	// filteredRunLength is the number of sorted entries that are filtered between two looks at the page.
-	filteredRunLength = 64
+	// maxRunLength is the number of entries that are filtered together, with a bit for each.
+	maxRunLength = bitsPerWord
 	// minRequestDeadCount is the number of dead matches from which a search asks for their leaf's compaction.
 	minRequestDeadCount = 12
 )
-
-// allAssets is a filter that passes every item type.
-var allAssets = catalog.IDFilter{^uint64(0)}
 
 // prefetchLeaf prefetches the entries that scanLeaf will probably read.
 func (s *searcher) prefetchLeaf(visited *queuedNode) {
@@ -51,12 +49,12 @@ func (s *searcher) hasEntryFilter(source *node) bool {
 // scanLeaf offers the matches of a leaf.
 func (s *searcher) scanLeaf(visited *queuedNode) {
 	entries, sortedCount := visited.target.getEntries(), 0
-	if s.deadCount = 0; visited.by == s.by {
+	if s.scanned, s.deadCount = visited.target, 0; visited.by == s.by {
 		sortedCount = int(visited.target.sortedCount)
 		s.scanSortedEntries(entries[:sortedCount], s.hasEntryFilter(visited.target))
 	}
-	if sortedCount < len(entries) {
-		for _, candidate := range s.selectCandidates(entries[sortedCount:]) {
+	for run := range slices.Chunk(entries[sortedCount:], maxRunLength) {
+		for _, candidate := range s.selectCandidates(run) {
 			s.offerEntry(candidate)
 		}
 		s.narrowRange()
@@ -68,9 +66,9 @@ func (s *searcher) scanLeaf(visited *queuedNode) {
 
 // scanSortedEntries reads from the start of the query's range, until the page is full of better entries.
 func (s *searcher) scanSortedEntries(entries []entry, hasFilter bool) {
-	keys, runLength := &s.ranges[s.by], min(s.Limit+1+spareCandidateCount, leafCapacity)
+	keys, runLength := &s.ranges[s.by], min(s.Limit+1+spareCandidateCount, maxRunLength)
 	if hasFilter {
-		runLength = filteredRunLength
+		runLength = maxRunLength
 	}
 	if last := len(entries) - 1; last >= 0 && !s.IsDescending && entries[0].getKey(s.by).IsLess(keys.lower) {
 		entries = entries[countLesserEntries(entries, s.by, keys.lower):]
@@ -102,56 +100,77 @@ func (s *searcher) scanSortedEntries(entries []entry, hasFilter bool) {
 	}
 }
 
-// selectCandidates returns the live matches of at most leafCapacity entries, in their order. Its
-// loops have no branch on an entry, which would be mispredicted, and would keep the cache misses from overlapping.
-func (s *searcher) selectCandidates(entries []entry) []pageEntry {
-	s.visitedCount += len(entries)
-	indexes := s.filterEntries(entries)
+// selectCandidates returns the live matches of a run of entries, in their order.
+func (s *searcher) selectCandidates(run []entry) []pageEntry {
+	s.visitedCount += len(run)
+	matches := s.filterEntries(run)
 	if assets := s.current.filter; assets != nil || len(s.ExcludedShards) > 0 {
-		indexes = slices.DeleteFunc(indexes, func(index uint8) bool {
-			current := &entries[index]
-			return assets != nil && !assets.Contains(current.asset) || s.excludedShards.contains(uint(getListingShard(current.listingID)))
-		})
+		for remaining := matches; remaining != 0; remaining &= remaining - 1 {
+			current := &run[bits.TrailingZeros64(remaining)]
+			if assets != nil && !assets.Contains(current.asset) || s.excludedShards.contains(uint(getListingShard(current.listingID))) {
+				matches &^= remaining & -remaining
+			}
+		}
 	}
-	candidates, slots, keys, by, orientation, count, deadCount := &s.candidateBuffer, s.index.arena, s.ranges[s.by], s.by, s.orientation, 0, 0
-	for _, index := range indexes {
-		current := &entries[index]
-		key, isLive := current.getKey(by), slots.countIfLive(current.stored)
-		isInRange := 1 ^ (key.countIfLess(keys.lower) | keys.upper.countIfLess(key))
-		candidate := &candidates[count%leafCapacity]
-		candidate.key.Value, candidate.key.ListingID, candidate.stored = key.Value^orientation, key.ListingID^uint64(orientation), current.stored
-		count, deadCount = count+isLive&isInRange, deadCount+1-isLive
+	live := s.index.arena.selectLiveEntries(run, matches)
+	s.deadCount += bits.OnesCount64(matches &^ live)
+	candidates, keys, by, orientation := s.candidateBuffer[:0], s.ranges[s.by], s.by, s.orientation
+	for ; live != 0; live &= live - 1 {
+		current := &run[bits.TrailingZeros64(live)]
+		// The filter has compared only the value.
+		if key := current.getKey(by); key.Value != keys.lower.Value && key.Value != keys.upper.Value || keys.contains(key) {
+			candidates = append(candidates, pageEntry{Key{key.Value ^ orientation, key.ListingID ^ uint64(orientation)}, current.stored})
+		}
 	}
-	s.deadCount += deadCount
-	return candidates[:count]
+	return candidates
 }
 
-// filterEntries returns the indexes of the entries whose values, regions and item types may match.
-func (s *searcher) filterEntries(entries []entry) []uint8 {
-	indexes, count, regions, assets := &s.indexBuffer, uint(0), uint64(s.regions), s.getIDFilter()
-	prices, closings := &s.ranges[orderPrice], &s.ranges[orderClosing]
-	minPrice, priceSpan := uint64(prices.lower.Value), uint64(prices.upper.Value-prices.lower.Value)
-	minClosing, closingSpan := uint64(closings.lower.Value), uint64(closings.upper.Value-closings.lower.Value)
-	for index := range entries {
-		current := &entries[index]
-		isMatch := regions >> (topology.GetObjectRegion(current.listingID) % bitsPerWord) & assets.GetBit(current.asset)
-		if uint64(current.values[orderPrice])-minPrice > priceSpan {
-			isMatch = 0
+// filterEntries returns a bit for each entry of run whose values, region and item type may match. Each filter is a short loop
+// without a branch or a store, which the processor would wait for.
+func (s *searcher) filterEntries(run []entry) uint64 {
+	matches := ^uint64(0) >> (maxRunLength - len(run))
+	if s.current.filter != nil {
+		var selected uint64
+		for index, assets := len(run)-1, s.getIDFilter(); index >= 0; index-- {
+			selected = selected<<1 | assets.GetBit(run[index].asset)
 		}
-		if uint64(current.values[orderClosing])-minClosing > closingSpan {
-			isMatch = 0
-		}
-		indexes[count%leafCapacity] = uint8(index)
-		count += uint(isMatch)
+		return s.filterSparseEntries(run, selected)
 	}
-	return indexes[:count]
+	if s.scanned.regions&^s.regions != 0 {
+		var selected uint64
+		for index, regions := len(run)-1, uint64(s.regions); index >= 0; index-- {
+			selected = selected<<1 | regions>>(topology.GetObjectRegion(run[index].listingID)%bitsPerWord)&1
+		}
+		matches = selected
+	}
+	for by := range orderCount {
+		lower, upper := s.ranges[by].lower.Value, s.ranges[by].upper.Value
+		if values := &s.scanned.box[by]; values.lower < lower || values.upper > upper {
+			var rejected uint64
+			for index := len(run) - 1; index >= 0; index-- {
+				_, isOutside := bits.Sub64(uint64(upper-lower), uint64(run[index].values[by]-lower), 0)
+				rejected = rejected<<1 | isOutside
+			}
+			matches &^= rejected
+		}
+	}
+	return matches
 }
 
-// getIDFilter returns that of the current plan. Many plans end before their first leaf, so it is built at its first use.
+// filterSparseEntries is filterEntries for the few entries of run that are selected.
+func (s *searcher) filterSparseEntries(run []entry, selected uint64) uint64 {
+	for remaining := selected; remaining != 0; remaining &= remaining - 1 {
+		current := &run[bits.TrailingZeros64(remaining)]
+		if !s.regions.Contains(topology.GetObjectRegion(current.listingID)) ||
+			!s.ranges[orderPrice].contains(current.getKey(orderPrice)) || !s.ranges[orderClosing].contains(current.getKey(orderClosing)) {
+			selected &^= remaining & -remaining
+		}
+	}
+	return selected
+}
+
+// getIDFilter returns that of the query. Many plans end before their first leaf, so it is built at its first use.
 func (s *searcher) getIDFilter() catalog.IDFilter {
-	if s.current.filter == nil {
-		return allAssets
-	}
 	if len(s.idFilter) == 0 {
 		s.idFilter = s.Assets.FillIDFilter(s.idFilter)
 	}

@@ -66,7 +66,9 @@ func (m *market) appendListing(payloads map[topology.ShardID][]byte, index int, 
 	if shard.Region() == agedRegion {
 		listing.UnitPrice = 300 + listing.UnitPrice*2/3
 	}
-	if listing.UnitPrice += 1000 + 100*int64(listing.Asset%marketCategoryCount); index < len(m.listings)/floodDivisor {
+	if *hasUniformAssets {
+		listing.UnitPrice = 1000 + m.random.Int64N(900)
+	} else if listing.UnitPrice += 1000 + 100*int64(listing.Asset%marketCategoryCount); index < len(m.listings)/floodDivisor {
 		shard, listing.Asset, listing.UnitPrice = m.shards[len(m.shards)-1], floodedAsset, 1190
 	}
 	listing.ID = topology.NewObjectID(shard, m.nextSequence)

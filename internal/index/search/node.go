@@ -139,12 +139,8 @@ func countLesserEntries(sorted []entry, by order, key Key) (index int) {
 func (n *node) dropDeadEntries(slots *arena) {
 	entries, count := n.getEntries(), 0
 	keepLive := func(part []entry) {
-		for ; len(part) > 0; part = part[min(len(part), bitsPerWord):] {
-			// The bits' cache misses overlap only in a loop that does not depend on them.
-			var liveBits uint64
-			for index := range min(len(part), bitsPerWord) {
-				liveBits |= uint64(slots.countIfLive(part[index].stored)) << (index % bitsPerWord)
-			}
+		for part := range slices.Chunk(part, bitsPerWord) {
+			liveBits := slots.selectLiveEntries(part, ^uint64(0)>>(bitsPerWord-len(part)))
 			for liveBits != 0 {
 				start := bits.TrailingZeros64(liveBits)
 				end := start + bits.TrailingZeros64(^(liveBits >> start))

@@ -56,7 +56,10 @@ func (s *searcher) addPlan(added plan) {
 }
 
 func (s *searcher) choosePlans() {
-	s.categories = 0
+	if s.categories = 0; s.ranges[s.by].upper.IsLess(s.ranges[s.by].lower) {
+		s.addPlan(plan{hasAllRoots: true}) // The page would start behind the price range.
+		return
+	}
 	if s.Assets == nil {
 		s.addPlans(plan{appendScopes: appendWorldScope})
 		return

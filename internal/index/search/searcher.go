@@ -41,6 +41,7 @@ type searcher struct {
 	visited    []*queuedNode
 	// idFilter is empty or that of Assets.
 	idFilter  catalog.IDFilter
+	scanned   *node
 	deadCount int
 	// results have whole slots as their documents until finishPage.
 	results          []Result
@@ -50,8 +51,7 @@ type searcher struct {
 	scopeBooks       [scopeGroupSize][]book
 	assetIDBuffer    [scopeGroupSize]catalog.AssetID
 	shards           shardSet
-	indexBuffer      [leafCapacity]uint8
-	candidateBuffer  [leafCapacity]pageEntry
+	candidateBuffer  [maxRunLength]pageEntry
 }
 
 // beginSearch needs the Index's lock, like every later step.
