@@ -19,3 +19,15 @@ so one timestamp is a consistent cut, and the archive needs no coordination betw
 | Library | minio-go with static credentials and a fixed region | The AWS SDK's default configuration asks the instance metadata service |
 
 Permanent keys, item provenance and closed listings are inserted in the middle of their ranges, so each checkpoint uploads them again. That bounds a useful `--checkpoint-interval` from below in an old world.
+
+## Repair
+
+A node cannot tell at its start whether its peers are damaged too.
+
+| Option | Verdict |
+| --- | --- |
+| Rebuild at the start, before the replica is discarded | One damaged disk would keep the node down for a replay of minutes, where a peer's snapshot takes seconds. An outage of the archive would need a fallback |
+| Keep the replica silent until a leader appears | After a restart of the cell, the others' quarantine would wait for the replay |
+| Discard it as before, and bring it back from the salvaged log if no leader appears | Chosen. A returning replica is an old disk that has forgotten nothing, which the quarantine already admits. It is installed in a new run, so that peers drop its earlier reports |
+
+The rebuilt state is a snapshot without history, taken as early as the log allows, so that the salvage copy is new enough to supply most history. The archive then acts as one more peer for the rest.

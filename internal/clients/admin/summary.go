@@ -226,7 +226,7 @@ func (s *WorldStatus) addShard(shard topology.ShardID, replicas []replicaReport)
 
 // checkSources reports a shard whose replicas may have no peer to be repaired from.
 func (s *WorldStatus) checkSources(shardName string, replicas []replicaReport) {
-	const advice = "If that lasts while every node runs, all its replicas are damaged: keep their salvage-N and corrupt-N directories, and restore the world from a backup"
+	const advice = "If that lasts while every node runs, all its replicas are damaged: keep their salvage-N and corrupt-N directories, and restore the world from a backup, unless the nodes can repair themselves from an archive"
 	stateCounts, hasReadyReplica := map[string]int{}, false
 	for _, replica := range replicas {
 		stateCounts[replica.State]++

@@ -44,6 +44,8 @@ type historyCopy struct {
 	// salvageAt is zero until a member refuses a request, and again after each stored response.
 	salvageAt, salvageDelay time.Duration
 	salvage                 *salvage
+	// hasSalvageFailed is set once a salvage has left history missing, until a peer supplies some.
+	hasSalvageFailed bool
 	// nextCopyReadAt has, for each peer, the earliest time at which its request may read the salvage copies.
 	nextCopyReadAt map[topology.NodeID]time.Duration
 }
@@ -145,7 +147,7 @@ func (c *historyCopy) acceptResponse(from topology.NodeID, response *Response) b
 	if c.isAwaiting && !c.isRepeated {
 		node.timer.RecordAnswer(now - c.requestedAt)
 	}
-	c.peer, c.isAwaiting, c.dueAt = from, false, now
+	c.peer, c.isAwaiting, c.dueAt, c.hasSalvageFailed = from, false, now, c.hasSalvageFailed && from == 0
 	if response.Source != c.source {
 		c.source, c.missing = response.Source, c.missing.RestartUnits(c.config.History)
 	}

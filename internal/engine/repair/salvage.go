@@ -140,8 +140,8 @@ func (s *salvage) finish() {
 		return err
 	}, func() {
 		s.storeRecords(nil, complete, 0, func() {
-			if c.salvage, c.salvageAt = nil, 0; len(c.missing.Ranges) > 0 {
-				c.replica.logger.Warn("no replica has supplied the missing history; if that lasts while every node runs, keep the salvage directories and restore a backup",
+			if c.salvage, c.salvageAt, c.hasSalvageFailed = nil, 0, true; len(c.missing.Ranges) > 0 {
+				c.replica.logger.Warn("no replica has supplied the missing history; if that lasts while every node runs, and no archive supplies it, keep the salvage directories and restore a backup",
 					"range_count", len(c.missing.Ranges), "first_range", fmt.Sprintf("%x", c.missing.Ranges[0]))
 			}
 		})

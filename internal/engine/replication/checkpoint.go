@@ -251,7 +251,7 @@ func (h *Host) flushCheckpoints() {
 	h.runTask(executor.QueueBulk, h.config.Store.Flush, func() {
 		for _, group := range h.groups {
 			if index := writtenIndexes[group.data]; index > group.data.durableIndex {
-				group.data.durableIndex = index
+				group.data.previousDurableIndex, group.data.durableIndex = group.data.durableIndex, index
 				group.log.truncate()
 			}
 		}

@@ -62,6 +62,10 @@ type Config struct {
 	SalvageCopies []storage.SalvageReader
 	// PreviousRun is set if this process has closed the same data directory.
 	PreviousRun RunSummary
+	// RebuiltReplicas have passed their Check. Each is installed unless the disk has a replica of its shard.
+	RebuiltReplicas []RebuiltReplica
+	// IsUploading is the initial value of SetUploading.
+	IsUploading bool
 
 	// Send takes ownership of frame. isBulk marks snapshot data, which must not
 	// delay other frames. It is also called off the event loop, after a log write.

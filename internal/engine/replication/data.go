@@ -32,10 +32,10 @@ type replicaData struct {
 	// Metadata describes the machine, and checkpoint the store.
 	replicastore.Metadata
 	checkpoint replicastore.Metadata
-	// durableIndex is the index of the last checkpoint that was flushed.
-	durableIndex  uint64
-	checkpointJob *checkpointJob
-	archive       catchup.Archive
+	// These are the indexes of the last two checkpoints that were flushed.
+	durableIndex, previousDurableIndex uint64
+	checkpointJob                      *checkpointJob
+	archive                            catchup.Archive
 	// initialMissing is the history that the generation lacked when it was loaded, or nil.
 	initialMissing *replicastore.MissingHistory
 }

@@ -81,7 +81,6 @@ type Host struct {
 	lastGeneration, lastReadTicket uint64
 	nextRebalanceAt                time.Duration
 	isDraining, hasFailed          bool
-	isUploading                    bool
 }
 
 // NewHost recovers the replicas in config.Log and config.Store, which it reads

@@ -184,7 +184,7 @@ func (l *leadership) tick() {
 
 func (l *leadership) updateProgress() {
 	g := l.group
-	if g.log.replicatedIndex = g.commit; g.host.isUploading {
+	if g.log.replicatedIndex = g.commit; g.host.config.IsUploading {
 		g.log.replicatedIndex = min(g.commit, g.log.uploadedIndex)
 	}
 	g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {

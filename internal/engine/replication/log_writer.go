@@ -336,7 +336,8 @@ func (g *group) getFirstNeededSegment() uint64 {
 	// Until a reset is durable, a restart would use the previous generation,
 	// which durableIndex does not describe.
 	if g.logUsage.pendingResetCount == 0 {
-		usage.pins = slices.DeleteFunc(usage.pins, func(pin logPin) bool { return pin.lastIndex <= g.data.durableIndex })
+		recyclableIndex := g.getRecyclableIndex()
+		usage.pins = slices.DeleteFunc(usage.pins, func(pin logPin) bool { return pin.lastIndex <= recyclableIndex })
 	}
 	if len(usage.pins) > 0 {
 		return usage.pins[0].segment

@@ -87,6 +87,18 @@ func (h *Host) recoverGroups() error {
 			return fmt.Errorf("recover shard=%s: %w", shard, err)
 		}
 	}
+	for _, rebuilt := range h.config.RebuiltReplicas {
+		if shard := rebuilt.Log.state.shard; h.groupsByShard[shard] == nil {
+			log, err := h.installRebuiltReplica(rebuilt)
+			if err == nil {
+				err = h.recoverGroup(log, nil)
+			}
+			if err != nil {
+				return fmt.Errorf("install the rebuilt replica of shard=%s: %w", shard, err)
+			}
+		}
+	}
+	h.config.RebuiltReplicas = nil
 	deleteKeys := deleteRange
 	if len(lost) > 0 {
 		deleteKeys = exciseRange

@@ -29,7 +29,7 @@ type AppliedLog struct {
 }
 
 // SetUploading says whether the logs that the node leads wait for SetUploadedIndex.
-func (h *Host) SetUploading(isUploading bool) { h.isUploading = isUploading }
+func (h *Host) SetUploading(isUploading bool) { h.config.IsUploading = isUploading }
 
 // SetUploadedIndex says that the upload needs no entry of the shard up to index.
 func (h *Host) SetUploadedIndex(shard topology.ShardID, index uint64) {
@@ -92,4 +92,13 @@ func (l *AppliedLog) LoadStored(store kv.Reader, previousIndex uint64, limitByte
 		return fmt.Errorf("%w after index=%d", ErrEntriesDropped, previousIndex)
 	}
 	return nil
+}
+
+// getRecyclableIndex returns the last entry that the shared log need not keep. The entries that are
+// not uploaded stay for one more checkpoint, so that the upload and the log together replace a damaged store.
+func (g *group) getRecyclableIndex() uint64 {
+	if !g.host.config.IsUploading {
+		return g.data.durableIndex
+	}
+	return min(g.data.durableIndex, max(g.log.replicatedIndex, g.data.previousDurableIndex))
 }

@@ -124,6 +124,7 @@ func NewEngine(config Config) (*Engine, error) {
 	if e.host, err = replication.NewHost(hostConfig); err != nil {
 		return nil, err
 	}
+	e.config.Replication.RebuiltReplicas = nil // They hold whole states.
 	node.Time = celltime.NewSource(e.host.Clock(), node.Region)
 	e.sequencers = sequencer.Shared{Node: node, Log: e.host, Router: e.router, Workers: &e.workers, FillEntropy: config.FillEntropy, OnCommit: config.OnCommit}
 	e.divergence = divergence.NewDetector(divergence.Config{Node: node, Peers: e.peers, Router: e.router, Log: e.host})

@@ -47,7 +47,6 @@ type archiver struct {
 	stopUploader func()
 }
 
-// startArchiving precedes the event loop, so that no entry is dropped before the upload has asked for it.
 func (n *Node) startArchiving(disk *storage.Disk) (stop func()) {
 	a := &archiver{Node: n, store: disk.Store, stopUploader: func() {}}
 	a.reloadSettings()

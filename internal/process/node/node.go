@@ -97,9 +97,14 @@ func Run(ctx context.Context, config Config) error {
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", config.NodeID)
 	governor := parallelism.StartGovernor(ctx, cputime.GetProcessTime)
 	return runWithStopTimeout(ctx, logger, func() error {
-		var previousRun replication.RunSummary
+		var previousRun runSummary
 		for {
 			err := runOnce(ctx, config, governor, logger, level, &previousRun)
+			if rebuilt, isRebuilt := errors.AsType[rebuiltReplicas](err); isRebuilt && ctx.Err() == nil {
+				previousRun.rebuiltReplicas = rebuilt
+				logger.Warn("restarting to install replicas", "reason", err)
+				continue
+			}
 			if !errors.Is(err, storage.ErrCorrupt) || ctx.Err() != nil {
 				return err
 			}
@@ -108,8 +113,14 @@ func Run(ctx context.Context, config Config) error {
 	})
 }
 
+// runSummary is what one run of a process leaves to the next.
+type runSummary struct {
+	host            replication.RunSummary
+	rebuiltReplicas []replication.RebuiltReplica
+}
+
 // runOnce reads previousRun, and replaces it with this run's summary.
-func runOnce(ctx context.Context, config Config, governor *parallelism.Governor, logger *slog.Logger, level *slog.LevelVar, previousRun *replication.RunSummary) error {
+func runOnce(ctx context.Context, config Config, governor *parallelism.Governor, logger *slog.Logger, level *slog.LevelVar, previousRun *runSummary) error {
 	world, err := config.LoadWorld()
 	if err != nil {
 		return err
@@ -170,13 +181,15 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 		return err
 	}
 	defer n.loop.engine.Host().Close()
-	defer func() { *previousRun = n.loop.engine.Host().SummarizeRun() }()
+	previousRun.rebuiltReplicas = nil
+	defer func() { previousRun.host = n.loop.engine.Host().SummarizeRun() }()
 	defer n.workers.close()
 	defer n.startFeeds()()
 	defer n.startCatalogPolling()()
 	defer n.startScrubbing(disk)()
 	defer n.startDiskUsagePolling(disk)()
 	defer n.startArchiving(disk)()
+	defer n.startArchiveRepair(disk, stopLoop)()
 	if addresses.MonitoringAddress != "" {
 		monitoringServer, err := monitoring.StartServer(addresses.MonitoringAddress, n, n.tracer.GetCollector())
 		if err != nil {
@@ -229,10 +242,11 @@ func newNode(config Config, world *topology.World, logger *slog.Logger) *Node {
 	return n
 }
 
-func (n *Node) newEngine(disk *storage.Disk, previousRun replication.RunSummary, fail func(error), observers []worker.Observer) (*shard.Engine, error) {
+func (n *Node) newEngine(disk *storage.Disk, previousRun runSummary, fail func(error), observers []worker.Observer) (*shard.Engine, error) {
 	if err := n.readDiskUsage(disk); err != nil {
 		return nil, err
 	}
+	openedArchive, _ := n.config.OpenArchive(n.GetWorld()) // startArchiving reports an error.
 	// A restored shard takes the seeds of its draws from this generator, so it must be cryptographic.
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
@@ -240,7 +254,8 @@ func (n *Node) newEngine(disk *storage.Disk, previousRun replication.RunSummary,
 		FillEntropy: func(buffer []byte) { _, _ = cryptorand.Read(buffer) }, // It never fails.
 		Replication: replication.Config{
 			Node: n.config.NodeID, World: n.GetWorld(), Log: disk.Log, Store: disk.Store, Executor: n.workers,
-			Random: rand.New(rand.NewChaCha8(seed)), Logger: n.logger, Fatal: fail, PreviousRun: previousRun,
+			Random: rand.New(rand.NewChaCha8(seed)), Logger: n.logger, Fatal: fail,
+			PreviousRun: previousRun.host, RebuiltReplicas: previousRun.rebuiltReplicas, IsUploading: openedArchive != nil,
 			Tuning: replication.Tuning{
 				ArchivedLogBytes: replication.GetArchivedLogBytes(n.diskUsage.Load().AvailBytes),
 				DemotionDelay:    time.Duration(n.config.DemotionDelaySeconds) * time.Second,

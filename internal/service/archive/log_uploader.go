@@ -56,8 +56,8 @@ func (u *logUploader) resume(ctx context.Context) error {
 		u.startChain(stored)
 		return nil
 	}
-	log, err := u.node.ReadAppliedLog(ctx, u.shard, chain.End.Index-1, 1)
-	if err != nil && !errors.Is(err, replication.ErrEntriesDropped) {
+	isOwn, err := hasPosition(ctx, u.node, u.shard, chain.End)
+	if err != nil {
 		return err
 	}
 	u.mutex.Lock()
@@ -66,7 +66,7 @@ func (u *logUploader) resume(ctx context.Context) error {
 	}
 	u.mutex.Unlock()
 	switch {
-	case stored == chain.End || len(log.Entries) > 0 && economy.GetEntryTimestamp(getCommandData(log.Entries[0])) == chain.End.Timestamp:
+	case isOwn || stored == chain.End:
 		u.setCursor(chain.End)
 	case stored.Timestamp > chain.End.Timestamp:
 		// A chain that began earlier could be mistaken for the continuation of entries that the shard has lost.
@@ -75,6 +75,15 @@ func (u *logUploader) resume(ctx context.Context) error {
 		return fmt.Errorf("%w: archived_index=%d, checkpoint_index=%d", errAhead, chain.End.Index, stored.Index)
 	}
 	return nil
+}
+
+// hasPosition reports whether node's replica has applied and still has the entry at position.
+func hasPosition(ctx context.Context, node Node, shard topology.ShardID, position Position) (bool, error) {
+	log, err := node.ReadAppliedLog(ctx, shard, position.Index-1, 1)
+	if errors.Is(err, replication.ErrEntriesDropped) {
+		return false, nil
+	}
+	return len(log.Entries) > 0 && economy.GetEntryTimestamp(getCommandData(log.Entries[0])) == position.Timestamp, err
 }
 
 func (u *logUploader) readStoredPosition(ctx context.Context) (Position, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -38,6 +39,10 @@ type Replay struct {
 	Chain *Chain
 	// Limit is the latest timestamp of an entry to apply.
 	Limit hlc.Timestamp
+	// SufficientIndex, if not zero, ends the replay with the first segment that reaches it.
+	SufficientIndex uint64
+	// SealedRanges, if not nil, are the only sealed history of the checkpoint that is needed.
+	SealedRanges kv.Ranges
 	// Store gets the records, under Prefix, where it must have none.
 	Store  storage.Store
 	Prefix []byte
@@ -61,7 +66,15 @@ func (r *Replay) Run(ctx context.Context, source *Archive) (replicastore.Metadat
 			names = append(names, source.getShardPath(shard, logDirectory, part.formatName()))
 		}
 	}
-	err := source.visitObjects(ctx, names, func(index int, content []byte) error { return r.applySegment(r.Chain.segments[index], content) })
+	err := source.visitObjects(ctx, names, func(index int, content []byte) error {
+		if applied := r.metadata.Applied.Index; r.SufficientIndex != 0 && applied >= max(r.SufficientIndex, r.metadata.Configuration.Position.Index) {
+			return errSufficient
+		}
+		return r.applySegment(r.Chain.segments[index], content)
+	})
+	if errors.Is(err, errSufficient) {
+		return r.metadata, r.writeCheckpoint()
+	}
 	if err == nil && r.state.GetTimestamp() == 0 {
 		err = fmt.Errorf("shard %s has no entry%s", r.state.GetLayout().FormatShard(shard), describeLimit(r.Limit))
 	}
@@ -79,7 +92,9 @@ func (r *Replay) loadCheckpoint(ctx context.Context, source *Archive) error {
 	}
 	var names []string
 	for _, part := range loaded.chunks {
-		names = append(names, source.getShardPath(shard, chunkDirectory, part.name))
+		if !part.isSealed || r.SealedRanges == nil || slices.ContainsFunc(r.SealedRanges, part.keys.Overlaps) {
+			names = append(names, source.getShardPath(shard, chunkDirectory, part.name))
+		}
 	}
 	err = source.visitObjects(ctx, names, func(_ int, content []byte) error {
 		batch := &kv.Batch{}
@@ -94,7 +109,10 @@ func (r *Replay) loadCheckpoint(ctx context.Context, source *Archive) error {
 	return err
 }
 
-var errOtherLog = errors.New("the segment belongs to a log that the shard had before or after it lost entries; choose another time")
+var (
+	errOtherLog   = errors.New("the segment belongs to a log that the shard had before or after it lost entries; choose another time")
+	errSufficient = errors.New("the replay has reached its sufficient index")
+)
 
 func (r *Replay) applySegment(part segment, content []byte) error {
 	decoder := wire.NewDecoder(content)
@@ -132,5 +150,16 @@ func (r *Replay) writeCheckpoint() error {
 	}
 	defer r.state.FinishCheckpoint()
 	r.unstoredBytes = 0
+	if err := r.Store.Write(r.Prefix, batch); err != nil || r.SealedRanges == nil {
+		return err
+	}
+	sealed, err := historyLayout.ListSealedRanges(&replicastore.Reader{Source: r.Store, Prefix: r.Prefix})
+	if err != nil {
+		return err
+	}
+	batch = &kv.Batch{}
+	for _, keys := range sealed.Subtract(r.SealedRanges...) {
+		batch.DeleteRange(keys.Lower, keys.Upper)
+	}
 	return r.Store.Write(r.Prefix, batch)
 }

@@ -122,15 +122,33 @@ func (l *Log) open() error {
 		return l.startSegment(format.Oldest)
 	}
 	l.firstSegment = segments[0]
-	for index, number := range segments {
-		if err := l.recoverSegment(number, index == 0); err != nil {
-			return fmt.Errorf("segment=%d: %w", number, err)
-		}
+	if err := l.recoverSegments(segments); err != nil {
+		return err
 	}
 	if err := l.reopenLastSegment(); err != nil {
 		return err
 	}
 	l.startDirectAppends()
+	return nil
+}
+
+// ReadBatches returns the batches of the log in directory, oldest first, and changes no file.
+func ReadBatches(fileSystem vfs.FS, directory string) ([]Batch, error) {
+	names, err := fileSystem.List(directory)
+	if err != nil {
+		return nil, err
+	}
+	l := &Log{fileSystem: fileSystem, directory: directory}
+	err = l.recoverSegments(parseFileNumbers(names, segmentSuffix))
+	return l.recovered, err
+}
+
+func (l *Log) recoverSegments(numbers []uint64) error {
+	for index, number := range numbers {
+		if err := l.recoverSegment(number, index == 0); err != nil {
+			return fmt.Errorf("segment=%d: %w", number, err)
+		}
+	}
 	return nil
 }
 

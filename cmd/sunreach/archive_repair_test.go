@@ -1,0 +1,60 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/platform/objectstore"
+)
+
+// TestRepairFromArchive damages the same files on every node of a cell that was killed under load,
+// while the archive lacked its last writes.
+func TestRepairFromArchive(t *testing.T) {
+	t.Parallel()
+	sunreach, location := newShell(t), t.TempDir()
+	sunreach.startDev("--region europe --region oceania")
+	sunreach.enableArchive(objectstore.Config{Location: location}, "")
+	load, stopLoad := startTransferLoad(sunreach)
+	nodes := []string{"europe-1-a", "europe-1-b", "europe-1-c"}
+	listStoreFiles := func(node, pattern string) []string {
+		paths, _ := filepath.Glob(filepath.Join(sunreach.directory, defaultWorldDirectory, "nodes", node, "data", "replicas", "store", pattern))
+		return paths
+	}
+	for _, pattern := range []string{"*.sst", "MANIFEST-*"} {
+		for _, node := range nodes {
+			// A blob file has ledger pages, so the store has history then.
+			waitForText(t, ".blob", func() string { return strings.Join(listStoreFiles(node, "*.blob"), " ") })
+		}
+		sunreach.waitForArchive("latest", load.getLastTime())
+		unmounted := location + ".unmounted"
+		if err := os.Rename(location, unmounted); err != nil {
+			t.Fatal(err)
+		}
+		load.waitForMoreTransfers(200)
+		for _, node := range nodes {
+			sunreach.runCommand("dev fault kill " + node)
+		}
+		for _, node := range nodes {
+			for _, path := range listStoreFiles(node, pattern) {
+				if err := os.WriteFile(path, []byte(strings.Repeat("damaged ", 8)), 0o600); err != nil {
+					t.Fatal(err)
+				}
+			}
+			sunreach.runCommand("dev fault restart " + node)
+		}
+		sunreach.waitForOutput("status", "has its state on no node")
+		if err := os.Rename(unmounted, location); err != nil {
+			t.Fatal(err)
+		}
+		sunreach.runCommand("status --wait 2m")
+		load.waitForMoreTransfers(200)
+	}
+	stopLoad()
+	load.checkRestoredTime(time.Now().Add(time.Hour))
+	sunreach.runCommand("audit")
+	sunreach.waitForArchive("latest", load.getLastTime())
+	sunreach.runCommand("restore --verify-only " + archiveSettingsPath)
+}

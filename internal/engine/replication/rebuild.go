@@ -1,0 +1,136 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/repair"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
+	"github.com/sulvane/sunreach/internal/platform/storage/wal"
+)
+
+// A replica that was discarded for its damaged store returns if its log is intact, and its live state is
+// rebuilt elsewhere. It has forgotten no vote or entry, and passes the quarantine like any old disk.
+
+// SalvagedLog is the log of one discarded replica.
+type SalvagedLog struct {
+	state durableState
+	// Entries are consecutive, and not empty.
+	Entries []*raftpb.Entry
+}
+
+func (l *SalvagedLog) getLast() position {
+	return replicastore.GetPosition(l.Entries[len(l.Entries)-1])
+}
+
+// isBetterThan prefers the later log, and of two copies of one the less recycled.
+func (l *SalvagedLog) isBetterThan(other *SalvagedLog) bool {
+	switch {
+	case other == nil:
+		return true
+	case l.state.term != other.state.term:
+		return l.state.term > other.state.term
+	case l.getLast() != other.getLast():
+		return other.getLast().IsBefore(l.getLast())
+	default:
+		return len(l.Entries) > len(other.Entries)
+	}
+}
+
+// DecodeSalvagedLogs returns node's latest log of each shard in copies of the shared log.
+func DecodeSalvagedLogs(node topology.NodeID, copies [][]wal.Batch) (map[topology.ShardID]*SalvagedLog, error) {
+	latest := map[topology.ShardID]*SalvagedLog{}
+	for _, batches := range copies {
+		logs, err := replayLog(batches)
+		if err != nil {
+			return nil, err
+		}
+		for shard, log := range logs {
+			if salvaged := (&SalvagedLog{log.state, log.entries}); len(log.entries) > 0 && log.state.replica.GetNode() == node && salvaged.isBetterThan(latest[shard]) {
+				latest[shard] = salvaged
+			}
+		}
+	}
+	return latest, nil
+}
+
+// RebuiltReplica is a discarded replica's log, and the live state after a committed entry.
+type RebuiltReplica struct {
+	Log      *SalvagedLog
+	Metadata replicastore.Metadata
+	// Checkpoint may lack its sealed history.
+	Checkpoint kv.Reader
+}
+
+// Check returns an error unless the log continues the checkpoint, or ends before it.
+func (r RebuiltReplica) Check() error {
+	applied, first := r.Metadata.Applied, r.Log.Entries[0].GetIndex()
+	switch {
+	case !r.Metadata.Configuration.IsMember(r.Log.state.replica):
+		return fmt.Errorf("the salvaged replica=%d is no member at index=%d", r.Log.state.replica, applied.Index)
+	case r.Log.getLast().IsBefore(applied):
+		return nil
+	case applied.Index < first || applied.Index > r.Log.getLast().Index || replicastore.GetPosition(r.Log.Entries[applied.Index-first]) != applied:
+		return fmt.Errorf("the salvaged log from index=%d to %d lacks the rebuilt state's last entry, of index=%d and term=%d", first, r.Log.getLast().Index, applied.Index, applied.Term)
+	}
+	return nil
+}
+
+// installRebuiltReplica stores a replica as a snapshot without history, and its log, which it returns.
+// The metadata is written last, so that an interruption leaves no replica.
+func (h *Host) installRebuiltReplica(rebuilt RebuiltReplica) (*recoveredLog, error) {
+	const maxRecordEntryCount, batchSizeBytes = 64, 8 << 20
+	log, state, store := &recoveredLog{}, rebuilt.Log.state, h.config.Store
+	state.generation = h.allocateGeneration(state.generation)
+	prefix := replicastore.GetPrefix(state.shard, state.generation)
+	sealed, err := h.config.History.ListSealedRanges(rebuilt.Checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	if err := deleteRange(store, prefix, kv.GetPrefixEnd(prefix)); err != nil {
+		return nil, err
+	}
+	for _, keys := range (kv.Ranges{replicastore.MachineKeys}).Subtract(sealed...) {
+		for unread := (kv.Ranges{keys}); len(unread) > 0; {
+			batch := &kv.Batch{}
+			records, read, err := replicastore.Records{}.AppendRange(rebuilt.Checkpoint, unread[0], batchSizeBytes)
+			if err == nil {
+				_ = records.Visit(batch.SetShared) // AppendRange has encoded them.
+				err = store.Write(prefix, batch)
+			}
+			if unread = unread.Subtract(read); err != nil {
+				return nil, err
+			}
+		}
+	}
+	for entries := range slices.Chunk(rebuilt.Log.Entries, maxRecordEntryCount) {
+		record := &logRecord{durableState: state, isReset: len(log.entries) == 0, entries: entries}
+		if h.logWriter.segment, err = h.config.Log.Append(record.appendTo(nil)); err != nil {
+			return nil, err
+		}
+		log.addRecord(record, h.logWriter.segment)
+	}
+	missing := replicastore.MissingHistory{Ranges: sealed, Index: rebuilt.Metadata.Applied.Index}
+	if err := store.Write(prefix, missing.ToBatch(), rebuilt.Metadata.ToBatch()); err != nil {
+		return nil, err
+	}
+	h.logger.Info("installed a replica that was rebuilt from the archive", "shard", state.shard.String(), "index", rebuilt.Metadata.Applied.Index)
+	return log, store.Flush()
+}
+
+// ListStatelessShards returns the shards of which the node has no state, and knows no leader that could send it.
+func (h *Host) ListStatelessShards() (shards []topology.ShardID) {
+	for _, g := range h.groups {
+		if g.isEmpty() && g.leader == 0 && g.incomingSnapshot == nil {
+			shards = append(shards, g.shard)
+		}
+	}
+	return shards
+}
+
+// Repair returns the part that restores missing history.
+func (h *Host) Repair() *repair.Node { return h.repair }
