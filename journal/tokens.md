@@ -12,12 +12,26 @@ server holds a signing key, and can then make operator tokens too unless keys ar
 a private key anyway. A node can already forge any replicated write, so the shared secret gives it little more. HMAC it is,
 and the faster check matters for millions of distinct player tokens, which a cache serves poorly.
 
+Version 4 takes both. A key has an Ed25519 pair for service tokens, which are few and cached, and a secret that is valid only for player tokens.
+So a stolen node directory no longer gives an operator's token, and no request costs more.
+
 A stream verifies its signature once. Each message then checks the expiry and that the key is still in the ring, which is
 a clock read and a short comparison. Ending a batch stream at expiry would make its outstanding writes unknown every hour,
 so the node answers new requests with `unauthenticated`, sets `draining`, and finishes the old ones.
 
 A node signs a player token with the key of the caller's own token, not with the active key. During a rotation some nodes
 do not have the new key yet, and this way retiring a key also revokes what was issued under it.
+
+## Revocation
+
+| Option | Verdict |
+| --- | --- |
+| A setting in every shard, like a switch | It needs a leader in the region, and a restarted node knows nothing until a replica has loaded |
+| A list in the key file | The operator must copy it to 600 machines during an incident |
+| A set that only grows, spread with the pings and saved beside the topology | Chosen. It needs no order, so it needs no log |
+
+An entry is dropped once it had expired a day before the set's latest revocation. Dropping it by the node's clock would make two nodes send it back and forth.
+A token's ID is the hash of its signed part, so tokens of earlier releases have one too. A principal remembers the last set that did not include it, so a request pays two atomic loads.
 
 ## Where the checks are
 

@@ -19,8 +19,9 @@ func TestRepairFromArchive(t *testing.T) {
 	sunreach.enableArchive(objectstore.Config{Location: location}, "")
 	load, stopLoad := startTransferLoad(sunreach)
 	nodes := []string{"europe-1-a", "europe-1-b", "europe-1-c"}
+	nodesPath := filepath.Join(sunreach.directory, defaultWorldDirectory, "nodes")
 	listStoreFiles := func(node, pattern string) []string {
-		paths, _ := filepath.Glob(filepath.Join(sunreach.directory, defaultWorldDirectory, "nodes", node, "data", "replicas", "store", pattern))
+		paths, _ := filepath.Glob(filepath.Join(nodesPath, node, "data", "replicas", "store", pattern))
 		return paths
 	}
 	for _, pattern := range []string{"*.sst", "MANIFEST-*"} {
@@ -38,7 +39,11 @@ func TestRepairFromArchive(t *testing.T) {
 			sunreach.runCommand("dev fault kill " + node)
 		}
 		for _, node := range nodes {
-			for _, path := range listStoreFiles(node, pattern) {
+			paths := listStoreFiles(node, pattern)
+			if pattern == "*.sst" {
+				paths = paths[1:] // The first table has the node's own record, without which the whole store is set aside.
+			}
+			for _, path := range paths {
 				if err := os.WriteFile(path, []byte(strings.Repeat("damaged ", 8)), 0o600); err != nil {
 					t.Fatal(err)
 				}
@@ -53,6 +58,16 @@ func TestRepairFromArchive(t *testing.T) {
 		load.waitForMoreTransfers(200)
 	}
 	stopLoad()
+	var logs []byte
+	for _, node := range nodes {
+		log, _ := os.ReadFile(filepath.Join(nodesPath, node, "node.log"))
+		logs = append(logs, log...)
+	}
+	for _, expected := range []string{"salvage-1", "corrupt-1", "rebuilt from the archive", "copying history from the archive"} {
+		if !strings.Contains(string(logs), expected) {
+			t.Errorf("no node has logged %q", expected)
+		}
+	}
 	load.checkRestoredTime(time.Now().Add(time.Hour))
 	sunreach.runCommand("audit")
 	sunreach.waitForArchive("latest", load.getLastTime())

@@ -27,7 +27,7 @@ type commandLine struct {
 	Init     initCommand     `cmd:"" group:"Deploy" help:"Create a world: its topology, credentials and node directories."`
 	Node     nodeCommand     `cmd:"" group:"Deploy" help:"Run one node."`
 	Topology topologyCommand `cmd:"" group:"Deploy" help:"Add, drain and remove cells, and replace machines."`
-	Token    tokenCommand    `cmd:"" group:"Deploy" help:"Issue tokens and rotate their keys."`
+	Token    tokenCommand    `cmd:"" group:"Deploy" help:"Issue and revoke tokens, and rotate their keys."`
 	Restart  restartCommand  `cmd:"" group:"Deploy" help:"Restart or upgrade all nodes, one at a time."`
 	Upgrade  upgradeCommand  `cmd:"" group:"Deploy" help:"Show or finalize an upgrade of the cluster version."`
 

@@ -12,6 +12,7 @@ import (
 type tokenCommand struct {
 	Issue  tokenIssueCommand  `cmd:"" help:"Print a new token."`
 	Renew  tokenRenewCommand  `cmd:"" help:"Replace the operator token in client.toml."`
+	Revoke tokenRevokeCommand `cmd:"" help:"Revoke one token, or all tokens of one subject, on the running world."`
 	Rotate tokenRotateCommand `cmd:"" help:"Sign with a new key from now on. Earlier tokens stay valid."`
 	Retire tokenRetireCommand `cmd:"" help:"Remove the earlier keys, which revokes their tokens, and renew client.toml."`
 }
@@ -35,9 +36,18 @@ type tokenRenewCommand struct{ directoryFlag }
 
 func (c *tokenRenewCommand) Run() error { return c.Directory.RenewProfile() }
 
-type tokenRotateCommand struct{ directoryFlag }
+type tokenRotateCommand struct {
+	directoryFlag
+	Asymmetric bool `help:"For a world that was created before cluster version 4, and is now finalized at it: use a key with which no node can issue a service's token."`
+}
 
-func (c *tokenRotateCommand) Run() error { return c.reportKeyChange(c.Directory.RotateTokenKey()) }
+func (c *tokenRotateCommand) Run() error {
+	isAsymmetric, err := c.Directory.RotateTokenKey(c.Asymmetric)
+	if err == nil && !isAsymmetric {
+		fmt.Fprintln(standardOutput, "Every node can issue any token with this key. Once cluster version 4 is finalized, rotate again with --asymmetric.")
+	}
+	return c.reportKeyChange(err)
+}
 
 type tokenRetireCommand struct{ directoryFlag }
 

@@ -174,6 +174,8 @@ type NodeStatus struct {
 	Archive *ArchiveStatus `protobuf:"bytes,320,opt,name=archive,proto3" json:"archive,omitempty"`
 	// Why the node ignores its archive.toml.
 	ArchiveSettingsError string `protobuf:"bytes,321,opt,name=archive_settings_error,json=archiveSettingsError,proto3" json:"archive_settings_error,omitempty"`
+	// The revoked tokens and subjects that the node knows.
+	RevocationCount uint64 `protobuf:"varint,322,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
 	// The frames that the node has received from other nodes, by class of connection: "raft", "live" and "bulk".
 	ReceivedFrameCounts []*CodeCount `protobuf:"bytes,300,rep,name=received_frame_counts,json=receivedFrameCounts,proto3" json:"received_frame_counts,omitempty"`
 	// The records in those frames, other than Raft's, by kind: "call", "result", "segment", "ping" and others.
@@ -626,6 +628,13 @@ func (x *NodeStatus) GetArchiveSettingsError() string {
 		return x.ArchiveSettingsError
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetRevocationCount() uint64 {
+	if x != nil {
+		return x.RevocationCount
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetReceivedFrameCounts() []*CodeCount {
@@ -2068,6 +2077,113 @@ func (*ClusterVersionResponse) Descriptor() ([]byte, []int) {
 	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{22}
 }
 
+type RevokeTokensRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set one of these. A token's ID is the first 16 bytes of the SHA-256 of its text before the last dot, in lowercase hexadecimal.
+	TokenId string `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	Subject string `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	// The current time, in microseconds since the Unix epoch. A subject's later tokens stay valid.
+	RevokedAt int64 `protobuf:"varint,3,opt,name=revoked_at,json=revokedAt,proto3" json:"revoked_at,omitempty"`
+	// The time by which all revoked tokens have expired.
+	ExpiresAt     int64 `protobuf:"varint,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeTokensRequest) Reset() {
+	*x = RevokeTokensRequest{}
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeTokensRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeTokensRequest) ProtoMessage() {}
+
+func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
+func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RevokeTokensRequest) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
+}
+
+func (x *RevokeTokensRequest) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *RevokeTokensRequest) GetRevokedAt() int64 {
+	if x != nil {
+		return x.RevokedAt
+	}
+	return 0
+}
+
+func (x *RevokeTokensRequest) GetExpiresAt() int64 {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return 0
+}
+
+type RevokeTokensResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeTokensResponse) Reset() {
+	*x = RevokeTokensResponse{}
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeTokensResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeTokensResponse) ProtoMessage() {}
+
+func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeTokensResponse.ProtoReflect.Descriptor instead.
+func (*RevokeTokensResponse) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{24}
+}
+
 var File_sunreach_v1_admin_service_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_admin_service_proto_rawDesc = "" +
@@ -2076,7 +2192,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x14GetNodeStatusRequest\x12\x1f\n" +
 	"\vomit_totals\x18\x01 \x01(\bR\n" +
 	"omitTotals\x12.\n" +
-	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\"\xef\x14\n" +
+	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\"\x9b\x15\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
@@ -2143,7 +2259,8 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x10disk_nearly_full\x18\xac\x01 \x01(\bR\x0ediskNearlyFull\x12*\n" +
 	"\x10catalog_revision\x18\xad\x01 \x01(\x04R\x0fcatalogRevision\x125\n" +
 	"\aarchive\x18\xc0\x02 \x01(\v2\x1a.sunreach.v1.ArchiveStatusR\aarchive\x125\n" +
-	"\x16archive_settings_error\x18\xc1\x02 \x01(\tR\x14archiveSettingsError\x12K\n" +
+	"\x16archive_settings_error\x18\xc1\x02 \x01(\tR\x14archiveSettingsError\x12*\n" +
+	"\x10revocation_count\x18\xc2\x02 \x01(\x04R\x0frevocationCount\x12K\n" +
 	"\x15received_frame_counts\x18\xac\x02 \x03(\v2\x16.sunreach.v1.CodeCountR\x13receivedFrameCounts\x12M\n" +
 	"\x16received_record_counts\x18\xad\x02 \x03(\v2\x16.sunreach.v1.CodeCountR\x14receivedRecordCounts\x124\n" +
 	"\x16host_sent_packet_count\x18\xae\x02 \x01(\x04R\x13hostSentPacketCount\x12+\n" +
@@ -2253,7 +2370,15 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x13AcceptClockResponse\"@\n" +
 	"\x15ClusterVersionRequest\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\"\x18\n" +
-	"\x16ClusterVersionResponse2\x86\x06\n" +
+	"\x16ClusterVersionResponse\"\x88\x01\n" +
+	"\x13RevokeTokensRequest\x12\x19\n" +
+	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1d\n" +
+	"\n" +
+	"revoked_at\x18\x03 \x01(\x03R\trevokedAt\x12\x1d\n" +
+	"\n" +
+	"expires_at\x18\x04 \x01(\x03R\texpiresAt\"\x16\n" +
+	"\x14RevokeTokensResponse2\xdb\x06\n" +
 	"\fAdminService\x12K\n" +
 	"\rGetNodeStatus\x12!.sunreach.v1.GetNodeStatusRequest\x1a\x17.sunreach.v1.NodeStatus\x12R\n" +
 	"\vExportShard\x12\x1f.sunreach.v1.ExportShardRequest\x1a .sunreach.v1.ExportShardResponse0\x01\x12D\n" +
@@ -2262,7 +2387,8 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\n" +
 	"GetCatalog\x12\x1e.sunreach.v1.GetCatalogRequest\x1a\x1f.sunreach.v1.GetCatalogResponse\x12e\n" +
 	"\x12OverrideQuarantine\x12&.sunreach.v1.OverrideQuarantineRequest\x1a'.sunreach.v1.OverrideQuarantineResponse\x12P\n" +
-	"\vAcceptClock\x12\x1f.sunreach.v1.AcceptClockRequest\x1a .sunreach.v1.AcceptClockResponse\x12`\n" +
+	"\vAcceptClock\x12\x1f.sunreach.v1.AcceptClockRequest\x1a .sunreach.v1.AcceptClockResponse\x12S\n" +
+	"\fRevokeTokens\x12 .sunreach.v1.RevokeTokensRequest\x1a!.sunreach.v1.RevokeTokensResponse\x12`\n" +
 	"\x15PromiseClusterVersion\x12\".sunreach.v1.ClusterVersionRequest\x1a#.sunreach.v1.ClusterVersionResponse\x12^\n" +
 	"\x13RaiseClusterVersion\x12\".sunreach.v1.ClusterVersionRequest\x1a#.sunreach.v1.ClusterVersionResponseB8Z6github.com/sulvane/sunreach/api/sunreach/v1;sunreachv1b\x06proto3"
 
@@ -2278,7 +2404,7 @@ func file_sunreach_v1_admin_service_proto_rawDescGZIP() []byte {
 	return file_sunreach_v1_admin_service_proto_rawDescData
 }
 
-var file_sunreach_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_sunreach_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_sunreach_v1_admin_service_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),       // 0: sunreach.v1.GetNodeStatusRequest
 	(*NodeStatus)(nil),                 // 1: sunreach.v1.NodeStatus
@@ -2303,6 +2429,8 @@ var file_sunreach_v1_admin_service_proto_goTypes = []any{
 	(*AcceptClockResponse)(nil),        // 20: sunreach.v1.AcceptClockResponse
 	(*ClusterVersionRequest)(nil),      // 21: sunreach.v1.ClusterVersionRequest
 	(*ClusterVersionResponse)(nil),     // 22: sunreach.v1.ClusterVersionResponse
+	(*RevokeTokensRequest)(nil),        // 23: sunreach.v1.RevokeTokensRequest
+	(*RevokeTokensResponse)(nil),       // 24: sunreach.v1.RevokeTokensResponse
 }
 var file_sunreach_v1_admin_service_proto_depIdxs = []int32{
 	5,  // 0: sunreach.v1.NodeStatus.replicas:type_name -> sunreach.v1.ReplicaStatus
@@ -2323,19 +2451,21 @@ var file_sunreach_v1_admin_service_proto_depIdxs = []int32{
 	15, // 15: sunreach.v1.AdminService.GetCatalog:input_type -> sunreach.v1.GetCatalogRequest
 	17, // 16: sunreach.v1.AdminService.OverrideQuarantine:input_type -> sunreach.v1.OverrideQuarantineRequest
 	19, // 17: sunreach.v1.AdminService.AcceptClock:input_type -> sunreach.v1.AcceptClockRequest
-	21, // 18: sunreach.v1.AdminService.PromiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
-	21, // 19: sunreach.v1.AdminService.RaiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
-	1,  // 20: sunreach.v1.AdminService.GetNodeStatus:output_type -> sunreach.v1.NodeStatus
-	12, // 21: sunreach.v1.AdminService.ExportShard:output_type -> sunreach.v1.ExportShardResponse
-	14, // 22: sunreach.v1.AdminService.GetWorld:output_type -> sunreach.v1.WorldDocument
-	14, // 23: sunreach.v1.AdminService.UpdateWorld:output_type -> sunreach.v1.WorldDocument
-	16, // 24: sunreach.v1.AdminService.GetCatalog:output_type -> sunreach.v1.GetCatalogResponse
-	18, // 25: sunreach.v1.AdminService.OverrideQuarantine:output_type -> sunreach.v1.OverrideQuarantineResponse
-	20, // 26: sunreach.v1.AdminService.AcceptClock:output_type -> sunreach.v1.AcceptClockResponse
-	22, // 27: sunreach.v1.AdminService.PromiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
-	22, // 28: sunreach.v1.AdminService.RaiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
-	20, // [20:29] is the sub-list for method output_type
-	11, // [11:20] is the sub-list for method input_type
+	23, // 18: sunreach.v1.AdminService.RevokeTokens:input_type -> sunreach.v1.RevokeTokensRequest
+	21, // 19: sunreach.v1.AdminService.PromiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
+	21, // 20: sunreach.v1.AdminService.RaiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
+	1,  // 21: sunreach.v1.AdminService.GetNodeStatus:output_type -> sunreach.v1.NodeStatus
+	12, // 22: sunreach.v1.AdminService.ExportShard:output_type -> sunreach.v1.ExportShardResponse
+	14, // 23: sunreach.v1.AdminService.GetWorld:output_type -> sunreach.v1.WorldDocument
+	14, // 24: sunreach.v1.AdminService.UpdateWorld:output_type -> sunreach.v1.WorldDocument
+	16, // 25: sunreach.v1.AdminService.GetCatalog:output_type -> sunreach.v1.GetCatalogResponse
+	18, // 26: sunreach.v1.AdminService.OverrideQuarantine:output_type -> sunreach.v1.OverrideQuarantineResponse
+	20, // 27: sunreach.v1.AdminService.AcceptClock:output_type -> sunreach.v1.AcceptClockResponse
+	24, // 28: sunreach.v1.AdminService.RevokeTokens:output_type -> sunreach.v1.RevokeTokensResponse
+	22, // 29: sunreach.v1.AdminService.PromiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
+	22, // 30: sunreach.v1.AdminService.RaiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
+	21, // [21:31] is the sub-list for method output_type
+	11, // [11:21] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
 	11, // [11:11] is the sub-list for extension extendee
 	0,  // [0:11] is the sub-list for field type_name
@@ -2352,7 +2482,7 @@ func file_sunreach_v1_admin_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_admin_service_proto_rawDesc), len(file_sunreach_v1_admin_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,7 @@ const (
 	AdminService_GetCatalog_FullMethodName            = "/sunreach.v1.AdminService/GetCatalog"
 	AdminService_OverrideQuarantine_FullMethodName    = "/sunreach.v1.AdminService/OverrideQuarantine"
 	AdminService_AcceptClock_FullMethodName           = "/sunreach.v1.AdminService/AcceptClock"
+	AdminService_RevokeTokens_FullMethodName          = "/sunreach.v1.AdminService/RevokeTokens"
 	AdminService_PromiseClusterVersion_FullMethodName = "/sunreach.v1.AdminService/PromiseClusterVersion"
 	AdminService_RaiseClusterVersion_FullMethodName   = "/sunreach.v1.AdminService/RaiseClusterVersion"
 )
@@ -53,6 +54,9 @@ type AdminServiceClient interface {
 	// AcceptClock confirms the node's wall clock: the node follows a step that it
 	// was holding, and its shards resume the expiry and pruning that a gap delayed.
 	AcceptClock(ctx context.Context, in *AcceptClockRequest, opts ...grpc.CallOption) (*AcceptClockResponse, error)
+	// RevokeTokens makes the node refuse one token, or a subject's tokens, and the player tokens that they
+	// have issued. The revocation then spreads to all nodes. It needs cluster version 4.
+	RevokeTokens(ctx context.Context, in *RevokeTokensRequest, opts ...grpc.CallOption) (*RevokeTokensResponse, error)
 	// PromiseClusterVersion is the first phase of finalizing an upgrade. It marks the
 	// node's data directory, so that a binary without the version refuses it.
 	PromiseClusterVersion(ctx context.Context, in *ClusterVersionRequest, opts ...grpc.CallOption) (*ClusterVersionResponse, error)
@@ -148,6 +152,16 @@ func (c *adminServiceClient) AcceptClock(ctx context.Context, in *AcceptClockReq
 	return out, nil
 }
 
+func (c *adminServiceClient) RevokeTokens(ctx context.Context, in *RevokeTokensRequest, opts ...grpc.CallOption) (*RevokeTokensResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RevokeTokensResponse)
+	err := c.cc.Invoke(ctx, AdminService_RevokeTokens_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminServiceClient) PromiseClusterVersion(ctx context.Context, in *ClusterVersionRequest, opts ...grpc.CallOption) (*ClusterVersionResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ClusterVersionResponse)
@@ -191,6 +205,9 @@ type AdminServiceServer interface {
 	// AcceptClock confirms the node's wall clock: the node follows a step that it
 	// was holding, and its shards resume the expiry and pruning that a gap delayed.
 	AcceptClock(context.Context, *AcceptClockRequest) (*AcceptClockResponse, error)
+	// RevokeTokens makes the node refuse one token, or a subject's tokens, and the player tokens that they
+	// have issued. The revocation then spreads to all nodes. It needs cluster version 4.
+	RevokeTokens(context.Context, *RevokeTokensRequest) (*RevokeTokensResponse, error)
 	// PromiseClusterVersion is the first phase of finalizing an upgrade. It marks the
 	// node's data directory, so that a binary without the version refuses it.
 	PromiseClusterVersion(context.Context, *ClusterVersionRequest) (*ClusterVersionResponse, error)
@@ -227,6 +244,9 @@ func (UnimplementedAdminServiceServer) OverrideQuarantine(context.Context, *Over
 }
 func (UnimplementedAdminServiceServer) AcceptClock(context.Context, *AcceptClockRequest) (*AcceptClockResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptClock not implemented")
+}
+func (UnimplementedAdminServiceServer) RevokeTokens(context.Context, *RevokeTokensRequest) (*RevokeTokensResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RevokeTokens not implemented")
 }
 func (UnimplementedAdminServiceServer) PromiseClusterVersion(context.Context, *ClusterVersionRequest) (*ClusterVersionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PromiseClusterVersion not implemented")
@@ -374,6 +394,24 @@ func _AdminService_AcceptClock_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdminService_RevokeTokens_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RevokeTokensRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).RevokeTokens(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_RevokeTokens_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).RevokeTokens(ctx, req.(*RevokeTokensRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _AdminService_PromiseClusterVersion_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ClusterVersionRequest)
 	if err := dec(in); err != nil {
@@ -440,6 +478,10 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AcceptClock",
 			Handler:    _AdminService_AcceptClock_Handler,
+		},
+		{
+			MethodName: "RevokeTokens",
+			Handler:    _AdminService_RevokeTokens_Handler,
 		},
 		{
 			MethodName: "PromiseClusterVersion",

@@ -46,6 +46,12 @@ const (
 // RecordVerdict says that a node of the sender's cell, or of another region, is stalled or has resumed.
 const RecordVerdict RecordKind = 20
 
+// The records of the gossip of revoked tokens.
+const (
+	RecordRevocationDigest RecordKind = iota + 40
+	RecordRevocations
+)
+
 // AppendPing adds a ping, with the rank of this node's topology, to the peer's next frame.
 func (s *Set) AppendPing(to *Peer, ping health.Ping) {
 	to.Live = binary.AppendUvarint(ping.Append(append(to.Live, byte(RecordPing))), s.node.WorldRank)

@@ -52,6 +52,8 @@ type Config struct {
 	FillEntropy func(buffer []byte)
 	// OnWorld, if set, is called when the Engine adopts a later topology.
 	OnWorld func(*topology.World)
+	// OnRevocations, if set, is called with a peer's argument of SetRevocations that differs from this node's.
+	OnRevocations func(encoded []byte)
 	// OnLeader, if set, is called when the presumed leader of a shard changes.
 	OnLeader func(topology.ShardID, topology.NodeID)
 	// OnForwardedCall is that of router.Config.
@@ -80,6 +82,7 @@ type Engine struct {
 	// replicas is sorted by shard.
 	replicas []*replica
 
+	revocations  revocationGossip
 	encodedWorld []byte
 	// isWorldConfirmed is set once a peer has reported no later topology than this node has.
 	isWorldConfirmed   bool

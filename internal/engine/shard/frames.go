@@ -56,6 +56,10 @@ func (e *Engine) receiveRecord(from *peer.Peer, decoder *wire.Decoder) {
 		e.receivePing(from, decoder)
 	case peer.RecordStableRegions:
 		e.health.ReceiveStableRegions(from.ID, topology.RegionSet(decoder.ReadUvarint()))
+	case peer.RecordRevocationDigest:
+		e.receiveRevocationDigest(from, decoder)
+	case peer.RecordRevocations:
+		e.receiveRevocations(from, decoder)
 	case peer.RecordWorld:
 		e.receiveWorld(decoder)
 	default:

@@ -55,6 +55,7 @@ func (e *Engine) checkHealth() {
 		} else {
 			e.appendTimestamp(to)
 		}
+		e.appendRevocationDigest(to)
 	}, e.peers.SendUrgentPing)
 	e.node.Unreachable = e.health.GetUnreachableRegions(now)
 	e.host.Comparison().SetDisconnected(e.router.UpdateRegionPaths())
@@ -96,6 +97,7 @@ func (e *Engine) sendKeepalives() {
 
 func (e *Engine) appendKeepalive(to *peer.Peer) {
 	e.peers.AppendPing(to, health.Ping{})
+	e.appendRevocationDigest(to)
 	for _, replica := range e.replicas {
 		if replica.sequencer != nil {
 			router.AppendLeader(to, replica.shard, e.node.ID, replica.sequencer.GetTerm())

@@ -20,17 +20,17 @@ func (d Directory) GetArchiveSettingsPath() string {
 // ChangeArchiveSettings writes the changed settings for the authority and every node. The
 // encryption key is created once. An enabled archive must first accept an object and return it.
 func (d Directory) ChangeArchiveSettings(ctx context.Context, change func(*archive.Settings) error) error {
-	return d.changeSharedFile(archive.SettingsFileName, func(world *topology.World) (savedFile, error) {
+	return d.changeSharedFile(archive.SettingsFileName, func(world *topology.World) (forAuthority, forNodes savedFile, err error) {
 		settings, err := archive.LoadSettings(d.GetArchiveSettingsPath())
 		if errors.Is(err, fs.ErrNotExist) {
 			settings = archive.NewSettings(world.Epoch)
 		} else if err != nil {
-			return nil, err
+			return nil, nil, err
 		} else if settings.Epoch != world.Epoch {
-			return nil, fmt.Errorf("%s has epoch=%d, but the world has epoch=%d; move the file away", d.GetArchiveSettingsPath(), settings.Epoch, world.Epoch)
+			return nil, nil, fmt.Errorf("%s has epoch=%d, but the world has epoch=%d; move the file away", d.GetArchiveSettingsPath(), settings.Epoch, world.Epoch)
 		}
 		if err := change(&settings); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		opened, err := archive.Open(settings)
 		if err == nil && settings.IsEnabled {
@@ -39,7 +39,7 @@ func (d Directory) ChangeArchiveSettings(ctx context.Context, change func(*archi
 				err = settings.Save(d.GetArchiveSettingsPath())
 			}
 		}
-		return settings, err
+		return settings, settings, err
 	})
 }
 

@@ -1,14 +1,14 @@
 package provision
 
 import (
-	"bytes"
 	"errors"
-	"os"
 	"path/filepath"
+	"reflect"
 	"testing"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/process/node"
+	"github.com/sulvane/sunreach/internal/service/auth"
 )
 
 func TestKeyRotationIncludesDepartingNodes(t *testing.T) {
@@ -18,12 +18,14 @@ func TestKeyRotationIncludesDepartingNodes(t *testing.T) {
 		t.Fatal(err)
 	}
 	world, err = world.ReplaceRunningNode("europe-1-c", topology.Machine{Host: "d"})
-	if err = errors.Join(err, directory.updateWorld(world), directory.RotateTokenKey()); err != nil {
+	err = errors.Join(err, directory.updateWorld(world))
+	_, rotationErr := directory.RotateTokenKey(false)
+	if err = errors.Join(err, rotationErr); err != nil {
 		t.Fatal(err)
 	}
-	expected, expectedErr := os.ReadFile(directory.getKeyRingPath())
-	actual, err := os.ReadFile(filepath.Join(directory.GetNodePath("europe-1-c"), node.TokenKeysFileName))
-	if err = errors.Join(err, expectedErr); err != nil || !bytes.Equal(actual, expected) {
+	expected, expectedErr := auth.LoadKeyRing(directory.getKeyRingPath())
+	actual, err := auth.LoadKeyRing(filepath.Join(directory.GetNodePath("europe-1-c"), node.TokenKeysFileName))
+	if err = errors.Join(err, expectedErr); err != nil || !reflect.DeepEqual(actual, expected.OmitPrivateKeys()) {
 		t.Errorf("the replaced node's keys differ from the authority's; error=%v", err)
 	}
 }

@@ -105,7 +105,8 @@ func (d Directory) writeWorld(world *topology.World, options Options) error {
 	if err != nil {
 		return err
 	}
-	if err := auth.NewKeyRing().Save(d.getKeyRingPath()); err != nil {
+	ring := &auth.KeyRing{}
+	if err := errors.Join(rotateKey(ring, auth.IsAsymmetricKeySupported(world.GetClusterVersion())), ring.Save(d.getKeyRingPath())); err != nil {
 		return err
 	}
 	if err := d.writeNodes(world, options); err != nil {
@@ -248,7 +249,7 @@ func (d Directory) writeCredentials(member topology.Node, config node.Config) er
 	if err := authority.IssueNodeFiles(config.TLS, transport.GetCertificateName(member.ID), hosts); err != nil {
 		return err
 	}
-	return ring.Save(config.Auth.TokenKeysFile)
+	return ring.OmitPrivateKeys().Save(config.Auth.TokenKeysFile)
 }
 
 // BootstrapEmpty returns the Options.BootstrapNode of a world without players.

@@ -12,7 +12,7 @@ import (
 type savedFile interface{ Save(path string) error }
 
 // changeSharedFile writes the result of build under name to every node's directory, and then to the authority's.
-func (d Directory) changeSharedFile(name string, build func(*topology.World) (savedFile, error)) (err error) {
+func (d Directory) changeSharedFile(name string, build func(*topology.World) (forAuthority, forNodes savedFile, err error)) (err error) {
 	world, err := topology.LoadWorld(d.GetWorldPath())
 	if err != nil {
 		return err
@@ -22,7 +22,7 @@ func (d Directory) changeSharedFile(name string, build func(*topology.World) (sa
 		return err
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
-	content, err := build(world)
+	forAuthority, forNodes, err := build(world)
 	if err != nil {
 		return err
 	}
@@ -31,9 +31,9 @@ func (d Directory) changeSharedFile(name string, build func(*topology.World) (sa
 		if err := durable.CreateDirectory(d.GetNodePath(member.Name)); err != nil {
 			return err
 		}
-		if err := content.Save(filepath.Join(d.GetNodePath(member.Name), name)); err != nil {
+		if err := forNodes.Save(filepath.Join(d.GetNodePath(member.Name), name)); err != nil {
 			return err
 		}
 	}
-	return content.Save(filepath.Join(d.getAuthorityPath(), name))
+	return forAuthority.Save(filepath.Join(d.getAuthorityPath(), name))
 }

@@ -68,16 +68,28 @@ func (d Directory) RenewProfile() error {
 	return clientProfile.Save(d.GetProfilePath())
 }
 
-// RotateTokenKey adds a key that signs from now on. Earlier tokens stay valid.
-func (d Directory) RotateTokenKey() error {
-	return d.changeKeyRing(func(ring *auth.KeyRing) error { return ring.Activate(ring.Add()) })
+// RotateTokenKey adds a key that signs from now on. Earlier tokens stay valid. The key is asymmetric
+// if every node is known to read such a key: by isFinalized, by the directory's topology, or by an earlier key.
+func (d Directory) RotateTokenKey(isFinalized bool) (isAsymmetric bool, err error) {
+	err = d.changeKeyRing(func(ring *auth.KeyRing, world *topology.World) error {
+		isAsymmetric = isFinalized || ring.HasAsymmetricKey() || auth.IsAsymmetricKeySupported(world.GetClusterVersion())
+		return rotateKey(ring, isAsymmetric)
+	})
+	return isAsymmetric, err
+}
+
+func rotateKey(ring *auth.KeyRing, isAsymmetric bool) error {
+	if isAsymmetric {
+		return ring.Activate(ring.Add())
+	}
+	return ring.Activate(ring.AddSymmetric())
 }
 
 // RetireTokenKeys removes all keys but the active one, which revokes their
 // tokens, and renews the client profile.
 func (d Directory) RetireTokenKeys() error {
 	hasEarlierKeys := false
-	err := d.changeKeyRing(func(ring *auth.KeyRing) error {
+	err := d.changeKeyRing(func(ring *auth.KeyRing, _ *topology.World) error {
 		hasEarlierKeys = len(ring.Keys) > 1
 		ring.Keys = slices.DeleteFunc(ring.Keys, func(key auth.Key) bool { return key.ID != ring.ActiveKeyID })
 		return d.RenewProfile()
@@ -92,12 +104,15 @@ func (d Directory) RetireTokenKeys() error {
 	return err
 }
 
-func (d Directory) changeKeyRing(change func(*auth.KeyRing) error) error {
-	return d.changeSharedFile(node.TokenKeysFileName, func(*topology.World) (savedFile, error) {
+func (d Directory) changeKeyRing(change func(*auth.KeyRing, *topology.World) error) error {
+	return d.changeSharedFile(node.TokenKeysFileName, func(world *topology.World) (forAuthority, forNodes savedFile, err error) {
 		ring, err := auth.LoadKeyRing(d.getKeyRingPath())
-		if err != nil {
-			return nil, err
+		if err == nil {
+			err = change(ring, world)
 		}
-		return ring, change(ring)
+		if err != nil {
+			return nil, nil, err
+		}
+		return ring, ring.OmitPrivateKeys(), nil
 	})
 }

@@ -141,6 +141,7 @@ func (w metricWriter) writeNode(status *sunreachv1.NodeStatus) {
 		labeled.writeFlag("feed_loaded", "1 if the search index has all shards of the source region.", feed.Loaded)
 		labeled.writeGauge("feed_lag_seconds", "The age of the search index's data from the source region.", feed.LagMs/1e3)
 	}
+	w.writeGauge("token_revocations", "Revoked tokens and subjects that the node knows.", float64(status.RevocationCount))
 	w.writeFlag("archive_enabled", "1 if the node uploads to an archive.", status.Archive != nil)
 	w.writeGauge("archive_lag_seconds", "The greatest age of the restorable state of a shard that the node leads.", status.Archive.GetLagMs()/1e3)
 	w.writeCounter("archive_errors_total", "Failed attempts to update the archive.", status.Archive.GetErrorCount())

@@ -56,6 +56,7 @@ type Node struct {
 	derived   *derived.Service
 	tracer    *tracing.Tracer
 
+	revocations     revocationKeeper
 	totalsStepSlots *semaphore.Weighted
 	// isStoreTrusted is set by startScrubbing.
 	isStoreTrusted atomic.Bool
@@ -184,6 +185,10 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	previousRun.rebuiltReplicas = nil
 	defer func() { previousRun.host = n.loop.engine.Host().SummarizeRun() }()
 	defer n.workers.close()
+	if err := n.loadRevocations(credentials.verifier); err != nil {
+		return err
+	}
+	defer startTask(n.revocations.mergeQueuedSets)()
 	defer n.startFeeds()()
 	defer n.startCatalogPolling()()
 	defer n.startScrubbing(disk)()
@@ -267,6 +272,7 @@ func (n *Node) newEngine(disk *storage.Disk, previousRun runSummary, fail func(e
 		Send:           n.transport.Send,
 		OnWorld:        n.installWorld,
 		OnCatalog:      n.installCatalog,
+		OnRevocations:  n.revocations.queueSet,
 		OnLeader: func(id topology.ShardID, leader topology.NodeID) {
 			n.leaders[id].Store(uint32(leader))
 		},

@@ -58,6 +58,7 @@ func (n *Node) GetStatus(ctx context.Context, request *sunreachv1.GetNodeStatusR
 	n.addVersionStatus(status)
 	n.addDiskStatus(status)
 	n.addArchiveStatus(status)
+	status.RevocationCount = uint64(n.revocations.verifier.GetRevocations().Len())
 	if err := addProcessUsage(status); err != nil || request.GetOmitTotals() {
 		return status, err
 	}

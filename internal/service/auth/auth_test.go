@@ -2,6 +2,8 @@ package auth
 
 import (
 	"context"
+	"crypto/ed25519"
+	"encoding/hex"
 	"errors"
 	"log/slog"
 	"os"
@@ -183,17 +185,23 @@ func TestVerifyRejectsInvalidTokens(t *testing.T) {
 		checkNoError(t, err)
 		return text
 	}
-	_, err := verifier.Verify(sign(jwt.SigningMethodHS256, secret, "", nil))
+	seed, err := hex.DecodeString(ring.Keys[0].PrivateKey)
+	checkNoError(t, err)
+	private := ed25519.NewKeyFromSeed(seed)
+	_, err = verifier.Verify(sign(jwt.SigningMethodEdDSA, private, "", nil))
 	checkNoError(t, err)
 	for name, token := range map[string]string{
-		"empty":           "",
-		"another world":   issueToken(t, NewKeyRing()),
-		"another secret":  sign(jwt.SigningMethodHS256, []byte("another"), "", nil),
-		"unsigned":        sign(jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType, "", nil),
-		"no expiry":       sign(jwt.SigningMethodHS256, secret, "exp", nil),
-		"other audience":  sign(jwt.SigningMethodHS256, secret, "aud", "other"),
-		"unknown role":    sign(jwt.SigningMethodHS256, secret, "role", "root"),
-		"missing subject": sign(jwt.SigningMethodHS256, secret, "sub", nil),
+		"empty":                      "",
+		"another world":              issueToken(t, NewKeyRing()),
+		"another key":                sign(jwt.SigningMethodEdDSA, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), "", nil),
+		"another secret":             sign(jwt.SigningMethodHS256, []byte("another"), "", nil),
+		"the nodes' secret":          sign(jwt.SigningMethodHS256, secret, "", nil),
+		"the public key as a secret": sign(jwt.SigningMethodHS256, []byte(private.Public().(ed25519.PublicKey)), "", nil),
+		"unsigned":                   sign(jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType, "", nil),
+		"no expiry":                  sign(jwt.SigningMethodEdDSA, private, "exp", nil),
+		"other audience":             sign(jwt.SigningMethodEdDSA, private, "aud", "other"),
+		"unknown role":               sign(jwt.SigningMethodEdDSA, private, "role", "root"),
+		"missing subject":            sign(jwt.SigningMethodEdDSA, private, "sub", nil),
 	} {
 		if principal, err := verifier.Verify(token); err == nil {
 			t.Errorf("%s: accepted as %+v", name, principal.Claims)

@@ -1,11 +1,13 @@
 // Package auth issues and verifies the bearer tokens of the client API, and
 // says what each role may do.
 //
-// A token is a JWT signed with HMAC-SHA256 by a key of the world's key ring.
-// Every node has the ring, because nodes sign player tokens.
+// A token is a JWT signed by a key of the world's key ring: a service's with Ed25519, and a player's
+// with HMAC-SHA256. Nodes sign player tokens, so they have the ring without its private keys.
 package auth
 
 import (
+	"crypto/ed25519"
+	"encoding/hex"
 	"fmt"
 	"regexp"
 	"slices"
@@ -90,15 +92,31 @@ type payload struct {
 	Role Role `json:"role"`
 	// OldestKeyID is the first key of the issuer's ring. Any earlier one has been retired.
 	OldestKeyID string `json:"oldest_kid,omitempty"`
+	// IssuedAt is in microseconds, so that a token that is issued just after a revocation works.
+	IssuedAt int64 `json:"iat_us,omitempty"`
+	// Parent is the token for which a node has issued this one.
+	Parent *tokenIdentity `json:"parent,omitempty"`
 }
 
-func signToken(key Key, oldestKeyID string, claims Claims, expiresAt time.Time) (string, error) {
-	if err := claims.validate(); err != nil {
+func (p *payload) getClaims() Claims { return Claims{Role: p.Role, Subject: p.Subject} }
+
+func newPayload(claims Claims, issuedAt, expiresAt time.Time) payload {
+	return payload{Role: claims.Role, IssuedAt: issuedAt.UnixMicro(), RegisteredClaims: jwt.RegisteredClaims{
+		Subject: claims.Subject, Audience: jwt.ClaimStrings{audience}, ExpiresAt: jwt.NewNumericDate(expiresAt),
+	}}
+}
+
+func signToken(key Key, content payload) (string, error) {
+	if err := content.getClaims().validate(); err != nil {
 		return "", err
 	}
-	token := jwt.NewWithClaims(jwt.SigningMethodHS256, payload{Role: claims.Role, OldestKeyID: oldestKeyID, RegisteredClaims: jwt.RegisteredClaims{
-		Subject: claims.Subject, Audience: jwt.ClaimStrings{audience}, ExpiresAt: jwt.NewNumericDate(expiresAt),
-	}})
-	token.Header["kid"] = key.ID
-	return token.SignedString([]byte(key.Secret))
+	token := jwt.NewWithClaims(key.getMethod(content.Role), content)
+	if token.Header["kid"] = key.ID; token.Method == jwt.SigningMethodHS256 {
+		return token.SignedString([]byte(key.Secret))
+	}
+	seed, _ := hex.DecodeString(key.PrivateKey) // The ring is valid.
+	if len(seed) == 0 {
+		return "", fmt.Errorf("key id=%q has no private_key; only the authority's file can issue role=%s", key.ID, content.Role)
+	}
+	return token.SignedString(ed25519.NewKeyFromSeed(seed))
 }

@@ -62,6 +62,7 @@ var methodRoles = map[string][]Role{
 	"AdminService/UpdateWorld":        operatorRole,
 	"AdminService/OverrideQuarantine": operatorRole,
 	"AdminService/AcceptClock":        operatorRole,
+	"AdminService/RevokeTokens":       operatorRole,
 
 	"AdminService/PromiseClusterVersion": operatorRole,
 	"AdminService/RaiseClusterVersion":   operatorRole,
@@ -70,7 +71,7 @@ var methodRoles = map[string][]Role{
 const routesMethod = "/sunreach.v1.EconomyService/GetRoutes"
 
 // repairMethods are the RPCs of AdminService with which an operator inspects a node and restores its cell's majority.
-var repairMethods = []string{"GetNodeStatus", "GetWorld", "GetCatalog", "UpdateWorld", "OverrideQuarantine", "AcceptClock"}
+var repairMethods = []string{"GetNodeStatus", "GetWorld", "GetCatalog", "UpdateWorld", "OverrideQuarantine", "AcceptClock", "RevokeTokens"}
 
 func isRepairMethod(fullMethod string) bool {
 	return slices.Contains(repairMethods, strings.TrimPrefix(fullMethod, "/sunreach.v1.AdminService/"))

@@ -35,10 +35,11 @@ type Verifier struct {
 	// GetLatestTime returns the upper bound of the true time, if IsTimeConfirmed. Replace it only before the first use.
 	GetLatestTime func() time.Time
 
-	parser *jwt.Parser
-	path   string
-	ring   atomic.Pointer[KeyRing]
-	cache  *lru.Cache[string, *Principal]
+	parser      *jwt.Parser
+	path        string
+	ring        atomic.Pointer[KeyRing]
+	revocations atomic.Pointer[Revocations]
+	cache       *lru.Cache[string, *Principal]
 	// reloadMutex keeps a slow reload from replacing a newer ring.
 	reloadMutex sync.Mutex
 	// loadedFile describes the file at path just before the last completed reload.
@@ -56,14 +57,21 @@ func NewVerifier(path string) (*Verifier, error) {
 	verifier := &Verifier{
 		GetTime: time.Now, IsTimeConfirmed: func() bool { return true }, path: path, cache: cache,
 	}
+	verifier.SetRevocations(&Revocations{})
 	verifier.GetLatestTime = func() time.Time { return verifier.GetTime() }
-	verifier.parser = jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}), jwt.WithAudience(audience),
+	verifier.parser = jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg(), jwt.SigningMethodEdDSA.Alg()}), jwt.WithAudience(audience),
 		jwt.WithExpirationRequired(), jwt.WithTimeFunc(func() time.Time { return verifier.GetTime() }))
 	if err := verifier.reload(); err != nil {
 		return nil, err
 	}
 	return verifier, nil
 }
+
+// SetRevocations replaces the revoked tokens, also for open streams.
+func (v *Verifier) SetRevocations(revocations *Revocations) { v.revocations.Store(revocations) }
+
+// GetRevocations returns the revoked tokens.
+func (v *Verifier) GetRevocations() *Revocations { return v.revocations.Load() }
 
 func (v *Verifier) reload() error {
 	v.reloadMutex.Lock()
@@ -152,7 +160,7 @@ func (v *Verifier) parseToken(token string) (*Principal, error) {
 			return nil, fmt.Errorf("key id=%.32q is not in the node's key ring", id)
 		}
 		principal.key = *key
-		return []byte(key.Secret), nil
+		return key.getVerificationKey(parsed.Method, claims.Role)
 	})
 	if !isTimeConfirmed && (errors.Is(err, jwt.ErrTokenExpired) || errors.Is(err, jwt.ErrTokenNotValidYet)) {
 		return nil, fmt.Errorf("%w, but %w", err, ErrTimeUnconfirmed)
@@ -163,7 +171,8 @@ func (v *Verifier) parseToken(token string) (*Principal, error) {
 	if v.ring.Load().findKey(claims.OldestKeyID) != nil {
 		v.oldestKeyIDs.Store(claims.OldestKeyID, nil)
 	}
-	principal.Claims, principal.ExpiresAt = Claims{Role: claims.Role, Subject: claims.Subject}, claims.ExpiresAt.Time
+	principal.Claims, principal.ExpiresAt = claims.getClaims(), claims.ExpiresAt.Time
+	principal.identity, principal.parent = tokenIdentity{getTokenID(token), claims.Subject, claims.IssuedAt}, claims.Parent
 	if principal.caller = []byte(claims.Subject); claims.Role == RolePlayer {
 		principal.caller = []byte(command.PlayerCaller)
 	}
@@ -181,7 +190,7 @@ func (v *Verifier) ListKeyIDs() (accepted, issuerOldest []string) {
 	return accepted, issuerOldest
 }
 
-// Principal is the holder of a verified token. It is immutable.
+// Principal is the holder of a verified token. It is safe for concurrent use.
 type Principal struct {
 	Claims
 	ExpiresAt time.Time
@@ -189,6 +198,10 @@ type Principal struct {
 	verifier *Verifier
 	key      Key
 	caller   []byte
+	identity tokenIdentity
+	parent   *tokenIdentity
+	// passedRevocations is the last set that was found not to include the token.
+	passedRevocations atomic.Pointer[Revocations]
 }
 
 // GetCaller returns the name that the ledger records for the principal's writes.
@@ -197,8 +210,8 @@ func (p *Principal) GetCaller() []byte { return p.caller }
 // IsTimeConfirmed reports whether the time by which the token expires is reliable.
 func (p *Principal) IsTimeConfirmed() bool { return p.verifier.IsTimeConfirmed() }
 
-// CheckValidity returns an error unless the token has certainly not expired, and its key has
-// not been removed. It is cheap enough to call for each message of a stream.
+// CheckValidity returns an error unless the token has certainly not expired, and neither it nor its key has
+// been revoked. It is cheap enough to call for each message of a stream.
 func (p *Principal) CheckValidity() error {
 	if err := p.checkRevocationAndExpiry(); err != nil {
 		return err
@@ -230,6 +243,12 @@ func (p *Principal) checkRevocationAndExpiry() error {
 	if !slices.Contains(p.verifier.ring.Load().Keys, p.key) {
 		return errors.New("the token's key has been removed")
 	}
+	if revocations := p.verifier.revocations.Load(); revocations != p.passedRevocations.Load() {
+		if revocations.includes(p.identity) || p.parent != nil && revocations.includes(*p.parent) {
+			return errors.New("the token has been revoked")
+		}
+		p.passedRevocations.Store(revocations)
+	}
 	return nil
 }
 
@@ -247,7 +266,9 @@ func (p *Principal) IssuePlayerToken(player string, lifetime time.Duration) (str
 	if expiresAt.After(p.ExpiresAt) {
 		expiresAt = p.ExpiresAt
 	}
-	token, err := signToken(p.key, "", claims, expiresAt)
+	content := newPayload(claims, p.verifier.GetTime(), expiresAt)
+	content.Parent = &p.identity
+	token, err := signToken(p.key, content)
 	return token, expiresAt, err
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"log/slog"
 	"math"
 	"sync"
 	"time"
@@ -32,6 +33,7 @@ type adminService struct {
 	sunreachv1.UnsafeAdminServiceServer
 	backend  Backend
 	verifier *auth.Verifier
+	logger   *slog.Logger
 	accounts *limits.Accounts
 	// serving is the Server's.
 	serving context.Context

@@ -39,7 +39,7 @@ var methodPermissions = map[string]string{
 	"ListLedgerEntries": "OGRP", "StreamEvents": "OGRP", "GetItemHistory": "OGR", "ExportLedger": "OR",
 	"GetCatalog": "OGR", "GetNodeStatus": "OR", "GetWorld": "OR", "ExportShard": "OR", "UpdateWorld": "O", "OverrideQuarantine": "O",
 	"GetSwitches": "OGR", "ListOperatorActions": "OR",
-	"AcceptClock":           "O",
+	"AcceptClock": "O", "RevokeTokens": "O",
 	"PromiseClusterVersion": "O", "RaiseClusterVersion": "O",
 }
 

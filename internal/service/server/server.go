@@ -81,6 +81,7 @@ type Backend interface {
 	OverrideQuarantine(ctx context.Context, id topology.ShardID) error
 	// AcceptClock confirms the node's wall clock.
 	AcceptClock(ctx context.Context) error
+	RevokeTokens(revocation auth.Revocation) error
 }
 
 // Config is the configuration of a Server.
@@ -195,7 +196,7 @@ func New(config Config) *Server {
 	if err := s.gateway.HandlePath(http.MethodPost, "/v1/batch", s.serveHTTPBatch); err != nil {
 		panic(fmt.Sprintf("register the constant route of a batch: %v", err))
 	}
-	sunreachv1.RegisterAdminServiceServer(s, &adminService{backend: config.Backend, verifier: config.Verifier, accounts: s.accounts, serving: s.serving, readCatalog: s.readCatalog})
+	sunreachv1.RegisterAdminServiceServer(s, &adminService{logger: config.Logger, backend: config.Backend, verifier: config.Verifier, accounts: s.accounts, serving: s.serving, readCatalog: s.readCatalog})
 	RegisterHTTPRoutes(s, sunreachv1.RegisterAdminServiceHandlerClient, sunreachv1.NewAdminServiceClient)
 	grpc_health_v1.RegisterHealthServer(s, s.healthServer)
 	reflection.Register(s.grpcServer)

@@ -287,3 +287,6 @@ func (c pausableConnection) Write(data []byte) (int, error) {
 
 // GetCellTime returns the wall clock.
 func (n *Node) GetCellTime() time.Time { return time.Now() }
+
+// RevokeTokens implements server.Backend.
+func (*Node) RevokeTokens(auth.Revocation) error { return nil }
