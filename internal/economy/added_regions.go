@@ -13,7 +13,7 @@ import (
 
 // A region joins a running world in three steps, each of which is in the shards' logs:
 //
-//  1. An earlier shard logs the region. It sends each new shard its settings, and then a message.KindRegionReady.
+//  1. An earlier shard logs the region. It sends each new shard its settings and drops, and then a message.KindRegionReady.
 //     From then on its broadcasts include the region.
 //  2. A new shard that has that message from every earlier shard has every setting. It starts to serve, and sends the message back.
 //  3. An earlier shard that has it from every new shard knows that all shards have logged the region, and may name it in a drop.
@@ -56,7 +56,20 @@ func (s *State) addRegion(added addedRegion) {
 			sendSettings(shards)
 		}
 	}
-	s.sendRegionReady(shards)
+	s.nextSentDropIDs[added.id] = topology.NewObjectID(s.context.Shard, 1)
+}
+
+// sendDropsToAddedRegions does a bounded step of that in each entry, and ends it with message.KindRegionReady.
+func (s *State) sendDropsToAddedRegions() {
+	for region, firstID := range s.nextSentDropIDs[:len(s.context.Layout)] {
+		if firstID == 0 {
+			continue
+		}
+		shards := s.context.Layout.ListRegionShards(topology.RegionID(region))
+		if s.nextSentDropIDs[region] = s.drops.SendCreatedDrops(shards, firstID); s.nextSentDropIDs[region] == 0 {
+			s.sendRegionReady(shards)
+		}
+	}
 }
 
 func (s *State) sendRegionReady(destinations []topology.ShardID) {
@@ -95,7 +108,7 @@ func (s *State) setGenesisLayout(layout topology.Layout) {
 // appendAddedRegions appends the header's field for each added region.
 func (s *State) appendAddedRegions(buffer []byte) []byte {
 	for region := len(s.context.Layout.GetInitial()); region < len(s.context.Layout); region++ {
-		buffer = records.AppendIntegers(append(buffer, headerTagAddedRegion), uint64(region), uint64(s.context.AwaitedShardCounts[region]))
+		buffer = records.AppendIntegers(append(buffer, headerTagAddedRegion), uint64(region), uint64(s.context.AwaitedShardCounts[region]), s.nextSentDropIDs[region])
 	}
 	return buffer
 }
@@ -109,5 +122,6 @@ func (s *State) readAddedRegions(decoder *wire.Decoder) {
 		}
 		s.context.Layout[region].IsAdded = true
 		records.ReadInteger(decoder, &s.context.AwaitedShardCounts[region])
+		s.nextSentDropIDs[region] = decoder.ReadUvarint()
 	}
 }

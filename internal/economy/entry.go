@@ -172,6 +172,7 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	for _, added := range checked.addedRegions {
 		s.addRegion(added)
 	}
+	s.sendDropsToAddedRegions()
 	s.deliverLocalMessages()
 	s.fireTimers(previousTime)
 

@@ -66,6 +66,8 @@ type State struct {
 	archiveMarks []archiveMark
 	// skippedIDs has the IDs of listings and trades that restores have skipped, from format.Version3.
 	skippedIDs []idRange
+	// nextSentDropIDs has, for each added region, zero or a lower bound of the created drops that it has yet to be sent.
+	nextSentDropIDs [topology.MaxRegionCount]uint64
 	// isRestored is set from a restore until the next entry.
 	isRestored bool
 	// haltCause is zero, or 1 more than the shard whose receipt halted this one.

@@ -81,9 +81,8 @@ func (m *Module) ListHandlers() module.Handlers {
 			message.KindDropConfirmation: m.confirmations.applyConfirmation,
 			message.KindDropSync:         func(notice *message.Notice) error { return m.deadlines.applySync(notice) },
 		},
-		Settings:     map[message.SettingKind]func([]byte) error{message.SettingDrop: m.applyDefinition, message.SettingDropControl: m.applyControl},
-		Superseding:  map[message.SettingKind]func([]byte) hlc.Timestamp{message.SettingDropControl: m.findSupersedingVersion},
-		SendSettings: m.sendCreatedDrops,
+		Settings:    map[message.SettingKind]func([]byte) error{message.SettingDrop: m.applyDefinition, message.SettingDropControl: m.applyControl},
+		Superseding: map[message.SettingKind]func([]byte) hlc.Timestamp{message.SettingDropControl: m.findSupersedingVersion},
 		Timers: map[uint8]func(uint64){
 			apply.TimerDrop:             m.firstCome.fireTimer,
 			apply.TimerDropAnnouncement: func(id uint64) { m.deadlines.advanceSchedule(m.Find(id)) },

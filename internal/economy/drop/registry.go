@@ -178,11 +178,19 @@ func (r *registry) sendSetting(setting []byte) {
 	}
 }
 
-// sendCreatedDrops implements module.Handlers.SendSettings. The new shards need the drops to answer their players and operators.
-func (r *registry) sendCreatedDrops(destinations []topology.ShardID) {
-	for _, created := range r.ListCreated() {
-		r.Messages.SendSetting(destinations, created.appendSetting(nil))
+// SendCreatedDrops gives the shards of an added region, which need them to answer their players and operators, some of this shard's
+// drops from firstID on. It returns the firstID of the next call, or zero after the last drop. An old world has thousands.
+func (r *registry) SendCreatedDrops(destinations []topology.ShardID, firstID uint64) (nextID uint64) {
+	const maxMessageCount = 512
+	ids := r.listCreatedIDs()
+	start, _ := slices.BinarySearch(ids, firstID)
+	for index, id := range ids[start:] {
+		if index*len(destinations) >= maxMessageCount {
+			return id
+		}
+		r.Messages.SendSetting(destinations, r.Find(id).appendSetting(nil))
 	}
+	return 0
 }
 
 // encodeTargetSetting returns the setting of the drop that is, or auctions,

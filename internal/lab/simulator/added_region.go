@@ -29,8 +29,12 @@ func (f *faultInjector) scheduleRegionAddition(requests *workload, duration time
 	if !addsRegion(f.result.Seed) {
 		return
 	}
+	requests.scheduleRequest(f.random.drawDuration(0, duration/2), func() { f.startRegionAddition(requests) })
+}
+
+func (f *faultInjector) startRegionAddition(requests *workload) {
 	a := &regionAddition{faultInjector: f, requests: requests}
-	requests.scheduleRequest(f.random.drawDuration(0, duration/2), func() { a.runWhen(a.isLatestVersionKnown, a.publishRegion) })
+	a.runWhen(a.isLatestVersionKnown, a.publishRegion)
 }
 
 // runWhen keeps the run going until isReady holds, and then calls step.

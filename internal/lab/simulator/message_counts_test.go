@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 )
 
 // sumReceivedCounts returns the frames and records that all nodes have received, by kind.
@@ -20,19 +22,25 @@ func (w *largeWorld) sumReceivedCounts() map[string]float64 {
 }
 
 // BenchmarkMessagesPerWrite counts what the nodes of five equal regions send for the full load's
-// 150,000 writes/s, with one shard per node and without reads. Use -benchtime=1x; 600 nodes take minutes.
+// 150,000 writes/s and the reads of players, with one shard per node. Use -benchtime=1x; 600 nodes take minutes.
 func BenchmarkMessagesPerWrite(b *testing.B) {
-	const regionCount, fullShardCount, writesPerSecond, localWritesPerShard = 5, 600, 150_000, 170
-	const warmup, duration = 1500 * time.Millisecond, 500 * time.Millisecond
+	const regionCount, fullShardCount, writesPerSecond, localWritesPerShard, readsPerShard = 5, 600, 150_000, 170, 450
+	const warmup, duration = 2500 * time.Millisecond, 500 * time.Millisecond
 	for _, nodeCount := range []int{15, 60, 150, 600} {
 		b.Run(fmt.Sprint("nodes=", nodeCount), func(b *testing.B) {
 			runLargeWorld(b, regionCount, nodeCount/regionCount, func(w *largeWorld) {
 				loadFactor := float64(fullShardCount) / float64(nodeCount)
 				runLoad := func(duration time.Duration) {
 					for _, shard := range w.world.Regions.ListShards() {
+						query := newPlayerQuery(w.players[shard.Region()][shard.Index()])
 						for range int(localWritesPerShard * loadFactor * duration.Seconds()) {
 							w.scheduleAfter(w.random.drawDuration(0, duration), func() {
 								w.writeAtLeader(shard, nil, `mint{reason:"loot" amounts{asset:"gold" quantity:1}}`)
+							})
+						}
+						for range int(readsPerShard * loadFactor * duration.Seconds()) {
+							w.scheduleAfter(w.random.drawDuration(0, duration), func() {
+								w.sendCall(w.findLeader(shard), &rpc.Call{Shard: shard, Query: query, EncodedResponse: []byte{}}, func(*rpc.Call) {})
 							})
 						}
 					}
