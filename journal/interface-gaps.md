@@ -82,3 +82,13 @@ and no function of ours has over 3. The gateway is a third of HTTP's; a second, 
 For the ledger, the guess was that keeping every decoded entry of a page cost as much as decoding it. Keeping only the
 player's changed nothing: a page of 100 scattered entries took 2.0, 2.1 and 1.8 ms against 2.0, 1.7 and 2.1 ms
 (`BenchmarkHistory`), so the change was dropped.
+
+## Defects at the edges
+
+| Defect | Outcome |
+| --- | --- |
+| The HTTP clients bounded a batch only by its 256 requests, so large writes exceeded a node's 4 MiB and were then sent one by one | A batch now ends at 256 Ki characters |
+| They sent a caller's `bulk` as a field, which the third release rejects | They send the header, which now applies to single requests too |
+| Every shard sent a whole page of an item's entries, whatever their size | A shard stops one entry after the page's byte limit |
+| stubs-1: an old node drops the item update of a raw gRPC `exchange` | Open. Protobuf gives a sender no way to make an old reader reject a field, except a new operation for each new field |
+| mono-1: a rare hang on Mono | Open, and not located: 8 of 2,293 starts with hybrid suspension, and 0 of 2,648 with preemptive |

@@ -73,7 +73,7 @@ func (s *Service) ReadItemHistory(ctx context.Context, query *sunreachv1.ReadReq
 func truncatePage(entries []*sunreachv1.LedgerEntry, pageSize int) []*sunreachv1.LedgerEntry {
 	count := 0
 	for sizeBytes := 0; count < min(len(entries), pageSize) && sizeBytes < protocol.MaxPageSizeBytes; count++ {
-		sizeBytes += entries[count].GetItem().SizeVT() + entries[count].GetMintedItem().SizeVT()
+		sizeBytes += protocol.GetItemStateSize(entries[count])
 	}
 	return entries[:count]
 }

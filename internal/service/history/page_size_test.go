@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -94,5 +95,21 @@ func TestPagesOfItemUpdatesHaveAByteLimitAndOmitNothing(t *testing.T) {
 		if len(attributes) != updateCount || entryCount != updateCount {
 			t.Errorf("%s: %d entries show %d updates, expected %d", name, entryCount, len(attributes), updateCount)
 		}
+	}
+}
+
+func TestShardLimitsTheBytesOfAnItemsEntries(t *testing.T) {
+	t.Parallel()
+	w := newTestWorld(t)
+	serial, requests := w.addItemUpdates(t, 400), map[topology.ShardID]*sunreachv1.ReadShardLedgerRequest{}
+	for _, shard := range w.service.reader.backend.GetWorld().Regions.ListShards() {
+		requests[shard] = &sunreachv1.ReadShardLedgerRequest{Serial: serial, MaxCount: protocol.MaxPageSize}
+	}
+	sizeBytes := 0
+	for _, result := range w.service.reader.readShards(t.Context(), requests) {
+		sizeBytes += result.SizeVT()
+	}
+	if sizeBytes < protocol.MaxPageSizeBytes || sizeBytes > protocol.MaxPageSizeBytes*5/4 {
+		t.Errorf("the shards returned size_bytes=%d, expected a little more than %d", sizeBytes, protocol.MaxPageSizeBytes)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
-	"github.com/sulvane/sunreach/internal/service/auth"
 	"github.com/sulvane/sunreach/internal/service/limits"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
@@ -35,8 +34,7 @@ type batchReader struct {
 }
 
 func (s *batchStream) runReader() {
-	reader := &batchReader{batchStream: s, builder: callBuilder{server: s.server, principal: auth.FromContext(s.rpc.Context())}}
-	reader.builder.isBulk = s.rpc.Context().Value(bulkKey{}) != nil
+	reader := &batchReader{batchStream: s, builder: s.server.newCallBuilder(s.rpc.Context())}
 	reader.deferral = newReadDeferral(s.rpc.Context(), &s.server.config)
 	defer reader.deferral.end()
 	defer reader.handlers.close()

@@ -31,7 +31,7 @@ type callBuilder struct {
 	server     *Server
 	principal  *auth.Principal
 	translator protocol.Translator
-	// isBulk is true for a batch with bulkHeader.
+	// isBulk is true for a request with bulkHeader.
 	isBulk bool
 	// logsEveryWrite caches whether the logger has the debug level.
 	logsEveryWrite bool
@@ -41,6 +41,10 @@ type callBuilder struct {
 	envelopeFailure *protocol.Error
 	// retryChecks has the writes that buildWrite has failed with SparesRetry or errUncertainTime.
 	retryChecks map[*rpc.Call]*sunreachv1.GetRequestStatusRequest
+}
+
+func (s *Server) newCallBuilder(ctx context.Context) callBuilder {
+	return callBuilder{server: s, principal: auth.FromContext(ctx), isBulk: hasBulkHeader(ctx)}
 }
 
 // loadConfiguration picks up the current layout, catalog and log level.
@@ -208,7 +212,8 @@ func (s *Server) Write(ctx context.Context, request *sunreachv1.WriteRequest) (*
 		return newWriteRefusal(), nil
 	}
 	defer ticket.close()
-	builder, call := callBuilder{server: s, principal: auth.FromContext(ctx), envelopeFailure: getEnvelopeFailure(ctx)}, &rpc.Call{ReceivedAt: s.config.Tracer.GetTime()}
+	builder, call := s.newCallBuilder(ctx), &rpc.Call{ReceivedAt: s.config.Tracer.GetTime()}
+	builder.envelopeFailure = getEnvelopeFailure(ctx)
 	builder.beginRequests()
 	failure := builder.buildWrite(call, request)
 	if query := builder.retryChecks[call]; query != nil {
@@ -241,7 +246,7 @@ func (s *Server) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*su
 		return nil, newStatusError(errNodeOverloaded.BuildDetail())
 	}
 	defer ticket.close()
-	builder, call := callBuilder{server: s, principal: auth.FromContext(ctx)}, &rpc.Call{Query: request, ReceivedAt: s.config.Tracer.GetTime()}
+	builder, call := s.newCallBuilder(ctx), &rpc.Call{Query: request, ReceivedAt: s.config.Tracer.GetTime()}
 	builder.beginRequests()
 	if request.GetGetPlayer() != nil {
 		call.EncodedResponse = []byte{} // A Player may be large, and no caller's rights change it.

@@ -16,11 +16,13 @@ import (
 // dispatchInterval is a fraction of a commit round, and long enough to start calls in batches.
 const dispatchInterval = 2 * time.Millisecond
 
-// bulkHeader sets the field bulk of every request of a batch over HTTP. Unlike that field, it is harmless to an earlier release.
+// bulkHeader sets the field bulk of a request over HTTP, or of all of a batch. Unlike that field, it is harmless to an earlier release.
 const bulkHeader = "Sunreach-Bulk"
 
 // bulkKey is in the context of a request with bulkHeader.
 type bulkKey struct{}
+
+func hasBulkHeader(ctx context.Context) bool { return ctx.Value(bulkKey{}) != nil }
 
 // scheduledReceiver is the rpc.Receiver of a call that may wait in the scheduler.
 type scheduledReceiver interface {
@@ -147,7 +149,7 @@ func (s *Server) openTicket(ctx context.Context, kind grpccodec.Kind, request gr
 	}
 	var batch grpccodec.Batch
 	batch.IDs[kind], batch.Elements[kind] = []uint64{0}, [][]byte{grpccodec.AppendMessage(nil, request)}
-	hotFlags := s.filterBatch(&pressure, false, &batch, new(refusedIDs), nil)
+	hotFlags := s.filterBatch(&pressure, hasBulkHeader(ctx), &batch, new(refusedIDs), nil)
 	if len(hotFlags) == 0 {
 		ticket.close()
 		return nil

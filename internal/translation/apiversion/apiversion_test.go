@@ -1,6 +1,7 @@
 package apiversion_test
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"testing"
@@ -10,8 +11,10 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/descriptorpb"
+	"google.golang.org/protobuf/types/dynamicpb"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/translation/apiversion"
 )
@@ -102,4 +105,25 @@ func TestEveryFieldThatAReleaseLacksNeedsALaterVersion(t *testing.T) {
 	if checkedCount == 0 {
 		t.Fatal("no field was checked")
 	}
+}
+
+// A generated stub does not call GetMinVersion.
+func TestReleasedNodeExecutesNoPartOfAnItemUpdate(t *testing.T) {
+	descriptor, err := loadReleasedSchema(t, "959f11a").FindDescriptorByName("sunreach.v1.WriteRequest")
+	if err != nil {
+		t.Fatal(err)
+	}
+	request := &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_Exchange{Exchange: &sunreachv1.Exchange{
+		Sink: []*sunreachv1.Amount{{Asset: "gold", Quantity: 1}}, Update: []*sunreachv1.ItemUpdate{{Serial: 1}},
+	}}}
+	encoded, err := request.MarshalVT()
+	released := dynamicpb.NewMessage(descriptor.(protoreflect.MessageDescriptor))
+	if err := errors.Join(err, proto.Unmarshal(encoded, released)); err != nil {
+		t.Fatal(err)
+	}
+	var failure error
+	if released.WhichOneof(released.Descriptor().Oneofs().ByName("operation")) != nil {
+		failure = errors.New("a node of 959f11a sees an exchange with only the sink")
+	}
+	expectedfailure.Require(t, "stubs-1", failure)
 }

@@ -74,3 +74,8 @@ func FillLedgerEntry(result *sunreachv1.LedgerEntry, text []byte, entry *ledger.
 	}
 	return text
 }
+
+// GetItemStateSize returns the bytes of entry that count against MaxPageSizeBytes in an item's history.
+func GetItemStateSize(entry *sunreachv1.LedgerEntry) int {
+	return entry.GetItem().SizeVT() + entry.GetMintedItem().SizeVT()
+}

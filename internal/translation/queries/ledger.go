@@ -193,10 +193,14 @@ func (q *ledgerQuery) readItemEntries(reader kv.Reader, request *sunreachv1.Read
 		firstSequence = 0
 	}
 	var last ledger.Entry
+	var sizeBytes, lastSizeBytes int
 	err := q.view.ScanItem(reader, request.GetSerial(), firstSequence, func(entry *ledger.Entry) bool {
-		isFull := len(result.ItemEntries) >= int(request.GetMaxCount())
+		// One entry beyond a full page shows that there is another page.
+		isFull := len(result.ItemEntries) >= int(request.GetMaxCount()) || sizeBytes-lastSizeBytes >= protocol.MaxPageSizeBytes
 		if !isFull && entry.Sequence >= request.GetFirstSequence() {
-			result.ItemEntries = append(result.ItemEntries, q.buildEntry(entry))
+			built := q.buildEntry(entry)
+			result.ItemEntries, lastSizeBytes = append(result.ItemEntries, built), protocol.GetItemStateSize(built)
+			sizeBytes += lastSizeBytes
 		}
 		last = *entry
 		last.Reason, last.Service, last.Details, last.ExternalReference = nil, nil, nil, nil

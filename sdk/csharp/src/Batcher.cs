@@ -11,6 +11,8 @@ namespace Sunreach
     internal sealed class Batcher
     {
         private const int MaxBatchLength = 256;
+        // A character has at most six bytes, and a node accepts 4 MiB.
+        private const int MaxBatchTextLength = 256 << 10;
         private const int SendWindowMs = 1;
         // The first message also takes a connection, a token and the upload.
         private static readonly TimeSpan OpenTimeout = TimeSpan.FromSeconds(3);
@@ -63,16 +65,29 @@ namespace Sunreach
             List<Attempt> attempts;
             lock (_mutex) (attempts, _queue) = (_queue, new List<Attempt>());
             attempts.RemoveAll(attempt => attempt.CompleteIfEnded());
-            for (var start = 0; start < attempts.Count; start += MaxBatchLength)
+            for (var start = 0; start < attempts.Count;)
             {
-                var batch = attempts.GetRange(start, Math.Min(MaxBatchLength, attempts.Count - start));
+                var batch = SelectBatch(attempts, start);
+                start += batch.Count;
                 _ = batch.Count == 1 ? SendAloneAsync(batch[0]) : SendBatchAsync(batch);
             }
         }
 
+        /// <summary>Returns the attempt at start, and as many more as fit in a batch.</summary>
+        private static List<Attempt> SelectBatch(List<Attempt> attempts, int start)
+        {
+            var (count, textLength) = (0, 0L);
+            for (; count < Math.Min(MaxBatchLength, attempts.Count - start); count++)
+            {
+                textLength += JsonObject.EstimateLength(attempts[start + count].Call.BatchElement);
+                if (count > 0 && textLength > MaxBatchTextLength) break;
+            }
+            return attempts.GetRange(start, count);
+        }
+
         private async Task SendAloneAsync(Attempt attempt)
         {
-            using var exchange = new HttpExchange(_transport, () => attempt.Call.Target, _transport.GetAttemptTimeout(attempt.Call));
+            using var exchange = new HttpExchange(_transport, () => attempt.Call.Target, _transport.GetAttemptTimeout(attempt.Call)) { IsBulk = _isBulk };
             var result = await exchange.ReadResponseAsync(_isWrite, attempt.CancellationToken).ConfigureAwait(false);
             attempt.Complete(exchange, result);
         }

@@ -13,6 +13,7 @@ namespace Sunreach
 
         internal Call(Route route, JsonObject request, TimeSpan serverWait)
         {
+            IsBulk = request.Remove("bulk"); // A node of an earlier release rejects the field, and ignores its header.
             (_route, _request, Target, ServerWait, IsWrite) = (route, request, route.BuildTarget(request), serverWait, route == Route.Write);
             Key = IsWrite ? request.GetString("idempotency_key") : "";
             BatchElement = IsWrite ? request : route.QueryField == null ? null : new JsonObject { [route.QueryField] = request };
@@ -23,7 +24,7 @@ namespace Sunreach
         internal TimeSpan ServerWait { get; }
         internal bool IsWrite { get; }
         internal bool IsWatch => !IsWrite && ServerWait > TimeSpan.Zero;
-        internal bool IsBulk => _request.GetValue("bulk") is true;
+        internal bool IsBulk { get; }
         internal string Key { get; }
         /// <summary>The request as an element of a batch, if it can be one.</summary>
         internal JsonObject? BatchElement { get; }

@@ -33,7 +33,7 @@ namespace Sunreach
 
         internal StallWatcher StallWatcher => _transport.Stalls[_endpointIndex];
 
-        /// <summary>Makes the requests of a batch bulk work.</summary>
+        /// <summary>Makes the request, or all of a batch, bulk work.</summary>
         internal bool IsBulk { get; set; }
 
         /// <summary>The explanation with which a node has ended the stream after its first message.</summary>

@@ -54,6 +54,15 @@ namespace Sunreach
 
         public override string ToString() => AppendValue(new StringBuilder(), this).ToString();
 
+        /// <summary>Returns about the length of the text of value, without its escapes.</summary>
+        internal static long EstimateLength(object? value) => value switch
+        {
+            JsonObject fields => 2 + fields.Sum(field => field.Key.Length + 3 + EstimateLength(field.Value)),
+            List<object?> elements => 2 + elements.Sum(EstimateLength),
+            string text => text.Length + 3,
+            _ => 6,
+        };
+
         private static StringBuilder AppendValue(StringBuilder text, object? value)
         {
             var separator = "";

@@ -16,6 +16,20 @@ internal static class BacklogTests
         ExpectEqual(nodes.Requests.Where(request => request.Body.ContainsKey("writes")).Select(request => request.IsBulk).Distinct().Single(), true);
     }
 
+    public static async Task LargeBulkWritesMakeSmallBatchesWithAHeaderInsteadOfTheField()
+    {
+        var isSubmitted = new TaskCompletionSource<string>();
+        var nodes = new MockNodes(_ => isSubmitted.Task);
+        var (client, reason) = (nodes.CreateClient(), new string('r', 60_000));
+        var writes = Enumerable.Range(0, 100).Select(_ => client.WriteAsync(new() { Player = "europe:1", Bulk = true, Mint = new() { Reason = reason } })).ToList();
+        isSubmitted.SetResult(Success);
+        await Task.WhenAll(writes);
+        foreach (var (text, isBulk) in nodes.Requests.Select(request => (request.Body.ToString(), request.IsBulk)))
+        {
+            ExpectEqual((text.Length < 300_000, text.Contains("\"bulk\""), isBulk), (true, false, true));
+        }
+    }
+
     public static async Task CallBeyondTheWindowWaitsUntilItsTimeout()
     {
         var backlog = new Backlog(CancellationToken.None);

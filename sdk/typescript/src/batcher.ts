@@ -17,12 +17,16 @@ import {
 } from "./transport.js";
 
 const MAX_BATCH_COUNT = 256;
+/** A character has at most three bytes, and a node accepts 4 MiB. */
+const MAX_BATCH_TEXT_LENGTH = 256 << 10;
 const SEND_WINDOW_MS = 1;
 /** A node sends a message every 100 ms. The margin is for a busy event loop, whose timers run before its I/O. */
 const SILENCE_TIMEOUT_MS = 1000;
 
 interface Attempt {
   call: HttpCall;
+  /** The JSON of call.element, once the attempt is in a batch. */
+  text?: string;
   /** On the clock of performance.now. */
   deadline: number;
   /** Only the first call has an effect. */
@@ -33,6 +37,17 @@ interface Attempt {
 
 function hasEnded({ call, deadline }: Attempt, now: number): boolean {
   return call.signal?.aborted || deadline <= now;
+}
+
+/** Removes the first of attempts, and as many more as fit in a batch. */
+function takeBatch(attempts: Attempt[]): Attempt[] {
+  let textLength = 0;
+  const excessIndex = attempts.findIndex((attempt, index) => {
+    attempt.text ??= JSON.stringify(attempt.call.element);
+    textLength += attempt.text.length;
+    return index === MAX_BATCH_COUNT || (index > 0 && textLength > MAX_BATCH_TEXT_LENGTH);
+  });
+  return attempts.splice(0, excessIndex < 0 ? attempts.length : excessIndex);
 }
 
 /** Sends concurrent attempts of one kind in one HTTP request, which costs both sides far less than one each. */
@@ -69,13 +84,19 @@ export class Batcher {
     // The transport fails these without sending them.
     this.#sendSingly(queued.filter((attempt) => hasEnded(attempt, now)));
     while (live.length > 1) {
-      void this.#sendBatch(live.splice(0, MAX_BATCH_COUNT));
+      const batch = takeBatch(live);
+      if (batch.length > 1) {
+        void this.#sendBatch(batch);
+      } else {
+        this.#sendSingly(batch);
+      }
     }
     this.#sendSingly(live);
   }
 
   #sendAlone(call: HttpCall, deadline: number): Promise<AttemptResult> {
-    return this.transport.attempt(call, deadline - performance.now(), call.key ? readWriteResult : readResult);
+    const consume = call.key ? readWriteResult : readResult;
+    return this.transport.attempt({ ...call, isBulk: this.isBulk }, deadline - performance.now(), consume);
   }
 
   #sendSingly(attempts: Attempt[]): void {
@@ -101,10 +122,7 @@ export class Batcher {
         silenceTimer = setSilenceInterval(reportSilence, transport.getAttemptTimeoutMs({ path }));
       }
       const live = [...attempts.entries()].filter(([, attempt]) => !hasEnded(attempt, performance.now()));
-      return {
-        [`${kind}_ids`]: live.map(([id]) => id),
-        [`${kind}s`]: live.map(([, { call }]) => call.element ?? null),
-      };
+      return `{"${kind}_ids":[${live.map(([id]) => id)}],"${kind}s":[${live.map(([, { text }]) => text)}]}`;
     };
     const timeoutMs = Math.max(...attempts.map((attempt) => attempt.deadline)) - performance.now();
     let result: OpenResult = await transport.attempt({ path, buildBody, isBulk: this.isBulk }, timeoutMs, openStream);

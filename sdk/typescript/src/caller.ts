@@ -1,4 +1,4 @@
-import { create, type JsonObject, type JsonValue } from "@bufbuild/protobuf";
+import { create, type JsonValue } from "@bufbuild/protobuf";
 import { type Admission, Backlog } from "./backlog.js";
 import { Batcher } from "./batcher.js";
 import { SunreachError } from "./error.js";
@@ -62,7 +62,7 @@ export class Caller {
       deadline: submittedAt + timeoutMs,
       defaultTimeoutMs: call.timeoutMs === undefined && this.transport.hasDefaultTimeout ? timeoutMs : undefined,
       signal: call.signal,
-      isBulk: (call.element as JsonObject | undefined)?.bulk === true,
+      isBulk: call.isBulk === true,
       isDelayed: false,
     };
     // A watch waits without load.

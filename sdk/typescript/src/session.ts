@@ -130,8 +130,10 @@ export class Session {
   ): Promise<MessageShape<Output>> {
     const query = ReadRequestSchema.field[method.localName as keyof typeof ReadRequestSchema.field];
     const buildTarget = (fields: MessageInitShape<Input>) => {
-      const { message, ...target } = buildCall(route, method.input, fields);
-      return { ...target, element: options.key ? message : query && { [query.name]: message } };
+      // A node of an earlier release rejects the field bulk, and ignores its header.
+      const isBulk = (fields as { bulk?: boolean }).bulk === true;
+      const { message, ...target } = buildCall(route, method.input, isBulk ? { ...fields, bulk: false } : fields);
+      return { ...target, isBulk, element: options.key ? message : query && { [query.name]: message } };
     };
     const call: HttpCall = { ...options, ...buildTarget(request) };
     if (method.input.typeName === WatchRequestSchema.typeName && (options.waitMs ?? 0) <= MAX_WATCH_WAIT_MS) {

@@ -39,11 +39,11 @@ export interface HttpCall extends CallOptions {
   path: string;
   /** The body of a POST. */
   body?: JsonValue;
-  /** Replaces body with one that is built just before it is sent, after the wait for a token. */
-  buildBody?: () => JsonValue;
+  /** Replaces body with JSON text that is built just before it is sent, after the wait for a token. */
+  buildBody?: () => string;
   /** The request as an element of a batch, if it can be one. */
   element?: JsonValue;
-  /** Makes the requests of a batch bulk work. */
+  /** Makes the request, or all of a batch, bulk work. */
   isBulk?: boolean;
   /** The idempotency key, for a write. */
   key?: string;
@@ -150,7 +150,7 @@ export class Transport {
       const authorization = `Bearer ${typeof pendingToken === "string" ? pendingToken : await pendingToken}`;
       signal.throwIfAborted();
       isSent = true;
-      const body = call.buildBody?.() ?? call.body;
+      const body = call.buildBody?.() ?? (call.body === undefined ? undefined : JSON.stringify(call.body));
       const request: RequestInit =
         body === undefined
           ? { headers: { authorization } }
@@ -161,7 +161,7 @@ export class Transport {
                 "content-type": "application/json",
                 ...(call.isBulk && { "sunreach-bulk": "true" }),
               },
-              body: JSON.stringify(body),
+              body,
             };
       if (index === this.#endpointIndex) {
         this.#silenceDeadline = Math.min(this.#silenceDeadline, performance.now() + this.getAttemptTimeoutMs(call));

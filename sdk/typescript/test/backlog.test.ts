@@ -22,6 +22,27 @@ test("a job's excess is sent as bulk work", async () => {
   assert.ok(bulkCount > 3000 && bulkCount <= jobLength - 8192, `bulkCount=${bulkCount}`);
 });
 
+test("large bulk writes make small batches, with a header instead of the field", async () => {
+  const requests: { length: number; isBulk: boolean }[] = [];
+  const send: typeof fetch = async (_, init) => {
+    const text = String(init?.body);
+    requests.push({ length: text.length, isBulk: new Headers(init?.headers).has("sunreach-bulk") });
+    assert.ok(!text.includes('"bulk"'), "the body has the field bulk");
+    const [ids, ok] = [(JSON.parse(text) as { write_ids?: number[] }).write_ids, { outcome: "OUTCOME_OK" }];
+    return new Response(`${JSON.stringify(ids ? { result: { write_ids: ids, writes: ids.map(() => ok) } } : ok)}\n`);
+  };
+  const options = { timeoutMs: 60_000, attemptTimeoutMs: Infinity };
+  const client = new Client({ endpoints: ["https://a.invalid"], token: "t", fetch: send, ...options });
+  const write = (length: number) =>
+    client.write({
+      player: "europe:1",
+      bulk: true,
+      operation: { case: "mint", value: { reason: "r".repeat(length) } },
+    });
+  await Promise.all([...Array.from({ length: 100 }, () => write(60_000)), write(400_000)]);
+  assert.ok(requests.length < 101 && requests.every(({ length, isBulk }) => length < 410_000 && isBulk));
+});
+
 test("only the default timeout counts from the last result of a delayed call", async () => {
   const backlog = new Backlog();
   const createAdmission = (defaultTimeoutMs?: number): Admission => {
