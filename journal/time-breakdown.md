@@ -57,3 +57,7 @@ The same machines, without a drop, at a rate that rose every 10 s. The world had
 **It collapses with two thirds of its cores idle, because three machines have more work.** Europe's three index nodes answer all of its 70,000 searches a second. Each response has about 2.3 KB, so they send 70 to 100 MB/s against
 their peers' 15, and use 5 cores against 3. Then the overload sustains itself: a lagging index sends each search to a goroutine of its own and relays it in a unary call, which took 24% of europe's CPU. Saturated nodes also
 gave up their shards, until one node led all six of its cell.
+
+## Thirty machines
+
+**Question.** With a partitioned index, how much of ten times the load do 30 machines carry, and what saturates next?
