@@ -18,7 +18,7 @@ The load is open-loop, so a run always takes its 30 s. What can be late is a req
 | Slowest 1% of local writes | 88 ms | About 30 | One of those round trips at the echo's p99, typically 23 ms |
 | Worst second's bystander p99 | 152 ms; 193 before the drop | About 80 | The echo's worst second had a p99 of 71 |
 
-The columns of CPU time are shares of the faster 90%'s machines. Their disks were 7% to 8% busy, and they sent 8 to 12 MB/s.
+The columns of CPU time are shares of the faster 90%'s machines. Their disks were 7% to 8% busy. The recorder chose a machine's interface by its total bytes, so that run's rates of sending are only lower bounds.
 
 | Phase | p99 in ms of half; 90%; the last machine | Computing | Kernel, mostly sending | Withheld by the host | Waiting for the disk | Idle | Why the last was last |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -54,10 +54,25 @@ The same machines, without a drop, at a rate that rose every 10 s. The world had
 | 450,000 | 416,000 | Infinite | 71 | 229; 606; 702 | 11% |
 | 750,000 | 579,000 | Infinite | 81 | | |
 
-**It collapses with two thirds of its cores idle, because three machines have more work.** Europe's three index nodes answer all of its 70,000 searches a second. Each response has about 2.3 KB, so they send 70 to 100 MB/s against
-their peers' 15, and use 5 cores against 3. Then the overload sustains itself: a lagging index sends each search to a goroutine of its own and relays it in a unary call, which took 24% of europe's CPU. Saturated nodes also
+**It collapses with two thirds of its cores idle, because three machines have more work.** Europe's three index nodes answer all of its 70,000 searches a second. They send at least 70 to 100 MB/s,
+and use 5 cores against their peers' 3. Then the overload sustains itself: a lagging index sends each search to a goroutine of its own and relays it in a unary call, which took 24% of europe's CPU. Saturated nodes also
 gave up their shards, until one node led all six of its cell.
 
-## Thirty machines
+## Thirty machines, with a partitioned index: 52ff64e6
 
 **Question.** With a partitioned index, how much of ten times the load do 30 machines carry, and what saturates next?
+
+Cells: two in americas-east, four in europe, two in southeast-asia, and one in each other region. 18 generators, 40M players, 10M listings, no drop. Five hosts withheld 40% to 65% of their machine's CPU throughout.
+The generators lagged, so the run is invalid, and its history was not checked.
+
+| Offered writes/s | Committed | Median; worst second's p99 | Cores of 240 | p99 of half; 90%; the last machine | The faster 90%: computing; kernel; withheld; idle |
+| --- | --- | --- | --- | --- | --- |
+| 150,000 | 149,000 | 106; 180 | 41 | 50; 153; 182 | 17%; 14%; 8%; 60% |
+| 300,000 | 296,000 | 215; 533 | 58 | 29; 52; 120 | 24%; 15%; 7%; 54% |
+| 450,000 | 443,000 | 279; 1,196 | 72 | 30; 63; 139 | 28%; 16%; 6%; 50% |
+| 600,000 | 553,000 | Infinite | 85 | 45; 390; 512 | 31%; 17%; 7%; 45% |
+| 1,200,000 | 641,000 | Infinite | 102 | | |
+
+- **The index was still first.** As the load rose, partition nodes answered fewer searches, down to none, and the three whole copies of a region took them all. From 450,000 on, europe's reads took 1 s.
+- **Two new mechanisms cost more than they saved here.** The ledger's index by player took 11% of all CPU, probably for the seeding's entries. At 150,000, clients sent 23% of their requests through an entry node, which added 16 ms. Those include remote buys, which is why that row's machines look slow.
+- Saturated nodes declared themselves slow in turn: 94 elections.

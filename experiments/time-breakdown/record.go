@@ -23,9 +23,8 @@ type sample struct {
 	Machine    string
 	UnixSecond int64
 	CPU        cpu.TimesStat
-	SentBytes  uint64
-	// DiskBusySeconds is that of the busiest device.
-	DiskBusySeconds float64
+	// SentBytes and DiskBusySeconds are indexed by device name.
+	SentBytes, DiskBusySeconds map[string]float64
 	// Metrics has the sum of each of the node's counters and gauges over its labels.
 	Metrics map[string]float64
 	// Stages is indexed by "KIND STAGE".
@@ -73,13 +72,12 @@ func (s *sample) readMachine() error {
 	if err := errors.Join(timesErr, interfacesErr, devicesErr); err != nil {
 		return err
 	}
-	s.CPU = times[0]
-	// Tunnels and virtual devices count the same traffic again, so a sum would be too high.
+	s.CPU, s.SentBytes, s.DiskBusySeconds = times[0], map[string]float64{}, map[string]float64{}
 	for _, counters := range interfaces {
-		s.SentBytes = max(s.SentBytes, counters.BytesSent)
+		s.SentBytes[counters.Name] = float64(counters.BytesSent)
 	}
 	for _, counters := range devices {
-		s.DiskBusySeconds = max(s.DiskBusySeconds, float64(counters.IoTime)/1e3)
+		s.DiskBusySeconds[counters.Name] = float64(counters.IoTime) / 1e3
 	}
 	return nil
 }

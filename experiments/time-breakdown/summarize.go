@@ -47,12 +47,13 @@ type usage [10]float64
 const usageHeader = "User % | Kernel % | Withheld by the host % | Waiting for the disk % | Idle % | Node's cores | Disk busy % | Sent MB/s | Requests/s | Elections"
 
 func (p phase) getUsage() usage {
-	first, last, seconds := p.first.CPU, p.last.CPU, p.getSeconds()
+	first, last, seconds := p.first, p.last, p.getSeconds()
 	result := usage{
-		last.User + last.Nice - first.User - first.Nice, last.System + last.Irq + last.Softirq - first.System - first.Irq - first.Softirq,
-		last.Steal - first.Steal, last.Iowait - first.Iowait, last.Idle - first.Idle,
-		p.getRate("process_cpu_seconds_total"), 100 * (p.last.DiskBusySeconds - p.first.DiskBusySeconds) / seconds,
-		float64(p.last.SentBytes-p.first.SentBytes) / 1e6 / seconds,
+		last.CPU.User + last.CPU.Nice - first.CPU.User - first.CPU.Nice,
+		last.CPU.System + last.CPU.Irq + last.CPU.Softirq - first.CPU.System - first.CPU.Irq - first.CPU.Softirq,
+		last.CPU.Steal - first.CPU.Steal, last.CPU.Iowait - first.CPU.Iowait, last.CPU.Idle - first.CPU.Idle,
+		p.getRate("process_cpu_seconds_total"), 100 * getLargestIncrease(first.DiskBusySeconds, last.DiskBusySeconds) / seconds,
+		getLargestIncrease(first.SentBytes, last.SentBytes) / 1e6 / seconds,
 		p.getRate("sunreach_writes_total") + p.getRate("sunreach_reads_total"), p.getRate("sunreach_elections_total") * seconds,
 	}
 	total := result[0] + result[1] + result[2] + result[3] + result[4]
@@ -60,6 +61,14 @@ func (p phase) getUsage() usage {
 		result[index] *= 100 / total
 	}
 	return result
+}
+
+// getLargestIncrease returns that of the busiest device. Tunnels and virtual devices count the same traffic again, so a sum would be too high.
+func getLargestIncrease(first, last map[string]float64) (increase float64) {
+	for name, value := range last {
+		increase = max(increase, value-first[name])
+	}
+	return increase
 }
 
 func (c *summarizeCommand) Run() error {
