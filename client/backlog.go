@@ -29,6 +29,8 @@ const (
 	backlogInterval   = 5 * time.Millisecond
 	// minSweepInterval bounds how often the whole backlog is searched for calls that have ended.
 	minSweepInterval = 100 * time.Millisecond
+	// A read that takes minSlowReadDuration counts as delayed, because it has waited behind other responses.
+	minSlowReadDuration = 2 * time.Second
 	// maxDefaultTimeout bounds the extensions of the default timeout.
 	maxDefaultTimeout = 15 * time.Minute
 	// minBulkRetryAge is the age from which a refused call is retried as bulk work, so that new calls precede it.
@@ -131,13 +133,16 @@ func (c *Client) recordCompletion(call *Call) {
 	if call.counter != nil {
 		call.counter.remove(call.counterEpoch)
 	}
-	if !call.isDelayed {
+	if !call.isDelayed && (!call.isPlainRead() || c.getTime()-call.submittedAt < minSlowReadDuration) {
 		return
 	}
 	if call.hasResult() {
 		c.backlog.progressedAt.Store(int64(c.getTime()))
 	}
 }
+
+// isPlainRead is false for a write and for a watch, which may wait without load.
+func (call *Call) isPlainRead() bool { return call.kind == grpccodec.KindRead && call.watch.wait == 0 }
 
 // hasResult reports whether a completed call has the answer that it asked for. That is pending for a write with wait_ms=0.
 func (call *Call) hasResult() bool {

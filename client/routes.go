@@ -213,6 +213,8 @@ func (t *routeTable) selectDirectStream(call *Call) *stream {
 	if member := t.partitions.selectNode(call.Read.GetSearchListings()); member != nil && member != call.avoidedNode && !member.isSuspected() {
 		if target := member.getStream(call.lane); target != nil {
 			return target
+		} else if member.isFirstConnectionPending(call.lane) {
+			member.countRequest(member.client.getTime())
 		}
 	}
 	if !call.hasShard {

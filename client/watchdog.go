@@ -92,7 +92,11 @@ func (s *stream) checkProgress() {
 // reliable and its node is not silent, so the response is probably only late:
 // the attempt stays outstanding, and is retried only within the retry budget.
 func (c *Client) renewAttempt(slot *attemptSlot, now time.Duration) bool {
-	switch call := slot.call; {
+	call := slot.call
+	if call.isPlainRead() && now >= call.deadline {
+		c.extendDeadline(call)
+	}
+	switch {
 	case now >= call.deadline || !call.hasAttemptsLeft() || c.isAbandoned(call):
 		return false
 	case c.retryBudget.take(now):

@@ -65,6 +65,10 @@ Most of the "8 to 13 times" was this benchmark's own: 64 requests in flight shar
 CPU time has a resolution of 5 µs there. An unbatched request costs about 60 µs more over gRPC and 100 over HTTP, whatever its operation. In profiles, gRPC's part is 43 µs and net/http's with the gateway 107,
 and no function of ours has over 3. The gateway is a third of HTTP's; a second, hand-written set of routes was not worth that. The last row's unary cost was a forwarded page that the entry node decoded, which it no longer does.
 
+A later pass over all 300 rows found the same 55 and 110 µs. Growing each RPC's new stack was 9% of a unary write's profile, so a node now keeps 512 goroutines for RPCs.
+In two alternating pairs, `transfer` fell from 84 and 86 µs to 75 and 78, and `get_player` from 68 and 65 to 57 and 59. Over HTTP, `net/http` and TLS outside the handler are 29% of the profile, the gateway 13%, and
+no other part can be removed without replacing one of them. During long rounds, a forwarded unary call now leaves with those of the [entry nodes](entry-nodes.md), and an HTTP batch gets its answers in one message; neither was timed by itself.
+
 ## What was not a gap
 
 - No write costs more with a 50,000-item inventory than with two stacks.
@@ -90,5 +94,6 @@ player's changed nothing: a page of 100 scattered entries took 2.0, 2.1 and 1.8 
 | The HTTP clients bounded a batch only by its 256 requests, so large writes exceeded a node's 4 MiB and were then sent one by one | A batch now ends at 256 Ki characters |
 | They sent a caller's `bulk` as a field, which the third release rejects | They send the header, which now applies to single requests too |
 | Every shard sent a whole page of an item's entries, whatever their size | A shard stops one entry after the page's byte limit |
+| 8,000 large reads at once timed out | The nodes serve them, but the client decodes 560 pages of 10,000 items a second. In Go the default timeout now counts from the last slow read. large-reads-1 stays open for the HTTP clients, whose attempts have fixed deadlines |
 | stubs-1: an old node drops the item update of a raw gRPC `exchange` | Open. Protobuf gives a sender no way to make an old reader reject a field, except a new operation for each new field |
 | mono-1: a rare hang on Mono | Open, and not located: 8 of 2,293 starts with hybrid suspension, and 0 of 2,648 with preemptive |

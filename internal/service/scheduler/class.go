@@ -15,6 +15,8 @@ const (
 	ClassWrite
 	// ClassRead is answered from memory.
 	ClassRead
+	// ClassSearch is a search that is no scan. Searches use the most CPU time, so they are the first to wait.
+	ClassSearch
 	// ClassHot is a write or such a read with a hot key.
 	ClassHot
 	// ClassDrop is a purchase in a drop or an entry to a draw. A drop's peak is short, so these wait instead of being refused.
@@ -43,8 +45,9 @@ const (
 	maxOtherWait, maxDropWait = 500 * time.Millisecond, time.Second
 	// These two together are below a batch stream's bound on its outstanding requests, so that they do not block it.
 	maxBulkLength, maxDropLength = 1 << 14, 1 << 15
-	// callerShare is policy.share for all flows of one caller together.
-	callerShare = 4
+	// callerShare is policy.share for all flows and classes of one caller together. With
+	// searchCallerShare, searches fill two thirds of the pool, and leave the rest to other classes.
+	callerShare, searchCallerShare = 4, 2
 )
 
 // policy says how the requests of a class are scheduled.
@@ -52,6 +55,8 @@ type policy struct {
 	pool poolIndex
 	// share is the multiple of the pool's free capacity that one flow's running requests may reach.
 	share float64
+	// callerShare, if positive, replaces the constant.
+	callerShare float64
 	// bulkClass, if set, takes the requests that are declared as bulk, and the late ones of a large backlog.
 	bulkClass Class
 	// maxWait is the wait after which a request is refused.
@@ -65,6 +70,7 @@ type policy struct {
 var policies = [classCount]policy{
 	ClassWrite:    {pool: poolLive, share: 1, bulkClass: classBulk, maxWait: maxOtherWait},
 	ClassRead:     {pool: poolLive, share: 1, bulkClass: classBulk, maxWait: maxOtherWait},
+	ClassSearch:   {pool: poolLive, share: 1, callerShare: searchCallerShare, bulkClass: classBulk, maxWait: maxOtherWait},
 	ClassHot:      {pool: poolLive, share: 0.25, bulkClass: classBulk, maxWait: maxOtherWait},
 	ClassDrop:     {pool: poolLive, share: 0.25, maxWait: maxDropWait, maxLength: maxDropLength},
 	ClassScan:     {pool: poolScan, share: 1, bulkClass: classBulkScan, maxWait: maxOtherWait},

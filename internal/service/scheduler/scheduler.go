@@ -10,6 +10,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -154,7 +155,7 @@ func (s *Scheduler) canStart(q *queue) bool {
 	if rules.isPaced && s.bulkTokens <= 0 {
 		return false
 	}
-	return ownCost < rules.share*freeCost && callerCost < callerShare*freeCost || ownCost == 0 && freeCost > -shared.limit
+	return ownCost < rules.share*freeCost && callerCost < cmp.Or(rules.callerShare, callerShare)*freeCost || ownCost == 0 && freeCost > -shared.limit
 }
 
 // chargeCall follows canStart.

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/limits"
@@ -46,7 +45,6 @@ const (
 type batchStream struct {
 	server      *Server
 	rpc         grpc.ServerStream
-	region      topology.RegionID
 	traceSource tracing.Source
 	flow        *scheduler.Flow
 	// reservation has the outstanding calls and their responses. It is nil unless the caller has a limit on those.
@@ -91,9 +89,6 @@ func (e *economyService) Batch(rpc grpc.BidiStreamingServer[sunreachv1.BatchRequ
 
 func (s *Server) serveBatchStream(rpc grpc.ServerStream) error {
 	stream := &batchStream{server: s, rpc: rpc, writerSignal: make(chan struct{}, 1), readerSignal: make(chan struct{}, 1)}
-	if _, cell := s.config.Backend.GetWorld().FindNode(s.config.Node); cell != nil {
-		stream.region = cell.Region
-	}
 	stream.reservation = s.accounts.Find(rpc.Context()).Charge(limits.Cost{Resource: limits.BatchBytes})
 	defer stream.reservation.Release()
 	stream.free.dropsBuffers = stream.reservation != nil

@@ -78,6 +78,7 @@ func (s *batchStream) runWriter() error {
 // sendResponses sends at least one message.
 func (w *batchWriter) sendResponses(calls []*rpc.Call, refused *refusedIDs) error {
 	w.builder.loadConfiguration()
+	region := w.server.getRegion()
 	var previous *sunreachv1.ReadResponse
 	for _, call := range rpc.IterateAnsweredCalls(calls) {
 		if err := w.sendFullMessage(); err != nil {
@@ -104,7 +105,7 @@ func (w *batchWriter) sendResponses(calls []*rpc.Call, refused *refusedIDs) erro
 			w.lastRead = call.Response
 		}
 		// A client sends to nodes of one region only, so it cannot use other hints.
-		if call.Leader != 0 && call.Leader != w.server.config.Node && call.Shard.Region() == w.region {
+		if call.Leader != 0 && call.Leader != w.server.config.Node && call.Shard.Region() == region {
 			w.leaders[call.Shard] = call.Leader
 		}
 	}

@@ -201,7 +201,7 @@ func (b *callBuilder) getReadResponse(call *rpc.Call) *sunreachv1.ReadResponse {
 
 // executeCall submits call and waits for it. After an error the Backend still owns call.
 func (s *Server) executeCall(ctx context.Context, call *rpc.Call) error {
-	return convertError(synchronous.ExecuteCall(ctx, s.config.Backend, call))
+	return convertError(synchronous.ExecuteCall(ctx, unarySubmitter{s}, call))
 }
 
 // Write executes one write for the auth.Principal of ctx. Every outcome is a

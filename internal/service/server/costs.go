@@ -63,7 +63,7 @@ func (b *callBuilder) estimateRead(request *sunreachv1.ReadRequest, handler *Rea
 		// Each word of a name is looked up, and many words are short and frequent ones.
 		search, separatorCount := query.SearchListings, strings.Count(query.SearchListings.GetName(), " ")
 		cost = searchCost + search.GetPageSize()/memoryRowsPerUnit + uint32(len(search.GetAssets())+separatorCount*separatorCount)
-		if cost >= minScanSearchCost {
+		if class = scheduler.ClassSearch; cost >= minScanSearchCost {
 			class = scheduler.ClassScan
 		}
 	case *sunreachv1.ReadRequest_ListLedgerEntries:

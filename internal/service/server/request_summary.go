@@ -94,6 +94,8 @@ func peekRequest(kind grpccodec.Kind, encoded []byte) (summary requestSummary) {
 			summary.isBulk = len(value) > 0 && value[0] != 0
 		case kind == grpccodec.KindRead && number == listLedgerEntriesField:
 			summary.class = scheduler.ClassScan
+		case kind == grpccodec.KindRead && number == searchListingsField:
+			summary.class = scheduler.ClassSearch
 		case kind == grpccodec.KindRead && slices.Contains(sharedReadFields, number):
 			summary.class = scheduler.ClassExempt
 		case kind == grpccodec.KindRead, number == transferField, number == buyField, number == bidField:

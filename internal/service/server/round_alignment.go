@@ -61,40 +61,71 @@ func (r *batchReader) startBackendCalls(calls []*rpc.Call, isAligned bool) {
 	delay, interval := server.config.Rounds.GetDelay(now)
 	if interval == 0 || !isAligned {
 		r.deferral.observeMessage(calls, len(r.handlerCalls))
+	} else {
+		r.deferral.end()
+	}
+	if interval == 0 {
 		server.submitCalls(calls)
 		return
 	}
-	r.deferral.end()
 	local, forwarded, awaited := r.divideCalls(calls)
 	dueDelay := delay
 	if len(forwarded) > 0 {
 		dueDelay -= forwardingLead
 	}
-	r.alignment.observeArrival((dueDelay+interval)%interval, interval)
-	if elapsed := now.Sub(server.startedAt); len(awaited) > 0 {
+	if isAligned {
+		r.alignment.observeArrival((dueDelay+interval)%interval, interval)
+	}
+	// A SendBatch cannot say that it is aligned.
+	if elapsed := now.Sub(server.startedAt); len(awaited) > 0 && (isAligned || r.single != nil) {
 		expiresAt := elapsed + delay + interval
 		r.mutex.Lock()
 		r.hold.awaitCalls(awaited, elapsed+dueDelay, expiresAt)
 		r.mutex.Unlock()
 		server.heldStreams.add(expiresAt-elapsed, heldStream{r.batchStream, expiresAt})
 	}
-	if server.submitCalls(local); dueDelay <= 0 {
-		server.submitCalls(forwarded)
-	} else if len(forwarded) > 0 {
-		server.forwarding.add(dueDelay, forwarded...)
+	server.submitCalls(local)
+	server.forwardCalls(forwarded, delay)
+}
+
+// forwardCalls submits calls for the region's other nodes, with those of all callers, in time for a round after delay.
+func (s *Server) forwardCalls(calls []*rpc.Call, delay time.Duration) {
+	if delay <= forwardingLead {
+		s.submitCalls(calls)
+	} else if len(calls) > 0 {
+		s.forwarding.add(delay-forwardingLead, calls...)
 	}
+}
+
+// findRegionLeader returns the leader of call's shard if that is known and in region, and otherwise zero.
+func (s *Server) findRegionLeader(call *rpc.Call, region topology.RegionID) topology.NodeID {
+	if call.Shard.Region() != region {
+		return 0
+	}
+	return s.config.Backend.GetLeader(call.Shard)
+}
+
+// unarySubmitter submits a lone call. Forwarding it alone would wake the event loop, and take a frame.
+type unarySubmitter struct{ server *Server }
+
+func (u unarySubmitter) Submit(calls []*rpc.Call) {
+	s := u.server
+	if delay, interval := s.config.Rounds.GetDelay(time.Now()); interval != 0 {
+		if leader := s.findRegionLeader(calls[0], s.getRegion()); leader != 0 && leader != s.config.Node {
+			s.forwardCalls(calls, delay)
+			return
+		}
+	}
+	s.submitCalls(calls)
 }
 
 // divideCalls overwrites calls. The forwarded ones are for another node of the region. The awaited
 // ones, of both lists, need one round of a node of the region, unlike those that a shard passes on to another.
 func (r *batchReader) divideCalls(calls []*rpc.Call) (local, forwarded, awaited []*rpc.Call) {
-	config := &r.server.config
+	config, region := &r.server.config, r.server.getRegion()
 	local, forwarded, awaited = calls[:0], r.forwardedCalls[:0], r.awaitedCalls[:0]
 	for _, call := range calls {
-		leader := topology.NodeID(0)
-		if call.Shard.Region() == r.region {
-			leader = config.Backend.GetLeader(call.Shard)
-		}
+		leader := r.server.findRegionLeader(call, region)
 		if leader != 0 && (call.Query != nil || call.Header.Target == 0) && scheduler.Class(call.Charge.Class) != scheduler.ClassScan {
 			awaited = append(awaited, call)
 		}

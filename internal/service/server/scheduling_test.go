@@ -363,3 +363,24 @@ func TestAbandonmentUnderAccountZeroIsNotShed(t *testing.T) {
 		}
 	}
 }
+
+func TestSearchesLeaveRoomForWritesAndReads(t *testing.T) {
+	t.Parallel()
+	admitting := scheduler.New()
+	countStarted := func(client string, class scheduler.Class, count int) int {
+		calls := make([]*rpc.Call, count)
+		for index := range calls {
+			calls[index] = &rpc.Call{Charge: rpc.Charge{Class: uint8(class), Estimate: 1}}
+		}
+		started, _ := admitting.Admit(admitting.OpenFlow("game", client), calls, scheduler.Load{})
+		return len(started)
+	}
+	for index := range 10 {
+		countStarted(fmt.Sprint(index), scheduler.ClassSearch, 10_000)
+	}
+	for _, class := range []scheduler.Class{scheduler.ClassWrite, scheduler.ClassRead} {
+		if startedCount := countStarted("0", class, 500); startedCount != 500 {
+			t.Errorf("%d of 500 requests of class %d have started behind waiting searches, expected all", startedCount, class)
+		}
+	}
+}

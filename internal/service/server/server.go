@@ -103,6 +103,8 @@ type Config struct {
 	MayCellTimeLag func() bool
 	// Poller, if set, defers the reads of the batch streams whose requests wait for a commit round.
 	Poller *reactor.Poller
+	// StreamWorkerCount goroutines run until Shutdown, and keep their stacks between RPCs. Growing a new one is a tenth of a unary write.
+	StreamWorkerCount uint32
 	// Rounds, if set, is announced to the clients of batch streams.
 	Rounds *reactor.RoundSchedule
 }
@@ -131,9 +133,11 @@ type Server struct {
 	assetNames      encodedAssetNames
 	// nodeDrops shares a drop's reads between the node's viewers, and regionDrops between the region's nodes.
 	nodeDrops, regionDrops *sharedReader
-	// forwarding has the calls of aligned messages for the region's other nodes, and heldStreams the streams that hold answers for a round.
+	// forwarding has the calls for the region's other nodes, and heldStreams the streams that hold answers for a round.
 	forwarding  roundTask[*rpc.Call]
 	heldStreams roundTask[heldStream]
+	// getRegion returns the node's, which never changes. Call it only while serving.
+	getRegion func() topology.RegionID
 	// market is nil until RegisterMarket.
 	market Market
 	// startedAt is the origin of the scheduler's time.
@@ -157,6 +161,12 @@ func New(config Config) *Server {
 		accounts:     limits.NewAccounts(limits.Config{PlayerRequestsPerSecond: config.PlayerRequestsPerSecond}),
 	}
 	s.serving, s.beginDrain = context.WithCancel(context.Background())
+	s.getRegion = sync.OnceValue(func() (region topology.RegionID) {
+		if _, cell := config.Backend.GetWorld().FindNode(config.Node); cell != nil {
+			region = cell.Region
+		}
+		return region
+	})
 	s.forwarding.handle, s.heldStreams.handle = s.submitCalls, s.releaseLateStreams
 	s.AnnounceStalledNodes(nil)
 	s.framedStreams.open = map[net.Conn]struct{}{}
@@ -165,6 +175,7 @@ func New(config Config) *Server {
 		grpc.ForceServerCodecV2(grpccodec.Codec{}),
 		grpc.InTapHandle(s.admitPublicCall),
 		grpc.StreamInterceptor(s.interceptStream),
+		grpc.NumStreamWorkers(config.StreamWorkerCount),
 		grpc.MaxRecvMsgSize(grpccodec.MaxMessageSizeBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
 		grpc.MaxHeaderListSize(maxHeaderSizeBytes),
