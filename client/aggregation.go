@@ -1,13 +1,15 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
 )
 
-// A message costs a node as much CPU time as forwarding ten requests. So requests for a node that gets few of them
-// go through the client's entry node, in one message per round. journal/entry-nodes.md has the measurements.
+// Requests for a node that gets few of them go through the client's entry node, in one message per round and on
+// one connection. That takes a round trip within the region, so by default only a large region has entry nodes.
+// journal/entry-nodes.md has the measurements.
 const (
 	// maxAggregatorCount bounds the nodes of a region that serve as entry nodes, so that their frames to
 	// each leader are batches too. A client stays connected to every node of a region that has no more nodes.
@@ -15,7 +17,8 @@ const (
 	// entryConnectionCount includes two nodes that report a stall of the entry node, and take over from it.
 	entryConnectionCount = 3
 
-	defaultDirectRequestsPerSecond = 800
+	// defaultDirectRequestsPerSecond is about one request per round.
+	defaultDirectRequestsPerSecond = 100
 	rateEpochDuration              = 100 * time.Millisecond
 	// directDuration is how long requests go straight to a node after an epoch at the rate for that.
 	directDuration = time.Second
@@ -40,7 +43,7 @@ func (n *node) countRequest(now time.Duration) (isDirect bool) {
 	if epoch := int64(now / rateEpochDuration); meter.epoch.Swap(epoch) != epoch {
 		meter.count.Store(0)
 	}
-	if meter.count.Add(1)*int64(time.Second/rateEpochDuration) < int64(n.client.options.DirectRequestsPerSecond) {
+	if meter.count.Add(1)*int64(time.Second/rateEpochDuration) < int64(cmp.Or(n.client.options.DirectRequestsPerSecond, defaultDirectRequestsPerSecond)) {
 		return remaining > 0
 	}
 	meter.directUntil.Store(int64(now + directDuration))
@@ -104,8 +107,11 @@ func (t *routeTable) selectStream(call *Call, now time.Duration) *stream {
 		}
 	}
 	direct := t.selectDirectStream(call)
+	if direct == nil || len(t.localNodes) <= maxAggregatorCount && direct.client.options.DirectRequestsPerSecond == 0 {
+		return direct
+	}
 	// A lone request has no message to share.
-	if direct == nil || direct.node.countRequest(now) || direct.client.callCount.Load() == 1 {
+	if direct.node.countRequest(now) || direct.client.callCount.Load() == 1 {
 		return direct
 	}
 	candidates := t.entryNodes

@@ -39,9 +39,11 @@ type Options struct {
 	// A longer window costs latency and saves CPU. The default is 1 ms. The client
 	// lengthens it to an eighth of a node's lowest recent latency, up to 10 ms.
 	SendWindow time.Duration
-	// DirectRequestsPerSecond is the rate of requests for one node from which the client sends them
-	// straight to it. Fewer go through the client's entry node, so that they share a message, and in a region of
-	// over 12 nodes a connection. That takes about 2 ms longer. The default is 800; 1 sends all directly.
+	// DirectRequestsPerSecond is the rate of requests for one node from which the client sends them straight to it.
+	// Fewer go through the client's entry node, and share its messages. The default is 100 in a region of over 12 nodes,
+	// which bounds the connections, and 1 in others. With a hundred clients, 800 halves the packets and saves
+	// the nodes 5% to 17% of their CPU time, but adds a round trip within the region, which on a noisy network
+	// raised the p99 by 40 ms. Set it where that round trip is under 1 ms; see journal/entry-nodes.md.
 	DirectRequestsPerSecond int
 	// Timeout bounds a call over all of its attempts. The default is 10 s, which for a call that waits
 	// for capacity counts from the last result of such a call, so that a job of any size can finish.
@@ -76,7 +78,6 @@ type Options struct {
 func (o *Options) applyDefaults() {
 	o.hasDefaultTimeout, o.hasDefaultRetryQueue = o.Timeout == 0, o.MaxRetryQueueLength == 0
 	o.SendWindow = cmp.Or(o.SendWindow, time.Millisecond)
-	o.DirectRequestsPerSecond = cmp.Or(o.DirectRequestsPerSecond, defaultDirectRequestsPerSecond)
 	o.Timeout = cmp.Or(o.Timeout, 10*time.Second)
 	o.MaxRetryQueueLength = cmp.Or(o.MaxRetryQueueLength, 1<<14)
 	o.SilenceTimeout = cmp.Or(o.SilenceTimeout, 300*time.Millisecond)

@@ -411,6 +411,14 @@ func (c *Comparison) GetPeerRoundTrip(node topology.NodeID) time.Duration {
 	return 0
 }
 
+// GetMaxRoundTrip returns the longest round trip to a peer in the last window, or zero.
+func (c *Comparison) GetMaxRoundTrip() (longest time.Duration) {
+	for index := range c.paths {
+		longest = max(longest, c.paths[index].roundTrip)
+	}
+	return longest
+}
+
 // IsSlowerThan reports whether this node's last window was slow by comparison with node.
 func (c *Comparison) IsSlowerThan(node topology.NodeID) bool {
 	return c.quorumRoundTrip-c.GetPeerRoundTrip(node)*3/2 >= slowMargin

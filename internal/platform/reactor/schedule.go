@@ -9,7 +9,10 @@ import (
 const maxMissedRoundCount = 4
 
 // RoundSchedule tells other goroutines when the commit rounds of a busy node start. The zero value and nil have no rounds.
-type RoundSchedule struct{ latest atomic.Pointer[round] }
+type RoundSchedule struct {
+	latest    atomic.Pointer[round]
+	roundTrip atomic.Int64
+}
 
 type round struct {
 	startsAt time.Time
@@ -20,6 +23,12 @@ type round struct {
 func (s *RoundSchedule) Publish(startsAt time.Time, interval time.Duration) {
 	s.latest.Store(&round{startsAt, interval})
 }
+
+// SetRoundTrip records the round trip to the other nodes that have the same rounds.
+func (s *RoundSchedule) SetRoundTrip(roundTrip time.Duration) { s.roundTrip.Store(int64(roundTrip)) }
+
+// GetRoundTrip returns the last argument of SetRoundTrip.
+func (s *RoundSchedule) GetRoundTrip() time.Duration { return time.Duration(s.roundTrip.Load()) }
 
 // GetDelay returns the time from now until the next round, which is less than interval. Both are zero while rounds start on demand.
 func (s *RoundSchedule) GetDelay(now time.Time) (delay, interval time.Duration) {

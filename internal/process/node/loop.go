@@ -155,6 +155,7 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 		if roundAt := l.engine.GetNextRoundTime(); roundAt != nextRoundAt {
 			nextRoundAt = roundAt
 			l.poller.Schedule(roundAt - monotonic - endedAt.Sub(now))
+			l.rounds.SetRoundTrip(l.engine.Host().Comparison().GetMaxRoundTrip())
 			l.rounds.Publish(now.Add(roundAt-monotonic), l.engine.GetSteadyInterval())
 		}
 		if timeout := deadline - monotonic - time.Since(now); timeout > 0 && l.beginSleep(now.Add(deadline-monotonic)) {

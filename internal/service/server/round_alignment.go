@@ -22,9 +22,8 @@ const (
 	// maxClientError is how much earlier than asked a client may send.
 	maxClientError = 1500 * time.Microsecond
 
-	// forwardingLead is how long before a round the calls for the region's other nodes leave, in one frame for each.
-	// It covers a late timer, a cycle of the event loop and the network.
-	forwardingLead = 2 * time.Millisecond
+	// minForwardingLead covers a late timer and a cycle of the event loop.
+	minForwardingLead = 1500 * time.Microsecond
 )
 
 // roundAlignment makes a stream's client send one message per commit round, just before it.
@@ -71,7 +70,7 @@ func (r *batchReader) startBackendCalls(calls []*rpc.Call, isAligned bool) {
 	local, forwarded, awaited := r.divideCalls(calls)
 	dueDelay := delay
 	if len(forwarded) > 0 {
-		dueDelay -= forwardingLead
+		dueDelay -= server.getForwardingLead(interval)
 	}
 	if isAligned {
 		r.alignment.observeArrival((dueDelay+interval)%interval, interval)
@@ -85,15 +84,21 @@ func (r *batchReader) startBackendCalls(calls []*rpc.Call, isAligned bool) {
 		server.heldStreams.add(expiresAt-elapsed, heldStream{r.batchStream, expiresAt})
 	}
 	server.submitCalls(local)
-	server.forwardCalls(forwarded, delay)
+	server.forwardCalls(forwarded, dueDelay)
 }
 
-// forwardCalls submits calls for the region's other nodes, with those of all callers, in time for a round after delay.
+// getForwardingLead returns how long before a round the calls for the region's other nodes leave. A call that
+// misses its leader's round waits for a whole one, so the lead has twice the mean delay of a frame.
+func (s *Server) getForwardingLead(interval time.Duration) time.Duration {
+	return min(minForwardingLead+s.config.Rounds.GetRoundTrip(), interval*2/3)
+}
+
+// forwardCalls submits calls for the region's other nodes after delay, with those of all callers, in one frame for each node.
 func (s *Server) forwardCalls(calls []*rpc.Call, delay time.Duration) {
-	if delay <= forwardingLead {
+	if delay <= 0 {
 		s.submitCalls(calls)
 	} else if len(calls) > 0 {
-		s.forwarding.add(delay-forwardingLead, calls...)
+		s.forwarding.add(delay, calls...)
 	}
 }
 
@@ -112,7 +117,7 @@ func (u unarySubmitter) Submit(calls []*rpc.Call) {
 	s := u.server
 	if delay, interval := s.config.Rounds.GetDelay(time.Now()); interval != 0 {
 		if leader := s.findRegionLeader(calls[0], s.getRegion()); leader != 0 && leader != s.config.Node {
-			s.forwardCalls(calls, delay)
+			s.forwardCalls(calls, delay-s.getForwardingLead(interval))
 			return
 		}
 	}
