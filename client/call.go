@@ -93,7 +93,7 @@ type callState struct {
 	shard           topology.ShardID
 	hasShard        bool
 	waitsForPending bool
-	// minVersion is the cluster version that the fields of a write need.
+	// minVersion is the cluster version that the fields of the request need.
 	minVersion format.Version
 	// uncertainOutcome is OUTCOME_UNKNOWN or OUTCOME_PENDING once an attempt may
 	// have taken effect. A later refusal or error does not replace it.
@@ -202,7 +202,7 @@ func (call *Call) encodeWrite() time.Duration {
 }
 
 func (call *Call) encodeRead() {
-	call.kind = grpccodec.KindRead
+	call.kind, call.minVersion = grpccodec.KindRead, apiversion.GetMinReadVersion(call.Read)
 	call.encoded = grpccodec.AppendMessage(call.encoded[:0], call.Read)
 }
 
@@ -231,6 +231,10 @@ func (call *Call) setFailure(outcome sunreachv1.Outcome, code, message string) {
 	if outcome == sunreachv1.Outcome_OUTCOME_REFUSED {
 		detail.RetryAfterMs = uint32(minRetryDelay.Milliseconds())
 	}
+	call.setError(outcome, detail)
+}
+
+func (call *Call) setError(outcome sunreachv1.Outcome, detail *sunreachv1.Error) {
 	if call.kind == grpccodec.KindWrite {
 		call.WriteResponse = sunreachv1.WriteResponse{Outcome: outcome, Error: detail}
 	} else {

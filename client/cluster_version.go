@@ -33,7 +33,7 @@ func (c *Client) checkClusterVersion(call *Call, now time.Duration) bool {
 		return true
 	case isCurrent:
 		refusal := apiversion.BuildRefusal(call.minVersion)
-		call.WriteResponse = sunreachv1.WriteResponse{Outcome: refusal.GetOutcome(), Error: refusal.GetError()}
+		call.setError(refusal.GetOutcome(), refusal.GetError())
 		c.completeCall(call)
 	case now+minRetryDelay >= call.deadline || c.isAbandoned(call):
 		c.failUnsentCall(call)

@@ -53,7 +53,7 @@ func (r *partitionRoutes) selectNode(search *sunreachv1.SearchListingsRequest) *
 		r.totalCount.Add(-searchWindowCount / 2)
 	}
 	names := search.GetAssets()
-	if len(names) == 0 || search.GetName() != "" {
+	if len(names) == 0 || search.GetName() != "" || len(search.GetFilters()) > 0 {
 		return nil
 	}
 	partition := routing.GetAssetPartition(names[0], len(r.nodes))

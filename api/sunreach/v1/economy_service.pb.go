@@ -952,11 +952,15 @@ type CatalogAsset struct {
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// "currency", "stackable" or "unique".
-	Kind          string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
-	DisplayName   string `protobuf:"bytes,4,opt,name=display_name,json=displayName,proto3" json:"display_name,omitempty"`
-	Category      string `protobuf:"bytes,5,opt,name=category,proto3" json:"category,omitempty"`
-	Soulbound     bool   `protobuf:"varint,6,opt,name=soulbound,proto3" json:"soulbound,omitempty"`
-	BalanceLimit  int64  `protobuf:"varint,7,opt,name=balance_limit,json=balanceLimit,proto3" json:"balance_limit,omitempty"`
+	Kind         string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
+	DisplayName  string `protobuf:"bytes,4,opt,name=display_name,json=displayName,proto3" json:"display_name,omitempty"`
+	Category     string `protobuf:"bytes,5,opt,name=category,proto3" json:"category,omitempty"`
+	Soulbound    bool   `protobuf:"varint,6,opt,name=soulbound,proto3" json:"soulbound,omitempty"`
+	BalanceLimit int64  `protobuf:"varint,7,opt,name=balance_limit,json=balanceLimit,proto3" json:"balance_limit,omitempty"`
+	// By locale, in lower case.
+	DisplayNames map[string]string `protobuf:"bytes,8,rep,name=display_names,json=displayNames,proto3" json:"display_names,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The numbers that searches can filter on. A unique item's own properties override them.
+	Properties    map[string]int64 `protobuf:"bytes,9,rep,name=properties,proto3" json:"properties,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1038,6 +1042,20 @@ func (x *CatalogAsset) GetBalanceLimit() int64 {
 		return x.BalanceLimit
 	}
 	return 0
+}
+
+func (x *CatalogAsset) GetDisplayNames() map[string]string {
+	if x != nil {
+		return x.DisplayNames
+	}
+	return nil
+}
+
+func (x *CatalogAsset) GetProperties() map[string]int64 {
+	if x != nil {
+		return x.Properties
+	}
+	return nil
 }
 
 // CatalogRules are the settings that do not belong to one asset.
@@ -1208,7 +1226,7 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\x05rules\x18\x03 \x01(\v2\x19.sunreach.v1.CatalogRulesR\x05rules\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05stale\x18\x05 \x01(\bR\x05stale\x12#\n" +
-	"\rname_checksum\x18\x06 \x01(\x04R\fnameChecksum\"\xc8\x01\n" +
+	"\rname_checksum\x18\x06 \x01(\x04R\fnameChecksum\"\xe5\x03\n" +
 	"\fCatalogAsset\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1216,7 +1234,17 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\fdisplay_name\x18\x04 \x01(\tR\vdisplayName\x12\x1a\n" +
 	"\bcategory\x18\x05 \x01(\tR\bcategory\x12\x1c\n" +
 	"\tsoulbound\x18\x06 \x01(\bR\tsoulbound\x12#\n" +
-	"\rbalance_limit\x18\a \x01(\x03R\fbalanceLimit\"\x99\x03\n" +
+	"\rbalance_limit\x18\a \x01(\x03R\fbalanceLimit\x12P\n" +
+	"\rdisplay_names\x18\b \x03(\v2+.sunreach.v1.CatalogAsset.DisplayNamesEntryR\fdisplayNames\x12I\n" +
+	"\n" +
+	"properties\x18\t \x03(\v2).sunreach.v1.CatalogAsset.PropertiesEntryR\n" +
+	"properties\x1a?\n" +
+	"\x11DisplayNamesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a=\n" +
+	"\x0fPropertiesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x99\x03\n" +
 	"\fCatalogRules\x12?\n" +
 	"\x1clisting_deposit_basis_points\x18\x01 \x01(\rR\x19listingDepositBasisPoints\x121\n" +
 	"\x15sale_fee_basis_points\x18\x02 \x01(\rR\x12saleFeeBasisPoints\x125\n" +
@@ -1267,7 +1295,7 @@ func file_sunreach_v1_economy_service_proto_rawDescGZIP() []byte {
 	return file_sunreach_v1_economy_service_proto_rawDescData
 }
 
-var file_sunreach_v1_economy_service_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_sunreach_v1_economy_service_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_sunreach_v1_economy_service_proto_goTypes = []any{
 	(*BatchRequest)(nil),                // 0: sunreach.v1.BatchRequest
 	(*BatchResponse)(nil),               // 1: sunreach.v1.BatchResponse
@@ -1284,112 +1312,116 @@ var file_sunreach_v1_economy_service_proto_goTypes = []any{
 	(*CatalogPage)(nil),                 // 12: sunreach.v1.CatalogPage
 	(*CatalogAsset)(nil),                // 13: sunreach.v1.CatalogAsset
 	(*CatalogRules)(nil),                // 14: sunreach.v1.CatalogRules
-	(*WriteRequest)(nil),                // 15: sunreach.v1.WriteRequest
-	(*ReadRequest)(nil),                 // 16: sunreach.v1.ReadRequest
-	(*WriteResponse)(nil),               // 17: sunreach.v1.WriteResponse
-	(*ReadResponse)(nil),                // 18: sunreach.v1.ReadResponse
-	(*GetPlayerRequest)(nil),            // 19: sunreach.v1.GetPlayerRequest
-	(*GetListingRequest)(nil),           // 20: sunreach.v1.GetListingRequest
-	(*GetDropRequest)(nil),              // 21: sunreach.v1.GetDropRequest
-	(*ListDropsRequest)(nil),            // 22: sunreach.v1.ListDropsRequest
-	(*ListDrawEntriesRequest)(nil),      // 23: sunreach.v1.ListDrawEntriesRequest
-	(*ListDropWinnersRequest)(nil),      // 24: sunreach.v1.ListDropWinnersRequest
-	(*GetRequestStatusRequest)(nil),     // 25: sunreach.v1.GetRequestStatusRequest
-	(*GetTradeRequest)(nil),             // 26: sunreach.v1.GetTradeRequest
-	(*ListPlayerListingsRequest)(nil),   // 27: sunreach.v1.ListPlayerListingsRequest
-	(*ListPlayerBidsRequest)(nil),       // 28: sunreach.v1.ListPlayerBidsRequest
-	(*GetOrderRequest)(nil),             // 29: sunreach.v1.GetOrderRequest
-	(*ListPlayerOrdersRequest)(nil),     // 30: sunreach.v1.ListPlayerOrdersRequest
-	(*GetOrderBookRequest)(nil),         // 31: sunreach.v1.GetOrderBookRequest
-	(*GetReceiptRequest)(nil),           // 32: sunreach.v1.GetReceiptRequest
-	(*ListPlayerMailRequest)(nil),       // 33: sunreach.v1.ListPlayerMailRequest
-	(*ListTradeInvitationsRequest)(nil), // 34: sunreach.v1.ListTradeInvitationsRequest
-	(*GetSwitchesRequest)(nil),          // 35: sunreach.v1.GetSwitchesRequest
-	(*ListOperatorActionsRequest)(nil),  // 36: sunreach.v1.ListOperatorActionsRequest
-	(*Player)(nil),                      // 37: sunreach.v1.Player
-	(*Listing)(nil),                     // 38: sunreach.v1.Listing
-	(*Drop)(nil),                        // 39: sunreach.v1.Drop
-	(*DropPage)(nil),                    // 40: sunreach.v1.DropPage
-	(*DrawEntryPage)(nil),               // 41: sunreach.v1.DrawEntryPage
-	(*DropWinnerPage)(nil),              // 42: sunreach.v1.DropWinnerPage
-	(*Trade)(nil),                       // 43: sunreach.v1.Trade
-	(*ListingPage)(nil),                 // 44: sunreach.v1.ListingPage
-	(*BidPage)(nil),                     // 45: sunreach.v1.BidPage
-	(*Order)(nil),                       // 46: sunreach.v1.Order
-	(*OrderPage)(nil),                   // 47: sunreach.v1.OrderPage
-	(*OrderBook)(nil),                   // 48: sunreach.v1.OrderBook
-	(*Receipt)(nil),                     // 49: sunreach.v1.Receipt
-	(*MailPage)(nil),                    // 50: sunreach.v1.MailPage
-	(*TradeInvitationPage)(nil),         // 51: sunreach.v1.TradeInvitationPage
-	(*Switches)(nil),                    // 52: sunreach.v1.Switches
-	(*OperatorActionPage)(nil),          // 53: sunreach.v1.OperatorActionPage
+	nil,                                 // 15: sunreach.v1.CatalogAsset.DisplayNamesEntry
+	nil,                                 // 16: sunreach.v1.CatalogAsset.PropertiesEntry
+	(*WriteRequest)(nil),                // 17: sunreach.v1.WriteRequest
+	(*ReadRequest)(nil),                 // 18: sunreach.v1.ReadRequest
+	(*WriteResponse)(nil),               // 19: sunreach.v1.WriteResponse
+	(*ReadResponse)(nil),                // 20: sunreach.v1.ReadResponse
+	(*GetPlayerRequest)(nil),            // 21: sunreach.v1.GetPlayerRequest
+	(*GetListingRequest)(nil),           // 22: sunreach.v1.GetListingRequest
+	(*GetDropRequest)(nil),              // 23: sunreach.v1.GetDropRequest
+	(*ListDropsRequest)(nil),            // 24: sunreach.v1.ListDropsRequest
+	(*ListDrawEntriesRequest)(nil),      // 25: sunreach.v1.ListDrawEntriesRequest
+	(*ListDropWinnersRequest)(nil),      // 26: sunreach.v1.ListDropWinnersRequest
+	(*GetRequestStatusRequest)(nil),     // 27: sunreach.v1.GetRequestStatusRequest
+	(*GetTradeRequest)(nil),             // 28: sunreach.v1.GetTradeRequest
+	(*ListPlayerListingsRequest)(nil),   // 29: sunreach.v1.ListPlayerListingsRequest
+	(*ListPlayerBidsRequest)(nil),       // 30: sunreach.v1.ListPlayerBidsRequest
+	(*GetOrderRequest)(nil),             // 31: sunreach.v1.GetOrderRequest
+	(*ListPlayerOrdersRequest)(nil),     // 32: sunreach.v1.ListPlayerOrdersRequest
+	(*GetOrderBookRequest)(nil),         // 33: sunreach.v1.GetOrderBookRequest
+	(*GetReceiptRequest)(nil),           // 34: sunreach.v1.GetReceiptRequest
+	(*ListPlayerMailRequest)(nil),       // 35: sunreach.v1.ListPlayerMailRequest
+	(*ListTradeInvitationsRequest)(nil), // 36: sunreach.v1.ListTradeInvitationsRequest
+	(*GetSwitchesRequest)(nil),          // 37: sunreach.v1.GetSwitchesRequest
+	(*ListOperatorActionsRequest)(nil),  // 38: sunreach.v1.ListOperatorActionsRequest
+	(*Player)(nil),                      // 39: sunreach.v1.Player
+	(*Listing)(nil),                     // 40: sunreach.v1.Listing
+	(*Drop)(nil),                        // 41: sunreach.v1.Drop
+	(*DropPage)(nil),                    // 42: sunreach.v1.DropPage
+	(*DrawEntryPage)(nil),               // 43: sunreach.v1.DrawEntryPage
+	(*DropWinnerPage)(nil),              // 44: sunreach.v1.DropWinnerPage
+	(*Trade)(nil),                       // 45: sunreach.v1.Trade
+	(*ListingPage)(nil),                 // 46: sunreach.v1.ListingPage
+	(*BidPage)(nil),                     // 47: sunreach.v1.BidPage
+	(*Order)(nil),                       // 48: sunreach.v1.Order
+	(*OrderPage)(nil),                   // 49: sunreach.v1.OrderPage
+	(*OrderBook)(nil),                   // 50: sunreach.v1.OrderBook
+	(*Receipt)(nil),                     // 51: sunreach.v1.Receipt
+	(*MailPage)(nil),                    // 52: sunreach.v1.MailPage
+	(*TradeInvitationPage)(nil),         // 53: sunreach.v1.TradeInvitationPage
+	(*Switches)(nil),                    // 54: sunreach.v1.Switches
+	(*OperatorActionPage)(nil),          // 55: sunreach.v1.OperatorActionPage
 }
 var file_sunreach_v1_economy_service_proto_depIdxs = []int32{
-	15, // 0: sunreach.v1.BatchRequest.writes:type_name -> sunreach.v1.WriteRequest
-	16, // 1: sunreach.v1.BatchRequest.reads:type_name -> sunreach.v1.ReadRequest
-	17, // 2: sunreach.v1.BatchResponse.writes:type_name -> sunreach.v1.WriteResponse
-	18, // 3: sunreach.v1.BatchResponse.reads:type_name -> sunreach.v1.ReadResponse
+	17, // 0: sunreach.v1.BatchRequest.writes:type_name -> sunreach.v1.WriteRequest
+	18, // 1: sunreach.v1.BatchRequest.reads:type_name -> sunreach.v1.ReadRequest
+	19, // 2: sunreach.v1.BatchResponse.writes:type_name -> sunreach.v1.WriteResponse
+	20, // 3: sunreach.v1.BatchResponse.reads:type_name -> sunreach.v1.ReadResponse
 	8,  // 4: sunreach.v1.BatchResponse.leaders:type_name -> sunreach.v1.ShardRoute
 	6,  // 5: sunreach.v1.Routes.regions:type_name -> sunreach.v1.RegionRoute
 	8,  // 6: sunreach.v1.Routes.leaders:type_name -> sunreach.v1.ShardRoute
 	7,  // 7: sunreach.v1.RegionRoute.nodes:type_name -> sunreach.v1.NodeRoute
 	13, // 8: sunreach.v1.CatalogPage.assets:type_name -> sunreach.v1.CatalogAsset
 	14, // 9: sunreach.v1.CatalogPage.rules:type_name -> sunreach.v1.CatalogRules
-	0,  // 10: sunreach.v1.EconomyService.Batch:input_type -> sunreach.v1.BatchRequest
-	0,  // 11: sunreach.v1.EconomyService.SendBatch:input_type -> sunreach.v1.BatchRequest
-	15, // 12: sunreach.v1.EconomyService.Write:input_type -> sunreach.v1.WriteRequest
-	19, // 13: sunreach.v1.EconomyService.GetPlayer:input_type -> sunreach.v1.GetPlayerRequest
-	20, // 14: sunreach.v1.EconomyService.GetListing:input_type -> sunreach.v1.GetListingRequest
-	21, // 15: sunreach.v1.EconomyService.GetDrop:input_type -> sunreach.v1.GetDropRequest
-	22, // 16: sunreach.v1.EconomyService.ListDrops:input_type -> sunreach.v1.ListDropsRequest
-	23, // 17: sunreach.v1.EconomyService.ListDrawEntries:input_type -> sunreach.v1.ListDrawEntriesRequest
-	24, // 18: sunreach.v1.EconomyService.ListDropWinners:input_type -> sunreach.v1.ListDropWinnersRequest
-	25, // 19: sunreach.v1.EconomyService.GetRequestStatus:input_type -> sunreach.v1.GetRequestStatusRequest
-	26, // 20: sunreach.v1.EconomyService.GetTrade:input_type -> sunreach.v1.GetTradeRequest
-	27, // 21: sunreach.v1.EconomyService.ListPlayerListings:input_type -> sunreach.v1.ListPlayerListingsRequest
-	28, // 22: sunreach.v1.EconomyService.ListPlayerBids:input_type -> sunreach.v1.ListPlayerBidsRequest
-	29, // 23: sunreach.v1.EconomyService.GetOrder:input_type -> sunreach.v1.GetOrderRequest
-	30, // 24: sunreach.v1.EconomyService.ListPlayerOrders:input_type -> sunreach.v1.ListPlayerOrdersRequest
-	31, // 25: sunreach.v1.EconomyService.GetOrderBook:input_type -> sunreach.v1.GetOrderBookRequest
-	32, // 26: sunreach.v1.EconomyService.GetReceipt:input_type -> sunreach.v1.GetReceiptRequest
-	33, // 27: sunreach.v1.EconomyService.ListPlayerMail:input_type -> sunreach.v1.ListPlayerMailRequest
-	34, // 28: sunreach.v1.EconomyService.ListTradeInvitations:input_type -> sunreach.v1.ListTradeInvitationsRequest
-	35, // 29: sunreach.v1.EconomyService.GetSwitches:input_type -> sunreach.v1.GetSwitchesRequest
-	36, // 30: sunreach.v1.EconomyService.ListOperatorActions:input_type -> sunreach.v1.ListOperatorActionsRequest
-	11, // 31: sunreach.v1.EconomyService.ListAssets:input_type -> sunreach.v1.ListAssetsRequest
-	4,  // 32: sunreach.v1.EconomyService.GetRoutes:input_type -> sunreach.v1.GetRoutesRequest
-	2,  // 33: sunreach.v1.EconomyService.WatchNode:input_type -> sunreach.v1.WatchNodeRequest
-	9,  // 34: sunreach.v1.EconomyService.IssuePlayerToken:input_type -> sunreach.v1.IssuePlayerTokenRequest
-	1,  // 35: sunreach.v1.EconomyService.Batch:output_type -> sunreach.v1.BatchResponse
-	1,  // 36: sunreach.v1.EconomyService.SendBatch:output_type -> sunreach.v1.BatchResponse
-	17, // 37: sunreach.v1.EconomyService.Write:output_type -> sunreach.v1.WriteResponse
-	37, // 38: sunreach.v1.EconomyService.GetPlayer:output_type -> sunreach.v1.Player
-	38, // 39: sunreach.v1.EconomyService.GetListing:output_type -> sunreach.v1.Listing
-	39, // 40: sunreach.v1.EconomyService.GetDrop:output_type -> sunreach.v1.Drop
-	40, // 41: sunreach.v1.EconomyService.ListDrops:output_type -> sunreach.v1.DropPage
-	41, // 42: sunreach.v1.EconomyService.ListDrawEntries:output_type -> sunreach.v1.DrawEntryPage
-	42, // 43: sunreach.v1.EconomyService.ListDropWinners:output_type -> sunreach.v1.DropWinnerPage
-	17, // 44: sunreach.v1.EconomyService.GetRequestStatus:output_type -> sunreach.v1.WriteResponse
-	43, // 45: sunreach.v1.EconomyService.GetTrade:output_type -> sunreach.v1.Trade
-	44, // 46: sunreach.v1.EconomyService.ListPlayerListings:output_type -> sunreach.v1.ListingPage
-	45, // 47: sunreach.v1.EconomyService.ListPlayerBids:output_type -> sunreach.v1.BidPage
-	46, // 48: sunreach.v1.EconomyService.GetOrder:output_type -> sunreach.v1.Order
-	47, // 49: sunreach.v1.EconomyService.ListPlayerOrders:output_type -> sunreach.v1.OrderPage
-	48, // 50: sunreach.v1.EconomyService.GetOrderBook:output_type -> sunreach.v1.OrderBook
-	49, // 51: sunreach.v1.EconomyService.GetReceipt:output_type -> sunreach.v1.Receipt
-	50, // 52: sunreach.v1.EconomyService.ListPlayerMail:output_type -> sunreach.v1.MailPage
-	51, // 53: sunreach.v1.EconomyService.ListTradeInvitations:output_type -> sunreach.v1.TradeInvitationPage
-	52, // 54: sunreach.v1.EconomyService.GetSwitches:output_type -> sunreach.v1.Switches
-	53, // 55: sunreach.v1.EconomyService.ListOperatorActions:output_type -> sunreach.v1.OperatorActionPage
-	12, // 56: sunreach.v1.EconomyService.ListAssets:output_type -> sunreach.v1.CatalogPage
-	5,  // 57: sunreach.v1.EconomyService.GetRoutes:output_type -> sunreach.v1.Routes
-	3,  // 58: sunreach.v1.EconomyService.WatchNode:output_type -> sunreach.v1.NodeLiveness
-	10, // 59: sunreach.v1.EconomyService.IssuePlayerToken:output_type -> sunreach.v1.PlayerToken
-	35, // [35:60] is the sub-list for method output_type
-	10, // [10:35] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	15, // 10: sunreach.v1.CatalogAsset.display_names:type_name -> sunreach.v1.CatalogAsset.DisplayNamesEntry
+	16, // 11: sunreach.v1.CatalogAsset.properties:type_name -> sunreach.v1.CatalogAsset.PropertiesEntry
+	0,  // 12: sunreach.v1.EconomyService.Batch:input_type -> sunreach.v1.BatchRequest
+	0,  // 13: sunreach.v1.EconomyService.SendBatch:input_type -> sunreach.v1.BatchRequest
+	17, // 14: sunreach.v1.EconomyService.Write:input_type -> sunreach.v1.WriteRequest
+	21, // 15: sunreach.v1.EconomyService.GetPlayer:input_type -> sunreach.v1.GetPlayerRequest
+	22, // 16: sunreach.v1.EconomyService.GetListing:input_type -> sunreach.v1.GetListingRequest
+	23, // 17: sunreach.v1.EconomyService.GetDrop:input_type -> sunreach.v1.GetDropRequest
+	24, // 18: sunreach.v1.EconomyService.ListDrops:input_type -> sunreach.v1.ListDropsRequest
+	25, // 19: sunreach.v1.EconomyService.ListDrawEntries:input_type -> sunreach.v1.ListDrawEntriesRequest
+	26, // 20: sunreach.v1.EconomyService.ListDropWinners:input_type -> sunreach.v1.ListDropWinnersRequest
+	27, // 21: sunreach.v1.EconomyService.GetRequestStatus:input_type -> sunreach.v1.GetRequestStatusRequest
+	28, // 22: sunreach.v1.EconomyService.GetTrade:input_type -> sunreach.v1.GetTradeRequest
+	29, // 23: sunreach.v1.EconomyService.ListPlayerListings:input_type -> sunreach.v1.ListPlayerListingsRequest
+	30, // 24: sunreach.v1.EconomyService.ListPlayerBids:input_type -> sunreach.v1.ListPlayerBidsRequest
+	31, // 25: sunreach.v1.EconomyService.GetOrder:input_type -> sunreach.v1.GetOrderRequest
+	32, // 26: sunreach.v1.EconomyService.ListPlayerOrders:input_type -> sunreach.v1.ListPlayerOrdersRequest
+	33, // 27: sunreach.v1.EconomyService.GetOrderBook:input_type -> sunreach.v1.GetOrderBookRequest
+	34, // 28: sunreach.v1.EconomyService.GetReceipt:input_type -> sunreach.v1.GetReceiptRequest
+	35, // 29: sunreach.v1.EconomyService.ListPlayerMail:input_type -> sunreach.v1.ListPlayerMailRequest
+	36, // 30: sunreach.v1.EconomyService.ListTradeInvitations:input_type -> sunreach.v1.ListTradeInvitationsRequest
+	37, // 31: sunreach.v1.EconomyService.GetSwitches:input_type -> sunreach.v1.GetSwitchesRequest
+	38, // 32: sunreach.v1.EconomyService.ListOperatorActions:input_type -> sunreach.v1.ListOperatorActionsRequest
+	11, // 33: sunreach.v1.EconomyService.ListAssets:input_type -> sunreach.v1.ListAssetsRequest
+	4,  // 34: sunreach.v1.EconomyService.GetRoutes:input_type -> sunreach.v1.GetRoutesRequest
+	2,  // 35: sunreach.v1.EconomyService.WatchNode:input_type -> sunreach.v1.WatchNodeRequest
+	9,  // 36: sunreach.v1.EconomyService.IssuePlayerToken:input_type -> sunreach.v1.IssuePlayerTokenRequest
+	1,  // 37: sunreach.v1.EconomyService.Batch:output_type -> sunreach.v1.BatchResponse
+	1,  // 38: sunreach.v1.EconomyService.SendBatch:output_type -> sunreach.v1.BatchResponse
+	19, // 39: sunreach.v1.EconomyService.Write:output_type -> sunreach.v1.WriteResponse
+	39, // 40: sunreach.v1.EconomyService.GetPlayer:output_type -> sunreach.v1.Player
+	40, // 41: sunreach.v1.EconomyService.GetListing:output_type -> sunreach.v1.Listing
+	41, // 42: sunreach.v1.EconomyService.GetDrop:output_type -> sunreach.v1.Drop
+	42, // 43: sunreach.v1.EconomyService.ListDrops:output_type -> sunreach.v1.DropPage
+	43, // 44: sunreach.v1.EconomyService.ListDrawEntries:output_type -> sunreach.v1.DrawEntryPage
+	44, // 45: sunreach.v1.EconomyService.ListDropWinners:output_type -> sunreach.v1.DropWinnerPage
+	19, // 46: sunreach.v1.EconomyService.GetRequestStatus:output_type -> sunreach.v1.WriteResponse
+	45, // 47: sunreach.v1.EconomyService.GetTrade:output_type -> sunreach.v1.Trade
+	46, // 48: sunreach.v1.EconomyService.ListPlayerListings:output_type -> sunreach.v1.ListingPage
+	47, // 49: sunreach.v1.EconomyService.ListPlayerBids:output_type -> sunreach.v1.BidPage
+	48, // 50: sunreach.v1.EconomyService.GetOrder:output_type -> sunreach.v1.Order
+	49, // 51: sunreach.v1.EconomyService.ListPlayerOrders:output_type -> sunreach.v1.OrderPage
+	50, // 52: sunreach.v1.EconomyService.GetOrderBook:output_type -> sunreach.v1.OrderBook
+	51, // 53: sunreach.v1.EconomyService.GetReceipt:output_type -> sunreach.v1.Receipt
+	52, // 54: sunreach.v1.EconomyService.ListPlayerMail:output_type -> sunreach.v1.MailPage
+	53, // 55: sunreach.v1.EconomyService.ListTradeInvitations:output_type -> sunreach.v1.TradeInvitationPage
+	54, // 56: sunreach.v1.EconomyService.GetSwitches:output_type -> sunreach.v1.Switches
+	55, // 57: sunreach.v1.EconomyService.ListOperatorActions:output_type -> sunreach.v1.OperatorActionPage
+	12, // 58: sunreach.v1.EconomyService.ListAssets:output_type -> sunreach.v1.CatalogPage
+	5,  // 59: sunreach.v1.EconomyService.GetRoutes:output_type -> sunreach.v1.Routes
+	3,  // 60: sunreach.v1.EconomyService.WatchNode:output_type -> sunreach.v1.NodeLiveness
+	10, // 61: sunreach.v1.EconomyService.IssuePlayerToken:output_type -> sunreach.v1.PlayerToken
+	37, // [37:62] is the sub-list for method output_type
+	12, // [12:37] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_economy_service_proto_init() }
@@ -1410,7 +1442,7 @@ func file_sunreach_v1_economy_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_economy_service_proto_rawDesc), len(file_sunreach_v1_economy_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

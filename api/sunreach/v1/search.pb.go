@@ -47,8 +47,15 @@ type SearchListingsRequest struct {
 	PageToken string `protobuf:"bytes,11,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// From an earlier response. The result is at least as recent as that response.
 	ConsistencyToken string `protobuf:"bytes,12,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From cluster version 4: up to 8 inclusive ranges of numeric properties, such as
+	// "level:50..60", "level:50..", "level:..60" or "level:55". A unique item's own value
+	// overrides its type's in the catalog. A listing with neither does not match.
+	Filters []string `protobuf:"bytes,13,rep,name=filters,proto3" json:"filters,omitempty"`
+	// From cluster version 4: a language tag, such as "de" or "pt-BR". name then
+	// also matches the item types' display_names in that locale and in its language.
+	Locale        string `protobuf:"bytes,14,opt,name=locale,proto3" json:"locale,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchListingsRequest) Reset() {
@@ -161,6 +168,20 @@ func (x *SearchListingsRequest) GetPageToken() string {
 func (x *SearchListingsRequest) GetConsistencyToken() string {
 	if x != nil {
 		return x.ConsistencyToken
+	}
+	return ""
+}
+
+func (x *SearchListingsRequest) GetFilters() []string {
+	if x != nil {
+		return x.Filters
+	}
+	return nil
+}
+
+func (x *SearchListingsRequest) GetLocale() string {
+	if x != nil {
+		return x.Locale
 	}
 	return ""
 }
@@ -757,7 +778,7 @@ var File_sunreach_v1_search_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_search_proto_rawDesc = "" +
 	"\n" +
-	"\x18sunreach/v1/search.proto\x12\vsunreach.v1\x1a\x17sunreach/v1/state.proto\"\xf2\x02\n" +
+	"\x18sunreach/v1/search.proto\x12\vsunreach.v1\x1a\x17sunreach/v1/state.proto\"\xa4\x03\n" +
 	"\x15SearchListingsRequest\x12\x16\n" +
 	"\x06assets\x18\x01 \x03(\tR\x06assets\x12\x1a\n" +
 	"\bcategory\x18\x02 \x01(\tR\bcategory\x12\x12\n" +
@@ -772,7 +793,9 @@ const file_sunreach_v1_search_proto_rawDesc = "" +
 	" \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\v \x01(\tR\tpageToken\x12+\n" +
-	"\x11consistency_token\x18\f \x01(\tR\x10consistencyToken\"\x9e\x01\n" +
+	"\x11consistency_token\x18\f \x01(\tR\x10consistencyToken\x12\x18\n" +
+	"\afilters\x18\r \x03(\tR\afilters\x12\x16\n" +
+	"\x06locale\x18\x0e \x01(\tR\x06locale\"\x9e\x01\n" +
 	"\x16GetPriceHistoryRequest\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\tR\x05asset\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12%\n" +

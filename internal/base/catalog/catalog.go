@@ -53,6 +53,9 @@ type Asset struct {
 	// BalanceLimit is the greatest quantity that one player can hold. It is
 	// positive. An update may lower it below an existing balance.
 	BalanceLimit int64
+	// DisplayNames and Properties are for searches, and change no rule.
+	DisplayNames Translations
+	Properties   Properties
 }
 
 // BasisPoints is a fraction in units of 0.01%, at most MaxBasisPoints.
@@ -98,10 +101,11 @@ type Catalog struct {
 	rules    Rules
 	revision uint64
 	assetTable
-	// categories and names are built at their first use, so only a catalog that serves searches has them.
-	categories                map[string]*Selection
-	names                     atomic.Pointer[nameIndex]
-	categoriesOnce, namesOnce sync.Once
+	// categories, names and properties are built at their first use, so only a catalog that serves searches has them.
+	categories                                map[string]*Selection
+	names                                     atomic.Pointer[nameIndex]
+	properties                                *propertyIndex
+	categoriesOnce, namesOnce, propertiesOnce sync.Once
 	// baseTexts is the index with a suffix array of this catalog or an earlier one, or nil.
 	baseTexts atomic.Pointer[textIndex]
 	// sortedAssets is the result of ListAssets.

@@ -31,7 +31,7 @@ func requireErrorContains(t *testing.T, err error, expected string) {
 
 func TestParseAppliesDefaults(t *testing.T) {
 	catalog := mustParse(t, goldEntry+"[[assets]]\nid = 4000000000\nname = \"copper_ore\"\nkind = \"Stackable\"\n")
-	expected := Asset{4_000_000_000, "copper_ore", "Copper Ore", "stackable", KindStackable, false, DefaultBalanceLimit}
+	expected := Asset{4_000_000_000, "copper_ore", "Copper Ore", "stackable", KindStackable, false, DefaultBalanceLimit, "", ""}
 	if asset := catalog.GetAsset(expected.ID); asset == nil || *asset != expected || catalog.FindAsset("copper_ore") != asset {
 		t.Errorf("asset = %+v, expected %+v by ID and by name", asset, expected)
 	}

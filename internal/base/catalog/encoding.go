@@ -17,6 +17,8 @@ const (
 	encodingVersion = 1
 	// tagRevision is that of the optional field that ends the encoding.
 	tagRevision = 1
+	// attributesFlag, beside IsSoulbound in its byte, says that an asset's translations and properties follow.
+	attributesFlag = 2
 	// typicalAssetSizeBytes sizes a buffer, whose growth by append would copy a large catalog five times.
 	typicalAssetSizeBytes = 72
 )
@@ -87,7 +89,10 @@ func appendAsset(buffer []byte, asset *Asset) []byte {
 	buffer = wire.AppendBytes(buffer, asset.Name)
 	buffer = wire.AppendBytes(buffer, asset.DisplayName)
 	buffer = wire.AppendBytes(buffer, asset.Category)
-	buffer = wire.AppendBool(append(buffer, byte(asset.Kind)), asset.IsSoulbound)
+	if buffer = wire.AppendBool(append(buffer, byte(asset.Kind)), asset.IsSoulbound); asset.hasAttributes() {
+		buffer[len(buffer)-1] |= attributesFlag
+		buffer = wire.AppendBytes(wire.AppendBytes(buffer, string(asset.DisplayNames)), string(asset.Properties))
+	}
 	return binary.AppendUvarint(buffer, uint64(asset.BalanceLimit))
 }
 
@@ -158,15 +163,15 @@ func decodeContents(data []byte) (*contents, error) {
 	}
 	assets := make([]Asset, readBounded(uint64(min(MaxAssetCount, decoder.Len()))))
 	for index := range assets {
-		assets[index] = Asset{
-			ID:           AssetID(readBounded(math.MaxUint32)),
-			Name:         readText(),
-			DisplayName:  readText(),
-			Category:     readText(),
-			Kind:         Kind(decoder.ReadUint8()),
-			IsSoulbound:  decoder.ReadBool(),
-			BalanceLimit: int64(decoder.ReadUvarint()),
+		asset := &assets[index]
+		*asset = Asset{ID: AssetID(readBounded(math.MaxUint32)), Name: readText(), DisplayName: readText(), Category: readText(), Kind: Kind(decoder.ReadUint8())}
+		flags := decoder.ReadUint8()
+		if asset.IsSoulbound = flags&^attributesFlag != 0; flags&attributesFlag != 0 {
+			if asset.DisplayNames, asset.Properties = Translations(readText()), Properties(readText()); !asset.hasAttributes() {
+				decoder.Fail()
+			}
 		}
+		asset.BalanceLimit = int64(decoder.ReadUvarint())
 	}
 	revision := decoder.ReadOptional(tagRevision)
 	if decoder.Err() != nil || decoder.Len() != 0 {

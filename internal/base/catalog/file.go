@@ -62,13 +62,15 @@ type fileContents struct {
 }
 
 type fileAsset struct {
-	ID           int64  `toml:"id"`
-	Name         string `toml:"name"`
-	DisplayName  string `toml:"display_name,omitempty"`
-	Category     string `toml:"category,omitempty"`
-	Kind         string `toml:"kind"`
-	IsSoulbound  bool   `toml:"soulbound,omitempty"`
-	BalanceLimit *int64 `toml:"balance_limit,omitempty"`
+	ID           int64             `toml:"id"`
+	Name         string            `toml:"name"`
+	DisplayName  string            `toml:"display_name,omitempty"`
+	Category     string            `toml:"category,omitempty"`
+	Kind         string            `toml:"kind"`
+	IsSoulbound  bool              `toml:"soulbound,omitempty"`
+	BalanceLimit *int64            `toml:"balance_limit,omitempty"`
+	DisplayNames map[string]string `toml:"display_names,omitempty"`
+	Properties   map[string]int64  `toml:"properties,omitempty"`
 }
 
 // LoadFile parses the TOML catalog at path.
@@ -157,7 +159,18 @@ func (f fileAsset) convertAsset() (Asset, error) {
 		IsSoulbound:  f.IsSoulbound,
 		BalanceLimit: DefaultBalanceLimit,
 	}
-	if f.BalanceLimit != nil {
+	if len(f.DisplayNames) > 0 {
+		names := map[string]string{}
+		for tag, name := range f.DisplayNames {
+			locale, _ := NormalizeLocale(tag) // validateAsset checks it.
+			if _, exists := names[locale]; exists {
+				return Asset{}, fmt.Errorf("display_names has locale=%q twice", locale)
+			}
+			names[locale] = name
+		}
+		asset.DisplayNames = NewTranslations(names)
+	}
+	if asset.Properties = NewProperties(f.Properties); f.BalanceLimit != nil {
 		asset.BalanceLimit = *f.BalanceLimit
 	}
 	return asset, nil

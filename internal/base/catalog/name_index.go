@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"index/suffixarray"
 	"slices"
+	"strings"
 	"unicode/utf8"
+	"unique"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 )
@@ -21,12 +23,16 @@ const (
 // textIndex has the folded names and display names of some assets of source. It is immutable.
 type textIndex struct {
 	source *Catalog
-	assets []*Asset
+	// The text has a section for the name and the display name of each asset, and one for each translation. assets and locales have
+	// an element for each section. The locale of the first kind is empty. assetCount is the number of that kind.
+	assets     []*Asset
+	locales    []string
+	assetCount int
 	// symbols numbers the weights in use, so that most take one byte of the text.
 	// The text has them in UTF-8, in which a match cannot begin inside a symbol.
 	symbols map[uint32]rune
 	text    []byte
-	// endOffsets has the end of each asset's text, which is a space.
+	// endOffsets has the end of each section, which is a space.
 	endOffsets []int32
 	// suffixes takes much longer to build than the rest. Without it, a search scans text.
 	suffixes *suffixarray.Index
@@ -35,13 +41,13 @@ type textIndex struct {
 func buildTextIndex(source *Catalog, assets []*Asset) *textIndex {
 	folder := textFolders.Get().(*textFolder)
 	defer textFolders.Put(folder)
-	texts := &textIndex{source: source, assets: assets, symbols: map[uint32]rune{}, endOffsets: make([]int32, len(assets))}
+	texts := &textIndex{source: source, assetCount: len(assets), symbols: map[uint32]rune{}}
 	var asciiSymbols [utf8.RuneSelf][]byte
 	for character := range asciiSymbols {
 		asciiSymbols[character] = texts.appendSymbols(nil, folder.listWeights(normalizeText(string(rune(character)))))
 	}
-	for index, asset := range assets {
-		for _, name := range [...]string{asset.Name, " ", asset.DisplayName, " "} {
+	appendSection := func(asset *Asset, locale string, names ...string) {
+		for _, name := range names {
 			if utf8.RuneCountInString(name) != len(name) {
 				texts.text = texts.appendSymbols(texts.text, folder.listWeights(normalizeText(name)))
 				continue
@@ -50,7 +56,13 @@ func buildTextIndex(source *Catalog, assets []*Asset) *textIndex {
 				texts.text = append(texts.text, asciiSymbols[character]...)
 			}
 		}
-		texts.endOffsets[index] = int32(len(texts.text) - 1)
+		texts.assets, texts.locales, texts.endOffsets = append(texts.assets, asset), append(texts.locales, locale), append(texts.endOffsets, int32(len(texts.text)-1))
+	}
+	for _, asset := range assets {
+		appendSection(asset, "", asset.Name, " ", asset.DisplayName, " ")
+		for locale, name := range asset.DisplayNames.All() {
+			appendSection(asset, unique.Make(locale).Value(), name, " ")
+		}
 	}
 	return texts
 }
@@ -70,8 +82,13 @@ func (t *textIndex) appendSymbols(text []byte, weights []uint32) []byte {
 	return text
 }
 
-// findAssets returns the assets whose text has a word, possibly with repetitions.
-func (t *textIndex) findAssets(weights []uint32) (found []*Asset) {
+// findAssets returns the assets whose names for locale have a word, possibly with repetitions.
+func (t *textIndex) findAssets(weights []uint32, locale string) (found []*Asset) {
+	addSection := func(index int) {
+		if suffix, hasPrefix := strings.CutPrefix(locale, t.locales[index]); t.locales[index] == "" || hasPrefix && (suffix == "" || suffix[0] == '-') {
+			found = append(found, t.assets[index])
+		}
+	}
 	var word []byte
 	for _, weight := range weights {
 		symbol, exists := t.symbols[weight]
@@ -84,7 +101,7 @@ func (t *textIndex) findAssets(weights []uint32) (found []*Asset) {
 		if offsets := t.suffixes.Lookup(word, maxLookupCount); len(offsets) < maxLookupCount {
 			for _, offset := range offsets {
 				index, _ := slices.BinarySearch(t.endOffsets, int32(offset))
-				found = append(found, t.assets[index])
+				addSection(index)
 			}
 			return found
 		}
@@ -97,7 +114,7 @@ func (t *textIndex) findAssets(weights []uint32) (found []*Asset) {
 		for int(t.endOffsets[index]) < start+offset {
 			index++
 		}
-		found = append(found, t.assets[index])
+		addSection(index)
 	}
 }
 
@@ -105,18 +122,20 @@ func (t *textIndex) findAssets(weights []uint32) (found []*Asset) {
 type nameIndex struct {
 	parts []*textIndex
 	// frequentWords has the matches of normalized words with more than maxListedAssetCount occurrences.
-	frequentWords *lru.Cache[string, *Selection]
+	frequentWords *lru.Cache[localizedWord, *Selection]
 }
 
+type localizedWord struct{ word, locale string }
+
 func newNameIndex(parts ...*textIndex) *nameIndex {
-	frequentWords, _ := lru.New[string, *Selection](cachedWordCount) // It fails only for a size below 1.
+	frequentWords, _ := lru.New[localizedWord, *Selection](cachedWordCount) // It fails only for a size below 1.
 	return &nameIndex{parts, frequentWords}
 }
 
 // hasSameNames reports whether c has asset with the texts that a search matches.
 func (c *Catalog) hasSameNames(asset *Asset) bool {
 	current := c.GetAsset(asset.ID)
-	return current == asset || current != nil && current.Name == asset.Name && current.DisplayName == asset.DisplayName
+	return current == asset || current != nil && current.Name == asset.Name && current.DisplayName == asset.DisplayName && current.DisplayNames == asset.DisplayNames
 }
 
 // InheritNameIndex lets c reuse the name index of previous, which may be nil. A
@@ -128,9 +147,11 @@ func (c *Catalog) InheritNameIndex(previous *Catalog) {
 }
 
 // PrepareNameSearch builds a suffix array if SelectName would otherwise scan many names. Searches do not wait for it.
+// It also builds the index of SelectPropertyRange.
 func (c *Catalog) PrepareNameSearch() {
+	c.getPropertyIndex()
 	parts := c.getNameIndex().parts
-	if scanned := parts[len(parts)-1]; scanned.suffixes == nil && len(scanned.assets) > c.CountAssets()/rebuildDivisor {
+	if scanned := parts[len(parts)-1]; scanned.suffixes == nil && scanned.assetCount > c.CountAssets()/rebuildDivisor {
 		texts := buildTextIndex(c, c.ListChangedAssets(nil))
 		texts.suffixes = suffixarray.New(texts.text)
 		c.baseTexts.Store(texts)
@@ -151,13 +172,13 @@ func (c *Catalog) buildNameParts() []*textIndex {
 	return []*textIndex{base, buildTextIndex(c, slices.DeleteFunc(c.ListChangedAssets(base.source), base.source.hasSameNames))}
 }
 
-// SelectName returns the assets in whose name or display name every word of text
-// occurs, in any order, and also as a part of a longer word. It ignores letter
-// case, accents, width, apostrophes and Unicode normalization.
-func (c *Catalog) SelectName(text string) *Selection {
+// SelectName returns the assets in whose names every word of text occurs, in any order, and also as a part of a longer
+// word. It ignores letter case, accents, width, apostrophes and Unicode normalization. The names are an asset's name, its display name,
+// and its translations for a normalized locale and for that one's prefixes: "de" for "de-at". locale may be empty.
+func (c *Catalog) SelectName(text, locale string) *Selection {
 	var matches *Selection
 	for _, word := range splitWords(normalizeText(text)) {
-		if selected := c.selectWord(word); selected != nil {
+		if selected := c.selectWord(word, locale); selected != nil {
 			matches = matches.Intersect(selected)
 		}
 	}
@@ -168,9 +189,9 @@ func (c *Catalog) SelectName(text string) *Selection {
 }
 
 // selectWord returns nil if all characters of the normalized word are ignored.
-func (c *Catalog) selectWord(word string) *Selection {
+func (c *Catalog) selectWord(word, locale string) *Selection {
 	names := c.getNameIndex()
-	if cached, exists := names.frequentWords.Get(word); exists {
+	if cached, exists := names.frequentWords.Get(localizedWord{word, locale}); exists {
 		return cached
 	}
 	folder := textFolders.Get().(*textFolder)
@@ -181,7 +202,7 @@ func (c *Catalog) selectWord(word string) *Selection {
 	}
 	var slots []int32
 	for _, part := range names.parts {
-		for _, asset := range part.findAssets(weights) {
+		for _, asset := range part.findAssets(weights, locale) {
 			if part.source == c || c.hasSameNames(asset) {
 				slots = append(slots, c.findSlot(asset.ID))
 			}
@@ -189,7 +210,7 @@ func (c *Catalog) selectWord(word string) *Selection {
 	}
 	matches := c.newSelection(slots)
 	if len(slots) > maxListedAssetCount {
-		names.frequentWords.Add(word, matches)
+		names.frequentWords.Add(localizedWord{word, strings.Clone(locale)}, matches)
 	}
 	return matches
 }

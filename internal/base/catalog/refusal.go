@@ -24,7 +24,7 @@ func (c *Catalog) SummarizeRefusal(next *Catalog, omissions Omissions, isPruning
 	for index, updated := range next.rules.listSettings() {
 		switch {
 		case currentSettings[index] == updated:
-		case omissions.contains(0, index):
+		case omissions.containsRule(index):
 			refusal |= 1 << index << refusalOmittedRuleShift
 		case c.rules.isPruning(updated.key, next.rules) && !isPruningConfirmed:
 			refusal |= 1 << index << refusalPruningShift
@@ -32,10 +32,10 @@ func (c *Catalog) SummarizeRefusal(next *Catalog, omissions Omissions, isPruning
 	}
 	for assetIndex, id := range next.ListIDs() {
 		current, updated := c.GetAsset(id), next.GetAsset(id)
-		if current == nil || 1+assetIndex >= len(omissions) {
+		if current == nil {
 			continue
 		}
-		if reset := current.findChangedSettings(updated) & omissions[1+assetIndex]; reset != 0 {
+		if reset := current.findChangedSettings(updated) & omissions.getAssetBits(assetIndex); reset != 0 {
 			refusal, firstAsset = refusal|Refusal(reset)<<refusalOmittedAssetShift, cmp.Or(firstAsset, id)
 		}
 	}

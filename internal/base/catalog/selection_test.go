@@ -69,13 +69,13 @@ func TestSelectNameMatchesAsPlayersExpect(t *testing.T) {
 	assets := createNamedCatalog(t, names)
 	for index, name := range names {
 		for _, text := range queriesByName[name] {
-			if actual, expected := listIDs(assets.SelectName(text)), []AssetID{assets.ListIDs()[index]}; !slices.Equal(actual, expected) {
+			if actual, expected := listIDs(assets.SelectName(text, "")), []AssetID{assets.ListIDs()[index]}; !slices.Equal(actual, expected) {
 				t.Errorf("SelectName(%q) = %v, expected only %v (%q)", text, actual, expected, name)
 			}
 		}
 	}
 	for _, text := range []string{"longsword wolf", "thebear", "तलवीर", "宝龙", "\u0301", "'", "\x00", "\xff", "🐉"} {
-		if actual := listIDs(assets.SelectName(text)); len(actual) > 0 {
+		if actual := listIDs(assets.SelectName(text, "")); len(actual) > 0 {
 			t.Errorf("SelectName(%q) = %v, expected no match", text, actual)
 		}
 	}
@@ -116,7 +116,7 @@ func checkSelections(t *testing.T, random *rand.Rand, assets *Catalog) {
 	t.Helper()
 	for range 100 {
 		words := []string{generateWord(random, 1+random.IntN(4)), generateWord(random, 1+random.IntN(2))}[:1+random.IntN(2)]
-		selected, category := assets.SelectName(strings.Join(words, " ")), ""
+		selected, category := assets.SelectName(strings.Join(words, " "), ""), ""
 		if random.IntN(2) == 0 {
 			category = fmt.Sprint("CATEGORY_", random.IntN(3))
 			selected = assets.SelectCategory(category).Intersect(selected)
@@ -160,7 +160,7 @@ func BenchmarkSelectName(b *testing.B) {
 	for _, text := range []string{"abcdefa", "sword", "epee abcd", "e of sword"} {
 		b.Run(text, func(b *testing.B) {
 			for b.Loop() {
-				assets.SelectName(text)
+				assets.SelectName(text, "")
 			}
 		})
 	}

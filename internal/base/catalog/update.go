@@ -71,6 +71,7 @@ func (a Asset) listSettings() []setting {
 	return []setting{
 		{"display_name", strconv.Quote(a.DisplayName)}, {"category", strconv.Quote(a.Category)},
 		{"soulbound", fmt.Sprint(a.IsSoulbound)}, {"balance_limit", fmt.Sprint(a.BalanceLimit)},
+		{"display_names", a.DisplayNames.String()}, {"properties", a.Properties.String()},
 	}
 }
 
@@ -78,6 +79,7 @@ func (a Asset) listSettings() []setting {
 func (a *Asset) findChangedSettings(next *Asset) (mask byte) {
 	for index, isChanged := range [...]bool{
 		a.DisplayName != next.DisplayName, a.Category != next.Category, a.IsSoulbound != next.IsSoulbound, a.BalanceLimit != next.BalanceLimit,
+		a.DisplayNames != next.DisplayNames, a.Properties != next.Properties,
 	} {
 		if isChanged {
 			mask |= 1 << index
@@ -103,8 +105,20 @@ func (r Rules) isPruning(key string, next Rules) bool {
 // one for each asset in the order of ListAssets. Bit i stands for element i of listSettings.
 type Omissions []byte
 
-func (o Omissions) contains(tableIndex, settingIndex int) bool {
-	return tableIndex < len(o) && o[tableIndex]>>settingIndex&1 != 0
+// invertedAssetBits are those of display_names and properties. They are set if the file has the key,
+// so that a file without either has the same Omissions as in the binaries that do not know them.
+const invertedAssetBits = 0b110000
+
+// getAssetBits returns a bit for each key that the asset at an index of ListAssets omits.
+func (o Omissions) getAssetBits(assetIndex int) byte {
+	if 1+assetIndex >= len(o) {
+		return 0
+	}
+	return o[1+assetIndex] ^ invertedAssetBits
+}
+
+func (o Omissions) containsRule(settingIndex int) bool {
+	return len(o) > 0 && o[0]>>settingIndex&1 != 0
 }
 
 // FindOmissions returns the omissions of file, for which Parse has returned parsed.
@@ -129,9 +143,10 @@ func FindOmissions(parsed *Catalog, file []byte) (Omissions, error) {
 	}
 	assetSettings := Asset{}.listSettings()
 	for assetIndex, asset := range parsed.ListAssets() {
+		omissions[1+assetIndex] = invertedAssetBits
 		for index, value := range assetSettings {
 			if tablesByID[asset.ID][value.key] == nil {
-				omissions[1+assetIndex] |= 1 << index
+				omissions[1+assetIndex] ^= 1 << index
 			}
 		}
 	}
@@ -143,7 +158,7 @@ func (c *Catalog) ListChanges(next *Catalog, omissions Omissions) (changes []Cha
 	currentSettings := c.rules.listSettings()
 	for index, updated := range next.rules.listSettings() {
 		if current := currentSettings[index]; current != updated {
-			changes = append(changes, Change{updated.key, current.value, updated.value, omissions.contains(0, index), c.rules.isPruning(updated.key, next.rules)})
+			changes = append(changes, Change{updated.key, current.value, updated.value, omissions.containsRule(index), c.rules.isPruning(updated.key, next.rules)})
 		}
 	}
 	for assetIndex, updated := range next.ListAssets() {
@@ -156,7 +171,7 @@ func (c *Catalog) ListChanges(next *Catalog, omissions Omissions) (changes []Cha
 			currentSettings = current.listSettings()
 			for index, value := range updated.listSettings() {
 				if old := currentSettings[index]; old != value {
-					changes = append(changes, Change{"assets." + updated.Name + "." + value.key, old.value, value.value, omissions.contains(1+assetIndex, index), false})
+					changes = append(changes, Change{"assets." + updated.Name + "." + value.key, old.value, value.value, omissions.getAssetBits(assetIndex)>>index&1 != 0, false})
 				}
 			}
 		}
@@ -206,6 +221,7 @@ func (c *Catalog) FormatFile() ([]byte, error) {
 		if asset.BalanceLimit != DefaultBalanceLimit {
 			entry.BalanceLimit = &asset.BalanceLimit
 		}
+		entry.DisplayNames, entry.Properties = asset.DisplayNames.BuildMap(), asset.Properties.BuildMap()
 		list.Assets = append(list.Assets, entry)
 	}
 	if err := toml.NewEncoder(file).Encode(list); err != nil {

@@ -10,7 +10,7 @@ import (
 const (
 	customAssets = `assets = [
   { id = 1, name = "gold", kind = "currency", balance_limit = 500 },
-  { id = 2, name = "crown", kind = "unique", display_name = "King's \"Épée\"", category = "armor", soulbound = true },
+  { id = 2, name = "crown", kind = "unique", display_name = "King's \"Épée\"", category = "armor", soulbound = true, display_names = { de = "Krone" }, properties = { level = 9 } },
 ]
 `
 	customRules = `[market]
@@ -46,7 +46,8 @@ func checkFile(t *testing.T, currentFile, nextFile string, isPruningConfirmed bo
 }
 
 func TestNoSettingIsResetByOmission(t *testing.T) {
-	omissions := []string{", balance_limit = 500", `, display_name = "King's \"Épée\""`, `, category = "armor"`, ", soulbound = true"}
+	omissions := []string{", balance_limit = 500", `, display_name = "King's \"Épée\""`, `, category = "armor"`, ", soulbound = true",
+		`, display_names = { de = "Krone" }`, ", properties = { level = 9 }"}
 	for line := range strings.Lines(customRules) {
 		if !strings.HasPrefix(line, "[") {
 			omissions = append(omissions, line)

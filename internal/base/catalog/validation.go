@@ -28,10 +28,13 @@ func checkRange[T ~int | ~int64 | ~uint16](field string, value, minimum, maximum
 	return nil
 }
 
+func isAlphanumeric(character byte) bool {
+	return 'a' <= character && character <= 'z' || 'A' <= character && character <= 'Z' || '0' <= character && character <= '9'
+}
+
 func isValidName(name string) bool {
 	for index, character := range []byte(name) {
-		isAlphanumeric := 'a' <= character && character <= 'z' || 'A' <= character && character <= 'Z' || '0' <= character && character <= '9'
-		if !isAlphanumeric && (index == 0 || character != '_' && character != '.' && character != '-') {
+		if !isAlphanumeric(character) && (index == 0 || character != '_' && character != '.' && character != '-') {
 			return false
 		}
 	}
@@ -93,10 +96,15 @@ func validateAsset(asset *Asset) error {
 	if err := errors.Join(checkName("name", asset.Name), checkName("category", asset.Category)); err != nil {
 		return err
 	}
-	if asset.DisplayName == "" || len(asset.DisplayName) > maxDisplayNameSizeBytes ||
-		!utf8.ValidString(asset.DisplayName) || strings.ContainsFunc(asset.DisplayName, unicode.IsControl) {
-		return fmt.Errorf("display_name=%q must be 1 to %d bytes of UTF-8 without control characters",
-			asset.DisplayName, maxDisplayNameSizeBytes)
+	if err := checkDisplayName("display_name", asset.DisplayName); err != nil || !asset.hasAttributes() {
+		return err
+	}
+	return validateAttributes(asset)
+}
+
+func checkDisplayName(field, value string) error {
+	if value == "" || len(value) > maxDisplayNameSizeBytes || !utf8.ValidString(value) || strings.ContainsFunc(value, unicode.IsControl) {
+		return fmt.Errorf("%s=%q must be 1 to %d bytes of UTF-8 without control characters", field, value, maxDisplayNameSizeBytes)
 	}
 	return nil
 }

@@ -5,13 +5,14 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/wire"
 )
 
 // Limits of a unique item's state, and of its updates.
 const (
-	MaxPropertyCount         = 32
-	MaxPropertyNameSizeBytes = 32
+	MaxPropertyCount         = catalog.MaxPropertyCount
+	MaxPropertyNameSizeBytes = catalog.MaxPropertyNameSizeBytes
 	// MaxItemUpdateCount bounds Command.Updates.
 	MaxItemUpdateCount = 64
 )
@@ -83,20 +84,9 @@ func SortProperties(properties []Property) {
 	slices.SortFunc(properties, func(left, right Property) int { return bytes.Compare(left.Name, right.Name) })
 }
 
-// IsValidPropertyName reports whether name has 1 to MaxPropertyNameSizeBytes ASCII letters, digits or underscores.
-func IsValidPropertyName[T string | []byte](name T) bool {
-	for index := range len(name) {
-		character := name[index]
-		if letter := character | 0x20; character != '_' && (character < '0' || character > '9') && (letter < 'a' || letter > 'z') {
-			return false
-		}
-	}
-	return len(name) > 0 && len(name) <= MaxPropertyNameSizeBytes
-}
-
 func arePropertiesValid(properties []Property) bool {
 	for index, property := range properties {
-		if !IsValidPropertyName(property.Name) || index > 0 && bytes.Compare(properties[index-1].Name, property.Name) >= 0 {
+		if !catalog.IsValidPropertyName(property.Name) || index > 0 && bytes.Compare(properties[index-1].Name, property.Name) >= 0 {
 			return false
 		}
 	}

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/wire"
 )
@@ -8,7 +9,7 @@ import (
 // GetMinVersion returns the first cluster version that has the command's
 // operation and all the optional fields that it sets.
 func (c *Command) GetMinVersion() format.Version {
-	if c.ControlVersion != 0 || len(c.ExternalReference) > 0 || c.Shortfall != ShortfallRejects || c.hasItemState() || c.Operation.GetDescriptor().MinVersion == format.Version4 {
+	if c.ControlVersion != 0 || len(c.ExternalReference) > 0 || c.Shortfall != ShortfallRejects || c.hasItemState() || c.hasCatalogAttributes() || c.Operation.GetDescriptor().MinVersion == format.Version4 {
 		return format.Version4
 	}
 	if c.NotAfter != 0 || c.IsVariantKnown || c.IsDatedByOtherCell || len(c.PartialCatalog) > 0 {
@@ -31,4 +32,8 @@ func FindUnknownOperation(encoded []byte) (operation Operation, isUnknown bool) 
 	var header Header
 	header.decodePrefix(&decoder)
 	return header.Operation, header.Operation != 0 && !header.Operation.IsKnown()
+}
+
+func (c *Command) hasCatalogAttributes() bool {
+	return c.Operation == OperationUpdateCatalog && (catalog.HasAttributes(c.Text) || catalog.HasAttributes(c.PartialCatalog))
 }

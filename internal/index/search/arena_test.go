@@ -21,7 +21,7 @@ func TestEachSizeHasOneClassThatHoldsIt(t *testing.T) {
 
 func TestIndexStoresDocumentsOfEverySize(t *testing.T) {
 	t.Parallel()
-	index := NewIndex()
+	index := NewIndex(nil)
 	for _, sizeBytes := range []int{1, 2048, 3500, MaxDocumentSizeBytes, 80} {
 		listing := Listing{ID: 1, Asset: 1, Currency: 1, UnitPrice: math.MaxInt64, ClosesAt: math.MaxInt64, Document: bytes.Repeat([]byte{7}, sizeBytes)}
 		applyChanges(t, index, 0, AppendListing(nil, &listing))

@@ -10,7 +10,7 @@ import (
 // maxSingleTreeLeafCount is the size up to which a book has no tree by closing time. A search in that order reads all of it.
 const maxSingleTreeLeafCount = 2
 
-// scope names a set of books. Each listing is in one book of its item type's scope, and in one of worldScope.
+// scope names a set of books. Each listing is in one book of its item type's scope, in one of worldScope, and in one for each property of its item.
 type scope uint64
 
 const worldScope scope = 1 << 32
@@ -21,6 +21,8 @@ func getAssetScope(asset catalog.AssetID) scope { return scope(asset) }
 type bookKey struct {
 	currency  catalog.AssetID
 	isAuction bool
+	// hasProperties is set if the items have properties of their own.
+	hasProperties bool
 	// region is zero except in worldScope. Most other books are too small to
 	// be worth a seek per region, and a node's summary skips other regions too.
 	region topology.RegionID

@@ -26,6 +26,9 @@ type shardContents struct {
 type Index struct {
 	// isPartition is set if the Index has no books of worldScope.
 	isPartition bool
+	// readProperties is nil if no query has filters. propertyBuffer is that of listProperties.
+	readProperties PropertyReader
+	propertyBuffer []Property
 	// writerMutex admits one writer at a time, which may read everything without
 	// lock. It holds both to modify what searches read.
 	writerMutex sync.Mutex
@@ -45,17 +48,17 @@ type Index struct {
 	prefetches prefetch.Queue
 }
 
-// NewIndex returns an empty Index.
-func NewIndex() *Index {
-	index := &Index{arena: newArena()}
+// NewIndex returns an empty Index. Without readProperties it takes no query with filters.
+func NewIndex(readProperties PropertyReader) *Index {
+	index := &Index{arena: newArena(), readProperties: readProperties}
 	index.lock.initialize()
 	index.resetSortedListings(math.MaxUint32)
 	return index
 }
 
-// NewPartitionIndex returns an empty Index for searches that name their item types. It needs no catalog, and a change costs it about half as much.
+// NewPartitionIndex returns an empty Index for searches that name their item types, and have no filters. It needs no catalog, and a change costs it about half as much.
 func NewPartitionIndex() *Index {
-	index := NewIndex()
+	index := NewIndex(nil)
 	index.isPartition = true
 	return index
 }

@@ -59,7 +59,7 @@ func generateListing(random *rand.Rand, listingID uint64, asset catalog.AssetID,
 func searchPages(index *Index, queries ...*Query) []Page {
 	pages := make([]Page, len(queries))
 	index.Search(queries, func(queryIndex int, page Page) {
-		copied := Page{visitedCount: page.visitedCount}
+		copied := Page{visitedCount: page.visitedCount, checkedCount: page.checkedCount}
 		for _, result := range page.Results {
 			copied.Results = append(copied.Results, Result{result.ListingID, bytes.Clone(result.Document)})
 		}
@@ -243,8 +243,8 @@ func TestSearchMatchesFullScan(t *testing.T) {
 func checkSearchesDuringChurn(t *testing.T, layout topology.Layout) {
 	const assetCount, listingIDCount = 600, 8000
 	random, shards := rand.New(rand.NewPCG(1, 2)), layout.ListShards()
-	index, lagging, listings := NewIndex(), NewIndex(), map[uint64]Listing{}
-	unsorted := NewIndex()
+	index, lagging, listings := NewIndex(nil), NewIndex(nil), map[uint64]Listing{}
+	unsorted := NewIndex(nil)
 	// The index grows, churns, shrinks until nodes merge, and grows again.
 	for round, removalPercent := range []int{0, 30, 80, 99, 100, 100, 10} {
 		payloads := map[topology.ShardID][]byte{}
@@ -313,7 +313,7 @@ func checkSearchesDuringChurn(t *testing.T, layout topology.Layout) {
 }
 
 func TestPriceHistorySumsShardsOnce(t *testing.T) {
-	index, market := NewIndex(), prices.Market{Asset: 100, Currency: 1}
+	index, market := NewIndex(nil), prices.Market{Asset: 100, Currency: 1}
 	put := func(shard topology.ShardID, hour prices.Hour, statistics prices.Statistics) {
 		applyChanges(t, index, shard, AppendPriceRow(nil, &prices.Row{Hour: hour, Market: market, Statistics: statistics}))
 	}
@@ -337,7 +337,7 @@ func TestPriceHistorySumsShardsOnce(t *testing.T) {
 }
 
 func TestMalformedChangesFailOnlyTheirShard(t *testing.T) {
-	index := NewIndex()
+	index := NewIndex(nil)
 	listing := generateListing(rand.New(rand.NewPCG(1, 1)), topology.NewObjectID(1, 1), 1, 100)
 	failures := index.ApplyChanges(maps.All(map[topology.ShardID][]byte{0: {itemRemoval, 1, 0, 7}, 1: AppendListing(nil, &listing)}))
 	if len(failures) != 1 || failures[0] == nil || index.CountListings() != 1 {
@@ -349,12 +349,12 @@ func FuzzApplySnapshot(f *testing.F) {
 	listing := generateListing(rand.New(rand.NewPCG(1, 1)), 1, 1, 100)
 	f.Add(AppendPriceRow(AppendRemoval(AppendListing(nil, &listing), 2, 1), &prices.Row{Statistics: prices.NewSale(1, 1)}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		index := NewIndex()
+		index := NewIndex(nil)
 		if index.ApplySnapshot(0, payload) != nil {
 			return
 		}
 		searchPage(index, &Query{MaxPrice: math.MaxInt64, Limit: 10})
-		restored := NewIndex()
+		restored := NewIndex(nil)
 		if err := restored.ApplySnapshot(0, index.EncodeSnapshot(0)); err != nil || restored.CountListings() != index.CountListings() {
 			t.Fatalf("snapshot of %d listings restored %d: err=%v", index.CountListings(), restored.CountListings(), err)
 		}
@@ -362,7 +362,7 @@ func FuzzApplySnapshot(f *testing.F) {
 }
 
 func TestSearchesRunDuringSnapshots(t *testing.T) {
-	random, index := rand.New(rand.NewPCG(7, 8)), NewIndex()
+	random, index := rand.New(rand.NewPCG(7, 8)), NewIndex(nil)
 	// The two snapshots share half of their listings, which every search must find.
 	const listingCount = 128 * groupItemCount
 	var snapshots [2][]byte

@@ -43,12 +43,18 @@ func (x *Index) queueListing(listing *Listing, stored location) {
 		entry:      entry{[orderCount]int64{orderPrice: listing.UnitPrice, orderClosing: int64(listing.ClosesAt)}, listing.ID, stored, listing.Asset},
 		categories: x.categories.getAssetSet(listing.Asset), extent: getAssetScope(listing.Asset), key: bookKey{currency: listing.Currency, isAuction: listing.IsAuction},
 	}
+	properties := x.listProperties(listing.Document)
+	added.key.hasProperties = len(properties) > 0
 	if x.insertions = append(x.insertions, added); x.isPartition {
 		return
 	}
 	region := topology.GetObjectRegion(listing.ID)
 	if added.categories == 0 {
 		x.uncategorized[listing.Asset] = x.uncategorized[listing.Asset].With(region)
+	}
+	for _, property := range properties {
+		added.extent = x.findOrCreatePropertyScope(property)
+		x.insertions = append(x.insertions, added)
 	}
 	added.extent, added.key.region = worldScope, region
 	x.insertions = append(x.insertions, added)

@@ -12,8 +12,8 @@ import (
 const (
 	// spareCandidateCount is the number of dead entries that a page is expected to meet.
 	spareCandidateCount = 3
-	// maxRunLength is the number of entries that are filtered together, with a bit for each.
-	maxRunLength = bitsPerWord
+	// A run is some entries that are filtered together, with a bit for each.
+	minRunLength, maxRunLength = 6, bitsPerWord
 	// minRequestDeadCount is the number of dead matches from which a search asks for their leaf's compaction.
 	minRequestDeadCount = 12
 )
@@ -26,9 +26,9 @@ func (s *searcher) prefetchLeaf(visited *queuedNode) {
 	if s.IsDescending {
 		start = s.ranges[s.by].upper
 	}
-	count := s.Limit + 1 + spareCandidateCount
+	count := s.getFirstRunLength(source)
 	switch {
-	case visited.by != s.by || count >= sortedCount || s.hasEntryFilter(source) || visited.bestKey.IsLess(s.orientKey(start)):
+	case visited.by != s.by || count >= min(sortedCount, maxRunLength) || visited.bestKey.IsLess(s.orientKey(start)):
 		prefetch.AddSlice(s.prefetches, entries)
 	case s.IsDescending:
 		prefetch.AddSlice(s.prefetches, entries[sortedCount-count:])
@@ -39,11 +39,19 @@ func (s *searcher) prefetchLeaf(visited *queuedNode) {
 	s.prefetches.Flush()
 }
 
-// hasEntryFilter reports whether entries of source may fail a filter other than the range of the query's order.
-func (s *searcher) hasEntryFilter(source *node) bool {
+// getFirstRunLength returns the number of sorted entries of source that the page probably needs.
+func (s *searcher) getFirstRunLength(source *node) int {
 	prices := &source.box[orderPrice]
-	return s.current.filter != nil || source.regions&^s.regions != 0 || len(s.ExcludedShards) > 0 ||
-		s.by != orderPrice && (prices.lower < s.MinPrice || prices.upper > s.MaxPrice)
+	switch {
+	case s.current.filter != nil:
+		return maxRunLength
+	case len(s.page) > s.Limit && source.box[s.by].upper-source.box[s.by].lower > s.page[s.Limit].key.Value-s.page[0].key.Value:
+		return minRunLength // The leaf spans more values than the full page, so few of its entries are better.
+	case source.regions&^s.regions != 0 || len(s.ExcludedShards) > 0 || s.by != orderPrice && (prices.lower < s.MinPrice || prices.upper > s.MaxPrice):
+		return maxRunLength
+	default:
+		return min(s.Limit+1+spareCandidateCount, maxRunLength)
+	}
 }
 
 // scanLeaf offers the matches of a leaf.
@@ -51,7 +59,7 @@ func (s *searcher) scanLeaf(visited *queuedNode) {
 	entries, sortedCount := visited.target.getEntries(), 0
 	if s.scanned, s.deadCount = visited.target, 0; visited.by == s.by {
 		sortedCount = int(visited.target.sortedCount)
-		s.scanSortedEntries(entries[:sortedCount], s.hasEntryFilter(visited.target))
+		s.scanSortedEntries(entries[:sortedCount], s.getFirstRunLength(visited.target))
 	}
 	for run := range slices.Chunk(entries[sortedCount:], maxRunLength) {
 		for _, candidate := range s.selectCandidates(run) {
@@ -65,11 +73,8 @@ func (s *searcher) scanLeaf(visited *queuedNode) {
 }
 
 // scanSortedEntries reads from the start of the query's range, until the page is full of better entries.
-func (s *searcher) scanSortedEntries(entries []entry, hasFilter bool) {
-	keys, runLength := &s.ranges[s.by], min(s.Limit+1+spareCandidateCount, maxRunLength)
-	if hasFilter {
-		runLength = maxRunLength
-	}
+func (s *searcher) scanSortedEntries(entries []entry, runLength int) {
+	keys := &s.ranges[s.by]
 	if last := len(entries) - 1; last >= 0 && !s.IsDescending && entries[0].getKey(s.by).IsLess(keys.lower) {
 		entries = entries[countLesserEntries(entries, s.by, keys.lower):]
 	} else if last >= 0 && s.IsDescending && keys.upper.IsLess(entries[last].getKey(s.by)) {
@@ -80,7 +85,7 @@ func (s *searcher) scanSortedEntries(entries []entry, hasFilter bool) {
 		}
 		entries = entries[:end]
 	}
-	for len(entries) > 0 {
+	for ; len(entries) > 0; runLength = min(2*runLength, maxRunLength) {
 		count := min(runLength, len(entries))
 		run, next := entries[:count], &entries[0]
 		if s.IsDescending {
@@ -113,7 +118,9 @@ func (s *searcher) selectCandidates(run []entry) []pageEntry {
 		}
 	}
 	live := s.index.arena.selectLiveEntries(run, matches)
-	s.deadCount += bits.OnesCount64(matches &^ live)
+	if s.deadCount += bits.OnesCount64(matches &^ live); s.isSecondPass {
+		live = s.selectByProperties(run, live)
+	}
 	candidates, keys, by, orientation := s.candidateBuffer[:0], s.ranges[s.by], s.by, s.orientation
 	for ; live != 0; live &= live - 1 {
 		current := &run[bits.TrailingZeros64(live)]
@@ -169,10 +176,10 @@ func (s *searcher) filterSparseEntries(run []entry, selected uint64) uint64 {
 	return selected
 }
 
-// getIDFilter returns that of the query. Many plans end before their first leaf, so it is built at its first use.
+// getIDFilter returns that of selectedAssets. Many plans end before their first leaf, so it is built at its first use.
 func (s *searcher) getIDFilter() catalog.IDFilter {
 	if len(s.idFilter) == 0 {
-		s.idFilter = s.Assets.FillIDFilter(s.idFilter)
+		s.idFilter = s.selectedAssets.FillIDFilter(s.idFilter)
 	}
 	return s.idFilter
 }

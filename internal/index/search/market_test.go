@@ -38,7 +38,7 @@ func createMarket(t testing.TB, listingCount, assetCount, regionShardCount int) 
 	t.Helper()
 	layout := slices.Repeat(topology.Layout{{ShardCount: regionShardCount}}, marketRegionCount)
 	m := &market{
-		index: NewIndex(), assets: createCatalog(t, assetCount, marketCategoryCount), shards: layout.ListShards(),
+		index: NewIndex(nil), assets: createCatalog(t, assetCount, marketCategoryCount), shards: layout.ListShards(),
 		random: rand.New(rand.NewPCG(1, 2)), listings: make([]Listing, listingCount),
 	}
 	m.index.InstallCatalog(t.Context(), m.assets)

@@ -24,29 +24,36 @@ func (s *searcher) allocateNode() *queuedNode {
 }
 
 // nodeQueue is a binary heap by bestKey. container/heap would call two methods for each comparison.
-type nodeQueue []*queuedNode
+type nodeQueue []queueElement
+
+// queueElement has a copy of the key, so that a comparison follows no pointer.
+type queueElement struct {
+	bestKey Key
+	node    *queuedNode
+}
 
 func (q *nodeQueue) add(added *queuedNode) {
-	*q = append(*q, added)
-	nodes, index := *q, len(*q)-1
-	for ; index > 0 && added.bestKey.IsLess(nodes[(index-1)/2].bestKey); index = (index - 1) / 2 {
-		nodes[index] = nodes[(index-1)/2]
+	element := queueElement{added.bestKey, added}
+	*q = append(*q, element)
+	elements, index := *q, len(*q)-1
+	for ; index > 0 && element.bestKey.IsLess(elements[(index-1)/2].bestKey); index = (index - 1) / 2 {
+		elements[index] = elements[(index-1)/2]
 	}
-	nodes[index] = added
+	elements[index] = element
 }
 
 func (q *nodeQueue) removeFirst() *queuedNode {
-	nodes, last := *q, len(*q)-1
-	first, index := nodes[0], 0
+	elements, last := *q, len(*q)-1
+	first, index := elements[0].node, 0
 	for child := 1; child < last; index, child = child, 2*child+1 {
 		if child+1 < last {
-			child += nodes[child+1].bestKey.countIfLess(nodes[child].bestKey)
+			child += elements[child+1].bestKey.countIfLess(elements[child].bestKey)
 		}
-		if !nodes[child].bestKey.IsLess(nodes[last].bestKey) {
+		if !elements[child].bestKey.IsLess(elements[last].bestKey) {
 			break
 		}
-		nodes[index] = nodes[child]
+		elements[index] = elements[child]
 	}
-	nodes[index], *q = nodes[last], nodes[:last]
+	elements[index], *q = elements[last], elements[:last]
 	return first
 }

@@ -97,7 +97,7 @@ func (s *searcher) finishPage() Page {
 	for index := range s.results {
 		s.results[index].Document = getDocument(readSlot(s.results[index].Document))
 	}
-	page := Page{Results: s.results, visitedCount: s.visitedCount}
+	page := Page{Results: s.results, visitedCount: s.visitedCount, checkedCount: s.checkedCount}
 	if s.TextCatalog != nil {
 		page.UnknownAssetRegions = s.index.findUnknownAssetRegions(s.TextCatalog)
 	}

@@ -14,7 +14,7 @@ const (
 	// scopeCost is that of finding the books of a scope.
 	scopeCost = 32
 	// scopeGroupSize is the number of scopes whose cache misses overlap, and maxVisitedCount that of nodes.
-	scopeGroupSize, maxVisitedCount = 32, 4
+	scopeGroupSize, maxVisitedCount = 32, 8
 )
 
 // plan is a best-first traversal of trees that have every match of a query, so
@@ -22,24 +22,24 @@ const (
 // filters correlate with the order, which no estimate knows. So a search runs
 // all that apply, always the one with the least cost so far, until one finishes.
 type plan struct {
-	// appendScopes appends the scopes from cursor on, until scopes is at its capacity or none is left.
-	appendScopes func(s *searcher, scopes []scope, cursor int) (extended []scope, nextCursor int)
+	// The plan has yet to queue the trees of scopes, and of the item types of scopeAssets from assetCursor on. Both may be nil.
+	scopes      []scope
+	scopeAssets *catalog.Selection
+	assetCursor int
 	// filter is nil unless the scopes have other item types too.
 	filter *catalog.Selection
 	// by is the order of the trees, in the books that have one in it. If it is not the query's, their price range is
 	// traversed by the closing times in the summaries.
 	by order
 	// cost begins with an estimate of the least that the plan needs.
-	cost int
-	// scopeCursor and hasAllRoots are the progress of queueing the trees.
-	scopeCursor int
+	cost        int
 	hasAllRoots bool
 	queue       nodeQueue
 }
 
 // addPlans adds the plans that traverse the scopes of template.
 func (s *searcher) addPlans(template plan) {
-	template.by = s.by
+	template.by, template.hasAllRoots = s.by, s.ranges[s.by].upper.IsLess(s.ranges[s.by].lower) // A page token can be behind the price range.
 	s.addPlan(template)
 	if s.by != orderPrice && s.hasPriceRange() {
 		// In a wide range, each result is in another leaf.
@@ -55,35 +55,36 @@ func (s *searcher) addPlan(added plan) {
 	s.plans = append(s.plans, added)
 }
 
+var worldScopes = []scope{worldScope}
+
+// choosePlans begins a pass with the plans for selectedAssets.
 func (s *searcher) choosePlans() {
-	if s.categories = 0; s.ranges[s.by].upper.IsLess(s.ranges[s.by].lower) {
-		s.addPlan(plan{hasAllRoots: true}) // The page would start behind the price range.
+	selected := s.selectedAssets
+	if s.plans, s.idFilter, s.categories = s.plans[:0], s.idFilter[:0], 0; selected == nil {
+		s.addPlans(plan{scopes: worldScopes})
 		return
 	}
-	if s.Assets == nil {
-		s.addPlans(plan{appendScopes: appendWorldScope})
+	if s.addPlans(plan{scopeAssets: selected, cost: selected.Len() * scopeCost}); selected.Len() <= 1 || s.index.isPartition {
 		return
 	}
-	if s.addPlans(plan{appendScopes: appendAssetScopes, cost: s.Assets.Len() * scopeCost}); s.Assets.Len() <= 1 || s.index.isPartition {
-		return
-	}
-	assets := s.Assets.GetCatalog()
-	if key, _ := s.Assets.GetCategoryKey(); key != "" && assets == s.index.categoryCatalog {
+	assets := selected.GetCatalog()
+	if key, _ := selected.GetCategoryKey(); key != "" && assets == s.index.categoryCatalog {
 		s.categories = s.index.categories.byKey[key].getSet()
 	}
-	s.addPlans(plan{appendScopes: appendWorldScope, filter: s.Assets, cost: s.Limit * (nodeCost + assets.CountAssets()/s.Assets.Len())})
+	s.addPlans(plan{scopes: worldScopes, filter: selected, cost: s.Limit * (nodeCost + assets.CountAssets()/selected.Len())})
 }
 
-func appendWorldScope(_ *searcher, scopes []scope, _ int) ([]scope, int) {
-	return append(scopes, worldScope), 0
-}
-
-func appendAssetScopes(s *searcher, scopes []scope, cursor int) ([]scope, int) {
-	ids, cursor := s.Assets.AppendIDs(s.assetIDBuffer[:0], cursor)
-	for _, id := range ids {
-		scopes = append(scopes, getAssetScope(id))
+// takeScopes moves the next group of the scopes of source to the searcher.
+func (s *searcher) takeScopes(source *plan) {
+	count := copy(s.scopeBuffer[:], source.scopes)
+	if s.scopes, source.scopes = s.scopeBuffer[:count], source.scopes[count:]; source.scopeAssets != nil {
+		var ids []catalog.AssetID
+		ids, source.assetCursor = source.scopeAssets.AppendIDs(s.assetIDBuffer[count:count], source.assetCursor)
+		for _, id := range ids {
+			s.scopes = append(s.scopes, getAssetScope(id))
+		}
 	}
-	return scopes, cursor
+	source.hasAllRoots = len(s.scopes) < scopeGroupSize
 }
 
 // The methods from here to finishVisits are the steps of a search. Each reads what the one before
@@ -101,8 +102,7 @@ func (s *searcher) advanceCheapestPlan() step {
 	if s.current = current; current.hasAllRoots {
 		return s.beginVisits()
 	}
-	s.scopes, current.scopeCursor = current.appendScopes(s, s.scopeBuffer[:0], current.scopeCursor)
-	current.hasAllRoots = len(s.scopes) < scopeGroupSize
+	s.takeScopes(current)
 	for _, extent := range s.scopes {
 		s.index.books.Prefetch(s.prefetches, uint64(extent))
 	}
@@ -153,7 +153,7 @@ func (s *searcher) beginVisits() step {
 	}
 	switch {
 	case len(s.visited) == 0:
-		return nil
+		return s.beginSecondPass()
 	case hasInnerNode:
 		return (*searcher).prefetchBounds
 	default:

@@ -13,7 +13,9 @@ import (
 type Query struct {
 	// Assets is nil to match all item types.
 	Assets *catalog.Selection
-	// TextCatalog is the catalog in which a category or name has selected Assets, or nil.
+	// Filters must all pass.
+	Filters []PropertyFilter
+	// TextCatalog is the catalog in which a category, a name or Filters have selected item types, or nil.
 	TextCatalog *catalog.Catalog
 	// Currency is zero to match all currencies.
 	Currency                             catalog.AssetID
@@ -50,6 +52,8 @@ type Page struct {
 	UnknownAssetRegions topology.RegionSet
 	// visitedCount is the number of entries and node summaries that the search has read.
 	visitedCount int
+	// checkedCount is the number of listings whose properties it has read.
+	checkedCount int
 }
 
 const (
@@ -62,6 +66,9 @@ const (
 // estimateCost is in units of about one result.
 func (q *Query) estimateCost() int {
 	const assetsPerResult = 8
+	if len(q.Filters) > 0 {
+		return maxGroupCost / 4
+	}
 	if q.Assets == nil {
 		return q.Limit
 	}

@@ -21,13 +21,16 @@ type searcher struct {
 	ranges [orderCount]keyRange
 	// regions have a selected shard.
 	regions topology.RegionSet
+	// selectedAssets replaces Assets in the current pass.
+	selectedAssets *catalog.Selection
+	isSecondPass   bool
 	// categories is zero unless it has the category of every match.
 	categories categorySet
 	// excludedShards has ExcludedShards. If there are any, shards has the others.
-	excludedShards  bitSet
-	page, sparePage []pageEntry
-	plans           []plan
-	visitedCount    int
+	excludedShards             bitSet
+	page, sparePage            []pageEntry
+	plans                      []plan
+	visitedCount, checkedCount int
 	// nodes has the elements of all plans' queues. They never move, because a full array is left to those that refer to it.
 	nodes []queuedNode
 	// slowLeaves have many dead entries.
@@ -39,10 +42,11 @@ type searcher struct {
 	current    *plan
 	scopes     []scope
 	visited    []*queuedNode
-	// idFilter is empty or that of Assets.
-	idFilter  catalog.IDFilter
-	scanned   *node
-	deadCount int
+	// idFilter is empty or that of selectedAssets.
+	idFilter       catalog.IDFilter
+	scanned        *node
+	itemProperties []Property
+	deadCount      int
 	// results have whole slots as their documents until finishPage.
 	results          []Result
 	selectedChildren [maxVisitedCount]childRun
@@ -57,7 +61,7 @@ type searcher struct {
 // beginSearch needs the Index's lock, like every later step.
 func (s *searcher) beginSearch(index *Index, query *Query) {
 	s.Query, s.index, s.by, s.orientation, s.stride = *query, index, orderPrice, 0, 1
-	s.page, s.plans, s.slowLeaves, s.idFilter, s.visitedCount = s.page[:0], s.plans[:0], s.slowLeaves[:0], s.idFilter[:0], 0
+	s.page, s.slowLeaves, s.visitedCount, s.checkedCount = s.page[:0], s.slowLeaves[:0], 0, 0
 	if query.IsSortedByClosing {
 		s.by = orderClosing
 	}
@@ -74,7 +78,7 @@ func (s *searcher) beginSearch(index *Index, query *Query) {
 	}
 	s.nodes = s.nodes[:0]
 	s.selectShards()
-	s.choosePlans()
+	s.beginFirstPass()
 	s.nextStep = (*searcher).advanceCheapestPlan
 }
 
@@ -108,7 +112,7 @@ func (s *searcher) getBestKey(candidate *node) Key {
 }
 
 func (s *searcher) isBookSelected(key bookKey) bool {
-	if key.isAuction && s.ExcludesAuctions || !key.isAuction && s.ExcludesFixedPrice {
+	if key.isAuction && s.ExcludesAuctions || !key.isAuction && s.ExcludesFixedPrice || len(s.Filters) > 0 && key.hasProperties != s.isSecondPass {
 		return false
 	}
 	return s.Currency == 0 || s.Currency == key.currency

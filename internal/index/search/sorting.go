@@ -38,6 +38,8 @@ type sortedListings struct {
 	books flat.Map[uint64, []book]
 	// scopes has the keys of books.
 	scopes []scope
+	// properties is keyed by name.
+	properties map[string]*propertyScopes
 	// The summaries agree with categoryCatalog, unless that is nil.
 	categories      categoryTable
 	categoryCatalog *catalog.Catalog
@@ -52,7 +54,7 @@ type sortedListings struct {
 func (x *Index) resetSortedListings(sortedChunkCount uint32) {
 	x.sortedListings = sortedListings{
 		sortedChunkCount: sortedChunkCount, categories: newCategoryTable(), uncategorized: map[catalog.AssetID]topology.RegionSet{},
-		sweeper: sweeper{cursor: firstSweepCursor},
+		properties: map[string]*propertyScopes{}, sweeper: sweeper{cursor: firstSweepCursor},
 	}
 	x.isSearchable.Store(sortedChunkCount == math.MaxUint32)
 }

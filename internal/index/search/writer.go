@@ -1,6 +1,7 @@
 package search
 
 import (
+	"bytes"
 	"fmt"
 	"iter"
 	"sync"
@@ -202,7 +203,7 @@ func (w *writer) applyItem(item *queuedItem) {
 func (w *writer) putListing(item *queuedItem) {
 	contents := item.contents
 	stored, exists := contents.listings.Get(item.listing.ID)
-	if !exists || !w.arena.canHold(stored, len(item.body)) || !hasSameHeader(w.arena.get(stored), item.body) {
+	if !exists || !w.arena.canHold(stored, len(item.body)) || !w.hasSameEntries(w.arena.get(stored), item.body) {
 		if exists {
 			w.retireSlot(contents, stored)
 		}
@@ -219,4 +220,10 @@ func (w *writer) putListing(item *queuedItem) {
 	if contents.inSnapshot != nil {
 		contents.inSnapshot.add(uint(stored))
 	}
+}
+
+// hasSameEntries reports whether the entries of the accepted body stay true of another. It may return false although they do.
+func (w *writer) hasSameEntries(accepted, body []byte) bool {
+	return hasSameHeader(accepted, body) &&
+		(len(w.listProperties(getDocument(accepted)))+len(w.listProperties(getDocument(body))) == 0 || bytes.Equal(accepted, body))
 }

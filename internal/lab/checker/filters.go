@@ -7,7 +7,9 @@ import (
 	"unicode"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 // checkFilters requires the listings of a search to match its filters, in its order.
@@ -30,8 +32,10 @@ func (c *checker) findBrokenFilter(query *sunreachv1.SearchListingsRequest, show
 		return "assets"
 	case query.GetCategory() != "" && !strings.EqualFold(query.GetCategory(), asset.Category):
 		return "category"
-	case query.GetName() != "" && !containsWords(asset.Name+" "+asset.DisplayName, query.GetName()):
+	case query.GetName() != "" && !containsWords(joinNames(asset, query.GetLocale()), query.GetName()):
 		return "name"
+	case slices.ContainsFunc(query.GetFilters(), func(filter string) bool { return !passesPropertyFilter(filter, asset, shown.GetItem()) }):
+		return "filters"
 	case query.GetCurrency() != "" && query.GetCurrency() != shown.GetCurrency():
 		return "currency"
 	case price < query.GetMinUnitPrice() || price > cmp.Or(query.GetMaxUnitPrice(), unbounded):
@@ -43,6 +47,27 @@ func (c *checker) findBrokenFilter(query *sunreachv1.SearchListingsRequest, show
 	default:
 		return ""
 	}
+}
+
+// joinNames returns the texts of asset that a search in locale matches.
+func joinNames(asset *catalog.Asset, locale string) string {
+	names := asset.Name + " " + asset.DisplayName
+	locale, _ = catalog.NormalizeLocale(locale)
+	for translated, name := range asset.DisplayNames.All() {
+		if strings.HasPrefix(locale+"-", translated+"-") {
+			names += " " + name
+		}
+	}
+	return names
+}
+
+func passesPropertyFilter(filter string, asset *catalog.Asset, item *sunreachv1.Amount) bool {
+	name, minValue, maxValue, _ := protocol.ParsePropertyRange(filter)
+	value, exists := item.GetProperties()[name]
+	if !exists {
+		value, exists = asset.Properties.BuildMap()[name]
+	}
+	return exists && minValue <= value && value <= maxValue
 }
 
 // containsWords reports whether text has each word of words. The model has no rules for other than ASCII text, and accepts it.

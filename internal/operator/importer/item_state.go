@@ -50,7 +50,7 @@ func parseProperties(text string) (properties []command.Property, err error) {
 		name, number, _ := strings.Cut(pair, "=")
 		value, err := strconv.ParseInt(number, 10, 64)
 		switch {
-		case err != nil || !command.IsValidPropertyName(name):
+		case err != nil || !catalog.IsValidPropertyName(name):
 			return nil, fmt.Errorf("property %.80q must be NAME=INTEGER, with a name of 1 to %d ASCII letters, digits or underscores", pair, command.MaxPropertyNameSizeBytes)
 		case slices.ContainsFunc(properties, func(earlier command.Property) bool { return string(earlier.Name) == name }):
 			return nil, fmt.Errorf("property %q is repeated", name)

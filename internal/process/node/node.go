@@ -74,6 +74,9 @@ type Node struct {
 
 // Bootstrap writes the data directory of a node of a new world.
 func Bootstrap(config Config, world *topology.World, initialCatalog *catalog.Catalog) error {
+	if world.GetClusterVersion() < catalog.AttributesVersion && catalog.HasAttributes(initialCatalog.Append(nil)) {
+		return fmt.Errorf("the catalog has display_names or properties, which cluster_version=%d cannot store", world.GetClusterVersion())
+	}
 	return BootstrapFrom(config, world, shard.NewGenesisSource(world.Regions, initialCatalog))
 }
 

@@ -7,10 +7,13 @@ import (
 	"strconv"
 	"strings"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/index/search"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/queries"
 )
 
@@ -86,4 +89,26 @@ func resolveAssetNames(document []byte, assets *catalog.Catalog) []byte {
 	}
 	resolved, _ := listing.MarshalVT() // It has no failure case.
 	return resolved
+}
+
+// The key and the value of a map's element are its fields 1 and 2.
+const mapKeyField, mapValueField = 1, 2
+
+var (
+	itemField       = grpccodec.GetFieldNumber[*sunreachv1.Listing]("item")
+	propertiesField = grpccodec.GetFieldNumber[*sunreachv1.Amount]("properties")
+)
+
+// readProperties is the search.PropertyReader of a document.
+func readProperties(properties []search.Property, document []byte) []search.Property {
+	_, remainder, _ := grpccodec.CutField(document, itemField)
+	for {
+		var element []byte
+		if _, element, remainder = grpccodec.CutField(remainder, propertiesField); element == nil {
+			return properties
+		}
+		_, name, valueField := grpccodec.CutField(element, mapKeyField)
+		value, _ := protowire.ConsumeVarint(valueField[min(len(valueField), protowire.SizeTag(mapValueField)):])
+		properties = append(properties, search.Property{Name: name, Value: int64(value)})
+	}
 }

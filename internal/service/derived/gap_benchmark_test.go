@@ -75,7 +75,7 @@ func newGapShard(b *testing.B, version format.Version, auctionPercent int) *gapS
 	}
 	store := kv.NewMemory()
 	store.Apply(economy.NewGenesis(0, layout, assets))
-	s := &gapShard{b: b, builder: economy.EntryBuilder{Version: version}, index: search.NewIndex(), now: hlc.FromTime(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC))}
+	s := &gapShard{b: b, builder: economy.EntryBuilder{Version: version}, index: search.NewIndex(nil), now: hlc.FromTime(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC))}
 	if s.state, err = economy.Load(0, store); err != nil {
 		b.Fatal(err)
 	}

@@ -45,7 +45,7 @@ func (c *indexCopy) hasAssets(query *search.Query) bool {
 	if c.partition.Count == 0 {
 		return true
 	}
-	if query.Assets == nil || query.TextCatalog != nil {
+	if query.Assets == nil || query.TextCatalog != nil || len(query.Filters) > 0 {
 		return false
 	}
 	var storage [16]catalog.AssetID

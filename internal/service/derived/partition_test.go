@@ -308,3 +308,20 @@ func TestUnknownItemTypeIsSentToEveryPartition(t *testing.T) {
 		}
 	}
 }
+
+func TestFiltersNeedAFinalizedUpgrade(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		r := startPartitionedRegion(t)
+		world := r.world.Load().Clone()
+		world.ClusterVersion = format.Version3
+		r.world.Store(world)
+		time.Sleep(time.Second)
+		for id, node := range r.nodes {
+			outcomes := answerSearches(t, node, &sunreachv1.SearchListingsRequest{Filters: []string{"level:5"}}, &sunreachv1.SearchListingsRequest{Locale: "de"}, &sunreachv1.SearchListingsRequest{})
+			if outcomes[0].response.GetError().GetCode() != "upgrade_not_finalized" || outcomes[1].response.GetError().GetCode() != "upgrade_not_finalized" ||
+				len(outcomes[2].response.GetListingPage().GetListings()) == 0 {
+				t.Errorf("node %d has outcomes=%+v, expected two refusals and a page", id, outcomes)
+			}
+		}
+	})
+}

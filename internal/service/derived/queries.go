@@ -32,6 +32,9 @@ func (s *Service) GetLeaderboard(ctx context.Context, request *sunreachv1.GetLea
 // The Go client avoids a node whose response is relayed.
 func (s *Service) answerQuery(ctx context.Context, request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
 	s.queryCount.Add(1)
+	if refusal := s.checkVersion(request); refusal != nil {
+		return refusal
+	}
 	current, required := s.role.Load(), s.findRequirement(request)
 	var response *sunreachv1.ReadResponse
 	if s.isIndexComplete() {

@@ -124,14 +124,15 @@ func (b *searchBatch) translateSearches(ctx context.Context, calls []*rpc.Call) 
 	translator.Layout = b.view.layout
 	for _, call := range calls {
 		request := call.Query.GetSearchListings()
-		if source == nil || source.partition.Count > 0 && (len(request.GetAssets()) == 0 || request.GetName() != "") {
+		if source == nil || source.partition.Count > 0 && (len(request.GetAssets()) == 0 || request.GetName() != "" || len(request.GetFilters()) > 0) {
 			b.relayed[nil] = append(b.relayed[nil], call)
 			continue
 		}
 		b.ready = append(b.ready, pendingSearch{call: call})
-		// A search by name may have to wait for the name index of a new catalog.
+		// A search by name or by properties may have to wait for the indexes of a new catalog.
 		switch added := &b.ready[len(b.ready)-1]; {
-		case request.GetName() != "" && translator.Catalog != b.preparedCatalog.Load() || translator.FillSearch(&added.Search, request) != nil:
+		case (request.GetName() != "" || len(request.GetFilters()) > 0) && translator.Catalog != b.preparedCatalog.Load() ||
+			b.checkVersion(call.Query) != nil || translator.FillSearch(&added.Search, request) != nil:
 			b.failed = append(b.failed, call)
 		case !source.hasAssets(&added.Query):
 			b.relayed[nil] = append(b.relayed[nil], call)

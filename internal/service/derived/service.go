@@ -86,7 +86,7 @@ func New(layout topology.Layout, backend Backend, logger *slog.Logger) *Service 
 	s.partitionCopies.Store(new([]*indexCopy))
 	s.searchSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/4))
 	s.floors.Store(&leaderboard.Rankings{})
-	s.index = search.NewIndex()
+	s.index = search.NewIndex(readProperties)
 	s.mirror = feed.NewMirror(layout, s.index, feedLogSizeBytes)
 	s.watches = watchHub{readIndex: s.observeIndex, readOwner: s.observeOwner, isIsolated: func() bool { return backend.IsIsolated() }, topics: map[watchTarget]*topic{}}
 	for _, shard := range layout.ListShards() {

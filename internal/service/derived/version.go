@@ -1,9 +1,19 @@
 package derived
 
 import (
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/translation/apiversion"
 )
 
 // hasDropReaders reports whether every node of world serves methodReadDrop. In format.Version3 a read also depends on the time of its own node.
 func hasDropReaders(world *topology.World) bool { return world.GetClusterVersion() >= format.Version4 }
+
+// checkVersion returns the refusal of a query with a field that a peer's binary might ignore, or nil.
+func (s *Service) checkVersion(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
+	if minVersion, world := apiversion.GetMinReadVersion(request), s.role.Load().world; world != nil && minVersion > max(world.GetClusterVersion(), format.OldestServing) {
+		return &sunreachv1.ReadResponse{Error: apiversion.BuildRefusal(minVersion).GetError()}
+	}
+	return nil
+}

@@ -62,7 +62,7 @@ func (b *callBuilder) estimateRead(request *sunreachv1.ReadRequest, handler *Rea
 	case *sunreachv1.ReadRequest_SearchListings:
 		// Each word of a name is looked up, and many words are short and frequent ones.
 		search, separatorCount := query.SearchListings, strings.Count(query.SearchListings.GetName(), " ")
-		cost = searchCost + search.GetPageSize()/memoryRowsPerUnit + uint32(len(search.GetAssets())+separatorCount*separatorCount)
+		cost = searchCost + search.GetPageSize()/memoryRowsPerUnit + uint32(len(search.GetAssets())+searchCost*len(search.GetFilters())+separatorCount*separatorCount)
 		if class = scheduler.ClassSearch; cost >= minScanSearchCost {
 			class = scheduler.ClassScan
 		}

@@ -49,3 +49,11 @@ func BuildRefusal(minVersion format.Version) *sunreachv1.WriteResponse {
 		Message: fmt.Sprintf("a field of the request needs cluster_version=%d; an operator must run `sunreach upgrade finalize`", minVersion),
 	}}
 }
+
+// GetMinReadVersion is GetMinVersion for a read. A node that ignored a search's filters would return listings that do not match them.
+func GetMinReadVersion(request *sunreachv1.ReadRequest) format.Version {
+	if search := request.GetSearchListings(); len(search.GetFilters()) > 0 || search.GetLocale() != "" {
+		return format.Version4
+	}
+	return format.OldestServing
+}

@@ -32,7 +32,7 @@ func BuildCatalogAssets(source *catalog.Catalog, ids []catalog.AssetID) []*sunre
 		asset := source.GetAsset(id)
 		rows[index], built[index] = sunreachv1.CatalogAsset{
 			Id: uint32(asset.ID), Name: asset.Name, Kind: asset.Kind.String(), DisplayName: asset.DisplayName, Category: asset.Category,
-			Soulbound: asset.IsSoulbound, BalanceLimit: asset.BalanceLimit,
+			Soulbound: asset.IsSoulbound, BalanceLimit: asset.BalanceLimit, DisplayNames: asset.DisplayNames.BuildMap(), Properties: asset.Properties.BuildMap(),
 		}, &rows[index]
 	}
 	return built

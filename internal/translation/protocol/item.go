@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
 )
@@ -44,7 +45,7 @@ func (t *Translator) translatePropertyNames(field string, names []string, values
 		return nil
 	}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-		if !command.IsValidPropertyName(name) {
+		if !catalog.IsValidPropertyName(name) {
 			t.failField(field, " has the name %s; expected 1 to %d ASCII letters, digits or underscores", quote(name), command.MaxPropertyNameSizeBytes)
 		}
 		properties = append(properties, command.Property{Name: []byte(name), Value: values[name]})

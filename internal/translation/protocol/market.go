@@ -114,7 +114,7 @@ func (t *Translator) FillSearch(result *Search, request *sunreachv1.SearchListin
 		result.Currency = t.findCurrency(request.GetCurrency())
 	}
 	result.Assets, result.ExcludedRegions = t.selectAssets(request), ^result.Regions
-	if result.Assets != nil && len(request.GetAssets()) == 0 {
+	if result.Filters = t.parseFilters(request.GetFilters()); (result.Assets != nil || len(result.Filters) > 0) && len(request.GetAssets()) == 0 {
 		result.TextCatalog = t.Catalog
 	}
 	return t.failure
@@ -140,8 +140,9 @@ func (t *Translator) selectAssets(request *sunreachv1.SearchListingsRequest) (se
 			selected = selected.Intersect(members)
 		}
 	}
+	locale := t.parseLocale(request.GetLocale())
 	if name := strings.TrimSpace(request.GetName()); name != "" && t.checkRequiredText("name", name, maxSearchTextSizeBytes) {
-		selected = selected.Intersect(t.Catalog.SelectName(name))
+		selected = selected.Intersect(t.Catalog.SelectName(name, locale))
 	}
 	return selected
 }

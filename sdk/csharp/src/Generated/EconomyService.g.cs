@@ -335,6 +335,10 @@ namespace Sunreach.V1
         public string Category { get; set; } = "";
         public bool Soulbound { get; set; }
         public long BalanceLimit { get; set; }
+        /// <summary>By locale, in lower case.</summary>
+        public Dictionary<string, string> DisplayNames { get; set; } = new Dictionary<string, string>();
+        /// <summary>The numbers that searches can filter on. A unique item's own properties override them.</summary>
+        public Dictionary<string, long> Properties { get; set; } = new Dictionary<string, long>();
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static CatalogAsset Parse(string json) => Codecs.CatalogAsset.Decode(JsonParser.ParseObject(json));
@@ -348,6 +352,8 @@ namespace Sunreach.V1
             json.Set("category", Codecs.String, Category);
             json.Set("soulbound", Codecs.Boolean, Soulbound);
             json.Set("balance_limit", Codecs.Int64, BalanceLimit);
+            json.SetMap("display_names", Codecs.String, DisplayNames);
+            json.SetMap("properties", Codecs.Int64, Properties);
         }
 
         internal override void ReadField(string name, object value)
@@ -361,6 +367,8 @@ namespace Sunreach.V1
                 case "category": Category = Codecs.String.Decode(value); break;
                 case "soulbound": Soulbound = Codecs.Boolean.Decode(value); break;
                 case "balance_limit": BalanceLimit = Codecs.Int64.Decode(value); break;
+                case "display_names": DisplayNames = Codecs.String.DecodeMap(value); break;
+                case "properties": Properties = Codecs.Int64.DecodeMap(value); break;
             }
         }
     }

@@ -30,6 +30,10 @@ namespace Sunreach.V1
         public string PageToken { get; set; } = "";
         /// <summary>From an earlier response. The result is at least as recent as that response.</summary>
         public string ConsistencyToken { get; set; } = "";
+        /// <summary>From cluster version 4: up to 8 inclusive ranges of numeric properties, such as "level:50..60", "level:50..", "level:..60" or "level:55". A unique item's own value overrides its type's in the catalog. A listing with neither does not match.</summary>
+        public List<string> Filters { get; set; } = new List<string>();
+        /// <summary>From cluster version 4: a language tag, such as "de" or "pt-BR". name then also matches the item types' display_names in that locale and in its language.</summary>
+        public string Locale { get; set; } = "";
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static SearchListingsRequest Parse(string json) => Codecs.SearchListingsRequest.Decode(JsonParser.ParseObject(json));
@@ -48,6 +52,8 @@ namespace Sunreach.V1
             json.Set("page_size", Codecs.UInt32, PageSize);
             json.Set("page_token", Codecs.String, PageToken);
             json.Set("consistency_token", Codecs.String, ConsistencyToken);
+            json.SetList("filters", Codecs.String, Filters);
+            json.Set("locale", Codecs.String, Locale);
         }
 
         internal override void ReadField(string name, object value)
@@ -66,6 +72,8 @@ namespace Sunreach.V1
                 case "page_size": PageSize = Codecs.UInt32.Decode(value); break;
                 case "page_token": PageToken = Codecs.String.Decode(value); break;
                 case "consistency_token": ConsistencyToken = Codecs.String.Decode(value); break;
+                case "filters": Filters = Codecs.String.DecodeList(value); break;
+                case "locale": Locale = Codecs.String.Decode(value); break;
             }
         }
     }
