@@ -38,6 +38,9 @@ With 20 drops and refreshes of 500 ms, the limit of 64 running refreshes also ma
 
 A refresh now reads all shards together, from the list that the last one left, and repeats the second stage only if an auction has ended or a control differs. A topic starts four refreshes in the time of one, so slow ones no longer reach the limit, which is now 256.
 
+In `launch-day` on 32 quiet cores, one run each, the polls' p99 fell from 1,245 to 688 ms. The two builds also differ in other work. What remains is probably the seconds of the sale, in which a read waits for the buckets' reports
+and reads the creator again, with round trips of up to 250 ms. A node still sends its region's reader one RPC per drop and refresh; batching those was not tried.
+
 ## Finished drops
 
 10,000 finished drops took 157 MiB on 12 shards, and 567 with 50 auctions each. `list_drops` sorted all IDs, and a new draw scanned all drops.
@@ -45,6 +48,6 @@ A refresh now reads all shards together, from the list that the last one left, a
 | Option | Result |
 | --- | --- |
 | Move the drop to the archive on disk | Not built. A late buy, bid, control, report or reversal needs the drop in apply, which cannot read the disk. Each would need a lookup and evidence, messages included |
-| **Keep only its encoded record** | Chosen. It is decoded on use and evicted again at the next checkpoint. One range per drop replaces the map entry per auction. No format or result changes |
+| **Keep only its encoded record** | Chosen. It is decoded on use and evicted again at the next checkpoint. One range per drop replaces the map entry per auction. No format or result changes. A drop with 50 auctions takes 310 bytes instead of 4.7 kB (`BenchmarkDormantDrop`) |
 
 Eviction differs between replicas, so every rule that visits only the active drops must be without effect on an evictable one. The test worlds' followers checkpoint at random, and compare each output with their leader's.

@@ -49,7 +49,15 @@ One valid run of `noisy-neighbor` on a quiet machine of 32 cores, at 78a33244, h
 | Freezes | Some timed out. They lasted into the catalog updates |
 | Eight catalog updates of 20,000 assets | **877**; the run had 59 elections. The profile is in [K53](bugs/reports-6-K53-large-catalog.md) |
 
-So most callers miss the target of 15 ms over the baseline. In the runs on 8 cores, a job's worst second was mostly its first, in which it competes as an equal.
+After [the catalog's rewrite](catalog-updates.md) and other work, one valid run at 88d0fab9 had a baseline of 46 ms, and every caller finished:
+
+| Callers | Worst bystander p99, ms |
+| --- | --- |
+| Thirteen callers, the freezes (2.4 s), searches and ledger exports among them | 45 to 54 |
+| Shard exports, unique mints, resumed streams, statuses | 56, 60, 61, 62 |
+| A million rewards, logins, catalog updates | 84, 89, 94 |
+
+In the first run, most callers missed the target of 15 ms over the baseline. In the runs on 8 cores, a job's worst second was mostly its first, in which it competes as an equal.
 Capping a flow that dominates a pool would shorten that, but a region's only game server dominates it too. That was not tried.
 One run of `stall` on the same machine had 87 ms and no refusal.
 
