@@ -91,3 +91,28 @@ the generators' tunnels from the cost of the mesh.
   of 1 ms to batch, so such a world needs few clients and a longer window.
 - **The topology** is encoded once per version instead of once per recipient. Its publisher sends it to its direct peers, and the other regions get
   it in answer to their pings.
+
+## Frames per round
+
+**A lightly loaded node committed on demand.** Rounds became steady only from about 500 calls and messages a second, and below that each one cost four Raft frames. In a large region
+they now do from 180. The simulator, with the load of one node in 600, counts 323 Raft frames per second and node instead of 631. A request there waits for a round, as in any loaded cell.
+
+**One frame per peer and round.** Each led shard's messages left when its turn ended, and pings, acknowledgements and relayed records at the round's start. A steady round now holds those
+frames until each leader has applied an entry, or for three quarters of its length. Forwarded calls, results, verdicts and announcements inside the region do not wait.
+
+| One region of three cells on 8 shared CPUs | Before | With the hold |
+| --- | --- | --- |
+| Live frames per write at 40,000 writes/s, one run each. One per peer and round would be 0.144 | 0.202 | 0.143 |
+| Cores at 30,000 writes/s, alternating each second: lower quartile, median | 3.32, 3.53 | 3.29, 3.35 |
+| Write p99 of the median second, ms | 55 | 58 |
+
+The tail comes first, so a small region holds only its frames to other regions, which an interval of 8 ms delayed anyway. In a large one the saving grows with the peers, and the cost does not.
+
+**What remains at 600 nodes.** A node with 250 writes/s has three per round, and a shard's 125 messages a second spread over 1,200 channels. So nothing batches: a write costs 1.3 Raft frames,
+and about 0.85 segments with as many acknowledgements. Sixty nodes need about 1.3 messages in all, by the same estimate, so twice that is out of reach with these rounds. The options:
+
+| Option | Frames per second and node | Why not |
+| --- | --- | --- |
+| Rounds of 25 ms, which `commit_interval_ms` selects | 160 | A buy's p99 rises from 47 to 87 ms, and a failover's second to about 150 |
+| Each leader sends to one follower at once, and to the other with its acknowledgement | About 200 (estimate) | Not built: a follower's pause then delays two leaders, and one replica lags by a round |
+| One leading node per cell | About 110 | `launch-day` used 3.8 cores with it, against 3.9 to 4.4 on a noisier host. A burst would meet one event loop, or hundreds of leadership transfers |

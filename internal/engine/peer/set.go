@@ -34,6 +34,8 @@ type Peer struct {
 	sendAt time.Duration
 	// hasUnsent says that the peer is in Set.unsentPeers.
 	hasUnsent bool
+	// hasUrgentRecord is set from ScheduleUrgentFrame until the next frame.
+	hasUrgentRecord bool
 }
 
 // Set has all other nodes of the world.
@@ -44,6 +46,9 @@ type Set struct {
 	// unsentPeers have buffered records.
 	unsentPeers                          []*Peer
 	nextSendAt, nextInterRegionSendingAt time.Duration
+	// These are the arguments of HoldFrames.
+	heldUntil       time.Duration
+	isOwnRegionHeld bool
 }
 
 // NewSet returns a Set that is empty until InstallWorld. send takes ownership of frame.
@@ -88,10 +93,16 @@ func (s *Set) GetNextDeadline() time.Duration {
 }
 
 // BeginRecord returns the peer's live buffer with a record's first byte. The
-// caller appends the fields and assigns the result to Peer.Live.
+// caller appends the fields and assigns the result to Peer.Live. The frame is urgent.
 func (s *Set) BeginRecord(to *Peer, kind RecordKind) []byte {
-	s.ScheduleFrame(to, s.node.Now)
+	s.ScheduleUrgentFrame(to)
 	return append(to.Live, byte(kind))
+}
+
+// ScheduleUrgentFrame makes the peer's records leave in this cycle if it is in this region, even during HoldFrames.
+func (s *Set) ScheduleUrgentFrame(to *Peer) {
+	s.ScheduleFrame(to, s.node.Now)
+	to.hasUrgentRecord = true
 }
 
 // ScheduleFrame makes the peer's records leave by sendAt. A record that is
@@ -106,24 +117,36 @@ func (s *Set) ScheduleFrame(to *Peer, sendAt time.Duration) {
 	}
 }
 
+// HoldFrames delays the frames to other regions until the monotonic time until, or until ReleaseFrames.
+// With includesOwnRegion it also delays the other frames that are not urgent.
+func (s *Set) HoldFrames(until time.Duration, includesOwnRegion bool) {
+	s.heldUntil, s.isOwnRegionHeld = until, includesOwnRegion
+}
+
+// ReleaseFrames undoes HoldFrames.
+func (s *Set) ReleaseFrames() { s.heldUntil = 0 }
+
 // SendFrames sends the records that are due.
 func (s *Set) SendFrames() {
 	interRegionSendingAt := s.nextInterRegionSendingAt
 	s.nextSendAt = math.MaxInt64
 	s.unsentPeers = slices.DeleteFunc(s.unsentPeers, func(to *Peer) bool {
 		isInterRegion := to.Cell.Region != s.node.Region
+		sendAt := to.sendAt
 		if isInterRegion {
-			to.sendAt = max(to.sendAt, interRegionSendingAt)
+			sendAt = max(sendAt, interRegionSendingAt, s.heldUntil)
+		} else if s.isOwnRegionHeld && !to.hasUrgentRecord {
+			sendAt = max(sendAt, s.heldUntil)
 		}
-		if s.node.Now < to.sendAt {
-			s.nextSendAt = min(s.nextSendAt, to.sendAt)
+		if s.node.Now < sendAt {
+			s.nextSendAt = min(s.nextSendAt, sendAt)
 			return false
 		}
 		if isInterRegion {
 			s.nextInterRegionSendingAt = s.node.Now + interRegionSendInterval
 		}
 		s.SendBuffers(to)
-		to.hasUnsent = false
+		to.hasUnsent, to.hasUrgentRecord = false, false
 		return true
 	})
 }

@@ -59,6 +59,42 @@ func TestDelayedRecordLeavesWithTheNextFrame(t *testing.T) {
 	}
 }
 
+func TestHoldDelaysOnlyFramesThatAreNotUrgent(t *testing.T) {
+	t.Parallel()
+	var frames []string
+	set := newTestSet(&frames)
+	appendRecords := func() {
+		for _, id := range []topology.NodeID{3, 4} {
+			set.ScheduleFrame(set.Find(id), 0)
+			set.Find(id).Live = append(set.Find(id).Live, byte(RecordSegment))
+		}
+	}
+	requireFrames := func(expected ...string) {
+		t.Helper()
+		frames = nil
+		set.SendFrames()
+		if slices.Sort(frames); !slices.Equal(frames, expected) {
+			t.Errorf("frames = %q, expected %q", frames, expected)
+		}
+	}
+	set.HoldFrames(time.Second, true)
+	appendRecords()
+	if requireFrames(); set.GetNextDeadline() != time.Second {
+		t.Errorf("deadline = %v, expected the end of the hold", set.GetNextDeadline())
+	}
+	for _, id := range []topology.NodeID{3, 4} {
+		set.Find(id).Live = set.BeginRecord(set.Find(id), RecordCall)
+	}
+	requireFrames("2 records to 3")
+	appendRecords()
+	requireFrames()
+	set.ReleaseFrames()
+	requireFrames("1 records to 3", "3 records to 4")
+	set.HoldFrames(time.Second, false)
+	appendRecords()
+	requireFrames("1 records to 3")
+}
+
 func TestRecordKindsAreThoseOfTheReleasedBinary(t *testing.T) {
 	t.Parallel()
 	if RecordChecksumAcknowledgement != 10 || RecordStableRegions != 13 || RecordDate != 17 {

@@ -58,6 +58,9 @@ func (r *Router) FindGateway(region topology.RegionID) *peer.Peer {
 	return r.regions[region].gateway.getPeer()
 }
 
+// IsOwnRegionLarge reports whether other regions reach this node's through gateways.
+func (r *Router) IsOwnRegionLarge() bool { return r.regions[r.node.Region].isLarge }
+
 // SelectPeer returns the gateway of the region of cell, or else the nodes of cell in rotation. cell must not be this node's.
 func (r *Router) SelectPeer(cell *topology.Cell, attempt uint64) *peer.Peer {
 	return cmp.Or(r.FindGateway(cell.Region), r.peers.Find(cell.Nodes[(uint64(r.node.ID)+attempt)%uint64(len(cell.Nodes))].ID))

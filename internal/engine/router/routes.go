@@ -186,7 +186,7 @@ func (r *Router) learnLeader(shard topology.ShardID, node topology.NodeID, term 
 }
 
 func (r *Router) sendLeader(to *peer.Peer, shard topology.ShardID, node topology.NodeID, term uint64) {
-	r.peers.ScheduleFrame(to, r.node.Now)
+	r.peers.ScheduleUrgentFrame(to)
 	AppendLeader(to, shard, node, term)
 }
 

@@ -13,6 +13,9 @@ const (
 	minBusyWorkCount = 2.5
 	maxIdleWorkCount = 1.5
 	maxWorkSample    = 8
+	// In a large region, a node is also busy from minLargeRegionWorkPerSecond until under two thirds of that.
+	// Its share of the load is small, and a round on demand for each call would cost twice the frames of long rounds.
+	minLargeRegionWorkPerSecond = 180
 	// From amortizedStepsPerSecond commands and messages, a long round's entries would be nearly full. Reads do
 	// not count: at any rate they are cheapest when clients align them to long rounds.
 	amortizedStepsPerSecond = 200_000
@@ -27,8 +30,9 @@ const (
 
 	// The averages forget with these time constants. A burst must show at once,
 	// and a single stall must not.
-	workTimeConstant    = 50 * time.Millisecond
+	stepTimeConstant    = 50 * time.Millisecond
 	latencyTimeConstant = 500 * time.Millisecond
+	rateTimeConstant    = 500 * time.Millisecond
 )
 
 // Round describes a commit round that has just started.
@@ -38,6 +42,8 @@ type Round struct {
 	CommitLatency time.Duration
 	// HasRemainder says that an entry was full.
 	HasRemainder bool
+	// IsRegionLarge says that the node's region is reached through gateways.
+	IsRegionLarge bool
 }
 
 // RoundPacer chooses the time between commit rounds. A round costs about as much CPU time as a hundred requests,
@@ -46,11 +52,11 @@ type RoundPacer struct {
 	// workCount is the number of calls and messages since lastRoundAt.
 	workCount int
 	// stepCount is the number of commands and messages that have been proposed since lastRoundAt.
-	stepCount                    int
-	lastRoundAt                  time.Duration
-	stepsPerSecond, workPerRound float64
-	commitLatency                time.Duration
-	isBusy, isLong               bool
+	stepCount                                   int
+	lastRoundAt                                 time.Duration
+	stepsPerSecond, workPerSecond, workPerRound float64
+	commitLatency                               time.Duration
+	isBusy, isLong                              bool
 
 	// remainingProbeCount is positive while a recent probe has shown that the requests arrive at their own rate.
 	remainingProbeCount int
@@ -83,7 +89,7 @@ func (p *RoundPacer) GetInterval() time.Duration {
 // RecordRound chooses the interval until the next round.
 func (p *RoundPacer) RecordRound(round Round) {
 	elapsed := round.Now - p.lastRoundAt
-	p.updateAverages(elapsed, round.CommitLatency)
+	p.updateAverages(elapsed, round)
 	p.compareRates(elapsed, round.CellTime)
 	p.workCount, p.stepCount, p.lastRoundAt = 0, 0, round.Now
 
@@ -100,12 +106,22 @@ func (p *RoundPacer) RecordRound(round Round) {
 	}
 }
 
-func (p *RoundPacer) updateAverages(elapsed, commitLatency time.Duration) {
-	p.stepsPerSecond = (p.stepsPerSecond*workTimeConstant.Seconds() + float64(p.stepCount)) / (workTimeConstant + elapsed).Seconds()
-	p.commitLatency += (min(commitLatency, 2*LongRoundInterval) - p.commitLatency) * min(elapsed, latencyTimeConstant) / latencyTimeConstant
+func (p *RoundPacer) updateAverages(elapsed time.Duration, round Round) {
+	p.stepsPerSecond = updateRate(p.stepsPerSecond, stepTimeConstant, p.stepCount, elapsed)
+	p.workPerSecond = updateRate(p.workPerSecond, rateTimeConstant, p.workCount, elapsed)
+	p.commitLatency += (min(round.CommitLatency, 2*LongRoundInterval) - p.commitLatency) * min(elapsed, latencyTimeConstant) / latencyTimeConstant
 	sample := float64(p.workCount) * float64(p.GetInterval()) / float64(max(elapsed, p.GetInterval()))
 	p.workPerRound += (min(sample, maxWorkSample) - p.workPerRound) / 4
-	p.isBusy = p.workPerRound >= minBusyWorkCount || p.isBusy && p.workPerRound >= maxIdleWorkCount
+	minWorkCount, minWorkPerSecond := minBusyWorkCount, float64(minLargeRegionWorkPerSecond)
+	if p.isBusy {
+		minWorkCount, minWorkPerSecond = maxIdleWorkCount, minWorkPerSecond*2/3
+	}
+	p.isBusy = p.workPerRound >= minWorkCount || round.IsRegionLarge && p.workPerSecond >= minWorkPerSecond
+}
+
+// updateRate adds count events within elapsed to a moving average of events per second.
+func updateRate(perSecond float64, timeConstant time.Duration, count int, elapsed time.Duration) float64 {
+	return (perSecond*timeConstant.Seconds() + float64(count)) / (timeConstant + elapsed).Seconds()
 }
 
 // compareRates finds callers that send their next request when they get an answer, whose throughput long rounds would divide.

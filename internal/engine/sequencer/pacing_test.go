@@ -45,14 +45,17 @@ func TestRoundsAreLongWhereThatCostsNoThroughput(t *testing.T) {
 		round  Round
 		isLong bool
 	}{
-		"a few calls":    {newOpenLoop(100), Round{}, false},
-		"a small region": {newOpenLoop(1200), Round{}, true},
-		"a busy cell":    {newOpenLoop(80_000), Round{}, true},
-		"large rounds":   {newOpenLoop(2 * amortizedStepsPerSecond), Round{CommitLatency: time.Second}, false},
-		"full entries":   {newOpenLoop(80_000), Round{HasRemainder: true}, false},
-		"eight callers":  {newClosedLoop(8), Round{}, false},
-		"a bulk job":     {newClosedLoop(500), Round{}, false},
-		"a slow cell":    {newClosedLoop(2), Round{CommitLatency: 15 * time.Millisecond}, true},
+		"a few calls":                     {newOpenLoop(100), Round{}, false},
+		"a small share":                   {newOpenLoop(250), Round{}, false},
+		"a small share of a large region": {newOpenLoop(250), Round{IsRegionLarge: true}, true},
+		"two callers in a large region":   {newClosedLoop(2), Round{IsRegionLarge: true}, false},
+		"a small region":                  {newOpenLoop(1200), Round{}, true},
+		"a busy cell":                     {newOpenLoop(80_000), Round{}, true},
+		"large rounds":                    {newOpenLoop(2 * amortizedStepsPerSecond), Round{CommitLatency: time.Second}, false},
+		"full entries":                    {newOpenLoop(80_000), Round{HasRemainder: true}, false},
+		"eight callers":                   {newClosedLoop(8), Round{}, false},
+		"a bulk job":                      {newClosedLoop(500), Round{}, false},
+		"a slow cell":                     {newClosedLoop(2), Round{CommitLatency: 15 * time.Millisecond}, true},
 	} {
 		var pacer RoundPacer
 		runRounds(&pacer, 2*probePeriod, test.load, test.round)

@@ -122,8 +122,8 @@ type Sequencer struct {
 	lookupCount      int
 	reads            readQueue
 
-	proposals      deque.Deque[proposal]
-	lastProposedAt time.Duration
+	proposals                     deque.Deque[proposal]
+	lastProposedAt, lastAppliedAt time.Duration
 	// hasMissedRound and hasMissedTick say that the running turn has delayed a proposal.
 	hasMissedRound, hasMissedTick bool
 	// timestamp is the greatest one that this leader has proposed or observed.
@@ -171,6 +171,11 @@ func (s *Sequencer) HasWork() bool {
 // HasRemainder reports whether the entry of this cycle has left commands or messages for the next.
 func (s *Sequencer) HasRemainder() bool {
 	return s.lastProposedAt == s.node.Now && (s.queue.Len() > 0 || s.receiver.HasMessages())
+}
+
+// IsCommitDue reports whether an entry is unapplied or about to be proposed, and none has been applied after the monotonic time since.
+func (s *Sequencer) IsCommitDue(since time.Duration) bool {
+	return (s.proposals.Len() > 0 || s.hasMissedRound) && s.lastAppliedAt <= since
 }
 
 func (s *Sequencer) canPropose() bool {
@@ -272,7 +277,7 @@ func (s *Sequencer) observeAppliedEntries() {
 	s.updateCatalogRevision()
 	for s.proposals.Len() > 0 && s.proposals.At(0).index <= s.summary.ProposalIndex {
 		applied, congestion := s.proposals.PopFront(), &s.hotKeys.congestion
-		s.replica.lastEntry = lastEntry{s.summary.Timestamp, applied.proposedAt}
+		s.replica.lastEntry, s.lastAppliedAt = lastEntry{s.summary.Timestamp, applied.proposedAt}, s.node.Now
 		congestion.ObserveCommit(s.node.Now, s.node.Now-applied.proposedAt, applied.liveWorkCount)
 		s.receiver.SetCongestion(congestion.GetCongestion())
 		if s.shared.OnCommit != nil {

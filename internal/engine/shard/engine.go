@@ -94,6 +94,8 @@ type Engine struct {
 	tickCount                              int
 	cycleCount                             uint64
 	received                               peer.ReceiveCounts
+	// roundStartedAt is the time of the latest steady round.
+	roundStartedAt time.Duration
 	// hasTurnEnded says that a turn has ended since the last collectOutputs.
 	hasTurnEnded bool
 	// decodedCommand is the buffer of checkCommandVersion.
@@ -183,7 +185,7 @@ func (e *Engine) Flush() {
 		e.collectOutputs()
 	}
 	e.router.ObserveVerdicts(e.host.StallDetector().ListStalledNodes())
-	e.peers.SendFrames()
+	e.sendFrames()
 	e.router.DeliverCompletions()
 }
 

@@ -12,7 +12,8 @@ import (
 // round. Doing so for all of them at once is what lets them share a log write
 // and a frame per peer.
 func (e *Engine) runCommitRound(isTick bool) {
-	round, hasWork := sequencer.Round{Now: e.node.Now, CellTime: time.Duration(e.node.Time.Now()) * time.Microsecond}, false
+	round := sequencer.Round{Now: e.node.Now, CellTime: time.Duration(e.node.Time.Now()) * time.Microsecond, IsRegionLarge: e.router.IsOwnRegionLarge()}
+	hasWork := false
 	e.visitSequencers(func(leader *sequencer.Sequencer) {
 		hasWork, round.CommitLatency = hasWork || leader.HasWork(), max(round.CommitLatency, leader.GetCommitLatency())
 		leader.Propose(isTick)
@@ -28,13 +29,26 @@ func (e *Engine) runCommitRound(isTick bool) {
 		interval := cmp.Or(e.config.CommitInterval, pacer.GetInterval())
 		e.nextCommitAt, e.node.SteadyInterval = e.node.Now+e.node.Time.GetDelayUntilMultiple(interval), 0
 		if pacer.IsSteady() {
-			e.node.SteadyInterval = interval
+			e.node.SteadyInterval, e.roundStartedAt = interval, e.node.Now
+			// Inside a small region the hold saves 3% of the CPU time and adds 3 ms to the p99 (journal/large-worlds.md).
+			e.peers.HoldFrames(e.nextCommitAt-interval/4, round.IsRegionLarge)
 		}
 		e.host.ExpectRounds(e.node.SteadyInterval)
 	}
 	if isTick || e.IsBatching() {
 		e.host.DelayLogWrite()
 	}
+}
+
+// sendFrames ends the hold of a steady round once each leader has sent the messages of an entry. So the round's messages,
+// acknowledgements, pings and relayed records share one frame per peer.
+func (e *Engine) sendFrames() {
+	isCommitDue := false
+	e.visitSequencers(func(leader *sequencer.Sequencer) { isCommitDue = isCommitDue || leader.IsCommitDue(e.roundStartedAt) })
+	if !isCommitDue {
+		e.peers.ReleaseFrames()
+	}
+	e.peers.SendFrames()
 }
 
 // GetSteadyInterval returns local.Node.SteadyInterval.

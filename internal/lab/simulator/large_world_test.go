@@ -7,6 +7,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/sequencer"
 	"github.com/sulvane/sunreach/internal/platform/transport"
 )
 
@@ -122,6 +123,25 @@ func TestPeerCountFollowsTheOwnRegion(t *testing.T) {
 		t.Logf("peers per node: %d", len(peers)/len(w.machines))
 		for kind, count := range frameCounts {
 			t.Logf("class=%d first_record=%d: %.1f frames/s per node", kind[0], kind[1], float64(count)/duration.Seconds()/float64(len(w.machines)))
+		}
+	})
+}
+
+func TestLargeRegionBatchesItsShareOfTheLoad(t *testing.T) {
+	t.Parallel()
+	const duration, roundCount = time.Second, int(time.Second / sequencer.LongRoundInterval)
+	runLargeWorld(t, 2, 6, func(w *largeWorld) {
+		var raftFrameCount int
+		w.runTrading(5 * time.Second)
+		w.network.onFrame = func(_, _ *machine, class transport.Class, _ []byte) {
+			if class == transport.ClassRaft {
+				raftFrameCount++
+			}
+		}
+		w.runTrading(duration)
+		// A round has an append and a response for each of two followers.
+		if count := raftFrameCount / len(w.machines); count > 5*roundCount {
+			t.Errorf("raft_frame_count=%d per node in round_count=%d, expected at most 5 per round", count, roundCount)
 		}
 	})
 }
