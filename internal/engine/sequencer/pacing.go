@@ -1,6 +1,9 @@
 package sequencer
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // journal/aligned-rounds.md has the measurements behind these constants.
 const (
@@ -27,6 +30,10 @@ const (
 	minClosedLoopGain = 1.6
 	// closedLoopProbeCount such probes in a row end long rounds. A single one may have met the end of a burst.
 	closedLoopProbeCount = 2
+	// A probe costs CPU time and unaligns the clients. While the rate stays within maxRateChange
+	// of that at the last probe, and that found an open loop, there is only one in each stableProbePeriod.
+	maxRateChange     = 0.1
+	stableProbePeriod = 8 * probePeriod
 
 	// The averages forget with these time constants. A burst must show at once,
 	// and a single stall must not.
@@ -60,6 +67,8 @@ type RoundPacer struct {
 
 	// remainingProbeCount is positive while a recent probe has shown that the requests arrive at their own rate.
 	remainingProbeCount int
+	// probedWorkPerSecond is workPerSecond at the end of the last probe.
+	probedWorkPerSecond float64
 	shortRate, longRate workRate
 	// nextDecisionAt is the cell's time at the end of the next probe.
 	nextDecisionAt time.Duration
@@ -99,11 +108,15 @@ func (p *RoundPacer) RecordRound(round Round) {
 	case p.commitLatency > 2*ShortRoundInterval:
 		// A caller misses the short rounds during a commit anyway, and fewer rounds relieve a cell that lacks CPU time.
 		p.isLong = true
-	case p.isBusy && phase < 2*probeDuration:
+	case p.isBusy && phase < 2*probeDuration && (round.CellTime%stableProbePeriod < probePeriod || !p.isStableOpenLoop()):
 		p.isLong = phase >= probeDuration
 	default:
 		p.isLong = p.remainingProbeCount > 0
 	}
+}
+
+func (p *RoundPacer) isStableOpenLoop() bool {
+	return p.remainingProbeCount == closedLoopProbeCount && math.Abs(p.workPerSecond-p.probedWorkPerSecond) < maxRateChange*p.probedWorkPerSecond
 }
 
 func (p *RoundPacer) updateAverages(elapsed time.Duration, round Round) {
@@ -141,7 +154,7 @@ func (p *RoundPacer) compareRates(elapsed, cellTime time.Duration) {
 	if !p.isBusy {
 		p.remainingProbeCount = 0
 	} else if p.shortRate.duration > 0 && p.longRate.duration > 0 {
-		p.remainingProbeCount = max(p.remainingProbeCount-1, 0)
+		p.remainingProbeCount, p.probedWorkPerSecond = max(p.remainingProbeCount-1, 0), p.workPerSecond
 		if p.shortRate.getPerSecond() < minClosedLoopGain*p.longRate.getPerSecond() {
 			p.remainingProbeCount = closedLoopProbeCount
 		}

@@ -112,6 +112,21 @@ func TestClosedLoopEndsLongRounds(t *testing.T) {
 	}
 }
 
+func TestStableLoadIsProbedRarely(t *testing.T) {
+	t.Parallel()
+	var pacer RoundPacer
+	const workPerSecond = 40_000
+	runRounds(&pacer, 3*probePeriod, newOpenLoop(workPerSecond), Round{})
+	if longShare := runRounds(&pacer, 2*stableProbePeriod, newOpenLoop(workPerSecond), Round{}); longShare < 0.99 {
+		t.Errorf("long_share=%.3f, expected at least 0.99", longShare)
+	}
+	sameRate := newClosedLoop(int(workPerSecond * LongRoundInterval / time.Second))
+	runRounds(&pacer, stableProbePeriod+closedLoopProbeCount*probePeriod, sameRate, Round{})
+	if longShare := runRounds(&pacer, probePeriod, sameRate, Round{}); longShare > 0.05 {
+		t.Errorf("long_share=%.2f for a closed loop of the same rate, expected only the probe's", longShare)
+	}
+}
+
 func TestBriefStallKeepsTheInterval(t *testing.T) {
 	t.Parallel()
 	var pacer RoundPacer
