@@ -132,13 +132,13 @@ func TestLargeRegionBatchesItsShareOfTheLoad(t *testing.T) {
 	const duration, roundCount = time.Second, int(time.Second / sequencer.LongRoundInterval)
 	runLargeWorld(t, 2, 6, func(w *largeWorld) {
 		var raftFrameCount int
-		w.runTrading(5 * time.Second)
+		w.runTrading(5*time.Second, 1)
 		w.network.onFrame = func(_, _ *machine, class transport.Class, _ []byte) {
 			if class == transport.ClassRaft {
 				raftFrameCount++
 			}
 		}
-		w.runTrading(duration)
+		w.runTrading(duration, 1)
 		// A round has an append and a response for each of two followers.
 		if count := raftFrameCount / len(w.machines); count > 5*roundCount {
 			t.Errorf("raft_frame_count=%d per node in round_count=%d, expected at most 5 per round", count, roundCount)
