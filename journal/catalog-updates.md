@@ -12,8 +12,8 @@
 | A search by name waited for a suffix array, and a frequent word for a million random accesses | New names are only folded and scanned, and the suffix array is rebuilt in the background. A word with over 16,384 occurrences is scanned too |
 
 These were measured only together. One cell with 10,000 writes/s on 8 quiet cores, one run: the same eight updates gave bystanders 57 ms against a baseline of 44, without an election, and took 18 s.
-`noisy-neighbor` on 32 quiet cores, one run: 94 ms against a baseline of 46, and 4 elections in the whole scenario. Two thirds of that second's slow requests were on one node of the first region. It was not profiled; the likely cause is that
-the node which receives an update parses its file twice and builds the name index, on the cores that it serves with.
+`noisy-neighbor` on 32 quiet cores, one run: 94 ms against a baseline of 46, and 4 elections in the whole scenario. Two thirds of that second's slow requests were on one node of the first region. It was not profiled.
+The request came from another region, so no node there had the merge cached; the merge and the name index then compete for the few cores that a node serves with.
 
 | Option | Result |
 | --- | --- |

@@ -65,6 +65,8 @@ Before exports were paced and statuses scanned one at a time, 16 ledger exports 
 
 Wrong guesses:
 
+- **A leaderboard is a small read.** Each runs on a goroutine of its own, and 16,000 leaderboards and price histories at once gave bystanders 88, 182 and 97 ms on one cell with 8 cores. At 16 units in the live pool they gave 244, 94 and 58.
+  At 8 units in the pool of scans they gave 47 three times, against a baseline of 46, and took 0.4 to 1.8 s instead of 0.2.
 - **An operator's actions can simply wait.** At 33 units each, a node started 200 freezes a second, because each waits for every region. Their clients timed out, since only a refusal extends a timeout. They now cost 9, and a large backlog of them is bulk work. 2,000 and 10,000 freezes at once then finished in five regions, in 6 and 21 s on busy cores.
 - **The queue delay shows a saturated CPU.** It read 2 ms while searches filled every core, and rose 100 ms later. By then the pool had grown 2.4 times. It now grows only while requests complete.
 - **A correction by real cost is enough.** The cheap searches of a batch end first, and lowered the charges of the costly ones. A search now counts as at least half of its estimate, and costly ones share the small pool of scans.

@@ -23,6 +23,9 @@ const (
 	searchCost, scanCost = 4, 4
 	// A search of minScanSearchCost is a scan, of which few run at once.
 	minScanSearchCost = 64
+	// summaryCost is for a leaderboard or a price history, which builds about 100 rows on a goroutine of its own.
+	// The small pool of scans keeps thousands of those from delaying the event loop.
+	summaryCost = 8
 	// dropRowCost is for each row of list_drops, which joins a shared read.
 	dropRowCost = 4
 	// The bound keeps a catalog update from filling the operators' pool.
@@ -66,6 +69,8 @@ func (b *callBuilder) estimateRead(request *sunreachv1.ReadRequest, handler *Rea
 		if class = scheduler.ClassSearch; cost >= minScanSearchCost {
 			class = scheduler.ClassScan
 		}
+	case *sunreachv1.ReadRequest_GetLeaderboard, *sunreachv1.ReadRequest_GetPriceHistory:
+		class, cost = scheduler.ClassScan, summaryCost
 	case *sunreachv1.ReadRequest_ListLedgerEntries:
 		class, cost = scheduler.ClassScan, scanCost+cmp.Or(query.ListLedgerEntries.GetPageSize(), protocol.DefaultLedgerPageSize)/diskRowsPerUnit
 	case *sunreachv1.ReadRequest_ReadShardLedger, *sunreachv1.ReadRequest_ReadCatalog:
