@@ -44,6 +44,7 @@ type commandLine struct {
 	Ledger   ledgerCommand   `cmd:"" group:"Economy" help:"Show a player's ledger or an item's history, follow events, or export the ledger."`
 	Listing  listingCommand  `cmd:"" group:"Economy" help:"Inspect or remove a listing."`
 	Receipt  receiptCommand  `cmd:"" group:"Economy" help:"Inspect or reverse a store's receipt."`
+	Bulk     bulkCommand     `cmd:"" group:"Economy" help:"Grant to, claw back from or freeze each player of a file."`
 	Drop     dropCommand     `cmd:"" group:"Economy" help:"Create, inspect and control a limited drop."`
 	Switch   switchCommand   `cmd:"" group:"Economy" help:"Switch trading, transfers or one mint reason off or on."`
 	Switches switchesCommand `cmd:"" group:"Economy" help:"Print the switches that are in force in each region."`

@@ -1,9 +1,13 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/sulvane/sunreach/internal/process/node"
 	"github.com/sulvane/sunreach/internal/service/auth"
@@ -19,13 +23,23 @@ type tokenCommand struct {
 
 type tokenIssueCommand struct {
 	directoryFlag
-	Role     string        `arg:"" enum:"operator,game-server,read-only,player" help:"One of: ${enum}."`
-	Subject  string        `arg:"" help:"Name of the service or person, which the ledger records. For a player token, the player ID."`
-	Lifetime time.Duration `default:"24h" help:"Time until the token expires."`
+	Role       string        `arg:"" enum:"operator,game-server,read-only,player" help:"One of: ${enum}."`
+	Subject    string        `arg:"" help:"Name of the service or person, which the ledger records. For a player token, the player ID."`
+	Lifetime   time.Duration `default:"24h" help:"Time until the token expires."`
+	Operations []string      `placeholder:"NAME" help:"Allow only reads and these operations, such as redeem_receipt,reverse_receipt or issue_player_token."`
+	ReadOnly   bool          `help:"Allow only reads."`
 }
 
-func (c *tokenIssueCommand) Run() error {
-	token, err := c.Directory.IssueToken(auth.Claims{Role: auth.Role(strings.ReplaceAll(c.Role, "-", "_")), Subject: c.Subject}, c.Lifetime)
+func (c *tokenIssueCommand) Run(parsed *kong.Context) error {
+	if len(c.Operations) == 0 && slices.ContainsFunc(parsed.Path, func(element *kong.Path) bool { return element.Flag != nil && element.Flag.Name == "operations" }) {
+		return errors.New("--operations is empty, which would allow every operation; use --read-only to allow none")
+	}
+	role := auth.Role(strings.ReplaceAll(c.Role, "-", "_"))
+	scope, err := auth.NewScope(role, c.Operations, c.ReadOnly)
+	if err != nil {
+		return err
+	}
+	token, err := c.Directory.IssueToken(auth.Claims{Role: role, Subject: c.Subject, Scope: scope}, c.Lifetime)
 	if err == nil {
 		fmt.Fprintln(standardOutput, token)
 	}

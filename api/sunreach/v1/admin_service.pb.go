@@ -28,8 +28,10 @@ type GetNodeStatusRequest struct {
 	OmitTotals bool `protobuf:"varint,1,opt,name=omit_totals,json=omitTotals,proto3" json:"omit_totals,omitempty"`
 	// Return only the totals of currencies, and of assets that violate conservation.
 	OmitBalancedItems bool `protobuf:"varint,2,opt,name=omit_balanced_items,json=omitBalancedItems,proto3" json:"omit_balanced_items,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Unless omit_totals is set, add the supply_counts of each shard that the node leads.
+	IncludeSupplyCounts bool `protobuf:"varint,3,opt,name=include_supply_counts,json=includeSupplyCounts,proto3" json:"include_supply_counts,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetNodeStatusRequest) Reset() {
@@ -72,6 +74,13 @@ func (x *GetNodeStatusRequest) GetOmitTotals() bool {
 func (x *GetNodeStatusRequest) GetOmitBalancedItems() bool {
 	if x != nil {
 		return x.OmitBalancedItems
+	}
+	return false
+}
+
+func (x *GetNodeStatusRequest) GetIncludeSupplyCounts() bool {
+	if x != nil {
+		return x.IncludeSupplyCounts
 	}
 	return false
 }
@@ -871,6 +880,7 @@ type ReplicaStatus struct {
 	HotKeys            []*HotKey       `protobuf:"bytes,12,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
 	Outbox             []*OutboxStatus `protobuf:"bytes,13,rep,name=outbox,proto3" json:"outbox,omitempty"`
 	Totals             []*AssetTotals  `protobuf:"bytes,14,rep,name=totals,proto3" json:"totals,omitempty"`
+	SupplyCounts       []*SupplyCount  `protobuf:"bytes,60,rep,name=supply_counts,json=supplyCounts,proto3" json:"supply_counts,omitempty"`
 	// The replica is a caught-up voter with a leader, so another node of its cell may stop.
 	Ready bool `protobuf:"varint,15,opt,name=ready,proto3" json:"ready,omitempty"`
 	// The Raft membership equals the topology's placement.
@@ -1026,6 +1036,13 @@ func (x *ReplicaStatus) GetOutbox() []*OutboxStatus {
 func (x *ReplicaStatus) GetTotals() []*AssetTotals {
 	if x != nil {
 		return x.Totals
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetSupplyCounts() []*SupplyCount {
+	if x != nil {
+		return x.SupplyCounts
 	}
 	return nil
 }
@@ -1260,6 +1277,76 @@ func (x *OutboxStatus) GetBacklogCount() uint64 {
 	return 0
 }
 
+// SupplyCount is what a shard has minted and sunk for one reason since the node loaded it.
+type SupplyCount struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Reason string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Empty for the units of all item types together.
+	Currency      string  `protobuf:"bytes,2,opt,name=currency,proto3" json:"currency,omitempty"`
+	Minted        float64 `protobuf:"fixed64,3,opt,name=minted,proto3" json:"minted,omitempty"`
+	Sunk          float64 `protobuf:"fixed64,4,opt,name=sunk,proto3" json:"sunk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SupplyCount) Reset() {
+	*x = SupplyCount{}
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SupplyCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SupplyCount) ProtoMessage() {}
+
+func (x *SupplyCount) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SupplyCount.ProtoReflect.Descriptor instead.
+func (*SupplyCount) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SupplyCount) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *SupplyCount) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
+func (x *SupplyCount) GetMinted() float64 {
+	if x != nil {
+		return x.Minted
+	}
+	return 0
+}
+
+func (x *SupplyCount) GetSunk() float64 {
+	if x != nil {
+		return x.Sunk
+	}
+	return 0
+}
+
 // AssetTotals are a shard's running totals of one asset, as decimal integers.
 // They satisfy held - debts = minted - sunk + received - sent.
 type AssetTotals struct {
@@ -1279,7 +1366,7 @@ type AssetTotals struct {
 
 func (x *AssetTotals) Reset() {
 	*x = AssetTotals{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[8]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1378,7 @@ func (x *AssetTotals) String() string {
 func (*AssetTotals) ProtoMessage() {}
 
 func (x *AssetTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[8]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1391,7 @@ func (x *AssetTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetTotals.ProtoReflect.Descriptor instead.
 func (*AssetTotals) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{8}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AssetTotals) GetAsset() string {
@@ -1374,7 +1461,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[9]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1473,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[9]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1486,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{9}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LinkStatus) GetRegion() string {
@@ -1465,7 +1552,7 @@ type PathStatus struct {
 
 func (x *PathStatus) Reset() {
 	*x = PathStatus{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[10]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1564,7 @@ func (x *PathStatus) String() string {
 func (*PathStatus) ProtoMessage() {}
 
 func (x *PathStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[10]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1577,7 @@ func (x *PathStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathStatus.ProtoReflect.Descriptor instead.
 func (*PathStatus) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{10}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PathStatus) GetNodeId() uint32 {
@@ -1530,7 +1617,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[11]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1629,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[11]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1642,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{11}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExportShardRequest) GetShard() uint32 {
@@ -1601,7 +1688,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[12]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1700,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[12]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1713,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{12}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExportShardResponse) GetAppliedIndex() uint64 {
@@ -1666,7 +1753,7 @@ type GetWorldRequest struct {
 
 func (x *GetWorldRequest) Reset() {
 	*x = GetWorldRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[13]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1765,7 @@ func (x *GetWorldRequest) String() string {
 func (*GetWorldRequest) ProtoMessage() {}
 
 func (x *GetWorldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[13]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1778,7 @@ func (x *GetWorldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWorldRequest.ProtoReflect.Descriptor instead.
 func (*GetWorldRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{13}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{14}
 }
 
 // WorldDocument is a topology file.
@@ -1704,7 +1791,7 @@ type WorldDocument struct {
 
 func (x *WorldDocument) Reset() {
 	*x = WorldDocument{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[14]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1803,7 @@ func (x *WorldDocument) String() string {
 func (*WorldDocument) ProtoMessage() {}
 
 func (x *WorldDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[14]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1816,7 @@ func (x *WorldDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorldDocument.ProtoReflect.Descriptor instead.
 func (*WorldDocument) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{14}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WorldDocument) GetWorldToml() string {
@@ -1750,7 +1837,7 @@ type GetCatalogRequest struct {
 
 func (x *GetCatalogRequest) Reset() {
 	*x = GetCatalogRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[15]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1849,7 @@ func (x *GetCatalogRequest) String() string {
 func (*GetCatalogRequest) ProtoMessage() {}
 
 func (x *GetCatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[15]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1862,7 @@ func (x *GetCatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCatalogRequest.ProtoReflect.Descriptor instead.
 func (*GetCatalogRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{15}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetCatalogRequest) GetRequireCurrent() bool {
@@ -1795,7 +1882,7 @@ type GetCatalogResponse struct {
 
 func (x *GetCatalogResponse) Reset() {
 	*x = GetCatalogResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[16]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1894,7 @@ func (x *GetCatalogResponse) String() string {
 func (*GetCatalogResponse) ProtoMessage() {}
 
 func (x *GetCatalogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[16]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1907,7 @@ func (x *GetCatalogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCatalogResponse.ProtoReflect.Descriptor instead.
 func (*GetCatalogResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{16}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetCatalogResponse) GetCatalog() []byte {
@@ -1840,7 +1927,7 @@ type OverrideQuarantineRequest struct {
 
 func (x *OverrideQuarantineRequest) Reset() {
 	*x = OverrideQuarantineRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[17]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1939,7 @@ func (x *OverrideQuarantineRequest) String() string {
 func (*OverrideQuarantineRequest) ProtoMessage() {}
 
 func (x *OverrideQuarantineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[17]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1952,7 @@ func (x *OverrideQuarantineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideQuarantineRequest.ProtoReflect.Descriptor instead.
 func (*OverrideQuarantineRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{17}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OverrideQuarantineRequest) GetShard() uint32 {
@@ -1884,7 +1971,7 @@ type OverrideQuarantineResponse struct {
 
 func (x *OverrideQuarantineResponse) Reset() {
 	*x = OverrideQuarantineResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[18]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +1983,7 @@ func (x *OverrideQuarantineResponse) String() string {
 func (*OverrideQuarantineResponse) ProtoMessage() {}
 
 func (x *OverrideQuarantineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[18]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +1996,7 @@ func (x *OverrideQuarantineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideQuarantineResponse.ProtoReflect.Descriptor instead.
 func (*OverrideQuarantineResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{18}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{19}
 }
 
 // AcceptClockRequest has the time that the node's wall clock must agree with.
@@ -1923,7 +2010,7 @@ type AcceptClockRequest struct {
 
 func (x *AcceptClockRequest) Reset() {
 	*x = AcceptClockRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[19]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2022,7 @@ func (x *AcceptClockRequest) String() string {
 func (*AcceptClockRequest) ProtoMessage() {}
 
 func (x *AcceptClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[19]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2035,7 @@ func (x *AcceptClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptClockRequest.ProtoReflect.Descriptor instead.
 func (*AcceptClockRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{19}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AcceptClockRequest) GetCurrentTime() int64 {
@@ -1967,7 +2054,7 @@ type AcceptClockResponse struct {
 
 func (x *AcceptClockResponse) Reset() {
 	*x = AcceptClockResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[20]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2066,7 @@ func (x *AcceptClockResponse) String() string {
 func (*AcceptClockResponse) ProtoMessage() {}
 
 func (x *AcceptClockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[20]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2079,7 @@ func (x *AcceptClockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptClockResponse.ProtoReflect.Descriptor instead.
 func (*AcceptClockResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{20}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{21}
 }
 
 // ClusterVersionRequest names a cluster version.
@@ -2005,7 +2092,7 @@ type ClusterVersionRequest struct {
 
 func (x *ClusterVersionRequest) Reset() {
 	*x = ClusterVersionRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[21]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2104,7 @@ func (x *ClusterVersionRequest) String() string {
 func (*ClusterVersionRequest) ProtoMessage() {}
 
 func (x *ClusterVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[21]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2117,7 @@ func (x *ClusterVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterVersionRequest.ProtoReflect.Descriptor instead.
 func (*ClusterVersionRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{21}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ClusterVersionRequest) GetClusterVersion() uint32 {
@@ -2049,7 +2136,7 @@ type ClusterVersionResponse struct {
 
 func (x *ClusterVersionResponse) Reset() {
 	*x = ClusterVersionResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[22]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2148,7 @@ func (x *ClusterVersionResponse) String() string {
 func (*ClusterVersionResponse) ProtoMessage() {}
 
 func (x *ClusterVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[22]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2161,7 @@ func (x *ClusterVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterVersionResponse.ProtoReflect.Descriptor instead.
 func (*ClusterVersionResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{22}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{23}
 }
 
 type RevokeTokensRequest struct {
@@ -2092,7 +2179,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[23]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2191,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[23]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2204,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{23}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RevokeTokensRequest) GetTokenId() string {
@@ -2156,7 +2243,7 @@ type RevokeTokensResponse struct {
 
 func (x *RevokeTokensResponse) Reset() {
 	*x = RevokeTokensResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[24]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2168,7 +2255,7 @@ func (x *RevokeTokensResponse) String() string {
 func (*RevokeTokensResponse) ProtoMessage() {}
 
 func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[24]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,18 +2268,19 @@ func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokensResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{24}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{25}
 }
 
 var File_sunreach_v1_admin_service_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1fsunreach/v1/admin_service.proto\x12\vsunreach.v1\"g\n" +
+	"\x1fsunreach/v1/admin_service.proto\x12\vsunreach.v1\"\x9b\x01\n" +
 	"\x14GetNodeStatusRequest\x12\x1f\n" +
 	"\vomit_totals\x18\x01 \x01(\bR\n" +
 	"omitTotals\x12.\n" +
-	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\"\x9b\x15\n" +
+	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\x122\n" +
+	"\x15include_supply_counts\x18\x03 \x01(\bR\x13includeSupplyCounts\"\x9b\x15\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
@@ -2279,7 +2367,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x13has_discarded_shard\x18\x04 \x01(\bR\x11hasDiscardedShard\"5\n" +
 	"\tCodeCount\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xd1\b\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\x90\t\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12$\n" +
@@ -2296,7 +2384,8 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"shed_count\x18\v \x01(\x04R\tshedCount\x12.\n" +
 	"\bhot_keys\x18\f \x03(\v2\x13.sunreach.v1.HotKeyR\ahotKeys\x121\n" +
 	"\x06outbox\x18\r \x03(\v2\x19.sunreach.v1.OutboxStatusR\x06outbox\x120\n" +
-	"\x06totals\x18\x0e \x03(\v2\x18.sunreach.v1.AssetTotalsR\x06totals\x12\x14\n" +
+	"\x06totals\x18\x0e \x03(\v2\x18.sunreach.v1.AssetTotalsR\x06totals\x12=\n" +
+	"\rsupply_counts\x18< \x03(\v2\x18.sunreach.v1.SupplyCountR\fsupplyCounts\x12\x14\n" +
 	"\x05ready\x18\x0f \x01(\bR\x05ready\x12\x16\n" +
 	"\x06placed\x18\x10 \x01(\bR\x06placed\x12/\n" +
 	"\x13changing_membership\x18\x11 \x01(\bR\x12changingMembership\x12$\n" +
@@ -2321,7 +2410,12 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12!\n" +
 	"\fmarket_count\x18\x02 \x01(\x04R\vmarketCount\x12%\n" +
 	"\x0etransfer_count\x18\x03 \x01(\x04R\rtransferCount\x12#\n" +
-	"\rbacklog_count\x18\x04 \x01(\x04R\fbacklogCount\"\xa9\x01\n" +
+	"\rbacklog_count\x18\x04 \x01(\x04R\fbacklogCount\"m\n" +
+	"\vSupplyCount\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x1a\n" +
+	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x16\n" +
+	"\x06minted\x18\x03 \x01(\x01R\x06minted\x12\x12\n" +
+	"\x04sunk\x18\x04 \x01(\x01R\x04sunk\"\xa9\x01\n" +
 	"\vAssetTotals\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\tR\x05asset\x12\x16\n" +
 	"\x06minted\x18\x02 \x01(\tR\x06minted\x12\x12\n" +
@@ -2404,7 +2498,7 @@ func file_sunreach_v1_admin_service_proto_rawDescGZIP() []byte {
 	return file_sunreach_v1_admin_service_proto_rawDescData
 }
 
-var file_sunreach_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_sunreach_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_sunreach_v1_admin_service_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),       // 0: sunreach.v1.GetNodeStatusRequest
 	(*NodeStatus)(nil),                 // 1: sunreach.v1.NodeStatus
@@ -2414,61 +2508,63 @@ var file_sunreach_v1_admin_service_proto_goTypes = []any{
 	(*ReplicaStatus)(nil),              // 5: sunreach.v1.ReplicaStatus
 	(*HotKey)(nil),                     // 6: sunreach.v1.HotKey
 	(*OutboxStatus)(nil),               // 7: sunreach.v1.OutboxStatus
-	(*AssetTotals)(nil),                // 8: sunreach.v1.AssetTotals
-	(*LinkStatus)(nil),                 // 9: sunreach.v1.LinkStatus
-	(*PathStatus)(nil),                 // 10: sunreach.v1.PathStatus
-	(*ExportShardRequest)(nil),         // 11: sunreach.v1.ExportShardRequest
-	(*ExportShardResponse)(nil),        // 12: sunreach.v1.ExportShardResponse
-	(*GetWorldRequest)(nil),            // 13: sunreach.v1.GetWorldRequest
-	(*WorldDocument)(nil),              // 14: sunreach.v1.WorldDocument
-	(*GetCatalogRequest)(nil),          // 15: sunreach.v1.GetCatalogRequest
-	(*GetCatalogResponse)(nil),         // 16: sunreach.v1.GetCatalogResponse
-	(*OverrideQuarantineRequest)(nil),  // 17: sunreach.v1.OverrideQuarantineRequest
-	(*OverrideQuarantineResponse)(nil), // 18: sunreach.v1.OverrideQuarantineResponse
-	(*AcceptClockRequest)(nil),         // 19: sunreach.v1.AcceptClockRequest
-	(*AcceptClockResponse)(nil),        // 20: sunreach.v1.AcceptClockResponse
-	(*ClusterVersionRequest)(nil),      // 21: sunreach.v1.ClusterVersionRequest
-	(*ClusterVersionResponse)(nil),     // 22: sunreach.v1.ClusterVersionResponse
-	(*RevokeTokensRequest)(nil),        // 23: sunreach.v1.RevokeTokensRequest
-	(*RevokeTokensResponse)(nil),       // 24: sunreach.v1.RevokeTokensResponse
+	(*SupplyCount)(nil),                // 8: sunreach.v1.SupplyCount
+	(*AssetTotals)(nil),                // 9: sunreach.v1.AssetTotals
+	(*LinkStatus)(nil),                 // 10: sunreach.v1.LinkStatus
+	(*PathStatus)(nil),                 // 11: sunreach.v1.PathStatus
+	(*ExportShardRequest)(nil),         // 12: sunreach.v1.ExportShardRequest
+	(*ExportShardResponse)(nil),        // 13: sunreach.v1.ExportShardResponse
+	(*GetWorldRequest)(nil),            // 14: sunreach.v1.GetWorldRequest
+	(*WorldDocument)(nil),              // 15: sunreach.v1.WorldDocument
+	(*GetCatalogRequest)(nil),          // 16: sunreach.v1.GetCatalogRequest
+	(*GetCatalogResponse)(nil),         // 17: sunreach.v1.GetCatalogResponse
+	(*OverrideQuarantineRequest)(nil),  // 18: sunreach.v1.OverrideQuarantineRequest
+	(*OverrideQuarantineResponse)(nil), // 19: sunreach.v1.OverrideQuarantineResponse
+	(*AcceptClockRequest)(nil),         // 20: sunreach.v1.AcceptClockRequest
+	(*AcceptClockResponse)(nil),        // 21: sunreach.v1.AcceptClockResponse
+	(*ClusterVersionRequest)(nil),      // 22: sunreach.v1.ClusterVersionRequest
+	(*ClusterVersionResponse)(nil),     // 23: sunreach.v1.ClusterVersionResponse
+	(*RevokeTokensRequest)(nil),        // 24: sunreach.v1.RevokeTokensRequest
+	(*RevokeTokensResponse)(nil),       // 25: sunreach.v1.RevokeTokensResponse
 }
 var file_sunreach_v1_admin_service_proto_depIdxs = []int32{
 	5,  // 0: sunreach.v1.NodeStatus.replicas:type_name -> sunreach.v1.ReplicaStatus
-	9,  // 1: sunreach.v1.NodeStatus.links:type_name -> sunreach.v1.LinkStatus
+	10, // 1: sunreach.v1.NodeStatus.links:type_name -> sunreach.v1.LinkStatus
 	4,  // 2: sunreach.v1.NodeStatus.write_counts:type_name -> sunreach.v1.CodeCount
-	10, // 3: sunreach.v1.NodeStatus.paths:type_name -> sunreach.v1.PathStatus
+	11, // 3: sunreach.v1.NodeStatus.paths:type_name -> sunreach.v1.PathStatus
 	3,  // 4: sunreach.v1.NodeStatus.feeds:type_name -> sunreach.v1.FeedStatus
 	2,  // 5: sunreach.v1.NodeStatus.archive:type_name -> sunreach.v1.ArchiveStatus
 	4,  // 6: sunreach.v1.NodeStatus.received_frame_counts:type_name -> sunreach.v1.CodeCount
 	4,  // 7: sunreach.v1.NodeStatus.received_record_counts:type_name -> sunreach.v1.CodeCount
 	6,  // 8: sunreach.v1.ReplicaStatus.hot_keys:type_name -> sunreach.v1.HotKey
 	7,  // 9: sunreach.v1.ReplicaStatus.outbox:type_name -> sunreach.v1.OutboxStatus
-	8,  // 10: sunreach.v1.ReplicaStatus.totals:type_name -> sunreach.v1.AssetTotals
-	0,  // 11: sunreach.v1.AdminService.GetNodeStatus:input_type -> sunreach.v1.GetNodeStatusRequest
-	11, // 12: sunreach.v1.AdminService.ExportShard:input_type -> sunreach.v1.ExportShardRequest
-	13, // 13: sunreach.v1.AdminService.GetWorld:input_type -> sunreach.v1.GetWorldRequest
-	14, // 14: sunreach.v1.AdminService.UpdateWorld:input_type -> sunreach.v1.WorldDocument
-	15, // 15: sunreach.v1.AdminService.GetCatalog:input_type -> sunreach.v1.GetCatalogRequest
-	17, // 16: sunreach.v1.AdminService.OverrideQuarantine:input_type -> sunreach.v1.OverrideQuarantineRequest
-	19, // 17: sunreach.v1.AdminService.AcceptClock:input_type -> sunreach.v1.AcceptClockRequest
-	23, // 18: sunreach.v1.AdminService.RevokeTokens:input_type -> sunreach.v1.RevokeTokensRequest
-	21, // 19: sunreach.v1.AdminService.PromiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
-	21, // 20: sunreach.v1.AdminService.RaiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
-	1,  // 21: sunreach.v1.AdminService.GetNodeStatus:output_type -> sunreach.v1.NodeStatus
-	12, // 22: sunreach.v1.AdminService.ExportShard:output_type -> sunreach.v1.ExportShardResponse
-	14, // 23: sunreach.v1.AdminService.GetWorld:output_type -> sunreach.v1.WorldDocument
-	14, // 24: sunreach.v1.AdminService.UpdateWorld:output_type -> sunreach.v1.WorldDocument
-	16, // 25: sunreach.v1.AdminService.GetCatalog:output_type -> sunreach.v1.GetCatalogResponse
-	18, // 26: sunreach.v1.AdminService.OverrideQuarantine:output_type -> sunreach.v1.OverrideQuarantineResponse
-	20, // 27: sunreach.v1.AdminService.AcceptClock:output_type -> sunreach.v1.AcceptClockResponse
-	24, // 28: sunreach.v1.AdminService.RevokeTokens:output_type -> sunreach.v1.RevokeTokensResponse
-	22, // 29: sunreach.v1.AdminService.PromiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
-	22, // 30: sunreach.v1.AdminService.RaiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
-	21, // [21:31] is the sub-list for method output_type
-	11, // [11:21] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 10: sunreach.v1.ReplicaStatus.totals:type_name -> sunreach.v1.AssetTotals
+	8,  // 11: sunreach.v1.ReplicaStatus.supply_counts:type_name -> sunreach.v1.SupplyCount
+	0,  // 12: sunreach.v1.AdminService.GetNodeStatus:input_type -> sunreach.v1.GetNodeStatusRequest
+	12, // 13: sunreach.v1.AdminService.ExportShard:input_type -> sunreach.v1.ExportShardRequest
+	14, // 14: sunreach.v1.AdminService.GetWorld:input_type -> sunreach.v1.GetWorldRequest
+	15, // 15: sunreach.v1.AdminService.UpdateWorld:input_type -> sunreach.v1.WorldDocument
+	16, // 16: sunreach.v1.AdminService.GetCatalog:input_type -> sunreach.v1.GetCatalogRequest
+	18, // 17: sunreach.v1.AdminService.OverrideQuarantine:input_type -> sunreach.v1.OverrideQuarantineRequest
+	20, // 18: sunreach.v1.AdminService.AcceptClock:input_type -> sunreach.v1.AcceptClockRequest
+	24, // 19: sunreach.v1.AdminService.RevokeTokens:input_type -> sunreach.v1.RevokeTokensRequest
+	22, // 20: sunreach.v1.AdminService.PromiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
+	22, // 21: sunreach.v1.AdminService.RaiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
+	1,  // 22: sunreach.v1.AdminService.GetNodeStatus:output_type -> sunreach.v1.NodeStatus
+	13, // 23: sunreach.v1.AdminService.ExportShard:output_type -> sunreach.v1.ExportShardResponse
+	15, // 24: sunreach.v1.AdminService.GetWorld:output_type -> sunreach.v1.WorldDocument
+	15, // 25: sunreach.v1.AdminService.UpdateWorld:output_type -> sunreach.v1.WorldDocument
+	17, // 26: sunreach.v1.AdminService.GetCatalog:output_type -> sunreach.v1.GetCatalogResponse
+	19, // 27: sunreach.v1.AdminService.OverrideQuarantine:output_type -> sunreach.v1.OverrideQuarantineResponse
+	21, // 28: sunreach.v1.AdminService.AcceptClock:output_type -> sunreach.v1.AcceptClockResponse
+	25, // 29: sunreach.v1.AdminService.RevokeTokens:output_type -> sunreach.v1.RevokeTokensResponse
+	23, // 30: sunreach.v1.AdminService.PromiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
+	23, // 31: sunreach.v1.AdminService.RaiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
+	22, // [22:32] is the sub-list for method output_type
+	12, // [12:22] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_admin_service_proto_init() }
@@ -2482,7 +2578,7 @@ func file_sunreach_v1_admin_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_admin_service_proto_rawDesc), len(file_sunreach_v1_admin_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

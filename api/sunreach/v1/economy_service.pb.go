@@ -692,8 +692,12 @@ type IssuePlayerTokenRequest struct {
 	Player string                 `protobuf:"bytes,1,opt,name=player,proto3" json:"player,omitempty"`
 	// The default is 3600 and the limit is 86400. The token never outlives the caller's.
 	LifetimeSeconds uint32 `protobuf:"varint,2,opt,name=lifetime_seconds,json=lifetimeSeconds,proto3" json:"lifetime_seconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If set, the token executes only these operations, such as "buy".
+	Operations []string `protobuf:"bytes,3,rep,name=operations,proto3" json:"operations,omitempty"`
+	// The token executes no operation.
+	ReadOnly      bool `protobuf:"varint,4,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IssuePlayerTokenRequest) Reset() {
@@ -740,10 +744,26 @@ func (x *IssuePlayerTokenRequest) GetLifetimeSeconds() uint32 {
 	return 0
 }
 
+func (x *IssuePlayerTokenRequest) GetOperations() []string {
+	if x != nil {
+		return x.Operations
+	}
+	return nil
+}
+
+func (x *IssuePlayerTokenRequest) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
+	}
+	return false
+}
+
 // PlayerToken is a bearer token that acts only as one player.
 type PlayerToken struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Token string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// The token is limited as requested. Over gRPC, a node of an earlier release ignores the limits and leaves this false.
+	Scoped bool `protobuf:"varint,3,opt,name=scoped,proto3" json:"scoped,omitempty"`
 	// Microseconds since the Unix epoch.
 	ExpiresAt     int64 `protobuf:"varint,2,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -785,6 +805,13 @@ func (x *PlayerToken) GetToken() string {
 		return x.Token
 	}
 	return ""
+}
+
+func (x *PlayerToken) GetScoped() bool {
+	if x != nil {
+		return x.Scoped
+	}
+	return false
 }
 
 func (x *PlayerToken) GetExpiresAt() int64 {
@@ -1206,12 +1233,17 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\n" +
 	"ShardRoute\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\rR\x06nodeId\"\\\n" +
+	"\anode_id\x18\x02 \x01(\rR\x06nodeId\"\x99\x01\n" +
 	"\x17IssuePlayerTokenRequest\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12)\n" +
-	"\x10lifetime_seconds\x18\x02 \x01(\rR\x0flifetimeSeconds\"B\n" +
+	"\x10lifetime_seconds\x18\x02 \x01(\rR\x0flifetimeSeconds\x12\x1e\n" +
+	"\n" +
+	"operations\x18\x03 \x03(\tR\n" +
+	"operations\x12\x1b\n" +
+	"\tread_only\x18\x04 \x01(\bR\breadOnly\"Z\n" +
 	"\vPlayerToken\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1d\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
+	"\x06scoped\x18\x03 \x01(\bR\x06scoped\x12\x1d\n" +
 	"\n" +
 	"expires_at\x18\x02 \x01(\x03R\texpiresAt\"n\n" +
 	"\x11ListAssetsRequest\x12\x1b\n" +

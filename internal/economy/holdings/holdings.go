@@ -57,7 +57,8 @@ type Holdings struct {
 	// sparseIndexes is by Index, for those after IndexSerials, and then by account. Its vectors are in idSets.
 	sparseIndexes [indexCount]flat.Map[uint64, flat.Vector]
 
-	activity listingActivity
+	activity     listingActivity
+	supplyCounts map[supplyKey]*SupplyCount
 
 	// deferredPlayers has the players that are loaded on first reference.
 	deferredPlayers kv.Reader
@@ -77,7 +78,7 @@ type Holdings struct {
 
 // New returns empty holdings, and registers their records.
 func New(context *apply.Context) *Holdings {
-	h := &Holdings{context: context, remoteFreezes: freezeSet{}}
+	h := &Holdings{context: context, remoteFreezes: freezeSet{}, supplyCounts: map[supplyKey]*SupplyCount{}}
 	h.players.Register(&context.Records, RecordPlayer, records.Codec[PlayerRecord]{Append: h.appendPlayer, Load: h.loadPlayer, Prefetch: h.PrefetchPlayerRecord})
 	h.items.Register(&context.Records, recordItem, records.Codec[item]{Append: h.appendItem, Load: h.loadItem})
 	h.totals.Register(&context.Records, recordTotals, records.Codec[Totals]{Append: appendTotals, Load: loadTotals})

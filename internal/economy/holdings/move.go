@@ -45,6 +45,7 @@ func (h *Holdings) Move(from, to Position, amount *command.Amount, cause *Cause)
 		h.takeEscrow(from, amount)
 	case locationSupply:
 		h.editTotals(amount.Asset).Minted.Add(amount.Quantity)
+		h.getSupplyCount(amount.Asset, cause.Reason).Minted += float64(amount.Quantity)
 	case locationDebt:
 		h.appendLedgerEntry(from.player, cause, ledger.HoldingDebt, amount, -1, h.changeDebt(from.player, amount.Asset, amount.Quantity))
 	case LocationMessage:
@@ -62,6 +63,7 @@ func (h *Holdings) Move(from, to Position, amount *command.Amount, cause *Cause)
 	case LocationListing, LocationDeposit, LocationBid, LocationWaitlist, LocationTrade, LocationDraw, LocationOrder, LocationMail:
 		h.putEscrow(to, amount)
 	case locationSupply:
+		h.getSupplyCount(amount.Asset, cause.Reason).Sunk += float64(amount.Quantity)
 		if h.editTotals(amount.Asset).Sunk.Add(amount.Quantity); from.player == nil {
 			h.appendLedgerEntry(to.player, cause, ledger.HoldingEscrow, amount, -1, 0)
 		}

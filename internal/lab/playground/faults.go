@@ -13,8 +13,8 @@ import (
 // Authorize checks token against the keys in the world's directory, so it works while every node is stopped.
 func (p *Playground) Authorize(token string) error {
 	principal, err := p.running.GetDirectory().VerifyToken(token)
-	if err == nil && principal.Role != auth.RoleOperator {
-		return fmt.Errorf("role=%s, expected %s", principal.Role, auth.RoleOperator)
+	if err == nil && (principal.Role != auth.RoleOperator || principal.Scope != "") {
+		return fmt.Errorf("%s, expected %s", principal.DescribeLimits(), auth.RoleOperator)
 	}
 	return err
 }

@@ -7,11 +7,14 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/operator/audit"
+	"github.com/sulvane/sunreach/internal/service/auth"
 )
 
 const (
@@ -97,6 +100,20 @@ func TestRedeemReceipt(t *testing.T) {
 	}
 	w.waitForRead(1, `get_receipt {receipt_id: "7"}`, func(response *sunreachv1.ReadResponse) string { return response.GetReceipt().GetPlayer() }, players[redeemerIndexes[7][0]])
 	w.requireNoError(w.running.Restart(leader))
+
+	// The store's own token can do nothing else.
+	options := w.running.GetProfile().GetClientOptions()
+	var err error
+	options.Token, err = w.running.GetDirectory().IssueToken(auth.Claims{Role: auth.RoleGameServer, Subject: "store", Scope: "redeem_receipt"}, time.Hour)
+	w.requireNoError(err)
+	options.Region = "europe"
+	store, err := client.Connect(w.ctx, options)
+	w.requireNoError(err)
+	defer store.Close()
+	for text, expected := range map[string]string{fmt.Sprintf(redeemFormat, "7"): "receipt_redeemed", fmt.Sprintf(reverseFormat, "7"): "permission_denied"} {
+		response, _ := store.Write(w.ctx, w.buildWrite(players[0], "%s", text))
+		w.requireEqual("code for the scoped token", response.GetError().GetCode(), expected)
+	}
 
 	// During a cut, europe decides its own receipts, and oceania refuses them.
 	const buyer, friend = "europe:3", "oceania:3"

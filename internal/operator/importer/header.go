@@ -17,7 +17,7 @@ var separatorLine = regexp.MustCompile(`^(?i)"?sep=([,;\t|])"?\r?\n`)
 
 // parseHeader takes the start of a file, and returns the offset of its first row.
 func (i *Importer) parseHeader(prefix []byte) (format *fileFormat, sizeBytes int, err error) {
-	format = &fileFormat{layout: i.Layout, assets: map[string]*catalog.Asset{}, separator: ','}
+	format = &fileFormat{layout: i.Layout, assets: map[string]*catalog.Asset{}, separator: ',', hasOnlyPlayers: i.HasOnlyPlayers}
 	for _, asset := range i.Catalog.ListAssets() {
 		format.assets[strings.ToLower(asset.Name)] = i.Catalog.GetAsset(asset.ID)
 	}
@@ -31,7 +31,7 @@ func (i *Importer) parseHeader(prefix []byte) (format *fileFormat, sizeBytes int
 	reader := format.newRowReader(prefix[sizeBytes:], firstLine)
 	header, line, err := reader.readRecord()
 	if errors.Is(err, io.EOF) {
-		return nil, 0, errors.New("the file is empty; expected the header player,asset,quantity")
+		return nil, 0, fmt.Errorf("the file is empty; expected the header %s", strings.Join(i.listRequiredColumns(), ","))
 	}
 	if err != nil {
 		return nil, 0, err
@@ -42,6 +42,18 @@ func (i *Importer) parseHeader(prefix []byte) (format *fileFormat, sizeBytes int
 	return format, sizeBytes + int(reader.records.InputOffset()), nil
 }
 
+// listColumns returns the names of the columns that the file may have, by column.
+func (i *Importer) listColumns() []string {
+	if i.HasOnlyPlayers {
+		return columnNames[:columnPlayer+1]
+	}
+	return columnNames[:]
+}
+
+func (i *Importer) listRequiredColumns() []string {
+	return i.listColumns()[:min(len(i.listColumns()), columnAttributes)]
+}
+
 // mapColumns returns the column of each heading. It never guesses that an unknown one is a comment,
 // because a misspelled "attributes" would then lose every item's attributes.
 func (i *Importer) mapColumns(headings []string) (columns []int, err error) {
@@ -49,7 +61,7 @@ func (i *Importer) mapColumns(headings []string) (columns []int, err error) {
 	for _, heading := range headings {
 		heading = strings.TrimSpace(heading)
 		isHeading := func(name string) bool { return strings.EqualFold(name, heading) }
-		column := slices.IndexFunc(columnNames[:], isHeading)
+		column := slices.IndexFunc(i.listColumns(), isHeading)
 		switch {
 		case slices.ContainsFunc(i.IgnoredColumns, isHeading):
 			column = columnIgnored
@@ -60,15 +72,15 @@ func (i *Importer) mapColumns(headings []string) (columns []int, err error) {
 		}
 		columns = append(columns, column)
 	}
-	for column, name := range columnNames[:columnAttributes] {
+	for column, name := range i.listRequiredColumns() {
 		if !slices.Contains(columns, column) {
 			return nil, fmt.Errorf("the header %.200q has no column %q; the first row that is not blank must name the columns %s",
-				headings, name, strings.Join(columnNames[:], ", "))
+				headings, name, strings.Join(i.listColumns(), ", "))
 		}
 	}
 	if unknownHeading != "" {
 		return nil, fmt.Errorf("heading %.80q is not one of %s; correct it, or skip its column with --ignore-column=%.80q",
-			unknownHeading, strings.Join(columnNames[:], ", "), unknownHeading)
+			unknownHeading, strings.Join(i.listColumns(), ", "), unknownHeading)
 	}
 	return columns, nil
 }

@@ -1,4 +1,4 @@
-// Package importer loads existing inventories from a CSV file, as ordinary mints.
+// Package importer loads existing inventories from a CSV file, as ordinary mints. Package bulk reads its files with it too.
 //
 // A mint's idempotency key is made of the import's name and the mint's number
 // within its player's inventory. Such keys never expire, so an import can be
@@ -37,6 +37,8 @@ type Importer struct {
 	Name string
 	// IgnoredColumns has the headings of the columns that are not read.
 	IgnoredColumns []string
+	// HasOnlyPlayers says that the file has no column but that of the players.
+	HasOnlyPlayers bool
 	// FromLine skips the players that start before this line.
 	FromLine int
 	// StartTimestamps has a timestamp for each shard of the file's players that follows its earlier writes and
@@ -74,13 +76,18 @@ type Progress struct {
 
 // CheckFile validates the whole file and sends nothing. The error has a line for each problem.
 func (i *Importer) CheckFile(ctx context.Context, source io.Reader) (Summary, error) {
+	return i.checkInventories(ctx, source, i.normalizeInventory)
+}
+
+// checkInventories is CheckFile with finish as the check of one player's rows.
+func (i *Importer) checkInventories(ctx context.Context, source io.Reader, finish func(*inventory) *lineError) (Summary, error) {
 	type accountLine struct {
 		account uint64
 		line    int
 	}
 	summary, shards := Summary{Shards: map[topology.ShardID]bool{}}, i.Layout.GetShardMap()
 	problems, accounts := problemSet{}, make([][]accountLine, len(i.Layout))
-	err := i.readInventories(source, i.normalizeInventory, func(next *inventory) error {
+	err := i.readInventories(source, finish, func(next *inventory) error {
 		summary.PlayerCount++
 		summary.RowCount += next.rowCount
 		if next.firstLine >= i.FromLine {

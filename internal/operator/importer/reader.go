@@ -41,8 +41,9 @@ type row struct {
 type fileFormat struct {
 	layout topology.Layout
 	// assets is keyed by the name in lower case.
-	assets    map[string]*catalog.Asset
-	separator byte
+	assets         map[string]*catalog.Asset
+	separator      byte
+	hasOnlyPlayers bool
 	// columns maps a field's index to its column, to columnIgnored, or to -1 if its heading is empty.
 	columns []int
 }
@@ -133,6 +134,9 @@ func (r *rowReader) parseRecord(record []string) (parsed row, err error) {
 			return row{}, fmt.Errorf("player %w", err)
 		}
 		r.playerText = text
+	}
+	if r.hasOnlyPlayers {
+		return row{}, nil
 	}
 	if parsed.asset = r.assets[strings.ToLower(fields[columnAsset])]; parsed.asset == nil {
 		return row{}, fmt.Errorf("asset %.80q is not in the catalog", fields[columnAsset])

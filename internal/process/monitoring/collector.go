@@ -26,15 +26,15 @@ const (
 // totalsTimeout and statusTimeout together are less than Prometheus's default timeout of 10 s.
 const totalsTimeout = 3 * time.Second
 
-// collector's labels are regions, lanes, result codes and the node's own
-// shards. A player, listing or asset is never a label.
+// collector's labels are regions, lanes, result codes, currencies, a bounded number of
+// reasons and the node's own shards. A player, listing or item type is never a label.
 type collector struct{ source Source }
 
 // Describe sends nothing, which makes the collector unchecked: its series change when shards move.
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c collector) Collect(output chan<- prometheus.Metric) {
-	status, err := c.getStatus(&sunreachv1.GetNodeStatusRequest{OmitBalancedItems: true}, totalsTimeout)
+	status, err := c.getStatus(&sunreachv1.GetNodeStatusRequest{OmitBalancedItems: true, IncludeSupplyCounts: true}, totalsTimeout)
 	hasTotals := err == nil
 	if errors.Is(err, context.DeadlineExceeded) {
 		// The totals take many cycles, so they are what an overloaded node cannot report.
@@ -89,7 +89,12 @@ func (w metricWriter) writeFlag(name, help string, isSet bool) {
 }
 
 func (w metricWriter) writeCounter(name, help string, value uint64) {
-	w.output <- prometheus.MustNewConstMetric(w.describeMetric(name, help), prometheus.CounterValue, float64(value))
+	w.writeQuantity(name, help, float64(value))
+}
+
+// writeQuantity writes a counter that can exceed 64 bits.
+func (w metricWriter) writeQuantity(name, help string, value float64) {
+	w.output <- prometheus.MustNewConstMetric(w.describeMetric(name, help), prometheus.CounterValue, value)
 }
 
 func (w metricWriter) writeNode(status *sunreachv1.NodeStatus) {
@@ -189,6 +194,11 @@ func (w metricWriter) writeReplica(replica *sunreachv1.ReplicaStatus) {
 	w.writeGauge("hottest_key_requests_per_second", "The request rate of the shard's busiest key.", hottestRate)
 	if replica.State != admin.StateLeader {
 		return
+	}
+	for _, count := range replica.SupplyCounts {
+		labeled := w.withLabel("reason", count.Reason).withLabel("currency", count.Currency)
+		labeled.writeQuantity("minted_total", "The quantity minted, reported by the shard's leader. An empty currency is all item types.", count.Minted)
+		labeled.writeQuantity("sunk_total", "The quantity sunk, reported by the shard's leader. An empty currency is all item types.", count.Sunk)
 	}
 	for _, outbox := range replica.Outbox {
 		for lane, count := range map[string]uint64{"market": outbox.MarketCount, "transfer": outbox.TransferCount, "backlog": outbox.BacklogCount} {

@@ -11,7 +11,9 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/engine/replication"
 	"github.com/sulvane/sunreach/internal/process/version"
 )
@@ -71,7 +73,9 @@ func (n *Node) GetStatus(ctx context.Context, request *sunreachv1.GetNodeStatusR
 			return n.runTotalsStep(ctx, topology.ShardID(replica.Shard), step)
 		}
 		group.Go(func() (err error) {
-			replica.Totals, err = collectTotals(inspect, request.GetOmitBalancedItems())
+			if replica.Totals, err = collectTotals(inspect, request.GetOmitBalancedItems()); err == nil && request.GetIncludeSupplyCounts() && replica.State == admin.StateLeader {
+				replica.SupplyCounts, err = collectSupplyCounts(inspect)
+			}
 			return err
 		})
 	}
@@ -84,6 +88,23 @@ func (n *Node) runTotalsStep(ctx context.Context, id topology.ShardID, step func
 	}
 	defer n.totalsStepSlots.Release(1)
 	return n.InspectShard(ctx, id, func(state *economy.State, _ uint64) { step(state) })
+}
+
+func collectSupplyCounts(inspect func(step func(*economy.State)) error) (described []*sunreachv1.SupplyCount, err error) {
+	var counts []holdings.SupplyCount
+	var assets *catalog.Catalog
+	err = inspect(func(state *economy.State) {
+		counts, assets = state.GetView().Holdings.ListSupplyCounts(), state.GetCatalog()
+	})
+	if errors.Is(err, replication.ErrNoReplica) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	for _, count := range counts {
+		described = append(described, &sunreachv1.SupplyCount{Reason: count.Reason, Currency: assets.GetAssetName(count.Currency), Minted: count.Minted, Sunk: count.Sunk})
+	}
+	return described, nil
 }
 
 // collectTotals returns one replica's totals by asset ID. inspect runs a step on the event loop, so the

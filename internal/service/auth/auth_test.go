@@ -99,7 +99,7 @@ func TestCachedTokenAndItsPlayerTokensExpire(t *testing.T) {
 		token := issueToken(t, ring)
 		principal, err := verifier.Verify(token)
 		checkNoError(t, err)
-		playerToken, expiresAt, err := principal.IssuePlayerToken("europe:1", 2*time.Hour)
+		playerToken, expiresAt, err := principal.IssuePlayerToken("europe:1", "", 2*time.Hour)
 		if err != nil || principal.Claims != gameServer || !expiresAt.Equal(principal.ExpiresAt) {
 			t.Fatalf("principal = %+v, player token expires at %v (%v); expected the issuer's expiry", principal.Claims, expiresAt, err)
 		}

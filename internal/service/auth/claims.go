@@ -28,7 +28,7 @@ const (
 	MaxPlayerTokenLifetime = 24 * time.Hour
 )
 
-// Role is the scope of a token.
+// Role is the most that a token may do.
 type Role string
 
 // The roles.
@@ -58,6 +58,7 @@ type Claims struct {
 	// Subject is the player ID for RolePlayer. For the other roles it is the name
 	// of a service or person, which the ledger records.
 	Subject string
+	Scope   Scope
 }
 
 func (c Claims) validate() error {
@@ -89,7 +90,8 @@ func (c Claims) checkLifetime(lifetime time.Duration) error {
 // payload is the JSON form of Claims.
 type payload struct {
 	jwt.RegisteredClaims
-	Role Role `json:"role"`
+	Role  Role  `json:"role"`
+	Scope Scope `json:"scope,omitempty"`
 	// OldestKeyID is the first key of the issuer's ring. Any earlier one has been retired.
 	OldestKeyID string `json:"oldest_kid,omitempty"`
 	// IssuedAt is in microseconds, so that a token that is issued just after a revocation works.
@@ -98,11 +100,15 @@ type payload struct {
 	Parent *tokenIdentity `json:"parent,omitempty"`
 }
 
-func (p *payload) getClaims() Claims { return Claims{Role: p.Role, Subject: p.Subject} }
+func (p *payload) getClaims() Claims { return Claims{Role: p.Role, Subject: p.Subject, Scope: p.Scope} }
 
 func newPayload(claims Claims, issuedAt, expiresAt time.Time) payload {
-	return payload{Role: claims.Role, IssuedAt: issuedAt.UnixMicro(), RegisteredClaims: jwt.RegisteredClaims{
-		Subject: claims.Subject, Audience: jwt.ClaimStrings{audience}, ExpiresAt: jwt.NewNumericDate(expiresAt),
+	tokenAudience := audience
+	if claims.Scope != "" {
+		tokenAudience = scopedAudience
+	}
+	return payload{Role: claims.Role, Scope: claims.Scope, IssuedAt: issuedAt.UnixMicro(), RegisteredClaims: jwt.RegisteredClaims{
+		Subject: claims.Subject, Audience: jwt.ClaimStrings{tokenAudience}, ExpiresAt: jwt.NewNumericDate(expiresAt),
 	}}
 }
 

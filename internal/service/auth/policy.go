@@ -68,7 +68,11 @@ var methodRoles = map[string][]Role{
 	"AdminService/RaiseClusterVersion":   operatorRole,
 }
 
-const routesMethod = "/sunreach.v1.EconomyService/GetRoutes"
+const (
+	routesMethod           = "/sunreach.v1.EconomyService/GetRoutes"
+	writeMethod            = "/sunreach.v1.EconomyService/Write"
+	issuePlayerTokenMethod = "/sunreach.v1.EconomyService/IssuePlayerToken"
+)
 
 // repairMethods are the RPCs of AdminService with which an operator inspects a node and restores its cell's majority.
 var repairMethods = []string{"GetNodeStatus", "GetWorld", "GetCatalog", "UpdateWorld", "OverrideQuarantine", "AcceptClock", "RevokeTokens"}

@@ -59,7 +59,7 @@ func NewVerifier(path string) (*Verifier, error) {
 	}
 	verifier.SetRevocations(&Revocations{})
 	verifier.GetLatestTime = func() time.Time { return verifier.GetTime() }
-	verifier.parser = jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg(), jwt.SigningMethodEdDSA.Alg()}), jwt.WithAudience(audience),
+	verifier.parser = jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg(), jwt.SigningMethodEdDSA.Alg()}), jwt.WithAudience(audience, scopedAudience),
 		jwt.WithExpirationRequired(), jwt.WithTimeFunc(func() time.Time { return verifier.GetTime() }))
 	if err := verifier.reload(); err != nil {
 		return nil, err
@@ -172,6 +172,7 @@ func (v *Verifier) parseToken(token string) (*Principal, error) {
 		v.oldestKeyIDs.Store(claims.OldestKeyID, nil)
 	}
 	principal.Claims, principal.ExpiresAt = claims.getClaims(), claims.ExpiresAt.Time
+	principal.excluded = claims.Scope.listExcluded()
 	principal.identity, principal.parent = tokenIdentity{getTokenID(token), claims.Subject, claims.IssuedAt}, claims.Parent
 	if principal.caller = []byte(claims.Subject); claims.Role == RolePlayer {
 		principal.caller = []byte(command.PlayerCaller)
@@ -198,6 +199,7 @@ type Principal struct {
 	verifier *Verifier
 	key      Key
 	caller   []byte
+	excluded operationSet
 	identity tokenIdentity
 	parent   *tokenIdentity
 	// passedRevocations is the last set that was found not to include the token.
@@ -254,8 +256,8 @@ func (p *Principal) checkRevocationAndExpiry() error {
 
 // IssuePlayerToken returns a token for player, and its expiry. It has the key of
 // the principal's own token and expires no later, so revoking that revokes both.
-func (p *Principal) IssuePlayerToken(player string, lifetime time.Duration) (string, time.Time, error) {
-	claims := Claims{Role: RolePlayer, Subject: player}
+func (p *Principal) IssuePlayerToken(player string, scope Scope, lifetime time.Duration) (string, time.Time, error) {
+	claims := Claims{Role: RolePlayer, Subject: player, Scope: scope}
 	if err := claims.checkLifetime(lifetime); err != nil {
 		return "", time.Time{}, err
 	}

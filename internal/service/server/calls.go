@@ -74,7 +74,7 @@ func (b *callBuilder) buildWrite(call *rpc.Call, request *sunreachv1.WriteReques
 	if b.failure != nil {
 		return b.failure
 	}
-	if failure := authorizeWrite(b.principal.Role, request); failure != nil {
+	if failure := authorizeWrite(b.principal, request); failure != nil {
 		return failure
 	}
 	translated, failure := b.translator.TranslateWrite(request)
@@ -146,8 +146,8 @@ func (b *callBuilder) routeRead(call *rpc.Call) (*ReadHandler, *protocol.Error) 
 		return nil, failure
 	}
 	if handler := b.server.findReadHandler(call.Query); handler != nil && (handler.Accepts == nil || handler.Accepts(call.Query)) {
-		if handler.FullMethod != "" && !b.principal.Role.CanCall(handler.FullMethod) {
-			return nil, newCallDeniedError(b.principal.Role, handler.FullMethod)
+		if handler.FullMethod != "" && !b.principal.CanCall(handler.FullMethod) {
+			return nil, newCallDeniedError(b.principal, handler.FullMethod)
 		}
 		if handler.playerHandler != nil && b.principal.Role == auth.RolePlayer {
 			return handler.playerHandler, nil

@@ -97,15 +97,19 @@ func (e *economyService) IssuePlayerToken(ctx context.Context, request *sunreach
 	if err != nil {
 		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "player=%.400v", err)
 	}
+	scope, err := auth.NewScope(auth.RolePlayer, request.GetOperations(), request.GetReadOnly())
+	if err != nil {
+		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "%v", err)
+	}
 	lifetime := cmp.Or(time.Duration(request.GetLifetimeSeconds())*time.Second, time.Hour)
-	token, expiresAt, err := auth.FromContext(ctx).IssuePlayerToken(layout.FormatPlayer(player), lifetime)
+	token, expiresAt, err := auth.FromContext(ctx).IssuePlayerToken(layout.FormatPlayer(player), scope, lifetime)
 	if errors.Is(err, auth.ErrTimeUnconfirmed) {
 		return nil, convertTokenError(err)
 	}
 	if err != nil {
 		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "lifetime_seconds=%d: %v", request.GetLifetimeSeconds(), err)
 	}
-	return &sunreachv1.PlayerToken{Token: token, ExpiresAt: expiresAt.UnixMicro()}, nil
+	return &sunreachv1.PlayerToken{Token: token, ExpiresAt: expiresAt.UnixMicro(), Scoped: scope != ""}, nil
 }
 
 func (e *economyService) GetRoutes(context.Context, *sunreachv1.GetRoutesRequest) (*sunreachv1.Routes, error) {

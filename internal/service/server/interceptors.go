@@ -90,8 +90,8 @@ func (s *Server) serveAdmitted(ctx context.Context, fullMethod string, serve fun
 	return convertError(serve(ctx))
 }
 
-func newCallDeniedError(role auth.Role, fullMethod string) *protocol.Error {
-	return protocol.NewErrorf(command.CodePermissionDenied, "a token with role=%s cannot call %s", role, fullMethod)
+func newCallDeniedError(principal *auth.Principal, fullMethod string) *protocol.Error {
+	return protocol.NewErrorf(command.CodePermissionDenied, "a token with %s cannot call %s", principal.DescribeLimits(), fullMethod)
 }
 
 // receiveRequest reads a request for the principal of ctx, which a public RPC lacks.

@@ -25,8 +25,8 @@ func (s *Server) openAccount(ctx context.Context, principal *auth.Principal) (co
 // admitCall checks the role, the expiry, the buffered bytes and the rate of an RPC. The caller releases the reservation when the RPC ends.
 func (s *Server) admitCall(ctx context.Context, fullMethod string) (*limits.Reservation, error) {
 	principal := auth.FromContext(ctx)
-	if !principal.Role.CanCall(fullMethod) {
-		return nil, newCallDeniedError(principal.Role, fullMethod)
+	if !principal.CanCall(fullMethod) {
+		return nil, newCallDeniedError(principal, fullMethod)
 	}
 	if err := principal.CheckValidityFor(fullMethod); err != nil {
 		return nil, convertTokenError(err)

@@ -207,6 +207,10 @@ namespace Sunreach.V1
         public string Player { get; set; } = "";
         /// <summary>The default is 3600 and the limit is 86400. The token never outlives the caller's.</summary>
         public uint LifetimeSeconds { get; set; }
+        /// <summary>If set, the token executes only these operations, such as "buy".</summary>
+        public List<string> Operations { get; set; } = new List<string>();
+        /// <summary>The token executes no operation.</summary>
+        public bool ReadOnly { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static IssuePlayerTokenRequest Parse(string json) => Codecs.IssuePlayerTokenRequest.Decode(JsonParser.ParseObject(json));
@@ -215,6 +219,8 @@ namespace Sunreach.V1
         {
             json.Set("player", Codecs.String, Player);
             json.Set("lifetime_seconds", Codecs.UInt32, LifetimeSeconds);
+            json.SetList("operations", Codecs.String, Operations);
+            json.Set("read_only", Codecs.Boolean, ReadOnly);
         }
 
         internal override void ReadField(string name, object value)
@@ -223,6 +229,8 @@ namespace Sunreach.V1
             {
                 case "player": Player = Codecs.String.Decode(value); break;
                 case "lifetime_seconds": LifetimeSeconds = Codecs.UInt32.Decode(value); break;
+                case "operations": Operations = Codecs.String.DecodeList(value); break;
+                case "read_only": ReadOnly = Codecs.Boolean.Decode(value); break;
             }
         }
     }
@@ -231,6 +239,8 @@ namespace Sunreach.V1
     public sealed class PlayerToken : Message
     {
         public string Token { get; set; } = "";
+        /// <summary>The token is limited as requested. Over gRPC, a node of an earlier release ignores the limits and leaves this false.</summary>
+        public bool Scoped { get; set; }
         /// <summary>Microseconds since the Unix epoch.</summary>
         public long ExpiresAt { get; set; }
 
@@ -240,6 +250,7 @@ namespace Sunreach.V1
         internal override void WriteFields(JsonObject json)
         {
             json.Set("token", Codecs.String, Token);
+            json.Set("scoped", Codecs.Boolean, Scoped);
             json.Set("expires_at", Codecs.Int64, ExpiresAt);
         }
 
@@ -248,6 +259,7 @@ namespace Sunreach.V1
             switch (name)
             {
                 case "token": Token = Codecs.String.Decode(value); break;
+                case "scoped": Scoped = Codecs.Boolean.Decode(value); break;
                 case "expires_at": ExpiresAt = Codecs.Int64.Decode(value); break;
             }
         }
