@@ -11,6 +11,7 @@ One file for each design decision: the problem, every option that was tried, its
 - [The order book](order-book.md)
 - [Receipts, debts and external references](payments.md)
 - [Mail and trade invitations](mail.md)
+- [Accounts and live operations](accounts.md)
 - [Flat containers](flat-containers.md)
 - [Idempotency keys in bounded memory](idempotency-keys.md)
 - [The ledger and its readers](ledger.md)

@@ -15,7 +15,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/sulvane/sunreach/client"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/operator/bulk"
@@ -66,8 +65,8 @@ func (c *bulkCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer adminClient.Close()
-	if version := world.GetClusterVersion(); version < format.Version4 {
-		return fmt.Errorf("a bulk job needs cluster_version=%d, but the world has %d; run `sunreach upgrade finalize`", format.Version4, version)
+	if version, minVersion := world.GetClusterVersion(), bulk.GetMinVersion(); version < minVersion {
+		return fmt.Errorf("a bulk job needs cluster_version=%d, but the world has %d; run `sunreach upgrade finalize`", minVersion, version)
 	}
 	job := bulk.Job{Action: bulk.Action(c.Action), Name: c.Name, Reason: c.Reason, Shortfall: shortfallPolicies[c.Shortfall], IsDryRun: c.DryRun, WindowSize: c.Window}
 	job.File = &importer.Importer{Layout: world.Regions, IgnoredColumns: c.IgnoreColumn, HasOnlyPlayers: !job.Action.HasAmounts()}

@@ -25,6 +25,9 @@ type playerCommand struct {
 	ReturnMail  playerReturnMailCommand  `cmd:"" help:"Return a mail in the mailbox of a player, even a frozen one, to its sender."`
 	Freeze      playerFreezeCommand      `cmd:"" help:"Reject a player's writes, and stop that player's escrow from settling."`
 	Unfreeze    playerFreezeCommand      `cmd:"" help:"Allow a player's writes again."`
+	Move        playerMoveCommand        `cmd:"" help:"Give a player a new ID, usually in another region."`
+	Erase       playerEraseCommand       `cmd:"" help:"Sink all that a player has, and close its ID for good."`
+	System      playerSystemCommand      `cmd:"" help:"Keep a player, such as a guild bank, off the leaderboards, or end that."`
 }
 
 type playerArgument struct {

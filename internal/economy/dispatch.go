@@ -110,6 +110,9 @@ func (s *State) applyCredit(credit *message.Credit) error {
 	if len(credit.Mail) > 0 {
 		return s.mail.ApplyCredit(credit)
 	}
+	if len(credit.Move) > 0 {
+		return s.accounts.ApplyCredit(credit)
+	}
 	s.trades.ForgetOffer(credit)
 	s.inventory.ApplyCredit(credit)
 	return nil

@@ -94,6 +94,11 @@ func (s *State) executeCommand(request *command.Command, evidence []byte, result
 // checkPlayer applies the preconditions that the operation's descriptor
 // declares. owner is nil if the player does not exist.
 func (s *State) checkPlayer(request *command.Command, owner *holdings.Player) command.Result {
+	if holdings.HasAccount(owner) {
+		if result := s.accounts.CheckWrite(request, owner); result.Code != 0 {
+			return result
+		}
+	}
 	var version, leaseEpoch uint64
 	if owner != nil {
 		version, leaseEpoch = owner.Value.Version, owner.Value.LeaseEpoch

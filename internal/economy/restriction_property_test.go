@@ -456,7 +456,9 @@ func TestEveryOperationIsInAPathOrMovesNoValue(t *testing.T) {
 	t.Parallel()
 	classified := []command.Operation{
 		command.OperationCreatePlayer, command.OperationAcquireLease, command.OperationAbandonKey, command.OperationCreateDrop,
-		command.OperationFreezePlayer, command.OperationSetSwitch, command.OperationUpdateCatalog,
+		command.OperationFreezePlayer, command.OperationSetSwitch, command.OperationUpdateCatalog, command.OperationSetSystemAccount,
+		// These close the ID that a path would read. Package account tests their restrictions.
+		command.OperationMovePlayer, command.OperationErasePlayer,
 	}
 	for _, path := range listValuePaths() {
 		_, steps := preparePath(t, path, 1)

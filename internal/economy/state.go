@@ -8,7 +8,7 @@
 // Invariant: value is in exactly one location: a player's inventory or
 // claimable deliveries, the escrow of a listing, waitlist, trade or order, or a message.
 // Only holdings.Move changes that, and the rules are in modules: packages
-// inventory, market, drop, trade, orderbook, receipt, mail and settings.
+// inventory, market, drop, trade, orderbook, receipt, mail, account and settings.
 //
 // Invalid commands get an error result. A corrupt entry or message panics.
 // A State is not safe for concurrent use.
@@ -19,6 +19,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/account"
 	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/drop"
@@ -56,6 +57,7 @@ type State struct {
 	orders    *orderbook.Module
 	receipts  *receipt.Module
 	mail      *mail.Module
+	accounts  *account.Module
 	settings  *settings.Registers
 	trail     *trail.Trail
 	quotas    *quota.Meter
@@ -96,10 +98,12 @@ func newState(shard topology.ShardID) *State {
 	s.settings.AppendTradingHistory, s.listings.Switch = s.listings.AppendSwitchHistory, s.settings
 	s.orders = orderbook.NewModule(services, orderbook.Hooks{IsRequestBlocked: s.settings.IsRequestBlocked, RecordSale: s.listings.RecordSale})
 	s.receipts, s.mail = receipt.NewModule(services), mail.NewModule(services, s.settings.IsRequestBlocked)
+	s.accounts = &account.Module{Services: services, Hooks: account.Hooks{CountOpenTrades: s.trades.CountOpened, EmptyMailbox: s.mail.EmptyMailbox}}
+	s.inventory.RedirectCredit = s.accounts.RedirectCredit
 	s.trail = trail.New(&s.context)
 	s.quotas = quota.NewMeter(services)
 	s.quotas.CountOpenTrades = s.trades.CountOpened
-	s.registerModules(s.quotas, s.inventory, s.listings, s.drops, s.trades, s.orders, s.receipts, s.mail, s.settings)
+	s.registerModules(s.quotas, s.inventory, s.listings, s.drops, s.trades, s.orders, s.receipts, s.mail, s.accounts, s.settings)
 	return s
 }
 

@@ -105,7 +105,9 @@ type Error struct {
 	Asset string `protobuf:"bytes,5,opt,name=asset,proto3" json:"asset,omitempty"`
 	// A number whose meaning depends on the code, such as the least acceptable
 	// bid for "bid_too_low". docs/errors.md lists them.
-	Value         int64 `protobuf:"varint,6,opt,name=value,proto3" json:"value,omitempty"`
+	Value int64 `protobuf:"varint,6,opt,name=value,proto3" json:"value,omitempty"`
+	// For "player_moved": the new ID. For "receipt_redeemed": the player who has redeemed it.
+	Player        string `protobuf:"bytes,7,opt,name=player,proto3" json:"player,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,6 +182,13 @@ func (x *Error) GetValue() int64 {
 		return x.Value
 	}
 	return 0
+}
+
+func (x *Error) GetPlayer() string {
+	if x != nil {
+		return x.Player
+	}
+	return ""
 }
 
 // Amount is a quantity of one currency or item type, or one unique item.
@@ -287,14 +296,15 @@ var File_sunreach_v1_common_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_common_proto_rawDesc = "" +
 	"\n" +
-	"\x18sunreach/v1/common.proto\x12\vsunreach.v1\"\x9f\x01\n" +
+	"\x18sunreach/v1/common.proto\x12\vsunreach.v1\"\xb7\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\x16\n" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12\x14\n" +
 	"\x05asset\x18\x05 \x01(\tR\x05asset\x12\x14\n" +
-	"\x05value\x18\x06 \x01(\x03R\x05value\"\xb7\x02\n" +
+	"\x05value\x18\x06 \x01(\x03R\x05value\x12\x16\n" +
+	"\x06player\x18\a \x01(\tR\x06player\"\xb7\x02\n" +
 	"\x06Amount\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\tR\x05asset\x12\x1a\n" +
 	"\bquantity\x18\x02 \x01(\x03R\bquantity\x12\x16\n" +

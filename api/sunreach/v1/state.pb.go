@@ -193,6 +193,10 @@ type Player struct {
 	PackedStacks []byte `protobuf:"bytes,11,opt,name=packed_stacks,json=packedStacks,proto3" json:"packed_stacks,omitempty"`
 	// What the player owes, by asset. Every credit of such an asset repays it first. Only the first page has them.
 	Debts []*Amount `protobuf:"bytes,12,rep,name=debts,proto3" json:"debts,omitempty"`
+	// See SetSystemAccount.
+	SystemAccount bool `protobuf:"varint,13,opt,name=system_account,json=systemAccount,proto3" json:"system_account,omitempty"`
+	// The IDs from which the player has moved, oldest first. Their ledgers have the earlier entries.
+	PreviousPlayers []string `protobuf:"bytes,14,rep,name=previous_players,json=previousPlayers,proto3" json:"previous_players,omitempty"`
 	// The player's value in bids, trades and draws, and with include_listings in listings, orders and sent mail. At most 100 entries on a page.
 	Escrow []*Escrow `protobuf:"bytes,100,rep,name=escrow,proto3" json:"escrow,omitempty"`
 	// Covers the changes of listings that this shows. Pass it to later searches. In a batch, the ReadResponse has it.
@@ -311,6 +315,20 @@ func (x *Player) GetPackedStacks() []byte {
 func (x *Player) GetDebts() []*Amount {
 	if x != nil {
 		return x.Debts
+	}
+	return nil
+}
+
+func (x *Player) GetSystemAccount() bool {
+	if x != nil {
+		return x.SystemAccount
+	}
+	return false
+}
+
+func (x *Player) GetPreviousPlayers() []string {
+	if x != nil {
+		return x.PreviousPlayers
 	}
 	return nil
 }
@@ -2404,7 +2422,7 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\x04 \x01(\tR\tpageToken\x12)\n" +
 	"\x10include_listings\x18d \x01(\bR\x0fincludeListings\x12.\n" +
-	"\x13known_name_checksum\x18\v \x01(\x04R\x11knownNameChecksum\"\xd6\x04\n" +
+	"\x13known_name_checksum\x18\v \x01(\x04R\x11knownNameChecksum\"\xa8\x05\n" +
 	"\x06Player\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
@@ -2419,7 +2437,9 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\x18changed_since_first_page\x18\n" +
 	" \x01(\bR\x15changedSinceFirstPage\x12#\n" +
 	"\rpacked_stacks\x18\v \x01(\fR\fpackedStacks\x12)\n" +
-	"\x05debts\x18\f \x03(\v2\x13.sunreach.v1.AmountR\x05debts\x12+\n" +
+	"\x05debts\x18\f \x03(\v2\x13.sunreach.v1.AmountR\x05debts\x12%\n" +
+	"\x0esystem_account\x18\r \x01(\bR\rsystemAccount\x12)\n" +
+	"\x10previous_players\x18\x0e \x03(\tR\x0fpreviousPlayers\x12+\n" +
 	"\x06escrow\x18d \x03(\v2\x13.sunreach.v1.EscrowR\x06escrow\x12,\n" +
 	"\x11consistency_token\x18\x96\x01 \x01(\tR\x10consistencyToken\"p\n" +
 	"\x06Escrow\x12\x1a\n" +

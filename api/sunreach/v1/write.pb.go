@@ -351,6 +351,8 @@ type WriteRequest struct {
 	//	*WriteRequest_SendMail
 	//	*WriteRequest_AcceptMail
 	//	*WriteRequest_ReturnMail
+	//	*WriteRequest_MovePlayer
+	//	*WriteRequest_SetSystemAccount
 	//	*WriteRequest_CreateDrop
 	//	*WriteRequest_ControlDrop
 	//	*WriteRequest_FreezePlayer
@@ -360,6 +362,7 @@ type WriteRequest struct {
 	//	*WriteRequest_UpdateCatalog
 	//	*WriteRequest_ReverseDropSale
 	//	*WriteRequest_ClawBack
+	//	*WriteRequest_ErasePlayer
 	Operation     isWriteRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -699,6 +702,24 @@ func (x *WriteRequest) GetReturnMail() *ReturnMail {
 	return nil
 }
 
+func (x *WriteRequest) GetMovePlayer() *MovePlayer {
+	if x != nil {
+		if x, ok := x.Operation.(*WriteRequest_MovePlayer); ok {
+			return x.MovePlayer
+		}
+	}
+	return nil
+}
+
+func (x *WriteRequest) GetSetSystemAccount() *SetSystemAccount {
+	if x != nil {
+		if x, ok := x.Operation.(*WriteRequest_SetSystemAccount); ok {
+			return x.SetSystemAccount
+		}
+	}
+	return nil
+}
+
 func (x *WriteRequest) GetCreateDrop() *CreateDrop {
 	if x != nil {
 		if x, ok := x.Operation.(*WriteRequest_CreateDrop); ok {
@@ -775,6 +796,15 @@ func (x *WriteRequest) GetClawBack() *ClawBack {
 	if x != nil {
 		if x, ok := x.Operation.(*WriteRequest_ClawBack); ok {
 			return x.ClawBack
+		}
+	}
+	return nil
+}
+
+func (x *WriteRequest) GetErasePlayer() *ErasePlayer {
+	if x != nil {
+		if x, ok := x.Operation.(*WriteRequest_ErasePlayer); ok {
+			return x.ErasePlayer
 		}
 	}
 	return nil
@@ -888,6 +918,14 @@ type WriteRequest_ReturnMail struct {
 	ReturnMail *ReturnMail `protobuf:"bytes,29,opt,name=return_mail,json=returnMail,proto3,oneof"`
 }
 
+type WriteRequest_MovePlayer struct {
+	MovePlayer *MovePlayer `protobuf:"bytes,30,opt,name=move_player,json=movePlayer,proto3,oneof"`
+}
+
+type WriteRequest_SetSystemAccount struct {
+	SetSystemAccount *SetSystemAccount `protobuf:"bytes,31,opt,name=set_system_account,json=setSystemAccount,proto3,oneof"`
+}
+
 type WriteRequest_CreateDrop struct {
 	CreateDrop *CreateDrop `protobuf:"bytes,40,opt,name=create_drop,json=createDrop,proto3,oneof"`
 }
@@ -922,6 +960,10 @@ type WriteRequest_ReverseDropSale struct {
 
 type WriteRequest_ClawBack struct {
 	ClawBack *ClawBack `protobuf:"bytes,47,opt,name=claw_back,json=clawBack,proto3,oneof"`
+}
+
+type WriteRequest_ErasePlayer struct {
+	ErasePlayer *ErasePlayer `protobuf:"bytes,48,opt,name=erase_player,json=erasePlayer,proto3,oneof"`
 }
 
 func (*WriteRequest_Transfer) isWriteRequest_Operation() {}
@@ -976,6 +1018,10 @@ func (*WriteRequest_AcceptMail) isWriteRequest_Operation() {}
 
 func (*WriteRequest_ReturnMail) isWriteRequest_Operation() {}
 
+func (*WriteRequest_MovePlayer) isWriteRequest_Operation() {}
+
+func (*WriteRequest_SetSystemAccount) isWriteRequest_Operation() {}
+
 func (*WriteRequest_CreateDrop) isWriteRequest_Operation() {}
 
 func (*WriteRequest_ControlDrop) isWriteRequest_Operation() {}
@@ -993,6 +1039,8 @@ func (*WriteRequest_UpdateCatalog) isWriteRequest_Operation() {}
 func (*WriteRequest_ReverseDropSale) isWriteRequest_Operation() {}
 
 func (*WriteRequest_ClawBack) isWriteRequest_Operation() {}
+
+func (*WriteRequest_ErasePlayer) isWriteRequest_Operation() {}
 
 // WriteResponse is the result of one attempt. A retry of a decided key returns
 // the same response.
@@ -1320,6 +1368,136 @@ func (*CreatePlayer) Descriptor() ([]byte, []int) {
 	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{3}
 }
 
+// SetSystemAccount, from cluster version 4, keeps a player, such as a guild bank or a vendor, off the leaderboards, or ends that.
+type SetSystemAccount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Enabled       bool                   `protobuf:"varint,1,opt,name=enabled,proto3" json:"enabled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetSystemAccount) Reset() {
+	*x = SetSystemAccount{}
+	mi := &file_sunreach_v1_write_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetSystemAccount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetSystemAccount) ProtoMessage() {}
+
+func (x *SetSystemAccount) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_write_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetSystemAccount.ProtoReflect.Descriptor instead.
+func (*SetSystemAccount) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SetSystemAccount) GetEnabled() bool {
+	if x != nil {
+		return x.Enabled
+	}
+	return false
+}
+
+// MovePlayer, from cluster version 4, gives the player a new ID, usually of another region. The inventory, the mailbox, the
+// version, the lease and the idempotency keys follow. The player must have no debt, and nothing in escrow or pending.
+type MovePlayer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An ID that has never been used.
+	NewPlayer     string `protobuf:"bytes,1,opt,name=new_player,json=newPlayer,proto3" json:"new_player,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MovePlayer) Reset() {
+	*x = MovePlayer{}
+	mi := &file_sunreach_v1_write_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MovePlayer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MovePlayer) ProtoMessage() {}
+
+func (x *MovePlayer) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_write_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MovePlayer.ProtoReflect.Descriptor instead.
+func (*MovePlayer) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MovePlayer) GetNewPlayer() string {
+	if x != nil {
+		return x.NewPlayer
+	}
+	return ""
+}
+
+// ErasePlayer, from cluster version 4, sinks all that the request's player has, forgives its debts, and closes
+// its ID for good. The player must have nothing in escrow or pending.
+type ErasePlayer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ErasePlayer) Reset() {
+	*x = ErasePlayer{}
+	mi := &file_sunreach_v1_write_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ErasePlayer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ErasePlayer) ProtoMessage() {}
+
+func (x *ErasePlayer) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_write_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ErasePlayer.ProtoReflect.Descriptor instead.
+func (*ErasePlayer) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{6}
+}
+
 // Mint creates assets for the player.
 type Mint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1331,7 +1509,7 @@ type Mint struct {
 
 func (x *Mint) Reset() {
 	*x = Mint{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[4]
+	mi := &file_sunreach_v1_write_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1521,7 @@ func (x *Mint) String() string {
 func (*Mint) ProtoMessage() {}
 
 func (x *Mint) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[4]
+	mi := &file_sunreach_v1_write_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1534,7 @@ func (x *Mint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mint.ProtoReflect.Descriptor instead.
 func (*Mint) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{4}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Mint) GetAmounts() []*Amount {
@@ -1384,7 +1562,7 @@ type Sink struct {
 
 func (x *Sink) Reset() {
 	*x = Sink{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[5]
+	mi := &file_sunreach_v1_write_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1574,7 @@ func (x *Sink) String() string {
 func (*Sink) ProtoMessage() {}
 
 func (x *Sink) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[5]
+	mi := &file_sunreach_v1_write_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1587,7 @@ func (x *Sink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sink.ProtoReflect.Descriptor instead.
 func (*Sink) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{5}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Sink) GetAmounts() []*Amount {
@@ -1440,7 +1618,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[6]
+	mi := &file_sunreach_v1_write_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1630,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[6]
+	mi := &file_sunreach_v1_write_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1643,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{6}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Exchange) GetSink() []*Amount {
@@ -1516,7 +1694,7 @@ type ItemUpdate struct {
 
 func (x *ItemUpdate) Reset() {
 	*x = ItemUpdate{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[7]
+	mi := &file_sunreach_v1_write_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1706,7 @@ func (x *ItemUpdate) String() string {
 func (*ItemUpdate) ProtoMessage() {}
 
 func (x *ItemUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[7]
+	mi := &file_sunreach_v1_write_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1719,7 @@ func (x *ItemUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemUpdate.ProtoReflect.Descriptor instead.
 func (*ItemUpdate) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{7}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ItemUpdate) GetSerial() uint64 {
@@ -1598,7 +1776,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[8]
+	mi := &file_sunreach_v1_write_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1788,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[8]
+	mi := &file_sunreach_v1_write_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1801,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{8}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Transfer) GetRecipient() string {
@@ -1656,7 +1834,7 @@ type CreateListing struct {
 
 func (x *CreateListing) Reset() {
 	*x = CreateListing{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[9]
+	mi := &file_sunreach_v1_write_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1846,7 @@ func (x *CreateListing) String() string {
 func (*CreateListing) ProtoMessage() {}
 
 func (x *CreateListing) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[9]
+	mi := &file_sunreach_v1_write_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1859,7 @@ func (x *CreateListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateListing.ProtoReflect.Descriptor instead.
 func (*CreateListing) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{9}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CreateListing) GetItem() *Amount {
@@ -1740,7 +1918,7 @@ type AuctionTerms struct {
 
 func (x *AuctionTerms) Reset() {
 	*x = AuctionTerms{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[10]
+	mi := &file_sunreach_v1_write_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1930,7 @@ func (x *AuctionTerms) String() string {
 func (*AuctionTerms) ProtoMessage() {}
 
 func (x *AuctionTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[10]
+	mi := &file_sunreach_v1_write_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1943,7 @@ func (x *AuctionTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuctionTerms.ProtoReflect.Descriptor instead.
 func (*AuctionTerms) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{10}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AuctionTerms) GetStartingBid() int64 {
@@ -1820,7 +1998,7 @@ type CancelListing struct {
 
 func (x *CancelListing) Reset() {
 	*x = CancelListing{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[11]
+	mi := &file_sunreach_v1_write_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +2010,7 @@ func (x *CancelListing) String() string {
 func (*CancelListing) ProtoMessage() {}
 
 func (x *CancelListing) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[11]
+	mi := &file_sunreach_v1_write_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +2023,7 @@ func (x *CancelListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelListing.ProtoReflect.Descriptor instead.
 func (*CancelListing) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{11}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CancelListing) GetListingId() uint64 {
@@ -1869,7 +2047,7 @@ type Buy struct {
 
 func (x *Buy) Reset() {
 	*x = Buy{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[12]
+	mi := &file_sunreach_v1_write_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +2059,7 @@ func (x *Buy) String() string {
 func (*Buy) ProtoMessage() {}
 
 func (x *Buy) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[12]
+	mi := &file_sunreach_v1_write_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +2072,7 @@ func (x *Buy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Buy.ProtoReflect.Descriptor instead.
 func (*Buy) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{12}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Buy) GetListingId() uint64 {
@@ -1938,7 +2116,7 @@ type Bid struct {
 
 func (x *Bid) Reset() {
 	*x = Bid{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[13]
+	mi := &file_sunreach_v1_write_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2128,7 @@ func (x *Bid) String() string {
 func (*Bid) ProtoMessage() {}
 
 func (x *Bid) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[13]
+	mi := &file_sunreach_v1_write_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2141,7 @@ func (x *Bid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bid.ProtoReflect.Descriptor instead.
 func (*Bid) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{13}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Bid) GetListingId() uint64 {
@@ -1997,7 +2175,7 @@ type BuyDrop struct {
 
 func (x *BuyDrop) Reset() {
 	*x = BuyDrop{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[14]
+	mi := &file_sunreach_v1_write_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2187,7 @@ func (x *BuyDrop) String() string {
 func (*BuyDrop) ProtoMessage() {}
 
 func (x *BuyDrop) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[14]
+	mi := &file_sunreach_v1_write_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2200,7 @@ func (x *BuyDrop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyDrop.ProtoReflect.Descriptor instead.
 func (*BuyDrop) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{14}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BuyDrop) GetDropId() uint64 {
@@ -2043,7 +2221,7 @@ type EnterDraw struct {
 
 func (x *EnterDraw) Reset() {
 	*x = EnterDraw{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[15]
+	mi := &file_sunreach_v1_write_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2233,7 @@ func (x *EnterDraw) String() string {
 func (*EnterDraw) ProtoMessage() {}
 
 func (x *EnterDraw) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[15]
+	mi := &file_sunreach_v1_write_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2246,7 @@ func (x *EnterDraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterDraw.ProtoReflect.Descriptor instead.
 func (*EnterDraw) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{15}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EnterDraw) GetDropId() uint64 {
@@ -2089,7 +2267,7 @@ type ClaimDeliveries struct {
 
 func (x *ClaimDeliveries) Reset() {
 	*x = ClaimDeliveries{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[16]
+	mi := &file_sunreach_v1_write_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2279,7 @@ func (x *ClaimDeliveries) String() string {
 func (*ClaimDeliveries) ProtoMessage() {}
 
 func (x *ClaimDeliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[16]
+	mi := &file_sunreach_v1_write_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2292,7 @@ func (x *ClaimDeliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimDeliveries.ProtoReflect.Descriptor instead.
 func (*ClaimDeliveries) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{16}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ClaimDeliveries) GetAmounts() []*Amount {
@@ -2134,7 +2312,7 @@ type DiscardDeliveries struct {
 
 func (x *DiscardDeliveries) Reset() {
 	*x = DiscardDeliveries{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[17]
+	mi := &file_sunreach_v1_write_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2324,7 @@ func (x *DiscardDeliveries) String() string {
 func (*DiscardDeliveries) ProtoMessage() {}
 
 func (x *DiscardDeliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[17]
+	mi := &file_sunreach_v1_write_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2337,7 @@ func (x *DiscardDeliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardDeliveries.ProtoReflect.Descriptor instead.
 func (*DiscardDeliveries) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{17}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DiscardDeliveries) GetAmounts() []*Amount {
@@ -2178,7 +2356,7 @@ type AcquireLease struct {
 
 func (x *AcquireLease) Reset() {
 	*x = AcquireLease{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[18]
+	mi := &file_sunreach_v1_write_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2368,7 @@ func (x *AcquireLease) String() string {
 func (*AcquireLease) ProtoMessage() {}
 
 func (x *AcquireLease) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[18]
+	mi := &file_sunreach_v1_write_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2381,7 @@ func (x *AcquireLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireLease.ProtoReflect.Descriptor instead.
 func (*AcquireLease) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{18}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{21}
 }
 
 // OpenTrade starts a two-party trade, which the acting player's shard decides.
@@ -2219,7 +2397,7 @@ type OpenTrade struct {
 
 func (x *OpenTrade) Reset() {
 	*x = OpenTrade{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[19]
+	mi := &file_sunreach_v1_write_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2231,7 +2409,7 @@ func (x *OpenTrade) String() string {
 func (*OpenTrade) ProtoMessage() {}
 
 func (x *OpenTrade) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[19]
+	mi := &file_sunreach_v1_write_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2244,7 +2422,7 @@ func (x *OpenTrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenTrade.ProtoReflect.Descriptor instead.
 func (*OpenTrade) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{19}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OpenTrade) GetCounterparty() string {
@@ -2280,7 +2458,7 @@ type OfferTrade struct {
 
 func (x *OfferTrade) Reset() {
 	*x = OfferTrade{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[20]
+	mi := &file_sunreach_v1_write_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2470,7 @@ func (x *OfferTrade) String() string {
 func (*OfferTrade) ProtoMessage() {}
 
 func (x *OfferTrade) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[20]
+	mi := &file_sunreach_v1_write_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2483,7 @@ func (x *OfferTrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferTrade.ProtoReflect.Descriptor instead.
 func (*OfferTrade) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{20}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OfferTrade) GetTradeId() uint64 {
@@ -2333,7 +2511,7 @@ type ConfirmTrade struct {
 
 func (x *ConfirmTrade) Reset() {
 	*x = ConfirmTrade{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[21]
+	mi := &file_sunreach_v1_write_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +2523,7 @@ func (x *ConfirmTrade) String() string {
 func (*ConfirmTrade) ProtoMessage() {}
 
 func (x *ConfirmTrade) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[21]
+	mi := &file_sunreach_v1_write_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2536,7 @@ func (x *ConfirmTrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTrade.ProtoReflect.Descriptor instead.
 func (*ConfirmTrade) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{21}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ConfirmTrade) GetTradeId() uint64 {
@@ -2385,7 +2563,7 @@ type CancelTrade struct {
 
 func (x *CancelTrade) Reset() {
 	*x = CancelTrade{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[22]
+	mi := &file_sunreach_v1_write_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2575,7 @@ func (x *CancelTrade) String() string {
 func (*CancelTrade) ProtoMessage() {}
 
 func (x *CancelTrade) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[22]
+	mi := &file_sunreach_v1_write_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2588,7 @@ func (x *CancelTrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTrade.ProtoReflect.Descriptor instead.
 func (*CancelTrade) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{22}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CancelTrade) GetTradeId() uint64 {
@@ -2442,7 +2620,7 @@ type CreateOrder struct {
 
 func (x *CreateOrder) Reset() {
 	*x = CreateOrder{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[23]
+	mi := &file_sunreach_v1_write_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2454,7 +2632,7 @@ func (x *CreateOrder) String() string {
 func (*CreateOrder) ProtoMessage() {}
 
 func (x *CreateOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[23]
+	mi := &file_sunreach_v1_write_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2467,7 +2645,7 @@ func (x *CreateOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateOrder.ProtoReflect.Descriptor instead.
 func (*CreateOrder) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{23}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CreateOrder) GetSide() OrderSide {
@@ -2529,7 +2707,7 @@ type CancelOrder struct {
 
 func (x *CancelOrder) Reset() {
 	*x = CancelOrder{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[24]
+	mi := &file_sunreach_v1_write_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2541,7 +2719,7 @@ func (x *CancelOrder) String() string {
 func (*CancelOrder) ProtoMessage() {}
 
 func (x *CancelOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[24]
+	mi := &file_sunreach_v1_write_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2554,7 +2732,7 @@ func (x *CancelOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelOrder.ProtoReflect.Descriptor instead.
 func (*CancelOrder) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{24}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CancelOrder) GetOrderId() uint64 {
@@ -2584,7 +2762,7 @@ type SendMail struct {
 
 func (x *SendMail) Reset() {
 	*x = SendMail{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[25]
+	mi := &file_sunreach_v1_write_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2774,7 @@ func (x *SendMail) String() string {
 func (*SendMail) ProtoMessage() {}
 
 func (x *SendMail) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[25]
+	mi := &file_sunreach_v1_write_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2787,7 @@ func (x *SendMail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendMail.ProtoReflect.Descriptor instead.
 func (*SendMail) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{25}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SendMail) GetRecipient() string {
@@ -2664,7 +2842,7 @@ type AcceptMail struct {
 
 func (x *AcceptMail) Reset() {
 	*x = AcceptMail{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[26]
+	mi := &file_sunreach_v1_write_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2676,7 +2854,7 @@ func (x *AcceptMail) String() string {
 func (*AcceptMail) ProtoMessage() {}
 
 func (x *AcceptMail) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[26]
+	mi := &file_sunreach_v1_write_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2689,7 +2867,7 @@ func (x *AcceptMail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptMail.ProtoReflect.Descriptor instead.
 func (*AcceptMail) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{26}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AcceptMail) GetMailId() uint64 {
@@ -2709,7 +2887,7 @@ type ReturnMail struct {
 
 func (x *ReturnMail) Reset() {
 	*x = ReturnMail{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[27]
+	mi := &file_sunreach_v1_write_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2721,7 +2899,7 @@ func (x *ReturnMail) String() string {
 func (*ReturnMail) ProtoMessage() {}
 
 func (x *ReturnMail) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[27]
+	mi := &file_sunreach_v1_write_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2734,7 +2912,7 @@ func (x *ReturnMail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReturnMail.ProtoReflect.Descriptor instead.
 func (*ReturnMail) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{27}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReturnMail) GetMailId() uint64 {
@@ -2758,7 +2936,7 @@ type RedeemReceipt struct {
 
 func (x *RedeemReceipt) Reset() {
 	*x = RedeemReceipt{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[28]
+	mi := &file_sunreach_v1_write_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2770,7 +2948,7 @@ func (x *RedeemReceipt) String() string {
 func (*RedeemReceipt) ProtoMessage() {}
 
 func (x *RedeemReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[28]
+	mi := &file_sunreach_v1_write_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2783,7 +2961,7 @@ func (x *RedeemReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedeemReceipt.ProtoReflect.Descriptor instead.
 func (*RedeemReceipt) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{28}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RedeemReceipt) GetReceiptId() string {
@@ -2821,7 +2999,7 @@ type ReverseReceipt struct {
 
 func (x *ReverseReceipt) Reset() {
 	*x = ReverseReceipt{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[29]
+	mi := &file_sunreach_v1_write_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2833,7 +3011,7 @@ func (x *ReverseReceipt) String() string {
 func (*ReverseReceipt) ProtoMessage() {}
 
 func (x *ReverseReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[29]
+	mi := &file_sunreach_v1_write_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2846,7 +3024,7 @@ func (x *ReverseReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReverseReceipt.ProtoReflect.Descriptor instead.
 func (*ReverseReceipt) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{29}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReverseReceipt) GetReceiptId() string {
@@ -2883,7 +3061,7 @@ type ClawBack struct {
 
 func (x *ClawBack) Reset() {
 	*x = ClawBack{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[30]
+	mi := &file_sunreach_v1_write_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2895,7 +3073,7 @@ func (x *ClawBack) String() string {
 func (*ClawBack) ProtoMessage() {}
 
 func (x *ClawBack) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[30]
+	mi := &file_sunreach_v1_write_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2908,7 +3086,7 @@ func (x *ClawBack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClawBack.ProtoReflect.Descriptor instead.
 func (*ClawBack) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{30}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ClawBack) GetAmounts() []*Amount {
@@ -2973,7 +3151,7 @@ type CreateDrop struct {
 
 func (x *CreateDrop) Reset() {
 	*x = CreateDrop{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[31]
+	mi := &file_sunreach_v1_write_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2985,7 +3163,7 @@ func (x *CreateDrop) String() string {
 func (*CreateDrop) ProtoMessage() {}
 
 func (x *CreateDrop) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[31]
+	mi := &file_sunreach_v1_write_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2998,7 +3176,7 @@ func (x *CreateDrop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDrop.ProtoReflect.Descriptor instead.
 func (*CreateDrop) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{31}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CreateDrop) GetItem() string {
@@ -3132,7 +3310,7 @@ type ReverseDropSale struct {
 
 func (x *ReverseDropSale) Reset() {
 	*x = ReverseDropSale{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[32]
+	mi := &file_sunreach_v1_write_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3144,7 +3322,7 @@ func (x *ReverseDropSale) String() string {
 func (*ReverseDropSale) ProtoMessage() {}
 
 func (x *ReverseDropSale) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[32]
+	mi := &file_sunreach_v1_write_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3157,7 +3335,7 @@ func (x *ReverseDropSale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReverseDropSale.ProtoReflect.Descriptor instead.
 func (*ReverseDropSale) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{32}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReverseDropSale) GetDropId() uint64 {
@@ -3185,7 +3363,7 @@ type RegionWeight struct {
 
 func (x *RegionWeight) Reset() {
 	*x = RegionWeight{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[33]
+	mi := &file_sunreach_v1_write_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3197,7 +3375,7 @@ func (x *RegionWeight) String() string {
 func (*RegionWeight) ProtoMessage() {}
 
 func (x *RegionWeight) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[33]
+	mi := &file_sunreach_v1_write_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3210,7 +3388,7 @@ func (x *RegionWeight) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionWeight.ProtoReflect.Descriptor instead.
 func (*RegionWeight) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{33}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RegionWeight) GetRegion() string {
@@ -3240,7 +3418,7 @@ type ControlDrop struct {
 
 func (x *ControlDrop) Reset() {
 	*x = ControlDrop{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[34]
+	mi := &file_sunreach_v1_write_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3252,7 +3430,7 @@ func (x *ControlDrop) String() string {
 func (*ControlDrop) ProtoMessage() {}
 
 func (x *ControlDrop) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[34]
+	mi := &file_sunreach_v1_write_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3265,7 +3443,7 @@ func (x *ControlDrop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlDrop.ProtoReflect.Descriptor instead.
 func (*ControlDrop) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{34}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ControlDrop) GetDropId() uint64 {
@@ -3300,7 +3478,7 @@ type FreezePlayer struct {
 
 func (x *FreezePlayer) Reset() {
 	*x = FreezePlayer{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[35]
+	mi := &file_sunreach_v1_write_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3312,7 +3490,7 @@ func (x *FreezePlayer) String() string {
 func (*FreezePlayer) ProtoMessage() {}
 
 func (x *FreezePlayer) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[35]
+	mi := &file_sunreach_v1_write_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3325,7 +3503,7 @@ func (x *FreezePlayer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezePlayer.ProtoReflect.Descriptor instead.
 func (*FreezePlayer) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{35}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FreezePlayer) GetFrozen() bool {
@@ -3345,7 +3523,7 @@ type RemoveListing struct {
 
 func (x *RemoveListing) Reset() {
 	*x = RemoveListing{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[36]
+	mi := &file_sunreach_v1_write_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3357,7 +3535,7 @@ func (x *RemoveListing) String() string {
 func (*RemoveListing) ProtoMessage() {}
 
 func (x *RemoveListing) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[36]
+	mi := &file_sunreach_v1_write_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3370,7 +3548,7 @@ func (x *RemoveListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveListing.ProtoReflect.Descriptor instead.
 func (*RemoveListing) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{36}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RemoveListing) GetListingId() uint64 {
@@ -3393,7 +3571,7 @@ type SetSwitch struct {
 
 func (x *SetSwitch) Reset() {
 	*x = SetSwitch{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[37]
+	mi := &file_sunreach_v1_write_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3405,7 +3583,7 @@ func (x *SetSwitch) String() string {
 func (*SetSwitch) ProtoMessage() {}
 
 func (x *SetSwitch) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[37]
+	mi := &file_sunreach_v1_write_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3418,7 +3596,7 @@ func (x *SetSwitch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSwitch.ProtoReflect.Descriptor instead.
 func (*SetSwitch) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{37}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SetSwitch) GetFeature() Feature {
@@ -3460,7 +3638,7 @@ type Compensate struct {
 
 func (x *Compensate) Reset() {
 	*x = Compensate{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[38]
+	mi := &file_sunreach_v1_write_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3472,7 +3650,7 @@ func (x *Compensate) String() string {
 func (*Compensate) ProtoMessage() {}
 
 func (x *Compensate) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[38]
+	mi := &file_sunreach_v1_write_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3485,7 +3663,7 @@ func (x *Compensate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Compensate.ProtoReflect.Descriptor instead.
 func (*Compensate) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{38}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Compensate) GetCorrectedEntryId() uint64 {
@@ -3546,7 +3724,7 @@ type UpdateCatalog struct {
 
 func (x *UpdateCatalog) Reset() {
 	*x = UpdateCatalog{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[39]
+	mi := &file_sunreach_v1_write_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3558,7 +3736,7 @@ func (x *UpdateCatalog) String() string {
 func (*UpdateCatalog) ProtoMessage() {}
 
 func (x *UpdateCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[39]
+	mi := &file_sunreach_v1_write_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3571,7 +3749,7 @@ func (x *UpdateCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCatalog.ProtoReflect.Descriptor instead.
 func (*UpdateCatalog) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{39}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *UpdateCatalog) GetCatalogToml() string {
@@ -3599,7 +3777,7 @@ var File_sunreach_v1_write_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\n" +
-	"\x17sunreach/v1/write.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\xc1\x13\n" +
+	"\x17sunreach/v1/write.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\x8b\x15\n" +
 	"\fWriteRequest\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12.\n" +
@@ -3644,6 +3822,9 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"acceptMail\x12:\n" +
 	"\vreturn_mail\x18\x1d \x01(\v2\x17.sunreach.v1.ReturnMailH\x00R\n" +
 	"returnMail\x12:\n" +
+	"\vmove_player\x18\x1e \x01(\v2\x17.sunreach.v1.MovePlayerH\x00R\n" +
+	"movePlayer\x12M\n" +
+	"\x12set_system_account\x18\x1f \x01(\v2\x1d.sunreach.v1.SetSystemAccountH\x00R\x10setSystemAccount\x12:\n" +
 	"\vcreate_drop\x18( \x01(\v2\x17.sunreach.v1.CreateDropH\x00R\n" +
 	"createDrop\x12=\n" +
 	"\fcontrol_drop\x18) \x01(\v2\x18.sunreach.v1.ControlDropH\x00R\vcontrolDrop\x12@\n" +
@@ -3656,7 +3837,8 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"compensate\x12C\n" +
 	"\x0eupdate_catalog\x18. \x01(\v2\x1a.sunreach.v1.UpdateCatalogH\x00R\rupdateCatalog\x12K\n" +
 	"\x11reverse_drop_sale\x18\xad\x02 \x01(\v2\x1c.sunreach.v1.ReverseDropSaleH\x00R\x0freverseDropSale\x124\n" +
-	"\tclaw_back\x18/ \x01(\v2\x15.sunreach.v1.ClawBackH\x00R\bclawBackB\v\n" +
+	"\tclaw_back\x18/ \x01(\v2\x15.sunreach.v1.ClawBackH\x00R\bclawBack\x12=\n" +
+	"\ferase_player\x180 \x01(\v2\x18.sunreach.v1.ErasePlayerH\x00R\verasePlayerB\v\n" +
 	"\toperationB\x13\n" +
 	"\x11_expected_versionB\n" +
 	"\n" +
@@ -3691,7 +3873,14 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\n" +
 	"AbandonKey\x122\n" +
 	"\x15include_player_writes\x18\x01 \x01(\bR\x13includePlayerWrites\"\x0e\n" +
-	"\fCreatePlayer\"M\n" +
+	"\fCreatePlayer\",\n" +
+	"\x10SetSystemAccount\x12\x18\n" +
+	"\aenabled\x18\x01 \x01(\bR\aenabled\"+\n" +
+	"\n" +
+	"MovePlayer\x12\x1d\n" +
+	"\n" +
+	"new_player\x18\x01 \x01(\tR\tnewPlayer\"\r\n" +
+	"\vErasePlayer\"M\n" +
 	"\x04Mint\x12-\n" +
 	"\aamounts\x18\x01 \x03(\v2\x13.sunreach.v1.AmountR\aamounts\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"M\n" +
@@ -3910,7 +4099,7 @@ func file_sunreach_v1_write_proto_rawDescGZIP() []byte {
 }
 
 var file_sunreach_v1_write_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_sunreach_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_sunreach_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_sunreach_v1_write_proto_goTypes = []any{
 	(OrderSide)(0),            // 0: sunreach.v1.OrderSide
 	(ShortfallPolicy)(0),      // 1: sunreach.v1.ShortfallPolicy
@@ -3921,117 +4110,123 @@ var file_sunreach_v1_write_proto_goTypes = []any{
 	(*WriteResponse)(nil),     // 6: sunreach.v1.WriteResponse
 	(*AbandonKey)(nil),        // 7: sunreach.v1.AbandonKey
 	(*CreatePlayer)(nil),      // 8: sunreach.v1.CreatePlayer
-	(*Mint)(nil),              // 9: sunreach.v1.Mint
-	(*Sink)(nil),              // 10: sunreach.v1.Sink
-	(*Exchange)(nil),          // 11: sunreach.v1.Exchange
-	(*ItemUpdate)(nil),        // 12: sunreach.v1.ItemUpdate
-	(*Transfer)(nil),          // 13: sunreach.v1.Transfer
-	(*CreateListing)(nil),     // 14: sunreach.v1.CreateListing
-	(*AuctionTerms)(nil),      // 15: sunreach.v1.AuctionTerms
-	(*CancelListing)(nil),     // 16: sunreach.v1.CancelListing
-	(*Buy)(nil),               // 17: sunreach.v1.Buy
-	(*Bid)(nil),               // 18: sunreach.v1.Bid
-	(*BuyDrop)(nil),           // 19: sunreach.v1.BuyDrop
-	(*EnterDraw)(nil),         // 20: sunreach.v1.EnterDraw
-	(*ClaimDeliveries)(nil),   // 21: sunreach.v1.ClaimDeliveries
-	(*DiscardDeliveries)(nil), // 22: sunreach.v1.DiscardDeliveries
-	(*AcquireLease)(nil),      // 23: sunreach.v1.AcquireLease
-	(*OpenTrade)(nil),         // 24: sunreach.v1.OpenTrade
-	(*OfferTrade)(nil),        // 25: sunreach.v1.OfferTrade
-	(*ConfirmTrade)(nil),      // 26: sunreach.v1.ConfirmTrade
-	(*CancelTrade)(nil),       // 27: sunreach.v1.CancelTrade
-	(*CreateOrder)(nil),       // 28: sunreach.v1.CreateOrder
-	(*CancelOrder)(nil),       // 29: sunreach.v1.CancelOrder
-	(*SendMail)(nil),          // 30: sunreach.v1.SendMail
-	(*AcceptMail)(nil),        // 31: sunreach.v1.AcceptMail
-	(*ReturnMail)(nil),        // 32: sunreach.v1.ReturnMail
-	(*RedeemReceipt)(nil),     // 33: sunreach.v1.RedeemReceipt
-	(*ReverseReceipt)(nil),    // 34: sunreach.v1.ReverseReceipt
-	(*ClawBack)(nil),          // 35: sunreach.v1.ClawBack
-	(*CreateDrop)(nil),        // 36: sunreach.v1.CreateDrop
-	(*ReverseDropSale)(nil),   // 37: sunreach.v1.ReverseDropSale
-	(*RegionWeight)(nil),      // 38: sunreach.v1.RegionWeight
-	(*ControlDrop)(nil),       // 39: sunreach.v1.ControlDrop
-	(*FreezePlayer)(nil),      // 40: sunreach.v1.FreezePlayer
-	(*RemoveListing)(nil),     // 41: sunreach.v1.RemoveListing
-	(*SetSwitch)(nil),         // 42: sunreach.v1.SetSwitch
-	(*Compensate)(nil),        // 43: sunreach.v1.Compensate
-	(*UpdateCatalog)(nil),     // 44: sunreach.v1.UpdateCatalog
-	nil,                       // 45: sunreach.v1.ItemUpdate.PropertiesEntry
-	(Outcome)(0),              // 46: sunreach.v1.Outcome
-	(*Error)(nil),             // 47: sunreach.v1.Error
-	(*Amount)(nil),            // 48: sunreach.v1.Amount
+	(*SetSystemAccount)(nil),  // 9: sunreach.v1.SetSystemAccount
+	(*MovePlayer)(nil),        // 10: sunreach.v1.MovePlayer
+	(*ErasePlayer)(nil),       // 11: sunreach.v1.ErasePlayer
+	(*Mint)(nil),              // 12: sunreach.v1.Mint
+	(*Sink)(nil),              // 13: sunreach.v1.Sink
+	(*Exchange)(nil),          // 14: sunreach.v1.Exchange
+	(*ItemUpdate)(nil),        // 15: sunreach.v1.ItemUpdate
+	(*Transfer)(nil),          // 16: sunreach.v1.Transfer
+	(*CreateListing)(nil),     // 17: sunreach.v1.CreateListing
+	(*AuctionTerms)(nil),      // 18: sunreach.v1.AuctionTerms
+	(*CancelListing)(nil),     // 19: sunreach.v1.CancelListing
+	(*Buy)(nil),               // 20: sunreach.v1.Buy
+	(*Bid)(nil),               // 21: sunreach.v1.Bid
+	(*BuyDrop)(nil),           // 22: sunreach.v1.BuyDrop
+	(*EnterDraw)(nil),         // 23: sunreach.v1.EnterDraw
+	(*ClaimDeliveries)(nil),   // 24: sunreach.v1.ClaimDeliveries
+	(*DiscardDeliveries)(nil), // 25: sunreach.v1.DiscardDeliveries
+	(*AcquireLease)(nil),      // 26: sunreach.v1.AcquireLease
+	(*OpenTrade)(nil),         // 27: sunreach.v1.OpenTrade
+	(*OfferTrade)(nil),        // 28: sunreach.v1.OfferTrade
+	(*ConfirmTrade)(nil),      // 29: sunreach.v1.ConfirmTrade
+	(*CancelTrade)(nil),       // 30: sunreach.v1.CancelTrade
+	(*CreateOrder)(nil),       // 31: sunreach.v1.CreateOrder
+	(*CancelOrder)(nil),       // 32: sunreach.v1.CancelOrder
+	(*SendMail)(nil),          // 33: sunreach.v1.SendMail
+	(*AcceptMail)(nil),        // 34: sunreach.v1.AcceptMail
+	(*ReturnMail)(nil),        // 35: sunreach.v1.ReturnMail
+	(*RedeemReceipt)(nil),     // 36: sunreach.v1.RedeemReceipt
+	(*ReverseReceipt)(nil),    // 37: sunreach.v1.ReverseReceipt
+	(*ClawBack)(nil),          // 38: sunreach.v1.ClawBack
+	(*CreateDrop)(nil),        // 39: sunreach.v1.CreateDrop
+	(*ReverseDropSale)(nil),   // 40: sunreach.v1.ReverseDropSale
+	(*RegionWeight)(nil),      // 41: sunreach.v1.RegionWeight
+	(*ControlDrop)(nil),       // 42: sunreach.v1.ControlDrop
+	(*FreezePlayer)(nil),      // 43: sunreach.v1.FreezePlayer
+	(*RemoveListing)(nil),     // 44: sunreach.v1.RemoveListing
+	(*SetSwitch)(nil),         // 45: sunreach.v1.SetSwitch
+	(*Compensate)(nil),        // 46: sunreach.v1.Compensate
+	(*UpdateCatalog)(nil),     // 47: sunreach.v1.UpdateCatalog
+	nil,                       // 48: sunreach.v1.ItemUpdate.PropertiesEntry
+	(Outcome)(0),              // 49: sunreach.v1.Outcome
+	(*Error)(nil),             // 50: sunreach.v1.Error
+	(*Amount)(nil),            // 51: sunreach.v1.Amount
 }
 var file_sunreach_v1_write_proto_depIdxs = []int32{
-	13, // 0: sunreach.v1.WriteRequest.transfer:type_name -> sunreach.v1.Transfer
-	11, // 1: sunreach.v1.WriteRequest.exchange:type_name -> sunreach.v1.Exchange
-	9,  // 2: sunreach.v1.WriteRequest.mint:type_name -> sunreach.v1.Mint
-	10, // 3: sunreach.v1.WriteRequest.sink:type_name -> sunreach.v1.Sink
-	14, // 4: sunreach.v1.WriteRequest.create_listing:type_name -> sunreach.v1.CreateListing
-	16, // 5: sunreach.v1.WriteRequest.cancel_listing:type_name -> sunreach.v1.CancelListing
-	17, // 6: sunreach.v1.WriteRequest.buy:type_name -> sunreach.v1.Buy
-	18, // 7: sunreach.v1.WriteRequest.bid:type_name -> sunreach.v1.Bid
-	19, // 8: sunreach.v1.WriteRequest.buy_drop:type_name -> sunreach.v1.BuyDrop
+	16, // 0: sunreach.v1.WriteRequest.transfer:type_name -> sunreach.v1.Transfer
+	14, // 1: sunreach.v1.WriteRequest.exchange:type_name -> sunreach.v1.Exchange
+	12, // 2: sunreach.v1.WriteRequest.mint:type_name -> sunreach.v1.Mint
+	13, // 3: sunreach.v1.WriteRequest.sink:type_name -> sunreach.v1.Sink
+	17, // 4: sunreach.v1.WriteRequest.create_listing:type_name -> sunreach.v1.CreateListing
+	19, // 5: sunreach.v1.WriteRequest.cancel_listing:type_name -> sunreach.v1.CancelListing
+	20, // 6: sunreach.v1.WriteRequest.buy:type_name -> sunreach.v1.Buy
+	21, // 7: sunreach.v1.WriteRequest.bid:type_name -> sunreach.v1.Bid
+	22, // 8: sunreach.v1.WriteRequest.buy_drop:type_name -> sunreach.v1.BuyDrop
 	8,  // 9: sunreach.v1.WriteRequest.create_player:type_name -> sunreach.v1.CreatePlayer
-	21, // 10: sunreach.v1.WriteRequest.claim_deliveries:type_name -> sunreach.v1.ClaimDeliveries
-	23, // 11: sunreach.v1.WriteRequest.acquire_lease:type_name -> sunreach.v1.AcquireLease
-	24, // 12: sunreach.v1.WriteRequest.open_trade:type_name -> sunreach.v1.OpenTrade
-	25, // 13: sunreach.v1.WriteRequest.offer_trade:type_name -> sunreach.v1.OfferTrade
-	26, // 14: sunreach.v1.WriteRequest.confirm_trade:type_name -> sunreach.v1.ConfirmTrade
-	27, // 15: sunreach.v1.WriteRequest.cancel_trade:type_name -> sunreach.v1.CancelTrade
+	24, // 10: sunreach.v1.WriteRequest.claim_deliveries:type_name -> sunreach.v1.ClaimDeliveries
+	26, // 11: sunreach.v1.WriteRequest.acquire_lease:type_name -> sunreach.v1.AcquireLease
+	27, // 12: sunreach.v1.WriteRequest.open_trade:type_name -> sunreach.v1.OpenTrade
+	28, // 13: sunreach.v1.WriteRequest.offer_trade:type_name -> sunreach.v1.OfferTrade
+	29, // 14: sunreach.v1.WriteRequest.confirm_trade:type_name -> sunreach.v1.ConfirmTrade
+	30, // 15: sunreach.v1.WriteRequest.cancel_trade:type_name -> sunreach.v1.CancelTrade
 	7,  // 16: sunreach.v1.WriteRequest.abandon_key:type_name -> sunreach.v1.AbandonKey
-	22, // 17: sunreach.v1.WriteRequest.discard_deliveries:type_name -> sunreach.v1.DiscardDeliveries
-	20, // 18: sunreach.v1.WriteRequest.enter_draw:type_name -> sunreach.v1.EnterDraw
-	28, // 19: sunreach.v1.WriteRequest.create_order:type_name -> sunreach.v1.CreateOrder
-	29, // 20: sunreach.v1.WriteRequest.cancel_order:type_name -> sunreach.v1.CancelOrder
-	33, // 21: sunreach.v1.WriteRequest.redeem_receipt:type_name -> sunreach.v1.RedeemReceipt
-	34, // 22: sunreach.v1.WriteRequest.reverse_receipt:type_name -> sunreach.v1.ReverseReceipt
-	30, // 23: sunreach.v1.WriteRequest.send_mail:type_name -> sunreach.v1.SendMail
-	31, // 24: sunreach.v1.WriteRequest.accept_mail:type_name -> sunreach.v1.AcceptMail
-	32, // 25: sunreach.v1.WriteRequest.return_mail:type_name -> sunreach.v1.ReturnMail
-	36, // 26: sunreach.v1.WriteRequest.create_drop:type_name -> sunreach.v1.CreateDrop
-	39, // 27: sunreach.v1.WriteRequest.control_drop:type_name -> sunreach.v1.ControlDrop
-	40, // 28: sunreach.v1.WriteRequest.freeze_player:type_name -> sunreach.v1.FreezePlayer
-	41, // 29: sunreach.v1.WriteRequest.remove_listing:type_name -> sunreach.v1.RemoveListing
-	42, // 30: sunreach.v1.WriteRequest.set_switch:type_name -> sunreach.v1.SetSwitch
-	43, // 31: sunreach.v1.WriteRequest.compensate:type_name -> sunreach.v1.Compensate
-	44, // 32: sunreach.v1.WriteRequest.update_catalog:type_name -> sunreach.v1.UpdateCatalog
-	37, // 33: sunreach.v1.WriteRequest.reverse_drop_sale:type_name -> sunreach.v1.ReverseDropSale
-	35, // 34: sunreach.v1.WriteRequest.claw_back:type_name -> sunreach.v1.ClawBack
-	46, // 35: sunreach.v1.WriteResponse.outcome:type_name -> sunreach.v1.Outcome
-	47, // 36: sunreach.v1.WriteResponse.error:type_name -> sunreach.v1.Error
-	48, // 37: sunreach.v1.Mint.amounts:type_name -> sunreach.v1.Amount
-	48, // 38: sunreach.v1.Sink.amounts:type_name -> sunreach.v1.Amount
-	48, // 39: sunreach.v1.Exchange.sink:type_name -> sunreach.v1.Amount
-	48, // 40: sunreach.v1.Exchange.mint:type_name -> sunreach.v1.Amount
-	12, // 41: sunreach.v1.Exchange.update:type_name -> sunreach.v1.ItemUpdate
-	45, // 42: sunreach.v1.ItemUpdate.properties:type_name -> sunreach.v1.ItemUpdate.PropertiesEntry
-	48, // 43: sunreach.v1.Transfer.amounts:type_name -> sunreach.v1.Amount
-	48, // 44: sunreach.v1.CreateListing.item:type_name -> sunreach.v1.Amount
-	15, // 45: sunreach.v1.CreateListing.auction:type_name -> sunreach.v1.AuctionTerms
-	48, // 46: sunreach.v1.ClaimDeliveries.amounts:type_name -> sunreach.v1.Amount
-	48, // 47: sunreach.v1.DiscardDeliveries.amounts:type_name -> sunreach.v1.Amount
-	48, // 48: sunreach.v1.OpenTrade.amounts:type_name -> sunreach.v1.Amount
-	48, // 49: sunreach.v1.OfferTrade.amounts:type_name -> sunreach.v1.Amount
-	0,  // 50: sunreach.v1.CreateOrder.side:type_name -> sunreach.v1.OrderSide
-	48, // 51: sunreach.v1.SendMail.attachments:type_name -> sunreach.v1.Amount
-	48, // 52: sunreach.v1.RedeemReceipt.amounts:type_name -> sunreach.v1.Amount
-	1,  // 53: sunreach.v1.ReverseReceipt.shortfall_policy:type_name -> sunreach.v1.ShortfallPolicy
-	48, // 54: sunreach.v1.ClawBack.amounts:type_name -> sunreach.v1.Amount
-	1,  // 55: sunreach.v1.ClawBack.shortfall_policy:type_name -> sunreach.v1.ShortfallPolicy
-	38, // 56: sunreach.v1.CreateDrop.region_weights:type_name -> sunreach.v1.RegionWeight
-	15, // 57: sunreach.v1.CreateDrop.auction:type_name -> sunreach.v1.AuctionTerms
-	2,  // 58: sunreach.v1.CreateDrop.mode:type_name -> sunreach.v1.DropMode
-	3,  // 59: sunreach.v1.ControlDrop.action:type_name -> sunreach.v1.DropAction
-	4,  // 60: sunreach.v1.SetSwitch.feature:type_name -> sunreach.v1.Feature
-	48, // 61: sunreach.v1.Compensate.sink:type_name -> sunreach.v1.Amount
-	48, // 62: sunreach.v1.Compensate.mint:type_name -> sunreach.v1.Amount
-	1,  // 63: sunreach.v1.Compensate.shortfall_policy:type_name -> sunreach.v1.ShortfallPolicy
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	25, // 17: sunreach.v1.WriteRequest.discard_deliveries:type_name -> sunreach.v1.DiscardDeliveries
+	23, // 18: sunreach.v1.WriteRequest.enter_draw:type_name -> sunreach.v1.EnterDraw
+	31, // 19: sunreach.v1.WriteRequest.create_order:type_name -> sunreach.v1.CreateOrder
+	32, // 20: sunreach.v1.WriteRequest.cancel_order:type_name -> sunreach.v1.CancelOrder
+	36, // 21: sunreach.v1.WriteRequest.redeem_receipt:type_name -> sunreach.v1.RedeemReceipt
+	37, // 22: sunreach.v1.WriteRequest.reverse_receipt:type_name -> sunreach.v1.ReverseReceipt
+	33, // 23: sunreach.v1.WriteRequest.send_mail:type_name -> sunreach.v1.SendMail
+	34, // 24: sunreach.v1.WriteRequest.accept_mail:type_name -> sunreach.v1.AcceptMail
+	35, // 25: sunreach.v1.WriteRequest.return_mail:type_name -> sunreach.v1.ReturnMail
+	10, // 26: sunreach.v1.WriteRequest.move_player:type_name -> sunreach.v1.MovePlayer
+	9,  // 27: sunreach.v1.WriteRequest.set_system_account:type_name -> sunreach.v1.SetSystemAccount
+	39, // 28: sunreach.v1.WriteRequest.create_drop:type_name -> sunreach.v1.CreateDrop
+	42, // 29: sunreach.v1.WriteRequest.control_drop:type_name -> sunreach.v1.ControlDrop
+	43, // 30: sunreach.v1.WriteRequest.freeze_player:type_name -> sunreach.v1.FreezePlayer
+	44, // 31: sunreach.v1.WriteRequest.remove_listing:type_name -> sunreach.v1.RemoveListing
+	45, // 32: sunreach.v1.WriteRequest.set_switch:type_name -> sunreach.v1.SetSwitch
+	46, // 33: sunreach.v1.WriteRequest.compensate:type_name -> sunreach.v1.Compensate
+	47, // 34: sunreach.v1.WriteRequest.update_catalog:type_name -> sunreach.v1.UpdateCatalog
+	40, // 35: sunreach.v1.WriteRequest.reverse_drop_sale:type_name -> sunreach.v1.ReverseDropSale
+	38, // 36: sunreach.v1.WriteRequest.claw_back:type_name -> sunreach.v1.ClawBack
+	11, // 37: sunreach.v1.WriteRequest.erase_player:type_name -> sunreach.v1.ErasePlayer
+	49, // 38: sunreach.v1.WriteResponse.outcome:type_name -> sunreach.v1.Outcome
+	50, // 39: sunreach.v1.WriteResponse.error:type_name -> sunreach.v1.Error
+	51, // 40: sunreach.v1.Mint.amounts:type_name -> sunreach.v1.Amount
+	51, // 41: sunreach.v1.Sink.amounts:type_name -> sunreach.v1.Amount
+	51, // 42: sunreach.v1.Exchange.sink:type_name -> sunreach.v1.Amount
+	51, // 43: sunreach.v1.Exchange.mint:type_name -> sunreach.v1.Amount
+	15, // 44: sunreach.v1.Exchange.update:type_name -> sunreach.v1.ItemUpdate
+	48, // 45: sunreach.v1.ItemUpdate.properties:type_name -> sunreach.v1.ItemUpdate.PropertiesEntry
+	51, // 46: sunreach.v1.Transfer.amounts:type_name -> sunreach.v1.Amount
+	51, // 47: sunreach.v1.CreateListing.item:type_name -> sunreach.v1.Amount
+	18, // 48: sunreach.v1.CreateListing.auction:type_name -> sunreach.v1.AuctionTerms
+	51, // 49: sunreach.v1.ClaimDeliveries.amounts:type_name -> sunreach.v1.Amount
+	51, // 50: sunreach.v1.DiscardDeliveries.amounts:type_name -> sunreach.v1.Amount
+	51, // 51: sunreach.v1.OpenTrade.amounts:type_name -> sunreach.v1.Amount
+	51, // 52: sunreach.v1.OfferTrade.amounts:type_name -> sunreach.v1.Amount
+	0,  // 53: sunreach.v1.CreateOrder.side:type_name -> sunreach.v1.OrderSide
+	51, // 54: sunreach.v1.SendMail.attachments:type_name -> sunreach.v1.Amount
+	51, // 55: sunreach.v1.RedeemReceipt.amounts:type_name -> sunreach.v1.Amount
+	1,  // 56: sunreach.v1.ReverseReceipt.shortfall_policy:type_name -> sunreach.v1.ShortfallPolicy
+	51, // 57: sunreach.v1.ClawBack.amounts:type_name -> sunreach.v1.Amount
+	1,  // 58: sunreach.v1.ClawBack.shortfall_policy:type_name -> sunreach.v1.ShortfallPolicy
+	41, // 59: sunreach.v1.CreateDrop.region_weights:type_name -> sunreach.v1.RegionWeight
+	18, // 60: sunreach.v1.CreateDrop.auction:type_name -> sunreach.v1.AuctionTerms
+	2,  // 61: sunreach.v1.CreateDrop.mode:type_name -> sunreach.v1.DropMode
+	3,  // 62: sunreach.v1.ControlDrop.action:type_name -> sunreach.v1.DropAction
+	4,  // 63: sunreach.v1.SetSwitch.feature:type_name -> sunreach.v1.Feature
+	51, // 64: sunreach.v1.Compensate.sink:type_name -> sunreach.v1.Amount
+	51, // 65: sunreach.v1.Compensate.mint:type_name -> sunreach.v1.Amount
+	1,  // 66: sunreach.v1.Compensate.shortfall_policy:type_name -> sunreach.v1.ShortfallPolicy
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_write_proto_init() }
@@ -4067,6 +4262,8 @@ func file_sunreach_v1_write_proto_init() {
 		(*WriteRequest_SendMail)(nil),
 		(*WriteRequest_AcceptMail)(nil),
 		(*WriteRequest_ReturnMail)(nil),
+		(*WriteRequest_MovePlayer)(nil),
+		(*WriteRequest_SetSystemAccount)(nil),
 		(*WriteRequest_CreateDrop)(nil),
 		(*WriteRequest_ControlDrop)(nil),
 		(*WriteRequest_FreezePlayer)(nil),
@@ -4076,15 +4273,16 @@ func file_sunreach_v1_write_proto_init() {
 		(*WriteRequest_UpdateCatalog)(nil),
 		(*WriteRequest_ReverseDropSale)(nil),
 		(*WriteRequest_ClawBack)(nil),
+		(*WriteRequest_ErasePlayer)(nil),
 	}
-	file_sunreach_v1_write_proto_msgTypes[7].OneofWrappers = []any{}
+	file_sunreach_v1_write_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_write_proto_rawDesc), len(file_sunreach_v1_write_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   41,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

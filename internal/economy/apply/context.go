@@ -35,6 +35,7 @@ const (
 	TimerListingSweep
 	TimerOrderExpiry
 	TimerMail
+	TimerAccountDrain
 	TimerCatalogPart
 )
 

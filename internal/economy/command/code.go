@@ -99,10 +99,16 @@ const (
 	CodeOrderClosed
 	CodeSelfTrade
 	CodeOrderPending
-	CodeReceiptRedeemed // see NewRedeemedResult
+	CodeReceiptRedeemed // see NewPlayerResult
 	CodeReceiptReversed
 	CodeReceiptNotFound
 	CodeMailNotFound
+	CodePlayerBusy // see NewBusyResult
+	CodePlayerMoving
+	CodePlayerMoved // see NewPlayerResult
+	CodePlayerErased
+	CodeNeedsKeyProbe // internal: see KeyProbe, and NewPlayerResult
+	CodeKeyIsUnused   // internal: see KeyProbe
 	// CodeCount exceeds every code.
 	CodeCount
 )
@@ -195,6 +201,12 @@ var codeDescriptions = [CodeCount]codeDescription{
 	CodeReceiptReversed:      {"receipt_reversed", OutcomeRejected, "the receipt has been reversed"},
 	CodeReceiptNotFound:      {"receipt_not_found", OutcomeError, "the receipt has been neither redeemed nor reversed"},
 	CodeMailNotFound:         {"mail_not_found", OutcomeRejected, "the mail is not in the player's mailbox: it has not arrived, or is accepted, returned or expired"},
+	CodePlayerBusy:           {"player_busy", OutcomeRejected, "the player has something that must end first"},
+	CodePlayerMoving:         {"player_moving", OutcomeRefused, "the player's move has not finished"},
+	CodePlayerMoved:          {"player_moved", OutcomeRejected, "the player has moved to another ID"},
+	CodePlayerErased:         {"player_erased", OutcomeRejected, "the player has been erased"},
+	CodeNeedsKeyProbe:        {"needs_key_probe", OutcomeRefused, "the idempotency key may have a result under the player's previous ID"},
+	CodeKeyIsUnused:          {"key_is_unused", OutcomeRefused, "the idempotency key has no result under the player's previous IDs"},
 	CodeUpgradeNotFinalized:  {"upgrade_not_finalized", OutcomeError, "the request needs a later cluster version; an operator must run `sunreach upgrade finalize`"},
 }
 

@@ -82,6 +82,7 @@ func ReplaceKey(encoded []byte, key KeyID) []byte {
 
 // The tags of the optional fields that follow the fingerprinted part.
 const (
+	tagKeyProbe         = 44
 	tagPartialCatalog   = 45
 	tagNotAfter         = 46
 	tagDrawSeed         = 47
@@ -183,6 +184,7 @@ func (c *Command) Append(buffer []byte) []byte {
 	if len(c.PartialCatalog) > 0 {
 		buffer = wire.AppendBytes(append(buffer, tagPartialCatalog), c.PartialCatalog)
 	}
+	buffer = wire.AppendOptional(buffer, tagKeyProbe, uint64(c.KeyProbe))
 	buffer = wire.AppendOptional(buffer, tagNotAfter, uint64(c.NotAfter))
 	if buffer = wire.AppendOptional(buffer, tagReceivedAt, uint64(c.ReceivedAt)); c.IsDatedByOtherCell {
 		buffer = append(buffer, tagDatedByOtherCell)
@@ -364,6 +366,7 @@ func (c *Command) Decode(encoded []byte) error {
 			decoder.Fail()
 		}
 	}
+	c.KeyProbe = KeyProbe(decoder.ReadOptional(tagKeyProbe))
 	c.NotAfter = hlc.Timestamp(decoder.ReadOptional(tagNotAfter))
 	c.ReceivedAt = hlc.Timestamp(decoder.ReadOptional(tagReceivedAt))
 	if c.IsDatedByOtherCell = c.ReceivedAt != 0 && decoder.SkipTag(tagDatedByOtherCell); decoder.Len() != 0 {
@@ -390,6 +393,23 @@ func AppendPlayer(buffer []byte, player topology.PlayerID) []byte {
 // ReadPlayer reads a value written by AppendPlayer.
 func ReadPlayer(decoder *wire.Decoder) topology.PlayerID {
 	return topology.PlayerID{Region: topology.RegionID(decoder.ReadUint8()), Account: decoder.ReadUvarint()}
+}
+
+// AppendPlayers appends a count and the players.
+func AppendPlayers(buffer []byte, players []topology.PlayerID) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(players)))
+	for _, player := range players {
+		buffer = AppendPlayer(buffer, player)
+	}
+	return buffer
+}
+
+// ReadPlayers reads a value written by AppendPlayers.
+func ReadPlayers(decoder *wire.Decoder) (players []topology.PlayerID) {
+	for range decoder.ReadCount() {
+		players = append(players, ReadPlayer(decoder))
+	}
+	return players
 }
 
 // AppendAmounts appends a count and the amounts. The low bit of each asset

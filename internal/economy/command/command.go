@@ -127,6 +127,8 @@ type Command struct {
 	IsDatedByOtherCell bool
 	// NotAfter is zero, or the last timestamp at which this attempt may execute. It is outside the fingerprint.
 	NotAfter hlc.Timestamp
+	// KeyProbe is outside the fingerprint.
+	KeyProbe KeyProbe
 	// DrawSeed is the node's random choice for this attempt to create a draw, and outside the fingerprint.
 	DrawSeed DrawSeed
 	// LeaseEpoch is zero for a write that is not fenced.

@@ -43,6 +43,9 @@ const (
 	OperationSendMail          Operation = 53 // Counterparty, Debits, Currency, Price, DurationMilliseconds, Text
 	OperationAcceptMail        Operation = 54 // Target
 	OperationReturnMail        Operation = 55 // Target
+	OperationSetSystemAccount  Operation = 56 // IsEnabled
+	OperationMovePlayer        Operation = 57 // Counterparty (the new ID)
+	OperationErasePlayer       Operation = 58 // no fields
 )
 
 // Descriptor has everything that code outside an operation's module knows about it.
@@ -326,6 +329,20 @@ var descriptors = []Descriptor{
 	{
 		Code: OperationReturnMail, Name: "return_mail", MinVersion: format.Version4, Roles: everyRole,
 		OnlyReturnsEscrow: true, Target: TargetMail,
+	},
+	{
+		Code: OperationSetSystemAccount, Name: "set_system_account", MinVersion: format.Version4, Roles: serviceRoles,
+		IsUnrestricted: true,
+		fields:         fieldControl,
+	},
+	{
+		Code: OperationMovePlayer, Name: "move_player", MinVersion: format.Version4, Roles: serviceRoles,
+		fields: fieldCounterparty, isValid: isValidMove,
+	},
+	{
+		Code: OperationErasePlayer, Name: "erase_player", MinVersion: format.Version4, Roles: RoleOperator,
+		IsUnrestricted: true,
+		isValid:        isClosable,
 	},
 }
 

@@ -1,7 +1,5 @@
 package command
 
-import "github.com/sulvane/sunreach/internal/base/topology"
-
 // ShortfallPolicy says what becomes of the debits that a player lacks. The values equal the API's.
 type ShortfallPolicy uint8
 
@@ -28,13 +26,3 @@ func NewUnredeemedResult() Result { return Result{Code: CodeOK, Value: -1} }
 
 // IsUnredeemed reverses NewUnredeemedResult.
 func (r *Result) IsUnredeemed() bool { return r.hasKind(ResultShortfall) && r.Value < 0 }
-
-// NewRedeemedResult returns CodeReceiptRedeemed. isOwn says that redeemer is the request's player.
-func NewRedeemedResult(redeemer topology.PlayerID, isOwn bool) Result {
-	return Result{Code: CodeReceiptRedeemed, Reference: redeemer.Account, Value: int64(redeemer.Region)<<1 | selectIf[int64](isOwn, 1)}
-}
-
-// GetRedeemer reverses NewRedeemedResult.
-func (r *Result) GetRedeemer() (redeemer topology.PlayerID, isOwn bool) {
-	return topology.PlayerID{Account: r.Reference, Region: topology.RegionID(r.Value >> 1)}, r.Value&1 != 0
-}

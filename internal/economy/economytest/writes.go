@@ -2,6 +2,7 @@ package economytest
 
 import (
 	"fmt"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"strings"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/settings"
+	"github.com/sulvane/sunreach/internal/engine/keyprobe"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -188,6 +190,24 @@ func (w *World) RequireRedirectedWrite(expectedCode string, write KeyedWrite) co
 			return result
 		}
 		RequireNoError(w.T, request.Decode(command.ReplaceKey(request.Append(nil), result.GetRedirectKey())))
+	}
+}
+
+// RequireProbedWrite runs a write as a node does, with the probes of its key under a moved player's previous IDs, and checks its code.
+func (w *World) RequireProbedWrite(expectedCode, player, key, format string, arguments ...any) command.Result {
+	w.T.Helper()
+	request, failure := w.TranslateWrite(player, key, fmt.Sprintf(format, arguments...))
+	if failure != nil {
+		w.T.Fatal(failure)
+	}
+	for call := (rpc.Call{Command: request.Append(nil), IdempotencyKey: []byte(key)}); ; {
+		RequireNoError(w.T, request.Decode(call.Command))
+		w.QueueCommand(request)
+		w.RunUntilIdle()
+		if call.Result = w.Results[request.Key]; !keyprobe.ReviseCall(&call, w.Layout) {
+			RequireEqual(w.T, fmt.Sprintf(format, arguments...), call.Result.Code.String(), expectedCode)
+			return call.Result
+		}
 	}
 }
 

@@ -19,11 +19,12 @@ import (
 
 // The record types. Players load first, because other records index themselves under theirs.
 const (
-	RecordPlayer = 'p'
-	recordItem   = 'i'
-	recordTotals = 't'
-	recordFreeze = 'z'
-	recordDebts  = '1'
+	RecordPlayer  = 'p'
+	recordItem    = 'i'
+	recordTotals  = 't'
+	recordFreeze  = 'z'
+	recordDebts   = '1'
+	recordAccount = '6'
 
 	recordRestrictionHistory = 'y'
 )
@@ -34,10 +35,11 @@ type Holdings struct {
 	// Ledger is set before the records load. Only this package appends to it.
 	Ledger *ledger.Ledger
 
-	players records.Table[PlayerRecord]
-	items   records.Table[item]
-	totals  records.Table[Totals]
-	debts   records.Table[debtRecord]
+	players  records.Table[PlayerRecord]
+	items    records.Table[item]
+	totals   records.Table[Totals]
+	debts    records.Table[debtRecord]
+	accounts records.Table[Account]
 	// remoteFreezes has the frozen players of other shards.
 	remoteFreezes freezeSet
 	Restrictions  RestrictionHistory
@@ -83,6 +85,7 @@ func New(context *apply.Context) *Holdings {
 	h.items.Register(&context.Records, recordItem, records.Codec[item]{Append: h.appendItem, Load: h.loadItem})
 	h.totals.Register(&context.Records, recordTotals, records.Codec[Totals]{Append: appendTotals, Load: loadTotals})
 	h.debts.Register(&context.Records, recordDebts, records.Codec[debtRecord]{Append: h.appendDebts, Load: h.loadDebts})
+	h.accounts.Register(&context.Records, recordAccount, records.Codec[Account]{Append: h.appendAccount, Load: h.loadAccount})
 	context.Records.Register(recordFreeze, h.remoteFreezes)
 	context.Records.Register(recordRestrictionHistory, &h.Restrictions)
 	return h
@@ -122,7 +125,9 @@ func (h *Holdings) AddSales(seller *Player, currency catalog.AssetID, price int6
 	previous := int64(position.Value)
 	total := previous + min(price, math.MaxInt64-previous)
 	h.stacks.Set(sales, &position, uint64(total))
-	h.ScoreChanges = append(h.ScoreChanges, ScoreChange{seller.Key, currency, ScoreSales, previous, total})
+	if !seller.Value.isUnranked {
+		h.ScoreChanges = append(h.ScoreChanges, ScoreChange{seller.Key, currency, ScoreSales, previous, total})
+	}
 	h.recordActivity(seller, h.context.Shard.Region()) // The tokens of the seller's reads then cover the score.
 }
 
@@ -130,13 +135,19 @@ func (h *Holdings) AddSales(seller *Player, currency catalog.AssetID, price int6
 // the cursors of records.Table.Scan. Previous is zero.
 func (h *Holdings) ScanScores(cursor, maxPlayerCount int, visit func(ScoreChange)) (nextCursor int) {
 	return h.players.Scan(cursor, maxPlayerCount, func(owner *Player) {
-		for _, currency := range h.context.Currencies {
-			if balance := h.GetBalance(owner, currency); balance > 0 {
-				visit(ScoreChange{Account: owner.Key, Asset: currency, Kind: ScoreBalance, Value: balance})
-			}
-		}
-		for currency, total := range h.stacks.AllFrom(h.getExtension(owner).sales, 0) {
-			visit(ScoreChange{Account: owner.Key, Asset: catalog.AssetID(currency), Kind: ScoreSales, Value: int64(total)})
+		if !owner.Value.isUnranked {
+			h.visitScores(owner, visit)
 		}
 	})
+}
+
+func (h *Holdings) visitScores(owner *Player, visit func(ScoreChange)) {
+	for _, currency := range h.context.Currencies {
+		if balance := h.GetBalance(owner, currency); balance > 0 {
+			visit(ScoreChange{Account: owner.Key, Asset: currency, Kind: ScoreBalance, Value: balance})
+		}
+	}
+	for currency, total := range h.stacks.AllFrom(h.getExtension(owner).sales, 0) {
+		visit(ScoreChange{Account: owner.Key, Asset: catalog.AssetID(currency), Kind: ScoreSales, Value: int64(total)})
+	}
 }

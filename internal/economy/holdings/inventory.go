@@ -109,7 +109,7 @@ func (h *Holdings) changeBalance(owner *Player, asset catalog.AssetID, position 
 		h.stacks.Delete(&owner.Value.stacks, position)
 	}
 	h.changeHeld(asset, change)
-	if h.getAsset(asset).Kind == catalog.KindCurrency {
+	if h.getAsset(asset).Kind == catalog.KindCurrency && !owner.Value.isUnranked {
 		h.ScoreChanges = append(h.ScoreChanges, ScoreChange{owner.Key, asset, ScoreBalance, balance - change, balance})
 	}
 	return balance

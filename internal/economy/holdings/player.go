@@ -26,6 +26,8 @@ type PlayerRecord struct {
 	IsFrozen  bool
 	// hasDebts says that Holdings.debts has a row for the player. It is not stored.
 	hasDebts bool
+	// hasAccount says the same of Holdings.accounts, and isUnranked that its row keeps the player off the leaderboards.
+	hasAccount, isUnranked bool
 }
 
 // Index is a sorted set of IDs that each player has. It is not stored: the

@@ -13,7 +13,9 @@ import (
 // Rules is the module.
 type Rules struct {
 	module.Services
-	corrections correctionTable
+	// RedirectCredit is set before the first entry. It reports whether it has disposed of a credit, because its recipient is closed.
+	RedirectCredit func(*message.Credit, *holdings.Player) bool
+	corrections    correctionTable
 }
 
 // NewRules returns the module, and registers its records.

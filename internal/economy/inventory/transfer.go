@@ -28,13 +28,14 @@ func (r *Rules) executeTransfer(request *command.Command, sender *holdings.Playe
 }
 
 // ApplyCredit delivers value. It returns a transfer whose recipient is unknown, and a transfer
-// or unpaid offer that has become soulbound. The sender exists, because players are never deleted.
+// or unpaid offer that has become soulbound.
 func (r *Rules) ApplyCredit(credit *message.Credit) {
 	recipient := r.Holdings.FindPlayer(credit.Recipient.Account)
+	if holdings.HasAccount(recipient) && r.RedirectCredit(credit, recipient) {
+		return
+	}
 	if recipient == nil || credit.LedgerKind == ledger.KindReceived && r.Holdings.CheckTradable(credit.Amounts...).Code != 0 {
-		r.Messages.SendTransfer(&message.Credit{
-			LedgerKind: ledger.KindReturned, Recipient: credit.Counterparty, Counterparty: credit.Recipient, Amounts: credit.Amounts,
-		})
+		r.Messages.ReturnTransfer(credit)
 		return
 	}
 	if credit.IsUnpaid && r.Holdings.CheckTradable(credit.Amounts...).Code != 0 {

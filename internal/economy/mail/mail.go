@@ -107,11 +107,16 @@ func (m *Module) executeSend(request *command.Command, sender *holdings.Player) 
 	m.Holdings.MoveAllOrLog(sender, holdings.InInventory(m.Holdings.ChangePlayer(sender)), holdings.InMessage(sent.Recipient), sent.Attachments, cause)
 	m.sent.Insert(sent.ID).Value.contents = m.contents.Store(sent.append(nil))
 	m.Holdings.AddToIndex(sender, holdings.IndexSentMail, sent.ID)
-	credit := message.Credit{Envelope: message.NewCommandEnvelope(request), Recipient: sent.Recipient, Counterparty: sent.Sender, TradeID: sent.ID, Amounts: sent.Attachments}
+	m.sendDelivery(sent, message.NewCommandEnvelope(request))
+	return command.NewObjectResult(sent.ID)
+}
+
+// sendDelivery sends a mail whose attachments are in the current message.
+func (m *Module) sendDelivery(sent Mail, envelope message.Envelope) {
+	credit := message.Credit{Envelope: envelope, Recipient: sent.Recipient, Counterparty: sent.Sender, TradeID: sent.ID, Amounts: sent.Attachments}
 	sent.Attachments = nil
 	credit.Mail = sent.append([]byte{byte(stepDelivery)})
 	m.Messages.SendTransfer(&credit)
-	return command.NewObjectResult(sent.ID)
 }
 
 // ApplyCredit applies a credit with a Mail: the arrival of a mail, or its end.
@@ -139,8 +144,12 @@ func (m *Module) ApplyCredit(credit *message.Credit) error {
 }
 
 func (m *Module) deliverMail(arrived *Mail) {
-	switch recipient := m.Holdings.FindPlayer(arrived.Recipient.Account); {
-	case recipient == nil:
+	recipient := m.Holdings.FindPlayer(arrived.Recipient.Account)
+	switch account := m.Holdings.GetAccount(recipient); {
+	case account.Standing == holdings.StandingMoved:
+		arrived.Recipient = account.Successor
+		m.sendDelivery(*arrived, message.Envelope{})
+	case recipient == nil || account.IsClosed():
 		m.sendEnd(arrived, stepUndeliverable, arrived.Attachments)
 	case arrived.isByPlayer && m.Holdings.CountIndexedIDs(recipient, holdings.IndexReceivedMail) >= maxMailboxSize:
 		m.sendEnd(arrived, stepMailboxFull, arrived.Attachments)
@@ -154,6 +163,19 @@ func (m *Module) deliverMail(arrived *Mail) {
 		m.indexReceived(recipient, created, arrived)
 		m.Holdings.Notify(recipient, stepReasons[stepDelivery], arrived.ID, arrived.Sender)
 	}
+}
+
+// EmptyMailbox treats up to maxCount mails of a closed player as if they arrived now, and returns their number.
+func (m *Module) EmptyMailbox(owner *holdings.Player, maxCount int) int {
+	keys := m.Holdings.AppendIndexedIDs(nil, owner, holdings.IndexReceivedMail, 0, maxCount)
+	for _, key := range keys {
+		target := m.received.Find(key)
+		taken := m.readMail(target)
+		m.Holdings.MoveAll(taken.getPosition(), holdings.InMessage(taken.Recipient), taken.Attachments, nil)
+		m.removeReceived(owner, target, taken.ID)
+		m.deliverMail(&taken)
+	}
+	return len(keys)
 }
 
 // sendEnd tells the sender's shard how ended has ended. amounts is in the current message.

@@ -29,8 +29,8 @@ const creditTagUnpaid = 1
 // creditTagOrderState precedes the OrderState of a credit.
 const creditTagOrderState = 2
 
-// creditTagMail precedes the Mail of a credit.
-const creditTagMail = 3
+// These precede the Mail and the Move of a credit.
+const creditTagMail, creditTagMove = 3, 4
 
 func appendHead(buffer []byte, ledgerKind ledger.Kind, player, counterparty topology.PlayerID, objectID uint64) []byte {
 	buffer = command.AppendPlayer(append(buffer, byte(ledgerKind)), player)
@@ -51,7 +51,7 @@ func (c *Credit) append(buffer []byte) []byte {
 		buffer = append(buffer, creditTagUnpaid)
 	}
 	buffer = wire.AppendOptionalBytes(wire.AppendOptional(buffer, creditTagOrderState, uint64(c.OrderState)), creditTagMail, c.Mail)
-	return wire.AppendOptionalBytes(buffer, tagExternalReference, c.ExternalReference)
+	return wire.AppendOptionalBytes(wire.AppendOptionalBytes(buffer, creditTagMove, c.Move), tagExternalReference, c.ExternalReference)
 }
 
 func (r *Request) append(buffer []byte) []byte {
@@ -99,7 +99,8 @@ func (m *Incoming) Decode(source topology.ShardID, encoded []byte) error {
 		c.LedgerKind, c.Recipient, c.Counterparty, c.TradeID = ledgerKind, player, counterparty, objectID
 		c.Amounts = command.ReadAmounts(&decoder, c.Amounts[:0])
 		c.IsUnpaid, c.OrderState = decoder.SkipTag(creditTagUnpaid), uint8(decoder.ReadOptional(creditTagOrderState))
-		c.Mail, c.ExternalReference = decoder.ReadOptionalBytes(creditTagMail), decoder.ReadOptionalBytes(tagExternalReference)
+		c.Mail, c.Move = decoder.ReadOptionalBytes(creditTagMail), decoder.ReadOptionalBytes(creditTagMove)
+		c.ExternalReference = decoder.ReadOptionalBytes(tagExternalReference)
 	case KindRequest:
 		r := &m.Request
 		r.Source, r.Player, r.Target = source, player, objectID

@@ -90,6 +90,8 @@ type Credit struct {
 	OrderState uint8
 	// Mail is empty unless TradeID is a mail, whose package defines it. It needs format.Version4.
 	Mail []byte
+	// Move is empty unless the credit is a part of the move of Counterparty to Recipient. Package account defines it.
+	Move []byte
 	// ExternalReference is set by the Sender. It needs format.Version4.
 	ExternalReference []byte
 }

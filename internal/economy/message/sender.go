@@ -66,6 +66,11 @@ func (s *Sender) SendTransfer(credit *Credit) {
 	s.SendCredit(lane, credit)
 }
 
+// ReturnTransfer sends an incoming transfer back. Its sender exists, because players are never deleted.
+func (s *Sender) ReturnTransfer(credit *Credit) {
+	s.SendTransfer(&Credit{LedgerKind: ledger.KindReturned, Recipient: credit.Counterparty, Counterparty: credit.Recipient, Amounts: credit.Amounts})
+}
+
 // SendRequest sends request to decider.
 func (s *Sender) SendRequest(decider topology.ShardID, request *Request) {
 	request.Version, request.Epoch, request.ExternalReference = s.context.Version, s.context.Epoch, s.context.ExternalReference

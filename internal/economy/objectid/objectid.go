@@ -40,6 +40,12 @@ func New(shard topology.ShardID, kind Kind, sequence uint64) uint64 {
 	return topology.NewObjectID(shard, uint64(kind)<<kindShift|sequence)
 }
 
+// NewShardTarget returns the target of a request that names no object. It only groups the pending requests by their decider.
+func NewShardTarget(decider topology.ShardID) uint64 { return New(decider, Serial, 0) }
+
+// IsShardTarget reports whether the target of a request is from NewShardTarget.
+func IsShardTarget(target uint64) bool { return GetKind(target) == Serial }
+
 // GetKind returns the kind of id.
 func GetKind(id uint64) Kind { return min(Kind(id>>kindShift&7), DropAuction) }
 

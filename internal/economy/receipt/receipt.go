@@ -47,14 +47,13 @@ func (m *Module) reserve(request *command.Command, owner *holdings.Player) comma
 		return result
 	}
 	decider, sending := m.Shards.GetReceiptShard(request.Receipt), *request
-	// The target only groups the pending requests by decider. No module takes an ID of this kind for its own.
-	sending.Target = objectid.New(decider, objectid.Serial, 0)
+	sending.Target = objectid.NewShardTarget(decider)
 	if result := m.Holds.CheckDecider(decider, sending.Target); result.Code != 0 {
 		return result
 	}
 	firstSerial := m.Holdings.AllocateSerials(request.Credits)
-	details := command.AppendAmounts(request.Receipt[:len(request.Receipt):len(request.Receipt)], m.buildGrant(request.Credits, firstSerial))
-	result := m.Holds.SendRequest(&sending, owner, decider, message.Arguments{Details: details})
+	sent := claim{request.Receipt, append(m.Holdings.ListPredecessors(owner), request.Player), m.buildGrant(request.Credits, firstSerial)}
+	result := m.Holds.SendRequest(&sending, owner, decider, sent.encode())
 	m.Holds.SetDetails(request.Append(binary.AppendUvarint(nil, firstSerial)))
 	return result
 }

@@ -45,7 +45,7 @@ func TestOneOfConcurrentClaimantsRedeems(t *testing.T) {
 		w.RequireKeyedWrite("ok", ana, "k", redeemFormat, id, "")
 		for _, player := range []string{ana, kai} {
 			rejection := w.RequireWrite("receipt_redeemed", player, redeemFormat, id, "")
-			redeemer, isOwn := rejection.GetRedeemer()
+			redeemer, isOwn := rejection.GetNamedPlayer()
 			economytest.RequireEqual(t, "redeemer", fmt.Sprint(w.Layout.FormatPlayer(redeemer), isOwn), fmt.Sprint(ana, player == ana))
 		}
 		w.RequireWrite("receipt_redeemed", kai, reverseFormat, id, "DEBT")

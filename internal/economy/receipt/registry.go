@@ -2,6 +2,7 @@ package receipt
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/hlc"
@@ -113,43 +114,61 @@ func (r *Registry) storeGrant(value *record, grant []command.Amount) {
 	}
 }
 
-// splitDetails reads the Details of a request.
-func splitDetails(request *message.Request) (key topology.ReceiptKey, encodedGrant []byte) {
-	return topology.ReceiptKey(request.Arguments.Details), request.Arguments.Details[len(key):]
+// claim is the arguments of a redemption or a reversal.
+type claim struct {
+	key topology.ReceiptKey
+	// playerIDs has every ID that the request's player has had.
+	playerIDs []topology.PlayerID
+	grant     []command.Amount
+}
+
+func (c *claim) encode() message.Arguments {
+	return message.Arguments{Details: command.AppendAmounts(command.AppendPlayers(slices.Clone(c.key[:]), c.playerIDs), c.grant)}
+}
+
+func decodeClaim(encoded message.Arguments) (decoded claim) {
+	decoder := wire.NewDecoder(encoded.Details)
+	copy(decoded.key[:], decoder.ReadFixed(len(decoded.key)))
+	decoded.playerIDs, decoded.grant = command.ReadPlayers(&decoder), command.ReadAmounts(&decoder, nil)
+	return decoded
+}
+
+func (c *claim) isRedeemer(found *row) bool {
+	return slices.Contains(c.playerIDs, found.Value.getPlayer())
 }
 
 func (r *Registry) decideRedemption(request *message.Request) command.Result {
-	key, encodedGrant := splitDetails(request)
-	found, rowKey := r.findRow(key)
+	claimed := decodeClaim(request.Arguments)
+	found, rowKey := r.findRow(claimed.key)
 	switch {
 	case found != nil && found.Value.isReversed:
 		return command.NewResult(command.CodeReceiptReversed)
 	case found != nil:
-		return command.NewRedeemedResult(found.Value.getPlayer(), found.Value.getPlayer() == request.Player)
+		return command.NewPlayerResult(command.CodeReceiptRedeemed, found.Value.getPlayer(), claimed.isRedeemer(found))
 	}
 	value := &r.rows.Insert(rowKey).Value
-	*value = record{key: key, account: request.Player.Account, region: request.Player.Region, decidedAt: r.Clock.Timestamp}
-	r.storeGrant(value, decodeGrant(encodedGrant))
+	*value = record{key: claimed.key, account: request.Player.Account, region: request.Player.Region, decidedAt: r.Clock.Timestamp}
+	r.storeGrant(value, claimed.grant)
 	r.Messages.SendDecision(request, command.Succeeded)
 	return command.Passed
 }
 
 func (r *Registry) decideReversal(request *message.Request) command.Result {
-	key, _ := splitDetails(request)
-	found, rowKey := r.findRow(key)
+	claimed := decodeClaim(request.Arguments)
+	found, rowKey := r.findRow(claimed.key)
 	settlement := message.Settlement{Player: request.Player, HoldID: request.HoldID, Result: command.Succeeded}
 	switch {
 	case found == nil: // A chargeback can overtake the redemption, which must then fail.
 		found, settlement.Result = r.rows.Insert(rowKey), command.NewUnredeemedResult()
 	case found.Value.isReversed:
 		return command.NewResult(command.CodeReceiptReversed)
-	case found.Value.getPlayer() != request.Player:
-		return command.NewRedeemedResult(found.Value.getPlayer(), false)
+	case !claimed.isRedeemer(found):
+		return command.NewPlayerResult(command.CodeReceiptRedeemed, found.Value.getPlayer(), false)
 	default:
 		settlement.Details = command.AppendAmounts(nil, r.readGrant(&found.Value))
 	}
 	value := r.rows.Edit(found)
-	value.key, value.decidedAt, value.isReversed = key, r.Clock.Timestamp, true
+	value.key, value.decidedAt, value.isReversed = claimed.key, r.Clock.Timestamp, true
 	r.Messages.SendSettlement(&settlement)
 	return command.Passed
 }

@@ -37,13 +37,13 @@ func (s *Set) sendInvitation(target *row, state State) {
 	})
 }
 
-// applyInvitation ignores an unknown counterparty, and the end of a trade whose opening has left no record.
+// applyInvitation ignores an unknown or closed counterparty, and the end of a trade whose opening has left no record.
 func (s *Set) applyInvitation(notice *message.Notice) error {
 	decoder, state := wire.NewDecoder(notice.Payload), State(notice.Arguments.Unsigned)
 	opener, party := command.ReadPlayer(&decoder), s.Holdings.FindPlayer(notice.Player.Account)
 	s.ExternalReference = decoder.ReadBytes()
 	switch known := s.invitations.Find(notice.Target); {
-	case state == StateOpen && party != nil:
+	case state == StateOpen && party != nil && !s.Holdings.GetAccount(party).IsClosed():
 		s.invitations.Insert(notice.Target).Value = Invitation{opener, hlc.Timestamp(notice.Arguments.Signed), party.Key}
 		s.Holdings.AddToIndex(party, holdings.IndexInvitations, notice.Target)
 	case known != nil:

@@ -24,6 +24,8 @@ type Call struct {
 	// uses SetCommand spares the event loop that. One that reuses a Call must use it, or zero the Call.
 	Header command.Header
 	Query  *sunreachv1.ReadRequest
+	// IdempotencyKey is the text of a submitted write's key, for package keyprobe. It is not forwarded.
+	IdempotencyKey []byte
 	// EncodedQuery is for the caller's use, as the memory of Query's strings.
 	EncodedQuery []byte
 	// Wait is how long a pending write waits for its final result.
@@ -57,7 +59,9 @@ type Call struct {
 type Attempt struct {
 	// KeyLookupResult is what the store has for the key, if the state needed that.
 	KeyLookupResult []byte
-	SubmittedAt     time.Duration
+	// ProbedCommand is nil, or the Command that a probe of package keyprobe has replaced.
+	ProbedCommand []byte
+	SubmittedAt   time.Duration
 	// Deadline ends the wait for a forwarded call's result.
 	Deadline time.Duration
 	// ForwardID and ForwardedTo describe the last forwarding from this node, if any.

@@ -20,6 +20,7 @@ import (
 	"github.com/sulvane/sunreach/internal/engine/celltime"
 	"github.com/sulvane/sunreach/internal/engine/divergence"
 	"github.com/sulvane/sunreach/internal/engine/health"
+	"github.com/sulvane/sunreach/internal/engine/keyprobe"
 	"github.com/sulvane/sunreach/internal/engine/local"
 	"github.com/sulvane/sunreach/internal/engine/peer"
 	"github.com/sulvane/sunreach/internal/engine/replication"
@@ -114,7 +115,7 @@ func NewEngine(config Config) (*Engine, error) {
 	e := &Engine{config: config, node: node, health: health.NewReachability(node.ID, hostConfig.World, 0), peers: peer.NewSet(node, config.Send)}
 	e.router = router.New(router.Config{
 		Node: node, Peers: e.peers, Health: e.health, Random: hostConfig.Random, MaxDirectNodeCount: config.MaxDirectNodeCount,
-		PrepareCall: e.prepareCall, ReviseCall: func(call *rpc.Call) bool { return e.buyDates.CorrectDate(call) }, OnLeader: config.OnLeader,
+		PrepareCall: e.prepareCall, ReviseCall: e.reviseCall, OnLeader: config.OnLeader,
 		OnForwardedCall: config.OnForwardedCall,
 	})
 	e.buyDates = buydate.NewDater(node, e.peers, e.router.HasReplica)
@@ -164,6 +165,10 @@ func (e *Engine) prepareCall(call *rpc.Call) bool {
 	}
 	e.buyDates.DateCall(call)
 	return true
+}
+
+func (e *Engine) reviseCall(call *rpc.Call) bool {
+	return e.buyDates.CorrectDate(call) || keyprobe.ReviseCall(call, e.GetWorld().Regions)
 }
 
 // Flush ends a cycle: it proposes, replicates, applies, answers and sends.

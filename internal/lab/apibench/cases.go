@@ -9,7 +9,7 @@ import (
 )
 
 // benchmarkCase is one operation. Its texts are requests in the protobuf text
-// format, in which $player, $other, $new, $receipt, $id, $serial, $entry and
+// format, in which $player, $other, $new, $fresh, $id, $serial, $entry and
 // $count are replaced.
 type benchmarkCase struct {
 	name string
@@ -43,7 +43,8 @@ const (
 	orderFields   = `asset: "copper_ore" currency: "gold" quantity: 1 `
 	sellOrder     = `create_order {side: ORDER_SIDE_SELL ` + orderFields + `limit_unit_price: 100 duration_ms: 3600000}`
 	mintUnique    = `mint {reason: "loot" amounts {asset: "sunblade" quantity: 1 attributes: "level=7"}}`
-	redeemReceipt = `redeem_receipt {receipt_id: "$receipt" reason: "store" amounts ` + oneGold + `}`
+	redeemReceipt = `redeem_receipt {receipt_id: "store:$fresh" reason: "store" amounts ` + oneGold + `}`
+	mintForFresh  = `player: "europe:1$fresh" mint {reason: "loot" amounts ` + oneGold + `}`
 	otherMail     = `player: "$other" send_mail {recipient: "$player" text: "For you" currency: "gold" price: 1 duration_ms: 3600000 attachments ` + oneGold + `}`
 	own           = `player: "$player" `
 	operatorCount = 200
@@ -70,7 +71,7 @@ func listPlayerWrites() []benchmarkCase {
 		{name: "accept_mail", setup: otherMail, text: own + `accept_mail {mail_id: $id}`},
 		{name: "return_mail", setup: otherMail, text: own + `return_mail {mail_id: $id}`},
 		{name: "redeem_receipt", text: own + redeemReceipt},
-		{name: "reverse_receipt", setup: own + redeemReceipt, text: own + `reverse_receipt {receipt_id: "$receipt" reason: "chargeback" shortfall_policy: SHORTFALL_POLICY_DEBT}`},
+		{name: "reverse_receipt", setup: own + redeemReceipt, text: own + `reverse_receipt {receipt_id: "store:$fresh" reason: "chargeback" shortfall_policy: SHORTFALL_POLICY_DEBT}`},
 		{name: "claim_deliveries", text: own + `claim_deliveries {}`},
 		{name: "discard_deliveries", isLarge: true, text: own + `discard_deliveries {amounts {asset: "gems" quantity: 1}}`},
 		{name: "abandon_key", text: own + `idempotency_key: "` + fundingKey + `" abandon_key {}`},
@@ -86,6 +87,9 @@ func listOtherWrites() []benchmarkCase {
 	return []benchmarkCase{
 		{name: "transfer/256_amounts", maxCount: 1000, text: own + `transfer {recipient: "$other" ` + strings.Repeat("amounts "+oneGold, 256) + `}`},
 		{name: "create_player", text: `player: "$new" create_player {}`},
+		{name: "set_system_account", text: own + `set_system_account {enabled: false}`},
+		{name: "move_player", setup: mintForFresh, text: `player: "europe:1$fresh" move_player {new_player: "europe:2$fresh"}`},
+		{name: "erase_player", setup: mintForFresh, text: `player: "europe:1$fresh" erase_player {}`},
 		{name: "create_drop", maxCount: operatorCount, text: createDrop},
 		{name: "control_drop", maxCount: operatorCount, setup: createDrop, text: `control_drop {drop_id: $id action: DROP_ACTION_CANCEL}`},
 		{
@@ -121,7 +125,7 @@ func listReads() []benchmarkCase {
 		{name: "get_order_book", setup: own + sellOrder, isSetupShared: true, text: `get_order_book {asset: "copper_ore" currency: "gold"}`},
 		{name: "list_player_mail", setup: otherMail, text: `list_player_mail {player: "$player" page_size: 20}`, maxCount: 1000},
 		{name: "list_trade_invitations", setup: own + openTrade, text: `list_trade_invitations {player: "$other" page_size: 20}`, maxCount: 1000},
-		{name: "get_receipt", setup: own + redeemReceipt, text: `get_receipt {receipt_id: "$receipt"}`, maxCount: 1000},
+		{name: "get_receipt", setup: own + redeemReceipt, text: `get_receipt {receipt_id: "store:$fresh"}`, maxCount: 1000},
 		{name: "list_player_listings", text: `list_player_listings {player: "$player" page_size: 20}`},
 		{name: "list_player_bids", text: `list_player_bids {player: "$player" page_size: 20}`},
 		{name: "list_ledger_entries", text: `list_ledger_entries {player: "$player" page_size: 20}`},

@@ -1,9 +1,11 @@
 package apibench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -36,7 +38,7 @@ type world struct {
 	entryID uint64
 	// requestCount numbers all requests, for fresh accounts and opaque keys.
 	requestCount int
-	// buildCount numbers the calls of buildRequests, so that a request and its setup share a fresh receipt.
+	// buildCount numbers the calls of buildRequests, so that a request and its setup share a $fresh number.
 	buildCount int
 }
 
@@ -84,8 +86,8 @@ func (w *world) parseRequest(request proto.Message, text string, index, count in
 			return formatPlayer(account)
 		case "other":
 			return formatPlayer(1 + (index+playerCount/2)%playerCount)
-		case "receipt":
-			return fmt.Sprintf("store:%d:%d", w.buildCount, index)
+		case "fresh":
+			return fmt.Sprintf("%06d%09d", w.buildCount, index)
 		case "new":
 			return formatPlayer(largeAccount + w.requestCount)
 		default:
@@ -132,6 +134,27 @@ func (w *world) executePurchases(ctx context.Context, operation benchmarkCase, s
 	return nil
 }
 
+// waitForMail waits until the mail of the last setups is in its mailbox. A channel keeps its order, so the earlier mail is too.
+func (w *world) waitForMail(ctx context.Context, setups []*sunreachv1.WriteResponse) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	var group errgroup.Group
+	for index := max(0, len(setups)-setupConcurrency); index < len(setups); index++ {
+		query := &sunreachv1.ListPlayerMailRequest{Player: formatPlayer(1 + index%playerCount)}
+		group.Go(func() error {
+			return admin.PollUntil(ctx, func() error {
+				response, err := w.client.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListPlayerMail{ListPlayerMail: query}})
+				page := response.GetMailPage()
+				if query.PageToken = page.GetNextPageToken(); slices.ContainsFunc(page.GetMail(), func(mail *sunreachv1.Mail) bool { return mail.MailId == setups[index].Id }) {
+					return nil
+				}
+				return cmp.Or(err, fmt.Errorf("player=%s does not have mail_id=%d", query.Player, setups[index].Id))
+			})
+		})
+	}
+	return group.Wait()
+}
+
 // buildRequests runs the setup of a case, and returns count requests that must succeed.
 func (w *world) buildRequests(ctx context.Context, operation benchmarkCase, keyKind string, count int) ([]proto.Message, error) {
 	w.buildCount++
@@ -144,6 +167,11 @@ func (w *world) buildRequests(ctx context.Context, operation benchmarkCase, keyK
 		var err error
 		if setups, err = w.executeWrites(ctx, operation.setup, setupCount, count, operation.isLarge); err != nil {
 			return nil, fmt.Errorf("setup: %w", err)
+		}
+	}
+	if operation.setup == otherMail {
+		if err := w.waitForMail(ctx, setups); err != nil {
+			return nil, fmt.Errorf("wait for the mail: %w", err)
 		}
 	}
 	if operation.purchase != "" {

@@ -63,6 +63,8 @@ type account struct {
 	needsUnconfirmedMint bool
 	// mayHaveDebts says that a credit may repay a debt instead of raising a balance.
 	mayHaveDebts bool
+	// isClosed says that the player has moved or is erased, and so has nothing.
+	isClosed bool
 
 	isUndetermined, isInDump, hasRefusal, hasDeliveryInTransit bool
 }
@@ -110,7 +112,7 @@ type transfer struct {
 }
 
 func (c *checker) addTransfer(sent transfer) {
-	if !c.deliverTransfer(sent) {
+	if !c.returnIfErased(sent) && !c.deliverTransfer(sent) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.openTransfers = append(c.openTransfers, sent)
@@ -157,6 +159,7 @@ func (c *checker) compareAccounts() error {
 			c.addToAccount(delivery.Player, target, convertStack(delivery.Stack, delivery.Serial).negate())
 		})
 	}
+	c.settleClosures()
 	population := &c.history.Setup.Population
 	var seededCount atomic.Uint64
 	buffers := make([][]history.Stack, c.workerCount)
@@ -220,6 +223,9 @@ func (c *checker) comparePlayer(actual *history.PlayerState, seeded []history.St
 		c.addViolation(Durability, "player=%s has final version=%d, below acknowledged version=%d", c.formatPlayer(player), actual.Version, difference.acknowledgedVersion)
 	}
 	switch {
+	case difference.isClosed && len(actual.Holdings) > 0:
+		c.addViolation(Conservation, "player=%s is moved or erased, but has holdings=%v", c.formatPlayer(player), actual.Holdings)
+	case difference.isClosed:
 	case difference.isUndetermined:
 		atomic.AddInt64(&c.coverage.UndeterminedPlayerCount, 1)
 	case actual.PendingCount > 0:

@@ -65,12 +65,18 @@ type checker struct {
 	groupCounts table[groupMember, groupCount]
 	// bindings is the listBindings of a previous pass.
 	bindings map[catalog.AssetID][]toggle
+	// closures is the foundClosures of a previous pass.
+	closures map[topology.PlayerID]closure
 
 	mutex sync.Mutex
 	controls
 	// rules has each set of rules that was in force during the run.
 	rules          []catalog.Rules
 	catalogUpdates []catalogUpdate
+	// foundClosures has the moves and erasures, foundSuccessors the moves' new IDs, and repeatedMoves those that reuse an ID.
+	foundClosures   map[topology.PlayerID]closure
+	foundSuccessors map[topology.PlayerID]bool
+	repeatedMoves   []*history.Write
 	// openTransfers wait until it is known whether their recipients existed.
 	openTransfers []transfer
 	// mismatches are the players whose final inventories are wrong.
@@ -119,8 +125,8 @@ func Check(recorded *history.History, workerCount int) (*Report, error) {
 	if err := c.runPasses(); err != nil {
 		return nil, err
 	}
-	if bindings := c.listBindings(); len(bindings) > 0 {
-		c = &checker{history: recorded, workerCount: workerCount, bindings: bindings}
+	if bindings := c.listBindings(); len(bindings)+len(c.foundClosures) > 0 {
+		c = &checker{history: recorded, workerCount: workerCount, bindings: bindings, closures: c.foundClosures}
 		if err := c.runPasses(); err != nil {
 			return nil, err
 		}
@@ -128,7 +134,7 @@ func Check(recorded *history.History, workerCount int) (*Report, error) {
 	if len(c.mismatches) > 0 {
 		// A fingerprint shows that an inventory is wrong, but not how.
 		slices.SortFunc(c.mismatches, comparePlayers)
-		c = &checker{history: recorded, workerCount: workerCount, bindings: c.bindings, explained: c.mismatches[:min(len(c.mismatches), maxListedViolationsPerGuarantee)]}
+		c = &checker{history: recorded, workerCount: workerCount, bindings: c.bindings, closures: c.closures, explained: c.mismatches[:min(len(c.mismatches), maxListedViolationsPerGuarantee)]}
 		if err := c.runPasses(); err != nil {
 			return nil, err
 		}
@@ -156,6 +162,7 @@ func (c *checker) findDump(phase history.Phase) *history.Dump {
 func (c *checker) loadSetup() (err error) {
 	setup := &c.history.Setup
 	c.layout, c.counts = setup.Layout, map[Guarantee]int{}
+	c.foundClosures, c.foundSuccessors = map[topology.PlayerID]closure{}, map[topology.PlayerID]bool{}
 	if c.final = c.findDump(history.PhaseFinal); c.final == nil {
 		return errors.New("the history has no final dump; the run did not finish")
 	}

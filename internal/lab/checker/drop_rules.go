@@ -33,7 +33,7 @@ func (c *checker) addGrants(player topology.PlayerID, changes []amount, isConfir
 func (c *checker) checkEligibility(id uint64, target *drop, player topology.PlayerID) {
 	terms := target.terms
 	isExcluded := len(terms.Regions) > 0 && !slices.Contains(terms.Regions, c.layout[player.Region].Name)
-	needsMint := terms.EligibilityAsset != "" && c.findDump(history.PhaseInitial) == nil && !c.history.Setup.Population.Contains(player)
+	needsMint := terms.EligibilityAsset != "" && c.findDump(history.PhaseInitial) == nil && !c.history.Setup.Population.Contains(player) && !c.foundSuccessors[player]
 	hasConfirmedMint := c.grants.find(grant{player, c.findAssetID(terms.EligibilityAsset)})
 	if isExcluded || needsMint && hasConfirmedMint == nil {
 		c.addViolation(Rules, "drop=%d admitted player=%s, who is not eligible", id, c.formatPlayer(player))

@@ -70,7 +70,7 @@ func (c *checker) checkMailPage(query *sunreachv1.ListPlayerMailRequest, read hi
 
 func (c *checker) describeMail(source *sunreachv1.Mail) string {
 	contents := source.GetContents()
-	return fmt.Sprintln(c.parsePlayer(source.Sender), c.parsePlayer(contents.GetRecipient()), c.parseAmounts(contents.GetAttachments()),
+	return fmt.Sprintln(c.parsePlayer(source.Sender), c.parseLatestID(contents.GetRecipient()), c.parseAmounts(contents.GetAttachments()),
 		contents.GetCurrency(), contents.GetPrice(), contents.GetText(), contents.GetDurationMs())
 }
 
@@ -118,11 +118,11 @@ func (c *checker) findMailProblem(target *mail) string {
 	switch {
 	case len(target.ends) > 1, len(target.ends) > 0 && target.isInMailbox:
 		return "has not ended exactly once"
-	case len(target.ends) > 0 && target.ends[0].player != c.parsePlayer(contents.Recipient):
+	case len(target.ends) > 0 && c.getLatestID(target.ends[0].player) != c.parseLatestID(contents.Recipient):
 		return "was ended by another player than its recipient"
 	case target.isAwaited && !target.isInMailbox && (len(target.ends) > 0 || !mayHaveExpired):
 		return "has not arrived, or its end has not"
-	case !target.isAwaited && len(target.ends) == 0 && !mayHaveExpired && !target.isInitial && c.history.Setup.Population.Contains(c.parsePlayer(contents.Recipient)):
+	case !target.isAwaited && len(target.ends) == 0 && !mayHaveExpired && !target.isInitial && c.history.Setup.Population.Contains(c.parsePlayer(contents.Recipient)) && c.closures[c.parseLatestID(contents.Recipient)].erasure == nil:
 		return "has returned without a cause"
 	}
 	return ""

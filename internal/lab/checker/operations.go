@@ -36,6 +36,7 @@ func (c *checker) applyOperation(write *history.Write) {
 		c.applyToObjects(decided)
 		c.addItemWrite(decided)
 		c.addControl(decided)
+		c.checkClosedWrite(decided)
 		changes := c.listOwnChanges(decided)
 		c.applyToAccount(decided, changes)
 		c.addPlayerWrite(decided, changes)
@@ -124,6 +125,11 @@ func (c *checker) applyToAccount(decided operation, changes []amount) {
 	if policy := cmp.Or(decided.Request.GetCompensate().GetShortfallPolicy(), decided.Request.GetClawBack().GetShortfallPolicy()); policy != 0 {
 		c.applyShortfall(decided, policy, slices.DeleteFunc(slices.Clone(changes), func(change amount) bool { return change.quantity > 0 }))
 	}
+	if move := decided.Request.GetMovePlayer(); move != nil {
+		c.accounts.update(c.parsePlayer(move.NewPlayer), func(target *account) {
+			target.existsSince = min(cmp.Or(target.existsSince, decided.Completed), decided.Completed)
+		})
+	}
 	if request := decided.Request.GetTransfer(); request != nil {
 		c.addPossibleReturn(decided.Call, c.layout.GetShardMap().GetPlayerShard(decided.player), decided.player, c.parsePlayer(request.Recipient), changes)
 		for _, debit := range changes {
@@ -156,6 +162,8 @@ func (c *checker) applyToObjects(decided operation) {
 		c.addReceiptWrite(decided)
 	case *sunreachv1.WriteRequest_SendMail, *sunreachv1.WriteRequest_AcceptMail, *sunreachv1.WriteRequest_ReturnMail:
 		c.addMailWrite(decided)
+	case *sunreachv1.WriteRequest_MovePlayer, *sunreachv1.WriteRequest_ErasePlayer:
+		c.addClosure(decided)
 	case *sunreachv1.WriteRequest_UpdateCatalog:
 		c.addCatalogUpdate(decided, request.UpdateCatalog.GetCatalogToml(), request.UpdateCatalog.GetMergedSha256() != "")
 	case *sunreachv1.WriteRequest_FreezePlayer:

@@ -104,7 +104,9 @@ func (c *checker) findReceiptProblem(target *receipt) string {
 		return "was reversed twice"
 	case isRedeemed && isReversed && target.reversals[0].Response.Unredeemed:
 		return "was redeemed, and reversed as unredeemed"
-	case isRedeemed && slices.ContainsFunc(redeemers, func(player string) bool { return c.parsePlayer(player) != target.redemptions[0].player }):
+	case isRedeemed && slices.ContainsFunc(redeemers, func(player string) bool {
+		return c.parseLatestID(player) != c.getLatestID(target.redemptions[0].player)
+	}):
 		return "belongs to another player than its redeemer"
 	case c.findDump(history.PhaseInitial) != nil: // The dump has no receipts.
 	case !isRedeemed && !target.mayHaveUnknownRedemption && (len(redeemers) > 0 || hasObserved(receiptIsRedeemed)), !isReversed && hasObserved(receiptIsReversed):

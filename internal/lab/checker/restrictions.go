@@ -126,7 +126,7 @@ func (c *checker) addPossibleReturn(call history.Call, source topology.ShardID, 
 	if !slices.ContainsFunc(debits, func(debit amount) bool { return c.mayBeBoundOnArrival(debit.asset, source.Region(), call) }) {
 		return
 	}
-	if source != c.layout.GetShardMap().GetPlayerShard(recipient) {
+	if source != c.layout.GetShardMap().GetPlayerShard(recipient) || c.getLatestID(recipient) != recipient {
 		change := sumFingerprints(debits)
 		c.addPossibleChange(recipient, change)
 		c.addPossibleChange(sender, -change)

@@ -33,7 +33,7 @@ var (
 	writeBuilders = []operationBuilder{
 		buildLoot, buildVendor, buildTransfer, buildList, buildBuy, buildBid, buildCancel,
 		buildTrade, buildUniqueItem, buildLease, buildFreeze, buildRemoval,
-		buildClaim, buildCompensation, buildSwitch, buildCatalogUpdate, buildDropControl, buildItemUpdate, buildOrder, buildReceipt, buildMail,
+		buildClaim, buildCompensation, buildSwitch, buildCatalogUpdate, buildDropControl, buildItemUpdate, buildOrder, buildReceipt, buildMail, buildMove,
 	}
 	readBuilders = []operationBuilder{
 		buildWalletRead, buildInventoryRead, buildListingRead, buildSearch, buildPriceHistoryRead, buildLeaderboardRead,

@@ -244,6 +244,7 @@ type WriteMix struct {
 	Order        float64 `toml:"order"`
 	Receipt      float64 `toml:"receipt"`
 	Mail         float64 `toml:"mail"`
+	Move         float64 `toml:"move"`
 	Lease        float64 `toml:"lease"`
 	Freeze       float64 `toml:"freeze"`
 	Removal      float64 `toml:"removal"`
@@ -554,7 +555,7 @@ func (s *Scenario) ListHotKeyNames() []string {
 func (m WriteMix) ListWeights() []float64 {
 	return []float64{
 		m.Loot, m.Vendor, m.Transfer, m.List, m.Buy, m.Bid, m.Cancel, m.Trade, m.UniqueItem, m.Lease, m.Freeze, m.Removal,
-		m.Claim, m.Compensation, m.Switch, m.CatalogUpdate, m.DropControl, m.ItemUpdate, m.Order, m.Receipt, m.Mail,
+		m.Claim, m.Compensation, m.Switch, m.CatalogUpdate, m.DropControl, m.ItemUpdate, m.Order, m.Receipt, m.Mail, m.Move,
 	}
 }
 

@@ -79,6 +79,8 @@ type write struct {
 	acceptsRefusal bool
 	// wait, if set, replaces the random wait for a pending result.
 	wait time.Duration
+	// isUnrecorded keeps the write out of the history, because the workload checks its result itself.
+	isUnrecorded bool
 	// onAttempt, if set, gets each attempt's response, which is nil after a timeout.
 	onAttempt func(*sunreachv1.WriteResponse)
 	// done, if set, gets the last response.
@@ -115,7 +117,7 @@ func (s *simulation) attemptWrite(pending *write, owner topology.ShardID, encode
 		_, encoded = s.encodeWrite(pending.request) // Each attempt has its own time of arrival.
 	}
 	wait := cmp.Or(pending.wait, drawElement(s.random, []time.Duration{0, 300 * time.Millisecond, 2 * time.Second}))
-	call := &rpc.Call{Shard: owner, Command: encoded, Wait: wait}
+	call := &rpc.Call{Shard: owner, Command: encoded, IdempotencyKey: []byte(pending.request.IdempotencyKey), Wait: wait}
 	entry, timeout := s.selectEntry(pending.entry, owner)
 	if entry.process != nil && entry.process.engine.GetWorld().GetClusterVersion() > s.world.GetClusterVersion() {
 		// Each node translates for the version that it knows of.
@@ -129,8 +131,10 @@ func (s *simulation) attemptWrite(pending *write, owner topology.ShardID, encode
 			s.result.EventCounts["write_"+call.Result.Code.String()]++
 		}
 		s.logger.Debug("write", "invoked", invoked-startTime, "shard", owner, "request", pending.request, "response", response)
-		s.writer.RecordWrite(pending.request, response, history.Call{Invoked: invoked, Completed: s.getWallTime(), IsRepeat: pending.isRepeat})
-		if s.observer != nil {
+		if !pending.isUnrecorded {
+			s.writer.RecordWrite(pending.request, response, history.Call{Invoked: invoked, Completed: s.getWallTime(), IsRepeat: pending.isRepeat})
+		}
+		if s.observer != nil && !pending.isUnrecorded {
 			s.observer.RecordResponse(pending.request, response, s.getWallTime())
 		}
 		if pending.onAttempt != nil {

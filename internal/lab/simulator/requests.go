@@ -21,7 +21,7 @@ var requestKinds = []requestKind{
 	{2, (*workload).issueTrade}, {12, (*workload).issueTradeStep},
 	{2, (*workload).issueLease}, {1, (*workload).issueFreeze}, {1, (*workload).issueSetting}, {2, (*workload).issueCompensation},
 	{8, (*workload).issueItemUpdate}, {25, (*workload).issueOrder}, {5, (*workload).issueOrderCancellation},
-	{8, (*workload).issueRedemption}, {4, (*workload).issueChargeback}, {12, (*workload).issueMail},
+	{8, (*workload).issueRedemption}, {4, (*workload).issueChargeback}, {12, (*workload).issueMail}, {3, (*workload).issueClosure},
 }
 
 type knownListing struct {

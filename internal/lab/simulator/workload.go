@@ -29,8 +29,9 @@ type workload struct {
 	// itemVersions has the highest acknowledged version of each serial.
 	itemVersions map[uint64]uint64
 	// requests has every request so far, for replays.
-	requests []*sunreachv1.WriteRequest
-	keyCount int
+	requests   []*sunreachv1.WriteRequest
+	keyCount   int
+	newIDCount uint64
 	// choosesControlVersions makes the operators date their controls, which the shards do otherwise.
 	choosesControlVersions bool
 }
@@ -38,6 +39,8 @@ type workload struct {
 type player struct {
 	id                  string
 	version, leaseEpoch uint64
+	// committed has the writes that have succeeded, under any of the player's IDs.
+	committed []committedWrite
 	// The remaining fields are from the last read. items has the available unique
 	// items, and offers is keyed by trade ID.
 	items, claimable []*sunreachv1.Amount
@@ -140,6 +143,9 @@ func (w *workload) issueWrite(actor *player, request *sunreachv1.WriteRequest, o
 	}
 	w.startWrite(write{request: request, acceptsRefusal: w.random.drawBool(0.5), done: func(response *sunreachv1.WriteResponse) {
 		if actor != nil {
+			if response.Outcome == sunreachv1.Outcome_OUTCOME_OK {
+				actor.committed = append(actor.committed, committedWrite{request, response})
+			}
 			actor.version = max(actor.version, response.Version)
 			if w.random.drawBool(0.3) {
 				w.readPlayer(actor)

@@ -155,6 +155,7 @@ func (a *Auditor) Finish(layout topology.Layout, cut hlc.Timestamp) (_ *Report, 
 	report.checkSerials(summaries)
 	report.checkOrders(summaries)
 	report.checkMail(summaries)
+	report.checkMoves(summaries)
 	report.checkSupply(summaries)
 	return &report, nil
 }

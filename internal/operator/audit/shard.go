@@ -29,6 +29,7 @@ type ShardSummary struct {
 	Items     []itemLocation
 	Orders    []orderEscrow
 	Mail      []mailRecord
+	Moves     []moveEnd
 	Messages  []economy.Holding
 	Inbound   []inboundChannel
 	Outbound  []outboundChannel
@@ -223,6 +224,7 @@ func (s *replicaAudit) addFirstPart(part *economy.State) error {
 	s.addOrders(part)
 	s.addPayments(part)
 	s.addMail(part)
+	s.addAccounts(part)
 	if peer, isHalted := part.GetHaltCause(); isHalted {
 		s.addViolation("the shard has halted, because it has lost entries that shard=%s depends on", peer)
 	}

@@ -18,9 +18,11 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/deque"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/operator/importer"
+	"github.com/sulvane/sunreach/internal/translation/apiversion"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -58,7 +60,7 @@ const (
 const codeNoAmounts = "no_amounts"
 
 // skippedCodes are the codes that concern a player instead of the job.
-var skippedCodes = []string{command.CodePlayerNotFound.String(), command.CodePlayerFrozen.String(), command.CodeBalanceLimit.String()}
+var skippedCodes = []command.Code{command.CodePlayerNotFound, command.CodePlayerMoved, command.CodePlayerErased, command.CodePlayerFrozen, command.CodeBalanceLimit}
 
 // playerTimeout bounds the requests of one player, whose region may be down.
 const playerTimeout = 30 * time.Second
@@ -224,9 +226,14 @@ func (r *Result) setFailure(err error) {
 	switch r.Code = getCode(err); {
 	case failure != nil && failure.Key != "" && (failure.Outcome == sunreachv1.Outcome_OUTCOME_UNKNOWN || failure.Outcome == sunreachv1.Outcome_OUTCOME_PENDING):
 		r.Status = StatusUnknown
-	case slices.Contains(skippedCodes, r.Code):
+	case slices.Contains(skippedCodes, protocol.FindCode(r.Code)):
 		r.Status = StatusSkipped
 	default:
 		r.Status = StatusFailed
 	}
+}
+
+// GetMinVersion returns the cluster version that a job needs: that of the external reference, which each of its writes has.
+func GetMinVersion() format.Version {
+	return apiversion.GetMinVersion(&sunreachv1.WriteRequest{ExternalReference: "job"})
 }

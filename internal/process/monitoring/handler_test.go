@@ -48,7 +48,8 @@ func createStatus() *sunreachv1.NodeStatus {
 		Links:       []*sunreachv1.LinkStatus{{Region: "oceania"}},
 		Replicas: []*sunreachv1.ReplicaStatus{{
 			Shard: 1, State: "leader", Ready: true, Outbox: []*sunreachv1.OutboxStatus{{Region: "oceania", BacklogCount: 7}},
-			Totals: []*sunreachv1.AssetTotals{{Asset: "gold", Minted: "5", Sunk: "0", Sent: "0", Received: "0", Held: "6"}},
+			Totals:       []*sunreachv1.AssetTotals{{Asset: "gold", Minted: "5", Sunk: "0", Sent: "0", Received: "0", Held: "6"}},
+			SupplyCounts: []*sunreachv1.SupplyCount{{Reason: "quest", Currency: "gold", Minted: 5}},
 		}},
 	}
 }

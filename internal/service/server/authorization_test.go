@@ -47,7 +47,7 @@ var operationPermissions = map[string]string{
 	"transfer": "OGP", "discard_deliveries": "OGP", "claim_deliveries": "OGP", "create_listing": "OGP", "cancel_listing": "OGP", "buy": "OGP", "bid": "OGP", "buy_drop": "OGP",
 	"open_trade": "OGP", "offer_trade": "OGP", "confirm_trade": "OGP", "cancel_trade": "OGP", "create_order": "OGP", "cancel_order": "OGP",
 	"mint": "OG", "sink": "OG", "exchange": "OG", "create_player": "OG", "acquire_lease": "OG", "abandon_key": "OGP",
-	"send_mail": "OGP", "accept_mail": "OGP", "return_mail": "OGP",
+	"send_mail": "OGP", "accept_mail": "OGP", "return_mail": "OGP", "set_system_account": "OG", "move_player": "OG", "erase_player": "O",
 	"redeem_receipt": "OG", "reverse_receipt": "OG", "claw_back": "O", "enter_draw": "OGP", "reverse_drop_sale": "O",
 	"create_drop": "O", "control_drop": "O", "freeze_player": "O", "remove_listing": "O", "set_switch": "O", "compensate": "O", "update_catalog": "O",
 }

@@ -137,7 +137,7 @@ func clearCall(call *rpc.Call) {
 	}
 	*call = rpc.Call{
 		Receiver: call.Receiver, PoolClass: call.PoolClass, Command: call.Command[:0], Query: call.Query,
-		EncodedQuery: call.EncodedQuery[:0], EncodedResponse: call.EncodedResponse[:0],
+		EncodedQuery: call.EncodedQuery[:0], EncodedResponse: call.EncodedResponse[:0], IdempotencyKey: call.IdempotencyKey[:0],
 	}
 	if isQueryDropped {
 		allocateQuery(call)

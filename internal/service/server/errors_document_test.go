@@ -23,7 +23,7 @@ func TestErrorsDocumentListsEveryCode(t *testing.T) {
 	}
 	world := servertest.Start(t, servertest.Options{NodeCount: 1})
 	for code := command.CodeOK; code < command.CodeCount; code++ {
-		if code == command.CodeNeedsLookup || code == command.CodeKeyRedirect {
+		if code == command.CodeNeedsLookup || code == command.CodeKeyRedirect || code == command.CodeNeedsKeyProbe || code == command.CodeKeyIsUnused {
 			continue // These never leave the node.
 		}
 		world.SetScript(servertest.AnswerCode(code))

@@ -27,7 +27,7 @@ func getTransportStatus(code command.Code) (codes.Code, int) {
 		return codes.ResourceExhausted, http.StatusTooManyRequests
 	case command.CodeKeyNotFound, command.CodePlayerNotFound, command.CodeListingNotFound,
 		command.CodeDropNotFound, command.CodeTradeNotFound, command.CodeEntryNotFound, command.CodeItemNotFound, command.CodeSaleNotFound,
-		command.CodeOrderNotFound, command.CodeReceiptNotFound, command.CodeMailNotFound:
+		command.CodeOrderNotFound, command.CodeReceiptNotFound, command.CodeMailNotFound, command.CodePlayerErased:
 		return codes.NotFound, http.StatusNotFound
 	case command.CodeKeyConflict, command.CodeKeyExpired, command.CodeStaleLease, command.CodeCursorExpired, command.CodeDrawNotDecided, command.CodeUpgradeNotFinalized:
 		return codes.FailedPrecondition, http.StatusUnprocessableEntity

@@ -19,6 +19,7 @@ var retryAfterMilliseconds = [command.CodeCount]uint32{
 	command.CodeOverloaded:        50,
 	command.CodeRegionUnreachable: 100,
 	command.CodeOutboxFull:        1000,
+	command.CodePlayerMoving:      100,
 	command.CodeQuotaExceeded:     5000,
 	command.CodeRateLimited:       200,
 }

@@ -124,7 +124,7 @@ func BuildResultError(result *command.Result, layout topology.Layout, assets *ca
 		return detail
 	}
 	var parameters []byte
-	var region, asset string
+	var region, asset, player string
 	var value int64
 	if result.Asset != 0 {
 		asset = assets.GetAssetName(result.Asset)
@@ -142,12 +142,15 @@ func BuildResultError(result *command.Result, layout topology.Layout, assets *ca
 	case code == command.CodeQuotaExceeded:
 		value = result.Value
 		parameters = fmt.Appendf(parameters, " %s=%d", result.GetQuota(), value)
-	case code == command.CodeReceiptRedeemed:
-		redeemer, isOwn := result.GetRedeemer()
-		if int(redeemer.Region) < len(layout) {
-			parameters = fmt.Appendf(parameters, " player=%s", layout.FormatPlayer(redeemer))
+	case code == command.CodePlayerBusy:
+		value = result.Value
+		parameters = fmt.Appendf(parameters, " %s=%d", result.GetObligationName(), value)
+	case code == command.CodeReceiptRedeemed || code == command.CodePlayerMoved:
+		named, isOwn := result.GetNamedPlayer()
+		if int(named.Region) < len(layout) {
+			player = layout.FormatPlayer(named)
 		}
-		if isOwn {
+		if parameters = fmt.Appendf(parameters, " player=%s", player); isOwn && code == command.CodeReceiptRedeemed {
 			value = 1
 		}
 	case code == command.CodeStaleLease:
@@ -162,7 +165,7 @@ func BuildResultError(result *command.Result, layout topology.Layout, assets *ca
 		return plainErrors[code]
 	}
 	detail := BuildError(code, code.Message()+":"+string(parameters))
-	detail.Region, detail.Asset, detail.Value = region, asset, value
+	detail.Region, detail.Asset, detail.Value, detail.Player = region, asset, value, player
 	if code == command.CodeRegionUnreachable {
 		detail.RetryAfterMs = max(detail.RetryAfterMs, uint32(result.Value))
 	}

@@ -41,7 +41,7 @@ func (t *Translator) TranslateWrite(request *sunreachv1.WriteRequest) (*command.
 	c.Reset()
 	t.text, t.failure, t.deferredFailure, t.scope, t.uniqueMintCount = t.text[:0], nil, nil, "", 0
 	if !t.translateInventoryOperation(request) && !t.translateMarketOperation(request) &&
-		!t.translateTradeOperation(request) && !t.translateOperatorOperation(request) && !t.translatePaymentOperation(request) && !t.translateMailOperation(request) {
+		!t.translateTradeOperation(request) && !t.translateOperatorOperation(request) && !t.translatePaymentOperation(request) && !t.translateMailOperation(request) && !t.translateAccountOperation(request) {
 		t.failField("operation", " is required: set one field such as transfer, buy or create_listing")
 	}
 	t.scope = ""
@@ -62,12 +62,7 @@ func (t *Translator) TranslateWrite(request *sunreachv1.WriteRequest) (*command.
 	if t.failure != nil {
 		return nil, t.failure
 	}
-	c.Key = command.NewKeyID(c.Player, request.GetIdempotencyKey())
-	// Every spelling of a UUIDv7 already has the same ID.
-	if !c.Key.IsTimed() {
-		c.CanonicalKey = command.NewCanonicalKeyID(c.Player, request.GetIdempotencyKey())
-		c.VariantKey, c.IsVariantKnown = command.NewVariantKeyID(c.Player, request.GetIdempotencyKey()), true
-	}
+	c.SetKey(c.Player, request.GetIdempotencyKey())
 	if t.IsOperatorAction(c.Operation) {
 		c.OperatorRequest = t.encodeOperatorRequest(request)
 	}

@@ -95,6 +95,10 @@ func (r *Reader) fillPlayer(response *sunreachv1.Player, owner *holdings.Player,
 	cursor, value, pageSize := position.cursor, &owner.Value, int(cmp.Or(request.GetPageSize(), DefaultInventoryPageSize))
 	response.Player = r.arena.formatPlayer(r.Layout, r.GetPlayerID(owner.Key))
 	response.Version, response.Frozen, response.LeaseEpoch = value.Version, value.IsFrozen, value.LeaseEpoch
+	response.SystemAccount = r.Holdings.GetAccount(owner).IsSystem
+	for _, predecessor := range r.Holdings.ListPredecessors(owner) {
+		response.PreviousPlayers = append(response.PreviousPlayers, r.Layout.FormatPlayer(predecessor))
+	}
 	response.ChangedSinceFirstPage = position.firstVersion != 0 && position.firstVersion != value.Version
 	if cursor == (playerCursor{}) {
 		if !r.Superseded.OmitsVersionInPageTokens {
@@ -217,8 +221,8 @@ func (r *Reader) buildPendingRequests(owner *holdings.Player, firstKey uint64, b
 		held, request := &r.Holds.Find(holdID).Value, r.arena.newPendingRequest()
 		request.Operation, request.TargetId, request.Held = held.Operation.String(), held.Target, r.buildHeldAmount(held)
 		request.Timestamp, request.OwnerShard = int64(held.CreatedAt), uint32(held.Decider)
-		if objectid.GetKind(held.Target) == objectid.Serial {
-			request.TargetId = 0 // Such a target stands for its shard.
+		if objectid.IsShardTarget(held.Target) {
+			request.TargetId = 0
 		}
 		request.OwnerRegion, requests = r.Layout[held.Decider.Region()].Name, r.arena.appendPendingRequest(requests, request)
 		budget.addRow(0)

@@ -216,16 +216,32 @@ func (r *Reader) parseOwnPlayer(name string) (topology.PlayerID, *sunreachv1.Rea
 	return id, nil
 }
 
-// findQueriedPlayer returns an existing player of this shard, or an error response.
+// findQueriedPlayer returns an existing player of this shard who has not moved away, or an error response.
 func (r *Reader) findQueriedPlayer(name string) (*holdings.Player, *sunreachv1.ReadResponse) {
+	owner, failure := r.findLedgerOwner(name)
+	if account := r.Holdings.GetAccount(owner); account.Standing == holdings.StandingMoved {
+		moved := command.NewPlayerResult(command.CodePlayerMoved, account.Successor, true)
+		return nil, &sunreachv1.ReadResponse{Error: protocol.BuildResultError(&moved, r.Layout, r.Catalog)}
+	}
+	return owner, failure
+}
+
+// findLedgerOwner is findQueriedPlayer for the one read that a moved player's ID still answers.
+func (r *Reader) findLedgerOwner(name string) (*holdings.Player, *sunreachv1.ReadResponse) {
 	id, failure := r.parseOwnPlayer(name)
 	if failure != nil {
 		return nil, failure
 	}
-	if owner := r.Holdings.FindPlayer(id.Account); owner != nil {
-		return owner, nil
+	owner := r.Holdings.FindPlayer(id.Account)
+	switch standing := r.Holdings.GetAccount(owner).Standing; {
+	case owner == nil:
+		return nil, protocol.BuildReadError(command.CodePlayerNotFound, "player=%q does not exist", name)
+	case standing == holdings.StandingArriving:
+		return nil, protocol.BuildReadError(command.CodePlayerMoving, "the inventory of player=%q has not arrived yet", name)
+	case standing == holdings.StandingErased:
+		return nil, protocol.BuildReadError(command.CodePlayerErased, "player=%q has been erased", name)
 	}
-	return nil, protocol.BuildReadError(command.CodePlayerNotFound, "player=%q does not exist", name)
+	return owner, nil
 }
 
 // parsePageToken returns the first key of a page. A token is that key in

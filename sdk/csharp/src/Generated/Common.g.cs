@@ -38,6 +38,8 @@ namespace Sunreach.V1
         public string Asset { get; set; } = "";
         /// <summary>A number whose meaning depends on the code, such as the least acceptable bid for "bid_too_low". docs/errors.md lists them.</summary>
         public long Value { get; set; }
+        /// <summary>For "player_moved": the new ID. For "receipt_redeemed": the player who has redeemed it.</summary>
+        public string Player { get; set; } = "";
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static Error Parse(string json) => Codecs.Error.Decode(JsonParser.ParseObject(json));
@@ -50,6 +52,7 @@ namespace Sunreach.V1
             json.Set("region", Codecs.String, Region);
             json.Set("asset", Codecs.String, Asset);
             json.Set("value", Codecs.Int64, Value);
+            json.Set("player", Codecs.String, Player);
         }
 
         internal override void ReadField(string name, object value)
@@ -62,6 +65,7 @@ namespace Sunreach.V1
                 case "region": Region = Codecs.String.Decode(value); break;
                 case "asset": Asset = Codecs.String.Decode(value); break;
                 case "value": Value = Codecs.Int64.Decode(value); break;
+                case "player": Player = Codecs.String.Decode(value); break;
             }
         }
     }

@@ -81,6 +81,10 @@ namespace Sunreach.V1
         public byte[] PackedStacks { get; set; } = System.Array.Empty<byte>();
         /// <summary>What the player owes, by asset. Every credit of such an asset repays it first. Only the first page has them.</summary>
         public List<Amount> Debts { get; set; } = new List<Amount>();
+        /// <summary>See SetSystemAccount.</summary>
+        public bool SystemAccount { get; set; }
+        /// <summary>The IDs from which the player has moved, oldest first. Their ledgers have the earlier entries.</summary>
+        public List<string> PreviousPlayers { get; set; } = new List<string>();
         /// <summary>The player's value in bids, trades and draws, and with include_listings in listings, orders and sent mail. At most 100 entries on a page.</summary>
         public List<Escrow> Escrow { get; set; } = new List<Escrow>();
         /// <summary>Covers the changes of listings that this shows. Pass it to later searches. In a batch, the ReadResponse has it.</summary>
@@ -103,6 +107,8 @@ namespace Sunreach.V1
             json.Set("changed_since_first_page", Codecs.Boolean, ChangedSinceFirstPage);
             json.Set("packed_stacks", Codecs.Bytes, PackedStacks);
             json.SetList("debts", Codecs.Amount, Debts);
+            json.Set("system_account", Codecs.Boolean, SystemAccount);
+            json.SetList("previous_players", Codecs.String, PreviousPlayers);
             json.SetList("escrow", Codecs.Escrow, Escrow);
             json.Set("consistency_token", Codecs.String, ConsistencyToken);
         }
@@ -123,6 +129,8 @@ namespace Sunreach.V1
                 case "changed_since_first_page": ChangedSinceFirstPage = Codecs.Boolean.Decode(value); break;
                 case "packed_stacks": PackedStacks = Codecs.Bytes.Decode(value); break;
                 case "debts": Debts = Codecs.Amount.DecodeList(value); break;
+                case "system_account": SystemAccount = Codecs.Boolean.Decode(value); break;
+                case "previous_players": PreviousPlayers = Codecs.String.DecodeList(value); break;
                 case "escrow": Escrow = Codecs.Escrow.DecodeList(value); break;
                 case "consistency_token": ConsistencyToken = Codecs.String.Decode(value); break;
             }

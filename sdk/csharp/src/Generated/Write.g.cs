@@ -105,6 +105,8 @@ namespace Sunreach.V1
         public SendMail? SendMail { get => _operation.FieldNumber == 27 ? (SendMail?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 27) _operation = (27, value); } }
         public AcceptMail? AcceptMail { get => _operation.FieldNumber == 28 ? (AcceptMail?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 28) _operation = (28, value); } }
         public ReturnMail? ReturnMail { get => _operation.FieldNumber == 29 ? (ReturnMail?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 29) _operation = (29, value); } }
+        public MovePlayer? MovePlayer { get => _operation.FieldNumber == 30 ? (MovePlayer?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 30) _operation = (30, value); } }
+        public SetSystemAccount? SetSystemAccount { get => _operation.FieldNumber == 31 ? (SetSystemAccount?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 31) _operation = (31, value); } }
         public CreateDrop? CreateDrop { get => _operation.FieldNumber == 40 ? (CreateDrop?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 40) _operation = (40, value); } }
         public ControlDrop? ControlDrop { get => _operation.FieldNumber == 41 ? (ControlDrop?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 41) _operation = (41, value); } }
         public FreezePlayer? FreezePlayer { get => _operation.FieldNumber == 42 ? (FreezePlayer?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 42) _operation = (42, value); } }
@@ -114,6 +116,7 @@ namespace Sunreach.V1
         public UpdateCatalog? UpdateCatalog { get => _operation.FieldNumber == 46 ? (UpdateCatalog?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 46) _operation = (46, value); } }
         public ReverseDropSale? ReverseDropSale { get => _operation.FieldNumber == 301 ? (ReverseDropSale?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 301) _operation = (301, value); } }
         public ClawBack? ClawBack { get => _operation.FieldNumber == 47 ? (ClawBack?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 47) _operation = (47, value); } }
+        public ErasePlayer? ErasePlayer { get => _operation.FieldNumber == 48 ? (ErasePlayer?)_operation.Value : null; set { if (value != null || _operation.FieldNumber == 48) _operation = (48, value); } }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static WriteRequest Parse(string json) => Codecs.WriteRequest.Decode(JsonParser.ParseObject(json));
@@ -155,6 +158,8 @@ namespace Sunreach.V1
             json.SetOptional("send_mail", Codecs.SendMail, SendMail);
             json.SetOptional("accept_mail", Codecs.AcceptMail, AcceptMail);
             json.SetOptional("return_mail", Codecs.ReturnMail, ReturnMail);
+            json.SetOptional("move_player", Codecs.MovePlayer, MovePlayer);
+            json.SetOptional("set_system_account", Codecs.SetSystemAccount, SetSystemAccount);
             json.SetOptional("create_drop", Codecs.CreateDrop, CreateDrop);
             json.SetOptional("control_drop", Codecs.ControlDrop, ControlDrop);
             json.SetOptional("freeze_player", Codecs.FreezePlayer, FreezePlayer);
@@ -164,6 +169,7 @@ namespace Sunreach.V1
             json.SetOptional("update_catalog", Codecs.UpdateCatalog, UpdateCatalog);
             json.SetOptional("reverse_drop_sale", Codecs.ReverseDropSale, ReverseDropSale);
             json.SetOptional("claw_back", Codecs.ClawBack, ClawBack);
+            json.SetOptional("erase_player", Codecs.ErasePlayer, ErasePlayer);
         }
 
         internal override void ReadField(string name, object value)
@@ -205,6 +211,8 @@ namespace Sunreach.V1
                 case "send_mail": SendMail = Codecs.SendMail.Decode(value); break;
                 case "accept_mail": AcceptMail = Codecs.AcceptMail.Decode(value); break;
                 case "return_mail": ReturnMail = Codecs.ReturnMail.Decode(value); break;
+                case "move_player": MovePlayer = Codecs.MovePlayer.Decode(value); break;
+                case "set_system_account": SetSystemAccount = Codecs.SetSystemAccount.Decode(value); break;
                 case "create_drop": CreateDrop = Codecs.CreateDrop.Decode(value); break;
                 case "control_drop": ControlDrop = Codecs.ControlDrop.Decode(value); break;
                 case "freeze_player": FreezePlayer = Codecs.FreezePlayer.Decode(value); break;
@@ -214,6 +222,7 @@ namespace Sunreach.V1
                 case "update_catalog": UpdateCatalog = Codecs.UpdateCatalog.Decode(value); break;
                 case "reverse_drop_sale": ReverseDropSale = Codecs.ReverseDropSale.Decode(value); break;
                 case "claw_back": ClawBack = Codecs.ClawBack.Decode(value); break;
+                case "erase_player": ErasePlayer = Codecs.ErasePlayer.Decode(value); break;
             }
         }
     }
@@ -352,6 +361,59 @@ namespace Sunreach.V1
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static CreatePlayer Parse(string json) => Codecs.CreatePlayer.Decode(JsonParser.ParseObject(json));
+    }
+
+    /// <summary>SetSystemAccount, from cluster version 4, keeps a player, such as a guild bank or a vendor, off the leaderboards, or ends that.</summary>
+    public sealed class SetSystemAccount : Message
+    {
+        public bool Enabled { get; set; }
+
+        /// <summary>Parses the JSON that ToString returns.</summary>
+        public static SetSystemAccount Parse(string json) => Codecs.SetSystemAccount.Decode(JsonParser.ParseObject(json));
+
+        internal override void WriteFields(JsonObject json)
+        {
+            json.Set("enabled", Codecs.Boolean, Enabled);
+        }
+
+        internal override void ReadField(string name, object value)
+        {
+            switch (name)
+            {
+                case "enabled": Enabled = Codecs.Boolean.Decode(value); break;
+            }
+        }
+    }
+
+    /// <summary>MovePlayer, from cluster version 4, gives the player a new ID, usually of another region. The inventory, the mailbox, the version, the lease and the idempotency keys follow. The player must have no debt, and nothing in escrow or pending.</summary>
+    public sealed class MovePlayer : Message
+    {
+        /// <summary>An ID that has never been used.</summary>
+        public string NewPlayer { get; set; } = "";
+
+        /// <summary>Parses the JSON that ToString returns.</summary>
+        public static MovePlayer Parse(string json) => Codecs.MovePlayer.Decode(JsonParser.ParseObject(json));
+
+        internal override void WriteFields(JsonObject json)
+        {
+            json.Set("new_player", Codecs.String, NewPlayer);
+        }
+
+        internal override void ReadField(string name, object value)
+        {
+            switch (name)
+            {
+                case "new_player": NewPlayer = Codecs.String.Decode(value); break;
+            }
+        }
+    }
+
+    /// <summary>ErasePlayer, from cluster version 4, sinks all that the request's player has, forgives its debts, and closes its ID for good. The player must have nothing in escrow or pending.</summary>
+    public sealed class ErasePlayer : Message
+    {
+
+        /// <summary>Parses the JSON that ToString returns.</summary>
+        public static ErasePlayer Parse(string json) => Codecs.ErasePlayer.Decode(JsonParser.ParseObject(json));
     }
 
     /// <summary>Mint creates assets for the player.</summary>
@@ -1419,6 +1481,9 @@ namespace Sunreach
         internal static readonly Codec<WriteResponse> WriteResponse = CreateMessageCodec(() => new WriteResponse());
         internal static readonly Codec<AbandonKey> AbandonKey = CreateMessageCodec(() => new AbandonKey());
         internal static readonly Codec<CreatePlayer> CreatePlayer = CreateMessageCodec(() => new CreatePlayer());
+        internal static readonly Codec<SetSystemAccount> SetSystemAccount = CreateMessageCodec(() => new SetSystemAccount());
+        internal static readonly Codec<MovePlayer> MovePlayer = CreateMessageCodec(() => new MovePlayer());
+        internal static readonly Codec<ErasePlayer> ErasePlayer = CreateMessageCodec(() => new ErasePlayer());
         internal static readonly Codec<Mint> Mint = CreateMessageCodec(() => new Mint());
         internal static readonly Codec<Sink> Sink = CreateMessageCodec(() => new Sink());
         internal static readonly Codec<Exchange> Exchange = CreateMessageCodec(() => new Exchange());

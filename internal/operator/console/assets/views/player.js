@@ -86,6 +86,8 @@ function renderInventory(state, assets) {
   ];
   return html`
     <div class="row">${renderNote(`Version ${formatInteger(state.version)}`)}${state.frozen && renderBadge("error", "frozen")}</div>
+    ${state.system_account && renderNote("A system account, which the leaderboards leave out.")}
+    ${state.previous_players?.map((previous) => renderNote("Moved from ", renderPlayerLink(previous)))}
     ${state.changed_since_first_page && renderWarning("The player has changed since the first page, so the pages do not add up to one inventory.")}
     ${state.pending_requests?.map(renderPending)}
     <${Table} columns=${columns} rows=${rows} placeholder="The inventory is empty." />`;

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file sunreach/v1/write.proto.
  */
 export const file_sunreach_v1_write: GenFile = /*@__PURE__*/
-  fileDesc("ChdzdW5yZWFjaC92MS93cml0ZS5wcm90bxILc3VucmVhY2gudjEipQ8KDFdyaXRlUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSFwoPaWRlbXBvdGVuY3lfa2V5GAIgASgJEh0KEGV4cGVjdGVkX3ZlcnNpb24YAyABKARIAYgBARITCgtsZWFzZV9lcG9jaBgEIAEoBBIUCgd3YWl0X21zGAUgASgNSAKIAQESEgoJbm90X2FmdGVyGJADIAEoAxIYCg9jb250cm9sX3ZlcnNpb24YkQMgASgDEg0KBGJ1bGsYkgMgASgIEhsKEmV4dGVybmFsX3JlZmVyZW5jZRiTAyABKAkSKQoIdHJhbnNmZXIYBiABKAsyFS5zdW5yZWFjaC52MS5UcmFuc2ZlckgAEikKCGV4Y2hhbmdlGAcgASgLMhUuc3VucmVhY2gudjEuRXhjaGFuZ2VIABIhCgRtaW50GAggASgLMhEuc3VucmVhY2gudjEuTWludEgAEiEKBHNpbmsYCSABKAsyES5zdW5yZWFjaC52MS5TaW5rSAASNAoOY3JlYXRlX2xpc3RpbmcYCiABKAsyGi5zdW5yZWFjaC52MS5DcmVhdGVMaXN0aW5nSAASNAoOY2FuY2VsX2xpc3RpbmcYCyABKAsyGi5zdW5yZWFjaC52MS5DYW5jZWxMaXN0aW5nSAASHwoDYnV5GAwgASgLMhAuc3VucmVhY2gudjEuQnV5SAASHwoDYmlkGA0gASgLMhAuc3VucmVhY2gudjEuQmlkSAASKAoIYnV5X2Ryb3AYDiABKAsyFC5zdW5yZWFjaC52MS5CdXlEcm9wSAASMgoNY3JlYXRlX3BsYXllchgPIAEoCzIZLnN1bnJlYWNoLnYxLkNyZWF0ZVBsYXllckgAEjgKEGNsYWltX2RlbGl2ZXJpZXMYECABKAsyHC5zdW5yZWFjaC52MS5DbGFpbURlbGl2ZXJpZXNIABIyCg1hY3F1aXJlX2xlYXNlGBEgASgLMhkuc3VucmVhY2gudjEuQWNxdWlyZUxlYXNlSAASLAoKb3Blbl90cmFkZRgSIAEoCzIWLnN1bnJlYWNoLnYxLk9wZW5UcmFkZUgAEi4KC29mZmVyX3RyYWRlGBMgASgLMhcuc3VucmVhY2gudjEuT2ZmZXJUcmFkZUgAEjIKDWNvbmZpcm1fdHJhZGUYFCABKAsyGS5zdW5yZWFjaC52MS5Db25maXJtVHJhZGVIABIwCgxjYW5jZWxfdHJhZGUYFSABKAsyGC5zdW5yZWFjaC52MS5DYW5jZWxUcmFkZUgAEi4KC2FiYW5kb25fa2V5GBYgASgLMhcuc3VucmVhY2gudjEuQWJhbmRvbktleUgAEjwKEmRpc2NhcmRfZGVsaXZlcmllcxhkIAEoCzIeLnN1bnJlYWNoLnYxLkRpc2NhcmREZWxpdmVyaWVzSAASLQoKZW50ZXJfZHJhdxisAiABKAsyFi5zdW5yZWFjaC52MS5FbnRlckRyYXdIABIwCgxjcmVhdGVfb3JkZXIYFyABKAsyGC5zdW5yZWFjaC52MS5DcmVhdGVPcmRlckgAEjAKDGNhbmNlbF9vcmRlchgYIAEoCzIYLnN1bnJlYWNoLnYxLkNhbmNlbE9yZGVySAASNAoOcmVkZWVtX3JlY2VpcHQYGSABKAsyGi5zdW5yZWFjaC52MS5SZWRlZW1SZWNlaXB0SAASNgoPcmV2ZXJzZV9yZWNlaXB0GBogASgLMhsuc3VucmVhY2gudjEuUmV2ZXJzZVJlY2VpcHRIABIqCglzZW5kX21haWwYGyABKAsyFS5zdW5yZWFjaC52MS5TZW5kTWFpbEgAEi4KC2FjY2VwdF9tYWlsGBwgASgLMhcuc3VucmVhY2gudjEuQWNjZXB0TWFpbEgAEi4KC3JldHVybl9tYWlsGB0gASgLMhcuc3VucmVhY2gudjEuUmV0dXJuTWFpbEgAEi4KC2NyZWF0ZV9kcm9wGCggASgLMhcuc3VucmVhY2gudjEuQ3JlYXRlRHJvcEgAEjAKDGNvbnRyb2xfZHJvcBgpIAEoCzIYLnN1bnJlYWNoLnYxLkNvbnRyb2xEcm9wSAASMgoNZnJlZXplX3BsYXllchgqIAEoCzIZLnN1bnJlYWNoLnYxLkZyZWV6ZVBsYXllckgAEjQKDnJlbW92ZV9saXN0aW5nGCsgASgLMhouc3VucmVhY2gudjEuUmVtb3ZlTGlzdGluZ0gAEiwKCnNldF9zd2l0Y2gYLCABKAsyFi5zdW5yZWFjaC52MS5TZXRTd2l0Y2hIABItCgpjb21wZW5zYXRlGC0gASgLMhcuc3VucmVhY2gudjEuQ29tcGVuc2F0ZUgAEjQKDnVwZGF0ZV9jYXRhbG9nGC4gASgLMhouc3VucmVhY2gudjEuVXBkYXRlQ2F0YWxvZ0gAEjoKEXJldmVyc2VfZHJvcF9zYWxlGK0CIAEoCzIcLnN1bnJlYWNoLnYxLlJldmVyc2VEcm9wU2FsZUgAEioKCWNsYXdfYmFjaxgvIAEoCzIVLnN1bnJlYWNoLnYxLkNsYXdCYWNrSABCCwoJb3BlcmF0aW9uQhMKEV9leHBlY3RlZF92ZXJzaW9uQgoKCF93YWl0X21zIogECg1Xcml0ZVJlc3BvbnNlEiUKB291dGNvbWUYASABKA4yFC5zdW5yZWFjaC52MS5PdXRjb21lEiEKBWVycm9yGAIgASgLMhIuc3VucmVhY2gudjEuRXJyb3ISDwoHdmVyc2lvbhgDIAEoBBIRCgl0aW1lc3RhbXAYBCABKAMSFgoOdGltZXN0YW1wX2xlYWQYRiABKAMSCgoCaWQYBSABKAQSDgoGc2VyaWFsGAYgASgEEg0KBXByaWNlGAcgASgDEhMKC2xlYXNlX2Vwb2NoGAggASgEEhkKEWNvbnNpc3RlbmN5X3Rva2VuGAkgASgJEhUKDW9mZmVyX3ZlcnNpb24YCiABKAQSDwoHZGVwb3NpdBgLIAEoAxIYChByZWplY3RlZF9ieV9mYWN0GAwgASgIEhwKE3VuY29uZmlybWVkX3JlZ2lvbnMYyAEgAygJEh4KFWNvbmZpcm1hdGlvbl9kZWFkbGluZRjJASABKAMSFwoOZHJvcF9hbm5vdW5jZWQYrAIgASgIEhYKDXN1cGVyc2VkZWRfYnkYygEgASgDEhQKDGl0ZW1fdmVyc2lvbhgNIAEoBBIXCg9maWxsZWRfcXVhbnRpdHkYDiABKAMSDwoHcmVzdGluZxgPIAEoCBIRCglzaG9ydGZhbGwYECABKAMSEgoKdW5yZWRlZW1lZBgRIAEoCCIrCgpBYmFuZG9uS2V5Eh0KFWluY2x1ZGVfcGxheWVyX3dyaXRlcxgBIAEoCCIOCgxDcmVhdGVQbGF5ZXIiPAoETWludBIkCgdhbW91bnRzGAEgAygLMhMuc3VucmVhY2gudjEuQW1vdW50Eg4KBnJlYXNvbhgCIAEoCSI8CgRTaW5rEiQKB2Ftb3VudHMYASADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSDgoGcmVhc29uGAIgASgJIokBCghFeGNoYW5nZRIhCgRzaW5rGAEgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EiEKBG1pbnQYAiADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSDgoGcmVhc29uGAMgASgJEicKBnVwZGF0ZRgEIAMoCzIXLnN1bnJlYWNoLnYxLkl0ZW1VcGRhdGUitAIKCkl0ZW1VcGRhdGUSDgoGc2VyaWFsGAEgASgEEiIKFWV4cGVjdGVkX2l0ZW1fdmVyc2lvbhgCIAEoBEgAiAEBEhcKCmF0dHJpYnV0ZXMYAyABKAlIAYgBARI7Cgpwcm9wZXJ0aWVzGAQgAygLMicuc3VucmVhY2gudjEuSXRlbVVwZGF0ZS5Qcm9wZXJ0aWVzRW50cnkSGgoScmVtb3ZlZF9wcm9wZXJ0aWVzGAUgAygJEhYKCXNvdWxib3VuZBgGIAEoCEgCiAEBGjEKD1Byb3BlcnRpZXNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBQhgKFl9leHBlY3RlZF9pdGVtX3ZlcnNpb25CDQoLX2F0dHJpYnV0ZXNCDAoKX3NvdWxib3VuZCJDCghUcmFuc2ZlchIRCglyZWNpcGllbnQYASABKAkSJAoHYW1vdW50cxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudCKZAQoNQ3JlYXRlTGlzdGluZxIhCgRpdGVtGAEgASgLMhMuc3VucmVhY2gudjEuQW1vdW50EhAKCGN1cnJlbmN5GAIgASgJEhIKCnVuaXRfcHJpY2UYAyABKAMSKgoHYXVjdGlvbhgEIAEoCzIZLnN1bnJlYWNoLnYxLkF1Y3Rpb25UZXJtcxITCgtkdXJhdGlvbl9tcxgFIAEoBCKYAQoMQXVjdGlvblRlcm1zEhQKDHN0YXJ0aW5nX2JpZBgBIAEoAxIVCg1taW5faW5jcmVtZW50GAIgASgDEhQKDGJ1eW91dF9wcmljZRgDIAEoAxIVCg1yZXNlcnZlX3ByaWNlGAQgASgDEhQKDGV4dGVuc2lvbl9tcxgFIAEoBBIYChBtYXhfZXh0ZW5zaW9uX21zGAYgASgEIiMKDUNhbmNlbExpc3RpbmcSEgoKbGlzdGluZ19pZBgBIAEoBCJVCgNCdXkSEgoKbGlzdGluZ19pZBgBIAEoBBIQCghxdWFudGl0eRgCIAEoAxIQCghjdXJyZW5jeRgDIAEoCRIWCg5tYXhfdW5pdF9wcmljZRgEIAEoAyI7CgNCaWQSEgoKbGlzdGluZ19pZBgBIAEoBBIQCghjdXJyZW5jeRgCIAEoCRIOCgZhbW91bnQYAyABKAMiGgoHQnV5RHJvcBIPCgdkcm9wX2lkGAEgASgEIhwKCUVudGVyRHJhdxIPCgdkcm9wX2lkGAEgASgEIjcKD0NsYWltRGVsaXZlcmllcxIkCgdhbW91bnRzGGQgAygLMhMuc3VucmVhY2gudjEuQW1vdW50IjkKEURpc2NhcmREZWxpdmVyaWVzEiQKB2Ftb3VudHMYASADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQiDgoMQWNxdWlyZUxlYXNlIlwKCU9wZW5UcmFkZRIUCgxjb3VudGVycGFydHkYASABKAkSJAoHYW1vdW50cxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBITCgtkdXJhdGlvbl9tcxgDIAEoBCJECgpPZmZlclRyYWRlEhAKCHRyYWRlX2lkGAEgASgEEiQKB2Ftb3VudHMYAiADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQiNwoMQ29uZmlybVRyYWRlEhAKCHRyYWRlX2lkGAEgASgEEhUKDW9mZmVyX3ZlcnNpb24YAiABKAQiHwoLQ2FuY2VsVHJhZGUSEAoIdHJhZGVfaWQYASABKAQiqgEKC0NyZWF0ZU9yZGVyEiQKBHNpZGUYASABKA4yFi5zdW5yZWFjaC52MS5PcmRlclNpZGUSDQoFYXNzZXQYAiABKAkSEAoIcXVhbnRpdHkYAyABKAMSEAoIY3VycmVuY3kYBCABKAkSGAoQbGltaXRfdW5pdF9wcmljZRgFIAEoAxITCgtkdXJhdGlvbl9tcxgGIAEoBBITCgthbGxfb3Jfbm9uZRgHIAEoCCIfCgtDYW5jZWxPcmRlchIQCghvcmRlcl9pZBgBIAEoBCKLAQoIU2VuZE1haWwSEQoJcmVjaXBpZW50GAEgASgJEigKC2F0dGFjaG1lbnRzGAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EhAKCGN1cnJlbmN5GAMgASgJEg0KBXByaWNlGAQgASgDEgwKBHRleHQYBSABKAkSEwoLZHVyYXRpb25fbXMYBiABKAQiHQoKQWNjZXB0TWFpbBIPCgdtYWlsX2lkGAEgASgEIh0KClJldHVybk1haWwSDwoHbWFpbF9pZBgBIAEoBCJZCg1SZWRlZW1SZWNlaXB0EhIKCnJlY2VpcHRfaWQYASABKAkSJAoHYW1vdW50cxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIOCgZyZWFzb24YAyABKAkibAoOUmV2ZXJzZVJlY2VpcHQSEgoKcmVjZWlwdF9pZBgBIAEoCRI2ChBzaG9ydGZhbGxfcG9saWN5GAIgASgOMhwuc3VucmVhY2gudjEuU2hvcnRmYWxsUG9saWN5Eg4KBnJlYXNvbhgDIAEoCSJ4CghDbGF3QmFjaxIkCgdhbW91bnRzGAEgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EjYKEHNob3J0ZmFsbF9wb2xpY3kYAiABKA4yHC5zdW5yZWFjaC52MS5TaG9ydGZhbGxQb2xpY3kSDgoGcmVhc29uGAMgASgJIsQDCgpDcmVhdGVEcm9wEgwKBGl0ZW0YASABKAkSEAoIY3VycmVuY3kYAiABKAkSDQoFcHJpY2UYAyABKAMSEwoLc3RvY2tfY291bnQYBCABKA0SFAoMcGxheWVyX2xpbWl0GAUgASgNEhAKCG9wZW5zX2F0GAYgASgDEjEKDnJlZ2lvbl93ZWlnaHRzGAcgAygLMhkuc3VucmVhY2gudjEuUmVnaW9uV2VpZ2h0EhoKEmJ1Y2tldHNfcGVyX3JlZ2lvbhgIIAEoDRIVCg1hdWN0aW9uX2NvdW50GAkgASgNEioKB2F1Y3Rpb24YCiABKAsyGS5zdW5yZWFjaC52MS5BdWN0aW9uVGVybXMSGwoTYXVjdGlvbl9kdXJhdGlvbl9tcxgLIAEoBBIVCgxhbm5vdW5jZXNfYXQYrAIgASgDEiQKBG1vZGUYrQIgASgOMhUuc3VucmVhY2gudjEuRHJvcE1vZGUSGgoRZW50cnlfZHVyYXRpb25fbXMYrgIgASgEEhoKEWVsaWdpYmlsaXR5X2Fzc2V0GK8CIAEoCRIQCgdyZWdpb25zGLACIAMoCRIUCgtsaW1pdF9ncm91cBixAiABKAkiMgoPUmV2ZXJzZURyb3BTYWxlEg8KB2Ryb3BfaWQYASABKAQSDgoGc2VyaWFsGAIgASgEIi4KDFJlZ2lvbldlaWdodBIOCgZyZWdpb24YASABKAkSDgoGd2VpZ2h0GAIgASgNIlkKC0NvbnRyb2xEcm9wEg8KB2Ryb3BfaWQYASABKAQSJwoGYWN0aW9uGAIgASgOMhcuc3VucmVhY2gudjEuRHJvcEFjdGlvbhIQCghvcGVuc19hdBgDIAEoAyIeCgxGcmVlemVQbGF5ZXISDgoGZnJvemVuGAEgASgIIiMKDVJlbW92ZUxpc3RpbmcSEgoKbGlzdGluZ19pZBgBIAEoBCJTCglTZXRTd2l0Y2gSJQoHZmVhdHVyZRgBIAEoDjIULnN1bnJlYWNoLnYxLkZlYXR1cmUSDgoGcmVhc29uGAIgASgJEg8KB2VuYWJsZWQYAyABKAgiywEKCkNvbXBlbnNhdGUSGgoSY29ycmVjdGVkX2VudHJ5X2lkGAEgASgEEiEKBHNpbmsYAiADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSIQoEbWludBgDIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIOCgZyZWFzb24YBCABKAkSEwoKYWRkaXRpb25hbBjIASABKAgSNgoQc2hvcnRmYWxsX3BvbGljeRgFIAEoDjIcLnN1bnJlYWNoLnYxLlNob3J0ZmFsbFBvbGljeSJVCg1VcGRhdGVDYXRhbG9nEhQKDGNhdGFsb2dfdG9tbBgBIAEoCRIXCg9jb25maXJtX3BydW5pbmcYAiABKAgSFQoNbWVyZ2VkX3NoYTI1NhgDIAEoCSpQCglPcmRlclNpZGUSGgoWT1JERVJfU0lERV9VTlNQRUNJRklFRBAAEhIKDk9SREVSX1NJREVfQlVZEAESEwoPT1JERVJfU0lERV9TRUxMEAIqbAoPU2hvcnRmYWxsUG9saWN5EiAKHFNIT1JURkFMTF9QT0xJQ1lfVU5TUEVDSUZJRUQQABIcChhTSE9SVEZBTExfUE9MSUNZX1BBUlRJQUwQARIZChVTSE9SVEZBTExfUE9MSUNZX0RFQlQQAipTCghEcm9wTW9kZRIZChVEUk9QX01PREVfVU5TUEVDSUZJRUQQABIYChREUk9QX01PREVfRklSU1RfQ09NRRABEhIKDkRST1BfTU9ERV9EUkFXEAIqowEKCkRyb3BBY3Rpb24SGwoXRFJPUF9BQ1RJT05fVU5TUEVDSUZJRUQQABIVChFEUk9QX0FDVElPTl9QQVVTRRABEhYKEkRST1BfQUNUSU9OX1JFU1VNRRACEhoKFkRST1BfQUNUSU9OX1JFU0NIRURVTEUQAxIVChFEUk9QX0FDVElPTl9DTE9TRRAEEhYKEkRST1BfQUNUSU9OX0NBTkNFTBAFKmcKB0ZlYXR1cmUSFwoTRkVBVFVSRV9VTlNQRUNJRklFRBAAEhMKD0ZFQVRVUkVfVFJBRElORxABEhUKEUZFQVRVUkVfVFJBTlNGRVJTEAISFwoTRkVBVFVSRV9NSU5UX1JFQVNPThADQjhaNmdpdGh1Yi5jb20vc3VsdmFuZS9zdW5yZWFjaC9hcGkvc3VucmVhY2gvdjE7c3VucmVhY2h2MWIGcHJvdG8z", [file_sunreach_v1_common]);
+  fileDesc("ChdzdW5yZWFjaC92MS93cml0ZS5wcm90bxILc3VucmVhY2gudjEixBAKDFdyaXRlUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSFwoPaWRlbXBvdGVuY3lfa2V5GAIgASgJEh0KEGV4cGVjdGVkX3ZlcnNpb24YAyABKARIAYgBARITCgtsZWFzZV9lcG9jaBgEIAEoBBIUCgd3YWl0X21zGAUgASgNSAKIAQESEgoJbm90X2FmdGVyGJADIAEoAxIYCg9jb250cm9sX3ZlcnNpb24YkQMgASgDEg0KBGJ1bGsYkgMgASgIEhsKEmV4dGVybmFsX3JlZmVyZW5jZRiTAyABKAkSKQoIdHJhbnNmZXIYBiABKAsyFS5zdW5yZWFjaC52MS5UcmFuc2ZlckgAEikKCGV4Y2hhbmdlGAcgASgLMhUuc3VucmVhY2gudjEuRXhjaGFuZ2VIABIhCgRtaW50GAggASgLMhEuc3VucmVhY2gudjEuTWludEgAEiEKBHNpbmsYCSABKAsyES5zdW5yZWFjaC52MS5TaW5rSAASNAoOY3JlYXRlX2xpc3RpbmcYCiABKAsyGi5zdW5yZWFjaC52MS5DcmVhdGVMaXN0aW5nSAASNAoOY2FuY2VsX2xpc3RpbmcYCyABKAsyGi5zdW5yZWFjaC52MS5DYW5jZWxMaXN0aW5nSAASHwoDYnV5GAwgASgLMhAuc3VucmVhY2gudjEuQnV5SAASHwoDYmlkGA0gASgLMhAuc3VucmVhY2gudjEuQmlkSAASKAoIYnV5X2Ryb3AYDiABKAsyFC5zdW5yZWFjaC52MS5CdXlEcm9wSAASMgoNY3JlYXRlX3BsYXllchgPIAEoCzIZLnN1bnJlYWNoLnYxLkNyZWF0ZVBsYXllckgAEjgKEGNsYWltX2RlbGl2ZXJpZXMYECABKAsyHC5zdW5yZWFjaC52MS5DbGFpbURlbGl2ZXJpZXNIABIyCg1hY3F1aXJlX2xlYXNlGBEgASgLMhkuc3VucmVhY2gudjEuQWNxdWlyZUxlYXNlSAASLAoKb3Blbl90cmFkZRgSIAEoCzIWLnN1bnJlYWNoLnYxLk9wZW5UcmFkZUgAEi4KC29mZmVyX3RyYWRlGBMgASgLMhcuc3VucmVhY2gudjEuT2ZmZXJUcmFkZUgAEjIKDWNvbmZpcm1fdHJhZGUYFCABKAsyGS5zdW5yZWFjaC52MS5Db25maXJtVHJhZGVIABIwCgxjYW5jZWxfdHJhZGUYFSABKAsyGC5zdW5yZWFjaC52MS5DYW5jZWxUcmFkZUgAEi4KC2FiYW5kb25fa2V5GBYgASgLMhcuc3VucmVhY2gudjEuQWJhbmRvbktleUgAEjwKEmRpc2NhcmRfZGVsaXZlcmllcxhkIAEoCzIeLnN1bnJlYWNoLnYxLkRpc2NhcmREZWxpdmVyaWVzSAASLQoKZW50ZXJfZHJhdxisAiABKAsyFi5zdW5yZWFjaC52MS5FbnRlckRyYXdIABIwCgxjcmVhdGVfb3JkZXIYFyABKAsyGC5zdW5yZWFjaC52MS5DcmVhdGVPcmRlckgAEjAKDGNhbmNlbF9vcmRlchgYIAEoCzIYLnN1bnJlYWNoLnYxLkNhbmNlbE9yZGVySAASNAoOcmVkZWVtX3JlY2VpcHQYGSABKAsyGi5zdW5yZWFjaC52MS5SZWRlZW1SZWNlaXB0SAASNgoPcmV2ZXJzZV9yZWNlaXB0GBogASgLMhsuc3VucmVhY2gudjEuUmV2ZXJzZVJlY2VpcHRIABIqCglzZW5kX21haWwYGyABKAsyFS5zdW5yZWFjaC52MS5TZW5kTWFpbEgAEi4KC2FjY2VwdF9tYWlsGBwgASgLMhcuc3VucmVhY2gudjEuQWNjZXB0TWFpbEgAEi4KC3JldHVybl9tYWlsGB0gASgLMhcuc3VucmVhY2gudjEuUmV0dXJuTWFpbEgAEi4KC21vdmVfcGxheWVyGB4gASgLMhcuc3VucmVhY2gudjEuTW92ZVBsYXllckgAEjsKEnNldF9zeXN0ZW1fYWNjb3VudBgfIAEoCzIdLnN1bnJlYWNoLnYxLlNldFN5c3RlbUFjY291bnRIABIuCgtjcmVhdGVfZHJvcBgoIAEoCzIXLnN1bnJlYWNoLnYxLkNyZWF0ZURyb3BIABIwCgxjb250cm9sX2Ryb3AYKSABKAsyGC5zdW5yZWFjaC52MS5Db250cm9sRHJvcEgAEjIKDWZyZWV6ZV9wbGF5ZXIYKiABKAsyGS5zdW5yZWFjaC52MS5GcmVlemVQbGF5ZXJIABI0Cg5yZW1vdmVfbGlzdGluZxgrIAEoCzIaLnN1bnJlYWNoLnYxLlJlbW92ZUxpc3RpbmdIABIsCgpzZXRfc3dpdGNoGCwgASgLMhYuc3VucmVhY2gudjEuU2V0U3dpdGNoSAASLQoKY29tcGVuc2F0ZRgtIAEoCzIXLnN1bnJlYWNoLnYxLkNvbXBlbnNhdGVIABI0Cg51cGRhdGVfY2F0YWxvZxguIAEoCzIaLnN1bnJlYWNoLnYxLlVwZGF0ZUNhdGFsb2dIABI6ChFyZXZlcnNlX2Ryb3Bfc2FsZRitAiABKAsyHC5zdW5yZWFjaC52MS5SZXZlcnNlRHJvcFNhbGVIABIqCgljbGF3X2JhY2sYLyABKAsyFS5zdW5yZWFjaC52MS5DbGF3QmFja0gAEjAKDGVyYXNlX3BsYXllchgwIAEoCzIYLnN1bnJlYWNoLnYxLkVyYXNlUGxheWVySABCCwoJb3BlcmF0aW9uQhMKEV9leHBlY3RlZF92ZXJzaW9uQgoKCF93YWl0X21zIogECg1Xcml0ZVJlc3BvbnNlEiUKB291dGNvbWUYASABKA4yFC5zdW5yZWFjaC52MS5PdXRjb21lEiEKBWVycm9yGAIgASgLMhIuc3VucmVhY2gudjEuRXJyb3ISDwoHdmVyc2lvbhgDIAEoBBIRCgl0aW1lc3RhbXAYBCABKAMSFgoOdGltZXN0YW1wX2xlYWQYRiABKAMSCgoCaWQYBSABKAQSDgoGc2VyaWFsGAYgASgEEg0KBXByaWNlGAcgASgDEhMKC2xlYXNlX2Vwb2NoGAggASgEEhkKEWNvbnNpc3RlbmN5X3Rva2VuGAkgASgJEhUKDW9mZmVyX3ZlcnNpb24YCiABKAQSDwoHZGVwb3NpdBgLIAEoAxIYChByZWplY3RlZF9ieV9mYWN0GAwgASgIEhwKE3VuY29uZmlybWVkX3JlZ2lvbnMYyAEgAygJEh4KFWNvbmZpcm1hdGlvbl9kZWFkbGluZRjJASABKAMSFwoOZHJvcF9hbm5vdW5jZWQYrAIgASgIEhYKDXN1cGVyc2VkZWRfYnkYygEgASgDEhQKDGl0ZW1fdmVyc2lvbhgNIAEoBBIXCg9maWxsZWRfcXVhbnRpdHkYDiABKAMSDwoHcmVzdGluZxgPIAEoCBIRCglzaG9ydGZhbGwYECABKAMSEgoKdW5yZWRlZW1lZBgRIAEoCCIrCgpBYmFuZG9uS2V5Eh0KFWluY2x1ZGVfcGxheWVyX3dyaXRlcxgBIAEoCCIOCgxDcmVhdGVQbGF5ZXIiIwoQU2V0U3lzdGVtQWNjb3VudBIPCgdlbmFibGVkGAEgASgIIiAKCk1vdmVQbGF5ZXISEgoKbmV3X3BsYXllchgBIAEoCSINCgtFcmFzZVBsYXllciI8CgRNaW50EiQKB2Ftb3VudHMYASADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSDgoGcmVhc29uGAIgASgJIjwKBFNpbmsSJAoHYW1vdW50cxgBIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIOCgZyZWFzb24YAiABKAkiiQEKCEV4Y2hhbmdlEiEKBHNpbmsYASADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSIQoEbWludBgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIOCgZyZWFzb24YAyABKAkSJwoGdXBkYXRlGAQgAygLMhcuc3VucmVhY2gudjEuSXRlbVVwZGF0ZSK0AgoKSXRlbVVwZGF0ZRIOCgZzZXJpYWwYASABKAQSIgoVZXhwZWN0ZWRfaXRlbV92ZXJzaW9uGAIgASgESACIAQESFwoKYXR0cmlidXRlcxgDIAEoCUgBiAEBEjsKCnByb3BlcnRpZXMYBCADKAsyJy5zdW5yZWFjaC52MS5JdGVtVXBkYXRlLlByb3BlcnRpZXNFbnRyeRIaChJyZW1vdmVkX3Byb3BlcnRpZXMYBSADKAkSFgoJc291bGJvdW5kGAYgASgISAKIAQEaMQoPUHJvcGVydGllc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoAzoCOAFCGAoWX2V4cGVjdGVkX2l0ZW1fdmVyc2lvbkINCgtfYXR0cmlidXRlc0IMCgpfc291bGJvdW5kIkMKCFRyYW5zZmVyEhEKCXJlY2lwaWVudBgBIAEoCRIkCgdhbW91bnRzGAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50IpkBCg1DcmVhdGVMaXN0aW5nEiEKBGl0ZW0YASABKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSEAoIY3VycmVuY3kYAiABKAkSEgoKdW5pdF9wcmljZRgDIAEoAxIqCgdhdWN0aW9uGAQgASgLMhkuc3VucmVhY2gudjEuQXVjdGlvblRlcm1zEhMKC2R1cmF0aW9uX21zGAUgASgEIpgBCgxBdWN0aW9uVGVybXMSFAoMc3RhcnRpbmdfYmlkGAEgASgDEhUKDW1pbl9pbmNyZW1lbnQYAiABKAMSFAoMYnV5b3V0X3ByaWNlGAMgASgDEhUKDXJlc2VydmVfcHJpY2UYBCABKAMSFAoMZXh0ZW5zaW9uX21zGAUgASgEEhgKEG1heF9leHRlbnNpb25fbXMYBiABKAQiIwoNQ2FuY2VsTGlzdGluZxISCgpsaXN0aW5nX2lkGAEgASgEIlUKA0J1eRISCgpsaXN0aW5nX2lkGAEgASgEEhAKCHF1YW50aXR5GAIgASgDEhAKCGN1cnJlbmN5GAMgASgJEhYKDm1heF91bml0X3ByaWNlGAQgASgDIjsKA0JpZBISCgpsaXN0aW5nX2lkGAEgASgEEhAKCGN1cnJlbmN5GAIgASgJEg4KBmFtb3VudBgDIAEoAyIaCgdCdXlEcm9wEg8KB2Ryb3BfaWQYASABKAQiHAoJRW50ZXJEcmF3Eg8KB2Ryb3BfaWQYASABKAQiNwoPQ2xhaW1EZWxpdmVyaWVzEiQKB2Ftb3VudHMYZCADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQiOQoRRGlzY2FyZERlbGl2ZXJpZXMSJAoHYW1vdW50cxgBIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudCIOCgxBY3F1aXJlTGVhc2UiXAoJT3BlblRyYWRlEhQKDGNvdW50ZXJwYXJ0eRgBIAEoCRIkCgdhbW91bnRzGAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EhMKC2R1cmF0aW9uX21zGAMgASgEIkQKCk9mZmVyVHJhZGUSEAoIdHJhZGVfaWQYASABKAQSJAoHYW1vdW50cxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudCI3CgxDb25maXJtVHJhZGUSEAoIdHJhZGVfaWQYASABKAQSFQoNb2ZmZXJfdmVyc2lvbhgCIAEoBCIfCgtDYW5jZWxUcmFkZRIQCgh0cmFkZV9pZBgBIAEoBCKqAQoLQ3JlYXRlT3JkZXISJAoEc2lkZRgBIAEoDjIWLnN1bnJlYWNoLnYxLk9yZGVyU2lkZRINCgVhc3NldBgCIAEoCRIQCghxdWFudGl0eRgDIAEoAxIQCghjdXJyZW5jeRgEIAEoCRIYChBsaW1pdF91bml0X3ByaWNlGAUgASgDEhMKC2R1cmF0aW9uX21zGAYgASgEEhMKC2FsbF9vcl9ub25lGAcgASgIIh8KC0NhbmNlbE9yZGVyEhAKCG9yZGVyX2lkGAEgASgEIosBCghTZW5kTWFpbBIRCglyZWNpcGllbnQYASABKAkSKAoLYXR0YWNobWVudHMYAiADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSEAoIY3VycmVuY3kYAyABKAkSDQoFcHJpY2UYBCABKAMSDAoEdGV4dBgFIAEoCRITCgtkdXJhdGlvbl9tcxgGIAEoBCIdCgpBY2NlcHRNYWlsEg8KB21haWxfaWQYASABKAQiHQoKUmV0dXJuTWFpbBIPCgdtYWlsX2lkGAEgASgEIlkKDVJlZGVlbVJlY2VpcHQSEgoKcmVjZWlwdF9pZBgBIAEoCRIkCgdhbW91bnRzGAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50Eg4KBnJlYXNvbhgDIAEoCSJsCg5SZXZlcnNlUmVjZWlwdBISCgpyZWNlaXB0X2lkGAEgASgJEjYKEHNob3J0ZmFsbF9wb2xpY3kYAiABKA4yHC5zdW5yZWFjaC52MS5TaG9ydGZhbGxQb2xpY3kSDgoGcmVhc29uGAMgASgJIngKCENsYXdCYWNrEiQKB2Ftb3VudHMYASADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSNgoQc2hvcnRmYWxsX3BvbGljeRgCIAEoDjIcLnN1bnJlYWNoLnYxLlNob3J0ZmFsbFBvbGljeRIOCgZyZWFzb24YAyABKAkixAMKCkNyZWF0ZURyb3ASDAoEaXRlbRgBIAEoCRIQCghjdXJyZW5jeRgCIAEoCRINCgVwcmljZRgDIAEoAxITCgtzdG9ja19jb3VudBgEIAEoDRIUCgxwbGF5ZXJfbGltaXQYBSABKA0SEAoIb3BlbnNfYXQYBiABKAMSMQoOcmVnaW9uX3dlaWdodHMYByADKAsyGS5zdW5yZWFjaC52MS5SZWdpb25XZWlnaHQSGgoSYnVja2V0c19wZXJfcmVnaW9uGAggASgNEhUKDWF1Y3Rpb25fY291bnQYCSABKA0SKgoHYXVjdGlvbhgKIAEoCzIZLnN1bnJlYWNoLnYxLkF1Y3Rpb25UZXJtcxIbChNhdWN0aW9uX2R1cmF0aW9uX21zGAsgASgEEhUKDGFubm91bmNlc19hdBisAiABKAMSJAoEbW9kZRitAiABKA4yFS5zdW5yZWFjaC52MS5Ecm9wTW9kZRIaChFlbnRyeV9kdXJhdGlvbl9tcxiuAiABKAQSGgoRZWxpZ2liaWxpdHlfYXNzZXQYrwIgASgJEhAKB3JlZ2lvbnMYsAIgAygJEhQKC2xpbWl0X2dyb3VwGLECIAEoCSIyCg9SZXZlcnNlRHJvcFNhbGUSDwoHZHJvcF9pZBgBIAEoBBIOCgZzZXJpYWwYAiABKAQiLgoMUmVnaW9uV2VpZ2h0Eg4KBnJlZ2lvbhgBIAEoCRIOCgZ3ZWlnaHQYAiABKA0iWQoLQ29udHJvbERyb3ASDwoHZHJvcF9pZBgBIAEoBBInCgZhY3Rpb24YAiABKA4yFy5zdW5yZWFjaC52MS5Ecm9wQWN0aW9uEhAKCG9wZW5zX2F0GAMgASgDIh4KDEZyZWV6ZVBsYXllchIOCgZmcm96ZW4YASABKAgiIwoNUmVtb3ZlTGlzdGluZxISCgpsaXN0aW5nX2lkGAEgASgEIlMKCVNldFN3aXRjaBIlCgdmZWF0dXJlGAEgASgOMhQuc3VucmVhY2gudjEuRmVhdHVyZRIOCgZyZWFzb24YAiABKAkSDwoHZW5hYmxlZBgDIAEoCCLLAQoKQ29tcGVuc2F0ZRIaChJjb3JyZWN0ZWRfZW50cnlfaWQYASABKAQSIQoEc2luaxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIhCgRtaW50GAMgAygLMhMuc3VucmVhY2gudjEuQW1vdW50Eg4KBnJlYXNvbhgEIAEoCRITCgphZGRpdGlvbmFsGMgBIAEoCBI2ChBzaG9ydGZhbGxfcG9saWN5GAUgASgOMhwuc3VucmVhY2gudjEuU2hvcnRmYWxsUG9saWN5IlUKDVVwZGF0ZUNhdGFsb2cSFAoMY2F0YWxvZ190b21sGAEgASgJEhcKD2NvbmZpcm1fcHJ1bmluZxgCIAEoCBIVCg1tZXJnZWRfc2hhMjU2GAMgASgJKlAKCU9yZGVyU2lkZRIaChZPUkRFUl9TSURFX1VOU1BFQ0lGSUVEEAASEgoOT1JERVJfU0lERV9CVVkQARITCg9PUkRFUl9TSURFX1NFTEwQAipsCg9TaG9ydGZhbGxQb2xpY3kSIAocU0hPUlRGQUxMX1BPTElDWV9VTlNQRUNJRklFRBAAEhwKGFNIT1JURkFMTF9QT0xJQ1lfUEFSVElBTBABEhkKFVNIT1JURkFMTF9QT0xJQ1lfREVCVBACKlMKCERyb3BNb2RlEhkKFURST1BfTU9ERV9VTlNQRUNJRklFRBAAEhgKFERST1BfTU9ERV9GSVJTVF9DT01FEAESEgoORFJPUF9NT0RFX0RSQVcQAiqjAQoKRHJvcEFjdGlvbhIbChdEUk9QX0FDVElPTl9VTlNQRUNJRklFRBAAEhUKEURST1BfQUNUSU9OX1BBVVNFEAESFgoSRFJPUF9BQ1RJT05fUkVTVU1FEAISGgoWRFJPUF9BQ1RJT05fUkVTQ0hFRFVMRRADEhUKEURST1BfQUNUSU9OX0NMT1NFEAQSFgoSRFJPUF9BQ1RJT05fQ0FOQ0VMEAUqZwoHRmVhdHVyZRIXChNGRUFUVVJFX1VOU1BFQ0lGSUVEEAASEwoPRkVBVFVSRV9UUkFESU5HEAESFQoRRkVBVFVSRV9UUkFOU0ZFUlMQAhIXChNGRUFUVVJFX01JTlRfUkVBU09OEANCOFo2Z2l0aHViLmNvbS9zdWx2YW5lL3N1bnJlYWNoL2FwaS9zdW5yZWFjaC92MTtzdW5yZWFjaHYxYgZwcm90bzM", [file_sunreach_v1_common]);
 
 /**
  * WriteRequest is one operation, executed at most once for each
@@ -256,6 +256,18 @@ export type WriteRequest = Message<"sunreach.v1.WriteRequest"> & {
     case: "returnMail";
   } | {
     /**
+     * @generated from field: sunreach.v1.MovePlayer move_player = 30;
+     */
+    value: MovePlayer;
+    case: "movePlayer";
+  } | {
+    /**
+     * @generated from field: sunreach.v1.SetSystemAccount set_system_account = 31;
+     */
+    value: SetSystemAccount;
+    case: "setSystemAccount";
+  } | {
+    /**
      * @generated from field: sunreach.v1.CreateDrop create_drop = 40;
      */
     value: CreateDrop;
@@ -308,6 +320,12 @@ export type WriteRequest = Message<"sunreach.v1.WriteRequest"> & {
      */
     value: ClawBack;
     case: "clawBack";
+  } | {
+    /**
+     * @generated from field: sunreach.v1.ErasePlayer erase_player = 48;
+     */
+    value: ErasePlayer;
+    case: "erasePlayer";
   } | { case: undefined; value?: undefined };
 };
 
@@ -529,6 +547,63 @@ export const CreatePlayerSchema: GenMessage<CreatePlayer> = /*@__PURE__*/
   messageDesc(file_sunreach_v1_write, 3);
 
 /**
+ * SetSystemAccount, from cluster version 4, keeps a player, such as a guild bank or a vendor, off the leaderboards, or ends that.
+ *
+ * @generated from message sunreach.v1.SetSystemAccount
+ */
+export type SetSystemAccount = Message<"sunreach.v1.SetSystemAccount"> & {
+  /**
+   * @generated from field: bool enabled = 1;
+   */
+  enabled: boolean;
+};
+
+/**
+ * Describes the message sunreach.v1.SetSystemAccount.
+ * Use `create(SetSystemAccountSchema)` to create a new message.
+ */
+export const SetSystemAccountSchema: GenMessage<SetSystemAccount> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_write, 4);
+
+/**
+ * MovePlayer, from cluster version 4, gives the player a new ID, usually of another region. The inventory, the mailbox, the
+ * version, the lease and the idempotency keys follow. The player must have no debt, and nothing in escrow or pending.
+ *
+ * @generated from message sunreach.v1.MovePlayer
+ */
+export type MovePlayer = Message<"sunreach.v1.MovePlayer"> & {
+  /**
+   * An ID that has never been used.
+   *
+   * @generated from field: string new_player = 1;
+   */
+  newPlayer: string;
+};
+
+/**
+ * Describes the message sunreach.v1.MovePlayer.
+ * Use `create(MovePlayerSchema)` to create a new message.
+ */
+export const MovePlayerSchema: GenMessage<MovePlayer> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_write, 5);
+
+/**
+ * ErasePlayer, from cluster version 4, sinks all that the request's player has, forgives its debts, and closes
+ * its ID for good. The player must have nothing in escrow or pending.
+ *
+ * @generated from message sunreach.v1.ErasePlayer
+ */
+export type ErasePlayer = Message<"sunreach.v1.ErasePlayer"> & {
+};
+
+/**
+ * Describes the message sunreach.v1.ErasePlayer.
+ * Use `create(ErasePlayerSchema)` to create a new message.
+ */
+export const ErasePlayerSchema: GenMessage<ErasePlayer> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_write, 6);
+
+/**
  * Mint creates assets for the player.
  *
  * @generated from message sunreach.v1.Mint
@@ -550,7 +625,7 @@ export type Mint = Message<"sunreach.v1.Mint"> & {
  * Use `create(MintSchema)` to create a new message.
  */
 export const MintSchema: GenMessage<Mint> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 4);
+  messageDesc(file_sunreach_v1_write, 7);
 
 /**
  * Sink destroys assets of the player.
@@ -574,7 +649,7 @@ export type Sink = Message<"sunreach.v1.Sink"> & {
  * Use `create(SinkSchema)` to create a new message.
  */
 export const SinkSchema: GenMessage<Sink> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 5);
+  messageDesc(file_sunreach_v1_write, 8);
 
 /**
  * Exchange sinks, updates and mints atomically: loot, a vendor sale, crafting, an enchantment.
@@ -610,7 +685,7 @@ export type Exchange = Message<"sunreach.v1.Exchange"> & {
  * Use `create(ExchangeSchema)` to create a new message.
  */
 export const ExchangeSchema: GenMessage<Exchange> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 6);
+  messageDesc(file_sunreach_v1_write, 9);
 
 /**
  * ItemUpdate changes a unique item, which keeps its serial and whatever is not set here.
@@ -664,7 +739,7 @@ export type ItemUpdate = Message<"sunreach.v1.ItemUpdate"> & {
  * Use `create(ItemUpdateSchema)` to create a new message.
  */
 export const ItemUpdateSchema: GenMessage<ItemUpdate> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 7);
+  messageDesc(file_sunreach_v1_write, 10);
 
 /**
  * Transfer sends assets to a player in any region. A transfer to an unreachable
@@ -689,7 +764,7 @@ export type Transfer = Message<"sunreach.v1.Transfer"> & {
  * Use `create(TransferSchema)` to create a new message.
  */
 export const TransferSchema: GenMessage<Transfer> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 8);
+  messageDesc(file_sunreach_v1_write, 11);
 
 /**
  * CreateListing moves an item or stack into escrow and offers it for sale.
@@ -732,7 +807,7 @@ export type CreateListing = Message<"sunreach.v1.CreateListing"> & {
  * Use `create(CreateListingSchema)` to create a new message.
  */
 export const CreateListingSchema: GenMessage<CreateListing> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 9);
+  messageDesc(file_sunreach_v1_write, 12);
 
 /**
  * AuctionTerms prices a whole lot.
@@ -787,7 +862,7 @@ export type AuctionTerms = Message<"sunreach.v1.AuctionTerms"> & {
  * Use `create(AuctionTermsSchema)` to create a new message.
  */
 export const AuctionTermsSchema: GenMessage<AuctionTerms> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 10);
+  messageDesc(file_sunreach_v1_write, 13);
 
 /**
  * CancelListing returns the unsold items of the player's own listing.
@@ -806,7 +881,7 @@ export type CancelListing = Message<"sunreach.v1.CancelListing"> & {
  * Use `create(CancelListingSchema)` to create a new message.
  */
 export const CancelListingSchema: GenMessage<CancelListing> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 11);
+  messageDesc(file_sunreach_v1_write, 14);
 
 /**
  * Buy purchases units of a fixed-price listing. It holds quantity times
@@ -841,7 +916,7 @@ export type Buy = Message<"sunreach.v1.Buy"> & {
  * Use `create(BuySchema)` to create a new message.
  */
 export const BuySchema: GenMessage<Buy> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 12);
+  messageDesc(file_sunreach_v1_write, 15);
 
 /**
  * Bid holds amount and offers it for an auction. OUTCOME_OK means that the bid
@@ -871,7 +946,7 @@ export type Bid = Message<"sunreach.v1.Bid"> & {
  * Use `create(BidSchema)` to create a new message.
  */
 export const BidSchema: GenMessage<Bid> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 13);
+  messageDesc(file_sunreach_v1_write, 16);
 
 /**
  * BuyDrop purchases one fixed-price copy of a drop.
@@ -890,7 +965,7 @@ export type BuyDrop = Message<"sunreach.v1.BuyDrop"> & {
  * Use `create(BuyDropSchema)` to create a new message.
  */
 export const BuyDropSchema: GenMessage<BuyDrop> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 14);
+  messageDesc(file_sunreach_v1_write, 17);
 
 /**
  * EnterDraw holds a drop's price, and enters the player in its draw. OUTCOME_OK
@@ -910,7 +985,7 @@ export type EnterDraw = Message<"sunreach.v1.EnterDraw"> & {
  * Use `create(EnterDrawSchema)` to create a new message.
  */
 export const EnterDrawSchema: GenMessage<EnterDraw> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 15);
+  messageDesc(file_sunreach_v1_write, 18);
 
 /**
  * ClaimDeliveries moves claimable deliveries into the inventory.
@@ -931,7 +1006,7 @@ export type ClaimDeliveries = Message<"sunreach.v1.ClaimDeliveries"> & {
  * Use `create(ClaimDeliveriesSchema)` to create a new message.
  */
 export const ClaimDeliveriesSchema: GenMessage<ClaimDeliveries> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 16);
+  messageDesc(file_sunreach_v1_write, 19);
 
 /**
  * DiscardDeliveries sinks claimable deliveries, with the reason "discarded".
@@ -950,7 +1025,7 @@ export type DiscardDeliveries = Message<"sunreach.v1.DiscardDeliveries"> & {
  * Use `create(DiscardDeliveriesSchema)` to create a new message.
  */
 export const DiscardDeliveriesSchema: GenMessage<DiscardDeliveries> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 17);
+  messageDesc(file_sunreach_v1_write, 20);
 
 /**
  * AcquireLease increments the player's lease epoch, which fences the previous holder.
@@ -965,7 +1040,7 @@ export type AcquireLease = Message<"sunreach.v1.AcquireLease"> & {
  * Use `create(AcquireLeaseSchema)` to create a new message.
  */
 export const AcquireLeaseSchema: GenMessage<AcquireLease> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 18);
+  messageDesc(file_sunreach_v1_write, 21);
 
 /**
  * OpenTrade starts a two-party trade, which the acting player's shard decides.
@@ -996,7 +1071,7 @@ export type OpenTrade = Message<"sunreach.v1.OpenTrade"> & {
  * Use `create(OpenTradeSchema)` to create a new message.
  */
 export const OpenTradeSchema: GenMessage<OpenTrade> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 19);
+  messageDesc(file_sunreach_v1_write, 22);
 
 /**
  * OfferTrade replaces the acting player's offer, increments the offer version
@@ -1021,7 +1096,7 @@ export type OfferTrade = Message<"sunreach.v1.OfferTrade"> & {
  * Use `create(OfferTradeSchema)` to create a new message.
  */
 export const OfferTradeSchema: GenMessage<OfferTrade> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 20);
+  messageDesc(file_sunreach_v1_write, 23);
 
 /**
  * ConfirmTrade accepts one version of both offers. The second confirmation commits.
@@ -1045,7 +1120,7 @@ export type ConfirmTrade = Message<"sunreach.v1.ConfirmTrade"> & {
  * Use `create(ConfirmTradeSchema)` to create a new message.
  */
 export const ConfirmTradeSchema: GenMessage<ConfirmTrade> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 21);
+  messageDesc(file_sunreach_v1_write, 24);
 
 /**
  * CancelTrade returns both offers.
@@ -1064,7 +1139,7 @@ export type CancelTrade = Message<"sunreach.v1.CancelTrade"> & {
  * Use `create(CancelTradeSchema)` to create a new message.
  */
 export const CancelTradeSchema: GenMessage<CancelTrade> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 22);
+  messageDesc(file_sunreach_v1_write, 25);
 
 /**
  * CreateOrder, from cluster version 4, buys or sells on the world's order book of asset and currency. It holds the goods, or
@@ -1124,7 +1199,7 @@ export type CreateOrder = Message<"sunreach.v1.CreateOrder"> & {
  * Use `create(CreateOrderSchema)` to create a new message.
  */
 export const CreateOrderSchema: GenMessage<CreateOrder> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 23);
+  messageDesc(file_sunreach_v1_write, 26);
 
 /**
  * CancelOrder returns the escrow of the unfilled units of the player's own order.
@@ -1143,7 +1218,7 @@ export type CancelOrder = Message<"sunreach.v1.CancelOrder"> & {
  * Use `create(CancelOrderSchema)` to create a new message.
  */
 export const CancelOrderSchema: GenMessage<CancelOrder> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 24);
+  messageDesc(file_sunreach_v1_write, 27);
 
 /**
  * SendMail, from cluster version 4, sends text and attachments to a player in any region. They wait in the
@@ -1196,7 +1271,7 @@ export type SendMail = Message<"sunreach.v1.SendMail"> & {
  * Use `create(SendMailSchema)` to create a new message.
  */
 export const SendMailSchema: GenMessage<SendMail> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 25);
+  messageDesc(file_sunreach_v1_write, 28);
 
 /**
  * AcceptMail pays the price of a mail in the player's mailbox, takes its attachments and removes it.
@@ -1215,7 +1290,7 @@ export type AcceptMail = Message<"sunreach.v1.AcceptMail"> & {
  * Use `create(AcceptMailSchema)` to create a new message.
  */
 export const AcceptMailSchema: GenMessage<AcceptMail> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 26);
+  messageDesc(file_sunreach_v1_write, 29);
 
 /**
  * ReturnMail sends a mail in the player's mailbox back to its sender.
@@ -1234,7 +1309,7 @@ export type ReturnMail = Message<"sunreach.v1.ReturnMail"> & {
  * Use `create(ReturnMailSchema)` to create a new message.
  */
 export const ReturnMailSchema: GenMessage<ReturnMail> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 27);
+  messageDesc(file_sunreach_v1_write, 30);
 
 /**
  * RedeemReceipt, from cluster version 4, mints what a store has sold. One receipt_id is redeemed at most once in
@@ -1266,7 +1341,7 @@ export type RedeemReceipt = Message<"sunreach.v1.RedeemReceipt"> & {
  * Use `create(RedeemReceiptSchema)` to create a new message.
  */
 export const RedeemReceiptSchema: GenMessage<RedeemReceipt> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 28);
+  messageDesc(file_sunreach_v1_write, 31);
 
 /**
  * ReverseReceipt, from cluster version 4, sinks what a receipt has granted, after a refund or a chargeback. It applies to a
@@ -1298,7 +1373,7 @@ export type ReverseReceipt = Message<"sunreach.v1.ReverseReceipt"> & {
  * Use `create(ReverseReceiptSchema)` to create a new message.
  */
 export const ReverseReceiptSchema: GenMessage<ReverseReceipt> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 29);
+  messageDesc(file_sunreach_v1_write, 32);
 
 /**
  * ClawBack, from cluster version 4, sinks what the request's player has of amounts, available or else claimable.
@@ -1329,7 +1404,7 @@ export type ClawBack = Message<"sunreach.v1.ClawBack"> & {
  * Use `create(ClawBackSchema)` to create a new message.
  */
 export const ClawBackSchema: GenMessage<ClawBack> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 30);
+  messageDesc(file_sunreach_v1_write, 33);
 
 /**
  * CreateDrop offers a limited number of copies of a unique item type in every
@@ -1455,7 +1530,7 @@ export type CreateDrop = Message<"sunreach.v1.CreateDrop"> & {
  * Use `create(CreateDropSchema)` to create a new message.
  */
 export const CreateDropSchema: GenMessage<CreateDrop> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 31);
+  messageDesc(file_sunreach_v1_write, 34);
 
 /**
  * ReverseDropSale takes a copy back from the request's player, who got it from
@@ -1480,7 +1555,7 @@ export type ReverseDropSale = Message<"sunreach.v1.ReverseDropSale"> & {
  * Use `create(ReverseDropSaleSchema)` to create a new message.
  */
 export const ReverseDropSaleSchema: GenMessage<ReverseDropSale> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 32);
+  messageDesc(file_sunreach_v1_write, 35);
 
 /**
  * RegionWeight is a region's relative share.
@@ -1504,7 +1579,7 @@ export type RegionWeight = Message<"sunreach.v1.RegionWeight"> & {
  * Use `create(RegionWeightSchema)` to create a new message.
  */
 export const RegionWeightSchema: GenMessage<RegionWeight> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 33);
+  messageDesc(file_sunreach_v1_write, 36);
 
 /**
  * ControlDrop changes a drop.
@@ -1535,7 +1610,7 @@ export type ControlDrop = Message<"sunreach.v1.ControlDrop"> & {
  * Use `create(ControlDropSchema)` to create a new message.
  */
 export const ControlDropSchema: GenMessage<ControlDrop> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 34);
+  messageDesc(file_sunreach_v1_write, 37);
 
 /**
  * FreezePlayer stops or allows the writes of the request's player, and the
@@ -1555,7 +1630,7 @@ export type FreezePlayer = Message<"sunreach.v1.FreezePlayer"> & {
  * Use `create(FreezePlayerSchema)` to create a new message.
  */
 export const FreezePlayerSchema: GenMessage<FreezePlayer> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 35);
+  messageDesc(file_sunreach_v1_write, 38);
 
 /**
  * RemoveListing cancels any player's listing and refunds its bidder.
@@ -1574,7 +1649,7 @@ export type RemoveListing = Message<"sunreach.v1.RemoveListing"> & {
  * Use `create(RemoveListingSchema)` to create a new message.
  */
 export const RemoveListingSchema: GenMessage<RemoveListing> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 36);
+  messageDesc(file_sunreach_v1_write, 39);
 
 /**
  * SetSwitch disables or enables a feature in the whole world.
@@ -1605,7 +1680,7 @@ export type SetSwitch = Message<"sunreach.v1.SetSwitch"> & {
  * Use `create(SetSwitchSchema)` to create a new message.
  */
 export const SetSwitchSchema: GenMessage<SetSwitch> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 37);
+  messageDesc(file_sunreach_v1_write, 40);
 
 /**
  * Compensate corrects an earlier ledger entry of the request's player.
@@ -1655,7 +1730,7 @@ export type Compensate = Message<"sunreach.v1.Compensate"> & {
  * Use `create(CompensateSchema)` to create a new message.
  */
 export const CompensateSchema: GenMessage<Compensate> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 38);
+  messageDesc(file_sunreach_v1_write, 41);
 
 /**
  * UpdateCatalog replaces the catalog and market rules in the whole world.
@@ -1691,7 +1766,7 @@ export type UpdateCatalog = Message<"sunreach.v1.UpdateCatalog"> & {
  * Use `create(UpdateCatalogSchema)` to create a new message.
  */
 export const UpdateCatalogSchema: GenMessage<UpdateCatalog> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 39);
+  messageDesc(file_sunreach_v1_write, 42);
 
 /**
  * OrderSide says whether an order buys or sells.

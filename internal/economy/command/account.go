@@ -1,0 +1,72 @@
+package command
+
+import "github.com/sulvane/sunreach/internal/base/topology"
+
+// KeyProbe keeps a key of a player who has moved from executing under two IDs. The new ID's shard answers a key that
+// may be older than the move with CodeNeedsKeyProbe. The node that has the call then sends the write to the previous
+// ID as a probe, which gets the key's result, the next ID to probe, or CodeKeyIsUnused. That last answer is final,
+// because a previous ID executes nothing. The values are part of the stored format.
+type KeyProbe uint8
+
+// The steps.
+const (
+	KeyIsUnprobed KeyProbe = iota
+	KeyIsBeingProbed
+	KeyIsProbed
+)
+
+// SetKey sets the player, and the IDs of its idempotency key.
+func (c *Command) SetKey(player topology.PlayerID, key string) {
+	c.Player, c.Key = player, NewKeyID(player, key)
+	// Every spelling of a UUIDv7 already has the same ID.
+	if !c.Key.IsTimed() {
+		c.CanonicalKey = NewCanonicalKeyID(player, key)
+		c.VariantKey, c.IsVariantKnown = NewVariantKeyID(player, key), true
+	}
+}
+
+// NewPlayerResult returns a result that names player. isOwn says that this is, or was, the ID of the request's player.
+func NewPlayerResult(code Code, player topology.PlayerID, isOwn bool) Result {
+	return Result{Code: code, Reference: player.Account, Value: int64(player.Region)<<1 | selectIf[int64](isOwn, 1)}
+}
+
+// GetNamedPlayer reverses NewPlayerResult.
+func (r *Result) GetNamedPlayer() (player topology.PlayerID, isOwn bool) {
+	return topology.PlayerID{Account: r.Reference, Region: topology.RegionID(r.Value >> 1)}, r.Value&1 != 0
+}
+
+// Obligation is something that keeps a player from being moved or erased. The values are part of the stored format.
+type Obligation uint8
+
+// The obligations.
+const (
+	ObligationPendingRequests Obligation = iota
+	ObligationListings
+	ObligationLeadingBids
+	ObligationOrders
+	ObligationDrawEntries
+	ObligationTradeOffers
+	ObligationOpenedTrades
+	ObligationSentMail
+	ObligationDebts
+	ObligationCount
+)
+
+var obligationNames = [ObligationCount]string{
+	"pending_requests", "open_listings", "leading_bids", "open_orders", "draw_entries", "trade_offers", "open_trades", "open_mail", "debts",
+}
+
+// NewBusyResult returns CodePlayerBusy for a player who has count of obligation.
+func NewBusyResult(obligation Obligation, count int) Result {
+	return Result{Code: CodePlayerBusy, Reference: uint64(obligation), Value: int64(count)}
+}
+
+// GetObligationName returns the name of the obligation of a NewBusyResult.
+func (r *Result) GetObligationName() string {
+	return obligationNames[r.Reference%uint64(ObligationCount)]
+}
+
+// isClosable excludes account 0, which the operators' actions of its region need.
+func isClosable(c *Command) bool { return c.Player.Account != 0 }
+
+func isValidMove(c *Command) bool { return isClosable(c) && c.Counterparty.Account != 0 }

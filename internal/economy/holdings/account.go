@@ -1,0 +1,120 @@
+package holdings
+
+import (
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/apply"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/flat"
+	"github.com/sulvane/sunreach/internal/economy/records"
+)
+
+// Standing is a player's position in its life cycle. The values are part of the stored format.
+type Standing uint8
+
+// The standings. Only an active player executes writes.
+const (
+	StandingActive Standing = iota
+	// StandingLeaving awaits the reservation of its Successor, and StandingArriving the end of its predecessor's inventory.
+	StandingLeaving
+	StandingArriving
+	// StandingMoved and StandingErased are permanent, so that nothing creates the ID again.
+	StandingMoved
+	StandingErased
+)
+
+// Account is what few players have besides their record: a class, or a part in a move or an erasure. It is keyed like them.
+type Account struct {
+	// Successor is zero, or the ID to which the player moves.
+	Successor topology.PlayerID
+	// KeyHorizon is not before the date of any UUIDv7 key that a predecessor has recorded.
+	KeyHorizon hlc.Timestamp
+	// DrainAt is zero, or when a closed player's remaining value is next taken out.
+	DrainAt  hlc.Timestamp
+	Standing Standing
+	IsSystem bool
+	// predecessors is in Holdings.attributes.
+	predecessors, timer flat.Handle
+}
+
+// IsClosed reports whether the player is moved or erased.
+func (a *Account) IsClosed() bool { return a.Standing >= StandingMoved }
+
+// emptyAccount never changes.
+var emptyAccount Account
+
+// HasAccount reports whether GetAccount may return more than the zero value. owner may be nil.
+func HasAccount(owner *Player) bool { return owner != nil && owner.Value.hasAccount }
+
+// GetAccount returns that of owner, who may be nil, for reading only.
+func (h *Holdings) GetAccount(owner *Player) *Account {
+	if !HasAccount(owner) {
+		return &emptyAccount
+	}
+	return &h.accounts.Find(owner.Key).Value
+}
+
+// Accounts iterates over the players that have an Account.
+func (h *Holdings) Accounts(yield func(*Player, *Account) bool) {
+	h.accounts.All(func(source *records.Row[Account]) bool { return yield(h.FindPlayer(source.Key), &source.Value) })
+}
+
+// UpdateAccount calls update for the account of owner, and adjusts the leaderboards and the timer.
+func (h *Holdings) UpdateAccount(owner *Player, update func(*Account)) {
+	row, wasUnranked := h.accounts.Find(owner.Key), owner.Value.isUnranked
+	if row == nil {
+		row = h.accounts.Insert(owner.Key)
+	}
+	update(h.accounts.Edit(row))
+	h.context.Timers.Remove(row.Value.timer)
+	if h.indexAccount(owner, &row.Value); owner.Value.isUnranked == wasUnranked {
+		return
+	}
+	h.visitScores(owner, func(score ScoreChange) {
+		if owner.Value.isUnranked {
+			score.Previous, score.Value = score.Value, 0
+		}
+		h.ScoreChanges = append(h.ScoreChanges, score)
+	})
+}
+
+func (h *Holdings) indexAccount(owner *Player, account *Account) {
+	owner.Value.hasAccount, owner.Value.isUnranked = true, account.IsSystem || account.IsClosed()
+	if account.timer = 0; account.DrainAt != 0 {
+		account.timer = h.context.Timers.Add(flat.Timer{Deadline: account.DrainAt, ID: owner.Key, Kind: apply.TimerAccountDrain})
+	}
+}
+
+// ListPredecessors returns the IDs from which owner has moved, oldest first.
+func (h *Holdings) ListPredecessors(owner *Player) []topology.PlayerID {
+	if !HasAccount(owner) {
+		return nil
+	}
+	decoder := wire.NewDecoder(h.attributes.AppendContents(nil, h.GetAccount(owner).predecessors))
+	return command.ReadPlayers(&decoder)
+}
+
+// SetPredecessors replaces the result of ListPredecessors.
+func (h *Holdings) SetPredecessors(owner *Player, predecessors []topology.PlayerID) {
+	h.UpdateAccount(owner, func(account *Account) {
+		h.attributes.Free(account.predecessors)
+		account.predecessors = h.attributes.Store(command.AppendPlayers(nil, predecessors))
+	})
+}
+
+func (h *Holdings) appendAccount(buffer []byte, source *records.Row[Account]) []byte {
+	value := &source.Value
+	buffer = records.AppendIntegers(command.AppendPlayer(buffer, value.Successor), uint64(value.KeyHorizon), uint64(value.DrainAt), uint64(value.Standing))
+	return h.attributes.AppendWithLength(wire.AppendBool(buffer, value.IsSystem), value.predecessors)
+}
+
+func (h *Holdings) loadAccount(decoder *wire.Decoder, target *records.Row[Account]) {
+	value := &target.Value
+	value.Successor = command.ReadPlayer(decoder)
+	records.ReadInteger(decoder, &value.KeyHorizon)
+	records.ReadInteger(decoder, &value.DrainAt)
+	records.ReadInteger(decoder, &value.Standing)
+	value.IsSystem, value.predecessors = decoder.ReadBool(), h.attributes.Store(decoder.ReadBytes())
+	h.indexAccount(h.FindLoadedPlayer(decoder, target.Key), value)
+}

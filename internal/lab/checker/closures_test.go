@@ -1,0 +1,29 @@
+package checker
+
+import "testing"
+
+// closureHistory moves east:1 to west:9, which a later transfer follows, and erases east:2, to whom a later transfer does not get.
+const closureHistory = `write 10 20 | player:"east:1" idempotency_key:"a" move_player{new_player:"west:9"} | outcome:OUTCOME_OK version:4
+write 10 20 | player:"east:2" idempotency_key:"a" erase_player{} | outcome:OUTCOME_OK version:3
+write 30 40 | player:"west:1" idempotency_key:"a" transfer{recipient:"east:1" amounts{asset:"gold" quantity:5}} | outcome:OUTCOME_OK version:2
+write 50 60 | player:"west:1" idempotency_key:"b" transfer{recipient:"east:2" amounts{asset:"gold" quantity:7}} | outcome:OUTCOME_OK version:3
+write 50 60 | player:"east:1" idempotency_key:"b" move_player{new_player:"west:8"} | outcome:OUTCOME_REJECTED version:4 error{code:"player_moved"}
+write 50 60 | player:"east:2" idempotency_key:"b" acquire_lease{} | outcome:OUTCOME_REJECTED version:3 error{code:"player_erased"}
+player east:1 4
+player east:2 3
+player west:1 4 gold=995
+player west:9 6 gold=1005
+operator_action
+`
+
+func TestWrongClosureIsAViolation(t *testing.T) {
+	t.Parallel()
+	requirePlantedViolations(t, closureHistory, [][3]string{
+		{"player east:1 4", "player east:1 4 gold=5", "is moved or erased, but has holdings"},
+		{"gold=1005", "gold=1000", "player=west:9 has a final inventory that its results do not explain"},
+		{"gold=995", "gold=988", "asset=gold serial=0 actual-expected=-7"},
+		{"player west:9 6 gold=1005\n", "", "player=west:9 with acknowledged version=0 is not in the final state"},
+		{`outcome:OUTCOME_REJECTED version:4 error{code:"player_moved"}`, "outcome:OUTCOME_OK version:4", "a second move"},
+		{`outcome:OUTCOME_REJECTED version:3 error{code:"player_erased"}`, "outcome:OUTCOME_OK version:4 lease_epoch:1", "an erased player has executed"},
+	})
+}

@@ -1,0 +1,20 @@
+# Accounts and live operations
+
+**Problem.** A player could not change region or be erased, guild banks led the leaderboards, every service token could mint, and a grant to a list of players needed a script.
+
+## Decisions
+
+Only the chosen options were built.
+
+| Question | Chosen | Not chosen |
+| --- | --- | --- |
+| A moved player's ID | A new one, and the old one forwards | The same ID with a directory: every write of every player would need a lookup |
+| Who decides a move | The new ID's shard, without a timeout | A timeout at the old shard: both IDs could be active after a partition |
+| Open listings, orders and trades | The move is rejected | Renaming the player in other shards' records: a protocol for each module |
+| A large inventory | 128 amounts in each step | One message: no bound on an entry's size or its time to apply |
+| Keys of a moved player (G4) | The node that has the call asks the old ID | Copying them: a key is stored as a hash of the player and the text, so a shard cannot list a player's keys |
+| Where the state is | A map by account, for the players who have any | Fields of the player's record, which all would pay for |
+| Erasure | A tombstone, and sinks that keep G3 | Rewriting other players' ledgers and item histories: they are those players' records, and the audit sums them |
+| A token's scope | A claim, with another audience, so that an older node rejects the token | A claim alone: an older node would ignore it and allow everything |
+| A bulk job's progress | One opaque key for each player and job, so a repetition resumes | A job record in the world, or a progress file: a second owner of what the keys already decide |
+| Mints and sinks by reason | Counters of each replica, outside the replicated state | Replicated totals: reasons are free text, so the state would have no bound |
