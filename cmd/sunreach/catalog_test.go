@@ -27,5 +27,6 @@ func TestCatalogUpdateChangesOnlyWhatTheFileStates(t *testing.T) {
 	}
 	sunreach.runCommand("catalog update shorter.toml --confirm-pruning")
 	sunreach.waitForOutput("catalog export", shorter)
+	requireText(t, sunreach.runCommand("catalog export --json"), `"gold"`, true)
 	sunreach.waitForOutput("catalog export --token "+strings.TrimSpace(sunreach.runCommand("token issue game-server zone-1")), shorter)
 }
