@@ -12,8 +12,10 @@ import (
 // journal/entry-nodes.md has the measurements.
 const (
 	// maxAggregatorCount bounds the nodes of a region that serve as entry nodes, so that their frames to
-	// each leader are batches too. A client stays connected to every node of a region that has no more nodes.
+	// each leader are batches too.
 	maxAggregatorCount = 12
+	// maxSmallRegionNodeCount is the size up to which a client stays connected to every node of its region.
+	maxSmallRegionNodeCount = 24
 	// entryConnectionCount includes two nodes that report a stall of the entry node, and take over from it.
 	entryConnectionCount = 3
 
@@ -51,6 +53,8 @@ func (n *node) countRequest(now time.Duration) (isDirect bool) {
 	return true
 }
 
+func (t *routeTable) isLargeRegion() bool { return len(t.localNodes) > maxSmallRegionNodeCount }
+
 // listAggregators returns the same nodes in every client of a region. They are in different cells as far as possible.
 func listAggregators(nodes []*node) []*node {
 	aggregators := make([]*node, min(len(nodes), maxAggregatorCount))
@@ -85,7 +89,7 @@ func (t *routeTable) connectEntryNodes() {
 	for _, nodes := range [][]*node{t.entryNodes, t.searchNodes} {
 		healthyCount := 0
 		for _, member := range nodes {
-			if healthyCount == entryConnectionCount && len(t.localNodes) > maxAggregatorCount {
+			if healthyCount == entryConnectionCount && t.isLargeRegion() {
 				break
 			}
 			if member.start(); member.links[laneWrite].failure.Load() == nil {
@@ -107,7 +111,7 @@ func (t *routeTable) selectStream(call *Call, now time.Duration) *stream {
 		}
 	}
 	direct := t.selectDirectStream(call)
-	if direct == nil || len(t.localNodes) <= maxAggregatorCount && direct.client.options.DirectRequestsPerSecond == 0 {
+	if direct == nil || !t.isLargeRegion() && direct.client.options.DirectRequestsPerSecond == 0 {
 		return direct
 	}
 	// A lone request has no message to share.
@@ -127,7 +131,7 @@ func (t *routeTable) selectStream(call *Call, now time.Duration) *stream {
 
 // findUnconnectedLeader returns the presumed leader of call's shard if the client has no stream to it by choice.
 func (t *routeTable) findUnconnectedLeader(call *Call) *node {
-	if !call.hasShard || call.shard.Region() != t.region || len(t.localNodes) <= maxAggregatorCount {
+	if !call.hasShard || call.shard.Region() != t.region || !t.isLargeRegion() {
 		return nil
 	}
 	if leader := t.leaders[call.shard.Index()].Load(); leader != nil && leader.isFirstConnectionPending(call.lane) {

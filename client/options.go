@@ -40,7 +40,7 @@ type Options struct {
 	// lengthens it to an eighth of a node's lowest recent latency, up to 10 ms.
 	SendWindow time.Duration
 	// DirectRequestsPerSecond is the rate of requests for one node from which the client sends them straight to it.
-	// Fewer go through the client's entry node, and share its messages. The default is 100 in a region of over 12 nodes,
+	// Fewer go through the client's entry node, and share its messages. The default is 100 in a region of over 24 nodes,
 	// which bounds the connections, and 1 in others. With a hundred clients, 800 halves the packets and saves
 	// the nodes 5% to 17% of their CPU time, but adds a round trip within the region, which on a noisy network
 	// raised the p99 by 40 ms. Set it where that round trip is under 1 ms; see journal/entry-nodes.md.

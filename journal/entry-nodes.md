@@ -7,11 +7,11 @@ and a message for nearly every request. With 100 clients, one cell already cost 
 
 | Option | Verdict |
 | --- | --- |
-| One reactor that reads and writes all client sockets once per round | Not built. Of the 24 µs that 100 clients add, the kernel has 6, forwarding 4, TLS and its cold buffers 3, and goroutine switches only 2 to 3 |
+| One reactor that reads and writes all client sockets once per round | Not built. It could remove about a tenth of the CPU time with 100 clients; see the last section |
 | Any node as a client's entry node | Rejected on paper. At 120 nodes and 230,000 requests/s, each pair of nodes has 0.2 requests per round, so every request gets two frames of its own |
 | The index nodes as entry nodes | Rejected on paper. They are the first to saturate, and three cannot forward ten times the load |
 | Twelve aggregators, and direct messages from 800 requests/s per node, in every region | The first default, and now `DirectRequestsPerSecond = 800`. A pair of messages costs the nodes about 30 µs and a forwarded request 2.4, so their CPU time breaks even near 10 requests per round |
-| **The same from 100 requests/s, and only in regions of over 12 nodes** | **Chosen,** for the latency below. It bounds the connections, and changes nothing in a smaller region |
+| **The same from 100 requests/s, and only in regions of over 24 nodes** | **Chosen,** for the latency below. It bounds the connections, and changes nothing in a smaller region |
 
 ## Each change's gain
 
@@ -33,5 +33,30 @@ With a node paused every 5 s, at 15,000 writes/s, the three worst seconds had a 
 and the baseline p99 was 105 ms against 64 in an earlier run without entry nodes. The calls then left a constant 2 ms before the round, which is less than such a link takes, so they probably missed it.
 They now leave 1.5 ms and one measured round trip before it. That was not measured on machines.
 
+**A light load gains nothing.** On 24 nodes with 30 clients and 15,000 requests/s, an aggregator has under one request per round for each leader, so its frames are no batches. One valid run each, with two pauses:
+
+| | µs per write | Packets per write | Median write, ms | Worst p99, ms |
+| --- | --- | --- | --- | --- |
+| Entry nodes | 696 | 11.7 | 20 | 67 |
+| Direct | 596 | 13.3 | 12 | 46 |
+
+So the bound of a small region rose from 12 nodes to 24, which is also where gateways begin. No larger region was measured.
+
 **A wrong guess.** The first hold counted the answers of the latest message only. But a commit takes about half a round, and the next message arrives before it ends,
 so 45% of the holds ended at their timer and 30% at an answer of the previous round. Each call now carries its message's number.
+
+## What a message still costs
+
+One cell with 100 direct clients, whose 24,000 messages a second each way have four requests each. Shares of a profile of about 100 µs per write:
+
+| | Share | A reactor could remove |
+| --- | --- | --- |
+| The kernel's write, which on loopback includes the receiver's TCP | 5.9% | Nothing |
+| The kernel's reads: one with data, and one that finds none | 2.5% | About 0.8 |
+| Encryption | 1.9% | Nothing |
+| A dozen layers between the stream and its socket, each a cache miss | 7.5% | About 5 |
+| Decoding, validating and encoding the requests | 10% | Nothing |
+| The rest of the reader and the writer: the scheduler, channels, pools | 7.8% | About 1.5 |
+| The Go scheduler, for the whole node | 5.4% | About 2.5 |
+
+No function has 1% by itself. Letting a busy client's lone request for a node wait for the round changed neither the messages nor the CPU time in two pairs, and was not kept.
