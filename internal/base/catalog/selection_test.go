@@ -165,3 +165,30 @@ func BenchmarkSelectName(b *testing.B) {
 		})
 	}
 }
+
+func TestIDFilterHasEveryMemberOfAnyID(t *testing.T) {
+	t.Parallel()
+	var assets []Asset
+	for index := range AssetID(3000) {
+		name, firstID := fmt.Sprint("item_", index), []AssetID{1, 70_000, 4_000_000_000}[index%3]
+		assets = append(assets, Asset{ID: firstID + 5*index, Name: name, DisplayName: name, Category: "items", Kind: KindCurrency, BalanceLimit: 1})
+	}
+	created, err := New(GetDefault().GetRules(), assets)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var filter IDFilter
+	for _, step := range []int{2, 100} {
+		var ids []AssetID
+		expected := map[uint16]uint64{}
+		for index := 0; index < len(assets); index += step {
+			ids, expected[uint16(assets[index].ID)] = append(ids, assets[index].ID), 1
+		}
+		created.SelectAssets(ids...).FillIDFilter(&filter)
+		for lowBits := range 1 << 16 {
+			if actual := filter.GetBit(uint16(lowBits)); actual != expected[uint16(lowBits)] {
+				t.Fatalf("a filter of %d assets has bit=%d for %d", len(ids), actual, lowBits)
+			}
+		}
+	}
+}

@@ -186,6 +186,11 @@ func checkSubtree(t *testing.T, index *Index, source *node, by order, bounds key
 	if sorted := source.getEntries()[:source.sortedCount]; source.count > leafCapacity || !slices.IsSortedFunc(sorted, func(a, b entry) int { return -a.getKey(by).countIfLess(b.getKey(by)) }) {
 		t.Fatalf("a leaf has count=%d and sorted entries %v", source.count, sorted)
 	}
+	for entryIndex, current := range source.getEntries() {
+		if tag := source.getSpareTags()[entryIndex]; tag != assetTag(current.asset) {
+			t.Fatalf("entry %v has tag=%d", current, tag)
+		}
+	}
 	for _, live := range index.appendLiveEntries(nil, &node{firstEntry: source.firstEntry, count: source.count}) {
 		own := index.computeSummary(new(newSortedLeaf([]entry{live})))
 		for _, outer := range summaries {

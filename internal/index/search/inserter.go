@@ -116,9 +116,11 @@ func (x *Index) enterNode(path *descent) {
 	}
 	if target := path.current; target.count == target.capacity || target.countExcessUnsorted() >= 0 {
 		prefetch.AddSlice(&x.prefetches, target.getSpareEntries())
+		prefetch.AddSlice(&x.prefetches, target.getSpareTags())
 		x.prefetches.Flush()
 	} else {
 		prefetch.AddElement(&x.prefetches, target.getSpareEntries(), int(target.count))
+		prefetch.AddElement(&x.prefetches, target.getSpareTags(), int(target.count))
 	}
 }
 

@@ -28,6 +28,8 @@ func (s *searcher) prefetchLeaf(visited *queuedNode) {
 	}
 	count := s.getFirstRunLength(source)
 	switch {
+	case s.current.filter != nil:
+		prefetch.AddSlice(s.prefetches, source.getSpareTags()[:len(entries)])
 	case visited.by != s.by || count >= min(sortedCount, maxRunLength) || visited.bestKey.IsLess(s.orientKey(start)):
 		prefetch.AddSlice(s.prefetches, entries)
 	case s.IsDescending:
@@ -43,8 +45,6 @@ func (s *searcher) prefetchLeaf(visited *queuedNode) {
 func (s *searcher) getFirstRunLength(source *node) int {
 	prices := &source.box[orderPrice]
 	switch {
-	case s.current.filter != nil:
-		return maxRunLength
 	case len(s.page) > s.Limit && source.box[s.by].upper-source.box[s.by].lower > s.page[s.Limit].key.Value-s.page[0].key.Value:
 		return minRunLength // The leaf spans more values than the full page, so few of its entries are better.
 	case source.regions&^s.regions != 0 || len(s.ExcludedShards) > 0 || s.by != orderPrice && (prices.lower < s.MinPrice || prices.upper > s.MaxPrice):
@@ -57,12 +57,18 @@ func (s *searcher) getFirstRunLength(source *node) int {
 // scanLeaf offers the matches of a leaf.
 func (s *searcher) scanLeaf(visited *queuedNode) {
 	entries, sortedCount := visited.target.getEntries(), 0
-	if s.scanned, s.deadCount = visited.target, 0; visited.by == s.by {
+	if s.scanned, s.deadCount = visited.target, 0; visited.by == s.by && s.current.filter == nil {
 		sortedCount = int(visited.target.sortedCount)
 		s.scanSortedEntries(entries[:sortedCount], s.getFirstRunLength(visited.target))
 	}
-	for run := range slices.Chunk(entries[sortedCount:], maxRunLength) {
-		for _, candidate := range s.selectCandidates(run) {
+	for start := sortedCount; start < len(entries); start += maxRunLength {
+		run, matches := entries[start:min(start+maxRunLength, len(entries))], uint64(0)
+		if s.current.filter == nil {
+			matches = s.filterEntries(run)
+		} else {
+			matches = s.filterTaggedEntries(run, visited.tagMatches[start/maxRunLength])
+		}
+		for _, candidate := range s.selectCandidates(run, matches) {
 			s.offerEntry(candidate)
 		}
 		s.narrowRange()
@@ -96,7 +102,7 @@ func (s *searcher) scanSortedEntries(entries []entry, runLength int) {
 		if !keys.contains(next.getKey(s.by)) {
 			return
 		}
-		candidates := s.selectCandidates(run)
+		candidates := s.selectCandidates(run, s.filterEntries(run))
 		if s.IsDescending {
 			slices.Reverse(candidates)
 		}
@@ -105,10 +111,11 @@ func (s *searcher) scanSortedEntries(entries []entry, runLength int) {
 	}
 }
 
-// selectCandidates returns the live matches of a run of entries, in their order.
-func (s *searcher) selectCandidates(run []entry) []pageEntry {
-	s.visitedCount += len(run)
-	matches := s.filterEntries(run)
+// selectCandidates returns the live matches among those entries of run that have passed a filter, in their order.
+func (s *searcher) selectCandidates(run []entry, matches uint64) []pageEntry {
+	if s.visitedCount += len(run); matches == 0 {
+		return nil
+	}
 	if assets := s.current.filter; assets != nil || len(s.ExcludedShards) > 0 {
 		for remaining := matches; remaining != 0; remaining &= remaining - 1 {
 			current := &run[bits.TrailingZeros64(remaining)]
@@ -132,17 +139,10 @@ func (s *searcher) selectCandidates(run []entry) []pageEntry {
 	return candidates
 }
 
-// filterEntries returns a bit for each entry of run whose values, region and item type may match. Each filter is a short loop
+// filterEntries returns a bit for each entry of run whose values and region may match. Each filter is a short loop
 // without a branch or a store, which the processor would wait for.
 func (s *searcher) filterEntries(run []entry) uint64 {
 	matches := ^uint64(0) >> (maxRunLength - len(run))
-	if s.current.filter != nil {
-		var selected uint64
-		for index, assets := len(run)-1, s.getIDFilter(); index >= 0; index-- {
-			selected = selected<<1 | assets.GetBit(run[index].asset)
-		}
-		return s.filterSparseEntries(run, selected)
-	}
 	if s.scanned.regions&^s.regions != 0 {
 		var selected uint64
 		for index, regions := len(run)-1, uint64(s.regions); index >= 0; index-- {
@@ -164,8 +164,44 @@ func (s *searcher) filterEntries(run []entry) uint64 {
 	return matches
 }
 
-// filterSparseEntries is filterEntries for the few entries of run that are selected.
-func (s *searcher) filterSparseEntries(run []entry, selected uint64) uint64 {
+// matchTags finds the entries of a leaf whose item types may be selected, and prefetches them.
+func (s *searcher) matchTags(visited *queuedNode) {
+	entries, assets := visited.target.getEntries(), s.getIDFilter()
+	tags := visited.target.getSpareTags()[:len(entries)]
+	for start := 0; start < len(tags); start += maxRunLength {
+		var selected uint64
+		for _, tag := range slices.Backward(tags[start:min(start+maxRunLength, len(tags))]) {
+			selected = selected<<1 | assets.GetBit(uint16(tag))
+		}
+		for visited.tagMatches[start/maxRunLength] = selected; selected != 0; selected &= selected - 1 {
+			prefetch.AddElement(s.prefetches, entries, start+bits.TrailingZeros64(selected))
+		}
+	}
+	s.prefetches.Flush()
+}
+
+// prefetchLiveBits lets the cache misses of several leaves overlap, of which each has few matches.
+func (s *searcher) prefetchLiveBits() {
+	const firstEntries = 0b11
+	for _, visited := range s.visited {
+		entries, likelyMatches := visited.target.getEntries(), visited.tagMatches
+		if s.current.filter == nil {
+			if likelyMatches = [len(likelyMatches)]uint64{}; !s.IsDescending {
+				likelyMatches[0] = firstEntries
+			}
+		}
+		for wordIndex, word := range likelyMatches {
+			for ; word != 0 && wordIndex*maxRunLength+bits.TrailingZeros64(word) < len(entries); word &= word - 1 {
+				stored := entries[wordIndex*maxRunLength+bits.TrailingZeros64(word)].stored
+				prefetch.AddElement(s.prefetches, s.index.arena.chunks, int(stored.getChunkNumber()))
+			}
+		}
+	}
+	s.prefetches.Flush()
+}
+
+// filterTaggedEntries is filterEntries for the few entries of run that matchTags has selected.
+func (s *searcher) filterTaggedEntries(run []entry, selected uint64) uint64 {
 	for remaining := selected; remaining != 0; remaining &= remaining - 1 {
 		current := &run[bits.TrailingZeros64(remaining)]
 		if !s.regions.Contains(topology.GetObjectRegion(current.listingID)) ||
@@ -177,9 +213,10 @@ func (s *searcher) filterSparseEntries(run []entry, selected uint64) uint64 {
 }
 
 // getIDFilter returns that of selectedAssets. Many plans end before their first leaf, so it is built at its first use.
-func (s *searcher) getIDFilter() catalog.IDFilter {
-	if len(s.idFilter) == 0 {
-		s.idFilter = s.selectedAssets.FillIDFilter(s.idFilter)
+func (s *searcher) getIDFilter() *catalog.IDFilter {
+	if !s.hasIDFilter {
+		s.selectedAssets.FillIDFilter(&s.idFilter)
+		s.hasIDFilter = true
 	}
-	return s.idFilter
+	return &s.idFilter
 }

@@ -81,8 +81,28 @@ func getPaddedCapacity(count int) int { return count + count/8 + 2 }
 
 // replaceEntries gives a leaf a new array with copies of entries.
 func (n *node) replaceEntries(entries []entry) {
-	replaced := append(slices.Grow([]entry(nil), getPaddedCapacity(len(entries))), entries...)
-	n.firstEntry, n.count, n.capacity = unsafe.SliceData(replaced), uint16(len(replaced)), uint16(cap(replaced))
+	capacity := getPaddedCapacity(len(entries))
+	replaced := append(slices.Grow([]entry(nil), capacity+capacity/tagsPerEntry+1), entries...)
+	n.firstEntry, n.count, n.capacity = unsafe.SliceData(replaced), uint16(len(replaced)), uint16(cap(replaced)*tagsPerEntry/(tagsPerEntry+1))
+	n.refreshTags()
+}
+
+// assetTag is the low bits of an entry's item type. A leaf has them behind its spare entries,
+// so a search for some item types reads a sixteenth of the leaf, and only the entries that may match.
+type assetTag uint16
+
+const tagsPerEntry = int(unsafe.Sizeof(entry{}) / unsafe.Sizeof(assetTag(0)))
+
+// getSpareTags returns a tag for each element of getSpareEntries.
+func (n *node) getSpareTags() []assetTag {
+	return unsafe.Slice((*assetTag)(unsafe.Add(unsafe.Pointer(n.firstEntry), uintptr(n.capacity)*unsafe.Sizeof(entry{}))), n.capacity)
+}
+
+func (n *node) refreshTags() {
+	entries, tags := n.getEntries(), n.getSpareTags()
+	for index := range entries {
+		tags[index] = assetTag(entries[index].asset)
+	}
 }
 
 func newSortedLeaf(entries []entry) node {
@@ -95,7 +115,7 @@ func (n *node) appendEntry(added *entry) {
 	if n.count == n.capacity {
 		n.replaceEntries(n.getEntries())
 	}
-	n.getSpareEntries()[n.count] = *added
+	n.getSpareEntries()[n.count], n.getSpareTags()[n.count] = *added, assetTag(added.asset)
 	n.count++
 }
 
@@ -122,6 +142,7 @@ func (n *node) sortEntries(by order) {
 		entries[start+index], end = added[index], start
 	}
 	n.sortedCount = n.count
+	n.refreshTags()
 }
 
 // countLesserEntries returns the number of sorted entries that precede key.
@@ -156,5 +177,7 @@ func (n *node) dropDeadEntries(slots *arena) {
 		n.firstEntry, n.capacity = nil, 0
 	} else if int(n.capacity) > getPaddedCapacity(getPaddedCapacity(getPaddedCapacity(count))) {
 		n.replaceEntries(entries[:count])
+	} else if count < len(entries) {
+		n.refreshTags()
 	}
 }

@@ -11,6 +11,8 @@ type queuedNode struct {
 	extent    scope
 	bookIndex int
 	by        order
+	// tagMatches is the result of matchTags.
+	tagMatches [leafCapacity / maxRunLength]uint64
 }
 
 // allocateNode returns an element for a queue, with the values of an earlier search.

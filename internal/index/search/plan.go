@@ -13,6 +13,10 @@ const (
 	nodeCost = 48
 	// scopeCost is that of finding the books of a scope.
 	scopeCost = 32
+	// tagsPerCost is the number of asset tags that cost as much as an entry.
+	tagsPerCost = 8
+	// filteredRangeCostFactor holds back a plan that seldom wins: a leaf's earliest closing time says little about the few entries that pass a filter.
+	filteredRangeCostFactor = 4
 	// scopeGroupSize is the number of scopes whose cache misses overlap, and maxVisitedCount that of nodes.
 	scopeGroupSize, maxVisitedCount = 32, 8
 )
@@ -60,7 +64,7 @@ var worldScopes = []scope{worldScope}
 // choosePlans begins a pass with the plans for selectedAssets.
 func (s *searcher) choosePlans() {
 	selected := s.selectedAssets
-	if s.plans, s.idFilter, s.categories = s.plans[:0], s.idFilter[:0], 0; selected == nil {
+	if s.plans, s.hasIDFilter, s.categories = s.plans[:0], false, 0; selected == nil {
 		s.addPlans(plan{scopes: worldScopes})
 		return
 	}
@@ -71,7 +75,7 @@ func (s *searcher) choosePlans() {
 	if key, _ := selected.GetCategoryKey(); key != "" && assets == s.index.categoryCatalog {
 		s.categories = s.index.categories.byKey[key].getSet()
 	}
-	s.addPlans(plan{scopes: worldScopes, filter: selected, cost: s.Limit * (nodeCost + assets.CountAssets()/selected.Len())})
+	s.addPlans(plan{scopes: worldScopes, filter: selected, cost: s.Limit * (nodeCost + assets.CountAssets()/selected.Len()*2/3)})
 }
 
 // takeScopes moves the next group of the scopes of source to the searcher.
@@ -154,17 +158,19 @@ func (s *searcher) beginVisits() step {
 	switch {
 	case len(s.visited) == 0:
 		return s.beginSecondPass()
-	case hasInnerNode:
-		return (*searcher).prefetchBounds
+	case hasInnerNode || s.current.filter != nil:
+		return (*searcher).prefetchBoundsAndMatches
 	default:
 		return (*searcher).finishVisits
 	}
 }
 
-func (s *searcher) prefetchBounds() step {
+func (s *searcher) prefetchBoundsAndMatches() step {
 	hasSeek := false
 	for _, visited := range s.visited {
-		if visited.target.inner != nil && !s.isRangeCovering(visited) {
+		if visited.target.inner == nil && s.current.filter != nil {
+			s.matchTags(visited)
+		} else if visited.target.inner != nil && !s.isRangeCovering(visited) {
 			prefetch.AddSlice(s.prefetches, visited.target.inner.lowerBounds)
 			hasSeek = true
 		}
@@ -217,6 +223,9 @@ func (s *searcher) prefetchChildren(parent *innerNode, firstIndex, count int) {
 }
 
 func (s *searcher) finishVisits() step {
+	if len(s.visited) > 1 {
+		s.prefetchLiveBits()
+	}
 	previousCount := s.visitedCount
 	for index, visited := range s.visited {
 		if inner := visited.target.inner; inner != nil {
@@ -228,7 +237,15 @@ func (s *searcher) finishVisits() step {
 			s.queueChildren(visited, visited.parent, childRun{visited.childIndex + s.stride, visited.laterCount})
 		}
 	}
-	s.current.cost += len(s.visited)*nodeCost + s.visitedCount - previousCount
+	rowCount := s.visitedCount - previousCount
+	if s.current.filter != nil {
+		rowCount /= tagsPerCost
+	}
+	cost := len(s.visited)*nodeCost + rowCount
+	if s.current.filter != nil && s.current.by != s.by {
+		cost *= filteredRangeCostFactor
+	}
+	s.current.cost += cost
 	return s.advanceCheapestPlan()
 }
 

@@ -37,13 +37,12 @@ type searcher struct {
 	slowLeaves []leafAddress
 
 	// nextStep is nil once the page is complete. The fields below pass a step's work on to the next.
-	nextStep   step
-	prefetches *prefetch.Queue
-	current    *plan
-	scopes     []scope
-	visited    []*queuedNode
-	// idFilter is empty or that of selectedAssets.
-	idFilter       catalog.IDFilter
+	nextStep       step
+	prefetches     *prefetch.Queue
+	current        *plan
+	scopes         []scope
+	visited        []*queuedNode
+	hasIDFilter    bool
 	scanned        *node
 	itemProperties []Property
 	deadCount      int
@@ -55,7 +54,9 @@ type searcher struct {
 	scopeBooks       [scopeGroupSize][]book
 	assetIDBuffer    [scopeGroupSize]catalog.AssetID
 	shards           shardSet
-	candidateBuffer  [maxRunLength]pageEntry
+	// idFilter is that of selectedAssets if hasIDFilter.
+	idFilter        catalog.IDFilter
+	candidateBuffer [maxRunLength]pageEntry
 }
 
 // beginSearch needs the Index's lock, like every later step.

@@ -118,6 +118,7 @@ func (x *Index) prefetchScopes(scopes []scope) {
 
 func (x *Index) prefetchEntries(source *node) {
 	prefetch.AddSlice(&x.prefetches, source.getEntries())
+	prefetch.AddSlice(&x.prefetches, source.getSpareTags()[:source.count])
 	x.prefetches.Flush()
 }
 

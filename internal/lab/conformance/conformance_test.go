@@ -33,6 +33,7 @@ var cases = []struct {
 	{"SessionToken", testSessionToken},
 	{"ForgedToken", testForgedToken},
 	{"MalformedToken", testMalformedToken},
+	{"SearchFilters", testSearchFilters},
 	{"LeaderboardToken", testLeaderboardToken},
 	{"EndedCallIsNotSent", testEndedCallIsNotSent},
 	{"WatchEnds", testWatchEnds},

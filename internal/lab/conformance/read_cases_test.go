@@ -1,7 +1,9 @@
 package conformance
 
 import (
+	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -143,4 +145,28 @@ func testRetriedWatchSendsItsRemainingWait(h *harness) {
 		h.network.resetConnections()
 		return watch.waitForReply().outcome == outcomeOK
 	})
+}
+
+func testSearchFilters(h *harness) {
+	seller := h.createPlayer("oceania", 100_000)
+	// The seller's number makes the range differ from those of the other runs of this case.
+	_, account, _ := strings.Cut(seller, ":")
+	edge, err := strconv.ParseInt(account, 10, 64)
+	requireNoError(h, err)
+	var listingIDs []uint64
+	for _, value := range []int64{-edge, edge} {
+		mint := newMint(seller, "sunblade", 1)
+		mint.GetMint().Amounts[0].Properties = map[string]int64{"edge": value, "level": 55}
+		item := &sunreachv1.Amount{Asset: "sunblade", Quantity: 1, Serial: h.expectCommit(mint).Serial}
+		listingIDs = append(listingIDs, h.expectCommit(&sunreachv1.WriteRequest{Player: seller, Operation: &sunreachv1.WriteRequest_CreateListing{
+			CreateListing: &sunreachv1.CreateListing{Item: item, Currency: "gold", UnitPrice: unitPrice, DurationMs: 3_600_000},
+		}}).Id)
+	}
+	request := &sunreachv1.SearchListingsRequest{Filters: []string{"level:50..", fmt.Sprint("edge:", -edge)}, Name: "sunblade", Locale: "de"}
+	h.waitUntil("the search finds only the listing in the range", func() bool {
+		page := expectResponse(h, command{method: "SearchListings", request: request}, &sunreachv1.ListingPage{})
+		return len(page.Listings) == 1 && containsListing(page, listingIDs[0])
+	})
+	request.Filters = []string{"level:high"}
+	h.expectOutcome(h.runCall(command{method: "SearchListings", request: request}), outcomeError, "invalid_argument")
 }
