@@ -19,9 +19,13 @@ import (
 )
 
 const (
-	// Each entry that a read finds in no run pays for indexing creditPerMiss entries. That is
-	// about twice the cost of reading a stored page, and bounds the work that rare reads cause.
+	// Each page that a read takes from a range without a run pays for indexing creditPerMiss entries. That
+	// is about six times the cost of reading a stored page, and bounds the work that rare reads cause.
 	creditPerMiss = 256
+	// The first stored pages of a read pay nothing. An import leaves each player's entries in a few pages, which an index would not improve.
+	freeStoredPageCount = 8
+	// An entry at less than minPageDistance from the one before is presumed to be in the same page.
+	minPageDistance = 32
 	maxCredit     = 1 << 19
 )
 
@@ -84,7 +88,7 @@ func (x *Index) WalkChain(view *ledger.View, reader kv.Reader, account, sequence
 	w := walkerPool.Get().(*walker)
 	defer walkerPool.Put(w)
 	w.visit, w.sequence, w.firstRetained = visit, sequence, view.FirstSequence
-	hash := hashAccount(account)
+	hash, storedPageCount := hashAccount(account), 0
 	for w.sequence != 0 {
 		pieces, rangeStart, isIndexed := x.readPlayerPieces(w, hash)
 		if w.visitPieces(pieces, hash); w.sequence < rangeStart {
@@ -94,8 +98,12 @@ func (x *Index) WalkChain(view *ledger.View, reader kv.Reader, account, sequence
 		var missCount int64
 		firstIndexable, endIndexable := x.floor.Load(), x.alignDown(view.NextSequence)
 		err := view.WalkChain(reader, account, w.sequence, func(entry *ledger.Entry) bool {
-			if !isIndexed && entry.Sequence >= firstIndexable && entry.Sequence < endIndexable {
-				missCount++
+			if !isIndexed && entry.Sequence >= firstIndexable && entry.Sequence < endIndexable && entry.Sequence-entry.Previous >= minPageDistance {
+				if view.IsInMemory(entry.Sequence) || storedPageCount == freeStoredPageCount {
+					missCount++
+				} else {
+					storedPageCount++
+				}
 			}
 			w.visitEntry(entry)
 			return w.sequence != 0 && w.sequence >= rangeStart

@@ -123,6 +123,11 @@ func (f *fixture) runSteps(maxCount int) {
 	}
 }
 
+func (f *fixture) indexAllRanges() {
+	f.index.credit.Store(maxCredit)
+	f.runSteps(10_000)
+}
+
 // checkChain compares the index with the ledger, and returns the number of store reads of the former.
 func (f *fixture) checkChain(view *ledger.View, account, sequence uint64, maxCount int) (scanCount int64) {
 	var actual, expected []string
@@ -191,13 +196,29 @@ func TestPageOfAnyAgeTakesFewReads(t *testing.T) {
 	if f.runSteps(1); len(f.index.runs) != 0 {
 		t.Errorf("a ledger that is not read has run_count=%d", len(f.index.runs))
 	}
-	if scanCount := f.readFirstPages(); scanCount == 0 {
-		t.Error("an empty index read no page")
+	if firstCount, secondCount := f.readFirstPages(), f.readFirstPages(); firstCount <= secondCount || secondCount > freeStoredPageCount*playerCount {
+		t.Errorf("%d pages took scan_count=%d and then %d", playerCount, firstCount, secondCount)
 	}
+	f.indexAllRanges()
 	f.scratch.readCount = 0
 	// Three runs are on disk, and a bucket may span two extents.
 	if scanCount := f.readFirstPages(); scanCount != 0 || len(f.index.runs) != 4 || f.scratch.readCount > 4*playerCount {
 		t.Errorf("%d pages took scan_count=%d and read_count=%d in run_count=%d", playerCount, scanCount, f.scratch.readCount, len(f.index.runs))
+	}
+}
+
+func TestChainsInFewPagesAreNotIndexed(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 4)
+	for index := range uint64(playerCount * 60) {
+		account := index / 20 % playerCount
+		f.ledger.Append(&ledger.Entry{Kind: ledger.KindMint, Account: account, Amount: 1}, &f.heads[account])
+	}
+	for range 1000 { // The open page has no entry of a chain.
+		f.ledger.Append(&ledger.Entry{Kind: ledger.KindMint, Amount: 1}, nil)
+	}
+	if f.writeCheckpoint(); f.readFirstPages() == 0 || len(f.index.runs) != 0 {
+		t.Errorf("run_count=%d, expected none", len(f.index.runs))
 	}
 }
 
@@ -214,11 +235,13 @@ func TestDamagedRunsAreBuiltAgain(t *testing.T) {
 		f := newFixture(t, 2)
 		f.appendEntries(3<<12 - 1)
 		f.writeCheckpoint()
-		f.readFirstPages()
+		f.indexAllRanges()
 		for _, extent := range f.scratch.extents {
 			damage(extent)
 		}
-		if damagedCount, repairedCount := f.readFirstPages(), f.readFirstPages(); damagedCount == 0 || repairedCount != 0 {
+		damagedCount := f.readFirstPages()
+		f.indexAllRanges()
+		if repairedCount := f.readFirstPages(); damagedCount == 0 || repairedCount != 0 {
 			t.Errorf("damage=%s: scan_count=%d and then %d, expected some and then none", name, damagedCount, repairedCount)
 		}
 	}
