@@ -85,6 +85,24 @@ func (t *assetTable) PrefetchID(queue *prefetch.Queue, id AssetID) {
 	}
 }
 
+// PrefetchNames overlaps the three cache misses of the names of count assets.
+func (t *assetTable) PrefetchNames(queue *prefetch.Queue, count int, getID func(index int) AssetID) {
+	for index := range count {
+		t.PrefetchID(queue, getID(index))
+	}
+	queue.Flush()
+	for index := range count {
+		prefetch.AddLine(queue, t.GetAsset(getID(index)))
+	}
+	queue.Flush()
+	for index := range count {
+		if asset := t.GetAsset(getID(index)); asset != nil {
+			prefetch.AddText(queue, asset.Name)
+		}
+	}
+	queue.Flush()
+}
+
 // FindAsset returns the asset with the given name, or nil.
 func (t *assetTable) FindAsset(name string) *Asset {
 	return t.getByNumber(t.byFoldedName.findValue(hashFoldedName(name), func(number uint32) bool { return t.getByNumber(number).Name == name }))

@@ -47,7 +47,7 @@ func (s *stream) startShardExport(shard topology.ShardID, first *chunk) error {
 			s.positions[shard] |= totalsFlag | uint64(batchCount)<<totalsBatchShift
 		}
 	}
-	if position == 0 && len(s.entries) > 0 {
+	if position == 0 && s.entries.count > 0 {
 		err = s.sendBatch()
 	}
 	sentCount := int((position &^ totalsFlag) >> totalsBatchShift)

@@ -197,7 +197,7 @@ func (b *backfill) readShard(ctx context.Context, query *sunreachv1.ReadRequest)
 func (s *stream) addBackfillEntries(shard topology.ShardID, account uint64, entries []*sunreachv1.LedgerEntry) error {
 	for _, entry := range entries {
 		s.advancePlayerStart(shard, account, getSequence(entry))
-		if isFull := s.appendEntry(entry); isFull {
+		if s.entries.addMessage(entry); s.entries.isFull() {
 			if err := s.sendBatch(); err != nil {
 				return err
 			}

@@ -15,9 +15,6 @@ import (
 )
 
 const (
-	maxBatchEntryCount = 1000
-	// maxBatchSizeBytes is the size of its entries at which a batch ends early. A generated gRPC stub accepts 4 MiB by default.
-	maxBatchSizeBytes = 512 << 10
 	heartbeatInterval = time.Second
 	// collectionDelay lets the shards that are polled at one instant share a batch.
 	collectionDelay = 10 * time.Millisecond
@@ -41,13 +38,12 @@ type stream struct {
 	// isComplete is set before the last batch is sent.
 	isComplete bool
 
+	// send gets the entries as encoded rows, which are valid only during the call; see protocol.DecodeRows.
 	send func(*sunreachv1.LedgerBatch) error
 	// cursor follows the entries that were sent or are in entries.
 	cursor
 	afterVersionCount uint32
-	entries           []*sunreachv1.LedgerEntry
-	entriesSizeBytes  int
-	builder           entryBuilder
+	entries           encodedEntries
 	openingTotals     []*sunreachv1.OpeningTotals
 	missingShards     map[topology.ShardID]struct{}
 
@@ -176,7 +172,7 @@ func (s *stream) run(ctx context.Context, send func(*sunreachv1.LedgerBatch) err
 	pending, isBackfilling, err := s.signals.pending, false, s.sendBatch()
 	for remainingCount := len(s.accounts); remainingCount > 0 && err == nil; {
 		// Waiting updates go first, so that the chunks of one poll share a batch.
-		if len(s.entries) > 0 && len(s.updates) == 0 && !isBackfilling {
+		if s.entries.count > 0 && len(s.updates) == 0 && !isBackfilling {
 			err = s.sendBatch()
 			continue
 		}
@@ -286,13 +282,7 @@ func (s *stream) subscribeShard(shard topology.ShardID, hasCaughtUp bool) {
 func (s *stream) collectEntries() error {
 	for shard, subscribed := range s.subscriptions {
 		collected, isMissing := subscribed.collect()
-		var addErr error
-		err := ledger.VisitSelection(collected.entries.GetData(), func(entry *ledger.Entry) {
-			if addErr == nil {
-				addErr = s.addChunkEntry(shard, entry, collected.assetCount)
-			}
-		})
-		if err := cmp.Or(addErr, err, collected.err); err != nil {
+		if err := cmp.Or(s.addSelection(shard, collected.entries.GetData(), collected.assetCount), collected.err); err != nil {
 			return err
 		}
 		s.positions[shard] = collected.nextSequence
@@ -343,50 +333,20 @@ func (s *stream) applyUpdate(next update) error {
 	return nil
 }
 
-// addChunkEntry applies the start of the entry's player or shard, and then is addEntry.
-func (s *stream) addChunkEntry(shard topology.ShardID, entry *ledger.Entry, shardAssetCount uint32) error {
-	start, hasStart := s.playerStarts[shard][entry.Account]
-	if hasStart && !start.includes(entry.Version, entry.Sequence) {
-		return nil
-	}
-	built := s.builder.buildEntry(s.reader.backend, entry, shard, shardAssetCount)
-	switch {
-	case built == nil:
-		return newOlderCatalogError(shard, entry.Asset)
-	case hasStart:
-		s.advancePlayerStart(shard, entry.Account, entry.Sequence)
-	default:
-		built.MayPrecedeStart = entry.Sequence < s.markEnds[shard]
-	}
-	return s.addEntry(shard, built)
-}
-
-// addEntry adds the shard's next selected entry to the batch, and sends a full one.
-func (s *stream) addEntry(shard topology.ShardID, entry *sunreachv1.LedgerEntry) error {
-	if isFull := s.appendEntry(entry); !isFull {
-		return nil
-	}
-	s.positions[shard] = getSequence(entry) + 1
-	return s.sendBatch()
-}
-
-func (s *stream) appendEntry(entry *sunreachv1.LedgerEntry) (isFull bool) {
-	s.entries, s.entriesSizeBytes = append(s.entries, entry), s.entriesSizeBytes+entry.SizeVT()
-	return len(s.entries) >= maxBatchEntryCount || s.entriesSizeBytes >= maxBatchSizeBytes
-}
-
 func (s *stream) sendBatch() error {
 	var missingRegions topology.RegionSet
 	for shard := range s.missingShards {
 		missingRegions = missingRegions.With(shard.Region())
 	}
 	batch := &sunreachv1.LedgerBatch{
-		Entries: s.entries, Cursor: formatCursor(s.cursor, s.world), MissingRegions: listRegionNames(s.world.Regions, missingRegions),
+		Cursor: formatCursor(s.cursor, s.world), MissingRegions: listRegionNames(s.world.Regions, missingRegions),
 		IsLast: new(s.isComplete), OpeningTotals: s.openingTotals, AfterVersionCount: s.afterVersionCount,
 	}
-	if len(s.entries) > 0 {
-		s.nextCollectionAt = time.Now().Add(min(maxBatchDelay, time.Duration(len(s.entries))*batchDelayPerEntry))
+	if s.entries.count > 0 {
+		s.nextCollectionAt = time.Now().Add(min(maxBatchDelay, time.Duration(s.entries.count)*batchDelayPerEntry))
+		batch.ProtoReflect().SetUnknown(*s.entries.buffer)
+		defer s.entries.release()
 	}
-	s.entries, s.entriesSizeBytes, s.builder, s.openingTotals = nil, 0, entryBuilder{}, nil
+	s.openingTotals = nil
 	return s.send(batch)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 // testStream is the receiving end of a stream. Send blocks until the test receives.
@@ -33,6 +34,9 @@ type testStream struct {
 func (s *testStream) Context() context.Context { return s.ctx }
 
 func (s *testStream) Send(batch *sunreachv1.LedgerBatch) error {
+	if err := protocol.DecodeRows(batch); err != nil {
+		return err
+	}
 	select {
 	case s.batches <- batch:
 		return nil

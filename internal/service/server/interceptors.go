@@ -237,6 +237,11 @@ func (g *guardedStream) SendMsg(message any) error {
 			return convertError(failure)
 		}
 	}
+	if batch, isLedgerBatch := message.(*sunreachv1.LedgerBatch); isLedgerBatch && g.principal != nil && g.principal.Role == auth.RolePlayer {
+		if err := protocol.DecodeRows(batch); err != nil { // redactResponse reads the entries.
+			return err
+		}
+	}
 	message = redactResponse(g.principal, message)
 	if g.unsent == nil {
 		return g.ServerStream.SendMsg(message)

@@ -25,17 +25,18 @@ func FillItemState(target *sunreachv1.Amount, encoded []byte) {
 	}
 }
 
-// fillUpdatedItems sets the items of an entry of ledger.KindUpdated.
-func fillUpdatedItems(target *sunreachv1.LedgerEntry, details []byte) {
+// buildUpdatedItems reads the Details of a ledger.KindUpdated. mintedItem is nil unless that is the item's first update.
+func buildUpdatedItems(assetName string, serial uint64, details []byte) (item, mintedItem *sunreachv1.Amount) {
 	decoder := wire.NewDecoder(details)
 	readItem := func() *sunreachv1.Amount {
-		item := &sunreachv1.Amount{Asset: target.Asset, Quantity: 1, Serial: target.Serial}
-		FillItemState(item, decoder.ReadBytes())
-		return item
+		built := &sunreachv1.Amount{Asset: assetName, Quantity: 1, Serial: serial}
+		FillItemState(built, decoder.ReadBytes())
+		return built
 	}
-	if target.Item = readItem(); decoder.Len() > 0 {
-		target.MintedItem = readItem()
+	if item = readItem(); decoder.Len() > 0 {
+		mintedItem = readItem()
 	}
+	return item, mintedItem
 }
 
 // translatePropertyNames validates names, and returns them sorted, with their values.

@@ -7,7 +7,6 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
-	"github.com/sulvane/sunreach/internal/base/prefetch"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
@@ -113,7 +112,8 @@ func (r *Reader) encodeStacks(stacks []holdings.Stack, budget *pageBudget) (rest
 			return stacks[index:]
 		}
 		if index%namePrefetchCount == 0 {
-			r.prefetchNames(stacks[index:min(index+namePrefetchCount, len(stacks))])
+			group := stacks[index:min(index+namePrefetchCount, len(stacks))]
+			r.Catalog.PrefetchNames(&r.PrefetchQueue, len(group), func(index int) catalog.AssetID { return group[index].Asset })
 		}
 		name := r.Catalog.GetAssetName(stack.Asset)
 		r.inventory.rows = grpccodec.AppendStack(r.inventory.rows, name, stack.Quantity)
@@ -123,18 +123,6 @@ func (r *Reader) encodeStacks(stacks []holdings.Stack, budget *pageBudget) (rest
 }
 
 const namePrefetchCount = 128
-
-// prefetchNames overlaps the two cache misses of each name in a large catalog.
-func (r *Reader) prefetchNames(stacks []holdings.Stack) {
-	for _, stack := range stacks {
-		prefetch.AddLine(&r.PrefetchQueue, r.Catalog.GetAsset(stack.Asset))
-	}
-	r.PrefetchQueue.Flush()
-	for _, stack := range stacks {
-		prefetch.AddText(&r.PrefetchQueue, r.Catalog.GetAssetName(stack.Asset))
-	}
-	r.PrefetchQueue.Flush()
-}
 
 // encodeItems adds the unique items from firstKey on.
 func (r *Reader) encodeItems(owner *holdings.Player, filter []catalog.AssetID, firstKey uint64, budget *pageBudget) (nextKey uint64) {

@@ -71,16 +71,11 @@ func (r *Reader) queryLedgerEntries(request *sunreachv1.ListLedgerEntriesRequest
 
 var entriesField = grpccodec.GetFieldNumber[*sunreachv1.LedgerEntryPage]("entries")
 
-// typicalEntrySizeBytes is about the encoding of a LedgerEntry.
-const typicalEntrySizeBytes = 112
-
 // entryRows collects the entries of a page, as messages or as their encoding.
 type entryRows struct {
 	page    *sunreachv1.LedgerEntryPage
 	budget  pageBudget
 	encoded []byte
-	row     sunreachv1.LedgerEntry
-	text    []byte
 }
 
 func (e *entryRows) addEntry(query *ledgerQuery, entry *ledger.Entry) {
@@ -89,10 +84,10 @@ func (e *entryRows) addEntry(query *ledgerQuery, entry *ledger.Entry) {
 		return
 	}
 	if e.encoded == nil {
-		e.encoded = make([]byte, 0, protocol.DefaultLedgerPageSize/4*typicalEntrySizeBytes)
+		e.encoded = make([]byte, 0, min(e.budget.rowCount+1, protocol.DefaultLedgerPageSize)*protocol.TypicalLedgerEntrySizeBytes)
 	}
-	e.text = protocol.FillLedgerEntry(&e.row, e.text[:0], entry, query.shard, query.Layout, query.Catalog)
-	e.encoded = grpccodec.AppendField(e.encoded, entriesField, &e.row)
+	encoder := protocol.LedgerEncoder{Shard: query.shard, Layout: query.Layout, Catalog: query.Catalog}
+	e.encoded = encoder.AppendEntry(e.encoded, entriesField, entry, false)
 }
 
 // readPlayerEntries reads one page of the chain of account, from sequence back.
