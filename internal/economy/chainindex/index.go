@@ -19,9 +19,10 @@ import (
 )
 
 const (
-	// Each page that a read takes from a range without a run pays for indexing creditPerMiss entries. That
-	// is about six times the cost of reading a stored page, and bounds the work that rare reads cause.
-	creditPerMiss = 256
+	// Each page that a read takes from a range without a run pays for indexing this many entries. A stored page
+	// costs as much as indexing 40, so old ranges take about the CPU time of the reads that miss them. A page
+	// in memory is recent, and will be read many times.
+	creditPerStoredPage, creditPerRecentPage = 64, 256
 	// The first stored pages of a read pay nothing. An import leaves each player's entries in a few pages, which an index would not improve.
 	freeStoredPageCount = 8
 	// An entry at less than minPageDistance from the one before is presumed to be in the same page.
@@ -95,21 +96,21 @@ func (x *Index) WalkChain(view *ledger.View, reader kv.Reader, account, sequence
 			continue
 		}
 		// The rest of the range is not indexed, or is older than the entries that its run keeps.
-		var missCount int64
+		var credit int64
 		firstIndexable, endIndexable := x.floor.Load(), x.alignDown(view.NextSequence)
 		err := view.WalkChain(reader, account, w.sequence, func(entry *ledger.Entry) bool {
 			if !isIndexed && entry.Sequence >= firstIndexable && entry.Sequence < endIndexable && entry.Sequence-entry.Previous >= minPageDistance {
-				if view.IsInMemory(entry.Sequence) || storedPageCount == freeStoredPageCount {
-					missCount++
-				} else {
-					storedPageCount++
+				if view.IsInMemory(entry.Sequence) {
+					credit += creditPerRecentPage
+				} else if storedPageCount++; storedPageCount > freeStoredPageCount {
+					credit += creditPerStoredPage
 				}
 			}
 			w.visitEntry(entry)
 			return w.sequence != 0 && w.sequence >= rangeStart
 		})
-		if missCount > 0 && x.credit.Load() < maxCredit {
-			x.credit.Add(missCount * creditPerMiss)
+		if credit > 0 && x.credit.Load() < maxCredit {
+			x.credit.Add(credit)
 		}
 		if err != nil {
 			return err
