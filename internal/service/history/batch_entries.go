@@ -75,7 +75,9 @@ func (s *stream) addSelection(shard topology.ShardID, selection []byte, shardAss
 		return err
 	}
 	for group := range slices.Chunk(r.entries, namePrefetchCount) {
-		s.reader.backend.GetCatalog().PrefetchNames(&r.queue, len(group), func(index int) catalog.AssetID { return catalog.AssetID(group[index].Asset) })
+		if assets := s.encoder.Catalog; assets != nil {
+			assets.PrefetchNames(&r.queue, len(group), func(index int) catalog.AssetID { return catalog.AssetID(group[index].Asset) })
+		}
 		for index := range group {
 			if err := s.addChunkEntry(shard, &group[index], shardAssetCount); err != nil {
 				return err
@@ -92,7 +94,8 @@ func (s *stream) addChunkEntry(shard topology.ShardID, entry *ledger.Entry, shar
 	if hasStart && !start.includes(entry.Version, entry.Sequence) {
 		return nil
 	}
-	encoder := protocol.LedgerEncoder{Shard: shard, Layout: s.reader.backend.GetWorld().Regions, Catalog: s.reader.backend.GetCatalog()}
+	encoder := &s.encoder
+	*encoder = protocol.LedgerEncoder{Shard: shard, Layout: s.reader.backend.GetWorld().Regions, Catalog: s.reader.backend.GetCatalog()}
 	if encoder.Catalog.CountAssets() < int(shardAssetCount) && entry.Asset != 0 && encoder.Catalog.GetAsset(catalog.AssetID(entry.Asset)) == nil {
 		return newOlderCatalogError(shard, entry.Asset)
 	}

@@ -44,8 +44,10 @@ type stream struct {
 	cursor
 	afterVersionCount uint32
 	entries           encodedEntries
-	openingTotals     []*sunreachv1.OpeningTotals
-	missingShards     map[topology.ShardID]struct{}
+	// encoder is that of the last entry.
+	encoder       protocol.LedgerEncoder
+	openingTotals []*sunreachv1.OpeningTotals
+	missingShards map[topology.ShardID]struct{}
 
 	// Each shard has either a goroutine that sends to updates, or a subscription that uses signals.
 	updates       chan update
