@@ -80,7 +80,7 @@ func NewEpoch() int64 { return rand.Int64N(math.MaxInt64) + 1 }
 func BuildWorld(regions []RegionSpecification) (*World, error) {
 	world := &World{Epoch: NewEpoch(), Version: 1, ClusterVersion: format.Latest}
 	for _, region := range regions {
-		if err := world.appendRegion(region); err != nil {
+		if err := world.appendRegion(region, false); err != nil {
 			return nil, err
 		}
 	}
@@ -88,7 +88,7 @@ func BuildWorld(regions []RegionSpecification) (*World, error) {
 }
 
 // appendRegion adds a region and its cells.
-func (w *World) appendRegion(region RegionSpecification) error {
+func (w *World) appendRegion(region RegionSpecification, isAdded bool) error {
 	replicaCount := cmp.Or(region.ReplicaCount, DefaultReplicaCount)
 	if replicaCount != 3 && replicaCount != 5 {
 		return fmt.Errorf("region %q: replica_count=%d must be 3 or 5", region.Name, replicaCount)
@@ -100,7 +100,7 @@ func (w *World) appendRegion(region RegionSpecification) error {
 	cellCount := len(region.Machines) / replicaCount
 	regionID := RegionID(len(w.Regions))
 	shardCount := cmp.Or(region.ShardCount, cellCount*DefaultShardsPerCell)
-	w.Regions = append(w.Regions, Region{Name: region.Name, ShardCount: shardCount})
+	w.Regions = append(w.Regions, Region{Name: region.Name, ShardCount: shardCount, IsAdded: isAdded})
 	if err := w.Regions.Validate(); err != nil {
 		return err
 	}

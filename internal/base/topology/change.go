@@ -50,13 +50,15 @@ func (w *World) AddCell(region RegionID, machines []Machine) (*World, error) {
 
 // AddRegion appends a region with its cells and shards.
 func (w *World) AddRegion(region RegionSpecification) (*World, error) {
-	return w.deriveVersion(func(next *World) error {
-		if err := next.appendRegion(region); err != nil {
-			return err
-		}
-		next.Regions[len(next.Regions)-1].IsAdded = true
-		return nil
-	})
+	return w.deriveVersion(func(next *World) error { return next.appendRegion(region, true) })
+}
+
+// RemoveLastRegion returns the same version without its last region, for a restore to a time before that was added.
+func (w *World) RemoveLastRegion() *World {
+	earlier := w.Clone()
+	earlier.Regions = earlier.Regions[:len(w.Regions)-1]
+	earlier.Cells = slices.DeleteFunc(earlier.Cells, func(cell Cell) bool { return int(cell.Region) == len(earlier.Regions) })
+	return earlier
 }
 
 // RemoveCell removes a cell that has no shards.

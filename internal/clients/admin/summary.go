@@ -44,6 +44,9 @@ func SummarizeStatus(world *topology.World, nodes []NodeReport) *WorldStatus {
 		summary.addNetworkFaults(&nodes[index])
 	}
 	summary.addRetiredTokenKeys()
+	if err := summary.CheckRegionsJoined(); err != nil && world.Regions[len(world.Regions)-1].IsAdded && summary.Health == HealthOK {
+		summary.addProblem("a region is being added: %v", err)
+	}
 	summary.addArchiveStatus()
 	for _, link := range summary.Links {
 		if !link.Reachable {

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
@@ -12,6 +13,8 @@ import (
 
 // addsRegion reports whether the operator adds a region during the faults of seed.
 func addsRegion(seed uint64) bool { return seed%7 == 3 }
+
+func addsSecondRegion(seed uint64) bool { return seed%28 == 10 }
 
 // regionAddition runs the steps of `sunreach topology add-region`. Unlike the other commands, it continues after the faults have stopped.
 type regionAddition struct {
@@ -55,7 +58,7 @@ func (a *regionAddition) getWorldStatus() *admin.WorldStatus {
 }
 
 func (a *regionAddition) publishRegion() {
-	specification := topology.RegionSpecification{Name: "added", ShardCount: 1 + a.random.IntN(2), Machines: a.listSpareMachines(3)}
+	specification := topology.RegionSpecification{Name: fmt.Sprint("added-", len(a.world.Regions)), ShardCount: 1 + a.random.IntN(2), Machines: a.listSpareMachines(3)}
 	next, err := a.world.WithClusterVersion(format.Latest).AddRegion(specification)
 	a.requireNoError(err)
 	a.region, a.genesis = topology.RegionID(len(a.world.Regions)), next
@@ -103,5 +106,9 @@ func (a *regionAddition) startRegion() {
 		a.requests.scheduleRequest(a.random.drawDuration(0, time.Second), added.startProcess)
 	}
 	a.requests.addPlayers(a.region)
-	a.runWhen(func() bool { return a.getWorldStatus().CheckRegionsJoined() == nil }, func() { a.result.EventCounts["region_added"]++ })
+	a.runWhen(func() bool { return a.getWorldStatus().CheckRegionsJoined() == nil }, func() {
+		if a.result.EventCounts["region_added"]++; addsSecondRegion(a.result.Seed) && a.result.EventCounts["region_added"] == 1 {
+			a.startRegionAddition(a.requests)
+		}
+	})
 }

@@ -30,7 +30,7 @@ func CreateFromArchive(ctx context.Context, source *archive.Archive, timestamp h
 	if err != nil {
 		return nil, err
 	}
-	cut, err := source.FindCut(ctx, world.Regions, world.Regions.ListShards(), timestamp)
+	world, cut, err := findWorldCut(ctx, source, world, timestamp)
 	if err != nil {
 		return nil, err
 	}
@@ -39,6 +39,26 @@ func CreateFromArchive(ctx context.Context, source *archive.Archive, timestamp h
 			timestamp.Time().UTC().Format(time.RFC3339Nano), cut.Timestamp.Time().UTC().Format(time.RFC3339Nano))
 	}
 	return createAtomically(directory, world, func(partial string) (Manifest, error) { return writeCut(ctx, source, world, cut, partial) })
+}
+
+// findWorldCut returns the latest cut at or before limit, and world without the added regions that had not started by then.
+// Their first state has the catalog of their start, which would be ahead of the other shards'.
+func findWorldCut(ctx context.Context, source *archive.Archive, world *topology.World, limit hlc.Timestamp) (*topology.World, archive.Cut, error) {
+	last := topology.RegionID(len(world.Regions) - 1)
+	if !world.Regions[last].IsAdded {
+		cut, err := source.FindCut(ctx, world.Regions, world.Regions.ListShards(), limit)
+		return world, cut, err
+	}
+	earlierWorld, earlierCut, err := findWorldCut(ctx, source, world.RemoveLastRegion(), limit)
+	if err != nil {
+		return nil, archive.Cut{}, err
+	}
+	chain, err := source.FindChain(ctx, topology.NewShardID(last, 0), earlierCut.Timestamp)
+	if err != nil || !chain.HasEntryBy(earlierCut.Timestamp) {
+		return earlierWorld, earlierCut, err
+	}
+	cut, err := source.FindCut(ctx, world.Regions, world.Regions.ListShards(), earlierCut.Timestamp)
+	return world, cut, err
 }
 
 func writeCut(ctx context.Context, source *archive.Archive, world *topology.World, cut archive.Cut, directory string) (Manifest, error) {

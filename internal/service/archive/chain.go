@@ -56,6 +56,11 @@ type Chain struct {
 	segments []segment
 }
 
+// HasEntryBy reports whether the shard has certainly applied an entry by limit, with which the chain was found. c may be nil.
+func (c *Chain) HasEntryBy(limit hlc.Timestamp) bool {
+	return c != nil && (c.Checkpoint.Timestamp != 0 || len(c.segments) > 0 && c.segments[0].last.Timestamp <= limit)
+}
+
 // listCheckpoints returns a shard's checkpoints in ascending order.
 func (a *Archive) listCheckpoints(ctx context.Context, shard topology.ShardID) (positions []Position, err error) {
 	err = a.store.List(ctx, a.getShardPath(shard, checkpointDirectory), "", func(name string) bool {
