@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/operator/provision"
@@ -81,9 +82,17 @@ func (c *addCellCommand) Run(ctx context.Context) error {
 		if err == nil {
 			printNodeDirectories(c.Directory, cell.Nodes)
 			fmt.Fprintf(standardOutput, "Then move shards to cell %s with: sunreach topology rebalance %s\n", cell.Name, c.Region)
+			warnOfExcessCells(editor.GetWorld(), cell.Region)
 		}
 		return err
 	})
+}
+
+func warnOfExcessCells(world *topology.World, region topology.RegionID) {
+	cells := slices.DeleteFunc(slices.Clone(world.Cells), func(cell topology.Cell) bool { return cell.Region != region })
+	if shardCount := world.Regions[region].ShardCount; len(cells) > shardCount {
+		printProgress(fmt.Sprintf("region %s has %d cells for shard_count=%d, which cannot grow; a cell gets a shard only if another is drained", world.Regions[region].Name, len(cells), shardCount))
+	}
 }
 
 type addRegionCommand struct {

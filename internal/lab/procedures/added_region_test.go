@@ -12,6 +12,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/lab/bench"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
 	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
