@@ -2,7 +2,6 @@ package economytest
 
 import (
 	"fmt"
-	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"strings"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/settings"
 	"github.com/sulvane/sunreach/internal/engine/keyprobe"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 

@@ -3,10 +3,9 @@
 package keyprobe
 
 import (
-	"github.com/sulvane/sunreach/internal/engine/rpc"
-
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 )
 
 // ReviseCall takes a submitted call that has a Result. If that is a step of a probe, it replaces the command and the shard, and returns true.

@@ -29,6 +29,7 @@ var cases = []struct {
 	{"Orders", testOrders},
 	{"Receipts", testReceipts},
 	{"Mail", testMail},
+	{"Move", testMove},
 	{"LargeInventory", testLargeInventory},
 	{"SessionToken", testSessionToken},
 	{"ForgedToken", testForgedToken},

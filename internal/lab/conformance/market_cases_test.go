@@ -91,3 +91,17 @@ func testMail(h *harness) {
 	h.expectCommit(&sunreachv1.WriteRequest{Player: recipient, Operation: &sunreachv1.WriteRequest_AcceptMail{AcceptMail: &sunreachv1.AcceptMail{MailId: id}}})
 	expectEqual(h, "mail count after the acceptance", len(listMail(&sunreachv1.ListPlayerMailRequest{Player: recipient})), 0)
 }
+
+// testMove repeats a write under the new ID with its key, while the move may still refuse it.
+func testMove(h *harness) {
+	oldID, newID := h.createPlayer("europe", 100), h.allocatePlayer("europe")
+	mint := newMint(oldID, "gold", 5)
+	mint.IdempotencyKey = "before-the-move"
+	version := h.expectCommit(mint).Version
+	h.expectCommit(&sunreachv1.WriteRequest{Player: oldID, Operation: &sunreachv1.WriteRequest_MovePlayer{MovePlayer: &sunreachv1.MovePlayer{NewPlayer: newID}}})
+	mint.Player = newID
+	expectEqual(h, "version of the repetition", h.expectCommit(mint).Version, version)
+	h.expectGold(newID, 105)
+	expectEqual(h, "code of a write", h.runCall(command{method: "Write", request: newMint(oldID, "gold", 5)}).code, "player_moved")
+	expectEqual(h, "code of a read", h.runCall(command{method: "GetPlayer", request: &sunreachv1.GetPlayerRequest{Player: oldID}}).code, "player_moved")
+}
