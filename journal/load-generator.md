@@ -52,6 +52,7 @@ In `one-cell` the generator later took 39 µs per write and 7.1 GiB. Its heap wa
 | --- | --- |
 | The headroom follows the request rate, up to 3 GiB | 2.3 GiB |
 | Reads outside the history's sample are not unpacked or copied; a purchase decodes only the listings that it looks at; `s2` writes the Snappy blocks | Recording fell from 22% to 10% of the profile, but the total only to 37 µs |
+| One allocation for a read of a player, one clock read for 32 calls, and prefetching of calls and of the send buffer | 38.5 and 38.8 against 37.8 and 39.5 µs. Not kept |
 | A tick of 4 ms instead of 1 ms | 41 against 39.5 µs, and 3 ms more latency. Not kept |
 
 ## Stalls in the first collections
