@@ -103,6 +103,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} has no archive, although other nodes do."}
 
+      - alert: SunreachStandbyBypassed
+        expr: sunreach_standby_bypassed == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "The messages of {{ $labels.instance }} bypass a standby, so its cell may not be restorable alone."}
+
       - alert: SunreachNodeSlow
         expr: sunreach_node_slow == 1
         for: 5m

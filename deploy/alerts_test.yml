@@ -77,17 +77,19 @@ tests:
         eval_time: 15m
         exp_samples: [{labels: '{alertname="SunreachNodeDemoted", shard="europe/0"}', value: 1}]
 
-  - name: the archive alerts name a lagging node and one without the settings
+  - name: the archive alerts name a lagging node, one without the settings and one that bypasses a standby
     interval: 1m
     input_series:
       - {series: 'sunreach_archive_enabled{instance="a"}', values: 1+0x20}
       - {series: 'sunreach_archive_enabled{instance="b"}', values: 1+0x20}
       - {series: 'sunreach_archive_enabled{instance="c"}', values: 0+0x20}
+      - {series: 'sunreach_standby_bypassed{instance="a"}', values: 1+0x20}
       - {series: 'sunreach_archive_lag_seconds{instance="a"}', values: 1+0x20}
       - {series: 'sunreach_archive_lag_seconds{instance="b"}', values: 0+60x20}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 15m
         exp_samples:
+          - {labels: '{alertname="SunreachStandbyBypassed", instance="a"}', value: 1}
           - {labels: '{alertname="SunreachArchiveLagging", instance="b"}', value: 1}
           - {labels: '{alertname="SunreachArchiveIncomplete", instance="c"}', value: 1}

@@ -19,6 +19,7 @@ One file for each design decision: the problem, every option that was tried, its
 - [Deadlines in open time](open-time.md)
 - [IDs that a client has rounded](rounded-ids.md)
 - [The continuous archive](archive.md)
+- [Standbys, and restoring one cell](standbys.md)
 - [Identifiers after a restore](restore-identifiers.md)
 - [Resumable import](import.md)
 

@@ -26,6 +26,7 @@ type archiveCommand struct {
 type archiveFlags struct {
 	Endpoint           string        `group:"Archive" placeholder:"URL" help:"The bucket's server. Its key is taken from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."`
 	BucketRegion       string        `group:"Archive" placeholder:"NAME" help:"The bucket's region (default: us-east-1)."`
+	Standbys           bool          `group:"Archive" help:"Let messages between cells wait for a standby, so that a lost cell or region can be restored alone."`
 	Retention          time.Duration `group:"Archive" default:"48h" help:"How far back the world can be restored."`
 	CheckpointInterval time.Duration `group:"Archive" default:"1h" help:"Time between uploads of a shard's live state. A restore replays up to this much log."`
 }
@@ -41,7 +42,7 @@ func (f *archiveFlags) enableAt(location string) func(*archive.Settings) error {
 				return fmt.Errorf("location=%q needs the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY", location)
 			}
 		}
-		settings.IsEnabled, settings.Config = true, config
+		settings.IsEnabled, settings.HasStandbys, settings.Config = true, f.Standbys, config
 		settings.RetentionSeconds, settings.CheckpointIntervalSeconds = int64(f.Retention/time.Second), int64(f.CheckpointInterval/time.Second)
 		return nil
 	}

@@ -54,7 +54,8 @@ func describeBackup(described *backup.Backup) string {
 }
 
 type restoreCommand struct {
-	Source string     `arg:"" placeholder:"FILE" help:"A directory written by backup, or the archive.toml of an archive."`
+	Source string     `arg:"" optional:"" placeholder:"FILE" help:"For a new world: a directory written by backup, or the archive.toml of an archive."`
+	Cells  []string   `name:"cell" sep:"none" placeholder:"NAME[=MACHINE,...]" help:"Without a source: a lost cell of the running world, and its new machines (default: the same addresses). --region takes the same form."`
 	Time   *time.Time `placeholder:"TIME" help:"With an archive: the time to restore, such as 2027-01-07T18:30:00Z (default: the latest)."`
 	directoryFlag
 	machineFlags
@@ -62,6 +63,11 @@ type restoreCommand struct {
 }
 
 func (c *restoreCommand) Run(ctx context.Context) (err error) {
+	if c.Source == "" {
+		return c.restoreCells(ctx)
+	} else if len(c.Cells) > 0 {
+		return errors.New("--cell restores from the archive of the running world, and takes no source")
+	}
 	information, err := os.Stat(c.Source)
 	if err != nil {
 		return err

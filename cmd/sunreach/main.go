@@ -38,7 +38,7 @@ type commandLine struct {
 	Clock    clockCommand    `cmd:"" group:"Operate" help:"Confirm the nodes' clocks after a large step or a long downtime."`
 	Backup   backupCommand   `cmd:"" group:"Operate" help:"Write a consistent copy of the running world to a directory."`
 	Archive  archiveCommand  `cmd:"" group:"Operate" help:"Archive the world continuously to a bucket or a directory."`
-	Restore  restoreCommand  `cmd:"" group:"Operate" help:"Create a new world from a backup, or from the archive as of any time."`
+	Restore  restoreCommand  `cmd:"" group:"Operate" help:"Create a new world from a backup or the archive, or restore a lost cell or region."`
 
 	Player   playerCommand   `cmd:"" group:"Economy" help:"Inspect, grant to, freeze or compensate a player."`
 	Ledger   ledgerCommand   `cmd:"" group:"Economy" help:"Show a player's ledger or an item's history, follow events, or export the ledger."`

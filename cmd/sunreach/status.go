@@ -67,6 +67,9 @@ func (c *statusCommand) printStatus(status *admin.WorldStatus) {
 	if lag := status.ArchiveLagMilliseconds; lag != nil {
 		fmt.Fprintf(standardOutput, "archive lag: %.1f s\n", *lag/1e3)
 	}
+	if status.IsProtected != nil {
+		fmt.Fprintf(standardOutput, "protected by standbys: %t\n", *status.IsProtected)
+	}
 	fmt.Fprintf(standardOutput, "cluster version: %d\n", status.ClusterVersion)
 	fmt.Fprintf(standardOutput, "health: %s (%d nodes, %d shards, topology version %d)\n",
 		status.Health, len(status.Nodes), len(status.Shards), status.TopologyVersion)

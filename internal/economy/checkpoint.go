@@ -192,6 +192,16 @@ func (s *State) FinishCheckpoint() {
 	s.holdings.Ledger.FinishCheckpoint()
 }
 
+// TakeCheckpoint is a whole checkpoint in one call, for a state that serves nothing. The caller stores the batch before it reads the state's history.
+func (s *State) TakeCheckpoint() (batch *kv.Batch) {
+	s.BeginCheckpoint()
+	defer s.FinishCheckpoint()
+	for batch == nil {
+		batch = s.ContinueCheckpoint()
+	}
+	return batch
+}
+
 // HashRecord returns one record's term of a sum of hashes.
 func HashRecord(key, value []byte) uint64 {
 	var digest xxhash.Digest

@@ -20,11 +20,16 @@ func ReadLayout(shard topology.ShardID, key, value []byte) (topology.Layout, err
 
 // ReadTimestamp returns the timestamp of the last entry in a shard's checkpoint, without loading the state.
 func ReadTimestamp(shard topology.ShardID, checkpoint kv.Reader) (hlc.Timestamp, error) {
+	s, err := readHeader(shard, checkpoint)
+	return s.GetTimestamp(), err
+}
+
+// readHeader returns a state that has only the header of checkpoint.
+func readHeader(shard topology.ShardID, checkpoint kv.Reader) (*State, error) {
+	s := newState(shard)
 	header, err := checkpoint.Get(headerKey)
 	if err != nil {
-		return 0, err
+		return s, err
 	}
-	s := newState(shard)
-	err = s.loadHeader(header)
-	return s.GetTimestamp(), err
+	return s, s.loadHeader(header)
 }

@@ -30,8 +30,10 @@ type GetNodeStatusRequest struct {
 	OmitBalancedItems bool `protobuf:"varint,2,opt,name=omit_balanced_items,json=omitBalancedItems,proto3" json:"omit_balanced_items,omitempty"`
 	// Unless omit_totals is set, add the supply_counts of each shard that the node leads.
 	IncludeSupplyCounts bool `protobuf:"varint,3,opt,name=include_supply_counts,json=includeSupplyCounts,proto3" json:"include_supply_counts,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The shards for which to return channel_positions.
+	ChannelShards []uint32 `protobuf:"varint,320,rep,packed,name=channel_shards,json=channelShards,proto3" json:"channel_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetNodeStatusRequest) Reset() {
@@ -83,6 +85,13 @@ func (x *GetNodeStatusRequest) GetIncludeSupplyCounts() bool {
 		return x.IncludeSupplyCounts
 	}
 	return false
+}
+
+func (x *GetNodeStatusRequest) GetChannelShards() []uint32 {
+	if x != nil {
+		return x.ChannelShards
+	}
+	return nil
 }
 
 // NodeStatus describes one node. Counts are totals since the process started.
@@ -185,6 +194,9 @@ type NodeStatus struct {
 	ArchiveSettingsError string `protobuf:"bytes,321,opt,name=archive_settings_error,json=archiveSettingsError,proto3" json:"archive_settings_error,omitempty"`
 	// The revoked tokens and subjects that the node knows.
 	RevocationCount uint64 `protobuf:"varint,322,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
+	// Absent unless the node uses standbys, or still has entries as one.
+	Standby          *StandbyStatus      `protobuf:"bytes,323,opt,name=standby,proto3" json:"standby,omitempty"`
+	ChannelPositions []*ChannelPositions `protobuf:"bytes,324,rep,name=channel_positions,json=channelPositions,proto3" json:"channel_positions,omitempty"`
 	// The frames that the node has received from other nodes, by class of connection: "raft", "live" and "bulk".
 	ReceivedFrameCounts []*CodeCount `protobuf:"bytes,300,rep,name=received_frame_counts,json=receivedFrameCounts,proto3" json:"received_frame_counts,omitempty"`
 	// The records in those frames, other than Raft's, by kind: "call", "result", "segment", "ping" and others.
@@ -646,6 +658,20 @@ func (x *NodeStatus) GetRevocationCount() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetStandby() *StandbyStatus {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetChannelPositions() []*ChannelPositions {
+	if x != nil {
+		return x.ChannelPositions
+	}
+	return nil
+}
+
 func (x *NodeStatus) GetReceivedFrameCounts() []*CodeCount {
 	if x != nil {
 		return x.ReceivedFrameCounts
@@ -674,21 +700,210 @@ func (x *NodeStatus) GetHostSocketCount() uint64 {
 	return 0
 }
 
+// StandbyStatus describes how a node's messages wait for standbys, and what it has as one.
+type StandbyStatus struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Enabled bool                   `protobuf:"varint,1,opt,name=enabled,proto3" json:"enabled,omitempty"`
+	// One for each standby of the shards that the node leads.
+	Gates []*GateStatus `protobuf:"bytes,2,rep,name=gates,proto3" json:"gates,omitempty"`
+	// The other cells' shards of which the node may have entries that the archive lacks, and their size.
+	StoredShards  []uint32 `protobuf:"varint,3,rep,packed,name=stored_shards,json=storedShards,proto3" json:"stored_shards,omitempty"`
+	StoredBytes   uint64   `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StandbyStatus) Reset() {
+	*x = StandbyStatus{}
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandbyStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandbyStatus) ProtoMessage() {}
+
+func (x *StandbyStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandbyStatus.ProtoReflect.Descriptor instead.
+func (*StandbyStatus) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StandbyStatus) GetEnabled() bool {
+	if x != nil {
+		return x.Enabled
+	}
+	return false
+}
+
+func (x *StandbyStatus) GetGates() []*GateStatus {
+	if x != nil {
+		return x.Gates
+	}
+	return nil
+}
+
+func (x *StandbyStatus) GetStoredShards() []uint32 {
+	if x != nil {
+		return x.StoredShards
+	}
+	return nil
+}
+
+func (x *StandbyStatus) GetStoredBytes() uint64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+// GateStatus describes the messages from a node to one region's other cells.
+type GateStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	StandbyNodeId uint32                 `protobuf:"varint,2,opt,name=standby_node_id,json=standbyNodeId,proto3" json:"standby_node_id,omitempty"`
+	// The standby or the archive has the entries that have created all of them.
+	Protected     bool `protobuf:"varint,3,opt,name=protected,proto3" json:"protected,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GateStatus) Reset() {
+	*x = GateStatus{}
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GateStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GateStatus) ProtoMessage() {}
+
+func (x *GateStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GateStatus.ProtoReflect.Descriptor instead.
+func (*GateStatus) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GateStatus) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *GateStatus) GetStandbyNodeId() uint32 {
+	if x != nil {
+		return x.StandbyNodeId
+	}
+	return 0
+}
+
+func (x *GateStatus) GetProtected() bool {
+	if x != nil {
+		return x.Protected
+	}
+	return false
+}
+
+// ChannelPositions has what a node's replicas have committed about their channels with one shard.
+type ChannelPositions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// An internal encoding.
+	Positions     []byte `protobuf:"bytes,2,opt,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChannelPositions) Reset() {
+	*x = ChannelPositions{}
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChannelPositions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChannelPositions) ProtoMessage() {}
+
+func (x *ChannelPositions) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChannelPositions.ProtoReflect.Descriptor instead.
+func (*ChannelPositions) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ChannelPositions) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ChannelPositions) GetPositions() []byte {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
 // ArchiveStatus describes a node's uploads to the continuous archive.
 type ArchiveStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The greatest age, among the shards that the node leads, of the latest state that the archive can restore.
 	LagMs float64 `protobuf:"fixed64,1,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	// The failed attempts since the settings were adopted, and the last one's error.
-	ErrorCount    uint64 `protobuf:"varint,2,opt,name=error_count,json=errorCount,proto3" json:"error_count,omitempty"`
-	LastError     string `protobuf:"bytes,3,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ErrorCount uint64 `protobuf:"varint,2,opt,name=error_count,json=errorCount,proto3" json:"error_count,omitempty"`
+	LastError  string `protobuf:"bytes,3,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
+	// A shard that the node leads is not known to have a checkpoint that its uploaded log continues.
+	LacksCheckpoint bool `protobuf:"varint,4,opt,name=lacks_checkpoint,json=lacksCheckpoint,proto3" json:"lacks_checkpoint,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[2]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +915,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[2]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +928,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{2}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ArchiveStatus) GetLagMs() float64 {
@@ -737,6 +952,13 @@ func (x *ArchiveStatus) GetLastError() string {
 	return ""
 }
 
+func (x *ArchiveStatus) GetLacksCheckpoint() bool {
+	if x != nil {
+		return x.LacksCheckpoint
+	}
+	return false
+}
+
 // FeedStatus says how much of one region the node's search index has.
 type FeedStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -752,7 +974,7 @@ type FeedStatus struct {
 
 func (x *FeedStatus) Reset() {
 	*x = FeedStatus{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[3]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +986,7 @@ func (x *FeedStatus) String() string {
 func (*FeedStatus) ProtoMessage() {}
 
 func (x *FeedStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[3]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +999,7 @@ func (x *FeedStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedStatus.ProtoReflect.Descriptor instead.
 func (*FeedStatus) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{3}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FeedStatus) GetRegion() string {
@@ -819,7 +1041,7 @@ type CodeCount struct {
 
 func (x *CodeCount) Reset() {
 	*x = CodeCount{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[4]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +1053,7 @@ func (x *CodeCount) String() string {
 func (*CodeCount) ProtoMessage() {}
 
 func (x *CodeCount) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[4]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +1066,7 @@ func (x *CodeCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CodeCount.ProtoReflect.Descriptor instead.
 func (*CodeCount) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{4}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CodeCount) GetCode() string {
@@ -914,7 +1136,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[5]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1148,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[5]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1161,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{5}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicaStatus) GetShard() uint32 {
@@ -1159,7 +1381,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[6]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1393,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[6]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1406,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{6}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HotKey) GetKey() string {
@@ -1221,7 +1443,7 @@ type OutboxStatus struct {
 
 func (x *OutboxStatus) Reset() {
 	*x = OutboxStatus{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[7]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1455,7 @@ func (x *OutboxStatus) String() string {
 func (*OutboxStatus) ProtoMessage() {}
 
 func (x *OutboxStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[7]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1468,7 @@ func (x *OutboxStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxStatus.ProtoReflect.Descriptor instead.
 func (*OutboxStatus) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{7}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OutboxStatus) GetRegion() string {
@@ -1291,7 +1513,7 @@ type SupplyCount struct {
 
 func (x *SupplyCount) Reset() {
 	*x = SupplyCount{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[8]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1525,7 @@ func (x *SupplyCount) String() string {
 func (*SupplyCount) ProtoMessage() {}
 
 func (x *SupplyCount) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[8]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1538,7 @@ func (x *SupplyCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupplyCount.ProtoReflect.Descriptor instead.
 func (*SupplyCount) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{8}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SupplyCount) GetReason() string {
@@ -1366,7 +1588,7 @@ type AssetTotals struct {
 
 func (x *AssetTotals) Reset() {
 	*x = AssetTotals{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[9]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1600,7 @@ func (x *AssetTotals) String() string {
 func (*AssetTotals) ProtoMessage() {}
 
 func (x *AssetTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[9]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1613,7 @@ func (x *AssetTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetTotals.ProtoReflect.Descriptor instead.
 func (*AssetTotals) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{9}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AssetTotals) GetAsset() string {
@@ -1461,7 +1683,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[10]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1695,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[10]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1708,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{10}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LinkStatus) GetRegion() string {
@@ -1552,7 +1774,7 @@ type PathStatus struct {
 
 func (x *PathStatus) Reset() {
 	*x = PathStatus{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[11]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1786,7 @@ func (x *PathStatus) String() string {
 func (*PathStatus) ProtoMessage() {}
 
 func (x *PathStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[11]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1799,7 @@ func (x *PathStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathStatus.ProtoReflect.Descriptor instead.
 func (*PathStatus) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{11}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PathStatus) GetNodeId() uint32 {
@@ -1617,7 +1839,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[12]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1851,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[12]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1864,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{12}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExportShardRequest) GetShard() uint32 {
@@ -1688,7 +1910,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[13]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1922,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[13]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1935,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{13}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExportShardResponse) GetAppliedIndex() uint64 {
@@ -1753,7 +1975,7 @@ type GetWorldRequest struct {
 
 func (x *GetWorldRequest) Reset() {
 	*x = GetWorldRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[14]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1987,7 @@ func (x *GetWorldRequest) String() string {
 func (*GetWorldRequest) ProtoMessage() {}
 
 func (x *GetWorldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[14]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +2000,7 @@ func (x *GetWorldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWorldRequest.ProtoReflect.Descriptor instead.
 func (*GetWorldRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{14}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{17}
 }
 
 // WorldDocument is a topology file.
@@ -1791,7 +2013,7 @@ type WorldDocument struct {
 
 func (x *WorldDocument) Reset() {
 	*x = WorldDocument{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[15]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +2025,7 @@ func (x *WorldDocument) String() string {
 func (*WorldDocument) ProtoMessage() {}
 
 func (x *WorldDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[15]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +2038,7 @@ func (x *WorldDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorldDocument.ProtoReflect.Descriptor instead.
 func (*WorldDocument) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{15}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WorldDocument) GetWorldToml() string {
@@ -1837,7 +2059,7 @@ type GetCatalogRequest struct {
 
 func (x *GetCatalogRequest) Reset() {
 	*x = GetCatalogRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[16]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +2071,7 @@ func (x *GetCatalogRequest) String() string {
 func (*GetCatalogRequest) ProtoMessage() {}
 
 func (x *GetCatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[16]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +2084,7 @@ func (x *GetCatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCatalogRequest.ProtoReflect.Descriptor instead.
 func (*GetCatalogRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{16}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetCatalogRequest) GetRequireCurrent() bool {
@@ -1882,7 +2104,7 @@ type GetCatalogResponse struct {
 
 func (x *GetCatalogResponse) Reset() {
 	*x = GetCatalogResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[17]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +2116,7 @@ func (x *GetCatalogResponse) String() string {
 func (*GetCatalogResponse) ProtoMessage() {}
 
 func (x *GetCatalogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[17]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +2129,7 @@ func (x *GetCatalogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCatalogResponse.ProtoReflect.Descriptor instead.
 func (*GetCatalogResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{17}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetCatalogResponse) GetCatalog() []byte {
@@ -1927,7 +2149,7 @@ type OverrideQuarantineRequest struct {
 
 func (x *OverrideQuarantineRequest) Reset() {
 	*x = OverrideQuarantineRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[18]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2161,7 @@ func (x *OverrideQuarantineRequest) String() string {
 func (*OverrideQuarantineRequest) ProtoMessage() {}
 
 func (x *OverrideQuarantineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[18]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2174,7 @@ func (x *OverrideQuarantineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideQuarantineRequest.ProtoReflect.Descriptor instead.
 func (*OverrideQuarantineRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{18}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OverrideQuarantineRequest) GetShard() uint32 {
@@ -1971,7 +2193,7 @@ type OverrideQuarantineResponse struct {
 
 func (x *OverrideQuarantineResponse) Reset() {
 	*x = OverrideQuarantineResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[19]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2205,7 @@ func (x *OverrideQuarantineResponse) String() string {
 func (*OverrideQuarantineResponse) ProtoMessage() {}
 
 func (x *OverrideQuarantineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[19]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2218,7 @@ func (x *OverrideQuarantineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideQuarantineResponse.ProtoReflect.Descriptor instead.
 func (*OverrideQuarantineResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{19}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{22}
 }
 
 // AcceptClockRequest has the time that the node's wall clock must agree with.
@@ -2010,7 +2232,7 @@ type AcceptClockRequest struct {
 
 func (x *AcceptClockRequest) Reset() {
 	*x = AcceptClockRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[20]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2244,7 @@ func (x *AcceptClockRequest) String() string {
 func (*AcceptClockRequest) ProtoMessage() {}
 
 func (x *AcceptClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[20]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2257,7 @@ func (x *AcceptClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptClockRequest.ProtoReflect.Descriptor instead.
 func (*AcceptClockRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{20}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AcceptClockRequest) GetCurrentTime() int64 {
@@ -2054,7 +2276,7 @@ type AcceptClockResponse struct {
 
 func (x *AcceptClockResponse) Reset() {
 	*x = AcceptClockResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[21]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2288,7 @@ func (x *AcceptClockResponse) String() string {
 func (*AcceptClockResponse) ProtoMessage() {}
 
 func (x *AcceptClockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[21]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2301,7 @@ func (x *AcceptClockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptClockResponse.ProtoReflect.Descriptor instead.
 func (*AcceptClockResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{21}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{24}
 }
 
 // ClusterVersionRequest names a cluster version.
@@ -2092,7 +2314,7 @@ type ClusterVersionRequest struct {
 
 func (x *ClusterVersionRequest) Reset() {
 	*x = ClusterVersionRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[22]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2326,7 @@ func (x *ClusterVersionRequest) String() string {
 func (*ClusterVersionRequest) ProtoMessage() {}
 
 func (x *ClusterVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[22]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2339,7 @@ func (x *ClusterVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterVersionRequest.ProtoReflect.Descriptor instead.
 func (*ClusterVersionRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{22}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ClusterVersionRequest) GetClusterVersion() uint32 {
@@ -2136,7 +2358,7 @@ type ClusterVersionResponse struct {
 
 func (x *ClusterVersionResponse) Reset() {
 	*x = ClusterVersionResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[23]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +2370,7 @@ func (x *ClusterVersionResponse) String() string {
 func (*ClusterVersionResponse) ProtoMessage() {}
 
 func (x *ClusterVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[23]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +2383,7 @@ func (x *ClusterVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterVersionResponse.ProtoReflect.Descriptor instead.
 func (*ClusterVersionResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{23}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{26}
 }
 
 type RevokeTokensRequest struct {
@@ -2179,7 +2401,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[24]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2413,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[24]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2426,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{24}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RevokeTokensRequest) GetTokenId() string {
@@ -2243,7 +2465,7 @@ type RevokeTokensResponse struct {
 
 func (x *RevokeTokensResponse) Reset() {
 	*x = RevokeTokensResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[25]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2477,7 @@ func (x *RevokeTokensResponse) String() string {
 func (*RevokeTokensResponse) ProtoMessage() {}
 
 func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[25]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,19 +2490,20 @@ func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokensResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{25}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{28}
 }
 
 var File_sunreach_v1_admin_service_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1fsunreach/v1/admin_service.proto\x12\vsunreach.v1\"\x9b\x01\n" +
+	"\x1fsunreach/v1/admin_service.proto\x12\vsunreach.v1\"\xc3\x01\n" +
 	"\x14GetNodeStatusRequest\x12\x1f\n" +
 	"\vomit_totals\x18\x01 \x01(\bR\n" +
 	"omitTotals\x12.\n" +
 	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\x122\n" +
-	"\x15include_supply_counts\x18\x03 \x01(\bR\x13includeSupplyCounts\"\x9b\x15\n" +
+	"\x15include_supply_counts\x18\x03 \x01(\bR\x13includeSupplyCounts\x12&\n" +
+	"\x0echannel_shards\x18\xc0\x02 \x03(\rR\rchannelShards\"\x9f\x16\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
@@ -2348,17 +2571,33 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x10catalog_revision\x18\xad\x01 \x01(\x04R\x0fcatalogRevision\x125\n" +
 	"\aarchive\x18\xc0\x02 \x01(\v2\x1a.sunreach.v1.ArchiveStatusR\aarchive\x125\n" +
 	"\x16archive_settings_error\x18\xc1\x02 \x01(\tR\x14archiveSettingsError\x12*\n" +
-	"\x10revocation_count\x18\xc2\x02 \x01(\x04R\x0frevocationCount\x12K\n" +
+	"\x10revocation_count\x18\xc2\x02 \x01(\x04R\x0frevocationCount\x125\n" +
+	"\astandby\x18\xc3\x02 \x01(\v2\x1a.sunreach.v1.StandbyStatusR\astandby\x12K\n" +
+	"\x11channel_positions\x18\xc4\x02 \x03(\v2\x1d.sunreach.v1.ChannelPositionsR\x10channelPositions\x12K\n" +
 	"\x15received_frame_counts\x18\xac\x02 \x03(\v2\x16.sunreach.v1.CodeCountR\x13receivedFrameCounts\x12M\n" +
 	"\x16received_record_counts\x18\xad\x02 \x03(\v2\x16.sunreach.v1.CodeCountR\x14receivedRecordCounts\x124\n" +
 	"\x16host_sent_packet_count\x18\xae\x02 \x01(\x04R\x13hostSentPacketCount\x12+\n" +
-	"\x11host_socket_count\x18\xaf\x02 \x01(\x04R\x0fhostSocketCount\"f\n" +
+	"\x11host_socket_count\x18\xaf\x02 \x01(\x04R\x0fhostSocketCount\"\xa0\x01\n" +
+	"\rStandbyStatus\x12\x18\n" +
+	"\aenabled\x18\x01 \x01(\bR\aenabled\x12-\n" +
+	"\x05gates\x18\x02 \x03(\v2\x17.sunreach.v1.GateStatusR\x05gates\x12#\n" +
+	"\rstored_shards\x18\x03 \x03(\rR\fstoredShards\x12!\n" +
+	"\fstored_bytes\x18\x04 \x01(\x04R\vstoredBytes\"j\n" +
+	"\n" +
+	"GateStatus\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12&\n" +
+	"\x0fstandby_node_id\x18\x02 \x01(\rR\rstandbyNodeId\x12\x1c\n" +
+	"\tprotected\x18\x03 \x01(\bR\tprotected\"F\n" +
+	"\x10ChannelPositions\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
+	"\tpositions\x18\x02 \x01(\fR\tpositions\"\x91\x01\n" +
 	"\rArchiveStatus\x12\x15\n" +
 	"\x06lag_ms\x18\x01 \x01(\x01R\x05lagMs\x12\x1f\n" +
 	"\verror_count\x18\x02 \x01(\x04R\n" +
 	"errorCount\x12\x1d\n" +
 	"\n" +
-	"last_error\x18\x03 \x01(\tR\tlastError\"\x83\x01\n" +
+	"last_error\x18\x03 \x01(\tR\tlastError\x12)\n" +
+	"\x10lacks_checkpoint\x18\x04 \x01(\bR\x0flacksCheckpoint\"\x83\x01\n" +
 	"\n" +
 	"FeedStatus\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x16\n" +
@@ -2498,73 +2737,79 @@ func file_sunreach_v1_admin_service_proto_rawDescGZIP() []byte {
 	return file_sunreach_v1_admin_service_proto_rawDescData
 }
 
-var file_sunreach_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_sunreach_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_sunreach_v1_admin_service_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),       // 0: sunreach.v1.GetNodeStatusRequest
 	(*NodeStatus)(nil),                 // 1: sunreach.v1.NodeStatus
-	(*ArchiveStatus)(nil),              // 2: sunreach.v1.ArchiveStatus
-	(*FeedStatus)(nil),                 // 3: sunreach.v1.FeedStatus
-	(*CodeCount)(nil),                  // 4: sunreach.v1.CodeCount
-	(*ReplicaStatus)(nil),              // 5: sunreach.v1.ReplicaStatus
-	(*HotKey)(nil),                     // 6: sunreach.v1.HotKey
-	(*OutboxStatus)(nil),               // 7: sunreach.v1.OutboxStatus
-	(*SupplyCount)(nil),                // 8: sunreach.v1.SupplyCount
-	(*AssetTotals)(nil),                // 9: sunreach.v1.AssetTotals
-	(*LinkStatus)(nil),                 // 10: sunreach.v1.LinkStatus
-	(*PathStatus)(nil),                 // 11: sunreach.v1.PathStatus
-	(*ExportShardRequest)(nil),         // 12: sunreach.v1.ExportShardRequest
-	(*ExportShardResponse)(nil),        // 13: sunreach.v1.ExportShardResponse
-	(*GetWorldRequest)(nil),            // 14: sunreach.v1.GetWorldRequest
-	(*WorldDocument)(nil),              // 15: sunreach.v1.WorldDocument
-	(*GetCatalogRequest)(nil),          // 16: sunreach.v1.GetCatalogRequest
-	(*GetCatalogResponse)(nil),         // 17: sunreach.v1.GetCatalogResponse
-	(*OverrideQuarantineRequest)(nil),  // 18: sunreach.v1.OverrideQuarantineRequest
-	(*OverrideQuarantineResponse)(nil), // 19: sunreach.v1.OverrideQuarantineResponse
-	(*AcceptClockRequest)(nil),         // 20: sunreach.v1.AcceptClockRequest
-	(*AcceptClockResponse)(nil),        // 21: sunreach.v1.AcceptClockResponse
-	(*ClusterVersionRequest)(nil),      // 22: sunreach.v1.ClusterVersionRequest
-	(*ClusterVersionResponse)(nil),     // 23: sunreach.v1.ClusterVersionResponse
-	(*RevokeTokensRequest)(nil),        // 24: sunreach.v1.RevokeTokensRequest
-	(*RevokeTokensResponse)(nil),       // 25: sunreach.v1.RevokeTokensResponse
+	(*StandbyStatus)(nil),              // 2: sunreach.v1.StandbyStatus
+	(*GateStatus)(nil),                 // 3: sunreach.v1.GateStatus
+	(*ChannelPositions)(nil),           // 4: sunreach.v1.ChannelPositions
+	(*ArchiveStatus)(nil),              // 5: sunreach.v1.ArchiveStatus
+	(*FeedStatus)(nil),                 // 6: sunreach.v1.FeedStatus
+	(*CodeCount)(nil),                  // 7: sunreach.v1.CodeCount
+	(*ReplicaStatus)(nil),              // 8: sunreach.v1.ReplicaStatus
+	(*HotKey)(nil),                     // 9: sunreach.v1.HotKey
+	(*OutboxStatus)(nil),               // 10: sunreach.v1.OutboxStatus
+	(*SupplyCount)(nil),                // 11: sunreach.v1.SupplyCount
+	(*AssetTotals)(nil),                // 12: sunreach.v1.AssetTotals
+	(*LinkStatus)(nil),                 // 13: sunreach.v1.LinkStatus
+	(*PathStatus)(nil),                 // 14: sunreach.v1.PathStatus
+	(*ExportShardRequest)(nil),         // 15: sunreach.v1.ExportShardRequest
+	(*ExportShardResponse)(nil),        // 16: sunreach.v1.ExportShardResponse
+	(*GetWorldRequest)(nil),            // 17: sunreach.v1.GetWorldRequest
+	(*WorldDocument)(nil),              // 18: sunreach.v1.WorldDocument
+	(*GetCatalogRequest)(nil),          // 19: sunreach.v1.GetCatalogRequest
+	(*GetCatalogResponse)(nil),         // 20: sunreach.v1.GetCatalogResponse
+	(*OverrideQuarantineRequest)(nil),  // 21: sunreach.v1.OverrideQuarantineRequest
+	(*OverrideQuarantineResponse)(nil), // 22: sunreach.v1.OverrideQuarantineResponse
+	(*AcceptClockRequest)(nil),         // 23: sunreach.v1.AcceptClockRequest
+	(*AcceptClockResponse)(nil),        // 24: sunreach.v1.AcceptClockResponse
+	(*ClusterVersionRequest)(nil),      // 25: sunreach.v1.ClusterVersionRequest
+	(*ClusterVersionResponse)(nil),     // 26: sunreach.v1.ClusterVersionResponse
+	(*RevokeTokensRequest)(nil),        // 27: sunreach.v1.RevokeTokensRequest
+	(*RevokeTokensResponse)(nil),       // 28: sunreach.v1.RevokeTokensResponse
 }
 var file_sunreach_v1_admin_service_proto_depIdxs = []int32{
-	5,  // 0: sunreach.v1.NodeStatus.replicas:type_name -> sunreach.v1.ReplicaStatus
-	10, // 1: sunreach.v1.NodeStatus.links:type_name -> sunreach.v1.LinkStatus
-	4,  // 2: sunreach.v1.NodeStatus.write_counts:type_name -> sunreach.v1.CodeCount
-	11, // 3: sunreach.v1.NodeStatus.paths:type_name -> sunreach.v1.PathStatus
-	3,  // 4: sunreach.v1.NodeStatus.feeds:type_name -> sunreach.v1.FeedStatus
-	2,  // 5: sunreach.v1.NodeStatus.archive:type_name -> sunreach.v1.ArchiveStatus
-	4,  // 6: sunreach.v1.NodeStatus.received_frame_counts:type_name -> sunreach.v1.CodeCount
-	4,  // 7: sunreach.v1.NodeStatus.received_record_counts:type_name -> sunreach.v1.CodeCount
-	6,  // 8: sunreach.v1.ReplicaStatus.hot_keys:type_name -> sunreach.v1.HotKey
-	7,  // 9: sunreach.v1.ReplicaStatus.outbox:type_name -> sunreach.v1.OutboxStatus
-	9,  // 10: sunreach.v1.ReplicaStatus.totals:type_name -> sunreach.v1.AssetTotals
-	8,  // 11: sunreach.v1.ReplicaStatus.supply_counts:type_name -> sunreach.v1.SupplyCount
-	0,  // 12: sunreach.v1.AdminService.GetNodeStatus:input_type -> sunreach.v1.GetNodeStatusRequest
-	12, // 13: sunreach.v1.AdminService.ExportShard:input_type -> sunreach.v1.ExportShardRequest
-	14, // 14: sunreach.v1.AdminService.GetWorld:input_type -> sunreach.v1.GetWorldRequest
-	15, // 15: sunreach.v1.AdminService.UpdateWorld:input_type -> sunreach.v1.WorldDocument
-	16, // 16: sunreach.v1.AdminService.GetCatalog:input_type -> sunreach.v1.GetCatalogRequest
-	18, // 17: sunreach.v1.AdminService.OverrideQuarantine:input_type -> sunreach.v1.OverrideQuarantineRequest
-	20, // 18: sunreach.v1.AdminService.AcceptClock:input_type -> sunreach.v1.AcceptClockRequest
-	24, // 19: sunreach.v1.AdminService.RevokeTokens:input_type -> sunreach.v1.RevokeTokensRequest
-	22, // 20: sunreach.v1.AdminService.PromiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
-	22, // 21: sunreach.v1.AdminService.RaiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
-	1,  // 22: sunreach.v1.AdminService.GetNodeStatus:output_type -> sunreach.v1.NodeStatus
-	13, // 23: sunreach.v1.AdminService.ExportShard:output_type -> sunreach.v1.ExportShardResponse
-	15, // 24: sunreach.v1.AdminService.GetWorld:output_type -> sunreach.v1.WorldDocument
-	15, // 25: sunreach.v1.AdminService.UpdateWorld:output_type -> sunreach.v1.WorldDocument
-	17, // 26: sunreach.v1.AdminService.GetCatalog:output_type -> sunreach.v1.GetCatalogResponse
-	19, // 27: sunreach.v1.AdminService.OverrideQuarantine:output_type -> sunreach.v1.OverrideQuarantineResponse
-	21, // 28: sunreach.v1.AdminService.AcceptClock:output_type -> sunreach.v1.AcceptClockResponse
-	25, // 29: sunreach.v1.AdminService.RevokeTokens:output_type -> sunreach.v1.RevokeTokensResponse
-	23, // 30: sunreach.v1.AdminService.PromiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
-	23, // 31: sunreach.v1.AdminService.RaiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
-	22, // [22:32] is the sub-list for method output_type
-	12, // [12:22] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	8,  // 0: sunreach.v1.NodeStatus.replicas:type_name -> sunreach.v1.ReplicaStatus
+	13, // 1: sunreach.v1.NodeStatus.links:type_name -> sunreach.v1.LinkStatus
+	7,  // 2: sunreach.v1.NodeStatus.write_counts:type_name -> sunreach.v1.CodeCount
+	14, // 3: sunreach.v1.NodeStatus.paths:type_name -> sunreach.v1.PathStatus
+	6,  // 4: sunreach.v1.NodeStatus.feeds:type_name -> sunreach.v1.FeedStatus
+	5,  // 5: sunreach.v1.NodeStatus.archive:type_name -> sunreach.v1.ArchiveStatus
+	2,  // 6: sunreach.v1.NodeStatus.standby:type_name -> sunreach.v1.StandbyStatus
+	4,  // 7: sunreach.v1.NodeStatus.channel_positions:type_name -> sunreach.v1.ChannelPositions
+	7,  // 8: sunreach.v1.NodeStatus.received_frame_counts:type_name -> sunreach.v1.CodeCount
+	7,  // 9: sunreach.v1.NodeStatus.received_record_counts:type_name -> sunreach.v1.CodeCount
+	3,  // 10: sunreach.v1.StandbyStatus.gates:type_name -> sunreach.v1.GateStatus
+	9,  // 11: sunreach.v1.ReplicaStatus.hot_keys:type_name -> sunreach.v1.HotKey
+	10, // 12: sunreach.v1.ReplicaStatus.outbox:type_name -> sunreach.v1.OutboxStatus
+	12, // 13: sunreach.v1.ReplicaStatus.totals:type_name -> sunreach.v1.AssetTotals
+	11, // 14: sunreach.v1.ReplicaStatus.supply_counts:type_name -> sunreach.v1.SupplyCount
+	0,  // 15: sunreach.v1.AdminService.GetNodeStatus:input_type -> sunreach.v1.GetNodeStatusRequest
+	15, // 16: sunreach.v1.AdminService.ExportShard:input_type -> sunreach.v1.ExportShardRequest
+	17, // 17: sunreach.v1.AdminService.GetWorld:input_type -> sunreach.v1.GetWorldRequest
+	18, // 18: sunreach.v1.AdminService.UpdateWorld:input_type -> sunreach.v1.WorldDocument
+	19, // 19: sunreach.v1.AdminService.GetCatalog:input_type -> sunreach.v1.GetCatalogRequest
+	21, // 20: sunreach.v1.AdminService.OverrideQuarantine:input_type -> sunreach.v1.OverrideQuarantineRequest
+	23, // 21: sunreach.v1.AdminService.AcceptClock:input_type -> sunreach.v1.AcceptClockRequest
+	27, // 22: sunreach.v1.AdminService.RevokeTokens:input_type -> sunreach.v1.RevokeTokensRequest
+	25, // 23: sunreach.v1.AdminService.PromiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
+	25, // 24: sunreach.v1.AdminService.RaiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
+	1,  // 25: sunreach.v1.AdminService.GetNodeStatus:output_type -> sunreach.v1.NodeStatus
+	16, // 26: sunreach.v1.AdminService.ExportShard:output_type -> sunreach.v1.ExportShardResponse
+	18, // 27: sunreach.v1.AdminService.GetWorld:output_type -> sunreach.v1.WorldDocument
+	18, // 28: sunreach.v1.AdminService.UpdateWorld:output_type -> sunreach.v1.WorldDocument
+	20, // 29: sunreach.v1.AdminService.GetCatalog:output_type -> sunreach.v1.GetCatalogResponse
+	22, // 30: sunreach.v1.AdminService.OverrideQuarantine:output_type -> sunreach.v1.OverrideQuarantineResponse
+	24, // 31: sunreach.v1.AdminService.AcceptClock:output_type -> sunreach.v1.AcceptClockResponse
+	28, // 32: sunreach.v1.AdminService.RevokeTokens:output_type -> sunreach.v1.RevokeTokensResponse
+	26, // 33: sunreach.v1.AdminService.PromiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
+	26, // 34: sunreach.v1.AdminService.RaiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
+	25, // [25:35] is the sub-list for method output_type
+	15, // [15:25] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_admin_service_proto_init() }
@@ -2578,7 +2823,7 @@ func file_sunreach_v1_admin_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_admin_service_proto_rawDesc), len(file_sunreach_v1_admin_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

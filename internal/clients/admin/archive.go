@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"fmt"
+	"slices"
 )
 
 // maxArchiveLagMilliseconds is the lag above which a node gets a notice.
@@ -32,4 +33,23 @@ func (s *WorldStatus) addArchiveStatus() {
 	if s.ArchiveLagMilliseconds != nil && len(namesWithoutArchive) > 0 {
 		s.Notices = append(s.Notices, fmt.Sprintf("the nodes %v do not archive the shards that they lead; copy the current archive.toml to them", namesWithoutArchive))
 	}
+}
+
+func (s *WorldStatus) addProtection() {
+	if !slices.ContainsFunc(s.Nodes, func(node NodeReport) bool { return node.Status.GetStandby().GetEnabled() }) {
+		return
+	}
+	noticeCount := len(s.Notices)
+	for _, node := range s.Nodes {
+		if node.Status != nil && !node.Status.GetStandby().GetEnabled() {
+			s.Notices = append(s.Notices, fmt.Sprintf("node %s uses no standbys; copy the current archive.toml to it", node.Name))
+		}
+		for _, gate := range node.Status.GetStandby().GetGates() {
+			if !gate.Protected {
+				s.Notices = append(s.Notices, fmt.Sprintf("messages from node %s to region %s have bypassed their standby, node_id=%d", node.Name, gate.Region, gate.StandbyNodeId))
+			}
+		}
+	}
+	isRestorable := !slices.ContainsFunc(s.Nodes, func(node NodeReport) bool { return node.Status.GetArchive().GetLacksCheckpoint() })
+	s.IsProtected = new(len(s.Notices) == noticeCount && isRestorable)
 }

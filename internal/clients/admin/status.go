@@ -39,6 +39,8 @@ type WorldStatus struct {
 	ClusterVersion format.Version `json:"cluster_version"`
 	// ArchiveLagMilliseconds is the greatest of the nodes, or nil if none has an archive.
 	ArchiveLagMilliseconds *float64 `json:"archive_lag_ms,omitempty"`
+	// IsProtected says whether any one cell or region could now be restored alone. It is nil if no node uses standbys.
+	IsProtected *bool `json:"protected,omitempty"`
 	// Problems are sentences for an operator. There is none if Health is HealthOK.
 	Problems []string `json:"problems"`
 	// Notices are sentences about what needs attention but impairs no request.

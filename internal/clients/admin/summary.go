@@ -48,6 +48,7 @@ func SummarizeStatus(world *topology.World, nodes []NodeReport) *WorldStatus {
 		summary.addProblem("a region is being added: %v", err)
 	}
 	summary.addArchiveStatus()
+	summary.addProtection()
 	for _, link := range summary.Links {
 		if !link.Reachable {
 			summary.addProblem("region %s cannot reach region %s", link.From, link.To)

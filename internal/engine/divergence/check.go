@@ -182,7 +182,7 @@ func (c *Check) requestPositions() {
 			// The own cell's shards differ only after an override.
 			answer := positionAnswer{sources: cell.Shards}
 			if c.leadership != nil {
-				answer.positions = c.detector.listPositions(c.shard)
+				answer.positions = c.detector.ListPositions(c.shard)
 			}
 			c.compareAnswer(cell.Name, answer)
 		default:

@@ -90,16 +90,10 @@ func (d *Detector) findCheck(shard topology.ShardID) *Check {
 	return nil
 }
 
-// listPositions returns the local replicas' positions on the channels of shard that are not empty.
-func (d *Detector) listPositions(shard topology.ShardID) (positions []outbox.ChannelPosition) {
+// ListPositions returns the local replicas' positions on the channels of shard that are not empty.
+func (d *Detector) ListPositions(shard topology.ShardID) (positions []outbox.ChannelPosition) {
 	for _, check := range d.checks {
-		state := check.replica.AcquireState()
-		for lane := range outbox.LaneCount {
-			position := outbox.NewChannelPosition(state.Outbox(), state.Inbox(), shard, lane)
-			if !lane.IsStaging() && position.Applied.Sequence+position.Acknowledged > 0 {
-				positions = append(positions, position)
-			}
-		}
+		positions = check.replica.AcquireState().AppendChannelPositions(positions, shard)
 	}
 	return positions
 }
@@ -133,7 +127,7 @@ func (d *Detector) ReceiveRequest(from *peer.Peer, decoder *wire.Decoder) {
 	leader, candidates := d.config.Router.GetCandidates(request.source)
 	switch source := d.findCheck(request.source); {
 	case source != nil && source.isCurrent():
-		answer := positionAnswer{positions: d.listPositions(request.shard)}
+		answer := positionAnswer{positions: d.ListPositions(request.shard)}
 		for _, check := range d.checks {
 			if check.isCurrent() {
 				answer.sources = append(answer.sources, check.shard)

@@ -52,6 +52,9 @@ const (
 	RecordRevocations
 )
 
+// RecordStandby belongs to the package standby.
+const RecordStandby RecordKind = 42
+
 // AppendPing adds a ping, with the rank of this node's topology, to the peer's next frame.
 func (s *Set) AppendPing(to *Peer, ping health.Ping) {
 	to.Live = binary.AppendUvarint(ping.Append(append(to.Live, byte(RecordPing))), s.node.WorldRank)

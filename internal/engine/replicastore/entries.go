@@ -52,3 +52,20 @@ func SumDataBytes(entries []*raftpb.Entry) int {
 	}
 	return sizeBytes
 }
+
+// GetCommandData returns what the state machine applies, or nil for Raft's own entries.
+func GetCommandData(entry *raftpb.Entry) []byte {
+	if entry.GetType() != raftpb.EntryNormal || len(entry.GetData()) == 0 {
+		return nil
+	}
+	return entry.GetData()
+}
+
+// lifeShift is the number of index bits of one life of a shard. A life ends with the loss and restore of its cell.
+const lifeShift = 40
+
+// GetLife returns the number of the life that has the entry at index.
+func GetLife(index uint64) uint64 { return index >> lifeShift }
+
+// GetNextLifeIndex returns an index above all of the life with index, so that no reader takes a new entry for a lost one.
+func GetNextLifeIndex(index uint64) uint64 { return (GetLife(index)+1)<<lifeShift + 1 }

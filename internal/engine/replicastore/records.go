@@ -39,3 +39,20 @@ func (r Records) Visit(visit func(key, value []byte)) error {
 	}
 	return decoder.Err()
 }
+
+// CopyRanges passes the records of source in ranges to write, in batches of about batchSizeBytes.
+func CopyRanges(source kv.Reader, ranges kv.Ranges, batchSizeBytes int, write func(*kv.Batch) error) error {
+	for len(ranges) > 0 {
+		records, read, err := Records{}.AppendRange(source, ranges[0], batchSizeBytes)
+		if err != nil {
+			return err
+		}
+		batch := &kv.Batch{}
+		_ = records.Visit(batch.SetShared) // AppendRange has encoded them.
+		if err := write(batch); err != nil {
+			return err
+		}
+		ranges = ranges.Subtract(read)
+	}
+	return nil
+}

@@ -22,14 +22,6 @@ type applier struct {
 	committed []*raftpb.Entry
 }
 
-// getCommandData returns what was passed to Propose, or nil for Raft's entries.
-func getCommandData(entry *raftpb.Entry) []byte {
-	if entry.GetType() != raftpb.EntryNormal || len(entry.GetData()) == 0 {
-		return nil
-	}
-	return entry.GetData()
-}
-
 func (a *applier) canApply() bool {
 	g := a.group
 	if len(a.committed) == 0 || g.data.machine == nil || g.data.queue.IsRunning() {
@@ -52,7 +44,7 @@ func (a *applier) submitEntries() {
 		Cost: time.Duration(count+replicastore.SumDataBytes(entries)) * applyCostPerByte,
 		Work: func() {
 			for _, entry := range entries {
-				machine.Apply(entry.GetIndex(), entry.GetTerm(), getCommandData(entry))
+				machine.Apply(entry.GetIndex(), entry.GetTerm(), replicastore.GetCommandData(entry))
 			}
 		},
 		Done: func() {

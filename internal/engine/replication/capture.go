@@ -9,6 +9,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
 )
 
 const (
@@ -33,7 +34,7 @@ type capture struct {
 }
 
 func (c *capture) isDue(entry *raftpb.Entry) bool {
-	data := getCommandData(entry)
+	data := replicastore.GetCommandData(entry)
 	return data != nil && c.isAfterSnapshotTimestamp(data)
 }
 

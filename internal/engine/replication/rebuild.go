@@ -94,18 +94,9 @@ func (h *Host) installRebuiltReplica(rebuilt RebuiltReplica) (*recoveredLog, err
 	if err := deleteRange(store, prefix, kv.GetPrefixEnd(prefix)); err != nil {
 		return nil, err
 	}
-	for _, keys := range (kv.Ranges{replicastore.MachineKeys}).Subtract(sealed...) {
-		for unread := (kv.Ranges{keys}); len(unread) > 0; {
-			batch := &kv.Batch{}
-			records, read, err := replicastore.Records{}.AppendRange(rebuilt.Checkpoint, unread[0], batchSizeBytes)
-			if err == nil {
-				_ = records.Visit(batch.SetShared) // AppendRange has encoded them.
-				err = store.Write(prefix, batch)
-			}
-			if unread = unread.Subtract(read); err != nil {
-				return nil, err
-			}
-		}
+	err = replicastore.CopyRanges(rebuilt.Checkpoint, kv.Ranges{replicastore.MachineKeys}.Subtract(sealed...), batchSizeBytes, func(batch *kv.Batch) error { return store.Write(prefix, batch) })
+	if err != nil {
+		return nil, err
 	}
 	for entries := range slices.Chunk(rebuilt.Log.Entries, maxRecordEntryCount) {
 		record := &logRecord{durableState: state, isReset: len(log.entries) == 0, entries: entries}

@@ -102,3 +102,31 @@ func (g *group) getRecyclableIndex() uint64 {
 	}
 	return min(g.data.durableIndex, max(g.log.replicatedIndex, g.data.previousDurableIndex))
 }
+
+// LogTail is the end of a replica's applied log.
+type LogTail struct {
+	catchup.Page
+	AppliedIndex, UploadedIndex uint64
+}
+
+// ReadLogTail returns the applied entries after previousIndex, or for zero those of the last few lagIntervals, and reports
+// whether they are all in memory and within limitBytes. The slice is valid until the next call of the Host.
+func (h *Host) ReadLogTail(shard topology.ShardID, previousIndex uint64, limitBytes int) (tail LogTail, isComplete bool) {
+	g := h.groupsByShard[shard]
+	if g == nil {
+		return LogTail{}, false
+	}
+	if tail.AppliedIndex, tail.UploadedIndex = g.data.Applied.Index, g.log.uploadedIndex; previousIndex >= tail.AppliedIndex {
+		return tail, true
+	}
+	if previousIndex == 0 {
+		previousIndex = max(g.log.getFirstIndex()-1, min(g.lag.laggedCommit, tail.AppliedIndex-1))
+	}
+	if previousIndex+1 < g.log.getFirstIndex() || previousIndex == tail.AppliedIndex {
+		return tail, false
+	}
+	entries, err := g.log.Entries(previousIndex+1, tail.AppliedIndex+1, uint64(limitBytes))
+	mustSucceed(err)
+	tail.Page = catchup.Page{Previous: position{Term: g.log.getTerm(previousIndex), Index: previousIndex}, Entries: entries}
+	return tail, tail.GetLast().Index == tail.AppliedIndex
+}

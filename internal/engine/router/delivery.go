@@ -37,8 +37,9 @@ type unroutedSegment struct {
 
 // SendSegment sends a segment of a local leader towards the leader of its destination.
 func (r *Router) SendSegment(segment relay.Segment) {
-	segment.Origin = r.node.ID
-	r.routeSegment(unroutedSegment{segment, r.node.ID, r.node.Now})
+	if segment.Origin = r.node.ID; r.gate == nil || !r.gate.DivertSegment(segment) {
+		r.routeSegment(unroutedSegment{segment, r.node.ID, r.node.Now})
+	}
 }
 
 // ReturnSegment takes back a segment that a local leader had queued at the end of its term.
@@ -56,6 +57,9 @@ func (r *Router) deferSegment(segment unroutedSegment) {
 
 // routeSegment delivers segment to the local leader, or sends it on.
 func (r *Router) routeSegment(segment unroutedSegment) {
+	if segment.Origin != r.node.ID && segment.Origin <= r.node.World.LastNodeID && r.links[segment.Origin] == nil {
+		return // The origin has left the topology, and its shard may be restored without these messages.
+	}
 	if sequencer := r.getRoute(segment.Destination).sequencer; sequencer != nil {
 		if !sequencer.AcceptSegment(segment.Segment, segment.previousHop) {
 			r.deferSegment(segment)
@@ -116,9 +120,12 @@ func (r *Router) receiveSegment(from *peer.Peer, checksum uint64, decoder *wire.
 	segment.Decode(decoder)
 	r.node.CheckShard(segment.Source, decoder)
 	r.node.CheckShard(segment.Destination, decoder)
-	if decoder.Err() != nil {
-		return
+	if decoder.Err() == nil {
+		r.acceptSegment(from, segment)
 	}
+}
+
+func (r *Router) acceptSegment(from *peer.Peer, segment relay.Segment) {
 	if segment.Count == 0 || len(segment.Data) >= busySegmentSizeBytes {
 		if sender := r.links[from.ID]; sender != nil {
 			sender.needsAcknowledgementsUntil = r.node.Now + acknowledgementDelay
@@ -143,9 +150,11 @@ func (r *Router) receiveSegment(from *peer.Peer, checksum uint64, decoder *wire.
 
 // RouteAcknowledgement sends acknowledgement back along its segment's path.
 func (r *Router) RouteAcknowledgement(nextHop topology.NodeID, acknowledgement relay.Acknowledgement) {
-	if nextHop == r.node.ID {
+	switch {
+	case r.gate != nil && r.gate.DivertAcknowledgement(acknowledgement):
+	case nextHop == r.node.ID:
 		r.acceptAcknowledgement(acknowledgement)
-	} else {
+	default:
 		r.sendAcknowledgement(nextHop, acknowledgement)
 	}
 }
@@ -174,12 +183,17 @@ func (r *Router) receiveAcknowledgement(from *peer.Peer, checksum uint64, decode
 	acknowledgement.Decode(decoder)
 	r.node.CheckShard(acknowledgement.Source, decoder)
 	r.node.CheckShard(acknowledgement.Destination, decoder)
+	if decoder.Err() == nil {
+		r.forwardAcknowledgement(from.Cell == r.node.Cell, acknowledgement)
+	}
+}
+
+func (r *Router) forwardAcknowledgement(isFromOwnCell bool, acknowledgement relay.Acknowledgement) {
 	switch {
-	case decoder.Err() != nil:
 	case acknowledgement.Origin != r.node.ID:
 		route, target := r.getRoute(acknowledgement.Destination), acknowledgement.Origin
 		// Only the hop out of the cell uses returnHops, so stale entries cannot form a loop.
-		if route.probedAt = 0; from.Cell == r.node.Cell {
+		if route.probedAt = 0; isFromOwnCell {
 			target = cmp.Or(route.returnHops[target], target)
 		}
 		r.sendAcknowledgement(r.getReturnHop(target), acknowledgement)

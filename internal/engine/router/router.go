@@ -6,6 +6,7 @@ package router
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/deque"
@@ -51,6 +52,7 @@ type Config struct {
 
 // Router knows where each shard is led, and holds the calls that wait for another node.
 type Router struct {
+	gate   Gate
 	config Config
 	node   *local.Node
 	peers  *peer.Set
@@ -119,7 +121,11 @@ func (r *Router) InstallWorld() {
 	for index := range r.node.World.Cells {
 		cell := &r.node.World.Cells[index]
 		for _, shard := range cell.Shards {
-			r.getRoute(shard).candidates = candidates[cell]
+			route := r.getRoute(shard)
+			if len(route.candidates) > 0 && !slices.ContainsFunc(route.candidates, func(id topology.NodeID) bool { return r.links[id] != nil }) {
+				route.term = 0 // A restored cell counts its terms from the start.
+			}
+			route.candidates = candidates[cell]
 		}
 	}
 	r.installGateways()

@@ -9,6 +9,8 @@ package shard
 import (
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
@@ -27,6 +29,7 @@ import (
 	"github.com/sulvane/sunreach/internal/engine/router"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/engine/sequencer"
+	"github.com/sulvane/sunreach/internal/engine/standby"
 	"github.com/sulvane/sunreach/internal/engine/worker"
 	"github.com/sulvane/sunreach/internal/platform/transport"
 )
@@ -55,6 +58,8 @@ type Config struct {
 	OnWorld func(*topology.World)
 	// OnRevocations, if set, is called with a peer's argument of SetRevocations that differs from this node's.
 	OnRevocations func(encoded []byte)
+	// UploadEntries is standby.Config.Upload. It must be set before SetStandbys.
+	UploadEntries func(shard topology.ShardID, entries []*raftpb.Entry, done func(isStored bool))
 	// OnLeader, if set, is called when the presumed leader of a shard changes.
 	OnLeader func(topology.ShardID, topology.NodeID)
 	// OnForwardedCall is that of router.Config.
@@ -80,6 +85,7 @@ type Engine struct {
 	sequencers sequencer.Shared
 	divergence *divergence.Detector
 	buyDates   *buydate.Dater
+	standbys   *standby.Service
 	// replicas is sorted by shard.
 	replicas []*replica
 
@@ -134,6 +140,8 @@ func NewEngine(config Config) (*Engine, error) {
 	node.Time = celltime.NewSource(e.host.Clock(), node.Region)
 	e.sequencers = sequencer.Shared{Node: node, Log: e.host, Router: e.router, Workers: &e.workers, FillEntropy: config.FillEntropy, OnCommit: config.OnCommit}
 	e.divergence = divergence.NewDetector(divergence.Config{Node: node, Peers: e.peers, Router: e.router, Log: e.host})
+	e.standbys = standby.NewService(standby.Config{Node: node, Peers: e.peers, Log: e.host, Router: e.router, Upload: config.UploadEntries})
+	e.router.SetGate(&e.standbys.Gate)
 	return e, nil
 }
 
@@ -190,6 +198,7 @@ func (e *Engine) Flush() {
 		e.collectOutputs()
 	}
 	e.router.ObserveVerdicts(e.host.StallDetector().ListStalledNodes())
+	e.standbys.Flush()
 	e.sendFrames()
 	e.router.DeliverCompletions()
 }
@@ -224,6 +233,7 @@ func (e *Engine) runTick() {
 	e.observeReplicaTimestamps()
 	e.checkHealth()
 	e.router.Tick()
+	e.standbys.Tick()
 	e.runDateCheck()
 	for _, replica := range e.replicas {
 		replica.Worker.RunWhenIdle(func() { replica.Worker.ExpireWaiters(e.node.Now) })

@@ -56,6 +56,8 @@ func (e *Engine) receiveRecord(from *peer.Peer, decoder *wire.Decoder) {
 		e.receivePing(from, decoder)
 	case peer.RecordStableRegions:
 		e.health.ReceiveStableRegions(from.ID, topology.RegionSet(decoder.ReadUvarint()))
+	case peer.RecordStandby:
+		e.standbys.ReceiveRecord(from.ID, decoder)
 	case peer.RecordRevocationDigest:
 		e.receiveRevocationDigest(from, decoder)
 	case peer.RecordRevocations:

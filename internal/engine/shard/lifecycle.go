@@ -117,6 +117,7 @@ func (e *Engine) observeReplica(replica *replica) {
 	}
 	// A node whose topology lacks a region of the log has no route for the outbox. Gossip brings that topology.
 	if replica.sequencer == nil && status.IsServing && isIdle && len(replica.Worker.GetState().GetLayout()) <= len(e.node.World.Regions) {
+		e.standbys.Gate.AddShard(replica.shard)
 		replica.sequencer = sequencer.New(&e.sequencers, &replica.Replica, status.Term)
 		e.router.AddSequencer(replica.shard, status.Term, replica.sequencer)
 		replica.divergence.BeginTerm(replica.sequencer.ReleaseWithheldMessages)
@@ -132,6 +133,7 @@ func (e *Engine) resignLeadership(replica *replica) {
 	if replica.sequencer != nil {
 		replica.sequencer.Close()
 		e.router.RemoveSequencer(replica.shard)
+		e.standbys.Gate.RemoveShard(replica.shard)
 		replica.divergence.EndTerm()
 		replica.sequencer = nil
 	}

@@ -75,6 +75,7 @@ func (e *Engine) adoptWorld(world *topology.World) {
 	e.health.SetWorld(world, e.node.Now)
 	e.installWorld(world)
 	e.host.SetWorld(world)
+	e.standbys.Gate.InstallWorld()
 	for _, to := range e.router.ListDirectPeers() {
 		if len(to.Live) > 0 {
 			e.peers.AppendPing(to, health.Ping{}) // It supersedes the rank of a waiting keepalive.

@@ -114,13 +114,7 @@ func (w *shardWriter) applyEntry(index uint64, now hlc.Timestamp) (*kv.Batch, er
 			return nil, fmt.Errorf("a mint of credits=%v has code=%v, so the catalog does not suit an aged world", w.mint.Credits, result.Code)
 		}
 	}
-	w.state.BeginCheckpoint()
-	defer w.state.FinishCheckpoint()
-	for {
-		if batch := w.state.ContinueCheckpoint(); batch != nil {
-			return batch, nil
-		}
-	}
+	return w.state.TakeCheckpoint(), nil
 }
 
 func (w *shardWriter) addMint(now hlc.Timestamp, hasOpaqueKey bool) (err error) {

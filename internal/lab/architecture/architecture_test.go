@@ -25,7 +25,7 @@ func isTestCode(name string) bool {
 
 var (
 	// The simulator replays a seed only if these have no clock, goroutine or I/O of their own.
-	deterministicDirectories = []string{"internal/engine/admission", "internal/engine/celltime", "internal/economy", "internal/engine/health", "internal/engine/relay", "internal/engine/catchup", "internal/engine/repair", "internal/engine/replicastore", "internal/engine/replication", "internal/engine/rpc", "internal/engine/local", "internal/engine/peer", "internal/engine/router", "internal/engine/sequencer", "internal/engine/worker", "internal/engine/divergence", "internal/engine/buydate", "internal/engine/shard", "internal/translation/queries"}
+	deterministicDirectories = []string{"internal/engine/admission", "internal/engine/celltime", "internal/economy", "internal/engine/health", "internal/engine/relay", "internal/engine/catchup", "internal/engine/repair", "internal/engine/replicastore", "internal/engine/replication", "internal/engine/rpc", "internal/engine/local", "internal/engine/peer", "internal/engine/router", "internal/engine/sequencer", "internal/engine/worker", "internal/engine/divergence", "internal/engine/buydate", "internal/engine/shard", "internal/engine/standby", "internal/translation/queries"}
 	nondeterministicImports  = []string{"context", "crypto/rand", "crypto/tls", "golang.org/x/sync", "golang.org/x/sys", "google.golang.org/grpc", "net", "os", "syscall"}
 	nondeterministicSymbols  = []string{
 		"sync.Cond", "sync.WaitGroup", "time.After", "time.AfterFunc", "time.NewTicker", "time.NewTimer", "time.Now", "time.Since",

@@ -3,6 +3,7 @@ package simulator
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -32,7 +33,7 @@ func (a *attempt) finish(call *rpc.Call) {
 
 // Complete implements rpc.Receiver.
 func (a *attempt) Complete(calls []*rpc.Call) {
-	if call := calls[0]; a.process.isAlive() {
+	if call := calls[0]; a.process.isAlive() && !a.process.isLost && !slices.Contains(a.process.unansweredShards, call.Shard) {
 		a.process.scheduleAfter(50*time.Microsecond, func() { a.finish(call) })
 	}
 }

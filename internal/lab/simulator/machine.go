@@ -54,6 +54,8 @@ type machine struct {
 	refusesConnections bool
 	// isReplaced means that the machine has left the topology for good, alone or with its cell.
 	isReplaced bool
+	// isLost means that the machine's cell is restored elsewhere. It may still run, but answers no client.
+	isLost bool
 	// lacksDirectory is set for a machine of an added region until the operator has its directory.
 	lacksDirectory bool
 	// initialVersion is that of the topology in the machine's first directory.
@@ -104,7 +106,9 @@ func (m *machine) startProcess() {
 		started.exitWithError(err)
 		return
 	}
-	started.scheduleCycle(m.now)
+	if started.scheduleCycle(m.now); m.archive != nil {
+		started.startUploads()
+	}
 }
 
 // killProcess ends the process as SIGKILL does: the page cache survives, and
@@ -168,6 +172,7 @@ func (p *process) newConfig(log *wal.Log) shard.Config {
 		},
 		FillEntropy:        func(buffer []byte) { binary.LittleEndian.PutUint64(buffer, p.random.Uint64()) },
 		MaxDirectNodeCount: p.maxDirectNodeCount,
+		UploadEntries:      p.uploadStandbyEntries,
 		Send: func(to topology.NodeID, class transport.Class, frame []byte) {
 			if p.isAlive() {
 				p.network.sendFrame(p.machine, p.machines[to-1], class, frame)

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -14,11 +15,19 @@ type requestKind struct {
 	issue  func(*workload, *player)
 }
 
-var requestKinds = []requestKind{
+var requestKinds = slices.Concat(marketKinds, dropAndTradeKinds, otherKinds)
+
+var marketKinds = []requestKind{
 	{20, (*workload).issueExchange}, {25, (*workload).issueTransfer}, {3, (*workload).issueClaim}, {2, (*workload).issueConflict},
 	{8, (*workload).issueListing}, {30, (*workload).issueOffer}, {2, (*workload).issueCancellation},
+}
+
+var dropAndTradeKinds = []requestKind{
 	{1, (*workload).issueDrop}, {15, (*workload).issueDropPurchase}, {1, (*workload).issueDropControl}, {2, (*workload).issueReversal},
 	{2, (*workload).issueTrade}, {12, (*workload).issueTradeStep},
+}
+
+var otherKinds = []requestKind{
 	{2, (*workload).issueLease}, {1, (*workload).issueFreeze}, {1, (*workload).issueSetting}, {2, (*workload).issueCompensation},
 	{8, (*workload).issueItemUpdate}, {25, (*workload).issueOrder}, {5, (*workload).issueOrderCancellation},
 	{8, (*workload).issueRedemption}, {4, (*workload).issueChargeback}, {12, (*workload).issueMail}, {3, (*workload).issueClosure},

@@ -53,6 +53,8 @@ type Options struct {
 	checksDeadlines bool
 	// demotionDelay is that of replication.Tuning.
 	demotionDelay time.Duration
+	// archive, if set, gives the world an archive and standbys.
+	archive *archiveModel
 }
 
 // Result is the outcome of one run.
@@ -93,6 +95,13 @@ type simulation struct {
 	// digests has what the first replica to apply each entry computed.
 	digests map[entryID]uint64
 
+	// archive is that of Options.
+	archive *archiveModel
+	// unansweredShards are about to be lost, or not yet restored. Their clients time out.
+	unansweredShards []topology.ShardID
+
+	// checksOnlyState replaces the check of the clients' history by checkState.
+	checksOnlyState bool
 	// observer is nil unless Options.checksDeadlines is set.
 	observer *deadlinechecker.Observer
 
@@ -112,6 +121,9 @@ func Run(options Options) *Result {
 	options.initialVersion, options.checksDeadlines = getInitialVersion(options.Seed), true
 	// Few faults last as long as the default.
 	options.demotionDelay = [...]time.Duration{0, 100 * time.Millisecond, 0, 500 * time.Millisecond, 0, 100 * time.Millisecond, time.Second}[options.Seed%7]
+	if isLostCellSeed(options.Seed) {
+		return runScript(getLostCellOptions(options), drawLostCellRegions, (*simulation).runLostCells)
+	}
 	if isControlSeed(options.Seed) {
 		return runScript(options, drawControlRegions, (*simulation).runControls)
 	}
@@ -180,6 +192,10 @@ func runScript(options Options, getRegions func(source) []topology.RegionSpecifi
 	s.maxDirectNodeCount = [...]int{0, 3, 1}[options.Seed%3]
 	s.buildWorld(getRegions(s.random), cmp.Or(options.initialVersion, format.Latest))
 	s.tuning.DemotionDelay = options.demotionDelay
+	if s.archive = options.archive; s.archive != nil {
+		s.tuning.ArchivedLogBytes = 0 // The modelled archive has no gaps.
+		s.createArchive()
+	}
 	if options.checksDeadlines {
 		s.observer = deadlinechecker.NewObserver(s.world.Regions)
 	}
@@ -188,7 +204,11 @@ func runScript(options Options, getRegions func(source) []topology.RegionSpecifi
 	if s.awaitRecovery(); s.observer != nil {
 		s.checkDeadlines()
 	}
-	s.checkHistory()
+	if s.checksOnlyState {
+		s.checkState()
+	} else {
+		s.checkHistory()
+	}
 	return result
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -150,6 +151,9 @@ func (w metricWriter) writeNode(status *sunreachv1.NodeStatus) {
 	w.writeFlag("archive_enabled", "1 if the node uploads to an archive.", status.Archive != nil)
 	w.writeGauge("archive_lag_seconds", "The greatest age of the restorable state of a shard that the node leads.", status.Archive.GetLagMs()/1e3)
 	w.writeCounter("archive_errors_total", "Failed attempts to update the archive.", status.Archive.GetErrorCount())
+	isUnprotected := slices.ContainsFunc(status.Standby.GetGates(), func(gate *sunreachv1.GateStatus) bool { return !gate.Protected })
+	w.writeFlag("standby_bypassed", "1 while another cell may have messages whose entries no standby has.", isUnprotected)
+	w.writeGauge("standby_stored_bytes", "The other cells' entries and messages in the node's memory.", float64(status.Standby.GetStoredBytes()))
 	w.writeLatency(status.WriteLatencyBuckets)
 }
 

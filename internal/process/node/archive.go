@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
@@ -76,7 +78,10 @@ func (a *archiver) reloadSettings() {
 	}
 	a.stopUploader()
 	a.settings, a.stopUploader = settings, func() {}
-	a.loop.post(func() { a.loop.engine.Host().SetUploading(opened != nil) })
+	a.loop.post(func() {
+		a.loop.engine.Host().SetUploading(opened != nil)
+		a.loop.engine.SetStandbys(settings.HasStandbys)
+	})
 	a.logger.Info("adopted the archive's settings", "location", settings.Location)
 	if opened == nil {
 		a.uploader.Store(nil)
@@ -85,6 +90,15 @@ func (a *archiver) reloadSettings() {
 	uploader := archive.NewUploader(opened, a, a.logger)
 	a.uploader.Store(uploader)
 	a.stopUploader = startTask(uploader.Run)
+}
+
+// uploadEntries is shard.Config.UploadEntries.
+func (n *Node) uploadEntries(shard topology.ShardID, entries []*raftpb.Entry, done func(isStored bool)) {
+	uploader := n.uploader.Load()
+	go func() {
+		isStored := uploader != nil && uploader.UploadStandbyEntries(shard, entries)
+		n.loop.post(func() { done(isStored) })
+	}()
 }
 
 func (n *Node) addArchiveStatus(status *sunreachv1.NodeStatus) {

@@ -275,6 +275,7 @@ func (n *Node) newEngine(disk *storage.Disk, previousRun runSummary, fail func(e
 		Send:           n.transport.Send,
 		OnWorld:        n.installWorld,
 		OnCatalog:      n.installCatalog,
+		UploadEntries:  n.uploadEntries,
 		OnRevocations:  n.revocations.queueSet,
 		OnLeader: func(id topology.ShardID, leader topology.NodeID) {
 			n.leaders[id].Store(uint32(leader))

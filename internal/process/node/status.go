@@ -38,9 +38,28 @@ func (n *Node) readStatus(ctx context.Context, read func() *sunreachv1.NodeStatu
 	return status, nil
 }
 
+// getEngineStatus runs on the event loop.
+func (n *Node) getEngineStatus(request *sunreachv1.GetNodeStatusRequest) *sunreachv1.NodeStatus {
+	status := n.loop.engine.GetStatus()
+	if status.Standby = n.loop.engine.GetStandbyStatus(); len(request.GetChannelShards()) == 0 {
+		return status
+	}
+	for _, shard := range n.GetWorld().Regions.ListShards() {
+		if _, isRequested := slices.BinarySearch(request.GetChannelShards(), uint32(shard)); isRequested {
+			listed := &sunreachv1.ChannelPositions{Shard: uint32(shard)}
+			for _, position := range n.loop.engine.ListChannelPositions(shard) {
+				listed.Positions = position.Append(listed.Positions)
+			}
+			status.ChannelPositions = append(status.ChannelPositions, listed)
+		}
+	}
+	return status
+}
+
 // GetStatus describes the node.
 func (n *Node) GetStatus(ctx context.Context, request *sunreachv1.GetNodeStatusRequest) (*sunreachv1.NodeStatus, error) {
-	status, err := n.readStatus(ctx, n.loop.engine.GetStatus)
+	slices.Sort(request.GetChannelShards())
+	status, err := n.readStatus(ctx, func() *sunreachv1.NodeStatus { return n.getEngineStatus(request) })
 	if err != nil {
 		return nil, err
 	}

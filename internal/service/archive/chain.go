@@ -8,6 +8,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
 )
 
 // Latest is a timestamp after every entry.
@@ -61,10 +62,10 @@ func (c *Chain) HasEntryBy(limit hlc.Timestamp) bool {
 	return c != nil && (c.Checkpoint.Timestamp != 0 || len(c.segments) > 0 && c.segments[0].last.Timestamp <= limit)
 }
 
-// listCheckpoints returns a shard's checkpoints in ascending order.
+// listCheckpoints returns a shard's checkpoints in ascending order, without those of a life that a restore had ended by then.
 func (a *Archive) listCheckpoints(ctx context.Context, shard topology.ShardID) (positions []Position, err error) {
 	err = a.store.List(ctx, a.getShardPath(shard, checkpointDirectory), "", func(name string) bool {
-		if position, isValid := parsePosition(name); isValid {
+		if position, isValid := parsePosition(name); isValid && (len(positions) == 0 || replicastore.GetLife(position.Index) >= replicastore.GetLife(positions[len(positions)-1].Index)) {
 			positions = append(positions, position)
 		}
 		return true

@@ -6,13 +6,19 @@ import (
 	"fmt"
 	"sync"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
 	"github.com/sulvane/sunreach/internal/engine/replication"
 )
 
-var errAhead = errors.New("the archive is ahead of this replica's checkpoint, and not part of its log")
+var (
+	errAhead      = errors.New("the archive is ahead of this replica's checkpoint, and not part of its log")
+	errSuperseded = errors.New("the shard has been restored on other nodes; stop this one")
+)
 
 // logUploader uploads the log of one shard, during one term of this node's leadership.
 type logUploader struct {
@@ -66,6 +72,8 @@ func (u *logUploader) resume(ctx context.Context) error {
 	}
 	u.mutex.Unlock()
 	switch {
+	case replicastore.GetLife(chain.End.Index) > replicastore.GetLife(stored.Index):
+		return errSuperseded
 	case isOwn || stored == chain.End:
 		u.setCursor(chain.End)
 	case stored.Timestamp > chain.End.Timestamp:
@@ -83,7 +91,7 @@ func hasPosition(ctx context.Context, node Node, shard topology.ShardID, positio
 	if errors.Is(err, replication.ErrEntriesDropped) {
 		return false, nil
 	}
-	return len(log.Entries) > 0 && economy.GetEntryTimestamp(getCommandData(log.Entries[0])) == position.Timestamp, err
+	return len(log.Entries) > 0 && getEntryPosition(log.Entries[0]) == position, err
 }
 
 func (u *logUploader) readStoredPosition(ctx context.Context) (Position, error) {
@@ -119,21 +127,28 @@ func (u *logUploader) uploadSegment(ctx context.Context) (hasMore bool, err erro
 		u.isResumed = !errors.Is(err, replication.ErrEntriesDropped)
 		return false, err
 	}
-	// A segment ends with an entry that has a timestamp, by which resume recognizes it.
-	entries := log.Entries
-	for len(entries) > 0 && len(getCommandData(entries[len(entries)-1])) == 0 {
+	last, err := u.archive.putSegment(ctx, u.shard, u.cursor, log.Applied.Configuration, log.Entries)
+	if err != nil || last == u.cursor {
+		return false, err
+	}
+	u.setCursor(last)
+	return log.Entries[len(log.Entries)-1].GetIndex() < log.Applied.Applied.Index, nil
+}
+
+func getEntryPosition(entry *raftpb.Entry) Position {
+	return Position{economy.GetEntryTimestamp(replicastore.GetCommandData(entry)), entry.GetIndex()}
+}
+
+// putSegment stores the entries after previous up to the last with a timestamp, by which resume recognizes it, and returns its position.
+func (a *Archive) putSegment(ctx context.Context, shard topology.ShardID, previous Position, configuration replicastore.Configuration, entries []*raftpb.Entry) (Position, error) {
+	for len(entries) > 0 && getEntryPosition(entries[len(entries)-1]).Timestamp == 0 {
 		entries = entries[:len(entries)-1]
 	}
 	if len(entries) == 0 {
-		return false, nil
+		return previous, nil
 	}
-	last := entries[len(entries)-1]
-	uploaded := segment{previous: u.cursor, last: Position{economy.GetEntryTimestamp(last.GetData()), last.GetIndex()}}
-	if err := u.archive.putObject(ctx, u.archive.getShardPath(u.shard, logDirectory, uploaded.formatName()), encodeSegment(log.Applied.Configuration, entries)); err != nil {
-		return false, err
-	}
-	u.setCursor(uploaded.last)
-	return log.Entries[len(log.Entries)-1].GetIndex() < log.Applied.Applied.Index, nil
+	stored := segment{previous: previous, last: getEntryPosition(entries[len(entries)-1])}
+	return stored.last, a.putObject(ctx, a.getShardPath(shard, logDirectory, stored.formatName()), encodeSegment(configuration, entries))
 }
 
 func (u *logUploader) needsCheckpoint(now hlc.Timestamp) bool {
@@ -155,4 +170,10 @@ func (u *logUploader) getRestorableTime() hlc.Timestamp {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	return u.restorableAt
+}
+
+func (u *logUploader) lacksCheckpoint() bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.gapEnd != nil || u.uploadedAt == 0
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/engine/repair"
 	"github.com/sulvane/sunreach/internal/engine/replicastore"
 	"github.com/sulvane/sunreach/internal/engine/replication"
@@ -32,7 +31,7 @@ func (a *Archive) RebuildLiveState(ctx context.Context, shard topology.ShardID, 
 	replay := Replay{Chain: chain, Limit: Latest, SealedRanges: kv.Ranges{}, Store: store, Prefix: replicastore.GetPrefix(shard, 1)}
 	first := log.Entries[0].GetIndex()
 	if offset := chain.End.Index - first; chain.End.Index >= first && offset < uint64(len(log.Entries)) &&
-		economy.GetEntryTimestamp(getCommandData(log.Entries[offset])) == chain.End.Timestamp {
+		getEntryPosition(log.Entries[offset]) == chain.End {
 		// The log has all that the archive has. The earlier the state, the more of its history the salvage copy can supply.
 		replay.SufficientIndex = first
 	}

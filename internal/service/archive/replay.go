@@ -19,14 +19,6 @@ import (
 // replayCheckpointBytes of log separate the checkpoints of a replay, which release the history in its memory.
 const replayCheckpointBytes = 64 << 20
 
-// getCommandData returns what the state machine applies, or nil for Raft's own entries.
-func getCommandData(entry *raftpb.Entry) []byte {
-	if entry.GetType() != raftpb.EntryNormal {
-		return nil
-	}
-	return entry.GetData()
-}
-
 // encodeSegment takes consecutive entries, and a membership that holds from its own position through the last of them or later.
 func encodeSegment(configuration replicastore.Configuration, entries []*raftpb.Entry) []byte {
 	const entryOverheadBytes = 16
@@ -123,18 +115,21 @@ func (r *Replay) applySegment(part segment, content []byte) error {
 	}
 	appliedCount, timestamp := r.metadata.Applied.Index-part.previous.Index, part.previous.Timestamp
 	for _, entry := range entries[:appliedCount] {
-		timestamp = max(timestamp, economy.GetEntryTimestamp(getCommandData(entry)))
+		timestamp = max(timestamp, economy.GetEntryTimestamp(replicastore.GetCommandData(entry)))
 	}
 	if timestamp != r.state.GetTimestamp() {
 		return errOtherLog
 	}
 	for _, entry := range entries[appliedCount:] {
-		data := getCommandData(entry)
+		data := replicastore.GetCommandData(entry)
 		if economy.GetEntryTimestamp(data) > r.Limit {
 			return nil
 		}
 		r.state.Apply(entry.GetIndex(), data, &r.output)
-		r.metadata = replicastore.Metadata{Applied: replicastore.GetPosition(entry), Configuration: configuration}
+		// A standby's segment has no membership, but the previous one holds until an entry changes it.
+		if r.metadata.Applied = replicastore.GetPosition(entry); configuration.Position != unknownConfiguration.Position || entry.GetType() != raftpb.EntryNormal {
+			r.metadata.Configuration = configuration
+		}
 	}
 	if r.unstoredBytes += len(content); r.unstoredBytes < replayCheckpointBytes {
 		return nil
@@ -143,21 +138,15 @@ func (r *Replay) applySegment(part segment, content []byte) error {
 }
 
 func (r *Replay) writeCheckpoint() error {
-	r.state.BeginCheckpoint()
-	var batch *kv.Batch
-	for batch == nil {
-		batch = r.state.ContinueCheckpoint()
-	}
-	defer r.state.FinishCheckpoint()
 	r.unstoredBytes = 0
-	if err := r.Store.Write(r.Prefix, batch); err != nil || r.SealedRanges == nil {
+	if err := r.Store.Write(r.Prefix, r.state.TakeCheckpoint()); err != nil || r.SealedRanges == nil {
 		return err
 	}
 	sealed, err := historyLayout.ListSealedRanges(&replicastore.Reader{Source: r.Store, Prefix: r.Prefix})
 	if err != nil {
 		return err
 	}
-	batch = &kv.Batch{}
+	batch := &kv.Batch{}
 	for _, keys := range sealed.Subtract(r.SealedRanges...) {
 		batch.DeleteRange(keys.Lower, keys.Upper)
 	}

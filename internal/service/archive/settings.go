@@ -23,6 +23,9 @@ type Settings struct {
 	FormatVersion int `toml:"format_version"`
 	// IsEnabled says whether the nodes upload. A disabled archive can still be restored.
 	IsEnabled bool `toml:"enabled"`
+	// HasStandbys makes messages between cells wait for a standby, so that a lost cell can be restored alone. It is off by default,
+	// because one stalled shard then delays its whole region's remote trade. Set it if a rollback of the world costs more. See journal/standbys.md.
+	HasStandbys bool `toml:"standbys,omitempty"`
 	// Epoch is that of the world.
 	Epoch int64 `toml:"epoch"`
 	objectstore.Config

@@ -101,15 +101,19 @@ func (u *Uploader) Run(ctx context.Context) {
 func (u *Uploader) repeatStep(ctx context.Context, interval time.Duration, step func(context.Context) error) {
 	for ticks := time.Tick(interval); ctx.Err() == nil; {
 		if err := step(ctx); err != nil && ctx.Err() == nil {
-			u.errorCount.Add(1)
-			u.lastError.Store(new(err.Error()))
-			u.errorLog.Do(func() { u.logger.Warn("could not update the archive", "error", err) })
+			u.recordError(err)
 		}
 		select {
 		case <-ctx.Done():
 		case <-ticks:
 		}
 	}
+}
+
+func (u *Uploader) recordError(err error) {
+	u.errorCount.Add(1)
+	u.lastError.Store(new(err.Error()))
+	u.errorLog.Do(func() { u.logger.Warn("could not update the archive", "error", err) })
 }
 
 func (u *Uploader) followLeaderships(ctx context.Context, tasks *sync.WaitGroup) error {
@@ -185,6 +189,7 @@ func (u *Uploader) GetStatus() *sunreachv1.ArchiveStatus {
 	}
 	now := u.node.GetCellTime()
 	for _, led := range u.listLedShards() {
+		status.LacksCheckpoint = status.LacksCheckpoint || led.lacksCheckpoint()
 		status.LagMs = max(status.LagMs, now.Sub(led.getRestorableTime()).Seconds()*1e3)
 	}
 	return status

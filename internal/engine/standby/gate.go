@@ -1,0 +1,285 @@
+package standby
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
+	"github.com/sulvane/sunreach/internal/engine/relay"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
+)
+
+const (
+	// A candidate whose last answered probe is suspicionAge old is probed together with the next one. At silenceAge it is replaced.
+	suspicionAge = 600 * time.Millisecond
+	silenceAge   = 1200 * time.Millisecond
+	// The gate opens once the watermark has been over maxWatermarkLag behind for openingDelay, so that no message waits over about 5 s.
+	maxWatermarkLag = 2 * time.Second
+	openingDelay    = 3 * time.Second
+	// maxBacklogBytes bounds the entries of one shard that a standby gets at once, ahead of live traffic.
+	maxBacklogBytes = 8 << 20
+)
+
+// target is this node's view of the standby of one scope.
+type target struct {
+	scope
+	candidates []topology.NodeID
+	// answeredProbeAt has, for each candidate, the time of the last probe that it has answered.
+	answeredProbeAt []time.Duration
+	// selected is an index of candidates.
+	selected  int
+	watermark hlc.Timestamp
+	// currentAt is the last time at which the watermark was current, or the host region unreachable.
+	currentAt time.Duration
+	// isOpen means that messages bypass the standby. bypassedTimestamp is the latest of those.
+	isOpen            bool
+	bypassedTimestamp hlc.Timestamp
+	// probedAt is the time of the last tick in which a shard of the scope was led here.
+	probedAt time.Duration
+}
+
+func (t *target) getStandby() topology.NodeID { return t.candidates[t.selected] }
+
+// shipment is the log of one led shard on its way to one target.
+type shipment struct {
+	target *target
+	// sentIndex is the last entry that was sent, or zero to begin with the recent ones.
+	sentIndex uint64
+}
+
+type ledShard struct {
+	id topology.ShardID
+	// shipments is indexed by host region. An element has no target if that region has no candidate.
+	shipments []shipment
+}
+
+// Gate ships the logs that the node leads, and diverts their messages.
+type Gate struct {
+	*link
+	isEnabled bool
+	targets   map[scope]*target
+	shards    []*ledShard
+	// cellIndexes has each shard's element of World.Cells.
+	cellIndexes map[topology.ShardID]int
+	// latestTimestamp is that of the last entry that was read for a standby.
+	latestTimestamp hlc.Timestamp
+}
+
+func (g *Gate) setEnabled(isEnabled bool) {
+	if g.isEnabled != isEnabled {
+		g.isEnabled = isEnabled
+		clear(g.targets)
+		g.InstallWorld()
+	}
+}
+
+// InstallWorld follows a change of the node's World.
+func (g *Gate) InstallWorld() {
+	world := g.Node.World
+	maps.DeleteFunc(g.targets, func(key scope, existing *target) bool {
+		return !slices.Equal(existing.candidates, key.listCandidates(world))
+	})
+	g.cellIndexes = map[topology.ShardID]int{}
+	for index, cell := range world.Cells {
+		for _, shard := range cell.Shards {
+			g.cellIndexes[shard] = index
+		}
+	}
+	for _, led := range g.shards {
+		g.assignTargets(led)
+	}
+}
+
+func (g *Gate) assignTargets(led *ledShard) {
+	world := g.Node.World
+	if led.shipments = nil; !g.isEnabled || !isSupported(world) {
+		return
+	}
+	for host := range topology.RegionID(len(world.Regions)) {
+		key := findScope(world, led.id, host)
+		if candidates := key.listCandidates(world); g.targets[key] == nil && len(candidates) > 0 {
+			g.targets[key] = &target{scope: key, candidates: candidates, answeredProbeAt: make([]time.Duration, len(candidates)), probedAt: -silenceAge}
+		}
+		if assigned := g.targets[key]; assigned != nil && g.Node.Now-assigned.probedAt >= silenceAge {
+			// Nothing is known of a target that was not probed lately, so its preferred candidate is presumed to answer.
+			assigned.selected, assigned.isOpen, assigned.answeredProbeAt[0], assigned.currentAt, assigned.probedAt = 0, false, g.Node.Now, g.Node.Now, g.Node.Now
+		}
+		led.shipments = append(led.shipments, shipment{target: g.targets[key]})
+	}
+}
+
+// AddShard begins a term in which the node leads shard.
+func (g *Gate) AddShard(shard topology.ShardID) {
+	g.shards = append(g.shards, &ledShard{id: shard})
+	g.assignTargets(g.shards[len(g.shards)-1])
+}
+
+// RemoveShard undoes AddShard.
+func (g *Gate) RemoveShard(shard topology.ShardID) {
+	g.shards = slices.DeleteFunc(g.shards, func(led *ledShard) bool { return led.id == shard })
+}
+
+func (g *Gate) findShipment(shard topology.ShardID, host topology.RegionID) *shipment {
+	for _, led := range g.shards {
+		if led.id == shard && int(host) < len(led.shipments) && led.shipments[host].target != nil {
+			return &led.shipments[host]
+		}
+	}
+	return nil
+}
+
+// findStandby returns the node through which source sends a message of timestamp to destination, or zero.
+func (g *Gate) findStandby(source, destination topology.ShardID, timestamp hlc.Timestamp) topology.NodeID {
+	if !g.isEnabled || g.cellIndexes[source] == g.cellIndexes[destination] {
+		return 0
+	}
+	switch current := g.findShipment(source, destination.Region()); {
+	case current == nil:
+		return 0
+	case current.target.isOpen:
+		current.target.bypassedTimestamp = max(current.target.bypassedTimestamp, timestamp)
+		return 0
+	default:
+		return current.target.getStandby()
+	}
+}
+
+// DivertSegment reports whether it has sent a local leader's segment to a standby.
+func (g *Gate) DivertSegment(segment relay.Segment) bool {
+	to := g.findStandby(segment.Source, segment.Destination, segment.Timestamp)
+	if to != 0 {
+		g.sendRecord(to, segment.Lane == outbox.LaneBacklog, recordSegment, segment.Source, func(buffer []byte) []byte {
+			return segment.Append(binary.LittleEndian.AppendUint64(buffer, segment.StartChecksum))
+		})
+	}
+	return to != 0
+}
+
+// DivertAcknowledgement is DivertSegment for an acknowledgement, after which the source discards its messages.
+func (g *Gate) DivertAcknowledgement(acknowledgement relay.Acknowledgement) bool {
+	to := g.findStandby(acknowledgement.Destination, acknowledgement.Source, acknowledgement.Timestamp)
+	if to != 0 {
+		g.sendRecord(to, false, recordAcknowledgement, acknowledgement.Destination, func(buffer []byte) []byte {
+			return acknowledgement.Append(binary.LittleEndian.AppendUint64(buffer, acknowledgement.Checksum))
+		})
+	}
+	return to != 0
+}
+
+func (g *Gate) shipEntries() {
+	for _, led := range g.shards {
+		for index := range led.shipments {
+			if current := &led.shipments[index]; current.target != nil {
+				g.sendEntries(led.id, current, g.Node.Now-current.target.answeredProbeAt[current.target.selected] < silenceAge)
+			}
+		}
+	}
+}
+
+// sendEntries skips the entries for a silent standby, which asks for them if it returns.
+func (g *Gate) sendEntries(shard topology.ShardID, current *shipment, isAnswering bool) {
+	tail, isComplete := g.Log.ReadLogTail(shard, current.sentIndex, maxBacklogBytes)
+	if current.sentIndex = tail.AppliedIndex; !isComplete || len(tail.Entries) == 0 {
+		return
+	}
+	if g.latestTimestamp = max(g.latestTimestamp, findLastTimestamp(tail.Entries)); isAnswering {
+		g.sendRecord(current.target.getStandby(), false, recordEntries, shard, func(buffer []byte) []byte {
+			return replicastore.AppendEntries(tail.Previous.AppendTo(binary.AppendUvarint(buffer, tail.UploadedIndex)), tail.Entries)
+		})
+	}
+}
+
+// receiveGap makes the next entries follow those of the standby, or of the archive if it has later ones.
+func (g *Gate) receiveGap(from topology.NodeID, shard topology.ShardID, decoder *wire.Decoder) {
+	storedIndex := decoder.ReadUvarint()
+	_, cell := g.Node.World.FindNode(from)
+	if decoder.Err() != nil || cell == nil {
+		return
+	}
+	if current := g.findShipment(shard, cell.Region); current != nil && current.target.getStandby() == from {
+		tail, _ := g.Log.ReadLogTail(shard, current.sentIndex, 0)
+		current.sentIndex = min(current.sentIndex, max(storedIndex, tail.UploadedIndex))
+	}
+}
+
+func (g *Gate) receiveReport(from topology.NodeID, shard topology.ShardID, decoder *wire.Decoder) {
+	probedAt, watermark := time.Duration(decoder.ReadUvarint()), hlc.Timestamp(decoder.ReadUvarint())
+	_, cell := g.Node.World.FindNode(from)
+	if decoder.Err() != nil || cell == nil || probedAt > g.Node.Now { // The last is an answer to an earlier run.
+		return
+	}
+	reported := g.targets[findScope(g.Node.World, shard, cell.Region)]
+	if reported == nil {
+		return
+	}
+	if rank := slices.Index(reported.candidates, from); rank >= 0 {
+		if reported.answeredProbeAt[rank] = max(reported.answeredProbeAt[rank], probedAt); rank == reported.selected {
+			reported.watermark = watermark
+		}
+	}
+}
+
+// visitTargets visits each target that has a led shard once, with the first of those.
+func (g *Gate) visitTargets(visit func(*target, topology.ShardID)) {
+	var visited []*target
+	for _, led := range g.shards {
+		for _, current := range led.shipments {
+			if current.target != nil && !slices.Contains(visited, current.target) {
+				visited = append(visited, current.target)
+				visit(current.target, led.id)
+			}
+		}
+	}
+}
+
+func (g *Gate) tick() { g.visitTargets(g.updateTarget) }
+
+// updateTarget returns to a better candidate as soon as that answers, so that all leaders of a scope converge on one standby.
+func (g *Gate) updateTarget(t *target, shard topology.ShardID) {
+	now, previous, wasOpen := g.Node.Now, t.selected, t.isOpen
+	t.probedAt = now
+	for rank, candidate := range t.candidates {
+		g.sendRecord(candidate, false, recordProbe, shard, func(buffer []byte) []byte { return binary.AppendUvarint(buffer, uint64(now)) })
+		if now-t.answeredProbeAt[rank] < suspicionAge {
+			break
+		}
+	}
+	if rank := slices.IndexFunc(t.answeredProbeAt, func(answeredAt time.Duration) bool { return answeredAt != 0 && now-answeredAt < silenceAge }); rank >= 0 {
+		t.selected = rank
+	}
+	if g.latestTimestamp.Sub(t.watermark) <= maxWatermarkLag || g.Node.Unreachable.Contains(t.host) {
+		t.currentAt = now
+	}
+	if t.isOpen = now-t.currentAt > openingDelay; t.isOpen != wasOpen {
+		g.Node.Logger.Warn("the gate to a standby has changed", "is_open", t.isOpen, "region", g.Node.World.Regions[t.host].Name, "standby", t.getStandby())
+	}
+	if t.selected != previous || t.isOpen && !wasOpen {
+		g.Router.RewindRegion(t.host)
+	}
+}
+
+// GateStatus describes the gate to one region.
+type GateStatus struct {
+	Region  topology.RegionID
+	Standby topology.NodeID
+	// IsProtected means that every message to the region has waited for the standby, or that the standby has since got its entry.
+	IsProtected bool
+}
+
+// GetStatus returns the gates of the shards that the node leads.
+func (g *Gate) GetStatus() (gates []GateStatus) {
+	g.visitTargets(func(t *target, _ topology.ShardID) {
+		gates = append(gates, GateStatus{t.host, t.getStandby(), !t.isOpen && t.watermark >= t.bypassedTimestamp})
+	})
+	slices.SortStableFunc(gates, func(left, right GateStatus) int { return cmp.Compare(left.Region, right.Region) })
+	return gates
+}
+
+// IsEnabled reports whether the node's messages wait for standbys.
+func (g *Gate) IsEnabled() bool { return g.isEnabled && isSupported(g.Node.World) }

@@ -1,0 +1,229 @@
+package simulator
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
+	"github.com/sulvane/sunreach/internal/engine/replication"
+	"github.com/sulvane/sunreach/internal/operator/audit"
+)
+
+// isLostCellSeed reports whether seed loses and restores cells.
+func isLostCellSeed(seed uint64) bool { return seed%29 == 28 }
+
+// unansweredTime exceeds what a protected cell can lose. Its clients get no answers for that long
+// before the loss, so that every acknowledged write must survive, and the usual check of the history applies.
+const unansweredTime = 2 * time.Second
+
+func drawLostCellRegions(random source) []topology.RegionSpecification {
+	regions := []topology.RegionSpecification{newRegion(0, 6, 2+random.IntN(3)), newRegion(1, 3, 2)}
+	if random.drawBool(0.5) {
+		regions = append(regions, newRegion(2, 3, 1))
+	}
+	return regions
+}
+
+// cellLoss loses cells under load, and runs the steps of `sunreach restore --cell` or `--region`.
+type cellLoss struct {
+	*faultInjector
+	cellNames    []string
+	shards       []topology.ShardID
+	lostMachines []*machine
+	// heals reconnect the lost machines that keep running.
+	heals []func()
+	// omitsVerification weakens the restore, to show what a weakened protocol leads to.
+	omitsVerification bool
+}
+
+// runLostCells is the script of a lost-cell seed.
+func (s *simulation) runLostCells() { s.loseAndRestoreCells(false) }
+
+func (s *simulation) loseAndRestoreCells(omitsVerification bool) {
+	// A restore renews drops' serials and secrets, and skips offer versions, which the checker of histories does not model.
+	requests, kinds := newWorkload(s), slices.Concat(marketKinds, otherKinds)
+	if s.checksOnlyState = s.result.Seed%2 == 1; s.checksOnlyState {
+		kinds = requestKinds
+	}
+	for range 1 + s.random.IntN(2) {
+		const faultDuration = 4 * time.Second
+		requests.issueRequests(kinds, faultDuration, 50*time.Millisecond)
+		faults := newFaultInjector(s)
+		for elapsed := time.Duration(0); elapsed < faultDuration; elapsed += time.Second {
+			kind := drawElement(s.random, []faultKind{{"kill", (*faultInjector).killNode}, {"pause", (*faultInjector).pauseNode}, {"region_cut", (*faultInjector).cutRegion}})
+			faults.injectFault(kind, faults.drawMachine(), s.random.drawDuration(0, time.Second))
+			s.runFor(time.Second)
+		}
+		faults.healAll()
+		s.awaitRecovery()
+		s.runFor(3 * time.Second)
+		s.requireWithin(recoveryTimeout, "the last fault", s.findUnprotectedNode)
+
+		requests.issueRequests(kinds, 3*unansweredTime, 20*time.Millisecond)
+		s.runFor(s.random.drawDuration(0, unansweredTime))
+		loss := newFaultInjector(s).drawCellLoss()
+		loss.omitsVerification = omitsVerification
+		loss.loseCells()
+		s.runFor(s.random.drawDuration(0, 8*time.Second))
+		s.archive.isDown = false
+		loss.restoreCells()
+		s.awaitRecovery()
+	}
+}
+
+func (s *simulation) findUnprotectedNode() string {
+	for _, member := range s.machines {
+		if member.process == nil {
+			continue
+		}
+		for _, gate := range member.process.engine.GetStandbyStatus().GetGates() {
+			if !gate.Protected {
+				return fmt.Sprintf("node=%d has bypassed its standby in region %s", member.id, gate.Region)
+			}
+		}
+	}
+	return ""
+}
+
+func (f *faultInjector) drawCellLoss() *cellLoss {
+	loss := &cellLoss{faultInjector: f}
+	drawn, isRegionLost := drawElement(f.random, f.world.Cells), f.random.drawBool(0.5)
+	for _, cell := range f.world.Cells {
+		if cell.Name == drawn.Name || isRegionLost && cell.Region == drawn.Region {
+			loss.cellNames, loss.shards = append(loss.cellNames, cell.Name), append(loss.shards, cell.Shards...)
+			for _, node := range cell.Nodes {
+				loss.lostMachines = append(loss.lostMachines, f.machines[node.ID-1])
+			}
+		}
+	}
+	return loss
+}
+
+// loseCells cuts the machines off one after another, so that their logs end at different times.
+// In half of the losses they keep running and uploading, and are reconnected after the restore.
+func (l *cellLoss) loseCells() {
+	l.logger.Info("losing cells", "cells", l.cellNames)
+	l.result.FaultCounts["cell_loss"]++
+	l.unansweredShards = l.shards
+	l.archive.isDown = l.random.drawBool(0.3)
+	l.runFor(unansweredTime)
+	survivors := l.listMachines(func(member *machine) bool { return !slices.Contains(l.lostMachines, member) })
+	keepsRunning := l.random.drawBool(0.5)
+	for _, member := range l.lostMachines {
+		l.runFor(l.random.drawDuration(0, 60*time.Millisecond))
+		if member.isLost = true; keepsRunning {
+			l.heals = append(l.heals, l.network.cutLinks([]*machine{member}, survivors, false))
+		} else {
+			member.destroy()
+		}
+	}
+}
+
+// collectDependencies waits for the standbys' uploads, and for the survivors to have the current topology.
+func (l *cellLoss) collectDependencies() map[topology.ShardID][]outbox.ChannelPosition {
+	survivors := l.listMachines(func(member *machine) bool { return !member.isLost && member.process != nil })
+	l.requireWithin(recoveryTimeout, "the loss", func() string {
+		for _, member := range survivors {
+			engine := member.process.engine
+			if engine.GetWorld().Version != l.world.Version || slices.ContainsFunc(engine.GetStandbyStatus().GetStoredShards(), func(shard uint32) bool {
+				return slices.Contains(l.shards, topology.ShardID(shard))
+			}) {
+				return fmt.Sprintf("node=%d has an old topology, or entries of a lost shard", member.id)
+			}
+		}
+		return ""
+	})
+	positions := map[topology.ShardID][]outbox.ChannelPosition{}
+	for _, member := range survivors {
+		for _, shard := range l.shards {
+			positions[shard] = append(positions[shard], member.process.engine.ListChannelPositions(shard)...)
+		}
+	}
+	return positions
+}
+
+func (l *cellLoss) restoreCells() {
+	l.collectDependencies()
+	next, err := l.world.ReplaceCells(l.cellNames, nil)
+	l.requireNoError(err)
+	l.world = next
+	for _, member := range l.listMachines(func(member *machine) bool { return !member.isLost }) {
+		member.process.post(func() { member.process.engine.PublishWorld(next) })
+	}
+	firstAddedIndex := len(l.machines)
+	for id := topology.NodeID(firstAddedIndex + 1); id <= next.LastNodeID; id++ {
+		l.addMachine(id)
+	}
+	positions, cut := l.collectDependencies(), hlc.Timestamp(math.MaxInt64)
+	for _, shard := range l.shards {
+		cut = min(cut, l.archive.shards[shard].timestamp)
+	}
+	var states []*economy.State
+	for _, shard := range l.shards {
+		archived := l.archive.shards[shard]
+		state, checkpoint, err := archived.replay(shard, cut)
+		l.requireNoError(err)
+		mark, err := economy.MarkResumed(shard, checkpoint, cut)
+		l.requireNoError(err)
+		checkpoint.Apply(mark)
+		states = append(states, state)
+		l.archive.shards[shard] = &archivedShard{checkpoint: checkpoint, checkpointIndex: replicastore.GetNextLifeIndex(archived.getLastIndex()), timestamp: cut}
+	}
+	if err := economy.CheckDependencies(states, positions); err != nil && !l.omitsVerification {
+		l.failRun("the restore is refused: %v", err)
+	}
+	l.startRestoredCells(l.machines[firstAddedIndex:])
+	for _, heal := range l.heals {
+		heal()
+	}
+
+	l.runFor(2 * time.Second)
+	for _, member := range l.lostMachines {
+		member.destroy()
+	}
+	l.result.EventCounts["cell_restored"] += len(l.cellNames)
+}
+
+func (l *cellLoss) startRestoredCells(machines []*machine) {
+	for _, added := range machines {
+		log, err := added.openLog()
+		l.requireNoError(err)
+		l.requireNoError(replication.Bootstrap(log, added.disk.store, added.id, l.world, func(shard topology.ShardID, write func(*kv.Batch) error) (uint64, error) {
+			archived := l.archive.shards[shard]
+			return archived.checkpointIndex, replicastore.CopyRanges(archived.checkpoint, kv.Ranges{replicastore.MachineKeys}, 1<<20, write)
+		}))
+		l.scheduleAfter(l.random.drawDuration(0, time.Second), added.startProcess)
+	}
+	l.unansweredShards = nil
+}
+
+// getLostCellOptions returns options for runLostCells.
+func getLostCellOptions(options Options) Options {
+	options.initialVersion, options.checksDeadlines, options.archive = format.Latest, false, &archiveModel{}
+	return options
+}
+
+// checkState follows awaitRecovery. It audits the world, and requires that no request is left pending.
+func (s *simulation) checkState() {
+	isAudited := false
+	s.startAudit(new(audit.Auditor), func(report *audit.Report, err error) {
+		s.requireNoError(err)
+		s.result.Failures, isAudited = append(s.result.Failures, report.Violations...), true
+	})
+	s.runUntil(never, func() bool { return isAudited })
+	for _, shard := range s.world.Regions.ListShards() {
+		for hold := range s.findLeader(shard).process.engine.GetState(shard).Holds() {
+			if hold.IsPending {
+				s.failRun("shard=%s has the pending hold %+v", shard, hold)
+			}
+		}
+	}
+}

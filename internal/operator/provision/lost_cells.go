@@ -1,0 +1,43 @@
+package provision
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/admin"
+	"github.com/sulvane/sunreach/internal/engine/replication"
+	"github.com/sulvane/sunreach/internal/process/node"
+)
+
+// GetClient returns the Editor's connection to the world.
+func (e *Editor) GetClient() *admin.Client { return e.client }
+
+// GetDirectory returns the directory that the Editor has locked.
+func (e *Editor) GetDirectory() Directory { return e.directory }
+
+// CommitLostCells publishes next, a result of topology.World.ReplaceCells. Its new nodes have no data until BootstrapNodes.
+func (e *Editor) CommitLostCells(ctx context.Context, next *topology.World) error {
+	return e.commitWorld(ctx, next)
+}
+
+// BootstrapNodes writes the data directories of nodes, which are all those of their cells and have never run.
+func (e *Editor) BootstrapNodes(nodes []topology.Node, source replication.ShardSource) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentNodeCount)
+	for _, member := range nodes {
+		group.Go(func() error {
+			config, err := node.LoadConfig(e.directory.GetConfigPath(member.Name))
+			if err == nil {
+				err = node.BootstrapFrom(config, e.world, source)
+			}
+			if err != nil {
+				return fmt.Errorf("node %s: %w", member.Name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,182 @@
+// Package recovery restores lost cells from the archive, while the rest of the world keeps running.
+//
+// The restored state must include all that the other cells have applied or acknowledged. Standbys
+// make that so, and the restore verifies it, before and after it fences the lost nodes.
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
+	"github.com/sulvane/sunreach/internal/operator/provision"
+	"github.com/sulvane/sunreach/internal/platform/storage"
+	"github.com/sulvane/sunreach/internal/service/archive"
+)
+
+const (
+	// temporaryDirectoryName has the replayed shards, in the world directory.
+	temporaryDirectoryName = "restore.partial"
+	maxReplayCount         = 8
+	batchSizeBytes         = 8 << 20
+	// settlingTime lets the leaders commit the messages that they had received before the fence.
+	settlingTime = time.Second
+)
+
+// Result describes a restore.
+type Result struct {
+	// Nodes are the cells' new nodes, whose directories are written.
+	Nodes []topology.Node
+	// Cuts has, for each region with a lost cell, the timestamp up to which its writes are restored.
+	Cuts map[topology.RegionID]hlc.Timestamp
+}
+
+type restore struct {
+	editor         *provision.Editor
+	source         *archive.Archive
+	reportProgress func(string)
+	// previous is the topology with the lost nodes.
+	previous  *topology.World
+	cellNames []string
+	shards    []topology.ShardID
+
+	cuts map[topology.RegionID]hlc.Timestamp
+	// resumed and disks have an element for each of shards.
+	resumed []*archive.ResumedShard
+	disks   []*storage.Disk
+}
+
+// RestoreCells replaces all nodes of the named cells by machines, or without any by new nodes at
+// the same addresses, and writes their directories. It may be interrupted and repeated.
+func RestoreCells(ctx context.Context, editor *provision.Editor, cellNames []string, machines []topology.Machine, reportProgress func(string)) (result Result, err error) {
+	r := &restore{editor: editor, reportProgress: reportProgress, previous: editor.GetWorld(), cellNames: cellNames}
+	next, err := r.previous.ReplaceCells(cellNames, machines)
+	if err != nil {
+		return result, err
+	}
+	for _, name := range cellNames {
+		r.shards, result.Nodes = append(r.shards, next.FindCellByName(name).Shards...), append(result.Nodes, next.FindCellByName(name).Nodes...)
+	}
+	if len(r.shards) == len(next.Regions.ListShards()) {
+		return result, errors.New("no shard would remain; restore the whole world from the archive's settings file instead")
+	}
+	if r.source, err = archive.OpenFile(editor.GetDirectory().GetArchiveSettingsPath()); err != nil {
+		return result, fmt.Errorf("a restore of cells needs the world's archive: %w", err)
+	}
+	if err := errors.Join(checkSupported(r.previous), r.checkLost(ctx)); err != nil {
+		return result, err
+	}
+	defer func() { err = errors.Join(err, r.discardReplays()) }()
+	// A refusal at this point leaves the lost nodes in the topology, so that they can still return.
+	if err := r.prepareShards(ctx); err != nil {
+		return result, err
+	}
+	reportProgress("removing the lost nodes from the topology")
+	if err := editor.CommitLostCells(ctx, next); err != nil {
+		return result, err
+	}
+	time.Sleep(settlingTime)
+	if err := r.prepareShards(ctx); err != nil {
+		return result, err
+	}
+	if err := r.forEachShard(ctx, func(ctx context.Context, index int) error { return r.source.PutResumed(ctx, r.resumed[index]) }); err != nil {
+		return result, err
+	}
+	reportProgress("writing the new nodes' directories")
+	result.Cuts = r.cuts
+	return result, editor.BootstrapNodes(result.Nodes, func(shard topology.ShardID, write func(*kv.Batch) error) (uint64, error) {
+		resumed := r.resumed[slices.Index(r.shards, shard)]
+		return resumed.Index, replicastore.CopyRanges(resumed.Records, kv.Ranges{replicastore.MachineKeys}, batchSizeBytes, func(batch *kv.Batch) error {
+			return errors.Join(ctx.Err(), write(batch))
+		})
+	})
+}
+
+// prepareShards replays the lost shards, unless an earlier replay has all that the other cells now depend on.
+func (r *restore) prepareShards(ctx context.Context) error {
+	collected, err := r.collectDependencies(ctx)
+	if err != nil || r.resumed != nil && r.verifyShards(collected) == nil {
+		return err
+	}
+	if err := r.replayShards(ctx); err != nil {
+		return err
+	}
+	return r.verifyShards(collected)
+}
+
+func (r *restore) verifyShards(collected dependencies) error {
+	var states []*economy.State
+	for _, resumed := range r.resumed {
+		states = append(states, resumed.State)
+	}
+	if err := economy.CheckDependencies(states, collected); err != nil {
+		return fmt.Errorf("%w, so the cells were not protected by standbys when they were lost; start their nodes if the disks still exist, or restore the whole world from the archive", err)
+	}
+	return nil
+}
+
+func (r *restore) getTemporaryPath() string {
+	return filepath.Join(string(r.editor.GetDirectory()), temporaryDirectoryName)
+}
+
+func (r *restore) discardReplays() (err error) {
+	for _, disk := range r.disks {
+		if disk != nil {
+			err = errors.Join(err, disk.Close())
+		}
+	}
+	r.resumed, r.disks = nil, nil
+	return errors.Join(err, os.RemoveAll(r.getTemporaryPath()))
+}
+
+// replayShards takes one cut of each region's lost shards, because no standby outside a region has guarded the messages between them.
+func (r *restore) replayShards(ctx context.Context) error {
+	if err := r.discardReplays(); err != nil {
+		return err
+	}
+	cuts := map[topology.RegionID]archive.Cut{}
+	r.cuts, r.resumed, r.disks = map[topology.RegionID]hlc.Timestamp{}, make([]*archive.ResumedShard, len(r.shards)), make([]*storage.Disk, len(r.shards))
+	for region := range topology.RegionID(len(r.previous.Regions)) {
+		shards := slices.DeleteFunc(slices.Clone(r.shards), func(shard topology.ShardID) bool { return shard.Region() != region })
+		if len(shards) == 0 {
+			continue
+		}
+		cut, err := r.source.FindCut(ctx, r.previous.Regions, shards, archive.Latest)
+		if err != nil {
+			return err
+		}
+		cuts[region], r.cuts[region] = cut, cut.Timestamp
+		r.reportProgress(fmt.Sprintf("replaying %d shards of region %s up to %s", len(shards), r.previous.Regions[region].Name, cut.Timestamp.Time().UTC().Format(time.RFC3339Nano)))
+	}
+	return r.forEachShard(ctx, func(ctx context.Context, index int) (err error) {
+		shard := r.shards[index]
+		if r.disks[index], err = storage.OpenWithSmallLog(filepath.Join(r.getTemporaryPath(), shard.String())); err != nil {
+			return err
+		}
+		cut := cuts[shard.Region()]
+		chain := cut.Chains[slices.IndexFunc(cut.Chains, func(chain *archive.Chain) bool { return chain.Shard == shard })]
+		r.resumed[index], err = r.source.Resume(ctx, cut, chain, r.disks[index].Store)
+		return err
+	})
+}
+
+func (r *restore) forEachShard(ctx context.Context, run func(ctx context.Context, index int) error) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.SetLimit(min(runtime.GOMAXPROCS(0), maxReplayCount))
+	for index := range r.shards {
+		tasks.Go(func() error { return run(ctx, index) })
+	}
+	return tasks.Wait()
+}

@@ -1,0 +1,102 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/clients/admin"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
+	"github.com/sulvane/sunreach/internal/engine/standby"
+)
+
+// survivorTimeout bounds each wait for the other cells.
+const survivorTimeout = time.Minute
+
+// dependencies has, for each lost shard, the positions of the other shards' channels with it.
+type dependencies map[topology.ShardID][]outbox.ChannelPosition
+
+// checkLost returns an error if a node of the lost cells answers and has data.
+func (r *restore) checkLost(ctx context.Context) error {
+	var nodes []topology.Node
+	for _, name := range r.cellNames {
+		nodes = append(nodes, r.previous.FindCellByName(name).ListPeers()...)
+	}
+	for _, report := range r.editor.GetClient().GetChannelReports(ctx, nodes, nil) {
+		if report.HasData() {
+			return fmt.Errorf("node %s runs and has data, which a restore would discard; if its cell cannot be repaired, stop all of that cell's nodes first", report.Name)
+		}
+	}
+	return nil
+}
+
+// collectDependencies waits until checkSurvivors passes for the Editor's topology.
+func (r *restore) collectDependencies(ctx context.Context) (dependencies, error) {
+	world := r.editor.GetWorld()
+	survivors := slices.DeleteFunc(world.ListPeers(), func(member topology.Node) bool {
+		_, cell := world.FindNode(member.ID)
+		return slices.Contains(r.cellNames, cell.Name)
+	})
+	waitContext, cancel := context.WithTimeout(ctx, survivorTimeout)
+	defer cancel()
+	var reports []admin.NodeReport
+	err := admin.PollUntil(waitContext, func() error {
+		reports = r.editor.GetClient().GetChannelReports(ctx, survivors, r.shards)
+		return r.checkSurvivors(world, reports)
+	})
+	if err != nil {
+		return nil, err
+	}
+	collected := dependencies{}
+	for _, report := range reports {
+		for _, listed := range report.Status.GetChannelPositions() {
+			decoder, shard := wire.NewDecoder(listed.GetPositions()), topology.ShardID(listed.GetShard())
+			for decoder.Len() > 0 {
+				collected[shard] = append(collected[shard], outbox.ReadChannelPosition(&decoder))
+			}
+			if err := decoder.Err(); err != nil {
+				return nil, fmt.Errorf("the channel positions of node %s: %w", report.Name, err)
+			}
+		}
+	}
+	return collected, nil
+}
+
+// checkSurvivors requires that every other shard's leader, and every node that may be
+// a standby, has world, and that the archive has the standbys' entries.
+func (r *restore) checkSurvivors(world *topology.World, reports []admin.NodeReport) error {
+	var candidates []topology.NodeID
+	if slices.ContainsFunc(reports, func(report admin.NodeReport) bool { return report.Status.GetStandby().GetEnabled() }) {
+		for _, shard := range r.shards {
+			candidates = append(candidates, standby.ListCandidates(r.previous, shard)...)
+		}
+	}
+	hasLeader := map[topology.ShardID]bool{}
+	for _, report := range reports {
+		switch status := report.Status; {
+		case status == nil && slices.Contains(candidates, report.ID):
+			return fmt.Errorf("node %s may be a standby of the lost shards, and does not answer; start it, or replace it with `sunreach topology replace-node`: %s", report.Name, report.Error)
+		case status != nil && status.GetTopologyVersion() != world.Version:
+			return fmt.Errorf("node %s has topology version %d, expected %d", report.Name, status.GetTopologyVersion(), world.Version)
+		}
+		for _, shard := range report.Status.GetStandby().GetStoredShards() {
+			if slices.Contains(r.shards, topology.ShardID(shard)) {
+				return fmt.Errorf("node %s has entries of shard %s that are not archived: that shard still runs, or the node cannot reach the archive",
+					report.Name, world.Regions.FormatShard(topology.ShardID(shard)))
+			}
+		}
+		for _, replica := range report.Status.GetReplicas() {
+			shard := topology.ShardID(replica.GetShard())
+			hasLeader[shard] = hasLeader[shard] || replica.GetState() == admin.StateLeader && replica.GetReady()
+		}
+	}
+	for _, shard := range world.Regions.ListShards() {
+		if !hasLeader[shard] && !slices.Contains(r.shards, shard) {
+			return fmt.Errorf("shard %s has no ready leader, so what it depends on is unknown; if cell %s is lost too, name it", world.Regions.FormatShard(shard), world.FindShardCell(shard).Name)
+		}
+	}
+	return nil
+}

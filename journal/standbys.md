@@ -1,0 +1,32 @@
+# Standbys, and restoring one cell
+
+## Problem
+
+The loss of one cell's disks rolled back every region: a healthy region's acknowledged purchase was gone. The archive lags by a second, and in that second
+other cells have applied the lost cell's messages. Restoring it from the archive alone would pay retries twice and duplicate serials.
+
+## Design
+
+Output commit: no cell applies a message or an acknowledgement until the log that created it is stored outside its sender. No kind of message needs a rule of its own.
+
+The plan came from a model with dependency vectors in every entry, standbys that sync to disk and broadcast confirmations, and a logged epoch per cell. Four simplifications replaced those:
+
+| Plan | Built | What that costs |
+| --- | --- | --- |
+| Each entry records its dependencies, and a standby computes the greatest closed cut | One timestamp. An entry is already later than all that it depends on, so no stored format changes | A message waits for every shard of its region: a round under load, up to 100 ms when idle, and any stall. A dead cell opens its region's gates |
+| Standbys broadcast confirmations, and receivers hold messages | Messages travel through the standby, which holds them. A sender opens the gate by sending directly | One hop inside the receiving region. It saves a broadcast per round to every node, and a mark in every segment |
+| A standby syncs its log | It keeps entries in memory, and uploads them after 2 s of silence | A restore can be refused if a standby crashes within 2 s of the loss, or during an outage of the archive. In return it needs no second log, recovery or sync, and the restore reads only the archive |
+| Every shard logs an epoch for the lost cell | The lost nodes leave the topology, and their standbys and the receivers drop what they sent | Every node that may be a standby must answer the restore |
+
+Holding messages at the sender until one standby answers would be simpler still, but adds a round trip between regions, 80 to 100 ms, to each of a remote buy's two messages.
+
+A restored shard continues at a log index 2^40 higher. Indexes then reload it, because its snapshot is later than all they have, and the archive can ignore what a surviving old node still uploads.
+It starts an epoch as after a whole restore, but keeps `RestoredAt`, which drops compare between shards.
+
+The command verifies twice. The first time precedes the fence, so that a refusal leaves the old nodes able to return. Without standbys it succeeds only if the other cells happen to depend on nothing that the archive lacks.
+
+## Checks
+
+One simulator seed in 29 injects faults, and then loses a cell or a region once or twice. In half of the losses the old machines keep running and are reconnected, and in 30% the archive is down.
+The lost shards' clients get no answer for the last 2 s, so every acknowledged write must survive. The checker of histories does not model renewed drop serials, draw secrets and skipped offer versions,
+so even seeds leave out drops and trades, and odd seeds are checked by the audit and for stuck holds.
