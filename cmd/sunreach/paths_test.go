@@ -13,12 +13,12 @@ func TestURLIsRefusedAsAPath(t *testing.T) {
 	const url = "s3://127.0.0.1/name"
 	sunreach := newShell(t)
 	for _, commandLine := range []string{
-		"backup URL", "restore . --directory URL", "init --directory URL", "dev -d URL", "status --profile URL", "ledger export --cursor-file URL",
+		"backup URL", "restore URL", "restore . --directory URL", "init --directory URL", "dev -d URL", "status --profile URL", "ledger export --cursor-file URL",
 		"ledger events europe:1 --cursor-file URL", "bench --report URL", "bench --history URL", "bench --keep URL",
 	} {
 		sunreach.expectFailure(strings.Replace(commandLine, "URL", url, 1), `="`+url+`" is a URL`)
 	}
-	for _, commandLine := range []string{"restore URL", "import URL", "catalog update URL", "node --config URL"} {
+	for _, commandLine := range []string{"import URL", "catalog update URL", "node --config URL"} {
 		sunreach.expectFailure(strings.Replace(commandLine, "URL", url, 1), "no such file")
 	}
 	configPath := filepath.Join(t.TempDir(), "node.toml")
