@@ -75,6 +75,8 @@ One file for each design decision: the problem, every option that was tried, its
 - [Encoded responses and packed inventories](encoded-responses.md)
 - [Entry nodes](entry-nodes.md)
 - [The search index](search-index.md)
+- [Partitions of the search index](index-partitions.md)
+- [Searches by properties](search-properties.md)
 - [Change feeds, leaderboards and watches](change-feeds.md)
 - [Where an event stream starts](stream-start.md)
 - [The cost of event streams](event-stream-cost.md)

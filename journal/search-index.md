@@ -44,6 +44,8 @@ it away from one that is still loading. A refusal would have done that too, but 
 
 ### Every other node
 
+[Partitions](index-partitions.md) have since replaced this rule.
+
 The square root left 18 copies at the full scale, which were half of `launch-day-cell`'s memory. The count is a trade-off: a copy costs the same CPU on each node that has one, so fewer
 copies lower the total, but concentrate the searches. By arithmetic, with searches at 22% of the work:
 
@@ -260,3 +262,43 @@ The restarted node still relayed after 13 s. When the pause began, both versions
 `launch-day-pause` at scale 0.04 showed no difference, because that index catches up within a second.
 
 The feed's log kept 10 s of changes, and copied them at each trim under the mutex that the event loop takes. It now seals segments of 128 KiB without copying, and keeps 30 s.
+
+## Lazy removal
+
+On 18 machines, applying changes was 13% of all CPU: 6.7 µs per change and copy, at about 100 cache lines. The aim was 1 µs, which is 40 lines from memory.
+
+| Change | Why |
+| --- | --- |
+| A removal clears one bit, and a sweep reads 24 entries for each | A removal touched six leaves and their summaries. The positions of the entries, 24 bytes per listing, are gone too |
+| A slot is reused only after a whole sweep | A dead entry would otherwise come back to life with another listing. A generation in each entry has no room, and a count per slot is a 3 MB table that every merge would miss |
+| A search that meets 12 dead entries in a leaf asks for its compaction | This is the objection that ruled lazy deletion out before: dead entries gather where searches begin |
+| Categories are bits of the world's summaries | Two trees fewer |
+| A book of up to two leaves has no tree by closing time | Most of 55,000 item types are that small. The earlier attempt with three trees dropped it for all books, and a deep page took 11 ms |
+| Leaves have 128 entries: sorted, with an unsorted tail of an eighth | An insertion writes one line, and a page is a run of entries instead of a selection sort |
+| Price rows are in prefetched flat maps | Four lookups in built-in maps were a tenth of applying changes |
+
+`BenchmarkLaunchDayMix` evicts the second-level cache before each batch. The columns of a group ran at the same time, on a machine whose other cores were saturated; µs:
+
+| | Six trees | Lazy removal | | Six trees | With tags |
+| --- | --- | --- | --- | --- | --- |
+| A change | 2.31 | 1.39 | | 2.70 | 1.94 |
+| A search of one item type | 3.8 | 3.0 | | 4.5 | 4.6 |
+| Of a word; of two words | 38; 88 | 34; 65 | | 46; 107 | 32; 91 |
+| Of a category | 13 | 42 | | 15 | 38 |
+| The mix | 7.6 | 7.9 | | 9.0 | 9.9 |
+
+With Zipf item types, in `BenchmarkFullSizeIndex`, a change took 2.1 µs against 2.7. A listing takes 290 to 320 bytes after loading, and 360 to 400 after 1.6M replacements, against 430 and 449 after 260,000 changes.
+A write has five times as many changes, over all copies, as searches, so the dearer categories are a gain overall. In one profile each of `one-cell` with 1.5M listings, before the tags, changes had 500 samples against 577, and searches 2,224 against 1,854. So a world with two copies gains nothing.
+
+| Tried | Result |
+| --- | --- |
+| Testing an entry's bit after copying it to its new index | The loads depended on each other: 0.76 s of 3.7. A mask first, and then copies, took 0.28 |
+| Binary searches of all descents in lockstep, instead of prefetching all bounds | No gain |
+| Bit masks instead of lists of indexes in a scan | No gain |
+| A column of 16-bit item type tags behind each leaf | A category 49 to 41 µs, a word 40 to 35; two words 73 to 84 |
+| Prefetching the bits of eight leaves' matches, and holding back the plan by price under a filter | A category 43 to 38 µs |
+| Other regions' changes every 100 ms | Not built. With thousands of searches a second, some token always waits |
+
+**The wrong guess** was that cache lines were the whole cost. With a fifth of them, a change fell by a third. What remains is flat: descents 27%, the maps and the arena 22%, the sweep 18%, appends, sorts and splits 17%.
+Searches of one item type are near their floor, which is reading 20 listings. The other fifth of the searches is two thirds of the cost, and reads 1,000 to 12,000 rows each.
+Immutable sorted runs for the world's trees would remove the descents, but multiply each wide search's ten seeks by the number of runs.

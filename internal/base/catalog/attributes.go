@@ -39,12 +39,12 @@ func IsValidPropertyName[T string | []byte](name T) bool {
 	return len(name) > 0 && len(name) <= MaxPropertyNameSizeBytes
 }
 
-// Translations has a display name for each of some locales, and Properties a number for each of some names.
-// Both are the encodings of their pairs in ascending order of key, which keeps an Asset comparable. The zero values are empty.
-type (
-	Translations string
-	Properties   string
-)
+// Translations has a display name for each of some locales. It is the encoding of those
+// pairs in ascending order of key, which keeps an Asset comparable. The zero value is empty.
+type Translations string
+
+// Properties has a number for each of some names, encoded like Translations.
+type Properties string
 
 func encodePairs[Value any](pairs map[string]Value, appendValue func([]byte, Value) []byte) string {
 	var encoded []byte

@@ -1,0 +1,41 @@
+# Partitions of the search index
+
+## Problem
+
+Every other node held the whole index, so a region of 240 nodes applied each change 48 times. On 18 machines at twice the full load, europe's three index nodes had over 5 busy cores while its other three had 2.
+Once an index lagged, each search left its batch for a goroutine and a relay of its own, which took 24% of the CPU and made it lag more.
+
+## Options
+
+A fifth of the searches names no single item type, and [costs two thirds](search-index.md#lazy-removal) of all searching.
+
+| Option | Why not |
+| --- | --- |
+| Only partitions, with three copies each, and wide searches merged from all | Each partition reads a page for every wide search, so its nodes are as busy with them as three whole copies would be, and the region pays P times. It also needs merged tokens, and a rule for a missing partition |
+| Every node stores all changes, and sorts only its partition | Storing and the feed are over a third of a change, on every node |
+| A constant number of whole copies | All searches and their 2.3 KB responses stay on three nodes |
+| **Three to five whole copies, and one copy of each partition on the other nodes** | Chosen |
+
+They were compared by arithmetic, and only the last was built. The whole copies collect and receive the feeds anyway. They are also the further copies of a hot item type, and the substitute for a partition that is down or loading, so a partition needs no replica.
+One node answers each search, so the token's rules did not change. A partition has no trees for the world.
+
+The price is that a whole copy still applies every change on one writer. At 1.4 to 1.9 µs per change that ends at 500,000 to 700,000 changes/s, or 2M to 2.6M writes/s of `launch-day`, with no time left for searches. This is from the benchmark; no world was run at that rate.
+Beyond it, the world's trees would need a writer per region, which their books allow.
+
+## Decisions
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| The partition of an item type | A jump consistent hash of its name | The ID, which clients do not know. An index node whose catalog lacks an ID sends its listings to every partition |
+| Filtering | At the source, per subscriber. A removal names its item type, in bytes that version 3 ignores | Filtering a node's only mirror: a filtered shard could then be served as a whole one |
+| A change of the partition | A second copy loads from nothing while the old one serves | Narrowing in place, which saves a load but does not cover a cell's removal. A copy's item types never change, so its watermarks cannot cover what it lacks |
+| Hot item types | Each client sends a partition at most twice a node's mean share | A list of hot types in the topology, which somebody would have to maintain |
+
+`partition_test.go` has the three schedules that break a naive design: a quiet partition, partitions at different timestamps, and a new copy before its snapshot.
+
+With so few index nodes, stopping three could cut a region's feed off from the others, which an existing test showed. So routes across the WAN now fall back on the cells too.
+
+## Lag
+
+A search that waits or is relayed now stays in its batch, and one function decides for a batch and for a lone query. The writer keeps the lock for at least 4 ms while it has changes, and then leaves waiting searches an eighth of that.
+At most three quarters of the processors run searches, because the event loop had waited up to 86 ms behind them.
