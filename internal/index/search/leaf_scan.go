@@ -62,7 +62,8 @@ func (s *searcher) scanLeaf(visited *queuedNode) {
 		s.scanSortedEntries(entries[:sortedCount], s.getFirstRunLength(visited.target))
 	}
 	for start := sortedCount; start < len(entries); start += maxRunLength {
-		run, matches := entries[start:min(start+maxRunLength, len(entries))], uint64(0)
+		run := entries[start:min(start+maxRunLength, len(entries))]
+		var matches uint64
 		if s.current.filter == nil {
 			matches = s.filterEntries(run)
 		} else {

@@ -197,6 +197,7 @@ var plantedDefects = []struct{ name, original, replacement, expected string }{
 	{"search shows another item type", `assets:"ore" consistency_token:"2x"`, `assets:"sword" consistency_token:"2x"`, "rules: does not match its assets"},
 	{"search ignores the name", `name:"OR"`, `name:"sword"`, "rules: does not match its name"},
 	{"search ignores the category", `name:"OR"`, `category:"wood"`, "rules: does not match its category"},
+	{"search ignores a filter", `name:"OR"`, `filters:"level:1.."`, "rules: does not match its filters"},
 	{"search ignores the currency", `name:"OR"`, `currency:"gems"`, "rules: does not match its currency"},
 	{"search ignores the price range", "min_unit_price:2", "min_unit_price:3", "rules: does not match its price range"},
 	{"search ignores the type", `type:"fixed_price"`, `type:"auction"`, "rules: does not match its type"},
