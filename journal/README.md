@@ -65,6 +65,7 @@ One file for each design decision: the problem, every option that was tried, its
 - [Connections between nodes](node-transport.md)
 - [Wake-ups and system calls](wake-ups.md)
 - [Links that lose packets](lossy-links.md)
+- [The shard count of a new region](shard-count.md)
 - [Adding a region](added-regions.md)
 - [A world of 600 nodes](large-worlds.md)
 - [WAN emulator and silent links](wan-emulator.md)

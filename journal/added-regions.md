@@ -29,6 +29,7 @@ The directories are therefore written after the publication. The world directory
 
 - Books and receipts hash over the regions of `init`. Moving them would need a handover of resting orders, and for receipts it is unsafe.
 - An earlier drop excludes the region, exactly as `regions` does. The new shards still get its definition. Without it they could only answer `unavailable`, since the creator says that the drop exists.
+  An entry sends at most 512 such messages, because an old world has thousands of drops.
 - Frozen players are sent although they can have nothing in escrow there, to keep "every shard has the set" true. That scans each shard's players once.
 
 ## Searches while the region is down
@@ -37,6 +38,20 @@ A region that has never been loaded made every index incomplete, which takes all
 The first version answered `unavailable` to a token that covers such a region. The test showed why that is wrong: the token of `create_drop` covers every region, and a client's default session keeps it, so that
 client could not search at all. Such a query now includes the region, and names it as missing.
 
+## During a drop
+
+`launch-day-add-cell` and `launch-day-add-region` at the default scale, a tenth, on a quiet machine of 32 cores. All four runs were valid, sold 200 of 200 and had no violation.
+
+| | Baseline | Worst bystander p99, ms | Duration |
+| --- | --- | --- | --- |
+| A second cell takes three of europe's six shards | 45, 46 | 71, 63 | 18 s |
+| A sixth region joins at the drop's peak | 45, 45 | 72, 65 | 3.3 s |
+
+One cell with 3M players and 15,000 writes/s had 75 ms while half of its shards moved, against 50. A node that returned after 43 s at 20,000 writes/s cost one second of 85 ms for reads. Both are single runs on 8 CPUs. Neither ran at the full scale.
+
 ## Checks
+
+A second added region failed its own validation, and restoring the archive to a time before an addition asked for shards that did not exist then. The test of the command found the first, and reading the second.
+A time between the command and the nodes' start still cannot be restored: the new shards' genesis can have a later catalog than the others had.
 
 Every seventh seed of the simulator adds a region during its faults, also after an upgrade from version 3. `TestAddRegion` interrupts and repeats the command under checked load.

@@ -108,6 +108,7 @@ Replay is bound by apply, one core per shard: 78% of the profile, and 13% more i
 - **A replica that has missed more than the archive holds copies all history again**, although it has most of it. The design: keep the old generation's ledger pages and key generations
   in place as inherited ranges, and route reads to them. Deletions, repairs and the removal of generations must then all follow that indirection. Opaque keys and provenance have
   random keys, so they would still be copied whole.
+- Copying the old generation locally instead would spare the network, but write the same bytes, so it was not built either.
 - A snapshot of the live state restarts when the leader changes, and its rate is 256 KiB per three or four cycles of the two event loops.
 - No audit reads only the history that is new since the last one, and a restore still writes every replica on one machine.
 - The file count grows with the history: 2,080 files for 3.3 GB.
