@@ -116,3 +116,45 @@ and about 0.85 segments with as many acknowledgements. Sixty nodes need about 1.
 | Rounds of 25 ms, which `commit_interval_ms` selects | 160 | A buy's p99 rises from 47 to 87 ms, and a failover's second to about 150 |
 | Each leader sends to one follower at once, and to the other with its acknowledgement | About 200 (estimate) | Not built: a follower's pause then delays two leaders, and one replica lags by a round |
 | One leading node per cell | About 110 | `launch-day` used 3.8 cores with it, against 3.9 to 4.4 on a noisier host. A burst would meet one event loop, or hundreds of leadership transfers |
+
+## Counts by the number of nodes
+
+A *message* is a record or a frame of Raft that one node receives from another. Feeds, relayed searches and clients are only in the packets.
+
+**The full load, simulated.** `go test ./internal/lab/simulator -run '^$' -bench MessagesPerWrite -benchtime 1x` runs 150,000 writes/s and 270,000 reads of players on five equal regions with one shard per node.
+It has no drop, search or event stream. These are from before one frame per peer and round.
+
+| Per write | 15 nodes | 60 | 150 | 600 |
+| --- | --- | --- | --- | --- |
+| Raft frames | 0.05 | 0.14 | 0.35 | 1.41 |
+| Segments | 0.14 | 0.53 | 0.60 | 0.61 |
+| Acknowledgements | 0.09 | 0.55 | 0.67 | 0.61 |
+| Pings, and the records that go with them | 0.01 | 0.05 | 0.12 | 0.55 |
+| Leader announcements | 0.00 | 0.00 | 0.00 | 0.06 |
+| **Messages** | **0.29** | **1.26** | **1.74** | **3.24** |
+| Live frames | 0.11 | 0.45 | 0.62 | 0.96 |
+
+**600 nodes need 2.6 times the messages of 60, and the target was 2.** Segments stop growing once nothing batches. The rest is about 350 Raft frames and 120 to 150 other records a second on every node, at any size, and the target leaves 325 for both.
+Only the keepalives grow with a node's region: 12 pings and 12 announcements a second at 120 nodes. Without reads a node of 600 committed on demand, with 785 Raft frames a second and 5.1 messages per write.
+
+**Real processes, at a fiftieth of the load.** `sunreach bench many-nodes --scale 0.02 --set world.cells_per_region=N`: 3,200 writes/s, a drop of 8,000 buyers and 4,000 viewers, and 20 more drops with 100 viewers each, for 16 s. One run each, without a violation.
+
+| | 15 nodes | 60 | 150 |
+| --- | --- | --- | --- |
+| Messages per write | 10.6 | 26.2 | 47.0 |
+| Messages per node and second | 2,280 | 1,410 | 1,010 |
+| Forwarded calls per node and second | 830 | 380 | 250 |
+| Raft frames per node and second | 330 | 440 | 330 |
+| Packets per write, with the clients and the WAN emulator | 14.6 | 45.5 | 72.3 |
+| Sockets per node, likewise | 102 | 237 | 177 |
+| Cores per node | 0.19 | 0.26 | 0.17 |
+| Worst bystander p99, ms | 45 | 91 | 193; invalid, because the generator lagged |
+
+The 15 nodes had 8 CPUs, and the others 32 of another machine, so their cores do not compare. No count per node rises from 60 to 150, where gateways bound the sockets. Most calls are reads of the watched drops:
+without viewers, an earlier build had 0.12 calls per write on 15 nodes, against 3.7 with them. An idle node of 15 uses 0.03 cores. 600 processes do not fit on one machine.
+
+**The topology was quadratic.** A command publishes to every node, and each sent the whole topology to all of its direct peers, which decoded every copy on the event loop: 4 ms to parse and 4 to validate at 600 nodes, on a busy machine.
+A node of a region of 27 received 33 copies. Peers now get the rank, and one that is behind asks one sender. That left 12 copies, because a keepalive with the old rank can wait for seconds in a buffer. With only a frame's last ping counted, there are at most 5.
+
+**Open.** While a region of up to 24 nodes is silent, each node redials all of its nodes ten times a second. With 60 nodes and the emulator on 8 CPUs of a loaded machine, that kept a new world from becoming healthy in three of five starts.
+A new leader asks every cell of the world for its channel positions.
