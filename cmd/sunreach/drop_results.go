@@ -161,8 +161,8 @@ func (c *dropReverseCommand) reverseSales(ctx context.Context, session *client.S
 	for _, winner := range winners {
 		group.Go(func() (err error) {
 			code := command.CodeSaleNotFound.String()
+			var response *sunreachv1.WriteResponse
 			if !winner.GetReversed() {
-				var response *sunreachv1.WriteResponse
 				response, err = session.Write(ctx, &sunreachv1.WriteRequest{Player: winner.GetPlayer(), Operation: &sunreachv1.WriteRequest_ReverseDropSale{
 					ReverseDropSale: &sunreachv1.ReverseDropSale{DropId: c.Drop, Serial: winner.GetSerial()},
 				}})
@@ -176,6 +176,9 @@ func (c *dropReverseCommand) reverseSales(ctx context.Context, session *client.S
 			case code == command.CodeInsufficientItems.String():
 				missingCount++
 				fmt.Fprintf(standardOutput, "Not reversed: %s paid %d for serial %d, and no longer has it in the inventory.\n", winner.GetPlayer(), winner.GetPrice(), winner.GetSerial())
+			case code == command.CodePlayerMoved.String() || code == command.CodePlayerErased.String():
+				missingCount++
+				fmt.Fprintf(standardOutput, "Not reversed: %s paid %d for serial %d, and %s.\n", winner.GetPlayer(), winner.GetPrice(), winner.GetSerial(), response.GetError().GetMessage())
 			case err != nil:
 				return fmt.Errorf("reverse serial=%d of player=%s: %w; repeat the command", winner.GetSerial(), winner.GetPlayer(), err)
 			default:

@@ -124,3 +124,23 @@ func TestOperatorVerifiesAndReversesADraw(t *testing.T) {
 	}
 	sunreach.runCommand("audit")
 }
+
+func TestReversalNamesEveryMovedAndErasedBuyer(t *testing.T) {
+	t.Parallel()
+	sunreach := newShell(t)
+	sunreach.startDev("--region europe")
+	game := connectFixtureClient(sunreach, defaultWorldDirectory)
+	id := fmt.Sprint(sunreach.readDrop(game, "drop create sunblade --stock 3 --price 7").GetDropId())
+	for _, player := range []string{"europe:901", "europe:902", "europe:903"} {
+		sunreach.runCommand("player grant " + player + " gold=7")
+		game.requireWrite("", player, "buy_drop {drop_id: %s}", id)
+	}
+	sunreach.runCommand("player move europe:901 europe:904")
+	sunreach.runCommand("player erase europe:902 --confirm europe:902")
+	output := sunreach.runCommand("drop reverse " + id)
+	for _, expected := range []string{"Not reversed: europe:901", "europe:904", "Not reversed: europe:902", "1 were reversed now and 0 earlier; 2 buyers"} {
+		if !strings.Contains(output, expected) {
+			t.Errorf("drop reverse printed %q, expected %q in it", output, expected)
+		}
+	}
+}

@@ -77,19 +77,29 @@ func (s *stream) backfillPlayers(ctx context.Context, shard topology.ShardID, st
 	group.SetLimit(backfillConcurrency)
 	for account, start := range starts {
 		player := s.world.Regions.FormatPlayer(topology.PlayerID{Region: shard.Region(), Account: account})
-		group.Go(func() error { return (&backfill{s, shard, account, player, start, endSequence}).run(ctx) })
+		group.Go(func() error {
+			if err := (&backfill{s, shard, account, player, start, endSequence}).run(ctx); !hasCode(err, command.CodePlayerErased) {
+				return err
+			}
+			return nil // An erased player has no events to catch up on, and must not end those of the others.
+		})
 	}
 	return group.Wait()
+}
+
+func hasCode(err error, code command.Code) bool {
+	failure, isFailure := errors.AsType[*protocol.Error](err)
+	return isFailure && failure.Code == code
 }
 
 func (b *backfill) run(ctx context.Context) error {
 	response, err := b.readShard(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPlayer{
 		GetPlayer: &sunreachv1.GetPlayerRequest{Player: b.player, PageSize: 1},
 	}})
-	if failure, isFailure := errors.AsType[*protocol.Error](err); err != nil && (!isFailure || failure.Code != command.CodePlayerNotFound) {
-		return err
-	}
 	switch version := response.GetPlayer().GetVersion(); {
+	case hasCode(err, command.CodePlayerMoved), hasCode(err, command.CodePlayerMoving): // Only the ledger can be read.
+	case err != nil && !hasCode(err, command.CodePlayerNotFound):
+		return err
 	case version == b.afterVersion:
 		return nil
 	case version < b.afterVersion:
@@ -179,7 +189,7 @@ func (b *backfill) readPage(ctx context.Context, token string) (*sunreachv1.Ledg
 func (b *backfill) readShard(ctx context.Context, query *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
 	for hasFailed := false; ctx.Err() == nil; hasFailed = true {
 		response, failure := b.stream.reader.executeQuery(ctx, b.shard, query)
-		isAnswered := failure == nil || failure.Code.Outcome() == command.OutcomeError || failure.Code.Outcome() == command.OutcomeRejected
+		isAnswered := failure == nil || failure.Code == command.CodePlayerMoving || failure.Code.Outcome() == command.OutcomeError || failure.Code.Outcome() == command.OutcomeRejected
 		if isAnswered == hasFailed {
 			b.stream.reportMissing(ctx, b.shard, !isAnswered)
 		}

@@ -185,3 +185,26 @@ func TestAfterVersionDoesNotReadTheEntriesOfOtherPlayers(t *testing.T) {
 		}
 	})
 }
+
+func TestMovedAndErasedPlayersDoNotEndAStream(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		w := newTestWorld(t)
+		starts := map[string]uint64{}
+		for index, player := range []string{"europe:1", "europe:2", "europe:3"} {
+			starts[player] = w.mintAsset(player, "gold", int64(1+index)).Version
+		}
+		w.executeWrite(&sunreachv1.WriteRequest{Player: "europe:1", Operation: &sunreachv1.WriteRequest_MovePlayer{MovePlayer: &sunreachv1.MovePlayer{NewPlayer: "europe:4"}}})
+		w.deliverMessages()
+		w.executeWrite(&sunreachv1.WriteRequest{Player: "europe:2", Operation: &sunreachv1.WriteRequest_ErasePlayer{ErasePlayer: &sunreachv1.ErasePlayer{}}})
+		w.mintAsset("europe:3", "gold", 9)
+		events := openStream(t, w.service.StreamEvents, &sunreachv1.StreamEventsRequest{Players: slices.Collect(maps.Keys(starts)), AfterVersions: starts})
+		var described []string
+		for _, entry := range events.receiveEntries(time.Second) {
+			described = append(described, fmt.Sprint(entry.GetPlayer(), " ", entry.GetKind(), " ", entry.GetQuantity()))
+		}
+		slices.Sort(described)
+		if expected := []string{"europe:1 notified 0", "europe:1 sent -1", "europe:3 mint 9"}; !slices.Equal(described, expected) {
+			t.Errorf("the events are %q, expected %q", described, expected)
+		}
+	})
+}

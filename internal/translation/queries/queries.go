@@ -219,14 +219,18 @@ func (r *Reader) parseOwnPlayer(name string) (topology.PlayerID, *sunreachv1.Rea
 // findQueriedPlayer returns an existing player of this shard who has not moved away, or an error response.
 func (r *Reader) findQueriedPlayer(name string) (*holdings.Player, *sunreachv1.ReadResponse) {
 	owner, failure := r.findLedgerOwner(name)
-	if account := r.Holdings.GetAccount(owner); account.Standing == holdings.StandingMoved {
+	switch account := r.Holdings.GetAccount(owner); account.Standing {
+	case holdings.StandingArriving:
+		return nil, protocol.BuildReadError(command.CodePlayerMoving, "the inventory of player=%q has not arrived yet", name)
+	case holdings.StandingMoved:
 		moved := command.NewPlayerResult(command.CodePlayerMoved, account.Successor, true)
 		return nil, &sunreachv1.ReadResponse{Error: protocol.BuildResultError(&moved, r.Layout, r.Catalog)}
+	default:
+		return owner, failure
 	}
-	return owner, failure
 }
 
-// findLedgerOwner is findQueriedPlayer for the one read that a moved player's ID still answers.
+// findLedgerOwner is findQueriedPlayer for the one read that both IDs of a move answer.
 func (r *Reader) findLedgerOwner(name string) (*holdings.Player, *sunreachv1.ReadResponse) {
 	id, failure := r.parseOwnPlayer(name)
 	if failure != nil {
@@ -236,8 +240,6 @@ func (r *Reader) findLedgerOwner(name string) (*holdings.Player, *sunreachv1.Rea
 	switch standing := r.Holdings.GetAccount(owner).Standing; {
 	case owner == nil:
 		return nil, protocol.BuildReadError(command.CodePlayerNotFound, "player=%q does not exist", name)
-	case standing == holdings.StandingArriving:
-		return nil, protocol.BuildReadError(command.CodePlayerMoving, "the inventory of player=%q has not arrived yet", name)
 	case standing == holdings.StandingErased:
 		return nil, protocol.BuildReadError(command.CodePlayerErased, "player=%q has been erased", name)
 	}
