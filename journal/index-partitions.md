@@ -39,3 +39,14 @@ With so few index nodes, stopping three could cut a region's feed off from the o
 
 A search that waits or is relayed now stays in its batch, and one function decides for a batch and for a lone query. The writer keeps the lock for at least 4 ms while it has changes, and then leaves waiting searches an eighth of that.
 At most three quarters of the processors run searches, because the event loop had waited up to 86 ms behind them.
+
+## Faults
+
+`one-cell` with two cells and 15,000 writes/s, on 8 shared cores with loopback links. One run each, both checked without a violation:
+
+| Faults | Search p99 of the run, ms | Worst second of reads, ms |
+| --- | --- | --- |
+| An index node and then a partition's node are killed and restarted, and a third cell is added | 43 | 72, during the addition |
+| The same two nodes are paused for 5 s and 4 s | 35 | Under 56 |
+
+Not measured: several regions with partitions under load, and the CPU of a region against the previous rule. A search's response is still 2.3 KB. About a third of that repeats an item type's name and a currency, which a client could restore.

@@ -11,7 +11,7 @@ An auction house filters by level and by stats. Reaching level 55 among 5,000 st
 | Copy the catalog's values into each listing | Not built. An update would have to publish millions of listings again |
 | Eight quantized values in each entry, with their ranges in the summaries | Not built. It makes every entry a quarter larger, also without properties, and a range without matches reads the whole world |
 | Trees per item type, property and value | Not built. About 1 KB for a listing with five properties |
-| **Trees per property and bucket of its value, for the world** | Chosen: 80 bytes and two insertions per property |
+| **Trees per property and bucket of its value, for the world** | Chosen: about 80 bytes and two insertions per property |
 
 Items with properties of their own are in separate books. So a search has two passes that fill one page. The first is an ordinary search, for the item types that the catalog selects, and reads no listing in vain.
 The second runs the ordinary plans and one for each filter, and checks each candidate's properties in its stored document. The feed's format did not change.
