@@ -56,6 +56,8 @@ const (
 	// of what it was during the fault. The load is an average over about loadWindowCount windows.
 	maxLoadAfterSurge = 0.75
 	loadWindowCount   = 8
+	// Below minSurgeLoad, about 2,000 writes/s, much of the load is heartbeats, which depend on who leads.
+	minSurgeLoad = 64 << 10
 )
 
 // Condition says how fit a node is to lead. A greater one is worse. The values are part of the wire format.
@@ -373,7 +375,7 @@ func (c *Comparison) updateCondition(now time.Duration) {
 	if previous == Healthy || c.condition == Disconnected {
 		c.faultLoad = 0
 	}
-	if c.condition == Slow {
+	if c.condition == Slow && c.load >= minSurgeLoad {
 		c.faultLoad = max(c.faultLoad, c.load)
 	}
 	if !previous.IsImpaired() {

@@ -15,8 +15,8 @@ type testCell struct {
 	delays, clockOffsets [5]time.Duration
 	// isFirstSilent stops the first node's frames in both directions.
 	isFirstSilent bool
-	// surgeBytes is added to the size of each frame.
-	surgeBytes int
+	// entryBytes is added to the size of each frame.
+	entryBytes int
 }
 
 func newTestCell(nodeCount int) *testCell {
@@ -41,7 +41,7 @@ func (c *testCell) runFor(duration time.Duration) {
 			id := topology.NodeID(from + 1)
 			for to := range c.nodes {
 				if !c.isFirstSilent || from != 0 && to != 0 {
-					c.nodes[to].RecordReceivedFrame(id, time.Millisecond+c.delays[from]+c.clockOffsets[to]-c.clockOffsets[from], 100+c.surgeBytes)
+					c.nodes[to].RecordReceivedFrame(id, time.Millisecond+c.delays[from]+c.clockOffsets[to]-c.clockOffsets[from], 100+c.entryBytes)
 				}
 			}
 			c.nodes[from].Tick(c.now, func(to topology.NodeID, report Report) { c.nodes[to-1].ReceiveReport(id, report, c.now) })
@@ -82,13 +82,14 @@ func TestBackoffDoublesWhileAFaultRecursAndThenResets(t *testing.T) {
 
 func TestBackoffEndsWithTheSurgeThatMadeANodeSlow(t *testing.T) {
 	c := newTestCell(3)
+	const usualBytes = minSurgeLoad / 8
 	for range 3 {
-		c.surgeBytes, c.delays[0] = 100, 100*time.Millisecond
+		c.entryBytes, c.delays[0] = 2*usualBytes, 100*time.Millisecond
 		c.runFor(5 * time.Second)
 		c.delays[0] = 0
 		c.runFor(5 * time.Second)
 		c.requireConditions(t, Recovering, Healthy, Healthy)
-		c.surgeBytes = 0
+		c.entryBytes = usualBytes
 		c.runFor(2 * time.Second)
 		c.requireConditions(t, Healthy, Healthy, Healthy)
 	}

@@ -84,6 +84,8 @@ type Config struct {
 	Fatal func(error)
 	// IsDiskNearlyFull, if set, reports that only the disk's reserve is free.
 	IsDiskNearlyFull func() bool
+	// IsCPUBusy, if set, reports that twice the node's recent load might saturate it.
+	IsCPUBusy func() bool
 }
 
 // Tuning holds the sizes and intervals that trade memory against restart and

@@ -79,7 +79,7 @@ func (g *group) hasLeadershipRestriction() bool {
 
 // shouldCampaignLast includes a node that has stepped down for its impairment, which would otherwise win again.
 func (e *election) shouldCampaignLast() bool {
-	return e.group.mustGiveUpLeadership() || e.group.host.getOwnCondition().IsImpaired() || e.group.host.clock.IsSkewed()
+	return e.group.mustGiveUpLeadership() || e.group.host.getAdvertisedCondition().IsImpaired() || e.group.host.clock.IsSkewed()
 }
 
 func (g *group) isEligibleLeader() bool {

@@ -176,7 +176,7 @@ func (l *leadership) tick() {
 	l.transfer.tick()
 	l.reconciler.takeStep()
 	// The queues of a congested node keep its followers from catching up, so it cannot transfer the leadership.
-	if g.leadership == l && g.host.comparison.IsCongested() && g.host.now-l.startedAt >= rebalanceDelay {
+	if g.leadership == l && g.host.comparison.IsCongested() && !g.host.isCellOverloaded() && g.host.now-l.startedAt >= rebalanceDelay {
 		g.logger.Warn("stepping down: this node is too slow for a leadership transfer", "term", g.term)
 		g.raiseTerm(g.term + 1)
 	}

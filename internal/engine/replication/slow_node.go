@@ -40,7 +40,7 @@ func (h *Host) tickComparison() {
 		h.comparison.RecordTransfer(h.now)
 	}
 	h.comparison.Tick(h.now, func(node topology.NodeID, report health.Report) {
-		report.Condition = h.getOwnCondition()
+		report.Condition = h.getAdvertisedCondition()
 		h.getPeer(node).sendLater(conditionReport(report))
 	})
 	if condition := h.comparison.GetCondition(); condition.IsImpaired() && !previous.IsImpaired() {
@@ -50,9 +50,10 @@ func (h *Host) tickComparison() {
 
 // getOwnCondition adds the state of the node's time to its measured condition. A node with a wide interval transfers its shards
 // to any peer with a narrow one, and a node with a wrong clock to a healthy peer. Neither is ineligible, so a drain still finds a successor.
+// A node that leads too many shards counts as slow, and so transfers some to a recovering peer.
 func (h *Host) getOwnCondition() health.Condition {
 	switch measured := h.comparison.GetCondition(); {
-	case !h.clock.IsAccurate():
+	case !h.clock.IsAccurate() || h.countSpareLeaderships() < 0:
 		return max(measured, health.Slow)
 	case h.clock.IsSkewed():
 		return max(measured, health.Recovering)

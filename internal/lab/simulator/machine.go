@@ -63,6 +63,7 @@ type machine struct {
 	clockOffset      time.Duration
 	isDiskStalled    bool
 	isDiskNearlyFull bool
+	isCPUBusy        bool
 	maxSyncLatency   time.Duration
 	// Each of cycleWatchers is called after every cycle, until it returns true.
 	cycleWatchers []func(*replication.Host) (isDone bool)
@@ -168,6 +169,7 @@ func (p *process) newConfig(log *wal.Log) shard.Config {
 		Replication: replication.Config{
 			Node: p.id, World: p.disk.world, Log: log, Store: faultyStore{p.disk.store, p.disk.files, p.random}, Executor: p,
 			Random: rand.New(rand.NewPCG(p.random.Uint64(), 0)), Logger: p.logger.With("node", p.id), Tuning: p.tuning, Fatal: p.exitWithError,
+			IsCPUBusy:        func() bool { return p.isCPUBusy },
 			IsDiskNearlyFull: func() bool { return p.isDiskNearlyFull },
 		},
 		FillEntropy:        func(buffer []byte) { binary.LittleEndian.PutUint64(buffer, p.random.Uint64()) },

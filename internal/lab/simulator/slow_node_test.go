@@ -138,6 +138,37 @@ func TestSecondSlowNodeGivesUpItsShardsWhileTheFirstBacksOff(t *testing.T) {
 	}
 }
 
+func TestBusyNodeLeadsAtMostItsShareOfACellWithoutOneNode(t *testing.T) {
+	t.Parallel()
+	runSlowNodeCase(t, func(s *script) {
+		first, second, third := s.machines[0], s.machines[1], s.machines[2]
+		delayMachine := func(member *machine) {
+			heal := s.network.impairMachine(member, impairment{delay: 30 * time.Millisecond})
+			s.runFor(detectionTimeout)
+			heal()
+			s.runFor(3 * time.Second)
+			if condition := member.process.engine.GetStatus().Condition; condition != "recovering" {
+				s.failRun("node=%d has condition=%s after its fault; expected recovering", member.id, condition)
+			}
+		}
+		// A repeated fault keeps its backoff.
+		for _, member := range []*machine{first, second, first, second} {
+			delayMachine(member)
+		}
+		s.requireLeadershipCount(third, 6, "while both peers are recovering")
+		for _, member := range s.machines {
+			member.isCPUBusy = true
+		}
+		s.runFor(time.Second)
+		s.requireLeadershipCount(third, 3, "once it is busy")
+		s.requireNoElection(2*time.Second, "after the transfers")
+		delayMachine(second)
+		s.requireLeadershipCount(third, 3, "after another fault of a peer")
+		s.runFor(time.Minute)
+		s.requireLeadershipCount(third, 2, "after the backoffs")
+	})
+}
+
 func TestNodeThatLosesPacketsGivesUpItsShards(t *testing.T) {
 	t.Parallel()
 	// Detection takes two losses on every path, and a path has only 60 frames a second here.

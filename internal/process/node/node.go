@@ -50,6 +50,7 @@ type Node struct {
 	logger    *slog.Logger
 	startedAt time.Time
 	loop      *eventLoop
+	governor  *parallelism.Governor
 	workers   *workerPool
 	transport *transport.Transport
 	log       *wal.Log
@@ -157,6 +158,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	}
 
 	n := newNode(config, world, logger)
+	n.governor = governor
 	n.log = disk.Log
 	stopTracing, err := n.startTracing(level)
 	if err != nil {
@@ -269,6 +271,7 @@ func (n *Node) newEngine(disk *storage.Disk, previousRun runSummary, fail func(e
 				DemotionDelay:    time.Duration(n.config.DemotionDelaySeconds) * time.Second,
 			},
 			SalvageCopies:    disk.ListSalvageReaders(),
+			IsCPUBusy:        n.governor.IsBusy,
 			IsDiskNearlyFull: func() bool { return isNearlyFull(n.diskUsage.Load()) },
 		},
 		CommitInterval: time.Duration(n.config.CommitIntervalMilliseconds * float64(time.Millisecond)),

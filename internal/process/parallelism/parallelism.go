@@ -7,6 +7,7 @@ package parallelism
 
 import (
 	"context"
+	"runtime"
 	"time"
 )
 
@@ -28,9 +29,14 @@ const (
 	// or two while its mean CPU use is below maxSteadyUtilization of them.
 	maxSteadyUtilization = 0.6
 	maxSteadyLimit       = 2
+	// A node is busy for busyDuration after a loadPeriod in which it has used minBusyUtilization of its cores.
+	// The kernel's network stack and the second threads of cores are not counted, so one saturates at about 0.6.
+	minBusyUtilization = 0.35
+	loadPeriod         = time.Second
+	busyDuration       = 30 * time.Second
 )
 
-// Governor chooses the limit. One goroutine may call ObserveCycle.
+// Governor chooses the limit. One goroutine may call its methods.
 type Governor struct {
 	getCPUTime func() time.Duration
 	// limits holds the latest limit until it is applied.
@@ -39,6 +45,10 @@ type Governor struct {
 	// hasSteadyRound is about the current period.
 	hasSteadyRound           bool
 	sampleStart, periodStart reading
+	// coreCount is GOMAXPROCS at the start. loadStart begins the measurement for busyUntil, which no event interrupts.
+	coreCount int
+	loadStart reading
+	busyUntil time.Time
 }
 
 type reading struct {
@@ -52,7 +62,7 @@ func (r reading) getCoresSince(start reading) float64 {
 
 func newGovernor(now time.Time, getCPUTime func() time.Duration) *Governor {
 	start := reading{now, getCPUTime()}
-	return &Governor{getCPUTime: getCPUTime, limits: make(chan int, 1), sampleStart: start, periodStart: start}
+	return &Governor{getCPUTime: getCPUTime, limits: make(chan int, 1), sampleStart: start, periodStart: start, coreCount: runtime.GOMAXPROCS(0), loadStart: start}
 }
 
 // StartGovernor returns a Governor that sets GOMAXPROCS until ctx is done,
@@ -93,7 +103,16 @@ func (g *Governor) ObserveCycle(now time.Time, delay time.Duration, isSteady boo
 		g.setLimit(g.chooseLimit(current.getCoresSince(g.periodStart)), current)
 	}
 	g.sampleStart = current
+	if now.Sub(g.loadStart.takenAt) >= loadPeriod {
+		if current.getCoresSince(g.loadStart) >= minBusyUtilization*float64(g.coreCount) {
+			g.busyUntil = now.Add(busyDuration)
+		}
+		g.loadStart = current
+	}
 }
+
+// IsBusy reports whether twice the load of a recent second might saturate the node.
+func (g *Governor) IsBusy() bool { return g.sampleStart.takenAt.Before(g.busyUntil) }
 
 func (g *Governor) chooseLimit(meanCores float64) int {
 	limit := 1 + int(meanCores/maxSteadyUtilization)

@@ -59,6 +59,20 @@ func TestSaturationLiftsTheLimitWithinTwoSamples(t *testing.T) {
 	process.requireLimit(t, "after a burst", unlimited)
 }
 
+func TestNodeStaysBusyAfterALoadedSecond(t *testing.T) {
+	process := newSimulatedProcess()
+	process.coreCount = 8
+	for index, step := range []struct {
+		duration time.Duration
+		cores    float64
+		isBusy   bool
+	}{{5 * loadPeriod, 2, false}, {loadPeriod / 10, 8, false}, {2 * loadPeriod, 3, true}, {busyDuration / 2, 1, true}, {busyDuration, 1, false}} {
+		if process.runCycles(step.duration, step.cores); process.IsBusy() != step.isBusy {
+			t.Errorf("is_busy=%t after step %d, expected %t", process.IsBusy(), index, step.isBusy)
+		}
+	}
+}
+
 func TestLateCycleLiftsTheLimitForAPeriod(t *testing.T) {
 	process := newSimulatedProcess()
 	process.runCycles(period+period/2, 0.05)

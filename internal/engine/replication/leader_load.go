@@ -1,0 +1,40 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/engine/health"
+)
+
+// An overload makes one node after another slow, and each would hand its shards to the last. So
+// a node with a high CPU use accepts only the share that it has while one node of the cell is down.
+
+func (h *Host) isCPUBusy() bool { return h.config.IsCPUBusy != nil && h.config.IsCPUBusy() }
+
+// countSpareLeaderships returns how many more shards this node should accept. It is negative if the node leads too many.
+func (h *Host) countSpareLeaderships() int {
+	if !h.isCPUBusy() || len(h.cellPeers) < 2 {
+		return len(h.groups) + 1
+	}
+	spareCount := (len(h.groups) + len(h.cellPeers) - 1) / len(h.cellPeers)
+	for _, group := range h.groups {
+		if group.leadership != nil && group.leadership.transfer.target == 0 {
+			spareCount--
+		}
+	}
+	return spareCount
+}
+
+// getAdvertisedCondition is the condition that peers are told. Only a disconnected or leaving one hands a shard to a node without spare leaderships.
+func (h *Host) getAdvertisedCondition() health.Condition {
+	if h.countSpareLeaderships() <= 0 {
+		return max(h.getOwnCondition(), health.Stalling)
+	}
+	return h.getOwnCondition()
+}
+
+// isCellOverloaded reports whether this node's CPU is busy, and every peer of the cell is impaired or has no spare leaderships.
+func (h *Host) isCellOverloaded() bool {
+	return h.isCPUBusy() &&
+		!slices.ContainsFunc(h.cellPeers, func(candidate *peer) bool { return !h.comparison.GetPeerCondition(candidate.node).IsImpaired() })
+}
