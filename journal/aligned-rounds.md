@@ -7,8 +7,8 @@ wake-up fetches its code and data again. Clients sent a message per millisecond 
 
 | Change | How |
 | --- | --- |
-| Long rounds | 12.5 ms from 2.5 calls and messages per round, up to 160,000/s per node or a full entry. That length divides every tick |
-| A probe for closed loops | Long rounds would divide the throughput of callers that wait for their answers by 2.5. Every 2 s the cell has 50 ms of each length, and stays short if the rate differs by 1.6 times |
+| Long rounds | 12.5 ms from 2.5 calls and messages per round, up to [200,000 commands and messages a second](#the-ceiling-of-a-cell) per node or a full entry. That length divides every tick |
+| A probe for closed loops | Long rounds would divide the throughput of callers that wait for their answers by 2.5. Every 2 s the cell has 50 ms of each length, and stays short if the rate differs by 1.6 times. An open loop whose rate stays within 10% is probed every 16 s, which was not measured by itself |
 | Aligned clients | Each response says when to send. The node adapts each stream's lead to when its batches are decoded, so no side measures a round trip |
 | One message each way | Reads join the writes' connection while batches are small, and searches' answers wait for the round's first |
 | One log write | It waits up to 2 ms for each leader that had an entry in the previous round |
@@ -76,3 +76,26 @@ Three later pairs at scale 0.05 had 66,500 (on a starved host), 93,600 and 92,10
 
 Apply already prefetches 32 steps at a time, and its largest function has under 4% of it, so prefetching a whole entry was not built. Each of 100 clients still costs every node a socket read and a write
 per round, about a third of that profile. Only fewer rounds, or fewer connections per client, would reduce that.
+
+## The ceiling of a cell
+
+**Question.** What saturates first in one cell of three nodes with 8 processors each, under `launch-day`'s mix with 1.5M players? We expected the event loop.
+It is 9% of a node at 80,000 writes/s, and 5% on overloaded real machines. The limit was the rule that ended long rounds at 160,000 calls a second, reads included.
+
+One run of 10 s each, on a quiet machine of 32 vCPUs that also ran the generator. The second and third rows also read [the clock without the scheduler](wake-ups.md#a-second-look-at-the-fixed-cost).
+
+| Offered writes/s | Rounds | Cores | µs per write | Write p99 | Elections |
+| --- | --- | --- | --- | --- | --- |
+| 250,000 | Short | 16.6 | 71 | Refusals; 172 ms in the best second | 10 |
+| 250,000 | Long | 14.2 | 57 | 67 ms; 79 in the worst second | 0 |
+| 350,000 | Either | 17 to 18 | 58 to 62 | Refusals; about 290,000 writes/s were committed | 6 and 8 |
+
+Now only commands and messages count. At 350,000 the generator took 11 cores and fell behind, so that row is the machine's limit as much as the cell's.
+
+**What stands in the way on real machines** is the CPU time, not a serial stage. There a further write costs 103 to 119 µs, so 250,000 writes/s would need 26 of a cell's 24 cores.
+The next limit is a leader's turns, which apply and read serially: about 10 µs per write, or 0.4 cores for each of six shards at that rate (from the profile at 80,000).
+
+In an overload on those machines the loop *waited* 66 to 86 ms at the p99 behind runnable searches, because Go has no priorities. Their goroutines are now bounded.
+
+**`transfer-peak`** made 92,800 transfers per CPU-second in one run on 8 CPUs. Turns and log writes had 56% of the profile, the clients' streams 19%, the event loop 11% and the scheduler 2%.
+So no change to the loop could give the missing 48%, and none was tried.

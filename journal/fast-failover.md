@@ -67,12 +67,24 @@ So the verdicts were probably of real pauses. But most were short: of 57 deposed
 Such a failover gains nothing, and leaves a node with three shards instead of two for 2 s. The 182 ms were at such a node, 1.3 s after the verdict, with no election or duplicate
 at that moment. Their cause was not found.
 
-**So "no election in a healthy world" holds on a quiet machine and in the simulator, and not on those hosts.** Two changes were not tried, because only such machines can judge them:
+**So "no election in a healthy world" holds on a quiet machine and in the simulator, and not on those hosts.** Two changes were proposed:
 
 | Change | Expected gain | Expected cost |
 | --- | --- | --- |
 | Remember for a minute a peer's pauses that ended within 100 ms, and raise its timeout to at most 80 ms | About two thirds of these failovers | 25 ms more for a long stall of that machine |
 | Return the shards after 300 ms if the stall was short | A quarter of the time on two nodes | A starved node gets shards before it is found to be slow |
+
+**The first is built.** Two silences of 40 to 100 ms within a minute give that peer a timeout of 80 ms. One is not enough, so an isolated short stall does not slow the next failover.
+Two cells ran side by side on 8 CPUs at 10,000 writes/s, and one node after another was stopped for 45 to 70 ms every 2 s. One run of 60 s each:
+
+| | Elections | Duplicate attempts | Write p99, ms | Worst second, ms |
+| --- | --- | --- | --- | --- |
+| 643f6b4b | 54 | 3,158 | 60 | 98 |
+| With the history | 4 | 210 | 60 | 115 |
+
+Pauses of 80 ms would need a timeout of about 95. A long stall costs its timeout and 40 to 75 ms, so on such hosts that would exceed 150. They still cause elections.
+
+The second was not built. The logs of such machines show verdicts on one node 2.5 s apart, and an earlier return would put its shards into the next pause.
 
 ## Telling clients
 

@@ -81,3 +81,18 @@ Detecting loss takes two retransmission timeouts on every path. In the simulator
 pauses of 500 ms, and 1.6 s without its outside links. No other node was flagged in the first seven minutes. **The run missed 150 ms:** its worst second had 5.1 s, and even seconds before the first
 fault had up to 0.9 s, so the one generator machine was probably saturated. But it showed a real mistake. With one node recovering and a second slow, the third led all six shards, and nearly all slow requests were its reads.
 A first backoff now ends when a peer has a fault. That change has only been simulated.
+
+## Slowness that the load causes
+
+The comparison assumes that a slow node has a slow machine. On 18 and 30 real machines under overload, each node of a cell measured as slow in turn, handed its shards on and began a backoff,
+until the last led all six. After a surge the backoff still ran for 15 s to 4 minutes (K31).
+
+| Option | Verdict |
+| --- | --- |
+| The backoff ends when the cell's log volume is a quarter below that of the fault | Chosen. The volume does not depend on who leads, and a slow machine that is let back too early is found again. The first version also fired in an idle cell, whose bytes are heartbeats, so the fault needs 64 KiB per window |
+| Compare the load with its long-term average instead | Rejected: any load would be a surge for a minute after a start |
+| A busy node is never slow | Rejected: a node that searches have saturated should shed its shards while a peer has room |
+| No node ever takes more than half of the shards | Rejected: at a low load the one healthy node should lead them all |
+| That, only for a node that has used 35% of its cores within 30 s | Chosen. It tells its peers that it is `stalling`, which needs no new field, and passes its excess to a recovering one. Those machines saturated at 4.5 to 5.5 of 8 cores |
+
+Both are tested in `health` and the simulator, which has no CPU cost. A surge of reads alone does not raise the log volume, so its backoff runs in full.

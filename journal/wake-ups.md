@@ -59,3 +59,37 @@ On a quiet machine of 32 cores, `one-cell` for 40 s alternated three times betwe
 | Median write, ms | 7.6, 7.4, 7.4 | 8.1, 8.0, 8.1 |
 | Worst bystander p99, ms | 26.6, 20.2, 20.2 | 21.2, 21.2, 21.2 |
 | Peak RSS, GiB | 6.5, 6.5, 6.5 | 6.4, 6.2, 6.4 |
+
+## A second look at the fixed cost
+
+`launch-day` at a tenth of the scale, without its drop, on 8 CPUs. A node served about 13 writes and 31 reads in each of its 80 rounds a second.
+
+| Per node and second, on 643f6b4b | Count |
+| --- | --- |
+| Context switches, of which half were the runtime's monitor thread | 3,700 |
+| System calls | 9,700 |
+| Of those: `epoll_pwait`, `nanosleep`, `read`, `futex`, `write`, `ioctl` | 1,730, 1,720, 1,640, 1,240, 1,110, 980 |
+| Cycles of the event loop | 850 |
+| Log writes | 100 |
+
+**The sockets bypassed the scheduler, but the clock did not.** `unix.ClockGettime` is an ordinary system call, so each cycle woke the monitor thread. That was three quarters of the calls that the scheduler saw.
+
+[The switches](../experiments/fixed-cost/README.md) alternated each second within one run. The figures are the cores of all nodes in the median second. The second machine's host withheld about 3 of its 32 vCPUs.
+
+| | 8 CPUs | 32 CPUs | Switches per node and second, on 8 | Verdict |
+| --- | --- | --- | --- | --- |
+| Before | 3.59 | 5.07 | 3,850 | |
+| The clock without the scheduler | 3.38 | 4.52 | 2,310 | Kept |
+| And the sender writes live frames to other regions itself | 3.36 | 4.38 | 2,170 | Kept. The rows below add to this one |
+| 1 ms of timer slack on the monitor thread | 3.39 | 4.55 | 1,990 | No gain, and it needs a build without cgo |
+| That, and no cycle only for acknowledgements | 3.31 | | 1,730 | The latter is kept |
+| Those, and polled connections inside the region | 3.36 | 4.57, without the slack | 1,890 | No gain |
+| The log write blocks its processor | 3.34 | 4.20 | 1,410 | A stalled disk would stop the node |
+| Followers apply every fourth round | | 4.74 | | No gain |
+| Frames to other regions every second round | | 4.44 | | No gain |
+
+We expected the remaining wake-ups to be worth 10%. **They are not:** the blocking log write removes a third of them and saves 0.5% to 4%. So one thread for sockets, Raft and the log was not built.
+What a round costs is cold caches: apply takes 35 µs per write here and 13 at 80,000 writes/s in one cell. Only [longer rounds](aligned-rounds.md#each-changes-gain) reduce that, at the tail's expense.
+
+Limits of three and four processors, raised by one on saturation, gave −6%, −3%, +2%, +2% and +2% in five runs at 0.5 to 2 cores per node, four of them on a starved host. Running turns of up to 3 ms on the loop,
+and followers' turns in the leaders' cycle, gave nothing either. One frame per region instead of one per peer was not built, because sending those frames half as often gained nothing.

@@ -1,4 +1,4 @@
-# K31: no recovery after a surge (partly fixed)
+# K31: no recovery after a surge
 
 **Found by** a model running `launch-day-surge` at full scale: the p99 stayed at 110 to 310 ms for the 15 s after it.
 
@@ -20,7 +20,7 @@ A constant 1 MiB would refuse one batch of large inventories on a fast link.
 **Not taken over.** The unreleased work also limits the searches that a lagging index relays, which had 18% of the CPU in a surge at full scale. They did not show in this cell's profile,
 and a limit makes the other searches incomplete.
 
-## Still open
+## The other causes
 
 A model ran one cell on three cores of a shared machine. Every run that exceeded the capacity was invalid, because the generator lagged, so counts mean more than latencies.
 Four further runs were already overloaded before their surge, and are left out. In one valid run the surge caused no refusal, and `recovery_seconds` was still 9:
@@ -58,5 +58,5 @@ That is worse than the bug. Its one usable run with real nodes, which got only 2
 **The first is fixed** by [the scheduler](../fair-scheduling.md): a retry of a call that is 250 ms old is bulk work, which nodes serve with spare capacity only. That paces retries by latency, in one place.
 `TestNodeRecoversFromASurgeWhileClientsRetry` in `client` runs the real client against a modelled queue, in virtual time, which recovered after 13 s and now does within 1 s.
 
-The second cause has no test, because the simulator has no CPU cost. Saturated links were tried in its place. From 60 kB/s nothing was saturated. At 25 and 30 kB/s the cell lost its leaders,
+**The second is fixed** by [ending the backoff with the surge](../slow-nodes.md#slowness-that-the-load-causes), with tests of the comparison and of the transfers. It has no test from a surge to its recovery, because the simulator has no CPU cost. Saturated links were tried in its place. From 60 kB/s nothing was saturated. At 25 and 30 kB/s the cell lost its leaders,
 and had not finished its writes 30 s later. That was not examined: the simulator has neither the node's load shedder nor the clients' retry budget, so it does not show this bug.

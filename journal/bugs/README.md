@@ -369,7 +369,7 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [guards-4: 32 requests of a read-only token took a node above 4 GiB](guards-4-batch-decode-memory.md)
 - [K29: SIGHUP ended a node, and a limit on the address space kept it from starting](K29-hangup-and-address-limit.md)
 - [K30: requests are refused after 15 minutes of `launch-day`](K30-aged-world-refuses-requests.md)
-- [K31: no recovery after a surge (partly fixed)](K31-recovery-from-a-surge.md)
+- [K31: no recovery after a surge](K31-recovery-from-a-surge.md)
 - [K40: a node with an outdated key file accepted retired tokens unnoticed](K40-retired-token-accepted.md)
 - [K41: a player token could fill a node's disk and memory](K41-player-quotas.md)
 - [K43: one player's large offers delayed everyone's remote purchases](K43-large-offers-fill-channel.md)
