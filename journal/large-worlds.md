@@ -134,7 +134,7 @@ It has no drop, search or event stream. These are from before one frame per peer
 | **Messages** | **0.29** | **1.26** | **1.74** | **3.24** |
 | Live frames | 0.11 | 0.45 | 0.62 | 0.96 |
 
-**600 nodes need 2.6 times the messages of 60, and the target was 2.** Segments stop growing once nothing batches. The rest is about 350 Raft frames and 120 to 150 other records a second on every node, at any size, and the target leaves 325 for both.
+**600 nodes need 2.6 times the messages of 60, and the target was 2.** Segments stop growing once nothing batches. The rest is about 350 Raft frames and 120 to 150 other records a second on every node, from 60 nodes on, and the target leaves 325 for both.
 Only the keepalives grow with a node's region: 12 pings and 12 announcements a second at 120 nodes. Without reads a node of 600 committed on demand, with 785 Raft frames a second and 5.1 messages per write.
 
 **Real processes, at a fiftieth of the load.** `sunreach bench many-nodes --scale 0.02 --set world.cells_per_region=N`: 3,200 writes/s, a drop of 8,000 buyers and 4,000 viewers, and 20 more drops with 100 viewers each, for 16 s. One run each, without a violation.
@@ -151,10 +151,10 @@ Only the keepalives grow with a node's region: 12 pings and 12 announcements a s
 | Worst bystander p99, ms | 45 | 91 | 193; invalid, because the generator lagged |
 
 The 15 nodes had 8 CPUs, and the others 32 of another machine, so their cores do not compare. No count per node rises from 60 to 150, where gateways bound the sockets. Most calls are reads of the watched drops:
-without viewers, an earlier build had 0.12 calls per write on 15 nodes, against 3.7 with them. An idle node of 15 uses 0.03 cores. 600 processes do not fit on one machine.
+without viewers, an earlier build had 0.12 calls per write on 15 nodes, against 3.7 with them. An idle node uses 0.03 cores among 15 and among 60. 600 processes do not fit on one machine.
 
 **The topology was quadratic.** A command publishes to every node, and each sent the whole topology to all of its direct peers, which decoded every copy on the event loop: 4 ms to parse and 4 to validate at 600 nodes, on a busy machine.
 A node of a region of 27 received 33 copies. Peers now get the rank, and one that is behind asks one sender. That left 12 copies, because a keepalive with the old rank can wait for seconds in a buffer. With only a frame's last ping counted, there are at most 5.
 
-**Open.** While a region of up to 24 nodes is silent, each node redials all of its nodes ten times a second. With 60 nodes and the emulator on 8 CPUs of a loaded machine, that kept a new world from becoming healthy in three of five starts.
+**Open.** While a region of up to 24 nodes is silent, each node redials all of its nodes ten times a second. With 60 nodes and the emulator on 8 CPUs of a loaded machine, that kept a new world from becoming healthy in three of seven starts, and a start logged 2,000 to 10,000 failed connections.
 A new leader asks every cell of the world for its channel positions.
