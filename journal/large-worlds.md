@@ -122,7 +122,7 @@ and about 0.85 segments with as many acknowledgements. Sixty nodes need about 1.
 A *message* is a record or a frame of Raft that one node receives from another. Feeds, relayed searches and clients are only in the packets.
 
 **The full load, simulated.** `go test ./internal/lab/simulator -run '^$' -bench MessagesPerWrite -benchtime 1x` runs 150,000 writes/s and 270,000 reads of players on five equal regions with one shard per node.
-It has no drop, search or event stream. These are from before one frame per peer and round.
+It has no drop, search or event stream. With one frame per peer and round, the totals were 0.29, 1.27, 1.73 and 3.25, and the table is from just before that.
 
 | Per write | 15 nodes | 60 | 150 | 600 |
 | --- | --- | --- | --- | --- |
