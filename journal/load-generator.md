@@ -44,7 +44,7 @@ second. Every health poll fetched and parsed the topology from every node. Each 
 routes, and again every second while one was down. Polls now omit the totals and reuse the topology, and a client knows six seeds.
 
 With aligned rounds and plain frames, the generator of `stall` used 4.4 cores, or 59 µs for each write and its reads, on a quiet machine. Its profile around a drop's peak is flat:
-decoding responses, recording the history, faulting in fresh memory and scheduling goroutines have 6% to 10% each. Nothing was changed, and `launch-day --scale 1` was not tried on one machine.
+decoding responses, recording the history, faulting in fresh memory and scheduling goroutines have 6% to 10% each.
 
 In `one-cell` the generator later took 39 µs per write and 7.1 GiB. Its heap was five times its live data and ballast, and 4 GiB more were prefaulted.
 
@@ -53,7 +53,12 @@ In `one-cell` the generator later took 39 µs per write and 7.1 GiB. Its heap wa
 | The headroom follows the request rate, up to 3 GiB | 2.3 GiB |
 | Reads outside the history's sample are not unpacked or copied; a purchase decodes only the listings that it looks at; `s2` writes the Snappy blocks | Recording fell from 22% to 10% of the profile, but the total only to 37 µs |
 | One allocation for a read of a player, one clock read for 32 calls, and prefetching of calls and of the send buffer | 38.5 and 38.8 against 37.8 and 39.5 µs. Not kept |
+| The event streams' verifiers are keyed by a hash, and their players' names share one string | With 1.2M active players, two collections each: marking took 55 and 66 ms instead of 106 and 126 |
 | A tick of 4 ms instead of 1 ms | 41 against 39.5 µs, and 3 ms more latency. Not kept |
+
+**`launch-day --scale 1` on one machine of 32 vCPUs is not valid yet.** One run, before the verifiers' change, took 323 s with its export and check, used 84 GiB, and had no violation in 8.7M writes and 40M players.
+The generator had 8.1 cores and 5 to 10 GiB, which is within its share. But the nodes took 20 cores, so the machine was saturated before the drop: the p99 was 200 to 500 ms, and then requests were refused.
+The send lag's p99 was 15 to 50 ms in most seconds, and 160 to 520 ms about every 7 s, at the drop and probably in the generator's collections.
 
 ## Stalls in the first collections
 

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
@@ -76,8 +78,9 @@ func (c *checker) checkExternalReference(entry *sunreachv1.LedgerEntry) error {
 // StreamVerifier checks an event stream as it arrives, because its entries are too many to record.
 type StreamVerifier struct {
 	currency string
-	indexes  map[string]int
-	players  []streamedPlayer
+	// indexes is keyed by the hash of a player's name, so that a collection need not scan millions of them.
+	indexes map[uint64]int
+	players []streamedPlayer
 }
 
 type streamedPlayer struct {
@@ -87,9 +90,9 @@ type streamedPlayer struct {
 
 // NewStreamVerifier returns a verifier for a stream of players, which follows their balances of currency.
 func NewStreamVerifier(players []string, currency string) *StreamVerifier {
-	v := &StreamVerifier{currency, make(map[string]int, len(players)), make([]streamedPlayer, len(players))}
+	v := &StreamVerifier{currency, make(map[uint64]int, len(players)), make([]streamedPlayer, len(players))}
 	for index, player := range players {
-		v.indexes[player] = index
+		v.indexes[xxhash.Sum64String(player)] = index
 	}
 	return v
 }
@@ -97,7 +100,7 @@ func NewStreamVerifier(players []string, currency string) *StreamVerifier {
 // CheckEntries returns an error if the next entries include another player's, repeat one, or follow a gap.
 func (v *StreamVerifier) CheckEntries(entries []*sunreachv1.LedgerEntry) error {
 	for _, entry := range entries {
-		index, isFollowed := v.indexes[entry.GetPlayer()]
+		index, isFollowed := v.indexes[xxhash.Sum64String(entry.GetPlayer())]
 		if !isFollowed {
 			return fmt.Errorf("event stream: entry {%v} is of another player", entry)
 		}

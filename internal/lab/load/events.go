@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -25,6 +26,11 @@ func (w *worker) startEventStreams(ctx context.Context) (stop func()) {
 	}
 	// The order of the IDs is unrelated to the ranks, so the busiest players are on different streams.
 	slices.Sort(players)
+	// A collection then marks one object instead of one for each player.
+	names := strings.Join(players, "")
+	for index, player := range players {
+		players[index], names = names[:len(player)], names[len(player):]
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	var streams sync.WaitGroup
 	for part := range slices.Chunk(players, playersPerStream) {
