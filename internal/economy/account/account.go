@@ -11,6 +11,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/module"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
 )
 
 // drainStepCount bounds the amounts, and the mails, that one step takes from a closed player.
@@ -50,9 +51,7 @@ func (m *Module) CheckWrite(request *command.Command, owner *holdings.Player) co
 	if account.Standing == holdings.StandingLeaving || account.Standing == holdings.StandingArriving {
 		return command.NewResult(command.CodePlayerMoving)
 	}
-	// An erasure applies to one ID, so the same key may erase each.
-	isProbed := request.KeyProbe == command.KeyIsProbed || request.Operation == command.OperationErasePlayer
-	if account.KeyHorizon != 0 && !isProbed && (!request.Key.IsTimed() || request.Key.GetTimestamp() <= account.KeyHorizon) {
+	if account.KeyHorizon != 0 && request.KeyProbe != command.KeyIsProbed && (!request.Key.IsTimed() || request.Key.GetTimestamp() <= account.KeyHorizon) {
 		predecessors := m.Holdings.ListPredecessors(owner)
 		return command.NewPlayerResult(command.CodeNeedsKeyProbe, predecessors[len(predecessors)-1], true)
 	}
@@ -61,11 +60,8 @@ func (m *Module) CheckWrite(request *command.Command, owner *holdings.Player) co
 		return command.NewResult(command.CodeKeyIsUnused)
 	case account.Standing == holdings.StandingErased:
 		return command.NewResult(command.CodePlayerErased)
-	case account.Standing != holdings.StandingMoved:
-	case request.Operation != command.OperationErasePlayer:
+	case account.Standing == holdings.StandingMoved:
 		return command.NewPlayerResult(command.CodePlayerMoved, account.Successor, true)
-	case account.DrainAt != 0: // An erasure would sink what the successor awaits.
-		return command.NewResult(command.CodePlayerMoving)
 	}
 	return command.Passed
 }
@@ -96,11 +92,21 @@ func (m *Module) executeErase(request *command.Command, owner *holdings.Player) 
 		return result
 	}
 	m.Holdings.LogOperatorAction(request, owner, 0, "")
-	m.Holdings.UpdateAccount(owner, func(account *holdings.Account) { account.Standing = holdings.StandingErased })
+	m.eraseID(owner)
 	m.Holdings.ForgiveDebts(owner, &holdings.Cause{Kind: ledger.KindMint, Reason: reasonErased})
 	m.Holdings.TakeStatistics(nil, owner)
 	m.drainPlayer(owner)
 	return command.Succeeded
+}
+
+// eraseID erases the ID of owner, and tells the previous one to do the same.
+func (m *Module) eraseID(owner *holdings.Player) {
+	m.Holdings.UpdateAccount(owner, func(account *holdings.Account) { account.Standing = holdings.StandingErased })
+	if predecessors := m.Holdings.ListPredecessors(owner); len(predecessors) > 0 {
+		m.Messages.SendCredit(outbox.LaneTransfer, &message.Credit{
+			Recipient: predecessors[len(predecessors)-1], Counterparty: m.GetPlayerID(owner.Key), Move: []byte{successorIsErased},
+		})
+	}
 }
 
 // drainPlayer takes one step's value from a closed player, and schedules the next step if there may be more.

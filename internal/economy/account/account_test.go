@@ -59,7 +59,7 @@ func TestMoveTakesEverythingAlong(t *testing.T) {
 		epoch, before := w.RequireWrite("ok", ana, "acquire_lease {}").Reference, w.GetPlayer(ana)
 		w.RequireWrite("ok", ana, moveFormat, newID)
 		economytest.RequireEqual(t, "code of a read before the arrival", getReadCode(w, "get_player", newID), "player_moving")
-		w.RequireWrite("player_moving", ana, erase)
+		w.RequireWrite("player_moved", ana, erase)
 		drain(w)
 
 		after := w.GetPlayer(newID)
@@ -105,13 +105,23 @@ func TestKeysAndReceiptsFollowEveryMove(t *testing.T) {
 	w.RequireAssets("south:1", "gold=1 gems=400")
 }
 
-func TestOneKeyErasesEachIDOfAPlayer(t *testing.T) {
+func TestErasureOfTheLatestIDErasesTheEarlierOnes(t *testing.T) {
 	w := economytest.NewCheckedWorld(t)
-	ana := w.AddPlayer(0, 1)
+	ana, kai := w.AddPlayer(0, 10), w.AddPlayer(1, 10)
+	mailID := w.RequireWrite("ok", ana, mailFormat, kai).Reference
+	w.RequireKeyedWrite("player_busy", ana, "rejected", erase)
+	w.RequireWrite("ok", kai, "return_mail {mail_id: %d}", mailID)
 	w.RequireWrite("ok", ana, moveFormat, "west:1")
-	for _, player := range []string{ana, "west:1"} {
-		w.RequireProbedWrite("ok", player, "erasure", erase)
+	w.RequireProbedWrite("ok", "west:1", w.NewKey(), moveFormat, "south:1")
+	w.RequireProbedWrite("player_busy", "south:1", "rejected", erase)
+	w.RequireProbedWrite("player_moved", ana, "erasure", erase)
+	w.RequireAssets("south:1", "gold=10")
+	w.RequireProbedWrite("ok", "south:1", "erasure", erase)
+	w.RequireReload()
+	for _, player := range []string{ana, "west:1", "south:1"} {
 		w.RequireProbedWrite("player_erased", player, "mint", mintGems)
+		economytest.RequireEqual(t, "code of a read of "+player, getReadCode(w, "list_ledger_entries", player), "player_erased")
+		w.RequireWrite("ok", kai, economytest.TransferFormat, player, 10) // It returns each time.
 	}
 }
 

@@ -25,6 +25,7 @@ import (
 const (
 	moveContinues = iota + 1
 	moveEnds
+	successorIsErased
 )
 
 func (m *Module) reserveMove(request *command.Command, owner *holdings.Player) command.Result {
@@ -84,8 +85,12 @@ func (m *Module) sendInventory(owner *holdings.Player, mayEnd bool) (isLast bool
 // ApplyCredit applies a credit with a Move.
 func (m *Module) ApplyCredit(credit *message.Credit) error {
 	owner := m.Holdings.FindPlayer(credit.Recipient.Account)
-	if m.Holdings.GetAccount(owner).Standing != holdings.StandingArriving {
-		return fmt.Errorf("account=%d does not await a move; the shard has lost committed entries", credit.Recipient.Account)
+	switch standing, isErasure := m.Holdings.GetAccount(owner).Standing, credit.Move[0] == successorIsErased; {
+	case isErasure && standing == holdings.StandingMoved: // It has been drained, or its successor could not have been erased.
+		m.eraseID(owner)
+		return nil
+	case isErasure || standing != holdings.StandingArriving:
+		return fmt.Errorf("account=%d does not await a message of a move; the shard has lost committed entries", credit.Recipient.Account)
 	}
 	cause := holdings.Cause{Kind: ledger.KindReceived, Reason: reasonMoved, HasCounterparty: true, Counterparty: credit.Counterparty}
 	m.Holdings.ChangePlayer(owner)

@@ -1,11 +1,13 @@
 package procedures
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/clients/admin"
 )
 
 func (w *marketWorld) waitForRichest(expected string) {
@@ -76,6 +78,12 @@ func TestMovePlayer(t *testing.T) {
 	w.requireWrite("", bank, `transfer {recipient: "europe:1" amounts {asset: "gold" quantity: 7}}`)
 	w.waitForLedger(bank, "sent -7", "returned 7")
 	w.requireWrite("player_erased", "oceania:1", grant)
+	w.requireNoError(admin.PollUntil(w.ctx, func() error {
+		if response, err := w.clients[0].Write(w.ctx, w.buildWrite("europe:1", "acquire_lease {}")); response.GetError().GetCode() != "player_erased" {
+			return errors.Join(err, errors.New("the previous ID is not erased"))
+		}
+		return nil
+	}))
 	supply := w.auditAsset("sunblade")
 	w.requireEqual("minted and sunk swords", fmt.Sprint(supply.Minted, supply.Sunk), fmt.Sprint(playerCount, 1))
 }

@@ -32,14 +32,20 @@ func (w *workload) issueClosure(actor *player) {
 		w.players = append(w.players, added)
 		w.scheduleRequest(w.random.drawDuration(0, 500*time.Millisecond), func() {
 			if w.random.drawBool(0.7) {
-				w.issueMove(added)
+				if w.issueMove(added); w.random.drawBool(0.3) {
+					w.scheduleRequest(w.random.drawDuration(0, 3*time.Second), func() { w.issueErasure(added) })
+				}
 				return
 			}
-			w.issueWrite(added, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ErasePlayer{ErasePlayer: &sunreachv1.ErasePlayer{}}}, func(*sunreachv1.WriteResponse) {
-				w.result.EventCounts["player_erased"]++
-				w.scheduleAfter(time.Second, func() { w.players = slices.DeleteFunc(w.players, func(listed *player) bool { return listed == added }) })
-			})
+			w.issueErasure(added)
 		})
+	})
+}
+
+func (w *workload) issueErasure(actor *player) {
+	w.issueWrite(actor, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ErasePlayer{ErasePlayer: &sunreachv1.ErasePlayer{}}}, func(*sunreachv1.WriteResponse) {
+		w.result.EventCounts["player_erased"]++
+		w.scheduleAfter(time.Second, func() { w.players = slices.DeleteFunc(w.players, func(listed *player) bool { return listed == actor }) })
 	})
 }
 
