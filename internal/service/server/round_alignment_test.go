@@ -5,7 +5,10 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
+	"github.com/sulvane/sunreach/internal/platform/reactor"
 )
 
 func TestLeadFollowsTheTimeThatABatchTakes(t *testing.T) {
@@ -53,4 +56,41 @@ func TestAnswersAreHeldOnlyUntilTheirRoundIsComplete(t *testing.T) {
 	}
 	requireHold("a late call", second[1], 45, false)
 	requireHold("a search without a round", search, 45, false)
+}
+
+// leaderBackend has node 1 as the leader of shard 0, and node 2 as that of the others.
+type leaderBackend struct {
+	Backend
+	submitted chan int
+}
+
+func (leaderBackend) GetLeader(id topology.ShardID) topology.NodeID {
+	return topology.NodeID(1 + min(id, 1))
+}
+
+func (b leaderBackend) Submit(calls []*rpc.Call) { b.submitted <- len(calls) }
+
+func TestForwardedCallsLeaveTogetherOneRoundTripBeforeTheRound(t *testing.T) {
+	t.Parallel()
+	virtualtime.RunTest(t, func(t *testing.T) {
+		const interval, roundTrip = 12 * time.Millisecond, 3 * time.Millisecond
+		backend, roundAt := leaderBackend{submitted: make(chan int, 4)}, time.Now().Add(interval-time.Millisecond)
+		s := &Server{config: Config{Node: 1, Backend: backend, Rounds: new(reactor.RoundSchedule)}, getRegion: func() topology.RegionID { return 0 }}
+		s.forwarding.handle = s.submitCalls
+		s.config.Rounds.Publish(roundAt, interval)
+		s.config.Rounds.SetRoundTrip(roundTrip)
+		requireSubmission := func(name string, expectedCount int, expectedLead time.Duration) {
+			if count, lead := <-backend.submitted, time.Until(roundAt); count != expectedCount || lead != expectedLead {
+				t.Errorf("%s: count=%d lead=%v, expected %d and %v", name, count, lead, expectedCount, expectedLead)
+			}
+		}
+		for shard := range topology.ShardID(3) {
+			unarySubmitter{s}.Submit([]*rpc.Call{{Shard: shard}})
+		}
+		requireSubmission("the local call", 1, interval-time.Millisecond)
+		requireSubmission("the forwarded calls", 2, minForwardingLead+roundTrip)
+		time.Sleep(time.Millisecond)
+		unarySubmitter{s}.Submit([]*rpc.Call{{Shard: 1}})
+		requireSubmission("a late call", 1, minForwardingLead+roundTrip-time.Millisecond)
+	})
 }
