@@ -3,12 +3,13 @@ package checker
 import "testing"
 
 // closureHistory moves east:1 to west:9, which a later transfer follows, and erases east:2, to whom a later transfer does not get.
-const closureHistory = `write 10 20 | player:"east:1" idempotency_key:"a" move_player{new_player:"west:9"} | outcome:OUTCOME_OK version:4
+const closureHistory = `write 10 20 | player:"east:1" idempotency_key:"a" external_reference:"ticket-1" move_player{new_player:"west:9"} | outcome:OUTCOME_OK version:4
 write 10 20 | player:"east:2" idempotency_key:"a" erase_player{} | outcome:OUTCOME_OK version:3
 write 30 40 | player:"west:1" idempotency_key:"a" transfer{recipient:"east:1" amounts{asset:"gold" quantity:5}} | outcome:OUTCOME_OK version:2
 write 50 60 | player:"west:1" idempotency_key:"b" transfer{recipient:"east:2" amounts{asset:"gold" quantity:7}} | outcome:OUTCOME_OK version:3
 write 50 60 | player:"east:1" idempotency_key:"b" move_player{new_player:"west:8"} | outcome:OUTCOME_REJECTED version:4 error{code:"player_moved"}
 write 50 60 | player:"east:2" idempotency_key:"b" acquire_lease{} | outcome:OUTCOME_REJECTED version:3 error{code:"player_erased"}
+read 70 80 | list_ledger_entries{player:"west:9"} | ledger_entry_page{entries{id:1 player:"west:9" counterparty:"west:1" external_reference:"ticket-1"}}
 player east:1 4
 player east:2 3
 player west:1 4 gold=995

@@ -68,8 +68,11 @@ func (c *checker) addExternalReference(decided operation) {
 // checkExternalReference requires the reference of an entry with a counterparty to be that of a write of one of its two players.
 func (c *checker) checkExternalReference(entry *sunreachv1.LedgerEntry) error {
 	writers := c.references.find(entry.GetExternalReference())
-	if writers == nil || entry.GetCounterparty() == "" ||
-		slices.Contains(*writers, c.parsePlayer(entry.Player)) || slices.Contains(*writers, c.parsePlayer(entry.Counterparty)) {
+	if writers == nil || entry.GetCounterparty() == "" {
+		return nil
+	}
+	parties := []topology.PlayerID{c.parseLatestID(entry.Player), c.parseLatestID(entry.Counterparty)}
+	if slices.ContainsFunc(*writers, func(writer topology.PlayerID) bool { return slices.Contains(parties, c.getLatestID(writer)) }) {
 		return nil
 	}
 	return fmt.Errorf("entry {%v} has the external reference of a third player's write", entry)
