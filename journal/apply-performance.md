@@ -131,6 +131,26 @@ the node's CPU time, so it explains less than half of that. The rest has not bee
 | 57909ef, with the profile of 0328a7b | 10,157 | 8,162 | 42,038 |
 | 57909ef, with a new profile | 9,600 | 7,848 | 40,932 |
 
+## The prefetch passes' own misses
+
+A profile by source line of `one-cell` had 17.5 µs per write in apply, over three replicas, and no line above 0.32. The largest were in the prefetch passes: they read a chunk list, a map's directory, an
+asset's number or its row's handle to compute an address, and those are cold after a round too. The passes' loops are too long for such loads to overlap.
+
+| Change | What it removes, µs per write by that profile |
+| --- | --- |
+| `prefetch.AddIndirect` queues a slice's header, and the flush reads all headers in one short loop | 0.6 |
+| Two levels for an asset's catalog entry, totals and ledger totals, and for two assets of a step | 1.0 |
+| Price rows, outbox channels, leading bids, pending keys and large inventories' blocks are prefetched | 0.5 |
+| An amount is decoded in place, and all shards share one window of steps | 0.35 |
+| Keys of two integers skip the general hash; only a leader indexes the archive's recent records | 0.3 |
+
+They were timed only together, in one pair of profiles on a shared machine: apply fell from 0.93 to 0.86 times the client streams' CPU time, or by about 1.2 µs. That is under half of the column's sum, because the flushes
+took over much of the waiting, and the passes added instructions.
+
+**What stands in the way of 7 µs.** After these changes the prefetch instruction has 0.5 µs, and only three other lines have over 0.2. The rest is spread over hundreds of lines. The benchmark counts about 17,000 instructions
+per mixed write, with its generator and checkpoints, and the operation changes at every step, so we think that instructions and mispredictions, not data, set the cost. These machines have no counters to confirm that. Only followers that
+[apply effects instead of commands](../experiments/apply/README.md) would change its order of magnitude.
+
 ## Reads
 
 `-bench Query`: uniform reads among a million players, in groups of 64. Ranges of three runs, side by side on the busy machine.

@@ -33,3 +33,8 @@ The prototype polled every 200 ms, which delays a lone event by as much. Polls s
 The profile's share of event streams in `one-cell`, on a shared machine, fell from 7.1 µs per write to 5.5, 4.8 and 6.9 in three later builds, whose totals were 141, 135 and 124 instead of 165. That is far from the floor of 1.5 for
 streams and ledger reads together. Every entry of that load belongs to some stream, and with three nodes the filter saves only two lookups per entry, against one more encoding and decoding. The gain is in what no longer grows with the nodes.
 What remains is flat: about 1 µs each for the leader's selection, the lookups, the queues, building the messages and sending them.
+
+## Entries without messages
+
+A stream built a `LedgerEntry` for each entry, sized it twice and marshalled it, and those messages were among a node's largest allocations. Streams and pages now share one encoder that writes the wire format, and
+`BuildLedgerEntry` decodes its output, so the mapping exists once. Only a player token's stream is decoded again, for its redaction. A stream also prefetches its entries' asset names, which took three cache misses each.

@@ -79,8 +79,39 @@ would save at most half. The better estimates below are stored pages per read of
 | The last three minutes' pages, at most 64 MiB per shard | 8 | 15 | Up to 400 MB per node |
 | That, and a second store with each player's last 128 entries, merged in every minute | 2 | 2 | Its compactions on all three replicas equal about 6 pages per read, and it needs up to 3 KB per player |
 
-The third was built, with five minutes and 128 MiB, but only on a replica whose chains are being read. Followers keep nothing, so a cell needs less memory than with the smaller limits on
-all replicas, and a new leader starts cold. The cached pages stay in the list of unstored ones, so event streams and exports that are behind read them from memory too.
+The third was built first, with five minutes and 128 MiB on each leader. In the second minute at 30,000 writes/s, ledger reads fell from 13.4 to 6.7 µs per write. But after 15 minutes
+at the full scale they had added 13 µs per write again, and some pages took over 500 ms. The index below has replaced that cache.
 
-In the second minute at 30,000 writes/s, ledger reads fell from 13.4 to 6.7 µs per write, in one profile each on a shared machine. The store's part fell from 9.1 to 1.5. Skipping other players' entries
-is now the largest part, at 2.5. A page is read about 38 times while it is cached, so an index of every eighth entry's context, built at its first read, should save about 1.6; it is not built.
+## An index by player
+
+A read of 100 entries follows 100 pointers, and each costs 2 µs in a page in memory and 18 in a stored one. At `launch-day`'s rates an entry is read about 1.5 times, so no cache of answers helps:
+each entry has to get from the order of writes into the order of players once, and the question is only what that costs. Sorting a batch is by far the cheapest way.
+
+| Design | Why not |
+| --- | --- |
+| Append-only segments instead of Pebble | They make a hop cheaper, an estimated 3 µs, but a page stays 100 random reads. They also need their own snapshot, transfer, repair, scrub, backup and migration |
+| A record per player and checkpoint in Pebble, which compactions gather | Most players have one or two entries per checkpoint, so it doubles the keys, on three replicas: an estimated 10 µs per write |
+| Each player's recent entries in memory | 240 MB per shard after 15 minutes, and it fails at a later age |
+| **Sorted runs in a scratch file, only where they are read** | Chosen. It is a cache, so no stored format, snapshot or backup changes |
+
+`chainindex` sorts each 8,192 entries by a hash of the account, and merges these runs 16, 16, 8 and then 4 at a time. A merge copies encoded pieces, and drops all but a player's newest 128 entries.
+An entry's back-pointer names the run that has the next one, so a read never probes a run without entries of its player. The file reuses its extents, because freeing page cache [stalls these machines](store-tuning.md).
+
+| On a shared machine, one run each | Before | With the index |
+| --- | --- | --- |
+| `BenchmarkAgedLedgerPage`: 100 entries of 24M, uniform accounts | 1,752 µs | 122 µs, and 0.54 µs to index an entry |
+| `one-cell`, second 20, µs per write | 3.9 | 1.6, and 0.9 to index |
+| `one-cell`, second 155, with every page still in the old cache | 5.8 | 2.2, and 1.9 while new leaders caught up |
+
+**The first rule for building it was wrong.** Each entry that a read found outside the index paid for indexing 256. But a seeded player has about 20 entries in one page, so logins paid for indexing
+the whole import: 10.7% of all CPU on 30 machines with 40M players. `one-cell` had not shown it, because its import is indexed in seconds. Now only pages count, a read's first eight stored
+pages pay nothing, and a further one pays about its own cost.
+
+**What remains.** A new leader reads through Pebble until it has caught up, at about 0.5M entries/s per shard. Indexing on followers too would remove that, for 2 µs per write. A busy player's
+later pages are not indexed.
+
+## Closed listings
+
+They are archived in the order of their closing, so every checkpoint's table spans all IDs, and a read seeks in each. In `one-cell` that grew from 0.2 µs per write in second 20 to 1.6 in second 155.
+A [cache of 16,384 records](store-tuning.md) that each checkpoint emptied had gained nothing. The present one has about 350,000 per led shard, and only a checkpoint that prunes the archive empties it. A hit also
+saves the hop to a disk thread and the message objects. The first read of each listing still goes to the store.

@@ -15,9 +15,17 @@ instead of inserting stack by stack, together with the smaller records took a lo
 Not built:
 
 - Entries of 12 bytes with the whole quantity: simpler, but about 350 bytes per player.
-- Variable-length entries: about 160 bytes per player, but each change would decode and rewrite a block.
 - Index slots without the key: 13 bytes less, and a lookup of an absent key could touch a row.
 - Inactive players in the store only. Their first request would wait for the disk, and a drop brings 400,000 of them at once.
+
+## Stacks in their stored encoding
+
+We had rejected variable-length entries, because each change would decode and rewrite a block. But a checkpoint and `packed_stacks` use the same two varints per stack, so keeping that encoding in memory
+turns both into copies. `flat.PackedMap` has blocks of at most 192 bytes, and a large inventory's blocks continue each other's differences, so a page of 1,000 stacks is about 25 copies.
+A change of equal length is written in place.
+
+`BenchmarkPlayerSize` fell from 267 to 197 bytes per player, which is 3.8 GiB in `launch-day-cell`. A compact form for idle players only would have needed an expansion on first use, for 288,000 of them in a drop's first second. The price is the lookup:
+decoding half a block is about 0.6 µs per write in `one-cell`, over three replicas.
 
 ## What grows under load
 
@@ -91,6 +99,5 @@ Extrapolated to the full scale, with two index nodes per region and the limit pe
 
 | Not built | Estimated gain at the full scale | Why not |
 | --- | --- | --- |
-| Idle players' stacks in their stored encoding, expanded on first use | 4 GiB | A drop brings 288,000 idle players at once, and each is expanded on three replicas: about 2 µs per write in that run |
 | Auction terms and superseded fields outside a listing's row | 0.9 GiB | A second cache miss for each bid |
 | Index slots without the key | 1 GiB | A prefetch would wait for the row |
