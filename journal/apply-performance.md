@@ -148,8 +148,8 @@ They were timed only together, in one pair of profiles on a shared machine: appl
 took over much of the waiting, and the passes added instructions.
 
 **What stands in the way of 7 µs.** After these changes the prefetch instruction has 0.5 µs, and only three other lines have over 0.2. The rest is spread over hundreds of lines. The benchmark counts about 17,000 instructions
-per mixed write, with its generator and checkpoints, and the operation changes at every step, so we think that instructions and mispredictions, not data, set the cost. These machines have no counters to confirm that. Only followers that
-[apply effects instead of commands](../experiments/apply/README.md) would change its order of magnitude.
+per mixed write, with its generator and checkpoints, and the operation changes at every step, so we think that instructions and mispredictions, not data, set the cost. These machines have no counters to confirm that. Followers that
+[apply effects instead of commands](../experiments/apply/README.md) were tried earlier and not adopted.
 
 ## Reads
 

@@ -27,7 +27,7 @@ const (
 	freeStoredPageCount = 8
 	// An entry at less than minPageDistance from the one before is presumed to be in the same page.
 	minPageDistance = 32
-	maxCredit     = 1 << 19
+	maxCredit       = 1 << 19
 )
 
 // defaultLevelBits has the logarithm of the length of each level's ranges. High levels merge

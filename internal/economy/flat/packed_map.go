@@ -241,10 +241,11 @@ func (p *PackedPool) replaceLeaf(target *PackedMap, leafIndex int, entries []byt
 		if leafIndex > 0 {
 			lower.lastKey = (*leaves)[leafIndex-1].lastKey
 		}
-		lowerSizeBytes, lowerCount := len(entries)/2, 0
+		lowerSizeBytes := len(entries) / 2
 		if countChange > 0 && leafIndex == len(*leaves)-1 {
 			lowerSizeBytes = maxPackedBlockBytes - 2*maxPackedEntryBytes // Ascending insertions, as in a load, fill their blocks.
 		}
+		var lowerCount int
 		lower.lastKey, lowerSizeBytes, lowerCount = skipEntries(entries, lower.lastKey, lowerSizeBytes)
 		p.replaceBlock(&lower.block, entries[:lowerSizeBytes], lowerCount)
 		*leaves = slices.Insert(*leaves, leafIndex, lower)
