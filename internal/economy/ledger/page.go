@@ -192,10 +192,10 @@ func (d *pageDecoder) readEntry(entry *Entry) bool {
 		return false
 	}
 	header, flags := decoder.ReadUint8(), decoder.ReadUint8()
-	*entry = Entry{
-		Kind: Kind(header & kindMask), Holding: Holding(header >> holdingShift),
-		Sequence: d.sequence + 1, Previous: d.sequence, HasOperatorReason: flags&flagOperatorReason != 0,
-	}
+	// A literal with fields would be built on the stack, and copying it would wait for its stores.
+	*entry = Entry{}
+	entry.Kind, entry.Holding, entry.HasOperatorReason = Kind(header&kindMask), Holding(header>>holdingShift), flags&flagOperatorReason != 0
+	entry.Sequence, entry.Previous = d.sequence+1, d.sequence
 	d.sequence++
 	if flags&flagTimestamp != 0 {
 		d.timestamp += hlc.Timestamp(decoder.ReadVarint())

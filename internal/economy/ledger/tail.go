@@ -1,5 +1,7 @@
 package ledger
 
+import "math/bits"
+
 // tailLength covers one poll interval of an event stream at 40,000 entries/s.
 const tailLength = 2048
 
@@ -27,9 +29,16 @@ func (t *Tail) Select(view *View, sequence uint64, filter AccountFilter, selecti
 	if t.nextSequence < view.NextSequence && !t.decodeNewEntries(view) {
 		return false
 	}
-	for ; sequence < t.nextSequence; sequence++ {
-		if filter.MayContain(t.accounts[sequence%tailLength]) {
-			selection.AddEntry(&t.entries[sequence%tailLength])
+	// Testing 64 accounts without a branch overlaps the filter's cache misses.
+	for ; sequence < t.nextSequence; sequence += 64 {
+		var matches uint64
+		for offset := range min(t.nextSequence-sequence, 64) {
+			word, mask := filter.locateAccount(t.accounts[(sequence+offset)%tailLength])
+			_, isMatch := bits.Sub64(mask&^*word, 1, 0)
+			matches |= isMatch << offset
+		}
+		for ; matches != 0; matches &= matches - 1 {
+			selection.AddEntry(&t.entries[(sequence+uint64(bits.TrailingZeros64(matches)))%tailLength])
 		}
 	}
 	return true
