@@ -107,6 +107,18 @@ An entry's back-pointer names the run that has the next one, so a read never pro
 the whole import: 10.7% of all CPU on 30 machines with 40M players. `one-cell` had not shown it, because its import is indexed in seconds. Now only pages count, a read's first eight stored
 pages pay nothing, and a further one pays about its own cost.
 
+One run of `launch-day-cell` for 385 s, on a quiet machine of 32 vCPUs and without a check of its answers, had a write p99 of at most 92 ms in every second. From profiles of 10 s on all nodes, in µs per write:
+
+| | From second 28 | From 200 | From 380 |
+| --- | --- | --- | --- |
+| All | 142 | 131 | 127 |
+| Ledger pages, their index and stored closed listings | 4.7 | 5.6 | 5.3 |
+| Reads from memory | 8.8 | 10.4 | 10.8 |
+| Apply | 21.7 | 21.5 | 20.9 |
+| Checkpoints and compactions, which at first include those of the import | 11.4 | 7.3 | 6.8 |
+
+The reads from memory grow with the busy players' listings and bids, up to their page sizes. No run of 15 minutes was made.
+
 **What remains.** A new leader reads through Pebble until it has caught up, at about 0.5M entries/s per shard. Indexing on followers too would remove that, for 2 µs per write. A busy player's
 later pages are not indexed.
 

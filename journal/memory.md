@@ -82,20 +82,22 @@ So the heap now keeps using the memory of its last peak as headroom, and release
 
 ## Where `launch-day-cell`'s bytes are
 
-Heap profiles straight after seeding at `--scale 0.25`, when the 15 nodes had 27 GiB resident, every node had the search index, and the headroom had no limit per core. The samples are 8 MiB each.
+One run at the full scale, with packed stacks and the rewritten search index. The 15 nodes' peaks added up to **44.8 GiB** after 38 s, against 57 before those changes, and to 46.9 GiB after 390 s, with
+the listings that trading had added. The samples of the heap profiles are 8 MiB each.
 
-| Part | A node of europe, MB | A node of a small region, MB | At the full scale |
-| --- | --- | --- | --- |
-| Stacks | 740 | 25 | 165 bytes per player and replica |
-| Players' rows and their index | 400 | 20 | 90 bytes |
-| Listings | 90 | 15 to 90 | About 350 bytes per listing and replica |
-| Search index | 360 | 210 to 330 | About 400 bytes per listing and index node |
-| Change feeds | 120 | 190 | |
-| Keys, log, ledger pages and checkpoints in progress | 440 | 100 | Bounded by 256 MiB of log and 2^20 keys per shard |
-| Totals of 55,000 assets, catalog and names | 140 | 100 | Constant |
-| Headroom | 850 | 550 | |
+| Part, after 38 s | An index node of europe, MiB | An index node of oceania, MiB |
+| --- | --- | --- |
+| Stacks | 1,320 | 16 |
+| Players' rows | 1,160 | 33 |
+| Listings' rows | 500 | 70 |
+| Hash tables of both, and of the search index | 580 | 110 |
+| Search index | 710 | About 700 |
+| Keys, log, ledger pages, feeds and Pebble | 650 | 160 |
+| **Live** | **5,660** | **1,400** |
+| **Resident** | **7,350** | **2,370** |
 
-Extrapolated to the full scale, with two index nodes per region and the limit per core, that is about 44 GiB. **It is an estimate:** the full scale was not run for this.
+So about a third of the total is not live: the headroom, and the peak that seeding leaves, which is released over minutes. A smaller headroom was not tried. Collections take 2.5 to 4 µs per write in that run, so
+halving it would cost about as much again, for an estimated 3.5 GiB.
 
 | Not built | Estimated gain at the full scale | Why not |
 | --- | --- | --- |

@@ -98,4 +98,4 @@ But those pages are already written once, to blob files that no compaction rewri
 page, 1 µs per write here and an estimated 3 in a month-old world. For that they need their own migration, salvage, history repair, snapshots, backup and scrub. The rest of the cost is state, which they do not touch.
 
 Ingesting sorted tables was rejected by reading: it builds the same tables as the flush, and Pebble cannot separate their values into blob files.
-No run of more than two minutes was profiled, so the compactions of an old world are in the earlier sections only.
+In `launch-day-cell`, compactions took 7.9 µs per write straight after the seeding and 3.6 after six minutes, mostly for state, and checkpoints with their flushes 3.2. Neither was reduced. [ledger.md](ledger.md#an-index-by-player) has what was built for reads instead of segments.
