@@ -69,3 +69,6 @@ func GetLife(index uint64) uint64 { return index >> lifeShift }
 
 // GetNextLifeIndex returns an index above all of the life with index, so that no reader takes a new entry for a lost one.
 func GetNextLifeIndex(index uint64) uint64 { return (GetLife(index)+1)<<lifeShift + 1 }
+
+// IsLifeStart reports whether index is that of a shard's genesis or of a GetNextLifeIndex. No log has an entry there.
+func IsLifeStart(index uint64) bool { return index%(1<<lifeShift) == 1 }

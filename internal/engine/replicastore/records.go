@@ -40,8 +40,9 @@ func (r Records) Visit(visit func(key, value []byte)) error {
 	return decoder.Err()
 }
 
-// CopyRanges passes the records of source in ranges to write, in batches of about batchSizeBytes.
-func CopyRanges(source kv.Reader, ranges kv.Ranges, batchSizeBytes int, write func(*kv.Batch) error) error {
+// CopyRanges passes the records of source in ranges to write, in batches of a few MiB.
+func CopyRanges(source kv.Reader, ranges kv.Ranges, write func(*kv.Batch) error) error {
+	const batchSizeBytes = 8 << 20
 	for len(ranges) > 0 {
 		records, read, err := Records{}.AppendRange(source, ranges[0], batchSizeBytes)
 		if err != nil {
@@ -55,4 +56,16 @@ func CopyRanges(source kv.Reader, ranges kv.Ranges, batchSizeBytes int, write fu
 		ranges = ranges.Subtract(read)
 	}
 	return nil
+}
+
+// CopyLiveState passes to write the checkpoint at index without its sealed history, and the record that this is missing.
+func CopyLiveState(checkpoint kv.Reader, layout HistoryLayout, index uint64, write func(*kv.Batch) error) error {
+	sealed, err := layout.ListSealedRanges(checkpoint)
+	if err != nil {
+		return err
+	}
+	if err := CopyRanges(checkpoint, kv.Ranges{MachineKeys}.Subtract(sealed...), write); err != nil {
+		return err
+	}
+	return write(MissingHistory{Ranges: sealed, Index: index}.ToBatch())
 }

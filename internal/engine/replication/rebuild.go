@@ -83,18 +83,14 @@ func (r RebuiltReplica) Check() error {
 // installRebuiltReplica stores a replica as a snapshot without history, and its log, which it returns.
 // The metadata is written last, so that an interruption leaves no replica.
 func (h *Host) installRebuiltReplica(rebuilt RebuiltReplica) (*recoveredLog, error) {
-	const maxRecordEntryCount, batchSizeBytes = 64, 8 << 20
+	const maxRecordEntryCount = 64
 	log, state, store := &recoveredLog{}, rebuilt.Log.state, h.config.Store
 	state.generation = h.allocateGeneration(state.generation)
 	prefix := replicastore.GetPrefix(state.shard, state.generation)
-	sealed, err := h.config.History.ListSealedRanges(rebuilt.Checkpoint)
-	if err != nil {
-		return nil, err
-	}
 	if err := deleteRange(store, prefix, kv.GetPrefixEnd(prefix)); err != nil {
 		return nil, err
 	}
-	err = replicastore.CopyRanges(rebuilt.Checkpoint, kv.Ranges{replicastore.MachineKeys}.Subtract(sealed...), batchSizeBytes, func(batch *kv.Batch) error { return store.Write(prefix, batch) })
+	err := replicastore.CopyLiveState(rebuilt.Checkpoint, h.config.History, rebuilt.Metadata.Applied.Index, func(batch *kv.Batch) error { return store.Write(prefix, batch) })
 	if err != nil {
 		return nil, err
 	}
@@ -105,8 +101,7 @@ func (h *Host) installRebuiltReplica(rebuilt RebuiltReplica) (*recoveredLog, err
 		}
 		log.addRecord(record, h.logWriter.segment)
 	}
-	missing := replicastore.MissingHistory{Ranges: sealed, Index: rebuilt.Metadata.Applied.Index}
-	if err := store.Write(prefix, missing.ToBatch(), rebuilt.Metadata.ToBatch()); err != nil {
+	if err := store.Write(prefix, rebuilt.Metadata.ToBatch()); err != nil {
 		return nil, err
 	}
 	h.logger.Info("installed a replica that was rebuilt from the archive", "shard", state.shard.String(), "index", rebuilt.Metadata.Applied.Index)

@@ -198,7 +198,7 @@ func (l *cellLoss) startRestoredCells(machines []*machine) {
 		l.requireNoError(err)
 		l.requireNoError(replication.Bootstrap(log, added.disk.store, added.id, l.world, func(shard topology.ShardID, write func(*kv.Batch) error) (uint64, error) {
 			archived := l.archive.shards[shard]
-			return archived.checkpointIndex, replicastore.CopyRanges(archived.checkpoint, kv.Ranges{replicastore.MachineKeys}, 1<<20, write)
+			return archived.checkpointIndex, replicastore.CopyRanges(archived.checkpoint, kv.Ranges{replicastore.MachineKeys}, write)
 		}))
 		l.scheduleAfter(l.random.drawDuration(0, time.Second), added.startProcess)
 	}

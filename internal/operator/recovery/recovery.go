@@ -20,7 +20,6 @@ import (
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
-	"github.com/sulvane/sunreach/internal/engine/replicastore"
 	"github.com/sulvane/sunreach/internal/operator/provision"
 	"github.com/sulvane/sunreach/internal/platform/storage"
 	"github.com/sulvane/sunreach/internal/service/archive"
@@ -30,7 +29,6 @@ const (
 	// temporaryDirectoryName has the replayed shards, in the world directory.
 	temporaryDirectoryName = "restore.partial"
 	maxReplayCount         = 8
-	batchSizeBytes         = 8 << 20
 	// settlingTime lets the leaders commit the messages that they had received before the fence.
 	settlingTime = time.Second
 )
@@ -97,10 +95,7 @@ func RestoreCells(ctx context.Context, editor *provision.Editor, cellNames []str
 	reportProgress("writing the new nodes' directories")
 	result.Cuts = r.cuts
 	return result, editor.BootstrapNodes(result.Nodes, func(shard topology.ShardID, write func(*kv.Batch) error) (uint64, error) {
-		resumed := r.resumed[slices.Index(r.shards, shard)]
-		return resumed.Index, replicastore.CopyRanges(resumed.Records, kv.Ranges{replicastore.MachineKeys}, batchSizeBytes, func(batch *kv.Batch) error {
-			return errors.Join(ctx.Err(), write(batch))
-		})
+		return r.resumed[slices.Index(r.shards, shard)].WriteReplica(func(batch *kv.Batch) error { return errors.Join(ctx.Err(), write(batch)) })
 	})
 }
 

@@ -90,12 +90,12 @@ func (r *restore) checkSurvivors(world *topology.World, reports []admin.NodeRepo
 		}
 		for _, replica := range report.Status.GetReplicas() {
 			shard := topology.ShardID(replica.GetShard())
-			hasLeader[shard] = hasLeader[shard] || replica.GetState() == admin.StateLeader && replica.GetReady()
+			hasLeader[shard] = hasLeader[shard] || replica.GetLeaderNodeId() == uint32(report.ID)
 		}
 	}
 	for _, shard := range world.Regions.ListShards() {
 		if !hasLeader[shard] && !slices.Contains(r.shards, shard) {
-			return fmt.Errorf("shard %s has no ready leader, so what it depends on is unknown; if cell %s is lost too, name it", world.Regions.FormatShard(shard), world.FindShardCell(shard).Name)
+			return fmt.Errorf("shard %s has no leader, so what it depends on is unknown; if cell %s is lost too, name it", world.Regions.FormatShard(shard), world.FindShardCell(shard).Name)
 		}
 	}
 	return nil

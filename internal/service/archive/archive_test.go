@@ -41,7 +41,9 @@ type testReplica struct {
 	// log starts at index 2, and has lost its entries up to droppedIndex.
 	log          []*raftpb.Entry
 	droppedIndex uint64
-	hashes       map[hlc.Timestamp]uint64
+	// mintCount is that of each entry.
+	mintCount uint64
+	hashes    map[hlc.Timestamp]uint64
 }
 
 func newTestReplica(t *testing.T) *testReplica {
@@ -50,7 +52,7 @@ func newTestReplica(t *testing.T) *testReplica {
 	opened, err := Open(settings)
 	economytest.RequireNoError(t, err)
 	opened.objectSizeBytes = 32 << 10
-	r := &testReplica{t: t, archive: opened, store: memory.NewStore(), now: hlc.FromTime(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)), droppedIndex: 1, hashes: map[hlc.Timestamp]uint64{}}
+	r := &testReplica{t: t, archive: opened, store: memory.NewStore(), now: hlc.FromTime(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)), droppedIndex: 1, mintCount: 200, hashes: map[hlc.Timestamp]uint64{}}
 	economytest.RequireNoError(t, r.store.Write(testPrefix, economy.NewGenesis(testShards[0], testLayout, catalog.GetDefault()), r.getMetadata().ToBatch()))
 	r.loadState()
 	return r
@@ -72,7 +74,7 @@ func (r *testReplica) applyMints(count int) {
 	for range count {
 		r.now = r.now.Add(time.Minute + time.Microsecond)
 		var builder economy.EntryBuilder
-		for number := range uint64(200) {
+		for number := range r.mintCount {
 			mint := command.Command{Operation: command.OperationMint, Credits: []command.Amount{{Asset: catalog.GetDefault().ListAssets()[0].ID, Quantity: 1}}, Caller: []byte("test"), Reason: []byte("quest")}
 			mint.Key, mint.Player = command.KeyID{High: uint64(r.now.Time().UnixMilli()) << 15, Low: number * 0x9e3779b97f4a7c15}, topology.PlayerID{Account: 1 + number}
 			builder.AddCommand(mint.Append(nil), nil)
@@ -201,6 +203,16 @@ func TestHistoryIsUploadedOnceAndOutlivesPruning(t *testing.T) {
 	r.checkHistory()
 }
 
+func TestFirstCheckpointIsContinuedByALateLeader(t *testing.T) {
+	r := newTestReplica(t)
+	r.upload(r.beginTerm())
+	r.applyMints(3)
+	economytest.RequireNoError(t, r.beginTerm().uploadAll(t.Context()))
+	for timestamp := range r.hashes {
+		r.checkRestore(timestamp)
+	}
+}
+
 func TestDroppedEntriesLeaveAGap(t *testing.T) {
 	r := newTestReplica(t)
 	term := r.beginTerm()
@@ -265,5 +277,44 @@ func TestDamagedOrRenamedObjectIsRefused(t *testing.T) {
 		if _, err := replay.Run(t.Context(), r.archive); err == nil || !strings.Contains(err.Error(), "is damaged") {
 			t.Errorf("error = %v, expected one about damage", err)
 		}
+	}
+}
+
+func TestResumedShardInheritsItsHistory(t *testing.T) {
+	r := newTestReplica(t)
+	term := r.beginTerm()
+	r.upload(term)
+	r.mintCount = 2
+	r.applyMints(1500)
+	r.upload(term)
+	// These entries prune the oldest keys of the checkpoint.
+	r.applyMints(200)
+	economytest.RequireNoError(t, term.uploadAll(t.Context()))
+	for life := range uint64(2) {
+		cut, err := r.findCut(Latest)
+		economytest.RequireNoError(t, err)
+		resumed, err := r.archive.Resume(t.Context(), cut, cut.Chains[0], memory.NewStore())
+		economytest.RequireNoError(t, err)
+		economytest.RequireNoError(t, r.archive.PutResumed(t.Context(), resumed))
+		economytest.RequireEqual(t, "life", replicastore.GetLife(resumed.index), life+1)
+		if len(resumed.skipped.chunks) == 0 || len(resumed.skipped.pruned) == 0 {
+			t.Fatalf("the resumed shard has skipped %d chunks and pruned %d ranges, expected some of each", len(resumed.skipped.chunks), len(resumed.skipped.pruned))
+		}
+		state, err := economy.Load(testShards[0], resumed.records)
+		economytest.RequireNoError(t, err)
+		r.hashes[r.now] = state.GetHash()
+	}
+	economytest.RequireNoError(t, r.archive.prune(t.Context(), testShards, r.now.Add(1000*time.Hour)))
+	r.checkHistory()
+
+	// What the lost replica still uploads is ignored.
+	resumedAt := r.now
+	r.applyMints(70)
+	r.upload(term)
+	cut, err := r.findCut(Latest)
+	economytest.RequireNoError(t, err)
+	economytest.RequireEqual(t, "cut", cut.Timestamp, resumedAt)
+	if err := r.beginTerm().uploadAll(t.Context()); !errors.Is(err, errSuperseded) {
+		t.Errorf("error = %v, expected %v", err, errSuperseded)
 	}
 }

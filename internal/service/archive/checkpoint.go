@@ -16,7 +16,7 @@ import (
 
 var historyLayout economy.HistoryLayout
 
-// chunk is an object with all of a checkpoint's records in a range that divides no unit.
+// chunk is an object with a checkpoint's records in a range that divides no unit. If that is append-only, it has all of them.
 type chunk struct {
 	name string
 	keys kv.Range
@@ -33,6 +33,8 @@ type chunk struct {
 type manifest struct {
 	metadata replicastore.Metadata
 	chunks   []chunk
+	// pruned has the history that is deleted, although a chunk from an earlier life of the shard may have it.
+	pruned kv.Ranges
 }
 
 func (m *manifest) encode() []byte {
@@ -41,7 +43,7 @@ func (m *manifest) encode() []byte {
 		buffer = wire.AppendBool(wire.AppendBool(part.keys.AppendTo(wire.AppendBytes(buffer, part.name)), part.isSealed), part.isAppendOnly)
 		buffer = wire.AppendUvarints(wire.AppendBytes(wire.AppendBytes(buffer, part.firstKey), part.lastKey), part.firstHash, part.lastHash)
 	}
-	return buffer
+	return m.pruned.AppendTo(buffer)
 }
 
 func (a *Archive) loadManifest(ctx context.Context, shard topology.ShardID, position Position) (*manifest, error) {
@@ -57,6 +59,7 @@ func (a *Archive) loadManifest(ctx context.Context, shard topology.ShardID, posi
 			firstKey: decoder.ReadBytes(), lastKey: decoder.ReadBytes(), firstHash: decoder.ReadUvarint(), lastHash: decoder.ReadUvarint(),
 		})
 	}
+	loaded.pruned = kv.ReadRanges(&decoder)
 	return loaded, decoder.Err()
 }
 
@@ -78,6 +81,7 @@ type checkpointWriter struct {
 	// pace follows each chunk of sizeBytes.
 	pace     func(ctx context.Context, sizeBytes int) error
 	position Position
+	// manifest may start with history that source lacks.
 	manifest manifest
 }
 

@@ -85,13 +85,17 @@ func (u *logUploader) resume(ctx context.Context) error {
 	return nil
 }
 
-// hasPosition reports whether node's replica has applied and still has the entry at position.
+// hasPosition reports whether node's replica has applied and still has the entry at position, or for the start of a life the next one.
 func hasPosition(ctx context.Context, node Node, shard topology.ShardID, position Position) (bool, error) {
-	log, err := node.ReadAppliedLog(ctx, shard, position.Index-1, 1)
+	previousIndex := position.Index - 1
+	if replicastore.IsLifeStart(position.Index) {
+		previousIndex++
+	}
+	log, err := node.ReadAppliedLog(ctx, shard, previousIndex, 1)
 	if errors.Is(err, replication.ErrEntriesDropped) {
 		return false, nil
 	}
-	return len(log.Entries) > 0 && getEntryPosition(log.Entries[0]) == position, err
+	return len(log.Entries) > 0 && (previousIndex == position.Index || getEntryPosition(log.Entries[0]) == position), err
 }
 
 func (u *logUploader) readStoredPosition(ctx context.Context) (Position, error) {

@@ -51,7 +51,9 @@ func (a *Archive) RebuildHistory(ctx context.Context, node Node, need repair.Nee
 	if err != nil {
 		return nil, 0, err
 	}
-	if isOwn, err := hasPosition(ctx, node, need.Shard, chain.End); err != nil {
+	if replicastore.IsLifeStart(need.MinIndex) && chain.Checkpoint.Index == need.MinIndex {
+		chain.segments = nil // The replica has begun with this checkpoint, even if the uploaded log has a gap since.
+	} else if isOwn, err := hasPosition(ctx, node, need.Shard, chain.End); err != nil {
 		return nil, 0, err
 	} else if !isOwn || chain.End.Index < need.MinIndex {
 		return nil, 0, fmt.Errorf("the archive ends at index=%d, which is before index=%d or not in the replica's log", chain.End.Index, need.MinIndex)

@@ -35,6 +35,8 @@ type Replay struct {
 	SufficientIndex uint64
 	// SealedRanges, if not nil, are the only sealed history of the checkpoint that is needed.
 	SealedRanges kv.Ranges
+	// KeepsNewHistory keeps what the entries add to the other ranges.
+	KeepsNewHistory bool
 	// Store gets the records, under Prefix, where it must have none.
 	Store  storage.Store
 	Prefix []byte
@@ -44,6 +46,8 @@ type Replay struct {
 	// metadata describes state.
 	metadata      replicastore.Metadata
 	unstoredBytes int
+	// skipped has the chunks that Store lacks, and the history that has been pruned since.
+	skipped manifest
 }
 
 // Run writes the chain's checkpoint, applies the entries up to Limit, and returns the position of the last one.
@@ -86,6 +90,8 @@ func (r *Replay) loadCheckpoint(ctx context.Context, source *Archive) error {
 	for _, part := range loaded.chunks {
 		if !part.isSealed || r.SealedRanges == nil || slices.ContainsFunc(r.SealedRanges, part.keys.Overlaps) {
 			names = append(names, source.getShardPath(shard, chunkDirectory, part.name))
+		} else {
+			r.skipped.chunks = append(r.skipped.chunks, part)
 		}
 	}
 	err = source.visitObjects(ctx, names, func(_ int, content []byte) error {
@@ -95,7 +101,10 @@ func (r *Replay) loadCheckpoint(ctx context.Context, source *Archive) error {
 		}
 		return r.Store.Write(r.Prefix, batch)
 	})
-	if r.metadata = loaded.metadata; err == nil {
+	if r.metadata, r.skipped.pruned = loaded.metadata, loaded.pruned; err == nil {
+		err = r.deleteRanges(loaded.pruned)
+	}
+	if err == nil {
 		r.state, err = economy.Load(shard, &replicastore.Reader{Source: r.Store, Prefix: r.Prefix})
 	}
 	return err
@@ -139,15 +148,25 @@ func (r *Replay) applySegment(part segment, content []byte) error {
 
 func (r *Replay) writeCheckpoint() error {
 	r.unstoredBytes = 0
-	if err := r.Store.Write(r.Prefix, r.state.TakeCheckpoint()); err != nil || r.SealedRanges == nil {
+	batch := r.state.TakeCheckpoint()
+	for mutation := range batch.All() {
+		if mutation.Kind == kv.MutationDeleteRange && mutation.Key[0] == kv.SpaceHistory {
+			r.skipped.pruned = r.skipped.pruned.Add(kv.Range{Lower: slices.Clone(mutation.Key), Upper: slices.Clone(mutation.Value)})
+		}
+	}
+	if err := r.Store.Write(r.Prefix, batch); err != nil || r.SealedRanges == nil || r.KeepsNewHistory {
 		return err
 	}
 	sealed, err := historyLayout.ListSealedRanges(&replicastore.Reader{Source: r.Store, Prefix: r.Prefix})
 	if err != nil {
 		return err
 	}
+	return r.deleteRanges(sealed.Subtract(r.SealedRanges...))
+}
+
+func (r *Replay) deleteRanges(ranges kv.Ranges) error {
 	batch := &kv.Batch{}
-	for _, keys := range sealed.Subtract(r.SealedRanges...) {
+	for _, keys := range ranges {
 		batch.DeleteRange(keys.Lower, keys.Upper)
 	}
 	return r.Store.Write(r.Prefix, batch)
