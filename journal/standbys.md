@@ -30,3 +30,35 @@ The command verifies twice. The first time precedes the fence, so that a refusal
 One simulator seed in 29 injects faults, and then loses a cell or a region once or twice. In half of the losses the old machines keep running and are reconnected, and in 30% the archive is down.
 The lost shards' clients get no answer for the last 2 s, so every acknowledged write must survive. The checker of histories does not model renewed drop serials, draw secrets and skipped offer versions,
 so even seeds leave out drops and trades, and odd seeds are checked by the audit and for stuck holds.
+
+Two weakened variants are tests, and five are patches in `experiments/defects/standbys`:
+
+| Variant | Seeds of 40 that show it | As |
+| --- | --- | --- |
+| No gate for acknowledgements | 6 | A refused restore |
+| A watermark of the sender's shard alone | 8 | A refused restore |
+| A standby drops 20 entries more than are archived | 20 | A refused restore |
+| No standby within a region | 1 | A refused restore |
+| A standby forwards a removed node's messages | 2 | Writes that never finish |
+| No gate within a region, but its standby | 0 | The entries leave in the same cycle as the messages, so the window is a few milliseconds. It has no patch |
+
+## Cost, and the default
+
+`bench steady --scale 0.05` on 8 cores, in three alternating runs:
+
+| | Archive only | With standbys |
+| --- | --- | --- |
+| Remote buys and bids, p99 over the round trip, ms | 65, 77, 64 | 119, 1,049, 143 |
+| Deliveries, the same | 16, 24, 17 | 46, 795, 52 |
+| CPU per write, µs | 316, 328, 325 | 352, 308, 398 |
+| Bytes between regions per write | 118 | 457, 440, 448 |
+
+In the second run the local writes of several regions also took a second, as in a stall of the shared disk; a repetition of its seed gave 122 ms, 47 ms and 371 µs.
+So the gate adds about 30 ms per message at the p99, not the 5 ms that the plan estimated for exact dependencies. A message waits for the next entry of its region's slowest shard, and for the frame that carries it.
+With nearly four times the bytes between regions, and a stall of any shard delaying its region's remote trade, standbys are off by default.
+
+## Restore time
+
+The first version downloaded all history and wrote it once per replica, which is hours for an old cell. Now the restore replays only the live state. Its first checkpoint inherits the archive's chunks
+of history, and the nodes fetch those as they do after damage. The replay is bound by apply, with 79% of its CPU, at 550,000 writes/s for six shards.
+An hour of the largest region would take 7 minutes at that rate, so standbys shorten the default checkpoint interval to 15 minutes.

@@ -14,7 +14,12 @@ import (
 	"github.com/sulvane/sunreach/internal/service/archive"
 )
 
-const defaultBucketRegion = "us-east-1"
+const (
+	defaultBucketRegion       = "us-east-1"
+	defaultCheckpointInterval = time.Hour
+	// standbyCheckpointInterval keeps the replay of a lost region's log to about two minutes at full scale.
+	standbyCheckpointInterval = 15 * time.Minute
+)
 
 type archiveCommand struct {
 	Enable  archiveEnableCommand  `cmd:"" help:"Archive the world continuously, or change the archive's settings."`
@@ -24,11 +29,11 @@ type archiveCommand struct {
 
 // archiveFlags are the settings of an archive besides its location.
 type archiveFlags struct {
-	Endpoint           string        `group:"Archive" placeholder:"URL" help:"The bucket's server. Its key is taken from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."`
-	BucketRegion       string        `group:"Archive" placeholder:"NAME" help:"The bucket's region (default: us-east-1)."`
-	Standbys           bool          `group:"Archive" help:"Let messages between cells wait for a standby, so that a lost cell or region can be restored alone."`
-	Retention          time.Duration `group:"Archive" default:"48h" help:"How far back the world can be restored."`
-	CheckpointInterval time.Duration `group:"Archive" default:"1h" help:"Time between uploads of a shard's live state. A restore replays up to this much log."`
+	Endpoint           string         `group:"Archive" placeholder:"URL" help:"The bucket's server. Its key is taken from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."`
+	BucketRegion       string         `group:"Archive" placeholder:"NAME" help:"The bucket's region (default: us-east-1)."`
+	Standbys           bool           `group:"Archive" help:"Let messages between cells wait for a standby, so that a lost cell or region can be restored alone."`
+	Retention          time.Duration  `group:"Archive" default:"48h" help:"How far back the world can be restored."`
+	CheckpointInterval *time.Duration `group:"Archive" placeholder:"DURATION" help:"Time between uploads of a shard's live state. A restore replays up to this much log (default: 1h, or 15m with --standbys)."`
 }
 
 // enableAt returns the change that enables the archive at location.
@@ -43,7 +48,13 @@ func (f *archiveFlags) enableAt(location string) func(*archive.Settings) error {
 			}
 		}
 		settings.IsEnabled, settings.HasStandbys, settings.Config = true, f.Standbys, config
-		settings.RetentionSeconds, settings.CheckpointIntervalSeconds = int64(f.Retention/time.Second), int64(f.CheckpointInterval/time.Second)
+		interval := defaultCheckpointInterval
+		if f.CheckpointInterval != nil {
+			interval = *f.CheckpointInterval
+		} else if f.Standbys {
+			interval = standbyCheckpointInterval
+		}
+		settings.RetentionSeconds, settings.CheckpointIntervalSeconds = int64(f.Retention/time.Second), int64(interval/time.Second)
 		return nil
 	}
 }

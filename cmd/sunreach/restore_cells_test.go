@@ -11,6 +11,7 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
 	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
@@ -39,6 +40,26 @@ func loseCells(t *testing.T, running *cluster.Cluster, prefix string) string {
 	return strings.Join(spares, ",")
 }
 
+// listInEurope lists an item for each of 12 players in europe, and waits until a search in oceania has expectedCount listings.
+func (l *transferLoad) listInEurope(expectedCount int) {
+	for index := 0; index < backupPlayerCount; index += 2 {
+		item := &sunreachv1.Amount{Asset: "iron_ore", Quantity: 1}
+		for _, request := range []*sunreachv1.WriteRequest{
+			{Operation: &sunreachv1.WriteRequest_Mint{Mint: &sunreachv1.Mint{Reason: "loot", Amounts: []*sunreachv1.Amount{item, {Asset: "gold", Quantity: 100}}}}},
+			{Operation: &sunreachv1.WriteRequest_CreateListing{CreateListing: &sunreachv1.CreateListing{Item: item, Currency: "gold", UnitPrice: 1, DurationMs: 3_600_000}}},
+		} {
+			request.Player, request.IdempotencyKey = fmt.Sprintf("europe:%d", 2000+index), client.NewKey()
+			if err := l.send(request); err != nil {
+				l.t.Fatal(err)
+			}
+		}
+	}
+	waitForText(l.t, fmt.Sprintf("listing_count=%d;", expectedCount), func() string {
+		response, err := l.read("oceania:1", &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_SearchListings{SearchListings: &sunreachv1.SearchListingsRequest{PageSize: 100}}})
+		return fmt.Sprintf("listing_count=%d; error=%v", len(response.GetListingPage().GetListings()), err)
+	})
+}
+
 func TestRestoreRegion(t *testing.T) {
 	t.Parallel()
 	sunreach, location := newShell(t), objectstore.Config{Location: t.TempDir()}
@@ -53,9 +74,13 @@ func TestRestoreRegion(t *testing.T) {
 	sunreach.expectFailure("restore --cell europe-1=127.0.0.1:1", "has 3 nodes")
 
 	// The same clients, with the same tokens, keep sending. They wait while their shards are lost.
-	for _, loss := range []struct{ flag, name string }{{"--cell", "europe-2"}, {"--region", "europe"}} {
+	const export = "ledger export --region oceania --cursor-file cursor"
+	sunreach.runCommand(export)
+	load.listInEurope(backupPlayerCount / 2)
+	for lossIndex, loss := range []struct{ flag, name string }{{"--cell", "europe-2"}, {"--region", "europe"}} {
 		sunreach.waitForOutput("status", "protected by standbys: true")
 		load.waitForMoreTransfers(200)
+		sunreach.waitForArchive("latest", load.getLastTime()) // The listings must not be among the lost writes.
 		spares, lostAt := loseCells(t, running, loss.name), time.Now()
 		sunreach.runCommand("player grant oceania:1001 gold=1")
 		output := sunreach.runCommand(fmt.Sprintf("restore %s %s=%s", loss.flag, loss.name, spares))
@@ -87,6 +112,10 @@ func TestRestoreRegion(t *testing.T) {
 		load.forEachRequest(func(_ int, request *sunreachv1.WriteRequest) error { return load.send(request) })
 		load.checkRestoredTime(time.Now().Add(time.Hour))
 		sunreach.runCommand("audit")
+		load.listInEurope((lossIndex + 2) * backupPlayerCount / 2)
+		if count := strings.Count(sunreach.runCommand(export), `"oceania:1001"`); count != 2 {
+			t.Errorf("the other region's cursor continues with %d of the 2 grants", count)
+		}
 		stopLoad = load.start()
 	}
 	stopLoad()

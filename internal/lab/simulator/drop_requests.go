@@ -172,7 +172,10 @@ func (w *workload) issueReversal(*player) {
 	w.readBeforeWrite(&sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDropWinners{ListDropWinners: query}}, func(response *sunreachv1.ReadResponse) {
 		if winners := response.GetDropWinnerPage().GetWinners(); len(winners) > 0 {
 			winner := drawElement(w.random, winners)
-			buyer := w.players[slices.IndexFunc(w.players, func(candidate *player) bool { return candidate.id == winner.Player })]
+			buyer := &player{id: winner.Player} // The winner may have moved since.
+			if index := slices.IndexFunc(w.players, func(candidate *player) bool { return candidate.id == winner.Player }); index >= 0 {
+				buyer = w.players[index]
+			}
 			reversal := &sunreachv1.ReverseDropSale{DropId: query.DropId, Serial: winner.Serial}
 			w.issueWrite(buyer, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ReverseDropSale{ReverseDropSale: reversal}},
 				func(*sunreachv1.WriteResponse) { w.result.EventCounts["drop_reversal"]++ })

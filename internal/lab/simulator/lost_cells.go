@@ -20,7 +20,7 @@ import (
 // isLostCellSeed reports whether seed loses and restores cells.
 func isLostCellSeed(seed uint64) bool { return seed%29 == 28 }
 
-// unansweredTime exceeds what a protected cell can lose. Its clients get no answers for that long
+// unansweredTime exceeds what a protected cell loses here. Its clients get no answers for that long
 // before the loss, so that every acknowledged write must survive, and the usual check of the history applies.
 const unansweredTime = 2 * time.Second
 
@@ -114,7 +114,14 @@ func (l *cellLoss) loseCells() {
 	l.result.FaultCounts["cell_loss"]++
 	l.unansweredShards = l.shards
 	l.archive.isDown = l.random.drawBool(0.3)
-	l.runFor(unansweredTime)
+	l.runFor(unansweredTime / 2)
+	if l.random.drawBool(0.3) {
+		// Only a standby of their own region, if they leave one, has the cells' last entries.
+		region := l.lostMachines[0].region
+		defer l.network.cutLinks(l.listMachines(func(member *machine) bool { return member.region == region }),
+			l.listMachines(func(member *machine) bool { return member.region != region }), false)()
+	}
+	l.runFor(unansweredTime / 2)
 	survivors := l.listMachines(func(member *machine) bool { return !slices.Contains(l.lostMachines, member) })
 	keepsRunning := l.random.drawBool(0.5)
 	for _, member := range l.lostMachines {
