@@ -76,3 +76,7 @@ The generators lagged, so the run is invalid, and its history was not checked.
 - **The index was still first.** As the load rose, partition nodes answered fewer searches, down to none, and the three whole copies of a region took them all. From 450,000 on, europe's reads took 1 s.
 - **Two new mechanisms cost more than they saved here.** The ledger's index by player took 11% of all CPU, probably for the seeding's entries. At 150,000, clients sent 23% of their requests through an entry node, which added 16 ms. Those include remote buys, which is why that row's machines look slow.
 - Saturated nodes declared themselves slow in turn: 94 elections.
+
+## After the cost work: 6df278f2
+
+**Question.** What have the changes gained on 18 machines, and does a world of the same size keep 150 ms after 15 minutes?
