@@ -74,13 +74,18 @@ at that moment. Their cause was not found.
 | Remember for a minute a peer's pauses that ended within 100 ms, and raise its timeout to at most 80 ms | About two thirds of these failovers | 25 ms more for a long stall of that machine |
 | Return the shards after 300 ms if the stall was short | A quarter of the time on two nodes | A starved node gets shards before it is found to be slow |
 
-**The first is built.** Two silences of 40 to 100 ms within a minute give that peer a timeout of 80 ms. One is not enough, so an isolated short stall does not slow the next failover.
+**The first is built.** Two silences of 55 to 100 ms within a minute give that peer a timeout of 80 ms. One is not enough, so an isolated short stall does not slow the next failover.
 Two cells ran side by side on 8 CPUs at 10,000 writes/s, and one node after another was stopped for 45 to 70 ms every 2 s. One run of 60 s each:
 
 | | Elections | Duplicate attempts | Write p99, ms | Worst second, ms |
 | --- | --- | --- | --- | --- |
-| 643f6b4b | 54 | 3,158 | 60 | 98 |
-| With the history | 4 | 210 | 60 | 115 |
+| 643f6b4b | 42 | 2,962 | 55 | 81 |
+| With the history | 16 | 905 | 56 | 86 |
+| 643f6b4b, in an earlier pair | 54 | 3,158 | 60 | 98 |
+| A history of silences from 40 ms | 4 | 210 | 60 | 115 |
+
+Silences from 40 ms teach sooner, but a loaded host has those all the time. A node then had the longer timeout without any short stall, and its long stalls cost 25 ms more. The tail comes first.
+With stalls of 50 to 1,000 ms, the two builds had at most 62 and 67 ms in the first 33 s of one such pair. Then both stalled at once for 10 s, probably for their shared disk.
 
 Pauses of 80 ms would need a timeout of about 95. A long stall costs its timeout and 40 to 75 ms, so on such hosts that would exceed 150. They still cause elections.
 

@@ -39,6 +39,7 @@ The worst p99 matters more, so only the idle limit was kept, with its threshold 
 `sunreach dev` also routes all traffic through its WAN emulator, which takes another 0.43 cores, so the total is not under one. A third of an idle node's CPU is `sysmon`.
 A node still syncs 20 times and writes about 150 frames per second, for idle entries, heartbeats, pings and feeds. Idle entries were left at 100 ms,
 because a search with a consistency token waits for every shard of a region.
+Since [the clock bypasses the scheduler](wake-ups.md#a-second-look-at-the-fixed-cost), the 15 nodes use 0.41 cores, against 0.50 for 643f6b4b beside them on 8 CPUs, and 540 context switches a second each instead of 1,380.
 
 ## With long rounds
 
