@@ -53,6 +53,12 @@ func (s *State) checkKey(request *command.Command, evidence []byte) command.Resu
 		return command.NewResult(command.CodeNeedsLookup)
 	}
 	isAbandonment := request.Operation == command.OperationAbandonKey
+	if !record.IsByPlayer && !record.IsAlias() && (request.IsByPlayer() || isAbandonment && request.IsEnabled) {
+		// A service's write passes a player's record under a previous ID, and must not hide it.
+		if result := s.accounts.CheckKeyAge(request, s.holdings.FindPlayer(request.Player.Account)); result.Code != 0 {
+			return result
+		}
+	}
 	isSamePayload := s.hasSamePayload(&record, request, literalFingerprint)
 	switch {
 	case record.IsAlias() && !request.HasCanonicalKey():
@@ -177,7 +183,7 @@ func (s *State) FindResult(encoded, evidence []byte) (command.Result, bool) {
 		return command.Passed, false
 	}
 	switch result := s.checkKey(&s.lookupCommand, evidence); result.Code {
-	case 0, command.CodeNeedsLookup, command.CodeKeyExpired, command.CodeKeyInFuture:
+	case 0, command.CodeNeedsLookup, command.CodeNeedsKeyProbe, command.CodeKeyExpired, command.CodeKeyInFuture:
 		return command.Passed, false
 	default:
 		// Only an entry can add the attempt to the trail.

@@ -51,12 +51,11 @@ func (m *Module) CheckWrite(request *command.Command, owner *holdings.Player) co
 	if account.Standing == holdings.StandingLeaving || account.Standing == holdings.StandingArriving {
 		return command.NewResult(command.CodePlayerMoving)
 	}
-	if account.KeyHorizon != 0 && request.KeyProbe != command.KeyIsProbed && (!request.Key.IsTimed() || request.Key.GetTimestamp() <= account.KeyHorizon) {
-		predecessors := m.Holdings.ListPredecessors(owner)
-		return command.NewPlayerResult(command.CodeNeedsKeyProbe, predecessors[len(predecessors)-1], true)
+	if result := m.CheckKeyAge(request, owner); result.Code != 0 {
+		return result
 	}
 	switch {
-	case request.KeyProbe == command.KeyIsBeingProbed:
+	case request.KeyProbe&command.KeyIsProbe != 0:
 		return command.NewResult(command.CodeKeyIsUnused)
 	case account.Standing == holdings.StandingErased:
 		return command.NewResult(command.CodePlayerErased)
@@ -64,6 +63,16 @@ func (m *Module) CheckWrite(request *command.Command, owner *holdings.Player) co
 		return command.NewPlayerResult(command.CodePlayerMoved, account.Successor, true)
 	}
 	return command.Passed
+}
+
+// CheckKeyAge passes unless a previous ID of owner, who may be nil, may have a result for request.
+func (m *Module) CheckKeyAge(request *command.Command, owner *holdings.Player) command.Result {
+	horizon := m.Holdings.GetAccount(owner).KeyHorizon
+	if horizon == 0 || request.KeyProbe&command.KeyIsProbed != 0 || request.Key.IsTimed() && request.Key.GetTimestamp() > horizon {
+		return command.Passed
+	}
+	predecessors := m.Holdings.ListPredecessors(owner)
+	return command.NewPlayerResult(command.CodeNeedsKeyProbe, predecessors[len(predecessors)-1], true)
 }
 
 func (m *Module) executeSetSystem(request *command.Command, owner *holdings.Player) command.Result {

@@ -105,6 +105,29 @@ func TestKeysAndReceiptsFollowEveryMove(t *testing.T) {
 	w.RequireAssets("south:1", "gold=1 gems=400")
 }
 
+func TestServiceWriteAfterAMoveHidesNoPlayerWrite(t *testing.T) {
+	for serviceWrite, serviceCode := range map[string]string{"abandon_key {}": "key_abandoned", mintGems: "ok"} {
+		w := economytest.NewCheckedWorld(t)
+		ana, kai := w.AddPlayer(0, 100), w.AddPlayer(1, 0)
+		buildTransfer := func(player, key string) economytest.KeyedWrite {
+			return economytest.KeyedWrite{Player: player, Key: key, Text: fmt.Sprintf(economytest.TransferFormat, kai, 10), IsByPlayer: true}
+		}
+		expected := w.RequireRedirectedWrite("ok", buildTransfer(ana, "shared"))
+		previous := ana
+		for _, player := range []string{"west:1", "south:1"} {
+			w.RequireProbedWrite("ok", previous, w.NewKey(), moveFormat, player)
+			w.RequireProbedWrite(serviceCode, player, "shared", "%s", serviceWrite)
+			economytest.RequireEqual(t, "the player's repetition", w.RequireRedirectedWrite("ok", buildTransfer(player, "shared")), expected)
+			economytest.RequireEqual(t, "the abandonment", w.RequireProbedWrite("ok", player, "shared", "abandon_key {include_player_writes: true}"), expected)
+			// The service's record also holds, under an ID that is neither the first nor the last.
+			w.RequireProbedWrite("key_abandoned", player, "unused", "abandon_key {}")
+			w.RequireRedirectedWrite("key_abandoned", buildTransfer(player, "unused"))
+			previous = player
+		}
+		w.RequireAssets(kai, "gold=10")
+	}
+}
+
 func TestErasureOfTheLatestIDErasesTheEarlierOnes(t *testing.T) {
 	w := economytest.NewCheckedWorld(t)
 	ana, kai := w.AddPlayer(0, 10), w.AddPlayer(1, 10)

@@ -4,14 +4,15 @@ import "github.com/sulvane/sunreach/internal/base/topology"
 
 // KeyProbe keeps a key of a player who has moved from executing under two IDs. The new ID's shard answers a key that
 // may be older than the move with CodeNeedsKeyProbe. The node that has the call then sends the write to the previous
-// ID as a probe, which gets the key's result, the next ID to probe, or CodeKeyIsUnused. That last answer is final,
-// because a previous ID executes nothing. The values are part of the stored format.
+// ID as a probe, which gets the key's result, the next ID to probe, or CodeKeyIsUnused. That last answer is final, because
+// a previous ID executes nothing, and the write then returns to the ID that asked. The values are part of the stored format.
 type KeyProbe uint8
 
-// The steps.
+// The flags.
 const (
-	KeyIsUnprobed KeyProbe = iota
-	KeyIsBeingProbed
+	// KeyIsProbe marks a write that only asks for its key's result.
+	KeyIsProbe KeyProbe = 1 << iota
+	// KeyIsProbed says that the earlier IDs have no result for the write.
 	KeyIsProbed
 )
 

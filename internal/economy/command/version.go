@@ -9,7 +9,7 @@ import (
 // GetMinVersion returns the first cluster version that has the command's
 // operation and all the optional fields that it sets.
 func (c *Command) GetMinVersion() format.Version {
-	if c.ControlVersion != 0 || len(c.ExternalReference) > 0 || c.Shortfall != ShortfallRejects || c.KeyProbe != KeyIsUnprobed || c.hasItemState() || c.hasCatalogAttributes() || c.Operation.GetDescriptor().MinVersion == format.Version4 {
+	if c.ControlVersion != 0 || len(c.ExternalReference) > 0 || c.Shortfall != ShortfallRejects || c.KeyProbe != 0 || c.hasItemState() || c.hasCatalogAttributes() || c.Operation.GetDescriptor().MinVersion == format.Version4 {
 		return format.Version4
 	}
 	if c.NotAfter != 0 || c.IsVariantKnown || c.IsDatedByOtherCell || len(c.PartialCatalog) > 0 {

@@ -160,7 +160,7 @@ type KeyedWrite struct {
 	Modify func(*command.Command)
 }
 
-// RequireRedirectedWrite runs write until its result is not a key redirect, and checks its code.
+// RequireRedirectedWrite runs write until its result is neither a key redirect nor a step of a probe, and checks its code.
 func (w *World) RequireRedirectedWrite(expectedCode string, write KeyedWrite) command.Result {
 	w.T.Helper()
 	request, failure := w.TranslateWrite(write.Player, write.Key, write.Text)
@@ -181,34 +181,24 @@ func (w *World) RequireRedirectedWrite(expectedCode string, write KeyedWrite) co
 	}
 	// A jump in time or in the version would outdate the lookup.
 	w.CommitEntry(w.ByID[w.Layout.GetShardMap().GetPlayerShard(request.Player)])
-	for {
+	for call := (rpc.Call{IdempotencyKey: []byte(write.Key)}); ; {
+		call.Command = request.Append(nil)
 		w.QueueCommand(request)
 		w.RunUntilIdle()
-		result := w.Results[request.Key]
-		if result.Code != command.CodeKeyRedirect {
-			RequireEqual(w.T, fmt.Sprintf("%+v", write), result.Code.String(), expectedCode)
-			return result
+		if call.Result = w.Results[request.Key]; call.Result.Code == command.CodeKeyRedirect {
+			call.Command = command.ReplaceKey(call.Command, call.Result.GetRedirectKey())
+		} else if !keyprobe.ReviseCall(&call, w.Layout) {
+			RequireEqual(w.T, fmt.Sprintf("%+v", write), call.Result.Code.String(), expectedCode)
+			return call.Result
 		}
-		RequireNoError(w.T, request.Decode(command.ReplaceKey(request.Append(nil), result.GetRedirectKey())))
+		RequireNoError(w.T, request.Decode(call.Command))
 	}
 }
 
-// RequireProbedWrite runs a write as a node does, with the probes of its key under a moved player's previous IDs, and checks its code.
+// RequireProbedWrite is RequireRedirectedWrite for a service's write of a player who has moved.
 func (w *World) RequireProbedWrite(expectedCode, player, key, format string, arguments ...any) command.Result {
 	w.T.Helper()
-	request, failure := w.TranslateWrite(player, key, fmt.Sprintf(format, arguments...))
-	if failure != nil {
-		w.T.Fatal(failure)
-	}
-	for call := (rpc.Call{Command: request.Append(nil), IdempotencyKey: []byte(key)}); ; {
-		RequireNoError(w.T, request.Decode(call.Command))
-		w.QueueCommand(request)
-		w.RunUntilIdle()
-		if call.Result = w.Results[request.Key]; !keyprobe.ReviseCall(&call, w.Layout) {
-			RequireEqual(w.T, fmt.Sprintf(format, arguments...), call.Result.Code.String(), expectedCode)
-			return call.Result
-		}
-	}
+	return w.RequireRedirectedWrite(expectedCode, KeyedWrite{Player: player, Key: key, Text: fmt.Sprintf(format, arguments...)})
 }
 
 // SetFrozen freezes or unfreezes player.

@@ -10,32 +10,29 @@ import (
 
 // ReviseCall takes a submitted call that has a Result. If that is a step of a probe, it replaces the command and the shard, and returns true.
 func ReviseCall(call *rpc.Call, layout topology.Layout) (needsRepetition bool) {
-	code := call.Result.Code
-	if (code == command.CodePlayerMoved || code == command.CodePlayerErased) && isProbe(call) {
-		code = command.CodeKeyIsUnused // The write reached the previous ID after the move, and passed the probes from there.
-	}
-	if code != command.CodeNeedsKeyProbe && code != command.CodeKeyIsUnused {
-		return false
-	}
-	if call.ProbedCommand == nil {
-		call.ProbedCommand = call.Command
-	}
 	var write command.Command
-	predecessor, _ := call.Result.GetNamedPlayer()
-	if write.Decode(call.ProbedCommand) != nil || len(call.IdempotencyKey) == 0 || int(predecessor.Region) >= len(layout) {
-		call.SetFailure(command.CodeUnavailable)
-		return false
-	}
-	if write.KeyProbe = command.KeyIsProbed; code == command.CodeNeedsKeyProbe {
+	switch code, depth := call.Result.Code, len(call.ProbeStack); {
+	case code == command.CodeNeedsKeyProbe:
+		predecessor, _ := call.Result.GetNamedPlayer()
+		if write.Decode(call.Command) != nil || len(call.IdempotencyKey) == 0 || int(predecessor.Region) >= len(layout) {
+			call.SetFailure(command.CodeUnavailable)
+			return false
+		}
+		call.ProbeStack = append(call.ProbeStack, call.Command)
 		write.SetKey(predecessor, string(call.IdempotencyKey))
-		write.KeyProbe, write.OperatorRequest = command.KeyIsBeingProbed, nil // A probe is no attempt for the trail.
+		write.KeyProbe, write.OperatorRequest = command.KeyIsProbe, nil // A probe is no attempt for the trail.
+	// The last two codes are recorded for a write that has reached a previous ID after the move, and so has not executed.
+	case depth > 0 && (code == command.CodeKeyIsUnused || code == command.CodePlayerMoved || code == command.CodePlayerErased):
+		if write.Decode(call.ProbeStack[depth-1]) != nil {
+			call.SetFailure(command.CodeUnavailable)
+			return false
+		}
+		call.ProbeStack = call.ProbeStack[:depth-1]
+		write.KeyProbe |= command.KeyIsProbed
+	default:
+		return false
 	}
 	call.Shard = layout.GetShardMap().GetPlayerShard(write.Player)
 	call.SetCommand(write.Append(nil))
 	return true
-}
-
-func isProbe(call *rpc.Call) bool {
-	var write command.Command
-	return call.ProbedCommand != nil && write.Decode(call.Command) == nil && write.KeyProbe == command.KeyIsBeingProbed
 }

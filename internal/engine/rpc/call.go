@@ -59,9 +59,9 @@ type Call struct {
 type Attempt struct {
 	// KeyLookupResult is what the store has for the key, if the state needed that.
 	KeyLookupResult []byte
-	// ProbedCommand is nil, or the Command that a probe of package keyprobe has replaced.
-	ProbedCommand []byte
-	SubmittedAt   time.Duration
+	// ProbeStack is nil, or has the commands that probes of package keyprobe have replaced, the client's first.
+	ProbeStack  [][]byte
+	SubmittedAt time.Duration
 	// Deadline ends the wait for a forwarded call's result.
 	Deadline time.Duration
 	// ForwardID and ForwardedTo describe the last forwarding from this node, if any.
