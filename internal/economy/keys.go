@@ -53,13 +53,13 @@ func (s *State) checkKey(request *command.Command, evidence []byte) command.Resu
 		return command.NewResult(command.CodeNeedsLookup)
 	}
 	isAbandonment := request.Operation == command.OperationAbandonKey
-	if !record.IsByPlayer && !record.IsAlias() && (request.IsByPlayer() || isAbandonment && request.IsEnabled) {
+	isSamePayload := s.hasSamePayload(&record, request, literalFingerprint)
+	if !record.IsByPlayer && !record.IsAlias() && (request.IsByPlayer() || isAbandonment && request.IsEnabled || !isAbandonment && !isSamePayload) {
 		// A service's write passes a player's record under a previous ID, and must not hide it.
-		if result := s.accounts.CheckKeyAge(request, s.holdings.FindPlayer(request.Player.Account)); result.Code != 0 {
+		if result := s.accounts.CheckKeyAge(request, s.holdings.FindPlayer(request.Player.Account), isAbandonment && !record.IsRejected()); result.Code != 0 {
 			return result
 		}
 	}
-	isSamePayload := s.hasSamePayload(&record, request, literalFingerprint)
 	switch {
 	case record.IsAlias() && !request.HasCanonicalKey():
 		// The node that encoded the command has not learned of format.Version2 yet.

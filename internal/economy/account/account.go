@@ -51,7 +51,7 @@ func (m *Module) CheckWrite(request *command.Command, owner *holdings.Player) co
 	if account.Standing == holdings.StandingLeaving || account.Standing == holdings.StandingArriving {
 		return command.NewResult(command.CodePlayerMoving)
 	}
-	if result := m.CheckKeyAge(request, owner); result.Code != 0 {
+	if result := m.CheckKeyAge(request, owner, false); result.Code != 0 {
 		return result
 	}
 	switch {
@@ -65,14 +65,14 @@ func (m *Module) CheckWrite(request *command.Command, owner *holdings.Player) co
 	return command.Passed
 }
 
-// CheckKeyAge passes unless a previous ID of owner, who may be nil, may have a result for request.
-func (m *Module) CheckKeyAge(request *command.Command, owner *holdings.Player) command.Result {
+// CheckKeyAge passes unless a previous ID of owner, who may be nil, may have a result for request. See rpc.ProbedCommand for overridesRejection.
+func (m *Module) CheckKeyAge(request *command.Command, owner *holdings.Player, overridesRejection bool) command.Result {
 	horizon := m.Holdings.GetAccount(owner).KeyHorizon
 	if horizon == 0 || request.KeyProbe&command.KeyIsProbed != 0 || request.Key.IsTimed() && request.Key.GetTimestamp() > horizon {
 		return command.Passed
 	}
 	predecessors := m.Holdings.ListPredecessors(owner)
-	return command.NewPlayerResult(command.CodeNeedsKeyProbe, predecessors[len(predecessors)-1], true)
+	return command.NewPlayerResult(command.CodeNeedsKeyProbe, predecessors[len(predecessors)-1], overridesRejection)
 }
 
 func (m *Module) executeSetSystem(request *command.Command, owner *holdings.Player) command.Result {

@@ -3,6 +3,7 @@ package account_test
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -119,12 +120,56 @@ func TestServiceWriteAfterAMoveHidesNoPlayerWrite(t *testing.T) {
 			w.RequireProbedWrite(serviceCode, player, "shared", "%s", serviceWrite)
 			economytest.RequireEqual(t, "the player's repetition", w.RequireRedirectedWrite("ok", buildTransfer(player, "shared")), expected)
 			economytest.RequireEqual(t, "the abandonment", w.RequireProbedWrite("ok", player, "shared", "abandon_key {include_player_writes: true}"), expected)
+			economytest.RequireEqual(t, "a service's repetition", w.RequireProbedWrite("ok", player, "shared", economytest.TransferFormat, kai, 10), expected)
 			// The service's record also holds, under an ID that is neither the first nor the last.
 			w.RequireProbedWrite("key_abandoned", player, "unused", "abandon_key {}")
 			w.RequireRedirectedWrite("key_abandoned", buildTransfer(player, "unused"))
 			previous = player
 		}
 		w.RequireAssets(kai, "gold=10")
+	}
+}
+
+func TestAbandonmentPrefersAServiceWriteToAPlayerRejectionBeforeAMove(t *testing.T) {
+	w := economytest.NewCheckedWorld(t)
+	ana := w.AddPlayer(0, 1)
+	transfer := economytest.KeyedWrite{Player: ana, Key: "shared", Text: fmt.Sprintf(economytest.TransferFormat, w.AddPlayer(1, 0), 10), IsByPlayer: true}
+	w.RequireRedirectedWrite("insufficient_funds", transfer)
+	for _, player := range []string{"west:1", "south:1"} {
+		w.RequireProbedWrite("ok", transfer.Player, w.NewKey(), moveFormat, player)
+		transfer.Player = player
+		w.RequireProbedWrite("ok", player, "shared", mintGems)
+		w.RequireRedirectedWrite("ok", economytest.KeyedWrite{Player: player, Key: "shared", Text: "abandon_key {}", IsByPlayer: true})
+		w.RequireRedirectedWrite("insufficient_funds", transfer)
+	}
+	w.RequireAssets("south:1", "gold=1 gems=100")
+}
+
+// A player who moves and one who stays get the same random writes under one key, from a service and from their tokens.
+func TestMovesChangeNoAnswerUnderAKey(t *testing.T) {
+	for seed := range uint64(300) {
+		random, w := rand.New(rand.NewPCG(seed, 1)), economytest.NewCheckedWorld(t)
+		moving, staying, recipient := w.AddPlayer(0, 100), w.AddPlayer(0, 100), w.AddPlayer(1, 0)
+		texts := []string{"abandon_key {}", "abandon_key {include_player_writes: true}"}
+		for _, quantity := range []int{1, 2, 500} {
+			texts = append(texts, fmt.Sprintf(economytest.TransferFormat, recipient, quantity))
+		}
+		for step := range 6 {
+			if newID := fmt.Sprint([]string{"west:", "south:"}[step%2], 100+step); random.IntN(3) == 0 {
+				w.RequireProbedWrite("ok", moving, w.NewKey(), moveFormat, newID)
+				moving = newID
+			}
+			write := economytest.KeyedWrite{Key: "shared", Text: texts[random.IntN(len(texts))], IsByPlayer: random.IntN(2) == 0}
+			describeEffect := func(player string) string {
+				write.Player = player
+				code := w.RunRedirectedWrite(write).Code
+				if strings.HasPrefix(write.Text, "abandon_key") && code.Outcome() == command.OutcomeRejected {
+					code = command.CodeKeyAbandoned // Of the player's rejection and the service's, either may be the answer.
+				}
+				return fmt.Sprint(code, w.GetPlayer(player).GetAvailable())
+			}
+			economytest.RequireEqual(t, fmt.Sprintf("seed=%d step=%d", seed, step), describeEffect(moving), describeEffect(staying))
+		}
 	}
 }
 

@@ -27,6 +27,7 @@ func (c *Command) SetKey(player topology.PlayerID, key string) {
 }
 
 // NewPlayerResult returns a result that names player. isOwn says that this is, or was, the ID of the request's player.
+// For CodeNeedsKeyProbe, whose player always is, it says that the shard has a result that overrides a rejection.
 func NewPlayerResult(code Code, player topology.PlayerID, isOwn bool) Result {
 	return Result{Code: code, Reference: player.Account, Value: int64(player.Region)<<1 | selectIf[int64](isOwn, 1)}
 }

@@ -160,8 +160,16 @@ type KeyedWrite struct {
 	Modify func(*command.Command)
 }
 
-// RequireRedirectedWrite runs write until its result is neither a key redirect nor a step of a probe, and checks its code.
+// RequireRedirectedWrite checks the code of RunRedirectedWrite.
 func (w *World) RequireRedirectedWrite(expectedCode string, write KeyedWrite) command.Result {
+	w.T.Helper()
+	result := w.RunRedirectedWrite(write)
+	RequireEqual(w.T, fmt.Sprintf("%+v", write), result.Code.String(), expectedCode)
+	return result
+}
+
+// RunRedirectedWrite runs write until its result is neither a key redirect nor a step of a probe.
+func (w *World) RunRedirectedWrite(write KeyedWrite) command.Result {
 	w.T.Helper()
 	request, failure := w.TranslateWrite(write.Player, write.Key, write.Text)
 	if failure != nil {
@@ -188,7 +196,6 @@ func (w *World) RequireRedirectedWrite(expectedCode string, write KeyedWrite) co
 		if call.Result = w.Results[request.Key]; call.Result.Code == command.CodeKeyRedirect {
 			call.Command = command.ReplaceKey(call.Command, call.Result.GetRedirectKey())
 		} else if !keyprobe.ReviseCall(&call, w.Layout) {
-			RequireEqual(w.T, fmt.Sprintf("%+v", write), call.Result.Code.String(), expectedCode)
 			return call.Result
 		}
 		RequireNoError(w.T, request.Decode(call.Command))

@@ -55,12 +55,19 @@ type Call struct {
 	Attempt
 }
 
+// ProbedCommand is an element of Attempt.ProbeStack.
+type ProbedCommand struct {
+	Command []byte
+	// OverridesRejection says that the command has a result that takes precedence over a rejection under an earlier ID.
+	OverridesRejection bool
+}
+
 // Attempt is the Engine's state for one submission of a Call.
 type Attempt struct {
 	// KeyLookupResult is what the store has for the key, if the state needed that.
 	KeyLookupResult []byte
 	// ProbeStack is nil, or has the commands that probes of package keyprobe have replaced, the client's first.
-	ProbeStack  [][]byte
+	ProbeStack  []ProbedCommand
 	SubmittedAt time.Duration
 	// Deadline ends the wait for a forwarded call's result.
 	Deadline time.Duration
