@@ -19,8 +19,6 @@ const (
 	minRefreshInterval = time.Second
 	// maxRefreshNodeCount is the number of known nodes that a refresh asks.
 	maxRefreshNodeCount = 3
-	// maxIndexNodeDrawCount leaves one search in 4,000 to the successor of one unusable node of two.
-	maxIndexNodeDrawCount = 12
 )
 
 // routeTable is one version of the topology. Only its leaders change.
@@ -210,19 +208,13 @@ func (t *routeTable) selectDirectStream(call *Call) *stream {
 			}
 		}
 	}
-	if member := t.partitions.selectNode(call.Read.GetSearchListings()); member != nil && member != call.avoidedNode && !member.isSuspected() {
-		if target := member.getStream(call.lane); target != nil {
-			return target
-		} else if member.isFirstConnectionPending(call.lane) {
-			member.countRequest(member.client.getTime())
-		}
-	}
 	if !call.hasShard {
-		startIndex := rand.IntN(len(t.localNodes))
 		if call.needsIndex() {
-			startIndex = t.drawIndexNode(call.avoidedNode)
+			if target := t.selectIndexStream(call); target != nil {
+				return target
+			}
 		}
-		return t.findStream(call.lane, startIndex, call.avoidedNode)
+		return t.findStream(call.lane, rand.IntN(len(t.localNodes)), call.avoidedNode)
 	}
 	if call.Read.GetGetDrop() != nil { // Every node shares the region's read, so no viewer needs the creator's leader.
 		return t.findStream(call.lane, rand.IntN(len(t.localNodes)), call.avoidedNode)
@@ -248,19 +240,6 @@ func (t *routeTable) selectDirectStream(call *Call) *stream {
 		hint.CompareAndSwap(leader, target.node)
 	}
 	return target
-}
-
-// drawIndexNode returns the index in localNodes of a random node that holds the
-// search index. It draws again instead of taking an unusable node's successor,
-// which would get twice its share.
-func (t *routeTable) drawIndexNode(avoidedNode *node) (index int) {
-	for range maxIndexNodeDrawCount {
-		index = t.indexNodeIndexes[rand.IntN(len(t.indexNodeIndexes))]
-		if drawn := t.localNodes[index]; drawn != avoidedNode && drawn.getStream(laneDerivedRead) != nil && !drawn.isSuspected() {
-			break
-		}
-	}
-	return index
 }
 
 // suspectNode records that member answered call without reaching the shard's

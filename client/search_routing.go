@@ -1,6 +1,8 @@
 package client
 
 import (
+	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -12,6 +14,8 @@ const (
 	searchWindowCount = 4096
 	// A partition's node gets at most maxPartitionLoadFactor times a node's mean share of the searches, and minPartitionSearchCount more.
 	maxPartitionLoadFactor, minPartitionSearchCount = 2, 64
+	// maxIndexNodeDrawCount leaves one search in 4,000 to the first usable node if half are unusable.
+	maxIndexNodeDrawCount = 12
 )
 
 // partitionRoutes sends a search that names its item types to the node of their partition of the index.
@@ -40,10 +44,20 @@ func newPartitionRoutes(routes []*sunreachv1.NodeRoute, nodes []*node) *partitio
 	return created
 }
 
-// selectNode returns the node for a search, or nil if an index node should get it.
-func (r *partitionRoutes) selectNode(search *sunreachv1.SearchListingsRequest) *node {
+// findPartition returns the partition that can answer search, which may be nil.
+func (r *partitionRoutes) findPartition(search *sunreachv1.SearchListingsRequest) (partition int, exists bool) {
+	names := search.GetAssets()
+	if len(r.nodes) == 0 || len(names) == 0 || search.GetName() != "" || len(search.GetFilters()) > 0 {
+		return 0, false
+	}
+	partition = routing.GetAssetPartition(names[0], len(r.nodes))
+	return partition, !slices.ContainsFunc(names[1:], func(name string) bool { return routing.GetAssetPartition(name, len(r.nodes)) != partition })
+}
+
+// selectNode counts search. It returns the node of its partition or nil, and whether that node has had its share of the searches.
+func (r *partitionRoutes) selectNode(search *sunreachv1.SearchListingsRequest) (selected *node, isExcess bool) {
 	if search == nil || len(r.nodes) == 0 {
-		return nil
+		return nil, false
 	}
 	totalCount := r.totalCount.Add(1)
 	if totalCount == searchWindowCount {
@@ -52,19 +66,74 @@ func (r *partitionRoutes) selectNode(search *sunreachv1.SearchListingsRequest) *
 		}
 		r.totalCount.Add(-searchWindowCount / 2)
 	}
-	names := search.GetAssets()
-	if len(names) == 0 || search.GetName() != "" || len(search.GetFilters()) > 0 {
-		return nil
+	partition, exists := r.findPartition(search)
+	if !exists {
+		return nil, false
 	}
-	partition := routing.GetAssetPartition(names[0], len(r.nodes))
-	for _, name := range names[1:] {
-		if routing.GetAssetPartition(name, len(r.nodes)) != partition {
-			return nil
+	if isExcess = r.searchCounts[partition].Load() >= maxPartitionLoadFactor*totalCount/r.nodeCount+minPartitionSearchCount; !isExcess {
+		r.searchCounts[partition].Add(1)
+	}
+	return r.nodes[partition], isExcess
+}
+
+// selectIndexStream returns the stream to a healthy node whose index can answer call, or nil.
+func (t *routeTable) selectIndexStream(call *Call) *stream {
+	search := call.Read.GetSearchListings()
+	preferred, isExcess := t.partitions.selectNode(search)
+	if preferred == nil {
+		preferred = t.drawIndexNode()
+	}
+	if preferred.isFirstConnectionPending(call.lane) {
+		preferred.countRequest(preferred.client.getTime())
+	}
+	target := preferred.getHealthyStream(call)
+	if target == nil {
+		target, isExcess = t.drawIndexStream(call), false
+	}
+	if target == nil || search == nil {
+		return target
+	}
+	alternative := t.drawIndexStream(call)
+	if alternative == nil {
+		return target
+	}
+	if isExcess {
+		target, alternative = alternative, target
+	}
+	if target.searches.shouldDivertTo(&alternative.searches) {
+		return alternative
+	}
+	return target
+}
+
+func (t *routeTable) drawIndexNode() *node { return t.searchNodes[rand.IntN(len(t.searchNodes))] }
+
+// drawIndexStream returns the stream to a random healthy index node, or nil. It draws
+// again instead of taking an unusable node's successor, which would get twice its share.
+func (t *routeTable) drawIndexStream(call *Call) *stream {
+	for range maxIndexNodeDrawCount {
+		if target := t.drawIndexNode().getHealthyStream(call); target != nil {
+			return target
 		}
 	}
-	if r.searchCounts[partition].Load() >= maxPartitionLoadFactor*totalCount/r.nodeCount+minPartitionSearchCount {
+	for _, member := range t.searchNodes {
+		if target := member.getHealthyStream(call); target != nil {
+			return target
+		}
+	}
+	return nil
+}
+
+// getHealthyStream returns the stream for call, or nil if the node is suspected or could not answer its previous attempt.
+func (n *node) getHealthyStream(call *Call) *stream {
+	if n == call.avoidedNode || n.isSuspected() {
 		return nil
 	}
-	r.searchCounts[partition].Add(1)
-	return r.nodes[partition]
+	return n.getStream(call.lane)
+}
+
+// hasIndexFor reports whether the routes say that member answers search without a relay.
+func (t *routeTable) hasIndexFor(member *node, search *sunreachv1.SearchListingsRequest) bool {
+	partition, exists := t.partitions.findPartition(search)
+	return exists && t.partitions.nodes[partition] == member || slices.Contains(t.searchNodes, member)
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/routing"
@@ -24,7 +25,10 @@ func TestHotPartitionOverflowsToIndexNodes(t *testing.T) {
 		partitions, counts := newPartitionRoutes(routes, nodes), map[*node]int{}
 		for index := range searchCount {
 			name := fmt.Sprint("item_", index*min(1, index%hotInterval))
-			selected := partitions.selectNode(&sunreachv1.SearchListingsRequest{Assets: []string{name}})
+			selected, isExcess := partitions.selectNode(&sunreachv1.SearchListingsRequest{Assets: []string{name}})
+			if isExcess {
+				selected = nil
+			}
 			if counts[selected]++; selected != nil && selected != nodes[routing.GetAssetPartition(name, partitionCount)] {
 				t.Fatalf("the search for %s went to another partition", name)
 			}
@@ -34,8 +38,79 @@ func TestHotPartitionOverflowsToIndexNodes(t *testing.T) {
 		}
 	}
 	for _, wide := range []*sunreachv1.SearchListingsRequest{nil, {}, {Category: "ore"}, {Assets: []string{"a"}, Name: "b"}, {Assets: []string{"a", "b", "c", "d"}}} {
-		if newPartitionRoutes(routes, nodes).selectNode(wide) != nil {
+		if selected, _ := newPartitionRoutes(routes, nodes).selectNode(wide); selected != nil {
 			t.Errorf("search {%v} went to a partition", wide)
+		}
+	}
+}
+
+// buildSearchTable returns a connected region whose first node holds the only partition. The others are index nodes.
+func buildSearchTable(latencies ...time.Duration) *routeTable {
+	table, owner := &routeTable{}, &Client{}
+	routes := []*sunreachv1.NodeRoute{{IndexPartition: 1}}
+	for _, latency := range latencies {
+		member := &node{client: owner}
+		connected := &stream{client: owner, node: member}
+		connected.isUsable.Store(true)
+		for range 100 {
+			connected.searches.observeLatency(latency)
+		}
+		member.links[laneDerivedRead].stream.Store(connected)
+		table.localNodes, routes = append(table.localNodes, member), append(routes, &sunreachv1.NodeRoute{IsIndexNode: true})
+	}
+	table.searchNodes, table.partitions = table.localNodes[1:], newPartitionRoutes(routes[:len(latencies)], table.localNodes)
+	owner.routes.Store(table)
+	return table
+}
+
+func newSearchCall(assets ...string) *Call {
+	call := &Call{Read: &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_SearchListings{SearchListings: &sunreachv1.SearchListingsRequest{Assets: assets}}}}
+	call.lane = laneDerivedRead
+	return call
+}
+
+func TestSearchesPreferFasterNodes(t *testing.T) {
+	t.Parallel()
+	const fast, slow, searchCount, tolerancePercent = 5 * time.Millisecond, 500 * time.Millisecond, 50_000, 3
+	for name, test := range map[string]struct {
+		call             *Call
+		latencies        []time.Duration
+		expectedPercents []int
+	}{
+		"similar_index_nodes":  {newSearchCall(), []time.Duration{fast, fast, 3 * fast}, []int{0, 50, 50}},
+		"slow_index_node":      {newSearchCall(), []time.Duration{fast, slow, fast, fast, fast}, []int{0, 7, 31, 31, 31}},
+		"slow_partition":       {newSearchCall("ore"), []time.Duration{slow, fast}, []int{6, 94}},
+		"hot_partition":        {newSearchCall("ore"), []time.Duration{fast, fast, fast, fast, fast}, []int{42, 14, 14, 14, 14}},
+		"hot_partition_faster": {newSearchCall("ore"), []time.Duration{fast, slow, slow, slow, slow}, []int{96, 1, 1, 1, 1}},
+	} {
+		table, counts := buildSearchTable(test.latencies...), map[*node]int{}
+		for range searchCount {
+			counts[table.selectIndexStream(test.call).node]++
+		}
+		for index, member := range table.localNodes {
+			if percent, expected := counts[member]*100/searchCount, test.expectedPercents[index]; max(percent-expected, expected-percent) > tolerancePercent {
+				t.Errorf("case %s: node %d got %d%% of the searches, expected %d%%", name, index, percent, expected)
+			}
+		}
+	}
+}
+
+func TestOnlyFrequentRelaysOfItsOwnSearchesMakeAPartitionSuspected(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		relayed          *Call
+		localAnswerCount int
+		isSuspected      bool
+	}{"rare": {newSearchCall("ore"), 9, false}, "frequent": {newSearchCall("ore"), 2, true}, "without_item_type": {newSearchCall(), 0, false}} {
+		partition := buildSearchTable(0, 0).localNodes[0].getStream(laneDerivedRead)
+		for range 100 {
+			for range test.localAnswerCount {
+				partition.searches.countLocalAnswer()
+			}
+			partition.observeRelay(test.relayed, 0)
+		}
+		if isSuspected := partition.node.suspectedUntil.Load() != 0; isSuspected != test.isSuspected {
+			t.Errorf("case %s: is_suspected=%t, expected %t", name, isSuspected, test.isSuspected)
 		}
 	}
 }

@@ -50,6 +50,7 @@ type stream struct {
 	// stalledNodeIDs are those of the latest message, or nil.
 	stalledNodeIDs atomic.Pointer[[]uint32]
 	rounds         roundSchedule
+	searches       searchMeter
 
 	mutex    sync.Mutex
 	attempts attemptTable
@@ -281,7 +282,7 @@ func (s *stream) runReceiver() error {
 
 // dispatchResponses passes each element of batch to its recipient, if it has one.
 func (s *stream) dispatchResponses(batch *grpccodec.Batch, recipients []recipient) {
-	now, retryTokenCount, latestStart := s.client.getTime(), 0.0, time.Duration(0)
+	now, retryTokenCount, latestStart, latestSearchStart := s.client.getTime(), 0.0, time.Duration(0), time.Duration(0)
 	for kind, elements := range batch.Elements {
 		for index, element := range elements {
 			if len(element) == 0 && index > 0 && grpccodec.Kind(kind) == grpccodec.KindRead {
@@ -293,11 +294,17 @@ func (s *stream) dispatchResponses(batch *grpccodec.Batch, recipients []recipien
 			if call := recipients[index].call; call != nil {
 				call.decodeResponse(element)
 				_, detail := call.getOutcome()
-				if detail.GetCode() == codeUnavailable || detail.GetCode() == codeUnknown || call.ReadResponse.GetRelayed() {
+				if detail.GetCode() == codeUnavailable || detail.GetCode() == codeUnknown {
 					s.client.routes.Load().suspectNode(s.node, call, now)
 				}
+				isSearch := call.Read.GetSearchListings() != nil && detail == nil
 				if call.ReadResponse.GetRelayed() {
-					s.client.requestRefresh() // A finalization changes the index nodes, but not the topology's version.
+					s.observeRelay(call, now)
+				} else if isSearch {
+					s.searches.countLocalAnswer()
+				}
+				if isSearch {
+					latestSearchStart = max(latestSearchStart, call.attemptStart)
 				}
 				retryTokenCount += call.getRetryTokens(detail.GetCode())
 				if detail.GetCode() != codeOverloaded {
@@ -313,6 +320,9 @@ func (s *stream) dispatchResponses(batch *grpccodec.Batch, recipients []recipien
 	s.client.retryBudget.add(retryTokenCount)
 	if latestStart > 0 {
 		s.observeLatency(now - latestStart)
+	}
+	if latestSearchStart > 0 {
+		s.searches.observeLatency(now - latestSearchStart)
 	}
 }
 

@@ -14,7 +14,7 @@ A fifth of the searches names no single item type, and [costs two thirds](search
 | Only partitions, with three copies each, and wide searches merged from all | Each partition reads a page for every wide search, so its nodes are as busy with them as three whole copies would be, and the region pays P times. It also needs merged tokens, and a rule for a missing partition |
 | Every node stores all changes, and sorts only its partition | Storing and the feed are over a third of a change, on every node |
 | A constant number of whole copies | All searches and their 2.3 KB responses stay on three nodes |
-| **Three to five whole copies, and one copy of each partition on the other nodes** | Chosen |
+| **Some whole copies, and one copy of each partition on the other nodes** | Chosen; [their number](#the-number-of-whole-copies) was first three to five |
 
 They were compared by arithmetic, and only the last was built. The whole copies collect and receive the feeds anyway. They are also the further copies of a hot item type, and the substitute for a partition that is down or loading, so a partition needs no replica.
 One node answers each search, so the token's rules did not change. A partition has no trees for the world.
@@ -34,6 +34,30 @@ Beyond it, the world's trees would need a writer per region, which their books a
 `partition_test.go` has the three schedules that break a naive design: a quiet partition, partitions at different timestamps, and a new copy before its snapshot.
 
 With so few index nodes, stopping three could cut a region's feed off from the others, which an existing test showed. So routes across the WAN now fall back on the cells too.
+
+## The number of whole copies
+
+On 30 machines, europe's three whole copies of twelve nodes [saturated first](time-breakdown.md). The model below is in µs per write of the world, for a region with 45% of `launch-day`'s players.
+A whole copy's changes cost 0.8, and each partition's feed costs its source 0.08. The searches that need a whole copy cost 3.1, and the others 5.4 plus 0.4 for the partitions' changes.
+That is the benchmark's cost of each kind plus an estimated 20 µs per search for sending it, and 3 µs per change as in that run's profile.
+
+| The index's work on the busiest node, by arithmetic | 6 nodes | 12 | 24 | 120 |
+| --- | --- | --- | --- | --- |
+| Three to five whole copies | 1.92 | 2.07 | 1.72 | 1.80 |
+| Only whole copies | 2.22 | 1.51 | 1.15 | 0.87 |
+| The optimum, and its whole copies | 1.92; 3 | 1.30; 7 | 1.00; 18 | 0.83; 113 |
+| **Every other node, up to 12 copies and 12 partitions** | 1.92 | 1.40 | 1.14 | 1.14 |
+
+Beyond twelve copies the changes are 70% of the work, which no further copy lessens, and each adds five connections and its memory. Sixteen would give 1.05.
+With the tree's usual shape the collectors of 600 nodes had up to 36 connections, so the later copies subscribe to the two nodes after them.
+
+The client had moved searches toward the busiest nodes in three ways:
+
+| Cause | Change |
+| --- | --- |
+| One relayed response took all searches from a partition for a second | It must relay a fifth of them |
+| With the index nodes suspected, a partition got their searches, relayed them, and was suspected for that | Only the relay of its own search counts |
+| A hot item type's excess ignored the index nodes' load, and a slow machine kept its share | Two random choices, compared by latency. Outstanding requests would have counted the waiting watches |
 
 ## Lag
 

@@ -14,12 +14,12 @@ const (
 	// minPartitionedNodeCount is the size of a region from which its other nodes hold partitions. A smaller one would pay more for their feeds than they save.
 	minPartitionedNodeCount = 6
 	// MaxIndexPartitionCount bounds the feeds that the index nodes send.
-	MaxIndexPartitionCount = 24
+	MaxIndexPartitionCount = 12
+	// maxIndexNodeCount ends the growth where applying changes is most of an index node's work, so that a further copy would relieve it little.
+	maxIndexNodeCount = 12
+	// indexNodeInterval is coprime to a cell's size, so the index nodes span failure domains. Adding a cell takes the index, or a partition, from no node.
+	indexNodeInterval = 2
 )
-
-// indexNodePositions are those of the index nodes among a region's nodes. They span cells and failure domains.
-// The last two come with their cells, so adding a cell takes the index, or a partition, from no node.
-var indexNodePositions = []int{0, 2, 4, 12, 16}
 
 // ListIndexNodes returns the nodes of region that hold the whole search index, in the order of the topology.
 // Each applies every change of the world, and can answer any query. journal/index-partitions.md has the trade-off.

@@ -2,7 +2,6 @@ package routing
 
 import (
 	"math"
-	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -19,5 +18,5 @@ func isIndexNodePosition(world *topology.World, position, nodeCount int) bool {
 	if !HasIndexPartitions(world) {
 		return position < 3*int(math.Ceil(math.Sqrt(float64(nodeCount))))
 	}
-	return nodeCount <= minIndexNodeCount || slices.Contains(indexNodePositions, position)
+	return nodeCount <= minIndexNodeCount || position%indexNodeInterval == 0 && position/indexNodeInterval < maxIndexNodeCount
 }

@@ -55,7 +55,7 @@ func ComputeRoutes(world *topology.World, node topology.NodeID) []Route {
 		if !slices.Contains(tree, node) {
 			return builder.routes
 		}
-		sources := listUpstreamNodes(tree, slices.Index(tree, node))
+		sources := listUpstreamNodes(world, tree, slices.Index(tree, node))
 		if region != home {
 			remoteTree := listTreeNodes(world, region, region)
 			collectors := remoteTree[:min(collectorCount, len(remoteTree))]
@@ -171,13 +171,22 @@ func listTreeNodes(world *topology.World, region, source topology.RegionID) []to
 	return rotateNodes(nodes, int(source)*max(1, len(nodes)/len(world.Regions)))
 }
 
+// getParentPosition takes a position in a tree other than the root's. The collectors also send the partitions'
+// feeds, so the root's other children are the parents of all later nodes.
+func getParentPosition(world *topology.World, position int) int {
+	if routing.HasIndexPartitions(world) && position > fanOut {
+		return fanOut - position%(fanOut+1-collectorCount)
+	}
+	return (position - 1) / fanOut
+}
+
 // listUpstreamNodes returns the ancestors of the node at position, nearest
 // first, then the tree's other first nodes. All precede position, so no choice
 // of sources forms a cycle.
-func listUpstreamNodes(tree []topology.NodeID, position int) []topology.NodeID {
+func listUpstreamNodes(world *topology.World, tree []topology.NodeID, position int) []topology.NodeID {
 	var nodes []topology.NodeID
 	for ancestor := position; ancestor > 0; {
-		ancestor = (ancestor - 1) / fanOut
+		ancestor = getParentPosition(world, ancestor)
 		nodes = append(nodes, tree[ancestor])
 	}
 	for _, node := range tree[:min(position, collectorCount)] {
