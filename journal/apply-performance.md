@@ -147,6 +147,9 @@ asset's number or its row's handle to compute an address, and those are cold aft
 They were timed only together, in one pair of profiles on a shared machine: apply fell from 0.93 to 0.86 times the client streams' CPU time, or by about 1.2 µs. That is under half of the column's sum, because the flushes
 took over much of the waiting, and the passes added instructions.
 
+They cost `transfer-peak`, whose entries are long and whose records stay cached: the passes rose from 0.53 to 1.05 µs per transfer. Skipping the last pass when no step needs it, and the channels after an
+entry's first 128 commands, brought that to 0.87. That is one profile each on a shared machine.
+
 **What stands in the way of 7 µs.** After these changes the prefetch instruction has 0.5 µs, and only three other lines have over 0.2. The rest is spread over hundreds of lines. The benchmark counts about 17,000 instructions
 per mixed write, with its generator and checkpoints, and the operation changes at every step, so we think that instructions and mispredictions, not data, set the cost. These machines have no counters to confirm that. Followers that
 [apply effects instead of commands](../experiments/apply/README.md) were tried earlier and not adopted.

@@ -52,8 +52,12 @@ func (r *stepRecords) expectAssets(amounts, otherAmounts []command.Amount) {
 
 // expectMessage reports whether the step's message stays on the shard.
 func (s *State) expectMessage(expected *stepRecords, destination topology.ShardID, lane outbox.Lane) (isLocal bool) {
-	expected.hasChannel, expected.channel = destination != s.context.Shard, outbox.NewTarget(destination, lane)
-	return !expected.hasChannel
+	// After this many commands, an entry has used its busy channels.
+	const coldCommandCount = 128
+	if isLocal = destination == s.context.Shard; !isLocal && len(s.output.Results) < coldCommandCount {
+		expected.hasChannel, expected.channel = true, outbox.NewTarget(destination, lane)
+	}
+	return isLocal
 }
 
 func (s *State) predictCommandRecords(request *command.Command, expected *stepRecords) {
@@ -104,7 +108,8 @@ func (s *State) predictMessageRecords(incoming *message.Incoming, expected *step
 // journal/apply-performance.md has the measurements.
 func (s *State) prefetchRecords(steps []step) {
 	queue := &s.context.PrefetchQueue
-	if s.prefetchSlots(steps) {
+	hasMarketStep := s.prefetchSlots(steps)
+	if hasMarketStep {
 		s.prefetchMarketSlots(steps)
 		queue.Flush()
 		s.prefetchMarketRows(steps)
@@ -114,9 +119,10 @@ func (s *State) prefetchRecords(steps []step) {
 	queue.Flush()
 	s.prefetchRows(steps)
 	queue.Flush()
-	s.prefetchInventories(steps)
-	queue.Flush()
-	s.prefetchLeaves(steps)
+	if hasLargeInventory := s.prefetchInventories(steps); hasLargeInventory || hasMarketStep {
+		queue.Flush()
+		s.prefetchLeaves(steps)
+	}
 	queue.Flush()
 }
 
@@ -171,19 +177,20 @@ func (s *State) prefetchRows(steps []step) {
 	}
 }
 
-func (s *State) prefetchInventories(steps []step) {
+func (s *State) prefetchInventories(steps []step) (hasLargeInventory bool) {
 	for index := range steps {
 		current := &steps[index]
 		if current.owner.row != nil {
-			s.holdings.PrefetchInventory(current.owner.row, current.isMarket)
+			hasLargeInventory = s.holdings.PrefetchInventory(current.owner.row, current.isMarket) || hasLargeInventory
 		}
 		if current.partner.row != nil {
-			s.holdings.PrefetchInventory(current.partner.row, current.isMarket)
+			hasLargeInventory = s.holdings.PrefetchInventory(current.partner.row, current.isMarket) || hasLargeInventory
 		}
 		if current.hasChannel {
 			current.channel.PrefetchEnd(&s.context.PrefetchQueue)
 		}
 	}
+	return hasLargeInventory
 }
 
 // prefetchLeaves queues the blocks of large inventories, and the indexes that the market changes.

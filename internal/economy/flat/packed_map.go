@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/prefetch"
+	"github.com/sulvane/sunreach/internal/base/wire"
 )
 
 const (
@@ -32,8 +33,10 @@ type PackedMap struct {
 // Len returns the number of entries.
 func (m PackedMap) Len() int { return int(m.shape >> 8) }
 
-func (m PackedMap) getSizeBytes() int  { return int(uint8(m.shape)) }
-func (m PackedMap) hasDirectory() bool { return uint8(m.shape) == directorySizeMark }
+func (m PackedMap) getSizeBytes() int { return int(uint8(m.shape)) }
+
+// IsLarge reports whether the map has a directory of blocks.
+func (m PackedMap) IsLarge() bool { return uint8(m.shape) == directorySizeMark }
 
 // packedLeaf is one non-empty block of a large PackedMap. Its first entry continues from the preceding leaf's lastKey.
 type packedLeaf struct {
@@ -113,11 +116,10 @@ func skipLongEntry(block []byte, offset int) (increase uint32, valueOffset, end 
 	return uint32(longIncrease), offset + increaseLength, offset + increaseLength + valueLength
 }
 
-func decodeValue(encoded []byte) (value uint64) {
-	for index, digit := range encoded {
-		value |= uint64(digit&0x7f) << (7 * uint(index) & 63)
-	}
-	return value
+// decodeValue takes a uvarint in a block, which has a word of padding.
+func decodeValue(encoded []byte) uint64 {
+	decoder := wire.NewDecoder(encoded[:max(len(encoded), 8)])
+	return decoder.ReadUvarint()
 }
 
 // PackedPosition is where a key is in a PackedMap, or belongs. It is valid until that map changes.
@@ -138,7 +140,7 @@ type PackedPosition struct {
 // Find sets position to that of key.
 func (p *PackedPool) Find(source PackedMap, key uint32, position *PackedPosition) {
 	var previousKey uint32
-	if position.leafIndex = 0; source.hasDirectory() {
+	if position.leafIndex = 0; source.IsLarge() {
 		leaves := *p.getLeaves(source)
 		position.leafIndex, previousKey = searchPackedLeaves(leaves, key)
 		source = leaves[position.leafIndex].block
@@ -166,7 +168,7 @@ func (p *PackedPool) Get(source PackedMap, key uint32) uint64 {
 }
 
 func (p *PackedPool) getLeafBlock(source PackedMap, leafIndex int) PackedMap {
-	if source.hasDirectory() {
+	if source.IsLarge() {
 		return (*p.getLeaves(source))[leafIndex].block
 	}
 	return source
@@ -187,7 +189,7 @@ func (p *PackedPool) Set(target *PackedMap, position *PackedPosition, value uint
 	entries := AppendPackedEntry(append(p.buffer[:0], block[:position.start]...), position.key-position.previousKey, value)
 	if position.start < len(block) {
 		entries = append(binary.AppendUvarint(entries, uint64(position.foundKey-position.key)), block[position.valueOffset:]...)
-	} else if target.hasDirectory() {
+	} else if target.IsLarge() {
 		(*p.getLeaves(*target))[position.leafIndex].lastKey = position.key
 	}
 	p.replaceLeaf(target, position.leafIndex, entries, 1)
@@ -202,7 +204,7 @@ func AppendPackedEntry(buffer []byte, increase uint32, value uint64) []byte {
 func (p *PackedPool) Delete(target *PackedMap, position *PackedPosition) {
 	leafIndex, increase := position.leafIndex, position.key-position.previousKey
 	block := p.getBlock(p.getLeafBlock(*target, leafIndex))
-	if position.end == len(block) && target.hasDirectory() {
+	if position.end == len(block) && target.IsLarge() {
 		leaves := *p.getLeaves(*target)
 		if leaves[leafIndex].lastKey = position.previousKey; leafIndex+1 < len(leaves) {
 			p.replaceLeaf(target, leafIndex+1, appendRebased(p.buffer[:0], p.getBlock(leaves[leafIndex+1].block), 0, increase), 0)
@@ -223,7 +225,7 @@ func appendRebased(buffer, block []byte, offset int, addend uint32) []byte {
 // replaceLeaf takes the entries of a block in buffer, and splits or removes the block as they need.
 // The block's lastKey, if it has one, must be that of entries.
 func (p *PackedPool) replaceLeaf(target *PackedMap, leafIndex int, entries []byte, countChange int) {
-	if !target.hasDirectory() {
+	if !target.IsLarge() {
 		if len(entries) <= maxPackedBlockBytes {
 			p.replaceBlock(target, entries, target.Len()+countChange)
 			return
@@ -281,7 +283,7 @@ func (p *PackedPool) prefetchBlock(queue *prefetch.Queue, block PackedMap) {
 // PrefetchRoot queues the block of a small map, or the directory of a large one.
 func (p *PackedPool) PrefetchRoot(queue *prefetch.Queue, source PackedMap) {
 	const typicalLeafLength, maxLeafCount = 32, 48
-	if source.hasDirectory() {
+	if source.IsLarge() {
 		prefetch.AddIndirect(queue, p.getLeaves(source), 0, min(source.Len()/typicalLeafLength+1, maxLeafCount))
 	} else {
 		p.prefetchBlock(queue, source)
@@ -290,7 +292,7 @@ func (p *PackedPool) PrefetchRoot(queue *prefetch.Queue, source PackedMap) {
 
 // PrefetchLeaf follows PrefetchRoot, and queues the block of a large map in which key belongs.
 func (p *PackedPool) PrefetchLeaf(queue *prefetch.Queue, source PackedMap, key uint32) {
-	if source.hasDirectory() {
+	if source.IsLarge() {
 		leaves := *p.getLeaves(source)
 		index, _ := searchPackedLeaves(leaves, key)
 		p.prefetchBlock(queue, leaves[index].block)

@@ -16,7 +16,7 @@ func (p *PackedPool) visitEntries(source PackedMap, firstKey uint32, yield func(
 	var position PackedPosition
 	p.Find(source, firstKey, &position)
 	leaves := []packedLeaf{{block: source}}
-	if source.hasDirectory() {
+	if source.IsLarge() {
 		leaves = (*p.getLeaves(source))[position.leafIndex:]
 	}
 	key, start := position.previousKey, position.start
@@ -35,12 +35,12 @@ func (p *PackedPool) visitEntries(source PackedMap, firstKey uint32, yield func(
 // first one is its key. nextKey is that of the following entry, or zero. It prefetches the blocks, which lie anywhere in the pool.
 func (p *PackedPool) AppendEntries(buffer []byte, queue *prefetch.Queue, source PackedMap, firstKey uint32, maxCount int,
 ) (extended []byte, count int, nextKey uint32) {
-	if firstKey == 0 && !source.hasDirectory() && source.Len() <= maxCount {
+	if firstKey == 0 && !source.IsLarge() && source.Len() <= maxCount {
 		return append(buffer, p.getBlock(source)...), source.Len(), 0
 	}
 	var position PackedPosition
 	leaves := []packedLeaf{{block: source}}
-	if source.hasDirectory() {
+	if source.IsLarge() {
 		leaves = *p.getLeaves(source)
 		firstIndex, _ := searchPackedLeaves(leaves, firstKey)
 		leaves = leaves[firstIndex:]

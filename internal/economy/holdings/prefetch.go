@@ -69,12 +69,13 @@ func (h *Holdings) PrefetchAsset(asset catalog.AssetID) {
 
 // PrefetchInventory queues what PrefetchStack reads of owner and, if
 // usesIndexes, what the following methods read.
-func (h *Holdings) PrefetchInventory(owner *Player, usesIndexes bool) {
+func (h *Holdings) PrefetchInventory(owner *Player, usesIndexes bool) (needsPrefetchStack bool) {
 	queue := &h.context.PrefetchQueue
 	h.players.PrefetchDirtyMark(queue, owner)
 	if h.stacks.PrefetchRoot(queue, owner.Value.stacks); usesIndexes {
 		h.prefetchExtension(owner)
 	}
+	return owner.Value.stacks.IsLarge()
 }
 
 func (h *Holdings) prefetchExtension(owner *Player) {
