@@ -31,3 +31,15 @@ A node cannot tell at its start whether its peers are damaged too.
 | Discard it as before, and bring it back from the salvaged log if no leader appears | Chosen. A returning replica is an old disk that has forgotten nothing, which the quarantine already admits. It is installed in a new run, so that peers drop its earlier reports |
 
 The rebuilt state is a snapshot without history, taken as early as the log allows, so that the salvage copy is new enough to supply most history. The archive then acts as one more peer for the rest.
+
+## Cost
+
+| Scenario and archive | CPU per write without it, µs | With it |
+| --- | --- | --- |
+| `steady --scale 0.05`, 8 cores, rclone | 317, 321, 322 | 316, 328, 325 |
+| `launch-day`, 32 cores, a directory on the nodes' disk | 293, 286, 279 | 347, 348, 344 |
+| `launch-day`, 8 cores, rclone. The runs are saturated and invalid, and `status` was polled only with the archive | 238, 255, 251 | 257, 287, 287 |
+
+So `launch-day` misses the target of 10%, and the cause is not established. In the runs on 32 cores the virtual CPUs also waited for their host for 127 to 241 s, against 1 to 50 s, and one run with the archive was invalid.
+Two suspects remain. The directory adds 60 syncs a second to the disk that all 15 logs share. And the upload always lags by more than a replica may, so each checkpoint stores its last second of log and deletes
+the previous one's, which adds compactions: those were 9% of one node's profile, and compression 3%. The next steps are a run against a bucket on another machine, and storing the log only once the upload lags by a whole checkpoint.
