@@ -42,4 +42,4 @@ The rebuilt state is a snapshot without history, taken as early as the log allow
 
 So `launch-day` misses the target of 10%, and the cause is not established. In the runs on 32 cores the virtual CPUs also waited for their host for 127 to 241 s, against 1 to 50 s, and one run with the archive was invalid.
 Two suspects remain. The directory adds 60 syncs a second to the disk that all 15 logs share. And the upload always lags by more than a replica may, so each checkpoint stores its last second of log and deletes
-the previous one's, which adds compactions: those were 9% of one node's profile, and compression 3%. The next steps are a run against a bucket on another machine, and storing the log only once the upload lags by a whole checkpoint.
+the previous one's. In a profile of 10 s of one node, the archive's own code had 0.25% and all of the store's flushes 9%, which points to the disk. The next steps are a run against a bucket on another machine, and storing the log only once the upload lags by a whole checkpoint.
