@@ -73,10 +73,16 @@ func (s *State) checkKey(request *command.Command, evidence []byte) command.Resu
 	case record.IsByPlayer && !request.IsByPlayer() && (!isSamePayload || record.Result.Code.Outcome() == command.OutcomeRejected):
 		// A service shares a player's record only if that write did, or may yet do, exactly what the service asks for.
 		return command.NewRedirectResult(request.Key.GetServiceID())
-	case isSamePayload || isAbandonment || record.Result.Code == command.CodeKeyAbandoned:
+	case isSamePayload || isAbandonment || isAbandonmentResult(&record.Result):
 		return record.Result
 	}
 	return command.NewResult(command.CodeKeyConflict)
+}
+
+// isAbandonmentResult reports whether result is that of an abandon_key, which every later write under its key gets.
+func isAbandonmentResult(result *command.Result) bool {
+	isClosed := result.Code == command.CodePlayerMoved || result.Code == command.CodePlayerErased
+	return result.Code == command.CodeKeyAbandoned || isClosed && result.Operation == command.OperationAbandonKey
 }
 
 // hasSamePayload reports whether record is that of a write with the parameters of request.

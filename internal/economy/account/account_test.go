@@ -173,6 +173,24 @@ func TestMovesChangeNoAnswerUnderAKey(t *testing.T) {
 	}
 }
 
+func TestAbandonmentUnderAClosedIDCausesNoConflict(t *testing.T) {
+	w := economytest.NewCheckedWorld(t)
+	ana, kai := w.AddPlayer(0, 1), w.AddPlayer(1, 1)
+	w.RequireWrite("ok", ana, moveFormat, "west:1")
+	for _, key := range []string{"repeated", "abandoned"} {
+		w.RequireKeyedWrite("player_moved", ana, key, "abandon_key {}")
+		w.RequireKeyedWrite("player_moved", ana, key, mintGems)
+	}
+	w.RequireProbedWrite("ok", "west:1", "repeated", mintGems)
+	w.RequireProbedWrite("key_abandoned", "west:1", "abandoned", "abandon_key {}")
+	w.RequireProbedWrite("key_abandoned", "west:1", "abandoned", mintGems)
+	w.RequireAssets("west:1", "gold=1 gems=100")
+
+	w.RequireWrite("ok", kai, erase)
+	w.RequireKeyedWrite("player_erased", kai, "late", "abandon_key {}")
+	w.RequireKeyedWrite("player_erased", kai, "late", mintGems)
+}
+
 func TestErasureOfTheLatestIDErasesTheEarlierOnes(t *testing.T) {
 	w := economytest.NewCheckedWorld(t)
 	ana, kai := w.AddPlayer(0, 10), w.AddPlayer(1, 10)
