@@ -221,10 +221,14 @@ func (w *workload) issueToggle(actor *player, build func(isRestricted bool) *sun
 }
 
 // issueUntilExecuted sends a request under a new key whenever issueConflict has used its key first.
+// A switch whose actor has moved or been erased is sent as the default operator account.
 func (w *workload) issueUntilExecuted(actor *player, build func() *sunreachv1.WriteRequest) {
-	w.startWrite(write{request: w.newRequest(actor, build()), done: func(response *sunreachv1.WriteResponse) {
-		if response.GetError().GetCode() == "key_conflict" {
+	request := w.newRequest(actor, build())
+	w.startWrite(write{request: request, done: func(response *sunreachv1.WriteResponse) {
+		if code := response.GetError().GetCode(); code == "key_conflict" {
 			w.issueUntilExecuted(actor, build)
+		} else if request.GetSetSwitch() != nil && (code == "player_moved" || code == "player_erased") {
+			w.issueUntilExecuted(nil, build)
 		}
 	}})
 }
