@@ -68,7 +68,7 @@ A model that wrote none of these changes read them, as diffs from c0a5e35b. The 
 ## The simulator's false alarms and the override operator
 
 The previous section's reader wrote the override condition and the [changes of the simulator](../simulator.md#false-alarms-at-the-rate-of-one-in-a-thousand-seeds).
-Another model, which wrote none of the following, compared their diffs with the docs. The checks marked weaker have not been restored.
+Another model, which wrote none of the following, compared their diffs with the docs. The next section restores those of the due draw and of the override operator.
 
 | Change | Verdict |
 | --- | --- |
@@ -80,3 +80,35 @@ Another model, which wrote none of the following, compared their diffs with the 
 | The first `ok` of a write or its duplicate starts the follow-up (963b14b9) | As strict. It fixes the workload, changes no assertion or limit, and includes the case of `followDuplicateDraw` |
 | The promise check ignores messages across an upgrade (89de4dbd) | Follows [errors.md](../../docs/errors.md), where only `code` is stable. All other fields are compared. The exemption covers every key that starts before the finalization ends, even if one binary gave all its answers; runs without an upgrade compare messages |
 | Other tests from 963b14b9 to e6f3c82d | Only `TestPendingCaptureDoesNotDelayASnapshot`, which is new. The sweep's heap limit changes no check |
+
+## Storage, the index, the catalog, added regions and the new operations
+
+A model that wrote none of these changes read the diffs of tests, scenarios and `internal/lab` from 643f6b4b. It wrote the restorations in the first table, which nobody else has read.
+
+| Was weaker | Now |
+| --- | --- |
+| A due draw could take entries during a timer backlog | The deadline checker requires that a shard's entry count does not grow once the draw is due. No defect was planted for this rule |
+| The override operator | It requires a restarted survivor in a set of two voters, and a replaced partner or, with several cells, a topology newer than the configuration's. `TestRandomFaults` has that condition too. Seed 799 then stalled: during a demotion, a restarted voter awaited a replaced one, and only a third replica could be overridden. That is the documented `override --cell`, which the other simulated operator applied only to the waiting replica. It now applies it to both |
+| `TestFeedsBypassAllCollectorsOfARegion` was pinned to version 3, which left version 4 without the case | `TestFeedsBypassAllCollectorsOfAPartitionedRegion` |
+
+| Change | Verdict |
+| --- | --- |
+| The checker forgets a balance that a credit raises from zero, for any player who ever has a debt | Wider than needed: it covers the time before the debt too. The next read restores the balance, and the final inventory less debts is still exact. The promise check replays debts exactly |
+| The checker skips mail in transit, and requires only that a moved or erased ID is empty | Right: `mail.go` and the successor's account have the value |
+| The deadline checker exempts an added shard from confirmations before it has joined | Right: no read or write reaches it before |
+| Odd lost-cell seeds have only an audit, and even ones no drops or trades | **A gap, in new seeds only.** No history with drops or trades is checked across a cell's restore. Every 29th seed was an ordinary one before |
+| The simulator's mix has four more kinds of request, and some seeds add a region | A seed's number no longer names the same run. No limit changed |
+| The load generator samples a read before it sends it, and discards the other results undecoded | The same sample. Unsampled responses were not checked before either |
+| `checkSubtree` requires that a summary covers its entries, not that it is exact; it has no count per category | Follows the lazy removal. Random searches are still compared with a full scan, now also after a compaction |
+| `TestNewestStoredPagesStayInMemory` counts no scans, and does not compare the chain's entries | The cache by age is gone. `chainindex` has the tests of a read's cost |
+| `TestPackedQuantitiesKeepValuesAcrossSizeBoundary`, `Pool.Build` | Those types are gone; `packed_map_test.go` tests the successor |
+| The expected failure of K38 is deleted | A finished drop becomes dormant instead of leaving memory. `TestFinishedDropsBecomeDormantAndKeepTheirAnswers` asserts that, and only a benchmark has its size |
+| `TestQueuedCatalogUpdatesDoNotRebuildTheCatalog` allows no copy in the checkpoint, and is not built with `-race` | Stricter limits, with 15 times the updates. The revision after a restart shows that nothing is lost |
+| `TestSelectionsMatchFullScan` renames 50 assets instead of 200, and sorts the IDs | Follows `rebuildDivisor`, 16 instead of 4. It now also checks before the index is built |
+| `TestPatchedCatalogEqualsOneBuiltFromAllAssets` has no `DeepEqual` | Revisions share pages. It compares the encoding, both indexes and the digest |
+| `checkRoutes` allows further shards; a node that is no index node may have 12 connections instead of 1 | Follows aggregators in their own group. The limit on all connections fell from 1,300 to 720. It accepts extra shards on any node, not only an aggregator |
+| The counts of index nodes; a waiting search does not fall back; the rounds' pacing and the held answers | They follow the new rules, with exact expectations |
+| `TestCutHoldsChangesBackUntilShardsAdvanceOrStall`, `TestReaderDoesNotWaitForARegionThatIsFarBehind` | `WaitForTimestamp` is gone. The same state and duration are asserted |
+| `TestKeyRotationIncludesDepartingNodes`, `TestVerifyRejectsInvalidTokens`, K53's test, `TestURLIsRefusedAsAPath` | Stricter |
+| `TestRestoreBackup`, `TestOrderBook` | Their steps moved into shared functions |
+| The remaining files | New cases, or new signatures with the same assertions |

@@ -94,7 +94,8 @@ func (c *cluster) continueFromRestartedSurvivors() {
 		for _, status := range n.process.host.GetStatus().Replicas {
 			isRestartedSurvivor := func(id topology.NodeID) bool {
 				return slices.ContainsFunc(c.getNode(id).process.host.GetStatus().Replicas, func(other replication.ReplicaStatus) bool {
-					return other.Shard == status.Shard && other.LastIndex > 0 && !other.HasRecovered
+					return other.Shard == status.Shard && other.LastIndex > 0 && !other.HasRecovered &&
+						slices.Contains(other.PairedVoters, id) && c.world.Version > other.WorldVersion
 				})
 			}
 			if status.HasLostQuorum && !status.IsPlaced && slices.ContainsFunc(status.Voters, isRestartedSurvivor) {

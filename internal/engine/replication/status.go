@@ -92,6 +92,10 @@ type ReplicaStatus struct {
 
 	CommitIndex, LastIndex, CheckpointIndex uint64
 	Voters, Learners                        []topology.NodeID
+	// PairedVoters has the nodes in a set of two voters, of which a joint configuration may have two.
+	PairedVoters []topology.NodeID
+	// WorldVersion is the newest topology that a leader has acted on.
+	WorldVersion uint64
 	// Demoted has the nodes that have only suspended learners, which no restarted replica awaits.
 	Demoted []topology.NodeID
 	// Followers is set on the leader.
@@ -162,6 +166,12 @@ func (g *group) getStatus() ReplicaStatus {
 		Voters:          replicastore.ListNodes(configuration.Voters, configuration.Outgoing),
 		Learners:        replicastore.ListNodes(configuration.Learners),
 		Demoted:         configuration.ListSuspendedNodes(),
+		WorldVersion:    configuration.WorldVersion,
+	}
+	for _, set := range [...][]replicaID{configuration.Voters, configuration.Outgoing} {
+		if len(set) == 2 {
+			status.PairedVoters = append(status.PairedVoters, replicastore.ListNodes(set)...)
+		}
 	}
 	status.IsReady = status.HasRecovered && !status.LacksHistory && (status.State == StateLeader || status.State == StateFollower)
 	// No override lowers the floor while a peer that has reached it answers.

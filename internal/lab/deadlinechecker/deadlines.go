@@ -256,6 +256,9 @@ func (o *Observer) checkEntryWindow(log *timeline, id uint64) {
 		timer.applyPostponement(previous, current)
 		isDeferred = isDue && state.takesEntries && state.opensAt <= previous.drops[id].opensAt
 		switch {
+		case isDue && state.opensAt <= previous.drops[id].opensAt && state.entryCount > previous.drops[id].entryCount:
+			o.addViolation("long-auction", log, "draw=%d accepts an entry in %v, although its entries are due", id, current)
+			return
 		case isDeferred && !current.mayDeferSettlement():
 			o.addViolation("long-auction", log, "draw=%d takes entries after %v, although their time has run out", id, current)
 			return

@@ -50,7 +50,8 @@ func (o *Observer) checkConfirmedState(creator *timeline, id uint64) {
 	for index := 1; index < len(creator.entries); index++ {
 		confirming := &creator.entries[index]
 		expected := confirming.drops[id]
-		if !expected.isConfirmed || expected == creator.entries[index-1].drops[id] {
+		previous := creator.entries[index-1].drops[id]
+		if previous.entryCount = expected.entryCount; !expected.isConfirmed || expected == previous {
 			continue
 		}
 		o.countCase("confirmed_drop_state")

@@ -39,6 +39,7 @@ type dropState struct {
 	// entryDuration is zero unless the drop is a draw in which the shard's region takes part.
 	auctionDuration, entryDuration time.Duration
 	takesEntries                   bool
+	entryCount                     uint32
 	// isConfirmed says that the shard is the creator, and takes every other shard to have this state.
 	isConfirmed bool
 }
@@ -157,6 +158,7 @@ func readDrops(view economy.View) map[uint64]dropState {
 		}
 		if source.Draw != nil && source.IncludesRegion(view.Layout, view.Shard.Region()) {
 			state.entryDuration, state.takesEntries = time.Duration(source.Options.EntryDurationMilliseconds)*time.Millisecond, source.Draw.IsOpen()
+			state.entryCount = source.Draw.EntryCount
 		}
 		drops[id] = state
 	}

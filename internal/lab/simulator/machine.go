@@ -58,6 +58,8 @@ type machine struct {
 	isLost bool
 	// lacksDirectory is set for a machine of an added region until the operator has its directory.
 	lacksDirectory bool
+	// startCount is the number of processes that the machine has started.
+	startCount int
 	// initialVersion is that of the topology in the machine's first directory.
 	initialVersion   uint64
 	clockOffset      time.Duration
@@ -96,6 +98,7 @@ func (m *machine) startProcess() {
 	if m.process != nil || m.isReplaced || m.lacksDirectory {
 		return
 	}
+	m.startCount++
 	m.logger.Info("starting", "node", m.id)
 	started := &process{machine: m, startedAt: m.now, wakeAt: never}
 	m.process, m.refusesConnections = started, true

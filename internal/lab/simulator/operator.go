@@ -7,6 +7,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
+	"github.com/sulvane/sunreach/internal/engine/replication"
 )
 
 // publishWorld gives the topology to one running node, which spreads it.
@@ -224,11 +225,17 @@ func (f *faultInjector) publishReplacement(target *machine) *machine {
 
 // overrideBlockedReplicas is an operator who follows the advice of status for a
 // replica that waits only for replaced machines, unless its disk may be an old copy.
+// Like "override --cell", it includes the replica of that shard that reports a lost quorum.
 func (f *faultInjector) overrideBlockedReplicas() {
-	for _, member := range f.listMachines(func(member *machine) bool { return member.process != nil && member != f.damaged[member.region] }) {
+	awaitsOnlyReplaced := func(status replication.ReplicaStatus) bool {
+		return status.IsBlocked && !slices.ContainsFunc(status.WaitingFor, func(id topology.NodeID) bool { return !f.machines[id-1].isReplaced })
+	}
+	members := f.listMachines(func(member *machine) bool { return member.process != nil && member != f.damaged[member.region] })
+	for _, member := range members {
 		process := member.process
 		for _, status := range process.engine.Host().GetStatus().Replicas {
-			if status.IsBlocked && !slices.ContainsFunc(status.WaitingFor, func(id topology.NodeID) bool { return !f.machines[id-1].isReplaced }) {
+			isBlockedPeer := func(peer *machine) bool { return awaitsOnlyReplaced(peer.getReplicaStatus(status.Shard)) }
+			if awaitsOnlyReplaced(status) || status.HasLostQuorum && slices.ContainsFunc(members, isBlockedPeer) {
 				process.post(func() {
 					err := process.engine.Host().OverrideQuarantine(status.Shard)
 					f.logger.Info("overriding a quarantine", "node", member.id, "shard", status.Shard, "error", err)
@@ -241,19 +248,21 @@ func (f *faultInjector) overrideBlockedReplicas() {
 }
 
 // continueDemotedShards is an operator who follows the advice of status in the one case of the fault model in which a shard loses its
-// quorum. It has demoted a voter, another is lost, the survivor has restarted, and a node has been replaced or the region has several cells.
+// quorum. Of two voters, one is lost and the survivor has restarted. The lost one has been
+// replaced, or the region has several cells and the topology has changed since the demotion.
 func (f *faultInjector) continueDemotedShards() {
 	for _, member := range f.listMachines(func(member *machine) bool { return member.process != nil && member != f.damaged[member.region] }) {
 		process := member.process
 		for _, status := range process.engine.Host().GetStatus().Replicas {
-			hasReplacedVoter := slices.ContainsFunc(status.Voters, func(id topology.NodeID) bool { return f.machines[id-1].isReplaced })
 			hasOtherCell := len(f.world.ListRegionNodes(member.region)) > len(f.world.FindShardCell(status.Shard).Nodes)
 			// In joint consensus, the replica with the most complete log may be another than the survivor.
 			isRestartedSurvivor := func(id topology.NodeID) bool {
 				other := f.machines[id-1].getReplicaStatus(status.Shard)
-				return other.LastIndex > 0 && !other.HasRecovered
+				hasReplacedVoter := slices.ContainsFunc(other.PairedVoters, func(id topology.NodeID) bool { return f.machines[id-1].isReplaced })
+				return other.LastIndex > 0 && !other.HasRecovered && f.machines[id-1].startCount > 1 && slices.Contains(other.PairedVoters, id) &&
+					(hasReplacedVoter || hasOtherCell && f.world.Version > other.WorldVersion)
 			}
-			if status.HasLostQuorum && !status.IsPlaced && slices.ContainsFunc(status.Voters, isRestartedSurvivor) && (hasReplacedVoter || hasOtherCell && f.world.Version > 1) {
+			if status.HasLostQuorum && !status.IsPlaced && slices.ContainsFunc(status.Voters, isRestartedSurvivor) {
 				process.post(func() {
 					err := process.engine.Host().OverrideQuarantine(status.Shard)
 					f.logger.Info("overriding a lost quorum", "node", member.id, "shard", status.Shard, "error", err)

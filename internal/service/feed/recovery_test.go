@@ -31,6 +31,17 @@ func TestFeedsBypassAllAggregatorsOfAGroup(t *testing.T) {
 	})
 }
 
+func TestFeedsBypassAllCollectorsOfAPartitionedRegion(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		n := startNetwork(t, buildWorld(1, 6), 0)
+		n.runAndCheck(time.Second)
+		for _, node := range listTreeNodes(n.world, 1, 1)[:collectorCount] {
+			n.stopNode(node)
+		}
+		n.runAndCheck(maxRecoveryDuration)
+	})
+}
+
 func TestFeedsBypassAllCollectorsOfARegion(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		// Cells that have been added have no shards, and their nodes have not started. Only before version 4 can those be the collectors.
