@@ -40,7 +40,7 @@ type checker struct {
 	decisions []decision
 	// byTarget has the decisions on each listing, drop and trade.
 	byTarget map[uint64][]decision
-	// expected is each player's final inventory, as the results imply it.
+	// expected is keyed by getOwner. It has each final inventory, less debts, as the results imply it.
 	expected map[string]inventory
 	// listingRegions has the owning region of each listing and trade.
 	listingRegions map[uint64]int
@@ -90,6 +90,9 @@ func checkRecord(recorded *record) *checker {
 	c.checkVersionProbes()
 	c.checkFrozenPlayers()
 	c.checkFailedReads()
+	c.checkReceipts()
+	c.checkMail()
+	c.checkMoves()
 	c.checkPlayers()
 	c.checkPartitions()
 	c.checkAvailability()
@@ -150,8 +153,14 @@ func (c *checker) checkKey(current *write) {
 	result, decidedAt := current.getResult()
 	var recordedAt int64
 	mayHaveEffect, mayBeAbandoned := false, false
-	isAbandoned := result.GetError().GetCode() == "key_abandoned"
+	resultCode := result.GetError().GetCode()
+	// An abandon_key under an old ID is recorded as player_moved.
+	isAbandoned := resultCode == "key_abandoned" ||
+		resultCode == "player_moved" && slices.ContainsFunc(current.attempts, func(sent attempt) bool { return sent.kind == attemptAbandon })
 	for _, sent := range current.attempts {
+		if sent.kind == attemptRepeat {
+			continue // checkMoves has its rule.
+		}
 		outcome, code := sent.response.Outcome, sent.response.GetError().GetCode()
 		isRecorded := isFinal(sent.response) || outcome == outcomePending
 		if recordedAt != 0 && sent.start > recordedAt {
@@ -163,7 +172,7 @@ func (c *checker) checkKey(current *write) {
 		}
 		switch {
 		case sent.kind == attemptConflict:
-			c.expect("G4 another payload is never executed", !isRecorded || isAbandoned && code == "key_abandoned", current)
+			c.expect("G4 another payload is never executed", !isRecorded || isAbandoned && code == resultCode, current)
 			continue
 		case isFinal(sent.response) && sent.isPartial():
 			c.expect("G4 a library reports the key's rejection", outcome == result.GetOutcome() && code == result.GetError().GetCode(), current)
@@ -194,7 +203,7 @@ func (c *checker) checkKey(current *write) {
 			mayHaveEffect, mayBeAbandoned = mayHaveEffect || sent.kind == attemptWrite, mayBeAbandoned || sent.kind == attemptAbandon
 		}
 	}
-	if isAbandoned {
+	if resultCode == "key_abandoned" {
 		c.expect("G4 only abandon_key abandons a key", mayBeAbandoned, current)
 	}
 	if current.isExpired {

@@ -113,7 +113,7 @@ func (c *checker) collectSwitches() {
 // getFeature returns the switch that blocks request, or FEATURE_UNSPECIFIED.
 func getFeature(request *sunreachv1.WriteRequest) sunreachv1.Feature {
 	switch request.Operation.(type) {
-	case *sunreachv1.WriteRequest_Transfer:
+	case *sunreachv1.WriteRequest_Transfer, *sunreachv1.WriteRequest_SendMail, *sunreachv1.WriteRequest_AcceptMail:
 		return featureTransfers
 	case *sunreachv1.WriteRequest_CreateListing, *sunreachv1.WriteRequest_Buy, *sunreachv1.WriteRequest_Bid, *sunreachv1.WriteRequest_BuyDrop,
 		*sunreachv1.WriteRequest_EnterDraw, *sunreachv1.WriteRequest_OpenTrade, *sunreachv1.WriteRequest_OfferTrade, *sunreachv1.WriteRequest_ConfirmTrade,
@@ -134,8 +134,11 @@ func (c *checker) checkSwitches() {
 			c.expect("EC a confirmed switch blocks its region", decided.result.Outcome != outcomeOK, decided)
 		}
 		if decided.getCode() == "feature_disabled" {
-			c.expect("EC feature_disabled is true", hasSwitch &&
-				slices.ContainsFunc(regions, func(region int) bool { return blocks.possible[region].overlaps(decided.getInterval()) }), decided)
+			mayBeOff := func(blocks regionalBlocks) bool {
+				return slices.ContainsFunc(regions, func(region int) bool { return blocks.possible[region].overlaps(decided.getInterval()) })
+			}
+			mayHavePrice := decided.request.GetSendMail().GetPrice() > 0 || decided.request.GetAcceptMail() != nil
+			c.expect("EC feature_disabled is true", hasSwitch && (mayBeOff(blocks) || mayHavePrice && mayBeOff(c.switchBlocks[featureTrading])), decided)
 		}
 	}
 	for _, history := range c.switches {

@@ -36,6 +36,7 @@ func getEntryAmount(entry *sunreachv1.LedgerEntry) *sunreachv1.Amount {
 
 // moveAmounts changes the expected inventories. An empty from is a mint, and an empty to is a sink.
 func (c *checker) moveAmounts(from, to string, amounts ...*sunreachv1.Amount) {
+	from, to = getOwner(from), getOwner(to)
 	for _, player := range []string{from, to} {
 		if c.expected[player] == nil {
 			c.expected[player] = inventory{}
@@ -50,8 +51,8 @@ type observation struct {
 	start, end int64
 	version    uint64
 	source     any
-	// compare, if set, gets the ledger's available and claimable assets at version.
-	compare func(available, claimable inventory)
+	// compare, if set, gets the ledger's available and claimable assets, and the negated debts, at version.
+	compare func(available, claimable, debts inventory)
 }
 
 func (c *checker) checkPlayers() {
@@ -80,13 +81,16 @@ func (c *checker) checkPlayers() {
 	for _, current := range c.reads {
 		if player := current.response.GetPlayer(); player != nil {
 			observations[player.Player] = append(observations[player.Player], observation{current.start, current.end, player.Version, current,
-				func(available, claimable inventory) {
+				func(available, claimable, debts inventory) {
 					rule := "G3 a read equals the ledger at its version"
 					if getInterface(current.route) == packedInterface {
 						rule = "G3 a packed inventory equals the ledger at its version"
 					}
 					c.expect(rule, len(player.PackedStacks) == 0 && maps.Equal(available, inventory{}.addAmounts(1, player.Available...)) &&
 						maps.Equal(claimable, inventory{}.addAmounts(1, player.Claimable...)), current, player, available, claimable)
+					if len(debts)+len(player.Debts) > 0 {
+						c.expect("PA a read has the ledger's debts", maps.Equal(debts, inventory{}.addAmounts(-1, player.Debts...)), current, player, debts)
+					}
 				}})
 		}
 		if page := current.response.GetLedgerEntryPage().GetEntries(); len(page) > 0 {
@@ -142,12 +146,12 @@ func (c *checker) observeDecision(decided decision) observation {
 	debits := slices.Concat(request.GetSink().GetAmounts(), request.GetTransfer().GetAmounts(), request.GetDiscardDeliveries().GetAmounts(), request.GetExchange().GetSink())
 	switch recipient := request.GetTransfer().GetRecipient(); {
 	case decided.getCode() == "insufficient_funds":
-		observed.compare = func(available, _ inventory) {
-			balance := available[assetKey{asset: "gold"}]
+		observed.compare = func(available, _, _ inventory) {
+			balance := available[assetKey{asset: result.Error.Asset}]
 			c.expect("G6 insufficient_funds is true at its version", result.Error.Value == balance && (debits == nil || balance < debits[0].Quantity), decided, balance)
 		}
 	case decided.getCode() == "not_claimable":
-		observed.compare = func(_, claimable inventory) {
+		observed.compare = func(_, claimable, _ inventory) {
 			amount := slices.Concat(debits, request.GetClaimDeliveries().GetAmounts())[0]
 			c.expect("G6 not_claimable is true at its version", claimable[assetKey{amount.Asset, amount.Serial}] < amount.Quantity, decided, claimable)
 		}
@@ -164,7 +168,7 @@ func (c *checker) observeDecision(decided decision) observation {
 		c.moveAmounts(request.Player, recipient, debits...)
 	}
 	if request.GetExchange() != nil && observed.compare == nil {
-		observed.compare = func(available, _ inventory) { c.checkExchange(decided, available) }
+		observed.compare = func(available, _, _ inventory) { c.checkExchange(decided, available) }
 	}
 	if request.ExpectedVersion != nil && result.Outcome == outcomeOK {
 		c.expect("G6 expected_version admits only that version", result.Version == *request.ExpectedVersion+1, decided)
@@ -190,17 +194,19 @@ func (c *checker) checkVersionOrder(observed []observation) {
 // replayLedger compares one player's entries with each other and with the observations.
 func (c *checker) replayLedger(entries []*sunreachv1.LedgerEntry, observed []observation) {
 	slices.SortFunc(observed, func(a, b observation) int { return cmp.Compare(a.version, b.version) })
-	holdings := map[string]inventory{"available": {}, "claimable": {}, "escrow": {}}
+	holdings := map[string]inventory{"available": {}, "claimable": {}, "escrow": {}, "debt": {}}
 	for _, current := range observed {
 		for ; len(entries) > 0 && entries[0].Version <= current.version; entries = entries[1:] {
 			entry := entries[0]
 			balance := holdings[entry.Holding].addAmounts(1, getEntryAmount(entry))[assetKey{entry.Asset, entry.Serial}]
-			if entry.Holding == "available" {
+			if entry.Holding == "debt" {
+				c.expect("PA debts add up and are never negative", balance <= 0 && -balance == entry.Balance, entry, balance)
+			} else if entry.Holding == "available" {
 				c.expect("G3 ledger balances add up and are never negative", balance >= 0 && (entry.Serial != 0 || balance == entry.Balance), entry, balance)
 			}
 		}
 		if current.compare != nil {
-			current.compare(holdings["available"], holdings["claimable"])
+			current.compare(holdings["available"], holdings["claimable"], holdings["debt"])
 		}
 	}
 }
@@ -214,9 +220,9 @@ func (c *checker) checkLedgerPage(current *read, page, entries []*sunreachv1.Led
 
 func (c *checker) checkFinalRead(current *read) {
 	if player := current.response.GetPlayer(); player != nil {
-		actual := inventory{}.addAmounts(1, player.Available...).addAmounts(1, player.Claimable...)
+		actual := inventory{}.addAmounts(1, player.Available...).addAmounts(1, player.Claimable...).addAmounts(-1, player.Debts...)
 		difference := maps.Clone(actual)
-		for key, quantity := range c.expected[player.Player] {
+		for key, quantity := range c.expected[getOwner(player.Player)] {
 			difference.addAmounts(-1, &sunreachv1.Amount{Asset: key.asset, Serial: key.serial, Quantity: quantity})
 		}
 		c.expect("G3 each final inventory is what the results imply", len(difference) == 0, player.Player, "has an excess of", difference)
@@ -245,6 +251,9 @@ func (c *checker) checkLedgerTotals() {
 	total, departures, arrivals := inventory{}, map[route][]int64{}, map[route][]int64{}
 	for _, entry := range c.ledger {
 		key := assetKey{entry.Asset, entry.Serial}
+		if getCustomer(entry.Player) != 0 && entry.Kind != "mint" && entry.Kind != "sink" {
+			continue // Mail and moves have no deadline. The final inventories show that a customer's credits arrive once.
+		}
 		switch entry.Kind {
 		case "mint", "sink":
 			c.expect("G3 every mint and sink has a reason", entry.Reason != "", entry)

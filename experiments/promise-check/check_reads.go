@@ -76,8 +76,14 @@ func (c *checker) checkObjectReads(listings map[uint64]*listingModel) {
 				c.expect("G6 get_drop includes completed sales", int(version) >= len(sales), current, result.Drop, len(sales))
 			}
 		case *sunreachv1.ReadResponse_ListingPage:
-			for _, listing := range byAsset[current.request.GetSearchListings().Assets[0]] {
-				if listing.accepted[0].start < current.end && listing.endsAt > current.start-60*second {
+			search := current.request.GetSearchListings()
+			for _, shown := range result.ListingPage.Listings {
+				if len(search.Filters) > 0 {
+					c.expect("SE a search shows only listings that match its filters", c.matchesFilters(shown.Item, search.Filters), current, shown)
+				}
+			}
+			for _, listing := range byAsset[search.Assets[0]] {
+				if listing.accepted[0].start < current.end && listing.endsAt > current.start-60*second && c.matchesFilters(listing.final.GetItem(), search.Filters) {
 					var shown *sunreachv1.Listing
 					if index := slices.IndexFunc(result.ListingPage.Listings, listing.isShownAs); index >= 0 {
 						shown = result.ListingPage.Listings[index]
@@ -167,6 +173,9 @@ func (c *checker) checkTokenRead(current *read, shown *sunreachv1.Listing, listi
 			return sightings
 		}
 		c.expect("G6 a search includes the open listings that its token covers", listing.endsAt <= current.end+clockSlack, current, listing.accepted[0])
+	}
+	if len(current.request.GetSearchListings().GetFilters()) > 0 {
+		c.expect("SE a search includes the listings that match its filters", shown != nil || listing.endsAt <= current.end+clockSlack, current, listing.accepted[0])
 	}
 	if !seen.isClosed {
 		c.expect("G6 a search or watch includes the writes that its token covers",

@@ -111,7 +111,7 @@ func expectViolationsIn(t *testing.T, load func() (*record, error), falsify func
 
 func TestFixtureHasNoViolation(t *testing.T) {
 	t.Parallel()
-	for _, load := range []func() (*record, error){loadFixture, loadOrderFixture} {
+	for _, load := range []func() (*record, error){loadFixture, loadOrderFixture, loadAccountFixture} {
 		recorded, err := load()
 		if err == nil {
 			err = checkRecord(recorded).printVerdicts()

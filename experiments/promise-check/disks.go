@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -36,9 +37,18 @@ var powerFaults = map[string]nodeFault{
 	},
 }
 
+func (i *injector) waitUntilPaused(id topology.NodeID) error {
+	for ; i.ctx.Err() == nil; time.Sleep(time.Millisecond) {
+		if isPaused, err := i.IsPaused(id); isPaused || err != nil {
+			return err
+		}
+	}
+	return i.ctx.Err()
+}
+
 // cutPower pauses the nodes first, so that none exits by itself on an I/O error.
 func (i *injector) cutPower(ids ...topology.NodeID) (err error) {
-	for _, step := range []func(topology.NodeID) error{i.Pause, i.disks.shutDown} {
+	for _, step := range []func(topology.NodeID) error{i.Pause, i.waitUntilPaused, i.disks.shutDown} {
 		for _, id := range ids {
 			err = errors.Join(err, step(id))
 		}

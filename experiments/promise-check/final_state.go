@@ -48,10 +48,12 @@ func (w *workload) readFinalState(ctx context.Context) error {
 		operator.sendControl(newSetSwitch(feature, true))
 	}
 	time.Sleep(attemptLifetime)
-	// The first round reveals the drops whose creators got no answer.
+	// The first round reveals the drops and the moves that got no answer.
 	for _, step := range []func() error{
 		func() error {
-			return w.readStatuses(ctx, func(target *write) bool { return target.request.GetCreateDrop() != nil })
+			return w.readStatuses(ctx, func(target *write) bool {
+				return target.request.GetCreateDrop() != nil || target.request.GetMovePlayer() != nil
+			})
 		},
 		operator.waitUntilSettled,
 		func() error { return w.readStatuses(ctx, func(*write) bool { return true }) },
@@ -66,7 +68,7 @@ func (w *workload) readFinalState(ctx context.Context) error {
 			return err
 		}
 	}
-	requests := slices.Repeat([]*sunreachv1.ReadRequest{newGetLeaderboard()}, 30)
+	requests := append(slices.Repeat([]*sunreachv1.ReadRequest{newGetLeaderboard()}, 30), w.listCustomerReads()...)
 	for _, player := range w.players {
 		requests = append(requests, newGetPlayer(player))
 	}
@@ -140,6 +142,7 @@ func (w *workload) readFinalObject(ctx context.Context, request *sunreachv1.Read
 // After settlementTimeout it leaves the verdict to the rules.
 func (s *session) waitUntilSettled() error {
 	requests := slices.DeleteFunc(s.listObjectReads(), func(request *sunreachv1.ReadRequest) bool { return request.GetGetDrop() == nil })
+	requests = append(requests, s.listCustomerReads()...)
 	deadline := time.Now().Add(settlementTimeout)
 	for _, player := range s.players {
 		requests = append(requests, newGetPlayer(player))

@@ -26,17 +26,19 @@ import (
 	"github.com/sulvane/sunreach/internal/lab/cluster"
 )
 
-// The small inventory makes some deliveries claimable.
-var catalogFile = `format_version = 1
+// formatCatalog gives sword and copper the fields in properties. The small inventory makes some deliveries claimable.
+func formatCatalog(properties string) string {
+	return `format_version = 1
 assets = [
-  { id = 1, name = "gold", kind = "currency" },
-  { id = 2, name = "copper", kind = "stackable" }, { id = 3, name = "tin", kind = "stackable" },
+  { id = 1, name = "gold", kind = "currency" }, { id = 8, name = "gems", kind = "currency" },
+  { id = 2, name = "copper", kind = "stackable"` + properties + ` }, { id = 3, name = "tin", kind = "stackable" },
   { id = 4, name = "iron", kind = "stackable" }, { id = 5, name = "silver", kind = "stackable" },
-  { id = 6, name = "sword", kind = "unique" }, { id = 7, name = "crown", kind = "unique" },
+  { id = 6, name = "sword", kind = "unique"` + properties + ` }, { id = 7, name = "crown", kind = "unique" },
 ` + formatFillerAssets() + `]
 market = { listing_deposit_basis_points = 100, sale_fee_basis_points = 500 }
 inventory = { capacity_slots = 10 }
 `
+}
 
 const depositPercent, saleFeePercent = 1, 5
 
@@ -93,15 +95,16 @@ func newClusterConfig(parsed options) (config cluster.Config, err error) {
 		return config, fmt.Errorf("--cell-counts: %v must have %d elements, and the first must be at least 2 for shard moves", parsed.CellCounts, len(regionNames))
 	}
 	config = cluster.Config{Directory: parsed.Directory, Executable: parsed.Executable, FirstPort: parsed.FirstPort, EmulateOwnRegion: true, Seed: parsed.Seed}
+	properties := fmt.Sprintf(", properties = { level = %d }", typeLevel)
 	if parsed.PreviousExecutable != "" {
-		config.Executable, config.ClusterVersion = parsed.PreviousExecutable, format.Version3
+		config.Executable, config.ClusterVersion, properties = parsed.PreviousExecutable, format.Version3, ""
 	}
 	for index, cellCount := range parsed.CellCounts {
 		config.Regions = append(config.Regions, cluster.Region{
 			Name: regionNames[index], CellCount: cellCount, ReplicaCount: parsed.ReplicaCount, ShardCount: max(4, cellCount),
 		})
 	}
-	config.Catalog, err = catalog.Parse([]byte(catalogFile))
+	config.Catalog, err = catalog.Parse([]byte(formatCatalog(properties)))
 	return config, err
 }
 
@@ -170,6 +173,7 @@ func (w *workload) run(ctx context.Context, parsed options, faults *schedule) er
 	workers.Go(func() { w.openLateStreams(loadContext, streamContext, &streams, parsed.Duration) })
 	workers.Go(func() { w.probeFinalization(loadContext) })
 	workers.Go(func() { w.enablePackedReads(loadContext) })
+	workers.Go(func() { w.createCustomers(loadContext) })
 	for _, feature := range switchFeatures {
 		workers.Go(func() { w.toggleSwitch(loadContext, parsed.Seed, feature) })
 	}

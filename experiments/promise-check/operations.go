@@ -18,16 +18,26 @@ func newMint(amounts ...*sunreachv1.Amount) *sunreachv1.WriteRequest_Mint {
 	return &sunreachv1.WriteRequest_Mint{Mint: &sunreachv1.Mint{Reason: "loot", Amounts: amounts}}
 }
 
+type weightedOperation struct {
+	weight int
+	run    func()
+}
+
 func (s *session) runOperation() {
-	operations := []struct {
-		weight int
-		run    func()
-	}{
+	s.runWeightedOperation([]weightedOperation{
 		{12, s.mintAssets}, {6, s.sinkAssets}, {16, s.transferAssets}, {3, s.createListing}, {7, s.buyListing}, {8, s.placeBid},
 		{4, s.buyDrop}, {2, s.runTrade}, {2, s.changePlayer}, {14, s.replayWrite}, {19, s.readPlayer}, {6, s.readObject},
 		{1, s.removeListing}, {2, s.enterDraw}, {3, s.chooseDelivery}, {2, s.readDropAsPlayer}, {12, s.createOrder}, {6, s.updateItems},
+		{22, s.runCustomerOperation}, {2, s.listSwordWithProperties},
+	})
+}
+
+func (s *session) runWeightedOperation(operations []weightedOperation) {
+	totalWeight := 0
+	for _, operation := range operations {
+		totalWeight += operation.weight
 	}
-	choice := s.IntN(125)
+	choice := s.IntN(totalWeight)
 	for _, operation := range operations {
 		if choice -= operation.weight; choice < 0 {
 			operation.run()
@@ -183,6 +193,9 @@ func (s *session) searchListings(listing *sunreachv1.Listing) {
 	}
 	for range 1 + s.IntN(2) {
 		search := &sunreachv1.SearchListingsRequest{Assets: []string{listing.Item.Asset}, PageSize: 200, ConsistencyToken: s.token.String()}
+		if s.isFinalized() && (s.IntN(3) == 0 || len(listing.Item.Properties) > 0) {
+			search.Filters = s.selectFilters(listing.Item)
+		}
 		response := s.sendRead(s.ctx, s.IntN(len(regionNames)), &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_SearchListings{SearchListings: search}})
 		s.mergeToken(response.GetConsistencyToken())
 	}

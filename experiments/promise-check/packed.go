@@ -22,8 +22,8 @@ const (
 	firstFillerID                 = 1000
 )
 
-// assetNames has the names of catalogFile's currencies and stackable item types, by ID.
-var assetNames = map[uint64]string{1: "gold", 2: "copper", 3: "tin", 4: "iron", 5: "silver"}
+// assetNames has the names of formatCatalog's currencies and stackable item types, by ID.
+var assetNames = map[uint64]string{1: "gold", 2: "copper", 3: "tin", 4: "iron", 5: "silver", 8: premiumCurrency}
 
 func getFillerName(index int) string { return fmt.Sprint("filler_", index) }
 

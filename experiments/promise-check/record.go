@@ -32,6 +32,8 @@ const (
 	attemptAbandon attemptKind = "abandon"
 	// attemptConflict sends another payload under a key that is known to be recorded.
 	attemptConflict attemptKind = "conflict"
+	// attemptRepeat sends a successful write again, under an ID to which its player has moved.
+	attemptRepeat attemptKind = "repeat"
 )
 
 type attempt struct {
@@ -70,7 +72,7 @@ type write struct {
 // getResult returns the first final response and the time of its arrival, or nil.
 func (w *write) getResult() (*sunreachv1.WriteResponse, int64) {
 	for _, current := range w.attempts {
-		if isFinal(current.response) && current.kind != attemptConflict && !current.isPartial() {
+		if isFinal(current.response) && current.kind != attemptConflict && current.kind != attemptRepeat && !current.isPartial() {
 			return current.response, current.end
 		}
 	}

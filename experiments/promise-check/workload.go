@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/api/token"
 	"github.com/sulvane/sunreach/client"
@@ -39,10 +41,14 @@ type workload struct {
 	snapshots                               map[string]*sunreachv1.Player
 	offers, auctions, dropAuctions          []*sunreachv1.Listing
 	dropIDs, drawIDs, tradeIDs, itemSerials []uint64
+	// customerIDs has each customer's first ID, and newIDs the successor of each ID.
+	customerIDs    []string
+	newIDs         map[string]string
+	receipts, mail []objectOfPlayer
 }
 
 func newWorkload(nodes *nodeSet) *workload {
-	w := &workload{nodes: nodes, record: &record{}, snapshots: map[string]*sunreachv1.Player{}}
+	w := &workload{nodes: nodes, record: &record{}, snapshots: map[string]*sunreachv1.Player{}, newIDs: map[string]string{}}
 	for account := 1; account <= playersPerRegion; account++ {
 		for _, region := range regionNames {
 			w.players = append(w.players, fmt.Sprintf("%s:%d", region, account))
@@ -114,6 +120,10 @@ func (w *workload) sendAttempt(ctx context.Context, target *write, kind attemptK
 	switch kind {
 	case attemptWrite:
 		sent.route, sent.response = w.nodes.sendWrite(ctx, target.request)
+	case attemptRepeat:
+		repeated := proto.CloneOf(target.request)
+		repeated.Player = w.getLatestID(player)
+		sent.route, sent.response = w.nodes.sendWrite(ctx, repeated)
 	case attemptConflict:
 		sent.route, sent.response = w.nodes.sendWrite(ctx, &sunreachv1.WriteRequest{Player: player, IdempotencyKey: key, Operation: newMint(newAmount("gold", 1e6))})
 	case attemptAbandon:
@@ -137,6 +147,9 @@ func (w *workload) addAttempt(target *write, sent attempt) {
 	defer w.mutex.Unlock()
 	sent.end = getTime()
 	target.attempts = append(target.attempts, sent)
+	if sent.kind != attemptRepeat {
+		w.followMove(target.request, sent.response)
+	}
 }
 
 func (w *workload) retryWrite(ctx context.Context, target *write, maxAttemptCount int) *sunreachv1.WriteResponse {

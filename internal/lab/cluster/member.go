@@ -152,6 +152,19 @@ func (c *Cluster) Terminate(ctx context.Context, id topology.NodeID) error {
 // Pause sends SIGSTOP.
 func (c *Cluster) Pause(id topology.NodeID) error { return c.sendSignal(id, syscall.SIGSTOP) }
 
+// IsPaused reports whether SIGSTOP has taken effect, which takes until the thread that has got it leaves the kernel.
+func (c *Cluster) IsPaused(id topology.NodeID) (isPaused bool, err error) {
+	err = c.lockMember(id, func(target *member) error {
+		if !target.process.isRunning() {
+			return fmt.Errorf("node %s is not running", target.node.Name)
+		}
+		states, err := (&systemprocess.Process{Pid: int32(target.process.command.Process.Pid)}).Status()
+		isPaused = slices.Contains(states, systemprocess.Stop)
+		return err
+	})
+	return isPaused, err
+}
+
 // Resume sends SIGCONT.
 func (c *Cluster) Resume(id topology.NodeID) error { return c.sendSignal(id, syscall.SIGCONT) }
 

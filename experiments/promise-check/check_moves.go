@@ -1,0 +1,50 @@
+package main
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// checkMoves checks the rules of "Moving a player" in docs/accounts.md. checkPlayers follows the assets.
+func (c *checker) checkMoves() {
+	departures, arrivals := map[string]decision{}, map[string]decision{}
+	for _, decided := range c.decisions {
+		if move := decided.request.GetMovePlayer(); move != nil && decided.result.Outcome == outcomeOK {
+			_, hasDeparted := departures[decided.request.Player]
+			_, hasArrived := arrivals[move.NewPlayer]
+			c.expect("MV an ID is left at most once, and entered at most once", !hasDeparted && !hasArrived, decided)
+			departures[decided.request.Player], arrivals[move.NewPlayer] = decided, decided
+		}
+	}
+	const rule = "MV an old ID serves no new write or read"
+	for _, decided := range c.decisions {
+		move, hasMoved := departures[decided.request.Player]
+		if hasMoved && move.end < decided.start {
+			c.expect(rule, decided.result.Outcome != outcomeOK, decided, move)
+		}
+		if decided.getCode() == "player_moved" {
+			c.expect("MV player_moved is true, and names the new ID",
+				hasMoved && move.start < decided.end && decided.result.Error.Player == move.request.GetMovePlayer().NewPlayer, decided)
+		}
+		for _, sent := range decided.attempts {
+			if sent.kind == attemptRepeat && isFinal(sent.response) && sent.response.GetError().GetCode() != "player_moved" {
+				c.expect("MV a key returns its result under the new ID", proto.Equal(sent.response, decided.result), decided)
+			}
+		}
+	}
+	for _, current := range c.reads {
+		player := current.response.GetPlayer()
+		if move, hasMoved := departures[player.GetPlayer()]; hasMoved {
+			c.expect(rule, move.end > current.start, current, move)
+		}
+		var previous []string
+		for move, exists := arrivals[player.GetPlayer()]; exists && len(previous) <= len(arrivals); move, exists = arrivals[move.request.Player] {
+			previous = slices.Insert(previous, 0, move.request.Player)
+		}
+		if len(previous) > 0 {
+			c.expect("MV the new ID has the previous ones, and continues the version", slices.Equal(player.PreviousPlayers, previous) &&
+				player.Version >= arrivals[player.Player].result.Version, current, player, previous)
+		}
+	}
+}
