@@ -211,6 +211,22 @@ func TestErasureOfTheLatestIDErasesTheEarlierOnes(t *testing.T) {
 	}
 }
 
+func TestMailboxArrivesBeforeTheMoveEndsDespiteACut(t *testing.T) {
+	const mailCount = 300 // The drain takes three steps, of which the last two meet the cut.
+	w := economytest.NewCheckedWorld(t)
+	ana, kai := w.AddPlayer(0, 1), w.AddPlayer(0, 10*mailCount)
+	for range mailCount {
+		w.RequireWrite("ok", kai, mailFormat, ana)
+	}
+	w.RequireWrite("ok", ana, "mint {reason: 'quest' amounts {asset: 'relic' quantity: 300}}")
+	w.RequireWrite("ok", ana, moveFormat, "south:1")
+	w.IsolateRegion(2, true)
+	drain(w)
+	w.HealNetwork()
+	newest := w.SendQuery("list_ledger_entries {player: 'south:1' page_size: 1}").GetLedgerEntryPage().GetEntries()[0]
+	economytest.RequireEqual(t, "reason of the newest entry", newest.GetReason(), "moved")
+}
+
 func TestNeitherIDSpendsDuringACutMove(t *testing.T) {
 	w := economytest.NewCheckedWorld(t)
 	ana, kai := w.AddPlayer(0, 100), w.AddPlayer(1, 100)

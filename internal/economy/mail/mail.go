@@ -19,6 +19,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/module"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/economy/records"
 )
 
@@ -107,16 +108,16 @@ func (m *Module) executeSend(request *command.Command, sender *holdings.Player) 
 	m.Holdings.MoveAllOrLog(sender, holdings.InInventory(m.Holdings.ChangePlayer(sender)), holdings.InMessage(sent.Recipient), sent.Attachments, cause)
 	m.sent.Insert(sent.ID).Value.contents = m.contents.Store(sent.append(nil))
 	m.Holdings.AddToIndex(sender, holdings.IndexSentMail, sent.ID)
-	m.sendDelivery(sent, message.NewCommandEnvelope(request))
+	m.Messages.SendTransfer(buildDelivery(sent, message.NewCommandEnvelope(request)))
 	return command.NewObjectResult(sent.ID)
 }
 
-// sendDelivery sends a mail whose attachments are in the current message.
-func (m *Module) sendDelivery(sent Mail, envelope message.Envelope) {
+// buildDelivery returns the credit of a mail whose attachments are in the current message.
+func buildDelivery(sent Mail, envelope message.Envelope) *message.Credit {
 	credit := message.Credit{Envelope: envelope, Recipient: sent.Recipient, Counterparty: sent.Sender, TradeID: sent.ID, Amounts: sent.Attachments}
 	sent.Attachments = nil
 	credit.Mail = sent.append([]byte{byte(stepDelivery)})
-	m.Messages.SendTransfer(&credit)
+	return &credit
 }
 
 // ApplyCredit applies a credit with a Mail: the arrival of a mail, or its end.
@@ -148,7 +149,7 @@ func (m *Module) deliverMail(arrived *Mail) {
 	switch account := m.Holdings.GetAccount(recipient); {
 	case account.Standing == holdings.StandingMoved:
 		arrived.Recipient = account.Successor
-		m.sendDelivery(*arrived, message.Envelope{})
+		m.Messages.SendCredit(outbox.LaneTransfer, buildDelivery(*arrived, message.Envelope{})) // The end of the move follows in this lane.
 	case recipient == nil || account.IsClosed():
 		m.sendEnd(arrived, stepUndeliverable, arrived.Attachments)
 	case arrived.isByPlayer && m.Holdings.CountIndexedIDs(recipient, holdings.IndexReceivedMail) >= maxMailboxSize:

@@ -74,7 +74,7 @@ func comparePlayers(a, b topology.PlayerID) int {
 }
 
 func (c *checker) addToAccount(player topology.PlayerID, target *account, changes ...amount) {
-	if target.details == nil && slices.Contains(c.explained, player) {
+	if target.details == nil && len(c.explained) > 0 && slices.Contains(c.explained, c.getLatestID(player)) {
 		target.details = map[amount]int64{}
 	}
 	for _, change := range changes {

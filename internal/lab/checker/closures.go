@@ -84,6 +84,10 @@ func (c *checker) settleClosures() {
 			for _, stack := range c.history.Setup.Population.AppendHoldings(nil, player) {
 				c.addToAccount(latest, target, convertStack(stack, 0))
 			}
+			c.addToAccount(latest, target) // This creates the details of an explained player.
+			for asset, quantity := range closed.details {
+				target.details[asset] += quantity
+			}
 			target.owned, target.possibleChanges = target.owned+closed.owned, append(target.possibleChanges, closed.possibleChanges...)
 			target.isUndetermined = target.isUndetermined || closed.isUndetermined
 			target.existsSince = cmp.Or(target.existsSince, closed.existsSince)

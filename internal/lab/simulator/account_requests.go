@@ -14,7 +14,7 @@ import (
 // drawNewID returns an ID that no request has named.
 func (w *workload) drawNewID() string {
 	w.newIDCount++
-	return w.world.Regions.FormatPlayer(topology.PlayerID{Region: drawElement(w.random, w.machines).region, Account: unknownAccount + w.newIDCount})
+	return w.world.Regions.FormatPlayer(topology.PlayerID{Region: w.drawKnownRegion(), Account: unknownAccount + w.newIDCount})
 }
 
 // issueClosure moves or erases a player. Most players have obligations, so it often adds one who has had little time for any.

@@ -79,8 +79,16 @@ func (w *workload) issueExchange(actor *player) {
 	w.issueWrite(actor, request, nil)
 }
 
+// drawKnownRegion leaves out a region that is being added, whose name is invalid until every shard has logged it.
+func (w *workload) drawKnownRegion() topology.RegionID {
+	if drawn := drawElement(w.random, w.machines); !drawn.lacksDirectory {
+		return drawn.region
+	}
+	return 0
+}
+
 func (w *workload) drawUnknownPlayer() string {
-	return w.world.Regions.FormatPlayer(topology.PlayerID{Region: drawElement(w.random, w.machines).region, Account: unknownAccount})
+	return w.world.Regions.FormatPlayer(topology.PlayerID{Region: w.drawKnownRegion(), Account: unknownAccount})
 }
 
 func (w *workload) issueTransfer(actor *player) {
