@@ -277,9 +277,6 @@ func (d *StallDetector) IsPeerNeeded(node topology.NodeID) bool {
 	return isRunning && runningCount == d.getQuorumSize()
 }
 
-// HasSuspicion reports whether a suspicion of this node awaits a verdict.
-func (d *StallDetector) HasSuspicion() bool { return len(d.suspectedNodes) > len(d.stalledNodes) }
-
 // IsSuspected reports whether this node suspects node, with or without a verdict.
 func (d *StallDetector) IsSuspected(node topology.NodeID) bool {
 	return slices.Contains(d.suspectedNodes, node)

@@ -34,7 +34,7 @@ type run struct {
 	monitor   *monitor
 	faults    *faultRunner
 	scraper   *scraper
-	// ballast is never used; see sizeHeap.
+	// ballast is never used; see setHeapHeadroom.
 	ballast []byte
 	// undecided describes the requests that had no final result at the end.
 	undecided string

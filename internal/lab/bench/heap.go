@@ -14,8 +14,8 @@ import (
 // rate is high, so the default setting would collect many times a second and delay its sends.
 const MaxGCPercent = 400
 
-// sizeHeap gives the heap a headroom that follows the request rate and not the number of players, and makes it resident.
-func (r *run) sizeHeap() {
+// setHeapHeadroom gives the heap a headroom that follows the request rate and not the number of players, and makes it resident.
+func (r *run) setHeapHeadroom() {
 	headroomBytes := getHeadroomSize(r.generator.GetPeakRate())
 	r.ballast = make([]byte, headroomBytes*100/MaxGCPercent)
 	if r.PrefaultHeap == nil {

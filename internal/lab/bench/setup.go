@@ -134,7 +134,7 @@ func (r *run) seedWorld(ctx context.Context) (err error) {
 	if err := r.generator.PrepareHeavyCallers(ctx); err != nil {
 		return err
 	}
-	r.sizeHeap()
+	r.setHeapHeadroom()
 	return nil
 }
 
