@@ -100,12 +100,7 @@ func (s *testShard) mintAsset(player, asset string, quantity int64) command.Resu
 
 // takeCheckpoint returns the shard's records as of now.
 func (s *testShard) takeCheckpoint() *kv.Memory {
-	s.state.BeginCheckpoint()
-	batch := s.state.ContinueCheckpoint()
-	for ; batch == nil; batch = s.state.ContinueCheckpoint() {
-	}
-	s.records.Apply(batch)
-	s.state.FinishCheckpoint()
+	s.records.Apply(s.state.TakeCheckpoint())
 	return s.records.Clone()
 }
 

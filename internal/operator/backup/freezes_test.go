@@ -40,11 +40,7 @@ func writeFrozenShard(t *testing.T, directory string, layout topology.Layout, sh
 			t.Fatalf("the command at index=%d has code=%v", index, code)
 		}
 	}
-	var checkpoint *kv.Batch
-	for state.BeginCheckpoint(); checkpoint == nil; {
-		checkpoint = state.ContinueCheckpoint()
-	}
-	records.Apply(checkpoint)
+	records.Apply(state.TakeCheckpoint())
 	file := ShardFile{Shard: shard, DataFormatVersion: uint32(format.Version1), AppliedIndex: 1}
 	requireNoError(t, file.write(directory, func(visit func(key, value []byte) error) error {
 		return kv.ScanRange(records, []byte{0}, []byte{math.MaxUint8}, visit)

@@ -28,13 +28,7 @@ func TestDerivedDataConvergesAfterLateCatalogUpdate(t *testing.T) {
 	}})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	options := running.GetProfile().GetClientOptions()
-	options.Region = remoteRegion
-	economy, err := client.Connect(ctx, options)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer economy.Close()
+	economy := connectClient(t, ctx, running, remoteRegion)
 	w := &testWorld{T: t, ctx: ctx, cluster: running, session: economy.NewSession(), nodes: running.GetWorld().ListNodes()}
 	w.mint(recipient, "gold", 1)
 	w.requireNoError(running.InjectFault(ctx, cluster.Fault{Kind: cluster.FaultCut, Target: homeRegion, Peer: lateRegion}))

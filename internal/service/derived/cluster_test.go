@@ -27,7 +27,7 @@ const (
 	remoteRegion = "americas-east"
 )
 
-// testWorld has five cells in homeRegion, so that feeds also cross cells, and every other node holds no index.
+// testWorld has five cells in homeRegion, so that feeds also cross cells, and most of its nodes are no index nodes.
 type testWorld struct {
 	*testing.T
 	ctx     context.Context
@@ -145,19 +145,26 @@ func getOverHTTP(ctx context.Context, running *cluster.Cluster, path string) (st
 	return string(body), err
 }
 
+// connectClient returns a client of region, which the end of the test closes.
+func connectClient(t *testing.T, ctx context.Context, running *cluster.Cluster, region string) *client.Client {
+	t.Helper()
+	options := running.GetProfile().GetClientOptions()
+	options.Region = region
+	economy, err := client.Connect(ctx, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(economy.Close)
+	return economy
+}
+
 func TestDerivedDataOnCluster(t *testing.T) {
 	running := clustertest.Start(t, cluster.Config{Regions: []cluster.Region{
 		{Name: homeRegion, CellCount: 5, ShardCount: 5}, {Name: remoteRegion, ShardCount: 2},
 	}})
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	options := running.GetProfile().GetClientOptions()
-	options.Region = homeRegion
-	economy, err := client.Connect(ctx, options)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer economy.Close()
+	economy := connectClient(t, ctx, running, homeRegion)
 	session := economy.NewSession()
 	for _, step := range []struct {
 		name string

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
@@ -57,13 +56,7 @@ func TestSearchProperties(t *testing.T) {
 	running := clustertest.Start(t, cluster.Config{Catalog: assets, Regions: []cluster.Region{{Name: homeRegion, CellCount: 2, ShardCount: 2}, {Name: remoteRegion, ShardCount: 1}}})
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	options := running.GetProfile().GetClientOptions()
-	options.Region = homeRegion
-	economy, err := client.Connect(ctx, options)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer economy.Close()
+	economy := connectClient(t, ctx, running, homeRegion)
 	w := &testWorld{T: t, ctx: ctx, cluster: running, session: economy.NewSession()}
 
 	const homeSeller, remoteSeller, buyer = homeRegion + ":1", remoteRegion + ":1", homeRegion + ":2"

@@ -213,11 +213,7 @@ func (w *testWorld) restartShards(elapsed time.Duration) {
 	w.now = w.now.Add(elapsed)
 	for _, id := range w.world.Regions.ListShards() {
 		w.applyEntry(id, &economy.EntryBuilder{})
-		var batch *kv.Batch
-		for w.states[id].BeginCheckpoint(); batch == nil; {
-			batch = w.states[id].ContinueCheckpoint()
-		}
-		w.stores[id].Apply(batch)
+		w.stores[id].Apply(w.states[id].TakeCheckpoint())
 		w.loadShard(id)
 	}
 }
