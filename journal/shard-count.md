@@ -2,7 +2,7 @@
 
 ## The problem
 
-A region grows by moving whole shards, so the default of 6 allows 6 cells, and the brief's 600 machines are 40 cells a region. The target was a default world that can grow that far
+A region grows by moving whole shards, so the default of 6 allows 6 cells, and the goal of 600 machines is 40 cells a region. The target was a default world that can grow that far
 and is no dearer while it is small. **It is missed:** a region reaches 40 cells only if `init` gave it 40 shards.
 
 ## What shards cost
