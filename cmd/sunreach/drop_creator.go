@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -37,15 +38,14 @@ func (f *connectionFlags) chooseCreator(ctx context.Context) string {
 		return "" // The write reports the failure.
 	}
 	adminClient.Close()
-	for index, candidate := range listCreatorCandidates(world) {
-		if player := world.Regions.FormatPlayer(candidate); !f.isShardServing(ctx, world.Regions[candidate.Region].Name, player) {
-			continue
-		} else if index > 0 {
-			return player
-		}
-		break
+	candidates := listCreatorCandidates(world)
+	index := slices.IndexFunc(candidates, func(candidate topology.PlayerID) bool {
+		return f.isShardServing(ctx, world.Regions[candidate.Region].Name, world.Regions.FormatPlayer(candidate))
+	})
+	if index <= 0 {
+		return ""
 	}
-	return ""
+	return world.Regions.FormatPlayer(candidates[index])
 }
 
 func (f *connectionFlags) isShardServing(ctx context.Context, region, player string) bool {

@@ -2,10 +2,10 @@ package holdings
 
 import "github.com/sulvane/sunreach/internal/base/catalog"
 
-// maxSupplyCountCount bounds the series of a shard's metrics, because callers choose the reasons.
-const maxSupplyCountCount = 512
+// maxSupplySeriesCount bounds the series of a shard's metrics, because callers choose the reasons.
+const maxSupplySeriesCount = 512
 
-// otherReason stands for the reasons beyond maxSupplyCountCount.
+// otherReason stands for the reasons beyond maxSupplySeriesCount.
 const otherReason = "(other)"
 
 // SupplyCount is what has been minted and sunk for one reason since the state was loaded. It is for
@@ -30,7 +30,7 @@ func (h *Holdings) getSupplyCount(asset catalog.AssetID, reason []byte) *SupplyC
 		return count
 	}
 	key := supplyKey{otherReason, asset}
-	if len(h.supplyCounts) < maxSupplyCountCount {
+	if len(h.supplyCounts) < maxSupplySeriesCount {
 		key.reason = string(reason)
 	}
 	if h.supplyCounts[key] == nil {
