@@ -199,9 +199,10 @@ func (c *checker) replayLedger(entries []*sunreachv1.LedgerEntry, observed []obs
 		for ; len(entries) > 0 && entries[0].Version <= current.version; entries = entries[1:] {
 			entry := entries[0]
 			balance := holdings[entry.Holding].addAmounts(1, getEntryAmount(entry))[assetKey{entry.Asset, entry.Serial}]
-			if entry.Holding == "debt" {
+			switch entry.Holding {
+			case "debt":
 				c.expect("PA debts add up and are never negative", balance <= 0 && -balance == entry.Balance, entry, balance)
-			} else if entry.Holding == "available" {
+			case "available":
 				c.expect("G3 ledger balances add up and are never negative", balance >= 0 && (entry.Serial != 0 || balance == entry.Balance), entry, balance)
 			}
 		}
