@@ -442,3 +442,35 @@ as a confirmation of version 3. `3e6a5ec5` has the fix.
 
 **One rule was relaxed.** In the same run 28 answers differed from their key's first in the message of `insufficient_quantity`, which the two binaries word differently. docs/errors.md calls only the code stable,
 so a key that starts before the finalization is now compared without its message. All other keys are compared whole.
+
+## Receipts, debts, mail, moves and filters
+
+A language model that wrote none of the product added these rules from `docs/`. Each has a falsified record that violates it. No defect was planted in the nodes.
+The new writes belong to customers with a currency of their own, so the rules on keys, versions and ledgers apply to them unchanged, and those on listings and drops need not know of moves.
+Moving the market's own players would cover more, such as proceeds for an old ID, but nearly all of them are `player_busy` all the time.
+
+The runs shared 16 cores with builds and tests, at a load average of 70 to 210. Seeds 101 to 103 at `6df278f2` preceded the new rules.
+
+| Seed | Commit | Options | Keys | Episodes | Result |
+| --- | --- | --- | --- | --- | --- |
+| 101 | `6df278f2` | Clocks, power loss, libraries | 39,110 | 13 | No violation |
+| 102 | `6df278f2` | Upgrade, power loss, libraries | | | **No verdict:** a node exited |
+| 103 | `6df278f2` | Faults 12 s apart | 40,919 | 6 | No violation |
+| 5 | `6df278f2` | 30 s | 10,401 | 2 | **A wrong answer** |
+| 102 | `3ab1d55f` and its fix | Upgrade, power loss, libraries | 44,336 | 14 | No violation |
+| 7 | The same | Libraries | 31,382 | 7 | **One late transfer** |
+| 7 | The same | Only that episode's four faults | 34,012 | 8 | No violation |
+| 201 | `a3a1352d` | Clocks, power loss, libraries | 37,813 | 12 | No violation |
+| 203 | `4b7a1d80` and the fix | Only cuts and kills | 47,626 | 21 | **One rule was narrowed** |
+
+**A wrong answer.** An `abandon_key` under an ID from which its player had moved was recorded as `player_moved`, with its own fingerprint. The write under that key then got `key_conflict`, 11 times in 30 s.
+It now gets the abandonment's result (`TestAbandonmentUnderAClosedIDCausesNoConflict`).
+
+**A node exited** on an I/O error during a power loss of the world, which it should not have seen: the check sent SIGSTOP and shut the disk down at once, but a process stops only when the signalled thread leaves the kernel. That is inferred from the log. The check now waits for the stop.
+
+**One late transfer** returned 32.2 s after a repair. For 90 s every shard, in all three regions, had a fraction of its usual rate at the same times, while several builds ran. That suggests a starved machine, but the nodes' logs were not kept, so it is not proven. The rule is unchanged.
+
+**One rule was narrowed.** Under a moved player's new ID, 18 attempts under a recorded key got `region_unreachable`. Each had another payload than the record, or followed an abandonment, and so had to ask an earlier ID, as docs/accounts.md says.
+Only those attempts are exempt; a retry of the recorded write is not. Nobody else has read this change.
+
+Simulator seeds 1 to 500 at `6df278f2` had two failures, both of the workload: in seed 124 the player who had switched trading off moved, so it stayed off, and seed 395 named a region too early.

@@ -48,6 +48,8 @@ type checker struct {
 	bookRegions map[string]int
 	items       map[uint64]itemHistory
 	freezes     map[string]*freeze
+	// newIDs has the IDs to which a player has moved.
+	newIDs map[string]bool
 	// finalListings has the last get_listing of each listing, and openListings every view of it while it was open.
 	finalListings map[uint64]*sunreachv1.Listing
 	openListings  map[uint64][]*sunreachv1.Listing
@@ -71,6 +73,7 @@ func checkRecord(recorded *record) *checker {
 		playerShards: map[string]topology.ShardID{}, possibleGaps: map[topology.ShardID]intervalSet{},
 	}
 	c.collectFreezes()
+	c.collectNewIDs()
 	for _, current := range c.writes {
 		c.checkKey(current)
 		if result, end := current.getResult(); result != nil {
@@ -167,7 +170,9 @@ func (c *checker) checkKey(current *write) {
 			c.expect("G1 a recorded key is never forgotten", code != "key_not_found", current)
 			// Only a forwarding node can name the player's own region as unreachable.
 			isForwarded := getRegion(sent.response.GetError().GetRegion()) == getRegion(current.request.Player)
-			c.expect("G4 a recorded key gets no refusal or error from its shard", isForwarded ||
+			// For another payload than the recorded one, a new ID asks the earlier ones.
+			isProbed := code == "region_unreachable" && (sent.kind == attemptConflict || isAbandoned && sent.kind == attemptWrite) && c.newIDs[current.request.Player]
+			c.expect("G4 a recorded key gets no refusal or error from its shard", isForwarded || isProbed ||
 				!slices.Contains([]string{"region_unreachable", "outbox_full", "stale_lease", "key_expired"}, code), current)
 		}
 		switch {

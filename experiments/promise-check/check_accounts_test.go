@@ -65,6 +65,11 @@ func TestPlantedDefectsOfAccountsAreFound(t *testing.T) {
 				entry.Balance *= 2
 			}
 		}), []string{"PA debts add up"}},
+		"a shortfall is invented": {changeResults(func(request *sunreachv1.WriteRequest, result *sunreachv1.WriteResponse) {
+			if request.GetReverseReceipt() != nil {
+				result.Shortfall++
+			}
+		}), []string{"PA a shortfall"}},
 		"an ended mail is accepted": {acceptRejected("mail_not_found"), []string{"MA only its recipient ends", "MA the sender's ledger"}},
 		"cash on delivery is free": {changeWrites(func(request *sunreachv1.WriteRequest, _ *sunreachv1.WriteResponse) {
 			cmp.Or(request.GetSendMail(), &sunreachv1.SendMail{}).Price = 0

@@ -6,6 +6,15 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
+func (c *checker) collectNewIDs() {
+	c.newIDs = map[string]bool{}
+	for _, current := range c.writes {
+		if result, _ := current.getResult(); result.GetOutcome() == outcomeOK && current.request.GetMovePlayer() != nil {
+			c.newIDs[current.request.GetMovePlayer().NewPlayer] = true
+		}
+	}
+}
+
 // checkMoves checks the rules of "Moving a player" in docs/accounts.md. checkPlayers follows the assets.
 func (c *checker) checkMoves() {
 	departures, arrivals := map[string]decision{}, map[string]decision{}

@@ -156,6 +156,10 @@ func (c *checker) observeDecision(decided decision) observation {
 			c.expect("G6 not_claimable is true at its version", claimable[assetKey{amount.Asset, amount.Serial}] < amount.Quantity, decided, claimable)
 		}
 	case result.Outcome != outcomeOK:
+	case result.Shortfall > 0:
+		observed.compare = func(available, _, _ inventory) {
+			c.expect("PA a shortfall leaves nothing available", available[assetKey{asset: premiumCurrency}] == 0, decided, available)
+		}
 	case request.GetMint() != nil:
 		for _, amount := range request.GetMint().Amounts {
 			minted := newAmount(amount.Asset, amount.Quantity)
