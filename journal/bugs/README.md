@@ -428,3 +428,4 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [`switch` did not reach a region whose first five nodes were stopped](switch-skips-region-with-stopped-first-cell.md)
 - [`sunreach switches` called a region unreachable after one incomplete read](switches-command-gives-up-after-one-read.md)
 - [tools-5: `SUNREACH_PROFILE` overrode an explicit `--directory`](tools-5-profile-variable.md)
+- [Price history kept the sales that a restore had lost](price-history-kept-lost-sales.md)

@@ -88,6 +88,9 @@ func (x *Index) applyPayload(shard topology.ShardID, payload []byte) error {
 // the shard's listings stay searchable, and each only moves forward.
 func (x *Index) ApplySnapshot(shard topology.ShardID, snapshot []byte) error {
 	contents := x.findShard(shard)
+	if contents != nil {
+		x.retractLostSales(contents, snapshot)
+	}
 	if contents == nil || contents.listings.Len() == 0 {
 		return x.applyPayload(shard, snapshot)
 	}

@@ -2,10 +2,12 @@ package search
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/prefetch"
+	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/flat"
 	"github.com/sulvane/sunreach/internal/economy/prices"
 )
@@ -62,14 +64,21 @@ func (t *priceTable) put(row *prices.Row) {
 	}
 }
 
-func (t priceTable) appendRows(payload []byte) []byte {
+// visitRows skips the rows whose sales were all retracted.
+func (t priceTable) visitRows(visit func(*prices.Row)) {
+	var row prices.Row
 	for _, source := range t {
 		for _, key := range source.keys {
-			row := prices.Row{Hour: source.hour, Market: prices.Market{Asset: catalog.AssetID(key >> assetIDBitCount), Currency: catalog.AssetID(key)}}
-			row.Statistics, _ = source.rows.Get(key)
-			payload = AppendPriceRow(payload, &row)
+			row = prices.Row{Hour: source.hour, Market: prices.Market{Asset: catalog.AssetID(key >> assetIDBitCount), Currency: catalog.AssetID(key)}}
+			if row.Statistics, _ = source.rows.Get(key); row.SaleCount > 0 {
+				visit(&row)
+			}
 		}
 	}
+}
+
+func (t priceTable) appendRows(payload []byte) []byte {
+	t.visitRows(func(row *prices.Row) { payload = AppendPriceRow(payload, row) })
 	return payload
 }
 
@@ -80,7 +89,7 @@ func AppendPriceRow(payload []byte, row *prices.Row) []byte {
 }
 
 // putPriceRow adds to the world's totals the sales that the shard's row has
-// gained. A row only grows, so a repeated one changes nothing.
+// gained. A row only grows, except by retractLostSales, so a repeated one changes nothing.
 func (x *Index) putPriceRow(contents *shardContents, row prices.Row) {
 	previous := contents.prices.getStatistics(&row)
 	if row.SaleCount <= previous.SaleCount {
@@ -94,13 +103,51 @@ func (x *Index) putPriceRow(contents *shardContents, row prices.Row) {
 	x.prices.put(&row)
 }
 
+// retractLostSales replaces the shard's rows that have sales which snapshot lacks, as after a restore.
+// Extremes cannot be subtracted, so it adds up the world's rows again from those of all shards.
+func (x *Index) retractLostSales(contents *shardContents, snapshot []byte) {
+	const stepRowCount = 16
+	if len(contents.prices) == 0 {
+		return
+	}
+	var current priceTable
+	for decoder := wire.NewDecoder(snapshot); decoder.Len() > 0; {
+		if kind, body := readItem(&decoder); kind == itemPriceRow {
+			current.put(new(prices.ReadRow(new(wire.NewDecoder(body)))))
+		}
+	}
+	var replacements []prices.Row
+	contents.prices.visitRows(func(row *prices.Row) {
+		next := current.getStatistics(row)
+		if hasGrown := next.SaleCount > row.SaleCount && next.MinUnitPrice <= row.MinUnitPrice && next.MaxUnitPrice >= row.MaxUnitPrice; !hasGrown && next != row.Statistics {
+			replacements = append(replacements, prices.Row{Hour: row.Hour, Market: row.Market, Statistics: next})
+		}
+	})
+	if len(replacements) == 0 {
+		return
+	}
+	x.runSteps(context.Background(), func() (isDone bool) {
+		count := min(len(replacements), stepRowCount)
+		for _, row := range replacements[:count] {
+			contents.prices.put(&row)
+			row.Statistics = prices.Statistics{}
+			for _, shard := range x.shardIDs {
+				row.Add(x.findShard(shard).prices.getStatistics(&row))
+			}
+			x.prices.put(&row)
+		}
+		replacements = replacements[count:]
+		return len(replacements) == 0
+	})
+}
+
 // GetPriceHistory returns the world's sales in market from firstHour on, oldest
 // first. Each row covers intervalHourCount hours; one without sales is omitted.
 func (x *Index) GetPriceHistory(market prices.Market, firstHour, intervalHourCount prices.Hour) []prices.Row {
 	var hourly []prices.Row
 	x.lock.lockForReader()
 	for _, source := range x.prices {
-		if statistics, exists := source.rows.Get(getMarketKey(market)); exists && source.hour >= firstHour {
+		if statistics, _ := source.rows.Get(getMarketKey(market)); statistics.SaleCount > 0 && source.hour >= firstHour {
 			hourly = append(hourly, prices.Row{Hour: source.hour - source.hour%intervalHourCount, Market: market, Statistics: statistics})
 		}
 	}
