@@ -429,3 +429,4 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [`sunreach switches` called a region unreachable after one incomplete read](switches-command-gives-up-after-one-read.md)
 - [tools-5: `SUNREACH_PROFILE` overrode an explicit `--directory`](tools-5-profile-variable.md)
 - [Price history kept the sales that a restore had lost](price-history-kept-lost-sales.md)
+- [A search by properties missed its token's listing while the node's catalog was behind](search-with-an-older-catalog.md)

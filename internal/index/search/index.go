@@ -18,7 +18,9 @@ type shardContents struct {
 	share    arenaShare
 	prices   priceTable
 	// inSnapshot is nil unless a snapshot replaces existing listings. It then has the locations of the snapshot's.
-	inSnapshot *bitSet
+	inSnapshot         *bitSet
+	catalogRevision    uint64
+	hasCatalogRevision bool
 }
 
 // Index is safe for concurrent use, if its feed.View methods are called as that
@@ -40,6 +42,8 @@ type Index struct {
 	shardIDs []topology.ShardID
 	arena    arena
 	prices   priceTable
+	// catalogRevisions has the highest of each region's shards.
+	catalogRevisions [topology.MaxRegionCount]uint64
 	// isSearchable says that the trees have all stored listings.
 	isSearchable atomic.Bool
 	sortedListings
@@ -123,7 +127,7 @@ func (x *Index) EncodeSnapshot(shard topology.ShardID) []byte {
 	if contents == nil {
 		return nil
 	}
-	snapshot := make([]byte, 0, x.EstimateSnapshotSize(shard))
+	snapshot := contents.appendCatalogRevision(make([]byte, 0, x.EstimateSnapshotSize(shard)))
 	return contents.prices.appendRows(x.appendListings(snapshot, contents, func([]byte) bool { return true }))
 }
 

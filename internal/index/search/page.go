@@ -101,6 +101,9 @@ func (s *searcher) finishPage() Page {
 	if s.TextCatalog != nil {
 		page.UnknownAssetRegions = s.index.findUnknownAssetRegions(s.TextCatalog)
 	}
+	if s.AttributeCatalog != nil {
+		page.NewerCatalogRegions = s.index.findNewerCatalogRegions(s.AttributeCatalog)
+	}
 	if len(s.page) > s.Limit {
 		s.page[s.Limit].key = s.orientKey(s.page[s.Limit].key)
 		page.Next = &s.page[s.Limit].key

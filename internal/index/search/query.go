@@ -17,6 +17,8 @@ type Query struct {
 	Filters []PropertyFilter
 	// TextCatalog is the catalog in which a category, a name or Filters have selected item types, or nil.
 	TextCatalog *catalog.Catalog
+	// AttributeCatalog is like TextCatalog, but is also set if they only narrow a list of item types.
+	AttributeCatalog *catalog.Catalog
 	// Currency is zero to match all currencies.
 	Currency                             catalog.AssetID
 	ExcludesAuctions, ExcludesFixedPrice bool
@@ -50,6 +52,8 @@ type Page struct {
 	// UnknownAssetRegions may have listed an item type that the query's TextCatalog lacks. A
 	// region can publish such a listing before the catalog update reaches this node.
 	UnknownAssetRegions topology.RegionSet
+	// NewerCatalogRegions have applied a catalog update that the query's AttributeCatalog lacks, so it may have selected other item types.
+	NewerCatalogRegions topology.RegionSet
 	// visitedCount is the number of entries and node summaries that the search has read.
 	visitedCount int
 	// checkedCount is the number of listings whose properties it has read.

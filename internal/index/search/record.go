@@ -19,6 +19,7 @@ const (
 	itemListing byte = iota + 1
 	itemRemoval
 	itemPriceRow
+	itemCatalogRevision
 )
 
 // MaxDocumentSizeBytes is what an item's length prefix leaves for a listing's document. The index has no lower limit.

@@ -8,7 +8,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/wire"
 )
 
-// AppendSelectedItems appends the listings and removals of payload whose item types pass isSelected. It leaves out the price rows.
+// AppendSelectedItems appends the listings and removals of payload whose item types pass isSelected. It leaves out the price rows, and keeps the catalog revisions.
 // It keeps a removal that names no item type, and whatever is malformed, for the receiver to judge.
 func AppendSelectedItems(selected, payload []byte, isSelected func(catalog.AssetID) bool) []byte {
 	for decoder := wire.NewDecoder(payload); decoder.Len() > 0; {
@@ -33,5 +33,6 @@ func findItemAsset(kind byte, body []byte) catalog.AssetID {
 
 // EncodeSelectedSnapshot is AppendSelectedItems of EncodeSnapshot, without a copy of the whole shard.
 func (x *Index) EncodeSelectedSnapshot(shard topology.ShardID, isSelected func(catalog.AssetID) bool) []byte {
-	return x.appendListings(nil, x.findShard(shard), func(body []byte) bool { return isSelected(findItemAsset(itemListing, body)) })
+	contents := x.findShard(shard)
+	return x.appendListings(contents.appendCatalogRevision(nil), contents, func(body []byte) bool { return isSelected(findItemAsset(itemListing, body)) })
 }

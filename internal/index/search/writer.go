@@ -28,8 +28,9 @@ type queuedItem struct {
 	kind  byte
 	body  []byte
 	// listing has only the ID in a removal.
-	listing Listing
-	row     prices.Row
+	listing         Listing
+	row             prices.Row
+	catalogRevision uint64
 
 	// The steps of applyItems pass these on. reserved is zero unless the listing is new or an auction, which probably needs a new slot.
 	contents         *shardContents
@@ -103,6 +104,10 @@ func decodeItem(decoder *wire.Decoder, item *queuedItem) (err error) {
 		rowDecoder := wire.NewDecoder(item.body)
 		item.row = prices.ReadRow(&rowDecoder)
 		return rowDecoder.Err()
+	case item.kind == itemCatalogRevision:
+		revisionDecoder := wire.NewDecoder(item.body)
+		item.catalogRevision = revisionDecoder.ReadUint64()
+		return revisionDecoder.Err()
 	case item.kind == itemListing:
 		if item.listing, err = decodeListing(item.body); err == nil && getListingShard(item.listing.ID) != item.shard {
 			return fmt.Errorf("listing id=%d belongs to another shard", item.listing.ID)
@@ -151,7 +156,7 @@ func (w *writer) runItemStep(step func(*writer, *queuedItem)) {
 
 func (w *writer) prefetchMapSlots(item *queuedItem) {
 	switch {
-	case item.contents == nil:
+	case item.contents == nil || item.kind == itemCatalogRevision:
 	case item.kind == itemPriceRow:
 		item.contents.prices.prefetchRow(&w.prefetches, &item.row)
 		w.prices.prefetchRow(&w.prefetches, &item.row)
@@ -166,7 +171,7 @@ func (w *writer) prefetchChunks(item *queuedItem) {
 			item.contents = w.createShard(item.shard)
 		}
 	}
-	if item.kind == itemPriceRow {
+	if item.kind == itemPriceRow || item.kind == itemCatalogRevision {
 		return
 	}
 	if item.stored, _ = item.contents.listings.Get(item.listing.ID); item.kind == itemListing && (item.stored == 0 || item.listing.IsAuction) {
@@ -194,6 +199,8 @@ func (w *writer) applyItem(item *queuedItem) {
 			w.retireSlot(contents, stored)
 			contents.listings.Delete(item.listing.ID)
 		}
+	case itemCatalogRevision:
+		w.putCatalogRevision(item.shard, item.catalogRevision)
 	default:
 		w.putPriceRow(contents, item.row)
 	}

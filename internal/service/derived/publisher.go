@@ -71,7 +71,7 @@ func (s *Service) OnLoad(shard topology.ShardID, appliedIndex uint64, state *eco
 }
 
 func (s *Service) publishSnapshot(shard topology.ShardID, position feed.Position, encoder *listingEncoder) {
-	snapshot := feed.Update{Kind: feed.KindSnapshot, Shard: shard, Position: position}
+	snapshot := feed.Update{Kind: feed.KindSnapshot, Shard: shard, Position: position, Data: appendCatalogRevision(nil, encoder.state)}
 	encoder.state.ScanListings(0, math.MaxInt32, func(listing economy.ListingImage) {
 		snapshot.Data = encoder.appendListing(snapshot.Data, &listing)
 	})
@@ -99,18 +99,19 @@ func (s *Service) OnApply(shard topology.ShardID, index uint64, output *economy.
 	p := s.publishers[shard]
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.payload = p.payload[:0]
 	if assets := p.encoder.state.GetCatalog(); assets != p.assets {
 		if assets.CountCurrencies() > p.assets.CountCurrencies() {
 			p.lacksCurrency, p.nextTracker = true, nil
 		}
-		p.assets = assets
+		p.assets, p.payload = assets, appendCatalogRevision(p.payload, p.encoder.state)
 	}
 	for _, change := range output.ScoreChanges {
 		if updateTracker(p.tracker, shard, change); p.nextTracker != nil {
 			updateTracker(p.nextTracker, shard, change)
 		}
 	}
-	p.payload = p.encoder.appendChanges(p.payload[:0], output.ListingChanges)
+	p.payload = p.encoder.appendChanges(p.payload, output.ListingChanges)
 	for rowIndex := range output.PriceChanges {
 		p.payload = search.AppendPriceRow(p.payload, &output.PriceChanges[rowIndex])
 	}

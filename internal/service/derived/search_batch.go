@@ -194,7 +194,7 @@ func (b *searchBatch) executeReadySearches(takePage func(index int)) (answeredCo
 	return b.view.index.Search(b.queries, func(index int, page search.Page) {
 		query := &b.ready[index]
 		seen := query.getRequirement()
-		fields.MissingRegions = b.addRegionNames(nil, b.view.listMissingRegions(&seen)|page.UnknownAssetRegions&query.Regions)
+		fields.MissingRegions = b.addRegionNames(nil, b.view.listMissingRegions(&seen)|(page.UnknownAssetRegions|page.NewerCatalogRegions)&query.Regions)
 		fields.StaleRegions = b.addRegionNames(nil, b.view.staleRegions&query.Regions)
 		b.view.observeChanges(&seen)
 		text := query.AppendPageToken(b.encoder.text[:0], page.Next)

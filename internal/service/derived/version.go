@@ -4,6 +4,8 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/index/search"
 	"github.com/sulvane/sunreach/internal/translation/apiversion"
 )
 
@@ -16,4 +18,12 @@ func (s *Service) checkVersion(request *sunreachv1.ReadRequest) *sunreachv1.Read
 		return &sunreachv1.ReadResponse{Error: apiversion.BuildRefusal(minVersion).GetError()}
 	}
 	return nil
+}
+
+// appendCatalogRevision appends that of state to a payload of the feed, once every node accepts it.
+func appendCatalogRevision(payload []byte, state *economy.State) []byte {
+	if state.GetVersion() < format.Version4 {
+		return payload
+	}
+	return search.AppendCatalogRevision(payload, state.GetCatalog().GetRevision())
 }

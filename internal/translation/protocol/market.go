@@ -117,6 +117,9 @@ func (t *Translator) FillSearch(result *Search, request *sunreachv1.SearchListin
 	if result.Filters = t.parseFilters(request.GetFilters()); (result.Assets != nil || len(result.Filters) > 0) && len(request.GetAssets()) == 0 {
 		result.TextCatalog = t.Catalog
 	}
+	if request.GetCategory() != "" || request.GetName() != "" || len(result.Filters) > 0 {
+		result.AttributeCatalog = t.Catalog
+	}
 	return t.failure
 }
 
