@@ -59,6 +59,15 @@ The client had moved searches toward the busiest nodes in three ways:
 | With the index nodes suspected, a partition got their searches, relayed them, and was suspected for that | Only the relay of its own search counts |
 | A hot item type's excess ignored the index nodes' load, and a slow machine kept its share | Two random choices, compared by latency. Outstanding requests would have counted the waiting watches |
 
+`one-cell` with four cells, 4,000 writes/s and 58,000 reads/s, nine tenths of them searches. One run of each build, on 8 cores each of a loaded machine, without a violation:
+
+| Cores | Three whole copies | Six |
+| --- | --- | --- |
+| The busiest node; the least busy | 0.41; 0.18 | 0.30; 0.21 |
+| The busiest, while one index node is stopped for 60 ms of every 100 | 0.46 | 0.31 |
+
+In the second row the generator lagged, so those runs are invalid and their latencies show nothing: the searches' p99 was 118 and 172 ms, against 58 and 49 in the first. No run on real machines has followed.
+
 ## Lag
 
 A search that waits or is relayed now stays in its batch, and one function decides for a batch and for a lone query. The writer keeps the lock for at least 4 ms while it has changes, and then leaves waiting searches an eighth of that.
@@ -73,4 +82,9 @@ At most three quarters of the processors run searches, because the event loop ha
 | An index node and then a partition's node are killed and restarted, and a third cell is added | 43 | 72, during the addition |
 | The same two nodes are paused for 5 s and 4 s | 35 | Under 56 |
 
-Not measured: several regions with partitions under load, and the CPU of a region against the previous rule. A search's response is still 2.3 KB. About a third of that repeats an item type's name and a currency, which a client could restore.
+Not measured: several regions with partitions under load, and the CPU of a region against the previous rule.
+
+## The size of a response
+
+A search's response has 2.3 KB. About a third of that repeats an item type's name and a currency, which a client could restore. That was not built. Writing to clients' sockets was 2.2% of the profile of europe's index nodes on 30 machines,
+and sending responses with TLS 5.7% in the run above. A third of that is at most 2%, and both sides would have to parse each listing, which the node now only copies, for 1%. The tunnels' CPU is outside both profiles, so on such machines the gain may be larger.

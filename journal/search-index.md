@@ -302,3 +302,18 @@ A write has five times as many changes, over all copies, as searches, so the dea
 **The wrong guess** was that cache lines were the whole cost. With a fifth of them, a change fell by a third. What remains is flat: descents 27%, the maps and the arena 22%, the sweep 18%, appends, sorts and splits 17%.
 Searches of one item type are near their floor, which is reading 20 listings. The other fifth of the searches is two thirds of the cost, and reads 1,000 to 12,000 rows each.
 Immutable sorted runs for the world's trees would remove the descents, but multiply each wide search's ten seeks by the number of runs.
+
+### A cache of wide pages
+
+One run of lone searches with the mix's filters, on 3M listings; µs and rows read:
+
+| Order and range | Share of the subject | A category | A word | Two words |
+| --- | --- | --- | --- | --- |
+| By price | 50% | 31; 1,577 | 27; 1,218 | 53; 929 |
+| By closing time | 20% | 26; 1,328 | 21; 860 | 54; 1,428 |
+| By price, in a price range | 22% | 39; 1,879 | 35; 1,582 | 167; 6,179 |
+| By closing time, in a price range | 8% | 132; 11,198 | 81; 5,813 | 140; 6,237 |
+
+Only the first two rows repeat, and they are half of the cost. A page cannot be reused for a fixed time, because its token covers every change that the index has. It could be checked against a log of the
+insertions since, and its listings' bits. But category, type, currency, region and order make hundreds of pages, and a check of over 4,000 insertions costs too much. By estimate half of the categories' first pages would hit,
+which saves 0.4 of the mix's 8.5 µs, or 0.25% of a write's cost. It was not built.
