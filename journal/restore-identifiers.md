@@ -29,4 +29,8 @@ Ledger positions (256,000/s), holds and versions are not limited, because messag
 
 - Versions and lease epochs skip lazily, at their next change. An unchanged player keeps the version that truly names its state, and a restore rewrites no row.
 - The ledger records its gaps. Without them a missing page means "pruned", and the audit could not tell a skip from a loss.
+- A region that is added after a restore can have a lost region's shard IDs. The topology says `restored`, and the genesis then starts an epoch. Doing so in every world would need no flag, but would rate-limit every new region.
+  Its shards take `RestoredAt` from `KindRegionReady`, because a world that an earlier release restored has it only in its shards.
+- After `restore --region`, `RestoredAt` is unchanged, so `createdAt` decides which drops get new serials. That needs the creator's clock to lead the new cell's by less than the restore takes.
+  Unsold copies also move between regions, so a donation from such a shard has a flag that makes its recipient renew serials, and that later donations pass on.
 - Stream cursors still expire: the positions are safe now, but the consumer has seen entries that no longer exist.

@@ -170,5 +170,6 @@ func (c *restoreCommand) selectWorld(source *backup.Backup) (*topology.World, er
 	for index := range min(len(world.Regions), len(source.World.Regions)) {
 		world.Regions[index].IsAdded = source.World.Regions[index].IsAdded
 	}
+	world.IsRestored = true
 	return world, source.CheckWorld(world)
 }

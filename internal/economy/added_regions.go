@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/message"
@@ -74,7 +75,7 @@ func (s *State) sendDropsToAddedRegions() {
 
 func (s *State) sendRegionReady(destinations []topology.ShardID) {
 	for _, destination := range destinations {
-		s.messages.SendNotice(destination, &message.Notice{Kind: message.KindRegionReady})
+		s.messages.SendNotice(destination, &message.Notice{Kind: message.KindRegionReady, Arguments: message.Arguments{Unsigned: uint64(s.context.EpochClock.RestoredAt)}})
 	}
 }
 
@@ -84,6 +85,9 @@ func (s *State) applyRegionReady(notice *message.Notice) error {
 	awaitedCount := &s.context.AwaitedShardCounts[joining]
 	if *awaitedCount == 0 {
 		return fmt.Errorf("region=%d awaits no shard", joining)
+	}
+	if joining == own && s.context.EpochClock.RestoredAt == 0 {
+		s.context.EpochClock.RestoredAt = hlc.Timestamp(notice.Arguments.Unsigned) // Drops compare it between shards.
 	}
 	if *awaitedCount--; *awaitedCount == 0 && joining == own {
 		s.sendRegionReady(s.context.Layout[:own].ListShards())

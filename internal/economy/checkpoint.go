@@ -35,6 +35,7 @@ const (
 	headerTagSkippedIDs
 	headerTagOpenClock
 	headerTagAddedRegion
+	headerTagResumed
 )
 
 // recordHeader is the second byte of the header's key. Modules register the
@@ -46,7 +47,19 @@ var headerKey = []byte{kv.SpaceState, recordHeader}
 
 // NewGenesis returns the records of an empty shard. Its first entry sets its version.
 func NewGenesis(shard topology.ShardID, layout topology.Layout, initialCatalog *catalog.Catalog) *kv.Batch {
-	batch, empty := new(kv.Batch), newState(shard)
+	return buildGenesis(newState(shard), layout, initialCatalog)
+}
+
+// NewGenesisAfterRestore is NewGenesis for a region that a restored world adds. A lost world may
+// have had a shard with the same ID, so this one starts an epoch with its first entry.
+func NewGenesisAfterRestore(shard topology.ShardID, layout topology.Layout, initialCatalog *catalog.Catalog) *kv.Batch {
+	empty := newState(shard)
+	empty.isRestored = true
+	return buildGenesis(empty, layout, initialCatalog)
+}
+
+func buildGenesis(empty *State, layout topology.Layout, initialCatalog *catalog.Catalog) *kv.Batch {
+	batch := new(kv.Batch)
 	empty.setGenesisLayout(layout)
 	batch.Set(headerKey, empty.appendHeader(nil))
 	batch.Set(settings.CatalogKey, initialCatalog.Append(nil))
@@ -116,7 +129,11 @@ func (s *State) appendHeader(buffer []byte) []byte {
 	for _, skipped := range s.skippedIDs {
 		buffer = records.AppendIntegers(append(buffer, headerTagSkippedIDs), skipped.first, skipped.end)
 	}
-	return s.appendAddedRegions(s.context.OpenClock.Append(s.context.EpochClock.Append(buffer, headerTagEpochClock), headerTagOpenClock))
+	buffer = s.appendAddedRegions(s.context.OpenClock.Append(s.context.EpochClock.Append(buffer, headerTagEpochClock), headerTagOpenClock))
+	if s.context.IsResumed {
+		buffer = append(buffer, headerTagResumed)
+	}
+	return buffer
 }
 
 func (s *State) loadHeader(header []byte) error {
@@ -155,6 +172,7 @@ func (s *State) loadHeader(header []byte) error {
 	s.context.EpochClock = apply.ReadEpochClock(&decoder, headerTagEpochClock)
 	s.context.OpenClock = opentime.ReadClock(&decoder, headerTagOpenClock)
 	s.readAddedRegions(&decoder)
+	s.context.IsResumed = decoder.SkipTag(headerTagResumed)
 	if decoder.Err() != nil || decoder.Len() != 0 || len(s.context.Layout) > topology.MaxRegionCount || !s.context.Layout.HasShard(s.context.Shard) {
 		return fmt.Errorf("header record: %w", wire.ErrMalformed)
 	}

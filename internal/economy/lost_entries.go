@@ -30,7 +30,7 @@ func MarkRestored(shard topology.ShardID, restoredAt hlc.Timestamp, key, value [
 	if err := s.loadHeader(value); err != nil {
 		return nil, fmt.Errorf("restore shard %s: %w", shard, err)
 	}
-	s.isRestored, s.context.EpochClock.RestoredAt = true, restoredAt
+	s.isRestored, s.context.IsResumed, s.context.EpochClock.RestoredAt = true, false, restoredAt
 	return s.appendHeader(nil), nil
 }
 

@@ -20,7 +20,7 @@ func MarkResumed(shard topology.ShardID, checkpoint kv.Reader, cut hlc.Timestamp
 	if err != nil {
 		return nil, err
 	}
-	s.isRestored, s.context.Clock.Timestamp = true, cut
+	s.isRestored, s.context.IsResumed, s.context.Clock.Timestamp = true, true, cut
 	batch := &kv.Batch{}
 	batch.Set(headerKey, s.appendHeader(nil))
 	return batch, nil

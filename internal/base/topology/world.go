@@ -17,6 +17,8 @@ type World struct {
 	// ClusterVersion is raised once every node has promised not to roll back.
 	// It is zero for format.Version1, which has no such field; see GetClusterVersion.
 	ClusterVersion format.Version `toml:"cluster_version,omitempty" json:"cluster_version,omitempty"`
+	// IsRestored says that a restore created the world, so a region that it adds may have existed in a lost one. It needs format.Version4.
+	IsRestored bool `toml:"restored,omitempty" json:"restored,omitempty"`
 	// LastNodeID is the highest ID ever allocated. IDs are not reused, because
 	// certificates and replica IDs contain them.
 	LastNodeID NodeID `toml:"last_node_id" json:"last_node_id"`

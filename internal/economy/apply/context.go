@@ -45,6 +45,8 @@ type Context struct {
 	Shard  topology.ShardID
 	Layout topology.Layout
 	Shards topology.ShardMap
+	// IsResumed says that the shard alone has lost entries since the last restore of the world, and started Epoch then. It needs format.Version4.
+	IsResumed bool
 	// AwaitedShardCounts has, for each added region, the number of shards whose message.KindRegionReady is outstanding.
 	AwaitedShardCounts [topology.MaxRegionCount]uint32
 	// Version selects the rules. Encoders and decoders do not consult it: they

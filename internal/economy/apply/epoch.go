@@ -63,8 +63,11 @@ func (c *Context) StartEpoch(cellTime hlc.Timestamp) (ledgerSequence, holdID uin
 
 // selectEpoch takes the later of two machines' times, because one of them may be behind the previous world's end.
 func (c *Context) selectEpoch(cellTime hlc.Timestamp) {
-	previous := c.EpochClock
-	start, lastUsed := toEpochMilliseconds(max(cellTime, previous.RestoredAt)), c.Epoch
+	previous, operatorTime := c.EpochClock, c.EpochClock.RestoredAt
+	if c.IsResumed {
+		operatorTime = 0 // RestoredAt is that of an earlier restore, and its age is no lead.
+	}
+	start, lastUsed := toEpochMilliseconds(max(cellTime, operatorTime)), c.Epoch
 	if c.Epoch != 0 {
 		lastUsed = max(c.Epoch, c.getLastMillisecond())
 	}
@@ -73,7 +76,7 @@ func (c *Context) selectEpoch(cellTime hlc.Timestamp) {
 		start += previous.lead
 	}
 	c.Epoch = max(c.Epoch+1, min(max(lastUsed+1, start), maxEpoch))
-	lead := c.Epoch - min(c.Epoch, toEpochMilliseconds(min(cellTime, cmp.Or(previous.RestoredAt, cellTime))))
+	lead := c.Epoch - min(c.Epoch, toEpochMilliseconds(min(cellTime, cmp.Or(operatorTime, cellTime))))
 	c.EpochClock = EpochClock{RestoredAt: previous.RestoredAt, startedAt: c.Clock.Now, lead: lead, cellTime: cellTime}
 }
 

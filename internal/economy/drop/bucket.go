@@ -145,9 +145,10 @@ func decodeDonation(encoded message.Arguments) escrow.Copies {
 // sendBucketReport includes the definition, because a report can overtake the
 // broadcast, which travels in another channel.
 func (f *firstComeSale) sendBucketReport(target *Drop, destination topology.ShardID, donation escrow.Copies) {
+	hasResumedCopies := donation.Count > 0 && (target.hasResumedCopies || f.IsResumed && f.isFromBackup(target))
 	f.Messages.SendNotice(destination, &message.Notice{
 		Kind: message.KindBucketReport, Target: target.ID, Arguments: encodeDonation(donation),
-		Payload: target.Stock.BuildReport(target.findBucket(destination)).Append(target.append(nil)),
+		Payload: appendFlag(target.Stock.BuildReport(target.findBucket(destination)).Append(target.append(nil)), tagResumedCopies, hasResumedCopies),
 	})
 }
 
@@ -160,6 +161,7 @@ func (f *firstComeSale) applyBucketReport(notice *message.Notice) error {
 	}
 	target, donation := f.deadlines.learnDrop(definition), decodeDonation(notice.Arguments)
 	target.Stock.ApplyReport(target.findBucket(notice.Source), report, donation)
+	target.hasResumedCopies = decoder.SkipTag(tagResumedCopies) || target.hasResumedCopies
 	target.hasUnsentReport = target.hasUnsentReport || donation.Count > 0
 	f.markDirty(target)
 	f.serveWaitlist(target)

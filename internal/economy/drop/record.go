@@ -39,6 +39,9 @@ const (
 	tagConfirmations = 61
 	// tagFirstScheduleTime and the following tags are those of listScheduleTimes.
 	tagFirstScheduleTime = 62
+
+	// tagResumedCopies also ends the payload of a message.KindBucketReport. It needs format.Version4.
+	tagResumedCopies = 80
 )
 
 func (d *Drop) appendState(buffer []byte) []byte {
@@ -56,7 +59,7 @@ func (d *Drop) appendState(buffer []byte) []byte {
 	if buffer = d.appendSupersededState(buffer); d.Draw != nil {
 		buffer = d.Draw.appendOptionalFields(buffer)
 	}
-	return d.appendOpenTimeState(buffer)
+	return appendFlag(d.appendOpenTimeState(buffer), tagResumedCopies, d.hasResumedCopies)
 }
 
 func appendFlag(buffer []byte, tag uint8, isSet bool) []byte {
@@ -142,6 +145,7 @@ func (r *registry) decodeDrop(decoder *wire.Decoder) *Drop {
 		r.finishDecodingDraw(loaded, decoder)
 	}
 	loaded.readOpenTimeState(decoder)
+	loaded.hasResumedCopies = decoder.SkipTag(tagResumedCopies)
 	return loaded
 }
 

@@ -42,6 +42,8 @@ type Drop struct {
 	sentHint    stockHint
 	rebalanceAt hlc.Timestamp
 	timer       flat.Handle
+	// hasResumedCopies says that a donation has passed through a resumed shard, whose lost entries may have issued its serials.
+	hasResumedCopies bool
 	// isHidden is set until the announcement has reached this shard.
 	isHidden      bool
 	scheduleTimer flat.Handle
@@ -206,18 +208,19 @@ func (r *registry) encodeTargetSetting(target uint64, decider topology.ShardID) 
 }
 
 // isFromBackup reports whether target was created before the last restore. The shards start at different
-// times and by different clocks, so createdAt decides only after a restore by an earlier release, which has no RestoredAt.
+// times and by different clocks, so createdAt decides only where RestoredAt cannot: after a restore of this shard's cell, or by an earlier release.
 func (r *registry) isFromBackup(target *Drop) bool {
-	if r.EpochClock.RestoredAt == 0 {
-		return r.IsBeforeEpoch(target.createdAt)
+	restoredAt := r.EpochClock.RestoredAt
+	if restoredAt != 0 && target.restoredAt != restoredAt {
+		return true
 	}
-	return target.restoredAt != r.EpochClock.RestoredAt
+	return (restoredAt == 0 || r.IsResumed) && r.IsBeforeEpoch(target.createdAt)
 }
 
 // getUnusedSerial returns the serial for a copy of target that has not been sold. The world may
 // have sold it after its backup, so after a restore it gets one from this shard's new range.
 func (r *registry) getUnusedSerial(target *Drop, serial uint64) uint64 {
-	if !r.Superseded.KeepsRestoredSerials && r.isFromBackup(target) {
+	if !r.Superseded.KeepsRestoredSerials && (target.hasResumedCopies || r.isFromBackup(target)) {
 		return r.AllocateIDs(objectid.Serial, 1)
 	}
 	return serial

@@ -24,11 +24,13 @@ func (w *World) CopyRecords(shard *Shard, isRestore bool) *kv.Batch {
 }
 
 // InstallRecords replaces all disks of a shard.
-func (w *World) InstallRecords(shard *Shard, records *kv.Batch) {
+func (w *World) InstallRecords(shard *Shard, batches ...*kv.Batch) {
 	shard.Log = nil
 	for _, target := range []*Replica{&shard.Leader, &shard.follower} {
 		target.Store, target.CheckpointIndex = kv.NewMemory(), 0
-		target.Store.Apply(records)
+		for _, batch := range batches {
+			target.Store.Apply(batch)
+		}
 		w.RestartReplica(shard, target)
 	}
 	clear(w.Sent)

@@ -47,7 +47,8 @@ const (
 	KindOutageSync
 	// KindDropConfirmation gives a drop's creator the definition that a shard has reached. It needs format.Version4.
 	KindDropConfirmation
-	// KindRegionReady passes once in each direction between a shard of an added region and each earlier shard. It needs format.Version4.
+	// KindRegionReady passes once in each direction between a shard of an added region and each earlier shard.
+	// Its Arguments.Unsigned is the sender's apply.EpochClock.RestoredAt. It needs format.Version4.
 	KindRegionReady
 	// KindTradeInvitation tells the shard of a trade's counterparty that the trade has opened or ended. It needs format.Version4.
 	KindTradeInvitation

@@ -11,10 +11,13 @@ import (
 	"github.com/sulvane/sunreach/internal/engine/replication"
 )
 
-// NewGenesisSource returns the initial records of the shards of a new world.
-func NewGenesisSource(layout topology.Layout, initialCatalog *catalog.Catalog) replication.ShardSource {
+// NewGenesisSource returns the initial records of the shards of a new world, or of a region that world has added.
+func NewGenesisSource(world *topology.World, initialCatalog *catalog.Catalog) replication.ShardSource {
 	return func(shard topology.ShardID, write func(*kv.Batch) error) (uint64, error) {
-		return 0, write(economy.NewGenesis(shard, layout, initialCatalog))
+		if world.IsRestored {
+			return 0, write(economy.NewGenesisAfterRestore(shard, world.Regions, initialCatalog))
+		}
+		return 0, write(economy.NewGenesis(shard, world.Regions, initialCatalog))
 	}
 }
 

@@ -90,7 +90,7 @@ func (m *machine) openLog() (*wal.Log, error) {
 func (m *machine) bootstrapDisk(world *topology.World, initialCatalog *catalog.Catalog) {
 	log, err := m.openLog()
 	m.requireNoError(err)
-	m.requireNoError(replication.Bootstrap(log, m.disk.store, m.id, world, shard.NewGenesisSource(world.Regions, initialCatalog)))
+	m.requireNoError(replication.Bootstrap(log, m.disk.store, m.id, world, shard.NewGenesisSource(world, initialCatalog)))
 }
 
 // startProcess does what node.Run does, unless the node is running.

@@ -12,3 +12,10 @@ func TestRestoredWorldHasNoDepartingNode(t *testing.T) {
 		t.Errorf("the restored world has peers %v; expected only node 2", peers)
 	}
 }
+
+func TestNewWorldIsMarkedAsRestored(t *testing.T) {
+	t.Parallel()
+	if source := (&Backup{World: &topology.World{}}); !source.NewWorld().IsRestored {
+		t.Fatal("IsRestored=false, expected true")
+	}
+}

@@ -39,7 +39,7 @@ func (b *Backup) Audit() (*audit.Report, error) {
 // cannot exchange messages with those of the original world.
 func (b *Backup) NewWorld() *topology.World {
 	world := b.World.Clone()
-	world.Epoch, world.Version, world.ClusterVersion = topology.NewEpoch(), 1, format.Latest
+	world.Epoch, world.Version, world.ClusterVersion, world.IsRestored = topology.NewEpoch(), 1, format.Latest, true
 	for index := range world.Cells {
 		world.Cells[index].DepartingNodes = nil // The restored shards start on their placement.
 	}

@@ -78,7 +78,7 @@ func Bootstrap(config Config, world *topology.World, initialCatalog *catalog.Cat
 	if world.GetClusterVersion() < catalog.AttributesVersion && catalog.HasAttributes(initialCatalog.Append(nil)) {
 		return fmt.Errorf("the catalog has display_names or properties, which cluster_version=%d cannot store", world.GetClusterVersion())
 	}
-	return BootstrapFrom(config, world, shard.NewGenesisSource(world.Regions, initialCatalog))
+	return BootstrapFrom(config, world, shard.NewGenesisSource(world, initialCatalog))
 }
 
 // BootstrapFrom is Bootstrap with the shards' initial records taken from source.
