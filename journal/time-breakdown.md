@@ -80,3 +80,7 @@ The generators lagged, so the run is invalid, and its history was not checked.
 ## After the cost work: 6df278f2
 
 **Question.** What have the changes gained on 18 machines, and does a world of the same size keep 150 ms after 15 minutes?
+
+## Thirty machines again: 6a7a17fc
+
+**Question.** With half of a region's nodes holding the whole index, what saturates next?
