@@ -123,4 +123,5 @@ One machine of 32 cores cannot hold the nodes and the generators of that load, a
 | The aged world refused writes from second 18 | Our mistake: the data disks had 8 GiB, and three earlier runs had left 4. A node refuses writes when under 1 GiB is free. Use a new world or a larger disk |
 | Drop polls have a p99 of 1.3 to 1.5 s | Not profiled. A poll waits for several round trips between regions |
 
-No echo probe ran beside these, so the links' own pauses are unknown.
+No echo probe ran beside these, so the links' own pauses are unknown. We later noticed that each appended run lists 3M more listings, so the aged world also had up to four times the market.
+[time-breakdown.md](time-breakdown.md) has runs without either fault.

@@ -81,6 +81,50 @@ The generators lagged, so the run is invalid, and its history was not checked.
 
 **Question.** What have the changes gained on 18 machines, and does a world of the same size keep 150 ms after 15 minutes?
 
+[performance.md](../docs/performance.md#the-full-scale) has the three runs, whose history was checked. These were other machines than the first table's, some of which had older processors,
+so the hardware may explain part of the gain. The tables are from the aged run.
+
+| | Measured | Limit, counted as above |
+| --- | --- | --- |
+| The nodes' cores | 21.4 | 5.3 |
+| Typical local write, at the client | 21.5 ms | 10; the echo's median was 4.6 |
+| Slowest 1% of local writes | 65 ms | About 23 |
+| Worst second's bystander p99 | 148 ms | About 100; the echo's worst second had 94 |
+
+| Phase | p99 in ms of half; 90%; the last machine | Computing | Kernel, mostly sending | Withheld by the host | Waiting for the disk | Idle | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Trading | 21; 27; 60 | 15% | 10% | 4% | 0.3% | 70% | Its host withheld 47%. It kept its shards, while one of its two peers led nothing |
+| Viewers arrive | 20; 29; 55 | 15% | 11% | 5% | 0.3% | 69% | The same |
+| The drop's peak | 21; 30; 63 | 16% | 11% | 6% | 0.4% | 67% | The same, with 43% |
+| After it | 21; 27; 92 | 15% | 10% | 4% | 0.3% | 71% | The third machine of that cell, which had the worst second. The cause is unknown |
+
+A machine sent 33 MB/s, and its disk was 5% busy. A write waited 2.0 ms for the event loop, 2.6 for its round if it missed one, 5.6 for its commit and 0.9 for its response; the p99 of the sum was 34.
+
+- **Age now costs 10%:** 19.3 cores in the warm-up's first minute and 21.2 in its last, while the listings grew from 3.5M to 3.7M. The ledger's index takes 1.1%.
+- **The 15 minutes had 137 changes of leader,** handovers included, on hosts that withheld up to half of a machine.
+- **The cost is four times its limit, and the profile is flat:** apply 19%, system calls and futexes 15%, the index's changes 8%, searches 8%, shard reads 8%, the scheduler 7%, clients' streams 11% and ledger reads 4%.
+  The limit assumes warm caches. A round of 12.5 ms gives each shard about 50 writes, and the caches do not survive until the next.
+
 ## Thirty machines again: 6a7a17fc
 
 **Question.** With half of a region's nodes holding the whole index, what saturates next?
+
+The same layout and load as before, on other machines, of which three to five lost 30% to 50% to their hosts. The send lag's p99 was 11 ms, so the run is invalid, and its history was not checked.
+
+| Offered writes/s | Committed | Median; worst second's p99 | Cores of 240 | p99 of half; 90%; the last machine | The faster 90%: computing; kernel; withheld; idle | MB/s sent |
+| --- | --- | --- | --- | --- | --- | --- |
+| 150,000 | 149,000 | 99; 143 | 29 | 23; 48; 83 | 10%; 12%; 10%; 67% | 13 |
+| 300,000 | 296,000 | 139; 270 | 44 | 24; 62; 173 | 16%; 14%; 10%; 61% | 26 |
+| 450,000 | 444,000 | 114; 174 | 56 | 23; 41; 147 | 21%; 14%; 8%; 56% | 40 |
+| 600,000 | 591,000 | 195; 1,360 | 71 | 30; 57; 154 | 27%; 16%; 7%; 50% | 55 |
+| 750,000 | 728,000 | Infinite | 85 | 42; 243; 371 | 32%; 17%; 8%; 42% | 69 |
+| 900,000 | 849,000 | Infinite | 100 | 127; 1,442; over 1,400 | 36%; 18%; 8%; 38% | 74 |
+
+## What stands in the way
+
+| Obstacle | Measurement |
+| --- | --- |
+| The slowest host sets the worst second, at any load | Up to 450,000 writes/s, the last machine of each step had lost 33% to 49% of its CPU, while half of the machines had a p99 of 24 ms. Such a node gives up its shards late, and takes them back |
+| CPU per write | Each further write costs 94 µs in the nodes, and about 30% more in the rest of the machine. So 1.5M writes/s need about 200 of the 240 cores, evenly spread and with nothing withheld |
+| Whole copies of the index fail first | At 750,000, americas-east's three copies used 4 to 5 cores against their partitions' 2 to 3, and answered under half as many searches. Changes took 13% of them, searches 12%, gRPC handlers, which include relayed searches, 15%, and collections with heap growth 16%. Their memory rose from 7 to 10 GiB in 15 s |
+| Bytes | A write with its reads sends 2.7 KB |

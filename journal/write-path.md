@@ -164,3 +164,8 @@ half as many requests in flight and about half the rate; we did not find out why
 - Ingesting history pages as finished tables. They are now copied into Pebble's batch, its blocks and the page cache, which is most of the store's share.
 - Sorting a checkpoint's rows before Pebble does, which takes it 1.4% of a node.
 - More requests in flight. The closed loop of 16,384 keeps 10 of the 12 cores busy.
+
+## After packed stacks, payments and accounts
+
+`transfer-peak --scale 0.05`, with 6 s of warm-up and 8 s measured, alternating on a quiet machine: 643f6b4b made 65,300, 74,900 and 78,800 transfers per CPU-second, and 699c1fb0 67,300, 68,400 and 71,900.
+The median fell by 9%, which is within the older commit's range. Two pairs on a shared machine had lost 20%. Packed stacks and prefetching explain 3% to 4% by estimate, and the rest was not found.
