@@ -300,6 +300,7 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [K50: slow-node detection on real machines](K50-slow-node-detection.md)
 - [K6: `override` on an old disk loses acknowledged writes](K6-override-on-old-disk.md)
 - [A node that has to keep a copy fills its disk and exits (open)](kept-copy-fills-the-disk.md)
+- [A manifest whose last record is damaged on every replica is not repaired (open)](manifest-tail-damaged-on-every-replica.md)
 - [A shard whose live state is damaged on every replica does not recover (open)](live-state-damaged-on-every-replica.md)
 - [`override` took effect, and failed with "nothing has changed"](override-reports-no-change.md)
 - [One flipped bit stopped a cell that had a node down](reopened-store-stops-cell.md)

@@ -123,6 +123,9 @@ func newPebbleOptions(fileSystem vfs.FS, directory string, logger *slog.Logger, 
 }
 
 func openPebbleWith(directory string, options *pebble.Options, failure *failure) (*pebbleStore, error) {
+	if err := checkManifest(options.FS, directory); err != nil {
+		return nil, err
+	}
 	pacer := newCompactionPacer(options.FS)
 	fileSystem := &closingFileSystem{FS: pacer}
 	options.FS = fileSystem

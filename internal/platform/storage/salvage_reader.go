@@ -45,6 +45,9 @@ type salvageReader struct {
 }
 
 func (r *salvageReader) openDatabase() error {
+	if err := checkManifest(r.fileSystem, r.directory); err != nil {
+		return err
+	}
 	// The file system's failure is never reported, so that it continues to read after damage.
 	overlay := &salvageOverlay{
 		FS: checkedFileSystem{r.fileSystem, &failure{}}, replacements: vfs.NewMem(), tables: map[string]tableCondition{},
