@@ -128,7 +128,10 @@ func TestEncodedResultDecodesToTheSameResponse(t *testing.T) {
 
 func TestDiscardedResultKeepsTheErrorAndTheSessionToken(t *testing.T) {
 	const consistencyToken = "abc"
-	connected := connect(t, servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(_ topology.NodeID, call *rpc.Call) bool {
+	connected := connect(t, servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(node topology.NodeID, call *rpc.Call) bool {
+		if call.Query.GetGetPlayer() == nil {
+			return servertest.AnswerOK(node, call)
+		}
 		call.Response = &sunreachv1.ReadResponse{ConsistencyToken: consistencyToken, Result: &sunreachv1.ReadResponse_Player{Player: &sunreachv1.Player{Version: 1}}}
 		return true
 	}}), client.Options{})

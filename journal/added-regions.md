@@ -54,4 +54,8 @@ One cell with 3M players and 15,000 writes/s had 75 ms while half of its shards 
 A second added region failed its own validation, and restoring the archive to a time before an addition asked for shards that did not exist then. The test of the command found the first, and reading the second.
 A time between the command and the nodes' start still cannot be restored: the new shards' genesis can have a later catalog than the others had.
 
+A node that was paused or cut off during the command answered requests that named the region, and retries of committed writes, with the final `invalid_argument`: for 30 to 80 ms after a pause, and for all of a cut.
+Refusing while the node is isolated would miss the pause. The node now compares its layout with the region count of a shard, read after the request arrived, as it does for `unknown_asset`.
+It asks its own region, so a cut from the first region does not make a misspelled name `unavailable`. `TestUnknownRegionIsFinalOnlyWithAConfirmedLayout` covers it.
+
 Every seventh seed of the simulator adds a region during its faults, also after an upgrade from version 3. `TestAddRegion` interrupts and repeats the command under checked load.

@@ -1179,6 +1179,8 @@ type ShardLedger struct {
 	ClockStepBounds []int64 `protobuf:"varint,14,rep,packed,name=clock_step_bounds,json=clockStepBounds,proto3" json:"clock_step_bounds,omitempty"`
 	// The revision of the shard's catalog.
 	CatalogRevision uint64 `protobuf:"varint,350,opt,name=catalog_revision,json=catalogRevision,proto3" json:"catalog_revision,omitempty"`
+	// The number of regions that the shard has logged, which only grows.
+	RegionCount uint32 `protobuf:"varint,351,opt,name=region_count,json=regionCount,proto3" json:"region_count,omitempty"`
 	// The microseconds from the last applied log entry to the read, without steps of the cell's time.
 	EntryAge int64 `protobuf:"varint,15,opt,name=entry_age,json=entryAge,proto3" json:"entry_age,omitempty"`
 	// The leader has the request's filter. selection then replaces pages: it has the
@@ -1324,6 +1326,13 @@ func (x *ShardLedger) GetCatalogRevision() uint64 {
 	return 0
 }
 
+func (x *ShardLedger) GetRegionCount() uint32 {
+	if x != nil {
+		return x.RegionCount
+	}
+	return 0
+}
+
 func (x *ShardLedger) GetEntryAge() int64 {
 	if x != nil {
 		return x.EntryAge
@@ -1444,7 +1453,7 @@ const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\abase_id\x18\x02 \x01(\x06R\x06baseId\x12\x1d\n" +
 	"\n" +
 	"word_count\x18\x03 \x01(\rR\twordCount\x12\x1a\n" +
-	"\baccounts\x18\x04 \x03(\x04R\baccounts\"\xda\x05\n" +
+	"\baccounts\x18\x04 \x03(\x04R\baccounts\"\xfe\x05\n" +
 	"\vShardLedger\x12%\n" +
 	"\x0efirst_retained\x18\x01 \x01(\x04R\rfirstRetained\x12#\n" +
 	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\x12\x1c\n" +
@@ -1463,7 +1472,8 @@ const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"gap_bounds\x18\r \x03(\x04R\tgapBounds\x12*\n" +
 	"\x11clock_step_bounds\x18\x0e \x03(\x03R\x0fclockStepBounds\x12*\n" +
-	"\x10catalog_revision\x18\xde\x02 \x01(\x04R\x0fcatalogRevision\x12\x1b\n" +
+	"\x10catalog_revision\x18\xde\x02 \x01(\x04R\x0fcatalogRevision\x12\"\n" +
+	"\fregion_count\x18\xdf\x02 \x01(\rR\vregionCount\x12\x1b\n" +
 	"\tentry_age\x18\x0f \x01(\x03R\bentryAge\x12\x1f\n" +
 	"\vis_filtered\x18\x10 \x01(\bR\n" +
 	"isFiltered\x12\x1c\n" +

@@ -1029,6 +1029,13 @@ func (m *ShardLedger) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RegionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RegionCount))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.CatalogRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CatalogRevision))
 		i--
@@ -1674,6 +1681,9 @@ func (m *ShardLedger) SizeVT() (n int) {
 	}
 	if m.CatalogRevision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CatalogRevision))
+	}
+	if m.RegionCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RegionCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4936,6 +4946,25 @@ func (m *ShardLedger) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CatalogRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 351:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegionCount", wireType)
+			}
+			m.RegionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RegionCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8324,6 +8353,25 @@ func (m *ShardLedger) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CatalogRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 351:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegionCount", wireType)
+			}
+			m.RegionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RegionCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

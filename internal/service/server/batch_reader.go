@@ -120,6 +120,8 @@ func (r *batchReader) completeFailedCalls() {
 		}
 		if needsCheck = hasUnknownAsset(call); needsCheck {
 			r.server.startCatalogCheck(call, r.builder.translator.Catalog, r.batchStream)
+		} else if needsCheck = hasUnknownRegion(call.Response.GetError()); needsCheck {
+			r.server.startLayoutCheck(call, r.builder.translator.Layout, r.batchStream)
 		}
 		return needsCheck
 	}))

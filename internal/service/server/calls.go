@@ -223,6 +223,7 @@ func (s *Server) Write(ctx context.Context, request *sunreachv1.WriteRequest) (*
 	if failure != nil {
 		failCall(call, failure)
 		s.checkCatalog(call, builder.translator.Catalog)
+		s.checkLayout(call, builder.translator.Layout)
 	} else if ticket.waitForStart(ctx, call) {
 		if err := s.executeCall(ctx, call); err != nil {
 			s.traceAbandonedCall(ctx, call)
@@ -256,6 +257,7 @@ func (s *Server) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*su
 	case failure != nil:
 		failCall(call, failure)
 		s.checkCatalog(call, builder.translator.Catalog)
+		s.checkLayout(call, builder.translator.Layout)
 	case !ticket.waitForStart(ctx, call):
 	case handler != nil && handler.Start != nil:
 		done := make(synchronous.Signal)

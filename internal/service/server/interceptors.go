@@ -71,9 +71,10 @@ func (s *Server) AuthenticateHTTP(r *http.Request) (*auth.Principal, error) {
 // serveAdmitted calls serve with a context that has the caller's auth.Principal and account,
 // if the token, the role and the rate allow the RPC. No request has been read by then.
 func (s *Server) serveAdmitted(ctx context.Context, fullMethod string, serve func(context.Context) error) error {
+	usedLayout := s.config.Backend.GetWorld().Regions
 	// A context has a principal if the gateway has admitted the call.
 	if auth.IsPublicMethod(fullMethod) || auth.FromContext(ctx) != nil {
-		return convertError(serve(ctx))
+		return convertError(s.checkLayoutError(ctx, serve(ctx), usedLayout))
 	}
 	principal, err := s.authenticate(ctx, cmp.Or(metadata.ValueFromIncomingContext(ctx, authorizationHeader)...))
 	if err != nil {
@@ -87,7 +88,7 @@ func (s *Server) serveAdmitted(ctx context.Context, fullMethod string, serve fun
 		return convertError(err)
 	}
 	defer reservation.Release()
-	return convertError(serve(ctx))
+	return convertError(s.checkLayoutError(ctx, serve(ctx), usedLayout))
 }
 
 func newCallDeniedError(principal *auth.Principal, fullMethod string) *protocol.Error {

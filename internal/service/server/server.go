@@ -130,6 +130,7 @@ type Server struct {
 	keys            keySketch
 	shedCount       atomic.Uint64
 	catalogChecker  *sharedReader
+	layoutChecker   *sharedReader
 	assetNames      encodedAssetNames
 	// nodeDrops shares a drop's reads between the node's viewers, and regionDrops between the region's nodes.
 	nodeDrops, regionDrops *sharedReader
@@ -199,7 +200,7 @@ func New(config Config) *Server {
 	}
 	s.registerSharedReads()
 	s.registerControlReads()
-	s.catalogChecker = s.newCatalogChecker()
+	s.catalogChecker, s.layoutChecker = s.newCatalogChecker(), s.newLayoutChecker()
 	economy := &economyService{server: s}
 	sunreachv1.RegisterEconomyServiceServer(s, economy)
 	RegisterHTTPRoutes(s, sunreachv1.RegisterEconomyServiceHandlerClient, sunreachv1.NewEconomyServiceClient)

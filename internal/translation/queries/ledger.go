@@ -132,7 +132,7 @@ func (r *Reader) queryShardLedger(request *sunreachv1.ReadShardLedgerRequest) (*
 	query := r.newLedgerQuery()
 	result := &sunreachv1.ShardLedger{
 		FirstRetained: query.view.FirstSequence, NextSequence: query.view.NextSequence, Timestamp: int64(r.Clock.Timestamp),
-		AssetCount: uint32(r.Catalog.CountAssets()), CatalogRevision: r.Catalog.GetRevision(),
+		AssetCount: uint32(r.Catalog.CountAssets()), CatalogRevision: r.Catalog.GetRevision(), RegionCount: uint32(len(r.Layout)),
 	}
 	result.PrunedTimestamp, result.GapBounds = int64(r.Holdings.Ledger.GetPrunedTimestamp()), query.view.ListGapBounds()
 	// These convert the start time in an event stream's cursor of cluster version 3.
