@@ -25,6 +25,19 @@ It starts an epoch as after a whole restore, but keeps `RestoredAt`, which drops
 
 The command verifies twice. The first time precedes the fence, so that a refusal leaves the old nodes able to return. Without standbys it succeeds only if the other cells happen to depend on nothing that the archive lacks.
 
+## How far each shard is restored
+
+The first version cut all lost shards of a region at the earliest of their archived ends. When two cells failed 3.5 s apart, that silently discarded 57 of 57 acknowledged mints that the archive had:
+the gate had held the later cell's messages, so no survivor depended on them, and the verification passed.
+
+| Option | Why not |
+| --- | --- |
+| One cut per cell | A shard without a leader still rolls back its cell |
+| The exact greatest closed cut | No entry records its dependencies, so each step needs another replay, and under load the steps cascade |
+| **Each shard's own end; one whose channels are ahead of another's goes back to that one's cut** | Chosen. Ends within 200 ms share a cut, so shards that fail together are still replayed once |
+
+The simulator still takes one cut, since its lost shards fail together.
+
 ## Checks
 
 One simulator seed in 29 injects faults, and then loses a cell or a region once or twice. In half of the losses the old machines keep running and are reconnected, and in 30% the archive is down.

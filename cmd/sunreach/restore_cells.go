@@ -7,7 +7,9 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/operator/provision"
 	"github.com/sulvane/sunreach/internal/operator/recovery"
@@ -30,12 +32,23 @@ func (c *restoreCommand) restoreCells(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for _, region := range slices.Sorted(maps.Keys(result.Cuts)) {
-			fmt.Fprintf(standardOutput, "Restored the lost shards of region %s as of %s.\n", world.Regions[region].Name, formatArchiveTime(result.Cuts[region]))
-		}
+		printCuts(world.Regions, result.Cuts)
 		printNodeDirectories(c.Directory, result.Nodes)
 		return nil
 	})
+}
+
+// printCuts prints a line for each timestamp of cuts, in ascending order, with how much of the archive it omits.
+func printCuts(layout topology.Layout, cuts []recovery.ShardCut) {
+	names, discarded := map[hlc.Timestamp][]string{}, map[hlc.Timestamp]time.Duration{}
+	for _, cut := range cuts {
+		names[cut.Timestamp] = append(names[cut.Timestamp], layout.FormatShard(cut.Shard))
+		discarded[cut.Timestamp] = max(discarded[cut.Timestamp], cut.ArchivedEnd.Sub(cut.Timestamp))
+	}
+	for _, timestamp := range slices.Sorted(maps.Keys(names)) {
+		fmt.Fprintf(standardOutput, "Restored %s as of %s. Later writes are lost, including up to %v of archived log: repeat them with the same keys.\n",
+			strings.Join(names[timestamp], ", "), formatArchiveTime(timestamp), discarded[timestamp])
+	}
 }
 
 // listLostCells returns the cells that the flags name, and their new machines.

@@ -49,6 +49,13 @@ func CheckDependencies(resumed []*State, positions map[topology.ShardID][]outbox
 	return nil
 }
 
+// DependsOnMissingEntries reports whether the shard has applied a message or an acknowledgement from an entry that other lacks.
+func (s *State) DependsOnMissingEntries(other *State) bool {
+	return slices.ContainsFunc(s.AppendChannelPositions(nil, other.GetShard()), func(position outbox.ChannelPosition) bool {
+		return position.IsAheadOf(other.messages.Outbox, other.inbox)
+	})
+}
+
 // AppendChannelPositions appends what the shard has committed about each channel with remote that has been used.
 func (s *State) AppendChannelPositions(positions []outbox.ChannelPosition, remote topology.ShardID) []outbox.ChannelPosition {
 	for lane := range outbox.LaneCount {

@@ -8,15 +8,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
-	"runtime"
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
@@ -25,20 +19,15 @@ import (
 	"github.com/sulvane/sunreach/internal/service/archive"
 )
 
-const (
-	// temporaryDirectoryName has the replayed shards, in the world directory.
-	temporaryDirectoryName = "restore.partial"
-	maxReplayCount         = 8
-	// settlingTime lets the leaders commit the messages that they had received before the fence.
-	settlingTime = time.Second
-)
+// settlingTime lets the leaders commit the messages that they had received before the fence.
+const settlingTime = time.Second
 
 // Result describes a restore.
 type Result struct {
 	// Nodes are the cells' new nodes, whose directories are written.
 	Nodes []topology.Node
-	// Cuts has, for each region with a lost cell, the timestamp up to which its writes are restored.
-	Cuts map[topology.RegionID]hlc.Timestamp
+	// Cuts has an element for each lost shard.
+	Cuts []ShardCut
 }
 
 type restore struct {
@@ -50,8 +39,8 @@ type restore struct {
 	cellNames []string
 	shards    []topology.ShardID
 
-	cuts map[topology.RegionID]hlc.Timestamp
-	// resumed and disks have an element for each of shards.
+	// cuts, resumed and disks have an element for each of shards.
+	cuts    []ShardCut
 	resumed []*archive.ResumedShard
 	disks   []*storage.Disk
 }
@@ -120,58 +109,4 @@ func (r *restore) verifyShards(collected dependencies) error {
 		return fmt.Errorf("%w, so the cells were not protected by standbys when they were lost; start their nodes if the disks still exist, or restore the whole world from the archive", err)
 	}
 	return nil
-}
-
-func (r *restore) getTemporaryPath() string {
-	return filepath.Join(string(r.editor.GetDirectory()), temporaryDirectoryName)
-}
-
-func (r *restore) discardReplays() (err error) {
-	for _, disk := range r.disks {
-		if disk != nil {
-			err = errors.Join(err, disk.Close())
-		}
-	}
-	r.resumed, r.disks = nil, nil
-	return errors.Join(err, os.RemoveAll(r.getTemporaryPath()))
-}
-
-// replayShards takes one cut of each region's lost shards, because no standby outside a region has guarded the messages between them.
-func (r *restore) replayShards(ctx context.Context) error {
-	if err := r.discardReplays(); err != nil {
-		return err
-	}
-	cuts := map[topology.RegionID]archive.Cut{}
-	r.cuts, r.resumed, r.disks = map[topology.RegionID]hlc.Timestamp{}, make([]*archive.ResumedShard, len(r.shards)), make([]*storage.Disk, len(r.shards))
-	for region := range topology.RegionID(len(r.previous.Regions)) {
-		shards := slices.DeleteFunc(slices.Clone(r.shards), func(shard topology.ShardID) bool { return shard.Region() != region })
-		if len(shards) == 0 {
-			continue
-		}
-		cut, err := r.source.FindCut(ctx, r.previous.Regions, shards, archive.Latest)
-		if err != nil {
-			return err
-		}
-		cuts[region], r.cuts[region] = cut, cut.Timestamp
-		r.reportProgress(fmt.Sprintf("replaying %d shards of region %s up to %s", len(shards), r.previous.Regions[region].Name, cut.Timestamp.Time().UTC().Format(time.RFC3339Nano)))
-	}
-	return r.forEachShard(ctx, func(ctx context.Context, index int) (err error) {
-		shard := r.shards[index]
-		if r.disks[index], err = storage.OpenWithSmallLog(filepath.Join(r.getTemporaryPath(), shard.String())); err != nil {
-			return err
-		}
-		cut := cuts[shard.Region()]
-		chain := cut.Chains[slices.IndexFunc(cut.Chains, func(chain *archive.Chain) bool { return chain.Shard == shard })]
-		r.resumed[index], err = r.source.Resume(ctx, cut, chain, r.disks[index].Store)
-		return err
-	})
-}
-
-func (r *restore) forEachShard(ctx context.Context, run func(ctx context.Context, index int) error) error {
-	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.SetLimit(min(runtime.GOMAXPROCS(0), maxReplayCount))
-	for index := range r.shards {
-		tasks.Go(func() error { return run(ctx, index) })
-	}
-	return tasks.Wait()
 }

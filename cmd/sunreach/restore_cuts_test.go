@@ -1,0 +1,91 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/lab/cluster"
+	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
+	"github.com/sulvane/sunreach/internal/operator/provision"
+	"github.com/sulvane/sunreach/internal/platform/objectstore"
+)
+
+// The sender's archived log ends early. The recipient has applied its lost transfer, and the third shard has not.
+func TestRestoreDiscardsOnlyArchivedEntriesThatDependOnLostOnes(t *testing.T) {
+	t.Parallel()
+	sunreach, location := newShell(t), t.TempDir()
+	running := clustertest.Start(t, cluster.Config{
+		Directory: filepath.Join(sunreach.directory, defaultWorldDirectory),
+		Regions:   []cluster.Region{{Name: "europe", ShardCount: 3}, {Name: "oceania", ShardCount: 1}},
+	})
+	sunreach.enableArchive(objectstore.Config{Location: location}, "")
+	world, players := running.GetWorld(), make([]string, 3)
+	shards := world.FindCellByName("europe-1").Shards
+	for account := uint64(1); slices.Contains(players, ""); account++ {
+		players[slices.Index(shards, world.GetShardMap().GetPlayerShard(topology.PlayerID{Account: account}))] = fmt.Sprintf("europe:%d", account)
+	}
+	sender, recipient, bystander := players[0], players[1], players[2]
+	for _, player := range players {
+		sunreach.runCommand("player grant " + player + " gold=5")
+	}
+	// The archive passes the grants by more than the tolerance of a shared cut.
+	sunreach.waitForArchive("latest", time.Now().Add(time.Second))
+	listSegments := func() []string {
+		paths, _ := filepath.Glob(filepath.Join(location, "*", shards[0].String(), "log", "*"))
+		return paths
+	}
+	retainedSegments := listSegments()
+	sunreach.waitForArchive("latest", time.Now().Add(time.Second))
+
+	load := &transferLoad{t: t}
+	load.connect(running.GetDirectory().GetProfilePath())
+	transfer := &sunreachv1.WriteRequest{Player: sender, IdempotencyKey: client.NewKey(), Operation: &sunreachv1.WriteRequest_Transfer{
+		Transfer: &sunreachv1.Transfer{Recipient: recipient, Amounts: []*sunreachv1.Amount{{Asset: "gold", Quantity: 2}}},
+	}}
+	if err := load.send(transfer); err != nil {
+		t.Fatal(err)
+	}
+	waitForGold := func(player, expected string) {
+		t.Helper()
+		waitForText(t, "gold="+expected+";", func() string { return formatAvailable(t, sunreach.runCommand("player show "+player)) + ";" })
+	}
+	waitForGold(recipient, "7")
+	sunreach.runCommand("player grant " + bystander + " gold=1")
+	sunreach.waitForArchive("latest", time.Now().Add(time.Second))
+	spares := loseCells(t, running, "europe")
+	for _, path := range listSegments() {
+		if !slices.Contains(retainedSegments, path) {
+			if err := os.Remove(path); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+
+	output := sunreach.runCommand("restore --region europe=" + spares)
+	if !strings.Contains(output, "Restored europe/0, europe/1 as of") || !strings.Contains(output, "Restored europe/2 as of") {
+		t.Errorf("output = %q, expected one cut of the sender and the recipient, and another of the third shard", output)
+	}
+	if err := running.EditTopology(t.Context(), func(*provision.Editor) error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+	sunreach.runCommand("status --wait 2m")
+	waitForGold(sender, "5")
+	waitForGold(recipient, "5")
+	waitForGold(bystander, "6")
+	load.connect(running.GetDirectory().GetProfilePath())
+	if err := load.send(transfer); err != nil {
+		t.Fatal(err)
+	}
+	waitForGold(recipient, "7")
+	sunreach.runCommand("audit")
+	sunreach.waitForArchive("latest", time.Now())
+	sunreach.runCommand("restore --verify-only " + archiveSettingsPath)
+}
