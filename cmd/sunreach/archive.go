@@ -16,13 +16,14 @@ import (
 
 const (
 	defaultBucketRegion       = "us-east-1"
+	defaultRetention          = 48 * time.Hour
 	defaultCheckpointInterval = time.Hour
 	// standbyCheckpointInterval keeps the replay of a lost region's log to about two minutes at full scale.
 	standbyCheckpointInterval = 15 * time.Minute
 )
 
 type archiveCommand struct {
-	Enable  archiveEnableCommand  `cmd:"" help:"Archive the world continuously, or change the archive's settings."`
+	Enable  archiveEnableCommand  `cmd:"" help:"Archive the world continuously, or change the archive's settings. An omitted flag keeps its setting."`
 	Disable archiveDisableCommand `cmd:"" help:"Stop archiving. What is archived stays restorable."`
 	Show    archiveShowCommand    `cmd:"" help:"Print the times that the archive can restore."`
 }
@@ -31,15 +32,18 @@ type archiveCommand struct {
 type archiveFlags struct {
 	Endpoint           string         `group:"Archive" placeholder:"URL" help:"The bucket's server. Its key is taken from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."`
 	BucketRegion       string         `group:"Archive" placeholder:"NAME" help:"The bucket's region (default: us-east-1)."`
-	Standbys           bool           `group:"Archive" help:"Let messages between cells wait for a standby, so that a lost cell or region can be restored alone."`
-	Retention          time.Duration  `group:"Archive" default:"48h" help:"How far back the world can be restored."`
+	Standbys           *bool          `group:"Archive" negatable:"" help:"Let messages between cells wait for a standby, so that a lost cell or region can be restored alone."`
+	Retention          *time.Duration `group:"Archive" placeholder:"DURATION" help:"How far back the world can be restored (default: 48h)."`
 	CheckpointInterval *time.Duration `group:"Archive" placeholder:"DURATION" help:"Time between uploads of a shard's live state. A restore replays up to this much log (default: 1h, or 15m with --standbys)."`
 }
 
-// enableAt returns the change that enables the archive at location.
+// enableAt returns the change that enables the archive at location. An omitted flag keeps its setting.
 func (f *archiveFlags) enableAt(location string) func(*archive.Settings) error {
 	return func(settings *archive.Settings) error {
 		config := objectstore.Config{Location: location, Endpoint: f.Endpoint, Region: f.BucketRegion}
+		if location == settings.Location {
+			config.Endpoint, config.Region = cmp.Or(config.Endpoint, settings.Endpoint), cmp.Or(config.Region, settings.Region)
+		}
 		if config.IsBucket() {
 			config.Region = cmp.Or(config.Region, defaultBucketRegion)
 			config.AccessKeyID, config.SecretAccessKey = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
@@ -47,16 +51,23 @@ func (f *archiveFlags) enableAt(location string) func(*archive.Settings) error {
 				return fmt.Errorf("location=%q needs the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY", location)
 			}
 		}
-		settings.IsEnabled, settings.HasStandbys, settings.Config = true, f.Standbys, config
-		interval := defaultCheckpointInterval
-		if f.CheckpointInterval != nil {
-			interval = *f.CheckpointInterval
-		} else if f.Standbys {
-			interval = standbyCheckpointInterval
+		interval := time.Duration(settings.CheckpointIntervalSeconds) * time.Second
+		hasDefaultInterval := interval == 0 || interval == getDefaultCheckpointInterval(settings.HasStandbys)
+		settings.IsEnabled, settings.HasStandbys, settings.Config = true, *cmp.Or(f.Standbys, &settings.HasStandbys), config
+		if hasDefaultInterval {
+			interval = getDefaultCheckpointInterval(settings.HasStandbys)
 		}
-		settings.RetentionSeconds, settings.CheckpointIntervalSeconds = int64(f.Retention/time.Second), int64(interval/time.Second)
+		retention := cmp.Or(time.Duration(settings.RetentionSeconds)*time.Second, defaultRetention)
+		settings.RetentionSeconds, settings.CheckpointIntervalSeconds = int64(*cmp.Or(f.Retention, &retention)/time.Second), int64(*cmp.Or(f.CheckpointInterval, &interval)/time.Second)
 		return nil
 	}
+}
+
+func getDefaultCheckpointInterval(hasStandbys bool) time.Duration {
+	if hasStandbys {
+		return standbyCheckpointInterval
+	}
+	return defaultCheckpointInterval
 }
 
 type archiveEnableCommand struct {

@@ -17,6 +17,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/platform/objectstore"
 	"github.com/sulvane/sunreach/internal/platform/objectstore/objectstoretest"
+	"github.com/sulvane/sunreach/internal/service/archive"
 )
 
 const archiveSettingsPath = defaultWorldDirectory + "/authority/archive.toml"
@@ -181,4 +182,23 @@ func TestArchiveSettings(t *testing.T) {
 		t.Fatal(err)
 	}
 	sunreach.expectFailure("archive enable "+location, "another encryption_key")
+}
+
+func TestArchiveEnableKeepsOmittedSettings(t *testing.T) {
+	t.Parallel()
+	sunreach, location := newShell(t), t.TempDir()
+	sunreach.runCommand("init --region europe=127.0.0.1:7000,127.0.0.1:7010,127.0.0.1:7020")
+	for _, step := range []struct{ flags, expected string }{
+		{"", "standbys=false retention=172800 interval=3600"},
+		{"--standbys --retention 720h", "standbys=true retention=2592000 interval=900"},
+		{"--checkpoint-interval 30m", "standbys=true retention=2592000 interval=1800"},
+		{"--no-standbys", "standbys=false retention=2592000 interval=1800"},
+	} {
+		sunreach.runCommand("archive enable " + location + " " + step.flags)
+		settings, err := archive.LoadSettings(filepath.Join(sunreach.directory, archiveSettingsPath))
+		actual := fmt.Sprintf("standbys=%t retention=%d interval=%d", settings.HasStandbys, settings.RetentionSeconds, settings.CheckpointIntervalSeconds)
+		if err != nil || actual != step.expected {
+			t.Errorf("after flags=%q the settings have %s, expected %s; error = %v", step.flags, actual, step.expected, err)
+		}
+	}
 }
