@@ -36,17 +36,26 @@ func TestRestoreDiscardsOnlyArchivedEntriesThatDependOnLostOnes(t *testing.T) {
 	for _, player := range players {
 		sunreach.runCommand("player grant " + player + " gold=5")
 	}
-	// The archive passes the grants by more than the tolerance of a shared cut.
-	sunreach.waitForArchive("latest", time.Now().Add(time.Second))
+	sunreach.waitForArchive("latest", time.Now())
+	load := &transferLoad{t: t}
+	load.connect(running.GetDirectory().GetProfilePath())
+	// The other region is down meanwhile, or it would depend on the lost entries through their checksum probes.
+	changeSurvivors := func(change func(topology.NodeID) error) {
+		for _, member := range world.FindCellByName("oceania-1").Nodes {
+			if err := change(member.ID); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	changeSurvivors(running.Kill)
+	sunreach.waitForArchive("europe-1", time.Now().Add(time.Second))
 	listSegments := func() []string {
 		paths, _ := filepath.Glob(filepath.Join(location, "*", shards[0].String(), "log", "*"))
 		return paths
 	}
 	retainedSegments := listSegments()
-	sunreach.waitForArchive("latest", time.Now().Add(time.Second))
+	sunreach.waitForArchive("europe-1", time.Now().Add(time.Second))
 
-	load := &transferLoad{t: t}
-	load.connect(running.GetDirectory().GetProfilePath())
 	transfer := &sunreachv1.WriteRequest{Player: sender, IdempotencyKey: client.NewKey(), Operation: &sunreachv1.WriteRequest_Transfer{
 		Transfer: &sunreachv1.Transfer{Recipient: recipient, Amounts: []*sunreachv1.Amount{{Asset: "gold", Quantity: 2}}},
 	}}
@@ -59,7 +68,7 @@ func TestRestoreDiscardsOnlyArchivedEntriesThatDependOnLostOnes(t *testing.T) {
 	}
 	waitForGold(recipient, "7")
 	sunreach.runCommand("player grant " + bystander + " gold=1")
-	sunreach.waitForArchive("latest", time.Now().Add(time.Second))
+	sunreach.waitForArchive("europe-1", time.Now().Add(time.Second))
 	spares := loseCells(t, running, "europe")
 	for _, path := range listSegments() {
 		if !slices.Contains(retainedSegments, path) {
@@ -68,6 +77,7 @@ func TestRestoreDiscardsOnlyArchivedEntriesThatDependOnLostOnes(t *testing.T) {
 			}
 		}
 	}
+	changeSurvivors(running.Restart)
 
 	output := sunreach.runCommand("restore --region europe=" + spares)
 	if !strings.Contains(output, "Restored europe/0, europe/1 as of") || !strings.Contains(output, "Restored europe/2 as of") {
