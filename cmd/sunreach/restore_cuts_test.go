@@ -78,6 +78,10 @@ func TestRestoreDiscardsOnlyArchivedEntriesThatDependOnLostOnes(t *testing.T) {
 		}
 	}
 	changeSurvivors(running.Restart)
+	waitForText(t, "not_found", func() string {
+		_, diagnostics, _ := sunreach.tryCommand("player show oceania:1")
+		return diagnostics
+	})
 
 	output := sunreach.runCommand("restore --region europe=" + spares)
 	if !strings.Contains(output, "Restored europe/0, europe/1 as of") || !strings.Contains(output, "Restored europe/2 as of") {
