@@ -33,4 +33,6 @@ Ledger positions (256,000/s), holds and versions are not limited, because messag
   Its shards take `RestoredAt` from `KindRegionReady`, because a world that an earlier release restored has it only in its shards.
 - After `restore --region`, `RestoredAt` is unchanged, so `createdAt` decides which drops get new serials. That needs the creator's clock to lead the new cell's by less than the restore takes.
   Unsold copies also move between regions, so a donation from such a shard has a flag that makes its recipient renew serials, and that later donations pass on.
+- Item versions and lease epochs leave a resumed shard with their item or player. So every message has the highest epoch of a resumed shard that its sender knows, and the receiver issues above it.
+  A whole restore's epoch is not passed on: every shard has its own, and one cell's fast clock would raise the others' numbers beyond their next restore's.
 - Stream cursors still expire: the positions are safe now, but the consumer has seen entries that no longer exist.

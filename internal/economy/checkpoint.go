@@ -36,6 +36,7 @@ const (
 	headerTagOpenClock
 	headerTagAddedRegion
 	headerTagResumed
+	headerTagResumedEpoch
 )
 
 // recordHeader is the second byte of the header's key. Modules register the
@@ -133,7 +134,7 @@ func (s *State) appendHeader(buffer []byte) []byte {
 	if s.context.IsResumed {
 		buffer = append(buffer, headerTagResumed)
 	}
-	return buffer
+	return wire.AppendOptional(buffer, headerTagResumedEpoch, s.context.ResumedEpoch)
 }
 
 func (s *State) loadHeader(header []byte) error {
@@ -172,7 +173,7 @@ func (s *State) loadHeader(header []byte) error {
 	s.context.EpochClock = apply.ReadEpochClock(&decoder, headerTagEpochClock)
 	s.context.OpenClock = opentime.ReadClock(&decoder, headerTagOpenClock)
 	s.readAddedRegions(&decoder)
-	s.context.IsResumed = decoder.SkipTag(headerTagResumed)
+	s.context.IsResumed, s.context.ResumedEpoch = decoder.SkipTag(headerTagResumed), decoder.ReadOptional(headerTagResumedEpoch)
 	if decoder.Err() != nil || decoder.Len() != 0 || len(s.context.Layout) > topology.MaxRegionCount || !s.context.Layout.HasShard(s.context.Shard) {
 		return fmt.Errorf("header record: %w", wire.ErrMalformed)
 	}

@@ -89,6 +89,7 @@ func (s *State) applyMessage(incoming *message.Incoming) {
 		amounts, goods, _, _ := incoming.GetValue()
 		s.holdings.CountReceived(amounts)
 		s.holdings.CountReceived(goods)
+		s.context.ResumedEpoch = max(s.context.ResumedEpoch, incoming.GetResumedEpoch())
 	}
 	switch incoming.Kind {
 	case message.KindCredit:

@@ -60,10 +60,19 @@ func TestPlayersListsEveryPlayerOfTheShard(t *testing.T) {
 
 func TestEveryKindOfMessageHasItsShardsVersionAndEpoch(t *testing.T) {
 	t.Parallel()
-	w := economytest.NewCheckedWorld(t)
+	economytest.RunInServingVersions(t, checkMessageEnvelopes)
+}
+
+func checkMessageEnvelopes(t *testing.T, version format.Version) {
+	w := economytest.NewCheckedWorldAt(t, version)
 	ana, kai := w.AddPlayer(0, 1000), w.AddPlayer(economytest.WestShard, 1000)
 	listingID := w.ListOre(kai, 1, "unit_price: 20")
-	w.BackUp()()
+	if version == format.Version3 {
+		w.BackUp()()
+	} else { // A message has the epoch of a resumed shard, which the broadcast takes to every other.
+		w.LoseSouthEntries(func() {})
+		w.RequireWrite("ok", "south:0", "set_switch {feature: FEATURE_TRANSFERS enabled: true}")
+	}
 	w.DropsAcknowledgements = true
 	w.RequireWrite("ok", ana, economytest.TransferFormat, kai, 1)
 	w.RequireWrite("ok", ana, economytest.BuyFormat, listingID, 1, 20)
@@ -77,7 +86,7 @@ func TestEveryKindOfMessageHasItsShardsVersionAndEpoch(t *testing.T) {
 				economytest.RequireNoError(t, decoded.Decode(shard.ID, encoded))
 				for index, envelope := range [...]message.Envelope{decoded.Credit.Envelope, decoded.Request.Envelope, decoded.Settlement.Envelope, decoded.Notice.Envelope} {
 					if envelope.Version != 0 {
-						economytest.RequireEqual(t, fmt.Sprintf("kind=%d has the version and an epoch", decoded.Kind), envelope.Version == format.Latest && envelope.Epoch != 0, true)
+						economytest.RequireEqual(t, fmt.Sprintf("kind=%d has the version and an epoch", decoded.Kind), envelope.Version == version && envelope.Epoch != 0, true)
 						seen[index] = true
 					}
 				}

@@ -47,6 +47,8 @@ type Context struct {
 	Shards topology.ShardMap
 	// IsResumed says that the shard alone has lost entries since the last restore of the world, and started Epoch then. It needs format.Version4.
 	IsResumed bool
+	// ResumedEpoch is the highest Epoch of a resumed shard that has reached this one, directly or not. Every message has it.
+	ResumedEpoch uint64
 	// AwaitedShardCounts has, for each added region, the number of shards whose message.KindRegionReady is outstanding.
 	AwaitedShardCounts [topology.MaxRegionCount]uint32
 	// Version selects the rules. Encoders and decoders do not consult it: they

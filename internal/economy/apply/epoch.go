@@ -55,6 +55,9 @@ func (c *Context) StartEpoch(cellTime hlc.Timestamp) (ledgerSequence, holdID uin
 	} else {
 		c.Epoch = max(c.Epoch+1, min(c.getLastMillisecond(), maxEpoch))
 	}
+	if c.IsResumed {
+		c.ResumedEpoch = max(c.ResumedEpoch, c.Epoch)
+	}
 	for kind, last := range c.IDs.LastSequences {
 		c.IDs.LastSequences[kind] = max(last, getSequenceLimit(objectid.Kind(kind), c.Epoch))
 	}
@@ -102,6 +105,20 @@ func (c *Context) CheckIDs(kind objectid.Kind, count uint64) command.Result {
 // may send back. It is above all that the shard can have issued before a restore.
 func (c *Context) GetNextVersion(current uint64) uint64 {
 	return max(current, c.Epoch*versionsPerMillisecond) + 1
+}
+
+// GetNextMovableVersion is GetNextVersion for an item's version or a lease epoch. Those move
+// between shards, so another shard's lost entries may have issued the successor of current.
+func (c *Context) GetNextMovableVersion(current uint64) uint64 {
+	return c.GetNextVersion(max(current, c.ResumedEpoch*versionsPerMillisecond))
+}
+
+// GetMessageEpoch returns the value for message.Envelope.Epoch.
+func (c *Context) GetMessageEpoch() uint64 {
+	if c.Superseded.SendsOwnEpoch {
+		return c.Epoch
+	}
+	return c.ResumedEpoch
 }
 
 // IsBeforeEpoch reports whether timestamp, a cell time, precedes the shard's last restore.

@@ -74,3 +74,21 @@ func (w *World) BackUpForRestoreAt() func(restoredAt hlc.Timestamp) {
 		w.Now = w.Now.Add(time.Millisecond)
 	}
 }
+
+// LoseSouthEntries runs write on the isolated south shard, and then resumes that shard from before write.
+func (w *World) LoseSouthEntries(write func()) {
+	south, checkpoint := w.ByID[SouthShard], kv.NewMemory()
+	w.HealNetwork()
+	records := w.CopyRecords(south, false)
+	checkpoint.Apply(records)
+	mark, err := economy.MarkResumed(south.ID, checkpoint, south.Leader.State.GetTimestamp())
+	RequireNoError(w.T, err)
+	w.IsolateRegion(2, true)
+	write()
+	w.Now, w.Packets = w.Now.Add(time.Second), nil
+	w.InstallRecords(south, records, mark)
+	w.CommitEntry(south)
+	w.HealNetwork()
+	w.AdvanceWithEntries(3 * time.Second)
+	w.RequireReload()
+}

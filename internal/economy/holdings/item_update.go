@@ -39,7 +39,7 @@ func (h *Holdings) CheckUpdates(owner *Player, updates []command.ItemUpdate) (ne
 		if update.ApplyTo(&h.itemState); len(h.itemState.Properties) > command.MaxPropertyCount {
 			return 0, command.NewItemResult(command.CodeTooManyProperties, &current, command.MaxPropertyCount)
 		}
-		nextVersion = max(nextVersion, h.context.GetNextVersion(h.itemState.Version))
+		nextVersion = max(nextVersion, h.context.GetNextMovableVersion(h.itemState.Version))
 	}
 	return nextVersion, command.Passed
 }

@@ -57,6 +57,6 @@ func (r *Rules) executeCreatePlayer(request *command.Command, owner *holdings.Pl
 }
 
 func (r *Rules) executeAcquireLease(_ *command.Command, owner *holdings.Player) command.Result {
-	r.Holdings.ChangePlayer(owner).Value.LeaseEpoch = r.GetNextVersion(owner.Value.LeaseEpoch)
+	r.Holdings.ChangePlayer(owner).Value.LeaseEpoch = r.GetNextMovableVersion(owner.Value.LeaseEpoch)
 	return command.NewLeaseResult(owner.Value.LeaseEpoch)
 }

@@ -12,9 +12,10 @@ import (
 
 // Envelope precedes the fields of a message, and encloses its kind. A message of format.Version1 has only the kind.
 type Envelope struct {
-	// Version and Epoch are those of the source shard when it created the message.
+	// Version is that of the source shard when it created the message.
 	Version format.Version
-	Epoch   uint64
+	// Epoch is its apply.Context.ResumedEpoch from format.Version4, and unused before.
+	Epoch uint64
 	// Key and Fingerprint are those of the command that created a transfer or
 	// a request. With them a restored shard can record a key that it has lost.
 	Key         command.KeyID
@@ -35,6 +36,24 @@ func (e *Envelope) append(buffer []byte, kind Kind) []byte {
 	}
 	buffer = command.AppendKeyID(binary.AppendUvarint(buffer, e.Epoch<<1|1), e.Key)
 	return binary.LittleEndian.AppendUint64(buffer, e.Fingerprint)
+}
+
+// GetResumedEpoch returns the apply.Context.ResumedEpoch of the message's source.
+func (m *Incoming) GetResumedEpoch() uint64 {
+	envelope := &m.Notice.Envelope
+	switch m.Kind {
+	case KindCredit:
+		envelope = &m.Credit.Envelope
+	case KindRequest:
+		envelope = &m.Request.Envelope
+	case KindSettlement:
+		envelope = &m.Settlement.Envelope
+	default:
+	}
+	if !hasResumedEpoch(envelope.Version) {
+		return 0
+	}
+	return envelope.Epoch
 }
 
 // readKind returns the version and kind of encoded, which are at the same position in every version, and its remaining bytes.

@@ -51,7 +51,7 @@ func (s *Sender) CheckCapacity(region topology.RegionID) command.Result {
 
 // SendCredit sends credit to the shard of its recipient.
 func (s *Sender) SendCredit(lane outbox.Lane, credit *Credit) {
-	credit.Version, credit.Epoch, credit.ExternalReference = s.context.Version, s.context.Epoch, s.context.ExternalReference
+	credit.Version, credit.Epoch, credit.ExternalReference = s.context.Version, s.context.GetMessageEpoch(), s.context.ExternalReference
 	s.buffer = credit.append(s.buffer[:0])
 	s.queueBuffer(s.context.Shards.GetPlayerShard(credit.Recipient), lane, credit.Amounts, nil)
 }
@@ -73,14 +73,14 @@ func (s *Sender) ReturnTransfer(credit *Credit) {
 
 // SendRequest sends request to decider.
 func (s *Sender) SendRequest(decider topology.ShardID, request *Request) {
-	request.Version, request.Epoch, request.ExternalReference = s.context.Version, s.context.Epoch, s.context.ExternalReference
+	request.Version, request.Epoch, request.ExternalReference = s.context.Version, s.context.GetMessageEpoch(), s.context.ExternalReference
 	s.buffer = request.append(s.buffer[:0])
 	s.queueBuffer(decider, outbox.LaneMarket, request.Amounts, nil)
 }
 
 // SendSettlement adds the time and region of the decision, and sends settlement to the shard of its player.
 func (s *Sender) SendSettlement(settlement *Settlement) {
-	settlement.Version, settlement.Epoch = s.context.Version, s.context.Epoch
+	settlement.Version, settlement.Epoch = s.context.Version, s.context.GetMessageEpoch()
 	if settlement.RefundKind == 0 {
 		settlement.RefundKind = ledger.KindRefunded
 	}
@@ -96,7 +96,7 @@ func (s *Sender) SendDecision(request *Request, result command.Result) {
 
 // SendNotice sends notice to destination.
 func (s *Sender) SendNotice(destination topology.ShardID, notice *Notice) {
-	notice.Version, notice.Epoch = s.context.Version, s.context.Epoch
+	notice.Version, notice.Epoch = s.context.Version, s.context.GetMessageEpoch()
 	s.buffer = notice.append(s.buffer[:0])
 	s.queueBuffer(destination, outbox.LaneMarket, nil, nil)
 }

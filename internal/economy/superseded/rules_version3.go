@@ -8,6 +8,8 @@ type untilVersion3 struct {
 	DatesRestrictionsByDecision bool
 	// IssuesRoundedIDs also issues the IDs that a client can produce by rounding another one to a double.
 	IssuesRoundedIDs bool
+	// SendsOwnEpoch puts apply.Context.Epoch into messages, which no receiver reads, instead of ResumedEpoch.
+	SendsOwnEpoch bool
 	// OmitsCatalogParts sends a catalog patch of any size in one message.
 	OmitsCatalogParts bool
 	// OmitsStoredCatalogPatches writes the whole catalog to the checkpoint after each update.
@@ -34,6 +36,7 @@ type untilVersion3 struct {
 
 var rulesOfVersion3 = untilVersion3{
 	IssuesRoundedIDs:            true,
+	SendsOwnEpoch:               true,
 	OmitsCatalogParts:           true,
 	OmitsStoredCatalogPatches:   true,
 	OmitsStalledShards:          true,
