@@ -474,3 +474,4 @@ It now gets the abandonment's result (`TestAbandonmentUnderAClosedIDCausesNoConf
 Only those attempts are exempt; a retry of the recorded write is not. Nobody else has read this change.
 
 Simulator seeds 1 to 500 at `6df278f2` had two failures, both of the workload: in seed 124 the player who had switched trading off moved, so it stayed off, and seed 395 named a region too early.
+Seeds 501 to 3,500 then passed, a thousand each on three later commits, and so did seeds 1 to 500 at `9e99fcaf`. A run with wrong clocks at that commit (seed 301, 21,499 keys) had no violation.

@@ -83,7 +83,7 @@ Another model, which wrote none of the following, compared their diffs with the 
 
 ## Storage, the index, the catalog, added regions and the new operations
 
-A model that wrote none of these changes read the diffs of tests, scenarios and `internal/lab` from 643f6b4b. It wrote the restorations in the first table, which nobody else has read.
+A model that wrote none of these changes read the diffs of tests, scenarios and `internal/lab` from 643f6b4b to 30e8b266. It wrote the restorations in the first table, which nobody else has read.
 
 | Was weaker | Now |
 | --- | --- |
@@ -111,4 +111,7 @@ A model that wrote none of these changes read the diffs of tests, scenarios and 
 | `TestCutHoldsChangesBackUntilShardsAdvanceOrStall`, `TestReaderDoesNotWaitForARegionThatIsFarBehind` | `WaitForTimestamp` is gone. The same state and duration are asserted |
 | `TestKeyRotationIncludesDepartingNodes`, `TestVerifyRejectsInvalidTokens`, K53's test, `TestURLIsRefusedAsAPath` | Stricter |
 | `TestRestoreBackup`, `TestOrderBook` | Their steps moved into shared functions |
+| The workload names no region that is still being added (seed 395) | A changed workload after a failure. No operator has announced that name yet, and no check changed; but no seed now sends it early |
+| The workload lifts a switch as the operator account if its actor has moved (seed 124) | This reader's own change. Trading stayed off, so the draws that the run awaits could not close. No check changed |
+| `TestEveryKindOfMessageHasItsShardsVersionAndEpoch` | Both versions, with the same assertion |
 | The remaining files | New cases, or new signatures with the same assertions |
