@@ -471,7 +471,8 @@ It now gets the abandonment's result (`TestAbandonmentUnderAClosedIDCausesNoConf
 **One late transfer** returned 32.2 s after a repair. For 90 s every shard, in all three regions, had a fraction of its usual rate at the same times, while several builds ran. That suggests a starved machine, but the nodes' logs were not kept, so it is not proven. The rule is unchanged.
 
 **One rule was narrowed.** Under a moved player's new ID, 18 attempts under a recorded key got `region_unreachable`. Each had another payload than the record, or followed an abandonment, and so had to ask an earlier ID, as docs/accounts.md says.
-Only those attempts are exempt; a retry of the recorded write is not. Nobody else has read this change.
+Only those attempts are exempt; a retry of the recorded write is not. A second reader found that it follows the docs, but does not check that an earlier ID's region was cut off.
 
 Simulator seeds 1 to 500 at `6df278f2` had two failures, both of the workload: in seed 124 the player who had switched trading off moved, so it stayed off, and seed 395 named a region too early.
 Seeds 501 to 3,500 then passed, a thousand each on three later commits, and so did seeds 1 to 500 at `9e99fcaf`. A run with wrong clocks at that commit (seed 301, 21,499 keys) had no violation.
+At `30e8b266`, after the testers' fixes, seeds 1 to 500 and three runs had no violation: wrong clocks (seed 401, 42,942 keys), an upgrade (402, 25,627) and faults 12 s apart (403, 44,088).
