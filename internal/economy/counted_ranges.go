@@ -39,12 +39,8 @@ func (HistoryLayout) ListCompleteRanges(shard topology.ShardID, checkpoint kv.Re
 
 // listCountedRanges returns none for a shard that has run a version before format.Version3, whose counts may omit records.
 func listCountedRanges(shard topology.ShardID, checkpoint kv.Reader) (counted []kv.CountedRange, err error) {
-	header, err := checkpoint.Get(headerKey)
-	if err != nil {
-		return nil, err
-	}
-	s := newState(shard)
-	if err := s.loadHeader(header); err != nil || s.hasUncountedRecords() {
+	s, err := loadHeaderState(shard, checkpoint)
+	if err != nil || s.hasUncountedRecords() {
 		return nil, err
 	}
 	for _, list := range [...]func(kv.Reader) ([]kv.CountedRange, error){idempotency.ListCountedRanges, ledger.ListCountedRanges, trail.ListCountedRanges} {

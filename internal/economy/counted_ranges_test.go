@@ -18,6 +18,29 @@ func TestCountedRangeIsCompleteOnlyWithEveryRecord(t *testing.T) { checkCountedR
 
 func TestCountedRangeExcludesIDsThatRestoresSkipped(t *testing.T) { checkCountedRanges(t, 0, 1, 6) }
 
+// addDayOfHistory stores records of each kind.
+func addDayOfHistory(w *economytest.World, seller, buyer string) {
+	w.AdvanceTime(24 * time.Hour)
+	for range 400 {
+		w.MintAsset(seller, "ore", 1)
+	}
+	const mintText = "mint {reason: 'test' amounts {asset: 'gold' quantity: 1}}"
+	delayedKey := w.NewKey()
+	w.AdvanceTime(10 * time.Minute)
+	for _, key := range []string{delayedKey, "receipt-" + delayedKey} {
+		w.RequireKeyedWrite("ok", seller, key, mintText)
+	}
+	w.RequireOperatorWrite("ok", w.EncodeOperatorWrite(w.NewKey(), "player: '"+seller+"' "+mintText))
+	for index := range 3 {
+		listingID := w.RequireWrite("ok", seller, "create_listing {item {asset: 'ore' quantity: 1} currency: 'gold' duration_ms: 3600000 unit_price: 100}").Reference
+		if index != 1 {
+			w.RequireWrite("ok", buyer, economytest.BuyFormat, listingID, 1, 100)
+		}
+	}
+	w.MintAsset(w.AddPlayer(0, 1), "sword", 2)
+	w.RestartLeaders()
+}
+
 func checkCountedRanges(t *testing.T, restoreDays ...int) {
 	w := economytest.NewWorld(t, topology.Layout{{Name: "east", ShardCount: 1}}, 1)
 	shard, layout := w.Shards[0], economy.HistoryLayout{}
@@ -28,25 +51,7 @@ func checkCountedRanges(t *testing.T, restoreDays ...int) {
 		if slices.Contains(restoreDays, day) {
 			w.BackUp()()
 		}
-		w.AdvanceTime(24 * time.Hour)
-		for range 400 {
-			w.MintAsset(seller, "ore", 1)
-		}
-		const mintText = "mint {reason: 'test' amounts {asset: 'gold' quantity: 1}}"
-		delayedKey := w.NewKey()
-		w.AdvanceTime(10 * time.Minute)
-		for _, key := range []string{delayedKey, "receipt-" + delayedKey} {
-			w.RequireKeyedWrite("ok", seller, key, mintText)
-		}
-		w.RequireOperatorWrite("ok", w.EncodeOperatorWrite(w.NewKey(), "player: '"+seller+"' "+mintText))
-		for index := range 3 {
-			listingID := w.RequireWrite("ok", seller, "create_listing {item {asset: 'ore' quantity: 1} currency: 'gold' duration_ms: 3600000 unit_price: 100}").Reference
-			if index != 1 {
-				w.RequireWrite("ok", buyer, economytest.BuyFormat, listingID, 1, 100)
-			}
-		}
-		w.MintAsset(w.AddPlayer(0, 1), "sword", 2)
-		w.RestartLeaders()
+		addDayOfHistory(w, seller, buyer)
 		counted, err := layout.ListCountedRanges(shard.ID, shard.Leader.Store)
 		economytest.RequireNoError(t, err)
 		complete, err := layout.ListCompleteRanges(shard.ID, shard.Leader.Store, counted)

@@ -70,7 +70,7 @@ func (t *Table) BeginCheckpoint(batch *kv.Batch) {
 // it keeps an expired one until its whole bucket has expired, so that keyCounts covers every retained key.
 func (t *Table) getFirstStored() uint64 {
 	if t.deletesWholeBuckets {
-		return t.firstRetained / bucketGenerationCount * bucketGenerationCount
+		return t.getFirstBucketStart()
 	}
 	return t.firstRetained
 }
@@ -90,9 +90,22 @@ func (t *Table) deleteObsoleteRecords() {
 	}
 	if firstStored := t.getFirstStored(); writer.deletedGenerations < firstStored {
 		writer.deletedGenerations = firstStored
-		writer.batch.DeleteRange(generationPrefix[:], makePageKey(generationPrefix, pageID{setNumber: firstStored}))
-		firstKey := makeRecordKey(individualPrefix, command.KeyID{High: firstStored << generationShift})
-		writer.batch.DeleteRange(individualPrefix[:], firstKey[:])
+		for _, expired := range listExpiredRanges(firstStored) {
+			writer.batch.DeleteRange(expired.Lower, expired.Upper)
+		}
+	}
+}
+
+// getFirstBucketStart returns the first generation of the bucket that has firstRetained.
+func (w *watermarks) getFirstBucketStart() uint64 {
+	return w.firstRetained / bucketGenerationCount * bucketGenerationCount
+}
+
+// listExpiredRanges returns the store keys of the generations below firstStored.
+func listExpiredRanges(firstStored uint64) kv.Ranges {
+	firstKey := makeRecordKey(individualPrefix, command.KeyID{High: firstStored << generationShift})
+	return kv.Ranges{
+		{Lower: generationPrefix[:], Upper: makePageKey(generationPrefix, pageID{setNumber: firstStored})}, {Lower: individualPrefix[:], Upper: firstKey[:]},
 	}
 }
 

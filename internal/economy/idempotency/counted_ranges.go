@@ -9,17 +9,12 @@ import (
 
 // ListCountedRanges returns the keys that are stored individually. The shard must have run no version before format.Version3.
 func ListCountedRanges(checkpoint kv.Reader) ([]kv.CountedRange, error) {
-	var stored watermarks
-	value, err := checkpoint.Get(watermarksKey)
-	if value != nil {
-		err = stored.decode(value)
-	}
+	stored, err := loadWatermarks(checkpoint)
 	opaqueCount := uint64(0)
 	if last := len(stored.keyCounts) - 1; last >= 0 && stored.keyCounts[last].bucket == opaqueBucket {
 		opaqueCount, stored.keyCounts = stored.keyCounts[last].keyCount, stored.keyCounts[:last]
 	}
-	firstStored := stored.firstRetained / bucketGenerationCount * bucketGenerationCount
-	firstTimed := makeRecordKey(individualPrefix, command.KeyID{High: firstStored << generationShift})
+	firstTimed := makeRecordKey(individualPrefix, command.KeyID{High: stored.getFirstBucketStart() << generationShift})
 	firstOpaque := makeRecordKey(individualPrefix, command.KeyID{}.GetPermanentID())
 	timed := kv.CountedRange{Retained: kv.Range{Lower: firstTimed[:], Upper: firstOpaque[:]}, Pruned: kv.Range{Lower: individualPrefix[:], Upper: firstTimed[:]}}
 	// A bucket's count includes the keys in generations.

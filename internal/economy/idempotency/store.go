@@ -189,14 +189,26 @@ func searchPage(page []byte, key command.KeyID) ([]byte, error) {
 	return nil, nil
 }
 
-// GetLoadedRange returns the part of kv.SpaceHistory that Load reads from checkpoint.
-// No later checkpoint adds to the generations below it.
-func GetLoadedRange(checkpoint kv.Reader) (kv.Range, error) {
-	var stored watermarks
+func loadWatermarks(checkpoint kv.Reader) (stored watermarks, err error) {
 	value, err := checkpoint.Get(watermarksKey)
 	if value != nil {
 		err = stored.decode(value)
 	}
+	return stored, err
+}
+
+// ListPrunedRanges returns the store keys that the checkpoints from format.Version3 up to this one have deleted. It divides no generation.
+func ListPrunedRanges(checkpoint kv.Reader) (kv.Ranges, error) {
+	stored, err := loadWatermarks(checkpoint)
+	pruned := listExpiredRanges(stored.getFirstBucketStart())
+	pruned[0].Upper = GetGenerationPrefix(pruned[0].Upper)
+	return pruned, err
+}
+
+// GetLoadedRange returns the part of kv.SpaceHistory that Load reads from checkpoint.
+// No later checkpoint adds to the generations below it.
+func GetLoadedRange(checkpoint kv.Reader) (kv.Range, error) {
+	stored, err := loadWatermarks(checkpoint)
 	first := makePageKey(generationPrefix, pageID{setNumber: stored.firstInMemory})
 	return kv.Range{Lower: GetGenerationPrefix(first), Upper: kv.GetPrefixEnd(generationPrefix[:])}, err
 }

@@ -40,6 +40,10 @@ type historyCopy struct {
 	progressedAt time.Duration
 	writeCount   int
 	isFinishing  bool
+	// isSuspended is set by SuspendCopy, and isDigesting while a task prepares the next request.
+	isSuspended, isDigesting bool
+	// digestSeed is not zero, and differs from that of each earlier copy, which may have had records that this one lacks.
+	digestSeed uint64
 
 	// salvageAt is zero until a member refuses a request, and again after each stored response.
 	salvageAt, salvageDelay time.Duration
@@ -54,14 +58,19 @@ type historyCopy struct {
 func (r *Replica) SetMissingHistory(missing *replicastore.MissingHistory) {
 	previous := r.copy
 	if r.copy = nil; missing != nil {
+		r.node.copyCount++
 		r.copy = &historyCopy{
 			replica: r, config: &r.node.config, prefix: r.group.GetState().Prefix, missing: *missing, nextCopyReadAt: map[topology.NodeID]time.Duration{},
+			digestSeed: r.node.config.Incarnation + r.node.copyCount<<1,
 		}
 	}
 	if previous != nil && previous.receiver != nil {
 		previous.receiver.Abort()
 	}
 }
+
+// SuspendCopy makes a replica that lacks history store none until the next SetMissingHistory.
+func (r *Replica) SuspendCopy() { r.copy.isSuspended = true }
 
 // SubtractDeletions takes the replica's next checkpoint, and returns what to store
 // with it. A peer that lags would otherwise bring pruned records back.
@@ -87,6 +96,7 @@ func (c *historyCopy) tick() {
 		c.receiver.Abort()
 	}
 	switch {
+	case c.isSuspended:
 	case len(c.missing.Ranges) == 0:
 		c.finish()
 	case c.salvage != nil:
@@ -123,16 +133,28 @@ func (c *historyCopy) sendRequest() {
 	if c.isAwaiting || c.peer == 0 {
 		c.selectNextPeer()
 	}
-	if c.peer != 0 {
-		c.isAwaiting, c.requestedAt, c.dueAt = true, node.getTime(), node.getTime()+node.timer.GetDelay()
-		c.config.Environment.Send(c.peer, c.replica.shard, &Request{Mode: node.copyMode, MinIndex: c.missing.Index, Keys: c.missing.Ranges[0]})
+	request := &Request{Mode: node.copyMode, MinIndex: c.missing.Index, Keys: c.missing.Ranges[0]}
+	send := func() {
+		if c.isDigesting = false; c.peer != 0 && c.replica.copy == c && c.missing.StartsAt(request.Keys.Lower) {
+			c.isAwaiting, c.requestedAt, c.dueAt = true, node.getTime(), node.getTime()+node.timer.GetDelay()
+			c.config.Environment.Send(c.peer, c.replica.shard, request)
+		}
 	}
+	if c.isDigesting = c.missing.HasEarlierRecords && request.Mode == ModeTransfer; !c.isDigesting {
+		send()
+		return
+	}
+	reader := &replicastore.Reader{Source: c.config.Store, Prefix: c.prefix}
+	c.config.Environment.RunTask(executor.QueueBulk, func() error { return request.addDigests(c.config.History, reader, c.digestSeed) }, send)
 }
 
 // acceptResponse reports whether response has the next missing records. It may answer an earlier request than the last.
 func (c *historyCopy) acceptResponse(from topology.NodeID, response *Response) bool {
 	node := c.replica.node
 	now := node.getTime()
+	if c.isSuspended || response.DigestSeed != 0 && response.DigestSeed != c.digestSeed {
+		return false
+	}
 	if response.isRefusal() && from == c.peer && c.isAwaiting {
 		if c.salvageAt == 0 {
 			c.salvageDelay = min(max(2*c.salvageDelay, minSalvageDelay), maxSalvageDelay)

@@ -1,6 +1,9 @@
 package repair
 
 import (
+	"encoding/binary"
+	"slices"
+
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/engine/replicastore"
@@ -25,19 +28,36 @@ type Request struct {
 	Mode     Mode
 	MinIndex uint64
 	Keys     kv.Range
+	// Digests are in key order, and only in ModeTransfer. DigestSeed is zero without them.
+	Digests    []Digest
+	DigestSeed uint64
 }
 
 // AppendTo implements catchup.Message.
 func (r *Request) AppendTo(buffer []byte) []byte {
-	return r.Keys.AppendTo(wire.AppendUvarints(buffer, r.MinIndex))
+	buffer = r.Keys.AppendTo(wire.AppendUvarints(buffer, r.MinIndex))
+	if r.Mode == ModeTransfer {
+		buffer = wire.AppendUvarints(buffer, r.DigestSeed, uint64(len(r.Digests)))
+		for _, digest := range r.Digests {
+			buffer = binary.LittleEndian.AppendUint64(wire.AppendBytes(buffer, digest.Upper), digest.Hash)
+		}
+	}
+	return buffer
 }
 
 // ReadRequest decodes a Request.
 func ReadRequest(decoder *wire.Decoder, mode Mode) *Request {
-	return &Request{Mode: mode, MinIndex: decoder.ReadUvarint(), Keys: kv.ReadRange(decoder)}
+	request := &Request{Mode: mode, MinIndex: decoder.ReadUvarint(), Keys: kv.ReadRange(decoder)}
+	if mode == ModeTransfer {
+		request.DigestSeed = decoder.ReadUvarint()
+		for range decoder.ReadCount() {
+			request.Digests = append(request.Digests, Digest{slices.Clone(decoder.ReadBytes()), decoder.ReadUint64()})
+		}
+	}
+	return request
 }
 
-// Response has all Records in Keys, which is a leading part of the requested range, unless its Mode omits some.
+// Response has all Records in Keys, which is a leading part of the requested range, unless its Mode or DigestSeed omits some.
 type Response struct {
 	Mode Mode
 	// Index is that of the latest checkpoint that any record is from, or zero for a refusal.
@@ -46,16 +66,26 @@ type Response struct {
 	Source  uint64
 	Keys    kv.Range
 	Records replicastore.Records
+	// DigestSeed is the request's if Records omits those that match its digests, and otherwise zero.
+	DigestSeed uint64
 }
 
 func (r *Response) isRefusal() bool { return r.Index == 0 }
 
 // AppendTo implements catchup.Message.
 func (r *Response) AppendTo(buffer []byte) []byte {
-	return wire.AppendBytes(r.Keys.AppendTo(wire.AppendUvarints(buffer, r.Index, r.Source)), []byte(r.Records))
+	buffer = wire.AppendBytes(r.Keys.AppendTo(wire.AppendUvarints(buffer, r.Index, r.Source)), []byte(r.Records))
+	if r.Mode == ModeTransfer {
+		buffer = binary.AppendUvarint(buffer, r.DigestSeed)
+	}
+	return buffer
 }
 
 // ReadResponse decodes a Response, whose Records alias the decoder's input.
 func ReadResponse(decoder *wire.Decoder, mode Mode) *Response {
-	return &Response{Mode: mode, Index: decoder.ReadUvarint(), Source: decoder.ReadUvarint(), Keys: kv.ReadRange(decoder), Records: decoder.ReadBytes()}
+	response := &Response{Mode: mode, Index: decoder.ReadUvarint(), Source: decoder.ReadUvarint(), Keys: kv.ReadRange(decoder), Records: decoder.ReadBytes()}
+	if mode == ModeTransfer {
+		response.DigestSeed = decoder.ReadUvarint()
+	}
+	return response
 }

@@ -62,6 +62,8 @@ type Node struct {
 	timer catchup.RetransmitTimer
 	// deferredUntil is in the future while ConfirmPeerHistory makes progress.
 	deferredUntil time.Duration
+	// copyCount is the number of copies that this run has begun.
+	copyCount uint64
 }
 
 // NewNode returns a Node without replicas.
@@ -172,8 +174,8 @@ func (n *Node) requestHistory() {
 	now := n.getTime()
 	for _, replica := range n.replicas {
 		switch c := replica.copy; {
-		case c == nil || len(c.missing.Ranges) == 0:
-		case c.receiver != nil || c.isAwaiting && now < c.dueAt:
+		case c == nil || c.isSuspended || len(c.missing.Ranges) == 0:
+		case c.receiver != nil || c.isDigesting || c.isAwaiting && now < c.dueAt:
 			busyPeers = append(busyPeers, c.peer)
 		case now >= c.dueAt && c.writeCount < maxWriteCount:
 			due = append(due, c)

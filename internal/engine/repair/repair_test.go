@@ -47,6 +47,10 @@ func (testLayout) ListCompleteRanges(_ topology.ShardID, checkpoint kv.Reader, m
 	return missing, nil
 }
 
+func (testLayout) CompareCheckpoints(topology.ShardID, kv.Reader, kv.Reader) (pruned, final kv.Ranges, err error) {
+	return nil, nil, nil
+}
+
 func countRecords(reader kv.Reader) (count int) {
 	_ = reader.Scan(nil, nil, func(_, _ []byte) bool { // The store is in memory.
 		count++

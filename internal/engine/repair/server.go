@@ -104,16 +104,16 @@ func (n *Node) readResponse(request queuedRequest, limitBytes int, done func(*Re
 	n.config.Environment.RunTask(executor.QueueBulk, func() error {
 		// If the generation has been deleted, the response stays a refusal.
 		return replicastore.ReadCheckpoint(n.config.Store, prefix, func(checkpoint kv.Reader, metadata replicastore.Metadata) error {
-			return response.readRecords(n.config.History, checkpoint, metadata.Applied.Index, request.Keys, limitBytes)
+			return response.readRecords(n.config.History, checkpoint, metadata.Applied.Index, &request.Request, limitBytes)
 		})
 	}, func() { done(response) })
 	return true
 }
 
 // readRecords runs off the event loop.
-func (r *Response) readRecords(layout replicastore.HistoryLayout, checkpoint kv.Reader, checkpointIndex uint64, keys kv.Range, limitBytes int) error {
+func (r *Response) readRecords(layout replicastore.HistoryLayout, checkpoint kv.Reader, checkpointIndex uint64, request *Request, limitBytes int) error {
 	missing, err := replicastore.LoadMissingHistory(checkpoint)
-	hasKeys := true
+	keys, hasKeys := request.Keys, true
 	if missing != nil && r.Mode != ModePartial {
 		keys, hasKeys = missing.TrimToStored(layout, keys, checkpointIndex)
 	}
@@ -123,8 +123,8 @@ func (r *Response) readRecords(layout replicastore.HistoryLayout, checkpoint kv.
 	if r.Index = checkpointIndex; missing != nil {
 		r.Index = max(r.Index, missing.SourceIndex)
 	}
-	r.Records, r.Keys, err = make(replicastore.Records, 0, limitBytes+limitBytes/8).AppendRange(checkpoint, keys, limitBytes)
-	if r.Mode == ModeVerification {
+	r.Records = make(replicastore.Records, 0, limitBytes+limitBytes/8)
+	if err = r.readDifferences(checkpoint, keys, request, limitBytes); r.Mode == ModeVerification {
 		r.Records = nil
 	}
 	return err

@@ -30,6 +30,9 @@ type HistoryLayout interface {
 	// ListCompleteRanges returns the part of missing in which checkpoint provably has every
 	// record. checkpoint has no record of a later entry than its own.
 	ListCompleteRanges(shard topology.ShardID, checkpoint kv.Reader, missing kv.Ranges) (kv.Ranges, error)
+	// CompareCheckpoints reads the live state of two checkpoints of one log. pruned includes every record of earlier
+	// that later has deleted. final has gained no record since earlier, and includes each unit that was sealed then.
+	CompareCheckpoints(shard topology.ShardID, earlier, later kv.Reader) (pruned, final kv.Ranges, err error)
 }
 
 var (
@@ -47,11 +50,19 @@ type MissingHistory struct {
 	// SourceIndex is the latest checkpoint that records were copied from. The history
 	// is that of the replica's own checkpoint only once this has reached it.
 	SourceIndex uint64
+	// HasEarlierRecords means that the replica probably has most records in Ranges. It is false before cluster version 4.
+	HasEarlierRecords bool
 }
+
+const hasEarlierRecordsTag = 1
 
 // Encode returns the value of MissingHistoryKey.
 func (m MissingHistory) Encode() []byte {
-	return m.Ranges.AppendTo(wire.AppendUvarints(nil, m.Index, m.SourceIndex))
+	value := m.Ranges.AppendTo(wire.AppendUvarints(nil, m.Index, m.SourceIndex))
+	if m.HasEarlierRecords {
+		value = append(value, hasEarlierRecordsTag)
+	}
+	return value
 }
 
 // ToBatch returns the write that stores m.
@@ -69,6 +80,7 @@ func LoadMissingHistory(reader kv.Reader) (*MissingHistory, error) {
 	}
 	decoder := wire.NewDecoder(value)
 	missing := &MissingHistory{Index: decoder.ReadUvarint(), SourceIndex: decoder.ReadUvarint(), Ranges: kv.ReadRanges(&decoder)}
+	missing.HasEarlierRecords = decoder.SkipTag(hasEarlierRecordsTag)
 	return missing, decoder.Err()
 }
 

@@ -40,16 +40,22 @@ func (r Records) Visit(visit func(key, value []byte)) error {
 	return decoder.Err()
 }
 
+// ReadBatch returns the write of about limitBytes of the first records in keys, and the part of keys that they cover.
+func ReadBatch(source kv.Reader, keys kv.Range, limitBytes int) (*kv.Batch, kv.Range, error) {
+	records, read, err := Records{}.AppendRange(source, keys, limitBytes)
+	batch := &kv.Batch{}
+	_ = records.Visit(batch.SetShared) // AppendRange has encoded them.
+	return batch, read, err
+}
+
 // CopyRanges passes the records of source in ranges to write, in batches of a few MiB.
 func CopyRanges(source kv.Reader, ranges kv.Ranges, write func(*kv.Batch) error) error {
 	const batchSizeBytes = 8 << 20
 	for len(ranges) > 0 {
-		records, read, err := Records{}.AppendRange(source, ranges[0], batchSizeBytes)
+		batch, read, err := ReadBatch(source, ranges[0], batchSizeBytes)
 		if err != nil {
 			return err
 		}
-		batch := &kv.Batch{}
-		_ = records.Visit(batch.SetShared) // AppendRange has encoded them.
 		if err := write(batch); err != nil {
 			return err
 		}

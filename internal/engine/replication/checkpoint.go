@@ -134,7 +134,7 @@ func (h *Host) getCheckpointStepCount() int {
 // It skips none that a peer awaits, because the shard may need that peer to reach the cut.
 func (h *Host) beginDueCheckpoint() bool {
 	for _, group := range h.groups {
-		if !group.checkpointer.isDue {
+		if !group.checkpointer.isDue || group.data.isReusingHistory {
 			continue
 		}
 		isAwaited := group.checkpointer.isAwaited

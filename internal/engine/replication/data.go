@@ -38,6 +38,8 @@ type replicaData struct {
 	archive                            catchup.Archive
 	// initialMissing is the history that the generation lacked when it was loaded, or nil.
 	initialMissing *replicastore.MissingHistory
+	// isReusingHistory is set for the duration of a historyReuse.
+	isReusingHistory bool
 }
 
 func (h *Host) newReplicaData(shard topology.ShardID, generation uint16) *replicaData {

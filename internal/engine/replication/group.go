@@ -205,13 +205,13 @@ func (g *group) persist(ready *raft.Ready) {
 		}
 		g.term, g.vote, g.commit = state.GetTerm(), replicaID(state.GetVote()), state.GetCommit()
 	}
-	var replacedData *replicaData
+	var onDurable func()
 	if !raft.IsEmptySnap(ready.Snapshot) {
-		replacedData = g.switchToIncomingSnapshot()
+		onDurable = g.switchToIncomingSnapshot()
 	}
 	g.log.appendEntries(ready.Entries)
-	if ready.MustSync || replacedData != nil {
-		g.writeRecord(ready.Entries, replacedData)
+	if ready.MustSync || onDurable != nil {
+		g.writeRecord(ready.Entries, onDurable)
 	}
 }
 

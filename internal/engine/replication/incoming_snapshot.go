@@ -18,9 +18,9 @@ type incomingSnapshot struct {
 	data *replicaData
 }
 
-// openSnapshotSink returns nil while a later leader's snapshot is arriving.
+// openSnapshotSink returns nil while a later leader's snapshot is arriving, or the last one is still being stored.
 func (g *group) openSnapshotSink(receiver *catchup.Receiver, address catchup.Address) catchup.Sink {
-	if previous := g.incomingSnapshot; previous != nil && previous.address.Term > address.Term {
+	if previous := g.incomingSnapshot; previous != nil && previous.address.Term > address.Term || g.data.isReusingHistory {
 		return nil
 	}
 	g.abortIncomingSnapshot()
@@ -83,9 +83,9 @@ func (s *incomingSnapshot) Close(error) {
 	}
 }
 
-// switchToIncomingSnapshot replaces the group's data and log, and returns the
+// switchToIncomingSnapshot replaces the group's data and log, and returns what releases the
 // previous data, which a restart needs until the next log record is durable.
-func (g *group) switchToIncomingSnapshot() *replicaData {
+func (g *group) switchToIncomingSnapshot() (onDurable func()) {
 	previous := g.data
 	g.retireData()
 	g.data, g.incomingSnapshot.data = g.incomingSnapshot.data, nil
@@ -96,5 +96,5 @@ func (g *group) switchToIncomingSnapshot() *replicaData {
 	g.host.counters.snapshotCount++
 	g.logger.Info("installed a snapshot", "index", g.data.Applied.Index, "lacks_history", g.repair.LacksHistory())
 	g.host.config.OnMachine(g.shard, g.data.machine)
-	return previous
+	return g.releaseData(previous)
 }

@@ -79,8 +79,8 @@ type pendingFrame struct {
 type pendingRecord struct {
 	logRecord
 	group *group
-	// replacedData can be deleted once the record is durable.
-	replacedData *replicaData
+	// onDurable may be nil.
+	onDurable func()
 }
 
 // pendingResponse is a message that must wait until its batch is durable.
@@ -131,7 +131,7 @@ func (u *logUsage) addRecord(record *logRecord, segment uint64) {
 }
 
 // writeRecord adds the group's durable state and entries to the next batch.
-func (g *group) writeRecord(entries []*raftpb.Entry, replacedData *replicaData) {
+func (g *group) writeRecord(entries []*raftpb.Entry, onDurable func()) {
 	writer := &g.host.logWriter
 	if writer.filling == nil {
 		writer.filling = &logBatch{createdAt: g.host.now}
@@ -146,7 +146,7 @@ func (g *group) writeRecord(entries []*raftpb.Entry, replacedData *replicaData) 
 		g.logUsage.mustReset = false
 		g.logUsage.pendingResetCount++
 	}
-	writer.filling.records = append(writer.filling.records, pendingRecord{record, g, replacedData})
+	writer.filling.records = append(writer.filling.records, pendingRecord{record, g, onDurable})
 	g.logUsage.pendingBatch = writer.filling
 }
 
@@ -287,8 +287,8 @@ func (h *Host) finishLogBatch(batch *logBatch, segment uint64) {
 		if record.isReset {
 			group.logUsage.pendingResetCount--
 		}
-		if record.replacedData != nil {
-			h.deleteData(record.replacedData)
+		if record.onDurable != nil {
+			record.onDurable()
 		}
 		if group.logUsage.pendingBatch == batch {
 			group.logUsage.pendingBatch = nil

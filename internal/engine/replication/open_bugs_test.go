@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/expectedfailure"
-	"github.com/sulvane/sunreach/internal/platform/storage"
 )
 
 func TestMajorityServesAfterRestartsBeforeTheDemotion(t *testing.T) {
@@ -46,22 +45,4 @@ func TestOverrideOnOldDiskKeepsAcknowledgedEntries(t *testing.T) {
 		failure = fmt.Errorf("the override releases a majority with last_index=%d, below acknowledged_index=%d", lastIndex, acknowledgedIndex)
 	}
 	expectedfailure.Require(t, "K6", failure)
-}
-
-func TestReplicaThatMissedTheArchiveKeepsItsHistory(t *testing.T) {
-	t.Parallel()
-	const pageCount = 5000
-	c := newArchivingCluster(t, 3, 1)
-	c.addHistoryPages(c.shards[0], pageCount)
-	restarted, writtenBytes := c.getNode(3), 0
-	restarted.kill()
-	c.runFor(5 * time.Second)
-	c.wrapStore = func(n *node) storage.Store { return countingStore{n.disk.store, &writtenBytes} }
-	restarted.start()
-	c.waitUntilHealthy()
-	var failure error
-	if historyBytes := pageCount * historyPageSizeBytes; writtenBytes > historyBytes/2 {
-		failure = fmt.Errorf("the replica stored written_bytes=%d, although it had history_bytes=%d", writtenBytes, historyBytes)
-	}
-	expectedfailure.Require(t, "K36", failure)
 }

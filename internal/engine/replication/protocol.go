@@ -17,6 +17,8 @@ type protocol struct {
 	hasFastFailover bool
 	// demotesSilentVoters permits suspended learners, and the substitution of a lost voter that two voters need.
 	demotesSilentVoters bool
+	// reusesHistory lets a replica keep its history when it installs a snapshot.
+	reusesHistory bool
 }
 
 func newCurrentProtocol() protocol {
@@ -27,5 +29,6 @@ func newCurrentProtocol() protocol {
 		historyCopyMode:     repair.ModeTransfer,
 		hasFastFailover:     true,
 		demotesSilentVoters: true,
+		reusesHistory:       true,
 	}
 }

@@ -74,6 +74,12 @@ func (rowLayout) GetUnitPrefix(key []byte) []byte {
 	return nil
 }
 
+// CompareCheckpoints takes the pages of addHistoryPages for append-only, and those of scatteredPagePrefix for inserted anywhere.
+func (rowLayout) CompareCheckpoints(_ topology.ShardID, _, later kv.Reader) (pruned, final kv.Ranges, err error) {
+	rows, err := loadRowWriter(later)
+	return kv.Ranges{{Lower: rowPrefix, Upper: formatUnitPrefix(rows.firstIndex)}}, kv.Ranges{kv.NewPrefixRange(rowPrefix...), kv.NewPrefixRange(agedPagePrefix...)}, err
+}
+
 // checkRows requires each running replica either to refuse to read its history, or to
 // have every retained row exactly once and no other.
 func (c *cluster) checkRows() {

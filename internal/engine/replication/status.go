@@ -118,6 +118,8 @@ type Status struct {
 	IsClockSkewed, IsDiskStalled, IsSlow, IsDraining bool
 	// The counters start at zero when the node starts.
 	LogWriteCount, LogBytes, CheckpointBytes, ElectionCount, SnapshotCount uint64
+	// HistoryReuseCount is the number of snapshots across which a replica has kept its history.
+	HistoryReuseCount uint64
 	// BulkBytes is what the node has sent to bring other replicas up to date, from its store.
 	BulkBytes uint64
 }
@@ -125,17 +127,18 @@ type Status struct {
 // GetStatus returns a detailed status that the caller owns.
 func (h *Host) GetStatus() Status {
 	status := Status{
-		ClockOffset:     h.clock.GetWallOffset(),
-		IsClockSkewed:   h.clock.IsSkewed() || h.clock.GetHeldStep() != 0,
-		IsDiskStalled:   h.getLogWriteAge() >= stalledDiskTimeout,
-		IsSlow:          h.comparison.GetCondition() != health.Healthy,
-		IsDraining:      h.isDraining,
-		LogWriteCount:   h.counters.logWriteCount,
-		LogBytes:        h.counters.logBytes,
-		CheckpointBytes: h.counters.checkpointBytes,
-		ElectionCount:   h.counters.electionCount,
-		BulkBytes:       h.counters.bulkBytes,
-		SnapshotCount:   h.counters.snapshotCount,
+		ClockOffset:       h.clock.GetWallOffset(),
+		IsClockSkewed:     h.clock.IsSkewed() || h.clock.GetHeldStep() != 0,
+		IsDiskStalled:     h.getLogWriteAge() >= stalledDiskTimeout,
+		IsSlow:            h.comparison.GetCondition() != health.Healthy,
+		IsDraining:        h.isDraining,
+		LogWriteCount:     h.counters.logWriteCount,
+		LogBytes:          h.counters.logBytes,
+		CheckpointBytes:   h.counters.checkpointBytes,
+		ElectionCount:     h.counters.electionCount,
+		BulkBytes:         h.counters.bulkBytes,
+		SnapshotCount:     h.counters.snapshotCount,
+		HistoryReuseCount: h.counters.historyReuseCount,
 	}
 	for _, group := range h.groups {
 		status.Replicas = append(status.Replicas, group.getStatus())
@@ -146,7 +149,7 @@ func (h *Host) GetStatus() Status {
 // counters counts events since the start: elections are those that this node
 // won, and snapshots those that it installed.
 type counters struct {
-	logWriteCount, logBytes, checkpointBytes, electionCount, snapshotCount, bulkBytes uint64
+	logWriteCount, logBytes, checkpointBytes, electionCount, snapshotCount, historyReuseCount, bulkBytes uint64
 }
 
 func (g *group) getStatus() ReplicaStatus {

@@ -214,6 +214,7 @@ func (p *process) countEvents() {
 		status := p.engine.Host().GetStatus()
 		p.result.EventCounts["election"] += int(status.ElectionCount)
 		p.result.EventCounts["snapshot_installed"] += int(status.SnapshotCount)
+		p.result.EventCounts["history_reused"] += int(status.HistoryReuseCount)
 	}
 }
 
