@@ -123,22 +123,24 @@ type Move struct {
 
 // MoveShard applies move.
 func (w *World) MoveShard(move Move) (*World, error) {
-	return w.deriveVersion(func(next *World) error {
-		destination, err := next.ResolveCell(move.Cell)
-		if err != nil {
-			return err
-		}
-		source := next.FindShardCell(move.Shard)
-		if source == nil {
-			return fmt.Errorf("shard %s does not exist", move.Shard)
-		}
-		source.Shards = slices.DeleteFunc(source.Shards, func(shard ShardID) bool { return shard == move.Shard })
-		destination.Shards = append(destination.Shards, move.Shard)
-		slices.Sort(destination.Shards)
-		source.IsDrained = source.IsDrained || move.IsDrain
-		destination.IsDrained = false
-		return nil
-	})
+	return w.deriveVersion(func(next *World) error { return next.applyMove(move) })
+}
+
+func (w *World) applyMove(move Move) error {
+	destination, err := w.ResolveCell(move.Cell)
+	if err != nil {
+		return err
+	}
+	source := w.FindShardCell(move.Shard)
+	if source == nil {
+		return fmt.Errorf("shard %s does not exist", move.Shard)
+	}
+	source.Shards = slices.DeleteFunc(source.Shards, func(shard ShardID) bool { return shard == move.Shard })
+	destination.Shards = append(destination.Shards, move.Shard)
+	slices.Sort(destination.Shards)
+	source.IsDrained = source.IsDrained || move.IsDrain
+	destination.IsDrained = false
+	return nil
 }
 
 // listRegionCells returns the region's cells in ascending order of shard count.

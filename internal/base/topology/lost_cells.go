@@ -7,7 +7,8 @@ import (
 
 // ReplaceCells returns the next version, in which every node of the named cells is new. machines has one
 // element for each of those, in the cells' order. Without any, the new nodes have the old ones' addresses.
-func (w *World) ReplaceCells(names []string, machines []Machine) (*World, error) {
+// moves are part of the same version.
+func (w *World) ReplaceCells(names []string, machines []Machine, moves ...Move) (*World, error) {
 	return w.deriveVersion(func(next *World) error {
 		nodeCount := 0
 		for index, name := range names {
@@ -30,6 +31,11 @@ func (w *World) ReplaceCells(names []string, machines []Machine) (*World, error)
 		}
 		if len(machines) != 0 && len(machines) != nodeCount {
 			return fmt.Errorf("the cells %v have %d nodes, but there are %d machines", names, nodeCount, len(machines))
+		}
+		for _, move := range moves {
+			if err := next.applyMove(move); err != nil {
+				return err
+			}
 		}
 		return nil
 	})

@@ -22,6 +22,8 @@ import (
 // settlingTime lets the leaders commit the messages that they had received before the fence.
 const settlingTime = time.Second
 
+var errNoShardRemains = errors.New("no shard would remain; restore the whole world from the archive's settings file instead")
+
 // Result describes a restore.
 type Result struct {
 	// Nodes are the cells' new nodes, whose directories are written.
@@ -49,7 +51,7 @@ type restore struct {
 // the same addresses, and writes their directories. It may be interrupted and repeated.
 func RestoreCells(ctx context.Context, editor *provision.Editor, cellNames []string, machines []topology.Machine, reportProgress func(string)) (result Result, err error) {
 	r := &restore{editor: editor, reportProgress: reportProgress, previous: editor.GetWorld(), cellNames: cellNames}
-	next, err := r.previous.ReplaceCells(cellNames, machines)
+	next, err := r.planTopology(ctx, machines)
 	if err != nil {
 		return result, err
 	}
@@ -57,13 +59,7 @@ func RestoreCells(ctx context.Context, editor *provision.Editor, cellNames []str
 		r.shards, result.Nodes = append(r.shards, next.FindCellByName(name).Shards...), append(result.Nodes, next.FindCellByName(name).Nodes...)
 	}
 	if len(r.shards) == len(next.Regions.ListShards()) {
-		return result, errors.New("no shard would remain; restore the whole world from the archive's settings file instead")
-	}
-	if r.source, err = archive.OpenFile(editor.GetDirectory().GetArchiveSettingsPath()); err != nil {
-		return result, fmt.Errorf("a restore of cells needs the world's archive: %w", err)
-	}
-	if err := errors.Join(checkSupported(r.previous), r.checkLost(ctx)); err != nil {
-		return result, err
+		return result, errNoShardRemains
 	}
 	defer func() { err = errors.Join(err, r.discardReplays()) }()
 	// A refusal at this point leaves the lost nodes in the topology, so that they can still return.
@@ -86,6 +82,30 @@ func RestoreCells(ctx context.Context, editor *provision.Editor, cellNames []str
 	return result, editor.BootstrapNodes(result.Nodes, func(shard topology.ShardID, write func(*kv.Batch) error) (uint64, error) {
 		return r.resumed[slices.Index(r.shards, shard)].WriteReplica(func(batch *kv.Batch) error { return errors.Join(ctx.Err(), write(batch)) })
 	})
+}
+
+// planTopology opens the archive, and returns the next topology, whose named cells have the lost shards.
+func (r *restore) planTopology(ctx context.Context, machines []topology.Machine) (*topology.World, error) {
+	_, err := r.previous.ReplaceCells(r.cellNames, machines)
+	if err != nil {
+		return nil, err
+	} else if len(r.cellNames) == len(r.previous.Cells) {
+		return nil, errNoShardRemains
+	}
+	if r.source, err = archive.OpenFile(r.editor.GetDirectory().GetArchiveSettingsPath()); err != nil {
+		return nil, fmt.Errorf("a restore of cells needs the world's archive: %w", err)
+	}
+	if err := errors.Join(checkSupported(r.previous), r.checkLost(ctx)); err != nil {
+		return nil, err
+	}
+	moves, err := r.findInterruptedMoves(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, move := range moves {
+		r.reportProgress(fmt.Sprintf("the move of shard %s was interrupted; it returns to cell %s", r.previous.Regions.FormatShard(move.Shard), move.Cell))
+	}
+	return r.previous.ReplaceCells(r.cellNames, machines, moves...)
 }
 
 // prepareShards replays the lost shards, unless an earlier replay has all that the other cells now depend on.

@@ -33,8 +33,8 @@ func (r *restore) checkLost(ctx context.Context) error {
 	return nil
 }
 
-// collectDependencies waits until checkSurvivors passes for the Editor's topology.
-func (r *restore) collectDependencies(ctx context.Context) (dependencies, error) {
+// pollSurvivors returns the first reports of the other cells' nodes in the Editor's topology that pass check.
+func (r *restore) pollSurvivors(ctx context.Context, check func([]admin.NodeReport) error) (reports []admin.NodeReport, err error) {
 	world := r.editor.GetWorld()
 	survivors := slices.DeleteFunc(world.ListPeers(), func(member topology.Node) bool {
 		_, cell := world.FindNode(member.ID)
@@ -42,11 +42,16 @@ func (r *restore) collectDependencies(ctx context.Context) (dependencies, error)
 	})
 	waitContext, cancel := context.WithTimeout(ctx, survivorTimeout)
 	defer cancel()
-	var reports []admin.NodeReport
-	err := admin.PollUntil(waitContext, func() error {
+	err = admin.PollUntil(waitContext, func() error {
 		reports = r.editor.GetClient().GetChannelReports(ctx, survivors, r.shards)
-		return r.checkSurvivors(world, reports)
+		return check(reports)
 	})
+	return reports, err
+}
+
+// collectDependencies waits until checkSurvivors passes.
+func (r *restore) collectDependencies(ctx context.Context) (dependencies, error) {
+	reports, err := r.pollSurvivors(ctx, r.checkSurvivors)
 	if err != nil {
 		return nil, err
 	}
@@ -66,8 +71,9 @@ func (r *restore) collectDependencies(ctx context.Context) (dependencies, error)
 }
 
 // checkSurvivors requires that every other shard's leader, and every node that may be
-// a standby, has world, and that the archive has the standbys' entries.
-func (r *restore) checkSurvivors(world *topology.World, reports []admin.NodeReport) error {
+// a standby, has the Editor's topology, that the archive has the standbys' entries, and that no lost shard has a leader.
+func (r *restore) checkSurvivors(reports []admin.NodeReport) error {
+	world := r.editor.GetWorld()
 	var candidates []topology.NodeID
 	if slices.ContainsFunc(reports, func(report admin.NodeReport) bool { return report.Status.GetStandby().GetEnabled() }) {
 		for _, shard := range r.shards {
@@ -94,7 +100,9 @@ func (r *restore) checkSurvivors(world *topology.World, reports []admin.NodeRepo
 		}
 	}
 	for _, shard := range world.Regions.ListShards() {
-		if !hasLeader[shard] && !slices.Contains(r.shards, shard) {
+		if isLost := slices.Contains(r.shards, shard); isLost && hasLeader[shard] {
+			return fmt.Errorf("shard %s has a leader again; repeat the command", world.Regions.FormatShard(shard))
+		} else if !isLost && !hasLeader[shard] {
 			return fmt.Errorf("shard %s has no leader, so what it depends on is unknown; if cell %s is lost too, name it", world.Regions.FormatShard(shard), world.FindShardCell(shard).Name)
 		}
 	}

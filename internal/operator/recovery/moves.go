@@ -1,0 +1,107 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/admin"
+)
+
+// The topology names a shard's destination from the start of its move, so a move that the loss
+// has interrupted leaves the shard's data in another cell than the topology says.
+
+// findInterruptedMoves returns the moves after which the lost cells have exactly the lost shards.
+func (r *restore) findInterruptedMoves(ctx context.Context) (moves []topology.Move, err error) {
+	_, err = r.pollSurvivors(ctx, func(reports []admin.NodeReport) (err error) {
+		moves, err = planMoves(r.previous, r.cellNames, reports)
+		return err
+	})
+	return moves, err
+}
+
+// planMoves returns an error while a shard that the topology has in a lost cell may still run. reports has every surviving node.
+func planMoves(world *topology.World, lostCellNames []string, reports []admin.NodeReport) (moves []topology.Move, err error) {
+	for _, shard := range world.Regions.ListShards() {
+		placed := world.FindShardCell(shard)
+		lostIndex := slices.IndexFunc(lostCellNames, func(name string) bool { return world.FindCellByName(name).Region == placed.Region })
+		if lostIndex < 0 {
+			continue
+		}
+		survivors, isPlacedInLostCell := newShardSurvivors(shard, reports), slices.Contains(lostCellNames, placed.Name)
+		switch leader := survivors.findLeader(); {
+		case leader != 0 && isPlacedInLostCell:
+			_, source := world.FindNode(leader)
+			moves = append(moves, topology.Move{Shard: shard, Cell: source.Name})
+		case isPlacedInLostCell:
+			if cell := survivors.findPossibleQuorum(world, placed.Region); cell != nil {
+				return nil, fmt.Errorf("shard %s may still run in cell %s, but has no leader; start that cell's nodes, or name it if it is lost too", world.Regions.FormatShard(shard), cell.Name)
+			}
+		case leader == 0 && survivors.hasNotArrived(placed) && survivors.findPossibleQuorum(world, placed.Region) == nil:
+			moves = append(moves, topology.Move{Shard: shard, Cell: lostCellNames[lostIndex]})
+		}
+	}
+	return moves, nil
+}
+
+// shardSurvivors is what the surviving nodes report of one shard.
+type shardSurvivors struct {
+	// replicas has those with data.
+	replicas map[topology.NodeID]*sunreachv1.ReplicaStatus
+	// isSilent has a key for each surviving node.
+	isSilent map[topology.NodeID]bool
+}
+
+func newShardSurvivors(shard topology.ShardID, reports []admin.NodeReport) shardSurvivors {
+	s := shardSurvivors{map[topology.NodeID]*sunreachv1.ReplicaStatus{}, map[topology.NodeID]bool{}}
+	for _, report := range reports {
+		s.isSilent[report.ID] = report.Status == nil
+		for _, replica := range report.Status.GetReplicas() {
+			if topology.ShardID(replica.GetShard()) == shard && replica.GetAppliedIndex() > 0 {
+				s.replicas[report.ID] = replica
+			}
+		}
+	}
+	return s
+}
+
+// findLeader returns zero if there is none.
+func (s shardSurvivors) findLeader() topology.NodeID {
+	for node, replica := range s.replicas {
+		if replica.GetLeaderNodeId() == uint32(node) {
+			return node
+		}
+	}
+	return 0
+}
+
+// findPossibleQuorum returns a surviving cell of region that may elect a leader, or nil.
+func (s shardSurvivors) findPossibleQuorum(world *topology.World, region topology.RegionID) *topology.Cell {
+	hasQuorum := func(voters []uint32) bool {
+		lostVoters := slices.DeleteFunc(slices.Clone(voters), func(voter uint32) bool {
+			return s.isSilent[topology.NodeID(voter)] || s.replicas[topology.NodeID(voter)] != nil
+		})
+		return 2*len(lostVoters) < len(voters)
+	}
+	for index, cell := range world.Cells {
+		silentCount := 0
+		for _, node := range cell.ListPeers() {
+			if s.isSilent[node.ID] {
+				silentCount++
+			}
+			if cell.Region == region && (2*silentCount > len(cell.Nodes) || hasQuorum(s.replicas[node.ID].GetVoterNodeIds())) {
+				return &world.Cells[index]
+			}
+		}
+	}
+	return nil
+}
+
+// hasNotArrived reports whether every node of destination answers, and none is a voter.
+func (s shardSurvivors) hasNotArrived(destination *topology.Cell) bool {
+	return !slices.ContainsFunc(destination.ListPeers(), func(node topology.Node) bool {
+		return s.isSilent[node.ID] || slices.Contains(s.replicas[node.ID].GetVoterNodeIds(), uint32(node.ID))
+	})
+}

@@ -1,0 +1,58 @@
+package recovery
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/admin"
+)
+
+func TestPlanMovesFindsWhereAMovingShardIs(t *testing.T) {
+	t.Parallel()
+	source, destination := []uint32{1, 2, 3}, []uint32{4, 5, 6}
+	world := &topology.World{Regions: topology.Layout{{Name: "europe", ShardCount: 1}}, Cells: []topology.Cell{
+		{Name: "source", Nodes: []topology.Node{{ID: 1}, {ID: 2}, {ID: 3}}},
+		{Name: "destination", Nodes: []topology.Node{{ID: 4}, {ID: 5}, {ID: 6}}, Shards: []topology.ShardID{0}},
+	}}
+	const movesBack, stays, waits = "[source] false", "[] false", "[] true"
+	for name, test := range map[string]struct {
+		lostCell, expected      string
+		leader                  uint32
+		holders, voters, silent []uint32
+	}{
+		"runs on the source":              {"destination", movesBack, 2, source, source, nil},
+		"source is electing":              {"destination", waits, 0, source, source, nil},
+		"source is down":                  {"destination", waits, 0, nil, nil, []uint32{1, 2}},
+		"source lacks a node":             {"destination", waits, 0, []uint32{1}, source, []uint32{2}},
+		"joint consensus":                 {"destination", stays, 0, source, slices.Concat(source, destination), nil},
+		"has left the source":             {"destination", stays, 0, nil, nil, []uint32{3}},
+		"source has one outdated replica": {"destination", stays, 0, []uint32{1}, source, nil},
+		"has not arrived":                 {"source", movesBack, 0, nil, nil, nil},
+		"has only learners":               {"source", movesBack, 0, destination, source, nil},
+		"destination lacks a node":        {"source", stays, 0, nil, nil, []uint32{4}},
+		"destination has one voter left":  {"source", stays, 0, []uint32{4}, destination, nil},
+		"has arrived":                     {"source", stays, 4, destination, destination, nil},
+	} {
+		var reports []admin.NodeReport
+		for _, id := range map[string][]uint32{"source": destination, "destination": source}[test.lostCell] {
+			report := admin.NodeReport{Node: topology.Node{ID: topology.NodeID(id)}}
+			if slices.Contains(test.holders, id) {
+				report.Status = &sunreachv1.NodeStatus{Replicas: []*sunreachv1.ReplicaStatus{{AppliedIndex: 9, LeaderNodeId: test.leader, VoterNodeIds: test.voters}}}
+			} else if !slices.Contains(test.silent, id) {
+				report.Status = &sunreachv1.NodeStatus{Replicas: []*sunreachv1.ReplicaStatus{{}}}
+			}
+			reports = append(reports, report)
+		}
+		moves, err := planMoves(world, []string{test.lostCell}, reports)
+		var cellNames []string
+		for _, move := range moves {
+			cellNames = append(cellNames, move.Cell)
+		}
+		if actual := fmt.Sprint(cellNames, err != nil); actual != test.expected {
+			t.Errorf("%s: the moves' cells and the failure are %s; expected %s", name, actual, test.expected)
+		}
+	}
+}
