@@ -103,12 +103,27 @@ Replay is bound by apply, one core per shard: 78% of the profile, and 13% more i
 | That, and chunks of 256 KiB | Promoted after 4.0 s, but only because four times as much waits unapplied in memory. Dropped |
 | The incremental snapshots of `experiments/shard-workers` | Not ported. They overwrite a checkpoint in place, which would need a new review against salvage and forced membership, and took 37 s at 67,500 writes/s |
 
+## Keeping history across a snapshot
+
+A snapshot started a new generation of the store, so a replica that had missed the archive copied all history again (K36).
+
+| Where the old history goes | Verdict |
+| --- | --- |
+| It stays, and the new generation routes reads to it | Not built: deletions, salvage, scrubbing and every user of a prefix would follow that indirection |
+| It is copied to the new generation locally | Not built: it writes 2 TB |
+| The snapshot overwrites the live state in place | Not built: an aborted transfer would destroy a voter |
+| **The snapshot is installed as before, its live state is then copied into the old generation, and a second log record switches back** | Chosen. Each durable state is one that recovery already knew, so recovery is unchanged. The live state is written twice, and a restart in between copies all history |
+
+| Finding the missed records that have random keys | Verdict |
+| --- | --- |
+| The source filters them by their timestamps | Wrong on paper: a moved player's keys arrive with their old results |
+| Each checkpoint lists the keys that it has added | Not built. Its work follows the downtime alone, but every checkpoint pays for it, it is useless for an old disk, and its transfer has no key order |
+| **The request has a digest of every 16 records** | Chosen. A match proves that the requester has them, whatever the records mean. Both sides read those kinds whole, so this part still grows with age |
+
+The rest is declared by the layout: what the later checkpoint has pruned, and which ranges cannot have grown. A test compares both with all pairs of twelve daily checkpoints.
+
 ## Open
 
-- **A replica that has missed more than the archive holds copies all history again**, although it has most of it. The design: keep the old generation's ledger pages and key generations
-  in place as inherited ranges, and route reads to them. Deletions, repairs and the removal of generations must then all follow that indirection. Opaque keys and provenance have
-  random keys, so they would still be copied whole.
-- Copying the old generation locally instead would spare the network, but write the same bytes, so it was not built either.
 - A snapshot of the live state restarts when the leader changes, and its rate is 256 KiB per three or four cycles of the two event loops.
 - No audit reads only the history that is new since the last one, and a restore still writes every replica on one machine.
 - The file count grows with the history: 2,080 files for 3.3 GB.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/idempotency"
@@ -18,8 +17,8 @@ import (
 func (HistoryLayout) CompareCheckpoints(shard topology.ShardID, earlier, later kv.Reader) (pruned, final kv.Ranges, err error) {
 	earlierState, earlierError := loadHeaderState(shard, earlier)
 	laterState, laterError := loadHeaderState(shard, later)
-	if err := errors.Join(earlierError, laterError); err != nil || earlierState.context.Version < format.Version3 {
-		return kv.Ranges{kv.NewPrefixRange(kv.SpaceHistory)}, nil, err // Earlier versions prune by other rules.
+	if err := errors.Join(earlierError, laterError); err != nil || earlierState.prunesByEarlierRules() {
+		return kv.Ranges{kv.NewPrefixRange(kv.SpaceHistory)}, nil, err
 	}
 	prunedKeys, keysError := idempotency.ListPrunedRanges(later)
 	loadedKeys, loadedError := idempotency.GetLoadedRange(earlier)

@@ -1,4 +1,4 @@
-# K36: a replica that misses the archive copies all history again (open)
+# K36: a replica that misses the archive copies all history again
 
 **Found by.** A model reading the journal.
 
@@ -6,9 +6,8 @@
 
 **Cause.** A snapshot starts a new generation of the store, which inherits nothing.
 
-**Fix.** None. It costs time, and no data or answer: the replica votes after the live state. Inheriting ranges is a redesign for speed ([history-transfer.md](../history-transfer.md)),
-and version 1's snapshots are a released format.
+**Fix.** In cluster version 4 the replica [keeps its history across the snapshot](../history-transfer.md#keeping-history-across-a-snapshot).
 
-**Cost.** None.
+**Cost.** The live state is written twice.
 
-**Tests.** `TestReplicaThatMissedTheArchiveKeepsItsHistory` is the expected failure.
+**Tests.** `TestReplicaThatMissedTheArchiveReceivesOnlyNewHistory`, `TestRestartAtEachStepOfHistoryReuse`, `TestComparedCheckpointsDifferOnlyWhereDeclared`.

@@ -294,7 +294,7 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [K2: a cell on old disks served, and other regions credited its forked value](K2-cell-on-old-disks.md)
 - [K26: equal disks filled up without a warning, and then no node could start](K26-full-disks.md)
 - [K35: a settlement for an unknown hold ended every replica's process](K35-unknown-hold-stops-the-process.md)
-- [K36: a replica that misses the archive copies all history again (open)](K36-history-copied-again.md)
+- [K36: a replica that misses the archive copies all history again](K36-history-copied-again.md)
 - [K4: a node was ready after 20 s, whatever its scrub had verified](K4-ready-before-scrub.md)
 - [K49: a cell of three is slow while one machine is down (open)](K49-cell-without-one-machine.md)
 - [K50: slow-node detection on real machines](K50-slow-node-detection.md)
