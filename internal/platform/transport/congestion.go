@@ -31,6 +31,8 @@ type regionPath struct {
 	sentBytes [classStream + 1]atomic.Uint64
 	// blockedAt is the Transport's time of the latest blocked write.
 	blockedAt [classStream + 1]atomic.Int64
+	// dialCount is the number of links whose dial has no answer yet.
+	dialCount atomic.Int64
 }
 
 // isYielding reports whether a connection with a higher priority than class is behind at time now.

@@ -26,7 +26,17 @@ type connectAttempt struct {
 	isFirst bool
 }
 
-// openSocket starts an attempt every peer.connectInterval and returns the first
+// getConnectInterval returns the time until the next attempt of an unanswered dial. The dials to
+// another region share one rate of attempts, so that a silent region costs the same at any size.
+func (l *link) getConnectInterval() time.Duration {
+	if !l.peer.isRemoteRegion {
+		return localConnectInterval
+	}
+	dialCount := l.transport.paths[l.peer.region].dialCount.Load()
+	return interRegionConnectInterval * time.Duration(max(dialCount, maxFullRateDialCount)) / maxFullRateDialCount
+}
+
+// openSocket starts an attempt after each getConnectInterval and returns the first
 // answer, because the kernel repeats a lost SYN only after a second or more. It
 // drops the queue every connectTimeout, and gives up when that is empty.
 func (l *link) openSocket(ctx context.Context) (*connection, error) {
@@ -50,8 +60,11 @@ func (l *link) openSocket(ctx context.Context) (*connection, error) {
 			}
 		})
 	}
+	dialCount := &l.transport.paths[l.peer.region].dialCount
+	dialCount.Add(1)
+	defer dialCount.Add(-1)
 	startAttempt(true)
-	nextAttempt, nextDrop := time.NewTicker(l.peer.connectInterval), time.NewTicker(connectTimeout)
+	nextAttempt, nextDrop := time.NewTimer(l.getConnectInterval()), time.NewTicker(connectTimeout)
 	defer nextAttempt.Stop()
 	defer nextDrop.Stop()
 	for hasTimedOut := false; ; {
@@ -71,6 +84,7 @@ func (l *link) openSocket(ctx context.Context) (*connection, error) {
 			return attempt.socket, attempt.err
 		case <-nextAttempt.C:
 			startAttempt(false)
+			nextAttempt.Reset(l.getConnectInterval())
 		case <-nextDrop.C:
 			if hasTimedOut = true; l.dropFrames() == 0 {
 				return nil, errConnectTimeout

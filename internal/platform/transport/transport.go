@@ -59,6 +59,8 @@ const (
 	// regions bounds how long a healed link goes unnoticed.
 	localConnectInterval       = time.Second
 	interRegionConnectInterval = 100 * time.Millisecond
+	// maxFullRateDialCount covers the dials to a region of three nodes. More dials to one region have longer intervals.
+	maxFullRateDialCount = 8
 
 	connectTimeout   = 1500 * time.Millisecond
 	handshakeTimeout = 3 * time.Second
@@ -162,7 +164,6 @@ type peer struct {
 	isRemoteRegion    bool
 	hasProxy          bool
 	keepsSpareSession bool
-	connectInterval   time.Duration
 	// context ends when the node leaves the world or the Transport closes.
 	context context.Context
 	cancel  context.CancelFunc
@@ -230,11 +231,8 @@ func (t *Transport) addLaterPeer(id topology.NodeID) *peer {
 func (t *Transport) newPeer(node topology.Node, region topology.RegionID, isRemoteRegion bool) *peer {
 	proxy := t.config.Proxy
 	remote := &peer{
-		id: node.ID, region: region, isRemoteRegion: isRemoteRegion, address: node.PeerAddress, connectInterval: localConnectInterval,
+		id: node.ID, region: region, isRemoteRegion: isRemoteRegion, address: node.PeerAddress, keepsSpareSession: isRemoteRegion && t.config.TLS != nil,
 		hasProxy: proxy.Address != "" && (isRemoteRegion || proxy.IncludeOwnRegion),
-	}
-	if isRemoteRegion {
-		remote.connectInterval, remote.keepsSpareSession = interRegionConnectInterval, t.config.TLS != nil
 	}
 	remote.context, remote.cancel = context.WithCancel(t.context)
 	for class := range remote.links {
