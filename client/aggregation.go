@@ -55,13 +55,9 @@ func (n *node) countRequest(now time.Duration) (isDirect bool) {
 
 func (t *routeTable) isLargeRegion() bool { return len(t.localNodes) > maxSmallRegionNodeCount }
 
-// listAggregators returns the same nodes in every client of a region. They are in different cells as far as possible.
-func listAggregators(nodes []*node) []*node {
-	aggregators := make([]*node, min(len(nodes), maxAggregatorCount))
-	for index := range aggregators {
-		aggregators[index] = nodes[index*len(nodes)/len(aggregators)]
-	}
-	return aggregators
+// getAggregatorIndex returns an aggregator's index in localNodes. Every client of a region has the same aggregators, in different cells as far as possible.
+func (t *routeTable) getAggregatorIndex(index int) int {
+	return index * len(t.localNodes) / len(t.aggregators)
 }
 
 // rotate returns a copy of nodes that starts at offset, modulo their number.
@@ -71,7 +67,10 @@ func rotate(nodes []*node, offset int) []*node {
 
 // orderEntryNodes sets the lists that depend on localNodes, indexNodeIndexes and offset.
 func (t *routeTable) orderEntryNodes() {
-	t.aggregators = listAggregators(t.localNodes)
+	t.aggregators = make([]*node, min(len(t.localNodes), maxAggregatorCount))
+	for index := range t.aggregators {
+		t.aggregators[index] = t.localNodes[t.getAggregatorIndex(index)]
+	}
 	others := slices.DeleteFunc(slices.Clone(t.localNodes), func(member *node) bool { return slices.Contains(t.aggregators, member) })
 	t.entryNodes = append(rotate(t.aggregators, t.offset), others...)
 	for _, index := range t.indexNodeIndexes {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
@@ -77,6 +78,22 @@ func TestBusyClientOfALargeRegionConnectsToTheLeaders(t *testing.T) {
 	servertest.WaitUntil(t, "all writes go to the six leaders", func() bool {
 		nodes := listFirstNodes(t, connected)
 		return len(nodes) == 6 && nodes[5] && nodes[10] && nodes[15] && nodes[20] && nodes[25] && nodes[30]
+	})
+}
+
+func TestViewersOfADropUseOnlyTheAggregators(t *testing.T) {
+	t.Parallel()
+	const nodeCount = 24
+	connected := connect(t, servertest.Start(t, servertest.Options{NodeCount: nodeCount}), client.Options{})
+	dropID := topology.NewObjectID(topology.NewShardID(0, 0), 1)
+	servertest.WaitUntil(t, "the reads of a drop go to every other node", func() bool {
+		nodes := map[uint32]bool{}
+		for range 100 {
+			call := &client.Call{Read: &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: dropID}}}}
+			<-startCall(connected, call)
+			nodes[call.FirstNode] = true
+		}
+		return len(nodes) == nodeCount/2 && !nodes[2] && !nodes[nodeCount]
 	})
 }
 

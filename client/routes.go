@@ -208,15 +208,16 @@ func (t *routeTable) selectDirectStream(call *Call) *stream {
 			}
 		}
 	}
+	// Every node shares the region's read of a drop, but each node with a viewer costs the reader a call per refresh.
+	if call.Read.GetGetDrop() != nil || call.Read.GetWatchDrop() != nil {
+		return t.findStream(call.lane, t.getAggregatorIndex(rand.IntN(len(t.aggregators))), call.avoidedNode)
+	}
 	if !call.hasShard {
 		if call.needsIndex() {
 			if target := t.selectIndexStream(call); target != nil {
 				return target
 			}
 		}
-		return t.findStream(call.lane, rand.IntN(len(t.localNodes)), call.avoidedNode)
-	}
-	if call.Read.GetGetDrop() != nil { // Every node shares the region's read, so no viewer needs the creator's leader.
 		return t.findStream(call.lane, rand.IntN(len(t.localNodes)), call.avoidedNode)
 	}
 	startIndex := t.offset + int(call.shard) + call.AttemptCount
