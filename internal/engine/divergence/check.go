@@ -16,6 +16,8 @@ import (
 
 const (
 	requestInterval = 300 * time.Millisecond
+	// intervalPerRequest lengthens requestInterval while over 60 cells are silent, as at the start of a large world.
+	intervalPerRequest = 5 * time.Millisecond
 	// answerTimeout is how long a loaded replica waits for a silent cell of a reachable
 	// region. It still halts if a later answer says so.
 	answerTimeout = 2 * time.Second
@@ -167,7 +169,8 @@ func (c *Check) isCurrent() bool {
 // requestPositions asks one node of each cell that has yet to answer.
 func (c *Check) requestPositions() {
 	progress := &c.comparison
-	progress.nextRequestAt, progress.completeRegionCount = c.node.Now+requestInterval, len(c.node.World.Regions)
+	progress.completeRegionCount = len(c.node.World.Regions)
+	var sentCount time.Duration
 	for index := range c.node.World.Cells {
 		cell := &c.node.World.Cells[index]
 		unanswered := slices.DeleteFunc(slices.Clone(cell.Shards), func(shard topology.ShardID) bool { return progress.answeredShards[shard] })
@@ -188,9 +191,11 @@ func (c *Check) requestPositions() {
 		default:
 			source := unanswered[progress.requestCount/2%len(unanswered)]
 			c.detector.startRequest(cell, positionRequest{c.shard, source, c.node.ID, uint64(progress.requestCount)})
+			sentCount++
 		}
 	}
 	progress.requestCount++
+	progress.nextRequestAt = c.node.Now + max(requestInterval, sentCount*intervalPerRequest)
 }
 
 func (c *Check) acceptAnswer(cell *topology.Cell, answer positionAnswer) {

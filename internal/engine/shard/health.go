@@ -19,6 +19,8 @@ const (
 	// keeps the connection, and the state of tunnels and firewalls on its path,
 	// ready for a request: no direct peer goes two intervals without a frame.
 	keepaliveInterval = 10 * time.Second
+	// maxBusyKeepaliveCount bounds the keepalives of one interval to the peers that get other frames. Those take turns.
+	maxBusyKeepaliveCount = 64
 	// maxIdleSilence exceeds the time between the keepalives of a direct peer.
 	maxIdleSilence = 2*keepaliveInterval + time.Second
 	// ticksPerUnreachableFrame keeps a frame queued for each direct peer across a partition.
@@ -85,11 +87,16 @@ func (e *Engine) sendKeepalives() {
 	peers, now := e.router.ListDirectPeers(), e.node.Now
 	// The offset keeps nodes that start together from all visiting the same peer.
 	phase := (e.tickCount + int(e.node.ID)) % phaseCount
+	intervalIndex, turnCount := e.tickCount/phaseCount, (len(peers)-1)/maxBusyKeepaliveCount+1
 	for _, to := range peers[len(peers)*phase/phaseCount : len(peers)*(phase+1)/phaseCount] {
-		if to.SentAt == 0 || now-to.SentAt >= keepaliveInterval {
+		isIdle := to.SentAt == 0 || now-to.SentAt >= keepaliveInterval
+		if isIdle {
 			e.peers.ScheduleFrame(to, now)
 		}
-		if e.appendKeepalive(to); now-to.ReceivedAt > maxIdleSilence {
+		if isIdle || (intervalIndex+int(to.ID))%turnCount == 0 {
+			e.appendKeepalive(to)
+		}
+		if now-to.ReceivedAt > maxIdleSilence {
 			e.router.CheckRoute(to)
 		}
 	}

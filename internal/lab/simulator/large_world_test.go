@@ -16,7 +16,7 @@ var regionNodeCount = flag.Int("region-node-count", 9, "nodes in each of the fiv
 // gatewaySeed makes regions of more than three nodes use gateways.
 const gatewaySeed = 1
 
-// largeWorld has one shard per node, and one player with a listing on each shard.
+// largeWorld has one player with a listing on each shard.
 type largeWorld struct {
 	*script
 	// Both are indexed by region and shard index.
@@ -24,10 +24,15 @@ type largeWorld struct {
 	listings [][]uint64
 }
 
+// runLargeWorld gives each region nodeCount nodes, and as many shards.
 func runLargeWorld(t testing.TB, regionCount, nodeCount int, body func(*largeWorld)) {
+	runWorldWithShardCount(t, regionCount, nodeCount, nodeCount, body)
+}
+
+func runWorldWithShardCount(t testing.TB, regionCount, nodeCount, shardCount int, body func(*largeWorld)) {
 	getRegions := func(source) (regions []topology.RegionSpecification) {
 		for index := range regionCount {
-			regions = append(regions, newRegion(index, nodeCount, nodeCount))
+			regions = append(regions, newRegion(index, nodeCount, shardCount))
 		}
 		return regions
 	}

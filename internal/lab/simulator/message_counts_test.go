@@ -22,14 +22,14 @@ func (w *largeWorld) sumReceivedCounts() map[string]float64 {
 }
 
 // BenchmarkMessagesPerWrite counts what the nodes of five equal regions send for the full load's
-// 150,000 writes/s and the reads of players, with one shard per node. Use -benchtime=1x; 600 nodes take minutes.
+// 150,000 writes/s and the reads of players, with one shard per node and with 40 per region. Use -benchtime=1x; 600 nodes take minutes.
 func BenchmarkMessagesPerWrite(b *testing.B) {
 	const regionCount, fullShardCount, writesPerSecond, localWritesPerShard, readsPerShard = 5, 600, 150_000, 170, 450
 	const warmup, duration = 2500 * time.Millisecond, 500 * time.Millisecond
-	for _, nodeCount := range []int{15, 60, 150, 600} {
-		b.Run(fmt.Sprint("nodes=", nodeCount), func(b *testing.B) {
-			runLargeWorld(b, regionCount, nodeCount/regionCount, func(w *largeWorld) {
-				loadFactor := float64(fullShardCount) / float64(nodeCount)
+	for _, size := range []struct{ nodeCount, shardCount int }{{15, 15}, {60, 60}, {150, 150}, {600, 600}, {60, 200}, {600, 200}} {
+		b.Run(fmt.Sprintf("nodes=%d,shards=%d", size.nodeCount, size.shardCount), func(b *testing.B) {
+			runWorldWithShardCount(b, regionCount, size.nodeCount/regionCount, size.shardCount/regionCount, func(w *largeWorld) {
+				loadFactor := float64(fullShardCount) / float64(size.shardCount)
 				runLoad := func(duration time.Duration) {
 					for _, shard := range w.world.Regions.ListShards() {
 						query := newPlayerQuery(w.players[shard.Region()][shard.Index()])

@@ -20,8 +20,8 @@ import (
 
 const (
 	minPollInterval = 50 * time.Millisecond
-	// pollIntervalPerShard limits a node to 1,000 polls a second in each region.
-	pollIntervalPerShard = time.Millisecond
+	// pollIntervalPerShard limits a node to 500 polls a second in each region.
+	pollIntervalPerShard = 2 * time.Millisecond
 	// readTimeout bounds the wait for a shard that has not been refused as unreachable yet.
 	readTimeout = 2 * time.Second
 )
