@@ -12,7 +12,8 @@ import (
 // dictionary. Live traffic is left as it is (journal/lossy-links.md).
 
 // minCompressedSizeBytes is the size below which compression gains less than it costs.
-const minCompressedSizeBytes = 512
+// A feed sends 20 batches a second, each of which would find the encoder's tables outside the cache.
+const minCompressedSizeBytes, minCompressedStreamSizeBytes = 512, 8 << 10
 
 // The options are constant, so the constructors cannot fail.
 var (
@@ -29,7 +30,7 @@ var (
 
 // appendContent appends content to buffer, compressed if class allows it and that is shorter.
 func appendContent(buffer, content []byte, class Class) (extended []byte, isCompressed bool) {
-	if class >= ClassBulk && len(content) >= minCompressedSizeBytes {
+	if class == ClassBulk && len(content) >= minCompressedSizeBytes || class > ClassBulk && len(content) >= minCompressedStreamSizeBytes {
 		if extended = getEncoder().EncodeAll(content, buffer); len(extended)-len(buffer) < len(content) {
 			return extended, true
 		}
