@@ -2,7 +2,6 @@ package leaderboard
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -62,7 +61,7 @@ func (t *Tracker) EncodeSummary(options SummaryOptions) ([]byte, bool) {
 		if set.hasFewerThan(MaxEntryCount) {
 			return nil, false
 		}
-		entries := set.listTopEntries(floorRank)
+		entries := set.listTopEntries()
 		count := len(entries)
 		if floors := options.Floors[set.board]; len(floors) > 0 {
 			for count > min(regionEntryCount/options.RegionShardCount, MaxEntryCount) && compareEntries(entries[count-1], floors[0]) > 0 {
@@ -113,12 +112,20 @@ func Merge(parts []Rankings) Rankings {
 	merged := Rankings{}
 	for _, part := range parts {
 		for board, entries := range part {
-			merged[board] = append(merged[board], entries...)
+			merged[board] = mergeEntries(merged[board], entries)
 		}
 	}
-	for board, entries := range merged {
-		slices.SortFunc(entries, compareEntries)
-		merged[board] = entries[:min(len(entries), floorRank)]
+	return merged
+}
+
+// mergeEntries returns the best floorRank entries of two lists in rank order.
+func mergeEntries(first, second []Entry) []Entry {
+	merged := make([]Entry, min(len(first)+len(second), floorRank))
+	for index := range merged {
+		if len(first) == 0 || len(second) > 0 && compareEntries(second[0], first[0]) < 0 {
+			first, second = second, first
+		}
+		merged[index], first = first[0], first[1:]
 	}
 	return merged
 }

@@ -60,6 +60,8 @@ var lowestEntry = Entry{Score: 1, Player: topology.PlayerID{Region: math.MaxUint
 type candidateSet struct {
 	board     Board
 	threshold Entry
+	// floorHint has recently ranked a little below floorRank.
+	floorHint Entry
 	// scores is keyed by account, because a shard has the players of one region.
 	scores map[uint64]int64
 	region topology.RegionID
@@ -103,23 +105,32 @@ func (c *candidateSet) hasFewerThan(count int) bool {
 	return c.threshold != lowestEntry && len(c.scores) < count
 }
 
-// listTopEntries returns the best maxCount candidates, in rank order.
-func (c *candidateSet) listTopEntries(maxCount int) []Entry {
+// listEntries returns the candidates that rank at or above floor, in rank order.
+func (c *candidateSet) listEntries(floor Entry) []Entry {
 	for index := range c.recent {
 		c.writeBack(&c.recent[index])
 	}
-	// Sorting in steps rejects most candidates with one comparison.
-	entries, floor := make([]Entry, 0, min(2*maxCount, len(c.scores))), lowestEntry
+	entries := make([]Entry, 0, 2*floorRank)
 	for account, score := range c.scores {
-		if entry := (Entry{topology.PlayerID{Region: c.region, Account: account}, score}); compareEntries(entry, floor) <= 0 {
-			if entries = append(entries, entry); len(entries) == 2*maxCount {
-				slices.SortFunc(entries, compareEntries)
-				entries, floor = entries[:maxCount], entries[maxCount-1]
-			}
+		if entry := (Entry{topology.PlayerID{Region: c.region, Account: account}, score}); score >= floor.Score && compareEntries(entry, floor) <= 0 {
+			entries = append(entries, entry)
 		}
 	}
 	slices.SortFunc(entries, compareEntries)
-	return entries[:min(len(entries), maxCount)]
+	return entries
+}
+
+// listTopEntries returns the best floorRank candidates, in rank order. It usually sorts few others.
+func (c *candidateSet) listTopEntries() []Entry {
+	const hintRank = floorRank * 9 / 8
+	entries := c.listEntries(c.floorHint)
+	if len(entries) < min(floorRank, len(c.scores)) {
+		entries = c.listEntries(lowestEntry)
+	}
+	if len(entries) >= hintRank {
+		c.floorHint = entries[hintRank-1]
+	}
+	return entries[:min(len(entries), floorRank)]
 }
 
 // Tracker holds the top players of one shard. An update costs one comparison
@@ -143,7 +154,7 @@ func (t *Tracker) Update(board Board, entry Entry, previous int64) {
 		return
 	}
 	if set.setScore(entry.Player.Account, entry.Score); len(set.scores) > maxCandidateCount {
-		entries := set.listTopEntries(len(set.scores))
+		entries := set.listEntries(lowestEntry)
 		for _, evicted := range entries[maxCandidateCount/2:] {
 			set.removeAccount(evicted.Player.Account)
 		}
@@ -157,7 +168,7 @@ func (t *Tracker) getSet(board Board, region topology.RegionID) *candidateSet {
 			return set
 		}
 	}
-	t.sets = append(t.sets, &candidateSet{board: board, threshold: lowestEntry, scores: map[uint64]int64{}, region: region})
+	t.sets = append(t.sets, &candidateSet{board: board, threshold: lowestEntry, floorHint: lowestEntry, scores: map[uint64]int64{}, region: region})
 	return t.sets[len(t.sets)-1]
 }
 

@@ -3,6 +3,7 @@ package derived
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,11 +35,20 @@ type regionRankings struct {
 	latest leaderboard.Rankings
 }
 
-// worldRankings is immutable.
+// entriesKey has all that the entries of a response depend on, within one worldRankings.
+type entriesKey struct {
+	board leaderboard.Board
+	// regions has the queried one, or is empty for the world.
+	regions, staleRegions topology.RegionSet
+}
+
+// worldRankings is immutable, except for its cache.
 type worldRankings struct {
-	mergedAt time.Time
-	regions  []regionRankings
-	global   leaderboard.Rankings
+	// builtEntries has a []*sunreachv1.LeaderboardEntry for each entriesKey. Responses share them.
+	builtEntries sync.Map
+	mergedAt     time.Time
+	regions      []regionRankings
+	global       leaderboard.Rankings
 }
 
 type rankingCache struct {
@@ -136,14 +146,14 @@ func (s *Service) readLeaderboard(ctx context.Context, request *sunreachv1.GetLe
 	world := s.waitForRankings(ctx, &query)
 	now := time.Now()
 	staleRegions := s.getStaleRegions(s.mirror, now)
-	board, entries := &sunreachv1.Leaderboard{}, world.global[query.Board]
+	board, entries, key := &sunreachv1.Leaderboard{}, world.global[query.Board], entriesKey{board: query.Board}
 	for index, regional := range world.regions {
 		region := topology.RegionID(index)
 		if !query.Regions.Contains(region) {
 			continue
 		}
 		if request.GetRegion() != "" {
-			entries = regional.rankings[query.Board]
+			entries, key.regions = regional.rankings[query.Board], query.Regions
 		}
 		if s.backend.GetCellTime().Sub(regional.asOf.Time()) > staleRankingAge || int64(regional.asOf) < query.Token[region] {
 			staleRegions = staleRegions.With(region)
@@ -153,12 +163,23 @@ func (s *Service) readLeaderboard(ctx context.Context, request *sunreachv1.GetLe
 			Region: s.getLayout()[region].Name, AsOf: int64(regional.asOf), Stale: staleRegions.Contains(region),
 		})
 	}
-	board.ConsistencyToken = query.Token.String()
-	for index, entry := range entries[:min(len(entries), query.Limit)] {
-		board.Entries = append(board.Entries, &sunreachv1.LeaderboardEntry{
-			Rank: uint32(index + 1), Player: s.getLayout().FormatPlayer(entry.Player), Score: entry.Score,
-			Stale: staleRegions.Contains(entry.Player.Region),
-		})
+	board.ConsistencyToken, key.staleRegions = query.Token.String(), staleRegions
+	cached, exists := world.builtEntries.Load(key)
+	if !exists {
+		cached = s.buildEntries(entries, staleRegions)
+		world.builtEntries.Store(key, cached)
 	}
+	built := cached.([]*sunreachv1.LeaderboardEntry)
+	board.Entries = slices.Clip(built[:min(len(built), query.Limit)])
 	return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Leaderboard{Leaderboard: board}}
+}
+
+func (s *Service) buildEntries(entries []leaderboard.Entry, staleRegions topology.RegionSet) []*sunreachv1.LeaderboardEntry {
+	built := make([]*sunreachv1.LeaderboardEntry, min(len(entries), leaderboard.MaxEntryCount))
+	for index, entry := range entries[:len(built)] {
+		built[index] = &sunreachv1.LeaderboardEntry{
+			Rank: uint32(index + 1), Player: s.getLayout().FormatPlayer(entry.Player), Score: entry.Score, Stale: staleRegions.Contains(entry.Player.Region),
+		}
+	}
+	return built
 }
