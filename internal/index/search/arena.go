@@ -68,23 +68,30 @@ func findSizeClass(sizeBytes int) (class, slotSizeBytes int) {
 	return maxSmallSlotSizeBytes/sizeClassStepBytes + (doublingCount-1)<<largeClassBitCount + stepCount, stepCount << shift
 }
 
+// takeFreeSlot is allocate, except that it returns zero instead of adding a chunk. So it modifies nothing that a search reads.
+func (s *arenaShare) takeFreeSlot(sizeBytes int) location {
+	class, _ := findSizeClass(slotHeaderSizeBytes + sizeBytes)
+	freeSlots := s.freeSlots[class]
+	if len(freeSlots) == 0 {
+		return 0
+	}
+	s.freeSlots[class] = freeSlots[:len(freeSlots)-1]
+	return freeSlots[len(freeSlots)-1]
+}
+
 // allocate returns a slot for a string of sizeBytes, which is at most math.MaxUint16. It is not live before store.
 func (a *arena) allocate(share *arenaShare, sizeBytes int) location {
-	class, slotSizeBytes := findSizeClass(slotHeaderSizeBytes + sizeBytes)
-	freeSlots := share.freeSlots[class]
-	if len(freeSlots) == 0 {
+	if class, slotSizeBytes := findSizeClass(slotHeaderSizeBytes + sizeBytes); len(share.freeSlots[class]) == 0 {
 		number, slotCount := uint32(len(a.chunks)), min(maxChunkSlotCount, maxChunkSizeBytes/slotSizeBytes)
 		a.chunks = append(a.chunks, arenaChunk{
 			data: unsafe.SliceData(make([]byte, slotCount*slotSizeBytes)), slotSizeBytes: uint32(slotSizeBytes), shard: share.shard,
 		})
 		share.chunkNumbers = append(share.chunkNumbers, number)
 		for index := slotCount - 1; index >= 0; index-- {
-			freeSlots = append(freeSlots, location(number<<slotIndexBitCount|uint32(index)))
+			share.freeSlots[class] = append(share.freeSlots[class], location(number<<slotIndexBitCount|uint32(index)))
 		}
 	}
-	last := len(freeSlots) - 1
-	share.freeSlots[class] = freeSlots[:last]
-	return freeSlots[last]
+	return share.takeFreeSlot(sizeBytes)
 }
 
 // free lets allocate return a slot again. It is not live, and no entry refers to it.

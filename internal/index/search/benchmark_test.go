@@ -76,3 +76,19 @@ func BenchmarkFullSizeIndex(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkChangeBacklog applies the changes of one region in batches of 50 ms of ten times the full load. Its time per change bounds the world's rate.
+func BenchmarkChangeBacklog(b *testing.B) {
+	const listingCount, assetCount, batchChangeCount = 3_000_000, 55_000, 9000
+	heap.StartTuning(b.Context())
+	*hasUniformAssets = true
+	defer func() { *hasUniformAssets = false }()
+	m := createMarket(b, listingCount, assetCount, *regionShardCount)
+	for b.Loop() {
+		b.StopTimer()
+		payloads := m.replaceRegionListings(0, batchChangeCount/2)
+		b.StartTimer()
+		m.index.ApplyChanges(maps.All(payloads))
+	}
+	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N)/batchChangeCount, "µs/change")
+}

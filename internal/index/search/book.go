@@ -53,7 +53,8 @@ func findBook(books []book, key bookKey) *book {
 func (x *Index) createBook(extent scope, key bookKey) {
 	books := x.listBooks(extent)
 	if books == nil {
-		x.scopes = append(x.scopes, extent)
+		scopeSet := getScopeSet(getTreeSet(extent, key, orderPrice))
+		x.scopes[scopeSet] = append(x.scopes[scopeSet], extent)
 	}
 	x.books.Set(uint64(extent), slices.Concat(books, []book{{bookKey: key, roots: [orderCount]node{emptyNode, emptyNode}}}))
 }

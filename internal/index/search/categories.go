@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/prefetch"
 )
 
 // maxDenseAssetID bounds the array of categoryTable.
@@ -36,6 +37,12 @@ func (t *categoryTable) getAssetSet(asset catalog.AssetID) categorySet {
 	return t.bySparseID[asset].getSet()
 }
 
+func (t *categoryTable) prefetchAsset(queue *prefetch.Queue, asset catalog.AssetID) {
+	if int(asset) < len(t.byDenseID) {
+		prefetch.AddElement(queue, t.byDenseID, int(asset))
+	}
+}
+
 // setCategory reports whether the asset's bit has changed.
 func (t *categoryTable) setCategory(asset catalog.AssetID, key string) bool {
 	number := t.byKey[key]
@@ -63,7 +70,7 @@ func (x *Index) InstallCatalog(ctx context.Context, assets *catalog.Catalog) {
 		return
 	}
 	const stepAssetCount = 4096
-	pending, hasMovedListings, cursor := assets.ListChangedAssets(x.categoryCatalog), false, firstSweepCursor
+	pending, hasMovedListings, cursors := assets.ListChangedAssets(x.categoryCatalog), false, newSweepCursors()
 	x.runSteps(ctx, func() bool {
 		x.categoryCatalog, x.categorizedCount = nil, max(x.categorizedCount, assets.CountAssets())
 		count := min(len(pending), stepAssetCount)
@@ -73,10 +80,9 @@ func (x *Index) InstallCatalog(ctx context.Context, assets *catalog.Catalog) {
 				delete(x.uncategorized, asset.ID)
 			}
 		}
-		pending = pending[count:]
-		for cost := 0; len(pending) == 0 && hasMovedListings && cost < stepEntryCount; {
-			leafCost, isDone := x.sweepLeaf(&cursor)
-			cost, hasMovedListings = cost+leafCost, !isDone
+		if pending = pending[count:]; len(pending) == 0 && hasMovedListings {
+			x.advanceSweep(&cursors, stepEntryCount, 0)
+			hasMovedListings = cursors.countUnfinished() > 0
 		}
 		if len(pending) == 0 && !hasMovedListings {
 			x.categoryCatalog = assets

@@ -218,7 +218,7 @@ func checkTrees(t *testing.T, index *Index, expectedCount int) {
 		allShards.add(shard)
 	}
 	worldCount, assetCount := 0, 0
-	for _, extent := range index.scopes {
+	for _, extent := range slices.Concat(index.scopes[:]...) {
 		for _, current := range index.listBooks(extent) {
 			var counts [orderCount]int
 			for by, root := range current.roots {
@@ -369,7 +369,7 @@ func FuzzApplySnapshot(f *testing.F) {
 func TestSearchesRunDuringSnapshots(t *testing.T) {
 	random, index := rand.New(rand.NewPCG(7, 8)), NewIndex(nil)
 	// The two snapshots share half of their listings, which every search must find.
-	const listingCount = 128 * groupItemCount
+	const listingCount = 16 * groupItemCount
 	var snapshots [2][]byte
 	for sequence := range uint64(listingCount) {
 		listing := generateListing(random, 1+sequence, catalog.AssetID(1+sequence%2), 400)

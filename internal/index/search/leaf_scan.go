@@ -16,6 +16,8 @@ const (
 	minRunLength, maxRunLength = 6, bitsPerWord
 	// minRequestDeadCount is the number of dead matches from which a search asks for their leaf's compaction.
 	minRequestDeadCount = 12
+	// minRequestUnsortedCount is that of unsorted entries in a leaf whose order the search has used.
+	minRequestUnsortedCount = 16
 )
 
 // prefetchLeaf prefetches the entries that scanLeaf will probably read.
@@ -74,7 +76,7 @@ func (s *searcher) scanLeaf(visited *queuedNode) {
 		}
 		s.narrowRange()
 	}
-	if s.deadCount >= minRequestDeadCount || s.deadCount > 0 && s.deadCount == len(entries) {
+	if s.deadCount >= minRequestDeadCount || sortedCount > 0 && len(entries)-sortedCount >= minRequestUnsortedCount || s.deadCount > 0 && s.deadCount == len(entries) {
 		s.slowLeaves = append(s.slowLeaves, leafAddress{visited.extent, visited.bookIndex, visited.by, entries[0].getKey(visited.by)})
 	}
 }

@@ -41,6 +41,18 @@ func (m *market) drawMixQuery(subjectIndex int, names []*catalog.Selection) *Que
 	return query
 }
 
+// replaceRegionListings returns the payloads that replace count random listings of region.
+func (m *market) replaceRegionListings(region topology.RegionID, count int) map[topology.ShardID][]byte {
+	payloads := map[topology.ShardID][]byte{}
+	for count > 0 {
+		if index := m.random.IntN(len(m.listings)); topology.GetObjectRegion(m.listings[index].ID) == region {
+			m.replaceListing(payloads, index)
+			count--
+		}
+	}
+	return payloads
+}
+
 // BenchmarkLaunchDayMix alternates changes and searches, each on a second-level cache that other work has filled, as in a node.
 // Item types are listed equally often, and prices do not depend on them.
 func BenchmarkLaunchDayMix(b *testing.B) {
@@ -66,14 +78,11 @@ func BenchmarkLaunchDayMix(b *testing.B) {
 	var copied []byte
 	changeTime, searchTimes, roundCount := 0.0, make([]float64, len(mixSubjects)), 0.0
 	for ; b.Loop(); roundCount++ {
-		payloads, regionListingCount := map[topology.ShardID][]byte{}, 0
-		for region := topology.RegionID(int(roundCount) % marketRegionCount); regionListingCount < roundChangeCount/2; {
-			if index := m.random.IntN(listingCount); topology.GetObjectRegion(m.listings[index].ID) == region {
-				m.replaceListing(payloads, index)
-				regionListingCount++
-			}
-		}
-		changeTime += measure(func() { m.index.ApplyChanges(maps.All(payloads)) })
+		payloads := m.replaceRegionListings(topology.RegionID(int(roundCount)%marketRegionCount), roundChangeCount/2)
+		changeTime += measure(func() {
+			m.index.ApplyChanges(maps.All(payloads))
+			m.index.CompactSearchedLeaves(b.Context())
+		})
 		for index := range mixSubjects {
 			queries := make([]*Query, roundSearchCount)
 			for queryIndex := range queries {

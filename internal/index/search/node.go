@@ -5,6 +5,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/sulvane/sunreach/internal/base/prefetch"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -12,8 +13,8 @@ const (
 	// A node with more entries or children than its capacity is split before searches see it.
 	leafCapacity  = 128
 	innerCapacity = 32
-	// A leaf sorts its new entries once they are over one in unsortedShare, or minUnsortedCount.
-	unsortedShare, minUnsortedCount = 8, 4
+	// An insertion sorts a leaf's new entries once they are over one in unsortedShare, or minUnsortedCount. Usually a compaction does so before.
+	unsortedShare, minUnsortedCount = 3, 12
 )
 
 // node is a node of a B+ tree, with the first part of its summary. It is stored in its parent or its book, so a leaf is only its entries.
@@ -77,7 +78,7 @@ func (n *node) getEntries() []entry { return unsafe.Slice(n.firstEntry, n.count)
 func (n *node) getSpareEntries() []entry { return unsafe.Slice(n.firstEntry, n.capacity) }
 
 // getPaddedCapacity leaves room for the usual variation of a leaf's count. Entries are half of the index's memory.
-func getPaddedCapacity(count int) int { return count + count/8 + 2 }
+func getPaddedCapacity(count int) int { return count + count/5 + 3 }
 
 // replaceEntries gives a leaf a new array with copies of entries.
 func (n *node) replaceEntries(entries []entry) {
@@ -96,6 +97,12 @@ const tagsPerEntry = int(unsafe.Sizeof(entry{}) / unsafe.Sizeof(assetTag(0)))
 // getSpareTags returns a tag for each element of getSpareEntries.
 func (n *node) getSpareTags() []assetTag {
 	return unsafe.Slice((*assetTag)(unsafe.Add(unsafe.Pointer(n.firstEntry), uintptr(n.capacity)*unsafe.Sizeof(entry{}))), n.capacity)
+}
+
+func (n *node) prefetchEntries(prefetches *prefetch.Queue) {
+	prefetch.AddSlice(prefetches, n.getEntries())
+	prefetch.AddSlice(prefetches, n.getSpareTags()[:n.count])
+	prefetches.Flush()
 }
 
 func (n *node) refreshTags() {
@@ -126,9 +133,17 @@ func (n *node) countExcessUnsorted() int {
 
 // sortEntries merges the unsorted entries of a leaf into the others.
 func (n *node) sortEntries(by order) {
-	var storage [2 * leafCapacity / unsortedShare]entry
+	var storage [leafCapacity / unsortedShare]entry
+	if n.sortedCount == n.count {
+		return
+	}
 	entries := n.getEntries()
 	added := append(storage[:0], entries[n.sortedCount:]...)
+	if len(added) > len(storage) {
+		slices.SortFunc(added, func(a, b entry) int {
+			return b.getKey(by).countIfLess(a.getKey(by)) - a.getKey(by).countIfLess(b.getKey(by))
+		})
+	}
 	for end := 1; end < len(added); end++ {
 		moved, index := added[end], end
 		for ; index > 0 && moved.getKey(by).IsLess(added[index-1].getKey(by)); index-- {
@@ -175,7 +190,7 @@ func (n *node) dropDeadEntries(slots *arena) {
 	keepLive(unsorted)
 	if n.count = uint16(count); count == 0 {
 		n.firstEntry, n.capacity = nil, 0
-	} else if int(n.capacity) > getPaddedCapacity(getPaddedCapacity(getPaddedCapacity(count))) {
+	} else if int(n.capacity) > getPaddedCapacity(getPaddedCapacity(count))+minUnsortedCount {
 		n.replaceEntries(entries[:count])
 	} else if count < len(entries) {
 		n.refreshTags()

@@ -36,8 +36,8 @@ type sortedListings struct {
 	sortedChunkCount uint32
 	// books is keyed by scope. flat.Map hashes a uint64 faster.
 	books flat.Map[uint64, []book]
-	// scopes has the keys of books.
-	scopes []scope
+	// scopes has the keys of books, by the result of getScopeSet.
+	scopes [treeSetCount][]scope
 	// properties is keyed by name.
 	properties map[string]*propertyScopes
 	// The summaries agree with categoryCatalog, unless that is nil.
@@ -47,14 +47,14 @@ type sortedListings struct {
 	uncategorized map[catalog.AssetID]topology.RegionSet
 	// categorizedCount is the size of the largest catalog whose installation has begun.
 	categorizedCount int
-	inserter
+	insertionQueue
 	sweeper
 }
 
 func (x *Index) resetSortedListings(sortedChunkCount uint32) {
 	x.sortedListings = sortedListings{
 		sortedChunkCount: sortedChunkCount, categories: newCategoryTable(), uncategorized: map[catalog.AssetID]topology.RegionSet{},
-		properties: map[string]*propertyScopes{}, sweeper: sweeper{cursor: firstSweepCursor},
+		properties: map[string]*propertyScopes{}, sweeper: sweeper{cursors: newSweepCursors()},
 	}
 	x.isSearchable.Store(sortedChunkCount == math.MaxUint32)
 }
@@ -86,7 +86,7 @@ func (x *Index) StartSorting(ctx context.Context) {
 			listing, _ := decodeListing(x.arena.get(stored)) // It was accepted.
 			x.queueListing(&listing, stored)
 		})
-		x.insertQueued()
+		x.insertQueued(0)
 		x.sortedChunkCount++
 		return false
 	})

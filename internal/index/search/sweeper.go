@@ -3,19 +3,24 @@ package search
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/sulvane/sunreach/internal/base/prefetch"
 )
 
 const (
 	// sweptCountPerRemoval is the number of entries that the sweep reads for each listing that is removed or replaced.
-	// With three entries per listing, a sweep ends when an eighth of the listings has gone.
-	sweptCountPerRemoval = 24
+	// With three entries per listing, a sweep ends when a sixth of the listings has gone.
+	sweptCountPerRemoval = 20
+	// The sweep waits until it can read sweptCountPerChunk entries for each chunk of the arena, up to about 1 ms of work.
+	// Each entry needs the bits of a random chunk, which would otherwise be a cache miss.
+	sweptCountPerChunk, maxSavedBudget = 16, 128 << 10
 	// leafSweepCost is that of reaching a leaf, in entries.
 	leafSweepCost = 8
-	// freedCountPerLeaf spreads the freeing of a finished sweep's slots over the start of the next.
-	freedCountPerLeaf = 32
+	// sweptCountPerFreedSlot spreads the freeing of a finished sweep's slots over the start of the next.
+	sweptCountPerFreedSlot = 4
 	// prefetchedScopeCount is the number of scopes whose cache misses overlap.
 	prefetchedScopeCount = 8
 	// maxCompactionRequestCount bounds the work of one CompactSearchedLeaves.
@@ -30,18 +35,35 @@ type leafAddress struct {
 	key       Key
 }
 
-// sweepCursor visits every leaf. It also reaches every entry that existed when it began, whatever is split or merged meanwhile.
+// sweepCursor visits every leaf of one set of trees. It also reaches every entry that existed when it began, whatever is split or merged meanwhile.
 type sweepCursor struct {
 	scopeIndex int
 	// The extent of next is unused.
-	next leafAddress
+	next   leafAddress
+	isDone bool
 }
 
 var firstSweepCursor = sweepCursor{next: leafAddress{key: minKey}}
 
+// sweepCursors has one for each set of trees.
+type sweepCursors [treeSetCount]sweepCursor
+
+func newSweepCursors() sweepCursors {
+	return sweepCursors(slices.Repeat([]sweepCursor{firstSweepCursor}, treeSetCount))
+}
+
+func (c *sweepCursors) countUnfinished() (count int) {
+	for index := range c {
+		if !c[index].isDone {
+			count++
+		}
+	}
+	return count
+}
+
 // sweeper drops dead entries, by reading all leaves in a cycle. So a removal only clears a bit, instead of finding its entries.
 type sweeper struct {
-	cursor sweepCursor
+	cursors sweepCursors
 	// budget is the number of entries that the sweep may read now.
 	budget int
 	// A dead slot cannot be reused while an entry refers to it. retired have died during the current
@@ -65,64 +87,81 @@ func (x *Index) freeSlots(slots []location) {
 }
 
 // spendSweepBudget needs both locks, and no queued insertion.
-func (x *Index) spendSweepBudget() {
-	for x.budget > 0 {
-		cost, isDone := x.sweepLeaf(&x.cursor)
-		keptCount := max(0, len(x.released)-freedCountPerLeaf)
+func (x *Index) spendSweepBudget(helperCount int) {
+	for x.budget > min(sweptCountPerChunk*len(x.arena.chunks), maxSavedBudget) {
+		cost := x.advanceSweep(&x.cursors, x.budget, helperCount)
+		keptCount := max(0, len(x.released)-cost/sweptCountPerFreedSlot)
 		x.freeSlots(x.released[keptCount:])
-		if x.budget, x.released = x.budget-cost, x.released[:keptCount]; isDone {
+		if x.budget, x.released = x.budget-cost, x.released[:keptCount]; x.cursors.countUnfinished() == 0 {
 			x.freeSlots(x.released)
-			x.retired, x.swept, x.released, x.cursor = x.released[:0], x.retired, x.swept, firstSweepCursor
+			x.retired, x.swept, x.released, x.cursors = x.released[:0], x.retired, x.swept, newSweepCursors()
 		}
 	}
 }
 
-// sweepLeaf compacts the leaf at cursor, and advances it.
-func (x *Index) sweepLeaf(cursor *sweepCursor) (cost int, isDone bool) {
-	if cursor.scopeIndex == len(x.scopes) {
-		return leafSweepCost, true
+// advanceSweep reads up to about entryCount entries, and returns their number. At least one of cursors is unfinished.
+func (x *Index) advanceSweep(cursors *sweepCursors, entryCount, helperCount int) int {
+	var totalCost atomic.Int64
+	share := entryCount / cursors.countUnfinished()
+	runTasks(treeSetCount, helperCount, func(treeSet int) {
+		cost, cursor := 0, cursors[treeSet] // The cursors share cache lines.
+		for cost <= share && !cursor.isDone {
+			cost += x.sweepLeaf(&cursor, treeSet)
+		}
+		cursors[treeSet] = cursor
+		totalCost.Add(int64(cost))
+	})
+	return int(totalCost.Load())
+}
+
+// sweepLeaf compacts the leaf at cursor if that is of treeSet, and advances the cursor.
+func (x *Index) sweepLeaf(cursor *sweepCursor, treeSet int) (cost int) {
+	scopes, prefetches := x.scopes[getScopeSet(treeSet)], &x.inserters[treeSet].prefetches
+	if cursor.isDone = cursor.scopeIndex == len(scopes); cursor.isDone {
+		return leafSweepCost
 	}
-	next := &cursor.next
+	next, extent := &cursor.next, scopes[cursor.scopeIndex]
 	if cursor.scopeIndex%prefetchedScopeCount == 0 && *next == firstSweepCursor.next {
-		x.prefetchScopes(x.scopes[cursor.scopeIndex:min(len(x.scopes), cursor.scopeIndex+prefetchedScopeCount)])
+		x.prefetchScopes(prefetches, scopes[cursor.scopeIndex:min(len(scopes), cursor.scopeIndex+prefetchedScopeCount)])
 	}
-	books, task := x.listBooks(x.scopes[cursor.scopeIndex]), compaction{by: next.by, key: next.key, isSweep: true}
-	switch x.compactLeaf(&books[next.bookIndex].roots[next.by], &task); {
+	books, task := x.listBooks(extent), compaction{by: next.by, key: next.key, sweepPrefetches: prefetches}
+	current := &books[next.bookIndex]
+	if getTreeSet(extent, current.bookKey, next.by) == treeSet {
+		x.compactLeaf(&current.roots[next.by], &task)
+	}
+	switch {
 	case task.hasNextLeaf:
 		next.key = task.nextKey
-	case next.by == orderPrice && books[next.bookIndex].hasClosingTree:
+	case next.by == orderPrice && current.hasClosingTree:
 		next.by, next.key = orderClosing, minKey
 	case next.bookIndex+1 < len(books):
 		*next = leafAddress{bookIndex: next.bookIndex + 1, key: minKey}
 	default:
-		*cursor = sweepCursor{cursor.scopeIndex + 1, firstSweepCursor.next}
+		*cursor = sweepCursor{scopeIndex: cursor.scopeIndex + 1, next: firstSweepCursor.next}
 	}
-	return leafSweepCost + task.readCount, false
+	return leafSweepCost + task.readCount
 }
 
-func (x *Index) prefetchScopes(scopes []scope) {
-	for _, extent := range scopes {
-		x.books.Prefetch(&x.prefetches, uint64(extent))
+func (x *Index) prefetchScopes(prefetches *prefetch.Queue, scopes []scope) {
+	if scopes[0] == worldScope {
+		return // Its trees are in several sets.
 	}
-	x.prefetches.Flush()
 	for _, extent := range scopes {
-		prefetch.AddSlice(&x.prefetches, x.listBooks(extent))
+		x.books.Prefetch(prefetches, uint64(extent))
 	}
-	x.prefetches.Flush()
+	prefetches.Flush()
+	for _, extent := range scopes {
+		prefetch.AddSlice(prefetches, x.listBooks(extent))
+	}
+	prefetches.Flush()
 	for _, extent := range scopes {
 		for index, books := 0, x.listBooks(extent); index < len(books); index++ {
-			x.prefetchEntries(&books[index].roots[orderPrice])
+			books[index].roots[orderPrice].prefetchEntries(prefetches)
 		}
 	}
 }
 
-func (x *Index) prefetchEntries(source *node) {
-	prefetch.AddSlice(&x.prefetches, source.getEntries())
-	prefetch.AddSlice(&x.prefetches, source.getSpareTags()[:source.count])
-	x.prefetches.Flush()
-}
-
-// compactionRequests has the leaves in which searches have met many dead entries. Buyers take the
+// compactionRequests has the leaves in which searches have met many dead or unsorted entries. Buyers take the
 // cheapest listings, and the soonest close, so those gather where searches begin long before the sweep comes.
 type compactionRequests struct {
 	mutex  sync.Mutex

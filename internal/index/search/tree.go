@@ -1,6 +1,10 @@
 package search
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/base/prefetch"
+)
 
 const (
 	// maxKeptCount is what a full leaf may have after a compaction without being split. Two leaves merge if they have at most maxMergedCount.
@@ -55,12 +59,12 @@ func (x *Index) splitChild(parent *innerNode, index int, by order) {
 	}
 }
 
-// compaction drops the dead entries of the leaf in which key belongs, and recomputes its summary.
+// compaction drops the dead entries of the leaf in which key belongs, sorts it, and recomputes its summary.
 type compaction struct {
 	by  order
 	key Key
-	// isSweep promises that the following leaves are compacted next, so an ancestor is summarized only after its last one.
-	isSweep bool
+	// sweepPrefetches is nil except in a sweep, which compacts the following leaves next. It summarizes an ancestor only after its last one.
+	sweepPrefetches *prefetch.Queue
 
 	// nextKey is the least key of the next leaf, if hasNextLeaf. readCount is the number of entries that the leaf had.
 	nextKey     Key
@@ -88,14 +92,15 @@ func (x *Index) compactSubtree(target *node, task *compaction) bool {
 	if parent == nil {
 		task.readCount = int(target.count)
 		target.dropDeadEntries(&x.arena)
+		target.sortEntries(task.by)
 		return true
 	}
 	index := parent.findChild(task.key)
 	isLast := index == len(parent.children)-1
 	if !isLast {
 		task.nextKey, task.hasNextLeaf = parent.lowerBounds[index+1], true
-		if task.isSweep {
-			x.prefetchEntries(&parent.children[index+1].node)
+		if task.sweepPrefetches != nil {
+			parent.children[index+1].prefetchEntries(task.sweepPrefetches)
 		}
 	}
 	switch current := &parent.children[index].node; {
@@ -106,14 +111,13 @@ func (x *Index) compactSubtree(target *node, task *compaction) bool {
 	case current.inner == nil && index > 0 && current.count+parent.children[index-1].count <= maxMergedCount:
 		previous := &parent.children[index-1].node
 		previous.sortEntries(task.by)
-		current.sortEntries(task.by)
 		*previous = newSortedLeaf(slices.Concat(previous.getEntries(), current.getEntries()))
 		parent.removeChild(index)
 		x.summarizeChild(parent, index-1)
 	default:
 		x.summarizeChild(parent, index)
 	}
-	return isLast || !task.isSweep
+	return isLast || task.sweepPrefetches == nil
 }
 
 // appendLiveEntries appends those of a subtree.

@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	// groupItemCount is the number of items whose cache misses overlap.
-	groupItemCount = 128
-	// minLockExtension and maxLockExtension bound how long a writer with more items keeps the lock.
-	minLockExtension, maxLockExtension = 4 * time.Millisecond, 25 * time.Millisecond
+	// groupItemCount is the number of items that are applied under one lock, in about 1 ms. What they read fits in a second-level cache.
+	groupItemCount = 1024
+	// maxLockExtension bounds how long a writer with more items keeps the lock.
+	maxLockExtension = 25 * time.Millisecond
 	// readerShareDivisor is the ratio of the time that a writer has kept the lock to that which waiting searches then get.
 	readerShareDivisor = 8
 )
@@ -32,15 +32,15 @@ type queuedItem struct {
 	row             prices.Row
 	catalogRevision uint64
 
-	// The steps of applyItems pass these on. reserved is zero unless the listing is new or an auction, which probably needs a new slot.
+	// The steps of applyItems pass these on. reserved may be a free slot for a listing that is new or an auction, which probably needs one.
 	contents         *shardContents
 	stored, reserved location
 }
 
-// writer applies items in groups. It decodes a group while searches run, and then locks them out to apply it.
+// writer applies items in groups. It decodes a group and loads its slots into the cache while searches run, and then locks them out to apply it.
 //
-// A writer has priority, because an index that lags makes every search wait. A backlog gets most of the time, and at
-// least half however slow the searches are: a writer that had to wait for them keeps the lock for as long as it has waited.
+// A writer has priority, because an index that lags makes every search wait. A backlog gets at least half of the
+// time however slow the searches are: a writer that had to wait for them keeps the lock for as long as it has waited.
 type writer struct {
 	*Index
 	items      []queuedItem
@@ -125,22 +125,30 @@ func decodeItem(decoder *wire.Decoder, item *queuedItem) (err error) {
 
 // applyItems runs in steps over all items. Each reads what the step before has prefetched.
 func (w *writer) applyItems() {
-	if w.lockedUntil.IsZero() {
+	isLocked := !w.lockedUntil.IsZero()
+	if !isLocked {
 		w.writerMutex.Lock()
-		w.runItemStep((*writer).prefetchMapSlots)
+	}
+	w.runItemStep((*writer).prefetchMapSlots)
+	w.runItemStep((*writer).prefetchChunks)
+	w.runItemStep((*writer).prefetchSlots)
+	w.runItemStep((*writer).prefetchBooks)
+	if !isLocked {
 		time.Sleep(time.Until(w.lockableAt))
 		requestedAt := time.Now()
 		w.lock.lockForWriter()
 		w.lockedAt = time.Now()
-		w.lockedUntil = w.lockedAt.Add(min(max(w.lockedAt.Sub(requestedAt), minLockExtension), maxLockExtension))
-	} else {
-		w.runItemStep((*writer).prefetchMapSlots)
+		w.lockedUntil = w.lockedAt.Add(min(w.lockedAt.Sub(requestedAt), maxLockExtension))
 	}
-	w.runItemStep((*writer).prefetchChunks)
-	w.runItemStep((*writer).prefetchSlots)
-	w.runItemStep((*writer).applyItem)
-	w.insertQueued()
-	w.spendSweepBudget()
+	for index := range w.items {
+		w.applyItem(&w.items[index])
+	}
+	helperCount := 0
+	if len(w.items) == groupItemCount {
+		helperCount = countHelpers()
+	}
+	w.insertQueued(helperCount)
+	w.spendSweepBudget(helperCount)
 	if w.items = w.items[:0]; !time.Now().Before(w.lockedUntil) {
 		w.releaseLocks()
 	}
@@ -149,7 +157,7 @@ func (w *writer) applyItems() {
 func (w *writer) runItemStep(step func(*writer, *queuedItem)) {
 	for index := range w.items {
 		step(w, &w.items[index])
-		w.flushAtInterval(index)
+		flushAtInterval(&w.prefetches, index)
 	}
 	w.prefetches.Flush()
 }
@@ -166,16 +174,11 @@ func (w *writer) prefetchMapSlots(item *queuedItem) {
 }
 
 func (w *writer) prefetchChunks(item *queuedItem) {
-	if item.contents == nil {
-		if item.contents = w.findShard(item.shard); item.contents == nil {
-			item.contents = w.createShard(item.shard)
-		}
-	}
-	if item.kind == itemPriceRow || item.kind == itemCatalogRevision {
+	if item.contents == nil || item.kind == itemPriceRow || item.kind == itemCatalogRevision {
 		return
 	}
 	if item.stored, _ = item.contents.listings.Get(item.listing.ID); item.kind == itemListing && (item.stored == 0 || item.listing.IsAuction) {
-		item.reserved = w.arena.allocate(&item.contents.share, len(item.body))
+		item.reserved = item.contents.share.takeFreeSlot(len(item.body))
 	}
 	for _, slot := range [...]location{item.stored, item.reserved} {
 		prefetch.AddElement(&w.prefetches, w.arena.chunks, int(slot.getChunkNumber()))
@@ -186,11 +189,25 @@ func (w *writer) prefetchSlots(item *queuedItem) {
 	if item.kind == itemListing {
 		prefetchSlot(&w.prefetches, w.arena.getSlot(item.stored))
 		prefetchSlot(&w.prefetches, w.arena.getSlot(item.reserved))
+	}
+	if item.reserved != 0 {
 		w.books.Prefetch(&w.prefetches, uint64(getAssetScope(item.listing.Asset)))
+		w.categories.prefetchAsset(&w.prefetches, item.listing.Asset)
+	}
+}
+
+func (w *writer) prefetchBooks(item *queuedItem) {
+	if item.reserved != 0 {
+		prefetch.AddSlice(&w.prefetches, w.listBooks(getAssetScope(item.listing.Asset)))
 	}
 }
 
 func (w *writer) applyItem(item *queuedItem) {
+	if item.contents == nil {
+		if item.contents = w.findShard(item.shard); item.contents == nil {
+			item.contents = w.createShard(item.shard)
+		}
+	}
 	switch contents := item.contents; item.kind {
 	case itemListing:
 		w.putListing(item)
