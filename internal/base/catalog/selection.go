@@ -160,11 +160,7 @@ func (s *Selection) Intersect(other *Selection) *Selection {
 	}
 	common := &Selection{catalog: s.catalog, category: max(s.category, other.category)}
 	if s.bitSet != nil && other.bitSet != nil {
-		common.bitSet = make([]uint64, len(s.bitSet))
-		for index := range common.bitSet {
-			common.bitSet[index] = s.bitSet[index] & other.bitSet[index]
-			common.count += bits.OnesCount64(common.bitSet[index])
-		}
+		common.intersectBitSets(s.bitSet, other.bitSet)
 		return common
 	}
 	if s.bitSet != nil {
@@ -177,4 +173,23 @@ func (s *Selection) Intersect(other *Selection) *Selection {
 	}
 	common.count = len(common.slots)
 	return common
+}
+
+// intersectBitSets sets the members of an empty Selection. A bit set has kilobytes, so it builds one only for many members.
+func (s *Selection) intersectBitSets(first, second []uint64) {
+	var slots [maxListedAssetCount]int32
+	for index, word := range first {
+		for word &= second[index]; word != 0 && s.count < len(slots); word, s.count = word&(word-1), s.count+1 {
+			slots[s.count] = int32(index*bitsPerWord + bits.TrailingZeros64(word))
+		}
+		if word != 0 {
+			s.bitSet, s.count = make([]uint64, len(first)), 0
+			for index := range s.bitSet {
+				s.bitSet[index] = first[index] & second[index]
+				s.count += bits.OnesCount64(s.bitSet[index])
+			}
+			return
+		}
+	}
+	s.slots = slices.Clone(slots[:s.count])
 }

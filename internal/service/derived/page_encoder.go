@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/api/token"
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/index/search"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
@@ -21,10 +22,12 @@ var (
 
 // pageEncoder encodes one page of a search at a time, without allocating.
 type pageEncoder struct {
-	// envelope and fields have all but the listings. Their tokens alias text.
+	// envelope and fields have all but the listings. Their tokens alias pageToken and tokenText.
 	envelope sunreachv1.ReadResponse
 	fields   sunreachv1.ListingPage
-	text     []byte
+	// tokenText is that of lastToken, which most pages of a batch share.
+	pageToken, tokenText []byte
+	lastToken            token.Token
 	// results have their final documents, whose fields have rowsSizeBytes.
 	results       []search.Result
 	rowsSizeBytes int
@@ -43,10 +46,12 @@ func (e *pageEncoder) setResults(results []search.Result, view *indexView, asset
 	}
 }
 
-// setTokens takes the concatenation of the page token, which has pageTokenLength, and the consistency token.
-func (e *pageEncoder) setTokens(text []byte, pageTokenLength int) {
-	tokens := unsafe.String(unsafe.SliceData(text), len(text))
-	e.text, e.fields.NextPageToken, e.fields.ConsistencyToken = text, tokens[:pageTokenLength], tokens[pageTokenLength:]
+// setTokens takes over pageToken.
+func (e *pageEncoder) setTokens(pageToken []byte, seen *token.Token) {
+	if e.pageToken = pageToken; *seen != e.lastToken {
+		e.lastToken, e.tokenText = *seen, seen.Append(e.tokenText[:0])
+	}
+	e.fields.NextPageToken, e.fields.ConsistencyToken = unsafe.String(unsafe.SliceData(pageToken), len(pageToken)), unsafe.String(unsafe.SliceData(e.tokenText), len(e.tokenText))
 	e.envelope.ConsistencyToken = e.fields.GetConsistencyToken()
 }
 

@@ -49,6 +49,7 @@ type searchBatch struct {
 	queries []*search.Query
 	// failed are executed alone, once the stage has left its slot.
 	answered, failed []*rpc.Call
+	translator       protocol.Translator
 	encoder          pageEncoder
 }
 
@@ -120,8 +121,8 @@ func (b *searchBatch) runStage(ctx context.Context, fillReady func()) {
 }
 
 func (b *searchBatch) translateSearches(ctx context.Context, calls []*rpc.Call) {
-	translator, source := *b.newTranslator(), b.view.indexCopy
-	translator.Layout = b.view.layout
+	translator, source := &b.translator, b.view.indexCopy
+	translator.Layout, translator.UnstartedRegions, translator.Catalog = b.view.layout, b.getUnstartedRegions(), b.getCatalog()
 	for _, call := range calls {
 		request := call.Query.GetSearchListings()
 		if source == nil || source.partition.Count > 0 && (len(request.GetAssets()) == 0 || request.GetName() != "" || len(request.GetFilters()) > 0) {
@@ -197,8 +198,7 @@ func (b *searchBatch) executeReadySearches(takePage func(index int)) (answeredCo
 		fields.MissingRegions = b.addRegionNames(nil, b.view.listMissingRegions(&seen)|(page.UnknownAssetRegions|page.NewerCatalogRegions)&query.Regions)
 		fields.StaleRegions = b.addRegionNames(nil, b.view.staleRegions&query.Regions)
 		b.view.observeChanges(&seen)
-		text := query.AppendPageToken(b.encoder.text[:0], page.Next)
-		b.encoder.setTokens(seen.token.Append(text), len(text))
+		b.encoder.setTokens(query.AppendPageToken(b.encoder.pageToken[:0], page.Next), &seen.token)
 		b.encoder.setResults(page.Results, &b.view, assets)
 		takePage(index)
 	})
