@@ -157,7 +157,7 @@ func TestRepeatedUpdatesOfCandidatesAreListed(t *testing.T) {
 			}
 		}
 		slices.SortFunc(expected, compareEntries)
-		if actual := shard.tracker.sets[0].listTopEntries(); !slices.Equal(actual, expected) {
+		if actual := shard.tracker.sets[0].listEntries(lowestEntry); !slices.Equal(actual, expected) {
 			t.Fatalf("the tracker lists %d entries that differ from the %d expected", len(actual), len(expected))
 		}
 	}
