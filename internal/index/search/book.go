@@ -33,6 +33,8 @@ type book struct {
 	bookKey
 	roots          [orderCount]node
 	hasClosingTree bool
+	// entryCount is about the size of each tree, dead entries included.
+	entryCount uint32
 }
 
 // listBooks returns the books of a scope. A book stays once it exists, but moves when its scope gets another.

@@ -27,10 +27,8 @@ type shardContents struct {
 // interface specifies. It takes any shard, so the world may gain regions.
 type Index struct {
 	// isPartition is set if the Index has no books of worldScope.
-	isPartition bool
-	// readProperties is nil if no query has filters. propertyBuffer is that of listProperties.
+	isPartition    bool
 	readProperties PropertyReader
-	propertyBuffer []Property
 	// writerMutex admits one writer at a time, which may read everything without
 	// lock. It holds both to modify what searches read.
 	writerMutex sync.Mutex
@@ -54,6 +52,9 @@ type Index struct {
 
 // NewIndex returns an empty Index. Without readProperties it takes no query with filters.
 func NewIndex(readProperties PropertyReader) *Index {
+	if readProperties == nil {
+		readProperties = func(properties []Property, _ []byte) []Property { return properties }
+	}
 	index := &Index{arena: newArena(), readProperties: readProperties}
 	index.lock.initialize()
 	index.resetSortedListings(math.MaxUint32)

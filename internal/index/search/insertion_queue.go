@@ -19,12 +19,11 @@ type insertionQueue struct {
 }
 
 // queueListing prepares the insertion of a live listing. The caller holds both locks until insertQueued returns.
-func (x *Index) queueListing(listing *Listing, stored location) {
+func (x *Index) queueListing(listing *Listing, properties []Property, stored location) {
 	added := insertion{
 		entry:      entry{[orderCount]int64{orderPrice: listing.UnitPrice, orderClosing: int64(listing.ClosesAt)}, listing.ID, stored, listing.Asset},
 		categories: x.categories.getAssetSet(listing.Asset), extent: getAssetScope(listing.Asset), key: bookKey{currency: listing.Currency, isAuction: listing.IsAuction},
 	}
-	properties := x.listProperties(listing.Document)
 	added.key.hasProperties = len(properties) > 0
 	if x.insertions = append(x.insertions, added); x.isPartition {
 		return
@@ -46,6 +45,7 @@ func (x *Index) insertQueued(helperCount int) {
 	x.findBooks()
 	for index := range x.insertions {
 		added := &x.insertions[index]
+		added.target.entryCount++
 		for by := orderPrice; by == orderPrice || by == orderClosing && added.target.hasClosingTree; by++ {
 			target := &x.inserters[getTreeSet(added.extent, added.key, by)*min(helperCount, 1)]
 			target.descents = append(target.descents, descent{source: added, by: by, current: &added.target.roots[by], key: added.getKey(by)})

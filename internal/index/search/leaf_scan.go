@@ -1,6 +1,7 @@
 package search
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 
@@ -122,7 +123,7 @@ func (s *searcher) selectCandidates(run []entry, matches uint64) []pageEntry {
 	if assets := s.current.filter; assets != nil || len(s.ExcludedShards) > 0 {
 		for remaining := matches; remaining != 0; remaining &= remaining - 1 {
 			current := &run[bits.TrailingZeros64(remaining)]
-			if assets != nil && !assets.Contains(current.asset) || s.excludedShards.contains(uint(getListingShard(current.listingID))) {
+			if assets != nil && (!s.isIDFilterExact || current.asset > math.MaxUint16) && !assets.Contains(current.asset) || s.excludedShards.contains(uint(getListingShard(current.listingID))) {
 				matches &^= remaining & -remaining
 			}
 		}
@@ -218,8 +219,7 @@ func (s *searcher) filterTaggedEntries(run []entry, selected uint64) uint64 {
 // getIDFilter returns that of selectedAssets. Many plans end before their first leaf, so it is built at its first use.
 func (s *searcher) getIDFilter() *catalog.IDFilter {
 	if !s.hasIDFilter {
-		s.selectedAssets.FillIDFilter(&s.idFilter)
-		s.hasIDFilter = true
+		s.hasIDFilter, s.isIDFilterExact = true, s.selectedAssets.FillIDFilter(&s.idFilter)
 	}
 	return &s.idFilter
 }

@@ -36,10 +36,14 @@ type plan struct {
 	// traversed by the closing times in the summaries.
 	by order
 	// cost begins with an estimate of the least that the plan needs.
-	cost        int
-	hasAllRoots bool
-	queue       nodeQueue
+	cost int
+	// entryCount is that of the trees that the plan has queued. Its cost counts extraWeight more times.
+	entryCount, extraWeight int
+	hasAllRoots             bool
+	queue                   nodeQueue
 }
+
+func (p *plan) getWeightedCost() int { return p.cost * (1 + p.extraWeight) }
 
 // addPlans adds the plans that traverse the scopes of template.
 func (s *searcher) addPlans(template plan) {
@@ -99,7 +103,7 @@ type step func(*searcher) step
 func (s *searcher) advanceCheapestPlan() step {
 	current := &s.plans[0]
 	for index := range s.plans {
-		if s.plans[index].cost < current.cost {
+		if s.plans[index].getWeightedCost() < current.getWeightedCost() {
 			current = &s.plans[index]
 		}
 	}
@@ -133,8 +137,12 @@ func (s *searcher) queueRoots() step {
 				added.bestKey, added.target, added.parent, added.laterCount = s.getBestKey(root), root, nil, 0
 				added.extent, added.bookIndex, added.by = extent, index, by
 				s.current.queue.add(added)
+				s.current.entryCount += int(books[index].entryCount)
 			}
 		}
+	}
+	if s.isSecondPass {
+		s.weighPlans()
 	}
 	return s.advanceCheapestPlan()
 }

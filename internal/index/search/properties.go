@@ -1,10 +1,12 @@
 package search
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/prefetch"
 )
 
 const (
@@ -14,8 +16,10 @@ const (
 	bucketBitCount = 14
 	// firstPropertyScope is followed by a scope for each bucket of each property.
 	firstPropertyScope scope = 2 << 32
-	// propertyCheckCost is that of reading a listing's properties, in the units of nodeCost.
-	propertyCheckCost = 24
+	// digestCheckCost is that of reading a listing's digest, and propertyCheckCost that of parsing its properties, in the units of nodeCost.
+	digestCheckCost, propertyCheckCost = 4, 64
+	// maxPlanWeight bounds how far a plan is held back for the size of its trees.
+	maxPlanWeight = 16
 )
 
 // Property is a named number of a unique item.
@@ -74,14 +78,6 @@ func (x *Index) listPropertyScopes(filter *PropertyFilter) []scope {
 	return source.used[start:max(start, end)]
 }
 
-// listProperties returns those of a document until the next call. The caller holds writerMutex.
-func (x *Index) listProperties(document []byte) []Property {
-	if x.readProperties != nil {
-		x.propertyBuffer = x.readProperties(x.propertyBuffer[:0], document)
-	}
-	return x.propertyBuffer
-}
-
 // A search with property filters has two passes, which fill one page. The first is an ordinary search for the item types
 // that pass all filters, in the books of items without properties. The second checks each candidate of the other books.
 
@@ -99,9 +95,10 @@ func (s *searcher) beginSecondPass() step {
 	if len(s.Filters) == 0 || s.isSecondPass {
 		return nil
 	}
-	s.selectedAssets, s.isSecondPass = s.Assets, true
+	s.selectedAssets, s.isSecondPass, s.digestRanges = s.Assets, true, s.digestRanges[:0]
 	s.choosePlans()
 	for index := range s.Filters {
+		s.digestRanges = append(s.digestRanges, s.Filters[index].getDigestRange())
 		// An item that lacks the property can pass by its type.
 		buckets, assets := s.index.listPropertyScopes(&s.Filters[index]), s.Assets.Intersect(s.Filters[index].Assets)
 		s.addPlans(plan{scopes: buckets, scopeAssets: assets, filter: s.Assets, cost: (len(buckets) + assets.Len()) * scopeCost})
@@ -109,23 +106,56 @@ func (s *searcher) beginSecondPass() step {
 	return s.advanceCheapestPlan()
 }
 
+// weighPlans holds back each plan of the second pass by the cost of reading all of its trees. They all have
+// every match, so unless the filters correlate with the order, each has to read the same share of its entries.
+func (s *searcher) weighPlans() {
+	estimateCost := func(source *plan) int {
+		if source.filter == nil {
+			return 1 + source.entryCount*(1+digestCheckCost)
+		}
+		return 1 + source.entryCount*(nodeCost+leafCapacity/tagsPerCost)/leafCapacity + source.entryCount*digestCheckCost*source.filter.Len()/source.filter.GetCatalog().CountAssets()
+	}
+	leastCost := math.MaxInt
+	for index := range s.plans {
+		if s.plans[index].hasAllRoots {
+			leastCost = min(leastCost, estimateCost(&s.plans[index]))
+		}
+	}
+	for index := range s.plans {
+		// The cube lets a plan with half of the entries finish almost alone.
+		ratio := float64(estimateCost(&s.plans[index])) / float64(leastCost)
+		s.plans[index].extraWeight = int(min(max(ratio*ratio*ratio, 1), maxPlanWeight)) - 1
+	}
+}
+
 // selectByProperties returns those bits of selected whose entries, which are live, pass all filters.
 func (s *searcher) selectByProperties(run []entry, selected uint64) uint64 {
 	for remaining := selected; remaining != 0; remaining &= remaining - 1 {
-		prefetchSlot(s.prefetches, s.index.arena.getSlot(run[bits.TrailingZeros64(remaining)].stored))
+		slot := s.index.arena.getSlot(run[bits.TrailingZeros64(remaining)].stored)
+		prefetch.AddElement(s.prefetches, slot, len(slot)-1)
 	}
 	s.prefetches.Flush()
-	s.current.cost += bits.OnesCount64(selected) * propertyCheckCost
+	s.current.cost += bits.OnesCount64(selected) * digestCheckCost
 	for remaining := selected; remaining != 0; remaining &= remaining - 1 {
-		if !s.passesFilters(&run[bits.TrailingZeros64(remaining)]) {
+		if candidate := &run[bits.TrailingZeros64(remaining)]; !s.mayPassFilters(candidate) || !s.passesFilters(candidate) {
 			selected &^= remaining & -remaining
 		}
 	}
 	return selected
 }
 
+func (s *searcher) mayPassFilters(candidate *entry) bool {
+	slot := s.index.arena.getSlot(candidate.stored)
+	for index, words := range s.digestRanges {
+		if assets := s.Filters[index].Assets; !words.mayHaveProperty(slot) && (assets.Len() == 0 || !assets.Contains(candidate.asset)) {
+			return false
+		}
+	}
+	return true
+}
+
 func (s *searcher) passesFilters(candidate *entry) bool {
-	s.checkedCount++
+	s.checkedCount, s.current.cost = s.checkedCount+1, s.current.cost+propertyCheckCost
 	s.itemProperties = s.index.readProperties(s.itemProperties[:0], getDocument(s.index.arena.get(candidate.stored)))
 	for index := range s.Filters {
 		filter := &s.Filters[index]

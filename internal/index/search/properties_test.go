@@ -2,6 +2,7 @@ package search
 
 import (
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -185,6 +186,38 @@ func BenchmarkPropertySearch(b *testing.B) {
 			}
 			b.ReportMetric(float64(last.visitedCount), "rows/op")
 			b.ReportMetric(float64(last.checkedCount), "listings/op")
+		})
+	}
+}
+
+// BenchmarkAffixSearch searches one of 12 categories of 480,000 unique items, each with a level and up to four of 16 affixes.
+func BenchmarkAffixSearch(b *testing.B) {
+	const listingCount, assetCount, categoryCount, affixCount = 480_000, 2400, 12, 16
+	a := &armory{index: NewIndex(readTestProperties), assets: createCatalog(b, assetCount, categoryCount), random: rand.New(rand.NewPCG(5, 6))}
+	a.index.InstallCatalog(b.Context(), a.assets)
+	var payload []byte
+	for sequence := range uint64(listingCount) {
+		values := map[string]int64{"level": 1 + a.random.Int64N(80), "durability": 100}
+		for range 4 {
+			values[fmt.Sprint("affix_", drawAsset(a.random, affixCount))] = 1 + a.random.Int64N(100)
+		}
+		listing := generateListing(a.random, 1+sequence, catalog.AssetID(1+a.random.IntN(assetCount)), 1000)
+		listing.Document = encodeProperties(values)
+		payload = AppendListing(payload, &listing)
+	}
+	applyChanges(b, a.index, 0, payload)
+	for filterCount := 1; filterCount <= 3; filterCount++ {
+		b.Run(fmt.Sprint(filterCount, "_ranges"), func(b *testing.B) {
+			for b.Loop() {
+				level := 1 + a.random.Int64N(70)
+				drawAffix := func() PropertyFilter {
+					return a.newFilter(fmt.Sprint("affix_", drawAsset(a.random, affixCount)), 30+10*a.random.Int64N(6), math.MaxInt64)
+				}
+				a.index.Search([]*Query{{
+					Assets: a.assets.SelectCategory(fmt.Sprint("category_", a.random.IntN(categoryCount))), Currency: 1, MaxPrice: math.MaxInt64, Limit: 20,
+					Filters: []PropertyFilter{drawAffix(), a.newFilter("level", level, level+10), drawAffix()}[:filterCount],
+				}}, func(int, Page) {})
+			}
 		})
 	}
 }

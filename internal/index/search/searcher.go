@@ -45,7 +45,9 @@ type searcher struct {
 	hasIDFilter    bool
 	scanned        *node
 	itemProperties []Property
-	deadCount      int
+	// digestRanges has an element for each of Filters.
+	digestRanges []digestRange
+	deadCount    int
 	// results have whole slots as their documents until finishPage.
 	results          []Result
 	selectedChildren [maxVisitedCount]childRun
@@ -54,7 +56,8 @@ type searcher struct {
 	scopeBooks       [scopeGroupSize][]book
 	assetIDBuffer    [scopeGroupSize]catalog.AssetID
 	shards           shardSet
-	// idFilter is that of selectedAssets if hasIDFilter.
+	// idFilter is that of selectedAssets if hasIDFilter. If isIDFilterExact, it decides about every ID that fits in an assetTag.
+	isIDFilterExact bool
 	idFilter        catalog.IDFilter
 	candidateBuffer [maxRunLength]pageEntry
 }

@@ -84,7 +84,7 @@ func (x *Index) StartSorting(ctx context.Context) {
 		}
 		x.arena.visitLiveSlots(x.sortedChunkCount, func(stored location) {
 			listing, _ := decodeListing(x.arena.get(stored)) // It was accepted.
-			x.queueListing(&listing, stored)
+			x.queueListing(&listing, x.readProperties(nil, listing.Document), stored)
 		})
 		x.insertQueued(0)
 		x.sortedChunkCount++

@@ -39,8 +39,10 @@ type leafAddress struct {
 type sweepCursor struct {
 	scopeIndex int
 	// The extent of next is unused.
-	next   leafAddress
-	isDone bool
+	next leafAddress
+	// keptCount is the number of entries that the sweep has left in the current tree.
+	keptCount uint32
+	isDone    bool
 }
 
 var firstSweepCursor = sweepCursor{next: leafAddress{key: minKey}}
@@ -128,6 +130,12 @@ func (x *Index) sweepLeaf(cursor *sweepCursor, treeSet int) (cost int) {
 	current := &books[next.bookIndex]
 	if getTreeSet(extent, current.bookKey, next.by) == treeSet {
 		x.compactLeaf(&current.roots[next.by], &task)
+		if cursor.keptCount += uint32(task.keptCount); !task.hasNextLeaf {
+			if next.by == orderPrice {
+				current.entryCount = cursor.keptCount
+			}
+			cursor.keptCount = 0
+		}
 	}
 	switch {
 	case task.hasNextLeaf:

@@ -66,10 +66,10 @@ type compaction struct {
 	// sweepPrefetches is nil except in a sweep, which compacts the following leaves next. It summarizes an ancestor only after its last one.
 	sweepPrefetches *prefetch.Queue
 
-	// nextKey is the least key of the next leaf, if hasNextLeaf. readCount is the number of entries that the leaf had.
-	nextKey     Key
-	hasNextLeaf bool
-	readCount   int
+	// nextKey is the least key of the next leaf, if hasNextLeaf. The leaf had readCount entries, and has keptCount.
+	nextKey              Key
+	hasNextLeaf          bool
+	readCount, keptCount int
 }
 
 func (x *Index) compactLeaf(root *node, task *compaction) {
@@ -93,6 +93,7 @@ func (x *Index) compactSubtree(target *node, task *compaction) bool {
 		task.readCount = int(target.count)
 		target.dropDeadEntries(&x.arena)
 		target.sortEntries(task.by)
+		task.keptCount = int(target.count)
 		return true
 	}
 	index := parent.findChild(task.key)

@@ -28,7 +28,10 @@ type queuedItem struct {
 	kind  byte
 	body  []byte
 	// listing has only the ID in a removal.
-	listing         Listing
+	listing Listing
+	// properties are the listing's, and slotSizeBytes has room for their digest.
+	properties      []Property
+	slotSizeBytes   int
 	row             prices.Row
 	catalogRevision uint64
 
@@ -45,7 +48,9 @@ type writer struct {
 	*Index
 	items      []queuedItem
 	itemBuffer [groupItemCount]queuedItem
-	failures   map[topology.ShardID]error
+	// propertyBuffer backs the properties of items.
+	propertyBuffer []Property
+	failures       map[topology.ShardID]error
 	// lockedUntil is zero unless the writer holds writerMutex and lock.
 	lockedAt, lockedUntil time.Time
 }
@@ -91,7 +96,14 @@ func (w *writer) queuePayload(shard topology.ShardID, payload []byte) {
 		item.shard, item.contents, item.stored, item.reserved = shard, w.findShard(shard), 0, 0
 		if err := decodeItem(&decoder, item); err != nil {
 			w.recordFailure(shard, err)
-		} else if w.items = w.items[:len(w.items)+1]; len(w.items) == groupItemCount {
+			continue
+		}
+		if start := len(w.propertyBuffer); item.kind == itemListing {
+			w.propertyBuffer = w.readProperties(w.propertyBuffer, item.listing.Document)
+			item.properties = w.propertyBuffer[start:]
+			item.slotSizeBytes = len(item.body) + getDigestSize(item.properties)
+		}
+		if w.items = w.items[:len(w.items)+1]; len(w.items) == groupItemCount {
 			w.applyItems()
 		}
 	}
@@ -149,7 +161,7 @@ func (w *writer) applyItems() {
 	}
 	w.insertQueued(helperCount)
 	w.spendSweepBudget(helperCount)
-	if w.items = w.items[:0]; !time.Now().Before(w.lockedUntil) {
+	if w.items, w.propertyBuffer = w.items[:0], w.propertyBuffer[:0]; !time.Now().Before(w.lockedUntil) {
 		w.releaseLocks()
 	}
 }
@@ -178,7 +190,7 @@ func (w *writer) prefetchChunks(item *queuedItem) {
 		return
 	}
 	if item.stored, _ = item.contents.listings.Get(item.listing.ID); item.kind == itemListing && (item.stored == 0 || item.listing.IsAuction) {
-		item.reserved = item.contents.share.takeFreeSlot(len(item.body))
+		item.reserved = item.contents.share.takeFreeSlot(item.slotSizeBytes)
 	}
 	for _, slot := range [...]location{item.stored, item.reserved} {
 		prefetch.AddElement(&w.prefetches, w.arena.chunks, int(slot.getChunkNumber()))
@@ -227,16 +239,17 @@ func (w *writer) applyItem(item *queuedItem) {
 func (w *writer) putListing(item *queuedItem) {
 	contents := item.contents
 	stored, exists := contents.listings.Get(item.listing.ID)
-	if !exists || !w.arena.canHold(stored, len(item.body)) || !w.hasSameEntries(w.arena.get(stored), item.body) {
+	if !exists || !w.arena.canHold(stored, item.slotSizeBytes) || !w.hasSameEntries(w.arena.get(stored), item) {
 		if exists {
 			w.retireSlot(contents, stored)
 		}
 		if stored, item.reserved = item.reserved, 0; stored == 0 {
-			stored = w.arena.allocate(&contents.share, len(item.body))
+			stored = w.arena.allocate(&contents.share, item.slotSizeBytes)
 		}
 		if contents.listings.Set(item.listing.ID, stored); w.isSorted(stored) {
-			w.queueListing(&item.listing, stored)
+			w.queueListing(&item.listing, item.properties, stored)
 		}
+		storeDigest(w.arena.getSlot(stored), item.properties)
 	}
 	if w.arena.store(stored, item.body); item.reserved != 0 {
 		w.arena.free(&contents.share, item.reserved)
@@ -246,8 +259,10 @@ func (w *writer) putListing(item *queuedItem) {
 	}
 }
 
-// hasSameEntries reports whether the entries of the accepted body stay true of another. It may return false although they do.
-func (w *writer) hasSameEntries(accepted, body []byte) bool {
-	return hasSameHeader(accepted, body) &&
-		(len(w.listProperties(getDocument(accepted)))+len(w.listProperties(getDocument(body))) == 0 || bytes.Equal(accepted, body))
+// hasSameEntries reports whether the entries and the digest of the accepted body stay true of item. It may return false although they do.
+func (w *writer) hasSameEntries(accepted []byte, item *queuedItem) bool {
+	if len(item.properties) > 0 {
+		return bytes.Equal(accepted, item.body)
+	}
+	return hasSameHeader(accepted, item.body) && len(w.readProperties(nil, getDocument(accepted))) == 0
 }
