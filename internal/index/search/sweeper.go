@@ -12,8 +12,8 @@ import (
 
 const (
 	// sweptCountPerRemoval is the number of entries that the sweep reads for each listing that is removed or replaced.
-	// With three entries per listing, a sweep ends when a sixth of the listings has gone.
-	sweptCountPerRemoval = 20
+	// With three entries per listing, a sweep ends when an eighth of the listings has gone.
+	sweptCountPerRemoval = 24
 	// The sweep waits until it can read sweptCountPerChunk entries for each chunk of the arena, up to about 1 ms of work.
 	// Each entry needs the bits of a random chunk, which would otherwise be a cache miss.
 	sweptCountPerChunk, maxSavedBudget = 16, 128 << 10
