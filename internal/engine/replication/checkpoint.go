@@ -217,7 +217,7 @@ func (c *checkpointer) writeCheckpoint(batch *kv.Batch) {
 func (c *checkpointer) updateArchive(checkpointIndex uint64) catchup.ArchiveUpdate {
 	g := c.group
 	var added catchup.Page
-	if previousIndex := max(g.log.replicatedIndex, g.data.archive.LastIndex, g.log.getFirstIndex()-1); g.log.replicatedIndex < g.lag.laggedCommit && previousIndex < checkpointIndex {
+	if previousIndex := max(g.log.replicatedIndex, g.data.archive.LastIndex, g.log.getFirstIndex()-1); g.isLagArchived() && previousIndex < checkpointIndex {
 		entries, err := g.log.Entries(previousIndex+1, checkpointIndex+1, math.MaxUint64)
 		mustSucceed(err)
 		added = catchup.Page{Previous: position{Term: g.log.getTerm(previousIndex), Index: previousIndex}, Entries: slices.Clone(entries)}

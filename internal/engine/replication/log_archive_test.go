@@ -123,3 +123,33 @@ func TestLeaderOfLaterTermSendsArchive(t *testing.T) {
 	c.waitUntilHealthy()
 	lagging.requireSnapshotCount(0)
 }
+
+func TestEntriesAreStoredOnlyForAnUploadThatStalls(t *testing.T) {
+	t.Parallel()
+	c := newArchivingCluster(t, 3, 1<<20)
+	c.tuning.RetainedLogBytes, c.tuning.CheckpointInterval = 1<<20, 2*time.Second
+	c.restartNodes()
+	shard, leader := c.shards[0], c.findLeader(c.shards[0])
+	for _, n := range c.nodes {
+		n.process.host.SetUploading(true)
+	}
+	var uploadedIndex uint64
+	for secondCount := range 20 {
+		uploadedIndex = leader.getReplicaStatus().AppliedIndex
+		leader.process.host.SetUploadedIndex(shard, uploadedIndex)
+		if c.runFor(time.Second); secondCount > 5 && leader.getArchivedBytes() > 0 {
+			c.failf("the leader stores archived_bytes=%d for an upload that lags by 1 s", leader.getArchivedBytes())
+		}
+	}
+	c.runFor(20 * time.Second)
+	if _, isComplete := leader.process.host.ReadLogTail(shard, uploadedIndex, 1<<20); !isComplete {
+		c.failf("a standby cannot get the entries after uploaded_index=%d", uploadedIndex)
+	}
+	for _, n := range c.nodes {
+		n.kill()
+		n.start()
+		log, err := n.process.host.ReadAppliedLog(shard, uploadedIndex, 1)
+		c.requireNoError(err)
+		c.requireNoError(log.LoadStored(n.disk.store, uploadedIndex, 1))
+	}
+}

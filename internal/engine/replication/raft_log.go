@@ -75,7 +75,7 @@ func (l *raftLog) getTerm(index uint64) uint64 {
 
 // truncate drops the entries that are checkpointed and that every replica has, and those that
 // a replica still lacks once a checkpoint has archived them. If the archive has had no space
-// for them, the retention limit decides.
+// for them, the retention limit decides. So it does during an upload, because standbys get their entries only from memory.
 func (l *raftLog) truncate() {
 	g := l.group
 	firstIndex := l.getFirstIndex()
@@ -83,7 +83,7 @@ func (l *raftLog) truncate() {
 		return
 	}
 	droppedIndex := l.findDroppableIndex(max(l.replicatedIndex, firstIndex-1), g.host.config.Tuning.RetainedLogBytes)
-	if archive := g.data.archive; archive.SizeBytes > 0 {
+	if archive := g.data.archive; archive.SizeBytes > 0 && !g.host.config.IsUploading {
 		droppedIndex = min(g.data.durableIndex, max(l.replicatedIndex, archive.LastIndex))
 	} else {
 		droppedIndex = min(droppedIndex, max(l.replicatedIndex, archive.LastIndex))

@@ -94,13 +94,23 @@ func (l *AppliedLog) LoadStored(store kv.Reader, previousIndex uint64, limitByte
 	return nil
 }
 
+// isLagArchived reports whether the next checkpoint stores the entries after replicatedIndex. An upload always
+// lags by a second, so it counts only once it is behind the previous checkpoint. Until then the shared log keeps them.
+func (g *group) isLagArchived() bool {
+	if g.host.config.IsUploading {
+		return g.log.replicatedIndex < g.data.checkpoint.Applied.Index
+	}
+	return g.log.replicatedIndex < g.lag.laggedCommit
+}
+
 // getRecyclableIndex returns the last entry that the shared log need not keep. The entries that are
 // not uploaded stay for one more checkpoint, so that the upload and the log together replace a damaged store.
 func (g *group) getRecyclableIndex() uint64 {
 	if !g.host.config.IsUploading {
 		return g.data.durableIndex
 	}
-	return min(g.data.durableIndex, max(g.log.replicatedIndex, g.data.previousDurableIndex))
+	// A restart takes only the position of its first entry.
+	return min(g.data.durableIndex, max(g.log.replicatedIndex, g.data.previousDurableIndex, 1)-1)
 }
 
 // LogTail is the end of a replica's applied log.

@@ -133,7 +133,7 @@ func (e *Editor) resolveRecordedWorld(ctx context.Context, running *topology.Wor
 	}
 	reports := e.client.GetBriefStatus(ctx, running).Nodes
 	hasVersion := func(report admin.NodeReport) bool { return report.Status.GetTopologyVersion() >= e.world.Version }
-	if len(removed) == 0 || isPublished || slices.ContainsFunc(reports, hasVersion) {
+	if len(removed) == 0 || isPublished || slices.ContainsFunc(reports, hasVersion) || e.replacesLostCells(running, reports) {
 		return e.publishWorld(ctx, running)
 	}
 	successor := e.world.FindLatestSuccessor()

@@ -3,6 +3,7 @@ package provision
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,6 +22,16 @@ func (e *Editor) GetDirectory() Directory { return e.directory }
 // CommitLostCells publishes next, a result of topology.World.ReplaceCells. Its new nodes have no data until BootstrapNodes.
 func (e *Editor) CommitLostCells(ctx context.Context, next *topology.World) error {
 	return e.commitWorld(ctx, next)
+}
+
+// replacesLostCells reports whether the recorded topology is from CommitLostCells, and none of the
+// nodes that it removes from running has returned with data. reports has the nodes of running.
+func (e *Editor) replacesLostCells(running *topology.World, reports []admin.NodeReport) bool {
+	removed := running.ListRemovedPeers(e.world)
+	isRemoved := func(member topology.Node) bool { return slices.Contains(removed, member) }
+	return slices.ContainsFunc(running.Cells, func(cell topology.Cell) bool {
+		return e.world.FindCellByName(cell.Name) != nil && !slices.ContainsFunc(cell.Nodes, func(member topology.Node) bool { return !isRemoved(member) })
+	}) && !slices.ContainsFunc(reports, func(report admin.NodeReport) bool { return report.HasData() && isRemoved(report.Node) })
 }
 
 // BootstrapNodes writes the data directories of nodes, which are all those of their cells and have never run.

@@ -84,7 +84,7 @@ func (r *restore) checkSurvivors(reports []admin.NodeReport) error {
 	for _, report := range reports {
 		switch status := report.Status; {
 		case status == nil && slices.Contains(candidates, report.ID):
-			return fmt.Errorf("node %s may be a standby of the lost shards, and does not answer; start it, or replace it with `sunreach topology replace-node`: %s", report.Name, report.Error)
+			return fmt.Errorf("node %s may be a standby of the lost shards, and does not answer; start it, or replace it with `sunreach topology replace-node`, which needs --accept-data-loss in the region of a lost cell: %s", report.Name, report.Error)
 		case status != nil && status.GetTopologyVersion() != world.Version:
 			return fmt.Errorf("node %s has topology version %d, expected %d", report.Name, status.GetTopologyVersion(), world.Version)
 		}
