@@ -28,7 +28,7 @@ type GetNodeStatusRequest struct {
 	OmitTotals bool `protobuf:"varint,1,opt,name=omit_totals,json=omitTotals,proto3" json:"omit_totals,omitempty"`
 	// Return only the totals of currencies, and of assets that violate conservation.
 	OmitBalancedItems bool `protobuf:"varint,2,opt,name=omit_balanced_items,json=omitBalancedItems,proto3" json:"omit_balanced_items,omitempty"`
-	// Unless omit_totals is set, add the supply_counts of each shard that the node leads.
+	// Add the supply_counts of each shard that the node leads.
 	IncludeSupplyCounts bool `protobuf:"varint,3,opt,name=include_supply_counts,json=includeSupplyCounts,proto3" json:"include_supply_counts,omitempty"`
 	// The shards for which to return channel_positions.
 	ChannelShards []uint32 `protobuf:"varint,320,rep,packed,name=channel_shards,json=channelShards,proto3" json:"channel_shards,omitempty"`

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -27,15 +28,24 @@ const (
 // totalsTimeout and statusTimeout together are less than Prometheus's default timeout of 10 s.
 const totalsTimeout = 3 * time.Second
 
+// minTotalsInterval is how long a scan of the totals that found no violation answers further scrapes. It takes 4 ms per replica with 55,000 assets.
+const minTotalsInterval = 30 * time.Second
+
 // collector's labels are regions, lanes, result codes, currencies, a bounded number of
 // reasons and the node's own shards. A player, listing or item type is never a label.
-type collector struct{ source Source }
+type collector struct {
+	source Source
+	// balancedAt is the time of the last scan of the totals, unless that found a violation.
+	balancedAt atomic.Pointer[time.Time]
+}
 
 // Describe sends nothing, which makes the collector unchecked: its series change when shards move.
-func (collector) Describe(chan<- *prometheus.Desc) {}
+func (*collector) Describe(chan<- *prometheus.Desc) {}
 
-func (c collector) Collect(output chan<- prometheus.Metric) {
-	status, err := c.getStatus(&sunreachv1.GetNodeStatusRequest{OmitBalancedItems: true, IncludeSupplyCounts: true}, totalsTimeout)
+func (c *collector) Collect(output chan<- prometheus.Metric) {
+	now, balancedAt := time.Now(), c.balancedAt.Load()
+	omitsTotals := balancedAt != nil && now.Sub(*balancedAt) < minTotalsInterval
+	status, err := c.getStatus(&sunreachv1.GetNodeStatusRequest{OmitTotals: omitsTotals, OmitBalancedItems: true, IncludeSupplyCounts: true}, totalsTimeout)
 	hasTotals := err == nil
 	if errors.Is(err, context.DeadlineExceeded) {
 		// The totals take many cycles, so they are what an overloaded node cannot report.
@@ -44,6 +54,9 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	if err != nil {
 		output <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
 		return
+	}
+	if hasTotals && !omitsTotals && !slices.ContainsFunc(status.Replicas, mayBeUnbalanced) {
+		c.balancedAt.Store(&now)
 	}
 	metrics := metricWriter{output: output}
 	metrics.writeNode(status)
@@ -56,7 +69,12 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	}
 }
 
-func (c collector) getStatus(request *sunreachv1.GetNodeStatusRequest, timeout time.Duration) (*sunreachv1.NodeStatus, error) {
+// mayBeUnbalanced includes a replica that is still loading, whose totals are not known.
+func mayBeUnbalanced(replica *sunreachv1.ReplicaStatus) bool {
+	return !replica.GetReady() || len(admin.ListUnbalancedAssets(replica)) > 0
+}
+
+func (c *collector) getStatus(request *sunreachv1.GetNodeStatusRequest, timeout time.Duration) (*sunreachv1.NodeStatus, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	return c.source.GetStatus(ctx, request)

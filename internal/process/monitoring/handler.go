@@ -55,7 +55,7 @@ func StartServer(address string, source Source, otherCollectors ...prometheus.Co
 func newHandler(source Source, otherCollectors ...prometheus.Collector) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(otherCollectors...)
-	registry.MustRegister(collector{source}, collectors.NewGoCollector(),
+	registry.MustRegister(&collector{source: source}, collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapeCount}))

@@ -9,6 +9,7 @@ import (
 	"os"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -156,5 +157,35 @@ func TestAlertsUseExistingMetricsAndHaveRunbooks(t *testing.T) {
 	}
 	if len(alerts) == 0 {
 		t.Error("no alert was found")
+	}
+}
+
+// scanCountingSource counts the requests that scan the totals.
+type scanCountingSource struct {
+	fixedSource
+	scanCount *atomic.Int64
+}
+
+func (s scanCountingSource) GetStatus(_ context.Context, request *sunreachv1.GetNodeStatusRequest) (*sunreachv1.NodeStatus, error) {
+	if !request.GetOmitTotals() {
+		s.scanCount.Add(1)
+	}
+	return s.status, nil
+}
+
+func TestScrapesShareOnlyAScanWithoutAViolation(t *testing.T) {
+	for held, expectedScanCount := range map[string]int64{"5": 1, "6": 2} {
+		source := scanCountingSource{fixedSource{createStatus()}, new(atomic.Int64)}
+		source.status.Replicas[0].Totals[0].Held = held
+		handler := newHandler(source)
+		for range 2 {
+			response := httptest.NewRecorder()
+			if handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/metrics", nil)); !strings.Contains(response.Body.String(), "unbalanced_assets") {
+				t.Errorf("held=%s: the metrics lack unbalanced_assets", held)
+			}
+		}
+		if scanCount := source.scanCount.Load(); scanCount != expectedScanCount {
+			t.Errorf("held=%s: scan_count=%d, expected %d", held, scanCount, expectedScanCount)
+		}
 	}
 }

@@ -80,7 +80,7 @@ func (n *Node) GetStatus(ctx context.Context, request *sunreachv1.GetNodeStatusR
 	n.addDiskStatus(status)
 	n.addArchiveStatus(status)
 	status.RevocationCount = uint64(n.revocations.verifier.GetRevocations().Len())
-	if err := addProcessUsage(status); err != nil || request.GetOmitTotals() {
+	if err := addProcessUsage(status); err != nil {
 		return status, err
 	}
 	var group errgroup.Group
@@ -92,7 +92,10 @@ func (n *Node) GetStatus(ctx context.Context, request *sunreachv1.GetNodeStatusR
 			return n.runTotalsStep(ctx, topology.ShardID(replica.Shard), step)
 		}
 		group.Go(func() (err error) {
-			if replica.Totals, err = collectTotals(inspect, request.GetOmitBalancedItems()); err == nil && request.GetIncludeSupplyCounts() && replica.State == admin.StateLeader {
+			if !request.GetOmitTotals() {
+				replica.Totals, err = collectTotals(inspect, request.GetOmitBalancedItems())
+			}
+			if err == nil && request.GetIncludeSupplyCounts() && replica.State == admin.StateLeader {
 				replica.SupplyCounts, err = collectSupplyCounts(inspect)
 			}
 			return err
