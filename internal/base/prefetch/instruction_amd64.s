@@ -15,3 +15,37 @@ check:
 	DECQ CX
 	JGE  next
 	RET
+
+// func prefetchRange(start, sizeBytes uintptr)
+TEXT ·prefetchRange(SB), NOSPLIT, $0-16
+	MOVQ start+0(FP), AX
+	MOVQ sizeBytes+8(FP), CX
+	ADDQ AX, CX
+	ANDQ $-64, AX
+	JMP  check
+
+next:
+	PREFETCHT0 (AX)
+	ADDQ $64, AX
+
+check:
+	CMPQ AX, CX
+	JCS  next
+	RET
+
+// func prefetchRangeForWrite(start, sizeBytes uintptr)
+TEXT ·prefetchRangeForWrite(SB), NOSPLIT, $0-16
+	MOVQ start+0(FP), AX
+	MOVQ sizeBytes+8(FP), CX
+	ADDQ AX, CX
+	ANDQ $-64, AX
+	JMP  check
+
+next:
+	BYTE $0x0f; BYTE $0x0d; BYTE $0x08 // PREFETCHW (AX), which the assembler lacks
+	ADDQ $64, AX
+
+check:
+	CMPQ AX, CX
+	JCS  next
+	RET

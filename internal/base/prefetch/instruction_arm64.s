@@ -14,3 +14,37 @@ next:
 
 done:
 	RET
+
+// func prefetchRange(start, sizeBytes uintptr)
+TEXT ·prefetchRange(SB), NOSPLIT, $0-16
+	MOVD start+0(FP), R0
+	MOVD sizeBytes+8(FP), R1
+	ADD  R0, R1
+	AND  $-64, R0
+	B    check
+
+next:
+	PRFM (R0), PLDL1KEEP
+	ADD  $64, R0
+
+check:
+	CMP R1, R0
+	BLO next
+	RET
+
+// func prefetchRangeForWrite(start, sizeBytes uintptr)
+TEXT ·prefetchRangeForWrite(SB), NOSPLIT, $0-16
+	MOVD start+0(FP), R0
+	MOVD sizeBytes+8(FP), R1
+	ADD  R0, R1
+	AND  $-64, R0
+	B    check
+
+next:
+	PRFM (R0), PSTL1KEEP
+	ADD  $64, R0
+
+check:
+	CMP R1, R0
+	BLO next
+	RET

@@ -3,3 +3,7 @@
 package prefetch
 
 func prefetchLines([]uintptr) {}
+
+func prefetchRange(_, _ uintptr) {}
+
+func prefetchRangeForWrite(_, _ uintptr) {}

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"iter"
+	"unsafe"
 
 	"github.com/sulvane/sunreach/internal/base/prefetch"
 )
@@ -15,26 +16,45 @@ const (
 	responsePrefixSizeBytes = 256
 )
 
+// callUse says which memory of a call a loop uses, besides the Call itself.
+type callUse uint8
+
+const (
+	usesRequest callUse = 1 << iota
+	writesRequest
+	readsResponse
+	writesResponse
+)
+
 // IterateCalls is slices.All, and loads the next calls into the processor's cache, with their commands and queries
 // if usesRequests. A call passes through several threads, each of which would otherwise wait for its cache lines one by one.
 func IterateCalls(calls []*Call, usesRequests bool) iter.Seq2[int, *Call] {
-	return func(yield func(int, *Call) bool) { visitCalls(calls, usesRequests, false, yield) }
+	var uses callUse
+	if usesRequests {
+		uses = usesRequest
+	}
+	return func(yield func(int, *Call) bool) { visitCalls(calls, uses, yield) }
+}
+
+// IterateClearedCalls is IterateCalls for a loop that decodes a request into each call.
+func IterateClearedCalls(calls []*Call) iter.Seq2[int, *Call] {
+	return func(yield func(int, *Call) bool) { visitCalls(calls, writesRequest, yield) }
 }
 
 // IterateAnsweredCalls is IterateCalls for a loop that copies each EncodedResponse.
 func IterateAnsweredCalls(calls []*Call) iter.Seq2[int, *Call] {
-	return func(yield func(int, *Call) bool) { visitCalls(calls, false, true, yield) }
+	return func(yield func(int, *Call) bool) { visitCalls(calls, readsResponse, yield) }
 }
 
 // PrefetchReads loads calls with their queries, and the buffers for their responses.
 func PrefetchReads(calls []*Call) {
-	visitCalls(calls, true, true, func(int, *Call) bool { return true })
+	visitCalls(calls, usesRequest|writesResponse, func(int, *Call) bool { return true })
 }
 
-func visitCalls(calls []*Call, usesRequests, usesResponses bool, yield func(int, *Call) bool) {
+func visitCalls(calls []*Call, uses callUse, yield func(int, *Call) bool) {
 	for index, call := range calls {
 		if index%callPrefetchCount == 0 && index+1 < len(calls) {
-			prefetchCalls(calls[index:min(index+callPrefetchCount, len(calls))], usesRequests, usesResponses)
+			prefetchCalls(calls[index:min(index+callPrefetchCount, len(calls))], uses)
 		}
 		if !yield(index, call) {
 			return
@@ -42,23 +62,29 @@ func visitCalls(calls []*Call, usesRequests, usesResponses bool, yield func(int,
 	}
 }
 
-func prefetchCalls(calls []*Call, usesRequests, usesResponses bool) {
-	var queue prefetch.Queue
+func prefetchCalls(calls []*Call, uses callUse) {
 	for _, call := range calls {
-		prefetch.AddValue(&queue, call)
+		prefetch.LoadPrefixForWrite(call, unsafe.Sizeof(*call))
 	}
-	if queue.Flush(); !usesRequests && !usesResponses {
+	if uses == 0 {
 		return
 	}
 	for _, call := range calls {
-		if usesRequests && call.Query != nil {
-			prefetch.AddPrefix(&queue, call.Query, typicalQuerySizeBytes)
-		} else if usesRequests {
-			prefetch.AddSlice(&queue, call.Command[:min(cap(call.Command), typicalCommandSizeBytes)])
+		switch command := call.Command[:min(cap(call.Command), typicalCommandSizeBytes)]; {
+		case uses&writesRequest != 0 && call.Query != nil:
+			prefetch.LoadPrefixForWrite(call.Query, typicalQuerySizeBytes)
+		case uses&writesRequest != 0:
+			prefetch.LoadSliceForWrite(command)
+			prefetch.LoadSliceForWrite(call.IdempotencyKey[:cap(call.IdempotencyKey)])
+		case uses&usesRequest != 0 && call.Query != nil:
+			prefetch.LoadPrefix(call.Query, typicalQuerySizeBytes)
+		case uses&usesRequest != 0:
+			prefetch.LoadSlice(command)
 		}
-		if usesResponses {
-			prefetch.AddSlice(&queue, call.EncodedResponse[:min(cap(call.EncodedResponse), responsePrefixSizeBytes)])
+		if response := call.EncodedResponse; uses&readsResponse != 0 {
+			prefetch.LoadSlice(response[:min(len(response), responsePrefixSizeBytes)])
+		} else if uses&writesResponse != 0 {
+			prefetch.LoadSliceForWrite(response[:min(cap(response), responsePrefixSizeBytes)])
 		}
 	}
-	queue.Flush()
 }

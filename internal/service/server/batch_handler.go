@@ -2,37 +2,17 @@ package server
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 )
 
-// handlerRunner keeps a goroutine for the handlers of a stream that has a message in each round.
-// A new one would grow its stack several times for every message.
-type handlerRunner struct{ messages chan []*rpc.Call }
-
-// start runs the handlers of calls without blocking. It starts the kept goroutine only if isRecurring.
-func (r *handlerRunner) start(stream *batchStream, calls []*rpc.Call, isRecurring bool) {
-	select {
-	case r.messages <- calls:
-		return
-	default:
-	}
-	if r.messages != nil || !isRecurring {
-		go stream.runHandlers(calls)
-		return
-	}
-	r.messages = make(chan []*rpc.Call)
-	go func() {
-		for isOpen := true; isOpen; calls, isOpen = <-r.messages {
-			stream.runHandlers(calls)
-		}
-	}()
-}
-
-func (r *handlerRunner) close() {
-	if r.messages != nil {
-		close(r.messages)
+// startHandlers runs the handlers of calls without blocking. It does not retain the slice.
+func (s *batchStream) startHandlers(calls []*rpc.Call) {
+	if len(calls) > 0 {
+		copied := slices.Clone(calls)
+		s.server.goroutines.startTask(func() { s.runHandlers(copied) })
 	}
 }
 
@@ -61,7 +41,7 @@ func (s *batchStream) CompleteBatch(calls []*rpc.Call, elapsed time.Duration) {
 	s.Complete(calls)
 }
 
-// FallBack implements synchronous.BatchReceiver. It runs the call's ReadHandler.Read on a new goroutine.
+// FallBack implements synchronous.BatchReceiver. It runs the call's ReadHandler.Read on another goroutine.
 func (s *batchStream) FallBack(ctx context.Context, call *rpc.Call) {
 	handler := s.server.findReadHandler(call.Query)
 	reservation := s.server.reserveRead(ctx, handler, call)
@@ -69,11 +49,11 @@ func (s *batchStream) FallBack(ctx context.Context, call *rpc.Call) {
 		s.Complete([]*rpc.Call{call})
 		return
 	}
-	go func() {
+	s.server.goroutines.startTask(func() {
 		s.server.runReadHandler(ctx, handler, call, reservation)
 		call.IsQueryRetained = true // A handler's hedged request may outlive the call.
 		s.Complete([]*rpc.Call{call})
-	}()
+	})
 }
 
 // unaryReceiver is the synchronous.BatchReceiver of a lone call. It runs the ReadHandler.Read of that on the caller's goroutine.

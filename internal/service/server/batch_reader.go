@@ -18,7 +18,6 @@ import (
 type batchReader struct {
 	*batchStream
 	deferral readDeferral
-	handlers handlerRunner
 	builder  callBuilder
 	frame    grpccodec.Frame
 	batch    grpccodec.Batch
@@ -37,7 +36,6 @@ func (s *batchStream) runReader() {
 	reader := &batchReader{batchStream: s, builder: s.server.newCallBuilder(s.rpc.Context())}
 	reader.deferral = newReadDeferral(s.rpc.Context(), &s.server.config)
 	defer reader.deferral.end()
-	defer reader.handlers.close()
 	var err error
 	for isFirst := true; err == nil && (isFirst || s.single == nil); isFirst = false {
 		err = reader.readMessage()
@@ -71,7 +69,7 @@ func (r *batchReader) readMessage() error {
 	r.backendCalls, r.handlerCalls, r.failedCalls = r.backendCalls[:0], r.handlerCalls[:0], r.failedCalls[:0]
 	calls, sizeBytes, bufferSizeBytes := r.calls, 0, 0
 	for kind, elements := range r.batch.Elements {
-		for index, call := range rpc.IterateCalls(calls[:len(elements)], true) {
+		for index, call := range rpc.IterateClearedCalls(calls[:len(elements)]) {
 			call.Tag, call.ReceivedAt = r.batch.IDs[kind][index], receivedAt
 			bufferSizeBytes += cap(call.EncodedResponse)
 			if failure := r.addCall(call, grpccodec.Kind(kind), elements[index]); failure != nil {
@@ -102,9 +100,7 @@ func (r *batchReader) readMessage() error {
 		}
 	}
 	r.startBackendCalls(r.server.admitCalls(r.flow, r.backendCalls), control.GetAligned())
-	if started := r.server.admitCalls(r.flow, r.handlerCalls); len(started) > 0 {
-		r.handlers.start(r.batchStream, slices.Clone(started), control.GetAligned())
-	}
+	r.startHandlers(r.server.admitCalls(r.flow, r.handlerCalls))
 	if len(r.failedCalls) > 0 {
 		r.completeFailedCalls()
 	}

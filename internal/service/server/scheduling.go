@@ -107,9 +107,7 @@ func (s *batchStream) startCalls(calls []*rpc.Call) {
 	if len(calls) > 0 {
 		s.server.config.Backend.Submit(calls)
 	}
-	if len(handlerCalls) > 0 {
-		go s.runHandlers(handlerCalls)
-	}
+	s.startHandlers(handlerCalls)
 }
 
 // unaryTicket takes the place of a unary RPC's call in the scheduler, because the Backend may keep that call after the RPC.

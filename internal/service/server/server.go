@@ -127,6 +127,7 @@ type Server struct {
 	readHandlers    map[reflect.Type]*ReadHandler
 	accounts        *limits.Accounts
 	scheduler       *scheduler.Scheduler
+	goroutines      goroutinePool
 	keys            keySketch
 	shedCount       atomic.Uint64
 	catalogChecker  *sharedReader
@@ -233,6 +234,8 @@ func (s *Server) Serve(grpcListener, httpListener net.Listener) error {
 	if limit := getConnectionLimit(); limit < lowConnectionCount {
 		s.config.Logger.Warn("RLIMIT_NOFILE is low, so each client port accepts few connections", "connection_limit", limit)
 	}
+	s.goroutines.open()
+	defer s.goroutines.close()
 	group, ctx := errgroup.WithContext(s.serving)
 	group.Go(func() error {
 		s.config.Verifier.WatchFile(ctx, s.config.Logger)

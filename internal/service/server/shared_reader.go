@@ -37,8 +37,9 @@ type readFunc = func(context.Context, *sunreachv1.ReadRequest) (*sunreachv1.Read
 // unshared read could have returned, which joining a running refresh would not
 // ensure. Refreshes overlap, so a call waits only a fraction of one for its own to start.
 type sharedReader struct {
-	interval time.Duration
-	read     func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse
+	interval   time.Duration
+	read       func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse
+	goroutines *goroutinePool
 	// keysByRequest is false if getSharedKey has all parameters of the queries.
 	keysByRequest bool
 
@@ -126,7 +127,7 @@ func (r *sharedReader) advanceTopic(key sharedKey, topic *sharedTopic) {
 	case len(topic.answers) == 0:
 	case topic.runningCount == 0 || topic.runningCount < maxTopicRefreshCount && r.runningCount < maxRefreshCount:
 		topic.isIdle, topic.runningCount, r.runningCount = false, topic.runningCount+1, r.runningCount+1
-		go r.runRefresh(key, topic)
+		r.goroutines.startTask(func() { r.runRefresh(key, topic) })
 	}
 }
 

@@ -16,7 +16,7 @@ func TestSlowRefreshesLimitTheirOverlap(t *testing.T) {
 		virtualtime.RunTest(t, func(t *testing.T) {
 			const readDuration = 3 * time.Second
 			var version, runningCount atomic.Uint64
-			reader := &sharedReader{interval: dropRefreshInterval, topics: map[sharedKey]*sharedTopic{}, read: func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
+			reader := &sharedReader{interval: dropRefreshInterval, goroutines: new(goroutinePool), topics: map[sharedKey]*sharedTopic{}, read: func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
 				defer runningCount.Add(^uint64(0))
 				if count := runningCount.Add(1); count > test.maxRunningCount {
 					t.Errorf("case=%+v has %d running refreshes", test, count)
