@@ -27,6 +27,12 @@ const (
 // often and are usually absent. A store may keep a filter of them in memory.
 const KindProbed byte = 'T'
 
+// KindListing and KindPlayer are the second bytes of most keys in SpaceState. A store may keep each kind in its own files.
+const (
+	KindListing = 'l'
+	KindPlayer  = 'p'
+)
+
 // Reader reads one shard's records. It is safe for concurrent use.
 type Reader interface {
 	// Get returns a copy of the value of key, or nil if key is absent.

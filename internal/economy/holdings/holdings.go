@@ -19,7 +19,7 @@ import (
 
 // The record types. Players load first, because other records index themselves under theirs.
 const (
-	RecordPlayer  = 'p'
+	RecordPlayer  = kv.KindPlayer
 	recordItem    = 'i'
 	recordTotals  = 't'
 	recordFreeze  = 'z'

@@ -11,6 +11,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
@@ -25,7 +26,7 @@ import (
 )
 
 const (
-	recordListing   = 'l'
+	recordListing   = kv.KindListing
 	recordPrice     = 'q'
 	recordFacts     = 'f'
 	recordDeadlines = 'k'

@@ -96,7 +96,7 @@ type Tuning struct {
 	// by the node's shard count. The default is 10 s.
 	CheckpointInterval time.Duration
 	// CheckpointBytesPerSecond is the rate of checkpoints beyond which their interval
-	// grows, up to maxCheckpointIntervalFactor times. The default is 512 KiB.
+	// grows, up to maxCheckpointIntervalFactor times. The default is 128 KiB.
 	CheckpointBytesPerSecond int
 	// CheckpointLogBytes is the amount of new log, over all shards, within which
 	// each shard has a turn: the next one is due early after CheckpointLogBytes
@@ -130,7 +130,7 @@ func GetArchivedLogBytes(availableBytes uint64) int {
 func (t Tuning) withDefaults() Tuning {
 	return Tuning{
 		CheckpointInterval:       cmp.Or(t.CheckpointInterval, 10*time.Second),
-		CheckpointBytesPerSecond: cmp.Or(t.CheckpointBytesPerSecond, 512<<10),
+		CheckpointBytesPerSecond: cmp.Or(t.CheckpointBytesPerSecond, 128<<10),
 		CheckpointLogBytes:       cmp.Or(t.CheckpointLogBytes, 256<<20),
 		RetainedLogBytes:         cmp.Or(t.RetainedLogBytes, 32<<20),
 		ArchivedLogBytes:         cmp.Or(t.ArchivedLogBytes, maxArchivedLogBytes),

@@ -13,7 +13,6 @@ const (
 	// Compactions write minCompactionRate bytes per second while level 0 is no deeper than when Pebble starts to
 	// compact it. The rate doubles with every depthPerDoubling further sublevels, so it keeps up with any load.
 	minCompactionRate = 6 << 20
-	targetDepth       = 8
 	depthPerDoubling  = 2
 
 	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"

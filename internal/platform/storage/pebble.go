@@ -25,6 +25,9 @@ const (
 	// cache. Only reads fill the rest.
 	cacheSizeBytes    = 3*memTableSizeBytes + 128<<20
 	memTableSizeBytes = 16 << 20
+	// Pebble compacts level 0 once targetDepth of its tables overlap, or it has maxLevel0TableCount. Each checkpoint adds a
+	// layer, and each compaction rewrites most of the next level's state, which only a start reads.
+	targetDepth, maxLevel0TableCount = 24, 4000
 	// Deleting many files at once discards their blocks and frees their page cache,
 	// which can stall a virtual machine. Pebble exceeds this rate to keep up, and
 	// when the disk has less than unpacedFreeSpaceBytes free.
@@ -43,6 +46,7 @@ type pebbleStore struct {
 	fileSystem    *closingFileSystem
 	filter        *keyFilter
 	pacer         *compactionPacer
+	history       *historyCompactor
 }
 
 // closingFileSystem reports a full disk once the store is closing. Pebble's Close waits
@@ -68,6 +72,7 @@ func (c *closingFileSystem) Unwrap() vfs.FS { return c.FS }
 func (s *pebbleStore) Close() error {
 	s.fileSystem.isClosing.Store(true)
 	s.pacer.stop() // Pebble waits for its compactions.
+	s.history.close()
 	s.filter.close()
 	s.iterators.discardIterators()
 	return s.database.Close()
@@ -97,7 +102,8 @@ func newPebbleOptions(fileSystem vfs.FS, directory string, logger *slog.Logger, 
 		CacheSize:                   cacheSizeBytes,
 		MemTableSize:                memTableSizeBytes,
 		MemTableStopWritesThreshold: 16,
-		L0CompactionThreshold:       16,
+		L0CompactionThreshold:       2 * targetDepth,
+		L0CompactionFileThreshold:   maxLevel0TableCount,
 		L0StopWritesThreshold:       100,
 		LBaseMaxBytes:               256 << 20,
 		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 2 },
@@ -138,15 +144,17 @@ func openPebbleWith(directory string, options *pebble.Options, failure *failure)
 	reader := pebbleReader{database, failure, new(iteratorPool)}
 	return &pebbleStore{
 		pebbleReader: reader, database: database, readerOptions: options.MakeReaderOptions(), fileSystem: fileSystem,
-		filter: &keyFilter{database: database, source: reader, maxSizeBytes: defaultMaxFilterBytes}, pacer: pacer,
+		filter: &keyFilter{database: database, source: reader, maxSizeBytes: defaultMaxFilterBytes}, pacer: pacer, history: newHistoryCompactor(database, options),
 	}, nil
 }
+
+// A key's space ends at spaceEnd, and its kind at kindEnd.
+const spaceEnd, kindEnd = kv.ReplicaPrefixSizeBytes + 1, kv.ReplicaPrefixSizeBytes + 2
 
 // getSpanPolicy gives a replica's state, and each kind of its history, tables of
 // their own. New history then overlaps no older table, and moves down the levels
 // without a rewrite of the players next to it.
 func getSpanPolicy(key []byte) (policy pebble.SpanPolicy, end []byte, err error) {
-	const spaceEnd, kindEnd = kv.ReplicaPrefixSizeBytes + 1, kv.ReplicaPrefixSizeBytes + 2
 	switch {
 	case len(key) == kv.ReplicaPrefixSizeBytes, len(key) == spaceEnd && key[spaceEnd-1] == kv.SpaceReplica:
 		end = append(bytes.Clone(key), 0) // The store's identity record, or a checkpoint's metadata.
@@ -155,9 +163,18 @@ func getSpanPolicy(key []byte) (policy pebble.SpanPolicy, end []byte, err error)
 	case len(key) >= spaceEnd && key[spaceEnd-1] <= kv.SpaceState:
 		// State is overwritten in random order, and read in key order at start.
 		policy.ValueStoragePolicy, end = pebble.ValueStorageLowReadLatency, kv.GetPrefixEnd(key[:spaceEnd])
+		for _, kind := range stateSplitKinds {
+			if split := append(key[:spaceEnd:spaceEnd], kind); key[spaceEnd-1] == kv.SpaceState && bytes.Compare(key, split) < 0 {
+				return policy, split, nil
+			}
+		}
 	}
 	return policy, end, nil
 }
+
+// stateSplitKinds are the kinds of state records that start a table. New listings and imported players have
+// ascending keys, but a table that also has a record of an earlier kind overlaps all older ones.
+var stateSplitKinds = []byte{kv.KindListing, kv.KindListing + 1, kv.KindPlayer, kv.KindPlayer + 1}
 
 func classifyPebbleError(err error) error {
 	if pebble.IsCorruptionError(err) {
@@ -216,6 +233,7 @@ func (s *pebbleStore) Flush() error {
 	}
 	select {
 	case <-flushed:
+		s.history.startRun()
 	case <-s.failure.occurred:
 	}
 	return s.failure.getError()
