@@ -17,8 +17,9 @@ const (
 	MaxRegionCount = 16
 
 	timestampBase = 36
-	// maxTextLength allows 13 digits and a separator for each region.
-	maxTextLength = MaxRegionCount * 14
+	maxDigitCount = 13
+	// maxTextLength allows a separator for each region.
+	maxTextLength = MaxRegionCount * (maxDigitCount + 1)
 )
 
 // Token is a timestamp in microseconds for each region ID. The zero value
@@ -68,9 +69,20 @@ func (t *Token) Append(buffer []byte) []byte {
 		for ; separatorCount < region; separatorCount++ {
 			buffer = append(buffer, '.')
 		}
-		buffer = strconv.AppendInt(buffer, timestamp, timestampBase)
+		buffer = appendTimestamp(buffer, uint64(timestamp))
 	}
 	return buffer
+}
+
+// appendTimestamp is strconv.AppendUint, whose divisions by a variable base take longer than the rest of a small read.
+func appendTimestamp(buffer []byte, timestamp uint64) []byte {
+	var digits [maxDigitCount]byte
+	start := len(digits)
+	for ; timestamp > 0; timestamp /= timestampBase {
+		start--
+		digits[start] = "0123456789abcdefghijklmnopqrstuvwxyz"[timestamp%timestampBase]
+	}
+	return append(buffer, digits[start:]...)
 }
 
 // String returns the text form of the token.

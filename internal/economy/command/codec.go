@@ -177,7 +177,7 @@ func (c *Command) Append(buffer []byte) []byte {
 		buffer = wire.AppendBytes(wire.AppendBytes(append(buffer, operatorMarker), c.OperatorRequest), []byte(c.CatalogOmissions))
 		buffer = wire.AppendBool(buffer, c.IsPruningConfirmed)
 	}
-	buffer = c.appendPayload(wire.AppendBytes(binary.AppendUvarint(AppendPlayer(buffer, c.Player), c.LeaseEpoch), c.Caller))
+	buffer = c.appendPayload(wire.AppendBytes(binary.AppendUvarint(AppendPlayer(buffer, c.Player), c.LeaseEpoch), c.Caller), c.Debits, c.Credits)
 	if c.hasDrawSeed() {
 		buffer = append(append(buffer, tagDrawSeed), c.DrawSeed[:]...)
 	}
@@ -192,8 +192,8 @@ func (c *Command) Append(buffer []byte) []byte {
 	return buffer
 }
 
-// appendPayload appends the fingerprinted part.
-func (c *Command) appendPayload(buffer []byte) []byte {
+// appendPayload appends the fingerprinted part, with the given amounts.
+func (c *Command) appendPayload(buffer []byte, debits, credits []Amount) []byte {
 	buffer = append(buffer, byte(c.Operation))
 	descriptor := c.Operation.GetDescriptor()
 	fields := descriptor.fields
@@ -207,10 +207,10 @@ func (c *Command) appendPayload(buffer []byte) []byte {
 		buffer = AppendPlayer(buffer, c.Counterparty)
 	}
 	if fields.contains(fieldDebits) {
-		buffer = AppendAmounts(buffer, c.Debits)
+		buffer = AppendAmounts(buffer, debits)
 	}
 	if fields.contains(fieldCredits) {
-		buffer = AppendAmounts(buffer, c.Credits)
+		buffer = AppendAmounts(buffer, credits)
 	}
 	if fields.contains(fieldReason) {
 		buffer = wire.AppendBytes(buffer, c.Reason)
@@ -240,8 +240,8 @@ func (c *Command) appendPayload(buffer []byte) []byte {
 	if fields.contains(fieldAdditional) && c.IsAdditional {
 		buffer = append(buffer, tagAdditional)
 	}
-	if fields.contains(fieldOptionalDebits) && len(c.Debits) > 0 {
-		buffer = AppendAmounts(append(buffer, tagDebits), c.Debits)
+	if fields.contains(fieldOptionalDebits) && len(debits) > 0 {
+		buffer = AppendAmounts(append(buffer, tagDebits), debits)
 	}
 	if fields.contains(fieldText) {
 		buffer = wire.AppendBytes(buffer, c.Text)

@@ -54,9 +54,7 @@ func (f *Fingerprinter) encodeCanonical(request *Command) []byte {
 
 // encodeWithAmounts returns the payload of request with f.debits and f.credits as its amounts.
 func (f *Fingerprinter) encodeWithAmounts(request *Command) []byte {
-	replaced := *request
-	replaced.Debits, replaced.Credits = f.debits, f.credits
-	f.encoded = replaced.appendPayload(f.encoded[:0])
+	f.encoded = request.appendPayload(f.encoded[:0], f.debits, f.credits)
 	return f.encoded
 }
 
@@ -98,7 +96,13 @@ func compareAmounts(left, right Amount) int {
 
 // normalizeAmounts overwrites buffer with the canonical form of amounts.
 func normalizeAmounts(buffer, amounts []Amount) []Amount {
+	if len(amounts) == 2 && amounts[0].Asset > amounts[1].Asset { // An item and a currency, as in most loot.
+		return append(buffer[:0], amounts[1], amounts[0])
+	}
 	sorted := append(buffer[:0], amounts...)
+	if hasAscendingAssets(sorted) {
+		return sorted
+	}
 	slices.SortFunc(sorted, func(left, right Amount) int {
 		return cmp.Or(compareAmounts(left, right), cmp.Compare(left.Quantity, right.Quantity))
 	})

@@ -50,6 +50,10 @@ type PackedPool struct {
 	directories Slab[[]packedLeaf]
 	// buffer holds a block while it changes its size.
 	buffer [maxPackedBlockBytes + 2*maxPackedEntryBytes + packedPaddingBytes]byte
+	// scanned is the last result of Find that skipped an entry, in scannedMap, which any change to a map clears.
+	// A rule usually checks a quantity, and then changes it.
+	scanned    PackedPosition
+	scannedMap PackedMap
 }
 
 func getPackedClass(sizeBytes int) (index int, capacity uint32) {
@@ -101,13 +105,18 @@ func searchPackedLeaves(leaves []packedLeaf, key uint32) (index int, previousKey
 // skipEntry returns the increase of the entry at offset of a block, and the offsets of its value and its end.
 func skipEntry(block []byte, offset int) (increase uint32, valueOffset, end int) {
 	// The lengths are unpredictable, so the usual ones need no branch.
-	word := binary.LittleEndian.Uint64(block[offset : offset+8])
-	stopBits := ^word & 0x8080808080808080
+	increase, stopBits := decodeShortIncrease(binary.LittleEndian.Uint64(block[offset : offset+8]))
 	if laterBits := stopBits & (stopBits - 1); laterBits != 0 && stopBits&0x808080 != 0 {
-		word &= stopBits ^ (stopBits - 1)
-		return uint32(word&0x7f | word>>1&0x3f80 | word>>2&0x1fc000), offset + bits.TrailingZeros64(stopBits)/8 + 1, offset + bits.TrailingZeros64(laterBits)/8 + 1
+		return increase, offset + bits.TrailingZeros64(stopBits)/8 + 1, offset + bits.TrailingZeros64(laterBits)/8 + 1
 	}
 	return skipLongEntry(block, offset)
+}
+
+// decodeShortIncrease returns the uvarint that starts word if it has up to three bytes, and the high bit of each byte that ends one.
+func decodeShortIncrease(word uint64) (increase uint32, stopBits uint64) {
+	stopBits = ^word & 0x8080808080808080
+	low := uint32(word) & uint32(stopBits^(stopBits-1))
+	return low&0x7f | low>>1&0x3f80 | low>>2&0x1fc000, stopBits
 }
 
 func skipLongEntry(block []byte, offset int) (increase uint32, valueOffset, end int) {
@@ -130,6 +139,7 @@ type PackedPosition struct {
 
 	key       uint32
 	leafIndex int
+	block     []byte
 	// The block's first entry with at least key has foundKey, and is in [start, end). Without one, those are the block's size.
 	previousKey, foundKey   uint32
 	start, valueOffset, end int
@@ -139,14 +149,19 @@ type PackedPosition struct {
 
 // Find sets position to that of key.
 func (p *PackedPool) Find(source PackedMap, key uint32, position *PackedPosition) {
-	var previousKey uint32
+	if key == p.scanned.key && source == p.scannedMap && source.shape != 0 {
+		*position = p.scanned
+		return
+	}
+	leaf, previousKey := source, uint32(0)
 	if position.leafIndex = 0; source.IsLarge() {
 		leaves := *p.getLeaves(source)
 		position.leafIndex, previousKey = searchPackedLeaves(leaves, key)
-		source = leaves[position.leafIndex].block
+		leaf = leaves[position.leafIndex].block
 	}
-	block, start, index := p.getBlock(source), 0, 0
-	position.Value, position.IsFound, position.key, position.valueOffset, position.end = 0, false, key, len(block), len(block)
+	block := p.getBlock(leaf)
+	previousKey, start, index := skipLesserKeys(block, previousKey, key)
+	position.Value, position.IsFound, position.key, position.block, position.valueOffset, position.end = 0, false, key, block, len(block), len(block)
 	for ; start < len(block); index++ {
 		increase, valueOffset, end := skipEntry(block, start)
 		if foundKey := previousKey + increase; foundKey >= key {
@@ -157,7 +172,22 @@ func (p *PackedPool) Find(source PackedMap, key uint32, position *PackedPosition
 		}
 		previousKey, start = previousKey+increase, end
 	}
-	position.previousKey, position.start, position.index = previousKey, start, index
+	if position.previousKey, position.start, position.index = previousKey, start, index; index > 0 {
+		p.scanned, p.scannedMap = *position, source
+	}
+}
+
+// skipLesserKeys skips the entries of block before key, but stops at one that is unusually long.
+func skipLesserKeys(block []byte, previousKey, key uint32) (lastKey uint32, offset, count int) {
+	for ; offset < len(block); count++ {
+		increase, stopBits := decodeShortIncrease(binary.LittleEndian.Uint64(block[offset : offset+8]))
+		laterBits := stopBits & (stopBits - 1)
+		if laterBits == 0 || stopBits&0x808080 == 0 || previousKey+increase >= key {
+			break
+		}
+		previousKey, offset = previousKey+increase, offset+int(uint(bits.TrailingZeros64(laterBits))/8)+1
+	}
+	return previousKey, offset, count
 }
 
 // Get returns the value of key, or zero.
@@ -167,16 +197,10 @@ func (p *PackedPool) Get(source PackedMap, key uint32) uint64 {
 	return position.Value
 }
 
-func (p *PackedPool) getLeafBlock(source PackedMap, leafIndex int) PackedMap {
-	if source.IsLarge() {
-		return (*p.getLeaves(source))[leafIndex].block
-	}
-	return source
-}
-
 // Set stores value at position.
 func (p *PackedPool) Set(target *PackedMap, position *PackedPosition, value uint64) {
-	block := p.getBlock(p.getLeafBlock(*target, position.leafIndex))
+	block := position.block
+	p.scannedMap = PackedMap{}
 	if position.IsFound {
 		if (bits.Len64(value|1)+6)/7 == position.end-position.valueOffset {
 			binary.PutUvarint(block[position.valueOffset:], value)
@@ -203,7 +227,8 @@ func AppendPackedEntry(buffer []byte, increase uint32, value uint64) []byte {
 // Delete removes the entry at position, which must be found.
 func (p *PackedPool) Delete(target *PackedMap, position *PackedPosition) {
 	leafIndex, increase := position.leafIndex, position.key-position.previousKey
-	block := p.getBlock(p.getLeafBlock(*target, leafIndex))
+	block := position.block
+	p.scannedMap = PackedMap{}
 	if position.end == len(block) && target.IsLarge() {
 		leaves := *p.getLeaves(*target)
 		if leaves[leafIndex].lastKey = position.previousKey; leafIndex+1 < len(leaves) {

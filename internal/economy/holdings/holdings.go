@@ -59,8 +59,9 @@ type Holdings struct {
 	// sparseIndexes is by Index, for those after IndexSerials, and then by account. Its vectors are in idSets.
 	sparseIndexes [indexCount]flat.Map[uint64, flat.Vector]
 
-	activity     listingActivity
-	supplyCounts map[supplyKey]*SupplyCount
+	activity           listingActivity
+	supplyCounts       map[supplyKey]*SupplyCount
+	recentSupplyCounts recentSupplyCounts
 
 	// deferredPlayers has the players that are loaded on first reference.
 	deferredPlayers kv.Reader

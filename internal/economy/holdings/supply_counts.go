@@ -22,10 +22,25 @@ type supplyKey struct {
 	currency catalog.AssetID
 }
 
+// recentSupplyCounts is a direct-mapped cache, because hashing a reason takes longer than the rest of a mint.
+type recentSupplyCounts [32]*SupplyCount
+
 func (h *Holdings) getSupplyCount(asset catalog.AssetID, reason []byte) *SupplyCount {
 	if h.getAsset(asset).Kind != catalog.KindCurrency {
 		asset = 0
 	}
+	hash := uint(asset)*7 + uint(len(reason))
+	if len(reason) > 0 {
+		hash += 2 * uint(reason[len(reason)-1])
+	}
+	recent := &h.recentSupplyCounts[hash%uint(len(h.recentSupplyCounts))]
+	if *recent == nil || (*recent).Currency != asset || (*recent).Reason != string(reason) {
+		*recent = h.findOrAddSupplyCount(asset, reason)
+	}
+	return *recent
+}
+
+func (h *Holdings) findOrAddSupplyCount(asset catalog.AssetID, reason []byte) *SupplyCount {
 	if count := h.supplyCounts[supplyKey{string(reason), asset}]; count != nil {
 		return count
 	}

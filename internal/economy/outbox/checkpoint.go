@@ -33,7 +33,7 @@ func makePageKey(id channelID, lastSequence uint64) []byte {
 // scanChannelRecords decodes each record of one type in channel order.
 func scanChannelRecords(reader kv.Reader, recordType byte, decode func(channelID, *wire.Decoder)) error {
 	return kv.ScanPrefix(reader, []byte{kv.SpaceState, recordType}, func(suffix, value []byte) error {
-		if len(suffix) < 4 {
+		if len(suffix) < 4 || Lane(suffix[3]) >= LaneCount {
 			return wire.ErrMalformed
 		}
 		decoder := wire.NewDecoder(value)

@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
-	"maps"
-	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -14,7 +12,7 @@ import (
 
 // Inbox holds the high-water mark of each channel that ends at a shard.
 type Inbox struct {
-	channels map[channelID]*inboundChannel
+	channels channelTable[inboundChannel]
 	dirty    []channelID
 }
 
@@ -32,13 +30,13 @@ type InboundChannel struct {
 }
 
 // NewInbox returns an empty inbox.
-func NewInbox() *Inbox { return &Inbox{channels: map[channelID]*inboundChannel{}} }
+func NewInbox() *Inbox { return new(Inbox) }
 
 // LoadInbox reads an inbox from its checkpoints. An empty reader gives an empty inbox.
 func LoadInbox(reader kv.Reader) (*Inbox, error) {
 	loaded := NewInbox()
 	err := scanChannelRecords(reader, recordHighWaterMark, func(id channelID, decoder *wire.Decoder) {
-		loaded.channels[id] = &inboundChannel{applied: Position{decoder.ReadUvarint(), decoder.ReadOptional(checksumTag)}}
+		loaded.channels.addChannel(id, &inboundChannel{applied: Position{decoder.ReadUvarint(), decoder.ReadOptional(checksumTag)}})
 	})
 	if err != nil {
 		return nil, fmt.Errorf("load inbox: %w", err)
@@ -53,7 +51,7 @@ func (i *Inbox) GetHighWaterMark(source topology.ShardID, lane Lane) uint64 {
 
 // GetPosition returns the position after a channel's last accepted message.
 func (i *Inbox) GetPosition(source topology.ShardID, lane Lane) Position {
-	if target := i.channels[newChannelID(source, lane)]; target != nil {
+	if target := i.channels.findChannel(newChannelID(source, lane)); target != nil {
 		return target.applied
 	}
 	return Position{}
@@ -69,10 +67,10 @@ func (i *Inbox) Accept(batch Batch, apply func(message []byte)) {
 		return
 	}
 	id := newChannelID(batch.Source, batch.Lane)
-	target := i.channels[id]
+	target := i.channels.findChannel(id)
 	if target == nil {
 		target = &inboundChannel{}
-		i.channels[id] = target
+		i.channels.addChannel(id, target)
 	}
 	target.applied = target.applied.Extend(batch)
 	if !target.isDirty {
@@ -87,8 +85,8 @@ func (i *Inbox) Accept(batch Batch, apply func(message []byte)) {
 // Channels iterates over the channels, ordered by source and lane.
 func (i *Inbox) Channels() iter.Seq[InboundChannel] {
 	return func(yield func(InboundChannel) bool) {
-		for _, id := range slices.Sorted(maps.Keys(i.channels)) {
-			if !yield(InboundChannel{id.getPeer(), id.getLane(), i.channels[id].applied.Sequence}) {
+		for id, source := range i.channels.iterateChannels() {
+			if !yield(InboundChannel{id.getPeer(), id.getLane(), source.applied.Sequence}) {
 				return
 			}
 		}
@@ -98,7 +96,7 @@ func (i *Inbox) Channels() iter.Seq[InboundChannel] {
 // WriteCheckpoint writes the marks that changed since the previous call to batch.
 func (i *Inbox) WriteCheckpoint(batch *kv.Batch) {
 	for _, id := range i.dirty {
-		source := i.channels[id]
+		source := i.channels.findChannel(id)
 		source.isDirty = false
 		batch.Set(makeChannelKey(recordHighWaterMark, id), wire.AppendOptional(binary.AppendUvarint(nil, source.applied.Sequence), checksumTag, source.applied.Checksum))
 	}

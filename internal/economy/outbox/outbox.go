@@ -12,7 +12,7 @@ import (
 // Outbox holds a shard's unacknowledged messages. Channels are created lazily.
 type Outbox struct {
 	source       topology.ShardID
-	channelsByID map[channelID]*channel
+	channelsByID channelTable[channel]
 	// channels is sorted by ID.
 	channels []*channel
 	changed  []*channel
@@ -37,7 +37,7 @@ type Channel struct {
 
 // New returns the empty outbox of source.
 func New(source topology.ShardID) *Outbox {
-	return &Outbox{source: source, channelsByID: map[channelID]*channel{}}
+	return &Outbox{source: source}
 }
 
 // Len returns the number of unacknowledged messages in all channels.
@@ -52,10 +52,10 @@ func (o *Outbox) Len() (messageCount int) {
 func (o *Outbox) CountMessages(region topology.RegionID) int { return o.messageCounts[region] }
 
 func (o *Outbox) getOrCreateChannel(id channelID) *channel {
-	target := o.channelsByID[id]
+	target := o.channelsByID.findChannel(id)
 	if target == nil {
 		target = &channel{id: id}
-		o.channelsByID[id] = target
+		o.channelsByID.addChannel(id, target)
 		index, _ := slices.BinarySearchFunc(o.channels, id, func(candidate *channel, id channelID) int {
 			return cmp.Compare(candidate.id, id)
 		})
@@ -89,7 +89,7 @@ func (o *Outbox) Append(destination topology.ShardID, lane Lane, message []byte)
 // Acknowledge discards a channel's messages up to and including sequence. It
 // ignores a sequence that is already acknowledged or was never assigned.
 func (o *Outbox) Acknowledge(destination topology.ShardID, lane Lane, sequence uint64) {
-	target := o.channelsByID[newChannelID(destination, lane)]
+	target := o.channelsByID.findChannel(newChannelID(destination, lane))
 	if target == nil || sequence <= target.acknowledged || sequence > target.last {
 		return
 	}
@@ -100,7 +100,7 @@ func (o *Outbox) Acknowledge(destination topology.ShardID, lane Lane, sequence u
 
 // GetRange returns a channel's last acknowledged and last assigned sequence numbers.
 func (o *Outbox) GetRange(destination topology.ShardID, lane Lane) (acknowledged, last uint64) {
-	if target := o.channelsByID[newChannelID(destination, lane)]; target != nil {
+	if target := o.channelsByID.findChannel(newChannelID(destination, lane)); target != nil {
 		return target.acknowledged, target.last
 	}
 	return 0, 0
@@ -115,7 +115,7 @@ func (o *Outbox) Read(destination topology.ShardID, lane Lane, firstSequence uin
 	if firstSequence > last {
 		return Batch{Source: o.source, Destination: destination, Lane: lane, FirstSequence: firstSequence}
 	}
-	return o.channelsByID[newChannelID(destination, lane)].readMessages(firstSequence, maxBytes)
+	return o.channelsByID.findChannel(newChannelID(destination, lane)).readMessages(firstSequence, maxBytes)
 }
 
 // DrainChanged visits each channel with new messages to send since the last call.
@@ -155,7 +155,7 @@ func (o *Outbox) NonEmptyChannels() iter.Seq[Channel] {
 // unacknowledged messages.
 func (o *Outbox) Messages(destination topology.ShardID, lane Lane) iter.Seq2[uint64, []byte] {
 	return func(yield func(uint64, []byte) bool) {
-		source := o.channelsByID[newChannelID(destination, lane)]
+		source := o.channelsByID.findChannel(newChannelID(destination, lane))
 		if source == nil {
 			return
 		}

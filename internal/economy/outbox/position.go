@@ -37,7 +37,7 @@ func (p Position) Extend(batch Batch) Position {
 // that the outbox has and that do not precede start. It takes time proportional
 // to the distance from start, which is a position of the channel or zero.
 func (o *Outbox) Seek(destination topology.ShardID, lane Lane, start Position, sequence uint64) Position {
-	if source := o.channelsByID[newChannelID(destination, lane)]; source != nil {
+	if source := o.channelsByID.findChannel(newChannelID(destination, lane)); source != nil {
 		return source.seek(start, sequence)
 	}
 	return Position{}

@@ -19,7 +19,7 @@ func NewTarget(destination topology.ShardID, lane Lane) Target {
 
 // PrefetchChannel queues what Target.PrefetchEnd reads.
 func (o *Outbox) PrefetchChannel(queue *prefetch.Queue, target *Target) {
-	if target.found = o.channelsByID[target.id]; target.found != nil {
+	if target.found = o.channelsByID.findChannel(target.id); target.found != nil {
 		prefetch.AddValue(queue, target.found)
 	}
 }
