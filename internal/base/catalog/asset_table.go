@@ -76,7 +76,12 @@ func (t *assetTable) findNumber(id AssetID) uint32 {
 }
 
 // GetAsset returns the asset with the given ID, or nil.
-func (t *assetTable) GetAsset(id AssetID) *Asset { return t.getByNumber(t.findNumber(id)) }
+func (t *assetTable) GetAsset(id AssetID) *Asset {
+	if id < denseIDCount { // A write looks up about ten assets, and findNumber is not inlined.
+		return t.getByNumber(t.byDenseID.get(uint32(id)))
+	}
+	return t.getByNumber(t.findNumber(id))
+}
 
 // PrefetchID queues what GetAsset reads.
 func (t *assetTable) PrefetchID(queue *prefetch.Queue, id AssetID) {

@@ -96,6 +96,9 @@ func (b *Batch) DeleteRange(lower, upper []byte) { b.appendMutation(MutationDele
 // SizeBytes returns the total length of the batch's keys and values.
 func (b *Batch) SizeBytes() int { return b.sizeBytes }
 
+// CountMutations returns the number of mutations.
+func (b *Batch) CountMutations() int { return b.mutationCount }
+
 func (b *Batch) appendMutation(kind MutationKind, key, value []byte) {
 	if len(b.chunks) == 0 {
 		b.chunks = append(b.chunks, nil)

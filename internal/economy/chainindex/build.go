@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"slices"
-	"sync"
 
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
@@ -31,12 +30,9 @@ type builder struct {
 	output          []byte
 }
 
-var builderPool = sync.Pool{New: func() any { return new(builder) }}
-
 // buildRun returns the run of the retained entries in [first, end).
-func buildRun(view *ledger.View, reader kv.Reader, first, end uint64) (*run, error) {
-	b := builderPool.Get().(*builder)
-	defer builderPool.Put(b)
+func (b *builder) buildRun(view *ledger.View, reader kv.Reader, first, end uint64) (*run, error) {
+	defer func() { clear(b.entries) }() // They refer to pages.
 	if err := b.readEntries(view, reader, max(first, view.FirstSequence), end); err != nil {
 		return nil, err
 	}

@@ -56,6 +56,8 @@ type Index struct {
 	stepMutex sync.Mutex
 	// merges has the running merge into each level, or nil.
 	merges []*merge
+	// builder has 2 MiB of buffers, which a sync.Pool would drop at most collections.
+	builder builder
 }
 
 // New returns an empty index. Without a scratch, it has only the newest entries, in memory.

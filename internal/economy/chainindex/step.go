@@ -40,7 +40,7 @@ func (x *Index) RunStep(view *ledger.View, reader kv.Reader) error {
 			return nil
 		}
 	}
-	built, err := buildRun(view, reader, first, first+length)
+	built, err := x.builder.buildRun(view, reader, first, first+length)
 	if err != nil {
 		x.credit.Store(0)
 		return err
@@ -60,6 +60,7 @@ func (x *Index) Clear() {
 	x.dropRuns(0, len(x.runs))
 	x.credit.Store(0)
 	x.floor.Store(0)
+	x.builder = builder{}
 }
 
 // findMissingRange returns the start of the newest range of level 0 in [lower, upper) that should have a run and has none.

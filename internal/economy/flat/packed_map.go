@@ -16,17 +16,15 @@ const (
 	// packedPaddingBytes lets a decoder load a word at any entry, and keeps the chunks aligned.
 	packedPaddingBytes  = 64
 	maxPackedEntryBytes = binary.MaxVarintLen32 + binary.MaxVarintLen64
-	// directorySizeMark is the size of a PackedMap that has a directory.
-	directorySizeMark = 0xff
 )
 
 // PackedMap is an ordered map from positive uint32 keys to uint64 values, whose entries live in a PackedPool.
 // An entry is two uvarints: the key's increase over the preceding key, and the value. That is half the size of
 // a Vector's, and a caller that stores or sends this encoding only copies it. The zero value is empty.
 type PackedMap struct {
-	// handle is a block's index in its class, or a handle in PackedPool.directories.
+	// handle is a block's index in its class, or a directory's.
 	handle uint32
-	// shape is 256 times the number of entries, plus the block's size in bytes or directorySizeMark.
+	// shape is 256 times the number of entries, plus the block's size in bytes or the directory's mark.
 	shape uint32
 }
 
@@ -36,18 +34,12 @@ func (m PackedMap) Len() int { return int(m.shape >> 8) }
 func (m PackedMap) getSizeBytes() int { return int(uint8(m.shape)) }
 
 // IsLarge reports whether the map has a directory of blocks.
-func (m PackedMap) IsLarge() bool { return uint8(m.shape) == directorySizeMark }
-
-// packedLeaf is one non-empty block of a large PackedMap. Its first entry continues from the preceding leaf's lastKey.
-type packedLeaf struct {
-	lastKey uint32
-	block   PackedMap
-}
+func (m PackedMap) IsLarge() bool { return uint8(m.shape) >= firstDirectoryMark }
 
 // PackedPool stores the entries of many PackedMaps. A small one is one block, and a large one a directory of blocks.
 type PackedPool struct {
 	classes     [maxPackedBlockBytes / packedGranularityBytes]blockClass[byte]
-	directories Slab[[]packedLeaf]
+	directories packedDirectories
 	// buffer holds a block while it changes its size.
 	buffer [maxPackedBlockBytes + 2*maxPackedEntryBytes + packedPaddingBytes]byte
 	// scanned is the last result of Find that skipped an entry, in scannedMap, which any change to a map clears.
@@ -84,10 +76,6 @@ func (p *PackedPool) replaceBlock(block *PackedMap, entries []byte, count int) {
 	}
 	block.shape = uint32(count<<8 | len(entries))
 	copy(p.getBlock(*block), entries)
-}
-
-func (p *PackedPool) getLeaves(source PackedMap) *[]packedLeaf {
-	return p.directories.Get(Handle(source.handle))
 }
 
 // searchPackedLeaves returns the first leaf that ends at or after key, or else the last, and the key that precedes it.
@@ -155,7 +143,7 @@ func (p *PackedPool) Find(source PackedMap, key uint32, position *PackedPosition
 	}
 	leaf, previousKey := source, uint32(0)
 	if position.leafIndex = 0; source.IsLarge() {
-		leaves := *p.getLeaves(source)
+		leaves := p.directories.getLeaves(source)
 		position.leafIndex, previousKey = searchPackedLeaves(leaves, key)
 		leaf = leaves[position.leafIndex].block
 	}
@@ -214,7 +202,7 @@ func (p *PackedPool) Set(target *PackedMap, position *PackedPosition, value uint
 	if position.start < len(block) {
 		entries = append(binary.AppendUvarint(entries, uint64(position.foundKey-position.key)), block[position.valueOffset:]...)
 	} else if target.IsLarge() {
-		(*p.getLeaves(*target))[position.leafIndex].lastKey = position.key
+		p.directories.getLeaves(*target)[position.leafIndex].lastKey = position.key
 	}
 	p.replaceLeaf(target, position.leafIndex, entries, 1)
 }
@@ -230,7 +218,7 @@ func (p *PackedPool) Delete(target *PackedMap, position *PackedPosition) {
 	block := position.block
 	p.scannedMap = PackedMap{}
 	if position.end == len(block) && target.IsLarge() {
-		leaves := *p.getLeaves(*target)
+		leaves := p.directories.getLeaves(*target)
 		if leaves[leafIndex].lastKey = position.previousKey; leafIndex+1 < len(leaves) {
 			p.replaceLeaf(target, leafIndex+1, appendRebased(p.buffer[:0], p.getBlock(leaves[leafIndex+1].block), 0, increase), 0)
 		}
@@ -256,35 +244,34 @@ func (p *PackedPool) replaceLeaf(target *PackedMap, leafIndex int, entries []byt
 			return
 		}
 		lastKey, _, _ := skipEntries(entries, 0, len(entries))
-		handle, leaves := p.directories.Allocate()
-		*leaves = append(make([]packedLeaf, 0, 2), packedLeaf{lastKey, *target})
-		target.handle, target.shape = uint32(handle), target.shape|directorySizeMark
+		p.directories.setLeaves(target, []packedLeaf{{lastKey, *target}})
 	}
 	target.shape += uint32(countChange << 8)
-	leaves := p.getLeaves(*target)
-	count := (*leaves)[leafIndex].block.Len() + countChange
+	leaves := p.directories.getLeaves(*target)
+	count := leaves[leafIndex].block.Len() + countChange
 	if len(entries) > maxPackedBlockBytes {
 		var lower packedLeaf
 		if leafIndex > 0 {
-			lower.lastKey = (*leaves)[leafIndex-1].lastKey
+			lower.lastKey = leaves[leafIndex-1].lastKey
 		}
 		lowerSizeBytes := len(entries) / 2
-		if countChange > 0 && leafIndex == len(*leaves)-1 {
+		if countChange > 0 && leafIndex == len(leaves)-1 {
 			lowerSizeBytes = maxPackedBlockBytes - 2*maxPackedEntryBytes // Ascending insertions, as in a load, fill their blocks.
 		}
 		var lowerCount int
 		lower.lastKey, lowerSizeBytes, lowerCount = skipEntries(entries, lower.lastKey, lowerSizeBytes)
 		p.replaceBlock(&lower.block, entries[:lowerSizeBytes], lowerCount)
-		*leaves = slices.Insert(*leaves, leafIndex, lower)
-		leafIndex, entries, count = leafIndex+1, entries[lowerSizeBytes:], count-lowerCount
+		p.directories.setLeaves(target, slices.Insert(leaves, leafIndex, lower))
+		leaves, leafIndex, entries, count = p.directories.getLeaves(*target), leafIndex+1, entries[lowerSizeBytes:], count-lowerCount
 	}
-	if p.replaceBlock(&(*leaves)[leafIndex].block, entries, count); count > 0 {
+	if p.replaceBlock(&leaves[leafIndex].block, entries, count); count > 0 {
 		return
 	}
-	if *leaves = slices.Delete(*leaves, leafIndex, leafIndex+1); len(*leaves) == 1 {
-		remaining := (*leaves)[0].block
-		p.directories.Free(Handle(target.handle))
-		*target = remaining
+	if leaves = slices.Delete(leaves, leafIndex, leafIndex+1); len(leaves) > 1 {
+		p.directories.setLeaves(target, leaves)
+	} else {
+		p.directories.freeLeaves(*target)
+		*target = leaves[0].block
 	}
 }
 
@@ -307,9 +294,8 @@ func (p *PackedPool) prefetchBlock(queue *prefetch.Queue, block PackedMap) {
 
 // PrefetchRoot queues the block of a small map, or the directory of a large one.
 func (p *PackedPool) PrefetchRoot(queue *prefetch.Queue, source PackedMap) {
-	const typicalLeafLength, maxLeafCount = 32, 48
 	if source.IsLarge() {
-		prefetch.AddIndirect(queue, p.getLeaves(source), 0, min(source.Len()/typicalLeafLength+1, maxLeafCount))
+		p.directories.prefetchLeaves(queue, source)
 	} else {
 		p.prefetchBlock(queue, source)
 	}
@@ -318,7 +304,7 @@ func (p *PackedPool) PrefetchRoot(queue *prefetch.Queue, source PackedMap) {
 // PrefetchLeaf follows PrefetchRoot, and queues the block of a large map in which key belongs.
 func (p *PackedPool) PrefetchLeaf(queue *prefetch.Queue, source PackedMap, key uint32) {
 	if source.IsLarge() {
-		leaves := *p.getLeaves(source)
+		leaves := p.directories.getLeaves(source)
 		index, _ := searchPackedLeaves(leaves, key)
 		p.prefetchBlock(queue, leaves[index].block)
 	}

@@ -17,7 +17,7 @@ func (p *PackedPool) visitEntries(source PackedMap, firstKey uint32, yield func(
 	p.Find(source, firstKey, &position)
 	leaves := []packedLeaf{{block: source}}
 	if source.IsLarge() {
-		leaves = (*p.getLeaves(source))[position.leafIndex:]
+		leaves = p.directories.getLeaves(source)[position.leafIndex:]
 	}
 	key, start := position.previousKey, position.start
 	for _, leaf := range leaves {
@@ -41,7 +41,7 @@ func (p *PackedPool) AppendEntries(buffer []byte, queue *prefetch.Queue, source 
 	var position PackedPosition
 	leaves := []packedLeaf{{block: source}}
 	if source.IsLarge() {
-		leaves = *p.getLeaves(source)
+		leaves = p.directories.getLeaves(source)
 		firstIndex, _ := searchPackedLeaves(leaves, firstKey)
 		leaves = leaves[firstIndex:]
 		for index, prefetchedCount := 0, 0; index < len(leaves) && prefetchedCount < maxCount; index++ {
@@ -97,7 +97,7 @@ func (p *PackedPool) BuildMap(length int, readEntry func() (key uint32, value ui
 	if p.replaceBlock(&built, entries, count); leaves == nil {
 		return built
 	}
-	handle, directory := p.directories.Allocate()
-	*directory = append(leaves, packedLeaf{previousKey, built})
-	return PackedMap{handle: uint32(handle), shape: uint32(length<<8 | directorySizeMark)}
+	large := PackedMap{shape: uint32(length << 8)}
+	p.directories.setLeaves(&large, append(leaves, packedLeaf{previousKey, built}))
+	return large
 }

@@ -80,8 +80,13 @@ func TestPackedMapsEqualBuiltInMaps(t *testing.T) {
 		}
 	}
 	for index := range pool.classes {
-		if class := &pool.classes[index]; int(class.blockCount) != class.free.Len() || pool.directories.Len() != 0 {
-			t.Errorf("class=%d has freed %d of %d blocks, and directory_count=%d", index, class.free.Len(), class.blockCount, pool.directories.Len())
+		if class := &pool.classes[index]; int(class.blockCount) != class.free.Len() {
+			t.Errorf("class=%d has freed %d of %d blocks", index, class.free.Len(), class.blockCount)
+		}
+	}
+	for index := range pool.directories {
+		if class := &pool.directories[index]; int(class.blockCount) != class.free.Len() {
+			t.Errorf("class=%d has freed %d of %d directories", index, class.free.Len(), class.blockCount)
 		}
 	}
 }

@@ -25,6 +25,8 @@ const (
 	// cache. Only reads fill the rest.
 	cacheSizeBytes    = 3*memTableSizeBytes + 128<<20
 	memTableSizeBytes = 16 << 20
+	// A Pebble batch doubles its buffer unless it has room for its header, and for the longest encoding of the next record.
+	batchSlackBytes = 4 << 10
 	// Pebble compacts level 0 once targetDepth of its tables overlap, or it has maxLevel0TableCount. Each checkpoint adds a
 	// layer, and each compaction rewrites most of the next level's state, which only a start reads.
 	targetDepth, maxLevel0TableCount = 24, 4000
@@ -195,9 +197,10 @@ func (s *pebbleStore) Get(key []byte) ([]byte, error) {
 func (s *pebbleStore) Write(prefix []byte, batches ...*kv.Batch) error {
 	sizeBytes := 0
 	for _, batch := range batches {
-		sizeBytes += batch.SizeBytes()
+		// A kind, and usually three bytes of lengths.
+		sizeBytes += batch.SizeBytes() + batch.CountMutations()*(len(prefix)+4)
 	}
-	target := s.database.NewBatchWithSize(sizeBytes + sizeBytes/4)
+	target := s.database.NewBatchWithSize(sizeBytes + batchSlackBytes)
 	key, end := bytes.Clone(prefix), bytes.Clone(prefix)
 	s.filter.mutex.RLock()
 	defer s.filter.mutex.RUnlock()
