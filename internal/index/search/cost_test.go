@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -117,8 +118,8 @@ func TestChurnReusesSlotsAndDropsDeadEntries(t *testing.T) {
 			// The flooded listings stay, because they change their shard.
 			m.replaceListing(payloads, listingCount/floodDivisor+m.random.IntN(listingCount-listingCount/floodDivisor))
 		}
-		if failures := m.index.ApplyChanges(maps.All(payloads)); len(failures) > 0 {
-			t.Fatal(failures)
+		for _, shard := range slices.Sorted(maps.Keys(payloads)) {
+			applyChanges(t, m.index, shard, payloads[shard])
 		}
 	}
 	checkTrees(t, m.index, listingCount)

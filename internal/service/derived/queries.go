@@ -45,7 +45,7 @@ func (s *Service) answerQuery(ctx context.Context, request *sunreachv1.ReadReque
 		s.waitForIndex(ctx, &required, ignorePeers)
 	} else if response == nil {
 		if response = current.relayQuery(ctx, request, methodReadPartial); response == nil {
-			return protocol.BuildReadError(command.CodeUnavailable, "none of the node's %d index nodes has answered", len(current.peers))
+			return buildFailure(errNoPeerAnswered)
 		}
 	}
 	if response == nil {
@@ -69,6 +69,10 @@ func (s *Service) addUnreachableRegions(response *sunreachv1.ReadResponse, regio
 		history.StaleRegions = s.addRegionNames(history.GetStaleRegions(), unreachable)
 	}
 }
+
+var errNoPeerAnswered = protocol.NewErrorf(command.CodeUnavailable, "none of the node's index nodes has answered")
+
+var errSearchesOverloaded = protocol.NewErrorf(command.CodeOverloaded, "the node with the index has no free processor for the search")
 
 var errNoLongerIndexNode = protocol.NewErrorf(command.CodeUnavailable, "the node is no longer an index node")
 

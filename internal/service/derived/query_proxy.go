@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -36,8 +37,10 @@ const (
 )
 
 const (
-	// relayHedgeDelay is how long a query waits for one peer before it is sent to the next too.
+	// relayHedgeDelay is how long a query waits for one peer before it may be sent to the next too.
 	relayHedgeDelay = 50 * time.Millisecond
+	// relayWorkerCount is the number of goroutines that keep their grown stacks between relayed calls.
+	relayWorkerCount = 16
 	// relayTimeout covers the hedges and the longest wait for a consistency token.
 	relayTimeout = maxRankingWait + relayPeerCount*relayHedgeDelay
 	// relayKeepaliveInterval is gRPC's minimum.
@@ -53,7 +56,7 @@ var (
 
 func (s *Service) newRelayServer() *grpc.Server {
 	server := grpc.NewServer(
-		grpc.ForceServerCodecV2(grpccodec.Codec{}), grpc.WaitForHandlers(true),
+		grpc.ForceServerCodecV2(grpccodec.Codec{}), grpc.WaitForHandlers(true), grpc.NumStreamWorkers(relayWorkerCount),
 		grpc.StaticStreamWindowSize(relayWindowSizeBytes), grpc.StaticConnWindowSize(relayWindowSizeBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * relayKeepaliveInterval}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: relayKeepaliveInterval / 2, PermitWithoutStream: true}))
@@ -104,6 +107,8 @@ type relayPeer struct {
 	node       topology.NodeID
 	connection *grpc.ClientConn
 	monitor    peerMonitor
+	// answerCount counts the peer's responses.
+	answerCount atomic.Uint64
 }
 
 func newRelayPeer(node topology.NodeID, dial dialFunction) *relayPeer {
@@ -129,6 +134,7 @@ func invokePeer[Response any](ctx context.Context, peer *relayPeer, method strin
 	if peer.connection.Invoke(ctx, "/"+relayServiceName+"/"+method, request, response) != nil {
 		return nil
 	}
+	peer.answerCount.Add(1)
 	return response
 }
 
@@ -163,8 +169,15 @@ func (r *role) selectFirstPeer() int {
 	return preferredIndex
 }
 
-// invokePeers calls method on the preferred peer, and on the next one after each
-// failure or relayHedgeDelay. It returns the first response, or nil, and prefers its peer from then on.
+// takeProbingHedge allows one hedge per relayHedgeDelay around a peer that still answers, which finds a faster peer.
+// Hedging every call would triple the load of index nodes that are slow because of their load.
+func (r *role) takeProbingHedge() bool {
+	now, previous := time.Now(), r.hedgedAt.Load()
+	return (previous == nil || now.Sub(*previous) >= relayHedgeDelay) && r.hedgedAt.CompareAndSwap(previous, &now)
+}
+
+// invokePeers calls method on the preferred peer, and on the next one after each failure, or relayHedgeDelay
+// without any response of the last. It returns the first response, or nil, and prefers its peer from then on.
 func invokePeers[Response any](ctx context.Context, r *role, method string, request any) *Response {
 	type result struct {
 		peerIndex int
@@ -172,27 +185,36 @@ func invokePeers[Response any](ctx context.Context, r *role, method string, requ
 	}
 	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
-	results, firstIndex := make(chan result, len(r.peers)), r.selectFirstPeer()
-	for startedCount, failedCount := 0, 0; failedCount < len(r.peers); {
-		var hedge <-chan time.Time
-		if startedCount < len(r.peers) {
+	results, firstIndex, hedgeTimer := make(chan result, len(r.peers)), r.selectFirstPeer(), time.NewTimer(relayHedgeDelay)
+	defer hedgeTimer.Stop()
+	var last *relayPeer
+	for startedCount, failedCount, isNextDue := 0, 0, true; failedCount < len(r.peers); {
+		if isNextDue && startedCount < len(r.peers) {
 			peerIndex := (firstIndex + startedCount) % len(r.peers)
+			startedCount, last = startedCount+1, r.peers[peerIndex]
 			go func() {
 				results <- result{peerIndex, invokePeer[Response](ctx, r.peers[peerIndex], method, request)}
 			}()
-			startedCount, hedge = startedCount+1, time.After(relayHedgeDelay)
 		}
+		answerCount := last.answerCount.Load()
 		select {
 		case finished := <-results:
 			if finished.response != nil {
 				r.preferredIndex.Store(int32(finished.peerIndex))
 				return finished.response
 			}
-			failedCount++
-		case <-hedge:
+			failedCount, isNextDue = failedCount+1, true
+		case <-hedgeTimer.C:
+			isNextDue = startedCount < len(r.peers) && (last.answerCount.Load() == answerCount || r.takeProbingHedge())
 		}
+		hedgeTimer.Reset(relayHedgeDelay)
 	}
 	return nil
+}
+
+// preferNextPeer makes invokePeers begin with another peer than it does now.
+func (r *role) preferNextPeer() {
+	r.preferredIndex.Store(int32((r.selectFirstPeer() + 1) % len(r.peers)))
 }
 
 // relayQuery returns a peer's answer, or nil.

@@ -3,6 +3,7 @@ package derived
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/sulvane/sunreach/internal/base/routing"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -23,6 +24,8 @@ type role struct {
 	// peers are other index nodes of region. The one at preferredIndex is asked first.
 	peers          []*relayPeer
 	preferredIndex atomic.Int32
+	// hedgedAt is the time of the last probing hedge, or nil.
+	hedgedAt atomic.Pointer[time.Time]
 	// isNodeStalled may be nil.
 	isNodeStalled func(topology.NodeID) bool
 }

@@ -12,12 +12,15 @@ import (
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/index/search"
 	"github.com/sulvane/sunreach/internal/service/synchronous"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 const (
 	// maxStageSize is the number of searches that are translated, executed and completed together, in about 0.5 ms.
 	maxStageSize = 64
+	// Searches are refused if they have waited this long for a processor. No scheduler has admitted relayed ones on this node, so they yield first.
+	maxSlotWait, maxRelayedSlotWait = 500 * time.Millisecond, 2 * relayHedgeDelay
 	// maxPooledSearchCount bounds the waiting searches of a searchBatch that is reused.
 	maxPooledSearchCount = 256
 )
@@ -49,8 +52,10 @@ type searchBatch struct {
 	queries []*search.Query
 	// failed are executed alone, once the stage has left its slot.
 	answered, failed []*rpc.Call
-	translator       protocol.Translator
-	encoder          pageEncoder
+	// resumed has the calls of a stage of waiting.
+	resumed    []*rpc.Call
+	translator protocol.Translator
+	encoder    pageEncoder
 }
 
 var searchBatches = sync.Pool{New: func() any { return &searchBatch{relayed: map[*relayPeer][]*rpc.Call{}} }}
@@ -78,17 +83,21 @@ func (s *Service) answerSearches(ctx context.Context, calls []*rpc.Call, receive
 	defer b.release()
 	b.view.indexCopy, b.startedAt, b.checkAt = source, startedAt, startedAt.Add(maxTokenWait)
 	for stage := range slices.Chunk(calls, maxStageSize) {
-		b.runStage(ctx, func() { b.translateSearches(ctx, stage) })
+		b.runStage(ctx, stage, func() { b.translateSearches(stage) })
 	}
 	for b.startRelays(ctx); len(b.waiting) > 0; b.startRelays(ctx) {
 		source.mirror.WaitForAny(ctx, b.findEarliestTokens(), b.checkAt)
 		waiting := b.waiting
 		b.waiting, b.checkAt = b.waiting[:0], startedAt.Add(maxTokenWait)
 		for stage := range slices.Chunk(waiting, maxStageSize) {
-			b.runStage(ctx, func() {
+			b.resumed = b.resumed[:0]
+			for index := range stage {
+				b.resumed = append(b.resumed, stage[index].call)
+			}
+			b.runStage(ctx, b.resumed, func() {
 				for index := range stage {
 					b.ready = append(b.ready, stage[index])
-					b.routeLastSearch(ctx)
+					b.routeLastSearch()
 				}
 			})
 		}
@@ -96,13 +105,16 @@ func (s *Service) answerSearches(ctx context.Context, calls []*rpc.Call, receive
 	b.relays.Wait()
 }
 
-// runStage calls fillReady, and completes the searches that are then ready.
-func (b *searchBatch) runStage(ctx context.Context, fillReady func()) {
+// runStage calls fillReady, which routes calls, and completes the searches that are then ready.
+func (b *searchBatch) runStage(ctx context.Context, calls []*rpc.Call, fillReady func()) {
 	if b.view.indexCopy == nil {
 		fillReady()
 		return
 	}
-	b.searchSlots <- struct{}{}
+	if !b.takeSearchSlot(ctx) {
+		b.refuseSearches(calls, errSearchesOverloaded)
+		return
+	}
 	b.view = b.takeCopyView(b.view.indexCopy)
 	fillReady()
 	b.answered = b.answered[:0]
@@ -111,16 +123,55 @@ func (b *searchBatch) runStage(ctx context.Context, fillReady func()) {
 	for index := answeredCount; index < len(b.ready); index++ {
 		b.failed = append(b.failed, b.ready[index].call)
 	}
-	for _, call := range b.failed {
-		b.receiver.FallBack(ctx, call)
-	}
+	b.fallBack(ctx, b.failed)
 	if b.ready, b.failed = b.ready[:0], b.failed[:0]; answeredCount > 0 {
 		b.queryCount.Add(uint64(answeredCount))
 		b.receiver.CompleteBatch(b.answered, time.Since(b.view.now))
 	}
 }
 
-func (b *searchBatch) translateSearches(ctx context.Context, calls []*rpc.Call) {
+// takeSearchSlot waits for an element of searchSlots. It fails after a timeout, or once nobody awaits the answers.
+func (b *searchBatch) takeSearchSlot(ctx context.Context) bool {
+	if ctx.Err() != nil {
+		return false
+	}
+	select {
+	case b.searchSlots <- struct{}{}:
+		return true
+	default:
+	}
+	timeout := maxSlotWait
+	if _, isRelayed := b.receiver.(*relayedSearches); isRelayed {
+		timeout = maxRelayedSlotWait
+	}
+	select {
+	case b.searchSlots <- struct{}{}:
+		return true
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	}
+	return false
+}
+
+// fallBack executes each of calls alone.
+func (b *searchBatch) fallBack(ctx context.Context, calls []*rpc.Call) {
+	for _, call := range calls {
+		b.receiver.FallBack(ctx, call)
+	}
+}
+
+func (b *searchBatch) refuseSearches(calls []*rpc.Call, failure *protocol.Error) {
+	for _, call := range calls {
+		if response := buildFailure(failure); call.EncodedResponse != nil {
+			call.EncodedResponse = grpccodec.AppendMessage(call.EncodedResponse, response)
+		} else {
+			call.Response = response
+		}
+	}
+	b.receiver.CompleteBatch(calls, 0)
+}
+
+func (b *searchBatch) translateSearches(calls []*rpc.Call) {
 	translator, source := &b.translator, b.view.indexCopy
 	translator.Layout, translator.UnstartedRegions, translator.Catalog = b.view.layout, b.getUnstartedRegions(), b.getCatalog()
 	for _, call := range calls {
@@ -138,7 +189,7 @@ func (b *searchBatch) translateSearches(ctx context.Context, calls []*rpc.Call) 
 		case !source.hasAssets(&added.Query):
 			b.relayed[nil] = append(b.relayed[nil], call)
 		default:
-			b.routeLastSearch(ctx)
+			b.routeLastSearch()
 			continue
 		}
 		b.ready = b.ready[:len(b.ready)-1]
@@ -146,12 +197,12 @@ func (b *searchBatch) translateSearches(ctx context.Context, calls []*rpc.Call) 
 }
 
 // routeLastSearch removes the last element of ready, unless the index is to answer it now.
-func (b *searchBatch) routeLastSearch(ctx context.Context) {
+func (b *searchBatch) routeLastSearch() {
 	last := &b.ready[len(b.ready)-1]
 	switch peer, checkAt := b.routeQuery(&b.view, new(last.getRequirement()), b.policy, b.startedAt); {
 	case peer != nil:
 		b.relayed[peer] = append(b.relayed[peer], last.call)
-	case checkAt.IsZero() || ctx.Err() != nil:
+	case checkAt.IsZero():
 		return
 	default:
 		if b.waiting = append(b.waiting, *last); checkAt.Before(b.checkAt) {
@@ -213,6 +264,8 @@ func (s *Service) readListings(request *sunreachv1.SearchListingsRequest) (respo
 	}
 	b := s.takeSearchBatch(nil, ignorePeers)
 	defer b.release()
+	s.searchSlots <- struct{}{}
+	defer func() { <-s.searchSlots }()
 	b.view, b.ready = s.takeIndexView(), append(b.ready, pendingSearch{Search: *query})
 	if b.executeReadySearches(func(int) { response = b.encoder.buildResponse() }) == 0 {
 		response = buildFailure(errNoLongerIndexNode)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,47 +32,60 @@ func (b *searchBatch) startRelays(ctx context.Context) {
 				b.relays.Go(func() { b.relaySearches(ctx, peer, stage) })
 				continue
 			}
-			for _, call := range stage {
-				b.receiver.FallBack(ctx, call)
-			}
+			b.fallBack(ctx, stage)
 		}
 	}
 	clear(b.relayed)
 }
 
-// relaySearches passes calls to a peer that is ahead, or to any index node if that is nil.
-// If a peer that was ahead fails, the node's own copy answers. It reads only the fields of b that stay constant.
+// relaySearches passes calls to a peer that is ahead, or to any index node if that is nil. It makes the choices of
+// answerQuery for all of them at once. It reads only the fields of b that stay constant.
 func (b *searchBatch) relaySearches(ctx context.Context, peer *relayPeer, calls []*rpc.Call) {
 	current := b.role.Load()
 	if current.world != nil && !routing.HasIndexPartitions(current.world) {
-		b.completeRelayedSearches(ctx, calls, nil)
+		b.fallBack(ctx, calls)
 		return
 	}
+	if peer != nil {
+		limited, cancel := context.WithTimeout(ctx, maxTokenWait+relayHedgeDelay)
+		defer cancel()
+		if calls = b.completeRelayedSearches(calls, invokePeer[grpccodec.Frame](limited, peer, methodSearchPartial, encodeSearches(calls))); len(calls) > 0 {
+			b.answerSearches(ctx, calls, b.receiver, b.findServingCopy(), ignorePeers, b.startedAt)
+		}
+		return
+	}
+	for range current.peers {
+		response := invokePeers[grpccodec.Frame](ctx, current, methodSearchComplete, encodeSearches(calls))
+		if calls = b.completeRelayedSearches(calls, response); len(calls) == 0 {
+			return
+		} else if response == nil {
+			break
+		}
+		current.preferNextPeer() // This one may know a better peer for the remaining tokens.
+	}
+	if b.hasIndex() {
+		b.answerSearches(ctx, calls, b.receiver, &b.Service.indexCopy, ignorePeers, time.Now())
+	} else if response := invokePeers[grpccodec.Frame](ctx, current, methodSearchPartial, encodeSearches(calls)); response != nil {
+		b.fallBack(ctx, b.completeRelayedSearches(calls, response))
+	} else {
+		b.refuseSearches(calls, errNoPeerAnswered)
+	}
+}
+
+func encodeSearches(calls []*rpc.Call) *grpccodec.Frame {
 	request := &grpccodec.Frame{}
 	for _, call := range calls {
 		request.Data = grpccodec.AppendMessage(binary.AppendUvarint(request.Data, uint64(call.Query.SizeVT())), call.Query)
 	}
-	var response *grpccodec.Frame
-	if peer == nil {
-		response = invokePeers[grpccodec.Frame](ctx, current, methodSearchComplete, request)
-	} else {
-		limited, cancel := context.WithTimeout(ctx, maxTokenWait+relayHedgeDelay)
-		defer cancel()
-		if response = invokePeer[grpccodec.Frame](limited, peer, methodSearchPartial, request); response == nil {
-			b.answerSearches(ctx, calls, b.receiver, b.findServingCopy(), ignorePeers, b.startedAt)
-			return
-		}
-	}
-	b.completeRelayedSearches(ctx, calls, response)
+	return request
 }
 
-// completeRelayedSearches takes a peer's response, which may be nil. A call that it has no page for is executed alone, which finds the reason.
-func (b *searchBatch) completeRelayedSearches(ctx context.Context, calls []*rpc.Call, response *grpccodec.Frame) {
-	var decoder wire.Decoder
-	if response != nil {
-		decoder = wire.NewDecoder(response.Data)
+// completeRelayedSearches takes a peer's response, which may be nil. It returns the calls that it has no answer for.
+func (b *searchBatch) completeRelayedSearches(calls []*rpc.Call, response *grpccodec.Frame) (remaining []*rpc.Call) {
+	if response == nil {
+		return calls
 	}
-	answered, isAnyUnreachable := calls[:0], b.backend.GetUnreachableRegions() != 0
+	decoder, answered, isAnyUnreachable := wire.NewDecoder(response.Data), calls[:0], b.backend.GetUnreachableRegions() != 0
 	for _, call := range calls {
 		encoded := decoder.ReadBytes()
 		if len(encoded) > 0 && call.EncodedResponse != nil && !isAnyUnreachable {
@@ -80,7 +94,7 @@ func (b *searchBatch) completeRelayedSearches(ctx context.Context, calls []*rpc.
 		}
 		decoded := &sunreachv1.ReadResponse{Relayed: true}
 		if len(encoded) == 0 || decoded.UnmarshalVT(encoded) != nil {
-			b.receiver.FallBack(ctx, call)
+			remaining = append(remaining, call)
 			continue
 		}
 		b.addUnreachableRegions(decoded, b.findRequirement(call.Query).regions)
@@ -90,44 +104,65 @@ func (b *searchBatch) completeRelayedSearches(ctx context.Context, calls []*rpc.
 		b.queryCount.Add(uint64(len(answered)))
 		b.receiver.CompleteBatch(answered, 0)
 	}
+	return remaining
 }
 
-// relayedReceiver takes the searches that a peer has relayed. It leaves a search without a response if that needs more than the index.
-type relayedReceiver struct{ hasFallenBack atomic.Bool }
+// relayedSearches are those of a peer's message. It leaves a search without a response if that needs more than the index.
+type relayedSearches struct {
+	frame grpccodec.Frame
+	// calls keeps the buffers of its spare elements.
+	calls         []*rpc.Call
+	hasFallenBack atomic.Bool
+}
 
-var _ synchronous.BatchReceiver = (*relayedReceiver)(nil)
+var relayedSearchPool = sync.Pool{New: func() any { return &relayedSearches{} }}
 
-func (*relayedReceiver) CompleteBatch([]*rpc.Call, time.Duration) {}
+var _ synchronous.BatchReceiver = (*relayedSearches)(nil)
 
-func (r *relayedReceiver) FallBack(context.Context, *rpc.Call) { r.hasFallenBack.Store(true) }
+func (*relayedSearches) CompleteBatch([]*rpc.Call, time.Duration) {}
+
+func (r *relayedSearches) FallBack(context.Context, *rpc.Call) { r.hasFallenBack.Store(true) }
+
+// decodeCalls replaces calls with those of frame.
+func (r *relayedSearches) decodeCalls() error {
+	r.calls = r.calls[:0]
+	r.hasFallenBack.Store(false)
+	for decoder := wire.NewDecoder(r.frame.Data); decoder.Len() > 0; {
+		last := len(r.calls)
+		if r.calls = slices.Grow(r.calls, 1)[:last+1]; r.calls[last] == nil {
+			r.calls[last] = &rpc.Call{EncodedResponse: []byte{}}
+		}
+		call := r.calls[last]
+		call.Query, call.EncodedResponse = &sunreachv1.ReadRequest{}, call.EncodedResponse[:0]
+		if err := call.Query.UnmarshalVT(decoder.ReadBytes()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // newSearchHandler returns that of methodSearchComplete or methodSearchPartial.
 func (s *Service) newSearchHandler(policy peerPolicy) grpc.MethodHandler {
 	return func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
-		frame := &grpccodec.Frame{}
-		if err := decode(frame); err != nil {
+		r := relayedSearchPool.Get().(*relayedSearches)
+		defer relayedSearchPool.Put(r)
+		if err := decode(&r.frame); err != nil {
 			return nil, err
-		}
-		var calls []*rpc.Call
-		for decoder := wire.NewDecoder(frame.Data); decoder.Len() > 0; {
-			call := &rpc.Call{Query: &sunreachv1.ReadRequest{}, EncodedResponse: []byte{}}
-			if err := call.Query.UnmarshalVT(decoder.ReadBytes()); err != nil {
-				return nil, err
-			}
-			calls = append(calls, call)
 		}
 		if s.backend.GetCatalog() == nil || !s.hasIndex() || policy == refuseForBetterPeer && !s.isIndexComplete() {
 			return nil, errNoIndex
 		}
-		receiver := &relayedReceiver{}
-		s.answerSearches(ctx, calls, receiver, &s.indexCopy, policy, time.Now())
-		if receiver.hasFallenBack.Load() && policy == refuseForBetterPeer && s.hasBetterPeer() {
+		if err := r.decodeCalls(); err != nil {
+			return nil, err
+		}
+		s.answerSearches(ctx, r.calls, r, &s.indexCopy, policy, time.Now())
+		if r.hasFallenBack.Load() && policy == refuseForBetterPeer && s.hasBetterPeer() {
 			return nil, errNoIndex
 		}
-		frame.Data = frame.Data[:0]
-		for _, call := range calls {
-			frame.Data = wire.AppendBytes(frame.Data, call.EncodedResponse)
+		r.frame.Data = r.frame.Data[:0]
+		for _, call := range r.calls {
+			r.frame.Data = wire.AppendBytes(r.frame.Data, call.EncodedResponse)
 		}
-		return frame, nil
+		return grpccodec.Codec{}.Marshal(&r.frame) // It copies the frame to one of gRPC's reused buffers.
 	}
 }
