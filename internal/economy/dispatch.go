@@ -15,13 +15,14 @@ import (
 // dispatcher has the handlers of all modules.
 type dispatcher struct {
 	operations  [256]module.Operation
+	credits     [message.CreditKindCount]func(*message.Credit) error
 	notices     map[message.Kind]func(*message.Notice) error
 	settings    map[message.SettingKind]func([]byte) error
 	superseding map[message.SettingKind]func([]byte) hlc.Timestamp
 	timers      map[uint8]func(uint64)
 }
 
-// registerModules panics unless each operation, notice and setting has exactly
+// registerModules panics unless each operation, credit, notice and setting has exactly
 // one complete handler, so that nothing can reach another's.
 func (s *State) registerModules(modules ...module.Module) {
 	s.modules = modules
@@ -31,9 +32,11 @@ func (s *State) registerModules(modules ...module.Module) {
 	s.handlers.settings, s.handlers.timers = map[message.SettingKind]func([]byte) error{}, map[uint8]func(uint64){apply.TimerBroadcast: s.holds.ExpireBroadcast}
 	s.handlers.superseding = map[message.SettingKind]func([]byte) hlc.Timestamp{}
 	operations := map[command.Operation]module.Operation{}
+	credits := map[message.CreditKind]func(*message.Credit) error{message.CreditPlain: s.applyPlainCredit}
 	for _, registered := range modules {
 		handlers := registered.ListHandlers()
 		addHandlers(operations, handlers.Operations)
+		addHandlers(credits, handlers.Credits)
 		addHandlers(s.handlers.notices, handlers.Notices)
 		addHandlers(s.handlers.settings, handlers.Settings)
 		addHandlers(s.handlers.superseding, handlers.Superseding)
@@ -47,6 +50,12 @@ func (s *State) registerModules(modules ...module.Module) {
 			panic(fmt.Sprintf("economy: operation=%s needs either Execute, or Reserve and Settle", operation))
 		}
 		s.handlers.operations[operation] = steps
+	}
+	for kind, handler := range credits {
+		s.handlers.credits[kind] = handler
+	}
+	for kind := message.CreditOrder; kind < message.CreditKindCount; kind++ {
+		requireHandler(credits, kind)
 	}
 	for kind := message.KindSetting; kind < message.KindCount; kind++ {
 		requireHandler(s.handlers.notices, kind)
@@ -93,7 +102,8 @@ func (s *State) applyMessage(incoming *message.Incoming) {
 	}
 	switch incoming.Kind {
 	case message.KindCredit:
-		s.requireValidMessage(incoming, s.applyCredit(&incoming.Credit))
+		s.context.ExternalReference = incoming.Credit.ExternalReference
+		s.requireValidMessage(incoming, s.handlers.credits[incoming.Credit.Kind](&incoming.Credit))
 	case message.KindRequest:
 		s.requireValidMessage(incoming, s.applyRequest(&incoming.Request))
 	case message.KindSettlement:
@@ -104,16 +114,7 @@ func (s *State) applyMessage(incoming *message.Incoming) {
 	s.context.ExternalReference = nil
 }
 
-func (s *State) applyCredit(credit *message.Credit) error {
-	if s.context.ExternalReference = credit.ExternalReference; credit.OrderState != 0 {
-		return s.orders.Orders.ApplyCredit(credit)
-	}
-	if len(credit.Mail) > 0 {
-		return s.mail.ApplyCredit(credit)
-	}
-	if len(credit.Move) > 0 {
-		return s.accounts.ApplyCredit(credit)
-	}
+func (s *State) applyPlainCredit(credit *message.Credit) error {
 	s.trades.ForgetOffer(credit)
 	s.inventory.ApplyCredit(credit)
 	return nil

@@ -41,7 +41,8 @@ func (m *Module) ListHandlers() module.Handlers {
 			command.OperationErasePlayer:      {Execute: m.executeErase},
 			command.OperationMovePlayer:       {Reserve: m.reserveMove, Decide: m.decideMove, Settle: m.settleMove},
 		},
-		Timers: map[uint8]func(uint64){apply.TimerAccountDrain: func(account uint64) { m.drainPlayer(m.Holdings.FindPlayer(account)) }},
+		Credits: map[message.CreditKind]func(*message.Credit) error{message.CreditMove: m.applyCredit},
+		Timers:  map[uint8]func(uint64){apply.TimerAccountDrain: func(account uint64) { m.drainPlayer(m.Holdings.FindPlayer(account)) }},
 	}
 }
 
@@ -113,7 +114,7 @@ func (m *Module) eraseID(owner *holdings.Player) {
 	m.Holdings.UpdateAccount(owner, func(account *holdings.Account) { account.Standing = holdings.StandingErased })
 	if predecessors := m.Holdings.ListPredecessors(owner); len(predecessors) > 0 {
 		m.Messages.SendCredit(outbox.LaneTransfer, &message.Credit{
-			Recipient: predecessors[len(predecessors)-1], Counterparty: m.GetPlayerID(owner.Key), Move: []byte{successorIsErased},
+			Recipient: predecessors[len(predecessors)-1], Counterparty: m.GetPlayerID(owner.Key), Kind: message.CreditMove, Details: []byte{successorIsErased},
 		})
 	}
 }

@@ -21,7 +21,7 @@ import (
 // A move has three steps. The old shard stops the player's writes, and asks the new one to reserve the ID. That shard
 // alone decides, and its decision has no timeout. The old shard then sends the inventory, and last the rest of the player, in one channel.
 
-// The first byte of message.Credit.Move. The rest of the player follows moveEnds.
+// The first byte of the Details of a message.CreditMove. The rest of the player follows moveEnds.
 const (
 	moveContinues = iota + 1
 	moveEnds
@@ -68,24 +68,24 @@ func (m *Module) settleMove(hold *holds.Hold, settlement *message.Settlement) {
 // sendInventory sends one step's amounts of a moved player. If mayEnd and nothing remains, it adds the rest of the player, and returns true.
 func (m *Module) sendInventory(owner *holdings.Player, mayEnd bool) (isLast bool) {
 	account, player := m.Holdings.GetAccount(owner), m.GetPlayerID(owner.Key)
-	credit := message.Credit{Recipient: account.Successor, Counterparty: player, Move: []byte{moveContinues}}
+	credit := message.Credit{Recipient: account.Successor, Counterparty: player, Kind: message.CreditMove, Details: []byte{moveContinues}}
 	cause := holdings.Cause{Kind: ledger.KindSent, Reason: reasonMoved, HasCounterparty: true, Counterparty: account.Successor}
 	credit.Amounts = m.Holdings.MoveSome(owner, holdings.InMessage(account.Successor), drainStepCount, &cause)
 	if isLast = mayEnd && len(credit.Amounts) < drainStepCount; isLast {
 		// The timestamp never falls, and is not below any time by which the shard has accepted a key.
 		keyHorizon := max(account.KeyHorizon, m.Clock.Timestamp.Add(idempotency.MaxClockLead+hlc.MaxFollowedStep))
-		credit.Move = wire.AppendBool(records.AppendIntegers([]byte{moveEnds}, owner.Value.Version, owner.Value.LeaseEpoch, uint64(keyHorizon)), account.IsSystem)
-		credit.Move = m.Holdings.TakeStatistics(command.AppendPlayers(credit.Move, append(m.Holdings.ListPredecessors(owner), player)), owner)
+		credit.Details = wire.AppendBool(records.AppendIntegers([]byte{moveEnds}, owner.Value.Version, owner.Value.LeaseEpoch, uint64(keyHorizon)), account.IsSystem)
+		credit.Details = m.Holdings.TakeStatistics(command.AppendPlayers(credit.Details, append(m.Holdings.ListPredecessors(owner), player)), owner)
 	}
 	// SendTransfer would change the lane during a partition, and with it the order.
 	m.Messages.SendCredit(outbox.LaneTransfer, &credit)
 	return isLast
 }
 
-// ApplyCredit applies a credit with a Move.
-func (m *Module) ApplyCredit(credit *message.Credit) error {
+// applyCredit applies a message.CreditMove.
+func (m *Module) applyCredit(credit *message.Credit) error {
 	owner := m.Holdings.FindPlayer(credit.Recipient.Account)
-	switch standing, isErasure := m.Holdings.GetAccount(owner).Standing, credit.Move[0] == successorIsErased; {
+	switch standing, isErasure := m.Holdings.GetAccount(owner).Standing, credit.Details[0] == successorIsErased; {
 	case isErasure && standing == holdings.StandingMoved: // It has been drained, or its successor could not have been erased.
 		m.eraseID(owner)
 		return nil
@@ -94,7 +94,7 @@ func (m *Module) ApplyCredit(credit *message.Credit) error {
 	}
 	cause := holdings.Cause{Kind: ledger.KindReceived, Reason: reasonMoved, HasCounterparty: true, Counterparty: credit.Counterparty}
 	m.Holdings.ChangePlayer(owner)
-	decoder := wire.NewDecoder(credit.Move)
+	decoder := wire.NewDecoder(credit.Details)
 	if decoder.ReadUint8() == moveEnds {
 		owner.Value.Version, owner.Value.LeaseEpoch = max(owner.Value.Version, decoder.ReadUvarint()+1), decoder.ReadUvarint()
 		m.Holdings.UpdateAccount(owner, func(account *holdings.Account) {

@@ -26,7 +26,7 @@ import (
 // maxMailboxSize is the number of mails at which a mailbox returns those of player tokens. A service's always arrive.
 const maxMailboxSize = 1000
 
-// step is the first byte of message.Credit.Mail. The values are part of the stored format.
+// step is the first byte of the Details of a message.CreditMail. The values are part of the stored format.
 type step uint8
 
 // The steps. An encoded Mail follows stepDelivery. All others end a mail.
@@ -71,7 +71,8 @@ func (m *Module) ListHandlers() module.Handlers {
 			command.OperationAcceptMail: {Execute: m.executeAccept},
 			command.OperationReturnMail: {Execute: m.executeReturn},
 		},
-		Timers: map[uint8]func(uint64){apply.TimerMail: func(key uint64) { m.returnMail(m.received.Find(key), stepExpired) }},
+		Credits: map[message.CreditKind]func(*message.Credit) error{message.CreditMail: m.applyCredit},
+		Timers:  map[uint8]func(uint64){apply.TimerMail: func(key uint64) { m.returnMail(m.received.Find(key), stepExpired) }},
 	}
 }
 
@@ -116,15 +117,15 @@ func (m *Module) executeSend(request *command.Command, sender *holdings.Player) 
 func buildDelivery(sent Mail, envelope message.Envelope) *message.Credit {
 	credit := message.Credit{Envelope: envelope, Recipient: sent.Recipient, Counterparty: sent.Sender, TradeID: sent.ID, Amounts: sent.Attachments}
 	sent.Attachments = nil
-	credit.Mail = sent.append([]byte{byte(stepDelivery)})
+	credit.Kind, credit.Details = message.CreditMail, sent.append([]byte{byte(stepDelivery)})
 	return &credit
 }
 
-// ApplyCredit applies a credit with a Mail: the arrival of a mail, or its end.
-func (m *Module) ApplyCredit(credit *message.Credit) error {
-	current := step(credit.Mail[0])
+// applyCredit applies the arrival of a mail, or its end.
+func (m *Module) applyCredit(credit *message.Credit) error {
+	current := step(credit.Details[0])
 	if current == stepDelivery {
-		arrived, err := decodeMail(credit.Mail[1:])
+		arrived, err := decodeMail(credit.Details[1:])
 		if arrived.Attachments = credit.Amounts; err == nil {
 			m.deliverMail(&arrived)
 		}
@@ -181,7 +182,7 @@ func (m *Module) EmptyMailbox(owner *holdings.Player, maxCount int) int {
 
 // sendEnd tells the sender's shard how ended has ended. amounts is in the current message.
 func (m *Module) sendEnd(ended *Mail, end step, amounts []command.Amount) {
-	m.Messages.SendTransfer(&message.Credit{Recipient: ended.Sender, Counterparty: ended.Recipient, TradeID: ended.ID, Amounts: amounts, Mail: []byte{byte(end)}})
+	m.Messages.SendTransfer(&message.Credit{Recipient: ended.Sender, Counterparty: ended.Recipient, TradeID: ended.ID, Amounts: amounts, Kind: message.CreditMail, Details: []byte{byte(end)}})
 }
 
 // findReceived returns nil unless the request's target is in its player's mailbox, and not due.

@@ -26,12 +26,6 @@ const tagExternalReference = 101
 // creditTagUnpaid ends a credit that has IsUnpaid.
 const creditTagUnpaid = 1
 
-// creditTagOrderState precedes the OrderState of a credit.
-const creditTagOrderState = 2
-
-// These precede the Mail and the Move of a credit.
-const creditTagMail, creditTagMove = 3, 4
-
 func appendHead(buffer []byte, ledgerKind ledger.Kind, player, counterparty topology.PlayerID, objectID uint64) []byte {
 	buffer = command.AppendPlayer(append(buffer, byte(ledgerKind)), player)
 	return binary.AppendUvarint(command.AppendPlayer(buffer, counterparty), objectID)
@@ -50,8 +44,24 @@ func (c *Credit) append(buffer []byte) []byte {
 	if buffer = command.AppendAmounts(buffer, c.Amounts); c.IsUnpaid {
 		buffer = append(buffer, creditTagUnpaid)
 	}
-	buffer = wire.AppendOptionalBytes(wire.AppendOptional(buffer, creditTagOrderState, uint64(c.OrderState)), creditTagMail, c.Mail)
-	return wire.AppendOptionalBytes(wire.AppendOptionalBytes(buffer, creditTagMove, c.Move), tagExternalReference, c.ExternalReference)
+	if c.Kind == CreditOrder {
+		buffer = append(buffer, byte(c.Kind), c.Details[0])
+	} else {
+		buffer = wire.AppendOptionalBytes(buffer, byte(c.Kind), c.Details)
+	}
+	return wire.AppendOptionalBytes(buffer, tagExternalReference, c.ExternalReference)
+}
+
+func readCreditDetails(decoder *wire.Decoder) (CreditKind, []byte) {
+	if decoder.SkipTag(byte(CreditOrder)) {
+		return CreditOrder, decoder.ReadFixed(1)
+	}
+	for kind := CreditMail; kind < CreditKindCount; kind++ {
+		if details := decoder.ReadOptionalBytes(byte(kind)); len(details) > 0 {
+			return kind, details
+		}
+	}
+	return CreditPlain, nil
 }
 
 func (r *Request) append(buffer []byte) []byte {
@@ -98,8 +108,8 @@ func (m *Incoming) Decode(source topology.ShardID, encoded []byte) error {
 		c := &m.Credit
 		c.LedgerKind, c.Recipient, c.Counterparty, c.TradeID = ledgerKind, player, counterparty, objectID
 		c.Amounts = command.ReadAmounts(&decoder, c.Amounts[:0])
-		c.IsUnpaid, c.OrderState = decoder.SkipTag(creditTagUnpaid), uint8(decoder.ReadOptional(creditTagOrderState))
-		c.Mail, c.Move = decoder.ReadOptionalBytes(creditTagMail), decoder.ReadOptionalBytes(creditTagMove)
+		c.IsUnpaid = decoder.SkipTag(creditTagUnpaid)
+		c.Kind, c.Details = readCreditDetails(&decoder)
 		c.ExternalReference = decoder.ReadOptionalBytes(tagExternalReference)
 	case KindRequest:
 		r := &m.Request

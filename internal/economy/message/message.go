@@ -77,6 +77,22 @@ const (
 	SettingKindCount
 )
 
+// CreditKind is the tag that precedes a credit's Details. The values are part of the stored format.
+type CreditKind uint8
+
+// The kinds of credits. All but the first need format.Version4.
+const (
+	// CreditPlain is a transfer, its return, or the outcome of the trade TradeID.
+	CreditPlain CreditKind = 0
+	// CreditOrder is a fill or the refund of the order TradeID. Its Details are one byte.
+	CreditOrder CreditKind = iota + 1
+	// CreditMail is the arrival or the end of the mail TradeID.
+	CreditMail
+	// CreditMove is a part of the move of Counterparty to Recipient.
+	CreditMove
+	CreditKindCount
+)
+
 // Credit gives value to a player: a transfer, its return, a trade's outcome, or a fill or refund of an order.
 type Credit struct {
 	Envelope
@@ -87,12 +103,9 @@ type Credit struct {
 	Amounts []command.Amount
 	// IsUnpaid marks a trade's offer for which Recipient has given nothing, from format.Version3.
 	IsUnpaid bool
-	// OrderState is zero unless TradeID is an order. A refund has the order's final state. It needs format.Version4.
-	OrderState uint8
-	// Mail is empty unless TradeID is a mail, whose package defines it. It needs format.Version4.
-	Mail []byte
-	// Move is empty unless the credit is a part of the move of Counterparty to Recipient. Package account defines it.
-	Move []byte
+	// Kind selects the module that applies the credit, and that defines Details. Those are empty only in a CreditPlain.
+	Kind    CreditKind
+	Details []byte
 	// ExternalReference is set by the Sender. It needs format.Version4.
 	ExternalReference []byte
 }

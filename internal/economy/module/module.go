@@ -49,6 +49,7 @@ type Operation struct {
 // to one module. An error means that a message is malformed.
 type Handlers struct {
 	Operations map[command.Operation]Operation
+	Credits    map[message.CreditKind]func(credit *message.Credit) error
 	Notices    map[message.Kind]func(notice *message.Notice) error
 	// Settings get a setting without its kind.
 	Settings map[message.SettingKind]func(setting []byte) error

@@ -170,7 +170,7 @@ func (b *Books) closeResting(target *restingRow) {
 	}
 	refund := [...]command.Amount{b.takeUnits(target, order.remaining, order.player)}
 	b.Messages.SendCredit(outbox.LaneMarket, &message.Credit{
-		LedgerKind: ledger.KindRefunded, Recipient: order.player, TradeID: order.id, Amounts: refund[:], OrderState: uint8(state),
+		LedgerKind: ledger.KindRefunded, Recipient: order.player, TradeID: order.id, Amounts: refund[:], Kind: message.CreditOrder, Details: []byte{byte(state)},
 	})
 }
 

@@ -145,7 +145,7 @@ func (b *Books) fillMatches(incoming *bookOrder, quantity int64) {
 		income := [...]command.Amount{resting.getIncome(filledQuantity, filledQuantity*resting.UnitPrice)}
 		b.Messages.SendCredit(outbox.LaneMarket, &message.Credit{
 			LedgerKind: ledger.KindFilled, Recipient: resting.player, Counterparty: incoming.player, TradeID: resting.id, Amounts: income[:],
-			OrderState: uint8(StateOpen),
+			Kind: message.CreditOrder, Details: []byte{byte(StateOpen)},
 		})
 		b.hooks.RecordSale(resting.Market, filledQuantity, filledQuantity*resting.UnitPrice)
 	}

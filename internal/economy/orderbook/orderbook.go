@@ -10,6 +10,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
+	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/module"
 	"github.com/sulvane/sunreach/internal/economy/prices"
 )
@@ -49,7 +50,8 @@ func (m *Module) ListHandlers() module.Handlers {
 			command.OperationCreateOrder: {Reserve: m.Orders.reserveCreate, Decide: m.Books.decideCreate, Settle: m.Orders.settleCreate},
 			command.OperationCancelOrder: {Reserve: m.Orders.reserveCancel, Decide: m.Books.decideCancel, Settle: m.Orders.Holds.Settle},
 		},
-		Timers: map[uint8]func(uint64){apply.TimerOrderExpiry: m.Books.expireEarliest},
+		Credits: map[message.CreditKind]func(*message.Credit) error{message.CreditOrder: m.Orders.applyCredit},
+		Timers:  map[uint8]func(uint64){apply.TimerOrderExpiry: m.Books.expireEarliest},
 	}
 }
 

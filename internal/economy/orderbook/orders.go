@@ -145,8 +145,8 @@ func (o *Orders) creditFill(owner *holdings.Player, target *orderRow, quantity, 
 	}
 }
 
-// ApplyCredit applies a credit with an OrderState: a fill of a resting order, or its cancellation or expiry.
-func (o *Orders) ApplyCredit(credit *message.Credit) error {
+// applyCredit applies a fill of a resting order, or its cancellation or expiry. The credit's Details are the order's State.
+func (o *Orders) applyCredit(credit *message.Credit) error {
 	target := o.rows.Find(credit.TradeID)
 	if target == nil || len(credit.Amounts) != 1 {
 		return fmt.Errorf("order_id=%d is not open; the shard has lost committed entries", credit.TradeID)
@@ -160,7 +160,7 @@ func (o *Orders) ApplyCredit(credit *message.Credit) error {
 		}
 		o.creditFill(owner, target, quantity, quantity*order.UnitPrice, holdings.Cause{HasCounterparty: true, Counterparty: credit.Counterparty})
 	} else {
-		order.State = State(credit.OrderState)
+		order.State = State(credit.Details[0])
 		cause := holdings.Cause{Kind: credit.LedgerKind, Reference: target.Key, Reason: refundReasons[order.State]}
 		o.Holdings.Move(holdings.InMessage(credit.Recipient), holdings.InInventory(owner), amount, &cause)
 	}
