@@ -28,6 +28,7 @@ var chunkChecksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // checkManifest returns ErrCorrupt if a record starts after an invalid chunk of the current manifest. Pebble treats
 // any invalid chunk as a torn write, and opens the state before it. It syncs each record, so only the last can be torn.
+// Its record.Reader cannot make this check: it has no way to continue after an invalid chunk.
 func checkManifest(fileSystem vfs.FS, directory string) error {
 	description, err := pebble.Peek(directory, fileSystem)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && !description.Exists {
