@@ -68,7 +68,7 @@ const (
 	Healthy Condition = iota
 	// Recovering follows a worse condition, for the backoff.
 	Recovering
-	// Slow means that the node's round trips exceed its peers'.
+	// Slow means that the node's round trips, or its withheld CPU time, exceed its peers'.
 	Slow
 	// Stalling means that the node pauses or loses packets.
 	Stalling
@@ -121,6 +121,9 @@ type path struct {
 	roundTrip time.Duration
 	// unmeasuredCount is the number of windows since the last one with a roundTrip.
 	unmeasuredCount int
+	// withheldShare is the peer's GetWithheldShare. withheldReportedAt is zero for a peer that does not report it.
+	withheldShare      float64
+	withheldReportedAt time.Duration
 }
 
 // getStalls takes the worse direction, because one pause can show in both.
@@ -166,6 +169,7 @@ type Comparison struct {
 	// pendingWriteDelay is the same part of the write in progress.
 	pendingWriteDelay time.Duration
 
+	starvation                 starvation
 	isDisconnected, isResuming bool
 	// transferEndsAt is transferDelay after the latest RecordTransfer.
 	transferEndsAt time.Duration
@@ -298,6 +302,7 @@ func (c *Comparison) Tick(now time.Duration, send func(topology.NodeID, Report))
 		}
 		c.compareWithPeers(isTransferring || c.isResuming)
 	}
+	c.updateStarvation(now)
 	c.updateCondition(now)
 	for index := range c.reportedPaths {
 		p := &c.reportedPaths[index]
@@ -360,7 +365,7 @@ func (c *Comparison) updateCondition(now time.Duration) {
 		c.condition = Disconnected
 	case c.stallCount >= stallWindowCount && now-c.stalledAt < stallTimeout:
 		c.condition = Stalling
-	case c.slowCount >= slowWindowCount:
+	case c.slowCount >= slowWindowCount || c.starvation.isStarved:
 		c.condition = Slow
 	case previous != Healthy && c.load < maxLoadAfterSurge*c.faultLoad:
 		c.condition, c.backoff = Healthy, 0
@@ -375,6 +380,7 @@ func (c *Comparison) updateCondition(now time.Duration) {
 	if previous == Healthy || c.condition == Disconnected {
 		c.faultLoad = 0
 	}
+	c.starvation.isLatestFault = c.starvation.isStarved
 	if c.condition == Slow && c.load >= minSurgeLoad {
 		c.faultLoad = max(c.faultLoad, c.load)
 	}
@@ -390,8 +396,9 @@ func (c *Comparison) updateCondition(now time.Duration) {
 
 // isNeededByCell reports whether the backoff after a first fault should end, because a
 // peer has a fault now. One node would otherwise lead all shards of a cell of three.
+// A starvation need not be the first, because its end shows without any leadership.
 func (c *Comparison) isNeededByCell() bool {
-	return !c.isRepeated && slices.ContainsFunc(c.paths, func(p path) bool { return p.report.Condition.IsImpaired() })
+	return (!c.isRepeated || c.starvation.isLatestFault) && slices.ContainsFunc(c.paths, func(p path) bool { return p.report.Condition.IsImpaired() })
 }
 
 // GetCondition returns this node's condition.

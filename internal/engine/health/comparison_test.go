@@ -180,3 +180,23 @@ func TestWindowsWithoutFramesDoNotHideStalls(t *testing.T) {
 	}
 	c.requireConditions(t, Stalling, Healthy, Healthy)
 }
+
+func TestStarvationNeedsAPeersReportAndMoreThanOnePause(t *testing.T) {
+	c := newTestCell(3)
+	runWithShare := func(duration time.Duration, share float64, hasReport bool) {
+		for end := c.now + duration; c.now < end; c.runFor(50 * time.Millisecond) {
+			if c.nodes[0].RecordWithheldShare(share, c.now); hasReport {
+				c.nodes[0].ReceiveWithheldShare(2, 0, c.now)
+			}
+		}
+	}
+	runWithShare(time.Second, 0, true)
+	c.runFor(2 * time.Second)
+	runWithShare(50*time.Millisecond, 1, true)
+	runWithShare(4*time.Second, 0, false)
+	c.requireConditions(t, Healthy, Healthy, Healthy)
+	runWithShare(5*time.Second, 0.5, false)
+	c.requireConditions(t, Healthy, Healthy, Healthy)
+	runWithShare(time.Second, 0.5, true)
+	c.requireConditions(t, Slow, Healthy, Healthy)
+}

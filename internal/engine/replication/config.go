@@ -86,6 +86,8 @@ type Config struct {
 	IsDiskNearlyFull func() bool
 	// IsCPUBusy, if set, reports that twice the node's recent load might saturate it.
 	IsCPUBusy func() bool
+	// TakeWithheldShare, if set, returns the argument of health.Comparison.RecordWithheldShare.
+	TakeWithheldShare func() float64
 }
 
 // Tuning holds the sizes and intervals that trade memory against restart and

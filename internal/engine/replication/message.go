@@ -39,6 +39,7 @@ const (
 	kindTransferChunk           uint8 = 15
 	kindTransferAcknowledgement uint8 = 16
 	kindLivenessReport          uint8 = 17
+	kindWithheldReport          uint8 = 18
 )
 
 // frameHeader carries the session handshake (see peer) and the sender's condition.
@@ -94,6 +95,8 @@ func decodeFrame(frame []byte) (frameHeader, []message, error) {
 			messages = append(messages, readReport(&decoder, shard))
 		case kindConditionReport:
 			messages = append(messages, readConditionReport(&decoder))
+		case kindWithheldReport:
+			messages = append(messages, withheldReport(decoder.ReadUint8()))
 		case kindLivenessReport:
 			messages = append(messages, readLivenessReport(&decoder))
 		case kindReplicaStatus:

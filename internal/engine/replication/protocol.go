@@ -16,19 +16,21 @@ type protocol struct {
 	// hasFastFailover enables liveness reports and early elections.
 	hasFastFailover bool
 	// demotesSilentVoters permits suspended learners, and the substitution of a lost voter that two voters need.
-	demotesSilentVoters bool
+	demotesSilentVoters  bool
+	reportsWithheldShare bool
 	// reusesHistory lets a replica keep its history when it installs a snapshot.
 	reusesHistory bool
 }
 
 func newCurrentProtocol() protocol {
 	return protocol{
-		encodeStatus:        func(status replicaStatus) message { return status },
-		startLogTransfer:    startArchiveTransfer,
-		snapshotEncoding:    catchup.CurrentEncoding{},
-		historyCopyMode:     repair.ModeTransfer,
-		hasFastFailover:     true,
-		demotesSilentVoters: true,
-		reusesHistory:       true,
+		encodeStatus:         func(status replicaStatus) message { return status },
+		startLogTransfer:     startArchiveTransfer,
+		snapshotEncoding:     catchup.CurrentEncoding{},
+		historyCopyMode:      repair.ModeTransfer,
+		hasFastFailover:      true,
+		demotesSilentVoters:  true,
+		reportsWithheldShare: true,
+		reusesHistory:        true,
 	}
 }

@@ -66,6 +66,7 @@ type machine struct {
 	isDiskStalled    bool
 	isDiskNearlyFull bool
 	isCPUBusy        bool
+	withheldShare    float64
 	maxSyncLatency   time.Duration
 	// Each of cycleWatchers is called after every cycle, until it returns true.
 	cycleWatchers []func(*replication.Host) (isDone bool)
@@ -172,8 +173,9 @@ func (p *process) newConfig(log *wal.Log) shard.Config {
 		Replication: replication.Config{
 			Node: p.id, World: p.disk.world, Log: log, Store: faultyStore{p.disk.store, p.disk.files, p.random}, Executor: p,
 			Random: rand.New(rand.NewPCG(p.random.Uint64(), 0)), Logger: p.logger.With("node", p.id), Tuning: p.tuning, Fatal: p.exitWithError,
-			IsCPUBusy:        func() bool { return p.isCPUBusy },
-			IsDiskNearlyFull: func() bool { return p.isDiskNearlyFull },
+			TakeWithheldShare: func() float64 { return p.withheldShare },
+			IsCPUBusy:         func() bool { return p.isCPUBusy },
+			IsDiskNearlyFull:  func() bool { return p.isDiskNearlyFull },
 		},
 		FillEntropy:        func(buffer []byte) { binary.LittleEndian.PutUint64(buffer, p.random.Uint64()) },
 		MaxDirectNodeCount: p.maxDirectNodeCount,

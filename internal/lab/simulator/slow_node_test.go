@@ -169,6 +169,37 @@ func TestBusyNodeLeadsAtMostItsShareOfACellWithoutOneNode(t *testing.T) {
 	})
 }
 
+func TestStarvedNodeGivesUpItsShardsUntilItsHostRecovers(t *testing.T) {
+	t.Parallel()
+	runSlowNodeCase(t, func(s *script) {
+		first, second, third := s.machines[0], s.machines[1], s.machines[2]
+		for range 2 { // The second round has repeated faults, whose backoff must end too.
+			first.withheldShare, second.withheldShare = 0.33, 0
+			s.runFor(detectionTimeout)
+			s.requireLeadershipCount(first, 0, "with a third of its CPU time withheld")
+			first.withheldShare = 0.15
+			s.runFor(5 * time.Second)
+			s.requireLeadershipCount(third, 3, "while one peer is starved")
+			s.requireNoElection(30*time.Second, "while the host withheld 15%")
+			first.withheldShare, second.withheldShare = 0, 0.49
+			s.runFor(6 * time.Second)
+			s.requireLeadershipCount(second, 0, "as the next starved node")
+			s.requireLeadershipCount(first, 3, "after its host has recovered")
+		}
+	})
+}
+
+func TestCellWhoseHostsAllWithholdCPUTimeMovesNoLeadership(t *testing.T) {
+	t.Parallel()
+	runSlowNodeCase(t, func(s *script) {
+		for index, member := range s.machines {
+			member.withheldShare = 0.3 + 0.05*float64(index)
+		}
+		s.requireNoElection(10*time.Second, "with similar withheld shares")
+		s.requireConditions(nil, "")
+	})
+}
+
 func TestNodeThatLosesPacketsGivesUpItsShards(t *testing.T) {
 	t.Parallel()
 	// Detection takes two losses on every path, and a path has only 60 frames a second here.

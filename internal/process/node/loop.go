@@ -86,6 +86,7 @@ type eventLoop struct {
 	// queueDelay is a time.Duration: the average over time of how long each cycle's first input waited, or a leader's turn had run.
 	queueDelay     atomic.Int64
 	cycleStartedAt time.Time
+	withheldTime   withheldTimeMeter
 	// onStalledNodes is called on the event loop when stalledNodes changes.
 	onStalledNodes func([]topology.NodeID)
 	stalledNodes   []topology.NodeID
@@ -164,6 +165,7 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 			case <-l.wake:
 			case <-timer.C:
 			}
+			l.withheldTime.recordWakeup(time.Since(now) - (deadline - monotonic))
 		}
 	}
 }

@@ -198,6 +198,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	defer n.startCatalogPolling()()
 	defer n.startScrubbing(disk)()
 	defer n.startDiskUsagePolling(disk)()
+	defer n.startStealPolling()()
 	defer n.startArchiving(disk)()
 	defer n.startArchiveRepair(disk, stopLoop)()
 	if addresses.MonitoringAddress != "" {
@@ -270,9 +271,10 @@ func (n *Node) newEngine(disk *storage.Disk, previousRun runSummary, fail func(e
 				ArchivedLogBytes: replication.GetArchivedLogBytes(n.diskUsage.Load().AvailBytes),
 				DemotionDelay:    time.Duration(n.config.DemotionDelaySeconds) * time.Second,
 			},
-			SalvageCopies:    disk.ListSalvageReaders(),
-			IsCPUBusy:        n.governor.IsBusy,
-			IsDiskNearlyFull: func() bool { return isNearlyFull(n.diskUsage.Load()) },
+			SalvageCopies:     disk.ListSalvageReaders(),
+			IsCPUBusy:         n.governor.IsBusy,
+			TakeWithheldShare: n.loop.withheldTime.takeShare,
+			IsDiskNearlyFull:  func() bool { return isNearlyFull(n.diskUsage.Load()) },
 		},
 		CommitInterval: time.Duration(n.config.CommitIntervalMilliseconds * float64(time.Millisecond)),
 		Send:           n.transport.Send,
