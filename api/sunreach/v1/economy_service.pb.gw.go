@@ -197,6 +197,8 @@ func local_request_EconomyService_GetListing_0(ctx context.Context, marshaler ru
 	return msg, metadata, err
 }
 
+var filter_EconomyService_GetDrop_0 = &utilities.DoubleArray{Encoding: map[string]int{"drop_id": 0}, Base: []int{1, 1, 0}, Check: []int{0, 1, 2}}
+
 func request_EconomyService_GetDrop_0(ctx context.Context, marshaler runtime.Marshaler, client EconomyServiceClient, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
 	var (
 		protoReq GetDropRequest
@@ -210,6 +212,12 @@ func request_EconomyService_GetDrop_0(ctx context.Context, marshaler runtime.Mar
 	protoReq.DropId, err = runtime.Uint64(val)
 	if err != nil {
 		return nil, metadata, status.Errorf(codes.InvalidArgument, "type mismatch, parameter: %s, error: %v", "drop_id", err)
+	}
+	if err := req.ParseForm(); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if err := runtime.PopulateQueryParameters(&protoReq, req.Form, filter_EconomyService_GetDrop_0); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
 	}
 	if req.Body != nil {
 		_, _ = io.Copy(io.Discard, req.Body)
@@ -231,6 +239,12 @@ func local_request_EconomyService_GetDrop_0(ctx context.Context, marshaler runti
 	protoReq.DropId, err = runtime.Uint64(val)
 	if err != nil {
 		return nil, metadata, status.Errorf(codes.InvalidArgument, "type mismatch, parameter: %s, error: %v", "drop_id", err)
+	}
+	if err := req.ParseForm(); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if err := runtime.PopulateQueryParameters(&protoReq, req.Form, filter_EconomyService_GetDrop_0); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
 	}
 	msg, err := server.GetDrop(ctx, &protoReq)
 	return msg, metadata, err

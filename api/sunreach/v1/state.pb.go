@@ -808,8 +808,11 @@ func (x *ListingEvent) GetPrice() int64 {
 
 // GetDropRequest reads a drop from its owner.
 type GetDropRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DropId        uint64                 `protobuf:"varint,1,opt,name=drop_id,json=dropId,proto3" json:"drop_id,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	DropId uint64                 `protobuf:"varint,1,opt,name=drop_id,json=dropId,proto3" json:"drop_id,omitempty"`
+	// If the drop's creator does not answer, returns what the node's region knows of an announced drop instead of
+	// an error. That is marked stale, and may be older than another node's earlier answer.
+	AllowStale    bool `protobuf:"varint,2,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -849,6 +852,13 @@ func (x *GetDropRequest) GetDropId() uint64 {
 		return x.DropId
 	}
 	return 0
+}
+
+func (x *GetDropRequest) GetAllowStale() bool {
+	if x != nil {
+		return x.AllowStale
+	}
+	return false
 }
 
 // Drop is the definition and progress of a limited drop.
@@ -2486,9 +2496,11 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12\x16\n" +
 	"\x06player\x18\x03 \x01(\tR\x06player\x12\x1a\n" +
 	"\bquantity\x18\x04 \x01(\x03R\bquantity\x12\x14\n" +
-	"\x05price\x18\x05 \x01(\x03R\x05price\")\n" +
+	"\x05price\x18\x05 \x01(\x03R\x05price\"J\n" +
 	"\x0eGetDropRequest\x12\x17\n" +
-	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\"\xc0\x06\n" +
+	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\x12\x1f\n" +
+	"\vallow_stale\x18\x02 \x01(\bR\n" +
+	"allowStale\"\xc0\x06\n" +
 	"\x04Drop\x12\x17\n" +
 	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +

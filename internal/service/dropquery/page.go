@@ -7,8 +7,6 @@ import (
 	"strconv"
 	"sync"
 
-	"google.golang.org/protobuf/proto"
-
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/api/token"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -133,28 +131,5 @@ func (r *Reader) readPageRow(ctx context.Context, region topology.RegionID, list
 	if row = response.GetDrop(); row == nil {
 		row = r.readRegionView(ctx, region, request, listed)
 	}
-	if row.GetStale() {
-		known := r.recordProgress(row)
-		row = proto.CloneOf(row)
-		row.Version, row.State, row.SoldCount, row.SoldAuctionCount = known.version, known.state, known.soldCount, known.soldAuctionCount
-		if row.OpenAuctionCount = row.GetTerms().GetAuctionCount() - known.endedAuctionCount; known.draw != nil {
-			row.Draw = known.draw
-		}
-	}
-	return row, response.GetConsistencyToken()
-}
-
-// readRegionView returns the view of the region's bucket, which hears of every bucket's sales, or else listed. It is marked stale.
-func (r *Reader) readRegionView(ctx context.Context, region topology.RegionID, request *sunreachv1.ReadRequest, listed *sunreachv1.Drop) *sunreachv1.Drop {
-	for _, bucket := range listed.GetBuckets() {
-		if id := topology.ShardID(bucket.GetShard()); id.Region() == region {
-			if response := r.readOptionalShard(ctx, id, request); response.GetDrop() != nil {
-				listed = response.GetDrop()
-			}
-			break
-		}
-	}
-	listed.Stale = true
-	clearShardFields(listed)
-	return listed
+	return r.raiseToProgress(row), response.GetConsistencyToken()
 }

@@ -19,13 +19,16 @@ func (s *Server) registerDropReads() {
 	s.regionDrops, s.nodeDrops = s.newSharedReader(dropRefreshInterval, drops.ReadDrop), s.newSharedReader(dropRefreshInterval, drops.RefreshDrop)
 	drops.ReadRegionDrop, drops.ReadNodeDrop = s.readRegionDrop, s.nodeDrops.waitForRead
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_GetDrop)(nil), ReadHandler{
-		Start:         s.nodeDrops.startRead,
-		playerHandler: &ReadHandler{Start: s.newSharedReader(dropRefreshInterval, drops.ReadDropForPlayer).startRead},
+		Start:         s.newDropStart(drops, s.nodeDrops),
+		playerHandler: &ReadHandler{Start: s.newDropStart(drops, s.newSharedReader(dropRefreshInterval, drops.ReadDropForPlayer))},
 	})
 
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_ListDrops)(nil), ReadHandler{
 		Read: s.newWorldReader(func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
-			return s.readDropPage(ctx, drops, request)
+			// The regions know which drops exist, and their creators know their progress.
+			return s.readInOwnRegion(func(world *topology.World, region topology.RegionID) (*sunreachv1.ReadResponse, error) {
+				return drops.ReadPage(ctx, world.Regions, region, request)
+			})
 		}),
 	})
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_ListDrawEntries)(nil), ReadHandler{
@@ -35,6 +38,22 @@ func (s *Server) registerDropReads() {
 		playerHandler: &ReadHandler{Read: drops.ReadFirstEntryPage},
 	})
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_ListDropWinners)(nil), ReadHandler{Read: s.newWorldReader(drops.ReadWinnerPage)})
+}
+
+// newDropStart returns the ReadHandler.Start of get_drop. The queries with allow_stale share a refresh of their own, which first joins one of exact.
+func (s *Server) newDropStart(drops *dropquery.Reader, exact *sharedReader) func(*sunreachv1.ReadRequest, func() bool, func(*sunreachv1.ReadResponse)) {
+	possiblyStale := s.newSharedReader(dropRefreshInterval, func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+		return s.readInOwnRegion(func(_ *topology.World, region topology.RegionID) (*sunreachv1.ReadResponse, error) {
+			return drops.ReadDropOrRegionView(ctx, region, request.GetGetDrop().GetDropId(), exact.waitForRead)
+		})
+	})
+	return func(request *sunreachv1.ReadRequest, isCancelled func() bool, answer func(*sunreachv1.ReadResponse)) {
+		if request.GetGetDrop().GetAllowStale() {
+			possiblyStale.startRead(request, isCancelled, answer)
+		} else {
+			exact.startRead(request, isCancelled, answer)
+		}
+	}
 }
 
 // readRegionDrop is dropquery.Node.ReadRegionDrop.
@@ -70,12 +89,12 @@ func (s *Server) watchVisibleDrop(ctx context.Context, request *sunreachv1.Watch
 	return s.readVisibleDrop(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_WatchDrop{WatchDrop: request}})
 }
 
-// readDropPage answers list_drops. The regions know which drops exist, and their creators know their progress.
-func (s *Server) readDropPage(ctx context.Context, drops *dropquery.Reader, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+// readInOwnRegion returns the result of read, or a refusal if the node has been removed.
+func (s *Server) readInOwnRegion(read func(*topology.World, topology.RegionID) (*sunreachv1.ReadResponse, error)) (*sunreachv1.ReadResponse, error) {
 	world := s.config.Backend.GetWorld()
 	_, cell := world.FindNode(s.config.Node)
 	if cell == nil {
 		return protocol.BuildReadError(command.CodeUnavailable, "node=%d has been removed from the world", s.config.Node), nil
 	}
-	return drops.ReadPage(ctx, world.Regions, cell.Region, request)
+	return read(world, cell.Region)
 }

@@ -347,6 +347,8 @@ namespace Sunreach.V1
     public sealed class GetDropRequest : Message
     {
         public ulong DropId { get; set; }
+        /// <summary>If the drop's creator does not answer, returns what the node's region knows of an announced drop instead of an error. That is marked stale, and may be older than another node's earlier answer.</summary>
+        public bool AllowStale { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static GetDropRequest Parse(string json) => Codecs.GetDropRequest.Decode(JsonParser.ParseObject(json));
@@ -354,6 +356,7 @@ namespace Sunreach.V1
         internal override void WriteFields(JsonObject json)
         {
             json.Set("drop_id", Codecs.UInt64, DropId);
+            json.Set("allow_stale", Codecs.Boolean, AllowStale);
         }
 
         internal override void ReadField(string name, object value)
@@ -361,6 +364,7 @@ namespace Sunreach.V1
             switch (name)
             {
                 case "drop_id": DropId = Codecs.UInt64.Decode(value); break;
+                case "allow_stale": AllowStale = Codecs.Boolean.Decode(value); break;
             }
         }
     }
