@@ -62,7 +62,8 @@ func (f *machineFlags) listRegions() ([]topology.RegionSpecification, error) {
 // layoutFlags describe the machines and shards of a new world.
 type layoutFlags struct {
 	machineFlags
-	ShardCount int `placeholder:"N" help:"Shards per region, unless the file sets it. It cannot change later (default: 6 per cell)."`
+	MaxCellCount int `placeholder:"N" help:"The number of cells that each region must be able to grow to, unless the file sets it. It cannot rise later (default: 6 times its cells)."`
+	ShardCount   int `placeholder:"N" help:"Shards per region, unless the file sets it. It cannot change later (default: 6 per cell, and at least --max-cell-count)."`
 }
 
 func (f *layoutFlags) buildWorld() (*topology.World, error) {
@@ -75,6 +76,7 @@ func (f *layoutFlags) buildWorld() (*topology.World, error) {
 	}
 	for index := range regions {
 		regions[index].ShardCount = cmp.Or(regions[index].ShardCount, f.ShardCount)
+		regions[index].MaxCellCount = cmp.Or(regions[index].MaxCellCount, f.MaxCellCount)
 	}
 	return topology.BuildWorld(regions)
 }
@@ -115,6 +117,11 @@ func (c *initCommand) Run() error {
 	}
 	fmt.Fprintf(standardOutput, "Created a world of %d regions, %d cells and %d shards.\n",
 		len(world.Regions), len(world.Cells), len(world.Regions.ListShards()))
+	var limits []string
+	for _, region := range world.Regions {
+		limits = append(limits, fmt.Sprintf("%s %d", region.Name, region.ShardCount))
+	}
+	fmt.Fprintf(standardOutput, "A region can never have more cells than shards: %s. For more, create the world with --max-cell-count.\n", strings.Join(limits, ", "))
 	printNodeDirectories(c.Directory, world.ListNodes())
 	fmt.Fprintf(standardOutput, "Check the world with: sunreach status --profile %s\n", c.Directory.GetProfilePath())
 	return nil

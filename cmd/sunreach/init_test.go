@@ -99,8 +99,10 @@ func TestInitRejectsInvalidInputAndWritesNothing(t *testing.T) {
 		"--region europe=a,b":               "machine count 2",
 		"--region europe=a,b,c:port":        `machine "c:port"`,
 		"--region europe=a@one,b@one,c@two": `failure_domain="one"`,
-		"--region europe=a,b,c --replica-count 1": "replica_count=1",
-		"--region europe=a,b,c --shard-count=-1":  "shard_count=-1",
+		"--region europe=a,b,c --replica-count 1":                   "replica_count=1",
+		"--region europe=a,b,c --shard-count=-1":                    "shard_count=-1",
+		"--region europe=a,b,c,d,e,f --max-cell-count 1":            "max_cell_count=1 must be from its cell count, 2,",
+		"--region europe=a,b,c --max-cell-count 40 --shard-count 6": "shard_count=6 must be at least max_cell_count=40",
 	} {
 		sunreach.expectFailure("init "+flags, expected)
 	}

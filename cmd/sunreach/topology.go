@@ -101,14 +101,17 @@ type addRegionCommand struct {
 	Machines []topology.Machine `arg:"" help:"The machines of one or more cells, each HOST[:PORT][@FAILURE_DOMAIN]."`
 
 	ReplicaCount int `placeholder:"N" help:"Nodes per cell, 3 or 5 (default: 3)."`
-	ShardCount   int `placeholder:"N" help:"The region's shards. It cannot change later (default: 6 per cell)."`
+	MaxCellCount int `placeholder:"N" help:"The number of cells that the region must be able to grow to. It cannot rise later (default: 6 times its cells)."`
+	ShardCount   int `placeholder:"N" help:"The region's shards. It cannot change later (default: 6 per cell, and at least --max-cell-count)."`
 }
 
 func (addRegionCommand) Help() string { return "A region cannot be renamed or removed afterwards." }
 
 func (c *addRegionCommand) Run(ctx context.Context) error {
 	return c.editTopology(ctx, func(editor *provision.Editor) error {
-		nodes, err := editor.AddRegion(ctx, topology.RegionSpecification{Name: c.Region, ReplicaCount: c.ReplicaCount, ShardCount: c.ShardCount, Machines: c.Machines})
+		nodes, err := editor.AddRegion(ctx, topology.RegionSpecification{
+			Name: c.Region, ReplicaCount: c.ReplicaCount, ShardCount: c.ShardCount, MaxCellCount: c.MaxCellCount, Machines: c.Machines,
+		})
 		if err == nil {
 			printNodeDirectories(c.Directory, nodes)
 			fmt.Fprintf(standardOutput, "Region %s serves once this succeeds: sunreach status --wait 1m\n", c.Region)

@@ -66,8 +66,10 @@ type RegionSpecification struct {
 	Name string `toml:"name"`
 	// ReplicaCount is the number of nodes per cell, 3 or 5.
 	ReplicaCount int `toml:"replica_count"`
-	// ShardCount defaults to DefaultShardsPerCell for each cell.
+	// ShardCount defaults to DefaultShardsPerCell for each cell, or to MaxCellCount if that is more.
 	ShardCount int `toml:"shard_count"`
+	// MaxCellCount is the number of cells that the region must be able to grow to. Each needs a shard.
+	MaxCellCount int `toml:"max_cell_count"`
 	// Machines form cells in order, ReplicaCount at a time.
 	Machines []Machine `toml:"machines"`
 }
@@ -99,7 +101,13 @@ func (w *World) appendRegion(region RegionSpecification, isAdded bool) error {
 	}
 	cellCount := len(region.Machines) / replicaCount
 	regionID := RegionID(len(w.Regions))
-	shardCount := cmp.Or(region.ShardCount, cellCount*DefaultShardsPerCell)
+	if region.MaxCellCount != 0 && (region.MaxCellCount < cellCount || region.MaxCellCount > MaxShardsPerRegion) {
+		return fmt.Errorf("region %q: max_cell_count=%d must be from its cell count, %d, to %d", region.Name, region.MaxCellCount, cellCount, MaxShardsPerRegion)
+	}
+	shardCount := cmp.Or(region.ShardCount, max(cellCount*DefaultShardsPerCell, region.MaxCellCount))
+	if region.MaxCellCount > 0 && shardCount < region.MaxCellCount {
+		return fmt.Errorf("region %q: shard_count=%d must be at least max_cell_count=%d, because each cell needs a shard", region.Name, shardCount, region.MaxCellCount)
+	}
 	w.Regions = append(w.Regions, Region{Name: region.Name, ShardCount: shardCount, IsAdded: isAdded})
 	if err := w.Regions.Validate(); err != nil {
 		return err

@@ -67,7 +67,7 @@ func (e *Editor) checkRepeatedRegion(region topology.RegionID, specification top
 		_, cell := e.findMachine(machine)
 		return cell != nil && cell.Region == region
 	})
-	if !existing.IsAdded || !hasMachine || specification.ShardCount != 0 && specification.ShardCount != existing.ShardCount {
+	if !existing.IsAdded || !hasMachine || specification.MaxCellCount > existing.ShardCount || specification.ShardCount != 0 && specification.ShardCount != existing.ShardCount {
 		return fmt.Errorf("region %q exists already, with shard_count=%d and the machines that `sunreach topology show` lists; "+
 			"`sunreach topology add-cell` adds machines to it", existing.Name, existing.ShardCount)
 	}
