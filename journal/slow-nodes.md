@@ -96,3 +96,45 @@ until the last led all six. After a surge the backoff still ran for 15 s to 4 mi
 | That, only for a node that has used 35% of its cores within 30 s | Chosen. It tells its peers that it is `stalling`, which needs no new field, and passes its excess to a recovering one. Those machines saturated at 4.5 to 5.5 of 8 cores |
 
 Both are tested in `health` and the simulator, which has no CPU cost. A surge of reads alone does not raise the log volume, so its backoff runs in full.
+
+## A host that withholds CPU time
+
+On real machines the slowest host set the worst second (K48). The samples of the aged run on 18 machines, one in 5 s, show why. Steal time comes in episodes of 15 to 60 s that move from host to host, and it raises a leader's tail far more than its mean:
+
+| Steal time of a leader | Under 10% | 10% to 25% | 25% to 35% | Over 35% |
+| --- | --- | --- | --- | --- |
+| Its shard reads' p99 in the median sample, ms, as a histogram's bound | 23 | 32 | 45 | 64 |
+| The echo's median, ms | 3 to 4 | 5 to 7 | 9 | 10 to 16 |
+
+A margin of 8 ms on the mean is reached only from about 40%, and only in some windows. So such a node was found late, measured as sound between the windows, and came back when a backoff ended that knew nothing of the host.
+A path also has two ends: with two noisy hosts in a cell, every path was slow, and nobody was flagged.
+
+Each node now measures its own withheld share, which does not depend on what it leads, and reports it to its cell.
+
+| Signal | Verdict |
+| --- | --- |
+| A lower margin on the round trip | Rejected earlier: 3 ms flagged healthy nodes |
+| Steal time alone | It is what the real samples have, but it misses a CPU quota and a competing process. The objection above no longer holds: the engine gets it through a function, which the simulator replaces |
+| Late timers alone | They see any cause, but only on the event loop's thread, and no real run has recorded them |
+| **The greater of the two, compared with the best peer's** | Chosen. An absolute limit would flag all nodes of a shared host in turn |
+
+The limits come from a replay of those samples through a model of the conditions and the placement, which leaves out the other detectors and the cost of a transfer:
+
+| Rule | Time that a shard is led at 25% or more | At 35% or more | Changes of leader | Time with a cell's shards on one node |
+| --- | --- | --- | --- | --- |
+| What the run did | 6.1% | 2.5% | 134 | |
+| A margin of 15%, and the usual backoff | 0.5% | 0.1% | 394 | 39% |
+| 20% | 0.9% | 0.2% | 299 | 20% |
+| **20%, and the backoff ends whenever a peer has a fault** | 1.1% | 0.2% | 384 | 3% |
+| 30%, likewise | 3.2% | 0.7% | 208 | 1% |
+
+**We had taken the 137 changes of leader for part of the problem, and the fix has nearly three times as many.** They follow the episodes, and a transfer costs less than a second of starvation. The long backoff was the harmful part, because it left one node with everything.
+
+Locally, `one-cell` at 10,000 writes/s for 45 s, with one node stopped by SIGSTOP for exponentially distributed times from second 3 on. One run each:
+
+| Stopped | Median; worst second's p99 before, ms | After | Seconds until it leads nothing, before; after |
+| --- | --- | --- | --- |
+| 45% of the time, for 6 ms on average | 64; 81 | 43; 69 | Never; 2 |
+| 33%, for 10 ms | 72; 94 | 43; 73 | Never; 4 |
+
+Undisturbed seconds have 43 to 46 ms. **What remains** is the first 1 to 4 s of each episode, which still set the worst second, and a cell with two or three starved hosts. The change has not run on real machines.
