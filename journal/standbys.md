@@ -36,7 +36,8 @@ the gate had held the later cell's messages, so no survivor depended on them, an
 | The exact greatest closed cut | No entry records its dependencies, so each step needs another replay, and under load the steps cascade |
 | **Each shard's own end; one whose channels are ahead of another's goes back to that one's cut** | Chosen. Ends within 200 ms share a cut, so shards that fail together are still replayed once |
 
-The simulator still takes one cut, since its lost shards fail together.
+The simulator chooses its cuts with the same functions. One script loses a region's two cells 1.5 or 3.5 s apart, while a drop sells and trades are open.
+It requires that exactly the stock sells under distinct serials, and that each trade swaps both offers or neither.
 
 ## Checks
 

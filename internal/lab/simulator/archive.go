@@ -18,7 +18,8 @@ type archivedShard struct {
 	checkpoint      *kv.Memory
 	checkpointIndex uint64
 	entries         []*raftpb.Entry
-	timestamp       hlc.Timestamp
+	// timestamp is that of the last entry, or else checkpointTimestamp.
+	checkpointTimestamp, timestamp hlc.Timestamp
 }
 
 func (a *archivedShard) getLastIndex() uint64 { return a.checkpointIndex + uint64(len(a.entries)) }

@@ -2,12 +2,10 @@ package simulator
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/format"
-	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
@@ -15,6 +13,8 @@ import (
 	"github.com/sulvane/sunreach/internal/engine/replicastore"
 	"github.com/sulvane/sunreach/internal/engine/replication"
 	"github.com/sulvane/sunreach/internal/operator/audit"
+	"github.com/sulvane/sunreach/internal/operator/recovery"
+	"github.com/sulvane/sunreach/internal/service/archive"
 )
 
 // isLostCellSeed reports whether seed loses and restores cells.
@@ -94,10 +94,16 @@ func (s *simulation) findUnprotectedNode() string {
 }
 
 func (f *faultInjector) drawCellLoss() *cellLoss {
-	loss := &cellLoss{faultInjector: f}
 	drawn, isRegionLost := drawElement(f.random, f.world.Cells), f.random.drawBool(0.5)
+	return f.newCellLoss(func(cell topology.Cell) bool {
+		return cell.Name == drawn.Name || isRegionLost && cell.Region == drawn.Region
+	})
+}
+
+func (f *faultInjector) newCellLoss(isLost func(topology.Cell) bool) *cellLoss {
+	loss := &cellLoss{faultInjector: f}
 	for _, cell := range f.world.Cells {
-		if cell.Name == drawn.Name || isRegionLost && cell.Region == drawn.Region {
+		if isLost(cell) {
 			loss.cellNames, loss.shards = append(loss.cellNames, cell.Name), append(loss.shards, cell.Shards...)
 			for _, node := range cell.Nodes {
 				loss.lostMachines = append(loss.lostMachines, f.machines[node.ID-1])
@@ -169,20 +175,16 @@ func (l *cellLoss) restoreCells() {
 	for id := topology.NodeID(firstAddedIndex + 1); id <= next.LastNodeID; id++ {
 		l.addMachine(id)
 	}
-	positions, cut := l.collectDependencies(), hlc.Timestamp(math.MaxInt64)
-	for _, shard := range l.shards {
-		cut = min(cut, l.archive.shards[shard].timestamp)
-	}
-	var states []*economy.State
-	for _, shard := range l.shards {
-		archived := l.archive.shards[shard]
-		state, checkpoint, err := archived.replay(shard, cut)
+	positions := l.collectDependencies()
+	cuts, states, checkpoints := l.replayShards()
+	for index, shard := range l.shards {
+		cut := cuts[index].Timestamp
+		mark, err := economy.MarkResumed(shard, checkpoints[index], cut)
 		l.requireNoError(err)
-		mark, err := economy.MarkResumed(shard, checkpoint, cut)
-		l.requireNoError(err)
-		checkpoint.Apply(mark)
-		states = append(states, state)
-		l.archive.shards[shard] = &archivedShard{checkpoint: checkpoint, checkpointIndex: replicastore.GetNextLifeIndex(archived.getLastIndex()), timestamp: cut}
+		checkpoints[index].Apply(mark)
+		l.archive.shards[shard] = &archivedShard{
+			checkpoint: checkpoints[index], checkpointIndex: replicastore.GetNextLifeIndex(l.archive.shards[shard].getLastIndex()), checkpointTimestamp: cut, timestamp: cut,
+		}
 	}
 	if err := economy.CheckDependencies(states, positions); err != nil && !l.omitsVerification {
 		l.failRun("the restore is refused: %v", err)
@@ -197,6 +199,37 @@ func (l *cellLoss) restoreCells() {
 		member.destroy()
 	}
 	l.result.EventCounts["cell_restored"] += len(l.cellNames)
+}
+
+// replayShards chooses each lost shard's cut as package recovery does. Each result has an element for each of shards.
+func (l *cellLoss) replayShards() (cuts []recovery.ShardCut, states []*economy.State, checkpoints []*kv.Memory) {
+	var chains []*archive.Chain
+	for _, shard := range l.shards {
+		archived := l.archive.shards[shard]
+		chains = append(chains, &archive.Chain{Shard: shard, Checkpoint: archive.Position{Timestamp: archived.checkpointTimestamp}, End: archive.Position{Timestamp: archived.timestamp}})
+	}
+	cuts, states, checkpoints = recovery.PlanCuts(chains), make([]*economy.State, len(chains)), make([]*kv.Memory, len(chains))
+	for slices.Contains(states, nil) {
+		for index, cut := range cuts {
+			if states[index] == nil {
+				var err error
+				states[index], checkpoints[index], err = l.archive.shards[cut.Shard].replay(cut.Shard, cut.Timestamp)
+				l.requireNoError(err)
+			}
+		}
+		previousCuts, replayed := slices.Clone(cuts), slices.Clone(states)
+		for index := range cuts {
+			limit := recovery.FindLimit(previousCuts, index, func(otherIndex int) bool { return replayed[index].DependsOnMissingEntries(replayed[otherIndex]) })
+			if limit < cuts[index].Timestamp {
+				cuts[index].Timestamp, states[index] = limit, nil
+				l.result.EventCounts["cut_lowered"]++
+			}
+		}
+	}
+	if slices.ContainsFunc(cuts, func(cut recovery.ShardCut) bool { return cut.Timestamp != cuts[0].Timestamp }) {
+		l.result.EventCounts["cuts_differ"]++
+	}
+	return cuts, states, checkpoints
 }
 
 func (l *cellLoss) startRestoredCells(machines []*machine) {

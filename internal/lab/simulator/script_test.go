@@ -112,10 +112,9 @@ func newPlayerQuery(name string) *sunreachv1.ReadRequest {
 	return &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPlayer{GetPlayer: &sunreachv1.GetPlayerRequest{Player: name}}}
 }
 
-// requireGold waits for recovery, and then reads a balance.
-func (s *script) requireGold(name string, expected int64) {
+// requirePlayer waits for recovery, and then reads a player. It returns nil if no read succeeds.
+func (s *script) requirePlayer(name string) (view *sunreachv1.Player) {
 	s.awaitRecovery()
-	var view *sunreachv1.Player
 	for deadline := s.now + recoveryTimeout; view == nil && s.now < deadline; s.runFor(pollInterval) {
 		s.startRead(nil, newPlayerQuery(name), func(response *sunreachv1.ReadResponse) {
 			if response != nil {
@@ -123,6 +122,11 @@ func (s *script) requireGold(name string, expected int64) {
 			}
 		})
 	}
+	return view
+}
+
+func (s *script) requireGold(name string, expected int64) {
+	view := s.requirePlayer(name)
 	if available := view.GetAvailable(); len(available) == 0 || available[0].Asset != "gold" || available[0].Quantity != expected {
 		s.failRun("player=%s is {%v}, expected %d gold", name, view, expected)
 	}

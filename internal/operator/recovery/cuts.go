@@ -22,8 +22,8 @@ type ShardCut struct {
 	chain *archive.Chain
 }
 
-// planCuts returns a cut near the end of each of chains, which are the shards' latest.
-func planCuts(chains []*archive.Chain) []ShardCut {
+// PlanCuts returns a cut near the end of each of chains, which are the shards' latest.
+func PlanCuts(chains []*archive.Chain) []ShardCut {
 	ends := map[topology.RegionID][]hlc.Timestamp{}
 	for _, chain := range chains {
 		ends[chain.Shard.Region()] = append(ends[chain.Shard.Region()], chain.End.Timestamp)
@@ -41,9 +41,9 @@ func planCuts(chains []*archive.Chain) []ShardCut {
 	return cuts
 }
 
-// findLimit returns the earliest timestamp among cuts[index] and the cuts of its region that omit an entry on which it depends.
+// FindLimit returns the earliest timestamp among cuts[index] and the cuts of its region that omit an entry on which it depends.
 // No entry up to that limit depends on an omitted one, because an entry is later than its dependencies.
-func findLimit(cuts []ShardCut, index int, dependsOnMissingEntries func(otherIndex int) bool) hlc.Timestamp {
+func FindLimit(cuts []ShardCut, index int, dependsOnMissingEntries func(otherIndex int) bool) hlc.Timestamp {
 	limit := cuts[index].Timestamp
 	for otherIndex, other := range cuts {
 		if other.Shard.Region() == cuts[index].Shard.Region() && other.Timestamp < limit && dependsOnMissingEntries(otherIndex) {

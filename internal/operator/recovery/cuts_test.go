@@ -24,7 +24,7 @@ func TestOnlyShardsThatEndTogetherShareACut(t *testing.T) {
 	for index, row := range rows {
 		chains = append(chains, &archive.Chain{Shard: shards[index], Checkpoint: archive.Position{Timestamp: getTimestamp(row.checkpoint)}, End: archive.Position{Timestamp: getTimestamp(row.end)}})
 	}
-	for index, cut := range planCuts(chains) {
+	for index, cut := range PlanCuts(chains) {
 		if expected := getTimestamp(rows[index].expected); cut.Timestamp != expected {
 			t.Errorf("shard %s has the cut %v, expected %v", cut.Shard, cut.Timestamp.Time(), expected.Time())
 		}

@@ -53,7 +53,7 @@ func (r *restore) replayShards(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.cuts, r.resumed, r.disks = planCuts(chains), make([]*archive.ResumedShard, len(r.shards)), make([]*storage.Disk, len(r.shards))
+	r.cuts, r.resumed, r.disks = PlanCuts(chains), make([]*archive.ResumedShard, len(r.shards)), make([]*storage.Disk, len(r.shards))
 	r.reportProgress(fmt.Sprintf("replaying %d shards", len(r.shards)))
 	for slices.Contains(r.resumed, nil) {
 		if err := r.forEachShard(ctx, r.replayShard); err != nil {
@@ -90,7 +90,7 @@ func (r *restore) replayShard(ctx context.Context, index int) (err error) {
 func (r *restore) lowerCuts(ctx context.Context) error {
 	cuts, resumed, layout := slices.Clone(r.cuts), slices.Clone(r.resumed), r.previous.Regions
 	for index, cut := range cuts {
-		limit := findLimit(cuts, index, func(otherIndex int) bool {
+		limit := FindLimit(cuts, index, func(otherIndex int) bool {
 			return resumed[index].State.DependsOnMissingEntries(resumed[otherIndex].State)
 		})
 		if limit == cut.Timestamp {
