@@ -39,6 +39,12 @@ the gate had held the later cell's messages, so no survivor depended on them, an
 The simulator chooses its cuts with the same functions. One script loses a region's two cells 1.5 or 3.5 s apart, while a drop sells and trades are open.
 It requires that exactly the stock sells under distinct serials, and that each trade swaps both offers or neither.
 
+## A move that the loss interrupts
+
+The topology names a shard's destination from the start of its move. A restore of that cell replaced a shard that still ran on its source, and lost its acknowledged writes.
+The command now asks the survivors where each shard of the region has its voters, and returns it there. The first fix took any shard without a voter in its own cell for one that had
+not arrived, and so restored a shard that awaited its repair from the archive. It now also requires that the archive's last membership has no surviving voter.
+
 ## Checks
 
 One simulator seed in 29 injects faults, and then loses a cell or a region once or twice. In half of the losses the old machines keep running and are reconnected, and in 30% the archive is down.

@@ -16,14 +16,14 @@ import (
 // findInterruptedMoves returns the moves after which the lost cells have exactly the lost shards.
 func (r *restore) findInterruptedMoves(ctx context.Context) (moves []topology.Move, err error) {
 	_, err = r.pollSurvivors(ctx, func(reports []admin.NodeReport) (err error) {
-		moves, err = planMoves(r.previous, r.cellNames, reports)
+		moves, err = planMoves(r.previous, r.cellNames, reports, func(shard topology.ShardID) ([]topology.NodeID, error) { return r.source.ListLastVoters(ctx, shard) })
 		return err
 	})
 	return moves, err
 }
 
 // planMoves returns an error while a shard that the topology has in a lost cell may still run. reports has every surviving node.
-func planMoves(world *topology.World, lostCellNames []string, reports []admin.NodeReport) (moves []topology.Move, err error) {
+func planMoves(world *topology.World, lostCellNames []string, reports []admin.NodeReport, listArchivedVoters func(topology.ShardID) ([]topology.NodeID, error)) (moves []topology.Move, err error) {
 	for _, shard := range world.Regions.ListShards() {
 		placed := world.FindShardCell(shard)
 		lostIndex := slices.IndexFunc(lostCellNames, func(name string) bool { return world.FindCellByName(name).Region == placed.Region })
@@ -40,7 +40,12 @@ func planMoves(world *topology.World, lostCellNames []string, reports []admin.No
 				return nil, fmt.Errorf("shard %s may still run in cell %s, but has no leader; start that cell's nodes, or name it if it is lost too", world.Regions.FormatShard(shard), cell.Name)
 			}
 		case leader == 0 && survivors.hasNotArrived(placed) && survivors.findPossibleQuorum(world, placed.Region) == nil:
-			moves = append(moves, topology.Move{Shard: shard, Cell: lostCellNames[lostIndex]})
+			// A cell that is repairing the shard has no voter either.
+			if voters, err := listArchivedVoters(shard); err != nil {
+				return nil, err
+			} else if len(voters) > 0 && !slices.ContainsFunc(voters, survivors.hasNode) {
+				moves = append(moves, topology.Move{Shard: shard, Cell: lostCellNames[lostIndex]})
+			}
 		}
 	}
 	return moves, nil
@@ -65,6 +70,11 @@ func newShardSurvivors(shard topology.ShardID, reports []admin.NodeReport) shard
 		}
 	}
 	return s
+}
+
+func (s shardSurvivors) hasNode(node topology.NodeID) bool {
+	_, isSurvivor := s.isSilent[node]
+	return isSurvivor
 }
 
 // findLeader returns zero if there is none.

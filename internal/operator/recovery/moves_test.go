@@ -30,9 +30,11 @@ func TestPlanMovesFindsWhereAMovingShardIs(t *testing.T) {
 		"joint consensus":                 {"destination", stays, 0, source, slices.Concat(source, destination), nil},
 		"has left the source":             {"destination", stays, 0, nil, nil, []uint32{3}},
 		"source has one outdated replica": {"destination", stays, 0, []uint32{1}, source, nil},
-		"has not arrived":                 {"source", movesBack, 0, nil, nil, nil},
+		"has not arrived":                 {"source", movesBack, 0, nil, source, nil},
+		"awaits its repair":               {"source", stays, 0, nil, destination, nil},
+		"is not archived":                 {"source", stays, 0, nil, nil, nil},
 		"has only learners":               {"source", movesBack, 0, destination, source, nil},
-		"destination lacks a node":        {"source", stays, 0, nil, nil, []uint32{4}},
+		"destination lacks a node":        {"source", stays, 0, nil, source, []uint32{4}},
 		"destination has one voter left":  {"source", stays, 0, []uint32{4}, destination, nil},
 		"has arrived":                     {"source", stays, 4, destination, destination, nil},
 	} {
@@ -46,7 +48,12 @@ func TestPlanMovesFindsWhereAMovingShardIs(t *testing.T) {
 			}
 			reports = append(reports, report)
 		}
-		moves, err := planMoves(world, []string{test.lostCell}, reports)
+		moves, err := planMoves(world, []string{test.lostCell}, reports, func(topology.ShardID) (voters []topology.NodeID, _ error) {
+			for _, id := range test.voters {
+				voters = append(voters, topology.NodeID(id))
+			}
+			return voters, nil
+		})
 		var cellNames []string
 		for _, move := range moves {
 			cellNames = append(cellNames, move.Cell)

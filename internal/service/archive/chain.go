@@ -8,6 +8,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/engine/replicastore"
 )
 
@@ -100,4 +101,23 @@ func (a *Archive) FindChain(ctx context.Context, shard topology.ShardID, limit h
 		return nil, err
 	}
 	return chain, nil
+}
+
+// ListLastVoters returns the nodes of the shard's voters as of the last segment that a leader has uploaded, or none without one.
+func (a *Archive) ListLastVoters(ctx context.Context, shard topology.ShardID) ([]topology.NodeID, error) {
+	chain, err := a.FindChain(ctx, shard, Latest)
+	if err != nil || chain == nil {
+		return nil, err
+	}
+	for _, stored := range slices.Backward(chain.segments) {
+		content, err := a.getObject(ctx, a.getShardPath(shard, logDirectory, stored.formatName()))
+		if err != nil {
+			return nil, err
+		}
+		decoder := wire.NewDecoder(content)
+		if configuration := replicastore.ReadConfiguration(&decoder); configuration.Position != unknownConfiguration.Position {
+			return replicastore.ListNodes(configuration.Voters, configuration.Outgoing), decoder.Err()
+		}
+	}
+	return nil, nil
 }
