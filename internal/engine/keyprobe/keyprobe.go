@@ -12,6 +12,9 @@ import (
 
 // ReviseCall takes a submitted call that has a Result. If that is a step of a probe, it replaces the command and the shard, and returns true.
 func ReviseCall(call *rpc.Call, layout topology.Layout) (needsRepetition bool) {
+	if call.Result.Code != command.CodeNeedsKeyProbe && call.ProbeStack == nil {
+		return false // Nearly every call ends here, before write is zeroed.
+	}
 	var write command.Command
 	switch index := findReturnIndex(call); {
 	case call.Result.Code == command.CodeNeedsKeyProbe:

@@ -39,7 +39,9 @@ type Call struct {
 	IsQueryRetained bool
 	// MessageNumber is for the caller's use.
 	MessageNumber uint8
-	Charge        Charge
+	// MintsNoItem, if the submitter sets it, spares the sequencer the decoding of Command. It is not forwarded.
+	MintsNoItem bool
+	Charge      Charge
 	// ReceivedAt is the monotonic time at which the request reached this node. Only tracing reads it.
 	ReceivedAt time.Duration
 

@@ -65,7 +65,7 @@ func (s *Sequencer) acceptWrite(call *rpc.Call) {
 	isAdmitted, hasHotKey := s.hotKeys.admitWrite(header)
 	call.HasHotKey = hasHotKey
 	write := acceptedWrite{call: call, cost: 1 + len(call.Command)/costUnitSizeBytes, isOverLimit: !isAdmitted}
-	if isAdmitted && header.Operation.ChangesSupply() {
+	if isAdmitted && !call.MintsNoItem && header.Operation.ChangesSupply() {
 		write.cost += state.CountMintedItems(call.Command)
 	}
 	switch {

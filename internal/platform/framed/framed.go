@@ -14,6 +14,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -41,18 +42,20 @@ const (
 	headerSizeBytes = 5
 	// A frame that exceeds readBufferSizeBytes is read straight into its destination.
 	readBufferSizeBytes = 4 << 10
-	// maxKeptBufferSizeBytes bounds the memory that a Conn keeps after a large frame.
+	// maxKeptBufferSizeBytes bounds the memory that writeBuffers keeps after a large frame.
 	maxKeptBufferSizeBytes = 256 << 10
 )
 
 // ErrUnsupported means that the peer speaks another protocol, or wants this caller to use gRPC.
 var ErrUnsupported = status.Error(codes.Unimplemented, "the peer does not serve "+Protocol)
 
+// writeBuffers are shared between connections, so that they stay in the processor's cache.
+var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // Conn reads and writes frames. One goroutine at a time may read, and one may write.
 type Conn struct {
 	net.Conn
-	reader  *bufio.Reader
-	written []byte
+	reader *bufio.Reader
 }
 
 // NewConn takes a connection that has completed any TLS handshake.
@@ -62,10 +65,11 @@ func NewConn(connection net.Conn) *Conn {
 
 // WriteFrame sends a frame with one write. It blocks while the peer does not read.
 func (c *Conn) WriteFrame(kind Kind, payload []byte) error {
-	c.written = append(binary.BigEndian.AppendUint32(append(c.written[:0], byte(kind)), uint32(len(payload))), payload...)
-	_, err := c.Write(c.written)
-	if cap(c.written) > maxKeptBufferSizeBytes {
-		c.written = nil
+	buffer := writeBuffers.Get().(*[]byte)
+	*buffer = append(binary.BigEndian.AppendUint32(append((*buffer)[:0], byte(kind)), uint32(len(payload))), payload...)
+	_, err := c.Write(*buffer)
+	if cap(*buffer) <= maxKeptBufferSizeBytes {
+		writeBuffers.Put(buffer)
 	}
 	return err
 }

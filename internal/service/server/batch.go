@@ -71,8 +71,8 @@ type batchStream struct {
 	// The outstanding calls are those whose response has not been sent.
 	outstandingCount, outstandingSizeBytes int
 	unsentReadCount, unsentReadSizeBytes   int
-	// sendStartedAt is when the writer took the responses that it is sending, or zero.
-	sendStartedAt time.Time
+	// sendStartedAt is when, since the server's start, the writer took the responses that it is sending, or zero.
+	sendStartedAt time.Duration
 	// measuredResponse is the last one that was measured, which the next reads may share.
 	measuredResponse  *sunreachv1.ReadResponse
 	measuredSizeBytes int
@@ -120,14 +120,14 @@ func notify(signal chan struct{}) {
 
 // Complete implements rpc.Receiver.
 func (s *batchStream) Complete(calls []*rpc.Call) {
-	now := time.Now()
+	now := time.Since(s.server.startedAt)
 	for _, call := range calls {
 		chargeScan(call)
 	}
 	s.server.scheduler.Finish(s.flow, calls)
 	s.mutex.Lock()
-	isHeld := s.hold.holdsAnswers(calls, now.Sub(s.server.startedAt))
-	isCongested := !s.sendStartedAt.IsZero() && now.Sub(s.sendStartedAt) > congestionTimeout
+	isHeld := s.hold.holdsAnswers(calls, now)
+	isCongested := s.sendStartedAt != 0 && now-s.sendStartedAt > congestionTimeout
 	for _, call := range calls {
 		if call.Query == nil || !call.HasResponse() {
 			continue
@@ -224,7 +224,7 @@ func (s *batchStream) releaseCalls(calls []*rpc.Call, refusedCount int, isImpair
 	for _, call := range calls {
 		s.free.put(call)
 	}
-	s.sendStartedAt = time.Time{}
+	s.sendStartedAt = 0
 	s.outstandingCount -= len(calls) + refusedCount
 	s.outstandingSizeBytes -= sizeBytes
 	s.reservation.Add(-int64(sizeBytes + len(calls)*callSizeBytes))

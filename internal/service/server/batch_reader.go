@@ -4,22 +4,28 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
+	"github.com/sulvane/sunreach/internal/service/auth"
 	"github.com/sulvane/sunreach/internal/service/limits"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
-// batchReader is the state of a stream's reader goroutine. It is reused for
-// every message.
+// maxSharedReaderFrameSizeBytes is the frame buffer up to which a stream shares batchReaders, which may alias it.
+const maxSharedReaderFrameSizeBytes = 16 << 10
+
+// batchReaders are shared between streams of small messages, each of which would otherwise load its own into the processor's cache.
+var batchReaders = sync.Pool{New: func() any { return new(batchReader) }}
+
+// batchReader is the temporary memory that turns one message into calls.
 type batchReader struct {
 	*batchStream
 	deferral readDeferral
 	builder  callBuilder
-	frame    grpccodec.Frame
 	batch    grpccodec.Batch
 	refused  refusedIDs
 	writes   writeDecoder
@@ -33,13 +39,7 @@ type batchReader struct {
 }
 
 func (s *batchStream) runReader() {
-	reader := &batchReader{batchStream: s, builder: s.server.newCallBuilder(s.rpc.Context())}
-	reader.deferral = newReadDeferral(s.rpc.Context(), &s.server.config)
-	defer reader.deferral.end()
-	var err error
-	for isFirst := true; err == nil && (isFirst || s.single == nil); isFirst = false {
-		err = reader.readMessage()
-	}
+	err := s.readMessages()
 	if errors.Is(err, io.EOF) {
 		err = nil
 	}
@@ -49,15 +49,47 @@ func (s *batchStream) runReader() {
 	notify(s.writerSignal)
 }
 
-func (r *batchReader) readMessage() error {
-	if err := r.waitForCapacity(r.rpc.Context()); err != nil {
-		return err
+func (s *batchStream) readMessages() error {
+	ctx := s.rpc.Context()
+	principal, isBulk, deferral := auth.FromContext(ctx), hasBulkHeader(ctx), newReadDeferral(ctx, &s.server.config)
+	defer deferral.end()
+	var frame grpccodec.Frame
+	var r *batchReader
+	for isFirst := true; isFirst || s.single == nil; isFirst = false {
+		if err := s.waitForCapacity(ctx); err != nil {
+			return err
+		}
+		if err := s.rpc.RecvMsg(&frame); err != nil {
+			return err
+		}
+		if r == nil {
+			r = batchReaders.Get().(*batchReader)
+			r.batchStream, r.deferral, r.builder.server, r.builder.principal, r.builder.isBulk = s, deferral, s.server, principal, isBulk
+		}
+		if err := r.startMessage(frame.Data); err != nil {
+			return err
+		}
+		if cap(frame.Data) <= maxSharedReaderFrameSizeBytes {
+			r.release()
+			r = nil
+		}
 	}
-	if err := r.rpc.RecvMsg(&r.frame); err != nil {
-		return err
+	return nil
+}
+
+// release returns r to batchReaders, without keeping its stream reachable.
+func (r *batchReader) release() {
+	for _, calls := range [...]*[]*rpc.Call{&r.calls, &r.backendCalls, &r.handlerCalls, &r.failedCalls, &r.forwardedCalls, &r.awaitedCalls} {
+		*calls = rpc.Truncate(*calls)
 	}
+	r.batchStream, r.deferral, r.builder.principal = nil, readDeferral{}, nil
+	batchReaders.Put(r)
+}
+
+// startMessage starts the requests of an encoded BatchRequest.
+func (r *batchReader) startMessage(message []byte) error {
 	receivedAt := r.server.config.Tracer.GetTime()
-	if err := r.batch.Decode(r.frame.Data, grpccodec.MaxBatchRequestCount); err != nil {
+	if err := r.batch.Decode(message, grpccodec.MaxBatchRequestCount); err != nil {
 		return protocol.NewErrorf(command.CodeInvalidArgument, "%v", err)
 	}
 	if r.builder.beginRequests(); r.builder.failure != nil && r.builder.failure.Code == command.CodeUnauthenticated {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"sync"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -13,7 +14,10 @@ import (
 // below gRPC's default limit of 4 MiB for a client.
 const responseSizeBytes = 120 << 10
 
-// batchWriter is the state of a stream's writer goroutine.
+// batchWriters are shared between streams, so that their buffers stay in the processor's cache.
+var batchWriters = sync.Pool{New: func() any { return &batchWriter{leaders: map[topology.ShardID]topology.NodeID{}} }}
+
+// batchWriter is the temporary memory that turns calls into messages.
 type batchWriter struct {
 	*batchStream
 	builder callBuilder
@@ -39,7 +43,6 @@ func (s *Server) AnnounceTopology() {
 
 // runWriter sends responses until the reader is done and nothing is outstanding.
 func (s *batchStream) runWriter() error {
-	writer := &batchWriter{batchStream: s, builder: callBuilder{server: s.server}, leaders: map[topology.ShardID]topology.NodeID{}}
 	var calls []*rpc.Call
 	var refused refusedIDs
 	// The first message tells the client that the stream is accepted.
@@ -52,19 +55,19 @@ func (s *batchStream) runWriter() error {
 		refused, s.refused = s.refused, refused
 		s.unsentReadCount, s.unsentReadSizeBytes = 0, 0
 		if len(calls) > 0 {
-			s.sendStartedAt = time.Now()
+			s.sendStartedAt = max(time.Since(s.server.startedAt), 1)
 		}
 		remainingCount, isReaderDone, readerError := s.outstandingCount, s.isReaderDone, s.readerError
 		s.mutex.Unlock()
 		if isMessageDue || len(calls)+refused.Len() > 0 {
-			err := writer.sendResponses(calls, &refused)
+			isImpaired, err := s.writeResponses(calls, &refused)
 			if err == nil && s.single != nil && s.single.flush != nil && remainingCount > len(calls)+refused.Len() {
 				err = s.single.flush()
 			}
 			if s.server.config.Tracer.ObserveRequests(s.traceSource, calls...); err != nil {
 				return err
 			}
-			remainingCount = s.releaseCalls(calls, refused.Len(), writer.control.Impaired)
+			remainingCount = s.releaseCalls(calls, refused.Len(), isImpaired)
 		}
 		if remainingCount == 0 && isReaderDone {
 			return readerError
@@ -75,7 +78,16 @@ func (s *batchStream) runWriter() error {
 	}
 }
 
-// sendResponses sends at least one message.
+// writeResponses sends at least one message. isImpaired is what the last has said.
+func (s *batchStream) writeResponses(calls []*rpc.Call, refused *refusedIDs) (isImpaired bool, err error) {
+	writer := batchWriters.Get().(*batchWriter)
+	defer batchWriters.Put(writer)
+	writer.batchStream, writer.builder.server = s, s.server
+	err = writer.sendResponses(calls, refused)
+	writer.batchStream = nil
+	return writer.control.Impaired, err
+}
+
 func (w *batchWriter) sendResponses(calls []*rpc.Call, refused *refusedIDs) error {
 	w.builder.loadConfiguration()
 	region := w.server.getRegion()

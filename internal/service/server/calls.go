@@ -93,6 +93,7 @@ func (b *callBuilder) buildWrite(call *rpc.Call, request *sunreachv1.WriteReques
 	translated.Caller = b.principal.GetCaller()
 	call.Shard, call.Wait = b.translator.Layout.GetShardMap().GetPlayerShard(translated.Player), protocol.GetWait(request)
 	call.SetCommand(translated.Append(call.Command[:0]))
+	call.MintsNoItem = b.translator.GetUniqueMintCount() == 0 && len(translated.Updates) == 0
 	call.IdempotencyKey = append(call.IdempotencyKey[:0], request.GetIdempotencyKey()...)
 	call.Charge = b.estimateWrite(translated, len(call.Command), request.GetBulk())
 	if failure != nil {
