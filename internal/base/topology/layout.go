@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -74,6 +75,9 @@ func (l Layout) FindRegion(name string) (RegionID, bool) {
 	return 0, false
 }
 
+// ErrUnknownRegion is the cause of a failure that a Layout with an added region may not have.
+var ErrUnknownRegion = errors.New("unknown region")
+
 // ParsePlayer parses the API form of a player ID, such as "europe:42".
 func (l Layout) ParsePlayer(text string) (PlayerID, error) {
 	regionName, accountText, hasSeparator := strings.Cut(text, ":")
@@ -82,7 +86,7 @@ func (l Layout) ParsePlayer(text string) (PlayerID, error) {
 	}
 	region, found := l.FindRegion(regionName)
 	if !found {
-		return PlayerID{}, fmt.Errorf("%q names unknown region %q", text, regionName)
+		return PlayerID{}, fmt.Errorf("%q names %w %q", text, ErrUnknownRegion, regionName)
 	}
 	account, err := strconv.ParseUint(accountText, 10, 64)
 	if err != nil {

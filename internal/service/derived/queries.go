@@ -53,7 +53,7 @@ func (s *Service) answerQuery(ctx context.Context, request *sunreachv1.ReadReque
 	}
 	if failure := response.GetError(); failure != nil && protocol.FindCode(failure.GetCode()).Outcome() == command.OutcomeError {
 		// The peer's catalog may be behind, and the server confirms only this node's.
-		response = buildFailure(cmp.Or(s.validateQuery(request), errPeerCatalogDiffers))
+		response = buildFailure(cmp.Or(s.newTranslator().ValidateIndexQuery(request), errPeerCatalogDiffers))
 	}
 	s.addUnreachableRegions(response, required.regions)
 	response.Relayed = true
@@ -77,19 +77,6 @@ var errSearchesOverloaded = protocol.NewErrorf(command.CodeOverloaded, "the node
 var errNoLongerIndexNode = protocol.NewErrorf(command.CodeUnavailable, "the node is no longer an index node")
 
 var errPeerCatalogDiffers = protocol.NewErrorf(command.CodeUnavailable, "the query is valid on this node, but not on its index node, whose catalog may be outdated")
-
-// validateQuery returns the failure of request under this node's catalog, or nil.
-func (s *Service) validateQuery(request *sunreachv1.ReadRequest) (failure *protocol.Error) {
-	switch query := request.GetQuery().(type) {
-	case *sunreachv1.ReadRequest_SearchListings:
-		_, failure = s.newTranslator().TranslateSearch(query.SearchListings)
-	case *sunreachv1.ReadRequest_GetPriceHistory:
-		_, failure = s.newTranslator().TranslatePriceQuery(query.GetPriceHistory)
-	case *sunreachv1.ReadRequest_GetLeaderboard:
-		_, failure = s.newTranslator().TranslateLeaderboardQuery(query.GetLeaderboard)
-	}
-	return failure
-}
 
 // readLocally answers from the local index as it is, except that a leaderboard waits for its token.
 func (s *Service) readLocally(ctx context.Context, request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {

@@ -48,7 +48,7 @@ func (s *stream) selectPlayerStarts(afterVersions map[string]uint64) error {
 	for name, version := range afterVersions {
 		player, err := s.world.Regions.ParsePlayer(name)
 		if err != nil {
-			return protocol.NewErrorf(command.CodeInvalidArgument, "after_versions has key %.300s", err)
+			return protocol.NewErrorf(command.CodeInvalidArgument, "after_versions has key %.300s", err).WithCause(err)
 		}
 		shard := s.world.GetShardMap().GetPlayerShard(player)
 		if !s.isSelected(shard, player.Account) {

@@ -99,7 +99,7 @@ func newEventStream(ctx context.Context, reader *shardReader, index Index, reque
 	for playerIndex, name := range request.GetPlayers() {
 		player, err := s.world.Regions.ParsePlayer(name)
 		if err != nil {
-			return nil, protocol.NewErrorf(command.CodeInvalidArgument, "players[%d]=%.300s", playerIndex, err)
+			return nil, protocol.NewErrorf(command.CodeInvalidArgument, "players[%d]=%.300s", playerIndex, err).WithCause(err)
 		}
 		shard := s.world.GetShardMap().GetPlayerShard(player)
 		if s.accounts[shard] == nil {
@@ -135,7 +135,7 @@ func newExportStream(reader *shardReader, request *sunreachv1.ExportLedgerReques
 	for index, name := range request.GetRegions() {
 		region, found := s.world.Regions.FindRegion(name)
 		if !found {
-			return nil, protocol.NewErrorf(command.CodeInvalidArgument, "regions[%d]=%.64q is not a region", index, name)
+			return nil, protocol.NewErrorf(command.CodeInvalidArgument, "regions[%d]=%.64q is not a region", index, name).WithCause(topology.ErrUnknownRegion)
 		}
 		regions = regions.With(region)
 	}

@@ -19,7 +19,7 @@ import (
 const maxSharedReaderFrameSizeBytes = 16 << 10
 
 // batchReaders are shared between streams of small messages, each of which would otherwise load its own into the processor's cache.
-var batchReaders = sync.Pool{New: func() any { return new(batchReader) }}
+var batchReaders = sync.Pool{New: func() any { return &batchReader{freshnessChecks: map[*rpc.Call]*freshnessCheck{}} }}
 
 // batchReader is the temporary memory that turns one message into calls.
 type batchReader struct {
@@ -34,6 +34,8 @@ type batchReader struct {
 	// calls are those of the current message, each of which is also in one of
 	// the other three lists.
 	calls, backendCalls, handlerCalls, failedCalls []*rpc.Call
+	// freshnessChecks has those of failedCalls that may be valid if the node is outdated.
+	freshnessChecks map[*rpc.Call]*freshnessCheck
 	// forwardedCalls and awaitedCalls are the temporary memory of divideCalls.
 	forwardedCalls, awaitedCalls []*rpc.Call
 }
@@ -105,8 +107,7 @@ func (r *batchReader) startMessage(message []byte) error {
 			call.Tag, call.ReceivedAt = r.batch.IDs[kind][index], receivedAt
 			bufferSizeBytes += cap(call.EncodedResponse)
 			if failure := r.addCall(call, grpccodec.Kind(kind), elements[index]); failure != nil {
-				failCall(call, failure)
-				r.failedCalls = append(r.failedCalls, call)
+				r.addFailedCall(call, failure)
 			}
 			// The Backend may replace the command, so the size is recorded.
 			if call.ReservedSizeBytes = len(call.Command); call.Query != nil {
@@ -139,6 +140,14 @@ func (r *batchReader) startMessage(message []byte) error {
 	return nil
 }
 
+func (r *batchReader) addFailedCall(call *rpc.Call, failure *protocol.Error) {
+	failCall(call, failure)
+	r.failedCalls = append(r.failedCalls, call)
+	if check := r.server.findFreshnessCheck(failure); check != nil {
+		r.freshnessChecks[call] = check
+	}
+}
+
 func (r *batchReader) completeFailedCalls() {
 	r.Complete(slices.DeleteFunc(r.failedCalls, func(call *rpc.Call) (needsCheck bool) {
 		if query := r.builder.retryChecks[call]; query != nil {
@@ -146,12 +155,12 @@ func (r *batchReader) completeFailedCalls() {
 			go r.runRetryCheck(call, query)
 			return true
 		}
-		if needsCheck = hasUnknownAsset(call); needsCheck {
-			r.server.startCatalogCheck(call, r.builder.translator.Catalog, r.batchStream)
-		} else if needsCheck = hasUnknownRegion(call.Response.GetError()); needsCheck {
-			r.server.startLayoutCheck(call, r.builder.translator.Layout, r.batchStream)
+		check := r.freshnessChecks[call]
+		if check != nil {
+			delete(r.freshnessChecks, call)
+			check.startCheck(call, r.builder.getValidationBasis(), r.batchStream)
 		}
-		return needsCheck
+		return check != nil
 	}))
 }
 

@@ -222,9 +222,7 @@ func (s *Server) Write(ctx context.Context, request *sunreachv1.WriteRequest) (*
 		failure = s.checkRetry(ctx, call.Shard, query, failure)
 	}
 	if failure != nil {
-		failCall(call, failure)
-		s.checkCatalog(call, builder.translator.Catalog)
-		s.checkLayout(call, builder.translator.Layout)
+		failCall(call, cmp.Or(s.refuseIfOutdated(ctx, failure, builder.getValidationBasis()), failure))
 	} else if ticket.waitForStart(ctx, call) {
 		if err := s.executeCall(ctx, call); err != nil {
 			s.traceAbandonedCall(ctx, call)
@@ -256,9 +254,7 @@ func (s *Server) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*su
 	}
 	switch handler, failure := builder.buildRead(call); {
 	case failure != nil:
-		failCall(call, failure)
-		s.checkCatalog(call, builder.translator.Catalog)
-		s.checkLayout(call, builder.translator.Layout)
+		failCall(call, cmp.Or(s.refuseIfOutdated(ctx, failure, builder.getValidationBasis()), failure))
 	case !ticket.waitForStart(ctx, call):
 	case handler != nil && handler.Start != nil:
 		done := make(synchronous.Signal)

@@ -95,7 +95,7 @@ func (e *economyService) IssuePlayerToken(ctx context.Context, request *sunreach
 	layout := e.server.config.Backend.GetWorld().Regions
 	player, err := layout.ParsePlayer(request.GetPlayer())
 	if err != nil {
-		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "player=%.400v", err)
+		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "player=%.400v", err).WithCause(err)
 	}
 	scope, err := auth.NewScope(auth.RolePlayer, request.GetOperations(), request.GetReadOnly())
 	if err != nil {

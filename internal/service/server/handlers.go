@@ -7,6 +7,7 @@ import (
 	"reflect"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/limits"
 	"github.com/sulvane/sunreach/internal/service/scheduler"
@@ -82,7 +83,7 @@ func (s *Server) runReadHandler(ctx context.Context, handler *ReadHandler, call 
 	defer reservation.Release()
 	ctx, cancel := s.cancelOnDrain(ctx)
 	defer cancel()
-	used := s.config.Backend.GetCatalog()
+	used := s.getValidationBasis()
 	var timer scheduler.CPUTimer
 	response, err := handler.Read(scheduler.WithCPUTimer(ctx, &timer), call.Query)
 	if elapsed := timer.GetDuration(); elapsed > 0 {
@@ -93,7 +94,14 @@ func (s *Server) runReadHandler(ctx context.Context, handler *ReadHandler, call 
 			err = errDraining
 		}
 		response = &sunreachv1.ReadResponse{Error: describeError(err)}
+	} else if failure := response.GetError(); failure != nil && protocol.FindCode(failure.GetCode()).Outcome() == command.OutcomeError {
+		err = &protocol.Error{Code: protocol.FindCode(failure.GetCode())}
+		if invalid := used.validateIndexQuery(call.Query); invalid != nil {
+			response, err = &sunreachv1.ReadResponse{Error: invalid.BuildDetail()}, invalid
+		}
 	}
 	call.Response = response
-	s.checkCatalog(call, used)
+	if refusal := s.refuseIfOutdated(ctx, err, used); refusal != nil {
+		failCall(call, refusal)
+	}
 }

@@ -71,10 +71,9 @@ func (s *Server) AuthenticateHTTP(r *http.Request) (*auth.Principal, error) {
 // serveAdmitted calls serve with a context that has the caller's auth.Principal and account,
 // if the token, the role and the rate allow the RPC. No request has been read by then.
 func (s *Server) serveAdmitted(ctx context.Context, fullMethod string, serve func(context.Context) error) error {
-	usedLayout := s.config.Backend.GetWorld().Regions
 	// A context has a principal if the gateway has admitted the call.
 	if auth.IsPublicMethod(fullMethod) || auth.FromContext(ctx) != nil {
-		return convertError(s.checkLayoutError(ctx, serve(ctx), usedLayout))
+		return s.serveConfirmingFailure(ctx, serve)
 	}
 	principal, err := s.authenticate(ctx, cmp.Or(metadata.ValueFromIncomingContext(ctx, authorizationHeader)...))
 	if err != nil {
@@ -88,7 +87,17 @@ func (s *Server) serveAdmitted(ctx context.Context, fullMethod string, serve fun
 		return convertError(err)
 	}
 	defer reservation.Release()
-	return convertError(s.checkLayoutError(ctx, serve(ctx), usedLayout))
+	return s.serveConfirmingFailure(ctx, serve)
+}
+
+// serveConfirmingFailure returns the gRPC error of an RPC that validates its own request.
+func (s *Server) serveConfirmingFailure(ctx context.Context, serve func(context.Context) error) error {
+	used := s.getValidationBasis()
+	err := serve(ctx)
+	if refusal := s.refuseIfOutdated(ctx, err, used); refusal != nil {
+		err = refusal
+	}
+	return convertError(err)
 }
 
 func newCallDeniedError(principal *auth.Principal, fullMethod string) *protocol.Error {

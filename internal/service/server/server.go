@@ -130,8 +130,8 @@ type Server struct {
 	goroutines      goroutinePool
 	keys            keySketch
 	shedCount       atomic.Uint64
-	catalogChecker  *sharedReader
-	layoutChecker   *sharedReader
+	catalogCheck    *freshnessCheck
+	layoutCheck     *freshnessCheck
 	assetNames      encodedAssetNames
 	// nodeDrops shares a drop's reads between the node's viewers, and regionDrops between the region's nodes.
 	nodeDrops, regionDrops *sharedReader
@@ -201,7 +201,7 @@ func New(config Config) *Server {
 	}
 	s.registerSharedReads()
 	s.registerControlReads()
-	s.catalogChecker, s.layoutChecker = s.newCatalogChecker(), s.newLayoutChecker()
+	s.catalogCheck, s.layoutCheck = s.newFreshnessChecks()
 	economy := &economyService{server: s}
 	sunreachv1.RegisterEconomyServiceServer(s, economy)
 	RegisterHTTPRoutes(s, sunreachv1.RegisterEconomyServiceHandlerClient, sunreachv1.NewEconomyServiceClient)

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"context"
 	"testing"
 
 	"google.golang.org/grpc/codes"
@@ -10,7 +11,9 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
+	"github.com/sulvane/sunreach/internal/service/server"
 	"github.com/sulvane/sunreach/internal/service/server/servertest"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 func answerRegionCount(regionCount uint32) servertest.Script {
@@ -53,5 +56,21 @@ func TestUnknownRegionIsFinalOnlyWithAConfirmedLayout(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestHandlersUnknownRegionIsFinalOnlyWithAConfirmedLayout(t *testing.T) {
+	failSearch := func(context.Context, *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+		return protocol.BuildReadError(command.CodeInvalidArgument, "region is not valid"), nil
+	}
+	search := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_SearchListings{SearchListings: &sunreachv1.SearchListingsRequest{Region: "asia"}}}
+	for regionCount, expectedCode := range map[uint32]string{2: "invalid_argument", 3: "unavailable"} {
+		world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: answerRegionCount(regionCount), Register: func(target *server.Server) {
+			target.RegisterReadHandler((*sunreachv1.ReadRequest_SearchListings)(nil), server.ReadHandler{Read: failSearch})
+		}})
+		_, reads, err := exchangeBatch(openBatch(t, world), &sunreachv1.BatchRequest{ReadIds: []uint64{1}, Reads: []*sunreachv1.ReadRequest{search}})
+		if err != nil || reads[1].GetError().GetCode() != expectedCode {
+			t.Errorf("region_count=%d: response={%v} and err=%v, expected code=%s", regionCount, reads[1], err, expectedCode)
+		}
 	}
 }

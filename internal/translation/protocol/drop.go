@@ -90,7 +90,7 @@ func (t *Translator) translateDropRestrictions(drop *sunreachv1.CreateDrop) {
 	for index, name := range drop.GetRegions() {
 		region, found := t.Layout.FindRegion(name)
 		if !found {
-			t.failField(fmt.Sprintf("regions[%d]", index), "=%s is not a region of this world", quote(name))
+			t.failUnknownRegion(fmt.Sprintf("regions[%d]", index), "=%s is not a region of this world", quote(name))
 			return
 		}
 		options.Regions = options.Regions.With(region)
@@ -105,7 +105,7 @@ func (t *Translator) translateRegionWeights(weights []*sunreachv1.RegionWeight) 
 	for index, weight := range weights {
 		region, found := t.Layout.FindRegion(weight.GetRegion())
 		if !found || namedRegions.Contains(region) {
-			t.failField(fmt.Sprintf("region_weights[%d].region", index), "=%s is unknown or repeated", quote(weight.GetRegion()))
+			t.failUnknownRegion(fmt.Sprintf("region_weights[%d].region", index), "=%s is unknown or repeated", quote(weight.GetRegion()))
 			return
 		}
 		namedRegions, t.command.Drop.RegionWeights[region] = namedRegions.With(region), weight.GetWeight()

@@ -4,6 +4,7 @@
 package protocol
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 
@@ -34,6 +35,23 @@ type Error struct {
 	// SparesRetry says that a released binary accepts the write, so that the
 	// failure is the answer only if the write's key has no record.
 	SparesRetry bool
+	// Cause, if it wraps ErrNotInCatalog or topology.ErrUnknownRegion, says that the
+	// request may be valid, and the catalog or layout of the validating node outdated.
+	Cause error
+}
+
+// ErrNotInCatalog is the cause of a failure that a later catalog may not have.
+var ErrNotInCatalog = errors.New("not in the catalog")
+
+// HasCause is errors.Is for Cause. CodeUnknownAsset implies ErrNotInCatalog.
+func (e *Error) HasCause(cause error) bool {
+	return errors.Is(e.Cause, cause) || e.Code == command.CodeUnknownAsset && errors.Is(ErrNotInCatalog, cause)
+}
+
+// WithCause sets Cause, and returns e.
+func (e *Error) WithCause(cause error) *Error {
+	e.Cause = cause
+	return e
 }
 
 // NewErrorf returns an Error with a formatted message.

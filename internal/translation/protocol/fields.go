@@ -47,20 +47,25 @@ type Translator struct {
 	scope string
 }
 
-func (t *Translator) failWithCode(code command.Code, field, format string, arguments ...any) {
+func (t *Translator) failWithCause(code command.Code, cause error, field, format string, arguments ...any) {
 	if t.failure != nil {
 		return
 	}
 	if t.scope != "" {
 		field = t.scope + "." + field
 	}
-	t.failure = &Error{Code: code, Message: field + fmt.Sprintf(format, arguments...)}
+	t.failure = &Error{Code: code, Message: field + fmt.Sprintf(format, arguments...), Cause: cause}
+}
+
+// failUnknownRegion is failField for a value that an added region can make valid.
+func (t *Translator) failUnknownRegion(field, format string, arguments ...any) {
+	t.failWithCause(command.CodeInvalidArgument, topology.ErrUnknownRegion, field, format, arguments...)
 }
 
 // failField records an invalid argument. Its message is the field's path
 // followed by the formatted text.
 func (t *Translator) failField(field, format string, arguments ...any) {
-	t.failWithCode(command.CodeInvalidArgument, field, format, arguments...)
+	t.failWithCause(command.CodeInvalidArgument, nil, field, format, arguments...)
 }
 
 // failUnlessRecorded is failField for a check that a released binary lacks. The command must still
@@ -134,7 +139,7 @@ func (t *Translator) parsePlayer(field, text string) topology.PlayerID {
 	}
 	player, err := t.Layout.ParsePlayer(text)
 	if err != nil {
-		t.failField(field, "=%v", err)
+		t.failWithCause(command.CodeInvalidArgument, err, field, "=%v", err)
 	}
 	return player
 }
@@ -143,7 +148,7 @@ func (t *Translator) checkObjectID(field string, id uint64) uint64 {
 	if id == 0 {
 		t.failField(field, " is required")
 	} else if _, exists := t.Layout.GetShardMap().FindObjectShard(id); !exists {
-		t.failField(field, "=%d is not an ID of this world", id)
+		t.failUnknownRegion(field, "=%d is not an ID of this world", id)
 	}
 	return id
 }
@@ -154,7 +159,7 @@ func (t *Translator) findAsset(field, name string) *catalog.Asset {
 	if name == "" {
 		t.failField(field, " is required")
 	} else if asset == nil {
-		t.failWithCode(command.CodeUnknownAsset, field, "=%s is not in the catalog", quote(name))
+		t.failWithCause(command.CodeUnknownAsset, ErrNotInCatalog, field, "=%s is not in the catalog", quote(name))
 	}
 	return asset
 }
@@ -165,7 +170,7 @@ func (t *Translator) findAssetOfKind(field, name string, kind catalog.Kind) cata
 		return 0
 	}
 	if asset.Kind != kind {
-		t.failWithCode(command.CodeUnknownAsset, field, "=%q is of kind %s; expected %s", name, asset.Kind, kind)
+		t.failWithCause(command.CodeUnknownAsset, ErrNotInCatalog, field, "=%q is of kind %s; expected %s", name, asset.Kind, kind)
 	}
 	return asset.ID
 }
@@ -190,7 +195,7 @@ func (t *Translator) addAmounts(field string, amounts []*sunreachv1.Amount, side
 	}
 	for index, amount := range amounts {
 		if failure := t.addAmount(amount, side); failure != nil {
-			t.failWithCode(failure.Code, fmt.Sprintf("%s[%d].", field, index), "%s", failure.Message)
+			t.failWithCause(failure.Code, failure.Cause, fmt.Sprintf("%s[%d].", field, index), "%s", failure.Message)
 			return
 		}
 	}

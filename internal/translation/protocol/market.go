@@ -64,7 +64,7 @@ func (t *Translator) findRegions(name string, required *token.Token) topology.Re
 	}
 	region, found := t.Layout.FindRegion(name)
 	if !found {
-		t.failField("region", "=%s is not a region of this world", quote(name))
+		t.failUnknownRegion("region", "=%s is not a region of this world", quote(name))
 	}
 	return topology.RegionSet(0).With(region)
 }
@@ -75,7 +75,7 @@ func (t *Translator) parseToken(text string) token.Token {
 		t.failField("consistency_token", ": %v", err)
 	}
 	if later := parsed[len(t.Layout):]; len(later) > 0 && slices.Max(later) != 0 {
-		t.failWithCode(command.CodeUnavailable, "consistency_token", " covers an added region that this node has not heard of yet")
+		t.failWithCause(command.CodeUnavailable, nil, "consistency_token", " covers an added region that this node has not heard of yet")
 	}
 	return parsed
 }
@@ -138,7 +138,7 @@ func (t *Translator) selectAssets(request *sunreachv1.SearchListingsRequest) (se
 	}
 	if category := request.GetCategory(); category != "" && t.checkRequiredText("category", category, maxSearchTextSizeBytes) {
 		if members := t.Catalog.SelectCategory(category); members == nil {
-			t.failField("category", "=%s is not in the catalog", quote(category))
+			t.failWithCause(command.CodeInvalidArgument, ErrNotInCatalog, "category", "=%s is not in the catalog", quote(category))
 		} else {
 			selected = selected.Intersect(members)
 		}

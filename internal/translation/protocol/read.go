@@ -75,3 +75,16 @@ func (t *Translator) ValidateRead(request *sunreachv1.ReadRequest) (shard topolo
 	}
 	return shard, hasShard, t.failure
 }
+
+// ValidateIndexQuery returns the failure of a search, price history or leaderboard query, and nil for any other.
+func (t *Translator) ValidateIndexQuery(request *sunreachv1.ReadRequest) (failure *Error) {
+	switch query := request.GetQuery().(type) {
+	case *sunreachv1.ReadRequest_SearchListings:
+		_, failure = t.TranslateSearch(query.SearchListings)
+	case *sunreachv1.ReadRequest_GetPriceHistory:
+		_, failure = t.TranslatePriceQuery(query.GetPriceHistory)
+	case *sunreachv1.ReadRequest_GetLeaderboard:
+		_, failure = t.TranslateLeaderboardQuery(query.GetLeaderboard)
+	}
+	return failure
+}

@@ -164,7 +164,7 @@ func (t *Translator) translateMarketOperation(request *sunreachv1.WriteRequest) 
 func (t *Translator) translateCreateListing(listing *sunreachv1.CreateListing) {
 	c := t.beginOperation(command.OperationCreateListing)
 	if failure := t.addAmount(listing.GetItem(), directionDebit); failure != nil {
-		t.failWithCode(failure.Code, "item.", "%s", failure.Message)
+		t.failWithCause(failure.Code, failure.Cause, "item.", "%s", failure.Message)
 	}
 	c.Currency = t.findCurrency(listing.GetCurrency())
 	c.DurationMilliseconds = t.checkDuration("duration_ms", listing.GetDurationMs(), 1)
