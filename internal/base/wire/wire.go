@@ -92,15 +92,9 @@ func (d *Decoder) ReadUvarint() uint64 {
 		return uint64(data[offset])
 	}
 	if offset+8 <= len(data) {
-		// The lengths of account numbers and balances are unpredictable, so up
-		// to 8 bytes are decoded without a branch on them.
-		word := binary.LittleEndian.Uint64(data[offset : offset+8])
-		if stopBits := ^word & 0x8080808080808080; stopBits != 0 {
-			d.offset += bits.TrailingZeros64(stopBits)/8 + 1
-			word &= stopBits ^ (stopBits - 1)
-			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
-			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
-			return word&0x000000000fffffff | word&0x0fffffff00000000>>4
+		if value, length := DecodeUvarintWord(binary.LittleEndian.Uint64(data[offset : offset+8])); length <= 8 {
+			d.offset += length
+			return value
 		}
 	}
 	value, length := binary.Uvarint(data[offset:])
@@ -110,6 +104,16 @@ func (d *Decoder) ReadUvarint() uint64 {
 	}
 	d.offset += length
 	return value
+}
+
+// DecodeUvarintWord decodes the uvarint that starts a little-endian word, or returns a length of 9 if it is
+// longer. The lengths of account numbers and balances are unpredictable, so it has no branch.
+func DecodeUvarintWord(word uint64) (value uint64, length int) {
+	stopBits := ^word & 0x8080808080808080
+	word &= stopBits ^ (stopBits - 1)
+	word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+	word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+	return word&0x000000000fffffff | word&0x0fffffff00000000>>4, bits.TrailingZeros64(stopBits)>>3 + 1
 }
 
 // SkipUvarints skips count variable-length integers, signed or not, without checking their range.

@@ -80,7 +80,7 @@ func (p *PackedPool) replaceBlock(block *PackedMap, entries []byte, count int) {
 
 // searchPackedLeaves returns the first leaf that ends at or after key, or else the last, and the key that precedes it.
 func searchPackedLeaves(leaves []packedLeaf, key uint32) (index int, previousKey uint32) {
-	for high := len(leaves) - 1; index < high; {
+	for high := len(leaves) - 1; index < high && key > leaves[0].lastKey; {
 		if middle := (index + high) / 2; leaves[middle].lastKey < key {
 			index, previousKey = middle+1, leaves[middle].lastKey
 		} else {
@@ -113,10 +113,12 @@ func skipLongEntry(block []byte, offset int) (increase uint32, valueOffset, end 
 	return uint32(longIncrease), offset + increaseLength, offset + increaseLength + valueLength
 }
 
-// decodeValue takes a uvarint in a block, which has a word of padding.
-func decodeValue(encoded []byte) uint64 {
-	decoder := wire.NewDecoder(encoded[:max(len(encoded), 8)])
-	return decoder.ReadUvarint()
+// decodeValue takes the rest of a block from a uvarint on, which has a word of padding.
+func decodeValue(encoded []byte) (value uint64, length int) {
+	if value, length = wire.DecodeUvarintWord(binary.LittleEndian.Uint64(encoded[:8])); length <= 8 {
+		return value, length
+	}
+	return binary.Uvarint(encoded)
 }
 
 // PackedPosition is where a key is in a PackedMap, or belongs. It is valid until that map changes.
@@ -148,13 +150,21 @@ func (p *PackedPool) Find(source PackedMap, key uint32, position *PackedPosition
 		leaf = leaves[position.leafIndex].block
 	}
 	block := p.getBlock(leaf)
+	position.key, position.block = key, block
+	if len(block) > 0 && block[0] < 0x80 && previousKey+uint32(block[0]) == key { // The main currency usually has the least ID.
+		value, length := decodeValue(block[1:])
+		position.Value, position.IsFound, position.previousKey, position.foundKey = value, true, previousKey, key
+		position.start, position.valueOffset, position.end, position.index = 0, 1, 1+length, 0
+		return
+	}
 	previousKey, start, index := skipLesserKeys(block, previousKey, key)
-	position.Value, position.IsFound, position.key, position.block, position.valueOffset, position.end = 0, false, key, block, len(block), len(block)
+	position.Value, position.IsFound, position.valueOffset, position.end = 0, false, len(block), len(block)
 	for ; start < len(block); index++ {
 		increase, valueOffset, end := skipEntry(block, start)
 		if foundKey := previousKey + increase; foundKey >= key {
 			if position.foundKey, position.valueOffset, position.end = foundKey, valueOffset, end; foundKey == key {
-				position.Value, position.IsFound = decodeValue(block[valueOffset:end]), true
+				position.Value, _ = decodeValue(block[valueOffset:])
+				position.IsFound = true
 			}
 			break
 		}

@@ -23,7 +23,8 @@ func (p *PackedPool) visitEntries(source PackedMap, firstKey uint32, yield func(
 	for _, leaf := range leaves {
 		for block := p.getBlock(leaf.block); start < len(block); {
 			increase, valueOffset, end := skipEntry(block, start)
-			if key, start = key+increase, end; !yield(key, decodeValue(block[valueOffset:end])) {
+			value, _ := decodeValue(block[valueOffset:])
+			if key, start = key+increase, end; !yield(key, value) {
 				return
 			}
 		}
