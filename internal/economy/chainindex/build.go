@@ -23,7 +23,7 @@ type builder struct {
 	decoder ledger.Decoder
 	// pages backs the texts of the entries that were read from the store.
 	pages   []byte
-	entries []ledger.Entry
+	entries []ledger.EncodedEntry
 	// A key is the hash of an entry's account, and its index in entries.
 	keys, spareKeys []uint64
 	selection       ledger.Selection
@@ -64,13 +64,11 @@ func (b *builder) readEntries(view *ledger.View, reader kv.Reader, first, end ui
 			b.pages = append(b.pages, page...)
 			page = b.pages[len(b.pages)-len(page):]
 		}
-		start := len(b.entries)
-		b.entries, decodeErr = b.decoder.AppendPage(b.entries, page)
-		for index := start; index < len(b.entries); index++ {
-			if entry := &b.entries[index]; entry.Sequence >= first && entry.Sequence < end {
-				b.keys = append(b.keys, uint64(hashAccount(entry.Account))<<32|uint64(index))
+		decodeErr = b.decoder.VisitEncodedEntries(page, false, func(entry *ledger.EncodedEntry) {
+			if entry.Sequence >= first && entry.Sequence < end {
+				b.keys, b.entries = append(b.keys, uint64(hashAccount(entry.Account))<<32|uint64(len(b.entries))), append(b.entries, *entry)
 			}
-		}
+		})
 		return decodeErr == nil
 	})
 	return errors.Join(err, decodeErr)

@@ -56,7 +56,7 @@ type Index struct {
 	stepMutex sync.Mutex
 	// merges has the running merge into each level, or nil.
 	merges []*merge
-	// builder has 2 MiB of buffers, which a sync.Pool would drop at most collections.
+	// builder has over 1 MiB of buffers, which a sync.Pool would drop at most collections.
 	builder builder
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"math/bits"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -74,23 +73,10 @@ func (e *pageEncoder) startPageIn(emptyBuffer []byte, firstSequence uint64) {
 
 // appendEntry encodes the entry with the page's next sequence number.
 func (e *pageEncoder) appendEntry(entry *Entry) {
-	var flags byte
-	data := append(e.data, byte(entry.Kind)|byte(entry.Holding)<<holdingShift, 0)
-	if entry.Timestamp != e.timestamp {
-		flags |= flagTimestamp
-		data = binary.AppendVarint(data, int64(entry.Timestamp-e.timestamp))
-		e.timestamp = entry.Timestamp
-	}
-	if entry.Previous != e.sequence || entry.Account != e.account || entry.Version != e.version {
-		flags |= flagPlayer
-		data = binary.AppendUvarint(binary.AppendUvarint(data, entry.Account), entry.Version)
-		data = binary.AppendUvarint(data, getDistance(entry.Sequence, entry.Previous))
-		e.account, e.version = entry.Account, entry.Version
-	}
-	if !bytes.Equal(entry.Reason, e.reason) || !bytes.Equal(entry.Service, e.service) {
-		flags |= flagTexts
-		data, e.reason = e.appendText(data, entry.Reason)
-		data, e.service = e.appendText(data, entry.Service)
+	header := byte(entry.Kind) | byte(entry.Holding)<<holdingShift
+	data, flags := e.appendPosition(append(e.data, header, 0), entry.Timestamp, entry.Account, entry.Version, entry.Previous)
+	if !e.hasTexts(entry.Reason, entry.Service) {
+		data, flags = e.appendTexts(data, entry.Reason, entry.Service), flags|flagTexts
 	}
 	if entry.HasCounterparty {
 		flags |= flagCounterparty
@@ -121,6 +107,28 @@ func (e *pageEncoder) appendEntry(entry *Entry) {
 		e.data = wire.AppendBytes(e.data, entry.Details)
 	}
 	e.sequence++
+}
+
+// appendPosition appends the next entry's timestamp and its position in its player's history, unless they follow from the last entry's.
+func (e *pageEncoder) appendPosition(data []byte, timestamp hlc.Timestamp, account, version, previous uint64) (extended []byte, flags byte) {
+	if timestamp != e.timestamp {
+		data, flags, e.timestamp = binary.AppendVarint(data, int64(timestamp-e.timestamp)), flagTimestamp, timestamp
+	}
+	if previous != e.sequence || account != e.account || version != e.version {
+		data = binary.AppendUvarint(binary.AppendUvarint(data, account), version)
+		data, flags, e.account, e.version = binary.AppendUvarint(data, getDistance(e.sequence+1, previous)), flags|flagPlayer, account, version
+	}
+	return data, flags
+}
+
+func (e *pageEncoder) hasTexts(reason, service []byte) bool {
+	return bytes.Equal(reason, e.reason) && bytes.Equal(service, e.service)
+}
+
+func (e *pageEncoder) appendTexts(data, reason, service []byte) []byte {
+	data, e.reason = e.appendText(data, reason)
+	data, e.service = e.appendText(data, service)
+	return data
 }
 
 // getDistance converts a back-pointer to its distance from sequence, and back.
@@ -191,23 +199,11 @@ func (d *pageDecoder) readEntry(entry *Entry) bool {
 	if decoder.Len() == 0 {
 		return false
 	}
-	header, flags := decoder.ReadUint8(), decoder.ReadUint8()
+	header, flags, previous := d.readContext()
 	// A literal with fields would be built on the stack, and copying it would wait for its stores.
 	*entry = Entry{}
 	entry.Kind, entry.Holding, entry.HasOperatorReason = Kind(header&kindMask), Holding(header>>holdingShift), flags&flagOperatorReason != 0
-	entry.Sequence, entry.Previous = d.sequence+1, d.sequence
-	d.sequence++
-	if flags&flagTimestamp != 0 {
-		d.timestamp += hlc.Timestamp(decoder.ReadVarint())
-	}
-	if flags&flagPlayer != 0 {
-		d.account, d.version = decoder.ReadUvarint(), decoder.ReadUvarint()
-		entry.Previous = getDistance(entry.Sequence, decoder.ReadUvarint())
-	}
-	if flags&flagTexts != 0 {
-		d.reason = d.readText()
-		d.service = d.readText()
-	}
+	entry.Sequence, entry.Previous = d.sequence, previous
 	if flags&flagCounterparty != 0 {
 		entry.HasCounterparty = true
 		entry.Counterparty.Region = topology.RegionID(decoder.ReadUint8())
@@ -231,10 +227,28 @@ func (d *pageDecoder) readEntry(entry *Entry) bool {
 	}
 	entry.Timestamp, entry.Account, entry.Version = d.timestamp, d.account, d.version
 	entry.Reason, entry.Service = d.reason, d.service
-	if entry.Kind == 0 || entry.Kind >= kindCount || entry.Previous >= entry.Sequence {
+	return decoder.Err() == nil
+}
+
+// readContext reads the fields of the next entry that it may share with the one before.
+func (d *pageDecoder) readContext() (header, flags uint8, previous uint64) {
+	decoder := &d.decoder
+	header, flags, previous = decoder.ReadUint8(), decoder.ReadUint8(), d.sequence
+	if d.sequence++; flags&flagTimestamp != 0 {
+		d.timestamp += hlc.Timestamp(decoder.ReadVarint())
+	}
+	if flags&flagPlayer != 0 {
+		d.account, d.version = decoder.ReadUvarint(), decoder.ReadUvarint()
+		previous = getDistance(d.sequence, decoder.ReadUvarint())
+	}
+	if flags&flagTexts != 0 {
+		d.reason = d.readText()
+		d.service = d.readText()
+	}
+	if kind := Kind(header & kindMask); kind == 0 || kind >= kindCount || previous >= d.sequence {
 		decoder.Fail()
 	}
-	return decoder.Err() == nil
+	return header, flags, previous
 }
 
 // skipEntries skips entries until the next one has the given sequence or a selected
@@ -260,18 +274,7 @@ func (d *pageDecoder) skipEntries(sequence uint64, isSelected func(account uint6
 			d.reason = d.readText()
 			d.service = d.readText()
 		}
-		// A counterparty's region is below 128, so it is a valid uvarint too.
-		const requiredFieldCount = 3
-		pairCount := bits.OnesCount8(flags & (flagCounterparty | flagSerial | flagReference))
-		fieldCount := 2*pairCount + bits.OnesCount8(flags&flagCorrects)
-		if header&headerExternalReference != 0 {
-			decoder.SkipUvarints(fieldCount)
-			d.readText()
-			fieldCount = 0
-		}
-		if decoder.SkipUvarints(fieldCount + requiredFieldCount); Kind(header & kindMask).hasDetails() {
-			decoder.ReadBytes()
-		}
+		d.skipFields(header, flags)
 	}
 }
 

@@ -18,13 +18,13 @@ type Selection struct {
 const initialSelectionSizeBytes = 256
 
 // AddEntry appends a copy of entry, whose sequence number exceeds that of the last one.
-func (s *Selection) AddEntry(entry *Entry) {
+func (s *Selection) AddEntry(entry *EncodedEntry) {
 	e := &s.encoder
 	if len(e.data) == 0 {
 		e.startPageIn(slices.Grow(e.data, max(s.ExpectedSizeBytes, initialSelectionSizeBytes)), entry.Sequence)
 	}
 	e.data, e.sequence = binary.AppendUvarint(e.data, entry.Sequence-1-e.sequence), entry.Sequence-1
-	e.appendEntry(entry)
+	e.appendEncodedEntry(entry)
 }
 
 // Reset empties the selection, and invalidates the results of GetData.
@@ -33,10 +33,10 @@ func (s *Selection) Reset() { s.encoder.data = s.encoder.data[:0] }
 // AddMatches appends the entries of page from firstSequence on whose accounts filter may contain. It does not decode the others.
 func (s *Selection) AddMatches(page []byte, firstSequence uint64, filter AccountFilter) error {
 	var decoder pageDecoder
-	var entry Entry
+	var entry EncodedEntry
 	decoder.resetPage(page)
 	decoder.skipEntries(firstSequence, selectNoAccount)
-	for decoder.skipEntries(math.MaxUint64, filter.MayContain); decoder.readEntry(&entry); decoder.skipEntries(math.MaxUint64, filter.MayContain) {
+	for decoder.skipEntries(math.MaxUint64, filter.MayContain); decoder.readEncodedEntry(&entry); decoder.skipEntries(math.MaxUint64, filter.MayContain) {
 		s.AddEntry(&entry)
 	}
 	return decoder.Err()

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -91,4 +92,33 @@ func BenchmarkSelection(b *testing.B) {
 			_ = new(Selection).AddMatches(page, 0, filter)
 		}
 	})
+}
+
+func TestEncodedEntriesKeepEveryFieldInAnotherContext(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(1, 0))
+	var source, expected, actual pageEncoder
+	entries := make([]Entry, 500)
+	source.startPage(1, 0)
+	for index := range entries {
+		entries[index] = makeEntry(random)
+		entries[index].Sequence, entries[index].Previous, entries[index].Timestamp = uint64(index+1), random.Uint64N(uint64(index+1)), hlc.Timestamp(index/3)
+		source.appendEntry(&entries[index])
+	}
+	const firstSequence = 200
+	expected.startPage(firstSequence, 0)
+	actual.startPage(firstSequence, 0)
+	err := new(Decoder).VisitEncodedEntries(source.data, false, func(entry *EncodedEntry) {
+		if entry.Sequence >= firstSequence {
+			expected.appendEntry(&entries[entry.Sequence-1])
+			actual.appendEncodedEntry(entry)
+		}
+	})
+	if err != nil || actual.sequence != uint64(len(entries)) || !bytes.Equal(actual.data, expected.data) {
+		t.Errorf("the copy ends at sequence=%d with %d bytes and error=%v, expected %d and the %d bytes of appendEntry",
+			actual.sequence, len(actual.data), err, len(entries), len(expected.data))
+	}
+	if new(Decoder).VisitEncodedEntries(source.data[:len(source.data)-1], false, func(*EncodedEntry) {}) == nil {
+		t.Error("a truncated page has no error")
+	}
 }

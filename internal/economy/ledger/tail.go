@@ -5,12 +5,12 @@ import "math/bits"
 // tailLength covers one poll interval of an event stream at 40,000 entries/s.
 const tailLength = 2048
 
-// Tail has the newest entries of one ledger in decoded form. All nodes' event streams poll
+// Tail has the newest entries of one ledger as EncodedEntry values. All nodes' event streams poll
 // a shard's leader for them, which so decodes each once. The zero value is empty.
 type Tail struct {
 	// The entries in [firstSequence, nextSequence) are at their sequence numbers modulo tailLength. Their texts alias pages in memory.
 	firstSequence, nextSequence uint64
-	entries                     *[tailLength]Entry
+	entries                     *[tailLength]EncodedEntry
 	accounts                    *[tailLength]uint64
 }
 
@@ -50,14 +50,14 @@ func (t *Tail) decodeNewEntries(view *View) bool {
 		return false
 	}
 	if t.entries == nil {
-		t.entries, t.accounts = new([tailLength]Entry), new([tailLength]uint64)
+		t.entries, t.accounts = new([tailLength]EncodedEntry), new([tailLength]uint64)
 	}
 	var decoder pageDecoder
-	var entry Entry
+	var entry EncodedEntry
 	err := view.ScanPages(nil, t.nextSequence, func(page []byte) bool {
 		decoder.resetPage(page)
 		decoder.skipEntries(t.nextSequence, selectNoAccount)
-		for decoder.readEntry(&entry) && entry.Sequence == t.nextSequence {
+		for decoder.readEncodedEntry(&entry) && entry.Sequence == t.nextSequence {
 			t.entries[entry.Sequence%tailLength], t.accounts[entry.Sequence%tailLength] = entry, entry.Account
 			t.nextSequence++
 		}

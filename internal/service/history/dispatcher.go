@@ -44,7 +44,7 @@ type dispatcher struct {
 	// isMissing says that the last read failed.
 	isMissing bool
 	// entries is the buffer of dispatchEntries.
-	entries []ledger.Entry
+	entries []ledger.EncodedEntry
 }
 
 // subscribe adds a subscription to the shard's live dispatcher if it is close to that, and otherwise to the catch-up.
@@ -188,13 +188,16 @@ func (d *dispatcher) finishRead(ctx context.Context, request *sunreachv1.ReadSha
 			subscribed.servedReadIndex, served = d.readIndex, append(served, subscribed)
 		}
 	}
-	err := answer.visitEntries(d.shard, 0, func(entry *ledger.Entry) {
-		if entry.Sequence < request.GetFirstSequence() {
-			return
-		}
-		if d.entries = append(d.entries, *entry); len(d.entries) == lookupGroupSize {
-			entryCount += d.dispatchEntries()
-		}
+	var decoder ledger.Decoder
+	err := answer.decodeData(d.shard, 0, func(data []byte, isSelection bool) error {
+		return decoder.VisitEncodedEntries(data, isSelection, func(entry *ledger.EncodedEntry) {
+			if entry.Sequence < request.GetFirstSequence() {
+				return
+			}
+			if d.entries = append(d.entries, *entry); len(d.entries) == lookupGroupSize {
+				entryCount += d.dispatchEntries()
+			}
+		})
 	})
 	entryCount += d.dispatchEntries()
 	for _, subscribed := range served {

@@ -163,17 +163,29 @@ func (c *chunk) checkPosition(id topology.ShardID, position uint64) error {
 // visitEntries visits the entries from position on, if checkPosition accepts it.
 // An entry is valid only during the call, and its texts alias the chunk.
 func (c *chunk) visitEntries(id topology.ShardID, position uint64, visit func(*ledger.Entry)) error {
-	if err := c.checkPosition(id, position); err != nil {
-		return err
-	}
 	visitFromPosition := func(entry *ledger.Entry) {
 		if entry.Sequence >= position {
 			visit(entry)
 		}
 	}
-	err := ledger.VisitSelection(c.GetSelection(), visitFromPosition)
+	return c.decodeData(id, position, func(data []byte, isSelection bool) error {
+		if isSelection {
+			return ledger.VisitSelection(data, visitFromPosition)
+		}
+		return ledger.VisitPage(data, visitFromPosition)
+	})
+}
+
+// decodeData calls decode for the chunk's selection and each of its pages, if checkPosition accepts position.
+func (c *chunk) decodeData(id topology.ShardID, position uint64, decode func(data []byte, isSelection bool) error) (err error) {
+	if err = c.checkPosition(id, position); err != nil {
+		return err
+	}
+	if len(c.GetSelection()) > 0 {
+		err = decode(c.GetSelection(), true)
+	}
 	for pages := c.GetPages(); len(pages) > 0 && err == nil; pages = pages[1:] {
-		err = ledger.VisitPage(pages[0], visitFromPosition)
+		err = decode(pages[0], false)
 	}
 	if err != nil {
 		return fmt.Errorf("decode the ledger of shard %s: %w", id, err)

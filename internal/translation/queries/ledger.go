@@ -151,8 +151,8 @@ func (r *Reader) queryShardLedger(request *sunreachv1.ReadShardLedgerRequest) (*
 	sequence := max(request.GetFirstSequence(), query.view.FirstSequence)
 	read := func(reader kv.Reader) error { return query.readPages(reader, sequence, result) }
 	if filter := r.ledgerFilters.resolveFilter(request.GetFilter()); filter != nil {
-		if selection := new(ledger.Selection); r.ledgerTail.Select(&query.view, sequence, filter, selection) {
-			result.EndSequence, result.IsFiltered, result.Selection = query.view.NextSequence, true, selection.GetData()
+		if r.tailSelection.Reset(); r.ledgerTail.Select(&query.view, sequence, filter, &r.tailSelection) {
+			result.EndSequence, result.IsFiltered, result.Selection = query.view.NextSequence, true, bytes.Clone(r.tailSelection.GetData())
 			return response, nil
 		}
 		read = func(reader kv.Reader) error { return query.selectEntries(reader, sequence, filter, result) }

@@ -52,6 +52,7 @@ type Reader struct {
 	reusedArena   arena
 	ledgerFilters filterCache
 	ledgerTail    ledger.Tail
+	tailSelection ledger.Selection
 	dropTokens    map[auctionState]string
 }
 
