@@ -56,6 +56,14 @@ type checkpointJob struct {
 	captures  []*capture
 	archive   catchup.ArchiveUpdate
 	isWriting bool
+	// stepCount is the number of encoding steps that have been submitted.
+	stepCount int
+}
+
+// IsEncodingLargeCheckpoint reports whether the next cycles will follow each other without a pause.
+func (h *Host) IsEncodingLargeCheckpoint() bool {
+	const minStepCount = 6
+	return slices.ContainsFunc(h.groups, func(g *group) bool { return g.data.isEncodingCheckpoint() && g.data.checkpointJob.stepCount >= minStepCount })
 }
 
 func (d *replicaData) isEncodingCheckpoint() bool {
@@ -179,6 +187,7 @@ func (c *checkpointer) beginCheckpoint(captures []*capture) {
 func (c *checkpointer) continueCheckpoint() {
 	data, stepCount := c.group.data, c.group.host.getCheckpointStepCount()
 	var batch *kv.Batch
+	data.checkpointJob.stepCount += stepCount
 	data.queue.Submit(executor.Task{
 		Cost: time.Duration(stepCount) * checkpointStepCost,
 		Work: func() {

@@ -152,6 +152,9 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 
 		endedAt := time.Now()
 		governor.ObserveCycle(endedAt, monotonic+endedAt.Sub(now)-min(deadline, monotonic), l.engine.GetSteadyInterval() != 0)
+		if l.engine.Host().IsEncodingLargeCheckpoint() {
+			governor.LiftLimit(endedAt)
+		}
 		deadline = max(l.engine.GetNextDeadline(), monotonic+endedAt.Sub(now))
 		if roundAt := l.engine.GetNextRoundTime(); roundAt != nextRoundAt {
 			nextRoundAt = roundAt

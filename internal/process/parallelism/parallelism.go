@@ -111,6 +111,15 @@ func (g *Governor) ObserveCycle(now time.Time, delay time.Duration, isSteady boo
 	}
 }
 
+// LiftLimit is for an event loop that will not sleep for a while. On one processor nothing else runs meanwhile,
+// not even the network's goroutines, and ObserveCycle would notice that only after 12 to 24 ms.
+func (g *Governor) LiftLimit(now time.Time) {
+	if g.limit == 1 {
+		g.setLimit(unlimited, reading{now, g.getCPUTime()})
+		runtime.Gosched() // applyLimits needs the processor.
+	}
+}
+
 // IsBusy reports whether twice the load of a recent second might saturate the node.
 func (g *Governor) IsBusy() bool { return g.sampleStart.takenAt.Before(g.busyUntil) }
 
