@@ -45,6 +45,9 @@ The topology names a shard's destination from the start of its move. A restore o
 The command now asks the survivors where each shard of the region has its voters, and returns it there. The first fix took any shard without a voter in its own cell for one that had
 not arrived, and so restored a shard that awaited its repair from the archive. It now also requires that the archive's last membership has no surviving voter.
 
+A shard that is lost in joint consensus can have had its leader on a surviving node, so removing the lost nodes did not fence its held messages: the restored log's watermark released them, which duplicated gold.
+Each held message now names the life of its log.
+
 ## Checks
 
 One simulator seed in 29 injects faults, and then loses a cell or a region once or twice. In half of the losses the old machines keep running and are reconnected, and in 30% the archive is down.

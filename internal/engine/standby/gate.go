@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -55,6 +56,8 @@ type shipment struct {
 
 type ledShard struct {
 	id topology.ShardID
+	// life is that of the replica's log.
+	life uint64
 	// shipments is indexed by host region. An element has no target if that region has no candidate.
 	shipments []shipment
 }
@@ -116,7 +119,8 @@ func (g *Gate) assignTargets(led *ledShard) {
 
 // AddShard begins a term in which the node leads shard.
 func (g *Gate) AddShard(shard topology.ShardID) {
-	g.shards = append(g.shards, &ledShard{id: shard})
+	tail, _ := g.Log.ReadLogTail(shard, math.MaxUint64, 0)
+	g.shards = append(g.shards, &ledShard{id: shard, life: replicastore.GetLife(tail.AppliedIndex)})
 	g.assignTargets(g.shards[len(g.shards)-1])
 }
 
@@ -155,7 +159,7 @@ func (g *Gate) DivertSegment(segment relay.Segment) bool {
 	to := g.findStandby(segment.Source, segment.Destination, segment.Timestamp)
 	if to != 0 {
 		g.sendRecord(to, segment.Lane == outbox.LaneBacklog, recordSegment, segment.Source, func(buffer []byte) []byte {
-			return segment.Append(binary.LittleEndian.AppendUint64(buffer, segment.StartChecksum))
+			return segment.Append(g.appendMessageHeader(buffer, segment.Source, segment.StartChecksum))
 		})
 	}
 	return to != 0
@@ -166,10 +170,16 @@ func (g *Gate) DivertAcknowledgement(acknowledgement relay.Acknowledgement) bool
 	to := g.findStandby(acknowledgement.Destination, acknowledgement.Source, acknowledgement.Timestamp)
 	if to != 0 {
 		g.sendRecord(to, false, recordAcknowledgement, acknowledgement.Destination, func(buffer []byte) []byte {
-			return acknowledgement.Append(binary.LittleEndian.AppendUint64(buffer, acknowledgement.Checksum))
+			return acknowledgement.Append(g.appendMessageHeader(buffer, acknowledgement.Destination, acknowledgement.Checksum))
 		})
 	}
 	return to != 0
+}
+
+// appendMessageHeader appends what precedes a message of the led shard sender.
+func (g *Gate) appendMessageHeader(buffer []byte, sender topology.ShardID, checksum uint64) []byte {
+	led := g.shards[slices.IndexFunc(g.shards, func(led *ledShard) bool { return led.id == sender })]
+	return binary.LittleEndian.AppendUint64(binary.AppendUvarint(buffer, led.life), checksum)
 }
 
 func (g *Gate) shipEntries() {

@@ -45,7 +45,9 @@ type stream struct {
 
 // heldMessage is a segment, or an acknowledgement if that is not nil.
 type heldMessage struct {
-	from            topology.NodeID
+	from topology.NodeID
+	// life is that of the log that has created the message.
+	life            uint64
 	timestamp       hlc.Timestamp
 	receivedAt      time.Duration
 	segment         relay.Segment
@@ -162,24 +164,24 @@ func (s *Store) receiveProbe(from topology.NodeID, shard topology.ShardID, decod
 }
 
 func (s *Store) receiveSegment(shard topology.ShardID, decoder *wire.Decoder) {
-	segment := relay.Segment{StartChecksum: decoder.ReadUint64()}
+	life, segment := decoder.ReadUvarint(), relay.Segment{StartChecksum: decoder.ReadUint64()}
 	segment.Decode(decoder)
 	if s.Node.CheckShard(segment.Destination, decoder); segment.Source != shard {
 		decoder.Fail()
 	}
 	if decoder.Err() == nil {
-		s.holdMessage(shard, heldMessage{from: segment.Origin, timestamp: segment.Timestamp, segment: segment})
+		s.holdMessage(shard, heldMessage{from: segment.Origin, life: life, timestamp: segment.Timestamp, segment: segment})
 	}
 }
 
 func (s *Store) receiveAcknowledgement(from topology.NodeID, shard topology.ShardID, decoder *wire.Decoder) {
-	acknowledgement := &relay.Acknowledgement{Checksum: decoder.ReadUint64()}
+	life, acknowledgement := decoder.ReadUvarint(), &relay.Acknowledgement{Checksum: decoder.ReadUint64()}
 	acknowledgement.Decode(decoder)
 	if s.Node.CheckShard(acknowledgement.Source, decoder); acknowledgement.Destination != shard {
 		decoder.Fail()
 	}
 	if decoder.Err() == nil {
-		s.holdMessage(shard, heldMessage{from: from, timestamp: acknowledgement.Timestamp, acknowledgement: acknowledgement})
+		s.holdMessage(shard, heldMessage{from: from, life: life, timestamp: acknowledgement.Timestamp, acknowledgement: acknowledgement})
 	}
 }
 
@@ -198,7 +200,8 @@ func (s *Store) popMessage(from *stream) heldMessage {
 	return message
 }
 
-// releaseMessages forwards nothing of a node that has left the topology. That is the fence of a restore.
+// releaseMessages forwards nothing of a node that has left the topology, or of a log that a restore has
+// replaced: a moving shard can be lost although its leader's node survives. That is the fence of a restore.
 func (s *Store) releaseMessages() {
 	if !s.hasChanged {
 		return
@@ -211,7 +214,7 @@ func (s *Store) releaseMessages() {
 		}
 		for watermark := s.getWatermark(shard); from.held.Len() > 0 && from.held.At(0).timestamp <= watermark; {
 			switch message := s.popMessage(from); {
-			case message.from != s.Node.ID && s.Peers.Find(message.from) == nil:
+			case message.from != s.Node.ID && s.Peers.Find(message.from) == nil, message.life != replicastore.GetLife(from.last.Index):
 			case message.acknowledgement != nil:
 				s.Router.DeliverAcknowledgement(message.from, *message.acknowledgement)
 			default:

@@ -87,13 +87,14 @@ func (s shardSurvivors) findLeader() topology.NodeID {
 	return 0
 }
 
-// findPossibleQuorum returns a surviving cell of region that may elect a leader, or nil.
+// findPossibleQuorum returns a surviving cell of region that may have or elect a leader, or nil.
 func (s shardSurvivors) findPossibleQuorum(world *topology.World, region topology.RegionID) *topology.Cell {
-	hasQuorum := func(voters []uint32) bool {
+	mayHaveLeader := func(voters []uint32) bool {
 		lostVoters := slices.DeleteFunc(slices.Clone(voters), func(voter uint32) bool {
 			return s.isSilent[topology.NodeID(voter)] || s.replicas[topology.NodeID(voter)] != nil
 		})
-		return 2*len(lostVoters) < len(voters)
+		// A silent voter may be a paused leader, which would send the messages of entries that the restore discards.
+		return 2*len(lostVoters) < len(voters) || slices.ContainsFunc(voters, func(voter uint32) bool { return s.isSilent[topology.NodeID(voter)] })
 	}
 	for index, cell := range world.Cells {
 		silentCount := 0
@@ -101,7 +102,7 @@ func (s shardSurvivors) findPossibleQuorum(world *topology.World, region topolog
 			if s.isSilent[node.ID] {
 				silentCount++
 			}
-			if cell.Region == region && (2*silentCount > len(cell.Nodes) || hasQuorum(s.replicas[node.ID].GetVoterNodeIds())) {
+			if cell.Region == region && (2*silentCount > len(cell.Nodes) || mayHaveLeader(s.replicas[node.ID].GetVoterNodeIds())) {
 				return &world.Cells[index]
 			}
 		}

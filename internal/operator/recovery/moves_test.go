@@ -23,20 +23,21 @@ func TestPlanMovesFindsWhereAMovingShardIs(t *testing.T) {
 		leader                  uint32
 		holders, voters, silent []uint32
 	}{
-		"runs on the source":              {"destination", movesBack, 2, source, source, nil},
-		"source is electing":              {"destination", waits, 0, source, source, nil},
-		"source is down":                  {"destination", waits, 0, nil, nil, []uint32{1, 2}},
-		"source lacks a node":             {"destination", waits, 0, []uint32{1}, source, []uint32{2}},
-		"joint consensus":                 {"destination", stays, 0, source, slices.Concat(source, destination), nil},
-		"has left the source":             {"destination", stays, 0, nil, nil, []uint32{3}},
-		"source has one outdated replica": {"destination", stays, 0, []uint32{1}, source, nil},
-		"has not arrived":                 {"source", movesBack, 0, nil, source, nil},
-		"awaits its repair":               {"source", stays, 0, nil, destination, nil},
-		"is not archived":                 {"source", stays, 0, nil, nil, nil},
-		"has only learners":               {"source", movesBack, 0, destination, source, nil},
-		"destination lacks a node":        {"source", stays, 0, nil, source, []uint32{4}},
-		"destination has one voter left":  {"source", stays, 0, []uint32{4}, destination, nil},
-		"has arrived":                     {"source", stays, 4, destination, destination, nil},
+		"runs on the source":                 {"destination", movesBack, 2, source, source, nil},
+		"source is electing":                 {"destination", waits, 0, source, source, nil},
+		"source is down":                     {"destination", waits, 0, nil, nil, []uint32{1, 2}},
+		"source lacks a node":                {"destination", waits, 0, []uint32{1}, source, []uint32{2}},
+		"joint consensus":                    {"destination", stays, 0, source, slices.Concat(source, destination), nil},
+		"joint consensus with a silent node": {"destination", waits, 0, []uint32{1, 2}, slices.Concat(source, destination), []uint32{3}},
+		"has left the source":                {"destination", stays, 0, nil, nil, []uint32{3}},
+		"source has one outdated replica":    {"destination", stays, 0, []uint32{1}, source, nil},
+		"has not arrived":                    {"source", movesBack, 0, nil, source, nil},
+		"awaits its repair":                  {"source", stays, 0, nil, destination, nil},
+		"is not archived":                    {"source", stays, 0, nil, nil, nil},
+		"has only learners":                  {"source", movesBack, 0, destination, source, nil},
+		"destination lacks a node":           {"source", stays, 0, nil, source, []uint32{4}},
+		"destination has one voter left":     {"source", stays, 0, []uint32{4}, destination, nil},
+		"has arrived":                        {"source", stays, 4, destination, destination, nil},
 	} {
 		var reports []admin.NodeReport
 		for _, id := range map[string][]uint32{"source": destination, "destination": source}[test.lostCell] {
