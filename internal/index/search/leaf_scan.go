@@ -82,8 +82,8 @@ func (s *searcher) scanLeaf(visited *queuedNode) {
 	}
 }
 
-// scanSortedEntries reads from the start of the query's range, until the page is full of better entries.
-func (s *searcher) scanSortedEntries(entries []entry, runLength int) {
+// seekSortedEntries returns entries without those before the start of the query's range.
+func (s *searcher) seekSortedEntries(entries []entry) []entry {
 	keys := &s.ranges[s.by]
 	if last := len(entries) - 1; last >= 0 && !s.IsDescending && entries[0].getKey(s.by).IsLess(keys.lower) {
 		entries = entries[countLesserEntries(entries, s.by, keys.lower):]
@@ -95,7 +95,13 @@ func (s *searcher) scanSortedEntries(entries []entry, runLength int) {
 		}
 		entries = entries[:end]
 	}
-	for ; len(entries) > 0; runLength = min(2*runLength, maxRunLength) {
+	return entries
+}
+
+// scanSortedEntries reads from the start of the query's range, until the page is full of better entries.
+func (s *searcher) scanSortedEntries(entries []entry, runLength int) {
+	keys := &s.ranges[s.by]
+	for entries = s.seekSortedEntries(entries); len(entries) > 0; runLength = min(2*runLength, maxRunLength) {
 		count := min(runLength, len(entries))
 		run, next := entries[:count], &entries[0]
 		if s.IsDescending {
@@ -184,24 +190,41 @@ func (s *searcher) matchTags(visited *queuedNode) {
 	s.prefetches.Flush()
 }
 
-// prefetchLiveBits lets the cache misses of several leaves overlap, of which each has few matches.
-func (s *searcher) prefetchLiveBits() {
-	const firstEntries = 0b11
-	for _, visited := range s.visited {
-		entries, likelyMatches := visited.target.getEntries(), visited.tagMatches
-		if s.current.filter == nil {
-			if likelyMatches = [len(likelyMatches)]uint64{}; !s.IsDescending {
-				likelyMatches[0] = firstEntries
-			}
-		}
-		for wordIndex, word := range likelyMatches {
-			for ; word != 0 && wordIndex*maxRunLength+bits.TrailingZeros64(word) < len(entries); word &= word - 1 {
-				stored := entries[wordIndex*maxRunLength+bits.TrailingZeros64(word)].stored
-				prefetch.AddElement(s.prefetches, s.index.arena.chunks, int(stored.getChunkNumber()))
-			}
+// prefetchLiveBits is the step for the entries that scanLeaf will probably test.
+func (s *searcher) prefetchLiveBits() step {
+	prefetchMatches := func(run []entry, matches uint64, maxCount int) {
+		for ; matches != 0 && maxCount > 0; matches, maxCount = matches&(matches-1), maxCount-1 {
+			prefetch.AddElement(s.prefetches, s.index.arena.chunks, int(run[bits.TrailingZeros64(matches)].stored.getChunkNumber()))
 		}
 	}
-	s.prefetches.Flush()
+	// Of many leaves, each has few of the page's entries.
+	const maxSeekingLeafCount, firstEntries = 3, 0b111
+	maxCount := s.Limit + 1 + spareCandidateCount
+	for _, visited := range s.visited {
+		entries := visited.target.getEntries()
+		if s.current.filter != nil {
+			for start := 0; start < len(entries); start += maxRunLength {
+				prefetchMatches(entries[start:], visited.tagMatches[start/maxRunLength], maxRunLength)
+			}
+			continue
+		}
+		if len(s.visited) > maxSeekingLeafCount {
+			prefetchMatches(entries, firstEntries, len(entries))
+			continue
+		}
+		s.scanned = visited.target
+		if sortedCount := int(visited.target.sortedCount); visited.by == s.by {
+			sorted := s.seekSortedEntries(entries[:sortedCount])
+			count := min(len(sorted), s.getFirstRunLength(visited.target))
+			if s.IsDescending {
+				sorted = sorted[len(sorted)-count:]
+			}
+			prefetchMatches(sorted, s.filterEntries(sorted[:count]), maxCount)
+			entries = entries[sortedCount:]
+		}
+		prefetchMatches(entries, s.filterEntries(entries[:min(len(entries), maxRunLength)]), maxCount)
+	}
+	return (*searcher).finishVisits
 }
 
 // filterTaggedEntries is filterEntries for the few entries of run that matchTags has selected.

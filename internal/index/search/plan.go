@@ -169,7 +169,7 @@ func (s *searcher) beginVisits() step {
 	case hasInnerNode || s.current.filter != nil:
 		return (*searcher).prefetchBoundsAndMatches
 	default:
-		return (*searcher).finishVisits
+		return (*searcher).prefetchLiveBits
 	}
 }
 
@@ -216,7 +216,7 @@ func (s *searcher) selectChildren() step {
 		}
 		s.prefetchChildren(inner, first, count)
 	}
-	return (*searcher).finishVisits
+	return (*searcher).prefetchLiveBits
 }
 
 // childRun is some consecutive children, in the query's direction.
@@ -231,9 +231,6 @@ func (s *searcher) prefetchChildren(parent *innerNode, firstIndex, count int) {
 }
 
 func (s *searcher) finishVisits() step {
-	if len(s.visited) > 1 {
-		s.prefetchLiveBits()
-	}
 	previousCount := s.visitedCount
 	for index, visited := range s.visited {
 		if inner := visited.target.inner; inner != nil {
