@@ -59,6 +59,8 @@ type regionFeed struct {
 	applyRequests chan struct{}
 	// batch is reused by applyShards.
 	batch []shardRecords
+	// appliedSizeBytes is that of the changes and snapshots in the last ApplyRegion.
+	appliedSizeBytes int
 	// flushed is closed and replaced when subscribers should read the logs.
 	flushed atomic.Pointer[chan struct{}]
 }
@@ -68,7 +70,7 @@ func (r *regionFeed) initialize(shardCount int) {
 		r.shards = append(r.shards, &shardFeed{})
 	}
 	r.status.Store(&RegionStatus{Watermarks: make([]hlc.Timestamp, shardCount)})
-	r.applyRequests = make(chan struct{}, 1)
+	r.applyRequests, r.waiters.added = make(chan struct{}, 1), make(chan struct{}, 1)
 	r.flushed.Store(new(make(chan struct{})))
 }
 
@@ -121,6 +123,7 @@ func (m *Mirror) GetChangeTimestamp(region topology.RegionID) hlc.Timestamp {
 func (m *Mirror) ApplyRegion(regionID topology.RegionID, now time.Time) error {
 	region := &m.regions[regionID]
 	previous := region.status.Load()
+	region.appliedSizeBytes = 0
 	status := &RegionStatus{
 		Watermarks:      make([]hlc.Timestamp, len(region.shards)),
 		AdvancedAt:      previous.AdvancedAt,
@@ -173,7 +176,7 @@ func (m *Mirror) applyShards(regionID topology.RegionID, status *RegionStatus) m
 		feed.log.history.discardSegments(m.retention, feed.log.applied.Timestamp, heldSizeBytes)
 		status.Watermarks[index] = feed.log.applied.Timestamp
 		if feed.mutex.Unlock(); len(records.data) > 0 {
-			batch = append(batch, records)
+			batch, region.appliedSizeBytes = append(batch, records), region.appliedSizeBytes+len(records.data)
 		} else {
 			feed.viewMutex.Unlock()
 		}
@@ -202,6 +205,7 @@ func (m *Mirror) applySnapshot(shard topology.ShardID, regionTimestamp hlc.Times
 		return nil
 	}
 	m.regions[shard.Region()].recordChange(base.Timestamp)
+	m.regions[shard.Region()].appliedSizeBytes += len(snapshot)
 	err := m.view.ApplySnapshot(shard, snapshot)
 	feed.mutex.Lock()
 	feed.log.applied, feed.log.appliedRewindCount = base, rewindCount
