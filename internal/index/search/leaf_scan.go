@@ -33,7 +33,7 @@ func (s *searcher) prefetchLeaf(visited *queuedNode) {
 	switch {
 	case s.current.filter != nil:
 		prefetch.AddSlice(s.prefetches, source.getSpareTags()[:len(entries)])
-	case visited.by != s.by || count >= min(sortedCount, maxRunLength) || visited.bestKey.IsLess(s.orientKey(start)):
+	case visited.by != s.by || count >= min(sortedCount, maxRunLength) || (Key{s.getBestValue(source), visited.bestKey.ListingID}).IsLess(s.orientKey(start)):
 		prefetch.AddSlice(s.prefetches, entries)
 	case s.IsDescending:
 		prefetch.AddSlice(s.prefetches, entries[sortedCount-count:])

@@ -151,6 +151,9 @@ func (s *searcher) queueRoots() step {
 func (s *searcher) beginVisits() step {
 	queue, hasInnerNode := &s.current.queue, false
 	for s.visited = s.visitedBuffer[:0]; len(s.visited) < maxVisitedCount && len(*queue) > 0 && s.canImprovePage((*queue)[0].bestKey); {
+		if len(s.visited) > 0 && s.isTiedInLaterRegion((*queue)[0].node, s.visited[0]) {
+			break
+		}
 		visited := queue.removeFirst()
 		s.visited = append(s.visited, visited)
 		if inner := visited.target.inner; inner != nil {
@@ -171,6 +174,11 @@ func (s *searcher) beginVisits() step {
 	default:
 		return (*searcher).prefetchLiveBits
 	}
+}
+
+// isTiedInLaterRegion reports whether later can improve the page only if the region of first has too few listings with their common value.
+func (s *searcher) isTiedInLaterRegion(later, first *queuedNode) bool {
+	return later.extent == worldScope && later.bestKey.Value == first.bestKey.Value && later.target.regions != first.target.regions
 }
 
 func (s *searcher) prefetchBoundsAndMatches() step {

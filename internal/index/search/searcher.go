@@ -2,6 +2,7 @@ package search
 
 import (
 	"math"
+	"math/bits"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/prefetch"
@@ -107,12 +108,26 @@ func (s *searcher) orientKey(key Key) Key {
 	return Key{key.Value ^ s.orientation, key.ListingID ^ uint64(s.orientation)}
 }
 
-// getBestKey returns an oriented key that no entry of candidate precedes.
-func (s *searcher) getBestKey(candidate *node) Key {
+// getBestValue returns an oriented value that no entry of candidate precedes.
+func (s *searcher) getBestValue(candidate *node) int64 {
 	if s.IsDescending {
-		return Key{^candidate.box[s.by].upper, 0}
+		return ^candidate.box[s.by].upper
 	}
-	return Key{candidate.box[s.by].lower, 0}
+	return candidate.box[s.by].lower
+}
+
+// getBestKey returns an oriented key that no match in candidate precedes. candidate has a selected region. Thousands of listings
+// can have one price, and an ID begins with its region. So a page from the first region's books leaves the others' unread.
+func (s *searcher) getBestKey(candidate *node) Key {
+	regions, keys := uint16(candidate.regions&s.regions), &s.ranges[s.by]
+	if s.IsDescending {
+		return Key{max(s.getBestValue(candidate), ^keys.upper.Value), ^(getFirstListingID(bits.Len16(regions)) - 1)}
+	}
+	return Key{max(s.getBestValue(candidate), keys.lower.Value), getFirstListingID(bits.TrailingZeros16(regions))}
+}
+
+func getFirstListingID(region int) uint64 {
+	return topology.NewObjectID(topology.NewShardID(topology.RegionID(region), 0), 0)
 }
 
 func (s *searcher) isBookSelected(key bookKey) bool {

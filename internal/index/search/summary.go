@@ -45,14 +45,23 @@ func (x *Index) computeSummary(source *node) summary {
 		return computed
 	}
 	prices, closings, entries := emptyBox[orderPrice], emptyBox[orderClosing], source.getEntries()
+	// Each loop keeps its results in registers.
 	for index := range entries {
-		current := &entries[index]
-		prices.extend(current.values[orderPrice], current.values[orderPrice])
-		closings.extend(current.values[orderClosing], current.values[orderClosing])
-		shard := getListingShard(current.listingID)
-		computed.regions, computed.categories = computed.regions.With(shard.Region()), computed.categories|x.categories.getAssetSet(current.asset)
+		values := &entries[index].values
+		prices = valueRange{min(prices.lower, values[orderPrice]), max(prices.upper, values[orderPrice])}
+		closings = valueRange{min(closings.lower, values[orderClosing]), max(closings.upper, values[orderClosing])}
+	}
+	var categories categorySet
+	for index := range entries {
+		categories |= x.categories.getAssetSet(entries[index].asset)
+	}
+	var regions topology.RegionSet
+	for index := range entries {
+		shard := getListingShard(entries[index].listingID)
+		regions = regions.With(shard.Region())
 		computed.shards.add(shard)
 	}
+	computed.regions, computed.categories = regions, categories
 	computed.box = valueBox{orderPrice: prices, orderClosing: closings}
 	return computed
 }
