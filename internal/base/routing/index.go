@@ -15,8 +15,9 @@ const (
 	minPartitionedNodeCount = 6
 	// MaxIndexPartitionCount bounds the feeds that the index nodes send.
 	MaxIndexPartitionCount = 12
-	// maxIndexNodeCount ends the growth where applying changes is most of an index node's work, so that a further copy would relieve it little.
-	maxIndexNodeCount = 12
+	// DenseIndexNodeCount is the number of copies from which applying changes is most of an index node's work at
+	// launch-day's mix. Further ones relieve it little, and follow at sparseIndexNodeInterval, so that the capacity for searches still grows.
+	DenseIndexNodeCount, sparseIndexNodeInterval = 12, 16
 	// indexNodeInterval is coprime to a cell's size, so the index nodes span failure domains. Adding a cell takes the index, or a partition, from no node.
 	indexNodeInterval = 2
 )

@@ -20,7 +20,7 @@ func buildRegion(version format.Version, nodeCount int) *topology.World {
 func TestIndexNodeCounts(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct{ nodeCount, expectedCount, partitionCount, version3Count int }{
-		{1, 1, 0, 1}, {2, 2, 0, 2}, {3, 2, 0, 3}, {6, 3, 3, 6}, {12, 6, 6, 12}, {15, 8, 7, 12}, {24, 12, 12, 15}, {60, 12, 12, 24}, {270, 12, 12, 51},
+		{1, 1, 0, 1}, {2, 2, 0, 2}, {3, 2, 0, 3}, {6, 3, 3, 6}, {12, 6, 6, 12}, {15, 8, 7, 12}, {24, 12, 12, 15}, {60, 14, 12, 24}, {270, 27, 12, 51},
 	} {
 		if count := len(ListIndexNodes(buildRegion(format.Latest, test.nodeCount), 0)); count != test.expectedCount {
 			t.Errorf("case=%+v has %d index nodes", test, count)

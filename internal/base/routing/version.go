@@ -18,5 +18,8 @@ func isIndexNodePosition(world *topology.World, position, nodeCount int) bool {
 	if !HasIndexPartitions(world) {
 		return position < 3*int(math.Ceil(math.Sqrt(float64(nodeCount))))
 	}
-	return nodeCount <= minIndexNodeCount || position%indexNodeInterval == 0 && position/indexNodeInterval < maxIndexNodeCount
+	if position >= DenseIndexNodeCount*indexNodeInterval {
+		return position%sparseIndexNodeInterval == 0
+	}
+	return nodeCount <= minIndexNodeCount || position%indexNodeInterval == 0
 }

@@ -64,7 +64,7 @@ func (b *searchBatch) relaySearches(ctx context.Context, peer *relayPeer, calls 
 		current.preferNextPeer() // This one may know a better peer for the remaining tokens.
 	}
 	if b.hasIndex() {
-		b.answerSearches(ctx, calls, b.receiver, &b.Service.indexCopy, ignorePeers, time.Now())
+		b.answerSearches(ctx, calls, b.receiver, &b.indexCopy, ignorePeers, time.Now())
 	} else if response := invokePeers[grpccodec.Frame](ctx, current, methodSearchPartial, encodeSearches(calls)); response != nil {
 		b.fallBack(ctx, b.completeRelayedSearches(calls, response))
 	} else {

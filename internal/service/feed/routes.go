@@ -12,6 +12,8 @@ const (
 	// fanOut is the number of children of a node in a distribution tree. Each
 	// costs the node a copy of a region's feed, and of its snapshots.
 	fanOut = 4
+	// lateFanOut is that of the later nodes, which have the same children in the trees of all regions.
+	lateFanOut = 2
 	// collectorCount is the number of nodes that each merge all of their own
 	// region's feeds, independently of each other.
 	collectorCount = 3
@@ -172,12 +174,16 @@ func listTreeNodes(world *topology.World, region, source topology.RegionID) []to
 }
 
 // getParentPosition takes a position in a tree other than the root's. The collectors also send the partitions'
-// feeds, so the root's other children are the parents of all later nodes.
+// feeds, so the root's other children are the parents of the next nodes, and those of all later ones.
 func getParentPosition(world *topology.World, position int) int {
-	if routing.HasIndexPartitions(world) && position > fanOut {
+	switch {
+	case !routing.HasIndexPartitions(world) || position <= fanOut:
+		return (position - 1) / fanOut
+	case position < routing.DenseIndexNodeCount:
 		return fanOut - position%(fanOut+1-collectorCount)
+	default:
+		return fanOut + 1 + (position-routing.DenseIndexNodeCount)/lateFanOut
 	}
-	return (position - 1) / fanOut
 }
 
 // listUpstreamNodes returns the ancestors of the node at position, nearest

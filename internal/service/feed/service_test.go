@@ -105,8 +105,8 @@ func TestRoutesOf600NodesHaveFewPeers(t *testing.T) {
 			}
 		}
 	}
-	if wanCount != 5*4 || connectionCount > 720 {
-		t.Errorf("%d connections, %d across the WAN; expected at most 720, and 20", connectionCount, wanCount)
+	if wanCount != 5*4 || connectionCount > 860 {
+		t.Errorf("%d connections, %d across the WAN; expected at most 860, and 20", connectionCount, wanCount)
 	}
 	for node, count := range connectionCounts {
 		_, cell := world.FindNode(node)
