@@ -394,11 +394,14 @@ func (c *Comparison) updateCondition(now time.Duration) {
 	c.impairedAt = now
 }
 
-// isNeededByCell reports whether the backoff after a first fault should end, because a
+// mayHaveHiddenFault reports whether the node may measure as sound only because its load has moved: its
+// fault has recurred, and was no starvation, which shows at any load.
+func (c *Comparison) mayHaveHiddenFault() bool { return c.isRepeated && !c.starvation.isLatestFault }
+
+// isNeededByCell reports whether the backoff should end early, because a
 // peer has a fault now. One node would otherwise lead all shards of a cell of three.
-// A starvation need not be the first, because its end shows without any leadership.
 func (c *Comparison) isNeededByCell() bool {
-	return (!c.isRepeated || c.starvation.isLatestFault) && slices.ContainsFunc(c.paths, func(p path) bool { return p.report.Condition.IsImpaired() })
+	return !c.mayHaveHiddenFault() && slices.ContainsFunc(c.paths, func(p path) bool { return p.report.Condition.IsImpaired() })
 }
 
 // GetCondition returns this node's condition.
@@ -448,7 +451,7 @@ func (c *Comparison) HasSpareCapacity() bool {
 // ShouldBeAvoided reports whether clients and feeds should prefer the node's peers. Their
 // load moves too, so this holds between faults only if they recur and no peer is worse.
 func (c *Comparison) ShouldBeAvoided() bool {
-	return c.condition.IsImpaired() || c.condition == Recovering && c.isRepeated &&
+	return c.condition.IsImpaired() || c.condition == Recovering && c.mayHaveHiddenFault() &&
 		!slices.ContainsFunc(c.paths, func(p path) bool { return p.report.Condition != Healthy })
 }
 
