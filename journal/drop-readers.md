@@ -41,6 +41,18 @@ A refresh now reads all shards together, from the list that the last one left, a
 In `launch-day` on 32 quiet cores, one run each, the polls' p99 fell from 1,245 to 688 ms. The two builds also differ in other work. What remains is probably the seconds of the sale, in which a read waits for the buckets' reports
 and reads the creator again, with round trips of up to 250 ms. A node still sends its region's reader one RPC per drop and refresh; batching those was not tried.
 
+## A silent creator
+
+An announced drop keeps selling while its creator's cell is stopped, but `get_drop` failed, and players have no `list_drops`.
+
+| Option | Result |
+| --- | --- |
+| Always answer from the region's bucket | Rejected. The creator may have shown a sale of a bucket in its own cell that no other has heard of, so a count could decrease, against G6 |
+| Sum the views of all buckets | Rejected for the same reason, and `version` is the creator's |
+| **The region's view if the request sets `allow_stale`** | Chosen. It is the row of `list_drops`. Those requests share a refresh of their own, and a hidden drop gets the same error as an unused ID |
+
+On six real nodes with the creator's region paused, a player token got the stale drop in 19 ms, once the region was known to be unreachable.
+
 ## Finished drops
 
 10,000 finished drops took 157 MiB on 12 shards, and 567 with 50 auctions each. `list_drops` sorted all IDs, and a new draw scanned all drops.
@@ -48,6 +60,9 @@ and reads the creator again, with round trips of up to 250 ms. A node still send
 | Option | Result |
 | --- | --- |
 | Move the drop to the archive on disk | Not built. A late buy, bid, control, report or reversal needs the drop in apply, which cannot read the disk. Each would need a lookup and evidence, messages included |
+| Read the record from the store during apply | Not built. Any player could put a disk read into the shard's serial path with an old ID, and a damaged block would fail on one replica only |
 | **Keep only its encoded record** | Chosen. It is decoded on use and evicted again at the next checkpoint. One range per drop replaces the map entry per auction. No format or result changes. A drop with 50 auctions takes 310 bytes instead of 4.7 kB (`BenchmarkDormantDrop`) |
+
+**So a finished drop does not leave memory.** Ten drops a day add 1.1 MB a year to each shard, which did not justify a second kind of evidence in the log.
 
 Eviction differs between replicas, so every rule that visits only the active drops must be without effect on an evictable one. The test worlds' followers checkpoint at random, and compare each output with their leader's.

@@ -156,5 +156,37 @@ without viewers, an earlier build had 0.12 calls per write on 15 nodes, against 
 **The topology was quadratic.** A command publishes to every node, and each sent the whole topology to all of its direct peers, which decoded every copy on the event loop: 4 ms to parse and 4 to validate at 600 nodes, on a busy machine.
 A node of a region of 27 received 33 copies. Peers now get the rank, and one that is behind asks one sender. That left 12 copies, because a keepalive with the old rank can wait for seconds in a buffer. With only a frame's last ping counted, there are at most 5.
 
-**Open.** While a region of up to 24 nodes is silent, each node redials all of its nodes ten times a second. With 60 nodes and the emulator on 8 CPUs of a loaded machine, that kept a new world from becoming healthy in three of seven starts, and a start logged 2,000 to 10,000 failed connections.
-A new leader asks every cell of the world for its channel positions.
+## Terms that grew with the world
+
+| Term | Before | Now | Its own gain |
+| --- | --- | --- | --- |
+| Connection attempts to a silent region | 10 a second for each peer, so 260 for a region of 24 nodes | 80 a second for the region | See below |
+| Position requests of a loaded replica, while the other cells start | One per silent cell every 300 ms: 670 a second with 200 cells | At most 200 a second | Computed |
+| Keepalives and leader announcements under load | One per peer of the region in 10 s | At most 64 in 10 s. An idle peer still gets each | 24 records per node and second become 12, of about 800. They ride on other frames |
+| A drop's relayed reads, at its region's reader | One per refresh from each node with a viewer: up to 2,400 a second with 120 nodes | From the 12 aggregators: 240 | Computed. They are RPCs, and not among the messages |
+| An event stream's polls | 1,000 a second on each aggregator, from 50 shards on | 500, from 25 shards on | Computed: 0.4 messages per write at the full load, for polls every 80 ms instead of 50 with 40 shards |
+
+Two remain by design. An idle node keeps a connection to each node of its region, at one frame in 10 s. A new leader asks every cell once, because any one of them may be the only one that knows of a loss.
+
+## One shard per cell
+
+The simulated counts above gave each node a shard to lead. A region that was planned for 40 cells has 40 shards, and so one leader in each cell, which is the last option of the table under [Frames per round](#frames-per-round) without any new mechanism.
+The same benchmark, before the changes of the previous section:
+
+| Per write | 60 nodes, 60 shards | 60 nodes, 200 shards | 600 nodes, 200 shards | 600 nodes, 600 shards |
+| --- | --- | --- | --- | --- |
+| Raft frames | 0.14 | 0.14 | 0.60 | 1.41 |
+| Segments and acknowledgements | 1.08 | 1.16 | 1.37 | 1.22 |
+| Pings, the records that go with them, and announcements | 0.05 | 0.05 | 0.52 | 0.61 |
+| **Messages** | **1.27** | **1.35** | **2.48** | **3.24** |
+
+**With one shard per cell the ratio is 1.96, or 1.84 against the same shards on 60 nodes. With three it is still 2.6.** The simulator has no drops, searches, streams or reads of remote listings, and a gateway doubles the records of a remote read, so real nodes may miss it.
+
+| Design for three shards per cell | Why not |
+| --- | --- |
+| A leader sends to its second follower only with its next acknowledgement, which halves the Raft frames | Sending to both is what hides a follower on [a starved host](slow-nodes.md#a-host-that-withholds-cpu-time). The late append would also need a second log write in each round |
+| A large region always leads a cell's shards from one node | A region of nine cells under a heavy load would lose two thirds of its leaders' cores |
+| Send a ping's two companion records only on a change | It would lower the count by 0.2 and no frame or packet |
+
+**One region of 120 real nodes,** and four of three, ran `many-nodes` at a fiftieth of the load on 16 CPUs, before those changes. It started within half a minute and had no violation. The nodes saturated the CPUs with 0.1 cores each,
+so the run was invalid, with a p99 of 150 to 1,300 ms. A fifth of their time was system calls, a sixth the Go scheduler, and no part of the profile grew visibly with the region. A node of `launch-day`'s catalog needs 220 to 480 MiB.

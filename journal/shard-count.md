@@ -3,7 +3,7 @@
 ## The problem
 
 A region grows by moving whole shards, so the default of 6 allows 6 cells, and the goal of 600 machines is 40 cells a region. The target was a default world that can grow that far
-and is no dearer while it is small. **It is missed:** a region reaches 40 cells only if `init` gave it 40 shards.
+and is no dearer while it is small. **It is missed:** a region reaches 40 cells only if `init` gave it 40 shards, which `--max-cell-count 40` does.
 
 ## What shards cost
 
@@ -36,4 +36,17 @@ The difference between 6 and 40, from two profiles, in µs per write. We had exp
 | Tune the per-shard parts | Not built: removing all growth of the last three named rows would leave 40 shards 39% dearer than 6 |
 | Split a shard | Not built. It is the only design that meets the target. An object's ID names its shard but not its player, and a listing must stay with its seller, so every module, the channels' order, cursors and feeds need a rule for the child |
 | New shards only for accounts above a limit | Not built: it never divides the existing players' load, and account numbers need not grow |
-| Keep 6 per cell, and state the price | Chosen. `add-cell` warns of a cell that can get no shard. A studio that has outgrown a region can also [add a region](added-regions.md) in the same site for its new players |
+| Keep 6 per cell, and state the price | Chosen. `init` takes the largest planned size and prints each region's limit, and `add-cell` warns of a cell that can get no shard. A studio that has outgrown a region can also [add a region](added-regions.md) in the same site for its new players |
+
+## Looking for cheap cuts
+
+A later pair had 67 and 107 µs per write. The difference of their profiles has no part that a small change removes. Shares of the 40-shard profile that the 6-shard one lacks:
+
+| Part | Share | Verdict |
+| --- | --- | --- |
+| Apply of smaller entries | 8.7% | Follows from separate states |
+| Flushes and checkpoints | 4.1% | Likewise |
+| Totals for `/metrics` | 2.4% | A scan of each shard's assets |
+| Acknowledgements: 0.30 per write instead of 0.07 | About 2% | One per channel and second would remove them, but they carry the hot key's congestion signal and open the windows |
+| Event streams' polls | 1.4% | Already every 80 ms instead of 50; that gain was not measured by itself |
+| Leaderboard summaries | 1.4% | A longer interval would delay every leaderboard read that has a token |
