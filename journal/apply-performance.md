@@ -154,6 +154,30 @@ entry's first 128 commands, brought that to 0.87. That is one profile each on a 
 per mixed write, with its generator and checkpoints, and the operation changes at every step, so we think that instructions and mispredictions, not data, set the cost. These machines have no counters to confirm that. Followers that
 [apply effects instead of commands](../experiments/apply/README.md) were tried earlier and not adopted.
 
+## Instructions, not data
+
+At the full scale, apply took 18 to 21 µs per write in `launch-day-cell`. These variants alternated every 2 s within one run of `one-cell` at 55,000 writes/s, which resolves about 2%.
+
+| Variant | Apply, µs per write | |
+| --- | --- | --- |
+| Each shard's turn on its own thread | 13.7 | 400,000 players |
+| Followers' turns on one thread; all turns on one thread | 13.8; 13.8 | The scheduler did not get cheaper either |
+| Followers apply every 24 ms; every 100 ms | 12.7; 11.9 | The read p99 rose by 15 to 35 ms, because searches wait for the local feed. At a twentieth of `launch-day`, 37 became 31 and 26 |
+| Windows of 32 steps | 13.9 | 4M players, of whom 1M are active |
+| Of 16; of 64 | 14.1; 14.2 | |
+| `PREFETCHW` for all but the catalog | 14.1 | We had expected lines that another core last wrote to be slow |
+| No prefetch for assets | 14.9 | |
+
+Ten times the players cost nothing, and `BenchmarkApply/mixed` takes 3.0 µs per replica even with 1,024 commands per entry, against 3.5 with 128 and cold caches, and 4.6 in the node.
+So neither larger batches nor more prefetching can gain much. The program's text already has huge pages on this kernel.
+
+Cachegrind counted 20,000 instructions per mixed write, about a quarter of them in the generator and checkpoints, and only the search of an inventory had more than 4%. That search now remembers its last result, because a rule
+checks a stack and then changes it, and its loop has no call: 2,700 instructions became 1,400. With tables instead of maps for channels, a cache of supply counts and a cheaper canonical fingerprint, the total fell to 18,300.
+Side by side in `one-cell`, apply fell only from 17.8 to 17.1 µs, and the whole node, with other changes, by as large a share.
+
+**What stands in the way.** The floor of 7 µs assumed 2.3 µs per replica. The rules take about 13,000 instructions and, by Cachegrind's model, over 100 mispredictions, in hundreds of functions. Only followers that
+apply effects would remove a large part: by the earlier prototype 58% of two replicas, or about 7 µs.
+
 ## Reads
 
 `-bench Query`: uniform reads among a million players, in groups of 64. Ranges of three runs, side by side on the busy machine.

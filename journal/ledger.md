@@ -122,6 +122,11 @@ The reads from memory grow with the busy players' listings and bids, up to their
 **What remains.** A new leader reads through Pebble until it has caught up, at about 0.5M entries/s per shard. Indexing on followers too would remove that, for 2 µs per write. A busy player's
 later pages are not indexed.
 
+## Copying entries
+
+After its append, each entry was decoded and encoded three more times: for the index, by the leader's filter, and by a node's dispatcher. But only the timestamp, the player and the texts depend on the page.
+An `EncodedEntry` decodes those, and the rest is skipped a word at a time and copied.
+
 ## Closed listings
 
 They are archived in the order of their closing, so every checkpoint's table spans all IDs, and a read seeks in each. In `one-cell` that grew from 0.2 µs per write in second 20 to 1.6 in second 155.

@@ -62,6 +62,11 @@ last four runs, each of which left its listings open.
 
 Scale `background.own_search_share` with the reads. Those searches wait for a feed, and once they exceed 1% of reads they can set the p99.
 
+## Directories without pointers
+
+One player in twenty has more stacks than a block holds. Their directories were Go slices: 800,000 of a large node's 2.4M heap objects, and about half of the live ones. They are now blocks of the same pools,
+which also removes one level from a lookup.
+
 ## A listing's events
 
 An open listing's last 16 bids and sales took 56 bytes each, in blocks of at least four. They are now kept in their stored encoding, in chunks of 64 bytes: 197 bytes instead of 2,301 for a listing

@@ -80,6 +80,30 @@ The cost is per key, and nearly all keys are state: players, listings, and the t
 It therefore grows once checkpoints exceed 512 KiB/s, which leaves a lightly loaded node as it was. It costs a restart up to 256 MiB of log, the existing limit, instead of 10 s, and makes
 each checkpoint 2.3 times as large: about 250 ms of CPU, of which 50 are in the shard's turns. A fixed factor kept a cell's nodes in phase for the whole run, so the delay is now random.
 
+## Compacting the state less often
+
+In `launch-day-cell`, compactions took 10 µs per write in the first ten seconds and 4 afterwards, most of it for the import. Only a start or a transfer reads the state, so rewriting it buys little.
+
+Synthetic checkpoints of one shard went to a store with a sixth of a node's limits: an import in 14 rounds, and then an hour of trading. The large shard has 3M players and 45 checkpoints in half an hour.
+The small one has 90,000 listings, few writes and 150 checkpoints. One run each, on a busy machine; the figures are CPU-seconds of compaction.
+
+| Options | Large: import; first half hour; second | Small: the two half hours | Scanning the large state at the end, s |
+| --- | --- | --- | --- |
+| Level 0 compacted at 8 layers or 500 tables | 1.9; 14.1; 11.1 | 8.2; 9.2 | 0.7, with no layer |
+| Listings and players in their own tables, 16 layers | 3.3; 8.8; 9.2 | 8.6; 9.2 | 0.9, with 9 |
+| The same with 2,000 tables | 0; 9.8; 8.0 | 3.7; 6.0 | 1.0, with 7 |
+| **24 layers, 4,000 tables, and appended history compacted by us** | 0; 8.9; 8.5 | 2.1; 2.4 | 2.3, with 19 |
+
+With one kind of history, the separate tables alone took the first half hour from 14.7 to 10.1: new listings and imported players ascend, but a table that also has the header overlaps all older ones.
+
+**More layers alone gained nothing on the small shard.** Tables of ledger pages overlap no other, and Pebble always picks the deepest range. So they stayed in level 0 until it reached its limit of tables, and from then on
+each checkpoint made it compact the state. A higher limit only delays that, as the third row's second half hour shows. Now a kind of history that has 32 such tables is compacted explicitly.
+
+The price is up to 24 checkpoints of overwritten records on the disk, and in a start: at worst about 1.5 s of CPU per shard of 3M players. An uncached closed listing took 14 to 18 µs instead of 10.
+**A run of 30 s overstates the gain,** because it now ends before the first compaction. Over the hour, a large node saves about 0.7 µs per write on three replicas, and the small regions together about 1.
+
+The interval between checkpoints now grows from 128 KiB/s instead of 512, for nodes like the small one. That was not measured by itself.
+
 ## Smaller changes, and what remains
 
 | Change | Gain by itself, on a shared machine |

@@ -168,4 +168,13 @@ half as many requests in flight and about half the rate; we did not find out why
 ## After packed stacks, payments and accounts
 
 `transfer-peak --scale 0.05`, with 6 s of warm-up and 8 s measured, alternating on a quiet machine: 643f6b4b made 65,300, 74,900 and 78,800 transfers per CPU-second, and 699c1fb0 67,300, 68,400 and 71,900.
-The median fell by 9%, which is within the older commit's range. Two pairs on a shared machine had lost 20%. Packed stacks and prefetching explain 3% to 4% by estimate, and the rest was not found.
+The median fell by 9%. Profiles of both versions side by side on 8 CPUs, with 8,192 requests in flight, show the same loss, 11.4 against 12.5 µs per transfer, and nine tenths of it in apply:
+
+| Cause | µs per transfer |
+| --- | --- |
+| Packed stacks: a balance is found three times and written twice on each replica, and each decoded its entry twice | 0.45 |
+| The further prefetch passes, which a transfer between cached players does not need | 0.3 |
+| The catalog's pages, which take two calls for each asset | 0.1 |
+| Client streams, for tracing | 0.1 |
+
+An inventory's first entry, which is usually the currency, now needs no scan, and an asset one call.
