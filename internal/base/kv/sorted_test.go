@@ -50,3 +50,27 @@ func TestSortedMutationsHaveTheSameEffect(t *testing.T) {
 		}
 	}
 }
+
+func TestKeysAreSortedWhicheverBitDiffersFirst(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(1, 1))
+	const keyBitCount = 8 * (sortPrefixSizeBytes + 2)
+	for firstBit := range keyBitCount {
+		var batch Batch
+		var expected, actual []string
+		for range 10 * minRadixSortLength {
+			key := bytes.Repeat([]byte{0xa5}, keyBitCount/8)
+			for bit := firstBit; bit < min(firstBit+12, keyBitCount); bit++ {
+				key[bit/8] ^= byte(random.IntN(2)) << (7 - bit%8)
+			}
+			batch.Delete(key)
+			expected = append(expected, string(key))
+		}
+		for mutation := range batch.AllSorted() {
+			actual = append(actual, string(mutation.Key))
+		}
+		if slices.Sort(expected); !slices.Equal(actual, slices.Compact(expected)) {
+			t.Fatalf("keys that differ from bit=%d on are sorted as %x", firstBit, actual)
+		}
+	}
+}
