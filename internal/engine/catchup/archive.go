@@ -45,9 +45,11 @@ func LoadArchive(reader kv.Reader) (Archive, error) {
 
 // ArchiveUpdate is one checkpoint's change to the archive.
 type ArchiveUpdate struct {
-	deletesPages bool
-	added        Page
-	result       Archive
+	// HasOverflowed means that the update deletes pages that a replica still needs.
+	HasOverflowed bool
+	deletesPages  bool
+	added         Page
+	result        Archive
 }
 
 // Update adds a page, which may be empty, and deletes the earlier ones if every replica has replicatedIndex.
@@ -58,6 +60,7 @@ func (a *Archive) Update(added Page, replicatedIndex uint64, limitBytes int) Arc
 	addedBytes := replicastore.SumDataBytes(added.Entries) + len(added.Entries)*encodedEntryOverheadBytes
 	if replicatedIndex >= a.LastIndex || a.SizeBytes+addedBytes > limitBytes {
 		update.deletesPages, a.SizeBytes = a.SizeBytes > 0, 0
+		update.HasOverflowed = update.deletesPages && replicatedIndex < a.LastIndex
 	}
 	if addedBytes > 0 {
 		a.LastIndex = added.GetLast().Index

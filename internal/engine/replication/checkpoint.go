@@ -231,7 +231,12 @@ func (c *checkpointer) updateArchive(checkpointIndex uint64) catchup.ArchiveUpda
 		mustSucceed(err)
 		added = catchup.Page{Previous: position{Term: g.log.getTerm(previousIndex), Index: previousIndex}, Entries: slices.Clone(entries)}
 	}
-	return g.data.archive.Update(added, g.log.replicatedIndex, g.host.config.Tuning.ArchivedLogBytes/len(g.host.groups))
+	limitBytes := g.host.config.Tuning.ArchivedLogBytes / len(g.host.groups)
+	update := g.data.archive.Update(added, g.log.replicatedIndex, limitBytes)
+	if update.HasOverflowed {
+		g.logger.Warn("the log archive is full, so the lagging replica will need a snapshot", "limit_bytes", limitBytes)
+	}
+	return update
 }
 
 // write runs off the event loop.

@@ -83,6 +83,16 @@ func TestLateCycleLiftsTheLimitForAPeriod(t *testing.T) {
 	process.requireLimit(t, "a period after a late cycle", 1)
 }
 
+func TestLiftLimitLastsForAPeriod(t *testing.T) {
+	process := newSimulatedProcess()
+	process.runCycles(period+period/2, 0.05)
+	process.LiftLimit(process.now)
+	process.runCycles(period-sampleInterval, 0.05)
+	process.requireLimit(t, "after LiftLimit", unlimited)
+	process.runCycles(2*sampleInterval, 0.05)
+	process.requireLimit(t, "a period after LiftLimit", 1)
+}
+
 func TestLimitsNeverExceedTheDefaultAndEndWithTheContext(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	runtime.SetDefaultGOMAXPROCS()
