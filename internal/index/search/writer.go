@@ -18,8 +18,8 @@ const (
 	groupItemCount = 1024
 	// maxLockExtension bounds how long a writer with more items keeps the lock.
 	maxLockExtension = 25 * time.Millisecond
-	// readerShareDivisor is the ratio of the time that a writer has kept the lock to that which waiting searches then get.
-	readerShareDivisor = 8
+	// readerShareDivisor is the ratio of the time that a writer has awaited and kept the lock to that which waiting searches then get.
+	readerShareDivisor = 2
 )
 
 // queuedItem is a valid item of a payload, which its body aliases.
@@ -42,8 +42,8 @@ type queuedItem struct {
 
 // writer applies items in groups. It decodes a group and loads its slots into the cache while searches run, and then locks them out to apply it.
 //
-// A writer has priority, because an index that lags makes every search wait. A backlog gets at least half of the
-// time however slow the searches are: a writer that had to wait for them keeps the lock for as long as it has waited.
+// An index that lags makes every search wait, and so does a backlog that keeps the lock. So each side gets at least a third of the time,
+// however slow the other is: a writer that had to wait for searches keeps the lock for as long, and then leaves it to them for half of both.
 type writer struct {
 	*Index
 	items      []queuedItem
@@ -52,7 +52,7 @@ type writer struct {
 	propertyBuffer []Property
 	failures       map[topology.ShardID]error
 	// lockedUntil is zero unless the writer holds writerMutex and lock.
-	lockedAt, lockedUntil time.Time
+	requestedAt, lockedUntil time.Time
 }
 
 var writers = sync.Pool{New: func() any { return &writer{} }}
@@ -78,7 +78,7 @@ func (x *Index) ApplyChanges(changes iter.Seq2[topology.ShardID, []byte]) map[to
 func (w *writer) releaseLocks() {
 	w.lockedUntil = time.Time{}
 	if now := time.Now(); w.lock.unlockForWriter() {
-		w.lockableAt = now.Add(min(now.Sub(w.lockedAt), maxLockExtension) / readerShareDivisor)
+		w.lockableAt = now.Add(min(now.Sub(w.requestedAt)/readerShareDivisor, maxLockExtension))
 	}
 	w.writerMutex.Unlock()
 }
@@ -147,10 +147,10 @@ func (w *writer) applyItems() {
 	w.runItemStep((*writer).prefetchBooks)
 	if !isLocked {
 		time.Sleep(time.Until(w.lockableAt))
-		requestedAt := time.Now()
+		w.requestedAt = time.Now()
 		w.lock.lockForWriter()
-		w.lockedAt = time.Now()
-		w.lockedUntil = w.lockedAt.Add(min(w.lockedAt.Sub(requestedAt), maxLockExtension))
+		lockedAt := time.Now()
+		w.lockedUntil = lockedAt.Add(min(lockedAt.Sub(w.requestedAt), maxLockExtension))
 	}
 	for index := range w.items {
 		w.applyItem(&w.items[index])

@@ -114,10 +114,14 @@ func (s *Service) findRequirement(request *sunreachv1.ReadRequest) (required req
 }
 
 // listUnmetRegions returns the required regions whose watermarks are behind the
-// token or older than maxIndexAge, and those of them that are older.
+// token or older than maxIndexAge, and those of them that are older. The age of a rejoining region matters only if the token does:
+// all copies catch up on it at once, and the first to finish would otherwise get every query.
 func (s *Service) listUnmetRegions(required *requirement, index *watermarks, now time.Time) (unmet, old topology.RegionSet) {
-	oldestCurrent := int64(hlc.FromTime(now.Add(-maxIndexAge)))
+	oldestCurrent, rejoining := int64(hlc.FromTime(now.Add(-maxIndexAge))), topology.RegionSet(s.rejoining.regions.Load())
 	for region := range topology.RegionID(len(s.getLayout())) {
+		if rejoining.Contains(region) && !isBehind(hlc.Timestamp(index[region]), required.token[region]) {
+			continue
+		}
 		if index[region] < oldestCurrent {
 			old = old.With(region)
 		} else if index[region] < required.token[region] {

@@ -68,6 +68,7 @@ type Service struct {
 	floors                             atomic.Pointer[leaderboard.Rankings]
 	role                               atomic.Pointer[role]
 	rankings                           rankingCache
+	rejoining                          rejoiningRegions
 	watches                            watchHub
 	readDropForNode, readDropForRegion func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse
 	// dropRelay is nil before Start.
@@ -113,6 +114,7 @@ func (s *Service) Start(config feed.Config) (stop func()) {
 	group.Go(func() {
 		runPeriodically(ctx, watchInterval, func(now time.Time) {
 			s.updateRole(config)
+			s.rejoining.observeRegions(config.GetUnreachableRegions(), now)
 			s.watches.runRound(now)
 		})
 	})
