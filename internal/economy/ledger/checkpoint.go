@@ -113,7 +113,7 @@ func (l *Ledger) SetCachedPageCount(pageCount int) { l.maxCachedPageCount = page
 func (l *Ledger) FinishCheckpoint() {
 	evictedCount := max(l.writer.pageCount-l.maxCachedPageCount, findPage(l.pages[:l.writer.pageCount], l.firstSequence))
 	l.pages, l.writer.cachedPageCount = slices.Clone(l.pages[evictedCount:]), l.writer.pageCount-evictedCount
-	l.items = slices.Clone(l.items[l.writer.itemCount:])
+	l.items, l.itemFilters = slices.Clone(l.items[l.writer.itemCount:]), new(itemFilters)
 	l.writer.pageCount, l.writer.itemCount = 0, 0
 }
 

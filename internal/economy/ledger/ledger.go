@@ -92,9 +92,11 @@ type Ledger struct {
 
 	// pages has some stored pages, and then those that are not yet readable in the store, which items are
 	// not either. The elements of both are never overwritten, so views and checkpoints alias them.
-	pages  []page
-	items  []itemRecord
-	writer checkpointWriter
+	pages []page
+	items []itemRecord
+	// itemFilters is replaced whenever items loses elements.
+	itemFilters *itemFilters
+	writer      checkpointWriter
 	// maxCachedPageCount bounds the stored pages in pages.
 	maxCachedPageCount int
 }
@@ -103,7 +105,7 @@ type Ledger struct {
 func New() *Ledger {
 	return &Ledger{
 		header: header{retention: DefaultRetention, firstSequence: 1, nextSequence: 1},
-		writer: checkpointWriter{storedFirstSequence: 1},
+		writer: checkpointWriter{storedFirstSequence: 1}, itemFilters: new(itemFilters),
 
 		pageCapacityBytes: version1PageCapacityBytes, superseded: superseded.SelectRules(format.Oldest),
 	}

@@ -20,17 +20,18 @@ type View struct {
 	// The entries in [FirstSequence, NextSequence) are retained.
 	FirstSequence, NextSequence uint64
 
-	pages    []page
-	openPage page
-	items    []itemRecord
-	gaps     []gap
+	pages       []page
+	openPage    page
+	items       []itemRecord
+	itemFilters *itemFilters
+	gaps        []gap
 }
 
 // GetView returns a view of the current entries, in constant time.
 func (l *Ledger) GetView() View {
 	return View{
 		FirstSequence: l.firstSequence, NextSequence: l.nextSequence,
-		pages: l.pages, openPage: l.getOpenPage(), items: l.items, gaps: l.gaps,
+		pages: l.pages, openPage: l.getOpenPage(), items: l.items, itemFilters: l.itemFilters, gaps: l.gaps,
 	}
 }
 
@@ -177,9 +178,11 @@ func (v *View) ScanItem(reader kv.Reader, serial, firstSequence uint64, visit fu
 			return err
 		}
 	}
-	for _, item := range v.items {
-		if isRunning && decodeErr == nil && item.serial == serial && item.sequence >= firstSequence {
-			visitPage(nil, item.page)
+	for _, block := range v.itemFilters.listBlocks(v.items, serial) {
+		for index := range block {
+			if item := &block[index]; item.serial == serial && item.sequence >= firstSequence && isRunning && decodeErr == nil {
+				visitPage(nil, item.page)
+			}
 		}
 	}
 	return decodeErr
