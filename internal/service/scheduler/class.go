@@ -15,7 +15,7 @@ const (
 	ClassWrite
 	// ClassRead is answered from memory.
 	ClassRead
-	// ClassSearch is a search that is no scan. Searches use the most CPU time, so they are the first to wait.
+	// ClassSearch is a search that is no scan. Searches can use any amount of CPU time, so they have a pool of their own.
 	ClassSearch
 	// ClassHot is a write or such a read with a hot key.
 	ClassHot
@@ -27,7 +27,10 @@ const (
 	ClassOperator
 	// ClassExport is a message of an export. It is bulk work that is never refused.
 	ClassExport
+	// Each kind of read has a bulk queue of its own, so that the retry of a cheap request waits behind no costly ones.
 	classBulk
+	classBulkRead
+	classBulkSearch
 	classBulkScan
 	classCount
 )
@@ -45,9 +48,10 @@ const (
 	maxOtherWait, maxDropWait = 500 * time.Millisecond, time.Second
 	// These two together are below a batch stream's bound on its outstanding requests, so that they do not block it.
 	maxBulkLength, maxDropLength = 1 << 14, 1 << 15
-	// callerShare is policy.share for all flows and classes of one caller together. With
-	// searchCallerShare, searches fill two thirds of the pool, and leave the rest to other classes.
-	callerShare, searchCallerShare = 4, 2
+	// callerShare is policy.share for all of one caller's queues of a class together.
+	callerShare = 4
+	// maxSmallCharge is the largest charge that an idle queue may start beyond its caller's share.
+	maxSmallCharge = 16
 )
 
 // policy says how the requests of a class are scheduled.
@@ -63,22 +67,27 @@ type policy struct {
 	maxWait time.Duration
 	// maxLength, if positive, is the length of a queue from which new requests are refused.
 	maxLength int
-	// isPaced limits the class to the capacity that other requests leave.
-	isPaced bool
+	// pacer limits the rate at which the class starts requests.
+	pacer pacerIndex
 }
 
 var policies = [classCount]policy{
-	ClassWrite:    {pool: poolLive, share: 1, bulkClass: classBulk, maxWait: maxOtherWait},
-	ClassRead:     {pool: poolLive, share: 1, bulkClass: classBulk, maxWait: maxOtherWait},
-	ClassSearch:   {pool: poolLive, share: 1, callerShare: searchCallerShare, bulkClass: classBulk, maxWait: maxOtherWait},
-	ClassHot:      {pool: poolLive, share: 0.25, bulkClass: classBulk, maxWait: maxOtherWait},
-	ClassDrop:     {pool: poolLive, share: 0.25, maxWait: maxDropWait, maxLength: maxDropLength},
-	ClassScan:     {pool: poolScan, share: 1, bulkClass: classBulkScan, maxWait: maxOtherWait},
-	ClassOperator: {pool: poolOperator, share: 1, bulkClass: classBulk, maxWait: math.MaxInt64},
-	ClassExport:   {pool: poolBulk, share: 2, maxWait: math.MaxInt64, isPaced: true},
-	classBulk:     {pool: poolBulk, share: 2, maxWait: maxOtherWait, maxLength: maxBulkLength, isPaced: true},
-	classBulkScan: {pool: poolScan, share: 0.25, maxWait: maxOtherWait, maxLength: maxBulkLength, isPaced: true},
+	ClassWrite:      {pool: poolLive, share: 1, bulkClass: classBulk, maxWait: maxOtherWait},
+	ClassRead:       {pool: poolLive, share: 1, bulkClass: classBulkRead, maxWait: maxOtherWait},
+	ClassSearch:     {pool: poolSearch, share: 1, bulkClass: classBulkSearch, maxWait: maxOtherWait, pacer: pacerSearch},
+	ClassHot:        {pool: poolLive, share: 0.25, callerShare: 2, bulkClass: classBulk, maxWait: maxOtherWait},
+	ClassDrop:       {pool: poolLive, share: 0.25, callerShare: 2, maxWait: maxDropWait, maxLength: maxDropLength},
+	ClassScan:       {pool: poolScan, share: 1, bulkClass: classBulkScan, maxWait: maxOtherWait},
+	ClassOperator:   {pool: poolOperator, share: 1, bulkClass: classBulk, maxWait: math.MaxInt64},
+	ClassExport:     {pool: poolBulk, share: 2, maxWait: math.MaxInt64, pacer: pacerBulk},
+	classBulk:       {pool: poolBulk, share: 2, maxWait: maxOtherWait, maxLength: maxBulkLength, pacer: pacerBulk},
+	classBulkRead:   {pool: poolBulk, share: 2, maxWait: maxOtherWait, maxLength: maxBulkLength, pacer: pacerBulk},
+	classBulkSearch: {pool: poolSearch, share: 0.25, callerShare: 1, maxWait: maxOtherWait, maxLength: maxBulkLength, pacer: pacerBulkSearch},
+	classBulkScan:   {pool: poolScan, share: 0.25, callerShare: 1, maxWait: maxOtherWait, maxLength: maxBulkLength, pacer: pacerBulkScan},
 }
+
+// isBulk reports whether the class is limited to the capacity that other requests leave.
+func (p *policy) isBulk() bool { return p.pacer >= pacerBulk }
 
 // selectQueue returns the class whose queue takes a new request of c.
 func (c Class) selectQueue(isBulk bool) Class {

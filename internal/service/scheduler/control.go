@@ -25,72 +25,93 @@ const (
 	limitGrowthFactor, minServedShare = 1.25, 0.125
 	scanLimit                         = 2048
 	operatorLimit                     = 4096
+	// The search limit is the cost that the node serves in targetLatency, and at least searchLimitPerProcessor for each processor.
+	// It does not grow beyond that, because the queue delay does not show the searches that wait for a processor.
+	searchLimitPerProcessor = 2048
+	// Paced searches keep minSearchRate, which is one processor, or the rate of the live pool, so that writes cannot stall them either.
+	minSearchRate          = 100_000
+	searchRateGrowthFactor = 1.05
 
 	// The rates of bulk work are in cost units per second.
 	minBulkRate, maxBulkRate = 6000, 200_000
 	bulkRateStep             = 2500
-	bulkRateDecreaseFactor   = 0.8
+	rateDecreaseFactor       = 0.8
 	// Bulk work slows down while inputs wait more than bulkDelayFactor times their usual delay, plus bulkDelayMargin.
 	bulkDelayFactor, bulkDelayMargin = 1.25, 500 * time.Microsecond
 	// usualDelayIntervalCount is the time constant of the usual delay.
 	usualDelayIntervalCount = 80
-	// bulkBurstDuration is how much of its rate bulk work may start at once, and bulkWindow how much may be running.
-	bulkBurstDuration, bulkWindow = 5 * time.Millisecond, 30 * time.Millisecond
+	// bulkWindow is how much of its rate may be running.
+	bulkWindow = 30 * time.Millisecond
 	// Bulk work is not paced once the node has had no other request for unpacedAfter.
 	unpacedAfter = 200 * time.Millisecond
 )
 
-// controller adapts the pools' limits and the rate of bulk work to the node's load.
+// controller adapts the pools' limits and the pacers' rates to the node's load.
 type controller struct {
 	pools      [poolCount]pool
+	pacers     [pacerCount]pacer
 	adjustedAt time.Duration
-	// servedCost is that of the live pool since adjustedAt, and servedRate its moving average per second.
-	servedCost int64
-	servedRate float64
 	// These are decaying sums of the live pool's charges, by whether their queue was overloaded.
 	overloadedCost, otherCost float64
+
+	minSearchLimit float64
+	// searchesOverloadedUntil is the latest overloadedUntil of a queue of searches.
+	searchesOverloadedUntil time.Duration
 
 	// pacedUntil is unpacedAfter past the last request that was not bulk work.
 	pacedUntil, refilledAt time.Duration
 	// usualDelay is the mean queue delay without bulk work or waiting requests.
-	usualDelay           time.Duration
-	bulkRate, bulkTokens float64
+	usualDelay time.Duration
 }
 
-func newController() controller {
-	return controller{bulkRate: minBulkRate, usualDelay: time.Millisecond, pools: [poolCount]pool{
-		poolLive: {limit: minLiveLimit}, poolBulk: {limit: minLiveLimit}, poolScan: {limit: scanLimit}, poolOperator: {limit: operatorLimit},
-	}}
+func newController(processorCount int) controller {
+	minSearchLimit := float64(searchLimitPerProcessor * processorCount)
+	return controller{
+		usualDelay: time.Millisecond, minSearchLimit: minSearchLimit,
+		pacers: [pacerCount]pacer{pacerBulk: {rate: minBulkRate}, pacerBulkSearch: {rate: minBulkRate}, pacerBulkScan: {rate: minBulkRate}},
+		pools: [poolCount]pool{
+			poolLive: {limit: minLiveLimit}, poolSearch: {limit: minSearchLimit}, poolBulk: {limit: minLiveLimit},
+			poolScan: {limit: scanLimit}, poolOperator: {limit: operatorLimit},
+		},
+	}
 }
 
 // advance brings the limits up to now. queueDelay is how long the node's inputs have recently waited.
 func (c *controller) advance(now, queueDelay time.Duration) {
 	if now > c.refilledAt {
-		c.bulkTokens = min(c.bulkTokens+c.bulkRate*(now-c.refilledAt).Seconds(), c.bulkRate*bulkBurstDuration.Seconds())
+		for index := pacerSearch; index < pacerCount; index++ {
+			c.pacers[index].refillTokens(now - c.refilledAt)
+		}
 		c.refilledAt = now
 	}
 	if elapsed := now - c.adjustedAt; elapsed >= controlInterval {
 		c.adjustedAt = now
-		c.adjustLiveLimit(elapsed, queueDelay)
-		c.adjustBulkRate(queueDelay)
+		decay := math.Pow(limitGrowthFactor, -float64(elapsed)/float64(controlInterval))
+		c.adjustLiveLimit(elapsed, queueDelay, decay)
+		c.adjustSearchLimits(elapsed, queueDelay, decay)
+		c.adjustBulkRates(queueDelay)
 		epochDuration := liveEpochDuration
 		if queueDelay > busyDelay {
 			epochDuration = busyEpochDuration
 		}
 		c.pools[poolLive].advanceEpoch(now, epochDuration)
+		c.pools[poolSearch].advanceEpoch(now, epochDuration)
 		c.pools[poolBulk].advanceEpoch(now, busyEpochDuration)
 		c.pools[poolOperator].advanceEpoch(now, busyEpochDuration)
 		c.pools[poolScan].advanceEpoch(now, scanEpochDuration)
 	}
-	if c.pools[poolBulk].limit = c.bulkRate * bulkWindow.Seconds(); now >= c.pacedUntil {
-		c.pools[poolBulk].limit, c.bulkTokens = minLiveLimit, minLiveLimit
+	for index := pacerBulk; index < pacerCount; index++ {
+		c.pacers[index].isEnabled = now < c.pacedUntil
+	}
+	if c.pools[poolBulk].limit = c.pacers[pacerBulk].rate * bulkWindow.Seconds(); now >= c.pacedUntil {
+		c.pools[poolBulk].limit = minLiveLimit
 	}
 }
 
-func (c *controller) adjustLiveLimit(elapsed, queueDelay time.Duration) {
-	live, decay := &c.pools[poolLive], math.Pow(limitGrowthFactor, -float64(elapsed)/float64(controlInterval))
-	isServing := float64(c.servedCost) >= live.limit*minServedShare
-	c.servedRate, c.servedCost = decay*c.servedRate+(1-decay)*float64(c.servedCost)/elapsed.Seconds(), 0
+func (c *controller) adjustLiveLimit(elapsed, queueDelay time.Duration, decay float64) {
+	live := &c.pools[poolLive]
+	isServing := float64(live.servedCost) >= live.limit*minServedShare
+	live.updateServedRate(elapsed, decay)
 	switch {
 	case live.waitingCount == 0 || queueDelay > busyDelay:
 		live.limit *= decay
@@ -101,16 +122,47 @@ func (c *controller) adjustLiveLimit(elapsed, queueDelay time.Duration) {
 	if c.overloadedCost, c.otherCost = decay*c.overloadedCost, decay*c.otherCost; c.overloadedCost > minOverloadedRatio*c.otherCost {
 		latency = overloadLatency
 	}
-	live.limit = max(live.limit, c.servedRate*latency.Seconds(), minLiveLimit)
+	live.limit = max(live.limit, live.servedRate*latency.Seconds(), minLiveLimit)
 }
 
-func (c *controller) adjustBulkRate(queueDelay time.Duration) {
-	isLimitedByRate, hasWaitingRequests := c.bulkTokens <= c.bulkRate*bulkBurstDuration.Seconds()/2, c.pools[poolLive].waitingCount > 0
+// adjustSearchLimits paces searches only while they are overloaded. Their pool bounds their latency, but not their share of the CPU.
+func (c *controller) adjustSearchLimits(elapsed, queueDelay time.Duration, decay float64) {
+	searches, live, searchPacer := &c.pools[poolSearch], &c.pools[poolLive], &c.pacers[pacerSearch]
+	searches.updateServedRate(elapsed, decay)
+	searches.limit = max(searches.servedRate*targetLatency.Seconds(), c.minSearchLimit)
 	switch {
-	case hasWaitingRequests || float64(queueDelay-bulkDelayMargin) > bulkDelayFactor*float64(c.usualDelay):
-		c.bulkRate = max(c.bulkRate*bulkRateDecreaseFactor, minBulkRate)
-	case isLimitedByRate:
-		c.bulkRate = min(c.bulkRate+bulkRateStep, maxBulkRate)
+	case !searchPacer.isEnabled:
+		searchPacer.rate = searches.servedRate
+	case queueDelay > busyDelay || live.waitingCount > 0:
+		searchPacer.rate *= rateDecreaseFactor
+	case searchPacer.isLimiting():
+		searchPacer.rate *= searchRateGrowthFactor
+	}
+	searchPacer.rate = max(searchPacer.rate, minSearchRate, live.servedRate)
+	searchPacer.isEnabled = c.adjustedAt < c.searchesOverloadedUntil && (searchPacer.isEnabled || queueDelay > busyDelay || live.waitingCount > 0)
+}
+
+// recordOverload notes that q has a late or refused request.
+func (c *controller) recordOverload(q *queue, now time.Duration) {
+	if q.overloadedUntil = now + overloadDuration; q.class == ClassSearch {
+		c.searchesOverloadedUntil = q.overloadedUntil
+	}
+}
+
+func (c *controller) adjustBulkRates(queueDelay time.Duration) {
+	hasWaitingRequests := c.pools[poolLive].waitingCount > 0
+	isBusy := hasWaitingRequests || float64(queueDelay-bulkDelayMargin) > bulkDelayFactor*float64(c.usualDelay)
+	isLimitedByRate := false
+	for index := pacerBulk; index < pacerCount; index++ {
+		bulkPacer := &c.pacers[index]
+		isLimiting := bulkPacer.isLimiting()
+		switch {
+		case isBusy || index == pacerBulkSearch && c.pools[poolSearch].liveWaitingCost > 0:
+			bulkPacer.rate = max(bulkPacer.rate*rateDecreaseFactor, minBulkRate)
+		case isLimiting:
+			bulkPacer.rate = min(bulkPacer.rate+bulkRateStep, maxBulkRate)
+		}
+		isLimitedByRate = isLimitedByRate || isLimiting
 	}
 	if bulk := &c.pools[poolBulk]; !isLimitedByRate && !hasWaitingRequests && bulk.running.getCost(bulk.epoch) == 0 {
 		c.usualDelay += (min(queueDelay, idleDelay) - c.usualDelay) / usualDelayIntervalCount

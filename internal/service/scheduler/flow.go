@@ -23,15 +23,20 @@ type Flow struct {
 	corrections    [classCount]correction
 }
 
+// getCharge returns the corrected estimate of call.
+func (f *Flow) getCharge(call *rpc.Call) uint32 {
+	return f.corrections[call.Charge.Class].correctEstimate(call.Charge.Estimate)
+}
+
 type flowKey struct {
 	caller any
 	client string
 }
 
-// caller has the running requests of all flows with one token's subject.
+// caller has the running requests of all flows with one token's subject. Each class has its own share, so that none stops another.
 type caller struct {
 	flowCount int
-	running   [poolCount]meter
+	running   [classCount]meter
 }
 
 // queue has one flow's requests of one class.

@@ -6,6 +6,7 @@ type poolIndex uint8
 
 const (
 	poolLive poolIndex = iota
+	poolSearch
 	poolBulk
 	poolScan
 	poolOperator
@@ -24,6 +25,14 @@ type pool struct {
 	// waitingCount has all queued requests, and liveWaitingCost the estimates of those that may yet become bulk work.
 	waitingCount    int
 	liveWaitingCost int64
+	// servedCost is that of the current control interval, and servedRate its moving average per second.
+	servedCost int64
+	servedRate float64
+}
+
+// updateServedRate ends a control interval of length elapsed. decay is the weight of the earlier ones.
+func (p *pool) updateServedRate(elapsed time.Duration, decay float64) {
+	p.servedRate, p.servedCost = decay*p.servedRate+(1-decay)*float64(p.servedCost)/elapsed.Seconds(), 0
 }
 
 func (p *pool) advanceEpoch(now, epochDuration time.Duration) {

@@ -46,9 +46,9 @@ type Scheduler struct {
 	isDispatching bool
 }
 
-// New returns a Scheduler without flows.
-func New() *Scheduler {
-	return &Scheduler{controller: newController(), flows: map[flowKey]*Flow{}, callers: map[any]*caller{}}
+// New returns a Scheduler without flows, for a node with processorCount processors.
+func New(processorCount int) *Scheduler {
+	return &Scheduler{controller: newController(processorCount), flows: map[flowKey]*Flow{}, callers: map[any]*caller{}}
 }
 
 // OpenFlow returns the flow of one client of a caller. callerKey must be comparable.
@@ -113,7 +113,8 @@ func (s *Scheduler) GetPressure(flow *Flow, count int, now time.Duration) (press
 		if shared := &s.pools[rules.pool]; rules.maxLength > 0 {
 			pressure.isFull[class] = q.waiting.Len() >= rules.maxLength
 		} else if Class(class) != ClassOperator && now < q.overloadedUntil && q.waiting.Len() > 0 && float64(shared.liveWaitingCost) >= maxWaitingRatio*shared.limit {
-			pressure.isFull[class], q.overloadedUntil = true, now+overloadDuration
+			pressure.isFull[class] = true
+			s.recordOverload(q, now)
 		}
 	}
 	return pressure
@@ -128,12 +129,12 @@ func (s *Scheduler) Admit(flow *Flow, calls []*rpc.Call, load Load) (started []*
 	started = calls[:0]
 	for _, call := range calls {
 		q := &flow.queues[Class(call.Charge.Class).selectQueue(call.Charge.IsBulk)]
-		if !policies[q.class].isPaced {
+		if !policies[q.class].isBulk() {
 			s.pacedUntil = load.Now + unpacedAfter
 		}
 		switch {
 		case q.class == ClassExempt:
-		case q.waiting.Len() == 0 && s.canStart(q):
+		case q.waiting.Len() == 0 && s.canStart(q, call):
 			s.chargeCall(q, call)
 		default:
 			s.enqueueCall(q, waitingCall{call, load.Now})
@@ -146,29 +147,30 @@ func (s *Scheduler) Admit(flow *Flow, calls []*rpc.Call, load Load) (started []*
 	return started, needsDispatch
 }
 
-// canStart lets a queue without a running request exceed the limit, so that every flow makes progress.
-func (s *Scheduler) canStart(q *queue) bool {
+// canStart lets a queue without a running request exceed the limit, so that every flow makes progress. If call is costly,
+// its caller must have none of the class running either. Otherwise one such request on each of many connections would fill the pool.
+func (s *Scheduler) canStart(q *queue, call *rpc.Call) bool {
 	rules := &policies[q.class]
 	shared := &s.pools[rules.pool]
 	freeCost := shared.limit - shared.running.getCost(shared.epoch)
-	ownCost, callerCost := q.running.getCost(shared.epoch), q.flow.caller.running[rules.pool].getCost(shared.epoch)
-	if rules.isPaced && s.bulkTokens <= 0 {
+	ownCost, callerCost := q.running.getCost(shared.epoch), q.flow.caller.running[q.class].getCost(shared.epoch)
+	if !s.pacers[rules.pacer].hasTokens() {
 		return false
 	}
-	return ownCost < rules.share*freeCost && callerCost < cmp.Or(rules.callerShare, callerShare)*freeCost || ownCost == 0 && freeCost > -shared.limit
+	return ownCost < rules.share*freeCost && callerCost < cmp.Or(rules.callerShare, callerShare)*freeCost ||
+		ownCost == 0 && freeCost > -shared.limit && (callerCost == 0 || q.flow.getCharge(call) <= maxSmallCharge)
 }
 
 // chargeCall follows canStart.
 func (s *Scheduler) chargeCall(q *queue, call *rpc.Call) {
 	rules, charge := &policies[q.class], &call.Charge
 	shared := &s.pools[rules.pool]
-	charge.Queue, charge.Epoch, charge.Amount = uint8(q.class), shared.epoch, q.flow.corrections[charge.Class].correctEstimate(charge.Estimate)
+	charge.Queue, charge.Epoch, charge.Amount = uint8(q.class), shared.epoch, q.flow.getCharge(call)
 	shared.running.add(charge.Amount)
 	q.running.add(charge.Amount)
-	q.flow.caller.running[rules.pool].add(charge.Amount)
+	q.flow.caller.running[q.class].add(charge.Amount)
+	s.pacers[rules.pacer].takeTokens(float64(charge.Amount))
 	switch amount := float64(charge.Amount); {
-	case rules.isPaced:
-		s.bulkTokens -= amount
 	case rules.pool != poolLive:
 	case s.adjustedAt < q.overloadedUntil:
 		s.overloadedCost += amount
@@ -212,12 +214,12 @@ func (s *Scheduler) Finish(flow *Flow, calls []*rpc.Call) {
 		index := policies[charge.Queue].pool
 		s.pools[index].running.remove(charge.Amount, charge.Epoch)
 		flow.queues[charge.Queue].running.remove(charge.Amount, charge.Epoch)
-		flow.caller.running[index].remove(charge.Amount, charge.Epoch)
+		flow.caller.running[charge.Queue].remove(charge.Amount, charge.Epoch)
 		if charge.Used > 0 {
 			flow.corrections[charge.Class].addSample(charge.Estimate, charge.Used)
 		}
-		if index == poolLive && call.Result.Code != command.CodeOverloaded {
-			s.servedCost += int64(charge.Amount)
+		if call.Result.Code != command.CodeOverloaded {
+			s.pools[index].servedCost += int64(charge.Amount)
 		}
 	}
 }
@@ -247,8 +249,9 @@ func (s *Scheduler) Dispatch(load Load, result *Dispatched) (isComplete bool) {
 
 // serveQueue gives q one turn, and reports whether it could start a request in it or needs only a higher deficit.
 func (s *Scheduler) serveQueue(q *queue, now time.Duration, result *Dispatched) (hasProgress bool) {
-	if s.canStart(q) {
-		for q.deficit += quantum; q.deficit > 0 && q.waiting.Len() > 0 && s.canStart(q); {
+	canStartNext := func() bool { return q.waiting.Len() > 0 && s.canStart(q, q.waiting.At(0).call) }
+	if canStartNext() {
+		for q.deficit += quantum; q.deficit > 0 && canStartNext(); {
 			call := s.dequeueCall(q).call
 			s.chargeCall(q, call)
 			q.deficit -= int64(call.Charge.Amount)
@@ -268,7 +271,7 @@ func (s *Scheduler) removeLateCalls(q *queue, now time.Duration, result *Dispatc
 	}
 	ratio := float64(q.waitingCost) * q.flow.corrections[q.class].getRatio() / s.pools[rules.pool].limit
 	if rules.bulkClass != ClassExempt && (ratio >= maxBacklogRatio || hasWaited(maxLiveWait)) {
-		q.overloadedUntil = now + overloadDuration
+		s.recordOverload(q, now)
 		for ratio >= maxBacklogRatio && q.waiting.Len() > 0 || ratio >= minBacklogRatio && hasWaited(maxLiveWait) {
 			s.enqueueCall(&q.flow.queues[rules.bulkClass], s.dequeueCall(q))
 		}

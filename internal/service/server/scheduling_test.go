@@ -22,8 +22,9 @@ import (
 
 const (
 	// modelCapacity is in cost units per millisecond.
-	modelCapacity = 200
-	hotPlayer     = "europe:0"
+	modelCapacity       = 200
+	hotPlayer           = "europe:0"
+	modelProcessorCount = 4
 	// maxOverloadLatency is the longest that an admitted request takes in a lasting overload.
 	maxOverloadLatency = 100 * time.Millisecond
 	// settlingTime is how long after an overload a queue may still be full.
@@ -49,8 +50,12 @@ type modelGroup struct {
 	model  *nodeModel
 	flow   *scheduler.Flow
 	writes [][]byte
+	// kind is KindRead if writes has reads.
+	kind grpccodec.Kind
 	// cost is that of each write, if it is not one. The scheduler learns it only from the results.
 	cost int
+	// estimate is what the scheduler knows of that cost at first, if it is not one.
+	estimate uint32
 	// remainingCount, if inFlightCount is positive, limits the writes, of which so many are outstanding.
 	remainingCount, inFlightCount               int
 	outstandingCount, servedCount, refusedCount int
@@ -60,7 +65,7 @@ type modelGroup struct {
 func runModel(t *testing.T, capacity int, test func(*testing.T, *nodeModel)) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		model := &nodeModel{capacity: capacity}
-		model.server = &Server{config: Config{Backend: model}, scheduler: scheduler.New(), startedAt: time.Now()}
+		model.server = &Server{config: Config{Backend: model}, scheduler: scheduler.New(modelProcessorCount), startedAt: time.Now()}
 		test(t, model)
 		if model.run(2 * time.Second); model.server.scheduler.GetRunningCost() != 0 {
 			t.Errorf("running_cost=%d at the end, expected 0", model.server.scheduler.GetRunningCost())
@@ -70,7 +75,7 @@ func runModel(t *testing.T, capacity int, test func(*testing.T, *nodeModel)) {
 
 // addGroup returns a group on the given connection. All have one token.
 func (m *nodeModel) addGroup(client string, writes [][]byte) *modelGroup {
-	return &modelGroup{model: m, flow: m.server.scheduler.OpenFlow("game", client), writes: writes}
+	return &modelGroup{model: m, flow: m.server.scheduler.OpenFlow("game", client), writes: writes, kind: grpccodec.KindWrite}
 }
 
 func (m *nodeModel) GetQueueDelay() time.Duration {
@@ -123,18 +128,18 @@ func (g *modelGroup) sendWrites() {
 	m.mutex.Unlock()
 	var batch grpccodec.Batch
 	var refused refusedIDs
-	batch.IDs[grpccodec.KindWrite], batch.Elements[grpccodec.KindWrite] = make([]uint64, len(writes)), append([][]byte{}, writes...)
+	batch.IDs[g.kind], batch.Elements[g.kind] = make([]uint64, len(writes)), append([][]byte{}, writes...)
 	hotFlags := m.server.shedLoad(g.flow, false, &batch, &refused, nil)
 	calls := make([]*rpc.Call, batch.Len())
 	m.mutex.Lock()
-	for index, write := range batch.Elements[grpccodec.KindWrite] {
+	for index, write := range batch.Elements[g.kind] {
 		if len(m.freeCalls) == 0 {
 			m.freeCalls = append(m.freeCalls, new(rpc.Call))
 		}
 		calls[index], m.freeCalls = m.freeCalls[len(m.freeCalls)-1], m.freeCalls[:len(m.freeCalls)-1]
-		request, call := peekRequest(grpccodec.KindWrite, write), calls[index]
+		request, call := peekRequest(g.kind, write), calls[index]
 		call.Receiver, call.ReceivedAt = g, time.Since(m.server.startedAt)
-		if call.Charge = (rpc.Charge{Class: uint8(request.class), Estimate: 1, IsBulk: request.isBulk}); len(hotFlags) > 0 && hotFlags[index] {
+		if call.Charge = (rpc.Charge{Class: uint8(request.class), Estimate: cmp.Or(g.estimate, 1), IsBulk: request.isBulk}); len(hotFlags) > 0 && hotFlags[index] {
 			markHot(call)
 		}
 	}
@@ -366,7 +371,7 @@ func TestAbandonmentUnderAccountZeroIsNotShed(t *testing.T) {
 
 func TestSearchesLeaveRoomForWritesAndReads(t *testing.T) {
 	t.Parallel()
-	admitting := scheduler.New()
+	admitting := scheduler.New(modelProcessorCount)
 	countStarted := func(client string, class scheduler.Class, count int) int {
 		calls := make([]*rpc.Call, count)
 		for index := range calls {

@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"reflect"
+	goruntime "runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -159,7 +160,7 @@ func New(config Config) *Server {
 
 		config: config, startedAt: time.Now(), healthServer: health.NewServer(), httpRoutes: http.NewServeMux(),
 		readHandlers: map[reflect.Type]*ReadHandler{},
-		scheduler:    scheduler.New(),
+		scheduler:    scheduler.New(goruntime.GOMAXPROCS(0)),
 		accounts:     limits.NewAccounts(limits.Config{PlayerRequestsPerSecond: config.PlayerRequestsPerSecond}),
 	}
 	s.serving, s.beginDrain = context.WithCancel(context.Background())

@@ -1,0 +1,105 @@
+package server
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
+)
+
+const (
+	gameServerCount = 50
+	costlyReadCost  = 200
+)
+
+// costlyReads has a read of each class. That of ClassRead has no key, so that it is not hot.
+var costlyReads = map[string]*sunreachv1.ReadRequest{
+	"search": {Query: &sunreachv1.ReadRequest_SearchListings{SearchListings: &sunreachv1.SearchListingsRequest{}}},
+	"scan":   {Query: &sunreachv1.ReadRequest_ListLedgerEntries{ListLedgerEntries: &sunreachv1.ListLedgerEntriesRequest{}}},
+	"read":   {Query: &sunreachv1.ReadRequest_GetItemHistory{GetItemHistory: &sunreachv1.GetItemHistoryRequest{}}},
+}
+
+// addGameServers returns, for each of gameServerCount connections, a group with one of requests in every step.
+func (m *nodeModel) addGameServers(kind grpccodec.Kind, requests [][]byte, cost int) (groups []*modelGroup) {
+	for index := range gameServerCount {
+		group := m.addGroup(fmt.Sprint(index), [][]byte{requests[index%len(requests)]})
+		group.kind, group.cost, group.estimate = kind, cost, uint32(cost)
+		groups = append(groups, group)
+	}
+	return groups
+}
+
+// addCostlyReads returns groups that offer read at 50 times the node's capacity, both as new calls and as retries, which are bulk work.
+func (m *nodeModel) addCostlyReads(read *sunreachv1.ReadRequest) (live, bulk []*modelGroup) {
+	encoded := grpccodec.AppendMessage(nil, read)
+	encodedBulk := grpccodec.AppendMessage(grpccodec.AppendMessage(nil, read), &sunreachv1.ReadRequest{Bulk: true})
+	return m.addGameServers(grpccodec.KindRead, [][]byte{encoded}, costlyReadCost), m.addGameServers(grpccodec.KindRead, [][]byte{encodedBulk}, costlyReadCost)
+}
+
+func sumResults(groups []*modelGroup) (servedCount, refusedCount int, worstLatency time.Duration) {
+	for _, group := range groups {
+		servedCount, refusedCount, worstLatency = servedCount+group.servedCount, refusedCount+group.refusedCount, max(worstLatency, group.worstLatency)
+	}
+	return servedCount, refusedCount, worstLatency
+}
+
+func TestExcessOfCostlyReadsDelaysNoWriteOfTheSameConnections(t *testing.T) {
+	t.Parallel()
+	for name, read := range costlyReads {
+		runModel(t, modelCapacity, func(t *testing.T, model *nodeModel) {
+			writes := model.addGameServers(grpccodec.KindWrite, encodeTransfers(gameServerCount, "", ""), 1)
+			retriedWrites := model.addGroup("0", [][]byte{grpccodec.AppendMessage(nil, &sunreachv1.WriteRequest{Bulk: true})})
+			reads, retriedReads := model.addCostlyReads(read)
+			groups := slices.Concat(reads, retriedReads, writes, []*modelGroup{retriedWrites})
+			model.run(time.Second, slices.Concat(reads, writes)...)
+			if _, refusedCount, worstLatency := sumResults(writes); refusedCount > 0 || worstLatency > maxOverloadLatency {
+				t.Errorf("%s: before any retry, %d writes were refused and one took %v, expected none and at most %v", name, refusedCount, worstLatency, maxOverloadLatency)
+			}
+			model.run(time.Second, groups...)
+			if _, refusedCount, worstLatency := sumResults(writes); refusedCount > 0 || worstLatency > maxOverloadLatency {
+				t.Errorf("%s: %d writes were refused and one took %v, expected none and at most %v", name, refusedCount, worstLatency, maxOverloadLatency)
+			}
+			// Reads from memory share the rate of bulk work with writes, in equal parts for each queue.
+			if name != "read" && (retriedWrites.refusedCount > 0 || retriedWrites.worstLatency > maxOverloadLatency) {
+				t.Errorf("%s: %d bulk writes were refused and one took %v, expected none and at most %v", name, retriedWrites.refusedCount, retriedWrites.worstLatency, maxOverloadLatency)
+			}
+			if servedCount, _, _ := sumResults(reads); servedCount*costlyReadCost < 1000*modelCapacity/3 {
+				t.Errorf("%s: served_count=%d, expected a third of the capacity", name, servedCount)
+			}
+		})
+	}
+}
+
+func TestOverloadOfSearchesEndsAlthoughTheirRetriesContinue(t *testing.T) {
+	t.Parallel()
+	runModel(t, modelCapacity, func(t *testing.T, model *nodeModel) {
+		reads, retriedReads := model.addCostlyReads(costlyReads["search"])
+		model.run(time.Second, slices.Concat(reads, retriedReads)...)
+		normal := model.addGroup("0", reads[0].writes)
+		normal.kind, normal.cost, normal.estimate = grpccodec.KindRead, costlyReadCost/2, costlyReadCost/2
+		model.run(time.Second, append(retriedReads, normal)...)
+		model.run(time.Second, append(retriedReads, normal)...)
+		if retriedCount, _, _ := sumResults(retriedReads); normal.refusedCount > 0 || normal.worstLatency > maxOverloadLatency || retriedCount == 0 {
+			t.Errorf("1 s later, %d searches were refused, one took %v, and retried_count=%d; expected none, at most %v, and progress",
+				normal.refusedCount, normal.worstLatency, retriedCount, maxOverloadLatency)
+		}
+	})
+}
+
+// The model's queue is first in, first out, so its delay is what writes wait for the CPU.
+func TestOverloadedSearchesArePacedWhileWritesWaitForTheCPU(t *testing.T) {
+	t.Parallel()
+	runModel(t, modelCapacity, func(t *testing.T, model *nodeModel) {
+		writes := model.addGameServers(grpccodec.KindWrite, encodeTransfers(gameServerCount, "", ""), 1)
+		reads, _ := model.addCostlyReads(costlyReads["search"])
+		model.run(time.Second, slices.Concat(reads, writes)...)
+		model.run(time.Second, slices.Concat(reads, writes)...)
+		servedCount, _, _ := sumResults(reads)
+		if _, _, worstLatency := sumResults(writes); worstLatency > 25*time.Millisecond || servedCount*costlyReadCost < 650*modelCapacity {
+			t.Errorf("a write took %v beside %d searches, expected at most 25ms beside searches with 65%% of the capacity", worstLatency, servedCount)
+		}
+	})
+}
