@@ -48,8 +48,6 @@ type backlog struct {
 	// usualCount is the mean of liveCalls without a backlog, up to sampledEpoch.
 	usualCount   atomic.Int64
 	sampledEpoch atomic.Uint32
-	// progressedAt is when a call that had been refused or in the backlog last got a result.
-	progressedAt atomic.Int64
 
 	mutex sync.Mutex
 	calls []*Call
@@ -123,7 +121,7 @@ func (call *Call) markBulk() {
 // extendDeadline lets the default timeout of a delayed call count from the last result of such a call.
 func (c *Client) extendDeadline(call *Call) {
 	if call.isDelayed = true; call.hasDefaultTimeout {
-		progressedAt := time.Duration(c.backlog.progressedAt.Load())
+		progressedAt := time.Duration(c.progressedAt.Load())
 		call.deadline = max(call.deadline, min(progressedAt+c.options.Timeout, call.submittedAt+maxDefaultTimeout))
 	}
 }
@@ -137,7 +135,7 @@ func (c *Client) recordCompletion(call *Call) {
 		return
 	}
 	if call.hasResult() {
-		c.backlog.progressedAt.Store(int64(c.getTime()))
+		c.progressedAt.Store(int64(c.getTime()))
 	}
 }
 
@@ -156,13 +154,13 @@ func (call *Call) hasResult() bool {
 
 // addToBacklog takes a new call, or a refused one. That one keeps its count until its epoch ends, which limits the rate of refusals.
 func (c *Client) addToBacklog(call *Call) {
-	b := &c.backlog
+	b := &c.classes[call.class].backlog
 	call.counter = nil
 	call.markBulk()
 	c.callCount.Add(-1)
 	b.mutex.Lock()
 	if !b.isPolling {
-		b.isPolling, b.earliestDeadline = c.startTimer(0, c.pollBacklog), call.deadline
+		b.isPolling, b.earliestDeadline = c.startPollTimer(b, 0), call.deadline
 	}
 	isAdded := b.isPolling && len(b.calls) < maxBacklogLength
 	if isAdded {
@@ -179,20 +177,24 @@ func (c *Client) addToBacklog(call *Call) {
 func (c *Client) failBacklogCall(call *Call) {
 	if c.callCount.Add(1); call.AttemptCount == 0 {
 		call.setFailure(sunreachv1.Outcome_OUTCOME_REFUSED, codeOverloaded,
-			fmt.Sprintf("the call ended unsent, in the client's backlog of %d calls", c.backlog.length.Load()))
+			fmt.Sprintf("the call ended unsent, in the client's backlog of %d calls", c.classes[call.class].backlog.length.Load()))
 	}
 	c.completeCall(call)
 }
 
-func (c *Client) pollBacklog() {
-	b, now := &c.backlog, c.getTime()
+func (c *Client) startPollTimer(b *backlog, delay time.Duration) bool {
+	return c.startTimer(delay, func() { c.pollBacklog(b) })
+}
+
+func (c *Client) pollBacklog(b *backlog) {
+	now := c.getTime()
 	epoch := uint32(now / bulkEpochDuration)
 	b.mutex.Lock()
-	ended := c.sweepBacklog(now)
+	ended := c.sweepBacklog(b, now)
 	count := min(max(maxBulkCount-b.bulkCalls.getCount(epoch), 0), len(b.calls))
 	started := b.calls[:count]
 	b.calls = b.calls[count:]
-	if b.isPolling = len(b.calls) > 0 && c.startTimer(backlogInterval, c.pollBacklog); !b.isPolling {
+	if b.isPolling = len(b.calls) > 0 && c.startPollTimer(b, backlogInterval); !b.isPolling {
 		ended, b.calls = append(ended, b.calls...), nil
 	}
 	b.length.Store(int64(len(b.calls)))
@@ -218,8 +220,8 @@ func (c *Client) hasEnded(call *Call, now time.Duration) bool {
 }
 
 // sweepBacklog removes and returns the calls that have ended. The caller holds the backlog's mutex.
-func (c *Client) sweepBacklog(now time.Duration) (ended []*Call) {
-	b, cancelCount := &c.backlog, c.cancelCount.Load()
+func (c *Client) sweepBacklog(b *backlog, now time.Duration) (ended []*Call) {
+	cancelCount := c.cancelCount.Load()
 	if now < b.earliestDeadline && cancelCount == b.cancelCount || now < b.sweptAt+minSweepInterval {
 		return nil
 	}

@@ -90,6 +90,7 @@ type Call struct {
 type callState struct {
 	kind            grpccodec.Kind
 	lane            lane
+	class           callClass
 	shard           topology.ShardID
 	hasShard        bool
 	waitsForPending bool
@@ -146,7 +147,7 @@ func (c *Client) Submit(call *Call) {
 	if call.Write != nil {
 		key, serverWait = routing.NewPlayerKey(call.Write.GetPlayer()), call.encodeWrite()
 	} else {
-		key = routing.GetReadKey(call.Read)
+		key, call.class = routing.GetReadKey(call.Read), classifyRead(call.Read)
 		call.encodeRead()
 		call.requestPackedStacks(&c.assetNameCache)
 		call.appendSessionToken()
@@ -173,7 +174,7 @@ func (c *Client) Submit(call *Call) {
 	case len(call.encoded) > maxRequestSizeBytes:
 		call.setFailure(sunreachv1.Outcome_OUTCOME_ERROR, codeInvalidArgument,
 			fmt.Sprintf("request size %d exceeds the limit of %d bytes", len(call.encoded), maxRequestSizeBytes))
-	case c.backlog.admitCall(call, now):
+	case c.classes[call.class].backlog.admitCall(call, now):
 		c.startAttempt(call, now)
 		return
 	default:

@@ -40,13 +40,12 @@ type Client struct {
 	callCount     atomic.Int64
 	// cancelCount counts the calls whose context was cancelled.
 	cancelCount atomic.Uint64
-	// retryQueueLength counts the calls that wait to retry an overloaded refusal.
-	retryQueueLength atomic.Int64
-	backlog          backlog
-	retryBudget      retryBudget
-	streamQueue      streamQueue
-	defaultSession   *Session
-	assetNameCache   assetNameCache
+	// progressedAt is when a call that had been refused or in a backlog last got a result.
+	progressedAt   atomic.Int64
+	classes        [classCount]classState
+	streamQueue    streamQueue
+	defaultSession *Session
+	assetNameCache assetNameCache
 }
 
 // Connect fetches the routes from one of options.Addresses, and returns once a

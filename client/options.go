@@ -59,7 +59,7 @@ type Options struct {
 	// sends a message at least every 100 ms. The default is 300 ms; raise it if
 	// the round trip to the region exceeds 150 ms.
 	SilenceTimeout time.Duration
-	// MaxRetryQueueLength bounds the calls that wait to retry after overloaded.
+	// MaxRetryQueueLength bounds the calls of each class (docs/overload.md) that wait to retry after overloaded.
 	// Further ones end with that refusal. The default is 16,384, beyond which calls
 	// with the default timeout are sent later, as bulk work.
 	MaxRetryQueueLength int

@@ -87,10 +87,11 @@ func (c *Client) scheduleAttempt(call *Call, now, delay time.Duration) {
 // scheduleBudgetedAttempt is scheduleAttempt for a retry that needs a token. It
 // doubles delay each time that the retry budget is empty.
 func (c *Client) scheduleBudgetedAttempt(call *Call, now, delay time.Duration) {
+	class := &c.classes[call.class]
 	retryCall := func() {
-		c.retryQueueLength.Add(-1)
+		class.retryQueueLength.Add(-1)
 		now := c.getTime()
-		if call.holdsRetryToken = c.retryBudget.take(now); call.holdsRetryToken {
+		if call.holdsRetryToken = class.retryBudget.take(now); call.holdsRetryToken {
 			if c.extendDeadline(call); now-call.submittedAt >= minBulkRetryAge {
 				call.markBulk()
 			}
@@ -99,11 +100,11 @@ func (c *Client) scheduleBudgetedAttempt(call *Call, now, delay time.Duration) {
 			c.scheduleBudgetedAttempt(call, now, addJitter(min(2*delay, maxBudgetBackoff)))
 		}
 	}
-	isQueueFull := c.retryQueueLength.Add(1) > int64(c.options.MaxRetryQueueLength)
+	isQueueFull := class.retryQueueLength.Add(1) > int64(c.options.MaxRetryQueueLength)
 	if c.extendDeadline(call); !isQueueFull && now+delay < call.deadline && !c.isAbandoned(call) && c.startTimer(delay, retryCall) {
 		return
 	}
-	if c.retryQueueLength.Add(-1); isQueueFull && call.hasDefaultTimeout && c.options.hasDefaultRetryQueue && call.watch.wait == 0 {
+	if class.retryQueueLength.Add(-1); isQueueFull && call.hasDefaultTimeout && c.options.hasDefaultRetryQueue && call.watch.wait == 0 {
 		c.addToBacklog(call)
 	} else {
 		c.completeCall(call)

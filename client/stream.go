@@ -282,7 +282,8 @@ func (s *stream) runReceiver() error {
 
 // dispatchResponses passes each element of batch to its recipient, if it has one.
 func (s *stream) dispatchResponses(batch *grpccodec.Batch, recipients []recipient) {
-	now, retryTokenCount, latestStart, latestSearchStart := s.client.getTime(), 0.0, time.Duration(0), time.Duration(0)
+	var retryTokenCounts [classCount]float64
+	now, latestStart, latestSearchStart := s.client.getTime(), time.Duration(0), time.Duration(0)
 	for kind, elements := range batch.Elements {
 		for index, element := range elements {
 			if len(element) == 0 && index > 0 && grpccodec.Kind(kind) == grpccodec.KindRead {
@@ -306,7 +307,7 @@ func (s *stream) dispatchResponses(batch *grpccodec.Batch, recipients []recipien
 				if isSearch {
 					latestSearchStart = max(latestSearchStart, call.attemptStart)
 				}
-				retryTokenCount += call.getRetryTokens(detail.GetCode())
+				retryTokenCounts[call.class] += call.getRetryTokens(detail.GetCode())
 				if detail.GetCode() != codeOverloaded {
 					latestStart = max(latestStart, call.attemptStart)
 				}
@@ -317,7 +318,11 @@ func (s *stream) dispatchResponses(batch *grpccodec.Batch, recipients []recipien
 		}
 		recipients = recipients[len(elements):]
 	}
-	s.client.retryBudget.add(retryTokenCount)
+	for class, tokenCount := range retryTokenCounts {
+		if tokenCount != 0 {
+			s.client.classes[class].retryBudget.add(tokenCount)
+		}
+	}
 	if latestStart > 0 {
 		s.observeLatency(now - latestStart)
 	}

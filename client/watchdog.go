@@ -99,7 +99,7 @@ func (c *Client) renewAttempt(slot *attemptSlot, now time.Duration) bool {
 	switch {
 	case now >= call.deadline || !call.hasAttemptsLeft() || c.isAbandoned(call):
 		return false
-	case c.retryBudget.take(now):
+	case c.classes[call.class].retryBudget.take(now):
 		slot.supersede()
 	default:
 		slot.deadline = min(now+call.attemptTimeout, call.deadline)

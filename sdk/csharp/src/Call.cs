@@ -25,6 +25,12 @@ namespace Sunreach
         internal bool IsWrite { get; }
         internal bool IsWatch => !IsWrite && ServerWait > TimeSpan.Zero;
         internal bool IsBulk { get; }
+        internal CallClass Class => _route.QueryField switch
+        {
+            "search_listings" => CallClass.Search,
+            "list_ledger_entries" or "get_item_history" or "get_leaderboard" or "get_price_history" => CallClass.Scan,
+            _ => IsWrite ? CallClass.Write : CallClass.Read,
+        };
         internal string Key { get; }
         /// <summary>The request as an element of a batch, if it can be one.</summary>
         internal JsonObject? BatchElement { get; }

@@ -1,4 +1,5 @@
 using System;
+using System.Linq;
 using System.Threading;
 using System.Threading.Tasks;
 using Sunreach.V1;
@@ -13,7 +14,7 @@ namespace Sunreach
         private const double UnreachableBackoffStepMs = 25, MaxUnreachableBackoffMs = 500;
         // Bounds the interval at which a call polls an empty retry budget.
         private const double MaxBudgetBackoffMs = 1000;
-        // Bounds the calls that wait to retry after "overloaded", so that an overload leaves no backlog.
+        // Bounds the calls of a class that wait to retry after "overloaded", so that an overload leaves no backlog.
         private const int MaxRetryQueueLength = 16_384;
         // Bounds the running calls that cannot be batched, such as IssuePlayerToken, because each occupies a connection.
         private const int MaxUnbatchedCallCount = 64;
@@ -23,14 +24,14 @@ namespace Sunreach
 
         // Writes have batches of their own, so that large responses never delay them.
         private readonly Batcher _writes, _reads, _bulkWrites, _bulkReads;
-        private readonly Backlog _backlog;
-        private readonly RetryBudget _budget = new RetryBudget();
+        // Is indexed by CallClass.
+        private readonly ClassState[] _classes;
         private readonly SemaphoreSlim _unbatchedCalls = new SemaphoreSlim(MaxUnbatchedCallCount);
-        private int _retryQueueLength;
 
         internal Caller(Transport transport)
         {
-            (Transport, _backlog) = (transport, new Backlog(transport.Lifetime));
+            Transport = transport;
+            _classes = Enum.GetNames(typeof(CallClass)).Select(_ => new ClassState(transport.Lifetime)).ToArray();
             (_writes, _reads) = (new Batcher(transport, isWrite: true, isBulk: false), new Batcher(transport, isWrite: false, isBulk: false));
             (_bulkWrites, _bulkReads) = (new Batcher(transport, isWrite: true, isBulk: true), new Batcher(transport, isWrite: false, isBulk: true));
         }
@@ -43,14 +44,15 @@ namespace Sunreach
             if (Transport.Lifetime.IsCancellationRequested) throw new ObjectDisposedException(nameof(SunreachClient));
             var admission = new Backlog.Admission(
                 timeout ?? Transport.Options.Timeout, timeout == null && Transport.Options.HasDefaultTimeout, call.IsBulk, cancellationToken);
+            var backlog = _classes[(int)call.Class].Backlog;
             // A watch waits without load.
             var isStarted = call.BatchElement == null
-                ? await _backlog.WaitForPermitAsync(_unbatchedCalls, admission).ConfigureAwait(false)
-                : call.IsWatch || await _backlog.WaitForStartAsync(admission).ConfigureAwait(false);
+                ? await backlog.WaitForPermitAsync(_unbatchedCalls, admission).ConfigureAwait(false)
+                : call.IsWatch || await backlog.WaitForStartAsync(admission).ConfigureAwait(false);
             using var lifetime = Timing.CreateTimeout(isStarted ? admission.GetRemainingTime() : TimeSpan.Zero, cancellationToken, Transport.Lifetime);
             var execution = new Execution(this, call, admission, lifetime);
             var last = await (call.BatchElement == null && isStarted ? RunUnbatchedAsync(execution) : execution.RunAttemptsAsync()).ConfigureAwait(false);
-            _backlog.FinishCall(admission, last.IsFinal || IsExpectedAnswer(last.Outcome, call.ServerWait));
+            backlog.FinishCall(admission, last.IsFinal || IsExpectedAnswer(last.Outcome, call.ServerWait));
             lifetime.Cancel(); // Ends the superseded attempts.
             if (last.IsFinal) return last;
             if (!call.IsWrite) cancellationToken.ThrowIfCancellationRequested();
@@ -92,6 +94,8 @@ namespace Sunreach
             internal Execution(Caller caller, Call call, Backlog.Admission admission, CancellationTokenSource timer) =>
                 (_caller, _call, _admission, _timer, _lifetime, _cancellationToken) = (caller, call, admission, timer, timer.Token, admission.CancellationToken);
 
+            private ClassState ClassState => _caller._classes[(int)_call.Class];
+
             /// <summary>Returns a final result, or else that of the last attempt.</summary>
             internal async Task<AttemptResult> RunAttemptsAsync()
             {
@@ -102,7 +106,7 @@ namespace Sunreach
                 {
                     var holdsToken = result.Code == "overloaded";
                     result = await RunAttemptAsync().ConfigureAwait(false);
-                    if (result.Body != null) _caller._budget.RecordAnswer(result.Code == "overloaded", holdsToken);
+                    if (result.Body != null) ClassState.Budget.RecordAnswer(result.Code == "overloaded", holdsToken);
                     if (result.IsFinal) return result;
                     if (_call.IsWrite) RecordUncertainty(result);
                     var isRetryable = result.Outcome switch
@@ -155,7 +159,7 @@ namespace Sunreach
                 do
                 {
                     if (await Timing.TryWaitAsync(first, timeout, _lifetime).ConfigureAwait(false)) break;
-                } while (!_lifetime.IsCancellationRequested && !_caller._budget.TryTakeToken());
+                } while (!_lifetime.IsCancellationRequested && !ClassState.Budget.TryTakeToken());
                 var isLate = !first.IsCompleted;
                 if (isLate || first.Result == stall.Task)
                 {
@@ -178,24 +182,24 @@ namespace Sunreach
                 if (result.Code != "overloaded") return await TrySleepAsync(delayMs).ConfigureAwait(false);
                 try
                 {
-                    if (Interlocked.Increment(ref _caller._retryQueueLength) > MaxRetryQueueLength) return false;
+                    if (Interlocked.Increment(ref ClassState.RetryQueueLength) > MaxRetryQueueLength) return false;
                     for (ExtendDeadline(); await TrySleepAsync(delayMs).ConfigureAwait(false); delayMs = Math.Min(2 * delayMs, MaxBudgetBackoffMs))
                     {
                         ExtendDeadline();
                         _admission.IsBulk |= Timing.Now - _admission.SubmittedAt >= MinBulkRetryAge;
-                        if (_caller._budget.TryTakeToken()) return true;
+                        if (ClassState.Budget.TryTakeToken()) return true;
                     }
                     return false;
                 }
                 finally
                 {
-                    Interlocked.Decrement(ref _caller._retryQueueLength);
+                    Interlocked.Decrement(ref ClassState.RetryQueueLength);
                 }
             }
 
             private void ExtendDeadline()
             {
-                _caller._backlog.ExtendDeadline(_admission);
+                ClassState.Backlog.ExtendDeadline(_admission);
                 if (_admission.HasDefaultTimeout) _timer.CancelAfter(_admission.GetRemainingTime());
             }
 

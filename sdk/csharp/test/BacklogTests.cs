@@ -30,6 +30,32 @@ internal static class BacklogTests
         }
     }
 
+    public static async Task WriteDoesNotJoinTheBacklogOfSearches()
+    {
+        var nodes = new MockNodes(Success);
+        // No search is sent, because none gets its token. They fill the window of their class.
+        var token = new TaskCompletionSource<string>();
+        var client = nodes.CreateClient(options => (options.Token, options.TokenProvider) = (null, _ => token.Task));
+        using var searching = new CancellationTokenSource();
+        var searches = Enumerable.Range(0, 8192).Select(_ => client.SearchListingsAsync(new(), cancellationToken: searching.Token)).ToList();
+        var write = client.WriteAsync(new() { Player = "europe:1", CreatePlayer = new() });
+        searching.Cancel();
+        await ExpectExceptionAsync<OperationCanceledException>(Task.WhenAll(searches));
+        token.SetResult("token");
+        ExpectEqual(((await write).Outcome, nodes.Requests.Single(request => request.Url.AbsolutePath == "/v1/write").IsBulk), (Outcome.Ok, false));
+    }
+
+    public static void EachKindOfCallHasItsClass()
+    {
+        foreach (var (route, expected) in new[]
+        {
+            (Route.Write, CallClass.Write), (Route.SearchListings, CallClass.Search), (Route.GetPlayer, CallClass.Read), (Route.GetItemHistory, CallClass.Scan),
+        })
+        {
+            ExpectEqual(new Call(route, new JsonObject { ["player"] = "europe:1", ["serial"] = "1" }, TimeSpan.Zero).Class, expected);
+        }
+    }
+
     public static async Task CallBeyondTheWindowWaitsUntilItsTimeout()
     {
         var backlog = new Backlog(CancellationToken.None);

@@ -1,9 +1,9 @@
 import { create, type JsonValue } from "@bufbuild/protobuf";
-import { type Admission, Backlog } from "./backlog.js";
+import type { Admission } from "./backlog.js";
 import { Batcher } from "./batcher.js";
+import { type CallClass, ClassState, classifyCall } from "./call-class.js";
 import { SunreachError } from "./error.js";
 import { type Error as ErrorDetail, ErrorSchema, Outcome } from "./generated/sunreach/v1/common_pb.js";
-import { RetryBudget } from "./retry-budget.js";
 import { Semaphore } from "./semaphore.js";
 import { setSilenceInterval, sleep, watchAbort } from "./timing.js";
 import { type AttemptResult, describeFailure, type HttpCall, type Transport } from "./transport.js";
@@ -15,7 +15,7 @@ const UNREACHABLE_BACKOFF_STEP_MS = 25;
 const MAX_UNREACHABLE_BACKOFF_MS = 500;
 /** Bounds the interval at which a call polls an empty retry budget. */
 const MAX_BUDGET_BACKOFF_MS = 1000;
-/** Bounds the calls that wait to retry after `overloaded`, so that an overload leaves no backlog behind. */
+/** Bounds the calls of a class that wait to retry after `overloaded`, so that an overload leaves no backlog behind. */
 const MAX_RETRY_QUEUE_LENGTH = 16_384;
 /** The age from which a refused call is retried as bulk work, so that new calls precede it. */
 const MIN_BULK_RETRY_AGE_MS = 250;
@@ -30,6 +30,7 @@ const TRANSIENT_ERROR_CODES = ["unauthenticated", "internal"];
 interface Execution {
   call: HttpCall;
   admission: Admission;
+  classState: ClassState;
   /** Each resolves if an attempt that a retry has superseded gets a final result. */
   lateResults: Promise<AttemptResult>[];
 }
@@ -38,10 +39,13 @@ interface Execution {
 export class Caller {
   // Writes have batches of their own, so that large responses never delay them.
   readonly #batchers: Record<"live" | "bulk", Record<"write" | "read", Batcher>>;
-  readonly #backlog = new Backlog();
-  readonly #budget = new RetryBudget();
+  readonly #classes: Record<CallClass, ClassState> = {
+    write: new ClassState(),
+    read: new ClassState(),
+    search: new ClassState(),
+    scan: new ClassState(),
+  };
   readonly #unbatchedCalls = new Semaphore(MAX_UNBATCHED_CALL_COUNT);
-  #retryQueueLength = 0;
 
   constructor(readonly transport: Transport) {
     const createBatchers = (isBulk: boolean) => ({
@@ -65,37 +69,46 @@ export class Caller {
       isBulk: call.isBulk === true,
       isDelayed: false,
     };
+    const classState = this.#classes[classifyCall(call)];
     // A watch waits without load.
-    if (call.element === undefined || call.buildWatchRetry || this.#backlog.tryStart(admission)) {
+    if (call.element === undefined || call.buildWatchRetry || classState.backlog.tryStart(admission)) {
       if (admission.defaultTimeoutMs !== undefined) {
         // Nothing is sent before the code that submits a job yields, which can take longer than the timeout.
         await undefined;
         admission.deadline = performance.now() + timeoutMs;
       }
-    } else if (!(await this.#backlog.waitForStart(admission))) {
+    } else if (!(await classState.backlog.waitForStart(admission))) {
       const detail = create(ErrorSchema, { code: "overloaded", message: "the call ended in the client's backlog" });
       throw new SunreachError(Outcome.REFUSED, detail, call.key);
     }
     let hasResult = true;
     try {
-      return await this.#runCall(call, admission, observeToken);
+      return await this.#runCall({ call, admission, classState }, observeToken);
     } catch (error) {
       const resultOutcomes = [Outcome.REJECTED, Outcome.ERROR, ...(call.waitMs === 0 ? [Outcome.PENDING] : [])];
       hasResult = error instanceof SunreachError && resultOutcomes.includes(error.outcome);
       throw error;
     } finally {
-      this.#backlog.finishCall(admission, hasResult);
+      classState.backlog.finishCall(admission, hasResult);
     }
   }
 
-  async #runCall(call: HttpCall, admission: Admission, observeToken: (token: string) => void): Promise<JsonValue> {
+  async #runCall(
+    { call, admission, classState }: Omit<Execution, "lateResults">,
+    observeToken: (token: string) => void,
+  ): Promise<JsonValue> {
     const completion = new AbortController();
-    const execution: Execution = { call: { ...call, signal: completion.signal }, admission, lateResults: [] };
+    const execution: Execution = {
+      call: { ...call, signal: completion.signal },
+      admission,
+      classState,
+      lateResults: [],
+    };
     const stopWatching = watchAbort(call.signal, () => completion.abort(call.signal?.reason));
     let holdsPermit = false;
     try {
       if (call.element === undefined) {
-        holdsPermit = await this.#backlog.waitForPermit(this.#unbatchedCalls, admission, completion.signal);
+        holdsPermit = await classState.backlog.waitForPermit(this.#unbatchedCalls, admission, completion.signal);
         if (!holdsPermit) {
           const { outcome, detail } = describeFailure("the call ended before it was sent", false);
           throw new SunreachError(outcome, detail, call.key);
@@ -114,7 +127,7 @@ export class Caller {
   }
 
   async #runAttempts(execution: Execution, observeToken: (token: string) => void): Promise<JsonValue> {
-    const { call } = execution;
+    const { call, classState } = execution;
     const waitDeadline = performance.now() + (call.waitMs ?? 0);
     // Once an attempt may have taken effect, only a final result replaces this.
     let uncertainOutcome: Outcome | undefined;
@@ -125,7 +138,7 @@ export class Caller {
       const { outcome, detail, body } = result;
       const isOverloaded = detail?.code === "overloaded";
       if (body || isOverloaded) {
-        this.#budget.recordAnswer(isOverloaded, holdsToken);
+        classState.budget.recordAnswer(isOverloaded, holdsToken);
       }
       if (body?.consistency_token) {
         observeToken(body.consistency_token);
@@ -149,10 +162,10 @@ export class Caller {
       }
       holdsToken = isOverloaded;
       const delayMs = Math.max(detail?.retryAfterMs ?? 0, getBackoffMs(attemptCount, detail?.code));
-      this.#retryQueueLength += Number(isOverloaded);
-      const isQueueFull = isOverloaded && this.#retryQueueLength > MAX_RETRY_QUEUE_LENGTH;
+      classState.retryQueueLength += Number(isOverloaded);
+      const isQueueFull = isOverloaded && classState.retryQueueLength > MAX_RETRY_QUEUE_LENGTH;
       const canRetry = isRetryable && !isQueueFull && (await this.#waitForRetry(execution, delayMs, holdsToken));
-      this.#retryQueueLength -= Number(isOverloaded);
+      classState.retryQueueLength -= Number(isOverloaded);
       if (!canRetry) {
         throw uncertainOutcome && uncertainOutcome !== outcome
           ? new SunreachError(uncertainOutcome, describeUncertainty(uncertainOutcome, detail), call.key, detail)
@@ -178,7 +191,7 @@ export class Caller {
    * after a stall needs no token, because the stalled node does no work.
    */
   async #runAttempt(execution: Execution): Promise<AttemptResult> {
-    const { call, admission, lateResults } = execution;
+    const { call, admission, classState, lateResults } = execution;
     const { endpointIndex } = this.transport;
     let expire = () => {};
     let stopWatchingStall = () => {};
@@ -188,7 +201,7 @@ export class Caller {
         cause = "the node's cell has declared it stalled";
         resolve(undefined);
       });
-      expire = () => this.#budget.takeToken() && resolve(undefined);
+      expire = () => classState.budget.takeToken() && resolve(undefined);
     });
     const timeoutFactor = ATTEMPT_TIMEOUT_FACTOR ** lateResults.length;
     let remainingSilenceCount = timeoutFactor;
@@ -211,12 +224,16 @@ export class Caller {
   }
 
   /** Returns false if the call ends before its retry may start. It doubles delayMs while a needed token is missing. */
-  async #waitForRetry({ call, admission }: Execution, delayMs: number, needsToken: boolean): Promise<boolean> {
+  async #waitForRetry(
+    { call, admission, classState }: Execution,
+    delayMs: number,
+    needsToken: boolean,
+  ): Promise<boolean> {
     for (let baseMs = delayMs; ; baseMs = Math.min(2 * baseMs, MAX_BUDGET_BACKOFF_MS)) {
       // Jitter spreads the retries of requests that failed together.
       const jitteredMs = baseMs * (1 + Math.random() / 4);
       if (needsToken) {
-        this.#backlog.extendDeadline(admission);
+        classState.backlog.extendDeadline(admission);
       }
       if (performance.now() + jitteredMs >= admission.deadline || !(await sleep(jitteredMs, call.signal))) {
         return false;
@@ -224,8 +241,8 @@ export class Caller {
       if (!needsToken) {
         return true;
       }
-      if (this.#budget.takeToken()) {
-        this.#backlog.extendDeadline(admission);
+      if (classState.budget.takeToken()) {
+        classState.backlog.extendDeadline(admission);
         admission.isBulk ||= performance.now() - admission.submittedAt >= MIN_BULK_RETRY_AGE_MS;
         return true;
       }

@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { mock, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { type Admission, Backlog } from "../src/backlog.js";
+import { classifyCall } from "../src/call-class.js";
 import { Client, Outcome } from "../src/index.js";
 
 test("a job's excess is sent as bulk work", async () => {
@@ -87,4 +89,56 @@ test("the default timeout of an unbatched call counts from the last result of on
   const client = new Client({ endpoints: ["https://a.invalid"], token: "t", fetch: send, attemptTimeoutMs: Infinity });
   const calls = Array.from({ length: 1000 }, () => client.issuePlayerToken({ player: "europe:1" }));
   assert.equal((await Promise.allSettled(calls)).filter(({ status }) => status === "rejected").length, 0);
+});
+
+test("refused searches neither delay a write nor spend its retry budget", async () => {
+  const refusal = { outcome: "OUTCOME_REFUSED", error: { code: "overloaded" } };
+  let searchCount = 0;
+  const otherRequests: { path: string; isBulk: boolean }[] = [];
+  const send: typeof fetch = async (url, init) => {
+    const path = new URL(String(url)).pathname;
+    if (path === "/v1/batch") {
+      const ids = (JSON.parse(String(init?.body)) as { read_ids: number[] }).read_ids;
+      searchCount += ids.length;
+      const result = { read_ids: ids, reads: ids.map(() => ({ error: refusal.error })) };
+      return new Response(`${JSON.stringify({ result })}\n`);
+    }
+    if (path === "/v1/listings") {
+      return new Response(JSON.stringify(refusal), { status: 429 });
+    }
+    otherRequests.push({ path, isBulk: new Headers(init?.headers).has("sunreach-bulk") });
+    return new Response(JSON.stringify(otherRequests.length === 1 ? refusal : { outcome: "OUTCOME_OK" }));
+  };
+  // The clock stands still, so that no budget is refilled and no retry is old enough to be bulk work.
+  const clock = mock.method(performance, "now", () => 0);
+  const options = { timeoutMs: Infinity, attemptTimeoutMs: Infinity };
+  const client = new Client({ endpoints: ["https://a.invalid"], token: "t", fetch: send, ...options });
+  const searching = new AbortController();
+  const submitSearches = (length: number) =>
+    Promise.allSettled(Array.from({ length }, () => client.searchListings({}, { signal: searching.signal })));
+  const jobs = [submitSearches(1200)];
+  try {
+    // The first searches empty their retry budget, and the next ones fill their window.
+    while (searchCount < 1100) {
+      await setTimeout(10);
+    }
+    await setTimeout(20);
+    jobs.push(submitSearches(8192));
+    const signal = AbortSignal.timeout(60_000);
+    await client.write({ player: "europe:1", operation: { case: "createPlayer", value: {} } }, { signal });
+    assert.deepEqual(otherRequests, Array(2).fill({ path: "/v1/write", isBulk: false }));
+  } finally {
+    clock.mock.restore();
+    searching.abort();
+    await Promise.all(jobs);
+  }
+});
+
+test("each kind of call has its class", () => {
+  const queries = ["get_player", "search_listings", "get_item_history", "list_ledger_entries"];
+  const calls = [{ key: "k", element: {} }, {}, ...queries.map((name) => ({ element: { [name]: {} } }))];
+  assert.deepEqual(
+    calls.map((call) => classifyCall({ path: "", ...call })),
+    ["write", "read", "read", "search", "scan", "scan"],
+  );
 });
