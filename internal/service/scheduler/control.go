@@ -28,9 +28,10 @@ const (
 	// The search limit is the cost that the node serves in targetLatency, and at least searchLimitPerProcessor for each processor.
 	// It does not grow beyond that, because the queue delay does not show the searches that wait for a processor.
 	searchLimitPerProcessor = 2048
-	// Paced searches keep minSearchRate, which is one processor, or the rate of the live pool, so that writes cannot stall them either.
-	minSearchRate          = 100_000
-	searchRateGrowthFactor = 1.05
+	// So that writes cannot stall them either, paced searches keep the rate of the live pool, and at least
+	// searchRatePerProcessor for each of up to maxReservedProcessorCount. That is an eighth of their time.
+	searchRatePerProcessor, maxReservedProcessorCount = 12_500, 8
+	searchRateGrowthFactor                            = 1.05
 
 	// The rates of bulk work are in cost units per second.
 	minBulkRate, maxBulkRate = 6000, 200_000
@@ -54,7 +55,7 @@ type controller struct {
 	// These are decaying sums of the live pool's charges, by whether their queue was overloaded.
 	overloadedCost, otherCost float64
 
-	minSearchLimit float64
+	minSearchLimit, minSearchRate float64
 	// searchesOverloadedUntil is the latest overloadedUntil of a queue of searches.
 	searchesOverloadedUntil time.Duration
 
@@ -68,7 +69,8 @@ func newController(processorCount int) controller {
 	minSearchLimit := float64(searchLimitPerProcessor * processorCount)
 	return controller{
 		usualDelay: time.Millisecond, minSearchLimit: minSearchLimit,
-		pacers: [pacerCount]pacer{pacerBulk: {rate: minBulkRate}, pacerBulkSearch: {rate: minBulkRate}, pacerBulkScan: {rate: minBulkRate}},
+		minSearchRate: float64(searchRatePerProcessor * min(processorCount, maxReservedProcessorCount)),
+		pacers:        [pacerCount]pacer{pacerBulk: {rate: minBulkRate}, pacerBulkSearch: {rate: minBulkRate}, pacerBulkScan: {rate: minBulkRate}},
 		pools: [poolCount]pool{
 			poolLive: {limit: minLiveLimit}, poolSearch: {limit: minSearchLimit}, poolBulk: {limit: minLiveLimit},
 			poolScan: {limit: scanLimit}, poolOperator: {limit: operatorLimit},
@@ -138,7 +140,7 @@ func (c *controller) adjustSearchLimits(elapsed, queueDelay time.Duration, decay
 	case searchPacer.isLimiting():
 		searchPacer.rate *= searchRateGrowthFactor
 	}
-	searchPacer.rate = max(searchPacer.rate, minSearchRate, live.servedRate)
+	searchPacer.rate = max(searchPacer.rate, c.minSearchRate, live.servedRate)
 	searchPacer.isEnabled = c.adjustedAt < c.searchesOverloadedUntil && (searchPacer.isEnabled || queueDelay > busyDelay || live.waitingCount > 0)
 }
 
