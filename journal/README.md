@@ -93,6 +93,7 @@ One file for each design decision: the problem, every option that was tried, its
 - [Input guards](input-guards.md)
 - [One account per caller](caller-accounts.md)
 - [Dividing a node between callers](fair-scheduling.md)
+- [Two games that the scenarios do not cover](studio-workloads.md)
 
 ## Speed
 

@@ -75,4 +75,4 @@ Wrong guesses:
 - **A constant threshold for the bulk rate.** Aligned rounds raised the idle queue delay above it, and jobs stayed at the minimum rate. It is now relative to the usual delay.
 - **A constant window in the Go client while it has a backlog.** With 4,096, a job kept 100,000 writes/s live for as long as it was being submitted. A smaller constant would trap a busy game server, so the window follows the client's usual count.
 - **Searches can share the class of point reads.** On 18 machines at twice the full scale, searches filled the live pool, and writes waited 450 ms behind them: all game servers have one token, whose share
-  stopped every class at once. Searches now have a queue of their own and a smaller share. Only a test of the scheduler checks that; it was not measured under load.
+  stopped every class at once. A queue of their own and a smaller share were not enough for costly searches on many connections: see [studio-workloads.md](studio-workloads.md#searches-stalled-writes).
