@@ -132,3 +132,25 @@ The tests in `client/close_test.go` fail on the earlier client.
 
 A model that tested the release killed two of a cell's three nodes, and 7 to 11 of 30 commands omitted a healthy region: the survivor had answered `GetRoutes` first, and so decided the client's region.
 That answer now says whether its node is impaired. The client then waits one `SilenceTimeout` for another, since a silent address would otherwise use up the whole timeout.
+
+## What a call costs in `launch-day-cell`
+
+**Problem.** A write with its reads took 120 µs on d2557856, and 46 of them were outside the state and the index: client streams 16, the event loop 12, the Go scheduler 5.5, collections 4,
+event streams 3.6, node transport 3, and the log 1.2. No function of those had 0.7 µs.
+
+**Method.** Two builds ran `one-cell` side by side on eight CPUs, with `perf` on both. Unchanged components then agree within about 0.2 µs. One pair of 13 s for each group of rows.
+
+| Change | Load | µs per write saved |
+| --- | --- | --- |
+| Scrapes share a scan of the totals for 30 s | 24,000 writes/s, 67 µs | 0.7. The scan had 1.3 in `launch-day-cell`, whose 15 nodes are scraped every 5 s |
+| Calls are prefetched without a `Queue`, and for writing | The same | 0.5 in the prefetch, and 0.2 in building writes. Shard reads rose by 0.2 |
+| Handlers run on kept goroutines | The same | 0.3, which was the copying of stacks |
+| Streams share their readers', writers' and frames' memory | 15,000 writes/s of 50 clients, 101 µs | 1.4, of which `memmove` was 0.6 |
+| The sequencer does not decode a write that mints no item, and a finished call skips the key probe | The same | 0.6 |
+
+We expected 1.5 µs from prefetching for writing, because a call changes cores four times. Most of that row's gain is the 7 KiB `Queue` that was zeroed for each group of calls.
+
+| Design that lost | Result |
+| --- | --- |
+| A profile-guided build from a new profile of `launch-day-cell` | 70.0 against 71.5 µs, and 6 CPU-minutes of compilation. It stays with releases |
+| One node leads all shards of a small cell | With 24,000 writes/s in five regions, the 12 small nodes used 2.10 cores instead of 1.89. Their loops and transport fell by 22% and 36%, but the other two nodes lost their rounds, so their searches arrived unaligned. Even without that loss it would save under 3 µs at 72,000 writes/s |
