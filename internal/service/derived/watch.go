@@ -26,7 +26,8 @@ func (s *Service) StartWatch(request *sunreachv1.ReadRequest, isCancelled func()
 	if isDrop {
 		parameters = request.GetWatchDrop()
 	}
-	watch, failure := s.newTranslator().TranslateWatch(parameters)
+	translator := protocol.Translator{Layout: s.getLayout()} // newTranslator would allocate 1 KB for each of a drop's watchers.
+	watch, failure := translator.TranslateWatch(parameters)
 	if failure != nil {
 		answer(buildFailure(failure))
 		return

@@ -20,10 +20,14 @@ func (s *batchStream) startHandlers(calls []*rpc.Call) {
 func (s *batchStream) runHandlers(calls []*rpc.Call) {
 	ctx, batch := s.rpc.Context(), calls[:0]
 	var batchHandler *ReadHandler
+	var starter *readStarter
 	for _, call := range calls {
 		switch handler := s.server.findReadHandler(call.Query); {
 		case handler.Start != nil:
-			s.server.startReadHandler(ctx, handler, call, s)
+			if starter == nil {
+				starter = s.server.newReadStarter(ctx, s.server.collectSharedAnswer)
+			}
+			starter.startRead(handler, call)
 		case handler.ReadBatch != nil && (batchHandler == nil || batchHandler == handler):
 			batch, batchHandler = append(batch, call), handler
 		default:
@@ -34,6 +38,11 @@ func (s *batchStream) runHandlers(calls []*rpc.Call) {
 		batchHandler.ReadBatch(ctx, batch, s)
 	}
 }
+
+// collectSharedAnswer completes a stream's call soon. One refresh answers thousands, and each stream so takes its own together.
+func (s *Server) collectSharedAnswer(call *rpc.Call) { s.sharedAnswers.add(0, call) }
+
+func completeByStream(calls []*rpc.Call) { visitByReceiver(calls, scheduledReceiver.Complete) }
 
 // CompleteBatch implements synchronous.BatchReceiver.
 func (s *batchStream) CompleteBatch(calls []*rpc.Call, elapsed time.Duration) {

@@ -257,9 +257,8 @@ func (s *Server) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*su
 		failCall(call, cmp.Or(s.refuseIfOutdated(ctx, failure, builder.getValidationBasis()), failure))
 	case !ticket.waitForStart(ctx, call):
 	case handler != nil && handler.Start != nil:
-		done := make(synchronous.Signal)
-		call.Receiver = done
-		s.startReadHandler(ctx, handler, call, done)
+		done := make(chan struct{})
+		s.newReadStarter(ctx, func(*rpc.Call) { close(done) }).startRead(handler, call)
 		select {
 		case <-done:
 			// The response is shared with callers that may have other rights, and an RPC may modify its own.

@@ -49,22 +49,41 @@ func (s *Server) findReadHandler(request *sunreachv1.ReadRequest) *ReadHandler {
 	return s.readHandlers[reflect.TypeOf(request.GetQuery())]
 }
 
-// startReadHandler passes call to receiver once handler.Start has answered it.
-func (s *Server) startReadHandler(ctx context.Context, handler *ReadHandler, call *rpc.Call, receiver rpc.Receiver) {
-	reservation, err := s.accounts.Find(ctx).Reserve(ctx, limits.Cost{Resource: limits.WaitingReads, Amount: 1})
+// readStarter calls ReadHandler.Start for the reads of one RPC.
+type readStarter struct {
+	ctx         context.Context
+	account     *limits.Account
+	isCancelled func() bool
+	// complete takes an answered call, and must not block.
+	complete func(*rpc.Call)
+}
+
+func (s *Server) newReadStarter(ctx context.Context, complete func(*rpc.Call)) *readStarter {
+	done := ctx.Done()
+	return &readStarter{ctx: ctx, account: s.accounts.Find(ctx), complete: complete, isCancelled: func() bool {
+		select {
+		case <-done: // ctx.Err would visit each of its parents.
+			return true
+		default:
+			return s.serving.Err() != nil
+		}
+	}}
+}
+
+func (r *readStarter) startRead(handler *ReadHandler, call *rpc.Call) {
+	reservation, err := r.account.Reserve(r.ctx, limits.Cost{Resource: limits.WaitingReads, Amount: 1})
 	if refusal, isRefused := errors.AsType[*protocol.Error](err); isRefused {
 		failCall(call, refusal)
-		receiver.Complete([]*rpc.Call{call})
+		r.complete(call)
 		return
 	}
-	isCancelled := func() bool { return ctx.Err() != nil || s.serving.Err() != nil }
-	handler.Start(call.Query, isCancelled, func(response *sunreachv1.ReadResponse) {
+	handler.Start(call.Query, r.isCancelled, func(response *sunreachv1.ReadResponse) {
 		reservation.Release()
 		// A client that can still receive the answer was cancelled by a drain.
 		if call.Response = response; response == nil {
 			call.Response = &sunreachv1.ReadResponse{Error: describeError(errDraining)}
 		}
-		receiver.Complete([]*rpc.Call{call})
+		r.complete(call)
 	})
 }
 

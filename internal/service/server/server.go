@@ -137,8 +137,9 @@ type Server struct {
 	// nodeDrops shares a drop's reads between the node's viewers, and regionDrops between the region's nodes.
 	nodeDrops, regionDrops *sharedReader
 	// forwarding has the calls for the region's other nodes, and heldStreams the streams that hold answers for a round.
-	forwarding  roundTask[*rpc.Call]
-	heldStreams roundTask[heldStream]
+	forwarding    roundTask[*rpc.Call]
+	heldStreams   roundTask[heldStream]
+	sharedAnswers roundTask[*rpc.Call]
 	// getRegion returns the node's, which never changes. Call it only while serving.
 	getRegion func() topology.RegionID
 	// market is nil until RegisterMarket.
@@ -170,7 +171,7 @@ func New(config Config) *Server {
 		}
 		return region
 	})
-	s.forwarding.handle, s.heldStreams.handle = s.submitCalls, s.releaseLateStreams
+	s.forwarding.handle, s.heldStreams.handle, s.sharedAnswers.handle = s.submitCalls, s.releaseLateStreams, completeByStream
 	s.AnnounceStalledNodes(nil)
 	s.framedStreams.open = map[net.Conn]struct{}{}
 	s.AnnounceTopology()
