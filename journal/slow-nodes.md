@@ -73,6 +73,7 @@ Wrong guesses, each found by a test or a run:
 - A limit of 200 ms made one pause of 300 ms move leaderships. It is 350 ms, so a series of such pauses is found at the second.
 - Adding both directions of a path counted one pause twice, as did recording it in the window before the frames that it had delayed.
 - A pause of the whole cell blamed whichever node had frames in flight. Each node now adds its own pauses to its paths.
+- A stall during a state transfer only did not renew the condition's timeout. It stayed in the sum, so one small stall before or after it flagged the sender. Three more bytes in a report were enough to show that in a test. That part of the sum is now subtracted.
 - With the sum capped at 600 ms, a node that paused for 500 ms every 4 s was not found on a saturated machine: its peers' sums were above a third of the cap. The cap is now per stall.
 
 Detecting loss takes two retransmission timeouts on every path. In the simulator, with 60 frames a second on a path, 3% loss was found within 5 s, but not always within 3, and 10% within 3 s.

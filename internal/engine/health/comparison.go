@@ -160,8 +160,8 @@ type Comparison struct {
 	slowCount, stallCount                 int
 	// windowWriteDelay is the part of quorumRoundTrip that is due to this node's disk.
 	windowWriteDelay time.Duration
-	// stalledAt is when quorumStalls last rose.
-	stalledAt time.Duration
+	// transferStalls is the part of quorumStalls that was added during a transfer, and stalledAt the time of any other latest rise.
+	transferStalls, stalledAt time.Duration
 
 	// writeDelay is the part of the latest log write that the node's frames do not show. maxWriteDelay
 	// is the longest of this window, and writeStalls sums those as a path's inboundStalls does its delays.
@@ -293,13 +293,18 @@ func (c *Comparison) Tick(now time.Duration, send func(topology.NodeID, Report))
 		c.writeStalls = min(c.writeStalls+min(c.maxWriteDelay, maxStall), maxStallSum)
 	}
 	c.maxWriteDelay = 0
+	c.transferStalls -= c.transferStalls / stallDecayDivisor
 	isTransferring := now < c.transferEndsAt
 	// A window without frames is no sign of health: the fault itself may hold them back.
 	if c.excess = 0; c.quorumRoundTrip != 0 {
 		previousStalls, writeStalls := c.quorumStalls, max(c.writeStalls, min(c.pendingWriteDelay, maxStallSum))
-		if c.quorumStalls = c.findQuorumValue(func(p *path) time.Duration { return max(p.getStalls(), writeStalls) }); c.quorumStalls > previousStalls && !isTransferring {
+		c.quorumStalls = c.findQuorumValue(func(p *path) time.Duration { return max(p.getStalls(), writeStalls) })
+		if rise := c.quorumStalls - previousStalls; rise > 0 && isTransferring {
+			c.transferStalls += rise
+		} else if rise > 0 {
 			c.stalledAt = now
 		}
+		c.transferStalls = min(c.transferStalls, c.quorumStalls)
 		c.compareWithPeers(isTransferring || c.isResuming)
 	}
 	c.updateStarvation(now)
@@ -336,7 +341,7 @@ func (c *Comparison) compareWithPeers(isDelayExpected bool) {
 		receivedBytes, sentBytes = receivedBytes+p.current.receivedBytes, max(sentBytes, p.current.sentBytes)
 		if p.roundTrip != 0 && p.report.QuorumRoundTrip != 0 {
 			c.excess = max(c.excess, c.quorumRoundTrip-p.report.QuorumRoundTrip*3/2)
-			isStalling = isStalling || c.quorumStalls >= max(stallLimit, stallFactor*p.report.QuorumStalls)
+			isStalling = isStalling || c.quorumStalls-c.transferStalls >= max(stallLimit, stallFactor*p.report.QuorumStalls)
 		}
 	}
 	if !isDelayExpected {

@@ -181,6 +181,27 @@ func TestWindowsWithoutFramesDoNotHideStalls(t *testing.T) {
 	c.requireConditions(t, Stalling, Healthy, Healthy)
 }
 
+func TestStallsDuringATransferDoNotAddToOthers(t *testing.T) {
+	c := newTestCell(3)
+	stallFirstNode := func(delay time.Duration) {
+		c.delays[0] = delay
+		c.runFor(50 * time.Millisecond)
+		c.delays[0] = 0
+		c.runFor(time.Second)
+	}
+	stallFirstNode(120 * time.Millisecond)
+	c.nodes[0].RecordTransfer(c.now + time.Second)
+	stallFirstNode(500 * time.Millisecond)
+	c.runFor(2 * time.Second)
+	c.requireConditions(t, Healthy, Healthy, Healthy)
+	stallFirstNode(120 * time.Millisecond)
+	c.runFor(time.Second)
+	c.requireConditions(t, Healthy, Healthy, Healthy)
+	stallFirstNode(500 * time.Millisecond)
+	c.runFor(time.Second)
+	c.requireConditions(t, Stalling, Healthy, Healthy)
+}
+
 // runWithWithheldShare runs the cell while the first node has share, and the second reports zero if hasReport.
 func (c *testCell) runWithWithheldShare(duration time.Duration, share float64, hasReport bool) {
 	for end := c.now + duration; c.now < end; c.runFor(50 * time.Millisecond) {
