@@ -37,6 +37,8 @@ These changes were measured only together.
 A small world now also sends across the WAN only every second flush, 50 ms. 100 ms would halve those packets again, but a search that follows a remote purchase waits for the next batch, and counts as a bystander.
 The index's own cost would hardly fall: at the full scale a batch of 25 ms already has three groups of 64 changes. Neither interval was timed alone.
 
+Compressing the feeds cost 1.66 µs per write of `launch-day-cell`. Leaving chunks below 8 KiB as they are took the small regions' part from 0.75 to 0.42. A large region still compresses the same changes for each receiver, at 1.0.
+
 **Snapshots.** On real machines, a restarted node's unpaced snapshots raised its round trip, and its peers', to 300 to 600 ms. Pacing alone would
 have broken three things:
 
@@ -79,6 +81,8 @@ and its timestamp until the floor has followed. That cutoff is sent from cluster
 A shard reports a balance as a score only if its catalog says that the asset is a currency, so one that received a new currency before the catalog update never ranked it.
 It now rescans when an update adds a currency, and publishes no summary meanwhile. Listings that it had encoded with `#ID` get their names when they are read. Publishing them again
 was the alternative, but would not repair what a version 1 replica has published.
+
+Leaderboards cost 1.65 µs per write of `launch-day-cell`. A summary now sorts only the candidates near its last floor, sorted parts are merged instead of sorted, and responses share their entries.
 
 Summaries were first published by a timer on each replica. A token would then have made nearly every query wait for the next round, since
 no two nodes had the same one. Now each replica publishes at the first entry of each second of log time, and a token names a round.

@@ -20,7 +20,7 @@ They were compared by arithmetic, and only the last was built. The whole copies 
 One node answers each search, so the token's rules did not change. A partition has no trees for the world.
 
 The price is that a whole copy still applies every change on one writer. At 1.4 to 1.9 µs per change that ends at 500,000 to 700,000 changes/s, or 2M to 2.6M writes/s of `launch-day`, with no time left for searches. This is from the benchmark; no world was run at that rate.
-Beyond it, the world's trees would need a writer per region, which their books allow.
+A backlog has since been [divided between processors](search-index.md#several-processors-for-a-backlog).
 
 ## Decisions
 
@@ -68,9 +68,37 @@ The client had moved searches toward the busiest nodes in three ways:
 
 In the second row the generator lagged, so those runs are invalid and their latencies show nothing: the searches' p99 was 118 and 172 ms, against 58 and 49 in the first. No run on real machines has followed.
 
+### Beyond 24 nodes
+
+Every 16th further node is now a whole copy too, so the capacity for searches grows. At 600 nodes that is 28 more copies, and 856 feed connections instead of under 720.
+
+Merging wide searches from partitions was measured this time, with `BenchmarkLaunchDayMix` on a third and a twelfth of the listings and item types. One run, at the same time on a loaded machine; µs per search on one node:
+
+| | Whole | A third | A twelfth |
+| --- | --- | --- | --- |
+| Everything; a category; one word | 17; 39; 37 | 19; 45; 41 | 22; 54; 41 |
+| Two words | 94 | 43 | 19 |
+
+A page costs the same however little the index has, so P partitions pay nearly P times, and send P pages. By the 30 machines' profile, three rows of three partitions with three whole copies would raise europe's
+CPU by 4% and take 7% from its busiest node. It was not built.
+
+**What stands in the way** is therefore still that a whole copy applies every change: about one core per million writes a second, on up to four. A region of three nodes cannot avoid that. Larger ones could, from about
+5M writes/s on, with slices by source cell, whose feeds need no filter and whose pages can be short. Price histories, leaderboards, watches and the partitions' feeds would all have to merge them.
+
+## Overload
+
+At 750,000 writes/s the whole copies got three quarters of their searches through relays, because clients avoided nodes that had declared themselves slow.
+
+| What sustained it | Change |
+| --- | --- |
+| A relay went to the next index node after 50 ms, so a slow region executed each search three times | Only a peer without any response is bypassed, and one call per 50 ms probes for a faster one |
+| Cancelled calls were still executed, and nothing admitted relayed searches | They are refused after 100 ms without a slot, and direct ones after 500 |
+| A batch that every peer had declined was repeated search by search, without slots | The batch takes each fallback together |
+| With few free processors the slots were never all taken, so searches queued in Go's scheduler, ahead of the event loop | A slot's holder yields after every 2 ms of searching |
+
 ## Lag
 
-A search that waits or is relayed now stays in its batch, and one function decides for a batch and for a lone query. The writer keeps the lock for at least 4 ms while it has changes, and then leaves waiting searches an eighth of that.
+A search that waits or is relayed now stays in its batch, and one function decides for a batch and for a lone query.
 At most three quarters of the processors run searches, because the event loop had waited up to 86 ms behind them.
 
 ## Faults

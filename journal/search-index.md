@@ -317,3 +317,37 @@ One run of lone searches with the mix's filters, on 3M listings; µs and rows re
 Only the first two rows repeat, and they are half of the cost. A page cannot be reused for a fixed time, because its token covers every change that the index has. It could be checked against a log of the
 insertions since, and its listings' bits. But category, type, currency, region and order make hundreds of pages, and a check of over 4,000 insertions costs too much. By estimate half of the categories' first pages would hit,
 which saves 0.4 of the mix's 8.5 µs, or 0.25% of a write's cost. It was not built.
+
+## Several processors for a backlog
+
+On 30 machines a whole copy's one writer held the exclusive lock for 48% of the time at 600,000 writes/s, so the lock ended the scaling, not the cores. In `launch-day-cell` changes cost 8.3 µs per write over ten copies, and searches 11.3.
+
+| Change | Its gain |
+| --- | --- |
+| Groups of 1,024 changes, whose lookups precede the lock; eight sets of trees, which up to four goroutines take; a sweep that waits until it can reuse the live bits | `BenchmarkChangeBacklog`: 1.37 to 1.17 µs of wall time per change. The serial sweep was then the largest part |
+| The sweep in the same sets. It also sorts the leaves, so an insertion sorts at a third instead of an eighth, and a search asks for that sooner | 1.29 to 0.85 with the former row, and 1.53 to 1.37 µs of CPU in `BenchmarkLaunchDayMix`. That pair swept 16 entries per removal |
+| Sweeping 16 or 20 entries per removal instead of 24 | Not kept: the arena grew to 1.75 and 1.6 times under churn, against 1.5 |
+| A search for two tag bytes before a document is parsed for properties | That parsing was 0.39 µs per write |
+| Live bits are prefetched a step ahead | A search of one item type 4.1 to 3.3 µs, the mix 8.9 to 8.1 |
+| A node's best key has its region's first ID, so a price with thousands of listings leaves the later regions' books unread | Everything: about 13 to 7 µs; a category: about 33 to 21. These are of different runs. Without ties it gains nothing |
+| A quiet region's changes are collected for 90 ms unless a reader waits | By the profile a batch had a fixed cost of about 80 µs, or 1.3 µs per write |
+| Charging the item types' plan for its leaves when the search has a price range | Not kept: no gain for two words, because the world's plan costs as much |
+| Queueing up to eight sibling leaves under a rare filter | Not kept: no gain |
+
+**The wrong guess** was again that a few causes dominate. The first two rows and the parsing together took changes from 8.3 to 7.5 µs per write in `launch-day-cell`.
+
+### Fewer or cheaper copies in a quiet region
+
+Eight of that scenario's ten copies answer 450 searches a second, and apply 26,000 changes. These were compared by its profile, and not built:
+
+| The second copy | Saves, µs per write | Why not |
+| --- | --- | --- |
+| Does not exist | 3.5 | A stall of one node would send the region's searches across the WAN |
+| Only stores | 2.2 | It needs over 3 s to sort, and stalls last 50 to 1,000 ms |
+| Has no trees for the world | 1.3 | After a failover a search without an item type seeks 55,000 trees |
+| Has only the ends of the world's tree by closing time, like the first | 1.8 | A deep page reads all listings |
+
+### A catch-up
+
+After a cut of five minutes on 18 machines, searches queued for 6 s, up to 1.6 s each. A backlog left them a ninth of the time that the writer had held the lock, and nothing for the time that it had waited for it, which a withheld processor makes long.
+They now get half of both. The other copies also relayed every search to the first that had caught up, although the region had been marked stale for minutes. For 30 s after a cut, only a token is a reason for that.

@@ -51,7 +51,7 @@ func TestListingOfLateCatalogShowsAssetNames(t *testing.T) {
 	}
 	service.prepareIndex(t.Context())
 	page := &sunreachv1.ListingPage{}
-	encoded, _ := service.readListings(&sunreachv1.SearchListingsRequest{Category: "fencing"}).GetListingPage().MarshalVT()
+	encoded, _ := service.readListings(t.Context(), &sunreachv1.SearchListingsRequest{Category: "fencing"}).GetListingPage().MarshalVT()
 	if err := page.UnmarshalVT(encoded); err != nil || len(page.GetListings()) != 1 {
 		t.Fatalf("page = %v, expected one listing: err=%v", page, err)
 	}
@@ -150,7 +150,7 @@ func TestTextSearchNamesTheRegionOfAnUnknownItemType(t *testing.T) {
 	for request, expected := range map[*sunreachv1.SearchListingsRequest][]string{
 		{Category: "ore"}: {"europe"}, {Name: "event"}: {"europe"}, {}: nil, {Category: "ore", Assets: []string{"iron_ore"}}: nil,
 	} {
-		if response := service.readListings(request); response.GetError() != nil || !slices.Equal(response.GetListingPage().GetMissingRegions(), expected) {
+		if response := service.readListings(t.Context(), request); response.GetError() != nil || !slices.Equal(response.GetListingPage().GetMissingRegions(), expected) {
 			t.Errorf("search {%v}: response = %v, expected missing_regions=%q", request, response, expected)
 		}
 	}
@@ -171,7 +171,7 @@ func TestListingWithTheLargestItemStateIsSearchable(t *testing.T) {
 		t.Fatal(err)
 	}
 	page := &sunreachv1.ListingPage{}
-	encoded, _ := service.readListings(&sunreachv1.SearchListingsRequest{}).GetListingPage().MarshalVT()
+	encoded, _ := service.readListings(t.Context(), &sunreachv1.SearchListingsRequest{}).GetListingPage().MarshalVT()
 	if err := page.UnmarshalVT(encoded); err != nil || len(page.GetListings()) != 1 || len(page.GetListings()[0].GetItem().GetProperties()) != command.MaxPropertyCount {
 		t.Fatalf("page = %v, expected one listing with %d properties: err=%v", page, command.MaxPropertyCount, err)
 	}

@@ -83,7 +83,7 @@ func (s *Service) readLocally(ctx context.Context, request *sunreachv1.ReadReque
 	switch query := request.GetQuery().(type) {
 	case *sunreachv1.ReadRequest_SearchListings:
 		defer scheduler.AddCPUTime(ctx, time.Now())
-		return s.readListings(query.SearchListings)
+		return s.readListings(ctx, query.SearchListings)
 	case *sunreachv1.ReadRequest_GetPriceHistory:
 		defer scheduler.AddCPUTime(ctx, time.Now())
 		return s.readPriceHistory(query.GetPriceHistory)

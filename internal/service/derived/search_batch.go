@@ -19,8 +19,6 @@ import (
 const (
 	// maxStageSize is the number of searches that are translated, executed and completed together, in about 0.5 ms.
 	maxStageSize = 64
-	// Searches are refused if they have waited this long for a processor. No scheduler has admitted relayed ones on this node, so they yield first.
-	maxSlotWait, maxRelayedSlotWait = 500 * time.Millisecond, 2 * relayHedgeDelay
 	// maxPooledSearchCount bounds the waiting searches of a searchBatch that is reused.
 	maxPooledSearchCount = 256
 )
@@ -111,7 +109,11 @@ func (b *searchBatch) runStage(ctx context.Context, calls []*rpc.Call, fillReady
 		fillReady()
 		return
 	}
-	if !b.takeSearchSlot(ctx) {
+	timeout := maxSlotWait
+	if _, isRelayed := b.receiver.(*relayedSearches); isRelayed {
+		timeout = maxRelayedSlotWait
+	}
+	if !b.searchSlots.takeSlot(ctx, timeout) {
 		b.refuseSearches(calls, errSearchesOverloaded)
 		return
 	}
@@ -119,7 +121,7 @@ func (b *searchBatch) runStage(ctx context.Context, calls []*rpc.Call, fillReady
 	fillReady()
 	b.answered = b.answered[:0]
 	answeredCount := b.executeReadySearches(b.takeResponse)
-	<-b.searchSlots
+	b.searchSlots.releaseSlot(b.view.now)
 	for index := answeredCount; index < len(b.ready); index++ {
 		b.failed = append(b.failed, b.ready[index].call)
 	}
@@ -128,29 +130,6 @@ func (b *searchBatch) runStage(ctx context.Context, calls []*rpc.Call, fillReady
 		b.queryCount.Add(uint64(answeredCount))
 		b.receiver.CompleteBatch(b.answered, time.Since(b.view.now))
 	}
-}
-
-// takeSearchSlot waits for an element of searchSlots. It fails after a timeout, or once nobody awaits the answers.
-func (b *searchBatch) takeSearchSlot(ctx context.Context) bool {
-	if ctx.Err() != nil {
-		return false
-	}
-	select {
-	case b.searchSlots <- struct{}{}:
-		return true
-	default:
-	}
-	timeout := maxSlotWait
-	if _, isRelayed := b.receiver.(*relayedSearches); isRelayed {
-		timeout = maxRelayedSlotWait
-	}
-	select {
-	case b.searchSlots <- struct{}{}:
-		return true
-	case <-time.After(timeout):
-	case <-ctx.Done():
-	}
-	return false
 }
 
 // fallBack executes each of calls alone.
@@ -257,15 +236,17 @@ func (b *searchBatch) executeReadySearches(takePage func(index int)) (answeredCo
 
 // readListings answers a search from the whole local index as it is. The page's listings are
 // already encoded: they appear when the page is marshaled.
-func (s *Service) readListings(request *sunreachv1.SearchListingsRequest) (response *sunreachv1.ReadResponse) {
+func (s *Service) readListings(ctx context.Context, request *sunreachv1.SearchListingsRequest) (response *sunreachv1.ReadResponse) {
 	query, failure := s.newTranslator().TranslateSearch(request)
 	if failure != nil {
 		return buildFailure(failure)
 	}
 	b := s.takeSearchBatch(nil, ignorePeers)
 	defer b.release()
-	s.searchSlots <- struct{}{}
-	defer func() { <-s.searchSlots }()
+	if !s.searchSlots.takeSlot(ctx, maxSlotWait) {
+		return buildFailure(errSearchesOverloaded)
+	}
+	defer s.searchSlots.releaseSlot(time.Now())
 	b.view, b.ready = s.takeIndexView(), append(b.ready, pendingSearch{Search: *query})
 	if b.executeReadySearches(func(int) { response = b.encoder.buildResponse() }) == 0 {
 		response = buildFailure(errNoLongerIndexNode)

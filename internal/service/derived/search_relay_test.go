@@ -25,14 +25,14 @@ func (r *partitionedRegion) listIndexNodes() (nodes []*Service) {
 // occupySearchSlots leaves the nodes no processor for searches until release is called.
 func occupySearchSlots(nodes ...*Service) (release func()) {
 	for _, node := range nodes {
-		for range cap(node.searchSlots) {
-			node.searchSlots <- struct{}{}
+		for range cap(node.searchSlots.taken) {
+			node.searchSlots.taken <- struct{}{}
 		}
 	}
 	return func() {
 		for _, node := range nodes {
-			for range cap(node.searchSlots) {
-				<-node.searchSlots
+			for range cap(node.searchSlots.taken) {
+				<-node.searchSlots.taken
 			}
 		}
 	}

@@ -59,9 +59,7 @@ type Service struct {
 	// partitionCopies has that of the node's partition, if it has one, and then maybe that of its previous one. It is never nil.
 	partitionCopies atomic.Pointer[[]*indexCopy]
 	partitionTables partitionTables
-	// searchSlots has an element for each goroutine that executes searches. Go has no priorities, so
-	// an unbounded number would keep the event loop and the feeds waiting for a processor.
-	searchSlots chan struct{}
+	searchSlots     searchSlots
 	// publishers has an element for each shard of the initial layout, and is never modified.
 	publishers map[topology.ShardID]*publisher
 	// floors and role are never nil.
@@ -85,7 +83,7 @@ func New(layout topology.Layout, backend Backend, logger *slog.Logger) *Service 
 	s := &Service{backend: backend, logger: logger, publishers: map[topology.ShardID]*publisher{}}
 	s.role.Store(&role{})
 	s.partitionCopies.Store(new([]*indexCopy))
-	s.searchSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/4))
+	s.searchSlots.taken = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/4))
 	s.floors.Store(&leaderboard.Rankings{})
 	s.index = search.NewIndex(readProperties)
 	s.mirror = feed.NewMirror(layout, s.index, feedLogSizeBytes)
