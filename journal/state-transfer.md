@@ -23,6 +23,8 @@ What failed or was wrong at first:
 - **A silent source of history** held its replica for the transfer's 5 s, where the old loop changed peers after 0.5 s. The copy has that shorter timeout again.
 - **Raft ignores all of an append that starts before its commit index.** A status is up to a heartbeat old, so the first chunk can do that, and its rejection would have cost a snapshot and all history.
   The sink skips what is committed. This was found on paper.
+- **A replica that suspected its leader of a stall dropped an archived chunk**, and reported that as a rejection, which cost it a snapshot. It now holds the chunk. This was looked for because
+  a node on starved machines had copied history after 10.5 minutes down, well within the archive's limit; that run's logs are lost, so its cause is unproven.
 - **Long transfers were slower than single requests**, probably because both came from one peer, which has one budget. The next shard is now one whose peer is idle.
 
 | A wiped node of three is ready: 6 shards, 480 MiB of history, no load | Version 3 | Version 4 |

@@ -80,7 +80,8 @@ type logFollower struct{ group *group }
 func (f logFollower) GetAppliedIndex() uint64 { return f.group.data.Applied.Index }
 
 func (f logFollower) CanAppend() bool {
-	return !f.group.isRemoved && f.group.host.getLogWriteAge() < stalledDiskTimeout
+	g := f.group
+	return !g.isRemoved && g.host.getLogWriteAge() < stalledDiskTimeout && !g.election.isLeaderRejected(g.term)
 }
 
 func (f logFollower) Append(message *raftpb.Message) { f.group.receive(message) }

@@ -153,3 +153,22 @@ func TestEntriesAreStoredOnlyForAnUploadThatStalls(t *testing.T) {
 		c.requireNoError(log.LoadStored(n.disk.store, uploadedIndex, 1))
 	}
 }
+
+// A replica that suspects its leader drops that leader's appends, which is no reason for a snapshot.
+func TestStallOfTheLeaderDuringTheCatchUpCausesNoSnapshot(t *testing.T) {
+	t.Parallel()
+	for duration := 50 * time.Millisecond; duration < 80*time.Millisecond; duration += 2 * time.Millisecond {
+		c := newCluster(t, 1, 1, 3)
+		c.tuning.ArchivedLogBytes, c.tuning.RetainedLogBytes = 1<<20, 1
+		c.restartNodes()
+		lagging := c.getNode(3)
+		lagging.kill()
+		c.runFor(8 * time.Second)
+		leader := c.findLeader(c.shards[0])
+		lagging.start()
+		c.stepUntil("the leader sends the archive", c.newBulkWatcher(leader, 1<<10))
+		leader.pausedUntil = c.now + duration
+		c.waitUntilHealthy()
+		lagging.requireSnapshotCount(0)
+	}
+}
