@@ -13,6 +13,8 @@ import (
 const (
 	MaxPropertyCount         = catalog.MaxPropertyCount
 	MaxPropertyNameSizeBytes = catalog.MaxPropertyNameSizeBytes
+	// TypicalPropertyCount is the capacity of a buffer for DecodeItemState that most items fit in.
+	TypicalPropertyCount = 12
 	// MaxItemUpdateCount bounds Command.Updates.
 	MaxItemUpdateCount = 64
 )
@@ -53,15 +55,21 @@ func (s *ItemState) Append(buffer []byte) []byte {
 }
 
 // Decode overwrites the state, whose byte slices then alias encoded. It reuses the capacity of Properties.
-func (s *ItemState) Decode(encoded []byte) error {
-	if *s = (ItemState{Attributes: encoded, Properties: s.Properties[:0]}); IsPlainItemState(encoded) {
-		return nil
+func (s *ItemState) Decode(encoded []byte) (err error) {
+	*s, err = DecodeItemState(encoded, s.Properties[:0])
+	return err
+}
+
+// DecodeItemState returns a state whose byte slices alias encoded. It appends its Properties to buffer, which may be on the stack.
+func DecodeItemState(encoded []byte, buffer []Property) (ItemState, error) {
+	if IsPlainItemState(encoded) {
+		return ItemState{Attributes: encoded, Properties: buffer}, nil
 	}
 	decoder := wire.NewDecoder(encoded[1:])
-	s.IsSoulbound, s.Version = decoder.ReadBool(), decoder.ReadUvarint()
-	s.Properties = readProperties(&decoder, s.Properties)
-	s.Attributes = decoder.ReadFixed(decoder.Len())
-	return decoder.Err()
+	state := ItemState{IsSoulbound: decoder.ReadBool(), Version: decoder.ReadUvarint()}
+	state.Properties = readProperties(&decoder, buffer)
+	state.Attributes = decoder.ReadFixed(decoder.Len())
+	return state, decoder.Err()
 }
 
 func appendProperties(buffer []byte, properties []Property) []byte {
@@ -102,6 +110,6 @@ func isValidMintedState(encoded []byte) bool {
 	if IsPlainItemState(encoded) {
 		return len(encoded) <= MaxAttributesSizeBytes
 	}
-	var state ItemState
-	return state.Decode(encoded) == nil && state.Version == 0 && areAttributesValid(state.Attributes) && arePropertiesValid(state.Properties)
+	state, err := DecodeItemState(encoded, make([]Property, 0, TypicalPropertyCount))
+	return err == nil && state.Version == 0 && areAttributesValid(state.Attributes) && arePropertiesValid(state.Properties)
 }

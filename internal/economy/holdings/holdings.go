@@ -77,6 +77,8 @@ type Holdings struct {
 	// itemState is that of the last readItemState, and itemStateBuffer backs it.
 	itemState       command.ItemState
 	itemStateBuffer []byte
+	// These are for one UpdateItem. The records and the ledger copy them.
+	updatedStateBuffer, updateDetailsBuffer []byte
 }
 
 // New returns empty holdings, and registers their records.

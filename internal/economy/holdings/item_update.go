@@ -50,14 +50,15 @@ func (h *Holdings) UpdateItem(owner *Player, update *command.ItemUpdate, nextVer
 	isFirstUpdate := h.itemState.Version == 0
 	update.ApplyTo(&h.itemState)
 	h.itemState.Version = nextVersion
-	encoded := h.itemState.Append(nil)
+	h.updatedStateBuffer = h.itemState.Append(h.updatedStateBuffer[:0])
 
 	value := h.items.Edit(h.items.Find(update.Serial))
 	h.attributes.Free(value.attributes)
-	value.attributes = h.attributes.Store(encoded)
+	value.attributes = h.attributes.Store(h.updatedStateBuffer)
 
-	if cause.Kind, cause.Details = ledger.KindUpdated, wire.AppendBytes(nil, encoded); isFirstUpdate {
-		cause.Details = wire.AppendBytes(cause.Details, previous.Attributes)
+	if h.updateDetailsBuffer = wire.AppendBytes(h.updateDetailsBuffer[:0], h.updatedStateBuffer); isFirstUpdate {
+		h.updateDetailsBuffer = wire.AppendBytes(h.updateDetailsBuffer, previous.Attributes)
 	}
+	cause.Kind, cause.Details = ledger.KindUpdated, h.updateDetailsBuffer
 	h.appendLedgerEntry(owner, &cause, ledger.HoldingAvailable, &previous, 0, 0)
 }

@@ -219,7 +219,7 @@ func (l *Ledger) Append(entry *Entry, head *uint64) {
 	}
 	if entry.Serial != 0 {
 		const itemCapacityBytes = 80
-		l.itemEncoder.startPage(entry.Sequence, itemCapacityBytes)
+		l.itemEncoder.startPage(entry.Sequence, itemCapacityBytes+len(entry.Details))
 		l.itemEncoder.appendEntry(entry)
 		l.items = append(l.items, itemRecord{serial: entry.Serial, sequence: entry.Sequence, page: l.itemEncoder.data})
 		if !l.superseded.OmitsLedgerCounts {

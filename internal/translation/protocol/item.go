@@ -8,14 +8,13 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
-	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
 )
 
 // FillItemState sets the fields of target that an encoded command.ItemState has. target must have none of them.
 func FillItemState(target *sunreachv1.Amount, encoded []byte) {
-	var state command.ItemState
-	_ = state.Decode(encoded) // A shard stores only states that it has validated or encoded.
+	// A shard stores only states that it has validated or encoded.
+	state, _ := command.DecodeItemState(encoded, make([]command.Property, 0, command.TypicalPropertyCount))
 	target.Attributes, target.Soulbound, target.ItemVersion = string(state.Attributes), state.IsSoulbound, state.Version
 	if len(state.Properties) > 0 {
 		target.Properties = make(map[string]int64, len(state.Properties))
@@ -23,20 +22,6 @@ func FillItemState(target *sunreachv1.Amount, encoded []byte) {
 	for _, property := range state.Properties {
 		target.Properties[string(property.Name)] = property.Value
 	}
-}
-
-// buildUpdatedItems reads the Details of a ledger.KindUpdated. mintedItem is nil unless that is the item's first update.
-func buildUpdatedItems(assetName string, serial uint64, details []byte) (item, mintedItem *sunreachv1.Amount) {
-	decoder := wire.NewDecoder(details)
-	readItem := func() *sunreachv1.Amount {
-		built := &sunreachv1.Amount{Asset: assetName, Quantity: 1, Serial: serial}
-		FillItemState(built, decoder.ReadBytes())
-		return built
-	}
-	if item = readItem(); decoder.Len() > 0 {
-		mintedItem = readItem()
-	}
-	return item, mintedItem
 }
 
 // translatePropertyNames validates names, and returns them sorted, with their values.

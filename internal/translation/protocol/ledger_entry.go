@@ -10,6 +10,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
@@ -89,9 +90,10 @@ func (e *LedgerEncoder) appendFields(buffer []byte, entry *ledger.Entry, mayPrec
 	buffer = appendNumberField(buffer, entryFieldHasOperatorReason, protowire.EncodeBool(entry.HasOperatorReason))
 	switch entry.Kind {
 	case ledger.KindUpdated:
-		item, mintedItem := buildUpdatedItems(assetName, entry.Serial, entry.Details)
-		if buffer = grpccodec.AppendField(buffer, entryFieldItem, item); mintedItem != nil {
-			buffer = grpccodec.AppendField(buffer, entryFieldMintedItem, mintedItem)
+		// Only an item's first update has its minted state too.
+		details := wire.NewDecoder(entry.Details)
+		if buffer, _ = AppendItem(buffer, entryFieldItem, assetName, entry.Serial, details.ReadBytes()); details.Len() > 0 {
+			buffer, _ = AppendItem(buffer, entryFieldMintedItem, assetName, entry.Serial, details.ReadBytes())
 		}
 	case ledger.KindFilled:
 		buffer = grpccodec.AppendField(buffer, entryFieldFill, buildFill(entry.Details))

@@ -9,6 +9,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 // inventoryBuffers are reused for each Player.
@@ -16,8 +17,9 @@ type inventoryBuffers struct {
 	stacks []holdings.Stack
 	// rows has encoded elements of Player.available, which follow packedStacks, and of Player.escrow.
 	rows, packedStacks []byte
-	item               sunreachv1.Amount
-	escrow             sunreachv1.Escrow
+	// itemState has that of one unique item.
+	itemState []byte
+	escrow    sunreachv1.Escrow
 }
 
 // fillInventoryPage encodes the stacks by asset ID, and then the unique items by serial, into r.inventory and response.PackedStacks.
@@ -130,8 +132,7 @@ func (r *Reader) encodeItems(owner *holdings.Player, filter []catalog.AssetID, f
 	if r.Holdings.CountIndexedIDs(owner, holdings.IndexSerials) == 0 || len(filter) > 0 && !slices.ContainsFunc(filter, isUnique) {
 		return endKey
 	}
-	buffers, formatter := &r.inventory, r.getTemporaryFormatter()
-	var attributes []byte
+	buffers := &r.inventory
 	nextKey = firstKey
 	for scanCount := 0; nextKey != endKey && scanCount < maxScanCount; {
 		var serials []uint64
@@ -148,11 +149,10 @@ func (r *Reader) encodeItems(owner *holdings.Player, filter []catalog.AssetID, f
 					continue
 				}
 			}
-			item := r.Holdings.ReadItem(serial, attributes[:0])
-			attributes, buffers.item = item.Attributes, sunreachv1.Amount{}
-			formatter.fillAmount(&buffers.item, item)
-			buffers.rows = grpccodec.AppendField(buffers.rows, grpccodec.AvailableField, &buffers.item)
-			budget.addRow(getTextSize(&buffers.item))
+			item := r.Holdings.ReadItem(serial, buffers.itemState[:0])
+			rows, size := protocol.AppendItem(buffers.rows, grpccodec.AvailableField, r.Catalog.GetAssetName(item.Asset), serial, item.Attributes)
+			buffers.rows, buffers.itemState = rows, item.Attributes
+			budget.addRow(size.TextBytes + size.PropertyCount*rowOverheadBytes)
 		}
 	}
 	return nextKey
