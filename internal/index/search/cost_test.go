@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -139,5 +141,34 @@ func TestSoldListingsSlowOnlyTheFirstSearch(t *testing.T) {
 	m.index.CompactSearchedLeaves(t.Context())
 	if second := searchPages(m.index, query)[0]; first.visitedCount < len(cheapest)/2 || second.visitedCount > 300 || !reflect.DeepEqual(first.Results, second.Results) {
 		t.Errorf("the searches visited %d and %d rows, expected over %d and at most 300, with equal pages", first.visitedCount, second.visitedCount, len(cheapest)/2)
+	}
+}
+
+// Few prices make long runs of one price in each region, so a leaf ends in other regions than it has at the preceding price.
+func TestTiedPricesOfManyRegionsMatchFullScan(t *testing.T) {
+	const listingCount, priceCount = 6000, 6
+	layout, assets := slices.Repeat(topology.Layout{{ShardCount: 1}}, marketRegionCount), createCatalog(t, 2, 2)
+	random, index, listings := rand.New(rand.NewPCG(9, 10)), NewIndex(nil), map[uint64]Listing{}
+	for sequence := range uint64(listingCount) {
+		shard := topology.NewShardID(topology.RegionID(random.IntN(marketRegionCount)), 0)
+		listing := generateListing(random, topology.NewObjectID(shard, 1+sequence), 1, priceCount)
+		listings[listing.ID] = listing
+		applyChanges(t, index, shard, AppendListing(nil, &listing))
+	}
+	for range 1000 {
+		query := generateQuery(random, layout, assets)
+		query.Assets, query.ExcludedRegions = []*catalog.Selection{nil, assets.SelectAssets(1)}[random.IntN(2)], topology.RegionSet(random.IntN(1<<marketRegionCount))
+		query.MinPrice, query.ExcludedShards = random.Int64N(priceCount), nil
+		query.MaxPrice = query.MinPrice + random.Int64N(priceCount)
+		expected := searchByFullScan(listings, query)
+		for pageIndex := range 3 {
+			page, next := searchPage(index, query)
+			if len(page)+len(expected) > 0 && !reflect.DeepEqual(page, expected[:min(len(expected), query.Limit)]) {
+				t.Fatalf("page %d of query %+v differs from a full scan's", pageIndex, query)
+			}
+			if expected, query.Start = expected[len(page):], next; next == nil {
+				break
+			}
+		}
 	}
 }

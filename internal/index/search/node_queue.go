@@ -11,6 +11,8 @@ type queuedNode struct {
 	extent    scope
 	bookIndex int
 	by        order
+	// bestID is the result of getBestID for the tree.
+	bestID uint64
 	// tagMatches is the result of matchTags.
 	tagMatches [leafCapacity / maxRunLength]uint64
 }

@@ -134,7 +134,8 @@ func (s *searcher) queueRoots() step {
 			}
 			if root := &books[index].roots[by]; s.isBookSelected(books[index].bookKey) && s.canNodeMatch(root) {
 				added := s.allocateNode()
-				added.bestKey, added.target, added.parent, added.laterCount = s.getBestKey(root), root, nil, 0
+				added.bestID = s.getBestID(root)
+				added.bestKey, added.target, added.parent, added.laterCount = s.getBestKey(root, added.bestID), root, nil, 0
 				added.extent, added.bookIndex, added.by = extent, index, by
 				s.current.queue.add(added)
 				s.current.entryCount += int(books[index].entryCount)
@@ -273,8 +274,8 @@ func (s *searcher) queueChildren(origin *queuedNode, parent *innerNode, run chil
 			continue
 		}
 		added, target := s.allocateNode(), &parent.children[index].node
-		added.bestKey, added.target, added.parent, added.childIndex, added.laterCount = s.getBestKey(target), target, parent, index, 0
-		if added.extent, added.bookIndex, added.by = origin.extent, origin.bookIndex, origin.by; origin.by != s.by {
+		added.bestKey, added.target, added.parent, added.childIndex, added.laterCount = s.getBestKey(target, origin.bestID), target, parent, index, 0
+		if added.extent, added.bookIndex, added.by, added.bestID = origin.extent, origin.bookIndex, origin.by, origin.bestID; origin.by != s.by {
 			s.current.queue.add(added)
 			continue
 		}

@@ -116,14 +116,24 @@ func (s *searcher) getBestValue(candidate *node) int64 {
 	return candidate.box[s.by].lower
 }
 
-// getBestKey returns an oriented key that no match in candidate precedes. candidate has a selected region. Thousands of listings
+// getBestID returns an oriented ID that no match in the tree of root precedes. root has a selected region. Thousands of listings
 // can have one price, and an ID begins with its region. So a page from the first region's books leaves the others' unread.
-func (s *searcher) getBestKey(candidate *node) Key {
-	regions, keys := uint16(candidate.regions&s.regions), &s.ranges[s.by]
+func (s *searcher) getBestID(root *node) uint64 {
+	regions := uint16(root.regions & s.regions)
 	if s.IsDescending {
-		return Key{max(s.getBestValue(candidate), ^keys.upper.Value), ^(getFirstListingID(bits.Len16(regions)) - 1)}
+		return ^(getFirstListingID(bits.Len16(regions)) - 1)
 	}
-	return Key{max(s.getBestValue(candidate), keys.lower.Value), getFirstListingID(bits.TrailingZeros16(regions))}
+	return getFirstListingID(bits.TrailingZeros16(regions))
+}
+
+// getBestKey returns an oriented key that no match in candidate precedes, nor one in its later siblings in a tree of the
+// query's order. So bestID must be that of the whole tree: a sibling can continue a value in a region that candidate lacks.
+func (s *searcher) getBestKey(candidate *node, bestID uint64) Key {
+	start := s.ranges[s.by].lower.Value
+	if s.IsDescending {
+		start = ^s.ranges[s.by].upper.Value
+	}
+	return Key{max(s.getBestValue(candidate), start), bestID}
 }
 
 func getFirstListingID(region int) uint64 {
