@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -12,8 +13,8 @@ import (
 )
 
 const (
-	// A kind of history leaves level 0 once it has minAppendedTableCount tables there, unless one
-	// overlaps more than maxAppendedOverlapCount of its successors.
+	// A kind of history leaves level 0 once it has minAppendedTableCount appended tables there. Such
+	// a table starts after all older ones, except for the last maxAppendedOverlapCount.
 	minAppendedTableCount   = 32
 	maxAppendedOverlapCount = 3
 )
@@ -63,24 +64,38 @@ func (c *historyCompactor) close() {
 
 // findAppendedRanges takes the tables of level 0, and returns the inclusive ranges to compact.
 func findAppendedRanges(tables []pebble.SSTableInfo) (ranges []pebble.KeyRange) {
-	slices.SortFunc(tables, func(left, right pebble.SSTableInfo) int {
-		return bytes.Compare(left.Smallest.UserKey, right.Smallest.UserKey)
-	})
-	for len(tables) > 0 {
-		first := tables[0].Smallest.UserKey
-		_, end, _ := getSpanPolicy(first)
-		count, last, isAppended := 0, first, len(first) >= kindEnd && first[spaceEnd-1] == kv.SpaceHistory
-		for ; count < len(tables) && (count == 0 || bytes.Compare(tables[count].Smallest.UserKey, end) < 0); count++ {
-			if earlier := count - maxAppendedOverlapCount - 1; earlier >= 0 {
-				isAppended = isAppended && bytes.Compare(tables[earlier].Largest.UserKey, tables[count].Smallest.UserKey) < 0
-			}
-			if largest := tables[count].Largest.UserKey; bytes.Compare(largest, last) > 0 {
-				last = largest
-			}
+	slices.SortFunc(tables, func(left, right pebble.SSTableInfo) int { return cmp.Compare(left.FileNum, right.FileNum) })
+	tablesByKind := map[string][]pebble.SSTableInfo{}
+	for _, table := range tables {
+		// A table that ends with a deletion has no new history.
+		if key := table.Smallest.UserKey; len(key) >= kindEnd && key[spaceEnd-1] == kv.SpaceHistory && !table.Largest.IsExclusiveSentinel() {
+			tablesByKind[string(key[:kindEnd])] = append(tablesByKind[string(key[:kindEnd])], table)
 		}
-		if tables = tables[count:]; isAppended && count >= minAppendedTableCount {
-			ranges = append(ranges, pebble.KeyRange{Start: first, End: last})
+	}
+	for _, kindTables := range tablesByKind {
+		if countAppendedTables(kindTables) >= minAppendedTableCount {
+			// A table that also prunes starts at the oldest history. A range from there would rewrite all of it in every level.
+			first, last := slices.MinFunc(kindTables, compareLargestKeys), slices.MaxFunc(kindTables, compareLargestKeys)
+			ranges = append(ranges, pebble.KeyRange{Start: first.Largest.UserKey, End: last.Largest.UserKey})
 		}
 	}
 	return ranges
+}
+
+func compareLargestKeys(left, right pebble.SSTableInfo) int {
+	return bytes.Compare(left.Largest.UserKey, right.Largest.UserKey)
+}
+
+// countAppendedTables takes the tables of one kind, oldest first.
+func countAppendedTables(tables []pebble.SSTableInfo) (count int) {
+	var olderEnd []byte
+	for index, table := range tables {
+		if older := index - maxAppendedOverlapCount - 1; older >= 0 && bytes.Compare(tables[older].Largest.UserKey, olderEnd) > 0 {
+			olderEnd = tables[older].Largest.UserKey
+		}
+		if bytes.Compare(table.Smallest.UserKey, olderEnd) > 0 {
+			count++
+		}
+	}
+	return count
 }

@@ -33,9 +33,13 @@ func TestOnlyAppendedHistoryLeavesLevel0Early(t *testing.T) {
 	formatKey := func(space, kind byte, id uint64) []byte {
 		return binary.BigEndian.AppendUint64([]byte{space, kind}, id)
 	}
-	const stateCheckpointCount = targetDepth / 2
-	for round := range uint64(minAppendedTableCount) {
+	// The table of prunedRound overlaps all older ones, and does not count as appended.
+	const stateCheckpointCount, prunedRound, roundCount = targetDepth / 2, 10, minAppendedTableCount + 1
+	for round := range uint64(roundCount) {
 		var batch kv.Batch
+		if round == prunedRound {
+			batch.DeleteRange([]byte{kv.SpaceHistory, 'L'}, formatKey(kv.SpaceHistory, 'L', 0))
+		}
 		if batch.Set(formatKey(kv.SpaceHistory, 'L', round), page); round < stateCheckpointCount {
 			batch.Set(formatKey(kv.SpaceHistory, 'a', 1), page[:10])
 			batch.Set(formatKey(kv.SpaceState, kv.KindListing, 1), page[:10])
@@ -49,13 +53,14 @@ func TestOnlyAppendedHistoryLeavesLevel0Early(t *testing.T) {
 		}
 	}
 	for kind, expectedCount := range map[[2]byte]int{
-		{kv.SpaceHistory, 'L'}: 0, {kv.SpaceState, kv.KindListing}: stateCheckpointCount, {kv.SpaceState, kv.KindPlayer}: stateCheckpointCount,
+		{kv.SpaceHistory, 'L'}: 0, {kv.SpaceHistory, 'a'}: stateCheckpointCount,
+		{kv.SpaceState, kv.KindListing}: stateCheckpointCount, {kv.SpaceState, kv.KindPlayer}: stateCheckpointCount,
 	} {
 		if count := countLevel0Tables(disk.store, kind[0], kind[1]); count != expectedCount {
 			t.Errorf("level 0 has %d tables of kind=%q, expected %d", count, kind, expectedCount)
 		}
 	}
-	for round := range uint64(minAppendedTableCount) {
+	for round := range uint64(roundCount) {
 		if value, err := disk.Store.Get(append(prefix[:4:4], formatKey(kv.SpaceHistory, 'L', round)...)); err != nil || !bytes.Equal(value, page) {
 			t.Errorf("page=%d has %d bytes with error=%v, expected its %d bytes", round, len(value), err, len(page))
 		}
