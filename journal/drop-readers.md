@@ -51,7 +51,8 @@ An announced drop keeps selling while its creator's cell is stopped, but `get_dr
 | Sum the views of all buckets | Rejected for the same reason, and `version` is the creator's |
 | **The region's view if the request sets `allow_stale`** | Chosen. It is the row of `list_drops`. Those requests share a refresh of their own, and a hidden drop gets the same error as an unused ID |
 
-On six real nodes with the creator's region paused, a player token got the stale drop in 19 ms, once the region was known to be unreachable.
+On six real nodes with the creator's region paused, a player token got the stale drop in 19 ms, once the region was known to be unreachable. The first version raised only the region's view to what the node had shown, so the count fell
+when the creator returned while a selling region was cut off. Every stale answer is raised now.
 
 ## Finished drops
 

@@ -19,21 +19,27 @@ func (r *Reader) ReadDropOrRegionView(ctx context.Context, region topology.Regio
 	creatorContext, cancel := context.WithTimeout(ctx, pageRowTimeout)
 	defer cancel()
 	response, _ := read(creatorContext, request)
-	if response.GetDrop() != nil || isDropNotFound(response) {
+	switch drop := response.GetDrop(); {
+	case drop.GetStale(): // A creator that has returned may lack sales that the region's view has shown.
+		return r.buildStaleResponse(drop, response.GetConsistencyToken()), nil
+	case drop != nil || isDropNotFound(response):
 		return response, nil
 	}
 	for _, shard := range r.listPageShards(region) {
 		view := r.readOptionalShard(ctx, shard, request)
 		// Only the creator can say that an announcement has not been made, so a hidden drop gets the error of an unused ID.
 		if drop := view.GetDrop(); drop != nil && !drop.GetUnannounced() {
-			drop = r.raiseToProgress(r.readRegionView(ctx, region, request, drop))
-			return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Drop{Drop: drop}}, nil
+			return r.buildStaleResponse(r.readRegionView(ctx, region, request, drop), ""), nil
 		}
 	}
 	if response == nil {
 		response = protocol.BuildReadError(command.CodeUnavailable, "the creator of drop_id=%d has not answered within %v", id, pageRowTimeout)
 	}
 	return response, ctx.Err()
+}
+
+func (r *Reader) buildStaleResponse(drop *sunreachv1.Drop, consistencyToken string) *sunreachv1.ReadResponse {
+	return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Drop{Drop: r.raiseToProgress(drop)}, ConsistencyToken: consistencyToken}
 }
 
 // raiseToProgress returns drop or, if that is stale, a copy with at least what this node has shown before.

@@ -48,3 +48,24 @@ func TestGetDropThatAllowsAStaleAnswerNeedsNoCreator(t *testing.T) {
 		}
 	})
 }
+
+func TestStaleDropKeepsTheRegionsCountWhenItsCreatorReturnsWithoutIt(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		var isCreatorCut bool
+		reader := newDropReader(format.Latest, func(id topology.ShardID) *sunreachv1.Drop {
+			if (id == 0) == isCreatorCut {
+				return nil
+			}
+			return &sunreachv1.Drop{
+				DropId: 1, State: "open", Terms: &sunreachv1.CreateDrop{StockCount: 5}, Buckets: []*sunreachv1.DropBucket{{Shard: uint32(westShards[1])}},
+				SoldCount: map[topology.ShardID]uint32{westShards[1]: 2}[id],
+			}
+		})
+		for _, isCreatorCut = range []bool{true, false} {
+			response, _ := reader.ReadDropOrRegionView(t.Context(), 1, 1, reader.ReadDropForPlayer)
+			if drop := response.GetDrop(); drop.GetSoldCount() != 2 || !drop.GetStale() {
+				t.Errorf("is_creator_cut=%t: the drop is {%v}, expected a stale one with sold_count=2", isCreatorCut, drop)
+			}
+		}
+	})
+}
