@@ -160,7 +160,7 @@ A node of a region of 27 received 33 copies. Peers now get the rank, and one tha
 
 | Term | Before | Now | Its own gain |
 | --- | --- | --- | --- |
-| Connection attempts to a silent region | 10 a second for each peer, so 260 for a region of 24 nodes | 80 a second for the region | See below |
+| Connection attempts to a silent region | 10 a second for each peer, so 260 for a region of 24 nodes | 80 a second for the region | Computed. No start of 60 local nodes was compared |
 | Position requests of a loaded replica, while the other cells start | One per silent cell every 300 ms: 670 a second with 200 cells | At most 200 a second | Computed |
 | Keepalives and leader announcements under load | One per peer of the region in 10 s | At most 64 in 10 s. An idle peer still gets each | 24 records per node and second become 12, of about 800. They ride on other frames |
 | A drop's relayed reads, at its region's reader | One per refresh from each node with a viewer: up to 2,400 a second with 120 nodes | From the 12 aggregators: 240 | Computed. They are RPCs, and not among the messages |
@@ -180,7 +180,7 @@ The same benchmark, before the changes of the previous section:
 | Pings, the records that go with them, and announcements | 0.05 | 0.05 | 0.52 | 0.61 |
 | **Messages** | **1.27** | **1.35** | **2.48** | **3.24** |
 
-**With one shard per cell the ratio is 1.96, or 1.84 against the same shards on 60 nodes. With three it is still 2.6.** The simulator has no drops, searches, streams or reads of remote listings, and a gateway doubles the records of a remote read, so real nodes may miss it.
+**With one shard per cell the simulated ratio is 1.96, or 1.84 against the same shards on 60 nodes. With three it is still 2.6.** Real nodes [miss it either way](#600-real-nodes).
 
 | Design for three shards per cell | Why not |
 | --- | --- |
@@ -190,3 +190,24 @@ The same benchmark, before the changes of the previous section:
 
 **One region of 120 real nodes,** and four of three, ran `many-nodes` at a fiftieth of the load on 16 CPUs, before those changes. It started within half a minute and had no violation. The nodes saturated the CPUs with 0.1 cores each,
 so the run was invalid, with a p99 of 150 to 1,300 ms. A fifth of their time was system calls, a sixth the Go scheduler, and no part of the profile grew visibly with the region. A node of `launch-day`'s catalog needs 220 to 480 MiB.
+
+## 600 real nodes
+
+**Question.** Do 600 processes run the full load and drop with 20 drops watched, and at how many messages? `many-nodes --scale 1` at 93f4b3c2, on 65 machines of 8 cores with 14 generators, one run each.
+The 600 nodes had 200 shards and were healthy within 10 s, and the 60 had 60. Both runs sold 200 of 200 without a violation. Both are invalid, with a send lag of 13 to 14 ms, on hosts that withheld much CPU time.
+
+| | 60 nodes | 600 nodes | Why |
+| --- | --- | --- | --- |
+| Segments and acknowledgements per write | 0.70 | 1.40 | Nothing batches, and a gateway adds a hop. Skew batches more on 60 real nodes than in the simulator, which had 1.08 |
+| Forwarded calls and results | 0.43 | 0.79 | The gateway's hop, and polls of 40 shards instead of 12 |
+| Raft frames | 0.10 | 0.58 | 145 a second on each node |
+| Pings, the records that go with them, and announcements | 0.06 | 0.56 | 140 a second on each node |
+| **Messages per write** | **1.29** | **3.34** | |
+| Packets per write | 6.8 | 18.1 | |
+| Cores | 47 | 137 | |
+| Baseline; worst bystander p99, ms | 113; 356 | 162; 438 | |
+
+**The ratio is 2.6, and the target of 2 is missed.** No row is quadratic: two are a constant per node, and two stop growing once each message travels alone. Without any ping it would still be 2.2, so thinning their records was not worth a slower failure detector.
+What could reach it is a longer round for a lightly loaded cell, which the tail forbids, or fewer and busier nodes.
+
+The slow requests of the worst seconds were on the nodes of one machine in southeast-asia, for three seconds. Those of its baseline were on three other machines there, whose nodes kept their shards throughout. The run did not record their withheld time, which nodes now export.

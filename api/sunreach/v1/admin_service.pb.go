@@ -138,6 +138,8 @@ type NodeStatus struct {
 	// How the node compares with the others of its cell: "healthy", "slow", "stalling" (it pauses or
 	// loses packets), "disconnected" (from a region that they reach), or "recovering" from one of those.
 	Condition string `protobuf:"bytes,110,opt,name=condition,proto3" json:"condition,omitempty"`
+	// The share of the last seconds, from 0 to 1, in which the node was ready to run and its host did not let it.
+	WithheldCpuShare float64 `protobuf:"fixed64,341,opt,name=withheld_cpu_share,json=withheldCpuShare,proto3" json:"withheld_cpu_share,omitempty"`
 	// The paths to the other nodes of the cell.
 	Paths []*PathStatus `protobuf:"bytes,111,rep,name=paths,proto3" json:"paths,omitempty"`
 	// The nodes of other cells that do not answer this one, although their regions do.
@@ -425,6 +427,13 @@ func (x *NodeStatus) GetCondition() string {
 		return x.Condition
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetWithheldCpuShare() float64 {
+	if x != nil {
+		return x.WithheldCpuShare
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetPaths() []*PathStatus {
@@ -2503,7 +2512,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"omitTotals\x12.\n" +
 	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\x122\n" +
 	"\x15include_supply_counts\x18\x03 \x01(\bR\x13includeSupplyCounts\x12&\n" +
-	"\x0echannel_shards\x18\xc0\x02 \x03(\rR\rchannelShards\"\x9f\x16\n" +
+	"\x0echannel_shards\x18\xc0\x02 \x03(\rR\rchannelShards\"\xce\x16\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
@@ -2538,6 +2547,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\fdisk_stalled\x18\x15 \x01(\bR\vdiskStalled\x12\x12\n" +
 	"\x04slow\x18\x1d \x01(\bR\x04slow\x12\x1c\n" +
 	"\tcondition\x18n \x01(\tR\tcondition\x12-\n" +
+	"\x12withheld_cpu_share\x18\xd5\x02 \x01(\x01R\x10withheldCpuShare\x12-\n" +
 	"\x05paths\x18o \x03(\v2\x17.sunreach.v1.PathStatusR\x05paths\x12.\n" +
 	"\x13lost_route_node_ids\x18\x97\x01 \x03(\rR\x10lostRouteNodeIds\x12?\n" +
 	"\x1cuses_host_congestion_control\x18p \x01(\bR\x19usesHostCongestionControl\x12!\n" +

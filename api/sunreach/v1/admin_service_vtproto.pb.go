@@ -136,6 +136,14 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WithheldCpuShare != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.WithheldCpuShare))))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xa9
+	}
 	if len(m.ChannelPositions) > 0 {
 		for iNdEx := len(m.ChannelPositions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.ChannelPositions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2603,6 +2611,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.WithheldCpuShare != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5026,6 +5037,17 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 341:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithheldCpuShare", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.WithheldCpuShare = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10573,6 +10595,17 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 341:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithheldCpuShare", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.WithheldCpuShare = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

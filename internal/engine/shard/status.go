@@ -43,6 +43,7 @@ func (e *Engine) GetStatus() *sunreachv1.NodeStatus {
 		DiskStalled:         hostStatus.IsDiskStalled,
 		Slow:                hostStatus.IsSlow,
 		Condition:           e.host.Comparison().GetCondition().String(),
+		WithheldCpuShare:    e.host.Comparison().GetWithheldShare(),
 		LogWriteCount:       hostStatus.LogWriteCount,
 		LogBytes:            hostStatus.LogBytes,
 		CheckpointBytes:     hostStatus.CheckpointBytes,
