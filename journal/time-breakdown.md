@@ -120,6 +120,11 @@ The same layout and load as before, on other machines, of which three to five lo
 | 750,000 | 728,000 | Infinite | 85 | 42; 243; 371 | 32%; 17%; 8%; 42% | 69 |
 | 900,000 | 849,000 | Infinite | 100 | 127; 1,442; over 1,400 | 36%; 18%; 8%; 38% | 74 |
 
+## A power loss and a five-minute partition at the full scale: d2557856
+
+**Question.** Does the full scale keep its promises when a machine loses its unsynced writes at the drop's peak, while 2M transfers queue behind a real partition? Does the same commit keep 150 ms new and aged?
+One machine can neither hold that load nor drop a page cache.
+
 ## What stands in the way
 
 | Obstacle | Measurement |
