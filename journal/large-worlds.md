@@ -211,3 +211,26 @@ The 600 nodes had 200 shards and were healthy within 10 s, and the 60 had 60. Bo
 What could reach it is a longer round for a lightly loaded cell, which the tail forbids, or fewer and busier nodes.
 
 The slow requests of the worst seconds were on the nodes of one machine in southeast-asia, for three seconds. Those of its baseline were on three other machines there, whose nodes kept their shards throughout. The run did not record their withheld time, which nodes now export.
+
+## A region's capacity by its cells
+
+**Question.** How does a region's capacity grow from one cell to four and ten? One machine cannot say, because its nodes share their CPUs.
+
+One region at 93f4b3c2, on the same 30 machines of two cores, with six generators of eight. The load is `launch-day`'s mix without a drop: 400,000 players and 100,000 listings per cell, and a rate that rises every 6 s from 4,000 to 30,000 writes/s per cell.
+Small machines let few generators saturate ten cells. Each entry is the median and the worst second's p99 in ms, then the nodes' µs of CPU per write.
+
+| Writes/s per cell | One cell: the worst of three on different machines | Four cells | Ten cells | Ten, again |
+| --- | --- | --- | --- | --- |
+| 6,000 | 61, 75; 235 | 98, 131; 310 | 102, 122; 270 | 130, 393; 275 |
+| 12,000 | 61, 75; 135 | 72, 83; 145 | 197, 315; 170 | 150, 186; 170 |
+| 14,400 | 63, 72; 110 | 80, 93; 135 | 496, 1,819; 160 | 565, 2,392; 155 |
+| 17,200 | 59, 80; 110 | 85, 126; 125 | Refusals | |
+| 20,800 | 65, 82; 105 | 141, 229; 115 | Refusals | |
+| 30,000 | 75, 93; 95 | 2,753, 6,095; 105 | Refusals, with 248,000 committed | |
+
+**Both targets are missed.** One cell did not reach its limit, so the shares are upper bounds. By the worst second, four cells carry at most 57% of linear and ten 20%, against targets of 80% and 70%. By the median second it is 69%, and 27% or 40%.
+Both runs of ten cells are invalid for their send lag, and the second was not checked. The others had no violation.
+
+- **The slowest machine decides.** In the second run of ten cells at 100,000 writes/s, eight of the 30 machines lost 30% to 56% of their CPU to their hosts. The other 22 were 15% to 48% idle. Shards are placed by count, not by a machine's speed, and a cell can shed only its leaderships.
+- **A write costs up to 45% more in ten cells than in one,** at the same rate per cell. Messages per write double from four cells to ten, to 1.6. The profile has no new large part: apply 17%, system calls 12%, the index's changes 9% and searches 8%.
+- **Searches fail first,** on the nodes with a whole index: their p99 was 2.4 s in a second whose writes had 0.3 s. [index-partitions.md](index-partitions.md) has the designs.
