@@ -125,7 +125,7 @@ The same layout and load as before, on other machines, of which three to five lo
 **Question.** Does the full scale keep its promises when a machine loses its unsynced writes at the drop's peak, while 2M transfers queue behind a real partition? Does the same commit keep 150 ms new and aged?
 One machine can neither hold that load nor drop a page cache.
 
-The hosts were far more loaded than before: in a test of 6 s with three busy processes, ten of the 28 machines lost 1 to 3 cores.
+The hosts were far more loaded than before: in a test of 6 s with three busy processes, eight of the 28 machines lost 1 to 3 cores.
 
 | Run | Baseline; worst bystander p99 | Result |
 | --- | --- | --- |
@@ -134,8 +134,8 @@ The hosts were far more loaded than before: in a test of 6 s with three busy pro
 | `launch-day-outages` | | Lost to our own mistake: the node's configuration had been unpacked without an fsync, so the power loss emptied it. Restarted after 10 minutes, the node was ready in 69 s |
 | `launch-day-outages`, in a new world | 164; 1,622 | Valid. No violation in 58M writes and 40M players, 200 of 200 sold, a failover of 114 ms, and 2.06M transfers spendable 11.5 s after the heal |
 
-That run had two causes of slow seconds. In 50 of its 340 seconds some region exceeded 150 ms, with up to 405, most often americas-west and southeast-asia, whose hosts were starved ([slow-nodes.md](slow-nodes.md)).
-And from 7 to 13 s after the heal, europe's searches took up to 1.6 s while its index caught up, which no run at a tenth of the scale had shown. Its writes stayed under 130 ms then.
+Some region exceeded 150 ms in 52 of that run's 340 seconds. Most were in americas-west and southeast-asia, with up to 406 ms, where nodes kept declaring themselves slow ([slow-nodes.md](slow-nodes.md)).
+From 7 to 13 s after the heal, europe's searches took up to 1.6 s while its index caught up, which no run at a tenth of the scale had shown. Its writes stayed under 130 ms then.
 The heal came 1.3 s after its declared time.
 
 ## What stands in the way
