@@ -350,4 +350,5 @@ Eight of that scenario's ten copies answer 450 searches a second, and apply 26,0
 ### A catch-up
 
 After a cut of five minutes on 18 machines, searches queued for 6 s, up to 1.6 s each. A backlog left them a ninth of the time that the writer had held the lock, and nothing for the time that it had waited for it, which a withheld processor makes long.
-They now get half of both. The other copies also relayed every search to the first that had caught up, although the region had been marked stale for minutes. For 30 s after a cut, only a token is a reason for that.
+They now get half of both, from when they have a processor. A backlog was also applied in one step, whose changes a result's token covered from its start, so the session's next search waited for its end. A step now spans 200 ms of the log.
+The other copies also relayed every search to the first that had caught up, although the region had been marked stale for minutes. For 30 s after a cut, only a token is a reason for that.

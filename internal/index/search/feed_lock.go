@@ -1,11 +1,13 @@
 package search
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
-// feedLock is a read-write lock whose waiting readers have no claim to it.
+// feedLock is a read-write lock whose waiting readers delay a writer only for a bounded time.
 //
 // sync.RWMutex counts the readers that a writer has blocked as holders from its
 // Unlock on. The next writer then waits until the scheduler has run them all,
@@ -15,25 +17,50 @@ type feedLock struct {
 	mutex sync.RWMutex
 	// released is closed and replaced by each unlockForWriter.
 	released atomic.Pointer[chan struct{}]
-	// hasWaitingReader is set by a reader that finds the lock taken.
-	hasWaitingReader atomic.Bool
+	// waitingCount is the number of readers that have found the lock taken, and have yet to get it.
+	waitingCount atomic.Int32
+	// owedTime is how long the next writer leaves the lock to readers from unlockedAt on. Both belong to the writers.
+	owedTime   time.Duration
+	unlockedAt time.Time
 }
 
 func (l *feedLock) initialize() { l.released.Store(new(make(chan struct{}))) }
 
 func (l *feedLock) lockForWriter() { l.mutex.Lock() }
 
-func (l *feedLock) unlockForWriter() (hasWaitingReader bool) {
-	hasWaitingReader = l.hasWaitingReader.Swap(false)
+// unlockForWriter leaves readerTime to the readers that wait.
+func (l *feedLock) unlockForWriter(readerTime time.Duration) {
+	if l.unlockedAt = time.Now(); l.waitingCount.Load() > 0 {
+		l.owedTime += readerTime
+	}
 	l.mutex.Unlock()
 	close(*l.released.Swap(new(make(chan struct{}))))
-	return hasWaitingReader
+}
+
+// yieldToReaders precedes lockForWriter. On a saturated node the readers' time begins once they have got a processor.
+func (l *feedLock) yieldToReaders() {
+	const minSleep = time.Millisecond // A shorter one takes as long, so less than that stays owed.
+	for deadline := time.Now().Add(maxLockExtension); l.waitingCount.Load() > 0 && time.Now().Before(deadline); l.unlockedAt = time.Now() {
+		runtime.Gosched()
+	}
+	if l.owedTime = max(0, l.owedTime-time.Since(l.unlockedAt)); l.owedTime >= minSleep {
+		time.Sleep(l.owedTime)
+		l.owedTime = 0
+	}
 }
 
 func (l *feedLock) lockForReader() {
-	for released := l.released.Load(); !l.mutex.TryRLock(); released = l.released.Load() {
-		l.hasWaitingReader.Store(true)
+	released := l.released.Load()
+	if l.mutex.TryRLock() {
+		return
+	}
+	l.waitingCount.Add(1)
+	defer l.waitingCount.Add(-1)
+	for {
 		<-*released
+		if released = l.released.Load(); l.mutex.TryRLock() {
+			return
+		}
 	}
 }
 

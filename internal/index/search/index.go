@@ -5,7 +5,6 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/prefetch"
@@ -33,8 +32,6 @@ type Index struct {
 	// lock. It holds both to modify what searches read.
 	writerMutex sync.Mutex
 	lock        feedLock
-	// lockableAt is when the next writer may take lock. It is guarded by writerMutex.
-	lockableAt time.Time
 	// shards is indexed by topology.ShardID. Its elements are nil, except those of shardIDs.
 	shards   [topology.MaxRegionCount * topology.MaxShardsPerRegion]atomic.Pointer[shardContents]
 	shardIDs []topology.ShardID

@@ -21,7 +21,7 @@ func (x *Index) runSteps(ctx context.Context, step func() (isDone bool)) {
 		x.lock.lockForWriter()
 		lockedAt := time.Now()
 		isDone := step()
-		x.lock.unlockForWriter()
+		x.lock.unlockForWriter(0)
 		if x.writerMutex.Unlock(); isDone {
 			return
 		}

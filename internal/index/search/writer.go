@@ -77,9 +77,7 @@ func (x *Index) ApplyChanges(changes iter.Seq2[topology.ShardID, []byte]) map[to
 
 func (w *writer) releaseLocks() {
 	w.lockedUntil = time.Time{}
-	if now := time.Now(); w.lock.unlockForWriter() {
-		w.lockableAt = now.Add(min(now.Sub(w.requestedAt)/readerShareDivisor, maxLockExtension))
-	}
+	w.lock.unlockForWriter(min(time.Since(w.requestedAt)/readerShareDivisor, maxLockExtension))
 	w.writerMutex.Unlock()
 }
 
@@ -146,7 +144,7 @@ func (w *writer) applyItems() {
 	w.runItemStep((*writer).prefetchSlots)
 	w.runItemStep((*writer).prefetchBooks)
 	if !isLocked {
-		time.Sleep(time.Until(w.lockableAt))
+		w.lock.yieldToReaders()
 		w.requestedAt = time.Now()
 		w.lock.lockForWriter()
 		lockedAt := time.Now()

@@ -126,6 +126,14 @@ func (l *changeLog) installSnapshot(position Position, snapshot []byte) {
 	}
 }
 
+// limitToStep returns latest, or else maxStepDuration after the first unapplied record if that is earlier.
+func (l *changeLog) limitToStep(latest hlc.Timestamp) hlc.Timestamp {
+	if first := l.countRecordsThrough(l.applied.Index); first < len(l.records) && !l.hasPendingSnapshot() {
+		return min(latest, l.records[first].Timestamp.Add(maxStepDuration))
+	}
+	return latest
+}
+
 // readUnapplied returns the unapplied records with timestamps up to regionTimestamp, the
 // timestamp of the last of them, and the position that applying them reaches.
 func (l *changeLog) readUnapplied(regionTimestamp hlc.Timestamp) (data []byte, changedAt hlc.Timestamp, reached Position) {

@@ -20,6 +20,10 @@ const stallThreshold = 400 * time.Millisecond
 // maxAwaitedLag is more than a region makes up during a reader's wait, when it catches up after a partition.
 const maxAwaitedLag = 5 * time.Second
 
+// maxStepDuration is the span of a backlog's timestamps that the View gets between two statuses. A reader's
+// token covers a change from the start of its step, and its next read waits for the end.
+const maxStepDuration = 200 * time.Millisecond
+
 // RegionStatus says how much of one region the View contains. It is immutable.
 type RegionStatus struct {
 	// Watermarks has, by shard index, a timestamp up to which the View contains
@@ -61,6 +65,8 @@ type regionFeed struct {
 	batch []shardRecords
 	// appliedSizeBytes is that of the changes and snapshots in the last ApplyRegion.
 	appliedSizeBytes int
+	// hasBacklog is set by a step that leaves changes for the next.
+	hasBacklog bool
 	// flushed is closed and replaced when subscribers should read the logs.
 	flushed atomic.Pointer[chan struct{}]
 }
@@ -120,14 +126,39 @@ func (m *Mirror) GetChangeTimestamp(region topology.RegionID) hlc.Timestamp {
 // result would include changes newer than the slowest shard's watermark, and
 // its token would make the client's next read wait, or, while the region is
 // unreachable, leave that shard out.
-func (m *Mirror) ApplyRegion(regionID topology.RegionID, now time.Time) error {
+func (m *Mirror) ApplyRegion(regionID topology.RegionID, now time.Time) (err error) {
+	region, startedAt := &m.regions[regionID], time.Now()
+	for region.appliedSizeBytes, region.hasBacklog = 0, true; region.hasBacklog; {
+		region.hasBacklog = false
+		err = errors.Join(err, m.applyStep(regionID, now))
+		now, startedAt = now.Add(time.Since(startedAt)), time.Now()
+	}
+	return err
+}
+
+// chooseStepTimestamp returns the region's timestamp after the next step.
+func (r *regionFeed) chooseStepTimestamp(previous hlc.Timestamp) hlc.Timestamp {
+	latest := max(previous, computeRegionTimestamp(r.shards))
+	if latest <= previous.Add(maxStepDuration) {
+		return latest
+	}
+	chosen := latest
+	for _, feed := range r.shards {
+		feed.mutex.Lock()
+		chosen = min(chosen, max(feed.log.limitToStep(latest), previous.Add(maxStepDuration)))
+		feed.mutex.Unlock()
+	}
+	r.hasBacklog = chosen < latest
+	return chosen
+}
+
+func (m *Mirror) applyStep(regionID topology.RegionID, now time.Time) error {
 	region := &m.regions[regionID]
 	previous := region.status.Load()
-	region.appliedSizeBytes = 0
 	status := &RegionStatus{
 		Watermarks:      make([]hlc.Timestamp, len(region.shards)),
 		AdvancedAt:      previous.AdvancedAt,
-		regionTimestamp: max(previous.regionTimestamp, computeRegionTimestamp(region.shards)),
+		regionTimestamp: region.chooseStepTimestamp(previous.regionTimestamp),
 	}
 	if status.regionTimestamp > previous.regionTimestamp {
 		status.AdvancedAt = now
@@ -163,8 +194,13 @@ func (m *Mirror) applyShards(regionID topology.RegionID, status *RegionStatus) m
 		feed.mutex.Lock()
 		records := shardRecords{shard: topology.NewShardID(regionID, index)}
 		if log := &feed.log; !log.hasPendingSnapshot() {
-			var changedAt hlc.Timestamp
-			if records.data, changedAt, records.reached = log.readUnapplied(status.regionTimestamp); len(records.data) == 0 {
+			// No reader waits for a shard that has stalled, so it catches up in steps of its own.
+			changedAt, limit := hlc.Timestamp(0), status.regionTimestamp
+			if log.applied.Timestamp < region.status.Load().regionTimestamp.Add(-stallThreshold) {
+				limit = log.limitToStep(limit)
+				region.hasBacklog = region.hasBacklog || limit < status.regionTimestamp
+			}
+			if records.data, changedAt, records.reached = log.readUnapplied(limit); len(records.data) == 0 {
 				log.applied = records.reached
 			}
 			region.recordChange(changedAt)
