@@ -219,6 +219,8 @@ of each change, but a search without an item type would start at 800 roots inste
 | --- | --- | --- |
 | One listing with 1 KiB of attributes and 32 properties took its shard out of every search. A model found it by testing the unreleased build | The index rejected a listing over 2,048 bytes as malformed, a copy of the item's limits from before properties | The arena stores any size that the feed can frame, with four size classes per doubling above 512 bytes. `TestListingWithTheLargestItemStateIsSearchable` builds its listing from the item's own limits |
 | That shard stayed out after the listing was cancelled, and `status` said ok | All replicas discarded it alike, so none had a snapshot for the others | A replica publishes a discarded shard again, at most every 10 s, and `status` names it meanwhile. Skipping only the bad record was rejected: a page would lack a listing without naming its region |
+| A second page omitted listings that had appeared between the two pages' keys | The page token was the next listing's key | It is the key right after the last result's |
+| With a least price and an excluded region, a page omitted listings of another region. A model found it minutes after the change | A leaf's best key used its own first selected region, but also stood for its later siblings. The random test had only two regions | The ID is that of the whole tree. `TestTiedPricesOfManyRegionsMatchFullScan` has five |
 
 ## Searches in stages
 

@@ -398,3 +398,16 @@ func TestSearchesRunDuringSnapshots(t *testing.T) {
 		}
 	}
 }
+
+func TestNextPageHasListingsAddedBetweenThePages(t *testing.T) {
+	for _, prices := range [][]int64{{10, 20, 1000, 50}, {1000, 900, 10, 50}} {
+		index, query := NewIndex(nil), &Query{MaxPrice: math.MaxInt64, Limit: 2, IsDescending: prices[0] > prices[1]}
+		for sequence, price := range prices {
+			_, query.Start = searchPage(index, query)
+			applyChanges(t, index, 0, AppendListing(nil, &Listing{ID: uint64(1 + sequence), Asset: 1, Currency: 1, UnitPrice: price}))
+		}
+		if page, _ := searchPage(index, query); len(page) != 2 || page[0].ListingID != 4 || page[1].ListingID != 3 {
+			t.Errorf("the second page of prices=%v is %v, expected listings 4 and 3", prices, page)
+		}
+	}
+}

@@ -105,7 +105,8 @@ func (s *searcher) finishPage() Page {
 		page.NewerCatalogRegions = s.index.findNewerCatalogRegions(s.AttributeCatalog)
 	}
 	if len(s.page) > s.Limit {
-		s.page[s.Limit].key = s.orientKey(s.page[s.Limit].key)
+		last := s.page[s.Limit-1].key
+		s.page[s.Limit].key = s.orientKey(Key{last.Value, last.ListingID + 1})
 		page.Next = &s.page[s.Limit].key
 	}
 	if len(s.slowLeaves) > 0 {

@@ -27,7 +27,7 @@ type Query struct {
 	// IsSortedByClosing selects the closing time instead of the price as the sort key.
 	IsSortedByClosing bool
 	IsDescending      bool
-	// Start, if not nil, is the key of the page's first listing, as returned by Search.
+	// Start, if not nil, is the first key that the page may have, as returned by Search.
 	Start *Key
 	// Limit is the page size. It must be positive.
 	Limit int
@@ -47,7 +47,7 @@ type Result struct {
 // Page is the answer to a Query.
 type Page struct {
 	Results []Result
-	// Next is the start of the next page, or nil.
+	// Next is nil on the last page. Otherwise it is the key right after the last result's, so the next page has any listing that is added between the two.
 	Next *Key
 	// UnknownAssetRegions may have listed an item type that the query's TextCatalog lacks. A
 	// region can publish such a listing before the catalog update reaches this node.
