@@ -1,5 +1,19 @@
 #include "textflag.h"
 
+#define PREFETCH_RANGE(instruction) \
+	MOVQ start+0(FP), AX; \
+	MOVQ sizeBytes+8(FP), CX; \
+	ADDQ AX, CX; \
+	ANDQ $-64, AX; \
+	JMP  check; \
+next: \
+	instruction; \
+	ADDQ $64, AX; \
+check: \
+	CMPQ AX, CX; \
+	JCS  next; \
+	RET
+
 // func prefetchLines(addresses []uintptr)
 TEXT ·prefetchLines(SB), NOSPLIT, $0-24
 	MOVQ addresses_base+0(FP), SI
@@ -18,34 +32,9 @@ check:
 
 // func prefetchRange(start, sizeBytes uintptr)
 TEXT ·prefetchRange(SB), NOSPLIT, $0-16
-	MOVQ start+0(FP), AX
-	MOVQ sizeBytes+8(FP), CX
-	ADDQ AX, CX
-	ANDQ $-64, AX
-	JMP  check
-
-next:
-	PREFETCHT0 (AX)
-	ADDQ $64, AX
-
-check:
-	CMPQ AX, CX
-	JCS  next
-	RET
+	PREFETCH_RANGE(PREFETCHT0 (AX))
 
 // func prefetchRangeForWrite(start, sizeBytes uintptr)
 TEXT ·prefetchRangeForWrite(SB), NOSPLIT, $0-16
-	MOVQ start+0(FP), AX
-	MOVQ sizeBytes+8(FP), CX
-	ADDQ AX, CX
-	ANDQ $-64, AX
-	JMP  check
-
-next:
-	BYTE $0x0f; BYTE $0x0d; BYTE $0x08 // PREFETCHW (AX), which the assembler lacks
-	ADDQ $64, AX
-
-check:
-	CMPQ AX, CX
-	JCS  next
-	RET
+	// The assembler lacks PREFETCHW (AX).
+	PREFETCH_RANGE(BYTE $0x0f; BYTE $0x0d; BYTE $0x08)

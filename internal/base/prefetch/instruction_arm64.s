@@ -1,5 +1,19 @@
 #include "textflag.h"
 
+#define PREFETCH_RANGE(instruction) \
+	MOVD start+0(FP), R0; \
+	MOVD sizeBytes+8(FP), R1; \
+	ADD  R0, R1; \
+	AND  $-64, R0; \
+	B    check; \
+next: \
+	PRFM (R0), instruction; \
+	ADD  $64, R0; \
+check: \
+	CMP R1, R0; \
+	BLO next; \
+	RET
+
 // func prefetchLines(addresses []uintptr)
 TEXT ·prefetchLines(SB), NOSPLIT, $0-24
 	MOVD addresses_base+0(FP), R0
@@ -17,34 +31,8 @@ done:
 
 // func prefetchRange(start, sizeBytes uintptr)
 TEXT ·prefetchRange(SB), NOSPLIT, $0-16
-	MOVD start+0(FP), R0
-	MOVD sizeBytes+8(FP), R1
-	ADD  R0, R1
-	AND  $-64, R0
-	B    check
-
-next:
-	PRFM (R0), PLDL1KEEP
-	ADD  $64, R0
-
-check:
-	CMP R1, R0
-	BLO next
-	RET
+	PREFETCH_RANGE(PLDL1KEEP)
 
 // func prefetchRangeForWrite(start, sizeBytes uintptr)
 TEXT ·prefetchRangeForWrite(SB), NOSPLIT, $0-16
-	MOVD start+0(FP), R0
-	MOVD sizeBytes+8(FP), R1
-	ADD  R0, R1
-	AND  $-64, R0
-	B    check
-
-next:
-	PRFM (R0), PSTL1KEEP
-	ADD  $64, R0
-
-check:
-	CMP R1, R0
-	BLO next
-	RET
+	PREFETCH_RANGE(PSTL1KEEP)
