@@ -64,7 +64,7 @@ func transferBytes(number, descriptor uintptr, buffer []byte) (int, syscall.Errn
 }
 
 func (t *transfer) attemptRead(descriptor uintptr) (isDone bool) {
-	count, errno := transferBytes(unix.SYS_READ, descriptor, t.buffer)
+	count, errno := transferBytes(unix.SYS_RECVFROM, descriptor, t.buffer)
 	switch t.count = count; {
 	case errno == syscall.EAGAIN:
 		return !t.mayWait
@@ -78,7 +78,7 @@ func (t *transfer) attemptRead(descriptor uintptr) (isDone bool) {
 
 func (t *transfer) attemptWrite(descriptor uintptr) (isDone bool) {
 	for t.count < len(t.buffer) && t.err == nil {
-		count, errno := transferBytes(unix.SYS_WRITE, descriptor, t.buffer[t.count:])
+		count, errno := transferBytes(unix.SYS_SENDTO, descriptor, t.buffer[t.count:])
 		if t.count += count; errno == syscall.EAGAIN {
 			return !t.mayWait
 		} else if errno != 0 {
