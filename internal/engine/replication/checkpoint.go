@@ -63,7 +63,9 @@ type checkpointJob struct {
 // IsEncodingLargeCheckpoint reports whether the next cycles will follow each other without a pause.
 func (h *Host) IsEncodingLargeCheckpoint() bool {
 	const minStepCount = 6
-	return slices.ContainsFunc(h.groups, func(g *group) bool { return g.data.isEncodingCheckpoint() && g.data.checkpointJob.stepCount >= minStepCount })
+	return slices.ContainsFunc(h.groups, func(g *group) bool {
+		return g.data.isEncodingCheckpoint() && g.data.checkpointJob.stepCount >= minStepCount
+	})
 }
 
 func (d *replicaData) isEncodingCheckpoint() bool {
