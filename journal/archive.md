@@ -39,7 +39,14 @@ The rebuilt state is a snapshot without history, taken as early as the log allow
 | `steady --scale 0.05`, 8 cores, rclone | 317, 321, 322 | 316, 328, 325 |
 | `launch-day`, 32 cores, a directory on the nodes' disk | 293, 286, 279 | 347, 348, 344 |
 | `launch-day`, 8 cores, rclone. The runs are saturated and invalid, and `status` was polled only with the archive | 238, 255, 251 | 257, 287, 287 |
+| `launch-day --scale 0.05` with a quarter of the drop, 8 cores, rclone | 313 | 375 |
+| `launch-day`, 16 cores, rclone in memory on other cores, after the change below | 256 | 259 |
 
-So `launch-day` misses the target of 10%, and the cause is not established. In the runs on 32 cores the virtual CPUs also waited for their host for 127 to 241 s, against 1 to 50 s, and one run with the archive was invalid.
-Two suspects remain. The directory adds 60 syncs a second to the disk that all 15 logs share. And the upload always lags by more than a replica may, so each checkpoint stores its last second of log and deletes
-the previous one's. In a profile of 10 s of one node, the archive's own code had 0.25% and all of the store's flushes 9%, which points to the disk. The next steps are a run against a bucket on another machine, and storing the log only once the upload lags by a whole checkpoint.
+The totals of a shared machine misled us. In the fourth row, the generator, which has the same work in both runs, also took 11% more, and the two profiles had the same shape:
+the upload was 1.0% of the nodes' samples, and the store 7.5% against 7.4%. In the last row the upload was 0.9%, two thirds of it compression.
+
+The upload always lags by more than a replica may, so each checkpoint stored its last second of log and deleted the previous one's. It now does so only once the upload is behind the previous checkpoint.
+That gain is below the noise. The same change keeps a stalled upload's entries in memory, without which a restarted standby could not begin again during an outage.
+
+A directory adds 90 syncs a second to the disk that all 15 logs share. In a program with only those writes, alternating every 3 s, the logs' syncs had a p99 of 8.2 ms without them and 9.3 with them,
+and a p99.9 of 23 and 36 ms. One run of `launch-day` with a directory was invalid: all logs stalled for up to 1.5 s, on a disk that other work used too.

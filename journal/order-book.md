@@ -50,6 +50,27 @@ So 1M resting orders add up to 1.1 µs to a request that costs 90 µs or more in
 - **Other operations.** `BenchmarkApply/mixed`, run at the same time for both builds, took 5.3 µs before item states and order books and 5.4 µs with them. `BenchmarkPlayerSize` has 260.6 bytes for both.
 - **The slowest order** skips 1,000 of its player's own, so 16 spend an entry's budget. One player that sends only those gets 6,500 to 16,600 requests/s in `bench-api` (`create_order/large`), against about 34,000 for ordinary ones.
 
+## Bystanders on the book's shard
+
+On 16 CPUs `order-book` was valid: the worst bystander p99 was 46.1 ms against a baseline of 42.5, but the probe on the book's shard had 39.9 against 20.2.
+A build that logged every slow probe, log write, turn and change of `GOMAXPROCS` showed three causes, none of them matching:
+
+| Cause | Evidence | Done |
+| --- | --- | --- |
+| The [governor](parallelism.md) keeps a node below 0.6 cores on one processor. Encoding a checkpoint is then 30 ms of cycles without a pause, in which no frame is read | The leader's checkpoints began bursts of probes at 37 to 51 ms, which ended when the limit was lifted 28 to 36 ms later. They occur before the event too | The loop lifts the limit after six steps of a checkpoint |
+| On that processor a round's work is serial, and grows from 2.5 to 7 ms | The median second rises by 4 to 7 ms | Nothing: a lower threshold costs CPU in every world. A run with 0.4 was spoiled by a host that withheld a third of the CPUs |
+| The host and the shared disk | Log writes of 10 to 17 ms on all nodes at once | |
+
+Afterwards, in one run with another seed and other changes: 45.6 ms against 42.0, and 29.9 against 18.4 on the book's shard. So the bystanders are within 10 ms, and that probe alone is 11.5 above its own baseline.
+
+**The ceiling**, with two regions on 16 CPUs: 80,000 and 120,000 requests/s were all decided, with a bystander p99 of 45 and 50 ms. Of 160,000, 200,000 and 240,000 offered, the book decided 150,000, 170,000 and 180,000,
+and the hot key limit refused the rest. The worst bystander p99 was 77 ms, and there was no election and no violation.
+
+## What other traffic pays
+
+In a profile of `launch-day-cell`, which uses no order, receipt, mail, item state or move, the functions of those features had 0.4 of 82.8 CPU-seconds: 0.5%.
+Two thirds of that was the search index reading each listing's document for its properties. The rest was the account's standing, bindings and debts, at 0.07% or less each. Inlined branches and larger structs are not visible in it.
+
 ## Checks
 
 `TestBookMatchesModel` compares every result and the depth with a list that is sorted for each order. The history checker cannot replay a book, because a history does not show the order within one entry.
