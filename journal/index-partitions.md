@@ -96,6 +96,17 @@ At 750,000 writes/s the whole copies got three quarters of their searches throug
 | A batch that every peer had declined was repeated search by search, without slots | The batch takes each fallback together |
 | With few free processors the slots were never all taken, so searches queued in Go's scheduler, ahead of the event loop | A slot's holder yields after every 2 ms of searching |
 
+`one-cell` with two cells of one-core nodes and 400,000 listings, whose 8,000 searches a second, nine tenths of them by name or category, rise ninefold for 6 s. No run had a violation.
+The builds also differ in other work, and the host withheld up to 4 of 32 cores during some runs of the first two columns.
+
+| | Before, two runs | The first three changes, three runs | All four, two runs |
+| --- | --- | --- | --- |
+| Reads a second during the surge | 55,000; 22,000 | 19,000 to 21,000 | 58,000; 63,000 |
+| Writes' p99 in its seconds, ms | 490 to 680; infinite | Infinite | 78 to 127 |
+| Reads' p99 is below 200 ms again | After 1 s; not within 7 | After 6 s or more | After 1 s |
+
+**The wrong guess** was that a timeout on the slots bounds the queue. It bounds nothing while the queue is elsewhere, and the first three changes alone left whole cells without an event loop for seconds.
+
 ## Lag
 
 A search that waits or is relayed now stays in its batch, and one function decides for a batch and for a lone query.

@@ -195,11 +195,12 @@ func (m *Mirror) applyShards(regionID topology.RegionID, status *RegionStatus) m
 		records := shardRecords{shard: topology.NewShardID(regionID, index)}
 		if log := &feed.log; !log.hasPendingSnapshot() {
 			// No reader waits for a shard that has stalled, so it catches up in steps of its own.
-			changedAt, limit := hlc.Timestamp(0), status.regionTimestamp
+			limit := status.regionTimestamp
 			if log.applied.Timestamp < region.status.Load().regionTimestamp.Add(-stallThreshold) {
 				limit = log.limitToStep(limit)
 				region.hasBacklog = region.hasBacklog || limit < status.regionTimestamp
 			}
+			var changedAt hlc.Timestamp
 			if records.data, changedAt, records.reached = log.readUnapplied(limit); len(records.data) == 0 {
 				log.applied = records.reached
 			}
