@@ -125,7 +125,7 @@ later pages are not indexed.
 ## Copying entries
 
 After its append, each entry was decoded and encoded three more times: for the index, by the leader's filter, and by a node's dispatcher. But only the timestamp, the player and the texts depend on the page.
-An `EncodedEntry` decodes those, and the rest is skipped a word at a time and copied.
+An `EncodedEntry` decodes those, and the rest is skipped a word at a time and copied. We expected 40% of those steps. Building the index fell only from 0.98 to 0.90 µs per write in `launch-day-cell`, in one run each.
 
 ## Closed listings
 

@@ -65,7 +65,8 @@ Scale `background.own_search_share` with the reads. Those searches wait for a fe
 ## Directories without pointers
 
 One player in twenty has more stacks than a block holds. Their directories were Go slices: 800,000 of a large node's 2.4M heap objects, and about half of the live ones. They are now blocks of the same pools,
-which also removes one level from a lookup.
+which also removes one level from a lookup. With 17% fewer bytes allocated, collections on europe's nodes of `launch-day-cell` fell from 2.7 to 2.2 µs per write, in one run each.
+The best division of the same total headroom between large and small nodes would save another 0.5 by estimate, and was not built.
 
 ## A listing's events
 

@@ -98,9 +98,13 @@ With one kind of history, the separate tables alone took the first half hour fro
 
 **More layers alone gained nothing on the small shard.** Tables of ledger pages overlap no other, and Pebble always picks the deepest range. So they stayed in level 0 until it reached its limit of tables, and from then on
 each checkpoint made it compact the state. A higher limit only delays that, as the third row's second half hour shows. Now a kind of history that has 32 such tables is compacted explicitly.
+The first rule required that none overlap, so one table with a pruning deletion would have disabled it.
 
 The price is up to 24 checkpoints of overwritten records on the disk, and in a start: at worst about 1.5 s of CPU per shard of 3M players. An uncached closed listing took 14 to 18 µs instead of 10.
 **A run of 30 s overstates the gain,** because it now ends before the first compaction. Over the hour, a large node saves about 0.7 µs per write on three replicas, and the small regions together about 1.
+
+In `launch-day-cell`, compactions fell from 6.2 µs per write to none within the run. Checkpoints and flushes still take 8, against 3.2 after six minutes, because the first ones have the import's listings.
+Checkpointing early on an idle node would move that out of the run without saving any of it, and was not kept. Stored ledger pages cost 0.2 more.
 
 The interval between checkpoints now grows from 128 KiB/s instead of 512, for nodes like the small one. That was not measured by itself.
 
@@ -110,6 +114,7 @@ The interval between checkpoints now grows from 128 KiB/s instead of 512, for no
 | --- | --- |
 | A batch is sorted before Pebble sees it, by comparing key prefixes in one array | `BenchmarkCheckpointWrite`: 1,852 to 2,037 ns per record, then 1,550 to 1,591. None in a node's profile |
 | **The same with a radix sort** | 1,220 to 1,333 ns. In a node, `Write` fell from 1.3 µs per write to about 0.9 |
+| Passes from the first differing bit, and none for records in order | Sorting 200,000 records took 32 to 35 ms instead of 44 to 48 |
 | **Iterators are reused until the next write** | `BenchmarkAgedLedgerPage`: 2,281 and 1,888 µs per read, then 1,876 and 1,540, with half the allocated bytes |
 | *Removed:* a cache of 16,384 archived records per shard, emptied by each checkpoint | 1.8 µs per write for closed listings, with and without it. We had guessed that the same few are read again and again |
 | *Not kept:* prefetching a cached ledger page, and finding it by interpolation | None. Skipping a page's other entries costs instructions and mispredictions, not cache misses |

@@ -38,11 +38,14 @@ a run with 3 s of warm-up on a busy machine. It is paid once per byte of heap, w
 prefetch to gain most; its share barely moved, and system calls and `memmove` nearly halved in the pair that we compared, so much of the gain is probably fewer page faults.
 
 **Profile-guided builds** recompile every dependency, about 6 CPU-minutes, so only `make release` uses one. `cmd/sunreach/node.pgo` is
-`go tool pprof -proto` of `/debug/pprof/profile` from every node of a `-trimpath` build, 12 s during `one-cell` and 5 s during `transfer-peak --scale 0.02`, with file paths reduced to base names.
+`go tool pprof -proto` of `/debug/pprof/profile` from every node of a `-trimpath` build, 29 s during `launch-day-cell` and 5 s during `transfer-peak --scale 0.02`, with file paths reduced to base names and stacks to the two frames that the compiler uses.
 The compiler matches it by function name, so it must be collected again when packages move; `TestReleaseProfileNamesExistingPackages` then fails.
 
 Making it every build's default was measured with that profile, on two cells side by side on 8 CPUs of a shared machine. Writes per CPU-second changed by −2%, +4% and −2% on `launch-day`'s mix,
 and by +10% and +2% on `transfer-peak`. That does not pay for compiling every package twice in each test run, so it stays with releases.
+
+With a fresh profile of `launch-day-cell`, two cells side by side took 76.0 and 74.2 µs per write: 3% less in apply, 9% in searches and 14% in the event loop. On a saturated machine a build from an empty cache
+took 600 CPU-seconds with the profile and 540 without. But the two share no cached package, so the demo after a `go vet` or a test would compile everything again, and miss its two minutes on 2 cores.
 
 ## Second round
 
@@ -177,4 +180,4 @@ The median fell by 9%. Profiles of both versions side by side on 8 CPUs, with 8,
 | The catalog's pages, which take two calls for each asset | 0.1 |
 | Client streams, for tracing | 0.1 |
 
-An inventory's first entry, which is usually the currency, now needs no scan, and an asset one call.
+An inventory's first entry, which is usually the currency, now needs no scan, and an asset one call. The first took apply from 8.1 to 7.8 µs per transfer, in one pair on a machine with a busy disk. The rest remains.
