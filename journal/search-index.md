@@ -332,11 +332,21 @@ On 30 machines a whole copy's one writer held the exclusive lock for 48% of the 
 | A search for two tag bytes before a document is parsed for properties | That parsing was 0.39 µs per write |
 | Live bits are prefetched a step ahead | A search of one item type 4.1 to 3.3 µs, the mix 8.9 to 8.1 |
 | A node's best key has its region's first ID, so a price with thousands of listings leaves the later regions' books unread | Everything: about 13 to 7 µs; a category: about 33 to 21. These are of different runs. Without ties it gains nothing |
-| A quiet region's changes are collected for 90 ms unless a reader waits | By the profile a batch had a fixed cost of about 80 µs, or 1.3 µs per write |
+| Collecting a quiet region's changes for 90 ms unless a reader waits | Not kept: no gain in `launch-day-cell`. What had looked like a fixed cost per batch was probably the changes of remote purchases |
 | Charging the item types' plan for its leaves when the search has a price range | Not kept: no gain for two words, because the world's plan costs as much |
 | Queueing up to eight sibling leaves under a rare filter | Not kept: no gain |
 
 **The wrong guess** was again that a few causes dominate. The first two rows and the parsing together took changes from 8.3 to 7.5 µs per write in `launch-day-cell`.
+
+One profile each of that scenario, in µs per write while trading and during the drop. The machine was slower during the last, so that row is scaled by the cost of shard and ledger reads, by 1.29 and 1.23.
+
+| | Changes and feeds | Searches | Publishing |
+| --- | --- | --- | --- |
+| Before | 13.1; 13.9 | 11.3; 11.9 | 1.9; 1.8 |
+| With the first two rows, and cheaper leaderboards and compression | 11.8; 11.4 | 10.8; 11.5 | 1.6; 1.4 |
+| With all | 11.5; 12.4 | 10.1; 11.4 | 1.6; 1.5 |
+
+That is 2 to 3 µs of the 10 that were the aim. **What stands in the way:** ten copies each pay 0.75 µs per write for changes, and no function has a seventh of that or of a search. Searches gained far less than in their benchmark, whose caches are warmer.
 
 ### Fewer or cheaper copies in a quiet region
 

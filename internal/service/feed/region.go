@@ -63,8 +63,6 @@ type regionFeed struct {
 	applyRequests chan struct{}
 	// batch is reused by applyShards.
 	batch []shardRecords
-	// appliedSizeBytes is that of the changes and snapshots in the last ApplyRegion.
-	appliedSizeBytes int
 	// hasBacklog is set by a step that leaves changes for the next.
 	hasBacklog bool
 	// flushed is closed and replaced when subscribers should read the logs.
@@ -76,7 +74,7 @@ func (r *regionFeed) initialize(shardCount int) {
 		r.shards = append(r.shards, &shardFeed{})
 	}
 	r.status.Store(&RegionStatus{Watermarks: make([]hlc.Timestamp, shardCount)})
-	r.applyRequests, r.waiters.added = make(chan struct{}, 1), make(chan struct{}, 1)
+	r.applyRequests = make(chan struct{}, 1)
 	r.flushed.Store(new(make(chan struct{})))
 }
 
@@ -128,7 +126,7 @@ func (m *Mirror) GetChangeTimestamp(region topology.RegionID) hlc.Timestamp {
 // unreachable, leave that shard out.
 func (m *Mirror) ApplyRegion(regionID topology.RegionID, now time.Time) (err error) {
 	region, startedAt := &m.regions[regionID], time.Now()
-	for region.appliedSizeBytes, region.hasBacklog = 0, true; region.hasBacklog; {
+	for region.hasBacklog = true; region.hasBacklog; {
 		region.hasBacklog = false
 		err = errors.Join(err, m.applyStep(regionID, now))
 		now, startedAt = now.Add(time.Since(startedAt)), time.Now()
@@ -213,7 +211,7 @@ func (m *Mirror) applyShards(regionID topology.RegionID, status *RegionStatus) m
 		feed.log.history.discardSegments(m.retention, feed.log.applied.Timestamp, heldSizeBytes)
 		status.Watermarks[index] = feed.log.applied.Timestamp
 		if feed.mutex.Unlock(); len(records.data) > 0 {
-			batch, region.appliedSizeBytes = append(batch, records), region.appliedSizeBytes+len(records.data)
+			batch = append(batch, records)
 		} else {
 			feed.viewMutex.Unlock()
 		}
@@ -242,7 +240,6 @@ func (m *Mirror) applySnapshot(shard topology.ShardID, regionTimestamp hlc.Times
 		return nil
 	}
 	m.regions[shard.Region()].recordChange(base.Timestamp)
-	m.regions[shard.Region()].appliedSizeBytes += len(snapshot)
 	err := m.view.ApplySnapshot(shard, snapshot)
 	feed.mutex.Lock()
 	feed.log.applied, feed.log.appliedRewindCount = base, rewindCount

@@ -24,9 +24,6 @@ const (
 	smallWorldCellCount = 10
 	// remoteFlushCount is the number of flushes per batch across the WAN. Such batches are four fifths of an index node's feed packets.
 	remoteFlushCount = 2
-	// A batch of a few changes costs the View as much as one of 50, because it finds the caches cold. After
-	// one below minUnpausedSizeBytes the next is collected for smallBatchPause, unless a reader waits for it.
-	minUnpausedSizeBytes, smallBatchPause = 16 << 10, 90 * time.Millisecond
 )
 
 // Config connects a Mirror to the rest of the world.
@@ -106,20 +103,10 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}) bool {
 }
 
 // applyRegion runs once per region, so that a remote snapshot delays no other region.
-func (s *service) applyRegion(ctx context.Context, regionID topology.RegionID) {
-	region, pause := &s.mirror.regions[regionID], time.NewTimer(0)
-	defer pause.Stop()
-	for waitForSignal(ctx, region.applyRequests) {
-		if err := s.mirror.ApplyRegion(regionID, time.Now()); err != nil {
+func (s *service) applyRegion(ctx context.Context, region topology.RegionID) {
+	for waitForSignal(ctx, s.mirror.regions[region].applyRequests) {
+		if err := s.mirror.ApplyRegion(region, time.Now()); err != nil {
 			s.Logger.Error("discarded a malformed feed", "error", err)
-		}
-		if !region.waiters.hasBeenUsed() && region.appliedSizeBytes < minUnpausedSizeBytes {
-			pause.Reset(smallBatchPause)
-			select {
-			case <-pause.C:
-			case <-region.waiters.added:
-			case <-ctx.Done():
-			}
 		}
 	}
 }

@@ -17,18 +17,6 @@ type waiterList struct {
 	timestamps map[chan struct{}]hlc.Timestamp
 	// count is the size of timestamps, for the event loop, which takes no lock.
 	count atomic.Int64
-	// added is signaled by addWaiter.
-	added chan struct{}
-}
-
-// hasBeenUsed reports whether a reader waits, or has done so since the last call.
-func (l *waiterList) hasBeenUsed() bool {
-	select {
-	case <-l.added:
-		return true
-	default:
-		return l.count.Load() > 0
-	}
 }
 
 // addWaiter signals reached, which has capacity, once a status has reached timestamp.
@@ -40,7 +28,6 @@ func (l *waiterList) addWaiter(reached chan struct{}, timestamp hlc.Timestamp) {
 	}
 	l.timestamps[reached] = timestamp
 	l.count.Add(1)
-	trySend(l.added)
 }
 
 func (l *waiterList) removeWaiter(reached chan struct{}) {
