@@ -147,6 +147,8 @@ event streams 3.6, node transport 3, and the log 1.2. No function of those had 0
 | Handlers run on kept goroutines | The same | 0.3, which was the copying of stacks |
 | Streams share their readers', writers' and frames' memory | 15,000 writes/s of 50 clients, 101 µs | 1.4, of which `memmove` was 0.6 |
 | The sequencer does not decode a write that mints no item, and a finished call skips the key probe | The same | 0.6 |
+| `sendto` and `recvfrom` instead of `write` and `read` | The same, on a slower host | 0.3 of the streams' time in the kernel; nothing in the total |
+| A refresh's answers are completed per stream, and a watch allocates no translator | Not measured alone | They had 0.4 µs during the drop, and the translators a fifth of the allocations of its first second |
 
 We expected 1.5 µs from prefetching for writing, because a call changes cores four times. Most of that row's gain is the 7 KiB `Queue` that was zeroed for each group of calls.
 
@@ -154,3 +156,25 @@ We expected 1.5 µs from prefetching for writing, because a call changes cores f
 | --- | --- |
 | A profile-guided build from a new profile of `launch-day-cell` | 70.0 against 71.5 µs, and 6 CPU-minutes of compilation. It stays with releases |
 | One node leads all shards of a small cell | With 24,000 writes/s in five regions, the 12 small nodes used 2.10 cores instead of 1.89. Their loops and transport fell by 22% and 36%, but the other two nodes lost their rounds, so their searches arrived unaligned. Even without that loss it would save under 3 µs at 72,000 writes/s |
+| Huge pages for the runtime's metadata, by `MADV_COLLAPSE` of all small mappings | 59.2 against 60.0 µs. Not worth parsing `/proc/self/maps`; the program's text has huge pages already |
+| A build without cgo | 81.0 against 78.3 µs |
+| [A limit of up to four processors](parallelism.md#up-to-four-processors) | Saves 3.6 µs, at an unknown cost in a drop's first second |
+
+**What stands in the way.** These changes sum to about 4 µs of the 10 that we aimed at. The remaining 42 are five times their floor of 8.5, which is 2 for coding, 2 for client sockets, 2 for Raft and the log, 1.5 for the scheduler and 1 for event streams.
+
+| Part | µs per write | Why it stays |
+| --- | --- | --- |
+| The 12 small nodes' loops, frames, log and scheduler | 12 | Each has 50 rounds a second, of about seven cycles and nine frames sent, whatever they carry. Only longer rounds have fewer |
+| Decoding and validating 3.4 requests | 6 | Cold caches. The largest part, 0.5, is finding an asset by its name |
+| Encoding, encrypting and sending 2.4 KB | 5 | A third is the kernel. Fewer bytes need a new format of search pages in three clients |
+| Event streams, with the leader's selection and gRPC | 5 | An entry is encoded three times on its way |
+| Collections | 4 | A large node allocates 157 MB/s, mostly for checkpoints, ledger pages and searches |
+
+With 100 clients, a pair of messages costs about 30 µs, and a write has 0.8 of them. The target of 80 needs fewer messages, which [entry nodes](entry-nodes.md) give at the price of a round trip.
+
+## A drop's first second with 100 clients
+
+`many-clients` had a bystander p99 of 109 to 221 ms in that second, always on one node. One cell with 3M players repeated it on 16 CPUs, with 182, 124 and 107 ms.
+We suspected a collection, but the slow node ran none and used 2.5 of its 10 cores. Its bystanders waited 91 to 128 ms in the scheduler of requests, for the burst's first 300 ms:
+100 flows of `buy_drop` filled their subject's share, which all classes had in common. That share is now [per class](fair-scheduling.md).
+In three later runs the generator lagged by 41 to 83 ms on a slower host, so they do not show the gain. Two had no such wait above 64 ms, and the third saturated all three nodes.

@@ -53,3 +53,15 @@ A checkpoint's encoding [lifts the limit too](order-book.md#bystanders-on-the-bo
 
 With the second processor, `launch-day` with its drop had a worst bystander p99 of 46 ms and 2,800 writes per CPU-second, in one run of c0341c04 on the quiet machine. Another run did not end within its limit of 120 s,
 which the first had nearly used, while its host withheld 118 CPU-seconds. The second processor was not measured by itself.
+
+## Up to four processors
+
+A node of `launch-day-cell` uses 1.2 to 2.3 cores, so it runs on all ten processors. Two cells of such nodes ran side by side on 16 CPUs, at 60,000 writes/s each, in one pair of 13 s.
+
+| Limit under steady rounds | µs per write | Of those, the scheduler; client streams | Write p99 of the median second; the worst, ms |
+| --- | --- | --- | --- |
+| Up to two | 65.3 | 3.4; 11.9 | 57; 113 |
+| Up to four | 61.7 | 2.2; 11.0 | 60; 131 |
+
+[An earlier attempt](wake-ups.md#a-second-look-at-the-fixed-cost) had found no gain, in runs that could not resolve 5%. It stays [a patch](../experiments/fixed-cost/README.md): a collection holds the limit for its 30 to 75 ms
+of marking, or longer on fewer processors, and a drop's first second, which is already near 150 ms with 100 clients, was not measured with it.
