@@ -257,7 +257,8 @@ func (s *Server) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*su
 		failCall(call, cmp.Or(s.refuseIfOutdated(ctx, failure, builder.getValidationBasis()), failure))
 	case !ticket.waitForStart(ctx, call):
 	case handler != nil && handler.Start != nil:
-		done := make(chan struct{})
+		done := make(synchronous.Signal)
+		call.Receiver = done // traceAbandonedCall waits for it.
 		s.newReadStarter(ctx, func(*rpc.Call) { close(done) }).startRead(handler, call)
 		select {
 		case <-done:

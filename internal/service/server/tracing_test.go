@@ -48,6 +48,9 @@ func TestSlowRequestIsLoggedInTheCallersTraceOnEveryInterface(t *testing.T) {
 		"HTTP write": {"transfer", false, func(_ context.Context, t *testing.T, world *servertest.World, _ sunreachv1.EconomyServiceClient) {
 			sendHTTP(t, world, "/v1/write", transferJSON, "Idempotency-Key", idempotencyKey, "Traceparent", traceParent)
 		}},
+		"abandoned unary read that a handler started": {"list_player_bids", true, func(ctx context.Context, _ *testing.T, _ *servertest.World, client sunreachv1.EconomyServiceClient) {
+			_, _ = client.ListPlayerBids(ctx, &sunreachv1.ListPlayerBidsRequest{Player: "europe:1"})
+		}},
 		"HTTP read": {"get_player", false, func(_ context.Context, t *testing.T, world *servertest.World, _ sunreachv1.EconomyServiceClient) {
 			sendHTTP(t, world, "/v1/players/europe:1", "", "Traceparent", traceParent)
 		}},
@@ -67,16 +70,28 @@ func TestSlowRequestIsLoggedInTheCallersTraceOnEveryInterface(t *testing.T) {
 			defer tracer.Close(t.Context())
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
-			heldCalls := make(chan *rpc.Call, 1)
+			completions := make(chan func(), 1)
 			world := servertest.Start(t, servertest.Options{
 				NodeCount: 1, Configure: func(config *server.Config) { config.Tracer = tracer },
 				Script: func(node topology.NodeID, call *rpc.Call) bool {
 					now.Add(int64(time.Second))
 					if servertest.AnswerOK(node, call); test.isAbandoned {
 						cancel()
-						heldCalls <- call
+						completions <- func() { servertest.Complete(call) }
 					}
 					return !test.isAbandoned
+				},
+				Register: func(target *server.Server) {
+					target.RegisterReadHandler((*sunreachv1.ReadRequest_ListPlayerBids)(nil), server.ReadHandler{
+						Start: func(_ *sunreachv1.ReadRequest, isCancelled func() bool, answer func(*sunreachv1.ReadResponse)) {
+							now.Add(int64(time.Second))
+							cancel()
+							completions <- func() {
+								servertest.WaitUntil(t, "the node sees the cancellation", isCancelled)
+								answer(&sunreachv1.ReadResponse{})
+							}
+						},
+					})
 				},
 			})
 			connection, err := grpc.NewClient(world.Nodes[0].GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
@@ -87,9 +102,9 @@ func TestSlowRequestIsLoggedInTheCallersTraceOnEveryInterface(t *testing.T) {
 			test.send(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+world.Token, "traceparent", traceParent),
 				t, world, sunreachv1.NewEconomyServiceClient(connection))
 			if test.isAbandoned {
-				call := <-heldCalls
+				complete := <-completions
 				connection.Close()
-				servertest.Complete(call)
+				complete()
 			}
 			servertest.WaitUntil(t, "the request is logged", func() bool { return len(log.GetText()) > 0 })
 			text := log.GetText()
