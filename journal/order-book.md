@@ -69,7 +69,8 @@ and the hot key limit refused the rest. The worst bystander p99 was 77 ms, and t
 ## What other traffic pays
 
 In a profile of `launch-day-cell`, which uses no order, receipt, mail, item state or move, the functions of those features had 0.4 of 82.8 CPU-seconds: 0.5%.
-Two thirds of that was the search index reading each listing's document for its properties. The rest was the account's standing, bindings and debts, at 0.07% or less each. Inlined branches and larger structs are not visible in it.
+Two thirds of that was the search index reading each listing's document for its properties. The rest was the account's standing, bindings and debts, at 0.07% or less each. After the index stopped that,
+they had 0.2 µs per write in all, about 0.2%. Inlined branches and larger structs are not visible in a profile.
 
 ## Checks
 
