@@ -122,6 +122,15 @@ A snapshot started a new generation of the store, so a replica that had missed t
 
 The rest is declared by the layout: what the later checkpoint has pruned, and which ranges cannot have grown. A test compares both with all pairs of twelve daily checkpoints.
 
+One cell with 100,000 players and 3,000 writes/s, 30% of them with opaque keys, in builds that keep no log for a lagging replica. A node was down for 35 s. The machine had a load average near 100, and each figure is one run.
+
+| History per node | From the start to the last shard's history, without the reuse | With it |
+| --- | --- | --- |
+| 500 MiB | 7.4 s | 6.7 and 8.1 s |
+| 1,200 MiB | 16.6 s; the process wrote 1,267 MB in 25 s | 7.5 s; 229 MB |
+
+The ten minutes at full load were not run again. They stay within the archive, so their time is that of the replay above.
+
 ## Open
 
 - A snapshot of the live state restarts when the leader changes, and its rate is 256 KiB per three or four cycles of the two event loops.

@@ -63,6 +63,9 @@ A build that logged every slow probe, log write, turn and change of `GOMAXPROCS`
 
 Afterwards, in one run with another seed and other changes: 45.6 ms against 42.0, and 29.9 against 18.4 on the book's shard. So the bystanders are within 10 ms, and that probe alone is 11.5 above its own baseline.
 
+A later pair with two regions on 8 CPUs still had such seconds, so the lifted limit removed only one source of them. With 1M resting orders the probe's median second was 29 ms and its worst 37, against a baseline of 18; on an empty book 25, 35 and 20.
+The worst bystander p99 was 74 ms, in the other region, and 49 ms. The nodes took 88 and 82 µs per write. So one pair does not show that resting orders cost nothing.
+
 **The ceiling**, with two regions on 16 CPUs: 80,000 and 120,000 requests/s were all decided, with a bystander p99 of 45 and 50 ms. Of 160,000, 200,000 and 240,000 offered, the book decided 150,000, 170,000 and 180,000,
 and the hot key limit refused the rest. The worst bystander p99 was 77 ms, and there was no election and no violation.
 
