@@ -51,3 +51,38 @@ Not changed: the default timeout of a refused search still extends while its cla
 Every shard scanned all item entries since its last checkpoint for one serial. An index that each write maintains would charge all writes for a rare query, and a hash index that readers build would make
 a lone query slower than the scan. Readers instead build a Bloom filter for each 1,024 entries, in one sequential pass, and share those until the next checkpoint.
 With 400,000 entries in memory, `BenchmarkScanItem` takes 24 µs on busy cores.
+In `loot-arena` it went from 12.7% of the cell to 0.6%: from 5 ms per query to 0.25 ms for all shards together, including their stores.
+
+## Encoding unique items
+
+An inventory page and a ledger entry built a map of each item's properties, which the marshaler sorted again. They now append the stored state directly. `encodeItems` went from 6.6% of the cell's CPU to 2.5%, the latter at half the scale.
+
+## Results
+
+The isolation alone, on d2557856 with its slow searches, at the full rate for 15 s:
+
+| | Before, for 35 s | With the isolation |
+| --- | --- | --- |
+| Writes refused | 9% | None |
+| p99 of writes, by second | 64 to 107 s | 108 to 179 ms |
+| Median of a search | 49 s | 17 s |
+
+With all changes:
+
+| Run | Writes/s | p99 of writes, by second | Seconds over 150 ms | The generator's worst send lag | Median search | µs per write |
+| --- | --- | --- | --- | --- | --- | --- |
+| `trading-post`, d2557856 | 67,460 | Up to 100 ms | 0 of 30 | 39 ms | | 87 |
+| `trading-post`, e92879ad | 67,551 | 55 to 79 ms | 0 | 13 ms | | 94 |
+| `loot-arena`, d2557856 | 60,920 | 64 to 107 s | 30 | 707 ms | 49 s | 180 |
+| With digests, the isolation and item filters | 67,309 | 58 to 680 ms | 10 | 559 ms | 24 ms | 161 |
+| e92879ad, on a busier host | 66,017 | 96 to 4,468 ms | 24 | 1,885 ms | 298 ms | 170 |
+| The same with [early pacing](../experiments/studio-workloads/early-pacing.patch) | 64,585 | 96 to 1,676 ms | 25 | 1,550 ms | 287 ms | 159 |
+
+**`loot-arena` no longer collapses, but its writes do not keep 150 ms here.** At the wave's peak of 80,000 writes/s the nodes and the generator use 14.7 of the 16 cores, while other work saturates the host's other 16.
+The generator then falls behind, and sends its arrears in a burst. In most bad seconds its send lag is most of the latency, but not in all: one second had 517 ms with a lag of 25.
+The lag grows until the generator's first collection and is small after it, so page faults on its fresh heap may be a cause. That is not confirmed. A run with the generator on another machine would settle it.
+
+What stands in the way is the cost of searches: 28% of the cell, at 155 µs each. Parsing the candidates that pass their digests is 4% of the cell, and a digest with exact property numbers would avoid most of it.
+
+Early pacing slows costly searches as soon as the node's inputs wait 20 ms. It was not adopted: writes missed the limit as often, and 1.7 times as many searches needed a retry. At half the scale on 8 cores it made no difference.
+On a node without spare CPU, refused searches drain at the minimum rate of bulk work: a burst of 54,000 took 17 s, while new searches had their usual latency within 5 s.
