@@ -38,3 +38,5 @@ What remains is flat: about 1 µs each for the leader's selection, the lookups, 
 
 A stream built a `LedgerEntry` for each entry, sized it twice and marshalled it, and those messages were among a node's largest allocations. Streams and pages now share one encoder that writes the wire format, and
 `BuildLedgerEntry` decodes its output, so the mapping exists once. Only a player token's stream is decoded again, for its redaction. A stream also prefetches its entries' asset names, which took three cache misses each.
+
+**No gain:** reusing each subscription's buffer, and prefetching it before an entry is added. Side by side at 24,000 writes/s, streams took 3.16 µs against 3.25, where the two totals differed by as much, and dispatching 0.93 against 0.83.
