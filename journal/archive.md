@@ -50,3 +50,5 @@ That gain is below the noise. The same change keeps a stalled upload's entries i
 
 A directory adds 90 syncs a second to the disk that all 15 logs share. In a program with only those writes, alternating every 3 s, the logs' syncs had a p99 of 8.2 ms without them and 9.3 with them,
 and a p99.9 of 23 and 36 ms. One run of `launch-day` with a directory was invalid: all logs stalled for up to 1.5 s, on a disk that other work used too.
+With the fourth row's load, a directory took 382 µs per write against 352, while the generator took 7% more too. The upload was 1.8% of the profile, and the worst bystander p99 was 131 ms against 95.
+So the known issue keeps only the delay.

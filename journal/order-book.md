@@ -65,6 +65,8 @@ Afterwards, in one run with another seed and other changes: 45.6 ms against 42.0
 
 A later pair with two regions on 8 CPUs still had such seconds, so the lifted limit removed only one source of them. With 1M resting orders the probe's median second was 29 ms and its worst 37, against a baseline of 18; on an empty book 25, 35 and 20.
 The worst bystander p99 was 74 ms, in the other region, and 49 ms. The nodes took 88 and 82 µs per write. So one pair does not show that resting orders cost nothing.
+In a last logged run, no burst above 32 ms began with a checkpoint's encoding. Most, and the worst second (53 ms on the probe, 94 among all bystanders), came with log writes that were slow on all three nodes at once,
+so from the shared disk. One began with a collection, during which the limit cannot be lifted, and several showed only nodes on one processor. Separate disks are needed to measure what remains.
 
 **The ceiling**, with two regions on 16 CPUs: 80,000 and 120,000 requests/s were all decided, with a bystander p99 of 45 and 50 ms. Of 160,000, 200,000 and 240,000 offered, the book decided 150,000, 170,000 and 180,000,
 and the hot key limit refused the rest. The worst bystander p99 was 77 ms, and there was no election and no violation.
