@@ -39,7 +39,9 @@ func (m *nodeModel) addCostlyReads(read *sunreachv1.ReadRequest) (live, bulk []*
 	return m.addGameServers(grpccodec.KindRead, [][]byte{encoded}, costlyReadCost), m.addGameServers(grpccodec.KindRead, [][]byte{encodedBulk}, costlyReadCost)
 }
 
-func sumResults(groups []*modelGroup) (servedCount, refusedCount int, worstLatency time.Duration) {
+func (m *nodeModel) sumResults(groups ...*modelGroup) (servedCount, refusedCount int, worstLatency time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	for _, group := range groups {
 		servedCount, refusedCount, worstLatency = servedCount+group.servedCount, refusedCount+group.refusedCount, max(worstLatency, group.worstLatency)
 	}
@@ -55,18 +57,18 @@ func TestExcessOfCostlyReadsDelaysNoWriteOfTheSameConnections(t *testing.T) {
 			reads, retriedReads := model.addCostlyReads(read)
 			groups := slices.Concat(reads, retriedReads, writes, []*modelGroup{retriedWrites})
 			model.run(time.Second, slices.Concat(reads, writes)...)
-			if _, refusedCount, worstLatency := sumResults(writes); refusedCount > 0 || worstLatency > maxOverloadLatency {
+			if _, refusedCount, worstLatency := model.sumResults(writes...); refusedCount > 0 || worstLatency > maxOverloadLatency {
 				t.Errorf("%s: before any retry, %d writes were refused and one took %v, expected none and at most %v", name, refusedCount, worstLatency, maxOverloadLatency)
 			}
 			model.run(time.Second, groups...)
-			if _, refusedCount, worstLatency := sumResults(writes); refusedCount > 0 || worstLatency > maxOverloadLatency {
+			if _, refusedCount, worstLatency := model.sumResults(writes...); refusedCount > 0 || worstLatency > maxOverloadLatency {
 				t.Errorf("%s: %d writes were refused and one took %v, expected none and at most %v", name, refusedCount, worstLatency, maxOverloadLatency)
 			}
 			// Reads from memory share the rate of bulk work with writes, in equal parts for each queue.
-			if name != "read" && (retriedWrites.refusedCount > 0 || retriedWrites.worstLatency > maxOverloadLatency) {
-				t.Errorf("%s: %d bulk writes were refused and one took %v, expected none and at most %v", name, retriedWrites.refusedCount, retriedWrites.worstLatency, maxOverloadLatency)
+			if _, refusedCount, worstLatency := model.sumResults(retriedWrites); name != "read" && (refusedCount > 0 || worstLatency > maxOverloadLatency) {
+				t.Errorf("%s: %d bulk writes were refused and one took %v, expected none and at most %v", name, refusedCount, worstLatency, maxOverloadLatency)
 			}
-			if servedCount, _, _ := sumResults(reads); servedCount*costlyReadCost < 1000*modelCapacity/3 {
+			if servedCount, _, _ := model.sumResults(reads...); servedCount*costlyReadCost < 1000*modelCapacity/3 {
 				t.Errorf("%s: served_count=%d, expected a third of the capacity", name, servedCount)
 			}
 		})
@@ -82,9 +84,10 @@ func TestOverloadOfSearchesEndsAlthoughTheirRetriesContinue(t *testing.T) {
 		normal.kind, normal.cost, normal.estimate = grpccodec.KindRead, costlyReadCost/2, costlyReadCost/2
 		model.run(time.Second, append(retriedReads, normal)...)
 		model.run(time.Second, append(retriedReads, normal)...)
-		if retriedCount, _, _ := sumResults(retriedReads); normal.refusedCount > 0 || normal.worstLatency > maxOverloadLatency || retriedCount == 0 {
+		_, refusedCount, worstLatency := model.sumResults(normal)
+		if retriedCount, _, _ := model.sumResults(retriedReads...); refusedCount > 0 || worstLatency > maxOverloadLatency || retriedCount == 0 {
 			t.Errorf("1 s later, %d searches were refused, one took %v, and retried_count=%d; expected none, at most %v, and progress",
-				normal.refusedCount, normal.worstLatency, retriedCount, maxOverloadLatency)
+				refusedCount, worstLatency, retriedCount, maxOverloadLatency)
 		}
 	})
 }
@@ -97,8 +100,8 @@ func TestOverloadedSearchesArePacedWhileWritesWaitForTheCPU(t *testing.T) {
 		reads, _ := model.addCostlyReads(costlyReads["search"])
 		model.run(time.Second, slices.Concat(reads, writes)...)
 		model.run(time.Second, slices.Concat(reads, writes)...)
-		servedCount, _, _ := sumResults(reads)
-		if _, _, worstLatency := sumResults(writes); worstLatency > 25*time.Millisecond || servedCount*costlyReadCost < 650*modelCapacity {
+		servedCount, _, _ := model.sumResults(reads...)
+		if _, _, worstLatency := model.sumResults(writes...); worstLatency > 25*time.Millisecond || servedCount*costlyReadCost < 650*modelCapacity {
 			t.Errorf("a write took %v beside %d searches, expected at most 25ms beside searches with 65%% of the capacity", worstLatency, servedCount)
 		}
 	})
