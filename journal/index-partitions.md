@@ -94,7 +94,7 @@ At 750,000 writes/s the whole copies got three quarters of their searches throug
 | A relay went to the next index node after 50 ms, so a slow region executed each search three times | Only a peer without any response is bypassed, and one call per 50 ms probes for a faster one |
 | Cancelled calls were still executed, and nothing admitted relayed searches | They are refused after 100 ms without a slot, and direct ones after 500 |
 | A batch that every peer had declined was repeated search by search, without slots | The batch takes each fallback together |
-| With few free processors the slots were never all taken, so searches queued in Go's scheduler, ahead of the event loop | A slot's holder yields after every 2 ms of searching |
+| With few free processors the slots were never all taken, so searches queued in Go's scheduler, ahead of the event loop | A slot's holder yields after every 2 ms of searching, unless others wait for a slot already |
 
 `one-cell` with two cells of one-core nodes and 400,000 listings, whose 8,000 searches a second, nine tenths of them by name or category, rise ninefold for 6 s. No run had a violation.
 The builds also differ in other work, and the host withheld up to 4 of 32 cores during some runs of the first two columns.

@@ -30,7 +30,7 @@ func getTreeSet(extent scope, key bookKey, by order) int {
 func getScopeSet(treeSet int) int { return max(treeSet, worldTreeSetCount-1) }
 
 // countHelpers returns the number of goroutines that join the writer of a backlog.
-func countHelpers() int { return min(maxHelperCount, runtime.GOMAXPROCS(0)/2) }
+func countHelpers() int { return min(maxHelperCount, (runtime.GOMAXPROCS(0)-1)/2) }
 
 // runTasks runs each task once, on the calling goroutine and on helperCount others. It waits for no
 // helper that has yet to start, so on a machine without an idle processor it is no slower than a loop.

@@ -21,6 +21,8 @@ type searchSlots struct {
 	taken chan struct{}
 	// usedTime is the time.Duration since the last yield for which slots were taken.
 	usedTime atomic.Int64
+	// waitingCount is the number of goroutines that wait for a slot.
+	waitingCount atomic.Int32
 }
 
 // takeSlot fails after timeout, or once nobody awaits the answers.
@@ -33,6 +35,8 @@ func (s *searchSlots) takeSlot(ctx context.Context, timeout time.Duration) bool 
 		return true
 	default:
 	}
+	s.waitingCount.Add(1)
+	defer s.waitingCount.Add(-1)
 	select {
 	case s.taken <- struct{}{}:
 		return true
@@ -44,8 +48,9 @@ func (s *searchSlots) takeSlot(ctx context.Context, timeout time.Duration) bool 
 
 // releaseSlot sometimes yields the processor first. Otherwise a node with fewer free processors than slots would
 // never have all slots taken, and its searches would wait in Go's run queue, without a timeout and ahead of the event loop.
+// Once some wait here, the slots stay taken, and a yield would only leave their time to other work.
 func (s *searchSlots) releaseSlot(takenAt time.Time) {
-	if time.Duration(s.usedTime.Add(int64(time.Since(takenAt)))) >= yieldInterval {
+	if time.Duration(s.usedTime.Add(int64(time.Since(takenAt)))) >= yieldInterval && s.waitingCount.Load() == 0 {
 		s.usedTime.Store(0)
 		runtime.Gosched()
 	}

@@ -129,6 +129,11 @@ func (m *Mirror) ApplyRegion(regionID topology.RegionID, now time.Time) (err err
 	for region.hasBacklog = true; region.hasBacklog; {
 		region.hasBacklog = false
 		err = errors.Join(err, m.applyStep(regionID, now))
+		if lag := computeRegionTimestamp(region.shards).Sub(region.status.Load().Watermark); region.hasBacklog && lag > maxAwaitedLag {
+			// No reader waits for this, so it takes a third of the time, unless that is too little to advance twice as fast as the log.
+			elapsed := time.Since(startedAt)
+			time.Sleep(min(2*elapsed, maxStepDuration/2-elapsed))
+		}
 		now, startedAt = now.Add(time.Since(startedAt)), time.Now()
 	}
 	return err
