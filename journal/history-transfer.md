@@ -129,6 +129,9 @@ One cell with 100,000 players and 3,000 writes/s, 30% of them with opaque keys, 
 | 500 MiB | 7.4 s | 6.7 and 8.1 s |
 | 1,200 MiB | 16.6 s; the process wrote 1,267 MB in 25 s | 7.5 s; 229 MB |
 
+The store gave each possible kind of key its own table, so a generation's range deletion wrote about 390 empty ones, and the reuse has three such deletions. With spans only for the kinds that exist,
+a return of six nearly empty shards created 392 files instead of 2,338. The table above precedes that.
+
 The ten minutes at full load were not run again. They stay within the archive, so their time is that of the replay above.
 
 ## Open

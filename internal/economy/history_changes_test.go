@@ -43,6 +43,9 @@ func TestComparedCheckpointsDifferOnlyWhereDeclared(t *testing.T) {
 				}
 			})
 			visitDifferences(later, earlier, func(key []byte, isEqual bool) {
+				if !slices.Contains([]byte(kv.HistoryKinds), key[1]) {
+					t.Fatalf("kv.HistoryKinds lacks the kind of key=%x", key)
+				}
 				if final.Contains(key) && !isEqual {
 					t.Fatalf("key=%x is declared final on day=%d, and added within day_count=%d", key, earlierDay, dayCount)
 				} else if final.Contains(key) && !pruned.Contains(key) && dayCount > 0 {

@@ -23,6 +23,12 @@ const (
 	SpaceState byte = 's'
 )
 
+// The second bytes of the keys in SpaceReplica and SpaceHistory. A store keeps each kind in files of its own.
+const (
+	ReplicaKinds = "AMP"
+	HistoryKinds = "KLTUao"
+)
+
 // KindProbed is the second byte of the keys in SpaceHistory that are looked up
 // often and are usually absent. A store may keep a filter of them in memory.
 const KindProbed byte = 'T'

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -157,26 +158,38 @@ const spaceEnd, kindEnd = kv.ReplicaPrefixSizeBytes + 1, kv.ReplicaPrefixSizeByt
 // their own. New history then overlaps no older table, and moves down the levels
 // without a rewrite of the players next to it.
 func getSpanPolicy(key []byte) (policy pebble.SpanPolicy, end []byte, err error) {
-	switch {
-	case len(key) == kv.ReplicaPrefixSizeBytes, len(key) == spaceEnd && key[spaceEnd-1] == kv.SpaceReplica:
-		end = append(bytes.Clone(key), 0) // The store's identity record, or a checkpoint's metadata.
-	case len(key) >= kindEnd && (key[spaceEnd-1] == kv.SpaceHistory || key[spaceEnd-1] == kv.SpaceReplica):
-		end = kv.GetPrefixEnd(key[:kindEnd])
-	case len(key) >= spaceEnd && key[spaceEnd-1] <= kv.SpaceState:
-		// State is overwritten in random order, and read in key order at start.
-		policy.ValueStoragePolicy, end = pebble.ValueStorageLowReadLatency, kv.GetPrefixEnd(key[:spaceEnd])
-		for _, kind := range stateSplitKinds {
-			if split := append(key[:spaceEnd:spaceEnd], kind); key[spaceEnd-1] == kv.SpaceState && bytes.Compare(key, split) < 0 {
-				return policy, split, nil
-			}
-		}
+	if len(key) < kv.ReplicaPrefixSizeBytes {
+		return policy, nil, nil
 	}
-	return policy, end, nil
+	prefix, suffix := key[:kv.ReplicaPrefixSizeBytes], key[kv.ReplicaPrefixSizeBytes:]
+	if len(suffix) > 0 && suffix[0] == kv.SpaceState {
+		// State is overwritten in random order, and read in key order at start.
+		policy.ValueStoragePolicy = pebble.ValueStorageLowReadLatency
+	}
+	if index := slices.IndexFunc(spanEnds, func(end []byte) bool { return bytes.Compare(suffix, end) < 0 }); index >= 0 {
+		return policy, slices.Concat(prefix, spanEnds[index]), nil
+	}
+	return policy, kv.GetPrefixEnd(prefix), nil
 }
 
-// stateSplitKinds are the kinds of state records that start a table. New listings and imported players have
-// ascending keys, but a table that also has a record of an earlier kind overlaps all older ones.
-var stateSplitKinds = []byte{kv.KindListing, kv.KindListing + 1, kv.KindPlayer, kv.KindPlayer + 1}
+// spanEnds are the keys of a generation that start a table, in ascending order. Only the kinds
+// that exist are among them, because a range deletion writes a table for each span that it crosses.
+var spanEnds = func() (ends [][]byte) {
+	// The first two follow the store's identity record and a checkpoint's metadata.
+	ends = [][]byte{{kv.SpaceReplica}, {kv.SpaceReplica, 0}}
+	for space, kinds := range map[byte][]byte{
+		kv.SpaceReplica: []byte(kv.ReplicaKinds), kv.SpaceHistory: []byte(kv.HistoryKinds),
+		// New listings and imported players have ascending keys, but a table that also has a record of an earlier kind overlaps all older ones.
+		kv.SpaceState: {kv.KindListing, kv.KindPlayer},
+	} {
+		ends = append(ends, []byte{space}, []byte{space + 1})
+		for _, kind := range kinds {
+			ends = append(ends, []byte{space, kind}, []byte{space, kind + 1})
+		}
+	}
+	slices.SortFunc(ends, bytes.Compare)
+	return ends
+}()
 
 func classifyPebbleError(err error) error {
 	if pebble.IsCorruptionError(err) {
