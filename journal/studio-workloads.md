@@ -77,10 +77,12 @@ With all changes:
 | With digests, the isolation and item filters | 67,309 | 58 to 680 ms | 10 | 559 ms | 24 ms | 161 |
 | e92879ad, on a busier host | 66,017 | 96 to 4,468 ms | 24 | 1,885 ms | 298 ms | 170 |
 | The same with [early pacing](../experiments/studio-workloads/early-pacing.patch) | 64,585 | 96 to 1,676 ms | 25 | 1,550 ms | 287 ms | 159 |
+| 0570bce5, with the generator's heap faulted in beforehand | 66,321 | 79 to 497 ms | 15 | 287 ms | 51 ms | 164 |
 
 **`loot-arena` no longer collapses, but its writes do not keep 150 ms here.** At the wave's peak of 80,000 writes/s the nodes and the generator use 14.7 of the 16 cores, while other work saturates the host's other 16.
-The generator then falls behind, and sends its arrears in a burst. In most bad seconds its send lag is most of the latency, but not in all: one second had 517 ms with a lag of 25.
-The lag grows until the generator's first collection and is small after it, so page faults on its fresh heap may be a cause. That is not confirmed. A run with the generator on another machine would settle it.
+The delays of seconds were the generator's: its send lag grew until its first collection, and the last run, which touches the heap before the load, does not have them. The program now always does that.
+What remains is the nodes' too: one second of that run had 425 ms with a lag of 55. The worst seconds are mostly those in which an overload of searches begins; while they are paced, the wave's peak has 104 to 166 ms.
+A run with the generator on another machine is missing.
 
 What stands in the way is the cost of searches: 28% of the cell, at 155 µs each. Parsing the candidates that pass their digests is 4% of the cell, and a digest with exact property numbers would avoid most of it.
 

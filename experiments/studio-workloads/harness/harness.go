@@ -256,10 +256,24 @@ func runSource(source Source, share float64, start time.Time, seconds int) {
 	}
 }
 
+// touchHeap makes the kernel map the memory that the load will allocate, and then frees it for reuse.
+// On a busy virtual machine, page faults during the load would delay the generator.
+func touchHeap() {
+	runtime.GC()
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	const headroomBytes = 1 << 30
+	memory := make([]byte, max(0, debug.SetMemoryLimit(-1)-int64(statistics.Sys-statistics.HeapReleased)-headroomBytes))
+	for offset := 0; offset < len(memory); offset += os.Getpagesize() {
+		memory[offset] = 1
+	}
+	runtime.GC()
+}
+
 // Run generates the load, prints the report, checks the final state and exits.
 func Run(playersPerStream int, reopenInterval time.Duration, sources ...Source) {
 	streams := openStreams(playersPerStream, reopenInterval)
-	runtime.GC()
+	touchHeap()
 	saveMetrics("before")
 	log.Print("load starts")
 	start, seconds := time.Now(), warmupSeconds+*loadSeconds
