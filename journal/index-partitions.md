@@ -99,11 +99,13 @@ At 750,000 writes/s the whole copies got three quarters of their searches throug
 `one-cell` with two cells of one-core nodes and 400,000 listings, whose 8,000 searches a second, nine tenths of them by name or category, rise ninefold for 6 s. No run had a violation.
 The builds also differ in other work, and the host withheld up to 4 of 32 cores during some runs of the first two columns.
 
-| | Before, two runs | The first three changes, three runs | All four, two runs |
-| --- | --- | --- | --- |
-| Reads a second during the surge | 55,000; 22,000 | 19,000 to 21,000 | 58,000; 63,000 |
-| Writes' p99 in its seconds, ms | 490 to 680; infinite | Infinite | 78 to 127 |
-| Reads' p99 is below 200 ms again | After 1 s; not within 7 | After 6 s or more | After 1 s |
+| | Before, two runs | The first three changes, three runs | With a yield always, two runs | As chosen, one run |
+| --- | --- | --- | --- | --- |
+| Reads a second during the surge | 55,000; 22,000 | 19,000 to 21,000 | 58,000; 63,000 | 56,000 |
+| Writes' p99 in its seconds, ms | 490 to 680; infinite | Infinite | 78 to 127 | 76 to 430 |
+| Reads' p99 is below 200 ms again | After 1 s; not within 7 | After 6 s or more | After 1 s | After 1 s |
+
+Yielding always protects the writes better, but starves searches during [a catch-up](search-index.md#a-catch-up).
 
 **The wrong guess** was that a timeout on the slots bounds the queue. It bounds nothing while the queue is elsewhere, and the first three changes alone left whole cells without an event loop for seconds.
 

@@ -364,3 +364,15 @@ Eight of that scenario's ten copies answer 450 searches a second, and apply 26,0
 After a cut of five minutes on 18 machines, searches queued for 6 s, up to 1.6 s each. A backlog left them a ninth of the time that the writer had held the lock, and nothing for the time that it had waited for it, which a withheld processor makes long.
 They now get half of both, from when they have a processor. A backlog was also applied in one step, whose changes a result's token covered from its start, so the session's next search waited for its end. A step now spans 200 ms of the log.
 The other copies also relayed every search to the first that had caught up, although the region had been marked stale for minutes. For 30 s after a cut, only a token is a reason for that.
+
+Two regions of two-core nodes, each with 18,000 listing writes and 16,000 searches a second, are cut for 24 s. One run of each build, without a violation:
+
+| Build | Worst bystander p99 after the heal, ms | Seconds with a read p99 over 150 ms |
+| --- | --- | --- |
+| Before | 2,556 | 4 |
+| Half of the wait and the hold; no relays for age | 1,409 | 4 |
+| Also steps, and [a yield](index-partitions.md#overload) after every 2 ms of searching | Infinite: 14,664 searches were refused | 5 |
+| A backlog older than 5 s takes a third of the time; no yield while searches wait; no helper on two processors | 446 | 8 |
+
+The yields had given the searches' time to the catch-up. **What stands in the way:** in the last row searches keep their rate, but over 1% take about 400 ms, which is the longest wait for a token.
+Probably a token from the copy that is further ahead waits at the other. That was not confirmed, and no run on real machines has followed.
