@@ -47,14 +47,16 @@ client could not search at all. Such a query now includes the region, and names 
 | A second cell takes three of europe's six shards | 45, 46 | 71, 63 | 18 s |
 | A sixth region joins at the drop's peak | 45, 45 | 72, 65 | 3.3 s |
 
-**On fewer CPUs both miss.** The command and the three new nodes start on the CPUs of the running world, during the drop's peak. One run each at 93f4b3c2, without a violation:
+**On fewer CPUs they do not reliably keep the limit.** The command and the three new nodes start on the CPUs of the running world, which are on a shared machine. One run each, without a violation:
 
 | Worst bystander p99, ms | No change | A cell | A region |
 | --- | --- | --- | --- |
-| The same scenarios on 16 CPUs of a shared machine | Not run | 223, invalid | 254 |
+| On 16 CPUs, at 93f4b3c2 | Not run | 223, invalid | 254 |
 | A fifth of that load and drop on 8 | 99 | 320, invalid | 393, invalid |
+| On 16 CPUs, at 0570bce5 | 274, invalid | 164 | 139 |
 
-The generator, in whose process the command runs, lagged in those seconds too, and in the region's run a slow cycle preceded the new topology. So contention is the likely cause, but these runs do not exclude a cost in the nodes.
+The worst second is the drop's first in all runs with a change but the first, and on 16 CPUs that misses without any change too. The generator, in whose process the command runs, lagged in those seconds.
+So contention is the likely cause, but these runs do not exclude a cost in the nodes.
 
 One cell with 3M players and 15,000 writes/s had 75 ms while half of its shards moved, against 50. A node that returned after 43 s at 20,000 writes/s cost one second of 85 ms for reads. Both are single runs on 8 CPUs. Neither ran at the full scale.
 

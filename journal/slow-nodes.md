@@ -138,5 +138,7 @@ Locally, `one-cell` at 10,000 writes/s for 45 s, with one node stopped by SIGSTO
 | 45% of the time, for 6 ms on average | 64; 81 | 43; 69 | Never; 2 |
 | 33%, for 10 ms | 72; 94 | 43; 73 | Never; 4 |
 
+Two more alternating pairs of the first row, of 25 s, had 65; 80 and 72; 852 before, and 44; 75 and 44; 72 after. The 852 began before the stops did, so the machine caused it.
+
 Undisturbed seconds have 43 to 46 ms. **What remains** is the first 1 to 4 s of each episode, which still set the worst second, and a cell with two or three starved hosts. Replays of three other runs, with more steal time, gave the same picture, and a factor of 1 instead of 1.5 changed little.
 It has run on real machines only [beside other changes](large-worlds.md#600-real-nodes), with no run to compare.
