@@ -48,8 +48,8 @@ type checker struct {
 	bookRegions map[string]int
 	items       map[uint64]itemHistory
 	freezes     map[string]*freeze
-	// newIDs has the IDs to which a player has moved.
-	newIDs map[string]bool
+	// previousIDs maps each ID to which a player has moved to the one that it left.
+	previousIDs map[string]string
 	// finalListings has the last get_listing of each listing, and openListings every view of it while it was open.
 	finalListings map[uint64]*sunreachv1.Listing
 	openListings  map[uint64][]*sunreachv1.Listing
@@ -73,7 +73,7 @@ func checkRecord(recorded *record) *checker {
 		playerShards: map[string]topology.ShardID{}, possibleGaps: map[topology.ShardID]intervalSet{},
 	}
 	c.collectFreezes()
-	c.collectNewIDs()
+	c.collectPreviousIDs()
 	for _, current := range c.writes {
 		c.checkKey(current)
 		if result, end := current.getResult(); result != nil {
@@ -158,8 +158,8 @@ func (c *checker) checkKey(current *write) {
 	mayHaveEffect, mayBeAbandoned := false, false
 	resultCode := result.GetError().GetCode()
 	// An abandon_key under an old ID is recorded as player_moved.
-	isAbandoned := resultCode == "key_abandoned" ||
-		resultCode == "player_moved" && slices.ContainsFunc(current.attempts, func(sent attempt) bool { return sent.kind == attemptAbandon })
+	isAbandoned := resultCode == "key_abandoned" || resultCode == "player_moved" &&
+		slices.ContainsFunc(current.attempts, func(sent attempt) bool { return sent.kind == attemptAbandon && sent.start < decidedAt })
 	for _, sent := range current.attempts {
 		if sent.kind == attemptRepeat {
 			continue // checkMoves has its rule.
@@ -171,7 +171,8 @@ func (c *checker) checkKey(current *write) {
 			// Only a forwarding node can name the player's own region as unreachable.
 			isForwarded := getRegion(sent.response.GetError().GetRegion()) == getRegion(current.request.Player)
 			// For another payload than the recorded one, a new ID asks the earlier ones.
-			isProbed := code == "region_unreachable" && (sent.kind == attemptConflict || isAbandoned && sent.kind == attemptWrite) && c.newIDs[current.request.Player]
+			isProbed := code == "region_unreachable" && (sent.kind == attemptConflict || isAbandoned && sent.kind == attemptWrite) &&
+				c.hasEarlierIDIn(current.request.Player, getRegion(sent.response.Error.Region))
 			c.expect("G4 a recorded key gets no refusal or error from its shard", isForwarded || isProbed ||
 				!slices.Contains([]string{"region_unreachable", "outbox_full", "stale_lease", "key_expired"}, code), current)
 		}

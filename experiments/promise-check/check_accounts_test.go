@@ -41,6 +41,28 @@ func changeLedger(change func(*sunreachv1.LedgerEntry)) func(*testing.T, *record
 	}
 }
 
+// refuseConflictUnderNewID adds a refusal that names a region in which the player has had no ID.
+func refuseConflictUnderNewID(t *testing.T, recorded *record) {
+	checked := checkRecord(recorded)
+	for index, original := range recorded.writes {
+		player := original.request.Player
+		if result, _ := original.getResult(); result == nil || checked.previousIDs[player] == "" {
+			continue
+		}
+		for region, name := range regionNames {
+			if region != getRegion(player) && !checked.hasEarlierIDIn(player, region) {
+				forged, refusal := *original, &sunreachv1.Error{Code: "region_unreachable", Region: name, RetryAfterMs: 100}
+				forged.attempts = append(slices.Clone(forged.attempts), attempt{
+					kind: attemptConflict, start: never, end: never, response: &sunreachv1.WriteResponse{Outcome: outcomeRefused, Error: refusal},
+				})
+				recorded.writes[index] = &forged
+				return
+			}
+		}
+	}
+	t.Fatal("the record has no decided write under a new ID")
+}
+
 func TestPlantedDefectsOfAccountsAreFound(t *testing.T) {
 	t.Parallel()
 	getPlayer, getPage := (*sunreachv1.ReadResponse).GetPlayer, (*sunreachv1.ReadResponse).GetListingPage
@@ -78,8 +100,9 @@ func TestPlantedDefectsOfAccountsAreFound(t *testing.T) {
 		"player_moved names the old ID": {changeResults(func(request *sunreachv1.WriteRequest, result *sunreachv1.WriteResponse) {
 			cmp.Or(result.Error, &sunreachv1.Error{}).Player = request.Player
 		}), []string{"MV player_moved"}},
-		"previous IDs are lost": {changeReads(getPlayer, func(shown *sunreachv1.Player) { shown.PreviousPlayers = nil }), []string{"MV the new ID has"}},
-		"a key executes again":  {appendAttempt(attemptRepeat, &sunreachv1.WriteResponse{Outcome: outcomeOK}), []string{"MV a key returns"}},
+		"previous IDs are lost":             {changeReads(getPlayer, func(shown *sunreachv1.Player) { shown.PreviousPlayers = nil }), []string{"MV the new ID has"}},
+		"a key executes again":              {appendAttempt(attemptRepeat, &sunreachv1.WriteResponse{Outcome: outcomeOK}), []string{"MV a key returns"}},
+		"a new ID asks an unrelated region": {refuseConflictUnderNewID, []string{"G4 a recorded key gets no refusal"}},
 		"filters are ignored": {changeReads(getPage, func(page *sunreachv1.ListingPage) {
 			for _, shown := range page.Listings {
 				shown.Item.Properties = nil

@@ -6,13 +6,24 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-func (c *checker) collectNewIDs() {
-	c.newIDs = map[string]bool{}
+func (c *checker) collectPreviousIDs() {
+	c.previousIDs = map[string]string{}
 	for _, current := range c.writes {
 		if result, _ := current.getResult(); result.GetOutcome() == outcomeOK && current.request.GetMovePlayer() != nil {
-			c.newIDs[current.request.GetMovePlayer().NewPlayer] = true
+			c.previousIDs[current.request.GetMovePlayer().NewPlayer] = current.request.Player
 		}
 	}
+}
+
+// hasEarlierIDIn reports whether player has moved from region, directly or not.
+func (c *checker) hasEarlierIDIn(player string, region int) bool {
+	// The bound ends a cycle, which a falsified record can have.
+	for range len(c.previousIDs) {
+		if player = c.previousIDs[player]; player != "" && getRegion(player) == region {
+			return true
+		}
+	}
+	return false
 }
 
 // checkMoves checks the rules of "Moving a player" in docs/accounts.md. checkPlayers follows the assets.
