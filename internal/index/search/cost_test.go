@@ -120,8 +120,14 @@ func TestChurnReusesSlotsAndDropsDeadEntries(t *testing.T) {
 			// The flooded listings stay, because they change their shard.
 			m.replaceListing(payloads, listingCount/floodDivisor+m.random.IntN(listingCount-listingCount/floodDivisor))
 		}
-		for _, shard := range slices.Sorted(maps.Keys(payloads)) {
-			applyChanges(t, m.index, shard, payloads[shard])
+		// The order of the shards affects the number of chunks.
+		failures := m.index.ApplyChanges(func(yield func(topology.ShardID, []byte) bool) {
+			for _, shard := range slices.Sorted(maps.Keys(payloads)) {
+				yield(shard, payloads[shard])
+			}
+		})
+		if len(failures) > 0 {
+			t.Fatal(failures)
 		}
 	}
 	checkTrees(t, m.index, listingCount)
