@@ -96,6 +96,22 @@ func TestCellRecoversFromPowerLossWithoutDemotedNode(t *testing.T) {
 	}
 }
 
+func TestCellRecoversFromPowerLossAsSoonAsItReportsADemotion(t *testing.T) {
+	t.Parallel()
+	for _, nodeCount := range []int{3, 5} {
+		c := newArchivingCluster(t, nodeCount, archivedLogBytes)
+		c.getNode(1).kill()
+		c.stepUntil("a replica reports a demoted node", func() bool {
+			return slices.ContainsFunc(c.nodes[1:], func(n *node) bool { return len(n.getReplicaStatus().Demoted) > 0 })
+		})
+		for _, n := range c.nodes[1:] {
+			n.cutPower()
+			n.start()
+		}
+		c.waitUntilWritable()
+	}
+}
+
 func TestVotersOnDisksFromBeforeTheDemotionLearnOfIt(t *testing.T) {
 	t.Parallel()
 	for _, nodeCount := range []int{3, 5} {

@@ -19,6 +19,11 @@ func (g *group) isSettled() bool {
 	return g.leadership != nil && g.data.Applied.Index >= g.leadership.reconciler.settleIndex
 }
 
+// isConfigurationStored reports whether this node's disk records that the current configuration is committed, so that a restart has it.
+func (g *group) isConfigurationStored() bool {
+	return g.logUsage.pendingResetCount == 0 && max(g.logUsage.commit, g.data.durableIndex) >= g.data.Configuration.Position.Index
+}
+
 // isOnRemovedNode reports whether the topology has removed member's node, which can then never connect again.
 func (g *group) isOnRemovedNode(member replicaID) bool {
 	node, _ := g.host.world.FindNode(member.GetNode())

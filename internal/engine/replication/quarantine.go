@@ -191,8 +191,7 @@ func (q *quarantine) checkRecovery() {
 	g := q.group
 	current := g.data.Configuration
 	isJoining := !current.IsVoter(g.replica) || current.IsJoint() && !slices.Contains(current.Outgoing, g.replica)
-	isStored := g.logUsage.pendingResetCount == 0 && max(g.logUsage.commit, g.data.durableIndex) >= current.Position.Index
-	if g.leader != 0 && g.data.Applied.Term == g.term && !q.isBelowFloor() && !isJoining && isStored {
+	if g.leader != 0 && g.data.Applied.Term == g.term && !q.isBelowFloor() && !isJoining && g.isConfigurationStored() {
 		q.hasRecovered = true
 	}
 }

@@ -97,6 +97,7 @@ type ReplicaStatus struct {
 	// WorldVersion is the newest topology that a leader has acted on.
 	WorldVersion uint64
 	// Demoted has the nodes that have only suspended learners, which no restarted replica awaits.
+	// It is empty until a restart would have the current membership.
 	Demoted []topology.NodeID
 	// Followers is set on the leader.
 	Followers []FollowerStatus
@@ -168,8 +169,10 @@ func (g *group) getStatus() ReplicaStatus {
 		CheckpointIndex: g.data.durableIndex,
 		Voters:          replicastore.ListNodes(configuration.Voters, configuration.Outgoing),
 		Learners:        replicastore.ListNodes(configuration.Learners),
-		Demoted:         configuration.ListSuspendedNodes(),
 		WorldVersion:    configuration.WorldVersion,
+	}
+	if g.isConfigurationStored() {
+		status.Demoted = configuration.ListSuspendedNodes()
 	}
 	for _, set := range [...][]replicaID{configuration.Voters, configuration.Outgoing} {
 		if len(set) == 2 {
