@@ -138,6 +138,10 @@ Some region exceeded 150 ms in 52 of that run's 340 seconds. Most were in americ
 From 7 to 13 s after the heal, europe's searches took up to 1.6 s while its index caught up, which no run at a tenth of the scale had shown. Its writes stayed under 130 ms then.
 The heal came 1.3 s after its declared time.
 
+## Thirty machines with the drop and a power loss
+
+**Question.** With index backlogs applied in parallel, and starved nodes giving up their shards, how much load do 30 machines carry? Do they keep every value through a drop of 4M requests and a power loss at its peak?
+
 ## What stands in the way
 
 | Obstacle | Measurement |
