@@ -138,15 +138,39 @@ Some region exceeded 150 ms in 52 of that run's 340 seconds. Most were in americ
 From 7 to 13 s after the heal, europe's searches took up to 1.6 s while its index caught up, which no run at a tenth of the scale had shown. Its writes stayed under 130 ms then.
 The heal came 1.3 s after its declared time.
 
-## Thirty machines with the drop and a power loss
+## Thirty machines with the drop and a power loss: 0570bce5
 
 **Question.** With index backlogs applied in parallel, and starved nodes giving up their shards, how much load do 30 machines carry? Do they keep every value through a drop of 4M requests and a power loss at its peak?
+
+The same layout on other machines, some with older processors. Three nodes lost half of their CPU or more to their hosts, and europe's generators lagged by 20 ms or more at every rate, so both runs are invalid.
+This build could starve searches on a saturated node, which eaf6b246 has since fixed.
+
+| Offered writes/s | Committed | Median; worst second's p99 | The worst outside europe | Cores of 240 |
+| --- | --- | --- | --- | --- |
+| 150,000 | 149,000 | 110; 154 | 154 | 31 |
+| 300,000 | 296,000 | 225; 434 | 236 | 46 |
+| 450,000 | 443,000 | 197; 487 | 95 | 62 |
+| 600,000 | 581,000 | Refused searches | 168 | 84 |
+| 750,000 | 709,000 | Refusals | Refusals | 110 |
+| 900,000 | 829,000 | Refusals | Refusals | 123 |
+
+**It gained nothing over the previous run.** The starved nodes now led no shard for most of the time, but their peers then had more to do: whole copies of the index reached 5 cores at 750,000.
+
+The second run had 300,000 writes/s, a drop of 4M requests in 10 s, and a power loss in europe 2 s into it. It sold 200 of 200 and refused no bystander, and the history of both runs had no violation in 57M writes.
+Its worst p99 was 598 ms, and 2,753 for the probe on the drop's shard.
+
+| Phase | p99 in ms of half; 90%; the last machine | Computing | Kernel, mostly sending | Withheld by the host | Waiting for the disk | Idle | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Trading | 22; 28; 44 | 17% | 14% | 2% | 0.4% | 67% | Unknown. Two starved machines led nothing |
+| Viewers arrive | 21; 45; 481 | 19% | 15% | 2% | 0.4% | 64% | One of those had taken shards back in a quiet spell, and then lost 66% |
+| The drop and the power loss | 22; 69; 246 | 22% | 16% | 3% | 0.4% | 58% | The other, with 53% withheld, was in the cell that lost power. It had to vote for every write (K49), and led shards again |
+| After it | 22; 54; 508 | 20% | 15% | 3% | 0.4% | 62% | The same |
 
 ## What stands in the way
 
 | Obstacle | Measurement |
 | --- | --- |
-| The slowest host sets the worst second, at any load | Up to 450,000 writes/s, the last machine of each step had lost 33% to 49% of its CPU, while half of the machines had a p99 of 24 ms. Such a node gives up its shards late, and takes them back |
-| CPU per write | Each further write costs 94 µs in the nodes, and about 30% more in the rest of the machine. So 1.5M writes/s need about 200 of the 240 cores, evenly spread and with nothing withheld |
-| Whole copies of the index fail first | At 750,000, americas-east's three copies used 4 to 5 cores against their partitions' 2 to 3, and answered under half as many searches. Changes took 13% of them, searches 12%, gRPC handlers, which include relayed searches, 15%, and collections with heap growth 16%. Their memory rose from 7 to 10 GiB in 15 s |
+| The slowest host sets the worst second, at any load | In every run the last machine had lost a third to two thirds of its CPU, while half of the machines had a p99 of 21 to 24 ms. Such a node gives up its shards after 1 to 4 s, and a cell of three cannot spare it while another node is down |
+| CPU per write | Each further write costs 94 to 105 µs in the nodes, and about 30% more in the rest of the machine. So 1.5M writes/s need over 200 of the 240 cores, evenly spread and with nothing withheld. Nodes saturate at about 5 of their 8 cores, so that load needs **about 60 such machines, by extrapolation** |
+| Whole copies of the index fail first | At 750,000 writes/s they used 4 to 5 cores against the partitions' 3. Each applies every change of the world, and merging pages from partitions would cost more ([index-partitions.md](index-partitions.md)) |
 | Bytes | A write with its reads sends 2.7 KB |
