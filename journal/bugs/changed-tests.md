@@ -115,3 +115,25 @@ A model that wrote none of these changes read the diffs of tests, scenarios and 
 | The workload lifts a switch as the operator account if its actor has moved (seed 124) | This reader's own change. Trading stayed off, so the draws that the run awaits could not close. No check changed |
 | `TestEveryKindOfMessageHasItsShardsVersionAndEpoch` | Both versions, with the same assertion |
 | The remaining files | New cases, or new signatures with the same assertions |
+
+## Index nodes, history reuse and classes of calls
+
+A model that wrote none of these changes read the diffs of tests, the simulator and the promise check from dd64918f to af8782fb, and the older changes that had no second reader.
+It wrote the restorations in the first table, which nobody else has read.
+
+| Was weaker | Now |
+| --- | --- |
+| The promise check took a `player_moved` for an abandonment if any `abandon_key` was sent under that key, even after the result | It must have started before the result |
+| It exempted a new ID's `region_unreachable` whichever region that named | The region must be an earlier ID's. A falsified record violates the rule, and a real one with 14 such refusals passes. It still does not check that the region was cut off |
+| `TestChurnReusesSlotsAndDropsDeadEntries` applied one shard per call, because a map's order varied its result from 161 to 166 chunks | One call again, in a sorted order: 161 each time, against the limit of 172 |
+
+| Change | Verdict |
+| --- | --- |
+| `TestRoutesOf600NodesHaveFewPeers` allows 860 connections, after 700 and 720; `TestIndexNodeCounts` | A larger cost, and as tight a test. The last step adds 29 index nodes with five feeds each, and the count is 856. The limits on the WAN and on each node are unchanged |
+| The operator of seed 124 | As strict. Only a switch is sent again, and only after `player_moved` or `player_erased` |
+| The operator of seed 799 | It overrides only what `override --cell` does, and only while a replica of that shard awaits none but replaced machines. No checker excuses a loss after an override |
+| The expected failure of K36 is deleted | Its successor allows a fifth of the history instead of half, and counts sent bytes and pages too. The deleted test's own schedule now writes 3,674 of 320,000 bytes |
+| The simulator restores each lost shard to a cut of its own | It calls the product's `PlanCuts` and `FindLimit`, and has its own loop around them. The dependency check is unchanged |
+| `TestSearchesRunDuringSnapshots` has 16 groups instead of 128 | A group has 1,024 items instead of 128, so the listings are the same. Searches can run at an eighth as many points of a snapshot, as in a node |
+| `TestDiscardedResultKeepsTheErrorAndTheSessionToken` | Its mock answers other reads normally. The assertions are unchanged |
+| The remaining files | New cases, locks or signatures, with the same assertions |
