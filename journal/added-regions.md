@@ -68,5 +68,7 @@ A time between the command and the nodes' start still cannot be restored: the ne
 A node that was paused or cut off during the command answered requests that named the region, and retries of committed writes, with the final `invalid_argument`: for 30 to 80 ms after a pause, and for all of a cut.
 Refusing while the node is isolated would miss the pause. The node now compares its layout with the region count of a shard, read after the request arrived, as it does for `unknown_asset`.
 It asks its own region, so a cut from the first region does not make a misspelled name `unavailable`. `TestUnknownRegionIsFinalOnlyWithAConfirmedLayout` covers it.
+Watches bypassed that check, because only their handler validated the ID; the server now does. That alone was not enough: the index follows the node's layout up to 100 ms later,
+and gave watches, searches and leaderboards the final error meanwhile. It now refuses them (`TestRegionThatTheIndexHasYetToFollowIsUnavailable`).
 
 Every seventh seed of the simulator adds a region during its faults, also after an upgrade from version 3. `TestAddRegion` interrupts and repeats the command under checked load.

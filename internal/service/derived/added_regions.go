@@ -4,15 +4,29 @@ import (
 	"context"
 	"time"
 
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/service/feed"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 // regionPollInterval is how long the Service may take to notice an added region.
 const regionPollInterval = 100 * time.Millisecond
 
 func (s *Service) getLayout() topology.Layout { return s.mirror.GetLayout() }
+
+var errRegionNotFollowed = protocol.NewErrorf(command.CodeUnavailable, "the request names a region, or an ID of a region, that is not in this node's index, which has yet to follow an added region")
+
+// buildValidationFailure answers a query that has failed its validation against used. The server confirms
+// only the node's layout, so an unknown region is not final while used is behind that.
+func (s *Service) buildValidationFailure(failure *protocol.Error, used topology.Layout) *sunreachv1.ReadResponse {
+	if failure.HasCause(topology.ErrUnknownRegion) && len(used) < len(s.backend.GetWorld().Regions) {
+		failure = errRegionNotFollowed
+	}
+	return buildFailure(failure)
+}
 
 // getUnstartedRegions returns the added regions that a query leaves out unless it names them, or its token does.
 // So queries are neither partial nor slow while the nodes of such a region have yet to start.

@@ -139,9 +139,10 @@ func (s *Service) waitForRankings(ctx context.Context, query *protocol.Leaderboa
 
 // readLeaderboard answers a leaderboard query from the shards' latest summaries.
 func (s *Service) readLeaderboard(ctx context.Context, request *sunreachv1.GetLeaderboardRequest) *sunreachv1.ReadResponse {
-	query, failure := s.newTranslator().TranslateLeaderboardQuery(request)
+	translator := s.newTranslator()
+	query, failure := translator.TranslateLeaderboardQuery(request)
 	if failure != nil {
-		return buildFailure(failure)
+		return s.buildValidationFailure(failure, translator.Layout)
 	}
 	world := s.waitForRankings(ctx, &query)
 	now := time.Now()

@@ -53,7 +53,8 @@ func (s *Service) answerQuery(ctx context.Context, request *sunreachv1.ReadReque
 	}
 	if failure := response.GetError(); failure != nil && protocol.FindCode(failure.GetCode()).Outcome() == command.OutcomeError {
 		// The peer's catalog may be behind, and the server confirms only this node's.
-		response = buildFailure(cmp.Or(s.newTranslator().ValidateIndexQuery(request), errPeerCatalogDiffers))
+		translator := s.newTranslator()
+		response = s.buildValidationFailure(cmp.Or(translator.ValidateIndexQuery(request), errPeerCatalogDiffers), translator.Layout)
 	}
 	s.addUnreachableRegions(response, required.regions)
 	response.Relayed = true

@@ -237,9 +237,10 @@ func (b *searchBatch) executeReadySearches(takePage func(index int)) (answeredCo
 // readListings answers a search from the whole local index as it is. The page's listings are
 // already encoded: they appear when the page is marshaled.
 func (s *Service) readListings(ctx context.Context, request *sunreachv1.SearchListingsRequest) (response *sunreachv1.ReadResponse) {
-	query, failure := s.newTranslator().TranslateSearch(request)
+	translator := s.newTranslator()
+	query, failure := translator.TranslateSearch(request)
 	if failure != nil {
-		return buildFailure(failure)
+		return s.buildValidationFailure(failure, translator.Layout)
 	}
 	b := s.takeSearchBatch(nil, ignorePeers)
 	defer b.release()

@@ -38,6 +38,7 @@ const (
 // Backend is the node that a Service runs in.
 type Backend interface {
 	GetCatalog() *catalog.Catalog
+	GetWorld() *topology.World
 	GetUnreachableRegions() topology.RegionSet
 	// IsIsolated reports whether the node is cut off from its cell, and so refuses every call.
 	IsIsolated() bool

@@ -29,7 +29,7 @@ func (s *Service) StartWatch(request *sunreachv1.ReadRequest, isCancelled func()
 	translator := protocol.Translator{Layout: s.getLayout()} // newTranslator would allocate 1 KB for each of a drop's watchers.
 	watch, failure := translator.TranslateWatch(parameters)
 	if failure != nil {
-		answer(buildFailure(failure))
+		answer(s.buildValidationFailure(failure, translator.Layout))
 		return
 	}
 	now := time.Now()

@@ -50,6 +50,13 @@ func TestUnknownRegionIsFinalOnlyWithAConfirmedLayout(t *testing.T) {
 			_, errorsByMethod["GetPlayer"] = service.GetPlayer(ctx, &sunreachv1.GetPlayerRequest{Player: "asia:1"})
 			_, errorsByMethod["GetListing"] = service.GetListing(ctx, &sunreachv1.GetListingRequest{ListingId: topology.NewObjectID(topology.NewShardID(2, 0), 1)})
 			_, errorsByMethod["IssuePlayerToken"] = service.IssuePlayerToken(ctx, &sunreachv1.IssuePlayerTokenRequest{Player: "asia:1"})
+			watch := &sunreachv1.WatchRequest{Id: topology.NewObjectID(topology.NewShardID(2, 0), 1)}
+			_, reads, err := exchangeBatch(openBatch(t, world), &sunreachv1.BatchRequest{ReadIds: []uint64{1, 2}, Reads: []*sunreachv1.ReadRequest{
+				{Query: &sunreachv1.ReadRequest_WatchListing{WatchListing: watch}}, {Query: &sunreachv1.ReadRequest_WatchDrop{WatchDrop: watch}},
+			}})
+			if err != nil || reads[1].GetError().GetCode() != testCase.expectedCode || reads[2].GetError().GetCode() != testCase.expectedCode {
+				t.Errorf("watches: responses=%v and err=%v, expected code=%s", reads, err, testCase.expectedCode)
+			}
 			for method, err := range errorsByMethod {
 				if status.Code(err) != testCase.expectedStatus {
 					t.Errorf("%s: err=%v, expected status=%s", method, err, testCase.expectedStatus)

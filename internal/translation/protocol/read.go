@@ -58,6 +58,10 @@ func (t *Translator) ValidateRead(request *sunreachv1.ReadRequest) (shard topolo
 		t.failField("read_shard_ledger", " is a query between nodes; use ExportLedger")
 	case *sunreachv1.ReadRequest_ReadCatalog:
 		t.failField("read_catalog", " is a query between nodes; use GetCatalog")
+	case *sunreachv1.ReadRequest_WatchListing:
+		t.checkObjectID("id", query.WatchListing.GetId())
+	case *sunreachv1.ReadRequest_WatchDrop:
+		t.checkObjectID("id", query.WatchDrop.GetId())
 	case *sunreachv1.ReadRequest_ListDrawEntries:
 		checkRange(t, "page_size", query.ListDrawEntries.GetPageSize(), 0, MaxPageSize)
 	case *sunreachv1.ReadRequest_ListDropWinners:
