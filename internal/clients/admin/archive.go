@@ -44,12 +44,15 @@ func (s *WorldStatus) addProtection() {
 		if node.Status != nil && !node.Status.GetStandby().GetEnabled() {
 			s.Notices = append(s.Notices, fmt.Sprintf("node %s uses no standbys; copy the current archive.toml to it", node.Name))
 		}
+		if node.Status.GetArchive().GetLacksCheckpoint() {
+			s.Notices = append(s.Notices, fmt.Sprintf("node %s cannot confirm that the archive has a checkpoint of each shard that it leads: %s",
+				node.Name, cmp.Or(node.Status.GetArchive().GetLastError(), "an upload is in progress")))
+		}
 		for _, gate := range node.Status.GetStandby().GetGates() {
 			if !gate.Protected {
 				s.Notices = append(s.Notices, fmt.Sprintf("messages from node %s to region %s have bypassed their standby, node_id=%d", node.Name, gate.Region, gate.StandbyNodeId))
 			}
 		}
 	}
-	isRestorable := !slices.ContainsFunc(s.Nodes, func(node NodeReport) bool { return node.Status.GetArchive().GetLacksCheckpoint() })
-	s.IsProtected = new(len(s.Notices) == noticeCount && isRestorable)
+	s.IsProtected = new(len(s.Notices) == noticeCount)
 }

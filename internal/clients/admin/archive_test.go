@@ -1,0 +1,24 @@
+package admin
+
+import (
+	"slices"
+	"testing"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+func TestUnconfirmedCheckpointIsNamedAsTheCauseOfAnUnprotectedWorld(t *testing.T) {
+	for lacksCheckpoint, expectedNotices := range map[bool][]string{
+		false: nil,
+		true:  {"node europe-1-a cannot confirm that the archive has a checkpoint of each shard that it leads: connection refused"},
+	} {
+		status := WorldStatus{Nodes: []NodeReport{{Node: topology.Node{Name: "europe-1-a"}, Status: &sunreachv1.NodeStatus{
+			Standby: &sunreachv1.StandbyStatus{Enabled: true},
+			Archive: &sunreachv1.ArchiveStatus{LacksCheckpoint: lacksCheckpoint, LastError: "connection refused"},
+		}}}}
+		if status.addProtection(); *status.IsProtected == lacksCheckpoint || !slices.Equal(status.Notices, expectedNotices) {
+			t.Errorf("lacks_checkpoint=%t: protected=%t and notices=%q, expected %t and %q", lacksCheckpoint, *status.IsProtected, status.Notices, !lacksCheckpoint, expectedNotices)
+		}
+	}
+}
