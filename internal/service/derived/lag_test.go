@@ -67,7 +67,7 @@ func startLaggingNodes(t *testing.T, lags ...regionLags) (nodes []*Service) {
 				if err := node.mirror.Receive(feed.Update{Kind: feed.KindSnapshot, Shard: topology.NewShardID(region, 0), Position: position}); err != nil {
 					t.Error(err)
 				}
-				if err := node.mirror.ApplyRegion(region, now); err != nil {
+				if err := node.mirror.ApplyRegion(t.Context(), region, now); err != nil {
 					t.Error(err)
 				}
 			}

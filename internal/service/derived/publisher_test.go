@@ -46,7 +46,7 @@ func TestListingOfLateCatalogShowsAssetNames(t *testing.T) {
 	loadEmptyReplica(t, service, 1)()
 	listing := economy.Listing{ID: 2, State: economy.ListingOpen, Asset: itemID, Currency: currencyID, Quantity: 1, UnitPrice: 1}
 	service.OnApply(0, 2, &economy.Output{Timestamp: 2, ListingChanges: []economy.ListingImage{{Listing: listing}}})
-	if err := service.mirror.ApplyRegion(0, time.Now()); err != nil {
+	if err := service.mirror.ApplyRegion(t.Context(), 0, time.Now()); err != nil {
 		t.Fatal(err)
 	}
 	service.prepareIndex(t.Context())
@@ -81,7 +81,7 @@ func TestFeedContinuesAcrossReplacedAndDiscardedReplicas(t *testing.T) {
 	createListing(11)
 	loadReplica(5)
 	createListing(12)
-	if err := service.mirror.ApplyRegion(0, time.Now()); err != nil {
+	if err := service.mirror.ApplyRegion(t.Context(), 0, time.Now()); err != nil {
 		t.Fatal(err)
 	}
 	for listingID, expected := range map[uint64]bool{2: false, 3: false, 11: true, 12: true} {
@@ -121,7 +121,7 @@ func TestReplicaReplacesLostEntriesInItsOwnIndex(t *testing.T) {
 		Listing: economy.Listing{ID: 7, State: economy.ListingOpen, Asset: 100, Currency: 1, Quantity: 1, UnitPrice: 1},
 	})
 	isIndexed := func() bool {
-		if err := service.mirror.ApplyRegion(0, time.Now()); err != nil {
+		if err := service.mirror.ApplyRegion(t.Context(), 0, time.Now()); err != nil {
 			t.Fatal(err)
 		}
 		_, exists := service.index.FindDocument(7)
@@ -144,7 +144,7 @@ func TestTextSearchNamesTheRegionOfAnUnknownItemType(t *testing.T) {
 	service.prepareIndex(t.Context())
 	listing := economy.Listing{ID: 2, State: economy.ListingOpen, Asset: 9002, Currency: 1, Quantity: 1, UnitPrice: 1}
 	service.OnApply(0, 2, &economy.Output{Timestamp: 2, ListingChanges: []economy.ListingImage{{Listing: listing}}})
-	if err := service.mirror.ApplyRegion(0, time.Now()); err != nil {
+	if err := service.mirror.ApplyRegion(t.Context(), 0, time.Now()); err != nil {
 		t.Fatal(err)
 	}
 	for request, expected := range map[*sunreachv1.SearchListingsRequest][]string{
@@ -167,7 +167,7 @@ func TestListingWithTheLargestItemStateIsSearchable(t *testing.T) {
 	image := economy.ListingImage{Listing: economy.Listing{ID: 2, State: economy.ListingOpen, Asset: catalog.GetDefault().FindAsset("sunblade").ID, Currency: 1, Quantity: 1, UnitPrice: 1}}
 	image.Attributes = state.Append(nil)
 	service.OnApply(0, 2, &economy.Output{Timestamp: 2, ListingChanges: []economy.ListingImage{image}})
-	if err := service.mirror.ApplyRegion(0, time.Now()); err != nil {
+	if err := service.mirror.ApplyRegion(t.Context(), 0, time.Now()); err != nil {
 		t.Fatal(err)
 	}
 	page := &sunreachv1.ListingPage{}
@@ -194,7 +194,7 @@ func TestDiscardedShardIsReportedAndPublishedAgain(t *testing.T) {
 		isDiscarded bool
 	}{{0, foreign, true}, {time.Second, nil, false}, {2 * time.Second, foreign, true}, {3 * time.Second, nil, true}, {time.Second + republicationInterval, nil, false}} {
 		service.OnApply(0, uint64(2+index), &economy.Output{Timestamp: hlc.FromTime(time.Unix(1000, 0).Add(step.elapsed)), ListingChanges: step.changes})
-		err, status := service.mirror.ApplyRegion(0, time.Now()), &sunreachv1.NodeStatus{}
+		err, status := service.mirror.ApplyRegion(t.Context(), 0, time.Now()), &sunreachv1.NodeStatus{}
 		service.AddStatus(status)
 		isLoaded := service.mirror.GetStatus(0).Watermarks[0] != 0
 		if (err != nil) != (step.changes != nil) || status.GetFeeds()[0].GetHasDiscardedShard() != step.isDiscarded || isLoaded == step.isDiscarded {

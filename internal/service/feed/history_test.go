@@ -31,12 +31,12 @@ func TestPausedSubscriberResumesWithoutSnapshot(t *testing.T) {
 			for range count {
 				index := len(log.sizes)
 				log.commitEntry(hlc.Timestamp(1).Add(time.Duration(index)*entryInterval), bytes.Repeat([]byte{byte(index)}, test.changeSizeBytes))
-				if err := errors.Join(log.publishEntry(source, 0, index, index == 0), source.ApplyRegion(0, time.Time{})); err != nil {
+				if err := errors.Join(log.publishEntry(source, 0, index, index == 0), source.ApplyRegion(t.Context(), 0, time.Time{})); err != nil {
 					t.Fatal(err)
 				}
 			}
 			for _, update := range source.AppendUpdates(nil, &cursor, true) {
-				if err := errors.Join(subscriber.Receive(update), subscriber.ApplyRegion(0, time.Time{})); err != nil {
+				if err := errors.Join(subscriber.Receive(update), subscriber.ApplyRegion(t.Context(), 0, time.Time{})); err != nil {
 					t.Fatal(err)
 				}
 			}

@@ -166,7 +166,7 @@ func (s *simulation) deliverUpdate(node *simulatedNode, message []byte) {
 // watermarks and the change timestamp bound it from both sides.
 func (s *simulation) applyAndCheck(node *simulatedNode) {
 	previous := node.mirror.GetStatus(0)
-	if err := node.mirror.ApplyRegion(0, time.Time{}); err != nil {
+	if err := node.mirror.ApplyRegion(s.t.Context(), 0, time.Time{}); err != nil {
 		s.t.Fatal(err)
 	}
 	for shard, watermark := range node.mirror.GetStatus(0).Watermarks {
@@ -256,7 +256,7 @@ func TestCutHoldsChangesBackUntilShardsAdvanceOrStall(t *testing.T) {
 	commit := func(shard topology.ShardID, offset time.Duration, change string) {
 		logs[shard].commitEntry(start.Add(offset), []byte(change))
 		appliedIndex := len(logs[shard].sizes) - 1
-		if err := errors.Join(logs[shard].publishEntry(mirror, shard, appliedIndex, appliedIndex == 0), mirror.ApplyRegion(0, time.Now())); err != nil {
+		if err := errors.Join(logs[shard].publishEntry(mirror, shard, appliedIndex, appliedIndex == 0), mirror.ApplyRegion(t.Context(), 0, time.Now())); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -285,7 +285,7 @@ func FuzzReceive(f *testing.F) {
 		if update, err := decodeUpdate(message); err == nil {
 			_ = mirror.Receive(update)
 		}
-		if err := mirror.ApplyRegion(0, time.Time{}); err != nil {
+		if err := mirror.ApplyRegion(t.Context(), 0, time.Time{}); err != nil {
 			t.Fatal(err)
 		}
 		if requested, err := decodeSubscription(message, simulatedLayout); err == nil {

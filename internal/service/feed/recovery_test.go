@@ -128,7 +128,7 @@ func TestPublishingAnEarlierIndexLaterIsARewind(t *testing.T) {
 	mirror, lostAt := NewMirror(simulatedLayout, view, 0), hlc.FromTime(time.Unix(1000, 0))
 	replacement := Position{Index: 6, Timestamp: lostAt.Add(time.Minute)}
 	receiveSnapshot := func(position Position, data string) {
-		if err := errors.Join(mirror.Receive(Update{Kind: KindSnapshot, Position: position, Data: []byte(data)}), mirror.ApplyRegion(0, time.Now())); err != nil {
+		if err := errors.Join(mirror.Receive(Update{Kind: KindSnapshot, Position: position, Data: []byte(data)}), mirror.ApplyRegion(t.Context(), 0, time.Now())); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -151,7 +151,7 @@ func TestReaderDoesNotWaitForARegionThatIsFarBehind(t *testing.T) {
 		virtualtime.RunTest(t, func(t *testing.T) {
 			mirror, startedAt := NewMirror(simulatedLayout, newConcatenatingView(), 0), time.Now()
 			snapshot := Update{Kind: KindSnapshot, Position: Position{Index: 1, Timestamp: hlc.FromTime(startedAt.Add(-lag))}}
-			if err := errors.Join(mirror.Receive(snapshot), mirror.ApplyRegion(0, startedAt)); err != nil {
+			if err := errors.Join(mirror.Receive(snapshot), mirror.ApplyRegion(t.Context(), 0, startedAt)); err != nil {
 				t.Fatal(err)
 			}
 			for mirror.GetStatus(0).ShouldWait(hlc.FromTime(startedAt), time.Now()) {

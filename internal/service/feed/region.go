@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -118,21 +119,21 @@ func (m *Mirror) GetChangeTimestamp(region topology.RegionID) hlc.Timestamp {
 	return hlc.Timestamp(m.regions[region].changedAt.Load())
 }
 
-// ApplyRegion applies region's logs to the View. Calls for one region must not overlap.
+// ApplyRegion applies region's logs to the View in steps, and starts none after ctx has ended. Calls for one region must not overlap.
 //
 // All shards advance to one timestamp instead of each to its own head. Otherwise a
 // result would include changes newer than the slowest shard's watermark, and
 // its token would make the client's next read wait, or, while the region is
 // unreachable, leave that shard out.
-func (m *Mirror) ApplyRegion(regionID topology.RegionID, now time.Time) (err error) {
+func (m *Mirror) ApplyRegion(ctx context.Context, regionID topology.RegionID, now time.Time) (err error) {
 	region, startedAt := &m.regions[regionID], time.Now()
-	for region.hasBacklog = true; region.hasBacklog; {
+	for region.hasBacklog = true; region.hasBacklog && ctx.Err() == nil; {
 		region.hasBacklog = false
 		err = errors.Join(err, m.applyStep(regionID, now))
 		if lag := computeRegionTimestamp(region.shards).Sub(region.status.Load().Watermark); region.hasBacklog && lag > maxAwaitedLag {
 			// No reader waits for this, so it takes a third of the time, unless that is too little to advance twice as fast as the log.
 			elapsed := time.Since(startedAt)
-			time.Sleep(min(2*elapsed, maxStepDuration/2-elapsed))
+			sleep(ctx, min(2*elapsed, maxStepDuration/2-elapsed))
 		}
 		now, startedAt = now.Add(time.Since(startedAt)), time.Now()
 	}

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"context"
 	"iter"
 	"testing"
 	"time"
@@ -35,7 +36,7 @@ func TestBacklogIsAppliedInShortSteps(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if err := mirror.ApplyRegion(0, time.Now()); err != nil {
+		if err := mirror.ApplyRegion(t.Context(), 0, time.Now()); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -55,5 +56,37 @@ func TestBacklogIsAppliedInShortSteps(t *testing.T) {
 		if stepCount < minStepCount || watermark != log.timestamps[entryCount-1] || string(view.EncodeSnapshot(shard)) != string(log.contents) {
 			t.Errorf("shard %v reached watermark=%d in %d steps, expected all changes in at least %d", shard, watermark, stepCount, minStepCount)
 		}
+	}
+}
+
+// A node that stops during a catch-up must not wait for the rest of the backlog.
+func TestCancellationEndsBacklogAfterCurrentStep(t *testing.T) {
+	t.Parallel()
+	const entryCount = 100
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	stepCount := 0
+	view := &observedView{concatenatingView: newConcatenatingView(), beforeApply: func() {
+		stepCount++
+		cancel()
+	}}
+	mirror := NewMirror(topology.Layout{{ShardCount: 1}}, view, 1<<20)
+	var log committedLog
+	for index := range entryCount {
+		log.commitEntry(hlc.FromTime(time.Unix(1e9, 0).Add(time.Duration(index)*time.Second)), []byte{byte(index)})
+		if err := log.publishEntry(mirror, 0, index, index == 0); err != nil {
+			t.Fatal(err)
+		}
+		if index == 0 || index == entryCount-1 {
+			if err := mirror.ApplyRegion(ctx, 0, time.Now()); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	if stepCount != 1 {
+		t.Errorf("step_count=%d, expected only the step that cancelled the context", stepCount)
+	}
+	if err := mirror.ApplyRegion(t.Context(), 0, time.Now()); err != nil || string(view.EncodeSnapshot(0)) != string(log.contents) {
+		t.Errorf("the next ApplyRegion left changes unapplied, with error=%v", err)
 	}
 }

@@ -105,7 +105,7 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}) bool {
 // applyRegion runs once per region, so that a remote snapshot delays no other region.
 func (s *service) applyRegion(ctx context.Context, region topology.RegionID) {
 	for waitForSignal(ctx, s.mirror.regions[region].applyRequests) {
-		if err := s.mirror.ApplyRegion(region, time.Now()); err != nil {
+		if err := s.mirror.ApplyRegion(ctx, region, time.Now()); err != nil {
 			s.Logger.Error("discarded a malformed feed", "error", err)
 		}
 	}
