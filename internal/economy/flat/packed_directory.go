@@ -21,7 +21,7 @@ type packedLeaf struct {
 }
 
 // packedDirectories stores the leaves of large PackedMaps. Element zero of a directory has their number as its lastKey.
-// As slices, directories were half of the objects that the collector marked on a node with 18M players.
+// They have no pointers: as slices, they would be half of the objects that the collector marks on a node with 18M players.
 type packedDirectories [directoryClassCount]blockClass[packedLeaf]
 
 func (m PackedMap) getDirectoryClass() (index int, capacity uint32) {

@@ -18,7 +18,7 @@ type EncodedEntry struct {
 	fields, reason, service, externalReference []byte
 }
 
-// readEncodedEntry is readEntry.
+// readEncodedEntry is readEntry for an EncodedEntry.
 func (d *pageDecoder) readEncodedEntry(entry *EncodedEntry) bool {
 	if d.decoder.Len() == 0 {
 		return false
@@ -51,7 +51,7 @@ func (d *pageDecoder) skipFields(header, flags uint8) (externalReference []byte,
 	return externalReference, referenceStart, referenceEnd
 }
 
-// appendEncodedEntry is appendEntry.
+// appendEncodedEntry is appendEntry for an EncodedEntry.
 func (e *pageEncoder) appendEncodedEntry(entry *EncodedEntry) {
 	const contextFlags = flagTimestamp | flagPlayer | flagTexts
 	data, flags := e.appendPosition(append(e.data, entry.header, 0), entry.timestamp, entry.Account, entry.version, entry.previous)

@@ -4,7 +4,7 @@ import "sync"
 
 const (
 	itemsPerFilter = 1024
-	// With four serials per word, under 1% of the blocks are scanned in vain.
+	// With four serials per word, the false positive rate is under 1%.
 	wordsPerItemFilter = itemsPerFilter / 4
 )
 

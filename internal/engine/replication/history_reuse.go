@@ -23,7 +23,7 @@ type historyReuse struct {
 	missing  replicastore.MissingHistory
 }
 
-// releaseData returns what to call with the data that a snapshot has just replaced, once no restart needs it.
+// releaseData takes the data that a snapshot has just replaced. onDurable deletes or reuses it, and must run only once no restart needs it.
 func (g *group) releaseData(previous *replicaData) (onDurable func()) {
 	data := g.data
 	if !g.host.protocol.reusesHistory || previous.generation == 0 || data.initialMissing == nil || !replicastore.ContinuesLog(previous.Applied, data.Applied) {

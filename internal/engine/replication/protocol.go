@@ -16,7 +16,8 @@ type protocol struct {
 	// hasFastFailover enables liveness reports and early elections.
 	hasFastFailover bool
 	// demotesSilentVoters permits suspended learners, and the substitution of a lost voter that two voters need.
-	demotesSilentVoters  bool
+	demotesSilentVoters bool
+	// reportsWithheldShare adds a withheldReport to each conditionReport.
 	reportsWithheldShare bool
 	// reusesHistory lets a replica keep its history when it installs a snapshot.
 	reusesHistory bool

@@ -20,7 +20,7 @@ func (p *goroutinePool) open() {
 	p.isOpen = true
 }
 
-// startTask is a go statement, also in a closed pool.
+// startTask runs task on an idle or a new goroutine, without blocking. It does so in a closed pool too.
 func (p *goroutinePool) startTask(task func()) {
 	p.mutex.Lock()
 	if len(p.idle) == 0 {
