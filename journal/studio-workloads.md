@@ -43,6 +43,9 @@ The earlier test of this had ten connections and searches of one unit. The first
 - **Overloaded searches are paced.** A pool bounds their latency but not their CPU: a few running searches occupy three quarters of the processors. Searches that fit in their pool are never paced, so a drop's peak does not slow cheap ones.
 - **Each pool's bulk work has its own token bucket.** One costly search left the common bucket a deficit of tens of milliseconds.
 - **Clients have four classes, not one per query.** Each class has a window of calls that start at once, and a job of many kinds would multiply it.
+  Even four did: with 8,192 calls in each, a TypeScript client with 12,000 calls of every class failed 1,950 and 3,601 reads on a busy machine, because one event loop parsed all responses within the fixed timeout of a started call.
+  In TypeScript and C# the three classes of reads now divide one window. Four such runs then failed 0, 8, 12 and 117 reads, and one of the client without classes 11. That rest is `large-reads-1`.
+  One shared counter would have let searches push other reads into the backlog. C# was not measured.
 
 Not changed: the default timeout of a refused search still extends while its class makes progress. A client cannot tell a job from a lasting overload, so the docs ask for a timeout on interactive calls.
 
@@ -87,4 +90,4 @@ A run with the generator on another machine is missing.
 What stands in the way is the cost of searches: 28% of the cell, at 155 µs each. Parsing the candidates that pass their digests is 4% of the cell, and a digest with exact property numbers would avoid most of it.
 
 Early pacing slows costly searches as soon as the node's inputs wait 20 ms. It was not adopted: writes missed the limit as often, and 1.7 times as many searches needed a retry. At half the scale on 8 cores it made no difference.
-On a node without spare CPU, refused searches drain at the minimum rate of bulk work: a burst of 54,000 took 17 s, while new searches had their usual latency within 5 s.
+On a node without spare CPU, refused searches drain at the minimum rate of bulk work: a burst of 54,000 took 17 s, while new searches had their usual latency within 5 s. In the table's last run the slowest search took 37 s.

@@ -15,14 +15,16 @@ namespace Sunreach
         private static readonly TimeSpan MaxDefaultTimeout = TimeSpan.FromMinutes(15);
 
         private readonly object _mutex = new object();
-        private readonly Window _live = new Window(maxCount: 8192, pollsPerReset: 40), _bulk = new Window(maxCount: 2048, pollsPerReset: 200);
+        private readonly Window _live, _bulk;
         private readonly Queue<(Admission Admission, TaskCompletionSource<bool> Start)> _waiters = new Queue<(Admission, TaskCompletionSource<bool>)>();
         private readonly CancellationToken _lifetime;
         private bool _isPolling;
         // When a delayed call last got a result.
         private long _progressedAtTicks;
 
-        internal Backlog(CancellationToken lifetime) => _lifetime = lifetime;
+        /// <summary>Up to maxLiveCount calls start at once, and a quarter as many run as bulk work.</summary>
+        internal Backlog(CancellationToken lifetime, int maxLiveCount = 8192) =>
+            (_lifetime, _live, _bulk) = (lifetime, new Window(maxLiveCount, pollsPerReset: 40), new Window(maxLiveCount / 4, pollsPerReset: 200));
 
         /// <summary>Returns false if the call ends before it may start.</summary>
         internal ValueTask<bool> WaitForStartAsync(Admission admission)

@@ -17,7 +17,9 @@ namespace Sunreach
         /// <summary>Counts the calls that wait to retry after "overloaded".</summary>
         internal int RetryQueueLength;
 
-        internal ClassState(CancellationToken lifetime) => Backlog = new Backlog(lifetime);
+        // The classes of reads divide 8,192 calls: the process must parse all their responses within one timeout.
+        internal ClassState(CallClass callClass, CancellationToken lifetime) =>
+            Backlog = new Backlog(lifetime, maxLiveCount: callClass switch { CallClass.Write => 8192, CallClass.Read => 4096, _ => 2048 });
 
         internal Backlog Backlog { get; }
         internal RetryBudget Budget { get; } = new RetryBudget();

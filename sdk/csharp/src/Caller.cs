@@ -31,7 +31,7 @@ namespace Sunreach
         internal Caller(Transport transport)
         {
             Transport = transport;
-            _classes = Enum.GetNames(typeof(CallClass)).Select(_ => new ClassState(transport.Lifetime)).ToArray();
+            _classes = Enum.GetNames(typeof(CallClass)).Select((_, index) => new ClassState((CallClass)index, transport.Lifetime)).ToArray();
             (_writes, _reads) = (new Batcher(transport, isWrite: true, isBulk: false), new Batcher(transport, isWrite: false, isBulk: false));
             (_bulkWrites, _bulkReads) = (new Batcher(transport, isWrite: true, isBulk: true), new Batcher(transport, isWrite: false, isBulk: true));
         }

@@ -45,6 +45,23 @@ internal static class BacklogTests
         ExpectEqual(((await write).Outcome, nodes.Requests.Single(request => request.Url.AbsolutePath == "/v1/write").IsBulk), (Outcome.Ok, false));
     }
 
+    public static void ClassesOfReadsTogetherStartAsManyCallsAsWrites()
+    {
+        // The backlog ends each call that has not started at once.
+        var lifetime = new CancellationToken(canceled: true);
+        int CountStartedCalls(CallClass callClass)
+        {
+            var (backlog, startedCount) = (new ClassState(callClass, lifetime).Backlog, 0);
+            for (; ; startedCount++)
+            {
+                var admission = new Backlog.Admission(TimeSpan.FromMinutes(1), hasDefaultTimeout: false, isBulk: false, CancellationToken.None);
+                _ = backlog.WaitForStartAsync(admission).AsTask();
+                if (admission.IsBulk) return startedCount;
+            }
+        }
+        ExpectEqual((CountStartedCalls(CallClass.Write), new[] { CallClass.Read, CallClass.Search, CallClass.Scan }.Sum(CountStartedCalls)), (8192, 8192));
+    }
+
     public static void EachKindOfCallHasItsClass()
     {
         foreach (var (route, expected) in new[]

@@ -54,14 +54,20 @@ interface Waiter {
 
 /** Holds the calls of a job that is submitted faster than the nodes serve it. New calls pass it. See docs/overload.md. */
 export class Backlog {
-  readonly #live = new Window(8192, 40);
-  readonly #bulk = new Window(2048, 200);
+  readonly #live: Window;
+  readonly #bulk: Window;
   #waiters: (Waiter | undefined)[] = [];
   #headIndex = 0;
   #timer: ReturnType<typeof setInterval> | undefined;
   #pollCount = 0;
   /** When a delayed call last got a result, or the backlog was first polled, which a busy event loop delays. */
   #progressedAt = -Infinity;
+
+  /** Up to maxLiveCount calls start at once, and a quarter as many run as bulk work. */
+  constructor(maxLiveCount = 8192) {
+    this.#live = new Window(maxLiveCount, 40);
+    this.#bulk = new Window(maxLiveCount / 4, 200);
+  }
 
   /** Returns whether the call starts now. Otherwise its caller awaits waitForStart. */
   tryStart(admission: Admission): boolean {

@@ -40,10 +40,10 @@ export class Caller {
   // Writes have batches of their own, so that large responses never delay them.
   readonly #batchers: Record<"live" | "bulk", Record<"write" | "read", Batcher>>;
   readonly #classes: Record<CallClass, ClassState> = {
-    write: new ClassState(),
-    read: new ClassState(),
-    search: new ClassState(),
-    scan: new ClassState(),
+    write: new ClassState("write"),
+    read: new ClassState("read"),
+    search: new ClassState("search"),
+    scan: new ClassState("scan"),
   };
   readonly #unbatchedCalls = new Semaphore(MAX_UNBATCHED_CALL_COUNT);
 

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { mock, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { type Admission, Backlog } from "../src/backlog.js";
-import { classifyCall } from "../src/call-class.js";
+import { type CallClass, ClassState, classifyCall } from "../src/call-class.js";
 import { Client, Outcome } from "../src/index.js";
 
 test("a job's excess is sent as bulk work", async () => {
@@ -132,6 +132,20 @@ test("refused searches neither delay a write nor spend its retry budget", async 
     searching.abort();
     await Promise.all(jobs);
   }
+});
+
+test("the classes of reads together start as many calls as writes", () => {
+  const countStartedCalls = (callClass: CallClass) => {
+    const { backlog } = new ClassState(callClass);
+    const times = { submittedAt: 0, deadline: Infinity, defaultTimeoutMs: undefined };
+    let startedCount = 0;
+    while (backlog.tryStart({ ...times, signal: undefined, isBulk: false, isDelayed: false })) {
+      startedCount++;
+    }
+    return startedCount;
+  };
+  assert.equal(countStartedCalls("write"), 8192);
+  assert.equal(countStartedCalls("read") + countStartedCalls("search") + countStartedCalls("scan"), 8192);
 });
 
 test("each kind of call has its class", () => {
