@@ -25,3 +25,22 @@ The request came from another region, so no node there had the merge cached; the
 **What remains.** The first shard decodes, merges and compares an update in one entry: 0.2 ms for one asset and 37 ms for 20,000, on a saturated machine (`BenchmarkLongestCatalogEntry`).
 Most of that is cache misses in the two hash indexes, which it fills for the partial catalog and again for the merged one. The node that translates the request does both anyway, and now keeps the result, so only followers and the leader of a forwarded request pay them. A region's first shard still gets each part once from every other shard of its region.
 A node's first search by category after an update walks all assets.
+
+## A collection on one processor
+
+**Problem.** Two of three later runs of `noisy-neighbor` on 32 quiet cores had 170 and 176 ms, during these updates, with 76% of the slow requests on one node.
+One region at 3,000 writes/s with only this caller repeated it (178 ms, 90% on one node), and the nodes' execution traces showed the cause.
+
+The node had [one processor](parallelism.md) when it installed the revision. Three goroutines began to build its name index and categories, and after 13 ms their allocations started a collection.
+`GOMAXPROCS` cannot change during one, so the governor's decision waited for its end. The marking needed 65 ms of CPU, but shared the processor with those goroutines and took 228 ms.
+Meanwhile the log's writer, the shards' turns and the sockets' poller waited 40 to 110 ms for each time slice. It takes a collection that starts in the 12 to 24 ms before the governor reacts, so most updates passed.
+The first guess, work for the whole catalog in a turn or on the event loop, was wrong: installing a patch took about 30 ms.
+
+**Change.** A node has no limit from the first part of an update until 5 s after the last, so it has all processors before that work begins.
+
+| Option | Result |
+| --- | --- |
+| `RunInBackground` around the index's rebuild | Not built. It gives two processors to three such goroutines, and the searches start theirs first |
+| No limit whenever the heap is near its goal | Not built. It would cover every cause, but changes the CPU cost of every lightly loaded node, which there was no time to measure |
+
+The parsing of a first update's file, and the rebuild after an update that fits in one part, can still begin on one processor.

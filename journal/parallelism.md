@@ -49,7 +49,7 @@ and 17% of `one-cell`. The p99 of `one-cell` stayed at 47 ms, and that of `launc
 The likely cause is that one long task then delays each step of a commit by 10 ms. So checkpoint writes, flushes, loads and collections now get a second processor while they run,
 and saturation lifts the limit after one round. `GOMAXPROCS` became an upper bound.
 
-A checkpoint's encoding [lifts the limit too](order-book.md#bystanders-on-the-books-shard).
+A checkpoint's encoding [lifts the limit too](order-book.md#bystanders-on-the-books-shard), and a catalog update [suspends it](catalog-updates.md#a-collection-on-one-processor).
 
 With the second processor, `launch-day` with its drop had a worst bystander p99 of 46 ms and 2,800 writes per CPU-second, in one run of c0341c04 on the quiet machine. Another run did not end within its limit of 120 s,
 which the first had nearly used, while its host withheld 118 CPU-seconds. The second processor was not measured by itself.

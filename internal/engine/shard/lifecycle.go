@@ -28,6 +28,11 @@ type replica struct {
 // HasReplica reports whether the node has loaded a shard, and so gets catalog updates from a log.
 func (e *Engine) HasReplica() bool { return len(e.replicas) > 0 }
 
+// IsUpdatingCatalog reports whether worker.Progress.IsUpdatingCatalog holds for a local replica.
+func (e *Engine) IsUpdatingCatalog() bool {
+	return slices.ContainsFunc(e.replicas, func(loaded *replica) bool { return loaded.Worker.GetProgress().IsUpdatingCatalog() })
+}
+
 func (e *Engine) searchReplica(shard topology.ShardID) (index int, exists bool) {
 	return slices.BinarySearchFunc(e.replicas, shard, func(candidate *replica, shard topology.ShardID) int { return cmp.Compare(candidate.shard, shard) })
 }

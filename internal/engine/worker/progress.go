@@ -13,6 +13,10 @@ import (
 // round trip, for which a backlog channel may wait for its window.
 const drainTimeout = 500 * time.Millisecond
 
+// catalogUpdateDuration is how long a catalog update lasts beyond its last entry. It covers
+// the rebuild of the largest catalog's search indexes, and the translation of a following update.
+const catalogUpdateDuration = 5 * time.Second
+
 // Progress says how far a replica has applied its log. It may be read during a turn.
 type Progress struct {
 	catalog                        atomic.Pointer[catalog.Catalog]
@@ -20,10 +24,15 @@ type Progress struct {
 	appliedTerm, servedTerm        atomic.Uint64
 	// The timestamps of the first and the last entry of the latest period with backlog messages.
 	drainStartedAt, lastDrainEntryAt atomic.Int64
+	// catalogUpdateEndsAt is a timestamp, or zero before the first update.
+	catalogUpdateEndsAt atomic.Int64
 }
 
 // GetCatalog returns the state's catalog.
 func (p *Progress) GetCatalog() *catalog.Catalog { return p.catalog.Load() }
+
+// IsUpdatingCatalog reports whether the state has some parts of a catalog update, or has applied one within catalogUpdateDuration.
+func (p *Progress) IsUpdatingCatalog() bool { return p.timestamp.Load() < p.catalogUpdateEndsAt.Load() }
 
 // GetTimestamp returns that of the last entry, or zero until one follows the loaded checkpoint.
 func (p *Progress) GetTimestamp() hlc.Timestamp { return hlc.Timestamp(p.timestamp.Load()) }
@@ -48,6 +57,10 @@ func (p *Progress) recordState(state *economy.State) {
 func (p *Progress) recordEntry(state *economy.State, term uint64, output *economy.Output, previousLedgerSequence uint64) {
 	if _, ledgerSequence := state.Ledger().GetRange(); ledgerSequence != previousLedgerSequence || len(output.Results) > 0 {
 		p.changedAt.Store(int64(output.Timestamp))
+	}
+	// p still has the catalog of the previous entry.
+	if state.GetView().Settings.GetStartedCatalogRevision() != p.GetCatalog().GetRevision() {
+		p.catalogUpdateEndsAt.Store(int64(output.Timestamp.Add(catalogUpdateDuration)))
 	}
 	p.servedTerm.Store(term)
 	p.timestamp.Store(int64(output.Timestamp))

@@ -151,6 +151,9 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 		current.reset()
 
 		endedAt := time.Now()
+		if l.engine.IsUpdatingCatalog() {
+			governor.SuspendLimit()
+		}
 		governor.ObserveCycle(endedAt, monotonic+endedAt.Sub(now)-min(deadline, monotonic), l.engine.GetSteadyInterval() != 0)
 		if l.engine.Host().IsEncodingLargeCheckpoint() {
 			governor.LiftLimit(endedAt)

@@ -120,6 +120,10 @@ func (g *Governor) LiftLimit(now time.Time) {
 	}
 }
 
+// SuspendLimit removes any limit, and none is chosen while it is called in every cycle. It precedes long tasks that allocate
+// much: a garbage collection that they start would keep the limit until its end, which they delay by up to 200 ms.
+func (g *Governor) SuspendLimit() { g.setLimit(unlimited, g.sampleStart) }
+
 // IsBusy reports whether twice the load of a recent second might saturate the node.
 func (g *Governor) IsBusy() bool { return g.sampleStart.takenAt.Before(g.busyUntil) }
 

@@ -93,6 +93,20 @@ func TestLiftLimitLastsForAPeriod(t *testing.T) {
 	process.requireLimit(t, "a period after LiftLimit", 1)
 }
 
+func TestSuspendedLimitReturnsAPeriodAfterTheLastCall(t *testing.T) {
+	process := newSimulatedProcess()
+	process.isSteady = true
+	process.runCycles(3*period, 1)
+	process.requireLimit(t, "under steady rounds", 2)
+	for range 4 * period / time.Millisecond {
+		process.SuspendLimit()
+		process.runCycles(time.Millisecond, 0.3)
+		process.requireLimit(t, "during calls of SuspendLimit", unlimited)
+	}
+	process.runCycles(period+2*sampleInterval, 0.3)
+	process.requireLimit(t, "a period after SuspendLimit", 1)
+}
+
 func TestLimitsNeverExceedTheDefaultAndEndWithTheContext(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	runtime.SetDefaultGOMAXPROCS()

@@ -125,7 +125,7 @@ func (r *Replica) ApplyCalls(term uint64, calls ...*rpc.Call) {
 	})
 }
 
-// NewWrite returns a started call of account 1 with the operation in the protobuf text format. Its UUIDv7 key depends only on keyNumber.
+// NewWrite returns a started call of account 1, or of the operator for update_catalog, with the operation in the protobuf text format. Its UUIDv7 key depends only on keyNumber.
 func (r *Replica) NewWrite(t *testing.T, keyNumber int, operation string) *rpc.Call {
 	t.Helper()
 	const startMilliseconds = uint64(localtest.StartTime / 1000)
@@ -134,7 +134,9 @@ func (r *Replica) NewWrite(t *testing.T, keyNumber int, operation string) *rpc.C
 	if err := prototext.Unmarshal([]byte(operation), request); err != nil {
 		t.Fatal(err)
 	}
-	request.Player, request.IdempotencyKey = layout.FormatPlayer(topology.PlayerID{Region: r.Node.Region, Account: 1}), key
+	if request.IdempotencyKey = key; request.GetUpdateCatalog() == nil {
+		request.Player = layout.FormatPlayer(topology.PlayerID{Region: r.Node.Region, Account: 1})
+	}
 	translator := protocol.Translator{Layout: layout, Catalog: catalog.GetDefault(), Version: format.Latest}
 	translated, failure := translator.TranslateWrite(request)
 	if failure != nil {
