@@ -48,6 +48,10 @@ not arrived, and so restored a shard that awaited its repair from the archive. I
 A shard that is lost in joint consensus can have had its leader on a surviving node, so removing the lost nodes did not fence its held messages: the restored log's watermark released them, which duplicated gold.
 Each held message now names the life of its log.
 
+Joint consensus had two more errors, neither with a loss. With the source lost, the destination's voters counted as an arrival, and the command waited for a leader that could not exist.
+With the destination lost under 0.3 s earlier, the source's leader had yet to step down, and the command committed the shard's return to it. It now waits while a leader has no surviving majority,
+and restores a shard whose surviving and archived memberships both have lost voters. A status merges the two sets of voters, so a lost minority of their union still counts as a possible quorum (`joint-1`).
+
 ## Checks
 
 One simulator seed in 29 injects faults, and then loses a cell or a region once or twice. In half of the losses the old machines keep running and are reconnected, and in 30% the archive is down.

@@ -24,6 +24,10 @@ func (r *restore) findInterruptedMoves(ctx context.Context) (moves []topology.Mo
 
 // planMoves returns an error while a shard that the topology has in a lost cell may still run. reports has every surviving node.
 func planMoves(world *topology.World, lostCellNames []string, reports []admin.NodeReport, listArchivedVoters func(topology.ShardID) ([]topology.NodeID, error)) (moves []topology.Move, err error) {
+	isLostNode := func(node topology.NodeID) bool {
+		_, cell := world.FindNode(node)
+		return cell != nil && slices.Contains(lostCellNames, cell.Name)
+	}
 	for _, shard := range world.Regions.ListShards() {
 		placed := world.FindShardCell(shard)
 		lostIndex := slices.IndexFunc(lostCellNames, func(name string) bool { return world.FindCellByName(name).Region == placed.Region })
@@ -31,19 +35,24 @@ func planMoves(world *topology.World, lostCellNames []string, reports []admin.No
 			continue
 		}
 		survivors, isPlacedInLostCell := newShardSurvivors(shard, reports), slices.Contains(lostCellNames, placed.Name)
+		possibleQuorum := survivors.findPossibleQuorum(world, placed.Region)
+		// In joint consensus, the shard needs a majority of both cells.
+		needsLostVoters := possibleQuorum == nil && survivors.hasVoter(isLostNode)
 		switch leader := survivors.findLeader(); {
+		case leader != 0 && needsLostVoters:
+			return nil, fmt.Errorf("node_id=%d still leads shard %s without a surviving majority; repeat the command", leader, world.Regions.FormatShard(shard))
 		case leader != 0 && isPlacedInLostCell:
 			_, source := world.FindNode(leader)
 			moves = append(moves, topology.Move{Shard: shard, Cell: source.Name})
 		case isPlacedInLostCell:
-			if cell := survivors.findPossibleQuorum(world, placed.Region); cell != nil {
-				return nil, fmt.Errorf("shard %s may still run in cell %s, but has no leader; start that cell's nodes, or name it if it is lost too", world.Regions.FormatShard(shard), cell.Name)
+			if possibleQuorum != nil {
+				return nil, fmt.Errorf("shard %s may still run in cell %s, but has no leader; start that cell's nodes, or name it if it is lost too", world.Regions.FormatShard(shard), possibleQuorum.Name)
 			}
-		case leader == 0 && survivors.hasNotArrived(placed) && survivors.findPossibleQuorum(world, placed.Region) == nil:
+		case leader == 0 && possibleQuorum == nil && survivors.hasNotArrived(placed, isLostNode):
 			// A cell that is repairing the shard has no voter either.
 			if voters, err := listArchivedVoters(shard); err != nil {
 				return nil, err
-			} else if len(voters) > 0 && !slices.ContainsFunc(voters, survivors.hasNode) {
+			} else if len(voters) > 0 && !slices.ContainsFunc(voters, survivors.hasNode) || needsLostVoters && slices.ContainsFunc(voters, isLostNode) {
 				moves = append(moves, topology.Move{Shard: shard, Cell: lostCellNames[lostIndex]})
 			}
 		}
@@ -110,9 +119,24 @@ func (s shardSurvivors) findPossibleQuorum(world *topology.World, region topolog
 	return nil
 }
 
-// hasNotArrived reports whether every node of destination answers, and none is a voter.
-func (s shardSurvivors) hasNotArrived(destination *topology.Cell) bool {
+// hasVoter reports whether the membership of any replica has a voter that matches.
+func (s shardSurvivors) hasVoter(matches func(topology.NodeID) bool) bool {
+	for _, replica := range s.replicas {
+		if hasMatchingVoter(replica, matches) {
+			return true
+		}
+	}
+	return false
+}
+
+func hasMatchingVoter(replica *sunreachv1.ReplicaStatus, matches func(topology.NodeID) bool) bool {
+	return slices.ContainsFunc(replica.GetVoterNodeIds(), func(voter uint32) bool { return matches(topology.NodeID(voter)) })
+}
+
+// hasNotArrived reports whether every node of destination answers, and none is a voter of a membership without lost nodes.
+func (s shardSurvivors) hasNotArrived(destination *topology.Cell, isLostNode func(topology.NodeID) bool) bool {
 	return !slices.ContainsFunc(destination.ListPeers(), func(node topology.Node) bool {
-		return s.isSilent[node.ID] || slices.Contains(s.replicas[node.ID].GetVoterNodeIds(), uint32(node.ID))
+		replica := s.replicas[node.ID]
+		return s.isSilent[node.ID] || slices.Contains(replica.GetVoterNodeIds(), uint32(node.ID)) && !hasMatchingVoter(replica, isLostNode)
 	})
 }
