@@ -476,3 +476,38 @@ Only those attempts are exempt; a retry of the recorded write is not. A second r
 Simulator seeds 1 to 500 at `6df278f2` had two failures, both of the workload: in seed 124 the player who had switched trading off moved, so it stayed off, and seed 395 named a region too early.
 Seeds 501 to 3,500 then passed, a thousand each on three later commits, and so did seeds 1 to 500 at `9e99fcaf`. A run with wrong clocks at that commit (seed 301, 21,499 keys) had no violation.
 At `30e8b266`, after the testers' fixes, seeds 1 to 500 and three runs had no violation: wrong clocks (seed 401, 42,942 keys), an upgrade (402, 25,627) and faults 12 s apart (403, 44,088).
+
+## The release of cluster version 4
+
+A language model that had written none of the product made these runs, on 16 shared cores at a load average of 13 to 130.
+
+| Seeds | Commit | Options | Keys | Episodes | Result |
+| --- | --- | --- | --- | --- | --- |
+| 501 to 503 | `597a2ca8` | Clocks; faults 12 s apart; an upgrade | | | **No verdict:** 25 crashes of nodes |
+| 501 | `0570bce5` | Clocks, power loss, libraries | 41,979 | 11 | No violation |
+| 502 | `0570bce5` | Faults 12 s apart | 46,603 | 7 | No violation |
+| 503 | `0570bce5` | Upgrade, power loss, libraries | 29,400 | 14 | **A shard did not serve** |
+| 503 | `af8782fb` | The same, after the fix | 24,325 | 15 | No violation |
+| 511 to 513 | `7d9fa279` | Seven cells; a flood of 30,000 writes/s; nodes with the race detector, whose reports were not read | 72,080 | 22 | No violation |
+| 521 to 523 | `2b913c51` | Clocks; an upgrade; faults 12 s apart. The first two with power loss and libraries | 115,880 | 36 | No violation |
+
+**The crashes** had one cause: a node panicked when a caller abandoned a unary read that it shared with others. `f166cc36` has the fix.
+
+**A shard had no leader for 40 s.** A leader reported a node as demoted once it had applied the suspension, which is before any disk has that commit index. The check then killed both voters, and they awaited the
+dead node until it returned. The package's tests had missed it, because they also wait for the membership to settle, which the metric does not show. A replica now reports a demotion only once it is stored
+(`TestCellRecoversFromPowerLossAsSoonAsItReportsADemotion`). The check is unchanged.
+
+Simulator seeds 5,001 to 5,300 passed at `597a2ca8`, and 5,301 to 5,600 at `2b913c51`.
+
+### Earlier releases
+
+These steps follow the user documentation, on nine real nodes in three regions, or on `sunreach dev`. The old binaries and clients were built from their commits, and the new one with the release's profile. All passed at `2b913c51`.
+
+| Step | What is compared |
+| --- | --- |
+| Each of 0328a7b, 7db0073 and 959f11a creates, loads and backs up a world, and is killed. The new binary opens it, finalizes, rotates the token key and restarts. It also restores the backup | At version 3, at version 4 and after the restore: about 60,000 ledger entries field by field, 300 inventories, 15 reads and 9 replayed keys, and the audit. The old listing, auction, drop and trade are then used, with exact balances |
+| `sunreach restart` upgrades a world of 959f11a, rolls it back and upgrades it again, under that commit's benchmark | Every answer, by that commit's checker |
+| The finalization and a rolling restart, under that commit's Go and TypeScript clients | Each balance with the results, and Go's event streams with the balances |
+| That commit's quick start, its `curl` and `grpcurl` examples, and its TypeScript and Go examples. It had no C# client | The output that its documents show |
+
+The comparison allows what the documents do: a listing's `version` and `closes_at` may rise, and messages and consistency tokens may differ. The worlds have about 10,000 players and 350 writes/s, and no latency was judged.
