@@ -166,6 +166,10 @@ Its worst p99 was 598 ms, and 2,753 for the probe on the drop's shard.
 | The drop and the power loss | 22; 69; 246 | 22% | 16% | 3% | 0.4% | 58% | The other, with 53% withheld, was in the cell that lost power. It had to vote for every write (K49), and led shards again |
 | After it | 22; 54; 508 | 20% | 15% | 3% | 0.4% | 62% | The same |
 
+## The full scale again
+
+**Question.** Now that starved nodes give up their shards and the index paces its catch-up, do 18 machines keep 150 ms: new, through those outages, and aged?
+
 ## What stands in the way
 
 | Obstacle | Measurement |
