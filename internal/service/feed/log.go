@@ -160,9 +160,13 @@ func (l *changeLog) sealRecords(segmentSizeBytes int) {
 	}
 	previousIndex := l.base.Index
 	l.base = l.records[count-1].Position
-	l.history.addSegment(segment{previousIndex, l.base, l.data[:offset:offset]})
-	// The spare capacity keeps the event loop's appends from copying the log.
-	l.data = append(make([]byte, 0, segmentSizeBytes*9/8), l.data[offset:]...)
+	// A slice would retain the unapplied records too, which the history does not count.
+	l.history.addSegment(segment{previousIndex, l.base, slices.Clip(slices.Clone(l.data[:offset]))})
+	// A backlog is sealed in many steps, so it is not copied.
+	if l.data = l.data[offset:]; len(l.data) < segmentSizeBytes {
+		// The spare capacity keeps the event loop's appends from copying the log.
+		l.data = append(make([]byte, 0, segmentSizeBytes*9/8), l.data...)
+	}
 	l.records = slices.Delete(l.records, 0, count)
 	for index := range l.records {
 		l.records[index].offset -= offset
