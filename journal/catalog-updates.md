@@ -38,6 +38,17 @@ The first guess, work for the whole catalog in a turn or on the event loop, was 
 
 **Change.** A node has no limit from the first part of an update until 5 s after the last, so it has all processors before that work begins.
 
+Two regions of `noisy-neighbor` with only this caller and a tenth of the players and listings, on 8 CPUs, in alternating runs without the history's check:
+
+| | Worst bystander p99, ms | Elections | µs per write |
+| --- | --- | --- | --- |
+| Before, on an otherwise idle machine | 139, 158 | 4, 4 | 347, 334 |
+| After | 56, 51, 59 | 0, 0, 0 | 365, 350, 349 |
+| Before, beside other benchmarks on the same disk | 83, 111, 79, 229, 102 | 6 in one run | 301 to 343 |
+| After | 240, 102, 1,212, 252, 438 | 15 in one run | 318 to 387 |
+
+In the slow seconds of the last row, writes were slow on all nodes at once and reads much less so. That suggests stalls of the shared disk, which was not confirmed.
+
 | Option | Result |
 | --- | --- |
 | `RunInBackground` around the index's rebuild | Not built. It gives two processors to three such goroutines, and the searches start theirs first |
