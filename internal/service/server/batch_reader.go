@@ -148,16 +148,22 @@ func (r *batchReader) addFailedCall(call *rpc.Call, failure *protocol.Error) {
 	}
 }
 
+// takeChecks removes both checks of a failed call, either of which may be nil, because r and call are reused.
+func (r *batchReader) takeChecks(call *rpc.Call) (retryQuery *sunreachv1.GetRequestStatusRequest, check *freshnessCheck) {
+	retryQuery, check = r.builder.retryChecks[call], r.freshnessChecks[call]
+	delete(r.builder.retryChecks, call)
+	delete(r.freshnessChecks, call)
+	return retryQuery, check
+}
+
 func (r *batchReader) completeFailedCalls() {
 	r.Complete(slices.DeleteFunc(r.failedCalls, func(call *rpc.Call) (needsCheck bool) {
-		if query := r.builder.retryChecks[call]; query != nil {
-			delete(r.builder.retryChecks, call)
+		query, check := r.takeChecks(call)
+		if query != nil {
 			go r.runRetryCheck(call, query)
 			return true
 		}
-		check := r.freshnessChecks[call]
 		if check != nil {
-			delete(r.freshnessChecks, call)
 			check.startCheck(call, r.builder.getValidationBasis(), r.batchStream)
 		}
 		return check != nil
