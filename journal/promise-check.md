@@ -479,7 +479,7 @@ At `30e8b266`, after the testers' fixes, seeds 1 to 500 and three runs had no vi
 
 ## The release of cluster version 4
 
-A language model that had written none of the product made these runs, on 16 shared cores at a load average of 13 to 130.
+A language model that had written none of the product made these runs, on 16 shared cores at a load average of 3 to 130. `ed67968f` and `9e690ac4` have the same node code.
 
 | Seeds | Commit | Options | Keys | Episodes | Result |
 | --- | --- | --- | --- | --- | --- |
@@ -490,18 +490,26 @@ A language model that had written none of the product made these runs, on 16 sha
 | 503 | `af8782fb` | The same, after the fix | 24,325 | 15 | No violation |
 | 511 to 513 | `7d9fa279` | Seven cells; a flood of 30,000 writes/s; nodes with the race detector, whose reports were not read | 72,080 | 22 | No violation |
 | 521 to 523 | `2b913c51` | Clocks; an upgrade; faults 12 s apart. The first two with power loss and libraries | 115,880 | 36 | No violation |
+| 531 | `ed67968f` | Clocks, power loss, libraries | | | **No verdict:** the check itself crashed |
+| 531 | `9e690ac4` | The same, after the check's fix | 41,062 | 15 | No violation |
+| 532 | `ed67968f` | Upgrade, power loss, libraries | 22,510 | 15 | No violation |
+| 533 | `ed67968f` | Faults 12 s apart | 47,106 | 7 | No violation |
+| 534 | `9e690ac4` | Cells of five, libraries | 30,022 | 10 | No violation |
+| 535 | `ed67968f` | Libraries; nodes with the race detector, which exit at a report | 28,992 | 10 | No violation and no report |
 
-**The crashes** had one cause: a node panicked when a caller abandoned a unary read that it shared with others. `f166cc36` has the fix.
+**The nodes' crashes** had one cause: a node panicked when a caller abandoned a unary read that it shared with others. `f166cc36` has the fix.
 
 **A shard had no leader for 40 s.** A leader reported a node as demoted once it had applied the suspension, which is before any disk has that commit index. The check then killed both voters, and they awaited the
 dead node until it returned. The package's tests had missed it, because they also wait for the membership to settle, which the metric does not show. A replica now reports a demotion only once it is stored
 (`TestCellRecoversFromPowerLossAsSoonAsItReportsADemotion`). The check is unchanged.
 
-Simulator seeds 5,001 to 5,300 passed at `597a2ca8`, and 5,301 to 5,600 at `2b913c51`.
+**The check crashed** before its load, because it mounted the disks of a new world concurrently without a lock.
+
+Simulator seeds 5,001 to 5,300 passed at `597a2ca8`, 5,301 to 5,600 at `2b913c51`, and 5,601 to 5,900 at `ed67968f`.
 
 ### Earlier releases
 
-These steps follow the user documentation, on nine real nodes in three regions, or on `sunreach dev`. The old binaries and clients were built from their commits, and the new one with the release's profile. All passed at `2b913c51`.
+These steps follow the user documentation, on nine real nodes in three regions, or on `sunreach dev`. The old binaries and clients were built from their commits, and the new one with the release's profile. All passed at `2b913c51` and at `ed67968f`.
 
 | Step | What is compared |
 | --- | --- |

@@ -118,7 +118,7 @@ A model that wrote none of these changes read the diffs of tests, scenarios and 
 
 ## Index nodes, history reuse and classes of calls
 
-A model that wrote none of these changes read the diffs of tests, the simulator and the promise check from dd64918f to af8782fb, and the older changes that had no second reader.
+A model that wrote none of these changes read the diffs of tests, the simulator and the promise check from dd64918f to ed67968f, and the older changes that had no second reader.
 It wrote the restorations in the first table, which nobody else has read.
 
 | Was weaker | Now |
