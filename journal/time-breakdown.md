@@ -170,6 +170,19 @@ Its worst p99 was 598 ms, and 2,753 for the probe on the drop's shard.
 
 **Question.** Now that starved nodes give up their shards and the index paces its catch-up, do 18 machines keep 150 ms: new, through those outages, and aged?
 
+Other machines, whose hosts were as loaded: six of the ten generators lost about as much CPU time as they got. We left out the aged run, because the new world had already missed the limit.
+
+| Run | Baseline; worst bystander p99 | Seconds over 150 ms | Changes of leader | Result |
+| --- | --- | --- | --- | --- |
+| `launch-day`, 8071e1a0 | 117; 205 | | 31 | Invalid, with a send lag of 13 ms. 21.0 cores |
+| `launch-day-outages` on that world | 67; 2,818 | 79 of 340 | 432 | No violation in 64M writes. A failover of 45 ms; spendable after 11.5 s. The catch-up was worse than before |
+| `launch-day-outages`, ed6f5ba3, in a new world | 85; 393 | 65 of 340 | 418 | No violation in 58M writes. A failover of 130 ms; spendable after 8.6 s. The catch-up delayed no search |
+
+The difference between the last two is [a backlog that was copied at each of its steps](search-index.md#a-catch-up).
+
+**Giving up shards did not bring the limit within reach on such hosts.** The seconds over it did not fall, and leaders changed five times as often. The machines differ between the runs, so this neither shows nor excludes a gain.
+In the last run the median second's worst region had a p99 of 115 ms. Even the faster half of the machines lost 14% of their CPU during the partition, and a TCP echo between a cell's machines had a p99 of 160 ms in its worst second.
+
 ## What stands in the way
 
 | Obstacle | Measurement |
