@@ -379,4 +379,4 @@ Probably a token from the copy that is further ahead waits at the other. That wa
 
 **The steps had a quadratic cost, which those small runs hid.** Sealing a step's records copied all the unapplied ones, and the sealed segment retained the old array, which the history did not count.
 Seeding `many-clients` raised the nodes' memory from 45 to 68 GiB, and to 84 on a busy machine. At the full scale, the catch-up delayed searches by 2.8 s. Now a segment is a copy, and a backlog's rest stays where it is.
-On the same 18 machines, no second of the catch-up then had a read p99 over 121 ms, after one of 202 ms 2 s after the heal.
+On the same 18 machines, no second of the catch-up then had a read p99 over 121 ms, after one of 202 ms 2 s after the heal. The two-core case above still has 410 ms, in four seconds instead of eight.

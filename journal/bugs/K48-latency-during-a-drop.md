@@ -13,3 +13,5 @@
 
 **Test.** `TestBurstOfADropDoesNotDelayBystanders` in `internal/service/server`. One machine's slow reads and a starved host depend on real CPU time,
 which no model here has; their scenarios are `launch-day`, `launch-day-cell` and `drop-draw`.
+
+[time-breakdown.md](../time-breakdown.md#the-full-scale-again) has the runs on hosts that withhold much CPU time, on which the full scale still misses the limit.
