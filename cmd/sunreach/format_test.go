@@ -20,16 +20,30 @@ const (
 
 // startFixtureWorld starts a world that differs from original, which has one cell per region, only in its ports.
 func startFixtureWorld(sunreach *shell, original *topology.World, bootstrapNode func(*topology.Node, node.Config) error) {
-	t := sunreach.t
-	machines, release, err := cluster.ReserveMachines(3 * len(original.Regions))
-	requireNoError(t, err)
 	var regions []topology.RegionSpecification
 	for index, region := range original.Regions {
-		regions = append(regions, topology.RegionSpecification{Name: region.Name, ShardCount: region.ShardCount, Machines: machines[3*index:][:3]})
+		specification := topology.RegionSpecification{Name: region.Name, ShardCount: region.ShardCount}
+		for replica := range 3 {
+			specification.Machines = append(specification.Machines, topology.Machine{Host: fmt.Sprintf("host-%d-%d", index, replica)})
+		}
+		regions = append(regions, specification)
 	}
 	world, err := topology.BuildWorld(regions)
-	requireNoError(t, err)
+	requireNoError(sunreach.t, err)
 	world.Epoch, world.ClusterVersion = original.Epoch, original.ClusterVersion
+	startWorldOnFreePorts(sunreach, world, bootstrapNode)
+}
+
+// startWorldOnFreePorts replaces the addresses of world's nodes, and starts it with new credentials.
+func startWorldOnFreePorts(sunreach *shell, world *topology.World, bootstrapNode func(*topology.Node, node.Config) error) {
+	t := sunreach.t
+	machines, release, err := cluster.ReserveMachines(len(world.ListNodes()))
+	requireNoError(t, err)
+	for index, listed := range world.ListNodes() {
+		member, _ := world.FindNode(listed.ID)
+		machine := machines[index]
+		member.PeerAddress, member.GRPCAddress, member.HTTPAddress = machine.GetPeerAddress(), fmt.Sprint(machine.Host, ":", machine.Port+1), fmt.Sprint(machine.Host, ":", machine.Port+2)
+	}
 	directory := provision.Directory(filepath.Join(sunreach.directory, defaultWorldDirectory))
 	err = directory.Initialize(world, provision.Options{BootstrapNode: func(config node.Config) error {
 		member, _ := world.FindNode(config.NodeID)

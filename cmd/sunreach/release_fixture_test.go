@@ -2,6 +2,8 @@ package main
 
 import (
 	"archive/zip"
+	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -10,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -29,8 +32,11 @@ import (
 )
 
 // A release fixture has what a released binary wrote during a partition: the data
-// directories of killed nodes, a backup, and its answers once the partition had healed.
+// directories of killed nodes, a backup, an archive (from version 4), and its answers once the partition had healed.
 var writesReleaseFixture = flag.Bool("write-release-fixture", false, "write the fixture of the last of clustertest.Releases, unless it exists")
+
+// fixtureArchiveLocation is the location in a fixture's archive.toml.
+const fixtureArchiveLocation = "/fixture-archive"
 
 // The retention keeps the fixture's history for as long as the tests exist.
 const fixtureCatalog = `
@@ -54,10 +60,11 @@ type recordedCall struct {
 
 // fixtureClient sends requests in the protobuf text format to the world in a shell's directory.
 type fixtureClient struct {
-	t       *testing.T
-	client  *client.Client
-	history sunreachv1.HistoryServiceClient
-	calls   []recordedCall
+	t        *testing.T
+	client   *client.Client
+	history  sunreachv1.HistoryServiceClient
+	calls    []recordedCall
+	keyCount int
 }
 
 func connectFixtureClient(sunreach *shell, worldDirectory string) *fixtureClient {
@@ -112,7 +119,8 @@ func (c *fixtureClient) recordCall(kind, format string, arguments ...any) proto.
 // recordWrite uses an opaque key, which never expires.
 func (c *fixtureClient) recordWrite(player, format string, arguments ...any) *sunreachv1.WriteResponse {
 	c.t.Helper()
-	return c.recordCall("write", "player: %q idempotency_key: 'key-%d' %s", player, len(c.calls), fmt.Sprintf(format, arguments...)).(*sunreachv1.WriteResponse)
+	c.keyCount++
+	return c.recordCall("write", "player: %q idempotency_key: 'key-%d' %s", player, c.keyCount, fmt.Sprintf(format, arguments...)).(*sunreachv1.WriteResponse)
 }
 
 // recordWorkload leaves every kind of record behind. The players from 200 on have
@@ -162,6 +170,63 @@ func (c *fixtureClient) recordControls() (runningDrop uint64, reads []string) {
 	return runningDrop, reads
 }
 
+// recordAccounts leaves a resting order, unread mail, a debt, an updated item, and a moved and an erased player.
+func (c *fixtureClient) recordAccounts() (reads []string) {
+	for _, player := range []string{"europe:111", "oceania:112", "europe:113", "europe:114", "europe:115", "europe:116"} {
+		c.recordWrite(player, "mint {reason: 'quest' amounts {asset: 'gold' quantity: 500} amounts {asset: 'ore' quantity: 9}}")
+	}
+	const orderFormat = "create_order {side: ORDER_SIDE_%s asset: 'ore' currency: 'gold' quantity: %d limit_unit_price: 20 duration_ms: 31000000000}"
+	c.recordWrite("europe:201", orderFormat, "SELL", 3)
+	c.recordWrite("oceania:112", orderFormat, "BUY", 1)
+	c.recordWrite("europe:201", "send_mail {recipient: 'oceania:202' text: 'gift' duration_ms: 2500000000 attachments {asset: 'ore' quantity: 1}}")
+	mail := c.recordWrite("europe:111", "send_mail {recipient: 'europe:113' duration_ms: 2500000000 attachments {asset: 'ore' quantity: 1}}").GetId()
+	serial := c.recordWrite("europe:111", "mint {reason: 'quest' amounts {asset: 'sword' quantity: 1 properties {key: 'level' value: 1}}}").GetSerial()
+	c.recordWrite("europe:111", "exchange {reason: 'enchant' update {serial: %d properties {key: 'level' value: 2}}}", serial)
+	c.recordWrite("europe:113", "redeem_receipt {receipt_id: 'store:1' reason: 'store' amounts {asset: 'gold' quantity: 100}}")
+	c.recordWrite("europe:113", "sink {reason: 'use' amounts {asset: 'gold' quantity: 570}}")
+	c.recordWrite("europe:113", "reverse_receipt {receipt_id: 'store:1' reason: 'chargeback' shortfall_policy: SHORTFALL_POLICY_DEBT}")
+	c.recordWrite("europe:113", "accept_mail {mail_id: %d}", mail)
+	// A moved or erased ID no longer answers with the results of its keys.
+	c.calls = slices.DeleteFunc(c.calls, func(call recordedCall) bool {
+		return regexp.MustCompile(`^player: "europe:11[456]"`).MatchString(call.Request)
+	})
+	for _, text := range []string{"player: 'europe:114' move_player {new_player: 'oceania:114'}", "player: 'europe:115' erase_player {}"} {
+		_, err := c.sendCall("write", "idempotency_key: 'account' "+text)
+		requireNoError(c.t, err)
+	}
+	for _, player := range []string{"europe:111", "oceania:112", "europe:113", "oceania:114", "oceania:116"} {
+		reads = append(reads, fmt.Sprintf("get_player {player: %q}", player))
+	}
+	return reads
+}
+
+// startPendingMove must run before the cut is detected.
+func (c *fixtureClient) startPendingMove() {
+	ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
+	defer cancel()
+	response, _ := c.client.Write(ctx, parseRequest(c.t, "player: 'europe:116' idempotency_key: 'account' wait_ms: 100 move_player {new_player: 'oceania:116'}", &sunreachv1.WriteRequest{}))
+	if response.GetOutcome() != sunreachv1.Outcome_OUTCOME_PENDING {
+		c.t.Fatalf("the move has the response %v, expected pending", response)
+	}
+}
+
+// copyArchive adds the archive's objects and settings to staging, and then disables the archive.
+func copyArchive(released *shell, location, staging string) {
+	released.waitForArchive("latest", time.Now())
+	settings, err := os.ReadFile(filepath.Join(released.directory, archiveSettingsPath))
+	released.runCommand("archive disable")
+	settings = bytes.ReplaceAll(settings, []byte(location), []byte(fixtureArchiveLocation))
+	requireNoError(released.t, err, os.CopyFS(filepath.Join(staging, "archive"), os.DirFS(location)), os.WriteFile(filepath.Join(staging, "archive.toml"), settings, 0o600))
+}
+
+// createFixtureFile fails if path exists.
+func createFixtureFile(t *testing.T, path, staging string) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	requireNoError(t, err)
+	archive := zip.NewWriter(file)
+	requireNoError(t, archive.AddFS(os.DirFS(staging)), archive.Close(), file.Close())
+}
+
 func getReplicas(sunreach *shell) (replicas []*sunreachv1.ReplicaStatus) {
 	var status admin.WorldStatus
 	output, _, _ := sunreach.tryCommand("status --json")
@@ -192,12 +257,16 @@ func writeReleaseFixture(t *testing.T, release clustertest.Release) {
 	world, err := topology.LoadWorld(filepath.Join(worldDirectory, "world.toml"))
 	requireNoError(t, err)
 	recorder := connectFixtureClient(released, defaultWorldDirectory)
+	archiveLocation := t.TempDir()
+	released.runCommand("archive enable " + archiveLocation)
 	reads := recorder.recordWorkload()
+	reads = append(reads, recorder.recordAccounts()...)
 	runningDrop, dropReads := recorder.recordControls()
 	reads = append(reads, dropReads...)
 	waitForCheckpoints(released)
 
 	released.runCommand("dev fault cut europe oceania")
+	recorder.startPendingMove()
 	released.waitForOutput("status", "region europe cannot reach region oceania")
 	for quantity := range 3 {
 		recorder.recordWrite("europe:101", "transfer {recipient: 'oceania:103' amounts {asset: 'gold' quantity: %d}}", quantity+1)
@@ -206,6 +275,7 @@ func writeReleaseFixture(t *testing.T, release clustertest.Release) {
 	recorder.recordWrite("", "control_drop {drop_id: %d action: DROP_ACTION_PAUSE}", runningDrop)
 	recorder.recordWrite("", "set_switch {feature: FEATURE_TRADING enabled: false}")
 	released.runCommand("backup " + filepath.Join(staging, "backup"))
+	copyArchive(released, archiveLocation, staging)
 	backupCallCount := len(recorder.calls)
 	// The backup has made a checkpoint, so this write is only in the logs. Its replay adds it to the backup's world.
 	recorder.recordWrite("europe:102", "transfer {recipient: 'oceania:103' amounts {asset: 'gold' quantity: 40}}")
@@ -218,6 +288,7 @@ func writeReleaseFixture(t *testing.T, release clustertest.Release) {
 	}
 	released.runCommand("dev fault heal")
 	released.waitForOutput("player show oceania:103", `"939"`)
+	released.waitForOutput("player show oceania:116", `"500"`)
 	for _, player := range []string{"europe:101", "europe:102", "oceania:103"} {
 		reads = append(reads, fmt.Sprintf("get_player {player: %q}", player))
 	}
@@ -228,10 +299,7 @@ func writeReleaseFixture(t *testing.T, release clustertest.Release) {
 
 	encoded, err := json.MarshalIndent(fixtureAnswers{backupCallCount, recorder.calls}, "", " ")
 	requireNoError(t, err, os.WriteFile(filepath.Join(staging, "answers.json"), encoded, 0o644))
-	file, err := os.OpenFile("testdata/release-"+release.Commit+".zip", os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
-	requireNoError(t, err)
-	archive := zip.NewWriter(file)
-	requireNoError(t, archive.AddFS(os.DirFS(staging)), archive.Close(), file.Close())
+	createFixtureFile(t, "testdata/release-"+release.Commit+".zip", staging)
 }
 
 type fixtureAnswers struct {
@@ -307,7 +375,10 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 		encoded, err := fs.ReadFile(archive, "answers.json")
 		requireNoError(t, err, json.Unmarshal(encoded, &answers))
 		t.Run(filepath.Base(path)+"/data_directories", func(t *testing.T) { checkReleasedDirectories(t, archive, answers) })
-		t.Run(filepath.Base(path)+"/backup", func(t *testing.T) { checkReleasedBackup(t, archive, answers) })
+		t.Run(filepath.Base(path)+"/backup", func(t *testing.T) { checkReleasedBackup(t, archive, answers, "backup") })
+		if _, err := fs.Stat(archive, "archive.toml"); err == nil {
+			t.Run(filepath.Base(path)+"/archive", func(t *testing.T) { checkReleasedBackup(t, archive, answers, "archive.toml") })
+		}
 	}
 }
 
@@ -343,12 +414,19 @@ func checkReleasedDirectories(t *testing.T, archive fs.FS, answers fixtureAnswer
 	}
 }
 
-func checkReleasedBackup(t *testing.T, archive fs.FS, answers fixtureAnswers) {
+// checkReleasedBackup restores source, which is a backup's directory or an archive's settings in the fixture.
+func checkReleasedBackup(t *testing.T, archive fs.FS, answers fixtureAnswers, source string) {
 	t.Parallel()
 	sunreach := newShell(t)
-	requireNoError(t, copySubdirectory(archive, "backup", filepath.Join(sunreach.directory, "backup")))
-	sunreach.runCommand("restore backup --verify-only")
-	sunreach.restoreOnFreePorts("backup", defaultWorldDirectory, "europe", "oceania")
+	subdirectory := strings.TrimSuffix(source, ".toml")
+	location := filepath.Join(sunreach.directory, subdirectory)
+	requireNoError(t, copySubdirectory(archive, subdirectory, location))
+	if source != subdirectory {
+		settings, err := fs.ReadFile(archive, source)
+		requireNoError(t, err, os.WriteFile(filepath.Join(sunreach.directory, source), bytes.ReplaceAll(settings, []byte(fixtureArchiveLocation), []byte(location)), 0o600))
+	}
+	sunreach.runCommand("restore " + source + " --verify-only")
+	sunreach.restoreOnFreePorts(source, defaultWorldDirectory, "europe", "oceania")
 	replayer := connectFixtureClient(sunreach, defaultWorldDirectory)
 	replayer.requireAnswers(answers.Calls[:answers.BackupCallCount], "Token$")
 	// The write after the backup executes again, at another time, and a restore makes versions skip ahead.

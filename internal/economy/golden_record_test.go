@@ -113,6 +113,7 @@ func (l *workload) runGoldenHistory() {
 	l.RestoreLinks()
 	l.AdvanceTime(time.Second)
 	l.runGoldenControls()
+	l.runGoldenAccounts()
 	l.runGoldenExpiry()
 	l.CheckInvariants()
 }
@@ -365,8 +366,12 @@ func (l *workload) runGoldenScenarios() {
 	l.runWrite(ana, economytest.ControlDropFormat, scheduled, "RESUME")
 
 	// All stock is in one region, which is cut off before and while others wait for it.
-	weighted := l.runWrite(ana, dropFormat, "stock_count: 3 region_weights {region: 'far' weight: 1}").Reference
-	cancelled := l.runWrite(ana, dropFormat, "stock_count: 3 region_weights {region: 'far' weight: 1}").Reference
+	farRegionWeights := "region_weights {region: 'far' weight: 1}"
+	for _, region := range l.Layout[:4] {
+		farRegionWeights += fmt.Sprintf(" region_weights {region: %q}", region.Name)
+	}
+	weighted := l.runWrite(ana, dropFormat, "stock_count: 3 "+farRegionWeights).Reference
+	cancelled := l.runWrite(ana, dropFormat, "stock_count: 3 "+farRegionWeights).Reference
 	l.runWrite(kai, economytest.BuyDropFormat, weighted)
 	l.runWrite(kai, economytest.BuyDropFormat, cancelled)
 	l.RestartLeaders()

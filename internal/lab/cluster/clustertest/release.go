@@ -17,7 +17,7 @@ type Release struct {
 }
 
 // Releases has every release, oldest first.
-var Releases = []Release{{"0328a7b", format.Version1}, {"7db0073", format.Version2}, {"959f11a", format.Version3}}
+var Releases = []Release{{"0328a7b", format.Version1}, {"7db0073", format.Version2}, {"959f11a", format.Version3}, {"c57a456f", format.Version4}}
 
 // RunForEachRelease runs test as a subtest for each of Releases from which a world upgrades node by node.
 func RunForEachRelease(t *testing.T, test func(*testing.T, Release)) {
