@@ -448,6 +448,9 @@ func (l *workload) runGoldenExpiry() {
 	l.RunUntilIdle()
 	for range 12 {
 		l.Now = l.Now.Add(20 * 24 * time.Hour)
+		for _, shard := range l.Shards {
+			shard.WasDown = true // Idle entries for that time would be most of the log.
+		}
 		l.runWrite(buyer, economytest.BuyFormat, l.ListOre(seller, 1, "unit_price: 1"), 1, 1)
 		for _, shard := range l.Shards {
 			l.CommitEntry(shard)

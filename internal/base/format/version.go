@@ -14,8 +14,10 @@ const (
 	Version2 Version = 2
 	// Version3 is the third release.
 	Version3 Version = 3
-	// Version4 has every format and rule that was added after the third release.
+	// Version4 is the fourth release.
 	Version4 Version = 4
+	// Version5 has every format and rule that was added after the fourth release.
+	Version5 Version = 5
 
 	// Oldest is the lowest version whose data this binary opens.
 	Oldest = Version1
@@ -23,7 +25,7 @@ const (
 	// A node raises an older world to it when it starts.
 	OldestServing = Version3
 	// Latest is the highest version that this binary supports.
-	Latest = Version4
+	Latest = Version5
 )
 
 // Check returns an error unless this binary supports the version.

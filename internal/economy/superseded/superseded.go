@@ -9,6 +9,7 @@ type Rules struct {
 	untilVersion1
 	untilVersion2
 	untilVersion3
+	untilVersion4
 }
 
 // SelectRules returns the superseded rules that version applies.
@@ -22,6 +23,9 @@ func SelectRules(version format.Version) (rules Rules) {
 		fallthrough
 	case format.Version3:
 		rules.untilVersion3 = rulesOfVersion3
+		fallthrough
+	case format.Version4:
+		rules.untilVersion4 = rulesOfVersion4
 	}
 	return rules
 }

@@ -9,10 +9,10 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
-// getInitialVersion starts every fourth seed at the released version, from which it upgrades.
+// getInitialVersion starts every fourth seed at a released version, from which it upgrades.
 func getInitialVersion(seed uint64) format.Version {
 	if seed%4 == 0 {
-		return format.OldestServing
+		return format.OldestServing + format.Version(seed/4%uint64(format.Latest-format.OldestServing))
 	}
 	return format.Latest
 }
