@@ -2,6 +2,8 @@ package provision
 
 import (
 	"errors"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -38,11 +40,25 @@ func (d Directory) IssueToken(claims auth.Claims, lifetime time.Duration) (strin
 	return ring.Issue(claims, lifetime)
 }
 
-// VerifyToken checks token against the world's current keys, and returns its holder.
+// VerifyToken checks token against the world's current keys, and the revocations in its nodes' directories, and returns its holder.
 func (d Directory) VerifyToken(token string) (*auth.Principal, error) {
 	verifier, err := auth.NewVerifier(d.getKeyRingPath())
 	if err != nil {
 		return nil, err
+	}
+	paths, err := fs.Glob(os.DirFS(d.GetNodePath("")), "*/"+node.RevocationsFileName)
+	if err != nil {
+		return nil, err
+	}
+	for _, path := range paths {
+		revocations, err := auth.LoadRevocations(d.GetNodePath(path))
+		if err != nil {
+			return nil, err
+		}
+		verifier.SetRevocations(revocations)
+		if _, err := verifier.Verify(token); err != nil {
+			return nil, err
+		}
 	}
 	return verifier.Verify(token)
 }

@@ -92,6 +92,11 @@ func (r Role) CanCall(fullMethod string) bool {
 	return slices.Contains(methodRoles[strings.TrimPrefix(fullMethod, "/sunreach.v1.")], r)
 }
 
+// ChangesState reports whether an RPC is anything but a read or a batch.
+func ChangesState(fullMethod string) bool {
+	return !RoleReadOnly.CanCall(fullMethod) && !IsPublicMethod(fullMethod)
+}
+
 // CanWrite reports whether the role may execute operation.
 func (r Role) CanWrite(operation command.Operation) bool {
 	var role command.RoleSet

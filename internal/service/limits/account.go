@@ -27,6 +27,8 @@ type Account struct {
 	role *role
 	// pools has nil for a resource without a limit.
 	pools [resourceCount]pool
+	// shares has the elements of pools for the shared limits that refuse.
+	shares [resourceCount]share
 	// rate is nil unless the role has one.
 	rate *rate.Limiter
 	// referenceCount counts the calls of Open without a Close, and the reservations.
@@ -63,6 +65,8 @@ func (a *Account) Reserve(ctx context.Context, cost Cost) (*Reservation, error) 
 	}
 	if err := bound.acquire(ctx, cost); errors.Is(err, errFull) {
 		return nil, a.newRefusal(cost.Resource)
+	} else if errors.Is(err, errShareUsed) {
+		return nil, a.newShareRefusal(cost.Resource)
 	} else if err != nil {
 		return nil, err
 	}
@@ -73,7 +77,7 @@ func (a *Account) Reserve(ctx context.Context, cost Cost) (*Reservation, error) 
 	return a.newReservation(cost), nil
 }
 
-// Charge is Reserve for a cost that has been incurred, and so cannot be refused. The resource's limit must be one that refuses.
+// Charge is Reserve for a cost that has been incurred, and so cannot be refused. The resource's limit must be the account's own, and one that refuses.
 func (a *Account) Charge(cost Cost) *Reservation {
 	if !a.HasLimit(cost.Resource) {
 		return nil
@@ -83,7 +87,7 @@ func (a *Account) Charge(cost Cost) *Reservation {
 	return reservation
 }
 
-// CheckLimit returns the refusal of Reserve if the caller has reached its limit of resource, which must be one that refuses.
+// CheckLimit returns the refusal of Reserve if the caller has reached its limit of resource, which must be the account's own, and one that refuses.
 func (a *Account) CheckLimit(resource Resource) error {
 	if a.HasLimit(resource) && a.pools[resource].(*counter).isFull() {
 		return a.newRefusal(resource)
@@ -107,7 +111,7 @@ type Reservation struct {
 }
 
 // Add corrects the reserved amount by delta, which may be negative, and is never refused. It does nothing after Release.
-// The resource's limit must be one that refuses.
+// The resource's limit must be the account's own, and one that refuses.
 func (r *Reservation) Add(delta int64) {
 	if r == nil {
 		return
@@ -120,7 +124,7 @@ func (r *Reservation) Add(delta int64) {
 	}
 }
 
-// IsAtLimit reports whether all reservations of the resource together have reached its limit, which must be one that refuses.
+// IsAtLimit reports whether all reservations of the resource together have reached its limit, which must be the account's own, and one that refuses.
 func (r *Reservation) IsAtLimit() bool { return r != nil && r.pool.(*counter).isFull() }
 
 // Release returns the reserved amount. Further calls do nothing.

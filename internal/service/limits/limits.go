@@ -100,6 +100,9 @@ func (a *Accounts) newAccount(key caller) *Account {
 	for resource := range account.role.resources {
 		if bound := &account.role.resources[resource]; bound.max > 0 && bound.pool == "" {
 			account.pools[resource] = newPool(*bound)
+		} else if shared, isCounter := account.pools[resource].(*counter); isCounter {
+			account.shares[resource].shared = shared
+			account.pools[resource] = &account.shares[resource]
 		}
 	}
 	if account.role.hasRate {

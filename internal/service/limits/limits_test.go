@@ -63,6 +63,16 @@ func TestLimitsByRole(t *testing.T) {
 		accounts := NewAccounts(Config{})
 		account := accounts.Open(test.role, "a")
 		reservations, err := reserveAll(t, account, test.cost)
+		if test.sharingRoles != "" {
+			if len(reservations) != test.expectedCount*3/4 || !strings.HasPrefix(err.Error(), `overloaded: subject="a" has reached its share`) {
+				t.Fatalf("%+v: admitted %d of one subject before error=%v", test, len(reservations), err)
+			}
+			for index := 0; strings.Contains(err.Error(), "its share"); index++ {
+				var added []*Reservation
+				added, err = reserveAll(t, accounts.Open(test.role, fmt.Sprint("other-", index)), test.cost)
+				reservations = append(reservations, added...)
+			}
+		}
 		if len(reservations) != test.expectedCount || !strings.HasPrefix(err.Error(), test.expectedError) {
 			t.Fatalf("%+v: admitted %d before error=%v", test, len(reservations), err)
 		}
@@ -74,7 +84,11 @@ func TestLimitsByRole(t *testing.T) {
 		}
 		reservations[0].Release()
 		reservations[0].Release()
-		if again, _ := reserveAll(t, accounts.Open(test.role, "a"), test.cost); len(again) != 1 {
+		subject := "a"
+		if test.sharingRoles != "" {
+			subject = "b"
+		}
+		if again, _ := reserveAll(t, accounts.Open(test.role, subject), test.cost); len(again) != 1 {
 			t.Errorf("%+v: admitted %d after one release, expected 1", test, len(again))
 		}
 	}

@@ -13,6 +13,9 @@ import (
 // errFull is a pool's refusal, which the account describes.
 var errFull = errors.New("the limit is reached")
 
+// errShareUsed is the refusal of a pool that has room only for other accounts.
+var errShareUsed = errors.New("the account's share is used")
+
 // pool applies one limit's policy. A queue that is fair between accounts would be another implementation.
 type pool interface {
 	acquire(ctx context.Context, cost Cost) error
@@ -52,6 +55,33 @@ func (c *counter) acquire(_ context.Context, cost Cost) error {
 func (c *counter) release(amount int64) { c.used.Add(-amount) }
 
 func (c *counter) isFull() bool { return c.used.Load() >= c.max }
+
+// maxSharePercent is how much one account can hold of what the others leave free of a shared counter.
+// No few accounts can so fill it, and the limit needs no knowledge of their number.
+const maxSharePercent = 75
+
+// share is one account's part of a counter. Its first reservation needs only to fit.
+type share struct {
+	shared *counter
+	used   atomic.Int64
+}
+
+func (s *share) acquire(ctx context.Context, cost Cost) error {
+	if err := s.shared.acquire(ctx, cost); err != nil {
+		return err
+	}
+	used := s.used.Add(cost.Amount)
+	if usedByOthers := s.shared.used.Load() - used; used > cost.Amount && 100*used > maxSharePercent*(s.shared.max-usedByOthers) {
+		s.release(cost.Amount)
+		return errShareUsed
+	}
+	return nil
+}
+
+func (s *share) release(amount int64) {
+	s.used.Add(-amount)
+	s.shared.release(amount)
+}
 
 type waitingPool struct{ slots *semaphore.Weighted }
 

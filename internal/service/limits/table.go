@@ -76,7 +76,7 @@ const (
 type limit struct {
 	max    int64
 	policy policy
-	// pool names the limit that all callers of the roles with this name share. Without it each account has its own.
+	// pool names the limit that all callers of the roles with this name share, each up to maxSharePercent if it refuses. Without it each account has its own.
 	pool string
 }
 
@@ -128,12 +128,18 @@ var limitsByRole = map[auth.Role]roleLimits{
 	// gRPC buffers a whole message for each of these calls before its size can be checked.
 	roleAnonymous: {maxRequestBytes: 4 << 10, resources: [resourceCount]limit{
 		Calls:   {max: 32, policy: evictOldest, pool: "anonymous"},
-		Queries: {max: maxQueryCount, policy: refuseExcess, pool: "anonymous"},
+		Queries: {max: maxQueryCount, policy: refuseExcess},
 	}},
 }
 
 var countedNames = map[Resource]string{
-	Queries: "running queries", ItemQueries: "item queries", WaitingReads: "watches and shared reads", LedgerExports: "ledger exports",
+	Streams: "open streams", Queries: "running queries", ItemQueries: "item queries", WaitingReads: "watches and shared reads", LedgerExports: "ledger exports",
+}
+
+// newShareRefusal returns the error for an account that has its whole share of resource.
+func (a *Account) newShareRefusal(resource Resource) *protocol.Error {
+	return protocol.NewErrorf(command.CodeOverloaded, "subject=%q has reached its share of the node's %d %s for role=%s, which is %d%% of what other subjects leave free",
+		a.subject, a.role.resources[resource].max, countedNames[resource], a.roleName, maxSharePercent)
 }
 
 // newRefusal returns the error for an account that is at its limit of resource.

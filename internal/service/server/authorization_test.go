@@ -297,7 +297,7 @@ func TestOpenStreamsStopWhenTheTokenIsRevoked(t *testing.T) {
 		t.Fatal(err, batchError)
 	}
 	world.RevokeTokens(t)
-	if writes, _, err := exchangeBatch(batch, newWriteBatch(1)); err != nil || writes[0].GetError().GetCode() != "unauthenticated" {
+	if writes, _, err := exchangeBatch(batch, newWriteBatch(1)); status.Code(err) != codes.Unauthenticated && writes[0].GetError().GetCode() != "unauthenticated" {
 		t.Errorf("batched write = %v, %v; expected unauthenticated", writes, err)
 	}
 	for err == nil {

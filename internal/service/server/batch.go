@@ -45,6 +45,7 @@ const (
 type batchStream struct {
 	server      *Server
 	rpc         grpc.ServerStream
+	call        *openCall
 	traceSource tracing.Source
 	flow        *scheduler.Flow
 	// reservation has the outstanding calls and their responses. It is nil unless the caller has a limit on those.
@@ -76,7 +77,7 @@ type batchStream struct {
 	// measuredResponse is the last one that was measured, which the next reads may share.
 	measuredResponse  *sunreachv1.ReadResponse
 	measuredSizeBytes int
-	// isReaderDone is set when the client half-closes, or with readerError.
+	// isReaderDone is set when the client half-closes, or with readerError. The stream ends once nothing is outstanding.
 	isReaderDone bool
 	readerError  error
 	isWriterDone bool
@@ -88,7 +89,7 @@ func (e *economyService) Batch(rpc grpc.BidiStreamingServer[sunreachv1.BatchRequ
 }
 
 func (s *Server) serveBatchStream(rpc grpc.ServerStream) error {
-	stream := &batchStream{server: s, rpc: rpc, writerSignal: make(chan struct{}, 1), readerSignal: make(chan struct{}, 1)}
+	stream := &batchStream{server: s, rpc: rpc, call: findOpenCall(rpc.Context()), writerSignal: make(chan struct{}, 1), readerSignal: make(chan struct{}, 1)}
 	stream.reservation = s.accounts.Find(rpc.Context()).Charge(limits.Cost{Resource: limits.BatchBytes})
 	defer stream.reservation.Release()
 	stream.free.dropsBuffers = stream.reservation != nil

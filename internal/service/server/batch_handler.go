@@ -18,7 +18,7 @@ func (s *batchStream) startHandlers(calls []*rpc.Call) {
 
 // runHandlers answers the reads of one message that have a ReadHandler. It reuses calls.
 func (s *batchStream) runHandlers(calls []*rpc.Call) {
-	ctx, batch := s.rpc.Context(), calls[:0]
+	ctx, batch := s.call.ctx, calls[:0]
 	var batchHandler *ReadHandler
 	var starter *readStarter
 	for _, call := range calls {

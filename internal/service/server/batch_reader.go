@@ -45,6 +45,11 @@ func (s *batchStream) runReader() {
 	if errors.Is(err, io.EOF) {
 		err = nil
 	}
+	s.finishReading(err)
+}
+
+// finishReading makes err the result of the stream.
+func (s *batchStream) finishReading(err error) {
 	s.mutex.Lock()
 	s.isReaderDone, s.readerError = true, convertError(err)
 	s.mutex.Unlock()
@@ -94,9 +99,7 @@ func (r *batchReader) startMessage(message []byte) error {
 	if err := r.batch.Decode(message, grpccodec.MaxBatchRequestCount); err != nil {
 		return protocol.NewErrorf(command.CodeInvalidArgument, "%v", err)
 	}
-	if r.builder.beginRequests(); r.builder.failure != nil && r.builder.failure.Code == command.CodeUnauthenticated {
-		r.isDraining.Store(true)
-	}
+	r.builder.beginRequests()
 	r.refused.reset()
 	r.hotFlags = r.server.shedLoad(r.flow, r.builder.isBulk, &r.batch, &r.refused, r.hotFlags[:0])
 	r.calls = r.acquireCalls(r.calls[:0], &r.batch, &r.refused)

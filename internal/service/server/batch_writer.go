@@ -6,6 +6,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
@@ -91,7 +92,12 @@ func (s *batchStream) writeResponses(calls []*rpc.Call, refused *refusedIDs) (is
 func (w *batchWriter) sendResponses(calls []*rpc.Call, refused *refusedIDs) error {
 	w.builder.loadConfiguration()
 	region := w.server.getRegion()
-	var previous *sunreachv1.ReadResponse
+	var previous, tokenResponse *sunreachv1.ReadResponse
+	if failure := w.call.checkToken(); failure != nil {
+		if tokenResponse = (&sunreachv1.ReadResponse{Error: failure.BuildDetail()}); failure.Code == command.CodeUnauthenticated {
+			w.isDraining.Store(true)
+		}
+	}
 	for _, call := range rpc.IterateAnsweredCalls(calls) {
 		if err := w.sendFullMessage(); err != nil {
 			return err
@@ -100,6 +106,8 @@ func (w *batchWriter) sendResponses(calls []*rpc.Call, refused *refusedIDs) erro
 		case call.Query == nil:
 			w.builder.fillWriteResponse(&w.write, call)
 			w.frame.Data = grpccodec.AppendElementMessage(w.frame.Data, grpccodec.KindWrite, call.Tag, &w.write)
+		case tokenResponse != nil:
+			w.frame.Data = grpccodec.AppendElementMessage(w.frame.Data, grpccodec.KindRead, call.Tag, tokenResponse)
 		case call.Response == nil && call.HasResponse():
 			w.frame.Data = grpccodec.AppendElement(w.frame.Data, grpccodec.KindRead, call.Tag, call.EncodedResponse)
 		case call.Response != nil && call.Response == w.lastRead && w.acceptsRepeatedReads.Load():

@@ -18,9 +18,11 @@ import (
 
 // transportStream is the part of gRPC's transport stream that gives a message's
 // size before its data. RecvMsg buffers the whole message, under one limit for all callers.
+// WriteStatus ends the RPC from any goroutine.
 type transportStream interface {
 	ReadMessageHeader(header []byte) error
 	Read(sizeBytes int) (mem.BufferSlice, error)
+	WriteStatus(result *status.Status) error
 }
 
 // findTransportStream returns nil for an RPC of the HTTP gateway. It panics if gRPC's stream lacks
@@ -32,7 +34,7 @@ func findTransportStream(ctx context.Context) transportStream {
 	}
 	stream, hasMethods := found.(transportStream)
 	if !hasMethods {
-		panic(fmt.Sprintf("gRPC %s has a %T without ReadMessageHeader and Read; adapt bounded_receive.go to it", grpc.Version, found))
+		panic(fmt.Sprintf("gRPC %s has a %T without ReadMessageHeader, Read and WriteStatus; adapt bounded_receive.go to it", grpc.Version, found))
 	}
 	return stream
 }

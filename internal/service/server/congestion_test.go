@@ -85,8 +85,9 @@ func newLimitedStream(t *testing.T, backend Backend, inventory *inventoryBackend
 	inventory.world = topology.World{ClusterVersion: format.Latest, Regions: topology.Layout{{Name: "europe", ShardCount: 1}}}
 	inventory.response.Result = &sunreachv1.ReadResponse_Player{Player: &sunreachv1.Player{Player: strings.Repeat("x", inventorySizeBytes)}}
 	const maxReadCount = 50_000
+	ctx, _ := newOpenCall(auth.NewContext(t.Context(), principal), sunreachv1.EconomyService_Batch_FullMethodName)
 	stream := &limitedStream{
-		ctx: auth.NewContext(t.Context(), principal), requests: make(chan []byte, maxReadCount),
+		ctx: ctx, requests: make(chan []byte, maxReadCount),
 		reads: make([]timedRead, maxReadCount), serveDone: make(chan error),
 	}
 	return New(Config{Backend: backend, Verifier: verifier, Logger: slog.New(slog.DiscardHandler)}), stream

@@ -154,7 +154,7 @@ func (s *Server) serveFramedStream(connection *framed.Conn, authorization string
 		return
 	}
 	defer s.framedStreams.removeStream(connection)
-	ctx := peer.NewContext(context.Background(), &peer.Peer{Addr: connection.RemoteAddr(), LocalAddr: connection.LocalAddr()})
+	ctx := peer.NewContext(context.WithValue(context.Background(), connectionKey{}, connection), &peer.Peer{Addr: connection.RemoteAddr(), LocalAddr: connection.LocalAddr()})
 	stream := &framedServerStream{connection: connection}
 	stream.ctx, stream.cancel = context.WithCancel(metadata.NewIncomingContext(ctx, metadata.Pairs(authorizationHeader, authorization)))
 	defer stream.cancel()

@@ -73,7 +73,7 @@ func (s *Server) AuthenticateHTTP(r *http.Request) (*auth.Principal, error) {
 func (s *Server) serveAdmitted(ctx context.Context, fullMethod string, serve func(context.Context) error) error {
 	// A context has a principal if the gateway has admitted the call.
 	if auth.IsPublicMethod(fullMethod) || auth.FromContext(ctx) != nil {
-		return s.serveConfirmingFailure(ctx, serve)
+		return s.serveConfirmingFailure(ctx, fullMethod, serve)
 	}
 	principal, err := s.authenticate(ctx, cmp.Or(metadata.ValueFromIncomingContext(ctx, authorizationHeader)...))
 	if err != nil {
@@ -87,13 +87,13 @@ func (s *Server) serveAdmitted(ctx context.Context, fullMethod string, serve fun
 		return convertError(err)
 	}
 	defer reservation.Release()
-	return s.serveConfirmingFailure(ctx, serve)
+	return s.serveConfirmingFailure(ctx, fullMethod, serve)
 }
 
 // serveConfirmingFailure returns the gRPC error of an RPC that validates its own request.
-func (s *Server) serveConfirmingFailure(ctx context.Context, serve func(context.Context) error) error {
+func (s *Server) serveConfirmingFailure(ctx context.Context, fullMethod string, serve func(context.Context) error) error {
 	used := s.getValidationBasis()
-	err := serve(ctx)
+	err := s.openCalls.serveCall(ctx, fullMethod, serve)
 	if refusal := s.refuseIfOutdated(ctx, err, used); refusal != nil {
 		err = refusal
 	}
@@ -166,9 +166,28 @@ func checkPlayerScope(principal *auth.Principal, request any) error {
 // guardUnary admits a unary RPC. A grpc.UnaryServerInterceptor would run only
 // after the request has been read and decoded.
 func (s *Server) guardUnary(fullMethod string, handler grpc.MethodHandler) grpc.MethodHandler {
+	changesState := auth.ChangesState(fullMethod)
 	return func(service any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (response any, err error) {
 		err = s.serveAdmitted(ctx, fullMethod, func(ctx context.Context) (err error) {
-			response, err = handler(service, ctx, func(request any) error { return s.receiveRequest(ctx, receive, request) }, nil)
+			call := findOpenCall(ctx)
+			response, err = handler(service, ctx, func(request any) error {
+				if err := s.receiveRequest(ctx, receive, request); err != nil {
+					return err
+				}
+				if changesState && call != nil {
+					// The token's failure would say that a change has had no effect, so one that has begun returns its own result.
+					call.isReleased.Store(true)
+				}
+				if failure := call.checkToken(); failure != nil {
+					return failure
+				}
+				return nil
+			}, nil)
+			if !changesState {
+				if failure := call.checkToken(); failure != nil {
+					return failure
+				}
+			}
 			if err == nil {
 				response, err = s.countUnaryResponse(ctx, redactResponse(auth.FromContext(ctx), response))
 			}
@@ -205,7 +224,7 @@ func (s *Server) serveStream(service any, guarded *guardedStream, info *grpc.Str
 			defer export.Release()
 		}
 		// A batch answers its outstanding requests before it ends for a drain or an expiry.
-		if info.FullMethod == sunreachv1.EconomyService_Batch_FullMethodName || info.FullMethod == sunreachv1.EconomyService_SendBatch_FullMethodName {
+		if isBatchMethod(info.FullMethod) {
 			guarded.isBatch = true
 			return handler(service, guarded)
 		}
@@ -221,7 +240,7 @@ func (s *Server) serveStream(service any, guarded *guardedStream, info *grpc.Str
 }
 
 // guardedStream has a derived context, and checks each request. Unless it is a
-// batch, it sends nothing once the token is no longer valid.
+// batch, it receives and sends nothing once the token is no longer valid.
 type guardedStream struct {
 	grpc.ServerStream
 	server     *Server
@@ -237,7 +256,13 @@ type guardedStream struct {
 func (g *guardedStream) Context() context.Context { return g.ctx }
 
 func (g *guardedStream) RecvMsg(message any) error {
-	return g.server.receiveRequest(g.ctx, g.ServerStream.RecvMsg, message)
+	if err := g.server.receiveRequest(g.ctx, g.ServerStream.RecvMsg, message); err != nil || g.isBatch {
+		return err
+	}
+	if failure := findOpenCall(g.ctx).checkToken(); failure != nil {
+		return convertError(failure)
+	}
+	return nil
 }
 
 func (g *guardedStream) SendMsg(message any) error {

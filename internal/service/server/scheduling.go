@@ -11,6 +11,7 @@ import (
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/scheduler"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 // dispatchInterval is a fraction of a commit round, and long enough to start calls in batches.
@@ -89,10 +90,20 @@ func visitByReceiver(calls []*rpc.Call, visit func(scheduledReceiver, []*rpc.Cal
 	}
 }
 
+// checkQueuedCall returns why a call of the RPC of ctx must not start after its wait in the scheduler, or nil.
+func checkQueuedCall(ctx context.Context) *protocol.Error {
+	if failure := findOpenCall(ctx).checkToken(); failure != nil {
+		return failure
+	} else if ctx.Err() != nil {
+		return errNodeOverloaded
+	}
+	return nil
+}
+
 func (s *batchStream) startCalls(calls []*rpc.Call) {
-	if s.rpc.Context().Err() != nil {
+	if failure := checkQueuedCall(s.call.ctx); failure != nil {
 		for _, call := range calls {
-			failCall(call, errNodeOverloaded)
+			failCall(call, failure)
 		}
 		s.Complete(calls)
 		return
@@ -161,11 +172,17 @@ func (t *unaryTicket) waitForStart(ctx context.Context, call *rpc.Call) bool {
 	if t.call.Charge, t.call.Receiver = call.Charge, t; t.isHot {
 		markHot(&t.call)
 	}
-	if len(t.server.admitCalls(t.flow, []*rpc.Call{&t.call})) > 0 || <-t.isStarted && ctx.Err() == nil {
+	if len(t.server.admitCalls(t.flow, []*rpc.Call{&t.call})) > 0 {
 		return true
 	}
-	failCall(call, errNodeOverloaded)
-	return false
+	failure := errNodeOverloaded
+	if <-t.isStarted {
+		failure = checkQueuedCall(ctx)
+	}
+	if failure != nil {
+		failCall(call, failure)
+	}
+	return failure == nil
 }
 
 // recordResult takes the cost of a completed call.

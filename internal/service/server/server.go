@@ -125,6 +125,7 @@ type Server struct {
 	// localConnection carries the gateway's calls to the gRPC handlers.
 	localConnection *localConnection
 	framedStreams   framedStreams
+	openCalls       openCalls
 	readHandlers    map[reflect.Type]*ReadHandler
 	accounts        *limits.Accounts
 	scheduler       *scheduler.Scheduler
@@ -174,6 +175,7 @@ func New(config Config) *Server {
 	s.forwarding.handle, s.heldStreams.handle, s.sharedAnswers.handle = s.submitCalls, s.releaseLateStreams, completeByStream
 	s.AnnounceStalledNodes(nil)
 	s.framedStreams.open = map[net.Conn]struct{}{}
+	s.openCalls.calls = map[*openCall]struct{}{}
 	s.AnnounceTopology()
 	s.grpcServer = grpc.NewServer(
 		grpc.ForceServerCodecV2(grpccodec.Codec{}),
@@ -197,7 +199,7 @@ func New(config Config) *Server {
 		// The server clears the read deadline when it has read the body, so that does not end a stream.
 		ReadHeaderTimeout: handshakeTimeout, ReadTimeout: httpReadTimeout, IdleTimeout: idleTimeout,
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			return peer.NewContext(ctx, &peer.Peer{Addr: connection.RemoteAddr()})
+			return peer.NewContext(context.WithValue(ctx, connectionKey{}, connection), &peer.Peer{Addr: connection.RemoteAddr()})
 		},
 		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 	}
@@ -241,6 +243,10 @@ func (s *Server) Serve(grpcListener, httpListener net.Listener) error {
 	group, ctx := errgroup.WithContext(s.serving)
 	group.Go(func() error {
 		s.config.Verifier.WatchFile(ctx, s.config.Logger)
+		return nil
+	})
+	group.Go(func() error {
+		s.openCalls.watchTokens(ctx)
 		return nil
 	})
 	group.Go(func() error {

@@ -54,15 +54,25 @@ func (s *batchStream) cancelWriter() {
 	notify(s.writerSignal)
 }
 
-// watchEvents wakes the writer for a new topology, a drain and the end of the RPC, until writerDone is closed.
+// watchEvents wakes the writer for a new topology, a drain, the end of the token and the end of the RPC, until writerDone is closed.
 func (s *batchStream) watchEvents(topologySignal, writerDone <-chan struct{}) {
-	for drainSignal := s.server.serving.Done(); ; {
+	var drainTimeout <-chan time.Time
+	for drainSignal, tokenSignal := s.server.serving.Done(), s.call.ctx.Done(); ; {
 		select {
 		case <-topologySignal:
 			topologySignal = *s.server.topologySignal.Load()
 		case <-drainSignal:
 			s.isDraining.Store(true)
 			drainSignal = nil
+		case <-tokenSignal:
+			if tokenSignal = nil; s.call.getCancellation() == nil {
+				continue // The RPC has ended.
+			}
+			s.isDraining.Store(true)
+			drainTimeout = time.After(batchDrainTimeout)
+		case <-drainTimeout:
+			s.finishReading(s.call.getCancellation())
+			continue
 		case <-s.rpc.Context().Done():
 			s.cancelWriter()
 			return
