@@ -118,3 +118,8 @@ One file for each design decision: the problem, every option that was tried, its
 - [Mutation testing](mutation-testing.md)
 - [CI in concurrent stages](ci-stages.md)
 - [What the fixes of cluster version 3 cost, and how they were checked together](version-3-checks.md)
+
+## Cluster version 5
+
+- [Ending the calls of an invalid token](open-calls.md)
+- [A node whose layout is outdated](outdated-layouts.md)

@@ -431,3 +431,19 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [tools-5: `SUNREACH_PROFILE` overrode an explicit `--directory`](tools-5-profile-variable.md)
 - [Price history kept the sales that a restore had lost](price-history-kept-lost-sales.md)
 - [A search by properties missed its token's listing while the node's catalog was behind](search-with-an-older-catalog.md)
+
+## Found in the fourth release, or since
+
+- [guards4-1: a revoked, expired or retired token completed a call that it had opened](guards4-1-ended-token-completes-admin-call.md)
+- [guards4-2: a revoked token kept all of a node's streams](guards4-2-revoked-token-keeps-streams.md)
+- [guards4-3: a revoked operator token killed nodes through a development world's console](guards4-3-revoked-token-controls-dev-console.md)
+- [history4-3: a node that had missed `add-region` called a valid cursor invalid](history4-3-cursor-of-added-region.md)
+- [history4-4: a node that had missed `add-region` omitted the region, unmarked](history4-4-reads-omit-added-region.md)
+- [history4-5: a stream or export ended a node that had missed `add-region`](history4-5-stream-of-outdated-node.md)
+- [history4-6: a node that had missed `add-region` answered `player_moved` without the new ID](history4-6-player-moved-without-id.md)
+- [history4-7: after `add-region`, one slow commit ended a node](history4-7-tracer-keeps-first-layout.md)
+- [history4-8: a node that had missed `add-region` called a switch confirmed there](history4-8-switch-hides-added-region.md)
+- [topology4-3, clients4-2: an event stream during `add-region` crashed every node that got it](topology4-3-watermark-of-added-region.md)
+- [topology4-4: after a shard move, a new stream replayed old entries](topology4-4-frozen-watermark.md)
+- [topology4-5: `add-region` published the region although a cell had no majority](topology4-5-region-added-without-majority.md)
+- [topology4-7: a transfer to a region that was being added got `invalid_argument`](topology4-7-forwarded-write-invalid.md)

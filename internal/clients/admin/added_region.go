@@ -72,6 +72,27 @@ func (s *WorldStatus) CheckRegionsJoined() error {
 	})
 }
 
+// CheckMajorities returns an error unless every shard has a leader, and a majority of its voters answer.
+func (s *WorldStatus) CheckMajorities() error {
+	replicas := groupReplicasByShard(s.Nodes)
+	for _, shard := range s.World.Regions.ListShards() {
+		leader := findLeader(replicas[shard])
+		if leader == nil {
+			return fmt.Errorf("shard %s has no leader", s.World.Regions.FormatShard(shard))
+		}
+		answeringCount := 0
+		for _, voter := range leader.VoterNodeIds {
+			if s.hasAnswered(topology.NodeID(voter)) {
+				answeringCount++
+			}
+		}
+		if 2*answeringCount <= len(leader.VoterNodeIds) {
+			return fmt.Errorf("only %d of the %d voters of shard %s answer", answeringCount, len(leader.VoterNodeIds), s.World.Regions.FormatShard(shard))
+		}
+	}
+	return nil
+}
+
 // checkReplicas requires a replica of each shard of layout that matches. A replica applies only committed entries, so any one proves what its shard has done.
 func (s *WorldStatus) checkReplicas(layout topology.Layout, action string, matches func(*sunreachv1.ReplicaStatus) bool) error {
 	hasMatch := map[topology.ShardID]bool{}

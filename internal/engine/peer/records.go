@@ -14,6 +14,8 @@ import (
 const (
 	FrameReplication byte = iota + 1
 	FrameRecords
+	// FrameRecordsWithRegionCount follows one byte with the sender's number of regions. Only a world with an added region uses it.
+	FrameRecordsWithRegionCount
 )
 
 // RecordKind is the first byte of each record of a FrameRecords frame.

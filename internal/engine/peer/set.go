@@ -30,6 +30,8 @@ type Peer struct {
 	SentAt, ReceivedAt time.Duration
 	// HasRefused is set from a refused connection until the peer's next frame.
 	HasRefused bool
+	// RegionCount is that of the frame that is being read, or zero if the frame has none.
+	RegionCount int
 	// sendAt is the time of the next frame, if hasUnsent.
 	sendAt time.Duration
 	// hasUnsent says that the peer is in Set.unsentPeers.
@@ -43,6 +45,8 @@ type Set struct {
 	node  *local.Node
 	send  func(to topology.NodeID, class transport.Class, frame []byte)
 	peers map[topology.NodeID]*Peer
+	// frameSuffix ends each frame of records.
+	frameSuffix []byte
 	// unsentPeers have buffered records.
 	unsentPeers                          []*Peer
 	nextSendAt, nextInterRegionSendingAt time.Duration
@@ -59,7 +63,7 @@ func NewSet(node *local.Node, send func(to topology.NodeID, class transport.Clas
 // InstallWorld follows a change of the node's World. A node that remains keeps its Peer.
 func (s *Set) InstallWorld() {
 	previous, cells := s.peers, s.node.World.Cells
-	s.peers = map[topology.NodeID]*Peer{}
+	s.peers, s.frameSuffix = map[topology.NodeID]*Peer{}, getFrameSuffix(s.node.World)
 	for cellIndex := range cells {
 		for _, node := range cells[cellIndex].ListPeers() {
 			if node.ID != s.node.ID {
@@ -72,6 +76,9 @@ func (s *Set) InstallWorld() {
 
 // Find returns the peer with the given ID, or nil.
 func (s *Set) Find(id topology.NodeID) *Peer { return s.peers[id] }
+
+// HasLaterLayout reports whether the frame that is being read is from a node with a region that this node lacks.
+func (s *Set) HasLaterLayout(from *Peer) bool { return from.RegionCount > len(s.node.World.Regions) }
 
 // Visit visits the peers in the topology's order.
 func (s *Set) Visit(visit func(*Peer)) {
@@ -163,7 +170,7 @@ func (s *Set) SendBuffers(to *Peer) {
 // sendRecords sends a copy of records and returns the buffer for reuse.
 func (s *Set) sendRecords(to topology.NodeID, class transport.Class, records []byte) []byte {
 	if len(records) > 0 {
-		s.send(to, class, slices.Concat(records, []byte{FrameRecords}))
+		s.send(to, class, slices.Concat(records, s.frameSuffix))
 	}
 	return records[:0]
 }

@@ -64,7 +64,13 @@ func (r *Router) receiveCall(from *peer.Peer, decoder *wire.Decoder) {
 	} else if call.Query, call.EncodedResponse = new(sunreachv1.ReadRequest), []byte{}; call.Query.UnmarshalVT(payload) != nil {
 		decoder.Fail()
 	}
-	if decoder.Err() == nil {
+	switch {
+	case decoder.Err() != nil:
+	case r.peers.HasLaterLayout(from):
+		// The shard would take a region that the sender has validated for an invalid one.
+		call.SetFailure(command.CodeUnavailable)
+		r.sendResult(call)
+	default:
 		r.startCall(call)
 	}
 }
@@ -100,7 +106,13 @@ func (r *Router) receiveResult(from *link, decoder *wire.Decoder) {
 	if call == nil {
 		return
 	}
-	from.confirmRoute()
+	if from.confirmRoute(); r.peers.HasLaterLayout(from.Peer) {
+		// A call completes only once this node has every region of the shard that has answered. So a result never names
+		// a region that the node lacks, and a read of all shards has missed one only if the layout has grown meanwhile.
+		call.MayHaveEffect, call.IsRedirected = call.Command != nil, true
+		r.DeferCall(call)
+		return
+	}
 	call.Result, call.Leader, call.HasWaited = result, leader, hasWaited
 	if call.SetResponse(nil); hasResponse && setEncodedResponse(call, encoded) != nil {
 		decoder.Fail()

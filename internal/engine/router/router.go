@@ -109,6 +109,7 @@ func New(config Config) *Router {
 func (r *Router) InstallWorld() {
 	for _, region := range r.node.World.Regions[len(r.routes):] {
 		r.routes, r.regions = append(r.routes, make([]route, region.ShardCount)), append(r.regions, regionPath{})
+		r.ScheduleRetry() // Deferred calls may wait for the region.
 	}
 	previousLinks, candidates := r.links, map[*topology.Cell][]topology.NodeID{}
 	r.links = map[topology.NodeID]*link{}

@@ -27,11 +27,16 @@ func (e *Engine) Receive(from topology.NodeID, class transport.Class, frame []by
 	case kind == peer.FrameReplication:
 		e.host.Receive(from, body)
 	default:
+		if sender.RegionCount = 0; kind == peer.FrameRecordsWithRegionCount && len(body) > 0 {
+			body, sender.RegionCount = body[:len(body)-1], int(body[len(body)-1])
+		}
 		decoder := wire.NewDecoder(body)
 		for decoder.Len() > 0 {
 			e.receiveRecord(sender, &decoder)
 		}
-		e.compareWorldRank(sender)
+		if e.compareWorldRank(sender); e.peers.HasLaterLayout(sender) {
+			e.requestWorld(sender)
+		}
 		if err := decoder.Err(); err != nil {
 			e.node.Logger.Error("dropped the rest of a frame", "from", from, "error", err)
 		}

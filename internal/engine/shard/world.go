@@ -55,7 +55,14 @@ func (e *Engine) compareWorldRank(from *peer.Peer) {
 	e.isWorldConfirmed = e.isWorldConfirmed || rank <= e.node.WorldRank
 	if rank < e.node.WorldRank {
 		e.sendWorld(from, e.encodedWorld)
-	} else if rank > e.node.WorldRank && e.node.Now >= e.nextWorldRequestAt {
+	} else if rank > e.node.WorldRank {
+		e.requestWorld(from)
+	}
+}
+
+// requestWorld asks a peer with a later topology for it, unless another has just been asked.
+func (e *Engine) requestWorld(from *peer.Peer) {
+	if e.node.Now >= e.nextWorldRequestAt {
 		e.nextWorldRequestAt = e.node.Now + worldRequestInterval
 		e.peers.SendPing(from, health.Ping{})
 	}

@@ -20,7 +20,9 @@ func addsSecondRegion(seed uint64) bool { return seed%28 == 10 }
 type regionAddition struct {
 	*faultInjector
 	requests *workload
-	region   topology.RegionID
+	// publish passes the topology with the region to a node.
+	publish func(*topology.World)
+	region  topology.RegionID
 	// genesis is the topology that has added the region.
 	genesis            *topology.World
 	minCatalogRevision uint64
@@ -36,7 +38,7 @@ func (f *faultInjector) scheduleRegionAddition(requests *workload, duration time
 }
 
 func (f *faultInjector) startRegionAddition(requests *workload) {
-	a := &regionAddition{faultInjector: f, requests: requests}
+	a := &regionAddition{faultInjector: f, requests: requests, publish: f.publishWorld}
 	a.runWhen(a.isLatestVersionKnown, a.publishRegion)
 }
 
@@ -67,7 +69,7 @@ func (a *regionAddition) publishRegion() {
 	if a.observer != nil {
 		a.observer.ExtendLayout(next.Regions)
 	}
-	a.publishWorld(next)
+	a.publish(next)
 	a.recordSetup()
 	for _, node := range next.ListRegionNodes(a.region) {
 		a.addMachine(node.ID).lacksDirectory = true

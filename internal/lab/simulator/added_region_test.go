@@ -1,14 +1,20 @@
 package simulator
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
+	"github.com/sulvane/sunreach/internal/platform/transport"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 // addedShard is the first shard of the region that a script adds.
@@ -73,4 +79,53 @@ func TestRegionThatIsAddedBetweenThePartsOfACatalogGetsEveryRevision(t *testing.
 			s.failRun("the added shard has catalog revision=%d, expected %d", revision, updateCount)
 		}
 	})
+}
+
+// layoutRecorder is the rpc.Receiver of a call on member. It records the size of member's layout at the completion.
+type layoutRecorder struct {
+	member      *machine
+	regionCount int
+}
+
+func (r *layoutRecorder) Complete([]*rpc.Call) {
+	r.regionCount = len(r.member.process.engine.GetWorld().Regions)
+}
+
+// Region 1 publishes a region while it commits a forwarded write. Its frames reach region 0 a round trip before the topology does.
+func TestCallsBetweenNodesWithDifferentLayoutsSeeTheLaterOne(t *testing.T) {
+	t.Parallel()
+	reportFailures(t, runCaseVariant(0, func(s *script) {
+		s.receiver = s.createPlayer(topology.NewShardID(1, 0), 2000)
+		s.checksOnlyState = true // The history lacks these calls.
+		submitTransfer := func(member *machine, sender, recipient string) *rpc.Call {
+			translator := protocol.Translator{Layout: s.world.Regions, Catalog: s.getLeaderState(s.shard).GetCatalog(), Version: format.Latest}
+			translated, failure := translator.TranslateWrite(s.newRequest(sender, `transfer{recipient:%q amounts{asset:"gold" quantity:1}}`, recipient))
+			if failure != nil {
+				s.failRun("%v", failure)
+			}
+			call := &rpc.Call{Shard: s.getShard(sender), Command: translated.Append(nil), Receiver: &layoutRecorder{member: member}}
+			member.process.post(func() { member.process.engine.Submit([]*rpc.Call{call}) })
+			return call
+		}
+		outdated, current := s.findLeader(s.shard), s.findLeader(s.getShard(s.receiver))
+		fromOutdated, isSent := submitTransfer(outdated, s.receiver, s.sender), false
+		s.network.onFrame = func(_, to *machine, _ transport.Class, frame []byte) {
+			isSent = isSent || to == current && bytes.Contains(frame, fromOutdated.Command)
+		}
+		s.runUntil(s.now+recoveryTimeout, func() bool { return isSent })
+		s.runFor(s.network.getLink(outdated, current).lastArrival[transport.ClassLive] - s.now + 200*time.Microsecond)
+		addition := &regionAddition{faultInjector: s.faultInjector, requests: s.requests, publish: func(next *topology.World) {
+			s.world, current.disk.world = next, next
+			current.process.post(func() { current.process.engine.PublishWorld(next) })
+		}}
+		addition.publishRegion()
+		fromCurrent := submitTransfer(current, s.sender, "added-2:1")
+		s.runFor(5 * time.Second)
+		if count := fromOutdated.Receiver.(*layoutRecorder).regionCount; count != 3 || fromOutdated.Result.Code != command.CodeOK {
+			s.failRun("a call completed with code=%s at region_count=%d, expected ok at 3", fromOutdated.Result.Code, count)
+		}
+		if code := fromCurrent.Result.Code; code != command.CodeUnavailable {
+			s.failRun("a transfer to the added region through an outdated leader has code=%s, expected unavailable", code)
+		}
+	}))
 }

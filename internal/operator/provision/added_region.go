@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -75,12 +76,16 @@ func (e *Editor) checkRepeatedRegion(region topology.RegionID, specification top
 }
 
 func (e *Editor) commitRegion(ctx context.Context, specification topology.RegionSpecification) error {
+	if err := checkRegionAdditionVersion(e.world); err != nil {
+		return err
+	}
 	next, err := e.world.AddRegion(specification)
 	if err != nil {
 		return err
 	}
 	// A region cannot be removed, and would stay unusable for as long as one shard is down.
-	if err := e.client.GetBriefStatus(ctx, e.world).CheckRegionsJoined(); err != nil {
+	status := e.client.GetBriefStatus(ctx, e.world)
+	if err := cmp.Or(status.CheckRegionsJoined(), status.CheckMajorities()); err != nil {
 		return fmt.Errorf("every shard must run, and the previous region must have joined, but %w; see `sunreach status`", err)
 	}
 	if err := errors.Join(os.RemoveAll(e.directory.getGenesisPath("")), durable.CreateDirectory(e.directory.getGenesisPath(""))); err != nil {

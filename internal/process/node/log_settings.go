@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/process/version"
 	"github.com/sulvane/sunreach/internal/service/tracing"
 )
@@ -29,7 +30,7 @@ func (c *Config) getLogSettings() logSettings {
 // startTracing sets n.tracer, and keeps its threshold and level as the configuration file has them.
 func (n *Node) startTracing(level *slog.LevelVar) (stop func(), err error) {
 	n.tracer, err = tracing.Start(tracing.Config{
-		Node: n.config.NodeID, Layout: n.GetWorld().Regions, Logger: n.logger, GetTime: n.loop.time.getMonotonicTime,
+		Node: n.config.NodeID, GetLayout: func() topology.Layout { return n.GetWorld().Regions }, Logger: n.logger, GetTime: n.loop.time.getMonotonicTime,
 		Endpoint: n.config.Tracing.OTLPEndpoint, Version: version.Get(),
 	})
 	if err != nil {

@@ -19,6 +19,8 @@ type role struct {
 	region      topology.RegionID
 	regionNodes []topology.NodeID
 	isIndexNode bool
+	// cellShards are placed on the node's cell.
+	cellShards []topology.ShardID
 	// partition is zero unless the node holds one.
 	partition routing.IndexPartition
 	// peers are other index nodes of region. The one at preferredIndex is asked first.
@@ -38,6 +40,7 @@ func (s *Service) updateRole(config feed.Config) {
 	}
 	if _, cell := next.world.FindNode(config.Node); cell != nil {
 		indexNodes := routing.ListIndexNodes(next.world, cell.Region)
+		next.cellShards = cell.Shards
 		next.region, next.isIndexNode, next.partition = cell.Region, slices.Contains(indexNodes, config.Node), routing.FindIndexPartition(next.world, config.Node)
 		for _, node := range next.world.ListRegionNodes(cell.Region) {
 			next.regionNodes = append(next.regionNodes, node.ID)

@@ -49,6 +49,18 @@ func TestQueriesWithoutATokenNameStaleRegions(t *testing.T) {
 	}
 }
 
+func TestWatermarkOfAShardThatTheNodeDoesNotFollowComesFromAPeer(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		node := startLaggingNodes(t, regionLags{0, time.Hour}, regionLags{0, time.Minute})[0]
+		node.role.Store(&role{peers: node.role.Load().peers})
+		formerShard, addedShard := topology.NewShardID(1, 0), topology.NewShardID(2, 0)
+		found := node.GetWatermarks(t.Context(), []topology.ShardID{formerShard, addedShard})
+		if age := time.Since(found[formerShard].Time()); len(found) != 1 || age.Truncate(time.Second) != time.Minute {
+			t.Errorf("watermarks = %v, expected only the peer's of a minute ago", found)
+		}
+	})
+}
+
 func TestWatermarksComeFromTheNodeOrElseFromAPeer(t *testing.T) {
 	shards := []topology.ShardID{topology.NewShardID(1, 0)}
 	for name, lags := range map[string][]regionLags{

@@ -2,6 +2,7 @@ package derived
 
 import (
 	"context"
+	"slices"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/hlc"
@@ -13,6 +14,9 @@ import (
 func (s *Service) GetWatermarks(ctx context.Context, shards []topology.ShardID) map[topology.ShardID]hlc.Timestamp {
 	found := map[topology.ShardID]hlc.Timestamp{}
 	for _, shard := range shards {
+		if !s.isFollowed(shard) {
+			continue
+		}
 		if watermark := s.mirror.GetStatus(shard.Region()).Watermarks[shard.Index()]; watermark != 0 {
 			found[shard] = watermark
 		}
@@ -28,6 +32,13 @@ func (s *Service) GetWatermarks(ctx context.Context, shards []topology.ShardID) 
 		}
 	}
 	return found
+}
+
+// isFollowed reports whether the mirror's watermark of shard advances. The mirror
+// gets an added region late, and keeps the last watermark of a shard that the node no longer follows.
+func (s *Service) isFollowed(shard topology.ShardID) bool {
+	role := s.role.Load()
+	return s.getLayout().HasShard(shard) && (role.isIndexNode || slices.Contains(role.cellShards, shard))
 }
 
 func addRegionWatermarks(found map[topology.ShardID]hlc.Timestamp, shards []topology.ShardID, page *sunreachv1.ListingPage) {

@@ -88,10 +88,12 @@ func parseCursor(field, text string, world *topology.World) (cursor, error) {
 	if epoch := int64(decoder.ReadUint64()); decoder.Err() == nil && epoch != world.Epoch {
 		return cursor{}, protocol.NewErrorf(command.CodeCursorExpired, "%s=%.64q is from another world, or from before a restore", field, text)
 	}
+	var cause error
 	readShard := func() topology.ShardID {
 		shard := decoder.ReadUvarint()
 		if shard > math.MaxUint16 || !world.Regions.HasShard(topology.ShardID(shard)) {
 			decoder.Fail()
+			cause = topology.ErrUnknownRegion
 		}
 		return topology.ShardID(shard)
 	}
@@ -112,7 +114,7 @@ func parseCursor(field, text string, world *topology.World) (cursor, error) {
 		parsed.positions[shard] = sequence
 	}
 	if decoder.Err() != nil {
-		return cursor{}, protocol.NewErrorf(command.CodeInvalidArgument, "%s=%.64q is not one that this API returned", field, text)
+		return cursor{}, protocol.NewErrorf(command.CodeInvalidArgument, "%s=%.64q is not one that this API returned", field, text).WithCause(cause)
 	}
 	return parsed, nil
 }

@@ -55,8 +55,9 @@ type stream struct {
 	signals       streamSignals
 	// nextCollectionAt is when entries that are not urgent are next collected, at the earliest.
 	nextCollectionAt time.Time
-	// followsAllRegions ends the stream when a region is added. The client resumes from its cursor, and the new shards from their start.
-	followsAllRegions bool
+	// needsAllRegions ends an export when a region is added. The client resumes from its cursor, and the new shards from their start.
+	// An export without isEndless needs only the regions of its opening, which the first answer of any shard confirms.
+	needsAllRegions bool
 }
 
 // update is a shard's next chunk in an export, of which the entries before endSequence are selected.
@@ -130,7 +131,7 @@ func newExportStream(reader *shardReader, request *sunreachv1.ExportLedgerReques
 	if err != nil {
 		return nil, err
 	}
-	s.isEndless, s.followsAllRegions = request.GetFollow(), request.GetFollow() && len(request.GetRegions()) == 0
+	s.isEndless, s.needsAllRegions = request.GetFollow(), len(request.GetRegions()) == 0
 	var regions topology.RegionSet
 	for index, name := range request.GetRegions() {
 		region, found := s.world.Regions.FindRegion(name)
@@ -192,9 +193,6 @@ func (s *stream) run(ctx context.Context, send func(*sunreachv1.LedgerBatch) err
 		case <-s.signals.urgent:
 			err = s.collectEntries()
 		case <-heartbeat.C:
-			if s.followsAllRegions && len(s.reader.backend.GetWorld().Regions) > len(s.world.Regions) {
-				return protocol.NewErrorf(command.CodeUnavailable, "a region has been added; resume the export from its last cursor")
-			}
 			if err = s.collectEntries(); err == nil {
 				err = s.sendBatch()
 			}
@@ -315,6 +313,10 @@ func (s *stream) applyUpdate(next update) error {
 	if s.setMissing(next.shard, next.err != nil); next.err != nil {
 		return nil
 	}
+	if s.needsAllRegions && len(s.reader.backend.GetWorld().Regions) > len(s.world.Regions) {
+		return protocol.NewErrorf(command.CodeUnavailable, "a region has been added; resume the export from its last cursor")
+	}
+	s.needsAllRegions = s.needsAllRegions && s.isEndless
 	position := s.positions[next.shard]
 	if hasUnsentTotals(position) {
 		if err := s.startShardExport(next.shard, next.chunk); err != nil {

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -29,6 +30,8 @@ type testWorld struct {
 	service *Service
 
 	catalogReadCount atomic.Int64
+	// laterWorld, if set, replaces world in GetWorld.
+	laterWorld atomic.Pointer[topology.World]
 
 	mutex       sync.Mutex
 	now         hlc.Timestamp
@@ -72,7 +75,7 @@ func (w *testWorld) loadShard(id topology.ShardID) {
 	w.readers[id] = queries.NewReader(w.states[id])
 }
 
-func (w *testWorld) GetWorld() *topology.World { return w.world }
+func (w *testWorld) GetWorld() *topology.World { return cmp.Or(w.laterWorld.Load(), w.world) }
 
 func (w *testWorld) GetCatalog() *catalog.Catalog {
 	w.catalogReadCount.Add(1)

@@ -231,6 +231,7 @@ func (s *Server) Write(ctx context.Context, request *sunreachv1.WriteRequest) (*
 	}
 	ticket.recordResult(call)
 	response := &sunreachv1.WriteResponse{}
+	builder.loadConfiguration()
 	builder.fillWriteResponse(response, call)
 	s.config.Tracer.ObserveRequests(getTraceSource(ctx), call)
 	return response, nil
@@ -278,6 +279,7 @@ func (s *Server) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*su
 	}
 	ticket.recordResult(call)
 	s.config.Tracer.ObserveRequests(getTraceSource(ctx), call)
+	builder.loadConfiguration()
 	response := builder.getReadResponse(call)
 	if response.GetError() != nil {
 		return nil, newStatusError(response.GetError())

@@ -104,7 +104,7 @@ func (s *Server) runReadHandler(ctx context.Context, handler *ReadHandler, call 
 	defer cancel()
 	used := s.getValidationBasis()
 	var timer scheduler.CPUTimer
-	response, err := handler.Read(scheduler.WithCPUTimer(ctx, &timer), call.Query)
+	response, err := s.readWithCurrentLayout(scheduler.WithCPUTimer(ctx, &timer), handler.Read, call.Query)
 	if elapsed := timer.GetDuration(); elapsed > 0 {
 		chargeTime(call, elapsed)
 	}

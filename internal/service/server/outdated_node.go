@@ -116,6 +116,17 @@ func (s *Server) refuseIfOutdated(ctx context.Context, err error, used validatio
 	return nil
 }
 
+// readWithCurrentLayout repeats read if a region was added while it ran, because it may have left that region out. That
+// suffices for a read that asks a shard: the Backend completes a call only once the node has every region of that shard.
+func (s *Server) readWithCurrentLayout(ctx context.Context, read readFunc, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+	for {
+		regionCount := len(s.config.Backend.GetWorld().Regions)
+		if response, err := read(ctx, request); len(s.config.Backend.GetWorld().Regions) == regionCount {
+			return response, err
+		}
+	}
+}
+
 // validateIndexQuery finds again why a handler has failed request, because a response has no protocol.Error.Cause. It may return nil.
 func (b validationBasis) validateIndexQuery(request *sunreachv1.ReadRequest) *protocol.Error {
 	translator := protocol.Translator{Layout: b.layout, Catalog: b.catalog}

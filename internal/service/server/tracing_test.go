@@ -61,7 +61,7 @@ func TestSlowRequestIsLoggedInTheCallersTraceOnEveryInterface(t *testing.T) {
 			var log tracingtest.Log
 			now.Store(int64(time.Hour))
 			tracer, err := tracing.Start(tracing.Config{
-				Layout: topology.Layout{{Name: "europe", ShardCount: 6}}, Logger: slog.New(slog.NewJSONHandler(&log, nil)),
+				GetLayout: func() topology.Layout { return topology.Layout{{Name: "europe", ShardCount: 6}} }, Logger: slog.New(slog.NewJSONHandler(&log, nil)),
 				GetTime: func() time.Duration { return time.Duration(now.Load()) },
 			})
 			if err != nil {

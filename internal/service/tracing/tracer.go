@@ -37,9 +37,9 @@ const (
 
 // Config is the configuration of a Tracer.
 type Config struct {
-	Node   topology.NodeID
-	Layout topology.Layout
-	Logger *slog.Logger
+	Node      topology.NodeID
+	GetLayout func() topology.Layout
+	Logger    *slog.Logger
 	// GetTime returns the Engine's monotonic time, on any goroutine.
 	GetTime func() time.Duration
 	// Endpoint is the URL of an OTLP/HTTP collector, or empty to export nothing.
@@ -156,7 +156,7 @@ func (t *Tracer) ObserveCommit(shard topology.ShardID, entry []byte, proposedAt,
 	for request := range economy.IterateRequests(entry) {
 		if request.Key != (command.KeyID{}) {
 			call.Header = command.Header{Key: request.Key, Player: request.Player, Operation: request.Operation, Target: request.Target}
-			t.enqueueRecord(Source{shard: t.config.Layout.FormatShard(request.Source)}, &call, now, true, false)
+			t.enqueueRecord(Source{shard: t.config.GetLayout().FormatShard(request.Source)}, &call, now, true, false)
 		}
 	}
 }
@@ -166,7 +166,7 @@ func (t *Tracer) enqueueRecord(source Source, call *rpc.Call, now time.Duration,
 	isLogged := isSlow && t.slowLimiter.AllowN(limiterTime, 1)
 	if isLogged || isSampled && t.sampledLimiter.AllowN(limiterTime, 1) {
 		select {
-		case t.records <- newRecord(t.config.Layout, source, call, now, isLogged):
+		case t.records <- newRecord(t.config.GetLayout(), source, call, now, isLogged):
 		default:
 			isLogged = false
 		}

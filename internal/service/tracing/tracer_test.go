@@ -37,20 +37,22 @@ const (
 // fixture has a Tracer whose clock the test sets.
 type fixture struct {
 	*tracing.Tracer
-	now time.Duration
-	log tracingtest.Log
+	now    time.Duration
+	log    tracingtest.Log
+	layout topology.Layout
 }
 
 func startTracer(t *testing.T, endpoint string, output io.Writer) *fixture {
-	f := &fixture{}
+	f := &fixture{layout: localtest.NewWorld().Regions[:1]}
 	var err error
 	f.Tracer, err = tracing.Start(tracing.Config{
-		Layout: localtest.NewWorld().Regions, Logger: slog.New(slog.NewJSONHandler(io.MultiWriter(output, &f.log), nil)),
+		GetLayout: func() topology.Layout { return f.layout }, Logger: slog.New(slog.NewJSONHandler(io.MultiWriter(output, &f.log), nil)),
 		GetTime: func() time.Duration { return f.now }, Endpoint: endpoint,
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
+	f.layout = localtest.NewWorld().Regions // The other regions are added after the start.
 	return f
 }
 
