@@ -21,7 +21,11 @@ const (
 	rescanCandidateCount = 3 * MaxEntryCount
 	maxCandidateCount    = 20 * MaxEntryCount
 
-	recentSlotBits = 12
+	// A board's cache takes 64 KiB, so only the first maxCachedSetCount boards that reach MaxEntryCount candidates have one.
+	recentSlotBits    = 12
+	maxCachedSetCount = 16
+	// scannedSetCount boards are compared faster than they are looked up.
+	scannedSetCount = 8
 )
 
 // Metric is what a leaderboard ranks by. The values are part of the wire format.
@@ -65,9 +69,11 @@ type candidateSet struct {
 	// scores is keyed by account, because a shard has the players of one region.
 	scores map[uint64]int64
 	region topology.RegionID
-	// recent is a write-back cache of scores, which spares the busiest candidates
+	// recent is nil, or a write-back cache of scores, which spares the busiest candidates
 	// the map. It has only accounts that scores has. A free slot has no score.
-	recent [1 << recentSlotBits]recentScore
+	recent *[1 << recentSlotBits]recentScore
+	// topEntries is the result of listTopEntries, or nil if a candidate has changed since.
+	topEntries []Entry
 }
 
 type recentScore struct {
@@ -80,6 +86,10 @@ func (c *candidateSet) getRecentSlot(account uint64) *recentScore {
 }
 
 func (c *candidateSet) setScore(account uint64, score int64) {
+	if c.topEntries = nil; c.recent == nil {
+		c.scores[account] = score
+		return
+	}
 	slot := c.getRecentSlot(account)
 	if slot.account != account || slot.score == 0 {
 		c.writeBack(slot)
@@ -95,8 +105,8 @@ func (c *candidateSet) writeBack(slot *recentScore) {
 }
 
 func (c *candidateSet) removeAccount(account uint64) {
-	if slot := c.getRecentSlot(account); slot.account == account {
-		slot.score = 0
+	if c.topEntries = nil; c.recent != nil && c.getRecentSlot(account).account == account {
+		c.getRecentSlot(account).score = 0
 	}
 	delete(c.scores, account)
 }
@@ -107,10 +117,12 @@ func (c *candidateSet) hasFewerThan(count int) bool {
 
 // listEntries returns the candidates that rank at or above floor, in rank order.
 func (c *candidateSet) listEntries(floor Entry) []Entry {
-	for index := range c.recent {
-		c.writeBack(&c.recent[index])
+	if c.recent != nil {
+		for index := range c.recent {
+			c.writeBack(&c.recent[index])
+		}
 	}
-	entries := make([]Entry, 0, 2*floorRank)
+	entries := make([]Entry, 0, min(len(c.scores), 2*floorRank))
 	for account, score := range c.scores {
 		if entry := (Entry{topology.PlayerID{Region: c.region, Account: account}, score}); score >= floor.Score && compareEntries(entry, floor) <= 0 {
 			entries = append(entries, entry)
@@ -123,6 +135,9 @@ func (c *candidateSet) listEntries(floor Entry) []Entry {
 // listTopEntries returns the best floorRank candidates, in rank order. It usually sorts few others.
 func (c *candidateSet) listTopEntries() []Entry {
 	const hintRank = floorRank * 9 / 8
+	if c.topEntries != nil {
+		return c.topEntries
+	}
 	entries := c.listEntries(c.floorHint)
 	if len(entries) < min(floorRank, len(c.scores)) {
 		entries = c.listEntries(lowestEntry)
@@ -130,14 +145,17 @@ func (c *candidateSet) listTopEntries() []Entry {
 	if len(entries) >= hintRank {
 		c.floorHint = entries[hintRank-1]
 	}
-	return entries[:min(len(entries), floorRank)]
+	c.topEntries = entries[:min(len(entries), floorRank)]
+	return c.topEntries
 }
 
 // Tracker holds the top players of one shard. An update costs one comparison
 // unless it concerns a candidate. The zero value is empty and ready to use. It
 // is not safe for concurrent use.
 type Tracker struct {
-	sets []*candidateSet
+	sets           []*candidateSet
+	setsByBoard    map[Board]*candidateSet
+	cachedSetCount int
 }
 
 // Update records that a player's score changed from previous to entry.Score. A
@@ -153,6 +171,9 @@ func (t *Tracker) Update(board Board, entry Entry, previous int64) {
 		}
 		return
 	}
+	if set.recent == nil && len(set.scores) >= MaxEntryCount && t.cachedSetCount < maxCachedSetCount {
+		set.recent, t.cachedSetCount = new([1 << recentSlotBits]recentScore), t.cachedSetCount+1
+	}
 	if set.setScore(entry.Player.Account, entry.Score); len(set.scores) > maxCandidateCount {
 		entries := set.listEntries(lowestEntry)
 		for _, evicted := range entries[maxCandidateCount/2:] {
@@ -163,13 +184,20 @@ func (t *Tracker) Update(board Board, entry Entry, previous int64) {
 }
 
 func (t *Tracker) getSet(board Board, region topology.RegionID) *candidateSet {
-	for _, set := range t.sets {
+	for _, set := range t.sets[:min(len(t.sets), scannedSetCount)] {
 		if set.board == board {
 			return set
 		}
 	}
-	t.sets = append(t.sets, &candidateSet{board: board, threshold: lowestEntry, floorHint: lowestEntry, scores: map[uint64]int64{}, region: region})
-	return t.sets[len(t.sets)-1]
+	set := t.setsByBoard[board]
+	if set == nil {
+		set = &candidateSet{board: board, threshold: lowestEntry, floorHint: lowestEntry, scores: map[uint64]int64{}, region: region}
+		if t.sets = append(t.sets, set); t.setsByBoard == nil {
+			t.setsByBoard = map[Board]*candidateSet{}
+		}
+		t.setsByBoard[board] = set
+	}
+	return set
 }
 
 // NeedsRescan reports whether so many candidates have fallen below a threshold
