@@ -181,6 +181,12 @@ func (s *State) loadHeader(header []byte) error {
 	return nil
 }
 
+// GetUnwrittenBytes estimates the memory that the changes since the last BeginCheckpoint need until they are stored. A small command
+// can add megabytes. Idempotency keys are left out, because the log's size bounds theirs. The value may differ between replicas.
+func (s *State) GetUnwrittenBytes() int {
+	return s.holdings.Ledger.GetUnwrittenBytes() + s.context.Records.GetUnwrittenBytes() + s.messages.Outbox.GetUnwrittenBytes()
+}
+
 // BeginCheckpoint starts a checkpoint of the current state. The previous one must be finished.
 func (s *State) BeginCheckpoint() {
 	batch := s.context.Records.BeginCheckpoint()

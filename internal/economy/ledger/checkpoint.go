@@ -64,10 +64,13 @@ type checkpointWriter struct {
 	cachedPageCount int
 }
 
+// GetUnwrittenBytes returns the memory that only the next checkpoint can release.
+func (l *Ledger) GetUnwrittenBytes() int { return l.unwrittenBytes }
+
 // BeginCheckpoint starts writing the changes since the previous checkpoint to batch.
 func (l *Ledger) BeginCheckpoint(batch *kv.Batch) {
 	writer := &l.writer
-	writer.batch = batch
+	writer.batch, l.unwrittenBytes = batch, 0
 	batch.Set(headerKey, l.encodeHeader())
 	if writer.storedFirstSequence < l.firstSequence {
 		for _, prefix := range [...][]byte{pagePrefix, segmentPrefix} {
@@ -96,7 +99,7 @@ func (l *Ledger) ContinueCheckpoint() (isComplete bool) {
 	}
 	itemCount := min(len(writer.unwrittenItems), itemsPerCheckpointStep)
 	for _, item := range writer.unwrittenItems[:itemCount] {
-		writer.batch.Set(makeKey(itemPrefix, item.serial, item.sequence), item.page)
+		writer.batch.SetShared(makeKey(itemPrefix, item.serial, item.sequence), item.page)
 	}
 	writer.unwrittenPages, writer.unwrittenItems = writer.unwrittenPages[pageCount:], writer.unwrittenItems[itemCount:]
 	if len(writer.unwrittenPages)+len(writer.unwrittenItems) > 0 {

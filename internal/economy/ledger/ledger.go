@@ -99,6 +99,8 @@ type Ledger struct {
 	writer      checkpointWriter
 	// maxCachedPageCount bounds the stored pages in pages.
 	maxCachedPageCount int
+	// unwrittenBytes is the memory of the pages and items since BeginCheckpoint.
+	unwrittenBytes int
 }
 
 // New returns an empty ledger.
@@ -175,7 +177,7 @@ func (l *Ledger) getOpenPage() page {
 
 func (l *Ledger) sealPage() {
 	sealed := l.getOpenPage()
-	l.pages = append(l.pages, sealed)
+	l.pages, l.unwrittenBytes = append(l.pages, sealed), l.unwrittenBytes+cap(sealed.data)
 	l.checksum = crc32.Update(l.checksum, checksumTable, sealed.data)
 	l.sizeBytes += int64(len(sealed.data))
 	l.openSegmentBytes += int64(len(sealed.data))
@@ -218,10 +220,11 @@ func (l *Ledger) Append(entry *Entry, head *uint64) {
 		l.sealPage()
 	}
 	if entry.Serial != 0 {
-		const itemCapacityBytes = 80
+		const itemCapacityBytes, itemRecordSizeBytes = 80, 40
 		l.itemEncoder.startPage(entry.Sequence, itemCapacityBytes+len(entry.Details))
 		l.itemEncoder.appendEntry(entry)
 		l.items = append(l.items, itemRecord{serial: entry.Serial, sequence: entry.Sequence, page: l.itemEncoder.data})
+		l.unwrittenBytes += itemRecordSizeBytes + cap(l.itemEncoder.data)
 		if !l.superseded.OmitsLedgerCounts {
 			l.itemRecordCount++
 		}

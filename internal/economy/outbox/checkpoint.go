@@ -45,10 +45,13 @@ func scanChannelRecords(reader kv.Reader, recordType byte, decode func(channelID
 	})
 }
 
+// GetUnwrittenBytes returns an upper bound of the size of the next checkpoint's messages.
+func (o *Outbox) GetUnwrittenBytes() int { return o.appendedBytes }
+
 // BeginCheckpoint starts writing the changes since the previous checkpoint to
 // batch. Messages that were acknowledged in between are never written.
 func (o *Outbox) BeginCheckpoint(batch *kv.Batch) {
-	o.checkpoint = batch
+	o.checkpoint, o.appendedBytes = batch, 0
 	for _, source := range o.dirty {
 		source.isDirty = false
 		value := binary.AppendUvarint(binary.AppendUvarint(nil, source.acknowledged), source.last)

@@ -25,6 +25,8 @@ type Outbox struct {
 	checkpoint *kv.Batch
 	// unwrittenPages are the pages that the running checkpoint has yet to write.
 	unwrittenPages []Batch
+	// appendedBytes is the size of the messages since BeginCheckpoint.
+	appendedBytes int
 }
 
 // Channel describes the sending end of a channel. The messages in
@@ -75,6 +77,7 @@ func (o *Outbox) markDirty(target *channel) {
 func (o *Outbox) Append(destination topology.ShardID, lane Lane, message []byte) uint64 {
 	target := o.getOrCreateChannel(newChannelID(destination, lane))
 	target.appendMessage(o.source, message)
+	o.appendedBytes += len(message)
 	o.messageCounts[destination.Region()]++
 	o.markDirty(target)
 	if lane.IsStaging() {

@@ -51,6 +51,8 @@ type Store struct {
 	// nextArchive and runningArchive have the archived records of the batches of the same names.
 	nextArchive, runningArchive archiveGeneration
 	archiveCache                *ArchiveCache
+	// dirtyRowBytes is the stored size of the rows that have changed since BeginCheckpoint.
+	dirtyRowBytes int
 
 	keyBuffer   [10]byte
 	valueBuffer []byte
@@ -108,9 +110,16 @@ func (s *Store) Load(reader kv.Reader) error {
 	return nil
 }
 
+// GetUnwrittenBytes returns the size of Next, and a part of that of the changed rows. Those take
+// further memory only while their checkpoint is being written, which a node does for one shard at a time.
+func (s *Store) GetUnwrittenBytes() int {
+	const dirtyRowDivisor = 4
+	return s.Next.SizeBytes() + s.dirtyRowBytes/dirtyRowDivisor
+}
+
 // BeginCheckpoint starts a checkpoint of every set, and returns its batch.
 func (s *Store) BeginCheckpoint() *kv.Batch {
-	s.Next, s.running = new(kv.Batch), s.Next
+	s.Next, s.running, s.dirtyRowBytes = new(kv.Batch), s.Next, 0
 	s.nextArchive, s.runningArchive = s.runningArchive, s.nextArchive
 	for _, set := range s.sets {
 		set.BeginCheckpoint(s.running)

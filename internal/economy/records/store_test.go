@@ -67,3 +67,21 @@ func TestLoadRefusesMalformedRow(t *testing.T) {
 		}
 	}
 }
+
+func TestUnwrittenBytesCountEachLargeChangedRowOnce(t *testing.T) {
+	const rowSizeBytes = 1 << 20
+	store, table := NewStore(), new(Table[uint64])
+	table.Register(&store, 't', Codec[uint64]{Append: func(buffer []byte, source *Row[uint64]) []byte { return append(buffer, make([]byte, source.Value)...) }})
+	table.Insert(1).Value, table.Insert(2).Value = rowSizeBytes, 1
+	for range 2 {
+		store.BeginCheckpoint()
+		store.WriteDirtyRows(new(prefetch.Queue))
+		store.FinishCheckpoint()
+		for _, key := range []uint64{1, 2, 1} {
+			table.Edit(table.Find(key))
+		}
+		if actual := store.GetUnwrittenBytes(); actual != rowSizeBytes/4 {
+			t.Errorf("unwritten_bytes=%d, expected %d", actual, rowSizeBytes/4)
+		}
+	}
+}

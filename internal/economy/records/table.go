@@ -2,6 +2,7 @@ package records
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/prefetch"
@@ -17,7 +18,16 @@ type Row[V any] struct {
 	isStored bool
 	// markedIn is the table's epoch if the row is in dirty for the next checkpoint.
 	markedIn uint8
-	Value    V
+	// storedSize is the size of the row's last encoding in units of rowSizeUnitBytes, rounded down. It uses the padding before Value.
+	storedSize uint16
+	Value      V
+}
+
+// rowSizeUnitBytes exceeds the size of most rows. The log that changes such small ones bounds their checkpoint.
+const rowSizeUnitBytes = 256
+
+func (r *Row[V]) markStored(sizeBytes int) {
+	r.isStored, r.storedSize = true, uint16(min(sizeBytes/rowSizeUnitBytes, math.MaxUint16))
 }
 
 // Codec converts the rows of a table.
@@ -141,6 +151,7 @@ func (t *Table[V]) Edit(target *Row[V]) *V {
 			t.writeRow(target)
 		}
 		target.markedIn = t.epoch
+		t.store.dirtyRowBytes += int(target.storedSize) * rowSizeUnitBytes
 	}
 	return &target.Value
 }
@@ -166,8 +177,10 @@ func (t *Table[V]) encodeRow(source *Row[V]) []byte {
 }
 
 func (t *Table[V]) writeRow(source *Row[V]) {
-	source.isStored, source.markedIn = true, 0
-	t.store.running.Set(t.formatKey(source.Key), t.encodeRow(source))
+	value := t.encodeRow(source)
+	source.markStored(len(value))
+	source.markedIn = 0
+	t.store.running.Set(t.formatKey(source.Key), value)
 }
 
 // BeginCheckpoint implements Set. The rows follow in steps, or before their next change.
@@ -207,7 +220,7 @@ func (t *Table[V]) LoadRecord(key []byte, decoder *wire.Decoder) {
 		return
 	}
 	loaded := t.allocateRow(binary.BigEndian.Uint64(key))
-	loaded.isStored = true
+	loaded.markStored(decoder.Len())
 	t.codec.Load(decoder, loaded)
 }
 

@@ -24,7 +24,7 @@ type applier struct {
 
 func (a *applier) canApply() bool {
 	g := a.group
-	if len(a.committed) == 0 || g.data.machine == nil || g.data.queue.IsRunning() {
+	if len(a.committed) == 0 || g.data.machine == nil || g.data.queue.IsRunning() || g.mustPauseApply() {
 		return false
 	}
 	// A capture that is due must wait for the checkpoint in progress.
@@ -40,15 +40,21 @@ func (a *applier) submitEntries() {
 		count = len(a.committed)
 	}
 	machine, entries := g.data.machine, a.committed[:count:count]
+	maxGrowthBytes, unwrittenBytes := g.host.getMaxTurnGrowthBytes(), 0
 	g.data.queue.Submit(executor.Task{
 		Cost: time.Duration(count+replicastore.SumDataBytes(entries)) * applyCostPerByte,
 		Work: func() {
-			for _, entry := range entries {
+			limitBytes := machine.GetUnwrittenBytes() + maxGrowthBytes
+			for index, entry := range entries {
 				machine.Apply(entry.GetIndex(), entry.GetTerm(), replicastore.GetCommandData(entry))
+				if unwrittenBytes = machine.GetUnwrittenBytes(); unwrittenBytes >= limitBytes {
+					entries = entries[: index+1 : index+1]
+					return
+				}
 			}
 		},
 		Done: func() {
-			a.committed = a.committed[count:]
+			a.committed, g.data.unwrittenBytes = a.committed[len(entries):], unwrittenBytes
 			a.finishEntries(entries)
 			g.election.tryTakeover()
 		},

@@ -58,6 +58,8 @@ type checkpointJob struct {
 	isWriting bool
 	// stepCount is the number of encoding steps that have been submitted.
 	stepCount int
+	// unwrittenBytes is replicaData.unwrittenBytes as of the job's start.
+	unwrittenBytes int
 }
 
 // IsEncodingLargeCheckpoint reports whether the next cycles will follow each other without a pause.
@@ -119,10 +121,14 @@ func (h *Host) advanceCheckpoints() {
 	if !round.isActive && (h.now >= round.startAt || h.counters.logBytes >= round.startLogBytes) {
 		h.startCheckpointRound()
 	}
-	if !slices.ContainsFunc(h.groups, func(group *group) bool { return group.data.checkpointJob != nil }) && !h.beginDueCheckpoint() &&
-		round.isActive && !round.isFlushing {
+	h.sumUnwrittenBytes()
+	if slices.ContainsFunc(h.groups, func(group *group) bool { return group.data.checkpointJob != nil }) || h.beginDueCheckpoint() {
+		return
+	}
+	if round.isActive && !round.isFlushing {
 		h.flushCheckpoints()
 	}
+	h.beginLargestCheckpoint()
 }
 
 // getCheckpointStepCount returns how many encoding steps one turn takes. It
@@ -130,6 +136,9 @@ func (h *Host) advanceCheckpoints() {
 // has few turns, and its rounds would otherwise fall further and further behind.
 func (h *Host) getCheckpointStepCount() int {
 	const maxStepCount = 8
+	if h.unwrittenBytes >= h.config.Tuning.CheckpointStateBytes {
+		return maxStepCount
+	}
 	if !h.checkpoints.isActive {
 		return 1
 	}
@@ -182,6 +191,7 @@ func (c *checkpointer) beginCheckpoint(captures []*capture) {
 	data.checkpointJob = &checkpointJob{captures: captures}
 	data.queue.Submit(executor.Task{Work: data.machine.BeginCheckpoint, Done: func() {
 		data.checkpointJob.metadata = data.Metadata
+		data.checkpointJob.unwrittenBytes, data.unwrittenBytes = data.unwrittenBytes, 0
 		c.continueCheckpoint()
 	}})
 }

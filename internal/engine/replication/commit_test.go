@@ -81,7 +81,7 @@ func TestLocalRecordWaitsForAnAppendOrTheDelay(t *testing.T) {
 }
 
 type recordingMachine struct {
-	Machine
+	idleMachine
 	appliedIndexes []uint64
 }
 

@@ -36,6 +36,8 @@ type Machine interface {
 	// Apply receives every committed entry in order. data is nil for Raft's own
 	// entries, and otherwise stays valid and immutable.
 	Apply(index, term uint64, data []byte)
+	// GetUnwrittenBytes estimates the memory that the changes since the last BeginCheckpoint need until they are stored.
+	GetUnwrittenBytes() int
 	// BeginCheckpoint starts a checkpoint of the current state.
 	BeginCheckpoint()
 	// ContinueCheckpoint does a bounded amount of work; Apply calls may come in
@@ -104,6 +106,9 @@ type Tuning struct {
 	// each shard has a turn: the next one is due early after CheckpointLogBytes
 	// divided by the node's shard count. The default is 256 MiB.
 	CheckpointLogBytes int
+	// CheckpointStateBytes is the sum of Machine.GetUnwrittenBytes, over all shards, from
+	// which the largest has a checkpoint at once. The default is 192 MiB.
+	CheckpointStateBytes int
 	// RetainedLogBytes is how much checkpointed log a shard keeps in memory for
 	// a lagging replica, if it is not archived. The default is 32 MiB.
 	RetainedLogBytes int
@@ -134,6 +139,7 @@ func (t Tuning) withDefaults() Tuning {
 		CheckpointInterval:       cmp.Or(t.CheckpointInterval, 10*time.Second),
 		CheckpointBytesPerSecond: cmp.Or(t.CheckpointBytesPerSecond, 128<<10),
 		CheckpointLogBytes:       cmp.Or(t.CheckpointLogBytes, 256<<20),
+		CheckpointStateBytes:     cmp.Or(t.CheckpointStateBytes, 192<<20),
 		RetainedLogBytes:         cmp.Or(t.RetainedLogBytes, 32<<20),
 		ArchivedLogBytes:         cmp.Or(t.ArchivedLogBytes, maxArchivedLogBytes),
 		ArchivePageBytes:         cmp.Or(t.ArchivePageBytes, maxInflightBytes),

@@ -36,6 +36,8 @@ type replicaData struct {
 	durableIndex, previousDurableIndex uint64
 	checkpointJob                      *checkpointJob
 	archive                            catchup.Archive
+	// unwrittenBytes is Machine.GetUnwrittenBytes as of the last turn.
+	unwrittenBytes int
 	// initialMissing is the history that the generation lacked when it was loaded, or nil.
 	initialMissing *replicastore.MissingHistory
 	// isReusingHistory is set for the duration of a historyReuse.

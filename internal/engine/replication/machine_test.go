@@ -22,6 +22,8 @@ type registerMachine struct {
 
 	pendingBatch       *kv.Batch
 	remainingStepCount int
+	// Each proposal adds cluster.stateBytesPerProposal to unwrittenBytes. storingBytes belong to pendingBatch.
+	unwrittenBytes, storingBytes int
 }
 
 func loadRegisters(reader kv.Reader) (registers [registerCount]uint64, err error) {
@@ -54,13 +56,20 @@ func (m *registerMachine) Apply(index, term uint64, data []byte) {
 	m.registers[index%registerCount] = hash.Sum64()
 	m.cluster.recordApply(m.shard, index, computeDigest(m.registers), data != nil)
 	m.rows.addRow(index, computeDigest(m.registers))
+	if data != nil {
+		m.unwrittenBytes += m.cluster.stateBytesPerProposal[m.shard]
+		m.cluster.peakHeldBytes = max(m.cluster.peakHeldBytes, m.unwrittenBytes+m.storingBytes)
+	}
 }
+
+func (m *registerMachine) GetUnwrittenBytes() int { return m.unwrittenBytes }
 
 func (m *registerMachine) BeginCheckpoint() {
 	if m.pendingBatch != nil {
 		m.cluster.failf("shard=%s began a checkpoint during another", m.shard)
 	}
 	m.pendingBatch, m.remainingStepCount = &kv.Batch{}, 3
+	m.storingBytes, m.unwrittenBytes = m.unwrittenBytes, 0
 	for index, register := range m.registers {
 		if register != m.checkpointed[index] {
 			m.pendingBatch.Set([]byte{kv.SpaceState, byte(index)}, binary.LittleEndian.AppendUint64(nil, register))
@@ -77,4 +86,4 @@ func (m *registerMachine) ContinueCheckpoint() *kv.Batch {
 	return m.pendingBatch
 }
 
-func (m *registerMachine) FinishCheckpoint() { m.pendingBatch = nil }
+func (m *registerMachine) FinishCheckpoint() { m.pendingBatch, m.storingBytes = nil, 0 }

@@ -34,6 +34,7 @@ type scriptedNode struct {
 type idleMachine struct{ Machine }
 
 func (idleMachine) Apply(uint64, uint64, []byte) {}
+func (idleMachine) GetUnwrittenBytes() int       { return 0 }
 
 func (n *scriptedNode) Run(_ executor.Queue, work, done func()) {
 	n.tasks = append(n.tasks, work, done)

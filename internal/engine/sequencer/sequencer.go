@@ -108,8 +108,8 @@ type Sequencer struct {
 	term    uint64
 	// isServing is false during a leadership transfer.
 	isServing, isClosed bool
-	// needsNearlyFullFollower is from the last replication.GroupStatus.
-	needsNearlyFullFollower bool
+	// These are from the last replication.GroupStatus.
+	needsNearlyFullFollower, hasCheckpointBacklog bool
 	// refusingSince is zero, or the monotonic time of the first of the consecutive entries that have lacked disk space.
 	refusingSince time.Duration
 
@@ -288,7 +288,7 @@ func (s *Sequencer) observeAppliedEntries() {
 
 // ObserveStatus follows the shard's log, whose term is the Sequencer's, and passes the confirmed reads to the worker, which must be idle.
 func (s *Sequencer) ObserveStatus(status replication.GroupStatus) {
-	s.isServing, s.needsNearlyFullFollower = status.IsServing, status.NeedsNearlyFullFollower
+	s.isServing, s.needsNearlyFullFollower, s.hasCheckpointBacklog = status.IsServing, status.NeedsNearlyFullFollower, status.HasCheckpointBacklog
 	for requested := &s.reads.requested; requested.Len() > 0 && requested.At(0).ticket <= status.ConfirmedReadTicket; {
 		s.replica.Worker.AddRead(requested.PopFront().call)
 	}

@@ -276,3 +276,20 @@ func TestFailedKeyLookupIsLoggedUnlessHistoryIsBeingCopied(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckpointBacklogRefusesOnlyNewCostlyWrites(t *testing.T) {
+	t.Parallel()
+	const mintSwords = `mint {reason: "test" amounts {asset: "iron_sword" quantity: 64}}`
+	s := newTestShard(t)
+	s.proposeWrite(1, mintSwords)
+	s.status.HasCheckpointBacklog = true
+	s.finishCycle()
+	s.proposeWrite(1, mintSwords)
+	s.proposeWrite(2, mintSwords)
+	s.proposeWrite(3, workertest.MintGold)
+	s.status.HasCheckpointBacklog = false
+	s.finishCycle()
+	s.proposeWrite(2, mintSwords)
+	s.finishCycle()
+	s.RequireCodes(t, command.CodeOK, command.CodeOK, command.CodeOverloaded, command.CodeOK, command.CodeOK)
+}

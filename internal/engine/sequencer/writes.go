@@ -20,6 +20,8 @@ const (
 	lookupBatchSize = 64
 	// minRetryAge is the age of a UUIDv7 key from which its write may be a retry.
 	minRetryAge = 30 * time.Millisecond
+	// minCostlyWriteCost is the cost from which a write is refused while checkpoints are behind, so that the shard's other writes need not pause.
+	minCostlyWriteCost = 8
 )
 
 type acceptedWrite struct {
@@ -84,7 +86,7 @@ func (s *Sequencer) enqueueWrite(write acceptedWrite) {
 	// The disk's reserve is for reads, for what is in transit, and for an operator who shortens a retention.
 	call, lacksDiskSpace := write.call, s.lacksDiskSpace()
 	switch {
-	case write.isOverLimit || lacksDiskSpace && !mayUseDiskReserve(&call.Header):
+	case write.isOverLimit || lacksDiskSpace && !mayUseDiskReserve(&call.Header) || s.hasCheckpointBacklog && write.cost >= minCostlyWriteCost:
 		s.shedCall(call)
 	case !s.isKeyTimeUncertain(call.Header.Key):
 		call.EnterStage(rpc.StageQueue, s.node.Now)

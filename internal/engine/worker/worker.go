@@ -274,6 +274,9 @@ func (w *Worker) Apply(index, term uint64, data []byte) {
 	}
 }
 
+// GetUnwrittenBytes implements replication.Machine.
+func (w *Worker) GetUnwrittenBytes() int { return w.state.GetUnwrittenBytes() }
+
 // BeginCheckpoint implements replication.Machine.
 func (w *Worker) BeginCheckpoint() { w.state.BeginCheckpoint() }
 

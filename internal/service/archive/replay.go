@@ -16,7 +16,7 @@ import (
 	"github.com/sulvane/sunreach/internal/platform/storage"
 )
 
-// replayCheckpointBytes of log separate the checkpoints of a replay, which release the history in its memory.
+// A replay takes a checkpoint, which releases the history in its memory, after replayCheckpointBytes of log or of unwritten state.
 const replayCheckpointBytes = 64 << 20
 
 // encodeSegment takes consecutive entries, and a membership that holds from its own position through the last of them or later.
@@ -138,6 +138,11 @@ func (r *Replay) applySegment(part segment, content []byte) error {
 		// A standby's segment has no membership, but the previous one holds until an entry changes it.
 		if r.metadata.Applied = replicastore.GetPosition(entry); configuration.Position != unknownConfiguration.Position || entry.GetType() != raftpb.EntryNormal {
 			r.metadata.Configuration = configuration
+		}
+		if r.state.GetUnwrittenBytes() >= replayCheckpointBytes {
+			if err := r.writeCheckpoint(); err != nil {
+				return err
+			}
 		}
 	}
 	if r.unstoredBytes += len(content); r.unstoredBytes < replayCheckpointBytes {
