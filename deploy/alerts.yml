@@ -27,6 +27,16 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Shard {{ $labels.shard }} has lost entries that other shards depend on, and has stopped."}
 
+      - alert: SunreachReplicaFailed
+        expr: sunreach_replica_failed == 1
+        labels: {severity: page}
+        annotations: {summary: "Shard {{ $labels.shard }} has stopped on {{ $labels.instance }} after a panic."}
+
+      - alert: SunreachPanics
+        expr: increase(sunreach_panics_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has recovered from a panic."}
+
       - alert: SunreachNodeDown
         expr: up{job="sunreach"} == 0
         for: 1m

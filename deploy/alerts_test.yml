@@ -66,6 +66,19 @@ tests:
         eval_time: 20m
         exp_samples: [{labels: '{}', value: 11}]
 
+  - name: a failed replica and a recovered panic are reported
+    interval: 1m
+    input_series:
+      - {series: 'sunreach_replica_failed{instance="a", shard="europe/0"}', values: 0 1+0x5}
+      - {series: 'sunreach_panics_total{instance="a"}', values: 0 1+0x5}
+      - {series: 'sunreach_panics_total{instance="b"}', values: 0+0x6}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="SunreachReplicaFailed", instance="a"}', value: 1}
+          - {labels: '{alertname="SunreachPanics", instance="a"}', value: 1}
+
   - name: a demotion is reported once per shard, unless the node returns soon
     interval: 1m
     input_series:

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/sulvane/sunreach/internal/base/panics"
 )
 
 // minParallelCost is the total cost from which each SerialQueue gets a thread of its own.
@@ -25,17 +27,24 @@ type Task struct {
 type SerialQueue struct {
 	// OnTurnEnd, if set, runs on the event loop after the Done callbacks of each turn.
 	OnTurnEnd func()
+	// OnPanic, if set, confines a panic of a task's Work to the queue. The turn's other work is dropped, and
+	// the queue is closed. OnPanic then runs on the event loop, instead of the turn's other callbacks.
+	OnPanic func(error)
 
 	queued, spare []Task
 	queuedCost    time.Duration
 	running       *turn
 	isClosed      bool
+	hasPanicked   bool
 }
 
 type turn struct {
 	queue *SerialQueue
 	tasks []Task
 	once  sync.Once
+	// catchesPanic is a copy for the work. failure is the panic that it has caught.
+	catchesPanic bool
+	failure      error
 }
 
 // Submit adds task to the next turn. A closed queue drops it.
@@ -58,33 +67,45 @@ func (q *SerialQueue) IsClosed() bool { return q.isClosed }
 func (q *SerialQueue) Wait() {
 	if q.running != nil {
 		q.running.runWork()
+		q.hasPanicked = q.running.failure != nil
 	}
 }
+
+// HasPanicked reports whether a turn has left its data in an undefined state. For the running turn it needs a Wait or Close first.
+func (q *SerialQueue) HasPanicked() bool { return q.hasPanicked }
 
 // Close blocks until no work runs, and drops all remaining work and Done callbacks.
 func (q *SerialQueue) Close() {
 	if q.running != nil {
 		q.running.once.Do(func() {})
+		q.hasPanicked = q.running.failure != nil
 	}
-	*q = SerialQueue{isClosed: true}
+	*q = SerialQueue{isClosed: true, hasPanicked: q.hasPanicked}
 }
 
 func (q *SerialQueue) beginTurn() *turn {
-	q.running = &turn{queue: q, tasks: q.queued}
+	q.running = &turn{queue: q, tasks: q.queued, catchesPanic: q.OnPanic != nil}
 	q.queued, q.spare, q.queuedCost = q.spare, nil, 0
 	return q.running
 }
 
 // runWork runs the work, or waits until another goroutine has done so.
 func (t *turn) runWork() {
-	t.once.Do(func() {
-		for _, task := range t.tasks {
-			task.Work()
-		}
-	})
+	t.once.Do(func() { t.failure = panics.CatchIf(t.catchesPanic, t.runTasks) })
+}
+
+func (t *turn) runTasks() {
+	for _, task := range t.tasks {
+		task.Work()
+	}
 }
 
 func (t *turn) finish() {
+	if onPanic := t.queue.OnPanic; t.failure != nil && onPanic != nil {
+		t.queue.Close()
+		onPanic(t.failure)
+		return
+	}
 	t.queue.running = nil
 	for _, task := range t.tasks {
 		if task.Done != nil && !t.queue.isClosed {

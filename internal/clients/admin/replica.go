@@ -10,6 +10,9 @@ import (
 // StateLeader is the ReplicaStatus.State of a leader.
 const StateLeader = "leader"
 
+// StateFailed is the ReplicaStatus.State of a replica whose state machine has panicked. Its HaltReason has the cause.
+const StateFailed = "failed"
+
 // ListUnbalancedAssets returns the assets whose totals on replica violate
 // held - debts = minted - sunk + received - sent.
 func ListUnbalancedAssets(replica *sunreachv1.ReplicaStatus) []string {

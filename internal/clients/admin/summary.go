@@ -128,7 +128,7 @@ func (s *WorldStatus) addProblem(format string, arguments ...any) {
 func (s *WorldStatus) ListHaltedShards() (names []string) {
 	replicas := groupReplicasByShard(s.Nodes)
 	for _, shard := range s.Shards {
-		if slices.ContainsFunc(replicas[shard.ID], func(replica replicaReport) bool { return replica.HaltReason != "" }) {
+		if slices.ContainsFunc(replicas[shard.ID], func(replica replicaReport) bool { return replica.HaltReason != "" && replica.State != StateFailed }) {
 			names = append(names, shard.Name)
 		}
 	}
@@ -200,6 +200,9 @@ func (s *WorldStatus) addShard(shard topology.ShardID, replicas []replicaReport)
 			s.addProblem("shard %s on node %s violates conservation of %v; run `sunreach audit`", report.Name, replica.node.Name, assets)
 		}
 		switch {
+		case replica.State == StateFailed:
+			s.addProblem("shard %s has failed on node %s: %s. Its log is intact, and the node's log has the stack trace. "+
+				"Restart the node; if the failure repeats, install a binary without that defect", report.Name, replica.node.Name, replica.HaltReason)
 		case replica.HaltReason != "":
 			s.addProblem("shard %s has stopped on node %s: %s. Put its cell's latest disks back, or restore the world from a backup",
 				report.Name, replica.node.Name, replica.HaltReason)

@@ -160,7 +160,7 @@ func (c *Check) Tick() {
 // isCurrent reports whether the replica has its shard's committed entries, except the very latest.
 func (c *Check) isCurrent() bool {
 	status, progress := c.detector.config.Log.GetGroupStatus(c.shard), c.replica.GetProgress()
-	if status.Leader == 0 || progress.GetAppliedTerm() != status.Term {
+	if status.Leader == 0 || progress.GetAppliedTerm() != status.Term || c.replica.HasPanicked() {
 		return false
 	}
 	return c.leadership != nil || progress.GetServedTerm() != status.Term || c.node.Time.GetTimestamp().Sub(progress.GetTimestamp()) < maxCurrentLag
@@ -210,7 +210,9 @@ func (c *Check) acceptAnswer(cell *topology.Cell, answer positionAnswer) {
 // compareAnswer confirms the answer's sources if the replica has all that it follows from.
 func (c *Check) compareAnswer(cellName string, answer positionAnswer) {
 	state, progress := c.replica.AcquireState(), &c.comparison
-	delete(progress.pendingAnswers, cellName)
+	if delete(progress.pendingAnswers, cellName); state == nil {
+		return
+	}
 	index := slices.IndexFunc(answer.positions, func(position outbox.ChannelPosition) bool { return position.IsAheadOf(state.Outbox(), state.Inbox()) })
 	if index >= 0 && !state.IsHalted() {
 		if progress.pendingAnswers[cellName] = answer; c.leadership != nil {

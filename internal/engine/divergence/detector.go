@@ -93,7 +93,9 @@ func (d *Detector) findCheck(shard topology.ShardID) *Check {
 // ListPositions returns the local replicas' positions on the channels of shard that are not empty.
 func (d *Detector) ListPositions(shard topology.ShardID) (positions []outbox.ChannelPosition) {
 	for _, check := range d.checks {
-		positions = check.replica.AcquireState().AppendChannelPositions(positions, shard)
+		if state := check.replica.AcquireState(); state != nil {
+			positions = state.AppendChannelPositions(positions, shard)
+		}
 	}
 	return positions
 }

@@ -153,7 +153,7 @@ func (h *Host) getCheckpointStepCount() int {
 // It skips none that a peer awaits, because the shard may need that peer to reach the cut.
 func (h *Host) beginDueCheckpoint() bool {
 	for _, group := range h.groups {
-		if !group.checkpointer.isDue || group.data.isReusingHistory {
+		if !group.checkpointer.isDue || !group.data.canCheckpoint() {
 			continue
 		}
 		isAwaited := group.checkpointer.isAwaited
@@ -227,7 +227,9 @@ func (c *checkpointer) writeCheckpoint(batch *kv.Batch) {
 	host.runTask(executor.QueueStore, func() error { return job.write(host, data.reader.Prefix, batch, missing) }, func() {
 		data.checkpointJob, data.checkpoint = nil, job.metadata
 		host.checkpoints.hasUnflushedWrites = true
-		data.queue.Submit(executor.Task{Work: data.machine.FinishCheckpoint})
+		if data.machine != nil {
+			data.queue.Submit(executor.Task{Work: data.machine.FinishCheckpoint})
+		}
 		for _, capture := range job.captures {
 			capture.done(capture.snapshot, job.metadata.Applied.Index, nil)
 		}

@@ -68,6 +68,8 @@ type Config struct {
 	RebuiltReplicas []RebuiltReplica
 	// IsUploading is the initial value of SetUploading.
 	IsUploading bool
+	// IsolatesPanics makes a machine's panic stop only its replica. A node sets it; a test or a simulation should end instead.
+	IsolatesPanics bool
 
 	// Send takes ownership of frame. isBulk marks snapshot data, which must not
 	// delay other frames. It is also called off the event loop, after a log write.
@@ -77,7 +79,7 @@ type Config struct {
 	LoadMachine func(shard topology.ShardID, reader kv.Reader, appliedIndex uint64) (Machine, error)
 	History     replicastore.HistoryLayout
 	// OnMachine announces the machine that receives a shard's entries from now
-	// on. It is nil when the previous one is removed or about to be replaced.
+	// on. It is nil when the previous one is removed, about to be replaced, or has panicked.
 	OnMachine func(shard topology.ShardID, machine Machine)
 	// BeforeTurns, if set, runs in each Flush before the turns begin, so between any two turns of a machine.
 	// GetGroupStatus is current then, and the tasks that it submits are part of those turns.

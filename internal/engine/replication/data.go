@@ -7,6 +7,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/executor"
 	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/catchup"
 	"github.com/sulvane/sunreach/internal/engine/replicastore"
@@ -25,8 +26,9 @@ type (
 type replicaData struct {
 	generation uint16
 	reader     *replicastore.Reader
-	// machine is nil until it is loaded.
+	// machine is nil until it is loaded, and once failure is set.
 	machine Machine
+	failure error
 	// queue has every call of machine.
 	queue executor.SerialQueue
 	// Metadata describes the machine, and checkpoint the store.
@@ -54,6 +56,9 @@ func (d *replicaData) setStoredCheckpoint(metadata replicastore.Metadata) {
 	d.Metadata, d.checkpoint, d.durableIndex = metadata, metadata, metadata.Applied.Index
 }
 
+// canCheckpoint does not consider a checkpoint in progress.
+func (d *replicaData) canCheckpoint() bool { return d.machine != nil && !d.isReusingHistory }
+
 func (d *replicaData) isRetired() bool { return d.reader.IsRetired() }
 
 func (h *Host) allocateGeneration(current uint16) uint16 {
@@ -65,21 +70,24 @@ func (h *Host) allocateGeneration(current uint16) uint16 {
 	}
 }
 
-// loadMachine calls done once data.machine is set, unless data is retired first.
+// loadMachine calls done once data.machine or data.failure is set, unless data is retired first.
 func (h *Host) loadMachine(shard topology.ShardID, data *replicaData, done func()) {
 	var machine Machine
+	var failure error
 	index, reader := data.Applied.Index, kv.Reader(data.reader)
 	if data.initialMissing != nil {
 		reader = replicastore.PartialReader{Source: reader, Missing: data.initialMissing.Ranges}
 	}
 	h.runTask(executor.QueueBulk, func() (err error) {
-		if machine, err = h.config.LoadMachine(shard, reader, index); err != nil && !data.isRetired() {
+		if failure = panics.CatchIf(h.config.IsolatesPanics, func() { machine, err = h.config.LoadMachine(shard, reader, index) }); err != nil && !data.isRetired() {
 			return fmt.Errorf("load shard=%s at index=%d: %w", shard, index, err)
 		}
 		return nil
 	}, func() {
 		if !data.isRetired() {
-			data.machine = machine
+			if data.machine = machine; failure != nil {
+				data.failure = fmt.Errorf("its checkpoint at index=%d failed to load: %w", index, failure)
+			}
 			done()
 		}
 	})

@@ -81,7 +81,7 @@ func (f logFollower) GetAppliedIndex() uint64 { return f.group.data.Applied.Inde
 
 func (f logFollower) CanAppend() bool {
 	g := f.group
-	return !g.isRemoved && g.host.getLogWriteAge() < stalledDiskTimeout && !g.election.isLeaderRejected(g.term)
+	return !g.isRemoved && g.canStoreEntries() && !g.election.isLeaderRejected(g.term)
 }
 
 func (f logFollower) Append(message *raftpb.Message) { f.group.receive(message) }

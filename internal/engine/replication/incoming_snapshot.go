@@ -95,6 +95,6 @@ func (g *group) switchToIncomingSnapshot() (onDurable func()) {
 	g.log.reset(g.data.Applied)
 	g.host.counters.snapshotCount++
 	g.logger.Info("installed a snapshot", "index", g.data.Applied.Index, "lacks_history", g.repair.LacksHistory())
-	g.host.config.OnMachine(g.shard, g.data.machine)
+	g.announceMachine()
 	return g.releaseData(previous)
 }

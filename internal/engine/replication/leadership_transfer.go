@@ -151,7 +151,7 @@ func (t *leadershipTransfer) findPreferredSuccessor() (best *follower) {
 // takes the CPU and network capacity that leading another shard would need.
 func (h *Host) isRecovering() bool {
 	return slices.ContainsFunc(h.groups, func(group *group) bool {
-		return group.data.machine == nil || group.incomingSnapshot != nil
+		return group.data.machine == nil && group.data.failure == nil || group.incomingSnapshot != nil
 	})
 }
 

@@ -313,15 +313,19 @@ func (h *Host) rewriteOldStates() {
 }
 
 // listStalledEntries returns the entries after the checkpoint if no checkpoint will
-// cover them soon, because the replica does not know them to be committed.
+// cover them soon, because the replica does not know them to be committed or has failed.
 func (g *group) listStalledEntries() []*raftpb.Entry {
 	pins := g.logUsage.pins
 	lastIndex, err := g.log.LastIndex()
 	mustSucceed(err)
-	if len(pins) == 0 || pins[len(pins)-1].segment+1 >= g.host.logWriter.segment || g.commit > g.data.durableIndex || lastIndex <= g.data.durableIndex {
+	previousIndex, awaitsCheckpoint := g.data.durableIndex, g.commit > g.data.durableIndex
+	if g.data.failure != nil {
+		previousIndex, awaitsCheckpoint = g.getRecyclableIndex(), false
+	}
+	if len(pins) == 0 || pins[len(pins)-1].segment+1 >= g.host.logWriter.segment || awaitsCheckpoint || lastIndex <= previousIndex {
 		return nil
 	}
-	entries, err := g.log.Entries(g.data.durableIndex+1, lastIndex+1, math.MaxUint64)
+	entries, err := g.log.Entries(previousIndex+1, lastIndex+1, math.MaxUint64)
 	mustSucceed(err)
 	if g.host.counters.logBytes-g.logUsage.appendedAtBytes < uint64(minLogBytesPerRewrittenByte*replicastore.SumDataBytes(entries)) {
 		return nil

@@ -54,6 +54,10 @@ func (m *registerMachine) Apply(index, term uint64, data []byte) {
 	hash.Write(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, m.registers[index%registerCount]), term))
 	hash.Write(data)
 	m.registers[index%registerCount] = hash.Sum64()
+	if m.cluster.shouldPanic != nil && m.cluster.shouldPanic(m, index) {
+		m.registers[0]++ // Any later use of this state differs from the other replicas'.
+		panic("injected")
+	}
 	m.cluster.recordApply(m.shard, index, computeDigest(m.registers), data != nil)
 	m.rows.addRow(index, computeDigest(m.registers))
 	if data != nil {

@@ -100,6 +100,7 @@ func (n *node) start() {
 		OnMachine: func(shard topology.ShardID, machine replication.Machine) {
 			p.machines[shard], _ = machine.(*registerMachine)
 		},
+		IsolatesPanics:   c.shouldPanic != nil,
 		Fatal:            func(err error) { p.fatal = err },
 		IsDiskNearlyFull: func() bool { return n.isDiskNearlyFull },
 	})

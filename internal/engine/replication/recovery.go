@@ -111,7 +111,7 @@ func (h *Host) recoverGroups() error {
 		return err
 	}
 	for _, group := range h.groups {
-		h.loadMachine(group.shard, group.data, func() { h.config.OnMachine(group.shard, group.data.machine) })
+		h.loadMachine(group.shard, group.data, group.announceMachine)
 	}
 	h.rewriteOldStates()
 	h.recycleLog()

@@ -33,7 +33,7 @@ func (g *group) exceedsShareOf(limitBytes int) bool {
 func (h *Host) beginLargestCheckpoint() {
 	var largest *group
 	for _, candidate := range h.groups {
-		if candidate.exceedsShareOf(h.config.Tuning.CheckpointStateBytes) && !candidate.data.isReusingHistory &&
+		if candidate.exceedsShareOf(h.config.Tuning.CheckpointStateBytes) && candidate.data.canCheckpoint() &&
 			(largest == nil || candidate.data.unwrittenBytes > largest.data.unwrittenBytes) {
 			largest = candidate
 		}

@@ -109,6 +109,9 @@ func (g *group) getRecyclableIndex() uint64 {
 	if !g.host.config.IsUploading {
 		return g.data.durableIndex
 	}
+	if g.data.failure != nil {
+		return g.log.getFirstIndex() - 1 // No checkpoint follows, so listStalledEntries repeats all that is in memory.
+	}
 	// A restart takes only the position of its first entry.
 	return min(g.data.durableIndex, max(g.log.replicatedIndex, g.data.previousDurableIndex, 1)-1)
 }

@@ -19,6 +19,8 @@ func (s *Sequencer) AcceptSegment(segment relay.Segment, previousHop topology.No
 	s.observeTimestamp(segment.Timestamp)
 	switch {
 	case s.summary.IsHalted:
+	case s.isClosed:
+		return false
 	case !s.replica.Worker.IsIdle():
 		s.replica.Worker.RunWhenIdle(func() {
 			if !s.AcceptSegment(segment, previousHop) {
@@ -64,6 +66,9 @@ func (s *Sequencer) addStalledShards(builder *economy.EntryBuilder) {
 func (s *Sequencer) AcceptAcknowledgement(acknowledgement relay.Acknowledgement) {
 	if !s.replica.Worker.IsIdle() {
 		s.replica.Worker.RunWhenIdle(func() { s.AcceptAcknowledgement(acknowledgement) })
+		return
+	}
+	if s.isClosed {
 		return
 	}
 	// The entry that trims the outbox must follow the one that applied the

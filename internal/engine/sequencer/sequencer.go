@@ -299,6 +299,9 @@ func (s *Sequencer) Close() {
 	s.isClosed = true
 	s.replica.Worker.AbandonProposals(s.router.DeferCall)
 	s.queue.Drain(s.router.DeferCall)
+	for _, call := range s.waitingWrites {
+		s.router.DeferCall(call)
+	}
 	for _, lookup := range s.unstartedLookups {
 		s.router.DeferCall(lookup.call)
 	}

@@ -76,7 +76,9 @@ func (e *Engine) installReplica(shard topology.ShardID, machine replication.Mach
 	index, exists := e.searchReplica(shard)
 	if exists {
 		previous := e.replicas[index]
-		previous.isRemoved = true
+		if previous.isRemoved = true; previous.Worker.HasPanicked() {
+			e.resignLeadership(previous) // Otherwise the end of the turn would answer calls from the state.
+		}
 		previous.Worker.ExpireWaiters(math.MaxInt64)
 		previous.Worker.FinishTurn()
 		e.resignLeadership(previous)
@@ -90,7 +92,7 @@ func (e *Engine) installReplica(shard topology.ShardID, machine replication.Mach
 	}
 	loaded := machine.(*worker.Worker)
 	added := &replica{Replica: sequencer.Replica{Worker: loaded}, shard: shard}
-	loaded.Install(worker.Config{Node: e.node, Router: e.router, Store: e.host, Scratch: e.config.Scratch, OnTurnEnd: func() {
+	loaded.Install(worker.Config{Node: e.node, Router: e.router, Store: e.host, Scratch: e.config.Scratch, IsolatesPanics: e.config.Replication.IsolatesPanics, OnTurnEnd: func() {
 		if e.hasTurnEnded = true; added.sequencer != nil {
 			added.sequencer.FinishTurn()
 		}

@@ -52,7 +52,11 @@ func (q *diskReadQueue) startRead(read *servedRead, key uint64) {
 	w := q.reads.worker
 	node, reader := w.config.Node, w.GetReader()
 	var err error
-	node.Executor.Run(q.executorQueue, func() { read.response, err = read.readDisk(reader) }, func() {
+	node.Executor.Run(q.executorQueue, func() {
+		if failure := q.reads.runIsolated(func() { read.response, err = read.readDisk(reader) }); failure != nil {
+			err = failure
+		}
+	}, func() {
 		switch {
 		case w.reads != q.reads: // The term has ended, and the store may have been replaced under the read.
 			w.config.Router.RouteCall(read.call)

@@ -9,6 +9,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/executor"
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/routing"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/admission"
@@ -48,8 +49,8 @@ type readQueue struct {
 	// confirmed is fair between keys, as the queue of writes is.
 	confirmed *admission.Queue[*rpc.Call]
 	// executeReads takes arrived, and leaves the others to finishReads.
-	arrived, shed []*rpc.Call
-	served        []servedRead
+	arrived, shed, failed []*rpc.Call
+	served                []servedRead
 	// postponed has the reads that wait for an entry. They were last repeated at resumedAt.
 	postponed []*rpc.Call
 	resumedAt time.Duration
@@ -74,7 +75,7 @@ func (q *readQueue) drain(visit func(*rpc.Call)) {
 	for _, read := range q.served {
 		visit(read.call)
 	}
-	for _, call := range slices.Concat(q.postponed, q.arrived, q.shed) {
+	for _, call := range slices.Concat(q.postponed, q.arrived, q.shed, q.failed) {
 		visit(call)
 	}
 }
@@ -127,12 +128,24 @@ func (q *readQueue) prepareTurn() (readCount int) {
 // executeReads is a turn.
 func (q *readQueue) executeReads() {
 	rpc.PrefetchReads(q.arrived[:min(len(q.arrived), maxReadCostPerTurn)])
-	q.worker.reader.PrefetchQueries(min(len(q.arrived), maxReadCostPerTurn), func(index int) *sunreachv1.ReadRequest { return q.arrived[index].Query })
+	_ = q.runIsolated(func() { // No result depends on a prefetch.
+		q.worker.reader.PrefetchQueries(min(len(q.arrived), maxReadCostPerTurn), func(index int) *sunreachv1.ReadRequest { return q.arrived[index].Query })
+	})
 	for _, call := range q.arrived {
 		q.confirmed.Enqueue(call, getFairnessKey(call.Query), 1, q.now)
 	}
 	q.arrived = rpc.Truncate(q.arrived)
-	q.confirmed.Serve(maxReadCostPerTurn, q.now, q.executeRead)
+	q.confirmed.Serve(maxReadCostPerTurn, q.now, func(call *rpc.Call) (cost int) {
+		if q.runIsolated(func() { cost = q.executeRead(call) }) != nil {
+			q.failed, cost = append(q.failed, call), maxReadCostPerTurn/16
+		}
+		return cost
+	})
+}
+
+// runIsolated runs a part of a read, which changes no state. It returns a panic as an error if Config.IsolatesPanics.
+func (q *readQueue) runIsolated(work func()) error {
+	return panics.CatchIf(q.worker.config.IsolatesPanics, work)
 }
 
 func (q *readQueue) executeRead(call *rpc.Call) (cost int) {
@@ -171,7 +184,10 @@ func (q *readQueue) finishReads() {
 	for _, call := range q.shed {
 		q.worker.config.Router.FailCall(call, command.CodeOverloaded)
 	}
-	q.served, q.shed = rpc.Truncate(q.served), rpc.Truncate(q.shed)
+	for _, call := range q.failed {
+		q.worker.config.Router.FailCall(call, command.CodeInternal)
+	}
+	q.served, q.shed, q.failed = rpc.Truncate(q.served), rpc.Truncate(q.shed), rpc.Truncate(q.failed)
 }
 
 func (q *readQueue) completeRead(read servedRead) {

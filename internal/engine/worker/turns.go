@@ -55,11 +55,16 @@ func (w *Worker) GetState() *economy.State {
 }
 
 // AcquireState blocks until the work of the running turn has ended, and returns the state for reading until
-// the next turn. It is for status reports and the checks after a start, which no request waits for.
+// the next turn. It is for status reports and the checks after a start, which no request waits for. It returns nil if that work has panicked.
 func (w *Worker) AcquireState() *economy.State {
-	w.turns.queue.Wait()
+	if w.turns.queue.Wait(); w.HasPanicked() {
+		return nil
+	}
 	return w.state
 }
+
+// HasPanicked reports whether the state may hold part of an entry, so that nothing may be answered from it.
+func (w *Worker) HasPanicked() bool { return w.turns.queue.HasPanicked() }
 
 // GetAppliedIndex returns the index of the state's last entry.
 func (w *Worker) GetAppliedIndex() uint64 { return w.appliedIndex }

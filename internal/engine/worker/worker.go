@@ -60,6 +60,8 @@ type Config struct {
 	Store  Store
 	// Scratch, if set, holds the index of the ledger.
 	Scratch chainindex.Scratch
+	// IsolatesPanics makes the panic of a read fail only that read.
+	IsolatesPanics bool
 	// OnTurnEnd, if set, runs after each turn, before the callbacks of RunWhenIdle.
 	OnTurnEnd func()
 }
@@ -238,7 +240,9 @@ func (w *Worker) FinishWrites() {
 	}
 	w.completedCalls = rpc.Truncate(w.completedCalls)
 	for _, call := range w.repeatedCalls {
-		if lookup := w.reader.PrepareWriteLookup(&call.Result); lookup != nil {
+		if w.HasPanicked() {
+			w.config.Router.RepeatCall(call)
+		} else if lookup := w.reader.PrepareWriteLookup(&call.Result); lookup != nil {
 			w.startTargetLookup(call, lookup)
 		} else {
 			w.config.Router.RepeatCall(call)

@@ -79,6 +79,8 @@ type Config struct {
 	ConfigureArchive func(*archive.Settings) error
 	// BootstrapNode replaces the writing of a new world's empty shards, for a restore.
 	BootstrapNode func(node.Config) error
+	// SkipsHealthCheck makes Start return once the processes run, for a world that cannot become healthy.
+	SkipsHealthCheck bool
 	// Seed determines jitter, loss and the position of disk corruption.
 	Seed uint64
 	// OnUnexpectedExit, if not nil, is called when a node exits without a request to.
@@ -137,7 +139,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	}
 	c.admin = admin.NewClient(c.profile)
 	c.setInitialConditions(c.world, 0)
-	if err := c.startNewNodes(c.world); err != nil {
+	if err := c.startNewNodes(c.world); err != nil || c.config.SkipsHealthCheck {
 		return err
 	}
 	return c.WaitUntilHealthy(ctx)

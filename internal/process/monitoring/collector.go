@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
 )
@@ -60,6 +61,7 @@ func (c *collector) Collect(output chan<- prometheus.Metric) {
 	}
 	metrics := metricWriter{output: output}
 	metrics.writeNode(status)
+	metrics.writeCounter("panics_total", "Panics that have ended a request or stopped a replica.", panics.GetCount())
 	layout := c.source.GetWorld().Regions
 	for _, replica := range status.Replicas {
 		labeled := metrics.withLabel("shard", layout.FormatShard(topology.ShardID(replica.Shard)))
@@ -202,7 +204,8 @@ func (w metricWriter) writeReplica(replica *sunreachv1.ReplicaStatus) {
 	w.writeFlag("replica_ready", "1 if this replica is a caught-up voter with a leader.", replica.Ready)
 	w.writeFlag("replica_blocked", "1 if safety keeps this replica from voting.", replica.BlockedReason != "")
 	w.writeGauge("replica_demoted_nodes", "The nodes that the shard has demoted for their silence.", float64(len(replica.DemotedNodeIds)))
-	w.writeFlag("replica_halted", "1 if the shard has lost entries that another shard depends on, and has stopped.", replica.HaltReason != "")
+	w.writeFlag("replica_halted", "1 if the shard has lost entries that another shard depends on, and has stopped.", replica.HaltReason != "" && replica.State != admin.StateFailed)
+	w.writeFlag("replica_failed", "1 if this replica has stopped because its state machine has panicked.", replica.State == admin.StateFailed)
 	w.writeGauge("replica_cluster_version", "The cluster version whose rules the replica applies.", float64(replica.ClusterVersion))
 	w.writeGauge("replica_term", "The Raft term.", float64(replica.Term))
 	w.writeGauge("replica_commit_index", "The last committed log index.", float64(replica.CommitIndex))

@@ -19,6 +19,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/platform/connlimit"
 )
 
@@ -108,7 +109,8 @@ func checkReadiness(world *topology.World, status *sunreachv1.NodeStatus) error 
 		return fmt.Errorf("no peer has confirmed that topology version %d, which places no shard on this node, is current", world.Version)
 	}
 	for _, replica := range status.Replicas {
-		if !replica.Ready {
+		// A shard that has failed on every node must not take the cell's other shards out of a load balancer.
+		if !replica.Ready && (replica.State != admin.StateFailed || replica.LeaderNodeId != 0) {
 			return fmt.Errorf("shard %s is in state %s with leader %d",
 				world.Regions.FormatShard(topology.ShardID(replica.Shard)), replica.State, replica.LeaderNodeId)
 		}

@@ -20,6 +20,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/cputime"
 	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/replicastore"
 	"github.com/sulvane/sunreach/internal/engine/replication"
@@ -100,6 +101,7 @@ func Run(ctx context.Context, config Config) error {
 	level := new(slog.LevelVar)
 	level.Set(config.LogLevel)
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", config.NodeID)
+	panics.SetLogger(logger)
 	governor := parallelism.StartGovernor(ctx, cputime.GetProcessTime)
 	return runWithStopTimeout(ctx, logger, func() error {
 		var previousRun runSummary
@@ -265,7 +267,7 @@ func (n *Node) newEngine(disk *storage.Disk, previousRun runSummary, fail func(e
 		FillEntropy: func(buffer []byte) { _, _ = cryptorand.Read(buffer) }, // It never fails.
 		Replication: replication.Config{
 			Node: n.config.NodeID, World: n.GetWorld(), Log: disk.Log, Store: disk.Store, Executor: n.workers,
-			Random: rand.New(rand.NewChaCha8(seed)), Logger: n.logger, Fatal: fail,
+			Random: rand.New(rand.NewChaCha8(seed)), Logger: n.logger, Fatal: fail, IsolatesPanics: true,
 			PreviousRun: previousRun.host, RebuiltReplicas: previousRun.rebuiltReplicas, IsUploading: openedArchive != nil,
 			Tuning: replication.Tuning{
 				ArchivedLogBytes: replication.GetArchivedLogBytes(n.diskUsage.Load().AvailBytes),
