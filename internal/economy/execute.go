@@ -59,7 +59,8 @@ func (s *State) executeCommand(request *command.Command, evidence []byte, result
 		*result = command.NewResult(command.CodeUnavailable)
 	}
 	result.Operation = request.Operation
-	if !s.context.Superseded.RecordsReceiptRejections && request.IsReceipt() {
+	if !s.context.Superseded.RecordsReceiptRejections && request.IsReceipt() &&
+		(result.Code != command.CodePlayerNotFound || request.Operation == command.OperationRedeemReceipt && !s.context.Superseded.RecordsReceiptWithoutPlayer) {
 		result.MarkRetryable()
 	}
 	outcome := result.GetOutcome()

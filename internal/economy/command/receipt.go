@@ -14,7 +14,7 @@ func (c *Command) IsReceipt() bool {
 
 // IsTemporary reports whether the code is that of a restriction that may end.
 func (c Code) IsTemporary() bool {
-	return c == CodePlayerFrozen || c == CodeFeatureDisabled || c == CodeBalanceLimit
+	return c == CodePlayerFrozen || c == CodeFeatureDisabled || c == CodeBalanceLimit || c == CodePlayerNotFound
 }
 
 // MarkRetryable gives a result whose code IsTemporary the outcome OutcomeError.

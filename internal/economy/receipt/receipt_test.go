@@ -159,3 +159,11 @@ func TestReceiptOwnersNeverChange(t *testing.T) {
 	}
 	economytest.RequireEqual(t, "owners", fmt.Sprint(owners), "[0.2 0.0 0.2]")
 }
+
+func TestReceiptThatPrecedesItsPlayerKeepsItsKey(t *testing.T) {
+	w := economytest.NewWorld(t, economytest.DefaultLayout, 1)
+	w.RequireKeyedWrite("player_not_found", "east:404", "receipt:1", redeemFormat, "store:1", "")
+	w.RequireWrite("ok", "east:404", "create_player {}")
+	w.RequireKeyedWrite("ok", "east:404", "receipt:1", redeemFormat, "store:1", "")
+	w.RequireAssets("east:404", "gems=1000")
+}
