@@ -31,6 +31,8 @@ type Error struct {
 	RetryAfter time.Duration
 	// Region is the unreachable region, for "region_unreachable".
 	Region string
+	// Player is the new ID for "player_moved", and the redeemer for "receipt_redeemed".
+	Player string
 
 	contextError error
 }
@@ -38,7 +40,7 @@ type Error struct {
 func newError(ctx context.Context, outcome sunreachv1.Outcome, detail *sunreachv1.Error, key string) *Error {
 	return &Error{
 		Outcome: outcome, Code: detail.GetCode(), Message: detail.GetMessage(), Key: key,
-		RetryAfter: getRetryAfter(detail), Region: detail.GetRegion(), contextError: getContextError(ctx),
+		RetryAfter: getRetryAfter(detail), Region: detail.GetRegion(), Player: detail.GetPlayer(), contextError: getContextError(ctx),
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"unicode"
 	"unicode/utf8"
 
@@ -31,11 +32,11 @@ const (
 type bulkCommand struct {
 	connectionFlags
 	Action       string   `arg:"" enum:"grant,claw-back,freeze,unfreeze" help:"One of: ${enum}."`
-	File         string   `arg:"" type:"existingfile" help:"CSV file as for import. To freeze or unfreeze, it has only the column player."`
+	File         string   `arg:"" type:"existingfile" help:"CSV file as for import. To freeze or unfreeze, it is a list of players."`
 	Name         string   `required:"" help:"Name of the job. An action applies to a player once for each name."`
 	Reason       string   `required:"" help:"Reason in the ledger."`
 	Shortfall    string   `enum:"partial,debt" default:"partial" help:"For claw-back: what the player lacks is not taken (partial), or becomes a debt (debt)."`
-	IgnoreColumn []string `placeholder:"HEADING" help:"Skip the column with this heading. Repeatable."`
+	IgnoreColumn []string `sep:"none" placeholder:"HEADING" help:"Skip the column with this heading. Repeatable."`
 	Window       int      `default:"2048" help:"Players in progress."`
 	DryRun       bool     `help:"Report what the job would do, and change nothing."`
 }
@@ -88,36 +89,58 @@ func (c *bulkCommand) Run(ctx context.Context) error {
 	if _, err := file.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
-	clients, connectErrs := map[topology.RegionID]*client.Client{}, map[topology.RegionID]error{}
-	for shard := range summary.Shards {
-		if region := shard.Region(); clients[region] == nil && connectErrs[region] == nil {
-			if clients[region], connectErrs[region] = c.connectClient(ctx, world.Regions[region].Name); connectErrs[region] != nil {
-				fmt.Fprintf(os.Stderr, "Warning: the players of region %s will fail: %v\n", world.Regions[region].Name, connectErrs[region])
-				continue
+	// A move can lead to any region, so each client connects when it is first needed.
+	clients, connectors := make([]*client.Client, len(world.Regions)), make([]func() (bulk.Client, error), len(world.Regions))
+	for id, region := range world.Regions {
+		connectors[id] = sync.OnceValues(func() (_ bulk.Client, err error) {
+			if clients[id], err = c.connectClient(ctx, region.Name); err != nil {
+				fmt.Fprintf(os.Stderr, "Warning: the players of region %s will fail: %v\n", region.Name, err)
 			}
-			defer clients[region].Close()
-		}
+			return clients[id], err
+		})
+		defer func() {
+			if clients[id] != nil {
+				clients[id].Close()
+			}
+		}()
 	}
-	job.GetClient = func(region topology.RegionID) (bulk.Client, error) { return clients[region], connectErrs[region] }
+	job.GetClient = func(region topology.RegionID) (bulk.Client, error) { return connectors[region]() }
 	return printBulkReport(ctx, &job, file, summary.PlayerCount)
 }
 
-// printBulkReport runs job. It returns an error if a repetition may get further.
+// printBulkReport runs job. It returns an error unless every player has got the action.
 func printBulkReport(ctx context.Context, job *bulk.Job, file io.Reader, playerCount int) error {
 	report, counts := csv.NewWriter(standardOutput), map[bulk.Status]int{}
-	_ = report.Write([]string{"line", "player", "status", "code", "shortfall"}) // The writer keeps its first error.
+	_ = report.Write([]string{"line", "player", "status", "code", "shortfall", "new_player", "unconfirmed_regions"}) // The writer keeps its first error.
+	missedCount, unconfirmedRegions := 0, map[string]bool{}
 	err := job.Run(ctx, file, func(result bulk.Result) error {
 		counts[result.Status]++
 		playerCount--
-		return report.Write([]string{strconv.Itoa(result.Line), result.Player, string(result.Status), result.Code, strconv.FormatInt(result.Shortfall, 10)})
+		if result.IsMissed() {
+			missedCount++
+		}
+		for _, region := range result.UnconfirmedRegions {
+			unconfirmedRegions[region] = true
+		}
+		return report.Write([]string{
+			strconv.Itoa(result.Line), result.Player, string(result.Status), result.Code, strconv.FormatInt(result.Shortfall, 10),
+			result.NewPlayer, strings.Join(result.UnconfirmedRegions, " "),
+		})
 	})
 	report.Flush()
 	for _, status := range slices.Sorted(maps.Keys(counts)) {
 		fmt.Fprintf(os.Stderr, "%s: %d. ", status, counts[status])
 	}
 	fmt.Fprintf(os.Stderr, "not attempted: %d.\n", playerCount)
+	if len(unconfirmedRegions) > 0 {
+		fmt.Fprintf(os.Stderr, "Warning: the regions %s had not confirmed the action for some players. It takes effect there once they are reachable.\n",
+			strings.Join(slices.Sorted(maps.Keys(unconfirmedRegions)), ", "))
+	}
 	if unfinishedCount := counts[bulk.StatusFailed] + counts[bulk.StatusUnknown]; err == nil && unfinishedCount > 0 {
 		err = fmt.Errorf("%d players have the status failed or unknown; repeat the command with --name=%q once the cause has ended", unfinishedCount, job.Name)
+	}
+	if err == nil && missedCount > 0 && !job.IsDryRun {
+		err = fmt.Errorf("%d players have the status skipped; the report's column code says why", missedCount)
 	}
 	return cmp.Or(err, report.Error())
 }

@@ -26,7 +26,7 @@ type importCommand struct {
 	connectionFlags
 	File         string   `arg:"" type:"existingfile" help:"CSV file with the columns player, asset, quantity and, optionally, attributes, properties and soulbound. A player's rows are adjacent."`
 	Name         string   `default:"initial" help:"Name of the import. A player is imported once for each name."`
-	IgnoreColumn []string `placeholder:"HEADING" help:"Skip the column with this heading. Repeatable."`
+	IgnoreColumn []string `sep:"none" placeholder:"HEADING" help:"Skip the column with this heading. Repeatable."`
 	FromLine     int      `placeholder:"N" help:"Skip the players that start before this line, to resume faster."`
 	Window       int      `default:"8192" help:"Outstanding requests. Lower it to leave capacity for live traffic."`
 	DryRun       bool     `help:"Check the file and change nothing."`

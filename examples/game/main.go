@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log"
@@ -228,8 +229,9 @@ type receipt struct {
 func (g *game) redeemReceipt(ctx context.Context, verified receipt) error {
 	buyer := &player{id: verified.playerID, session: g.economy.NewSession()} // Without a lease, it works wherever the player is.
 	receiptID := verified.store + ":" + verified.transactionID
-	_, err := buyer.sendWrite(ctx, "receipt:"+receiptID, &sunreachv1.WriteRequest{
-		ExternalReference: receiptID,
+	// An ID may have 1,024 bytes, but a key and a reference only 128.
+	_, err := buyer.sendWrite(ctx, fmt.Sprintf("receipt:%x", sha256.Sum256([]byte(receiptID))), &sunreachv1.WriteRequest{
+		ExternalReference: receiptID[:min(len(receiptID), 128)],
 		Operation: &sunreachv1.WriteRequest_RedeemReceipt{RedeemReceipt: &sunreachv1.RedeemReceipt{
 			ReceiptId: receiptID, Reason: "store", Amounts: []*sunreachv1.Amount{{Asset: "gems", Quantity: verified.gemCount}},
 		}},

@@ -13,6 +13,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -60,7 +61,7 @@ const (
 const codeNoAmounts = "no_amounts"
 
 // skippedCodes are the codes that concern a player instead of the job.
-var skippedCodes = []command.Code{command.CodePlayerNotFound, command.CodePlayerMoved, command.CodePlayerErased, command.CodePlayerFrozen, command.CodeBalanceLimit}
+var skippedCodes = []command.Code{command.CodePlayerNotFound, command.CodePlayerErased, command.CodePlayerFrozen, command.CodeBalanceLimit}
 
 // playerTimeout bounds the requests of one player, whose region may be down.
 const playerTimeout = 30 * time.Second
@@ -84,6 +85,9 @@ type Job struct {
 	File       *importer.Importer
 	// GetClient returns the client of a player's home region. It is called concurrently.
 	GetClient func(topology.RegionID) (Client, error)
+
+	// movedPlayers has the current IDs of the moved players that this run has reached. A file can name several IDs of one.
+	movedPlayers sync.Map
 }
 
 // Result is the report of one player.
@@ -95,7 +99,14 @@ type Result struct {
 	Code string
 	// Shortfall is the number of units that a claw-back has not found, or in a dry run would not.
 	Shortfall int64
+	// NewPlayer is the current ID of a player who has moved, to which the action has gone.
+	NewPlayer string
+	// UnconfirmedRegions may not have applied a freeze or its end yet.
+	UnconfirmedRegions []string
 }
+
+// IsMissed reports whether the file asks for something that the player has not got.
+func (r *Result) IsMissed() bool { return r.Status == StatusSkipped && r.Code != codeNoAmounts }
 
 // Run calls report for each player of a checked file, in file order. After the end of ctx or an error of report,
 // it starts no further player, and reports those in progress.
@@ -137,34 +148,46 @@ func (j *Job) buildWrite(player importer.Player) *sunreachv1.WriteRequest {
 	return request
 }
 
+// processPlayer follows the player's moves. The key takes effect once under all of a player's IDs.
 func (j *Job) processPlayer(ctx context.Context, player importer.Player) Result {
 	ctx, cancel := context.WithTimeout(ctx, playerTimeout)
 	defer cancel()
-	request := j.buildWrite(player)
-	result := Result{Line: player.Line, Player: request.GetPlayer()}
+	result := Result{Line: player.Line, Player: j.File.Layout.FormatPlayer(player.ID)}
 	if j.Action.HasAmounts() && len(player.Amounts) == 0 {
 		result.Status, result.Code = StatusSkipped, codeNoAmounts
 		return result
 	}
+	for {
+		err := j.applyAction(ctx, player, &result)
+		if moved, isFailure := errors.AsType[*client.Error](err); isFailure && getCode(err) == command.CodePlayerMoved.String() {
+			result = Result{Line: result.Line, Player: result.Player, NewPlayer: moved.Player}
+			if player.ID, err = j.File.Layout.ParsePlayer(moved.Player); err == nil {
+				continue
+			}
+		}
+		if err != nil {
+			result.setFailure(err)
+		}
+		return result
+	}
+}
+
+// applyAction sets result unless it returns an error.
+func (j *Job) applyAction(ctx context.Context, player importer.Player, result *Result) error {
 	regionClient, err := j.GetClient(player.ID.Region)
-	if err == nil {
-		err = j.predictResult(ctx, regionClient, request, player.Amounts, &result)
-	}
 	if err != nil {
-		result.setFailure(err)
-		return result
+		return err
 	}
-	if j.IsDryRun || result.Status == StatusSkipped {
-		return result
+	request := j.buildWrite(player)
+	if err := j.predictResult(ctx, regionClient, request, player.Amounts, result); err != nil || j.IsDryRun || result.Status == StatusSkipped {
+		return err
 	}
 	// An earlier write is repeated too, because only that shows whether it had the same amounts.
 	response, err := regionClient.Write(ctx, request)
-	if result.Shortfall = response.GetShortfall(); err != nil {
-		result.setFailure(err)
-	} else if result.Status == StatusReady {
+	if result.Shortfall, result.UnconfirmedRegions = response.GetShortfall(), response.GetUnconfirmedRegions(); result.Status == StatusReady {
 		result.Status = StatusDone
 	}
-	return result
+	return err
 }
 
 // predictResult sets the result of a dry run. A player is never deleted, so a grant cannot create one that this has found.
@@ -172,9 +195,10 @@ func (j *Job) predictResult(ctx context.Context, regionClient Client, request *s
 	statusQuery := &sunreachv1.GetRequestStatusRequest{Player: request.GetPlayer(), IdempotencyKey: request.GetIdempotencyKey()}
 	response, err := regionClient.Read(ctx, &sunreachv1.ReadRequest{Bulk: true, Query: &sunreachv1.ReadRequest_GetRequestStatus{GetRequestStatus: statusQuery}})
 	if recorded := response.GetRequestStatus(); recorded != nil {
-		if result.Status, result.Shortfall = StatusDoneEarlier, recorded.GetShortfall(); recorded.GetError() != nil {
-			result.Status, result.Code = StatusSkipped, recorded.GetError().GetCode()
+		if failure := recorded.GetError(); failure != nil {
+			return &client.Error{Outcome: recorded.GetOutcome(), Code: failure.GetCode(), Player: failure.GetPlayer()}
 		}
+		result.Status, result.Shortfall = StatusDoneEarlier, recorded.GetShortfall()
 		return nil
 	}
 	if getCode(err) != command.CodeKeyNotFound.String() {
@@ -194,10 +218,18 @@ func (j *Job) predictResult(ctx context.Context, regionClient Client, request *s
 	switch result.Status = StatusReady; {
 	case j.Action == ActionGrant && response.GetPlayer().GetFrozen():
 		result.Status, result.Code = StatusSkipped, command.CodePlayerFrozen.String()
+	case len(response.GetPlayer().GetPreviousPlayers()) > 0 && !j.claimMovedPlayer(request.GetPlayer()):
+		result.Status = StatusDoneEarlier
 	case j.Action == ActionClawBack:
 		result.Shortfall = computeShortfall(response.GetPlayer(), amounts)
 	}
 	return nil
+}
+
+// claimMovedPlayer reports whether no other row of this run has led to the current ID player.
+func (j *Job) claimMovedPlayer(player string) bool {
+	_, isClaimed := j.movedPlayers.LoadOrStore(player, nil)
+	return !isClaimed
 }
 
 // computeShortfall takes amounts of different assets.

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +14,9 @@ import (
 // separatorLine is the first line with which Excel names a file's separator.
 var separatorLine = regexp.MustCompile(`^(?i)"?sep=([,;\t|])"?\r?\n`)
 
+// firstSeparator matches up to the first separator outside quotes.
+var firstSeparator = regexp.MustCompile(`^(?:"[^"]*"|[^",;\t|])*([,;\t|])`)
+
 // parseHeader takes the start of a file, and returns the offset of its first row.
 func (i *Importer) parseHeader(prefix []byte) (format *fileFormat, sizeBytes int, err error) {
 	format = &fileFormat{layout: i.Layout, assets: map[string]*catalog.Asset{}, separator: ',', hasOnlyPlayers: i.HasOnlyPlayers}
@@ -24,9 +26,8 @@ func (i *Importer) parseHeader(prefix []byte) (format *fileFormat, sizeBytes int
 	firstLine := 1
 	if match := separatorLine.FindSubmatch(prefix); match != nil {
 		format.separator, sizeBytes, firstLine = match[1][0], len(match[0]), 2
-	} else if index := bytes.IndexAny(prefix, ",;\t|"); index >= 0 {
-		// No heading contains a separator, so the first one in the file is the file's.
-		format.separator = prefix[index]
+	} else if match := firstSeparator.FindSubmatch(prefix); match != nil {
+		format.separator = match[1][0]
 	}
 	reader := format.newRowReader(prefix[sizeBytes:], firstLine)
 	header, line, err := reader.readRecord()
@@ -35,6 +36,10 @@ func (i *Importer) parseHeader(prefix []byte) (format *fileFormat, sizeBytes int
 	}
 	if err != nil {
 		return nil, 0, err
+	}
+	if _, err := i.Layout.ParsePlayer(strings.ToLower(strings.TrimSpace(header[0]))); err == nil && i.HasOnlyPlayers {
+		format.columns = []int{columnPlayer} // A plain list needs no header.
+		return format, sizeBytes, nil
 	}
 	if format.columns, err = i.mapColumns(header); err != nil {
 		return nil, 0, fmt.Errorf("line %d: %w", line, err)
@@ -58,12 +63,12 @@ func (i *Importer) listRequiredColumns() []string {
 // because a misspelled "attributes" would then lose every item's attributes.
 func (i *Importer) mapColumns(headings []string) (columns []int, err error) {
 	var unknownHeading string
-	for _, heading := range headings {
+	for index, heading := range headings {
 		heading = strings.TrimSpace(heading)
 		isHeading := func(name string) bool { return strings.EqualFold(name, heading) }
 		column := slices.IndexFunc(i.listColumns(), isHeading)
 		switch {
-		case slices.ContainsFunc(i.IgnoredColumns, isHeading):
+		case slices.ContainsFunc(i.IgnoredColumns, isHeading), index == 0 && heading == "": // Data frames write their row index there.
 			column = columnIgnored
 		case column >= 0 && slices.Contains(columns, column):
 			return nil, fmt.Errorf("heading %.80q is repeated", heading)

@@ -101,7 +101,11 @@ func (i *Importer) checkInventories(ctx context.Context, source io.Reader, finis
 			return cmp.Or(cmp.Compare(a.account, b.account), cmp.Compare(a.line, b.line))
 		})
 		for index := 1; index < len(regionAccounts) && err == nil; index++ {
-			if current := regionAccounts[index]; current.account == regionAccounts[index-1].account {
+			switch current := regionAccounts[index]; {
+			case current.account != regionAccounts[index-1].account:
+			case i.HasOnlyPlayers:
+				summary.PlayerCount-- // ReadPlayers skips the repetition.
+			default:
 				err = problems.addProblem(&lineError{current.line, fmt.Errorf("the rows of player %q are not adjacent; sort the file by player",
 					i.Layout.FormatPlayer(topology.PlayerID{Region: topology.RegionID(region), Account: current.account}))})
 			}

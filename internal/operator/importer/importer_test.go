@@ -25,7 +25,7 @@ type recorder struct {
 func newRecorder() *recorder {
 	r := &recorder{Importer: Importer{
 		Layout:  topology.Layout{{Name: "europe", ShardCount: 2}, {Name: "oceania", ShardCount: 2}},
-		Catalog: catalog.GetDefault(), Name: "test", WindowSize: 2, IgnoredColumns: []string{"Remarks"}, ReportProgress: func(Progress) {},
+		Catalog: catalog.GetDefault(), Name: "test", WindowSize: 2, IgnoredColumns: []string{"Remarks", "Notes, internal"}, ReportProgress: func(Progress) {},
 	}}
 	r.Submit = func(_ topology.RegionID, call *client.Call) {
 		description := call.Write.Player + " " + call.Write.IdempotencyKey
@@ -67,6 +67,8 @@ func TestEquivalentFilesSendTheSameRequests(t *testing.T) {
 		"vertical bars":    strings.Replace(strings.ReplaceAll(cleanFile, ",", "|"), "+1|", "+1,", 1),
 		"ignored column":   strings.Replace(strings.ReplaceAll(cleanFile, "\n", ",a remark\n"), "a remark", "REMARKS", 1),
 		"database export":  "player\tasset\tquantity\tattributes\neurope:1\tgold\t100.00\t\\N\neurope:1\tsunblade\t1.0\t+1,fire\noceania:2\tcopper_ore\t5.0000\tNULL\neurope:3\tgold\t0\t",
+		"data frame index": ",player,asset,quantity,attributes\n0,europe:1,gold,100,\n1,europe:1,sunblade,1,\"+1,fire\"\n2,oceania:2,copper_ore,5,\n3,europe:3,gold,0,\n",
+		"decimal commas":   "\"Notes, internal\";player;asset;quantity;attributes\nx;europe:1;gold;100,00;\n\"y\nz\";europe:1;sunblade;1,0;+1,fire\n;oceania:2;copper_ore;5;\n;europe:3;gold;0,00;\n",
 		"blank rows":       "\n,,,\n" + strings.ReplaceAll(cleanFile, "\n", ",\n ,,\n"),
 		"case and spaces":  strings.NewReplacer("player", " Player ", "europe", "Europe", "gold", " GOLD").Replace(cleanFile),
 		"reordered, split": "quantity,attributes,asset,player\n1,\"+1,fire\",sunblade,europe:1\n60,,gold,europe:1\n40,,gold,europe:1\n5,,copper_ore,oceania:2\n0,,gems,europe:3",
@@ -103,11 +105,16 @@ func TestInvalidFileSendsNothing(t *testing.T) {
 		"":                              "the file is empty",
 		"player asset quantity\n":       `["player asset quantity"] has no column "player"`,
 		"player,asset,quantity,attrs\n": `--ignore-column="attrs"`,
-		"sep=,\n" + cleanFile + "europe:9,glod,1":                                           `line 7: asset "glod"`,
-		cleanFile + "europe:9,gold,1.50":                                                    `line 6: quantity "1.50"`,
-		tabHeader + "europe:1\tsunblade\t1\t\"Dawn\" blade\neurope:2\tsunblade\t1\t5\"\n":   "line 2: a field starts with a quote",
-		tabHeader + "europe:1\tgold\t1\neurope:1\tsunblade\t1\t\"Dawn\neurope:2\tgold\t1\n": "line 3: a field starts with a quote",
-		tabHeader + "europe:1\tsunblade\t1\t" + `{"name":"\\u00e9"}`:                        "line 2: \\\\ may be a database's escape sequence",
+		"sep=,\n" + cleanFile + "europe:9,glod,1":                                                                        `line 7: asset "glod"`,
+		cleanFile + "europe:9,gold,1.50":                                                                                 `line 6: quantity "1.50"`,
+		tabHeader + "europe:1\tsunblade\t1\t\"Dawn\" blade\neurope:2\tsunblade\t1\t5\"\n":                                "line 2: a field starts with a quote",
+		tabHeader + "europe:1\tgold\t1\neurope:1\tsunblade\t1\t\"Dawn\neurope:2\tgold\t1\n":                              "line 3: a field starts with a quote",
+		tabHeader + "europe:1\tsunblade\t1\t" + `{"name":"\\u00e9"}`:                                                     "line 2: \\\\ may be a database's escape sequence",
+		"player\tasset\tquantity\tremarks\neurope:1\tgold\t1\t\"gone\neurope:2\tgold\t1\t\neurope:3\tgold\t1\tat 27\"\n": "line 2: a quoted field spans 3 lines",
+		cleanFile + "europe:8,sunblade,1,\"Dawn\r\neurope:9,sunblade,1,5\"\r\n":                                          "line 6: a quoted field spans 2 lines",
+		"player,asset,quantity,remarks\neurope:1,gold,1,500,\n":                                                          "line 2: the row has 5 fields, but the header has 4",
+		cleanFile + "europe:9,sunblade,1,000,":                                                                           "line 6: the row has 5 fields",
+		"player;asset;quantity\neurope:1;gold;1,000":                                                                     `line 2: quantity "1,000"`,
 		"player,asset\n":                                                 `no column "quantity"`,
 		"player,asset,quantity,asset\n":                                  `heading "asset" is repeated`,
 		cleanFile + "mars:1,gold,1":                                      `line 6: player "mars:1" names unknown region`,
@@ -266,5 +273,20 @@ func BenchmarkImport(b *testing.B) {
 	b.ResetTimer()
 	if _, err := r.importText(b, string(text)); err != nil {
 		b.Fatal(err)
+	}
+}
+
+func TestListOfPlayersNeedsNoHeaderAndMayRepeatThem(t *testing.T) {
+	for _, text := range []string{"player\neurope:1\noceania:2\neurope:1\n", "\ufeff\r\nEurope:1\r\noceania:2\r\neurope:1", "\"europe:1\",\noceania:2,\n"} {
+		list, accounts := newRecorder().Importer, []uint64{}
+		list.HasOnlyPlayers = true
+		summary, err := list.CheckPlayers(t.Context(), strings.NewReader(text), false)
+		err = errors.Join(err, list.ReadPlayers(strings.NewReader(text), func(player Player) error {
+			accounts = append(accounts, player.ID.Account)
+			return nil
+		}))
+		if err != nil || summary.PlayerCount != 2 || !slices.Equal(accounts, []uint64{1, 2}) {
+			t.Errorf("%q: accounts=%v, player_count=%d and err=%v, expected accounts 1 and 2", text, accounts, summary.PlayerCount, err)
+		}
 	}
 }

@@ -48,7 +48,14 @@ func (i *Importer) CheckPlayers(ctx context.Context, source io.Reader, isDebit b
 
 // ReadPlayers calls visit for each player of a file that CheckPlayers has accepted, in file order.
 func (i *Importer) ReadPlayers(source io.Reader, visit func(Player) error) error {
+	visited := map[topology.PlayerID]bool{}
 	return i.readInventories(source, i.normalizeForOneWrite(false), func(next *inventory) error {
+		if visited[next.player] {
+			return nil
+		}
+		if i.HasOnlyPlayers { // Only such a file may repeat a player.
+			visited[next.player] = true
+		}
 		return visit(Player{next.player, next.firstLine, slices.Concat(next.splitMints()...)})
 	}, func(found *lineError) error { return found })
 }

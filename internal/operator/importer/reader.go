@@ -51,6 +51,9 @@ type fileFormat struct {
 type rowReader struct {
 	*fileFormat
 	records *csv.Reader
+	text    []byte
+	// recordText is that of the last record, after any empty lines.
+	recordText []byte
 	// lineOffset is the number of lines in the file before those of records.
 	lineOffset int
 	// player is that of the last parsed row, and usually of the next one too.
@@ -62,7 +65,7 @@ func (f *fileFormat) newRowReader(text []byte, firstLine int) *rowReader {
 	records := csv.NewReader(bytes.NewReader(text))
 	records.Comma, records.FieldsPerRecord, records.ReuseRecord = rune(f.separator), -1, true
 	records.LazyQuotes = f.separator == '\t' // scanTabSeparatedRows checks the quoted fields.
-	return &rowReader{fileFormat: f, records: records, lineOffset: firstLine - 1}
+	return &rowReader{fileFormat: f, records: records, text: text, lineOffset: firstLine - 1}
 }
 
 // parseRows groups the valid rows of text by player, up to the first error of CSV syntax.
@@ -94,8 +97,8 @@ func (f *fileFormat) parseRows(text []byte, firstLine int) (inventories []invent
 
 // trimZeroFraction removes the decimals of a whole number. Three zeros stay, since they may be a group of thousands.
 func trimZeroFraction(number string) string {
-	if whole, fraction, _ := strings.Cut(number, "."); len(fraction) != 3 && strings.Trim(fraction, "0") == "" {
-		return whole
+	if index := strings.IndexAny(number, ".,"); index >= 0 && len(number[index+1:]) != 3 && strings.Trim(number[index+1:], "0") == "" {
+		return number[:index]
 	}
 	return number
 }
@@ -105,6 +108,7 @@ func isBlank(field string) bool { return strings.TrimSpace(field) == "" }
 // readRecord skips records whose fields are all blank.
 func (r *rowReader) readRecord() (record []string, line int, err error) {
 	for {
+		offset := r.records.InputOffset()
 		if record, err = r.records.Read(); err != nil {
 			if syntaxError, found := errors.AsType[*csv.ParseError](err); found {
 				syntaxError.StartLine += r.lineOffset
@@ -114,14 +118,42 @@ func (r *rowReader) readRecord() (record []string, line int, err error) {
 		}
 		if slices.ContainsFunc(record, func(field string) bool { return !isBlank(field) }) {
 			line, _ = r.records.FieldPos(0)
+			r.recordText = r.text[offset:r.records.InputOffset()]
 			return record, r.lineOffset + line, nil
 		}
 	}
 }
 
+// isRow reports whether line, read without quotes, has a valid player in that column.
+func (f *fileFormat) isRow(line []byte) bool {
+	fields, index := strings.Split(string(line), string(f.separator)), slices.Index(f.columns, columnPlayer)
+	if index >= len(fields) {
+		return false
+	}
+	_, err := f.layout.ParsePlayer(strings.ToLower(strings.TrimSpace(fields[index])))
+	return err == nil
+}
+
+// checkJoinedRows fails if two stray quotes may have made one field of several rows.
+func (r *rowReader) checkJoinedRows() error {
+	text := bytes.Trim(r.recordText, "\r\n")
+	if index := bytes.LastIndexByte(text, '\n'); index >= 0 && r.isRow(text[index+1:]) && r.isRow(text[:bytes.IndexByte(text, '\n')]) {
+		return fmt.Errorf("a quoted field spans %d lines, which look like rows; enclose a field with a quote in quotes and double those inside, or remove the field's line ends",
+			bytes.Count(text, []byte{'\n'})+1)
+	}
+	return nil
+}
+
 func (r *rowReader) parseRecord(record []string) (parsed row, err error) {
+	if err := r.checkJoinedRows(); err != nil {
+		return row{}, err
+	}
 	var fields [columnCount]string
 	for index, field := range record {
+		// Surplus blank fields are harmless unless a column that takes any text may have the end of the previous field.
+		if len(record) > len(r.columns) && index < len(r.columns) && !isBlank(field) && (r.columns[index] == columnIgnored || r.columns[index] == columnAttributes) {
+			return row{}, fmt.Errorf("the row has %d fields, but the header has %d; remove thousands separators, and enclose a field with %q in quotes", len(record), len(r.columns), r.separator)
+		}
 		if index < len(r.columns) && r.columns[index] >= 0 {
 			fields[r.columns[index]] = strings.TrimSpace(field)
 		} else if !isBlank(field) && (index >= len(r.columns) || r.columns[index] != columnIgnored) {
