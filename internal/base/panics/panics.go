@@ -34,7 +34,11 @@ func GetCount() uint64 { return caughtCount.Load() }
 // discard what run may have changed. A mutex that run shares with others must be unlocked by a defer.
 func Catch(run func()) (err error) {
 	defer func() {
-		if value := recover(); value != nil {
+		switch value := recover().(type) {
+		case nil:
+		case *Error: // A WaitGroup has passed it on.
+			err = value
+		default:
 			if err = (&Error{value}); logLimiter.Allow() {
 				cmp.Or(logger.Load(), slog.Default()).Error("recovered from a panic", "error", err, "stack", string(debug.Stack()))
 			}
@@ -62,7 +66,7 @@ func CatchError(run func() error) (err error) {
 	return err
 }
 
-// Isolate returns a function for a goroutine whose caller treats a missing result as a failure, and so needs no error.
-func Isolate(run func()) func() {
-	return func() { _ = Catch(run) } // Catch has logged it.
+// Go calls run on a new goroutine, and only logs its panic. Whoever waits for its result needs a timeout.
+func Go(run func()) {
+	go func() { _ = Catch(run) }()
 }

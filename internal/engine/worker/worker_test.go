@@ -121,3 +121,21 @@ func TestDiskReadOfAnEndedTermIsRepeated(t *testing.T) {
 		t.Errorf("repeated_count=%d, expected 1", len(replica.Router.Repeated))
 	}
 }
+
+func TestPanicOfAReadFailsOnlyThatRead(t *testing.T) {
+	replica, set := newLeader(t)
+	commitCalls(replica, replica.NewWrite(t, 1, workertest.MintGold))
+	replica.Config.IsolatesPanics = true
+	replica.Install(replica.Config)
+	failing := replica.NewPlayerRead()
+	failing.Query.GetGetPlayer().Assets = []string{"gold"}
+	view := replica.GetState().GetView()
+	assets := view.Catalog
+	view.Catalog = nil // The lookup of the asset's name dereferences it.
+	replica.AddRead(failing)
+	replica.ServeReads(set)
+	view.Catalog = assets
+	replica.AddRead(replica.NewPlayerRead())
+	replica.ServeReads(set)
+	replica.Router.RequireCodes(t, command.CodeOK, command.CodeInternal, command.CodeOK)
+}

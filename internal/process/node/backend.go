@@ -12,6 +12,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/executor"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/engine/replication"
@@ -48,6 +49,7 @@ func (n *Node) GetLeader(id topology.ShardID) topology.NodeID {
 func (n *Node) InspectShard(ctx context.Context, id topology.ShardID, inspect func(state *economy.State, appliedIndex uint64)) error {
 	var state *economy.State
 	var appliedIndex uint64
+	var failure error
 	err := n.loop.executeScheduled(ctx, func(run func()) {
 		n.loop.engine.InspectShard(id, func(current *economy.State, index uint64) {
 			state, appliedIndex = current, index
@@ -55,13 +57,13 @@ func (n *Node) InspectShard(ctx context.Context, id topology.ShardID, inspect fu
 		})
 	}, func() {
 		if state != nil {
-			inspect(state, appliedIndex)
+			failure = panics.Catch(func() { inspect(state, appliedIndex) }) // It changes nothing, so the event loop can continue.
 		}
 	})
 	if err == nil && state == nil {
 		return fmt.Errorf("shard=%v: %w", id, replication.ErrNoReplica)
 	}
-	return err
+	return errors.Join(err, failure)
 }
 
 // CaptureShard returns the local replica's records and applied index at snapshotTimestamp.

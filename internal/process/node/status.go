@@ -10,6 +10,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/economy"
@@ -29,8 +30,9 @@ func (n *Node) GetReadiness(ctx context.Context) (*sunreachv1.NodeStatus, error)
 
 func (n *Node) readStatus(ctx context.Context, read func() *sunreachv1.NodeStatus) (*sunreachv1.NodeStatus, error) {
 	var status *sunreachv1.NodeStatus
-	if err := n.loop.execute(ctx, func() { status = read() }); err != nil {
-		return nil, err
+	var failure error
+	if err := n.loop.execute(ctx, func() { failure = panics.Catch(func() { status = read() }) }); err != nil || failure != nil {
+		return nil, cmp.Or(err, failure)
 	}
 	for _, replica := range status.Replicas {
 		replica.Ready = replica.Ready && n.isStoreTrusted.Load()
@@ -91,7 +93,7 @@ func (n *Node) GetStatus(ctx context.Context, request *sunreachv1.GetNodeStatusR
 		inspect := func(step func(*economy.State)) error {
 			return n.runTotalsStep(ctx, topology.ShardID(replica.Shard), step)
 		}
-		group.Go(func() (err error) {
+		collect := func() (err error) {
 			if !request.GetOmitTotals() {
 				replica.Totals, err = collectTotals(inspect, request.GetOmitBalancedItems())
 			}
@@ -99,7 +101,8 @@ func (n *Node) GetStatus(ctx context.Context, request *sunreachv1.GetNodeStatusR
 				replica.SupplyCounts, err = collectSupplyCounts(inspect)
 			}
 			return err
-		})
+		}
+		group.Go(func() error { return panics.CatchError(collect) })
 	}
 	return status, group.Wait()
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/service/feed"
 )
@@ -81,7 +82,7 @@ func (r *dropRelay) readFromPeer(ctx context.Context, current *role, peer *dropP
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	responses := make(chan *sunreachv1.ReadResponse, 1)
-	go func() { responses <- invokePeer[sunreachv1.ReadResponse](ctx, peer.relayPeer, methodReadDrop, request) }()
+	panics.Go(func() { responses <- invokePeer[sunreachv1.ReadResponse](ctx, peer.relayPeer, methodReadDrop, request) })
 	checks := time.NewTicker(dropReaderCheckInterval)
 	defer checks.Stop()
 	// Counting the checks, instead of the time, does not blame the peer for a pause of this node.

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
@@ -73,7 +74,7 @@ func (s *Service) newRelayServer() *grpc.Server {
 			return s.readLocally(ctx, request), nil
 		}
 	}
-	server.RegisterService(&grpc.ServiceDesc{ServiceName: relayServiceName, Methods: []grpc.MethodDesc{
+	methods := []grpc.MethodDesc{
 		{MethodName: methodReadComplete, Handler: newReadHandler(func(ctx context.Context, required *requirement) bool {
 			return s.isIndexComplete() && s.waitForIndex(ctx, required, refuseForBetterPeer) == nil
 		})},
@@ -98,8 +99,23 @@ func (s *Service) newRelayServer() *grpc.Server {
 			}
 			return &grpccodec.Frame{Data: s.encodeFloors()}, nil
 		}},
-	}}, nil)
+	}
+	for index := range methods {
+		methods[index].Handler = isolateHandler(methods[index].Handler)
+	}
+	server.RegisterService(&grpc.ServiceDesc{ServiceName: relayServiceName, Methods: methods}, nil)
 	return server
+}
+
+// isolateHandler keeps a query that panics from ending each node that it is relayed to.
+func isolateHandler(handler grpc.MethodHandler) grpc.MethodHandler {
+	return func(service any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (response any, err error) {
+		err = panics.CatchError(func() error {
+			response, err = handler(service, ctx, decode, nil)
+			return err
+		})
+		return response, err
+	}
 }
 
 // relayPeer is an index node, or the reader of a drop. Its connection stays open, so that a failover waits for no dial.
@@ -193,7 +209,9 @@ func invokePeers[Response any](ctx context.Context, r *role, method string, requ
 			peerIndex := (firstIndex + startedCount) % len(r.peers)
 			startedCount, last = startedCount+1, r.peers[peerIndex]
 			go func() {
-				results <- result{peerIndex, invokePeer[Response](ctx, r.peers[peerIndex], method, request)}
+				var response *Response
+				_ = panics.Catch(func() { response = invokePeer[Response](ctx, r.peers[peerIndex], method, request) }) // It counts as the peer's failure.
+				results <- result{peerIndex, response}
 			}()
 		}
 		answerCount := last.answerCount.Load()

@@ -8,6 +8,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/index/search"
@@ -46,7 +47,7 @@ type searchBatch struct {
 	checkAt        time.Time
 	// relayed has the calls for each better peer. Those of nil are not for the node's copy.
 	relayed map[*relayPeer][]*rpc.Call
-	relays  sync.WaitGroup
+	relays  panics.WaitGroup
 	queries []*search.Query
 	// failed are executed alone, once the stage has left its slot.
 	answered, failed []*rpc.Call
@@ -64,6 +65,7 @@ func (s *Service) takeSearchBatch(receiver synchronous.BatchReceiver, policy pee
 	return batch
 }
 
+// release must not follow a panic, after which b may still have calls.
 func (b *searchBatch) release() {
 	if b.receiver, b.view.indexCopy = nil, nil; cap(b.waiting) <= maxPooledSearchCount {
 		searchBatches.Put(b)
@@ -78,7 +80,6 @@ func (s *Service) AnswerSearches(ctx context.Context, calls []*rpc.Call, receive
 // answerSearches passes each call to receiver before it returns. source may be nil.
 func (s *Service) answerSearches(ctx context.Context, calls []*rpc.Call, receiver synchronous.BatchReceiver, source *indexCopy, policy peerPolicy, startedAt time.Time) {
 	b := s.takeSearchBatch(receiver, policy)
-	defer b.release()
 	b.view.indexCopy, b.startedAt, b.checkAt = source, startedAt, startedAt.Add(maxTokenWait)
 	for stage := range slices.Chunk(calls, maxStageSize) {
 		b.runStage(ctx, stage, func() { b.translateSearches(stage) })
@@ -101,6 +102,7 @@ func (s *Service) answerSearches(ctx context.Context, calls []*rpc.Call, receive
 		}
 	}
 	b.relays.Wait()
+	b.release()
 }
 
 // runStage calls fillReady, which routes calls, and completes the searches that are then ready.
@@ -117,11 +119,7 @@ func (b *searchBatch) runStage(ctx context.Context, calls []*rpc.Call, fillReady
 		b.refuseSearches(calls, errSearchesOverloaded)
 		return
 	}
-	b.view = b.takeCopyView(b.view.indexCopy)
-	fillReady()
-	b.answered = b.answered[:0]
-	answeredCount := b.executeReadySearches(b.takeResponse)
-	b.searchSlots.releaseSlot(b.view.now)
+	answeredCount := b.executeStage(fillReady)
 	for index := answeredCount; index < len(b.ready); index++ {
 		b.failed = append(b.failed, b.ready[index].call)
 	}
@@ -130,6 +128,15 @@ func (b *searchBatch) runStage(ctx context.Context, calls []*rpc.Call, fillReady
 		b.queryCount.Add(uint64(answeredCount))
 		b.receiver.CompleteBatch(b.answered, time.Since(b.view.now))
 	}
+}
+
+// executeStage releases the caller's slot, also in a panic.
+func (b *searchBatch) executeStage(fillReady func()) (answeredCount int) {
+	defer func() { b.searchSlots.releaseSlot(b.view.now) }()
+	b.view = b.takeCopyView(b.view.indexCopy)
+	fillReady()
+	b.answered = b.answered[:0]
+	return b.executeReadySearches(b.takeResponse)
 }
 
 // fallBack executes each of calls alone.
@@ -243,8 +250,8 @@ func (s *Service) readListings(ctx context.Context, request *sunreachv1.SearchLi
 		return s.buildValidationFailure(failure, translator.Layout)
 	}
 	b := s.takeSearchBatch(nil, ignorePeers)
-	defer b.release()
 	if !s.searchSlots.takeSlot(ctx, maxSlotWait) {
+		b.release()
 		return buildFailure(errSearchesOverloaded)
 	}
 	defer s.searchSlots.releaseSlot(time.Now())
@@ -253,5 +260,6 @@ func (s *Service) readListings(ctx context.Context, request *sunreachv1.SearchLi
 		response = buildFailure(errNoLongerIndexNode)
 	}
 	b.ready = b.ready[:0]
+	b.release()
 	return response
 }

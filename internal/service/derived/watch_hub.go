@@ -7,6 +7,9 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/panics"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 const (
@@ -89,7 +92,7 @@ type watchHub struct {
 // serve, or that is its target's only one, does not wait for a round.
 func (h *watchHub) addViewer(target watchTarget, added *viewer, now time.Time) bool {
 	if added.afterVersion == 0 {
-		if current := h.readIndex(target); current.isRecentEnough(added) {
+		if current := observeIsolated(h.readIndex, target); current.isRecentEnough(added) {
 			return current.tryAnswer(added, now)
 		}
 	}
@@ -112,11 +115,19 @@ func (h *watchHub) addViewer(target watchTarget, added *viewer, now time.Time) b
 	return true
 }
 
+// observeIsolated turns a panic of read into an error for the target's viewers.
+func observeIsolated(read func(watchTarget) *observation, target watchTarget) (current *observation) {
+	if panics.Catch(func() { current = read(target) }) != nil {
+		return &observation{response: protocol.BuildReadError(command.CodeInternal, "the node has failed while it read the watched object; its log has the cause")}
+	}
+	return current
+}
+
 // startOwnerRead serves viewers, which all arrived before the read begins. The caller holds the mutex.
 func (h *watchHub) startOwnerRead(target watchTarget, watched *topic, viewers []*viewer) {
 	watched.isReading = true
 	go func() {
-		current := h.readOwner(target)
+		current := observeIsolated(h.readOwner, target)
 		now, takenCount, answeredCount := time.Now(), len(viewers), 0
 		viewers = slices.DeleteFunc(viewers, func(v *viewer) bool {
 			if !current.tryAnswer(v, now) {
@@ -163,7 +174,7 @@ func (h *watchHub) serveTopic(target watchTarget, now time.Time) {
 	h.mutex.Unlock()
 
 	if current == nil {
-		current = h.readIndex(target)
+		current = observeIsolated(h.readIndex, target)
 	}
 	if current != nil && current.response.GetListing().GetUnreachable() && h.isIsolated() {
 		// Other nodes may have a newer version. The read of the owner is refused, so the viewers retry there.

@@ -140,3 +140,18 @@ func TestIsolatedNodeRefusesViewersOfAStaleListing(t *testing.T) {
 		}
 	}
 }
+
+func TestPanicOfAWatchedReadFailsOnlyItsViewers(t *testing.T) {
+	read := func(watchTarget) *observation { panic("injected") }
+	hub := watchHub{readIndex: read, readOwner: read, topics: map[watchTarget]*topic{}}
+	for afterVersion := range uint64(2) {
+		now, codes := time.Now(), make(chan string, 1)
+		hub.addViewer(watchTarget{id: afterVersion}, &viewer{
+			afterVersion: afterVersion, deadline: now.Add(time.Minute), isCancelled: func() bool { return false },
+			answer: func(response *sunreachv1.ReadResponse) { codes <- response.GetError().GetCode() },
+		}, now)
+		if hub.runRound(now); <-codes != "internal" {
+			t.Errorf("after_version=%d: expected code=internal", afterVersion)
+		}
+	}
+}

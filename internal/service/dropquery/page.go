@@ -5,10 +5,10 @@ import (
 	"context"
 	"slices"
 	"strconv"
-	"sync"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/api/token"
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -52,7 +52,7 @@ func (r *Reader) recordProgress(drop *sunreachv1.Drop) dropProgress {
 // ReadPage answers list_drops on a node of region. It asks every region, because a drop may not have reached this one.
 func (r *Reader) ReadPage(ctx context.Context, layout topology.Layout, region topology.RegionID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
 	responses := make([]*sunreachv1.ReadResponse, len(layout))
-	var group sync.WaitGroup
+	var group panics.WaitGroup
 	var err error
 	for id := range topology.RegionID(len(layout)) {
 		group.Go(func() {

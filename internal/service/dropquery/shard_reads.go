@@ -3,10 +3,10 @@ package dropquery
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -27,7 +27,9 @@ func (r *Reader) readOptionalShard(ctx context.Context, id topology.ShardID, req
 	isSilent := time.Now().Before(known.until)
 	if isSilent && !known.isProbing {
 		r.silentShards[id] = silentShard{known.until, true}
-		go r.readShardWithTimeout(context.WithoutCancel(ctx), id, buildGetDropRequest(topology.NewObjectID(id, 0)))
+		panics.Go(func() {
+			r.readShardWithTimeout(context.WithoutCancel(ctx), id, buildGetDropRequest(topology.NewObjectID(id, 0)))
+		})
 	}
 	if r.mutex.Unlock(); isSilent {
 		return nil
@@ -57,7 +59,7 @@ func (r *Reader) readShardWithTimeout(ctx context.Context, id topology.ShardID, 
 // startShardReads reads each shard's view of a drop. The response of a shard that does not return one is nil.
 func (r *Reader) startShardReads(ctx context.Context, request *sunreachv1.ReadRequest, shards []topology.ShardID) (wait func() []*sunreachv1.ReadResponse) {
 	responses := make([]*sunreachv1.ReadResponse, len(shards))
-	var group sync.WaitGroup
+	var group panics.WaitGroup
 	for index, id := range shards {
 		group.Go(func() {
 			if response := r.readOptionalShard(ctx, id, request); response.GetDrop() != nil {

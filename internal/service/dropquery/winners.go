@@ -5,10 +5,10 @@ import (
 	"context"
 	"slices"
 	"strconv"
-	"sync"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/api/token"
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
@@ -19,7 +19,7 @@ func (r *Reader) ReadWinnerPage(ctx context.Context, request *sunreachv1.ReadReq
 	query, layout := request.GetListDropWinners(), r.GetWorld().Regions
 	shards := layout.ListShards()
 	responses := make([]*sunreachv1.ReadResponse, len(shards))
-	var group sync.WaitGroup
+	var group panics.WaitGroup
 	for index, id := range shards {
 		group.Go(func() { responses[index], _ = r.ReadShard(ctx, id, request) })
 	}

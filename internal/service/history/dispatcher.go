@@ -7,8 +7,11 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 // maxJoinDistance is how many entries a stream may be behind the live dispatcher when it joins. One filtered read covers them.
@@ -79,7 +82,7 @@ func (d *dispatcher) addSubscription(added *subscription) {
 		ctx, d.stop = context.WithCancel(context.Background())
 		d.wake, d.subscriptions, d.ledgerEnd, d.isMissing = make(chan struct{}, 1), map[*subscription]struct{}{}, added.nextSequence, false
 		d.accounts.subscriptions = map[uint64][]*subscription{}
-		go d.run(ctx, d.wake)
+		go d.runIsolated(ctx, d.wake)
 	}
 	added.dispatcher, added.joinedReadIndex, d.subscriptions[added] = d, d.readIndex, struct{}{}
 	d.accounts.addSubscription(added)
@@ -95,6 +98,23 @@ func (d *dispatcher) removeSubscription(removed *subscription) {
 	// The next filter names this one as its base, so that the leader frees it.
 	d.stop, d.accounts = nil, accountTable{filter: &sunreachv1.ShardLedgerFilter{Id: d.accounts.filter.GetId()}}
 }
+
+// runIsolated ends the subscriptions after a panic, because some may have only part of a read. Their clients resume from their cursors.
+func (d *dispatcher) runIsolated(ctx context.Context, wake <-chan struct{}) {
+	if panics.Catch(func() { d.run(ctx, wake) }) == nil {
+		return
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if ctx.Err() == nil {
+		d.entries = d.entries[:0]
+		for subscribed := range d.subscriptions {
+			subscribed.detach(errPanic)
+		}
+	}
+}
+
+var errPanic = protocol.NewErrorf(command.CodeUnavailable, "the node has failed while it read a ledger, and its log has the cause; resume from the last cursor")
 
 // run reads the shard until ctx ends. It waits for the next poll after a read that has failed or reached the ledger's end.
 func (d *dispatcher) run(ctx context.Context, wake <-chan struct{}) {

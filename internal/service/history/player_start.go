@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
@@ -78,7 +79,7 @@ func (s *stream) backfillPlayers(ctx context.Context, shard topology.ShardID, st
 	for account, start := range starts {
 		player := s.world.Regions.FormatPlayer(topology.PlayerID{Region: shard.Region(), Account: account})
 		group.Go(func() error {
-			if err := (&backfill{s, shard, account, player, start, endSequence}).run(ctx); !hasCode(err, command.CodePlayerErased) {
+			if err := panics.CatchError(func() error { return (&backfill{s, shard, account, player, start, endSequence}).run(ctx) }); !hasCode(err, command.CodePlayerErased) {
 				return err
 			}
 			return nil // An erased player has no events to catch up on, and must not end those of the others.

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
@@ -232,6 +233,8 @@ func (r *shardReader) runPoll(id topology.ShardID, started *poll) {
 	r.mutex.Lock()
 	delete(r.polls, id)
 	r.mutex.Unlock()
-	started.result = r.readPages(context.Background(), id, started.firstSequence)
+	if err := panics.Catch(func() { started.result = r.readPages(context.Background(), id, started.firstSequence) }); err != nil {
+		started.result = &chunk{err: err}
+	}
 	close(started.done)
 }

@@ -7,6 +7,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
@@ -49,7 +50,10 @@ func (s *stream) startShards(ctx context.Context, index Index) error {
 	defer cancel()
 	// The watermarks are as of the opening, not as of the reads' timeout.
 	watermarkResult := make(chan map[topology.ShardID]hlc.Timestamp, 1)
-	go func() { watermarkResult <- index.GetWatermarks(ctx, shards) }()
+	panics.Go(func() {
+		defer close(watermarkResult) // After a panic, no shard has a watermark.
+		watermarkResult <- index.GetWatermarks(ctx, shards)
+	})
 	getWatermarks := sync.OnceValue(func() map[topology.ShardID]hlc.Timestamp { return <-watermarkResult })
 	for shard, end := range s.reader.readShards(ctx, requests) {
 		if end.err == nil {
@@ -114,4 +118,11 @@ func (r *shardReader) findSequence(ctx context.Context, shard topology.ShardID, 
 		return low - 1, last.err
 	}
 	return last.skipGaps(low), last.err
+}
+
+// startIsolatedShard is startShard, whose panic ends the stream.
+func (s *stream) startIsolatedShard(ctx context.Context, shard topology.ShardID, start shardStart, playerStarts map[uint64]playerStart) {
+	if panics.Catch(func() { s.startShard(ctx, shard, start, playerStarts) }) != nil {
+		s.sendUpdate(ctx, update{apply: func() error { return errPanic }})
+	}
 }

@@ -167,7 +167,7 @@ func (s *stream) run(ctx context.Context, send func(*sunreachv1.LedgerBatch) err
 		if s.positions[shard]&startTimeFlag != 0 {
 			s.missingShards[shard] = struct{}{}
 		}
-		go s.startShard(ctx, shard, shardStart{s.positions[shard], s.markEnds[shard]}, maps.Clone(s.playerStarts[shard]))
+		go s.startIsolatedShard(ctx, shard, shardStart{s.positions[shard], s.markEnds[shard]}, maps.Clone(s.playerStarts[shard]))
 	}
 	heartbeat, collection := time.NewTicker(heartbeatInterval), time.NewTimer(math.MaxInt64)
 	defer heartbeat.Stop()

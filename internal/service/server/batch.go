@@ -58,6 +58,8 @@ type batchStream struct {
 	isDraining atomic.Bool
 	// isCancelled is set once the RPC's context has ended. Asking that would visit each of its parents.
 	isCancelled atomic.Bool
+	// hasPanicked is set before isCancelled, whatever the context.
+	hasPanicked atomic.Bool
 	// acceptsRepeatedReads is BatchRequest.accepts_repeated_reads.
 	acceptsRepeatedReads atomic.Bool
 	alignment            roundAlignment
@@ -104,7 +106,7 @@ func (s *Server) serveBatchStream(rpc grpc.ServerStream) error {
 		defer context.AfterFunc(rpc.Context(), stream.cancelWriter)()
 	} else {
 		// Returning cancels the RPC's context, which ends the reader.
-		go stream.runReader()
+		go stream.runIsolated(stream.runReader)
 		done := make(chan struct{})
 		defer close(done)
 		go stream.watchEvents(*s.topologySignal.Load(), done)

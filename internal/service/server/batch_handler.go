@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 )
 
@@ -12,7 +13,7 @@ import (
 func (s *batchStream) startHandlers(calls []*rpc.Call) {
 	if len(calls) > 0 {
 		copied := slices.Clone(calls)
-		s.server.goroutines.startTask(func() { s.runHandlers(copied) })
+		s.server.goroutines.startTask(func() { s.runIsolated(func() { s.runHandlers(copied) }) })
 	}
 }
 
@@ -59,7 +60,9 @@ func (s *batchStream) FallBack(ctx context.Context, call *rpc.Call) {
 		return
 	}
 	s.server.goroutines.startTask(func() {
-		s.server.runReadHandler(ctx, handler, call, reservation)
+		if panics.Catch(func() { s.server.runReadHandler(ctx, handler, call, reservation) }) != nil {
+			failCall(call, errRequestPanic)
+		}
 		call.IsQueryRetained = true // A handler's hedged request may outlive the call.
 		s.Complete([]*rpc.Call{call})
 	})

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/auth"
@@ -109,7 +110,12 @@ func (r *batchReader) startMessage(message []byte) error {
 		for index, call := range rpc.IterateClearedCalls(calls[:len(elements)]) {
 			call.Tag, call.ReceivedAt = r.batch.IDs[kind][index], receivedAt
 			bufferSizeBytes += cap(call.EncodedResponse)
-			if failure := r.addCall(call, grpccodec.Kind(kind), elements[index]); failure != nil {
+			var failure *protocol.Error
+			if panics.Catch(func() { failure = r.addCall(call, grpccodec.Kind(kind), elements[index]) }) != nil {
+				failure, r.writes = errRequestPanic, writeDecoder{}
+				delete(r.builder.retryChecks, call)
+			}
+			if failure != nil {
 				r.addFailedCall(call, failure)
 			}
 			// The Backend may replace the command, so the size is recorded.
@@ -163,7 +169,8 @@ func (r *batchReader) completeFailedCalls() {
 	r.Complete(slices.DeleteFunc(r.failedCalls, func(call *rpc.Call) (needsCheck bool) {
 		query, check := r.takeChecks(call)
 		if query != nil {
-			go r.runRetryCheck(call, query)
+			stream := r.batchStream // r is reused.
+			go stream.runIsolated(func() { stream.runRetryCheck(call, query) })
 			return true
 		}
 		if check != nil {

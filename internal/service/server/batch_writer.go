@@ -74,6 +74,9 @@ func (s *batchStream) runWriter() error {
 			return readerError
 		}
 		if <-s.writerSignal; s.isCancelled.Load() {
+			if s.hasPanicked.Load() {
+				return convertError(errRPCPanic)
+			}
 			return convertError(s.rpc.Context().Err())
 		}
 	}
@@ -82,11 +85,11 @@ func (s *batchStream) runWriter() error {
 // writeResponses sends at least one message. isImpaired is what the last has said.
 func (s *batchStream) writeResponses(calls []*rpc.Call, refused *refusedIDs) (isImpaired bool, err error) {
 	writer := batchWriters.Get().(*batchWriter)
-	defer batchWriters.Put(writer)
 	writer.batchStream, writer.builder.server = s, s.server
 	err = writer.sendResponses(calls, refused)
-	writer.batchStream = nil
-	return writer.control.Impaired, err
+	writer.batchStream, isImpaired = nil, writer.control.Impaired
+	batchWriters.Put(writer) // After a panic its frame would have this stream's responses.
+	return isImpaired, err
 }
 
 func (w *batchWriter) sendResponses(calls []*rpc.Call, refused *refusedIDs) error {

@@ -5,10 +5,10 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -39,7 +39,7 @@ func (s *Server) newWorldReadHandler(fullMethod string, merge func(*sunreachv1.R
 		defer cancel()
 		shards := world.Regions.ListShards()
 		responses := make([]*sunreachv1.ReadResponse, len(shards))
-		var group sync.WaitGroup
+		var group panics.WaitGroup
 		for index, id := range shards {
 			group.Go(func() { responses[index], _ = s.readShard(shardContext, id, request) }) // After an error, the response is nil.
 		}

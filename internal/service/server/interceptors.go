@@ -71,6 +71,10 @@ func (s *Server) AuthenticateHTTP(r *http.Request) (*auth.Principal, error) {
 // serveAdmitted calls serve with a context that has the caller's auth.Principal and account,
 // if the token, the role and the rate allow the RPC. No request has been read by then.
 func (s *Server) serveAdmitted(ctx context.Context, fullMethod string, serve func(context.Context) error) error {
+	return serveIsolated(func() error { return s.admitAndServe(ctx, fullMethod, serve) })
+}
+
+func (s *Server) admitAndServe(ctx context.Context, fullMethod string, serve func(context.Context) error) error {
 	// A context has a principal if the gateway has admitted the call.
 	if auth.IsPublicMethod(fullMethod) || auth.FromContext(ctx) != nil {
 		return s.serveConfirmingFailure(ctx, fullMethod, serve)

@@ -101,6 +101,10 @@ func checkQueuedCall(ctx context.Context) *protocol.Error {
 }
 
 func (s *batchStream) startCalls(calls []*rpc.Call) {
+	s.runIsolated(func() { s.startQueuedCalls(calls) })
+}
+
+func (s *batchStream) startQueuedCalls(calls []*rpc.Call) {
 	if failure := checkQueuedCall(s.call.ctx); failure != nil {
 		for _, call := range calls {
 			failCall(call, failure)

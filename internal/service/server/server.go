@@ -178,7 +178,7 @@ func New(config Config) *Server {
 	s.openCalls.calls = map[*openCall]struct{}{}
 	s.AnnounceTopology()
 	s.grpcServer = grpc.NewServer(
-		grpc.ForceServerCodecV2(grpccodec.Codec{}),
+		grpc.ForceServerCodecV2(isolatingCodec{}),
 		grpc.InTapHandle(s.admitPublicCall),
 		grpc.StreamInterceptor(s.interceptStream),
 		grpc.NumStreamWorkers(config.StreamWorkerCount),
@@ -195,7 +195,7 @@ func New(config Config) *Server {
 	s.gateway = s.newGateway()
 	s.registerHTTPRoutes()
 	s.httpServer = &http.Server{
-		Handler: http.HandlerFunc(s.serveHTTP), MaxHeaderBytes: maxHeaderSizeBytes,
+		Handler: isolateHTTPHandler(s.serveHTTP), MaxHeaderBytes: maxHeaderSizeBytes,
 		// The server clears the read deadline when it has read the body, so that does not end a stream.
 		ReadHeaderTimeout: handshakeTimeout, ReadTimeout: httpReadTimeout, IdleTimeout: idleTimeout,
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {

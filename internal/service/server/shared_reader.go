@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/routing"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
@@ -144,10 +145,13 @@ func (r *sharedReader) runRefresh(key sharedKey, topic *sharedTopic) {
 	})
 
 	startedAt := time.Now()
-	response := r.read(topic.request)
+	var response *sunreachv1.ReadResponse
+	if panics.Catch(func() { response = r.read(topic.request) }) != nil {
+		response = newPanicResponse()
+	}
 	duration := time.Since(startedAt)
 	for _, answer := range answers {
-		answer(response)
+		_ = panics.Catch(func() { answer(response) }) // That call ends with its caller's timeout.
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

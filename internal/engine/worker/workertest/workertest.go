@@ -64,6 +64,8 @@ type Replica struct {
 	Node   *local.Node
 	Router *Router
 	Queue  executor.SerialQueue
+	// Config is that of Install.
+	Config worker.Config
 	// LastIndex is the index of the last applied entry.
 	LastIndex uint64
 }
@@ -91,7 +93,8 @@ func Load(t *testing.T, node *local.Node, records kv.Reader) *Replica {
 		t.Fatal(err)
 	}
 	replica := &Replica{Worker: loaded, Node: node, Router: new(Router)}
-	loaded.Install(worker.Config{Node: node, Router: replica.Router, Store: store{records, &replica.Queue}})
+	replica.Config = worker.Config{Node: node, Router: replica.Router, Store: store{records, &replica.Queue}}
+	loaded.Install(replica.Config)
 	return replica
 }
 
