@@ -64,9 +64,12 @@ type Receiver struct {
 	channels    map[channelKey]*inboundChannel
 	// The senders' windows bound the queues.
 	queues [outbox.LaneCount]deque.Deque[queuedBatch]
-	// waiting has, in order of arrival, the batches that need a later catalog than catalogRevision.
+	// waiting has, in order of arrival, the batches that need a later catalog than catalogRevision, or are paused.
 	waiting         []queuedBatch
 	catalogRevision uint64
+	// While isPaused, the transfers of all sources but unpausedSources wait.
+	isPaused        bool
+	unpausedSources []topology.ShardID
 	unreported      []*inboundChannel
 	congestion      admission.Congestion
 }
@@ -106,7 +109,7 @@ func (r *Receiver) Receive(segment Segment, previousHop topology.NodeID) {
 }
 
 func (r *Receiver) queueBatch(batch queuedBatch) {
-	if batch.catalogRevision > r.catalogRevision {
+	if batch.catalogRevision > r.catalogRevision || r.isPaused && batch.Lane != outbox.LaneMarket && !slices.Contains(r.unpausedSources, batch.Source) {
 		r.waiting = append(r.waiting, batch)
 	} else {
 		r.queues[batch.Lane].PushBack(batch)
@@ -116,11 +119,32 @@ func (r *Receiver) queueBatch(batch queuedBatch) {
 // SetCatalogRevision releases the messages that wait for the shard to have revision.
 func (r *Receiver) SetCatalogRevision(revision uint64) {
 	if revision > r.catalogRevision {
-		waiting := r.waiting
-		r.waiting, r.catalogRevision = nil, revision
-		for _, batch := range waiting {
-			r.queueBatch(batch)
-		}
+		r.catalogRevision = revision
+		r.requeueWaitingBatches()
+	}
+}
+
+// PauseTransfers holds back the arriving messages outside the market lane, except those of unpausedSources.
+// They stay unacknowledged, so their senders keep them, and stop at their windows. It does nothing during a pause.
+func (r *Receiver) PauseTransfers(unpausedSources []topology.ShardID) {
+	if !r.isPaused {
+		r.isPaused, r.unpausedSources = true, unpausedSources
+	}
+}
+
+// ResumeTransfers undoes any PauseTransfers.
+func (r *Receiver) ResumeTransfers() {
+	if r.isPaused {
+		r.isPaused = false
+		r.requeueWaitingBatches()
+	}
+}
+
+func (r *Receiver) requeueWaitingBatches() {
+	waiting := r.waiting
+	r.waiting = nil
+	for _, batch := range waiting {
+		r.queueBatch(batch)
 	}
 }
 
@@ -166,6 +190,7 @@ func (r *Receiver) dequeueLane(lane outbox.Lane, maxCount int, add func(outbox.B
 // Drain removes the queued messages, for the shard's next leader. It is the Receiver's last use.
 func (r *Receiver) Drain(visit func(segment Segment, previousHop topology.NodeID)) {
 	r.SetCatalogRevision(math.MaxUint64)
+	r.ResumeTransfers()
 	for lane := range r.queues {
 		for queue := &r.queues[lane]; queue.Len() > 0; {
 			batch := queue.PopFront()

@@ -35,6 +35,16 @@ func (s *Sequencer) AcceptSegment(segment relay.Segment, previousHop topology.No
 	return true
 }
 
+// pauseTransfersWithoutDiskSpace keeps other cells from filling the disk's reserve. The own cell takes no new writes, so its transfers
+// end. The market lane continues, because players wait for its answers, and it brings the settings that free space.
+func (s *Sequencer) pauseTransfersWithoutDiskSpace() {
+	if s.lacksDiskSpace() && s.node.Cell != nil {
+		s.receiver.PauseTransfers(s.node.Cell.Shards)
+	} else {
+		s.receiver.ResumeTransfers()
+	}
+}
+
 // addMessages moves one entry's share of the queued messages to builder, and returns how many are outside the backlog lane.
 func (s *Sequencer) addMessages(builder *economy.EntryBuilder, commandCount int) (liveCount int) {
 	s.receiver.Dequeue(commandCount, s.shared.Workers.CountDrainingShards(s.replica.Worker, s.timestamp), func(batch outbox.Batch) {

@@ -289,6 +289,7 @@ func (s *Sequencer) observeAppliedEntries() {
 // ObserveStatus follows the shard's log, whose term is the Sequencer's, and passes the confirmed reads to the worker, which must be idle.
 func (s *Sequencer) ObserveStatus(status replication.GroupStatus) {
 	s.isServing, s.needsNearlyFullFollower, s.hasCheckpointBacklog = status.IsServing, status.NeedsNearlyFullFollower, status.HasCheckpointBacklog
+	s.pauseTransfersWithoutDiskSpace()
 	for requested := &s.reads.requested; requested.Len() > 0 && requested.At(0).ticket <= status.ConfirmedReadTicket; {
 		s.replica.Worker.AddRead(requested.PopFront().call)
 	}

@@ -293,3 +293,31 @@ func TestCheckpointBacklogRefusesOnlyNewCostlyWrites(t *testing.T) {
 	s.finishCycle()
 	s.RequireCodes(t, command.CodeOK, command.CodeOK, command.CodeOverloaded, command.CodeOK, command.CodeOK)
 }
+
+func TestFullDiskLeavesTransfersOfOtherCellsWithTheirSenders(t *testing.T) {
+	t.Parallel()
+	s := newTestShard(t)
+	s.isDiskFull = true
+	s.finishCycle()
+	receiveMessage := func(source topology.ShardID, lane outbox.Lane) {
+		messages := outbox.New(source)
+		messages.Append(s.sequencer.shard, lane, []byte{1})
+		s.sequencer.AcceptSegment(relay.Segment{Batch: messages.Read(s.sequencer.shard, lane, 1, 1)}, 4)
+	}
+	requireDequeuedLanes := func(expected ...outbox.Lane) {
+		t.Helper()
+		var lanes []outbox.Lane
+		if s.sequencer.receiver.Dequeue(0, 1, func(batch outbox.Batch) { lanes = append(lanes, batch.Lane) }); !slices.Equal(lanes, expected) {
+			t.Fatalf("the next entry has messages of lanes=%v, expected %v", lanes, expected)
+		}
+	}
+	for _, lane := range []outbox.Lane{outbox.LaneMarket, outbox.LaneTransfer, outbox.LaneBacklog} {
+		receiveMessage(localtest.WestShard, lane)
+	}
+	requireDequeuedLanes(outbox.LaneMarket)
+	receiveMessage(s.replica.Node.Cell.Shards[0], outbox.LaneTransfer)
+	requireDequeuedLanes(outbox.LaneTransfer)
+	s.isDiskFull = false
+	s.finishCycle()
+	requireDequeuedLanes(outbox.LaneTransfer, outbox.LaneBacklog)
+}

@@ -83,7 +83,7 @@ func (s *Sequencer) acceptWrite(call *rpc.Call) {
 }
 
 func (s *Sequencer) enqueueWrite(write acceptedWrite) {
-	// The disk's reserve is for reads, for what is in transit, and for an operator who shortens a retention.
+	// The disk's reserve is for reads, for the answers to requests in progress, and for an operator who shortens a retention.
 	call, lacksDiskSpace := write.call, s.lacksDiskSpace()
 	switch {
 	case write.isOverLimit || lacksDiskSpace && !mayUseDiskReserve(&call.Header) || s.hasCheckpointBacklog && write.cost >= minCostlyWriteCost:
