@@ -13,7 +13,11 @@ const maxSingleTreeLeafCount = 2
 // scope names a set of books. Each listing is in one book of its item type's scope, in one of worldScope, and in one for each property of its item.
 type scope uint64
 
-const worldScope scope = 1 << 32
+const (
+	worldScope scope = 1 << 32
+	// removedScope has no book.
+	removedScope = worldScope + 1
+)
 
 func getAssetScope(asset catalog.AssetID) scope { return scope(asset) }
 
@@ -37,7 +41,7 @@ type book struct {
 	entryCount uint32
 }
 
-// listBooks returns the books of a scope. A book stays once it exists, but moves when its scope gets another.
+// listBooks returns the books of a scope. A book moves when its scope gets another. It stays, unless a sweep finds its property scope empty.
 func (x *Index) listBooks(extent scope) []book {
 	books, _ := x.books.Get(uint64(extent))
 	return books
@@ -56,7 +60,11 @@ func (x *Index) createBook(extent scope, key bookKey) {
 	books := x.listBooks(extent)
 	if books == nil {
 		scopeSet := getScopeSet(getTreeSet(extent, key, orderPrice))
-		x.scopes[scopeSet] = append(x.scopes[scopeSet], extent)
+		if free := x.freeScopeIndexes[scopeSet]; len(free) > 0 {
+			x.scopes[scopeSet][free[len(free)-1]], x.freeScopeIndexes[scopeSet] = extent, free[:len(free)-1]
+		} else {
+			x.scopes[scopeSet] = append(x.scopes[scopeSet], extent)
+		}
 	}
 	x.books.Set(uint64(extent), slices.Concat(books, []book{{bookKey: key, roots: [orderCount]node{emptyNode, emptyNode}}}))
 }

@@ -49,22 +49,35 @@ func getBucket(value int64) scope {
 
 // propertyScopes are those of one property. A listing whose item has the property is in one of them too.
 type propertyScopes struct {
+	name  string
 	first scope
-	// used has those that have had a listing, in ascending order.
+	// used has those that have a book, in ascending order.
 	used []scope
 }
 
 func (x *Index) findOrCreatePropertyScope(property Property) scope {
 	target := x.properties[string(property.Name)]
 	if target == nil {
-		target = &propertyScopes{first: firstPropertyScope + scope(len(x.properties))<<bucketBitCount}
-		x.properties[string(property.Name)] = target
+		target = &propertyScopes{name: string(property.Name), first: firstPropertyScope + x.createdPropertyCount<<bucketBitCount}
+		x.properties[target.name], x.propertiesByScope[target.first] = target, target
+		x.createdPropertyCount++
 	}
 	extent := target.first + getBucket(property.Value)
 	if index, exists := slices.BinarySearch(target.used, extent); !exists {
-		target.used = slices.Insert(target.used, index, extent)
+		target.used, x.budget = slices.Insert(target.used, index, extent), x.budget+sweptCountPerPropertyScope
 	}
 	return extent
+}
+
+// removePropertyScope forgets a scope without entries, and with the last one its property. A game may put IDs into the names.
+func (x *Index) removePropertyScope(extent scope) {
+	x.books.Delete(uint64(extent))
+	target := x.propertiesByScope[extent>>bucketBitCount<<bucketBitCount]
+	index, _ := slices.BinarySearch(target.used, extent)
+	if target.used = slices.Delete(target.used, index, index+1); len(target.used) == 0 {
+		delete(x.properties, target.name)
+		delete(x.propertiesByScope, target.first)
+	}
 }
 
 // listPropertyScopes returns the scopes with every item whose own value passes filter.

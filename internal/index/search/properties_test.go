@@ -221,3 +221,38 @@ func BenchmarkAffixSearch(b *testing.B) {
 		})
 	}
 }
+
+func TestIndexForgetsThePropertyNamesOfClosedListings(t *testing.T) {
+	t.Parallel()
+	const roundCount, listingCount, nameCount = 20, 100, 32
+	a, shard := createArmory(t, 600, 60), testLayout.ListShards()[0]
+	for round := range roundCount {
+		var additions, removals []byte
+		for number := range listingCount {
+			values := map[string]int64{"level": int64(round)}
+			for index := range nameCount {
+				values[fmt.Sprint("gem", round, "_", number, "_", index)] = 1
+			}
+			listing := generateListing(a.random, topology.NewObjectID(shard, uint64(1000+round*listingCount+number)), drawAsset(a.random, a.assets.CountAssets()), 400)
+			listing.Document = encodeProperties(values)
+			if additions = AppendListing(additions, &listing); number == 0 {
+				a.listings[listing.ID] = listing
+			} else {
+				removals = AppendRemoval(removals, listing.ID, 0)
+			}
+		}
+		if err := a.index.applyPayload(shard, append(additions, removals...)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if count := len(a.index.properties); count > 3*listingCount*nameCount {
+		t.Errorf("the index has %d property names, expected at most those of three rounds of %d", count, listingCount*nameCount)
+	}
+	checkTrees(t, a.index, len(a.listings))
+	for _, filter := range []PropertyFilter{a.newFilter("gem0_0_0", 1, 1), a.newFilter("gem0_1_0", 1, 1), a.newFilter("gem19_0_31", 1, 1), a.newFilter("level", 0, 10)} {
+		query := &Query{MaxPrice: math.MaxInt64, Limit: 1000, Filters: []PropertyFilter{filter}}
+		if actual, _ := searchPage(a.index, query); !reflect.DeepEqual(actual, a.searchByFullScan(query)) {
+			t.Errorf("a search for %s returned %d listings that differ from the expected", filter.Name, len(actual))
+		}
+	}
+}

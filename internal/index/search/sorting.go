@@ -36,10 +36,14 @@ type sortedListings struct {
 	sortedChunkCount uint32
 	// books is keyed by scope. flat.Map hashes a uint64 faster.
 	books flat.Map[uint64, []book]
-	// scopes has the keys of books, by the result of getScopeSet.
-	scopes [treeSetCount][]scope
-	// properties is keyed by name.
-	properties map[string]*propertyScopes
+	// scopes has the keys of books, by the result of getScopeSet. A sweep's cursor is an index of it, so a
+	// removal leaves a removedScope, whose index is in freeScopeIndexes until it is reused.
+	scopes           [treeSetCount][]scope
+	freeScopeIndexes [treeSetCount][]int
+	// properties is keyed by name, and propertiesByScope by propertyScopes.first.
+	properties           map[string]*propertyScopes
+	propertiesByScope    map[scope]*propertyScopes
+	createdPropertyCount scope
 	// The summaries agree with categoryCatalog, unless that is nil.
 	categories      categoryTable
 	categoryCatalog *catalog.Catalog
@@ -54,7 +58,7 @@ type sortedListings struct {
 func (x *Index) resetSortedListings(sortedChunkCount uint32) {
 	x.sortedListings = sortedListings{
 		sortedChunkCount: sortedChunkCount, categories: newCategoryTable(), uncategorized: map[catalog.AssetID]topology.RegionSet{},
-		properties: map[string]*propertyScopes{}, sweeper: sweeper{cursors: newSweepCursors()},
+		properties: map[string]*propertyScopes{}, propertiesByScope: map[scope]*propertyScopes{}, sweeper: sweeper{cursors: newSweepCursors()},
 	}
 	x.isSearchable.Store(sortedChunkCount == math.MaxUint32)
 }

@@ -19,6 +19,8 @@ const (
 	sweptCountPerChunk, maxSavedBudget = 16, 128 << 10
 	// leafSweepCost is that of reaching a leaf, in entries.
 	leafSweepCost = 8
+	// sweptCountPerPropertyScope is read for each new scope of a property, so that the sweep removes empty ones faster than they arise.
+	sweptCountPerPropertyScope = 4 * leafSweepCost
 	// sweptCountPerFreedSlot spreads the freeing of a finished sweep's slots over the start of the next.
 	sweptCountPerFreedSlot = 4
 	// prefetchedScopeCount is the number of scopes whose cache misses overlap.
@@ -71,6 +73,8 @@ type sweeper struct {
 	// A dead slot cannot be reused while an entry refers to it. retired have died during the current
 	// sweep, and swept before it. released have had a whole sweep, and are about to be freed.
 	retired, swept, released []location
+	// emptyScopeIndexes has, by set of trees, the property scopes in which the running advanceSweep has left no entry.
+	emptyScopeIndexes [treeSetCount][]int
 }
 
 // retireSlot removes the listing at stored from searches.
@@ -113,7 +117,28 @@ func (x *Index) advanceSweep(cursors *sweepCursors, entryCount, helperCount int)
 		cursors[treeSet] = cursor
 		totalCost.Add(int64(cost))
 	})
+	x.removeEmptyScopes()
 	return int(totalCost.Load())
+}
+
+// removeEmptyScopes follows the tasks of a sweep, because their sets of trees share the maps.
+func (x *Index) removeEmptyScopes() {
+	for treeSet, indexes := range &x.emptyScopeIndexes {
+		for _, index := range indexes {
+			x.removePropertyScope(x.scopes[treeSet][index])
+			x.scopes[treeSet][index] = removedScope
+		}
+		x.freeScopeIndexes[treeSet], x.emptyScopeIndexes[treeSet] = append(x.freeScopeIndexes[treeSet], indexes...), indexes[:0]
+	}
+}
+
+func hasEntries(books []book) bool {
+	for index := range books {
+		if !books[index].roots[orderPrice].isEmpty() {
+			return true
+		}
+	}
+	return false
 }
 
 // sweepLeaf compacts the leaf at cursor if that is of treeSet, and advances the cursor.
@@ -127,6 +152,10 @@ func (x *Index) sweepLeaf(cursor *sweepCursor, treeSet int) (cost int) {
 		x.prefetchScopes(prefetches, scopes[cursor.scopeIndex:min(len(scopes), cursor.scopeIndex+prefetchedScopeCount)])
 	}
 	books, task := x.listBooks(extent), compaction{by: next.by, key: next.key, sweepPrefetches: prefetches}
+	if next.bookIndex >= len(books) { // The scope has been removed, possibly by another sweep while cursor was in it.
+		*cursor = sweepCursor{scopeIndex: cursor.scopeIndex + 1, next: firstSweepCursor.next}
+		return 1
+	}
 	current := &books[next.bookIndex]
 	if getTreeSet(extent, current.bookKey, next.by) == treeSet {
 		x.compactLeaf(&current.roots[next.by], &task)
@@ -145,6 +174,9 @@ func (x *Index) sweepLeaf(cursor *sweepCursor, treeSet int) (cost int) {
 	case next.bookIndex+1 < len(books):
 		*next = leafAddress{bookIndex: next.bookIndex + 1, key: minKey}
 	default:
+		if extent >= firstPropertyScope && !hasEntries(books) {
+			x.emptyScopeIndexes[treeSet] = append(x.emptyScopeIndexes[treeSet], cursor.scopeIndex)
+		}
 		*cursor = sweepCursor{scopeIndex: cursor.scopeIndex + 1, next: firstSweepCursor.next}
 	}
 	return leafSweepCost + task.readCount
