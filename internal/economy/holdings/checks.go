@@ -64,8 +64,12 @@ func (h *Holdings) CheckMints(owner *Player, debits, credits []command.Amount) c
 			}
 			uniqueCount += credit.Quantity
 		default:
-			balance := h.GetBalance(owner, credit.Asset) - sumQuantities(debits, credit.Asset) + sumQuantities(credits[:index], credit.Asset)
-			if credit.Quantity > asset.BalanceLimit-balance {
+			earlierQuantity := sumQuantities(credits[:index], credit.Asset)
+			balance, quantity := h.GetBalance(owner, credit.Asset)-sumQuantities(debits, credit.Asset)+earlierQuantity, credit.Quantity
+			if earlierQuantity == 0 {
+				quantity -= h.getRepayment(owner, credit.Asset, quantity)
+			}
+			if quantity > asset.BalanceLimit-balance {
 				return command.Result{Code: command.CodeBalanceLimit, Asset: credit.Asset, Value: asset.BalanceLimit}
 			}
 		}

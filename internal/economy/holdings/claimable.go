@@ -29,10 +29,13 @@ func (h *Holdings) CheckRoom(owner *Player, amounts []command.Amount) command.Re
 	for index := range amounts {
 		amount, asset := &amounts[index], h.getAsset(amounts[index].Asset)
 		balance, earlierQuantity := h.GetBalance(owner, amount.Asset), sumQuantities(amounts[:index], amount.Asset)
-		if amount.Serial == 0 && amount.Quantity+earlierQuantity > asset.BalanceLimit-balance {
+		totalQuantity := amount.Quantity + earlierQuantity
+		repayment := h.getRepayment(owner, amount.Asset, totalQuantity)
+		earlierQuantity, totalQuantity = max(0, earlierQuantity-repayment), totalQuantity-repayment
+		if amount.Serial == 0 && totalQuantity > asset.BalanceLimit-balance {
 			return command.Result{Code: command.CodeBalanceLimit, Asset: amount.Asset, Value: asset.BalanceLimit}
 		}
-		if amount.Serial != 0 || asset.Kind != catalog.KindCurrency && balance == 0 && earlierQuantity == 0 {
+		if amount.Serial != 0 || asset.Kind != catalog.KindCurrency && balance == 0 && earlierQuantity == 0 && totalQuantity > 0 {
 			slotCount++
 		}
 	}

@@ -41,6 +41,26 @@ func (h *Holdings) getDebt(owner *Player, asset catalog.AssetID) int64 {
 	return 0
 }
 
+// getRepayment returns the part of a credit of quantity that repays a debt, and so needs no room in the inventory.
+func (h *Holdings) getRepayment(owner *Player, asset catalog.AssetID, quantity int64) int64 {
+	if owner == nil || h.context.Superseded.LimitsRepayments {
+		return 0
+	}
+	return min(quantity, h.getDebt(owner, asset))
+}
+
+// creditDebtor credits the repayment by itself if all of amount does not fit in the inventory.
+func (h *Holdings) creditDebtor(owner *Player, amount command.Amount, cause *Cause) {
+	repayment := command.Amount{Asset: amount.Asset, Quantity: h.getRepayment(owner, amount.Asset, amount.Quantity)}
+	if repayment.Quantity > 0 && amount.Quantity > h.getHeadroom(owner, h.getAsset(amount.Asset), 0) {
+		h.creditInventory(owner, &repayment, cause, true)
+		amount.Quantity -= repayment.Quantity
+	}
+	if amount.Quantity > 0 {
+		h.creditInventory(owner, &amount, cause, false)
+	}
+}
+
 // repayDebt follows a credit that has left owner with balance of asset.
 func (h *Holdings) repayDebt(owner *Player, asset catalog.AssetID, balance int64) {
 	repayment := command.Amount{Asset: asset, Quantity: min(balance, h.getDebt(owner, asset))}

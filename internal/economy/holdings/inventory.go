@@ -71,9 +71,10 @@ func (h *Holdings) putAvailable(owner *Player, amount *command.Amount, ignoresLi
 }
 
 // GetHeadroom returns the greatest quantity of a currency or stackable item that
-// fits in the inventory. It is negative if the balance exceeds a lowered limit.
+// repays a debt or fits in the inventory. It is negative if the balance exceeds a lowered limit.
 func (h *Holdings) GetHeadroom(owner *Player, asset catalog.AssetID) int64 {
-	return h.getHeadroom(owner, h.getAsset(asset), h.GetBalance(owner, asset))
+	headroom := h.getHeadroom(owner, h.getAsset(asset), h.GetBalance(owner, asset))
+	return headroom + h.getRepayment(owner, asset, math.MaxInt64-max(0, headroom))
 }
 
 func (h *Holdings) getHeadroom(owner *Player, asset *catalog.Asset, balance int64) int64 {

@@ -54,9 +54,10 @@ func (h *Holdings) Move(from, to Position, amount *command.Amount, cause *Cause)
 	}
 	switch to.location {
 	case LocationAvailable:
-		holding, balance := h.putAvailable(to.player, amount, to.ignoresLimits)
-		if h.appendLedgerEntry(to.player, cause, holding, amount, 1, balance); to.player.Value.hasDebts {
-			h.repayDebt(to.player, amount.Asset, balance)
+		if to.player.Value.hasDebts && !to.ignoresLimits {
+			h.creditDebtor(to.player, *amount, cause)
+		} else {
+			h.creditInventory(to.player, amount, cause, to.ignoresLimits)
 		}
 	case locationDebt:
 		h.appendLedgerEntry(to.player, cause, ledger.HoldingDebt, amount, 1, h.changeDebt(to.player, amount.Asset, -amount.Quantity))
@@ -70,6 +71,13 @@ func (h *Holdings) Move(from, to Position, amount *command.Amount, cause *Cause)
 	case LocationMessage:
 	default:
 		panic(fmt.Sprintf("holdings: cannot move to location=%s", to.location))
+	}
+}
+
+func (h *Holdings) creditInventory(owner *Player, amount *command.Amount, cause *Cause, ignoresLimits bool) {
+	holding, balance := h.putAvailable(owner, amount, ignoresLimits)
+	if h.appendLedgerEntry(owner, cause, holding, amount, 1, balance); owner.Value.hasDebts {
+		h.repayDebt(owner, amount.Asset, balance)
 	}
 }
 

@@ -167,3 +167,22 @@ func TestReceiptThatPrecedesItsPlayerKeepsItsKey(t *testing.T) {
 	w.RequireKeyedWrite("ok", "east:404", "receipt:1", redeemFormat, "store:1", "")
 	w.RequireAssets("east:404", "gems=1000")
 }
+
+func TestRepaymentNeedsNoRoomInTheInventory(t *testing.T) {
+	const clawBackFormat = "claw_back {reason: 'exploit' shortfall_policy: SHORTFALL_POLICY_DEBT amounts {asset: %q quantity: %d}}"
+	const swords = "sword=1 sword=1 sword=1 sword=1"
+	w := economytest.NewCheckedWorld(t)
+	player := w.AddPlayer(1, 1)
+	w.MintAsset(player, "sword", 4)
+	w.MintAsset(player, "ore", 3)
+	w.RequireWrite("ok", player, clawBackFormat, "ore", 13)
+	w.MintAsset(player, "ore", 6)
+	w.RequireAssets(player, "gold=1 "+swords+" debt:ore=4")
+	w.MintAsset(player, "ore", 6)
+	w.RequireAssets(player, "gold=1 "+swords+" claimable:ore=2")
+
+	w.RequireWrite("ok", player, clawBackFormat, "gold", 1_500_001)
+	w.RequireWrite("balance_limit", player, "mint {reason: 'pardon' amounts {asset: 'gold' quantity: 2500001}}")
+	w.MintAsset(player, "gold", 1_500_007)
+	w.RequireAssets(player, "gold=7 "+swords+" claimable:ore=2")
+}
