@@ -1,5 +1,5 @@
 // Package archive keeps a world's checkpoints, logs and history outside its nodes, and rebuilds
-// any shard from them as of any entry. docs/backup.md describes it, and journal/archive.md its design.
+// any shard from them as of any entry. docs/archive.md describes it, and journal/archive.md its design.
 //
 //	EPOCH/topology/VERSION                a topology
 //	EPOCH/SHARD/checkpoints/POSITION      the list of a checkpoint's chunks
