@@ -70,6 +70,7 @@ func listParserOptions() []kong.Option {
 		kong.Vars{"version": version.Get(), "world_directory": defaultWorldDirectory},
 		kong.BindSingletonProvider(newSignalContext),
 		kong.OptionFunc(useDecimalIntegers),
+		kong.OptionFunc(usePrintedTimes),
 	}
 }
 
