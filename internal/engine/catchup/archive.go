@@ -81,7 +81,7 @@ func (u ArchiveUpdate) ToBatch(pageSizeBytes int) *kv.Batch {
 		batch.DeleteRange(ArchiveKeys.Lower, ArchiveKeys.Upper)
 	}
 	if len(u.added.Entries) > 0 {
-		batch.Set(archiveSummaryKey, wire.AppendUvarints(nil, u.result.LastIndex, uint64(u.result.SizeBytes)))
+		batch.Set(archiveSummaryKey, u.result.encode())
 	}
 	for rest := u.added; len(rest.Entries) > 0; {
 		var page Page

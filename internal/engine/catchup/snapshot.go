@@ -25,6 +25,8 @@ type SnapshotPolicy interface {
 	BeginSnapshot() (prefix []byte)
 	// RecordSnapshotIndex takes the index of the checkpoint that was opened.
 	RecordSnapshotIndex(index uint64)
+	// GetBacklog returns nil unless an upload needs entries up to that index.
+	GetBacklog(index uint64) *Backlog
 	// CanOmitHistory reports whether the snapshot may be the live state alone.
 	CanOmitHistory() bool
 }
@@ -46,6 +48,9 @@ type snapshotSource struct {
 	// unread is empty until selectRanges has decided.
 	unread       kv.Ranges
 	omitsHistory bool
+	archive      Archive
+	// backlog precedes unread, and is nil once it is sent.
+	backlog *backlogSource
 }
 
 // NewSnapshotSource returns the source of a transfer of KindSnapshot.
@@ -88,6 +93,9 @@ func (s *snapshotSource) open(chunk *Chunk, done func(error)) {
 			return
 		}
 		s.policy.RecordSnapshotIndex(s.metadata.Applied.Index)
+		if backlog := s.policy.GetBacklog(s.metadata.Applied.Index); backlog != nil {
+			s.backlog = newBacklogSource(*backlog, s.archive)
+		}
 		s.Read(chunk, done)
 	})
 }
@@ -101,6 +109,9 @@ func (s *snapshotSource) loadCheckpoint(prefix []byte) (err error) {
 	}
 	missing, err := replicastore.LoadMissingHistory(s.snapshot)
 	if err != nil {
+		return err
+	}
+	if s.archive, err = LoadArchive(s.snapshot); err != nil {
 		return err
 	}
 	s.isComplete = missing == nil
@@ -133,7 +144,14 @@ func (s *snapshotSource) selectRanges() error {
 func (s *snapshotSource) fillChunk(chunk *Chunk) (err error) {
 	payload := replicastore.Records(s.metadata.AppendTo(nil))
 	headerBytes := len(payload)
-	for limitBytes := headerBytes + s.transfers.config.ChunkBytes; len(s.unread) > 0 && len(payload) < limitBytes && err == nil; {
+	limitBytes := headerBytes + s.transfers.config.ChunkBytes
+	if s.backlog != nil {
+		var isDone bool
+		if payload, isDone, err = s.backlog.appendRecords(payload, s.snapshot, limitBytes); isDone {
+			s.backlog = nil
+		}
+	}
+	for s.backlog == nil && len(s.unread) > 0 && len(payload) < limitBytes && err == nil {
 		var covered kv.Range
 		payload, covered, err = payload.AppendRange(s.snapshot, s.unread[0], limitBytes)
 		s.unread = s.unread.Subtract(covered)

@@ -28,6 +28,7 @@ func requireNoError(t *testing.T, err error) {
 
 type testPolicy struct{ canOmitHistory bool }
 
+func (testPolicy) GetBacklog(uint64) *Backlog { return nil }
 func (testPolicy) BeginSnapshot() []byte      { return testPrefix }
 func (testPolicy) RecordSnapshotIndex(uint64) {}
 func (p testPolicy) CanOmitHistory() bool     { return p.canOmitHistory }

@@ -1,6 +1,7 @@
 package replicastore
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -64,9 +65,9 @@ func (r *Reader) Get(key []byte) ([]byte, error) {
 	return value, err
 }
 
-// Scan implements kv.Reader. An empty lower or nil upper is no bound.
+// Scan implements kv.Reader. An empty lower or nil upper is no bound. It visits the replica's own keys only if the range has no others.
 func (r *Reader) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
-	if len(lower) == 0 || lower[0] == 0 {
+	if (len(lower) == 0 || lower[0] == 0) && (upper == nil || bytes.Compare(upper, MachineKeys.Lower) > 0) {
 		lower = MachineKeys.Lower
 	}
 	end := kv.GetPrefixEnd(r.Prefix)

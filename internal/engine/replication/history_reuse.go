@@ -3,6 +3,7 @@ package replication
 import (
 	"github.com/sulvane/sunreach/internal/base/executor"
 	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/engine/catchup"
 	"github.com/sulvane/sunreach/internal/engine/replicastore"
 )
 
@@ -57,7 +58,7 @@ func (r *historyReuse) deleteOutdatedRecords() error {
 	if err != nil {
 		return err
 	}
-	r.missing, r.uncopied = missing, kv.Ranges{replicastore.MachineKeys}.Subtract(omitted.Ranges...)
+	r.missing, r.uncopied = missing, kv.Ranges{replicastore.MachineKeys}.Subtract(omitted.Ranges...).Add(catchup.BacklogKeys...)
 	batch := &kv.Batch{}
 	for _, keys := range (kv.Ranges{{Lower: replicastore.MetadataKey, Upper: replicastore.MachineKeys.Upper}}).Subtract(kept...) {
 		batch.DeleteRange(keys.Lower, keys.Upper)

@@ -42,6 +42,7 @@ func (s *incomingSnapshot) Store(chunk *catchup.Chunk, done func(error)) {
 	host, data := s.group.host, s.data
 	var metadata replicastore.Metadata
 	var missing *replicastore.MissingHistory
+	var archive catchup.Archive
 	host.runTask(executor.QueueStore, func() (err error) {
 		if err = catchup.StoreSnapshotChunk(host.config.Store, data.reader.Prefix, chunk); err != nil || !chunk.IsLast {
 			return err
@@ -51,6 +52,9 @@ func (s *incomingSnapshot) Store(chunk *catchup.Chunk, done func(error)) {
 		if metadata, err = replicastore.LoadMetadata(reader); err == nil {
 			missing, err = replicastore.LoadMissingHistory(reader)
 		}
+		if err == nil {
+			archive, err = catchup.LoadArchive(reader)
+		}
 		return err
 	}, func() {
 		if !chunk.IsLast || data.reader.IsRetired() {
@@ -58,7 +62,7 @@ func (s *incomingSnapshot) Store(chunk *catchup.Chunk, done func(error)) {
 			return
 		}
 		data.setStoredCheckpoint(metadata)
-		data.initialMissing = missing
+		data.initialMissing, data.archive = missing, archive
 		host.runTask(executor.QueueBulk, host.config.Store.Flush, func() {
 			host.loadMachine(s.group.shard, data, func() {
 				s.install()

@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -170,5 +171,71 @@ func TestStallOfTheLeaderDuringTheCatchUpCausesNoSnapshot(t *testing.T) {
 		leader.pausedUntil = c.now + duration
 		c.waitUntilHealthy()
 		lagging.requireSnapshotCount(0)
+	}
+}
+
+func TestNewReplicasGetTheEntriesThatAnUploadLacks(t *testing.T) {
+	t.Parallel()
+	for _, stallDuration := range []time.Duration{0, 20 * time.Second} {
+		c := newCluster(t, 1, 1, 3, 3)
+		c.tuning.ArchivedLogBytes, c.tuning.RetainedLogBytes = 1<<20, 1
+		c.restartNodes()
+		c.runFor(time.Second)
+		shard, leader := c.shards[0], c.findLeader(c.shards[0])
+		for _, n := range c.nodes {
+			n.process.host.SetUploading(true)
+		}
+		uploadedIndex := leader.getReplicaStatus().AppliedIndex
+		leader.process.host.SetUploadedIndex(shard, uploadedIndex)
+		c.runFor(stallDuration)
+		c.moveShard(shard, 1)
+		c.waitUntilHealthy()
+		for _, n := range c.nodes[3:] {
+			n.requireBacklog(uploadedIndex)
+			n.process.host.SetUploading(false)
+		}
+		c.runFor(3 * c.tuning.CheckpointInterval)
+		for _, n := range c.nodes[3:] {
+			if sizeBytes := n.getArchivedBytes(); sizeBytes != 0 {
+				c.failf("node=%d has archived_bytes=%d that no upload needs", n.id, sizeBytes)
+			}
+		}
+	}
+}
+
+func TestReplicaThatReusesItsHistoryKeepsTheEntriesThatAnUploadLacks(t *testing.T) {
+	t.Parallel()
+	c := newArchivingCluster(t, 3, 32<<10)
+	leader, lagging := c.getNode(1), c.getNode(3)
+	c.addPages(c.shards[0], agedPagePrefix, agedPageCount)
+	lagging.kill()
+	c.waitUntil("the archive is half full", func() bool { return leader.getArchivedBytes() > 16<<10 })
+	c.waitUntil("the archive overflows", func() bool { return leader.getArchivedBytes() < 8<<10 })
+	uploadedIndex := leader.getReplicaStatus().AppliedIndex
+	leader.process.host.SetUploading(true)
+	leader.process.host.SetUploadedIndex(c.shards[0], uploadedIndex)
+	c.runFor(2 * time.Second)
+	lagging.start()
+	lagging.process.host.SetUploading(true)
+	c.waitUntilHealthy()
+	if count := lagging.process.host.GetStatus().HistoryReuseCount; count != 1 {
+		c.failf("node=3 has history_reuse_count=%d; expected 1", count)
+	}
+	lagging.requireBacklog(uploadedIndex)
+}
+
+// requireBacklog checks that the node could upload every applied entry after uploadedIndex, and knows where they start.
+func (n *node) requireBacklog(uploadedIndex uint64) {
+	c, shard := n.cluster, n.cluster.shards[0]
+	c.t.Helper()
+	for previousIndex, appliedIndex := uploadedIndex, n.getReplicaStatus().AppliedIndex; previousIndex < appliedIndex; {
+		log, err := n.process.host.ReadAppliedLog(shard, previousIndex, 1<<10)
+		c.requireNoError(errors.Join(err, log.LoadStored(n.disk.store, previousIndex, 1<<10)))
+		previousIndex += uint64(len(log.Entries))
+	}
+	backlog, err := n.process.host.ReadBacklog(shard)
+	entries, loadErr := backlog.LoadEntries(n.disk.store)
+	if c.requireNoError(errors.Join(err, loadErr)); entries[0].GetIndex() > uploadedIndex+1 {
+		c.failf("node=%d has a backlog from index=%d; expected at most %d", n.id, entries[0].GetIndex(), uploadedIndex+1)
 	}
 }

@@ -3,10 +3,12 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/catchup"
@@ -92,6 +94,61 @@ func (l *AppliedLog) LoadStored(store kv.Reader, previousIndex uint64, limitByte
 		return fmt.Errorf("%w after index=%d", ErrEntriesDropped, previousIndex)
 	}
 	return nil
+}
+
+// Backlog is the start of the applied entries that a replica has, and that the upload may lack.
+type Backlog struct {
+	inMemory      []*raftpb.Entry
+	uploadedIndex uint64
+	// storedPrefix is set if the generation with that prefix may have earlier entries.
+	storedPrefix []byte
+}
+
+// ReadBacklog returns the shard's Backlog. A replica that has heard from no leader counts all of its entries.
+func (h *Host) ReadBacklog(shard topology.ShardID) (Backlog, error) {
+	const limitBytes = 1 << 20
+	prefix, err := h.GetStorePrefix(shard)
+	if err != nil {
+		return Backlog{}, err
+	}
+	g := h.groupsByShard[shard]
+	backlog, droppedIndex := Backlog{uploadedIndex: g.log.uploadedIndex}, g.log.getFirstIndex()-1
+	if backlog.uploadedIndex < droppedIndex {
+		backlog.storedPrefix = prefix
+	}
+	log, err := h.ReadAppliedLog(shard, max(backlog.uploadedIndex, droppedIndex), limitBytes)
+	backlog.inMemory = log.Entries
+	return backlog, err
+}
+
+// LoadEntries returns the first entries of the backlog, off the event loop.
+func (b Backlog) LoadEntries(store kv.Reader) ([]*raftpb.Entry, error) {
+	if b.storedPrefix != nil {
+		if page, err := catchup.LoadPage(store, b.storedPrefix, b.uploadedIndex); err != nil || len(page.Entries) > 0 {
+			return page.Entries, err
+		}
+	}
+	return b.inMemory, nil
+}
+
+// GetBacklog implements catchup.SnapshotPolicy. A replica of an earlier version would never delete the entries.
+func (c *catchUp) GetBacklog(index uint64) *catchup.Backlog {
+	g := c.follower.group
+	if !g.host.config.IsUploading || g.log.uploadedIndex >= index || g.host.world.GetClusterVersion() < format.Version5 {
+		return nil
+	}
+	backlog := &catchup.Backlog{PreviousIndex: g.log.uploadedIndex}
+	if previousIndex := max(g.log.uploadedIndex, g.log.getFirstIndex()-1); previousIndex < index {
+		backlog.InMemory = g.log.readPage(previousIndex, index)
+	}
+	return backlog
+}
+
+// readPage returns a copy of the list of the entries after previousIndex through lastIndex, which must be in memory.
+func (l *raftLog) readPage(previousIndex, lastIndex uint64) catchup.Page {
+	entries, err := l.Entries(previousIndex+1, lastIndex+1, math.MaxUint64)
+	mustSucceed(err)
+	return catchup.Page{Previous: position{Term: l.getTerm(previousIndex), Index: previousIndex}, Entries: slices.Clone(entries)}
 }
 
 // isLagArchived reports whether the next checkpoint stores the entries after replicatedIndex. An upload always
