@@ -103,9 +103,20 @@ groups:
 
       - alert: SunreachArchiveLagging
         expr: sunreach_archive_lag_seconds > 60
-        for: 5m
+        for: 1m
         labels: {severity: page}
         annotations: {summary: "The archive lacks the last {{ $value | humanizeDuration }} of a shard that {{ $labels.instance }} leads."}
+
+      - alert: SunreachArchiveUnrestorable
+        expr: sunreach_archive_unrestorable_shards > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The archive cannot restore the latest state of {{ $value }} shards that {{ $labels.instance }} leads."}
+
+      - alert: SunreachArchiveDamaged
+        expr: increase(sunreach_archive_losses_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has found a missing or damaged object, or a gap, in the archive."}
 
       - alert: SunreachArchiveIncomplete
         expr: sunreach_archive_enabled == 0 and on () max(sunreach_archive_enabled) == 1

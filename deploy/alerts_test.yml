@@ -90,7 +90,7 @@ tests:
         eval_time: 15m
         exp_samples: [{labels: '{alertname="SunreachNodeDemoted", shard="europe/0"}', value: 1}]
 
-  - name: the archive alerts name a lagging node, one without the settings and one that bypasses a standby
+  - name: the archive alerts name a lagging node, one that has found a loss, one without the settings and one that bypasses a standby
     interval: 1m
     input_series:
       - {series: 'sunreach_archive_enabled{instance="a"}', values: 1+0x20}
@@ -99,10 +99,16 @@ tests:
       - {series: 'sunreach_standby_bypassed{instance="a"}', values: 1+0x20}
       - {series: 'sunreach_archive_lag_seconds{instance="a"}', values: 1+0x20}
       - {series: 'sunreach_archive_lag_seconds{instance="b"}', values: 0+60x20}
+      - {series: 'sunreach_archive_unrestorable_shards{instance="a"}', values: 0x13 1 0x6}
+      - {series: 'sunreach_archive_unrestorable_shards{instance="b"}', values: 0x12 1x7}
+      - {series: 'sunreach_archive_losses_total{instance="a"}', values: 0x13 1x6}
+      - {series: 'sunreach_archive_losses_total{instance="b"}', values: 0x20}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 15m
         exp_samples:
+          - {labels: '{alertname="SunreachArchiveUnrestorable", instance="b"}', value: 1}
+          - {labels: '{alertname="SunreachArchiveDamaged", instance="a"}', value: 1}
           - {labels: '{alertname="SunreachStandbyBypassed", instance="a"}', value: 1}
           - {labels: '{alertname="SunreachArchiveLagging", instance="b"}', value: 1}
           - {labels: '{alertname="SunreachArchiveIncomplete", instance="c"}', value: 1}

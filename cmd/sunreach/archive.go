@@ -25,7 +25,7 @@ const (
 type archiveCommand struct {
 	Enable  archiveEnableCommand  `cmd:"" help:"Archive the world continuously, or change the archive's settings. An omitted flag keeps its setting."`
 	Disable archiveDisableCommand `cmd:"" help:"Stop archiving. What is archived stays restorable."`
-	Show    archiveShowCommand    `cmd:"" help:"Print the times that the archive can restore."`
+	Show    archiveShowCommand    `cmd:"" help:"Print the times that the archive can restore, and its gaps."`
 }
 
 // archiveFlags are the settings of an archive besides its location.
@@ -40,16 +40,9 @@ type archiveFlags struct {
 // enableAt returns the change that enables the archive at location. An omitted flag keeps its setting.
 func (f *archiveFlags) enableAt(location string) func(*archive.Settings) error {
 	return func(settings *archive.Settings) error {
-		config := objectstore.Config{Location: location, Endpoint: f.Endpoint, Region: f.BucketRegion}
-		if location == settings.Location {
-			config.Endpoint, config.Region = cmp.Or(config.Endpoint, settings.Endpoint), cmp.Or(config.Region, settings.Region)
-		}
-		if config.IsBucket() {
-			config.Region = cmp.Or(config.Region, defaultBucketRegion)
-			config.AccessKeyID, config.SecretAccessKey = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
-			if config.AccessKeyID == "" || config.SecretAccessKey == "" {
-				return fmt.Errorf("location=%q needs the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY", location)
-			}
+		config, err := f.selectLocation(location, settings.Config)
+		if err != nil {
+			return err
 		}
 		interval := time.Duration(settings.CheckpointIntervalSeconds) * time.Second
 		hasDefaultInterval := interval == 0 || interval == getDefaultCheckpointInterval(settings.HasStandbys)
@@ -61,6 +54,25 @@ func (f *archiveFlags) enableAt(location string) func(*archive.Settings) error {
 		settings.RetentionSeconds, settings.CheckpointIntervalSeconds = int64(*cmp.Or(f.Retention, &retention)/time.Second), int64(*cmp.Or(f.CheckpointInterval, &interval)/time.Second)
 		return nil
 	}
+}
+
+// selectLocation keeps what the flags and the environment omit. The previous access key is sent to no other endpoint.
+func (f *archiveFlags) selectLocation(location string, previous objectstore.Config) (objectstore.Config, error) {
+	config := objectstore.Config{Location: location, Endpoint: f.Endpoint, Region: f.BucketRegion}
+	if !config.IsBucket() {
+		return config, nil
+	}
+	config.Endpoint, config.Region = cmp.Or(config.Endpoint, previous.Endpoint), cmp.Or(config.Region, previous.Region, defaultBucketRegion)
+	config.AccessKeyID, config.SecretAccessKey = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+	if config.AccessKeyID+config.SecretAccessKey == "" && config.Endpoint == previous.Endpoint {
+		config.AccessKeyID, config.SecretAccessKey = previous.AccessKeyID, previous.SecretAccessKey
+	} else if os.Getenv("AWS_SESSION_TOKEN") != "" {
+		return config, errors.New("AWS_SESSION_TOKEN is set, but temporary credentials would expire while the nodes upload; use a permanent access key, and unset that variable")
+	}
+	if config.AccessKeyID == "" || config.SecretAccessKey == "" {
+		return config, fmt.Errorf("location=%q needs the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY", location)
+	}
+	return config, nil
 }
 
 func getDefaultCheckpointInterval(hasStandbys bool) time.Duration {
@@ -113,23 +125,28 @@ func (c *archiveShowCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	cut, err := source.FindCut(ctx, world.Regions, world.Regions.ListShards(), archive.Latest)
+	shards := world.Regions.ListShards()
+	// The surveys also make the cut avoid each checkpoint that lacks a chunk.
+	surveys, err := source.SurveyShards(ctx, shards)
 	if err != nil {
 		return err
 	}
-	start, err := source.FindStart(ctx, world.Regions.ListShards())
+	cut, err := source.FindCut(ctx, world.Regions, shards, archive.Latest)
 	if err != nil {
 		return err
 	}
+	var start hlc.Timestamp
+	var losses []string
 	ends := map[string]hlc.Timestamp{}
-	for _, chain := range cut.Chains {
-		// The cut may have taken an earlier chain of a shard that is ahead.
-		latest, err := source.FindChain(ctx, chain.Shard, archive.Latest)
-		if err != nil {
-			return err
+	for index, survey := range surveys {
+		cellName, shardName := world.FindShardCell(shards[index]).Name, world.Regions.FormatShard(shards[index])
+		start, ends[cellName] = max(start, survey.Start), min(cmp.Or(ends[cellName], archive.Latest), max(survey.End, cut.Timestamp))
+		for _, gap := range survey.Gaps {
+			losses = append(losses, fmt.Sprintf("gap: shard %s, %s", shardName, gap))
 		}
-		name := world.FindShardCell(chain.Shard).Name
-		ends[name] = min(cmp.Or(ends[name], archive.Latest), cmp.Or(latest, chain).End.Timestamp)
+		for _, damage := range survey.Damage {
+			losses = append(losses, fmt.Sprintf("unreadable checkpoint: shard %s, %v", shardName, damage))
+		}
 	}
 	output := newTable("CELL", "ARCHIVED THROUGH")
 	for _, cell := range world.Cells {
@@ -139,6 +156,9 @@ func (c *archiveShowCommand) Run(ctx context.Context) error {
 	}
 	output.print()
 	fmt.Fprintf(standardOutput, "earliest: %s\nlatest: %s\n", formatArchiveTime(start), formatArchiveTime(cut.Timestamp))
+	for _, loss := range losses {
+		fmt.Fprintln(standardOutput, loss)
+	}
 	return nil
 }
 
@@ -146,7 +166,7 @@ func formatArchiveTime(timestamp hlc.Timestamp) string {
 	if timestamp == 0 {
 		return "the world's first start"
 	}
-	return timestamp.Time().UTC().Format(time.RFC3339Nano)
+	return archive.FormatTime(timestamp)
 }
 
 // reportFileChange follows a change of a file that every node has.

@@ -109,7 +109,9 @@ func (c *restoreCommand) restoreArchive(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(temporary)) }()
-	replayed, err := backup.CreateFromArchive(ctx, source, cmp.Or(hlc.Timestamp(microseconds), archive.Latest), filepath.Join(temporary, "backup"))
+	replayed, err := backup.CreateFromArchive(ctx, source, cmp.Or(hlc.Timestamp(microseconds), archive.Latest), filepath.Join(temporary, "backup"), func(message string) {
+		fmt.Fprintln(os.Stderr, "warning:", message)
+	})
 	if err == nil {
 		err = c.restoreBackup(ctx, replayed)
 	}
@@ -142,6 +144,9 @@ func (c *restoreCommand) restoreBackup(ctx context.Context, source *backup.Backu
 	}
 	fmt.Fprintf(standardOutput, "Restored %s as a new world of epoch %d. Stop the original world first.\n", describeBackup(source), world.Epoch)
 	printNodeDirectories(c.Directory, world.ListNodes())
+	if halted := source.ListHaltedShards(); len(halted) > 0 {
+		return fmt.Errorf("the shards %v had halted before the backup, and stay halted in the restored world; restore an earlier backup", halted)
+	}
 	return nil
 }
 

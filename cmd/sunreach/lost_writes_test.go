@@ -67,6 +67,7 @@ func TestCellOnItsInitialDirectoriesAgainHalts(t *testing.T) {
 	sunreach.expectFailure("status", "the world is unavailable")
 	sunreach.runCommand("player grant oceania:2 gold=1")
 	sunreach.expectFailure("backup nightly", "shards [europe/0] have halted")
+	sunreach.expectFailure("restore nightly -d restored", "shards [europe/0] had halted")
 }
 
 // issueIdentifiers returns every kind of identifier that a short game issues, by name.

@@ -24,6 +24,21 @@ func ReadTimestamp(shard topology.ShardID, checkpoint kv.Reader) (hlc.Timestamp,
 	return s.GetTimestamp(), err
 }
 
+// ReadIsHalted is State.IsHalted for a shard's checkpoint, without loading the state.
+func ReadIsHalted(shard topology.ShardID, checkpoint kv.Reader) (bool, error) {
+	s, err := readHeader(shard, checkpoint)
+	return s.IsHalted(), err
+}
+
+// IsHaltedHeader reports whether the record is the header of a shard that has halted.
+func IsHaltedHeader(shard topology.ShardID, key, value []byte) bool {
+	if !bytes.Equal(key, headerKey) {
+		return false
+	}
+	s := newState(shard)
+	return s.loadHeader(value) == nil && s.IsHalted()
+}
+
 // readHeader returns a state that has only the header of checkpoint.
 func readHeader(shard topology.ShardID, checkpoint kv.Reader) (*State, error) {
 	s := newState(shard)

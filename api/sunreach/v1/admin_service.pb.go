@@ -906,8 +906,14 @@ type ArchiveStatus struct {
 	LastError  string `protobuf:"bytes,3,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
 	// A shard that the node leads is not known to have a checkpoint that its uploaded log continues.
 	LacksCheckpoint bool `protobuf:"varint,4,opt,name=lacks_checkpoint,json=lacksCheckpoint,proto3" json:"lacks_checkpoint,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The shards that the node leads, and whose uploaded log a restore cannot use until their next checkpoint is uploaded.
+	UnrestorableShardCount uint32 `protobuf:"varint,5,opt,name=unrestorable_shard_count,json=unrestorableShardCount,proto3" json:"unrestorable_shard_count,omitempty"`
+	// The missing or damaged objects and the gaps that the node has found since the settings were adopted.
+	LossCount uint64 `protobuf:"varint,6,opt,name=loss_count,json=lossCount,proto3" json:"loss_count,omitempty"`
+	// The last of those, until the retention has passed.
+	LastLoss      string `protobuf:"bytes,7,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveStatus) Reset() {
@@ -966,6 +972,27 @@ func (x *ArchiveStatus) GetLacksCheckpoint() bool {
 		return x.LacksCheckpoint
 	}
 	return false
+}
+
+func (x *ArchiveStatus) GetUnrestorableShardCount() uint32 {
+	if x != nil {
+		return x.UnrestorableShardCount
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetLossCount() uint64 {
+	if x != nil {
+		return x.LossCount
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetLastLoss() string {
+	if x != nil {
+		return x.LastLoss
+	}
+	return ""
 }
 
 // FeedStatus says how much of one region the node's search index has.
@@ -2600,14 +2627,18 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\tprotected\x18\x03 \x01(\bR\tprotected\"F\n" +
 	"\x10ChannelPositions\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
-	"\tpositions\x18\x02 \x01(\fR\tpositions\"\x91\x01\n" +
+	"\tpositions\x18\x02 \x01(\fR\tpositions\"\x87\x02\n" +
 	"\rArchiveStatus\x12\x15\n" +
 	"\x06lag_ms\x18\x01 \x01(\x01R\x05lagMs\x12\x1f\n" +
 	"\verror_count\x18\x02 \x01(\x04R\n" +
 	"errorCount\x12\x1d\n" +
 	"\n" +
 	"last_error\x18\x03 \x01(\tR\tlastError\x12)\n" +
-	"\x10lacks_checkpoint\x18\x04 \x01(\bR\x0flacksCheckpoint\"\x83\x01\n" +
+	"\x10lacks_checkpoint\x18\x04 \x01(\bR\x0flacksCheckpoint\x128\n" +
+	"\x18unrestorable_shard_count\x18\x05 \x01(\rR\x16unrestorableShardCount\x12\x1d\n" +
+	"\n" +
+	"loss_count\x18\x06 \x01(\x04R\tlossCount\x12\x1b\n" +
+	"\tlast_loss\x18\a \x01(\tR\blastLoss\"\x83\x01\n" +
 	"\n" +
 	"FeedStatus\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x16\n" +

@@ -29,6 +29,13 @@ func (s *WorldStatus) addArchiveStatus() {
 		if status.LagMs > maxArchiveLagMilliseconds {
 			s.Notices = append(s.Notices, fmt.Sprintf("the archive is %.0f s behind node %s: %s", status.LagMs/1e3, node.Name, cmp.Or(status.LastError, "an upload is in progress")))
 		}
+		if status.UnrestorableShardCount > 0 {
+			s.Notices = append(s.Notices, fmt.Sprintf("the archive cannot restore the latest state of %d shards that node %s leads, until their checkpoints are uploaded: %s",
+				status.UnrestorableShardCount, node.Name, cmp.Or(status.LastError, "an upload is in progress")))
+		}
+		if status.LastLoss != "" {
+			s.Notices = append(s.Notices, fmt.Sprintf("node %s has found %d losses in the archive, and `sunreach archive show` lists the gaps; the last %s", node.Name, status.LossCount, status.LastLoss))
+		}
 	}
 	if s.ArchiveLagMilliseconds != nil && len(namesWithoutArchive) > 0 {
 		s.Notices = append(s.Notices, fmt.Sprintf("the nodes %v do not archive the shards that they lead; copy the current archive.toml to them", namesWithoutArchive))

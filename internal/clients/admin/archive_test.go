@@ -2,6 +2,7 @@ package admin
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -20,5 +21,15 @@ func TestUnconfirmedCheckpointIsNamedAsTheCauseOfAnUnprotectedWorld(t *testing.T
 		if status.addProtection(); *status.IsProtected == lacksCheckpoint || !slices.Equal(status.Notices, expectedNotices) {
 			t.Errorf("lacks_checkpoint=%t: protected=%t and notices=%q, expected %t and %q", lacksCheckpoint, *status.IsProtected, status.Notices, !lacksCheckpoint, expectedNotices)
 		}
+	}
+}
+
+func TestLossInTheArchiveIsANoticeDespiteALowLag(t *testing.T) {
+	status := WorldStatus{Nodes: []NodeReport{{Node: topology.Node{Name: "europe-1-a"}, Status: &sunreachv1.NodeStatus{
+		Archive: &sunreachv1.ArchiveStatus{LagMs: 500, UnrestorableShardCount: 2, LossCount: 3, LastLoss: "object a is damaged"},
+	}}}}
+	status.addArchiveStatus()
+	if len(status.Notices) != 2 || !strings.Contains(status.Notices[0], "2 shards") || !strings.Contains(status.Notices[1], "object a is damaged") {
+		t.Errorf("notices=%q, expected one about the shards and one about the loss", status.Notices)
 	}
 }

@@ -71,6 +71,8 @@ type Backup struct {
 	freezesOnce sync.Once
 	freezes     []freezeRecord
 	freezesErr  error
+	// haltedShards has a key for each halted shard that readShard has read.
+	haltedShards sync.Map
 }
 
 // GetSizeBytes returns the total size of the files, those shared with other backups included.

@@ -1,12 +1,14 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,22 +25,44 @@ import (
 // maxReplayCount bounds the shards whose live state is in memory at a time.
 const maxReplayCount = 8
 
-// CreateFromArchive writes to directory, which must not exist, the backup that Create would have taken
-// at timestamp, or for archive.Latest at the last time that the archive has of all shards.
-func CreateFromArchive(ctx context.Context, source *archive.Archive, timestamp hlc.Timestamp, directory string) (*Backup, error) {
+// maxUnreportedLag is the difference between the shards' ends that ordinary uploads cause.
+const maxUnreportedLag = 5 * time.Second
+
+// CreateFromArchive writes to directory, which must not exist, the backup that Create would have taken at timestamp,
+// or for archive.Latest at the last time that the archive has of all shards. It calls warn if that omits later writes of some.
+func CreateFromArchive(ctx context.Context, source *archive.Archive, timestamp hlc.Timestamp, directory string, warn func(message string)) (*Backup, error) {
 	world, err := source.LoadWorld(ctx)
 	if err != nil {
 		return nil, err
+	}
+	var ends []hlc.Timestamp
+	if timestamp == archive.Latest {
+		// This precedes the cut, because the uploads may continue.
+		if ends, err = source.FindStoredEnds(ctx, world.Regions.ListShards()); err != nil {
+			return nil, err
+		}
 	}
 	world, cut, err := findWorldCut(ctx, source, world, timestamp)
 	if err != nil {
 		return nil, err
 	}
-	if timestamp != archive.Latest && cut.Timestamp != timestamp {
-		return nil, fmt.Errorf("the archive does not have every shard at time=%s; the last time before it that can be restored is %s",
-			timestamp.Time().UTC().Format(time.RFC3339Nano), cut.Timestamp.Time().UTC().Format(time.RFC3339Nano))
+	if timestamp == archive.Latest {
+		ends = ends[:len(cut.Chains)]
+		if timestamp = max(cut.Timestamp, slices.Min(ends)); timestamp == cut.Timestamp && slices.Max(ends).Sub(timestamp) > maxUnreportedLag {
+			warn(fmt.Sprintf("the archive has shard %s only through %s, so the restore omits the other shards' writes from then through %s",
+				formatEarliestShard(world, cut), archive.FormatTime(timestamp), archive.FormatTime(slices.Max(ends))))
+		}
+	}
+	if cut.Timestamp != timestamp {
+		return nil, fmt.Errorf("the archive does not have every shard at time=%s, because the log of shard %s ends or has a gap; the last time before it that can be restored is %s",
+			archive.FormatTime(timestamp), formatEarliestShard(world, cut), archive.FormatTime(cut.Timestamp))
 	}
 	return createAtomically(directory, world, func(partial string) (Manifest, error) { return writeCut(ctx, source, world, cut, partial) })
+}
+
+// formatEarliestShard returns the name of the shard whose chain ends first.
+func formatEarliestShard(world *topology.World, cut archive.Cut) string {
+	return world.Regions.FormatShard(slices.MinFunc(cut.Chains, func(a, b *archive.Chain) int { return cmp.Compare(a.End.Timestamp, b.End.Timestamp) }).Shard)
 }
 
 // findWorldCut returns the latest cut at or before limit, and world without the added regions that had not started by then.
@@ -63,19 +87,60 @@ func findWorldCut(ctx context.Context, source *archive.Archive, world *topology.
 
 func writeCut(ctx context.Context, source *archive.Archive, world *topology.World, cut archive.Cut, directory string) (Manifest, error) {
 	manifest := Manifest{FormatVersion: incrementalFormatVersion, Cut: cut.Timestamp.Time().UTC(), Shards: make([]ShardFile, len(cut.Chains))}
+	channels := make([]*economy.State, len(cut.Chains))
 	replays, ctx := errgroup.WithContext(ctx)
 	replays.SetLimit(min(runtime.GOMAXPROCS(0), maxReplayCount))
 	for index, chain := range cut.Chains {
 		file := &manifest.Shards[index]
 		*file = ShardFile{Shard: chain.Shard, DataFormatVersion: uint32(world.GetClusterVersion())}
-		replays.Go(func() error {
-			return file.writeReplay(ctx, source, &archive.Replay{Chain: chain, Limit: cut.Timestamp}, directory)
+		replays.Go(func() (err error) {
+			channels[index], err = file.writeChain(ctx, source, world.Regions, chain, cut.Timestamp, directory)
+			return err
 		})
 	}
 	if err := replays.Wait(); err != nil {
 		return Manifest{}, err
 	}
+	if err := checkConsistency(world, channels); err != nil {
+		return Manifest{}, fmt.Errorf("the world is inconsistent at time=%s: %w; choose a --time before the loss, whose gap `sunreach archive show` may list", archive.FormatTime(cut.Timestamp), err)
+	}
 	return manifest, saveDescription(directory, manifest, world)
+}
+
+// checkConsistency returns an error if a shard has halted, or depends on entries or regions that world lacks.
+func checkConsistency(world *topology.World, channels []*economy.State) error {
+	for _, state := range channels {
+		layout := state.GetLayout()
+		if state.IsHalted() {
+			return fmt.Errorf("shard %s had halted", layout.FormatShard(state.GetShard()))
+		}
+		for _, remote := range layout.ListShards() {
+			if int(remote.Region()) >= len(world.Regions) && len(state.AppendChannelPositions(nil, remote)) > 0 {
+				return fmt.Errorf("shard %s has exchanged messages with shard %s, whose topology or checkpoint the archive lacks", layout.FormatShard(state.GetShard()), layout.FormatShard(remote))
+			}
+		}
+	}
+	return economy.CheckDependencies(channels, nil)
+}
+
+// writeChain exports the shard at limit, and returns its channels. After an unreadable object, it tries another chain.
+func (f *ShardFile) writeChain(ctx context.Context, source *archive.Archive, layout topology.Layout, chain *archive.Chain, limit hlc.Timestamp, directory string) (*economy.State, error) {
+	for {
+		replay := &archive.Replay{Chain: chain, Limit: limit}
+		err := f.writeReplay(ctx, source, replay, directory)
+		if err == nil {
+			return replay.DetachChannels(), nil
+		} else if !errors.Is(err, archive.ErrUnreadable) {
+			return nil, err
+		}
+		other, findErr := source.FindCut(ctx, layout, []topology.ShardID{f.Shard}, limit)
+		if findErr != nil {
+			return nil, findErr
+		} else if other.Timestamp < limit {
+			return nil, fmt.Errorf("%w; the last time before it to which shard %s may be restorable is %s", err, layout.FormatShard(f.Shard), archive.FormatTime(other.Timestamp))
+		}
+		chain = other.Chains[0]
+	}
 }
 
 // writeReplay runs replay on a temporary store, and exports the result.

@@ -71,6 +71,16 @@ func (b *Backup) BootstrapNode(config node.Config) error {
 	return node.BootstrapFrom(config, world, b.readShard)
 }
 
+// ListHaltedShards returns the names of the halted shards among those that BootstrapNode has written.
+func (b *Backup) ListHaltedShards() (names []string) {
+	for _, file := range b.Shards {
+		if _, isHalted := b.haltedShards.Load(file.Shard); isHalted {
+			names = append(names, b.World.Regions.FormatShard(file.Shard))
+		}
+	}
+	return names
+}
+
 // freezeRecord tells a shard other than source that a player of source is frozen.
 type freezeRecord struct {
 	source     topology.ShardID
@@ -106,6 +116,9 @@ func (b *Backup) readShard(shard topology.ShardID, write func(*kv.Batch) error) 
 	}
 	batch := &kv.Batch{}
 	addRecord := func(key, value []byte) error {
+		if economy.IsHaltedHeader(shard, key, value) {
+			b.haltedShards.Store(shard, nil)
+		}
 		value, err := economy.MarkRestored(shard, b.openedAt, key, value)
 		if err != nil {
 			return err

@@ -3,8 +3,11 @@ package objectstore
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"path"
 	"slices"
@@ -59,8 +62,19 @@ func (b *bucketStore) describeError(operation, name string, err error) error {
 	if err == nil {
 		return nil
 	}
+	var response minio.ErrorResponse
+	errors.As(err, &response)
+	switch status := response.StatusCode; {
+	case response.Code == minio.NoSuchKey:
+		err = ErrNotFound
+	case errors.As(err, new(*tls.CertificateVerificationError)):
+	case status < http.StatusMultipleChoices, status >= http.StatusInternalServerError, status == http.StatusTooManyRequests, response.Code == "RequestTimeout":
+		err = transientError{err}
+	}
 	return fmt.Errorf("%s %s%s/%s: %w", operation, bucketScheme, b.bucket, b.getKey(name), err)
 }
+
+func (*bucketStore) CreateRoot(context.Context, string) error { return nil }
 
 func (b *bucketStore) Put(ctx context.Context, name string, data []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout+time.Duration(len(data)/minBytesPerSecond)*time.Second)
@@ -82,26 +96,32 @@ func (b *bucketStore) Get(ctx context.Context, name string) ([]byte, error) {
 	return data, b.describeError("get", name, err)
 }
 
-func (b *bucketStore) List(ctx context.Context, directory, startAfter string, visit func(string) bool) error {
+// List does not rely on the server's order: rclone lists by modification time, and S3's directory buckets in none.
+func (b *bucketStore) List(ctx context.Context, directory, startAfter string) (names []string, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timeout := time.AfterFunc(requestTimeout, func() { cancel(context.DeadlineExceeded) })
 	defer timeout.Stop()
 	options := minio.ListObjectsOptions{Prefix: b.getKey(directory) + "/", MaxKeys: maxPageLength}
-	if startAfter != "" {
-		options.StartAfter = options.Prefix + startAfter
+	if len(startAfter) > 1 {
+		// For the key of an object, rclone would omit the greater keys that are older.
+		options.StartAfter = options.Prefix + startAfter[:len(startAfter)-1]
 	}
 	for object := range b.client.ListObjectsIter(ctx, b.bucket, options) {
 		if object.Err != nil {
-			return b.describeError("list", directory, object.Err)
+			return nil, b.describeError("list", directory, object.Err)
 		}
 		timeout.Reset(requestTimeout)
-		if name := strings.TrimPrefix(object.Key, options.Prefix); name != "" && !strings.HasSuffix(name, "/") && !visit(name) {
-			return nil
+		if name := strings.TrimPrefix(object.Key, options.Prefix); name > startAfter && !strings.HasSuffix(name, "/") {
+			names = append(names, name)
 		}
 	}
 	// The iterator ends without an error when its context does.
-	return b.describeError("list", directory, context.Cause(ctx))
+	if err := context.Cause(ctx); err != nil {
+		return nil, b.describeError("list", directory, err)
+	}
+	slices.Sort(names)
+	return slices.Compact(names), nil
 }
 
 func (b *bucketStore) Delete(ctx context.Context, names []string) error {

@@ -10,14 +10,22 @@ import (
 	"strings"
 )
 
-// Store is a set of named objects. It is safe for concurrent use. A name is a path with slashes.
+var (
+	// ErrNotFound means that the store is available, and lacks the object.
+	ErrNotFound = errors.New("the object does not exist")
+	// ErrNoRoot means that a directory lacks a root, because it is not mounted or was emptied.
+	ErrNoRoot = errors.New("the directory does not exist; mount its file system, or run `sunreach archive enable` again if it was deleted")
+)
+
+// Store is a set of named objects. It is safe for concurrent use. A name is a path with slashes, whose first element is its root.
 type Store interface {
+	// CreateRoot must have been called once, by any process, before a name under root is used.
+	CreateRoot(ctx context.Context, root string) error
 	// Put stores an object atomically and durably.
 	Put(ctx context.Context, name string, data []byte) error
 	Get(ctx context.Context, name string) ([]byte, error)
-	// List calls visit with the base name of each object in directory that is above
-	// startAfter, in ascending order, until visit returns false. An absent directory is empty.
-	List(ctx context.Context, directory, startAfter string, visit func(baseName string) bool) error
+	// List returns the base names of the objects in directory that are above startAfter, in ascending order. An absent directory is empty.
+	List(ctx context.Context, directory, startAfter string) ([]string, error)
 	// Delete ignores absent objects.
 	Delete(ctx context.Context, names []string) error
 }
@@ -46,7 +54,7 @@ func Open(config Config) (Store, error) {
 		} else if config != (Config{Location: config.Location}) {
 			return nil, fmt.Errorf("location=%q is a directory, which takes no endpoint, region or access key", config.Location)
 		}
-		return directoryStore(config.Location), nil
+		return openDirectory(config.Location), nil
 	}
 	endpoint, err := url.Parse(config.Endpoint)
 	if err != nil || endpoint.Scheme != "https" && endpoint.Scheme != "http" || strings.TrimSuffix(config.Endpoint, "/") != endpoint.Scheme+"://"+endpoint.Host {

@@ -1,6 +1,7 @@
 package objectstore_test
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -20,14 +21,13 @@ func openStore(t *testing.T, config objectstore.Config) objectstore.Store {
 }
 
 func listNames(t *testing.T, store objectstore.Store, directory, startAfter string) (names []string, err error) {
-	err = store.List(t.Context(), directory, startAfter, func(name string) bool {
-		names = append(names, name)
-		return true
-	})
-	return names, err
+	return store.List(t.Context(), directory, startAfter)
 }
 
 func checkStore(t *testing.T, store objectstore.Store, objectCount int) {
+	if err := errors.Join(store.CreateRoot(t.Context(), "a"), objectstore.Probe(t.Context(), store, "a/probe")); err != nil {
+		t.Fatal(err)
+	}
 	if names, err := listNames(t, store, "a/log", ""); len(names) > 0 || err != nil {
 		t.Fatalf("an absent directory has names=%v, error=%v", names, err)
 	}
@@ -52,8 +52,8 @@ func checkStore(t *testing.T, store objectstore.Store, objectCount int) {
 	if names, err := listNames(t, store, "a/log", ""); !slices.Equal(names, expected[:1]) {
 		t.Errorf("List after Delete = %v, %v; expected %v", names, err, expected[:1])
 	}
-	if _, err := store.Get(t.Context(), paths[1]); err == nil {
-		t.Error("Get of a deleted object succeeded")
+	if _, err := store.Get(t.Context(), paths[1]); !errors.Is(err, objectstore.ErrNotFound) {
+		t.Errorf("Get of a deleted object = %v, expected %v", err, objectstore.ErrNotFound)
 	}
 }
 

@@ -171,6 +171,8 @@ func (w metricWriter) writeNode(status *sunreachv1.NodeStatus) {
 	w.writeGauge("token_revocations", "Revoked tokens and subjects that the node knows.", float64(status.RevocationCount))
 	w.writeFlag("archive_enabled", "1 if the node uploads to an archive.", status.Archive != nil)
 	w.writeGauge("archive_lag_seconds", "The greatest age of the restorable state of a shard that the node leads.", status.Archive.GetLagMs()/1e3)
+	w.writeGauge("archive_unrestorable_shards", "The shards that the node leads whose archived log follows no readable checkpoint.", float64(status.Archive.GetUnrestorableShardCount()))
+	w.writeCounter("archive_losses_total", "Missing or damaged objects and gaps found in the archive.", status.Archive.GetLossCount())
 	w.writeCounter("archive_errors_total", "Failed attempts to update the archive.", status.Archive.GetErrorCount())
 	isUnprotected := slices.ContainsFunc(status.Standby.GetGates(), func(gate *sunreachv1.GateStatus) bool { return !gate.Protected })
 	w.writeFlag("standby_bypassed", "1 while another cell may have messages whose entries no standby has.", isUnprotected)

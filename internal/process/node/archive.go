@@ -134,6 +134,18 @@ func (a *archiver) ReadAppliedLog(ctx context.Context, shard topology.ShardID, p
 	return log, err
 }
 
+func (a *archiver) ReadBacklog(ctx context.Context, shard topology.ShardID) ([]*raftpb.Entry, error) {
+	var backlog replication.Backlog
+	err := a.executeWithError(ctx, func() (err error) {
+		backlog, err = a.loop.engine.Host().ReadBacklog(shard)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return backlog.LoadEntries(a.store)
+}
+
 func (a *archiver) OpenCheckpoint(ctx context.Context, shard topology.ShardID) (kv.Snapshot, error) {
 	var prefix []byte
 	err := a.executeWithError(ctx, func() (err error) {

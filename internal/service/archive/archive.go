@@ -4,13 +4,15 @@
 //	EPOCH/topology/VERSION                a topology
 //	EPOCH/SHARD/checkpoints/POSITION      the list of a checkpoint's chunks
 //	EPOCH/SHARD/chunks/POSITION-RANDOM    the records of a key range, which later checkpoints may share
+//	EPOCH/SHARD/progress                  the chunks of history of an unfinished checkpoint
 //	EPOCH/SHARD/log/LAST-PREVIOUS         a segment: the entries after one position, through another
 //
-// Objects are immutable, and their contents follow from the committed log. So two nodes
+// An object's name determines its meaning, which follows from the committed log. So two nodes
 // that both believe that they lead a shard only store some entries twice, and need no lock.
 package archive
 
 import (
+	"bytes"
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
@@ -19,6 +21,7 @@ import (
 	"path"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
@@ -32,11 +35,15 @@ const (
 	objectFormatVersion = 1
 	// maxPrefetchCount bounds the concurrent downloads for one shard.
 	maxPrefetchCount = 16
+	// retryTimeout is the longest outage of a bucket that a restore outlasts.
+	retryTimeout = time.Minute
 
 	topologyDirectory   = "topology"
 	checkpointDirectory = "checkpoints"
 	chunkDirectory      = "chunks"
 	logDirectory        = "log"
+	progressName        = "progress"
+	probeDirectory      = "probe"
 )
 
 // The constructors fail only on an invalid option.
@@ -56,8 +63,10 @@ var errNoWorld = errors.New("the location has no archive of the world")
 // Archive is the archive of one world. It is safe for concurrent use.
 type Archive struct {
 	settings Settings
-	store    objectstore.Store
-	cipher   cipher.AEAD
+	// store is directStore, or repeats its failed requests.
+	store, directStore objectstore.Store
+	cipher             cipher.AEAD
+	damage             *damageSet
 	// objectSizeBytes is the uncompressed size at which a chunk or segment ends.
 	objectSizeBytes int
 }
@@ -68,10 +77,11 @@ func Open(settings Settings) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	opened := &Archive{settings: settings, objectSizeBytes: 4 << 20}
-	if opened.store, err = objectstore.Open(settings.Config); err != nil {
+	opened := &Archive{settings: settings, damage: &damageSet{errorsByName: map[string]error{}}, objectSizeBytes: 4 << 20}
+	if opened.directStore, err = objectstore.Open(settings.Config); err != nil {
 		return nil, err
 	}
+	opened.store = opened.directStore
 	block, err := aes.NewCipher(key)
 	if err != nil {
 		return nil, err
@@ -80,7 +90,7 @@ func Open(settings Settings) (*Archive, error) {
 	return opened, err
 }
 
-// OpenFile opens the archive that the settings file at path describes.
+// OpenFile opens the archive that the settings file at path describes. It repeats failed requests for retryTimeout.
 func OpenFile(path string) (*Archive, error) {
 	settings, err := LoadSettings(path)
 	if err != nil {
@@ -90,7 +100,14 @@ func OpenFile(path string) (*Archive, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return opened, nil
+	return opened.withRetries(retryTimeout, objectstore.IsTransient), nil
+}
+
+// withRetries returns a view of the archive that repeats a failed request for timeout.
+func (a *Archive) withRetries(timeout time.Duration, shouldRetry func(error) bool) *Archive {
+	view := *a
+	view.store = objectstore.WithRetries(a.directStore, timeout, shouldRetry)
+	return &view
 }
 
 // GetSettings returns the argument of Open.
@@ -105,20 +122,17 @@ func (a *Archive) getShardPath(shard topology.ShardID, elements ...string) strin
 }
 
 func (a *Archive) putObject(ctx context.Context, name string, content []byte) error {
-	return a.store.Put(ctx, name, a.cipher.Seal([]byte{objectFormatVersion}, nil, getCompressor().EncodeAll(content, nil), []byte(name)))
+	err := a.store.Put(ctx, name, a.cipher.Seal([]byte{objectFormatVersion}, nil, getCompressor().EncodeAll(content, nil), []byte(name)))
+	if err == nil {
+		a.damage.removeObject(name)
+	}
+	return err
 }
 
 func (a *Archive) getObject(ctx context.Context, name string) ([]byte, error) {
-	stored, err := a.store.Get(ctx, name)
+	compressed, err := a.getCompressedObject(ctx, name)
 	if err != nil {
 		return nil, err
-	}
-	if len(stored) == 0 || stored[0] != objectFormatVersion {
-		return nil, fmt.Errorf("object %s is damaged, or has a later format than version %d", name, objectFormatVersion)
-	}
-	compressed, err := a.cipher.Open(nil, nil, stored[1:], []byte(name))
-	if err != nil {
-		return nil, fmt.Errorf("object %s is damaged, or was written with another encryption_key", name)
 	}
 	return getDecompressor().DecodeAll(compressed, nil)
 }
@@ -167,39 +181,47 @@ func (a *Archive) visitObjects(ctx context.Context, names []string, visit func(i
 	return tasks.Wait()
 }
 
-// Initialize stores world and reads it back. It refuses a location that has the world's objects under another key.
+// Initialize tests the location, and stores world. It refuses a location that has the world's objects under another key.
 func (a *Archive) Initialize(ctx context.Context, world *topology.World) error {
+	if err := a.store.CreateRoot(ctx, a.getWorldPath()); err != nil {
+		return err
+	}
+	if err := objectstore.Probe(ctx, a.store, a.getWorldPath(probeDirectory)); err != nil {
+		return err
+	}
 	if _, err := a.LoadWorld(ctx); err != nil && !errors.Is(err, errNoWorld) {
 		return err
 	}
-	if err := a.putWorld(ctx, world); err != nil {
+	if _, err := a.putWorld(ctx, world); err != nil {
 		return err
 	}
 	_, err := a.LoadWorld(ctx)
 	return err
 }
 
-func (a *Archive) putWorld(ctx context.Context, world *topology.World) error {
+// putWorld stores world, unless the archive has it. readErr says why it could not be read before.
+func (a *Archive) putWorld(ctx context.Context, world *topology.World) (readErr, err error) {
 	encoded, err := topology.EncodeWorld(world)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return a.putObject(ctx, a.getWorldPath(topologyDirectory, fmt.Sprintf("%020d-%03d", world.Version, world.GetClusterVersion())), encoded)
+	name := a.getWorldPath(topologyDirectory, fmt.Sprintf("%020d-%03d", world.Version, world.GetClusterVersion()))
+	stored, readErr := a.getObject(ctx, name)
+	if readErr != nil && !errors.Is(readErr, ErrUnreadable) || bytes.Equal(stored, encoded) {
+		return nil, readErr
+	}
+	return readErr, a.putObject(ctx, name, encoded)
 }
 
 // LoadWorld returns the latest stored topology.
 func (a *Archive) LoadWorld(ctx context.Context) (*topology.World, error) {
-	var latestName string
-	err := a.store.List(ctx, a.getWorldPath(topologyDirectory), "", func(name string) bool {
-		latestName = name
-		return true
-	})
+	names, err := a.store.List(ctx, a.getWorldPath(topologyDirectory), "")
 	if err != nil {
 		return nil, err
-	} else if latestName == "" {
+	} else if len(names) == 0 {
 		return nil, fmt.Errorf("%w: location=%q, epoch=%d", errNoWorld, a.settings.Location, a.settings.Epoch)
 	}
-	encoded, err := a.getObject(ctx, a.getWorldPath(topologyDirectory, latestName))
+	encoded, err := a.getObject(ctx, a.getWorldPath(topologyDirectory, names[len(names)-1]))
 	if err != nil {
 		return nil, err
 	}

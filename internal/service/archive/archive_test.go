@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -33,11 +35,13 @@ var (
 // testReplica is a Node with one shard.
 type testReplica struct {
 	Node
-	t       *testing.T
-	archive *Archive
-	store   *memory.Store
-	state   *economy.State
-	now     hlc.Timestamp
+	t        *testing.T
+	archive  *Archive
+	uploader *Uploader
+	world    *topology.World
+	store    *memory.Store
+	state    *economy.State
+	now      hlc.Timestamp
 	// log starts at index 2, and has lost its entries up to droppedIndex.
 	log          []*raftpb.Entry
 	droppedIndex uint64
@@ -51,9 +55,12 @@ func newTestReplica(t *testing.T) *testReplica {
 	settings.Location, settings.CheckpointIntervalSeconds, settings.RetentionSeconds = t.TempDir(), 3600, 3600
 	opened, err := Open(settings)
 	economytest.RequireNoError(t, err)
+	economytest.RequireNoError(t, opened.store.CreateRoot(t.Context(), opened.getWorldPath()))
 	opened.objectSizeBytes = 32 << 10
 	r := &testReplica{t: t, archive: opened, store: memory.NewStore(), now: hlc.FromTime(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)), droppedIndex: 1, mintCount: 200, hashes: map[hlc.Timestamp]uint64{}}
 	economytest.RequireNoError(t, r.store.Write(testPrefix, economy.NewGenesis(testShards[0], testLayout, catalog.GetDefault()), r.getMetadata().ToBatch()))
+	r.world = &topology.World{Regions: testLayout, ClusterVersion: format.Latest}
+	r.uploader = NewUploader(opened, r, slog.New(slog.DiscardHandler))
 	r.loadState()
 	return r
 }
@@ -93,6 +100,12 @@ func (r *testReplica) applyMints(count int) {
 func (r *testReplica) GetCellTime() hlc.Timestamp                { return r.now }
 func (r *testReplica) SetUploadedIndex(topology.ShardID, uint64) {}
 
+func (r *testReplica) GetWorld() *topology.World { return r.world }
+
+func (r *testReplica) ReadBacklog(context.Context, topology.ShardID) ([]*raftpb.Entry, error) {
+	return r.log[r.droppedIndex-1:], nil
+}
+
 func (r *testReplica) OpenCheckpoint(context.Context, topology.ShardID) (kv.Snapshot, error) {
 	return replicastore.NewSnapshot(r.store, testPrefix), nil
 }
@@ -106,15 +119,22 @@ func (r *testReplica) ReadAppliedLog(_ context.Context, _ topology.ShardID, prev
 }
 
 func (r *testReplica) beginTerm() *logUploader {
-	return &logUploader{archive: r.archive, node: r, shard: testShards[0]}
+	return r.uploader.newLogUploader(testShards[0])
+}
+
+// uploadCheckpoint does not wait for the log.
+func (r *testReplica) uploadCheckpoint(term *logUploader) error {
+	ended := make(chan struct{})
+	close(ended)
+	return r.uploader.uploadCheckpoint(r.t.Context(), ledShard{logUploader: term, ended: ended})
 }
 
 // upload uploads the log, and a checkpoint if one is due, which it reports.
 func (r *testReplica) upload(term *logUploader) (isDue bool) {
 	r.t.Helper()
 	economytest.RequireNoError(r.t, term.uploadAll(r.t.Context()))
-	if isDue = term.needsCheckpoint(r.now); isDue {
-		economytest.RequireNoError(r.t, NewUploader(r.archive, r, nil).uploadCheckpoint(r.t.Context(), term))
+	if isDue = term.needsCheckpoint(r.now, r.getMetadata().Applied.Index); isDue {
+		economytest.RequireNoError(r.t, r.uploadCheckpoint(term))
 	}
 	return isDue
 }
@@ -271,6 +291,7 @@ func TestDamagedOrRenamedObjectIsRefused(t *testing.T) {
 	}
 	for _, content := range [][]byte{first, first[:len(first)-1], nil} {
 		economytest.RequireNoError(t, os.WriteFile(paths[1], content, 0o600))
+		r.forgetDamage()
 		cut, err := r.findCut(r.now - 1)
 		economytest.RequireNoError(t, err)
 		replay := Replay{Chain: cut.Chains[0], Limit: cut.Timestamp, Store: memory.NewStore(), Prefix: testPrefix}

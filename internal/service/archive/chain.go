@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -54,8 +55,10 @@ type Chain struct {
 	Shard      topology.ShardID
 	Checkpoint Position
 	// End is the position after the last segment.
-	End      Position
-	segments []segment
+	End Position
+	// StoredThrough is the latest timestamp of any checkpoint or segment of the shard, also after a gap.
+	StoredThrough hlc.Timestamp
+	segments      []segment
 }
 
 // HasEntryBy reports whether the shard has certainly applied an entry by limit, with which the chain was found. c may be nil.
@@ -65,13 +68,24 @@ func (c *Chain) HasEntryBy(limit hlc.Timestamp) bool {
 
 // listCheckpoints returns a shard's checkpoints in ascending order, without those of a life that a restore had ended by then.
 func (a *Archive) listCheckpoints(ctx context.Context, shard topology.ShardID) (positions []Position, err error) {
-	err = a.store.List(ctx, a.getShardPath(shard, checkpointDirectory), "", func(name string) bool {
+	names, err := a.store.List(ctx, a.getShardPath(shard, checkpointDirectory), "")
+	for _, name := range names {
 		if position, isValid := parsePosition(name); isValid && (len(positions) == 0 || replicastore.GetLife(position.Index) >= replicastore.GetLife(positions[len(positions)-1].Index)) {
 			positions = append(positions, position)
 		}
-		return true
-	})
+	}
 	return positions, err
+}
+
+// listSegments returns a shard's segments whose names are above startAfter, in ascending order.
+func (a *Archive) listSegments(ctx context.Context, shard topology.ShardID, startAfter string) (segments []segment, err error) {
+	names, err := a.store.List(ctx, a.getShardPath(shard, logDirectory), startAfter)
+	for _, name := range names {
+		if parsed, isValid := parseSegment(name); isValid {
+			segments = append(segments, parsed)
+		}
+	}
+	return segments, err
 }
 
 // countThrough returns the number of checkpoints whose timestamp is at most limit.
@@ -82,25 +96,70 @@ func countThrough(checkpoints []Position, limit hlc.Timestamp) int {
 	return len(checkpoints)
 }
 
-// FindChain returns the chain from the shard's last checkpoint at or before limit, up to
-// the segment that reaches limit or to the first gap. It returns nil without such a checkpoint.
+// FindChain returns the chain from the shard's last checkpoint at or before limit, up to the segment that reaches limit or to
+// the first gap. It avoids unreadable manifests, and the objects that are known to be unreadable. It returns nil without a checkpoint.
 func (a *Archive) FindChain(ctx context.Context, shard topology.ShardID, limit hlc.Timestamp) (*Chain, error) {
 	checkpoints, err := a.listCheckpoints(ctx, shard)
-	count := countThrough(checkpoints, limit)
-	if err != nil || count == 0 {
-		return nil, err
-	}
-	chain := &Chain{Shard: shard, Checkpoint: checkpoints[count-1], End: checkpoints[count-1]}
-	err = a.store.List(ctx, a.getShardPath(shard, logDirectory), chain.End.String(), func(name string) bool {
-		if next, isValid := parseSegment(name); isValid && next.continues(chain.End) {
-			chain.segments, chain.End = append(chain.segments, next), next.last
-		}
-		return chain.End.Timestamp < limit
-	})
 	if err != nil {
 		return nil, err
 	}
-	return chain, nil
+	return a.selectChain(ctx, shard, checkpoints, limit, nil)
+}
+
+// findCompleteChain is FindChain for Latest, but also avoids a checkpoint that lacks a chunk.
+func (a *Archive) findCompleteChain(ctx context.Context, shard topology.ShardID) (*Chain, error) {
+	checkpoints, err := a.listCheckpoints(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
+	chunks, err := a.listChunks(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
+	return a.selectChain(ctx, shard, checkpoints, Latest, &chunks)
+}
+
+// selectChain passes chunks to checkCheckpoint.
+func (a *Archive) selectChain(ctx context.Context, shard topology.ShardID, checkpoints []Position, limit hlc.Timestamp, chunks *chunkNames) (*Chain, error) {
+	candidates := checkpoints[:countThrough(checkpoints, limit)]
+	for _, checkpoint := range slices.Backward(candidates) {
+		life := replicastore.GetLife(checkpoint.Index)
+		if life != replicastore.GetLife(candidates[len(candidates)-1].Index) {
+			break
+		}
+		if err := a.checkCheckpoint(ctx, shard, checkpoint, chunks); errors.Is(err, ErrUnreadable) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		segments, err := a.listSegments(ctx, shard, checkpoint.String())
+		if err != nil {
+			return nil, err
+		}
+		chain := a.buildChain(shard, checkpoint, segments, limit)
+		chain.StoredThrough = checkpoints[len(checkpoints)-1].Timestamp
+		for _, stored := range segments {
+			if replicastore.GetLife(stored.last.Index) >= life {
+				chain.StoredThrough = max(chain.StoredThrough, stored.last.Timestamp)
+			}
+		}
+		return chain, nil
+	}
+	return nil, nil
+}
+
+// buildChain continues checkpoint with those of segments, which are in ascending order, that are not known to be unreadable.
+func (a *Archive) buildChain(shard topology.ShardID, checkpoint Position, segments []segment, limit hlc.Timestamp) *Chain {
+	chain := &Chain{Shard: shard, Checkpoint: checkpoint, End: checkpoint}
+	for _, next := range segments {
+		if next.continues(chain.End) && a.damage.getError(a.getShardPath(shard, logDirectory, next.formatName())) == nil {
+			chain.segments, chain.End = append(chain.segments, next), next.last
+		}
+		if chain.End.Timestamp >= limit {
+			break
+		}
+	}
+	return chain
 }
 
 // ListLastVoters returns the nodes of the shard's voters as of the last segment that a leader has uploaded, or none without one.

@@ -14,6 +14,9 @@ import (
 	"github.com/sulvane/sunreach/internal/engine/replicastore"
 )
 
+// progressChunkCount chunks of history separate two saves of a checkpoint's progress.
+const progressChunkCount = 64
+
 var historyLayout economy.HistoryLayout
 
 // chunk is an object with a checkpoint's records in a range that divides no unit. If that is append-only, it has all of them.
@@ -47,7 +50,11 @@ func (m *manifest) encode() []byte {
 }
 
 func (a *Archive) loadManifest(ctx context.Context, shard topology.ShardID, position Position) (*manifest, error) {
-	encoded, err := a.getObject(ctx, a.getShardPath(shard, checkpointDirectory, position.String()))
+	return a.readManifest(ctx, a.getShardPath(shard, checkpointDirectory, position.String()))
+}
+
+func (a *Archive) readManifest(ctx context.Context, name string) (*manifest, error) {
+	encoded, err := a.getObject(ctx, name)
 	if err != nil {
 		return nil, err
 	}
@@ -83,6 +90,8 @@ type checkpointWriter struct {
 	position Position
 	// manifest may start with history that source lacks.
 	manifest manifest
+	// savesProgress lets a later writer share the history of an attempt that does not finish.
+	savesProgress bool
 }
 
 // write uploads the chunks that the shard's last checkpoint lacks, and then the manifest. It sets position.
@@ -96,19 +105,26 @@ func (w *checkpointWriter) write(ctx context.Context) (err error) {
 		return replicastore.ErrHistoryMissing
 	}
 	stored, err := w.archive.listCheckpoints(ctx, w.shard)
-	if err != nil || slices.Contains(stored, w.position) {
+	if err != nil {
 		return err
+	}
+	chunks, err := w.archive.listChunks(ctx, w.shard)
+	if err != nil {
+		return err
+	}
+	if slices.Contains(stored, w.position) {
+		if err := w.archive.checkCheckpoint(ctx, w.shard, w.position, &chunks); !errors.Is(err, ErrUnreadable) {
+			return err
+		}
 	}
 	sealed, sealedErr := historyLayout.ListSealedRanges(w.source)
 	appendOnly, appendOnlyErr := historyLayout.ListAppendOnlyRanges(w.source)
 	if err := errors.Join(sealedErr, appendOnlyErr); err != nil {
 		return err
 	}
-	unshared := appendOnly
-	if len(stored) > 0 {
-		if unshared, err = w.shareChunks(ctx, stored[len(stored)-1], appendOnly); err != nil {
-			return err
-		}
+	unshared, err := w.shareEarlierChunks(ctx, stored, chunks, appendOnly)
+	if err != nil {
+		return err
 	}
 	for _, class := range []struct {
 		ranges   kv.Ranges
@@ -127,16 +143,42 @@ func (w *checkpointWriter) write(ctx context.Context) (err error) {
 	return w.archive.putObject(ctx, w.archive.getShardPath(w.shard, checkpointDirectory, w.position.String()), w.manifest.encode())
 }
 
-// shareChunks adds the chunks of an earlier checkpoint that are still current, and returns the rest of appendOnly.
-// Pruning removes a chunk's first record, and a shard that has lost entries has another last one.
-func (w *checkpointWriter) shareChunks(ctx context.Context, earlier Position, appendOnly kv.Ranges) (kv.Ranges, error) {
-	base, err := w.archive.loadManifest(ctx, w.shard, earlier)
-	if err != nil {
+// shareEarlierChunks applies shareChunks to the last readable manifest, and to the progress of an unfinished checkpoint.
+func (w *checkpointWriter) shareEarlierChunks(ctx context.Context, checkpoints []Position, stored chunkNames, appendOnly kv.Ranges) (kv.Ranges, error) {
+	var candidates []chunk
+	for _, position := range slices.Backward(checkpoints) {
+		if base, err := w.archive.loadManifest(ctx, w.shard, position); err == nil {
+			candidates = base.chunks
+			break
+		} else if !errors.Is(err, ErrUnreadable) {
+			return nil, err
+		}
+	}
+	unshared, err := w.shareChunks(ctx, candidates, stored, appendOnly)
+	if err != nil || !w.savesProgress {
+		return unshared, err
+	}
+	name := w.archive.getShardPath(w.shard, progressName)
+	progress, err := w.archive.readManifest(ctx, name)
+	if errors.Is(err, ErrUnreadable) {
+		w.archive.damage.removeObject(name) // No restore needs it.
+		return unshared, nil
+	} else if err != nil {
 		return nil, err
 	}
+	// Pruning may delete the chunks that precede the last checkpoint.
+	return w.shareChunks(ctx, slices.DeleteFunc(progress.chunks, func(part chunk) bool {
+		position, _ := parsePosition(part.name)
+		return len(checkpoints) > 0 && position.Timestamp < checkpoints[len(checkpoints)-1].Timestamp
+	}), stored, unshared)
+}
+
+// shareChunks adds the candidates that are still current and readable, and returns the rest of appendOnly.
+// Pruning removes a chunk's first record, and a shard that has lost entries has another last one.
+func (w *checkpointWriter) shareChunks(ctx context.Context, candidates []chunk, stored chunkNames, appendOnly kv.Ranges) (kv.Ranges, error) {
 	var shared []kv.Range
-	for _, part := range base.chunks {
-		if !part.isAppendOnly || len(kv.Ranges{part.keys}.Subtract(appendOnly...)) > 0 {
+	for _, part := range candidates {
+		if !part.isAppendOnly || len(kv.Ranges{part.keys}.Subtract(appendOnly...)) > 0 || w.archive.checkChunk(w.shard, part.name, &stored) != nil {
 			continue
 		}
 		first, firstErr := w.source.Get(part.firstKey)
@@ -178,6 +220,11 @@ func (w *checkpointWriter) writeRange(ctx context.Context, keys kv.Range, templa
 			return err
 		}
 		w.manifest.chunks, keys.Lower = append(w.manifest.chunks, part), part.keys.Upper
+		if w.savesProgress && part.isAppendOnly && len(w.manifest.chunks)%progressChunkCount == 0 {
+			if err := w.archive.putObject(ctx, w.archive.getShardPath(w.shard, progressName), w.manifest.encode()); err != nil {
+				return err
+			}
+		}
 		if err := w.pace(ctx, len(records)); err != nil || bytes.Compare(keys.Lower, keys.Upper) >= 0 {
 			return err
 		}

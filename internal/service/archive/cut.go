@@ -37,7 +37,7 @@ func (a *Archive) FindCut(ctx context.Context, layout topology.Layout, shards []
 			lists.Go(func() (err error) {
 				cut.Chains[index], err = a.FindChain(ctx, shard, cut.Timestamp)
 				if chain := cut.Chains[index]; err == nil && (chain == nil || chain.End.Timestamp == 0) {
-					err = fmt.Errorf("the archive has no state of shard %s%s", layout.FormatShard(shard), describeLimit(cut.Timestamp))
+					err = fmt.Errorf("the archive has no state of shard %s%s%s", layout.FormatShard(shard), describeLimit(cut.Timestamp), a.damage.describeDirectory(a.getShardPath(shard)))
 				}
 				return err
 			})
@@ -56,18 +56,27 @@ func describeLimit(limit hlc.Timestamp) string {
 	if limit == Latest {
 		return ""
 	}
-	return " at or before " + limit.Time().UTC().Format(time.RFC3339Nano)
+	return " at or before " + FormatTime(limit)
 }
 
-// FindStart returns the timestamp before which some shard has no checkpoint.
-func (a *Archive) FindStart(ctx context.Context, shards []topology.ShardID) (start hlc.Timestamp, err error) {
-	for _, shard := range shards {
-		checkpoints, err := a.listCheckpoints(ctx, shard)
-		if err != nil {
-			return 0, err
-		} else if len(checkpoints) > 0 {
-			start = max(start, checkpoints[0].Timestamp)
-		}
+// FindStoredEnds returns Chain.StoredThrough for each of shards, or zero for one without a checkpoint.
+func (a *Archive) FindStoredEnds(ctx context.Context, shards []topology.ShardID) ([]hlc.Timestamp, error) {
+	ends := make([]hlc.Timestamp, len(shards))
+	var lists errgroup.Group
+	lists.SetLimit(maxListCount)
+	for index, shard := range shards {
+		lists.Go(func() error {
+			chain, err := a.FindChain(ctx, shard, Latest)
+			if chain != nil {
+				ends[index] = chain.StoredThrough
+			}
+			return err
+		})
 	}
-	return start, nil
+	return ends, lists.Wait()
+}
+
+// FormatTime returns timestamp as an argument of `restore --time`.
+func FormatTime(timestamp hlc.Timestamp) string {
+	return timestamp.Time().UTC().Format(time.RFC3339Nano)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -18,6 +19,7 @@ import (
 var (
 	errAhead      = errors.New("the archive is ahead of this replica's checkpoint, and not part of its log")
 	errSuperseded = errors.New("the shard has been restored on other nodes; stop this one")
+	errHalted     = errors.New("the shard has halted, so the archive keeps only its earlier states")
 )
 
 // logUploader uploads the log of one shard, during one term of this node's leadership.
@@ -25,56 +27,85 @@ type logUploader struct {
 	archive *Archive
 	node    Node
 	shard   topology.ShardID
+	// shardName is for messages.
+	shardName string
+	losses    *lossLog
+	// startedAt is the start of the term.
+	startedAt         hlc.Timestamp
+	isVerificationDue atomic.Bool
+
+	mutex sync.Mutex
 	// cursor is the end of the uploaded log, unless isResumed is false.
 	cursor    Position
 	isResumed bool
-
-	mutex sync.Mutex
-	// restorableAt is the latest timestamp to which the shard is known to be restorable, or else the start of the term.
-	// uploadedAt is that of cursor, and checkpointAt that of the last checkpoint.
-	restorableAt, uploadedAt, checkpointAt hlc.Timestamp
+	hasFailed bool
+	// restorableAt is the latest timestamp to which the shard is known to be restorable, or zero.
+	// backlogAt estimates it without the archive, and verifiedAt is the last time at which the archive was read.
+	restorableAt, backlogAt, verifiedAt hlc.Timestamp
+	// checkpoint is the last one that the archive is known to have, and checkpointAt its date.
+	checkpoint   Position
+	checkpointAt hlc.Timestamp
+	// postponedUntil follows a checkpoint that could not be read back.
+	postponedUntil hlc.Timestamp
 	// gapEnd is set while no checkpoint precedes the uploaded log, which starts there.
 	gapEnd *Position
+	// repairIndex is set while a checkpoint at that index or later is due, because an earlier object is lost.
+	repairIndex uint64
+}
+
+func (u *logUploader) getCursor() (cursor Position, isResumed bool) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.cursor, u.isResumed
 }
 
 // uploadAll uploads the applied entries.
 func (u *logUploader) uploadAll(ctx context.Context) (err error) {
-	if !u.isResumed {
-		err = u.resume(ctx)
-	}
 	for hasMore := true; hasMore && err == nil; {
-		hasMore, err = u.uploadSegment(ctx)
+		if cursor, isResumed := u.getCursor(); isResumed {
+			hasMore, err = u.uploadSegment(ctx, cursor)
+		} else {
+			err = u.resume(ctx)
+		}
 	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.hasFailed = u.hasFailed || err != nil
 	return err
 }
 
 // resume continues the archive's last chain if this replica's log has its end, and otherwise begins another.
 func (u *logUploader) resume(ctx context.Context) error {
+	startedAt := u.node.GetCellTime()
 	chain, err := u.archive.FindChain(ctx, u.shard, Latest)
 	if err != nil {
 		return err
 	}
-	stored, err := u.readStoredPosition(ctx)
+	stored, isHalted, err := u.readStoredPosition(ctx)
 	if err != nil {
 		return err
 	}
-	if chain == nil {
-		u.startChain(stored)
-		return nil
-	}
-	isOwn, err := hasPosition(ctx, u.node, u.shard, chain.End)
-	if err != nil {
-		return err
+	var isOwn bool
+	if chain != nil {
+		if isOwn, err = hasPosition(ctx, u.node, u.shard, chain.End); err != nil {
+			return err
+		}
 	}
 	u.mutex.Lock()
-	if u.checkpointAt = chain.Checkpoint.Timestamp; chain.End.Timestamp != 0 {
+	defer u.mutex.Unlock()
+	if u.verifiedAt = startedAt; chain != nil {
 		u.restorableAt = chain.End.Timestamp
+		u.setCheckpoint(chain.Checkpoint)
 	}
-	u.mutex.Unlock()
 	switch {
-	case replicastore.GetLife(chain.End.Index) > replicastore.GetLife(stored.Index):
+	case chain != nil && replicastore.GetLife(chain.End.Index) > replicastore.GetLife(stored.Index):
 		return errSuperseded
+	case isHalted:
+		return errHalted
+	case chain == nil:
+		u.startChain(stored)
 	case isOwn || stored == chain.End:
+		u.gapEnd, u.isResumed = nil, true
 		u.setCursor(chain.End)
 	case stored.Timestamp > chain.End.Timestamp:
 		// A chain that began earlier could be mistaken for the continuation of entries that the shard has lost.
@@ -82,6 +113,8 @@ func (u *logUploader) resume(ctx context.Context) error {
 	default:
 		return fmt.Errorf("%w: archived_index=%d, checkpoint_index=%d", errAhead, chain.End.Index, stored.Index)
 	}
+	// FindChain does not list the chunks.
+	u.requestVerification()
 	return nil
 }
 
@@ -98,41 +131,47 @@ func hasPosition(ctx context.Context, node Node, shard topology.ShardID, positio
 	return len(log.Entries) > 0 && (previousIndex == position.Index || getEntryPosition(log.Entries[0]) == position), err
 }
 
-func (u *logUploader) readStoredPosition(ctx context.Context) (Position, error) {
+func (u *logUploader) readStoredPosition(ctx context.Context) (position Position, isHalted bool, err error) {
 	snapshot, err := u.node.OpenCheckpoint(ctx, u.shard)
 	if err != nil {
-		return Position{}, err
+		return Position{}, false, err
 	}
-	position, _, err := readPosition(u.shard, snapshot)
-	return position, errors.Join(err, snapshot.Close())
+	position, _, err = readPosition(u.shard, snapshot)
+	isHalted, haltErr := economy.ReadIsHalted(u.shard, snapshot)
+	return position, isHalted, errors.Join(err, haltErr, snapshot.Close())
 }
 
+// startChain, setCursor and setCheckpoint need the mutex.
+
 func (u *logUploader) startChain(start Position) {
-	u.mutex.Lock()
-	u.gapEnd = &start
-	u.mutex.Unlock()
+	u.gapEnd, u.isResumed = &start, true
 	u.setCursor(start)
 }
 
 func (u *logUploader) setCursor(cursor Position) {
-	u.cursor, u.isResumed = cursor, true
 	// The next leader compares the last uploaded entry with its own.
 	u.node.SetUploadedIndex(u.shard, cursor.Index-1)
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	if u.uploadedAt = cursor.Timestamp; u.gapEnd == nil && u.uploadedAt != 0 {
-		u.restorableAt = u.uploadedAt
+	if u.cursor = cursor; u.gapEnd == nil {
+		u.restorableAt = cursor.Timestamp
 	}
 }
 
-func (u *logUploader) uploadSegment(ctx context.Context) (hasMore bool, err error) {
-	log, err := u.node.ReadAppliedLog(ctx, u.shard, u.cursor.Index, u.archive.objectSizeBytes)
-	if err != nil {
-		u.isResumed = !errors.Is(err, replication.ErrEntriesDropped)
-		return false, err
+func (u *logUploader) setCheckpoint(checkpoint Position) {
+	u.checkpoint, u.checkpointAt = checkpoint, checkpoint.Timestamp
+}
+
+func (u *logUploader) uploadSegment(ctx context.Context, cursor Position) (hasMore bool, err error) {
+	log, err := u.node.ReadAppliedLog(ctx, u.shard, cursor.Index, u.archive.objectSizeBytes)
+	last := cursor
+	if err == nil {
+		last, err = u.archive.putSegment(ctx, u.shard, cursor, log.Applied.Configuration, log.Entries)
 	}
-	last, err := u.archive.putSegment(ctx, u.shard, u.cursor, log.Applied.Configuration, log.Entries)
-	if err != nil || last == u.cursor {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if errors.Is(err, replication.ErrEntriesDropped) {
+		u.isResumed = false
+	}
+	if err != nil || last == cursor || !u.isResumed {
 		return false, err
 	}
 	u.setCursor(last)
@@ -155,29 +194,29 @@ func (a *Archive) putSegment(ctx context.Context, shard topology.ShardID, previo
 	return stored.last, a.putObject(ctx, a.getShardPath(shard, logDirectory, stored.formatName()), encodeSegment(configuration, entries))
 }
 
-func (u *logUploader) needsCheckpoint(now hlc.Timestamp) bool {
+// needsCheckpoint reports whether a checkpoint at storedIndex is due.
+func (u *logUploader) needsCheckpoint(now hlc.Timestamp, storedIndex uint64) bool {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	return u.gapEnd != nil || u.uploadedAt != 0 && now.Sub(u.checkpointAt) >= u.archive.settings.getCheckpointInterval()
+	return u.isResumed && now >= u.postponedUntil && (u.gapEnd != nil || u.repairIndex != 0 && storedIndex >= u.repairIndex ||
+		u.cursor.Timestamp != 0 && now.Sub(u.checkpointAt) >= u.archive.settings.getCheckpointInterval())
 }
 
 // recordCheckpoint dates the checkpoint by its upload, because a stored one can be older than the interval.
 func (u *logUploader) recordCheckpoint(position Position, now hlc.Timestamp) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if u.checkpointAt = now; u.gapEnd != nil && position.Index >= u.gapEnd.Index {
+	if u.checkpoint, u.checkpointAt = position, now; u.gapEnd != nil && position.Index >= u.gapEnd.Index {
 		u.gapEnd = nil
 	}
+	if position.Index >= u.repairIndex {
+		u.repairIndex = 0
+	}
+	u.requestVerification()
 }
 
-func (u *logUploader) getRestorableTime() hlc.Timestamp {
+func (u *logUploader) postponeCheckpoint(until hlc.Timestamp) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	return u.restorableAt
-}
-
-func (u *logUploader) lacksCheckpoint() bool {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	return u.gapEnd != nil || u.uploadedAt == 0
+	u.postponedUntil = until
 }

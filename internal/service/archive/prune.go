@@ -2,10 +2,13 @@ package archive
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/platform/objectstore"
 )
 
 // prune deletes what only a restore to before the retention needs. It keeps every time from the earliest of the
@@ -20,41 +23,47 @@ func (a *Archive) prune(ctx context.Context, shards []topology.ShardID, now hlc.
 		horizon = min(horizon, checkpoints[index][len(checkpoints[index])-1].Timestamp)
 	}
 	for index, shard := range shards {
-		if count := countThrough(checkpoints[index], horizon); count > 0 {
-			if err := a.pruneShard(ctx, shard, checkpoints[index][count-1:]); err != nil {
-				return err
-			}
-		}
+		// One shard's failure must not keep the others' objects.
+		err = errors.Join(err, a.pruneShard(ctx, shard, checkpoints[index], horizon))
 	}
-	return nil
+	return err
 }
 
 // pruneShard deletes the manifests first, so that an interruption leaves no checkpoint without its chunks or log.
 // A checkpoint in progress names its chunks by its own position, which is later than the retained ones.
-func (a *Archive) pruneShard(ctx context.Context, shard topology.ShardID, retained []Position) error {
+// The first retained checkpoint is the last readable one at or before horizon.
+func (a *Archive) pruneShard(ctx context.Context, shard topology.ShardID, checkpoints []Position, horizon hlc.Timestamp) error {
 	isShared := map[string]bool{}
-	for _, position := range retained {
+	for _, position := range slices.Backward(checkpoints) {
 		loaded, err := a.loadManifest(ctx, shard, position)
-		if err != nil {
+		if errors.Is(err, errDamaged) || errors.Is(err, objectstore.ErrNotFound) {
+			continue
+		} else if err != nil {
 			return err
 		}
 		for _, part := range loaded.chunks {
 			isShared[part.name] = true
 		}
+		if position.Timestamp <= horizon {
+			return a.deleteBefore(ctx, shard, position.Timestamp, isShared)
+		}
 	}
+	return nil
+}
+
+func (a *Archive) deleteBefore(ctx context.Context, shard topology.ShardID, limit hlc.Timestamp, isShared map[string]bool) error {
 	for _, directory := range [...]string{checkpointDirectory, logDirectory, chunkDirectory} {
+		names, err := a.store.List(ctx, a.getShardPath(shard, directory), "")
+		if err != nil {
+			return err
+		}
 		var obsolete []string
-		err := a.store.List(ctx, a.getShardPath(shard, directory), "", func(name string) bool {
-			position, isValid := parsePosition(name)
-			if isValid && position.Timestamp < retained[0].Timestamp && !isShared[name] {
+		for _, name := range names {
+			if position, isValid := parsePosition(name); isValid && position.Timestamp < limit && !isShared[name] {
 				obsolete = append(obsolete, a.getShardPath(shard, directory, name))
 			}
-			return position.Timestamp < retained[0].Timestamp
-		})
-		if err == nil {
-			err = a.store.Delete(ctx, obsolete)
 		}
-		if err != nil {
+		if err := a.store.Delete(ctx, obsolete); err != nil {
 			return err
 		}
 	}

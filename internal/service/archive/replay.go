@@ -176,3 +176,6 @@ func (r *Replay) deleteRanges(ranges kv.Ranges) error {
 	}
 	return r.Store.Write(r.Prefix, batch)
 }
+
+// DetachChannels is economy.State.DetachChannels for the result of Run.
+func (r *Replay) DetachChannels() *economy.State { return r.state.DetachChannels() }

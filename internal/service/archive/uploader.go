@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/time/rate"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -17,6 +18,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/replication"
+	"github.com/sulvane/sunreach/internal/platform/objectstore"
 )
 
 const (
@@ -24,9 +26,9 @@ const (
 	uploadInterval = time.Second
 	// leadershipPollInterval is the longest that a new leader waits before it resumes the upload.
 	leadershipPollInterval = 250 * time.Millisecond
-	// checkpointBytesPerSecond keeps a checkpoint's upload to about a quarter of a core.
-	checkpointBytesPerSecond = 32 << 20
-	errorLogInterval         = 10 * time.Second
+	// uploadRetryTimeout is the longest outage that the upload of a checkpoint, or a scrub, outlasts.
+	uploadRetryTimeout = 10 * time.Minute
+	errorLogInterval   = 10 * time.Second
 )
 
 // Node is the node whose shards are uploaded. *replication.Host documents the methods that it shares.
@@ -39,6 +41,8 @@ type Node interface {
 	ReadAppliedLog(ctx context.Context, shard topology.ShardID, previousIndex uint64, limitBytes int) (replication.AppliedLog, error)
 	// OpenCheckpoint returns the replica's stored records. The caller closes them.
 	OpenCheckpoint(ctx context.Context, shard topology.ShardID) (kv.Snapshot, error)
+	// ReadBacklog returns the first of the entries that the replica has, and that the archive may lack.
+	ReadBacklog(ctx context.Context, shard topology.ShardID) ([]*raftpb.Entry, error)
 	SetUploadedIndex(shard topology.ShardID, index uint64)
 	// RunInBackground runs work, which computes for long, without delaying requests.
 	RunInBackground(work func())
@@ -46,12 +50,17 @@ type Node interface {
 
 // Uploader archives the shards that one node leads. No request waits for it.
 type Uploader struct {
-	archive    *Archive
-	node       Node
-	logger     *slog.Logger
-	errorCount atomic.Uint64
-	lastError  atomic.Pointer[string]
-	errorLog   rate.Sometimes
+	// archive repeats no request, because each step is repeated. retryingArchive is for the steps that would lose their progress.
+	archive, retryingArchive *Archive
+	node                     Node
+	logger                   *slog.Logger
+	errorCount               atomic.Uint64
+	lastError                atomic.Pointer[string]
+	errorLog                 rate.Sometimes
+	losses                   *lossLog
+	// storedWorld and worldVerifiedAt belong to uploadWorld.
+	storedWorld     *topology.World
+	worldVerifiedAt hlc.Timestamp
 
 	mutex  sync.Mutex
 	shards map[topology.ShardID]ledShard
@@ -60,30 +69,31 @@ type Uploader struct {
 type ledShard struct {
 	*logUploader
 	term uint64
-	stop context.CancelFunc
+	// ended is closed by stop.
+	ended <-chan struct{}
+	stop  context.CancelFunc
 }
 
 // NewUploader returns an Uploader that does nothing before Run.
 func NewUploader(target *Archive, node Node, logger *slog.Logger) *Uploader {
-	return &Uploader{archive: target, node: node, logger: logger, errorLog: rate.Sometimes{Interval: errorLogInterval}, shards: map[topology.ShardID]ledShard{}}
+	u := &Uploader{node: node, logger: logger, errorLog: rate.Sometimes{Interval: errorLogInterval}, shards: map[topology.ShardID]ledShard{}}
+	u.losses = &lossLog{logger: logger, retention: time.Duration(target.settings.RetentionSeconds) * time.Second, foundAt: map[string]time.Time{}}
+	u.archive = target.withRetries(0, isOutage)
+	u.retryingArchive = target.withRetries(uploadRetryTimeout, func(err error) bool {
+		if isOutage(err) {
+			u.recordError(err)
+		}
+		return isOutage(err)
+	})
+	return u
 }
 
 // Run uploads until ctx ends.
 func (u *Uploader) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	var storedWorld *topology.World
 	tasks.Go(func() { u.repeatStep(ctx, uploadInterval, u.uploadCheckpoints) })
-	tasks.Go(func() {
-		u.repeatStep(ctx, uploadInterval, func(ctx context.Context) (err error) {
-			if world := u.node.GetWorld(); world != storedWorld && u.leadsShard(func(shard topology.ShardID) bool { return shard.Index() == 0 }) {
-				if err = u.archive.putWorld(ctx, world); err == nil {
-					storedWorld = world
-				}
-			}
-			return err
-		})
-	})
+	tasks.Go(func() { u.repeatStep(ctx, uploadInterval, u.uploadWorld) })
 	tasks.Go(func() {
 		var prunedAt time.Time
 		u.repeatStep(ctx, uploadInterval, func(ctx context.Context) error {
@@ -96,6 +106,22 @@ func (u *Uploader) Run(ctx context.Context) {
 		})
 	})
 	u.repeatStep(ctx, leadershipPollInterval, func(ctx context.Context) error { return u.followLeaderships(ctx, &tasks) })
+}
+
+// uploadWorld stores each topology, and stores it again if it cannot be read back.
+func (u *Uploader) uploadWorld(ctx context.Context) error {
+	world, now := u.node.GetWorld(), u.node.GetCellTime()
+	if world == u.storedWorld && now.Sub(u.worldVerifiedAt).Abs() < verificationInterval || !u.leadsShard(func(shard topology.ShardID) bool { return shard.Index() == 0 }) {
+		return nil
+	}
+	readErr, err := u.archive.putWorld(ctx, world)
+	if readErr != nil && (world == u.storedWorld || !errors.Is(readErr, objectstore.ErrNotFound)) {
+		u.losses.recordLoss(readErr.Error())
+	}
+	if err == nil {
+		u.storedWorld, u.worldVerifiedAt = world, now
+	}
+	return err
 }
 
 func (u *Uploader) repeatStep(ctx context.Context, interval time.Duration, step func(context.Context) error) {
@@ -132,12 +158,25 @@ func (u *Uploader) followLeaderships(ctx context.Context, tasks *sync.WaitGroup)
 	for shard, term := range terms {
 		if _, isRunning := u.shards[shard]; !isRunning {
 			termContext, stop := context.WithCancel(ctx)
-			led := ledShard{&logUploader{archive: u.archive, node: u.node, shard: shard, restorableAt: u.node.GetCellTime()}, term, stop}
+			led := ledShard{u.newLogUploader(shard), term, termContext.Done(), stop}
 			u.shards[shard] = led
-			tasks.Go(func() { u.repeatStep(termContext, uploadInterval, led.uploadAll) })
+			tasks.Go(func() {
+				if err := led.estimateArchivedTime(termContext); err != nil && termContext.Err() == nil {
+					u.recordError(err)
+				}
+				u.repeatStep(termContext, uploadInterval, led.uploadAll)
+			})
+			tasks.Go(func() { u.repeatStep(termContext, uploadInterval, led.verifyIfDue) })
+			tasks.Go(func() {
+				u.repeatStep(termContext, verificationInterval, func(ctx context.Context) error { return led.scrubObjects(ctx, u.retryingArchive, waitForDelay) })
+			})
 		}
 	}
 	return nil
+}
+
+func (u *Uploader) newLogUploader(shard topology.ShardID) *logUploader {
+	return &logUploader{archive: u.archive, node: u.node, shard: shard, shardName: u.node.GetWorld().Regions.FormatShard(shard), losses: u.losses, startedAt: u.node.GetCellTime()}
 }
 
 func (u *Uploader) listLedShards() []ledShard {
@@ -150,46 +189,19 @@ func (u *Uploader) leadsShard(matches func(topology.ShardID) bool) bool {
 	return slices.ContainsFunc(u.listLedShards(), func(led ledShard) bool { return matches(led.shard) })
 }
 
-// uploadCheckpoints uploads the due checkpoints, one at a time. One that has begun outlasts
-// the leadership, because a first checkpoint with years of history takes many terms.
-func (u *Uploader) uploadCheckpoints(ctx context.Context) (err error) {
-	for _, led := range u.listLedShards() {
-		if led.needsCheckpoint(u.node.GetCellTime()) {
-			u.node.RunInBackground(func() { err = errors.Join(err, u.uploadCheckpoint(ctx, led.logUploader)) })
-		}
-	}
-	return err
-}
-
-func (u *Uploader) uploadCheckpoint(ctx context.Context, log *logUploader) error {
-	snapshot, err := u.node.OpenCheckpoint(ctx, log.shard)
-	if err != nil {
-		return err
-	}
-	allowedAt := time.Now()
-	writer := checkpointWriter{archive: u.archive, shard: log.shard, source: snapshot, pace: func(ctx context.Context, sizeBytes int) error {
-		allowedAt = allowedAt.Add(time.Duration(sizeBytes) * time.Second / checkpointBytesPerSecond)
-		select {
-		case <-time.After(time.Until(allowedAt)):
-		case <-ctx.Done():
-		}
-		return ctx.Err()
-	}}
-	if err = writer.write(ctx); err == nil {
-		log.recordCheckpoint(writer.position, u.node.GetCellTime())
-	}
-	return errors.Join(err, snapshot.Close())
-}
-
 // GetStatus describes the uploads.
 func (u *Uploader) GetStatus() *sunreachv1.ArchiveStatus {
 	status := &sunreachv1.ArchiveStatus{ErrorCount: u.errorCount.Load()}
 	if lastError := u.lastError.Load(); lastError != nil {
 		status.LastError = *lastError
 	}
+	status.LossCount, status.LastLoss = u.losses.getSummary()
 	now := u.node.GetCellTime()
 	for _, led := range u.listLedShards() {
-		status.LacksCheckpoint = status.LacksCheckpoint || led.lacksCheckpoint()
+		isUnrestorable, mayLackCheckpoint := led.getCheckpointState()
+		if status.LacksCheckpoint = status.LacksCheckpoint || mayLackCheckpoint; isUnrestorable {
+			status.UnrestorableShardCount++
+		}
 		status.LagMs = max(status.LagMs, now.Sub(led.getRestorableTime()).Seconds()*1e3)
 	}
 	return status

@@ -1,0 +1,68 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/platform/objectstore"
+)
+
+const (
+	// A scrub waits scrubObjectDelay for each object, or longer to stay below scrubBytesPerSecond, unless it would exceed maxScrubDuration.
+	scrubObjectDelay    = 200 * time.Millisecond
+	scrubBytesPerSecond = 256 << 10
+	maxScrubDuration    = 24 * time.Hour
+)
+
+// scrubObjects downloads and authenticates every object of the shard in source, and reports each loss. wait returns after its delay.
+func (u *logUploader) scrubObjects(ctx context.Context, source *Archive, wait func(context.Context, time.Duration) error) error {
+	survey, err := source.surveyShard(ctx, u.shard)
+	if err != nil {
+		return err
+	}
+	for _, gap := range survey.Gaps {
+		u.losses.recordLoss(fmt.Sprintf("shard %s cannot be restored to a time %s", u.shardName, gap))
+	}
+	for _, damage := range survey.Damage {
+		u.losses.recordLoss(damage.Error())
+	}
+	// A random start lets successive short terms cover all objects.
+	objectCount := len(survey.chunks) + len(survey.segments)
+	start := rand.IntN(objectCount + 1)
+	for offset := range objectCount {
+		var name string
+		if index := (start + offset) % objectCount; index < len(survey.chunks) {
+			name = u.archive.getShardPath(u.shard, chunkDirectory, survey.chunks[index])
+		} else {
+			name = u.archive.getShardPath(u.shard, logDirectory, survey.segments[index-len(survey.chunks)].formatName())
+		}
+		startedAt := time.Now()
+		compressed, err := source.getCompressedObject(ctx, name)
+		switch {
+		case errors.Is(err, objectstore.ErrNotFound):
+			// It may have been pruned. The listings show whether it is needed.
+			u.archive.damage.removeObject(name)
+		case errors.Is(err, ErrUnreadable):
+			u.losses.recordLoss(err.Error())
+			u.requestVerification()
+		case err != nil:
+			return err
+		}
+		delay := max(scrubObjectDelay, time.Duration(len(compressed))*time.Second/scrubBytesPerSecond)
+		if err := wait(ctx, min(delay, maxScrubDuration/time.Duration(objectCount))-time.Since(startedAt)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func waitForDelay(ctx context.Context, delay time.Duration) error {
+	select {
+	case <-time.After(delay):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
