@@ -8,7 +8,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/catchup"
@@ -131,10 +130,10 @@ func (b Backlog) LoadEntries(store kv.Reader) ([]*raftpb.Entry, error) {
 	return b.inMemory, nil
 }
 
-// GetBacklog implements catchup.SnapshotPolicy. A replica of an earlier version would never delete the entries.
+// GetBacklog implements catchup.SnapshotPolicy.
 func (c *catchUp) GetBacklog(index uint64) *catchup.Backlog {
 	g := c.follower.group
-	if !g.host.config.IsUploading || g.log.uploadedIndex >= index || g.host.world.GetClusterVersion() < format.Version5 {
+	if !g.host.config.IsUploading || g.log.uploadedIndex >= index || !acceptsBacklog(g.host.world.GetClusterVersion()) {
 		return nil
 	}
 	backlog := &catchup.Backlog{PreviousIndex: g.log.uploadedIndex}

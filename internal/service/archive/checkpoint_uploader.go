@@ -7,7 +7,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/economy"
 )
 
@@ -51,7 +50,7 @@ func (u *Uploader) uploadCheckpoint(ctx context.Context, led ledShard) (err erro
 	}
 	allowedAt := time.Now()
 	writer := checkpointWriter{
-		archive: u.retryingArchive, shard: led.shard, source: snapshot, savesProgress: u.node.GetWorld().GetClusterVersion() >= format.Version5,
+		archive: u.retryingArchive, shard: led.shard, source: snapshot, savesProgress: hasProgressObjects(u.node.GetWorld().GetClusterVersion()),
 		pace: func(ctx context.Context, sizeBytes int) error {
 			// A delay earns no burst.
 			allowedAt = allowedAt.Add(max(time.Duration(sizeBytes)*time.Second/checkpointBytesPerSecond, time.Since(allowedAt)))
