@@ -17,7 +17,7 @@ So a stolen node directory no longer gives an operator's token, and no request c
 
 A stream verifies its signature once. Each message then checks the expiry and that the key is still in the ring, which is
 a clock read and a short comparison. Ending a batch stream at expiry would make its outstanding writes unknown every hour,
-so the node answers new requests with `unauthenticated`, sets `draining`, and finishes the old ones.
+so the node answers new requests with `unauthenticated`, sets `draining`, and finishes the old ones, [for a few seconds](open-calls.md).
 
 A node signs a player token with the key of the caller's own token, not with the active key. During a rotation some nodes
 do not have the new key yet, and this way retiring a key also revokes what was issued under it.
@@ -56,6 +56,4 @@ An entry recorded its caller's subject but not its role, so an operator's grant 
 
 | Open bug | Why it stays | Expected failure |
 | --- | --- | --- |
-| defaults-1: the `richest` leaderboard shows exact balances to any player token | Every release documents it, and game clients show that board | `TestPlayerTokenReadsNoBalanceOfAnotherPlayer` |
-| defaults-2: `create_drop` without `announces_at` is public at once | Every release documents it. A refusal would break programs, and a later default would hide drops that they mean to publish | `TestFutureDropIsHiddenByDefault` |
 | defaults-5: a grant from before version 4 has no mark | The trail has the action, but not its ledger entries. The retention ends the leak | `TestGrantOfAnOperatorHasAMarkedReason` |

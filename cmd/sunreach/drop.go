@@ -72,6 +72,7 @@ func (c *dropCreateCommand) Run(ctx context.Context) error {
 	if drop.AnnouncesAt, err = c.parseAnnouncement(drop.GetOpensAt()); err != nil {
 		return err
 	}
+	drop.AnnouncesNow = drop.GetOpensAt() != 0 && c.AnnouncesAt == "now"
 	// The order is fixed, so that a repetition with the same key has the same payload.
 	for _, region := range slices.Sorted(maps.Keys(c.Weights)) {
 		drop.RegionWeights = append(drop.RegionWeights, &sunreachv1.RegionWeight{Region: region, Weight: c.Weights[region]})

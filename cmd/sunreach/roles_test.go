@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -16,6 +15,8 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/expectedfailure"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/objectid"
 )
 
 // newHTTPCaller returns a function that sends a GET, or a POST of body, with a token of roleAndSubject.
@@ -92,28 +93,106 @@ func TestPlayerTokenReadsNoBalanceOfAnotherPlayer(t *testing.T) {
 	t.Parallel()
 	sunreach := newShell(t)
 	sunreach.startDev("--region europe")
+	sunreach.runCommand("player grant europe:78 gold=800000003")
 	sunreach.runCommand("player grant europe:77 gold=900000007")
 	const path = "/v1/leaderboards/richest?currency=gold"
-	service, player := sunreach.newHTTPCaller("game-server zone-1"), sunreach.newHTTPCaller("player europe:2")
+	service, player := sunreach.newHTTPCaller("game-server zone-1"), sunreach.newHTTPCaller("player europe:78")
+	waitForText(t, "800000003", func() string { return service(path, "") })
 	waitForText(t, "900000007", func() string { return service(path, "") })
-	var failure error
-	if strings.Contains(player(path, ""), "900000007") {
-		failure = errors.New("the token of europe:2 reads the balance of europe:77")
-	}
-	expectedfailure.Require(t, "defaults-1", failure)
+	board := player(path, "")
+	requireText(t, board, "900000007", false)
+	requireText(t, board, `"rank":1,"player":"europe:77"`, true)
+	requireText(t, board, "800000003", true)
+	requireText(t, service(path, ""), "900000007", true)
 }
 
-func TestFutureDropIsHiddenByDefault(t *testing.T) {
+func TestFutureDropIsPublicOnlyIfItsRequestSaysSo(t *testing.T) {
 	t.Parallel()
 	sunreach := newShell(t)
 	sunreach.startDev("--region europe")
-	created := sunreach.newHTTPCaller("operator support")("/v1/write", fmt.Sprintf(`{"idempotency_key": "drop", "create_drop": {
-		"item": "sunblade", "currency": "gold", "price": 5, "stock_count": 5, "opens_at": %d}}`, time.Now().Add(24*time.Hour).UnixMicro()))
-	var failure error
-	if !strings.Contains(created, "announces_at") && strings.Contains(sunreach.newHTTPCaller("player europe:2")("/v1/drops/"+findID(t, created), ""), "sunblade") {
-		failure = errors.New("a player token reads a drop that opens in a day and was created without announces_at")
+	operator, player := sunreach.newHTTPCaller("operator support"), sunreach.newHTTPCaller("player europe:2")
+	opensAt := time.Now().Add(24 * time.Hour).UnixMicro()
+	createDrop := func(key, fields string) string {
+		return operator("/v1/write", fmt.Sprintf(`{"idempotency_key": %q, "create_drop": {
+			"item": "sunblade", "currency": "gold", "price": 5, "stock_count": 5, "opens_at": %d%s}}`, key, opensAt, fields))
 	}
-	expectedfailure.Require(t, "defaults-2", failure)
+	requireText(t, createDrop("drop", ""), "needs announces_at", true)
+	requireText(t, createDrop("drop", fmt.Sprintf(`, "announces_now": true, "announces_at": %d`, opensAt)), "must be unset", true)
+	id := findID(t, createDrop("drop", `, "announces_now": true`))
+	requireText(t, player("/v1/drops/"+id, ""), "sunblade", true)
+	// This is the command that an earlier release has recorded for a request without either field.
+	requireText(t, createDrop("drop", ""), id, true)
+}
+
+func TestPlayerTokenLearnsNothingOfAHiddenDraw(t *testing.T) {
+	t.Parallel()
+	sunreach := newShell(t)
+	sunreach.startDev("--region europe")
+	service, player := sunreach.newHTTPCaller("game-server zone-1"), sunreach.newHTTPCaller("player europe:7")
+	id := sunreach.readField("drop create sunblade --stock 1 --price 5 --draw 1m --key launch --creator europe:7 --announces-at opening --opens-at "+
+		time.Now().Add(time.Hour).UTC().Format(time.RFC3339), "id")
+	requireText(t, service("/v1/players/europe:7/requests/launch", ""), id, true)
+	requireText(t, player("/v1/players/europe:7/requests/launch", ""), id, false)
+	sunreach.runCommand("drop close " + id)
+	waitForText(t, `"closed"`, func() string { return service("/v1/drops/"+id, "") })
+	for _, shard := range sunreach.loadWorld().Regions.ListShards() {
+		requireText(t, player(fmt.Sprintf("/v1/drops/%s/entries?page_token=%d", id, objectid.New(shard, objectid.Drop, 0)), ""), "drop_not_found", true)
+	}
+}
+
+func TestNoPlayerTokenReadsAnErasedPlayer(t *testing.T) {
+	t.Parallel()
+	const erased, other = "europe:987654", "europe:102"
+	sunreach := newShell(t)
+	sunreach.startDev("--region europe")
+	service, own, stranger := sunreach.newHTTPCaller("game-server zone-1"), sunreach.newHTTPCaller("player "+erased), sunreach.newHTTPCaller("player "+other)
+	writeCount := 0
+	write := func(operation string, arguments ...any) string {
+		writeCount++
+		response := service("/v1/write", fmt.Sprintf(`{"player": %q, "idempotency_key": "key-%d", "wait_ms": 10000, %s}`, erased, writeCount, fmt.Sprintf(operation, arguments...)))
+		requireText(t, response, "OUTCOME_OK", true)
+		return response
+	}
+	sunreach.runCommand("player grant " + erased + " gold=1000 iron_ore=10")
+	sunreach.runCommand("player grant " + other + " gold=1")
+	write(`"transfer": {"recipient": %q, "amounts": [{"asset": "gold", "quantity": 1}]}`, other)
+	listing := findID(t, write(`"create_listing": {"item": {"asset": "iron_ore", "quantity": 1}, "currency": "gold", "unit_price": 25, "duration_ms": 600000}`))
+	requireText(t, stranger("/v1/listings/"+listing, ""), erased, true)
+	write(`"cancel_listing": {"listing_id": %q}`, listing)
+	order := findID(t, write(`"create_order": {"side": "ORDER_SIDE_SELL", "asset": "iron_ore", "currency": "gold", "quantity": 1, "limit_unit_price": 9, "duration_ms": 600000}`))
+	write(`"cancel_order": {"order_id": %q}`, order)
+	trade := findID(t, write(`"open_trade": {"counterparty": %q, "duration_ms": 600000}`, other))
+	write(`"cancel_trade": {"trade_id": %q}`, trade)
+	draw := sunreach.readField("drop create sunblade --stock 1 --price 5 --draw 1h", "id")
+	write(`"enter_draw": {"drop_id": %q}`, draw)
+	sunreach.runCommand("drop close " + draw)
+	waitForText(t, "sold_out", func() string { return service("/v1/drops/"+draw, "") })
+	entriesPath := fmt.Sprintf("/v1/drops/%s/entries?page_token=%d", draw, objectid.New(sunreach.findPlayerShard(erased), objectid.Drop, 0))
+	sharedPaths := []string{"/v1/players/" + other + "/ledger", "/v1/trades/" + trade, entriesPath}
+	for _, path := range sharedPaths {
+		waitForText(t, erased, func() string { return stranger(path, "") })
+	}
+	waitForText(t, "OUTCOME_OK", func() string {
+		output, _, _ := sunreach.tryCommand("player erase " + erased + " --confirm " + erased)
+		return output
+	})
+
+	for _, path := range append(sharedPaths, "/v1/listings/"+listing) {
+		requireText(t, waitForText(t, `"hidden"`, func() string { return stranger(path, "") }), erased, false)
+		requireText(t, service(path, ""), erased, true)
+	}
+	for _, path := range []string{"/v1/listings/" + listing, "/v1/trades/" + trade, "/v1/orders/" + order, "/v1/players/" + erased + "/requests/key-1"} {
+		requireText(t, own(path, ""), "player_erased", true)
+	}
+}
+
+func (s *shell) findPlayerShard(name string) topology.ShardID {
+	layout := s.loadWorld().Regions
+	id, err := layout.ParsePlayer(name)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return layout.GetShardMap().GetPlayerShard(id)
 }
 
 func TestRoundedSerialInAStringNamesNoOtherItem(t *testing.T) {

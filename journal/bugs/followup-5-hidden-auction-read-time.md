@@ -4,6 +4,6 @@
 - **Cause.** Only an ended auction was looked up in the archive, on another goroutine.
 - **Fix.** An open hidden auction, and an unused ID of a drop's auction, make the same lookup.
 - **Cost.** One point read for each such request.
-- **Open.** A model testing the fix still measured 47 to 123 µs, in 4 of 5 runs, because only the cancelled auction has a record to read and decode. Avoiding that needs a stored mark of the auctions that have had a bid, which there was no time to add.
 - **Fixed for new drops** from cluster version 4, which [creates an auction only at the announcement](../drop-controls.md). An older drop has its auctions already.
-- **Tests.** `TestHiddenAuctionsAndUnusedIDsAllReadTheStore`, and the expected failure `TestCancelledHiddenAuctionOfVersion3ReadsLikeUnusedID`.
+- **Older drops.** A model testing the first fix still measured 47 to 123 µs, in 4 of 5 runs, because only the cancelled auction has a record to read and decode. An ended auction gets no bid, so a replica now remembers that the record has none, and later reads miss the same key as those of unused IDs. Only its first read after a start differs, and the measurement needed thousands. The times were not measured again.
+- **Tests.** `TestHiddenAuctionsAndUnusedIDsAllReadTheStore`, and `TestCancelledHiddenAuctionOfVersion3ReadsLikeUnusedID`, which compares the bytes of a second read.

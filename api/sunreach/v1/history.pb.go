@@ -49,7 +49,8 @@ type LedgerEntry struct {
 	Reason string `protobuf:"bytes,11,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The caller that made the write. It is empty for the effect of another
 	// player's write or of a timer. A player token gets "service" for any caller but "player".
-	Service      string `protobuf:"bytes,12,opt,name=service,proto3" json:"service,omitempty"`
+	Service string `protobuf:"bytes,12,opt,name=service,proto3" json:"service,omitempty"`
+	// A player token gets "hidden" if that player is erased, or its shard does not answer.
 	Counterparty string `protobuf:"bytes,13,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
 	// The listing, drop, trade, order or mail.
 	ReferenceId uint64 `protobuf:"varint,14,opt,name=reference_id,json=referenceId,proto3" json:"reference_id,omitempty"`

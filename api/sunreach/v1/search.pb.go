@@ -574,7 +574,8 @@ type LeaderboardEntry struct {
 	// Starts at 1. Equal scores are ordered by region and account.
 	Rank   uint32 `protobuf:"varint,1,opt,name=rank,proto3" json:"rank,omitempty"`
 	Player string `protobuf:"bytes,2,opt,name=player,proto3" json:"player,omitempty"`
-	Score  int64  `protobuf:"varint,3,opt,name=score,proto3" json:"score,omitempty"`
+	// A player token gets only its own score, and zero for the others.
+	Score int64 `protobuf:"varint,3,opt,name=score,proto3" json:"score,omitempty"`
 	// The player's region is stale.
 	Stale         bool `protobuf:"varint,4,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -543,7 +543,8 @@ func (x *GetListingRequest) GetListingId() uint64 {
 	return 0
 }
 
-// Listing is a fixed-price offer or an auction.
+// Listing is a fixed-price offer or an auction. A player token gets "hidden" for
+// every player but itself and an open listing's seller and highest bidder.
 type Listing struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ListingId uint64                 `protobuf:"varint,1,opt,name=listing_id,json=listingId,proto3" json:"listing_id,omitempty"`
@@ -1297,7 +1298,9 @@ type DrawEntry struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Player string                 `protobuf:"bytes,1,opt,name=player,proto3" json:"player,omitempty"`
 	// The copy that it won, or zero.
-	Serial        uint64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	Serial uint64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	// The player has been erased since. A player token gets "hidden" instead of its ID.
+	Erased        bool `protobuf:"varint,3,opt,name=erased,proto3" json:"erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1344,6 +1347,13 @@ func (x *DrawEntry) GetSerial() uint64 {
 		return x.Serial
 	}
 	return 0
+}
+
+func (x *DrawEntry) GetErased() bool {
+	if x != nil {
+		return x.Erased
+	}
+	return false
 }
 
 // ListDropWinnersRequest reads who has received a drop's copies, by serial.
@@ -2540,10 +2550,11 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\"i\n" +
 	"\rDrawEntryPage\x120\n" +
 	"\aentries\x18\x01 \x03(\v2\x16.sunreach.v1.DrawEntryR\aentries\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\";\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"S\n" +
 	"\tDrawEntry\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"m\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x16\n" +
+	"\x06erased\x18\x03 \x01(\bR\x06erased\"m\n" +
 	"\x16ListDropWinnersRequest\x12\x17\n" +
 	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +

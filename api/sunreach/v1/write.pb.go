@@ -3133,7 +3133,8 @@ type CreateDrop struct {
 	// The time from opens_at until those auctions close.
 	AuctionDurationMs uint64 `protobuf:"varint,11,opt,name=auction_duration_ms,json=auctionDurationMs,proto3" json:"auction_duration_ms,omitempty"`
 	// Until this time, at most opens_at, players cannot tell the drop or its
-	// auctions from ones that do not exist. The default is now.
+	// auctions from ones that do not exist. An opens_at in the future needs
+	// it or announces_now. Otherwise the default is now.
 	AnnouncesAt int64    `protobuf:"varint,300,opt,name=announces_at,json=announcesAt,proto3" json:"announces_at,omitempty"`
 	Mode        DropMode `protobuf:"varint,301,opt,name=mode,proto3,enum=sunreach.v1.DropMode" json:"mode,omitempty"`
 	// For DROP_MODE_DRAW: the time from opens_at until entries close.
@@ -3144,7 +3145,9 @@ type CreateDrop struct {
 	// If set, only players of these regions take part.
 	Regions []string `protobuf:"bytes,304,rep,name=regions,proto3" json:"regions,omitempty"`
 	// If set, player_limit counts the player's copies of all drops with this name.
-	LimitGroup    string `protobuf:"bytes,305,opt,name=limit_group,json=limitGroup,proto3" json:"limit_group,omitempty"`
+	LimitGroup string `protobuf:"bytes,305,opt,name=limit_group,json=limitGroup,proto3" json:"limit_group,omitempty"`
+	// Players see the drop from its creation, however late it opens. It excludes announces_at.
+	AnnouncesNow  bool `protobuf:"varint,306,opt,name=announces_now,json=announcesNow,proto3" json:"announces_now,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3296,6 +3299,13 @@ func (x *CreateDrop) GetLimitGroup() string {
 		return x.LimitGroup
 	}
 	return ""
+}
+
+func (x *CreateDrop) GetAnnouncesNow() bool {
+	if x != nil {
+		return x.AnnouncesNow
+	}
+	return false
 }
 
 // ReverseDropSale takes a copy back from the request's player, who got it from
@@ -4004,7 +4014,7 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\bClawBack\x12-\n" +
 	"\aamounts\x18\x01 \x03(\v2\x13.sunreach.v1.AmountR\aamounts\x12G\n" +
 	"\x10shortfall_policy\x18\x02 \x01(\x0e2\x1c.sunreach.v1.ShortfallPolicyR\x0fshortfallPolicy\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x93\x05\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xb9\x05\n" +
 	"\n" +
 	"CreateDrop\x12\x12\n" +
 	"\x04item\x18\x01 \x01(\tR\x04item\x12\x1a\n" +
@@ -4026,7 +4036,8 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\x11eligibility_asset\x18\xaf\x02 \x01(\tR\x10eligibilityAsset\x12\x19\n" +
 	"\aregions\x18\xb0\x02 \x03(\tR\aregions\x12 \n" +
 	"\vlimit_group\x18\xb1\x02 \x01(\tR\n" +
-	"limitGroup\"B\n" +
+	"limitGroup\x12$\n" +
+	"\rannounces_now\x18\xb2\x02 \x01(\bR\fannouncesNow\"B\n" +
 	"\x0fReverseDropSale\x12\x17\n" +
 	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\">\n" +

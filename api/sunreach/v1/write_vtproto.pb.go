@@ -2940,6 +2940,18 @@ func (m *CreateDrop) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AnnouncesNow {
+		i--
+		if m.AnnouncesNow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.LimitGroup) > 0 {
 		i -= len(m.LimitGroup)
 		copy(dAtA[i:], m.LimitGroup)
@@ -4962,6 +4974,9 @@ func (m *CreateDrop) SizeVT() (n int) {
 	l = len(m.LimitGroup)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AnnouncesNow {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11610,6 +11625,26 @@ func (m *CreateDrop) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LimitGroup = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 306:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnnouncesNow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AnnouncesNow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19155,6 +19190,26 @@ func (m *CreateDrop) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LimitGroup = stringValue
 			iNdEx = postIndex
+		case 306:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnnouncesNow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AnnouncesNow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -162,7 +162,7 @@ func (w *worker) newCreateDrop(drop scenario.Drop) *sunreachv1.WriteRequest {
 	terms := &sunreachv1.CreateDrop{
 		Item: drop.Item, Currency: currency, Price: drop.Price,
 		StockCount: uint32(drop.StockCount), BucketsPerRegion: uint32(drop.BucketsPerRegion),
-		OpensAt: int64(w.clock.GetTimestamp(drop.At.Duration - dropOpeningLead)),
+		OpensAt: int64(w.clock.GetTimestamp(drop.At.Duration - dropOpeningLead)), AnnouncesNow: true,
 	}
 	stockWeights := GetStockWeights(w.scenario.World, drop)
 	for _, name := range slices.Sorted(maps.Keys(stockWeights)) {

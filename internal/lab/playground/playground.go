@@ -145,7 +145,7 @@ func (p *Playground) StartDrop(ctx context.Context) error {
 	}
 	opensAt := time.Now().Add(dropOpeningDelay)
 	drop, err := p.clients[p.layout[0].Name].Write(ctx, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_CreateDrop{CreateDrop: &sunreachv1.CreateDrop{
-		Item: p.uniques[rand.IntN(len(p.uniques))], Currency: p.currency, Price: dropPrice, StockCount: dropStockCount, OpensAt: opensAt.UnixMicro(),
+		Item: p.uniques[rand.IntN(len(p.uniques))], Currency: p.currency, Price: dropPrice, StockCount: dropStockCount, OpensAt: opensAt.UnixMicro(), AnnouncesNow: true,
 	}}})
 	if err != nil {
 		p.isDropRunning.Store(false)

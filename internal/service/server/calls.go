@@ -78,7 +78,7 @@ func (b *callBuilder) buildWrite(call *rpc.Call, request *sunreachv1.WriteReques
 		return failure
 	}
 	translated, failure := b.translator.TranslateWrite(request)
-	if failure = cmp.Or(b.envelopeFailure, failure); translated == nil {
+	if failure = cmp.Or(b.envelopeFailure, failure, b.server.checkAnnouncement(request.GetCreateDrop())); translated == nil {
 		return failure
 	}
 	// An undated buy from before a scheduled opening would win, if its path is slow.
@@ -251,7 +251,7 @@ func (s *Server) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*su
 	builder, call := s.newCallBuilder(ctx), &rpc.Call{Query: request, ReceivedAt: s.config.Tracer.GetTime()}
 	builder.beginRequests()
 	if request.GetGetPlayer() != nil {
-		call.EncodedResponse = []byte{} // A Player may be large, and no caller's rights change it.
+		call.EncodedResponse = []byte{} // A Player may be large, so only redactResponse decodes it.
 	}
 	switch handler, failure := builder.buildRead(call); {
 	case failure != nil:

@@ -75,16 +75,25 @@ func (s *Server) readVisibleDrop(ctx context.Context, request *sunreachv1.ReadRe
 	return response.GetDrop(), err
 }
 
+// checkDropVisibility fails for a player token, as for an unused ID, unless the drop has been announced.
+func (s *Server) checkDropVisibility(ctx context.Context, id uint64) error {
+	if auth.FromContext(ctx).Role != auth.RolePlayer {
+		return nil
+	}
+	if _, isAnnounced := s.announcedDrops.Load(id); !isAnnounced {
+		query := &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: id}}
+		if _, err := s.readVisibleDrop(ctx, &sunreachv1.ReadRequest{Query: query}); err != nil {
+			return err
+		}
+		s.announcedDrops.Store(id, nil)
+	}
+	return nil
+}
+
 // watchVisibleDrop does not let a player's watch reach an unannounced drop, whose latency would show that it exists.
 func (s *Server) watchVisibleDrop(ctx context.Context, request *sunreachv1.WatchRequest) (*sunreachv1.Drop, error) {
-	if auth.FromContext(ctx).Role == auth.RolePlayer {
-		if _, isAnnounced := s.announcedDrops.Load(request.GetId()); !isAnnounced {
-			query := &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: request.GetId()}}
-			if _, err := s.readVisibleDrop(ctx, &sunreachv1.ReadRequest{Query: query}); err != nil {
-				return nil, err
-			}
-			s.announcedDrops.Store(request.GetId(), nil)
-		}
+	if err := s.checkDropVisibility(ctx, request.GetId()); err != nil {
+		return nil, err
 	}
 	return s.readVisibleDrop(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_WatchDrop{WatchDrop: request}})
 }
@@ -97,4 +106,15 @@ func (s *Server) readInOwnRegion(read func(*topology.World, topology.RegionID) (
 		return protocol.BuildReadError(command.CodeUnavailable, "node=%d has been removed from the world", s.config.Node), nil
 	}
 	return read(world, cell.Region)
+}
+
+// checkAnnouncement refuses a drop that players would see before its opening although request does not say so. Released binaries accept such a drop.
+func (s *Server) checkAnnouncement(request *sunreachv1.CreateDrop) *protocol.Error {
+	if request.GetOpensAt() == 0 || request.GetAnnouncesAt() != 0 || request.GetAnnouncesNow() || request.GetOpensAt() <= s.getCellTime().UnixMicro() {
+		return nil
+	}
+	failure := protocol.NewErrorf(command.CodeInvalidArgument,
+		"create_drop.opens_at=%d is in the future, so the request needs announces_at, the time from which players can see the drop, or announces_now", request.GetOpensAt())
+	failure.SparesRetry = true
+	return failure
 }

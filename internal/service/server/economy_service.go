@@ -56,6 +56,12 @@ func (e *economyService) ListDrops(ctx context.Context, request *sunreachv1.List
 }
 
 func (e *economyService) ListDrawEntries(ctx context.Context, request *sunreachv1.ListDrawEntriesRequest) (*sunreachv1.DrawEntryPage, error) {
+	// A later page is read from a shard that does not know whether the creator has announced the drop.
+	if request.GetPageToken() != "" {
+		if err := e.server.checkDropVisibility(ctx, request.GetDropId()); err != nil {
+			return nil, err
+		}
+	}
 	response, err := e.server.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrawEntries{ListDrawEntries: request}})
 	return response.GetDrawEntryPage(), err
 }
@@ -66,7 +72,12 @@ func (e *economyService) ListDropWinners(ctx context.Context, request *sunreachv
 }
 
 func (e *economyService) GetRequestStatus(ctx context.Context, request *sunreachv1.GetRequestStatusRequest) (*sunreachv1.WriteResponse, error) {
-	request.IncludePlayerWrites = request.IncludePlayerWrites || auth.FromContext(ctx).Role == auth.RolePlayer
+	if principal := auth.FromContext(ctx); principal.Role == auth.RolePlayer {
+		if err := e.server.checkOwnErasure(ctx, principal.Subject); err != nil {
+			return nil, err
+		}
+		request.IncludePlayerWrites = true
+	}
 	response, err := e.server.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetRequestStatus{GetRequestStatus: request}})
 	return response.GetRequestStatus(), err
 }

@@ -187,13 +187,16 @@ func (s *Server) guardUnary(fullMethod string, handler grpc.MethodHandler) grpc.
 				}
 				return nil
 			}, nil)
+			if err == nil {
+				response, err = s.redactResponse(ctx, response)
+			}
 			if !changesState {
 				if failure := call.checkToken(); failure != nil {
 					return failure
 				}
 			}
 			if err == nil {
-				response, err = s.countUnaryResponse(ctx, redactResponse(auth.FromContext(ctx), response))
+				response, err = s.countUnaryResponse(ctx, response)
 			}
 			return err
 		})
@@ -270,18 +273,21 @@ func (g *guardedStream) RecvMsg(message any) error {
 }
 
 func (g *guardedStream) SendMsg(message any) error {
-	if g.principal != nil && !g.isBatch {
-		g.server.paceExport(g.ctx, g.fullMethod, message)
-		if failure := checkValidity(g.principal); failure != nil {
-			return convertError(failure)
-		}
-	}
 	if batch, isLedgerBatch := message.(*sunreachv1.LedgerBatch); isLedgerBatch && g.principal != nil && g.principal.Role == auth.RolePlayer {
 		if err := protocol.DecodeRows(batch); err != nil { // redactResponse reads the entries.
 			return err
 		}
 	}
-	message = redactResponse(g.principal, message)
+	if g.principal != nil && !g.isBatch {
+		g.server.paceExport(g.ctx, g.fullMethod, message)
+		var err error
+		if message, err = g.server.redactResponse(g.ctx, message); err != nil {
+			return convertError(err)
+		}
+		if failure := checkValidity(g.principal); failure != nil {
+			return convertError(failure)
+		}
+	}
 	if g.unsent == nil {
 		return g.ServerStream.SendMsg(message)
 	}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -8,30 +9,134 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
+	"github.com/sulvane/sunreach/internal/economy/objectid"
 	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
-// A player token gets these instead of a service's subject and an operator's reason.
+// A player token gets these instead of a service's subject, an operator's reason and the ID of a player who may be erased.
 const (
 	redactedService = "service"
 	redactedReason  = "operator"
+	redactedPlayer  = "hidden"
 )
 
-// redactResponse returns an RPC's response, or a stream's message, without what principal may not see.
+var pendingRequestsField = grpccodec.GetFieldNumber[*sunreachv1.Player]("pending_requests")
+
+// redactResponse returns an RPC's response, or a stream's message, without what the principal of ctx may not see.
 // Players cannot use a batch. The response may be shared or cached, so it is copied before a change.
-func redactResponse(principal *auth.Principal, response any) any {
-	if principal == nil || principal.Role != auth.RolePlayer ||
-		len(listHiddenReserves(response, principal.Subject)) == 0 && !slices.ContainsFunc(listLedgerEntries(response), needsRedaction) {
-		return response
+func (s *Server) redactResponse(ctx context.Context, response any) (any, error) {
+	principal := auth.FromContext(ctx)
+	if principal == nil || principal.Role != auth.RolePlayer {
+		return response, nil
 	}
-	copied := proto.Clone(response.(proto.Message))
-	for _, terms := range listHiddenReserves(copied, principal.Subject) {
+	player := principal.Subject
+	if needsRedactedCopy(response, player) {
+		copied := proto.Clone(response.(proto.Message))
+		if err := redactCopy(copied, player); err != nil {
+			return nil, err
+		}
+		response = copied
+	}
+	return s.hideErasedPlayers(ctx, player, response)
+}
+
+func needsRedactedCopy(response any, player string) bool {
+	switch typed := response.(type) {
+	case *sunreachv1.Leaderboard, *sunreachv1.DrawEntryPage:
+		return true
+	case *sunreachv1.Player:
+		_, pending, _ := grpccodec.CutField(typed.ProtoReflect().GetUnknown(), pendingRequestsField)
+		return pending != nil || len(typed.GetPendingRequests()) > 0
+	case *sunreachv1.WriteResponse:
+		return namesCreatedDrop(typed) || namesRedeemer(typed)
+	}
+	return len(listHiddenReserves(response, player)) > 0 || len(listHiddenParticipants(response, player)) > 0 || slices.ContainsFunc(listLedgerEntries(response), needsRedaction)
+}
+
+func redactCopy(response proto.Message, player string) error {
+	switch typed := response.(type) {
+	case *sunreachv1.Leaderboard:
+		if err := protocol.DecodeRows(typed); err != nil {
+			return err
+		}
+		for _, entry := range typed.GetEntries() {
+			if entry.GetPlayer() != player {
+				entry.Score = 0
+			}
+		}
+	case *sunreachv1.DrawEntryPage:
+		for _, entry := range typed.GetEntries() {
+			if entry.GetErased() {
+				entry.Player = redactedPlayer
+			}
+		}
+	case *sunreachv1.Player:
+		if err := protocol.DecodeRows(typed); err != nil {
+			return err
+		}
+		typed.PendingRequests = slices.DeleteFunc(typed.PendingRequests, isOperatorRequest)
+	case *sunreachv1.WriteResponse:
+		if namesCreatedDrop(typed) {
+			typed.Id = 0
+		}
+		if namesRedeemer(typed) {
+			typed.Error = protocol.BuildError(command.CodeReceiptRedeemed, "the receipt has been redeemed")
+		}
+	}
+	for _, terms := range listHiddenReserves(response, player) {
 		terms.ReservePrice = 0
 	}
-	for _, entry := range listLedgerEntries(copied) {
+	for _, field := range listHiddenParticipants(response, player) {
+		*field = redactedPlayer
+	}
+	for _, entry := range listLedgerEntries(response) {
 		redactLedgerEntry(entry)
 	}
-	return copied
+	return nil
+}
+
+// isOperatorRequest reports whether an operator has sent request in the player's name. Its target may be an unannounced drop.
+func isOperatorRequest(request *sunreachv1.PendingRequest) bool {
+	return slices.ContainsFunc(command.ListOperations(), func(operation command.Operation) bool {
+		return operation.IsOperator() && operation.String() == request.GetOperation()
+	})
+}
+
+// namesCreatedDrop and namesRedeemer are for a service's result, which a player can read if it guesses the key.
+func namesCreatedDrop(response *sunreachv1.WriteResponse) bool {
+	return response.GetId() != 0 && objectid.GetKind(response.GetId()) == objectid.Drop
+}
+
+func namesRedeemer(response *sunreachv1.WriteResponse) bool {
+	return response.GetError().GetCode() == command.CodeReceiptRedeemed.String()
+}
+
+// listHiddenParticipants returns the fields of listPastParticipants that name others than player. They are
+// hidden without a lookup of their erasure, which each viewer of a busy auction would otherwise repeat.
+func listHiddenParticipants(response any, player string) []*string {
+	listing, _ := response.(*sunreachv1.Listing)
+	return slices.DeleteFunc(listPastParticipants(listing), func(field *string) bool { return *field == player })
+}
+
+// listPastParticipants returns the fields of listing that name a player who can have been erased: all but an open listing's seller and highest bidder.
+func listPastParticipants(listing *sunreachv1.Listing) (fields []*string) {
+	if listing == nil {
+		return nil
+	}
+	addField := func(field *string) {
+		isCurrent := listing.GetState() == sunreachv1.ListingState_LISTING_STATE_OPEN && (*field == listing.GetSeller() || *field == listing.GetHighestBidder())
+		if *field != "" && !isCurrent {
+			fields = append(fields, field)
+		}
+	}
+	addField(&listing.Seller)
+	addField(&listing.HighestBidder)
+	for _, event := range listing.GetHistory() {
+		addField(&event.Player)
+	}
+	return fields
 }
 
 func listLedgerEntries(response any) []*sunreachv1.LedgerEntry {

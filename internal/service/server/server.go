@@ -114,7 +114,7 @@ type Config struct {
 type Server struct {
 	// getCellTime is the Backend's method, bound once.
 	getCellTime func() time.Time
-	// announcedDrops has the IDs of the drops that players have watched.
+	// announcedDrops has the IDs of the drops that checkDropVisibility has found.
 	announcedDrops sync.Map
 	config         Config
 	grpcServer     *grpc.Server

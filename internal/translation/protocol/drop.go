@@ -41,6 +41,9 @@ func (t *Translator) translateCreateDrop(drop *sunreachv1.CreateDrop) {
 		OpensAt:          t.checkOpensAt(drop.GetOpensAt(), 0),
 	}
 	c.DropOptions.AnnouncesAt = hlc.Timestamp(checkRange(t, "announces_at", drop.GetAnnouncesAt(), 0, int64(command.MaxOpensAt)))
+	if drop.GetAnnouncesNow() && drop.GetAnnouncesAt() != 0 {
+		t.failField("announces_at", "=%d must be unset with announces_now", drop.GetAnnouncesAt())
+	}
 	if c.Drop.StockCount == 0 && c.Drop.AuctionCount == 0 {
 		t.failField("stock_count", " and auction_count are both 0")
 	}

@@ -7,6 +7,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/drop"
+	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -57,7 +58,8 @@ func (r *Reader) queryDrawEntries(query *sunreachv1.ListDrawEntriesRequest) *sun
 	page := &sunreachv1.DrawEntryPage{}
 	for end := min(index+uint64(cmp.Or(query.GetPageSize(), protocol.MaxPageSize)), uint64(source.Draw.EntryCount)); index < end; index++ {
 		account, serial := r.Drops.Entries.ReadEntry(source, uint32(index))
-		page.Entries = append(page.Entries, &sunreachv1.DrawEntry{Player: r.Layout.FormatPlayer(r.GetPlayerID(account)), Serial: serial})
+		isErased := r.Holdings.GetAccount(r.Holdings.FindPlayer(account)).Standing == holdings.StandingErased
+		page.Entries = append(page.Entries, &sunreachv1.DrawEntry{Player: r.Layout.FormatPlayer(r.GetPlayerID(account)), Serial: serial, Erased: isErased})
 	}
 	if index < uint64(source.Draw.EntryCount) {
 		page.NextPageToken = formatPageToken(objectid.New(r.Shard, objectid.Drop, index))

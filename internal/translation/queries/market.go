@@ -123,16 +123,27 @@ func (r *Reader) queryHiddenAuction(id uint64) (*sunreachv1.ReadResponse, DiskQu
 	if report := r.Listings.EncodeReport(id); report != nil {
 		return r.delayLikeArchive(id, buildResponse(report))
 	}
-	return r.queryArchive(id, buildResponse)
+	// Reading the record takes longer than missing one, which thousands of reads would show. An ended auction gets no bid, so one read is enough.
+	if _, isUnbid := r.unbidAuctions.Load(id); isUnbid {
+		return r.delayLikeArchive(id, buildResponse(nil))
+	}
+	return r.queryArchive(id, func(report []byte) *sunreachv1.ReadResponse {
+		response := buildResponse(report)
+		if report != nil && response.GetError().GetCode() == command.CodeListingNotFound.String() {
+			r.unbidAuctions.Store(id, nil)
+		}
+		return response
+	})
 }
 
-// delayLikeArchive returns response after a lookup in the archive if id may name a drop's auction.
+// delayLikeArchive returns response after a failed lookup in the archive if id may name a drop's auction.
 // A hidden auction that has ended needs that lookup, and must not take longer than an open one or an unused ID.
 func (r *Reader) delayLikeArchive(id uint64, response *sunreachv1.ReadResponse) (*sunreachv1.ReadResponse, DiskQuery) {
 	if !objectid.IsDropAuction(id) {
 		return response, nil
 	}
-	return r.queryArchive(id, func([]byte) *sunreachv1.ReadResponse { return response })
+	const unusedID = 0
+	return r.queryArchive(unusedID, func([]byte) *sunreachv1.ReadResponse { return response })
 }
 
 // hasBidHistory also counts a refunded bid and a buyout.

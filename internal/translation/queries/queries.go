@@ -3,6 +3,7 @@ package queries
 
 import (
 	"strconv"
+	"sync"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -54,6 +55,8 @@ type Reader struct {
 	ledgerTail    ledger.Tail
 	tailSelection ledger.Selection
 	dropTokens    map[auctionState]string
+	// unbidAuctions has the IDs of the hidden auctions whose archived record a DiskQuery has found without a bid.
+	unbidAuctions sync.Map
 }
 
 // NewReader returns a reader that follows state.

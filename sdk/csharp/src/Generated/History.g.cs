@@ -30,6 +30,7 @@ namespace Sunreach.V1
         public string Reason { get; set; } = "";
         /// <summary>The caller that made the write. It is empty for the effect of another player's write or of a timer. A player token gets "service" for any caller but "player".</summary>
         public string Service { get; set; } = "";
+        /// <summary>A player token gets "hidden" if that player is erased, or its shard does not answer.</summary>
         public string Counterparty { get; set; } = "";
         /// <summary>The listing, drop, trade, order or mail.</summary>
         public ulong ReferenceId { get; set; }

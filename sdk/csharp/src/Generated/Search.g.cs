@@ -259,6 +259,7 @@ namespace Sunreach.V1
         /// <summary>Starts at 1. Equal scores are ordered by region and account.</summary>
         public uint Rank { get; set; }
         public string Player { get; set; } = "";
+        /// <summary>A player token gets only its own score, and zero for the others.</summary>
         public long Score { get; set; }
         /// <summary>The player's region is stale.</summary>
         public bool Stale { get; set; }

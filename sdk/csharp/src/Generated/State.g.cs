@@ -229,7 +229,7 @@ namespace Sunreach.V1
         }
     }
 
-    /// <summary>Listing is a fixed-price offer or an auction.</summary>
+    /// <summary>Listing is a fixed-price offer or an auction. A player token gets "hidden" for every player but itself and an open listing's seller and highest bidder.</summary>
     public sealed class Listing : Message
     {
         public ulong ListingId { get; set; }
@@ -570,6 +570,8 @@ namespace Sunreach.V1
         public string Player { get; set; } = "";
         /// <summary>The copy that it won, or zero.</summary>
         public ulong Serial { get; set; }
+        /// <summary>The player has been erased since. A player token gets "hidden" instead of its ID.</summary>
+        public bool Erased { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static DrawEntry Parse(string json) => Codecs.DrawEntry.Decode(JsonParser.ParseObject(json));
@@ -578,6 +580,7 @@ namespace Sunreach.V1
         {
             json.Set("player", Codecs.String, Player);
             json.Set("serial", Codecs.UInt64, Serial);
+            json.Set("erased", Codecs.Boolean, Erased);
         }
 
         internal override void ReadField(string name, object value)
@@ -586,6 +589,7 @@ namespace Sunreach.V1
             {
                 case "player": Player = Codecs.String.Decode(value); break;
                 case "serial": Serial = Codecs.UInt64.Decode(value); break;
+                case "erased": Erased = Codecs.Boolean.Decode(value); break;
             }
         }
     }

@@ -1182,7 +1182,7 @@ namespace Sunreach.V1
         public AuctionTerms? Auction { get; set; }
         /// <summary>The time from opens_at until those auctions close.</summary>
         public ulong AuctionDurationMs { get; set; }
-        /// <summary>Until this time, at most opens_at, players cannot tell the drop or its auctions from ones that do not exist. The default is now.</summary>
+        /// <summary>Until this time, at most opens_at, players cannot tell the drop or its auctions from ones that do not exist. An opens_at in the future needs it or announces_now. Otherwise the default is now.</summary>
         public long AnnouncesAt { get; set; }
         public DropMode Mode { get; set; }
         /// <summary>For DROP_MODE_DRAW: the time from opens_at until entries close.</summary>
@@ -1193,6 +1193,8 @@ namespace Sunreach.V1
         public List<string> Regions { get; set; } = new List<string>();
         /// <summary>If set, player_limit counts the player's copies of all drops with this name.</summary>
         public string LimitGroup { get; set; } = "";
+        /// <summary>Players see the drop from its creation, however late it opens. It excludes announces_at.</summary>
+        public bool AnnouncesNow { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static CreateDrop Parse(string json) => Codecs.CreateDrop.Decode(JsonParser.ParseObject(json));
@@ -1216,6 +1218,7 @@ namespace Sunreach.V1
             json.Set("eligibility_asset", Codecs.String, EligibilityAsset);
             json.SetList("regions", Codecs.String, Regions);
             json.Set("limit_group", Codecs.String, LimitGroup);
+            json.Set("announces_now", Codecs.Boolean, AnnouncesNow);
         }
 
         internal override void ReadField(string name, object value)
@@ -1239,6 +1242,7 @@ namespace Sunreach.V1
                 case "eligibility_asset": EligibilityAsset = Codecs.String.Decode(value); break;
                 case "regions": Regions = Codecs.String.DecodeList(value); break;
                 case "limit_group": LimitGroup = Codecs.String.Decode(value); break;
+                case "announces_now": AnnouncesNow = Codecs.Boolean.Decode(value); break;
             }
         }
     }

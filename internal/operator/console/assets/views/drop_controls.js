@@ -62,6 +62,9 @@ function createDrop({ announcement, ...fields }) {
   }
   const opensAt = parseTime(fields.opens_at);
   const terms = { ...fields, opens_at: opensAt, announces_at: announcement === "opening" ? opensAt : parseTime(fields.announces_at) };
+  if (opensAt && announcement === "now") {
+    terms.announces_now = true;
+  }
   return confirmWrite(`Offer ${describeTerms(terms)}, announced ${describeTime(terms.announces_at)}`, { create_drop: terms });
 }
 

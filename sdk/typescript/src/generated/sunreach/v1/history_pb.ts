@@ -104,6 +104,8 @@ export type LedgerEntry = Message<"sunreach.v1.LedgerEntry"> & {
   service: string;
 
   /**
+   * A player token gets "hidden" if that player is erased, or its shard does not answer.
+   *
    * @generated from field: string counterparty = 13;
    */
   counterparty: string;

@@ -353,6 +353,8 @@ export type LeaderboardEntry = Message<"sunreach.v1.LeaderboardEntry"> & {
   player: string;
 
   /**
+   * A player token gets only its own score, and zero for the others.
+   *
    * @generated from field: int64 score = 3;
    */
   score: bigint;

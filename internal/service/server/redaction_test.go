@@ -1,0 +1,75 @@
+package server_test
+
+import (
+	"strings"
+	"testing"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
+	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/service/server"
+	"github.com/sulvane/sunreach/internal/service/server/servertest"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
+)
+
+func TestPlayerTokenReadsNoPendingRequestOfAnOperator(t *testing.T) {
+	response := &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Player{Player: &sunreachv1.Player{
+		PendingRequests: []*sunreachv1.PendingRequest{{Operation: "create_drop", TargetId: 771}, {Operation: "bid", TargetId: 555}, {Operation: "control_drop", TargetId: 772}},
+	}}}
+	for _, isEncoded := range []bool{false, true} {
+		world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(_ topology.NodeID, call *rpc.Call) bool {
+			if isEncoded {
+				call.EncodedResponse = grpccodec.AppendMessage(nil, response)
+			} else {
+				call.Response = response
+			}
+			return true
+		}})
+		token := world.IssueToken(t, auth.RolePlayer, namedPlayer)
+		if body := sendHTTP(t, world, "/v1/players/"+namedPlayer, "", "Authorization", "Bearer "+token).body; strings.Contains(body, "77") || !strings.Contains(body, "555") {
+			t.Errorf("isEncoded=%v: the player reads %s, expected only the bid", isEncoded, body)
+		}
+		if body := sendHTTP(t, world, "/v1/players/"+namedPlayer, "").body; !strings.Contains(body, "771") {
+			t.Errorf("isEncoded=%v: the operator reads %s, expected every request", isEncoded, body)
+		}
+	}
+}
+
+// counterpartyHistory streams one entry with each counterparty.
+type counterpartyHistory struct {
+	sunreachv1.UnimplementedHistoryServiceServer
+}
+
+func (counterpartyHistory) StreamEvents(_ *sunreachv1.StreamEventsRequest, stream sunreachv1.HistoryService_StreamEventsServer) error {
+	return stream.Send(&sunreachv1.LedgerBatch{Entries: []*sunreachv1.LedgerEntry{{Counterparty: "europe:2"}, {Counterparty: "europe:3"}, {Counterparty: "oceania:4"}}})
+}
+
+func TestEventsOfAPlayerTokenNameOnlyPlayersWhoAreNotErased(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{
+		NodeCount: 1, Register: func(s *server.Server) { sunreachv1.RegisterHistoryServiceServer(s, counterpartyHistory{}) },
+		Script: func(node topology.NodeID, call *rpc.Call) bool {
+			switch call.Query.GetListPlayerBids().GetPlayer() {
+			case "europe:3":
+				return servertest.AnswerCode(command.CodePlayerErased)(node, call)
+			case "oceania:4":
+				return false
+			}
+			return servertest.AnswerOK(node, call)
+		},
+	})
+	for player, expected := range map[string]string{namedPlayer: "europe:2 hidden hidden ", "europe:3": "player_erased"} {
+		ctx := withToken(t, world.IssueToken(t, auth.RolePlayer, player))
+		stream, err := sunreachv1.NewHistoryServiceClient(dial(t, world)).StreamEvents(ctx, &sunreachv1.StreamEventsRequest{Players: []string{player}})
+		requireSuccess(t, err)
+		batch, err := stream.Recv()
+		actual := ""
+		for _, entry := range batch.GetEntries() {
+			actual += entry.GetCounterparty() + " "
+		}
+		if actual != expected && (err == nil || !strings.Contains(err.Error(), expected)) {
+			t.Errorf("%s reads %q with error=%v, expected %q", player, actual, err, expected)
+		}
+	}
+}
