@@ -242,6 +242,6 @@ func TestExportsOfAReadOnlyTokenDoNotLockAnOperatorOut(t *testing.T) {
 				t.Fatalf("the export of %s at index=%d failed: %v", roleAndSubject, index, err)
 			}
 		}
-		requireText(t, fmt.Sprint(openExport(history)), "16 ledger exports", true)
+		requireText(t, fmt.Sprint(openExport(history)), "its share of the node's 22 ledger exports", true)
 	}
 }

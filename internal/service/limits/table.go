@@ -52,7 +52,7 @@ const (
 
 	maxQueryCount        = 1 << 16
 	maxItemQueryCount    = 256
-	maxLedgerExportCount = 16
+	maxLedgerExportCount = 22 // One subject gets 16.
 
 	// roleAnonymous is that of the RPCs that need no token.
 	roleAnonymous auth.Role = ""

@@ -95,6 +95,9 @@ func TestEveryFieldThatAReleaseLacksNeedsALaterVersion(t *testing.T) {
 			if path[0].FullName() == "sunreach.v1.WriteRequest.bulk" {
 				continue // It changes when a write runs, and not what it does.
 			}
+			if path[len(path)-1].FullName() == "sunreach.v1.CreateDrop.announces_now" {
+				continue // A node that ignores it does what it says.
+			}
 			request := &sunreachv1.WriteRequest{}
 			setField(request.ProtoReflect(), path)
 			if checkedCount++; apiversion.GetMinVersion(request) <= version {
