@@ -43,7 +43,7 @@ test-alerts:
 
 # Runs the model checks of the restart quarantine. MODEL_FLAGS=-slow adds the larger bounds.
 check-model:
-	go test ./internal/lab/recoverymodel -timeout 0 $(MODEL_FLAGS)
+	go test ./internal/lab/recoverymodel ./internal/lab/deletionmodel -timeout 0 $(MODEL_FLAGS)
 
 # Runs SEED_COUNT seeds of the deterministic simulator. SEED alone replays one.
 simulate:

@@ -66,7 +66,9 @@ type check struct {
 	startsSettled bool
 	// damaged, if set, lists the only replicas that can get an old disk.
 	damaged []int
-	isSlow  bool
+	// secondCell lists the replicas that are not in the first cell.
+	secondCell []int
+	isSlow     bool
 }
 
 func newBounds(replicaCount int, termCount, logLength, oldDiskCount, restartCount, powerLossCount uint8) bounds {
@@ -99,6 +101,9 @@ func (c check) createInitialState() (initial state) {
 			self.memberships, self.term, self.hasVoted = c.plan[index], c.initialTerm, true
 		}
 		self.hasReliableDisk = c.damaged != nil && !slices.Contains(c.damaged, index)
+		if slices.Contains(c.secondCell, index) {
+			self.cell = 1
+		}
 		if c.startsCommitted {
 			self.log[0] = 1 | entryChangeBit
 			initial.terms[1] = termHistory{commitLength: 1, log: self.log}

@@ -28,13 +28,13 @@ func (m *model) restartReplica(actor int) {
 		return
 	}
 	for peer := range m.replicaCount {
-		if peer != actor && m.current.replicas[peer].hasOldDisk {
-			return // The fault assumption: one old disk until its replica is ready.
+		if other := &m.current.replicas[peer]; peer != actor && other.hasOldDisk && other.cell == m.current.replicas[actor].cell {
+			return // The fault assumption: one old disk in each cell, until its replica is ready.
 		}
 	}
 	if m.hasEmptyDisks {
 		self := m.beginStep(actor)
-		*self = replica{role: roleLost, memberships: self.memberships, hasOldDisk: true}
+		*self = replica{role: roleLost, memberships: self.memberships, cell: self.cell, hasOldDisk: true}
 		m.next.oldDiskCount++
 		m.visit(&m.next, step{format: "%[1]c loses its disk and its ID", actor: actor})
 		return
@@ -57,7 +57,7 @@ func (m *model) restartReplica(actor int) {
 func (m *model) restartOnOldDisk(actor int, term uint8, log raftLog) {
 	self := m.beginStep(actor)
 	m.next.oldDiskCount++
-	*self = replica{term: term, log: log, memberships: self.memberships, hasOldDisk: m.next.oldDiskCount < m.oldDiskCount}
+	*self = replica{term: term, log: log, memberships: self.memberships, cell: self.cell, hasOldDisk: m.next.oldDiskCount < m.oldDiskCount}
 	m.beginQuarantine(self, actor)
 	m.visit(&m.next, step{format: "%[1]c restarts on an old disk: term %[3]d, log %[4]v", actor: actor, term: term, log: log})
 }

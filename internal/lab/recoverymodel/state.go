@@ -124,7 +124,9 @@ type replica struct {
 	hasOldDisk bool
 	// hasReliableDisk is constant, and exempts the replica from old disks.
 	hasReliableDisk bool
-	peers           [maxReplicaCount]peerView
+	// cell is constant. Each cell may have one old disk.
+	cell  uint8
+	peers [maxReplicaCount]peerView
 }
 
 func (r *replica) isRunning() bool { return r.role <= roleLeader }
