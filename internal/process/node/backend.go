@@ -121,6 +121,9 @@ func (n *Node) UpdateWorld(world *topology.World) error {
 	}
 	select {
 	case <-saved:
+		if err := n.worldSaver.getError(); err != nil {
+			return fmt.Errorf("the node uses topology version %d, but cannot save it: %w", world.Version, err)
+		}
 		return nil
 	case <-n.loop.stopped:
 		return ErrStopped
@@ -135,16 +138,10 @@ func (n *Node) executeWithError(ctx context.Context, task func() error) error {
 	return taskError
 }
 
-// installWorld runs on the event loop when the Engine adopts a topology. A node
-// that fails to save it learns it again by gossip after a restart.
+// installWorld runs on the event loop when the Engine adopts a topology.
 func (n *Node) installWorld(world *topology.World) {
 	n.world.Store(world)
 	n.transport.SetWorld(world)
 	n.apiServer.AnnounceTopology()
-	n.workers.Run(executor.QueueStore, func() {
-		// An old or empty disk has not made the promise of a version that is finalized.
-		if err := errors.Join(n.log.RaiseVersion(world.GetClusterVersion()), topology.SaveWorld(n.config.WorldFile, world)); err != nil {
-			n.logger.Error("could not save the topology", "error", err)
-		}
-	}, func() {})
+	n.workers.Run(executor.QueueStore, n.saveWorld, func() {})
 }

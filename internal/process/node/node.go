@@ -59,6 +59,7 @@ type Node struct {
 	tracer    *tracing.Tracer
 
 	revocations     revocationKeeper
+	worldSaver      worldSaver
 	totalsStepSlots *semaphore.Weighted
 	// isStoreTrusted is set by startScrubbing.
 	isStoreTrusted atomic.Bool
@@ -201,6 +202,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	defer n.startScrubbing(disk)()
 	defer n.startDiskUsagePolling(disk)()
 	defer n.startStealPolling()()
+	defer n.startWorldSaveRetries()()
 	defer n.startArchiving(disk)()
 	defer n.startArchiveRepair(disk, stopLoop)()
 	if addresses.MonitoringAddress != "" {
