@@ -36,8 +36,11 @@ func TestOverrideContinuesCellFromItsOneIntactDisk(t *testing.T) {
 	sunreach.waitForOutput(replace, "has no leader")
 	sunreach.waitForOutput(replace+" --accept-data-loss", "Node europe-1-a has lost its access, but may still be a voter: shard europe/0 has no leader")
 	sunreach.waitForOutput("status", "sunreach override --cell europe-1 --accept-data-loss")
-	sunreach.waitForOutput(override, "continues without the lost voters")
+	// The survivor cannot tell a successor that has never started from one that has taken over and is down.
+	sunreach.waitForOutput("status", "nodes [4] may have later writes")
+	sunreach.waitForOutput(override, "nodes [4] do not answer")
 	sunreach.deployNode("europe-1-n4")
+	sunreach.waitForOutput(override, "continues without the lost voters")
 	sunreach.runCommand("status --wait 2m")
 	sunreach.waitForOutput(replace, "Node europe-1-a is removed")
 	if result := sunreach.runCommand(grant); result != firstResult {

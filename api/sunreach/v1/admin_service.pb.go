@@ -108,7 +108,12 @@ type NodeStatus struct {
 	RssBytes     uint64           `protobuf:"varint,8,opt,name=rss_bytes,json=rssBytes,proto3" json:"rss_bytes,omitempty"`
 	PeakRssBytes uint64           `protobuf:"varint,9,opt,name=peak_rss_bytes,json=peakRssBytes,proto3" json:"peak_rss_bytes,omitempty"`
 	Replicas     []*ReplicaStatus `protobuf:"bytes,10,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	Links        []*LinkStatus    `protobuf:"bytes,11,rep,name=links,proto3" json:"links,omitempty"`
+	// The shards of the region of which the node has no replica, and whose leaders have not confirmed since its start that it needs none.
+	// The node serves meanwhile, but no other disk of its cell may fail.
+	UnconfirmedShards []uint32 `protobuf:"varint,510,rep,packed,name=unconfirmed_shards,json=unconfirmedShards,proto3" json:"unconfirmed_shards,omitempty"`
+	// Why the node cannot write its topology to its world_file. It retries every second.
+	TopologySaveError string        `protobuf:"bytes,511,opt,name=topology_save_error,json=topologySaveError,proto3" json:"topology_save_error,omitempty"`
+	Links             []*LinkStatus `protobuf:"bytes,11,rep,name=links,proto3" json:"links,omitempty"`
 	// Requests that this node received from clients, by result code.
 	WriteCounts    []*CodeCount `protobuf:"bytes,12,rep,name=write_counts,json=writeCounts,proto3" json:"write_counts,omitempty"`
 	ReadCount      uint64       `protobuf:"varint,13,opt,name=read_count,json=readCount,proto3" json:"read_count,omitempty"`
@@ -308,6 +313,20 @@ func (x *NodeStatus) GetReplicas() []*ReplicaStatus {
 		return x.Replicas
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetUnconfirmedShards() []uint32 {
+	if x != nil {
+		return x.UnconfirmedShards
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetTopologySaveError() string {
+	if x != nil {
+		return x.TopologySaveError
+	}
+	return ""
 }
 
 func (x *NodeStatus) GetLinks() []*LinkStatus {
@@ -2539,7 +2558,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"omitTotals\x12.\n" +
 	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\x122\n" +
 	"\x15include_supply_counts\x18\x03 \x01(\bR\x13includeSupplyCounts\x12&\n" +
-	"\x0echannel_shards\x18\xc0\x02 \x03(\rR\rchannelShards\"\xce\x16\n" +
+	"\x0echannel_shards\x18\xc0\x02 \x03(\rR\rchannelShards\"\xaf\x17\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
@@ -2553,7 +2572,9 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\trss_bytes\x18\b \x01(\x04R\brssBytes\x12$\n" +
 	"\x0epeak_rss_bytes\x18\t \x01(\x04R\fpeakRssBytes\x126\n" +
 	"\breplicas\x18\n" +
-	" \x03(\v2\x1a.sunreach.v1.ReplicaStatusR\breplicas\x12-\n" +
+	" \x03(\v2\x1a.sunreach.v1.ReplicaStatusR\breplicas\x12.\n" +
+	"\x12unconfirmed_shards\x18\xfe\x03 \x03(\rR\x11unconfirmedShards\x12/\n" +
+	"\x13topology_save_error\x18\xff\x03 \x01(\tR\x11topologySaveError\x12-\n" +
 	"\x05links\x18\v \x03(\v2\x17.sunreach.v1.LinkStatusR\x05links\x129\n" +
 	"\fwrite_counts\x18\f \x03(\v2\x16.sunreach.v1.CodeCountR\vwriteCounts\x12\x1d\n" +
 	"\n" +

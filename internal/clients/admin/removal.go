@@ -97,7 +97,9 @@ func (s *WorldStatus) CheckDeparture(node topology.NodeID) error {
 		}
 		leader := findLeader(replicas[shard.ID])
 		problem := s.findLeaderProblem(leader)
-		if problem == "" && (leader.ChangingMembership || slices.Contains(leader.VoterNodeIds, uint32(node)) || shard.Cell == cell.Name && !leader.Placed) {
+		// During a move, a demoted node keeps its replica, and is promoted again until its successor votes.
+		hasReplica := slices.ContainsFunc(replicas[shard.ID], func(replica replicaReport) bool { return replica.node.ID == node })
+		if problem == "" && (leader.ChangingMembership || hasReplica && !leader.Placed || slices.Contains(leader.VoterNodeIds, uint32(node)) || shard.Cell == cell.Name && !leader.Placed) {
 			problem = "has yet to replace it"
 		}
 		if problem != "" {

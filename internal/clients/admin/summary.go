@@ -43,6 +43,7 @@ func SummarizeStatus(world *topology.World, nodes []NodeReport) *WorldStatus {
 	for index := range nodes {
 		summary.addNetworkFaults(&nodes[index])
 	}
+	summary.addSilentDepartures()
 	summary.addRetiredTokenKeys()
 	if err := summary.CheckRegionsJoined(); err != nil && world.Regions[len(world.Regions)-1].IsAdded && summary.Health == HealthOK {
 		summary.addProblem("a region is being added: %v", err)
@@ -175,6 +176,7 @@ func (s *WorldStatus) addNode(node *NodeReport) {
 	case node.Status.TopologyVersion != s.TopologyVersion:
 		s.addProblem("node %s has topology version %d, expected %d; if that lasts, any `sunreach topology` change sends it again", node.Name, node.Status.TopologyVersion, s.TopologyVersion)
 	}
+	s.addDiskReadiness(node)
 	for _, link := range node.Status.GetLinks() {
 		if s.FindLink(node.Status.Region, link.Region) == nil {
 			s.Links = append(s.Links, LinkReport{From: node.Status.Region, To: link.Region, Reachable: true})

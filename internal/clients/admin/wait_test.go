@@ -42,13 +42,13 @@ func TestOnlyTheDestinationOfAMoveNeedsDiskSpace(t *testing.T) {
 
 func TestDepartingNodeThatRefusesTheTokenIsAProblem(t *testing.T) {
 	t.Parallel()
-	for code, isProblem := range map[codes.Code]bool{codes.Unauthenticated: true, codes.Unavailable: false} {
+	for code, expected := range map[codes.Code]string{codes.Unauthenticated: "token", codes.Unavailable: "is not ready, because it does not answer"} {
 		address := serveStatus(t, scriptedStatusService{respond: func(context.Context) error { return status.Error(code, "refused") }})
 		world := &topology.World{Regions: topology.Layout{{Name: "europe"}}, Cells: []topology.Cell{{DepartingNodes: []topology.Node{{ID: 1, GRPCAddress: address}}}}}
 		client := NewClient(&profile.Profile{})
 		t.Cleanup(client.Close)
-		if problems := client.GetStatus(t.Context(), world).Problems; len(problems) > 0 != isProblem {
-			t.Errorf("a departing node that answers code=%v gives problems %q; expected is_problem=%v", code, problems, isProblem)
+		if problems := client.GetStatus(t.Context(), world).Problems; len(problems) != 1 || !strings.Contains(problems[0], expected) {
+			t.Errorf("a departing node that answers code=%v gives problems %q; expected one with %q", code, problems, expected)
 		}
 	}
 }

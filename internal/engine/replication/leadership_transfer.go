@@ -45,7 +45,7 @@ func (t *leadershipTransfer) tick() {
 		}
 		return
 	}
-	if slices.Contains(g.data.Configuration.Voters, g.replica) {
+	if !g.mustTransferBeforeLeaving() {
 		t.leavingSince = 0
 	} else if t.leavingSince == 0 {
 		t.leavingSince = now

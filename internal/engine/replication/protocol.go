@@ -21,6 +21,8 @@ type protocol struct {
 	reportsWithheldShare bool
 	// reusesHistory lets a replica keep its history when it installs a snapshot.
 	reusesHistory bool
+	// hasTombstones enables tombstones, the absenceCheck and invitations.
+	hasTombstones bool
 }
 
 func newCurrentProtocol() protocol {
@@ -33,5 +35,6 @@ func newCurrentProtocol() protocol {
 		demotesSilentVoters:  true,
 		reportsWithheldShare: true,
 		reusesHistory:        true,
+		hasTombstones:        true,
 	}
 }

@@ -18,7 +18,9 @@ const (
 // selectProtocol returns what the nodes of a world with version send. No earlier version than 3 serves.
 func selectProtocol(version format.Version) protocol {
 	if version >= format.Version4 {
-		return newCurrentProtocol()
+		selected := newCurrentProtocol()
+		selected.hasTombstones = version >= format.Version5
+		return selected
 	}
 	return protocol{
 		encodeStatus:     encodeVersion3Status,

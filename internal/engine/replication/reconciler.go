@@ -34,8 +34,7 @@ func (m *membershipReconciler) takeStep() {
 		}
 	case !g.isSettled():
 	case current.IsJoint():
-		// A leader that is leaving transfers the leadership first.
-		if slices.Contains(current.Voters, g.replica) {
+		if !g.mustTransferBeforeLeaving() {
 			m.proposeChange(raftpb.ConfChangeTransitionAuto)
 		}
 	case g.host.world.Version >= current.WorldVersion && len(g.placement) > 0:
@@ -47,6 +46,12 @@ func (m *membershipReconciler) takeStep() {
 			m.changeVoters()
 		}
 	}
+}
+
+// mustTransferBeforeLeaving reports whether this leader is not among the next voters, and lets one of them end the joint
+// consensus, which avoids an election. A substituting leader ends it itself, because they may be unable to substitute.
+func (g *group) mustTransferBeforeLeaving() bool {
+	return !slices.Contains(g.data.Configuration.Voters, g.replica) && !g.substitute.isActive()
 }
 
 func newChange(changeType raftpb.ConfChangeType, replica replicaID) *raftpb.ConfChangeSingle {
@@ -61,24 +66,24 @@ func (m *membershipReconciler) getIntendedMember(node topology.NodeID) replicaID
 	return findReplica(m.group.data.Configuration.Voters, node)
 }
 
-// hasUnresponsiveNode reports whether a node of the placement or of a voter may be in quarantine, or hold
+// hasUnresponsiveNode reports whether an expected node or that of a voter may be in quarantine, or hold
 // a replica that is not a member.
 func (m *membershipReconciler) hasUnresponsiveNode() bool {
 	isUnresponsive := func(node topology.NodeID) bool { return !m.leadership.isResponsive(m.getIntendedMember(node)) }
-	return slices.ContainsFunc(m.group.placement, isUnresponsive) ||
+	return slices.ContainsFunc(m.group.listExpectedNodes(), isUnresponsive) ||
 		slices.ContainsFunc(m.group.data.Configuration.Voters, func(voter replicaID) bool { return isUnresponsive(voter.GetNode()) })
 }
 
 func (m *membershipReconciler) findLearnerChange() *raftpb.ConfChangeSingle {
 	g := m.group
-	current := g.data.Configuration
+	current, expected := g.data.Configuration, g.listExpectedNodes()
 	for _, learner := range current.Learners {
 		// A node holds one replica, so a learner beside a responsive voter is lost.
-		if node := learner.GetNode(); !slices.Contains(g.placement, node) || m.leadership.isResponsive(findReplica(current.Voters, node)) {
+		if node := learner.GetNode(); !slices.Contains(expected, node) || m.leadership.isResponsive(findReplica(current.Voters, node)) {
 			return newChange(raftpb.ConfChangeRemoveNode, learner)
 		}
 	}
-	for _, node := range g.placement {
+	for _, node := range expected {
 		report, member := g.reports.findFreshReport(node), m.getIntendedMember(node)
 		if report == nil || report.replica == member || m.leadership.isResponsive(member) {
 			continue

@@ -51,13 +51,25 @@ func (m *membershipReconciler) changeVoters() {
 	}
 }
 
-// listCandidateSets returns sets of voters, each in ascending order, by descending preference.
+// listCandidateSets returns sets of voters, each in ascending order, by descending preference. No set
+// gains voters of two cells: each cell may have a faulty disk, and those two could be a quorum.
 func (m *membershipReconciler) listCandidateSets() [][]replicaID {
-	voters := m.group.data.Configuration.Voters
+	g := m.group
+	voters := g.data.Configuration.Voters
+	_, cell := g.host.world.FindNode(g.host.config.Node)
+	if cell == nil {
+		cell = &topology.Cell{}
+	}
 	candidates := [][]replicaID{
-		m.fillVacancies(),
-		m.listReadyMembers(m.group.placement),
+		m.fillVacancies(cell),
+		m.listReadyMembers(g.placement),
+		m.listReadyMembers(listNodeIDs(cell.Nodes)),
 		m.listReadyMembers(replicastore.ListNodes(voters)),
+	}
+	// A shard that has stopped for lack of a second voter does not wait for the whole destination of its move.
+	isUnready := func(node topology.NodeID) bool { return m.findReadyMember(node) == 0 }
+	if ready := slices.DeleteFunc(slices.Clone(g.placement), isUnready); !g.isServing() && len(ready) >= getQuorumSize(len(g.placement)) {
+		candidates = append(candidates, m.listReadyMembers(ready))
 	}
 	for _, unavailable := range m.listUnavailableVoters() {
 		candidates = append(candidates, slices.DeleteFunc(slices.Clone(voters), func(voter replicaID) bool { return voter == unavailable }))
@@ -91,14 +103,11 @@ func (m *membershipReconciler) listReadyMembers(nodes []topology.NodeID) (member
 	return members
 }
 
-// fillVacancies returns the voters, and ready learners of other nodes up to the size of the leader's cell.
-// The placement's size would start a move to a larger cell before that cell has the history.
-func (m *membershipReconciler) fillVacancies() []replicaID {
-	g := m.group
-	voters := slices.Clone(g.data.Configuration.Voters)
-	_, cell := g.host.world.FindNode(g.host.config.Node)
-	for _, node := range g.placement {
-		if member := m.findReadyMember(node); member != 0 && findReplica(voters, node) == 0 && cell != nil && len(voters) < len(cell.Nodes) {
+// fillVacancies returns the voters, and ready learners of other nodes of the leader's cell, up to its size.
+func (m *membershipReconciler) fillVacancies(cell *topology.Cell) []replicaID {
+	voters := slices.Clone(m.group.data.Configuration.Voters)
+	for _, node := range m.group.listExpectedCellNodes(cell) {
+		if member := m.findReadyMember(node); member != 0 && findReplica(voters, node) == 0 && len(voters) < len(cell.Nodes) {
 			voters = append(voters, member)
 		}
 	}

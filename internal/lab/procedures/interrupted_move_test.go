@@ -61,22 +61,16 @@ func TestReplaceNodesDuringInterruptedMove(t *testing.T) {
 				return err
 			})
 		}
-		if err := admin.PollUntil(ctx, func() error { return replaceNode(source.Nodes[0], machines[3]) }); err != nil {
-			return err
-		}
-		// The shards that stay in the cell must not be the reason for the refusal.
-		if err := admin.PollUntil(ctx, func() error {
-			for _, shard := range running.GetAdmin().GetRegionStatus(ctx, running.GetWorld(), 0).Shards {
-				if shard.Cell == source.Name && shard.HasProblem {
-					return errors.New("shard " + shard.Name + " has a problem")
-				}
+		for index, node := range source.Nodes[:2] {
+			if err := admin.PollUntil(ctx, func() error { return replaceNode(node, machines[3+index]) }); err != nil {
+				return err
 			}
-			return nil
-		}); err != nil {
-			return err
-		}
-		if err := replaceNode(source.Nodes[1], machines[4]); err == nil || !strings.Contains(err.Error(), "not a majority") {
-			return errors.Join(errors.New("replacing a second voter was not refused for lack of a majority"), err)
+			// The successor must take over in the moving shard too, although the move cannot end.
+			if err := admin.PollUntil(ctx, func() error {
+				return running.GetAdmin().GetRegionStatus(ctx, running.GetWorld(), 0).CheckDeparture(node.ID)
+			}); err != nil {
+				return err
+			}
 		}
 		if err := admin.PollUntil(ctx, func() error { return replaceNode(destination, machines[5]) }); err != nil {
 			return err

@@ -262,6 +262,9 @@ func (f *faultInjector) isRepaired(damaged *machine) bool {
 	if damaged == nil {
 		return true
 	}
+	if !damaged.isReplaced && (damaged.process == nil || len(damaged.process.engine.Host().GetStatus().UnconfirmedShards) > 0) {
+		return false
+	}
 	for index := range f.world.Regions[damaged.region].ShardCount {
 		shard := topology.NewShardID(damaged.region, index)
 		if members := f.listShardMachines(shard); slices.Contains(members, damaged) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/engine/replication"
@@ -249,7 +250,7 @@ func (f *faultInjector) overrideBlockedReplicas() {
 
 // continueDemotedShards is an operator who follows the advice of status in the one case of the fault model in which a shard loses its
 // quorum. Of two voters, one is lost and the survivor has restarted. The lost one has been
-// replaced, or the region has several cells and the topology has changed since the demotion.
+// replaced. Or the world has started without tombstones, the region has several cells and the topology has changed since the demotion.
 func (f *faultInjector) continueDemotedShards() {
 	for _, member := range f.listMachines(func(member *machine) bool { return member.process != nil && member != f.damaged[member.region] }) {
 		process := member.process
@@ -260,7 +261,7 @@ func (f *faultInjector) continueDemotedShards() {
 				other := f.machines[id-1].getReplicaStatus(status.Shard)
 				hasReplacedVoter := slices.ContainsFunc(other.PairedVoters, func(id topology.NodeID) bool { return f.machines[id-1].isReplaced })
 				return other.LastIndex > 0 && !other.HasRecovered && f.machines[id-1].startCount > 1 && slices.Contains(other.PairedVoters, id) &&
-					(hasReplacedVoter || hasOtherCell && f.world.Version > other.WorldVersion)
+					(hasReplacedVoter || f.initialVersion < format.Latest && hasOtherCell && f.world.Version > other.WorldVersion)
 			}
 			if status.HasLostQuorum && !status.IsPlaced && slices.ContainsFunc(status.Voters, isRestartedSurvivor) {
 				process.post(func() {

@@ -23,7 +23,8 @@ const (
 
 // executeRead returns the result code of one attempt at the leader of owner, and its response.
 func (s *script) executeRead(owner topology.ShardID, request *sunreachv1.ReadRequest) (code string, response *sunreachv1.ReadResponse) {
-	s.sendCall(s.findLeader(owner), &rpc.Call{Shard: owner, Query: request}, func(call *rpc.Call) {
+	// No node serves during a leadership transfer, and a nil entry would draw a timeout of 20 ms.
+	s.sendCall(cmp.Or(s.findLeader(owner), s.listShardMachines(owner)[0]), &rpc.Call{Shard: owner, Query: request}, func(call *rpc.Call) {
 		if code, response = call.Result.Code.String(), call.Response; response.GetError() != nil {
 			code = response.Error.Code
 		}

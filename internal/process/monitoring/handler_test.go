@@ -117,6 +117,8 @@ func TestMetricsReflectStatus(t *testing.T) {
 func TestHealthAndReadiness(t *testing.T) {
 	quarantined, draining, removed := createStatus(), createStatus(), createStatus()
 	quarantined.Replicas[0].Ready, draining.Draining, removed.NodeId = false, true, 2
+	besideStoppedCell := createStatus()
+	besideStoppedCell.UnconfirmedShards = []uint32{1}
 	unconfirmed, confirmed := &sunreachv1.NodeStatus{NodeId: 1}, &sunreachv1.NodeStatus{NodeId: 1, TopologyVersion: 1}
 	for name, test := range map[string]struct {
 		status            *sunreachv1.NodeStatus
@@ -125,6 +127,7 @@ func TestHealthAndReadiness(t *testing.T) {
 		"isolated region": {createStatus(), 200, 200}, "quarantined": {quarantined, 200, 503},
 		"draining": {draining, 200, 503}, "removed": {removed, 200, 503}, "stalled": {nil, 503, 503},
 		"no replica and no peer": {unconfirmed, 200, 503}, "no replica in a confirmed topology": {confirmed, 200, 200},
+		"stopped cell in its region": {besideStoppedCell, 200, 200},
 	} {
 		health, readiness := sendRequest(test.status, "/healthz").Code, sendRequest(test.status, "/readyz").Code
 		if health != test.health || readiness != test.readiness {

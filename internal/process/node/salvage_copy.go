@@ -87,7 +87,7 @@ func (n *Node) confirmPeerCopies(ctx context.Context, replicas []repair.CopiedRe
 
 // isRepairComplete requires a confirmed topology, because an outdated one may omit a discarded replica's shard.
 func isRepairComplete(status *sunreachv1.NodeStatus) bool {
-	return status.TopologyVersion != 0 && len(status.Replicas) > 0 &&
+	return status.TopologyVersion != 0 && len(status.Replicas) > 0 && len(status.UnconfirmedShards) == 0 &&
 		!slices.ContainsFunc(status.Replicas, func(replica *sunreachv1.ReplicaStatus) bool { return !replica.Ready })
 }
 

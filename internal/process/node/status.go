@@ -80,6 +80,9 @@ func (n *Node) GetStatus(ctx context.Context, request *sunreachv1.GetNodeStatusR
 	n.derived.AddStatus(status)
 	n.addVersionStatus(status)
 	n.addDiskStatus(status)
+	if err := n.worldSaver.getError(); err != nil {
+		status.TopologySaveError = err.Error()
+	}
 	n.addArchiveStatus(status)
 	status.RevocationCount = uint64(n.revocations.verifier.GetRevocations().Len())
 	if err := addProcessUsage(status); err != nil {
