@@ -87,7 +87,7 @@ type Job struct {
 	GetClient func(topology.RegionID) (Client, error)
 
 	// movedPlayers has the current IDs of the moved players that this run has reached. A file can name several IDs of one.
-	movedPlayers sync.Map
+	movedPlayers *sync.Map
 }
 
 // Result is the report of one player.
@@ -111,6 +111,7 @@ func (r *Result) IsMissed() bool { return r.Status == StatusSkipped && r.Code !=
 // Run calls report for each player of a checked file, in file order. After the end of ctx or an error of report,
 // it starts no further player, and reports those in progress.
 func (j *Job) Run(ctx context.Context, source io.Reader, report func(Result) error) error {
+	j.movedPlayers = &sync.Map{}
 	var window deque.Deque[chan Result]
 	var reportErr error
 	reportOldest := func() { reportErr = cmp.Or(reportErr, report(<-window.PopFront())) }
