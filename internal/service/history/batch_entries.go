@@ -93,6 +93,8 @@ func (s *stream) addChunkEntry(shard topology.ShardID, entry *ledger.Entry, shar
 	start, hasStart := s.playerStarts[shard][entry.Account]
 	if hasStart && !start.includes(entry.Version, entry.Sequence) {
 		return nil
+	} else if hasStart && start.precedesRestore(entry.Version) { // The shard was restored after the player's backfill.
+		return newLostVersionError(s.world.Regions.FormatPlayer(topology.PlayerID{Region: shard.Region(), Account: entry.Account}), start.afterVersion)
 	}
 	encoder := &s.encoder
 	*encoder = protocol.LedgerEncoder{Shard: shard, Layout: s.reader.backend.GetWorld().Regions, Catalog: s.reader.backend.GetCatalog()}

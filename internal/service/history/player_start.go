@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,9 @@ const (
 	backfillConcurrency = 32
 	// The first page is short, because most players are only a few entries behind.
 	firstBackfillPageSize, backfillPageSize = 8, 256
-	backfillRetryDelay                      = 250 * time.Millisecond
+	// minVersionSkip is more than a player has changes without an entry in a row, and less than a restore adds to its next version.
+	minVersionSkip     = 1 << 16
+	backfillRetryDelay = 250 * time.Millisecond
 )
 
 // playerStart selects a player's unsent entries, whatever the position of the player's shard.
@@ -35,6 +38,16 @@ type playerStart struct {
 
 func (p playerStart) includes(version, sequence uint64) bool {
 	return version > p.afterVersion && sequence >= p.firstSequence
+}
+
+// precedesRestore reports whether a restore lies between an unused start and nextVersion, the player's first known version after it.
+// afterVersion may then be that of a lost change.
+func (p playerStart) precedesRestore(nextVersion uint64) bool {
+	return p.firstSequence == 0 && p.afterVersion != 0 && nextVersion > p.afterVersion && nextVersion-p.afterVersion >= minVersionSkip
+}
+
+func newLostVersionError(player string, afterVersion uint64) error {
+	return protocol.NewErrorf(command.CodeCursorExpired, "after_versions[%q]=%d is from before a restore, which may have undone that change", player, afterVersion)
 }
 
 func getSequence(entry *sunreachv1.LedgerEntry) uint64 {
@@ -70,6 +83,9 @@ type backfill struct {
 	player  string
 	playerStart
 	endSequence uint64
+	// hasStartEntry says that an entry has afterVersion, and nextVersion is the lowest later version that was read, or zero.
+	hasStartEntry bool
+	nextVersion   uint64
 }
 
 // backfillPlayers runs the backfills of a shard's starts, up to endSequence.
@@ -79,7 +95,8 @@ func (s *stream) backfillPlayers(ctx context.Context, shard topology.ShardID, st
 	for account, start := range starts {
 		player := s.world.Regions.FormatPlayer(topology.PlayerID{Region: shard.Region(), Account: account})
 		group.Go(func() error {
-			if err := panics.CatchError(func() error { return (&backfill{s, shard, account, player, start, endSequence}).run(ctx) }); !hasCode(err, command.CodePlayerErased) {
+			task := &backfill{stream: s, shard: shard, account: account, player: player, playerStart: start, endSequence: endSequence}
+			if err := panics.CatchError(func() error { return task.run(ctx) }); !hasCode(err, command.CodePlayerErased) {
 				return err
 			}
 			return nil // An erased player has no events to catch up on, and must not end those of the others.
@@ -105,6 +122,8 @@ func (b *backfill) run(ctx context.Context) error {
 		return nil
 	case version < b.afterVersion:
 		return protocol.NewErrorf(command.CodeInvalidArgument, "after_versions[%q]=%d exceeds the player's version=%d", b.player, b.afterVersion, version)
+	default:
+		b.nextVersion = version
 	}
 	// A chain is read newest first, so only the tokens of the pages between the newest and the oldest are kept.
 	newest, err := b.readPage(ctx, "")
@@ -120,6 +139,9 @@ func (b *backfill) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := b.checkRestores(ctx); err != nil {
+		return err
+	}
 	if err := b.sendPage(ctx, oldest); err != nil || len(tokens) == 0 {
 		return err
 	}
@@ -133,6 +155,22 @@ func (b *backfill) run(ctx context.Context) error {
 		}
 	}
 	return b.sendPage(ctx, newest)
+}
+
+// checkRestores follows the read of all pages. Only an entry proves that a restore has kept the start's version.
+// The start then moves past the skipped versions, which selects the same entries.
+func (b *backfill) checkRestores(ctx context.Context) error {
+	if !b.precedesRestore(b.nextVersion) {
+		return nil
+	} else if !b.hasStartEntry {
+		return newLostVersionError(b.player, b.afterVersion)
+	}
+	start := playerStart{afterVersion: b.nextVersion - 1}
+	b.stream.sendUpdate(ctx, update{isBackfill: true, apply: func() error {
+		b.stream.setPlayerStart(b.shard, b.account, start)
+		return nil
+	}})
+	return ctx.Err()
 }
 
 // reachesStart reports whether page has an entry from before the start.
@@ -183,6 +221,13 @@ func (b *backfill) readPage(ctx context.Context, token string) (*sunreachv1.Ledg
 		request.PageSize = firstBackfillPageSize
 	}
 	response, err := b.readShard(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListLedgerEntries{ListLedgerEntries: request}})
+	for _, entry := range response.GetLedgerEntryPage().GetEntries() {
+		if version := entry.GetVersion(); version == b.afterVersion {
+			b.hasStartEntry = true
+		} else if version > b.afterVersion {
+			b.nextVersion = min(cmp.Or(b.nextVersion, version), version)
+		}
+	}
 	return response.GetLedgerEntryPage(), err
 }
 
