@@ -30,14 +30,24 @@ func (c *Config) GetArchiveSettingsPath() string {
 
 // OpenArchive returns nil if the node has no enabled archive.
 func (c *Config) OpenArchive(world *topology.World) (*archive.Archive, error) {
+	return c.openArchive(world, false)
+}
+
+// openArchive returns nil if the node has no archive of world, or a disabled one without includesDisabled.
+func (c *Config) openArchive(world *topology.World, includesDisabled bool) (*archive.Archive, error) {
 	opened, err := archive.OpenFile(c.GetArchiveSettingsPath())
-	switch {
-	case errors.Is(err, fs.ErrNotExist) || err == nil && !opened.GetSettings().IsEnabled:
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
-	case err == nil && opened.GetSettings().Epoch != world.Epoch:
-		return nil, fmt.Errorf("%s has epoch=%d, but the world has epoch=%d; run `sunreach archive enable` for this world", c.GetArchiveSettingsPath(), opened.GetSettings().Epoch, world.Epoch)
+	} else if err != nil {
+		return nil, err
 	}
-	return opened, err
+	switch settings := opened.GetSettings(); {
+	case !settings.IsEnabled && (!includesDisabled || settings.Epoch != world.Epoch):
+		return nil, nil
+	case settings.Epoch != world.Epoch:
+		return nil, fmt.Errorf("%s has epoch=%d, but the world has epoch=%d; run `sunreach archive enable` for this world", c.GetArchiveSettingsPath(), settings.Epoch, world.Epoch)
+	}
+	return opened, nil
 }
 
 // archiver runs the archive.Uploader that the settings file describes, and is its archive.Node.

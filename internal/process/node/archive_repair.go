@@ -79,7 +79,8 @@ func (r *archiveRepair) attemptRepair(ctx context.Context) error {
 	if len(stateless)+len(needs) == 0 {
 		return nil
 	}
-	source, err := r.config.OpenArchive(r.GetWorld())
+	// A disabled archive gets no uploads, but has the only history of a cell that was restored from it.
+	source, err := r.config.openArchive(r.GetWorld(), true)
 	if source == nil {
 		return err
 	}
