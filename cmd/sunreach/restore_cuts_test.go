@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -84,8 +85,8 @@ func TestRestoreDiscardsOnlyArchivedEntriesThatDependOnLostOnes(t *testing.T) {
 	})
 
 	output := sunreach.runCommand("restore --region europe=" + spares)
-	if !strings.Contains(output, "Restored europe/0, europe/1 as of") || !strings.Contains(output, "Restored europe/2 as of") {
-		t.Errorf("output = %q, expected one cut of the sender and the recipient, and another of the third shard", output)
+	if strings.Count(output, "up to 0s of archived log") != 2 || !regexp.MustCompile(`Restored europe/1 as of .* up to [1-9]`).MatchString(output) {
+		t.Errorf("output = %q, expected that only the recipient's shard europe/1 loses archived log", output)
 	}
 	if err := running.EditTopology(t.Context(), func(*provision.Editor) error { return nil }); err != nil {
 		t.Fatal(err)

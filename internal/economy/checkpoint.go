@@ -37,6 +37,7 @@ const (
 	headerTagAddedRegion
 	headerTagResumed
 	headerTagResumedEpoch
+	headerTagLastDropID
 )
 
 // recordHeader is the second byte of the header's key. Modules register the
@@ -134,7 +135,11 @@ func (s *State) appendHeader(buffer []byte) []byte {
 	if s.context.IsResumed {
 		buffer = append(buffer, headerTagResumed)
 	}
-	return wire.AppendOptional(buffer, headerTagResumedEpoch, s.context.ResumedEpoch)
+	buffer = wire.AppendOptional(buffer, headerTagResumedEpoch, s.context.ResumedEpoch)
+	for _, id := range s.context.LastDropIDs {
+		buffer = records.AppendIntegers(append(buffer, headerTagLastDropID), id)
+	}
+	return buffer
 }
 
 func (s *State) loadHeader(header []byte) error {
@@ -174,6 +179,9 @@ func (s *State) loadHeader(header []byte) error {
 	s.context.OpenClock = opentime.ReadClock(&decoder, headerTagOpenClock)
 	s.readAddedRegions(&decoder)
 	s.context.IsResumed, s.context.ResumedEpoch = decoder.SkipTag(headerTagResumed), decoder.ReadOptional(headerTagResumedEpoch)
+	for decoder.SkipTag(headerTagLastDropID) {
+		s.context.LastDropIDs = append(s.context.LastDropIDs, decoder.ReadUvarint())
+	}
 	if decoder.Err() != nil || decoder.Len() != 0 || len(s.context.Layout) > topology.MaxRegionCount || !s.context.Layout.HasShard(s.context.Shard) {
 		return fmt.Errorf("header record: %w", wire.ErrMalformed)
 	}

@@ -31,6 +31,7 @@ func MarkRestored(shard topology.ShardID, restoredAt hlc.Timestamp, key, value [
 		return nil, fmt.Errorf("restore shard %s: %w", shard, err)
 	}
 	s.isRestored, s.context.IsResumed, s.context.EpochClock.RestoredAt = true, false, restoredAt
+	s.context.LastDropIDs = nil
 	return s.appendHeader(nil), nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/objectid"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 )
 
@@ -15,16 +16,21 @@ import (
 // MarkResumed returns the write that makes checkpoint start a new epoch with its first entry, as MarkRestored does.
 // It keeps RestoredAt, which identifies the world's last restore, and which drops compare between shards.
 // The timestamp becomes that of the cut, so that the marked checkpoints are a cut themselves.
-func MarkResumed(shard topology.ShardID, checkpoint kv.Reader, cut hlc.Timestamp) (*kv.Batch, error) {
+// lastDropIDs has GetLastDropID of every shard after the loss. It must be empty before format.Version5.
+func MarkResumed(shard topology.ShardID, checkpoint kv.Reader, cut hlc.Timestamp, lastDropIDs []uint64) (*kv.Batch, error) {
 	s, err := readHeader(shard, checkpoint)
 	if err != nil {
 		return nil, err
 	}
 	s.isRestored, s.context.IsResumed, s.context.Clock.Timestamp = true, true, cut
+	s.context.LastDropIDs = slices.Sorted(slices.Values(lastDropIDs))
 	batch := &kv.Batch{}
 	batch.Set(headerKey, s.appendHeader(nil))
 	return batch, nil
 }
+
+// GetLastDropID returns a bound of the IDs of the drops that the shard has created, which names the shard.
+func (s *State) GetLastDropID() uint64 { return s.context.IDs.GetLastID(objectid.Drop) }
 
 // CheckDependencies returns an error if one of resumed lacks an entry that another of them
 // depends on, or a shard with one of positions, which is keyed by the resumed shard.
@@ -34,7 +40,10 @@ func CheckDependencies(resumed []*State, positions map[topology.ShardID][]outbox
 		if s.IsHalted() {
 			return fmt.Errorf("shard %s had halted", layout.FormatShard(shard))
 		}
-		checked := slices.Clone(positions[shard])
+		// A surviving cell can have a replica of a lost shard that was moving. The restore discards that.
+		checked := slices.DeleteFunc(slices.Clone(positions[shard]), func(position outbox.ChannelPosition) bool {
+			return slices.ContainsFunc(resumed, func(other *State) bool { return other.GetShard() == position.Peer })
+		})
 		for _, other := range resumed {
 			if other != s {
 				checked = other.AppendChannelPositions(checked, shard)
@@ -47,13 +56,6 @@ func CheckDependencies(resumed []*State, positions map[topology.ShardID][]outbox
 		}
 	}
 	return nil
-}
-
-// DependsOnMissingEntries reports whether the shard has applied a message or an acknowledgement from an entry that other lacks.
-func (s *State) DependsOnMissingEntries(other *State) bool {
-	return slices.ContainsFunc(s.AppendChannelPositions(nil, other.GetShard()), func(position outbox.ChannelPosition) bool {
-		return position.IsAheadOf(other.messages.Outbox, other.inbox)
-	})
 }
 
 // AppendChannelPositions appends what the shard has committed about each channel with remote that has been used.

@@ -1185,8 +1185,13 @@ type ReplicaStatus struct {
 	CatalogRevision uint64 `protobuf:"varint,302,opt,name=catalog_revision,json=catalogRevision,proto3" json:"catalog_revision,omitempty"`
 	// The same, and one more while a large update is arriving in parts.
 	StartedCatalogRevision uint64 `protobuf:"varint,303,opt,name=started_catalog_revision,json=startedCatalogRevision,proto3" json:"started_catalog_revision,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// In joint consensus, the two sets in voter_node_ids. A quorum is a majority of each.
+	IncomingVoterNodeIds []uint32 `protobuf:"varint,440,rep,packed,name=incoming_voter_node_ids,json=incomingVoterNodeIds,proto3" json:"incoming_voter_node_ids,omitempty"`
+	OutgoingVoterNodeIds []uint32 `protobuf:"varint,441,rep,packed,name=outgoing_voter_node_ids,json=outgoingVoterNodeIds,proto3" json:"outgoing_voter_node_ids,omitempty"`
+	// No drop that the shard has created has a higher ID.
+	LastDropId    uint64 `protobuf:"varint,442,opt,name=last_drop_id,json=lastDropId,proto3" json:"last_drop_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -1418,6 +1423,27 @@ func (x *ReplicaStatus) GetCatalogRevision() uint64 {
 func (x *ReplicaStatus) GetStartedCatalogRevision() uint64 {
 	if x != nil {
 		return x.StartedCatalogRevision
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetIncomingVoterNodeIds() []uint32 {
+	if x != nil {
+		return x.IncomingVoterNodeIds
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetOutgoingVoterNodeIds() []uint32 {
+	if x != nil {
+		return x.OutgoingVoterNodeIds
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetLastDropId() uint64 {
+	if x != nil {
+		return x.LastDropId
 	}
 	return 0
 }
@@ -2668,7 +2694,8 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x13has_discarded_shard\x18\x04 \x01(\bR\x11hasDiscardedShard\"5\n" +
 	"\tCodeCount\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\x90\t\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xa3\n" +
+	"\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12$\n" +
@@ -2702,7 +2729,11 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\fregion_count\x18\xac\x02 \x01(\rR\vregionCount\x12/\n" +
 	"\x13joined_region_count\x18\xad\x02 \x01(\rR\x11joinedRegionCount\x12*\n" +
 	"\x10catalog_revision\x18\xae\x02 \x01(\x04R\x0fcatalogRevision\x129\n" +
-	"\x18started_catalog_revision\x18\xaf\x02 \x01(\x04R\x16startedCatalogRevision\"h\n" +
+	"\x18started_catalog_revision\x18\xaf\x02 \x01(\x04R\x16startedCatalogRevision\x126\n" +
+	"\x17incoming_voter_node_ids\x18\xb8\x03 \x03(\rR\x14incomingVoterNodeIds\x126\n" +
+	"\x17outgoing_voter_node_ids\x18\xb9\x03 \x03(\rR\x14outgoingVoterNodeIds\x12!\n" +
+	"\flast_drop_id\x18\xba\x03 \x01(\x04R\n" +
+	"lastDropId\"h\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
 	"\x13requests_per_second\x18\x02 \x01(\x01R\x11requestsPerSecond\x12\x1c\n" +

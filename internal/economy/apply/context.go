@@ -49,6 +49,8 @@ type Context struct {
 	IsResumed bool
 	// ResumedEpoch is the highest Epoch of a resumed shard that has reached this one, directly or not. Every message has it.
 	ResumedEpoch uint64
+	// LastDropIDs has, in ascending order, the last drop ID of each shard when this one was resumed under format.Version5.
+	LastDropIDs []uint64
 	// AwaitedShardCounts has, for each added region, the number of shards whose message.KindRegionReady is outstanding.
 	AwaitedShardCounts [topology.MaxRegionCount]uint32
 	// Version selects the rules. Encoders and decoders do not consult it: they

@@ -207,12 +207,16 @@ func (r *registry) encodeTargetSetting(target uint64, decider topology.ShardID) 
 	return r.settingBuffer
 }
 
-// isFromBackup reports whether target was created before the last restore. The shards start at different
-// times and by different clocks, so createdAt decides only where RestoredAt cannot: after a restore of this shard's cell, or by an earlier release.
+// isFromBackup reports whether target was created before the last restore. The shards start at different times and by different
+// clocks, so createdAt decides only after a restore that has left neither RestoredAt nor LastDropIDs, as those of earlier versions.
 func (r *registry) isFromBackup(target *Drop) bool {
 	restoredAt := r.EpochClock.RestoredAt
 	if restoredAt != 0 && target.restoredAt != restoredAt {
 		return true
+	}
+	if len(r.LastDropIDs) > 0 {
+		index, _ := slices.BinarySearch(r.LastDropIDs, target.ID)
+		return index < len(r.LastDropIDs) && r.Shards.GetObjectShard(r.LastDropIDs[index]) == r.Shards.GetObjectShard(target.ID)
 	}
 	return (restoredAt == 0 || r.IsResumed) && r.IsBeforeEpoch(target.createdAt)
 }

@@ -35,6 +35,32 @@ func TestResumedShardIssuesNoSerialTwice(t *testing.T) {
 	})
 }
 
+func TestResumedShardRenewsSerialsOfADropThatIsDatedAfterItsRestore(t *testing.T) {
+	t.Parallel()
+	const offset = 20 * time.Second
+	w := economytest.NewWorld(t, economytest.DefaultLayout, 1)
+	w.CellTimeOffsets[0] = offset
+	w.AcceptClocks(w.Now)
+	buyer, id := w.AddPlayer(economytest.SouthShard, 1000), w.CreateDrop("regions: 'south' stock_count: 3")
+	var lostSerial uint64
+	w.LoseSouthEntries(func() {
+		w.AdvanceWithEntries(offset)
+		lostSerial = buyDropCopy(w, buyer, id)
+		w.CellTimeOffsets[economytest.SouthShard.Region()] = -offset / 2 // The new cell's clock is behind the lost one's.
+	})
+	w.AdvanceWithEntries(offset)
+	economytest.RequireEqual(t, "the serial was issued before", buyDropCopy(w, buyer, id) == lostSerial, false)
+}
+
+func TestResumedShardWithAFastClockKeepsTheSerialsOfALaterDrop(t *testing.T) {
+	t.Parallel()
+	w := economytest.NewWorld(t, economytest.DefaultLayout, 1)
+	buyer := w.AddPlayer(economytest.SouthShard, 1000)
+	w.LoseSouthEntries(func() { w.CellTimeOffsets[economytest.SouthShard.Region()] = 20 * time.Second })
+	id := w.CreateDrop("regions: 'south' stock_count: 3")
+	economytest.RequireEqual(t, "serial", buyDropCopy(w, buyer, id), w.GetDrop(id).GetFirstSerial())
+}
+
 func TestCopyDonatedByResumedShardGetsNewSerial(t *testing.T) {
 	t.Parallel()
 	runWithAndWithoutEarlierRestore(t, func(t *testing.T, w *economytest.World) {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/economy"
@@ -81,10 +82,19 @@ func (w *World) LoseSouthEntries(write func()) {
 	w.HealNetwork()
 	records := w.CopyRecords(south, false)
 	checkpoint.Apply(records)
-	mark, err := economy.MarkResumed(south.ID, checkpoint, south.Leader.State.GetTimestamp())
-	RequireNoError(w.T, err)
+	cut, lastDropIDs := south.Leader.State.GetTimestamp(), []uint64{south.Leader.State.GetLastDropID()}
 	w.IsolateRegion(2, true)
 	write()
+	for _, shard := range w.Shards {
+		if shard != south {
+			lastDropIDs = append(lastDropIDs, shard.Leader.State.GetLastDropID())
+		}
+	}
+	if south.Leader.State.GetVersion() < format.Version5 {
+		lastDropIDs = nil
+	}
+	mark, err := economy.MarkResumed(south.ID, checkpoint, cut, lastDropIDs)
+	RequireNoError(w.T, err)
 	w.Now, w.Packets = w.Now.Add(time.Second), nil
 	w.InstallRecords(south, records, mark)
 	w.CommitEntry(south)

@@ -59,6 +59,7 @@ type ledShard struct {
 	// life is that of the replica's log.
 	life uint64
 	// shipments is indexed by host region. An element has no target if that region has no candidate.
+	// Further elements are for the standbys of a moving shard's other cells, which get none of its messages.
 	shipments []shipment
 }
 
@@ -70,6 +71,8 @@ type Gate struct {
 	shards    []*ledShard
 	// cellIndexes has each shard's element of World.Cells.
 	cellIndexes map[topology.ShardID]int
+	// movingShards has the shards that may have voters outside the node's cell, or are placed outside it, with those other cells.
+	movingShards map[topology.ShardID][]string
 	// latestTimestamp is that of the last entry that was read for a standby.
 	latestTimestamp hlc.Timestamp
 }
@@ -84,44 +87,68 @@ func (g *Gate) setEnabled(isEnabled bool) {
 
 // InstallWorld follows a change of the node's World.
 func (g *Gate) InstallWorld() {
-	world := g.Node.World
-	maps.DeleteFunc(g.targets, func(key scope, existing *target) bool {
-		return !slices.Equal(existing.candidates, key.listCandidates(world))
-	})
 	g.cellIndexes = map[topology.ShardID]int{}
-	for index, cell := range world.Cells {
+	for index, cell := range g.Node.World.Cells {
 		for _, shard := range cell.Shards {
 			g.cellIndexes[shard] = index
 		}
 	}
+	g.updateMovingShards()
+	g.assignAllTargets()
+}
+
+func (g *Gate) listCandidates(key scope) []topology.NodeID {
+	return key.listCandidates(g.Node.World, len(g.movingShards) > 0)
+}
+
+func (g *Gate) assignAllTargets() {
+	maps.DeleteFunc(g.targets, func(key scope, existing *target) bool {
+		return !slices.Equal(existing.candidates, g.listCandidates(key))
+	})
 	for _, led := range g.shards {
 		g.assignTargets(led)
 	}
 }
 
 func (g *Gate) assignTargets(led *ledShard) {
-	world := g.Node.World
+	world, previous := g.Node.World, led.shipments
 	if led.shipments = nil; !g.isEnabled || !isSupported(world) {
 		return
 	}
-	for host := range topology.RegionID(len(world.Regions)) {
-		key := findScope(world, led.id, host)
-		if candidates := key.listCandidates(world); g.targets[key] == nil && len(candidates) > 0 {
-			g.targets[key] = &target{scope: key, candidates: candidates, answeredProbeAt: make([]time.Duration, len(candidates)), probedAt: -silenceAge}
+	addShipment := func(cell *topology.Cell, host topology.RegionID) {
+		added := shipment{target: g.acquireTarget(findScope(cell, host))}
+		if index := slices.IndexFunc(previous, func(existing shipment) bool { return existing.target == added.target }); index >= 0 {
+			added = previous[index]
 		}
-		if assigned := g.targets[key]; assigned != nil && g.Node.Now-assigned.probedAt >= silenceAge {
-			// Nothing is known of a target that was not probed lately, so its preferred candidate is presumed to answer.
-			assigned.selected, assigned.isOpen, assigned.answeredProbeAt[0], assigned.currentAt, assigned.probedAt = 0, false, g.Node.Now, g.Node.Now, g.Node.Now
-		}
-		led.shipments = append(led.shipments, shipment{target: g.targets[key]})
+		led.shipments = append(led.shipments, added)
 	}
+	for host := range topology.RegionID(len(world.Regions)) {
+		addShipment(findSendingCell(world, led.id, g.Node.ID), host)
+	}
+	for _, name := range g.movingShards[led.id] {
+		addShipment(world.FindCellByName(name), g.Node.Region)
+	}
+}
+
+// acquireTarget returns nil if key has no candidate.
+func (g *Gate) acquireTarget(key scope) *target {
+	if candidates := g.listCandidates(key); g.targets[key] == nil && len(candidates) > 0 {
+		g.targets[key] = &target{scope: key, candidates: candidates, answeredProbeAt: make([]time.Duration, len(candidates)), probedAt: -silenceAge}
+	}
+	assigned := g.targets[key]
+	if assigned != nil && g.Node.Now-assigned.probedAt >= silenceAge {
+		// Nothing is known of a target that was not probed lately, so its preferred candidate is presumed to answer.
+		assigned.selected, assigned.isOpen, assigned.answeredProbeAt[0], assigned.currentAt, assigned.probedAt = 0, false, g.Node.Now, g.Node.Now, g.Node.Now
+	}
+	return assigned
 }
 
 // AddShard begins a term in which the node leads shard.
 func (g *Gate) AddShard(shard topology.ShardID) {
 	tail, _ := g.Log.ReadLogTail(shard, math.MaxUint64, 0)
 	g.shards = append(g.shards, &ledShard{id: shard, life: replicastore.GetLife(tail.AppliedIndex)})
-	g.assignTargets(g.shards[len(g.shards)-1])
+	g.updateMovingShards()
+	g.assignAllTargets()
 }
 
 // RemoveShard undoes AddShard.
@@ -129,10 +156,11 @@ func (g *Gate) RemoveShard(shard topology.ShardID) {
 	g.shards = slices.DeleteFunc(g.shards, func(led *ledShard) bool { return led.id == shard })
 }
 
-func (g *Gate) findShipment(shard topology.ShardID, host topology.RegionID) *shipment {
+// listShipments returns nil unless the node leads shard.
+func (g *Gate) listShipments(shard topology.ShardID) []shipment {
 	for _, led := range g.shards {
-		if led.id == shard && int(host) < len(led.shipments) && led.shipments[host].target != nil {
-			return &led.shipments[host]
+		if led.id == shard {
+			return led.shipments
 		}
 	}
 	return nil
@@ -140,17 +168,21 @@ func (g *Gate) findShipment(shard topology.ShardID, host topology.RegionID) *shi
 
 // findStandby returns the node through which source sends a message of timestamp to destination, or zero.
 func (g *Gate) findStandby(source, destination topology.ShardID, timestamp hlc.Timestamp) topology.NodeID {
-	if !g.isEnabled || g.cellIndexes[source] == g.cellIndexes[destination] {
+	if !g.isEnabled || g.shareCell(source, destination) {
 		return 0
 	}
-	switch current := g.findShipment(source, destination.Region()); {
+	shipments, host := g.listShipments(source), int(destination.Region())
+	if host >= min(len(shipments), len(g.Node.World.Regions)) {
+		return 0
+	}
+	switch current := shipments[host].target; {
 	case current == nil:
 		return 0
-	case current.target.isOpen:
-		current.target.bypassedTimestamp = max(current.target.bypassedTimestamp, timestamp)
+	case current.isOpen:
+		current.bypassedTimestamp = max(current.bypassedTimestamp, timestamp)
 		return 0
 	default:
-		return current.target.getStandby()
+		return current.getStandby()
 	}
 }
 
@@ -207,51 +239,56 @@ func (g *Gate) sendEntries(shard topology.ShardID, current *shipment, isAnswerin
 
 // receiveGap makes the next entries follow those of the standby, or of the archive if it has later ones.
 func (g *Gate) receiveGap(from topology.NodeID, shard topology.ShardID, decoder *wire.Decoder) {
-	storedIndex := decoder.ReadUvarint()
-	_, cell := g.Node.World.FindNode(from)
-	if decoder.Err() != nil || cell == nil {
-		return
-	}
-	if current := g.findShipment(shard, cell.Region); current != nil && current.target.getStandby() == from {
-		tail, _ := g.Log.ReadLogTail(shard, current.sentIndex, 0)
-		current.sentIndex = min(current.sentIndex, max(storedIndex, tail.UploadedIndex))
+	storedIndex, shipments := decoder.ReadUvarint(), g.listShipments(shard)
+	for index := range shipments {
+		if current := &shipments[index]; decoder.Err() == nil && current.target != nil && current.target.getStandby() == from {
+			tail, _ := g.Log.ReadLogTail(shard, current.sentIndex, 0)
+			current.sentIndex = min(current.sentIndex, max(storedIndex, tail.UploadedIndex))
+		}
 	}
 }
 
 func (g *Gate) receiveReport(from topology.NodeID, shard topology.ShardID, decoder *wire.Decoder) {
 	probedAt, watermark := time.Duration(decoder.ReadUvarint()), hlc.Timestamp(decoder.ReadUvarint())
-	_, cell := g.Node.World.FindNode(from)
-	if decoder.Err() != nil || cell == nil || probedAt > g.Node.Now { // The last is an answer to an earlier run.
+	if decoder.Err() != nil || probedAt > g.Node.Now { // The last is an answer to an earlier run.
 		return
 	}
-	reported := g.targets[findScope(g.Node.World, shard, cell.Region)]
-	if reported == nil {
-		return
-	}
-	if rank := slices.Index(reported.candidates, from); rank >= 0 {
-		if reported.answeredProbeAt[rank] = max(reported.answeredProbeAt[rank], probedAt); rank == reported.selected {
-			reported.watermark = watermark
-		}
-	}
-}
-
-// visitTargets visits each target that has a led shard once, with the first of those.
-func (g *Gate) visitTargets(visit func(*target, topology.ShardID)) {
-	var visited []*target
-	for _, led := range g.shards {
-		for _, current := range led.shipments {
-			if current.target != nil && !slices.Contains(visited, current.target) {
-				visited = append(visited, current.target)
-				visit(current.target, led.id)
+	for _, current := range g.listShipments(shard) {
+		if reported := current.target; reported != nil && slices.Contains(reported.candidates, from) {
+			rank := slices.Index(reported.candidates, from)
+			if reported.answeredProbeAt[rank] = max(reported.answeredProbeAt[rank], probedAt); rank == reported.selected {
+				reported.watermark = watermark
 			}
 		}
 	}
 }
 
-func (g *Gate) tick() { g.visitTargets(g.updateTarget) }
+// visitTargets visits each target that has a led shard once, with one of those. That is a moving one if there is any,
+// because the watermark of its messages includes that of the others'.
+func (g *Gate) visitTargets(visit func(t *target, shard topology.ShardID, takesMessages bool)) {
+	var visited []*target
+	for _, isMoving := range [...]bool{true, false} {
+		for _, led := range g.shards {
+			for index, current := range led.shipments {
+				if current.target != nil && g.isMoving(led.id) == isMoving && !slices.Contains(visited, current.target) {
+					visited = append(visited, current.target)
+					visit(current.target, led.id, index < len(g.Node.World.Regions))
+				}
+			}
+		}
+	}
+}
+
+func (g *Gate) tick() {
+	if g.updateMovingShards() {
+		g.assignAllTargets()
+		g.Router.RewindRegion(g.Node.Region) // A standby that is no longer a target may hold messages.
+	}
+	g.visitTargets(g.updateTarget)
+}
 
 // updateTarget returns to a better candidate as soon as that answers, so that all leaders of a scope converge on one standby.
-func (g *Gate) updateTarget(t *target, shard topology.ShardID) {
+func (g *Gate) updateTarget(t *target, shard topology.ShardID, takesMessages bool) {
 	now, previous, wasOpen := g.Node.Now, t.selected, t.isOpen
 	t.probedAt = now
 	for rank, candidate := range t.candidates {
@@ -262,6 +299,13 @@ func (g *Gate) updateTarget(t *target, shard topology.ShardID) {
 	}
 	if rank := slices.IndexFunc(t.answeredProbeAt, func(answeredAt time.Duration) bool { return answeredAt != 0 && now-answeredAt < silenceAge }); rank >= 0 {
 		t.selected = rank
+	}
+	if !takesMessages {
+		return
+	}
+	if t.watermark == 0 && t.cell != "" && len(g.movingShards) > 0 {
+		// The standby lacks the log of an arriving shard, whose earlier messages have passed one in this cell.
+		t.bypassedTimestamp = max(t.bypassedTimestamp, g.latestTimestamp)
 	}
 	if g.latestTimestamp.Sub(t.watermark) <= maxWatermarkLag || g.Node.Unreachable.Contains(t.host) {
 		t.currentAt = now
@@ -284,8 +328,10 @@ type GateStatus struct {
 
 // GetStatus returns the gates of the shards that the node leads.
 func (g *Gate) GetStatus() (gates []GateStatus) {
-	g.visitTargets(func(t *target, _ topology.ShardID) {
-		gates = append(gates, GateStatus{t.host, t.getStandby(), !t.isOpen && t.watermark >= t.bypassedTimestamp})
+	g.visitTargets(func(t *target, _ topology.ShardID, takesMessages bool) {
+		if takesMessages {
+			gates = append(gates, GateStatus{t.host, t.getStandby(), !t.isOpen && t.watermark >= t.bypassedTimestamp})
+		}
 	})
 	slices.SortStableFunc(gates, func(left, right GateStatus) int { return cmp.Compare(left.Region, right.Region) })
 	return gates

@@ -10,6 +10,9 @@
 // all that it depends on, so the entries up to the watermark are a consistent cut. The standby forwards
 // a message once the watermark has reached the message's timestamp.
 //
+// The topology names a shard's destination from the start of its move, but a shard is lost with the cells of its voters.
+// So all messages to and from a moving shard pass a standby, that of the sending node's cell, and its log goes to those of both cells.
+//
 // Gate is the sending side, and Store the standby. Both run on the event loop, and are volatile.
 package standby
 
@@ -30,11 +33,9 @@ import (
 	"github.com/sulvane/sunreach/internal/engine/replication"
 )
 
-// candidateCount is the number of nodes that may be a scope's standby in one region.
-const candidateCount = 3
-
-// Log is the replication layer. *replication.Host documents the method.
+// Log is the replication layer. *replication.Host documents the methods.
 type Log interface {
+	ListVoterNodes(shard topology.ShardID) (incoming, outgoing []topology.NodeID)
 	ReadLogTail(shard topology.ShardID, previousIndex uint64, limitBytes int) (replication.LogTail, bool)
 }
 
@@ -147,54 +148,6 @@ func (s *Service) Tick() {
 func (s *Service) SetEnabled(isEnabled bool) {
 	s.Store.isEnabled = isEnabled
 	s.Gate.setEnabled(isEnabled)
-}
-
-// scope names the shards that have one standby in the region host.
-type scope struct {
-	source, host topology.RegionID
-	// cell is empty unless source is host.
-	cell string
-}
-
-// findScope returns the scope that has shard, at a standby in host.
-func findScope(world *topology.World, shard topology.ShardID, host topology.RegionID) scope {
-	if shard.Region() != host {
-		return scope{source: shard.Region(), host: host}
-	}
-	return scope{host, host, world.FindShardCell(shard).Name}
-}
-
-func (s scope) listShards(world *topology.World) []topology.ShardID {
-	if s.cell != "" {
-		return world.FindCellByName(s.cell).Shards
-	}
-	return slices.DeleteFunc(world.Regions.ListShards(), func(shard topology.ShardID) bool { return shard.Region() != s.source })
-}
-
-// listCandidates returns the nodes that may be the standby, from the preferred one. They are in different cells if possible.
-func (s scope) listCandidates(world *topology.World) (candidates []topology.NodeID) {
-	var cells []*topology.Cell
-	offset := int(s.source)
-	for index := range world.Cells {
-		if cell := &world.Cells[index]; cell.Name == s.cell {
-			offset = len(cells)
-		} else if cell.Region == s.host && len(cell.Shards) > 0 {
-			cells = append(cells, cell)
-		}
-	}
-	for rank := 0; rank < candidateCount && len(cells) > 0; rank++ {
-		nodes := cells[(offset+rank)%len(cells)].Nodes
-		candidates = append(candidates, nodes[(offset+rank)%len(nodes)].ID)
-	}
-	return candidates
-}
-
-// ListCandidates returns the nodes that may be a standby of shard.
-func ListCandidates(world *topology.World, shard topology.ShardID) (candidates []topology.NodeID) {
-	for host := range topology.RegionID(len(world.Regions)) {
-		candidates = append(candidates, findScope(world, shard, host).listCandidates(world)...)
-	}
-	return candidates
 }
 
 // findLastTimestamp returns the timestamp of the last of entries that has one, or zero.

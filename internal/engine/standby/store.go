@@ -54,6 +54,12 @@ type heldMessage struct {
 	acknowledgement *relay.Acknowledgement
 }
 
+// sender is a shard and the node that leads it.
+type sender struct {
+	shard topology.ShardID
+	node  topology.NodeID
+}
+
 // Store is a node's role as a standby. It keeps entries only in memory: a
 // shard that falls silent has them uploaded, so they are at risk for uploadDelay.
 type Store struct {
@@ -65,8 +71,8 @@ type Store struct {
 	sizeBytes int
 	// hasChanged means that a held message may be releasable.
 	hasChanged bool
-	// scopeShards caches the shards of each shard's scope, for world.
-	scopeShards map[topology.ShardID][]topology.ShardID
+	// scopeShards caches the shards of each sender's scope, for world.
+	scopeShards map[sender][]topology.ShardID
 	world       *topology.World
 }
 
@@ -134,19 +140,17 @@ func (s *Store) requestEntries(from topology.NodeID, shard topology.ShardID, to 
 	s.sendRecord(from, false, recordGap, shard, func(buffer []byte) []byte { return binary.AppendUvarint(buffer, storedIndex) })
 }
 
-// getWatermark returns that of the scope with shard.
-func (s *Store) getWatermark(shard topology.ShardID) hlc.Timestamp {
+// getWatermark returns that of the sender's scope. It includes the sender's shard, which may be moving out of that.
+func (s *Store) getWatermark(from sender) hlc.Timestamp {
 	if s.world != s.Node.World {
-		s.world, s.scopeShards = s.Node.World, map[topology.ShardID][]topology.ShardID{}
+		s.world, s.scopeShards = s.Node.World, map[sender][]topology.ShardID{}
 	}
-	if s.scopeShards[shard] == nil {
-		members := findScope(s.world, shard, s.Node.Region).listShards(s.world)
-		for _, member := range members {
-			s.scopeShards[member] = members
-		}
+	if s.scopeShards[from] == nil {
+		members := findScope(findSendingCell(s.world, from.shard, from.node), s.Node.Region).listShards(s.world)
+		s.scopeShards[from] = append(slices.Clone(members), from.shard)
 	}
 	watermark := hlc.Timestamp(math.MaxInt64)
-	for _, member := range s.scopeShards[shard] {
+	for _, member := range s.scopeShards[from] {
 		if s.streams[member] == nil {
 			return 0
 		}
@@ -158,7 +162,7 @@ func (s *Store) getWatermark(shard topology.ShardID) hlc.Timestamp {
 func (s *Store) receiveProbe(from topology.NodeID, shard topology.ShardID, decoder *wire.Decoder) {
 	if probedAt := decoder.ReadUvarint(); decoder.Err() == nil && s.isEnabled {
 		s.sendRecord(from, false, recordReport, shard, func(buffer []byte) []byte {
-			return wire.AppendUvarints(buffer, probedAt, uint64(s.getWatermark(shard)))
+			return wire.AppendUvarints(buffer, probedAt, uint64(s.getWatermark(sender{shard, from})))
 		})
 	}
 }
@@ -209,10 +213,15 @@ func (s *Store) releaseMessages() {
 	s.hasChanged = false
 	for _, shard := range s.shards {
 		from := s.streams[shard]
-		if from.held.Len() == 0 {
-			continue
-		}
-		for watermark := s.getWatermark(shard); from.held.Len() > 0 && from.held.At(0).timestamp <= watermark; {
+		var leader topology.NodeID
+		var watermark hlc.Timestamp
+		for from.held.Len() > 0 {
+			if origin := from.held.At(0).from; origin != leader {
+				leader, watermark = origin, s.getWatermark(sender{shard, origin})
+			}
+			if from.held.At(0).timestamp > watermark {
+				break
+			}
 			switch message := s.popMessage(from); {
 			case message.from != s.Node.ID && s.Peers.Find(message.from) == nil, message.life != replicastore.GetLife(from.last.Index):
 			case message.acknowledgement != nil:

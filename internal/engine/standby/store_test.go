@@ -20,7 +20,7 @@ func (r *countingRouter) DeliverSegment(relay.Segment) { r.segmentCount++ }
 func TestRestoredLogReleasesNoMessageOfTheLostOne(t *testing.T) {
 	t.Parallel()
 	for messageLife, expectedCount := range []int{0, 1} {
-		router, world := &countingRouter{}, &topology.World{Regions: topology.Layout{{ShardCount: 1}, {ShardCount: 1}}}
+		router, world := &countingRouter{}, &topology.World{Regions: topology.Layout{{ShardCount: 1}, {ShardCount: 1}}, Cells: []topology.Cell{{Shards: []topology.ShardID{0}}}}
 		store := &NewService(Config{Node: &local.Node{ID: 1, Region: 1, World: world}, Router: router}).Store
 		store.isEnabled = true
 		store.holdMessage(0, heldMessage{from: 1, life: uint64(messageLife), timestamp: 5})

@@ -53,7 +53,8 @@ func (c *checker) addEntryOrReversal(decided operation) {
 func (c *checker) settleDraw(id uint64, target *drop) (copies []soldCopy, isDetermined bool) {
 	record, final := &target.draw, target.final.GetDraw()
 	record.addView(final, history.Call{Invoked: unbounded, Completed: unbounded})
-	if len(record.seedHashes) != 1 || len(final.GetSeed()) > 0 && !isSeedCommitted(final, record.seedHashes[0]) {
+	maxHashCount := 1 + c.countRestores(id, target.creation.Invoked, unbounded)
+	if len(record.seedHashes) == 0 || len(record.seedHashes) > maxHashCount || len(final.GetSeed()) > 0 && !isSeedCommitted(final, final.GetSeedHash()) {
 		c.addViolation(Rules, "drop=%d published seed=%x, secret=%x, entropy=%x and the hashes %x", id, final.GetSeed(), final.GetSecret(), final.GetEntropy(), record.seedHashes)
 	}
 	if record.firstReveal.Completed != 0 && record.firstReveal.Completed != unbounded && c.isBefore(record.firstReveal, record.lastEntry) {

@@ -64,7 +64,7 @@ func (c *checker) checkBuyers(id uint64, target *drop, copies []soldCopy) {
 		}
 	}
 	for _, listed := range target.listedWinners {
-		if owner, isSold := owners[listed.serial]; !target.isInitial && target.isFixedPrice(listed.serial) && (!isSold || owner != listed.player) {
+		if owner, isSold := owners[listed.serial]; !target.isInitial && (isSold || target.isFixedPrice(listed.serial)) && (!isSold || owner != listed.player) {
 			c.addViolation(ExactStock, "drop=%d listed player=%s as the winner of serial=%d", id, c.formatPlayer(listed.player), listed.serial)
 		}
 	}
@@ -99,7 +99,7 @@ func (c *checker) settleReversals(id uint64, target *drop, copies []soldCopy, is
 	for _, reversal := range target.reversals {
 		serial, refund := reversal.Request.GetReverseDropSale().GetSerial(), reversal.Response.Price
 		isSold := slices.Contains(target.auctionWinners, reversal.player)
-		if target.isFixedPrice(serial) {
+		if target.isFixedPrice(serial) || slices.ContainsFunc(copies, func(sold soldCopy) bool { return sold.serial == serial }) {
 			isSold = refund == terms.Price && slices.Contains(copies, soldCopy{reversal.player, serial})
 		}
 		if reversed[serial] || !isSold && isDetermined && !target.isInitial {

@@ -78,6 +78,7 @@ type listingView struct {
 	history.Call
 	listingState
 	closesAt hlc.Timestamp
+	serial   uint64
 }
 
 func (c *checker) summarizeListing(source *sunreachv1.Listing) listingView {
@@ -85,7 +86,7 @@ func (c *checker) summarizeListing(source *sunreachv1.Listing) listingView {
 	if state.highestBid > 0 {
 		state.highestBidder = c.parsePlayer(source.HighestBidder)
 	}
-	return listingView{listingState: state, closesAt: hlc.Timestamp(source.GetClosesAt())}
+	return listingView{listingState: state, closesAt: hlc.Timestamp(source.GetClosesAt()), serial: source.GetItem().GetSerial()}
 }
 
 func (c *checker) addListingCreation(decided operation, request *sunreachv1.CreateListing) {

@@ -94,7 +94,7 @@ func (c *checker) settleTrade(id uint64, target *trade) {
 		c.addViolation(Durability, "trade=%d is not in the final state", id)
 		return
 	}
-	expected := target.initial
+	expected, lastOffer := target.initial, history.Call{}
 	slices.SortFunc(target.accepted, func(a, b operation) int {
 		return cmp.Or(cmp.Compare(a.Response.Timestamp, b.Response.Timestamp), cmp.Compare(getTradeOrder(a), getTradeOrder(b)))
 	})
@@ -104,11 +104,15 @@ func (c *checker) settleTrade(id uint64, target *trade) {
 			previous.Response.Timestamp == request.Response.Timestamp && getTradeOrder(previous) == getTradeOrder(request) {
 			continue
 		}
+		if request.Request.GetOfferTrade() != nil && c.countRestores(id, lastOffer.Invoked, request.Completed) > 0 { // A restore skips versions.
+			expected.OfferVersion = max(expected.OfferVersion, request.Response.OfferVersion-1)
+		}
 		if !c.applyTradeRequest(expected, request) {
 			c.addViolation(Rules, "trade=%d in state {%v} accepted %s", id, expected, describeWrite(request.Write))
 		}
 		if request.Request.GetOfferTrade() != nil {
 			version := int64(request.Response.OfferVersion)
+			lastOffer = request.Call
 			target.reads = append(target.reads, observation{request.Call, version, version - 1})
 		}
 	}

@@ -21,6 +21,7 @@ type History struct {
 	Faults       []Fault
 	Measurements []Measurement
 	Dumps        []Dump
+	CellRestores []CellRestore
 	// MaxClockStep is the magnitude of the largest recorded step of a wall clock.
 	MaxClockStep time.Duration
 
@@ -56,6 +57,8 @@ func (h *History) addEvent(_ int, encoded []byte) error {
 		h.Faults = append(h.Faults, *record.Fault)
 	case record.Measurement != nil:
 		h.Measurements = append(h.Measurements, *record.Measurement)
+	case record.CellRestore != nil:
+		h.CellRestores = append(h.CellRestores, *record.CellRestore)
 	case record.Dump != nil:
 		h.Dumps = append(h.Dumps, *record.Dump)
 	case record.ClockStep != 0:

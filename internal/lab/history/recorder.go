@@ -42,6 +42,11 @@ func (r *Recorder) RecordSetup(setup Setup) {
 // RecordFault records an injected fault.
 func (r *Recorder) RecordFault(fault Fault) { r.recordEvent(event{Fault: &fault}) }
 
+// RecordCellRestore records the restore of lost cells.
+func (r *Recorder) RecordCellRestore(restore CellRestore) {
+	r.recordEvent(event{CellRestore: &restore})
+}
+
 // RecordMeasurement records a timing, which must be finite.
 func (r *Recorder) RecordMeasurement(measurement Measurement) {
 	r.recordEvent(event{Measurement: &measurement})

@@ -75,6 +75,7 @@ type Delivery struct {
 
 // event is one low-volume record. Exactly one field is set.
 type event struct {
+	CellRestore *CellRestore `json:"cell_restore,omitempty"`
 	Setup       *Setup       `json:"setup,omitempty"`
 	Fault       *Fault       `json:"fault,omitempty"`
 	Measurement *Measurement `json:"measurement,omitempty"`
@@ -83,6 +84,13 @@ type event struct {
 	ClockStep time.Duration `json:"clock_step,omitempty"`
 	// ClockStepAfter accompanies ClockStep. The clock had not stepped by then.
 	ClockStepAfter hlc.Timestamp `json:"clock_step_after,omitempty"`
+}
+
+// CellRestore says that lost shards continue from the archive. No client has had an answer from an entry that they lack.
+type CellRestore struct {
+	Shards []topology.ShardID `json:"shards"`
+	// At follows the loss, and precedes the shards' next entries.
+	At hlc.Timestamp `json:"at"`
 }
 
 // Phase says when a dump was taken.

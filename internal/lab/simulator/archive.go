@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -11,6 +12,8 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/engine/replicastore"
+	"github.com/sulvane/sunreach/internal/operator/recovery"
+	"github.com/sulvane/sunreach/internal/service/archive"
 )
 
 // archivedShard models a shard's objects in the archive: one checkpoint, and the log after it.
@@ -18,6 +21,8 @@ type archivedShard struct {
 	checkpoint      *kv.Memory
 	checkpointIndex uint64
 	entries         []*raftpb.Entry
+	// voters are those at the last upload of a leader.
+	voters []topology.NodeID
 	// timestamp is that of the last entry, or else checkpointTimestamp.
 	checkpointTimestamp, timestamp hlc.Timestamp
 }
@@ -34,7 +39,7 @@ func (a *archivedShard) addEntries(entries []*raftpb.Entry) {
 }
 
 // replay returns the state and its checkpoint after the entries up to cut.
-func (a *archivedShard) replay(shard topology.ShardID, cut hlc.Timestamp) (*economy.State, *kv.Memory, error) {
+func (a *archivedShard) replay(shard topology.ShardID, cut hlc.Timestamp, trace *recovery.ChannelTrace) (*economy.State, *kv.Memory, error) {
 	checkpoint := a.checkpoint.Clone()
 	state, err := economy.Load(shard, checkpoint)
 	if err != nil {
@@ -43,9 +48,11 @@ func (a *archivedShard) replay(shard topology.ShardID, cut hlc.Timestamp) (*econ
 	var output economy.Output
 	for _, entry := range a.entries {
 		if data := replicastore.GetCommandData(entry); economy.GetEntryTimestamp(data) <= cut {
+			trace.RecordState(state, economy.GetEntryTimestamp(data))
 			state.Apply(entry.GetIndex(), data, &output)
 		}
 	}
+	trace.RecordState(state, archive.Latest)
 	checkpoint.Apply(state.TakeCheckpoint())
 	return state, checkpoint, nil
 }
@@ -92,6 +99,7 @@ func (p *process) uploadLedLogs() {
 		log, err := host.ReadAppliedLog(shard, archived.getLastIndex(), limitBytes)
 		p.requireNoError(cmp.Or(err, log.LoadStored(p.disk.store, archived.getLastIndex(), limitBytes)))
 		if archived.addEntries(log.Entries); replicastore.GetLife(log.Applied.Applied.Index) == replicastore.GetLife(archived.getLastIndex()) {
+			archived.voters = slices.Concat(host.ListVoterNodes(shard))
 			host.SetUploadedIndex(shard, archived.getLastIndex()-1)
 		}
 	}

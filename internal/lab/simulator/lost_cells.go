@@ -12,9 +12,9 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/engine/replicastore"
 	"github.com/sulvane/sunreach/internal/engine/replication"
+	"github.com/sulvane/sunreach/internal/lab/history"
 	"github.com/sulvane/sunreach/internal/operator/audit"
 	"github.com/sulvane/sunreach/internal/operator/recovery"
-	"github.com/sulvane/sunreach/internal/service/archive"
 )
 
 // isLostCellSeed reports whether seed loses and restores cells.
@@ -38,6 +38,8 @@ type cellLoss struct {
 	cellNames    []string
 	shards       []topology.ShardID
 	lostMachines []*machine
+	// move, if not nil, starts before the loss.
+	move *topology.Move
 	// heals reconnect the lost machines that keep running.
 	heals []func()
 	// omitsVerification weakens the restore, to show what a weakened protocol leads to.
@@ -48,14 +50,10 @@ type cellLoss struct {
 func (s *simulation) runLostCells() { s.loseAndRestoreCells(false) }
 
 func (s *simulation) loseAndRestoreCells(omitsVerification bool) {
-	// A restore renews drops' serials and secrets, and skips offer versions, which the checker of histories does not model.
-	requests, kinds := newWorkload(s), slices.Concat(marketKinds, otherKinds)
-	if s.checksOnlyState = s.result.Seed%2 == 1; s.checksOnlyState {
-		kinds = requestKinds
-	}
+	requests := newWorkload(s)
 	for range 1 + s.random.IntN(2) {
 		const faultDuration = 4 * time.Second
-		requests.issueRequests(kinds, faultDuration, 50*time.Millisecond)
+		requests.issueRequests(requestKinds, faultDuration, 50*time.Millisecond)
 		faults := newFaultInjector(s)
 		for elapsed := time.Duration(0); elapsed < faultDuration; elapsed += time.Second {
 			kind := drawElement(s.random, []faultKind{{"kill", (*faultInjector).killNode}, {"pause", (*faultInjector).pauseNode}, {"region_cut", (*faultInjector).cutRegion}})
@@ -67,7 +65,7 @@ func (s *simulation) loseAndRestoreCells(omitsVerification bool) {
 		s.runFor(3 * time.Second)
 		s.requireWithin(recoveryTimeout, "the last fault", s.findUnprotectedNode)
 
-		requests.issueRequests(kinds, 3*unansweredTime, 20*time.Millisecond)
+		requests.issueRequests(requestKinds, 3*unansweredTime, 20*time.Millisecond)
 		s.runFor(s.random.drawDuration(0, unansweredTime))
 		loss := newFaultInjector(s).drawCellLoss()
 		loss.omitsVerification = omitsVerification
@@ -75,6 +73,8 @@ func (s *simulation) loseAndRestoreCells(omitsVerification bool) {
 		s.runFor(s.random.drawDuration(0, 8*time.Second))
 		s.archive.isDown = false
 		loss.restoreCells()
+		requests.issueRequests(requestKinds, 2*time.Second, 20*time.Millisecond)
+		s.runFor(2 * time.Second)
 		s.awaitRecovery()
 	}
 }
@@ -95,9 +95,13 @@ func (s *simulation) findUnprotectedNode() string {
 
 func (f *faultInjector) drawCellLoss() *cellLoss {
 	drawn, isRegionLost := drawElement(f.random, f.world.Cells), f.random.drawBool(0.5)
-	return f.newCellLoss(func(cell topology.Cell) bool {
+	loss := f.newCellLoss(func(cell topology.Cell) bool {
 		return cell.Name == drawn.Name || isRegionLost && cell.Region == drawn.Region
 	})
+	if drawn.Region == 0 && f.random.drawBool(0.5) {
+		loss.move = f.drawMove()
+	}
+	return loss
 }
 
 func (f *faultInjector) newCellLoss(isLost func(topology.Cell) bool) *cellLoss {
@@ -116,22 +120,38 @@ func (f *faultInjector) newCellLoss(isLost func(topology.Cell) bool) *cellLoss {
 // loseCells cuts the machines off one after another, so that their logs end at different times.
 // In half of the losses they keep running and uploading, and are reconnected after the restore.
 func (l *cellLoss) loseCells() {
-	l.logger.Info("losing cells", "cells", l.cellNames)
+	l.logger.Info("losing cells", "cells", l.cellNames, "move", l.move)
 	l.result.FaultCounts["cell_loss"]++
-	l.unansweredShards = l.shards
+	if l.unansweredShards = l.shards; l.move != nil {
+		l.unansweredShards = append(slices.Clone(l.shards), l.move.Shard)
+	}
 	l.archive.isDown = l.random.drawBool(0.3)
 	l.runFor(unansweredTime / 2)
 	if l.random.drawBool(0.3) {
 		// Only a standby of their own region, if they leave one, has the cells' last entries.
-		region := l.lostMachines[0].region
-		defer l.network.cutLinks(l.listMachines(func(member *machine) bool { return member.region == region }),
-			l.listMachines(func(member *machine) bool { return member.region != region }), false)()
+		defer l.isolateRegion()()
 	}
-	l.runFor(unansweredTime / 2)
+	if l.runFor(unansweredTime / 2); l.move != nil {
+		defer l.startMove(drawElement(l.random, movePhases))()
+		if l.archive.isDown && l.findUnprotectedNode() != "" {
+			// The destination's standby has found neither the shard's last entries in memory, nor the archive.
+			l.archive.isDown = false
+			l.requireWithin(recoveryTimeout, "the outage", l.findUnprotectedNode)
+		}
+	}
+	l.disconnectMachines(60*time.Millisecond, l.random.drawBool(0.5))
+}
+
+func (l *cellLoss) isolateRegion() (heal func()) {
+	region := l.lostMachines[0].region
+	return l.network.cutLinks(l.listMachines(func(member *machine) bool { return member.region == region }),
+		l.listMachines(func(member *machine) bool { return member.region != region }), false)
+}
+
+func (l *cellLoss) disconnectMachines(maxInterval time.Duration, keepsRunning bool) {
 	survivors := l.listMachines(func(member *machine) bool { return !slices.Contains(l.lostMachines, member) })
-	keepsRunning := l.random.drawBool(0.5)
 	for _, member := range l.lostMachines {
-		l.runFor(l.random.drawDuration(0, 60*time.Millisecond))
+		l.runFor(l.random.drawDuration(0, maxInterval))
 		if member.isLost = true; keepsRunning {
 			l.heals = append(l.heals, l.network.cutLinks([]*machine{member}, survivors, false))
 		} else {
@@ -163,23 +183,34 @@ func (l *cellLoss) collectDependencies() map[topology.ShardID][]outbox.ChannelPo
 	return positions
 }
 
-func (l *cellLoss) restoreCells() {
-	l.collectDependencies()
-	next, err := l.world.ReplaceCells(l.cellNames, nil)
-	l.requireNoError(err)
-	l.world = next
+func (l *cellLoss) publishToSurvivors(world *topology.World) {
+	l.world = world
 	for _, member := range l.listMachines(func(member *machine) bool { return !member.isLost }) {
-		member.process.post(func() { member.process.engine.PublishWorld(next) })
+		member.process.post(func() { member.process.engine.PublishWorld(world) })
 	}
+}
+
+func (l *cellLoss) restoreCells() {
+	l.publishToSurvivors(l.world)
+	next, err := l.world.ReplaceCells(l.cellNames, nil, l.findInterruptedMoves()...)
+	l.requireNoError(err)
+	l.shards = nil
+	for _, name := range l.cellNames {
+		l.shards = append(l.shards, next.FindCellByName(name).Shards...)
+	}
+	l.collectDependencies()
+	l.publishToSurvivors(next)
 	firstAddedIndex := len(l.machines)
 	for id := topology.NodeID(firstAddedIndex + 1); id <= next.LastNodeID; id++ {
 		l.addMachine(id)
 	}
 	positions := l.collectDependencies()
 	cuts, states, checkpoints := l.replayShards()
+	lastDropIDs := recovery.ListLastDropIDs(l.world, l.listSurvivorReports(), states)
+	l.recorder.RecordCellRestore(history.CellRestore{Shards: l.shards, At: l.getWallTime()})
 	for index, shard := range l.shards {
 		cut := cuts[index].Timestamp
-		mark, err := economy.MarkResumed(shard, checkpoints[index], cut)
+		mark, err := economy.MarkResumed(shard, checkpoints[index], cut, lastDropIDs)
 		l.requireNoError(err)
 		checkpoints[index].Apply(mark)
 		l.archive.shards[shard] = &archivedShard{
@@ -203,28 +234,21 @@ func (l *cellLoss) restoreCells() {
 
 // replayShards chooses each lost shard's cut as package recovery does. Each result has an element for each of shards.
 func (l *cellLoss) replayShards() (cuts []recovery.ShardCut, states []*economy.State, checkpoints []*kv.Memory) {
-	var chains []*archive.Chain
 	for _, shard := range l.shards {
-		archived := l.archive.shards[shard]
-		chains = append(chains, &archive.Chain{Shard: shard, Checkpoint: archive.Position{Timestamp: archived.checkpointTimestamp}, End: archive.Position{Timestamp: archived.timestamp}})
+		end := l.archive.shards[shard].timestamp
+		cuts = append(cuts, recovery.ShardCut{Shard: shard, Timestamp: end, ArchivedEnd: end})
 	}
-	cuts, states, checkpoints = recovery.PlanCuts(chains), make([]*economy.State, len(chains)), make([]*kv.Memory, len(chains))
-	for slices.Contains(states, nil) {
+	states, checkpoints = make([]*economy.State, len(cuts)), make([]*kv.Memory, len(cuts))
+	l.requireNoError(recovery.SelectCuts(cuts, func(cuts []recovery.ShardCut, traces []*recovery.ChannelTrace) (err error) {
 		for index, cut := range cuts {
-			if states[index] == nil {
-				var err error
-				states[index], checkpoints[index], err = l.archive.shards[cut.Shard].replay(cut.Shard, cut.Timestamp)
-				l.requireNoError(err)
+			if traces[index] != nil && err == nil {
+				states[index], checkpoints[index], err = l.archive.shards[cut.Shard].replay(cut.Shard, cut.Timestamp, traces[index])
 			}
 		}
-		previousCuts, replayed := slices.Clone(cuts), slices.Clone(states)
-		for index := range cuts {
-			limit := recovery.FindLimit(previousCuts, index, func(otherIndex int) bool { return replayed[index].DependsOnMissingEntries(replayed[otherIndex]) })
-			if limit < cuts[index].Timestamp {
-				cuts[index].Timestamp, states[index] = limit, nil
-				l.result.EventCounts["cut_lowered"]++
-			}
-		}
+		return err
+	}))
+	if slices.ContainsFunc(cuts, func(cut recovery.ShardCut) bool { return cut.Timestamp < cut.ArchivedEnd }) {
+		l.result.EventCounts["cut_lowered"]++
 	}
 	if slices.ContainsFunc(cuts, func(cut recovery.ShardCut) bool { return cut.Timestamp != cuts[0].Timestamp }) {
 		l.result.EventCounts["cuts_differ"]++

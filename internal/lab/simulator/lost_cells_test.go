@@ -131,3 +131,57 @@ func TestGateOpensWhileACellIsDown(t *testing.T) {
 		s.requireWithin(10*time.Second, "the cell's start", s.findUnprotectedNode)
 	})
 }
+
+// The region is isolated, so only its own standbys have the lost cell's last entries. With two shards, the move leaves the source without any.
+func TestCellIsRestoredAfterItsLossDuringAMove(t *testing.T) {
+	t.Parallel()
+	for _, phase := range []movePhase{phaseCopying, phaseJoint, phaseArrived} {
+		for lostIndex, lostName := range []string{"source", "destination"} {
+			for _, shardCount := range []int{2, 4} {
+				t.Run(fmt.Sprintf("%s, lost %s, shard_count=%d", phase, lostName, shardCount), func(t *testing.T) {
+					t.Parallel()
+					getRegions := func(source) []topology.RegionSpecification {
+						return []topology.RegionSpecification{newRegion(0, 6, shardCount), newRegion(1, 3, 1)}
+					}
+					reportFailures(t, runScript(getLostCellOptions(Options{}), getRegions, func(s *simulation) {
+						requests := newWorkload(s)
+						s.runFor(3 * time.Second)
+						s.requireWithin(recoveryTimeout, "the start", s.findUnprotectedNode)
+						requests.issueRequests(requestKinds, 2*time.Second+unansweredTime, 5*time.Millisecond)
+						loss := newFaultInjector(s).newCellLoss(func(cell topology.Cell) bool { return cell.Name == s.world.Cells[lostIndex].Name })
+						loss.move = &topology.Move{Shard: s.world.Cells[0].Shards[0], Cell: s.world.Cells[1].Name}
+						s.runFor(time.Second)
+						s.unansweredShards = append(slices.Clone(loss.shards), loss.move.Shard)
+						s.runFor(unansweredTime / 2)
+						heal := loss.isolateRegion()
+						s.runFor(unansweredTime / 2)
+						release := loss.startMove(phase)
+						loss.disconnectMachines(0, false)
+						release()
+						heal()
+						loss.restoreCells()
+					}).Failures)
+				})
+			}
+		}
+	}
+}
+
+func TestMoveIsUnprotectedUntilTheDestinationsStandbyHasTheShardsLog(t *testing.T) {
+	t.Parallel()
+	getRegions := func(source) []topology.RegionSpecification { return []topology.RegionSpecification{newRegion(0, 6, 4)} }
+	reportFailures(t, runScript(getLostCellOptions(Options{}), getRegions, func(s *simulation) {
+		current := &script{faultInjector: newFaultInjector(s)}
+		requests := newWorkload(s)
+		s.runFor(3 * time.Second)
+		s.archive.isDown = true
+		requests.issueRequests(marketKinds, 3*time.Second, 5*time.Millisecond)
+		s.runFor(3 * time.Second)
+		current.requireProtection(true)
+		current.faultInjector.publishMove(topology.Move{Shard: 0, Cell: s.world.Cells[1].Name})
+		s.runFor(time.Second)
+		current.requireProtection(false)
+		s.archive.isDown = false
+		s.requireWithin(10*time.Second, "the outage", s.findUnprotectedNode)
+	}).Failures)
+}

@@ -1,54 +1,69 @@
 package recovery
 
 import (
+	"cmp"
 	"slices"
-	"time"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/service/archive"
 )
-
-// cutTolerance is how far apart the archived logs of a region's shards may end and still share one cut.
-// Busy shards that fail together depend on each other's last entries, and a shared cut saves replaying them again.
-const cutTolerance = 200 * time.Millisecond
 
 // ShardCut is how far a lost shard is restored.
 type ShardCut struct {
 	Shard topology.ShardID
 	// Timestamp is the latest of a restored entry, and ArchivedEnd that of an archived one.
 	Timestamp, ArchivedEnd hlc.Timestamp
-	// chain reaches Timestamp.
-	chain *archive.Chain
 }
 
-// PlanCuts returns a cut near the end of each of chains, which are the shards' latest.
-func PlanCuts(chains []*archive.Chain) []ShardCut {
-	ends := map[topology.RegionID][]hlc.Timestamp{}
-	for _, chain := range chains {
-		ends[chain.Shard.Region()] = append(ends[chain.Shard.Region()], chain.End.Timestamp)
+// ReplayFunc replays each shard whose element of traces is not nil up to its cut, and records that trace.
+// It may lower the cut, where the archive has a gap.
+type ReplayFunc func(cuts []ShardCut, traces []*ChannelTrace) error
+
+// SelectCuts lowers cuts to the greatest at which no shard depends on an entry that another of them omits. Every other
+// such set of cuts is at or below those, so if the surviving shards depend on more, no restore is possible.
+// The last replay of each shard is at its final cut. That is its first or second, unless the cut precedes a checkpoint.
+func SelectCuts(cuts []ShardCut, replay ReplayFunc) error {
+	var shards []topology.ShardID
+	for _, cut := range cuts {
+		shards = append(shards, cut.Shard)
 	}
-	var cuts []ShardCut
-	for _, chain := range chains {
-		var shared hlc.Timestamp
-		for _, end := range slices.Sorted(slices.Values(ends[chain.Shard.Region()])) {
-			if end <= chain.End.Timestamp && end > shared.Add(cutTolerance) {
-				shared = end
+	traces := make([]*ChannelTrace, len(cuts))
+	for slices.Contains(traces, nil) {
+		// An entry is later than all that it depends on, so no cut falls below the earliest.
+		earliest := slices.MinFunc(cuts, func(left, right ShardCut) int { return cmp.Compare(left.Timestamp, right.Timestamp) }).Timestamp
+		requested := make([]*ChannelTrace, len(cuts))
+		for index := range traces {
+			if traces[index] == nil {
+				traces[index] = newChannelTrace(shards[index], shards, earliest)
+				requested[index] = traces[index]
 			}
 		}
-		cuts = append(cuts, ShardCut{Shard: chain.Shard, Timestamp: max(shared, chain.Checkpoint.Timestamp), ArchivedEnd: chain.End.Timestamp, chain: chain})
-	}
-	return cuts
-}
-
-// FindLimit returns the earliest timestamp among cuts[index] and the cuts of its region that omit an entry on which it depends.
-// No entry up to that limit depends on an omitted one, because an entry is later than its dependencies.
-func FindLimit(cuts []ShardCut, index int, dependsOnMissingEntries func(otherIndex int) bool) hlc.Timestamp {
-	limit := cuts[index].Timestamp
-	for otherIndex, other := range cuts {
-		if other.Shard.Region() == cuts[index].Shard.Region() && other.Timestamp < limit && dependsOnMissingEntries(otherIndex) {
-			limit = other.Timestamp
+		if err := replay(cuts, requested); err != nil {
+			return err
+		}
+		replayed := slices.Clone(cuts)
+		lowerCuts(cuts, traces)
+		for index := range cuts {
+			if cuts[index] != replayed[index] {
+				traces[index] = nil
+			}
 		}
 	}
-	return limit
+	return nil
+}
+
+// lowerCuts ends each cut before the shard's first entry that depends on an omitted one, which can omit what a third depends on.
+func lowerCuts(cuts []ShardCut, traces []*ChannelTrace) {
+	for isLowered := true; isLowered; {
+		isLowered = false
+		for index, trace := range traces {
+			for otherIndex, other := range traces {
+				// A dependent entry at or before the other cut means a forked log, which no cut repairs and the verification refuses.
+				otherCut := cuts[otherIndex].Timestamp
+				if dependent := trace.findFirstDependent(other, otherCut); otherCut < dependent && dependent <= cuts[index].Timestamp {
+					cuts[index].Timestamp, isLowered = dependent-1, true
+				}
+			}
+		}
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
 )
@@ -56,7 +55,7 @@ func TestPlanMovesFindsWhereAMovingShardIs(t *testing.T) {
 			}
 			reports = append(reports, report)
 		}
-		moves, err := planMoves(world, []string{test.lostCell}, reports, func(topology.ShardID) (voters []topology.NodeID, _ error) {
+		moves, err := PlanMoves(world, []string{test.lostCell}, reports, func(topology.ShardID) (voters []topology.NodeID, _ error) {
 			for _, id := range test.voters {
 				voters = append(voters, topology.NodeID(id))
 			}
@@ -74,15 +73,63 @@ func TestPlanMovesFindsWhereAMovingShardIs(t *testing.T) {
 
 func TestShardInJointConsensusWithALargerCellIsRestored(t *testing.T) {
 	t.Parallel()
-	world := &topology.World{Regions: topology.Layout{{Name: "europe", ShardCount: 1}}, Cells: []topology.Cell{
-		{Name: "source", Nodes: []topology.Node{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}}},
-		{Name: "destination", Nodes: []topology.Node{{ID: 6}, {ID: 7}, {ID: 8}}, Shards: []topology.ShardID{0}},
-	}}
-	var reports []admin.NodeReport
-	for _, node := range world.Cells[0].Nodes {
-		replica := &sunreachv1.ReplicaStatus{AppliedIndex: 9, VoterNodeIds: []uint32{1, 2, 3, 4, 5, 6, 7, 8}}
-		reports = append(reports, admin.NodeReport{Node: node, Status: &sunreachv1.NodeStatus{Replicas: []*sunreachv1.ReplicaStatus{replica}}})
+	smaller, larger := []uint32{1, 2, 3}, []uint32{4, 5, 6, 7, 8}
+	newCell := func(name string, ids []uint32, shards ...topology.ShardID) topology.Cell {
+		cell := topology.Cell{Name: name, Shards: shards}
+		for _, id := range ids {
+			cell.Nodes = append(cell.Nodes, topology.Node{ID: topology.NodeID(id)})
+		}
+		return cell
 	}
-	_, err := planMoves(world, []string{"destination"}, reports, nil)
-	expectedfailure.Require(t, "joint-1", err)
+	for _, test := range []struct {
+		lostCell, expected  string
+		source, destination []uint32
+		leader              uint32
+	}{
+		{"destination", "[] false", larger, smaller, 0},
+		{"destination", "[] true", larger, smaller, 4}, // The leader has yet to step down.
+		{"source", "[{0.0 source false}] false", smaller, larger, 0},
+		{"source", "[] true", smaller, larger, 4},
+	} {
+		world := &topology.World{Regions: topology.Layout{{Name: "europe", ShardCount: 1}}, Cells: []topology.Cell{newCell("source", test.source), newCell("destination", test.destination, 0)}}
+		var reports []admin.NodeReport
+		for _, node := range newCell("", larger).Nodes {
+			reports = append(reports, admin.NodeReport{Node: node, Status: &sunreachv1.NodeStatus{Replicas: []*sunreachv1.ReplicaStatus{{
+				AppliedIndex: 9, LeaderNodeId: test.leader, VoterNodeIds: slices.Concat(smaller, larger), IncomingVoterNodeIds: test.destination, OutgoingVoterNodeIds: test.source,
+			}}}})
+		}
+		moves, err := PlanMoves(world, []string{test.lostCell}, reports, func(topology.ShardID) ([]topology.NodeID, error) {
+			return []topology.NodeID{1, 2, 3, 4, 5, 6, 7, 8}, nil
+		})
+		if actual := fmt.Sprint(moves, err != nil); actual != test.expected {
+			t.Errorf("lost_cell=%s, leader=%d: the moves and the failure are %s (%v); expected %s", test.lostCell, test.leader, actual, err, test.expected)
+		}
+	}
+}
+
+func TestPlanMovesTrustsTheLatestMembership(t *testing.T) {
+	t.Parallel()
+	source, destination := []uint32{1, 2, 3}, []uint32{4, 5, 6}
+	joint := &sunreachv1.ReplicaStatus{AppliedIndex: 9, VoterNodeIds: slices.Concat(source, destination), IncomingVoterNodeIds: destination, OutgoingVoterNodeIds: source}
+	var reports []admin.NodeReport
+	for index, replica := range []*sunreachv1.ReplicaStatus{joint, joint, {AppliedIndex: 8, VoterNodeIds: source}} {
+		reports = append(reports, admin.NodeReport{Node: topology.Node{ID: topology.NodeID(source[index])}, Status: &sunreachv1.NodeStatus{Replicas: []*sunreachv1.ReplicaStatus{replica}}})
+	}
+	for name, test := range map[string]struct {
+		cells             [2][]topology.ShardID
+		firstLostNode     topology.NodeID
+		expectedMoveCount int
+	}{
+		"first run": {[2][]topology.ShardID{1: {0}}, 4, 0},
+		"an earlier run has returned the shard to its source": {[2][]topology.ShardID{0: {0}}, 7, 1},
+	} {
+		world := &topology.World{Regions: topology.Layout{{Name: "europe", ShardCount: 1}}, Cells: []topology.Cell{
+			{Name: "source", Nodes: []topology.Node{{ID: 1}, {ID: 2}, {ID: 3}}, Shards: test.cells[0]},
+			{Name: "destination", Nodes: []topology.Node{{ID: test.firstLostNode}, {ID: test.firstLostNode + 1}, {ID: test.firstLostNode + 2}}, Shards: test.cells[1]},
+		}}
+		moves, err := PlanMoves(world, []string{"destination"}, reports, func(topology.ShardID) ([]topology.NodeID, error) { return []topology.NodeID{1, 2, 3}, nil })
+		if err != nil || len(moves) != test.expectedMoveCount {
+			t.Errorf("%s: moves=%v with error %v, expected move_count=%d", name, moves, err, test.expectedMoveCount)
+		}
+	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/operator/provision"
 	"github.com/sulvane/sunreach/internal/platform/storage"
@@ -36,15 +37,18 @@ type restore struct {
 	editor         *provision.Editor
 	source         *archive.Archive
 	reportProgress func(string)
-	// previous is the topology with the lost nodes.
-	previous  *topology.World
-	cellNames []string
-	shards    []topology.ShardID
+	// previous is the topology with the lost nodes, and next that with their replacements.
+	previous, next *topology.World
+	cellNames      []string
+	shards         []topology.ShardID
 
-	// cuts, resumed and disks have an element for each of shards.
+	// cuts, chains, resumed and disks have an element for each of shards.
 	cuts    []ShardCut
+	chains  []*archive.Chain
 	resumed []*archive.ResumedShard
 	disks   []*storage.Disk
+	// reports are the survivors' last.
+	reports []admin.NodeReport
 }
 
 // RestoreCells replaces all nodes of the named cells by machines, or without any by new nodes at
@@ -55,6 +59,7 @@ func RestoreCells(ctx context.Context, editor *provision.Editor, cellNames []str
 	if err != nil {
 		return result, err
 	}
+	r.next = next
 	for _, name := range cellNames {
 		r.shards, result.Nodes = append(r.shards, next.FindCellByName(name).Shards...), append(result.Nodes, next.FindCellByName(name).Nodes...)
 	}
@@ -74,7 +79,7 @@ func RestoreCells(ctx context.Context, editor *provision.Editor, cellNames []str
 	if err := r.prepareShards(ctx); err != nil {
 		return result, err
 	}
-	if err := r.forEachShard(ctx, func(ctx context.Context, index int) error { return r.source.PutResumed(ctx, r.resumed[index]) }); err != nil {
+	if err := r.forEachShard(ctx, r.storeShard); err != nil {
 		return result, err
 	}
 	reportProgress("writing the new nodes' directories")
@@ -120,12 +125,23 @@ func (r *restore) prepareShards(ctx context.Context) error {
 	return r.verifyShards(collected)
 }
 
-func (r *restore) verifyShards(collected dependencies) error {
-	var states []*economy.State
+// storeShard puts the first checkpoint of a shard's next life into the archive.
+func (r *restore) storeShard(ctx context.Context, index int) error {
+	if err := r.resumed[index].Mark(ListLastDropIDs(r.editor.GetWorld(), r.reports, r.listStates())); err != nil {
+		return err
+	}
+	return r.source.PutResumed(ctx, r.resumed[index])
+}
+
+func (r *restore) listStates() (states []*economy.State) {
 	for _, resumed := range r.resumed {
 		states = append(states, resumed.State)
 	}
-	if err := economy.CheckDependencies(states, collected); err != nil {
+	return states
+}
+
+func (r *restore) verifyShards(collected dependencies) error {
+	if err := economy.CheckDependencies(r.listStates(), collected); err != nil {
 		return fmt.Errorf("%w, so the cells were not protected by standbys when they were lost; start their nodes if the disks still exist, or restore the whole world from the archive", err)
 	}
 	return nil

@@ -7,10 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/engine/replicastore"
 	"github.com/sulvane/sunreach/internal/platform/storage"
 	"github.com/sulvane/sunreach/internal/service/archive"
@@ -36,45 +37,49 @@ func (r *restore) discardReplays() (err error) {
 	return errors.Join(err, os.RemoveAll(r.getTemporaryPath()))
 }
 
-// replayShards replays each lost shard to the end of its archived log. No standby outside a region has guarded the messages
-// between its shards, so one that depends on entries that another lacks is replayed again, to that shard's cut.
+// replayShards replays each lost shard as far as the archive has its log, and all that this depends on in the other lost shards.
 func (r *restore) replayShards(ctx context.Context) error {
 	if err := r.discardReplays(); err != nil {
 		return err
 	}
-	chains := make([]*archive.Chain, len(r.shards))
+	count := len(r.shards)
+	r.cuts, r.chains, r.resumed, r.disks = make([]ShardCut, count), make([]*archive.Chain, count), make([]*archive.ResumedShard, count), make([]*storage.Disk, count)
 	err := r.forEachShard(ctx, func(ctx context.Context, index int) error {
 		cut, err := r.source.FindCut(ctx, r.previous.Regions, r.shards[index:index+1], archive.Latest)
 		if err == nil {
-			chains[index] = cut.Chains[0]
+			r.cuts[index], r.chains[index] = ShardCut{Shard: r.shards[index], Timestamp: cut.Timestamp, ArchivedEnd: cut.Timestamp}, cut.Chains[0]
 		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	r.cuts, r.resumed, r.disks = PlanCuts(chains), make([]*archive.ResumedShard, len(r.shards)), make([]*storage.Disk, len(r.shards))
-	r.reportProgress(fmt.Sprintf("replaying %d shards", len(r.shards)))
-	for slices.Contains(r.resumed, nil) {
-		if err := r.forEachShard(ctx, r.replayShard); err != nil {
-			return err
+	r.reportProgress(fmt.Sprintf("replaying %d shards", count))
+	return SelectCuts(r.cuts, func(cuts []ShardCut, traces []*ChannelTrace) error {
+		for index, cut := range cuts {
+			if traces[index] != nil && cut.Timestamp < cut.ArchivedEnd {
+				r.reportProgress(fmt.Sprintf("shard %s depends on entries that another lost shard lacks; replaying it without its last %v",
+					r.previous.Regions.FormatShard(cut.Shard), cut.ArchivedEnd.Sub(cut.Timestamp)))
+			}
 		}
-		if err := r.lowerCuts(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
+		return r.forEachShard(ctx, func(ctx context.Context, index int) error {
+			if traces[index] == nil {
+				return nil
+			}
+			return r.replayShard(ctx, index, traces[index])
+		})
+	})
 }
 
-// replayShard sets resumed[index] to the state at the shard's cut, unless it is set.
-func (r *restore) replayShard(ctx context.Context, index int) (err error) {
-	if r.resumed[index] != nil {
-		return nil
+// replayShard sets resumed[index] to the state at the shard's cut.
+func (r *restore) replayShard(ctx context.Context, index int, trace *ChannelTrace) (err error) {
+	if err := r.selectChain(ctx, index); err != nil {
+		return err
 	}
 	cut := r.cuts[index]
 	path := filepath.Join(r.getTemporaryPath(), cut.Shard.String())
 	if disk := r.disks[index]; disk != nil {
-		r.disks[index] = nil
+		r.disks[index], r.resumed[index] = nil, nil
 		if err := errors.Join(disk.Close(), os.RemoveAll(path)); err != nil {
 			return err
 		}
@@ -82,30 +87,26 @@ func (r *restore) replayShard(ctx context.Context, index int) (err error) {
 	if r.disks[index], err = storage.OpenWithSmallLog(path); err != nil {
 		return err
 	}
-	r.resumed[index], err = r.source.Resume(ctx, archive.Cut{Timestamp: cut.Timestamp}, cut.chain, r.disks[index].Store)
+	r.resumed[index], err = r.source.Resume(ctx, r.chains[index], cut.Timestamp, r.disks[index].Store, func(state *economy.State, next hlc.Timestamp) {
+		trace.RecordState(state, next)
+	})
 	return err
 }
 
-// lowerCuts lowers the cut of each shard that depends on entries that another lacks, and clears its element of resumed.
-func (r *restore) lowerCuts(ctx context.Context) error {
-	cuts, resumed, layout := slices.Clone(r.cuts), slices.Clone(r.resumed), r.previous.Regions
-	for index, cut := range cuts {
-		limit := FindLimit(cuts, index, func(otherIndex int) bool {
-			return resumed[index].State.DependsOnMissingEntries(resumed[otherIndex].State)
-		})
-		if limit == cut.Timestamp {
-			continue
-		}
-		lowered, err := r.source.FindCut(ctx, layout, r.shards[index:index+1], limit)
-		if err != nil {
-			return err
-		}
-		if replicastore.GetLife(lowered.Chains[0].Checkpoint.Index) != replicastore.GetLife(cut.chain.Checkpoint.Index) {
-			return fmt.Errorf("shard %s depends on entries that another lost shard's archive lacks since before its last restore; restore the whole world from the archive", layout.FormatShard(cut.Shard))
-		}
-		r.reportProgress(fmt.Sprintf("shard %s depends on entries that another lost shard lacks; replaying it without its last %v", layout.FormatShard(cut.Shard), cut.ArchivedEnd.Sub(lowered.Timestamp)))
-		r.cuts[index].Timestamp, r.cuts[index].chain, r.resumed[index] = lowered.Timestamp, lowered.Chains[0], nil
+// selectChain takes an earlier chain if the shard's cut precedes its checkpoint.
+func (r *restore) selectChain(ctx context.Context, index int) error {
+	cut, checkpoint := &r.cuts[index], r.chains[index].Checkpoint
+	if checkpoint.Timestamp <= cut.Timestamp {
+		return nil
 	}
+	lowered, err := r.source.FindCut(ctx, r.previous.Regions, r.shards[index:index+1], cut.Timestamp)
+	if err != nil {
+		return err
+	}
+	if replicastore.GetLife(lowered.Chains[0].Checkpoint.Index) != replicastore.GetLife(checkpoint.Index) {
+		return fmt.Errorf("shard %s depends on entries that another lost shard's archive lacks since before its last restore; restore the whole world from the archive", r.previous.Regions.FormatShard(cut.Shard))
+	}
+	cut.Timestamp, r.chains[index] = lowered.Timestamp, lowered.Chains[0]
 	return nil
 }
 

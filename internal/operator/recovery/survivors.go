@@ -3,12 +3,14 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/clients/admin"
+	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/engine/standby"
 )
@@ -55,6 +57,7 @@ func (r *restore) collectDependencies(ctx context.Context) (dependencies, error)
 	if err != nil {
 		return nil, err
 	}
+	r.reports = reports
 	collected := dependencies{}
 	for _, report := range reports {
 		for _, listed := range report.Status.GetChannelPositions() {
@@ -70,17 +73,36 @@ func (r *restore) collectDependencies(ctx context.Context) (dependencies, error)
 	return collected, nil
 }
 
+// ListLastDropIDs returns the argument of economy.MarkResumed. A lost entry can have sold a copy of any drop that exists
+// after the fence, also of one that the restored shard has yet to learn of, and of no later one.
+func ListLastDropIDs(world *topology.World, reports []admin.NodeReport, lostStates []*economy.State) []uint64 {
+	if !storesLastDropIDs(world) {
+		return nil
+	}
+	lastIDs := map[topology.ShardID]uint64{}
+	for _, report := range reports {
+		for _, replica := range report.Status.GetReplicas() {
+			if shard := topology.ShardID(replica.GetShard()); replica.GetLastDropId() > lastIDs[shard] {
+				lastIDs[shard] = replica.GetLastDropId()
+			}
+		}
+	}
+	for _, state := range lostStates {
+		lastIDs[state.GetShard()] = state.GetLastDropID()
+	}
+	return slices.Sorted(maps.Values(lastIDs))
+}
+
 // checkSurvivors requires that every other shard's leader, and every node that may be
 // a standby, has the Editor's topology, that the archive has the standbys' entries, and that no lost shard has a leader.
 func (r *restore) checkSurvivors(reports []admin.NodeReport) error {
 	world := r.editor.GetWorld()
 	var candidates []topology.NodeID
 	if slices.ContainsFunc(reports, func(report admin.NodeReport) bool { return report.Status.GetStandby().GetEnabled() }) {
-		for _, shard := range r.shards {
-			candidates = append(candidates, standby.ListCandidates(r.previous, shard)...)
+		for _, name := range r.cellNames {
+			candidates = append(candidates, standby.ListCandidates(r.previous, r.previous.FindCellByName(name))...)
 		}
 	}
-	hasLeader := map[topology.ShardID]bool{}
 	for _, report := range reports {
 		switch status := report.Status; {
 		case status == nil && slices.Contains(candidates, report.ID):
@@ -94,16 +116,25 @@ func (r *restore) checkSurvivors(reports []admin.NodeReport) error {
 					report.Name, world.Regions.FormatShard(topology.ShardID(shard)))
 			}
 		}
+	}
+	return CheckLeaders(r.next, r.cellNames, reports)
+}
+
+// CheckLeaders requires that exactly the shards outside the lost cells of next, the topology after the restore, have a leader.
+func CheckLeaders(next *topology.World, lostCellNames []string, reports []admin.NodeReport) error {
+	hasLeader := map[topology.ShardID]bool{}
+	for _, report := range reports {
 		for _, replica := range report.Status.GetReplicas() {
 			shard := topology.ShardID(replica.GetShard())
 			hasLeader[shard] = hasLeader[shard] || replica.GetLeaderNodeId() == uint32(report.ID)
 		}
 	}
-	for _, shard := range world.Regions.ListShards() {
-		if isLost := slices.Contains(r.shards, shard); isLost && hasLeader[shard] {
-			return fmt.Errorf("shard %s has a leader again; repeat the command", world.Regions.FormatShard(shard))
+	for _, shard := range next.Regions.ListShards() {
+		cellName := next.FindShardCell(shard).Name
+		if isLost := slices.Contains(lostCellNames, cellName); isLost && hasLeader[shard] {
+			return fmt.Errorf("shard %s has a leader again; repeat the command", next.Regions.FormatShard(shard))
 		} else if !isLost && !hasLeader[shard] {
-			return fmt.Errorf("shard %s has no leader, so what it depends on is unknown; if cell %s is lost too, name it", world.Regions.FormatShard(shard), world.FindShardCell(shard).Name)
+			return fmt.Errorf("shard %s has no leader, so what it depends on is unknown; if cell %s is lost too, name it", next.Regions.FormatShard(shard), cellName)
 		}
 	}
 	return nil

@@ -14,3 +14,8 @@ func checkSupported(world *topology.World) error {
 	}
 	return nil
 }
+
+// storesLastDropIDs reports whether every node reports its shards' last drop IDs, and reads a checkpoint that has them.
+func storesLastDropIDs(world *topology.World) bool {
+	return world.GetClusterVersion() >= format.Version5
+}

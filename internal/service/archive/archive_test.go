@@ -314,8 +314,9 @@ func TestResumedShardInheritsItsHistory(t *testing.T) {
 	for life := range uint64(2) {
 		cut, err := r.findCut(Latest)
 		economytest.RequireNoError(t, err)
-		resumed, err := r.archive.Resume(t.Context(), cut, cut.Chains[0], memory.NewStore())
+		resumed, err := r.archive.Resume(t.Context(), cut.Chains[0], cut.Timestamp, memory.NewStore(), func(*economy.State, hlc.Timestamp) {})
 		economytest.RequireNoError(t, err)
+		economytest.RequireNoError(t, resumed.Mark(nil))
 		economytest.RequireNoError(t, r.archive.PutResumed(t.Context(), resumed))
 		economytest.RequireEqual(t, "life", replicastore.GetLife(resumed.index), life+1)
 		if len(resumed.skipped.chunks) == 0 || len(resumed.skipped.pruned) == 0 {

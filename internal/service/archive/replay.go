@@ -37,6 +37,8 @@ type Replay struct {
 	SealedRanges kv.Ranges
 	// KeepsNewHistory keeps what the entries add to the other ranges.
 	KeepsNewHistory bool
+	// BeforeEntry, if not nil, gets the state before each entry, with that entry's timestamp.
+	BeforeEntry func(state *economy.State, timestamp hlc.Timestamp)
 	// Store gets the records, under Prefix, where it must have none.
 	Store  storage.Store
 	Prefix []byte
@@ -131,8 +133,10 @@ func (r *Replay) applySegment(part segment, content []byte) error {
 	}
 	for _, entry := range entries[appliedCount:] {
 		data := replicastore.GetCommandData(entry)
-		if economy.GetEntryTimestamp(data) > r.Limit {
+		if next := economy.GetEntryTimestamp(data); next > r.Limit {
 			return nil
+		} else if r.BeforeEntry != nil {
+			r.BeforeEntry(r.state, next)
 		}
 		r.state.Apply(entry.GetIndex(), data, &r.output)
 		// A standby's segment has no membership, but the previous one holds until an entry changes it.

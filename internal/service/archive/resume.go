@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/engine/replicastore"
@@ -15,26 +16,35 @@ type ResumedShard struct {
 	// State is the state before the first entry.
 	State *economy.State
 	// records is a checkpoint at index, which begins the shard's next life. It lacks the history in skipped.
-	records kv.Reader
+	records *replicastore.Reader
+	store   storage.Store
+	cut     hlc.Timestamp
 	index   uint64
 	skipped manifest
 }
 
-// Resume replays chain up to the cut into store, which must be empty. It downloads no sealed history, so its time does not grow with the world's age.
-func (a *Archive) Resume(ctx context.Context, cut Cut, chain *Chain, store storage.Store) (*ResumedShard, error) {
-	replay := Replay{Chain: chain, Limit: cut.Timestamp, SealedRanges: kv.Ranges{}, KeepsNewHistory: true, Store: store, Prefix: replicastore.GetPrefix(chain.Shard, 1)}
+// Resume replays chain up to cut into store, which must be empty. It downloads no sealed history, so its time does not grow with the world's age.
+// visitState is Replay.BeforeEntry, and also gets the last state, with Latest.
+func (a *Archive) Resume(ctx context.Context, chain *Chain, cut hlc.Timestamp, store storage.Store, visitState func(*economy.State, hlc.Timestamp)) (*ResumedShard, error) {
+	replay := Replay{Chain: chain, Limit: cut, BeforeEntry: visitState, SealedRanges: kv.Ranges{}, KeepsNewHistory: true, Store: store, Prefix: replicastore.GetPrefix(chain.Shard, 1)}
 	metadata, err := replay.Run(ctx, a)
 	if err != nil {
 		return nil, err
 	}
-	resumed := &ResumedShard{
-		State: replay.state, records: &replicastore.Reader{Source: store, Prefix: replay.Prefix}, index: replicastore.GetNextLifeIndex(metadata.Applied.Index), skipped: replay.skipped,
-	}
-	mark, err := economy.MarkResumed(chain.Shard, resumed.records, cut.Timestamp)
+	visitState(replay.state, Latest)
+	return &ResumedShard{
+		State: replay.state, records: &replicastore.Reader{Source: store, Prefix: replay.Prefix}, store: store, cut: cut,
+		index: replicastore.GetNextLifeIndex(metadata.Applied.Index), skipped: replay.skipped,
+	}, nil
+}
+
+// Mark makes the records those of the shard's next life. It precedes PutResumed and WriteReplica; see economy.MarkResumed.
+func (s *ResumedShard) Mark(lastDropIDs []uint64) error {
+	mark, err := economy.MarkResumed(s.State.GetShard(), s.records, s.cut, lastDropIDs)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return resumed, store.Write(replay.Prefix, mark, replicastore.Metadata{Applied: replicastore.Position{Term: 1, Index: resumed.index}}.ToBatch())
+	return s.store.Write(s.records.Prefix, mark, replicastore.Metadata{Applied: replicastore.Position{Term: 1, Index: s.index}}.ToBatch())
 }
 
 // WriteReplica is a replication.ShardSource for the shard. The replica gets its sealed history from the archive while it serves.
