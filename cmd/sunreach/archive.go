@@ -89,11 +89,39 @@ type archiveEnableCommand struct {
 }
 
 func (c *archiveEnableCommand) Run(ctx context.Context) error {
-	err := c.changeArchiveSettings(ctx, c.enableAt(c.Location))
-	if err == nil {
-		fmt.Fprintf(standardOutput, "Keep a copy of %s away from the machines: it has the only key to the archive.\n", c.Directory.GetArchiveSettingsPath())
+	var previous, current archive.Settings
+	err := c.changeArchiveSettings(ctx, func(settings *archive.Settings) error {
+		previous = *settings
+		err := c.enableAt(c.Location)(settings)
+		current = *settings
+		return err
+	})
+	if err != nil {
+		return err
 	}
-	return err
+	fmt.Fprintf(standardOutput, "Keep a copy of %s away from the machines: it has the only key to the archive.\n", c.Directory.GetArchiveSettingsPath())
+	// The previous location may be gone, which is a reason to change it.
+	if err := retireSettings(ctx, previous, current); err != nil {
+		fmt.Fprintf(os.Stderr, "warning: a node that keeps the previous file cannot notice the change, so check `sunreach status` after copying it: %v\n", err)
+	}
+	return nil
+}
+
+func retireSettings(ctx context.Context, previous, current archive.Settings) error {
+	const timeout = 10 * time.Second
+	if previous.Location == "" {
+		return nil
+	}
+	if previous.Endpoint == current.Endpoint && previous.Location == current.Location {
+		previous.Config = current.Config // The previous access key may be revoked.
+	}
+	retired, err := archive.Open(previous)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return retired.Retire(ctx, current)
 }
 
 type archiveDisableCommand struct{ directoryFlag }

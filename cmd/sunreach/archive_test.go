@@ -178,6 +178,12 @@ func TestArchiveSettings(t *testing.T) {
 	// The key outlasts a disabled period, or the second command could not read the first one's object.
 	sunreach.runCommand("archive disable")
 	sunreach.runCommand("archive enable " + location)
+	for expectedCount, next := range []string{location, t.TempDir()} {
+		sunreach.runCommand("archive enable " + next)
+		if markers, _ := filepath.Glob(filepath.Join(location, "*", "retired", "*")); len(markers) != expectedCount {
+			t.Errorf("the first location has markers=%v, expected %d", markers, expectedCount)
+		}
+	}
 	if err := os.Remove(filepath.Join(sunreach.directory, archiveSettingsPath)); err != nil {
 		t.Fatal(err)
 	}

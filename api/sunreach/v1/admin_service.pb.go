@@ -930,7 +930,9 @@ type ArchiveStatus struct {
 	// The missing or damaged objects and the gaps that the node has found since the settings were adopted.
 	LossCount uint64 `protobuf:"varint,6,opt,name=loss_count,json=lossCount,proto3" json:"loss_count,omitempty"`
 	// The last of those, until the retention has passed.
-	LastLoss      string `protobuf:"bytes,7,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
+	LastLoss string `protobuf:"bytes,7,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
+	// A hash of the location and the key, which all nodes must share.
+	LocationId    string `protobuf:"bytes,8,opt,name=location_id,json=locationId,proto3" json:"location_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1010,6 +1012,13 @@ func (x *ArchiveStatus) GetLossCount() uint64 {
 func (x *ArchiveStatus) GetLastLoss() string {
 	if x != nil {
 		return x.LastLoss
+	}
+	return ""
+}
+
+func (x *ArchiveStatus) GetLocationId() string {
+	if x != nil {
+		return x.LocationId
 	}
 	return ""
 }
@@ -2674,7 +2683,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\tprotected\x18\x03 \x01(\bR\tprotected\"F\n" +
 	"\x10ChannelPositions\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
-	"\tpositions\x18\x02 \x01(\fR\tpositions\"\x87\x02\n" +
+	"\tpositions\x18\x02 \x01(\fR\tpositions\"\xa8\x02\n" +
 	"\rArchiveStatus\x12\x15\n" +
 	"\x06lag_ms\x18\x01 \x01(\x01R\x05lagMs\x12\x1f\n" +
 	"\verror_count\x18\x02 \x01(\x04R\n" +
@@ -2685,7 +2694,9 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x18unrestorable_shard_count\x18\x05 \x01(\rR\x16unrestorableShardCount\x12\x1d\n" +
 	"\n" +
 	"loss_count\x18\x06 \x01(\x04R\tlossCount\x12\x1b\n" +
-	"\tlast_loss\x18\a \x01(\tR\blastLoss\"\x83\x01\n" +
+	"\tlast_loss\x18\a \x01(\tR\blastLoss\x12\x1f\n" +
+	"\vlocation_id\x18\b \x01(\tR\n" +
+	"locationId\"\x83\x01\n" +
 	"\n" +
 	"FeedStatus\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x16\n" +

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -37,9 +38,23 @@ func (s *WorldStatus) addArchiveStatus() {
 			s.Notices = append(s.Notices, fmt.Sprintf("node %s has found %d losses in the archive, and `sunreach archive show` lists the gaps; the last %s", node.Name, status.LossCount, status.LastLoss))
 		}
 	}
+	if groups := s.groupNodesByArchive(); len(groups) > 1 {
+		s.Notices = append(s.Notices, fmt.Sprintf("these groups of nodes upload to different archives, none of which is complete: %v; copy the current archive.toml to all", groups))
+	}
 	if s.ArchiveLagMilliseconds != nil && len(namesWithoutArchive) > 0 {
 		s.Notices = append(s.Notices, fmt.Sprintf("the nodes %v do not archive the shards that they lead; copy the current archive.toml to them", namesWithoutArchive))
 	}
+}
+
+// groupNodesByArchive returns the names of the nodes that report each location.
+func (s *WorldStatus) groupNodesByArchive() [][]string {
+	namesByLocation := map[string][]string{}
+	for _, node := range s.Nodes {
+		if id := node.Status.GetArchive().GetLocationId(); id != "" {
+			namesByLocation[id] = append(namesByLocation[id], node.Name)
+		}
+	}
+	return slices.SortedFunc(maps.Values(namesByLocation), slices.Compare)
 }
 
 func (s *WorldStatus) addProtection() {
@@ -61,5 +76,5 @@ func (s *WorldStatus) addProtection() {
 			}
 		}
 	}
-	s.IsProtected = new(len(s.Notices) == noticeCount)
+	s.IsProtected = new(len(s.Notices) == noticeCount && len(s.groupNodesByArchive()) <= 1)
 }

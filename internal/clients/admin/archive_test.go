@@ -33,3 +33,17 @@ func TestLossInTheArchiveIsANoticeDespiteALowLag(t *testing.T) {
 		t.Errorf("notices=%q, expected one about the shards and one about the loss", status.Notices)
 	}
 }
+
+func TestNodesWithDifferentArchivesAreNamedAndNotProtected(t *testing.T) {
+	var status WorldStatus
+	// A node of an earlier binary reports no location.
+	for index, locationID := range []string{"new", "old", "new", ""} {
+		status.Nodes = append(status.Nodes, NodeReport{Node: topology.Node{Name: string(rune('a' + index))}, Status: &sunreachv1.NodeStatus{
+			Standby: &sunreachv1.StandbyStatus{Enabled: true}, Archive: &sunreachv1.ArchiveStatus{LocationId: locationID},
+		}})
+	}
+	status.addArchiveStatus()
+	if status.addProtection(); *status.IsProtected || len(status.Notices) != 1 || !strings.Contains(status.Notices[0], "[[a c] [b]]") {
+		t.Errorf("protected=%t and notices=%q, expected false and one that groups the nodes", *status.IsProtected, status.Notices)
+	}
+}

@@ -2,6 +2,7 @@
 // any shard from them as of any entry. docs/archive.md describes it, and journal/archive.md its design.
 //
 //	EPOCH/topology/VERSION                a topology
+//	EPOCH/retired/SETTING                 a marker for the nodes that have missed a change of the settings
 //	EPOCH/SHARD/checkpoints/POSITION      the list of a checkpoint's chunks
 //	EPOCH/SHARD/chunks/POSITION-RANDOM    the records of a key range, which later checkpoints may share
 //	EPOCH/SHARD/progress                  the chunks of history of an unfinished checkpoint
@@ -42,6 +43,7 @@ const (
 	checkpointDirectory = "checkpoints"
 	chunkDirectory      = "chunks"
 	logDirectory        = "log"
+	retiredDirectory    = "retired"
 	progressName        = "progress"
 	probeDirectory      = "probe"
 )
@@ -195,8 +197,10 @@ func (a *Archive) Initialize(ctx context.Context, world *topology.World) error {
 	if _, err := a.putWorld(ctx, world); err != nil {
 		return err
 	}
-	_, err := a.LoadWorld(ctx)
-	return err
+	if _, err := a.LoadWorld(ctx); err != nil {
+		return err
+	}
+	return a.deleteMarkers(ctx)
 }
 
 // putWorld stores world, unless the archive has it. readErr says why it could not be read before.

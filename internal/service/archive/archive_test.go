@@ -43,8 +43,8 @@ type testReplica struct {
 	state    *economy.State
 	now      hlc.Timestamp
 	// log starts at index 2, and has lost its entries up to droppedIndex.
-	log          []*raftpb.Entry
-	droppedIndex uint64
+	log                         []*raftpb.Entry
+	droppedIndex, uploadedIndex uint64
 	// mintCount is that of each entry.
 	mintCount uint64
 	hashes    map[hlc.Timestamp]uint64
@@ -97,8 +97,8 @@ func (r *testReplica) applyMints(count int) {
 	economytest.RequireNoError(r.t, errors.Join(replay.writeCheckpoint(), r.store.Write(testPrefix, r.getMetadata().ToBatch())))
 }
 
-func (r *testReplica) GetCellTime() hlc.Timestamp                { return r.now }
-func (r *testReplica) SetUploadedIndex(topology.ShardID, uint64) {}
+func (r *testReplica) GetCellTime() hlc.Timestamp                        { return r.now }
+func (r *testReplica) SetUploadedIndex(_ topology.ShardID, index uint64) { r.uploadedIndex = index }
 
 func (r *testReplica) GetWorld() *topology.World { return r.world }
 

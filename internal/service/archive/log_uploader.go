@@ -42,6 +42,8 @@ type logUploader struct {
 	// restorableAt is the latest timestamp to which the shard is known to be restorable, or zero.
 	// backlogAt estimates it without the archive, and verifiedAt is the last time at which the archive was read.
 	restorableAt, backlogAt, verifiedAt hlc.Timestamp
+	// retiredAt, if not zero, is the last timestamp that counts, because the archive has moved.
+	retiredAt hlc.Timestamp
 	// checkpoint is the last one that the archive is known to have, and checkpointAt its date.
 	checkpoint   Position
 	checkpointAt hlc.Timestamp
@@ -77,6 +79,9 @@ func (u *logUploader) uploadAll(ctx context.Context) (err error) {
 // resume continues the archive's last chain if this replica's log has its end, and otherwise begins another.
 func (u *logUploader) resume(ctx context.Context) error {
 	startedAt := u.node.GetCellTime()
+	if _, err := u.updateRetirement(ctx); err != nil {
+		return err
+	}
 	chain, err := u.archive.FindChain(ctx, u.shard, Latest)
 	if err != nil {
 		return err
@@ -149,8 +154,10 @@ func (u *logUploader) startChain(start Position) {
 }
 
 func (u *logUploader) setCursor(cursor Position) {
-	// The next leader compares the last uploaded entry with its own.
-	u.node.SetUploadedIndex(u.shard, cursor.Index-1)
+	if u.retiredAt == 0 {
+		// The next leader compares the last uploaded entry with its own.
+		u.node.SetUploadedIndex(u.shard, cursor.Index-1)
+	}
 	if u.cursor = cursor; u.gapEnd == nil {
 		u.restorableAt = cursor.Timestamp
 	}

@@ -14,6 +14,9 @@ import (
 // prune deletes what only a restore to before the retention needs. It keeps every time from the earliest of the
 // shards' last checkpoints, so a cell that is down for longer than the retention still has a cut with the others.
 func (a *Archive) prune(ctx context.Context, shards []topology.ShardID, now hlc.Timestamp) (err error) {
+	if err := a.checkMarker(ctx, a.settings.getRetentionMarker(), errRetentionRetired); err != nil {
+		return err
+	}
 	horizon := now.Add(-time.Duration(a.settings.RetentionSeconds) * time.Second)
 	checkpoints := make([][]Position, len(shards))
 	for index, shard := range shards {

@@ -17,6 +17,9 @@ var unknownConfiguration = replicastore.Configuration{Position: replicastore.Pos
 // UploadStandbyEntries is standby.Config.Upload, but blocks. Each request has a timeout.
 func (u *Uploader) UploadStandbyEntries(shard topology.ShardID, entries []*raftpb.Entry) (isStored bool) {
 	err := u.archive.putEntries(context.Background(), shard, entries)
+	if err == nil {
+		err = u.archive.checkMarker(context.Background(), u.archive.settings.getLocationMarker(), errLocationRetired)
+	}
 	if err != nil {
 		u.recordError(err)
 	}

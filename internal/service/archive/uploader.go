@@ -191,7 +191,7 @@ func (u *Uploader) leadsShard(matches func(topology.ShardID) bool) bool {
 
 // GetStatus describes the uploads.
 func (u *Uploader) GetStatus() *sunreachv1.ArchiveStatus {
-	status := &sunreachv1.ArchiveStatus{ErrorCount: u.errorCount.Load()}
+	status := &sunreachv1.ArchiveStatus{LocationId: u.archive.settings.getLocationID(), ErrorCount: u.errorCount.Load()}
 	if lastError := u.lastError.Load(); lastError != nil {
 		status.LastError = *lastError
 	}

@@ -28,7 +28,14 @@ func (u *logUploader) verifyIfDue(ctx context.Context) error {
 	if !isResumed || !u.isVerificationDue.Swap(false) && u.node.GetCellTime().Sub(verifiedAt).Abs() < verificationInterval {
 		return nil
 	}
-	return u.verifyChain(ctx)
+	isRetired, err := u.updateRetirement(ctx)
+	if err == nil {
+		err = u.verifyChain(ctx)
+	}
+	if err == nil && isRetired {
+		return errLocationRetired
+	}
+	return err
 }
 
 // verifyChain looks for the chain that a restore would use. If that lacks something that was
@@ -86,6 +93,8 @@ func (u *logUploader) getRestorableTime() hlc.Timestamp {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	switch {
+	case u.retiredAt != 0:
+		return u.retiredAt
 	case u.restorableAt == 0 && u.backlogAt != 0 && (u.hasFailed || now.Sub(u.startedAt) > resumeGracePeriod):
 		return u.backlogAt
 	case u.restorableAt == 0:
@@ -100,5 +109,5 @@ func (u *logUploader) getRestorableTime() hlc.Timestamp {
 func (u *logUploader) getCheckpointState() (isUnrestorable, mayLackCheckpoint bool) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	return u.gapEnd != nil, u.gapEnd != nil || u.cursor.Timestamp == 0
+	return u.gapEnd != nil, u.gapEnd != nil || u.cursor.Timestamp == 0 || u.retiredAt != 0
 }
