@@ -125,7 +125,7 @@ var codeDescriptions = [CodeCount]codeDescription{
 	CodePending:              {"pending", OutcomePending, "the request is recorded and its owner's decision has not come back"},
 	CodeUnknown:              {"unknown", OutcomeUnknown, "the attempt may or may not take effect"},
 	CodeOverloaded:           {"overloaded", OutcomeRefused, "too many requests are queued for this key, or its shard's disks are nearly full"},
-	CodeUnavailable:          {"unavailable", OutcomeRefused, "the shard has no leader, or has not received the drop yet"},
+	CodeUnavailable:          {"unavailable", OutcomeRefused, "the shard has no leader, or has yet to receive something that the request needs"},
 	CodeRegionUnreachable:    {"region_unreachable", OutcomeRefused, "the region that must decide is unreachable"},
 	CodeOutboxFull:           {"outbox_full", OutcomeRefused, "too many transfers are queued for delivery"},
 	CodeNeedsLookup:          {"needs_lookup", OutcomeRefused, "the request needs a lookup of its idempotency key on disk, or of its drop at the creator"},

@@ -76,3 +76,13 @@ func TestOutageNamesItsCellAndNodes(t *testing.T) {
 		t.Errorf("outages=%q problems=%q problem_details=%q", result.Outages, result.Problems, result.ProblemDetails)
 	}
 }
+
+func TestOutageBesideADemotedNodeNamesTheVoterThatItNeeds(t *testing.T) {
+	t.Parallel()
+	demoted, voter := newReplica(0, "leaderless", 1, "5", "0", "0", "5"), newReplica(0, "leaderless", 2, "5", "0", "0", "5")
+	voter.VoterNodeIds = []uint32{2, 3}
+	result := buildTestOverview([]topology.ShardID{0}, []*sunreachv1.ReplicaStatus{demoted}, []*sunreachv1.ReplicaStatus{voter})
+	if len(result.Outages) != 1 || !strings.Contains(result.Outages[0], "Only 2 of its nodes vote, so it needs 1 of these: c.") {
+		t.Errorf("outages=%q, expected one that needs c", result.Outages)
+	}
+}

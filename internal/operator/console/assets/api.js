@@ -26,8 +26,11 @@ function readTokenRole() {
   }
 }
 
-/** Throws if the token is read-only. Its tab must not change the stored writes, which another tab may be sending. */
+/** Throws if there is no token, or it is read-only. Its tab must not change the stored writes, which another tab may be sending. */
 export function checkWritePermission() {
+  if (getToken() === null) {
+    throw new Error("Nothing was sent, because this tab is signed out. Sign in, and submit it again.");
+  }
   if (readTokenRole() === "read_only") {
     throw new Error("permission_denied: a token with role=read_only may not write");
   }
@@ -78,7 +81,20 @@ export function getHomeRegion(player = "") {
 export async function executeRead(request, region = "") {
   const { response, region: answeringRegion } = await callApi(`read?region=${encodeURIComponent(region)}`, request);
   if (response.error) {
-    throw new Error(formatError(response.error));
+    throw Object.assign(new Error(formatError(response.error)), { detail: response.error });
   }
   return { ...response, answeringRegion };
+}
+
+/**
+ * Is executeRead for a query of all regions. getPage(response) has missing_regions. If there are any, it asks through
+ * each of them too, and returns the response for which getScore(page) is highest, and then the fewest regions are missing.
+ */
+export async function executeWorldRead(request, getPage, getScore = () => 0) {
+  const first = await executeRead(request);
+  const listMissingRegions = (response) => getPage(response).missing_regions ?? [];
+  const others = await Promise.all(listMissingRegions(first).map((region) => executeRead(request, region).catch(() => first)));
+  const compareResponses = (left, right) =>
+    getScore(getPage(right)) - getScore(getPage(left)) || listMissingRegions(left).length - listMissingRegions(right).length;
+  return [first, ...others].sort(compareResponses)[0];
 }

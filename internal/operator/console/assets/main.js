@@ -47,10 +47,15 @@ function SignInPanel() {
     </div>`;
 }
 
-function renderHealth({ health, outages, cell_count: cellCount }) {
+/** Returns the age of the overview as text, or undefined while it is current. */
+function describeStaleAge() {
   const ageMs = Date.now() - state.refreshedAt;
-  if (state.error || ageMs > STALE_TIMEOUT_MS) {
-    return renderBadge("error", `Disconnected for ${formatDuration(ageMs)}`);
+  return state.error || ageMs > STALE_TIMEOUT_MS ? formatDuration(ageMs) : undefined;
+}
+
+function renderHealth({ health, outages, cell_count: cellCount }) {
+  if (describeStaleAge()) {
+    return renderBadge("error", `Disconnected for ${describeStaleAge()}`);
   }
   return outages.length > 0
     ? renderBadge("error", `${cellCount - outages.length} of ${cellCount} cells serve`)
@@ -71,9 +76,11 @@ function renderContent(viewName) {
   if (!state.assets) {
     return state.error && html`<${Panel} title="No connection">${renderPlaceholder(state.error.message)}<//>`;
   }
+  const staleAge = describeStaleAge();
   return html`
+    ${staleAge && html`<p class="disconnection" role="alert">No answer for ${staleAge}. The world may be down: its state is unknown.</p>`}
     <${OpenWritesPanel} />
-    <${ErrorBoundary} key=${viewName}><${VIEWS.get(viewName).View} history=${state.history} assets=${state.assets} /><//>`;
+    <${ErrorBoundary} key=${viewName}><${VIEWS.get(viewName).View} staleAge=${staleAge} history=${state.history} assets=${state.assets} /><//>`;
 }
 
 function renderPage() {
@@ -88,7 +95,7 @@ function renderPage() {
         <span role="status">${isSignedIn && renderHealth(state.history.overview)}</span>
         ${isSignedIn && html`<button type="button" onClick=${() => reloadWithToken(null)}>Sign out</button>`}
       </header>
-      <main>${renderContent(viewName)}</main>`,
+      <main class=${isSignedIn && describeStaleAge() ? "stale" : undefined}>${renderContent(viewName)}</main>`,
     document.getElementById("application"),
   );
 }

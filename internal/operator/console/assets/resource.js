@@ -1,6 +1,6 @@
 // Every value that a view reads goes through Resource, so it is either current or shown with its age.
 
-import { Badge, Button } from "./components.js";
+import { Badge, Button, renderPlaceholder } from "./components.js";
 import { formatDuration } from "./format.js";
 import { html } from "./html.js";
 import { getRoute, setParameters } from "./route.js";
@@ -44,7 +44,7 @@ function PolledResource({ load, render }) {
   const [{ value, requestedAt, error }, setState] = useState({});
   useEffect(() => startPolling(load, (result) => setState((state) => ({ ...state, ...result }))), []);
   if (requestedAt === undefined) {
-    return html`<p class="empty" role=${error && "alert"}>${error?.message ?? "Loading…"}</p>`;
+    return error ? html`<p class="warning" role="alert">${error.message}</p>` : renderPlaceholder("Loading…");
   }
   const ageMs = Date.now() - requestedAt;
   return html`

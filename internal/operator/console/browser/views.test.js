@@ -207,8 +207,9 @@ test("a drop shows its stale buckets and the regions that it waits for", async (
 });
 
 test("a search shows stale regions and suspended listings", async (context) => {
-  const page = { listings: [{ ...LISTING, suspended: true }], stale_regions: ["asia"] };
-  const tab = await openTab(context, { queries: { search_listings: () => ({ listing_page: page }) } });
+  const page = { listings: [LISTING], stale_regions: ["asia"] };
+  const queries = { search_listings: () => ({ listing_page: page }), get_listing: () => ({ listing: { ...LISTING, suspended: true } }) };
+  const tab = await openTab(context, { queries });
   await tab.openView("Market");
   await tab.waitForText("Auction house", "Incomplete: the index is behind for asia.");
   await tab.waitForText("Auction house", "suspended");
@@ -313,4 +314,76 @@ test("an open page follows a catalog update, and keeps a form's selection", asyn
   assert.equal(await currency.inputValue(), "gems");
   await tab.openAddress("overview");
   await tab.waitForText("Money supply", "777");
+});
+
+test("a disconnected overview shows no figure as current", async (context) => {
+  const tab = await openTab(context);
+  await tab.mockApi({ overview: () => ({ status: 503, body: "no node answers" }) });
+  await tab.page.getByRole("alert").getByText("The world may be down").waitFor();
+  assert.doesNotMatch(await tab.page.locator("main").innerText(), /nodes up|Conserved|\d\s*per second/);
+});
+
+test("mail shows in the recipient's mailbox and the provenance, and its notice has no asset", async (context) => {
+  const tab = await openTab(context);
+  await tab.mintAssets("europe:702", { asset: "gold", quantity: 1 });
+  const { serial } = await tab.mintAssets("europe:701", { asset: "sunblade", quantity: 1 });
+  const attachments = [{ asset: "sunblade", serial }];
+  await tab.completeWrite({ player: "europe:701", send_mail: { recipient: "europe:702", attachments, duration_ms: 3_600_000 } });
+  await tab.openAddress("player/europe:702");
+  await tab.waitForText("Mailbox", `#${serial}`);
+  await tab.waitForText("Ledger", "for trade, order or mail");
+  assert.doesNotMatch(await tab.findPanel("Ledger").innerText(), /escrow/);
+  await tab.openAddress(`player/${serial}`);
+  await tab.waitForText("Item provenance", "sent by europe:701");
+});
+
+test("a moved player's old ID links to the new one", async (context) => {
+  const tab = await openTab(context);
+  await tab.mintAssets("europe:703", { asset: "gold", quantity: 1 });
+  await tab.completeWrite({ player: "europe:703", move_player: { new_player: "europe:704" } });
+  await tab.openAddress("player/europe:703");
+  await tab.findPanel("Inventory").getByRole("link", { name: "europe:704" }).waitFor();
+});
+
+test("a drop shows its auctions", async (context) => {
+  const terms = { ...TERMS, stock_count: undefined, price: undefined, auction_count: 3 };
+  const drop = { ...DROP, terms, buckets: [], sold_auction_count: 2, open_auction_count: 1 };
+  const queries = { watch_drop: () => ({ drop }), list_drops: () => ({ drop_page: { drops: [drop] } }) };
+  const tab = await openTab(context, { queries, overview: { latest_drop_id: DROP.drop_id } });
+  await tab.waitForText("Latest drop", "2 of 3 sold");
+  await tab.openView("Controls");
+  await tab.waitForText("Drops", "2 of 3 auctions sold, 1 open");
+});
+
+test("an item and the drops are read through another region if the first is isolated", async (context) => {
+  const read = (request, route) => {
+    const isIsolated = !route.request().url().endsWith("region=oceania");
+    const missing = { missing_regions: isIsolated ? ["oceania", "asia"] : ["europe"] };
+    const location = isIsolated ? { state: "unknown" } : { state: "available", player: "oceania:7" };
+    const response = { item_history: { ...missing, location }, drop_page: { ...missing, drops: isIsolated ? [] : [DROP] } };
+    return (request.get_item_history || request.list_drops) && { response };
+  };
+  const tab = await openTab(context, { mocks: { read } });
+  await tab.openAddress("player/5");
+  await tab.waitForText("Item provenance", "held by oceania:7");
+  await tab.openView("Controls");
+  await tab.waitForText("Drops", DROP.drop_id);
+});
+
+test("a past time and a signed-out tab send nothing", async (context) => {
+  const tab = await openTab(context);
+  await tab.openView("Controls");
+  const drop = { stock_count: "1", price: "1", opens_at: "2020-01-01T00:00" };
+  assert.match(await tab.confirmForm("Create a drop", drop, "Create"), /2020.* is in the past/);
+  await tab.submitForm("Freeze a player", { player: "europe:1" }, "Apply");
+  await tab.page.getByRole("dialog").waitFor();
+  await tab.callModule("api", "setToken", null);
+  await tab.answerQuestion();
+  assert.match(await tab.readNotification(), /Nothing was sent/);
+});
+
+test("the map's labels are readable on a phone", async (context) => {
+  const tab = await openTab(context);
+  await tab.page.setViewportSize({ width: 390, height: 800 });
+  assert.ok((await tab.page.locator(".region-name").first().boundingBox()).height >= 9);
 });

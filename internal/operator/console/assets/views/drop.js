@@ -23,6 +23,14 @@ export function renderDropState(drop) {
     ${awaitedRegions && renderNote(`The draw waits for ${awaitedRegions.join(", ")}`)}`;
 }
 
+/** Describes the auctioned copies, or returns undefined if there are none. */
+export function describeAuctions({ terms, sold_auction_count: soldCount, open_auction_count: openCount }) {
+  return (
+    terms.auction_count &&
+    `${formatInteger(soldCount)} of ${formatInteger(terms.auction_count)} auctions sold, ${formatInteger(openCount)} open`
+  );
+}
+
 function renderDrop(drop, assets) {
   const { item, price, currency, stock_count: stockCount = 0, opens_at: opensAt } = drop.terms;
   const getCount = (bucket, name) => bucket[`${name}_count`] ?? 0;
@@ -40,13 +48,16 @@ function renderDrop(drop, assets) {
     ? `A draw, whose entries close no earlier than ${formatTimestamp(drop.draw.closes_at)}`
     : "All copies are auctioned";
   const opening = drop.state === "scheduled" && `, opens in ${formatTimeUntil(opensAt)}`;
+  const [soldCount, copyCount] = [(drop.sold_count ?? 0) + (drop.sold_auction_count ?? 0), stockCount + (drop.terms.auction_count ?? 0)];
+  const offer = stockCount > 0 ? `for ${formatInteger(price)} ${currency}` : `by auction in ${currency}`;
   return html`
     <header>
-      <p><span class="figure">${formatInteger(drop.sold_count)}</span><span class="muted"> of ${formatInteger(stockCount)} sold</span></p>
+      <p><span class="figure">${formatInteger(soldCount)}</span><span class="muted"> of ${formatInteger(copyCount)} sold</span></p>
       ${renderDropState(drop)}
     </header>
-    ${renderBar("warning", drop.sold_count ?? 0, stockCount)}
-    ${renderNote(`${getDisplayName(item, assets)} for ${formatInteger(price)} ${currency}`, opening, " · ", renderIdentifier(drop.drop_id))}
+    ${renderBar("warning", soldCount, copyCount)}
+    ${renderNote(`${getDisplayName(item, assets)} ${offer}`, opening, " · ", renderIdentifier(drop.drop_id))}
+    ${describeAuctions(drop) && renderNote(describeAuctions(drop))}
     <${Table} columns=${columns} rows=${drop.buckets} placeholder=${placeholder} />`;
 }
 

@@ -1,10 +1,10 @@
-import { callApi, executeRead } from "../api.js";
-import { Button, DIGITS, Field, FormPanel, Panel, renderIdentifier, renderWarning, Table } from "../components.js";
+import { callApi, executeWorldRead } from "../api.js";
+import { Button, DIGITS, Field, FormPanel, Panel, renderIdentifier, renderNote, renderWarning, Table } from "../components.js";
 import { formatInteger, formatTimestamp, listAssetNames } from "../format.js";
 import { html } from "../html.js";
 import { PagedResource } from "../resource.js";
 import { confirmWrite } from "../writes.js";
-import { renderDropState } from "./drop.js";
+import { describeAuctions, renderDropState } from "./drop.js";
 
 const DROP_ACTIONS = ["Pause", "Resume", "Reschedule", "Close", "Cancel"];
 const ANNOUNCEMENTS = [
@@ -14,9 +14,20 @@ const ANNOUNCEMENTS = [
 ];
 const DROP_FIELD_ID = "controlled-drop";
 
-const parseTime = (text) => text && `${Date.parse(`${text}Z`)}000`;
 const describeTime = (time) => (time ? `at ${formatTimestamp(time)}` : "now");
 const describePrice = ({ price, currency }) => `${formatInteger(price)} ${currency}`;
+
+// The nodes refuse a time that is further in the past.
+const MAX_TIME_AGE_MS = 60_000;
+
+/** Converts the text of a date picker to microseconds. */
+function parseTime(text) {
+  const time = text && Date.parse(`${text}Z`);
+  if (time < Date.now() - MAX_TIME_AGE_MS) {
+    throw new Error(`${formatTimestamp(time * 1000)} is in the past. The times are in UTC.`);
+  }
+  return text && `${time}000`;
+}
 
 function describeTerms(terms) {
   const offers = [
@@ -30,13 +41,20 @@ function selectDrop(dropId) {
   Object.assign(document.getElementById(DROP_FIELD_ID), { value: dropId }).focus();
 }
 
+function renderSales(drop) {
+  return [
+    drop.terms.stock_count && `${formatInteger(drop.sold_count)} of ${formatInteger(drop.terms.stock_count)}`,
+    describeAuctions(drop) && renderNote(describeAuctions(drop)),
+  ];
+}
+
 function renderDrops({ drop_page: page }) {
   const columns = [
     { title: "ID", render: (drop) => renderIdentifier(drop.drop_id) },
     { title: "State", render: renderDropState },
     { title: "Item", render: (drop) => drop.terms.item },
-    { title: "Price", isNumeric: true, render: (drop) => describePrice(drop.terms) },
-    { title: "Sold", isNumeric: true, render: (drop) => `${formatInteger(drop.sold_count)} of ${formatInteger(drop.terms.stock_count)}` },
+    { title: "Price", isNumeric: true, render: (drop) => (drop.terms.stock_count ? describePrice(drop.terms) : "by auction") },
+    { title: "Sold", isNumeric: true, render: renderSales },
     { title: "Opening", render: (drop) => formatTimestamp(drop.terms.opens_at) },
     { title: "", render: (drop) => html`<${Button} action=${() => selectDrop(drop.drop_id)}>Select<//>` },
   ];
@@ -70,7 +88,7 @@ function createDrop({ announcement, ...fields }) {
 
 /** Is the list of drops, and the forms that control and create one. */
 export function DropPanels({ assets }) {
-  const loadDrops = (query) => executeRead({ list_drops: query });
+  const loadDrops = (query) => executeWorldRead({ list_drops: query }, (response) => response.drop_page);
   const controlNote = "Select a drop in the list. Closing still serves waiting buyers. Cancelling refunds them.";
   const creationNote = "The copies are split evenly over the regions. Without a time it opens now.";
   return html`

@@ -22,6 +22,25 @@ export async function removeListingById(listingId, regions, assets) {
   return removeListing(listing, regions, assets);
 }
 
+const isDue = (listing) => Number(listing.closes_at) / 1000 <= Date.now();
+
+/** Asks the owner of each due listing of a search whether its time is stopped, which the index does not have. */
+export function markSuspendedListings(listings = [], regions = []) {
+  const markListing = async (listing) => {
+    const request = { get_listing: { listing_id: listing.listing_id } };
+    const response = await executeRead(request, getListingRegion(listing.listing_id, regions)).catch(() => undefined);
+    listing.suspended = response?.listing.suspended;
+  };
+  return Promise.all(listings.filter((listing) => isDue(listing) && !listing.unreachable).map(markListing));
+}
+
+function renderClose(listing) {
+  if (listing.suspended) {
+    return renderBadge("warning", "suspended");
+  }
+  return isDue(listing) ? "due" : formatTimeUntil(listing.closes_at);
+}
+
 function renderPrice(listing) {
   const amount = listing.auction ? (listing.highest_bid ?? listing.auction.starting_bid) : listing.unit_price;
   const bidUnit = listing.item.quantity > 1 ? `bid for all ${formatInteger(listing.item.quantity)}` : "bid";
@@ -33,7 +52,6 @@ export function ListingTable({ listings, assets, regions, placeholder }) {
     <a href=${formatAddress({ price_asset: item.asset, price_currency: currency })}>${getDisplayName(item.asset, assets)}</a>
     ${renderItemState(item)}
     ${renderNote(renderIdentifier(listingId))}`;
-  const renderClose = (listing) => (listing.suspended ? renderBadge("warning", "suspended") : formatTimeUntil(listing.closes_at));
   const columns = [
     { title: "Item and listing ID", render: renderItem },
     {

@@ -17,7 +17,7 @@ import { html } from "../html.js";
 import { PagedResource, Resource } from "../resource.js";
 import { getParameters, setParameters } from "../route.js";
 import { useMemo } from "../vendor/preact-hooks.js";
-import { ListingTable } from "./listings.js";
+import { ListingTable, markSuspendedListings } from "./listings.js";
 
 const LEADERBOARD_LENGTH = 10;
 const ORDERS = [
@@ -65,6 +65,11 @@ function SearchPanel({ viewpoint, overview, assets, currencies }) {
       <${ListingTable} listings=${response.listing_page.listings} assets=${assets} regions=${overview.regions} placeholder=${placeholder} />`;
   };
   const query = { ...filters, viewpoint };
+  const loadPage = async (pageQuery) => {
+    const response = await createIndexReader("search_listings")(pageQuery);
+    await markSuspendedListings(response.listing_page.listings, overview.regions);
+    return response;
+  };
   return html`
     <${Panel} title="Auction house" span=${8}>
       <${Form} submitText="Search" initialValues=${query} action=${(values) => setParameters({ ...values, page: undefined })}>
@@ -72,11 +77,12 @@ function SearchPanel({ viewpoint, overview, assets, currencies }) {
         <${Field} label="Category" name="category" initialValue=${filters.category} options=${[["", "Any"], ...categories]} />
         <${Field} label="Type" name="type" initialValue=${filters.type} options=${TYPES} />
         <${Field} label="Currency" name="currency" initialValue=${filters.currency} options=${[["", "Any, unconverted"], ...currencies]} class="wide" />
-        <${Field} label="Max unit price" name="max_unit_price" initialValue=${filters.max_unit_price} ...${DIGITS} />
+        <${Field} label="Max unit price" name="max_unit_price" initialValue=${filters.max_unit_price} ...${DIGITS}
+          pattern="0*[1-9][0-9]*" title="A whole number from 1" />
         <${Field} label="Order" name="order" initialValue=${filters.order} options=${ORDERS} class="wide" />
         <${Field} label="As seen from" name="viewpoint" initialValue=${viewpoint} options=${overview.regions} class="wide" />
       <//>
-      <${PagedResource} parameter="page" query=${query} load=${createIndexReader("search_listings")}
+      <${PagedResource} parameter="page" query=${query} load=${loadPage}
         getPage=${(response) => response.listing_page} render=${renderPage} />
     <//>`;
 }

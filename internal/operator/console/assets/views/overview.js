@@ -8,14 +8,14 @@ import { WorldMap } from "./world_map.js";
 
 const MAX_HOT_KEY_COUNT = 5;
 
-function Metrics({ history }) {
+function Metrics({ history, staleAge }) {
   const renderMetric = (title, tone, getValue, formatValue, unit) => {
     const values = history.samples.map(getValue);
     const chartedValues = values.map((value) => value ?? 0);
     return html`
       <section class="panel metric span-3" aria-label=${title}>
         ${renderNote(title)}
-        <strong>${formatValue(values.at(-1))}<small>${unit}</small></strong>
+        <strong>${staleAge ? "–" : formatValue(values.at(-1))}<small>${unit}</small></strong>
         ${renderSparkline(tone, chartedValues)}
       </section>`;
   };
@@ -42,16 +42,19 @@ function RegionsPanel({ history }) {
   return html`<${Panel} title="Regions" span=${4}><${Table} columns=${columns} rows=${history.overview.regions} /><//>`;
 }
 
-function SupplyPanel({ history }) {
+function renderConservation({ violations, checked_shard_count: checkedCount, shard_count: shardCount }, missingShards, staleAge) {
+  if (violations.length > 0) {
+    return renderBadge("error", `${violations.length} violations`);
+  }
+  if (staleAge || checkedCount === 0) {
+    return renderBadge("warning", staleAge ? `As of ${staleAge} ago` : "Not checked");
+  }
+  return renderBadge(missingShards ? "warning" : "ok", `Conserved on ${checkedCount} of ${shardCount} shards`);
+}
+
+function SupplyPanel({ history, staleAge }) {
   const [{ supply, conservation }, missingShards] = [history.overview, history.describeMissingShards()];
-  const violationCount = conservation.violations.length;
-  const aside =
-    violationCount > 0
-      ? renderBadge("error", `${violationCount} violations`)
-      : renderBadge(
-          missingShards ? "warning" : "ok",
-          `Conserved on ${conservation.checked_shard_count} of ${conservation.shard_count} shards`,
-        );
+  const aside = renderConservation(conservation, missingShards, staleAge);
   const createColumn = (title, field) => ({ title, isNumeric: true, render: (currency) => formatInteger(currency[field]) });
   const columns = [
     { title: "Currency", render: (currency) => currency.asset },
@@ -88,20 +91,20 @@ function HotKeysPanel({ hotKeys }) {
     <${Panel} title="Hot keys" span=${3}><${Table} columns=${columns} rows=${hotKeys.slice(0, MAX_HOT_KEY_COUNT)} placeholder="No key is hot." /><//>`;
 }
 
-export function OverviewView({ history, assets }) {
+export function OverviewView({ history, assets, staleAge }) {
   const { overview } = history;
   const upCount = overview.nodes.filter((node) => node.is_up).length;
   const ledCount = overview.shards.filter((shard) => shard.leader).length;
-  const aside = renderNote(
-    `${upCount} of ${overview.nodes.length} nodes up · ${ledCount} of ${overview.shards.length} shards have a leader`,
-  );
+  const aside = staleAge
+    ? renderBadge("warning", `As of ${staleAge} ago`)
+    : renderNote(`${upCount} of ${overview.nodes.length} nodes up · ${ledCount} of ${overview.shards.length} shards have a leader`);
   return html`
     <${ProblemsPanel} overview=${overview} />
     ${overview.development && html`<${DevelopmentToolbar} overview=${overview} />`}
-    <${Metrics} history=${history} />
+    <${Metrics} history=${history} staleAge=${staleAge} />
     <${Panel} title="World" span=${8} aside=${aside}><${WorldMap} history=${history} development=${getDevelopmentActions(overview)} /><//>
     <${LatestDropPanel} dropId=${overview.latest_drop_id} assets=${assets} missingShards=${history.describeMissingShards()} />
     <${RegionsPanel} history=${history} />
-    <${SupplyPanel} history=${history} />
+    <${SupplyPanel} history=${history} staleAge=${staleAge} />
     <${HotKeysPanel} hotKeys=${overview.hot_keys} />`;
 }

@@ -1,4 +1,4 @@
-import { executeRead, getHomeRegion } from "../api.js";
+import { executeRead, executeWorldRead, getHomeRegion } from "../api.js";
 import {
   Field,
   Form,
@@ -20,6 +20,13 @@ import { getParameters, getRoute, setParameters } from "../route.js";
 const PAGE_SIZE = 20;
 // Player.held includes the escrow of these locations.
 const HELD_LOCATIONS = ["bid", "draw"];
+// Three bits of an object ID from this index up are its kind; see objectid.GetKind.
+const OBJECT_KIND_SHIFT = 45n;
+const OBJECT_KINDS = ["listing", "item", "drop", "trade, order or mail"];
+const HOLDING_NOTES = { escrow: "from escrow, not from the balance" };
+const LOCATION_ROLES = { mail: "sent by", listed: "listed by", trade: "offered by", in_transit: "to", destroyed: "by" };
+
+const renderReference = (id) => [OBJECT_KINDS[Number((BigInt(id) >> OBJECT_KIND_SHIFT) & 7n)] ?? "listing", " ", renderIdentifier(id)];
 
 function renderAmount(amount, assets) {
   const { asset, serial } = amount;
@@ -37,7 +44,7 @@ function renderCause(entry) {
     renderPlayerLink(entry.counterparty),
     entry.fill && renderNote(describeFill(entry.fill)),
     entry.corrected_entry_id && renderNote("corrects entry ", renderIdentifier(entry.corrected_entry_id)),
-    entry.reference_id && renderNote("for ", renderIdentifier(entry.reference_id)),
+    entry.reference_id && renderNote("for ", renderReference(entry.reference_id)),
     entry.external_reference && renderNote(`reference ${entry.external_reference}`),
     entry.service && renderNote(`by ${entry.service}`),
   ];
@@ -46,7 +53,9 @@ function renderCause(entry) {
 function renderEntries(entries, assets, isPlayerShown) {
   const renderChange = ({ quantity = "0" }) =>
     quantity.startsWith("-") ? renderBadge("warning", formatInteger(quantity)) : renderBadge("ok", `+${formatInteger(quantity)}`);
-  const renderAsset = (entry) => [renderAmount(entry.item ?? entry, assets), entry.holding !== "available" && renderNote(entry.holding)];
+  const renderHolding = ({ holding, kind }) =>
+    holding !== "available" && renderNote((kind === "sink" && HOLDING_NOTES[holding]) || holding);
+  const renderAsset = (entry) => (entry.item || entry.asset) && [renderAmount(entry.item ?? entry, assets), renderHolding(entry)];
   const columns = [
     { title: "Time and entry ID", render: (entry) => [formatTimestamp(entry.timestamp), renderNote(renderIdentifier(entry.id))] },
     isPlayerShown && { title: "Player", render: (entry) => renderPlayerLink(entry.player) },
@@ -63,6 +72,9 @@ function renderEntries(entries, assets, isPlayerShown) {
 }
 
 function renderInventory(state, assets) {
+  if (state.newPlayer) {
+    return html`<p class="warning">This player has moved to ${renderPlayerLink(state.newPlayer)}. The ledger has the entries from before.</p>`;
+  }
   const listRows = (status, tone, amounts = []) => amounts.map((amount) => ({ amount, badge: renderBadge(tone, status) }));
   const rows = [
     ...listRows("debt", "error", state.debts),
@@ -93,9 +105,34 @@ function renderInventory(state, assets) {
     <${Table} columns=${columns} rows=${rows} placeholder="The inventory is empty." />`;
 }
 
+function renderMailbox({ mail }, assets) {
+  const renderAttachment = (amount) => html`<div>${formatInteger(amount.quantity)} × ${renderAmount(amount, assets)}</div>`;
+  const columns = [
+    { title: "Sent and mail ID", render: (row) => [formatTimestamp(row.sent_at), renderNote(renderIdentifier(row.mail_id))] },
+    { title: "Sender", render: (row) => renderPlayerLink(row.sender) },
+    { title: "Attachments", render: (row) => row.contents.attachments?.map(renderAttachment) },
+    {
+      title: "Price",
+      isNumeric: true,
+      render: ({ contents }) => contents.price && `${formatInteger(contents.price)} ${contents.currency}`,
+    },
+  ];
+  return html`<${Table} columns=${columns} rows=${mail} placeholder="No mail." getKey=${(row) => row.mail_id} />`;
+}
+
+/** Returns { newPlayer } for the error of a moved player, and throws any other. */
+function catchMove(error) {
+  if (error.detail?.code !== "player_moved") {
+    throw error;
+  }
+  return { newPlayer: error.detail.player };
+}
+
 function PlayerPanels({ player, assets }) {
   const filter = getParameters(["asset"]);
-  const loadInventory = async (query) => (await executeRead({ get_player: query }, getHomeRegion(player))).player;
+  const loadInventory = (query) => executeRead({ get_player: query }, getHomeRegion(player)).then((response) => response.player, catchMove);
+  const loadMailbox = (query) =>
+    executeRead({ list_player_mail: query }, getHomeRegion(player)).then((response) => response.mail_page, catchMove);
   const loadLedger = async (query) => (await executeRead({ list_ledger_entries: query }, getHomeRegion(player))).ledger_entry_page;
   const renderLedger = (page) => [renderEntries(page.entries, assets, false), page.pruned && renderNote("Older entries have been pruned.")];
   const inventoryQuery = { player, page_size: PAGE_SIZE, include_listings: true };
@@ -109,13 +146,23 @@ function PlayerPanels({ player, assets }) {
         <${Field} label="Asset" name="asset" initialValue=${filter.asset} placeholder="gold" />
       <//>
       <${PagedResource} parameter="page" query=${ledgerQuery} load=${loadLedger} render=${renderLedger} />
+    <//>
+    <${Panel} title="Mailbox">
+      <${PagedResource} parameter="mail_page" query=${{ player, page_size: PAGE_SIZE }} load=${loadMailbox} render=${(page) => renderMailbox(page, assets)} />
     <//>`;
 }
 
 function ItemPanel({ serial, assets }) {
-  const loadHistory = async (query) => (await executeRead({ get_item_history: query })).item_history;
+  const getHistory = (response) => response.item_history;
+  const loadHistory = async (query) =>
+    getHistory(await executeWorldRead({ get_item_history: query }, getHistory, (history) => Number(history.location.state !== "unknown")));
+  const renderLocation = ({ state, player, reference_id: referenceId }) => [
+    renderBadge("info", state),
+    player && renderNote(LOCATION_ROLES[state] ?? "held by", " ", renderPlayerLink(player)),
+    referenceId && renderNote(state === "mail" ? ["mail ", renderIdentifier(referenceId)] : renderReference(referenceId)),
+  ];
   const renderHistory = (history) => html`
-    <div class="row">${renderBadge("info", history.location.state)}${renderPlayerLink(history.location.player)}</div>
+    <div class="row">${renderLocation(history.location)}</div>
     ${history.missing_regions && renderWarning(`Incomplete: no answer from ${history.missing_regions.join(", ")}.`)}
     ${renderEntries(history.entries, assets, true)}`;
   return html`

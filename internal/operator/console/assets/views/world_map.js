@@ -136,10 +136,10 @@ export function WorldMap({ history, development }) {
     );
   });
   return html`
-    <svg class="world" viewBox="0 0 ${WIDTH} ${HEIGHT}">
+    <div class="map"><svg class="world" viewBox="0 0 ${WIDTH} ${HEIGHT}">
       ${isGeographic && renderLand()}
       ${drawnLinks.map((link) => link.line)}
       ${drawnLinks.map((link) => link.label)}
       ${regions.map((name) => renderRegion(name, positions.get(name), history, development))}
-    </svg>`;
+    </svg></div>`;
 }
