@@ -21,8 +21,8 @@ func newClusterWithoutRounds(t *testing.T, seed uint64) *cluster {
 
 func (c *cluster) requirePeakHeldBytes(limitBytes int) {
 	c.t.Helper()
-	if c.peakHeldBytes < testStateBytes || c.peakHeldBytes > limitBytes {
-		c.failf("a machine has held %d bytes; expected %d to %d", c.peakHeldBytes, testStateBytes, limitBytes)
+	if c.peakHeldBytes < testStateBytes/2 || c.peakHeldBytes > limitBytes {
+		c.failf("a machine has held %d bytes; expected %d to %d", c.peakHeldBytes, testStateBytes/2, limitBytes)
 	}
 }
 
@@ -32,7 +32,7 @@ func TestUnwrittenStateStartsACheckpointDespiteAWaitingCapture(t *testing.T) {
 	c.stateBytesPerProposal = map[topology.ShardID]int{c.shards[0]: proposalStateBytes}
 	c.getNode(1).process.host.CaptureBefore(c.shards[0], func([]byte) bool { return false }, func(kv.Snapshot, uint64, error) {})
 	c.runFor(5 * time.Second)
-	c.requirePeakHeldBytes(testStateBytes * 5 / 4)
+	c.requirePeakHeldBytes(testStateBytes * 3 / 4)
 }
 
 func TestSlowStorePausesOnlyTheShardThatProducesState(t *testing.T) {
@@ -68,5 +68,5 @@ func TestReplayAfterARestartKeepsUnwrittenStateBounded(t *testing.T) {
 	c.runFor(10 * time.Second) // This log has no checkpoint, as if a binary without the bound had written it.
 	c.stateBytesPerProposal = map[topology.ShardID]int{c.shards[0]: proposalStateBytes, c.shards[1]: proposalStateBytes}
 	c.restartNodes()
-	c.requirePeakHeldBytes(testStateBytes * 9 / 4)
+	c.requirePeakHeldBytes(testStateBytes * 5 / 4)
 }

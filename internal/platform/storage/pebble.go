@@ -26,6 +26,8 @@ const (
 	// cache. Only reads fill the rest.
 	cacheSizeBytes    = 3*memTableSizeBytes + 128<<20
 	memTableSizeBytes = 16 << 20
+	// Pebble keeps a large batch in memory until it is flushed, and stalls only at 16 memtables. A further one waits from maxUnflushedBytes.
+	maxUnflushedBytes = 3 * memTableSizeBytes
 	// A Pebble batch doubles its buffer unless it has room for its header, and for the longest encoding of the next record.
 	batchSlackBytes = 4 << 10
 	// Pebble compacts level 0 once targetDepth of its tables overlap, or it has maxLevel0TableCount. Each checkpoint adds a
@@ -212,6 +214,11 @@ func (s *pebbleStore) Write(prefix []byte, batches ...*kv.Batch) error {
 	for _, batch := range batches {
 		// A kind, and usually three bytes of lengths.
 		sizeBytes += batch.SizeBytes() + batch.CountMutations()*(len(prefix)+4)
+	}
+	if sizeBytes >= memTableSizeBytes && s.database.Metrics().MemTable.Size > maxUnflushedBytes {
+		if err := s.Flush(); err != nil {
+			return err
+		}
 	}
 	target := s.database.NewBatchWithSize(sizeBytes + batchSlackBytes)
 	key, end := bytes.Clone(prefix), bytes.Clone(prefix)
