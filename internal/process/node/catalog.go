@@ -16,11 +16,18 @@ import (
 const catalogPollInterval = 250 * time.Millisecond
 
 // installCatalog ignores the catalog of a replica that lags behind another.
-// Updates never remove an asset.
+// Updates never remove an asset. It runs on the event loop.
 func (n *Node) installCatalog(next *catalog.Catalog) {
-	if current := n.GetCatalog(); current == nil || next.GetRevision() >= current.GetRevision() && next.CountAssets() >= current.CountAssets() {
+	if current := n.GetCatalog(); current == nil || n.isCatalogPolled || next.GetRevision() >= current.GetRevision() && next.CountAssets() >= current.CountAssets() {
 		n.catalog.Store(next)
 	}
+	n.isCatalogPolled = false
+}
+
+// installPolledCatalog runs on the event loop. Any later catalog replaces next, because a restore of its shard's cell can undo an update.
+func (n *Node) installPolledCatalog(next *catalog.Catalog) {
+	n.catalog.Store(next)
+	n.isCatalogPolled = true
 }
 
 // startCatalogPolling keeps the catalog current while the node has no replica to get it from.
@@ -48,7 +55,7 @@ func (n *Node) pollCatalog(ctx context.Context, knownChecksum uint64) uint64 {
 	if err == nil && fetched != nil {
 		err = n.loop.execute(ctx, func() {
 			if !n.loop.engine.HasReplica() {
-				n.installCatalog(fetched)
+				n.installPolledCatalog(fetched)
 			}
 		})
 	}

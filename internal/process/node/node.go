@@ -71,6 +71,8 @@ type Node struct {
 	// Copies of the Engine's state, for other goroutines.
 	world   atomic.Pointer[topology.World]
 	catalog atomic.Pointer[catalog.Catalog]
+	// isCatalogPolled says that catalog is not from a local replica. Only the event loop uses it.
+	isCatalogPolled bool
 	// leaders is indexed by shard ID.
 	leaders [topology.MaxRegionCount * topology.MaxShardsPerRegion]atomic.Uint32
 }
