@@ -157,7 +157,7 @@ func (m *Module) deliverMail(arrived *Mail) {
 		m.sendEnd(arrived, stepMailboxFull, arrived.Attachments)
 	default:
 		// The duration counts in the recipient's cell, so no date crosses regions.
-		arrived.ExpiresAt = apply.AddMilliseconds(m.Clock.Now, arrived.DurationMilliseconds)
+		arrived.ExpiresAt = apply.AddMilliseconds(m.GetDurationStart(), arrived.DurationMilliseconds)
 		m.Holdings.MoveAll(holdings.InMessage(arrived.Recipient), arrived.getPosition(), arrived.Attachments, nil)
 		m.Holds.LastID++
 		created := m.received.Insert(m.Holds.LastID)

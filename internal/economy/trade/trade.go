@@ -113,6 +113,9 @@ func (s *Set) executeOpen(request *command.Command, opener *holdings.Player) com
 	if result := s.CheckIDs(objectid.Trade, 1); result.Code != 0 {
 		return result
 	}
+	if s.GetDurationStart() != s.Clock.Now {
+		return command.NewResult(command.CodeUnavailable) // Either bound could be far from the true time.
+	}
 	created := s.rows.Insert(s.AllocateIDs(objectid.Trade, 1))
 	value := &created.Value
 	value.sides[0].player, value.sides[1].player = request.Player, request.Counterparty
