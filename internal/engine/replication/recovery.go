@@ -99,7 +99,7 @@ func (h *Host) recoverGroups() error {
 		}
 	}
 	h.config.RebuiltReplicas = nil
-	deleteKeys := deleteRange
+	deleteKeys := deleteGenerations
 	if len(lost) > 0 {
 		deleteKeys = exciseRange
 	}
@@ -179,6 +179,25 @@ func (h *Host) deleteUnusedGenerations(deleteKeys func(store storage.Store, lowe
 		lower = kv.GetPrefixEnd(group.data.reader.Prefix)
 	}
 	return deleteKeys(h.config.Store, lower, replicastore.GetPrefix(math.MaxUint16, math.MaxUint16))
+}
+
+// deleteGenerations deletes each generation that has a key in [lower, upper), whose bounds are prefixes. One deletion of
+// the whole range would make the next flush write a table for each span of every possible generation in it.
+func deleteGenerations(store storage.Store, lower, upper []byte) error {
+	for {
+		var prefix []byte
+		err := store.Scan(lower, upper, func(key, _ []byte) bool {
+			prefix = slices.Clone(key[:kv.ReplicaPrefixSizeBytes])
+			return false
+		})
+		if err != nil || prefix == nil {
+			return err
+		}
+		lower = kv.GetPrefixEnd(prefix)
+		if err := deleteRange(store, prefix, lower); err != nil {
+			return err
+		}
+	}
 }
 
 // exciseRange frees a discarded replica's disk space before its replacement needs it.
