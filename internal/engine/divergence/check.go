@@ -188,6 +188,10 @@ func (c *Check) requestPositions() {
 				answer.positions = c.detector.ListPositions(c.shard)
 			}
 			c.compareAnswer(cell.Name, answer)
+		case slices.ContainsFunc(unanswered, c.detector.hasCurrentReplica):
+			// A moving shard is still here, and a request would go to its destination or, from its leader, nowhere.
+			c.compareAnswer(cell.Name, c.detector.createAnswer(c.shard))
+			c.detector.config.Router.ScheduleRetry()
 		default:
 			source := unanswered[progress.requestCount/2%len(unanswered)]
 			c.detector.startRequest(cell, positionRequest{c.shard, source, c.node.ID, uint64(progress.requestCount)})

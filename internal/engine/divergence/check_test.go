@@ -154,3 +154,14 @@ func TestOnlyAChangeIsProbedAndOnlyOnceUntilItsAcknowledgement(t *testing.T) {
 		}
 	}
 }
+
+// The topology places a moving shard on the destination, which may be down, while this node has its replica.
+func TestLocalReplicaAnswersForAShardOfAnotherCell(t *testing.T) {
+	t.Parallel()
+	east, west := newTestNode(t, 1), newTestNode(t, 4)
+	west.isSilent = true
+	startLeaders(east, west)
+	east.detector.AddReplica(west.Worker)
+	runTicks(east, 2*requestInterval)
+	east.requirePermissions(t, true, true)
+}

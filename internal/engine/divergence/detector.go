@@ -127,21 +127,31 @@ func (d *Detector) ReceiveRequest(from *peer.Peer, decoder *wire.Decoder) {
 	}
 	peers := d.config.Peers
 	leader, candidates := d.config.Router.GetCandidates(request.source)
-	switch source := d.findCheck(request.source); {
-	case source != nil && source.isCurrent():
-		answer := positionAnswer{positions: d.ListPositions(request.shard)}
-		for _, check := range d.checks {
-			if check.isCurrent() {
-				answer.sources = append(answer.sources, check.shard)
-			}
-		}
-		d.sendAnswer(from, request.origin, request.shard, answer)
+	switch {
+	case d.hasCurrentReplica(request.source):
+		d.sendAnswer(from, request.origin, request.shard, d.createAnswer(request.shard))
 	case from.ID != request.origin:
 	case request.attempt%2 == 0 && peers.Find(leader) != nil:
 		d.sendRequest(peers.Find(leader), request)
 	case len(candidates) > 0:
 		d.sendRequest(peers.Find(candidates[request.attempt/2%uint64(len(candidates))]), request)
 	}
+}
+
+func (d *Detector) hasCurrentReplica(shard topology.ShardID) bool {
+	check := d.findCheck(shard)
+	return check != nil && check.isCurrent()
+}
+
+// createAnswer returns this node's positions on the channels of shard.
+func (d *Detector) createAnswer(shard topology.ShardID) positionAnswer {
+	answer := positionAnswer{positions: d.ListPositions(shard)}
+	for _, check := range d.checks {
+		if check.isCurrent() {
+			answer.sources = append(answer.sources, check.shard)
+		}
+	}
+	return answer
 }
 
 func (d *Detector) sendAnswer(to *peer.Peer, origin topology.NodeID, shard topology.ShardID, answer positionAnswer) {
