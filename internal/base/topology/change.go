@@ -91,14 +91,23 @@ func (w *World) ReplaceNode(name string, machine Machine) (*World, error) {
 			machine.FailureDomain = node.FailureDomain
 		}
 		*node = next.allocateNode(cell.formatReplacementName(next.LastNodeID+1), machine)
+		next.recordPredecessor(node, name)
 		return nil
 	})
 }
 
 func (c *Cell) formatReplacementName(id NodeID) string { return fmt.Sprintf("%s-n%d", c.Name, id) }
 
-// MayBeSuccessor reports whether ReplaceNode added the cell's node, and replacedName is a name of this cell.
+// MayBeSuccessor reports whether ReplaceNode gave the position of replacedName to the cell's node. Without a record of that,
+// as after the successor's own replacement, it accepts any replacement in the cell that is not known to succeed an original node.
 func (c *Cell) MayBeSuccessor(node *Node, replacedName string) bool {
+	if node.PredecessorName == replacedName {
+		return true
+	}
+	if slices.ContainsFunc(c.Nodes, func(other Node) bool { return other.PredecessorName == replacedName }) ||
+		node.PredecessorName != "" && !strings.HasPrefix(node.PredecessorName, c.Name+"-n") {
+		return false
+	}
 	suffix, hasPrefix := strings.CutPrefix(replacedName, c.Name+"-")
 	return hasPrefix && !strings.Contains(suffix, "-") && node.Name == c.formatReplacementName(node.ID)
 }

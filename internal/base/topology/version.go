@@ -13,3 +13,10 @@ func (w *World) checkAddedRegionVersion() error {
 	}
 	return nil
 }
+
+// recordPredecessor does nothing while a binary may run that refuses the field.
+func (w *World) recordPredecessor(successor *Node, predecessorName string) {
+	if w.GetClusterVersion() >= format.Version5 {
+		successor.PredecessorName = predecessorName
+	}
+}

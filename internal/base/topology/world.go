@@ -49,6 +49,8 @@ type Node struct {
 	PeerAddress   string `toml:"peer_address" json:"peer_address"`
 	GRPCAddress   string `toml:"grpc_address" json:"grpc_address"`
 	HTTPAddress   string `toml:"http_address" json:"http_address"`
+	// PredecessorName is that of the node that this one has replaced. It needs format.Version5.
+	PredecessorName string `toml:"predecessor,omitempty" json:"predecessor,omitempty"`
 }
 
 // GetClusterVersion returns the latest version whose formats a node may write
