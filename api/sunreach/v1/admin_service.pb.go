@@ -1171,6 +1171,8 @@ type ReplicaStatus struct {
 	Ready bool `protobuf:"varint,15,opt,name=ready,proto3" json:"ready,omitempty"`
 	// The Raft membership equals the topology's placement.
 	Placed bool `protobuf:"varint,16,opt,name=placed,proto3" json:"placed,omitempty"`
+	// As far as the node knows, a voter is in another cell, so the shard is moving, and the node can serve whether or not this replica is ready.
+	HasVoterInOtherCell bool `protobuf:"varint,510,opt,name=has_voter_in_other_cell,json=hasVoterInOtherCell,proto3" json:"has_voter_in_other_cell,omitempty"`
 	// The replica leads, and a change of the membership is in progress or not yet stored by a majority.
 	ChangingMembership bool `protobuf:"varint,17,opt,name=changing_membership,json=changingMembership,proto3" json:"changing_membership,omitempty"`
 	// Of the shard's drops that have opened or open within a minute, the last to open.
@@ -1348,6 +1350,13 @@ func (x *ReplicaStatus) GetReady() bool {
 func (x *ReplicaStatus) GetPlaced() bool {
 	if x != nil {
 		return x.Placed
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetHasVoterInOtherCell() bool {
+	if x != nil {
+		return x.HasVoterInOtherCell
 	}
 	return false
 }
@@ -2705,7 +2714,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x13has_discarded_shard\x18\x04 \x01(\bR\x11hasDiscardedShard\"5\n" +
 	"\tCodeCount\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xa3\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xda\n" +
 	"\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
@@ -2726,7 +2735,8 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x06totals\x18\x0e \x03(\v2\x18.sunreach.v1.AssetTotalsR\x06totals\x12=\n" +
 	"\rsupply_counts\x18< \x03(\v2\x18.sunreach.v1.SupplyCountR\fsupplyCounts\x12\x14\n" +
 	"\x05ready\x18\x0f \x01(\bR\x05ready\x12\x16\n" +
-	"\x06placed\x18\x10 \x01(\bR\x06placed\x12/\n" +
+	"\x06placed\x18\x10 \x01(\bR\x06placed\x125\n" +
+	"\x17has_voter_in_other_cell\x18\xfe\x03 \x01(\bR\x13hasVoterInOtherCell\x12/\n" +
 	"\x13changing_membership\x18\x11 \x01(\bR\x12changingMembership\x12$\n" +
 	"\x0elatest_drop_id\x18( \x01(\x04R\flatestDropId\x12/\n" +
 	"\x14latest_drop_opens_at\x18) \x01(\x03R\x11latestDropOpensAt\x12 \n" +

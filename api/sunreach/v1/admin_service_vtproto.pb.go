@@ -1177,6 +1177,18 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasVoterInOtherCell {
+		i--
+		if m.HasVoterInOtherCell {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.LastDropId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastDropId))
 		i--
@@ -3010,6 +3022,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	}
 	if m.LastDropId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastDropId))
+	}
+	if m.HasVoterInOtherCell {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7174,6 +7189,26 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasVoterInOtherCell", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasVoterInOtherCell = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13150,6 +13185,26 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasVoterInOtherCell", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasVoterInOtherCell = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -18,3 +18,19 @@ func TestUnconfirmedShardIsAProblemAndUnsavedTopologyANotice(t *testing.T) {
 		t.Errorf("notices=%q; expected the unsaved topology of node %s", summary.Notices, reports[1].Name)
 	}
 }
+
+func TestDemotedSourceNodeOfAMovingShardIsNamed(t *testing.T) {
+	t.Parallel()
+	test := removalCase{placementIndex: 1, voters: []uint32{1, 2}, down: []uint32{3}}
+	status := test.createStatus(t)
+	for _, node := range status.Nodes {
+		for _, replica := range node.Status.GetReplicas() {
+			replica.DemotedNodeIds = []uint32{3}
+		}
+	}
+	demoted, _ := status.World.FindNode(3)
+	problems := SummarizeStatus(status.World, status.Nodes).Problems
+	if !slices.ContainsFunc(problems, func(problem string) bool { return strings.HasPrefix(problem, "node "+demoted.Name+" is demoted") }) {
+		t.Errorf("problems=%q; expected the demotion of node %s", problems, demoted.Name)
+	}
+}

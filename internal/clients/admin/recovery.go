@@ -12,7 +12,8 @@ import (
 // addCellRecovery reports each demoted node of cell, and the one command that ends its outage if it needs an operator.
 func (s *WorldStatus) addCellRecovery(cell *topology.Cell, replicas map[topology.ShardID][]replicaReport) {
 	demotedShardCounts, requiredNodes := map[uint32]int{}, map[uint32]bool{}
-	for _, shard := range cell.Shards {
+	// A moving shard has its voters in a cell on which the topology no longer places it.
+	for _, shard := range s.World.Regions.ListRegionShards(cell.Region) {
 		current := findLeader(replicas[shard])
 		hasLeader := current != nil
 		if !hasLeader {
@@ -29,10 +30,10 @@ func (s *WorldStatus) addCellRecovery(cell *topology.Cell, replicas map[topology
 		}
 	}
 	lacksRequiredNode := false
-	for _, node := range cell.Nodes {
+	for _, node := range cell.ListPeers() {
 		if count := demotedShardCounts[uint32(node.ID)]; count > 0 {
 			s.addProblem("node %s is demoted in %d of the %d shards of cell %s: it has no vote there until it has returned and caught up, and no restart waits for it",
-				node.Name, count, len(cell.Shards), cell.Name)
+				node.Name, count, max(count, len(cell.Shards)), cell.Name)
 		}
 		if requiredNodes[uint32(node.ID)] && !s.IsRunning(node.ID) {
 			lacksRequiredNode = true

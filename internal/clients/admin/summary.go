@@ -105,7 +105,7 @@ func summarizeShards(world *topology.World, nodes []NodeReport, shards []topolog
 	}
 	replicas := groupReplicasByShard(nodes)
 	for index := range world.Cells {
-		if cell := &world.Cells[index]; len(cell.Shards) > 0 && slices.Contains(shards, cell.Shards[0]) {
+		if cell := &world.Cells[index]; slices.Contains(shards, topology.GetControlShard(cell.Region)) {
 			summary.addCellRecovery(cell, replicas)
 		}
 	}

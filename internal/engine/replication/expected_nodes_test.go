@@ -48,6 +48,25 @@ func TestVacancyIsNotFilledFromAnotherCell(t *testing.T) {
 	c.waitUntilHealthy()
 }
 
+func TestOnlyTheDestinationOfAMoveReportsVotersInAnotherCell(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, 3, 3)
+	c.getNode(5).kill()
+	c.moveShard(c.shards[0], 1)
+	c.runFor(3 * time.Second)
+	for _, n := range c.nodes[:3] {
+		n.kill()
+	}
+	c.getNode(1).start()
+	c.getNode(5).start() // It has only a tombstone, and node 4 is a learner.
+	c.runFor(time.Second)
+	for id, expected := range map[topology.NodeID]bool{1: false, 4: true, 5: true} {
+		if actual := c.getNode(id).getReplicaStatus().HasVoterInOtherCell; actual != expected {
+			c.failf("node=%d reports has_voter_in_other_cell=%t; expected %t", id, actual, expected)
+		}
+	}
+}
+
 func TestSourceNodeIsPromotedDuringAMove(t *testing.T) {
 	t.Parallel()
 	c := newStalledMove(t, 3)

@@ -1,11 +1,13 @@
 package replication_test
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
 	"github.com/sulvane/sunreach/internal/engine/replication"
 )
 
@@ -21,7 +23,7 @@ func newArchivingCluster(t *testing.T, nodeCount, archivedLogBytes int) *cluster
 // getArchivedBytes returns the size of the archived log in the node's store.
 func (n *node) getArchivedBytes() (sizeBytes int) {
 	n.cluster.requireNoError(n.disk.store.Scan(nil, nil, func(key, value []byte) bool {
-		if suffix := key[kv.ReplicaPrefixSizeBytes:]; len(suffix) > 2 && suffix[0] == kv.SpaceReplica {
+		if suffix := key[kv.ReplicaPrefixSizeBytes:]; len(suffix) > 2 && suffix[0] == kv.SpaceReplica && !bytes.HasPrefix(key, replicastore.OwnerKey) {
 			sizeBytes += len(value)
 		}
 		return true

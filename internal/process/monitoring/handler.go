@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -97,7 +98,8 @@ func newCheckHandler(source Source, check func(*sunreachv1.NodeStatus) error) ht
 	}
 }
 
-// checkReadiness ignores links, because an isolated region keeps serving its own players.
+// checkReadiness returns why the node cannot serve. It ignores links, because an isolated region keeps serving its own
+// players, and whatever depends on another cell: unconfirmed shards, and the replicas of shards that have voters there.
 func checkReadiness(world *topology.World, status *sunreachv1.NodeStatus) error {
 	if status.Draining {
 		return errors.New("the node is shutting down")
@@ -105,12 +107,13 @@ func checkReadiness(world *topology.World, status *sunreachv1.NodeStatus) error 
 	if self, _ := world.FindNode(topology.NodeID(status.NodeId)); self == nil || world.IsDeparting(self.ID) {
 		return fmt.Errorf("node %d is not in topology version %d", status.NodeId, world.Version)
 	}
-	if len(status.Replicas) == 0 && status.TopologyVersion == 0 {
+	isOfOwnCell := func(replica *sunreachv1.ReplicaStatus) bool { return !replica.HasVoterInOtherCell }
+	if !slices.ContainsFunc(status.Replicas, isOfOwnCell) && status.TopologyVersion == 0 {
 		return fmt.Errorf("no peer has confirmed that topology version %d, which places no shard on this node, is current", world.Version)
 	}
 	for _, replica := range status.Replicas {
 		// A shard that has failed on every node must not take the cell's other shards out of a load balancer.
-		if !replica.Ready && (replica.State != admin.StateFailed || replica.LeaderNodeId != 0) {
+		if !replica.Ready && isOfOwnCell(replica) && (replica.State != admin.StateFailed || replica.LeaderNodeId != 0) {
 			return fmt.Errorf("shard %s is in state %s with leader %d",
 				world.Regions.FormatShard(topology.ShardID(replica.Shard)), replica.State, replica.LeaderNodeId)
 		}

@@ -119,6 +119,7 @@ func TestHealthAndReadiness(t *testing.T) {
 	quarantined.Replicas[0].Ready, draining.Draining, removed.NodeId = false, true, 2
 	besideStoppedCell := createStatus()
 	besideStoppedCell.UnconfirmedShards = []uint32{1}
+	besideStoppedCell.Replicas = append(besideStoppedCell.Replicas, &sunreachv1.ReplicaStatus{Shard: 2, State: "joining", HasVoterInOtherCell: true})
 	unconfirmed, confirmed := &sunreachv1.NodeStatus{NodeId: 1}, &sunreachv1.NodeStatus{NodeId: 1, TopologyVersion: 1}
 	for name, test := range map[string]struct {
 		status            *sunreachv1.NodeStatus
