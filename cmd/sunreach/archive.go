@@ -172,6 +172,9 @@ func (c *archiveShowCommand) Run(ctx context.Context) error {
 		for _, gap := range survey.Gaps {
 			losses = append(losses, fmt.Sprintf("gap: shard %s, %s", shardName, gap))
 		}
+		if survey.StoredThrough > survey.End {
+			losses = append(losses, fmt.Sprintf("gap: shard %s, after %s and until its next checkpoint", shardName, archive.FormatTime(survey.End)))
+		}
 		for _, damage := range survey.Damage {
 			losses = append(losses, fmt.Sprintf("unreadable checkpoint: shard %s, %v", shardName, damage))
 		}

@@ -56,9 +56,10 @@ func TestRestoreFromAnArchiveWithLostObjects(t *testing.T) {
 	segments := listObjects("0.0/log")
 	lostSegments := segments[len(segments)-8:]
 	requireNoError(t, os.Truncate(lostSegments[0], 20))
-	sunreach.expectFailure(restore, "the last time before it to which shard europe/0 may be restorable is")
+	sunreach.expectFailure(restore, "the last time before it to which the shard may be restorable is")
 	requireNoError(t, os.Remove(lostSegments[0]))
 	sunreach.expectFailure(restore, "the log of shard europe/0 ends or has a gap; the last time before it that can be restored is")
+	sunreach.waitForOutput("archive show", "gap: shard europe/0, after")
 	for _, segment := range lostSegments[1:] {
 		requireNoError(t, os.Remove(segment))
 	}

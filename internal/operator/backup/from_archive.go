@@ -93,9 +93,13 @@ func writeCut(ctx context.Context, source *archive.Archive, world *topology.Worl
 	for index, chain := range cut.Chains {
 		file := &manifest.Shards[index]
 		*file = ShardFile{Shard: chain.Shard, DataFormatVersion: uint32(world.GetClusterVersion())}
-		replays.Go(func() (err error) {
-			channels[index], err = file.writeChain(ctx, source, world.Regions, chain, cut.Timestamp, directory)
-			return err
+		replays.Go(func() error {
+			replay := &archive.Replay{Chain: chain, Limit: cut.Timestamp}
+			if err := file.writeReplay(ctx, source, replay, directory); err != nil {
+				return fmt.Errorf("shard %s: %w", world.Regions.FormatShard(chain.Shard), err)
+			}
+			channels[index] = replay.DetachChannels()
+			return nil
 		})
 	}
 	if err := replays.Wait(); err != nil {
@@ -121,26 +125,6 @@ func checkConsistency(world *topology.World, channels []*economy.State) error {
 		}
 	}
 	return economy.CheckDependencies(channels, nil)
-}
-
-// writeChain exports the shard at limit, and returns its channels. After an unreadable object, it tries another chain.
-func (f *ShardFile) writeChain(ctx context.Context, source *archive.Archive, layout topology.Layout, chain *archive.Chain, limit hlc.Timestamp, directory string) (*economy.State, error) {
-	for {
-		replay := &archive.Replay{Chain: chain, Limit: limit}
-		err := f.writeReplay(ctx, source, replay, directory)
-		if err == nil {
-			return replay.DetachChannels(), nil
-		} else if !errors.Is(err, archive.ErrUnreadable) {
-			return nil, err
-		}
-		other, findErr := source.FindCut(ctx, layout, []topology.ShardID{f.Shard}, limit)
-		if findErr != nil {
-			return nil, findErr
-		} else if other.Timestamp < limit {
-			return nil, fmt.Errorf("%w; the last time before it to which shard %s may be restorable is %s", err, layout.FormatShard(f.Shard), archive.FormatTime(other.Timestamp))
-		}
-		chain = other.Chains[0]
-	}
 }
 
 // writeReplay runs replay on a temporary store, and exports the result.

@@ -54,6 +54,12 @@ func (r *restore) replayShards(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	for _, chain := range r.chains {
+		if chain.StoredThrough > chain.End.Timestamp {
+			r.reportProgress(fmt.Sprintf("the archive of shard %s has a gap after %s, so its last %v cannot be restored",
+				r.previous.Regions.FormatShard(chain.Shard), archive.FormatTime(chain.End.Timestamp), chain.StoredThrough.Sub(chain.End.Timestamp)))
+		}
+	}
 	r.reportProgress(fmt.Sprintf("replaying %d shards", count))
 	return SelectCuts(r.cuts, func(cuts []ShardCut, traces []*ChannelTrace) error {
 		for index, cut := range cuts {

@@ -137,15 +137,20 @@ func (a *Archive) selectChain(ctx context.Context, shard topology.ShardID, check
 			return nil, err
 		}
 		chain := a.buildChain(shard, checkpoint, segments, limit)
-		chain.StoredThrough = checkpoints[len(checkpoints)-1].Timestamp
-		for _, stored := range segments {
-			if replicastore.GetLife(stored.last.Index) >= life {
-				chain.StoredThrough = max(chain.StoredThrough, stored.last.Timestamp)
-			}
-		}
+		chain.StoredThrough = max(checkpoints[len(checkpoints)-1].Timestamp, findLastTimestamp(segments, life))
 		return chain, nil
 	}
 	return nil, nil
+}
+
+// findLastTimestamp returns the end of the last of segments that is of life or a later one, or zero.
+func findLastTimestamp(segments []segment, life uint64) hlc.Timestamp {
+	for _, stored := range slices.Backward(segments) {
+		if replicastore.GetLife(stored.last.Index) >= life {
+			return stored.last.Timestamp
+		}
+	}
+	return 0
 }
 
 // buildChain continues checkpoint with those of segments, which are in ascending order, that are not known to be unreadable.

@@ -14,6 +14,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/economytest"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/platform/objectstore"
+	"github.com/sulvane/sunreach/internal/platform/storage/memory"
 )
 
 // interceptedStore fails a request for whose operation and name getError returns an error.
@@ -260,4 +261,25 @@ func TestHaltedShardAddsNothingToTheArchive(t *testing.T) {
 	cut, err := r.findCut(Latest)
 	economytest.RequireNoError(t, err)
 	economytest.RequireEqual(t, "cut", cut.Timestamp, haltedAfter)
+}
+
+func TestReplayAvoidsUnreadableObjectsWithoutEndingEarlier(t *testing.T) {
+	r, _ := newArchivedReplica(t)
+	chunks, _ := r.listFiles(chunkDirectory)
+	segments, _ := r.listFiles(logDirectory)
+	economytest.RequireNoError(t, damageFile(chunks[len(chunks)-1]))
+	r.checkHistory()
+
+	economytest.RequireNoError(t, damageFile(segments[len(segments)-3]))
+	r.forgetDamage()
+	cut, err := r.findCut(Latest)
+	economytest.RequireNoError(t, err)
+	replay := Replay{Chain: cut.Chains[0], Limit: Latest, Store: memory.NewStore(), Prefix: testPrefix}
+	if _, err := replay.Run(t.Context(), r.archive); !errors.Is(err, ErrUnreadable) {
+		t.Errorf("error = %v, expected %v", err, ErrUnreadable)
+	}
+	// A standby uploads the same entries in other segments.
+	r.forgetDamage()
+	economytest.RequireNoError(t, r.archive.putEntries(t.Context(), testShards[0], r.log[len(r.log)-30:]))
+	r.checkHistory()
 }

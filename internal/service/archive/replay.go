@@ -55,21 +55,7 @@ type Replay struct {
 // Run writes the chain's checkpoint, applies the entries up to Limit, and returns the position of the last one.
 func (r *Replay) Run(ctx context.Context, source *Archive) (replicastore.Metadata, error) {
 	shard := r.Chain.Shard
-	if err := r.loadCheckpoint(ctx, source); err != nil {
-		return replicastore.Metadata{}, err
-	}
-	var names []string
-	for _, part := range r.Chain.segments {
-		if part.previous.Timestamp < r.Limit {
-			names = append(names, source.getShardPath(shard, logDirectory, part.formatName()))
-		}
-	}
-	err := source.visitObjects(ctx, names, func(index int, content []byte) error {
-		if applied := r.metadata.Applied.Index; r.SufficientIndex != 0 && applied >= max(r.SufficientIndex, r.metadata.Configuration.Position.Index) {
-			return errSufficient
-		}
-		return r.applySegment(r.Chain.segments[index], content)
-	})
+	err := r.applyReadableChain(ctx, source)
 	if errors.Is(err, errSufficient) {
 		return r.metadata, r.writeCheckpoint()
 	}
@@ -82,9 +68,30 @@ func (r *Replay) Run(ctx context.Context, source *Archive) (replicastore.Metadat
 	return r.metadata, r.writeCheckpoint()
 }
 
-func (r *Replay) loadCheckpoint(ctx context.Context, source *Archive) error {
+// applyChain loads the chain's checkpoint, unless the replay has a state, and applies its segments.
+func (r *Replay) applyChain(ctx context.Context, source *Archive, chain *Chain) error {
+	if r.state == nil {
+		if err := r.loadCheckpoint(ctx, source, chain.Checkpoint); err != nil {
+			return err
+		}
+	}
+	var names []string
+	for _, part := range chain.segments {
+		if part.previous.Timestamp < r.Limit {
+			names = append(names, source.getShardPath(chain.Shard, logDirectory, part.formatName()))
+		}
+	}
+	return source.visitObjects(ctx, names, func(index int, content []byte) error {
+		if applied := r.metadata.Applied.Index; r.SufficientIndex != 0 && applied >= max(r.SufficientIndex, r.metadata.Configuration.Position.Index) {
+			return errSufficient
+		}
+		return r.applySegment(chain.segments[index], content)
+	})
+}
+
+func (r *Replay) loadCheckpoint(ctx context.Context, source *Archive, checkpoint Position) error {
 	shard := r.Chain.Shard
-	loaded, err := source.loadManifest(ctx, shard, r.Chain.Checkpoint)
+	loaded, err := source.loadManifest(ctx, shard, checkpoint)
 	if err != nil {
 		return err
 	}

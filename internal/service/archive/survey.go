@@ -11,6 +11,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
 )
 
 // Gap is the times after After and before Before, to which a shard cannot be restored.
@@ -26,6 +27,8 @@ type Survey struct {
 	Start, End hlc.Timestamp
 	// Gaps precede End.
 	Gaps []Gap
+	// StoredThrough is after End if segments follow a gap, and no checkpoint does yet.
+	StoredThrough hlc.Timestamp
 	// Damage has one error for each unreadable checkpoint.
 	Damage []error
 	// chunks and segments are the objects that the checkpoints may need.
@@ -93,6 +96,9 @@ func (a *Archive) surveyShard(ctx context.Context, shard topology.ShardID) (*Sur
 		if limit != Latest && survey.End != 0 && survey.End+1 < limit {
 			survey.Gaps = append(survey.Gaps, Gap{survey.End, limit})
 		}
+	}
+	if len(readable) > 0 {
+		survey.StoredThrough = findLastTimestamp(survey.segments, replicastore.GetLife(readable[len(readable)-1].Index))
 	}
 	return survey, nil
 }
