@@ -104,6 +104,7 @@ func Dial(address string, options Options) (*grpc.ClientConn, error) {
 		grpc.WithTransportCredentials(transportCredentials),
 		grpc.WithNoProxy(),
 		grpc.WithDisableRetry(),
+		grpc.WithChainUnaryInterceptor(checkTokenScope),
 		grpc.WithStaticStreamWindowSize(flowControlWindowBytes),
 		grpc.WithStaticConnWindowSize(flowControlWindowBytes),
 		grpc.WithReadBufferSize(socketBufferSizeBytes),

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -52,15 +53,36 @@ func (c *tokenRenewCommand) Run() error { return c.Directory.RenewProfile() }
 
 type tokenRotateCommand struct {
 	directoryFlag
-	Asymmetric bool `help:"For a world that was created before cluster version 4, and is now finalized at it: use a key with which no node can issue a service's token."`
+	Asymmetric bool `help:"Fail instead of adding a key with which a node can issue a service's token. A world needs such a key until it has finalized cluster version 4."`
 }
 
-func (c *tokenRotateCommand) Run() error {
-	isAsymmetric, err := c.Directory.RotateTokenKey(c.Asymmetric)
-	if err == nil && !isAsymmetric {
-		fmt.Fprintln(standardOutput, "Every node can issue any token with this key. Once cluster version 4 is finalized, rotate again with --asymmetric.")
+func (c *tokenRotateCommand) Run(ctx context.Context) error {
+	isAsymmetric, err := c.Directory.IsAsymmetricKeyReadable()
+	if err != nil {
+		return err
 	}
-	return c.reportKeyChange(err)
+	if !isAsymmetric {
+		reason := c.checkFinalized(ctx)
+		if isAsymmetric = reason == nil; !isAsymmetric && c.Asymmetric {
+			return fmt.Errorf("--asymmetric needs every node to read such a key: %w", reason)
+		} else if !isAsymmetric {
+			fmt.Fprintf(standardOutput, "Every node can issue any token with the new key, because %v. Rotate again once the running world is finalized.\n", reason)
+		}
+	}
+	return c.reportKeyChange(c.Directory.RotateTokenKey(isAsymmetric))
+}
+
+// checkFinalized asks the directory's own world, because finalizing does not change the directory.
+func (c *tokenRotateCommand) checkFinalized(ctx context.Context) error {
+	adminClient, world, err := (&connectionFlags{directoryFlag: c.directoryFlag}).connectAdmin(ctx)
+	if err != nil {
+		return fmt.Errorf("no node has told its cluster version: %w", err)
+	}
+	defer adminClient.Close()
+	if version := world.GetClusterVersion(); !auth.IsAsymmetricKeySupported(version) {
+		return fmt.Errorf("the world has cluster version %d until `sunreach upgrade finalize`", version)
+	}
+	return nil
 }
 
 type tokenRetireCommand struct{ directoryFlag }

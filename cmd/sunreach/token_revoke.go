@@ -30,7 +30,7 @@ func (c *tokenRevokeCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer adminClient.Close()
-	revocation, description, err := c.buildRevocation(world)
+	revocation, description, err := c.buildRevocation(world, func() time.Time { return adminClient.DateRevocation(ctx, world) })
 	if err != nil {
 		return err
 	}
@@ -40,14 +40,16 @@ func (c *tokenRevokeCommand) Run(ctx context.Context) error {
 	if confirmedCount == 0 {
 		return errors.Join(failures...)
 	}
+	// This machine dates the tokens that it issues, so its next one must be later than the revocation.
+	time.Sleep(time.Until(revocation.RevokedAt))
 	fmt.Fprintf(standardOutput, "Revoked %s on %d of %d nodes.\n", description, confirmedCount, confirmedCount+len(failures))
 	printReasons("The others follow once they reach one of those:", errors.Join(failures...))
 	return nil
 }
 
-func (c *tokenRevokeCommand) buildRevocation(world *topology.World) (revocation auth.Revocation, description string, err error) {
+func (c *tokenRevokeCommand) buildRevocation(world *topology.World, getSubjectTime func() time.Time) (revocation auth.Revocation, description string, err error) {
 	if c.Subject != "" {
-		revocation = auth.NewSubjectRevocation(c.Subject, time.Now())
+		revocation = auth.NewSubjectRevocation(c.Subject, getSubjectTime())
 		if err = revocation.Validate(); err == nil && strings.Contains(c.Subject, ":") {
 			_, err = world.Regions.ParsePlayer(c.Subject)
 		}

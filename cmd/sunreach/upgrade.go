@@ -64,7 +64,7 @@ func (c *upgradeFinalizeCommand) Help() string {
 }
 
 func (c *upgradeFinalizeCommand) Run(ctx context.Context) error {
-	adminClient, _, err := c.connectAdmin(ctx)
+	adminClient, world, err := c.connectAdmin(ctx)
 	if err != nil {
 		return err
 	}
@@ -73,5 +73,6 @@ func (c *upgradeFinalizeCommand) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Fprintf(standardOutput, "Cluster version %d is finalized.\n", format.Latest)
+	printReasons("One step remains:", adminClient.SampleStatus(ctx, world).CheckTokenKeys())
 	return nil
 }

@@ -8,11 +8,16 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
 	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
+	"github.com/sulvane/sunreach/internal/process/node"
+	"github.com/sulvane/sunreach/internal/service/auth"
 )
 
 // createReleasedWorld returns shells of the released and the current binary,
@@ -70,8 +75,12 @@ func checkFinalization(t *testing.T, release clustertest.Release) {
 	restartLast(sunreach.executable)
 	sunreach.waitForOutput("status --wait 2m", fmt.Sprintf("cluster version: %d\nhealth: ok", release.Version))
 	sunreach.waitForOutput("upgrade status", "1 nodes can no longer roll back")
+	hasSymmetricKey := release.Version < format.Version4
+	if hasSymmetricKey {
+		sunreach.expectFailure("token rotate --asymmetric", "until `sunreach upgrade finalize`")
+	}
 	for range 2 {
-		sunreach.runCommand("upgrade finalize")
+		requireText(t, sunreach.runCommand("upgrade finalize"), "any node can sign", hasSymmetricKey)
 	}
 	sunreach.runCommand("player grant europe:77 gold=2")
 
@@ -90,6 +99,23 @@ func checkFinalization(t *testing.T, release clustertest.Release) {
 	if actual := formatAvailable(t, sunreach.runCommand("player show europe:77")); actual != "gold=7" {
 		t.Errorf("the player has %q, expected gold=7", actual)
 	}
+	if hasSymmetricKey {
+		expectedfailure.Require(t, "U45", checkNodeSignsNoOperatorToken(running, first))
+	}
+	sunreach.runCommand("token rotate")
+	sunreach.runCommand("token retire")
+	requireNoError(t, checkNodeSignsNoOperatorToken(running, first))
+}
+
+func checkNodeSignsNoOperatorToken(running *cluster.Cluster, member topology.Node) error {
+	ring, err := auth.LoadKeyRing(filepath.Join(running.GetDirectory().GetNodePath(member.Name), node.TokenKeysFileName))
+	if err != nil {
+		return err
+	}
+	if _, err := ring.Issue(auth.Claims{Role: auth.RoleOperator, Subject: "node"}, time.Hour); err == nil {
+		return fmt.Errorf("the key file of node %s signs an operator's token", member.Name)
+	}
+	return nil
 }
 
 func TestDevFinalizesReleasedWorld(t *testing.T) {

@@ -188,6 +188,8 @@ type NodeStatus struct {
 	TokenKeyIds []string `protobuf:"bytes,158,rep,name=token_key_ids,json=tokenKeyIds,proto3" json:"token_key_ids,omitempty"`
 	// The keys that a verified token has named as its issuer's oldest. All keys before one of them are retired.
 	IssuerOldestKeyIds []string `protobuf:"bytes,159,rep,name=issuer_oldest_key_ids,json=issuerOldestKeyIds,proto3" json:"issuer_oldest_key_ids,omitempty"`
+	// One of token_key_ids is from before cluster version 4, so any node can sign a token of any role with it.
+	HasSymmetricTokenKey bool `protobuf:"varint,1590,opt,name=has_symmetric_token_key,json=hasSymmetricTokenKey,proto3" json:"has_symmetric_token_key,omitempty"`
 	// The free space and the size of the data directory's file system.
 	DiskAvailableBytes uint64 `protobuf:"varint,170,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
 	DiskSizeBytes      uint64 `protobuf:"varint,171,opt,name=disk_size_bytes,json=diskSizeBytes,proto3" json:"disk_size_bytes,omitempty"`
@@ -635,6 +637,13 @@ func (x *NodeStatus) GetIssuerOldestKeyIds() []string {
 		return x.IssuerOldestKeyIds
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetHasSymmetricTokenKey() bool {
+	if x != nil {
+		return x.HasSymmetricTokenKey
+	}
+	return false
 }
 
 func (x *NodeStatus) GetDiskAvailableBytes() uint64 {
@@ -2602,7 +2611,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"omitTotals\x12.\n" +
 	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\x122\n" +
 	"\x15include_supply_counts\x18\x03 \x01(\bR\x13includeSupplyCounts\x12&\n" +
-	"\x0echannel_shards\x18\xc0\x02 \x03(\rR\rchannelShards\"\xaf\x17\n" +
+	"\x0echannel_shards\x18\xc0\x02 \x03(\rR\rchannelShards\"\xe7\x17\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
@@ -2666,7 +2675,8 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x18promised_cluster_version\x18\\ \x01(\rR\x16promisedClusterVersion\x12'\n" +
 	"\x0fcluster_version\x18] \x01(\rR\x0eclusterVersion\x12#\n" +
 	"\rtoken_key_ids\x18\x9e\x01 \x03(\tR\vtokenKeyIds\x122\n" +
-	"\x15issuer_oldest_key_ids\x18\x9f\x01 \x03(\tR\x12issuerOldestKeyIds\x121\n" +
+	"\x15issuer_oldest_key_ids\x18\x9f\x01 \x03(\tR\x12issuerOldestKeyIds\x126\n" +
+	"\x17has_symmetric_token_key\x18\xb6\f \x01(\bR\x14hasSymmetricTokenKey\x121\n" +
 	"\x14disk_available_bytes\x18\xaa\x01 \x01(\x04R\x12diskAvailableBytes\x12'\n" +
 	"\x0fdisk_size_bytes\x18\xab\x01 \x01(\x04R\rdiskSizeBytes\x12)\n" +
 	"\x10disk_nearly_full\x18\xac\x01 \x01(\bR\x0ediskNearlyFull\x12*\n" +

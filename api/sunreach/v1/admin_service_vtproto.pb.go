@@ -136,6 +136,18 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasSymmetricTokenKey {
+		i--
+		if m.HasSymmetricTokenKey {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x63
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.TopologySaveError) > 0 {
 		i -= len(m.TopologySaveError)
 		copy(dAtA[i:], m.TopologySaveError)
@@ -2743,6 +2755,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HasSymmetricTokenKey {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5319,6 +5334,26 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TopologySaveError = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 1590:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSymmetricTokenKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSymmetricTokenKey = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11282,6 +11317,26 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.TopologySaveError = stringValue
 			iNdEx = postIndex
+		case 1590:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSymmetricTokenKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSymmetricTokenKey = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

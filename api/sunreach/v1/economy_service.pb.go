@@ -692,7 +692,8 @@ type IssuePlayerTokenRequest struct {
 	Player string                 `protobuf:"bytes,1,opt,name=player,proto3" json:"player,omitempty"`
 	// The default is 3600 and the limit is 86400. The token never outlives the caller's.
 	LifetimeSeconds uint32 `protobuf:"varint,2,opt,name=lifetime_seconds,json=lifetimeSeconds,proto3" json:"lifetime_seconds,omitempty"`
-	// If set, the token executes only these operations, such as "buy".
+	// If set, the token executes only these operations, such as "buy". Protobuf encodes an empty
+	// list like none, which allows every operation. JSON with an empty list is refused, unless read_only is set.
 	Operations []string `protobuf:"bytes,3,rep,name=operations,proto3" json:"operations,omitempty"`
 	// The token executes no operation.
 	ReadOnly      bool `protobuf:"varint,4,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`

@@ -3,8 +3,10 @@ package admin
 import (
 	"context"
 	"fmt"
+	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -22,4 +24,49 @@ func (c *Client) RevokeTokens(ctx context.Context, world *topology.World, reques
 		}
 	}
 	return len(nodes) - len(failures), failures
+}
+
+// maxRevocationClockLag is how far the local clock may be behind a node's for DateRevocation. Beyond it, either may be wrong.
+const maxRevocationClockLag = time.Minute
+
+// DateRevocation returns the local time, or the cell's time of the first node that answers if that is later.
+// Nodes and other machines date the tokens that they issue, and a revocation spares those that are later than itself.
+func (c *Client) DateRevocation(ctx context.Context, world *topology.World) time.Time {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	statuses, _ := callNodes(ctx, c, listGRPCAddresses(world.ListPeers()),
+		func(ctx context.Context, service sunreachv1.AdminServiceClient) (*sunreachv1.NodeStatus, error) {
+			status, err := service.GetNodeStatus(ctx, withoutTotals)
+			if err == nil {
+				cancel()
+			}
+			return status, err
+		})
+	return selectRevocationTime(time.Now(), statuses)
+}
+
+// selectRevocationTime takes nil for a node that has not answered.
+func selectRevocationTime(now time.Time, statuses []*sunreachv1.NodeStatus) time.Time {
+	selected := now
+	for _, status := range statuses {
+		cellTime := time.UnixMicro(status.GetTimestamp()).Add(-time.Duration(status.GetTimestampLeadMs() * float64(time.Millisecond)))
+		if cellTime.After(selected) && cellTime.Sub(now) <= maxRevocationClockLag {
+			selected = cellTime
+		}
+	}
+	return selected
+}
+
+// CheckTokenKeys returns an error if a node accepts a key with which any node signs service tokens, although the world could replace that.
+func (s *WorldStatus) CheckTokenKeys() error {
+	nodeCount := 0
+	for _, node := range s.Nodes {
+		if node.Status.GetHasSymmetricTokenKey() {
+			nodeCount++
+		}
+	}
+	if nodeCount == 0 || s.ClusterVersion < format.Version4 {
+		return nil
+	}
+	return fmt.Errorf("%d nodes accept a token key with which any node can sign an operator's token; run `sunreach token rotate`, issue new tokens, and run `sunreach token retire`", nodeCount)
 }

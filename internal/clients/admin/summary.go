@@ -45,6 +45,9 @@ func SummarizeStatus(world *topology.World, nodes []NodeReport) *WorldStatus {
 	}
 	summary.addSilentDepartures()
 	summary.addRetiredTokenKeys()
+	if err := summary.CheckTokenKeys(); err != nil {
+		summary.Notices = append(summary.Notices, err.Error())
+	}
 	if err := summary.CheckRegionsJoined(); err != nil && world.Regions[len(world.Regions)-1].IsAdded && summary.Health == HealthOK {
 		summary.addProblem("a region is being added: %v", err)
 	}

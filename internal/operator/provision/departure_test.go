@@ -19,8 +19,7 @@ func TestKeyRotationIncludesDepartingNodes(t *testing.T) {
 	}
 	world, err = world.ReplaceRunningNode("europe-1-c", topology.Machine{Host: "d"})
 	err = errors.Join(err, directory.updateWorld(world))
-	_, rotationErr := directory.RotateTokenKey(false)
-	if err = errors.Join(err, rotationErr); err != nil {
+	if err = errors.Join(err, directory.RotateTokenKey(true)); err != nil {
 		t.Fatal(err)
 	}
 	expected, expectedErr := auth.LoadKeyRing(directory.getKeyRingPath())

@@ -84,14 +84,19 @@ func (d Directory) RenewProfile() error {
 	return clientProfile.Save(d.GetProfilePath())
 }
 
-// RotateTokenKey adds a key that signs from now on. Earlier tokens stay valid. The key is asymmetric
-// if every node is known to read such a key: by isFinalized, by the directory's topology, or by an earlier key.
-func (d Directory) RotateTokenKey(isFinalized bool) (isAsymmetric bool, err error) {
-	err = d.changeKeyRing(func(ring *auth.KeyRing, world *topology.World) error {
-		isAsymmetric = isFinalized || ring.HasAsymmetricKey() || auth.IsAsymmetricKeySupported(world.GetClusterVersion())
-		return rotateKey(ring, isAsymmetric)
-	})
-	return isAsymmetric, err
+// IsAsymmetricKeyReadable reports whether the directory's topology, or an earlier key, shows that every node reads such a key.
+func (d Directory) IsAsymmetricKeyReadable() (bool, error) {
+	world, err := topology.LoadWorld(d.GetWorldPath())
+	if err != nil {
+		return false, err
+	}
+	ring, err := auth.LoadKeyRing(d.getKeyRingPath())
+	return err == nil && (ring.HasAsymmetricKey() || auth.IsAsymmetricKeySupported(world.GetClusterVersion())), err
+}
+
+// RotateTokenKey adds a key that signs from now on. Earlier tokens stay valid.
+func (d Directory) RotateTokenKey(isAsymmetric bool) error {
+	return d.changeKeyRing(func(ring *auth.KeyRing, _ *topology.World) error { return rotateKey(ring, isAsymmetric) })
 }
 
 func rotateKey(ring *auth.KeyRing, isAsymmetric bool) error {

@@ -191,6 +191,11 @@ func (v *Verifier) ListKeyIDs() (accepted, issuerOldest []string) {
 	return accepted, issuerOldest
 }
 
+// HasSymmetricKey reports whether a key of the file lets any node sign a service's token.
+func (v *Verifier) HasSymmetricKey() bool {
+	return slices.ContainsFunc(v.ring.Load().Keys, func(key Key) bool { return !key.isAsymmetric() })
+}
+
 // Principal is the holder of a verified token. It is safe for concurrent use.
 type Principal struct {
 	Claims

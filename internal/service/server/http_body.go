@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -80,6 +81,9 @@ func (b requestBody) Decode(message any) error {
 		}
 		return options.Unmarshal(text, message.(proto.Message))
 	})
+	if request, isIssue := message.(*sunreachv1.IssuePlayerTokenRequest); isIssue && err == nil {
+		return checkEmptyScope(text, request)
+	}
 	failure, isFailure := errors.AsType[*protocol.Error](err)
 	if !isFailure {
 		return err
@@ -89,6 +93,15 @@ func (b requestBody) Decode(message any) error {
 		return nil
 	}
 	return errors.New(failure.Message) // The gateway adds the code.
+}
+
+// checkEmptyScope refuses an empty list of operations, which request, the decoding of text, cannot tell from none.
+func checkEmptyScope(text []byte, request *sunreachv1.IssuePlayerTokenRequest) error {
+	var fields struct{ Operations any }
+	if len(request.GetOperations()) == 0 && !request.GetReadOnly() && json.Unmarshal(text, &fields) == nil && fields.Operations != nil {
+		return errors.New("operations is empty, which would allow every operation; set read_only to allow none, or omit it")
+	}
+	return nil
 }
 
 // runWithBody calls serve with the size of the requestBody of r reserved. A large one of unknown length counts as the largest.

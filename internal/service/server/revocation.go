@@ -11,8 +11,12 @@ import (
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
-// maxRevocationClockOffset bounds the error of the caller's clock. A late time would revoke future tokens, and an early one spare recent ones.
+// maxRevocationClockOffset bounds the error of the caller's clock. A late time would revoke future tokens.
 const maxRevocationClockOffset = time.Minute
+
+// maxSubjectRevocationAge allows for the request's delay. A subject's revocation spares the tokens that were issued after its time.
+// A node that gets the request later has it from its peers.
+const maxSubjectRevocationAge = 5 * time.Second
 
 func (a *adminService) RevokeTokens(ctx context.Context, request *sunreachv1.RevokeTokensRequest) (*sunreachv1.RevokeTokensResponse, error) {
 	revocation := auth.Revocation{
@@ -21,9 +25,13 @@ func (a *adminService) RevokeTokens(ctx context.Context, request *sunreachv1.Rev
 	if err := revocation.Validate(); err != nil {
 		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "%v", err)
 	}
-	if now := a.verifier.GetTime(); now.Sub(revocation.RevokedAt).Abs() > maxRevocationClockOffset {
+	now, maxOffset := a.verifier.GetTime(), maxRevocationClockOffset
+	if revocation.Subject != "" && revocation.RevokedAt.Before(now) {
+		maxOffset = maxSubjectRevocationAge
+	}
+	if now.Sub(revocation.RevokedAt).Abs() > maxOffset {
 		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "revoked_at=%s is over %v from the node's time, %s; correct the wrong clock first",
-			revocation.RevokedAt.UTC().Format(time.RFC3339), maxRevocationClockOffset, now.UTC().Format(time.RFC3339))
+			revocation.RevokedAt.UTC().Format(time.RFC3339), maxOffset, now.UTC().Format(time.RFC3339))
 	}
 	if version := a.backend.GetWorld().GetClusterVersion(); !auth.IsRevocationSupported(version) {
 		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "revoking a token needs cluster version %d, but the world has %d; finalize the upgrade, or retire the token's key", format.Version4, version)

@@ -88,7 +88,17 @@ export class Session {
   readonly listAssets = this.#bind(economy.listAssets, "GET /v1/catalog");
   readonly getSwitches = this.#bind(economy.getSwitches, "GET /v1/switches");
   readonly listOperatorActions = this.#bind(economy.listOperatorActions, "GET /v1/operator-actions");
-  readonly issuePlayerToken = this.#bind(economy.issuePlayerToken, "POST /v1/players/{player}/tokens");
+  readonly #issueToken = this.#bind(economy.issuePlayerToken, "POST /v1/players/{player}/tokens");
+  readonly issuePlayerToken = async (
+    request: MessageInitShape<typeof economy.issuePlayerToken.input>,
+    options?: CallOptions,
+  ) => {
+    // An empty list is not sent. That of a whole message may be its default.
+    if (request.operations?.length === 0 && !request.readOnly && !request.$typeName) {
+      throw new RangeError("operations is empty, which would allow every operation; set readOnly to allow none");
+    }
+    return this.#issueToken(request, options);
+  };
   readonly searchListings = this.#bind(market.searchListings, "GET /v1/listings");
   readonly getPriceHistory = this.#bind(market.getPriceHistory, "GET /v1/assets/{asset}/prices");
   readonly getLeaderboard = this.#bind(market.getLeaderboard, "GET /v1/leaderboards/{kind}");

@@ -157,6 +157,13 @@ test("a session merges the tokens of responses into its searches", async () => {
   assert.equal(requests[3]?.url.search, "");
 });
 
+test("an empty list of operations issues no unscoped token", async () => {
+  const { client, requests } = createClient([[200, {}]]);
+  await assert.rejects(client.issuePlayerToken({ player: "europe:1", operations: [] }), RangeError);
+  await client.issuePlayerToken({ player: "europe:1", operations: [], readOnly: true });
+  assert.equal(requests.length, 1);
+});
+
 test("a leaderboard gets only the request's token, and a node judges a malformed one", async () => {
   const invalid: Reply = [400, { outcome: "OUTCOME_ERROR", error: { code: "invalid_argument" } }];
   const { client, requests } = createClient([[200, {}], [200, {}], invalid]);

@@ -207,7 +207,7 @@ namespace Sunreach.V1
         public string Player { get; set; } = "";
         /// <summary>The default is 3600 and the limit is 86400. The token never outlives the caller's.</summary>
         public uint LifetimeSeconds { get; set; }
-        /// <summary>If set, the token executes only these operations, such as "buy".</summary>
+        /// <summary>If set, the token executes only these operations, such as "buy". Protobuf encodes an empty list like none, which allows every operation. JSON with an empty list is refused, unless read_only is set.</summary>
         public List<string> Operations { get; set; } = new List<string>();
         /// <summary>The token executes no operation.</summary>
         public bool ReadOnly { get; set; }

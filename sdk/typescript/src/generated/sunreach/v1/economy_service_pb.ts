@@ -409,7 +409,8 @@ export type IssuePlayerTokenRequest = Message<"sunreach.v1.IssuePlayerTokenReque
   lifetimeSeconds: number;
 
   /**
-   * If set, the token executes only these operations, such as "buy".
+   * If set, the token executes only these operations, such as "buy". Protobuf encodes an empty
+   * list like none, which allows every operation. JSON with an empty list is refused, unless read_only is set.
    *
    * @generated from field: repeated string operations = 3;
    */

@@ -1,0 +1,35 @@
+package server_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/service/server/servertest"
+)
+
+func TestEmptyListOfOperationsIssuesNoUnscopedToken(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1})
+	for body, expected := range map[string]int{
+		`{"operations": []}`: http.StatusBadRequest, `{"operations": [ ], "read_only": false}`: http.StatusBadRequest, `{"operations": {}}`: http.StatusBadRequest,
+		`{"operations": [], "read_only": true}`: http.StatusOK, `{"operations": ["buy"]}`: http.StatusOK, `{"operations": null}`: http.StatusOK, `{}`: http.StatusOK, `[]`: http.StatusOK,
+	} {
+		if result := sendHTTP(t, world, "/v1/players/"+namedPlayer+"/tokens", body); result.status != expected {
+			t.Errorf("body=%s gets %d %s, expected %d", body, result.status, result.body, expected)
+		}
+	}
+}
+
+func TestSubjectRevocationWithAnEarlyDateIsRefused(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1})
+	early := time.Now().Add(-40 * time.Second)
+	_, err := sunreachv1.NewAdminServiceClient(dial(t, world)).RevokeTokens(withToken(t, world.Token),
+		&sunreachv1.RevokeTokensRequest{Subject: "zone-1", RevokedAt: early.UnixMicro(), ExpiresAt: early.Add(time.Hour).UnixMicro()})
+	if status.Code(err) != codes.InvalidArgument {
+		t.Errorf("error=%v, expected InvalidArgument", err)
+	}
+}
