@@ -26,7 +26,7 @@ func createReleasedWorld(t *testing.T, release clustertest.Release) (released, c
 	current = newShell(t)
 	released = &shell{t: t, executable: release.BuildExecutable(t), directory: current.directory}
 	dev, _ := released.startDev("--region europe")
-	released.runCommand("player grant europe:77 gold=5")
+	released.runCommand("player grant europe:77 gold=5 --reason case_76")
 	requireNoError(t, dev.stopWithSignal(syscall.SIGINT))
 	return released, current
 }
@@ -99,6 +99,9 @@ func checkFinalization(t *testing.T, release clustertest.Release) {
 	if actual := formatAvailable(t, sunreach.runCommand("player show europe:77")); actual != "gold=7" {
 		t.Errorf("the player has %q, expected gold=7", actual)
 	}
+	ledger := sunreach.newHTTPCaller("player europe:77")("/v1/players/europe:77/ledger", "")
+	requireText(t, ledger, `"quantity":"5"`, true)
+	requireText(t, ledger, "case_76", false)
 	if hasSymmetricKey {
 		expectedfailure.Require(t, "U45", checkNodeSignsNoOperatorToken(running, first))
 	}

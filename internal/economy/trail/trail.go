@@ -30,6 +30,12 @@ var summaryKey, storedPrefix = []byte{kv.SpaceState, recordTrail}, []byte{kv.Spa
 // Position identifies an action in the world. In ascending order of bytes, the newest comes first.
 type Position [18]byte
 
+// GetFirstPosition returns the position that precedes every action at or before timestamp.
+func GetFirstPosition(timestamp hlc.Timestamp) (first Position) {
+	binary.BigEndian.PutUint64(first[:], ^uint64(timestamp))
+	return first
+}
+
 // Action is one executed command of an operator.
 type Action struct {
 	Position  Position
@@ -88,7 +94,7 @@ func (t *Trail) AddAction(request *command.Command, result command.Result) {
 		Timestamp: t.context.Clock.Timestamp, Player: request.Player,
 		Caller: bytes.Clone(request.Caller), Request: bytes.Clone(request.OperatorRequest), Result: result,
 	}
-	binary.BigEndian.PutUint64(added.Position[:], ^uint64(added.Timestamp))
+	added.Position = GetFirstPosition(added.Timestamp)
 	binary.BigEndian.PutUint16(added.Position[8:], uint16(t.context.Shard))
 	binary.BigEndian.PutUint64(added.Position[10:], ^(t.stored.Count + uint64(len(t.pending))))
 	if result.Code != command.CodePending {

@@ -9,7 +9,6 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
-	"github.com/sulvane/sunreach/internal/service/scheduler"
 )
 
 // erasureLookupTimeout bounds how long a response waits for the shards of other players than the caller. It exceeds every round trip between regions.
@@ -114,11 +113,11 @@ func (s *Server) lookUpErasures(ctx context.Context, caller string, players map[
 			calls, names[call] = append(calls, call), name
 		}
 	}
-	ticket := s.newTicket(ctx)
-	defer ticket.close()
-	if !ticket.waitForStart(ctx, &rpc.Call{Charge: rpc.Charge{Class: uint8(scheduler.ClassRead), Estimate: uint32(len(players))}}) {
+	ticket := s.openLookupTicket(ctx, len(players))
+	if ticket == nil {
 		return
 	}
+	defer ticket.close()
 	s.config.Backend.Submit(calls)
 	timeout := time.NewTimer(erasureLookupTimeout)
 	defer timeout.Stop()

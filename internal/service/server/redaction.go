@@ -10,7 +10,9 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/service/scheduler"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -32,14 +34,31 @@ func (s *Server) redactResponse(ctx context.Context, response any) (any, error) 
 		return response, nil
 	}
 	player := principal.Subject
+	operatorReasons, err := s.findOperatorReasons(ctx, listLedgerEntries(response))
+	if err != nil {
+		return nil, err
+	}
 	if needsRedactedCopy(response, player) {
 		copied := proto.Clone(response.(proto.Message))
+		for _, entry := range listLedgerEntries(copied) {
+			entry.HasOperatorReason = entry.GetHasOperatorReason() || operatorReasons[getSuppliedReason(entry)]
+		}
 		if err := redactCopy(copied, player); err != nil {
 			return nil, err
 		}
 		response = copied
 	}
 	return s.hideErasedPlayers(ctx, player, response)
+}
+
+// openLookupTicket charges the caller for the reads that redact its response. It returns nil for a refusal. The caller closes a ticket.
+func (s *Server) openLookupTicket(ctx context.Context, cost int) *unaryTicket {
+	ticket := s.newTicket(ctx)
+	if !ticket.waitForStart(ctx, &rpc.Call{Charge: rpc.Charge{Class: uint8(scheduler.ClassRead), Estimate: uint32(cost)}}) {
+		ticket.close()
+		return nil
+	}
+	return ticket
 }
 
 func needsRedactedCopy(response any, player string) bool {

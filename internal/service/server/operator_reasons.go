@@ -1,0 +1,95 @@
+package server
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/economy/ledger"
+	"github.com/sulvane/sunreach/internal/economy/trail"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+const (
+	cachedReasonCount = 1 << 16
+	// maxTrailLookupCount bounds the concurrent reads of the trail for one response.
+	maxTrailLookupCount = 32
+)
+
+// suppliedReason is a reason with the subject that has supplied it.
+type suppliedReason struct{ service, reason string }
+
+func getSuppliedReason(entry *sunreachv1.LedgerEntry) suppliedReason {
+	return suppliedReason{entry.GetService(), entry.GetReason()}
+}
+
+// findOperatorReasons returns the reasons of entries that are an operator's although they lack the mark, as all do from
+// before cluster version 4. An entry does not have its version, so the trail is asked once for each subject and reason.
+func (s *Server) findOperatorReasons(ctx context.Context, entries []*sunreachv1.LedgerEntry) (map[suppliedReason]bool, error) {
+	if len(entries) == 0 {
+		return nil, nil
+	}
+	found, unknown := map[suppliedReason]bool{}, map[suppliedReason]*sunreachv1.LedgerEntry{}
+	for _, entry := range entries {
+		changesSupply := entry.GetKind() == ledger.KindMint.String() || entry.GetKind() == ledger.KindSink.String()
+		if !changesSupply || entry.GetReason() == "" || !isByService(entry) || hasOperatorReason(entry) {
+			continue
+		}
+		key, isCached := getSuppliedReason(entry), false
+		if found[key], isCached = s.operatorReasons.Get(key); !isCached {
+			unknown[key] = entry
+		}
+	}
+	if len(unknown) == 0 {
+		return found, nil
+	}
+	ticket := s.openLookupTicket(ctx, scanCost*len(unknown))
+	if ticket == nil {
+		return nil, errNodeOverloaded
+	}
+	defer ticket.close()
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxTrailLookupCount)
+	for key, entry := range unknown {
+		group.Go(func() error {
+			isOperator, err := s.isInTrail(ctx, entry)
+			if err == nil {
+				s.operatorReasons.Add(key, isOperator)
+				mutex.Lock()
+				defer mutex.Unlock()
+				found[key] = isOperator
+			}
+			return err
+		})
+	}
+	return found, group.Wait()
+}
+
+// isInTrail reports whether the caller of entry has an operator action on its player at its timestamp.
+func (s *Server) isInTrail(ctx context.Context, entry *sunreachv1.LedgerEntry) (bool, error) {
+	layout := s.config.Backend.GetWorld().Regions
+	player, err := layout.ParsePlayer(entry.GetPlayer())
+	if err != nil {
+		return false, err
+	}
+	first := protocol.FormatTrailPosition(trail.GetFirstPosition(hlc.Timestamp(entry.GetTimestamp())))
+	// A filter scans on until it finds a match, so the first query has none. Most timestamps have no action at all.
+	for _, query := range []*sunreachv1.ListOperatorActionsRequest{
+		{PageToken: first, PageSize: 1}, {PageToken: first, PageSize: 1, Caller: entry.GetService(), Player: entry.GetPlayer()},
+	} {
+		response, err := s.readShard(ctx, layout.GetShardMap().GetPlayerShard(player), &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListOperatorActions{ListOperatorActions: query}})
+		if err != nil {
+			return false, err
+		} else if response.GetError() != nil {
+			return false, newStatusError(response.GetError())
+		}
+		if actions := response.GetOperatorActionPage().GetActions(); len(actions) == 0 || actions[0].GetTimestamp() != entry.GetTimestamp() {
+			return false, nil
+		}
+	}
+	return true, nil
+}
