@@ -54,6 +54,4 @@ An entry recorded its caller's subject but not its role, so an operator's grant 
 | Hide only the reasons of compensations and of `operator` entries | No format changes, but `player grant --reason` still leaks |
 | Also mark an operator's reason in the ledger, from version 4 | Chosen. The mark is an entry's last unused flag, so it takes no space |
 
-| Open bug | Why it stays | Expected failure |
-| --- | --- | --- |
-| defaults-5: a grant from before version 4 has no mark | The trail has the action, but not its ledger entries. The retention ends the leak | `TestGrantOfAnOperatorHasAMarkedReason` |
+Entries from before version 4 have no mark, so [the trail is asked](bugs/defaults-5-old-operator-reason.md).

@@ -21,6 +21,8 @@ const (
 	maxTokenSizeBytes = 2048
 	cachedTokenCount  = 1 << 16
 	reloadInterval    = time.Second
+	// maxLifetimeError bounds how much a token that a node issues expires early, because that is dated by the earliest possible time.
+	maxLifetimeError = 5 * time.Second
 )
 
 // ErrTimeUnconfirmed marks a failure that depends on a time that may be wrong, so another node or a retry may succeed.
@@ -65,6 +67,14 @@ func NewVerifier(path string) (*Verifier, error) {
 		return nil, err
 	}
 	return verifier, nil
+}
+
+// GetTimeBounds returns the interval that has the true time, or GetTime twice unless IsTimeConfirmed.
+func (v *Verifier) GetTimeBounds() (earliest, latest time.Time) {
+	if earliest = v.GetTime(); !v.IsTimeConfirmed() {
+		return earliest, earliest
+	}
+	return earliest, v.GetLatestTime()
 }
 
 // SetRevocations replaces the revoked tokens, also for open streams.
@@ -266,14 +276,15 @@ func (p *Principal) IssuePlayerToken(player string, scope Scope, lifetime time.D
 	if err := claims.checkLifetime(lifetime); err != nil {
 		return "", time.Time{}, err
 	}
-	if !p.verifier.IsTimeConfirmed() {
+	earliest, latest := p.verifier.GetTimeBounds()
+	if !p.verifier.IsTimeConfirmed() || latest.Sub(earliest) > min(maxLifetimeError, lifetime/10) {
 		return "", time.Time{}, ErrTimeUnconfirmed
 	}
-	expiresAt := p.verifier.GetTime().Add(lifetime).Truncate(jwt.TimePrecision)
+	expiresAt := earliest.Add(lifetime).Truncate(jwt.TimePrecision)
 	if expiresAt.After(p.ExpiresAt) {
 		expiresAt = p.ExpiresAt
 	}
-	content := newPayload(claims, p.verifier.GetTime(), expiresAt)
+	content := newPayload(claims, earliest, expiresAt)
 	content.Parent = &p.identity
 	token, err := signToken(p.key, content)
 	return token, expiresAt, err

@@ -25,13 +25,14 @@ func (a *adminService) RevokeTokens(ctx context.Context, request *sunreachv1.Rev
 	if err := revocation.Validate(); err != nil {
 		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "%v", err)
 	}
-	now, maxOffset := a.verifier.GetTime(), maxRevocationClockOffset
-	if revocation.Subject != "" && revocation.RevokedAt.Before(now) {
-		maxOffset = maxSubjectRevocationAge
+	earliest, latest := a.verifier.GetTimeBounds()
+	maxAge := maxRevocationClockOffset
+	if revocation.Subject != "" {
+		maxAge = maxSubjectRevocationAge
 	}
-	if now.Sub(revocation.RevokedAt).Abs() > maxOffset {
-		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "revoked_at=%s is over %v from the node's time, %s; correct the wrong clock first",
-			revocation.RevokedAt.UTC().Format(time.RFC3339), maxOffset, now.UTC().Format(time.RFC3339))
+	if earliest.Sub(revocation.RevokedAt) > maxAge || revocation.RevokedAt.Sub(latest) > maxRevocationClockOffset {
+		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "revoked_at=%s is over %v before or %v after the node's time, %s; correct the wrong clock first",
+			revocation.RevokedAt.UTC().Format(time.RFC3339), maxAge, maxRevocationClockOffset, earliest.UTC().Format(time.RFC3339))
 	}
 	if version := a.backend.GetWorld().GetClusterVersion(); !auth.IsRevocationSupported(version) {
 		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "revoking a token needs cluster version %d, but the world has %d; finalize the upgrade, or retire the token's key", format.Version4, version)

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/service/server"
 	"github.com/sulvane/sunreach/internal/service/server/servertest"
 )
 
@@ -31,5 +32,23 @@ func TestSubjectRevocationWithAnEarlyDateIsRefused(t *testing.T) {
 		&sunreachv1.RevokeTokensRequest{Subject: "zone-1", RevokedAt: early.UnixMicro(), ExpiresAt: early.Add(time.Hour).UnixMicro()})
 	if status.Code(err) != codes.InvalidArgument {
 		t.Errorf("error=%v, expected InvalidArgument", err)
+	}
+}
+
+func TestNodeWithAWideTimeIntervalIssuesNoTokenAndAcceptsARevocation(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Configure: func(config *server.Config) {
+		config.Verifier.GetTime = func() time.Time { return time.Now().Add(-2 * time.Hour) }
+		config.Verifier.GetLatestTime = time.Now
+	}})
+	if result := sendHTTP(t, world, "/v1/players/"+namedPlayer+"/tokens", "{}"); result.status != http.StatusServiceUnavailable {
+		t.Errorf("a request for a token gets %d %s, expected 503", result.status, result.body)
+	}
+	for offset, expected := range map[time.Duration]codes.Code{0: codes.OK, time.Hour: codes.InvalidArgument, -3 * time.Hour: codes.InvalidArgument} {
+		revokedAt := time.Now().Add(offset)
+		_, err := sunreachv1.NewAdminServiceClient(dial(t, world)).RevokeTokens(withToken(t, world.Token),
+			&sunreachv1.RevokeTokensRequest{Subject: "zone-1", RevokedAt: revokedAt.UnixMicro(), ExpiresAt: revokedAt.Add(time.Hour).UnixMicro()})
+		if status.Code(err) != expected {
+			t.Errorf("a revocation with offset=%v has error=%v, expected %v", offset, err, expected)
+		}
 	}
 }

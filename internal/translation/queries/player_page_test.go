@@ -49,10 +49,10 @@ func (s *testShard) applyEntry(builder *economy.EntryBuilder) (output economy.Ou
 	return output
 }
 
-// grantItems mints with an operator's token.
+// grantItems mints with an operator's token, which a command of format.Version1 does not show.
 func (s *testShard) grantItems(count int64) {
 	s.t.Helper()
-	translator := protocol.Translator{Layout: testLayout, Catalog: catalog.GetDefault(), HasOperatorToken: true}
+	translator := protocol.Translator{Layout: testLayout, Catalog: catalog.GetDefault(), HasOperatorToken: s.version > format.Version1}
 	translated, failure := translator.TranslateWrite(&sunreachv1.WriteRequest{
 		Player: testPlayer, IdempotencyKey: client.DeriveKey(s.now.Time(), fmt.Sprint(s.now)),
 		Operation: &sunreachv1.WriteRequest_Mint{Mint: &sunreachv1.Mint{Reason: "case_77", Amounts: []*sunreachv1.Amount{{Asset: "sunblade", Quantity: count}}}},
@@ -119,7 +119,7 @@ func TestPageTokenWithAnInvalidVersionIsRefused(t *testing.T) {
 	}
 }
 
-// The server hides a marked reason from a player token.
+// The server hides a reason from a player token if it is marked, or if the trail has an action with its timestamp.
 func TestGrantOfAnOperatorHasAMarkedReason(t *testing.T) {
 	t.Parallel()
 	checkMark := func(version format.Version) error {
@@ -132,15 +132,20 @@ func TestGrantOfAnOperatorHasAMarkedReason(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if !response.GetLedgerEntryPage().GetEntries()[0].GetHasOperatorReason() {
-			return errors.New("the entry lacks has_operator_reason")
+		trail, err := NewReader(s.state).queryOperatorActions(&sunreachv1.ListOperatorActionsRequest{})(s.store)
+		if err != nil {
+			t.Fatal(err)
+		}
+		entry, actions := response.GetLedgerEntryPage().GetEntries()[0], trail.GetOperatorActionPage().GetActions()
+		if !entry.GetHasOperatorReason() && (version >= format.Version4 || len(actions) == 0 || actions[0].GetTimestamp() != entry.GetTimestamp()) {
+			return errors.New("the entry lacks has_operator_reason, and no action replaces that")
 		}
 		return nil
 	}
-	if err := checkMark(format.Latest); err != nil {
+	if err := errors.Join(checkMark(format.Latest), checkMark(format.Version3), checkMark(format.Version2)); err != nil {
 		t.Error(err)
 	}
-	expectedfailure.Require(t, "defaults-5", checkMark(format.Version3))
+	expectedfailure.Require(t, "defaults-5", checkMark(format.Version1))
 }
 
 // testing.AllocsPerRun counts the whole process, so this test is not parallel.
