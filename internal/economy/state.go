@@ -98,7 +98,9 @@ func newState(shard topology.ShardID) *State {
 	s.settings.AppendTradingHistory, s.listings.Switch = s.listings.AppendSwitchHistory, s.settings
 	s.orders = orderbook.NewModule(services, orderbook.Hooks{IsRequestBlocked: s.settings.IsRequestBlocked, RecordSale: s.listings.RecordSale})
 	s.receipts, s.mail = receipt.NewModule(services), mail.NewModule(services, s.settings.IsRequestBlocked)
-	s.accounts = &account.Module{Services: services, Hooks: account.Hooks{CountOpenTrades: s.trades.CountOpened, EmptyMailbox: s.mail.EmptyMailbox}}
+	s.accounts = &account.Module{Services: services, Hooks: account.Hooks{
+		CountOpenTrades: s.trades.CountOpened, EmptyMailbox: s.mail.EmptyMailbox, DeclineInvitations: s.trades.DeclineInvitations,
+	}}
 	s.inventory.RedirectCredit = s.accounts.RedirectCredit
 	s.trail = trail.New(&s.context)
 	s.quotas = quota.NewMeter(services)

@@ -14,7 +14,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 )
 
-// drainStepCount bounds the amounts, and the mails, that one step takes from a closed player.
+// drainStepCount bounds the amounts, the mails, and the invitations that one step takes from a closed player.
 const drainStepCount = 128
 
 // The ledger's reasons.
@@ -25,6 +25,8 @@ type Hooks struct {
 	CountOpenTrades func(account uint64) int
 	// EmptyMailbox passes up to maxCount mails of a closed player on, and returns their number.
 	EmptyMailbox func(owner *holdings.Player, maxCount int) int
+	// DeclineInvitations cancels up to maxCount trades whose counterparty is a closed player, and returns their number.
+	DeclineInvitations func(owner *holdings.Player, maxCount int) int
 }
 
 // Module has no records but the holdings.Account of each player.
@@ -122,6 +124,7 @@ func (m *Module) eraseID(owner *holdings.Player) {
 // drainPlayer takes one step's value from a closed player, and schedules the next step if there may be more.
 func (m *Module) drainPlayer(owner *holdings.Player) {
 	isLast := m.EmptyMailbox(m.Holdings.ChangePlayer(owner), drainStepCount) < drainStepCount
+	isLast = m.DeclineInvitations(owner, drainStepCount) < drainStepCount && isLast
 	if m.Holdings.GetAccount(owner).Standing == holdings.StandingMoved {
 		isLast = m.sendInventory(owner, isLast)
 	} else {
@@ -146,6 +149,8 @@ func (m *Module) RedirectCredit(credit *message.Credit, recipient *holdings.Play
 		m.Messages.SendTransfer(&forwarded)
 	case credit.LedgerKind == ledger.KindReceived:
 		m.Messages.ReturnTransfer(credit)
+	case credit.IsUnpaid && !m.Superseded.KeepsTradesOfClosedIDs: // The trade has committed before its cancellation arrived.
+		m.Messages.ReturnUnpaidOffer(credit)
 	default: // The credit is the player's own value, or its giver has been paid.
 		cause := holdings.Cause{Kind: ledger.KindSink, Reason: reasonErased}
 		m.Holdings.MoveAll(holdings.InMessage(credit.Recipient), holdings.InSupply(m.Holdings.ChangePlayer(recipient)), credit.Amounts, &cause)

@@ -304,10 +304,10 @@ func TestErasureSinksEverythingAndClosesTheID(t *testing.T) {
 		w.SetFrozen(ana, true)
 		w.RequireWrite("ok", ana, erase)
 		drain(w)
-		w.RequireWrite("ok", kai, "confirm_trade {trade_id: %d offer_version: 1}", tradeID)
+		w.RequireWrite("trade_closed", kai, "confirm_trade {trade_id: %d offer_version: 1}", tradeID)
 		w.RequireWrite("ok", kai, economytest.TransferFormat, ana, 5)
 		w.RequireWrite("ok", kai, mailFormat, ana)
-		w.RequireAssets(kai, "gold=900")
+		w.RequireAssets(kai, "gold=1000")
 		for _, write := range []string{mintGems, "create_player {}", erase} {
 			w.RequireWrite("player_erased", ana, "%s", write)
 		}
@@ -321,7 +321,7 @@ func TestErasureSinksEverythingAndClosesTheID(t *testing.T) {
 				remaining[totals.Asset] += int64(totals.Minted.Low - totals.Sunk.Low + totals.Debts.Low)
 			}
 		}
-		economytest.RequireEqual(t, "supply by asset ID", fmt.Sprint(remaining), "map[1:900 2:0 20:0]")
+		economytest.RequireEqual(t, "supply by asset ID", fmt.Sprint(remaining), "map[1:1000 2:0 20:0]")
 	})
 }
 

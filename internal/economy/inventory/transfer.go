@@ -5,7 +5,6 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 	"github.com/sulvane/sunreach/internal/economy/message"
-	"github.com/sulvane/sunreach/internal/economy/outbox"
 )
 
 func (r *Rules) executeTransfer(request *command.Command, sender *holdings.Player) command.Result {
@@ -39,9 +38,7 @@ func (r *Rules) ApplyCredit(credit *message.Credit) {
 		return
 	}
 	if credit.IsUnpaid && r.Holdings.CheckTradable(credit.Amounts...).Code != 0 {
-		r.Messages.SendCredit(outbox.LaneMarket, &message.Credit{
-			LedgerKind: ledger.KindRefunded, TradeID: credit.TradeID, Recipient: credit.Counterparty, Counterparty: credit.Recipient, Amounts: credit.Amounts,
-		})
+		r.Messages.ReturnUnpaidOffer(credit)
 		return
 	}
 	cause := holdings.Cause{Kind: credit.LedgerKind, HasCounterparty: true, Counterparty: credit.Counterparty, Reference: credit.TradeID}

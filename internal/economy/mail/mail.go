@@ -175,6 +175,7 @@ func (m *Module) EmptyMailbox(owner *holdings.Player, maxCount int) int {
 		taken := m.readMail(target)
 		m.Holdings.MoveAll(taken.getPosition(), holdings.InMessage(taken.Recipient), taken.Attachments, nil)
 		m.removeReceived(owner, target, taken.ID)
+		taken.isByPlayer = taken.isByPlayer && m.Superseded.LimitsMovedMail // The mail has passed maxMailboxSize.
 		m.deliverMail(&taken)
 	}
 	return len(keys)

@@ -71,6 +71,13 @@ func (s *Sender) ReturnTransfer(credit *Credit) {
 	s.SendTransfer(&Credit{LedgerKind: ledger.KindReturned, Recipient: credit.Counterparty, Counterparty: credit.Recipient, Amounts: credit.Amounts})
 }
 
+// ReturnUnpaidOffer refunds the offer of a committed trade, for which its recipient has given nothing.
+func (s *Sender) ReturnUnpaidOffer(credit *Credit) {
+	s.SendCredit(outbox.LaneMarket, &Credit{
+		LedgerKind: ledger.KindRefunded, TradeID: credit.TradeID, Recipient: credit.Counterparty, Counterparty: credit.Recipient, Amounts: credit.Amounts,
+	})
+}
+
 // SendRequest sends request to decider.
 func (s *Sender) SendRequest(decider topology.ShardID, request *Request) {
 	request.Version, request.Epoch, request.ExternalReference = s.context.Version, s.context.GetMessageEpoch(), s.context.ExternalReference

@@ -4,6 +4,10 @@ package superseded
 type untilVersion4 struct {
 	// LimitsRepayments applies the inventory's limits to the part of a credit that repays a debt.
 	LimitsRepayments bool
+	// LimitsMovedMail applies the mailbox's limit again to the mail that follows a move.
+	LimitsMovedMail bool
+	// KeepsTradesOfClosedIDs leaves a trade open whose counterparty has moved or been erased, and sinks an unpaid offer to an erased one.
+	KeepsTradesOfClosedIDs bool
 	// StartsDurationsAtLowerBound counts the duration of a trade or a mail from the shard's time, however far that may lag.
 	StartsDurationsAtLowerBound bool
 	// RecordsReceiptWithoutPlayer makes player_not_found final for the permanent key of a redeem_receipt.
@@ -11,6 +15,8 @@ type untilVersion4 struct {
 }
 
 var rulesOfVersion4 = untilVersion4{
+	LimitsMovedMail:             true,
+	KeepsTradesOfClosedIDs:      true,
 	LimitsRepayments:            true,
 	StartsDurationsAtLowerBound: true,
 	RecordsReceiptWithoutPlayer: true,

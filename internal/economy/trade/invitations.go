@@ -24,6 +24,9 @@ type Invitation struct {
 // invitationEvents has the event that a counterparty gets for each state. A commit has its own entry.
 var invitationEvents = map[State]string{StateOpen: "trade_opened", StateCancelled: "trade_cancelled", StateExpired: "trade_expired"}
 
+// invitationIsDeclined replaces the State in the notice with which the shard of a closed counterparty answers an invitation.
+const invitationIsDeclined = 1 << 8
+
 // sendInvitation tells the counterparty's shard that target has reached state.
 func (s *Set) sendInvitation(target *row, state State) {
 	if s.Superseded.OmitsTradeInvitations {
@@ -37,8 +40,12 @@ func (s *Set) sendInvitation(target *row, state State) {
 	})
 }
 
-// applyInvitation ignores an unknown or closed counterparty, and the end of a trade whose opening has left no record.
+// applyInvitation ignores an unknown counterparty, and the end of a trade whose opening has left no record.
 func (s *Set) applyInvitation(notice *message.Notice) error {
+	if notice.Arguments.Unsigned == invitationIsDeclined {
+		s.cancelDeclinedTrade(notice.Target)
+		return nil
+	}
 	decoder, state := wire.NewDecoder(notice.Payload), State(notice.Arguments.Unsigned)
 	opener, party := command.ReadPlayer(&decoder), s.Holdings.FindPlayer(notice.Player.Account)
 	s.ExternalReference = decoder.ReadBytes()
@@ -46,9 +53,11 @@ func (s *Set) applyInvitation(notice *message.Notice) error {
 	case state == StateOpen && party != nil && !s.Holdings.GetAccount(party).IsClosed():
 		s.invitations.Insert(notice.Target).Value = Invitation{opener, hlc.Timestamp(notice.Arguments.Signed), party.Key}
 		s.Holdings.AddToIndex(party, holdings.IndexInvitations, notice.Target)
+	case state == StateOpen && party != nil && !s.Superseded.KeepsTradesOfClosedIDs:
+		s.sendDeclination(notice.Target, opener)
+		return decoder.Err()
 	case known != nil:
-		s.invitations.Remove(known)
-		s.Holdings.RemoveFromIndex(party, holdings.IndexInvitations, notice.Target)
+		s.removeInvitation(party, known)
 	default:
 		return decoder.Err()
 	}
@@ -56,6 +65,42 @@ func (s *Set) applyInvitation(notice *message.Notice) error {
 		s.Holdings.Notify(party, event, notice.Target, opener)
 	}
 	return decoder.Err()
+}
+
+func (s *Set) removeInvitation(party *holdings.Player, invitation *records.Row[Invitation]) {
+	s.Holdings.RemoveFromIndex(party, holdings.IndexInvitations, invitation.Key)
+	s.invitations.Remove(invitation)
+}
+
+// DeclineInvitations cancels up to maxCount trades whose counterparty is party, who is closed, and returns their number.
+func (s *Set) DeclineInvitations(party *holdings.Player, maxCount int) int {
+	if s.Superseded.KeepsTradesOfClosedIDs {
+		return 0
+	}
+	tradeIDs := s.Holdings.AppendIndexedIDs(nil, party, holdings.IndexInvitations, 0, maxCount)
+	for _, tradeID := range tradeIDs {
+		invitation := s.invitations.Find(tradeID)
+		s.sendDeclination(tradeID, invitation.Value.Opener)
+		s.removeInvitation(party, invitation)
+	}
+	return len(tradeIDs)
+}
+
+func (s *Set) sendDeclination(tradeID uint64, opener topology.PlayerID) {
+	s.Messages.SendNotice(s.Shards.GetObjectShard(tradeID), &message.Notice{
+		Kind: message.KindTradeInvitation, Player: opener, Target: tradeID, Arguments: message.Arguments{Unsigned: invitationIsDeclined},
+	})
+}
+
+// cancelDeclinedTrade does nothing if the trade has ended.
+func (s *Set) cancelDeclinedTrade(tradeID uint64) {
+	target := s.rows.Find(tradeID)
+	if target == nil {
+		return
+	}
+	opener, counterparty := target.Value.sides[0].player, target.Value.sides[1].player
+	s.closeTrade(target, StateCancelled)
+	s.Holdings.Notify(s.Holdings.FindPlayer(opener.Account), invitationEvents[StateCancelled], tradeID, counterparty)
 }
 
 // GetInvitation returns the invitation behind an ID of holdings.IndexInvitations.
