@@ -326,8 +326,10 @@ type ListLedgerEntriesRequest struct {
 	EndTimestamp   int64  `protobuf:"varint,4,opt,name=end_timestamp,json=endTimestamp,proto3" json:"end_timestamp,omitempty"`
 	PageSize       uint32 `protobuf:"varint,5,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken      string `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Between nodes only: read an erased player's entries too, for an event stream.
+	IncludeErased bool `protobuf:"varint,7,opt,name=include_erased,json=includeErased,proto3" json:"include_erased,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListLedgerEntriesRequest) Reset() {
@@ -400,6 +402,13 @@ func (x *ListLedgerEntriesRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *ListLedgerEntriesRequest) GetIncludeErased() bool {
+	if x != nil {
+		return x.IncludeErased
+	}
+	return false
 }
 
 // LedgerEntryPage may be short or empty even though it has a next_page_token.
@@ -1387,7 +1396,7 @@ const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\x04Fill\x12\x1a\n" +
 	"\bquantity\x18\x01 \x01(\x03R\bquantity\x12\x14\n" +
 	"\x05price\x18\x02 \x01(\x03R\x05price\x12)\n" +
-	"\x10resting_quantity\x18\x03 \x01(\x03R\x0frestingQuantity\"\xd2\x01\n" +
+	"\x10resting_quantity\x18\x03 \x01(\x03R\x0frestingQuantity\"\xf9\x01\n" +
 	"\x18ListLedgerEntriesRequest\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12'\n" +
@@ -1395,7 +1404,8 @@ const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\rend_timestamp\x18\x04 \x01(\x03R\fendTimestamp\x12\x1b\n" +
 	"\tpage_size\x18\x05 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x06 \x01(\tR\tpageToken\"\xb3\x01\n" +
+	"page_token\x18\x06 \x01(\tR\tpageToken\x12%\n" +
+	"\x0einclude_erased\x18\a \x01(\bR\rincludeErased\"\xb3\x01\n" +
 	"\x0fLedgerEntryPage\x122\n" +
 	"\aentries\x18\x01 \x03(\v2\x18.sunreach.v1.LedgerEntryR\aentries\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x16\n" +

@@ -148,7 +148,7 @@ func locateItem(chunks map[topology.ShardID]*chunk, isPartial bool) *sunreachv1.
 		location.State, location.Player = "destroyed", last.GetPlayer()
 	case isPartial:
 		location.State = "unknown"
-	case last.GetKind() == ledger.KindSent.String():
+	case last.GetKind() == ledger.KindSent.String() && last.GetReferenceId() == 0: // A mail may be on its way in either direction.
 		location.State, location.Player = "in_transit", last.GetCounterparty()
 	default:
 		location.State, location.ReferenceId = "in_transit", last.GetReferenceId()

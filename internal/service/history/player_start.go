@@ -99,7 +99,8 @@ func (s *stream) backfillPlayers(ctx context.Context, shard topology.ShardID, st
 			if err := panics.CatchError(func() error { return task.run(ctx) }); !hasCode(err, command.CodePlayerErased) {
 				return err
 			}
-			return nil // An erased player has no events to catch up on, and must not end those of the others.
+			// Only an earlier binary ignores include_erased.
+			return protocol.NewErrorf(command.CodeCursorExpired, "after_versions[%q] names an erased player; leave it out of players", player)
 		})
 	}
 	return group.Wait()
@@ -115,7 +116,7 @@ func (b *backfill) run(ctx context.Context) error {
 		GetPlayer: &sunreachv1.GetPlayerRequest{Player: b.player, PageSize: 1},
 	}})
 	switch version := response.GetPlayer().GetVersion(); {
-	case hasCode(err, command.CodePlayerMoved), hasCode(err, command.CodePlayerMoving): // Only the ledger can be read.
+	case hasCode(err, command.CodePlayerMoved), hasCode(err, command.CodePlayerMoving), hasCode(err, command.CodePlayerErased): // Only the ledger can be read.
 	case err != nil && !hasCode(err, command.CodePlayerNotFound):
 		return err
 	case version == b.afterVersion:
@@ -216,7 +217,7 @@ func (b *backfill) checkPrunedEntries(ctx context.Context, page *sunreachv1.Ledg
 }
 
 func (b *backfill) readPage(ctx context.Context, token string) (*sunreachv1.LedgerEntryPage, error) {
-	request := &sunreachv1.ListLedgerEntriesRequest{Player: b.player, PageSize: backfillPageSize, PageToken: token}
+	request := &sunreachv1.ListLedgerEntriesRequest{Player: b.player, PageSize: backfillPageSize, PageToken: token, IncludeErased: true}
 	if token == "" {
 		request.PageSize = firstBackfillPageSize
 	}

@@ -203,7 +203,7 @@ func TestMovedAndErasedPlayersDoNotEndAStream(t *testing.T) {
 			described = append(described, fmt.Sprint(entry.GetPlayer(), " ", entry.GetKind(), " ", entry.GetQuantity()))
 		}
 		slices.Sort(described)
-		if expected := []string{"europe:1 notified 0", "europe:1 sent -1", "europe:3 mint 9"}; !slices.Equal(described, expected) {
+		if expected := []string{"europe:1 notified 0", "europe:1 sent -1", "europe:2 operator 0", "europe:2 sink -2", "europe:3 mint 9"}; !slices.Equal(described, expected) {
 			t.Errorf("the events are %q, expected %q", described, expected)
 		}
 	})

@@ -249,3 +249,14 @@ func TestTransferStoresAtMost100BytesOfHistory(t *testing.T) {
 		t.Logf("a transfer takes %d bytes", sizeBytes)
 	}
 }
+
+func TestItemInTravellingMailIsLocatedByTheMail(t *testing.T) {
+	w := newTestWorld(t)
+	serial := w.mintAsset("europe:1", "sunblade", 1).Reference
+	mail := &sunreachv1.SendMail{Recipient: "oceania:2", DurationMs: 60_000, Attachments: []*sunreachv1.Amount{{Asset: "sunblade", Serial: serial}}}
+	mailID := w.executeWrite(&sunreachv1.WriteRequest{Player: "europe:1", Operation: &sunreachv1.WriteRequest_SendMail{SendMail: mail}}).Reference
+	history, err := w.service.GetItemHistory(t.Context(), &sunreachv1.GetItemHistoryRequest{Serial: serial})
+	if location := history.GetLocation(); err != nil || location.GetState() != "in_transit" || location.GetReferenceId() != mailID || location.GetPlayer() != "" {
+		t.Errorf("location={%v} and err=%v, expected in_transit with only reference_id=%d", location, err, mailID)
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/auth"
 	"github.com/sulvane/sunreach/internal/service/synchronous"
+	"github.com/sulvane/sunreach/internal/translation/apiversion"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -146,6 +147,10 @@ func (b *callBuilder) routeRead(call *rpc.Call) (*ReadHandler, *protocol.Error) 
 	id, hasShard, failure := b.translator.ValidateRead(call.Query)
 	if failure != nil {
 		return nil, failure
+	}
+	// The shard's leader may still run a binary that lacks the query.
+	if minVersion := apiversion.GetMinReadVersion(call.Query); hasShard && minVersion > b.translator.Version {
+		return nil, protocol.NewErrorf(command.CodeUpgradeNotFinalized, "%s", apiversion.BuildRefusal(minVersion).GetError().GetMessage())
 	}
 	if handler := b.server.findReadHandler(call.Query); handler != nil && (handler.Accepts == nil || handler.Accepts(call.Query)) {
 		if handler.FullMethod != "" && !b.principal.CanCall(handler.FullMethod) {

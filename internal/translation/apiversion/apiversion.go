@@ -12,9 +12,14 @@ import (
 	"github.com/sulvane/sunreach/internal/base/format"
 )
 
-// GetMinVersion returns the first cluster version from format.OldestServing on whose binaries all know the fields that request sets.
-// It ignores the operation itself, because a node executes nothing of one that it does not know.
+// GetMinVersion returns the first cluster version from format.OldestServing on whose binaries all know the operation and the fields that request sets.
 func GetMinVersion(request *sunreachv1.WriteRequest) format.Version {
+	switch request.GetOperation().(type) {
+	case *sunreachv1.WriteRequest_CreateOrder, *sunreachv1.WriteRequest_CancelOrder, *sunreachv1.WriteRequest_RedeemReceipt, *sunreachv1.WriteRequest_ReverseReceipt,
+		*sunreachv1.WriteRequest_SendMail, *sunreachv1.WriteRequest_AcceptMail, *sunreachv1.WriteRequest_ReturnMail, *sunreachv1.WriteRequest_MovePlayer,
+		*sunreachv1.WriteRequest_SetSystemAccount, *sunreachv1.WriteRequest_ClawBack, *sunreachv1.WriteRequest_ErasePlayer:
+		return format.Version4
+	}
 	if request.GetControlVersion() != 0 || request.GetExternalReference() != "" || request.GetCompensate().GetShortfallPolicy() != 0 || usesItemState(request) {
 		return format.Version4
 	}
@@ -46,12 +51,17 @@ func hasItemState(amounts ...*sunreachv1.Amount) bool {
 func BuildRefusal(minVersion format.Version) *sunreachv1.WriteResponse {
 	return &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome_OUTCOME_ERROR, Error: &sunreachv1.Error{
 		Code: "upgrade_not_finalized", Value: int64(minVersion),
-		Message: fmt.Sprintf("a field of the request needs cluster_version=%d; an operator must run `sunreach upgrade finalize`", minVersion),
+		Message: fmt.Sprintf("the request needs cluster_version=%d; an operator must run `sunreach upgrade finalize`", minVersion),
 	}}
 }
 
 // GetMinReadVersion is GetMinVersion for a read. A node that ignored a search's filters would return listings that do not match them.
 func GetMinReadVersion(request *sunreachv1.ReadRequest) format.Version {
+	switch request.GetQuery().(type) {
+	case *sunreachv1.ReadRequest_GetOrder, *sunreachv1.ReadRequest_ListPlayerOrders, *sunreachv1.ReadRequest_GetOrderBook, *sunreachv1.ReadRequest_GetReceipt,
+		*sunreachv1.ReadRequest_ListPlayerMail, *sunreachv1.ReadRequest_ListTradeInvitations:
+		return format.Version4
+	}
 	if search := request.GetSearchListings(); len(search.GetFilters()) > 0 || search.GetLocale() != "" {
 		return format.Version4
 	}

@@ -130,3 +130,24 @@ func TestReleasedNodeExecutesNoPartOfAnItemUpdate(t *testing.T) {
 	}
 	expectedfailure.Require(t, "stubs-1", failure)
 }
+
+func TestEveryOperationAndQueryThatAReleaseLacksNeedsALaterVersion(t *testing.T) {
+	released, checkedCount := loadReleasedSchema(t, "959f11a"), 0
+	write, read := &sunreachv1.WriteRequest{}, &sunreachv1.ReadRequest{}
+	for request, getMinVersion := range map[proto.Message]func() format.Version{
+		write: func() format.Version { return apiversion.GetMinVersion(write) }, read: func() format.Version { return apiversion.GetMinReadVersion(read) },
+	} {
+		fields := request.ProtoReflect().Descriptor().Oneofs().Get(0).Fields()
+		for index := range fields.Len() {
+			field := fields.Get(index)
+			_, err := released.FindDescriptorByName(field.FullName())
+			request.ProtoReflect().Mutable(field)
+			if checkedCount++; getMinVersion() > format.Version3 != (err != nil) {
+				t.Errorf("%s has min_version=%d, and version 3's schema gives err=%v", field.FullName(), getMinVersion(), err)
+			}
+		}
+	}
+	if checkedCount < 60 {
+		t.Errorf("checked_count=%d, expected all operations and queries", checkedCount)
+	}
+}

@@ -11,6 +11,9 @@ const DefaultLedgerPageSize = 100
 
 func (t *Translator) validateLedgerQuery(query *sunreachv1.ListLedgerEntriesRequest) {
 	checkRange(t, "page_size", query.GetPageSize(), 0, MaxPageSize)
+	if query.GetIncludeErased() {
+		t.failField("include_erased", " is a field between nodes; use StreamEvents or ExportLedger")
+	}
 	if query.GetAsset() != "" {
 		t.findAsset("asset", query.GetAsset())
 	}

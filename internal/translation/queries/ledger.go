@@ -45,7 +45,7 @@ func (q *ledgerQuery) buildEntry(entry *ledger.Entry) *sunreachv1.LedgerEntry {
 }
 
 func (r *Reader) queryLedgerEntries(request *sunreachv1.ListLedgerEntriesRequest) (*sunreachv1.ReadResponse, DiskQuery) {
-	owner, failure := r.findLedgerOwner(request.GetPlayer())
+	owner, failure := r.findLedgerOwner(request.GetPlayer(), request.GetIncludeErased())
 	if failure != nil {
 		return failure, nil
 	}

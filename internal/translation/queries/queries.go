@@ -222,7 +222,7 @@ func (r *Reader) parseOwnPlayer(name string) (topology.PlayerID, *sunreachv1.Rea
 
 // findQueriedPlayer returns an existing player of this shard who has not moved away, or an error response.
 func (r *Reader) findQueriedPlayer(name string) (*holdings.Player, *sunreachv1.ReadResponse) {
-	owner, failure := r.findLedgerOwner(name)
+	owner, failure := r.findLedgerOwner(name, false)
 	switch account := r.Holdings.GetAccount(owner); account.Standing {
 	case holdings.StandingArriving:
 		return nil, protocol.BuildReadError(command.CodePlayerMoving, "the inventory of player=%q has not arrived yet", name)
@@ -235,7 +235,7 @@ func (r *Reader) findQueriedPlayer(name string) (*holdings.Player, *sunreachv1.R
 }
 
 // findLedgerOwner is findQueriedPlayer for the one read that both IDs of a move answer.
-func (r *Reader) findLedgerOwner(name string) (*holdings.Player, *sunreachv1.ReadResponse) {
+func (r *Reader) findLedgerOwner(name string, includesErased bool) (*holdings.Player, *sunreachv1.ReadResponse) {
 	id, failure := r.parseOwnPlayer(name)
 	if failure != nil {
 		return nil, failure
@@ -244,7 +244,7 @@ func (r *Reader) findLedgerOwner(name string) (*holdings.Player, *sunreachv1.Rea
 	switch standing := r.Holdings.GetAccount(owner).Standing; {
 	case owner == nil:
 		return nil, protocol.BuildReadError(command.CodePlayerNotFound, "player=%q does not exist", name)
-	case standing == holdings.StandingErased:
+	case standing == holdings.StandingErased && !includesErased:
 		return nil, protocol.BuildReadError(command.CodePlayerErased, "player=%q has been erased", name)
 	}
 	return owner, nil

@@ -147,6 +147,8 @@ namespace Sunreach.V1
         public long EndTimestamp { get; set; }
         public uint PageSize { get; set; }
         public string PageToken { get; set; } = "";
+        /// <summary>Between nodes only: read an erased player's entries too, for an event stream.</summary>
+        public bool IncludeErased { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static ListLedgerEntriesRequest Parse(string json) => Codecs.ListLedgerEntriesRequest.Decode(JsonParser.ParseObject(json));
@@ -159,6 +161,7 @@ namespace Sunreach.V1
             json.Set("end_timestamp", Codecs.Int64, EndTimestamp);
             json.Set("page_size", Codecs.UInt32, PageSize);
             json.Set("page_token", Codecs.String, PageToken);
+            json.Set("include_erased", Codecs.Boolean, IncludeErased);
         }
 
         internal override void ReadField(string name, object value)
@@ -171,6 +174,7 @@ namespace Sunreach.V1
                 case "end_timestamp": EndTimestamp = Codecs.Int64.Decode(value); break;
                 case "page_size": PageSize = Codecs.UInt32.Decode(value); break;
                 case "page_token": PageToken = Codecs.String.Decode(value); break;
+                case "include_erased": IncludeErased = Codecs.Boolean.Decode(value); break;
             }
         }
     }
