@@ -26,6 +26,9 @@ Peak resident memory while three nodes replayed a log that c57a456f had written 
 | A large batch also waits while the store has 48 MiB unflushed | 1,353 MiB |
 
 **Cost.** An addition for each ledger page, item record, message and first change of a row, and two bytes of a row's padding. Loads that stay under 192 MiB checkpoint as before.
+`BenchmarkApply/mixed`, alternately on a busy machine, took 2,911, 3,194 and 2,878 ns before, and 2,941, 2,714 and 3,387 after: no difference that such noise can show.
+
+**Other sources,** on one shard with items of the largest state: 400,000 updates of single items peaked at 1,090 MiB, and 6,000 cancelled trades of 100 items at 1,172. The largest peak of any case was 1,688 MiB, with three processors.
 
 **Limits.** One entry is never divided, so it can exceed the limits by what it produces: about 10 MB of updates or mints, or what its commands move of the live state.
 The job still competes for the CPU: with two processors per node on a busy machine, other writes took 52 ms at the median, 158 ms at the 90th percentile and at most 0.8 s while it ran, against 3 ms before.

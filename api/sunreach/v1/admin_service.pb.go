@@ -1194,7 +1194,7 @@ type ReplicaStatus struct {
 	// The cluster version whose rules the replica applies.
 	ClusterVersion uint32 `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// If not empty, the shard has lost entries that another shard depends on, and has
-	// stopped. The text names that shard.
+	// stopped. The text names that shard. In the state "failed" it is instead the panic that has stopped this replica.
 	HaltReason string `protobuf:"bytes,91,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
 	// The nodes that were silent for long, and have no vote until they have caught up. No restart waits for them.
 	DemotedNodeIds []uint32 `protobuf:"varint,100,rep,packed,name=demoted_node_ids,json=demotedNodeIds,proto3" json:"demoted_node_ids,omitempty"`
