@@ -69,6 +69,8 @@ type logBatch struct {
 	frames                 []pendingFrame
 	responses              []pendingResponse
 	createdAt, submittedAt time.Duration
+	// isWritten is set by the write, before it sends frames.
+	isWritten atomic.Bool
 }
 
 type pendingFrame struct {
@@ -81,6 +83,8 @@ type pendingRecord struct {
 	group *group
 	// onDurable may be nil.
 	onDurable func()
+	// isRewrite means that the entries are already durable in an earlier segment.
+	isRewrite bool
 }
 
 // pendingResponse is a message that must wait until its batch is durable.
@@ -146,7 +150,7 @@ func (g *group) writeRecord(entries []*raftpb.Entry, onDurable func()) {
 		g.logUsage.mustReset = false
 		g.logUsage.pendingResetCount++
 	}
-	writer.filling.records = append(writer.filling.records, pendingRecord{record, g, onDurable})
+	writer.filling.records = append(writer.filling.records, pendingRecord{logRecord: record, group: g, onDurable: onDurable})
 	g.logUsage.pendingBatch = writer.filling
 }
 
@@ -255,6 +259,7 @@ func (h *Host) writeQueuedBatches() (logWrite, error) {
 	}
 	minWall := hlc.Timestamp(writer.cycleTime.Load()).Add(-maxChargedWriteDelay)
 	for _, batch := range batches {
+		batch.isWritten.Store(true)
 		for _, frame := range batch.frames {
 			raiseFrameWall(frame.data, minWall)
 			h.config.Send(frame.to, false, frame.data)
@@ -308,6 +313,8 @@ func (h *Host) rewriteOldStates() {
 		}
 		if entries := group.listStalledEntries(); len(entries) > 0 || group.logUsage.stateSegment < h.logWriter.segment {
 			group.writeRecord(entries, nil)
+			records := h.logWriter.filling.records
+			records[len(records)-1].isRewrite = true
 		}
 	}
 }

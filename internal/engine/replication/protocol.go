@@ -23,18 +23,21 @@ type protocol struct {
 	reusesHistory bool
 	// hasTombstones enables tombstones, the absenceCheck and invitations.
 	hasTombstones bool
+	// omitsUncommittedEntriesFromReports enables getReportedLast.
+	omitsUncommittedEntriesFromReports bool
 }
 
 func newCurrentProtocol() protocol {
 	return protocol{
-		encodeStatus:         func(status replicaStatus) message { return status },
-		startLogTransfer:     startArchiveTransfer,
-		snapshotEncoding:     catchup.CurrentEncoding{},
-		historyCopyMode:      repair.ModeTransfer,
-		hasFastFailover:      true,
-		demotesSilentVoters:  true,
-		reportsWithheldShare: true,
-		reusesHistory:        true,
-		hasTombstones:        true,
+		encodeStatus:                       func(status replicaStatus) message { return status },
+		startLogTransfer:                   startArchiveTransfer,
+		snapshotEncoding:                   catchup.CurrentEncoding{},
+		historyCopyMode:                    repair.ModeTransfer,
+		hasFastFailover:                    true,
+		demotesSilentVoters:                true,
+		reportsWithheldShare:               true,
+		reusesHistory:                      true,
+		hasTombstones:                      true,
+		omitsUncommittedEntriesFromReports: true,
 	}
 }

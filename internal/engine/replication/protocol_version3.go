@@ -19,7 +19,7 @@ const (
 func selectProtocol(version format.Version) protocol {
 	if version >= format.Version4 {
 		selected := newCurrentProtocol()
-		selected.hasTombstones = version >= format.Version5
+		selected.hasTombstones, selected.omitsUncommittedEntriesFromReports = version >= format.Version5, version >= format.Version5
 		return selected
 	}
 	return protocol{

@@ -50,6 +50,8 @@ type rule struct {
 	releasesLearner bool
 	// maxSubstitutedSetSize is the largest set of voters in which a lost one counts as agreeing. Zero is none.
 	maxSubstitutedSetSize int
+	// omitsUncommittedTail makes a former leader report no entry of its term that it has not committed.
+	omitsUncommittedTail bool
 	// substitutesSilentVoter does that without proof that the voter is lost.
 	substitutesSilentVoter bool
 }
@@ -197,7 +199,9 @@ func (m *model) receiveVote(actor, peer int) {
 }
 
 func (m *model) becomeLeader(self *replica, actor int) {
-	self.setRole(roleLeader)
+	if self.setRole(roleLeader); m.omitsUncommittedTail {
+		self.ledTerm = self.term
+	}
 	self.peers[actor].counted = self.log.getLength()
 	m.next.terms[self.term].leaderCount++
 	m.next.terms[self.term].log = self.log

@@ -16,9 +16,9 @@ const outcomeNone = ""
 
 var (
 	// product is the rule of package replication.
-	product = rule{repeatsReports: true, awaitsLearners: true, releasesLearner: true, maxSubstitutedSetSize: 2}
+	product = rule{repeatsReports: true, awaitsLearners: true, releasesLearner: true, maxSubstitutedSetSize: 2, omitsUncommittedTail: true}
 
-	// singleRound has every behavior of product in fewer states, so where it is safe, product is.
+	// singleRound has every behavior of product but omitsUncommittedTail, in fewer states.
 	singleRound    = rule{awaitsLearners: true, releasesLearner: true}
 	votersOnly     = rule{}
 	oneSilent      = rule{silentCount: 1}
@@ -122,6 +122,9 @@ func (c check) createInitialState() (initial state) {
 	}
 	if c.plan != nil && c.roles == nil {
 		initial.replicas[0].role, initial.terms[1].leaderCount = roleLeader, 1
+		if c.omitsUncommittedTail {
+			initial.replicas[0].ledTerm = 1
+		}
 	}
 	return initial
 }

@@ -9,6 +9,7 @@ func (m *model) beginQuarantine(self *replica, actor int) {
 	}
 	self.setRole(roleQuarantined)
 	self.clearReports()
+	self.ledTerm = 0
 	// hasVoted has no effect, because a quarantine ends with it set.
 	self.hasVoted, self.proposal, self.floor, self.configuration = false, 0, 0, self.log.getStoredConfiguration()
 	if m.hasLocalCounter {
@@ -132,7 +133,7 @@ func (m *model) recordReport(self *replica, peer int) {
 			}
 		}
 	}
-	view.hasReported, view.isOutdated, view.reportedEnd = true, false, reporter.log.getEnd()
+	view.hasReported, view.isOutdated, view.reportedEnd = true, false, m.getReportedLog(reporter).getEnd()
 	view.hasLed = isLeader && (m.repeatsReports || m.changeCount > 0)
 	if !self.isRunning() || m.changeCount > 0 {
 		self.reportedTerm = max(self.reportedTerm, reporter.term)
@@ -143,6 +144,14 @@ func (m *model) recordReport(self *replica, peer int) {
 	if m.changeCount > 0 && isLeader && reporter.configuration == self.reportedConfiguration && m.isSettled(reporter) {
 		self.settledTerm = max(self.settledTerm, reporter.term)
 	}
+}
+
+func (m *model) getReportedLog(reporter *replica) raftLog {
+	length := reporter.log.getLength()
+	for reporter.role != roleLeader && length > m.next.terms[reporter.ledTerm].commitLength && reporter.log[length-1].getTerm() == reporter.ledTerm {
+		length--
+	}
+	return reporter.log.getPrefix(length)
 }
 
 func (r *replica) getNewestConfiguration() uint8 {

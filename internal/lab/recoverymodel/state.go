@@ -120,6 +120,8 @@ type replica struct {
 	proposal uint8
 	// floor is zero once log has reached it.
 	floor position
+	// ledTerm is the last term that the replica has led since its start. Only omitsUncommittedTail sets it.
+	ledTerm uint8
 	// hasOldDisk is for the fault assumption only: no rule reads it.
 	hasOldDisk bool
 	// hasReliableDisk is constant, and exempts the replica from old disks.
