@@ -128,7 +128,8 @@ func (t *leadershipTransfer) findMostAdvancedVoter() (best *follower) {
 func (t *leadershipTransfer) findPreferredSuccessor() (best *follower) {
 	g := t.group
 	now, own := g.host.now, g.host.getOwnCondition()
-	if now < g.host.nextRebalanceAt {
+	// Until a change is settled, the successor's election may need a previous voter, whose disk may be slow.
+	if now < g.host.nextRebalanceAt || !own.IsImpaired() && g.isChangingMembership() {
 		return nil
 	}
 	// The next best has a condition below limit.
