@@ -57,7 +57,8 @@ func (a *goldenAccounts) chooseReference(operation command.Operation) uint64 {
 }
 
 func (a *goldenAccounts) queueWrite() {
-	random, player, text := a.choices, economytest.ChooseValue(a.choices, a.players...), ""
+	random, player := a.choices, economytest.ChooseValue(a.choices, a.players...)
+	var text string
 	switch roll := random.IntN(100); {
 	case roll < 20:
 		text = fmt.Sprintf("create_order {side: ORDER_SIDE_%s asset: 'ore' currency: 'gold' quantity: %d limit_unit_price: %d %s}", economytest.ChooseValue(random, "BUY", "SELL"),

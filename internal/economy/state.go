@@ -184,6 +184,6 @@ func (s *State) GetNextDeadline() hlc.Timestamp {
 	if s.drops.Draws.NeedsEntropy() || s.orders.Books.HasWaitingOrders() {
 		return s.context.Clock.Now
 	}
-	timer, _ := s.context.Timers.Peek()
+	timer, _ := s.context.Timers.FindEarliest(0)
 	return timer.Deadline
 }

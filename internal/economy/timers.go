@@ -4,9 +4,10 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/economy/apply"
 )
 
-// Timers that are due together fire at a rate in log time, so that mass expiry
+// Timers of one class that are due together fire at a rate in log time, so that mass expiry
 // takes a small part of each commit round, however frequent the rounds are.
 const (
 	// timerInterval is the time per timer while none is overdue. Each
@@ -17,19 +18,32 @@ const (
 	minTimersPerEntry, maxTimersPerEntry = 4, 256
 )
 
-// getTimerBudget returns how many timers the entry after previousTime may fire.
-func (s *State) getTimerBudget(previousTime hlc.Timestamp) int {
-	earliest, _ := s.context.Timers.Peek()
+// getTimerBudget returns how many timers of a class the entry after previousTime may fire. The first of them has deadline.
+func (s *State) getTimerBudget(previousTime, deadline hlc.Timestamp) int {
 	baseCount := min(int64(max(0, s.context.Clock.Now-previousTime))/timerInterval.Microseconds(), maxTimersPerEntry)
-	catchUpCount := baseCount * int64(max(0, s.context.Clock.Now-earliest.Deadline)) / catchUpDelay.Microseconds()
+	catchUpCount := baseCount * int64(max(0, s.context.Clock.Now-deadline)) / catchUpDelay.Microseconds()
 	return int(min(max(baseCount+catchUpCount, minTimersPerEntry), maxTimersPerEntry))
 }
 
+// fireTimers fires the due timers in order, except those of a class that has spent its budget.
 func (s *State) fireTimers(previousTime hlc.Timestamp) {
-	for range s.getTimerBudget(previousTime) {
-		timer, handle := s.context.Timers.Peek()
-		if handle == 0 || timer.Deadline > s.context.Clock.Now {
+	// A remaining count is zero until the class's first timer.
+	var remainingCounts [apply.TimerClassCount]int
+	for spentClasses := apply.TimerClassSet(0); ; {
+		timer, exists := s.context.Timers.FindEarliest(spentClasses)
+		if !exists || timer.Deadline > s.context.Clock.Now {
 			return
+		}
+		class := apply.GetTimerClass(timer.Kind)
+		budgetClasses := apply.TimerClassSet(1) << class
+		if s.context.Superseded.SharesTimerBudget {
+			class, budgetClasses = 0, ^apply.TimerClassSet(0)
+		}
+		if remainingCounts[class] == 0 {
+			remainingCounts[class] = s.getTimerBudget(previousTime, timer.Deadline)
+		}
+		if remainingCounts[class]--; remainingCounts[class] == 0 {
+			spentClasses |= budgetClasses
 		}
 		s.handlers.timers[timer.Kind](timer.ID)
 		s.deliverLocalMessages()

@@ -11,7 +11,6 @@ import (
 	"github.com/sulvane/sunreach/internal/base/prefetch"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/economy/flat"
 	"github.com/sulvane/sunreach/internal/economy/idempotency"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
 	"github.com/sulvane/sunreach/internal/economy/opentime"
@@ -69,7 +68,7 @@ type Context struct {
 	Currencies []catalog.AssetID
 
 	IDs     objectid.Allocator
-	Timers  flat.TimerHeap
+	Timers  Timers
 	Records records.Store
 	Keys    *idempotency.Table
 

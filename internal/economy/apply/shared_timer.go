@@ -14,7 +14,7 @@ type SharedTimer struct {
 }
 
 // SetTime replaces the timer in timers, or removes it if firesAt is zero.
-func (t *SharedTimer) SetTime(timers *flat.TimerHeap, kind uint8, firesAt hlc.Timestamp) {
+func (t *SharedTimer) SetTime(timers *Timers, kind uint8, firesAt hlc.Timestamp) {
 	if firesAt == t.FiresAt {
 		return
 	}

@@ -12,9 +12,9 @@ type Timer struct {
 	Kind     uint8
 }
 
-// isBefore is a total order, so replicas fire timers in the same order however
+// IsBefore is a total order, so replicas fire timers in the same order however
 // they built their heaps.
-func (t Timer) isBefore(other Timer) bool {
+func (t Timer) IsBefore(other Timer) bool {
 	if t.Deadline != other.Deadline {
 		return t.Deadline < other.Deadline
 	}
@@ -78,15 +78,15 @@ func (h *TimerHeap) Remove(handle Handle) {
 
 // siftNode stores node at the vacant index and restores the heap order.
 func (h *TimerHeap) siftNode(index int, node timerNode) {
-	for parent := (index - 1) / 2; index > 0 && node.timer.isBefore(h.nodes.Get(parent).timer); parent = (index - 1) / 2 {
+	for parent := (index - 1) / 2; index > 0 && node.timer.IsBefore(h.nodes.Get(parent).timer); parent = (index - 1) / 2 {
 		h.setNode(index, *h.nodes.Get(parent))
 		index = parent
 	}
 	for child := 2*index + 1; child < h.nodes.Len(); child = 2*index + 1 {
-		if child+1 < h.nodes.Len() && h.nodes.Get(child+1).timer.isBefore(h.nodes.Get(child).timer) {
+		if child+1 < h.nodes.Len() && h.nodes.Get(child+1).timer.IsBefore(h.nodes.Get(child).timer) {
 			child++
 		}
-		if !h.nodes.Get(child).timer.isBefore(node.timer) {
+		if !h.nodes.Get(child).timer.IsBefore(node.timer) {
 			break
 		}
 		h.setNode(index, *h.nodes.Get(child))

@@ -38,7 +38,7 @@ var outagesKey = []byte{kv.SpaceState, recordDeadlines}
 
 // tradingOutages sums the periods for which trading was switched off on the shard.
 type tradingOutages struct {
-	timers *flat.TimerHeap
+	timers *apply.Timers
 	// endedDuration is that of the periods that have ended. startedAt is zero while trading is on.
 	endedDuration, startedAt hlc.Timestamp
 	// periods has the latest of those that have ended under format.Version3, in order.

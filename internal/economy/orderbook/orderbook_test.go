@@ -382,6 +382,53 @@ func (w bookWorld) addUnitOrders(shard topology.ShardID, count int, options stri
 	return seller, keys
 }
 
+// addOtherBook adds an asset whose book is on the shard of ore's, and returns a function that queues one order on it.
+func (w bookWorld) addOtherBook() (queueOrder func() command.KeyID) {
+	shard, asset := w.getBookShard("ore"), "salt"
+	for w.getBookShard(asset) != shard {
+		asset += "y"
+	}
+	w.BroadcastWrite("update_catalog {catalog_toml: %q}", strings.Replace(economytest.CatalogTOML, "[\n", fmt.Sprintf("[{id = 13, name = %q, kind = 'stackable'},", asset), 1))
+	bystander := w.AddPlayer(shard, 0)
+	w.MintAsset(bystander, asset, 1)
+	return func() command.KeyID {
+		return w.QueueWrite(bystander, w.NewKey(), "%s", strings.Replace(formatOrder(sell, 1, 1, rest), "ore", asset, 1))
+	}
+}
+
+func TestObsoleteOrdersDelayNoOtherBook(t *testing.T) {
+	t.Parallel()
+	w := newBookWorld(t)
+	book := w.ByID[w.getBookShard("ore")]
+	frozen, _ := w.addUnitOrders(book.ID, 6*orderbook.MaxMatchCount, rest)
+	w.addUnitOrders(book.ID, 1, rest)
+	queueOtherOrder, firstBuyer, secondBuyer := w.addOtherBook(), w.addTrader(book.ID), w.addTrader(book.ID)
+	w.SetFrozen(frozen, true)
+	firstKey, secondKey := w.QueueWrite(firstBuyer, w.NewKey(), "%s", formatOrder(buy, 1, 1, "")), w.QueueWrite(secondBuyer, w.NewKey(), "%s", formatOrder(buy, 1, 1, ""))
+	otherKey := queueOtherOrder()
+	for range 3 {
+		w.CommitEntry(book)
+		w.RequireReload()
+	}
+	w.RequireCode(otherKey, "ok")
+	w.RequireCode(firstKey, "pending")
+	w.RunUntilIdle()
+	w.RequireCode(firstKey, "ok")
+	w.RequireCode(secondKey, "insufficient_quantity")
+}
+
+func TestMassExpiryOfOrdersDelaysNoOtherKindOfTimer(t *testing.T) {
+	t.Parallel()
+	w := newBookWorld(t)
+	book := w.ByID[w.getBookShard("ore")]
+	seller, _ := w.addUnitOrders(book.ID, 3000, "duration_ms: 5000")
+	listing := w.RequireWrite("ok", w.addTrader(book.ID), "create_listing {item {asset: 'ore' quantity: 1} currency: 'gold' unit_price: 1 duration_ms: 5100}").Reference
+	w.Now = w.Now.Add(5500 * time.Millisecond)
+	w.CommitEntry(book)
+	economytest.RequireEqual(t, "state of the listing", w.GetListing(listing).GetState(), sunreachv1.ListingState_LISTING_STATE_EXPIRED)
+	economytest.RequireEqual(t, "some orders have yet to expire", w.GetPlayer(seller).GetAvailable()[0].GetQuantity() < 3000, true)
+}
+
 func TestWorkPerEntryIsBounded(t *testing.T) {
 	t.Parallel()
 	const buyerCount, quantity = 12, 500
@@ -389,13 +436,7 @@ func TestWorkPerEntryIsBounded(t *testing.T) {
 	book := w.ByID[w.getBookShard("ore")]
 	w.addUnitOrders(w.getRemoteShard(), buyerCount*quantity, rest)
 	// Another book of the same shard must not wait for the whole queue.
-	otherAsset := "salt"
-	for w.getBookShard(otherAsset) != book.ID {
-		otherAsset += "y"
-	}
-	w.BroadcastWrite("update_catalog {catalog_toml: %q}", strings.Replace(economytest.CatalogTOML, "[\n", fmt.Sprintf("[{id = 13, name = %q, kind = 'stackable'},", otherAsset), 1))
-	bystander := w.AddPlayer(book.ID, 0)
-	w.MintAsset(bystander, otherAsset, 1)
+	queueOtherOrder := w.addOtherBook()
 	var buyers []string
 	for range buyerCount + 1 {
 		buyers = append(buyers, w.AddPlayer(book.ID, 1000))
@@ -404,7 +445,7 @@ func TestWorkPerEntryIsBounded(t *testing.T) {
 	for _, buyer := range buyers {
 		keys = append(keys, w.QueueWrite(buyer, w.NewKey(), "%s", formatOrder(buy, quantity, 1, "all_or_none: true")))
 	}
-	otherKey := w.QueueWrite(bystander, w.NewKey(), "%s", strings.Replace(formatOrder(sell, 1, 1, rest), "ore", otherAsset, 1))
+	otherKey := queueOtherOrder()
 	w.CommitEntry(book)
 	economytest.RequireEqual(t, "codes after one entry", w.CountCodes(keys), "ok:4 pending:9")
 	w.CheckInvariants()

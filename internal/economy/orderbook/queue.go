@@ -16,6 +16,8 @@ type waitingOrder struct {
 	holdID uint64
 	// startTag is the order's position in the queue.
 	startTag int64
+	// nextKey is that of the book's next waiting order, or zero. It is not stored.
+	nextKey uint64
 	// externalReference is in queue.references.
 	externalReference flat.Handle
 }
@@ -30,16 +32,10 @@ type waitingRow = records.Row[waitingOrder]
 // So expensive orders delay only their own book.
 type queue struct {
 	rows records.Table[waitingOrder]
-	// byStartTag and backlogs are indexes of rows. The latter is keyed by getMarketKey.
+	// byStartTag has each book's first row, and lastKeys its last one, by getMarketKey.
 	byStartTag flat.TimerHeap
-	backlogs   flat.Map[uint64, backlog]
+	lastKeys   flat.Map[uint64, uint64]
 	references records.Blobs
-}
-
-// backlog is the waiting orders of one book.
-type backlog struct {
-	orderCount int
-	finishTag  int64
 }
 
 func (q *queue) appendWaiting(buffer []byte, source *waitingRow) []byte {
@@ -58,34 +54,46 @@ func (b *Books) loadWaiting(decoder *wire.Decoder, target *waitingRow) {
 
 func (q *queue) addOrder(key uint64, order *bookOrder, holdID uint64, externalReference []byte) {
 	first, _ := q.byStartTag.Peek()
-	earlier, _ := q.backlogs.Get(getMarketKey(order.Market))
+	startTag := int64(first.Deadline)
+	if lastKey, exists := q.lastKeys.Get(getMarketKey(order.Market)); exists {
+		startTag = max(startTag, q.rows.Find(lastKey).Value.getFinishTag())
+	}
 	created := q.rows.Insert(key)
-	created.Value = waitingOrder{*order, holdID, max(int64(first.Deadline), earlier.finishTag), q.references.Store(externalReference)}
+	created.Value = waitingOrder{bookOrder: *order, holdID: holdID, startTag: startTag, externalReference: q.references.Store(externalReference)}
 	q.indexRow(created)
 }
 
 func (q *queue) indexRow(target *waitingRow) {
-	order := &target.Value
-	earlier, _ := q.backlogs.Get(getMarketKey(order.Market))
-	q.backlogs.Set(getMarketKey(order.Market), backlog{earlier.orderCount + 1, order.getFinishTag()})
-	q.byStartTag.Add(flat.Timer{Deadline: hlc.Timestamp(order.startTag), ID: target.Key})
+	if lastKey, exists := q.lastKeys.Get(getMarketKey(target.Value.Market)); exists {
+		q.rows.Find(lastKey).Value.nextKey = target.Key
+	} else {
+		q.scheduleRow(target, 0)
+	}
+	q.lastKeys.Set(getMarketKey(target.Value.Market), target.Key)
 }
 
-func (q *queue) getFirst() *waitingRow {
-	first, _ := q.byStartTag.Peek()
+// scheduleRow gives a book's first row its turn, at minStartTag or later.
+func (q *queue) scheduleRow(target *waitingRow, minStartTag int64) {
+	if target.Value.startTag < minStartTag {
+		q.rows.Edit(target).startTag = minStartTag
+	}
+	q.byStartTag.Add(flat.Timer{Deadline: hlc.Timestamp(target.Value.startTag), ID: target.Key})
+}
+
+// takeFirst returns the row whose turn it is. The caller must pass it to scheduleRow or removeRow.
+func (q *queue) takeFirst() *waitingRow {
+	first, handle := q.byStartTag.Peek()
+	q.byStartTag.Remove(handle)
 	return q.rows.Find(first.ID)
 }
 
-func (q *queue) removeFirst() {
-	target := q.getFirst()
-	key := getMarketKey(target.Value.Market)
-	if current, _ := q.backlogs.Get(key); current.orderCount == 1 {
-		q.backlogs.Delete(key)
+// removeRow gives the book's next order its turn, at minStartTag or later.
+func (q *queue) removeRow(target *waitingRow, minStartTag int64) {
+	if target.Value.nextKey == 0 {
+		q.lastKeys.Delete(getMarketKey(target.Value.Market))
 	} else {
-		q.backlogs.Set(key, backlog{current.orderCount - 1, current.finishTag})
+		q.scheduleRow(q.rows.Find(target.Value.nextKey), minStartTag)
 	}
-	_, handle := q.byStartTag.Peek()
-	q.byStartTag.Remove(handle)
 	externalReference := target.Value.externalReference
 	q.rows.Remove(target)
 	q.references.Free(externalReference)
@@ -107,12 +115,22 @@ func (b *Books) HasWaitingOrders() bool { return b.queue.rows.Len() > 0 }
 // BeginEntry renews the budget, and spends it on the waiting orders. It follows the advance of the open time.
 func (b *Books) BeginEntry() {
 	for b.workBudget = entryWorkBudget; b.workBudget > 0 && b.HasWaitingOrders(); {
-		order := &b.queue.getFirst().Value
-		if b.ExternalReference = b.queue.references.AppendContents(nil, order.externalReference); b.executeOrder(&order.bookOrder, order.holdID) {
-			escrow := order.GetEscrow(order.Quantity)
-			b.Holdings.Move(order.getPosition(), holdings.InMessage(order.player), &escrow, nil)
-			b.queue.removeFirst()
+		first, previousBudget := b.queue.takeFirst(), b.workBudget
+		order := &first.Value
+		b.ExternalReference = b.queue.references.AppendContents(nil, order.externalReference)
+		isDecided := b.executeOrder(&order.bookOrder, order.holdID)
+		// The book's next turn follows the work that this one has taken.
+		nextStartTag := order.startTag + int64(previousBudget-b.workBudget)/changeCost
+		if b.Superseded.ChargesOrdersByQuantity {
+			nextStartTag = 0
 		}
+		if !isDecided {
+			b.queue.scheduleRow(first, nextStartTag)
+			continue
+		}
+		escrow := order.GetEscrow(order.Quantity)
+		b.Holdings.Move(order.getPosition(), holdings.InMessage(order.player), &escrow, nil)
+		b.queue.removeRow(first, nextStartTag)
 	}
 	b.ExternalReference = nil
 	b.ScheduleExpiry()

@@ -10,6 +10,10 @@ type untilVersion4 struct {
 	KeepsTradesOfClosedIDs bool
 	// StartsDurationsAtLowerBound counts the duration of a trade or a mail from the shard's time, however far that may lag.
 	StartsDurationsAtLowerBound bool
+	// SharesTimerBudget gives all classes of timer one rate, which the earliest take.
+	SharesTimerBudget bool
+	// ChargesOrdersByQuantity lets a waiting order keep its turn, whatever work it has caused.
+	ChargesOrdersByQuantity bool
 	// RecordsReceiptWithoutPlayer makes player_not_found final for the permanent key of a redeem_receipt.
 	RecordsReceiptWithoutPlayer bool
 }
@@ -19,5 +23,7 @@ var rulesOfVersion4 = untilVersion4{
 	KeepsTradesOfClosedIDs:      true,
 	LimitsRepayments:            true,
 	StartsDurationsAtLowerBound: true,
+	SharesTimerBudget:           true,
+	ChargesOrdersByQuantity:     true,
 	RecordsReceiptWithoutPlayer: true,
 }

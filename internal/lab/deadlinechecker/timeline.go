@@ -102,7 +102,7 @@ func (t *timeline) appendEntry(view economy.View, output *economy.Output, trueTi
 	if next.advanceOpenTime(previous); maps.Equal(next.drops, previous.drops) {
 		next.drops = previous.drops
 	}
-	if timer, handle := view.Timers.Peek(); handle != 0 && timer.Deadline <= next.cellTime {
+	if timer, exists := view.Timers.FindEarliest(0); exists && timer.Deadline <= next.cellTime {
 		next.backlogStart = cmp.Or(previous.backlogStart, previous.cellTime)
 	}
 	for _, value := range view.Settings.ListSwitches() {
