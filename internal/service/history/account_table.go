@@ -32,11 +32,12 @@ type accountTable struct {
 
 func (t *accountTable) addSubscription(added *subscription) {
 	// Most accounts have one subscription. They share a list, so that the collector has no object to mark for each.
+	// A longer list belongs to one account, and is modified in place.
 	onlyAdded := []*subscription{added}
 	for account := range added.accounts {
 		others, isKnown := t.subscriptions[account]
 		if len(others) > 0 {
-			t.subscriptions[account] = slices.Concat(others, onlyAdded)
+			t.subscriptions[account] = append(others, added)
 			continue
 		}
 		if t.subscriptions[account], t.activeCount = onlyAdded, t.activeCount+1; !isKnown {
@@ -48,7 +49,8 @@ func (t *accountTable) addSubscription(added *subscription) {
 func (t *accountTable) removeSubscription(removed *subscription) {
 	for account := range removed.accounts {
 		if current := t.subscriptions[account]; len(current) > 1 {
-			t.subscriptions[account] = slices.DeleteFunc(slices.Clone(current), func(other *subscription) bool { return other == removed })
+			index := slices.Index(current, removed)
+			t.subscriptions[account] = slices.Delete(current, index, index+1)
 		} else {
 			t.subscriptions[account], t.activeCount = nil, t.activeCount-1
 		}

@@ -36,8 +36,9 @@ func (d *dispatcher) selectCatchUpSequence() (selected uint64, isFound bool) {
 		if subscribed.isFull() {
 			continue
 		}
-		if sequences[subscribed.nextSequence] = struct{}{}; subscribed.servedReadIndex < oldestReadIndex {
-			selected, oldestReadIndex = subscribed.nextSequence, subscribed.servedReadIndex
+		sequences[subscribed.nextSequence] = struct{}{}
+		if readIndex := max(subscribed.joinedReadIndex, subscribed.servedReadIndex); readIndex < oldestReadIndex {
+			selected, oldestReadIndex = subscribed.nextSequence, readIndex
 		}
 	}
 	if d.readIndex%fairReadPeriod != 0 {

@@ -14,7 +14,7 @@ import (
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
-// maxJoinDistance is how many entries a stream may be behind the live dispatcher when it joins. One filtered read covers them.
+// maxJoinDistance is how many entries a stream may be behind the live dispatcher when it joins. One filtered read usually covers them.
 const maxJoinDistance = 1 << 15
 
 // lookupGroupSize is the number of entries whose accounts are looked up in one loop, so that their cache misses overlap.
@@ -44,6 +44,9 @@ type dispatcher struct {
 	readIndex uint64
 	// ledgerEnd is the ledger's next sequence number as of the last answer.
 	ledgerEnd uint64
+	// frontSequence is the greatest end of a read. minSequence is its value after the last read that has not reached the ledger's end.
+	// The live dispatcher serves no subscription before minSequence, so of two consecutive reads at least one passes frontSequence.
+	frontSequence, minSequence uint64
 	// isMissing says that the last read failed.
 	isMissing bool
 	// entries is the buffer of dispatchEntries.
@@ -55,7 +58,7 @@ type dispatcher struct {
 func (r *shardReader) subscribe(shard topology.ShardID, added *subscription, hasCaughtUp bool) {
 	live := r.getDispatcher(dispatcherKey{shard: shard})
 	live.mutex.Lock()
-	if live.stop == nil && hasCaughtUp || live.stop != nil && added.nextSequence+maxJoinDistance >= live.ledgerEnd {
+	if live.stop == nil && hasCaughtUp || live.stop != nil && added.nextSequence+maxJoinDistance >= live.ledgerEnd && added.nextSequence >= live.minSequence {
 		defer live.mutex.Unlock()
 		live.addSubscription(added)
 		return
@@ -81,7 +84,7 @@ func (d *dispatcher) addSubscription(added *subscription) {
 		var ctx context.Context
 		ctx, d.stop = context.WithCancel(context.Background())
 		d.wake, d.subscriptions, d.ledgerEnd, d.isMissing = make(chan struct{}, 1), map[*subscription]struct{}{}, added.nextSequence, false
-		d.accounts.subscriptions = map[uint64][]*subscription{}
+		d.accounts.subscriptions, d.frontSequence, d.minSequence = map[uint64][]*subscription{}, 0, 0
 		go d.runIsolated(ctx, d.wake)
 	}
 	added.dispatcher, added.joinedReadIndex, d.subscriptions[added] = d, d.readIndex, struct{}{}
@@ -169,11 +172,11 @@ func (d *dispatcher) beginRead(ctx context.Context) *sunreachv1.ReadShardLedgerR
 	return request
 }
 
-// selectLiveSequence returns the least sequence of the subscriptions. It first detaches those whose streams are too slow.
+// selectLiveSequence returns the least sequence of the subscriptions. It first detaches those whose streams are too slow or too far behind.
 func (d *dispatcher) selectLiveSequence() (selected uint64, isFound bool) {
 	selected = math.MaxUint64
 	for subscribed := range d.subscriptions {
-		if subscribed.isFull() {
+		if subscribed.isFull() || subscribed.nextSequence < d.minSequence {
 			subscribed.hasCaughtUp = false
 			subscribed.detach(nil)
 		} else {
@@ -196,7 +199,7 @@ func (d *dispatcher) finishRead(ctx context.Context, request *sunreachv1.ReadSha
 	if d.isMissing = answer.err != nil; d.isMissing {
 		return 0
 	}
-	d.ledgerEnd = answer.GetNextSequence()
+	d.recordBounds(answer)
 	served := make([]*subscription, 0, len(d.subscriptions))
 	for subscribed := range d.subscriptions {
 		if subscribed.joinedReadIndex == d.readIndex {
@@ -228,6 +231,17 @@ func (d *dispatcher) finishRead(ctx context.Context, request *sunreachv1.ReadSha
 		}
 	}
 	return entryCount
+}
+
+// recordBounds sets ledgerEnd, frontSequence and minSequence from the answer to a read.
+func (d *dispatcher) recordBounds(answer *chunk) {
+	if d.ledgerEnd = answer.GetNextSequence(); d.frontSequence == 0 {
+		// The stream that has started the dispatcher may have caught up long ago.
+		d.frontSequence = d.ledgerEnd - min(d.ledgerEnd, maxJoinDistance)
+	}
+	if d.frontSequence = max(d.frontSequence, answer.GetEndSequence()); answer.GetEndSequence() < d.ledgerEnd {
+		d.minSequence = d.frontSequence
+	}
 }
 
 // dispatchEntries empties entries, and returns the number of copies that the subscriptions of the current read have got.
