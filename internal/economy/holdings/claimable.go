@@ -1,6 +1,9 @@
 package holdings
 
 import (
+	"iter"
+	"slices"
+
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/economy/command"
 )
@@ -21,6 +24,31 @@ func (h *Holdings) CheckClaimable(owner *Player, amounts []command.Amount) comma
 		}
 	}
 	return command.Passed
+}
+
+// ClaimCandidates iterates by asset ID over a subset of ClaimableStacks that has each stack with a positive GetHeadroom. A full inventory
+// takes only currencies and what owner has or owes, so the work is then bounded by their number, however many stacks are claimable.
+func (h *Holdings) ClaimCandidates(owner *Player, hasFreeSlot bool) iter.Seq2[catalog.AssetID, *Sum] {
+	claimable := h.getExtension(owner).claimableStacks
+	if hasFreeSlot || claimable.Len() <= owner.Value.stacks.Len()+len(h.context.Currencies) {
+		return h.ClaimableStacks(owner)
+	}
+	assets := slices.Clone(h.context.Currencies)
+	for asset := range h.stacks.AllFrom(owner.Value.stacks, 0) {
+		assets = append(assets, catalog.AssetID(asset))
+	}
+	for _, debt := range h.ListDebts(owner) {
+		assets = append(assets, debt.Asset)
+	}
+	slices.Sort(assets)
+	assets = slices.Compact(assets)
+	return func(yield func(catalog.AssetID, *Sum) bool) {
+		for _, asset := range assets {
+			if sum := h.sums.Get(claimable, asset); sum != nil && !yield(asset, sum) {
+				return
+			}
+		}
+	}
 }
 
 // CheckRoom passes if amounts, which CheckClaimable has passed, fit together in the inventory.

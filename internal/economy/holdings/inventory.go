@@ -70,10 +70,12 @@ func (h *Holdings) putAvailable(owner *Player, amount *command.Amount, ignoresLi
 	return ledger.HoldingAvailable, h.changeBalance(owner, amount.Asset, &position, amount.Quantity)
 }
 
-// GetHeadroom returns the greatest quantity of a currency or stackable item that
-// repays a debt or fits in the inventory. It is negative if the balance exceeds a lowered limit.
-func (h *Holdings) GetHeadroom(owner *Player, asset catalog.AssetID) int64 {
-	headroom := h.getHeadroom(owner, h.getAsset(asset), h.GetBalance(owner, asset))
+// GetHeadroom returns the greatest quantity of a currency or stackable item that repays a debt or fits in the
+// inventory. It is negative if the balance exceeds a lowered limit. hasFreeSlot is the result of HasFreeSlot.
+func (h *Holdings) GetHeadroom(owner *Player, asset catalog.AssetID, hasFreeSlot bool) (headroom int64) {
+	if definition, balance := h.getAsset(asset), h.GetBalance(owner, asset); balance != 0 || definition.Kind == catalog.KindCurrency || hasFreeSlot {
+		headroom = definition.BalanceLimit - balance
+	}
 	return headroom + h.getRepayment(owner, asset, math.MaxInt64-max(0, headroom))
 }
 
@@ -91,14 +93,27 @@ func (h *Holdings) getHeadroom(owner *Player, asset *catalog.Asset, balance int6
 func (h *Holdings) HasFreeSlot(owner *Player) bool { return h.hasFreeSlots(owner, 1) }
 
 func (h *Holdings) hasFreeSlots(owner *Player, slotCount int) bool {
-	currencies := h.context.Currencies
 	freeCount := h.context.Catalog.GetRules().InventoryCapacity - owner.Value.stacks.Len() - owner.Value.serials.Len()
-	for index := 0; freeCount < slotCount && index < len(currencies); index++ {
-		if h.GetBalance(owner, currencies[index]) != 0 {
-			freeCount++ // A currency is in stacks, but uses no slot.
+	// A currency is in stacks, but uses no slot.
+	return freeCount >= slotCount || freeCount+h.countHeldCurrencies(owner) >= slotCount
+}
+
+// countHeldCurrencies returns the number of currencies that owner has available. It visits the catalog's currencies or the stacks, whichever are fewer.
+func (h *Holdings) countHeldCurrencies(owner *Player) (count int) {
+	if owner.Value.stacks.Len() < len(h.context.Currencies) {
+		for asset := range h.stacks.AllFrom(owner.Value.stacks, 0) {
+			if h.getAsset(catalog.AssetID(asset)).Kind == catalog.KindCurrency {
+				count++
+			}
+		}
+		return count
+	}
+	for _, currency := range h.context.Currencies {
+		if h.GetBalance(owner, currency) != 0 {
+			count++
 		}
 	}
-	return freeCount >= slotCount
+	return count
 }
 
 // changeBalance returns the new balance.

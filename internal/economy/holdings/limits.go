@@ -18,13 +18,7 @@ func (l Limits) Max(other Limits) Limits {
 
 // CountUsedSlots returns the number of inventory slots that owner's available items use.
 func (h *Holdings) CountUsedSlots(owner *Player) int {
-	count := owner.Value.stacks.Len() + owner.Value.serials.Len()
-	for _, currency := range h.context.Currencies {
-		if h.GetBalance(owner, currency) != 0 {
-			count--
-		}
-	}
-	return count
+	return owner.Value.stacks.Len() + owner.Value.serials.Len() - h.countHeldCurrencies(owner)
 }
 
 // GetExcess returns the balance of id if owner has it above its limit, and the number of used

@@ -38,21 +38,24 @@ func (r *Rules) executeClaimDeliveries(request *command.Command, owner *holdings
 
 // claimWhatFits moves as much as fits: stacks by asset ID, then unique items by serial.
 func (r *Rules) claimWhatFits(owner *holdings.Player) command.Result {
-	cause := holdings.Cause{Kind: ledger.KindClaimed}
-	for _, amount := range r.listClaimCandidates(r.Holdings.ChangePlayer(owner)) {
+	cause, hasFreeSlot := holdings.Cause{Kind: ledger.KindClaimed}, r.Holdings.HasFreeSlot(r.Holdings.ChangePlayer(owner))
+	for _, amount := range r.listClaimCandidates(owner, hasFreeSlot) {
 		if amount.Serial == 0 {
-			amount.Quantity = max(0, min(amount.Quantity, r.Holdings.GetHeadroom(owner, amount.Asset)))
-		} else if !r.Holdings.HasFreeSlot(owner) {
+			amount.Quantity = max(0, min(amount.Quantity, r.Holdings.GetHeadroom(owner, amount.Asset, hasFreeSlot)))
+		} else if !hasFreeSlot {
 			break
 		}
-		r.Holdings.Move(holdings.InClaimable(owner), holdings.InInventory(owner), &amount, &cause)
+		if amount.Quantity > 0 {
+			r.Holdings.Move(holdings.InClaimable(owner), holdings.InInventory(owner), &amount, &cause)
+			hasFreeSlot = r.Holdings.HasFreeSlot(owner)
+		}
 	}
 	return command.Succeeded
 }
 
-func (r *Rules) listClaimCandidates(owner *holdings.Player) (candidates []command.Amount) {
-	for asset, sum := range r.Holdings.ClaimableStacks(owner) {
-		if r.Holdings.GetHeadroom(owner, asset) <= 0 {
+func (r *Rules) listClaimCandidates(owner *holdings.Player, hasFreeSlot bool) (candidates []command.Amount) {
+	for asset, sum := range r.Holdings.ClaimCandidates(owner, hasFreeSlot) {
+		if r.Holdings.GetHeadroom(owner, asset, hasFreeSlot) <= 0 {
 			continue
 		}
 		if candidates = append(candidates, command.Amount{Asset: asset, Quantity: sum.GetPortion()}); len(candidates) == maxClaimCount {
