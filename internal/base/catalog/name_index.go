@@ -2,11 +2,8 @@ package catalog
 
 import (
 	"bytes"
-	"index/suffixarray"
+	"encoding/binary"
 	"slices"
-	"strings"
-	"unicode/utf8"
-	"unique"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 )
@@ -16,120 +13,47 @@ const (
 	cachedWordCount = 1024
 	// rebuildDivisor sets the share of new and renamed assets from which PrepareNameSearch indexes all names again.
 	rebuildDivisor = 16
-	// maxLookupCount is the number of occurrences from which a scan of the text is faster than the random accesses of a suffix array.
-	maxLookupCount = 16_384
+	// A search looks up maxFrequentLookupCount frequent words that the cache lacks. It compares further words with
+	// the names that are left, once those are at most one in candidateDivisor. A repeated search so fills the cache.
+	maxFrequentLookupCount, candidateDivisor = 2, 4
 )
-
-// textIndex has the folded names and display names of some assets of source. It is immutable.
-type textIndex struct {
-	source *Catalog
-	// The text has a section for the name and the display name of each asset, and one for each translation. assets and locales have
-	// an element for each section. The locale of the first kind is empty. assetCount is the number of that kind.
-	assets     []*Asset
-	locales    []string
-	assetCount int
-	// symbols numbers the weights in use, so that most take one byte of the text.
-	// The text has them in UTF-8, in which a match cannot begin inside a symbol.
-	symbols map[uint32]rune
-	text    []byte
-	// endOffsets has the end of each section, which is a space.
-	endOffsets []int32
-	// suffixes takes much longer to build than the rest. Without it, a search scans text.
-	suffixes *suffixarray.Index
-}
-
-func buildTextIndex(source *Catalog, assets []*Asset) *textIndex {
-	folder := textFolders.Get().(*textFolder)
-	defer textFolders.Put(folder)
-	texts := &textIndex{source: source, assetCount: len(assets), symbols: map[uint32]rune{}}
-	var asciiSymbols [utf8.RuneSelf][]byte
-	for character := range asciiSymbols {
-		asciiSymbols[character] = texts.appendSymbols(nil, folder.listWeights(normalizeText(string(rune(character)))))
-	}
-	appendSection := func(asset *Asset, locale string, names ...string) {
-		for _, name := range names {
-			if utf8.RuneCountInString(name) != len(name) {
-				texts.text = texts.appendSymbols(texts.text, folder.listWeights(normalizeText(name)))
-				continue
-			}
-			for _, character := range []byte(name) {
-				texts.text = append(texts.text, asciiSymbols[character]...)
-			}
-		}
-		texts.assets, texts.locales, texts.endOffsets = append(texts.assets, asset), append(texts.locales, locale), append(texts.endOffsets, int32(len(texts.text)-1))
-	}
-	for _, asset := range assets {
-		appendSection(asset, "", asset.Name, " ", asset.DisplayName, " ")
-		for locale, name := range asset.DisplayNames.All() {
-			appendSection(asset, unique.Make(locale).Value(), name, " ")
-		}
-	}
-	return texts
-}
-
-func (t *textIndex) appendSymbols(text []byte, weights []uint32) []byte {
-	const surrogateStart, surrogateCount = 0xD800, 0x800
-	for _, weight := range weights {
-		symbol, exists := t.symbols[weight]
-		if !exists {
-			if symbol = rune(len(t.symbols)); symbol >= surrogateStart {
-				symbol += surrogateCount
-			}
-			t.symbols[weight] = symbol
-		}
-		text = utf8.AppendRune(text, symbol)
-	}
-	return text
-}
-
-// findAssets returns the assets whose names for locale have a word, possibly with repetitions.
-func (t *textIndex) findAssets(weights []uint32, locale string) (found []*Asset) {
-	addSection := func(index int) {
-		if suffix, hasPrefix := strings.CutPrefix(locale, t.locales[index]); t.locales[index] == "" || hasPrefix && (suffix == "" || suffix[0] == '-') {
-			found = append(found, t.assets[index])
-		}
-	}
-	var word []byte
-	for _, weight := range weights {
-		symbol, exists := t.symbols[weight]
-		if !exists {
-			return nil
-		}
-		word = utf8.AppendRune(word, symbol)
-	}
-	if t.suffixes != nil {
-		if offsets := t.suffixes.Lookup(word, maxLookupCount); len(offsets) < maxLookupCount {
-			for _, offset := range offsets {
-				index, _ := slices.BinarySearch(t.endOffsets, int32(offset))
-				addSection(index)
-			}
-			return found
-		}
-	}
-	for start, index := 0, 0; ; start = int(t.endOffsets[index]) + 1 {
-		offset := bytes.Index(t.text[start:], word)
-		if offset < 0 {
-			return found
-		}
-		for int(t.endOffsets[index]) < start+offset {
-			index++
-		}
-		addSection(index)
-	}
-}
 
 // nameIndex has the current names of each asset of a catalog in one of its parts.
 type nameIndex struct {
-	parts []*textIndex
-	// frequentWords has the matches of normalized words with more than maxListedAssetCount occurrences.
-	frequentWords *lru.Cache[localizedWord, *Selection]
+	parts []namePart
+	// frequentWords has the matches of words with more than maxListedAssetCount occurrences.
+	// A key has a word's weights and a result of resolveLocale, so all requests with the same matches share it.
+	frequentWords *lru.Cache[string, *Selection]
 }
 
-type localizedWord struct{ word, locale string }
+// namePart is a textIndex, which may be of an earlier catalog.
+type namePart struct {
+	*textIndex
+	// slots has the result of findSlot for each of assets, or -1 if the catalog has other names for it.
+	slots []int32
+}
 
-func newNameIndex(parts ...*textIndex) *nameIndex {
-	frequentWords, _ := lru.New[localizedWord, *Selection](cachedWordCount) // It fails only for a size below 1.
-	return &nameIndex{parts, frequentWords}
+func (c *Catalog) newNameIndex(texts ...*textIndex) *nameIndex {
+	names := &nameIndex{}
+	names.frequentWords, _ = lru.New[string, *Selection](cachedWordCount) // It fails only for a size below 1.
+	for _, source := range texts {
+		part := namePart{source, make([]int32, len(source.assets))}
+		for index, asset := range source.assets {
+			if part.slots[index] = -1; source.source == c || c.hasSameNames(asset) {
+				part.slots[index] = c.findSlot(asset.ID)
+			}
+		}
+		names.parts = append(names.parts, part)
+	}
+	return names
+}
+
+// resolveLocale returns the longest prefix of locale that has translations.
+func (n *nameIndex) resolveLocale(locale string) string {
+	for locale != "" && !slices.ContainsFunc(n.parts, func(part namePart) bool { return part.columns[locale] != nil }) {
+		locale = getParentLocale(locale)
+	}
+	return locale
 }
 
 // hasSameNames reports whether c has asset with the texts that a search matches.
@@ -151,16 +75,16 @@ func (c *Catalog) InheritNameIndex(previous *Catalog) {
 func (c *Catalog) PrepareNameSearch() {
 	c.getPropertyIndex()
 	parts := c.getNameIndex().parts
-	if scanned := parts[len(parts)-1]; scanned.suffixes == nil && scanned.assetCount > c.CountAssets()/rebuildDivisor {
+	if scanned := parts[len(parts)-1]; !scanned.hasSuffixes && len(scanned.assets) > c.CountAssets()/rebuildDivisor {
 		texts := buildTextIndex(c, c.ListChangedAssets(nil))
-		texts.suffixes = suffixarray.New(texts.text)
+		texts.buildSuffixArrays()
 		c.baseTexts.Store(texts)
-		c.names.Store(newNameIndex(texts))
+		c.names.Store(c.newNameIndex(texts))
 	}
 }
 
 func (c *Catalog) getNameIndex() *nameIndex {
-	c.namesOnce.Do(func() { c.names.Store(newNameIndex(c.buildNameParts()...)) })
+	c.namesOnce.Do(func() { c.names.Store(c.newNameIndex(c.buildNameParts()...)) })
 	return c.names.Load()
 }
 
@@ -176,41 +100,106 @@ func (c *Catalog) buildNameParts() []*textIndex {
 // word. It ignores letter case, accents, width, apostrophes and Unicode normalization. The names are an asset's name, its display name,
 // and its translations for a normalized locale and for that one's prefixes: "de" for "de-at". locale may be empty.
 func (c *Catalog) SelectName(text, locale string) *Selection {
-	var matches *Selection
+	names, folder := c.getNameIndex(), textFolders.Get().(*textFolder)
+	defer textFolders.Put(folder)
+	search := nameSearch{nameIndex: names, catalog: c, locale: names.resolveLocale(locale)}
 	for _, word := range splitWords(normalizeText(text)) {
-		if selected := c.selectWord(word, locale); selected != nil {
-			matches = matches.Intersect(selected)
+		if weights := folder.listWeights(word); len(weights) > 0 && (search.matches == nil || search.matches.Len() > 0) {
+			search.addWord(weights)
 		}
 	}
-	if matches == nil {
+	if search.matches == nil {
 		return c.newSelection(nil)
 	}
-	return matches
+	return search.matches
 }
 
-// selectWord returns nil if all characters of the normalized word are ignored.
-func (c *Catalog) selectWord(word, locale string) *Selection {
-	names := c.getNameIndex()
-	if cached, exists := names.frequentWords.Get(localizedWord{word, locale}); exists {
-		return cached
+// CountNameWords returns the number of words that SelectName finds in text.
+func CountNameWords(text string) int { return len(splitWords(normalizeText(text))) }
+
+// nameSearch is the state of one SelectName.
+type nameSearch struct {
+	*nameIndex
+	catalog *Catalog
+	locale  string
+	// matches is nil before the first word.
+	matches             *Selection
+	frequentLookupCount int
+	// candidates has the names of matches from the first compareWord on.
+	candidates []candidateName
+}
+
+type candidateName struct {
+	text            []byte
+	partIndex, slot int32
+}
+
+// addWord removes from matches the assets whose names lack a word.
+func (s *nameSearch) addWord(weights []uint32) {
+	key := append(append(make([]byte, 0, 64), s.locale...), ' ')
+	for _, weight := range weights {
+		key = binary.AppendUvarint(key, uint64(weight))
 	}
-	folder := textFolders.Get().(*textFolder)
-	defer textFolders.Put(folder)
-	weights := folder.listWeights(word)
-	if len(weights) == 0 {
-		return nil
+	cacheKey := string(key)
+	selected, isCached := s.frequentWords.Get(cacheKey)
+	switch {
+	case isCached:
+	case s.frequentLookupCount >= maxFrequentLookupCount && s.matches.Len() <= s.catalog.CountAssets()/candidateDivisor:
+		selected = s.catalog.newSelection(s.compareWord(weights))
+	default:
+		slots := s.lookUpWord(weights)
+		if selected = s.catalog.newSelection(slots); len(slots) > maxListedAssetCount {
+			s.frequentWords.Add(cacheKey, selected)
+			s.frequentLookupCount++
+		}
 	}
-	var slots []int32
-	for _, part := range names.parts {
-		for _, asset := range part.findAssets(weights, locale) {
-			if part.source == c || c.hasSameNames(asset) {
-				slots = append(slots, c.findSlot(asset.ID))
+	s.matches = s.matches.Intersect(selected)
+}
+
+// lookUpWord returns the slots of all assets whose names have a word, possibly with repetitions.
+func (s *nameSearch) lookUpWord(weights []uint32) (slots []int32) {
+	for _, part := range s.parts {
+		word, start := part.encodeWord(weights), len(slots)
+		if word == nil {
+			continue
+		}
+		for column := range part.iterateColumns(s.locale) {
+			slots = column.appendMatches(slots, word)
+		}
+		for index, assetIndex := range slots[start:] {
+			slots[start+index] = part.slots[assetIndex]
+		}
+	}
+	return slices.DeleteFunc(slots, func(slot int32) bool { return slot < 0 })
+}
+
+// compareWord is lookUpWord for the assets in matches.
+func (s *nameSearch) compareWord(weights []uint32) (slots []int32) {
+	if s.candidates == nil {
+		s.collectCandidates()
+	}
+	s.candidates = slices.DeleteFunc(s.candidates, func(name candidateName) bool { return !s.matches.hasSlot(name.slot) })
+	words := make([][]byte, len(s.parts))
+	for index, part := range s.parts {
+		words[index] = part.encodeWord(weights)
+	}
+	for _, name := range s.candidates {
+		if word := words[name.partIndex]; word != nil && bytes.Contains(name.text, word) {
+			slots = append(slots, name.slot)
+		}
+	}
+	return slots
+}
+
+func (s *nameSearch) collectCandidates() {
+	s.candidates = make([]candidateName, 0, s.matches.Len())
+	for partIndex, part := range s.parts {
+		for column := range part.iterateColumns(s.locale) {
+			for index, assetIndex := range column.assetIndexes {
+				if slot := part.slots[assetIndex]; slot >= 0 && s.matches.hasSlot(slot) {
+					s.candidates = append(s.candidates, candidateName{column.getSection(index), int32(partIndex), slot})
+				}
 			}
 		}
 	}
-	matches := c.newSelection(slots)
-	if len(slots) > maxListedAssetCount {
-		names.frequentWords.Add(localizedWord{word, strings.Clone(locale)}, matches)
-	}
-	return matches
 }

@@ -73,7 +73,7 @@ func (c *Catalog) SelectPropertyRange(name string, minValue, maxValue int64) *Se
 	}
 	selected, exists := properties.wideRanges.Get(found)
 	if !exists {
-		selected = c.newSelection(slices.Clone(column.slots[found.start:found.end]))
+		selected = c.newSelection(column.slots[found.start:found.end])
 		properties.wideRanges.Add(found, selected)
 	}
 	return selected

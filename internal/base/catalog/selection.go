@@ -47,7 +47,7 @@ func (c *Catalog) getSlotID(slot int32) AssetID {
 	return c.getByNumber(uint32(slot-c.countDenseSlots()) + 1).ID
 }
 
-// newSelection takes ownership of slots, which may be unordered and repeated.
+// newSelection takes ownership of slots if they are at most maxListedAssetCount. They may be unordered and repeated.
 func (c *Catalog) newSelection(slots []int32) *Selection {
 	selection := &Selection{catalog: c}
 	if len(slots) <= maxListedAssetCount {

@@ -154,7 +154,7 @@ func BenchmarkSelectName(b *testing.B) {
 	updated.InheritNameIndex(assets)
 	b.Run("update_index", func(b *testing.B) {
 		for b.Loop() {
-			updated.buildNameParts()
+			updated.newNameIndex(updated.buildNameParts()...)
 		}
 	})
 	for _, text := range []string{"abcdefa", "sword", "epee abcd", "e of sword"} {

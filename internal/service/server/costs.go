@@ -2,10 +2,10 @@ package server
 
 import (
 	"cmp"
-	"strings"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/scheduler"
@@ -64,7 +64,10 @@ func (b *callBuilder) estimateRead(request *sunreachv1.ReadRequest, handler *Rea
 		cost += query.GetPlayer.GetPageSize() / memoryRowsPerUnit
 	case *sunreachv1.ReadRequest_SearchListings:
 		// Each word of a name is looked up, and many words are short and frequent ones.
-		search, separatorCount := query.SearchListings, strings.Count(query.SearchListings.GetName(), " ")
+		search, separatorCount := query.SearchListings, 0
+		if name := search.GetName(); name != "" {
+			separatorCount = max(0, catalog.CountNameWords(name[:min(len(name), protocol.MaxSearchTextSizeBytes)])-1)
+		}
 		cost = searchCost + search.GetPageSize()/memoryRowsPerUnit + uint32(len(search.GetAssets())+searchCost*len(search.GetFilters())+separatorCount*separatorCount)
 		if class = scheduler.ClassSearch; cost >= minScanSearchCost {
 			class = scheduler.ClassScan

@@ -24,7 +24,7 @@ const (
 	maxWatchWaitMilliseconds = 30_000
 	defaultSearchPageSize    = 20
 	maxSearchPageSize        = 200
-	maxSearchTextSizeBytes   = 128
+	MaxSearchTextSizeBytes   = 128
 	typicalSearchAssetCount  = 16
 	searchPageTokenVersion   = 1
 	searchPageTokenSizeBytes = 18
@@ -136,7 +136,7 @@ func (t *Translator) selectAssets(request *sunreachv1.SearchListingsRequest) (se
 		}
 		selected = t.Catalog.SelectAssets(ids...)
 	}
-	if category := request.GetCategory(); category != "" && t.checkRequiredText("category", category, maxSearchTextSizeBytes) {
+	if category := request.GetCategory(); category != "" && t.checkRequiredText("category", category, MaxSearchTextSizeBytes) {
 		if members := t.Catalog.SelectCategory(category); members == nil {
 			t.failWithCause(command.CodeInvalidArgument, ErrNotInCatalog, "category", "=%s is not in the catalog", quote(category))
 		} else {
@@ -144,7 +144,7 @@ func (t *Translator) selectAssets(request *sunreachv1.SearchListingsRequest) (se
 		}
 	}
 	locale := t.parseLocale(request.GetLocale())
-	if name := strings.TrimSpace(request.GetName()); name != "" && t.checkRequiredText("name", name, maxSearchTextSizeBytes) {
+	if name := strings.TrimSpace(request.GetName()); name != "" && t.checkRequiredText("name", name, MaxSearchTextSizeBytes) {
 		selected = selected.Intersect(t.Catalog.SelectName(name, locale))
 	}
 	return selected
