@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"net"
 	"slices"
@@ -68,7 +69,7 @@ func (c *openCall) checkToken() *protocol.Error {
 
 // getCancellation returns the token's failure, if that has cancelled the call.
 func (c *openCall) getCancellation() *protocol.Error {
-	failure, _ := context.Cause(c.ctx).(*protocol.Error)
+	failure, _ := errors.AsType[*protocol.Error](context.Cause(c.ctx))
 	return failure
 }
 

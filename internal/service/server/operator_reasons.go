@@ -38,8 +38,10 @@ func (s *Server) findOperatorReasons(ctx context.Context, entries []*sunreachv1.
 		if !changesSupply || entry.GetReason() == "" || !isByService(entry) || hasOperatorReason(entry) {
 			continue
 		}
-		key, isCached := getSuppliedReason(entry), false
-		if found[key], isCached = s.operatorReasons.Get(key); !isCached {
+		key := getSuppliedReason(entry)
+		if isOperator, isCached := s.operatorReasons.Get(key); isCached {
+			found[key] = isOperator
+		} else {
 			unknown[key] = entry
 		}
 	}
