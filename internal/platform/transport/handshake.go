@@ -144,6 +144,9 @@ func (t *Transport) readHelloReply(current *connection, remote *peer) error {
 		return fmt.Errorf("%w: address %s belongs to node %d, expected node %d",
 			errIncompatiblePeer, remote.address, message.From, remote.id)
 	}
+	if message.Class == classRemoved && message.Epoch == t.epoch && message.To == t.config.Node {
+		return t.readRemoval(current.Conn)
+	}
 	if err := t.validateHello(message); err != nil {
 		return err
 	}
@@ -179,7 +182,7 @@ func (t *Transport) acceptHandshake(current *connection) (*peer, Class, error) {
 		remote = t.addLaterPeer(message.From)
 	}
 	if remote == nil {
-		return nil, 0, fmt.Errorf("%w: node %d is not in the topology", errIncompatiblePeer, message.From)
+		return nil, 0, errors.Join(fmt.Errorf("%w: node %d is not in the topology", errIncompatiblePeer, message.From), t.writeRemoval(current, message))
 	}
 	if err := t.adoptPeerVersion(current, message); err != nil {
 		return nil, 0, errors.Join(err, t.writeHelloReply(current, message))

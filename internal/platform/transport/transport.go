@@ -98,6 +98,8 @@ type Config struct {
 	// RootCAs and ClientCAs. Nil means plaintext.
 	TLS     *tls.Config
 	Handler Handler
+	// OnRemoval, if set, gets the nodes of a peer's topology that has removed this one. It is called concurrently.
+	OnRemoval func(remaining []topology.NodeID)
 	// Poller, if set, defers the reads from other regions, except those of ClassRaft.
 	Poller *reactor.Poller
 	Logger *slog.Logger

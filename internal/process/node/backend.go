@@ -140,6 +140,7 @@ func (n *Node) executeWithError(ctx context.Context, task func() error) error {
 
 // installWorld runs on the event loop when the Engine adopts a topology.
 func (n *Node) installWorld(world *topology.World) {
+	n.stopIfReplacedIn(world)
 	n.world.Store(world)
 	n.transport.SetWorld(world)
 	n.apiServer.AnnounceTopology()

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -67,6 +68,10 @@ type Node struct {
 	// These are set by startArchiving, or nil.
 	uploader             atomic.Pointer[archive.Uploader]
 	archiveSettingsError atomic.Pointer[string]
+
+	// stopRun ends the run with an error.
+	stopRun         func(error)
+	replacementStop sync.Once
 
 	// Copies of the Engine's state, for other goroutines.
 	world   atomic.Pointer[topology.World]
@@ -135,6 +140,9 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	if err != nil {
 		return err
 	}
+	if err := config.checkNotReplaced(); err != nil {
+		return err
+	}
 	credentials, err := config.LoadCredentials()
 	if err != nil {
 		return err
@@ -163,7 +171,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	}
 
 	n := newNode(config, world, logger)
-	n.governor = governor
+	n.governor, n.stopRun = governor, stopLoop
 	n.log = disk.Log
 	stopTracing, err := n.startTracing(level)
 	if err != nil {
@@ -173,7 +181,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	defer stopTracing()
 	n.transport = transport.New(transport.Config{
 		Node: config.NodeID, World: world, Listener: listeners[0], Proxy: config.PeerProxy, TLS: credentials.peerTLS,
-		UsesHostCongestionControl: config.UsesHostCongestionControl, Handler: n.loop, Poller: n.loop.poller, Logger: logger, PromisedVersion: disk.Log.GetVersion(),
+		UsesHostCongestionControl: config.UsesHostCongestionControl, Handler: n.loop, OnRemoval: n.stopIfReplaced, Poller: n.loop.poller, Logger: logger, PromisedVersion: disk.Log.GetVersion(),
 	})
 	defer n.transport.Close()
 	defer n.loop.stop()
@@ -216,6 +224,9 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	}
 
 	go func() {
+		if n.checkArchivedTopology(loopContext); loopContext.Err() != nil {
+			return
+		}
 		// Before the first cycle, tokens would expire by the wall clock alone. Serve returns at once after a stop.
 		_ = n.loop.execute(loopContext, func() {})
 		if err := apiServer.Serve(listeners[1], listeners[2]); err != nil {
