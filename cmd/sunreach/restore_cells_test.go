@@ -29,7 +29,12 @@ func loseCells(t *testing.T, running *cluster.Cluster, prefix string) string {
 			}
 		}
 	}
-	machines, err := running.AllocateMachines(len(lost))
+	return allocateSpares(t, running, len(lost))
+}
+
+// allocateSpares returns count machines, separated by commas.
+func allocateSpares(t *testing.T, running *cluster.Cluster, count int) string {
+	machines, err := running.AllocateMachines(count)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -2,27 +2,16 @@ package main
 
 import (
 	"fmt"
-	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/sulvane/sunreach/internal/lab/cluster"
-	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
 	"github.com/sulvane/sunreach/internal/operator/provision"
-	"github.com/sulvane/sunreach/internal/platform/objectstore"
 )
 
 func TestCellThatIsRestoredFromADisabledArchiveGetsItsHistory(t *testing.T) {
 	t.Parallel()
-	sunreach := newShell(t)
-	running := clustertest.Start(t, cluster.Config{
-		Directory: filepath.Join(sunreach.directory, defaultWorldDirectory), Regions: []cluster.Region{{Name: "europe", ShardCount: 1}, {Name: "oceania", ShardCount: 1}},
-	})
-	sunreach.enableArchive(objectstore.Config{Location: t.TempDir()}, "--standbys")
-	sunreach.runCommand("player grant europe:1 gold=5")
-	sunreach.waitForArchive("latest", time.Now())
-	sunreach.waitForOutput("status", "protected by standbys: true")
+	sunreach, running := startProtectedWorld(t)
 	spares := loseCells(t, running, "europe")
 	// A standby discards its entries when the archive is disabled.
 	waitForText(t, "stored_count=0", func() string { return fmt.Sprint("stored_count=", countStandbysOf(t, running, 0)) })

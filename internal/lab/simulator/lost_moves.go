@@ -75,7 +75,7 @@ func (l *cellLoss) findInterruptedMoves() (moves []topology.Move) {
 			var next *topology.World
 			next, err = l.world.ReplaceCells(l.cellNames, nil, moves...)
 			l.requireNoError(err)
-			err = recovery.CheckLeaders(next, l.cellNames, reports)
+			err = recovery.CheckLeaders(next, next.Regions, l.cellNames, reports)
 		}
 		if err != nil {
 			return err.Error()

@@ -41,6 +41,18 @@ func listGenesisNodes(genesis *topology.World) []topology.Node {
 	return genesis.ListRegionNodes(topology.RegionID(len(genesis.Regions) - 1))
 }
 
+// ListStartedRegions returns the regions whose nodes may have run. Those of an added one cannot before it has its initial catalog, which needs every earlier shard.
+func (e *Editor) ListStartedRegions() (topology.Layout, error) {
+	genesis, err := e.directory.loadGenesisWorld(e.world)
+	if err != nil || genesis == nil {
+		return e.world.Regions, err
+	}
+	if _, err = os.Stat(e.directory.getGenesisPath("catalog")); errors.Is(err, fs.ErrNotExist) {
+		return e.world.Regions[:len(e.world.Regions)-1], nil
+	}
+	return e.world.Regions, err
+}
+
 // AddRegion adds a region, writes the directories of its nodes, and returns those. The caller starts them.
 func (e *Editor) AddRegion(ctx context.Context, specification topology.RegionSpecification) ([]topology.Node, error) {
 	region, exists := e.world.Regions.FindRegion(specification.Name)

@@ -39,6 +39,8 @@ type restore struct {
 	reportProgress func(string)
 	// previous is the topology with the lost nodes, and next that with their replacements.
 	previous, next *topology.World
+	// startedRegions omits a region whose addition the loss has interrupted. That has no state, and so depends on nothing.
+	startedRegions topology.Layout
 	cellNames      []string
 	shards         []topology.ShardID
 
@@ -63,7 +65,7 @@ func RestoreCells(ctx context.Context, editor *provision.Editor, cellNames []str
 	for _, name := range cellNames {
 		r.shards, result.Nodes = append(r.shards, next.FindCellByName(name).Shards...), append(result.Nodes, next.FindCellByName(name).Nodes...)
 	}
-	if len(r.shards) == len(next.Regions.ListShards()) {
+	if len(r.shards) == len(r.startedRegions.ListShards()) {
 		return result, errNoShardRemains
 	}
 	defer func() { err = errors.Join(err, r.discardReplays()) }()
@@ -97,6 +99,14 @@ func (r *restore) planTopology(ctx context.Context, machines []topology.Machine)
 	} else if len(r.cellNames) == len(r.previous.Cells) {
 		return nil, errNoShardRemains
 	}
+	if r.startedRegions, err = r.editor.ListStartedRegions(); err != nil {
+		return nil, err
+	}
+	for _, name := range r.cellNames {
+		if !r.hasStarted(r.previous.FindCellByName(name)) {
+			return nil, fmt.Errorf("cell %s has never run; restore the other cells without it, and then repeat `sunreach topology add-region`", name)
+		}
+	}
 	if r.source, err = archive.OpenFile(r.editor.GetDirectory().GetArchiveSettingsPath()); err != nil {
 		return nil, fmt.Errorf("a restore of cells needs the world's archive: %w", err)
 	}
@@ -111,6 +121,10 @@ func (r *restore) planTopology(ctx context.Context, machines []topology.Machine)
 		r.reportProgress(fmt.Sprintf("the move of shard %s was interrupted; it returns to cell %s", r.previous.Regions.FormatShard(move.Shard), move.Cell))
 	}
 	return r.previous.ReplaceCells(r.cellNames, machines, moves...)
+}
+
+func (r *restore) hasStarted(cell *topology.Cell) bool {
+	return int(cell.Region) < len(r.startedRegions)
 }
 
 // prepareShards replays the lost shards, unless an earlier replay has all that the other cells now depend on.

@@ -40,7 +40,7 @@ func (r *restore) pollSurvivors(ctx context.Context, check func([]admin.NodeRepo
 	world := r.editor.GetWorld()
 	survivors := slices.DeleteFunc(world.ListPeers(), func(member topology.Node) bool {
 		_, cell := world.FindNode(member.ID)
-		return slices.Contains(r.cellNames, cell.Name)
+		return slices.Contains(r.cellNames, cell.Name) || !r.hasStarted(cell)
 	})
 	waitContext, cancel := context.WithTimeout(ctx, survivorTimeout)
 	defer cancel()
@@ -117,11 +117,11 @@ func (r *restore) checkSurvivors(reports []admin.NodeReport) error {
 			}
 		}
 	}
-	return CheckLeaders(r.next, r.cellNames, reports)
+	return CheckLeaders(r.next, r.startedRegions, r.cellNames, reports)
 }
 
-// CheckLeaders requires that exactly the shards outside the lost cells of next, the topology after the restore, have a leader.
-func CheckLeaders(next *topology.World, lostCellNames []string, reports []admin.NodeReport) error {
+// CheckLeaders requires that exactly the shards of regions outside the lost cells of next, the topology after the restore, have a leader.
+func CheckLeaders(next *topology.World, regions topology.Layout, lostCellNames []string, reports []admin.NodeReport) error {
 	hasLeader := map[topology.ShardID]bool{}
 	for _, report := range reports {
 		for _, replica := range report.Status.GetReplicas() {
@@ -129,7 +129,7 @@ func CheckLeaders(next *topology.World, lostCellNames []string, reports []admin.
 			hasLeader[shard] = hasLeader[shard] || replica.GetLeaderNodeId() == uint32(report.ID)
 		}
 	}
-	for _, shard := range next.Regions.ListShards() {
+	for _, shard := range regions.ListShards() {
 		cellName := next.FindShardCell(shard).Name
 		if isLost := slices.Contains(lostCellNames, cellName); isLost && hasLeader[shard] {
 			return fmt.Errorf("shard %s has a leader again; repeat the command", next.Regions.FormatShard(shard))

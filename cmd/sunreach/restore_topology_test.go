@@ -1,0 +1,92 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/lab/cluster"
+	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
+	"github.com/sulvane/sunreach/internal/operator/provision"
+	"github.com/sulvane/sunreach/internal/platform/objectstore"
+	"github.com/sulvane/sunreach/internal/service/archive"
+)
+
+// startProtectedWorld starts europe and oceania with one shard each, and grants europe:1 five gold.
+func startProtectedWorld(t *testing.T) (*shell, *cluster.Cluster) {
+	sunreach := newShell(t)
+	running := clustertest.Start(t, cluster.Config{
+		Directory: filepath.Join(sunreach.directory, defaultWorldDirectory), Regions: []cluster.Region{{Name: "europe", ShardCount: 1}, {Name: "oceania", ShardCount: 1}},
+	})
+	sunreach.enableArchive(objectstore.Config{Location: t.TempDir()}, "--standbys")
+	sunreach.runCommand("player grant europe:1 gold=5")
+	sunreach.waitForArchive("latest", time.Now())
+	sunreach.waitForOutput("status", "protected by standbys: true")
+	return sunreach, running
+}
+
+func TestOldNodesOfARestoredCellDoNotServe(t *testing.T) {
+	t.Parallel()
+	sunreach, running := startProtectedWorld(t)
+	requireNoError := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	lost, directory := running.GetWorld().FindCellByName("europe-1").Nodes, running.GetDirectory()
+	for _, member := range lost {
+		requireNoError(running.Kill(member.ID))
+	}
+	sunreach.runCommand("restore --region europe=" + allocateSpares(t, running, len(lost)))
+	expectRefusal := func(index int) {
+		t.Helper()
+		sunreach.expectFailure("node --config "+directory.GetConfigPath(lost[index].Name), "has been replaced")
+	}
+
+	// The first node learns of its replacement from a peer, and the second from the archive.
+	requireNoError(os.Remove(filepath.Join(directory.GetNodePath(lost[0].Name), archive.SettingsFileName)))
+	expectRefusal(0)
+	for _, member := range running.GetWorld().FindCellByName("oceania-1").Nodes {
+		requireNoError(running.Kill(member.ID))
+	}
+	expectRefusal(1)
+	expectRefusal(0) // It has neither source now.
+}
+
+func TestCellThatIsLostDuringTheAdditionOfARegionIsRestored(t *testing.T) {
+	t.Parallel()
+	sunreach, running := startProtectedWorld(t)
+	addedMachines := allocateSpares(t, running, 3)
+	spares, previous := loseCells(t, running, "europe"), running.GetWorld()
+	// This is what add-region has done if the cell is lost just after its check.
+	specification, err := parseRegion("asia=" + addedMachines)
+	if err != nil {
+		t.Fatal(err)
+	}
+	specification.ShardCount = 1
+	next, err := previous.AddRegion(specification)
+	genesisPath := filepath.Join(string(running.GetDirectory()), "added-region")
+	if err = errors.Join(err, os.Mkdir(genesisPath, 0o700), topology.SaveWorld(filepath.Join(genesisPath, "world.toml"), next)); err != nil {
+		t.Fatal(err)
+	}
+	editor, err := running.GetDirectory().OpenEditor(t.Context(), provision.Options{}, func(string) {})
+	if err == nil {
+		err = errors.Join(editor.CommitLostCells(t.Context(), next), editor.Close())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	sunreach.expectFailure("restore --region europe --region asia", "has never run")
+	sunreach.runCommand("restore --region europe=" + spares)
+	for _, member := range sunreach.loadWorld().FindCellByName("europe-1").Nodes {
+		sunreach.startCommand("node --config " + running.GetDirectory().GetConfigPath(member.Name))
+	}
+	sunreach.runCommand("topology add-region asia " + strings.ReplaceAll(addedMachines, ",", " ") + " --shard-count 1")
+	waitForText(t, "gold=5;", func() string { return formatAvailable(t, sunreach.runCommand("player show europe:1")) + ";" })
+}
