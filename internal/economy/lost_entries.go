@@ -62,6 +62,14 @@ func (s *State) GetEntryDelay() time.Duration {
 	return s.context.GetLedgerDelay(nextSequence)
 }
 
+// IsNearLedgerRangeEnd reports whether several entries in flight could take a restored shard's ledger past its range, before GetEntryDelay
+// has any effect. One entry overshoots it by at most about 2 s of positions, which is less than a cell's restore takes.
+func (s *State) IsNearLedgerRangeEnd() bool {
+	const marginCount = 1 << 20
+	_, nextSequence := s.holdings.Ledger.GetRange()
+	return s.isRestored || s.context.GetLedgerDelay(nextSequence+marginCount) > 0
+}
+
 // AddChannelPosition adds another shard's channel position, which halts the shard if it is ahead
 // of it. The entry must be of format.Version2 or later.
 func (b *EntryBuilder) AddChannelPosition(channelPosition outbox.ChannelPosition) {

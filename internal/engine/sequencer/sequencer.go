@@ -180,7 +180,7 @@ func (s *Sequencer) IsCommitDue(since time.Duration) bool {
 
 func (s *Sequencer) canPropose() bool {
 	return s.isServing && s.proposals.Len() < maxProposalCount && s.replica.Check.MayPropose() && s.node.Time.CanDateEntries() &&
-		s.node.Now-s.lastProposedAt >= s.summary.EntryDelay
+		s.node.Now-s.lastProposedAt >= s.summary.EntryDelay && (s.proposals.Len() == 0 || !s.summary.IsNearLedgerRangeEnd)
 }
 
 func (s *Sequencer) needsEntry() bool {

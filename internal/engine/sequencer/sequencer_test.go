@@ -233,9 +233,7 @@ func TestShedWriteIsRepeatedUnderItsCanonicalKey(t *testing.T) {
 	}
 }
 
-func TestLeaderOfARestoredShardWaitsForItsLedgerRange(t *testing.T) {
-	t.Parallel()
-	const positionsPerMillisecond = 256
+func loadRestoredReplica(t *testing.T) *workertest.Replica {
 	node, restored := localtest.NewNode(localtest.NewWorld(), 1), kv.NewMemory()
 	err := kv.ScanRange(workertest.NewGenesis(node), []byte{0}, []byte{math.MaxUint8}, func(key, value []byte) error {
 		value, err := economy.MarkRestored(0, localtest.StartTime, key, value)
@@ -245,7 +243,32 @@ func TestLeaderOfARestoredShardWaitsForItsLedgerRange(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	replica := workertest.Load(t, node, restored)
+	return workertest.Load(t, node, restored)
+}
+
+func TestLeaderHasOneEntryInFlightNearTheEndOfItsLedgerRange(t *testing.T) {
+	t.Parallel()
+	for age, expectedCount := range map[time.Duration]int{time.Second: 1, 10 * time.Second: maxProposalCount} {
+		replica := loadRestoredReplica(t)
+		for _, elapsed := range []time.Duration{0, age} {
+			replica.Apply(0, testTerm, new(economy.EntryBuilder).Finish(localtest.StartTime.Add(elapsed), 0))
+		}
+		localtest.AdvanceTime(replica.Node, age)
+		s := startSequencer(t, replica)
+		for keyNumber := range 2 * maxProposalCount {
+			s.proposeWrite(keyNumber, workertest.MintGold)
+		}
+		if len(s.entries) != expectedCount {
+			t.Errorf("%v after the restore, entry_count=%d are in flight, expected %d", age, len(s.entries), expectedCount)
+		}
+	}
+}
+
+func TestLeaderOfARestoredShardWaitsForItsLedgerRange(t *testing.T) {
+	t.Parallel()
+	const positionsPerMillisecond = 256
+	replica := loadRestoredReplica(t)
+	node := replica.Node
 	applyEntry := func(age time.Duration) {
 		replica.Apply(0, testTerm, new(economy.EntryBuilder).Finish(localtest.StartTime.Add(age), 0))
 	}

@@ -73,7 +73,9 @@ type Summary struct {
 	// NextDeadline is that of the earliest timer, or zero.
 	NextDeadline hlc.Timestamp
 	// EntryDelay is economy.State.GetEntryDelay.
-	EntryDelay                     time.Duration
+	EntryDelay time.Duration
+	// IsNearLedgerRangeEnd is economy.State.IsNearLedgerRangeEnd.
+	IsNearLedgerRangeEnd           bool
 	Version                        format.Version
 	CatalogRevision                uint64
 	IsInitial, IsHalted, IsJoining bool
@@ -209,7 +211,7 @@ func (w *Worker) Synchronize() (hasApplied bool) {
 	w.hasApplied, w.summary = false, Summary{
 		Timestamp: state.GetTimestamp(), CellTime: state.GetClock().Now, NextDeadline: state.GetNextDeadline(), EntryDelay: state.GetEntryDelay(),
 		Version: state.GetVersion(), CatalogRevision: state.GetCatalog().GetRevision(), IsInitial: state.IsInitial(), IsHalted: state.IsHalted(),
-		IsJoining:     state.IsJoining(),
+		IsJoining: state.IsJoining(), IsNearLedgerRangeEnd: state.IsNearLedgerRangeEnd(),
 		StagedRegions: state.Outbox().GetStagedRegions(), ProposalIndex: w.proposalIndex,
 	}
 	return true
