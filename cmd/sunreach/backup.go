@@ -143,6 +143,7 @@ func (c *restoreCommand) restoreBackup(ctx context.Context, source *backup.Backu
 		return err
 	}
 	fmt.Fprintf(standardOutput, "Restored %s as a new world of epoch %d. Stop the original world first.\n", describeBackup(source), world.Epoch)
+	fmt.Fprintln(standardOutput, "It lacks all later writes. Before you issue tokens, repeat the later freezes, switches, erasures and reversals, and redeem the later receipts again; see docs/backup.md.")
 	printNodeDirectories(c.Directory, world.ListNodes())
 	if halted := source.ListHaltedShards(); len(halted) > 0 {
 		return fmt.Errorf("the shards %v had halted before the backup, and stay halted in the restored world; restore an earlier backup", halted)

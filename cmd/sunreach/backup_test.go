@@ -185,7 +185,9 @@ func TestRestoreBackup(t *testing.T) {
 	sunreach.runCommand("restore nightly --verify-only")
 	sunreach.expectFailure("restore nightly", "is not empty")
 	sunreach.expectFailure("restore nightly -d other --region europe=a.invalid,b.invalid,c.invalid", "must be those of the backup")
-	sunreach.runCommand("restore nightly -d restored")
+	if output := sunreach.runCommand("restore nightly -d restored"); !strings.Contains(output, "erasures and reversals") {
+		t.Errorf("output = %q, expected the later actions to repeat", output)
+	}
 	sunreach.startDev("-d restored")
 	load.connect(filepath.Join(sunreach.directory, "restored", "client.toml"))
 
