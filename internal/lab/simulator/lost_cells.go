@@ -130,6 +130,10 @@ func (l *cellLoss) loseCells() {
 	if l.random.drawBool(0.3) {
 		// Only a standby of their own region, if they leave one, has the cells' last entries.
 		defer l.isolateRegion()()
+		if l.move == nil {
+			// The standby gets nothing for less than its failover takes, so a message that has bypassed it depends on lost entries.
+			defer l.cutOwnStandbys()()
+		}
 	}
 	if l.runFor(unansweredTime / 2); l.move != nil {
 		defer l.startMove(drawElement(l.random, movePhases))()
@@ -146,6 +150,19 @@ func (l *cellLoss) isolateRegion() (heal func()) {
 	region := l.lostMachines[0].region
 	return l.network.cutLinks(l.listMachines(func(member *machine) bool { return member.region == region }),
 		l.listMachines(func(member *machine) bool { return member.region != region }), false)
+}
+
+// cutOwnStandbys disconnects the lost machines from their standbys in their own region.
+func (l *cellLoss) cutOwnStandbys() (heal func()) {
+	var standbys []*machine
+	for _, member := range l.lostMachines {
+		for _, gate := range member.process.engine.GetStandbyStatus().GetGates() {
+			if standby := l.machines[gate.StandbyNodeId-1]; standby.region == member.region && !slices.Contains(l.lostMachines, standby) {
+				standbys = append(standbys, standby)
+			}
+		}
+	}
+	return l.network.cutLinks(l.lostMachines, standbys, false)
 }
 
 func (l *cellLoss) disconnectMachines(maxInterval time.Duration, keepsRunning bool) {
