@@ -31,7 +31,7 @@ Ledger positions (256,000/s), holds and versions are not limited, because messag
 - The ledger records its gaps. Without them a missing page means "pruned", and the audit could not tell a skip from a loss.
 - A region that is added after a restore can have a lost region's shard IDs. The topology says `restored`, and the genesis then starts an epoch. Doing so in every world would need no flag, but would rate-limit every new region.
   Its shards take `RestoredAt` from `KindRegionReady`, because a world that an earlier release restored has it only in its shards.
-- After `restore --region`, `RestoredAt` is unchanged, so `createdAt` decides which drops get new serials. That needs the creator's clock to lead the new cell's by less than the restore takes.
+- After `restore --region`, `RestoredAt` is unchanged, so [the creators' last drop IDs](bugs/U1-drop-serials-after-cell-restore.md) decide which drops get new serials. Before cluster version 5, `createdAt` did.
   Unsold copies also move between regions, so a donation from such a shard has a flag that makes its recipient renew serials, and that later donations pass on.
 - Item versions and lease epochs leave a resumed shard with their item or player. So every message has the highest epoch of a resumed shard that its sender knows, and the receiver issues above it.
   A whole restore's epoch is not passed on: every shard has its own, and one cell's fast clock would raise the others' numbers beyond their next restore's.

@@ -34,7 +34,7 @@ the gate had held the later cell's messages, so no survivor depended on them, an
 | --- | --- |
 | One cut per cell | A shard without a leader still rolls back its cell |
 | The exact greatest closed cut | No entry records its dependencies, so each step needs another replay, and under load the steps cascade |
-| **Each shard's own end; one whose channels are ahead of another's goes back to that one's cut** | Chosen. Ends within 200 ms share a cut, so shards that fail together are still replayed once |
+| Each shard's own end; one whose channels are ahead of another's goes back to that one's cut | Chosen at first, with one cut for ends within 200 ms. That refused protected cells, and [the exact cut](cell-restore-cuts.md) has replaced it |
 
 The simulator chooses its cuts with the same functions. One script loses a region's two cells 1.5 or 3.5 s apart, while a drop sells and trades are open.
 It requires that exactly the stock sells under distinct serials, and that each trade swaps both offers or neither.
@@ -50,13 +50,12 @@ Each held message now names the life of its log.
 
 Joint consensus had two more errors, neither with a loss. With the source lost, the destination's voters counted as an arrival, and the command waited for a leader that could not exist.
 With the destination lost under 0.3 s earlier, the source's leader had yet to step down, and the command committed the shard's return to it. It now waits while a leader has no surviving majority,
-and restores a shard whose surviving and archived memberships both have lost voters. A status merges the two sets of voters, so a lost minority of their union still counts as a possible quorum (`joint-1`).
+and restores a shard whose surviving and archived memberships both have lost voters. [A third](bugs/joint-1-joint-consensus-with-larger-cell.md) came from a status that merged the two sets of voters.
 
 ## Checks
 
 One simulator seed in 29 injects faults, and then loses a cell or a region once or twice. In half of the losses the old machines keep running and are reconnected, and in 30% the archive is down.
-The lost shards' clients get no answer for the last 2 s, so every acknowledged write must survive. The checker of histories does not model renewed drop serials, draw secrets and skipped offer versions,
-so even seeds leave out drops and trades, and odd seeds are checked by the audit and for stuck holds.
+The lost shards' clients get no answer for the last 2 s, so every acknowledged write must survive. The checked history has drops and trades, and some losses interrupt a move.
 
 Two weakened variants are tests, and five are patches in `experiments/defects/standbys`:
 

@@ -13,7 +13,7 @@
 
 **Limits.** Time cannot be removed. Two restores of one read-only backup, with the earlier world gone, differ only in the time and in random numbers, and 45 bits are too few for those.
 A repeat needs both clocks to be behind. Or it needs one to be ahead by *d*, and a second restore *d* later, to within the part of the range that the first world used: 31 s per million IDs.
-The entries in flight can overshoot the ledger's range until the delay takes effect.
+One entry can [overshoot the ledger's range](U16-numbers-after-a-second-restore.md) before the delay takes effect.
 
 **Cost.** One optional field in a shard's header. Just after a restore, a burst of over 256,000 ledger entries per second makes writes wait.
 
