@@ -120,6 +120,9 @@ func (c *checker) settleTrade(id uint64, target *trade) {
 		expected.State = "cancelled" // A move or an erasure declines the counterparty's trades.
 	}
 	expiresAt := hlc.Timestamp(expected.ExpiresAt)
+	if _, isClosed := c.closures[c.parsePlayer(expected.Sides[1].Player)]; isClosed && expected.State == "open" && target.final.State == "cancelled" {
+		expected.State = "cancelled" // The counterparty's move or erasure has declined the invitation.
+	}
 	if expected.State == "open" && (target.final.State != "open" && expiresAt <= c.final.Cut || expiresAt.Add(maxCloseDelay) < c.final.Cut) {
 		expected.State = "expired"
 	}
@@ -145,6 +148,9 @@ func (c *checker) addPossibleOfferReturn(state *sunreachv1.Trade, call history.C
 			var debits []amount
 			for _, offered := range giver.Amounts {
 				debits = append(debits, c.parseAmount(offered).negate())
+			}
+			if c.closures[c.parseLatestID(recipient.Player)].erasure != nil { // The offer returns if the erasure precedes its arrival.
+				c.addPossibleChange(c.parsePlayer(giver.Player), -sumFingerprints(debits))
 			}
 			c.addPossibleReturn(call, c.layout.GetShardMap().GetObjectShard(state.TradeId), c.parsePlayer(giver.Player), c.parsePlayer(recipient.Player), debits)
 		}
