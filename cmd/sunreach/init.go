@@ -17,6 +17,9 @@ type directoryFlag struct {
 	Directory provision.Directory `short:"d" env:"SUNREACH_DIRECTORY" default:"${world_directory}" placeholder:"DIR" help:"World directory (default: ${default})."`
 }
 
+// maxInitialCatalogSizeBytes bounds the encoded catalog that a world starts with.
+const maxInitialCatalogSizeBytes = 32 << 20
+
 // catalogFlag selects the catalog of a new world.
 type catalogFlag struct {
 	Catalog string `type:"existingfile" placeholder:"FILE" help:"Catalog of a new world (default: the built-in one)."`
@@ -26,7 +29,15 @@ func (f *catalogFlag) loadCatalog() (*catalog.Catalog, error) {
 	if f.Catalog == "" {
 		return catalog.GetDefault(), nil
 	}
-	return catalog.LoadFile(f.Catalog)
+	assets, err := catalog.LoadFile(f.Catalog)
+	if err != nil {
+		return nil, err
+	}
+	if sizeBytes := len(assets.Append(nil)); sizeBytes > maxInitialCatalogSizeBytes {
+		return nil, fmt.Errorf("catalog %s has %d bytes when encoded; the limit for a new world is %d, so add the other assets with catalog update",
+			f.Catalog, sizeBytes, maxInitialCatalogSizeBytes)
+	}
+	return assets, nil
 }
 
 // machineFlags describe the machines of a new world.

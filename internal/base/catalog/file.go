@@ -18,8 +18,6 @@ import (
 const (
 	// DefaultBalanceLimit applies to an asset without a balance_limit.
 	DefaultBalanceLimit int64 = 1_000_000_000_000_000
-	// MaxFileSizeBytes is the size of the largest file that Parse accepts.
-	MaxFileSizeBytes = 32 << 20
 
 	fileFormatVersion = 1
 )
@@ -91,9 +89,6 @@ func Parse(data []byte) (*Catalog, error) { return requireCurrency(ParsePartial(
 
 // ParsePartial is Parse for a partial catalog.
 func ParsePartial(data []byte) (*Catalog, error) {
-	if len(data) > MaxFileSizeBytes {
-		return nil, fmt.Errorf("file has %d bytes; the limit is %d", len(data), MaxFileSizeBytes)
-	}
 	file := fileContents{FormatVersion: fileFormatVersion}
 	file.Market.MaxListingDuration = "48h"
 	file.Inventory.CapacitySlots = 100_000

@@ -34,6 +34,8 @@ type channel struct {
 	// pages hold exactly the messages in (acknowledged, last]. Their bytes are
 	// never overwritten, so batches and checkpoints alias them.
 	pages []Batch
+	// sizeBytes is the size of the data of pages.
+	sizeBytes int
 	// spare is the unused capacity that follows the last message.
 	spare         []byte
 	pageSizeBytes int
@@ -57,7 +59,9 @@ func (c *channel) appendMessage(source topology.ShardID, message []byte) {
 		})
 	}
 	page := &c.pages[len(c.pages)-1]
+	c.sizeBytes -= len(page.Data)
 	page.Data = wire.AppendBytes(page.Data, message)
+	c.sizeBytes += len(page.Data)
 	page.Count++
 	c.spare = page.Data[len(page.Data):]
 }
@@ -66,14 +70,18 @@ func (c *channel) appendMessage(source topology.ShardID, message []byte) {
 func (c *channel) discardThrough(sequence uint64) {
 	c.acknowledged, c.acknowledgedChecksum = sequence, c.seek(Position{}, sequence).Checksum
 	if sequence == c.last && len(c.pages) == 1 {
-		c.pages = c.pages[:0]
+		c.pages, c.sizeBytes = c.pages[:0], 0
 		return
 	}
 	pageIndex := c.findPage(sequence + 1)
+	for _, page := range c.pages[:min(pageIndex+1, len(c.pages))] {
+		c.sizeBytes -= len(page.Data)
+	}
 	clear(c.pages[:pageIndex])
 	c.pages = c.pages[pageIndex:]
 	if len(c.pages) > 0 {
 		c.pages[0] = skipBefore(c.pages[0], sequence+1)
+		c.sizeBytes += len(c.pages[0].Data)
 	}
 }
 

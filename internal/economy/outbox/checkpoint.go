@@ -112,6 +112,7 @@ func Load(source topology.ShardID, reader kv.Reader) (*Outbox, error) {
 		page = skipBefore(page, target.acknowledged+1)
 		page.Data = bytes.Clone(page.Data)
 		target.pages = append(target.pages, page)
+		target.sizeBytes += len(page.Data)
 		target.storedPageEnds = append(target.storedPageEnds, page.GetLastSequence())
 	})
 	if err != nil {

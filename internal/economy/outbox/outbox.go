@@ -109,6 +109,14 @@ func (o *Outbox) GetRange(destination topology.ShardID, lane Lane) (acknowledged
 	return 0, 0
 }
 
+// GetSizeBytes returns the encoded size of a channel's unacknowledged messages.
+func (o *Outbox) GetSizeBytes(destination topology.ShardID, lane Lane) int {
+	if target := o.channelsByID.findChannel(newChannelID(destination, lane)); target != nil {
+		return target.sizeBytes
+	}
+	return 0
+}
+
 // Read returns the unacknowledged messages of a channel from firstSequence on
 // that fit in maxBytes, and at least one if there is any. The batch stays
 // valid after the outbox changes.

@@ -125,6 +125,13 @@ func (o *outboxTest) Check(t *rapid.T) {
 		if !slices.EqualFunc(messages, model.messages[model.acknowledged:], bytes.Equal) {
 			t.Fatalf("channel=%x has %d messages that differ from the model", id, len(messages))
 		}
+		var encoded []byte
+		for _, message := range messages {
+			encoded = wire.AppendBytes(encoded, message)
+		}
+		if sizeBytes := o.outbox.GetSizeBytes(id.getPeer(), id.getLane()); sizeBytes != len(encoded) {
+			t.Fatalf("channel=%x has size_bytes=%d, expected %d", id, sizeBytes, len(encoded))
+		}
 		messageCount += len(messages)
 	}
 	listedCount := 0

@@ -4,6 +4,8 @@ import "time"
 
 const (
 	minBacklogWindowSizeBytes, maxBacklogWindowSizeBytes = 1 << 10, 512 << 10
+	// maxBacklogFloorSizeBytes bounds the window that maxDrainDuration needs, and so what the receiver queues for a channel.
+	maxBacklogFloorSizeBytes = 8 << 20
 	// targetQueueDelay is how long a backlog may make live frames wait in the network.
 	targetQueueDelay = 50 * time.Millisecond
 	// A window grows by maxWindowFactor while pings wait less than idleQueueDelay, and shrinks by at most minWindowFactor at a time.
@@ -27,22 +29,21 @@ type Path struct {
 // which live frames would wait in. It never falls below what drains the channel in maxDrainDuration. See journal/lossy-links.md.
 type backlogWindow struct {
 	sizeBytes float64
-	// peakCount is the most messages that have waited since the channel was empty, and messageSizeBytes their recent mean size.
-	peakCount        uint64
-	messageSizeBytes float64
+	// peakSizeBytes is the most that has waited since the channel was empty.
+	peakSizeBytes int
 	// deliveryTime is that of the latest segment, from its transmission until its acknowledgement.
 	deliveryTime time.Duration
 	adjustedAt   time.Duration
 }
 
-func (w *backlogWindow) isInUse() bool { return w.peakCount > 0 }
+func (w *backlogWindow) isInUse() bool { return w.peakSizeBytes > 0 }
 
-// getSizeBytes returns the window of a channel with waitingCount unacknowledged messages.
-func (w *backlogWindow) getSizeBytes(waitingCount uint64, drainDuration time.Duration, path Path) int {
-	w.peakCount = max(w.peakCount, waitingCount)
-	bytesPerSecond := float64(w.peakCount) * w.messageSizeBytes / drainDuration.Seconds()
+// getSizeBytes returns the window of a channel with waitingSizeBytes in its outbox.
+func (w *backlogWindow) getSizeBytes(waitingSizeBytes int, drainDuration time.Duration, path Path) int {
+	w.peakSizeBytes = max(w.peakSizeBytes, waitingSizeBytes)
+	bytesPerSecond := float64(w.peakSizeBytes) / drainDuration.Seconds()
 	floor := max(bytesPerSecond*max(w.deliveryTime, path.BaseRoundTrip).Seconds(), minBacklogWindowSizeBytes)
-	w.sizeBytes = min(max(w.sizeBytes, floor), maxBacklogWindowSizeBytes)
+	w.sizeBytes = max(min(w.sizeBytes, maxBacklogWindowSizeBytes), min(floor, maxBacklogFloorSizeBytes))
 	return int(w.sizeBytes)
 }
 

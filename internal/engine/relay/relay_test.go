@@ -32,6 +32,8 @@ type testLink struct {
 	queueDelay time.Duration
 	// commandCount and drainingShardCount are the arguments of Dequeue.
 	commandCount, drainingShardCount int
+	// paddingSizeBytes lengthens the messages of appendMessages.
+	paddingSizeBytes int
 }
 
 func newTestLink(t *testing.T, seed uint64) *testLink {
@@ -79,7 +81,8 @@ func (l *testLink) appendMessages(lane outbox.Lane, count int) {
 	for range count {
 		l.appendedCounts[lane]++
 		message := append(outbox.AppendMessageVersion(nil, format.Latest), make([]byte, 15)...)
-		l.outbox.Append(testDestination, lane, binary.LittleEndian.AppendUint64(message, l.appendedCounts[lane]))
+		message = binary.LittleEndian.AppendUint64(message, l.appendedCounts[lane])
+		l.outbox.Append(testDestination, lane, append(message, make([]byte, l.paddingSizeBytes)...))
 	}
 }
 
@@ -227,4 +230,25 @@ func FuzzSegmentDecode(f *testing.F) {
 			t.Errorf("HasMessages()=%v for %+v", !expected, segment)
 		}
 	})
+}
+
+func TestBacklogOfLargeMessagesDrainsInTime(t *testing.T) {
+	t.Parallel()
+	link := newTestLink(t, 1)
+	link.paddingSizeBytes = 250_000
+	link.appendMessages(outbox.LaneBacklog, 480)
+	link.runUntilDelivered(maxDrainDuration + time.Second)
+}
+
+// The size of the first messages says nothing about those behind them.
+func TestBacklogOfMixedSizesYieldsToAQueue(t *testing.T) {
+	t.Parallel()
+	link := newTestLink(t, 1)
+	link.queueDelay, link.paddingSizeBytes = time.Second, 20_000
+	link.appendMessages(outbox.LaneBacklog, 50)
+	link.paddingSizeBytes = 0
+	link.appendMessages(outbox.LaneBacklog, 60_000)
+	if link.runUntilDelivered(maxDrainDuration + time.Second); link.now < maxDrainDuration*3/4 {
+		t.Errorf("drain_duration=%v beside a queue, expected about %v", link.now, maxDrainDuration)
+	}
 }

@@ -150,14 +150,13 @@ func (s *Sender) fillWindow(channel *outboundChannel, now time.Duration, timesta
 		channel.backlog = backlogWindow{}
 	}
 	for channel.sent.Sequence < last {
-		freeSizeBytes := s.getWindowSizeBytes(channel, last) - channel.inFlightBytes
+		freeSizeBytes := s.getWindowSizeBytes(channel) - channel.inFlightBytes
 		if freeSizeBytes <= 0 {
 			return
 		}
 		// An entry of an earlier leader may have trimmed the outbox further.
 		start := s.outbox.Seek(channel.remote, channel.lane, channel.sent, 0)
 		batch := s.outbox.Read(channel.remote, channel.lane, start.Sequence+1, min(max(freeSizeBytes, minSegmentSizeBytes), maxSegmentSizeBytes))
-		channel.backlog.messageSizeBytes = float64(len(batch.Data)) / float64(max(batch.Count, 1))
 		if channel.inFlight.Len() == 0 && !channel.awaitsAnswer {
 			s.postponeProbe(channel, now)
 		}
@@ -173,7 +172,7 @@ func (s *Sender) fillWindow(channel *outboundChannel, now time.Duration, timesta
 	}
 }
 
-func (s *Sender) getWindowSizeBytes(channel *outboundChannel, lastSequence uint64) int {
+func (s *Sender) getWindowSizeBytes(channel *outboundChannel) int {
 	drainDuration := maxDrainDuration
 	switch {
 	case channel.lane == outbox.LaneTransfer && s.hasBacklog(channel.remote):
@@ -181,7 +180,7 @@ func (s *Sender) getWindowSizeBytes(channel *outboundChannel, lastSequence uint6
 	case channel.lane != outbox.LaneBacklog:
 		return liveWindowSizeBytes
 	}
-	return channel.backlog.getSizeBytes(lastSequence-channel.acknowledged.Sequence, drainDuration, s.network.GetPath(channel.remote))
+	return channel.backlog.getSizeBytes(s.outbox.GetSizeBytes(channel.remote, channel.lane), drainDuration, s.network.GetPath(channel.remote))
 }
 
 func (s *Sender) hasBacklog(destination topology.ShardID) bool {
