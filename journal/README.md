@@ -123,3 +123,8 @@ One file for each design decision: the problem, every option that was tried, its
 
 - [Ending the calls of an invalid token](open-calls.md)
 - [A node whose layout is outdated](outdated-layouts.md)
+- [The archive's health](archive-health.md)
+- [The cuts of a cell's restore, and a moving shard](cell-restore-cuts.md)
+- [Deleted replicas, and shards between two cells](deleted-replicas.md)
+- [Hiding an erased player from player tokens](erased-players.md)
+- [Bounding the state between two checkpoints](unwritten-state.md)

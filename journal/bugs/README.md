@@ -447,3 +447,87 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [topology4-4: after a shard move, a new stream replayed old entries](topology4-4-frozen-watermark.md)
 - [topology4-5: `add-region` published the region although a cell had no majority](topology4-5-region-added-without-majority.md)
 - [topology4-7: a transfer to a region that was being added got `invalid_argument`](topology4-7-forwarded-write-invalid.md)
+- [U1: a restored cell could sell a lost copy's serial again](U1-drop-serials-after-cell-restore.md)
+- [U104: no history with drops or trades was checked across a cell's restore](U104-restores-lack-checked-history.md)
+- [U16: entries in flight could overshoot a restored shard's ledger range](U16-numbers-after-a-second-restore.md)
+- [U4, studio4-8: a whole restore undid erasures and reversals, and no step repeated them](U4-whole-restore-forgets.md)
+- [U43: a repeated `replace-node` accepted the successor of another node](U43-successor-of-another-node.md)
+- [U45: a world from before version 4 keeps a key with which any node signs operator tokens](U45-upgraded-world-keeps-symmetric-key.md)
+- [U47 and two leads: a token had more rights than its issuer meant](U47-empty-or-ignored-scope.md)
+- [U49: a subject's revocation spared up to a minute of tokens](U49-revocation-dated-by-early-clock.md)
+- [U64: a panic in a request's goroutine ended the node](U64-panic-in-a-request.md)
+- [U64: a panic in one shard's apply ended its whole cell, at each start](U64-panic-in-apply.md)
+- [U65: incoming transfers filled nearly full disks](U65-transfers-fill-full-disks.md)
+- [clients6-4: during an upgrade, requests that need version 4 got `invalid_argument`](clients6-4-new-operations-during-upgrade.md)
+- [console5: the console's wrong statements](console5-wrong-statements.md)
+- [core4-1: a restart during a rebuild synced 7,000 empty tables](core4-1-empty-tables.md)
+- [core4-3: an unsaved topology let an old disk revive a moved shard](core4-3-unsaved-topology.md)
+- [core4-4: a replaced node's deleted replica ended the quarantine of an old disk](core4-4-deleted-replica-ends-quarantine.md)
+- [core4-5: an old disk substituted the vote of a replaced node](core4-5-deleted-replica-is-substituted.md)
+- [core4-6: an override discarded the writes of a stopped successor](core4-6-override-after-deleted-replica.md)
+- [core6-1: a promotion beside a slow disk left shards without a leader](core6-1-rebalancing-in-joint-consensus.md)
+- [core6-2: a node that was unsure of the time issued expired player tokens, and refused revocations](core6-2-unsure-node-issues-expired-tokens.md)
+- [core6-5: a stalled disk kept two healthy, restarted nodes from electing a leader](core6-5-unreachable-floor.md)
+- [core6-6: a shard whose time lagged expired new mail and trades early](core6-6-lagging-shard-expires-mail-early.md)
+- [defaults-1: any player token read the richest players' balances](defaults-1-leaderboard-shows-balances.md)
+- [defaults-2: a future drop without `announces_at` was public at once](defaults-2-future-drop-is-public.md)
+- [defaults-5: a player token read the reason of an operator's grant from before version 4](defaults-5-old-operator-reason.md)
+- [guards4-4: a page token revealed a draw that was closed before its announcement](guards4-4-page-token-reveals-hidden-draw.md)
+- [guards4-5: the creating player's token read an unannounced drop's ID](guards4-5-creator-reads-hidden-drop-id.md)
+- [history4-2: an item in a travelling mail had the wrong location](history4-2-item-in-travelling-mail.md)
+- [joint-1: a shard in joint consensus with a larger cell could not be restored](joint-1-joint-consensus-with-larger-cell.md)
+- [limits4-1: a frozen vendor's orders stopped the shard's other books](limits4-1-obsolete-orders-stall-books.md)
+- [limits4-10: a checkpoint of 4 GiB panicked](limits4-10-checkpoint-of-4-gib.md)
+- [limits4-11: the index kept every property name](limits4-11-index-keeps-property-names.md)
+- [limits4-12: a large catalog's export could not be applied](limits4-12-exported-catalog-refused.md)
+- [limits4-13: a restore from the archive panicked after many item updates](limits4-13-archive-restore-panics.md)
+- [limits4-2: a mass expiry stopped the shard's drops and auctions](limits4-2-mass-expiry-stalls-drops.md)
+- [limits4-5: a large backlog drained slowly on a free link](limits4-5-large-backlog-drains-slowly.md)
+- [limits4-7: each currency cost 64 KiB on every replica](limits4-7-currencies-exhaust-memory.md)
+- [limits4-9: item updates exhausted a node's memory](limits4-9-item-updates-exhaust-memory.md)
+- [market4-4: a mint did not forgive a debt if the inventory was full](market4-4-debt-needs-room.md)
+- [market4-7: a move returned mail of a full mailbox](market4-7-move-returns-mail.md)
+- [moves4-3: a node that was demoted during a move deleted its replica](moves4-3-demoted-source-node.md)
+- [moves4-4: during a move, one disk of each cell was a quorum](moves4-4-quorum-of-two-cells.md)
+- [moves4-5: after a restart during a move, two shards on one node exchanged no message](moves4-5-move-withholds-messages.md)
+- [moves4-6: a source node on an empty disk was ready without the moving shard](moves4-6-emptied-source-node.md)
+- [operator6-1: the old machines of a restored cell acknowledged writes](operator6-1-old-cell-serves.md)
+- [operator6-2: a node with the previous archive.toml stopped the archive](operator6-2-previous-archive-settings.md)
+- [operator6-3: a cell that was lost during `add-region` could not be restored](operator6-3-cell-lost-during-add-region.md)
+- [operator6-4: a node without shards kept a catalog that a restore had lost](operator6-4-node-keeps-lost-catalog.md)
+- [reports5-10: a new prefix reset the omitted flags](reports5-10-archive-flags-reset.md)
+- [reports5-11: AWS_SESSION_TOKEN was ignored](reports5-11-session-token-ignored.md)
+- [reports5-12: --time refused the times that Sunreach prints](reports5-12-printed-times-refused.md)
+- [reports5-2: two stray quotes removed rows of a file](reports5-2-stray-quotes-join-rows.md)
+- [reports5-3: `1,500` was granted as 1](reports5-3-shifted-fields.md)
+- [reports5-6: a move evaded a bulk claw-back or freeze](reports5-6-move-evades-bulk-job.md)
+- [reports5-7: a bulk freeze hid unconfirmed regions](reports5-7-bulk-freeze-hides-regions.md)
+- [reports5-8: five ordinary lists were refused](reports5-8-ordinary-lists-refused.md)
+- [restore4-1: two cells that failed within 200 ms could not be restored](restore4-1-two-cells-refused.md)
+- [restore4-10: an election reset the reported lag](restore4-10-election-resets-lag.md)
+- [restore4-11: `restore --region` discarded seconds of archived writes](restore4-11-archived-writes-discarded.md)
+- [restore4-2: a move or a new disk left a gap in the archive](restore4-2-snapshot-leaves-archive-gap.md)
+- [restore4-4: a cell that was lost during a shard's move could not be restored](restore4-4-cell-lost-during-move.md)
+- [restore4-5: a cell that was restored from a disabled archive never got its history](restore4-5-disabled-archive.md)
+- [restore4-6: an election during the catch-up discarded the backlog](restore4-6-checkpoint-overtakes-log.md)
+- [restore4-7: a hung directory blocked new settings](restore4-7-hung-archive-directory.md)
+- [restore4-8: a restore after a halt created gold](restore4-8-restore-of-halted-shard.md)
+- [restore4-9, studio4-7: after a restore, a stream accepted a lost version](restore4-9-stream-after-lost-version.md)
+- [review4-1, reports5-1, restore4-3: a missing mount left a silent gap in the archive](review4-1-missing-mount.md)
+- [review4-2: the container image reached no HTTPS bucket](review4-2-image-without-root-certificates.md)
+- [review4-3: an unordered listing truncated a restore](review4-3-unordered-listing.md)
+- [review4-4: one interrupted download ended a restore](review4-4-interrupted-download.md)
+- [review4-6: a directory archive worked only for the user who enabled it](review4-6-private-archive-directory.md)
+- [review4-7: one failed chunk restarted a checkpoint](review4-7-checkpoint-upload-restarts.md)
+- [review4-8: one damaged manifest ended a shard's checkpoints](review4-8-damaged-manifest.md)
+- [studio4-1: a receipt that preceded its player was never paid](studio4-1-receipt-before-player.md)
+- [studio4-10: the recipes denied three features that exist](studio4-10-recipes-deny-features.md)
+- [studio4-11, reports5-4: a trade outlived its counterparty's move or erasure](studio4-11-trade-outlives-its-party.md)
+- [studio4-12: the receipt recipe failed for an ID of over 120 bytes](studio4-12-long-receipt-id.md)
+- [studio4-3, studio4-4: the claw-back recipe missed second recipients and repeat exploiters](studio4-3-claw-back-recipe.md)
+- [studio4-5: a stream with `after_versions` skipped an erased player's entries](studio4-5-stream-skips-erased-player.md)
+- [studio4-9, U60: an erased player stayed readable](studio4-9-erased-player-stays-readable.md)
+- [tombstone-1: an override discarded those writes after the replaced node was removed](tombstone-1-override-after-removed-node.md)
+- [tombstone-2: a departing voter on an empty disk was shown as ready](tombstone-2-emptied-departing-voter.md)
+- [tombstone-3: an emptied departing node ended the quarantine of an old disk](tombstone-3-emptied-departing-node.md)
+- [topology4-6: `token rotate --asymmetric` before finalization ended the option to roll back](topology4-6-asymmetric-key-ends-rollback.md)
