@@ -46,3 +46,41 @@ func TestOverrideOnOldDiskKeepsAcknowledgedEntries(t *testing.T) {
 	}
 	expectedfailure.Require(t, "K6", failure)
 }
+
+func (c *cluster) checkLeaderAfter(duration time.Duration, situation string) error {
+	if c.runFor(duration); c.findLeader(c.shards[0]) == nil {
+		return fmt.Errorf("the shard has no leader %v after %s", duration, situation)
+	}
+	return nil
+}
+
+func TestDemotedNodeReplacesAFailedVoter(t *testing.T) {
+	t.Parallel()
+	c := newDemotedCluster(t, 3)
+	c.getNode(2).kill()
+	c.getNode(1).start()
+	expectedfailure.Require(t, "U61", c.checkLeaderAfter(30*time.Second, "the demoted node has returned beside one voter"))
+}
+
+func TestRestartedSurvivorContinuesWithoutARemovedVoter(t *testing.T) {
+	t.Parallel()
+	c := newDemotedCluster(t, 3)
+	c.getNode(2).kill()
+	c.getNode(3).kill()
+	c.replaceNode(1).start()
+	c.getNode(3).start()
+	expectedfailure.Require(t, "U62", c.checkLeaderAfter(30*time.Second, "the other voter's successor has started"))
+}
+
+// The leader's last entries are uncommitted, but it no longer knows that after its restart.
+func TestMajorityElectsBesideARestartedNodeWithAStalledDisk(t *testing.T) {
+	t.Parallel()
+	c := newSingleShardCluster(t, 3)
+	c.getNode(2).kill()
+	c.getNode(3).kill()
+	c.runFor(200 * time.Millisecond)
+	c.getNode(1).kill()
+	c.getNode(1).stalledUntil = c.now + time.Hour
+	c.startAllNodes()
+	expectedfailure.Require(t, "core6-5", c.checkLeaderAfter(30*time.Second, "two nodes with healthy disks have restarted"))
+}
