@@ -8,6 +8,7 @@ import (
 	"context"
 	"math"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -56,6 +57,8 @@ type Pool struct {
 	untrusted, excess list.List
 	// shares has the elements of untrusted by owner, in the same order.
 	shares map[string][]*Slot
+
+	sources sourceTable
 }
 
 // Slot is one connection's share of a Pool.
@@ -65,6 +68,9 @@ type Slot struct {
 	admittedAt time.Time
 	// failureCount is the number of failed authentications that no read has waited for yet.
 	failureCount atomic.Int32
+	source       netip.Prefix
+	// isThrottled says that the next read waits, because the source had too many failures at the slot's admission or last failure.
+	isThrottled atomic.Bool
 
 	// The remaining fields are guarded by pool.mutex. queue is the pool's list
 	// that has element. It is nil once the slot is trusted or released.
@@ -103,7 +109,8 @@ func (p *Pool) acquireSlot(socket net.Conn) (slot, replaced *Slot) {
 		return nil, replaced
 	}
 	p.count++
-	slot = &Slot{pool: p, socket: socket, admittedAt: time.Now()}
+	slot = &Slot{pool: p, socket: socket, admittedAt: time.Now(), source: getSourceKey(socket.RemoteAddr())}
+	slot.isThrottled.Store(p.sources.isThrottled(slot.source))
 	if slot.moveTo(&p.anonymous); p.AnonymousTimeout > 0 {
 		slot.timer = time.AfterFunc(p.AnonymousTimeout, slot.closeIfAnonymous)
 	}
@@ -159,7 +166,15 @@ func (s *Slot) closeIfAnonymous() {
 func (s *Slot) markTrusted() {
 	s.pool.mutex.Lock()
 	defer s.pool.mutex.Unlock()
+	s.exemptSource()
 	s.moveTo(nil)
+}
+
+// exemptSource records the first valid token of a connection. It needs the pool's mutex.
+func (s *Slot) exemptSource() {
+	if s.queue == &s.pool.anonymous {
+		s.pool.sources.recordValidToken(s.source)
+	}
 }
 
 // markUntrusted counts a connection that is not trusted as the most recently used of owner.
@@ -170,6 +185,7 @@ func (s *Slot) markUntrusted(owner string) {
 	if s.queue == nil {
 		return
 	}
+	s.exemptSource()
 	if s.moveTo(&p.untrusted); p.shares == nil {
 		p.shares = map[string][]*Slot{}
 	}

@@ -60,7 +60,11 @@ func newConnection(socket net.Conn, slot *Slot) *connection {
 
 // Read first waits for the failures that RecordFailure has reported.
 func (c *connection) Read(buffer []byte) (int, error) {
-	if c.slot.failureCount.Load() >= failureBurstCount {
+	if c.slot.isThrottled.Load() {
+		c.slot.isThrottled.Store(false)
+		c.slot.failureCount.Store(0)
+		time.Sleep(maxFailureDelay)
+	} else if c.slot.failureCount.Load() >= failureBurstCount {
 		time.Sleep(min(time.Duration(c.slot.failureCount.Swap(0))*failureDelay, maxFailureDelay))
 	}
 	return c.Conn.Read(buffer)
@@ -111,6 +115,9 @@ func MarkUntrusted(remoteAddress net.Addr, owner string) {
 // marked, and so may carry other callers' requests, its next read is delayed.
 func RecordFailure(remoteAddress net.Addr) {
 	if address, hasSlot := remoteAddress.(slotAddress); hasSlot && address.slot.isAnonymous() {
-		address.slot.failureCount.Add(1)
+		slot := address.slot
+		slot.failureCount.Add(1)
+		slot.pool.sources.recordFailure(slot.source)
+		slot.isThrottled.Store(slot.pool.sources.isThrottled(slot.source))
 	}
 }

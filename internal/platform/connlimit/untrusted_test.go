@@ -1,12 +1,12 @@
 package connlimit
 
 import (
-	"errors"
+	"net"
+	"net/netip"
 	"strconv"
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
 )
 
@@ -83,10 +83,55 @@ func TestFailedAuthenticationsLimitACallerThatReconnects(t *testing.T) {
 			}
 			_ = admitted.Close()
 		}
-		var failure error
-		if time.Since(startedAt) == 0 {
-			failure = errors.New("no failed authentication on 100 consecutive connections from one address was delayed")
+		if time.Since(startedAt) < 1000*failureDelay {
+			t.Errorf("1,900 failed authentications on 100 consecutive connections from one address took %v of virtual time", time.Since(startedAt))
 		}
-		expectedfailure.Require(t, "K45", failure)
+	})
+}
+
+// remoteSocket is a mockSocket with an address.
+type remoteSocket struct {
+	mockSocket
+	address netip.Addr
+}
+
+func (s *remoteSocket) RemoteAddr() net.Addr {
+	return net.TCPAddrFromAddrPort(netip.AddrPortFrom(s.address, 1))
+}
+
+func TestFailuresDelayNoOtherAddressAndNoneWithAValidToken(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		pool := &Pool{MaxCount: 1}
+		// measureDelay opens a connection, reads a request, and passes the connection's address to report.
+		measureDelay := func(host string, report func(net.Addr)) time.Duration {
+			socket, startedAt := &remoteSocket{address: netip.MustParseAddr(host)}, time.Now()
+			admitted := newConnection(socket, pool.Admit(t.Context(), socket))
+			_, _ = admitted.Read(nil)
+			report(admitted.RemoteAddr())
+			_ = admitted.Close()
+			return time.Since(startedAt)
+		}
+		failRepeatedly := func(address net.Addr) {
+			for range sourceFailureBurstCount {
+				RecordFailure(address)
+			}
+		}
+		for index, step := range []struct {
+			host     string
+			report   func(net.Addr)
+			expected time.Duration
+		}{
+			{"2001:db8::1", failRepeatedly, 0},
+			{"2001:db8::2", failRepeatedly, maxFailureDelay},
+			{"192.0.2.1", failRepeatedly, 0},
+			{"192.0.2.2", RecordFailure, 0},
+			{"192.0.2.1", func(address net.Addr) { MarkUntrusted(address, "europe:1") }, maxFailureDelay},
+			{"192.0.2.1", failRepeatedly, 0},
+			{"192.0.2.1", RecordFailure, 0},
+		} {
+			if delay := measureDelay(step.host, step.report); delay != step.expected {
+				t.Errorf("connection %d from host=%s waited %v, expected %v", index, step.host, delay, step.expected)
+			}
+		}
 	})
 }
