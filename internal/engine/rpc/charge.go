@@ -1,7 +1,10 @@
 package rpc
 
+// ResponseBytesPerCostUnit is the size of a response that a shard builds from memory for one unit.
+const ResponseBytesPerCostUnit = 1 << 10
+
 // Charge is what a Call counts against its caller's share of the node that received it. Costs are
-// in the units of service/scheduler. Of the Engine, only a worker touches it, to set Used.
+// in the units of service/scheduler. The Engine only raises Used, also for a call that it has forwarded.
 type Charge struct {
 	// Estimate is the cost that the request itself implies. Used is the real cost, or zero if that was not measured.
 	Estimate, Used uint32

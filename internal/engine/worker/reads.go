@@ -19,10 +19,9 @@ import (
 
 const (
 	// maxReadCostPerTurn bounds how long one shard's reads delay its next entry.
-	// A read costs one unit, and one more for each readCostUnitSizeBytes of its
+	// A read costs one unit, and one more for each rpc.ResponseBytesPerCostUnit of its
 	// response and each skippedRowsPerCostUnit that it has examined and left out.
 	maxReadCostPerTurn     = 1024
-	readCostUnitSizeBytes  = 1 << 10
 	skippedRowsPerCostUnit = 16
 	// maxPostponedReadCount keeps repetitions from displacing other reads. Further ones are refused.
 	maxPostponedReadCount = 1 << 13
@@ -163,13 +162,13 @@ func (q *readQueue) executeRead(call *rpc.Call) (cost int) {
 	} else {
 		response, readDisk = reader.Query(call.Query)
 	}
-	if reader.IsEntryImminent && len(q.postponed) < maxPostponedReadCount {
+	cost = 1 + (len(call.EncodedResponse)+response.SizeVT())/rpc.ResponseBytesPerCostUnit + (reader.GetSkippedRowCount()-skippedBefore)/skippedRowsPerCostUnit
+	// A postponed read pays for each of its attempts.
+	if call.Charge.Used += uint32(cost); reader.IsEntryImminent && len(q.postponed) < maxPostponedReadCount {
 		q.postponed = append(q.postponed, call)
-		return 1
+	} else {
+		q.served = append(q.served, servedRead{call, response, readDisk, reader.PrepareReadLookup(call.Query)})
 	}
-	q.served = append(q.served, servedRead{call, response, readDisk, reader.PrepareReadLookup(call.Query)})
-	cost = 1 + (len(call.EncodedResponse)+response.SizeVT())/readCostUnitSizeBytes + (reader.GetSkippedRowCount()-skippedBefore)/skippedRowsPerCostUnit
-	call.Charge.Used = uint32(cost)
 	return cost
 }
 

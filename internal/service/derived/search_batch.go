@@ -2,6 +2,7 @@ package derived
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -20,6 +21,8 @@ import (
 const (
 	// maxStageSize is the number of searches that are translated, executed and completed together, in about 0.5 ms.
 	maxStageSize = 64
+	// maxStageCost bounds the scheduler's charges of a stage of several searches, and so its time in a slot to about 10 ms.
+	maxStageCost = 1024
 	// maxPooledSearchCount bounds the waiting searches of a searchBatch that is reused.
 	maxPooledSearchCount = 256
 )
@@ -81,7 +84,7 @@ func (s *Service) AnswerSearches(ctx context.Context, calls []*rpc.Call, receive
 func (s *Service) answerSearches(ctx context.Context, calls []*rpc.Call, receiver synchronous.BatchReceiver, source *indexCopy, policy peerPolicy, startedAt time.Time) {
 	b := s.takeSearchBatch(receiver, policy)
 	b.view.indexCopy, b.startedAt, b.checkAt = source, startedAt, startedAt.Add(maxTokenWait)
-	for stage := range slices.Chunk(calls, maxStageSize) {
+	for stage := range splitStages(calls) {
 		b.runStage(ctx, stage, func() { b.translateSearches(stage) })
 	}
 	for b.startRelays(ctx); len(b.waiting) > 0; b.startRelays(ctx) {
@@ -103,6 +106,22 @@ func (s *Service) answerSearches(ctx context.Context, calls []*rpc.Call, receive
 	}
 	b.relays.Wait()
 	b.release()
+}
+
+// splitStages iterates over consecutive parts of calls, each within maxStageSize and maxStageCost.
+func splitStages(calls []*rpc.Call) iter.Seq[[]*rpc.Call] {
+	return func(yield func([]*rpc.Call) bool) {
+		for remaining := calls; len(remaining) > 0; {
+			count := 0
+			for cost := uint32(0); count < min(len(remaining), maxStageSize) && cost < maxStageCost; count++ {
+				cost += remaining[count].Charge.Amount
+			}
+			if !yield(remaining[:count:count]) {
+				return
+			}
+			remaining = remaining[count:]
+		}
+	}
 }
 
 // runStage calls fillReady, which routes calls, and completes the searches that are then ready.

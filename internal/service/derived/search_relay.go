@@ -27,7 +27,7 @@ func (b *searchBatch) startRelays(ctx context.Context) {
 		return
 	}
 	for peer, calls := range b.relayed {
-		for stage := range slices.Chunk(calls, maxStageSize) {
+		for stage := range splitStages(calls) {
 			if b.policy == relayToBetterPeer {
 				b.relays.Go(func() { b.relaySearches(ctx, peer, stage) })
 				continue
@@ -102,7 +102,11 @@ func (b *searchBatch) completeRelayedSearches(calls []*rpc.Call, response *grpcc
 	}
 	if len(answered) > 0 {
 		b.queryCount.Add(uint64(len(answered)))
-		b.receiver.CompleteBatch(answered, 0)
+		var usedTime time.Duration
+		if decoder.Len() > 0 {
+			usedTime = time.Duration(decoder.ReadUvarint()) * time.Microsecond
+		}
+		b.receiver.CompleteBatch(answered, usedTime)
 	}
 	return remaining
 }
@@ -113,13 +117,17 @@ type relayedSearches struct {
 	// calls keeps the buffers of its spare elements.
 	calls         []*rpc.Call
 	hasFallenBack atomic.Bool
+	// usedTime is the time.Duration for which the searches have had a slot.
+	usedTime atomic.Int64
 }
 
 var relayedSearchPool = sync.Pool{New: func() any { return &relayedSearches{} }}
 
 var _ synchronous.BatchReceiver = (*relayedSearches)(nil)
 
-func (*relayedSearches) CompleteBatch([]*rpc.Call, time.Duration) {}
+func (r *relayedSearches) CompleteBatch(_ []*rpc.Call, elapsed time.Duration) {
+	r.usedTime.Add(int64(elapsed))
+}
 
 func (r *relayedSearches) FallBack(context.Context, *rpc.Call) { r.hasFallenBack.Store(true) }
 
@@ -127,6 +135,7 @@ func (r *relayedSearches) FallBack(context.Context, *rpc.Call) { r.hasFallenBack
 func (r *relayedSearches) decodeCalls() error {
 	r.calls = r.calls[:0]
 	r.hasFallenBack.Store(false)
+	r.usedTime.Store(0)
 	for decoder := wire.NewDecoder(r.frame.Data); decoder.Len() > 0; {
 		last := len(r.calls)
 		if r.calls = slices.Grow(r.calls, 1)[:last+1]; r.calls[last] == nil {
@@ -162,6 +171,9 @@ func (s *Service) newSearchHandler(policy peerPolicy) grpc.MethodHandler {
 		r.frame.Data = r.frame.Data[:0]
 		for _, call := range r.calls {
 			r.frame.Data = wire.AppendBytes(r.frame.Data, call.EncodedResponse)
+		}
+		if reportsSearchTime(s.role.Load().world) {
+			r.frame.Data = binary.AppendUvarint(r.frame.Data, uint64(time.Duration(r.usedTime.Load()).Microseconds()))
 		}
 		return grpccodec.Codec{}.Marshal(&r.frame) // It copies the frame to one of gRPC's reused buffers.
 	}

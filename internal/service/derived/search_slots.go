@@ -3,8 +3,11 @@ package derived
 import (
 	"context"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/sulvane/sunreach/internal/service/auth"
 )
 
 const (
@@ -23,6 +26,45 @@ type searchSlots struct {
 	usedTime atomic.Int64
 	// waitingCount is the number of goroutines that wait for a slot.
 	waitingCount atomic.Int32
+
+	mutex sync.Mutex
+	// queues has the callers with a waiting goroutine.
+	queues map[slotCaller]*slotQueue
+}
+
+// slotCaller is a token's role and subject. It is zero for the searches of other nodes.
+type slotCaller struct {
+	role    auth.Role
+	subject string
+}
+
+// slotQueue lets as many goroutines of one caller wait for a slot as there are slots. So callers take turns, however many searches each has.
+type slotQueue struct {
+	// admitted has an element for each of those goroutines, and referenceCount also counts the others.
+	admitted       chan struct{}
+	referenceCount int
+}
+
+// openQueue returns the queue of the caller of ctx.
+func (s *searchSlots) openQueue(ctx context.Context) (queue *slotQueue, closeQueue func()) {
+	var caller slotCaller
+	if principal := auth.FromContext(ctx); principal != nil {
+		caller = slotCaller{principal.Role, principal.Subject}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if queue = s.queues[caller]; queue == nil {
+		queue = &slotQueue{admitted: make(chan struct{}, cap(s.taken))}
+		s.queues[caller] = queue
+	}
+	queue.referenceCount++
+	return queue, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if queue.referenceCount--; queue.referenceCount == 0 {
+			delete(s.queues, caller)
+		}
+	}
 }
 
 // takeSlot fails after timeout, or once nobody awaits the answers.
@@ -37,13 +79,25 @@ func (s *searchSlots) takeSlot(ctx context.Context, timeout time.Duration) bool 
 	}
 	s.waitingCount.Add(1)
 	defer s.waitingCount.Add(-1)
-	select {
-	case s.taken <- struct{}{}:
-		return true
-	case <-time.After(timeout):
-	case <-ctx.Done():
+	queue, closeQueue := s.openQueue(ctx)
+	defer closeQueue()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if !addElement(ctx, queue.admitted) {
+		return false
 	}
-	return false
+	defer func() { <-queue.admitted }()
+	return addElement(ctx, s.taken)
+}
+
+// addElement waits for room in semaphore, and fails if ctx ends first.
+func addElement(ctx context.Context, semaphore chan<- struct{}) bool {
+	select {
+	case semaphore <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // releaseSlot sometimes yields the processor first. Otherwise a node with fewer free processors than slots would

@@ -12,6 +12,11 @@ import (
 // hasDropReaders reports whether every node of world serves methodReadDrop. In format.Version3 a read also depends on the time of its own node.
 func hasDropReaders(world *topology.World) bool { return world.GetClusterVersion() >= format.Version4 }
 
+// reportsSearchTime reports whether the response to relayed searches ends with their time, which the relaying node charges to its caller.
+func reportsSearchTime(world *topology.World) bool {
+	return world != nil && world.GetClusterVersion() >= format.Version5
+}
+
 // checkVersion returns the refusal of a query with a field that a peer's binary might ignore, or nil.
 func (s *Service) checkVersion(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
 	if minVersion, world := apiversion.GetMinReadVersion(request), s.role.Load().world; world != nil && minVersion > max(world.GetClusterVersion(), format.OldestServing) {

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/time/rate"
-
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -30,7 +28,7 @@ type Account struct {
 	// shares has the elements of pools for the shared limits that refuse.
 	shares [resourceCount]share
 	// rate is nil unless the role has one.
-	rate *rate.Limiter
+	rate *playerRates
 	// referenceCount counts the calls of Open without a Close, and the reservations.
 	referenceCount atomic.Int64
 }
@@ -70,9 +68,11 @@ func (a *Account) Reserve(ctx context.Context, cost Cost) (*Reservation, error) 
 	} else if err != nil {
 		return nil, err
 	}
-	if cost.Resource == Calls && a.rate != nil && !a.rate.Allow() {
-		bound.release(cost.Amount)
-		return nil, protocol.NewErrorf(command.CodeRateLimited, "player=%q has exceeded the limit of %d requests per second", a.subject, a.accounts.requestsPerSecond)
+	if cost.Resource == Calls && a.rate != nil {
+		if err := a.admitRequest(); err != nil {
+			bound.release(cost.Amount)
+			return nil, err
+		}
 	}
 	return a.newReservation(cost), nil
 }
@@ -120,7 +120,7 @@ func (r *Reservation) Add(delta int64) {
 	defer r.mutex.Unlock()
 	if r.account != nil {
 		r.amount += delta
-		r.pool.(*counter).used.Add(delta)
+		r.pool.(*counter).release(-delta)
 	}
 }
 

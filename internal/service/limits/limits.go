@@ -4,7 +4,7 @@
 // interfaces. The server reserves each cost from that account before it incurs it. table.go
 // has every limit by role, and says whether callers share it and what happens at it.
 //
-// The node's CPU and disk time are no fixed limit; service/scheduler divides them between the accounts.
+// The node's CPU and disk time are a fixed limit only for a player; service/scheduler divides them between the accounts.
 package limits
 
 import (
@@ -13,7 +13,6 @@ import (
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
-	"golang.org/x/time/rate"
 
 	"github.com/sulvane/sunreach/internal/service/auth"
 )
@@ -22,7 +21,6 @@ const (
 	// trackedRateCount bounds the memory of the rates. The least recently active
 	// caller is evicted, and would have had a full allowance by then.
 	trackedRateCount = 1 << 18
-	burstSeconds     = 2
 )
 
 // Config has the limits that an operator can change.
@@ -41,7 +39,7 @@ type Accounts struct {
 	// open has the accounts that are open or have a reservation.
 	open map[caller]*Account
 	// rates outlives the accounts.
-	rates *simplelru.LRU[caller, *rate.Limiter]
+	rates *simplelru.LRU[caller, *playerRates]
 }
 
 type caller struct {
@@ -53,12 +51,14 @@ type caller struct {
 type role struct {
 	roleLimits
 	sharedPools [resourceCount]pool
+	// totals has a counter for each limit with a maxTotal.
+	totals [resourceCount]*counter
 }
 
 // NewAccounts returns the accounts of a node that has no callers.
 func NewAccounts(config Config) *Accounts {
 	// NewLRU fails only for a size that is not positive.
-	rates, _ := simplelru.NewLRU[caller, *rate.Limiter](trackedRateCount, nil)
+	rates, _ := simplelru.NewLRU[caller, *playerRates](trackedRateCount, nil)
 	accounts := &Accounts{
 		requestsPerSecond: cmp.Or(config.PlayerRequestsPerSecond, DefaultPlayerRequestsPerSecond),
 		roles:             map[auth.Role]*role{}, open: map[caller]*Account{}, rates: rates,
@@ -72,6 +72,9 @@ func NewAccounts(config Config) *Accounts {
 			}
 			if bound.pool != "" && pools[resource][bound.pool] == nil {
 				pools[resource][bound.pool] = newPool(bound)
+			}
+			if bound.maxTotal > 0 {
+				accounts.roles[name].totals[resource] = &counter{max: bound.maxTotal}
 			}
 			accounts.roles[name].sharedPools[resource] = pools[resource][bound.pool]
 		}
@@ -100,6 +103,9 @@ func (a *Accounts) newAccount(key caller) *Account {
 	for resource := range account.role.resources {
 		if bound := &account.role.resources[resource]; bound.max > 0 && bound.pool == "" {
 			account.pools[resource] = newPool(*bound)
+			if own, isCounter := account.pools[resource].(*counter); isCounter {
+				own.total, own.reducedMax = account.role.totals[resource], bound.reducedMax
+			}
 		} else if shared, isCounter := account.pools[resource].(*counter); isCounter {
 			account.shares[resource].shared = shared
 			account.pools[resource] = &account.shares[resource]
@@ -107,7 +113,7 @@ func (a *Accounts) newAccount(key caller) *Account {
 	}
 	if account.role.hasRate {
 		if account.rate, _ = a.rates.Get(key); account.rate == nil {
-			account.rate = rate.NewLimiter(rate.Limit(a.requestsPerSecond), burstSeconds*a.requestsPerSecond)
+			account.rate = newPlayerRates(a.requestsPerSecond)
 			a.rates.Add(key, account.rate)
 		}
 	}

@@ -221,3 +221,54 @@ func BenchmarkAdmitCall(b *testing.B) {
 		})
 	}
 }
+
+func TestPlayerIsLimitedByTheWorkOfItsRequests(t *testing.T) {
+	t.Parallel()
+	virtualtime.RunTest(t, func(t *testing.T) {
+		accounts := NewAccounts(Config{})
+		for _, test := range []struct {
+			role          auth.Role
+			cost          uint32
+			expectedCount int
+		}{{auth.RolePlayer, 500, 200}, {auth.RolePlayer, 5000, 30}, {auth.RolePlayer, 1 << 30, 15}, {auth.RoleReadOnly, 5000, 200}} {
+			admittedCount := 0
+			for range 200 {
+				account := accounts.Open(test.role, fmt.Sprint(test.cost))
+				if reservation, err := account.Reserve(t.Context(), Cost{Resource: Calls, Amount: 1}); err == nil {
+					admittedCount++
+					account.ChargeWork(test.cost)
+					reservation.Release()
+				} else if !strings.Contains(err.Error(), "10000 cost units per second") {
+					t.Fatal(err)
+				}
+				account.Close()
+				time.Sleep(time.Second / DefaultPlayerRequestsPerSecond)
+			}
+			if admittedCount != test.expectedCount {
+				t.Errorf("%+v: admittedCount=%d in 10 s", test, admittedCount)
+			}
+		}
+	})
+}
+
+func TestUnreadResponsesOfManyPlayersAreBoundedTogether(t *testing.T) {
+	t.Parallel()
+	accounts, large := NewAccounts(Config{}), Cost{Resource: BufferedBytes, Amount: 1 << 20}
+	var unread []*Reservation
+	for index := range 1000 {
+		reservations, _ := reserveAll(t, accounts.Open(auth.RolePlayer, fmt.Sprint(index)), large)
+		unread = append(unread, reservations...)
+	}
+	if len(unread) != 256 {
+		t.Errorf("1,000 players have %d MiB, expected 256", len(unread))
+	}
+	bystander := accounts.Open(auth.RolePlayer, "bystander")
+	small, err := reserveAll(t, bystander, Cost{Resource: BufferedBytes, Amount: 16 << 10})
+	if len(small) != 4 || !strings.Contains(err.Error(), "limit of 65536 bytes") {
+		t.Errorf("another player has %d responses of 16 KiB and then error=%v, expected 4", len(small), err)
+	}
+	unread[0].Release()
+	if _, err := bystander.Reserve(t.Context(), large); err != nil {
+		t.Errorf("error=%v below the total", err)
+	}
+}

@@ -38,23 +38,44 @@ type counter struct {
 	max          int64
 	admitsExcess bool
 	used         atomic.Int64
+	// total, if set, has the sum of this counter and those of the role's other accounts. While that is full, reducedMax applies.
+	total      *counter
+	reducedMax int64
+}
+
+// exceedsReducedMax reports whether used is too much because total is full.
+func (c *counter) exceedsReducedMax(used int64) bool {
+	return c.total != nil && used > c.reducedMax && c.total.isFull()
 }
 
 func (c *counter) acquire(_ context.Context, cost Cost) error {
 	for {
 		used := c.used.Load()
-		if used >= c.max || used+cost.Amount > c.max && !c.admitsExcess {
+		if used >= c.max || used+cost.Amount > c.max && !c.admitsExcess || c.exceedsReducedMax(used+cost.Amount) {
 			return errFull
 		}
 		if c.used.CompareAndSwap(used, used+cost.Amount) {
+			c.addToTotal(cost.Amount)
 			return nil
 		}
 	}
 }
 
-func (c *counter) release(amount int64) { c.used.Add(-amount) }
+func (c *counter) release(amount int64) {
+	c.used.Add(-amount)
+	c.addToTotal(-amount)
+}
 
-func (c *counter) isFull() bool { return c.used.Load() >= c.max }
+func (c *counter) addToTotal(amount int64) {
+	if c.total != nil {
+		c.total.used.Add(amount)
+	}
+}
+
+func (c *counter) isFull() bool {
+	used := c.used.Load()
+	return used >= c.max || c.exceedsReducedMax(used)
+}
 
 // maxSharePercent is how much one account can hold of what the others leave free of a shared counter.
 // No few accounts can so fill it, and the limit needs no knowledge of their number.

@@ -78,6 +78,8 @@ type limit struct {
 	policy policy
 	// pool names the limit that all callers of the roles with this name share, each up to maxSharePercent if it refuses. Without it each account has its own.
 	pool string
+	// While the accounts of a role together have maxTotal, if that is set, each is limited to reducedMax. It is for an account's own limit that refuses.
+	maxTotal, reducedMax int64
 }
 
 // roleLimits are the limits of the callers with one role.
@@ -121,7 +123,7 @@ var limitsByRole = map[auth.Role]roleLimits{
 	auth.RolePlayer: {maxRequestBytes: 64 << 10, hasRate: true, resources: [resourceCount]limit{
 		Calls:         {max: 16, policy: refuseExcess},
 		Streams:       {max: 8192, policy: refuseExcess, pool: "players"},
-		BufferedBytes: {max: 4 << 20, policy: refuseWhenFull},
+		BufferedBytes: {max: 4 << 20, policy: refuseWhenFull, maxTotal: 256 << 20, reducedMax: 64 << 10},
 		Queries:       {max: maxQueryCount, policy: refuseExcess, pool: "players"},
 		WaitingReads:  {max: 1 << 17, policy: refuseExcess, pool: "players"},
 	}},
@@ -145,6 +147,9 @@ func (a *Account) newShareRefusal(resource Resource) *protocol.Error {
 // newRefusal returns the error for an account that is at its limit of resource.
 func (a *Account) newRefusal(resource Resource) *protocol.Error {
 	maxAmount := a.role.resources[resource].max
+	if total := a.role.totals[resource]; total != nil && total.isFull() {
+		maxAmount = a.role.resources[resource].reducedMax
+	}
 	var reached string
 	switch resource {
 	case Calls:

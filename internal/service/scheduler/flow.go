@@ -12,6 +12,8 @@ const (
 	priorSampledCost, maxSampledCost = 16, 2048
 	// maxCharge keeps a wrong correction from blocking a queue.
 	maxCharge = 1 << 14
+	// maxTimeCostFactor bounds the effect of one search whose goroutine was descheduled. Repeated costly ones still reach their cost.
+	maxTimeCostFactor = 16
 )
 
 // Flow is one client of a caller: a connection, or a host's requests over HTTP.
@@ -62,6 +64,14 @@ type waitingCall struct {
 
 // correction is the ratio of real to estimated cost of a flow's recent requests of one class.
 type correction struct{ estimatedCost, usedCost uint64 }
+
+// getSampledCost returns the part of Used that corrects later estimates. The cost of a handler is a measured time.
+func getSampledCost(charge *rpc.Charge) uint32 {
+	if charge.HasHandler {
+		return min(charge.Used, maxTimeCostFactor*max(charge.Estimate, charge.Amount))
+	}
+	return charge.Used
+}
 
 func (c *correction) addSample(estimate, used uint32) {
 	for c.estimatedCost > maxSampledCost {

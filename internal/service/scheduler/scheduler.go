@@ -216,7 +216,7 @@ func (s *Scheduler) Finish(flow *Flow, calls []*rpc.Call) {
 		flow.queues[charge.Queue].running.remove(charge.Amount, charge.Epoch)
 		flow.caller.running[charge.Queue].remove(charge.Amount, charge.Epoch)
 		if charge.Used > 0 {
-			flow.corrections[charge.Class].addSample(charge.Estimate, charge.Used)
+			flow.corrections[charge.Class].addSample(charge.Estimate, getSampledCost(charge))
 		}
 		if call.Result.Code != command.CodeOverloaded {
 			s.pools[index].servedCost += int64(charge.Amount)

@@ -234,7 +234,7 @@ func (s *Server) Write(ctx context.Context, request *sunreachv1.WriteRequest) (*
 			return nil, err
 		}
 	}
-	ticket.recordResult(call)
+	ticket.recordResult(ctx, call)
 	response := &sunreachv1.WriteResponse{}
 	builder.loadConfiguration()
 	builder.fillWriteResponse(response, call)
@@ -282,7 +282,7 @@ func (s *Server) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*su
 			return nil, err
 		}
 	}
-	ticket.recordResult(call)
+	ticket.recordResult(ctx, call)
 	s.config.Tracer.ObserveRequests(getTraceSource(ctx), call)
 	builder.loadConfiguration()
 	response := builder.getReadResponse(call)

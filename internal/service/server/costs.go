@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"context"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -30,6 +31,8 @@ const (
 	dropRowCost = 4
 	// The bound keeps a catalog update from filling the operators' pool.
 	operatorActionCost, maxOperatorActionCost = 8, 1024
+	// closureCost is for an erasure or a move, until the flow's first ones have shown the size of its players.
+	closureCost = 256
 	// fanOutCost is for each shard that a query asks.
 	fanOutCost = 2
 )
@@ -40,7 +43,7 @@ var exportBytesPerUnit = map[string]int{
 	sunreachv1.AdminService_ExportShard_FullMethodName:    4096,
 }
 
-// estimateWrite returns the charge of a write. A write's cost is known before it runs.
+// estimateWrite returns the charge of a write. The shard raises its Used if the write has done much more than its parameters show.
 func (b *callBuilder) estimateWrite(translated *command.Command, sizeBytes int, isBulk bool) rpc.Charge {
 	class := scheduler.ClassWrite
 	cost := 1 + sizeBytes/commandBytesPerUnit + (b.translator.GetUniqueMintCount()+len(translated.Debits)+len(translated.Credits)-1)/itemsPerUnit
@@ -53,7 +56,11 @@ func (b *callBuilder) estimateWrite(translated *command.Command, sizeBytes int, 
 	case operation == command.OperationBuyDrop || operation == command.OperationEnterDraw:
 		class = scheduler.ClassDrop
 	}
-	return rpc.Charge{Class: uint8(class), Estimate: uint32(cost), IsBulk: b.isBulk || isBulk}
+	charge := rpc.Charge{Class: uint8(class), Estimate: uint32(cost), Used: uint32(cost), IsBulk: b.isBulk || isBulk}
+	if translated.Operation == command.OperationErasePlayer || translated.Operation == command.OperationMovePlayer {
+		charge.Estimate += closureCost
+	}
+	return charge
 }
 
 // estimateRead returns the charge of a valid read. The scheduler corrects it by what its flow's recent reads have used.
@@ -94,21 +101,15 @@ func (b *callBuilder) estimateRead(request *sunreachv1.ReadRequest, handler *Rea
 
 // markHot moves a call whose key is hot to the class of such calls.
 func markHot(call *rpc.Call) {
-	switch charge := &call.Charge; scheduler.Class(charge.Class) {
-	case scheduler.ClassWrite:
-		// The class has one correction for its writes and reads.
-		charge.Class, charge.Used = uint8(scheduler.ClassHot), charge.Estimate
-	case scheduler.ClassRead:
+	if charge := &call.Charge; scheduler.Class(charge.Class) == scheduler.ClassWrite || scheduler.Class(charge.Class) == scheduler.ClassRead {
 		charge.Class = uint8(scheduler.ClassHot)
 	}
 }
 
-// chargeTime records that call has computed for elapsed. The upper bound is for a goroutine that was descheduled meanwhile,
-// and the lower one keeps the cheap searches of a batch, which end first, from lowering the charges of its costly ones.
+// chargeTime records that call has computed for elapsed. The lower bound keeps the cheap
+// searches of a batch, which end first, from lowering the charges of its costly ones.
 func chargeTime(call *rpc.Call, elapsed time.Duration) {
-	const maxTimeCostFactor = 16
-	estimate := int64(call.Charge.Estimate)
-	call.Charge.Used = uint32(min(max(1+int64(elapsed/costUnitDuration), estimate/2), maxTimeCostFactor*estimate))
+	call.Charge.Used = max(1+uint32(min(elapsed, time.Minute)/costUnitDuration), call.Charge.Estimate/2)
 }
 
 // chargeBatchTime divides elapsed equally between calls.
@@ -118,12 +119,18 @@ func chargeBatchTime(calls []*rpc.Call, elapsed time.Duration) {
 	}
 }
 
-// chargeScan records the cost of a completed call if it has read the disk, of which its worker reports nothing.
+// chargeScan adds the cost of the response of a completed call that has read the disk. Its worker reports only the rows that it has visited.
 func chargeScan(call *rpc.Call) {
-	if scheduler.Class(call.Charge.Class) != scheduler.ClassScan || call.Charge.HasHandler {
-		return
+	switch charge := &call.Charge; {
+	case scheduler.Class(charge.Class) != scheduler.ClassScan || charge.HasHandler:
+	case call.HasResponse():
+		charge.Used = max(charge.Used, scanCost+uint32(call.GetResponseSize()/diskBytesPerUnit))
+	default:
+		charge.Used = 0
 	}
-	if call.Charge.Used = 0; call.HasResponse() {
-		call.Charge.Used = scanCost + uint32(call.GetResponseSize()/diskBytesPerUnit)
-	}
+}
+
+// chargeAccount counts a completed call against the rate of the caller of ctx.
+func (s *Server) chargeAccount(ctx context.Context, call *rpc.Call) {
+	s.accounts.Find(ctx).ChargeWork(cmp.Or(call.Charge.Used, call.Charge.Estimate))
 }

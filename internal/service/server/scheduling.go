@@ -190,8 +190,9 @@ func (t *unaryTicket) waitForStart(ctx context.Context, call *rpc.Call) bool {
 }
 
 // recordResult takes the cost of a completed call.
-func (t *unaryTicket) recordResult(call *rpc.Call) {
+func (t *unaryTicket) recordResult(ctx context.Context, call *rpc.Call) {
 	chargeScan(call)
+	t.server.chargeAccount(ctx, call)
 	t.call.Charge.Used, t.call.Result.Code = call.Charge.Used, call.Result.Code
 }
 

@@ -17,11 +17,13 @@ func getTraceSource(ctx context.Context) tracing.Source {
 	return tracing.NewSource(ctx, caller)
 }
 
-// traceAbandonedCall reports a unary call whose context has ended, once it completes. A caller's timeout must not hide a slow request.
+// traceAbandonedCall charges and reports a unary call whose context has ended, once it completes. A caller's timeout must not hide a costly or slow request.
 func (s *Server) traceAbandonedCall(ctx context.Context, call *rpc.Call) {
 	go func() {
 		select {
 		case <-call.Receiver.(synchronous.Signal):
+			chargeScan(call)
+			s.chargeAccount(ctx, call)
 			s.config.Tracer.ObserveRequests(getTraceSource(ctx), call)
 		case <-s.serving.Done():
 		}

@@ -19,12 +19,14 @@ import (
 	"github.com/sulvane/sunreach/internal/index/search"
 )
 
+// MaxSearchTextSizeBytes bounds the name and the category of a search.
+const MaxSearchTextSizeBytes = 128
+
 const (
 	defaultWatchWait         = time.Second
 	maxWatchWaitMilliseconds = 30_000
 	defaultSearchPageSize    = 20
 	maxSearchPageSize        = 200
-	MaxSearchTextSizeBytes   = 128
 	typicalSearchAssetCount  = 16
 	searchPageTokenVersion   = 1
 	searchPageTokenSizeBytes = 18

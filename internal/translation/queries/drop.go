@@ -226,6 +226,9 @@ func (r *Reader) getDropState(source *drop.Drop, progress *sunreachv1.Drop) stri
 	return "open"
 }
 
+// skippedRowsPerDrop is the cost of a Drop that was built for a page that is then refused.
+const skippedRowsPerDrop = 8
+
 // queryDrops returns this shard's view of each drop. The server asks the creators.
 func (r *Reader) queryDrops(query *sunreachv1.ListDropsRequest) *sunreachv1.ReadResponse {
 	firstID, failure := parsePageToken(query.GetPageToken())
@@ -244,6 +247,7 @@ func (r *Reader) queryDrops(query *sunreachv1.ListDropsRequest) *sunreachv1.Read
 		}
 		source := r.Drops.Find(id)
 		if refusal := r.checkSchedule(source); refusal != nil {
+			r.skippedRowCount += len(page.GetDrops()) * skippedRowsPerDrop
 			return refusal
 		}
 		page.Drops = append(page.Drops, r.buildDrop(source))
