@@ -79,6 +79,7 @@ func checkFinalization(t *testing.T, release clustertest.Release) {
 	if hasSymmetricKey {
 		sunreach.expectFailure("token rotate --asymmetric", "until `sunreach upgrade finalize`")
 	}
+	requireText(t, sunreach.runCommand("status --wait 2m"), "any node can sign", false)
 	for range 2 {
 		requireText(t, sunreach.runCommand("upgrade finalize"), "any node can sign", hasSymmetricKey)
 	}

@@ -189,6 +189,7 @@ type NodeStatus struct {
 	// The keys that a verified token has named as its issuer's oldest. All keys before one of them are retired.
 	IssuerOldestKeyIds []string `protobuf:"bytes,159,rep,name=issuer_oldest_key_ids,json=issuerOldestKeyIds,proto3" json:"issuer_oldest_key_ids,omitempty"`
 	// One of token_key_ids is from before cluster version 4, so any node can sign a token of any role with it.
+	// It is unset until that version is finalized, because the key cannot be replaced before.
 	HasSymmetricTokenKey bool `protobuf:"varint,1590,opt,name=has_symmetric_token_key,json=hasSymmetricTokenKey,proto3" json:"has_symmetric_token_key,omitempty"`
 	// The free space and the size of the data directory's file system.
 	DiskAvailableBytes uint64 `protobuf:"varint,170,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`

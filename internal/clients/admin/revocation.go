@@ -6,7 +6,6 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -65,7 +64,7 @@ func (s *WorldStatus) CheckTokenKeys() error {
 			nodeCount++
 		}
 	}
-	if nodeCount == 0 || s.ClusterVersion < format.Version4 {
+	if nodeCount == 0 {
 		return nil
 	}
 	return fmt.Errorf("%d nodes accept a token key with which any node can sign an operator's token; run `sunreach token rotate`, issue new tokens, and run `sunreach token retire`", nodeCount)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/format"
 )
 
 func TestRevocationIsNotDatedByAnEarlyClock(t *testing.T) {
@@ -14,15 +13,6 @@ func TestRevocationIsNotDatedByAnEarlyClock(t *testing.T) {
 		status := &sunreachv1.NodeStatus{Timestamp: now.Add(nodeOffset + 5*time.Second).UnixMicro(), TimestampLeadMs: 5000}
 		if actual := selectRevocationTime(now, []*sunreachv1.NodeStatus{nil, status}).Sub(now); actual != expected {
 			t.Errorf("with nodeOffset=%v the date has offset=%v, expected %v", nodeOffset, actual, expected)
-		}
-	}
-}
-
-func TestSymmetricTokenKeyIsReportedOnceItCanBeReplaced(t *testing.T) {
-	status := &WorldStatus{Nodes: []NodeReport{{}, {Status: &sunreachv1.NodeStatus{HasSymmetricTokenKey: true}}}}
-	for version, isExpected := range map[format.Version]bool{format.Version3: false, format.Version4: true} {
-		if status.ClusterVersion = version; (status.CheckTokenKeys() != nil) != isExpected {
-			t.Errorf("cluster version %d has error=%v", version, status.CheckTokenKeys())
 		}
 	}
 }

@@ -74,7 +74,7 @@ func (a *adminService) GetNodeStatus(ctx context.Context, request *sunreachv1.Ge
 	status, err := a.backend.GetStatus(ctx, request)
 	if err == nil {
 		status.TokenKeyIds, status.IssuerOldestKeyIds = a.verifier.ListKeyIDs()
-		status.HasSymmetricTokenKey = a.verifier.HasSymmetricKey()
+		status.HasSymmetricTokenKey = a.verifier.HasSymmetricKey() && auth.IsAsymmetricKeySupported(a.backend.GetWorld().GetClusterVersion())
 		if assets := a.backend.GetCatalog(); assets != nil {
 			status.CatalogRevision = assets.GetRevision()
 		}
