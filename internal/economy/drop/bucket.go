@@ -12,10 +12,12 @@ import (
 )
 
 const (
-	// reservationPeriod is how long after it can first sell a bucket keeps its copies for its own
+	// reservationPeriod is the open time for which a bucket keeps its copies for its own
 	// region's buyers. A drop of format.Version1 has version1ReservationPeriod, from its opening.
 	reservationPeriod         = 2 * time.Second
 	version1ReservationPeriod = 500 * time.Millisecond
+	// minReservationCheckInterval bounds the rate of a reservation's timer while the shard's open time is stopped.
+	minReservationCheckInterval = 10 * time.Millisecond
 	// cutoffFlag is set in the encoded stockRegions of a hint that ends with a cutoff.
 	cutoffFlag = 1 << topology.MaxRegionCount
 	// stalledFlag is set there for stockHint.isStockStalled.
@@ -107,11 +109,21 @@ func (f *firstComeSale) publishChanges() {
 	f.changed = f.changed[:0]
 }
 
-func (d *Drop) getReservationEnd() hlc.Timestamp {
-	if d.IsOfVersion1() {
-		return d.Terms.OpensAt.Add(version1ReservationPeriod)
+// getReservationEnd returns the earliest time at which the own bucket may donate copies of target.
+func (f *firstComeSale) getReservationEnd(target *Drop) hlc.Timestamp {
+	switch {
+	case target.Phase == PhaseClosed && !f.Superseded.ReservesSharesInCellTime:
+		return 0 // No further buyer can claim a copy.
+	case target.IsOfVersion1():
+		return target.Terms.OpensAt.Add(version1ReservationPeriod)
+	case target.Phase == PhasePaused || f.Superseded.ReservesSharesInCellTime: // A pause stops the drop's time, but serves the waiters.
+		return max(target.Terms.OpensAt, target.activeSince).Add(reservationPeriod)
 	}
-	return max(d.Terms.OpensAt, d.activeSince).Add(reservationPeriod)
+	remaining := reservationPeriod - (target.stopwatch.GetElapsed(f.OpenClock.Now) - target.reservedFrom).ToDuration()
+	if remaining <= 0 {
+		return 0
+	}
+	return max(target.Terms.OpensAt, f.Clock.Now).Add(max(remaining, minReservationCheckInterval))
 }
 
 // rebalanceBucket donates copies, and returns when to do so again, or zero.
@@ -119,7 +131,7 @@ func (f *firstComeSale) rebalanceBucket(target *Drop) hlc.Timestamp {
 	if target.Phase == PhaseCancelled || !target.Stock.HasUnmetDemand() {
 		return 0
 	}
-	if reservationEnd := target.getReservationEnd(); f.Clock.Now < reservationEnd {
+	if reservationEnd := f.getReservationEnd(target); f.Clock.Now < reservationEnd {
 		return reservationEnd
 	}
 	target.Stock.Donate(

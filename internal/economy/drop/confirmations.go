@@ -27,7 +27,7 @@ func (d *Definition) getControlState() controlState {
 type confirmations struct{ *registry }
 
 // publishState follows a change of the controlState of target.
-func (c *confirmations) publishState(target *Drop) {
+func (c *confirmations) publishState(target *Drop, relay settings.RelayFunc) {
 	if c.IsCreator(target) {
 		clear(target.confirmationCounts[:])
 		c.sendDefinition(&target.Definition)
@@ -35,7 +35,7 @@ func (c *confirmations) publishState(target *Drop) {
 	}
 	creator, encoded := topology.GetObjectCreator(target.ID), target.append(nil)
 	c.Messages.SendNotice(creator, &message.Notice{Kind: message.KindDropConfirmation, Target: target.ID, Payload: encoded})
-	settings.Relay(c.Services, creator, message.SettingDrop, encoded)
+	relay(c.Services, creator, message.SettingDrop, encoded)
 }
 
 func (c *confirmations) applyConfirmation(notice *message.Notice) error {

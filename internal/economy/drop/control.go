@@ -78,7 +78,7 @@ func (a *admission) checkControl(request *command.Command) (creator topology.Sha
 	return creator, command.Passed
 }
 
-// controlRules executes control_drop. The creator decides a reschedule. Each region's control shard can decide the phase, so
+// controlRules executes control_drop. The creator decides a reschedule. Each region can decide the phase, so
 // that a drop can be stopped while its creator is unreachable. The operator's shard then broadcasts the definition.
 type controlRules struct{ *admission }
 
@@ -96,7 +96,7 @@ func (c *controlRules) reserveControl(request *command.Command, operator *holdin
 			return target.buildEndedResult()
 		}
 		if prevailing = target.GetControlVersion(); changesKnownPhase {
-			decider = topology.GetControlShard(c.Shard.Region())
+			decider = c.choosePhaseDecider()
 		}
 	}
 	// With a version from this entry, a request that waits for its decider undoes no later control.
@@ -107,6 +107,14 @@ func (c *controlRules) reserveControl(request *command.Command, operator *holdin
 		}
 	}
 	return c.Holds.SendOperatorRequest(request, operator, decider, "action="+arguments.action.String(), arguments.encode())
+}
+
+// choosePhaseDecider returns the region's control shard, which every read asks, or this shard while that one is stalled.
+func (c *controlRules) choosePhaseDecider() topology.ShardID {
+	if decider := topology.GetControlShard(c.Shard.Region()); !c.IsStalled(decider) || c.Superseded.DecidesPhaseOnControlShard {
+		return decider
+	}
+	return c.Shard
 }
 
 func (c *controlRules) decideControl(request *message.Request) command.Result {
@@ -160,6 +168,9 @@ func (c *controlRules) decideSchedule(target *Drop, arguments controlArguments) 
 	if !target.isHidden && isTooLate || target.Draw != nil && !target.Draw.IsOpen() {
 		return command.NewResult(command.CodeDropAlreadyOpen)
 	}
+	if result := c.checkEarlierOpening(target, max(arguments.opensAt, now)); result.Code != 0 {
+		return result
+	}
 	controlled := target.Definition
 	controlled.Version++
 	controlled.Terms.OpensAt, controlled.rescheduleVersion = max(arguments.opensAt, now), arguments.version
@@ -171,6 +182,14 @@ func (c *controlRules) decideSchedule(target *Drop, arguments controlArguments) 
 	}
 	c.deadlines.learnDrop(&controlled)
 	return command.Passed
+}
+
+// checkEarlierOpening passes unless the auctions of target, which keep their closes_at, would be open from opensAt for longer than a listing may.
+func (c *controlRules) checkEarlierOpening(target *Drop, opensAt hlc.Timestamp) command.Result {
+	if opensAt >= target.Terms.OpensAt || target.Terms.AuctionCount == 0 || !target.hasAuctions() || c.Superseded.AdvancesShownClose {
+		return command.Passed
+	}
+	return c.CheckListingDuration(target.AuctionDurationMilliseconds+uint64(target.Terms.OpensAt.Sub(opensAt).Milliseconds()), &target.Auction)
 }
 
 // buildSupersededResult ends a control that is not broadcast, because another value with version prevails.

@@ -61,6 +61,7 @@ func TestPausedAuctionCountsDelayOfEarlierOpeningOnce(t *testing.T) {
 			t.Run(fmt.Sprintf("opening_delays=%v", openingDelays), func(t *testing.T) {
 				w := economytest.NewCheckedWorldAt(t, version)
 				id := w.CreateDrop(fmt.Sprintf("opens_at: %d %s", w.Now.Add(time.Hour), regionalAuctionTerms))
+				shownClosesAt := w.Now.Add(time.Hour + 20*time.Second)
 				w.RequireWrite("ok", economytest.Operator, economytest.ControlDropFormat, id, "PAUSE")
 				w.IsolateRegion(2, true)
 				for _, delay := range openingDelays {
@@ -72,7 +73,14 @@ func TestPausedAuctionCountsDelayOfEarlierOpeningOnce(t *testing.T) {
 				w.AdvanceWithEntries(4 * time.Second)
 				w.RequireWrite("ok", economytest.Operator, economytest.ControlDropFormat, id, "RESUME")
 				for _, auction := range w.GetDrop(id).GetAuctionListingIds() {
-					economytest.RequireEqual(t, "closes_at", w.GetListing(auction).GetClosesAt(), int64(w.Now.Add(20*time.Second)))
+					expected := w.Now.Add(20 * time.Second)
+					if version >= format.Version5 { // The shown close moves by the time for which the auction's shard has had the opening and the pause.
+						expected = shownClosesAt.Add(16*time.Second - min(openingDelays[len(openingDelays)-1], 12*time.Second))
+						if topology.GetObjectRegion(auction) == 2 {
+							expected = shownClosesAt.Add(4 * time.Second)
+						}
+					}
+					economytest.RequireEqual(t, "closes_at", w.GetListing(auction).GetClosesAt(), int64(expected))
 				}
 			})
 		}

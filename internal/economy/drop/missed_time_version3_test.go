@@ -159,13 +159,18 @@ func TestOutageBeforeLocalOpeningIsNotAdded(t *testing.T) {
 	economytest.RunInServingVersions(t, func(t *testing.T, version format.Version) {
 		w := economytest.NewCheckedWorldAt(t, version)
 		w.IsolateRegion(2, true)
-		id := w.CreateDrop(fmt.Sprintf("opens_at: %d %s", w.Now.Add(time.Hour), southAuctionTerms))
+		firstOpensAt := w.Now.Add(time.Hour)
+		id := w.CreateDrop(fmt.Sprintf("opens_at: %d %s", firstOpensAt, southAuctionTerms))
 		w.RequireWrite("ok", economytest.Operator, economytest.RescheduleFormat, id, w.Now)
 		w.RequireWrite("ok", economytest.Operator, economytest.SwitchFormat, false)
 		w.AdvanceWithEntries(20 * time.Second)
 		w.RequireWrite("ok", economytest.Operator, economytest.SwitchFormat, true)
 		w.HealNetwork()
 		closesAt := hlc.Timestamp(w.GetListing(w.GetDrop(id).GetAuctionListingIds()[0]).GetClosesAt())
-		economytest.RequireEqual(t, "remaining time", closesAt.Sub(w.Now).Round(time.Millisecond), time.Minute)
+		startsAt := w.Now
+		if version >= format.Version5 { // The auction keeps the closes_at of the first schedule.
+			startsAt = firstOpensAt
+		}
+		economytest.RequireEqual(t, "remaining time", closesAt.Sub(startsAt).Round(time.Millisecond), time.Minute)
 	})
 }

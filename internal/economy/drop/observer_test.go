@@ -59,6 +59,8 @@ type observedDeadline struct {
 	wasOpen, wasDown bool
 	// closesAt is what the owner showed under format.Version3.
 	closesAt hlc.Timestamp
+	// shownClosesAt is the latest closes_at that an auction has shown under the current rules.
+	shownClosesAt hlc.Timestamp
 }
 
 type observedControl struct {
@@ -269,7 +271,13 @@ func (o *dropObserver) observeDeadline(deadline *observedDeadline) {
 			deadline.maxDuration += gracePeriod
 		}
 	}
+	if view.opensAt != deadline.opensAt && deadline.shownClosesAt != 0 { // A reschedule does not advance the close that an auction has shown.
+		deadline.maxDuration = max(deadline.maxDuration, deadline.openDuration+deadline.shownClosesAt.Sub(max(now, view.opensAt))+dropTick)
+	}
 	deadline.opensAt = view.opensAt
+	if deadline.auction != 0 && isPending {
+		deadline.shownClosesAt = max(deadline.shownClosesAt, closesAt)
+	}
 	wasEndedByOperator := view.phase == drop.PhaseCancelled || view.phase == drop.PhaseClosed && (deadline.auction == 0 || !view.isAnnounced || o.isUpgraded)
 	if !isPending && !deadline.hasEnded && !wasEndedByOperator && deadline.openDuration < deadline.minDuration-dropTick {
 		o.reportViolation("short-deadline: %+v", *deadline)

@@ -5,6 +5,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/opentime"
+	"github.com/sulvane/sunreach/internal/economy/settings"
 )
 
 // openTimeRules is the current deadlineRules. Each fact has one owning log, and no shard reads another's date of it:
@@ -27,6 +28,8 @@ type openTimeRules struct {
 type openTimeState struct {
 	// stopwatch is the drop's open time on this shard.
 	stopwatch opentime.Stopwatch
+	// reservedFrom is the reading of stopwatch at the last resumption or postponement, from which the own bucket keeps its share.
+	reservedFrom opentime.Time
 	// After a gap the creator does not announce the drop before deferredUntil, which further gaps raise up to deferralLimit.
 	deferredUntil, deferralLimit hlc.Timestamp
 	// lateRescheduleVersion is that of the last postponement that arrived after the drop had opened here.
@@ -85,7 +88,7 @@ func (o *openTimeRules) initializeDrop(target *Drop) {
 		target.Draw.number, target.Draw.deadline = o.draws.entries.allocateDrawNumber(), target.getEntryDuration()
 	}
 	if !o.IsCreator(target) { // The creator's own copy is from the broadcast of create_drop.
-		o.confirmations.publishState(target)
+		o.confirmations.publishState(target, settings.Relay)
 	}
 	o.applyState(target, o.OpenClock.Now)
 }
@@ -104,12 +107,19 @@ func (o *openTimeRules) changeDefinition(target *Drop, next Definition) {
 	if target.isHidden = target.isHidden && !next.isAnnounced; (isAnnouncement || previous.Phase == PhasePaused) && !target.IsOfVersion1() {
 		target.activeSince = o.Clock.Now
 	}
+	if (previous.Phase == PhasePaused || next.Terms.OpensAt > previous.Terms.OpensAt) && !o.Superseded.ReservesSharesInCellTime {
+		target.reservedFrom = target.stopwatch.GetElapsed(o.OpenClock.Now)
+	}
 	if next.Terms.OpensAt > previous.Terms.OpensAt {
 		if wasOpen {
 			target.lateRescheduleVersion = next.rescheduleVersion
 		}
 		target.deferralLimit = 0
 		o.resetDeadlines(target)
+	}
+	if advance := previous.Terms.OpensAt - max(next.Terms.OpensAt, o.Clock.Now); advance > 0 && !o.Superseded.AdvancesShownClose {
+		// The auctions open earlier, and keep the closes_at that they have shown.
+		target.visitAuctions(o.Shard, o.Layout, func(_ int, id uint64) { o.listings.ExtendDropAuction(id, opentime.Time(advance)) })
 	}
 	if isAnnouncement && hadAuctions {
 		target.visitAuctions(o.Shard, o.Layout, func(_ int, id uint64) { o.listings.AnnounceDropAuction(id) })
@@ -120,7 +130,11 @@ func (o *openTimeRules) changeDefinition(target *Drop, next Definition) {
 		o.startRound(target)
 	}
 	if next.getControlState() != previous.getControlState() {
-		o.confirmations.publishState(target)
+		relay := settings.Relay
+		if next.Phase != previous.Phase || next.phaseChangedAt != previous.phaseChangedAt || next.rescheduleVersion != previous.rescheduleVersion {
+			relay = settings.RelayControl
+		}
+		o.confirmations.publishState(target, relay)
 	}
 	o.applyState(target, o.OpenClock.Now)
 }
@@ -188,10 +202,15 @@ func (o *openTimeRules) createAuctions(target *Drop) {
 }
 
 // resetDeadlines follows a postponement. A shard that has opened target meanwhile keeps its bids and entries.
+// An auction gets at least its whole duration, and closes no earlier than the closes_at that it has shown.
 func (o *openTimeRules) resetDeadlines(target *Drop) {
-	elapsed := target.stopwatch.GetElapsed(o.OpenClock.Now)
+	elapsed, startsAt := target.stopwatch.GetElapsed(o.OpenClock.Now), max(target.Terms.OpensAt, o.Clock.Now)
 	target.visitAuctions(o.Shard, o.Layout, func(_ int, id uint64) {
-		o.listings.SetDropAuctionDeadline(id, elapsed+opentime.FromMilliseconds(target.AuctionDurationMilliseconds))
+		duration := opentime.FromMilliseconds(target.AuctionDurationMilliseconds)
+		if !o.Superseded.AdvancesShownClose {
+			duration = max(duration, opentime.Time(o.listings.GetShownClose(id)-startsAt))
+		}
+		o.listings.SetDropAuctionDeadline(id, elapsed+duration)
 	})
 	if target.Draw != nil {
 		target.Draw.deadline = elapsed + target.getEntryDuration()

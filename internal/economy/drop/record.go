@@ -39,6 +39,8 @@ const (
 	tagConfirmations = 61
 	// tagFirstScheduleTime and the following tags are those of listScheduleTimes.
 	tagFirstScheduleTime = 62
+	// tagReservedFrom needs format.Version5.
+	tagReservedFrom = 70
 
 	// tagResumedCopies also ends the payload of a message.KindBucketReport. It needs format.Version4.
 	tagResumedCopies = 80
@@ -86,7 +88,7 @@ func (s *openTimeState) appendOpenTimeState(buffer []byte) []byte {
 	for index, timestamp := range s.listScheduleTimes() {
 		buffer = wire.AppendOptional(buffer, tagFirstScheduleTime+uint8(index), uint64(*timestamp))
 	}
-	return buffer
+	return wire.AppendOptional(buffer, tagReservedFrom, uint64(s.reservedFrom))
 }
 
 func (s *openTimeState) readOpenTimeState(decoder *wire.Decoder) {
@@ -101,6 +103,7 @@ func (s *openTimeState) readOpenTimeState(decoder *wire.Decoder) {
 	for index, timestamp := range s.listScheduleTimes() {
 		*timestamp = hlc.Timestamp(decoder.ReadOptional(tagFirstScheduleTime + uint8(index)))
 	}
+	s.reservedFrom = opentime.Time(decoder.ReadOptional(tagReservedFrom))
 }
 
 func (d *Draw) appendOptionalFields(buffer []byte) []byte {

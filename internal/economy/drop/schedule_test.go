@@ -99,7 +99,7 @@ func TestLateRescheduleLeavesAnAuctionItsWholeDuration(t *testing.T) {
 				w.RequireWrite("ok", bidder, economytest.BidFormat, auction, 10)
 			}
 			w.HealNetwork()
-			economytest.RequireEqual(t, "closes_at", w.GetListing(auction).GetClosesAt(), int64(min(opensAt, w.Now).Add(time.Minute)))
+			economytest.RequireEqual(t, "closes_at", w.GetListing(auction).GetClosesAt(), int64(opensAt.Add(time.Minute)))
 			w.RequireWrite("ok", bidder, economytest.BidFormat, auction, 20)
 		})
 	}

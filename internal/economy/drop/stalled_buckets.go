@@ -20,8 +20,12 @@ func (r *registry) isSelling(target *Drop) bool {
 		int(r.Shard.Region()) < target.CountRegions(r.Layout)
 }
 
-// ListWatchedShards returns, in ascending order, the buckets that this shard buys from, and those that can donate to its own.
+// ListWatchedShards returns, in ascending order, the buckets that this shard buys from, those that can donate to its own,
+// and the control shard, whose stall must be known before a control is sent to it.
 func (r *registry) ListWatchedShards() (shards []topology.ShardID) {
+	if len(r.ids) > 0 && !r.Superseded.DecidesPhaseOnControlShard {
+		shards = append(shards, topology.GetControlShard(r.Shard.Region()))
+	}
 	for _, target := range r.byID {
 		if !r.isSelling(target) || target.Terms.OpensAt > r.Clock.Now.Add(watchLead) {
 			continue

@@ -7,6 +7,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/market"
 	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/opentime"
+	"github.com/sulvane/sunreach/internal/economy/settings"
 )
 
 // conversion is what a drop takes from version3Rules to openTimeRules, as of the shard's last entry under the former.
@@ -88,7 +89,7 @@ func (o *openTimeRules) convertDrop(target *Drop, planned conversion) {
 	if target.isHidden && target.Phase < PhaseClosed {
 		o.resetDeadlines(target)
 	}
-	o.confirmations.publishState(target)
+	o.confirmations.publishState(target, settings.Relay)
 	o.applyState(target, o.OpenClock.GetTimeAt(target.Terms.OpensAt))
 }
 

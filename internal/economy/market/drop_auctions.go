@@ -1,6 +1,7 @@
 package market
 
 import (
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
 	"github.com/sulvane/sunreach/internal/economy/opentime"
 )
@@ -39,6 +40,14 @@ func (l *Listings) UpdateDropAuction(id uint64) {
 			l.current.republishListing(target)
 		}
 	}
+}
+
+// GetShownClose returns the closes_at that an auction has published, or zero if it has ended.
+func (l *Listings) GetShownClose(id uint64) hlc.Timestamp {
+	if target := l.rows.Find(id); target != nil {
+		return target.Value.ClosesAt
+	}
+	return 0
 }
 
 // IsOpen reports whether id is a listing that has yet to be settled.

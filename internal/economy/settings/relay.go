@@ -6,9 +6,9 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/module"
 )
 
-// A shard that applies a new catalog revision or switch passes it on: to shard 0 of its
-// region, which passes it to its region and to shard 0 of the others. So a setting reaches every region
-// that can reach one that has it, whatever has happened to the shard that broadcast it.
+// RelayFunc passes on a setting that has changed this shard's copy, unless origin, which has broadcast it, is this shard.
+// So a setting spreads whatever has happened to origin.
+type RelayFunc func(services module.Services, origin topology.ShardID, kind message.SettingKind, setting []byte)
 
 func isRelayLink(source, destination topology.ShardID) bool {
 	isSourceFirst, isDestinationFirst := source == topology.NewShardID(source.Region(), 0), destination == topology.NewShardID(destination.Region(), 0)
@@ -18,15 +18,29 @@ func isRelayLink(source, destination topology.ShardID) bool {
 	return isSourceFirst && isDestinationFirst
 }
 
-// Relay passes on a setting that has changed this shard's copy, unless origin, which has broadcast it, is this shard.
+// Relay is the RelayFunc of large or frequent settings. A shard sends to shard 0 of its region, which sends to its region and to shard 0 of the others.
 func Relay(services module.Services, origin topology.ShardID, kind message.SettingKind, setting []byte) {
+	relayOverLinks(services, origin, kind, setting, isRelayLink)
+}
+
+// RelayControl is the RelayFunc of switches and the controls of drops. It sends to every shard, because
+// any cell can stop and a shard does not know which cell has another.
+func RelayControl(services module.Services, origin topology.ShardID, kind message.SettingKind, setting []byte) {
+	if services.Superseded.RelaysThroughFirstShards {
+		Relay(services, origin, kind, setting)
+		return
+	}
+	relayOverLinks(services, origin, kind, setting, func(source, destination topology.ShardID) bool { return source != destination })
+}
+
+func relayOverLinks(services module.Services, origin topology.ShardID, kind message.SettingKind, setting []byte, isLink func(source, destination topology.ShardID) bool) {
 	if origin == services.Shard {
 		return
 	}
 	notice := message.Notice{Kind: message.KindSetting, Payload: append([]byte{byte(kind)}, setting...)}
 	notice.Arguments.Signed = int64(services.SettingDecidedAt)
 	for _, shard := range services.Layout.ListShards() {
-		if shard != origin && isRelayLink(services.Shard, shard) {
+		if shard != origin && isLink(services.Shard, shard) {
 			services.Messages.SendNotice(shard, &notice)
 		}
 	}

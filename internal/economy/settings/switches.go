@@ -105,7 +105,7 @@ func (r *Registers) applySwitch(setting []byte) error {
 		r.switches[key] = value
 		r.Records.Next.Set(formatSwitchRecordKey(key), value.append(nil))
 		if r.ReportTradingSwitch(); !r.Superseded.OmitsSettingRelay {
-			Relay(r.Services, value.writer, message.SettingSwitch, setting)
+			RelayControl(r.Services, value.writer, message.SettingSwitch, setting)
 		}
 	}
 	return decoder.Err()

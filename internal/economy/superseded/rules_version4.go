@@ -2,6 +2,14 @@ package superseded
 
 // untilVersion4 has the rules that format.Version5 has replaced.
 type untilVersion4 struct {
+	// DecidesPhaseOnControlShard sends each change of a drop's phase to the region's control shard, even if that is stalled.
+	DecidesPhaseOnControlShard bool
+	// RelaysThroughFirstShards passes on switches and the controls of drops only through shard 0 of each region.
+	RelaysThroughFirstShards bool
+	// ReservesSharesInCellTime counts a bucket's reservation in cell time, also after a close.
+	ReservesSharesInCellTime bool
+	// AdvancesShownClose lets a reschedule move an auction's close before the closes_at that it has shown.
+	AdvancesShownClose bool
 	// LimitsRepayments applies the inventory's limits to the part of a credit that repays a debt.
 	LimitsRepayments bool
 	// LimitsMovedMail applies the mailbox's limit again to the mail that follows a move.
@@ -19,6 +27,11 @@ type untilVersion4 struct {
 }
 
 var rulesOfVersion4 = untilVersion4{
+	DecidesPhaseOnControlShard: true,
+	RelaysThroughFirstShards:   true,
+	ReservesSharesInCellTime:   true,
+	AdvancesShownClose:         true,
+
 	LimitsMovedMail:             true,
 	KeepsTradesOfClosedIDs:      true,
 	LimitsRepayments:            true,

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/drop"
 	"github.com/sulvane/sunreach/internal/economy/market"
@@ -37,6 +38,8 @@ type countdown struct {
 	duration                time.Duration
 	accepted, deadline      time.Duration
 	deadlineBeforeExtension time.Duration
+	// changes are those of a listing, and nil for a draw.
+	changes []listingChange
 }
 
 func newCountdown(dropID uint64, duration time.Duration) *countdown {
@@ -56,10 +59,24 @@ func (c *countdown) advance(previous, current *entry) (isDue bool) {
 	return elapsed > 0 && c.accepted >= c.deadline && !current.isInGracePeriod()
 }
 
-// applyPostponement gives the whole duration again if current has moved the opening back.
-func (c *countdown) applyPostponement(previous, current *entry) {
-	if c.dropID != 0 && current.drops[c.dropID].opensAt > previous.drops[c.dropID].opensAt {
-		c.deadline, c.deadlineBeforeExtension = c.accepted+c.duration, c.accepted+c.duration
+// applyReschedule gives the whole duration again if the entry at index has postponed the opening. No reschedule advances an auction's published close.
+func (c *countdown) applyReschedule(log *timeline, index int) {
+	previous, current := &log.entries[index-1], &log.entries[index]
+	previousOpensAt, opensAt := previous.drops[c.dropID].opensAt, current.drops[c.dropID].opensAt
+	startsAt, keepsClose := max(opensAt, current.cellTime), c.changes != nil && current.keepsShownClose
+	switch {
+	case opensAt > previousOpensAt:
+		var shownClose hlc.Timestamp
+		for _, change := range c.changes {
+			if change.entryIndex < index && keepsClose {
+				shownClose = change.ClosesAt
+			}
+		}
+		c.deadline = c.accepted + max(c.duration, max(shownClose, startsAt).Sub(startsAt))
+		c.deadlineBeforeExtension = c.deadline
+	case startsAt < previousOpensAt && keepsClose:
+		c.deadline += previousOpensAt.Sub(startsAt)
+		c.deadlineBeforeExtension += previousOpensAt.Sub(startsAt)
 	}
 }
 
@@ -72,7 +89,8 @@ func (o *Observer) checkListing(log *timeline, id uint64, duration time.Duration
 	}
 	o.checkPublishedCloses(log, changes)
 	o.checkRepublication(log, changes)
-	switch timer := newCountdown(changes[0].DropID, duration); {
+	timer := newCountdown(changes[0].DropID, duration)
+	switch timer.changes = changes; {
 	case duration == 0:
 	case created.hasOpenTime && (timer.dropID == 0 || !log.hasDropBeforeUpgrade(timer.dropID)):
 		o.checkListingDeadline(log, changes, timer)
@@ -99,7 +117,7 @@ func isClosedByTime(listing market.Listing) bool {
 	return listing.State == market.StateExpired || listing.State == market.StateSold && listing.IsAuction() && !isBoughtOut
 }
 
-// checkPublishedCloses requires each closes_at to be a lower bound, also across an upgrade. Only an earlier opening voids one.
+// checkPublishedCloses requires each closes_at to be a lower bound, also across an upgrade. Before format.Version5, an earlier opening voids one.
 func (o *Observer) checkPublishedCloses(log *timeline, changes []listingChange) {
 	last := changes[len(changes)-1]
 	closing := &log.entries[last.entryIndex]
@@ -108,7 +126,7 @@ func (o *Observer) checkPublishedCloses(log *timeline, changes []listingChange) 
 	}
 	for position, change := range changes[:len(changes)-1] {
 		published, isVisible := &log.entries[change.entryIndex], changes[position+1].entryIndex > change.entryIndex
-		if isVisible && closing.cellTime < change.ClosesAt && published.drops[last.DropID].opensAt <= closing.drops[last.DropID].opensAt {
+		if isVisible && closing.cellTime < change.ClosesAt && (published.keepsShownClose || published.drops[last.DropID].opensAt <= closing.drops[last.DropID].opensAt) {
 			o.addViolation("short-auction", log, "listing=%d closes in %v, %v before the closes_at of %v", last.ID, closing, change.ClosesAt.Sub(closing.cellTime), published)
 			return
 		}
@@ -144,7 +162,7 @@ func (o *Observer) checkListingDeadline(log *timeline, changes []listingChange, 
 		isDue := false
 		if len(changes) == 0 || changes[0].Version != log.listings[listing.ID][0].Version {
 			isDue = timer.advance(previous, current)
-			timer.applyPostponement(previous, current)
+			timer.applyReschedule(log, index)
 		}
 		for ; len(changes) > 0 && changes[0].entryIndex == index; changes = changes[1:] {
 			listing = changes[0].Listing
@@ -253,7 +271,7 @@ func (o *Observer) checkEntryWindow(log *timeline, id uint64) {
 			return
 		}
 		isDue := !previous.drops[id].takesEntries || timer.advance(previous, current) || isDeferred
-		timer.applyPostponement(previous, current)
+		timer.applyReschedule(log, index)
 		isDeferred = isDue && state.takesEntries && state.opensAt <= previous.drops[id].opensAt
 		switch {
 		case isDue && state.opensAt <= previous.drops[id].opensAt && state.entryCount > previous.drops[id].entryCount:

@@ -51,6 +51,8 @@ func (d dropState) isRunning() bool {
 
 // entry is a shard's state after one entry of its log.
 type entry struct {
+	// keepsShownClose is set from format.Version5.
+	keepsShownClose bool
 	// appliedAt is a true time, and cellTime the shard's.
 	appliedAt, cellTime               hlc.Timestamp
 	hasOpenTime, isGap, refusesWrites bool
@@ -99,6 +101,7 @@ func (t *timeline) getLast() *entry { return &t.entries[len(t.entries)-1] }
 func (t *timeline) appendEntry(view economy.View, output *economy.Output, trueTime hlc.Timestamp, frozenCandidates []topology.PlayerID) {
 	previous := t.getLast()
 	next := entry{appliedAt: trueTime, cellTime: view.Clock.Now, hasOpenTime: view.Version >= format.Version4, isGap: view.FollowsGap, refusesWrites: view.RefusesWrites, drops: readDrops(view)}
+	next.keepsShownClose = view.Version >= format.Version5
 	if next.advanceOpenTime(previous); maps.Equal(next.drops, previous.drops) {
 		next.drops = previous.drops
 	}
