@@ -3,32 +3,25 @@ package main
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/operator/control"
 )
 
 // creatorTimeout exceeds a failover. After it, the commands do without the shard that creates, or has created, a drop.
 const creatorTimeout = 5 * time.Second
 
 // listCreatorCandidates returns players whose shards are in different cells: account 0 of each region, and
-// then the highest account of another cell of the first region.
+// then the highest account of each other cell of the first region.
 func listCreatorCandidates(world *topology.World) (candidates []topology.PlayerID) {
 	for region := range topology.RegionID(len(world.Regions)) {
 		candidates = append(candidates, topology.PlayerID{Region: region})
 	}
-	const maxAttemptCount = 1000
-	for offset := range uint64(maxAttemptCount) {
-		player := topology.PlayerID{Account: math.MaxUint64 - offset}
-		if world.FindShardCell(world.GetShardMap().GetPlayerShard(player)) != world.FindShardCell(topology.GetControlShard(0)) {
-			return append(candidates, player)
-		}
-	}
-	return candidates
+	return append(candidates, control.ListCellPlayers(world, 0)[1:]...)
 }
 
 // chooseCreator returns the first of listCreatorCandidates whose shard answers, or "" for the default one.

@@ -1,8 +1,8 @@
 // Package control executes an operator's writes for the command line and the console.
 //
-// A control is a set_switch or a control_drop. Any region can decide one, under its account 0, and
+// A control is a set_switch or a control_drop. Any cell can decide one, under one of its players, and
 // relays it to the others. A partition delays that relay, but the operator's machine may reach both
-// sides. So an Executor repeats a control in each region that has not confirmed it.
+// sides. So an Executor repeats a control in each cell of a region that has not confirmed it.
 //
 // An idempotency key belongs to one player, so it cannot keep a second execution, in another region,
 // from undoing a later control. The control_version in the key does: the highest one prevails.
@@ -31,7 +31,7 @@ type Executor struct {
 
 // regionClient sends requests to the regions. Tests replace it.
 type regionClient interface {
-	// listDeciders returns, in the world's order, the regions whose account 0 answers whether it has key.
+	// listDeciders returns, in the world's order, the cells whose player answers whether it has key.
 	listDeciders(ctx context.Context, key string) []decider
 	// send sends request to the region of its player, and retries it. The response is never nil.
 	send(ctx context.Context, request *sunreachv1.WriteRequest) *sunreachv1.WriteResponse

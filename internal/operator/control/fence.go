@@ -37,7 +37,7 @@ func (e *Executor) fenceKey(ctx context.Context, request *sunreachv1.WriteReques
 	reachable := owners
 	if isControl(request) {
 		reachable = slices.DeleteFunc(e.regions.listDeciders(ctx, key), func(candidate decider) bool {
-			return !slices.ContainsFunc(owners, func(owner decider) bool { return owner.region == candidate.region })
+			return !slices.ContainsFunc(owners, func(owner decider) bool { return owner.player == candidate.player })
 		})
 	}
 	responses := e.abandonKey(ctx, key, reachable)

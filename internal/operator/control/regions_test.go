@@ -10,8 +10,11 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/clients/profile"
@@ -60,6 +63,42 @@ func TestRegionDecidesWhileACellOfFiveIsStopped(t *testing.T) {
 		}); err != nil {
 			t.Errorf("is_destination_of_move=%t: %v", isDestinationOfMove, err)
 		}
+	}
+}
+
+// stoppedShardService has no key, and cannot reach the shard of account 0.
+type stoppedShardService struct {
+	sunreachv1.UnimplementedEconomyServiceServer
+}
+
+func (stoppedShardService) GetRequestStatus(_ context.Context, request *sunreachv1.GetRequestStatusRequest) (*sunreachv1.WriteResponse, error) {
+	if request.GetPlayer() == "europe:0" {
+		return nil, status.Error(codes.Unavailable, "shard 0 has no leader")
+	}
+	return nil, status.Error(codes.NotFound, "the key is unused")
+}
+
+func TestAnotherCellDecidesWhileTheFirstIsStopped(t *testing.T) {
+	t.Parallel()
+	nodes := []topology.Node{serveEconomy(t, stoppedShardService{})}
+	world := &topology.World{ClusterVersion: format.Latest, Regions: topology.Layout{{Name: "europe", ShardCount: 4}}, Cells: []topology.Cell{
+		{Nodes: nodes, Shards: []topology.ShardID{0, 1, 3}}, {Nodes: nodes, Shards: []topology.ShardID{2}},
+	}}
+	connection := &Connection{Admin: admin.NewClient(&profile.Profile{}), World: world}
+	defer connection.Admin.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if err := admin.PollUntil(ctx, func() error {
+		deciders := connection.listDeciders(ctx, "key")
+		if len(deciders) != 1 {
+			return fmt.Errorf("deciders=%v, expected one", deciders)
+		}
+		if player, _ := world.Regions.ParsePlayer(deciders[0].player); world.GetShardMap().GetPlayerShard(player) != 2 {
+			return fmt.Errorf("player=%s is not of shard 2", deciders[0].player)
+		}
+		return nil
+	}); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 // listControlShards returns the further shards whose phase the read of drop, the creator's view, compares.
-// A control is in force on the control shard of its region before the creator hears of it. Nothing follows a cancellation.
+// A control is in force in the cell that has decided it before the creator hears of it. Nothing follows a cancellation.
 func (r *Reader) listControlShards(drop *sunreachv1.Drop, auctionShards []topology.ShardID, hasReadBuckets bool) (shards []topology.ShardID) {
 	if drop.GetState() == "cancelled" {
 		return nil
@@ -24,9 +24,20 @@ func (r *Reader) listControlShards(drop *sunreachv1.Drop, auctionShards []topolo
 		return slices.DeleteFunc(r.listVersion3ControlShards(drop, isRead), isRead)
 	}
 	for region := range topology.RegionID(len(r.GetWorld().Regions)) {
-		shards = append(shards, topology.GetControlShard(region))
+		shards = append(shards, r.listCellShards(region)...)
 	}
 	return slices.DeleteFunc(shards, isRead)
+}
+
+// listCellShards returns the first shard of region, and one of each of its other cells. A cell can stop or be cut off alone.
+func (r *Reader) listCellShards(region topology.RegionID) []topology.ShardID {
+	shards := []topology.ShardID{topology.GetControlShard(region)}
+	for _, cell := range r.GetWorld().Cells {
+		if cell.Region == region && len(cell.Shards) > 0 && !slices.Contains(cell.Shards, shards[0]) {
+			shards = append(shards, cell.Shards[0])
+		}
+	}
+	return shards
 }
 
 // hasDifferentPhase reports whether one of responses has another prevailing control than drop, the creator's view.

@@ -138,7 +138,7 @@ func readCurrentDrop(t *testing.T, editView func(id topology.ShardID, view *sunr
 		return editView(id, &sunreachv1.Drop{DropId: 1, State: "open", ShardPhase: shardPhases["open"], ShardTracksConfirmations: true})
 	})
 	reader.GetWorld = func() *topology.World {
-		return &topology.World{ClusterVersion: format.Latest, Regions: dropTestLayout, Cells: []topology.Cell{{Shards: []topology.ShardID{0}}, {Shards: westShards}}}
+		return &topology.World{ClusterVersion: format.Latest, Regions: dropTestLayout, Cells: []topology.Cell{{Shards: []topology.ShardID{0}}, {Region: 1, Shards: westShards}}}
 	}
 	reader.IsTimeConfirmed = func() bool { return false } // No read needs this node's time.
 	response, err := reader.ReadDropForPlayer(t.Context(), getDropRequest)
@@ -193,4 +193,24 @@ func TestGetDropIsStaleUnlessTheControlShardsAgreeOnAConfirmedVersion(t *testing
 			}
 		})
 	}
+}
+
+// splitWestCells gives each of the west's shards a cell of its own.
+func splitWestCells(reader *Reader) {
+	reader.GetWorld().Cells = []topology.Cell{{Shards: []topology.ShardID{0}}, {Region: 1, Shards: westShards[:1]}, {Region: 1, Shards: westShards[1:]}}
+}
+
+func TestGetDropNoticesAControlOfAnyCell(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		reader := newDropReader(format.Latest, func(id topology.ShardID) *sunreachv1.Drop {
+			if id == westShards[1] {
+				return &sunreachv1.Drop{DropId: 1, State: "paused", ShardPhase: shardPhases["paused"]}
+			}
+			return &sunreachv1.Drop{DropId: 1, State: "open", ShardPhase: shardPhases["open"]}
+		})
+		splitWestCells(reader)
+		if response, err := reader.ReadDrop(t.Context(), getDropRequest); err != nil || !response.GetDrop().GetStale() {
+			t.Errorf("got {%v} and error=%v, expected a stale drop", response, err)
+		}
+	})
 }

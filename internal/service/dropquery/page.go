@@ -49,33 +49,35 @@ func (r *Reader) recordProgress(drop *sunreachv1.Drop) dropProgress {
 	return known
 }
 
-// ReadPage answers list_drops on a node of region. It asks every region, because a drop may not have reached this one.
+// ReadPage answers list_drops on a node of region. It asks every cell, because a drop may not have left its creator's.
 func (r *Reader) ReadPage(ctx context.Context, layout topology.Layout, region topology.RegionID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
-	responses := make([]*sunreachv1.ReadResponse, len(layout))
+	responses := make([][]*sunreachv1.ReadResponse, len(layout))
 	var group panics.WaitGroup
-	var err error
 	for id := range topology.RegionID(len(layout)) {
-		group.Go(func() {
-			shards := r.listPageShards(id)
-			for index, shard := range shards {
-				if id == region && index == len(shards)-1 {
-					responses[id], err = r.ReadShard(ctx, shard, request)
-				} else if responses[id] = r.readOptionalShard(ctx, shard, request); responses[id].GetDropPage() != nil {
-					return
-				}
-			}
-		})
+		shards := r.listCellShards(id)
+		responses[id] = make([]*sunreachv1.ReadResponse, len(shards))
+		for index, shard := range shards {
+			group.Go(func() { responses[id][index] = r.readOptionalShard(ctx, shard, request) })
+		}
 	}
 	group.Wait()
-	page := responses[region].GetDropPage()
-	if page == nil {
-		return responses[region], err
-	}
-	for id, response := range responses {
+	ownIndex := slices.IndexFunc(responses[region], func(response *sunreachv1.ReadResponse) bool { return response.GetDropPage() != nil })
+	if ownIndex < 0 { // The own region is required, so this read waits for a failover and returns the cause of a failure.
+		response, err := r.ReadShard(ctx, topology.GetControlShard(region), request)
 		if response.GetDropPage() == nil {
-			page.MissingRegions = append(page.MissingRegions, layout[id].Name)
-		} else if response != responses[region] {
-			mergeDropPage(page, response.GetDropPage(), int(cmp.Or(request.GetListDrops().GetPageSize(), protocol.DefaultDropPageSize)))
+			return response, err
+		}
+		ownIndex, responses[region][0] = 0, response
+	}
+	result := responses[region][ownIndex]
+	page := result.GetDropPage()
+	for id, regionResponses := range responses {
+		for _, response := range regionResponses {
+			if response.GetDropPage() == nil {
+				addMissingRegion(page, layout[id].Name)
+			} else if response != result {
+				mergeDropPage(page, response.GetDropPage(), int(cmp.Or(request.GetListDrops().GetPageSize(), protocol.DefaultDropPageSize)))
+			}
 		}
 	}
 	tokens := make([]string, len(page.GetDrops()))
@@ -87,20 +89,15 @@ func (r *Reader) ReadPage(ctx context.Context, layout topology.Layout, region to
 	for _, text := range tokens {
 		parsed, _ := token.Parse(text) // A shard has formatted it.
 		covered.Merge(parsed)
-		responses[region].ConsistencyToken = covered.String()
+		result.ConsistencyToken = covered.String()
 	}
-	return responses[region], nil
+	return result, nil
 }
 
-// listPageShards returns the first shard of region, and one of another cell if there is any. Each has the region's drops.
-func (r *Reader) listPageShards(region topology.RegionID) []topology.ShardID {
-	first := topology.NewShardID(region, 0)
-	for _, cell := range r.GetWorld().Cells {
-		if cell.Region == region && len(cell.Shards) > 0 && !slices.Contains(cell.Shards, first) {
-			return []topology.ShardID{first, cell.Shards[0]}
-		}
+func addMissingRegion(page *sunreachv1.DropPage, name string) {
+	if !slices.Contains(page.GetMissingRegions(), name) {
+		page.MissingRegions = append(page.MissingRegions, name)
 	}
-	return []topology.ShardID{first}
 }
 
 // mergeDropPage adds the drops of other that page lacks. Both descend by ID, and a page token is the next page's first ID.
@@ -121,7 +118,7 @@ func mergeDropPage(page, other *sunreachv1.DropPage, pageSize int) {
 	}
 }
 
-// readPageRow completes listed, the view of one of listPageShards. If the creator does not
+// readPageRow completes listed, the view of one of listCellShards. If the creator does not
 // answer, it returns what the region's bucket knows, and at least what this node has shown before.
 func (r *Reader) readPageRow(ctx context.Context, region topology.RegionID, listed *sunreachv1.Drop) (row *sunreachv1.Drop, consistencyToken string) {
 	request := buildGetDropRequest(listed.GetDropId())

@@ -194,3 +194,34 @@ func TestListOfDropsHasEveryRegionsDropsOrNamesRegion(t *testing.T) {
 		}
 	})
 }
+
+// Only the cell that has created the drop has heard of it.
+func TestListOfDropsHasEveryCellsDropsOrNamesRegion(t *testing.T) {
+	for _, creator := range westShards {
+		for _, isCut := range []bool{false, true} {
+			for region := range topology.RegionID(len(dropTestLayout)) {
+				virtualtime.RunTest(t, func(t *testing.T) {
+					id := topology.NewObjectID(creator, 1)
+					reader := newReaderAt(format.Latest, func(_ context.Context, shard topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+						page := &sunreachv1.DropPage{}
+						switch {
+						case shard == creator && isCut:
+							return nil, errors.New("the shard is unreachable")
+						case shard == creator && request.GetGetDrop() != nil:
+							return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Drop{Drop: &sunreachv1.Drop{DropId: id}}}, nil
+						case shard == creator:
+							page.Drops = []*sunreachv1.Drop{{DropId: id}}
+						}
+						return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_DropPage{DropPage: page}}, nil
+					})
+					splitWestCells(reader)
+					response, err := reader.ReadPage(t.Context(), dropTestLayout, region, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrops{ListDrops: &sunreachv1.ListDropsRequest{}}})
+					expected := map[bool]string{false: "1 []", true: "0 [west]"}[isCut]
+					if actual := fmt.Sprint(len(response.GetDropPage().GetDrops()), response.GetDropPage().GetMissingRegions()); err != nil || actual != expected {
+						t.Errorf("creator=%s region=%d: drop count and missing_regions = %q with error=%v, expected %q", creator, region, actual, err, expected)
+					}
+				})
+			}
+		}
+	}
+}

@@ -25,7 +25,7 @@ func (r *Reader) ReadDropOrRegionView(ctx context.Context, region topology.Regio
 	case drop != nil || isDropNotFound(response):
 		return response, nil
 	}
-	for _, shard := range r.listPageShards(region) {
+	for _, shard := range r.listCellShards(region) {
 		view := r.readOptionalShard(ctx, shard, request)
 		// Only the creator can say that an announcement has not been made, so a hidden drop gets the error of an unused ID.
 		if drop := view.GetDrop(); drop != nil && !drop.GetUnannounced() {
