@@ -16,8 +16,6 @@ const (
 	// region's buyers. A drop of format.Version1 has version1ReservationPeriod, from its opening.
 	reservationPeriod         = 2 * time.Second
 	version1ReservationPeriod = 500 * time.Millisecond
-	// minReservationCheckInterval bounds the rate of a reservation's timer while the shard's open time is stopped.
-	minReservationCheckInterval = 10 * time.Millisecond
 	// cutoffFlag is set in the encoded stockRegions of a hint that ends with a cutoff.
 	cutoffFlag = 1 << topology.MaxRegionCount
 	// stalledFlag is set there for stockHint.isStockStalled.
@@ -109,21 +107,32 @@ func (f *firstComeSale) publishChanges() {
 	f.changed = f.changed[:0]
 }
 
+// beginReservation precedes each start of the time of target. While trading is off, the reservation begins with the next microsecond of open time.
+func (r *registry) beginReservation(target *Drop) {
+	if r.Superseded.ReservesSharesInCellTime {
+		return
+	}
+	if target.reservedFrom = target.stopwatch.GetElapsed(r.OpenClock.Now); !r.OpenClock.IsRunning() {
+		target.reservedFrom++
+	}
+}
+
 // getReservationEnd returns the earliest time at which the own bucket may donate copies of target.
 func (f *firstComeSale) getReservationEnd(target *Drop) hlc.Timestamp {
+	elapsed := target.stopwatch.GetElapsed(f.OpenClock.Now) - target.reservedFrom
+	// The waiters are served during a pause, and if trading is switched off after the reservation has begun.
+	isInterrupted := target.Phase == PhasePaused || !f.OpenClock.IsRunning() && target.stopwatch.IsRunning() && elapsed >= 0
 	switch {
 	case target.Phase == PhaseClosed && !f.Superseded.ReservesSharesInCellTime:
 		return 0 // No further buyer can claim a copy.
 	case target.IsOfVersion1():
 		return target.Terms.OpensAt.Add(version1ReservationPeriod)
-	case target.Phase == PhasePaused || f.Superseded.ReservesSharesInCellTime: // A pause stops the drop's time, but serves the waiters.
+	case isInterrupted || f.Superseded.ReservesSharesInCellTime:
 		return max(target.Terms.OpensAt, target.activeSince).Add(reservationPeriod)
+	case !target.stopwatch.IsRunning():
+		return max(target.Terms.OpensAt, f.Clock.Now).Add(reservationPeriod)
 	}
-	remaining := reservationPeriod - (target.stopwatch.GetElapsed(f.OpenClock.Now) - target.reservedFrom).ToDuration()
-	if remaining <= 0 {
-		return 0
-	}
-	return max(target.Terms.OpensAt, f.Clock.Now).Add(max(remaining, minReservationCheckInterval))
+	return f.Clock.Now.Add(reservationPeriod - elapsed.ToDuration())
 }
 
 // rebalanceBucket donates copies, and returns when to do so again, or zero.

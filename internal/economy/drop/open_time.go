@@ -28,7 +28,7 @@ type openTimeRules struct {
 type openTimeState struct {
 	// stopwatch is the drop's open time on this shard.
 	stopwatch opentime.Stopwatch
-	// reservedFrom is the reading of stopwatch at the last resumption or postponement, from which the own bucket keeps its share.
+	// reservedFrom is the reading of stopwatch from which the own bucket keeps its share; see beginReservation.
 	reservedFrom opentime.Time
 	// After a gap the creator does not announce the drop before deferredUntil, which further gaps raise up to deferralLimit.
 	deferredUntil, deferralLimit hlc.Timestamp
@@ -106,9 +106,6 @@ func (o *openTimeRules) changeDefinition(target *Drop, next Definition) {
 	isAnnouncement := target.isHidden && next.isAnnounced
 	if target.isHidden = target.isHidden && !next.isAnnounced; (isAnnouncement || previous.Phase == PhasePaused) && !target.IsOfVersion1() {
 		target.activeSince = o.Clock.Now
-	}
-	if (previous.Phase == PhasePaused || next.Terms.OpensAt > previous.Terms.OpensAt) && !o.Superseded.ReservesSharesInCellTime {
-		target.reservedFrom = target.stopwatch.GetElapsed(o.OpenClock.Now)
 	}
 	if next.Terms.OpensAt > previous.Terms.OpensAt {
 		if wasOpen {

@@ -44,6 +44,9 @@ func (d *Drop) isRunnable() bool {
 // updateStopwatch stops the time of target, or starts it at the shard's open time startedAt.
 func (s *scheduleRules) updateStopwatch(target *Drop, startedAt opentime.Time) {
 	if target.isRunnable() && target.Terms.OpensAt <= s.Clock.Now {
+		if !target.stopwatch.IsRunning() {
+			s.beginReservation(target)
+		}
 		target.stopwatch.Start(startedAt)
 	} else {
 		target.stopwatch.Stop(s.OpenClock.Now)
