@@ -117,6 +117,10 @@ func (e *Engine) observeReplica(replica *replica) {
 		e.config.OnCatalog(current)
 	}
 	status := e.host.GetGroupStatus(replica.shard)
+	if isIdle && status.MayCommitAlone {
+		replica.Worker.ExpireWaiters(math.MaxInt64) // The next turn could give them a result that only this disk has.
+		replica.Worker.FinishWrites()
+	}
 	replica.divergence.ObserveStatus(status)
 	replica.ObserveReceivedEntry(e.node, status)
 	if replica.sequencer != nil && (status.Leader != e.node.ID || status.Term != replica.sequencer.GetTerm()) {
