@@ -1,4 +1,4 @@
-# Not fixed: writes time out when the only follower has a slow disk and a long round trip
+# U63: writes timed out when the only follower had a slow disk and a long round trip
 
 **Found by** a model testing combined faults, which suspected a regression.
 
@@ -23,5 +23,13 @@ With 64 proposals instead of three, the median was 2.9 s in each of 12 runs, and
 The elections after the kill do end later than on 7db0073: after 6.7 s against 5.5 s, at the median of 24 runs. From 7 s, 12 of 12 runs had some `unknown`, against 5 of 12.
 The campaign delays of [handover-6](handover-6-stalled-disk-election-storm.md) and core-5 are a possible cause, which was not tested.
 
-**Why nothing changed.** `unknown` is a right answer, and G9 exempts overlapping node faults, so no promise is broken. The higher threshold is a change of one line,
-but it lets ten times as much queue behind a stalled disk, and it was tried only in this case.
+**Failed attempt.** A threshold of 4 s for every follower failed `TestLeadershipSettlesWithEveryCombinationOfDisks`, with 18 elections in 15 s among two nearly full disks and one with syncs of 1 s.
+Presumably that follower then counted as caught up, and was offered leaderships that it could not take.
+
+**Fix.** A follower accepts appends for up to 4 s of a write only while the leader has committed nothing that it has not written, which means that commits wait for it. Otherwise it drops them from 400 ms, as before.
+
+The table's fault was repeated in simulated time, with six shards and 12 seeds. The longest gap between commits was 0.61 s, one sync, in every run, against 1.01 to 1.21 s before. It was not repeated on real processes.
+
+**Cost.** Up to 4 s of appends and responses queue behind a stalled disk that every commit needs, within Raft's 512 KiB in flight for each shard.
+
+**Test.** `TestFollowerAcceptsAppendsDuringASlowWriteOnlyIfCommitsNeedIt`.

@@ -1,6 +1,9 @@
 package replication
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
 // A machine that has panicked may hold half of an entry, so it is discarded, with any checkpoint that it was encoding.
 // Its replica keeps its stored checkpoint and its log, from which the next start loads it again. Until then it votes, but never
@@ -45,5 +48,13 @@ func (g *group) stepDownIfFailed() {
 // canStoreEntries is false while a write is stalled, behind which responses would accumulate,
 // and for a failed replica whose peers have continued. The leader sends again.
 func (g *group) canStoreEntries() bool {
-	return g.host.getLogWriteAge() < stalledDiskTimeout && (g.data.failure == nil || g.commit <= g.data.Applied.Index+maxFailedBacklogCount)
+	return !g.isWriteStalled() && (g.data.failure == nil || g.commit <= g.data.Applied.Index+maxFailedBacklogCount)
+}
+
+// isWriteStalled allows a longer write while the leader has committed nothing without this replica, because each dropped append then delays a commit.
+func (g *group) isWriteStalled() bool {
+	// A node waits this long for a forwarded write.
+	const maxNeededWriteAge = 4 * time.Second
+	age := g.host.getLogWriteAge()
+	return age >= stalledDiskTimeout && (age >= maxNeededWriteAge || max(g.commit, g.lag.leaderCommit) > g.getWrittenIndex())
 }

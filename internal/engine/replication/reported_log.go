@@ -1,6 +1,12 @@
 package replication
 
-import "sort"
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 // getReportedLast returns the end of the entries that may be committed, or may become so with an acknowledgement that
 // a restarted replica has forgotten. That replica elects no shorter log, so any further entry could make it wait for a stalled disk.
@@ -16,6 +22,22 @@ func (g *group) getReportedLast() position {
 		index = g.commit + uint64(sort.Search(int(index-g.commit), func(offset int) bool { return g.log.getTerm(g.commit+1+uint64(offset)) == g.lastLedTerm }))
 	}
 	return position{Term: g.log.getTerm(index), Index: index}
+}
+
+// mustWithholdReport reports whether the configuration may be out of date. The exception is a follower whose stalled disk has
+// none of the unapplied changes: it has acknowledged none, so it reports as if they had not arrived, and blocks no peer's restart.
+func (g *group) mustWithholdReport() bool {
+	if !g.hasUnappliedChange() {
+		return false
+	} else if g.leadership != nil || g.host.getLogWriteAge() < stalledDiskTimeout || g.logUsage.mustReset || g.logUsage.pendingResetCount > 0 {
+		return true
+	}
+	writtenIndex := g.getWrittenIndex()
+	if writtenIndex <= g.data.Applied.Index {
+		return false
+	}
+	unapplied, err := g.log.Entries(g.data.Applied.Index+1, writtenIndex+1, math.MaxUint64)
+	return err != nil || slices.ContainsFunc(unapplied, func(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChangeV2 })
 }
 
 // getWrittenIndex returns the index up to which the log is durable. An acknowledgement leaves before the event loop sees the end of its write.
