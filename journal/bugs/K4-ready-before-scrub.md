@@ -6,7 +6,7 @@
 - **Fix.** There is no timer. A store of up to 8 GiB is verified whole. A larger one is ready once every table outside `Host.ListRepairableRanges` is verified: the loss
   of those ranges costs a replica no vote. Version 1 repairs no range, so it waits for the whole pass. A failed pass is repeated after 10 s instead of a day.
 - **Rejected.** Waiting for the whole pass: at 64 MiB/s, 4.5 hours for each TiB and node of a rolling restart.
-- **Cost.** A node with a slow disk, or a large store of version 1, takes longer than 20 s to become ready. Damage to sealed history can still stay hidden until the next disk
-  fault; that range then has one good copy until both are repaired, and the cell keeps serving.
+- **Cost.** A node with a slow disk, or a large store of version 1, takes longer than 20 s to become ready. Damage to sealed history could still stay hidden until the next disk
+  fault, which is [U13](U13-ready-before-history-is-scrubbed.md).
 - **Tests.** `TestScrubExceptSkipsOnlyTablesWithinTheRanges`, `TestReplicaKeepsItsIdentityAfterLosingItsRepairableRanges`,
   `TestDamagedHistoryFoundDuringAnotherRebuildLosesNothing`. `TestStoreIsNotTrustedWhileItsScrubFails` fails with the timer.

@@ -148,6 +148,18 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.HistoryUnverified {
+		i--
+		if m.HistoryUnverified {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.TopologySaveError) > 0 {
 		i -= len(m.TopologySaveError)
 		copy(dAtA[i:], m.TopologySaveError)
@@ -2755,6 +2767,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HistoryUnverified {
+		n += 3
+	}
 	if m.HasSymmetricTokenKey {
 		n += 3
 	}
@@ -5334,6 +5349,26 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TopologySaveError = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 512:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryUnverified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HistoryUnverified = bool(v != 0)
 		case 1590:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasSymmetricTokenKey", wireType)
@@ -11317,6 +11352,26 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.TopologySaveError = stringValue
 			iNdEx = postIndex
+		case 512:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryUnverified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HistoryUnverified = bool(v != 0)
 		case 1590:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasSymmetricTokenKey", wireType)

@@ -23,6 +23,15 @@ func (s *WorldStatus) addDiskReadiness(node *NodeReport) {
 	}
 }
 
+// addUnverifiedHistory is no part of SummarizeRegion: a scrub can take hours, and a restart or a move costs no disk.
+func (s *WorldStatus) addUnverifiedHistory() {
+	for _, node := range s.Nodes {
+		if node.Status.GetHistoryUnverified() {
+			s.addProblem("the disk on node %s is not ready: the first scrub since its start has not verified all history. The node serves, and needs no action", node.Name)
+		}
+	}
+}
+
 // addSilentDepartures reports the departing nodes that collectPeerReports has omitted. Such a node may return without its tombstones.
 func (s *WorldStatus) addSilentDepartures() {
 	for _, cell := range s.World.Cells {

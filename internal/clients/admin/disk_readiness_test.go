@@ -34,3 +34,15 @@ func TestDemotedSourceNodeOfAMovingShardIsNamed(t *testing.T) {
 		t.Errorf("problems=%q; expected the demotion of node %s", problems, demoted.Name)
 	}
 }
+
+func TestUnverifiedHistoryIsAProblemThatDelaysNoRestart(t *testing.T) {
+	t.Parallel()
+	world, reports := createHealthyReports(t)
+	reports[0].Status.HistoryUnverified = true
+	if problems := SummarizeStatus(world, reports).Problems; len(problems) != 1 || !strings.Contains(problems[0], "on node "+reports[0].Name+" is not ready") {
+		t.Errorf("problems=%q; expected only that node %s is not ready", problems, reports[0].Name)
+	}
+	if err := checkReadiness(world, reports, 0, ""); err != nil {
+		t.Errorf("a restart waits for error=%v; expected none", err)
+	}
+}

@@ -44,6 +44,7 @@ func SummarizeStatus(world *topology.World, nodes []NodeReport) *WorldStatus {
 		summary.addNetworkFaults(&nodes[index])
 	}
 	summary.addSilentDepartures()
+	summary.addUnverifiedHistory()
 	summary.addRetiredTokenKeys()
 	if err := summary.CheckTokenKeys(); err != nil {
 		summary.Notices = append(summary.Notices, err.Error())

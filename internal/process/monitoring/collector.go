@@ -137,6 +137,7 @@ func (w metricWriter) writeNode(status *sunreachv1.NodeStatus) {
 	w.writeGauge("disk_size_bytes", "The size of the data directory's file system.", float64(status.DiskSizeBytes))
 	w.writeFlag("disk_nearly_full", "1 while only the reserve is free, so that the shards that the node leads refuse writes.", status.DiskNearlyFull)
 	w.writeGauge("unconfirmed_shards", "The shards of the region whose leaders have not confirmed that the node needs no replica. Until then no other disk of its cell may fail.", float64(len(status.UnconfirmedShards)))
+	w.writeFlag("history_unverified", "1 while the node serves, and its first scrub has not verified all history. Until then no other disk of its cell may fail.", status.HistoryUnverified)
 	w.writeGauge("withheld_cpu_ratio", "The share of the last seconds in which the node was ready to run and its host did not let it.", status.WithheldCpuShare)
 	w.writeFlag("node_slow", "1 while the node is less fit than the others of its cell, which keeps it from leading.", status.Slow)
 	w.writeFlag("host_congestion_control", "1 if connections to other regions do not use BBR.", status.UsesHostCongestionControl)
