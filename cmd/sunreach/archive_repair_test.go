@@ -24,7 +24,7 @@ func TestRepairFromArchive(t *testing.T) {
 		paths, _ := filepath.Glob(filepath.Join(nodesPath, node, "data", "replicas", "store", pattern))
 		return paths
 	}
-	for _, pattern := range []string{"*.sst", "MANIFEST-*"} {
+	for _, pattern := range []string{"*.sst", "MANIFEST-*", "*"} {
 		for _, node := range nodes {
 			// A blob file has ledger pages, so the store has history then.
 			waitForText(t, ".blob", func() string { return strings.Join(listStoreFiles(node, "*.blob"), " ") })
@@ -44,7 +44,11 @@ func TestRepairFromArchive(t *testing.T) {
 				paths = paths[1:] // The first table has the node's own record, without which the whole store is set aside.
 			}
 			for _, path := range paths {
-				if err := os.WriteFile(path, []byte(strings.Repeat("damaged ", 8)), 0o600); err != nil {
+				err := os.WriteFile(path, []byte(strings.Repeat("damaged ", 8)), 0o600)
+				if pattern == "*" {
+					err = os.Remove(path) // As after damage to the manifest's tail, the store opens without an error and lacks checkpoints.
+				}
+				if err != nil {
 					t.Fatal(err)
 				}
 			}
@@ -63,7 +67,7 @@ func TestRepairFromArchive(t *testing.T) {
 		log, _ := os.ReadFile(filepath.Join(nodesPath, node, "node.log"))
 		logs = append(logs, log...)
 	}
-	for _, expected := range []string{"salvage-1", "corrupt-1", "rebuilt from the archive", "copying history from the archive"} {
+	for _, expected := range []string{"salvage-1", "corrupt-1", "restarting to keep a copy", "rebuilt from the archive", "copying history from the archive"} {
 		if !strings.Contains(string(logs), expected) {
 			t.Errorf("no node has logged %q", expected)
 		}

@@ -6,7 +6,7 @@
 
 **Cause.** Unreadable metadata counted as term 0, so the earlier `override` seemed to follow the copy, which then stayed. Commit 08726b1 copied no history beside a copy on a nearly full disk.
 
-**Fix.** That commit is reverted. **Cost:** [a node that keeps a copy can fill its disk](kept-copy-fills-the-disk.md) again.
+**Fix.** That commit is reverted. **Cost:** [a node that keeps a copy could fill its disk](kept-copy-fills-the-disk.md) again, until a pause at a much lower threshold.
 The node also reads the metadata from within a gap, where an intact table can have an earlier version. Its term is a lower bound, so no copy from before an `override` passes.
 
 **Still open.** If no version from after the `override` is readable, nothing dates the copy, and it stays until the repair is complete. That repair needs space beside it, which it did not on 9712491.

@@ -6,6 +6,6 @@
 
 **Cause.** Commit 08726b1 copied no history beside a copy on a nearly full disk, even if the node could never delete that copy.
 
-**Fix.** That commit is reverted. **Cost:** [a node that keeps a copy can fill its disk](kept-copy-fills-the-disk.md) again.
+**Fix.** That commit is reverted. **Cost:** [a node that keeps a copy could fill its disk](kept-copy-fills-the-disk.md) again, until a pause at a much lower threshold.
 
 **Test.** `TestHistoryRepairOnNearlyFullDiskWaitsForLeaderOfDiscardedReplica` again requires a repair to finish on a nearly full disk with the copy kept, and fails with 08726b1. The reproduction was ready after 1.4 s and kept `corrupt-1`, in one run.

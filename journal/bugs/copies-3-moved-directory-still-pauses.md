@@ -6,6 +6,6 @@
 
 **Cause.** Commit 08726b1 paused on a flag that only the node's own deletion cleared.
 
-**Fix.** That commit is reverted. **Cost:** [a node that keeps a copy can fill its disk](kept-copy-fills-the-disk.md) again.
+**Fix.** That commit is reverted. **Cost:** [a node that keeps a copy could fill its disk](kept-copy-fills-the-disk.md) again, until a pause at a much lower threshold.
 
 **Test.** The flag is gone. `TestHistoryRepairOnNearlyFullDiskWaitsForLeaderOfDiscardedReplica` again requires a repair to finish on a nearly full disk with the copy kept, and fails with 08726b1. The reproduction was ready before the move, in one run.

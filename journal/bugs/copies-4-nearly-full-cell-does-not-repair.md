@@ -6,6 +6,6 @@
 
 **Cause.** With commit 08726b1 each node requested no history until a peer was complete, so none became complete.
 
-**Fix.** That commit is reverted. **Cost:** [a node that keeps a copy can fill its disk](kept-copy-fills-the-disk.md) again.
+**Fix.** That commit is reverted. **Cost:** [a node that keeps a copy could fill its disk](kept-copy-fills-the-disk.md) again, until a pause at a much lower threshold.
 
 **Test.** `TestNearlyFullCellRepairsDisjointDamage` fails with 08726b1. The reproduction was ready within 10 s, in one run.

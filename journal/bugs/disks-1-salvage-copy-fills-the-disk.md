@@ -22,7 +22,7 @@ That answer [missed damage which the peer had not read](early-deletion-trusts-un
 Comparing the free space with the whole copy's size would give the copy up from 50% usage, for any damage.
 
 **Cost.** A node that lacks the space has no copy if all its peers find damage to the same records afterwards.
-A node that must keep its copy for one shard can still [fill its disk](kept-copy-fills-the-disk.md) while it repairs another, unless [the first has no leader](repairs-1-history-fills-the-disk-without-a-leader.md). Nothing delays a snapshot until the deletion, which is polled every 100 ms.
+A node that must keep its copy for one shard [pauses the repair](kept-copy-fills-the-disk.md) of another before its disk is full. Nothing delays a snapshot until the deletion, which is polled every 100 ms.
 
 **Tests.** `TestOnlyADiscardedReplicaIsExcisedAtStart` fails without the excision. `TestPeerHistoryIsConfirmedOnlyByACompleteReplica`, `TestExcisedFilesRemainOnlyInTheSalvageCopy`
 and `TestRepairNeedsSpaceForObsoleteFilesAndTheReserve` cover the conditions of the early deletion. Only the reproduction, which needs a mount, combines them.

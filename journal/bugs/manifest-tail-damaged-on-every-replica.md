@@ -1,15 +1,28 @@
-# A manifest whose last record is damaged on every replica is not repaired (open)
+# A manifest whose last record was damaged on every replica was not repaired
 
 **Found by** a model that overwrote 8 bytes in the middle of each node's manifest, in a world with an archive.
 
-**Symptom.** Each node logs `discarding a replica whose store is older than its log` and keeps no `salvage-N` or `corrupt-N`. The repair from the archive finds no log, and the shard has no leader.
+**Symptom.** Each node logged `discarding a replica whose store is older than its log` and kept no `salvage-N` or `corrupt-N`. The repair from the archive found no log, and the shard had no leader.
 
-**Cause.** Pebble treats any invalid chunk of a manifest as a torn write, and opens the state before it without an error.
+**Cause.** Pebble treats any invalid chunk of a manifest as a torn write, and opens the state before it without an error. Only a store that reported damage was copied.
 
-**What was done.** Pebble syncs each record, so only the last can be torn. `checkManifest` reports corruption if a valid record starts after an invalid chunk, before Pebble can rewrite the manifest.
-The store and the log then move to `corrupt-N`, from which the repair works. `TestDamageInTheMiddleOfTheManifestKeepsTheLog` covers it.
+**Fix, for damage before the last record.** Pebble syncs each record, so only the last can be torn. `checkManifest` reports corruption if a valid record starts after an invalid chunk.
 
-**What remains.** Damage that leaves no later record intact cannot be told from a torn write by the manifest alone. Treating both as corruption would discard stores after an ordinary power loss.
-It matters only if the log of the lost flushes was recycled. `recoverGroup` detects that, and would have to keep a copy of the log before it discards the replica.
+**Fix, for the rest.** No replica is discarded unless a copy has its log, whatever the cause. `NewHost` compares each such log with those of the copies, and returns `ErrSalvageCopyRequired` before it deletes anything.
+The node reopens its directory, and links the closed store and log into `salvage-N`. That also covers an old, emptied or deleted store beside a current log. No format changes.
 
-**Test.** `TestDamageInTheLastRecordOfTheManifestKeepsTheLog` is expected to fail. It shows the storage layer's part only.
+| Case | Copy |
+| --- | --- |
+| A restart while the shard waits for the archive | None: the first has the same log |
+| The remaining records of a replica that has moved away | None: the store has no checkpoint, and the topology places the shard elsewhere |
+| An earlier copy's log is unreadable | One for each start, so that the node does not loop |
+
+**Rejected.** Treating every invalid tail as corruption discards stores after an ordinary power loss. Linking the files of the open store races with Pebble's flushes and compactions.
+
+**Cost.** Such a start opens the directory twice. The copy holds the discarded replica's disk space until the repair ends or needs it.
+
+**Limits.** Without an archive this is [damaged live state on every replica](live-state-damaged-on-every-replica.md). A shard with no entry in the log gets no copy, since a rebuild needs one.
+
+**Tests.** `TestReplicaIsDiscardedOnlyAfterItsLogIsCopied`, `TestDeletedReplicaRequiresNoSalvageCopy`, `TestDamageInTheLastRecordOfTheManifestKeepsTheLog`, and the third round of `TestRepairFromArchive`.
+
+On three real nodes, the manifests were overwritten from the last flush on, just after the first log segment was recycled. Before, a shard stayed without a leader. After, each node kept a copy and rebuilt from the archive, and the audit had every mint.

@@ -13,8 +13,11 @@ type Need struct {
 	MinIndex uint64
 }
 
-// ListNeeds returns what only a source outside the cell can supply.
+// ListNeeds returns what only a source outside the cell can supply, unless the disk has no space for it.
 func (n *Node) ListNeeds() (needs []Need) {
+	if n.config.Environment.IsDiskCriticallyFull() {
+		return nil
+	}
 	for _, replica := range n.replicas {
 		if c := replica.copy; c != nil && c.hasSalvageFailed && len(c.missing.Ranges) > 0 {
 			needs = append(needs, Need{replica.shard, c.missing.RestartUnits(n.config.History).Ranges, c.missing.Index})
@@ -27,7 +30,7 @@ func (n *Node) ListNeeds() (needs []Need) {
 // It calls done once, with the first keys that are then missing, or with none if the response had other keys than those.
 func (n *Node) StoreExternalResponse(shard topology.ShardID, response *Response, done func(next kv.Ranges)) {
 	replica := n.findReplica(shard)
-	if replica == nil || replica.copy == nil || !replica.copy.acceptResponse(0, response) {
+	if replica == nil || replica.copy == nil || n.config.Environment.IsDiskCriticallyFull() || !replica.copy.acceptResponse(0, response) {
 		done(nil)
 		return
 	}

@@ -30,6 +30,8 @@ type Environment interface {
 	catchup.Environment
 	GetWorld() *topology.World
 	IsDiskNearlyFull() bool
+	// IsDiskCriticallyFull pauses all storing of history. The node then stays up, and its salvage copies can supply its peers.
+	IsDiskCriticallyFull() bool
 	// RecordStoreWrite reports a write that the next flush of the store should make durable.
 	RecordStoreWrite()
 }
@@ -158,9 +160,9 @@ func (n *Node) OnPeerLoss(peer topology.NodeID) {
 }
 
 // isCopyingDeferred lets the copies wait while a replica receives the snapshot without which it
-// cannot vote, and while their space may depend on the deletion of the salvage copies.
+// cannot vote, while they have no space, and while their space may depend on the deletion of the salvage copies.
 func (n *Node) isCopyingDeferred() bool {
-	return n.getTime() < n.deferredUntil || slices.ContainsFunc(n.replicas, func(replica *Replica) bool {
+	return n.getTime() < n.deferredUntil || n.config.Environment.IsDiskCriticallyFull() || slices.ContainsFunc(n.replicas, func(replica *Replica) bool {
 		state := replica.group.GetState()
 		// ConfirmPeerHistory fails without a leader, so the salvage copies keep the space that the history needs.
 		return state.isEmpty() && (state.IsReceivingSnapshot || state.Leader == 0 && len(n.config.SalvageCopies) > 0 && n.config.Environment.IsDiskNearlyFull())

@@ -122,6 +122,7 @@ func (n *testNode) loseKeys(keys kv.Range) bool {
 
 func (n *testNode) GetTime() time.Duration     { return n.cell.now }
 func (*testNode) GetWorld() *topology.World    { return &topology.World{} }
+func (*testNode) IsDiskCriticallyFull() bool   { return false }
 func (*testNode) IsDiskNearlyFull() bool       { return false }
 func (*testNode) RecordStoreWrite()            {}
 func (*testNode) EnsureCheckpoint(uint64) bool { return true }

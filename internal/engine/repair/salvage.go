@@ -56,7 +56,7 @@ func (s *salvage) begin() {
 
 func (s *salvage) advance() {
 	c, node := s.copy, s.copy.replica.node
-	if s.isBusy || c.salvage != s || len(c.missing.Ranges) == 0 {
+	if s.isBusy || c.salvage != s || len(c.missing.Ranges) == 0 || c.config.Environment.IsDiskCriticallyFull() {
 		return
 	}
 	if s.unread = s.unread.Intersect(c.missing.Ranges...); len(s.unread) > 0 {

@@ -62,6 +62,9 @@ type Config struct {
 	Tuning Tuning
 	// SalvageCopies has the store as it was before each removal of damaged files, from the oldest.
 	SalvageCopies []storage.SalvageReader
+	// ReadSalvagedLogs, if set, returns the logs of those copies. NewHost then returns ErrSalvageCopyRequired
+	// instead of discarding a replica whose log they lack.
+	ReadSalvagedLogs func() ([][]wal.Batch, error)
 	// PreviousRun is set if this process has closed the same data directory.
 	PreviousRun RunSummary
 	// RebuiltReplicas have passed their Check. Each is installed unless the disk has a replica of its shard.
@@ -88,6 +91,8 @@ type Config struct {
 	Fatal func(error)
 	// IsDiskNearlyFull, if set, reports that only the disk's reserve is free.
 	IsDiskNearlyFull func() bool
+	// IsDiskCriticallyFull, if set, reports that more history would take the space that the log and the checkpoints need.
+	IsDiskCriticallyFull func() bool
 	// IsCPUBusy, if set, reports that twice the node's recent load might saturate it.
 	IsCPUBusy func() bool
 	// TakeWithheldShare, if set, returns the argument of health.Comparison.RecordWithheldShare.

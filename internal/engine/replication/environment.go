@@ -44,6 +44,10 @@ func (e environment) GetWorld() *topology.World { return e.host.world }
 func (e environment) IsDiskNearlyFull() bool    { return e.host.IsDiskNearlyFull() }
 func (e environment) RecordStoreWrite()         { e.host.checkpoints.hasUnflushedWrites = true }
 
+func (e environment) IsDiskCriticallyFull() bool {
+	return e.host.config.IsDiskCriticallyFull != nil && e.host.config.IsDiskCriticallyFull()
+}
+
 func (e environment) RunTask(queue executor.Queue, work func() error, done func()) {
 	e.host.runTask(queue, work, done)
 }

@@ -51,6 +51,8 @@ type node struct {
 	pausedUntil, stalledUntil time.Duration
 	process                   *process
 	isDiskNearlyFull          bool
+	// isDiskCriticallyFull, if set, is passed to each start.
+	isDiskCriticallyFull func() bool
 	// queueLatencies delay both the work of a queue's tasks and their completion.
 	queueLatencies [executor.QueueCount]time.Duration
 	// workLatencies delay only the work, as a real sync does: a log write's responses leave at its end.
@@ -100,9 +102,10 @@ func (n *node) start() {
 		OnMachine: func(shard topology.ShardID, machine replication.Machine) {
 			p.machines[shard], _ = machine.(*registerMachine)
 		},
-		IsolatesPanics:   c.shouldPanic != nil,
-		Fatal:            func(err error) { p.fatal = err },
-		IsDiskNearlyFull: func() bool { return n.isDiskNearlyFull },
+		IsolatesPanics:       c.shouldPanic != nil,
+		Fatal:                func(err error) { p.fatal = err },
+		IsDiskCriticallyFull: n.isDiskCriticallyFull,
+		IsDiskNearlyFull:     func() bool { return n.isDiskNearlyFull },
 	})
 	c.requireNoError(err)
 	p.runCycle(func() {})

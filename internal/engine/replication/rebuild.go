@@ -1,7 +1,9 @@
 package replication
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -56,6 +58,36 @@ func DecodeSalvagedLogs(node topology.NodeID, copies [][]wal.Batch) (map[topolog
 		}
 	}
 	return latest, nil
+}
+
+// ErrSalvageCopyRequired means that NewHost has deleted nothing, and needs a salvage copy of the store and the log first.
+var ErrSalvageCopyRequired = errors.New("no salvage copy has the log of a replica that must be discarded")
+
+// checkDiscardedLogs keeps recovery from destroying a log that a rebuild needs. The store can lose a checkpoint without
+// reporting damage: an invalid last record of its manifest is taken for a torn write, which only the log can refute.
+func (h *Host) checkDiscardedLogs(logs map[topology.ShardID]*recoveredLog) error {
+	discarded := slices.DeleteFunc(slices.Sorted(maps.Keys(logs)), func(shard topology.ShardID) bool {
+		return h.groupsByShard[shard] != nil || logs[shard].state.generation == 0 || len(logs[shard].entries) == 0 || h.isDeletedReplica(logs[shard].state)
+	})
+	if len(discarded) == 0 || h.config.ReadSalvagedLogs == nil {
+		return nil
+	}
+	var salvaged map[topology.ShardID]*SalvagedLog
+	if copies, err := h.config.ReadSalvagedLogs(); err == nil { // Unreadable copies count as none.
+		salvaged, _ = DecodeSalvagedLogs(h.config.Node, copies)
+	}
+	for _, shard := range discarded {
+		if log := (&SalvagedLog{logs[shard].state, logs[shard].entries}); log.isBetterThan(salvaged[shard]) {
+			return fmt.Errorf("shard=%s: %w", shard, ErrSalvageCopyRequired)
+		}
+	}
+	return nil
+}
+
+// isDeletedReplica reports whether the log only has the remaining records of a replica that has left this node.
+func (h *Host) isDeletedReplica(state durableState) bool {
+	_, err := replicastore.LoadMetadata(&replicastore.Reader{Source: h.config.Store, Prefix: replicastore.GetPrefix(state.shard, state.generation)})
+	return errors.Is(err, ErrNoReplica) && !slices.Contains(listPreferredLeaders(h.world, state.shard), h.config.Node)
 }
 
 // RebuiltReplica is a discarded replica's log, and the live state after a committed entry.

@@ -87,6 +87,9 @@ func (h *Host) recoverGroups() error {
 			return fmt.Errorf("recover shard=%s: %w", shard, err)
 		}
 	}
+	if err := h.checkDiscardedLogs(logs); err != nil {
+		return err
+	}
 	for _, rebuilt := range h.config.RebuiltReplicas {
 		if shard := rebuilt.Log.state.shard; h.groupsByShard[shard] == nil {
 			log, err := h.installRebuiltReplica(rebuilt)

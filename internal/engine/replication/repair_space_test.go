@@ -1,12 +1,10 @@
 package replication_test
 
 import (
-	"errors"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/platform/storage"
 )
@@ -47,18 +45,43 @@ func TestNodeThatKeepsItsCopyDoesNotFillItsDisk(t *testing.T) {
 	t.Parallel()
 	c := newCountedCluster(t)
 	full, lost := c.nodes[0], kv.Range{Lower: formatAgedPageKey(agedPageCount - 100), Upper: formatAgedPageKey(agedPageCount)}
+	limited := &limitedStore{freePageCount: agedPageCount / 2}
 	c.wrapStore = func(n *node) storage.Store {
 		if n != full {
 			return n.disk.store
 		}
-		return &limitedStore{n.disk.store, agedPageCount / 2}
+		limited.Store = n.disk.store
+		return limited
 	}
-	full.isDiskNearlyFull, c.isFatalExpected = true, true
+	full.isDiskNearlyFull, full.isDiskCriticallyFull = true, func() bool { return limited.freePageCount < agedPageCount/8 }
 	c.damageStateAndPeerHistory(lost, kv.NewPrefixRange(kv.SpaceState, 0), 1, 2)
-	process := full.process
-	c.runFor(20 * time.Second)
-	if process.fatal != nil && !errors.Is(process.fatal, syscall.ENOSPC) {
-		t.Fatalf("the node stopped with error=%v, expected none or a full disk", process.fatal)
+	if c.runFor(20 * time.Second); c.countFullCopies() != 2 || !full.pollPeerHistory(time.Minute) {
+		c.failf("the shard has %d full copies; expected 2, and that the first node may delete the copy that has supplied them", c.countFullCopies())
 	}
-	expectedfailure.Require(t, "kept-copy-fills-the-disk", process.fatal)
+	limited.freePageCount, full.isDiskNearlyFull = agedPageCount*2, false
+	c.requireRecoveredHistory()
+}
+
+func TestSalvageOfOwnCopyDoesNotFillTheDisk(t *testing.T) {
+	t.Parallel()
+	c, pages := newCountedCluster(t), kv.NewPrefixRange(agedPagePrefix...)
+	full, limited := c.nodes[0], &limitedStore{freePageCount: agedPageCount / 2}
+	c.wrapStore = func(n *node) storage.Store {
+		if n != full {
+			return n.disk.store
+		}
+		limited.Store = n.disk.store
+		return limited
+	}
+	full.isDiskCriticallyFull = func() bool { return limited.freePageCount < agedPageCount/8 }
+	c.restartAllWith(func(index int, n *node) {
+		gap := pages
+		if index == 0 {
+			gap = kv.Range{}
+		}
+		n.damageTable(pages, gap, isAnyKey)
+	})
+	c.runFor(20 * time.Second)
+	limited.freePageCount = agedPageCount * 2
+	c.requireRecoveredHistory()
 }

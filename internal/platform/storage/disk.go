@@ -39,6 +39,8 @@ type Options struct {
 	// CheckOwner, if set, reads an existing store before Open changes or repairs anything.
 	// Open returns its error, unless that is ErrCorrupt.
 	CheckOwner func(kv.Reader) error
+	// CreatesSalvageCopy makes Open keep the store and the log in "salvage-N", even if it finds no damage.
+	CreatesSalvageCopy bool
 }
 
 // Disk is an open data directory.
@@ -79,7 +81,7 @@ func Open(directory string, options Options) (*Disk, error) {
 	disk := &Disk{options: options, directory: directory, lock: lock}
 	disk.Scratch = &ScratchFile{fileSystem: options.FileSystem, path: options.FileSystem.PathJoin(directory, scratchName)}
 	if err = disk.checkOwner(); err == nil || errors.Is(err, ErrCorrupt) {
-		if err = disk.openContents(); errors.Is(err, ErrCorrupt) {
+		if err = disk.openOrCopyContents(); errors.Is(err, ErrCorrupt) {
 			err = disk.repairContents(err)
 		}
 	}
@@ -111,6 +113,19 @@ func (d *Disk) checkOwner() error {
 		return classifyOpenError(err)
 	}
 	return errors.Join(d.options.CheckOwner(store), store.Close())
+}
+
+func (d *Disk) openOrCopyContents() error {
+	if d.options.CreatesSalvageCopy {
+		if err := d.createSalvageCopy(); errors.Is(err, ErrCorrupt) {
+			if err := d.archiveCorruptStore(err, nil); err != nil {
+				return err
+			}
+		} else if err != nil {
+			return err
+		}
+	}
+	return d.openContents()
 }
 
 func (d *Disk) repairContents(cause error) error {
@@ -166,11 +181,6 @@ func (d *Disk) markCorrupt(cause error) error {
 	}
 	err = json.NewEncoder(file).Encode(d.describeDamage(cause))
 	return errors.Join(err, file.Sync(), file.Close(), wal.SyncDirectory(d.options.FileSystem, d.getPath("")))
-}
-
-// GetUsage returns the size and the free space of the directory's file system.
-func (d *Disk) GetUsage() (vfs.DiskUsage, error) {
-	return d.options.FileSystem.GetDiskUsage(d.directory)
 }
 
 // Close releases the directory. No call on Log or Store may be in progress.

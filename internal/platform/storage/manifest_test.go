@@ -7,8 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/platform/storage"
 )
 
 // reopenWithDamagedManifest flushes flushCount keys separately, and applies damage to the manifest.
@@ -55,12 +55,25 @@ func TestTornLastRecordOfTheManifestKeepsTheStore(t *testing.T) {
 	}
 }
 
-// A fix needs evidence outside the manifest that its last record was synced.
+// Only the log shows that the last record was synced, so the replication layer requests the copy.
 func TestDamageInTheLastRecordOfTheManifestKeepsTheLog(t *testing.T) {
 	t.Parallel()
-	var failure error
-	if logCount, keyCount := reopenWithDamagedManifest(t, 3, 1, func(manifest []byte) { copy(manifest[len(manifest)-8:], "damaged ") }); logCount == 0 && keyCount < 3 {
-		failure = fmt.Errorf("the store has key_count=%d of 3, and no copy of the log is kept", keyCount)
+	fileSystem := vfs.NewCrashableMem()
+	disk := openDisk(t, fileSystem)
+	var batch kv.Batch
+	batch.Set([]byte("key"), []byte("value"))
+	_, err := disk.Log.Append([]byte("entry"))
+	requireNoError(t, errors.Join(err, disk.Store.Write(nil, &batch), disk.Store.Flush(), disk.Close()))
+	manifest := getFileContents(t, fileSystem, "data/replicas/store", "MANIFEST")
+	copy(manifest[len(manifest)-8:], "damaged ")
+	disk, err = storage.Open("data", storage.Options{FileSystem: fileSystem, CreatesSalvageCopy: true})
+	requireNoError(t, err)
+	segment, err := disk.Log.Append([]byte("later entry"))
+	requireNoError(t, errors.Join(err, disk.Log.Recycle(segment), disk.Close()))
+	disk = openDisk(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))
+	logs, err := disk.ReadSalvagedLogs()
+	requireNoError(t, errors.Join(err, disk.Close()))
+	if len(logs) != 1 || len(logs[0]) != 1 || string(logs[0][0].Payload) != "entry" {
+		t.Errorf("the salvaged logs are %v; expected one with the first entry", logs)
 	}
-	expectedfailure.Require(t, "manifest-tail-damaged-on-every-replica", failure)
 }

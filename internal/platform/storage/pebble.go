@@ -52,6 +52,8 @@ type pebbleStore struct {
 	filter        *keyFilter
 	pacer         *compactionPacer
 	history       *historyCompactor
+	// writtenBytes is the approximate size of all writes since the store was opened.
+	writtenBytes atomic.Uint64
 }
 
 // closingFileSystem reports a full disk once the store is closing. Pebble's Close waits
@@ -244,6 +246,7 @@ func (s *pebbleStore) Write(prefix []byte, batches ...*kv.Batch) error {
 		}
 	}
 	defer s.iterators.discardIterators()
+	defer s.writtenBytes.Add(uint64(sizeBytes))
 	return errors.Join(target.Commit(pebble.NoSync), target.Close())
 }
 

@@ -15,14 +15,16 @@ const (
 	diskUsageInterval = time.Second
 	// The reserve is maxDiskReserveBytes, or a quarter of a smaller file system.
 	maxDiskReserveBytes = 1 << 30
+	// A repair may use the reserve, except for maxCriticalReserveBytes or a sixteenth of a smaller file system.
+	maxCriticalReserveBytes = 128 << 20
 )
 
 func (n *Node) readDiskUsage(disk *storage.Disk) error {
-	usage, err := disk.GetUsage()
+	usage, err := disk.EstimateSpace()
 	if err != nil {
 		return fmt.Errorf("read the free space of data_directory=%s: %w", n.config.DataDirectory, err)
 	}
-	n.diskUsage.Store(&usage)
+	n.diskUsage.Store(usage)
 	return disk.Scratch.SetFreeSpace(usage.AvailBytes)
 }
 
@@ -39,7 +41,12 @@ func isNearlyFull(usage *vfs.DiskUsage) bool {
 	return usage.AvailBytes < min(maxDiskReserveBytes, usage.TotalBytes/4)
 }
 
+func (n *Node) isDiskCriticallyFull() bool {
+	usage := n.diskUsage.Load()
+	return usage.GetRemainingBytes() < min(maxCriticalReserveBytes, usage.TotalBytes/16)
+}
+
 func (n *Node) addDiskStatus(status *sunreachv1.NodeStatus) {
 	usage := n.diskUsage.Load()
-	status.DiskAvailableBytes, status.DiskSizeBytes, status.DiskNearlyFull = usage.AvailBytes, usage.TotalBytes, isNearlyFull(usage)
+	status.DiskAvailableBytes, status.DiskSizeBytes, status.DiskNearlyFull = usage.AvailBytes, usage.TotalBytes, isNearlyFull(&usage.DiskUsage)
 }

@@ -15,7 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
@@ -62,9 +61,9 @@ type Node struct {
 	revocations     revocationKeeper
 	worldSaver      worldSaver
 	totalsStepSlots *semaphore.Weighted
-	// isStoreTrusted is set by startScrubbing.
-	isStoreTrusted atomic.Bool
-	diskUsage      atomic.Pointer[vfs.DiskUsage]
+	// startScrubbing sets isStoreTrusted once it has verified what a vote depends on, and isStoreScrubbed once it has verified everything.
+	isStoreTrusted, isStoreScrubbed atomic.Bool
+	diskUsage                       atomic.Pointer[storage.SpaceEstimate]
 	// These are set by startArchiving, or nil.
 	uploader             atomic.Pointer[archive.Uploader]
 	archiveSettingsError atomic.Pointer[string]
@@ -120,6 +119,11 @@ func Run(ctx context.Context, config Config) error {
 				logger.Warn("restarting to install replicas", "reason", err)
 				continue
 			}
+			if errors.Is(err, replication.ErrSalvageCopyRequired) && ctx.Err() == nil {
+				previousRun.requiresSalvageCopy = true
+				logger.Warn("restarting to keep a copy of the store and the log", "reason", err)
+				continue
+			}
 			if !errors.Is(err, storage.ErrCorrupt) || ctx.Err() != nil {
 				return err
 			}
@@ -130,8 +134,9 @@ func Run(ctx context.Context, config Config) error {
 
 // runSummary is what one run of a process leaves to the next.
 type runSummary struct {
-	host            replication.RunSummary
-	rebuiltReplicas []replication.RebuiltReplica
+	host                replication.RunSummary
+	rebuiltReplicas     []replication.RebuiltReplica
+	requiresSalvageCopy bool
 }
 
 // runOnce reads previousRun, and replaces it with this run's summary.
@@ -150,7 +155,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	loopContext, stopLoop := context.WithCancelCause(context.Background())
 	defer stopLoop(nil)
 	disk, err := storage.Open(config.DataDirectory, storage.Options{
-		Logger: logger, OnFailure: stopLoop,
+		Logger: logger, OnFailure: stopLoop, CreatesSalvageCopy: previousRun.requiresSalvageCopy,
 		CheckOwner: func(store kv.Reader) error { return replicastore.CheckOwner(store, config.NodeID, world) },
 	})
 	if err != nil {
@@ -200,7 +205,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 		return err
 	}
 	defer n.loop.engine.Host().Close()
-	previousRun.rebuiltReplicas = nil
+	previousRun.rebuiltReplicas, previousRun.requiresSalvageCopy = nil, false
 	defer func() { previousRun.host = n.loop.engine.Host().SummarizeRun() }()
 	defer n.workers.close()
 	if err := n.loadRevocations(credentials.verifier); err != nil {
@@ -275,6 +280,10 @@ func (n *Node) newEngine(disk *storage.Disk, previousRun runSummary, fail func(e
 		return nil, err
 	}
 	openedArchive, _ := n.config.OpenArchive(n.GetWorld()) // startArchiving reports an error.
+	readSalvagedLogs := disk.ReadSalvagedLogs
+	if previousRun.requiresSalvageCopy {
+		readSalvagedLogs = nil // The new copy has the log, even if an earlier one is unreadable.
+	}
 	// A restored shard takes the seeds of its draws from this generator, so it must be cryptographic.
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
@@ -288,10 +297,12 @@ func (n *Node) newEngine(disk *storage.Disk, previousRun runSummary, fail func(e
 				ArchivedLogBytes: replication.GetArchivedLogBytes(n.diskUsage.Load().AvailBytes),
 				DemotionDelay:    time.Duration(n.config.DemotionDelaySeconds) * time.Second,
 			},
-			SalvageCopies:     disk.ListSalvageReaders(),
-			IsCPUBusy:         n.governor.IsBusy,
-			TakeWithheldShare: n.loop.withheldTime.takeShare,
-			IsDiskNearlyFull:  func() bool { return isNearlyFull(n.diskUsage.Load()) },
+			ReadSalvagedLogs:     readSalvagedLogs,
+			SalvageCopies:        disk.ListSalvageReaders(),
+			IsCPUBusy:            n.governor.IsBusy,
+			TakeWithheldShare:    n.loop.withheldTime.takeShare,
+			IsDiskNearlyFull:     func() bool { return isNearlyFull(&n.diskUsage.Load().DiskUsage) },
+			IsDiskCriticallyFull: n.isDiskCriticallyFull,
 		},
 		CommitInterval: time.Duration(n.config.CommitIntervalMilliseconds * float64(time.Millisecond)),
 		Send:           n.transport.Send,

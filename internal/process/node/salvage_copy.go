@@ -46,7 +46,7 @@ func (n *Node) startSalvageCleanup(disk *storage.Disk) (stop func()) {
 			if corruptStoreBytes > 0 {
 				obsoleteBytes += corruptStoreBytes - min(corruptStoreBytes, disk.GetStoreSizeBytes())
 			}
-			if errors.Join(err, n.readDiskUsage(disk)) != nil || !lacksRepairSpace(*n.diskUsage.Load(), obsoleteBytes) {
+			if errors.Join(err, n.readDiskUsage(disk)) != nil || !lacksRepairSpace(n.diskUsage.Load().DiskUsage, obsoleteBytes) {
 				return
 			}
 			if replicas, err := listReplicas(); err != nil || !n.confirmPeerCopies(ctx, replicas) {

@@ -53,6 +53,7 @@ func (n *Node) scrubStore(ctx context.Context, disk *storage.Disk) error {
 	if err := disk.Scrub(ctx); err != nil {
 		return err
 	}
+	n.isStoreScrubbed.Store(true)
 	n.isStoreTrusted.Store(true)
 	return nil
 }

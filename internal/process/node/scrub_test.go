@@ -42,8 +42,8 @@ func TestStoreIsNotTrustedWhileItsScrubFails(t *testing.T) {
 		defer n.startScrubbing(disk)()
 		for _, expected := range []bool{false, true} {
 			time.Sleep(time.Minute)
-			if synctest.Wait(); n.isStoreTrusted.Load() != expected {
-				t.Errorf("isStoreTrusted=%t, expected %t", !expected, expected)
+			if synctest.Wait(); n.isStoreTrusted.Load() != expected || n.isStoreScrubbed.Load() != expected {
+				t.Errorf("isStoreTrusted=%t and isStoreScrubbed=%t, expected %t", n.isStoreTrusted.Load(), n.isStoreScrubbed.Load(), expected)
 			}
 			lacksDescriptors.Store(false)
 		}
