@@ -32,4 +32,6 @@ The table's fault was repeated in simulated time, with six shards and 12 seeds. 
 
 **Cost.** Up to 4 s of appends and responses queue behind a stalled disk that every commit needs, within Raft's 512 KiB in flight for each shard.
 
+`TestShardWithoutRecentEntryShowsNoOutdatedSchedule` required `unavailable` of a read that one seed answers only after the stall. The entry is now applied by then, so the test also accepts the current state, and only after the stall.
+
 **Test.** `TestFollowerAcceptsAppendsDuringASlowWriteOnlyIfCommitsNeedIt`.

@@ -195,30 +195,39 @@ func TestShardWithoutRecentEntryShowsNoOutdatedSchedule(t *testing.T) {
 	for name, test := range map[string]struct {
 		newQuery                        func(id uint64) *sunreachv1.ReadRequest
 		announcementDelay, openingDelay time.Duration
+		expectedState                   string
 	}{
-		"list_drops after announcement": {newListQuery, time.Second, time.Hour},
-		"list_drops after opening":      {newListQuery, 0, time.Second},
-		"get_drop after announcement":   {newDropQuery, time.Second, time.Hour},
-		"get_drop after opening":        {newDropQuery, 0, time.Second},
+		"list_drops after announcement": {newListQuery, time.Second, time.Hour, "scheduled"},
+		"list_drops after opening":      {newListQuery, 0, time.Second, "open"},
+		"get_drop after announcement":   {newDropQuery, time.Second, time.Hour, "scheduled"},
+		"get_drop after opening":        {newDropQuery, 0, time.Second, "open"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCase(t, func(s *script) {
 				cell, start := s.getCell(), s.getWallTime()
 				id := s.requireWrite(s.sender, `create_drop{item:"mount" currency:"gold" price:10 stock_count:1 opens_at:%d announces_at:%d}`,
 					start.Add(test.openingDelay), start.Add(test.announcementDelay)).Id
-				requireCode := func(expected string) {
-					if code, response := s.executeRead(s.shard, test.newQuery(id)); code != expected {
-						s.failRun("the read has code=%s and response={%v}, expected %s", code, response, expected)
+				readState := func() (code, state string) {
+					code, response := s.executeRead(s.shard, test.newQuery(id))
+					if drops := response.GetDropPage().GetDrops(); len(drops) > 0 {
+						return code, drops[0].State
 					}
+					return code, response.GetDrop().GetState()
 				}
 				s.runFor(start.Add(900 * time.Millisecond).Sub(s.getWallTime()))
 				for _, member := range cell {
 					s.scheduleAfter(time.Second, s.stallDisk(member))
 				}
 				s.runFor(700 * time.Millisecond)
-				requireCode("unavailable")
+				// A read that waits until the disks resume may find the entry applied.
+				stallEnd := s.now + 300*time.Millisecond
+				if code, state := readState(); code != "unavailable" && (s.now < stallEnd || code != "ok" || state != test.expectedState) {
+					s.failRun("the read has code=%s and state=%s, expected unavailable, or state=%s after the stall", code, state, test.expectedState)
+				}
 				s.runFor(3 * time.Second)
-				requireCode("ok")
+				if code, state := readState(); code != "ok" || state != test.expectedState {
+					s.failRun("the read has code=%s and state=%s, expected ok and %s", code, state, test.expectedState)
+				}
 			})
 		})
 	}
