@@ -19,6 +19,8 @@ reported complete history without a record that no disk had. For an idempotency 
 **No repair from these disks is safe.** The two tests differ only in a record that the peers stored, after the first node had stopped, in the range that they then lose. Everything readable is equal,
 so any rule that repairs one accepts the loss in the other. Only a count or checksum that was stored before the damage tells them apart, and this history has none.
 
+In [ten kills of a shard's three real replicas](live-state-damaged-on-every-replica.md), no two checkpoints were equal, so one replica in three has the oldest. The counts that would decide it were [not built](salvage-deleted-the-last-intact-copy.md).
+
 **Rejected, by reading the code.** Adding the peers' later records to the copy's in the replacement has the same limit, and would bring back what the snapshot has pruned.
 
 **Tests.** `TestDiscardedReplicaSuppliesUncountedHistoryToAPeer` fails without the fix, and `TestGapOfDiscardedReplicaStaysMissing` checks that no gap is served.

@@ -20,5 +20,8 @@ With today's checkpoints, the union had every row of at least two replicas' chec
 are numbered by entry. Real rows are ordered by hash, and their only count covers about 70 minutes of generations and omits the keys of version 1. A lost row would execute a write twice, and a later one would make
 the replica skip a write that its peers execute. The merge also needs the replica that cannot load, which was not built.
 
+**Second attempt, not landed.** In [the measurement on real nodes](live-state-damaged-on-every-replica.md), a peer had the same records in 96 to 100% of the 4 KiB blocks of UUIDv7 key pages, at up to 500 writes a second.
+That counts all generations, of which only the latest change, so a checksum for each generation would verify most merges of the earlier ones. It would not help the generations that are being filled, and it still needs the replica that cannot load.
+
 **Tests.** `TestReplicasRestoreIntactUnsealedHistoryOfADamagedTable` fails without the fix, and `TestGapInUnsealedHistoryRebuildsTheReplica` checks that no gap is accepted.
 `TestReplicasWithDifferentDamageToUnsealedHistoryRecover` is expected to fail.

@@ -25,6 +25,18 @@ took them from a peer's store, and was compared with the true digest of its own 
 That machine overwrites its registers in a fixed cycle of 64, so the last column says little about real shards. Alignment leaves unequal checkpoints, and an unverified merge of those is often wrong.
 Verifying one needs a hash that no checkpoint stores. `State.GetHash` reads the whole state, and takes the idempotency keys from a stored running hash, which does not notice a lost page.
 
+**Second attempt, not landed.** Before building a checksum, its gain was measured on three real nodes with two shards and 50,000 players, killed at once. Each replica's live state was divided into blocks of 4 KiB.
+A checksum can accept a merge only if a peer has exactly the lost block's records.
+
+| Mints a second | Shards with two equal checkpoints | Blocks that a peer has unchanged |
+| --- | --- | --- |
+| 0 | 0 of 2 | 98% |
+| 20 | 0 of 4 | 90 to 92% |
+| 500 | 0 of 4 | 1 to 40% |
+
+So merging only equal checkpoints would never have run, since even an idle shard appends entries, and a checksum would repair an idle world but rarely a busy one. The blocks of a busy shard need the entries between two checkpoints.
+Pebble's newer tables have those changes until a compaction, but nothing maps its sequence numbers to indexes. Neither was built: each changes the stored format and the recovery after every damage, and could not be tested safely in the time.
+
 **Left to try.** A checksum of the stored records in each checkpoint, or merging only equal checkpoints. Either needs a replica that keeps its ID and log while it cannot load, exchanges records in that state,
 and is discarded only once its shard has a leader. That changes recovery after every damage to live state, and was not built. It could not help a disk that was written before it.
 

@@ -35,6 +35,9 @@ Cluster version 2 counts keys too, but a shard does not record whether it ran ve
 a replica then served 9,744 of 10,000 pages as its whole history, and two more guards failed. No rule can do better on these disks: inside a gap that all replicas share, a record that all have lost
 reads the same as one that never existed. Only a count or checksum that was stored before the damage tells them apart.
 
+**Considered, not built.** Counting the remaining kinds from cluster version 5 on. The UUIDv7 keys already have a count for each bucket, but their pages can differ between replicas, so a merge needs rows and not records.
+A drop's closed auctions and the next pruned listings need new counts in the state, which an upgraded shard could only take from a scan of its history that all replicas agree on. No count helps history that is damaged before it exists.
+
 **Still open.** These are refused, with the copies kept:
 
 - The damaged blocks themselves overlap on all replicas, and the range has no count. That is all history of a shard that has run a version before 3, and otherwise
