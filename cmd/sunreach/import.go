@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,12 +21,13 @@ import (
 const (
 	maxImportWindowSize    = 1 << 18
 	maxImportNameSizeBytes = 64
+	defaultImportName      = "initial"
 )
 
 type importCommand struct {
 	connectionFlags
 	File         string   `arg:"" type:"existingfile" help:"CSV file with the columns player, asset, quantity and, optionally, attributes, properties and soulbound. A player's rows are adjacent."`
-	Name         string   `default:"initial" help:"Name of the import. A player is imported once for each name."`
+	Name         string   `help:"Name of the import (default: initial). A player is imported once for each name."`
 	IgnoreColumn []string `sep:"none" placeholder:"HEADING" help:"Skip the column with this heading. Repeatable."`
 	FromLine     int      `placeholder:"N" help:"Skip the players that start before this line, to resume faster."`
 	Window       int      `default:"8192" help:"Outstanding requests. Lower it to leave capacity for live traffic."`
@@ -40,8 +42,8 @@ func (c *importCommand) Validate() error {
 	switch {
 	case c.Window < 1 || c.Window > maxImportWindowSize:
 		return fmt.Errorf("--window=%d must be from 1 to %d", c.Window, maxImportWindowSize)
-	case c.Name == "" || len(c.Name) > maxImportNameSizeBytes:
-		return fmt.Errorf("--name=%q must have 1 to %d bytes", c.Name, maxImportNameSizeBytes)
+	case len(c.Name) > maxImportNameSizeBytes:
+		return fmt.Errorf("--name=%q must have at most %d bytes", c.Name, maxImportNameSizeBytes)
 	}
 	return nil
 }
@@ -53,7 +55,7 @@ func (c *importCommand) Run(ctx context.Context) error {
 	}
 	defer adminClient.Close()
 	job := importer.Importer{
-		Layout: world.Regions, Name: c.Name, FromLine: c.FromLine, WindowSize: c.Window, IgnoredColumns: c.IgnoreColumn,
+		Layout: world.Regions, Name: cmp.Or(c.Name, defaultImportName), FromLine: c.FromLine, WindowSize: c.Window, IgnoredColumns: c.IgnoreColumn,
 	}
 	if job.Catalog, err = adminClient.ReadShardCatalog(ctx, world, selectCatalogShard(adminClient.GetBriefStatus(ctx, world))); err != nil {
 		return err
@@ -167,8 +169,11 @@ func (c *importCommand) importFile(ctx context.Context, job *importer.Importer, 
 	}
 	progress, err := job.ImportFile(ctx, file)
 	fmt.Fprintf(standardOutput, "Players paid: %d. Without assets: %d. Skipped, because they were imported as %q before or precede --from-line: %d.\n",
-		progress.PaidCount, progress.EmptyCount, c.Name, progress.SkippedCount)
-	if err == nil {
+		progress.PaidCount, progress.EmptyCount, job.Name, progress.SkippedCount)
+	if err == nil && c.Name == "" && c.FromLine == 0 && progress.SkippedCount > 0 {
+		return fmt.Errorf("%d players were not paid, because an earlier import without --name had the same rows; give a new payment its own --name, or confirm a repetition with --name=%s",
+			progress.SkippedCount, defaultImportName)
+	} else if err == nil {
 		return nil
 	}
 	fmt.Fprintf(standardOutput, "Failed: %d. Unknown, and possibly paid: %d. Not attempted: %d.\n", progress.FailedCount, progress.UnknownCount, summary.PlayerCount-progress.PlayerCount)

@@ -12,7 +12,7 @@ func TestImportCountsPaidAndSkippedPlayers(t *testing.T) {
 	sunreach.runCommand("player grant europe:1 gold=5")
 	rows := "player,asset,quantity\neurope:1,gold,0\neurope:2,gold,7\neurope:3,gold,7\n"
 	for _, step := range []struct{ addedRow, flags, paid, skipped string }{
-		{"", "", "2", "0"}, {"", "", "0", "2"}, {"europe:4,gold,7\n", "", "1", "2"}, {"", "--name second", "3", "0"},
+		{"", "", "2", "0"}, {"", "--name initial", "0", "2"}, {"europe:4,gold,7\n", "--name initial", "1", "2"}, {"", "--name second", "3", "0"},
 	} {
 		rows += step.addedRow
 		sunreach.writeFile("players.csv", rows)
@@ -21,6 +21,7 @@ func TestImportCountsPaidAndSkippedPlayers(t *testing.T) {
 			t.Errorf("expected %+v in:\n%s", step, output)
 		}
 	}
+	sunreach.expectFailure("import players.csv", "3 players were not paid")
 }
 
 func TestImportReadsAPipe(t *testing.T) {

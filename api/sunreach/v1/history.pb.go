@@ -935,8 +935,10 @@ type OpeningTotals struct {
 	Minted uint64                 `protobuf:"varint,3,opt,name=minted,proto3" json:"minted,omitempty"`
 	Sunk   uint64                 `protobuf:"varint,4,opt,name=sunk,proto3" json:"sunk,omitempty"`
 	// What the shard's players held before the first exported entry.
-	Available     uint64 `protobuf:"varint,5,opt,name=available,proto3" json:"available,omitempty"`
-	Claimable     uint64 `protobuf:"varint,6,opt,name=claimable,proto3" json:"claimable,omitempty"`
+	Available uint64 `protobuf:"varint,5,opt,name=available,proto3" json:"available,omitempty"`
+	Claimable uint64 `protobuf:"varint,6,opt,name=claimable,proto3" json:"claimable,omitempty"`
+	// What they owed. It is 0 while the last pruned entries are from before cluster version 5.
+	Debt          uint64 `protobuf:"varint,7,opt,name=debt,proto3" json:"debt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1009,6 +1011,13 @@ func (x *OpeningTotals) GetAvailable() uint64 {
 func (x *OpeningTotals) GetClaimable() uint64 {
 	if x != nil {
 		return x.Claimable
+	}
+	return 0
+}
+
+func (x *OpeningTotals) GetDebt() uint64 {
+	if x != nil {
+		return x.Debt
 	}
 	return 0
 }
@@ -1446,14 +1455,15 @@ const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\x0eopening_totals\x18\x05 \x03(\v2\x1a.sunreach.v1.OpeningTotalsR\ropeningTotals\x12.\n" +
 	"\x13after_version_count\x18\x06 \x01(\rR\x11afterVersionCountB\n" +
 	"\n" +
-	"\b_is_last\"\xa3\x01\n" +
+	"\b_is_last\"\xb7\x01\n" +
 	"\rOpeningTotals\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12\x16\n" +
 	"\x06minted\x18\x03 \x01(\x04R\x06minted\x12\x12\n" +
 	"\x04sunk\x18\x04 \x01(\x04R\x04sunk\x12\x1c\n" +
 	"\tavailable\x18\x05 \x01(\x04R\tavailable\x12\x1c\n" +
-	"\tclaimable\x18\x06 \x01(\x04R\tclaimable\"\xac\x01\n" +
+	"\tclaimable\x18\x06 \x01(\x04R\tclaimable\x12\x12\n" +
+	"\x04debt\x18\a \x01(\x04R\x04debt\"\xac\x01\n" +
 	"\x16ReadShardLedgerRequest\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x1b\n" +

@@ -11,6 +11,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/ledger"
 	"github.com/sulvane/sunreach/internal/economy/records"
 )
 
@@ -114,6 +115,23 @@ func (h *Holdings) GetTotals() []Totals {
 	h.ScanTotals(0, math.MaxInt, func(copied *Totals) { totals = append(totals, *copied) })
 	slices.SortFunc(totals, func(a, b Totals) int { return cmp.Compare(a.Asset, b.Asset) })
 	return totals
+}
+
+// SelectLedgerRules makes the ledger follow the context's rules.
+func (h *Holdings) SelectLedgerRules() {
+	if h.Ledger.SetRules(&h.context.Superseded); !h.context.Superseded.OmitsPrunedDebts {
+		h.Ledger.ListDebts = h.listDebtTotals
+	}
+}
+
+func (h *Holdings) listDebtTotals() (debts []ledger.AssetTotals) {
+	h.ScanTotals(0, math.MaxInt, func(totals *Totals) {
+		if totals.Debts.Low != 0 {
+			debts = append(debts, ledger.AssetTotals{Asset: uint32(totals.Asset), Debt: totals.Debts.Low})
+		}
+	})
+	slices.SortFunc(debts, func(a, b ledger.AssetTotals) int { return cmp.Compare(a.Asset, b.Asset) })
+	return debts
 }
 
 // ScanTotals visits the totals of at most maxCount assets, with the cursors

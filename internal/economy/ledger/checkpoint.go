@@ -178,7 +178,7 @@ func (l *Ledger) loadHeader(_, value []byte) error {
 
 func (l *Ledger) loadPrunedTotals(_, value []byte) error {
 	decoder := wire.NewDecoder(value)
-	l.prunedTotals.AddTotals(decodeTotals(&decoder))
+	l.addPrunedTotals(decodeTotals(&decoder))
 	return decoder.Err()
 }
 

@@ -75,6 +75,8 @@ type header struct {
 // Ledger is one shard's ledger. It is not safe for concurrent use; a View is.
 type Ledger struct {
 	header
+	// ListDebts returns the Debt of each asset that has one, in the order of their IDs. It is nil before format.Version5.
+	ListDebts         func() []AssetTotals
 	superseded        superseded.Rules
 	pageCapacityBytes int
 	// openPage starts at openPageSequence. Its data is nil until it has an entry.
@@ -145,11 +147,16 @@ func (l *Ledger) Advance(now, retentionTime hlc.Timestamp) {
 		}
 		l.firstSequence = oldest.lastSequence + 1
 		l.sizeBytes -= oldest.sizeBytes
-		l.prunedTotals.AddTotals(oldest.totals)
+		l.addPrunedTotals(oldest.totals)
 		if l.segments = l.segments[1:]; !l.superseded.OmitsLedgerCounts {
 			l.prunedTimestamp = oldest.lastTimestamp
 		}
 	}
+}
+
+func (l *Ledger) addPrunedTotals(assets []AssetTotals) {
+	l.prunedTotals.AddTotals(assets)
+	l.prunedTotals.replaceDebts(assets)
 }
 
 // isAboveSizeLimit reports whether the size limit prunes oldest. A segment from before that limit can be far larger than
@@ -163,6 +170,9 @@ func (l *Ledger) isAboveSizeLimit(oldest segment) bool {
 func (l *Ledger) closeSegment() {
 	if l.openPage.data != nil {
 		l.sealPage()
+	}
+	if l.ListDebts != nil {
+		l.openTotals.replaceDebts(l.ListDebts())
 	}
 	l.segments = append(l.segments, segment{
 		lastSequence: l.nextSequence - 1, lastTimestamp: l.lastTimestamp,

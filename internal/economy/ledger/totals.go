@@ -14,6 +14,9 @@ type AssetTotals struct {
 	Minted, Sunk uint64
 	// Available and Claimable are the net changes of those holdings over all players.
 	Available, Claimable uint64
+	// Debt is what the players owe after the last entry. It is no sum, so that it also covers the entries of earlier releases.
+	// Only a closed segment and the pruned totals have it, from format.Version5.
+	Debt uint64
 }
 
 // Totals sums entries by asset. The zero value is empty.
@@ -60,13 +63,30 @@ func (t *Totals) AddTotals(assets []AssetTotals) {
 	}
 }
 
+// replaceDebts sets the debts to those of later, which follows the summed entries.
+func (t *Totals) replaceDebts(later []AssetTotals) {
+	for index := range t.assets {
+		t.assets[index].Debt = 0
+	}
+	for _, source := range later {
+		t.getOrCreateAsset(source.Asset).Debt = source.Debt
+	}
+}
+
 // ListAssets returns a copy of the sums, in the order of each asset's first use.
 func (t *Totals) ListAssets() []AssetTotals { return slices.Clone(t.assets) }
+
+// hasDebtFlag in an encoded asset's ID says that a debt follows it.
+const hasDebtFlag = 1 << 32
 
 func appendTotals(buffer []byte, assets []AssetTotals) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(len(assets)))
 	for _, totals := range assets {
-		buffer = binary.AppendUvarint(buffer, uint64(totals.Asset))
+		if totals.Debt == 0 {
+			buffer = binary.AppendUvarint(buffer, uint64(totals.Asset))
+		} else {
+			buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(totals.Asset)|hasDebtFlag), totals.Debt)
+		}
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, totals.Minted), totals.Sunk)
 		buffer = binary.AppendVarint(binary.AppendVarint(buffer, int64(totals.Available)), int64(totals.Claimable))
 	}
@@ -76,8 +96,12 @@ func appendTotals(buffer []byte, assets []AssetTotals) []byte {
 func decodeTotals(decoder *wire.Decoder) []AssetTotals {
 	assets := make([]AssetTotals, decoder.ReadCount())
 	for index := range assets {
+		asset, debt := decoder.ReadUvarint(), uint64(0)
+		if asset&hasDebtFlag != 0 {
+			debt = decoder.ReadUvarint()
+		}
 		assets[index] = AssetTotals{
-			Asset: uint32(decoder.ReadUvarint()), Minted: decoder.ReadUvarint(), Sunk: decoder.ReadUvarint(),
+			Asset: uint32(asset), Debt: debt, Minted: decoder.ReadUvarint(), Sunk: decoder.ReadUvarint(),
 			Available: uint64(decoder.ReadVarint()), Claimable: uint64(decoder.ReadVarint()),
 		}
 	}

@@ -6,10 +6,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/economytest"
+	"github.com/sulvane/sunreach/internal/economy/ledger"
 )
 
 const (
@@ -166,6 +170,39 @@ func TestReceiptThatPrecedesItsPlayerKeepsItsKey(t *testing.T) {
 	w.RequireWrite("ok", "east:404", "create_player {}")
 	w.RequireKeyedWrite("ok", "east:404", "receipt:1", redeemFormat, "store:1", "")
 	w.RequireAssets("east:404", "gems=1000")
+}
+
+func TestPrunedTotalsHaveTheDebts(t *testing.T) {
+	for _, version := range []format.Version{format.Version4, format.Latest} {
+		w := economytest.NewCheckedWorld(t)
+		w.SetVersion(version)
+		player := w.AddPlayer(1, 1)
+		getPrunedDebt := func() (debt uint64) {
+			w.AdvanceTime(ledger.DefaultRetention + time.Hour)
+			w.MintAsset(player, "sword", 1)
+			w.RequireReload()
+			w.RestartLeaders()
+			for _, totals := range w.Shards[1].Leader.State.Ledger().GetPrunedTotals() {
+				debt += totals.Debt
+			}
+			return debt
+		}
+		w.RequireWrite("ok", player, "claw_back {reason: 'exploit' shortfall_policy: SHORTFALL_POLICY_DEBT amounts {asset: 'gold' quantity: 501}}")
+		if version == format.Version4 {
+			var failure error
+			if debt := getPrunedDebt(); debt != 500 {
+				failure = fmt.Errorf("debt=%d, expected 500", debt)
+			}
+			expectedfailure.Require(t, "clients6-3", failure)
+			w.FinalizeVersion(format.Latest)
+		}
+		for _, expected := range []int64{500, 250, 0} {
+			if debt := getPrunedDebt(); debt != uint64(expected) {
+				t.Errorf("version=%d: debt=%d, expected %d", version, debt, expected)
+			}
+			w.MintAsset(player, "gold", 250)
+		}
+	}
 }
 
 func TestRepaymentNeedsNoRoomInTheInventory(t *testing.T) {

@@ -12,6 +12,8 @@ type untilVersion4 struct {
 	AdvancesShownClose bool
 	// LimitsRepayments applies the inventory's limits to the part of a credit that repays a debt.
 	LimitsRepayments bool
+	// OmitsPrunedDebts leaves the players' debts out of the totals of the ledger's segments.
+	OmitsPrunedDebts bool
 	// LimitsMovedMail applies the mailbox's limit again to the mail that follows a move.
 	LimitsMovedMail bool
 	// KeepsTradesOfClosedIDs leaves a trade open whose counterparty has moved or been erased, and sinks an unpaid offer to an erased one.
@@ -34,6 +36,7 @@ var rulesOfVersion4 = untilVersion4{
 
 	LimitsMovedMail:             true,
 	KeepsTradesOfClosedIDs:      true,
+	OmitsPrunedDebts:            true,
 	LimitsRepayments:            true,
 	StartsDurationsAtLowerBound: true,
 	SharesTimerBudget:           true,

@@ -83,7 +83,7 @@ func (s *stream) buildOpeningTotals(shard topology.ShardID, first *chunk) (built
 		}
 		built = append(built, &sunreachv1.OpeningTotals{
 			Shard: s.world.Regions.FormatShard(shard), Asset: asset.Name,
-			Minted: totals.Minted, Sunk: totals.Sunk, Available: totals.Available, Claimable: totals.Claimable,
+			Minted: totals.Minted, Sunk: totals.Sunk, Available: totals.Available, Claimable: totals.Claimable, Debt: totals.Debt,
 		})
 	}
 	return built, nil

@@ -425,6 +425,8 @@ namespace Sunreach.V1
         /// <summary>What the shard's players held before the first exported entry.</summary>
         public ulong Available { get; set; }
         public ulong Claimable { get; set; }
+        /// <summary>What they owed. It is 0 while the last pruned entries are from before cluster version 5.</summary>
+        public ulong Debt { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static OpeningTotals Parse(string json) => Codecs.OpeningTotals.Decode(JsonParser.ParseObject(json));
@@ -437,6 +439,7 @@ namespace Sunreach.V1
             json.Set("sunk", Codecs.UInt64, Sunk);
             json.Set("available", Codecs.UInt64, Available);
             json.Set("claimable", Codecs.UInt64, Claimable);
+            json.Set("debt", Codecs.UInt64, Debt);
         }
 
         internal override void ReadField(string name, object value)
@@ -449,6 +452,7 @@ namespace Sunreach.V1
                 case "sunk": Sunk = Codecs.UInt64.Decode(value); break;
                 case "available": Available = Codecs.UInt64.Decode(value); break;
                 case "claimable": Claimable = Codecs.UInt64.Decode(value); break;
+                case "debt": Debt = Codecs.UInt64.Decode(value); break;
             }
         }
     }
