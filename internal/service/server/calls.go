@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/auth"
@@ -149,7 +150,7 @@ func (b *callBuilder) routeRead(call *rpc.Call) (*ReadHandler, *protocol.Error) 
 		return nil, failure
 	}
 	// The shard's leader may still run a binary that lacks the query.
-	if minVersion := apiversion.GetMinReadVersion(call.Query); hasShard && minVersion > b.translator.Version {
+	if minVersion := apiversion.GetMinReadVersion(call.Query); hasShard && minVersion > max(b.translator.Version, format.OldestServing) {
 		return nil, protocol.NewErrorf(command.CodeUpgradeNotFinalized, "%s", apiversion.BuildRefusal(minVersion).GetError().GetMessage())
 	}
 	if handler := b.server.findReadHandler(call.Query); handler != nil && (handler.Accepts == nil || handler.Accepts(call.Query)) {
