@@ -19,3 +19,5 @@ The free space is polled once a second, in which two peers send 160 MiB. So `Spa
 **Limits.** The remaining space is a margin for the log, checkpoints and compactions, and no bound on them. A snapshot does not pause, and neither does the replay into `data/rebuilding` once it has begun.
 
 **Tests.** `TestNodeThatKeepsItsCopyDoesNotFillItsDisk` and `TestSalvageOfOwnCopyDoesNotFillTheDisk` end with `no space left on device` without the fix. `TestSpaceEstimateCountsUnflushedAndLaterWrites` covers the estimate.
+
+On three real nodes, one had a damaged manifest, a store of about 80 MiB, and 90 of 600 MiB free. Before, it exited with `no space left on device`. After, it paused with 48 MiB free, and became ready once space was freed, in one run each.
