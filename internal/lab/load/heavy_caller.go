@@ -35,6 +35,9 @@ type heavyKind struct {
 var heavyKinds = map[scenario.HeavyCallerKind]heavyKind{
 	scenario.HeavyInventoryFilters: {auth.RoleGameServer, (*heavyCaller).prepareInventoryFilters},
 	scenario.HeavyTradeOffers:      {auth.RoleGameServer, (*heavyCaller).prepareTradeOffers},
+	scenario.HeavyNameSearches:     {auth.RoleGameServer, (*heavyCaller).prepareNameSearches},
+	scenario.HeavyStreamReopenings: {auth.RoleGameServer, (*heavyCaller).prepareStreamReopenings},
+	scenario.HeavyClaims:           {auth.RoleGameServer, (*heavyCaller).prepareClaims},
 	scenario.HeavyUniqueMints:      {auth.RoleGameServer, (*heavyCaller).prepareUniqueMints},
 	scenario.HeavyRewards:          {auth.RoleGameServer, (*heavyCaller).prepareRewards},
 	scenario.HeavyTransfers:        {auth.RoleGameServer, (*heavyCaller).prepareTransfers},

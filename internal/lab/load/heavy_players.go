@@ -3,14 +3,20 @@ package load
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/service/auth"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -21,7 +27,21 @@ const playerRequestsPerSecond, playerBurstCount, playerInFlightCount = 20, 32, 1
 // playerConnection is a connection to one node with a player's token.
 type playerConnection struct {
 	sunreachv1.EconomyServiceClient
+	sunreachv1.MarketServiceClient
+	sunreachv1.HistoryServiceClient
 	limiter *rate.Limiter
+}
+
+// sendUntilAdmitted calls send at the player's rate until the node does not refuse it, as it does beyond the player's limit of work.
+func (c playerConnection) sendUntilAdmitted(ctx context.Context, send func() error) error {
+	for {
+		if err := c.limiter.Wait(ctx); err != nil {
+			return err
+		}
+		if err := send(); status.Code(err) != codes.ResourceExhausted {
+			return err
+		}
+	}
 }
 
 // countPlayerSenders returns the number of the player's concurrent requests, over all nodes of the region.
@@ -43,7 +63,10 @@ func (c *heavyCaller) newPlayerLoad(player string, send func(ctx context.Context
 				return err
 			}
 			defer connection.Close()
-			connections = append(connections, playerConnection{sunreachv1.NewEconomyServiceClient(connection), rate.NewLimiter(playerRequestsPerSecond, playerBurstCount)})
+			connections = append(connections, playerConnection{
+				sunreachv1.NewEconomyServiceClient(connection), sunreachv1.NewMarketServiceClient(connection), sunreachv1.NewHistoryServiceClient(connection),
+				rate.NewLimiter(playerRequestsPerSecond, playerBurstCount),
+			})
 		}
 		var senders errgroup.Group
 		senderCount := c.countPlayerSenders()
@@ -92,17 +115,16 @@ func (c *heavyCaller) prepareInventoryFilters(ctx context.Context) (heavyLoad, e
 	query := newGetInventory(player, protocol.MaxInventoryPageSize, "")
 	query.GetGetPlayer().Assets = append([]string{c.uniqueItems[len(c.uniqueItems)-1].Name}, c.listMostItemNames()[1:]...)
 	return c.newPlayerLoad(player, func(ctx context.Context, connection playerConnection, _, _ int) error {
-		if err := connection.limiter.Wait(ctx); err != nil {
-			return err
-		}
-		read := &heavyCall{Call: client.Call{Read: query}}
-		read.timing.Invoked = c.getTimestamp()
-		state, err := connection.GetPlayer(ctx, query.GetGetPlayer())
-		if err != nil {
-			return err
-		}
-		read.timing.Completed, read.ReadResponse = c.getTimestamp(), &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Player{Player: state}}
-		return c.recordCall(read)
+		return connection.sendUntilAdmitted(ctx, func() error {
+			read := &heavyCall{Call: client.Call{Read: query}}
+			read.timing.Invoked = c.getTimestamp()
+			state, err := connection.GetPlayer(ctx, query.GetGetPlayer())
+			if err != nil {
+				return err
+			}
+			read.timing.Completed, read.ReadResponse = c.getTimestamp(), &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Player{Player: state}}
+			return c.recordCall(read)
+		})
 	}), err
 }
 
@@ -123,5 +145,66 @@ func (c *heavyCaller) prepareTradeOffers(ctx context.Context) (heavyLoad, error)
 	return c.newPlayerLoad(player, func(ctx context.Context, connection playerConnection, senderIndex, sentCount int) error {
 		offer := &sunreachv1.OfferTrade{TradeId: tradeIDs[senderIndex], Amounts: items[(2*senderIndex+sentCount%2)*c.RowCount:][:c.RowCount]}
 		return c.writeUntilDecided(ctx, connection, newHeavyWrite(player, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_OfferTrade{OfferTrade: offer}}))
+	}), err
+}
+
+// prepareNameSearches searches for as many short parts of an item's name as fit, each time in a new locale.
+func (c *heavyCaller) prepareNameSearches(context.Context) (heavyLoad, error) {
+	return c.newPlayerLoad(c.formatOwnPlayer(c.home, 0), func(ctx context.Context, connection playerConnection, senderIndex, sentCount int) error {
+		index := sentCount*c.countPlayerSenders() + senderIndex
+		name, words := c.itemNames[index%len(c.itemNames)], []string(nil)
+		for start := range min(len(name)-1, protocol.MaxSearchTextSizeBytes/3) {
+			words = append(words, name[start:start+2])
+		}
+		return connection.sendUntilAdmitted(ctx, func() error {
+			_, err := connection.SearchListings(ctx, &sunreachv1.SearchListingsRequest{Name: strings.Join(words, ","), Locale: fmt.Sprintf("de-%06d", index)})
+			return err
+		})
+	}), nil
+}
+
+// prepareStreamReopenings opens the player's event stream from a cursor that precedes the warm-up, and closes it after a few reads of the ledger.
+func (c *heavyCaller) prepareStreamReopenings(ctx context.Context) (heavyLoad, error) {
+	const openDuration = 400 * time.Millisecond
+	request := &sunreachv1.StreamEventsRequest{Players: []string{c.formatOwnPlayer(c.home, 0)}}
+	cursor, err := c.getEventCursor(ctx, request.GetPlayers())
+	request.Cursor = cursor
+	return c.newPlayerLoad(request.GetPlayers()[0], func(ctx context.Context, connection playerConnection, _, _ int) error {
+		return connection.sendUntilAdmitted(ctx, func() error {
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			events, err := connection.StreamEvents(ctx, request)
+			if err != nil {
+				return err
+			}
+			if _, err = events.Recv(); err == nil {
+				c.clock.SleepUntil(ctx, c.clock.Now()+openDuration)
+			}
+			return err
+		})
+	}), err
+}
+
+// prepareClaims gives the player stacks at their balance limits, with one more unit of each as claimable. Each claim examines all and moves none.
+func (c *heavyCaller) prepareClaims(ctx context.Context) (heavyLoad, error) {
+	player, sender := c.formatOwnPlayer(c.home, 0), c.formatOwnPlayer(c.home, 1)
+	var limits, units []*sunreachv1.Amount
+	for _, name := range c.itemNames[:min(len(c.itemNames), c.RowCount)] {
+		limits, units = append(limits, newAmounts(name, c.catalog.FindAsset(name).BalanceLimit)...), append(units, newAmounts(name, 1)...)
+	}
+	submitInParts := func(amounts []*sunreachv1.Amount, newCall func([]*sunreachv1.Amount) *heavyCall) error {
+		parts := slices.Collect(slices.Chunk(amounts, command.MaxAmountCount))
+		return c.submitSetup(ctx, len(parts), func(index int) *heavyCall { return newCall(parts[index]) })
+	}
+	err := cmp.Or(
+		submitInParts(limits, func(part []*sunreachv1.Amount) *heavyCall { return newHeavyWrite(player, newMint("import", part)) }),
+		submitInParts(units, func(part []*sunreachv1.Amount) *heavyCall { return newHeavyWrite(sender, newMint("import", part)) }),
+		submitInParts(units, func(part []*sunreachv1.Amount) *heavyCall {
+			return newHeavyWrite(sender, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_Transfer{Transfer: &sunreachv1.Transfer{Recipient: player, Amounts: part}}})
+		}),
+	)
+	return c.newPlayerLoad(player, func(ctx context.Context, connection playerConnection, _, _ int) error {
+		claim := &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ClaimDeliveries{ClaimDeliveries: &sunreachv1.ClaimDeliveries{}}}
+		return c.writeUntilDecided(ctx, connection, newHeavyWrite(player, claim))
 	}), err
 }

@@ -37,6 +37,15 @@ func (c *heavyCaller) streamEventsUntil(ctx context.Context, request *sunreachv1
 	return err
 }
 
+// getEventCursor returns the cursor of a stream of players that starts now.
+func (c *heavyCaller) getEventCursor(ctx context.Context, players []string) (cursor string, err error) {
+	err = c.streamEventsUntil(ctx, &sunreachv1.StreamEventsRequest{Players: players}, func(batch *sunreachv1.LedgerBatch) (bool, error) {
+		cursor = batch.GetCursor()
+		return true, nil
+	})
+	return cursor, err
+}
+
 // prepareStreamResumes divides the active players among streams whose cursor precedes the warm-up. Each
 // stream also follows one marker player per shard, and has caught up once it has a new entry of each.
 func (c *heavyCaller) prepareStreamResumes(ctx context.Context) (heavyLoad, error) {
@@ -46,11 +55,7 @@ func (c *heavyCaller) prepareStreamResumes(ctx context.Context) (heavyLoad, erro
 		markersByShard[c.layout.GetShardMap().GetPlayerShard(marker)] = c.layout.FormatPlayer(marker)
 	}
 	markers := slices.Sorted(maps.Values(markersByShard))
-	var cursor string
-	err := c.streamEventsUntil(ctx, &sunreachv1.StreamEventsRequest{Players: markers}, func(batch *sunreachv1.LedgerBatch) (bool, error) {
-		cursor = batch.GetCursor()
-		return true, nil
-	})
+	cursor, err := c.getEventCursor(ctx, markers)
 	requests, verifiers := make([]*sunreachv1.StreamEventsRequest, c.RequestCount), make([]*checker.StreamVerifier, c.RequestCount)
 	for index := range requests {
 		players := slices.Clone(markers)

@@ -12,6 +12,9 @@ type HeavyCallerKind string
 const (
 	HeavyInventoryFilters HeavyCallerKind = "inventory_filters"
 	HeavyTradeOffers      HeavyCallerKind = "trade_offers"
+	HeavyNameSearches     HeavyCallerKind = "name_searches"
+	HeavyStreamReopenings HeavyCallerKind = "stream_reopenings"
+	HeavyClaims           HeavyCallerKind = "claims"
 
 	HeavyUniqueMints    HeavyCallerKind = "unique_mints"
 	HeavyRewards        HeavyCallerKind = "rewards"
@@ -37,7 +40,7 @@ const (
 // ListHeavyCallerKinds returns every kind.
 func ListHeavyCallerKinds() []HeavyCallerKind {
 	return []HeavyCallerKind{
-		HeavyInventoryFilters, HeavyTradeOffers,
+		HeavyInventoryFilters, HeavyTradeOffers, HeavyNameSearches, HeavyStreamReopenings, HeavyClaims,
 		HeavyUniqueMints, HeavyRewards, HeavyTransfers, HeavyLogins, HeavyStreamResumes, HeavyInventoryPages, HeavySearches, HeavyMarketReads,
 		HeavyNestedCatalogs, HeavyLedgerPages, HeavyItemHistories, HeavyLedgerExports, HeavyShardExports, HeavyStatusReads,
 		HeavyCompensations, HeavyFreezes, HeavyCatalogUpdates,
@@ -72,7 +75,7 @@ func (v *validator) checkHeavyCaller(prefix string, caller HeavyCaller) {
 	checkRange(v, prefix+"in_flight_count", caller.InFlightCount, 0, 1_000_000)
 	checkRange(v, prefix+"timeout", caller.Timeout.Duration, 0, maxDuration)
 	maxRowCounts := map[HeavyCallerKind]int{
-		HeavyInventoryFilters: 50_000, HeavyInventoryPages: 50_000, HeavyTradeOffers: 256, HeavyUniqueMints: 1000,
+		HeavyInventoryFilters: 50_000, HeavyInventoryPages: 50_000, HeavyTradeOffers: 256, HeavyClaims: 50_000, HeavyUniqueMints: 1000,
 		HeavyLedgerPages: maxCount, HeavyLedgerExports: maxCount, HeavyCatalogUpdates: 30_000,
 	}
 	checkRange(v, prefix+"row_count", caller.RowCount, min(1, maxRowCounts[caller.Kind]), maxRowCounts[caller.Kind])
