@@ -127,6 +127,7 @@ func GetEntryTimestamp(entry []byte) hlc.Timestamp {
 // fire first. An empty entry, such as a Raft configuration change, does nothing.
 // If this binary does not know a part of entry, Apply panics and changes nothing.
 func (s *State) Apply(index uint64, entry []byte, output *Output) {
+	s.context.SkippedRowCount, s.context.CostlyCommands = 0, s.context.CostlyCommands[:0]
 	if len(entry) == 0 {
 		output.reset(s.context.Clock.Timestamp)
 		return

@@ -67,8 +67,7 @@ func (s *State) executeWindow() {
 		current := &steps[index]
 		s.holdings.ExpectPlayers(current.owner.row, current.partner.row)
 		if current.isCommand {
-			s.output.Results = append(s.output.Results, command.Result{})
-			s.applyCommand(&current.command, current.evidence, &s.output.Results[len(s.output.Results)-1])
+			s.applyMeasuredCommand(&current.command, current.evidence)
 			continue
 		}
 		s.applyMessage(&current.incoming)

@@ -95,6 +95,15 @@ type Context struct {
 	// IsTargetAbsent says that the current command's target is known not to exist.
 	IsTargetAbsent bool
 	PrefetchQueue  prefetch.Queue
+	// SkippedRowCount is the number of records that the entry's commands have examined without changing them.
+	SkippedRowCount int
+	CostlyCommands  []CommandCost
+}
+
+// CommandCost is the work of the command at Index of an entry, in units of service/scheduler.
+type CommandCost struct {
+	Index int
+	Cost  uint32
 }
 
 // NewContext returns the context of a shard that has not been loaded yet.

@@ -40,6 +40,7 @@ func (h *Holdings) ClaimCandidates(owner *Player, hasFreeSlot bool) iter.Seq2[ca
 	for _, debt := range h.ListDebts(owner) {
 		assets = append(assets, debt.Asset)
 	}
+	h.context.SkippedRowCount += len(assets)
 	slices.Sort(assets)
 	assets = slices.Compact(assets)
 	return func(yield func(catalog.AssetID, *Sum) bool) {

@@ -43,10 +43,18 @@ func (h *Holdings) appendItems(amounts []command.Amount, owner *Player, index In
 	return amounts
 }
 
+// CountAmounts returns the number of stacks and unique items that owner, which may be nil, has available or claimable.
+func (h *Holdings) CountAmounts(owner *Player) int {
+	if owner == nil {
+		return 0
+	}
+	stackCount := owner.Value.stacks.Len() + h.getExtension(owner).claimableStacks.Len()
+	return stackCount + h.CountIndexedIDs(owner, IndexSerials) + h.CountIndexedIDs(owner, IndexClaimableSerials)
+}
+
 // IsEmpty reports whether owner has nothing available or claimable, no debt and no mail.
 func (h *Holdings) IsEmpty(owner *Player) bool {
-	stackCount := owner.Value.stacks.Len() + h.getExtension(owner).claimableStacks.Len()
-	return !owner.Value.hasDebts && stackCount+h.CountIndexedIDs(owner, IndexSerials)+h.CountIndexedIDs(owner, IndexClaimableSerials)+h.CountIndexedIDs(owner, IndexReceivedMail) == 0
+	return !owner.Value.hasDebts && h.CountAmounts(owner)+h.CountIndexedIDs(owner, IndexReceivedMail) == 0
 }
 
 // ForgiveDebts mints what owner, whose change has begun, owes.

@@ -56,6 +56,7 @@ func (r *Rules) claimWhatFits(owner *holdings.Player) command.Result {
 func (r *Rules) listClaimCandidates(owner *holdings.Player, hasFreeSlot bool) (candidates []command.Amount) {
 	for asset, sum := range r.Holdings.ClaimCandidates(owner, hasFreeSlot) {
 		if r.Holdings.GetHeadroom(owner, asset, hasFreeSlot) <= 0 {
+			r.SkippedRowCount++
 			continue
 		}
 		if candidates = append(candidates, command.Amount{Asset: asset, Quantity: sum.GetPortion()}); len(candidates) == maxClaimCount {

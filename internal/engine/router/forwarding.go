@@ -81,7 +81,7 @@ func (r *Router) sendResult(call *rpc.Call) {
 		return
 	}
 	buffer := binary.LittleEndian.AppendUint64(r.peers.BeginRecord(to, peer.RecordResult), call.Tag)
-	buffer = wire.AppendBool(binary.AppendUvarint(buffer, uint64(call.Leader)), call.HasWaited)
+	buffer = r.appendResultFlags(binary.AppendUvarint(buffer, uint64(call.Leader)), call)
 	if to.Live = wire.AppendBool(call.Result.Append(buffer), call.HasResponse()); call.Response != nil {
 		to.Live = appendMessage(to.Live, call.Response)
 	} else if call.HasResponse() {
@@ -91,7 +91,8 @@ func (r *Router) sendResult(call *rpc.Call) {
 
 // receiveResult takes a nil from for a peer that an earlier record of the frame has removed from the topology.
 func (r *Router) receiveResult(from *link, decoder *wire.Decoder) {
-	id, leader, hasWaited := decoder.ReadUint64(), topology.NodeID(decoder.ReadUvarint()), decoder.ReadBool()
+	id, leader := decoder.ReadUint64(), topology.NodeID(decoder.ReadUvarint())
+	hasWaited, cost := readResultFlags(decoder)
 	var result command.Result
 	result.Decode(decoder)
 	var encoded []byte
@@ -114,6 +115,9 @@ func (r *Router) receiveResult(from *link, decoder *wire.Decoder) {
 		return
 	}
 	call.Result, call.Leader, call.HasWaited = result, leader, hasWaited
+	if call.Charge.RaiseUsed(cost); hasResponse {
+		call.Charge.RaiseUsed(uint32(1 + len(encoded)/rpc.ResponseBytesPerCostUnit))
+	}
 	if call.SetResponse(nil); hasResponse && setEncodedResponse(call, encoded) != nil {
 		decoder.Fail()
 		call.SetFailure(command.CodeUnavailable)

@@ -16,3 +16,6 @@ type Charge struct {
 	// HasHandler says that the server answers the call without the Engine.
 	HasHandler bool
 }
+
+// RaiseUsed records that the call has cost at least cost.
+func (c *Charge) RaiseUsed(cost uint32) { c.Used = max(c.Used, cost) }

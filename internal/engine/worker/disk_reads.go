@@ -50,7 +50,7 @@ func (q *readQueue) enqueueDiskRead(read servedRead) {
 
 func (q *diskReadQueue) startRead(read *servedRead, key uint64) {
 	w := q.reads.worker
-	node, reader := w.config.Node, w.GetReader()
+	node, reader := w.config.Node, &meteredReader{Reader: w.GetReader()}
 	var err error
 	node.Executor.Run(q.executorQueue, func() {
 		if failure := q.reads.runIsolated(func() { read.response, err = read.readDisk(reader) }); failure != nil {
@@ -64,6 +64,7 @@ func (q *diskReadQueue) startRead(read *servedRead, key uint64) {
 			node.Logger.Error("disk read failed", "shard", w.shard, "error", err)
 			w.config.Router.FailCall(read.call, command.CodeUnavailable)
 		default:
+			read.call.Charge.RaiseUsed(reader.getCost())
 			q.reads.completeRead(*read)
 		}
 		q.Finish(key, node.Now)

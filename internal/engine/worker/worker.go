@@ -266,6 +266,9 @@ func (w *Worker) Apply(index, term uint64, data []byte) {
 	w.progress.recordEntry(w.state, term, &w.output, ledgerSequence)
 	if w.proposals.Len() > 0 && w.proposals.At(0).index == index && w.proposals.At(0).term == term {
 		calls := w.proposals.PopFront().calls
+		for _, costly := range w.state.ListCostlyCommands() {
+			calls[costly.Index].Charge.RaiseUsed(costly.Cost)
+		}
 		for callIndex, call := range rpc.IterateCalls(calls, false) {
 			call.Result = w.output.Results[callIndex]
 			w.resolveCall(call)

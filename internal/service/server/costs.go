@@ -124,7 +124,7 @@ func chargeScan(call *rpc.Call) {
 	switch charge := &call.Charge; {
 	case scheduler.Class(charge.Class) != scheduler.ClassScan || charge.HasHandler:
 	case call.HasResponse():
-		charge.Used = max(charge.Used, scanCost+uint32(call.GetResponseSize()/diskBytesPerUnit))
+		charge.RaiseUsed(scanCost + uint32(call.GetResponseSize()/diskBytesPerUnit))
 	default:
 		charge.Used = 0
 	}
