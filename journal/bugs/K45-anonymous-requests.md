@@ -10,19 +10,21 @@ and traces to that network.
 **Fix.** After 20 failed authentications, an anonymous connection is not read for a second. One that has carried a valid token is exempt, because it
 may be a proxy's. Profiles are served only to loopback clients.
 
-**Cost.** A remote profile needs a tunnel.
+A caller could still reconnect. So the node now also counts the failures of each address. Beyond 100, and 20 a second, its connections are not read for a second at their start and after each failure.
+An address that has sent a valid token in the last day is exempt.
 
-**Tests.** `TestFailedAuthenticationsLimitAnAnonymousConnection`, `TestProfilesAreServedOnlyOnLoopback`.
+**Cost.** A remote profile needs a tunnel. The first valid caller behind an address that is being throttled waits a second.
 
-A caller can still reconnect, or put many HTTP/2 requests into one read. Limiting that needs its address, which only the proxy in front of the port
-knows. `TestFailedAuthenticationsLimitACallerThatReconnects` is the expected failure.
+**Tests.** `TestFailedAuthenticationsLimitAnAnonymousConnection`, `TestFailedAuthenticationsLimitACallerThatReconnects`, `TestFailuresDelayNoOtherAddressAndNoneWithAValidToken`, `TestProfilesAreServedOnlyOnLoopback`.
 
-**Why the node does not limit by address.** Until it has completed the handshake and read a token, a new connection of that caller looks like one of a valid caller behind the same proxy or NAT.
-By then the work is done, and the caller needs only one request per connection. These designs were considered, and none was built:
+**What is left.** Until it has read a token, the node cannot tell such a caller from a valid one behind the same proxy or NAT, so only the proxy can limit it there.
+A caller can also put many HTTP/2 requests into one read, and use up to 2,048 anonymous connections at once.
+
+These designs were considered first, and none was built:
 
 | After many failures from one address | Result |
 | --- | --- |
-| Delay or refuse its new connections | Anyone can delay every player behind the proxy |
+| Delay or refuse its new connections, without an exemption | Anyone can delay every player behind the proxy |
 | Keep a closed connection's slot for a second | The same, once the anonymous slots are taken |
 | Delay the answer to a failure | The caller need not wait for it, but a client whose token has expired does |
-| Stop reading a connection at its first failure | The expected failure would pass, but the caller reconnects after each request, which costs the node more |
+| Stop reading a connection at its first failure | The caller reconnects after each request, which costs the node more |
