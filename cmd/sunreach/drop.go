@@ -126,16 +126,21 @@ func (c *dropListCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for _, drop := range response.GetDropPage().GetDrops() {
+		page := response.GetDropPage()
+		for index, drop := range slices.Concat(page.GetDrops(), page.GetUnavailableDrops()) {
 			state, terms := drop.GetState(), drop.GetTerms()
+			soldCount, openCount := fmt.Sprint(drop.GetSoldCount()), fmt.Sprint(drop.GetOpenAuctionCount())
+			if index >= len(page.GetDrops()) {
+				soldCount, openCount = "?", "?"
+			}
 			if drop.GetUnannounced() {
 				state += ",unannounced"
 			}
 			if drop.GetStale() {
 				state += ",stale"
 			}
-			fmt.Fprintf(table, "%d\t%s\t%s\t%d %s\t%d/%d\t%d/%d\t%s\n", drop.GetDropId(), state, terms.GetItem(), terms.GetPrice(), terms.GetCurrency(),
-				drop.GetSoldCount(), terms.GetStockCount(), drop.GetOpenAuctionCount(), terms.GetAuctionCount(), time.UnixMicro(terms.GetOpensAt()).UTC().Format(time.RFC3339))
+			fmt.Fprintf(table, "%d\t%s\t%s\t%d %s\t%s/%d\t%s/%d\t%s\n", drop.GetDropId(), state, terms.GetItem(), terms.GetPrice(), terms.GetCurrency(),
+				soldCount, terms.GetStockCount(), openCount, terms.GetAuctionCount(), time.UnixMicro(terms.GetOpensAt()).UTC().Format(time.RFC3339))
 		}
 		missingRegions = append(missingRegions, response.GetDropPage().GetMissingRegions()...)
 		if query.PageToken = response.GetDropPage().GetNextPageToken(); query.GetPageToken() == "" {
@@ -143,7 +148,7 @@ func (c *dropListCommand) Run(ctx context.Context) error {
 		}
 	}
 	if slices.Sort(missingRegions); len(missingRegions) > 0 {
-		fmt.Fprintf(os.Stderr, "Warning: no answer from %s. The list lacks any drop that only those regions have heard of.\n", strings.Join(slices.Compact(missingRegions), ", "))
+		fmt.Fprintf(os.Stderr, "Warning: no answer from %s. The list lacks the progress of their drops, and any drop that only they have heard of.\n", strings.Join(slices.Compact(missingRegions), ", "))
 	}
 	return table.Flush()
 }
@@ -167,8 +172,8 @@ func (c *dropShowCommand) Run(ctx context.Context) error {
 	row := c.readListedDrop(ctx)
 	if row == nil {
 		return err
-	} else if row.GetStale() {
-		defer fmt.Fprintf(os.Stderr, "Warning: the drop's creator did not answer (%v). This is what another shard knows.\n", err)
+	} else if row.GetVersion() == 0 {
+		defer fmt.Fprintf(os.Stderr, "Warning: the drop's creator did not answer (%v). This is the definition that another shard has, without any count.\n", err)
 	}
 	return printMessage(row)
 }
@@ -183,7 +188,7 @@ func (c *dropShowCommand) readListedDrop(ctx context.Context) *sunreachv1.Drop {
 	// A page token is the highest ID of its page.
 	query := &sunreachv1.ListDropsRequest{PageSize: 1, PageToken: strconv.FormatUint(c.Drop, 10)}
 	response, _ := economy.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrops{ListDrops: query}})
-	if rows := response.GetDropPage().GetDrops(); len(rows) > 0 && rows[0].GetDropId() == c.Drop {
+	if rows := slices.Concat(response.GetDropPage().GetDrops(), response.GetDropPage().GetUnavailableDrops()); len(rows) > 0 && rows[0].GetDropId() == c.Drop {
 		return rows[0]
 	}
 	return nil

@@ -42,12 +42,15 @@ func TestDropsOutliveTheCellOfTheirCreatorAndBucket(t *testing.T) {
 		t.Errorf("drop list lacks drop_id=%s", added)
 	}
 	game.requireWrite("", player, "buy_drop {drop_id: %d}", dropsByBucket[1])
-	if shown := sunreach.runCommand(fmt.Sprint("drop show ", dropsByBucket[1])); !strings.Contains(shown, `"sold_out"`) || !strings.Contains(shown, `"stale"`) {
-		t.Errorf("drop show without the creator printed %s, expected a stale drop that is sold out", shown)
+	if shown := sunreach.runCommand(fmt.Sprint("drop show ", dropsByBucket[1])); strings.Contains(shown, `"sold_count"`) || !strings.Contains(shown, `"unknown"`) {
+		t.Errorf("drop show without the creator printed %s, expected its terms without a count", shown)
 	}
 	connection, err := running.GetProfile().Dial(world.FindShardCell(1).Nodes[0].GRPCAddress)
 	requireNoError(t, err)
 	defer connection.Close()
+	if view, err := sunreachv1.NewEconomyServiceClient(connection).GetDrop(t.Context(), &sunreachv1.GetDropRequest{DropId: dropsByBucket[1], AllowStale: true}); err == nil {
+		t.Errorf("get_drop with allow_stale returned {%v} without the creator, expected an error", view)
+	}
 	response, err := sunreachv1.NewEconomyServiceClient(connection).Write(t.Context(), &sunreachv1.WriteRequest{
 		Player: player, IdempotencyKey: "purchase", Operation: &sunreachv1.WriteRequest_BuyDrop{BuyDrop: &sunreachv1.BuyDrop{DropId: dropsByBucket[0]}},
 	})

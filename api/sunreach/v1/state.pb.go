@@ -811,8 +811,7 @@ func (x *ListingEvent) GetPrice() int64 {
 type GetDropRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	DropId uint64                 `protobuf:"varint,1,opt,name=drop_id,json=dropId,proto3" json:"drop_id,omitempty"`
-	// If the drop's creator does not answer, returns what the node's region knows of an announced drop instead of
-	// an error. That is marked stale, and may be older than another node's earlier answer.
+	// Has no effect. Only the drop's creator has counts that never decrease, so the read fails without it.
 	AllowStale    bool `protobuf:"varint,2,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -882,7 +881,7 @@ type Drop struct {
 	Unannounced bool `protobuf:"varint,300,opt,name=unannounced,proto3" json:"unannounced,omitempty"`
 	// Auctions that have not been reported as ended.
 	OpenAuctionCount uint32 `protobuf:"varint,301,opt,name=open_auction_count,json=openAuctionCount,proto3" json:"open_auction_count,omitempty"`
-	// A bucket, an auction's shard or, in list_drops, the drop's creator did not answer, so more may be sold.
+	// A bucket, an auction's shard or a cell did not answer, so more may be sold.
 	// Or a control or the opening may be in force in only some regions, or a draw has closed its entries in only some.
 	Stale bool `protobuf:"varint,302,opt,name=stale,proto3" json:"stale,omitempty"`
 	// Set for DROP_MODE_DRAW.
@@ -1697,8 +1696,11 @@ type DropPage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Drops         []*Drop                `protobuf:"bytes,1,rep,name=drops,proto3" json:"drops,omitempty"`
 	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	// Regions that did not answer. The page lacks any drop that only they have heard of.
+	// Regions of which a cell did not answer. drops lacks those that were created there.
 	MissingRegions []string `protobuf:"bytes,3,rep,name=missing_regions,json=missingRegions,proto3" json:"missing_regions,omitempty"`
+	// The page's drops whose creator did not answer, as another shard knows them, without their progress. Each has only drop_id, terms,
+	// auction_listing_ids, unannounced, control_version, stale and a state of "paused", "closed", "cancelled" or "unknown".
+	UnavailableDrops []*Drop `protobuf:"bytes,4,rep,name=unavailable_drops,json=unavailableDrops,proto3" json:"unavailable_drops,omitempty"`
 	// Covers the changes of listings that this shows. Pass it to later searches. In a batch, the ReadResponse has it.
 	ConsistencyToken string `protobuf:"bytes,150,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1752,6 +1754,13 @@ func (x *DropPage) GetNextPageToken() string {
 func (x *DropPage) GetMissingRegions() []string {
 	if x != nil {
 		return x.MissingRegions
+	}
+	return nil
+}
+
+func (x *DropPage) GetUnavailableDrops() []*Drop {
+	if x != nil {
+		return x.UnavailableDrops
 	}
 	return nil
 }
@@ -2581,11 +2590,12 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\x10ListDropsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\tR\tpageToken\"\xb2\x01\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\"\xf2\x01\n" +
 	"\bDropPage\x12'\n" +
 	"\x05drops\x18\x01 \x03(\v2\x11.sunreach.v1.DropR\x05drops\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12'\n" +
-	"\x0fmissing_regions\x18\x03 \x03(\tR\x0emissingRegions\x12,\n" +
+	"\x0fmissing_regions\x18\x03 \x03(\tR\x0emissingRegions\x12>\n" +
+	"\x11unavailable_drops\x18\x04 \x03(\v2\x11.sunreach.v1.DropR\x10unavailableDrops\x12,\n" +
 	"\x11consistency_token\x18\x96\x01 \x01(\tR\x10consistencyToken\"\xe6\x01\n" +
 	"\n" +
 	"DropBucket\x12\x16\n" +
@@ -2718,16 +2728,17 @@ var file_sunreach_v1_state_proto_depIdxs = []int32{
 	16, // 16: sunreach.v1.DropWinnerPage.winners:type_name -> sunreach.v1.DropWinner
 	17, // 17: sunreach.v1.DropWinnerPage.demand:type_name -> sunreach.v1.RegionDemand
 	9,  // 18: sunreach.v1.DropPage.drops:type_name -> sunreach.v1.Drop
-	24, // 19: sunreach.v1.Trade.sides:type_name -> sunreach.v1.TradeSide
-	30, // 20: sunreach.v1.TradeSide.amounts:type_name -> sunreach.v1.Amount
-	6,  // 21: sunreach.v1.ListingPage.listings:type_name -> sunreach.v1.Listing
-	29, // 22: sunreach.v1.BidPage.bids:type_name -> sunreach.v1.LeadingBid
-	30, // 23: sunreach.v1.LeadingBid.held:type_name -> sunreach.v1.Amount
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	9,  // 19: sunreach.v1.DropPage.unavailable_drops:type_name -> sunreach.v1.Drop
+	24, // 20: sunreach.v1.Trade.sides:type_name -> sunreach.v1.TradeSide
+	30, // 21: sunreach.v1.TradeSide.amounts:type_name -> sunreach.v1.Amount
+	6,  // 22: sunreach.v1.ListingPage.listings:type_name -> sunreach.v1.Listing
+	29, // 23: sunreach.v1.BidPage.bids:type_name -> sunreach.v1.LeadingBid
+	30, // 24: sunreach.v1.LeadingBid.held:type_name -> sunreach.v1.Amount
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_state_proto_init() }

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -94,7 +95,7 @@ func (c *Connection) readDrop(ctx context.Context, id uint64) ([]*sunreachv1.Dro
 	drops := probeRegions(ctx, c, readTimeout, func(ctx context.Context, service sunreachv1.EconomyServiceClient, _ topology.RegionID) (*sunreachv1.Drop, bool) {
 		// Unlike get_drop, the list needs no link to the drop's creator.
 		page, err := service.ListDrops(ctx, &sunreachv1.ListDropsRequest{PageSize: 1, PageToken: strconv.FormatUint(id, 10)})
-		if drops := page.GetDrops(); err == nil && len(drops) > 0 && drops[0].GetDropId() == id {
+		if drops := slices.Concat(page.GetDrops(), page.GetUnavailableDrops()); err == nil && len(drops) > 0 && drops[0].GetDropId() == id {
 			return drops[0], true
 		}
 		drop, err := service.GetDrop(ctx, &sunreachv1.GetDropRequest{DropId: id})

@@ -19,36 +19,6 @@ const pageRowTimeout = 3 * bucketTimeout
 // lateDropStates has the states that a drop does not leave for an earlier one, in order.
 var lateDropStates = []string{"closed", "sold_out", "cancelled"}
 
-// dropProgress has the fields of a drop that never go back.
-type dropProgress struct {
-	version                                        uint64
-	state                                          string
-	soldCount, soldAuctionCount, endedAuctionCount uint32
-	// draw is set once its winners are decided.
-	draw *sunreachv1.Draw
-}
-
-// recordProgress adds drop to what the node has shown, and returns the sum.
-func (r *Reader) recordProgress(drop *sunreachv1.Drop) dropProgress {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	known := r.progress[drop.GetDropId()]
-	known.version, known.soldCount = max(known.version, drop.GetVersion()), max(known.soldCount, drop.GetSoldCount())
-	known.soldAuctionCount = max(known.soldAuctionCount, drop.GetSoldAuctionCount())
-	known.endedAuctionCount = max(known.endedAuctionCount, drop.GetTerms().GetAuctionCount()-drop.GetOpenAuctionCount())
-	if slices.Index(lateDropStates, drop.GetState()) >= slices.Index(lateDropStates, known.state) {
-		known.state = drop.GetState()
-	}
-	if len(drop.GetDraw().GetSeed()) > 0 && drop.GetDraw().GetEntryCount() >= known.draw.GetEntryCount() {
-		known.draw = drop.GetDraw()
-	}
-	if r.progress == nil {
-		r.progress = map[uint64]dropProgress{}
-	}
-	r.progress[drop.GetDropId()] = known
-	return known
-}
-
 // ReadPage answers list_drops on a node of region. It asks every cell, because a drop may not have left its creator's.
 func (r *Reader) ReadPage(ctx context.Context, layout topology.Layout, region topology.RegionID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
 	responses := make([][]*sunreachv1.ReadResponse, len(layout))
@@ -80,15 +50,24 @@ func (r *Reader) ReadPage(ctx context.Context, layout topology.Layout, region to
 			}
 		}
 	}
-	tokens := make([]string, len(page.GetDrops()))
-	for index, listed := range page.GetDrops() {
-		group.Go(func() { page.Drops[index], tokens[index] = r.readPageRow(ctx, region, listed) })
+	listedDrops := page.GetDrops()
+	rows := make([]*sunreachv1.ReadResponse, len(listedDrops))
+	for index, listed := range listedDrops {
+		group.Go(func() { rows[index] = r.readPageRow(ctx, listed.GetDropId()) })
 	}
 	group.Wait()
+	page.Drops = nil
 	var covered token.Token
-	for _, text := range tokens {
-		parsed, _ := token.Parse(text) // A shard has formatted it.
-		covered.Merge(parsed)
+	for index, row := range rows {
+		if listed := listedDrops[index]; row.GetDrop() == nil {
+			page.UnavailableDrops = append(page.UnavailableDrops, omitProgress(listed))
+			if creatorRegion := topology.GetObjectRegion(listed.GetDropId()); int(creatorRegion) < len(layout) {
+				addMissingRegion(page, layout[creatorRegion].Name)
+			}
+			continue
+		}
+		page.Drops = append(page.Drops, row.GetDrop())
+		covered.Merge(parseShardToken(row))
 		result.ConsistencyToken = covered.String()
 	}
 	return result, nil
@@ -118,15 +97,22 @@ func mergeDropPage(page, other *sunreachv1.DropPage, pageSize int) {
 	}
 }
 
-// readPageRow completes listed, the view of one of listCellShards. If the creator does not
-// answer, it returns what the region's bucket knows, and at least what this node has shown before.
-func (r *Reader) readPageRow(ctx context.Context, region topology.RegionID, listed *sunreachv1.Drop) (row *sunreachv1.Drop, consistencyToken string) {
-	request := buildGetDropRequest(listed.GetDropId())
-	creatorContext, cancel := context.WithTimeout(ctx, pageRowTimeout)
+// readPageRow returns a response without a drop if the creator of id does not answer.
+func (r *Reader) readPageRow(ctx context.Context, id uint64) *sunreachv1.ReadResponse {
+	ctx, cancel := context.WithTimeout(ctx, pageRowTimeout)
 	defer cancel()
-	response, _ := r.ReadNodeDrop(creatorContext, request)
-	if row = response.GetDrop(); row == nil {
-		row = r.readRegionView(ctx, region, request, listed)
+	response, _ := r.ReadNodeDrop(ctx, buildGetDropRequest(id)) // The page names the creator's region instead.
+	return response
+}
+
+// omitProgress returns what view, that of any shard, may show. Its counts could be below those that the creator has shown, or above its next.
+func omitProgress(view *sunreachv1.Drop) *sunreachv1.Drop {
+	state := view.GetState()
+	if state != "paused" && state != "closed" && state != "cancelled" {
+		state = "unknown"
 	}
-	return r.raiseToProgress(row), response.GetConsistencyToken()
+	return &sunreachv1.Drop{
+		DropId: view.GetDropId(), State: state, Terms: view.GetTerms(), AuctionListingIds: view.GetAuctionListingIds(),
+		Unannounced: view.GetUnannounced(), ControlVersion: view.GetControlVersion(), Stale: true,
+	}
 }

@@ -124,32 +124,31 @@ func TestScheduledDropIsStaleIfShardOfAuctionDoesNotAnswer(t *testing.T) {
 	})
 }
 
-// The west's first shard has no bucket, and so no counts. Its bucket has heard of one of the two sales.
-func TestListOfDropsKeepsItsCountsWhileCreatorIsUnreachable(t *testing.T) {
+// The creator has sold two copies, and the west's bucket has heard of one. Each read is that of another node.
+func TestListOfDropsShowsCountsOnlyFromTheCreator(t *testing.T) {
 	runWithServingVersions(t, func(t *testing.T, version format.Version) {
-		for isCutFromStart, expected := range map[bool]string{true: "open 1 true", false: "sold_out 2 true"} {
+		for isCut, expected := range map[bool]string{false: "[sold_out 2] [] []", true: "[] [unknown 0] [east]"} {
 			virtualtime.RunTest(t, func(t *testing.T) {
-				isCut := isCutFromStart
 				reader := newDropReader(version, func(id topology.ShardID) *sunreachv1.Drop {
-					view := &sunreachv1.Drop{DropId: 1, State: "open", Terms: &sunreachv1.CreateDrop{StockCount: 2}, Buckets: []*sunreachv1.DropBucket{{Shard: 0}, {Shard: uint32(westShards[1])}}}
+					view := &sunreachv1.Drop{DropId: 1, State: "open", SoldCount: 1, Terms: &sunreachv1.CreateDrop{StockCount: 2}, Buckets: []*sunreachv1.DropBucket{{Shard: 0}, {Shard: uint32(westShards[1])}}}
 					switch {
 					case id == 0 && isCut:
 						return nil
 					case id == 0:
 						view.State, view.SoldCount = "sold_out", 2
-					case id == westShards[1]:
-						view.SoldCount = 1
 					}
 					return view
 				})
-				var actual string
-				for range 2 {
-					response, _ := reader.ReadPage(t.Context(), dropTestLayout, 1, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrops{ListDrops: &sunreachv1.ListDropsRequest{}}})
-					row := response.GetDropPage().GetDrops()[0]
-					actual, isCut = fmt.Sprint(row.GetState(), " ", row.GetSoldCount(), row.GetStale()), true
+				listProgress := func(drops []*sunreachv1.Drop) (fields []any) {
+					for _, drop := range drops {
+						fields = append(fields, drop.GetState(), drop.GetSoldCount())
+					}
+					return fields
 				}
-				if actual != expected {
-					t.Errorf("state, sold_count and stale = %q, expected %q", actual, expected)
+				response, _ := reader.ReadPage(t.Context(), dropTestLayout, 1, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrops{ListDrops: &sunreachv1.ListDropsRequest{}}})
+				page := response.GetDropPage()
+				if actual := fmt.Sprint(listProgress(page.GetDrops()), listProgress(page.GetUnavailableDrops()), page.GetMissingRegions()); actual != expected {
+					t.Errorf("drops, unavailable_drops and missing_regions = %q, expected %q", actual, expected)
 				}
 			})
 		}
@@ -162,8 +161,11 @@ func TestListOfDropsHasEveryRegionsDropsOrNamesRegion(t *testing.T) {
 	runWithServingVersions(t, func(t *testing.T, version format.Version) {
 		for isCut, expected := range map[bool]string{false: "[[5 4] [3 2] [1]] []", true: "[[4 3] [1]] [east]"} {
 			reader := newReaderAt(version, func(_ context.Context, shard topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
-				if shard == 0 && isCut || request.GetListDrops() == nil {
+				if shard == 0 && isCut {
 					return nil, errors.New("the shard is unreachable")
+				}
+				if query := request.GetGetDrop(); query != nil {
+					return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Drop{Drop: &sunreachv1.Drop{DropId: query.GetDropId()}}}, nil
 				}
 				firstID, _ := strconv.ParseUint(request.GetListDrops().GetPageToken(), 10, 64)
 				ids, page := slices.DeleteFunc([][]uint64{{5, 3, 2, 1}, {4, 3, 1}}[shard.Region()], func(id uint64) bool { return firstID != 0 && id > firstID }), &sunreachv1.DropPage{}
@@ -184,7 +186,7 @@ func TestListOfDropsHasEveryRegionsDropsOrNamesRegion(t *testing.T) {
 					t.Fatal(err)
 				}
 				page, pages = response.GetDropPage(), append(pages, nil)
-				for _, drop := range page.GetDrops() {
+				for _, drop := range slices.Concat(page.GetDrops(), page.GetUnavailableDrops()) {
 					pages[len(pages)-1] = append(pages[len(pages)-1], drop.GetDropId())
 				}
 			}

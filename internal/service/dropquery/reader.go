@@ -53,8 +53,6 @@ type Reader struct {
 	mutex        sync.Mutex
 	plans        map[uint64]readPlan
 	silentShards map[topology.ShardID]silentShard
-	// progress has, by ID, the most that this node has shown of each drop.
-	progress map[uint64]dropProgress
 }
 
 // ReadDrop answers get_drop from the shards, for a token that may read an unannounced drop.
@@ -108,16 +106,7 @@ func (r *Reader) ReadDropForPlayer(ctx context.Context, request *sunreachv1.Read
 		}
 		r.announcedIDs.Store(id, nil)
 	}
-	return r.RefreshDrop(ctx, request)
-}
-
-// RefreshDrop answers get_drop for the node's viewers, from the region's reader.
-func (r *Reader) RefreshDrop(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
-	response, err := r.ReadRegionDrop(ctx, request)
-	if drop := response.GetDrop(); drop != nil {
-		r.recordProgress(drop)
-	}
-	return response, err
+	return r.ReadRegionDrop(ctx, request)
 }
 
 func isDropNotFound(response *sunreachv1.ReadResponse) bool {

@@ -24,7 +24,7 @@ func newVersion3Reader(readShard readShardFunc) *Reader {
 	reader := &Reader{Node: Node{
 		ReadShard: readShard, GetWorld: func() *topology.World { return world }, GetCellTime: time.Now, IsTimeConfirmed: func() bool { return true },
 	}}
-	reader.ReadRegionDrop, reader.ReadNodeDrop = reader.ReadDrop, reader.RefreshDrop
+	reader.ReadRegionDrop, reader.ReadNodeDrop = reader.ReadDrop, reader.ReadDrop
 	return reader
 }
 

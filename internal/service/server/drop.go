@@ -16,11 +16,11 @@ func (s *Server) registerDropReads() {
 		ReadShard: s.readShard, GetCellTime: s.getCellTime, GetWorld: func() *topology.World { return s.config.Backend.GetWorld() },
 		IsTimeConfirmed: func() bool { return s.config.Verifier == nil || s.config.Verifier.IsTimeConfirmed() },
 	}}
-	s.regionDrops, s.nodeDrops = s.newSharedReader(dropRefreshInterval, drops.ReadDrop), s.newSharedReader(dropRefreshInterval, drops.RefreshDrop)
+	s.regionDrops, s.nodeDrops = s.newSharedReader(dropRefreshInterval, drops.ReadDrop), s.newSharedReader(dropRefreshInterval, s.readRegionDrop)
 	drops.ReadRegionDrop, drops.ReadNodeDrop = s.readRegionDrop, s.nodeDrops.waitForRead
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_GetDrop)(nil), ReadHandler{
-		Start:         s.newDropStart(drops, s.nodeDrops),
-		playerHandler: &ReadHandler{Start: s.newDropStart(drops, s.newSharedReader(dropRefreshInterval, drops.ReadDropForPlayer))},
+		Start:         s.nodeDrops.startRead,
+		playerHandler: &ReadHandler{Start: s.newSharedReader(dropRefreshInterval, drops.ReadDropForPlayer).startRead},
 	})
 
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_ListDrops)(nil), ReadHandler{
@@ -38,22 +38,6 @@ func (s *Server) registerDropReads() {
 		playerHandler: &ReadHandler{Read: drops.ReadFirstEntryPage},
 	})
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_ListDropWinners)(nil), ReadHandler{Read: s.newWorldReader(drops.ReadWinnerPage)})
-}
-
-// newDropStart returns the ReadHandler.Start of get_drop. The queries with allow_stale share a refresh of their own, which first joins one of exact.
-func (s *Server) newDropStart(drops *dropquery.Reader, exact *sharedReader) func(*sunreachv1.ReadRequest, func() bool, func(*sunreachv1.ReadResponse)) {
-	possiblyStale := s.newSharedReader(dropRefreshInterval, func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
-		return s.readInOwnRegion(func(_ *topology.World, region topology.RegionID) (*sunreachv1.ReadResponse, error) {
-			return drops.ReadDropOrRegionView(ctx, region, request.GetGetDrop().GetDropId(), exact.waitForRead)
-		})
-	})
-	return func(request *sunreachv1.ReadRequest, isCancelled func() bool, answer func(*sunreachv1.ReadResponse)) {
-		if request.GetGetDrop().GetAllowStale() {
-			possiblyStale.startRead(request, isCancelled, answer)
-		} else {
-			exact.startRead(request, isCancelled, answer)
-		}
-	}
 }
 
 // readRegionDrop is dropquery.Node.ReadRegionDrop.

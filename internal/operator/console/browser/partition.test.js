@@ -12,8 +12,10 @@ let world;
 let tab;
 const dropIds = {};
 
-const findDrop = async (id, region) =>
-  (await tab.completeRead({ list_drops: { page_size: 1, page_token: id } }, region)).drop_page.drops?.[0];
+async function findDrop(id, region) {
+  const { drop_page: page } = await tab.completeRead({ list_drops: { page_size: 1, page_token: id } }, region);
+  return (page.drops ?? page.unavailable_drops)?.[0];
+}
 
 before(async () => {
   world = await startWorld("europe", "oceania");

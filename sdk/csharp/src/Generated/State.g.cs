@@ -347,7 +347,7 @@ namespace Sunreach.V1
     public sealed class GetDropRequest : Message
     {
         public ulong DropId { get; set; }
-        /// <summary>If the drop's creator does not answer, returns what the node's region knows of an announced drop instead of an error. That is marked stale, and may be older than another node's earlier answer.</summary>
+        /// <summary>Has no effect. Only the drop's creator has counts that never decrease, so the read fails without it.</summary>
         public bool AllowStale { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
@@ -388,7 +388,7 @@ namespace Sunreach.V1
         public bool Unannounced { get; set; }
         /// <summary>Auctions that have not been reported as ended.</summary>
         public uint OpenAuctionCount { get; set; }
-        /// <summary>A bucket, an auction's shard or, in list_drops, the drop's creator did not answer, so more may be sold. Or a control or the opening may be in force in only some regions, or a draw has closed its entries in only some.</summary>
+        /// <summary>A bucket, an auction's shard or a cell did not answer, so more may be sold. Or a control or the opening may be in force in only some regions, or a draw has closed its entries in only some.</summary>
         public bool Stale { get; set; }
         /// <summary>Set for DROP_MODE_DRAW.</summary>
         public Draw? Draw { get; set; }
@@ -755,8 +755,10 @@ namespace Sunreach.V1
     {
         public List<Drop> Drops { get; set; } = new List<Drop>();
         public string NextPageToken { get; set; } = "";
-        /// <summary>Regions that did not answer. The page lacks any drop that only they have heard of.</summary>
+        /// <summary>Regions of which a cell did not answer. drops lacks those that were created there.</summary>
         public List<string> MissingRegions { get; set; } = new List<string>();
+        /// <summary>The page's drops whose creator did not answer, as another shard knows them, without their progress. Each has only drop_id, terms, auction_listing_ids, unannounced, control_version, stale and a state of "paused", "closed", "cancelled" or "unknown".</summary>
+        public List<Drop> UnavailableDrops { get; set; } = new List<Drop>();
         /// <summary>Covers the changes of listings that this shows. Pass it to later searches. In a batch, the ReadResponse has it.</summary>
         public string ConsistencyToken { get; set; } = "";
 
@@ -768,6 +770,7 @@ namespace Sunreach.V1
             json.SetList("drops", Codecs.Drop, Drops);
             json.Set("next_page_token", Codecs.String, NextPageToken);
             json.SetList("missing_regions", Codecs.String, MissingRegions);
+            json.SetList("unavailable_drops", Codecs.Drop, UnavailableDrops);
             json.Set("consistency_token", Codecs.String, ConsistencyToken);
         }
 
@@ -778,6 +781,7 @@ namespace Sunreach.V1
                 case "drops": Drops = Codecs.Drop.DecodeList(value); break;
                 case "next_page_token": NextPageToken = Codecs.String.Decode(value); break;
                 case "missing_regions": MissingRegions = Codecs.String.DecodeList(value); break;
+                case "unavailable_drops": UnavailableDrops = Codecs.Drop.DecodeList(value); break;
                 case "consistency_token": ConsistencyToken = Codecs.String.Decode(value); break;
             }
         }

@@ -49,18 +49,20 @@ function renderSales(drop) {
 }
 
 function renderDrops({ drop_page: page }) {
+  const unavailableDrops = page.unavailable_drops ?? [];
+  const rows = [...(page.drops ?? []), ...unavailableDrops];
   const columns = [
     { title: "ID", render: (drop) => renderIdentifier(drop.drop_id) },
     { title: "State", render: renderDropState },
     { title: "Item", render: (drop) => drop.terms.item },
     { title: "Price", isNumeric: true, render: (drop) => (drop.terms.stock_count ? describePrice(drop.terms) : "by auction") },
-    { title: "Sold", isNumeric: true, render: renderSales },
+    { title: "Sold", isNumeric: true, render: (drop) => (unavailableDrops.includes(drop) ? "unknown" : renderSales(drop)) },
     { title: "Opening", render: (drop) => formatTimestamp(drop.terms.opens_at) },
     { title: "", render: (drop) => html`<${Button} action=${() => selectDrop(drop.drop_id)}>Select<//>` },
   ];
   const warning = page.missing_regions && renderWarning(`Incomplete: no answer from ${page.missing_regions.join(", ")}.`);
   const placeholder = warning ? "The regions that answer have no drop." : "No drop has been created.";
-  return html`${warning}<${Table} columns=${columns} rows=${page.drops} placeholder=${placeholder} getKey=${(drop) => drop.drop_id} />`;
+  return html`${warning}<${Table} columns=${columns} rows=${rows} placeholder=${placeholder} getKey=${(drop) => drop.drop_id} />`;
 }
 
 async function controlDrop({ dropId, action, opens_at: opening }) {
