@@ -2,6 +2,7 @@ package market
 
 import (
 	"math"
+	"time"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
@@ -14,6 +15,8 @@ import (
 
 const (
 	factSlotBits = 8
+	// maxFloorAge exceeds the round trip in which the bids on a hot auction renew its floor.
+	maxFloorAge = time.Second
 	// closedFloor is the floor of a closed listing, which no bid reaches.
 	closedFloor = math.MaxUint64
 )
@@ -67,6 +70,18 @@ func (l *Listings) needsConfirmation(rejection *command.Result, listingID uint64
 		return l.ExpireIfDue(listingID) == nil
 	}
 	return l.IsReachable(decider.Region()) && !l.Holds.HasPendingRequest(listingID)
+}
+
+// refuseOutdatedFloor returns rejection, unless that rests on a floor which is too old to show that its auction is open.
+// Forwarding such bids instead would add load to a shard whose answers are late already.
+func (l *Listings) refuseOutdatedFloor(rejection command.Result, decider topology.ShardID) command.Result {
+	if rejection.Code != command.CodeBidTooLow || decider == l.Shard || l.Superseded.RejectsOnFloorOfAnyAge || l.Clock.Timestamp.Sub(rejection.Timestamp) <= maxFloorAge {
+		return rejection
+	}
+	if result := l.CheckReachable(decider.Region()); result.Code != 0 {
+		return result
+	}
+	return command.NewResult(command.CodeUnavailable)
 }
 
 // learnFromSettlement caches what a settlement says about its listing. Settlements of

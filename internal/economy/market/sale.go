@@ -28,7 +28,7 @@ func (l *Listings) sendListingRequest(request *command.Command, buyer *holdings.
 		return command.NewResult(command.CodeListingNotFound)
 	}
 	if result := l.facts.checkRequest(request, decider); result.Code != 0 && !l.needsConfirmation(&result, request.Target, decider) {
-		return result
+		return l.refuseOutdatedFloor(result, decider)
 	}
 	if result := l.Holds.CheckDecider(decider, request.Target); result.Code != 0 {
 		return result

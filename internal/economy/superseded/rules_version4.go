@@ -10,6 +10,8 @@ type untilVersion4 struct {
 	ReservesSharesInCellTime bool
 	// AdvancesShownClose lets a reschedule move an auction's close before the closes_at that it has shown.
 	AdvancesShownClose bool
+	// RejectsOnFloorOfAnyAge answers bid_too_low from a cached floor however long ago its auction may have ended.
+	RejectsOnFloorOfAnyAge bool
 	// LimitsRepayments applies the inventory's limits to the part of a credit that repays a debt.
 	LimitsRepayments bool
 	// OmitsPrunedDebts leaves the players' debts out of the totals of the ledger's segments.
@@ -32,6 +34,7 @@ var rulesOfVersion4 = untilVersion4{
 	DecidesPhaseOnControlShard: true,
 	RelaysThroughFirstShards:   true,
 	ReservesSharesInCellTime:   true,
+	RejectsOnFloorOfAnyAge:     true,
 	AdvancesShownClose:         true,
 
 	LimitsMovedMail:             true,
