@@ -33,4 +33,4 @@ It now reports no protection until that standby has the log.
 
 ## Checks
 
-300 seeds of `TestLostCellsAreRestored` passed, with drops and trades in the checked history. An earlier sweep had one refusal in 400, from a learner of a lost shard in a surviving cell.
+Sweeps of 300, 240 and, with the last faults, 160 seeds of `TestLostCellsAreRestored` passed, with drops and trades in the checked history. An earlier sweep had one refusal in 400, from a learner of a lost shard in a surviving cell.

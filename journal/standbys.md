@@ -57,16 +57,19 @@ and restores a shard whose surviving and archived memberships both have lost vot
 One simulator seed in 29 injects faults, and then loses a cell or a region once or twice. In half of the losses the old machines keep running and are reconnected, and in 30% the archive is down.
 The lost shards' clients get no answer for the last 2 s, so every acknowledged write must survive. The checked history has drops and trades, and some losses interrupt a move.
 
-Two weakened variants are tests, and five are patches in `experiments/defects/standbys`:
+Two weakened variants are tests, and six are patches in `experiments/defects/standbys`:
 
-| Variant | Seeds of 40 that show it | As |
+| Variant | Seeds of 40 that showed it at first | With the exact cuts and today's faults |
 | --- | --- | --- |
-| No gate for acknowledgements | 6 | A refused restore |
-| A watermark of the sender's shard alone | 8 | A refused restore |
-| A standby drops 20 entries more than are archived | 20 | A refused restore |
-| No standby within a region | 1 | A refused restore |
-| A standby forwards a removed node's messages | 2 | Writes that never finish |
-| No gate within a region, but its standby | 0 | The entries leave in the same cycle as the messages, so the window is a few milliseconds. It has no patch |
+| No gate for acknowledgements | 6 | 4 of 40 |
+| A watermark of the sender's shard alone | 8 | 2 of 40 |
+| A standby drops 20 entries more than are archived | 20 | 18 of 40 |
+| No standby within a region | 1 | 3 of 40 |
+| A standby forwards a removed node's messages | 2 | 0 of 40 |
+| No gate within a region, but its standby | 0 | 3 of 160 |
+
+The entries leave in the same cycle as the messages, so a missing gate shows only if the link to the standby fails first. With the exact cuts and the earlier faults, the second variant passed all 40 seeds.
+So some losses now cut one lost machine off from the survivors, or an isolated region's lost cell from its standby, a second earlier.
 
 ## Cost, and the default
 

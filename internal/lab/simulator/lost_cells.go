@@ -134,6 +134,11 @@ func (l *cellLoss) loseCells() {
 			// The standby gets nothing for less than its failover takes, so a message that has bypassed it depends on lost entries.
 			defer l.cutOwnStandbys()()
 		}
+	} else if l.move == nil && l.random.drawBool(0.5) {
+		// No standby gets the last entries of the shards that one machine leads, on which the other lost shards then depend.
+		survivors := l.listMachines(func(member *machine) bool { return !slices.Contains(l.lostMachines, member) })
+		l.archive.isDown = true
+		defer l.network.cutLinks([]*machine{drawElement(l.random, l.lostMachines)}, survivors, false)()
 	}
 	if l.runFor(unansweredTime / 2); l.move != nil {
 		defer l.startMove(drawElement(l.random, movePhases))()
