@@ -83,9 +83,7 @@ func (call *Call) appendSessionToken() {
 	case *sunreachv1.ReadRequest_WatchListing:
 		fields, requestToken = watchTokenFields, query.WatchListing.GetConsistencyToken()
 	case *sunreachv1.ReadRequest_GetLeaderboard:
-		// A leaderboard gets only the request's own token.
-		call.mergeRequestToken(query.GetLeaderboard.GetConsistencyToken())
-		return
+		fields, requestToken, call.isLeaderboard = leaderboardTokenFields, query.GetLeaderboard.GetConsistencyToken(), true
 	default:
 		return
 	}
@@ -108,6 +106,7 @@ func findTokenFields[Query proto.Message](name protoreflect.Name) tokenFields {
 var (
 	searchTokenFields       = findTokenFields[*sunreachv1.SearchListingsRequest]("search_listings")
 	priceHistoryTokenFields = findTokenFields[*sunreachv1.GetPriceHistoryRequest]("get_price_history")
+	leaderboardTokenFields  = findTokenFields[*sunreachv1.GetLeaderboardRequest]("get_leaderboard")
 	watchTokenFields        = findTokenFields[*sunreachv1.WatchRequest]("watch_listing")
 )
 
@@ -124,7 +123,11 @@ func (call *Call) mergeRequestToken(requestToken string) (merged token.Token, is
 	}
 	session.mutex.Lock()
 	defer session.mutex.Unlock()
-	merged.Merge(session.token)
+	if call.isLeaderboard {
+		merged.Merge(session.leaderboardToken)
+	} else {
+		merged.Merge(session.token)
+	}
 	return merged, true
 }
 

@@ -21,6 +21,8 @@ type Session struct {
 	isShared bool
 	mutex    sync.Mutex
 	token    token.Token
+	// leaderboardToken merges only the leaderboards' tokens. With that of a write, a leaderboard would wait for its next update.
+	leaderboardToken token.Token
 }
 
 // NewSession returns a session that has observed nothing.
@@ -34,10 +36,10 @@ func (s *Session) GetToken() string {
 }
 
 // MergeToken makes later reads of the session at least as fresh as text.
-func (s *Session) MergeToken(text string) error { return s.observeToken(text, nil) }
+func (s *Session) MergeToken(text string) error { return s.observeToken(text, nil, false) }
 
 // observeToken merges the elements of text that exceed those of untrusted, which may be nil.
-func (s *Session) observeToken(text string, untrusted *token.Token) error {
+func (s *Session) observeToken(text string, untrusted *token.Token, isLeaderboard bool) error {
 	observed, err := token.Parse(text)
 	if err != nil {
 		return fmt.Errorf("consistency token: %w", err)
@@ -46,7 +48,9 @@ func (s *Session) observeToken(text string, untrusted *token.Token) error {
 	defer s.mutex.Unlock()
 	for region, timestamp := range observed {
 		if untrusted == nil || timestamp > untrusted[region] {
-			s.token.Observe(uint8(region), timestamp)
+			if s.token.Observe(uint8(region), timestamp); isLeaderboard {
+				s.leaderboardToken.Observe(uint8(region), timestamp)
+			}
 		}
 	}
 	return nil

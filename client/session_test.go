@@ -60,6 +60,25 @@ func TestTokenOfOneRequestDoesNotConstrainOtherCallers(t *testing.T) {
 	}
 }
 
+func TestLeaderboardGetsOnlyTheTokensOfEarlierLeaderboards(t *testing.T) {
+	receivedTokens := make(chan string, 2)
+	session := connectToMock(t, &mockNode{answerRead: func(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
+		receivedTokens <- request.GetGetLeaderboard().GetConsistencyToken()
+		return &sunreachv1.ReadResponse{ConsistencyToken: "5"}
+	}}).NewSession()
+	if err := session.MergeToken("z"); err != nil {
+		t.Fatal(err)
+	}
+	for _, expected := range []string{"", "5"} {
+		if _, err := session.GetLeaderboard(t.Context(), &sunreachv1.GetLeaderboardRequest{}); err != nil {
+			t.Fatal(err)
+		}
+		if actual := <-receivedTokens; actual != expected {
+			t.Errorf("consistency_token=%q, expected %q", actual, expected)
+		}
+	}
+}
+
 func TestPendingOutcomeDoesNotHaveCodeOfRefusal(t *testing.T) {
 	var attemptCount atomic.Int64
 	connected := connectToMock(t, &mockNode{answerWrite: func(*sunreachv1.WriteRequest) *sunreachv1.WriteResponse {

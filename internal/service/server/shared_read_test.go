@@ -15,6 +15,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
@@ -36,7 +37,7 @@ func (*remoteBackend) GetQueueDelay() time.Duration { return 0 }
 func (*remoteBackend) GetCatalog() *catalog.Catalog { return catalog.GetDefault() }
 
 func (*remoteBackend) GetWorld() *topology.World {
-	return &topology.World{Regions: topology.Layout{{Name: "europe", ShardCount: 6}}}
+	return &topology.World{ClusterVersion: format.Latest, Regions: topology.Layout{{Name: "europe", ShardCount: 6}}}
 }
 
 func (b *remoteBackend) Submit(calls []*rpc.Call) {
