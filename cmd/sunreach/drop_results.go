@@ -153,6 +153,19 @@ func checkSalesFinal(drop *sunreachv1.Drop, page *sunreachv1.DropWinnerPage) err
 	return nil
 }
 
+// reverseSale follows the winner's moves.
+func (c *dropReverseCommand) reverseSale(ctx context.Context, session *client.Session, winner *sunreachv1.DropWinner) (*sunreachv1.WriteResponse, error) {
+	for player := winner.GetPlayer(); ; {
+		response, err := session.Write(ctx, &sunreachv1.WriteRequest{Player: player, Operation: &sunreachv1.WriteRequest_ReverseDropSale{
+			ReverseDropSale: &sunreachv1.ReverseDropSale{DropId: c.Drop, Serial: winner.GetSerial()},
+		}})
+		if response.GetError().GetCode() != command.CodePlayerMoved.String() {
+			return response, err
+		}
+		player = response.GetError().GetPlayer()
+	}
+}
+
 func (c *dropReverseCommand) reverseSales(ctx context.Context, session *client.Session, winners []*sunreachv1.DropWinner) error {
 	var group errgroup.Group
 	var mutex sync.Mutex
@@ -163,9 +176,7 @@ func (c *dropReverseCommand) reverseSales(ctx context.Context, session *client.S
 			code := command.CodeSaleNotFound.String()
 			var response *sunreachv1.WriteResponse
 			if !winner.GetReversed() {
-				response, err = session.Write(ctx, &sunreachv1.WriteRequest{Player: winner.GetPlayer(), Operation: &sunreachv1.WriteRequest_ReverseDropSale{
-					ReverseDropSale: &sunreachv1.ReverseDropSale{DropId: c.Drop, Serial: winner.GetSerial()},
-				}})
+				response, err = c.reverseSale(ctx, session, winner)
 				code = response.GetError().GetCode()
 			}
 			mutex.Lock()
@@ -176,7 +187,7 @@ func (c *dropReverseCommand) reverseSales(ctx context.Context, session *client.S
 			case code == command.CodeInsufficientItems.String():
 				missingCount++
 				fmt.Fprintf(standardOutput, "Not reversed: %s paid %d for serial %d, and no longer has it in the inventory.\n", winner.GetPlayer(), winner.GetPrice(), winner.GetSerial())
-			case code == command.CodePlayerMoved.String() || code == command.CodePlayerErased.String():
+			case code == command.CodePlayerErased.String():
 				missingCount++
 				fmt.Fprintf(standardOutput, "Not reversed: %s paid %d for serial %d, and %s.\n", winner.GetPlayer(), winner.GetPrice(), winner.GetSerial(), response.GetError().GetMessage())
 			case err != nil:

@@ -125,7 +125,7 @@ func TestOperatorVerifiesAndReversesADraw(t *testing.T) {
 	sunreach.runCommand("audit")
 }
 
-func TestReversalNamesEveryMovedAndErasedBuyer(t *testing.T) {
+func TestReversalFollowsAMovedBuyerAndNamesAnErasedOne(t *testing.T) {
 	t.Parallel()
 	sunreach := newShell(t)
 	sunreach.startDev("--region europe")
@@ -138,9 +138,12 @@ func TestReversalNamesEveryMovedAndErasedBuyer(t *testing.T) {
 	sunreach.runCommand("player move europe:901 europe:904")
 	sunreach.runCommand("player erase europe:902 --confirm europe:902")
 	output := sunreach.runCommand("drop reverse " + id)
-	for _, expected := range []string{"Not reversed: europe:901", "europe:904", "Not reversed: europe:902", "1 were reversed now and 0 earlier; 2 buyers"} {
+	for _, expected := range []string{"Not reversed: europe:902", "2 were reversed now and 0 earlier; 1 buyers"} {
 		if !strings.Contains(output, expected) {
 			t.Errorf("drop reverse printed %q, expected %q in it", output, expected)
 		}
+	}
+	if output = sunreach.runCommand("player show europe:904"); strings.Contains(output, "sunblade") || !strings.Contains(output, `"7"`) {
+		t.Errorf("the moved buyer has %s after the reversal, expected 7 gold and no sunblade", output)
 	}
 }

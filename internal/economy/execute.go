@@ -13,6 +13,10 @@ func (s *State) applyCommand(request *command.Command, evidence []byte, result *
 		*result = command.NewResult(command.CodeInvalidArgument)
 		return
 	}
+	if request.KeyProbe&command.MoveIsAnnouncement != 0 {
+		*result = s.accounts.AddAnnouncement(request)
+		return
+	}
 	if *result = s.checkKey(request, evidence); result.Code != 0 {
 		if isUnusableKey(request, result.Code) && !s.context.Superseded.OmitsFailedAttempts {
 			s.recordFailedAttempt(request, result)
@@ -81,7 +85,7 @@ func (s *State) executeCommand(request *command.Command, evidence []byte, result
 		result.SetDecision(&s.context.Clock, s.context.Shard.Region())
 	}
 	hasPlayerWrite := s.keyCheck.playerResult.Code != 0
-	if hasPlayerWrite {
+	if hasPlayerWrite && (result.Code == command.CodeKeyAbandoned || s.context.Superseded.MarksAnyAbandonment) {
 		result.MarkPlayerWrite()
 	}
 	s.recordResult(request, result)

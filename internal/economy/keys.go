@@ -4,6 +4,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/idempotency"
+	"github.com/sulvane/sunreach/internal/economy/inheritance"
 )
 
 // keyCheck is what checkKey leaves for the execution of its command.
@@ -15,9 +16,11 @@ type keyCheck struct {
 	playerResult command.Result
 	// digest is idempotency.Origin.Digest. It is computed before the execution, which can change the command's amounts.
 	digest command.Digest
+	// inherited is nil unless the command has the records of earlier IDs.
+	inherited *inheritance.Inheritance
 }
 
-// checkKey passes only if request.Key has never been used, and overwrites s.keyCheck. From
+// checkKey passes only if no ID of the player has used request.Key, and overwrites s.keyCheck. From
 // format.Version2 it makes request.Fingerprint the canonical one. It can change request.Key; see checkAbandonment.
 func (s *State) checkKey(request *command.Command, evidence []byte) command.Result {
 	if request.Operation.GetDescriptor().Target == command.TargetLedgerEntry {
@@ -27,7 +30,7 @@ func (s *State) checkKey(request *command.Command, evidence []byte) command.Resu
 		evidence = evidence[1:] // See inventory.Rules.PrepareEntryLookup.
 	}
 	s.decodeKeyEvidence(&s.keyCheck.evidence, evidence)
-	s.keyCheck.playerResult.Code = 0
+	s.keyCheck.playerResult.Code, s.keyCheck.inherited = 0, nil
 	literalFingerprint := request.Fingerprint
 	if !s.context.Superseded.ComparesLiteralPayloads {
 		request.Fingerprint = s.fingerprinter.ComputeCanonical(request)
@@ -37,7 +40,13 @@ func (s *State) checkKey(request *command.Command, evidence []byte) command.Resu
 		request.MixPruningConfirmation()
 	}
 	var record idempotency.Record
-	switch s.context.Keys.CheckInto(&record, request.Key, s.keyCheck.evidence[evidenceOwn]) {
+	status := s.context.Keys.CheckInto(&record, request.Key, s.keyCheck.evidence[evidenceOwn])
+	if s.accounts.MayInherit(request.Player.Account) {
+		if result := s.inheritKey(request, literalFingerprint, &record, &status); result.Code != 0 {
+			return result
+		}
+	}
+	switch status {
 	case idempotency.StatusNew:
 		// Another spelling of the key may have a result. A redirected command keeps its NotAfter.
 		result := s.checkVariantKey(request)
@@ -54,8 +63,7 @@ func (s *State) checkKey(request *command.Command, evidence []byte) command.Resu
 	}
 	isAbandonment := request.Operation == command.OperationAbandonKey
 	isSamePayload := s.hasSamePayload(&record, request, literalFingerprint)
-	if !record.IsByPlayer && !record.IsAlias() && (request.IsByPlayer() || isAbandonment && request.IsEnabled || !isAbandonment && !isSamePayload) {
-		// A service's write passes a player's record under a previous ID, and must not hide it.
+	if mayHidePlayerRecord(request, &record, isSamePayload) {
 		if result := s.accounts.CheckKeyAge(request, s.holdings.FindPlayer(request.Player.Account), isAbandonment && !record.IsRejected()); result.Code != 0 {
 			return result
 		}
@@ -128,7 +136,7 @@ func (s *State) checkVariantKey(request *command.Command) command.Result {
 func (s *State) checkExpiredKey(request *command.Command) command.Result {
 	if !s.context.Superseded.OmitsKeyVariants && (!request.IsByPlayer() || request.Operation == command.OperationAbandonKey) {
 		serviceID := request.Key.GetServiceID()
-		switch record, status := s.context.Keys.Check(serviceID, s.keyCheck.evidence[evidenceService]); {
+		switch record, status := s.checkServiceID(serviceID); {
 		case status == idempotency.StatusNeedsLookup:
 			return command.NewResult(command.CodeNeedsLookup)
 		case status.HasRecord() && !record.IsByPlayer: // The service ID of a service ID is the player's.
@@ -146,7 +154,7 @@ func (s *State) checkAbandonment(request *command.Command, playerRecord *idempot
 		return playerRecord.Result
 	}
 	serviceID := request.Key.GetServiceID()
-	switch record, status := s.context.Keys.Check(serviceID, s.keyCheck.evidence[evidenceService]); {
+	switch record, status := s.checkServiceID(serviceID); {
 	case status == idempotency.StatusNeedsLookup:
 		return command.NewResult(command.CodeNeedsLookup)
 	case status == idempotency.StatusNew && !request.IsByPlayer():
@@ -183,13 +191,15 @@ func (s *State) recordAlias(request *command.Command) command.Result {
 }
 
 // FindResult returns the answer that a command's key already has, without
-// changing the state: its pending or final result, key_conflict or a redirect.
+// changing the state: its pending or final result, key_conflict, a redirect or a command.ProbeStep.
 func (s *State) FindResult(encoded, evidence []byte) (command.Result, bool) {
-	if s.lookupCommand.Decode(encoded) != nil {
+	if s.lookupCommand.Decode(encoded) != nil || s.lookupCommand.KeyProbe&command.MoveIsAnnouncement != 0 {
 		return command.Passed, false
 	}
 	switch result := s.checkKey(&s.lookupCommand, evidence); result.Code {
-	case 0, command.CodeNeedsLookup, command.CodeNeedsKeyProbe, command.CodeKeyExpired, command.CodeKeyInFuture:
+	case command.CodeNeedsKeyProbe:
+		return result, result.GetProbeStep() != 0 // The step needs no entry.
+	case 0, command.CodeNeedsLookup, command.CodePlayerMoving, command.CodeKeyExpired, command.CodeKeyInFuture:
 		return command.Passed, false
 	default:
 		// Only an entry can add the attempt to the trail.

@@ -98,9 +98,9 @@ func newState(shard topology.ShardID) *State {
 	s.settings.AppendTradingHistory, s.listings.Switch = s.listings.AppendSwitchHistory, s.settings
 	s.orders = orderbook.NewModule(services, orderbook.Hooks{IsRequestBlocked: s.settings.IsRequestBlocked, RecordSale: s.listings.RecordSale})
 	s.receipts, s.mail = receipt.NewModule(services), mail.NewModule(services, s.settings.IsRequestBlocked)
-	s.accounts = &account.Module{Services: services, Hooks: account.Hooks{
+	s.accounts = account.NewModule(services, account.Hooks{
 		CountOpenTrades: s.trades.CountOpened, EmptyMailbox: s.mail.EmptyMailbox, DeclineInvitations: s.trades.DeclineInvitations,
-	}}
+	})
 	s.inventory.RedirectCredit = s.accounts.RedirectCredit
 	s.trail = trail.New(&s.context)
 	s.quotas = quota.NewMeter(services)
@@ -123,11 +123,12 @@ type View struct {
 	Books    *orderbook.Books
 	Receipts *receipt.Registry
 	Mail     *mail.Module
+	Accounts *account.Module
 }
 
 // GetView returns the view, which follows the state.
 func (s *State) GetView() View {
-	return View{&s.context, s.holdings, s.holds, s.listings, s.drops, s.trades, s.settings, s.trail, &s.orders.Orders, &s.orders.Books, &s.receipts.Registry, s.mail}
+	return View{&s.context, s.holdings, s.holds, s.listings, s.drops, s.trades, s.settings, s.trail, &s.orders.Orders, &s.orders.Books, &s.receipts.Registry, s.mail, s.accounts}
 }
 
 // Output is what one entry produced. It is valid until the next Apply.

@@ -125,6 +125,9 @@ func (s *State) finishUpgrade(previous format.Version) {
 		s.trades.ReportOffers()
 		s.settings.ReportLastTradingChange()
 	}
+	if previous < format.Version5 && s.context.Version >= format.Version5 {
+		s.trades.ReportInvitations()
+	}
 }
 
 // omitLaterTimeFields returns entryTime without the fields that an entry of version lacks.

@@ -8,3 +8,4 @@
   A commit can overtake that notice. The counterparty has then given nothing, so a moved one gets the offer forwarded, and the offer to an erased one returns.
 - **Tests.** `TestClosingAnIDCancelsItsTrades`, `TestTradeThatCommitsDuringAnErasureReturnsTheOffer`.
 - **Cost.** One notice for each declined invitation.
+- **Older trades.** The upgrade to version 5 repeats every open trade's invitation. That cancels those of IDs that are closed already, and gives one to a trade from before version 4 (clients6-5): `TestUpgradeRepeatsInvitationsAndCancelsTradesOfClosedIDs`.

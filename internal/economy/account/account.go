@@ -29,10 +29,18 @@ type Hooks struct {
 	DeclineInvitations func(owner *holdings.Player, maxCount int) int
 }
 
-// Module has no records but the holdings.Account of each player.
+// Module has the announced moves, and the holdings.Account of each player.
 type Module struct {
 	module.Services
 	Hooks
+	announcements announcementTable
+}
+
+// NewModule returns the module, and registers its records.
+func NewModule(services module.Services, hooks Hooks) *Module {
+	m := &Module{Services: services, Hooks: hooks}
+	m.announcements.register(&m.Records)
+	return m
 }
 
 // ListHandlers implements module.Module.
@@ -66,16 +74,6 @@ func (m *Module) CheckWrite(request *command.Command, owner *holdings.Player) co
 		return command.NewPlayerResult(command.CodePlayerMoved, account.Successor, true)
 	}
 	return command.Passed
-}
-
-// CheckKeyAge passes unless a previous ID of owner, who may be nil, may have a result for request. See rpc.ProbedCommand for overridesRejection.
-func (m *Module) CheckKeyAge(request *command.Command, owner *holdings.Player, overridesRejection bool) command.Result {
-	horizon := m.Holdings.GetAccount(owner).KeyHorizon
-	if horizon == 0 || request.KeyProbe&command.KeyIsProbed != 0 || request.Key.IsTimed() && request.Key.GetTimestamp() > horizon {
-		return command.Passed
-	}
-	predecessors := m.Holdings.ListPredecessors(owner)
-	return command.NewPlayerResult(command.CodeNeedsKeyProbe, predecessors[len(predecessors)-1], overridesRejection)
 }
 
 func (m *Module) executeSetSystem(request *command.Command, owner *holdings.Player) command.Result {

@@ -3,7 +3,6 @@ package account_test
 import (
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -143,34 +142,6 @@ func TestAbandonmentPrefersAServiceWriteToAPlayerRejectionBeforeAMove(t *testing
 		w.RequireRedirectedWrite("insufficient_funds", transfer)
 	}
 	w.RequireAssets("south:1", "gold=1 gems=100")
-}
-
-// A player who moves and one who stays get the same random writes under one key, from a service and from their tokens.
-func TestMovesChangeNoAnswerUnderAKey(t *testing.T) {
-	for seed := range uint64(300) {
-		random, w := rand.New(rand.NewPCG(seed, 1)), economytest.NewCheckedWorld(t)
-		moving, staying, recipient := w.AddPlayer(0, 100), w.AddPlayer(0, 100), w.AddPlayer(1, 0)
-		texts := []string{"abandon_key {}", "abandon_key {include_player_writes: true}"}
-		for _, quantity := range []int{1, 2, 500} {
-			texts = append(texts, fmt.Sprintf(economytest.TransferFormat, recipient, quantity))
-		}
-		for step := range 6 {
-			if newID := fmt.Sprint([]string{"west:", "south:"}[step%2], 100+step); random.IntN(3) == 0 {
-				w.RequireProbedWrite("ok", moving, w.NewKey(), moveFormat, newID)
-				moving = newID
-			}
-			write := economytest.KeyedWrite{Key: "shared", Text: texts[random.IntN(len(texts))], IsByPlayer: random.IntN(2) == 0}
-			describeEffect := func(player string) string {
-				write.Player = player
-				code := w.RunRedirectedWrite(write).Code
-				if strings.HasPrefix(write.Text, "abandon_key") && code.Outcome() == command.OutcomeRejected {
-					code = command.CodeKeyAbandoned // Of the player's rejection and the service's, either may be the answer.
-				}
-				return fmt.Sprint(code, w.GetPlayer(player).GetAvailable())
-			}
-			economytest.RequireEqual(t, fmt.Sprintf("seed=%d step=%d", seed, step), describeEffect(moving), describeEffect(staying))
-		}
-	}
 }
 
 func TestAbandonmentUnderAClosedIDCausesNoConflict(t *testing.T) {

@@ -68,3 +68,17 @@ func TestFullMailboxFollowsAMoveDespiteNewMail(t *testing.T) {
 	view := w.ByID[w.Layout.GetShardMap().GetPlayerShard(topology.PlayerID{Region: economytest.WestShard.Region(), Account: 1})].Leader.State.GetView()
 	economytest.RequireEqual(t, "mail count", view.Holdings.CountIndexedIDs(view.Holdings.FindPlayer(1), holdings.IndexReceivedMail), mailboxSize+1)
 }
+
+func TestUpgradeRepeatsInvitationsAndCancelsTradesOfClosedIDs(t *testing.T) {
+	w := economytest.NewVersion3World(t)
+	opener, invited, erased := w.AddPlayer(0, 3), w.AddPlayer(economytest.WestShard, 1), w.AddPlayer(economytest.WestShard, 1)
+	w.RequireWrite("ok", opener, openTradeFormat, invited)
+	w.FinalizeVersion(format.Version4)
+	w.RequireWrite("ok", opener, openTradeFormat, invited)
+	w.RequireWrite("ok", opener, openTradeFormat, erased)
+	w.RequireWrite("ok", erased, erase)
+	w.FinalizeVersion(format.Latest)
+	w.RunUntilIdle()
+	economytest.RequireEqual(t, "invitation count", len(w.SendQuery("list_trade_invitations {player: %q}", invited).GetTradeInvitationPage().GetInvitations()), 2)
+	economytest.RequireEqual(t, "available gold", w.ReadOwnership(opener, "gold").Available, 1)
+}

@@ -34,6 +34,9 @@ func (m *Module) reserveMove(request *command.Command, owner *holdings.Player) c
 	if result := cmp.Or(m.checkObligations(owner, len(m.Holdings.ListDebts(owner))), m.Holds.CheckDecider(decider, sending.Target)); result.Code != 0 {
 		return result
 	}
+	if request.KeyProbe&command.MoveIsAnnounced == 0 && !m.Superseded.ProbesKeysInSequence {
+		return command.NewProbeStepResult(command.ProbeStepAnnouncement)
+	}
 	m.Holdings.UpdateAccount(owner, func(account *holdings.Account) {
 		account.Standing, account.Successor = holdings.StandingLeaving, request.Counterparty
 	})
@@ -41,7 +44,7 @@ func (m *Module) reserveMove(request *command.Command, owner *holdings.Player) c
 }
 
 func (m *Module) decideMove(request *message.Request) command.Result {
-	if m.Holdings.FindPlayer(request.Arguments.Unsigned) != nil {
+	if m.announcements.removeAccount(request.Arguments.Unsigned); m.Holdings.FindPlayer(request.Arguments.Unsigned) != nil {
 		return command.NewResult(command.CodePlayerExists)
 	}
 	created := m.Holdings.CreateOrChangePlayer(nil, request.Arguments.Unsigned)

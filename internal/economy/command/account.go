@@ -2,19 +2,43 @@ package command
 
 import "github.com/sulvane/sunreach/internal/base/topology"
 
-// KeyProbe keeps a key of a player who has moved from executing under two IDs. The new ID's shard answers a key that
-// may be older than the move with CodeNeedsKeyProbe. The node that has the call then sends the write to the previous
-// ID as a probe, which gets the key's result, the next ID to probe, or CodeKeyIsUnused. That last answer is final, because
-// a previous ID executes nothing, and the write then returns to the ID that asked. The values are part of the stored format.
+// KeyProbe marks the steps of package keyprobe, which keeps a key of a player who moves from executing under two IDs.
+// The values are part of the stored format.
 type KeyProbe uint8
 
-// The flags.
+// The flags. Only format.Version4 uses the first two. Its shard answers a key that may be older than the move with a
+// CodeNeedsKeyProbe that names the previous ID, where the write gets the key's result, the next ID to probe, or CodeKeyIsUnused.
 const (
 	// KeyIsProbe marks a write that only asks for its key's result.
 	KeyIsProbe KeyProbe = 1 << iota
 	// KeyIsProbed says that the earlier IDs have no result for the write.
 	KeyIsProbed
+	// MoveIsAnnouncement marks a move_player that only tells the shard of Player that Counterparty may move there.
+	MoveIsAnnouncement
+	// MoveIsAnnounced says that the new ID's shard has committed that announcement.
+	MoveIsAnnounced
 )
+
+// ProbeStep is what a shard asks of the node that has a call, before it can answer.
+type ProbeStep uint8
+
+// The steps.
+const (
+	// ProbeStepInheritance asks for Command.Inheritance.
+	ProbeStepInheritance ProbeStep = iota + 1
+	// ProbeStepAnnouncement asks for MoveIsAnnounced.
+	ProbeStepAnnouncement
+)
+
+// NewProbeStepResult returns a CodeNeedsKeyProbe that names no player.
+func NewProbeStepResult(step ProbeStep) Result {
+	return Result{Code: CodeNeedsKeyProbe, Value: int64(step)}
+}
+
+// GetProbeStep reverses NewProbeStepResult, and returns zero for any other result.
+func (r *Result) GetProbeStep() ProbeStep {
+	return ProbeStep(selectIf(r.Code == CodeNeedsKeyProbe && r.Reference == 0, r.Value))
+}
 
 // SetKey sets the player, and the IDs of its idempotency key.
 func (c *Command) SetKey(player topology.PlayerID, key string) {
@@ -29,7 +53,14 @@ func (c *Command) SetKey(player topology.PlayerID, key string) {
 // NewPlayerResult returns a result that names player. isOwn says that this is, or was, the ID of the request's player.
 // For CodeNeedsKeyProbe, whose player always is, it says that the shard has a result that overrides a rejection.
 func NewPlayerResult(code Code, player topology.PlayerID, isOwn bool) Result {
-	return Result{Code: code, Reference: player.Account, Value: int64(player.Region)<<1 | selectIf[int64](isOwn, 1)}
+	result := Result{Code: code}
+	result.SetNamedPlayer(player, isOwn)
+	return result
+}
+
+// SetNamedPlayer replaces the arguments of NewPlayerResult.
+func (r *Result) SetNamedPlayer(player topology.PlayerID, isOwn bool) {
+	r.Reference, r.Value = player.Account, int64(player.Region)<<1|selectIf[int64](isOwn, 1)
 }
 
 // GetNamedPlayer reverses NewPlayerResult.

@@ -82,6 +82,8 @@ func ReplaceKey(encoded []byte, key KeyID) []byte {
 
 // The tags of the optional fields that follow the fingerprinted part.
 const (
+	tagDiskReserve      = 42
+	tagInheritance      = 43
 	tagKeyProbe         = 44
 	tagPartialCatalog   = 45
 	tagNotAfter         = 46
@@ -184,6 +186,10 @@ func (c *Command) Append(buffer []byte) []byte {
 	if len(c.PartialCatalog) > 0 {
 		buffer = wire.AppendBytes(append(buffer, tagPartialCatalog), c.PartialCatalog)
 	}
+	if c.MayUseDiskReserve {
+		buffer = append(buffer, tagDiskReserve)
+	}
+	buffer = wire.AppendOptionalBytes(buffer, tagInheritance, c.Inheritance)
 	buffer = wire.AppendOptional(buffer, tagKeyProbe, uint64(c.KeyProbe))
 	buffer = wire.AppendOptional(buffer, tagNotAfter, uint64(c.NotAfter))
 	if buffer = wire.AppendOptional(buffer, tagReceivedAt, uint64(c.ReceivedAt)); c.IsDatedByOtherCell {
@@ -366,6 +372,8 @@ func (c *Command) Decode(encoded []byte) error {
 			decoder.Fail()
 		}
 	}
+	c.MayUseDiskReserve = decoder.SkipTag(tagDiskReserve)
+	c.Inheritance = decoder.ReadOptionalBytes(tagInheritance)
 	c.KeyProbe = KeyProbe(decoder.ReadOptional(tagKeyProbe))
 	c.NotAfter = hlc.Timestamp(decoder.ReadOptional(tagNotAfter))
 	c.ReceivedAt = hlc.Timestamp(decoder.ReadOptional(tagReceivedAt))

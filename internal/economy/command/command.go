@@ -127,8 +127,12 @@ type Command struct {
 	IsDatedByOtherCell bool
 	// NotAfter is zero, or the last timestamp at which this attempt may execute. It is outside the fingerprint.
 	NotAfter hlc.Timestamp
+	// MayUseDiskReserve marks a write of an operator that is not bulk work, from format.Version5. It is outside the fingerprint.
+	MayUseDiskReserve bool
 	// KeyProbe is outside the fingerprint.
 	KeyProbe KeyProbe
+	// Inheritance is empty, or what the earlier IDs of Player know; see package inheritance. It is outside the fingerprint.
+	Inheritance []byte
 	// DrawSeed is the node's random choice for this attempt to create a draw, and outside the fingerprint.
 	DrawSeed DrawSeed
 	// LeaseEpoch is zero for a write that is not fenced.

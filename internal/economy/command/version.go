@@ -9,6 +9,9 @@ import (
 // GetMinVersion returns the first cluster version that has the command's
 // operation and all the optional fields that it sets.
 func (c *Command) GetMinVersion() format.Version {
+	if c.MayUseDiskReserve || len(c.Inheritance) > 0 || c.KeyProbe >= MoveIsAnnouncement {
+		return format.Version5
+	}
 	if c.ControlVersion != 0 || len(c.ExternalReference) > 0 || c.Shortfall != ShortfallRejects || c.KeyProbe != 0 || c.hasItemState() || c.hasCatalogAttributes() || c.Operation.GetDescriptor().MinVersion == format.Version4 {
 		return format.Version4
 	}
@@ -36,4 +39,9 @@ func FindUnknownOperation(encoded []byte) (operation Operation, isUnknown bool) 
 
 func (c *Command) hasCatalogAttributes() bool {
 	return c.Operation == OperationUpdateCatalog && (catalog.HasAttributes(c.Text) || catalog.HasAttributes(c.PartialCatalog))
+}
+
+// AllowDiskReserve sets MayUseDiskReserve if version has that field.
+func (c *Command) AllowDiskReserve(version format.Version) {
+	c.MayUseDiskReserve = version >= format.Version5
 }

@@ -69,6 +69,7 @@ func (m *Module) ListHandlers() module.Handlers {
 			command.OperationEnterDraw:       {Execute: m.Entries.executeEntry},
 			command.OperationReverseDropSale: {Execute: m.Sales.executeReversal},
 		},
+		Credits: map[message.CreditKind]func(*message.Credit) error{message.CreditReversal: m.Sales.applyReversal},
 		Notices: map[message.Kind]func(*message.Notice) error{
 			message.KindBucketReport:     m.firstCome.applyBucketReport,
 			message.KindDropHint:         m.firstCome.applyHint,

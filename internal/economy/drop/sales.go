@@ -9,8 +9,10 @@ import (
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
+	"github.com/sulvane/sunreach/internal/economy/inheritance"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 	"github.com/sulvane/sunreach/internal/economy/message"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/economy/records"
 )
 
@@ -103,13 +105,44 @@ func (s *SaleBook) Iterate(target *Drop, firstSerial uint64) iter.Seq2[uint64, S
 	}
 }
 
+// findReversible returns nil unless account has bought the copy with serial from dropID, and that sale is not reversed.
+func (s *SaleBook) findReversible(account, dropID, serial uint64) *records.Row[Sale] {
+	if sold := s.rows.Find(serial); sold != nil && sold.Value.dropID == dropID && sold.Value.Account == account && !sold.Value.IsReversed {
+		return sold
+	}
+	return nil
+}
+
+// ReportSale returns the reversible sale of serial to buyer, or zero.
+func (s *SaleBook) ReportSale(buyer topology.PlayerID, dropID, serial uint64) inheritance.Target {
+	if sold := s.findReversible(buyer.Account, dropID, serial); sold != nil {
+		return inheritance.Target{Owner: buyer, Price: sold.Value.Price, AuctionID: sold.Value.auctionID}
+	}
+	return inheritance.Target{}
+}
+
+// applyReversal applies a message.CreditReversal. Until then the copy's absence prevents a second reversal.
+func (s *SaleBook) applyReversal(credit *message.Credit) error {
+	decoder := wire.NewDecoder(credit.Details)
+	if sold := s.rows.Find(decoder.ReadUvarint()); sold != nil {
+		s.rows.Edit(sold).IsReversed = true
+	}
+	return decoder.Err()
+}
+
 // executeReversal sinks a copy and mints its price. The copy does not return to the stock.
 func (s *SaleBook) executeReversal(request *command.Command, buyer *holdings.Player) command.Result {
-	sold := s.rows.Find(request.Serial)
-	if sold == nil || sold.Value.dropID != request.Target || sold.Value.Account != buyer.Key || sold.Value.IsReversed {
-		return command.NewResult(command.CodeSaleNotFound)
+	own, sale := s.findReversible(buyer.Key, request.Target, request.Serial), s.ReportSale(request.Player, request.Target, request.Serial)
+	if own == nil {
+		var result command.Result
+		if sale, result = s.Holdings.FindInheritedTarget(request, buyer, command.CodeSaleNotFound); result.Code != 0 {
+			return result
+		}
 	}
 	parent, from := s.Find(request.Target), holdings.InInventory(buyer)
+	if parent == nil { // The drop has reached the earlier ID's shard first.
+		return command.NewResult(command.CodeUnavailable)
+	}
 	item := command.Amount{Asset: parent.Terms.Item, Quantity: 1, Serial: request.Serial}
 	switch held, _ := s.Holdings.FindItem(request.Serial); {
 	case held.Player != request.Player, held.Location != holdings.LocationAvailable && held.Location != holdings.LocationClaimable:
@@ -121,10 +154,16 @@ func (s *SaleBook) executeReversal(request *command.Command, buyer *holdings.Pla
 	cause := holdings.Cause{Kind: ledger.KindSink, Reference: parent.ID, Reason: reasonReversal}
 	s.Holdings.Move(from, holdings.InSupply(buyer), &item, &cause)
 	cause.Kind = ledger.KindMint
-	s.Holdings.Move(holdings.InSupply(buyer), holdings.InInventory(buyer), &command.Amount{Asset: parent.Currency, Quantity: sold.Value.Price}, &cause)
-	s.rows.Edit(sold).IsReversed = true
-	s.ChangeClaimCount(buyer, cmp.Or(sold.Value.auctionID, parent.findTargetOfSerial(s.Layout, request.Serial)), -1)
-	return command.NewGoodsResult(request.Serial, sold.Value.Price)
+	s.Holdings.Move(holdings.InSupply(buyer), holdings.InInventory(buyer), &command.Amount{Asset: parent.Currency, Quantity: sale.Price}, &cause)
+	if own != nil {
+		s.rows.Edit(own).IsReversed = true
+	} else {
+		s.Messages.SendCredit(outbox.LaneTransfer, &message.Credit{
+			Kind: message.CreditReversal, Recipient: sale.Owner, Counterparty: request.Player, Details: records.AppendIntegers(nil, request.Serial),
+		})
+	}
+	s.ChangeClaimCount(buyer, cmp.Or(sale.AuctionID, parent.findTargetOfSerial(s.Layout, request.Serial)), -1)
+	return command.NewGoodsResult(request.Serial, sale.Price)
 }
 
 func appendSale(buffer []byte, source *records.Row[Sale]) []byte {

@@ -85,7 +85,16 @@ func (w *World) commitQueuedParts(shard *Shard, replicate func(*Shard, []byte)) 
 }
 
 // QueueCommand adds request to its shard's next entry, with any evidence that it needs.
+// A move_player skips its announcement.
 func (w *World) QueueCommand(request *command.Command) *Shard {
+	version, marked := w.ByID[w.Layout.GetShardMap().GetPlayerShard(request.Player)].Builder.Version, *request
+	if request.Operation == command.OperationMovePlayer && cmp.Or(version, format.Latest) >= format.Version5 {
+		marked.KeyProbe |= command.MoveIsAnnounced
+	}
+	return w.queueExactCommand(&marked)
+}
+
+func (w *World) queueExactCommand(request *command.Command) *Shard {
 	shard, marked := w.ByID[w.Layout.GetShardMap().GetPlayerShard(request.Player)], *request
 	if !w.isNodeOutdated && !request.Key.IsTimed() && cmp.Or(shard.Builder.Version, format.Latest) >= format.Version3 {
 		marked.IsVariantKnown = true

@@ -4,26 +4,24 @@ import (
 	"fmt"
 	"strings"
 
-	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
-	"github.com/sulvane/sunreach/internal/translation/protocol"
 	"github.com/sulvane/sunreach/internal/translation/queries"
 )
 
 // SendQuery returns a leader's response to a valid ReadRequest in the text format.
 func (w *World) SendQuery(format string, arguments ...any) *sunreachv1.ReadResponse {
 	w.T.Helper()
-	request := &sunreachv1.ReadRequest{}
-	RequireNoError(w.T, prototext.Unmarshal(fmt.Appendf(nil, format, arguments...), request))
-	translator := protocol.Translator{Layout: w.Layout, Catalog: w.Shards[0].Leader.State.GetCatalog()}
-	id, _, failure := translator.ValidateRead(request)
-	if failure != nil {
-		w.T.Fatal(failure)
-	}
+	call := w.buildRead(format, arguments...)
+	return w.sendShardQuery(call.Shard, call.Query)
+}
+
+func (w *World) sendShardQuery(id topology.ShardID, request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
+	w.T.Helper()
 	leader := &w.ByID[id].Leader
 	finishRead := func(encoded []byte, response *sunreachv1.ReadResponse, readDisk queries.DiskQuery) *sunreachv1.ReadResponse {
 		if readDisk != nil {

@@ -13,7 +13,6 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/settings"
-	"github.com/sulvane/sunreach/internal/engine/keyprobe"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -189,17 +188,9 @@ func (w *World) RunRedirectedWrite(write KeyedWrite) command.Result {
 	}
 	// A jump in time or in the version would outdate the lookup.
 	w.CommitEntry(w.ByID[w.Layout.GetShardMap().GetPlayerShard(request.Player)])
-	for call := (rpc.Call{IdempotencyKey: []byte(write.Key)}); ; {
-		call.Command = request.Append(nil)
-		w.QueueCommand(request)
-		w.RunUntilIdle()
-		if call.Result = w.Results[request.Key]; call.Result.Code == command.CodeKeyRedirect {
-			call.Command = command.ReplaceKey(call.Command, call.Result.GetRedirectKey())
-		} else if !keyprobe.ReviseCall(&call, w.Layout) {
-			return call.Result
-		}
-		RequireNoError(w.T, request.Decode(call.Command))
-	}
+	call := rpc.Call{Command: request.Append(nil), IdempotencyKey: []byte(write.Key)}
+	callRouter{w}.ResumeCall(&call)
+	return call.Result
 }
 
 // RequireProbedWrite is RequireRedirectedWrite for a service's write of a player who has moved.

@@ -7,6 +7,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/flat"
+	"github.com/sulvane/sunreach/internal/economy/inheritance"
 	"github.com/sulvane/sunreach/internal/economy/records"
 )
 
@@ -46,6 +47,11 @@ var emptyAccount Account
 
 // HasAccount reports whether GetAccount may return more than the zero value. owner may be nil.
 func HasAccount(owner *Player) bool { return owner != nil && owner.Value.hasAccount }
+
+// HasAccountRow is HasAccount without the lookup of the player.
+func (h *Holdings) HasAccountRow(account uint64) bool {
+	return h.accounts.Len() > 0 && h.accounts.Find(account) != nil
+}
 
 // GetAccount returns that of owner, who may be nil, for reading only.
 func (h *Holdings) GetAccount(owner *Player) *Account {
@@ -93,6 +99,17 @@ func (h *Holdings) ListPredecessors(owner *Player) []topology.PlayerID {
 	}
 	decoder := wire.NewDecoder(h.attributes.AppendContents(nil, h.GetAccount(owner).predecessors))
 	return command.ReadPlayers(&decoder)
+}
+
+// FindInheritedTarget returns the entry or sale of request that an earlier ID of owner has. If none has it, the result has notFoundCode.
+func (h *Holdings) FindInheritedTarget(request *command.Command, owner *Player, notFoundCode command.Code) (inheritance.Target, command.Result) {
+	switch inherited := inheritance.Decode(request.Inheritance); {
+	case inherited != nil && inherited.Target.IsFound():
+		return inherited.Target, command.Passed
+	case inherited == nil && len(h.ListPredecessors(owner)) > 0 && !h.context.Superseded.ProbesKeysInSequence:
+		return inheritance.Target{}, command.NewProbeStepResult(command.ProbeStepInheritance)
+	}
+	return inheritance.Target{}, command.NewResult(notFoundCode)
 }
 
 // SetPredecessors replaces the result of ListPredecessors.

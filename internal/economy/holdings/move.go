@@ -16,7 +16,7 @@ type Cause struct {
 	Counterparty    topology.PlayerID
 	// Reference is a listing, drop or trade.
 	Reference uint64
-	// Corrects is the sequence number of a ledger entry.
+	// Corrects is ledger.Entry.Corrects.
 	Corrects uint64
 	Reason   []byte
 	// HasOperatorReason says that an operator has supplied Reason.

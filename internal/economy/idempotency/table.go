@@ -94,6 +94,17 @@ type Record struct {
 	Result command.Result
 }
 
+// Append appends an encoding of the record that does not depend on its key.
+func (r *Record) Append(buffer []byte) []byte {
+	return appendRecord(buffer, command.KeyID{}, r.Origin, &r.Result)
+}
+
+// Decode reverses Append.
+func (r *Record) Decode(encoded []byte) (err error) {
+	*r, err = decodeRecord(encoded, command.KeyID{})
+	return err
+}
+
 // IsAlias reports whether the key's result is recorded under its canonical spelling.
 func (r *Record) IsAlias() bool { return r.Result.Code == command.CodeKeyRedirect }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
+	"github.com/sulvane/sunreach/internal/economy/inheritance"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 )
 
@@ -60,19 +61,43 @@ func (r *Rules) PrepareEntryLookup(header command.Header, lookUpKey func(kv.Read
 	}
 }
 
+// PrepareEntryReport returns the lookup of what player, who has moved, knows of the entry with entryID.
+func (r *Rules) PrepareEntryReport(player topology.PlayerID, entryID uint64) func(kv.Reader) (inheritance.Target, error) {
+	isRecorded := r.corrections.Find(ledger.NewCorrection(r.Shard, entryID)) != nil
+	isPruned := topology.GetObjectSequence(entryID) < r.Holdings.Ledger.GetView().FirstSequence
+	lookUpEntry := r.PrepareEntryLookup(command.Header{Player: player, Target: entryID}, nil)
+	return func(reader kv.Reader) (entry inheritance.Target, err error) {
+		evidence, err := lookUpEntry(reader)
+		if err != nil {
+			return entry, err
+		}
+		if entry.IsCorrected = isRecorded || evidence[0] == entryIsCorrected; evidence[0] != entryIsAbsent && !isPruned {
+			entry.Owner = player
+		}
+		return entry, nil
+	}
+}
+
 // executeCompensate gets the evidence of PrepareEntryLookup, without which a command does not execute.
 func (r *Rules) executeCompensate(request *command.Command, owner *holdings.Player) command.Result {
-	sequence, hasRecords := topology.GetObjectSequence(request.Target), !r.Superseded.OmitsCorrectionRecords
-	isRecorded := r.corrections.Find(sequence) != nil
+	corrects, hasRecords := ledger.NewCorrection(r.Shard, request.Target), !r.Superseded.OmitsCorrectionRecords
+	isRecorded, isCorrected := r.corrections.Find(corrects) != nil, r.Evidence[0] == entryIsCorrected
+	if r.Evidence[0] == entryIsAbsent {
+		entry, result := r.Holdings.FindInheritedTarget(request, owner, command.CodeEntryNotFound)
+		if result.Code != 0 {
+			return result
+		}
+		isCorrected = entry.IsCorrected
+	}
 	switch {
-	case r.Evidence[0] == entryIsAbsent, hasRecords && sequence < r.Holdings.Ledger.GetView().FirstSequence:
+	case hasRecords && corrects < r.Holdings.Ledger.GetView().FirstSequence:
 		return command.NewResult(command.CodeEntryNotFound)
-	case (isRecorded || r.Evidence[0] == entryIsCorrected) && !request.IsAdditional:
+	case (isRecorded || isCorrected) && !request.IsAdditional:
 		return command.NewResult(command.CodeAlreadyCompensated)
 	}
-	result := r.exchangeAmounts(request, owner, sequence)
+	result := r.exchangeAmounts(request, owner, corrects)
 	if result.Code == command.CodeOK && hasRecords && !isRecorded {
-		r.recordCorrection(sequence)
+		r.recordCorrection(corrects)
 	}
 	return result
 }

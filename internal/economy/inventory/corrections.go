@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/records"
 )
@@ -11,8 +12,8 @@ const (
 	correctionPruningInterval = 1024
 )
 
-// correctionTable has a row for each ledger sequence number that a compensation
-// of format.Version2 has corrected. Each has the ledger's next sequence number at
+// correctionTable has a row for each ledger.Entry.Corrects of a compensation
+// from format.Version2 on. Each has the ledger's next sequence number at
 // that time. Row 0, which is no entry, has that of the upgrade from format.Version1.
 type correctionTable struct{ records.Table[uint64] }
 
@@ -41,15 +42,16 @@ func (r *Rules) mayHaveUnrecordedCorrection(sequence uint64) bool {
 	return upgrade != nil && sequence < upgrade.Value
 }
 
-func (r *Rules) recordCorrection(sequence uint64) {
+func (r *Rules) recordCorrection(corrects uint64) {
 	view := r.Holdings.Ledger.GetView()
-	r.corrections.Insert(sequence).Value = view.NextSequence
+	r.corrections.Insert(corrects).Value = view.NextSequence
 	if r.corrections.Len()%correctionPruningInterval != 0 {
 		return
 	}
 	var pruned []*records.Row[uint64]
 	for row := range r.corrections.All {
-		if row.Value <= view.FirstSequence {
+		// Another shard may retain its entry for longer.
+		if row.Value <= view.FirstSequence && row.Key == topology.GetObjectSequence(row.Key) {
 			pruned = append(pruned, row)
 		}
 	}

@@ -11,7 +11,7 @@ func (r *Rules) executeExchange(request *command.Command, owner *holdings.Player
 }
 
 // exchangeAmounts sinks the debits, applies the updates and mints the credits. owner may be nil if
-// there are only credits. corrects is a ledger sequence number, or zero.
+// there are only credits. corrects is ledger.Entry.Corrects.
 func (r *Rules) exchangeAmounts(request *command.Command, owner *holdings.Player, corrects uint64) command.Result {
 	if request.Shortfall != command.ShortfallRejects {
 		return r.exchangePresentAmounts(request, owner, corrects)

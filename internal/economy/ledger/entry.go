@@ -127,7 +127,7 @@ type Entry struct {
 	Serial uint64
 	// Reference is the ID of a listing, drop or trade, or zero.
 	Reference uint64
-	// Corrects is the sequence number of the entry that this one compensates, or zero.
+	// Corrects is zero, or the entry that this one compensates; see NewCorrection.
 	Corrects     uint64
 	Counterparty topology.PlayerID
 	// Reason and Service, the name of the caller, may be empty. Append copies
@@ -144,4 +144,15 @@ type Entry struct {
 	Previous uint64
 	// Timestamp is the time of the log entry. Append sets it.
 	Timestamp hlc.Timestamp
+}
+
+// NewCorrection returns the Entry.Corrects of shard for entryID. It is the sequence number of an entry of
+// that shard. An entry of another shard, which a player's earlier ID has, gives a value above every sequence number.
+func NewCorrection(shard topology.ShardID, entryID uint64) uint64 {
+	return entryID ^ topology.NewObjectID(shard, 0)
+}
+
+// GetCorrectedID reverses NewCorrection.
+func GetCorrectedID(shard topology.ShardID, corrects uint64) uint64 {
+	return NewCorrection(shard, corrects)
 }

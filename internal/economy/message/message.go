@@ -90,6 +90,8 @@ const (
 	CreditMail
 	// CreditMove is a part of the move of Counterparty to Recipient.
 	CreditMove
+	// CreditReversal has no amounts. A later ID of Recipient has reversed the drop sale whose serial is in Details.
+	CreditReversal
 	CreditKindCount
 )
 

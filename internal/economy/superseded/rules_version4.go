@@ -16,6 +16,10 @@ type untilVersion4 struct {
 	LimitsRepayments bool
 	// OmitsPrunedDebts leaves the players' debts out of the totals of the ledger's segments.
 	OmitsPrunedDebts bool
+	// MarksAnyAbandonment marks a player's write in any result of abandon_key, which changes the region that player_moved names.
+	MarksAnyAbandonment bool
+	// ProbesKeysInSequence asks a player's earlier IDs one after another, and only for some answers. A move is not announced, and corrections do not follow it.
+	ProbesKeysInSequence bool
 	// LimitsMovedMail applies the mailbox's limit again to the mail that follows a move.
 	LimitsMovedMail bool
 	// KeepsTradesOfClosedIDs leaves a trade open whose counterparty has moved or been erased, and sinks an unpaid offer to an erased one.
@@ -37,6 +41,8 @@ var rulesOfVersion4 = untilVersion4{
 	RejectsOnFloorOfAnyAge:     true,
 	AdvancesShownClose:         true,
 
+	MarksAnyAbandonment:         true,
+	ProbesKeysInSequence:        true,
 	LimitsMovedMail:             true,
 	KeepsTradesOfClosedIDs:      true,
 	OmitsPrunedDebts:            true,

@@ -49,12 +49,16 @@ func (s *Set) applyInvitation(notice *message.Notice) error {
 	decoder, state := wire.NewDecoder(notice.Payload), State(notice.Arguments.Unsigned)
 	opener, party := command.ReadPlayer(&decoder), s.Holdings.FindPlayer(notice.Player.Account)
 	s.ExternalReference = decoder.ReadBytes()
-	switch known := s.invitations.Find(notice.Target); {
-	case state == StateOpen && party != nil && !s.Holdings.GetAccount(party).IsClosed():
+	switch known, isClosed := s.invitations.Find(notice.Target), s.Holdings.GetAccount(party).IsClosed(); {
+	case state == StateOpen && known != nil && !isClosed: // ReportInvitations has repeated it.
+		return decoder.Err()
+	case state == StateOpen && party != nil && !isClosed:
 		s.invitations.Insert(notice.Target).Value = Invitation{opener, hlc.Timestamp(notice.Arguments.Signed), party.Key}
 		s.Holdings.AddToIndex(party, holdings.IndexInvitations, notice.Target)
 	case state == StateOpen && party != nil && !s.Superseded.KeepsTradesOfClosedIDs:
-		s.sendDeclination(notice.Target, opener)
+		if s.sendDeclination(notice.Target, opener); known != nil {
+			s.removeInvitation(party, known)
+		}
 		return decoder.Err()
 	case known != nil:
 		s.removeInvitation(party, known)

@@ -22,6 +22,14 @@ func (s *Set) ReportOffers() {
 	}
 }
 
+// ReportInvitations repeats the invitation of each open trade. One from before format.Version4 has none, and
+// before format.Version5 a closed counterparty did not decline it.
+func (s *Set) ReportInvitations() {
+	for _, id := range slices.Sorted(s.OpenIDs) {
+		s.sendInvitation(s.rows.Find(id), StateOpen)
+	}
+}
+
 func (s *Set) reportOffer(tradeID uint64, party topology.PlayerID, offer []command.Amount) {
 	s.Messages.SendNotice(s.Shards.GetPlayerShard(party), &message.Notice{
 		Kind: message.KindTradeOffer, Player: party, Target: tradeID, Payload: command.AppendAmounts(nil, offer),

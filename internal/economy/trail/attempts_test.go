@@ -86,3 +86,17 @@ func TestTrailHasAnOperatorsDiscard(t *testing.T) {
 	w.RequireOperatorWrite("ok", w.EncodeOperatorWrite(w.NewKey(), "player: 'east:5' discard_deliveries {amounts {asset: 'ore' quantity: 5}}"))
 	requireTrail(w, "discard_deliveries east:5 OK")
 }
+
+func TestTrailHasAnAttemptUnderTheKeyOfAnEarlierID(t *testing.T) {
+	t.Parallel()
+	w := economytest.NewWorld(t, topology.Layout{{Name: "east", ShardCount: 1}}, 1)
+	w.RequireKeyedWrite("ok", "east:4", "ticket-1", "create_player {}")
+	w.RequireWrite("ok", "east:4", "move_player {new_player: 'east:5'}")
+	grant := w.EncodeOperatorWrite("ticket-1", fmt.Sprintf(grantFormat, 1))
+	for range 2 {
+		w.RequireRedirectedWrite("key_conflict", economytest.KeyedWrite{
+			Player: "east:5", Key: "ticket-1", Text: "create_player {}", Modify: func(request *command.Command) { *request = *grant },
+		})
+	}
+	requireTrail(w, "mint east:5 ERROR key_conflict")
+}

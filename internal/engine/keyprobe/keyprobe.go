@@ -1,56 +1,109 @@
-// Package keyprobe takes the write of a player who has moved to that player's previous IDs and back; see command.KeyProbe.
+// Package keyprobe does the part of a call that involves other IDs of a player who moves; see package inheritance.
 // A key's ID is a hash of the player, so only the node that has the key's text can ask for it under another ID.
 package keyprobe
 
 import (
-	"slices"
+	"time"
 
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 )
 
-// ReviseCall takes a submitted call that has a Result. If that is a step of a probe, it replaces the command and the shard, and returns true.
-func ReviseCall(call *rpc.Call, layout topology.Layout) (needsRepetition bool) {
-	if call.Result.Code != command.CodeNeedsKeyProbe && call.ProbeStack == nil {
-		return false // Nearly every call ends here, before write is zeroed.
-	}
-	var write command.Command
-	switch index := findReturnIndex(call); {
-	case call.Result.Code == command.CodeNeedsKeyProbe:
-		predecessor, overridesRejection := call.Result.GetNamedPlayer()
-		if write.Decode(call.Command) != nil || len(call.IdempotencyKey) == 0 || int(predecessor.Region) >= len(layout) {
-			call.SetFailure(command.CodeUnavailable)
-			return false
-		}
-		call.ProbeStack = append(call.ProbeStack, rpc.ProbedCommand{Command: call.Command, OverridesRejection: overridesRejection})
-		write.SetKey(predecessor, string(call.IdempotencyKey))
-		write.KeyProbe, write.OperatorRequest = command.KeyIsProbe, nil // A probe is no attempt for the trail.
-	case index >= 0:
-		if write.Decode(call.ProbeStack[index].Command) != nil {
-			call.SetFailure(command.CodeUnavailable)
-			return false
-		}
-		call.ProbeStack = call.ProbeStack[:index]
-		write.KeyProbe |= command.KeyIsProbed
+// Router is the part of router.Router that a probe uses.
+type Router interface {
+	SubmitInternal(*rpc.Call)
+	ResumeCall(*rpc.Call)
+	CompleteCall(*rpc.Call)
+}
+
+// probe has a suspended call.
+type probe struct {
+	router Router
+	layout topology.Layout
+	call   *rpc.Call
+}
+
+// SuspendCall takes a submitted call that has a Result. If the answer needs other IDs, it returns
+// true, and passes the call to router again once it has asked them.
+func SuspendCall(call *rpc.Call, layout topology.Layout, router Router, now time.Duration) bool {
+	var start func(probe)
+	switch step := call.Result.GetProbeStep(); {
+	case step == command.ProbeStepInheritance:
+		start = probe.inheritForWrite
+	case step == command.ProbeStepAnnouncement:
+		start = probe.announceMove
+	case call.Response.GetError().GetCode() == command.CodeNeedsKeyProbe.String():
+		start = probe.inheritForStatus
+	case !call.HasCurrentPlayer && mayNameRedeemer(call):
+		start = probe.followRedeemer
 	default:
 		return false
 	}
-	call.Shard = layout.GetShardMap().GetPlayerShard(write.Player)
-	call.SetCommand(write.Append(nil))
+	call.EnterStage(rpc.StageRemoteShard, now)
+	start(probe{router, layout, call})
 	return true
 }
 
-// findReturnIndex returns the element of call.ProbeStack with which the call continues after its Result, or -1.
-func findReturnIndex(call *rpc.Call) int {
-	switch code := call.Result.Code; {
-	case call.ProbeStack == nil:
-		return -1
-	// The last two codes are recorded for a write that has reached a previous ID after the move, and so has not executed.
-	case code == command.CodeKeyIsUnused || code == command.CodePlayerMoved || code == command.CodePlayerErased:
-		return len(call.ProbeStack) - 1
-	case code.Outcome() == command.OutcomeRejected:
-		return slices.IndexFunc(call.ProbeStack, func(probed rpc.ProbedCommand) bool { return probed.OverridesRejection })
+// callback is an rpc.Receiver of one call.
+type callback struct{ done func(*rpc.Call) }
+
+func (c *callback) Complete(calls []*rpc.Call) { c.done(calls[0]) }
+
+// submitCall sends step to the shard of player.
+func (p probe) submitCall(player topology.PlayerID, step *rpc.Call, done func(*rpc.Call)) {
+	if step.Receiver = (&callback{done}); int(player.Region) >= len(p.layout) {
+		step.SetFailure(command.CodeUnavailable) // The region was added while the call was suspended.
+		done(step)
+		return
 	}
-	return -1
+	step.Shard = p.layout.GetShardMap().GetPlayerShard(player)
+	p.router.SubmitInternal(step)
+}
+
+func (p probe) submitRead(player topology.PlayerID, query *sunreachv1.ReadRequest, done func(*rpc.Call)) {
+	p.submitCall(player, &rpc.Call{Query: query}, done)
+}
+
+// refuseCall completes the call with the refusal that a step got, or else as unavailable.
+func (p probe) refuseCall(failure command.Result) {
+	if p.call.Result = failure; failure.GetOutcome() != command.OutcomeRefused {
+		p.call.SetFailure(command.CodeUnavailable)
+	}
+	p.call.SetResponse(nil)
+	p.router.CompleteCall(p.call)
+}
+
+// decodeWrite returns the call's command, or refuses the call and returns nil.
+func (p probe) decodeWrite() *command.Command {
+	write := new(command.Command)
+	if write.Decode(p.call.Command) != nil || len(p.call.IdempotencyKey) == 0 {
+		p.refuseCall(command.NewResult(command.CodeUnavailable))
+		return nil
+	}
+	return write
+}
+
+func (p probe) resumeWrite(write *command.Command) {
+	p.call.SetCommand(write.Append(nil))
+	p.router.ResumeCall(p.call)
+}
+
+// announceMove lets the new ID's shard commit an announcement before the move can become pending.
+func (p probe) announceMove() {
+	move := p.decodeWrite()
+	if move == nil {
+		return
+	}
+	announcement := command.Command{Operation: move.Operation, Caller: move.Caller, Counterparty: move.Player, KeyProbe: command.MoveIsAnnouncement}
+	announcement.Player, announcement.Key, announcement.MayUseDiskReserve = move.Counterparty, move.Key, move.MayUseDiskReserve
+	p.submitCall(announcement.Player, &rpc.Call{Command: announcement.Append(nil)}, func(step *rpc.Call) {
+		if step.Result.Code != command.CodeOK {
+			p.refuseCall(step.Result)
+			return
+		}
+		move.KeyProbe |= command.MoveIsAnnounced
+		p.resumeWrite(move)
+	})
 }

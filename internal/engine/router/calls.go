@@ -76,9 +76,9 @@ func (r *Router) RouteCall(call *rpc.Call) {
 // as long as its first copy had for a result. That also bounds the repeats on a flapping path.
 func getRoutingDeadline(call *rpc.Call) time.Duration {
 	if call.IsRedirected {
-		return call.SubmittedAt + call.Wait + rpc.ForwardingTimeout
+		return max(call.SubmittedAt+call.Wait, call.ResumedAt) + rpc.ForwardingTimeout
 	}
-	return call.SubmittedAt + routingTimeout
+	return max(call.SubmittedAt, call.ResumedAt) + routingTimeout
 }
 
 // DeferCall routes call again after the next route change or tick.
@@ -91,6 +91,12 @@ func (r *Router) DeferCall(call *rpc.Call) {
 func (r *Router) RepeatCall(call *rpc.Call) {
 	r.DeferCall(call)
 	r.ScheduleRetry()
+}
+
+// ResumeCall repeats a call that Config.SuspendCall has taken, with a new routing timeout.
+func (r *Router) ResumeCall(call *rpc.Call) {
+	call.Result, call.ResumedAt = command.Result{}, r.node.Now
+	r.RepeatCall(call)
 }
 
 // ScheduleRetry makes the next RetryDeferred route the deferred calls and segments again.
@@ -126,6 +132,9 @@ func isTransient(result *command.Result) bool {
 
 // CompleteCall returns call, which has its Result, to its origin, unless that Result asks for a repetition.
 func (r *Router) CompleteCall(call *rpc.Call) {
+	if call.Origin == 0 && r.config.SuspendCall(call) {
+		return
+	}
 	isRedirect := call.Result.Code == command.CodeKeyRedirect
 	if isRedirect {
 		call.SetCommand(command.ReplaceKey(call.Command, call.Result.GetRedirectKey()))

@@ -44,6 +44,8 @@ type Config struct {
 	PrepareCall func(*rpc.Call) bool
 	// ReviseCall runs when a submitted call has a Result, which it may change. If it returns true, it has replaced the command, and the call is repeated.
 	ReviseCall func(*rpc.Call) bool
+	// SuspendCall precedes ReviseCall. If it returns true, it has taken the call, and passes it to ResumeCall or CompleteCall.
+	SuspendCall func(*rpc.Call) bool
 	// OnLeader, if set, is called when the presumed leader of a shard changes.
 	OnLeader func(topology.ShardID, topology.NodeID)
 	// OnForwardedCall, if set, is called when a call that another node has sent is complete. It must not block.

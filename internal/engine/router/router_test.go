@@ -59,6 +59,7 @@ func newTestWorld(t *testing.T, maxDirectNodeCount int) *testWorld {
 		added := New(Config{
 			Node: node, Peers: peers, Health: health.NewReachability(node.ID, world, 0), Random: rand.New(rand.NewPCG(1, 2)), MaxDirectNodeCount: maxDirectNodeCount,
 			PrepareCall: func(*rpc.Call) bool { return true }, ReviseCall: func(*rpc.Call) bool { return false },
+			SuspendCall: func(*rpc.Call) bool { return false },
 		})
 		w.nodes[node.ID] = &testNode{router: added}
 		peers.InstallWorld()

@@ -71,6 +71,8 @@ type Attempt struct {
 	// ProbeStack is nil, or has the commands that probes of package keyprobe have replaced, the client's first.
 	ProbeStack  []ProbedCommand
 	SubmittedAt time.Duration
+	// ResumedAt is zero, or when the last step of package keyprobe has ended. The routing timeout starts again then.
+	ResumedAt time.Duration
 	// Deadline ends the wait for a forwarded call's result.
 	Deadline time.Duration
 	// ForwardID and ForwardedTo describe the last forwarding from this node, if any.
@@ -91,6 +93,8 @@ type Attempt struct {
 	IsTargetAbsent bool
 	// HasAwaitedTarget is set once the call was repeated because its target may have reached its shard during such a lookup.
 	HasAwaitedTarget bool
+	// HasCurrentPlayer is set once package keyprobe has followed the moves of the player that the answer names.
+	HasCurrentPlayer bool
 	// HasStages is set by EndStages.
 	HasStages  bool
 	stage      Stage

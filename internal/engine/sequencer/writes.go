@@ -86,7 +86,7 @@ func (s *Sequencer) enqueueWrite(write acceptedWrite) {
 	// The disk's reserve is for reads, for the answers to requests in progress, and for an operator who shortens a retention.
 	call, lacksDiskSpace := write.call, s.lacksDiskSpace()
 	switch {
-	case write.isOverLimit || lacksDiskSpace && !mayUseDiskReserve(&call.Header) || s.hasCheckpointBacklog && write.cost >= minCostlyWriteCost:
+	case write.isOverLimit || lacksDiskSpace && !mayUseDiskReserve(call) || s.hasCheckpointBacklog && write.cost >= minCostlyWriteCost:
 		s.shedCall(call)
 	case !s.isKeyTimeUncertain(call.Header.Key):
 		call.EnterStage(rpc.StageQueue, s.node.Now)
@@ -100,9 +100,15 @@ func (s *Sequencer) lacksDiskSpace() bool {
 	return s.shared.Log.IsDiskNearlyFull() || s.needsNearlyFullFollower
 }
 
-// mayUseDiskReserve includes the abandon_key under account 0 with which the command line starts a switch.
-func mayUseDiskReserve(header *command.Header) bool {
-	return header.Operation.IsOperator() || header.Operation == command.OperationAbandonKey && header.Player.Account == 0
+// mayUseDiskReserve reports whether call is an operator's. Before format.Version5 a command does not say that, so this
+// includes the operations that only operators have, and the abandon_key under account 0 with which the command line starts a switch.
+func mayUseDiskReserve(call *rpc.Call) bool {
+	header := &call.Header
+	if header.Operation.IsOperator() || header.Operation == command.OperationAbandonKey && header.Player.Account == 0 {
+		return true
+	}
+	var write command.Command
+	return write.Decode(call.Command) == nil && write.MayUseDiskReserve
 }
 
 // isLikelyDuplicate spares first attempts a lookup on the event loop. Clients

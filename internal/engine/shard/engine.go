@@ -121,7 +121,7 @@ func NewEngine(config Config) (*Engine, error) {
 	e := &Engine{config: config, node: node, health: health.NewReachability(node.ID, hostConfig.World, 0), peers: peer.NewSet(node, config.Send)}
 	e.router = router.New(router.Config{
 		Node: node, Peers: e.peers, Health: e.health, Random: hostConfig.Random, MaxDirectNodeCount: config.MaxDirectNodeCount,
-		PrepareCall: e.prepareCall, ReviseCall: e.reviseCall, OnLeader: config.OnLeader,
+		PrepareCall: e.prepareCall, ReviseCall: e.reviseCall, SuspendCall: e.suspendCall, OnLeader: config.OnLeader,
 		OnForwardedCall: config.OnForwardedCall,
 	})
 	e.buyDates = buydate.NewDater(node, e.peers, e.router.HasReplica)
@@ -176,7 +176,18 @@ func (e *Engine) prepareCall(call *rpc.Call) bool {
 }
 
 func (e *Engine) reviseCall(call *rpc.Call) bool {
-	return e.buyDates.CorrectDate(call) || keyprobe.ReviseCall(call, e.GetWorld().Regions)
+	if e.buyDates.CorrectDate(call) {
+		return true
+	}
+	needsRepetition := keyprobe.ReviseCall(call, e.GetWorld().Regions)
+	if needsRepetition {
+		call.ResumedAt = e.node.Now
+	}
+	return needsRepetition
+}
+
+func (e *Engine) suspendCall(call *rpc.Call) bool {
+	return keyprobe.SuspendCall(call, e.node.World.Regions, e.router, e.node.Now)
 }
 
 // Flush ends a cycle: it proposes, replicates, applies, answers and sends.

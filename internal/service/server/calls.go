@@ -92,7 +92,9 @@ func (b *callBuilder) buildWrite(call *rpc.Call, request *sunreachv1.WriteReques
 	if isLookupOnly {
 		translated.NotAfter = 1
 	}
-	translated.Caller = b.principal.GetCaller()
+	if translated.Caller = b.principal.GetCaller(); b.translator.HasOperatorToken && !b.isBulk && !request.GetBulk() {
+		translated.AllowDiskReserve(b.translator.Version)
+	}
 	call.Shard, call.Wait = b.translator.Layout.GetShardMap().GetPlayerShard(translated.Player), protocol.GetWait(request)
 	call.SetCommand(translated.Append(call.Command[:0]))
 	call.MintsNoItem = b.translator.GetUniqueMintCount() == 0 && len(translated.Updates) == 0

@@ -84,7 +84,7 @@ func (e *LedgerEncoder) appendFields(buffer []byte, entry *ledger.Entry, mayPrec
 		buffer = e.appendPlayer(buffer, entryFieldCounterparty, entry.Counterparty)
 	}
 	if buffer = appendNumberField(buffer, entryFieldReferenceID, entry.Reference); entry.Corrects != 0 {
-		buffer = appendNumberField(buffer, entryFieldCorrectedEntryID, topology.NewObjectID(e.Shard, entry.Corrects))
+		buffer = appendNumberField(buffer, entryFieldCorrectedEntryID, ledger.GetCorrectedID(e.Shard, entry.Corrects))
 	}
 	buffer = appendNumberField(buffer, entryFieldMayPrecedeStart, protowire.EncodeBool(mayPrecedeStart))
 	buffer = appendNumberField(buffer, entryFieldHasOperatorReason, protowire.EncodeBool(entry.HasOperatorReason))

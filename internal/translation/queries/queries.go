@@ -94,6 +94,8 @@ type DiskQuery = func(kv.Reader) (*sunreachv1.ReadResponse, error)
 // needed, a DiskQuery. A read that fails has a response with an error.
 func (r *Reader) Query(request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, DiskQuery) {
 	switch query := request.GetQuery().(type) {
+	case nil:
+		return r.queryInheritance(request)
 	case *sunreachv1.ReadRequest_GetPlayer:
 		return r.queryPlayer(query.GetPlayer), nil
 	case *sunreachv1.ReadRequest_GetListing:

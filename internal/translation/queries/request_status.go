@@ -3,8 +3,12 @@ package queries
 import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/account"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/idempotency"
+	"github.com/sulvane/sunreach/internal/economy/inheritance"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -19,8 +23,13 @@ type keyLookup struct {
 type statusLookup struct {
 	spelledID, canonicalID, variantID command.KeyID
 	byID                              map[command.KeyID]keyLookup
-	reader                            kv.Reader
-	err                               error
+	needsDisk                         bool
+	// successor is zero unless the player has moved.
+	successor topology.PlayerID
+	// inherited is nil, or has the records of the player's earlier IDs.
+	inherited *inheritance.Inheritance
+	reader    kv.Reader
+	err       error
 }
 
 func (r *Reader) queryRequestStatus(request *sunreachv1.GetRequestStatusRequest) (*sunreachv1.ReadResponse, DiskQuery) {
@@ -28,10 +37,41 @@ func (r *Reader) queryRequestStatus(request *sunreachv1.GetRequestStatusRequest)
 	if failure != nil {
 		return failure, nil
 	}
-	formatter, key := r.getFormatter(), request.GetIdempotencyKey()
-	lookups := statusLookup{spelledID: command.NewKeyID(player, key), canonicalID: command.NewCanonicalKeyID(player, key), byID: map[command.KeyID]keyLookup{}}
+	return r.queryKeyStatus(player, request.GetIdempotencyKey(), request.GetIncludePlayerWrites(), nil)
+}
+
+// queryKeyStatus answers with command.CodeNeedsKeyProbe if inherited is nil and an earlier ID may have the answer.
+func (r *Reader) queryKeyStatus(player topology.PlayerID, key string, includesPlayer bool, inherited *inheritance.Inheritance) (*sunreachv1.ReadResponse, DiskQuery) {
+	formatter, lookups, refusal := r.getFormatter(), r.startStatusLookup(player, key), command.Passed
+	if lookups.inherited = inherited; r.Accounts.MayInherit(player.Account) {
+		refusal = r.Accounts.CheckInheritance(player.Account, lookups.spelledID, inherited, false)
+	}
+	return finishQuery(lookups.needsDisk, func(reader kv.Reader) (*sunreachv1.ReadResponse, error) {
+		lookups.reader = reader
+		found, failure := lookups.findAnswer(includesPlayer), command.NewResult(command.CodeKeyNotFound)
+		isAnsweredLocally := found.status.HasRecord() && account.IsConclusive(&found.record) && (found.record.IsByPlayer || !includesPlayer)
+		switch {
+		case lookups.err != nil:
+			return nil, lookups.err
+		case refusal.Code != 0 && !isAnsweredLocally:
+			failure = refusal
+		case lookups.successor != topology.PlayerID{} && (!found.status.HasRecord() || found.record.IsByPlayer && !includesPlayer):
+			failure = command.NewPlayerResult(command.CodePlayerMoved, lookups.successor, true) // The write may have executed there.
+		case found.record.IsByPlayer && !includesPlayer:
+			failure.MarkPlayerWrite()
+		default:
+			return formatter.buildStatusResponse(key, found.record, found.status), nil
+		}
+		return &sunreachv1.ReadResponse{Error: protocol.BuildResultError(&failure, formatter.Layout, formatter.Catalog)}, nil
+	})
+}
+
+func (r *Reader) startStatusLookup(player topology.PlayerID, key string) *statusLookup {
+	lookups := &statusLookup{spelledID: command.NewKeyID(player, key), canonicalID: command.NewCanonicalKeyID(player, key), byID: map[command.KeyID]keyLookup{}}
 	lookups.variantID = command.NewVariantKeyID(player, key)
-	needsDisk := false
+	if current := r.Holdings.GetAccount(r.Holdings.FindPlayer(player.Account)); current.Standing == holdings.StandingMoved {
+		lookups.successor = current.Successor
+	}
 	for _, spelling := range [...]command.KeyID{lookups.spelledID, lookups.canonicalID, lookups.variantID} {
 		if spelling == (command.KeyID{}) {
 			continue
@@ -39,27 +79,10 @@ func (r *Reader) queryRequestStatus(request *sunreachv1.GetRequestStatusRequest)
 		for _, id := range [...]command.KeyID{spelling, spelling.GetServiceID()} {
 			var lookup keyLookup
 			lookup.record, lookup.status, lookup.findOnDisk = r.Keys.Find(id)
-			lookups.byID[id], needsDisk = lookup, needsDisk || lookup.findOnDisk != nil
+			lookups.byID[id], lookups.needsDisk = lookup, lookups.needsDisk || lookup.findOnDisk != nil
 		}
 	}
-	query := func(reader kv.Reader) (*sunreachv1.ReadResponse, error) {
-		lookups.reader = reader
-		found := lookups.findAnswer(request.GetIncludePlayerWrites())
-		switch {
-		case lookups.err != nil:
-			return nil, lookups.err
-		case found.record.IsByPlayer && !request.GetIncludePlayerWrites():
-			notFound := command.NewResult(command.CodeKeyNotFound)
-			notFound.MarkPlayerWrite()
-			return &sunreachv1.ReadResponse{Error: protocol.BuildResultError(&notFound, formatter.Layout, formatter.Catalog)}, nil
-		}
-		return formatter.buildStatusResponse(key, found.record, found.status), nil
-	}
-	if needsDisk {
-		return nil, query
-	}
-	response, _ := query(nil) // Only the disk can fail.
-	return response, nil
+	return lookups
 }
 
 // findID returns the completed lookup of id, which has idempotency.StatusNew for an absent spelling.
@@ -68,22 +91,40 @@ func (s *statusLookup) findID(id command.KeyID) keyLookup {
 	if lookup.findOnDisk != nil && s.err == nil {
 		lookup.record, lookup.status, s.err = lookup.findOnDisk(s.reader)
 	}
+	if s.successor != (topology.PlayerID{}) {
+		account.RestoreSuccessor(&lookup.record.Result, s.successor)
+	}
+	if s.inherited != nil {
+		lookup.status = s.inherited.Override(id, &lookup.record, lookup.status)
+	}
 	return lookup
+}
+
+// findFirst returns the key's first record in any spelling, and the ID whose service ID belongs to it.
+func (s *statusLookup) findFirst() (id command.KeyID, found keyLookup) {
+	id, found = s.spelledID, s.findID(s.spelledID)
+	if s.canonicalID != (command.KeyID{}) && (found.status == idempotency.StatusNew || found.record.IsAlias()) {
+		id, found = s.canonicalID, s.findID(s.canonicalID)
+	}
+	if found.status == idempotency.StatusNew {
+		if variant := s.findID(s.variantID); variant.status.HasRecord() && variant.record.IsFromVersion1() {
+			return id, variant
+		}
+	}
+	return id, found
+}
+
+func (s *statusLookup) findKey() inheritance.Key {
+	id, first := s.findFirst()
+	service := s.findID(id.GetServiceID())
+	return inheritance.Key{First: inheritance.Slot{Record: first.record, Status: first.status}, Service: inheritance.Slot{Record: service.record, Status: service.status}}
 }
 
 // findAnswer visits the IDs of the key in the order in which abandon_key would.
 // Without includesPlayer, it returns a player's record only if the key has no service's.
 func (s *statusLookup) findAnswer(includesPlayer bool) keyLookup {
-	id := s.spelledID
-	found := s.findID(id)
-	if s.canonicalID != (command.KeyID{}) && (found.status == idempotency.StatusNew || found.record.IsAlias()) {
-		id, found = s.canonicalID, s.findID(s.canonicalID)
-	}
+	id, found := s.findFirst()
 	switch {
-	case found.status == idempotency.StatusNew:
-		if variant := s.findID(s.variantID); variant.status.HasRecord() && variant.record.IsFromVersion1() {
-			return variant
-		}
 	case found.status == idempotency.StatusExpired, found.record.IsByPlayer && !includesPlayer:
 		if service := s.findID(id.GetServiceID()); service.status != idempotency.StatusNew {
 			return service

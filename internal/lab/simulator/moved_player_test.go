@@ -1,0 +1,106 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
+)
+
+const movedMint = `mint{reason:"loot" amounts{asset:"gold" quantity:1}}`
+
+// runMovesCase moves a player moveCount times within the first region, and then to the second.
+func runMovesCase(t *testing.T, version format.Version, moveCount int, body func(s *script, player string)) {
+	reportFailures(t, runCaseVariantAt(version, 0, func(s *script) {
+		player := s.sender
+		for index := range moveCount + 1 {
+			newID := s.world.Regions.FormatPlayer(topology.PlayerID{Region: topology.RegionID(index / moveCount), Account: uint64(7000 + index)})
+			s.requireWrite(player, `move_player{new_player:%q}`, newID)
+			s.runFor(time.Second)
+			player = newID
+		}
+		body(s, player)
+	}))
+}
+
+func (s *script) beginOpaqueMint(player, key string, isRepeat bool) *firstAttempt {
+	request := s.newRequest(player, movedMint)
+	request.IdempotencyKey = key
+	return s.beginAttempt(write{request: request, entry: s.findLeader(s.getShard(player)), isRepeat: isRepeat})
+}
+
+func TestTimeOfAKeyLookupDoesNotGrowWithTheMoves(t *testing.T) {
+	t.Parallel()
+	var latencies []time.Duration
+	for _, moveCount := range []int{1, 20} {
+		runMovesCase(t, format.Latest, moveCount, func(s *script, player string) {
+			mint := s.beginOpaqueMint(player, "opaque", false)
+			s.requireOutcome(mint, outcomeOK, "")
+			latencies = append(latencies, mint.latency)
+		})
+	}
+	if t.Log("simulated latencies:", latencies); len(latencies) == 2 && latencies[1] > 4*latencies[0] {
+		t.Errorf("latencies=%v for 2 and 21 earlier IDs, expected a difference of jitter only", latencies)
+	}
+}
+
+func TestProbeOfVersion4OutlastsTheRoutingTimeout(t *testing.T) {
+	t.Parallel()
+	runMovesCase(t, format.Version4, 4, func(s *script, player string) {
+		mint := s.beginOpaqueMint(player, "opaque", false)
+		s.requireOutcome(mint, outcomeOK, "")
+		t.Log("simulated latency:", mint.latency)
+	})
+}
+
+func TestEarlierRegionIsNeededOnlyToReadANewKey(t *testing.T) {
+	t.Parallel()
+	runMovesCase(t, format.Latest, 1, func(s *script, player string) {
+		setDisks := func(isNearlyFull bool) {
+			for _, member := range s.machines {
+				member.isDiskNearlyFull = isNearlyFull && member.region == 0
+			}
+			s.runFor(time.Second)
+		}
+		setDisks(true)
+		s.requireOutcome(s.beginOpaqueMint(player, "first", false), outcomeOK, "")
+		setDisks(false)
+
+		heal := s.cutRegions()
+		s.runFor(5 * time.Second)
+		s.requireOutcome(s.beginOpaqueMint(player, "first", true), outcomeOK, "")
+		s.requireOutcome(s.beginOpaqueMint(player, "second", false), sunreachv1.Outcome_OUTCOME_REFUSED, "region_unreachable")
+		heal()
+	})
+}
+
+func TestCellWithNearlyFullDisksServesAnyWriteOfAnOperator(t *testing.T) {
+	t.Parallel()
+	runCase(t, func(s *script) {
+		cell := s.getCell()
+		for _, member := range cell {
+			member.isDiskNearlyFull = true
+		}
+		s.runFor(time.Second)
+		for isOperator, expected := range []command.Code{command.CodeOverloaded, command.CodeKeyAbandoned} {
+			var abandonment command.Command
+			owner, encoded := s.encodeWrite(s.newRequest(s.sender, "abandon_key{}"))
+			s.requireNoError(abandonment.Decode(encoded))
+			if isOperator == 1 {
+				abandonment.AllowDiskReserve(format.Latest)
+			}
+			var code command.Code
+			s.sendCall(cell[0], &rpc.Call{Shard: owner, Command: abandonment.Append(nil)}, func(call *rpc.Call) { code = call.Result.Code })
+			if s.runFor(time.Second); code != expected {
+				s.failRun("abandon_key has code=%s, expected %s", code, expected)
+			}
+		}
+		for _, member := range cell {
+			member.isDiskNearlyFull = false
+		}
+	})
+}
