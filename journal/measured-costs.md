@@ -13,6 +13,8 @@
 | A search | At most 16 times its estimate | At most 16 times its last charge, so repeated ones reach their cost |
 | A postponed read | Its last attempt | All attempts |
 | A call that its caller has abandoned | Nothing | Its cost, against a player's rate |
+| A page of the catalog | Nothing, for up to 4 MiB and more | A scan, by its size, which is at most about 1 MiB |
+| The pages that a player's stream reads for `after_versions` | Nothing | They wait for the player's rate |
 
 **Options for writes.**
 
@@ -26,3 +28,5 @@ A measured cost comes too late for the first requests of a job, so an erasure an
 One request takes at most a second of it, because a search's time includes waits for a processor. Read-only tokens have no rate; the corrected estimates slow them.
 
 The sizes of the units come from the existing estimates and from reading, and were not calibrated against CPU time.
+
+**Still charged by an estimate.** A read-only token's `after_versions`, which only the leader's queue of scans bounds. An item's history, for which a shard that the item has left reads all of its entries there.

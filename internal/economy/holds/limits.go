@@ -45,6 +45,7 @@ func (t *Table) getRefundLimits(request *command.Command, owner *holdings.Player
 		if t.refundLimitCounts[owner.Key] > 0 {
 			for id := range t.holdings.IndexedIDs(owner, holdings.IndexPendingHolds, 0) {
 				assetLimits = assetLimits.Max(t.getAssetRefundLimits(t.rows.Find(id), debit.Asset))
+				t.context.SkippedRowCount++
 			}
 		}
 		if limits = limits.Max(assetLimits); stacks != nil {

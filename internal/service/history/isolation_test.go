@@ -5,8 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
+	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/service/limits"
 )
 
 // reopenStreams opens a stream of oceania:1 every 50 ms, from each of sequences in turn, until the test ends. Each stays open for 400 ms.
@@ -76,4 +80,29 @@ func TestSubscriptionsOfTheSameAccountsCopyNoLists(t *testing.T) {
 	if allocationCount > 10 || len(table.subscriptions[0]) != 100 {
 		t.Errorf("allocationCount=%v and subscriptionCount=%d, expected at most 10, and 100", allocationCount, len(table.subscriptions[0]))
 	}
+}
+
+func TestBackfillOfAPlayerTokenIsPacedByItsRate(t *testing.T) {
+	t.Parallel()
+	virtualtime.RunTest(t, func(t *testing.T) {
+		const entryCount = 20_000
+		t.Cleanup(waitForReads)
+		w := newFinalizedWorld(t)
+		for range entryCount / 1000 {
+			w.mintAsset("oceania:1", "sunblade", 1000)
+		}
+		// That is 2,000 entries a second, after a burst of 10,000.
+		account := limits.NewAccounts(limits.Config{PlayerRequestsPerSecond: 1}).Open(auth.RolePlayer, "oceania:1")
+		events := openStream(t, func(request *sunreachv1.StreamEventsRequest, output grpc.ServerStreamingServer[sunreachv1.LedgerBatch]) error {
+			ctx := limits.NewContext(output.Context(), account)
+			opened, err := newEventStream(ctx, w.service.reader, w, request)
+			if err != nil {
+				return err
+			}
+			return opened.run(ctx, output.Send)
+		}, &sunreachv1.StreamEventsRequest{Players: []string{"oceania:1"}, AfterVersions: map[string]uint64{"oceania:1": 0}})
+		if earlyCount, lateCount := len(events.receiveEntries(4*time.Second)), len(events.receiveEntries(20*time.Second)); earlyCount != 0 || lateCount != entryCount {
+			t.Errorf("the stream has %d entries in 4 s and %d later, expected 0 and %d", earlyCount, lateCount, entryCount)
+		}
+	})
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/service/limits"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -27,6 +28,8 @@ const (
 	// minVersionSkip is more than a player has changes without an entry in a row, and less than a restore adds to its next version.
 	minVersionSkip     = 1 << 16
 	backfillRetryDelay = 250 * time.Millisecond
+	// backfillEntriesPerCostUnit is what the pages count against the rate of a player's token.
+	backfillEntriesPerCostUnit = 4
 )
 
 // playerStart selects a player's unsent entries, whatever the position of the player's shard.
@@ -222,6 +225,7 @@ func (b *backfill) readPage(ctx context.Context, token string) (*sunreachv1.Ledg
 		request.PageSize = firstBackfillPageSize
 	}
 	response, err := b.readShard(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListLedgerEntries{ListLedgerEntries: request}})
+	limits.WaitForWork(ctx, uint32(1+len(response.GetLedgerEntryPage().GetEntries())/backfillEntriesPerCostUnit))
 	for _, entry := range response.GetLedgerEntryPage().GetEntries() {
 		if version := entry.GetVersion(); version == b.afterVersion {
 			b.hasStartEntry = true

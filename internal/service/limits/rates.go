@@ -1,6 +1,7 @@
 package limits
 
 import (
+	"context"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -29,6 +30,10 @@ func newPlayerRates(requestsPerSecond int) *playerRates {
 	}
 }
 
+func (r *playerRates) boundWork(cost uint32) int {
+	return min(int(cost), maxWorkSeconds*int(r.work.Limit()))
+}
+
 // admitRequest counts a request against the rate of an account that has one.
 func (a *Account) admitRequest() error {
 	if a.rate.work.Tokens() < 0 {
@@ -43,6 +48,16 @@ func (a *Account) admitRequest() error {
 // ChargeWork counts the cost of a completed request, in units of service/scheduler, against the caller's rate, if it has one. It may follow Close.
 func (a *Account) ChargeWork(cost uint32) {
 	if a.rate != nil {
-		a.rate.work.ReserveN(time.Now(), min(int(cost), maxWorkSeconds*int(a.rate.work.Limit())))
+		a.rate.work.ReserveN(time.Now(), a.rate.boundWork(cost))
+	}
+}
+
+// WaitForWork is ChargeWork for a step of an open stream of the caller of ctx. It waits until the rate has paid for the step, or ctx ends.
+func WaitForWork(ctx context.Context, cost uint32) {
+	if account, found := ctx.Value(accountKey{}).(*Account); found && account.rate != nil {
+		select {
+		case <-time.After(account.rate.work.ReserveN(time.Now(), account.rate.boundWork(cost)).Delay()):
+		case <-ctx.Done():
+		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/superseded"
+	"github.com/sulvane/sunreach/internal/service/scheduler"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -55,7 +56,17 @@ func (e *economyService) ListAssets(ctx context.Context, request *sunreachv1.Lis
 	if err != nil {
 		return nil, err
 	}
-	page, start, end := protocol.BuildCatalogPage(assets, catalog.AssetID(firstID), int(cmp.Or(request.GetPageSize(), maxPageSize)))
+	pageSize := int(cmp.Or(request.GetPageSize(), maxPageSize))
+	if !request.GetNamesOnly() {
+		var sizeBytes int
+		pageSize, sizeBytes = fitCatalogPage(assets, catalog.AssetID(firstID), pageSize)
+		ticket := e.server.openFixedCostTicket(ctx, scheduler.ClassScan, scanCost+sizeBytes/diskBytesPerUnit)
+		if ticket == nil {
+			return nil, errNodeOverloaded
+		}
+		defer ticket.close()
+	}
+	page, start, end := protocol.BuildCatalogPage(assets, catalog.AssetID(firstID), pageSize)
 	if request.GetNamesOnly() {
 		page.ProtoReflect().SetUnknown(e.server.assetNames.getRows(assets, start, end))
 	} else {
@@ -66,6 +77,20 @@ func (e *economyService) ListAssets(ctx context.Context, request *sunreachv1.Lis
 		page.NameChecksum = assets.GetNameChecksum()
 	}
 	return page, nil
+}
+
+// maxCatalogPageSizeBytes keeps a page of assets with many translations or properties below the 4 MiB that gRPC clients accept by default.
+const maxCatalogPageSizeBytes = 1 << 20
+
+// fitCatalogPage returns how many of maxCount assets from firstID on a page has, and about their size.
+func fitCatalogPage(source *catalog.Catalog, firstID catalog.AssetID, maxCount int) (count, sizeBytes int) {
+	ids := source.ListIDs()
+	start, _ := slices.BinarySearch(ids, firstID)
+	for ; count < min(maxCount, len(ids)-start) && sizeBytes < maxCatalogPageSizeBytes; count++ {
+		asset := source.GetAsset(ids[start+count])
+		sizeBytes += len(asset.Name) + len(asset.DisplayName) + len(asset.Category) + len(asset.DisplayNames) + len(asset.Properties)
+	}
+	return count, sizeBytes
 }
 
 var catalogAssetsField = grpccodec.GetFieldNumber[*sunreachv1.CatalogPage]("assets")

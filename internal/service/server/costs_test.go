@@ -2,12 +2,14 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"strings"
 	"testing"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
@@ -61,4 +63,42 @@ func TestEstimateOfASearchCountsWordsHoweverTheyAreSeparated(t *testing.T) {
 			t.Errorf("name=%q has estimate=%d, expected %d", search.GetName(), charge.Estimate, searchCost+100)
 		}
 	}
+}
+
+// translatedBackend has a catalog of its own.
+type translatedBackend struct {
+	costlyBackend
+	assets *catalog.Catalog
+}
+
+func (b *translatedBackend) GetCatalog() *catalog.Catalog { return b.assets }
+
+func TestPagesOfATranslatedCatalogFitInAMessage(t *testing.T) {
+	t.Parallel()
+	translations, assets := map[string]string{}, make([]catalog.Asset, 1000)
+	for index := range 32 {
+		translations[fmt.Sprintf("de-%03d", index)] = strings.Repeat("a", 128)
+	}
+	for index := range assets {
+		assets[index] = catalog.Asset{
+			ID: catalog.AssetID(index + 1), Name: fmt.Sprint("token_", index), DisplayName: "Token", Category: "currency",
+			Kind: catalog.KindCurrency, BalanceLimit: 1, DisplayNames: catalog.NewTranslations(translations),
+		}
+	}
+	translated, err := catalog.New(catalog.GetDefault().GetRules(), assets)
+	if err != nil {
+		t.Fatal(err)
+	}
+	virtualtime.RunTest(t, func(t *testing.T) {
+		service := &economyService{server: New(Config{Backend: &translatedBackend{assets: translated}, Logger: slog.New(slog.DiscardHandler)})}
+		assetCount := 0
+		for page := new(sunreachv1.CatalogPage); assetCount == 0 || page.GetNextPageToken() != ""; assetCount += len(page.GetAssets()) {
+			if page, err = service.ListAssets(t.Context(), &sunreachv1.ListAssetsRequest{PageToken: page.GetNextPageToken()}); err != nil || page.SizeVT() > 2<<20 {
+				t.Fatalf("error=%v and size_bytes=%d, expected at most 2 MiB", err, page.SizeVT())
+			}
+		}
+		if time.Sleep(time.Minute); assetCount != len(assets) {
+			t.Errorf("the pages have %d assets, expected %d", assetCount, len(assets))
+		}
+	})
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
-	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/auth"
 	"github.com/sulvane/sunreach/internal/service/scheduler"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
@@ -53,12 +52,7 @@ func (s *Server) redactResponse(ctx context.Context, response any) (any, error) 
 
 // openLookupTicket charges the caller for the reads that redact its response. It returns nil for a refusal. The caller closes a ticket.
 func (s *Server) openLookupTicket(ctx context.Context, cost int) *unaryTicket {
-	ticket := s.newTicket(ctx)
-	if !ticket.waitForStart(ctx, &rpc.Call{Charge: rpc.Charge{Class: uint8(scheduler.ClassRead), Estimate: uint32(cost)}}) {
-		ticket.close()
-		return nil
-	}
-	return ticket
+	return s.openFixedCostTicket(ctx, scheduler.ClassRead, cost)
 }
 
 func needsRedactedCopy(response any, player string) bool {

@@ -153,6 +153,17 @@ func (s *Server) paceExport(ctx context.Context, fullMethod string, message any)
 	}
 }
 
+// openFixedCostTicket waits until work of a known cost may start, and counts it against the caller's rate. It returns nil for a refusal. The caller closes a ticket.
+func (s *Server) openFixedCostTicket(ctx context.Context, class scheduler.Class, cost int) *unaryTicket {
+	ticket, call := s.newTicket(ctx), &rpc.Call{Charge: rpc.Charge{Class: uint8(class), Estimate: uint32(cost)}}
+	if !ticket.waitForStart(ctx, call) {
+		ticket.close()
+		return nil
+	}
+	s.chargeAccount(ctx, call)
+	return ticket
+}
+
 // openTicket is shedLoad for a single request. It returns nil for a refusal. The caller closes a ticket.
 func (s *Server) openTicket(ctx context.Context, kind grpccodec.Kind, request grpccodec.Message) *unaryTicket {
 	ticket := s.newTicket(ctx)
