@@ -128,3 +128,4 @@ One file for each design decision: the problem, every option that was tried, its
 - [Deleted replicas, and shards between two cells](deleted-replicas.md)
 - [Hiding an erased player from player tokens](erased-players.md)
 - [Bounding the state between two checkpoints](unwritten-state.md)
+- [Charging a request what it used](measured-costs.md)

@@ -299,8 +299,8 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [K49: a cell of three is slow while one machine is down (open)](K49-cell-without-one-machine.md)
 - [K50: slow-node detection on real machines](K50-slow-node-detection.md)
 - [K6: `override` on an old disk loses acknowledged writes](K6-override-on-old-disk.md)
-- [A node that has to keep a copy fills its disk and exits (open)](kept-copy-fills-the-disk.md)
-- [A manifest whose last record is damaged on every replica is not repaired (open)](manifest-tail-damaged-on-every-replica.md)
+- [A node that has to keep a copy fills its disk and exits](kept-copy-fills-the-disk.md)
+- [A manifest whose last record is damaged on every replica is not repaired](manifest-tail-damaged-on-every-replica.md)
 - [A shard whose live state is damaged on every replica does not recover (open)](live-state-damaged-on-every-replica.md)
 - [`override` took effect, and failed with "nothing has changed"](override-reports-no-change.md)
 - [One flipped bit stopped a cell that had a node down](reopened-store-stops-cell.md)
@@ -531,3 +531,16 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [tombstone-2: a departing voter on an empty disk was shown as ready](tombstone-2-emptied-departing-voter.md)
 - [tombstone-3: an emptied departing node ended the quarantine of an old disk](tombstone-3-emptied-departing-node.md)
 - [topology4-6: `token rotate --asymmetric` before finalization ended the option to roll back](topology4-6-asymmetric-key-ends-rollback.md)
+- [U10: a second import under the default name looked like a success](U10-second-import-pays-nothing.md)
+- [U13: a large store was ready before its history was scrubbed](U13-ready-before-history-is-scrubbed.md)
+- [U137: postponed `list_drops` reads were charged less than they cost](U137-postponed-reads-undercharged.md)
+- [U34: a session's leaderboard went backwards](U34-leaderboard-goes-backwards.md)
+- [U54: the limits of many player tokens add up](U54-player-limits-add-up.md)
+- [U55: claims and transfers of large items were charged far less than they cost](U55-undercharged-writes.md)
+- [clients6-3: an export's opening totals omitted debts](clients6-3-opening-totals-omit-debts.md)
+- [A substituting leader answered a waiting call from one disk](core4-answer-from-one-disk.md)
+- [A follower whose disk stalled during a membership change blocked a peer's restart](core4-stalled-follower-answers-no-probe.md)
+- [limits4-3: one player's reconnections stopped others' event streams](limits4-3-resuming-streams-stall-others.md)
+- [limits4-4: one player's claims delayed a cell's writes by seconds](limits4-4-claims-scan-all-stacks.md)
+- [limits4-6: bulk erasures and moves stalled other writes](limits4-6-bulk-closures-stall-writes.md)
+- [limits4-8: one player's searches by name blocked all searches](limits4-8-name-searches-block-searches.md)
