@@ -100,4 +100,4 @@ Fixed within version 3, whose tests are in `internal/economy/*_version3_test.go`
 | sweep-of-deferred-auctions | A replica that rebuilt the sweep's cache diverged | The cache is only a superset of what a step checks again. Version 4's is too |
 | switch-confirmed-before-sweep | "Trading on" was confirmed up to 350 ms before the auctions showed it | The acknowledgement waits for the sweep, as it still does |
 
-**Open bug defaults-4.** Open time runs while a shard refuses writes one by one. Stopping it for each shed write would let one hot key extend every listing of its shard. `TestAuctionKeepsItsTimeWhileOverloadRefusesBids` is the expected failure.
+Open time runs while a shard refuses writes one by one, because one hot key would otherwise extend every listing of its shard. [Only that auction is prolonged](bugs/defaults-4-auction-closes-while-bids-are-refused.md).

@@ -37,6 +37,7 @@ const (
 	partRefusal
 	partRegion
 	partStalledShard
+	partRefusedBid
 )
 
 // EntryBuilder encodes log entries. The zero value is ready to use.
@@ -83,6 +84,13 @@ func (b *EntryBuilder) AddAcknowledgement(destination topology.ShardID, lane out
 func (b *EntryBuilder) AddStalledShard(shard topology.ShardID) {
 	if !superseded.SelectRules(cmp.Or(b.Version, format.Latest)).OmitsStalledShards {
 		b.parts = binary.AppendUvarint(append(b.parts, partStalledShard), uint64(shard))
+	}
+}
+
+// AddRefusedBid says that the leader has refused a bid on listingID without an entry. It adds nothing before format.Version5.
+func (b *EntryBuilder) AddRefusedBid(listingID uint64) {
+	if !superseded.SelectRules(cmp.Or(b.Version, format.Latest)).OmitsRefusedBids {
+		b.parts = binary.AppendUvarint(append(b.parts, partRefusedBid), listingID)
 	}
 }
 
@@ -207,6 +215,7 @@ type entryPart struct {
 	clockStep       time.Duration
 	maxTimeLag      time.Duration
 	addedRegion     addedRegion
+	listingID       uint64
 }
 
 func (p *entryPart) decode(decoder *wire.Decoder) {
@@ -236,6 +245,8 @@ func (p *entryPart) decode(decoder *wire.Decoder) {
 		p.maxTimeLag = time.Duration(decoder.ReadUvarint())
 	case partRegion:
 		p.addedRegion = readAddedRegion(decoder)
+	case partRefusedBid:
+		p.listingID = decoder.ReadUvarint()
 	case partGap, partRefusal:
 	default:
 		decoder.Fail()
@@ -266,6 +277,9 @@ func (s *State) applyParts(encoded []byte) {
 		case partChecksumProbe:
 			s.executeWindow()
 			s.sendChecksumProbe(part.destination)
+		case partRefusedBid:
+			s.executeWindow()
+			s.listings.ReportRefusedBid(part.listingID)
 		}
 	}
 	s.executeWindow()

@@ -84,6 +84,10 @@ type Listings struct {
 	Changes                   []Image
 	PriceChanges              []prices.Row
 	reportBuffer, eventBuffer []byte
+	// RefusedBidTargets has the open auctions that have heard of a refused bid in the current entry.
+	RefusedBidTargets []uint64
+	// HasProlongedAuction says that a refused bid has ever moved a deadline of the shard.
+	HasProlongedAuction bool
 }
 
 // NewListings returns an empty market, and registers its records.
@@ -106,7 +110,8 @@ func (l *Listings) ListHandlers() module.Handlers {
 			command.OperationBuy:           {Reserve: l.reserveBuy, Decide: l.decideBuy, Settle: l.settleBuy},
 			command.OperationBid:           {Reserve: l.reserveBid, Decide: l.decideBid, Settle: l.settleBid},
 		},
-		Timers: map[uint8]func(uint64){apply.TimerListingExpiry: l.current.expireEarliest, apply.TimerListingSweep: l.current.sweep.runStep},
+		Notices: map[message.Kind]func(*message.Notice) error{message.KindRefusedBid: l.applyRefusedBid},
+		Timers:  map[uint8]func(uint64){apply.TimerListingExpiry: l.current.expireEarliest, apply.TimerListingSweep: l.current.sweep.runStep},
 	}
 	l.addSupersededHandlers(&handlers)
 	return handlers

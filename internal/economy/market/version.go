@@ -43,7 +43,7 @@ func (l *Listings) SelectRules(previous format.Version) {
 }
 
 func (l *Listings) addSupersededHandlers(handlers *module.Handlers) {
-	handlers.Notices = map[message.Kind]func(*message.Notice) error{message.KindOutageSync: l.applyOutageSync}
+	handlers.Notices[message.KindOutageSync] = l.applyOutageSync
 	handlers.Timers[apply.TimerListing] = func(id uint64) { l.ExpireIfDue(id) }
 	handlers.Timers[apply.TimerAuctionSweep] = l.sweepAuctions
 	handlers.Timers[apply.TimerOutageSync] = func(uint64) { l.finishOutageSync() }
@@ -69,6 +69,9 @@ func (d deadlineRecords) VisitRecords(visit func(key, value []byte)) {
 	if d.listings.outages.visitRecord(visit); d.listings.Version >= format.Version4 {
 		d.listings.current.sweep.visitRecord(visit)
 	}
+	if d.listings.HasProlongedAuction {
+		visit(prolongedKey, wire.AppendBool(nil, true))
+	}
 }
 
 func (d deadlineRecords) LoadRecord(key []byte, decoder *wire.Decoder) {
@@ -77,6 +80,8 @@ func (d deadlineRecords) LoadRecord(key []byte, decoder *wire.Decoder) {
 		d.listings.outages.loadRecord(decoder)
 	case string(sweepKey[len(outagesKey):]):
 		d.listings.current.sweep.loadRecord(decoder)
+	case string(prolongedKey[len(outagesKey):]):
+		d.listings.HasProlongedAuction = decoder.ReadBool()
 	default:
 		decoder.Fail()
 	}

@@ -52,6 +52,8 @@ const (
 	KindRegionReady
 	// KindTradeInvitation tells the shard of a trade's counterparty that the trade has opened or ended. It needs format.Version4.
 	KindTradeInvitation
+	// KindRefusedBid tells an auction's shard that the sender's leader has refused a bid on it. It needs format.Version5.
+	KindRefusedBid
 	// KindCount exceeds every kind.
 	KindCount
 )

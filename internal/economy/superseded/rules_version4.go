@@ -10,6 +10,8 @@ type untilVersion4 struct {
 	ReservesSharesInCellTime bool
 	// AdvancesShownClose lets a reschedule move an auction's close before the closes_at that it has shown.
 	AdvancesShownClose bool
+	// OmitsRefusedBids logs nothing of a bid that the leader refuses, so its auction can close before the retry.
+	OmitsRefusedBids bool
 	// RejectsOnFloorOfAnyAge answers bid_too_low from a cached floor however long ago its auction may have ended.
 	RejectsOnFloorOfAnyAge bool
 	// LimitsRepayments applies the inventory's limits to the part of a credit that repays a debt.
@@ -39,6 +41,7 @@ var rulesOfVersion4 = untilVersion4{
 	RelaysThroughFirstShards:   true,
 	ReservesSharesInCellTime:   true,
 	RejectsOnFloorOfAnyAge:     true,
+	OmitsRefusedBids:           true,
 	AdvancesShownClose:         true,
 
 	MarksAnyAbandonment:         true,

@@ -118,6 +118,7 @@ type Sequencer struct {
 	queue            *admission.Queue[*rpc.Call]
 	hotKeys          *hotKeyLimiter
 	shedCount        uint64
+	refusedBids      refusedBids
 	unstartedLookups []keyLookup
 	lookupCount      int
 	reads            readQueue
@@ -217,6 +218,7 @@ func (s *Sequencer) Propose(isTick bool) {
 		s.sender.DrainAcknowledgements(builder.AddAcknowledgement)
 	}
 	s.addStalledShards(builder)
+	s.refusedBids.addToEntry(builder)
 	calls := s.addCommands(builder)
 	s.shared.Pacer.stepCount += len(calls)
 	liveWorkCount := len(calls) + s.addMessages(builder, len(calls))

@@ -92,6 +92,7 @@ func (s *Sequencer) enqueueWrite(write acceptedWrite) {
 		call.EnterStage(rpc.StageQueue, s.node.Now)
 		s.queue.Enqueue(call, call.Header.FairnessKey, write.cost, s.node.Now)
 	case !s.answerDuplicate(call):
+		s.refusedBids.recordRefusal(&call.Header, s.node.Now)
 		s.completeWrite(call, command.NewHeldStepResult())
 	}
 }
@@ -135,6 +136,7 @@ func (s *Sequencer) answerDuplicate(call *rpc.Call) (isRecorded bool) {
 func (s *Sequencer) shedCall(call *rpc.Call) {
 	if !s.answerDuplicate(call) && !s.redirectToCanonicalKey(call) {
 		s.shedCount++
+		s.refusedBids.recordRefusal(&call.Header, s.node.Now)
 		s.completeWrite(call, s.hotKeys.buildShedResult(&call.Header))
 	}
 }

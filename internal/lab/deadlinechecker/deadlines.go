@@ -167,6 +167,10 @@ func (o *Observer) checkListingDeadline(log *timeline, changes []listingChange, 
 		for ; len(changes) > 0 && changes[0].entryIndex == index; changes = changes[1:] {
 			listing = changes[0].Listing
 		}
+		if slices.Contains(current.refusedBidTargets, listing.ID) {
+			maxExtension := time.Duration(listing.Auction.MaxExtensionMilliseconds)*time.Millisecond + maxGraceDuration
+			timer.deadline = max(timer.deadline, min(timer.accepted+bidRetryPeriod, timer.deadlineBeforeExtension+maxExtension))
+		}
 		switch {
 		case isDue:
 			if settled, isFound := o.findSettlement(log, index, listing, changes); isFound {

@@ -23,6 +23,8 @@ const (
 	maxEntryInterval = time.Second
 	gracePeriod      = 10 * time.Second
 	maxGraceDuration = time.Minute
+	// bidRetryPeriod follows a refused bid, for at most maxGraceDuration.
+	bidRetryPeriod = 2 * time.Second
 	// timerInterval is the cell time in which a shard settles at least one due object.
 	timerInterval = time.Second / 4000
 )
@@ -53,6 +55,8 @@ func (d dropState) isRunning() bool {
 type entry struct {
 	// keepsShownClose is set from format.Version5.
 	keepsShownClose bool
+	// refusedBidTargets has the auctions that have heard of a refused bid in the entry.
+	refusedBidTargets []uint64
 	// appliedAt is a true time, and cellTime the shard's.
 	appliedAt, cellTime               hlc.Timestamp
 	hasOpenTime, isGap, refusesWrites bool
@@ -101,7 +105,7 @@ func (t *timeline) getLast() *entry { return &t.entries[len(t.entries)-1] }
 func (t *timeline) appendEntry(view economy.View, output *economy.Output, trueTime hlc.Timestamp, frozenCandidates []topology.PlayerID) {
 	previous := t.getLast()
 	next := entry{appliedAt: trueTime, cellTime: view.Clock.Now, hasOpenTime: view.Version >= format.Version4, isGap: view.FollowsGap, refusesWrites: view.RefusesWrites, drops: readDrops(view)}
-	next.keepsShownClose = view.Version >= format.Version5
+	next.keepsShownClose, next.refusedBidTargets = view.Version >= format.Version5, slices.Clone(view.Listings.RefusedBidTargets)
 	if next.advanceOpenTime(previous); maps.Equal(next.drops, previous.drops) {
 		next.drops = previous.drops
 	}

@@ -1,17 +1,15 @@
 package simulator
 
 import (
-	"errors"
 	"testing"
 	"time"
 
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 )
 
 func TestAuctionKeepsItsTimeWhileOverloadRefusesBids(t *testing.T) {
 	t.Parallel()
-	var failure error
 	reportFailures(t, runCaseVariant(0, func(s *script) {
 		const duration = 15 * time.Second
 		cell, listingID := s.getCell(), s.requireAuction(duration)
@@ -42,9 +40,8 @@ func TestAuctionKeepsItsTimeWhileOverloadRefusesBids(t *testing.T) {
 		s.runFor(deadline + 50*time.Millisecond - s.now)
 		getResponse := s.beginWrite(s.receiver, `bid{listing_id:%d currency:"gold" amount:500}`, listingID)
 		s.runUntil(s.now+recoveryTimeout, func() bool { return getResponse() != nil })
-		if getResponse().GetError().GetCode() == "listing_closed" {
-			failure = errors.New("the auction closed at its original deadline, although its shard had refused a bid for 100 ms")
+		if response := getResponse(); response.GetOutcome() != sunreachv1.Outcome_OUTCOME_OK {
+			t.Errorf("the retry of a refused bid has response {%v} 50 ms after the original deadline, expected OUTCOME_OK", response)
 		}
 	}))
-	expectedfailure.Require(t, "defaults-4", failure)
 }

@@ -29,7 +29,7 @@ type Report struct {
 	OperatorActionCount uint64        `json:"operator_action_count"`
 	Assets              []AssetReport `json:"assets"`
 	Replicas            []ReplicaHash `json:"replicas"`
-	// ShardsWithGaps has the shards whose deadlines a gap between entries can have delayed.
+	// ShardsWithGaps has the shards whose deadlines a gap between entries, or a refused bid, can have delayed.
 	ShardsWithGaps []topology.ShardID `json:"-"`
 	// InTransit has the value in messages that their destinations have not applied.
 	InTransit []economy.Holding `json:"-"`

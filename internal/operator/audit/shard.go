@@ -23,7 +23,7 @@ type ShardSummary struct {
 	Catalog                               []byte
 	AssetCount, PlayerCount, ListingCount int
 	LedgerEntryCount, OperatorActionCount uint64
-	// HasHadGap is opentime.Clock.HasHadGracePeriod.
+	// HasHadGap is opentime.Clock.HasHadGracePeriod, or market.Listings.HasProlongedAuction.
 	HasHadGap bool
 	Assets    map[catalog.AssetID]*assetSums
 	Items     []itemLocation
@@ -229,7 +229,7 @@ func (s *replicaAudit) addFirstPart(part *economy.State) error {
 		s.addViolation("the shard has halted, because it has lost entries that shard=%s depends on", peer)
 	}
 	s.timestamp, s.history.expectedActions = part.GetTimestamp(), part.GetView().Trail.GetSummary()
-	s.OperatorActionCount, s.HasHadGap = s.history.storedActions.Count, part.GetView().OpenClock.HasHadGracePeriod()
+	s.OperatorActionCount, s.HasHadGap = s.history.storedActions.Count, part.GetView().OpenClock.HasHadGracePeriod() || part.GetView().Listings.HasProlongedAuction
 	for hold := range part.Holds() {
 		if hold.IsPending {
 			s.pendingHoldCount++

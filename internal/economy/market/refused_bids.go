@@ -1,0 +1,38 @@
+package market
+
+import (
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/economy/message"
+	"github.com/sulvane/sunreach/internal/economy/opentime"
+)
+
+// refusedBidRetryPeriod is the open time that an auction has left, at least, when it hears of a refused bid.
+const refusedBidRetryPeriod = opentime.Time(2 * time.Second / time.Microsecond)
+
+// prolongedKey exists if Listings.HasProlongedAuction is set.
+var prolongedKey = []byte{kv.SpaceState, recordDeadlines, 'r'}
+
+// ReportRefusedBid tells the shard of listingID that this shard's leader has refused a bid on it without a log entry.
+func (l *Listings) ReportRefusedBid(listingID uint64) {
+	if owner, exists := l.Shards.FindObjectShard(listingID); exists && l.CheckResponsive(owner).Code == 0 {
+		l.Messages.SendNotice(owner, &message.Notice{Kind: message.KindRefusedBid, Target: listingID})
+	}
+}
+
+// applyRefusedBid keeps only that auction open for the retry, and at most opentime.MaxCutoffLag beyond the cap on its extensions.
+func (l *Listings) applyRefusedBid(notice *message.Notice) error {
+	target := l.ExpireIfDue(notice.Target)
+	if target == nil || !target.Value.IsAuction() {
+		return nil
+	}
+	l.RefusedBidTargets = append(l.RefusedBidTargets, notice.Target)
+	retryEnd := l.current.getStopwatch(&target.Value).GetElapsed(l.OpenClock.Now) + refusedBidRetryPeriod
+	if deadline := min(retryEnd, opentime.Time(target.Value.latestDeadline)+opentime.MaxCutoffLag); deadline > target.Value.getDeadline() {
+		l.current.moveDeadline(l.rows.Edit(target), deadline)
+		l.publishListing(&target.Value, nil)
+		l.HasProlongedAuction = true
+	}
+	return nil
+}
