@@ -29,8 +29,10 @@ func (h *Holdings) CheckClaimable(owner *Player, amounts []command.Amount) comma
 // ClaimCandidates iterates by asset ID over a subset of ClaimableStacks that has each stack with a positive GetHeadroom. A full inventory
 // takes only currencies and what owner has or owes, so the work is then bounded by their number, however many stacks are claimable.
 func (h *Holdings) ClaimCandidates(owner *Player, hasFreeSlot bool) iter.Seq2[catalog.AssetID, *Sum] {
+	// A lookup of a stack costs about as much as passing over that many.
+	const lookupCost = 8
 	claimable := h.getExtension(owner).claimableStacks
-	if hasFreeSlot || claimable.Len() <= owner.Value.stacks.Len()+len(h.context.Currencies) {
+	if hasFreeSlot || claimable.Len() <= lookupCost*(owner.Value.stacks.Len()+len(h.context.Currencies)) {
 		return h.ClaimableStacks(owner)
 	}
 	assets := slices.Clone(h.context.Currencies)
@@ -40,7 +42,7 @@ func (h *Holdings) ClaimCandidates(owner *Player, hasFreeSlot bool) iter.Seq2[ca
 	for _, debt := range h.ListDebts(owner) {
 		assets = append(assets, debt.Asset)
 	}
-	h.context.SkippedRowCount += len(assets)
+	h.context.SkippedRowCount += lookupCost * len(assets)
 	slices.Sort(assets)
 	assets = slices.Compact(assets)
 	return func(yield func(catalog.AssetID, *Sum) bool) {

@@ -71,9 +71,9 @@ func (h *Holdings) putAvailable(owner *Player, amount *command.Amount, ignoresLi
 }
 
 // GetHeadroom returns the greatest quantity of a currency or stackable item that repays a debt or fits in the
-// inventory. It is negative if the balance exceeds a lowered limit. hasFreeSlot is the result of HasFreeSlot.
-func (h *Holdings) GetHeadroom(owner *Player, asset catalog.AssetID, hasFreeSlot bool) (headroom int64) {
-	if definition, balance := h.getAsset(asset), h.GetBalance(owner, asset); balance != 0 || definition.Kind == catalog.KindCurrency || hasFreeSlot {
+// inventory. It is negative if the balance exceeds a lowered limit. balance and hasFreeSlot are the results of GetBalance and HasFreeSlot.
+func (h *Holdings) GetHeadroom(owner *Player, asset catalog.AssetID, balance int64, hasFreeSlot bool) (headroom int64) {
+	if definition := h.getAsset(asset); balance != 0 || definition.Kind == catalog.KindCurrency || hasFreeSlot {
 		headroom = definition.BalanceLimit - balance
 	}
 	return headroom + h.getRepayment(owner, asset, math.MaxInt64-max(0, headroom))
@@ -151,6 +151,26 @@ func (h *Holdings) AppendStacks(stacks []Stack, owner *Player, firstAsset catalo
 		stacks = append(stacks, Stack{catalog.AssetID(asset), int64(quantity)})
 	}
 	return stacks
+}
+
+// NewBalanceReader returns a GetBalance for ascending assets of owner, who must not change meanwhile. It decodes each stack at most once.
+func (h *Holdings) NewBalanceReader(owner *Player) func(catalog.AssetID) int64 {
+	var buffer [64]Stack
+	var remaining []Stack
+	isAtEnd := false
+	return func(asset catalog.AssetID) int64 {
+		for len(remaining) > 0 && remaining[0].Asset < asset {
+			remaining = remaining[1:]
+		}
+		if len(remaining) == 0 && !isAtEnd {
+			remaining = h.AppendStacks(buffer[:0], owner, asset, len(buffer))
+			isAtEnd = len(remaining) < len(buffer)
+		}
+		if len(remaining) == 0 || remaining[0].Asset != asset {
+			return 0
+		}
+		return remaining[0].Quantity
+	}
 }
 
 // AppendPackedStacks is AppendStacks in the encoding of a flat.PackedMap. nextAsset is that of the following stack, or zero.

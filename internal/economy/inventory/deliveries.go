@@ -41,7 +41,7 @@ func (r *Rules) claimWhatFits(owner *holdings.Player) command.Result {
 	cause, hasFreeSlot := holdings.Cause{Kind: ledger.KindClaimed}, r.Holdings.HasFreeSlot(r.Holdings.ChangePlayer(owner))
 	for _, amount := range r.listClaimCandidates(owner, hasFreeSlot) {
 		if amount.Serial == 0 {
-			amount.Quantity = max(0, min(amount.Quantity, r.Holdings.GetHeadroom(owner, amount.Asset, hasFreeSlot)))
+			amount.Quantity = max(0, min(amount.Quantity, r.Holdings.GetHeadroom(owner, amount.Asset, r.Holdings.GetBalance(owner, amount.Asset), hasFreeSlot)))
 		} else if !hasFreeSlot {
 			break
 		}
@@ -54,8 +54,9 @@ func (r *Rules) claimWhatFits(owner *holdings.Player) command.Result {
 }
 
 func (r *Rules) listClaimCandidates(owner *holdings.Player, hasFreeSlot bool) (candidates []command.Amount) {
+	getBalance := r.Holdings.NewBalanceReader(owner)
 	for asset, sum := range r.Holdings.ClaimCandidates(owner, hasFreeSlot) {
-		if r.Holdings.GetHeadroom(owner, asset, hasFreeSlot) <= 0 {
+		if r.Holdings.GetHeadroom(owner, asset, getBalance(asset), hasFreeSlot) <= 0 {
 			r.SkippedRowCount++
 			continue
 		}
