@@ -24,7 +24,8 @@
 
 A measured cost comes too late for the first requests of a job, so an erasure and a move also have a high estimate, which the first results correct.
 
-**Options for players.** Taking the excess from the bucket of requests would refuse a player at its full rate after one slow search. So work has a bucket of its own: 10,000 units a second, a tenth of a processor, in bursts of 5 s.
+**Options for players.** Taking the excess from the bucket of requests would refuse a player at its full rate after one slow search. So work has a bucket of its own: 10,000 units a second, a tenth of a processor, in bursts of 2 s.
+A burst of 5 s was tried first. It is per node, so it let one player put over a second of claims into one shard at once.
 One request takes at most a second of it, because a search's time includes waits for a processor. Read-only tokens have no rate; the corrected estimates slow them.
 
 The sizes of the units come from the existing estimates and from reading, and were not calibrated against CPU time.

@@ -9,7 +9,7 @@ import (
 const (
 	ledgerEntriesPerCostUnit  = 2
 	unwrittenBytesPerCostUnit = 512
-	skippedRowsPerCostUnit    = 64
+	skippedRowsPerCostUnit    = 32
 	// minReportedCost is above that of an ordinary command, also of one that fills a page of the ledger.
 	minReportedCost = 32
 )

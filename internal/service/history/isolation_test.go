@@ -91,7 +91,7 @@ func TestBackfillOfAPlayerTokenIsPacedByItsRate(t *testing.T) {
 		for range entryCount / 1000 {
 			w.mintAsset("oceania:1", "sunblade", 1000)
 		}
-		// That is 2,000 entries a second, after a burst of 10,000.
+		// That is 2,000 entries a second, after a burst of 4,000.
 		account := limits.NewAccounts(limits.Config{PlayerRequestsPerSecond: 1}).Open(auth.RolePlayer, "oceania:1")
 		events := openStream(t, func(request *sunreachv1.StreamEventsRequest, output grpc.ServerStreamingServer[sunreachv1.LedgerBatch]) error {
 			ctx := limits.NewContext(output.Context(), account)

@@ -230,7 +230,7 @@ func TestPlayerIsLimitedByTheWorkOfItsRequests(t *testing.T) {
 			role          auth.Role
 			cost          uint32
 			expectedCount int
-		}{{auth.RolePlayer, 500, 200}, {auth.RolePlayer, 5000, 30}, {auth.RolePlayer, 1 << 30, 15}, {auth.RoleReadOnly, 5000, 200}} {
+		}{{auth.RolePlayer, 500, 200}, {auth.RolePlayer, 5000, 24}, {auth.RolePlayer, 1 << 30, 12}, {auth.RoleReadOnly, 5000, 200}} {
 			admittedCount := 0
 			for range 200 {
 				account := accounts.Open(test.role, fmt.Sprint(test.cost))

@@ -16,7 +16,7 @@ const (
 	// At the default rate that is a tenth of a processor.
 	workPerRequest = 500
 	// One request is charged at most maxWorkSeconds of the rate, because a measured time includes the waits for a processor.
-	workBurstSeconds, maxWorkSeconds = 5, 1
+	maxWorkSeconds = 1
 )
 
 // playerRates are the token buckets of one player. That of work is charged afterwards, so it may have a deficit.
@@ -26,7 +26,7 @@ func newPlayerRates(requestsPerSecond int) *playerRates {
 	workPerSecond := workPerRequest * requestsPerSecond
 	return &playerRates{
 		requests: rate.NewLimiter(rate.Limit(requestsPerSecond), burstSeconds*requestsPerSecond),
-		work:     rate.NewLimiter(rate.Limit(workPerSecond), workBurstSeconds*workPerSecond),
+		work:     rate.NewLimiter(rate.Limit(workPerSecond), burstSeconds*workPerSecond),
 	}
 }
 
