@@ -66,14 +66,19 @@ func (e *election) getEarlyRetryDelay() time.Duration {
 	return campaignStagger + writesPerElection*h.logWriter.lastWriteDuration + e.getEarlyCampaignDelay(0)
 }
 
+// maxCrossingCount limits the campaigns that crossing pre-votes repeat. Candidates with different topologies
+// can each rank itself first, and would then answer every pre-vote with several others.
+const maxCrossingCount = 8
+
 // receiveVoteRequest handles MsgPreVote and MsgVote.
 func (e *election) receiveVoteRequest(request *raftpb.Message) {
 	g := e.group
 	g.processReady()
 	candidateLast, isPreVote := position{Index: request.GetIndex(), Term: request.GetLogTerm()}, request.GetType() == raftpb.MsgPreVote
 	// Two pre-votes that cross would both succeed, and split the vote.
-	if isPreVote && e.isEarly() && candidateLast == g.log.last && g.node.BasicStatus().RaftState == raft.StatePreCandidate &&
+	if isPreVote && e.isEarly() && e.crossingCountSinceLeader < maxCrossingCount && candidateLast == g.log.last && g.node.BasicStatus().RaftState == raft.StatePreCandidate &&
 		slices.Index(g.placement, g.host.config.Node) < slices.Index(g.placement, replicaID(request.GetFrom()).GetNode()) {
+		e.crossingCountSinceLeader++
 		e.campaignAt = g.host.now // The candidate may still have had a leader when this replica asked.
 		return
 	}

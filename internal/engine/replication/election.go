@@ -36,6 +36,9 @@ const (
 
 // election decides when a replica gives up its leader, and when it campaigns.
 type election struct {
+	// crossingCountSinceLeader counts towards maxCrossingCount.
+	crossingCountSinceLeader int
+
 	group                                     *group
 	leaderContactAt, leaderLostAt, campaignAt time.Duration
 	// The messages of the leader of rejectedTerm are dropped until rejectedUntil.
@@ -193,7 +196,7 @@ func (g *group) updateRole(state *raft.SoftState) {
 		}
 	}
 	if g.leader != 0 {
-		g.election.lastLeaderTerm, g.election.voteCountSinceLeader = g.term, 0
+		g.election.lastLeaderTerm, g.election.voteCountSinceLeader, g.election.crossingCountSinceLeader = g.term, 0, 0
 	}
 }
 

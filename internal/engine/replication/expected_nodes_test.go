@@ -157,7 +157,22 @@ func TestRandomFaultsDuringMovesAndReplacements(t *testing.T) {
 	}
 }
 
+// In this run, a shard loses its leader in joint consensus while its voters have different topologies.
+func TestCandidatesWithDifferentPlacementsDoNotAmplifyPreVotes(t *testing.T) {
+	t.Parallel()
+	runCellFaults(newCluster(t, 3*3065+1, 2, 3, 3))
+}
+
+// limitPendingEvents fails the test once the nodes amplify their messages.
+func (c *cluster) limitPendingEvents() {
+	if len(c.events) > 20_000 {
+		c.failf("event_count=%d are pending", len(c.events))
+	}
+	c.schedule(2*time.Millisecond, c.limitPendingEvents)
+}
+
 func runCellFaults(c *cluster) {
+	c.limitPendingEvents()
 	c.tuning.DemotionDelay = []time.Duration{100 * time.Millisecond, 500 * time.Millisecond}[c.random.IntN(2)]
 	c.restartNodes()
 	damagedNodes, diskCopies := map[int]*node{}, map[*node][]disk{}
