@@ -246,6 +246,22 @@ func TestCellWithWrongDateTakesTheTimeOfTheOnlyOtherRegion(t *testing.T) {
 	}
 }
 
+func TestCellDoesNotStartWithADateThatIsMinutesFast(t *testing.T) {
+	t.Parallel()
+	runRollbackCases(t, allVersions, func(t *testing.T, c rollbackCase) {
+		c.runWithoutAudit(t, func(s *script) {
+			s.cellClockLead = 3 * time.Minute
+			s.restartAfterDowntime(s.machines[:3], 10*time.Second, func() { setClockOffsets(s.machines[:3], s.cellClockLead) })
+			s.runFor(10 * time.Second)
+			var failure error
+			if lead := s.getClock(s.sender).Now.Sub(s.getWallTime()); lead > time.Minute {
+				failure = fmt.Errorf("the time of shard=%s leads the true time by %v", s.shard, lead)
+			}
+			expectedfailure.Require(t, "U21", failure)
+		})
+	})
+}
+
 func TestWrongDateOfOneOfTwoRegionsPrunesNoLedger(t *testing.T) {
 	t.Parallel()
 	runRollbackCases(t, allVersions, func(t *testing.T, c rollbackCase) {
