@@ -173,7 +173,9 @@ func (c *checker) checkKey(current *write) {
 			// For another payload than the recorded one, a new ID asks the earlier ones.
 			isProbed := code == "region_unreachable" && (sent.kind == attemptConflict || isAbandoned && sent.kind == attemptWrite) &&
 				c.hasEarlierIDIn(current.request.Player, getRegion(sent.response.Error.Region))
-			c.expect("G4 a recorded key gets no refusal or error from its shard", isForwarded || isProbed ||
+			// An abandon_key under an old ID continues to the current one.
+			isFollowed := code == "region_unreachable" && sent.kind == attemptAbandon && resultCode == "player_moved"
+			c.expect("G4 a recorded key gets no refusal or error from its shard", isForwarded || isProbed || isFollowed ||
 				!slices.Contains([]string{"region_unreachable", "outbox_full", "stale_lease", "key_expired"}, code), current)
 		}
 		switch {

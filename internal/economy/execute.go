@@ -84,8 +84,8 @@ func (s *State) executeCommand(request *command.Command, evidence []byte, result
 	if result.Timestamp == 0 {
 		result.SetDecision(&s.context.Clock, s.context.Shard.Region())
 	}
-	hasPlayerWrite := s.keyCheck.playerResult.Code != 0
-	if hasPlayerWrite && (result.Code == command.CodeKeyAbandoned || s.context.Superseded.MarksAnyAbandonment) {
+	hasPlayerWrite := s.keyCheck.playerResult.Code != 0 && !s.continuesAbandonment(result)
+	if hasPlayerWrite {
 		result.MarkPlayerWrite()
 	}
 	s.recordResult(request, result)

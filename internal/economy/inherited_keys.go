@@ -57,3 +57,8 @@ func (s *State) PrepareTargetReport(player topology.PlayerID, operation command.
 	}
 	return nil
 }
+
+// continuesAbandonment reports whether result is no final answer to a service's abandon_key, so that a player's record must neither mark nor replace it.
+func (s *State) continuesAbandonment(result *command.Result) bool {
+	return result.Code == command.CodePlayerMoved && !s.context.Superseded.MarksAnyAbandonment
+}

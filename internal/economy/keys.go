@@ -160,7 +160,7 @@ func (s *State) checkAbandonment(request *command.Command, playerRecord *idempot
 	case status == idempotency.StatusNew && !request.IsByPlayer():
 		request.Key, request.CanonicalKey, s.keyCheck.playerResult = serviceID, command.KeyID{}, playerRecord.Result
 		return command.Passed
-	case !includesPlayer || status.HasRecord() && !record.IsRejected():
+	case !includesPlayer || status.HasRecord() && (!record.IsRejected() || !request.IsByPlayer() && s.continuesAbandonment(&record.Result)):
 		return command.NewRedirectResult(serviceID)
 	}
 	return playerRecord.Result

@@ -52,6 +52,19 @@ func (h *moveHistory) movePlayer() {
 	h.previousIDs, h.moving = append(h.previousIDs, h.moving), newID
 }
 
+// runDelayedWrite sends a write to an earlier ID. Only a service's abandon_key has an effect there, and only if its answer is final.
+func (h *moveHistory) runDelayedWrite() {
+	write := h.drawWrite(h.previousIDs[h.random.IntN(len(h.previousIDs))])
+	code := h.w.RunRedirectedWrite(write).Code
+	if write.IsByPlayer || !strings.HasPrefix(write.Text, "abandon_key") || code == command.CodeKeyExpired {
+		return
+	}
+	if write.Player = h.staying; code == command.CodePlayerMoved {
+		code = command.CodeKeyAbandoned
+	}
+	h.w.RequireRedirectedWrite(code.String(), write)
+}
+
 // describeWrite runs write, and returns its answer and the player's assets.
 func (h *moveHistory) describeWrite(write economytest.KeyedWrite, player string, isExact bool) string {
 	write.Player = player
@@ -86,8 +99,8 @@ func TestMovesChangeNoAnswerUnderAKey(t *testing.T) {
 				}
 			case action == 5:
 				h.w.RequireReload()
-			case action < 8 && len(h.previousIDs) > 0: // A delayed write reaches an earlier ID, and changes no answer.
-				h.w.RunRedirectedWrite(h.drawWrite(h.previousIDs[h.random.IntN(len(h.previousIDs))]))
+			case action < 8 && len(h.previousIDs) > 0:
+				h.runDelayedWrite()
 			}
 			write := h.drawWrite("")
 			label := fmt.Sprintf("seed=%d step=%d write=%+v", seed, step, write)
@@ -133,6 +146,21 @@ func TestPlayerMovedNamesTheNewIDAfterAnAbandonment(t *testing.T) {
 		}
 		economytest.RequireEqual(t, "player of the status", w.SendProbedQuery(statusFormat, ana, "order", false).GetRequestStatus().GetError().GetPlayer(), "south:7")
 		economytest.RequireEqual(t, "player of an unused key", w.SendProbedQuery(statusFormat, ana, "unused", false).GetError().GetPlayer(), "south:7")
+	}
+}
+
+func TestAbandonmentUnderAnEarlierIDIsFinal(t *testing.T) {
+	for _, version := range []format.Version{format.Version4, format.Latest} {
+		w := economytest.NewCheckedWorldAt(t, version)
+		ana := w.AddPlayer(0, 1)
+		w.RequireWrite("ok", ana, moveFormat, "west:1")
+		w.RequireProbedWrite("ok", "west:1", w.NewKey(), moveFormat, "south:1")
+		expected := w.RequireProbedWrite("ok", "south:1", "executed", mintGems)
+		economytest.RequireEqual(t, "result", w.RequireProbedWrite("ok", ana, "executed", "abandon_key {}"), expected)
+		w.RequireProbedWrite("player_moved", ana, "unused", "abandon_key {}")
+		w.RequireProbedWrite("key_abandoned", "south:1", "unused", mintGems)
+		w.RequireProbedWrite("ok", "south:1", w.NewKey(), erase)
+		w.RequireProbedWrite("player_moved", ana, "unused", "abandon_key {}")
 	}
 }
 

@@ -18,7 +18,7 @@ type untilVersion4 struct {
 	LimitsRepayments bool
 	// OmitsPrunedDebts leaves the players' debts out of the totals of the ledger's segments.
 	OmitsPrunedDebts bool
-	// MarksAnyAbandonment marks a player's write in any result of abandon_key, which changes the region that player_moved names.
+	// MarksAnyAbandonment marks a player's write in an abandon_key's player_moved, which changes the region that it names, or answers with that write's rejection.
 	MarksAnyAbandonment bool
 	// ProbesKeysInSequence asks a player's earlier IDs one after another, and only for some answers. A move is not announced, and corrections do not follow it.
 	ProbesKeysInSequence bool

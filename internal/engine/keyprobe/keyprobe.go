@@ -36,6 +36,8 @@ func SuspendCall(call *rpc.Call, layout topology.Layout, router Router, now time
 		start = probe.announceMove
 	case call.Response.GetError().GetCode() == command.CodeNeedsKeyProbe.String():
 		start = probe.inheritForStatus
+	case isAbandonmentStep(call):
+		start = probe.followAbandonment
 	case !call.HasCurrentPlayer && mayNameRedeemer(call):
 		start = probe.followRedeemer
 	default:
@@ -64,6 +66,21 @@ func (p probe) submitCall(player topology.PlayerID, step *rpc.Call, done func(*r
 
 func (p probe) submitRead(player topology.PlayerID, query *sunreachv1.ReadRequest, done func(*rpc.Call)) {
 	p.submitCall(player, &rpc.Call{Query: query}, done)
+}
+
+// readSuccessor calls done with the ID to which player has moved, or with zero if step does not name one.
+func (p probe) readSuccessor(player topology.PlayerID, done func(successor topology.PlayerID, step *rpc.Call)) {
+	request := &sunreachv1.GetPlayerRequest{PageSize: 1}
+	if int(player.Region) < len(p.layout) {
+		request.Player = p.layout.FormatPlayer(player)
+	}
+	p.submitRead(player, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPlayer{GetPlayer: request}}, func(step *rpc.Call) {
+		successor, err := p.layout.ParsePlayer(step.Response.GetError().GetPlayer())
+		if err != nil {
+			successor = topology.PlayerID{}
+		}
+		done(successor, step)
+	})
 }
 
 // refuseCall completes the call with the refusal that a step got, or else as unavailable.

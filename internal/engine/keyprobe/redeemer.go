@@ -57,12 +57,8 @@ func (p probe) followRedeemer() {
 // followMoves calls setPlayer with the last ID of player that it can learn of, and completes the call. An
 // ID whose shard does not answer leads on by player_moved later, so a partition does not fail the call.
 func (p probe) followMoves(player topology.PlayerID, setPlayer func(topology.PlayerID)) {
-	request := &sunreachv1.GetPlayerRequest{PageSize: 1}
-	if int(player.Region) < len(p.layout) {
-		request.Player = p.layout.FormatPlayer(player)
-	}
-	p.submitRead(player, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPlayer{GetPlayer: request}}, func(step *rpc.Call) {
-		if successor, err := p.layout.ParsePlayer(step.Response.GetError().GetPlayer()); err == nil {
+	p.readSuccessor(player, func(successor topology.PlayerID, _ *rpc.Call) {
+		if successor.Account != 0 {
 			p.followMoves(successor, setPlayer)
 			return
 		}

@@ -71,6 +71,8 @@ type Attempt struct {
 	// ProbeStack is nil, or has the commands that probes of package keyprobe have replaced, the client's first.
 	ProbeStack  []ProbedCommand
 	SubmittedAt time.Duration
+	// MovedResult is nil, or the player_moved of an abandon_key that package keyprobe has sent on to a later ID.
+	MovedResult *command.Result
 	// ResumedAt is zero, or when the last step of package keyprobe has ended. The routing timeout starts again then.
 	ResumedAt time.Duration
 	// Deadline ends the wait for a forwarded call's result.

@@ -47,11 +47,17 @@ func (b *callBuilder) addRetryCheck(call *rpc.Call, player topology.PlayerID, ke
 // isKeyRecorded returns a refusal if the shard does not answer query.
 func (s *Server) isKeyRecorded(ctx context.Context, owner topology.ShardID, query *sunreachv1.GetRequestStatusRequest) (bool, *protocol.Error) {
 	call := &rpc.Call{Shard: owner, Query: &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetRequestStatus{GetRequestStatus: query}}}
-	if s.executeCall(ctx, call) != nil || call.Response == nil || call.Response.GetError().GetCode() == command.CodeInternal.String() {
+	if s.executeCall(ctx, call) != nil || call.Response == nil || isUndecided(call.Response) {
 		return false, protocol.NewErrorf(command.CodeUnavailable, "the shard of player=%q has not answered whether idempotency_key=%.128q has a result",
 			query.GetPlayer(), query.GetIdempotencyKey())
 	}
 	return call.Response.GetRequestStatus() != nil, nil
+}
+
+// isUndecided reports whether the response to a status query leaves open whether the key has a record.
+func isUndecided(response *sunreachv1.ReadResponse) bool {
+	code := protocol.FindCode(response.GetError().GetCode())
+	return code == command.CodeInternal || code == command.CodePlayerMoving
 }
 
 // checkRetry returns nil if query finds a record, and otherwise failure or a refusal.
