@@ -184,6 +184,8 @@ func (c *checker) checkKey(current *write) {
 			continue
 		case isFinal(sent.response) && sent.isPartial():
 			c.expect("G4 a library reports the key's rejection", outcome == result.GetOutcome() && code == result.GetError().GetCode(), current)
+		case isFinal(sent.response) && code == "receipt_redeemed" && resultCode == code:
+			c.expect("G4 every receipt_redeemed of a key is the same, but for the redeemer's ID", proto.Equal(replaceRedeemerID(sent.response), replaceRedeemerID(result)), current)
 		case isFinal(sent.response) && !c.isVersion4(current.start):
 			// Two binaries may answer, and docs/errors.md calls only the code stable, not the message.
 			c.expect("G4 every final answer of a key is the same, but for its message, across an upgrade", proto.Equal(clearMessage(sent.response), clearMessage(result)), current)
@@ -219,6 +221,13 @@ func (c *checker) checkKey(current *write) {
 	} else if !mayHaveEffect && !isAbandoned {
 		c.expect("G8 refused attempts leave no record", recordedAt == 0, current)
 	}
+}
+
+// replaceRedeemerID returns a copy of a receipt_redeemed that is equal before and after the redeemer's moves.
+func replaceRedeemerID(response *sunreachv1.WriteResponse) *sunreachv1.WriteResponse {
+	response = clearMessage(response)
+	response.Error.Player = getOwner(response.Error.Player)
+	return response
 }
 
 // clearMessage returns a copy of response without its error's message.
