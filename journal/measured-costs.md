@@ -31,3 +31,6 @@ One request takes at most a second of it, because a search's time includes waits
 The sizes of the units come from the existing estimates and from reading, and were not calibrated against CPU time.
 
 **Still charged by an estimate.** A read-only token's `after_versions`, which only the leader's queue of scans bounds. An item's history, for which a shard that the item has left reads all of its entries there.
+
+**What a player can still do.** A cost is known only afterwards, so its first 16 requests on each node all run. On a machine with a load average of 200, at scale 0.01, 200 `name_searches` raised the bystanders' p99 to 0.30 s
+for one second, and 200 `claims` of 50,000 stacks to 0.37 s. No other second was above 0.09 s. The limit then spread the searches over 16 s and the claims over 8 s. That is one run; an earlier one, at a load of 290, was invalid and showed 2.6 s.
