@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -57,23 +58,25 @@ func NewReachability(self topology.NodeID, world *topology.World, now time.Durat
 	return r
 }
 
-// SetWorld replaces the cell's peers and the candidate targets.
+// SetWorld replaces the cell's peers and the candidate targets, and keeps what is known of those that remain.
 func (r *Reachability) SetWorld(world *topology.World, now time.Duration) {
-	r.cellPeers, r.unsent = nil, nil
+	var cellPeers []cellPeer
 	if _, cell := world.FindNode(r.self); cell != nil {
 		for _, node := range cell.ListPeers() {
 			if node.ID != r.self {
-				r.cellPeers = append(r.cellPeers, cellPeer{node: node.ID})
+				cellPeers = append(cellPeers, *cmp.Or(r.findCellPeer(node.ID), &cellPeer{node: node.ID}))
 			}
 		}
 	}
+	r.cellPeers, r.unsent = cellPeers, nil
 	for len(r.regions) < len(world.Regions) {
 		// An added region is silent until its nodes have started.
 		r.regions = append(r.regions, regionHealth{confirmedAt: now - unreachableTimeout - 1, silentAt: now})
 	}
 	for index := range r.regions {
 		if region := topology.RegionID(index); region != r.ownRegion {
-			r.regions[index].setNodes(world.ListRegionNodes(region), int(r.self), now)
+			nodes, preferredCount := listTargetNodes(world, region)
+			r.regions[index].setNodes(nodes, preferredCount, int(r.self), now)
 		}
 	}
 }

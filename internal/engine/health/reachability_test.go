@@ -118,3 +118,28 @@ func TestNewTopologyDoesNotRepeatTheCellsPeers(t *testing.T) {
 		t.Errorf("the node has %d peers; expected 2", count)
 	}
 }
+
+func TestCellsThatHaveNotStartedLeaveTheirRegionReachable(t *testing.T) {
+	for _, hasShards := range []bool{false, true} {
+		w := newTestWorld()
+		w.world.Cells[1].Shards = []topology.ShardID{topology.NewShardID(1, 0)}
+		w.runTicks(time.Second)
+		var unstartedNodes []topology.NodeID
+		for firstID := topology.NodeID(10); firstID < 40; firstID += 3 {
+			added := topology.Cell{Region: 1, Nodes: []topology.Node{{ID: firstID}, {ID: firstID + 1}, {ID: firstID + 2}}}
+			if hasShards {
+				added.Shards = []topology.ShardID{topology.NewShardID(1, int(firstID))}
+			}
+			w.world.Cells, unstartedNodes = slices.Insert(w.world.Cells, 1, added), append(unstartedNodes, firstID, firstID+1, firstID+2)
+			for _, node := range added.Nodes {
+				w.nodes[node.ID] = NewReachability(node.ID, w.world, w.now)
+			}
+			if w.nodes[1].SetWorld(w.world, w.now); w.runTicks(3*time.Second, unstartedNodes...) {
+				t.Fatalf("has_shards=%t: the region was unreachable after the addition of node=%d", hasShards, firstID)
+			}
+		}
+		if w.nodes[1] = NewReachability(1, w.world, w.now); !hasShards && w.runTicks(3*time.Second, unstartedNodes...) {
+			t.Error("the region was unreachable after a restart")
+		}
+	}
+}

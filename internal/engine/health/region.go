@@ -81,16 +81,40 @@ func (r *regionHealth) isOverdue(now time.Duration) bool {
 	return !r.isSilent(now) && now-r.confirmedAt > min(r.roundTrip+overdueMargin, answeringTimeout)
 }
 
-// setNodes chooses targets far apart, so that they are in different cells.
-func (r *regionHealth) setNodes(nodes []topology.Node, offset int, now time.Duration) {
-	r.nodes, r.targets = nil, make([]pingTarget, min(pingTargetCount, len(nodes)))
-	for _, node := range nodes {
-		r.nodes = append(r.nodes, node.ID)
-	}
+// setNodes prefers targets far apart, so that they are in different cells, among the first preferredCount of nodes.
+// A target stays at its current node until the preferred one answers, because that may not have started.
+func (r *regionHealth) setNodes(nodes []topology.NodeID, preferredCount, offset int, now time.Duration) {
+	previousNodes, previousTargets := r.nodes, r.targets
+	r.nodes, r.targets = nodes, make([]pingTarget, min(pingTargetCount, preferredCount))
 	for index := range r.targets {
-		preferred := (offset + index*len(nodes)/len(r.targets)) % len(nodes)
-		r.targets[index] = pingTarget{current: preferred, preferred: preferred, confirmedAt: r.confirmedAt, expiresAt: now + targetTimeout}
+		preferred := (offset + index*preferredCount/len(r.targets)) % preferredCount
+		target := pingTarget{current: preferred, confirmedAt: r.confirmedAt, expiresAt: now + targetTimeout}
+		if index < len(previousTargets) {
+			if current := slices.Index(nodes, previousNodes[previousTargets[index].current]); current >= 0 {
+				target = previousTargets[index]
+				target.current = current
+			}
+		}
+		target.preferred = preferred
+		r.targets[index] = target
 	}
+}
+
+// listTargetNodes returns the nodes of region, starting with preferredCount whose cells have shards. Any other cell may be switched off.
+func listTargetNodes(world *topology.World, region topology.RegionID) (nodes []topology.NodeID, preferredCount int) {
+	var others []topology.NodeID
+	for _, cell := range world.Cells {
+		for _, node := range cell.Nodes {
+			switch {
+			case cell.Region != region:
+			case len(cell.Shards) > 0:
+				nodes = append(nodes, node.ID)
+			default:
+				others = append(others, node.ID)
+			}
+		}
+	}
+	return append(nodes, others...), cmp.Or(len(nodes), len(others))
 }
 
 func (r *regionHealth) runTick(tickCount int, now time.Duration, requestAnswer func(topology.NodeID)) {

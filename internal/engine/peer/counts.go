@@ -36,7 +36,7 @@ func (c *ReceiveCounts) Describe(status *sunreachv1.NodeStatus) {
 	}
 	addRecords("call", c.records[RecordCall])
 	addRecords("result", c.records[RecordResult])
-	addRecords("segment", c.records[RecordSegment]+c.records[RecordChecksumSegment])
+	addRecords("segment", c.records[RecordSegment]+c.records[RecordChecksumSegment]+c.records[RecordRelayedSegment])
 	addRecords("acknowledgement", c.records[RecordAcknowledgement]+c.records[RecordChecksumAcknowledgement])
 	addRecords("leader", c.records[RecordLeader])
 	addRecords("ping", c.records[RecordPing])

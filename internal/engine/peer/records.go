@@ -57,6 +57,9 @@ const (
 // RecordStandby belongs to the package standby.
 const RecordStandby RecordKind = 42
 
+// RecordRelayedSegment is a hop count and then the fields of RecordChecksumSegment. It needs format.Version5.
+const RecordRelayedSegment RecordKind = 50
+
 // AppendPing adds a ping, with the rank of this node's topology, to the peer's next frame.
 func (s *Set) AppendPing(to *Peer, ping health.Ping) {
 	to.Live = binary.AppendUvarint(ping.Append(append(to.Live, byte(RecordPing))), s.node.WorldRank)

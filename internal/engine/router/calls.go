@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -55,7 +56,7 @@ func (r *Router) RouteCall(call *rpc.Call) {
 		sequencer.AcceptCall(call)
 		return
 	}
-	nextHop := r.getNextHop(call.Shard, call.HopCount == 0)
+	nextHop := r.selectNextHop(call.Shard, cmp.Or(call.Origin, r.node.ID), call.HopCount)
 	switch {
 	case r.health.IsIsolated():
 		// Failing at once makes the clients move to another node.
@@ -64,6 +65,9 @@ func (r *Router) RouteCall(call *rpc.Call) {
 		r.FailCall(call, command.CodeRegionUnreachable)
 	case r.node.Now >= getRoutingDeadline(call) || call.HopCount >= maxHopCount:
 		r.FailCall(call, command.CodeUnavailable)
+	case nextHop == nil && r.hasNoRoute(call.Shard):
+		call.Result = command.NewNoRouteResult()
+		r.CompleteCall(call)
 	case nextHop == nil:
 		r.DeferCall(call)
 	default:

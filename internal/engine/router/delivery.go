@@ -1,10 +1,10 @@
 package router
 
 import (
-	"cmp"
 	"encoding/binary"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
@@ -26,6 +26,10 @@ const (
 	busySegmentSizeBytes = 1 << 10
 	// maxUnroutedSegmentCount bounds the segments that wait for an election.
 	maxUnroutedSegmentCount = 4096
+	// returnHopLifetime exceeds the time between the probes of a sender that awaits an acknowledgement. It ends a loop of stale entries.
+	returnHopLifetime = 5 * time.Second
+	// maxImpliedHopCount is the greatest hop count that follows from a segment's origin and previous hop.
+	maxImpliedHopCount = 2
 )
 
 // unroutedSegment is a segment on its way to the leader of its destination.
@@ -33,18 +37,37 @@ type unroutedSegment struct {
 	relay.Segment
 	previousHop topology.NodeID
 	receivedAt  time.Duration
+	hopCount    uint8
+}
+
+// returnHop is the node to which the acknowledgements for one origin go.
+type returnHop struct {
+	node      topology.NodeID
+	expiresAt time.Duration
+}
+
+// newUnroutedSegment presumes the least hop count with which segment can have arrived from previousHop.
+func (r *Router) newUnroutedSegment(segment relay.Segment, previousHop topology.NodeID) unroutedSegment {
+	created := unroutedSegment{segment, previousHop, r.node.Now, maxImpliedHopCount}
+	switch {
+	case previousHop == r.node.ID:
+		created.hopCount = 0
+	case previousHop == segment.Origin:
+		created.hopCount = 1
+	}
+	return created
 }
 
 // SendSegment sends a segment of a local leader towards the leader of its destination.
 func (r *Router) SendSegment(segment relay.Segment) {
 	if segment.Origin = r.node.ID; r.gate == nil || !r.gate.DivertSegment(segment) {
-		r.routeSegment(unroutedSegment{segment, r.node.ID, r.node.Now})
+		r.routeSegment(r.newUnroutedSegment(segment, r.node.ID))
 	}
 }
 
 // ReturnSegment takes back a segment that a local leader had queued at the end of its term.
 func (r *Router) ReturnSegment(segment relay.Segment, previousHop topology.NodeID) {
-	r.deferSegment(unroutedSegment{segment, previousHop, r.node.Now})
+	r.deferSegment(r.newUnroutedSegment(segment, previousHop))
 }
 
 // deferSegment keeps segment through a change of leader, which saves its sender
@@ -66,7 +89,7 @@ func (r *Router) routeSegment(segment unroutedSegment) {
 		}
 		return
 	}
-	to := r.getNextHop(segment.Destination, segment.Origin == r.node.ID)
+	to := r.selectNextHop(segment.Destination, segment.previousHop, segment.hopCount)
 	if to == nil {
 		r.deferSegment(segment)
 		return
@@ -74,15 +97,23 @@ func (r *Router) routeSegment(segment unroutedSegment) {
 	if segment.Count == 0 {
 		r.awaitAnswer(to) // A probe follows a missing acknowledgement.
 	}
-	if r.mayForward(segment, to) {
-		r.peers.ScheduleFrame(to.Peer, r.node.Now)
-		buffer := &to.Live
-		if getLaneClass(segment.Lane) == transport.ClassBulk {
-			buffer = &to.Bulk
-		}
-		*buffer = segment.Append(appendChecksumKind(*buffer, peer.RecordSegment, peer.RecordChecksumSegment, segment.StartChecksum))
+	if !r.mayForward(segment, to) {
+		return
 	}
+	r.peers.ScheduleFrame(to.Peer, r.node.Now)
+	buffer := &to.Live
+	if getLaneClass(segment.Lane) == transport.ClassBulk {
+		buffer = &to.Bulk
+	}
+	if segment.hopCount >= maxImpliedHopCount && r.countsSegmentHops() {
+		*buffer = binary.LittleEndian.AppendUint64(append(*buffer, byte(peer.RecordRelayedSegment), segment.hopCount+1), segment.StartChecksum)
+	} else {
+		*buffer = appendChecksumKind(*buffer, peer.RecordSegment, peer.RecordChecksumSegment, segment.StartChecksum)
+	}
+	*buffer = segment.Append(*buffer)
 }
+
+func (r *Router) countsSegmentHops() bool { return r.node.World.GetClusterVersion() >= format.Version5 }
 
 // appendChecksumKind starts a record of withChecksum, or of plain if checksum is zero.
 func appendChecksumKind(buffer []byte, plain, withChecksum peer.RecordKind, checksum uint64) []byte {
@@ -92,9 +123,12 @@ func appendChecksumKind(buffer []byte, plain, withChecksum peer.RecordKind, chec
 	return binary.LittleEndian.AppendUint64(append(buffer, byte(withChecksum)), checksum)
 }
 
-// mayForward keeps stale hints from forming a loop. The node after the origin
+// mayForward keeps stale hints from forming a loop. Without a hop count, the node after the origin
 // forwards a segment anywhere, and a later one only from outside a cell into it.
 func (r *Router) mayForward(segment unroutedSegment, to *link) bool {
+	if r.countsSegmentHops() {
+		return segment.hopCount < maxHopCount
+	}
 	if segment.previousHop == segment.Origin {
 		return true
 	}
@@ -115,17 +149,18 @@ func (r *Router) rewindChannels(matches func(destination topology.ShardID, lane 
 	}
 }
 
-func (r *Router) receiveSegment(from *peer.Peer, checksum uint64, decoder *wire.Decoder) {
+// receiveSegment takes a zero hopCount for a record without one.
+func (r *Router) receiveSegment(from *peer.Peer, hopCount uint8, checksum uint64, decoder *wire.Decoder) {
 	segment := relay.Segment{StartChecksum: checksum}
 	segment.Decode(decoder)
 	r.node.CheckShard(segment.Source, decoder)
 	r.node.CheckShard(segment.Destination, decoder)
 	if decoder.Err() == nil {
-		r.acceptSegment(from, segment)
+		r.acceptSegment(from, segment, hopCount)
 	}
 }
 
-func (r *Router) acceptSegment(from *peer.Peer, segment relay.Segment) {
+func (r *Router) acceptSegment(from *peer.Peer, segment relay.Segment, hopCount uint8) {
 	if segment.Count == 0 || len(segment.Data) >= busySegmentSizeBytes {
 		if sender := r.links[from.ID]; sender != nil {
 			sender.needsAcknowledgementsUntil = r.node.Now + acknowledgementDelay
@@ -135,17 +170,18 @@ func (r *Router) acceptSegment(from *peer.Peer, segment relay.Segment) {
 	if from.Cell.Region != r.node.Region && route.sequencer == nil {
 		r.trackRelayedSegment(&segment)
 	}
-	// The origin of a segment that another node has relayed into this cell may have no route to this node.
-	switch {
-	case from.ID == segment.Origin:
+	// The origin of a segment that another node has relayed may have no route to this node.
+	if from.ID == segment.Origin {
 		delete(route.returnHops, segment.Origin)
-	case from.Cell != r.node.Cell:
+	} else {
 		if route.returnHops == nil {
-			route.returnHops = map[topology.NodeID]topology.NodeID{}
+			route.returnHops = map[topology.NodeID]returnHop{}
 		}
-		route.returnHops[segment.Origin] = from.ID
+		route.returnHops[segment.Origin] = returnHop{from.ID, r.node.Now + returnHopLifetime}
 	}
-	r.routeSegment(unroutedSegment{segment, from.ID, r.node.Now})
+	received := r.newUnroutedSegment(segment, from.ID)
+	received.hopCount = max(received.hopCount, hopCount)
+	r.routeSegment(received)
 }
 
 // RouteAcknowledgement sends acknowledgement back along its segment's path.
@@ -184,17 +220,17 @@ func (r *Router) receiveAcknowledgement(from *peer.Peer, checksum uint64, decode
 	r.node.CheckShard(acknowledgement.Source, decoder)
 	r.node.CheckShard(acknowledgement.Destination, decoder)
 	if decoder.Err() == nil {
-		r.forwardAcknowledgement(from.Cell == r.node.Cell, acknowledgement)
+		r.forwardAcknowledgement(from.ID, acknowledgement)
 	}
 }
 
-func (r *Router) forwardAcknowledgement(isFromOwnCell bool, acknowledgement relay.Acknowledgement) {
+func (r *Router) forwardAcknowledgement(previousHop topology.NodeID, acknowledgement relay.Acknowledgement) {
 	switch {
 	case acknowledgement.Origin != r.node.ID:
 		route, target := r.getRoute(acknowledgement.Destination), acknowledgement.Origin
-		// Only the hop out of the cell uses returnHops, so stale entries cannot form a loop.
-		if route.probedAt = 0; isFromOwnCell {
-			target = cmp.Or(route.returnHops[target], target)
+		route.probedAt = 0
+		if hop := route.returnHops[target]; r.node.Now < hop.expiresAt && hop.node != previousHop {
+			target = hop.node
 		}
 		r.sendAcknowledgement(r.getReturnHop(target), acknowledgement)
 	default:
@@ -230,7 +266,9 @@ func (r *Router) GetPath(destination topology.ShardID) relay.Path {
 // are, because they are likely to be right after the heal.
 func (r *Router) ReportUnresponsive(destination topology.ShardID) {
 	if r.health.IsAnswering(destination.Region(), r.node.Now) {
-		r.rotateLeader(destination, r.getRoute(destination).leader)
+		if to := r.getNextHop(destination, true); to != nil {
+			r.abandonNextHop(destination, to.ID, 0)
+		}
 		r.recordRelay(destination, false)
 	}
 }

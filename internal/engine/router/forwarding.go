@@ -107,7 +107,11 @@ func (r *Router) receiveResult(from *link, decoder *wire.Decoder) {
 	if call == nil {
 		return
 	}
-	if from.confirmRoute(); r.peers.HasLaterLayout(from.Peer) {
+	if from.confirmRoute(); isProbe(call) {
+		r.receiveProbeResult(call.Shard, from, leader)
+		return
+	}
+	if r.peers.HasLaterLayout(from.Peer) {
 		// A call completes only once this node has every region of the shard that has answered. So a result never names
 		// a region that the node lacks, and a read of all shards has missed one only if the layout has grown meanwhile.
 		call.MayHaveEffect, call.IsRedirected = call.Command != nil, true
@@ -125,6 +129,8 @@ func (r *Router) receiveResult(from *link, decoder *wire.Decoder) {
 	r.recordRelay(call.Shard, result.Code != command.CodeUnavailable && result.Code != command.CodeUnknown)
 	if r.links[leader] != nil && r.getRoute(call.Shard).sequencer == nil {
 		r.setLeaderHint(call.Shard, leader)
+	} else if leader == 0 && isRoutingFailure(result.Code) {
+		r.abandonNextHop(call.Shard, from.ID, call.HopCount)
 	}
 	r.CompleteCall(call)
 }
@@ -170,8 +176,10 @@ func matchAnyCall(*rpc.Call) bool { return true }
 func (r *Router) recallForwardedCalls(from *link, matches func(*rpc.Call) bool) {
 	for index := range from.calls.Len() {
 		if slot := from.calls.At(index); *slot != nil && matches(*slot) {
-			(*slot).MayHaveEffect = (*slot).Command != nil
-			r.DeferCall(*slot)
+			if call := *slot; !isProbe(call) {
+				call.MayHaveEffect = call.Command != nil
+				r.DeferCall(call)
+			}
 			*slot = nil
 		}
 	}
@@ -190,18 +198,23 @@ func (r *Router) redirectForwardedCalls(from *link, matches func(*rpc.Call) bool
 }
 
 func (r *Router) expireForwardedCalls() {
+	var expiredCalls []*rpc.Call
 	r.openLinks = slices.DeleteFunc(r.openLinks, func(to *link) bool {
 		isUnreachable := r.node.Unreachable.Contains(to.Cell.Region) || r.health.IsUnresponsive(to.ID) || r.health.IsIsolated()
 		r.recallForwardedCalls(to, func(call *rpc.Call) bool {
-			if r.node.Now >= call.Deadline {
-				r.rotateLeader(call.Shard, to.ID)
-				r.recordRelay(call.Shard, false)
+			if r.node.Now >= call.Deadline && !isProbe(call) {
+				expiredCalls = append(expiredCalls, call)
 			}
 			return r.node.Now >= call.Deadline || isUnreachable
 		})
 		to.isOpen = to.calls.Len() > 0
 		return !to.isOpen
 	})
+	// This may send probes, which changes openLinks.
+	for _, call := range expiredCalls {
+		r.abandonNextHop(call.Shard, call.ForwardedTo, call.HopCount)
+		r.recordRelay(call.Shard, false)
+	}
 }
 
 // AppendAwaitedPeers appends the nodes of this region that have yet to answer a forwarded call.

@@ -18,16 +18,15 @@ func (r *Router) SetGate(gate Gate) { r.gate = gate }
 // DeliverSegment takes a segment that this node has held as a standby, as if it had just come from its origin.
 func (r *Router) DeliverSegment(segment relay.Segment) {
 	if from := r.peers.Find(segment.Origin); from != nil {
-		r.acceptSegment(from, segment)
+		r.acceptSegment(from, segment, 0)
 	} else {
-		r.routeSegment(unroutedSegment{segment, r.node.ID, r.node.Now})
+		r.routeSegment(r.newUnroutedSegment(segment, r.node.ID))
 	}
 }
 
 // DeliverAcknowledgement is DeliverSegment for an acknowledgement.
 func (r *Router) DeliverAcknowledgement(from topology.NodeID, acknowledgement relay.Acknowledgement) {
-	sender := r.peers.Find(from)
-	r.forwardAcknowledgement(sender == nil || sender.Cell == r.node.Cell, acknowledgement)
+	r.forwardAcknowledgement(from, acknowledgement)
 }
 
 // RewindRegion makes the local leaders retransmit everything unacknowledged to region.

@@ -11,7 +11,7 @@ import (
 
 // health.Reachability pings the cell's peers and two nodes of each other region. Any
 // other peer is pinged only while it owes an answer. If it stays silent although its
-// region answers, the route to it is lost, and its traffic goes through another node.
+// region answers, the route to it is lost, and its traffic goes through a bypass.
 // Time is counted in ticks, which keeps a stall of this node out of it.
 const (
 	// ticksPerRoutePing is also the wait before the first ping, which most answers make unnecessary.
@@ -62,26 +62,11 @@ func (r *Router) checkAwaitedLinks() {
 		}
 		if to.unansweredTickCount == lostRouteTickCount {
 			r.redirectForwardedCalls(to, matchAnyCall)
-			r.rewindChannels(func(destination topology.ShardID, _ outbox.Lane) bool { return r.getRoute(destination).leader == to.ID })
+			r.rewindChannels(func(destination topology.ShardID, _ outbox.Lane) bool {
+				route := r.getRoute(destination)
+				return route.leader == to.ID || route.bypass == to.ID
+			})
 		}
 		return false
 	})
-}
-
-// findBypass returns a node of the shard's cell that this one reaches. Without one, traffic
-// that originates here goes through the own cell. It returns nil if no node is better than the leader.
-func (r *Router) findBypass(target *route, isOrigin bool) *link {
-	for _, candidate := range target.candidates {
-		if to := r.links[candidate]; !to.hasLostRoute() && !to.HasRefused {
-			return to
-		}
-	}
-	if isOrigin && r.node.Cell != nil {
-		for _, node := range r.node.Cell.Nodes {
-			if node.ID != r.node.ID && !r.health.IsUnresponsive(node.ID) {
-				return r.links[node.ID]
-			}
-		}
-	}
-	return nil
 }

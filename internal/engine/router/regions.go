@@ -82,7 +82,7 @@ func (r *Router) IsIneligibleGateway(from *peer.Peer) bool {
 // If the shard is at fault instead, there is no other traffic for the change to disturb.
 func (r *Router) recordRelay(shard topology.ShardID, hasAnswered bool) {
 	switch path, now := &r.regions[shard.Region()], r.node.Now; {
-	case path.gateway == nil || slices.Contains(path.gateway.Cell.Shards, shard):
+	case path.gateway == nil || r.getRoute(shard).bypass != 0 || slices.Contains(path.gateway.Cell.Shards, shard):
 	case hasAnswered:
 		path.relayedAt = now
 	case now-path.relayedAt >= gatewayRelayTimeout && r.health.IsAnswering(shard.Region(), now):
@@ -145,6 +145,7 @@ func (r *Router) trackRelayedSegment(segment *relay.Segment) {
 	case r.node.Now-route.probedAt >= relayedProbeTimeout:
 		route.probedAt = r.node.Now
 		r.rotateLeader(segment.Destination, route.leader)
+		route.bypass = 0
 	}
 }
 

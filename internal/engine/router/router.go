@@ -142,9 +142,11 @@ func (r *Router) ReceiveRecord(from *peer.Peer, kind peer.RecordKind, decoder *w
 	case peer.RecordResult:
 		r.receiveResult(r.links[from.ID], decoder)
 	case peer.RecordSegment:
-		r.receiveSegment(from, 0, decoder)
+		r.receiveSegment(from, 0, 0, decoder)
 	case peer.RecordChecksumSegment:
-		r.receiveSegment(from, decoder.ReadUint64(), decoder)
+		r.receiveSegment(from, 0, decoder.ReadUint64(), decoder)
+	case peer.RecordRelayedSegment:
+		r.receiveSegment(from, decoder.ReadUint8(), decoder.ReadUint64(), decoder)
 	case peer.RecordAcknowledgement:
 		r.receiveAcknowledgement(from, 0, decoder)
 	case peer.RecordChecksumAcknowledgement:

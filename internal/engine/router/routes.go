@@ -1,7 +1,6 @@
 package router
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -16,10 +15,10 @@ const (
 	// routingTimeout is how long a call waits for its shard to have a leader.
 	routingTimeout = 1500 * time.Millisecond
 	// electionWait is how long a replica that has lost its leader keeps calls before
-	// it tries a peer, which may still reach the leader in a partial partition.
+	// it probes its peers, which may still reach the leader in a partial partition.
 	electionWait = 400 * time.Millisecond
-	// maxHopCount stops a call that stale hints send in a circle.
-	maxHopCount = 3
+	// maxHopCount stops a call or a segment that stale hints send in a circle. It allows an alternate route, a gateway and three bypasses.
+	maxHopCount = 6
 )
 
 // route is what this node knows about one shard.
@@ -32,12 +31,15 @@ type route struct {
 	// leader is a hint. A wrong one costs a hop or a timeout.
 	leader topology.NodeID
 	term   uint64
+	// bypass is the node through which a probe has reached the leader, or zero.
+	bypass topology.NodeID
+	search bypassSearch
 	// As a gateway, the node has relayed segments of remoteOrigins in this term,
 	// and a probe at probedAt that has no answer yet.
 	remoteOrigins []topology.NodeID
 	probedAt      time.Duration
-	// returnHops has, by origin, the node outside the cell that relayed the latest segment, if one did.
-	returnHops map[topology.NodeID]topology.NodeID
+	// returnHops has, by origin, the node that relayed the latest segment to this one, if one did.
+	returnHops map[topology.NodeID]returnHop
 }
 
 // localReplica is what Raft has told this node's replica.
@@ -92,9 +94,9 @@ func (r *Router) RemoveSequencer(shard topology.ShardID) {
 	r.ScheduleRetry()
 }
 
-// FindNextHop returns the peer to which this node would send its own traffic for shard, or nil during an election.
+// FindNextHop returns the peer to which this node would send its own traffic for shard, or nil while it has none.
 func (r *Router) FindNextHop(shard topology.ShardID) *peer.Peer {
-	return r.getNextHop(shard, true).getPeer()
+	return r.selectNextHop(shard, r.node.ID, 0).getPeer()
 }
 
 // GetCandidates returns the presumed leader of shard, which may be zero, and the other nodes of its cell.
@@ -111,41 +113,35 @@ func (l *link) getPeer() *peer.Peer {
 	return l.Peer
 }
 
-// getNextHop returns the peer to send a shard's traffic to, or nil if the traffic
-// should wait for an election. Traffic that originates here may take an alternate route,
-// through a peer that is not known to lead, around a partial partition.
+// isAwaitingElection reports whether the local replica has lost its leader within electionWait, or is about to lead.
+func (r *Router) isAwaitingElection(replica *localReplica) bool {
+	return replica != nil && (replica.knownLeader == r.node.ID || replica.knownLeader == 0 && r.node.Now < replica.electionWaitEndsAt)
+}
+
+// getNextHop returns the peer to send a shard's traffic to, or nil if the traffic should wait for
+// an election or a bypass. Only traffic that originates here takes the region's alternate route.
 func (r *Router) getNextHop(shard topology.ShardID, isOrigin bool) *link {
-	path := &r.regions[shard.Region()]
+	path, route := &r.regions[shard.Region()], r.getRoute(shard)
 	if path.alternateRoute != 0 && isOrigin && r.links[path.alternateRoute] != nil {
 		return r.links[path.alternateRoute]
 	}
-	if path.gateway != nil {
-		return path.gateway
-	}
-	route := r.getRoute(shard)
-	replica := route.replica
-	switch {
-	case replica != nil && replica.knownLeader != 0:
-		r.setLeaderHint(shard, replica.knownLeader)
-	case r.links[route.leader] == nil:
-		r.rotateLeader(shard, route.leader)
-	}
-	presumedLeader := r.links[route.leader]
-	if presumedLeader != nil && r.health.IsUnresponsive(route.leader) {
-		for _, candidate := range route.candidates {
-			if isOrigin && !r.health.IsUnresponsive(candidate) {
-				return r.links[candidate]
-			}
+	if path.gateway == nil {
+		replica := route.replica
+		switch {
+		case replica != nil && replica.knownLeader != 0:
+			r.setLeaderHint(shard, replica.knownLeader)
+		case r.links[route.leader] == nil:
+			r.rotateLeader(shard, route.leader)
 		}
-		return nil
+		if leader := r.links[route.leader]; r.isUsable(leader) && (replica == nil || replica.knownLeader != 0) {
+			route.bypass, route.search.startedAt = 0, 0
+			return leader
+		}
 	}
-	if presumedLeader != nil && presumedLeader.hasLostRoute() {
-		return cmp.Or(r.findBypass(route, isOrigin), presumedLeader)
+	if route.bypass != 0 && r.isUsable(r.links[route.bypass]) {
+		return r.links[route.bypass]
 	}
-	if replica != nil && replica.knownLeader == 0 && (!isOrigin || r.node.Now < replica.electionWaitEndsAt) {
-		return nil
-	}
-	return presumedLeader
+	return path.gateway
 }
 
 func (r *Router) setLeaderHint(shard topology.ShardID, node topology.NodeID) {

@@ -98,6 +98,9 @@ func fillOperationResult(response *sunreachv1.WriteResponse, result *command.Res
 // heldStepRetryAfterMilliseconds suits a refusal that an operator ends.
 const heldStepRetryAfterMilliseconds = 1000
 
+// noRouteError has a long retry delay, because a node refuses every call for a silent cell at once.
+var noRouteError = &sunreachv1.Error{Code: command.CodeUnavailable.String(), Message: "the node has no route to the shard's cell", RetryAfterMs: 1000}
+
 // BuildResultError returns the error of a result that is neither OK nor
 // pending, with the result's values in its message. It must not be modified.
 func BuildResultError(result *command.Result, layout topology.Layout, assets *catalog.Catalog) *sunreachv1.Error {
@@ -116,6 +119,9 @@ func BuildResultError(result *command.Result, layout topology.Layout, assets *ca
 			"if the clocks are right, an operator must run `sunreach clock accept`")
 		detail.RetryAfterMs = heldStepRetryAfterMilliseconds
 		return detail
+	}
+	if result.HasNoRoute() {
+		return noRouteError
 	}
 	if result.HasPlayerWrite() {
 		detail := BuildError(code, "a player token has used the idempotency key, and no service's write was executed under it; "+
