@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,8 @@ const (
 	// maxAggregatorCount bounds the nodes of a region that serve as entry nodes, so that their frames to
 	// each leader are batches too.
 	maxAggregatorCount = 12
+	// aggregatorOffsetCount is the size of the smallest cell.
+	aggregatorOffsetCount = 3
 	// maxSmallRegionNodeCount is the size up to which a client stays connected to every node of its region.
 	maxSmallRegionNodeCount = 24
 	// entryConnectionCount includes two nodes that report a stall of the entry node, and take over from it.
@@ -57,7 +60,12 @@ func (t *routeTable) isLargeRegion() bool { return len(t.localNodes) > maxSmallR
 
 // getAggregatorIndex returns an aggregator's index in localNodes. Every client of a region has the same aggregators, in different cells as far as possible.
 func (t *routeTable) getAggregatorIndex(index int) int {
-	return index * len(t.localNodes) / len(t.aggregators)
+	base := index * len(t.localNodes) / len(t.aggregators)
+	if len(t.localNodes) < aggregatorOffsetCount*maxAggregatorCount {
+		return base
+	}
+	// Equal steps may be a multiple of the cell size, which would select one failure domain.
+	return base + (index+index/aggregatorOffsetCount)%aggregatorOffsetCount
 }
 
 // rotate returns a copy of nodes that starts at offset, modulo their number.
@@ -100,8 +108,8 @@ func (t *routeTable) connectEntryNodes() {
 
 // selectStream returns the stream for the next attempt of call, or nil if the call has to wait for one.
 func (t *routeTable) selectStream(call *Call, now time.Duration) *stream {
-	if call.AttemptCount > 0 || call.Node != 0 {
-		return t.selectDirectStream(call)
+	if call.AttemptCount > 0 || call.Node != 0 || t.isLargeRegion() && t.findFailedOwner(call, now) != nil {
+		return t.selectDirectStream(call, now)
 	}
 	if leader := t.findUnconnectedLeader(call); leader != nil {
 		leader.countRequest(now)
@@ -109,7 +117,7 @@ func (t *routeTable) selectStream(call *Call, now time.Duration) *stream {
 			return entry
 		}
 	}
-	direct := t.selectDirectStream(call)
+	direct := t.selectDirectStream(call, now)
 	if direct == nil || !t.isLargeRegion() && direct.client.options.DirectRequestsPerSecond == 0 {
 		return direct
 	}
@@ -135,6 +143,14 @@ func (t *routeTable) findUnconnectedLeader(call *Call) *node {
 	}
 	if leader := t.leaders[call.shard.Index()].Load(); leader != nil && leader.isFirstConnectionPending(call.lane) {
 		return leader
+	}
+	return nil
+}
+
+// findConnectedNode returns a random node other than excluded that has a healthy stream, or nil.
+func (t *routeTable) findConnectedNode(excluded *node) *node {
+	if found := t.findStream(laneWrite, rand.IntN(len(t.localNodes)), excluded); found != nil && found.node != excluded {
+		return found.node
 	}
 	return nil
 }

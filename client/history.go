@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -99,13 +100,24 @@ func (c *Client) followLedger(ctx context.Context, cursor string, handle LedgerH
 	follower := ledgerFollower{options: c.options, open: open, handle: handle, cursor: cursor, missingTimeout: minMissingTimeout}
 	deadline := c.getTime() + c.options.Timeout
 	wasUnauthenticated, rejections := false, cursorRejections{}
-	for nodeIndex := rand.IntN(1 << 16); ; nodeIndex++ {
+	// substitute is nil unless the last aggregator has failed without a batch.
+	var substitute *node
+	for nodeIndex := rand.IntN(1 << 16); ; {
 		nodes := c.routes.Load().aggregators
 		follower.mayMove = len(nodes) > 1
-		source := nodes[nodeIndex%len(nodes)]
+		source := cmp.Or(substitute, nodes[nodeIndex%len(nodes)])
 		hasReceived, err := follower.receiveBatches(ctx, source)
 		if hasReceived {
 			clear(rejections)
+		}
+		// The next aggregator may have failed with this one, so a node that is known to run comes first.
+		if table := c.routes.Load(); substitute == nil && !hasReceived && len(table.localNodes) > len(nodes) {
+			substitute = table.findConnectedNode(source)
+		} else {
+			substitute = nil
+		}
+		if substitute == nil {
+			nodeIndex++
 		}
 		switch {
 		case follower.handlerErr != nil:

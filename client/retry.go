@@ -155,6 +155,9 @@ func (c *Client) finishAttempt(call *Call, source *stream, now time.Duration) {
 			delay = max(0, addJitter(getBackoff(call.AttemptCount-1))-duration)
 		}
 	}
+	if call.avoidedNode != nil {
+		delay = c.routes.Load().reviseRetryDelay(call, detail, delay, now)
+	}
 	switch {
 	case !isRetryable || !call.hasAttemptsLeft():
 		c.completeCall(call)

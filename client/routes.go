@@ -38,6 +38,8 @@ type routeTable struct {
 	partitions                           *partitionRoutes
 	// leaders holds the latest hint for each shard of region, by shard index.
 	leaders []atomic.Pointer[node]
+	// owners is indexed like leaders.
+	owners []shardOwner
 	// offset makes different clients choose different entry nodes, and different nodes for remote shards.
 	offset int
 }
@@ -165,6 +167,7 @@ func (c *Client) installRoutes(routes *sunreachv1.Routes) error {
 		return fmt.Errorf("region=%q has no nodes in the world", regionName)
 	}
 	table.leaders = make([]atomic.Pointer[node], table.layout[table.region].ShardCount)
+	table.owners = make([]shardOwner, len(table.leaders))
 	table.applyLeaderHints(routes.GetLeaders())
 	table.orderEntryNodes()
 	table.connectEntryNodes()
@@ -194,12 +197,13 @@ func (t *routeTable) applyLeaderHints(hints []*sunreachv1.ShardRoute) {
 	for _, hint := range hints {
 		if shard := topology.ShardID(hint.GetShard()); shard.Region() == t.region && t.layout.HasShard(shard) {
 			t.leaders[shard.Index()].Store(t.nodes[hint.GetNodeId()])
+			t.owners[shard.Index()].reportedLeader.Store(t.nodes[hint.GetNodeId()])
 		}
 	}
 }
 
 // selectDirectStream is selectStream without an entry node.
-func (t *routeTable) selectDirectStream(call *Call) *stream {
+func (t *routeTable) selectDirectStream(call *Call, now time.Duration) *stream {
 	if call.Node != 0 && call.AttemptCount == 0 {
 		if requested := t.nodes[call.Node]; requested != nil {
 			requested.start()
@@ -226,18 +230,20 @@ func (t *routeTable) selectDirectStream(call *Call) *stream {
 	}
 	hint := &t.leaders[call.shard.Index()]
 	leader := hint.Load()
+	var leaderStream *stream
 	if leader != nil {
-		if target := leader.getStream(call.lane); target != nil && leader == call.avoidedNode {
-			return t.findStream(call.lane, startIndex, call.avoidedNode)
-		} else if target != nil {
-			return target
+		if leaderStream = leader.getStream(call.lane); leaderStream != nil && leader != call.avoidedNode {
+			return leaderStream
 		}
+	}
+	target := t.findOwnerStream(call, now)
+	if target == nil {
+		target = t.findStream(call.lane, startIndex, call.avoidedNode)
 	}
 	// The substitute becomes the hint. If it is the new leader it sends no hint
 	// itself, and the old one would direct requests to the failed node as soon as
 	// that is back, before it knows who leads.
-	target := t.findStream(call.lane, startIndex, call.avoidedNode)
-	if target != nil {
+	if target != nil && leaderStream == nil {
 		hint.CompareAndSwap(leader, target.node)
 	}
 	return target
@@ -247,7 +253,9 @@ func (t *routeTable) selectDirectStream(call *Call) *stream {
 // leader, or without a search index of its own. A node that is cut off from its
 // cell, but not from clients, does so, and one that has just started.
 func (t *routeTable) suspectNode(member *node, call *Call, now time.Duration) {
-	member.suspectedUntil.Store(int64(now + suspicionDuration))
+	if _, detail := call.getOutcome(); !isNoRouteRefusal(detail) {
+		member.suspectedUntil.Store(int64(now + suspicionDuration))
+	}
 	if call.hasShard && call.shard.Region() == t.region {
 		t.leaders[call.shard.Index()].CompareAndSwap(member, nil)
 	}

@@ -42,3 +42,20 @@ func TestImpairedNodeDecidesTheRegionOnlyIfNoOtherAnswers(t *testing.T) {
 	defer healthy.Pause.Unlock()
 	requireAnswer(time.Millisecond, 1)
 }
+
+func TestAggregatorsSpanFailureDomains(t *testing.T) {
+	t.Parallel()
+	for _, cellSize := range []int{3, 5} {
+		for nodeCount := (maxSmallRegionNodeCount/cellSize + 1) * cellSize; nodeCount <= 600; nodeCount += cellSize {
+			table := &routeTable{localNodes: make([]*node, nodeCount), aggregators: make([]*node, maxAggregatorCount)}
+			countsByDomain, previous := make([]int, cellSize), -1
+			for index := range table.aggregators {
+				current := table.getAggregatorIndex(index)
+				if countsByDomain[current%cellSize]++; current <= previous || current >= nodeCount || countsByDomain[current%cellSize] > 3*maxAggregatorCount/4 {
+					t.Fatalf("cell_size=%d node_count=%d: aggregator %d has index=%d after %d, with counts_by_domain=%v", cellSize, nodeCount, index, current, previous, countsByDomain)
+				}
+				previous = current
+			}
+		}
+	}
+}
