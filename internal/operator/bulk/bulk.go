@@ -60,6 +60,9 @@ const (
 // codeNoAmounts is the Code of a player whose quantities are all zero.
 const codeNoAmounts = "no_amounts"
 
+// codeDuplicatePlayer is the Code of a claw-back's row whose player, under another ID, has another row.
+const codeDuplicatePlayer = "duplicate_player"
+
 // skippedCodes are the codes that concern a player instead of the job.
 var skippedCodes = []command.Code{command.CodePlayerNotFound, command.CodePlayerErased, command.CodePlayerFrozen, command.CodeBalanceLimit}
 
@@ -88,6 +91,8 @@ type Job struct {
 
 	// movedPlayers has the current IDs of the moved players that this run has reached. A file can name several IDs of one.
 	movedPlayers *sync.Map
+	// clawedBackPlayers has the current ID of each finished row of a claw-back.
+	clawedBackPlayers *sync.Map
 }
 
 // Result is the report of one player.
@@ -111,7 +116,7 @@ func (r *Result) IsMissed() bool { return r.Status == StatusSkipped && r.Code !=
 // Run calls report for each player of a checked file, in file order. After the end of ctx or an error of report,
 // it starts no further player, and reports those in progress.
 func (j *Job) Run(ctx context.Context, source io.Reader, report func(Result) error) error {
-	j.movedPlayers = &sync.Map{}
+	j.movedPlayers, j.clawedBackPlayers = &sync.Map{}, &sync.Map{}
 	var window deque.Deque[chan Result]
 	var reportErr error
 	reportOldest := func() { reportErr = cmp.Or(reportErr, report(<-window.PopFront())) }
@@ -168,6 +173,11 @@ func (j *Job) processPlayer(ctx context.Context, player importer.Player) Result 
 		}
 		if err != nil {
 			result.setFailure(err)
+		} else if j.Action == ActionClawBack {
+			// The key takes only one row's amounts, also if both have the same.
+			if _, isRepeated := j.clawedBackPlayers.LoadOrStore(player.ID, nil); isRepeated {
+				result.Status, result.Code, result.Shortfall = StatusFailed, codeDuplicatePlayer, 0
+			}
 		}
 		return result
 	}

@@ -33,6 +33,21 @@ func (c *movedPlayerClient) Write(_ context.Context, request *sunreachv1.WriteRe
 	return &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome_OUTCOME_OK, UnconfirmedRegions: []string{"europe"}}, nil
 }
 
+func TestClawBackFailsASecondRowOfOnePlayer(t *testing.T) {
+	job := Job{
+		Action: ActionClawBack, WindowSize: 1, GetClient: func(topology.RegionID) (Client, error) { return &movedPlayerClient{}, nil },
+		File: &importer.Importer{Layout: topology.Layout{{Name: "europe", ShardCount: 1}, {Name: "oceania", ShardCount: 1}}, Catalog: catalog.GetDefault()},
+	}
+	var outcomes []string
+	err := job.Run(t.Context(), strings.NewReader("player,asset,quantity\neurope:1,gold,5\noceania:3,gold,5\n"), func(result Result) error {
+		outcomes = append(outcomes, string(result.Status)+" "+result.Code)
+		return nil
+	})
+	if expected := []string{"done ", "failed duplicate_player"}; err != nil || !reflect.DeepEqual(outcomes, expected) {
+		t.Errorf("outcomes=%q and err=%v, expected %q", outcomes, err, expected)
+	}
+}
+
 func TestJobFollowsMovesAndReportsUnconfirmedRegions(t *testing.T) {
 	world := &movedPlayerClient{}
 	job := Job{

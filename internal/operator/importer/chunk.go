@@ -63,7 +63,13 @@ func (i *Importer) readInventories(source io.Reader, finish func(*inventory) *li
 		return err
 	}
 	reader.discardText(prefix[:headerSizeBytes])
-	return reader.visitInventories(visit, report)
+	if err := reader.visitInventories(visit, report); err != nil {
+		return err
+	}
+	if problem := reader.format.checkSplitQuantities(); problem != nil {
+		return report(problem)
+	}
+	return nil
 }
 
 func (r *chunkReader) visitInventories(visit func(*inventory) error, report func(*lineError) error) error {

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -46,6 +48,9 @@ type fileFormat struct {
 	hasOnlyPlayers bool
 	// columns maps a field's index to its column, to columnIgnored, or to -1 if its heading is empty.
 	columns []int
+	// splitQuantityLine is that of a row whose quantity and next field look like one number, or zero.
+	splitQuantityLine atomic.Int64
+	hasShortRow       atomic.Bool
 }
 
 type rowReader struct {
@@ -80,6 +85,7 @@ func (f *fileFormat) parseRows(text []byte, firstLine int) (inventories []invent
 		} else if err != nil {
 			return inventories, problems, err
 		}
+		f.noteFieldCount(record, line)
 		next, err := reader.parseRecord(record)
 		if err != nil {
 			problems = append(problems, &lineError{line, err})
@@ -95,9 +101,9 @@ func (f *fileFormat) parseRows(text []byte, firstLine int) (inventories []invent
 	}
 }
 
-// trimZeroFraction removes the decimals of a whole number. Three zeros stay, since they may be a group of thousands.
+// trimZeroFraction removes the decimals of a whole number. Three zeros, or four after a comma, stay, since they may be a group of digits.
 func trimZeroFraction(number string) string {
-	if index := strings.IndexAny(number, ".,"); index >= 0 && len(number[index+1:]) != 3 && strings.Trim(number[index+1:], "0") == "" {
+	if index := strings.IndexAny(number, ".,"); index >= 0 && len(number[index+1:]) != 3 && number[index:] != ",0000" && strings.Trim(number[index+1:], "0") == "" {
 		return number[:index]
 	}
 	return number
@@ -124,14 +130,36 @@ func (r *rowReader) readRecord() (record []string, line int, err error) {
 	}
 }
 
-// isRow reports whether line, read without quotes, has a valid player in that column.
+// isRow reports whether line, read without quotes, has a valid player in that column or, as after a quoted separator, in a later one.
 func (f *fileFormat) isRow(line []byte) bool {
-	fields, index := strings.Split(string(line), string(f.separator)), slices.Index(f.columns, columnPlayer)
-	if index >= len(fields) {
-		return false
+	fields := strings.Split(string(line), string(f.separator))
+	return slices.ContainsFunc(fields[min(slices.Index(f.columns, columnPlayer), len(fields)):], func(field string) bool {
+		_, err := f.layout.ParsePlayer(strings.ToLower(strings.Trim(field, " \t\r\"")))
+		return err == nil
+	})
+}
+
+// thousandsPattern matches the start of a number with commas between its thousands.
+var thousandsPattern = regexp.MustCompile(`^ *[1-9]\d{0,2},\d{3} *$`)
+
+// noteFieldCount records what checkSplitQuantities needs.
+func (f *fileFormat) noteFieldCount(record []string, line int) {
+	next := slices.Index(f.columns, columnQuantity) + 1
+	switch {
+	case f.separator != ',' || next == 0 || next == len(f.columns) || f.columns[next] != columnIgnored:
+	case len(record) < len(f.columns):
+		f.hasShortRow.Store(true)
+	case f.splitQuantityLine.Load() == 0 && thousandsPattern.MatchString(record[next-1]+","+record[next]):
+		f.splitQuantityLine.Store(int64(line))
 	}
-	_, err := f.layout.ParsePlayer(strings.ToLower(strings.TrimSpace(fields[index])))
-	return err == nil
+}
+
+// checkSplitQuantities follows the last row. If some rows omit fields, the count of fields does not tell 1,500 from 1 and an ignored 500.
+func (f *fileFormat) checkSplitQuantities() *lineError {
+	if line := f.splitQuantityLine.Load(); line != 0 && f.hasShortRow.Load() {
+		return &lineError{int(line), errors.New("the quantity may have a thousands separator, because other rows have fewer fields than the header; remove it, or give every row all fields")}
+	}
+	return nil
 }
 
 // checkJoinedRows fails if two stray quotes may have made one field of several rows.

@@ -13,7 +13,7 @@ import (
 	"github.com/sulvane/sunreach/internal/platform/objectstore"
 )
 
-// ErrUnreadable means that an object is missing or damaged, or that the store refuses to return it.
+// ErrUnreadable means that an object is missing or damaged, or that the store refuses to return it but not others.
 // The Archive remembers that: FindChain then avoids the object, and no checkpoint shares it.
 var ErrUnreadable = errors.New("the archive has an unreadable object")
 
@@ -62,21 +62,32 @@ func (d *damageSet) describeDirectory(directory string) string {
 
 // getCompressedObject downloads and authenticates an object, and updates the damageSet.
 func (a *Archive) getCompressedObject(ctx context.Context, name string) (compressed []byte, err error) {
-	// The first download may have been damaged in transit.
+	// The first download may have been damaged in transit, or refused at the end of an outage.
 	for range 2 {
 		var stored []byte
-		if stored, err = a.store.Get(ctx, name); err != nil {
+		if stored, err = a.store.Get(ctx, name); errors.Is(err, objectstore.ErrNotFound) {
 			break
+		} else if err != nil {
+			if isOutage(err) || !a.canReadBeside(ctx, name) {
+				return nil, err
+			}
+			continue
 		}
 		if compressed, err = a.decryptObject(name, stored); err == nil {
 			a.damage.removeObject(name)
 			return compressed, nil
 		}
 	}
-	if ctx.Err() != nil || isOutage(err) {
+	if ctx.Err() != nil {
 		return nil, err
 	}
 	return nil, a.damage.addObject(name, err)
+}
+
+// canReadBeside reports whether the store answers for an absent object beside name. Otherwise its refusal of name, as of an expired key, is an outage.
+func (a *Archive) canReadBeside(ctx context.Context, name string) bool {
+	_, err := a.store.Get(ctx, name+".absent")
+	return errors.Is(err, objectstore.ErrNotFound)
 }
 
 // isOutage reports whether err says nothing about the object of the request.

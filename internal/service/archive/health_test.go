@@ -9,10 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/economytest"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
+	"github.com/sulvane/sunreach/internal/engine/repair"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
 	"github.com/sulvane/sunreach/internal/platform/objectstore"
 	"github.com/sulvane/sunreach/internal/platform/storage/memory"
 )
@@ -130,6 +133,56 @@ func TestEveryKindOfLossIsReportedAndRepaired(t *testing.T) {
 				r.checkHistory()
 			})
 		}
+	}
+}
+
+func TestDeniedAccessIsNoLoss(t *testing.T) {
+	r, _ := newArchivedReplica(t)
+	deniedSuffix := "none"
+	r.interceptRequests(func(operation, name string) error {
+		if operation == "get" && strings.HasSuffix(name, deniedSuffix) {
+			return os.ErrPermission
+		}
+		return nil
+	})
+	term := r.beginTerm()
+	economytest.RequireNoError(t, term.uploadAll(t.Context()))
+	deniedSuffix = ""
+	if err := term.scrubObjects(t.Context(), term.archive, func(context.Context, time.Duration) error { return nil }); !errors.Is(err, os.ErrPermission) {
+		t.Errorf("the scrub has error=%v, expected the denial", err)
+	}
+	deniedSuffix = "none"
+	economytest.RequireNoError(t, term.verifyChain(t.Context()))
+	economytest.RequireEqual(t, "loss_count after a denial of all objects", r.uploader.GetStatus().LossCount, 0)
+
+	deniedSuffix = filepath.Base(r.findHistoryChunk())
+	if r.checkHealth(term); r.uploader.GetStatus().LossCount == 0 {
+		t.Error("the denial of one object is no loss")
+	}
+}
+
+func TestResumedShardGetsADamagedChunkFromItsPreviousLife(t *testing.T) {
+	r, _ := newArchivedReplica(t)
+	economytest.RequireNoError(t, damageFile(r.findHistoryChunk()))
+	r.droppedIndex = 1
+	for range 2 {
+		cut, err := r.findCut(Latest)
+		economytest.RequireNoError(t, err)
+		resumed, err := r.archive.Resume(t.Context(), cut.Chains[0], cut.Timestamp, memory.NewStore(), func(*economy.State, hlc.Timestamp) {})
+		economytest.RequireNoError(t, err)
+		economytest.RequireNoError(t, resumed.Mark(nil))
+		economytest.RequireNoError(t, r.archive.PutResumed(t.Context(), resumed))
+		state, err := economy.Load(testShards[0], resumed.records)
+		economytest.RequireNoError(t, err)
+		r.hashes[r.now] = state.GetHash()
+		r.checkHistory()
+
+		// The archive now knows the damage.
+		need := repair.Need{Shard: testShards[0], MinIndex: resumed.index, Ranges: replicastore.AllHistory}
+		_, index, err := r.archive.RebuildHistory(t.Context(), r, need, memory.NewStore())
+		economytest.RequireNoError(t, err)
+		economytest.RequireEqual(t, "index", index, resumed.index)
+		r.forgetDamage()
 	}
 }
 

@@ -47,12 +47,16 @@ func (a *Archive) RebuildLiveState(ctx context.Context, shard topology.ShardID, 
 
 // RebuildHistory writes to store a checkpoint of the log of node's replica, with all that need names, and returns it with its index.
 func (a *Archive) RebuildHistory(ctx context.Context, node Node, need repair.Need, store storage.Store) (checkpoint kv.Reader, index uint64, err error) {
-	chain, err := a.findLastChain(ctx, need.Shard)
+	checkpoints, err := a.listCheckpoints(ctx, need.Shard)
 	if err != nil {
 		return nil, 0, err
 	}
-	if replicastore.IsLifeStart(need.MinIndex) && chain.Checkpoint.Index == need.MinIndex {
-		chain.segments = nil // The replica has begun with this checkpoint, even if the uploaded log has a gap since.
+	var chain *Chain
+	if count := len(checkpoints); count > 0 && replicastore.IsLifeStart(need.MinIndex) && checkpoints[count-1].Index == need.MinIndex {
+		// The replica has begun with this checkpoint, even if that has an unreadable chunk, or the uploaded log has a gap since.
+		chain = &Chain{Shard: need.Shard, Checkpoint: checkpoints[count-1], End: checkpoints[count-1]}
+	} else if chain, err = a.findLastChain(ctx, need.Shard); err != nil {
+		return nil, 0, err
 	} else if isOwn, err := hasPosition(ctx, node, need.Shard, chain.End); err != nil {
 		return nil, 0, err
 	} else if !isOwn || chain.End.Index < need.MinIndex {

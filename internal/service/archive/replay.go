@@ -50,6 +50,8 @@ type Replay struct {
 	unstoredBytes int
 	// skipped has the chunks that Store lacks, and the history that has been pruned since.
 	skipped manifest
+	// rebuiltChunks names the unreadable chunks of Chain's checkpoint whose records Store has.
+	rebuiltChunks []string
 }
 
 // Run writes the chain's checkpoint, applies the entries up to Limit, and returns the position of the last one.
@@ -97,6 +99,9 @@ func (r *Replay) loadCheckpoint(ctx context.Context, source *Archive, checkpoint
 	}
 	var names []string
 	for _, part := range loaded.chunks {
+		if checkpoint == r.Chain.Checkpoint && slices.Contains(r.rebuiltChunks, part.name) {
+			continue
+		}
 		if !part.isSealed || r.SealedRanges == nil || slices.ContainsFunc(r.SealedRanges, part.keys.Overlaps) {
 			names = append(names, source.getShardPath(shard, chunkDirectory, part.name))
 		} else {
