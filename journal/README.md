@@ -129,3 +129,4 @@ One file for each design decision: the problem, every option that was tried, its
 - [Hiding an erased player from player tokens](erased-players.md)
 - [Bounding the state between two checkpoints](unwritten-state.md)
 - [Charging a request what it used](measured-costs.md)
+- [One lookup for the keys of all of a player's IDs](keys-of-moved-players.md)

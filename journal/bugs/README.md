@@ -544,3 +544,29 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [limits4-4: one player's claims delayed a cell's writes by seconds](limits4-4-claims-scan-all-stacks.md)
 - [limits4-6: bulk erasures and moves stalled other writes](limits4-6-bulk-closures-stall-writes.md)
 - [limits4-8: one player's searches by name blocked all searches](limits4-8-name-searches-block-searches.md)
+- [U21: a cell follows a wrong date of under 4 minutes](U21-wrong-date-under-four-minutes.md)
+- [U25: a cut-off region opens a postponed drop at the old time](U25-missed-postponement.md)
+- [U26: paid goods arrive although they became soulbound in transit](U26-paid-goods-bound-in-transit.md)
+- [U30, reports5-5, studio4-6: `get_request_status` knew a key only under the ID that executed it](U30-status-ignores-earlier-ids.md)
+- [U36: a sold auction can answer `bid_too_low`](U36-sold-auction-bid-too-low.md)
+- [U40, console5-10: compensations and reversals did not follow a move](U40-corrections-do-not-follow-a-move.md)
+- [U9: a `create_drop` that is retried under another creator creates a second drop](U9-create-drop-under-another-creator.md)
+- [core6-4: a cell with nearly full disks refused some of an operator's commands](core6-4-full-disks-refuse-an-operator.md)
+- [defaults-4: an auction closed while its bids were refused, and a lower bid won](defaults-4-auction-closes-while-bids-are-refused.md)
+- [drops4-1: a region whose first cell had stopped could not stop a drop](drops4-1-stopped-cell-blocks-controls.md)
+- [drops4-2: after a missed postponement, waiters stayed pending even after a close](drops4-2-waiters-after-missed-postponement.md)
+- [drops4-3: `list_drops` omitted a selling drop, and named no region](drops4-3-list-omits-selling-drop.md)
+- [drops4-4: a stopped first cell ended a region's relay of controls and switches](drops4-4-stopped-cell-blocks-relay.md)
+- [drops4-5 and U24: a drop's stale counts went backwards](drops4-5-stale-counts-go-backwards.md)
+- [drops4-6: after "trading off" over the opening, one region took the whole stock](drops4-6-trading-switch-voids-shares.md)
+- [fixes7a-1: a bucket that denied access for minutes left a gap in the archive](fixes7a-1-denied-access-leaves-a-gap.md)
+- [fixes7a-2: the claw-back recipe missed an exploiter who had spent gold and moved](fixes7a-2-claw-back-misses-a-moved-spender.md)
+- [fixes7a-3: a restored cell never got history from a damaged chunk](fixes7a-3-restored-cell-lacks-a-damaged-chunk.md)
+- [fixes7a-4: three more lists were misread](fixes7a-4-lists-still-misread.md)
+- [history4-1, core6-3: earlier IDs kept a moved player from writing](history4-1-many-moves-block-writes.md)
+- [market4-1: `player_moved` named another player](market4-1-player-moved-names-another-player.md)
+- [market4-2, guards4-6, market4-5: three answers ignored an earlier ID's key](market4-2-answers-ignore-earlier-ids.md)
+- [market4-3: a retry during a move hid an executed key, or executed it again](market4-3-retry-during-a-move.md)
+- [market4-6: an earlier opening ended an auction before its shown `closes_at`](market4-6-reschedule-precedes-shown-close.md)
+- [replicas-1: candidates with different topologies amplified their pre-votes](replicas-1-pre-vote-storm.md)
+- [studio4-2: a chargeback took nothing from a moved player](studio4-2-receipt-names-the-old-id.md)
