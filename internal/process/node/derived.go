@@ -18,7 +18,7 @@ func (n *Node) startFeeds() (stop func()) {
 	return n.derived.Start(feed.Config{
 		Node: n.config.NodeID, GetWorld: n.GetWorld, GetUnreachableRegions: n.GetUnreachableRegions,
 		IsImpaired: n.loop.isImpaired.Load, HasSpareCapacity: n.loop.hasSpareCapacity.Load, GetCellTime: n.GetCellTime,
-		IsNodeStalled: n.apiServer.IsNodeStalled,
-		Dial:          n.transport.DialStream, Listener: n.transport.StreamListener(), Logger: n.logger,
+		IsNodeStalled: n.apiServer.IsNodeStalled, GetLeader: n.GetLeader,
+		Dial: n.transport.DialStream, Listener: n.transport.StreamListener(), Logger: n.logger,
 	})
 }

@@ -361,6 +361,12 @@ func checkPartition(w *testWorld) {
 	w.requireNoError(w.cluster.InjectFault(w.ctx, cluster.Fault{Kind: cluster.FaultCut, Target: remoteRegion}))
 	w.mint(homeRegion+":300", "gems", 5)
 	w.waitForLeaderboard(homeNodes, richest, homeRegion+":300 10 stale=false", remoteRegion+":301 7 stale=true")
+	w.waitOnNodes(homeNodes, func(market sunreachv1.MarketServiceClient) error {
+		if listing, err := market.WatchListing(w.ctx, &sunreachv1.WatchRequest{Id: remoteID}); !listing.GetUnreachable() {
+			return fmt.Errorf("watched listing = %v, expected one that is unreachable: err=%w", listing, err)
+		}
+		return nil
+	})
 	// A restarted node gets the unreachable region's listings from its neighbors.
 	restarted := homeNodes[0].ID
 	w.requireNoError(w.cluster.Kill(restarted))

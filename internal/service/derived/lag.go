@@ -96,6 +96,13 @@ func (p *relayPeer) probeIndex(now time.Time) {
 	}
 }
 
+// hasCompleteIndex asks the peer.
+func (p *relayPeer) hasCompleteIndex(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, peerProbeTimeout)
+	defer cancel()
+	return invokePeer[sunreachv1.ReadResponse](ctx, p, methodReadComplete, peerProbe).GetListingPage() != nil
+}
+
 // requirement is what a query needs of an index to be complete and current.
 type requirement struct {
 	regions topology.RegionSet

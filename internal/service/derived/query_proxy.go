@@ -33,6 +33,8 @@ const (
 	methodSearchPartial  = "SearchPartial"
 	// methodReadDrop takes a get_drop, which the node shares with those of other nodes. It fails if the node is impaired.
 	methodReadDrop = "ReadDrop"
+	// methodObserveListing takes a listing's ID, and returns its shard's watermark and a ReadResponse, or nothing if it is not open.
+	methodObserveListing = "ObserveListing"
 	// methodGetFloors returns the result of leaderboard.Rankings.EncodeFloors.
 	methodGetFloors = "GetFloors"
 )
@@ -93,6 +95,7 @@ func (s *Service) newRelayServer() *grpc.Server {
 			}
 			return nil, errNoDropReader
 		}},
+		{MethodName: methodObserveListing, Handler: s.handleObserveListing},
 		{MethodName: methodGetFloors, Handler: func(any, context.Context, func(any) error, grpc.UnaryServerInterceptor) (any, error) {
 			if !s.hasIndex() {
 				return nil, errNoIndex

@@ -18,7 +18,8 @@ type role struct {
 	world       *topology.World
 	region      topology.RegionID
 	regionNodes []topology.NodeID
-	isIndexNode bool
+	// isSuccessor says that world gives the node the index. isIndexNode is also set while it keeps that of an earlier topology.
+	isIndexNode, isSuccessor bool
 	// cellShards are placed on the node's cell.
 	cellShards []topology.ShardID
 	// partition is zero unless the node holds one.
@@ -26,22 +27,27 @@ type role struct {
 	// peers are other index nodes of region. The one at preferredIndex is asked first.
 	peers          []*relayPeer
 	preferredIndex atomic.Int32
+	// The first successorPeerCount of peers are index nodes of world, and the others those of earlier topologies.
+	successorPeerCount   int
+	haveSuccessorsLoaded atomic.Bool
 	// hedgedAt is the time of the last probing hedge, or nil.
 	hedgedAt atomic.Pointer[time.Time]
 	// isNodeStalled may be nil.
 	isNodeStalled func(topology.NodeID) bool
 }
 
-// updateRole follows a change of the topology. Calls to it do not overlap.
+// updateRole follows a change of the topology, and the end of a handover. Calls to it do not overlap.
 func (s *Service) updateRole(config feed.Config) {
 	previous, next := s.role.Load(), &role{world: config.GetWorld(), isNodeStalled: config.IsNodeStalled}
-	if next.world == previous.world {
+	isHandoverEnd := next.world == previous.world
+	if isHandoverEnd && !previous.haveSuccessorsLoaded.Load() {
 		return
 	}
 	if _, cell := next.world.FindNode(config.Node); cell != nil {
 		indexNodes := routing.ListIndexNodes(next.world, cell.Region)
 		next.cellShards = cell.Shards
-		next.region, next.isIndexNode, next.partition = cell.Region, slices.Contains(indexNodes, config.Node), routing.FindIndexPartition(next.world, config.Node)
+		next.region, next.isSuccessor, next.partition = cell.Region, slices.Contains(indexNodes, config.Node), routing.FindIndexPartition(next.world, config.Node)
+		next.isIndexNode = next.isSuccessor || previous.isIndexNode && !isHandoverEnd
 		for _, node := range next.world.ListRegionNodes(cell.Region) {
 			next.regionNodes = append(next.regionNodes, node.ID)
 		}
@@ -59,6 +65,12 @@ func (s *Service) updateRole(config feed.Config) {
 				next.peers = append(next.peers, previous.peers[index])
 			} else if node != config.Node {
 				next.peers = append(next.peers, newRelayPeer(node, newStreamDialer(config.Dial, streamRelay)))
+			}
+		}
+		next.successorPeerCount = len(next.peers)
+		for _, peer := range previous.peers {
+			if kept, _ := next.world.FindNode(peer.node); kept != nil && !isHandoverEnd && !slices.Contains(next.peers, peer) {
+				next.peers = append(next.peers, peer)
 			}
 		}
 	}

@@ -104,6 +104,7 @@ func (s *Service) Start(config feed.Config) (stop func()) {
 	feedConfig := config
 	feedConfig.Listener, feedConfig.Dial = streams.listeners[streamFeed], newStreamDialer(config.Dial, streamFeed)
 	feedConfig.NewFilter = s.newPartitionFilter
+	feedConfig.KeepsIndex = func() bool { return s.role.Load().isIndexNode }
 	relayServer := s.newRelayServer()
 	s.dropRelay.Store(&dropRelay{config: config, peers: map[topology.NodeID]*dropPeer{}})
 	s.updateRole(config)
@@ -124,6 +125,7 @@ func (s *Service) Start(config feed.Config) (stop func()) {
 			s.floors.Store(new(s.getFloors(ctx)))
 		})
 	})
+	group.Go(func() { runPeriodically(ctx, successorCheckInterval, func(time.Time) { s.checkSuccessors(ctx) }) })
 	group.Go(func() { s.followRegions(ctx, config) })
 	group.Go(func() {
 		runPeriodically(ctx, catalogPollInterval, func(time.Time) {

@@ -17,6 +17,11 @@ func reportsSearchTime(world *topology.World) bool {
 	return world != nil && world.GetClusterVersion() >= format.Version5
 }
 
+// relaysWatches reports whether every node of world serves methodObserveListing.
+func relaysWatches(world *topology.World) bool {
+	return world != nil && world.GetClusterVersion() >= format.Version5
+}
+
 // checkVersion returns the refusal of a query with a field that a peer's binary might ignore, or nil.
 func (s *Service) checkVersion(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
 	if minVersion, world := apiversion.GetMinReadVersion(request), s.role.Load().world; world != nil && minVersion > max(world.GetClusterVersion(), format.OldestServing) {

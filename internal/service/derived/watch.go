@@ -69,7 +69,7 @@ func (s *Service) observeOwner(target watchTarget) *observation {
 	response := s.readFromOwner(target)
 	listing := response.GetListing()
 	if listing == nil {
-		return &observation{response: response, version: response.GetDrop().GetVersion()}
+		return &observation{response: response, version: response.GetDrop().GetVersion(), fallback: s.observePeerIndex(target, response.GetError())}
 	}
 	// A watch has one format, and the index has no history.
 	listing.History, listing.ConsistencyToken = nil, response.GetConsistencyToken()

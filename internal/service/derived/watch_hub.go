@@ -48,6 +48,8 @@ type observation struct {
 	watermark hlc.Timestamp
 	// isFinal says that the state never changes again.
 	isFinal bool
+	// fallback, if set, replaces an error for the viewers for which it is recent enough.
+	fallback *observation
 }
 
 // isRecentEnough reports whether o is at least as new as what v has seen.
@@ -57,6 +59,9 @@ func (o *observation) isRecentEnough(v *viewer) bool {
 
 // tryAnswer answers v with o, which is recent enough, unless v should wait for a change.
 func (o *observation) tryAnswer(v *viewer, now time.Time) bool {
+	if o.fallback.isRecentEnough(v) {
+		o = o.fallback
+	}
 	if o.response.GetError() == nil && v.afterVersion != 0 && o.version <= v.afterVersion && now.Before(v.deadline) {
 		return false
 	}

@@ -42,7 +42,10 @@ type Route struct {
 // region's feed crosses the WAN once, to the root of its tree. The region's own
 // tree is headed by its collectors. They subscribe to each cell or, in a large
 // region, to the aggregator of each group of cells.
-func ComputeRoutes(world *topology.World, node topology.NodeID) []Route {
+//
+// With keepsIndex, a node outside the trees gets every shard too. Its region's index
+// nodes may still be loading, so it subscribes as a collector and each tree's root would.
+func ComputeRoutes(world *topology.World, node topology.NodeID, keepsIndex bool) []Route {
 	_, homeCell := world.FindNode(node)
 	if homeCell == nil {
 		return nil
@@ -54,10 +57,17 @@ func ComputeRoutes(world *topology.World, node topology.NodeID) []Route {
 	for index := range world.Regions {
 		region := topology.RegionID(index)
 		tree := listTreeNodes(world, home, region)
-		if !slices.Contains(tree, node) {
+		var sources []topology.NodeID
+		switch position := slices.Index(tree, node); {
+		case position >= 0:
+			sources = listUpstreamNodes(world, tree, position)
+		case !keepsIndex:
 			return builder.routes
+		case region == home:
+			for _, route := range listDirectRoutes(world, listRegionShards(world, home), int(node)) {
+				builder.addRoute(route)
+			}
 		}
-		sources := listUpstreamNodes(world, tree, slices.Index(tree, node))
 		if region != home {
 			remoteTree := listTreeNodes(world, region, region)
 			collectors := remoteTree[:min(collectorCount, len(remoteTree))]

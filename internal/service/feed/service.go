@@ -39,6 +39,10 @@ type Config struct {
 	HasSpareCapacity func() bool
 	// GetCellTime, if set, replaces the wall clock for times that other nodes compare or have dated.
 	GetCellTime func() time.Time
+	// GetLeader, if set, returns the presumed leader of a shard, or zero.
+	GetLeader func(topology.ShardID) topology.NodeID
+	// KeepsIndex, if set, reports whether the node needs every shard even if it is no index node of the topology.
+	KeepsIndex func() bool
 	// NewFilter, if set, returns the Filter for a subscriber to a partition. Without it, that gets whole shards.
 	NewFilter func(routing.IndexPartition) Filter
 	// Dial opens an authenticated stream that the Listener of node accepts.
@@ -79,8 +83,12 @@ func Run(ctx context.Context, mirror *Mirror, config Config) {
 	if _, cell := config.GetWorld().FindNode(config.Node); cell != nil {
 		running.group.Go(func() { running.flushLocalChanges(ctx, cell.Region) })
 	}
-	running.superviseRoutes(ctx, ComputeRoutes)
+	running.superviseRoutes(ctx, func(world *topology.World, node topology.NodeID) []Route {
+		return ComputeRoutes(world, node, running.keepsIndex())
+	})
 }
+
+func (s *service) keepsIndex() bool { return s.KeepsIndex != nil && s.KeepsIndex() }
 
 // sleep returns false if ctx ends before duration has passed.
 func sleep(ctx context.Context, duration time.Duration) bool {
@@ -142,8 +150,10 @@ func (s *service) flushLocalChanges(ctx context.Context, home topology.RegionID)
 	}
 }
 
-func (s *service) superviseRoutes(ctx context.Context, computeRoutes func(*topology.World, topology.NodeID) []Route) {
+func (s *service) superviseRoutes(ctx context.Context, listRoutes func(*topology.World, topology.NodeID) []Route) {
 	var world *topology.World
+	var moves []pendingMove
+	var keepsIndex bool
 	var supervisors []*routeSupervisor
 	var holdsHistoryUntil time.Time
 	appliedRegionCount := 0
@@ -152,9 +162,11 @@ func (s *service) superviseRoutes(ctx context.Context, computeRoutes func(*topol
 			region := topology.RegionID(appliedRegionCount)
 			s.group.Go(func() { s.applyRegion(ctx, region) })
 		}
-		if current := s.GetWorld(); current != world && len(current.Regions) <= appliedRegionCount {
-			world = current
-			supervisors = s.replaceRoutes(ctx, supervisors, computeRoutes(world, s.Node))
+		if current := s.GetWorld(); len(current.Regions) <= appliedRegionCount {
+			if currentMoves := s.listPendingMoves(current); current != world || !slices.Equal(currentMoves, moves) || s.keepsIndex() != keepsIndex {
+				world, moves, keepsIndex = current, currentMoves, s.keepsIndex()
+				supervisors = s.replaceRoutes(ctx, supervisors, listRoutes(revertMoves(world, moves), s.Node))
+			}
 		}
 		if !s.watchForStalls(ctx, supervisors) {
 			return

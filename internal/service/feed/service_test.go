@@ -2,6 +2,7 @@ package feed
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -51,7 +52,7 @@ func checkRoutes(t *testing.T, world *topology.World) map[topology.NodeID][]Rout
 	t.Helper()
 	routes, sources := map[topology.NodeID][]Route{}, map[topology.NodeID]map[topology.ShardID]topology.NodeID{}
 	for _, node := range world.ListNodes() {
-		routes[node.ID], sources[node.ID] = ComputeRoutes(world, node.ID), map[topology.ShardID]topology.NodeID{}
+		routes[node.ID], sources[node.ID] = ComputeRoutes(world, node.ID, false), map[topology.ShardID]topology.NodeID{}
 		var shards []topology.ShardID
 		for _, route := range routes[node.ID] {
 			shards = append(shards, route.Shards...)
@@ -159,6 +160,10 @@ type network struct {
 	hasSpareCapacity atomic.Bool
 	// impairedNode and stalledNode are zero or a topology.NodeID.
 	impairedNode, stalledNode atomic.Uint32
+	// replicaWorld, if set, replaces publishedWorld as the placement of the leaders.
+	replicaWorld atomic.Pointer[topology.World]
+	// keptIndexNode is zero, or a node that keeps its index.
+	keptIndexNode atomic.Uint32
 	// dialedPairs has a [2]topology.NodeID for each subscriber and source.
 	dialedPairs sync.Map
 }
@@ -235,8 +240,12 @@ func (n *network) startNode(id topology.NodeID) {
 			GetWorld: n.publishedWorld.Load, GetUnreachableRegions: func() topology.RegionSet { return n.getUnreachableRegions(id) },
 			Dial:             func(ctx context.Context, to topology.NodeID) (net.Conn, error) { return n.dial(ctx, id, to) },
 			HasSpareCapacity: n.hasSpareCapacity.Load,
-			IsNodeStalled:    func(node topology.NodeID) bool { return n.stalledNode.Load() == uint32(node) },
-			IsImpaired:       func() bool { return n.impairedNode.Load() == uint32(id) },
+			KeepsIndex:       func() bool { return n.keptIndexNode.Load() == uint32(id) },
+			GetLeader: func(shard topology.ShardID) topology.NodeID {
+				return cmp.Or(n.replicaWorld.Load(), n.publishedWorld.Load()).FindShardCell(shard).Nodes[0].ID
+			},
+			IsNodeStalled: func(node topology.NodeID) bool { return n.stalledNode.Load() == uint32(node) },
+			IsImpaired:    func() bool { return n.impairedNode.Load() == uint32(id) },
 		})
 	})
 }

@@ -1,0 +1,59 @@
+package derived
+
+import (
+	"context"
+	"encoding/binary"
+
+	"google.golang.org/grpc"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+// observePeerIndex returns an index node's observation of a listing whose owner's read has ended
+// in failure. It returns nil if the node has a whole index itself, or no peer has the listing.
+func (s *Service) observePeerIndex(target watchTarget, failure *sunreachv1.Error) *observation {
+	current, code := s.role.Load(), protocol.FindCode(failure.GetCode())
+	// The viewers of an isolated node must move to another.
+	if target.isDrop || code != command.CodeRegionUnreachable && code != command.CodeUnavailable || !relaysWatches(current.world) || s.isIndexComplete() || s.backend.IsIsolated() {
+		return nil
+	}
+	frame := invokePeers[grpccodec.Frame](context.Background(), current, methodObserveListing, &grpccodec.Frame{Data: binary.AppendUvarint(nil, target.id)})
+	if frame == nil || len(frame.Data) == 0 {
+		return nil
+	}
+	decoder, response := wire.NewDecoder(frame.Data), &sunreachv1.ReadResponse{}
+	watermark := hlc.Timestamp(decoder.ReadUint64())
+	if response.UnmarshalVT(decoder.ReadBytes()) != nil || response.GetListing() == nil {
+		return nil
+	}
+	// The peer may reach the owner, but this node's viewers may not be able to act on the listing.
+	response.GetListing().Unreachable = response.GetListing().GetUnreachable() || code == command.CodeRegionUnreachable
+	return &observation{response: response, version: response.GetListing().GetVersion(), watermark: watermark}
+}
+
+// handleObserveListing is the handler of methodObserveListing.
+func (s *Service) handleObserveListing(_ any, _ context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+	var request grpccodec.Frame
+	if err := decode(&request); err != nil {
+		return nil, err
+	}
+	id, _ := binary.Uvarint(request.Data)
+	if _, exists := s.getLayout().GetShardMap().FindObjectShard(id); !exists || s.backend.GetCatalog() == nil {
+		return nil, errNoIndex
+	}
+	observed := s.observeIndex(watchTarget{id: id})
+	switch {
+	case observed != nil:
+		data := binary.LittleEndian.AppendUint64(nil, uint64(observed.watermark))
+		return &grpccodec.Frame{Data: wire.AppendBytes(data, grpccodec.AppendMessage(nil, observed.response))}, nil
+	case s.isIndexComplete():
+		return &grpccodec.Frame{}, nil
+	default:
+		return nil, errNoIndex
+	}
+}
