@@ -171,6 +171,9 @@ func (w *testWorld) executeWrite(request *sunreachv1.WriteRequest) command.Resul
 		w.t.Fatal(failure)
 	}
 	translated.Caller = []byte("zone-1")
+	if request.GetMovePlayer() != nil {
+		translated.KeyProbe = command.MoveIsAnnounced // This world has no router.
+	}
 	var builder economy.EntryBuilder
 	var evidence []byte
 	id, encoded := w.world.GetShardMap().GetPlayerShard(translated.Player), translated.Append(nil)
