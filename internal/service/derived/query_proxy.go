@@ -3,6 +3,7 @@ package derived
 import (
 	"context"
 	"fmt"
+	"math"
 	"net"
 	"sync/atomic"
 	"time"
@@ -59,7 +60,7 @@ var (
 
 func (s *Service) newRelayServer() *grpc.Server {
 	server := grpc.NewServer(
-		grpc.ForceServerCodecV2(grpccodec.Codec{}), grpc.WaitForHandlers(true), grpc.NumStreamWorkers(relayWorkerCount),
+		grpc.ForceServerCodecV2(grpccodec.Codec{}), grpc.WaitForHandlers(true), grpc.NumStreamWorkers(relayWorkerCount), grpc.MaxRecvMsgSize(math.MaxInt32),
 		grpc.StaticStreamWindowSize(relayWindowSizeBytes), grpc.StaticConnWindowSize(relayWindowSizeBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * relayKeepaliveInterval}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: relayKeepaliveInterval / 2, PermitWithoutStream: true}))
@@ -134,7 +135,7 @@ func newRelayPeer(node topology.NodeID, dial dialFunction) *relayPeer {
 	connection, err := grpc.NewClient(fmt.Sprint("passthrough:///node-", node),
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return dial(ctx, node) }),
 		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithIdleTimeout(0),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(grpccodec.Codec{})),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(grpccodec.Codec{}), grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 		grpc.WithStaticStreamWindowSize(relayWindowSizeBytes), grpc.WithStaticConnWindowSize(relayWindowSizeBytes),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: relayKeepaliveInterval, Timeout: 3 * time.Second, PermitWithoutStream: true}),
 		grpc.WithConnectParams(grpc.ConnectParams{
