@@ -23,6 +23,8 @@ import (
 const (
 	maxOutstandingCount     = 1 << 16
 	maxOutstandingSizeBytes = 32 << 20
+	// maxUncountedWatchCount waiting watches do not count against maxOutstandingCount. It exceeds what a node holds, which refuses more.
+	maxUncountedWatchCount = 1 << 18
 	// maxUnsentReadSizeBytes bounds the read responses that wait for a slow
 	// client. Further ones are replaced by refusals.
 	maxUnsentReadSizeBytes = 32 << 20
@@ -74,6 +76,8 @@ type batchStream struct {
 	// The outstanding calls are those whose response has not been sent.
 	outstandingCount, outstandingSizeBytes int
 	unsentReadCount, unsentReadSizeBytes   int
+	// waitingWatchCount counts the outstanding watches that have not completed.
+	waitingWatchCount int
 	// sendStartedAt is when, since the server's start, the writer took the responses that it is sending, or zero.
 	sendStartedAt time.Duration
 	// measuredResponse is the last one that was measured, which the next reads may share.
@@ -132,6 +136,9 @@ func (s *batchStream) Complete(calls []*rpc.Call) {
 	isHeld := s.hold.holdsAnswers(calls, now)
 	isCongested := s.sendStartedAt != 0 && now-s.sendStartedAt > congestionTimeout
 	for _, call := range calls {
+		if isWatch(call) {
+			s.waitingWatchCount--
+		}
 		if call.Query == nil || !call.HasResponse() {
 			continue
 		}
@@ -162,6 +169,10 @@ func (s *batchStream) Complete(calls []*rpc.Call) {
 	}
 }
 
+func isWatch(call *rpc.Call) bool {
+	return call.Query.GetWatchListing() != nil || call.Query.GetWatchDrop() != nil
+}
+
 // replaceResponse also frees the call's buffer, which no bound would count.
 func replaceResponse(call *rpc.Call, refusal *sunreachv1.ReadResponse) {
 	call.Response, call.EncodedResponse = refusal, []byte{}
@@ -180,7 +191,7 @@ var exhaustedAccountResponse = protocol.BuildReadError(command.CodeOverloaded,
 func (s *batchStream) waitForCapacity(ctx context.Context) error {
 	for {
 		s.mutex.Lock()
-		hasCapacity := s.outstandingCount < maxOutstandingCount && s.outstandingSizeBytes < maxOutstandingSizeBytes &&
+		hasCapacity := s.outstandingCount-min(s.waitingWatchCount, maxUncountedWatchCount) < maxOutstandingCount && s.outstandingSizeBytes < maxOutstandingSizeBytes &&
 			(s.outstandingCount == 0 || !s.reservation.IsAtLimit()) // Only the stream's own responses wake its reader.
 		s.mutex.Unlock()
 		if hasCapacity {

@@ -105,7 +105,7 @@ func (r *batchReader) startMessage(message []byte) error {
 	r.hotFlags = r.server.shedLoad(r.flow, r.builder.isBulk, &r.batch, &r.refused, r.hotFlags[:0])
 	r.calls = r.acquireCalls(r.calls[:0], &r.batch, &r.refused)
 	r.backendCalls, r.handlerCalls, r.failedCalls = r.backendCalls[:0], r.handlerCalls[:0], r.failedCalls[:0]
-	calls, sizeBytes, bufferSizeBytes := r.calls, 0, 0
+	calls, sizeBytes, bufferSizeBytes, watchCount := r.calls, 0, 0, 0
 	for kind, elements := range r.batch.Elements {
 		for index, call := range rpc.IterateClearedCalls(calls[:len(elements)]) {
 			call.Tag, call.ReceivedAt = r.batch.IDs[kind][index], receivedAt
@@ -122,6 +122,9 @@ func (r *batchReader) startMessage(message []byte) error {
 			if call.ReservedSizeBytes = len(call.Command); call.Query != nil {
 				call.ReservedSizeBytes = min(len(elements[index]), maxSmallRequestSizeBytes)
 			}
+			if isWatch(call) {
+				watchCount++
+			}
 			sizeBytes += call.ReservedSizeBytes
 		}
 		calls = calls[len(elements):]
@@ -129,6 +132,7 @@ func (r *batchReader) startMessage(message []byte) error {
 	r.mutex.Lock()
 	r.free.recordUse(bufferSizeBytes)
 	r.outstandingSizeBytes += sizeBytes
+	r.waitingWatchCount += watchCount
 	r.reservation.Add(int64(sizeBytes + len(r.calls)*callSizeBytes))
 	r.mutex.Unlock()
 
