@@ -16,7 +16,8 @@ import (
 
 const (
 	// A new call joins the backlog while the outstanding calls of the last one or two liveEpochDuration
-	// exceed minLiveCount plus liveFactor times their usual number. The second pair applies while there is a backlog.
+	// exceed minLiveCount plus liveFactor times their usual number. The second pair applies while a job
+	// that does not set bulk adds calls to the backlog.
 	minLiveCount, liveFactor                       = 1 << 14, 16
 	minLiveCountWithBacklog, liveFactorWithBacklog = 256, 2
 	liveEpochDuration                              = 100 * time.Millisecond
@@ -35,6 +36,10 @@ const (
 	maxDefaultTimeout = 15 * time.Minute
 	// minBulkRetryAge is the age from which a refused call is retried as bulk work, so that new calls precede it.
 	minBulkRetryAge = 250 * time.Millisecond
+	// From maxBulkRetryAge, or half of its timeout, a call that is not a job's competes as an equal again, because new calls would starve it.
+	// A class promotes one such attempt per promotionInterval, so that the retries do not prolong an overload.
+	maxBulkRetryAge   = 5 * time.Second
+	promotionInterval = 5 * time.Millisecond
 )
 
 // encodedBulkField has the same number in a write and in a read.
@@ -48,6 +53,9 @@ type backlog struct {
 	// usualCount is the mean of liveCalls without a backlog, up to sampledEpoch.
 	usualCount   atomic.Int64
 	sampledEpoch atomic.Uint32
+	// overflowedAt is when a call that does not set bulk last exceeded the limit of live calls or of waiting retries, or zero.
+	overflowedAt    atomic.Int64
+	nextPromotionAt atomic.Int64
 
 	mutex sync.Mutex
 	calls []*Call
@@ -97,18 +105,23 @@ func (b *backlog) admitCall(call *Call, now time.Duration) bool {
 	}
 	epoch, usualCount := uint32(now/liveEpochDuration), b.usualCount.Load()
 	count, maxCount := int64(b.liveCalls.getCount(epoch)), minLiveCountWithBacklog+liveFactorWithBacklog*usualCount
-	if b.length.Load() == 0 {
+	if b.length.Load() == 0 || !b.hasOverflowedSince(now-2*liveEpochDuration) {
 		if sampled := b.sampledEpoch.Load(); epoch > sampled && b.sampledEpoch.CompareAndSwap(sampled, epoch) {
 			// The start of a job must not count as usual.
 			b.usualCount.Store(usualCount + (min(count, maxCount)-usualCount)/usualCountEpochCount)
 		}
 		maxCount = minLiveCount + liveFactor*usualCount
 	}
-	if call.Write.GetBulk() || call.Read.GetBulk() || count >= maxCount {
+	if call.isJob || count >= maxCount {
 		return false
 	}
 	b.liveCalls.add(call, epoch)
 	return true
+}
+
+func (b *backlog) hasOverflowedSince(start time.Duration) bool {
+	overflowedAt := time.Duration(b.overflowedAt.Load())
+	return overflowedAt != 0 && overflowedAt >= start
 }
 
 // markBulk makes the call's further attempts bulk work.
@@ -118,11 +131,43 @@ func (call *Call) markBulk() {
 	}
 }
 
-// extendDeadline lets the default timeout of a delayed call count from the last result of such a call.
+// updateRetryPriority decides whether the next attempt of a refused call is bulk work.
+func (b *backlog) updateRetryPriority(call *Call, now time.Duration) {
+	nextPromotionAt := b.nextPromotionAt.Load()
+	switch age := now - call.submittedAt; {
+	case !call.isJob && age >= min(maxBulkRetryAge, (call.deadline-call.submittedAt)/2) &&
+		int64(now) >= nextPromotionAt && b.nextPromotionAt.CompareAndSwap(nextPromotionAt, int64(now+promotionInterval)):
+		if call.isBulk {
+			call.isBulk, call.encoded = false, call.encoded[:len(call.encoded)-len(encodedBulkField)]
+		}
+	case age >= minBulkRetryAge:
+		call.markBulk()
+	}
+}
+
+// extendDeadline is for a call that waits for capacity. If that is a job's, its default timeout counts from the last result of such a call.
 func (c *Client) extendDeadline(call *Call) {
-	if call.isDelayed = true; call.hasDefaultTimeout {
-		progressedAt := time.Duration(c.progressedAt.Load())
-		call.deadline = max(call.deadline, min(progressedAt+c.options.Timeout, call.submittedAt+maxDefaultTimeout))
+	if call.isDelayed = true; c.detectJob(call) {
+		c.restartDefaultTimeout(call, max(c.progressedAt.Load(), c.slowReadAt.Load()))
+	}
+}
+
+// extendReadDeadline is for a read whose response may wait behind those of other reads.
+func (c *Client) extendReadDeadline(call *Call) {
+	if c.restartDefaultTimeout(call, c.slowReadAt.Load()); c.detectJob(call) {
+		c.extendDeadline(call)
+	}
+}
+
+// detectJob updates and returns call.isJob. The first calls of a job have started before it overflows.
+func (c *Client) detectJob(call *Call) bool {
+	call.isJob = call.isJob || c.classes[call.class].backlog.hasOverflowedSince(call.submittedAt)
+	return call.isJob
+}
+
+func (c *Client) restartDefaultTimeout(call *Call, startedAt int64) {
+	if call.hasDefaultTimeout {
+		call.deadline = max(call.deadline, min(time.Duration(startedAt)+c.options.Timeout, call.submittedAt+maxDefaultTimeout))
 	}
 }
 
@@ -134,8 +179,13 @@ func (c *Client) recordCompletion(call *Call) {
 	if !call.isDelayed && (!call.isPlainRead() || c.getTime()-call.submittedAt < minSlowReadDuration) {
 		return
 	}
-	if call.hasResult() {
+	if !call.hasResult() {
+		return
+	}
+	if call.isDelayed {
 		c.progressedAt.Store(int64(c.getTime()))
+	} else {
+		c.slowReadAt.Store(int64(c.getTime()))
 	}
 }
 
@@ -155,7 +205,10 @@ func (call *Call) hasResult() bool {
 // addToBacklog takes a new call, or a refused one. That one keeps its count until its epoch ends, which limits the rate of refusals.
 func (c *Client) addToBacklog(call *Call) {
 	b := &c.classes[call.class].backlog
-	call.counter = nil
+	if call.counter = nil; !call.isJob {
+		call.isJob = true
+		b.overflowedAt.Store(int64(max(c.getTime(), 1)))
+	}
 	call.markBulk()
 	c.callCount.Add(-1)
 	b.mutex.Lock()

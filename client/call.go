@@ -119,6 +119,8 @@ type callState struct {
 	holdsRetryToken bool
 	// isDelayed is true once the call has been in the backlog, or has waited to retry after overloaded.
 	isDelayed, isBulk, hasDefaultTimeout bool
+	// isJob is true if the request sets bulk, or its class has overflowed into the backlog since its submission.
+	isJob bool
 	// counter, if set, has counted the call in counterEpoch.
 	counter      *recentCallCounter
 	counterEpoch uint32
@@ -140,7 +142,8 @@ type Attempt struct {
 // Submit starts call. It never blocks.
 func (c *Client) Submit(call *Call) {
 	now, table := c.getTime(), c.routes.Load()
-	call.callState = callState{submittedAt: now, deadline: now + cmp.Or(call.Timeout, c.options.Timeout)}
+	call.callState = callState{submittedAt: now, deadline: now + limitTimeout(cmp.Or(call.Timeout, c.options.Timeout))}
+	call.isJob = call.Write.GetBulk() || call.Read.GetBulk()
 	call.hasDefaultTimeout = call.Timeout == 0 && c.options.hasDefaultTimeout
 	call.AttemptCount, call.FirstNode, call.Key, call.ReadResponse = 0, 0, "", nil
 	var key routing.Key
@@ -166,7 +169,7 @@ func (c *Client) Submit(call *Call) {
 	default:
 		call.lane = laneDerivedRead
 	}
-	call.attemptTimeout = cmp.Or(call.AttemptTimeout, c.options.AttemptTimeout, serverWait+attemptTimeoutMargin)
+	call.attemptTimeout = limitTimeout(cmp.Or(call.AttemptTimeout, c.options.AttemptTimeout, serverWait+attemptTimeoutMargin))
 
 	switch callCount := c.callCount.Add(1); {
 	case callCount > maxCallCount:

@@ -22,8 +22,9 @@ const (
 type classState struct {
 	backlog     backlog
 	retryBudget retryBudget
-	// retryQueueLength counts the calls that wait to retry an overloaded refusal.
-	retryQueueLength atomic.Int64
+	// retryQueueLength counts the calls that wait to retry an overloaded refusal. With the default
+	// limit, jobRetryQueueLength counts those of jobs instead, so that they push no other call into the backlog.
+	retryQueueLength, jobRetryQueueLength atomic.Int64
 }
 
 func classifyRead(request *sunreachv1.ReadRequest) callClass {

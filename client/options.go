@@ -45,9 +45,9 @@ type Options struct {
 	// the nodes 5% to 17% of their CPU time, but adds a round trip within the region, which on a noisy network
 	// raised the p99 by 40 ms. Set it where that round trip is under 1 ms; see journal/entry-nodes.md.
 	DirectRequestsPerSecond int
-	// Timeout bounds a call over all of its attempts. The default is 10 s, which for a call that waits
-	// for capacity counts from the last result of such a call, so that a job of any size can finish.
-	// A read that has taken 2 s is such a call.
+	// Timeout bounds a call over all of its attempts. The default is 10 s, which for a job's call that waits
+	// for capacity counts from the last result of such a call, so that a job of any size can finish (docs/overload.md).
+	// For an unanswered read it counts from the last result of a read that has taken 2 s.
 	Timeout time.Duration
 	// AttemptTimeout is the time after which an unanswered request is also sent to
 	// another node, if the retry budget allows. It quadruples after each such retry,
@@ -78,10 +78,13 @@ type Options struct {
 func (o *Options) applyDefaults() {
 	o.hasDefaultTimeout, o.hasDefaultRetryQueue = o.Timeout == 0, o.MaxRetryQueueLength == 0
 	o.SendWindow = cmp.Or(o.SendWindow, time.Millisecond)
-	o.Timeout = cmp.Or(o.Timeout, 10*time.Second)
+	o.Timeout = limitTimeout(cmp.Or(o.Timeout, 10*time.Second))
 	o.MaxRetryQueueLength = cmp.Or(o.MaxRetryQueueLength, 1<<14)
-	o.SilenceTimeout = cmp.Or(o.SilenceTimeout, 300*time.Millisecond)
+	o.SilenceTimeout = limitTimeout(cmp.Or(o.SilenceTimeout, 300*time.Millisecond))
 }
+
+// limitTimeout bounds timeout to 36 years, so that neither a deadline nor attemptTimeoutFactor overflows.
+func limitTimeout(timeout time.Duration) time.Duration { return min(timeout, math.MaxInt64/8) }
 
 const (
 	// A static window also disables gRPC's bandwidth probes, which cost a

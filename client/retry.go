@@ -88,23 +88,26 @@ func (c *Client) scheduleAttempt(call *Call, now, delay time.Duration) {
 // doubles delay each time that the retry budget is empty.
 func (c *Client) scheduleBudgetedAttempt(call *Call, now, delay time.Duration) {
 	class := &c.classes[call.class]
+	queueLength := &class.retryQueueLength
+	if c.options.hasDefaultRetryQueue && c.detectJob(call) {
+		queueLength = &class.jobRetryQueueLength
+	}
 	retryCall := func() {
-		class.retryQueueLength.Add(-1)
+		queueLength.Add(-1)
 		now := c.getTime()
 		if call.holdsRetryToken = class.retryBudget.take(now); call.holdsRetryToken {
-			if c.extendDeadline(call); now-call.submittedAt >= minBulkRetryAge {
-				call.markBulk()
-			}
+			c.extendDeadline(call)
+			class.backlog.updateRetryPriority(call, now)
 			c.scheduleAttempt(call, now, 0)
 		} else {
 			c.scheduleBudgetedAttempt(call, now, addJitter(min(2*delay, maxBudgetBackoff)))
 		}
 	}
-	isQueueFull := class.retryQueueLength.Add(1) > int64(c.options.MaxRetryQueueLength)
+	isQueueFull := queueLength.Add(1) > int64(c.options.MaxRetryQueueLength)
 	if c.extendDeadline(call); !isQueueFull && now+delay < call.deadline && !c.isAbandoned(call) && c.startTimer(delay, retryCall) {
 		return
 	}
-	if class.retryQueueLength.Add(-1); isQueueFull && call.hasDefaultTimeout && c.options.hasDefaultRetryQueue && call.watch.wait == 0 {
+	if queueLength.Add(-1); isQueueFull && call.hasDefaultTimeout && c.options.hasDefaultRetryQueue && call.watch.wait == 0 {
 		c.addToBacklog(call)
 	} else {
 		c.completeCall(call)
@@ -149,7 +152,7 @@ func (c *Client) finishAttempt(call *Call, source *stream, now time.Duration) {
 	default:
 		call.avoidedNode, isRetryable = source.node, true
 		if duration >= call.attemptTimeout {
-			call.attemptTimeout *= attemptTimeoutFactor
+			call.attemptTimeout = limitTimeout(call.attemptTimeout * attemptTimeoutFactor)
 		}
 		if call.AttemptCount > 1 {
 			delay = max(0, addJitter(getBackoff(call.AttemptCount-1))-duration)

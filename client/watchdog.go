@@ -94,7 +94,7 @@ func (s *stream) checkProgress() {
 func (c *Client) renewAttempt(slot *attemptSlot, now time.Duration) bool {
 	call := slot.call
 	if call.isPlainRead() && now >= call.deadline {
-		c.extendDeadline(call)
+		c.extendReadDeadline(call)
 	}
 	switch {
 	case now >= call.deadline || !call.hasAttemptsLeft() || c.isAbandoned(call):
