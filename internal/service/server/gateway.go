@@ -73,7 +73,7 @@ func (s *Server) registerHTTPRoutes() {
 	})
 	// Any origin may call, because browsers never attach a bearer token by themselves.
 	s.httpRoutes.Handle("/v1/", cors.New(cors.Options{
-		ExposedHeaders: []string{"Retry-After", impairedHeader, nodeHeader}, MaxAge: int(time.Hour.Seconds()),
+		ExposedHeaders: []string{"Date", "Retry-After", impairedHeader, nodeHeader}, MaxAge: int(time.Hour.Seconds()),
 		AllowedHeaders: []string{authorizationHeader, "content-type", idempotencyKeyHeader, bulkHeader, tracing.ParentHeader, "tracestate"},
 	}).Handler(http.HandlerFunc(s.serveGateway)))
 }

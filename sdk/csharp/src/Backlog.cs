@@ -13,6 +13,14 @@ namespace Sunreach
         private const int PollsPerSweep = 50;
         // Bounds the extensions of the default timeout.
         private static readonly TimeSpan MaxDefaultTimeout = TimeSpan.FromMinutes(15);
+        // The age from which a refused call is retried as bulk work, so that new calls precede it.
+        private static readonly TimeSpan MinBulkRetryAge = TimeSpan.FromMilliseconds(250);
+        // From this age, or half of its timeout, a call that is not a job's competes as an equal again, because new calls would starve it.
+        private static readonly TimeSpan MaxBulkRetryAge = TimeSpan.FromSeconds(5);
+        // A class promotes one such attempt per interval, so that the retries do not prolong an overload.
+        private static readonly TimeSpan PromotionInterval = TimeSpan.FromMilliseconds(5);
+        // A read that takes this long has waited behind other responses.
+        private static readonly TimeSpan MinSlowReadDuration = TimeSpan.FromSeconds(2);
 
         private readonly object _mutex = new object();
         private readonly Window _live, _bulk;
@@ -21,6 +29,11 @@ namespace Sunreach
         private bool _isPolling;
         // When a delayed call last got a result.
         private long _progressedAtTicks;
+        // When another read that has taken MinSlowReadDuration last got a result.
+        private long _slowReadAtTicks;
+        // When a call that does not set Bulk last exceeded the window.
+        private long _overflowedAtTicks = -1;
+        private TimeSpan _nextPromotionAt;
 
         /// <summary>Up to maxLiveCount calls start at once, and a quarter as many run as bulk work.</summary>
         internal Backlog(CancellationToken lifetime, int maxLiveCount = 8192) =>
@@ -33,7 +46,8 @@ namespace Sunreach
             {
                 if (!admission.IsBulk && _live.TryAdd(admission)) return new ValueTask<bool>(true);
                 var start = new TaskCompletionSource<bool>(TaskCreationOptions.RunContinuationsAsynchronously);
-                admission.IsBulk = true;
+                if (!admission.IsBulk) Interlocked.Exchange(ref _overflowedAtTicks, Timing.Now.Ticks);
+                (admission.IsBulk, admission.IsJob) = (true, true);
                 _waiters.Enqueue((admission, start));
                 if (!_isPolling) _ = Task.Run(PollAsync, CancellationToken.None);
                 _isPolling = true;
@@ -45,6 +59,7 @@ namespace Sunreach
         internal async Task<bool> WaitForPermitAsync(SemaphoreSlim permits, Admission admission)
         {
             var holdsPermit = permits.Wait(0, CancellationToken.None);
+            admission.IsJob |= !holdsPermit;
             while (!holdsPermit && admission.GetRemainingTime() > TimeSpan.Zero && !admission.CancellationToken.IsCancellationRequested && !_lifetime.IsCancellationRequested)
             {
                 using var timer = Timing.CreateTimeout(admission.GetRemainingTime(), admission.CancellationToken, _lifetime);
@@ -62,19 +77,41 @@ namespace Sunreach
             return holdsPermit;
         }
 
-        /// <summary>Lets the default timeout of a delayed call count from the last result of such a call.</summary>
+        /// <summary>Is for a call that waits for capacity. If that is a job's, its default timeout counts from the last result of such a call.</summary>
         internal void ExtendDeadline(Admission admission)
         {
             admission.IsDelayed = true;
-            if (!admission.HasDefaultTimeout) return;
-            var ticks = Math.Min(Interlocked.Read(ref _progressedAtTicks) + admission.Timeout.Ticks, (admission.SubmittedAt + MaxDefaultTimeout).Ticks);
-            if (ticks > admission.Deadline.Ticks) admission.Deadline = TimeSpan.FromTicks(ticks);
+            if (DetectJob(admission)) admission.RestartDefaultTimeout(Math.Max(Interlocked.Read(ref _progressedAtTicks), Interlocked.Read(ref _slowReadAtTicks)));
         }
+
+        /// <summary>Is for a read whose response may wait behind those of other reads.</summary>
+        internal void ExtendReadDeadline(Admission admission)
+        {
+            admission.RestartDefaultTimeout(Interlocked.Read(ref _slowReadAtTicks));
+            if (DetectJob(admission)) ExtendDeadline(admission);
+        }
+
+        /// <summary>Decides whether the next attempt of a refused call is bulk work.</summary>
+        internal void UpdateRetryPriority(Admission admission)
+        {
+            var now = Timing.Now;
+            var age = now - admission.SubmittedAt;
+            admission.IsBulk |= age >= MinBulkRetryAge;
+            if (admission.IsJob || age < MaxBulkRetryAge && age < admission.GetRemainingTime()) return;
+            lock (_mutex)
+            {
+                if (now >= _nextPromotionAt) (admission.IsBulk, _nextPromotionAt) = (false, now + PromotionInterval);
+            }
+        }
+
+        /// <summary>Updates and returns IsJob. The first calls of a job have started before it overflows.</summary>
+        private bool DetectJob(Admission admission) => admission.IsJob |= Interlocked.Read(ref _overflowedAtTicks) >= admission.SubmittedAt.Ticks;
 
         internal void FinishCall(Admission admission, bool hasResult)
         {
             if (admission.Slots != null) Interlocked.Decrement(ref admission.Slots.UsedCount);
             if (admission.IsDelayed && hasResult) Interlocked.Exchange(ref _progressedAtTicks, Timing.Now.Ticks);
+            else if (admission.IsPlainRead && hasResult && Timing.Now - admission.SubmittedAt >= MinSlowReadDuration) Interlocked.Exchange(ref _slowReadAtTicks, Timing.Now.Ticks);
         }
 
         private async Task PollAsync()
@@ -121,6 +158,7 @@ namespace Sunreach
             internal Admission(TimeSpan timeout, bool hasDefaultTimeout, bool isBulk, CancellationToken cancellationToken)
             {
                 (Timeout, HasDefaultTimeout, IsBulk, CancellationToken) = (timeout, hasDefaultTimeout, isBulk, cancellationToken);
+                IsJob = isBulk;
                 Deadline = Timing.IsInfinite(timeout) ? TimeSpan.MaxValue : SubmittedAt + timeout;
             }
 
@@ -130,10 +168,23 @@ namespace Sunreach
             internal CancellationToken CancellationToken { get; }
             internal TimeSpan Deadline { get; set; }
             internal bool IsBulk { get; set; }
+            /// <summary>Is true if the request sets Bulk, or its class has overflowed into the backlog since its submission.</summary>
+            internal bool IsJob { get; set; }
+            /// <summary>Is true for a read that is no watch.</summary>
+            internal bool IsPlainRead { get; set; }
+            /// <summary>Whether the deadline may move while an attempt is outstanding.</summary>
+            internal bool HasExtensibleAttempts => IsPlainRead && HasDefaultTimeout;
             /// <summary>Is true once the call has been in the backlog, or has waited for a permit or to retry after "overloaded".</summary>
             internal bool IsDelayed { get; set; }
             /// <summary>Counts the call while it runs.</summary>
             internal Slots? Slots { get; set; }
+
+            internal void RestartDefaultTimeout(long startedAtTicks)
+            {
+                if (!HasDefaultTimeout) return;
+                var ticks = Math.Min(startedAtTicks + Timeout.Ticks, (SubmittedAt + MaxDefaultTimeout).Ticks);
+                if (ticks > Deadline.Ticks) Deadline = TimeSpan.FromTicks(ticks);
+            }
 
             internal TimeSpan GetRemainingTime() => TimeSpan.FromTicks(Math.Max((Deadline - Timing.Now).Ticks, 0));
         }

@@ -19,8 +19,6 @@ namespace Sunreach
         // Bounds the running calls that cannot be batched, such as IssuePlayerToken, because each occupies a connection.
         private const int MaxUnbatchedCallCount = 64;
         private const int AttemptTimeoutFactor = 4;
-        // The age from which a refused call is retried as bulk work, so that new calls precede it.
-        private static readonly TimeSpan MinBulkRetryAge = TimeSpan.FromMilliseconds(250);
 
         // Writes have batches of their own, so that large responses never delay them.
         private readonly Batcher _writes, _reads, _bulkWrites, _bulkReads;
@@ -44,12 +42,14 @@ namespace Sunreach
             if (Transport.Lifetime.IsCancellationRequested) throw new ObjectDisposedException(nameof(SunreachClient));
             var admission = new Backlog.Admission(
                 timeout ?? Transport.Options.Timeout, timeout == null && Transport.Options.HasDefaultTimeout, call.IsBulk, cancellationToken);
+            admission.IsPlainRead = call.BatchElement != null && !call.IsWrite && !call.IsWatch;
             var backlog = _classes[(int)call.Class].Backlog;
             // A watch waits without load.
             var isStarted = call.BatchElement == null
                 ? await backlog.WaitForPermitAsync(_unbatchedCalls, admission).ConfigureAwait(false)
                 : call.IsWatch || await backlog.WaitForStartAsync(admission).ConfigureAwait(false);
-            using var lifetime = Timing.CreateTimeout(isStarted ? admission.GetRemainingTime() : TimeSpan.Zero, cancellationToken, Transport.Lifetime);
+            var timeLimit = !isStarted ? TimeSpan.Zero : admission.HasExtensibleAttempts ? Timeout.InfiniteTimeSpan : admission.GetRemainingTime();
+            using var lifetime = Timing.CreateTimeout(timeLimit, cancellationToken, Transport.Lifetime);
             var execution = new Execution(this, call, admission, lifetime);
             var last = await (call.BatchElement == null && isStarted ? RunUnbatchedAsync(execution) : execution.RunAttemptsAsync()).ConfigureAwait(false);
             backlog.FinishCall(admission, last.IsFinal || IsExpectedAnswer(last.Outcome, call.ServerWait));
@@ -158,13 +158,13 @@ namespace Sunreach
                 var timeout = _caller.Transport.GetAttemptTimeout(_call, _timeoutFactor);
                 do
                 {
-                    if (await Timing.TryWaitAsync(first, timeout, _lifetime).ConfigureAwait(false)) break;
+                    if (await TryWaitAsync(first, timeout).ConfigureAwait(false)) break;
                 } while (!_lifetime.IsCancellationRequested && !ClassState.Budget.TryTakeToken());
                 var isLate = !first.IsCompleted;
                 if (isLate || first.Result == stall.Task)
                 {
                     _ = attempt.ContinueWith(late => late.Result.IsFinal && _lateResult.TrySetResult(late.Result), TaskScheduler.Default);
-                    _timeoutFactor *= AttemptTimeoutFactor;
+                    if (isLate) _timeoutFactor *= AttemptTimeoutFactor; // A stall says nothing about how long the call takes.
                 }
                 var result = isLate ? AttemptResult.CreateUnknown("no response before the timeout") : first.Result.Result;
                 // Calls whose timeout is shorter than the attempt timeout leave a silent node too.
@@ -186,8 +186,9 @@ namespace Sunreach
                     for (ExtendDeadline(); await TrySleepAsync(delayMs).ConfigureAwait(false); delayMs = Math.Min(2 * delayMs, MaxBudgetBackoffMs))
                     {
                         ExtendDeadline();
-                        _admission.IsBulk |= Timing.Now - _admission.SubmittedAt >= MinBulkRetryAge;
-                        if (ClassState.Budget.TryTakeToken()) return true;
+                        if (!ClassState.Budget.TryTakeToken()) continue;
+                        ClassState.Backlog.UpdateRetryPriority(_admission);
+                        return true;
                     }
                     return false;
                 }
@@ -200,11 +201,24 @@ namespace Sunreach
             private void ExtendDeadline()
             {
                 ClassState.Backlog.ExtendDeadline(_admission);
-                if (_admission.HasDefaultTimeout) _timer.CancelAfter(_admission.GetRemainingTime());
+                if (_admission.HasDefaultTimeout && !_admission.HasExtensibleAttempts) _timer.CancelAfter(_admission.GetRemainingTime());
+            }
+
+            /// <summary>Is Timing.TryWaitAsync within the call's lifetime. It enforces the deadline of a call with extensible attempts, which has no timer.</summary>
+            private async Task<bool> TryWaitAsync(Task task, TimeSpan timeout)
+            {
+                var endsAt = Timing.IsInfinite(timeout) ? TimeSpan.MaxValue : Timing.Now + timeout;
+                while (_admission.HasExtensibleAttempts && _admission.Deadline <= endsAt && !_lifetime.IsCancellationRequested)
+                {
+                    if (await Timing.TryWaitAsync(task, _admission.GetRemainingTime(), _lifetime).ConfigureAwait(false)) return true;
+                    ClassState.Backlog.ExtendReadDeadline(_admission);
+                    if (_admission.GetRemainingTime() == TimeSpan.Zero) _timer.Cancel();
+                }
+                return await Timing.TryWaitAsync(task, TimeSpan.FromTicks(Math.Max(0, (endsAt - Timing.Now).Ticks)), _lifetime).ConfigureAwait(false);
             }
 
             private async Task<bool> TrySleepAsync(double delayMs) =>
-                !await Timing.TryWaitAsync(_lateResult.Task, Timing.AddJitter(delayMs), _lifetime).ConfigureAwait(false) &&
+                !await TryWaitAsync(_lateResult.Task, Timing.AddJitter(delayMs)).ConfigureAwait(false) &&
                 !_lifetime.IsCancellationRequested;
         }
     }

@@ -31,7 +31,11 @@ namespace Sunreach
         internal HttpExchange(Transport transport, Func<HttpTarget> buildTarget, TimeSpan headerTimeout, int? endpointIndex = null) =>
             (_transport, _buildTarget, _headerTimeout, _endpointIndex) = (transport, buildTarget, headerTimeout, endpointIndex ?? transport.Endpoints.GetIndex());
 
+        internal int EndpointIndex => _endpointIndex;
         internal StallWatcher StallWatcher => _transport.Stalls[_endpointIndex];
+
+        /// <summary>Whether the response headers have arrived.</summary>
+        internal bool HasResponse => _response != null;
 
         /// <summary>Makes the request, or all of a batch, bulk work.</summary>
         internal bool IsBulk { get; set; }

@@ -9,11 +9,13 @@ namespace Sunreach
     public static class IdempotencyKeys
     {
         /// <summary>Returns a random key dated now. Persist it before sending a write that must survive a crash of the caller.</summary>
-        public static string NewKey()
+        public static string NewKey() => GenerateKey(DateTimeOffset.UtcNow);
+
+        internal static string GenerateKey(DateTimeOffset time)
         {
             var bytes = new byte[16];
             RandomNumberGenerator.Fill(bytes);
-            return FormatKey(DateTimeOffset.UtcNow, bytes);
+            return FormatKey(time, bytes);
         }
 
         /// <summary>

@@ -12,18 +12,12 @@ namespace Sunreach
     {
         private const uint ReconnectDelayMs = 80;
         // Allows for a stream's start and for two lost heartbeats.
-        private static readonly TimeSpan SilenceTimeout = TimeSpan.FromSeconds(3);
-        // A node that is cut off from the others still sends heartbeats. So a stream whose batches have had missing regions for
-        // this long tries another node. The timeout doubles while the others miss regions too, as during a cut between regions.
-        private const double MinMissingTimeoutMs = 2000, MaxMissingTimeoutMs = 16_000;
-        // Exceeds the time that a node takes to report a silent shard.
-        private static readonly TimeSpan CompleteConnectionAge = TimeSpan.FromSeconds(5);
+        internal static readonly TimeSpan SilenceTimeout = TimeSpan.FromSeconds(3);
 
         private readonly Transport _transport;
         private readonly JsonObject _request;
         private readonly TimeSpan _maxOutage;
         private TimeSpan _outageStartedAt = Timing.Now;
-        private TimeSpan _missingTimeout = TimeSpan.FromMilliseconds(MinMissingTimeoutMs);
         private bool _hasRefreshedToken;
         private Connection _connection = new Connection();
 
@@ -38,6 +32,7 @@ namespace Sunreach
             while (true)
             {
                 using var exchange = new HttpExchange(transport, () => route.BuildTarget(stream._request), SilenceTimeout);
+                using var prober = new LedgerProber(transport, exchange.EndpointIndex, () => route.BuildTarget(stream._request), lifetime.Token);
                 AttemptResult? failure = null;
                 while (failure == null)
                 {
@@ -52,7 +47,11 @@ namespace Sunreach
                     var batch = Codecs.LedgerBatch.Decode(result.Body!);
                     var isLast = batch.IsLast == true;
                     stream.RecordProgress(batch);
-                    failure = stream.CheckMissingRegions(batch);
+                    if (prober.ObserveBatch(batch) is int betterIndex)
+                    {
+                        transport.Endpoints.SelectEndpoint(betterIndex);
+                        failure = AttemptResult.CreateUnknown($"the node has no answer from the regions {string.Join(", ", batch.MissingRegions)}");
+                    }
                     yield return batch;
                     if (isLast) yield break;
                 }
@@ -78,21 +77,6 @@ namespace Sunreach
             _request.Remove("after_versions"); // The cursor includes them, and they would start those players again.
         }
 
-        /// <summary>Returns a failure if another node may serve the regions that this one misses.</summary>
-        private AttemptResult? CheckMissingRegions(LedgerBatch batch)
-        {
-            var now = Timing.Now;
-            if (batch.MissingRegions.Count == 0)
-            {
-                _connection.CompleteAt = now;
-                if (now - _connection.OpenedAt >= CompleteConnectionAge) _missingTimeout = TimeSpan.FromMilliseconds(MinMissingTimeoutMs);
-                return null;
-            }
-            if (_transport.Options.Endpoints.Count == 1 || !_connection.HasProgressed || now - _connection.CompleteAt < _missingTimeout) return null;
-            _missingTimeout = Timing.AddJitter(Math.Min(2 * _missingTimeout.TotalMilliseconds, MaxMissingTimeoutMs));
-            return AttemptResult.CreateUnknown($"the node has no answer from the regions {string.Join(", ", batch.MissingRegions)}");
-        }
-
         /// <summary>Returns the delay before the next connection, or throws if the stream must end.</summary>
         private TimeSpan PrepareReconnection(AttemptResult failure)
         {
@@ -110,9 +94,6 @@ namespace Sunreach
 
         private sealed class Connection
         {
-            internal TimeSpan OpenedAt { get; } = Timing.Now;
-            /// <summary>When the last batch without a missing region arrived.</summary>
-            internal TimeSpan CompleteAt { get; set; } = Timing.Now;
             internal bool HasReceived { get; set; }
             internal bool HasProgressed { get; set; }
         }

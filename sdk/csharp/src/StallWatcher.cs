@@ -1,7 +1,6 @@
 using System;
 using System.Collections.Generic;
 using System.Linq;
-using System.Security.Cryptography;
 using System.Threading;
 using System.Threading.Tasks;
 using Sunreach.V1;
@@ -33,17 +32,26 @@ namespace Sunreach
             lock (_subscriptions) _nodeId = nodeId;
         }
 
-        /// <summary>Returns a subscription that completes once the endpoint is stalled, unless it has been disposed of.</summary>
+        /// <summary>Returns a subscription that completes once the endpoint is stalled or silent, unless it has been disposed of.</summary>
         internal Subscription Subscribe()
         {
             var subscription = new Subscription(this);
             lock (_subscriptions)
             {
-                if (_nodeId == 0) return subscription;
                 subscription.ListNode = _subscriptions.AddLast(subscription);
-                if (!_isRunning) (_isRunning, _) = (true, Task.Run(WatchEndpointAsync));
+                if (!_isRunning && _nodeId != 0) (_isRunning, _) = (true, Task.Run(WatchEndpointAsync));
             }
             return subscription;
+        }
+
+        /// <summary>Returns whether the endpoint responds. Any response will do, so a player token may be denied.</summary>
+        internal async Task<bool> ProbeEndpointAsync()
+        {
+            var target = Route.WatchNode.BuildTarget(new WatchNodeRequest { NodeId = uint.MaxValue, WaitMs = 1 }.ToJson());
+            using var timeout = Timing.CreateTimeout(WatchTimeout, _transport.Lifetime);
+            using var exchange = new HttpExchange(_transport, () => target, Timeout.InfiniteTimeSpan, _endpointIndex);
+            await exchange.ReadResponseAsync(isWrite: false, timeout.Token).ConfigureAwait(false);
+            return exchange.HasResponse;
         }
 
         private async Task WatchEndpointAsync()
@@ -64,8 +72,7 @@ namespace Sunreach
 
         private async Task<bool> WatchNodeAsync(uint nodeId)
         {
-            var endpointCount = _transport.Options.Endpoints.Count;
-            var otherIndex = (_endpointIndex + RandomNumberGenerator.GetInt32(1, endpointCount)) % endpointCount;
+            var otherIndex = _transport.Endpoints.DrawOtherIndex(_endpointIndex);
             var target = Route.WatchNode.BuildTarget(new WatchNodeRequest { NodeId = nodeId }.ToJson());
             using var timeout = Timing.CreateTimeout(WatchTimeout, _transport.Lifetime);
             using var exchange = new HttpExchange(_transport, () => target, Timeout.InfiniteTimeSpan, otherIndex);
@@ -78,13 +85,18 @@ namespace Sunreach
         private void ReportStall()
         {
             _transport.Endpoints.AvoidEndpoint(_endpointIndex);
+            NotifySubscribers();
+        }
+
+        internal void NotifySubscribers()
+        {
             List<Subscription> ended;
             lock (_subscriptions)
             {
                 ended = _subscriptions.ToList();
                 _subscriptions.Clear();
             }
-            ended.ForEach(subscription => subscription.SetResult(AttemptResult.CreateUnknown("the node's cell has declared it stalled")));
+            ended.ForEach(subscription => subscription.SetResult(AttemptResult.CreateUnknown("the node is stalled")));
         }
 
         internal sealed class Subscription : TaskCompletionSource<AttemptResult>, IDisposable

@@ -14,14 +14,18 @@ namespace Sunreach
     internal sealed class Transport : IDisposable
     {
         private static readonly TimeSpan AttemptTimeoutMargin = TimeSpan.FromSeconds(1);
+        // Exceeds the resolution of the Date header and the delay of a response, and is less than a key may be ahead.
+        private static readonly TimeSpan MaxClockError = TimeSpan.FromMinutes(1);
 
         private readonly HttpClient _http;
         private readonly CancellationTokenSource _lifetime = new CancellationTokenSource();
+        private long _clockOffsetTicks;
 
         internal Transport(ClientOptions options)
         {
-            (Options, Endpoints) = (options, new EndpointSelector(options.Endpoints.Count));
+            Options = options;
             Stalls = options.Endpoints.Select((_, index) => new StallWatcher(this, index)).ToArray();
+            Endpoints = new EndpointSelector(Stalls.Length, index => Stalls[index].ProbeEndpointAsync(), index => Stalls[index].NotifySubscribers());
             _http = new HttpClient(options.HttpHandler ?? CreateHandler(options.RootCertificate), disposeHandler: options.HttpHandler == null)
             {
                 Timeout = Timeout.InfiniteTimeSpan,
@@ -40,6 +44,8 @@ namespace Sunreach
         internal StallWatcher[] Stalls { get; }
         /// <summary>Is cancelled by Dispose.</summary>
         internal CancellationToken Lifetime => _lifetime.Token;
+        /// <summary>What the nodes' clocks are ahead of this device's, to within MaxClockError.</summary>
+        internal TimeSpan ClockOffset => TimeSpan.FromTicks(Interlocked.Read(ref _clockOffsetTicks));
 
         /// <summary>Returns the timeout of one attempt at call, times factor. A watch's wait stays, so as to fit the call's timeout.</summary>
         internal TimeSpan GetAttemptTimeout(Call call, double factor = 1)
@@ -73,6 +79,10 @@ namespace Sunreach
             if (Stalls.Length > 1 && response.Headers.TryGetValues("Sunreach-Node", out var values) && uint.TryParse(values.First(), out var nodeId))
             {
                 Stalls[endpointIndex].RecordNodeId(nodeId);
+            }
+            if (response.Headers.Date - DateTimeOffset.UtcNow is TimeSpan offset && (offset - ClockOffset).Duration() > MaxClockError)
+            {
+                Interlocked.Exchange(ref _clockOffsetTicks, offset.Ticks);
             }
             return response;
         }

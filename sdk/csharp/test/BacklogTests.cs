@@ -98,6 +98,20 @@ internal static class BacklogTests
         ExpectEqual(await secondWait && second.Deadline > deadline, true);
     }
 
+    public static void RefusedCallKeepsItsTimeoutDuringAJobAndDoesNotStarve()
+    {
+        var backlog = new Backlog(CancellationToken.None);
+        Backlog.Admission CreateAdmission(bool isBulk) => new(TimeSpan.FromMilliseconds(1), hasDefaultTimeout: true, isBulk, CancellationToken.None) { IsDelayed = true };
+        var (refused, job) = (CreateAdmission(isBulk: false), CreateAdmission(isBulk: true));
+        var deadline = refused.Deadline;
+        Thread.Sleep(300);
+        backlog.FinishCall(job, hasResult: true);
+        backlog.ExtendDeadline(refused);
+        backlog.UpdateRetryPriority(job);
+        backlog.UpdateRetryPriority(refused);
+        ExpectEqual((refused.Deadline, refused.IsBulk, job.IsBulk), (deadline, false, true));
+    }
+
     public static void PendingIsProgressOnlyIfTheWriteDoesNotWait()
     {
         ExpectEqual(Caller.IsExpectedAnswer(Outcome.Pending, TimeSpan.Zero), true);

@@ -33,6 +33,7 @@ internal sealed class MockNodes(Func<int, Task<string>> answerWrite) : HttpMessa
 
     protected override async Task<HttpResponseMessage> SendAsync(HttpRequestMessage request, CancellationToken cancellationToken)
     {
+        if (request.Content == null) throw new HttpRequestException("probes that all fail change nothing");
         var body = JsonParser.ParseObject(await request.Content!.ReadAsStringAsync(cancellationToken));
         Requests.Enqueue(new(request.RequestUri!, request.Headers.Authorization!.Parameter!, body, request.Headers.Contains("Sunreach-Bulk")));
         var text = new StringBuilder(body.ContainsKey("writes") ? "" : await AnswerNextWriteAsync());

@@ -88,6 +88,7 @@ internal static class StreamTests
 
         protected override async Task<HttpResponseMessage> SendAsync(HttpRequestMessage request, CancellationToken cancellationToken)
         {
+            if (request.RequestUri!.AbsolutePath.StartsWith("/v1/nodes/", StringComparison.Ordinal)) throw new HttpRequestException("probes that all fail change nothing");
             var body = System.Text.Encoding.UTF8.GetBytes(bodies[Math.Min(Requests.Count, bodies.Length - 1)]);
             var text = request.Content == null ? "{}" : await request.Content.ReadAsStringAsync(cancellationToken);
             Requests.Add(new(request.RequestUri!, request.Headers.Authorization!.Parameter!, JsonParser.ParseObject(text)));

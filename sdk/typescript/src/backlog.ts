@@ -5,6 +5,14 @@ const POLL_INTERVAL_MS = 5;
 const POLLS_PER_SWEEP = 50;
 /** Bounds the extensions of the default timeout. */
 const MAX_DEFAULT_TIMEOUT_MS = 15 * 60_000;
+/** The age from which a refused call is retried as bulk work, so that new calls precede it. */
+const MIN_BULK_RETRY_AGE_MS = 250;
+/** From this age, or half of its timeout, a call that is not a job's competes as an equal again, because new calls would starve it. */
+const MAX_BULK_RETRY_AGE_MS = 5000;
+/** A class promotes one such attempt per interval, so that the retries do not prolong an overload. */
+const PROMOTION_INTERVAL_MS = 5;
+/** A read that takes this long has waited behind other responses. */
+const MIN_SLOW_READ_DURATION_MS = 2000;
 
 /** What the backlog needs to know of a call. Times are on the clock of performance.now. */
 export interface Admission {
@@ -14,6 +22,10 @@ export interface Admission {
   defaultTimeoutMs: number | undefined;
   signal: AbortSignal | undefined;
   isBulk: boolean;
+  /** Is true if the request sets bulk, or its class has overflowed into the backlog since its submission. */
+  isJob?: boolean;
+  /** Is true for a read that is no watch. */
+  isPlainRead?: boolean;
   /** Is true once the call has been in the backlog, or has waited for a permit or to retry after `overloaded`. */
   isDelayed: boolean;
   /** Counts the call while it runs. */
@@ -47,6 +59,13 @@ class Window {
   }
 }
 
+function restartDefaultTimeout(admission: Admission, startedAt: number): void {
+  if (admission.defaultTimeoutMs !== undefined) {
+    const limit = admission.submittedAt + MAX_DEFAULT_TIMEOUT_MS;
+    admission.deadline = Math.max(admission.deadline, Math.min(startedAt + admission.defaultTimeoutMs, limit));
+  }
+}
+
 interface Waiter {
   admission: Admission;
   resolve: (isStarted: boolean) => void;
@@ -62,6 +81,11 @@ export class Backlog {
   #pollCount = 0;
   /** When a delayed call last got a result, or the backlog was first polled, which a busy event loop delays. */
   #progressedAt = -Infinity;
+  /** When another read that has taken MIN_SLOW_READ_DURATION_MS last got a result. */
+  #slowReadAt = -Infinity;
+  /** When a call that does not set bulk last exceeded the window. */
+  #overflowedAt = -Infinity;
+  #nextPromotionAt = -Infinity;
 
   /** Up to maxLiveCount calls start at once, and a quarter as many run as bulk work. */
   constructor(maxLiveCount = 8192) {
@@ -76,7 +100,10 @@ export class Backlog {
 
   /** Returns false if the call ends first. */
   waitForStart(admission: Admission): Promise<boolean> {
-    admission.isBulk = true;
+    if (!admission.isBulk) {
+      this.#overflowedAt = performance.now();
+    }
+    [admission.isBulk, admission.isJob] = [true, true];
     this.#timer ??= setInterval(() => this.#poll(), POLL_INTERVAL_MS);
     return new Promise((resolve) => this.#waiters.push({ admission, resolve }));
   }
@@ -87,6 +114,7 @@ export class Backlog {
       return permits.acquirePermit(0, signal);
     }
     let holdsPermit: boolean;
+    admission.isJob = true;
     do {
       holdsPermit = await permits.acquirePermit(admission.deadline - performance.now(), signal);
       this.extendDeadline(admission);
@@ -94,14 +122,40 @@ export class Backlog {
     return holdsPermit;
   }
 
-  /** Lets the default timeout of a delayed call count from the last result of such a call. */
+  /** Is for a call that waits for capacity. If that is a job's, its default timeout counts from the last result of such a call. */
   extendDeadline(admission: Admission): void {
     admission.isDelayed = true;
-    if (admission.defaultTimeoutMs !== undefined) {
-      const limit = admission.submittedAt + MAX_DEFAULT_TIMEOUT_MS;
-      const extended = Math.min(this.#progressedAt + admission.defaultTimeoutMs, limit);
-      admission.deadline = Math.max(admission.deadline, extended);
+    if (this.#detectJob(admission)) {
+      restartDefaultTimeout(admission, Math.max(this.#progressedAt, this.#slowReadAt));
     }
+  }
+
+  /** Is for an unanswered call, and returns its deadline. The response to a read may wait behind those of other reads. */
+  extendReadDeadline(admission: Admission): number {
+    if (admission.isPlainRead) {
+      restartDefaultTimeout(admission, this.#slowReadAt);
+      if (this.#detectJob(admission)) {
+        this.extendDeadline(admission);
+      }
+    }
+    return admission.deadline;
+  }
+
+  /** Decides whether the next attempt of a refused call is bulk work. */
+  updateRetryPriority(admission: Admission): void {
+    const now = performance.now();
+    const promotionAgeMs = Math.min(MAX_BULK_RETRY_AGE_MS, (admission.deadline - admission.submittedAt) / 2);
+    if (!admission.isJob && now - admission.submittedAt >= promotionAgeMs && now >= this.#nextPromotionAt) {
+      [admission.isBulk, this.#nextPromotionAt] = [false, now + PROMOTION_INTERVAL_MS];
+    } else {
+      admission.isBulk ||= now - admission.submittedAt >= MIN_BULK_RETRY_AGE_MS;
+    }
+  }
+
+  /** Updates and returns admission.isJob. The first calls of a job have started before it overflows. */
+  #detectJob(admission: Admission): boolean {
+    admission.isJob ||= this.#overflowedAt >= admission.submittedAt;
+    return admission.isJob;
   }
 
   finishCall(admission: Admission, hasResult: boolean): void {
@@ -110,6 +164,9 @@ export class Backlog {
     }
     if (admission.isDelayed && hasResult) {
       this.#progressedAt = performance.now();
+    } else if (admission.isPlainRead && hasResult) {
+      const now = performance.now();
+      this.#slowReadAt = now - admission.submittedAt >= MIN_SLOW_READ_DURATION_MS ? now : this.#slowReadAt;
     }
   }
 

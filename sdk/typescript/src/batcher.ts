@@ -29,6 +29,8 @@ interface Attempt {
   text?: string;
   /** On the clock of performance.now. */
   deadline: number;
+  /** Returns the call's deadline, which slow responses to other calls may have extended. */
+  extendDeadline: () => number;
   /** Only the first call has an effect. */
   finish: (result: AttemptResult | Promise<AttemptResult>) => void;
   /** Is called after each attempt timeout of its batch, while the batch has no response headers. */
@@ -65,11 +67,18 @@ export class Batcher {
   ) {}
 
   /** Sends call once. A call with none other outstanding leaves without waiting for the send window. */
-  async attempt(call: HttpCall, deadline: number, onSilence: () => void): Promise<AttemptResult> {
+  async attempt(
+    call: HttpCall,
+    deadline: number,
+    extendDeadline: () => number,
+    onSilence: () => void,
+  ): Promise<AttemptResult> {
     if (call.element === undefined || !this.#isPermitted) {
       return this.#sendAlone(call, deadline);
     }
-    const result = new Promise<AttemptResult>((finish) => this.#queue.push({ call, deadline, finish, onSilence }));
+    const result = new Promise<AttemptResult>((finish) =>
+      this.#queue.push({ call, deadline, extendDeadline, finish, onSilence }),
+    );
     if (++this.#outstandingCount === 1) {
       queueMicrotask(() => this.#flush());
     } else if (this.#queue.length === 1) {
@@ -107,7 +116,7 @@ export class Batcher {
 
   async #sendBatch(attempts: Attempt[]): Promise<void> {
     const { transport, kind } = this;
-    const { endpointIndex } = transport;
+    const endpointIndex = transport.endpoints.getIndex();
     const finishers = attempts.map((attempt) => this.#watchAttempt(attempt, endpointIndex));
     const path = "/v1/batch";
     const reportSilence = () => {
@@ -157,7 +166,10 @@ export class Batcher {
    * Enforces the timeout and the signal of an attempt in a batch. The returned function stops that, finishes the attempt
    * if it is given a result, and returns whether the attempt was still outstanding.
    */
-  #watchAttempt({ call, deadline, finish }: Attempt, endpointIndex: number): (result?: AttemptResult) => boolean {
+  #watchAttempt(
+    { call, deadline, extendDeadline, finish }: Attempt,
+    endpointIndex: number,
+  ): (result?: AttemptResult) => boolean {
     let isOutstanding = true;
     const stop = (result?: AttemptResult) => {
       if (!isOutstanding) {
@@ -174,8 +186,15 @@ export class Batcher {
       }
       return true;
     };
-    const expire = () => stop(describeFailure("no response before the timeout", true));
-    const timer = setTimeout(expire, clampDelay(deadline - performance.now()));
+    const expire = () => {
+      const extended = extendDeadline();
+      if (extended > Math.max(deadline, performance.now())) {
+        timer = setTimeout(expire, clampDelay(extended - performance.now()));
+      } else {
+        stop(describeFailure("no response before the timeout", true));
+      }
+    };
+    let timer = setTimeout(expire, clampDelay(deadline - performance.now()));
     let stopWatching = () => {};
     stopWatching = watchAbort(call.signal, () => stop(describeFailure(call.signal?.reason, true)));
     return stop;

@@ -17,8 +17,6 @@ const MAX_UNREACHABLE_BACKOFF_MS = 500;
 const MAX_BUDGET_BACKOFF_MS = 1000;
 /** Bounds the calls of a class that wait to retry after `overloaded`, so that an overload leaves no backlog behind. */
 const MAX_RETRY_QUEUE_LENGTH = 16_384;
-/** The age from which a refused call is retried as bulk work, so that new calls precede it. */
-const MIN_BULK_RETRY_AGE_MS = 250;
 /** Bounds the running calls that cannot be batched, such as issuePlayerToken, because each occupies a connection. */
 const MAX_UNBATCHED_CALL_COUNT = 64;
 /** Lengthens a call's attempts after each timeout, so that a slow call makes few of them. */
@@ -33,6 +31,8 @@ interface Execution {
   classState: ClassState;
   /** Each resolves if an attempt that a retry has superseded gets a final result. */
   lateResults: Promise<AttemptResult>[];
+  /** Counts the attempts that have timed out. A stall says nothing about how long the call takes. */
+  timeoutCount: number;
 }
 
 /** Retries calls by the rules of the outcomes. */
@@ -67,6 +67,8 @@ export class Caller {
       defaultTimeoutMs: call.timeoutMs === undefined && this.transport.hasDefaultTimeout ? timeoutMs : undefined,
       signal: call.signal,
       isBulk: call.isBulk === true,
+      isJob: call.isBulk === true,
+      isPlainRead: call.element !== undefined && !call.key && !call.waitMs,
       isDelayed: false,
     };
     const classState = this.#classes[classifyCall(call)];
@@ -94,7 +96,7 @@ export class Caller {
   }
 
   async #runCall(
-    { call, admission, classState }: Omit<Execution, "lateResults">,
+    { call, admission, classState }: Omit<Execution, "lateResults" | "timeoutCount">,
     observeToken: (token: string) => void,
   ): Promise<JsonValue> {
     const completion = new AbortController();
@@ -103,6 +105,7 @@ export class Caller {
       admission,
       classState,
       lateResults: [],
+      timeoutCount: 0,
     };
     const stopWatching = watchAbort(call.signal, () => completion.abort(call.signal?.reason));
     let holdsPermit = false;
@@ -192,22 +195,23 @@ export class Caller {
    */
   async #runAttempt(execution: Execution): Promise<AttemptResult> {
     const { call, admission, classState, lateResults } = execution;
-    const { endpointIndex } = this.transport;
+    const endpointIndex = this.transport.endpoints.getIndex();
     let expire = () => {};
     let stopWatchingStall = () => {};
-    let cause = "no response before the timeout";
+    let isStalled = false;
     const timeout = new Promise<undefined>((resolve) => {
       stopWatchingStall = this.transport.stalls.subscribe(endpointIndex, () => {
-        cause = "the node's cell has declared it stalled";
+        isStalled = true;
         resolve(undefined);
       });
       expire = () => classState.budget.takeToken() && resolve(undefined);
     });
-    const timeoutFactor = ATTEMPT_TIMEOUT_FACTOR ** lateResults.length;
+    const timeoutFactor = ATTEMPT_TIMEOUT_FACTOR ** execution.timeoutCount;
     let remainingSilenceCount = timeoutFactor;
     const onSilence = () => --remainingSilenceCount <= 0 && expire();
     const batcher = this.#batchers[admission.isBulk ? "bulk" : "live"][call.key ? "write" : "read"];
-    const attempt = batcher.attempt(call, admission.deadline, onSilence);
+    const extendDeadline = () => classState.backlog.extendReadDeadline(admission);
+    const attempt = batcher.attempt(call, admission.deadline, extendDeadline, onSilence);
     const timer = setSilenceInterval(expire, this.transport.getAttemptTimeoutMs(call, timeoutFactor));
     const result = await Promise.race([...lateResults, attempt, timeout]).finally(() => {
       clearInterval(timer);
@@ -218,7 +222,8 @@ export class Caller {
       return result;
     }
     lateResults.push(new Promise((resolve) => attempt.then((late) => isFinal(late) && resolve(late))));
-    const failure = describeFailure(cause, true);
+    execution.timeoutCount += Number(!isStalled);
+    const failure = describeFailure(isStalled ? "the node is stalled" : "no response before the timeout", true);
     this.transport.recordResult(endpointIndex, failure);
     return failure;
   }
@@ -234,6 +239,8 @@ export class Caller {
       const jitteredMs = baseMs * (1 + Math.random() / 4);
       if (needsToken) {
         classState.backlog.extendDeadline(admission);
+      } else if (performance.now() + jitteredMs >= admission.deadline) {
+        classState.backlog.extendReadDeadline(admission);
       }
       if (performance.now() + jitteredMs >= admission.deadline || !(await sleep(jitteredMs, call.signal))) {
         return false;
@@ -243,7 +250,7 @@ export class Caller {
       }
       if (classState.budget.takeToken()) {
         classState.backlog.extendDeadline(admission);
-        admission.isBulk ||= performance.now() - admission.submittedAt >= MIN_BULK_RETRY_AGE_MS;
+        classState.backlog.updateRetryPriority(admission);
         return true;
       }
     }

@@ -3,7 +3,12 @@
  * a crash of the caller.
  */
 export function newKey(): string {
-  return formatKey(Date.now(), crypto.getRandomValues(new Uint8Array(16)));
+  return generateKey(Date.now());
+}
+
+/** Returns a random key with the given time since the Unix epoch. */
+export function generateKey(milliseconds: number): string {
+  return formatKey(milliseconds, crypto.getRandomValues(new Uint8Array(16)));
 }
 
 /**

@@ -1,24 +1,15 @@
 import { SunreachError } from "./error.js";
 import { Outcome } from "./generated/sunreach/v1/common_pb.js";
 import { type LedgerBatch, LedgerBatchSchema } from "./generated/sunreach/v1/history_pb.js";
+import { LedgerProber, SILENCE_TIMEOUT_MS } from "./ledger-probe.js";
 import { type OpenResult, openStream, readMessages, StreamError } from "./message-stream.js";
 import { parseResponse } from "./routes.js";
 import { sleep, watchAbort } from "./timing.js";
 import { type CallOptions, classifyDetail, describeFailure, type HttpCall, type Transport } from "./transport.js";
 
-/** Allows for a stream's start and for two lost heartbeats. */
-const SILENCE_TIMEOUT_MS = 3000;
 /** Makes the default attempt timeout of a stream's request equal to SILENCE_TIMEOUT_MS. */
 const START_WAIT_MS = 2000;
 const RECONNECT_DELAY_MS = 80;
-/**
- * A node that is cut off from the others still sends heartbeats. So a stream whose batches have had missing regions for
- * this long tries another node. The timeout doubles while the others miss regions too, as during a cut between regions.
- */
-const MIN_MISSING_TIMEOUT_MS = 2000;
-const MAX_MISSING_TIMEOUT_MS = 16_000;
-/** Exceeds the time that a node takes to report a silent shard. */
-const COMPLETE_CONNECTION_AGE_MS = 5000;
 
 /**
  * Yields the batches of one logical stream over its successive connections. An endless one ends quietly when
@@ -34,9 +25,8 @@ export async function* followLedger(
   let deadline = performance.now() + timeoutMs;
   let cursor: string | undefined;
   let mayRefreshToken = transport.refreshesToken;
-  let missingTimeoutMs = MIN_MISSING_TIMEOUT_MS;
   while (!options?.signal?.aborted) {
-    const { endpointIndex } = transport;
+    const endpointIndex = transport.endpoints.getIndex();
     let result: OpenResult = await transport.attempt(
       { ...options, ...buildCall(cursor), waitMs: START_WAIT_MS },
       SILENCE_TIMEOUT_MS,
@@ -53,8 +43,7 @@ export async function* followLedger(
       const stopWatchingStall = transport.stalls.subscribe(endpointIndex, abortConnection);
       try {
         let hasReceived = false;
-        const openedAt = performance.now();
-        let completeAt = openedAt;
+        const prober = new LedgerProber(transport, endpointIndex, buildCall, connection.signal);
         for await (const message of readMessages(result.stream, SILENCE_TIMEOUT_MS, connection.signal)) {
           const batch = parseResponse(LedgerBatchSchema, message);
           // Any node sends a first batch, even one that then fails at each attempt.
@@ -65,12 +54,9 @@ export async function* followLedger(
           if (batch.isLast) {
             return;
           }
-          const now = performance.now();
-          if (batch.missingRegions.length === 0) {
-            completeAt = now;
-            missingTimeoutMs = now - openedAt >= COMPLETE_CONNECTION_AGE_MS ? MIN_MISSING_TIMEOUT_MS : missingTimeoutMs;
-          } else if (transport.endpointCount > 1 && hasProgressed && now - completeAt >= missingTimeoutMs) {
-            missingTimeoutMs = Math.min(missingTimeoutMs * (2 + Math.random() / 2), MAX_MISSING_TIMEOUT_MS);
+          prober.observeBatch(batch);
+          if (prober.betterIndex !== undefined && batch.missingRegions.length > 0) {
+            transport.endpoints.selectEndpoint(prober.betterIndex);
             throw new Error(`the node has no answer from the regions ${batch.missingRegions.join(", ")}`);
           }
         }
@@ -88,6 +74,7 @@ export async function* followLedger(
         result = detail && detail.code !== "unauthenticated" ? classifyDetail(detail) : describeFailure(error, true);
         transport.recordResult(endpointIndex, result);
       } finally {
+        abortConnection();
         stopWatchingAbort();
         stopWatchingStall();
       }

@@ -1,13 +1,14 @@
 import type { DescMessage, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
 import type { AssetNameCache } from "./asset-names.js";
 import type { Caller } from "./caller.js";
+import { SunreachError } from "./error.js";
 import { EconomyService } from "./generated/sunreach/v1/economy_service_pb.js";
 import { HistoryService } from "./generated/sunreach/v1/history_pb.js";
 import { ReadRequestSchema } from "./generated/sunreach/v1/read_pb.js";
 import { MarketService, WatchRequestSchema } from "./generated/sunreach/v1/search_pb.js";
 import type { GetPlayerRequestSchema } from "./generated/sunreach/v1/state_pb.js";
 import type { WriteRequestSchema, WriteResponse } from "./generated/sunreach/v1/write_pb.js";
-import { newKey } from "./key.js";
+import { generateKey } from "./key.js";
 import { buildCall, type Method, parseResponse } from "./routes.js";
 import { isValidToken, mergeTokens, removeEchoedElements } from "./token.js";
 import type { CallOptions, HttpCall } from "./transport.js";
@@ -16,6 +17,7 @@ const DEFAULT_WRITE_WAIT_MS = 2000;
 const DEFAULT_WATCH_WAIT_MS = 1000;
 /** A node refuses a longer wait, so a retry must not shorten it. */
 const MAX_WATCH_WAIT_MS = 30_000;
+const KEY_TIME_CODES = ["key_in_future", "key_expired"];
 
 const economy = EconomyService.method;
 const market = MarketService.method;
@@ -53,7 +55,30 @@ export class Session {
    */
   write(request: MessageInitShape<typeof WriteRequestSchema>, options?: CallOptions): Promise<WriteResponse> {
     // abandon_key needs the key of another write, so the node reports a missing one.
-    const key = request.idempotencyKey || (request.operation?.case === "abandonKey" ? "" : newKey());
+    if (request.idempotencyKey || request.operation?.case === "abandonKey") {
+      return this.#writeWithKey(request, request.idempotencyKey ?? "", options);
+    }
+    const { transport } = this.caller;
+    const [startedAt, { clockOffsetMs }] = [performance.now(), transport];
+    return this.#writeWithKey(request, generateKey(Date.now() + clockOffsetMs), options).catch((error) => {
+      // These codes say that no attempt has taken effect, and their response has corrected the offset.
+      const isMisdated = error instanceof SunreachError && KEY_TIME_CODES.includes(error.code);
+      if (!isMisdated || transport.clockOffsetMs === clockOffsetMs) {
+        throw error;
+      }
+      const remaining = (options?.timeoutMs !== undefined || !transport.hasDefaultTimeout) && {
+        timeoutMs: (options?.timeoutMs ?? transport.timeoutMs) - (performance.now() - startedAt),
+      };
+      const key = generateKey(Date.now() + transport.clockOffsetMs);
+      return this.#writeWithKey(request, key, { ...options, ...remaining });
+    });
+  }
+
+  #writeWithKey(
+    request: MessageInitShape<typeof WriteRequestSchema>,
+    key: string,
+    options?: CallOptions,
+  ): Promise<WriteResponse> {
     const waitMs = request.waitMs ?? DEFAULT_WRITE_WAIT_MS;
     return this.#call(
       economy.write,

@@ -24,19 +24,32 @@ export class StallWatcher {
 
   /** Records an endpoint's Sunreach-Node header. An endpoint without one is never watched. */
   recordNodeId(index: number, nodeId: string): void {
-    const endpoint = this.#endpoints.get(index) ?? { nodeId, subscribers: new Map(), isWatched: false };
-    endpoint.nodeId = nodeId;
-    this.#endpoints.set(index, endpoint);
+    this.#getEndpoint(index).nodeId = nodeId;
   }
 
-  /** Calls callback once the endpoint with the given index is stalled, unless the returned function has been called. */
+  /** Calls callback once the endpoint with the given index is stalled or silent, unless the returned function has been called. */
   subscribe(index: number, callback: () => void): () => void {
-    const endpoint = this.#endpoints.get(index);
-    endpoint?.subscribers.set(callback, performance.now());
-    if (endpoint && !endpoint.isWatched) {
+    const endpoint = this.#getEndpoint(index);
+    endpoint.subscribers.set(callback, performance.now());
+    if (endpoint.nodeId && !endpoint.isWatched) {
       void this.#watchEndpoint(index, endpoint);
     }
-    return () => endpoint?.subscribers.delete(callback);
+    return () => endpoint.subscribers.delete(callback);
+  }
+
+  notifySubscribers(index: number): void {
+    const { subscribers } = this.#getEndpoint(index);
+    const callbacks = [...subscribers.keys()];
+    subscribers.clear();
+    for (const callback of callbacks) {
+      callback();
+    }
+  }
+
+  #getEndpoint(index: number): WatchedEndpoint {
+    const endpoint = this.#endpoints.get(index) ?? { nodeId: "", subscribers: new Map(), isWatched: false };
+    this.#endpoints.set(index, endpoint);
+    return endpoint;
   }
 
   async #watchEndpoint(index: number, endpoint: WatchedEndpoint): Promise<void> {
@@ -49,11 +62,7 @@ export class StallWatcher {
         await sleep(delayMs);
       } else if (await this.watchNode(index, endpoint.nodeId).catch(() => sleep(FAILURE_DELAY_MS).then(() => false))) {
         this.onStall(index);
-        const callbacks = [...subscribers.keys()];
-        subscribers.clear();
-        for (const callback of callbacks) {
-          callback();
-        }
+        this.notifySubscribers(index);
       }
     }
     endpoint.isWatched = false;

@@ -1,4 +1,5 @@
 import { create, fromJson, type JsonObject, type JsonValue } from "@bufbuild/protobuf";
+import { EndpointSelector } from "./endpoint-selector.js";
 import { type Error as ErrorDetail, ErrorSchema, Outcome } from "./generated/sunreach/v1/common_pb.js";
 import { StallWatcher } from "./stall-watcher.js";
 import { clampDelay, watchAbort } from "./timing.js";
@@ -9,8 +10,9 @@ export interface ClientOptions {
   /** The bearer token, or a function that is called for each attempt and returns an unexpired one. */
   token: string | (() => string | Promise<string>);
   /**
-   * Bounds a call over all of its attempts, and may be Infinity. The default is 10,000, which for a call that waits for
-   * capacity counts from the last result of such a call, so that a job of any size can finish.
+   * Bounds a call over all of its attempts, and may be Infinity. The default is 10,000, which for a job's call that
+   * waits for capacity counts from the last result of such a call, so that a job of any size can finish. For an
+   * unanswered read it counts from the last result of a read that has taken 2 s.
    */
   timeoutMs?: number;
   /**
@@ -63,26 +65,23 @@ export interface AttemptResult {
 }
 
 const ATTEMPT_TIMEOUT_MARGIN_MS = 1000;
-/** How long the client avoids a node that is impaired or stalled. It then returns, which evens the load again. */
-const AVOIDANCE_DURATION_MS = 30_000;
+/** Exceeds the resolution of the Date header and the delay of a response, and is less than a key may be ahead. */
+const MAX_CLOCK_ERROR_MS = 60_000;
 /** Exceeds the default wait of WatchNode. */
 const NODE_WATCH_TIMEOUT_MS = 2000;
+const UNUSED_NODE_ID = "4294967295";
 const LOOPBACK_HOST = /^(localhost|127(\.\d+){3}|\[::1\])$/;
 
 /** Sends single attempts to one of several nodes. */
 export class Transport {
+  readonly endpoints: EndpointSelector;
   readonly stalls = new StallWatcher(
     (index, nodeId) => this.#watchNode(index, nodeId),
-    (index) => this.#avoidEndpoint(index),
+    (index) => this.endpoints.avoidEndpoint(index),
   );
+  /** What the nodes' clocks are ahead of this device's, to within MAX_CLOCK_ERROR_MS. */
+  clockOffsetMs = 0;
   readonly #options: ClientOptions;
-  #endpointIndex: number;
-  #avoidedEndpoint: { index: number; until: number } | undefined;
-  /**
-   * The earliest attempt timeout of the requests that the current endpoint has got since its last response, on the clock
-   * of performance.now. It outlives an aborted call, whose own timer does not.
-   */
-  #silenceDeadline = Infinity;
 
   constructor(options: ClientOptions) {
     if (options.endpoints.length === 0) {
@@ -95,7 +94,11 @@ export class Transport {
       }
     }
     this.#options = { ...options, endpoints: options.endpoints.map((endpoint) => endpoint.replace(/\/+$/, "")) };
-    this.#endpointIndex = Math.floor(Math.random() * options.endpoints.length);
+    this.endpoints = new EndpointSelector(
+      options.endpoints.length,
+      (index) => this.#probeEndpoint(index),
+      (index) => this.stalls.notifySubscribers(index),
+    );
   }
 
   get timeoutMs(): number {
@@ -136,9 +139,10 @@ export class Transport {
     call: HttpCall,
     timeoutMs: number,
     consume: (response: Response) => Promise<Result>,
+    index = this.endpoints.getIndex(),
   ): Promise<Result | AttemptResult> {
     const { endpoints, fetch: send = fetch } = this.#options;
-    const [index, timeout] = [this.endpointIndex, new AbortController()];
+    const timeout = new AbortController();
     const { signal } = timeout;
     const expire = () => timeout.abort(new Error("no response before the timeout"));
     const timer = timeoutMs > 0 ? setTimeout(expire, clampDelay(timeoutMs)) : void expire();
@@ -163,21 +167,10 @@ export class Transport {
               },
               body,
             };
-      if (index === this.#endpointIndex) {
-        this.#silenceDeadline = Math.min(this.#silenceDeadline, performance.now() + this.getAttemptTimeoutMs(call));
-      }
+      this.endpoints.recordRequest(index, this.getAttemptTimeoutMs(call));
       // Nodes forbid caching. The option cache: "no-store" would also bypass a browser's preflight cache.
       const response = await send(endpoints[index] + call.path, { ...request, signal });
-      if (index === this.#endpointIndex) {
-        this.#silenceDeadline = Infinity;
-      }
-      const nodeId = response.headers.get("Sunreach-Node");
-      if (nodeId && this.endpointCount > 1) {
-        this.stalls.recordNodeId(index, nodeId);
-      }
-      if (response.headers.has("Sunreach-Impaired")) {
-        this.#avoidEndpoint(index);
-      }
+      this.#observeHeaders(index, response.headers);
       result = await consume(response);
     } catch (error) {
       result = describeFailure(error, isSent);
@@ -199,52 +192,50 @@ export class Transport {
       : Promise.race([token(), new Promise<void>((end) => watchAbort(signal, end))]);
   }
 
-  /** Returns whether the node of the endpoint with the given index is stalled, according to another. It throws without an answer. */
-  async #watchNode(index: number, nodeId: string): Promise<boolean> {
+  #observeHeaders(index: number, headers: Headers): void {
+    this.endpoints.recordResponse(index);
+    const nodeId = headers.get("Sunreach-Node");
+    if (nodeId && this.endpointCount > 1) {
+      this.stalls.recordNodeId(index, nodeId);
+    }
+    if (headers.has("Sunreach-Impaired")) {
+      this.endpoints.avoidEndpoint(index);
+    }
+    const offsetMs = Date.parse(headers.get("Date") ?? "") - Date.now();
+    if (Math.abs(offsetMs - this.clockOffsetMs) > MAX_CLOCK_ERROR_MS) {
+      this.clockOffsetMs = offsetMs;
+    }
+  }
+
+  async #sendNodeWatch(index: number, nodeId: string, query = ""): Promise<Response> {
     const { endpoints, fetch: send = fetch } = this.#options;
     const signal = AbortSignal.timeout(NODE_WATCH_TIMEOUT_MS);
     const headers = { authorization: `Bearer ${await this.#getToken(signal)}` };
-    const url = `${endpoints[this.#drawOtherIndex(index)]}/v1/nodes/${encodeURIComponent(nodeId)}/watch`;
-    const { outcome, detail, body } = await readResult(await send(url, { headers, signal }));
+    return send(`${endpoints[index]}/v1/nodes/${encodeURIComponent(nodeId)}/watch${query}`, { headers, signal });
+  }
+
+  /** Any response will do, so a player token may be denied. */
+  async #probeEndpoint(index: number): Promise<void> {
+    const response = await this.#sendNodeWatch(index, UNUSED_NODE_ID, "?wait_ms=1");
+    this.endpoints.recordResponse(index);
+    // The connection is reused once the body has been read.
+    response.arrayBuffer().catch(() => {});
+  }
+
+  /** Returns whether the node of the endpoint with the given index is stalled, according to another. It throws without an answer. */
+  async #watchNode(index: number, nodeId: string): Promise<boolean> {
+    const otherIndex = this.endpoints.drawOtherIndex(index);
+    const { outcome, detail, body } = await readResult(await this.#sendNodeWatch(otherIndex, nodeId));
     if (outcome !== Outcome.OK) {
-      throw new Error(`${url} has answered code=${detail?.code}`);
+      throw new Error(`${this.#options.endpoints[otherIndex]} has answered code=${detail?.code}`);
     }
     return body?.stalled === true;
   }
 
-  #drawOtherIndex(index: number): number {
-    return (index + 1 + Math.floor(Math.random() * (this.endpointCount - 1))) % this.endpointCount;
-  }
-
-  /** The index of the endpoint that the next attempt goes to. */
-  get endpointIndex(): number {
-    if (this.#avoidedEndpoint && performance.now() >= this.#avoidedEndpoint.until) {
-      this.#selectEndpoint(this.#avoidedEndpoint.index);
-      this.#avoidedEndpoint = undefined;
-    } else if (performance.now() >= this.#silenceDeadline) {
-      this.#selectEndpoint(this.#endpointIndex + 1);
-    }
-    return this.#endpointIndex;
-  }
-
-  /** Moves to the endpoint with the given index, modulo the endpoint count. */
-  #selectEndpoint(index: number): void {
-    this.#endpointIndex = index % this.endpointCount;
-    this.#silenceDeadline = Infinity;
-  }
-
-  /** Moves to a random other endpoint, because the next one would get all clients of the one with the given index. */
-  #avoidEndpoint(index: number): void {
-    if (index === this.#endpointIndex) {
-      this.#avoidedEndpoint ??= { index, until: performance.now() + AVOIDANCE_DURATION_MS };
-      this.#selectEndpoint(this.#drawOtherIndex(index));
-    }
-  }
-
-  /** Moves on from the endpoint with the given index if it could not answer, once however many calls failed on it. */
+  /** Leaves the endpoint with the given index if the result says that it could not answer. */
   recordResult(index: number, { outcome, detail }: AttemptResult): void {
-    if (index === this.#endpointIndex && (outcome === Outcome.UNKNOWN || detail?.code === "unavailable")) {
-      this.#selectEndpoint(index + 1);
+    if (outcome === Outcome.UNKNOWN || detail?.code === "unavailable") {
+      this.endpoints.leaveEndpoint(index);
     }
   }
 }

@@ -50,7 +50,7 @@ test("only the default timeout counts from the last result of a delayed call", a
   const createAdmission = (defaultTimeoutMs?: number): Admission => {
     const submittedAt = performance.now() - 20_000;
     const deadline = submittedAt + 10_000;
-    return { submittedAt, deadline, defaultTimeoutMs, signal: undefined, isBulk: true, isDelayed: true };
+    return { submittedAt, deadline, defaultTimeoutMs, signal: undefined, isBulk: true, isJob: true, isDelayed: true };
   };
   const late = createAdmission(600_000);
   backlog.extendDeadline(late);
@@ -155,4 +155,31 @@ test("each kind of call has its class", () => {
     calls.map((call) => classifyCall({ path: "", ...call })),
     ["write", "read", "read", "search", "scan", "scan"],
   );
+});
+
+test("a refused call keeps the default timeout during a job, and does not starve as bulk work", async (context) => {
+  let now = performance.now();
+  context.mock.method(performance, "now", () => now);
+  for (const servesLiveWrites of [false, true]) {
+    const startedAt = now;
+    let jobWrite: Promise<unknown> = Promise.resolve();
+    const request = { operation: { case: "createPlayer", value: {} } } as const;
+    // Each attempt of europe:1 takes 1 s of the mocked clock, in which a write of a job succeeds.
+    const send: typeof fetch = async (_, init) => {
+      const isJob = String(init?.body).includes("europe:2");
+      if (!isJob) {
+        jobWrite = client.write({ ...request, player: "europe:2", bulk: true });
+        now += 1000;
+        await jobWrite;
+      }
+      const isLive = now - startedAt > 1500 && !new Headers(init?.headers).has("sunreach-bulk");
+      const isServed = isJob || (servesLiveWrites && isLive) || now - startedAt > 15_000;
+      const refusal = { outcome: "OUTCOME_REFUSED", error: { code: "overloaded" } };
+      return Response.json(isServed ? { outcome: "OUTCOME_OK" } : refusal);
+    };
+    const options = { token: "t", fetch: send, attemptTimeoutMs: Infinity };
+    const client: Client = new Client({ endpoints: ["https://a.invalid"], ...options });
+    const { outcome } = await client.write({ ...request, player: "europe:1" }).catch((error) => error);
+    assert.deepEqual([outcome === Outcome.OK, now - startedAt <= 11_000], [servesLiveWrites, true]);
+  }
 });

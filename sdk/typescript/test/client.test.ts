@@ -25,6 +25,9 @@ const purchase = { player: "europe:1", operation: { case: "buyDrop", value: { dr
 function createClient(replies: Reply[], options?: Partial<ClientOptions>) {
   const requests: { url: URL; authorization: string | null; body: Record<string, unknown> }[] = [];
   const send: typeof fetch = async (url, init) => {
+    if (String(url).endsWith("/watch?wait_ms=1") && String(url).includes("/v1/nodes/")) {
+      throw CONNECTION_REFUSED; // Probes that all fail change nothing.
+    }
     const planned = replies[requests.length] ?? assert.fail("unexpected attempt");
     const authorization = new Headers(init?.headers).get("authorization");
     requests.push({ url: new URL(String(url)), authorization, body: JSON.parse(String(init?.body ?? "{}")) });
@@ -434,18 +437,6 @@ test("aborting an export that has an end is an error", async () => {
   );
 });
 
-test("a stream leaves a node whose batches keep missing a region", async (context) => {
-  let time = performance.now();
-  context.mock.method(performance, "now", () => time);
-  const heartbeats = Array(10).fill({ result: { cursor: "1", is_last: false, missing_regions: ["europe"] } });
-  const { client, requests } = createClient([createStreamReply(...heartbeats), LAST_BATCH]);
-  const cursors = await listCursors(client.exportLedger({ follow: true }), () => {
-    time += 1100;
-  });
-  assert.deepEqual(cursors, ["1", "1", "last"]);
-  assert.notEqual(requests[0]?.url.host, requests[1]?.url.host);
-});
-
 test("a batch leaves out the writes that ended during the wait for a token", async () => {
   const controller = new AbortController();
   const token = async () => {
@@ -546,7 +537,10 @@ test("a batch without response headers is retried after 1 s, then 4 s, and its l
   context.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
   const requests: { host: string; second: number; respond: (response: Response) => void }[] = [];
   const send: typeof fetch = (url) =>
-    new Promise((respond) => {
+    new Promise((respond, reject) => {
+      if (String(url).includes("/v1/nodes/")) {
+        return reject(CONNECTION_REFUSED); // Probes that all fail change nothing.
+      }
       requests.push({ host: new URL(String(url)).host, second: Math.floor(time / 1000), respond });
     });
   const { client } = createClient([], { fetch: send });

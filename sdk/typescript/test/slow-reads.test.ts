@@ -2,7 +2,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client } from "../src/index.js";
 
-test("the default timeout lasts while a burst of reads gets responses", { todo: "bug large-reads-1" }, async () => {
+test("the default timeout lasts while a burst of reads gets responses", async () => {
   const readCount = 22;
   let answeredCount = 0;
   // Each response takes 500 ms, as a large one does on a slow link or in a busy process.

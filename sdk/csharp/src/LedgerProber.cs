@@ -1,0 +1,90 @@
+using System;
+using System.Collections.Generic;
+using System.Linq;
+using System.Threading;
+using System.Threading.Tasks;
+using Sunreach.V1;
+
+namespace Sunreach
+{
+    /// <summary>
+    /// A node that is cut off from the others still sends heartbeats. So while a connection's batches have missing regions,
+    /// this opens the same stream on another node, and compares the two. The connection goes on meanwhile.
+    /// </summary>
+    internal sealed class LedgerProber : IDisposable
+    {
+        // The wait before a probe doubles while the other nodes miss regions too, as during a cut between regions.
+        private const double MinMissingTimeoutMs = 2000, MaxMissingTimeoutMs = 16_000;
+        private const int ShardIdShift = 48;
+        // Exceeds the time that a node takes to report a silent shard.
+        private static readonly TimeSpan CompleteConnectionAge = TimeSpan.FromSeconds(5);
+        // How much later than a probe a working connection may deliver a shard's entries.
+        private static readonly TimeSpan MaxEntryLag = TimeSpan.FromSeconds(1.5);
+
+        private readonly Transport _transport;
+        private readonly int _endpointIndex;
+        private readonly Func<HttpTarget> _buildTarget;
+        private readonly CancellationTokenSource _lifetime;
+        // The shards of which the connection has delivered entries since the start of _probe. It is its own mutex.
+        private readonly HashSet<ulong> _deliveredShards = new HashSet<ulong>();
+        private volatile int _missingRegionCount;
+        private TimeSpan _waitStartedAt = Timing.Now, _missingTimeout = TimeSpan.FromMilliseconds(MinMissingTimeoutMs);
+        private Task<int?>? _probe;
+
+        internal LedgerProber(Transport transport, int endpointIndex, Func<HttpTarget> buildTarget, CancellationToken cancellationToken) =>
+            (_transport, _endpointIndex, _buildTarget, _lifetime) =
+                (transport, endpointIndex, buildTarget, CancellationTokenSource.CreateLinkedTokenSource(cancellationToken));
+
+        /// <summary>Returns the index of an endpoint that serves more than the connection's, once a probe has found one.</summary>
+        internal int? ObserveBatch(LedgerBatch batch)
+        {
+            _missingRegionCount = batch.MissingRegions.Count;
+            if (_probe is { IsCompleted: true } finished)
+            {
+                (_probe, _waitStartedAt) = (null, Timing.Now);
+                _missingTimeout = Timing.AddJitter(Math.Min(2 * _missingTimeout.TotalMilliseconds, MaxMissingTimeoutMs));
+                return finished.IsCompletedSuccessfully && _missingRegionCount > 0 ? finished.Result : null;
+            }
+            if (_probe != null)
+            {
+                lock (_deliveredShards) _deliveredShards.UnionWith(batch.Entries.Select(entry => entry.Id >> ShardIdShift));
+            }
+            else if (_missingRegionCount == 0)
+            {
+                (_waitStartedAt, _missingTimeout) = (Timing.Now, TimeSpan.FromMilliseconds(MinMissingTimeoutMs));
+            }
+            else if (_transport.Options.Endpoints.Count > 1 && Timing.Now - _waitStartedAt >= _missingTimeout)
+            {
+                _deliveredShards.Clear();
+                _probe = CompareEndpointAsync(_transport.Endpoints.DrawOtherIndex(_endpointIndex), _buildTarget(), _lifetime.Token);
+            }
+            return null;
+        }
+
+        public void Dispose()
+        {
+            _lifetime.Cancel();
+            _lifetime.Dispose();
+        }
+
+        /// <summary>Returns index if its endpoint misses fewer regions, or has entries of a shard of which the connection has none.</summary>
+        private async Task<int?> CompareEndpointAsync(int index, HttpTarget target, CancellationToken cancellationToken)
+        {
+            using var exchange = new HttpExchange(_transport, () => target, LedgerStream.SilenceTimeout, index);
+            var firstEntryTimes = new Dictionary<ulong, TimeSpan>();
+            for (TimeSpan? openedAt = null; ;)
+            {
+                var result = await exchange.ReadMessageAsync(LedgerStream.SilenceTimeout, cancellationToken).ConfigureAwait(false);
+                if (result.Outcome != Outcome.Ok || cancellationToken.IsCancellationRequested) return null;
+                var (batch, now) = (Codecs.LedgerBatch.Decode(result.Body!), Timing.Now);
+                openedAt ??= now;
+                foreach (var entry in batch.Entries) firstEntryTimes.TryAdd(entry.Id >> ShardIdShift, now);
+                lock (_deliveredShards)
+                {
+                    if (firstEntryTimes.Any(first => now - first.Value >= MaxEntryLag && !_deliveredShards.Contains(first.Key))) return index;
+                }
+                if (batch.IsLast == true || now - openedAt >= CompleteConnectionAge) return batch.MissingRegions.Count < _missingRegionCount ? index : (int?)null;
+            }
+        }
+    }
+}

@@ -1,0 +1,109 @@
+using System.Globalization;
+using System.IO.Pipes;
+using System.Text;
+
+namespace Sunreach.Tests;
+
+/// <summary>Covers silent endpoints, streams with missing regions, slow reads and wrong clocks.</summary>
+internal static class FailoverTests
+{
+    private const string Success = """{"outcome":"OUTCOME_OK"}""";
+
+    public static async Task CallsThatARunningNodeCannotAnswerDoNotSendTheClientToSilentNodesAgain()
+    {
+        string? runningHost = null;
+        var (silentWriteCount, unknownCount) = (0, 0);
+        using var client = CreateClient(6, async (request, cancellationToken) =>
+        {
+            var (host, isWrite) = (request.RequestUri!.Host, request.RequestUri.AbsolutePath == "/v1/write");
+            if (host != (runningHost ??= host))
+            {
+                if (isWrite) silentWriteCount++;
+                await Task.Delay(Timeout.Infinite, cancellationToken);
+            }
+            return new() { Content = new StringContent(isWrite && ++unknownCount <= 10 ? """{"outcome":"OUTCOME_UNKNOWN"}""" : Success) };
+        });
+        // No attempt times out, so only a probe can release the write from a silent node.
+        await client.WriteAsync(new() { Player = "europe:1", CreatePlayer = new() }, TimeSpan.FromSeconds(30));
+        ExpectEqual(silentWriteCount, 1);
+    }
+
+    public static async Task StreamLeavesItsNodeOnlyForOneThatServesMore()
+    {
+        var results = await Task.WhenAll(
+            FollowMissingRegionsAsync("""{"cursor":"other","missing_regions":["europe"]}"""),
+            FollowMissingRegionsAsync("""{"cursor":"other"}"""),
+            FollowMissingRegionsAsync("""{"cursor":"other","missing_regions":["europe"],"entries":[{"id":"1"}]}"""));
+        ExpectEqual(string.Join(",", results), "first,other,other");
+    }
+
+    public static async Task GeneratedKeysFollowTheClockOfTheNodes()
+    {
+        foreach (var (offset, code) in new[] { (TimeSpan.FromHours(-1), "key_in_future"), (TimeSpan.FromDays(2), "key_expired") })
+        {
+            var requestCount = 0;
+            SunreachClient CreateSkewedClient() => CreateClient(1, async (request, cancellationToken) =>
+            {
+                requestCount++;
+                var (key, now) = (JsonParser.ParseObject(await request.Content!.ReadAsStringAsync(cancellationToken)).GetString("idempotency_key"), DateTimeOffset.UtcNow + offset);
+                var error = DateTimeOffset.FromUnixTimeMilliseconds(long.Parse(key.Replace("-", "")[..12], NumberStyles.HexNumber, CultureInfo.InvariantCulture)) - now;
+                var body = error.Duration() < TimeSpan.FromMinutes(5) ? Success : $$$"""{"outcome":"OUTCOME_ERROR","error":{"code":"{{{code}}}"}}""";
+                return new() { Content = new StringContent(body), Headers = { Date = now } };
+            });
+            using SunreachClient client = CreateSkewedClient(), other = CreateSkewedClient();
+            for (var index = 0; index < 2; index++) await client.WriteAsync(new() { Player = "europe:1", CreatePlayer = new() });
+            ExpectEqual(requestCount, 3);
+            await ExpectOutcomeAsync(other.WriteAsync(new() { Player = "europe:1", IdempotencyKey = IdempotencyKeys.NewKey(), CreatePlayer = new() }), Outcome.Error, code);
+        }
+    }
+
+    public static async Task DefaultTimeoutLastsWhileReadsGetSlowResponses()
+    {
+        var readCount = 0;
+        using var client = CreateClient(1, async (request, cancellationToken) =>
+        {
+            if (request.RequestUri!.AbsolutePath == "/v1/batch") return new() { Content = new StringContent("""{"outcome":"OUTCOME_ERROR","error":{"code":"permission_denied"}}"""), StatusCode = System.Net.HttpStatusCode.Forbidden };
+            await Task.Delay(Interlocked.Increment(ref readCount) * 5500, cancellationToken);
+            return new() { Content = new StringContent("{}") };
+        });
+        await Task.WhenAll(client.GetListingAsync(new() { ListingId = 1 }), client.GetListingAsync(new() { ListingId = 2 }));
+        ExpectEqual(readCount, 2);
+    }
+
+    /// <summary>Returns the cursor of the first batch from the second node, or of the batch that follows the end of a probe of that.</summary>
+    private static async Task<string> FollowMissingRegionsAsync(string otherBatch)
+    {
+        string? firstHost = null;
+        var hasProbeEnded = false;
+        using var client = CreateClient(2, (request, _) =>
+        {
+            var (pipe, isFirst) = (new AnonymousPipeServerStream(), request.RequestUri!.Host == (firstHost ??= request.RequestUri.Host));
+            var line = Encoding.UTF8.GetBytes($$"""{"result":{{(isFirst ? """{"cursor":"first","missing_regions":["europe"]}""" : otherBatch)}}}""" + "\n");
+            var content = new StreamContent(new AnonymousPipeClientStream(PipeDirection.In, pipe.ClientSafePipeHandle));
+            // A write fails once the client has closed the response.
+            Task.Run(async () =>
+            {
+                for (; ; await Task.Delay(100)) pipe.Write(line);
+            }, CancellationToken.None).ContinueWith(_ => hasProbeEnded |= !isFirst, TaskScheduler.Default);
+            return Task.FromResult(new HttpResponseMessage { Content = content });
+        });
+        var laterBatchCount = 0;
+        await foreach (var batch in client.StreamEventsAsync(new()))
+        {
+            if (batch.Cursor == "other" || hasProbeEnded && ++laterBatchCount > 10) return batch.Cursor;
+        }
+        return "";
+    }
+
+    private static SunreachClient CreateClient(int endpointCount, Func<HttpRequestMessage, CancellationToken, Task<HttpResponseMessage>> answer)
+    {
+        var options = new ClientOptions { Token = "token", HttpHandler = new DelegateHandler(answer), AttemptTimeout = TimeSpan.MaxValue };
+        for (var index = 0; index < endpointCount; index++) options.Endpoints.Add($"https://n{index}.invalid");
+        return new SunreachClient(options);
+    }
+
+    private sealed class DelegateHandler(Func<HttpRequestMessage, CancellationToken, Task<HttpResponseMessage>> answer) : HttpMessageHandler
+    {
+        protected override Task<HttpResponseMessage> SendAsync(HttpRequestMessage request, CancellationToken cancellationToken) => answer(request, cancellationToken);
+    }
+}
