@@ -19,15 +19,6 @@ import (
 // ledgerSilenceTimeout allows for a stream's start and for two lost heartbeats.
 const ledgerSilenceTimeout = 3 * time.Second
 
-// A node that is cut off from the others still sends heartbeats. So a stream whose batches
-// have had missing regions for minMissingTimeout tries another node. The timeout doubles
-// while the other nodes miss regions too, as they do during a cut between regions.
-const (
-	minMissingTimeout, maxMissingTimeout = 2 * time.Second, 16 * time.Second
-	// completeConnectionAge exceeds the time that a node takes to report a silent shard.
-	completeConnectionAge = 5 * time.Second
-)
-
 // LedgerHandler processes one batch, which may be empty. Store the batch's
 // cursor with its effects to resume after a restart. An error ends the stream.
 type LedgerHandler func(*sunreachv1.LedgerBatch) error
@@ -43,7 +34,9 @@ type ledgerStream = grpc.ServerStreamingClient[sunreachv1.LedgerBatch]
 func (c *Client) StreamEvents(ctx context.Context, request *sunreachv1.StreamEventsRequest, handle LedgerHandler) error {
 	afterVersions := request.GetAfterVersions()
 	handleBatch := func(batch *sunreachv1.LedgerBatch) error {
-		afterVersions = nil
+		if afterVersions != nil { // Probes read it from the second batch on.
+			afterVersions = nil
+		}
 		return handle(batch)
 	}
 	return c.followLedger(ctx, request.GetCursor(), handleBatch,
@@ -78,15 +71,15 @@ func (c *Client) ExportLedger(ctx context.Context, request *sunreachv1.ExportLed
 
 // ledgerFollower is one logical stream over its successive connections.
 type ledgerFollower struct {
+	client  *Client
 	options Options
 	open    func(ctx context.Context, service sunreachv1.HistoryServiceClient, cursor string) (ledgerStream, error)
 	handle  LedgerHandler
 	cursor  string
 	// hasProgressed says that the last connection moved the cursor, or outlasted its first batch, which any node sends.
 	hasProgressed bool
-	// mayMove is false if the region has no other node.
-	mayMove        bool
-	missingTimeout time.Duration
+	// betterNode is set if the last connection was closed for that node.
+	betterNode *node
 	// handlerErr is the error that handle returned.
 	handlerErr error
 }
@@ -97,15 +90,15 @@ func (c *Client) followLedger(ctx context.Context, cursor string, handle LedgerH
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.lifetime, cancel)()
-	follower := ledgerFollower{options: c.options, open: open, handle: handle, cursor: cursor, missingTimeout: minMissingTimeout}
+	follower := ledgerFollower{client: c, options: c.options, open: open, handle: handle, cursor: cursor}
 	deadline := c.getTime() + c.options.Timeout
 	wasUnauthenticated, rejections := false, cursorRejections{}
-	// substitute is nil unless the last aggregator has failed without a batch.
+	// substitute is nil unless the last node has failed without a batch, or a probe has found a better one.
 	var substitute *node
 	for nodeIndex := rand.IntN(1 << 16); ; {
 		nodes := c.routes.Load().aggregators
-		follower.mayMove = len(nodes) > 1
 		source := cmp.Or(substitute, nodes[nodeIndex%len(nodes)])
+		startedAt := c.getTime()
 		hasReceived, err := follower.receiveBatches(ctx, source)
 		if hasReceived {
 			clear(rejections)
@@ -114,7 +107,10 @@ func (c *Client) followLedger(ctx context.Context, cursor string, handle LedgerH
 		if table := c.routes.Load(); substitute == nil && !hasReceived && len(table.localNodes) > len(nodes) {
 			substitute = table.findConnectedNode(source)
 		} else {
-			substitute = nil
+			substitute = follower.betterNode
+		}
+		if substitute == nil && !hasReceived && c.getTime()-startedAt >= ledgerSilenceTimeout {
+			substitute = follower.findRespondingNode(ctx, source)
 		}
 		if substitute == nil {
 			nodeIndex++
@@ -149,13 +145,15 @@ func (c *Client) followLedger(ctx context.Context, cursor string, handle LedgerH
 
 // receiveBatches runs one stream on one node. The error is io.EOF after the last batch.
 func (f *ledgerFollower) receiveBatches(ctx context.Context, source *node) (hasReceived bool, err error) {
-	f.hasProgressed = false
+	f.hasProgressed, f.betterNode = false, nil
 	address, longStallSignal := source.address, *source.longStallSignal.Load()
 	connection, err := Dial(address, f.options)
 	if err != nil {
 		return false, err
 	}
 	defer connection.Close()
+	prober := ledgerProber{follower: f, source: source, waitStartedAt: time.Now(), missingTimeout: minMissingTimeout}
+	defer prober.probes.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silence := time.AfterFunc(ledgerSilenceTimeout, cancel)
@@ -171,8 +169,7 @@ func (f *ledgerFollower) receiveBatches(ctx context.Context, source *node) (hasR
 	if err != nil {
 		return false, status.Convert(err).Err()
 	}
-	openedAt := time.Now()
-	for completeAt := openedAt; ; {
+	for {
 		batch, err := batches.Recv()
 		if errors.Is(err, io.EOF) {
 			return hasReceived, errors.New("the stream ended before its last batch")
@@ -193,13 +190,7 @@ func (f *ledgerFollower) receiveBatches(ctx context.Context, source *node) (hasR
 			return true, io.EOF
 		}
 		f.cursor, hasReceived = batch.GetCursor(), true
-		switch now := time.Now(); {
-		case len(batch.GetMissingRegions()) == 0:
-			if completeAt = now; now.Sub(openedAt) >= completeConnectionAge {
-				f.missingTimeout = minMissingTimeout
-			}
-		case f.mayMove && f.hasProgressed && now.Sub(completeAt) >= f.missingTimeout:
-			f.missingTimeout = min(addJitter(2*f.missingTimeout), maxMissingTimeout)
+		if f.betterNode = prober.observeBatch(ctx, batch); f.betterNode != nil {
 			return true, fmt.Errorf("%s has no answer from the regions %q", address, batch.GetMissingRegions())
 		}
 		silence.Reset(ledgerSilenceTimeout)

@@ -81,8 +81,9 @@ func TestHTTPResponseSaysWhetherTheNodeIsImpaired(t *testing.T) {
 			config.IsImpaired = func() bool { return isImpaired }
 		}})
 		header := sendHTTP(t, world, "/v1/write", transferJSON, "Idempotency-Key", "k", "Origin", "https://game.invalid").header
-		if header.Get("Sunreach-Impaired") != expected || !strings.Contains(header.Get("Access-Control-Expose-Headers"), "Sunreach-Impaired") {
-			t.Errorf("header=%v; expected Sunreach-Impaired=%q, exposed to browsers", header, expected)
+		if header.Get("Sunreach-Impaired") != expected || !strings.Contains(header.Get("Access-Control-Expose-Headers"), "Sunreach-Impaired") ||
+			!strings.Contains(header.Get("Access-Control-Expose-Headers"), "Date") {
+			t.Errorf("header=%v; expected Sunreach-Impaired=%q, exposed to browsers with Date", header, expected)
 		}
 	}
 }

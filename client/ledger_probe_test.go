@@ -1,0 +1,95 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
+)
+
+// slowCatchUpHistory always misses a region, and sends an entry once a stream has lasted for a minute.
+type slowCatchUpHistory struct {
+	sunreachv1.UnimplementedHistoryServiceServer
+	silentAddresses []string
+	// If servesOnFirstAddress is false, only the streams at other addresses than the first have entries, at once.
+	servesOnFirstAddress bool
+	once                 sync.Once
+	firstAddress         string
+}
+
+func (h *slowCatchUpHistory) StreamEvents(_ *sunreachv1.StreamEventsRequest, rpc grpc.ServerStreamingServer[sunreachv1.LedgerBatch]) error {
+	address, openedAt := metadata.ValueFromIncomingContext(rpc.Context(), ":authority")[0], time.Now()
+	h.once.Do(func() { h.firstAddress = address })
+	for {
+		batch := &sunreachv1.LedgerBatch{MissingRegions: []string{"europe"}}
+		if h.servesOnFirstAddress && time.Since(openedAt) >= time.Minute || !h.servesOnFirstAddress && address != h.firstAddress {
+			batch.Entries = []*sunreachv1.LedgerEntry{{Id: 1}}
+		}
+		if !slices.Contains(h.silentAddresses, address) && rpc.Send(batch) != nil {
+			return nil
+		}
+		select {
+		case <-time.After(time.Second):
+		case <-rpc.Context().Done():
+			return nil
+		}
+	}
+}
+
+// waitForEntry streams from a region of ten nodes.
+func waitForEntry(t *testing.T, history *slowCatchUpHistory) error {
+	node := &mockNode{history: history, configure: func(options *client.Options) {
+		options.DialOptions = append(options.DialOptions, grpc.WithChainUnaryInterceptor(
+			func(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, callOptions ...grpc.CallOption) error {
+				if slices.ContainsFunc(history.silentAddresses, func(address string) bool { return connection.Target() == "passthrough:///"+address }) {
+					<-ctx.Done()
+				}
+				return invoke(ctx, method, request, reply, connection, callOptions...)
+			}))
+	}}
+	for id := uint32(2); id <= 10; id++ {
+		node.aliases = append(node.aliases, &sunreachv1.NodeRoute{NodeId: id, GrpcAddress: fmt.Sprint("localhost:", id)})
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	errDelivered := errors.New("an entry was delivered")
+	err := connectToMock(t, node).StreamEvents(ctx, &sunreachv1.StreamEventsRequest{}, func(batch *sunreachv1.LedgerBatch) error {
+		if len(batch.GetEntries()) > 0 {
+			return errDelivered
+		}
+		return nil
+	})
+	if errors.Is(err, errDelivered) {
+		return nil
+	}
+	return err
+}
+
+func TestStreamDeliversWhileEveryNodeMissesARegion(t *testing.T) {
+	t.Parallel()
+	var silentAddresses []string
+	for id := 2; id <= 10; id++ {
+		silentAddresses = append(silentAddresses, fmt.Sprint("localhost:", id))
+	}
+	for name, history := range map[string]*slowCatchUpHistory{
+		"a catch-up of a minute":       {servesOnFirstAddress: true},
+		"nine silent nodes":            {servesOnFirstAddress: true, silentAddresses: silentAddresses},
+		"entries only on another node": {},
+	} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			if err := waitForEntry(t, history); err != nil {
+				t.Errorf("%s: the stream ended with %v, expected an entry", name, err)
+			}
+		})
+	}
+}
