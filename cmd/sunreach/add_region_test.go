@@ -1,9 +1,13 @@
 package main
 
 import (
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 )
 
 func TestAddRegionCommandAndRestoresAroundIt(t *testing.T) {
@@ -27,6 +31,7 @@ func TestAddRegionCommandAndRestoresAroundIt(t *testing.T) {
 	sunreach.expectFailure("topology add-region asia "+strings.Join(machines[2:5], " "), "is used twice")
 	sunreach.runCommand(addAsia)
 	sunreach.expectFailure("topology add-region africa a b c", "the previous region must have joined")
+	expectedfailure.Require(t, "U76", sunreach.checkRestoreBeforeRegionStarts())
 	deployRegion("asia")
 	sunreach.runCommand(addAsia)
 	sunreach.expectFailure(strings.Replace(addAsia, "count 1", "count 2", 1), "exists already, with shard_count=1")
@@ -37,4 +42,17 @@ func TestAddRegionCommandAndRestoresAroundIt(t *testing.T) {
 	restore := "restore " + archiveSettingsPath
 	sunreach.runCommand(restore + " -d earlier --time " + beforeAddition.Format(time.RFC3339Nano) + " --region " + europe)
 	sunreach.runCommand(restore + " -d later --region " + europe + " --region " + asia)
+}
+
+// checkRestoreBeforeRegionStarts verifies a restore of the present, once the archive has it.
+func (s *shell) checkRestoreBeforeRegionStarts() (failure error) {
+	restore := "restore --verify-only " + archiveSettingsPath + " --time " + time.Now().Format(time.RFC3339Nano)
+	waitForText(s.t, "is_decided=true", func() string {
+		_, diagnostics, err := s.tryCommand(restore)
+		if strings.Contains(diagnostics, "had not started") {
+			failure = errors.New(diagnostics)
+		}
+		return fmt.Sprintf("%sis_decided=%t", diagnostics, err == nil || failure != nil)
+	})
+	return failure
 }

@@ -1,9 +1,12 @@
 package economy_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/economytest"
 )
 
@@ -22,4 +25,20 @@ func TestRetryFindsItsResultAfterTheClockIsSetBack(t *testing.T) {
 		w.RestartLeaders()
 	}
 	w.RequireAssets(ana, "gold=900")
+}
+
+func TestNewKeyExecutesAfterAnAcceptedWrongDateIsCorrected(t *testing.T) {
+	t.Parallel()
+	w := economytest.NewCheckedWorld(t)
+	ana, trueTime := w.AddPlayer(0, 1000), w.Now
+	w.AcceptClocks(trueTime.Add(72 * time.Hour))
+	w.AdvanceWithEntries(12 * time.Second)
+	w.AcceptClocks(trueTime.Add(12 * time.Second))
+	key := w.QueueWrite(ana, w.NewKey(), chargeText)
+	w.RunUntilIdle()
+	var failure error
+	if code := w.Results[key].Code; code != command.CodeOK {
+		failure = fmt.Errorf("a write with a new key has code=%s, expected ok", code)
+	}
+	expectedfailure.Require(t, "core6-7", failure)
 }

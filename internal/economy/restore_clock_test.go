@@ -79,3 +79,17 @@ func TestRestoredShardIssuesIDsAfterItsClockIsSetBack(t *testing.T) {
 	w.Now = w.Now.Add(time.Millisecond)
 	w.RequireWrite("ok", ana, "mint {reason: 'r' amounts {asset: 'sword' quantity: 1}}")
 }
+
+func TestFreezeAfterTheBackupOutlastsAWholeRestore(t *testing.T) {
+	t.Parallel()
+	w := economytest.NewWorld(t, economytest.DefaultLayout, 1)
+	ana := w.AddPlayer(0, 1000)
+	restore := w.BackUp()
+	w.SetFrozen(ana, true)
+	restore()
+	var failure error
+	if !w.GetPlayer(ana).GetFrozen() {
+		failure = fmt.Errorf("player=%s has frozen=false after the restore, expected true", ana)
+	}
+	expectedfailure.Require(t, "U4", failure)
+}

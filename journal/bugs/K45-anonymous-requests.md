@@ -28,3 +28,5 @@ These designs were considered first, and none was built:
 | Keep a closed connection's slot for a second | The same, once the anonymous slots are taken |
 | Delay the answer to a failure | The caller need not wait for it, but a client whose token has expired does |
 | Stop reading a connection at its first failure | The caller reconnects after each request, which costs the node more |
+
+`TestFailuresAreLimitedForAnAddressThatHasSentAValidToken` is the expected failure: after one valid token, none of 2,000 failing connections is delayed.

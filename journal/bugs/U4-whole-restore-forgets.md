@@ -12,3 +12,5 @@ A redemption cannot be rebuilt as a request at all, because the log has only a h
 **Test.** `TestRestoreBackup` checks the command's notice.
 
 **Cost.** None.
+
+**Still open.** `TestFreezeAfterTheBackupOutlastsAWholeRestore` is the expected failure.

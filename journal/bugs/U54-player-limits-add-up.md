@@ -14,3 +14,4 @@
 
 **Still open.** Each player may create 20,000 permanent records a day. A quota for a whole shard would let a few players stop all others' writes, so none was built.
 Several players' large trade offers can still fill a channel ([K43](K43-large-offers-fill-channel.md)); that was not attempted.
+`TestLargeOffersOfSeveralPlayersDoNotFillAChannel` is the expected failure: five players put 1.3 MB into a window of 1 MiB. The sum of the daily quotas has no test, because no bound on it is stated that a test could assert.

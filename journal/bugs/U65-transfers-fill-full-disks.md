@@ -7,3 +7,4 @@
 - **Cost.** Transfers, mail and moves to such a cell wait, and a sender's outbox can fill.
 - **Limit.** The market lane continues, because players wait for its answers and it brings the settings that free space. Remote bids and purchases of what is already listed can so still use the reserve.
   A lower `ledger_bytes_per_shard` still frees only [whole segments](size-limit-empties-ledger.md).
+  `TestCellWithNearlyFullDisksAppliesNoBidOfAnotherRegion` is the expected failure.

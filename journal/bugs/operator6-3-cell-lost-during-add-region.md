@@ -9,3 +9,5 @@
 **Test.** `TestCellThatIsLostDuringTheAdditionOfARegionIsRestored`.
 
 **Cost.** None.
+
+**Still open.** A whole restore refuses the times between `add-region` and the start of its nodes ([U76](U76-backup-and-restore-refusals.md)).

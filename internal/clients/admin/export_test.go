@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/profile"
 )
@@ -90,16 +91,31 @@ func (n laggingNode) ExportShard(request *sunreachv1.ExportShardRequest, stream 
 func TestExportWaitsForACellWhoseTimeIsBehind(t *testing.T) {
 	t.Parallel()
 	for lag, expectedError := range map[time.Duration]string{33 * time.Second: "<nil>", time.Hour: "node west-1-a: its time is"} {
-		world, _ := createHealthyReports(t)
-		for index := range world.Cells {
-			cell := &world.Cells[index]
-			cell.Nodes = cell.Nodes[:1]
-			cell.Nodes[0].GRPCAddress = startAdminServer(t, laggingNode{shard: cell.Shards[0], lag: time.Duration(index) * lag, cutAt: time.Now()})
-		}
-		client := NewClient(&profile.Profile{})
-		defer client.Close()
-		if _, err := client.ExportWorld(t.Context(), world, ExportOptions{}, func(*ShardExport) error { return nil }); !strings.Contains(fmt.Sprint(err), expectedError) {
+		if err := exportLaggingCells(t, lag); !strings.Contains(fmt.Sprint(err), expectedError) {
 			t.Errorf("lag=%v: error = %v, expected %s", lag, err, expectedError)
 		}
 	}
+}
+
+func TestExportSucceedsWhileCellsTimesDifferByAnHour(t *testing.T) {
+	t.Parallel()
+	err := exportLaggingCells(t, time.Hour)
+	if err != nil && !strings.Contains(err.Error(), "its time is") {
+		t.Fatal(err)
+	}
+	expectedfailure.Require(t, "U76", err)
+}
+
+// exportLaggingCells exports a world in which each cell's time is lag behind that of the previous one.
+func exportLaggingCells(t *testing.T, lag time.Duration) error {
+	world, _ := createHealthyReports(t)
+	for index := range world.Cells {
+		cell := &world.Cells[index]
+		cell.Nodes = cell.Nodes[:1]
+		cell.Nodes[0].GRPCAddress = startAdminServer(t, laggingNode{shard: cell.Shards[0], lag: time.Duration(index) * lag, cutAt: time.Now()})
+	}
+	client := NewClient(&profile.Profile{})
+	defer client.Close()
+	_, err := client.ExportWorld(t.Context(), world, ExportOptions{}, func(*ShardExport) error { return nil })
+	return err
 }

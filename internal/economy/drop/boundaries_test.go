@@ -239,3 +239,17 @@ func TestRandomDrawsSurviveReopenings(t *testing.T) {
 		})
 	}
 }
+
+func TestShardReleasesDropLongAfterItsEnd(t *testing.T) {
+	t.Parallel()
+	w := economytest.NewCheckedWorld(t)
+	id := w.CreateDrop("stock_count: 1 " + economytest.DropAuctionTerms)
+	w.RequireWrite("ok", economytest.Operator, economytest.ControlDropFormat, id, "CANCEL")
+	w.AdvanceTime(10 * 365 * 24 * time.Hour)
+	w.AdvanceWithEntries(time.Second)
+	var failure error
+	if w.ByID[economytest.SouthShard].Leader.State.GetView().Drops.Find(id) != nil {
+		failure = errors.New("a shard has a drop in memory 10 years after its cancellation")
+	}
+	expectedfailure.Require(t, "U77", failure)
+}

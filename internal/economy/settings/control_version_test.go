@@ -1,11 +1,14 @@
 package settings_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/economytest"
 )
 
@@ -85,4 +88,23 @@ func TestControlVersionNeedsVersion4(t *testing.T) {
 	w.SetVersion(format.Version3)
 	w.RequireWrite("invalid_argument", economytest.Operator, "control_version: %d set_switch {feature: FEATURE_TRADING}", w.Now)
 	w.RequireTradingEverywhere(true)
+}
+
+func TestSwitchWithoutControlVersionThatIsRepeatedInAnotherRegionUndoesNothing(t *testing.T) {
+	t.Parallel()
+	w := economytest.NewCheckedWorld(t)
+	ana, kai, onKey := w.AddPlayer(0, 1000), w.AddPlayer(0, 1000), w.NewKey()
+	w.RequireKeyedWrite("ok", "east:0", onKey, economytest.SwitchFormat, true)
+	w.AdvanceTime(time.Second)
+	w.RequireWrite("ok", economytest.Operator, economytest.SwitchFormat, false)
+	w.RequireTradingEverywhere(false)
+	w.AdvanceTime(time.Second)
+	w.RequireKeyedWrite("ok", "west:0", onKey, economytest.SwitchFormat, true)
+	tradeKey := w.QueueWrite(ana, w.NewKey(), "open_trade {counterparty: %q duration_ms: 1000}", kai)
+	w.RunUntilIdle()
+	var failure error
+	if code := w.Results[tradeKey].Code; code != command.CodeFeatureDisabled {
+		failure = fmt.Errorf("a trade after the repetition of an earlier switch has code=%s, expected feature_disabled", code)
+	}
+	expectedfailure.Require(t, "U8", failure)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -90,4 +91,27 @@ func TestLargeOffersOfOnePlayerDoNotFillAChannel(t *testing.T) {
 		w.AdvanceTime(time.Second)
 		w.RequireWrite("ok", kai, "offer_trade {trade_id: %d %s}", id, offers[offerCount-1])
 	}
+}
+
+func TestLargeOffersOfSeveralPlayersDoNotFillAChannel(t *testing.T) {
+	t.Parallel()
+	const playerCount, windowSizeBytes = 5, 1 << 20 // The window is that of package relay.
+	w := economytest.NewCheckedWorld(t)
+	w.RequireWrite("ok", economytest.Operator, "update_catalog {catalog_toml: %q}", strings.Replace(economytest.CatalogTOML, "capacity_slots = 4", "capacity_slots = 2000", 1))
+	var players, offers [playerCount]string
+	for index := range players {
+		players[index] = w.AddPlayer(economytest.WestShard, 1000)
+		offers[index] = fmt.Sprintf("offer_trade {trade_id: %d %s}", w.OpenSwordTrade(w.AddPlayer(0, 1000), players[index]), mintLargestOffer(w, players[index]))
+	}
+	w.GetDelay = func(topology.ShardID, topology.ShardID) time.Duration { return 100 * time.Millisecond }
+	for index, player := range players {
+		w.QueueWrite(player, w.NewKey(), "%s", offers[index])
+	}
+	w.RunUntilIdle()
+	var failure error
+	if sizeBytes := countOutboxBytes(w, economytest.WestShard); sizeBytes >= windowSizeBytes {
+		failure = fmt.Errorf("the offers of %d players have size_bytes=%d in one channel, expected less than its window of %d", playerCount, sizeBytes, windowSizeBytes)
+	}
+	expectedfailure.Require(t, "U54", failure)
+	w.EndDelays()
 }

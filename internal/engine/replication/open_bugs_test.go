@@ -84,3 +84,40 @@ func TestMajorityElectsBesideARestartedNodeWithAStalledDisk(t *testing.T) {
 	c.startAllNodes()
 	expectedfailure.Require(t, "core6-5", c.checkLeaderAfter(30*time.Second, "two nodes with healthy disks have restarted"))
 }
+
+// A log write takes 1 s, and the successor's disk stalls. The limit is the time of three log writes.
+func TestFailedHandoverOnSlowDisksStopsWritesOnlyBriefly(t *testing.T) {
+	t.Parallel()
+	c := newSingleShardCluster(t, 3)
+	for _, n := range c.nodes {
+		n.setSyncDuration(500 * time.Millisecond)
+	}
+	c.runFor(20 * time.Second)
+	leader := c.getNode(1).process
+	leader.runCycle(leader.host.BeginDrain)
+	c.stepUntil("the leadership transfer begins", func() bool { return !leader.host.GetGroupStatus(c.shards[0]).IsServing })
+	c.getNode(2).stalledUntil = c.now + time.Hour
+	var failure error
+	if gap := c.measureWriteGap(20 * time.Second); gap > 3*time.Second {
+		failure = fmt.Errorf("writes stopped for %v although a quorum ran, expected at most 3s", gap)
+	}
+	expectedfailure.Require(t, "U72", failure)
+}
+
+func TestSnapshotContinuesAfterAChangeOfLeader(t *testing.T) {
+	t.Parallel()
+	const snapshotSizeBytes = 1000 * historyPageSizeBytes
+	c := startWithEmptyThirdDisk(t, livePagePrefix)
+	target := c.getNode(3)
+	target.bulkBytesPerSecond = snapshotSizeBytes / 10
+	target.start()
+	c.stepUntil("most of the snapshot has arrived", func() bool { return target.receivedBulkBytes >= snapshotSizeBytes*3/4 })
+	leader := c.findLeader(c.shards[0])
+	leader.process.runCycle(leader.process.host.BeginDrain)
+	c.waitUntil("another node leads, and node 3 is ready", func() bool { return c.findLeader(c.shards[0]) != leader && target.getReplicaStatus().IsReady })
+	var failure error
+	if target.receivedBulkBytes > snapshotSizeBytes*3/2 {
+		failure = fmt.Errorf("the replica has received_bytes=%d for a snapshot of about %d", target.receivedBulkBytes, snapshotSizeBytes)
+	}
+	expectedfailure.Require(t, "U73", failure)
+}

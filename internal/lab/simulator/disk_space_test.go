@@ -1,10 +1,12 @@
 package simulator
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -100,4 +102,25 @@ func TestAuctionKeepsItsTimeWhileNearlyFullDisksRefuseBids(t *testing.T) {
 		s.requireGold(s.receiver, 1000)
 		s.requireGold(s.sender, 1465)
 	})
+}
+
+func TestCellWithNearlyFullDisksAppliesNoBidOfAnotherRegion(t *testing.T) {
+	t.Parallel()
+	reportFailures(t, runCaseVariant(2, func(s *script) {
+		listingID, cell := s.requireAuction(time.Hour), s.getCell()
+		for _, member := range cell {
+			member.isDiskNearlyFull = true
+		}
+		s.runFor(time.Second)
+		attempt := s.beginAttempt(write{request: s.newRequest(s.receiver, `bid{listing_id:%d currency:"gold" amount:20}`, listingID), entry: s.machines[len(s.machines)-1], wait: 2 * time.Second, acceptsRefusal: true})
+		s.runUntil(s.now+recoveryTimeout, func() bool { return attempt.isFinished })
+		var failure error
+		if attempt.response.GetOutcome() == outcomeOK {
+			failure = errors.New("a cell has used the reserve of its disks for a bid of another region")
+		}
+		expectedfailure.Require(t, "U65", failure)
+		for _, member := range cell {
+			member.isDiskNearlyFull = false
+		}
+	}))
 }

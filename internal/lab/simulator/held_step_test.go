@@ -1,12 +1,14 @@
 package simulator
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 )
 
 // newDatedTransfer returns a transfer of 100 gold whose UUIDv7 key is keyOffset after the true time.
@@ -48,4 +50,24 @@ func TestKeyDatedByAHeldStepIsRefusedUntilTheStepIsAccepted(t *testing.T) {
 		}
 		s.requireGold(s.sender, 900)
 	})
+}
+
+func TestLeaderThatHasMissedAStepDoesNotAnswerKeyInFuture(t *testing.T) {
+	t.Parallel()
+	const step = time.Hour
+	reportFailures(t, runCaseVariant(0, func(s *script) {
+		s.cellClockLead = step
+		leader := s.findLeader(s.shard)
+		setClockOffsets(s.machines, step)
+		leader.clockOffset = 0
+		s.runFor(10 * time.Second)
+		attempt := s.beginAttempt(write{request: s.newDatedTransfer(step), entry: leader, acceptsRefusal: true})
+		s.runUntil(s.now+recoveryTimeout, func() bool { return attempt.isFinished })
+		var failure error
+		if code := attempt.response.GetError().GetCode(); code == "key_in_future" {
+			failure = fmt.Errorf("a key with the date of all clocks but the leader's has code=%s", code)
+		}
+		expectedfailure.Require(t, "U39", failure)
+		setClockOffsets(s.machines, 0)
+	}))
 }

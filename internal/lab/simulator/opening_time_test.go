@@ -6,6 +6,7 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
@@ -232,5 +233,26 @@ func TestBuysThroughSlowRegionKeepTheirOrderWithinOneRoundTrip(t *testing.T) {
 			}
 		}
 		s.requireNoError(s.buyTwiceThroughSlowRegion(20 * time.Millisecond))
+	}))
+}
+
+func TestUnsureNodeSellsADropThatHasCertainlyOpened(t *testing.T) {
+	t.Parallel()
+	reportFailures(t, runCaseVariant(0, func(s *script) {
+		s.startLaggingNode(450 * time.Millisecond)
+		// The entry is in another region, so a node of the buyer's cell dates the buy.
+		entry := s.machines[len(s.machines)-1]
+		id := s.requireWrite(s.sender, `create_drop{item:"mount" currency:"gold" price:10 stock_count:10 opens_at:%d}`, s.getWallTime().Add(2*time.Second)).Id
+		s.runFor(10 * time.Second)
+		var failure error
+		switch code := s.executeDatedWrite(entry, s.newRequest(s.sender, buyDropFormat, id)); code {
+		case "ok":
+		case "unavailable":
+			failure = fmt.Errorf("a buy 8 s after the opening has code=%s beside one dead node and one wrong clock", code)
+		default:
+			s.failRun("the buy has code=%s, expected ok", code)
+		}
+		expectedfailure.Require(t, "U66", failure)
+		s.runFor(20 * time.Second)
 	}))
 }

@@ -115,3 +115,28 @@ func TestStoppedImportCountsOutstandingPlayers(t *testing.T) {
 		t.Errorf("after an interruption: %d players are paid, progress = %+v, error = %v", world.mintedCount, progress, err)
 	}
 }
+
+func TestOverlappingRunsReportEachPaymentOnce(t *testing.T) {
+	text := fileHeader + formatRows("europe:%d,gold,1,", 1, 10)
+	world := newKeyedWorld()
+	// Both runs have read their StartTimestamps before the first mint. The second one gets the recorded responses.
+	submit, paidCount := world.Submit, 0
+	world.Submit = func(region topology.RegionID, call *client.Call) {
+		executed := client.Call{Write: call.Write, Done: func(*client.Call) {}}
+		submit(region, &executed)
+		call.WriteResponse.Outcome, call.WriteResponse.Timestamp = executed.WriteResponse.Outcome, 1
+		call.Done(call)
+	}
+	for range 2 {
+		progress, err := world.importText(t, text)
+		if err != nil || world.mintedCount != 10 {
+			t.Fatalf("minted_count=%d and error=%v, expected 10 and no error", world.mintedCount, err)
+		}
+		paidCount += progress.PaidCount
+	}
+	var failure error
+	if paidCount != 10 {
+		failure = fmt.Errorf("the runs report paid_count=%d together, expected 10", paidCount)
+	}
+	expectedfailure.Require(t, "operator6-5", failure)
+}

@@ -1,12 +1,14 @@
 package connlimit
 
 import (
+	"fmt"
 	"net"
 	"net/netip"
 	"strconv"
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
 )
 
@@ -133,5 +135,28 @@ func TestFailuresDelayNoOtherAddressAndNoneWithAValidToken(t *testing.T) {
 				t.Errorf("connection %d from host=%s waited %v, expected %v", index, step.host, delay, step.expected)
 			}
 		}
+	})
+}
+
+func TestFailuresAreLimitedForAnAddressThatHasSentAValidToken(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		const failureCount = 10 * sourceFailureBurstCount
+		pool, startedAt := &Pool{MaxCount: 1}, time.Now()
+		sendRequest := func(report func(net.Addr)) {
+			socket := &remoteSocket{address: netip.MustParseAddr("192.0.2.1")}
+			admitted := newConnection(socket, pool.Admit(t.Context(), socket))
+			_, _ = admitted.Read(nil)
+			report(admitted.RemoteAddr())
+			_ = admitted.Close()
+		}
+		sendRequest(func(address net.Addr) { MarkUntrusted(address, "europe:1") })
+		for range failureCount {
+			sendRequest(RecordFailure)
+		}
+		var failure error
+		if time.Since(startedAt) == 0 {
+			failure = fmt.Errorf("%d connections of one address failed to authenticate, and none was delayed", failureCount)
+		}
+		expectedfailure.Require(t, "K45", failure)
 	})
 }
