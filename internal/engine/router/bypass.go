@@ -75,11 +75,19 @@ func (r *Router) searchBypass(shard topology.ShardID, hopCount uint8) {
 		r.sendProbe(shard, r.links[candidate], hopCount)
 	}
 	shardCell := r.node.World.FindShardCell(shard)
-	if shardCell != r.node.Cell {
+	// Without a hop count, only the node after its origin forwards a segment to another cell.
+	if shardCell != r.node.Cell && (r.countsSegmentHops() || hopCount == 0 && r.regions[shard.Region()].gateway == nil) {
 		for _, node := range r.node.Cell.ListPeers() {
 			r.sendProbe(shard, r.links[node.ID], hopCount)
 		}
 	}
+	if r.countsSegmentHops() {
+		r.probeOtherCells(shard, shardCell, hopCount)
+	}
+}
+
+// probeOtherCells probes random nodes of this node's region and the shard's, outside this node's cell and shardCell.
+func (r *Router) probeOtherCells(shard topology.ShardID, shardCell *topology.Cell, hopCount uint8) {
 	var others []*link
 	for index := range r.node.World.Cells {
 		if cell := &r.node.World.Cells[index]; cell != shardCell && cell != r.node.Cell && (cell.Region == shard.Region() || cell.Region == r.node.Region) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/sequencer"
 	"github.com/sulvane/sunreach/internal/platform/transport"
@@ -30,13 +31,17 @@ func runLargeWorld(t testing.TB, regionCount, nodeCount int, body func(*largeWor
 }
 
 func runWorldWithShardCount(t testing.TB, regionCount, nodeCount, shardCount int, body func(*largeWorld)) {
+	runWorldAt(t, format.Latest, regionCount, nodeCount, shardCount, body)
+}
+
+func runWorldAt(t testing.TB, version format.Version, regionCount, nodeCount, shardCount int, body func(*largeWorld)) {
 	getRegions := func(source) (regions []topology.RegionSpecification) {
 		for index := range regionCount {
 			regions = append(regions, newRegion(index, nodeCount, shardCount))
 		}
 		return regions
 	}
-	reportFailures(t, runScript(Options{Seed: gatewaySeed}, getRegions, func(s *simulation) {
+	reportFailures(t, runScript(Options{Seed: gatewaySeed, initialVersion: version}, getRegions, func(s *simulation) {
 		w := &largeWorld{script: &script{faultInjector: newFaultInjector(s), requests: &workload{simulation: s}}}
 		w.players, w.listings = make([][]string, regionCount), make([][]uint64, regionCount)
 		for _, member := range s.machines {

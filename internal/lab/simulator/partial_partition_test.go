@@ -9,6 +9,7 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -23,7 +24,7 @@ func (w *largeWorld) isLinked(from, to *machine) bool {
 
 // hasRoute reports whether a path of at most two links leads from one machine to another. An isolated node relays nothing.
 func (w *largeWorld) hasRoute(from, to *machine) bool {
-	if from.process.engine.IsIsolated() || from.process.engine.GetUnreachableRegions().Contains(to.region) {
+	if from.process.engine.IsIsolated() {
 		return false
 	}
 	return from == to || w.isLinked(from, to) || slices.ContainsFunc(w.machines, func(middle *machine) bool {
@@ -115,9 +116,6 @@ func TestEveryReachableShardServesAfterLinksOfALeaderAreLost(t *testing.T) {
 		regionCount, nodeCount int
 		cutLinks               func(w *largeWorld, leader *machine, followers []*machine) (heal func())
 	}{
-		"to two followers of four": {1, 5, func(w *largeWorld, leader *machine, followers []*machine) func() {
-			return w.network.cutLinks([]*machine{leader}, followers[:2], false)
-		}},
 		"to a gateway in its cell": {2, 9, func(w *largeWorld, leader *machine, followers []*machine) func() {
 			return w.network.cutLinks([]*machine{leader}, followers[:1], false)
 		}},
@@ -144,6 +142,32 @@ func TestEveryReachableShardServesAfterLinksOfALeaderAreLost(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTwoNodesThatHaveLostTheLeaderForwardThroughAThird(t *testing.T) {
+	t.Parallel()
+	runWorldWithShardCount(t, 1, 5, 1, func(w *largeWorld) {
+		cell := w.getCell()
+		heal := w.network.cutLinks(cell[:1], cell[1:3], false)
+		w.runFor(3 * time.Second)
+		for range 5 {
+			for _, entry := range cell[1:3] {
+				request := w.newRequest(w.players[0][0], `mint{reason:"loot" amounts{asset:"gold" quantity:1}}`)
+				w.requireOutcome(w.beginAttempt(write{request: request, entry: entry, acceptsRefusal: true}), outcomeOK, "")
+			}
+		}
+		heal()
+	})
+}
+
+func TestGatewayBypassesALostRouteBeforeVersion5(t *testing.T) {
+	t.Parallel()
+	runWorldAt(t, format.Version4, 2, 9, 9, func(w *largeWorld) {
+		// Each cut gateway has peers that reach the leader, to which it must not pass a segment.
+		heal := w.network.cutLinks(w.machines[:1], []*machine{w.machines[3], w.machines[4], w.machines[6], w.machines[7]}, false)
+		w.requireReachableShardsServe()
+		heal()
+	})
 }
 
 func TestWriteForALongSilentCellIsRefusedAtOnce(t *testing.T) {

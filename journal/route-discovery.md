@@ -1,0 +1,42 @@
+# Route discovery
+
+## Problem
+
+Testers cut one or two links, and requests or transfers waited for the heal although a route existed (core4-2, moves4-1, moves4-7).
+The router had three separate guesses: the first responsive peer of the cell, the first node of the destination's cell, and an alternate route to a region.
+None checked that its choice reached the leader, only a request's origin could use most of them, and a rule against loops dropped a segment that needed two.
+
+A new simulator test cuts each link with a probability of 15% to 35%, three in ten of those in one direction. It then reads each shard through each node, and buys from each shard on each other.
+It demands success within 20 s wherever a path of at most two links exists, through a node of either region that is not isolated from its cell. The old router failed 7 of the first 12 worlds.
+
+## Options
+
+Only the last was built. The others were rejected on paper.
+
+| Option | Why not |
+| --- | --- |
+| Rotate the guess after each failure | Each wrong guess fails a client's request, and several nodes on a path rotate in step. A write that was forwarded in vain ends `unknown`, so a silent cell could never be refused |
+| Each node reports the peers that it reaches | Exact inside a cell, but links between cells are measured only on demand, and a node that has lost the leader may not know who leads |
+| Tunnel whole frames through a relay | It covers every kind of record, but hides a lost link from the failure detector, on which isolation, leadership transfers and `status` depend |
+| **Probe, and use the first node that answers** | Chosen |
+
+## Design
+
+A probe is an ordinary forwarded read with no query. Every released binary routes it and answers it from the leader, so it needs no new record, and it tests the whole path in both directions.
+A node that has no route for a probe searches too, which finds longer paths. Its probes continue the hop count, so searches cannot keep each other alive.
+
+No request is sent on an unverified bypass. So a failed search is knowledge: after 1.5 s the node refuses at once, instead of holding each write for 4 s (clients6-8).
+That refusal has a retry delay of 1 s. With the Go client's usual 80 ms, the 15,000 writes/s of that find would have become about 1.9 million attempts a second, by arithmetic.
+
+Segments had no hop count. From cluster version 5 the third and later hops carry one, and acknowledgements follow the recorded reverse path. Before that the old rule holds, and a node
+probes only where a segment may follow. That restriction comes from reading: the test for version 4 passes without it.
+
+## Results
+
+All of 600 random worlds pass (150 seeds of four sizes), and so do the scripts of the finds.
+
+A wrong guess: the first test for core4-2 passed on the old code, because it accepted one answer in 20 s. It now requires every first attempt to succeed.
+
+## Limits
+
+No route leads through a third region, or through a node that is isolated from its cell. The paths to standbys and the comparison of channel positions after a start have their own, shorter, routing, and the random test covers neither.
