@@ -33,10 +33,13 @@ probes only where a segment may follow. That restriction comes from reading: the
 
 ## Results
 
-All of 600 random worlds pass (150 seeds of four sizes), and so do the scripts of the finds.
+All of 1,200 random worlds pass (300 seeds of four sizes, a third with a restart of the cells that have no lost link inside), and so do the scripts of the finds.
+
+With restarts, 4 of 200 worlds at first withheld the messages between two shards: the comparison of channel positions after a start had its own rule of one relay, which a gateway used up.
+From cluster version 5, such a request follows the router's next hop on every node after 1.2 s without an answer.
 
 A wrong guess: the first test for core4-2 passed on the old code, because it accepted one answer in 20 s. It now requires every first attempt to succeed.
 
 ## Limits
 
-No route leads through a third region, or through a node that is isolated from its cell. The paths to standbys and the comparison of channel positions after a start have their own, shorter, routing, and the random test covers neither.
+No route leads through a third region, or through a node that is isolated from its cell. The paths to standbys have their own routing, which the random test does not cover. Replication takes no bypass, so [a restart beside a lost link](bugs/quarantine-takes-no-bypass.md) still waits for the heal.

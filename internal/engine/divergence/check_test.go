@@ -36,6 +36,8 @@ func (n *testNode) SelectPeer(*topology.Cell, uint64) *peer.Peer {
 func (n *testNode) FindNextHop(topology.ShardID) *peer.Peer { return n.peers.Find(n.remote.Node.ID) }
 func (*testNode) ScheduleRetry()                            {}
 
+func (*testNode) CheckRoute(*peer.Peer) {}
+
 func (*testNode) GetCandidates(topology.ShardID) (topology.NodeID, []topology.NodeID) { return 0, nil }
 func (n *testNode) GetGroupStatus(topology.ShardID) replication.GroupStatus           { return n.status }
 

@@ -26,6 +26,7 @@ import (
 type Router interface {
 	SelectPeer(cell *topology.Cell, attempt uint64) *peer.Peer
 	FindNextHop(shard topology.ShardID) *peer.Peer
+	CheckRoute(to *peer.Peer)
 	GetCandidates(shard topology.ShardID) (leader topology.NodeID, candidates []topology.NodeID)
 	ScheduleRetry()
 }
@@ -49,10 +50,12 @@ type Detector struct {
 	node   *local.Node
 	// checks is sorted by shard.
 	checks []*Check
+	// returnHops has the node from which a routed request came, unless that was its origin.
+	returnHops map[returnPathKey]topology.NodeID
 }
 
 // positionRequest asks for the positions that source has on the channels of shard. It takes the path of
-// the shard's messages, and a node without a current replica of source forwards it once.
+// the shard's messages, and a node without a current replica of source forwards it once, unless it isRouted.
 type positionRequest struct {
 	shard, source topology.ShardID
 	origin        topology.NodeID
@@ -67,7 +70,9 @@ type positionAnswer struct {
 }
 
 // NewDetector returns a Detector without replicas.
-func NewDetector(config Config) *Detector { return &Detector{config: config, node: config.Node} }
+func NewDetector(config Config) *Detector {
+	return &Detector{config: config, node: config.Node, returnHops: map[returnPathKey]topology.NodeID{}}
+}
 
 // AddReplica starts the Check of a replica that has been loaded.
 func (d *Detector) AddReplica(replica *worker.Worker) *Check {
@@ -102,9 +107,12 @@ func (d *Detector) ListPositions(shard topology.ShardID) (positions []outbox.Cha
 
 // startRequest alternates between the nodes of cell and the presumed leader of the request's source.
 func (d *Detector) startRequest(cell *topology.Cell, request positionRequest) {
-	if request.attempt%2 == 0 {
+	switch {
+	case d.isRouted(request):
+		d.routeRequest(request)
+	case request.attempt%2 == 0:
 		d.sendRequest(d.config.Router.FindNextHop(request.source), request)
-	} else {
+	default:
 		d.sendRequest(d.config.Router.SelectPeer(cell, request.attempt), request)
 	}
 }
@@ -130,6 +138,8 @@ func (d *Detector) ReceiveRequest(from *peer.Peer, decoder *wire.Decoder) {
 	switch {
 	case d.hasCurrentReplica(request.source):
 		d.sendAnswer(from, request.origin, request.shard, d.createAnswer(request.shard))
+	case d.isRouted(request):
+		d.relayRequest(from, request)
 	case from.ID != request.origin:
 	case request.attempt%2 == 0 && peers.Find(leader) != nil:
 		d.sendRequest(peers.Find(leader), request)
@@ -184,7 +194,7 @@ func (d *Detector) ReceiveAnswer(decoder *wire.Decoder) {
 	switch check, to := d.findCheck(shard), d.config.Peers.Find(origin); {
 	case decoder.Err() != nil || len(answer.sources) == 0:
 	case to != nil:
-		d.sendAnswer(to, origin, shard, answer)
+		d.sendAnswer(d.takeReturnHop(to, shard, answer.sources[0]), origin, shard, answer)
 	case origin == d.node.ID && check != nil:
 		check.acceptAnswer(d.node.World.FindShardCell(answer.sources[0]), answer)
 	}

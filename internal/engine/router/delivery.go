@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
@@ -49,10 +48,10 @@ type returnHop struct {
 // newUnroutedSegment presumes the least hop count with which segment can have arrived from previousHop.
 func (r *Router) newUnroutedSegment(segment relay.Segment, previousHop topology.NodeID) unroutedSegment {
 	created := unroutedSegment{segment, previousHop, r.node.Now, maxImpliedHopCount}
-	switch {
-	case previousHop == r.node.ID:
+	switch previousHop {
+	case r.node.ID:
 		created.hopCount = 0
-	case previousHop == segment.Origin:
+	case segment.Origin:
 		created.hopCount = 1
 	}
 	return created
@@ -113,8 +112,6 @@ func (r *Router) routeSegment(segment unroutedSegment) {
 	*buffer = segment.Append(*buffer)
 }
 
-func (r *Router) countsSegmentHops() bool { return r.node.World.GetClusterVersion() >= format.Version5 }
-
 // appendChecksumKind starts a record of withChecksum, or of plain if checksum is zero.
 func appendChecksumKind(buffer []byte, plain, withChecksum peer.RecordKind, checksum uint64) []byte {
 	if checksum == 0 {
@@ -123,17 +120,12 @@ func appendChecksumKind(buffer []byte, plain, withChecksum peer.RecordKind, chec
 	return binary.LittleEndian.AppendUint64(append(buffer, byte(withChecksum)), checksum)
 }
 
-// mayForward keeps stale hints from forming a loop. Without a hop count, the node after the origin
-// forwards a segment anywhere, and a later one only from outside a cell into it.
+// mayForward keeps stale hints from forming a loop.
 func (r *Router) mayForward(segment unroutedSegment, to *link) bool {
-	if r.countsSegmentHops() {
-		return segment.hopCount < maxHopCount
+	if !r.countsSegmentHops() {
+		return r.mayForwardWithoutHopCount(segment, to)
 	}
-	if segment.previousHop == segment.Origin {
-		return true
-	}
-	previous := r.peers.Find(segment.previousHop)
-	return to.Cell == r.node.Cell && previous != nil && previous.Cell != r.node.Cell
+	return segment.hopCount < maxHopCount
 }
 
 func getLaneClass(lane outbox.Lane) transport.Class {

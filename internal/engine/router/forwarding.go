@@ -80,6 +80,9 @@ func (r *Router) sendResult(call *rpc.Call) {
 	if to == nil {
 		return
 	}
+	if call.Leader == 0 && r.getRoute(call.Shard).sequencer != nil {
+		call.Leader = r.node.ID // The leader's own refusal is no reason for another route.
+	}
 	buffer := binary.LittleEndian.AppendUint64(r.peers.BeginRecord(to, peer.RecordResult), call.Tag)
 	buffer = r.appendResultFlags(binary.AppendUvarint(buffer, uint64(call.Leader)), call)
 	if to.Live = wire.AppendBool(call.Result.Append(buffer), call.HasResponse()); call.Response != nil {

@@ -131,6 +131,17 @@ func TestForwardedWriteHasItsHeaderAndItsRefusalReachesTheCaller(t *testing.T) {
 	w.requireCodes(command.CodeOverloaded)
 }
 
+func TestLeadersOwnRefusalKeepsItsRoute(t *testing.T) {
+	t.Parallel()
+	w := newTestWorld(t, 0)
+	w.electLeader(3, 1)
+	w.submitWrite(localtest.EastShard)
+	w.answerCall(3, command.CodeUnavailable)
+	if leader, _ := w.nodes[1].router.GetCandidates(localtest.EastShard); leader != 3 {
+		t.Errorf("leader=%d, expected 3", leader)
+	}
+}
+
 func TestRedirectedWriteIsRepeatedWithTheHeaderOfItsNewKey(t *testing.T) {
 	t.Parallel()
 	w, key := newTestWorld(t, 0), command.NewKeyID(topology.PlayerID{}, "canonical")

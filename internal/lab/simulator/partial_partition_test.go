@@ -9,6 +9,7 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
@@ -31,6 +32,20 @@ func (w *largeWorld) hasRoute(from, to *machine) bool {
 		return (middle.region == to.region || middle.region == from.region) && !middle.process.engine.IsIsolated() &&
 			w.isLinked(from, middle) && w.isLinked(middle, to)
 	})
+}
+
+// restartConnectedCells leaves out each cell with a lost link between its nodes, which would stay in quarantine.
+func (w *largeWorld) restartConnectedCells() {
+	for _, cell := range w.world.Cells {
+		members := w.listShardMachines(cell.Shards[0])
+		if !slices.ContainsFunc(members, func(from *machine) bool {
+			return slices.ContainsFunc(members, func(to *machine) bool { return from != to && !w.isLinked(from, to) })
+		}) {
+			for _, member := range members {
+				w.killNode(member)()
+			}
+		}
+	}
 }
 
 // requireReachableShardsServe reads each shard through each node, and buys from each shard on each other.
@@ -99,6 +114,9 @@ func TestEveryReachableShardServesInARandomPartialPartition(t *testing.T) {
 							}
 						}
 					}
+					if seed%3 == 2 {
+						w.restartConnectedCells()
+					}
 					w.runFor(5 * time.Second)
 					w.requireReachableShardsServe()
 					for _, heal := range heals {
@@ -156,6 +174,21 @@ func TestTwoNodesThatHaveLostTheLeaderForwardThroughAThird(t *testing.T) {
 				w.requireOutcome(w.beginAttempt(write{request: request, entry: entry, acceptsRefusal: true}), outcomeOK, "")
 			}
 		}
+		heal()
+	})
+}
+
+func TestCellThatRestartsWithOneLostLinkElectsALeader(t *testing.T) {
+	t.Parallel()
+	runWorldWithShardCount(t, 1, 3, 1, func(w *largeWorld) {
+		heal := w.network.cutLinks(w.machines[:1], w.machines[1:2], false)
+		w.restartAllAfterPowerLoss()
+		w.runFor(routeDiscoveryTimeout)
+		var failure error
+		if w.findLeader(w.shard) == nil {
+			failure = fmt.Errorf("the shard has no leader after %v, although one node reaches both others", routeDiscoveryTimeout)
+		}
+		expectedfailure.Require(t, "quarantine-takes-no-bypass", failure)
 		heal()
 	})
 }

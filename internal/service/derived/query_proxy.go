@@ -96,7 +96,9 @@ func (s *Service) newRelayServer() *grpc.Server {
 			}
 			return nil, errNoDropReader
 		}},
-		{MethodName: methodObserveListing, Handler: s.handleObserveListing},
+		{MethodName: methodObserveListing, Handler: func(_ any, _ context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+			return s.answerListingObservation(decode)
+		}},
 		{MethodName: methodGetFloors, Handler: func(any, context.Context, func(any) error, grpc.UnaryServerInterceptor) (any, error) {
 			if !s.hasIndex() {
 				return nil, errNoIndex

@@ -4,8 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 
-	"google.golang.org/grpc"
-
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/wire"
@@ -36,8 +34,8 @@ func (s *Service) observePeerIndex(target watchTarget, failure *sunreachv1.Error
 	return &observation{response: response, version: response.GetListing().GetVersion(), watermark: watermark}
 }
 
-// handleObserveListing is the handler of methodObserveListing.
-func (s *Service) handleObserveListing(_ any, _ context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+// answerListingObservation serves methodObserveListing.
+func (s *Service) answerListingObservation(decode func(any) error) (any, error) {
 	var request grpccodec.Frame
 	if err := decode(&request); err != nil {
 		return nil, err
