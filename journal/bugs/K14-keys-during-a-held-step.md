@@ -14,6 +14,6 @@ Clients retry, and the write executes after the acceptance. The refusal needs no
 the key is dated over 5 minutes ahead, and must not execute. So these writes wait for the acceptance, or for other cells' evidence, whatever the shard does.
 
 **Cost.** While a leader's wall clock is wrongly ahead, a key that is dated within that error is refused instead of getting `key_in_future`. A leader whose own clock missed a right step
-still answers `key_in_future`: nodes do not exchange their wall clocks.
+answered `key_in_future` until [U39](U39-leader-misses-a-step.md).
 
 **Test.** `TestKeyDatedByAHeldStepIsRefusedUntilTheStepIsAccepted`, in the simulator. It was not run on real processes, which share the machine's clock.

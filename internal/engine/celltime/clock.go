@@ -28,6 +28,8 @@ type peerClock struct {
 	sampledAt time.Duration
 	// isOptional means that the clock is part of a round only while it has bounds.
 	isOptional bool
+	// heldStep is the step forward that the peer last reported. It counts until heldStepExpiresAt.
+	heldStep, heldStepExpiresAt time.Duration
 }
 
 // Clock measures the interval of one node. Each cycle of the event loop starts with Advance.

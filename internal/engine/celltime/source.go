@@ -63,9 +63,9 @@ func (s *Source) AcceptWallClock() {
 	s.acceptedUntil = s.monotonic + acceptancePeriod
 }
 
-// GetLatestPlausibleTime returns the greater of the interval's upper bound and the wall clock, whose held step may be right.
+// GetLatestPlausibleTime returns the greatest of the interval's upper bound and the cell's wall clocks, whose held steps may be right.
 func (s *Source) GetLatestPlausibleTime() hlc.Timestamp {
-	return max(s.bounds.latest, s.GetSteadyTime().Add(s.GetHeldStep()))
+	return max(s.bounds.latest, s.GetSteadyTime().Add(s.GetHeldStep()), s.Now().Add(s.getPeersHeldStep()))
 }
 
 // GetTimestamp returns the hybrid time: Now, or later if a cell with a faster clock has sent a timestamp.

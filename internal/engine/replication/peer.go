@@ -136,6 +136,7 @@ func (h *Host) tickPeers() {
 	}
 	for _, peer := range slices.Concat(h.cellPeers, h.unselectedPeers) {
 		peer.isFrameDue = true
+		h.reportHeldStep(peer)
 	}
 	for _, group := range h.groups {
 		if current := group.data.Configuration; current.IsJoint() || len(current.Learners) > 0 {

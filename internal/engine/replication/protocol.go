@@ -25,6 +25,8 @@ type protocol struct {
 	hasTombstones bool
 	// omitsUncommittedEntriesFromReports enables getReportedLast.
 	omitsUncommittedEntriesFromReports bool
+	// reportsHeldStep enables heldStepReport.
+	reportsHeldStep bool
 }
 
 func newCurrentProtocol() protocol {
@@ -39,5 +41,6 @@ func newCurrentProtocol() protocol {
 		reusesHistory:                      true,
 		hasTombstones:                      true,
 		omitsUncommittedEntriesFromReports: true,
+		reportsHeldStep:                    true,
 	}
 }

@@ -1,14 +1,12 @@
 package simulator
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 )
 
 // newDatedTransfer returns a transfer of 100 gold whose UUIDv7 key is keyOffset after the true time.
@@ -57,17 +55,23 @@ func TestLeaderThatHasMissedAStepDoesNotAnswerKeyInFuture(t *testing.T) {
 	const step = time.Hour
 	reportFailures(t, runCaseVariant(0, func(s *script) {
 		s.cellClockLead = step
-		leader := s.findLeader(s.shard)
-		setClockOffsets(s.machines, step)
-		leader.clockOffset = 0
-		s.runFor(10 * time.Second)
-		attempt := s.beginAttempt(write{request: s.newDatedTransfer(step), entry: leader, acceptsRefusal: true})
-		s.runUntil(s.now+recoveryTimeout, func() bool { return attempt.isFinished })
-		var failure error
-		if code := attempt.response.GetError().GetCode(); code == "key_in_future" {
-			failure = fmt.Errorf("a key with the date of all clocks but the leader's has code=%s", code)
+		cell := s.getCell()
+		requireTransfer := func(keyOffset time.Duration, outcome sunreachv1.Outcome, code string) {
+			if s.runFor(5 * time.Second); s.findLeader(s.shard) != cell[0] {
+				s.failRun("node=%d no longer leads shard=%s", cell[0].id, s.shard)
+			}
+			s.requireOutcome(s.beginAttempt(write{request: s.newDatedTransfer(keyOffset), entry: cell[0], acceptsRefusal: true}), outcome, code)
 		}
-		expectedfailure.Require(t, "U39", failure)
-		setClockOffsets(s.machines, 0)
+		// One wrong clock is outvoted.
+		cell[1].clockOffset = step
+		requireTransfer(step, sunreachv1.Outcome_OUTCOME_ERROR, "key_in_future")
+		setClockOffsets(cell[1:], step)
+		requireTransfer(step, outcomeRefused, "unavailable")
+		requireTransfer(2*step, sunreachv1.Outcome_OUTCOME_ERROR, "key_in_future")
+		cell[2].killProcess()
+		requireTransfer(step, outcomeRefused, "unavailable")
+		setClockOffsets(cell, 0)
+		cell[2].startProcess()
+		requireTransfer(step, sunreachv1.Outcome_OUTCOME_ERROR, "key_in_future")
 	}))
 }

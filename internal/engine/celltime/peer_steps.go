@@ -1,0 +1,36 @@
+package celltime
+
+import (
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+// heldStepLifetime is how long a peer's report counts. The peer repeats it while it holds the step.
+const heldStepLifetime = 2 * time.Second
+
+// AddHeldStep records that node's wall clock is step ahead of its steady clock.
+func (c *Clock) AddHeldStep(node topology.NodeID, step time.Duration) {
+	if peer := c.findPeer(node); peer != nil {
+		peer.heldStep, peer.heldStepExpiresAt = step, c.monotonic+heldStepLifetime
+	}
+}
+
+// getPeersHeldStep returns the greatest step that a peer holds, or zero if most of the cell's clocks are known to hold none.
+func (c *Clock) getPeersHeldStep() (step time.Duration) {
+	unsteppedCount := 0
+	if c.GetHeldStep() <= 0 {
+		unsteppedCount++
+	}
+	for _, peer := range c.peers {
+		if c.monotonic < peer.heldStepExpiresAt {
+			step = max(step, peer.heldStep)
+		} else if peer.bounds != unbounded {
+			unsteppedCount++
+		}
+	}
+	if unsteppedCount > (len(c.peers)+1)/2 {
+		return 0
+	}
+	return step
+}
