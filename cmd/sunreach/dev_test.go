@@ -194,9 +194,8 @@ func TestEconomyCommands(t *testing.T) {
 	sunreach.expectFailure("import players.csv", `line 4: asset "glod"`)
 	sunreach.expectFailure("player show europe:20", "not_found")
 	sunreach.writeFile("players.csv", "player,asset,quantity\neurope:20,gold,7\neurope:20,sunblade,2\neurope:21,gold,1\n")
-	for range 2 {
-		sunreach.runCommand("import players.csv")
-	}
+	sunreach.runCommand("import players.csv")
+	sunreach.runCommand("import players.csv --name initial")
 	expectAssets("europe:20", "gold=7 sunblade=1 sunblade=1")
 
 	sunreach.writeFile("catalog.toml", strings.Replace(sunreach.runCommand("catalog example"),

@@ -171,7 +171,7 @@ func (c *importCommand) importFile(ctx context.Context, job *importer.Importer, 
 	fmt.Fprintf(standardOutput, "Players paid: %d. Without assets: %d. Skipped, because they were imported as %q before or precede --from-line: %d.\n",
 		progress.PaidCount, progress.EmptyCount, job.Name, progress.SkippedCount)
 	if err == nil && c.Name == "" && c.FromLine == 0 && progress.SkippedCount > 0 {
-		return fmt.Errorf("%d players were not paid, because an earlier import without --name had the same rows; give a new payment its own --name, or confirm a repetition with --name=%s",
+		return fmt.Errorf("%d players were skipped, because an earlier run without --name has paid the same rows; if that was this import, it is complete, which --name=%s confirms; only a further payment needs a new --name",
 			progress.SkippedCount, defaultImportName)
 	} else if err == nil {
 		return nil

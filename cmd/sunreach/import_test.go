@@ -21,7 +21,7 @@ func TestImportCountsPaidAndSkippedPlayers(t *testing.T) {
 			t.Errorf("expected %+v in:\n%s", step, output)
 		}
 	}
-	sunreach.expectFailure("import players.csv", "3 players were not paid")
+	sunreach.expectFailure("import players.csv", "3 players were skipped")
 }
 
 func TestImportReadsAPipe(t *testing.T) {

@@ -4,11 +4,14 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/economytest"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
 	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
 	"github.com/sulvane/sunreach/internal/operator/provision"
@@ -56,6 +59,43 @@ func TestOldNodesOfARestoredCellDoNotServe(t *testing.T) {
 	}
 	expectRefusal(1)
 	expectRefusal(0) // It has neither source now.
+}
+
+func TestOldNodeOfADrainingCellStopsOnceItsArchiveAnswers(t *testing.T) {
+	t.Parallel()
+	sunreach := newShell(t)
+	running := clustertest.Start(t, cluster.Config{
+		Directory: filepath.Join(sunreach.directory, defaultWorldDirectory), Regions: []cluster.Region{{Name: "europe", CellCount: 2, ShardCount: 2}},
+	})
+	location := filepath.Join(t.TempDir(), "archive")
+	economytest.RequireNoError(t, os.Mkdir(location, 0o700))
+	sunreach.enableArchive(objectstore.Config{Location: location}, "--standbys")
+	sunreach.waitForArchive("latest", time.Now())
+	sunreach.waitForOutput("status", "protected by standbys: true")
+	draining, directory := running.GetWorld().Clone(), running.GetDirectory()
+	source, destination := draining.FindCellByName("europe-1"), draining.FindCellByName("europe-2")
+	for _, member := range source.Nodes {
+		economytest.RequireNoError(t, running.Kill(member.ID))
+	}
+	sunreach.runCommand("restore --cell europe-1=" + allocateSpares(t, running, len(source.Nodes)))
+	archived, err := archive.OpenFile(directory.GetArchiveSettingsPath())
+	economytest.RequireNoError(t, err)
+	waitForText(t, "true", func() string {
+		world, err := archived.LoadWorld(t.Context())
+		return strconv.FormatBool(err == nil && world.Version > draining.Version)
+	})
+	for _, member := range destination.Nodes {
+		economytest.RequireNoError(t, running.Kill(member.ID))
+	}
+
+	// Only the old node has heard of its last shard's move, and it starts before the archive's mount.
+	source.Shards, destination.Shards = nil, slices.Sorted(slices.Values(slices.Concat(source.Shards, destination.Shards)))
+	economytest.RequireNoError(t, topology.SaveWorld(filepath.Join(directory.GetNodePath(source.Nodes[0].Name), "world.toml"), draining))
+	economytest.RequireNoError(t, os.Rename(location, location+".unmounted"))
+	old := sunreach.startCommand("node --config " + directory.GetConfigPath(source.Nodes[0].Name))
+	waitForText(t, "peer connection failed", old.getOutput)
+	economytest.RequireNoError(t, os.Rename(location+".unmounted", location))
+	waitForText(t, "has been replaced", old.getOutput)
 }
 
 func TestCellThatIsLostDuringTheAdditionOfARegionIsRestored(t *testing.T) {

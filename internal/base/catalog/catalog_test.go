@@ -177,7 +177,7 @@ func BenchmarkLargeCatalog(b *testing.B) {
 
 // Updates can grow a catalog to any size of file, and its export is the input of the next one.
 func TestFileHasNoLimitOfSize(t *testing.T) {
-	comments := strings.Repeat("# "+strings.Repeat("x", 1021)+"\n", 33<<10)
+	comments := strings.Repeat("# "+strings.Repeat("x", 1021)+"\n", 65<<10)
 	if count := mustParse(t, comments+goldEntry).CountAssets(); count != 1 {
 		t.Errorf("asset_count=%d, expected 1", count)
 	}

@@ -19,8 +19,6 @@ import (
 	"github.com/sulvane/sunreach/internal/base/durable"
 )
 
-const maxSizeBytes = 64 << 20
-
 // Decode parses data into target. Keys that data omits keep their values.
 func Decode(data []byte, target any) error {
 	if err := decodeStrictly(data, target); err != nil {
@@ -64,9 +62,6 @@ func convertKeysToLowerCase(value any) error {
 }
 
 func decodeStrictly(data []byte, target any) error {
-	if len(data) > maxSizeBytes {
-		return fmt.Errorf("the document has %d bytes; the limit is %d", len(data), maxSizeBytes)
-	}
 	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
 	if err != nil {
 		return err

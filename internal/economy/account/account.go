@@ -29,17 +29,19 @@ type Hooks struct {
 	DeclineInvitations func(owner *holdings.Player, maxCount int) int
 }
 
-// Module has the announced moves, and the holdings.Account of each player.
+// Module has the announced moves, other regions' erasures, and the holdings.Account of each player.
 type Module struct {
 	module.Services
 	Hooks
-	announcements announcementTable
+	announcements  announcementTable
+	remoteErasures remoteErasureTable
 }
 
 // NewModule returns the module, and registers its records.
 func NewModule(services module.Services, hooks Hooks) *Module {
 	m := &Module{Services: services, Hooks: hooks}
 	m.announcements.register(&m.Records)
+	m.remoteErasures.register(&m.Records)
 	return m
 }
 
@@ -51,7 +53,7 @@ func (m *Module) ListHandlers() module.Handlers {
 			command.OperationErasePlayer:      {Execute: m.executeErase},
 			command.OperationMovePlayer:       {Reserve: m.reserveMove, Decide: m.decideMove, Settle: m.settleMove},
 		},
-		Credits: map[message.CreditKind]func(*message.Credit) error{message.CreditMove: m.applyCredit},
+		Credits: map[message.CreditKind]func(*message.Credit) error{message.CreditMove: m.applyCredit, message.CreditErasure: m.applyErasure},
 		Timers:  map[uint8]func(uint64){apply.TimerAccountDrain: func(account uint64) { m.drainPlayer(m.Holdings.FindPlayer(account)) }},
 	}
 }
@@ -112,6 +114,9 @@ func (m *Module) executeErase(request *command.Command, owner *holdings.Player) 
 // eraseID erases the ID of owner, and tells the previous one to do the same.
 func (m *Module) eraseID(owner *holdings.Player) {
 	m.Holdings.UpdateAccount(owner, func(account *holdings.Account) { account.Standing = holdings.StandingErased })
+	if !m.Superseded.KeepsErasuresInTheirRegion {
+		m.reportErasure(owner.Key)
+	}
 	if predecessors := m.Holdings.ListPredecessors(owner); len(predecessors) > 0 {
 		m.Messages.SendCredit(outbox.LaneTransfer, &message.Credit{
 			Recipient: predecessors[len(predecessors)-1], Counterparty: m.GetPlayerID(owner.Key), Kind: message.CreditMove, Details: []byte{successorIsErased},

@@ -8,11 +8,14 @@ import (
 	"testing"
 	"time"
 
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/economytest"
+	"github.com/sulvane/sunreach/internal/translation/queries"
 )
 
 const (
@@ -294,6 +297,28 @@ func TestErasureSinksEverythingAndClosesTheID(t *testing.T) {
 		}
 		economytest.RequireEqual(t, "supply by asset ID", fmt.Sprint(remaining), "map[1:1000 2:0 20:0]")
 	})
+}
+
+func TestEveryRegionLearnsOfAnErasure(t *testing.T) {
+	for _, version := range []format.Version{format.Version4, format.Latest} {
+		w := economytest.NewCheckedWorld(t)
+		w.SetVersion(version)
+		for _, player := range []string{"east:7", "south:7", "south:8"} {
+			w.MintAsset(player, "gold", 1)
+		}
+		w.RequireWrite("ok", "south:7", erase)
+		w.FinalizeVersion(format.Latest)
+		w.RunUntilIdle()
+		w.RequireReload()
+		for player, expected := range map[string]string{"east:7": "invalid_argument", "south:7": "player_erased", "south:8": "invalid_argument"} {
+			id, err := w.Layout.ParsePlayer(player)
+			economytest.RequireNoError(t, err)
+			id.Region = 1
+			query := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListPlayerBids{ListPlayerBids: &sunreachv1.ListPlayerBidsRequest{Player: player}}}
+			response, _ := queries.NewReader(w.ByID[w.Layout.GetShardMap().GetPlayerShard(id)].Leader.State).Query(query)
+			economytest.RequireEqual(t, "code of "+player+" in west", response.GetError().GetCode(), expected)
+		}
+	}
 }
 
 func TestSystemAccountHasNoScore(t *testing.T) {

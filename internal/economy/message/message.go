@@ -94,6 +94,8 @@ const (
 	CreditMove
 	// CreditReversal has no amounts. A later ID of Recipient has reversed the drop sale whose serial is in Details.
 	CreditReversal
+	// CreditErasure has no amounts, and Recipient only selects its shard. Counterparty has been erased. It needs format.Version5.
+	CreditErasure
 	CreditKindCount
 )
 

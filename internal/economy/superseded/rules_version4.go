@@ -22,6 +22,8 @@ type untilVersion4 struct {
 	MarksAnyAbandonment bool
 	// ProbesKeysInSequence asks a player's earlier IDs one after another, and only for some answers. A move is not announced, and corrections do not follow it.
 	ProbesKeysInSequence bool
+	// KeepsErasuresInTheirRegion tells no other region of an erasure.
+	KeepsErasuresInTheirRegion bool
 	// LimitsMovedMail applies the mailbox's limit again to the mail that follows a move.
 	LimitsMovedMail bool
 	// KeepsTradesOfClosedIDs leaves a trade open whose counterparty has moved or been erased, and sinks an unpaid offer to an erased one.
@@ -49,6 +51,7 @@ var rulesOfVersion4 = untilVersion4{
 	LimitsMovedMail:             true,
 	KeepsTradesOfClosedIDs:      true,
 	OmitsPrunedDebts:            true,
+	KeepsErasuresInTheirRegion:  true,
 	LimitsRepayments:            true,
 	StartsDurationsAtLowerBound: true,
 	SharesTimerBudget:           true,

@@ -186,7 +186,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	defer stopTracing()
 	n.transport = transport.New(transport.Config{
 		Node: config.NodeID, World: world, Listener: listeners[0], Proxy: config.PeerProxy, TLS: credentials.peerTLS,
-		UsesHostCongestionControl: config.UsesHostCongestionControl, Handler: n.loop, OnRemoval: n.stopIfReplaced, Poller: n.loop.poller, Logger: logger, PromisedVersion: disk.Log.GetVersion(),
+		UsesHostCongestionControl: config.UsesHostCongestionControl, Handler: n.loop, OnRemoval: n.handleRemoval, Poller: n.loop.poller, Logger: logger, PromisedVersion: disk.Log.GetVersion(),
 	})
 	defer n.transport.Close()
 	defer n.loop.stop()
@@ -218,6 +218,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	defer n.startDiskUsagePolling(disk)()
 	defer n.startStealPolling()()
 	defer n.startWorldSaveRetries()()
+	defer n.startReplacementPolling()()
 	defer n.startArchiving(disk)()
 	defer n.startArchiveRepair(disk, stopLoop)()
 	if addresses.MonitoringAddress != "" {

@@ -20,6 +20,9 @@ import (
 // replacementCheckTimeout bounds how long an archive that does not answer delays a node's start.
 const replacementCheckTimeout = 2 * time.Second
 
+// A running node reads the archive's topology again after replacementCheckInterval, or after a failure replacementRetryInterval.
+const replacementCheckInterval, replacementRetryInterval = 30 * time.Second, time.Second
+
 var errCellReplaced = errors.New("every node of this one's cell has been replaced, as by `sunreach restore --cell`, so its shards run elsewhere; do not start this node again")
 
 // getReplacementMarkerPath names the node, because its successor's directory may be copied over this one's.
@@ -38,10 +41,25 @@ func (c *Config) checkNotReplaced() error {
 	return err
 }
 
-// stopIfReplaced takes the nodes of a later topology. A cell that keeps one of its nodes cannot fork, nor can one without shards.
+// isVoter runs on the event loop. The topology names a moving shard's destination, while its source's nodes still vote.
+func (n *Node) isVoter() bool {
+	return slices.ContainsFunc(n.GetWorld().Regions.ListShards(), func(shard topology.ShardID) bool {
+		incoming, outgoing := n.loop.engine.Host().ListVoterNodes(shard)
+		return slices.Contains(incoming, n.config.NodeID) || slices.Contains(outgoing, n.config.NodeID)
+	})
+}
+
+// handleRemoval is stopIfReplaced for another goroutine than the event loop's. The peer repeats its answer if this times out.
+func (n *Node) handleRemoval(remaining []topology.NodeID) {
+	ctx, cancel := context.WithTimeout(context.Background(), replacementCheckTimeout)
+	defer cancel()
+	_ = n.loop.execute(ctx, func() { n.stopIfReplaced(remaining) })
+}
+
+// stopIfReplaced runs on the event loop, and takes the nodes of a later topology. A cell that keeps one of its nodes cannot fork, nor can one without shards.
 func (n *Node) stopIfReplaced(remaining []topology.NodeID) {
 	_, cell := n.GetWorld().FindNode(n.config.NodeID)
-	if cell == nil || len(cell.Shards) == 0 || slices.ContainsFunc(cell.ListPeers(), func(member topology.Node) bool { return slices.Contains(remaining, member.ID) }) {
+	if cell == nil || len(cell.Shards) == 0 && !n.isVoter() || slices.ContainsFunc(cell.ListPeers(), func(member topology.Node) bool { return slices.Contains(remaining, member.ID) }) {
 		return
 	}
 	n.replacementStop.Do(func() {
@@ -62,14 +80,26 @@ func (n *Node) stopIfReplacedIn(world *topology.World) {
 }
 
 // checkArchivedTopology precedes the first request. It covers the first round trips to the peers, and a cell that reaches none.
-func (n *Node) checkArchivedTopology(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, replacementCheckTimeout)
+// It reports false if the archive has not answered.
+func (n *Node) checkArchivedTopology(ctx context.Context) bool {
+	readContext, cancel := context.WithTimeout(ctx, replacementCheckTimeout)
 	defer cancel()
-	source, _ := n.config.openArchive(n.GetWorld(), true) // startArchiving reports an error.
+	source, err := n.config.openArchive(n.GetWorld(), true) // startArchiving reports an error.
 	if source == nil {
-		return
+		return err == nil
 	}
-	if world, err := source.LoadWorld(ctx); err == nil {
-		n.stopIfReplacedIn(world)
-	}
+	world, err := source.LoadWorld(readContext)
+	return err == nil && n.loop.execute(ctx, func() { n.stopIfReplacedIn(world) }) == nil
+}
+
+// startReplacementPolling repeats checkArchivedTopology, for an archive that answers later than the node starts or is replaced.
+func (n *Node) startReplacementPolling() (stop func()) {
+	var checkedAt time.Time
+	return startPolling(replacementRetryInterval, func(ctx context.Context) {
+		if time.Since(checkedAt) < replacementCheckInterval {
+			return
+		} else if checkedAt = (time.Time{}); n.checkArchivedTopology(ctx) {
+			checkedAt = time.Now()
+		}
+	})
 }

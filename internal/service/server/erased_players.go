@@ -11,11 +11,11 @@ import (
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 )
 
-// erasureLookupTimeout bounds how long a response waits for the shards of other players than the caller. It exceeds every round trip between regions.
+// erasureLookupTimeout bounds how long a response waits for the shards of other players than the caller. They are in the node's region.
 const erasureLookupTimeout = 500 * time.Millisecond
 
-// hideErasedPlayers returns response, or a copy, for a token of caller. Records outlive their players, and only a player's own shard
-// knows of its erasure. So those shards are asked, and an ID is hidden unless its shard confirms it. An erased caller gets an error.
+// hideErasedPlayers returns response, or a copy, for a token of caller. Records outlive their players, and one shard of each region
+// knows of an erasure. So those of the node's region are asked, and an ID is hidden unless its shard confirms it. An erased caller gets an error.
 func (s *Server) hideErasedPlayers(ctx context.Context, caller string, response any) (any, error) {
 	players := map[string]*sunreachv1.Error{}
 	if needsOwnLookup(response, caller) {
@@ -107,6 +107,9 @@ func (s *Server) lookUpErasures(ctx context.Context, caller string, players map[
 	for name := range players {
 		players[name] = unanswered
 		if id, err := builder.translator.Layout.ParsePlayer(name); err == nil { // This node may lack an added region.
+			if name != caller {
+				id.Region = s.getRegion()
+			}
 			// This is the smallest read that finds a player's account.
 			query := &sunreachv1.ReadRequest_ListPlayerBids{ListPlayerBids: &sunreachv1.ListPlayerBidsRequest{Player: name, PageSize: 1}}
 			call := &rpc.Call{Shard: builder.translator.Layout.GetShardMap().GetPlayerShard(id), Query: &sunreachv1.ReadRequest{Query: query}, Receiver: completed}
@@ -126,7 +129,8 @@ func (s *Server) lookUpErasures(ctx context.Context, caller string, players map[
 		case call := <-completed:
 			failure := builder.getReadResponse(call).GetError()
 			switch failure.GetCode() {
-			case command.CodePlayerNotFound.String(), command.CodePlayerMoved.String(), command.CodePlayerMoving.String():
+			// The shard of another region's player answers invalid_argument unless it knows of an erasure.
+			case command.CodeInvalidArgument.String(), command.CodePlayerNotFound.String(), command.CodePlayerMoved.String(), command.CodePlayerMoving.String():
 				failure = nil
 			}
 			players[names[call]] = failure

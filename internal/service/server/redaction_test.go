@@ -43,7 +43,7 @@ type counterpartyHistory struct {
 }
 
 func (counterpartyHistory) StreamEvents(_ *sunreachv1.StreamEventsRequest, stream sunreachv1.HistoryService_StreamEventsServer) error {
-	return stream.Send(&sunreachv1.LedgerBatch{Entries: []*sunreachv1.LedgerEntry{{Counterparty: "europe:2"}, {Counterparty: "europe:3"}, {Counterparty: "oceania:4"}}})
+	return stream.Send(&sunreachv1.LedgerBatch{Entries: []*sunreachv1.LedgerEntry{{Counterparty: "europe:2"}, {Counterparty: "europe:3"}, {Counterparty: "europe:5"}, {Counterparty: "oceania:4"}}})
 }
 
 func TestEventsOfAPlayerTokenNameOnlyPlayersWhoAreNotErased(t *testing.T) {
@@ -53,13 +53,18 @@ func TestEventsOfAPlayerTokenNameOnlyPlayersWhoAreNotErased(t *testing.T) {
 			switch call.Query.GetListPlayerBids().GetPlayer() {
 			case "europe:3":
 				return servertest.AnswerCode(command.CodePlayerErased)(node, call)
-			case "oceania:4":
+			case "europe:5":
 				return false
+			case "oceania:4":
+				if call.Shard.Region() != 0 {
+					t.Errorf("the lookup of a counterparty went to shard %s, outside the node's region", call.Shard)
+				}
+				return servertest.AnswerCode(command.CodeInvalidArgument)(node, call)
 			}
 			return servertest.AnswerOK(node, call)
 		},
 	})
-	for player, expected := range map[string]string{namedPlayer: "europe:2 hidden hidden ", "europe:3": "player_erased"} {
+	for player, expected := range map[string]string{namedPlayer: "europe:2 hidden hidden oceania:4 ", "europe:3": "player_erased"} {
 		ctx := withToken(t, world.IssueToken(t, auth.RolePlayer, player))
 		stream, err := sunreachv1.NewHistoryServiceClient(dial(t, world)).StreamEvents(ctx, &sunreachv1.StreamEventsRequest{Players: []string{player}})
 		requireSuccess(t, err)

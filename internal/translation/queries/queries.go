@@ -217,6 +217,10 @@ func (r *Reader) parseOwnPlayer(name string) (topology.PlayerID, *sunreachv1.Rea
 		return id, protocol.BuildReadError(command.CodeInvalidArgument, "player: %v", err)
 	}
 	if r.Shards.GetPlayerShard(id) != r.Shard {
+		// A node asks this of another region's player, to hide an erased ID.
+		if r.Accounts.IsErasedElsewhere(id) {
+			return id, protocol.BuildReadError(command.CodePlayerErased, "player=%q has been erased", name)
+		}
 		return id, protocol.BuildReadError(command.CodeInvalidArgument, "player=%q does not belong to shard %s", name, r.Shard)
 	}
 	return id, nil
