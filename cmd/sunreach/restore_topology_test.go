@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -78,12 +77,6 @@ func TestOldNodeOfADrainingCellStopsOnceItsArchiveAnswers(t *testing.T) {
 		economytest.RequireNoError(t, running.Kill(member.ID))
 	}
 	sunreach.runCommand("restore --cell europe-1=" + allocateSpares(t, running, len(source.Nodes)))
-	archived, err := archive.OpenFile(directory.GetArchiveSettingsPath())
-	economytest.RequireNoError(t, err)
-	waitForText(t, "true", func() string {
-		world, err := archived.LoadWorld(t.Context())
-		return strconv.FormatBool(err == nil && world.Version > draining.Version)
-	})
 	for _, member := range destination.Nodes {
 		economytest.RequireNoError(t, running.Kill(member.ID))
 	}

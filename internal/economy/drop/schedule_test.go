@@ -1,6 +1,7 @@
 package drop_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -268,4 +270,19 @@ func TestResumedDropAuctionAcceptsBidsBeforeItCloses(t *testing.T) {
 	w.AdvanceTime(100 * time.Millisecond)
 	// The auction had auction_duration_ms=60000, and has accepted bids for 100 ms in total.
 	w.RequireWrite("ok", secondBidder, economytest.BidFormat, listingID, 900)
+}
+
+func TestEarlierOpeningsTogetherStayWithinTheLongestDuration(t *testing.T) {
+	w := economytest.NewCheckedWorld(t)
+	now, step := w.Now, 40*time.Hour
+	id := w.CreateDrop(fmt.Sprintf("auction_count: 1 auction_duration_ms: 60000 auction {starting_bid: 10} opens_at: %d announces_now: true", now.Add(time.Hour+2*step)))
+	var failure error
+	for _, opensAt := range []hlc.Timestamp{now.Add(time.Hour + step), now.Add(time.Hour)} {
+		key := w.QueueWrite(economytest.Operator, w.NewKey(), "control_drop {drop_id: %d action: DROP_ACTION_RESCHEDULE opens_at: %d}", id, opensAt)
+		w.RunUntilIdle()
+		if failure = nil; w.Results[key].Code == command.CodeOK {
+			failure = errors.New("two reschedules have lengthened an auction to 80 h, above max_listing_duration")
+		}
+	}
+	expectedfailure.Require(t, "fixes7e-6", failure)
 }

@@ -37,7 +37,7 @@ type deadlineRules interface {
 
 // BeginEntry runs before the timers of the entry that follows the one of previousTime. followsGap is the result of opentime.Clock.Advance.
 func (l *Listings) BeginEntry(previousTime hlc.Timestamp, followsGap bool) {
-	l.RefusedBidTargets = l.RefusedBidTargets[:0]
+	l.RefusedBidTargets, l.reportedBidTargets = l.RefusedBidTargets[:0], l.reportedBidTargets[:0]
 	l.rules.beginEntry(previousTime, followsGap)
 }
 

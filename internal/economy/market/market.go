@@ -86,6 +86,8 @@ type Listings struct {
 	reportBuffer, eventBuffer []byte
 	// RefusedBidTargets has the open auctions that have heard of a refused bid in the current entry.
 	RefusedBidTargets []uint64
+	// reportedBidTargets has those on which the current entry has refused one.
+	reportedBidTargets []uint64
 	// HasProlongedAuction says that a refused bid has ever moved a deadline of the shard.
 	HasProlongedAuction bool
 }

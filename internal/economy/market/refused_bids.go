@@ -1,6 +1,7 @@
 package market
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/kv"
@@ -18,6 +19,15 @@ var prolongedKey = []byte{kv.SpaceState, recordDeadlines, 'r'}
 func (l *Listings) ReportRefusedBid(listingID uint64) {
 	if owner, exists := l.Shards.FindObjectShard(listingID); exists && l.CheckResponsive(owner).Code == 0 {
 		l.Messages.SendNotice(owner, &message.Notice{Kind: message.KindRefusedBid, Target: listingID})
+	}
+}
+
+// reportRefusedBidOnce is ReportRefusedBid for a refusal within an entry, which reports each of at most maxReportedTargetCount auctions once.
+func (l *Listings) reportRefusedBidOnce(listingID uint64) {
+	const maxReportedTargetCount = 128
+	if !l.Superseded.OmitsRefusedBids && len(l.reportedBidTargets) < maxReportedTargetCount && !slices.Contains(l.reportedBidTargets, listingID) {
+		l.reportedBidTargets = append(l.reportedBidTargets, listingID)
+		l.ReportRefusedBid(listingID)
 	}
 }
 

@@ -1,12 +1,14 @@
 package market_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/economytest"
 )
 
@@ -42,4 +44,23 @@ func TestRefusedBidIsNotLoggedBeforeVersion5(t *testing.T) {
 	builder.Version = format.Version4
 	builder.AddRefusedBid(1)
 	economytest.RequireEqual(t, "size of the entry's parts", builder.SizeBytes(), 0)
+}
+
+func TestBidThatExceedsThePendingLimitKeepsItsAuctionOpen(t *testing.T) {
+	t.Parallel()
+	w := economytest.NewCheckedWorld(t)
+	id, bidder := w.ListOre(w.AddPlayer(0, 1000), 1, "auction {starting_bid: 10}"), w.AddPlayer(economytest.WestShard, 1_000_000)
+	closesAt := w.GetListing(id).GetClosesAt()
+	w.AdvanceWithEntries(time.UnixMicro(closesAt).Sub(w.Now.Time()) - time.Second)
+	var keys []command.KeyID
+	for range 25_000 {
+		keys = append(keys, w.QueueWrite(bidder, w.NewKey(), "bid {listing_id: %d currency: 'gold' amount: 10}", id))
+	}
+	w.RunUntilIdle()
+	if codes := w.CountCodes(keys); !strings.Contains(codes, "overloaded") {
+		t.Fatalf("the bids have codes %s, expected some to be refused", codes)
+	}
+	if actual := w.GetListing(id).GetClosesAt(); actual <= closesAt {
+		t.Errorf("closes_at=%d after the refusals, expected it to exceed %d", actual, closesAt)
+	}
 }

@@ -31,6 +31,9 @@ func (l *Listings) sendListingRequest(request *command.Command, buyer *holdings.
 		return l.refuseOutdatedFloor(result, decider)
 	}
 	if result := l.Holds.CheckDecider(decider, request.Target); result.Code != 0 {
+		if result.Code == command.CodeOverloaded && request.Operation == command.OperationBid {
+			l.reportRefusedBidOnce(request.Target)
+		}
 		return result
 	}
 	return l.Holds.SendRequest(request, buyer, decider, arguments)

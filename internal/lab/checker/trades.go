@@ -116,9 +116,6 @@ func (c *checker) settleTrade(id uint64, target *trade) {
 			target.reads = append(target.reads, observation{request.Call, version, version - 1})
 		}
 	}
-	if _, isClosed := c.closures[c.parsePlayer(expected.Sides[1].Player)]; isClosed && expected.State == "open" && target.final.State == "cancelled" {
-		expected.State = "cancelled" // A move or an erasure declines the counterparty's trades.
-	}
 	expiresAt := hlc.Timestamp(expected.ExpiresAt)
 	if _, isClosed := c.closures[c.parsePlayer(expected.Sides[1].Player)]; isClosed && expected.State == "open" && target.final.State == "cancelled" {
 		expected.State = "cancelled" // The counterparty's move or erasure has declined the invitation.

@@ -102,6 +102,17 @@ func TestAnotherCellDecidesWhileTheFirstIsStopped(t *testing.T) {
 	}
 }
 
+// In version 4 every cell would forward a drop's control to the stopped one, and cost a timeout.
+func TestOnlyOneCellOfARegionIsTriedBeforeVersion5(t *testing.T) {
+	t.Parallel()
+	world := &topology.World{ClusterVersion: format.Version4, Regions: topology.Layout{{Name: "europe", ShardCount: 2}}, Cells: []topology.Cell{
+		{Shards: []topology.ShardID{0}}, {Shards: []topology.ShardID{1}},
+	}}
+	if players := listControlPlayers(world, 0); len(players) != 1 {
+		t.Errorf("players=%v, expected only account 0", players)
+	}
+}
+
 func TestReadOfSwitchesIsRepeatedWhileItLacksAShard(t *testing.T) {
 	t.Parallel()
 	for incompleteCount, expected := range map[int]string{0: "1 false", 2: "3 false", 3: "3 true"} {

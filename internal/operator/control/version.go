@@ -11,10 +11,10 @@ func (e *Executor) selectProtocol(version format.Version) {
 	}
 }
 
-// listControlPlayers returns the players of region under which a control may be sent. Without a
-// control_version that is only account 0, whose key keeps a repetition from undoing a later control.
+// listControlPlayers returns the players of region under which a control may be sent. Before format.Version5
+// that is only account 0: every shard forwards a drop's control to that one, and in format.Version3 its key keeps a repetition from undoing a later control.
 func listControlPlayers(world *topology.World, region topology.RegionID) []topology.PlayerID {
-	if world.GetClusterVersion() < format.Version4 {
+	if world.GetClusterVersion() < format.Version5 {
 		return []topology.PlayerID{{Region: region}}
 	}
 	return ListCellPlayers(world, region)

@@ -77,6 +77,10 @@ func RestoreCells(ctx context.Context, editor *provision.Editor, cellNames []str
 	if err := editor.CommitLostCells(ctx, next); err != nil {
 		return result, err
 	}
+	// An old node that returns learns of its replacement there.
+	if err := r.source.PutWorld(ctx, next); err != nil {
+		return result, err
+	}
 	time.Sleep(settlingTime)
 	if err := r.prepareShards(ctx); err != nil {
 		return result, err

@@ -203,6 +203,12 @@ func (a *Archive) Initialize(ctx context.Context, world *topology.World) error {
 	return a.deleteMarkers(ctx)
 }
 
+// PutWorld stores a topology that no leader may be running to upload.
+func (a *Archive) PutWorld(ctx context.Context, world *topology.World) error {
+	_, err := a.putWorld(ctx, world)
+	return err
+}
+
 // putWorld stores world, unless the archive has it. readErr says why it could not be read before.
 func (a *Archive) putWorld(ctx context.Context, world *topology.World) (readErr, err error) {
 	encoded, err := topology.EncodeWorld(world)
