@@ -36,10 +36,10 @@ const (
 	maxDefaultTimeout = 15 * time.Minute
 	// minBulkRetryAge is the age from which a refused call is retried as bulk work, so that new calls precede it.
 	minBulkRetryAge = 250 * time.Millisecond
-	// From maxBulkRetryAge, or half of its timeout, a call that is not a job's competes as an equal again, because new calls would starve it.
+	// From maxBulkRetryAge, or half of its timeout, a call that does not set bulk competes as an equal again, because new calls would starve it.
 	// A class promotes one such attempt per promotionInterval, so that the retries do not prolong an overload.
 	maxBulkRetryAge   = 5 * time.Second
-	promotionInterval = 5 * time.Millisecond
+	promotionInterval = 10 * time.Millisecond
 )
 
 // encodedBulkField has the same number in a write and in a read.
@@ -56,6 +56,7 @@ type backlog struct {
 	// overflowedAt is when a call that does not set bulk last exceeded the limit of live calls or of waiting retries, or zero.
 	overflowedAt    atomic.Int64
 	nextPromotionAt atomic.Int64
+	bursts          burstDetector
 
 	mutex sync.Mutex
 	calls []*Call
@@ -103,6 +104,10 @@ func (b *backlog) admitCall(call *Call, now time.Duration) bool {
 	if call.watch.wait > 0 || call.Write.GetBuyDrop() != nil || call.Write.GetEnterDraw() != nil {
 		return true
 	}
+	if call.setsBulk {
+		return false
+	}
+	b.bursts.countSubmission(now)
 	epoch, usualCount := uint32(now/liveEpochDuration), b.usualCount.Load()
 	count, maxCount := int64(b.liveCalls.getCount(epoch)), minLiveCountWithBacklog+liveFactorWithBacklog*usualCount
 	if b.length.Load() == 0 || !b.hasOverflowedSince(now-2*liveEpochDuration) {
@@ -112,7 +117,7 @@ func (b *backlog) admitCall(call *Call, now time.Duration) bool {
 		}
 		maxCount = minLiveCount + liveFactor*usualCount
 	}
-	if call.isJob || count >= maxCount {
+	if count >= maxCount {
 		return false
 	}
 	b.liveCalls.add(call, epoch)
@@ -135,7 +140,7 @@ func (call *Call) markBulk() {
 func (b *backlog) updateRetryPriority(call *Call, now time.Duration) {
 	nextPromotionAt := b.nextPromotionAt.Load()
 	switch age := now - call.submittedAt; {
-	case !call.isJob && age >= min(maxBulkRetryAge, (call.deadline-call.submittedAt)/2) &&
+	case !call.setsBulk && age >= min(maxBulkRetryAge, (call.deadline-call.submittedAt)/2) &&
 		int64(now) >= nextPromotionAt && b.nextPromotionAt.CompareAndSwap(nextPromotionAt, int64(now+promotionInterval)):
 		if call.isBulk {
 			call.isBulk, call.encoded = false, call.encoded[:len(call.encoded)-len(encodedBulkField)]
@@ -159,9 +164,10 @@ func (c *Client) extendReadDeadline(call *Call) {
 	}
 }
 
-// detectJob updates and returns call.isJob. The first calls of a job have started before it overflows.
+// detectJob updates and returns call.isJob. The first calls of a job have started before it is recognized.
 func (c *Client) detectJob(call *Call) bool {
-	call.isJob = call.isJob || c.classes[call.class].backlog.hasOverflowedSince(call.submittedAt)
+	b := &c.classes[call.class].backlog
+	call.isJob = call.isJob || b.bursts.hasBurstSince(call.submittedAt) || b.hasOverflowedSince(call.submittedAt)
 	return call.isJob
 }
 

@@ -119,8 +119,8 @@ type callState struct {
 	holdsRetryToken bool
 	// isDelayed is true once the call has been in the backlog, or has waited to retry after overloaded.
 	isDelayed, isBulk, hasDefaultTimeout bool
-	// isJob is true if the request sets bulk, or its class has overflowed into the backlog since its submission.
-	isJob bool
+	// isJob is true if the request sets bulk, or its class has had a burst or has overflowed into the backlog since its submission.
+	isJob, setsBulk bool
 	// counter, if set, has counted the call in counterEpoch.
 	counter      *recentCallCounter
 	counterEpoch uint32
@@ -143,7 +143,8 @@ type Attempt struct {
 func (c *Client) Submit(call *Call) {
 	now, table := c.getTime(), c.routes.Load()
 	call.callState = callState{submittedAt: now, deadline: now + limitTimeout(cmp.Or(call.Timeout, c.options.Timeout))}
-	call.isJob = call.Write.GetBulk() || call.Read.GetBulk()
+	call.setsBulk = call.Write.GetBulk() || call.Read.GetBulk()
+	call.isJob = call.setsBulk
 	call.hasDefaultTimeout = call.Timeout == 0 && c.options.hasDefaultTimeout
 	call.AttemptCount, call.FirstNode, call.Key, call.ReadResponse = 0, 0, "", nil
 	var key routing.Key

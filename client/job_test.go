@@ -86,6 +86,12 @@ func TestRetryDoesNotStarveAsBulkWork(t *testing.T) {
 				}
 				return &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome_OUTCOME_OK}
 			}})
+			// A burst makes the write a job's.
+			time.AfterFunc(time.Millisecond, func() {
+				for range 1000 {
+					connected.Submit(&client.Call{Write: servertest.NewTransfer("europe:2", ""), MaxAttemptCount: 1, Done: func(*client.Call) {}})
+				}
+			})
 			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			defer cancel()
 			if _, err := connected.Write(ctx, servertest.NewTransfer("europe:1", "")); err != nil || time.Since(startedAt) > 6*time.Second {
@@ -124,4 +130,34 @@ func TestLongestTimeoutDoesNotOverflow(t *testing.T) {
 			t.Errorf("attempt_count=%d, expected one for each of 2 writes", attemptCount.Load())
 		}
 	})
+}
+
+func TestOnlyABurstIsAJobWithoutBulk(t *testing.T) {
+	t.Parallel()
+	const writeCount = 2000
+	// The node needs 40 s for the writes, whether they arrive at once or within 4 s.
+	for _, interval := range []time.Duration{0, 2 * time.Millisecond} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			connected := connectToMock(t, newLimitedNode(50, new(atomic.Int64)))
+			var outstanding sync.WaitGroup
+			var failureCount, lateCount atomic.Int64
+			for range writeCount {
+				outstanding.Add(1)
+				submittedAt := time.Now()
+				connected.Submit(&client.Call{Write: servertest.NewTransfer("europe:1", ""), Done: func(call *client.Call) {
+					if call.WriteResponse.GetOutcome() != sunreachv1.Outcome_OUTCOME_OK {
+						failureCount.Add(1)
+					}
+					if time.Since(submittedAt) > 11*time.Second {
+						lateCount.Add(1)
+					}
+					outstanding.Done()
+				}})
+				time.Sleep(interval)
+			}
+			if outstanding.Wait(); interval == 0 && failureCount.Load() > 0 || interval > 0 && lateCount.Load() > 0 {
+				t.Errorf("interval=%v: failure_count=%d, late_count=%d; expected a burst to succeed, and other calls to end within 10 s", interval, failureCount.Load(), lateCount.Load())
+			}
+		})
+	}
 }

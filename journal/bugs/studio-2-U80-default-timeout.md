@@ -6,11 +6,13 @@
 
 **Cause.** The default timeout of every refused call counted from the last result of any delayed call.
 
-**Fix.** Only a job's call is extended: it sets `bulk`, or its class overflows into the backlog while it is outstanding. Taking only `bulk` as the sign was rejected,
-because the first 16,384 calls of a job without it start before the client can know. In Go, a job's retries no longer fill the retry queue of other calls, and its
-progress no longer extends their unanswered reads.
+**Fix.** Only a job's call is extended: it sets `bulk`, or its class gets a burst of submissions or overflows into the backlog while it is outstanding. Taking only `bulk`
+as the sign was rejected, because the first 16,384 calls of a job without it start before the client can know. The first version lacked the bursts, and four heavy callers
+of `noisy-neighbor` then failed, such as 6,239 of 8,000 ledger pages. A burst is measured by submissions, because an overload raises the outstanding calls too. In Go, a
+job's retries no longer fill the retry queue of other calls, and its progress no longer extends their unanswered reads.
 
-**Tests.** `TestRefusedCallKeepsTheDefaultTimeoutDuringAJob`, "a refused call keeps the default timeout during a job, and does not starve as bulk work",
-`RefusedCallKeepsItsTimeoutDuringAJobAndDoesNotStarve`.
+**Tests.** `TestOnlyABurstIsAJobWithoutBulk`, `TestRefusedCallKeepsTheDefaultTimeoutDuringAJob`, "a refused call keeps the default timeout during a job, and does not
+starve as bulk work", `RefusedCallKeepsItsTimeoutDuringAJobAndDoesNotStarve`.
 
-**Cost.** A job without `bulk` that stays below the limits gets `overloaded` after 10 s of refusals. An overload that exceeds them in one client still looks like a job.
+**Cost.** A job without `bulk` that is submitted gradually gets `overloaded` after 10 s of refusals. A sudden rush, or an overload that exceeds the limits in one client,
+still looks like a job. Each call costs one more atomic addition.

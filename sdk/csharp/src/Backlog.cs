@@ -15,10 +15,10 @@ namespace Sunreach
         private static readonly TimeSpan MaxDefaultTimeout = TimeSpan.FromMinutes(15);
         // The age from which a refused call is retried as bulk work, so that new calls precede it.
         private static readonly TimeSpan MinBulkRetryAge = TimeSpan.FromMilliseconds(250);
-        // From this age, or half of its timeout, a call that is not a job's competes as an equal again, because new calls would starve it.
+        // From this age, or half of its timeout, a call that does not set Bulk competes as an equal again, because new calls would starve it.
         private static readonly TimeSpan MaxBulkRetryAge = TimeSpan.FromSeconds(5);
         // A class promotes one such attempt per interval, so that the retries do not prolong an overload.
-        private static readonly TimeSpan PromotionInterval = TimeSpan.FromMilliseconds(5);
+        private static readonly TimeSpan PromotionInterval = TimeSpan.FromMilliseconds(10);
         // A read that takes this long has waited behind other responses.
         private static readonly TimeSpan MinSlowReadDuration = TimeSpan.FromSeconds(2);
 
@@ -31,9 +31,10 @@ namespace Sunreach
         private long _progressedAtTicks;
         // When another read that has taken MinSlowReadDuration last got a result.
         private long _slowReadAtTicks;
-        // When a call that does not set Bulk last exceeded the window.
-        private long _overflowedAtTicks = -1;
+        // When a call that does not set Bulk was last part of a burst, or exceeded the window.
+        private long _jobDetectedAtTicks = -1;
         private TimeSpan _nextPromotionAt;
+        private readonly BurstDetector _bursts = new BurstDetector();
 
         /// <summary>Up to maxLiveCount calls start at once, and a quarter as many run as bulk work.</summary>
         internal Backlog(CancellationToken lifetime, int maxLiveCount = 8192) =>
@@ -44,9 +45,10 @@ namespace Sunreach
         {
             lock (_mutex)
             {
+                if (!admission.IsBulk && _bursts.CountSubmission(admission.SubmittedAt)) Interlocked.Exchange(ref _jobDetectedAtTicks, Timing.Now.Ticks);
                 if (!admission.IsBulk && _live.TryAdd(admission)) return new ValueTask<bool>(true);
                 var start = new TaskCompletionSource<bool>(TaskCreationOptions.RunContinuationsAsynchronously);
-                if (!admission.IsBulk) Interlocked.Exchange(ref _overflowedAtTicks, Timing.Now.Ticks);
+                if (!admission.IsBulk) Interlocked.Exchange(ref _jobDetectedAtTicks, Timing.Now.Ticks);
                 (admission.IsBulk, admission.IsJob) = (true, true);
                 _waiters.Enqueue((admission, start));
                 if (!_isPolling) _ = Task.Run(PollAsync, CancellationToken.None);
@@ -97,15 +99,15 @@ namespace Sunreach
             var now = Timing.Now;
             var age = now - admission.SubmittedAt;
             admission.IsBulk |= age >= MinBulkRetryAge;
-            if (admission.IsJob || age < MaxBulkRetryAge && age < admission.GetRemainingTime()) return;
+            if (admission.SetsBulk || age < MaxBulkRetryAge && age < admission.GetRemainingTime()) return;
             lock (_mutex)
             {
                 if (now >= _nextPromotionAt) (admission.IsBulk, _nextPromotionAt) = (false, now + PromotionInterval);
             }
         }
 
-        /// <summary>Updates and returns IsJob. The first calls of a job have started before it overflows.</summary>
-        private bool DetectJob(Admission admission) => admission.IsJob |= Interlocked.Read(ref _overflowedAtTicks) >= admission.SubmittedAt.Ticks;
+        /// <summary>Updates and returns IsJob. The first calls of a job have started before it is recognized.</summary>
+        private bool DetectJob(Admission admission) => admission.IsJob |= Interlocked.Read(ref _jobDetectedAtTicks) >= admission.SubmittedAt.Ticks;
 
         internal void FinishCall(Admission admission, bool hasResult)
         {
@@ -158,7 +160,7 @@ namespace Sunreach
             internal Admission(TimeSpan timeout, bool hasDefaultTimeout, bool isBulk, CancellationToken cancellationToken)
             {
                 (Timeout, HasDefaultTimeout, IsBulk, CancellationToken) = (timeout, hasDefaultTimeout, isBulk, cancellationToken);
-                IsJob = isBulk;
+                IsJob = SetsBulk = isBulk;
                 Deadline = Timing.IsInfinite(timeout) ? TimeSpan.MaxValue : SubmittedAt + timeout;
             }
 
@@ -168,8 +170,9 @@ namespace Sunreach
             internal CancellationToken CancellationToken { get; }
             internal TimeSpan Deadline { get; set; }
             internal bool IsBulk { get; set; }
-            /// <summary>Is true if the request sets Bulk, or its class has overflowed into the backlog since its submission.</summary>
+            /// <summary>Is true if the request sets Bulk, or its class has had a burst or has overflowed into the backlog since its submission.</summary>
             internal bool IsJob { get; set; }
+            internal bool SetsBulk { get; }
             /// <summary>Is true for a read that is no watch.</summary>
             internal bool IsPlainRead { get; set; }
             /// <summary>Whether the deadline may move while an attempt is outstanding.</summary>

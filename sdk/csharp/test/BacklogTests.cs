@@ -112,6 +112,17 @@ internal static class BacklogTests
         ExpectEqual((refused.Deadline, refused.IsBulk, job.IsBulk), (deadline, false, true));
     }
 
+    public static async Task OnlyABurstIsAJobWithoutBulk()
+    {
+        var detector = new BurstDetector();
+        ExpectEqual(Enumerable.Range(0, 2000).Any(index => detector.CountSubmission(TimeSpan.FromMilliseconds(2 * index))), false);
+        var backlog = new Backlog(CancellationToken.None);
+        var admissions = Enumerable.Range(0, 8000).Select(_ => new Backlog.Admission(TimeSpan.FromSeconds(10), hasDefaultTimeout: true, isBulk: false, CancellationToken.None)).ToList();
+        foreach (var admission in admissions) await backlog.WaitForStartAsync(admission);
+        admissions.ForEach(backlog.ExtendDeadline);
+        ExpectEqual(admissions.TrueForAll(admission => admission.IsJob), true);
+    }
+
     public static void PendingIsProgressOnlyIfTheWriteDoesNotWait()
     {
         ExpectEqual(Caller.IsExpectedAnswer(Outcome.Pending, TimeSpan.Zero), true);

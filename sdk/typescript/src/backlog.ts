@@ -1,3 +1,4 @@
+import { BurstDetector } from "./burst-detector.js";
 import type { Semaphore } from "./semaphore.js";
 
 const POLL_INTERVAL_MS = 5;
@@ -7,10 +8,10 @@ const POLLS_PER_SWEEP = 50;
 const MAX_DEFAULT_TIMEOUT_MS = 15 * 60_000;
 /** The age from which a refused call is retried as bulk work, so that new calls precede it. */
 const MIN_BULK_RETRY_AGE_MS = 250;
-/** From this age, or half of its timeout, a call that is not a job's competes as an equal again, because new calls would starve it. */
+/** From this age, or half of its timeout, a call that does not set bulk competes as an equal again, because new calls would starve it. */
 const MAX_BULK_RETRY_AGE_MS = 5000;
 /** A class promotes one such attempt per interval, so that the retries do not prolong an overload. */
-const PROMOTION_INTERVAL_MS = 5;
+const PROMOTION_INTERVAL_MS = 10;
 /** A read that takes this long has waited behind other responses. */
 const MIN_SLOW_READ_DURATION_MS = 2000;
 
@@ -22,8 +23,9 @@ export interface Admission {
   defaultTimeoutMs: number | undefined;
   signal: AbortSignal | undefined;
   isBulk: boolean;
-  /** Is true if the request sets bulk, or its class has overflowed into the backlog since its submission. */
+  /** Is true if the request sets bulk, or its class has had a burst or has overflowed into the backlog since its submission. */
   isJob?: boolean;
+  setsBulk?: boolean;
   /** Is true for a read that is no watch. */
   isPlainRead?: boolean;
   /** Is true once the call has been in the backlog, or has waited for a permit or to retry after `overloaded`. */
@@ -86,6 +88,7 @@ export class Backlog {
   /** When a call that does not set bulk last exceeded the window. */
   #overflowedAt = -Infinity;
   #nextPromotionAt = -Infinity;
+  readonly #bursts = new BurstDetector();
 
   /** Up to maxLiveCount calls start at once, and a quarter as many run as bulk work. */
   constructor(maxLiveCount = 8192) {
@@ -95,7 +98,11 @@ export class Backlog {
 
   /** Returns whether the call starts now. Otherwise its caller awaits waitForStart. */
   tryStart(admission: Admission): boolean {
-    return !admission.isBulk && this.#live.tryAdd(admission);
+    if (admission.isBulk) {
+      return false;
+    }
+    this.#bursts.countSubmission(admission.submittedAt);
+    return this.#live.tryAdd(admission);
   }
 
   /** Returns false if the call ends first. */
@@ -145,16 +152,17 @@ export class Backlog {
   updateRetryPriority(admission: Admission): void {
     const now = performance.now();
     const promotionAgeMs = Math.min(MAX_BULK_RETRY_AGE_MS, (admission.deadline - admission.submittedAt) / 2);
-    if (!admission.isJob && now - admission.submittedAt >= promotionAgeMs && now >= this.#nextPromotionAt) {
+    if (!admission.setsBulk && now - admission.submittedAt >= promotionAgeMs && now >= this.#nextPromotionAt) {
       [admission.isBulk, this.#nextPromotionAt] = [false, now + PROMOTION_INTERVAL_MS];
     } else {
       admission.isBulk ||= now - admission.submittedAt >= MIN_BULK_RETRY_AGE_MS;
     }
   }
 
-  /** Updates and returns admission.isJob. The first calls of a job have started before it overflows. */
+  /** Updates and returns admission.isJob. The first calls of a job have started before it is recognized. */
   #detectJob(admission: Admission): boolean {
-    admission.isJob ||= this.#overflowedAt >= admission.submittedAt;
+    admission.isJob ||=
+      admission.setsBulk || Math.max(this.#overflowedAt, this.#bursts.burstAt) >= admission.submittedAt;
     return admission.isJob;
   }
 

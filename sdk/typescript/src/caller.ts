@@ -67,7 +67,7 @@ export class Caller {
       defaultTimeoutMs: call.timeoutMs === undefined && this.transport.hasDefaultTimeout ? timeoutMs : undefined,
       signal: call.signal,
       isBulk: call.isBulk === true,
-      isJob: call.isBulk === true,
+      setsBulk: call.isBulk === true,
       isPlainRead: call.element !== undefined && !call.key && !call.waitMs,
       isDelayed: false,
     };

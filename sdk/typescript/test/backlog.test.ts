@@ -183,3 +183,18 @@ test("a refused call keeps the default timeout during a job, and does not starve
     assert.deepEqual([outcome === Outcome.OK, now - startedAt <= 11_000], [servesLiveWrites, true]);
   }
 });
+
+test("only a burst is a job without bulk", () => {
+  for (const intervalMs of [0, 2]) {
+    const backlog = new Backlog();
+    const admissions = Array.from({ length: 2000 }, (_, index): Admission => {
+      const submittedAt = index * intervalMs;
+      return { submittedAt, deadline: 0, defaultTimeoutMs: 1, signal: undefined, isBulk: false, isDelayed: false };
+    });
+    assert.ok(admissions.every((admission) => backlog.tryStart(admission)));
+    for (const admission of admissions) {
+      backlog.extendDeadline(admission);
+      assert.equal(admission.isJob, intervalMs === 0);
+    }
+  }
+});
