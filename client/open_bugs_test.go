@@ -1,0 +1,53 @@
+package client_test
+
+import (
+	"fmt"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
+	"github.com/sulvane/sunreach/internal/service/server/servertest"
+)
+
+func TestCallBeforeARushKeepsTheDefaultTimeout(t *testing.T) {
+	t.Parallel()
+	virtualtime.RunTest(t, func(t *testing.T) {
+		node := newLimitedNode(50, new(atomic.Int64))
+		answerWrite := node.answerWrite
+		node.answerWrite = func(write *sunreachv1.WriteRequest) *sunreachv1.WriteResponse {
+			if write.GetPlayer() == "europe:3" {
+				return newOverloadedResponse()
+			}
+			return answerWrite(write)
+		}
+		connected, startedAt := connectToMock(t, node), time.Now()
+		time.AfterFunc(time.Second, func() {
+			for range 1000 {
+				connected.Submit(&client.Call{Write: servertest.NewTransfer("europe:1", ""), Done: func(*client.Call) {}})
+			}
+		})
+		var failure error
+		if _, err := connected.Write(t.Context(), servertest.NewTransfer("europe:3", "")); time.Since(startedAt) > 10*time.Second {
+			failure = fmt.Errorf("a refused write ended with %w after %v, expected a refusal within 10 s", err, time.Since(startedAt))
+		}
+		expectedfailure.Require(t, "studio-2", failure)
+	})
+}
+
+func TestGeneratedKeyFollowsTheClockOfTheNodes(t *testing.T) {
+	t.Parallel()
+	connected := connectToMock(t, &mockNode{answerWrite: func(write *sunreachv1.WriteRequest) *sunreachv1.WriteResponse {
+		key, nodeTime := write.GetIdempotencyKey(), time.Now().Add(-time.Hour)
+		if milliseconds, _ := strconv.ParseInt(key[:8]+key[9:13], 16, 64); time.UnixMilli(milliseconds).Sub(nodeTime) > 5*time.Minute {
+			return &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome_OUTCOME_ERROR, Error: &sunreachv1.Error{Code: "key_in_future"}}
+		}
+		return &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome_OUTCOME_OK}
+	}})
+	_, err := connected.Write(t.Context(), servertest.NewTransfer("europe:1", ""))
+	expectedfailure.Require(t, "reports5-9", err)
+}
