@@ -130,3 +130,5 @@ One file for each design decision: the problem, every option that was tried, its
 - [Bounding the state between two checkpoints](unwritten-state.md)
 - [Charging a request what it used](measured-costs.md)
 - [One lookup for the keys of all of a player's IDs](keys-of-moved-players.md)
+- [Clients probe a node before they rely on it](client-failover.md)
+- [Route discovery](route-discovery.md)

@@ -570,3 +570,47 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [market4-6: an earlier opening ended an auction before its shown `closes_at`](market4-6-reschedule-precedes-shown-close.md)
 - [replicas-1: candidates with different topologies amplified their pre-votes](replicas-1-pre-vote-storm.md)
 - [studio4-2: a chargeback took nothing from a moved player](studio4-2-receipt-names-the-old-id.md)
+- [U37: a book's depth counted orders that cannot fill](U37-depth-counts-obsolete-orders.md)
+- [U39: a leader whose own clock had missed a right step answered `key_in_future`](U39-leader-misses-a-step.md)
+- [U66: a node that is unsure of the time refuses every `buy_drop`](U66-unsure-node-refuses-buys.md)
+- [U72: on slow disks, a failed handover stops a shard's writes for seconds](U72-failed-handover-on-slow-disks.md)
+- [U73: a snapshot starts again at each change of leader](U73-snapshot-restarts.md)
+- [U76: `backup`, `audit` and a whole restore refuse in some states of a running world](U76-backup-and-restore-refusals.md)
+- [U77: receipts and finished drops stay in memory](U77-memory-only-grows.md)
+- [U78: after a start of all nodes, the search index can take minutes to load](U78-index-loads-slowly.md)
+- [U8: a control without `control_version` that is repeated through another region undoes a later one](U8-repeated-control-undoes-a-later-one.md)
+- [clients4-1: the loss of one failure domain ended every stream of a large region](clients4-1-zone-outage-stops-streams.md)
+- [clients4-3: in the Go client, ordinary writes waited behind a whole job](clients4-3-burst-behind-job.md)
+- [clients4-4: a node without the index refused the watch of an open listing during a cut](clients4-4-watch-fails-during-cut.md)
+- [clients4-5: the longest timeout made the Go client refuse every call](clients4-5-longest-timeout.md)
+- [clients4-6: waiting watches blocked a Go client's searches](clients4-6-watches-block-stream.md)
+- [clients4-7: during a cut, a stream never caught up on a reachable player](clients4-7-catch-up-restarts.md)
+- [clients6-1: one silent cell stalled the other cells' players in the HTTP clients](clients6-1-silent-cell-stalls-http-clients.md)
+- [clients6-2: a silent cell delayed or ended the event streams of all players](clients6-2-silent-cell-delays-streams.md)
+- [clients6-6: a cut between cells failed writes to shards that the Go client could reach](clients6-6-entry-node-blocks-writes-during-cell-cut.md)
+- [clients6-7: writes of the HTTP clients failed while one zone was silent](clients6-7-silent-zone-fails-http-writes.md)
+- [clients6-8: writes for a silent cell delayed a Go client's writes for a running one](clients6-8-silent-cell-delays-go-writes.md)
+- [core4-2: two nodes that had lost the leader forwarded only to each other](core4-2-two-lost-links-block-forwarding.md)
+- [core6-7: after an accepted wrong date is corrected, new UUIDv7 keys get `key_expired`](core6-7-accepted-wrong-date-expires-new-keys.md)
+- [defaults-6: a lease after pruned entries ends a stream with a needless `cursor_expired`](defaults-6-needless-cursor-expired.md)
+- [fixes7b-1: `override` and `restore --cell` wait for each other (open)](fixes7b-1-override-and-restore-wait-for-each-other.md)
+- [fixes7c-1, fixes7c-2: old nodes of a restored cell still served in two cases](fixes7c-1-old-nodes-of-a-draining-cell-serve.md)
+- [fixes7d-1: a player's ledger waited for other regions](fixes7d-1-ledger-waits-for-other-regions.md)
+- [fixes7d-2: players' ledger reads scanned the operator trail](fixes7d-2-ledger-reads-scan-the-trail.md)
+- [fixes7e-1: a bid that exceeded the limit of pending requests still lost](fixes7e-1-pending-limit-lets-a-lower-bid-win.md)
+- [fixes7e-3: before finalization, `drop cancel` waited for each cell in turn](fixes7e-3-cancel-waits-for-each-cell.md)
+- [fixes7e-4: a player cannot read a drop while its creator is unreachable](fixes7e-4-no-read-of-a-drop-without-its-creator.md)
+- [fixes7e-6: two earlier openings lengthen an auction beyond the limit (open)](fixes7e-6-reschedules-add-up.md)
+- [large-reads-1: in the HTTP clients, a burst of large reads outlasted the default timeout](large-reads-1-slow-responses.md)
+- [moves4-1: a gateway that had lost a leader of its own cell was kept](moves4-1-gateway-with-lost-link.md)
+- [moves4-2: cells that had not started made their region unreachable](moves4-2-unstarted-cells-make-region-unreachable.md)
+- [moves4-7: a gateway dropped the messages that took an alternate route](moves4-7-alternate-route-to-large-region.md)
+- [moves4-8: a move took its shard's listings out of the searches](moves4-8-move-stops-feed.md)
+- [operator6-5: two overlapping runs of one import both report each player as paid](operator6-5-overlapping-imports-both-report-payment.md)
+- [quarantine-takes-no-bypass: a cell that restarts with one lost link elects no leader](quarantine-takes-no-bypass.md)
+- [reports5-9: a device with a wrong clock could not write](reports5-9-device-clock.md)
+- [review4-5: a node without an index refused large batches of searches](review4-5-relay-message-limit.md)
+- [Retries of a large job starved](starving-retries.md)
+- [studio-2 and U80: any refused call could wait for 15 minutes](studio-2-U80-default-timeout.md)
+- [topology4-1: `remove-cell` stopped a region's searches](topology4-1-remove-cell-stops-searches.md)
+- [topology4-2: a replaced node discarded its index before its successor ran](topology4-2-replaced-node-drops-its-index.md)

@@ -14,32 +14,30 @@ import (
 )
 
 const (
-	cachedReasonCount = 1 << 16
+	cachedSubjectCount = 1 << 16
 	// maxTrailLookupCount bounds the concurrent reads of the trail for one response.
 	maxTrailLookupCount = 32
 )
 
-// suppliedReason is a reason with the subject that has supplied it.
-type suppliedReason struct{ service, reason string }
-
-func getSuppliedReason(entry *sunreachv1.LedgerEntry) suppliedReason {
-	return suppliedReason{entry.GetService(), entry.GetReason()}
+// mayHaveOperatorReason reports whether entry's reason would be an operator's if its subject is one.
+func mayHaveOperatorReason(entry *sunreachv1.LedgerEntry) bool {
+	changesSupply := entry.GetKind() == ledger.KindMint.String() || entry.GetKind() == ledger.KindSink.String()
+	return changesSupply && entry.GetReason() != "" && isByService(entry) && !hasOperatorReason(entry)
 }
 
-// findOperatorReasons returns the reasons of entries that are an operator's although they lack the mark, as all do from
-// before cluster version 4. An entry does not have its version, so the trail is asked once for each subject and reason.
-func (s *Server) findOperatorReasons(ctx context.Context, entries []*sunreachv1.LedgerEntry) (map[suppliedReason]bool, error) {
+// findOperatorSubjects returns the subjects of entries that are operators although the entries lack the mark, as all do from
+// before cluster version 4. An entry does not have its version, so the trail is asked once for each subject.
+func (s *Server) findOperatorSubjects(ctx context.Context, entries []*sunreachv1.LedgerEntry) (map[string]bool, error) {
 	if len(entries) == 0 {
 		return nil, nil
 	}
-	found, unknown := map[suppliedReason]bool{}, map[suppliedReason]*sunreachv1.LedgerEntry{}
+	found, unknown := map[string]bool{}, map[string]*sunreachv1.LedgerEntry{}
 	for _, entry := range entries {
-		changesSupply := entry.GetKind() == ledger.KindMint.String() || entry.GetKind() == ledger.KindSink.String()
-		if !changesSupply || entry.GetReason() == "" || !isByService(entry) || hasOperatorReason(entry) {
+		if !mayHaveOperatorReason(entry) {
 			continue
 		}
-		key := getSuppliedReason(entry)
-		if isOperator, isCached := s.operatorReasons.Get(key); isCached {
+		key := entry.GetService()
+		if isOperator, isCached := s.operatorSubjects.Get(key); isCached {
 			found[key] = isOperator
 		} else {
 			unknown[key] = entry
@@ -60,7 +58,7 @@ func (s *Server) findOperatorReasons(ctx context.Context, entries []*sunreachv1.
 		group.Go(func() error {
 			isOperator, err := s.isInTrail(ctx, entry)
 			if err == nil {
-				s.operatorReasons.Add(key, isOperator)
+				s.operatorSubjects.Add(key, isOperator)
 				mutex.Lock()
 				defer mutex.Unlock()
 				found[key] = isOperator

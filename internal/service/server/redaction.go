@@ -33,14 +33,14 @@ func (s *Server) redactResponse(ctx context.Context, response any) (any, error) 
 		return response, nil
 	}
 	player := principal.Subject
-	operatorReasons, err := s.findOperatorReasons(ctx, listLedgerEntries(response))
+	operatorSubjects, err := s.findOperatorSubjects(ctx, listLedgerEntries(response))
 	if err != nil {
 		return nil, err
 	}
 	if needsRedactedCopy(response, player) {
 		copied := proto.Clone(response.(proto.Message))
 		for _, entry := range listLedgerEntries(copied) {
-			entry.HasOperatorReason = entry.GetHasOperatorReason() || operatorReasons[getSuppliedReason(entry)]
+			entry.HasOperatorReason = entry.GetHasOperatorReason() || mayHaveOperatorReason(entry) && operatorSubjects[entry.GetService()]
 		}
 		if err := redactCopy(copied, player); err != nil {
 			return nil, err

@@ -1,7 +1,9 @@
 package server_test
 
 import (
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -35,6 +37,38 @@ func TestPlayerTokenReadsNoPendingRequestOfAnOperator(t *testing.T) {
 			t.Errorf("isEncoded=%v: the operator reads %s, expected every request", isEncoded, body)
 		}
 	}
+}
+
+func TestLedgerOfAPlayerTokenAsksTheTrailOnceForEachSubject(t *testing.T) {
+	var trailReadCount atomic.Int64
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(node topology.NodeID, call *rpc.Call) bool {
+		if call.Query.GetListOperatorActions() != nil {
+			trailReadCount.Add(1)
+		}
+		return servertest.AnswerOK(node, call)
+	}, Register: func(s *server.Server) { sunreachv1.RegisterHistoryServiceServer(s, rewardHistory{}) }})
+	ctx := withToken(t, world.IssueToken(t, auth.RolePlayer, namedPlayer))
+	for range 2 {
+		stream, err := sunreachv1.NewHistoryServiceClient(dial(t, world)).StreamEvents(ctx, &sunreachv1.StreamEventsRequest{Players: []string{namedPlayer}})
+		requireSuccess(t, err)
+		batch, err := stream.Recv()
+		if requireSuccess(t, err); batch.GetEntries()[7].GetReason() != "match_7" || trailReadCount.Load() != 1 {
+			t.Errorf("reason=%q after %d reads of the trail, expected match_7 after one", batch.GetEntries()[7].GetReason(), trailReadCount.Load())
+		}
+	}
+}
+
+// rewardHistory streams a game server's mints, each with its own reason.
+type rewardHistory struct {
+	sunreachv1.UnimplementedHistoryServiceServer
+}
+
+func (rewardHistory) StreamEvents(_ *sunreachv1.StreamEventsRequest, stream sunreachv1.HistoryService_StreamEventsServer) error {
+	batch := &sunreachv1.LedgerBatch{}
+	for index := range 10 {
+		batch.Entries = append(batch.Entries, &sunreachv1.LedgerEntry{Player: namedPlayer, Kind: "mint", Service: "zone-1", Reason: "match_" + strconv.Itoa(index)})
+	}
+	return stream.Send(batch)
 }
 
 // counterpartyHistory streams one entry with each counterparty.

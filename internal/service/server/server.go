@@ -117,14 +117,14 @@ type Server struct {
 	getCellTime func() time.Time
 	// announcedDrops has the IDs of the drops that checkDropVisibility has found.
 	announcedDrops sync.Map
-	// operatorReasons caches the answers of isInTrail.
-	operatorReasons *lru.Cache[suppliedReason, bool]
-	config          Config
-	grpcServer      *grpc.Server
-	httpServer      *http.Server
-	healthServer    *health.Server
-	gateway         *runtime.ServeMux
-	httpRoutes      *http.ServeMux
+	// operatorSubjects caches the answers of isInTrail.
+	operatorSubjects *lru.Cache[string, bool]
+	config           Config
+	grpcServer       *grpc.Server
+	httpServer       *http.Server
+	healthServer     *health.Server
+	gateway          *runtime.ServeMux
+	httpRoutes       *http.ServeMux
 	// localConnection carries the gateway's calls to the gRPC handlers.
 	localConnection *localConnection
 	framedStreams   framedStreams
@@ -176,7 +176,7 @@ func New(config Config) *Server {
 		return region
 	})
 	s.forwarding.handle, s.heldStreams.handle, s.sharedAnswers.handle = s.submitCalls, s.releaseLateStreams, completeByStream
-	s.operatorReasons, _ = lru.New[suppliedReason, bool](cachedReasonCount) // It fails only for a size that is not positive.
+	s.operatorSubjects, _ = lru.New[string, bool](cachedSubjectCount) // It fails only for a size that is not positive.
 	s.AnnounceStalledNodes(nil)
 	s.framedStreams.open = map[net.Conn]struct{}{}
 	s.openCalls.calls = map[*openCall]struct{}{}
