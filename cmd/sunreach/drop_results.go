@@ -153,14 +153,14 @@ func checkSalesFinal(drop *sunreachv1.Drop, page *sunreachv1.DropWinnerPage) err
 	return nil
 }
 
-// reverseSale follows the winner's moves.
-func (c *dropReverseCommand) reverseSale(ctx context.Context, session *client.Session, winner *sunreachv1.DropWinner) (*sunreachv1.WriteResponse, error) {
+// reverseSale follows the winner's moves, and reports whether there was one.
+func (c *dropReverseCommand) reverseSale(ctx context.Context, session *client.Session, winner *sunreachv1.DropWinner) (response *sunreachv1.WriteResponse, hasMoved bool, err error) {
 	for player := winner.GetPlayer(); ; {
-		response, err := session.Write(ctx, &sunreachv1.WriteRequest{Player: player, Operation: &sunreachv1.WriteRequest_ReverseDropSale{
+		response, err = session.Write(ctx, &sunreachv1.WriteRequest{Player: player, Operation: &sunreachv1.WriteRequest_ReverseDropSale{
 			ReverseDropSale: &sunreachv1.ReverseDropSale{DropId: c.Drop, Serial: winner.GetSerial()},
 		}})
 		if response.GetError().GetCode() != command.CodePlayerMoved.String() {
-			return response, err
+			return response, player != winner.GetPlayer(), err
 		}
 		player = response.GetError().GetPlayer()
 	}
@@ -170,18 +170,22 @@ func (c *dropReverseCommand) reverseSales(ctx context.Context, session *client.S
 	var group errgroup.Group
 	var mutex sync.Mutex
 	var reversedCount, earlierCount, missingCount int
+	unconfirmedSerials := map[uint64]bool{}
 	group.SetLimit(maxConcurrentReversalCount)
 	for _, winner := range winners {
 		group.Go(func() (err error) {
 			code := command.CodeSaleNotFound.String()
 			var response *sunreachv1.WriteResponse
+			var hasMoved bool
 			if !winner.GetReversed() {
-				response, err = c.reverseSale(ctx, session, winner)
+				response, hasMoved, err = c.reverseSale(ctx, session, winner)
 				code = response.GetError().GetCode()
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			switch {
+			case code == command.CodeSaleNotFound.String() && hasMoved:
+				unconfirmedSerials[winner.GetSerial()] = true
 			case code == command.CodeSaleNotFound.String():
 				earlierCount++
 			case code == command.CodeInsufficientItems.String():
@@ -199,6 +203,32 @@ func (c *dropReverseCommand) reverseSales(ctx context.Context, session *client.S
 		})
 	}
 	err := group.Wait()
+	if len(unconfirmedSerials) > 0 {
+		confirmedCount, confirmationErr := c.confirmReversals(ctx, session, unconfirmedSerials)
+		earlierCount, err = earlierCount+confirmedCount, errors.Join(err, confirmationErr)
+	}
 	fmt.Fprintf(standardOutput, "Of %d sales, %d were reversed now and %d earlier; %d buyers no longer have their copy.\n", len(winners), reversedCount, earlierCount, missingCount)
 	return err
+}
+
+// confirmReversals returns how many of the sales of serials are reversed, with an error unless all are. A moved buyer's
+// sale_not_found does not tell: before format.Version5 the current ID does not look for the sales of earlier ones.
+func (c *dropReverseCommand) confirmReversals(ctx context.Context, session *client.Session, serials map[uint64]bool) (confirmedCount int, err error) {
+	page, err := session.ListDropWinners(ctx, c.Drop)
+	if err = errors.Join(err, checkWinnersComplete(page)); err != nil {
+		return 0, err
+	}
+	for _, winner := range page.GetWinners() {
+		switch {
+		case !serials[winner.GetSerial()]:
+		case winner.GetReversed():
+			confirmedCount++
+		default:
+			fmt.Fprintf(standardOutput, "Not reversed: %s paid %d for serial %d, and has moved.\n", winner.GetPlayer(), winner.GetPrice(), winner.GetSerial())
+		}
+	}
+	if confirmedCount < len(serials) {
+		err = fmt.Errorf("%d sales to buyers who have moved need cluster version 5; run `sunreach upgrade finalize`, and repeat the command", len(serials)-confirmedCount)
+	}
+	return confirmedCount, err
 }

@@ -8,7 +8,10 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/clients/profile"
+	"github.com/sulvane/sunreach/internal/lab/cluster"
+	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
 )
 
 func TestPlayerCannotReadAnUnannouncedDrop(t *testing.T) {
@@ -145,5 +148,24 @@ func TestReversalFollowsAMovedBuyerAndNamesAnErasedOne(t *testing.T) {
 	}
 	if output = sunreach.runCommand("player show europe:904"); strings.Contains(output, "sunblade") || !strings.Contains(output, `"7"`) {
 		t.Errorf("the moved buyer has %s after the reversal, expected 7 gold and no sunblade", output)
+	}
+}
+
+func TestReversalBeforeFinalizationReportsAMovedBuyer(t *testing.T) {
+	t.Parallel()
+	sunreach := newShell(t)
+	clustertest.Start(t, cluster.Config{
+		Directory: filepath.Join(sunreach.directory, defaultWorldDirectory), Executable: sunreach.executable,
+		ClusterVersion: format.Version4, Regions: []cluster.Region{{Name: "europe"}},
+	})
+	game := connectFixtureClient(sunreach, defaultWorldDirectory)
+	id := fmt.Sprint(sunreach.readDrop(game, "drop create sunblade --stock 1 --price 7").GetDropId())
+	sunreach.runCommand("player grant europe:901 gold=7")
+	game.requireWrite("", "europe:901", "buy_drop {drop_id: %s}", id)
+	sunreach.runCommand("player move europe:901 europe:902")
+	sunreach.expectFailure("drop reverse "+id, "Not reversed: europe:901")
+	sunreach.runCommand("upgrade finalize")
+	if output := sunreach.runCommand("drop reverse " + id); !strings.Contains(output, "1 were reversed now and 0 earlier") {
+		t.Errorf("drop reverse printed %q after the finalization", output)
 	}
 }
