@@ -35,6 +35,25 @@ func TestClosingAnIDCancelsItsTrades(t *testing.T) {
 	}
 }
 
+func TestClosingAnIDCancelsATradeThatPrecedesItsCreation(t *testing.T) {
+	for _, version := range []format.Version{format.Version4, format.Latest} {
+		for _, closing := range []string{erase, fmt.Sprintf(moveFormat, "south:1")} {
+			w := economytest.NewCheckedWorldAt(t, version)
+			opener, invited := w.AddPlayer(0, 2), "west:1"
+			tradeID := w.RequireWrite("ok", opener, openTradeFormat, invited).Reference
+			w.FinalizeVersion(format.Latest)
+			w.RequireWrite("ok", opener, "cancel_trade {trade_id: %d}", w.RequireWrite("ok", opener, openTradeFormat, invited).Reference)
+			w.RequireReload()
+			economytest.RequireEqual(t, "code of a read before the creation", getReadCode(w, "get_player", invited), "player_not_found")
+			w.MintAsset(invited, "gold", 1)
+			economytest.RequireEqual(t, "invitation count", len(w.SendQuery("list_trade_invitations {player: %q}", invited).GetTradeInvitationPage().GetInvitations()), 1)
+			w.RequireWrite("ok", invited, "%s", closing)
+			w.RequireTradeState(tradeID, "cancelled")
+			w.RequireAssets(opener, "gold=2")
+		}
+	}
+}
+
 func TestTradeThatCommitsDuringAnErasureReturnsTheOffer(t *testing.T) {
 	w := economytest.NewCheckedWorld(t)
 	opener, invited := w.AddPlayer(0, 1), w.AddPlayer(economytest.WestShard, 1)

@@ -150,9 +150,14 @@ func (h *Holdings) AddToIndex(owner *Player, index Index, id uint64) {
 		h.idSets.Put(h.editIndex(owner, index), id)
 		return
 	}
-	ids := h.getIndex(owner, index)
+	h.AddToSparseIndex(owner.Key, index, id)
+}
+
+// AddToSparseIndex is AddToIndex for an index above IndexSerials. The player of account need not exist yet.
+func (h *Holdings) AddToSparseIndex(account uint64, index Index, id uint64) {
+	ids, _ := h.sparseIndexes[index].Get(account)
 	h.idSets.Put(&ids, id)
-	h.sparseIndexes[index].Set(owner.Key, ids)
+	h.sparseIndexes[index].Set(account, ids)
 }
 
 // RemoveFromIndex reverses AddToIndex.
@@ -161,11 +166,16 @@ func (h *Holdings) RemoveFromIndex(owner *Player, index Index, id uint64) {
 		h.idSets.Delete(h.editIndex(owner, index), id)
 		return
 	}
-	ids := h.getIndex(owner, index)
+	h.RemoveFromSparseIndex(owner.Key, index, id)
+}
+
+// RemoveFromSparseIndex reverses AddToSparseIndex.
+func (h *Holdings) RemoveFromSparseIndex(account uint64, index Index, id uint64) {
+	ids, _ := h.sparseIndexes[index].Get(account)
 	if h.idSets.Delete(&ids, id); ids.Len() == 0 {
-		h.sparseIndexes[index].Delete(owner.Key)
+		h.sparseIndexes[index].Delete(account)
 	} else {
-		h.sparseIndexes[index].Set(owner.Key, ids)
+		h.sparseIndexes[index].Set(account, ids)
 	}
 }
 

@@ -27,6 +27,7 @@ type untilVersion4 struct {
 	// LimitsMovedMail applies the mailbox's limit again to the mail that follows a move.
 	LimitsMovedMail bool
 	// KeepsTradesOfClosedIDs leaves a trade open whose counterparty has moved or been erased, and sinks an unpaid offer to an erased one.
+	// It stores no invitation for a counterparty that does not exist yet.
 	KeepsTradesOfClosedIDs bool
 	// StartsDurationsAtLowerBound counts the duration of a trade or a mail from the shard's time, however far that may lag.
 	StartsDurationsAtLowerBound bool

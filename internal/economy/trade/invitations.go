@@ -40,7 +40,7 @@ func (s *Set) sendInvitation(target *row, state State) {
 	})
 }
 
-// applyInvitation ignores an unknown counterparty, and the end of a trade whose opening has left no record.
+// applyInvitation ignores the end of a trade whose opening has left no record.
 func (s *Set) applyInvitation(notice *message.Notice) error {
 	if notice.Arguments.Unsigned == invitationIsDeclined {
 		s.cancelDeclinedTrade(notice.Target)
@@ -52,27 +52,27 @@ func (s *Set) applyInvitation(notice *message.Notice) error {
 	switch known, isClosed := s.invitations.Find(notice.Target), s.Holdings.GetAccount(party).IsClosed(); {
 	case state == StateOpen && known != nil && !isClosed: // ReportInvitations has repeated it.
 		return decoder.Err()
-	case state == StateOpen && party != nil && !isClosed:
-		s.invitations.Insert(notice.Target).Value = Invitation{opener, hlc.Timestamp(notice.Arguments.Signed), party.Key}
-		s.Holdings.AddToIndex(party, holdings.IndexInvitations, notice.Target)
+	case state == StateOpen && !isClosed && (party != nil || !s.Superseded.KeepsTradesOfClosedIDs): // The party may be created later.
+		s.invitations.Insert(notice.Target).Value = Invitation{opener, hlc.Timestamp(notice.Arguments.Signed), notice.Player.Account}
+		s.Holdings.AddToSparseIndex(notice.Player.Account, holdings.IndexInvitations, notice.Target)
 	case state == StateOpen && party != nil && !s.Superseded.KeepsTradesOfClosedIDs:
 		if s.sendDeclination(notice.Target, opener); known != nil {
-			s.removeInvitation(party, known)
+			s.removeInvitation(known)
 		}
 		return decoder.Err()
 	case known != nil:
-		s.removeInvitation(party, known)
+		s.removeInvitation(known)
 	default:
 		return decoder.Err()
 	}
-	if event := invitationEvents[state]; event != "" {
+	if event := invitationEvents[state]; event != "" && party != nil {
 		s.Holdings.Notify(party, event, notice.Target, opener)
 	}
 	return decoder.Err()
 }
 
-func (s *Set) removeInvitation(party *holdings.Player, invitation *records.Row[Invitation]) {
-	s.Holdings.RemoveFromIndex(party, holdings.IndexInvitations, invitation.Key)
+func (s *Set) removeInvitation(invitation *records.Row[Invitation]) {
+	s.Holdings.RemoveFromSparseIndex(invitation.Value.account, holdings.IndexInvitations, invitation.Key)
 	s.invitations.Remove(invitation)
 }
 
@@ -85,7 +85,7 @@ func (s *Set) DeclineInvitations(party *holdings.Player, maxCount int) int {
 	for _, tradeID := range tradeIDs {
 		invitation := s.invitations.Find(tradeID)
 		s.sendDeclination(tradeID, invitation.Value.Opener)
-		s.removeInvitation(party, invitation)
+		s.removeInvitation(invitation)
 	}
 	return len(tradeIDs)
 }
@@ -116,5 +116,5 @@ func appendInvitation(buffer []byte, source *records.Row[Invitation]) []byte {
 
 func (s *Set) loadInvitation(decoder *wire.Decoder, target *records.Row[Invitation]) {
 	target.Value = Invitation{command.ReadPlayer(decoder), hlc.Timestamp(decoder.ReadUvarint()), decoder.ReadUvarint()}
-	s.Holdings.AddToIndex(s.Holdings.FindLoadedPlayer(decoder, target.Value.account), holdings.IndexInvitations, target.Key)
+	s.Holdings.AddToSparseIndex(target.Value.account, holdings.IndexInvitations, target.Key)
 }
