@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/economytest"
@@ -159,8 +160,17 @@ func TestAbandonmentUnderAnEarlierIDIsFinal(t *testing.T) {
 		economytest.RequireEqual(t, "result", w.RequireProbedWrite("ok", ana, "executed", "abandon_key {}"), expected)
 		w.RequireProbedWrite("player_moved", ana, "unused", "abandon_key {}")
 		w.RequireProbedWrite("key_abandoned", "south:1", "unused", mintGems)
+		w.RequireProbedWrite("player_moved", ana, "unrecorded", mintGems)
+		w.RequireProbedWrite("player_moved", ana, "retried", mintGems)
+		retried := w.RequireProbedWrite("ok", "south:1", "retried", mintGems)
 		w.RequireProbedWrite("ok", "south:1", w.NewKey(), erase)
+		w.RequireProbedWrite("player_erased", ana, "unrecorded", "abandon_key {}")
+		if version == format.Version4 { // No read names the successor of an erased ID.
+			w.RequireProbedWrite("player_erased", ana, "retried", "abandon_key {}")
+			w.FinalizeVersion(format.Latest)
+		}
 		w.RequireProbedWrite("player_moved", ana, "unused", "abandon_key {}")
+		economytest.RequireEqual(t, "result after the erasure", w.RequireProbedWrite("ok", ana, "retried", "abandon_key {}"), retried)
 	}
 }
 
@@ -188,6 +198,21 @@ func TestRetryUnderTheNewIDOfAPendingMoveIsRefused(t *testing.T) {
 		economytest.RequireEqual(t, "result of key "+key, w.RequireProbedWrite("ok", newID, key, "%s", text), results[key])
 	}
 	w.RequireAssets(newID, "gold=4 gems=100")
+}
+
+func TestRetryUnderTheNewIDOfAMoveThatIsPendingAtTheFinalizationIsRefused(t *testing.T) {
+	w := economytest.NewCheckedWorldAt(t, format.Version4)
+	ana := w.AddPlayer(0, 10)
+	w.RequireProbedWrite("ok", ana, "mint", mintGems)
+	w.IsolateRegion(1, false)
+	w.RequireProbedWrite("pending", ana, "move", moveFormat, "west:1")
+	w.FinalizeVersion(format.Latest)
+	var failure error
+	if code := w.RunRedirectedWrite(economytest.KeyedWrite{Player: "west:1", Key: "mint", Text: mintGems}).Code; code.Outcome() != command.OutcomeRefused {
+		failure = fmt.Errorf("the retry under the new ID has code=%s, expected a refusal", code)
+	}
+	w.HealNetwork()
+	expectedfailure.Require(t, "fixes7e-7", failure)
 }
 
 func TestAnnouncementWithoutAMoveBlocksNothing(t *testing.T) {

@@ -43,7 +43,7 @@ func (r callRouter) CompleteCall(call *rpc.Call) {
 		r.ResumeCall(call)
 	case call.Receiver != nil:
 		call.Receiver.Complete([]*rpc.Call{call})
-	case keyprobe.SuspendCall(call, r.w.Layout, r, 0):
+	case keyprobe.SuspendCall(call, r.w.Layout, r.w.Shards[0].Leader.State.GetVersion(), r, 0):
 	case keyprobe.ReviseCall(call, r.w.Layout):
 		r.ResumeCall(call)
 	}

@@ -1,9 +1,12 @@
 package keyprobe
 
 import (
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/inheritance"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
+	"github.com/sulvane/sunreach/internal/translation/queries"
 )
 
 // After a service's abandon_key has answered with a rejection, no write executes under the key. A closed ID cannot
@@ -11,7 +14,8 @@ import (
 
 func isAbandonmentStep(call *rpc.Call) bool {
 	code := call.Result.Code
-	return (code == command.CodePlayerMoved && !call.HasCurrentPlayer || code == command.CodeKeyAbandoned && call.MovedResult != nil) &&
+	isClosed := code == command.CodePlayerMoved || code == command.CodePlayerErased && call.MovedResult != nil
+	return (isClosed && !call.HasCurrentPlayer || code == command.CodeKeyAbandoned && call.MovedResult != nil) &&
 		call.Header.Operation == command.OperationAbandonKey && len(call.ProbeStack) == 0
 }
 
@@ -29,27 +33,50 @@ func (p probe) followAbandonment() {
 	default:
 		// The result does not serve here, because format.Version4 can name a wrong ID in it.
 		p.readSuccessor(abandonment.Player, func(successor topology.PlayerID, step *rpc.Call) {
-			if successor.Account == 0 {
-				p.handleMissingSuccessor(step)
-				return
+			switch {
+			case successor.Account != 0:
+				p.forwardAbandonment(abandonment, successor)
+			case step.Response.GetError().GetCode() == command.CodePlayerErased.String():
+				p.followErasedID(abandonment)
+			default:
+				call.HasCurrentPlayer = true
+				p.refuseCall(step.Result)
 			}
-			if call.MovedResult == nil {
-				call.MovedResult = new(call.Result)
-				call.MovedResult.SetNamedPlayer(successor, true)
-			}
-			abandonment.SetKey(successor, string(call.IdempotencyKey))
-			abandonment.Inheritance, abandonment.KeyProbe = nil, 0
-			call.Shard = p.layout.GetShardMap().GetPlayerShard(successor)
-			p.resumeWrite(abandonment)
 		})
 	}
 }
 
-// handleMissingSuccessor refuses the call unless step has found the player erased, so that no ID executes anything.
-func (p probe) handleMissingSuccessor(step *rpc.Call) {
-	if p.call.HasCurrentPlayer = true; step.Response.GetError().GetCode() == command.CodePlayerErased.String() {
-		p.router.CompleteCall(p.call)
-	} else {
-		p.refuseCall(step.Result)
+func (p probe) forwardAbandonment(abandonment *command.Command, successor topology.PlayerID) {
+	call := p.call
+	if call.MovedResult == nil {
+		call.MovedResult = new(call.Result)
+		call.MovedResult.SetNamedPlayer(successor, true)
 	}
+	abandonment.SetKey(successor, string(call.IdempotencyKey))
+	abandonment.Inheritance, abandonment.KeyProbe = nil, 0
+	call.Shard = p.layout.GetShardMap().GetPlayerShard(successor)
+	p.resumeWrite(abandonment)
+}
+
+// followErasedID continues past an erased ID, because a later one may have executed the write. Only the
+// inheritance.Report of format.Version5 names its successor. Without one, the answer is player_erased.
+func (p probe) followErasedID(abandonment *command.Command) {
+	completeAsErased := func() {
+		if p.call.HasCurrentPlayer = true; p.call.Result.Code != command.CodePlayerErased {
+			p.call.SetFailure(command.CodePlayerErased)
+		}
+		p.router.CompleteCall(p.call)
+	}
+	if p.version < format.Version5 {
+		completeAsErased()
+		return
+	}
+	query := queries.InheritanceQuery{Key: string(p.call.IdempotencyKey)}
+	p.readReports(query, []topology.PlayerID{abandonment.Player}, func(reports []inheritance.Report) {
+		if successor := reports[0].Successor; successor.Account != 0 {
+			p.forwardAbandonment(abandonment, successor)
+		} else {
+			completeAsErased()
+		}
+	})
 }

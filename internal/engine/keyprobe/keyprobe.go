@@ -6,6 +6,7 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
@@ -20,14 +21,15 @@ type Router interface {
 
 // probe has a suspended call.
 type probe struct {
-	router Router
-	layout topology.Layout
-	call   *rpc.Call
+	router  Router
+	layout  topology.Layout
+	version format.Version
+	call    *rpc.Call
 }
 
 // SuspendCall takes a submitted call that has a Result. If the answer needs other IDs, it returns
 // true, and passes the call to router again once it has asked them.
-func SuspendCall(call *rpc.Call, layout topology.Layout, router Router, now time.Duration) bool {
+func SuspendCall(call *rpc.Call, layout topology.Layout, version format.Version, router Router, now time.Duration) bool {
 	var start func(probe)
 	switch step := call.Result.GetProbeStep(); {
 	case step == command.ProbeStepInheritance:
@@ -44,7 +46,7 @@ func SuspendCall(call *rpc.Call, layout topology.Layout, router Router, now time
 		return false
 	}
 	call.EnterStage(rpc.StageRemoteShard, now)
-	start(probe{router, layout, call})
+	start(probe{router, layout, version, call})
 	return true
 }
 
@@ -108,13 +110,14 @@ func (p probe) resumeWrite(write *command.Command) {
 }
 
 // announceMove lets the new ID's shard commit an announcement before the move can become pending.
+// It omits MayUseDiskReserve: a nearly full cell would not take the inventory, and neither ID could be read until it has space.
 func (p probe) announceMove() {
 	move := p.decodeWrite()
 	if move == nil {
 		return
 	}
 	announcement := command.Command{Operation: move.Operation, Caller: move.Caller, Counterparty: move.Player, KeyProbe: command.MoveIsAnnouncement}
-	announcement.Player, announcement.Key, announcement.MayUseDiskReserve = move.Counterparty, move.Key, move.MayUseDiskReserve
+	announcement.Player, announcement.Key = move.Counterparty, move.Key
 	p.submitCall(announcement.Player, &rpc.Call{Command: announcement.Append(nil)}, func(step *rpc.Call) {
 		if step.Result.Code != command.CodeOK {
 			p.refuseCall(step.Result)

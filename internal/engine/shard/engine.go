@@ -187,7 +187,7 @@ func (e *Engine) reviseCall(call *rpc.Call) bool {
 }
 
 func (e *Engine) suspendCall(call *rpc.Call) bool {
-	return keyprobe.SuspendCall(call, e.node.World.Regions, e.router, e.node.Now)
+	return keyprobe.SuspendCall(call, e.node.World.Regions, e.node.World.GetClusterVersion(), e.router, e.node.Now)
 }
 
 // Flush ends a cycle: it proposes, replicates, applies, answers and sends.

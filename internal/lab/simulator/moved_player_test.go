@@ -104,3 +104,30 @@ func TestCellWithNearlyFullDisksServesAnyWriteOfAnOperator(t *testing.T) {
 		}
 	})
 }
+
+func TestMoveIntoACellWithNearlyFullDisksIsRefused(t *testing.T) {
+	t.Parallel()
+	reportFailures(t, runCaseVariantAt(format.Latest, 0, func(s *script) {
+		for _, member := range s.machines {
+			member.isDiskNearlyFull = member.region == 1
+		}
+		s.runFor(time.Second)
+		for _, isOperator := range []bool{false, true} {
+			var move command.Command
+			request := s.newRequest(s.sender, `move_player{new_player:%q}`, s.world.Regions.FormatPlayer(topology.PlayerID{Region: 1, Account: 7000}))
+			owner, encoded := s.encodeWrite(request)
+			s.requireNoError(move.Decode(encoded))
+			move.MayUseDiskReserve = isOperator
+			var code command.Code
+			call := &rpc.Call{Shard: owner, Command: move.Append(nil), IdempotencyKey: []byte(request.GetIdempotencyKey())}
+			s.sendCall(s.getCell()[0], call, func(call *rpc.Call) { code = call.Result.Code })
+			if s.runFor(3 * time.Second); code != command.CodeOverloaded {
+				s.failRun("move_player with is_operator=%t has code=%s, expected overloaded", isOperator, code)
+			}
+		}
+		s.requireGold(s.sender, 1000)
+		for _, member := range s.machines {
+			member.isDiskNearlyFull = false
+		}
+	}))
+}
