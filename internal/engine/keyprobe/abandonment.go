@@ -1,7 +1,6 @@
 package keyprobe
 
 import (
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/inheritance"
@@ -67,7 +66,7 @@ func (p probe) followErasedID(abandonment *command.Command) {
 		}
 		p.router.CompleteCall(p.call)
 	}
-	if p.version < format.Version5 {
+	if p.lacksReports() {
 		completeAsErased()
 		return
 	}

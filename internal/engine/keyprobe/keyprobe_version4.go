@@ -3,6 +3,7 @@ package keyprobe
 import (
 	"slices"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
@@ -53,3 +54,6 @@ func findReturnIndex(call *rpc.Call) int {
 	}
 	return -1
 }
+
+// lacksReports reports whether a node may run a binary that does not answer a queries.InheritanceQuery.
+func (p probe) lacksReports() bool { return p.version < format.Version5 }

@@ -1,10 +1,12 @@
 package simulator
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -128,6 +130,35 @@ func TestMoveIntoACellWithNearlyFullDisksIsRefused(t *testing.T) {
 		s.requireGold(s.sender, 1000)
 		for _, member := range s.machines {
 			member.isDiskNearlyFull = false
+		}
+	}))
+}
+
+// A move of format.Version4 has no announcement that the cell could refuse.
+func TestUnannouncedMoveIntoACellWithNearlyFullDisksLeavesAnIDReadable(t *testing.T) {
+	t.Parallel()
+	reportFailures(t, runCaseVariantAt(format.Version4, 0, func(s *script) {
+		for _, member := range s.machines {
+			member.isDiskNearlyFull = member.region == 1
+		}
+		s.runFor(time.Second)
+		newID := s.world.Regions.FormatPlayer(topology.PlayerID{Region: 1, Account: 7000})
+		s.beginAttempt(write{request: s.newRequest(s.sender, `move_player{new_player:%q}`, newID), entry: s.getCell()[0], acceptsRefusal: true})
+		s.runFor(5 * time.Second)
+		isReadable := func(player string) bool {
+			_, response := s.executeRead(s.getShard(player), &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPlayer{GetPlayer: &sunreachv1.GetPlayerRequest{Player: player}}})
+			return response.GetPlayer() != nil
+		}
+		var failure error
+		if !isReadable(s.sender) && !isReadable(newID) {
+			failure = fmt.Errorf("neither player=%s nor new_player=%s can be read", s.sender, newID)
+		}
+		expectedfailure.Require(t, "fixes7b-3", failure)
+		for _, member := range s.machines {
+			member.isDiskNearlyFull = false
+		}
+		if s.runFor(10 * time.Second); !isReadable(newID) {
+			s.failRun("new_player=%s cannot be read although its cell has space", newID)
 		}
 	}))
 }

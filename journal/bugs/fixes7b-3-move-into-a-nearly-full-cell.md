@@ -1,4 +1,4 @@
-# fixes7b: a move into a nearly full cell left the player unreadable
+# fixes7b-3: a move into a nearly full cell left the player unreadable
 
 - **Found by** a tester, a model, on real processes.
 - **Symptom.** `move_player` answered `ok`, and neither ID could be read until the cell had space.
@@ -6,4 +6,5 @@
 - **Fix.** An announcement never uses the reserve, so every such move is `overloaded` and the player stays as it was.
 - **Test.** `TestMoveIntoACellWithNearlyFullDisksIsRefused`.
 - **Cost.** An operator cannot move a player to a new ID in such a cell.
-- **Left.** A move still waits for space before version 5, and if the disks fill after its announcement.
+- **Left.** A move still waits for space before version 5, and if the disks fill after its announcement. `TestUnannouncedMoveIntoACellWithNearlyFullDisksLeavesAnIDReadable` is expected to fail.
+  Letting the inventory pass a paused lane would use the reserve without a bound, and was not tried.
