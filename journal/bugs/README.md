@@ -614,3 +614,4 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [studio-2 and U80: any refused call could wait for 15 minutes](studio-2-U80-default-timeout.md)
 - [topology4-1: `remove-cell` stopped a region's searches](topology4-1-remove-cell-stops-searches.md)
 - [topology4-2: a replaced node discarded its index before its successor ran](topology4-2-replaced-node-drops-its-index.md)
+- [fixes7d-3: a mass expiry of listings delays a drop's auctions (open)](fixes7d-3-listing-expiry-delays-drop-auctions.md)

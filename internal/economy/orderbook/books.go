@@ -24,9 +24,6 @@ type restingOrder struct {
 	deadline  opentime.Time
 	// previous and next are in the order's level. They are not stored, and nor is timer.
 	previous, next, timer flat.Handle
-	// previousOfPlayer and nextOfPlayer link the orders of one player. They are not stored, and nor is isFrozen.
-	previousOfPlayer, nextOfPlayer flat.Handle
-	isFrozen                       bool
 }
 
 // restingRow is keyed by a sequence number of the shard, so loading the rows in key order restores their time priority.
@@ -34,7 +31,6 @@ type restingRow = records.Row[restingOrder]
 
 // Level is the orders of one side of a book at one price.
 type Level struct {
-	// Quantity and OrderCount omit the orders of frozen players, which cannot fill.
 	Quantity   int64
 	OrderCount uint32
 	// first is the earliest order, and last the latest.
@@ -61,13 +57,12 @@ type Books struct {
 	hooks Hooks
 
 	resting records.Table[restingOrder]
-	// restingByID, latestByPlayer, sides, levels and deadlines are indexes of resting. A side without orders is absent.
-	restingByID    flat.Map[uint64, flat.Handle]
-	latestByPlayer flat.Map[topology.PlayerID, flat.Handle]
-	sides          flat.Map[side, flat.Vector]
-	levels         flat.Pool[int64, Level]
-	deadlines      flat.TimerHeap
-	expiry         apply.SharedTimer
+	// restingByID, sides, levels and deadlines are indexes of resting. A side without orders is absent.
+	restingByID flat.Map[uint64, flat.Handle]
+	sides       flat.Map[side, flat.Vector]
+	levels      flat.Pool[int64, Level]
+	deadlines   flat.TimerHeap
+	expiry      apply.SharedTimer
 
 	queue queue
 	// workBudget is what the current entry may still spend on matching.
@@ -122,7 +117,6 @@ func (b *Books) indexResting(target *restingRow) {
 	}
 	level.last, level.Quantity, level.OrderCount = handle, level.Quantity+order.remaining, level.OrderCount+1
 	b.restingByID.Set(order.id, handle)
-	b.linkToPlayer(target)
 	order.timer = b.deadlines.Add(flat.Timer{Deadline: hlc.Timestamp(order.deadline), ID: order.id})
 }
 
@@ -134,13 +128,10 @@ func (b *Books) takeUnits(target *restingRow, quantity int64, recipient topology
 	b.Holdings.Move(order.getPosition(), holdings.InMessage(recipient), &escrow, nil)
 	levels, _ := b.sides.Get(own)
 	level := b.levels.Get(levels, own.getRank(order.UnitPrice))
-	if order.remaining -= quantity; !order.isFrozen {
-		level.Quantity -= quantity
-	}
-	if order.remaining > 0 {
+	if level.Quantity, order.remaining = level.Quantity-quantity, order.remaining-quantity; order.remaining > 0 {
 		return escrow
 	}
-	if b.unlinkOrder(level, order); level.first == 0 {
+	if b.unlinkOrder(level, order); level.OrderCount == 0 {
 		if b.levels.Delete(&levels, own.getRank(order.UnitPrice)); levels.Len() == 0 {
 			b.sides.Delete(own)
 		} else {
@@ -148,7 +139,6 @@ func (b *Books) takeUnits(target *restingRow, quantity int64, recipient topology
 		}
 	}
 	b.restingByID.Delete(order.id)
-	b.unlinkFromPlayer(order)
 	b.deadlines.Remove(order.timer)
 	b.resting.Remove(target)
 	return escrow
@@ -162,9 +152,7 @@ func (b *Books) unlinkOrder(level *Level, order *restingOrder) {
 	if order.next != 0 {
 		backward = &b.resting.GetRow(order.next).Value.previous
 	}
-	if *forward, *backward = order.next, order.previous; !order.isFrozen {
-		level.OrderCount--
-	}
+	*forward, *backward, level.OrderCount = order.next, order.previous, level.OrderCount-1
 }
 
 func (b *Books) findResting(id uint64) *restingRow {
@@ -202,7 +190,7 @@ func (b *Books) decideCancel(request *message.Request) command.Result {
 	return command.Passed
 }
 
-// ScheduleExpiry follows each entry.
+// ScheduleExpiry follows each entry, and the loading of the records.
 func (b *Books) ScheduleExpiry() { b.ScheduleEarliest(&b.expiry, apply.TimerOrderExpiry, &b.deadlines) }
 
 // expireEarliest handles apply.TimerOrderExpiry.
@@ -214,7 +202,6 @@ func (b *Books) expireEarliest(uint64) {
 }
 
 // VisitLevels visits the buy or the sell orders of a book, the best price first, until visit returns false.
-// A level that has only orders of frozen players has an OrderCount of zero.
 func (b *Books) VisitLevels(market prices.Market, isSell bool, visit func(unitPrice int64, level *Level) bool) {
 	visited := side{market, isSell}
 	levels, _ := b.sides.Get(visited)

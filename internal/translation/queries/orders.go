@@ -86,9 +86,6 @@ func (r *Reader) buildLevels(market prices.Market, isSell bool, maxCount int) []
 	storage := make([]sunreachv1.PriceLevel, min(maxCount, r.Books.CountLevels(market, isSell)))
 	levels := make([]*sunreachv1.PriceLevel, 0, len(storage))
 	r.Books.VisitLevels(market, isSell, func(unitPrice int64, level *orderbook.Level) bool {
-		if level.OrderCount == 0 {
-			return true
-		}
 		built := &storage[len(levels)]
 		built.UnitPrice, built.Quantity, built.OrderCount, levels = unitPrice, level.Quantity, level.OrderCount, append(levels, built)
 		return len(levels) < len(storage)
