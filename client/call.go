@@ -109,7 +109,6 @@ type callState struct {
 	// untrustedToken is the request's own token in a shared session. It may be
 	// forged, and the node echoes it, so its elements must not enter the session.
 	untrustedToken *token.Token
-	isLeaderboard  bool
 	// assetNameCache is set for a get_player whose stacks the client unpacks, and assetNames if its request has their checksum.
 	assetNameCache *assetNameCache
 	assetNames     *assetNames
@@ -224,7 +223,7 @@ func (call *Call) decodeResponse(data []byte) {
 		consistencyToken, err = call.decodeReadResponse(data)
 	}
 	if err == nil && consistencyToken != "" && call.Session != nil {
-		err = call.Session.observeToken(consistencyToken, call.untrustedToken, call.isLeaderboard)
+		err = call.Session.observeToken(consistencyToken, call.untrustedToken)
 	}
 	if err != nil {
 		call.setFailure(sunreachv1.Outcome_OUTCOME_UNKNOWN, codeUnknown, "decode response: "+err.Error())

@@ -83,7 +83,9 @@ func (call *Call) appendSessionToken() {
 	case *sunreachv1.ReadRequest_WatchListing:
 		fields, requestToken = watchTokenFields, query.WatchListing.GetConsistencyToken()
 	case *sunreachv1.ReadRequest_GetLeaderboard:
-		fields, requestToken, call.isLeaderboard = leaderboardTokenFields, query.GetLeaderboard.GetConsistencyToken(), true
+		// A leaderboard gets only the request's own token.
+		call.mergeRequestToken(query.GetLeaderboard.GetConsistencyToken())
+		return
 	default:
 		return
 	}
@@ -106,7 +108,6 @@ func findTokenFields[Query proto.Message](name protoreflect.Name) tokenFields {
 var (
 	searchTokenFields       = findTokenFields[*sunreachv1.SearchListingsRequest]("search_listings")
 	priceHistoryTokenFields = findTokenFields[*sunreachv1.GetPriceHistoryRequest]("get_price_history")
-	leaderboardTokenFields  = findTokenFields[*sunreachv1.GetLeaderboardRequest]("get_leaderboard")
 	watchTokenFields        = findTokenFields[*sunreachv1.WatchRequest]("watch_listing")
 )
 
@@ -123,11 +124,7 @@ func (call *Call) mergeRequestToken(requestToken string) (merged token.Token, is
 	}
 	session.mutex.Lock()
 	defer session.mutex.Unlock()
-	if call.isLeaderboard {
-		merged.Merge(session.leaderboardToken)
-	} else {
-		merged.Merge(session.token)
-	}
+	merged.Merge(session.token)
 	return merged, true
 }
 

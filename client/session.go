@@ -21,8 +21,6 @@ type Session struct {
 	isShared bool
 	mutex    sync.Mutex
 	token    token.Token
-	// leaderboardToken merges only the leaderboards' tokens. With that of a write, a leaderboard would wait for its next update.
-	leaderboardToken token.Token
 }
 
 // NewSession returns a session that has observed nothing.
@@ -36,10 +34,10 @@ func (s *Session) GetToken() string {
 }
 
 // MergeToken makes later reads of the session at least as fresh as text.
-func (s *Session) MergeToken(text string) error { return s.observeToken(text, nil, false) }
+func (s *Session) MergeToken(text string) error { return s.observeToken(text, nil) }
 
 // observeToken merges the elements of text that exceed those of untrusted, which may be nil.
-func (s *Session) observeToken(text string, untrusted *token.Token, isLeaderboard bool) error {
+func (s *Session) observeToken(text string, untrusted *token.Token) error {
 	observed, err := token.Parse(text)
 	if err != nil {
 		return fmt.Errorf("consistency token: %w", err)
@@ -48,9 +46,7 @@ func (s *Session) observeToken(text string, untrusted *token.Token, isLeaderboar
 	defer s.mutex.Unlock()
 	for region, timestamp := range observed {
 		if untrusted == nil || timestamp > untrusted[region] {
-			if s.token.Observe(uint8(region), timestamp); isLeaderboard {
-				s.leaderboardToken.Observe(uint8(region), timestamp)
-			}
+			s.token.Observe(uint8(region), timestamp)
 		}
 	}
 	return nil

@@ -615,3 +615,11 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [topology4-1: `remove-cell` stopped a region's searches](topology4-1-remove-cell-stops-searches.md)
 - [topology4-2: a replaced node discarded its index before its successor ran](topology4-2-replaced-node-drops-its-index.md)
 - [fixes7d-3: a mass expiry of listings delays a drop's auctions (open)](fixes7d-3-listing-expiry-delays-drop-auctions.md)
+- [fixes7a-5: a trade that preceded its counterparty's creation outlived a move or erasure](fixes7a-5-trade-precedes-its-counterparty.md)
+- [fixes7b-3: a move into a nearly full cell left the player unreadable](fixes7b-3-move-into-a-nearly-full-cell.md)
+- [fixes7e-2: before finalization, `drop reverse` reported a refund that it had not made](fixes7e-2-reversal-reports-an-unpaid-refund.md)
+- [fixes7e-5: after an erasure, `abandon_key` under the old ID denied a write that had executed](fixes7e-5-abandonment-stops-at-an-erased-id.md)
+- [fixes7e-7: a move that is pending during the finalization has no announcement (open)](fixes7e-7-move-pending-at-the-finalization.md)
+- [fixes7f-1: a crashed bypass was kept until the link healed](fixes7f-1-crashed-bypass-is-kept.md)
+- [fixes7f-2: one fill was logged twice](fixes7f-2-split-fill-is-logged-twice.md)
+- [fixes7f-5: an erased player's earlier ID denied a key that had executed](fixes7f-5-erased-earlier-id-denies-a-key.md)

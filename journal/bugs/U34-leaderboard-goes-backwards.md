@@ -1,7 +1,8 @@
-# U34: a session's leaderboard went backwards
+# U34: a session's leaderboard can go backwards (open)
 
-- **Found by** a model that read the manual.
-- **Symptom.** By default a second query, on another node, could return an older ranking.
-- **Cause.** The clients added no token to a leaderboard, because that of a write makes it wait for up to a second.
-- **Fix.** A session of each client keeps a second token, which merges only its leaderboards' tokens. Another node is at most milliseconds behind that. A leaderboard still lags a session's writes, and a buyer's fill, by about a second, which is the documented behavior of a ranking.
-- **Test.** `TestLeaderboardGetsOnlyTheTokensOfEarlierLeaderboards`, and one test each in TypeScript and C#.
+- **Found by** a model that read the manual. A tester saw 40 to 104 lower scores in 2,100 queries, without a fault.
+- **Cause.** The clients add no token to a leaderboard, because that of a write makes it wait for up to a second.
+- **Tried, and undone.** Each client's session kept a second token, of its leaderboards alone. In Go it had no effect (fixes7f-6): a node puts that token into the leaderboard, and the client and the test's mock used the envelope.
+  In TypeScript, each query took 1.4 s while any cell of the world was down (fixes7f-7): the token is a region's newest summary, and the node waits for its oldest. That is worse than the bug.
+- **Left to try.** Let a node not wait for a region that it will mark as stale, and then repeat the attempt against real nodes.
+- **Test.** `TestLeaderboardGetsTheTokenOfAnEarlierLeaderboard`, an expected failure.

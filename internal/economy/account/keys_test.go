@@ -165,6 +165,8 @@ func TestAbandonmentUnderAnEarlierIDIsFinal(t *testing.T) {
 		retried := w.RequireProbedWrite("ok", "south:1", "retried", mintGems)
 		w.RequireProbedWrite("ok", "south:1", w.NewKey(), erase)
 		w.RequireProbedWrite("player_erased", ana, "unrecorded", "abandon_key {}")
+		status := w.SendQuery("get_request_status {player: %q idempotency_key: 'absent'}", ana)
+		economytest.RequireEqual(t, "code of a key that a later ID may have", status.GetError().GetCode(), "player_erased")
 		if version == format.Version4 { // No read names the successor of an erased ID.
 			w.RequireProbedWrite("player_erased", ana, "retried", "abandon_key {}")
 			w.FinalizeVersion(format.Latest)

@@ -53,8 +53,11 @@ func (h *Holdings) getRepayment(owner *Player, asset catalog.AssetID, quantity i
 func (h *Holdings) creditDebtor(owner *Player, amount command.Amount, cause *Cause) {
 	repayment := command.Amount{Asset: amount.Asset, Quantity: h.getRepayment(owner, amount.Asset, amount.Quantity)}
 	if repayment.Quantity > 0 && amount.Quantity > h.getHeadroom(owner, h.getAsset(amount.Asset), 0) {
-		h.creditInventory(owner, &repayment, cause, true)
-		amount.Quantity -= repayment.Quantity
+		repaying := *cause
+		if amount.Quantity -= repayment.Quantity; amount.Quantity > 0 && cause.Kind == ledger.KindFilled {
+			repaying.Details = nil // Only the last entry describes the fill.
+		}
+		h.creditInventory(owner, &repayment, &repaying, true)
 	}
 	if amount.Quantity > 0 {
 		h.creditInventory(owner, &amount, cause, false)

@@ -551,3 +551,20 @@ func TestDepthOmitsOrdersOfFrozenPlayers(t *testing.T) {
 		expectedfailure.Require(t, "U37", failure)
 	})
 }
+
+func TestFillThatRepaysADebtBesideAFullInventoryIsLoggedOnce(t *testing.T) {
+	t.Parallel()
+	w := newBookWorld(t)
+	buyer := w.AddPlayer(0, 1000)
+	w.MintAsset(buyer, "sword", 4)
+	w.RequireWrite("ok", buyer, "claw_back {reason: 'exploit' shortfall_policy: SHORTFALL_POLICY_DEBT amounts {asset: 'ore' quantity: 2}}")
+	w.addRestingOrder(w.addTrader(0), sell, 5, 17)
+	w.requireOrder("5 for 85 resting=false", buyer, formatOrder(buy, 5, 17, ""))
+	var filledQuantity, entryCount int64
+	for _, entry := range w.SendQuery("list_ledger_entries {player: %q}", buyer).GetLedgerEntryPage().GetEntries() {
+		if filledQuantity += entry.GetFill().GetQuantity(); entry.GetKind() == "filled" {
+			entryCount++
+		}
+	}
+	economytest.RequireEqual(t, "quantity of the fills, and their entries", [2]int64{filledQuantity, entryCount}, [2]int64{5, 2})
+}

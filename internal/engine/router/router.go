@@ -173,6 +173,11 @@ func (r *Router) AvoidPeer(failed *peer.Peer) {
 	for _, shard := range failed.Cell.Shards {
 		r.rotateLeader(shard, failed.ID)
 	}
+	for _, shard := range r.node.World.Regions.ListShards() {
+		if route := r.getRoute(shard); route.bypass == failed.ID {
+			route.bypass = 0
+		}
+	}
 	r.ConfirmRoute(failed) // A refusal shows that the route works.
 	r.updateGateways()
 	r.recallForwardedCalls(r.links[failed.ID], matchAnyCall)

@@ -178,6 +178,31 @@ func TestTwoNodesThatHaveLostTheLeaderForwardThroughAThird(t *testing.T) {
 	})
 }
 
+func TestBypassThatCrashesIsReplaced(t *testing.T) {
+	t.Parallel()
+	runWorldWithShardCount(t, 1, 6, 2, func(w *largeWorld) {
+		cell, entry := w.getCell(), w.machines[3]
+		requireMint := func() {
+			w.runFor(5 * time.Second)
+			request := w.newRequest(w.players[0][0], `mint{reason:"loot" amounts{asset:"gold" quantity:1}}`)
+			var response *sunreachv1.ReadResponse
+			for attempt := 0; attempt < 3 && response.GetPlayer() == nil; attempt++ {
+				w.startRead(entry, newPlayerQuery(w.players[0][0]), func(received *sunreachv1.ReadResponse) { response = received })
+				w.runFor(3 * time.Second)
+			}
+			w.requireOutcome(w.beginAttempt(write{request: request, entry: entry, acceptsRefusal: true}), outcomeOK, "")
+		}
+		// At first only one follower reaches both the entry node and the leader.
+		healLeader, healOthers := w.network.cutLinks(w.machines[3:], cell[:1], false), w.network.cutLinks(w.machines[3:], cell[2:], false)
+		requireMint()
+		healOthers()
+		restart := w.killNode(cell[1])
+		requireMint()
+		restart()
+		healLeader()
+	})
+}
+
 func TestCellThatRestartsWithOneLostLinkElectsALeader(t *testing.T) {
 	t.Parallel()
 	runWorldWithShardCount(t, 1, 3, 1, func(w *largeWorld) {

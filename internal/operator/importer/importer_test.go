@@ -117,6 +117,8 @@ func TestInvalidFileSendsNothing(t *testing.T) {
 		"player;asset;quantity\neurope:1;gold;1,000":                                                                             `line 2: quantity "1,000"`,
 		"remarks,player,asset,quantity,attributes\n\"Smith, J\",europe:1,sunblade,1,\"hi\nAl,\"\"europe:3\"\",sunblade,1,24\"\n": "line 2: a quoted field spans 2 lines",
 		"player,asset,quantity,remarks\neurope:1,gold,300\neurope:2,gold,1,500\n":                                                "line 3: the quantity may have a thousands separator",
+		"player,asset,quantity,remarks\neurope:1,gold,300\neurope:2,gold,1,500.00\n":                                             "line 3: the quantity may have",
+		"player,asset,quantity,remarks\neurope:1,gold,300\neurope:2,gold,5,0000\n":                                               "line 3: the quantity may have",
 		"player;asset;quantity\neurope:1;gold;5,0000":                                                                            `line 2: quantity "5,0000"`,
 		"player,asset\n":                                                 `no column "quantity"`,
 		"player,asset,quantity,asset\n":                                  `heading "asset" is repeated`,

@@ -139,8 +139,8 @@ func (f *fileFormat) isRow(line []byte) bool {
 	})
 }
 
-// thousandsPattern matches the start of a number with commas between its thousands.
-var thousandsPattern = regexp.MustCompile(`^ *[1-9]\d{0,2},\d{3} *$`)
+// thousandsPattern matches the start of a number with commas between its groups of digits.
+var thousandsPattern = regexp.MustCompile(`^ *[1-9]\d{0,3},\d{2,4}(\.\d*)? *$`)
 
 // noteFieldCount records what checkSplitQuantities needs.
 func (f *fileFormat) noteFieldCount(record []string, line int) {

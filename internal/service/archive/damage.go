@@ -68,7 +68,7 @@ func (a *Archive) getCompressedObject(ctx context.Context, name string) (compres
 		if stored, err = a.store.Get(ctx, name); errors.Is(err, objectstore.ErrNotFound) {
 			break
 		} else if err != nil {
-			if isOutage(err) || !a.canReadBeside(ctx, name) {
+			if isOutage(err) || !a.canReadTopology(ctx) {
 				return nil, err
 			}
 			continue
@@ -84,10 +84,14 @@ func (a *Archive) getCompressedObject(ctx context.Context, name string) (compres
 	return nil, a.damage.addObject(name, err)
 }
 
-// canReadBeside reports whether the store answers for an absent object beside name. Otherwise its refusal of name, as of an expired key, is an outage.
-func (a *Archive) canReadBeside(ctx context.Context, name string) bool {
-	_, err := a.store.Get(ctx, name+".absent")
-	return errors.Is(err, objectstore.ErrNotFound)
+// canReadTopology reports whether the store returns an object that exists. Otherwise a refusal, as of an expired key, is an outage.
+func (a *Archive) canReadTopology(ctx context.Context) bool {
+	names, err := a.store.List(ctx, a.getWorldPath(topologyDirectory), "")
+	if err != nil || len(names) == 0 {
+		return false
+	}
+	_, err = a.store.Get(ctx, a.getWorldPath(topologyDirectory, names[len(names)-1]))
+	return err == nil
 }
 
 // isOutage reports whether err says nothing about the object of the request.

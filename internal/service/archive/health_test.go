@@ -138,9 +138,11 @@ func TestEveryKindOfLossIsReportedAndRepaired(t *testing.T) {
 
 func TestDeniedAccessIsNoLoss(t *testing.T) {
 	r, _ := newArchivedReplica(t)
+	economytest.RequireNoError(t, r.archive.PutWorld(t.Context(), &topology.World{}))
 	deniedSuffix := "none"
 	r.interceptRequests(func(operation, name string) error {
-		if operation == "get" && strings.HasSuffix(name, deniedSuffix) {
+		// Without access to the key of its encryption, a bucket still reports an absent object.
+		if _, err := os.Stat(filepath.Join(r.archive.settings.Location, name)); err == nil && operation == "get" && strings.HasSuffix(name, deniedSuffix) {
 			return os.ErrPermission
 		}
 		return nil

@@ -96,7 +96,9 @@ func (e *LedgerEncoder) appendFields(buffer []byte, entry *ledger.Entry, mayPrec
 			buffer, _ = AppendItem(buffer, entryFieldMintedItem, assetName, entry.Serial, details.ReadBytes())
 		}
 	case ledger.KindFilled:
-		buffer = grpccodec.AppendField(buffer, entryFieldFill, buildFill(entry.Details))
+		if len(entry.Details) > 0 {
+			buffer = grpccodec.AppendField(buffer, entryFieldFill, buildFill(entry.Details))
+		}
 	}
 	return appendTextField(buffer, entryFieldExternalReference, entry.ExternalReference)
 }

@@ -26,6 +26,8 @@ type statusLookup struct {
 	needsDisk                         bool
 	// successor is zero unless the player has moved.
 	successor topology.PlayerID
+	// hasErasedSuccessor says that the player has moved, and was then erased.
+	hasErasedSuccessor bool
 	// inherited is nil, or has the records of the player's earlier IDs.
 	inherited *inheritance.Inheritance
 	reader    kv.Reader
@@ -57,6 +59,8 @@ func (r *Reader) queryKeyStatus(player topology.PlayerID, key string, includesPl
 			failure = refusal
 		case lookups.successor != topology.PlayerID{} && (!found.status.HasRecord() || found.record.IsByPlayer && !includesPlayer):
 			failure = command.NewPlayerResult(command.CodePlayerMoved, lookups.successor, true) // The write may have executed there.
+		case lookups.hasErasedSuccessor && !found.status.HasRecord():
+			failure = command.NewResult(command.CodePlayerErased)
 		case found.record.IsByPlayer && !includesPlayer:
 			failure.MarkPlayerWrite()
 		default:
@@ -71,6 +75,8 @@ func (r *Reader) startStatusLookup(player topology.PlayerID, key string) *status
 	lookups.variantID = command.NewVariantKeyID(player, key)
 	if current := r.Holdings.GetAccount(r.Holdings.FindPlayer(player.Account)); current.Standing == holdings.StandingMoved {
 		lookups.successor = current.Successor
+	} else {
+		lookups.hasErasedSuccessor = current.Standing == holdings.StandingErased && current.Successor != topology.PlayerID{}
 	}
 	for _, spelling := range [...]command.KeyID{lookups.spelledID, lookups.canonicalID, lookups.variantID} {
 		if spelling == (command.KeyID{}) {
