@@ -118,6 +118,7 @@ One file for each design decision: the problem, every option that was tried, its
 - [Mutation testing](mutation-testing.md)
 - [CI in concurrent stages](ci-stages.md)
 - [What the fixes of cluster version 3 cost, and how they were checked together](version-3-checks.md)
+- [How the fixes of cluster version 5 were checked](version-5-checks.md)
 
 ## Cluster version 5
 

@@ -95,7 +95,7 @@ func (w *workload) readStatuses(ctx context.Context, isSelected func(*write) boo
 		for attemptCount := range finalAttemptCount {
 			time.Sleep(time.Duration(attemptCount) * finalRetryDelay)
 			response := w.sendAttempt(ctx, target, attemptStatus)
-			if code := response.GetError().GetCode(); response.Outcome != outcomeError || code == "key_not_found" || code == "key_expired" {
+			if code := response.GetError().GetCode(); response.Outcome != outcomeError || slices.Contains([]string{"key_not_found", "key_expired", "player_moved", "player_erased"}, code) {
 				return nil
 			}
 		}

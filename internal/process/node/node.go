@@ -67,6 +67,8 @@ type Node struct {
 	// These are set by startArchiving, or nil.
 	uploader             atomic.Pointer[archive.Uploader]
 	archiveSettingsError atomic.Pointer[string]
+	// replacementArchive is that of checkArchivedTopology.
+	replacementArchive atomic.Pointer[archive.Archive]
 
 	// stopRun ends the run with an error.
 	stopRun         func(error)

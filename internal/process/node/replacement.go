@@ -12,6 +12,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/durable"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/service/archive"
 )
 
 // The old machines of a restored cell have a quorum among themselves, and the world would never have the writes that they acknowledged.
@@ -79,12 +80,25 @@ func (n *Node) stopIfReplacedIn(world *topology.World) {
 	n.stopIfReplaced(remaining)
 }
 
+// openReplacementArchive reuses its previous result, whose bound on the threads that a hung directory blocks then holds for all checks.
+func (n *Node) openReplacementArchive() (*archive.Archive, error) {
+	opened, err := n.config.openArchive(n.GetWorld(), true)
+	if opened == nil {
+		return nil, err
+	}
+	if previous := n.replacementArchive.Load(); previous != nil && previous.GetSettings() == opened.GetSettings() {
+		return previous, nil
+	}
+	n.replacementArchive.Store(opened)
+	return opened, nil
+}
+
 // checkArchivedTopology precedes the first request. It covers the first round trips to the peers, and a cell that reaches none.
 // It reports false if the archive has not answered.
 func (n *Node) checkArchivedTopology(ctx context.Context) bool {
 	readContext, cancel := context.WithTimeout(ctx, replacementCheckTimeout)
 	defer cancel()
-	source, err := n.config.openArchive(n.GetWorld(), true) // startArchiving reports an error.
+	source, err := n.openReplacementArchive() // startArchiving reports an error.
 	if source == nil {
 		return err == nil
 	}

@@ -11,11 +11,11 @@ import (
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 )
 
-// erasureLookupTimeout bounds how long a response waits for the shards of other players than the caller. They are in the node's region.
+// erasureLookupTimeout bounds how long a response waits for the shards of other players than the caller. They are in the caller's region.
 const erasureLookupTimeout = 500 * time.Millisecond
 
 // hideErasedPlayers returns response, or a copy, for a token of caller. Records outlive their players, and one shard of each region
-// knows of an erasure. So those of the node's region are asked, and an ID is hidden unless its shard confirms it. An erased caller gets an error.
+// knows of an erasure. So those of the caller's region are asked, and an ID is hidden unless its shard confirms it. An erased caller gets an error.
 func (s *Server) hideErasedPlayers(ctx context.Context, caller string, response any) (any, error) {
 	players := map[string]*sunreachv1.Error{}
 	if needsOwnLookup(response, caller) {
@@ -104,11 +104,13 @@ func (s *Server) lookUpErasures(ctx context.Context, caller string, players map[
 	builder.loadConfiguration()
 	names, calls := map[*rpc.Call]string{}, make([]*rpc.Call, 0, len(players))
 	unanswered := errNodeOverloaded.BuildDetail()
+	// A region that was added after an erasure lacks it, but so do its players' records. The node has just read one of the caller's.
+	callerID, _ := builder.translator.Layout.ParsePlayer(caller)
 	for name := range players {
 		players[name] = unanswered
 		if id, err := builder.translator.Layout.ParsePlayer(name); err == nil { // This node may lack an added region.
 			if name != caller {
-				id.Region = s.getRegion()
+				id.Region = callerID.Region
 			}
 			// This is the smallest read that finds a player's account.
 			query := &sunreachv1.ReadRequest_ListPlayerBids{ListPlayerBids: &sunreachv1.ListPlayerBidsRequest{Player: name, PageSize: 1}}

@@ -84,6 +84,10 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (s *Server) serveGateway(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
+	// Clients date their keys by this header, which would otherwise have the machine's clock.
+	if w.Header()["Date"] = nil; s.config.Verifier == nil || s.config.Verifier.IsTimeConfirmed() {
+		w.Header().Set("Date", s.getCellTime().UTC().Format(http.TimeFormat))
+	}
 	if s.isImpaired() {
 		w.Header().Set(impairedHeader, "true")
 	}

@@ -88,6 +88,16 @@ func TestHTTPResponseSaysWhetherTheNodeIsImpaired(t *testing.T) {
 	}
 }
 
+// Clients date their keys by it, and shards judge those by the cell's time.
+func TestDateHeaderHasTheTimeOfTheCell(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: servertest.AnswerOK})
+	world.Nodes[0].CellTimeLead.Store(int64(-time.Hour))
+	date, err := http.ParseTime(sendHTTP(t, world, "/v1/write", transferJSON, "Idempotency-Key", "k").header.Get("Date"))
+	if err != nil || time.Since(date) < time.Hour {
+		t.Errorf("Date=%v with error=%v, expected an hour before the wall clock", date, err)
+	}
+}
+
 func TestIdempotencyKeyIsTheSameInHeaderBodyAndPath(t *testing.T) {
 	keys := make(chan command.KeyID, 1)
 	player := topology.PlayerID{Account: 1}

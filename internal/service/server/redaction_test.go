@@ -81,6 +81,7 @@ func (counterpartyHistory) StreamEvents(_ *sunreachv1.StreamEventsRequest, strea
 }
 
 func TestEventsOfAPlayerTokenNameOnlyPlayersWhoAreNotErased(t *testing.T) {
+	var callerRegion atomic.Uint32
 	world := servertest.Start(t, servertest.Options{
 		NodeCount: 1, Register: func(s *server.Server) { sunreachv1.RegisterHistoryServiceServer(s, counterpartyHistory{}) },
 		Script: func(node topology.NodeID, call *rpc.Call) bool {
@@ -90,15 +91,18 @@ func TestEventsOfAPlayerTokenNameOnlyPlayersWhoAreNotErased(t *testing.T) {
 			case "europe:5":
 				return false
 			case "oceania:4":
-				if call.Shard.Region() != 0 {
-					t.Errorf("the lookup of a counterparty went to shard %s, outside the node's region", call.Shard)
+				if region := topology.RegionID(callerRegion.Load()); call.Shard.Region() != region {
+					t.Errorf("the lookup of a counterparty went to shard %s, outside the caller's region=%d", call.Shard, region)
 				}
 				return servertest.AnswerCode(command.CodeInvalidArgument)(node, call)
 			}
 			return servertest.AnswerOK(node, call)
 		},
 	})
-	for player, expected := range map[string]string{namedPlayer: "europe:2 hidden hidden oceania:4 ", "europe:3": "player_erased"} {
+	for player, expected := range map[string]string{namedPlayer: "europe:2 hidden hidden oceania:4 ", "oceania:9": "europe:2 hidden hidden oceania:4 ", "europe:3": "player_erased"} {
+		if callerRegion.Store(0); strings.HasPrefix(player, "oceania") {
+			callerRegion.Store(1)
+		}
 		ctx := withToken(t, world.IssueToken(t, auth.RolePlayer, player))
 		stream, err := sunreachv1.NewHistoryServiceClient(dial(t, world)).StreamEvents(ctx, &sunreachv1.StreamEventsRequest{Players: []string{player}})
 		requireSuccess(t, err)

@@ -59,6 +59,8 @@ func TestLargeBodyWaitsForADecodingSlot(t *testing.T) {
 // idleBackend panics if a request reaches it.
 type idleBackend struct{ Backend }
 
+func (idleBackend) GetCellTime() time.Time { return time.Now() }
+
 func (idleBackend) GetWorld() *topology.World { return &topology.World{ClusterVersion: format.Latest} }
 
 func newIdleServer(verifier *auth.Verifier) *Server {

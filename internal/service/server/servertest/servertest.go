@@ -92,6 +92,8 @@ type Node struct {
 	Pause sync.RWMutex
 	// QueueDelay is the time.Duration that GetQueueDelay returns.
 	QueueDelay atomic.Int64
+	// CellTimeLead is the time.Duration by which GetCellTime is ahead of the wall clock.
+	CellTimeLead atomic.Int64
 
 	world *World
 }
@@ -285,8 +287,8 @@ func (c pausableConnection) Write(data []byte) (int, error) {
 	return connection.Write(data)
 }
 
-// GetCellTime returns the wall clock.
-func (n *Node) GetCellTime() time.Time { return time.Now() }
+// GetCellTime returns the wall clock, plus CellTimeLead.
+func (n *Node) GetCellTime() time.Time { return time.Now().Add(time.Duration(n.CellTimeLead.Load())) }
 
 // RevokeTokens implements server.Backend.
 func (*Node) RevokeTokens(auth.Revocation) error { return nil }

@@ -1,0 +1,50 @@
+# How the fixes of cluster version 5 were checked
+
+Testers, all models, ran the unchanged programs as processes on one shared machine, whose load average was 50 to 190. No latency here is a benchmark.
+
+## Recorded checks
+
+| Commit | Faults | Cases | Result |
+| --- | --- | --- | --- |
+| c57a456f | Wrong clocks, slow and full disks, kills, cuts, moves | 5.4M in five runs | Nothing acknowledged was lost, duplicated or oversold |
+| c0d53088, 276b62c6, 4d961517 | 47 kinds, with partial partitions | 5.2M in three runs | The same. They found [fixes7f-2](bugs/fixes7f-2-split-fill-is-logged-twice.md) |
+| 0db63e21 | An upgrade from c57a456f, its rollback, a second upgrade and finalization, with kills, moves and cell restores | 48,828 writes in three runs | Passed. One gap of under a second in the archive, before finalization, is unexplained |
+
+## What the testers of the fixes found
+
+Most finds were regressions that the fixes' own tests had missed, and most of those were a new cost or wait: a lookup for each entry of a ledger, a scan of empty levels, a token that waits for a dead cell.
+Two fixes were undone, [U34](bugs/U34-leaderboard-goes-backwards.md) and [U37](bugs/U37-depth-counts-obsolete-orders.md). One test had passed against a mock that set a field which no node sets.
+
+## The unexplained runs
+
+| Run | Tried on c57a456f | Result |
+| --- | --- | --- |
+| U123, a world that served almost nothing for 100 s | Seed 34 on four shared CPUs; seed 7 was not run | Not reproduced. Recoveries took up to 25 s, with cycles of 100 to 850 ms, which fits starvation |
+| U124, recoveries of 10 to 44 s | A flood of 30,000 writes/s, with wipes and moves | Reproduced. A wiped node voted after 8 s, and then copied one shard's history for 21 s |
+| U125, an exit during a power loss | Shutting down the file system of running nodes | Reproduced. It is the documented exit after a failed write, and nothing was lost |
+| U126, violations after a clock step | A step of 79.6 s on all clocks | Not reproduced in 88,177 writes. A real suspension also stops the monotonic clock |
+| U127, `not_tradable` without a binding | Reading its three sources, and 389 cases of its rule | Not reproduced. 7db0073 was not run |
+
+## Checks that are laxer than they should be
+
+Readers who had not changed them found these. None is corrected yet.
+
+| Check | It accepts | It should require |
+| --- | --- | --- |
+| The history checker, trades | A cancellation or a returned offer if the counterparty was ever closed | That the closure came first, and then the cancellation |
+| The history checker, restores | Any serial or `seed_hash` after any restore | A new hash only for a draw that still took entries |
+| The deadline checker | The product's own list of refused bids | One prolongation for each refusal that a client saw |
+| The promise check, `receipt_redeemed` | Any ID of the customer's range | An ID that a move has reached |
+| The promise check, `abandon_key` | `region_unreachable` for any region | That of a later ID |
+| `inventory_filters` in `noisy-neighbor` | Any number of refusals | A minimum admitted rate |
+| The timing of a hidden auction of version 3 | A first read that differs | Equal first reads |
+
+## Leads
+
+- A trade whose counterparty moves lacked its `trade_opened` or `trade_expired` notice in 5 of 92 cases.
+- Under cuts and failovers, 73 of 2,516 bids that were sent 0.6 s before `closes_at` lost.
+- While a player's stream caught up on 30,000 entries, 7 of its 10 other requests got `rate_limited`.
+- A control now takes messages in the square of the shards. With 192 shards a switch took 0.14 to 0.18 s, instead of 0.09 to 0.11 s.
+- `noisy-neighbor` had seconds with a bystander p99 of 0.30 to 0.66 s on the loaded machine. No fix's cost was measured on a quiet one.
+- A mint of two amounts against a debt got `balance_limit`, where one of their sum passed. A change of the archive's location left 2 s that neither restores. Each was seen once.
+- By reading: pruning checks only manifests, so it can delete the last intact checkpoint. A refused lookup shows every counterparty as `hidden`. `/readyz` can pass a discarded replica of a shard that has moved back.
