@@ -41,6 +41,7 @@ Readers who had not changed them found these. None is corrected yet.
 
 ## Leads
 
+- Three guarantees are stronger than another page: G4's one effect for a key (a player's and a service's write both execute), G5's 10 s after downtime (grace periods end after 60 s in all), and wrong clocks on a minority of a cell (two of five, once it has three voters). The product must change, not they.
 - A trade whose counterparty moves lacked its `trade_opened` or `trade_expired` notice in 5 of 92 cases.
 - Under cuts and failovers, 73 of 2,516 bids that were sent 0.6 s before `closes_at` lost.
 - While a player's stream caught up on 30,000 entries, 7 of its 10 other requests got `rate_limited`.
