@@ -8,7 +8,8 @@ Testers, all models, ran the unchanged programs as processes on one shared machi
 | --- | --- | --- | --- |
 | c57a456f | Wrong clocks, slow and full disks, kills, cuts, moves | 5.4M in five runs | Nothing acknowledged was lost, duplicated or oversold |
 | c0d53088, 276b62c6, 4d961517 | 47 kinds, with partial partitions | 5.2M in three runs | The same. They found [fixes7f-2](bugs/fixes7f-2-split-fill-is-logged-twice.md) |
-| 0db63e21 | An upgrade from c57a456f, its rollback, a second upgrade and finalization, with kills, moves and cell restores | 48,828 writes in three runs | Passed. One gap of under a second in the archive, before finalization, is unexplained |
+| 1e8409a4 | The same | 1.7M in one run | The same |
+| 0db63e21, 1e8409a4 | An upgrade from c57a456f, its rollback, a second upgrade and finalization, with kills, moves and cell restores | 48,828 writes in three runs, and a fourth | Passed. One gap of under a second in the archive, before finalization, is unexplained |
 
 ## What the testers of the fixes found
 

@@ -625,3 +625,4 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [fixes7f-5: an erased player's earlier ID denied a key that had executed](fixes7f-5-erased-earlier-id-denies-a-key.md)
 - [fixes8a-1: one node's wrong clock made the HTTP clients' writes fail](fixes8a-1-wrong-node-clock-misdates-keys.md)
 - [fixes8a-3: a hung archive directory leaked a thread every 2 s](fixes8a-3-hung-archive-leaks-threads.md)
+- [fixes8b-4: a player of an added region reads an ID that was erased earlier (open)](fixes8b-4-added-region-reads-an-erased-id.md)

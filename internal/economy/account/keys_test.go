@@ -202,6 +202,17 @@ func TestRetryUnderTheNewIDOfAPendingMoveIsRefused(t *testing.T) {
 	w.RequireAssets(newID, "gold=4 gems=100")
 }
 
+func TestPlayersRecordHidesNoWriteOfAnErasedLaterID(t *testing.T) {
+	w := economytest.NewCheckedWorld(t)
+	ana := w.AddPlayer(0, 10)
+	w.RequireRedirectedWrite("insufficient_funds", economytest.KeyedWrite{Player: ana, Key: "shared", Text: fmt.Sprintf(economytest.TransferFormat, w.AddPlayer(0, 1), 50), IsByPlayer: true})
+	w.RequireWrite("ok", ana, moveFormat, "south:1")
+	w.RequireProbedWrite("ok", "south:1", "shared", mintGems)
+	w.RequireProbedWrite("ok", "south:1", "erasure", erase)
+	status := w.SendQuery("get_request_status {player: %q idempotency_key: 'shared'}", ana)
+	economytest.RequireEqual(t, "code", status.GetError().GetCode(), "player_erased")
+}
+
 func TestRetryUnderTheNewIDOfAMoveThatIsPendingAtTheFinalizationIsRefused(t *testing.T) {
 	w := economytest.NewCheckedWorldAt(t, format.Version4)
 	ana := w.AddPlayer(0, 10)

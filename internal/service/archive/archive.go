@@ -14,6 +14,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
@@ -217,8 +218,17 @@ func (a *Archive) putWorld(ctx context.Context, world *topology.World) (readErr,
 	}
 	name := a.getWorldPath(topologyDirectory, fmt.Sprintf("%020d-%03d", world.Version, world.GetClusterVersion()))
 	stored, readErr := a.getObject(ctx, name)
-	if readErr != nil && !errors.Is(readErr, ErrUnreadable) || bytes.Equal(stored, encoded) {
-		return nil, readErr
+	if ctx.Err() != nil || isOutage(readErr) || bytes.Equal(stored, encoded) {
+		return nil, cmp.Or(readErr, ctx.Err())
+	} else if readErr != nil && !errors.Is(readErr, ErrUnreadable) {
+		// canReadTopology cannot judge the refusal of this object. It was a loss if a new copy can be read.
+		if err = a.putObject(ctx, name, encoded); err == nil {
+			_, err = a.getObject(ctx, name)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return readErr, nil
 	}
 	return readErr, a.putObject(ctx, name, encoded)
 }

@@ -230,6 +230,21 @@ func TestLostTopologyIsStoredAgain(t *testing.T) {
 	}
 }
 
+func TestRefusedTopologyIsStoredAgain(t *testing.T) {
+	r, isRefused := newTestReplica(t), false
+	r.interceptRequests(func(operation, _ string) error {
+		if isRefused = isRefused && operation != "put"; isRefused && operation == "get" {
+			return os.ErrPermission
+		}
+		return nil
+	})
+	r.uploader.shards[testShards[0]] = ledShard{logUploader: r.beginTerm()}
+	economytest.RequireNoError(t, r.uploader.uploadWorld(t.Context()))
+	isRefused, r.now = true, r.now.Add(verificationInterval)
+	economytest.RequireNoError(t, r.uploader.uploadWorld(t.Context()))
+	economytest.RequireEqual(t, "is_refused", isRefused, false)
+}
+
 func TestCheckpointDoesNotOvertakeTheLog(t *testing.T) {
 	r := newTestReplica(t)
 	r.mintCount = 2

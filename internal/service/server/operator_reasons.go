@@ -19,10 +19,10 @@ const (
 	maxTrailLookupCount = 32
 )
 
-// mayHaveOperatorReason reports whether entry's reason would be an operator's if its subject is one.
+// mayHaveOperatorReason reports whether entry's reason would be an operator's if its subject is one. An entry with a reference, such as a deposit's sink, has a fixed reason.
 func mayHaveOperatorReason(entry *sunreachv1.LedgerEntry) bool {
 	changesSupply := entry.GetKind() == ledger.KindMint.String() || entry.GetKind() == ledger.KindSink.String()
-	return changesSupply && entry.GetReason() != "" && isByService(entry) && !hasOperatorReason(entry)
+	return changesSupply && entry.GetReferenceId() == 0 && entry.GetReason() != "" && isByService(entry) && !hasOperatorReason(entry)
 }
 
 // findOperatorSubjects returns the subjects of entries that are operators although the entries lack the mark, as all do from

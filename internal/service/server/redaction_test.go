@@ -68,6 +68,8 @@ func (rewardHistory) StreamEvents(_ *sunreachv1.StreamEventsRequest, stream sunr
 	for index := range 10 {
 		batch.Entries = append(batch.Entries, &sunreachv1.LedgerEntry{Player: namedPlayer, Kind: "mint", Service: "zone-1", Reason: "match_" + strconv.Itoa(index)})
 	}
+	// A deposit's sink is in no trail, even if an operator has caused it, so it must not decide for its subject.
+	batch.Entries = append(batch.Entries, &sunreachv1.LedgerEntry{Player: namedPlayer, Kind: "sink", Service: "ana", Reason: "listing_deposit", ReferenceId: 7})
 	return stream.Send(batch)
 }
 

@@ -59,7 +59,7 @@ func (r *Reader) queryKeyStatus(player topology.PlayerID, key string, includesPl
 			failure = refusal
 		case lookups.successor != topology.PlayerID{} && (!found.status.HasRecord() || found.record.IsByPlayer && !includesPlayer):
 			failure = command.NewPlayerResult(command.CodePlayerMoved, lookups.successor, true) // The write may have executed there.
-		case lookups.hasErasedSuccessor && !found.status.HasRecord():
+		case lookups.hasErasedSuccessor && (!found.status.HasRecord() || found.record.IsByPlayer && !includesPlayer):
 			failure = command.NewResult(command.CodePlayerErased)
 		case found.record.IsByPlayer && !includesPlayer:
 			failure.MarkPlayerWrite()
