@@ -191,3 +191,8 @@ In the last run the median second's worst region had a p99 of 115 ms. Even the f
 | CPU per write | Each further write costs 94 to 105 µs in the nodes, and about 30% more in the rest of the machine. So 1.5M writes/s need over 200 of the 240 cores, evenly spread and with nothing withheld. Nodes saturate at about 5 of their 8 cores, so that load needs **about 60 such machines, by extrapolation** |
 | Whole copies of the index fail first | At 750,000 writes/s they used 4 to 5 cores against the partitions' 3. Each applies every change of the world, and merging pages from partitions would cost more ([index-partitions.md](index-partitions.md)) |
 | Bytes | A write with its reads sends 2.7 KB |
+
+## A search per write, and 10M listings
+
+**Questions.** With `busy-market`'s traffic on 18 machines and enough generators for a valid run, where does a request wait? What do the rounds and the processor limit each cost there?
+What do a lost index node, a slow one and a heal cost? One machine holds neither that load nor real links.
