@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/clients/admin"
+	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
 )
 
 // curlRequest is a curl command of the banner.
@@ -70,10 +71,10 @@ func formatAvailable(t *testing.T, playerJSON string) string {
 	return strings.Join(amounts, " ")
 }
 
-// startDev returns the command and its banner. The port is random, so that parallel tests do not share a block.
+// startDev returns the command and its banner. The ports stay reserved after it stops, for a restart or a restored copy.
 func (s *shell) startDev(flags string) (*backgroundCommand, string) {
 	s.t.Helper()
-	dev := s.startCommand("dev --port 0 " + flags)
+	dev := s.startCommand(fmt.Sprintf("dev --port %d %s", clustertest.ReservePorts(s.t).GetFirstPort(), flags))
 	return dev, waitForText(s.t, "The world is ready", dev.getOutput)
 }
 

@@ -37,34 +37,30 @@ func startFixtureWorld(sunreach *shell, original *topology.World, bootstrapNode 
 // startWorldOnFreePorts replaces the addresses of world's nodes, and starts it with new credentials.
 func startWorldOnFreePorts(sunreach *shell, world *topology.World, bootstrapNode func(*topology.Node, node.Config) error) {
 	t := sunreach.t
-	machines, release, err := cluster.ReserveMachines(len(world.ListNodes()))
-	requireNoError(t, err)
+	machines := clustertest.ReserveMachines(t, len(world.ListNodes()))
 	for index, listed := range world.ListNodes() {
 		member, _ := world.FindNode(listed.ID)
 		machine := machines[index]
 		member.PeerAddress, member.GRPCAddress, member.HTTPAddress = machine.GetPeerAddress(), fmt.Sprint(machine.Host, ":", machine.Port+1), fmt.Sprint(machine.Host, ":", machine.Port+2)
 	}
 	directory := provision.Directory(filepath.Join(sunreach.directory, defaultWorldDirectory))
-	err = directory.Initialize(world, provision.Options{BootstrapNode: func(config node.Config) error {
+	err := directory.Initialize(world, provision.Options{BootstrapNode: func(config node.Config) error {
 		member, _ := world.FindNode(config.NodeID)
 		return bootstrapNode(member, config)
 	}})
-	release()
 	requireNoError(t, err)
 	clustertest.Start(t, cluster.Config{Directory: string(directory), Executable: sunreach.executable})
 }
 
 // restoreOnFreePorts restores a backup with one cell per region, and starts the world.
 func (s *shell) restoreOnFreePorts(backup, worldDirectory string, regions ...string) *cluster.Cluster {
-	machines, release, err := cluster.ReserveMachines(3 * len(regions))
-	requireNoError(s.t, err)
+	machines := clustertest.ReserveMachines(s.t, 3*len(regions))
 	commandLine := fmt.Sprintf("restore %s -d %s", backup, worldDirectory)
 	for index, region := range regions {
 		cell := machines[3*index:]
 		commandLine += fmt.Sprintf(" --region %s=%s,%s,%s", region, cell[0].GetPeerAddress(), cell[1].GetPeerAddress(), cell[2].GetPeerAddress())
 	}
 	s.runCommand(commandLine)
-	release()
 	return clustertest.Start(s.t, cluster.Config{Directory: filepath.Join(s.directory, worldDirectory), Executable: s.executable})
 }
 

@@ -8,17 +8,12 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/sulvane/sunreach/internal/lab/cluster"
+	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
 )
 
 func reserveMachines(t *testing.T, count int) []string {
-	machines, release, err := cluster.ReserveMachines(count)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(release)
 	var addresses []string
-	for _, machine := range machines {
+	for _, machine := range clustertest.ReserveMachines(t, count) {
 		addresses = append(addresses, machine.GetPeerAddress())
 	}
 	return addresses

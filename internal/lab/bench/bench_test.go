@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"net"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -183,18 +182,9 @@ func TestSkippedCheckNeedsNoWorld(t *testing.T) {
 	}
 }
 
-func findFreeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	return listener.Addr().String()
-}
-
 // runParts runs one part for each of options, and returns the report of part 0.
 func runParts(t *testing.T, options ...bench.Options) (*bench.Report, error) {
-	address := findFreeAddress(t)
+	address := clustertest.ReserveMachines(t, 1)[0].GetPeerAddress()
 	reports, errs := make([]*bench.Report, len(options)), make([]error, len(options))
 	var parts sync.WaitGroup
 	for index, own := range options {

@@ -16,10 +16,7 @@ import (
 func TestWorldRestartsWithNodesOnConsecutivePorts(t *testing.T) {
 	t.Parallel()
 	config := cluster.Config{Directory: t.TempDir(), Executable: clustertest.BuildExecutable(t), Regions: []cluster.Region{{Name: "europe", ShardCount: 1}}, EmulateOwnRegion: true}
-	first, err := cluster.Start(t.Context(), config)
-	if err != nil {
-		t.Fatal(err)
-	}
+	first := clustertest.Start(t, config)
 	machines, allocationErr := first.AllocateMachines(3)
 	editor, err := first.GetDirectory().OpenEditor(t.Context(), provision.Options{}, func(string) {})
 	if err = errors.Join(allocationErr, err); err == nil {
@@ -42,10 +39,7 @@ func TestWorldRestartsWithNodesOnConsecutivePorts(t *testing.T) {
 func TestReopenedWorldCompletesTheDirectoryOfANode(t *testing.T) {
 	t.Parallel()
 	config := cluster.Config{Directory: t.TempDir(), Executable: clustertest.BuildExecutable(t), Regions: []cluster.Region{{Name: "europe", ShardCount: 1}}}
-	first, err := cluster.Start(t.Context(), config)
-	if err != nil {
-		t.Fatal(err)
-	}
+	first := clustertest.Start(t, config)
 	path := filepath.Join(first.GetDirectory().GetNodePath("europe-1-c"), "world.toml")
 	if err := errors.Join(first.Close(), os.Remove(path)); err != nil {
 		t.Fatal(err)

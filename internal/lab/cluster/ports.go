@@ -6,9 +6,9 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
-	"syscall"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/lab/wan"
 )
 
 // Ports come from below the kernel's ephemeral range, which on some hosts starts
@@ -90,37 +90,20 @@ func (a *portAllocator) allocateMachines(count int) ([]topology.Machine, error) 
 	return machines, nil
 }
 
-// ReserveMachines returns loopback ports for nodes that the caller runs itself.
-// No cluster takes them before release.
-func ReserveMachines(count int) (machines []topology.Machine, release func(), err error) {
-	var allocator portAllocator
-	machines, err = allocator.allocateMachines(count)
-	return machines, allocator.close, err
-}
-
 func arePortsFree(firstPort, count int) bool {
 	for port := firstPort; port < firstPort+count; port++ {
 		listener, err := net.Listen("tcp", formatLoopbackAddress(port))
 		if err != nil {
 			return false
 		}
-		closeListener(listener)
+		wan.CloseListener(listener)
 	}
 	return true
 }
 
 func (a *portAllocator) close() {
 	for _, listener := range a.locks {
-		closeListener(listener)
+		wan.CloseListener(listener)
 	}
 	a.locks, a.nextPort, a.endPort = nil, 0, 0
-}
-
-// closeListener frees a TCP port at once. After Close alone, a child process that is
-// between its fork and its exec would keep the socket listening.
-func closeListener(listener net.Listener) {
-	if raw, err := listener.(*net.TCPListener).SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RD) })
-	}
-	_ = listener.Close()
 }

@@ -3,6 +3,8 @@ package cluster
 import (
 	"net"
 	"testing"
+
+	"github.com/sulvane/sunreach/internal/lab/wan"
 )
 
 // A child process has a copy of every descriptor between its fork and its exec.
@@ -23,11 +25,11 @@ func TestClosedListenerFreesItsPortDespiteACopiedDescriptor(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer copied.Close()
-	closeListener(listener)
+	wan.CloseListener(listener)
 	if listener, err = net.Listen("tcp", address); err != nil {
 		t.Fatal(err)
 	}
-	closeListener(listener)
+	wan.CloseListener(listener)
 }
 
 func TestPortsStartAtTheFirstPort(t *testing.T) {

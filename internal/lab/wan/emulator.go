@@ -108,7 +108,7 @@ func (e *Emulator) AddNode(node topology.Node, region topology.RegionID, listenA
 	e.mutex.Unlock()
 	e.goroutines.Go(func() {
 		<-e.context.Done()
-		_ = listener.Close()
+		CloseListener(listener)
 	})
 	e.goroutines.Go(func() { e.acceptConnections(listener, source) })
 	return listener.Addr().String(), nil

@@ -31,8 +31,7 @@ async function installPackage(): Promise<typeof Package> {
 }
 
 function startWorld(): Promise<string> {
-  const port = String(20_000 + Math.floor(Math.random() * 10_000));
-  dev = spawn(executable, ["dev", "--region=europe", "--region=oceania", `--port=${port}`], {
+  dev = spawn(executable, ["dev", "--region=europe", "--region=oceania", "--port=0"], {
     cwd: directory,
     stdio: ["ignore", "pipe", "inherit"],
   });

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/sulvane/sunreach/internal/lab/cluster"
+	"github.com/sulvane/sunreach/internal/operator/provision"
 )
 
 // BuildExecutable builds the sunreach binary as bin/test/sunreach in the
@@ -57,11 +58,15 @@ func lockDirectory(t testing.TB, path string) io.Closer {
 }
 
 // Start starts a cluster that ends with the test, and fails the test if a node
-// exits unexpectedly. It builds the binary unless config names one.
+// exits unexpectedly. It builds the binary unless config names one. A world in
+// config.Directory outlasts its cluster, so its ports are reserved until the test ends.
 func Start(t testing.TB, config cluster.Config) *cluster.Cluster {
 	t.Helper()
 	if config.Executable == "" {
 		config.Executable = BuildExecutable(t)
+	}
+	if _, err := os.Stat(provision.Directory(config.Directory).GetWorldPath()); err != nil && config.Directory != "" && config.FirstPort == 0 {
+		config.FirstPort = ReservePorts(t).GetFirstPort()
 	}
 	running, err := cluster.Start(t.Context(), config)
 	if err != nil {
