@@ -10,6 +10,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/clients/profile"
@@ -24,6 +25,9 @@ type connectionFlags struct {
 	Profile   string   `env:"SUNREACH_PROFILE" placeholder:"FILE" help:"Client profile written by init or dev (default: client.toml in the world directory)."`
 	Addresses []string `name:"address" placeholder:"HOST:PORT" help:"gRPC address of a node, instead of those in the profile."`
 	Token     string   `env:"SUNREACH_TOKEN" help:"Bearer token, instead of the one in the profile."`
+
+	// onAttempt, if not nil, is the OnAttempt of the clients.
+	onAttempt func(*client.Call, client.Attempt)
 }
 
 // AfterApply lets --directory prevail over SUNREACH_PROFILE, which may name another world.

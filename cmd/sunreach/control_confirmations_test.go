@@ -11,9 +11,7 @@ func TestRepetitionConfirmsRegionOfUnreachableCreator(t *testing.T) {
 	sunreach.startDev("--region europe --region oceania")
 	created := connectFixtureClient(sunreach, defaultWorldDirectory).
 		requireWrite("", "oceania:0", "create_drop {item: 'sunblade' currency: 'gold' price: 7 stock_count: 4}")
-	sunreach.runCommand("dev fault cut europe oceania")
-	sunreach.waitForOutput("status", "region europe cannot reach region oceania")
-	sunreach.waitForOutput("status", "region oceania cannot reach region europe")
+	sunreach.cutEuropeFromOceania()
 	for _, action := range []string{"close", "cancel"} {
 		output := sunreach.runCommand(fmt.Sprintf("drop %s %d", action, created.GetId()))
 		requireText(t, output, `"oceania"`, false)

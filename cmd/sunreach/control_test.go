@@ -58,9 +58,7 @@ func TestAnyRegionStopsAnExploit(t *testing.T) {
 	drop := sunreach.readField("drop create sunblade --stock 3 --price 10", "id")
 	sunreach.runCommand("player grant oceania:7 gold=5")
 	sunreach.expectFailure("player freeze oceania:8", "player_not_found")
-	sunreach.runCommand("dev fault cut europe oceania")
-	sunreach.waitForOutput("status", "region europe cannot reach region oceania")
-	sunreach.waitForOutput("status", "region oceania cannot reach region europe")
+	sunreach.cutEuropeFromOceania()
 
 	keyFlag := " --key " + sunreach.runCommand("switch trading off --print-key")
 	requireText(t, sunreach.runCommand("switch trading off "+viaOceania+keyFlag), `"unconfirmed_regions": ["europe"]`, true)

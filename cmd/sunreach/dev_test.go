@@ -9,11 +9,13 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
 )
@@ -76,6 +78,26 @@ func (s *shell) startDev(flags string) (*backgroundCommand, string) {
 	s.t.Helper()
 	dev := s.startCommand(fmt.Sprintf("dev --port %d %s", clustertest.ReservePorts(s.t).GetFirstPort(), flags))
 	return dev, waitForText(s.t, "The world is ready", dev.getOutput)
+}
+
+// cutEuropeFromOceania cuts the two regions of a world, and waits until every node has
+// detected that. Status reports the cut as soon as one node of a region has.
+func (s *shell) cutEuropeFromOceania() {
+	s.t.Helper()
+	s.runCommand("dev fault cut europe oceania")
+	s.waitForOutput("status", "region europe cannot reach region oceania")
+	s.waitForOutput("status", "region oceania cannot reach region europe")
+	adminClient, world := admin.NewClient(s.loadOperatorProfile()), s.loadWorld()
+	defer adminClient.Close()
+	waitForText(s.t, "unaware_nodes=[]", func() string {
+		var unawareNodes []string
+		for _, node := range adminClient.GetStatus(s.t.Context(), world).Nodes {
+			if node.Status == nil || slices.ContainsFunc(node.Status.GetLinks(), (*sunreachv1.LinkStatus).GetReachable) {
+				unawareNodes = append(unawareNodes, node.Name)
+			}
+		}
+		return fmt.Sprint("unaware_nodes=", unawareNodes)
+	})
 }
 
 func TestDevBannerPurchaseChargesOnce(t *testing.T) {

@@ -45,9 +45,7 @@ func TestReversalStopsDropBehindCutAndWatchIsStale(t *testing.T) {
 		page, _ := response.(*sunreachv1.ReadResponse)
 		return fmt.Sprint(page.GetDropWinnerPage().GetUncancelledRegions(), page.GetDropWinnerPage().GetMissingRegions())
 	})
-	sunreach.runCommand("dev fault cut europe oceania")
-	sunreach.waitForOutput("status", "region europe cannot reach region oceania")
-	sunreach.waitForOutput("status", "region oceania cannot reach region europe")
+	sunreach.cutEuropeFromOceania()
 
 	flags := writeFlags{connectionFlags: connectionFlags{Profile: filepath.Join(sunreach.directory, defaultWorldDirectory, "client.toml")}}
 	europe, err := flags.connectClient(t.Context(), "europe")

@@ -8,6 +8,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"github.com/alecthomas/kong"
 	"google.golang.org/protobuf/proto"
@@ -27,7 +28,7 @@ func (f *connectionFlags) connectClient(ctx context.Context, region string) (*cl
 	}
 	options := loaded.GetClientOptions()
 	options.Region, options.SilenceTimeout = region, control.SilenceTimeout
-	options.MaxRetryQueueLength = maxImportWindowSize
+	options.MaxRetryQueueLength, options.OnAttempt = maxImportWindowSize, f.onAttempt
 	return client.Connect(ctx, options)
 }
 
@@ -117,7 +118,15 @@ func printWriteResult(response *sunreachv1.WriteResponse, warning string, writeE
 
 // executeWrite returns no response if the write was not sent, or has no final result.
 func (f *writeFlags) executeWrite(ctx context.Context, request *sunreachv1.WriteRequest) (*sunreachv1.WriteResponse, error) {
-	economy, err := f.connectOwner(ctx, func(layout topology.Layout) (topology.ShardID, bool) {
+	// An unknown outcome of any attempt replaces the refusals of the others, and has no region.
+	var unreachableRegion atomic.Value
+	connection := f.connectionFlags
+	connection.onAttempt = func(call *client.Call, _ client.Attempt) {
+		if region := call.WriteResponse.GetError().GetRegion(); region != "" {
+			unreachableRegion.Store(region)
+		}
+	}
+	economy, err := connection.connectOwner(ctx, func(layout topology.Layout) (topology.ShardID, bool) {
 		if request.GetPlayer() == "" {
 			// Account 0 of the first region executes it, even if it names a listing or a drop.
 			return layout.GetShardMap().GetPlayerShard(topology.PlayerID{}), true
@@ -130,13 +139,16 @@ func (f *writeFlags) executeWrite(ctx context.Context, request *sunreachv1.Write
 	defer economy.Close()
 	request.IdempotencyKey = cmp.Or(f.Key, client.NewKey())
 	response, err := economy.Write(ctx, request)
+	if failure, isFailure := errors.AsType[*client.Error](err); isFailure && failure.Outcome == sunreachv1.Outcome_OUTCOME_UNKNOWN {
+		failure.Region, _ = unreachableRegion.Load().(string)
+	}
 	return explainWriteResult(response, request.GetIdempotencyKey(), err)
 }
 
 // explainWriteResult adds the operator's next step to err. It returns no response if the write with key has no final result.
 func explainWriteResult(response *sunreachv1.WriteResponse, key string, err error) (*sunreachv1.WriteResponse, error) {
 	if control.IsUncertain(response) {
-		return nil, fmt.Errorf("%w; %w, so repeat it only with --key=%s", err, errUncertainWrite, key)
+		return nil, fmt.Errorf("%w; %w, so repeat it only with --key=%s", explainUnreachableRegion(err), errUncertainWrite, key)
 	}
 	return response, explainUnreachableRegion(err)
 }
