@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/porttest"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/lab/wan"
 	"github.com/sulvane/sunreach/internal/platform/credentials"
@@ -70,10 +71,7 @@ func newNetwork(t testing.TB) *network {
 	t.Cleanup(n.emulator.Close)
 	world := &topology.World{Epoch: 7, ClusterVersion: format.Latest}
 	for index := range n.configs {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
+		listener := porttest.Listen(t)
 		node := topology.Node{ID: topology.NodeID(index + 1), PeerAddress: listener.Addr().String()}
 		world.Cells = append(world.Cells, topology.Cell{Region: topology.RegionID(index), Nodes: []topology.Node{node}})
 		proxyAddress, err := n.emulator.AddNode(node, topology.RegionID(index), "127.0.0.1:0")

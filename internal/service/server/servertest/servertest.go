@@ -18,6 +18,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/porttest"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
@@ -115,7 +116,7 @@ func Start(t testing.TB, options Options) *World {
 	cell := topology.Cell{Name: "europe-1", Shards: layout.ListShards()[:6]}
 	var serveFunctions []func()
 	for index := range options.NodeCount {
-		grpcListener, httpListener := listen(t), listen(t)
+		grpcListener, httpListener := porttest.Listen(t), porttest.Listen(t)
 		node := &Node{world: world, Node: topology.Node{
 			ID: topology.NodeID(index + 1), GRPCAddress: grpcListener.Addr().String(), HTTPAddress: httpListener.Addr().String(),
 		}}
@@ -145,14 +146,6 @@ func Start(t testing.TB, options Options) *World {
 		goroutines.Wait()
 	})
 	return world
-}
-
-func listen(t testing.TB) net.Listener {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	return listener
 }
 
 // IssueToken returns a token that is valid for an hour.
