@@ -39,7 +39,7 @@ func (s *Service) answerQuery(ctx context.Context, request *sunreachv1.ReadReque
 	var response *sunreachv1.ReadResponse
 	if s.isIndexComplete() {
 		if peer := s.waitForIndex(ctx, &required, relayToBetterPeer); peer != nil {
-			response = peer.relayQuery(ctx, request)
+			response = current.relayQueryToPeer(ctx, peer, request)
 		}
 	} else if response = current.relayQuery(ctx, request, methodReadComplete); response == nil && s.hasIndex() {
 		s.waitForIndex(ctx, &required, ignorePeers)

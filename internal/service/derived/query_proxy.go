@@ -28,8 +28,7 @@ const (
 	methodReadComplete = "ReadComplete"
 	// methodReadPartial takes a ReadRequest, and fails unless the node is an index node.
 	methodReadPartial = "ReadPartial"
-	// methodSearchComplete and methodSearchPartial are those for several searches. A request has length-prefixed ReadRequests,
-	// and a response their ReadResponses. Each of those is a page, or is empty if the search must be sent alone.
+	// methodSearchComplete and methodSearchPartial are the unarySearchMethods.
 	methodSearchComplete = "SearchComplete"
 	methodSearchPartial  = "SearchPartial"
 	// methodReadDrop takes a get_drop, which the node shares with those of other nodes. It fails if the node is impaired.
@@ -39,6 +38,13 @@ const (
 	// methodGetFloors returns the result of leaderboard.Rankings.EncodeFloors.
 	methodGetFloors = "GetFloors"
 )
+
+// searchStreamMethods are methodReadComplete and methodReadPartial for several searches, by the peer's policy. The request has
+// length-prefixed ReadRequests. Each response has the microseconds that some of them have computed for, and for each its index
+// and its length-prefixed ReadResponse. That is empty if the peer declines the search.
+var searchStreamMethods = [...]string{refuseForBetterPeer: "StreamSearchesComplete", ignorePeers: "StreamSearchesPartial"}
+
+func getMethodPath(method string) string { return "/" + relayServiceName + "/" + method }
 
 const (
 	// relayHedgeDelay is how long a query waits for one peer before it may be sent to the next too.
@@ -109,7 +115,8 @@ func (s *Service) newRelayServer() *grpc.Server {
 	for index := range methods {
 		methods[index].Handler = isolateHandler(methods[index].Handler)
 	}
-	server.RegisterService(&grpc.ServiceDesc{ServiceName: relayServiceName, Methods: methods}, nil)
+	streams := []grpc.StreamDesc{s.describeSearchStream(refuseForBetterPeer), s.describeSearchStream(ignorePeers)}
+	server.RegisterService(&grpc.ServiceDesc{ServiceName: relayServiceName, Methods: methods, Streams: streams}, nil)
 	return server
 }
 
@@ -129,8 +136,18 @@ type relayPeer struct {
 	node       topology.NodeID
 	connection *grpc.ClientConn
 	monitor    peerMonitor
-	// answerCount counts the peer's responses.
-	answerCount atomic.Uint64
+	// answeredAt is the time of the peer's last response, or nil.
+	answeredAt atomic.Pointer[time.Time]
+}
+
+func (p *relayPeer) recordAnswer() { p.answeredAt.Store(new(time.Now())) }
+
+// getHedgeDelay returns the time until the peer has sent nothing for relayHedgeDelay.
+func (p *relayPeer) getHedgeDelay() time.Duration {
+	if answeredAt := p.answeredAt.Load(); answeredAt != nil {
+		return relayHedgeDelay - time.Since(*answeredAt)
+	}
+	return 0
 }
 
 func newRelayPeer(node topology.NodeID, dial dialFunction) *relayPeer {
@@ -153,10 +170,10 @@ func newRelayPeer(node topology.NodeID, dial dialFunction) *relayPeer {
 // invokePeer returns nil after a failure.
 func invokePeer[Response any](ctx context.Context, peer *relayPeer, method string, request any) *Response {
 	response := new(Response)
-	if peer.connection.Invoke(ctx, "/"+relayServiceName+"/"+method, request, response) != nil {
+	if peer.connection.Invoke(ctx, getMethodPath(method), request, response) != nil {
 		return nil
 	}
-	peer.answerCount.Add(1)
+	peer.recordAnswer()
 	return response
 }
 
@@ -165,15 +182,33 @@ func (p *relayPeer) readIndex(ctx context.Context, request *sunreachv1.ReadReque
 	return invokePeer[sunreachv1.ReadResponse](ctx, p, methodReadPartial, request)
 }
 
-// relayQuery is readIndex, with a timeout that covers the query's wait for its token.
-func (p *relayPeer) relayQuery(ctx context.Context, request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
+// relayQueryToPeer is readIndex, with a timeout that covers the query's wait for its token.
+func (r *role) relayQueryToPeer(ctx context.Context, peer *relayPeer, request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
 	timeout := maxTokenWait + relayHedgeDelay
 	if request.GetGetLeaderboard() != nil {
 		timeout = relayTimeout
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := r.limitPeerCall(ctx, peer, timeout)
 	defer cancel()
-	return p.readIndex(ctx, request)
+	return peer.readIndex(ctx, request)
+}
+
+// limitPeerCall returns a context that ends after timeout, or within relayHedgeDelay of a verdict that peer has stalled.
+func (r *role) limitPeerCall(ctx context.Context, peer *relayPeer, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	timer := time.AfterFunc(relayHedgeDelay, func() {
+		for ctx.Err() == nil && !r.isPeerStalled(peer) {
+			select {
+			case <-time.After(relayHedgeDelay):
+			case <-ctx.Done():
+			}
+		}
+		cancel()
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel()
+	}
 }
 
 func (r *role) isPeerStalled(peer *relayPeer) bool {
@@ -181,14 +216,16 @@ func (r *role) isPeerStalled(peer *relayPeer) bool {
 }
 
 // selectFirstPeer returns the index of the preferred peer, or of the next that has not stalled.
-func (r *role) selectFirstPeer() int {
-	preferredIndex := int(r.preferredIndex.Load())
+func (r *role) selectFirstPeer() int { return r.findRunningPeer(int(r.preferredIndex.Load())) }
+
+// findRunningPeer returns the index of the first peer from startIndex on that has not stalled, or of any if all have.
+func (r *role) findRunningPeer(startIndex int) int {
 	for offset := range r.peers {
-		if index := (preferredIndex + offset) % len(r.peers); !r.isPeerStalled(r.peers[index]) {
+		if index := (startIndex + offset) % len(r.peers); !r.isPeerStalled(r.peers[index]) {
 			return index
 		}
 	}
-	return preferredIndex
+	return 0
 }
 
 // takeProbingHedge allows one hedge per relayHedgeDelay around a peer that still answers, which finds a faster peer.
@@ -198,47 +235,54 @@ func (r *role) takeProbingHedge() bool {
 	return (previous == nil || now.Sub(*previous) >= relayHedgeDelay) && r.hedgedAt.CompareAndSwap(previous, &now)
 }
 
-// invokePeers calls method on the preferred peer, and on the next one after each failure, or relayHedgeDelay
-// without any response of the last. It returns the first response, or nil, and prefers its peer from then on.
-func invokePeers[Response any](ctx context.Context, r *role, method string, request any) *Response {
+// callPeers runs attempt with the peer at firstIndex, and with the next one after each failure, or relayHedgeDelay without any
+// response of the last. It returns once an attempt has succeeded, whose peer it then prefers, or all have failed. It cancels the others.
+func (r *role) callPeers(ctx context.Context, firstIndex int, attempt func(context.Context, *relayPeer) (hasSucceeded bool)) {
 	type result struct {
-		peerIndex int
-		response  *Response
+		peerIndex    int
+		hasSucceeded bool
 	}
 	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
-	results, firstIndex, hedgeTimer := make(chan result, len(r.peers)), r.selectFirstPeer(), time.NewTimer(relayHedgeDelay)
+	results, preferredIndex, hedgeTimer := make(chan result, len(r.peers)), r.preferredIndex.Load(), time.NewTimer(relayHedgeDelay)
 	defer hedgeTimer.Stop()
 	var last *relayPeer
 	for startedCount, failedCount, isNextDue := 0, 0, true; failedCount < len(r.peers); {
 		if isNextDue && startedCount < len(r.peers) {
-			peerIndex := (firstIndex + startedCount) % len(r.peers)
-			startedCount, last = startedCount+1, r.peers[peerIndex]
+			finished := result{peerIndex: (firstIndex + startedCount) % len(r.peers)}
+			startedCount, last = startedCount+1, r.peers[finished.peerIndex]
 			go func() {
-				var response *Response
-				_ = panics.Catch(func() { response = invokePeer[Response](ctx, r.peers[peerIndex], method, request) }) // It counts as the peer's failure.
-				results <- result{peerIndex, response}
+				_ = panics.Catch(func() { finished.hasSucceeded = attempt(ctx, r.peers[finished.peerIndex]) }) // It counts as the peer's failure.
+				results <- finished
 			}()
+			hedgeTimer.Reset(relayHedgeDelay)
 		}
-		answerCount := last.answerCount.Load()
 		select {
 		case finished := <-results:
-			if finished.response != nil {
-				r.preferredIndex.Store(int32(finished.peerIndex))
-				return finished.response
+			if finished.hasSucceeded {
+				// A call that has started before a change of the preference does not undo it.
+				r.preferredIndex.CompareAndSwap(preferredIndex, int32(finished.peerIndex))
+				return
 			}
 			failedCount, isNextDue = failedCount+1, true
 		case <-hedgeTimer.C:
-			isNextDue = startedCount < len(r.peers) && (last.answerCount.Load() == answerCount || r.takeProbingHedge())
+			delay := last.getHedgeDelay()
+			if isNextDue = startedCount < len(r.peers) && (delay <= 0 || r.takeProbingHedge()); delay > 0 {
+				hedgeTimer.Reset(delay)
+			}
 		}
-		hedgeTimer.Reset(relayHedgeDelay)
 	}
-	return nil
 }
 
-// preferNextPeer makes invokePeers begin with another peer than it does now.
-func (r *role) preferNextPeer() {
-	r.preferredIndex.Store(int32((r.selectFirstPeer() + 1) % len(r.peers)))
+// invokePeers is callPeers for a unary method, from the preferred peer on. It returns the first response, or nil.
+func invokePeers[Response any](ctx context.Context, r *role, method string, request any) *Response {
+	var first atomic.Pointer[Response]
+	r.callPeers(ctx, r.selectFirstPeer(), func(ctx context.Context, peer *relayPeer) bool {
+		response := invokePeer[Response](ctx, peer, method, request)
+		first.CompareAndSwap(nil, response)
+		return response != nil
+	})
+	return first.Load()
 }
 
 // relayQuery returns a peer's answer, or nil.

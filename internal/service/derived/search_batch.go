@@ -131,7 +131,7 @@ func (b *searchBatch) runStage(ctx context.Context, calls []*rpc.Call, fillReady
 		return
 	}
 	timeout := maxSlotWait
-	if _, isRelayed := b.receiver.(*relayedSearches); isRelayed {
+	if b.isRelayed() {
 		timeout = maxRelayedSlotWait
 	}
 	if !b.searchSlots.takeSlot(ctx, timeout) {
@@ -158,8 +158,18 @@ func (b *searchBatch) executeStage(fillReady func()) (answeredCount int) {
 	return b.executeReadySearches(b.takeResponse)
 }
 
-// fallBack executes each of calls alone.
+// isRelayed reports whether the searches come from another node.
+func (b *searchBatch) isRelayed() bool {
+	_, isRelayed := b.receiver.(*relayedSearches)
+	return isRelayed
+}
+
+// fallBack executes each of calls alone. It declines those of another node, in one message.
 func (b *searchBatch) fallBack(ctx context.Context, calls []*rpc.Call) {
+	if len(calls) > 0 && b.isRelayed() {
+		b.receiver.CompleteBatch(calls, 0)
+		return
+	}
 	for _, call := range calls {
 		b.receiver.FallBack(ctx, call)
 	}

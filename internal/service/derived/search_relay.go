@@ -3,9 +3,9 @@ package derived
 import (
 	"context"
 	"encoding/binary"
+	"iter"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -14,7 +14,6 @@ import (
 	"github.com/sulvane/sunreach/internal/base/routing"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
-	"github.com/sulvane/sunreach/internal/service/synchronous"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
 
@@ -26,155 +25,204 @@ func (b *searchBatch) startRelays(ctx context.Context) {
 	if len(b.relayed) == 0 {
 		return
 	}
+	current := b.role.Load()
 	for peer, calls := range b.relayed {
-		for stage := range splitStages(calls) {
-			if b.policy == relayToBetterPeer {
-				b.relays.Go(func() { b.relaySearches(ctx, peer, stage) })
-				continue
-			}
-			b.fallBack(ctx, stage)
+		if b.policy != relayToBetterPeer || current.world != nil && !routing.HasIndexPartitions(current.world) {
+			b.fallBack(ctx, calls)
+			continue
+		}
+		if peer != nil {
+			b.startRelay(current, peer, calls, func(stage []*rpc.Call) { b.relayToPeer(ctx, current, peer, stage) })
+		} else {
+			b.relayToIndexNodes(ctx, current, calls, relayRoute{firstIndex: current.selectFirstPeer()})
 		}
 	}
 	clear(b.relayed)
 }
 
-// relaySearches passes calls to a peer that is ahead, or to any index node if that is nil. It makes the choices of
-// answerQuery for all of them at once. It reads only the fields of b that stay constant.
-func (b *searchBatch) relaySearches(ctx context.Context, peer *relayPeer, calls []*rpc.Call) {
-	current := b.role.Load()
-	if current.world != nil && !routing.HasIndexPartitions(current.world) {
-		b.fallBack(ctx, calls)
-		return
-	}
-	if peer != nil {
-		limited, cancel := context.WithTimeout(ctx, maxTokenWait+relayHedgeDelay)
-		defer cancel()
-		if calls = b.completeRelayedSearches(calls, invokePeer[grpccodec.Frame](limited, peer, methodSearchPartial, encodeSearches(calls))); len(calls) > 0 {
-			b.answerSearches(ctx, calls, b.receiver, b.findServingCopy(), ignorePeers, b.startedAt)
+// startRelay runs relay on a goroutine for each message to peer. It and the functions below read only the fields of b that stay constant.
+func (b *searchBatch) startRelay(current *role, peer *relayPeer, calls []*rpc.Call, relay func(stage []*rpc.Call)) {
+	if !streamsSearches(current.world) {
+		var waiting []*rpc.Call
+		calls, waiting = b.separateWaitingSearches(peer, calls)
+		for stage := range slices.Chunk(waiting, 1) {
+			b.relays.Go(func() { relay(stage) })
 		}
+	}
+	for stage := range splitStages(calls) {
+		b.relays.Go(func() { relay(stage) })
+	}
+}
+
+// relayToPeer passes calls to a peer that is ahead. The local index answers those that the peer does not.
+func (b *searchBatch) relayToPeer(ctx context.Context, current *role, peer *relayPeer, calls []*rpc.Call) {
+	answerLocally := func(declined []*rpc.Call) {
+		b.answerSearches(ctx, declined, b.receiver, b.findServingCopy(), ignorePeers, b.startedAt)
+	}
+	message := b.newSearchMessage(current, calls, ignorePeers, func(_ *relayPeer, declined []*rpc.Call) { b.relays.Go(func() { answerLocally(declined) }) })
+	limited, cancel := current.limitPeerCall(ctx, peer, maxTokenWait+relayHedgeDelay)
+	defer cancel()
+	message.send(limited, peer)
+	if remaining := message.takeRemainingCalls(); len(remaining) > 0 {
+		answerLocally(remaining)
+	}
+}
+
+// relayRoute is how far searches have come on their way through the index nodes.
+type relayRoute struct {
+	// firstIndex is that of the peer to ask first.
+	firstIndex int
+	// declineCount peers have declined the searches. Once all have, any index may answer them, however incomplete.
+	declineCount int
+}
+
+// relayToIndexNodes makes the choices of answerQuery for all of calls at once. It does not block.
+func (b *searchBatch) relayToIndexNodes(ctx context.Context, current *role, calls []*rpc.Call, route relayRoute) {
+	isLastResort := route.declineCount >= len(current.peers)
+	switch {
+	case isLastResort && b.hasIndex():
+		b.relays.Go(func() { b.answerSearches(ctx, calls, b.receiver, &b.indexCopy, ignorePeers, time.Now()) })
 		return
-	}
-	for range current.peers {
-		response := invokePeers[grpccodec.Frame](ctx, current, methodSearchComplete, encodeSearches(calls))
-		if calls = b.completeRelayedSearches(calls, response); len(calls) == 0 {
-			return
-		} else if response == nil {
-			break
-		}
-		current.preferNextPeer() // This one may know a better peer for the remaining tokens.
-	}
-	if b.hasIndex() {
-		b.answerSearches(ctx, calls, b.receiver, &b.indexCopy, ignorePeers, time.Now())
-	} else if response := invokePeers[grpccodec.Frame](ctx, current, methodSearchPartial, encodeSearches(calls)); response != nil {
-		b.fallBack(ctx, b.completeRelayedSearches(calls, response))
-	} else {
+	case len(current.peers) == 0:
 		b.refuseSearches(calls, errNoPeerAnswered)
+		return
+	}
+	policy, handleDeclined := ignorePeers, func(_ *relayPeer, declined []*rpc.Call) { b.fallBack(ctx, declined) }
+	if !isLastResort {
+		policy, handleDeclined = refuseForBetterPeer, func(peer *relayPeer, declined []*rpc.Call) {
+			b.relayToIndexNodes(ctx, current, declined, relayRoute{current.findRunningPeer(slices.Index(current.peers, peer) + 1), route.declineCount + 1})
+		}
+	}
+	b.startRelay(current, current.peers[route.firstIndex], calls, func(stage []*rpc.Call) {
+		message := b.newSearchMessage(current, stage, policy, handleDeclined)
+		current.callPeers(ctx, route.firstIndex, message.send)
+		switch remaining := message.takeRemainingCalls(); {
+		case len(remaining) == 0:
+		case isLastResort:
+			b.refuseSearches(remaining, errNoPeerAnswered)
+		default:
+			b.relayToIndexNodes(ctx, current, remaining, relayRoute{current.selectFirstPeer(), len(current.peers)})
+		}
+	})
+}
+
+// searchMessage is a stage of searches that one or more peers get. The first response to each search completes it.
+type searchMessage struct {
+	batch      *searchBatch
+	request    grpccodec.Frame
+	policy     peerPolicy
+	isStreamed bool
+	// handleDeclined takes the calls that a peer will not answer. It must not block.
+	handleDeclined func(*relayPeer, []*rpc.Call)
+
+	mutex sync.Mutex
+	// calls are in the order of request. All but remainingCount are nil.
+	calls          []*rpc.Call
+	remainingCount int
+	// askedPeers have a running call, in the order of their starts. Only the first can decline a search: a hedge must not take one from a peer that will answer it.
+	askedPeers []*relayPeer
+}
+
+// newSearchMessage takes over the slice. policy is that of the peer.
+func (b *searchBatch) newSearchMessage(current *role, calls []*rpc.Call, policy peerPolicy, handleDeclined func(*relayPeer, []*rpc.Call)) *searchMessage {
+	m := &searchMessage{batch: b, policy: policy, isStreamed: streamsSearches(current.world), handleDeclined: handleDeclined, calls: calls, remainingCount: len(calls)}
+	for _, call := range calls {
+		m.request.Data = grpccodec.AppendMessage(binary.AppendUvarint(m.request.Data, uint64(call.Query.SizeVT())), call.Query)
+	}
+	return m
+}
+
+var framePool = sync.Pool{New: func() any { return &grpccodec.Frame{} }}
+
+// send reports whether every search has a response, or was declined, by the end of the call to peer. Calls to it may overlap, and outlast takeRemainingCalls.
+func (m *searchMessage) send(ctx context.Context, peer *relayPeer) (isComplete bool) {
+	m.setAsked(peer, true)
+	defer m.setAsked(peer, false)
+	if !m.isStreamed {
+		return m.sendUnary(ctx, peer)
+	}
+	stream, err := peer.connection.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, getMethodPath(searchStreamMethods[m.policy]))
+	if err != nil || stream.SendMsg(&m.request) != nil {
+		return false
+	}
+	frame := framePool.Get().(*grpccodec.Frame)
+	defer framePool.Put(frame)
+	// Reading up to the stream's end, which follows the last response, saves its cancellation.
+	for err = stream.RecvMsg(frame); err == nil; err = stream.RecvMsg(frame) {
+		peer.recordAnswer()
+		decoder := wire.NewDecoder(frame.Data)
+		usedTime := time.Duration(decoder.ReadUvarint()) * time.Microsecond
+		isComplete = m.completeSearches(peer, usedTime, func(yield func(uint64, []byte) bool) {
+			for decoder.Len() > 0 {
+				if index, response := decoder.ReadUvarint(), decoder.ReadBytes(); decoder.Err() != nil || !yield(index, response) {
+					return
+				}
+			}
+		})
+	}
+	return isComplete
+}
+
+func (m *searchMessage) setAsked(peer *relayPeer, isAsked bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.askedPeers = slices.DeleteFunc(m.askedPeers, func(other *relayPeer) bool { return other == peer }); isAsked {
+		m.askedPeers = append(m.askedPeers, peer)
 	}
 }
 
-func encodeSearches(calls []*rpc.Call) *grpccodec.Frame {
-	request := &grpccodec.Frame{}
-	for _, call := range calls {
-		request.Data = grpccodec.AppendMessage(binary.AppendUvarint(request.Data, uint64(call.Query.SizeVT())), call.Query)
+// completeSearches takes a peer's responses, each with the index of its search, which have computed for usedTime. It reports whether no search remains.
+func (m *searchMessage) completeSearches(peer *relayPeer, usedTime time.Duration, responses iter.Seq2[uint64, []byte]) (isComplete bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.remainingCount == 0 {
+		return true // The batch may have been reused.
 	}
-	return request
-}
-
-// completeRelayedSearches takes a peer's response, which may be nil. It returns the calls that it has no answer for.
-func (b *searchBatch) completeRelayedSearches(calls []*rpc.Call, response *grpccodec.Frame) (remaining []*rpc.Call) {
-	if response == nil {
-		return calls
-	}
-	decoder, answered, isAnyUnreachable := wire.NewDecoder(response.Data), calls[:0], b.backend.GetUnreachableRegions() != 0
-	for _, call := range calls {
-		encoded := decoder.ReadBytes()
-		if len(encoded) > 0 && call.EncodedResponse != nil && !isAnyUnreachable {
-			call.EncodedResponse, answered = append(append(call.EncodedResponse, encoded...), relayedSuffix...), append(answered, call)
+	answered := make([]*rpc.Call, 0, m.remainingCount)
+	var declined []*rpc.Call
+	for index, response := range responses {
+		if index >= uint64(len(m.calls)) || m.calls[index] == nil {
 			continue
 		}
-		decoded := &sunreachv1.ReadResponse{Relayed: true}
-		if len(encoded) == 0 || decoded.UnmarshalVT(encoded) != nil {
-			remaining = append(remaining, call)
+		if call := m.calls[index]; m.batch.storeRelayedResponse(call, response) {
+			answered = append(answered, call)
+		} else if peer == m.askedPeers[0] {
+			declined = append(declined, call)
+		} else {
 			continue
 		}
-		b.addUnreachableRegions(decoded, b.findRequirement(call.Query).regions)
-		call.Response, answered = decoded, append(answered, call)
+		m.calls[index] = nil
+		m.remainingCount--
+	}
+	if len(declined) > 0 {
+		m.handleDeclined(peer, declined)
 	}
 	if len(answered) > 0 {
-		b.queryCount.Add(uint64(len(answered)))
-		var usedTime time.Duration
-		if decoder.Len() > 0 {
-			usedTime = time.Duration(decoder.ReadUvarint()) * time.Microsecond
-		}
-		b.receiver.CompleteBatch(answered, usedTime)
+		m.batch.queryCount.Add(uint64(len(answered)))
+		m.batch.receiver.CompleteBatch(answered, usedTime)
 	}
-	return remaining
+	return m.remainingCount == 0
 }
 
-// relayedSearches are those of a peer's message. It leaves a search without a response if that needs more than the index.
-type relayedSearches struct {
-	frame grpccodec.Frame
-	// calls keeps the buffers of its spare elements.
-	calls         []*rpc.Call
-	hasFallenBack atomic.Bool
-	// usedTime is the time.Duration for which the searches have had a slot.
-	usedTime atomic.Int64
+// takeRemainingCalls returns those without a response. Later responses are ignored.
+func (m *searchMessage) takeRemainingCalls() []*rpc.Call {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.remainingCount = 0
+	return slices.DeleteFunc(m.calls, func(call *rpc.Call) bool { return call == nil })
 }
 
-var relayedSearchPool = sync.Pool{New: func() any { return &relayedSearches{} }}
-
-var _ synchronous.BatchReceiver = (*relayedSearches)(nil)
-
-func (r *relayedSearches) CompleteBatch(_ []*rpc.Call, elapsed time.Duration) {
-	r.usedTime.Add(int64(elapsed))
-}
-
-func (r *relayedSearches) FallBack(context.Context, *rpc.Call) { r.hasFallenBack.Store(true) }
-
-// decodeCalls replaces calls with those of frame.
-func (r *relayedSearches) decodeCalls() error {
-	r.calls = r.calls[:0]
-	r.hasFallenBack.Store(false)
-	r.usedTime.Store(0)
-	for decoder := wire.NewDecoder(r.frame.Data); decoder.Len() > 0; {
-		last := len(r.calls)
-		if r.calls = slices.Grow(r.calls, 1)[:last+1]; r.calls[last] == nil {
-			r.calls[last] = &rpc.Call{EncodedResponse: []byte{}}
-		}
-		call := r.calls[last]
-		call.Query, call.EncodedResponse = &sunreachv1.ReadRequest{}, call.EncodedResponse[:0]
-		if err := call.Query.UnmarshalVT(decoder.ReadBytes()); err != nil {
-			return err
-		}
+// storeRelayedResponse fails if encoded is empty or malformed.
+func (s *Service) storeRelayedResponse(call *rpc.Call, encoded []byte) bool {
+	if len(encoded) > 0 && call.EncodedResponse != nil && s.backend.GetUnreachableRegions() == 0 {
+		call.EncodedResponse = append(append(call.EncodedResponse, encoded...), relayedSuffix...)
+		return true
 	}
-	return nil
-}
-
-// newSearchHandler returns that of methodSearchComplete or methodSearchPartial.
-func (s *Service) newSearchHandler(policy peerPolicy) grpc.MethodHandler {
-	return func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
-		r := relayedSearchPool.Get().(*relayedSearches)
-		defer relayedSearchPool.Put(r)
-		if err := decode(&r.frame); err != nil {
-			return nil, err
-		}
-		if s.backend.GetCatalog() == nil || !s.hasIndex() || policy == refuseForBetterPeer && !s.isIndexComplete() {
-			return nil, errNoIndex
-		}
-		if err := r.decodeCalls(); err != nil {
-			return nil, err
-		}
-		s.answerSearches(ctx, r.calls, r, &s.indexCopy, policy, time.Now())
-		if r.hasFallenBack.Load() && policy == refuseForBetterPeer && s.hasBetterPeer() {
-			return nil, errNoIndex
-		}
-		r.frame.Data = r.frame.Data[:0]
-		for _, call := range r.calls {
-			r.frame.Data = wire.AppendBytes(r.frame.Data, call.EncodedResponse)
-		}
-		if reportsSearchTime(s.role.Load().world) {
-			r.frame.Data = binary.AppendUvarint(r.frame.Data, uint64(time.Duration(r.usedTime.Load()).Microseconds()))
-		}
-		return grpccodec.Codec{}.Marshal(&r.frame) // It copies the frame to one of gRPC's reused buffers.
+	decoded := &sunreachv1.ReadResponse{Relayed: true}
+	if len(encoded) == 0 || decoded.UnmarshalVT(encoded) != nil {
+		return false
 	}
+	s.addUnreachableRegions(decoded, s.findRequirement(call.Query).regions)
+	call.Response = decoded
+	return true
 }

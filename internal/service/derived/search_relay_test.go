@@ -1,6 +1,7 @@
 package derived
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"testing"
@@ -8,8 +9,10 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/api/token"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/routing"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
 )
 
@@ -105,5 +108,102 @@ func TestSearchesStayInTheirBatchWithoutACompleteIndex(t *testing.T) {
 		requireOutcomes(t, answerSearches(t, nodes[0], wideSearches...), "", relayTimeout+maxTokenWait)
 		nodes[0].role.Load().isIndexNode = false
 		requireOutcomes(t, answerSearches(t, nodes[0], wideSearches...), "unavailable", 2*relayTimeout)
+	})
+}
+
+// setClusterVersion returns once the nodes have followed.
+func (r *partitionedRegion) setClusterVersion(version format.Version) {
+	world := r.world.Load().Clone()
+	world.ClusterVersion = version
+	r.world.Store(world)
+	time.Sleep(time.Second)
+}
+
+func newSearchWithTokenLead(lead time.Duration, assets ...string) *sunreachv1.SearchListingsRequest {
+	return &sunreachv1.SearchListingsRequest{Assets: assets, ConsistencyToken: token.Format(0, int64(hlc.FromTime(time.Now().Add(lead))))}
+}
+
+func TestRelayedSearchWaitsOnlyForItsOwnToken(t *testing.T) {
+	for _, version := range []format.Version{format.Version4, format.Latest} {
+		for _, isLagging := range []bool{false, true} {
+			virtualtime.RunTest(t, func(t *testing.T) {
+				r := startPartitionedRegion(t)
+				r.setClusterVersion(version)
+				node, assets := r.findPartitionNode(r.items[0]), []string(nil)
+				if isLagging {
+					r.blockedFeeds.Store(node, true)
+					assets = []string{r.items[0].Name}
+					time.Sleep(2 * maxIndexAge)
+				}
+				leads := []time.Duration{-time.Second, 300 * time.Millisecond, -time.Hour, 100 * time.Millisecond, -time.Second}
+				var requests []*sunreachv1.SearchListingsRequest
+				for _, lead := range leads {
+					requests = append(requests, newSearchWithTokenLead(lead, assets...))
+				}
+				for index, outcome := range answerSearches(t, r.nodes[node], requests...) {
+					page, maxDuration := outcome.response.GetListingPage(), max(leads[index]+maxFeedDelay, peerReportPollInterval)
+					if page == nil || len(page.GetMissingRegions()) > 0 || !outcome.response.GetRelayed() || outcome.duration < leads[index] || outcome.duration > maxDuration {
+						t.Errorf("version=%d is_lagging=%t: the search with lead=%v has outcome=%+v, expected a complete relayed page within %v", version, isLagging, leads[index], outcome, maxDuration)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestDeclinedSearchMovesOnWhileAnotherWaits(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		// The first peer lags by 600 ms. Only the second search can gain from the other, which lacks the token of the first too.
+		node := startLaggingNodes(t, regionLags{unreachableLag}, regionLags{600 * time.Millisecond}, regionLags{})[0]
+		node.role.Load().world = &topology.World{ClusterVersion: format.Latest}
+		outcomes := answerSearches(t, node, newSearchWithTokenLead(300*time.Millisecond), newSearchWithTokenLead(-100*time.Millisecond), &sunreachv1.SearchListingsRequest{})
+		requireOutcomes(t, outcomes[:1], "", maxTokenWait)
+		requireOutcomes(t, outcomes[1:2], "", relayHedgeDelay)
+		requireOutcomes(t, outcomes[2:], "", 0)
+		if missing := outcomes[1].response.GetListingPage().GetMissingRegions(); len(missing) > 0 {
+			t.Errorf("the second search has missing_regions=%v, expected none", missing)
+		}
+	})
+}
+
+func TestRelayLeavesAPeerThatStallsAfterAnAnswer(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		const answerDelay = 5 * time.Millisecond
+		current := &role{peers: []*relayPeer{{}, {}}}
+		current.hedgedAt.Store(new(time.Now().Add(time.Hour)))
+		startedAt := time.Now()
+		current.callPeers(t.Context(), 0, func(ctx context.Context, peer *relayPeer) bool {
+			if peer == current.peers[0] {
+				time.Sleep(answerDelay)
+				peer.recordAnswer()
+				<-ctx.Done()
+			}
+			return ctx.Err() == nil
+		})
+		if duration := time.Since(startedAt); duration != answerDelay+relayHedgeDelay || current.selectFirstPeer() != 1 {
+			t.Errorf("the call took %v and prefers peer %d, expected %v and peer 1", duration, current.selectFirstPeer(), answerDelay+relayHedgeDelay)
+		}
+	})
+}
+
+func TestLaggingIndexAnswersOnceItsBetterPeerHasStalled(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		nodes, stalledAt := startLaggingNodes(t, regionLags{2 * maxIndexAge}, regionLags{}), time.Now().Add(relayHedgeDelay/2)
+		nodes[0].role.Load().isNodeStalled = func(topology.NodeID) bool { return time.Now().After(stalledAt) }
+		requireOutcomes(t, answerSearches(t, nodes[0], wideSearches...), "", peerReportPollInterval)
+		defer occupySearchSlots(nodes[1])()
+		requireOutcomes(t, answerSearches(t, nodes[0], wideSearches...), "", relayHedgeDelay)
+	})
+}
+
+func TestHedgeToALaggingPeerLeavesASearchWithTheCurrentOne(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		node := startLaggingNodes(t, regionLags{unreachableLag}, regionLags{}, regionLags{time.Minute})[0]
+		node.role.Load().world = &topology.World{ClusterVersion: format.Latest}
+		outcomes := answerSearches(t, node, newSearchWithTokenLead(300*time.Millisecond))
+		requireOutcomes(t, outcomes, "", maxTokenWait)
+		if missing := outcomes[0].response.GetListingPage().GetMissingRegions(); len(missing) > 0 {
+			t.Errorf("the search has missing_regions=%v, expected none", missing)
+		}
 	})
 }

@@ -12,8 +12,8 @@ import (
 // hasDropReaders reports whether every node of world serves methodReadDrop. In format.Version3 a read also depends on the time of its own node.
 func hasDropReaders(world *topology.World) bool { return world.GetClusterVersion() >= format.Version4 }
 
-// reportsSearchTime reports whether the response to relayed searches ends with their time, which the relaying node charges to its caller.
-func reportsSearchTime(world *topology.World) bool {
+// streamsSearches reports whether every node of world serves searchStreamMethods.
+func streamsSearches(world *topology.World) bool {
 	return world != nil && world.GetClusterVersion() >= format.Version5
 }
 
