@@ -19,12 +19,21 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/objectid"
 )
 
+// transientResponsePattern matches the responses that an election or a loaded machine causes.
+var transientResponsePattern = regexp.MustCompile(`"code": ?"(unavailable|unknown|overloaded)"|OUTCOME_PENDING`)
+
 // newHTTPCaller returns a function that sends a GET, or a POST of body, with a token of roleAndSubject.
+// It repeats a request whose response is transient, as a client does.
 func (s *shell) newHTTPCaller(roleAndSubject string) func(path, body string) string {
 	address := s.loadWorld().ListRegionNodes(0)[0].HTTPAddress
 	headers := [][]string{{"", "Authorization", "Bearer " + strings.TrimSpace(s.runCommand("token issue "+roleAndSubject))}}
 	return func(path, body string) string {
-		return curlRequest{"http://" + address + path, body, headers}.send(s.t)
+		var response string
+		waitForText(s.t, "is_final=true", func() string {
+			response = curlRequest{"http://" + address + path, body, headers}.send(s.t)
+			return fmt.Sprintf("%s is_final=%t", response, !transientResponsePattern.MatchString(response))
+		})
+		return response
 	}
 }
 
