@@ -99,12 +99,12 @@ func (v *indexView) lowerAwaitedTimestamps(awaited *[topology.MaxRegionCount]hlc
 	}
 }
 
-// shouldWait reports whether a required region has yet to reach the token, and may do so soon.
-func (v *indexView) shouldWait(required *requirement) bool {
+// getWaitDeadline returns the latest time until which a required region may reach the token, or zero, for a query that has waited since startedAt.
+func (v *indexView) getWaitDeadline(required *requirement, startedAt time.Time) (deadline time.Time) {
 	for region := range topology.RegionID(len(v.layout)) {
-		if required.regions.Contains(region) && v.statuses[region].ShouldWait(hlc.Timestamp(required.token[region]), v.now) {
-			return true
+		if candidate := v.statuses[region].GetWaitDeadline(hlc.Timestamp(required.token[region]), startedAt); required.regions.Contains(region) && candidate.After(deadline) {
+			deadline = candidate
 		}
 	}
-	return false
+	return deadline
 }

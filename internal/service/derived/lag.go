@@ -13,12 +13,13 @@ import (
 	"github.com/sulvane/sunreach/api/token"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/service/feed"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 const (
-	// maxTokenWait bounds the wait for the index to reach a consistency token. It
-	// covers an idle shard's watermark interval plus one feed interval.
+	// maxTokenWait bounds the wait for the index to reach a consistency token. It covers the way of an
+	// idle shard's next watermark from the farthest region. feed.RegionStatus.GetWaitDeadline ends most waits sooner.
 	maxTokenWait = 400 * time.Millisecond
 	// maxIndexAge is the age of a watermark from which a query prefers a peer with
 	// a younger one. It is three times the usual age for the farthest region.
@@ -32,7 +33,7 @@ const (
 	// peerReportLifetime is how long a peer that has stopped answering still gets queries.
 	peerReportLifetime = 500 * time.Millisecond
 	// maxPeerReportWait is how long queries wait for a peer's first report.
-	maxPeerReportWait = 200 * time.Millisecond
+	maxPeerReportWait = 50 * time.Millisecond
 	peerProbeTimeout  = time.Second
 	// peerReportPollInterval is that of a query that waits for the first report.
 	peerReportPollInterval = 5 * time.Millisecond
@@ -121,7 +122,7 @@ func (s *Service) findRequirement(request *sunreachv1.ReadRequest) (required req
 }
 
 // listUnmetRegions returns the required regions whose watermarks are behind the
-// token or older than maxIndexAge, and those of them that are older. The age of a rejoining region matters only if the token does:
+// token or older than maxIndexAge, and those of them that are older or too far behind to be awaited. The age of a rejoining region matters only if the token does:
 // all copies catch up on it at once, and the first to finish would otherwise get every query.
 func (s *Service) listUnmetRegions(required *requirement, index *watermarks, now time.Time) (unmet, old topology.RegionSet) {
 	oldestCurrent, rejoining := int64(hlc.FromTime(now.Add(-maxIndexAge))), topology.RegionSet(s.rejoining.regions.Load())
@@ -129,7 +130,7 @@ func (s *Service) listUnmetRegions(required *requirement, index *watermarks, now
 		if rejoining.Contains(region) && !isBehind(hlc.Timestamp(index[region]), required.token[region]) {
 			continue
 		}
-		if index[region] < oldestCurrent {
+		if index[region] < max(oldestCurrent, required.token[region]-feed.MaxAwaitedLag.Microseconds()) {
 			old = old.With(region)
 		} else if index[region] < required.token[region] {
 			unmet = unmet.With(region)
@@ -199,8 +200,8 @@ func (s *Service) routeQuery(view *indexView, required *requirement, policy peer
 	if unmet == 0 {
 		return nil, time.Time{}
 	}
-	hasExpired := view.now.Sub(startedAt) >= maxTokenWait
-	isFinal, isKnown := hasExpired || !view.shouldWait(required), true
+	hasExpired, deadline := view.now.Sub(startedAt) >= maxTokenWait, view.getWaitDeadline(required, startedAt)
+	isFinal, isKnown := hasExpired || !view.now.Before(deadline), true
 	// A current index reaches most tokens with its next batch. An old one asks its peers at once.
 	if firstCheckAt := startedAt.Add(peerCheckInterval); old == 0 && !isFinal && view.now.Before(firstCheckAt) {
 		return nil, firstCheckAt
@@ -215,7 +216,7 @@ func (s *Service) routeQuery(view *indexView, required *requirement, policy peer
 	case better != nil || hasExpired || isFinal && isKnown:
 		return better, time.Time{}
 	case isKnown:
-		return nil, view.now.Add(peerCheckInterval)
+		return nil, view.now.Add(min(peerCheckInterval, deadline.Sub(view.now)))
 	default:
 		return nil, view.now.Add(peerReportPollInterval)
 	}

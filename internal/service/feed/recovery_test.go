@@ -144,22 +144,3 @@ func TestPublishingAnEarlierIndexLaterIsARewind(t *testing.T) {
 		t.Errorf("contents = %q at index=%d, expected the snapshot of index=%d", contents, mirror.GetCursor(0).Index, replacement.Index)
 	}
 }
-
-// After a heal, a region advances all the time, but is as far behind a fresh token as the partition was long.
-func TestReaderDoesNotWaitForARegionThatIsFarBehind(t *testing.T) {
-	for lag, expected := range map[time.Duration]time.Duration{time.Second: stallThreshold, 30 * time.Second: 0} {
-		virtualtime.RunTest(t, func(t *testing.T) {
-			mirror, startedAt := NewMirror(simulatedLayout, newConcatenatingView(), 0), time.Now()
-			snapshot := Update{Kind: KindSnapshot, Position: Position{Index: 1, Timestamp: hlc.FromTime(startedAt.Add(-lag))}}
-			if err := errors.Join(mirror.Receive(snapshot), mirror.ApplyRegion(t.Context(), 0, startedAt)); err != nil {
-				t.Fatal(err)
-			}
-			for mirror.GetStatus(0).ShouldWait(hlc.FromTime(startedAt), time.Now()) {
-				time.Sleep(time.Millisecond)
-			}
-			if time.Since(startedAt) != expected {
-				t.Errorf("the reader waited %v of virtual time at lag=%v; expected %v", time.Since(startedAt), lag, expected)
-			}
-		})
-	}
-}

@@ -18,9 +18,6 @@ import (
 // advances its watermark several times within it.
 const stallThreshold = 400 * time.Millisecond
 
-// maxAwaitedLag is more than a region makes up during a reader's wait, when it catches up after a partition.
-const maxAwaitedLag = 5 * time.Second
-
 // maxStepDuration is the span of a backlog's timestamps that the View gets between two statuses. A reader's
 // token covers a change from the start of its step, and its next read waits for the end.
 const maxStepDuration = 200 * time.Millisecond
@@ -36,16 +33,12 @@ type RegionStatus struct {
 	AdvancedAt time.Time
 	// regionTimestamp is the one timestamp up to which the shards that have not stalled are applied.
 	regionTimestamp hlc.Timestamp
+	schedule        schedule
 }
 
 // HasReached reports whether every shard that has not stalled is applied up to timestamp.
 func (s *RegionStatus) HasReached(timestamp hlc.Timestamp) bool {
 	return max(s.regionTimestamp, s.Watermark) >= timestamp
-}
-
-// ShouldWait reports whether the region has yet to reach timestamp, and may do so soon after the time now.
-func (s *RegionStatus) ShouldWait(timestamp hlc.Timestamp, now time.Time) bool {
-	return !s.HasReached(timestamp) && s.HasReached(timestamp.Add(-maxAwaitedLag)) && now.Sub(s.AdvancedAt) < stallThreshold
 }
 
 // GetLag returns how far watermark is behind the region's timestamp.
@@ -66,6 +59,8 @@ type regionFeed struct {
 	batch []shardRecords
 	// hasBacklog is set by a step that leaves changes for the next.
 	hasBacklog bool
+	// entriesCountedAt is the region's timestamp as of its shards' countedIndex.
+	entriesCountedAt hlc.Timestamp
 	// flushed is closed and replaced when subscribers should read the logs.
 	flushed atomic.Pointer[chan struct{}]
 }
@@ -130,7 +125,7 @@ func (m *Mirror) ApplyRegion(ctx context.Context, regionID topology.RegionID, no
 	for region.hasBacklog = true; region.hasBacklog && ctx.Err() == nil; {
 		region.hasBacklog = false
 		err = errors.Join(err, m.applyStep(regionID, now))
-		if lag := computeRegionTimestamp(region.shards).Sub(region.status.Load().Watermark); region.hasBacklog && lag > maxAwaitedLag {
+		if lag := computeRegionTimestamp(region.shards).Sub(region.status.Load().Watermark); region.hasBacklog && lag > snapshotLag {
 			// No reader waits for this, so it takes a third of the time, unless that is too little to advance twice as fast as the log.
 			elapsed := time.Since(startedAt)
 			sleep(ctx, min(2*elapsed, maxStepDuration/2-elapsed))
@@ -163,13 +158,15 @@ func (m *Mirror) applyStep(regionID topology.RegionID, now time.Time) error {
 		Watermarks:      make([]hlc.Timestamp, len(region.shards)),
 		AdvancedAt:      previous.AdvancedAt,
 		regionTimestamp: region.chooseStepTimestamp(previous.regionTimestamp),
-	}
-	if status.regionTimestamp > previous.regionTimestamp {
-		status.AdvancedAt = now
+		schedule:        previous.schedule,
 	}
 	var errs error
 	for shard, err := range m.applyShards(regionID, status) {
 		errs = errors.Join(errs, fmt.Errorf("apply the feed of shard %v: %w", shard, err))
+	}
+	if status.regionTimestamp > previous.regionTimestamp {
+		status.AdvancedAt = now
+		region.updateSchedule(status)
 	}
 	status.Watermark = slices.Min(status.Watermarks)
 	region.status.Store(status)
