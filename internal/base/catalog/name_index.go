@@ -29,7 +29,7 @@ type nameIndex struct {
 // namePart is a textIndex, which may be of an earlier catalog.
 type namePart struct {
 	*textIndex
-	// slots has the result of findSlot for each of assets, or -1 if the catalog has other names for it.
+	// slots has the result of findSlot for each of numbers, or -1 if the catalog has other names for it.
 	slots []int32
 }
 
@@ -37,11 +37,9 @@ func (c *Catalog) newNameIndex(texts ...*textIndex) *nameIndex {
 	names := &nameIndex{}
 	names.frequentWords, _ = lru.New[string, *Selection](cachedWordCount) // It fails only for a size below 1.
 	for _, source := range texts {
-		part := namePart{source, make([]int32, len(source.assets))}
-		for index, asset := range source.assets {
-			if part.slots[index] = -1; source.source == c || c.hasSameNames(asset) {
-				part.slots[index] = c.findSlot(asset.ID)
-			}
+		part := namePart{source, make([]int32, len(source.numbers))}
+		for index, number := range source.numbers {
+			part.slots[index] = c.findSlotWithSameNames(source.source, number)
 		}
 		names.parts = append(names.parts, part)
 	}
@@ -56,10 +54,29 @@ func (n *nameIndex) resolveLocale(locale string) string {
 	return locale
 }
 
-// hasSameNames reports whether c has asset with the texts that a search matches.
-func (c *Catalog) hasSameNames(asset *Asset) bool {
-	current := c.GetAsset(asset.ID)
-	return current == asset || current != nil && current.Name == asset.Name && current.DisplayName == asset.DisplayName && current.DisplayNames == asset.DisplayNames
+// findSlotWithSameNames returns the slot of the asset with number in source, or -1 unless c has it with the texts that a search matches.
+func (c *Catalog) findSlotWithSameNames(source *Catalog, number uint32) int32 {
+	asset := source.getByNumber(number)
+	// Most updates keep the numbers, and most pages. That spares a lookup with several cache misses.
+	if number > c.count || c.getByNumber(number).ID != asset.ID {
+		number = c.findNumber(asset.ID)
+	}
+	current := c.getByNumber(number)
+	if current != asset && (current == nil || current.Name != asset.Name || current.DisplayName != asset.DisplayName || current.DisplayNames != asset.DisplayNames) {
+		return -1
+	}
+	return c.getSlot(asset.ID, number)
+}
+
+// indexNames indexes the assets whose names base, which may be nil, lacks.
+func (c *Catalog) indexNames(base *textIndex) *textIndex {
+	var numbers []uint32
+	for number := uint32(1); number <= c.count; number++ {
+		if base == nil || base.source.findSlotWithSameNames(c, number) < 0 {
+			numbers = append(numbers, number)
+		}
+	}
+	return buildTextIndex(c, numbers)
 }
 
 // InheritNameIndex lets c reuse the name index of previous, which may be nil. A
@@ -70,14 +87,14 @@ func (c *Catalog) InheritNameIndex(previous *Catalog) {
 	}
 }
 
-// PrepareNameSearch builds a suffix array if SelectName would otherwise scan many names. Searches do not wait for it.
+// PrepareNameSearch builds the index of SelectName, and merges its parts if the next update would otherwise repeat much work. Searches do not wait for that.
 // It also builds the index of SelectPropertyRange.
 func (c *Catalog) PrepareNameSearch() {
 	c.getPropertyIndex()
-	parts := c.getNameIndex().parts
-	if scanned := parts[len(parts)-1]; !scanned.hasSuffixes && len(scanned.assets) > c.CountAssets()/rebuildDivisor {
-		texts := buildTextIndex(c, c.ListChangedAssets(nil))
-		texts.buildSuffixArrays()
+	if parts := c.getNameIndex().parts; len(parts) == 1 {
+		c.baseTexts.Store(parts[0].textIndex)
+	} else if len(parts[1].numbers) > c.CountAssets()/rebuildDivisor {
+		texts := c.indexNames(nil)
 		c.baseTexts.Store(texts)
 		c.names.Store(c.newNameIndex(texts))
 	}
@@ -89,11 +106,10 @@ func (c *Catalog) getNameIndex() *nameIndex {
 }
 
 func (c *Catalog) buildNameParts() []*textIndex {
-	base := c.baseTexts.Load()
-	if base == nil {
-		return []*textIndex{buildTextIndex(c, c.ListChangedAssets(nil))}
+	if base := c.baseTexts.Load(); base != nil {
+		return []*textIndex{base, c.indexNames(base)}
 	}
-	return []*textIndex{base, buildTextIndex(c, slices.DeleteFunc(c.ListChangedAssets(base.source), base.source.hasSameNames))}
+	return []*textIndex{c.indexNames(nil)}
 }
 
 // SelectName returns the assets in whose names every word of text occurs, in any order, and also as a part of a longer

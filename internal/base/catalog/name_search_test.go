@@ -89,3 +89,69 @@ func BenchmarkUncachedNameSearch(b *testing.B) {
 		})
 	}
 }
+
+// createRelicCatalogs returns a catalog of assetCount assets with similar names, and its successor, which has a tenth more.
+func createRelicCatalogs(t testing.TB, assetCount int) (previous *Catalog, createNext func() *Catalog) {
+	assets := make([]Asset, assetCount+assetCount/10)
+	for index := range assets {
+		assets[index] = Asset{
+			ID: AssetID(500_000 + index), Name: fmt.Sprint("relic_", index), DisplayName: fmt.Sprintf("Relic %d of Season %d", index, index/20_000),
+			Category: "relic", Kind: KindCurrency, BalanceLimit: 1,
+		}
+	}
+	previous, previousErr := New(GetDefault().GetRules(), slices.Clone(assets[:assetCount]))
+	complete, err := New(GetDefault().GetRules(), assets)
+	if previousErr != nil || err != nil {
+		t.Fatal(previousErr, err)
+	}
+	previous.PrepareNameSearch()
+	patch, err := decodeContents(previous.AppendPatch(nil, complete, false))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return previous, func() *Catalog {
+		next, _, err := previous.buildPatched(patch)
+		if err != nil {
+			t.Fatal(err)
+		}
+		next.InheritNameIndex(previous)
+		return next
+	}
+}
+
+// BenchmarkNameSearchAfterUpdate has what the searches after an update wait for, or compete with.
+func BenchmarkNameSearchAfterUpdate(b *testing.B) {
+	_, createNext := createRelicCatalogs(b, 180_000)
+	measure := func(name string, prepare, step func(*Catalog)) {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				next := createNext()
+				prepare(next)
+				b.StartTimer()
+				step(next)
+			}
+		})
+	}
+	selectName := func(text string) func(*Catalog) { return func(next *Catalog) { next.SelectName(text, "") } }
+	measure("first_search", func(*Catalog) {}, selectName("1234"))
+	measure("preparation", selectName("1234"), (*Catalog).PrepareNameSearch)
+	for _, text := range []string{"of", "sole", "123", "189999"} {
+		measure("text="+text, selectName("1234"), selectName(text))
+	}
+}
+
+func TestSearchAfterAnUpdateExaminesFewNames(t *testing.T) {
+	_, createNext := createRelicCatalogs(t, 10_000)
+	next := createNext()
+	for text, expectedCount := range map[string]int{"10999": 1, "9998": 1, "seasons": 0, "relic": 11_000} {
+		candidateCount := 0
+		for _, part := range next.getNameIndex().parts {
+			word := part.encodeWord(textFolders.Get().(*textFolder).listWeights(normalizeText(text)))
+			part.columns[""].grams.visitCandidates(word, func(int) { candidateCount++ })
+		}
+		if count := next.SelectName(text, "").Len(); count != expectedCount || candidateCount > expectedCount+200 {
+			t.Errorf("text=%q has %d matches among %d candidates, expected %d among at most 200 more", text, count, candidateCount, expectedCount)
+		}
+	}
+}

@@ -35,9 +35,17 @@ func (c *Catalog) findSlot(id AssetID) int32 {
 		return int32(id)
 	}
 	if number := c.findNumber(id); number > 0 {
-		return c.countDenseSlots() + int32(number-1)
+		return c.getSlot(id, number)
 	}
 	return -1
+}
+
+// getSlot is findSlot for an asset whose number is known.
+func (c *Catalog) getSlot(id AssetID, number uint32) int32 {
+	if id < AssetID(c.countDenseSlots()) {
+		return int32(id)
+	}
+	return c.countDenseSlots() + int32(number-1)
 }
 
 func (c *Catalog) getSlotID(slot int32) AssetID {

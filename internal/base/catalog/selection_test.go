@@ -146,7 +146,7 @@ func BenchmarkSelectName(b *testing.B) {
 	assets := createNamedCatalog(b, names)
 	b.Run("fold_names", func(b *testing.B) {
 		for b.Loop() {
-			buildTextIndex(assets, assets.ListChangedAssets(nil))
+			assets.indexNames(nil)
 		}
 	})
 	assets.PrepareNameSearch()

@@ -2,41 +2,35 @@ package catalog
 
 import (
 	"bytes"
-	"index/suffixarray"
 	"iter"
-	"slices"
 	"strings"
 	"unicode/utf8"
 )
 
-// lookupDivisor sets the share of a column's sections from which a scan of its text is faster than the random accesses of a suffix array.
-const lookupDivisor = 16
-
 // textIndex has the folded names and display names of some assets of source. It is immutable.
 type textIndex struct {
 	source *Catalog
-	assets []*Asset
+	// numbers has those of the assets in source.
+	numbers []uint32
 	// symbols numbers the weights in use, so that most take one byte of a text.
 	// A text has them in UTF-8, in which a match cannot begin inside a symbol.
 	symbols map[uint32]rune
 	// columns has the translations of each locale. That of the empty locale has the name and the display name of each asset.
 	columns map[string]*textColumn
-	// hasSuffixes says that the columns have suffix arrays, which take much longer to build than the rest.
-	hasSuffixes bool
 }
 
 // textColumn is a text with one section for each of some assets.
 type textColumn struct {
 	text []byte
-	// endOffsets has the end of each section, which is a space, and assetIndexes the index of its asset in textIndex.assets.
+	// endOffsets has the end of each section, which is a space, and assetIndexes the index of its asset in textIndex.numbers.
 	endOffsets, assetIndexes []int32
-	suffixes                 *suffixarray.Index
+	grams                    gramIndex
 }
 
-func buildTextIndex(source *Catalog, assets []*Asset) *textIndex {
+func buildTextIndex(source *Catalog, numbers []uint32) *textIndex {
 	folder := textFolders.Get().(*textFolder)
 	defer textFolders.Put(folder)
-	texts := &textIndex{source: source, assets: assets, symbols: map[uint32]rune{}, columns: map[string]*textColumn{}}
+	texts := &textIndex{source: source, numbers: numbers, symbols: map[uint32]rune{}, columns: map[string]*textColumn{}}
 	var asciiSymbols [utf8.RuneSelf][]byte
 	for character := range asciiSymbols {
 		asciiSymbols[character] = texts.appendSymbols(nil, folder.listWeights(normalizeText(string(rune(character)))))
@@ -58,20 +52,17 @@ func buildTextIndex(source *Catalog, assets []*Asset) *textIndex {
 		}
 		column.endOffsets, column.assetIndexes = append(column.endOffsets, int32(len(column.text)-1)), append(column.assetIndexes, int32(assetIndex))
 	}
-	for index, asset := range assets {
+	for index, number := range numbers {
+		asset := source.getByNumber(number)
 		appendSection(index, "", asset.Name, " ", asset.DisplayName, " ")
 		for locale, name := range asset.DisplayNames.All() {
 			appendSection(index, locale, name, " ")
 		}
 	}
-	return texts
-}
-
-func (t *textIndex) buildSuffixArrays() {
-	for _, column := range t.columns {
-		column.suffixes = suffixarray.New(column.text)
+	for _, column := range texts.columns {
+		column.grams = buildGramIndex(column)
 	}
-	t.hasSuffixes = true
+	return texts
 }
 
 func (t *textIndex) appendSymbols(text []byte, weights []uint32) []byte {
@@ -124,26 +115,12 @@ func (c *textColumn) getSection(index int) []byte {
 	return c.text[c.endOffsets[index-1]+1 : c.endOffsets[index]]
 }
 
-// appendMatches appends the assetIndexes of the sections that have word, possibly with repetitions.
+// appendMatches appends the assetIndexes of the sections that have word.
 func (c *textColumn) appendMatches(found []int32, word []byte) []int32 {
-	if c.suffixes != nil {
-		maxCount := len(c.endOffsets) / lookupDivisor
-		if offsets := c.suffixes.Lookup(word, maxCount); len(offsets) < maxCount {
-			for _, offset := range offsets {
-				index, _ := slices.BinarySearch(c.endOffsets, int32(offset))
-				found = append(found, c.assetIndexes[index])
-			}
-			return found
+	c.grams.visitCandidates(word, func(index int) {
+		if bytes.Contains(c.getSection(index), word) {
+			found = append(found, c.assetIndexes[index])
 		}
-	}
-	for start, index := 0, 0; ; start = int(c.endOffsets[index]) + 1 {
-		offset := bytes.Index(c.text[start:], word)
-		if offset < 0 {
-			return found
-		}
-		for int(c.endOffsets[index]) < start+offset {
-			index++
-		}
-		found = append(found, c.assetIndexes[index])
-	}
+	})
+	return found
 }
