@@ -17,6 +17,20 @@ const (
 // ListCostlyCommands returns the commands of the last entry whose work is worth a charge. No rule depends on it.
 func (s *State) ListCostlyCommands() []apply.CommandCost { return s.context.CostlyCommands }
 
+// EstimateClaimCost returns how many small commands take as long as an encoded claim_deliveries may, beyond what its size shows.
+func (s *State) EstimateClaimCost(encoded []byte) int {
+	const examinedStacksPerCommand = 16
+	if s.lookupCommand.Decode(encoded) != nil || len(s.lookupCommand.Debits) > 0 {
+		return 0
+	}
+	owner := s.holdings.FindPlayer(s.lookupCommand.Player.Account)
+	if owner == nil {
+		return 0
+	}
+	movedCount, examinedCount := s.inventory.EstimateClaimWork(owner)
+	return movedCount + examinedCount/examinedStacksPerCommand
+}
+
 // countWork returns a number that rises by the cost of each command.
 func (s *State) countWork() int {
 	_, nextSequence := s.holdings.Ledger.GetRange()

@@ -30,6 +30,8 @@ type SerialQueue struct {
 	// OnPanic, if set, confines a panic of a task's Work to the queue. The turn's other work is dropped, and
 	// the queue is closed. OnPanic then runs on the event loop, instead of the turn's other callbacks.
 	OnPanic func(error)
+	// ExtraCost is added to that of each turn. It is for work that the tasks' submitters cannot foresee.
+	ExtraCost time.Duration
 
 	queued, spare []Task
 	queuedCost    time.Duration
@@ -126,7 +128,7 @@ func StartTurns(queues []*SerialQueue, minOffloadCost time.Duration, run func(wo
 	var cost time.Duration
 	for _, queue := range queues {
 		if queue.IsReady() {
-			cost += queue.queuedCost
+			cost += queue.queuedCost + queue.ExtraCost
 			turns = append(turns, queue.beginTurn())
 		}
 	}

@@ -26,6 +26,11 @@ func (h *Holdings) CheckClaimable(owner *Player, amounts []command.Amount) comma
 	return command.Passed
 }
 
+// CountClaimableStacks returns the length of ClaimableStacks.
+func (h *Holdings) CountClaimableStacks(owner *Player) int {
+	return h.getExtension(owner).claimableStacks.Len()
+}
+
 // ClaimCandidates iterates by asset ID over a subset of ClaimableStacks that has each stack with a positive GetHeadroom. A full inventory
 // takes only currencies and what owner has or owes, so the work is then bounded by their number, however many stacks are claimable.
 func (h *Holdings) ClaimCandidates(owner *Player, hasFreeSlot bool) iter.Seq2[catalog.AssetID, *Sum] {

@@ -36,6 +36,12 @@ func (r *Rules) executeClaimDeliveries(request *command.Command, owner *holdings
 	return command.Succeeded
 }
 
+// EstimateClaimWork returns the most amounts that a claim of owner without amounts moves, and the most stacks that it examines.
+func (r *Rules) EstimateClaimWork(owner *holdings.Player) (movedCount, examinedCount int) {
+	stackCount := r.Holdings.CountClaimableStacks(owner)
+	return min(stackCount, maxClaimCount) + min(r.Holdings.CountIndexedIDs(owner, holdings.IndexClaimableSerials), maxClaimCount), stackCount
+}
+
 // claimWhatFits moves as much as fits: stacks by asset ID, then unique items by serial.
 func (r *Rules) claimWhatFits(owner *holdings.Player) command.Result {
 	cause, hasFreeSlot := holdings.Cause{Kind: ledger.KindClaimed}, r.Holdings.HasFreeSlot(r.Holdings.ChangePlayer(owner))

@@ -70,6 +70,9 @@ func (s *Sequencer) acceptWrite(call *rpc.Call) {
 	if isAdmitted && !call.MintsNoItem && header.Operation.ChangesSupply() {
 		write.cost += state.CountMintedItems(call.Command)
 	}
+	if isAdmitted && header.Operation == command.OperationClaimDeliveries {
+		write.cost += state.EstimateClaimCost(call.Command)
+	}
 	switch {
 	case run == nil:
 		s.enqueueWrite(write)

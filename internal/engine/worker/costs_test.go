@@ -6,6 +6,7 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/executor"
 	"github.com/sulvane/sunreach/internal/engine/local/localtest"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/engine/worker/workertest"
@@ -37,5 +38,35 @@ func TestPostponedReadIsChargedForEachAttempt(t *testing.T) {
 	}
 	if replica.Router.RequireCodes(t); read.Charge.Used < attemptCount*dropCount/2 {
 		t.Errorf("used=%d after %d attempts that each built %d drops", read.Charge.Used, attemptCount, dropCount-1)
+	}
+}
+
+// isTurnOffloaded runs work in a turn whose submitter estimates no cost.
+func isTurnOffloaded(replica *workertest.Replica, work func()) (isOffloaded bool) {
+	replica.Queue.Submit(executor.Task{Work: work})
+	executor.StartTurns([]*executor.SerialQueue{&replica.Queue}, time.Millisecond, func(work, done func()) {
+		isOffloaded = true
+		work()
+		done()
+	})
+	return isOffloaded
+}
+
+func TestTurnsAfterACostlyCommandLeaveTheEventLoop(t *testing.T) {
+	replica, _ := newLeader(t)
+	keyNumber := 0
+	applyWrite := func(operation string) bool {
+		keyNumber++
+		return isTurnOffloaded(replica, func() { replica.ApplyCalls(term, replica.NewWrite(t, keyNumber, operation)) })
+	}
+	if applyWrite(workertest.MintGold) || applyWrite(`mint {reason: "test" amounts {asset: "sunblade" quantity: 1000}}`) {
+		t.Fatal("a turn was offloaded without an earlier costly command")
+	}
+	offloadedCount := 0
+	for offloadedCount < 100 && applyWrite(workertest.MintGold) {
+		offloadedCount++
+	}
+	if offloadedCount < 3 || offloadedCount == 100 {
+		t.Errorf("offloadedCount=%d after the costly command, expected 3 to 99", offloadedCount)
 	}
 }

@@ -36,6 +36,9 @@ func TestCatalogUpdateLastsFromItsFirstPartUntilAfterItsLast(t *testing.T) {
 			for progress.GetCatalog().GetRevision() == 0 {
 				requireUpdatingAfter(time.Minute, true)
 			}
+			if isTurnOffloaded(replica, func() {}); !isTurnOffloaded(replica, func() {}) {
+				t.Error("a turn during the update ran on the event loop")
+			}
 			requireUpdatingAfter(4*time.Second, true)
 			requireUpdatingAfter(time.Second, false)
 		})

@@ -9,6 +9,15 @@ import (
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 )
 
+const (
+	// costUnitDuration is the time of a unit of apply.CommandCost.
+	costUnitDuration = 10 * time.Microsecond
+	// catalogTurnCost is about the time to install a large update of the catalog, whose last part may be small.
+	catalogTurnCost = 20 * time.Millisecond
+	// The extra cost of a turn falls by 1/extraCostTurnCount in each following one.
+	extraCostTurnCount = 8
+)
+
 // turnScheduler is the event loop's view of a Worker's turns.
 type turnScheduler struct {
 	queue *executor.SerialQueue
@@ -33,6 +42,7 @@ func (w *Worker) RunWhenIdle(callback func()) {
 // FinishTurn runs what has waited for the turn, and hands the Router the calls that it has resolved.
 // The queue calls it. Once that is closed, its owner must do so a last time.
 func (w *Worker) FinishTurn() {
+	w.updateExtraCost()
 	if w.config.OnTurnEnd != nil {
 		w.config.OnTurnEnd()
 	}
@@ -46,6 +56,15 @@ func (w *Worker) FinishTurn() {
 	w.FinishWrites()
 }
 
+// updateExtraCost keeps turns off the event loop while the size of the entries does not show their cost.
+func (w *Worker) updateExtraCost() {
+	queue := w.turns.queue
+	queue.ExtraCost = max(queue.ExtraCost*(extraCostTurnCount-1)/extraCostTurnCount, time.Duration(w.costlyUnitCount)*costUnitDuration)
+	if w.costlyUnitCount = 0; w.progress.IsUpdatingCatalog() {
+		queue.ExtraCost = max(queue.ExtraCost, catalogTurnCost)
+	}
+}
+
 // GetState returns the state, for bounded reading on the event loop. It panics during a turn.
 func (w *Worker) GetState() *economy.State {
 	if !w.IsIdle() {
@@ -55,7 +74,7 @@ func (w *Worker) GetState() *economy.State {
 }
 
 // AcquireState blocks until the work of the running turn has ended, and returns the state for reading until
-// the next turn. It is for status reports and the checks after a start, which no request waits for. It returns nil if that work has panicked.
+// the next turn. That stalls the event loop, so it is only for rare checks, such as those after a start. It returns nil if that work has panicked.
 func (w *Worker) AcquireState() *economy.State {
 	if w.turns.queue.Wait(); w.HasPanicked() {
 		return nil

@@ -116,6 +116,8 @@ type turnData struct {
 	appliedIndex uint64
 	// hasApplied says that the state has changed since Worker.summary was built.
 	hasApplied bool
+	// costlyUnitCount sums the costs of the turn's economy.State.ListCostlyCommands.
+	costlyUnitCount int
 
 	proposals     deque.Deque[proposal]
 	proposalIndex uint64
@@ -264,6 +266,9 @@ func (w *Worker) Apply(index, term uint64, data []byte) {
 	w.hasApplied = true
 	w.reader.ObserveCatalog()
 	w.progress.recordEntry(w.state, term, &w.output, ledgerSequence)
+	for _, costly := range w.state.ListCostlyCommands() {
+		w.costlyUnitCount += int(costly.Cost)
+	}
 	if w.proposals.Len() > 0 && w.proposals.At(0).index == index && w.proposals.At(0).term == term {
 		calls := w.proposals.PopFront().calls
 		for _, costly := range w.state.ListCostlyCommands() {

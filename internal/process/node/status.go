@@ -40,11 +40,35 @@ func (n *Node) readStatus(ctx context.Context, read func() *sunreachv1.NodeStatu
 	return status, nil
 }
 
-// getEngineStatus runs on the event loop.
-func (n *Node) getEngineStatus(request *sunreachv1.GetNodeStatusRequest) *sunreachv1.NodeStatus {
-	status := n.loop.engine.GetStatus()
-	if status.Standby = n.loop.engine.GetStandbyStatus(); len(request.GetChannelShards()) == 0 {
+// readEngineStatus waits for running turns without the event loop, whose other shards would wait too.
+func (n *Node) readEngineStatus(ctx context.Context, request *sunreachv1.GetNodeStatusRequest) (*sunreachv1.NodeStatus, error) {
+	var busyReplicas []*sunreachv1.ReplicaStatus
+	status, err := n.readStatus(ctx, func() (status *sunreachv1.NodeStatus) {
+		status, busyReplicas = n.loop.engine.GetPartialStatus()
+		status.Standby = n.loop.engine.GetStandbyStatus()
+		n.addChannelPositions(status, request)
 		return status
+	})
+	if err != nil {
+		return nil, err
+	}
+	var group errgroup.Group
+	for _, replica := range busyReplicas {
+		group.Go(func() error {
+			err := n.InspectShard(ctx, topology.ShardID(replica.Shard), func(state *economy.State, _ uint64) { n.loop.engine.DescribeState(state, replica) })
+			if errors.Is(err, replication.ErrNoReplica) {
+				replica.Ready, err = false, nil
+			}
+			return err
+		})
+	}
+	return status, group.Wait()
+}
+
+// addChannelPositions runs on the event loop.
+func (n *Node) addChannelPositions(status *sunreachv1.NodeStatus, request *sunreachv1.GetNodeStatusRequest) {
+	if len(request.GetChannelShards()) == 0 {
+		return
 	}
 	for _, shard := range n.GetWorld().Regions.ListShards() {
 		if _, isRequested := slices.BinarySearch(request.GetChannelShards(), uint32(shard)); isRequested {
@@ -55,13 +79,12 @@ func (n *Node) getEngineStatus(request *sunreachv1.GetNodeStatusRequest) *sunrea
 			status.ChannelPositions = append(status.ChannelPositions, listed)
 		}
 	}
-	return status
 }
 
 // GetStatus describes the node.
 func (n *Node) GetStatus(ctx context.Context, request *sunreachv1.GetNodeStatusRequest) (*sunreachv1.NodeStatus, error) {
 	slices.Sort(request.GetChannelShards())
-	status, err := n.readStatus(ctx, func() *sunreachv1.NodeStatus { return n.getEngineStatus(request) })
+	status, err := n.readEngineStatus(ctx, request)
 	if err != nil {
 		return nil, err
 	}

@@ -128,7 +128,7 @@ func (r *Replica) ApplyCalls(term uint64, calls ...*rpc.Call) {
 	})
 }
 
-// NewWrite returns a started call of account 1, or of the operator for update_catalog, with the operation in the protobuf text format. Its UUIDv7 key depends only on keyNumber.
+// NewWrite returns a started call with the operation in the protobuf text format, by default of account 1, or of the operator for update_catalog. Its UUIDv7 key depends only on keyNumber.
 func (r *Replica) NewWrite(t *testing.T, keyNumber int, operation string) *rpc.Call {
 	t.Helper()
 	const startMilliseconds = uint64(localtest.StartTime / 1000)
@@ -137,7 +137,7 @@ func (r *Replica) NewWrite(t *testing.T, keyNumber int, operation string) *rpc.C
 	if err := prototext.Unmarshal([]byte(operation), request); err != nil {
 		t.Fatal(err)
 	}
-	if request.IdempotencyKey = key; request.GetUpdateCatalog() == nil {
+	if request.IdempotencyKey = key; request.GetUpdateCatalog() == nil && request.Player == "" {
 		request.Player = layout.FormatPlayer(topology.PlayerID{Region: r.Node.Region, Account: 1})
 	}
 	translator := protocol.Translator{Layout: layout, Catalog: catalog.GetDefault(), Version: format.Latest}
