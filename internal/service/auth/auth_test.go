@@ -67,6 +67,21 @@ func TestTokenThatMayHaveExpiredIsRefused(t *testing.T) {
 	}
 }
 
+func TestTokenThatExpiresDuringItsCheckDoesNotBlameTheClock(t *testing.T) {
+	ring, verifier := newVerifier(t)
+	principal, err := verifier.Verify(issueToken(t, ring))
+	checkNoError(t, err)
+	// The clock is exact, and reaches the expiry after its first reading.
+	now := principal.ExpiresAt.Add(-2)
+	verifier.GetTime = func() time.Time {
+		now = now.Add(1)
+		return now
+	}
+	if err := principal.CheckValidity(); errors.Is(err, ErrTimeUnconfirmed) {
+		t.Errorf("CheckValidity = %v; expected a valid or an expired token", err)
+	}
+}
+
 // The node's own clock is a day slow, so each token seems valid.
 func TestNodeWithoutUpperBoundAcceptsOnlyOperatorsRepairs(t *testing.T) {
 	t.Parallel()

@@ -230,10 +230,12 @@ func (p *Principal) IsTimeConfirmed() bool { return p.verifier.IsTimeConfirmed()
 // CheckValidity returns an error unless the token has certainly not expired, and neither it nor its key has
 // been revoked. It is cheap enough to call for each message of a stream.
 func (p *Principal) CheckValidity() error {
+	// The upper bound is read first, so that an expiry between the two readings is reported as one.
+	mayHaveExpired := !p.verifier.IsTimeConfirmed() || !p.verifier.GetLatestTime().Before(p.ExpiresAt)
 	if err := p.checkRevocationAndExpiry(); err != nil {
 		return err
 	}
-	if !p.verifier.IsTimeConfirmed() || !p.verifier.GetLatestTime().Before(p.ExpiresAt) {
+	if mayHaveExpired {
 		return fmt.Errorf("the token may have expired at %s, but %w", p.ExpiresAt.UTC().Format(time.RFC3339), ErrTimeUnconfirmed)
 	}
 	return nil
