@@ -163,7 +163,7 @@ func (s *Selection) AppendIDs(ids []AssetID, cursor int) (extended []AssetID, ne
 // Intersect returns the assets that are in both s and other, which are of one
 // catalog. A nil s stands for all assets.
 func (s *Selection) Intersect(other *Selection) *Selection {
-	if s == nil {
+	if s == nil || other.count == 0 {
 		return other
 	}
 	common := &Selection{catalog: s.catalog, category: max(s.category, other.category)}

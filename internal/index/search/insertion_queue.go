@@ -36,6 +36,7 @@ func (x *Index) queueListing(listing *Listing, properties []Property, stored loc
 		added.extent = x.findOrCreatePropertyScope(property)
 		x.insertions = append(x.insertions, added)
 	}
+	storeDigest(x.arena.getSlot(stored), properties, x.insertions[len(x.insertions)-len(properties):])
 	added.extent, added.key.region = worldScope, region
 	x.insertions = append(x.insertions, added)
 }

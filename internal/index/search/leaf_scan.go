@@ -179,15 +179,24 @@ func (s *searcher) matchTags(visited *queuedNode) {
 	entries, assets := visited.target.getEntries(), s.getIDFilter()
 	tags := visited.target.getSpareTags()[:len(entries)]
 	for start := 0; start < len(tags); start += maxRunLength {
-		var selected uint64
-		for _, tag := range slices.Backward(tags[start:min(start+maxRunLength, len(tags))]) {
-			selected = selected<<1 | assets.GetBit(uint16(tag))
-		}
+		selected := selectTags(tags[start:min(start+maxRunLength, len(tags))], assets)
 		for visited.tagMatches[start/maxRunLength] = selected; selected != 0; selected &= selected - 1 {
 			prefetch.AddElement(s.prefetches, entries, start+bits.TrailingZeros64(selected))
 		}
 	}
 	s.prefetches.Flush()
+}
+
+// selectTags returns a bit for each of up to maxRunLength tags. Four at a time shorten the chain of dependent instructions.
+func selectTags(tags []assetTag, assets *catalog.IDFilter) (selected uint64) {
+	for ; len(tags) >= 4; tags = tags[:len(tags)-4] {
+		last := tags[len(tags)-4:]
+		selected = selected<<4 | assets.GetBit(uint16(last[3]))<<3 | assets.GetBit(uint16(last[2]))<<2 | assets.GetBit(uint16(last[1]))<<1 | assets.GetBit(uint16(last[0]))
+	}
+	for index := len(tags) - 1; index >= 0; index-- {
+		selected = selected<<1 | assets.GetBit(uint16(tags[index]))
+	}
+	return selected
 }
 
 // prefetchLiveBits is the step for the entries that scanLeaf will probably test.
@@ -223,6 +232,9 @@ func (s *searcher) prefetchLiveBits() step {
 			entries = entries[sortedCount:]
 		}
 		prefetchMatches(entries, s.filterEntries(entries[:min(len(entries), maxRunLength)]), maxCount)
+	}
+	if s.isSecondPass && s.current.filter != nil {
+		return (*searcher).prefetchDigests
 	}
 	return (*searcher).finishVisits
 }

@@ -37,10 +37,12 @@ type plan struct {
 	by order
 	// cost begins with an estimate of the least that the plan needs.
 	cost int
-	// entryCount is that of the trees that the plan has queued. Its cost counts extraWeight more times.
-	entryCount, extraWeight int
-	hasAllRoots             bool
-	queue                   nodeQueue
+	// rootCount and entryCount are those of the trees that the plan has queued. Its cost counts extraWeight more times.
+	rootCount, entryCount, extraWeight int
+	hasAllRoots                        bool
+	// isPropertyPlan is set if the scopes are those of a property filter.
+	isPropertyPlan bool
+	queue          nodeQueue
 }
 
 func (p *plan) getWeightedCost() int { return p.cost * (1 + p.extraWeight) }
@@ -138,6 +140,7 @@ func (s *searcher) queueRoots() step {
 				added.bestKey, added.target, added.parent, added.laterCount = s.getBestKey(root, added.bestID), root, nil, 0
 				added.extent, added.bookIndex, added.by = extent, index, by
 				s.current.queue.add(added)
+				s.current.rootCount++
 				s.current.entryCount += int(books[index].entryCount)
 			}
 		}

@@ -18,6 +18,8 @@ const (
 	firstPropertyScope scope = 2 << 32
 	// digestCheckCost is that of reading a listing's digest, and propertyCheckCost that of parsing its properties, in the units of nodeCost.
 	digestCheckCost, propertyCheckCost = 4, 64
+	// rootCost is what each tree adds to the estimate of a plan.
+	rootCost = nodeCost / 3
 	// maxPlanWeight bounds how far a plan is held back for the size of its trees.
 	maxPlanWeight = 16
 )
@@ -58,15 +60,24 @@ type propertyScopes struct {
 func (x *Index) findOrCreatePropertyScope(property Property) scope {
 	target := x.properties[string(property.Name)]
 	if target == nil {
-		target = &propertyScopes{name: string(property.Name), first: firstPropertyScope + x.createdPropertyCount<<bucketBitCount}
+		target = &propertyScopes{name: string(property.Name), first: x.allocatePropertyScopes()}
 		x.properties[target.name], x.propertiesByScope[target.first] = target, target
-		x.createdPropertyCount++
 	}
 	extent := target.first + getBucket(property.Value)
 	if index, exists := slices.BinarySearch(target.used, extent); !exists {
 		target.used, x.budget = slices.Insert(target.used, index, extent), x.budget+sweptCountPerPropertyScope
 	}
 	return extent
+}
+
+// allocatePropertyScopes returns the first scope of a new property. It reuses numbers, so that they keep fitting in a digest.
+func (x *Index) allocatePropertyScopes() (first scope) {
+	if count := len(x.freePropertyScopes); count > 0 {
+		first, x.freePropertyScopes = x.freePropertyScopes[count-1], x.freePropertyScopes[:count-1]
+		return first
+	}
+	x.createdPropertyCount++
+	return firstPropertyScope + (x.createdPropertyCount-1)<<bucketBitCount
 }
 
 // removePropertyScope forgets a scope without entries, and with the last one its property. A game may put IDs into the names.
@@ -77,6 +88,7 @@ func (x *Index) removePropertyScope(extent scope) {
 	if target.used = slices.Delete(target.used, index, index+1); len(target.used) == 0 {
 		delete(x.properties, target.name)
 		delete(x.propertiesByScope, target.first)
+		x.freePropertyScopes = append(x.freePropertyScopes, target.first)
 	}
 }
 
@@ -108,66 +120,123 @@ func (s *searcher) beginSecondPass() step {
 	if len(s.Filters) == 0 || s.isSecondPass {
 		return nil
 	}
-	s.selectedAssets, s.isSecondPass, s.digestRanges = s.Assets, true, s.digestRanges[:0]
+	s.selectedAssets, s.isSecondPass, s.digestFilters = s.Assets, true, s.digestFilters[:0]
 	s.choosePlans()
 	for index := range s.Filters {
-		s.digestRanges = append(s.digestRanges, s.Filters[index].getDigestRange())
+		s.digestFilters = append(s.digestFilters, s.index.newDigestFilter(&s.Filters[index]))
 		// An item that lacks the property can pass by its type.
 		buckets, assets := s.index.listPropertyScopes(&s.Filters[index]), s.Assets.Intersect(s.Filters[index].Assets)
-		s.addPlans(plan{scopes: buckets, scopeAssets: assets, filter: s.Assets, cost: (len(buckets) + assets.Len()) * scopeCost})
+		s.addPlans(plan{scopes: buckets, scopeAssets: assets, filter: s.Assets, isPropertyPlan: true, cost: (len(buckets) + assets.Len()) * scopeCost})
 	}
 	return s.advanceCheapestPlan()
 }
 
-// weighPlans holds back each plan of the second pass by the cost of reading all of its trees. They all have
-// every match, so unless the filters correlate with the order, each has to read the same share of its entries.
+// weighPlans holds back each plan of the second pass by its estimated cost. They all have every match, so unless the filters correlate with the
+// order, each has to read the same share of its entries. It also reads the start of each of its trees, and a wide range has hundreds.
 func (s *searcher) weighPlans() {
-	estimateCost := func(source *plan) int {
-		if source.filter == nil {
-			return 1 + source.entryCount*(1+digestCheckCost)
+	share := s.estimatePageShare()
+	estimateCost := func(source *plan) float64 {
+		entryCost := float64(1 + digestCheckCost)
+		if source.filter != nil {
+			entryCost = float64(nodeCost+leafCapacity/tagsPerCost)/leafCapacity + digestCheckCost*getCatalogShare(source.filter)
 		}
-		return 1 + source.entryCount*(nodeCost+leafCapacity/tagsPerCost)/leafCapacity + source.entryCount*digestCheckCost*source.filter.Len()/source.filter.GetCatalog().CountAssets()
+		return 1 + float64(source.entryCount)*share*entryCost + float64(source.rootCount*rootCost)
 	}
-	leastCost := math.MaxInt
+	leastCost := math.Inf(1)
 	for index := range s.plans {
 		if s.plans[index].hasAllRoots {
 			leastCost = min(leastCost, estimateCost(&s.plans[index]))
 		}
 	}
 	for index := range s.plans {
-		// The cube lets a plan with half of the entries finish almost alone.
-		ratio := float64(estimateCost(&s.plans[index])) / float64(leastCost)
-		s.plans[index].extraWeight = int(min(max(ratio*ratio*ratio, 1), maxPlanWeight)) - 1
+		// The power lets a plan with two thirds of the cost finish almost alone.
+		ratio := estimateCost(&s.plans[index]) / leastCost
+		ratio *= ratio
+		ratio *= ratio
+		s.plans[index].extraWeight = int(min(max(ratio*ratio, 1), maxPlanWeight)) - 1
 	}
+}
+
+// getCatalogShare returns the share of all item types that are in assets.
+func getCatalogShare(assets *catalog.Selection) float64 {
+	return float64(assets.Len()) / float64(max(1, assets.GetCatalog().CountAssets()))
+}
+
+// estimatePageShare returns the share of all matches that fills the page, if the filters are independent. It counts only the plans that have all their roots.
+func (s *searcher) estimatePageShare() float64 {
+	listingCount, worldBooks := 1.0, s.index.listBooks(worldScope)
+	for index := range worldBooks {
+		if s.isBookSelected(worldBooks[index].bookKey) {
+			listingCount += float64(worldBooks[index].entryCount)
+		}
+	}
+	matchCount := listingCount
+	if s.Assets != nil {
+		matchCount *= getCatalogShare(s.Assets)
+	}
+	for index := range s.plans {
+		if source := &s.plans[index]; source.isPropertyPlan && source.hasAllRoots && source.by == s.by {
+			matchCount *= min(1, float64(source.entryCount)/listingCount)
+		}
+	}
+	return float64(s.Limit) / max(matchCount, float64(s.Limit))
+}
+
+// prefetchDigests is the step for the matches of matchTags that can improve the page. It drops the others.
+func (s *searcher) prefetchDigests() step {
+	for _, visited := range s.visited {
+		entries := visited.target.getEntries()
+		for start := 0; start < len(entries); start += maxRunLength {
+			matches := &visited.tagMatches[start/maxRunLength]
+			*matches = s.filterTaggedEntries(entries[start:], *matches)
+			s.prefetchRunDigests(entries[start:], *matches)
+		}
+	}
+	return (*searcher).finishVisits
+}
+
+func (s *searcher) prefetchRunDigests(run []entry, selected uint64) {
+	for ; selected != 0; selected &= selected - 1 {
+		slot := s.index.arena.getSlot(run[bits.TrailingZeros64(selected)].stored)
+		prefetch.AddSlice(s.prefetches, slot[max(0, len(slot)-prefetchedDigestSizeBytes):])
+	}
+	s.prefetches.Flush()
 }
 
 // selectByProperties returns those bits of selected whose entries, which are live, pass all filters.
 func (s *searcher) selectByProperties(run []entry, selected uint64) uint64 {
-	for remaining := selected; remaining != 0; remaining &= remaining - 1 {
-		slot := s.index.arena.getSlot(run[bits.TrailingZeros64(remaining)].stored)
-		prefetch.AddElement(s.prefetches, slot, len(slot)-1)
+	if s.current.filter == nil {
+		s.prefetchRunDigests(run, selected)
 	}
-	s.prefetches.Flush()
 	s.current.cost += bits.OnesCount64(selected) * digestCheckCost
 	for remaining := selected; remaining != 0; remaining &= remaining - 1 {
-		if candidate := &run[bits.TrailingZeros64(remaining)]; !s.mayPassFilters(candidate) || !s.passesFilters(candidate) {
+		if candidate := &run[bits.TrailingZeros64(remaining)]; !s.passesFilters(candidate) {
 			selected &^= remaining & -remaining
 		}
 	}
 	return selected
 }
 
-func (s *searcher) mayPassFilters(candidate *entry) bool {
-	slot := s.index.arena.getSlot(candidate.stored)
-	for index, words := range s.digestRanges {
-		if assets := s.Filters[index].Assets; !words.mayHaveProperty(slot) && (assets.Len() == 0 || !assets.Contains(candidate.asset)) {
+func (s *searcher) passesFilters(candidate *entry) bool {
+	slot, isAmbiguous := s.index.arena.getSlot(candidate.stored), false
+	for index := range s.digestFilters {
+		switch s.digestFilters[index].checkDigest(slot) {
+		case digestRejects:
 			return false
+		case digestLacksProperty:
+			if assets := s.Filters[index].Assets; assets.Len() == 0 || !assets.Contains(candidate.asset) {
+				return false
+			}
+		case digestIsAmbiguous:
+			isAmbiguous = true
+		case digestAccepts:
 		}
 	}
-	return true
+	return !isAmbiguous || s.checkDocument(candidate)
 }
 
-func (s *searcher) passesFilters(candidate *entry) bool {
+// checkDocument is passesFilters by the parsed properties.
+func (s *searcher) checkDocument(candidate *entry) bool {
 	s.checkedCount, s.current.cost = s.checkedCount+1, s.current.cost+propertyCheckCost
 	s.itemProperties = s.index.readProperties(s.itemProperties[:0], getDocument(s.index.arena.get(candidate.stored)))
 	for index := range s.Filters {

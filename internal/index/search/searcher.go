@@ -46,9 +46,9 @@ type searcher struct {
 	hasIDFilter    bool
 	scanned        *node
 	itemProperties []Property
-	// digestRanges has an element for each of Filters.
-	digestRanges []digestRange
-	deadCount    int
+	// digestFilters has an element for each of Filters.
+	digestFilters []digestFilter
+	deadCount     int
 	// results have whole slots as their documents until finishPage.
 	results          []Result
 	selectedChildren [maxVisitedCount]childRun

@@ -41,9 +41,11 @@ type sortedListings struct {
 	scopes           [treeSetCount][]scope
 	freeScopeIndexes [treeSetCount][]int
 	// properties is keyed by name, and propertiesByScope by propertyScopes.first.
-	properties           map[string]*propertyScopes
-	propertiesByScope    map[scope]*propertyScopes
+	properties        map[string]*propertyScopes
+	propertiesByScope map[scope]*propertyScopes
+	// createdPropertyCount is that of the properties' numbers. freePropertyScopes has the first scope of each unused one.
 	createdPropertyCount scope
+	freePropertyScopes   []scope
 	// The summaries agree with categoryCatalog, unless that is nil.
 	categories      categoryTable
 	categoryCatalog *catalog.Catalog

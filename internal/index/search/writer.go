@@ -247,7 +247,6 @@ func (w *writer) putListing(item *queuedItem) {
 		if contents.listings.Set(item.listing.ID, stored); w.isSorted(stored) {
 			w.queueListing(&item.listing, item.properties, stored)
 		}
-		storeDigest(w.arena.getSlot(stored), item.properties)
 	}
 	if w.arena.store(stored, item.body); item.reserved != 0 {
 		w.arena.free(&contents.share, item.reserved)
