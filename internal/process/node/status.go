@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
@@ -22,6 +24,10 @@ import (
 // Whatever the number of callers, one cycle of the event loop runs at most
 // maxTotalsStepCount steps, each of which scans totalsStepAssetCount assets.
 const maxTotalsStepCount, totalsStepAssetCount = 4, 2048
+
+// totalsStepPause follows each step, which with the others of its cycle takes about as long. Without it, the
+// event loop and the scan wake each other for a whole time slice, in which their processor reads no socket.
+const totalsStepPause = time.Millisecond
 
 // GetReadiness returns what shard.Engine.GetReadiness does.
 func (n *Node) GetReadiness(ctx context.Context) (*sunreachv1.NodeStatus, error) {
@@ -135,11 +141,18 @@ func (n *Node) GetStatus(ctx context.Context, request *sunreachv1.GetNodeStatusR
 }
 
 func (n *Node) runTotalsStep(ctx context.Context, id topology.ShardID, step func(*economy.State)) error {
-	if err := n.totalsStepSlots.Acquire(ctx, 1); err != nil {
+	return runPacedStep(ctx, n.totalsStepSlots, func() error {
+		return n.InspectShard(ctx, id, func(state *economy.State, _ uint64) { step(state) })
+	})
+}
+
+// runPacedStep holds one of slots during step, and for totalsStepPause after it.
+func runPacedStep(ctx context.Context, slots *semaphore.Weighted, step func() error) error {
+	if err := slots.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer n.totalsStepSlots.Release(1)
-	return n.InspectShard(ctx, id, func(state *economy.State, _ uint64) { step(state) })
+	defer time.AfterFunc(totalsStepPause, func() { slots.Release(1) })
+	return step()
 }
 
 func collectSupplyCounts(inspect func(step func(*economy.State)) error) (described []*sunreachv1.SupplyCount, err error) {

@@ -6,12 +6,15 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -50,6 +53,21 @@ func newStateWithAssets(t *testing.T, assetCount int) *economy.State {
 	}
 	state.Apply(2, builder.Finish(hlc.FromTime(now), 0), new(economy.Output))
 	return state
+}
+
+func TestTotalsStepsArePaced(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		const pauseCount = 5
+		slots, startedAt := semaphore.NewWeighted(maxTotalsStepCount), time.Now()
+		for range pauseCount*maxTotalsStepCount + 1 {
+			if err := runPacedStep(t.Context(), slots, func() error { return nil }); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if elapsed := time.Since(startedAt); elapsed != pauseCount*totalsStepPause {
+			t.Errorf("the steps took %v of virtual time, expected %d pauses", elapsed, pauseCount)
+		}
+	})
 }
 
 func TestTotalsAreCollectedInBoundedSteps(t *testing.T) {
