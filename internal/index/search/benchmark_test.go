@@ -92,3 +92,28 @@ func BenchmarkChangeBacklog(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N)/batchChangeCount, "µs/change")
 }
+
+// BenchmarkSnapshot uses one of the 30 shards of 3M listings. A source applies no change of the region while it encodes one.
+func BenchmarkSnapshot(b *testing.B) {
+	heap.StartTuning(b.Context())
+	m := createMarket(b, 3_000_000, 55_000, *regionShardCount)
+	snapshot := m.index.EncodeSnapshot(0)
+	for _, step := range []struct {
+		name string
+		run  func() error
+	}{
+		{"encode", func() error { snapshot = m.index.EncodeSnapshot(0); return nil }},
+		{"apply_unchanged", func() error { return m.index.ApplySnapshot(0, snapshot) }},
+		{"load", func() error { return NewIndex(nil).ApplySnapshot(0, snapshot) }},
+	} {
+		b.Run(step.name, func(b *testing.B) {
+			for b.Loop() {
+				if err := step.run(); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/float64(m.index.findShard(0).listings.Len()), "ns/listing")
+			b.ReportMetric(float64(len(snapshot))/float64(m.index.findShard(0).listings.Len()), "bytes/listing")
+		})
+	}
+}

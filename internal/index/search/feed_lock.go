@@ -19,6 +19,8 @@ type feedLock struct {
 	released atomic.Pointer[chan struct{}]
 	// waitingCount is the number of readers that have found the lock taken, and have yet to get it.
 	waitingCount atomic.Int32
+	// readerCount also has those that hold it.
+	readerCount atomic.Int32
 	// owedTime is how long the next writer leaves the lock to readers from unlockedAt on. Both belong to the writers.
 	owedTime   time.Duration
 	unlockedAt time.Time
@@ -49,7 +51,16 @@ func (l *feedLock) yieldToReaders() {
 	}
 }
 
+// waitUntilUnused lets other goroutines run, and then waits until no reader holds or awaits the lock, or until deadline.
+func (l *feedLock) waitUntilUnused(deadline time.Time) {
+	const pollInterval = 250 * time.Microsecond
+	for runtime.Gosched(); l.readerCount.Load() > 0 && time.Now().Before(deadline); {
+		time.Sleep(pollInterval)
+	}
+}
+
 func (l *feedLock) lockForReader() {
+	l.readerCount.Add(1)
 	released := l.released.Load()
 	if l.mutex.TryRLock() {
 		return
@@ -64,4 +75,7 @@ func (l *feedLock) lockForReader() {
 	}
 }
 
-func (l *feedLock) unlockForReader() { l.mutex.RUnlock() }
+func (l *feedLock) unlockForReader() {
+	l.mutex.RUnlock()
+	l.readerCount.Add(-1)
+}

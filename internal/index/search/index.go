@@ -5,6 +5,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/prefetch"
@@ -32,6 +33,9 @@ type Index struct {
 	// lock. It holds both to modify what searches read.
 	writerMutex sync.Mutex
 	lock        feedLock
+	// backlogMutex precedes writerMutex for the writer of a backlog or a snapshot, which yields to searches until backlogDueAt.
+	backlogMutex sync.Mutex
+	backlogDueAt time.Time
 	// shards is indexed by topology.ShardID. Its elements are nil, except those of shardIDs.
 	shards   [topology.MaxRegionCount * topology.MaxShardsPerRegion]atomic.Pointer[shardContents]
 	shardIDs []topology.ShardID
@@ -83,7 +87,7 @@ func (x *Index) createShard(shard topology.ShardID) *shardContents {
 }
 
 func (x *Index) applyPayload(shard topology.ShardID, payload []byte) error {
-	return x.ApplyChanges(func(yield func(topology.ShardID, []byte) bool) { yield(shard, payload) })[shard]
+	return x.ApplyBacklog(func(yield func(topology.ShardID, []byte) bool) { yield(shard, payload) })[shard]
 }
 
 // ApplySnapshot implements feed.View. It applies the difference in place, so

@@ -53,15 +53,27 @@ type writer struct {
 	failures       map[topology.ShardID]error
 	// lockedUntil is zero unless the writer holds writerMutex and lock.
 	requestedAt, lockedUntil time.Time
+	// isBacklog is set if the writer holds backlogMutex along with those.
+	isBacklog bool
 }
 
 var writers = sync.Pool{New: func() any { return &writer{} }}
 
 // ApplyChanges implements feed.View.
 func (x *Index) ApplyChanges(changes iter.Seq2[topology.ShardID, []byte]) map[topology.ShardID]error {
+	return x.runWriter(changes, false)
+}
+
+// ApplyBacklog implements feed.View. All backlogs together get the time in which no search runs, and at least a third.
+// They take turns at a mutex of their own, so current changes wait for only one of them.
+func (x *Index) ApplyBacklog(changes iter.Seq2[topology.ShardID, []byte]) map[topology.ShardID]error {
+	return x.runWriter(changes, true)
+}
+
+func (x *Index) runWriter(changes iter.Seq2[topology.ShardID, []byte], isBacklog bool) map[topology.ShardID]error {
 	w := writers.Get().(*writer)
 	defer writers.Put(w)
-	w.Index, w.items, w.failures = x, w.itemBuffer[:0], nil
+	w.Index, w.items, w.failures, w.isBacklog = x, w.itemBuffer[:0], nil, isBacklog
 	for shard, payload := range changes {
 		w.queuePayload(shard, payload)
 	}
@@ -79,6 +91,18 @@ func (w *writer) releaseLocks() {
 	w.lockedUntil = time.Time{}
 	w.lock.unlockForWriter(min(time.Since(w.requestedAt)/readerShareDivisor, maxLockExtension))
 	w.writerMutex.Unlock()
+	if w.isBacklog {
+		w.backlogDueAt = time.Now().Add(readerShareDivisor * min(time.Since(w.requestedAt), maxLockExtension))
+		w.backlogMutex.Unlock()
+	}
+}
+
+func (w *writer) lockWriterMutex() {
+	if w.isBacklog {
+		w.backlogMutex.Lock()
+		w.lock.waitUntilUnused(w.backlogDueAt)
+	}
+	w.writerMutex.Lock()
 }
 
 func (w *writer) recordFailure(shard topology.ShardID, err error) {
@@ -137,7 +161,7 @@ func decodeItem(decoder *wire.Decoder, item *queuedItem) (err error) {
 func (w *writer) applyItems() {
 	isLocked := !w.lockedUntil.IsZero()
 	if !isLocked {
-		w.writerMutex.Lock()
+		w.lockWriterMutex()
 	}
 	w.runItemStep((*writer).prefetchMapSlots)
 	w.runItemStep((*writer).prefetchChunks)

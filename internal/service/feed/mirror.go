@@ -15,7 +15,9 @@ type View interface {
 	// ApplyChanges applies the changes of consecutive entries of each of several
 	// shards. It returns an error for each shard whose changes were malformed.
 	ApplyChanges(changes iter.Seq2[topology.ShardID, []byte]) map[topology.ShardID]error
-	// ApplySnapshot replaces the shard's contents.
+	// ApplyBacklog is ApplyChanges for changes that no reader waits for. It yields to readers and to ApplyChanges.
+	ApplyBacklog(changes iter.Seq2[topology.ShardID, []byte]) map[topology.ShardID]error
+	// ApplySnapshot replaces the shard's contents. It yields like ApplyBacklog.
 	ApplySnapshot(shard topology.ShardID, snapshot []byte) error
 	// EncodeSnapshot returns the shard's contents in the format of ApplySnapshot.
 	EncodeSnapshot(shard topology.ShardID) []byte
@@ -176,13 +178,18 @@ func (m *Mirror) AppendUpdates(updates []Update, cursor *Cursor, allowsSnapshot 
 			cursor.Position = snapshot.Position
 		}
 	}
-	updates = feed.log.history.appendUpdates(updates, cursor)
-	if log := &feed.log; log.base.Index <= cursor.Index && cursor.Index < log.head.Index {
-		updates = append(updates, Update{
-			Kind: KindChanges, Shard: cursor.Shard, PreviousIndex: cursor.Index,
-			Position: log.head, Data: log.data[log.findOffsetAfter(cursor.Index):],
-		})
-		cursor.Position = log.head
+	switch log := &feed.log; {
+	case cursor.Index < log.getOldestIndex():
+	case cursor.stepEnd != 0:
+		updates = log.appendStep(updates, cursor)
+	default:
+		if updates = log.history.appendUpdates(updates, cursor); cursor.Index < log.head.Index {
+			updates = append(updates, Update{
+				Kind: KindChanges, Shard: cursor.Shard, PreviousIndex: cursor.Index,
+				Position: log.head, Data: log.data[log.findOffsetAfter(cursor.Index):],
+			})
+			cursor.Position = log.head
+		}
 	}
 	if cursor.summary != feed.summary.Position && cursor.filter == nil {
 		updates = append(updates, feed.summary)

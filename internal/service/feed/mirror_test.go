@@ -28,6 +28,10 @@ func newConcatenatingView() *concatenatingView {
 	return &concatenatingView{contents: map[topology.ShardID][]byte{}}
 }
 
+func (v *concatenatingView) ApplyBacklog(changes iter.Seq2[topology.ShardID, []byte]) map[topology.ShardID]error {
+	return v.ApplyChanges(changes)
+}
+
 func (v *concatenatingView) ApplyChanges(changes iter.Seq2[topology.ShardID, []byte]) map[topology.ShardID]error {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()

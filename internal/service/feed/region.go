@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -122,15 +123,17 @@ func (m *Mirror) GetChangeTimestamp(region topology.RegionID) hlc.Timestamp {
 // unreachable, leave that shard out.
 func (m *Mirror) ApplyRegion(ctx context.Context, regionID topology.RegionID, now time.Time) (err error) {
 	region, startedAt := &m.regions[regionID], time.Now()
+	var elapsed time.Duration
 	for region.hasBacklog = true; region.hasBacklog && ctx.Err() == nil; {
 		region.hasBacklog = false
-		err = errors.Join(err, m.applyStep(regionID, now))
-		if lag := computeRegionTimestamp(region.shards).Sub(region.status.Load().Watermark); region.hasBacklog && lag > snapshotLag {
-			// No reader waits for this, so it takes a third of the time, unless that is too little to advance twice as fast as the log.
-			elapsed := time.Since(startedAt)
-			sleep(ctx, min(2*elapsed, maxStepDuration/2-elapsed))
+		// A backlog yields, unless that leaves it too little time to advance twice as fast as the log.
+		apply := m.view.ApplyChanges
+		if computeRegionTimestamp(region.shards).Sub(region.status.Load().regionTimestamp) > minBacklogAge && elapsed < maxStepDuration/2 {
+			apply = m.view.ApplyBacklog
 		}
-		now, startedAt = now.Add(time.Since(startedAt)), time.Now()
+		err = errors.Join(err, m.applyStep(regionID, now, apply))
+		elapsed = time.Since(startedAt)
+		now, startedAt = now.Add(elapsed), startedAt.Add(elapsed)
 	}
 	return err
 }
@@ -151,7 +154,10 @@ func (r *regionFeed) chooseStepTimestamp(previous hlc.Timestamp) hlc.Timestamp {
 	return chosen
 }
 
-func (m *Mirror) applyStep(regionID topology.RegionID, now time.Time) error {
+// applyFunction is View.ApplyChanges or View.ApplyBacklog.
+type applyFunction func(changes iter.Seq2[topology.ShardID, []byte]) map[topology.ShardID]error
+
+func (m *Mirror) applyStep(regionID topology.RegionID, now time.Time, apply applyFunction) error {
 	region := &m.regions[regionID]
 	previous := region.status.Load()
 	status := &RegionStatus{
@@ -161,7 +167,7 @@ func (m *Mirror) applyStep(regionID topology.RegionID, now time.Time) error {
 		schedule:        previous.schedule,
 	}
 	var errs error
-	for shard, err := range m.applyShards(regionID, status) {
+	for shard, err := range m.applyShards(regionID, status, apply) {
 		errs = errors.Join(errs, fmt.Errorf("apply the feed of shard %v: %w", shard, err))
 	}
 	if status.regionTimestamp > previous.regionTimestamp {
@@ -177,7 +183,7 @@ func (m *Mirror) applyStep(regionID topology.RegionID, now time.Time) error {
 // applyShards applies a region's logs up to the regionTimestamp of status, and sets its
 // Watermarks. The View gets all shards' changes in one call, because a large
 // region has too few per shard to overlap their cache misses.
-func (m *Mirror) applyShards(regionID topology.RegionID, status *RegionStatus) map[topology.ShardID]error {
+func (m *Mirror) applyShards(regionID topology.RegionID, status *RegionStatus, apply applyFunction) map[topology.ShardID]error {
 	region, failures := &m.regions[regionID], map[topology.ShardID]error{}
 	for index, feed := range region.shards {
 		if shard := topology.NewShardID(regionID, index); feed.hasPendingSnapshot.Load() {
@@ -220,7 +226,7 @@ func (m *Mirror) applyShards(regionID topology.RegionID, status *RegionStatus) m
 		}
 	}
 	if len(batch) > 0 {
-		maps.Copy(failures, m.view.ApplyChanges(iterateChanges(batch)))
+		maps.Copy(failures, apply(iterateChanges(batch)))
 	}
 	for _, records := range batch {
 		feed := m.getShard(records.shard)

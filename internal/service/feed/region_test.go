@@ -21,6 +21,10 @@ func (v *observedView) ApplyChanges(changes iter.Seq2[topology.ShardID, []byte])
 	return v.concatenatingView.ApplyChanges(changes)
 }
 
+func (v *observedView) ApplyBacklog(changes iter.Seq2[topology.ShardID, []byte]) map[topology.ShardID]error {
+	return v.ApplyChanges(changes)
+}
+
 func TestBacklogIsAppliedInShortSteps(t *testing.T) {
 	t.Parallel()
 	const entryInterval, entryCount = 10 * time.Millisecond, 1000

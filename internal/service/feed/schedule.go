@@ -76,8 +76,8 @@ func (s *RegionStatus) GetWaitDeadline(timestamp hlc.Timestamp, startedAt time.T
 		tolerance = busyRegionTolerance
 	}
 	wait := tolerance / lateFeedDivisor
-	// The feed is late if its last advance was, or once timestamp or its next advance is overdue.
-	if s.AdvancedAt.Sub(s.schedule.arrivesAt) < tolerance/2 {
+	// The feed is late if its last advance was or a shard is far behind, and once timestamp or its next advance is overdue.
+	if s.AdvancedAt.Sub(s.schedule.arrivesAt) < tolerance/2 && s.GetLag(s.Watermark) < minBacklogAge {
 		wait = max(wait, min(s.schedule.getArrivalTime(timestamp).Sub(startedAt), s.AdvancedAt.Sub(startedAt))+tolerance)
 	}
 	return startedAt.Add(wait)

@@ -12,16 +12,7 @@ const (
 	// minBatchInterval bounds the rate of a connection's batches.
 	minBatchInterval = 10 * time.Millisecond
 
-	// Snapshots are paced, because they would fill the network's queues in front
-	// of Raft's messages. The first rate is of all of a node's connections. The
-	// second is that of a subscriber to every shard, of which each connection
-	// gets its share, but no less than the third.
-	sentSnapshotBytesPerSecond     = 10 << 20
-	receivedSnapshotBytesPerSecond = 24 << 20
-	minSnapshotBytesPerSecond      = 1 << 20
-	snapshotPartSizeBytes          = 48 << 10
-	// spareCapacityFactor multiplies the rates while the source's round trips show no queue.
-	spareCapacityFactor = 3
+	snapshotPartSizeBytes = 48 << 10
 	// maxUnpacedSnapshotSizeBytes lets the shards of an empty world share one batch.
 	maxUnpacedSnapshotSizeBytes = 2 << 10
 	// loadingLifetime is how long a kindLoading update is passed on. It exceeds the clock offset between nodes.
@@ -57,6 +48,9 @@ type sender struct {
 	// transfer is nil unless partTimer is running.
 	transfer              *snapshotTransfer
 	batchTimer, partTimer *time.Timer
+	pacer                 partPacer
+	// hasBacklog is set after a step of a backlog, whose next one is due at once.
+	hasBacklog bool
 }
 
 func (s *service) serveSubscriber(ctx context.Context, link *connection) error {
@@ -106,7 +100,9 @@ func (s *sender) sendUpdates(ctx context.Context) (err error) {
 			// A subscriber applies nothing beyond its region's timestamp. Until that has
 			// advanced, a batch waits one interval for the node's other sources.
 			delay, interval := s.batchInterval-time.Since(s.sentAt), s.getFlushInterval()
-			if computeRegionTimestamp(s.feeds) >= s.sentRegionTimestamp.Add(interval/2) {
+			if s.hasBacklog {
+				isBatchDue = true
+			} else if computeRegionTimestamp(s.feeds) >= s.sentRegionTimestamp.Add(interval/2) {
 				if isBatchDue = delay <= 0; !isBatchDue {
 					s.batchTimer.Reset(delay)
 				}
@@ -126,7 +122,9 @@ func (s *sender) sendUpdates(ctx context.Context) (err error) {
 		}
 		if isBatchDue && err == nil {
 			flushed, isDeferred = *s.region.flushed.Load(), false
-			err = s.sendBatch()
+			if err = s.sendBatch(); s.hasBacklog {
+				s.batchTimer.Reset(0)
+			}
 		}
 	}
 	return err
@@ -136,6 +134,7 @@ func (s *sender) sendUpdates(ctx context.Context) (err error) {
 // empty batch, unless a heartbeat is due.
 func (s *sender) sendBatch() error {
 	s.sentRegionTimestamp = computeRegionTimestamp(s.feeds)
+	s.hasBacklog = s.planBacklogStep(s.sentRegionTimestamp)
 	isEmpty := true
 	for index := range s.cursors {
 		s.updates = s.mirror.AppendUpdates(s.updates[:0], &s.cursors[index], s.transfer == nil)
@@ -184,16 +183,6 @@ func (s *sender) skipReportedUpdates() {
 			cursor.Position = latest.Position
 		}
 	}
-}
-
-func (s *sender) scheduleSnapshotPart() {
-	sizeBytes := min(len(s.transfer.remainder.Data), snapshotPartSizeBytes)
-	if s.HasSpareCapacity != nil && s.HasSpareCapacity() {
-		sizeBytes /= spareCapacityFactor
-	}
-	bytesPerSecond := max(minSnapshotBytesPerSecond, receivedSnapshotBytesPerSecond*len(s.cursors)/s.mirror.GetLayout().CountShards())
-	connectionDelay := time.Duration(sizeBytes) * time.Second / time.Duration(bytesPerSecond)
-	s.partTimer.Reset(max(connectionDelay, s.snapshotLimiter.ReserveN(time.Now(), sizeBytes).Delay()))
 }
 
 func (s *sender) sendSnapshotPart() error {

@@ -22,7 +22,7 @@ const (
 	largeWorldFlushInterval = 50 * time.Millisecond
 	// smallWorldCellCount is the size up to which packets are a small part of a node's work.
 	smallWorldCellCount = 10
-	// remoteFlushCount is the number of flushes per batch across the WAN. Such batches are four fifths of an index node's feed packets.
+	// remoteFlushCount is the number of flushes per batch across the WAN of a large world. Such batches are four fifths of an index node's feed packets.
 	remoteFlushCount = 2
 )
 
@@ -76,7 +76,7 @@ func (s *service) isLoadingCurrent(loadingAt hlc.Timestamp) bool {
 // Run keeps mirror and its View up to date and serves subscribers until ctx
 // ends. It closes config.Listener.
 func Run(ctx context.Context, mirror *Mirror, config Config) {
-	running := &service{Config: config, mirror: mirror, snapshotLimiter: rate.NewLimiter(sentSnapshotBytesPerSecond, snapshotPartSizeBytes)}
+	running := &service{Config: config, mirror: mirror, snapshotLimiter: newSnapshotLimiter()}
 	defer running.group.Wait()
 	defer config.Listener.Close()
 	running.group.Go(func() { running.acceptSubscribers(ctx) })
@@ -130,7 +130,7 @@ func (s *service) getFlushInterval() time.Duration {
 func (s *service) getBatchInterval(source topology.NodeID) time.Duration {
 	world := s.GetWorld()
 	_, ownCell := world.FindNode(s.Node)
-	if _, cell := world.FindNode(source); cell != nil && ownCell != nil && cell.Region != ownCell.Region {
+	if _, cell := world.FindNode(source); cell != nil && ownCell != nil && cell.Region != ownCell.Region && len(world.Cells) > smallWorldCellCount {
 		return remoteFlushCount * s.getFlushInterval()
 	}
 	return minBatchInterval

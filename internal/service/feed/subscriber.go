@@ -31,6 +31,7 @@ type subscriber struct {
 	loadingCount atomic.Int64
 	// impairedCount counts the batches in which the source said that it is impaired.
 	impairedCount atomic.Int64
+	pacer         partPacer
 }
 
 func (s *service) startSubscriber(ctx context.Context, source topology.NodeID, shards []topology.ShardID) *subscriber {
@@ -71,7 +72,7 @@ func (s *subscriber) receiveUpdates(ctx context.Context) error {
 	if err := s.sendCursors(link); err != nil {
 		return err
 	}
-	return s.readBatches(link)
+	return s.readBatches(ctx, link)
 }
 
 func (s *subscriber) sendCursors(link *connection) error {
@@ -83,10 +84,10 @@ func (s *subscriber) sendCursors(link *connection) error {
 	return link.writer.Flush()
 }
 
-func (s *subscriber) readBatches(link *connection) error {
+func (s *subscriber) readBatches(ctx context.Context, link *connection) error {
 	mirror, regionID := s.service.mirror, s.shards[0].Region()
 	region := &mirror.regions[regionID]
-	var snapshot Update
+	var snapshot snapshotParts
 	for hasUnflushedUpdates := false; ; {
 		message, err := link.readMessage()
 		if err != nil {
@@ -114,16 +115,17 @@ func (s *subscriber) readBatches(link *connection) error {
 			s.impairedCount.Add(1)
 			continue
 		case kindSnapshotPart:
-			if appendSnapshotPart(&snapshot, update); update.supersedes(mirror.GetCursor(update.Shard).Position) {
+			s.paceReceivedPart(ctx, len(update.Data))
+			if snapshot.addPart(update); update.supersedes(mirror.GetCursor(update.Shard).Position) {
 				s.recordLoading(s.service.getTime())
 			} else if err := s.sendCursors(link); err != nil {
 				return err
 			}
 			continue
 		case kindSnapshotEnd:
-			appendSnapshotPart(&snapshot, update)
+			snapshot.addPart(update)
 			s.recordLoading(s.service.getTime())
-			update, snapshot = snapshot, Update{}
+			update, snapshot = snapshot.joinParts(), snapshotParts{}
 		case KindSnapshot:
 			update.Data = slices.Clone(update.Data)
 		default:
@@ -143,11 +145,23 @@ func (s *subscriber) recordLoading(timestamp hlc.Timestamp) {
 	loadingAt.Store(min(max(loadingAt.Load(), int64(timestamp)), int64(s.service.getTime())))
 }
 
-// appendSnapshotPart restarts snapshot if part belongs to another one. A source
+// snapshotParts is a snapshot that is being received. A growing slice would allocate
+// five times its size, and copy tens of megabytes without a preemption point.
+type snapshotParts struct {
+	shard    topology.ShardID
+	position Position
+	parts    [][]byte
+}
+
+// addPart restarts the snapshot if part belongs to another one. A source
 // never resumes a snapshot that it has abandoned.
-func appendSnapshotPart(snapshot *Update, part Update) {
-	if snapshot.Shard != part.Shard || snapshot.Index != part.Index {
-		*snapshot = Update{Kind: KindSnapshot, Shard: part.Shard, Position: part.Position}
+func (s *snapshotParts) addPart(part Update) {
+	if s.shard != part.Shard || s.position.Index != part.Index {
+		*s = snapshotParts{shard: part.Shard, position: part.Position}
 	}
-	snapshot.Data = append(snapshot.Data, part.Data...)
+	s.parts = append(s.parts, slices.Clone(part.Data))
+}
+
+func (s *snapshotParts) joinParts() Update {
+	return Update{Kind: KindSnapshot, Shard: s.shard, Position: s.position, Data: slices.Concat(s.parts...)}
 }

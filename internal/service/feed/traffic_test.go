@@ -25,6 +25,10 @@ var entrySizeBytes = flag.Int("entry-size", 8, "the bytes of changes per entry; 
 
 type discardingView struct{}
 
+func (discardingView) ApplyBacklog(iter.Seq2[topology.ShardID, []byte]) map[topology.ShardID]error {
+	return nil
+}
+
 func (discardingView) ApplyChanges(iter.Seq2[topology.ShardID, []byte]) map[topology.ShardID]error {
 	return nil
 }

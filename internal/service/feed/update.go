@@ -112,6 +112,8 @@ type Cursor struct {
 	summary Position
 	// filter is nil unless the subscriber has a partition. It then gets filtered snapshots, and no summaries.
 	filter Filter
+	// stepEnd is zero, or the latest timestamp of the changes that the subscriber gets next.
+	stepEnd hlc.Timestamp
 }
 
 // protocolVersion covers the framing and the payloads of all views.
