@@ -28,7 +28,7 @@ type deadlineRules interface {
 	checkRequest(value *record, operation command.Operation) command.Result
 	// isBidDeferred reports whether the auction of a drop that is open to bids refuses them all the same.
 	isBidDeferred(value *record) bool
-	// extendForBid applies the anti-sniping extension of an accepted bid.
+	// extendForBid follows each accepted bid, and applies its anti-sniping extension.
 	extendForBid(value *record)
 	// getDueTime returns when the time of a due listing ran out, in the time of holdings.RestrictionHistory.
 	getDueTime(value *record) hlc.Timestamp

@@ -113,7 +113,10 @@ func (l *Listings) ListHandlers() module.Handlers {
 			command.OperationBid:           {Reserve: l.reserveBid, Decide: l.decideBid, Settle: l.settleBid},
 		},
 		Notices: map[message.Kind]func(*message.Notice) error{message.KindRefusedBid: l.applyRefusedBid},
-		Timers:  map[uint8]func(uint64){apply.TimerListingExpiry: l.current.expireEarliest, apply.TimerListingSweep: l.current.sweep.runStep},
+		Timers:  map[uint8]func(uint64){apply.TimerListingSweep: l.current.sweep.runStep},
+	}
+	for queue, kind := range queueTimerKinds {
+		handlers.Timers[kind] = func(uint64) { l.current.expireEarliest(queue) }
 	}
 	l.addSupersededHandlers(&handlers)
 	return handlers

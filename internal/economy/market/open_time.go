@@ -15,11 +15,10 @@ import (
 // A listing's ClosesAt is only its published lower bound, which decides nothing. The sweep renews it.
 type openTimeRules struct {
 	*Listings
-	// deadlines has each listing whose stopwatch runs, at its deadline in the shard's open time.
-	deadlines flat.TimerHeap
-	// expiry is the shard's timer for the earliest of deadlines.
-	expiry apply.SharedTimer
-	sweep  sweep
+	deadlines deadlineQueues
+	// expiries has the shard's timer for the earliest deadline of each queue.
+	expiries [queueCount]apply.SharedTimer
+	sweep    sweep
 	// loadedDropAuctionIDs waits for finishLoad, because the drops are loaded after their auctions.
 	loadedDropAuctionIDs []uint64
 }
@@ -70,11 +69,11 @@ func (o *openTimeRules) republishListing(target *Row) {
 	}
 }
 
-// scheduleDeadline follows a change of the deadline or the stopwatch of value.
+// scheduleDeadline follows a change of the deadline, the stopwatch or the queue of value.
 func (o *openTimeRules) scheduleDeadline(value *record) {
 	o.removeDeadline(value)
 	if stopwatch := o.getStopwatch(value); stopwatch.IsRunning() {
-		value.timer = o.deadlines.Add(flat.Timer{Deadline: hlc.Timestamp(stopwatch.ToShardTime(value.getDeadline())), ID: value.ID})
+		value.timer = o.deadlines.addDeadline(selectQueue(value), flat.Timer{Deadline: hlc.Timestamp(stopwatch.ToShardTime(value.getDeadline())), ID: value.ID})
 	}
 }
 
@@ -89,20 +88,26 @@ func (o *openTimeRules) resetDeadline(value *record, deadline opentime.Time) {
 	o.moveDeadline(value, deadline)
 }
 
-// peekDeadline returns the listing with the earliest deadline, or zero.
-func (o *openTimeRules) peekDeadline() (id uint64, deadline opentime.Time) {
-	earliest, _ := o.deadlines.Peek()
-	return earliest.ID, opentime.Time(earliest.Deadline)
+// getServedHeap returns the deadlines that the timer of queue serves.
+func (o *openTimeRules) getServedHeap(queue int) *flat.TimerHeap {
+	if o.Superseded.SharesTimerBudget {
+		return o.deadlines.findEarliestHeap()
+	}
+	return &o.deadlines[queue]
 }
 
 func (o *openTimeRules) scheduleExpiry() {
-	o.ScheduleEarliest(&o.expiry, apply.TimerListingExpiry, &o.deadlines)
+	for queue, kind := range queueTimerKinds {
+		if o.ScheduleEarliest(&o.expiries[queue], kind, o.getServedHeap(queue)); o.Superseded.SharesTimerBudget {
+			return // The first timer serves all queues.
+		}
+	}
 }
 
-// expireEarliest handles apply.TimerListingExpiry.
-func (o *openTimeRules) expireEarliest(uint64) {
-	if id, deadline := o.peekDeadline(); o.deadlines.Len() > 0 && o.OpenClock.IsDue(deadline) {
-		o.ExpireIfDue(id)
+// expireEarliest handles the timer of queue.
+func (o *openTimeRules) expireEarliest(queue int) {
+	if earliest, handle := o.getServedHeap(queue).Peek(); handle != 0 && o.OpenClock.IsDue(opentime.Time(earliest.Deadline)) {
+		o.ExpireIfDue(earliest.ID)
 	}
 	o.scheduleExpiry()
 }
@@ -117,8 +122,8 @@ func (o *openTimeRules) beginEntry(_ hlc.Timestamp, followsGap bool) {
 	}
 	if history := &o.Holdings.Restrictions; history.NeedsPruning() {
 		earliest := o.OpenClock.Cutoff + 1
-		if _, deadline := o.peekDeadline(); o.deadlines.Len() > 0 {
-			earliest = min(earliest, deadline)
+		if first, handle := o.deadlines.findEarliestHeap().Peek(); handle != 0 {
+			earliest = min(earliest, opentime.Time(first.Deadline))
 		}
 		history.Prune(hlc.Timestamp(earliest))
 	}
@@ -171,12 +176,12 @@ func (o *openTimeRules) loadDeadline(value *record) {
 }
 
 func (o *openTimeRules) removeDeadline(value *record) {
-	o.deadlines.Remove(value.timer)
+	o.deadlines[getQueue(value.timer)].Remove(value.timer >> queueBits)
 	value.timer = 0
 }
 
 func (o *openTimeRules) prefetchDeadline(value *record) {
-	o.deadlines.Prefetch(&o.PrefetchQueue, value.timer)
+	o.deadlines[getQueue(value.timer)].Prefetch(&o.PrefetchQueue, value.timer>>queueBits)
 }
 
 func (o *openTimeRules) updateDeadline(target *Row) (isDue bool) {
@@ -198,6 +203,8 @@ func (o *openTimeRules) extendForBid(value *record) {
 	extended := o.getStopwatch(value).GetElapsed(o.OpenClock.Now) + opentime.FromMilliseconds(value.Auction.ExtensionMilliseconds)
 	if extended = min(extended, opentime.Time(value.latestDeadline)); extended > value.getDeadline() {
 		o.moveDeadline(value, extended)
+	} else if getQueue(value.timer) != selectQueue(value) {
+		o.scheduleDeadline(value)
 	}
 }
 

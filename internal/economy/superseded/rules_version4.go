@@ -31,7 +31,7 @@ type untilVersion4 struct {
 	KeepsTradesOfClosedIDs bool
 	// StartsDurationsAtLowerBound counts the duration of a trade or a mail from the shard's time, however far that may lag.
 	StartsDurationsAtLowerBound bool
-	// SharesTimerBudget gives all classes of timer one rate, which the earliest take.
+	// SharesTimerBudget gives all classes of timer one rate, which the earliest take, and all listings one timer.
 	SharesTimerBudget bool
 	// ChargesOrdersByQuantity lets a waiting order keep its turn, whatever work it has caused.
 	ChargesOrdersByQuantity bool
