@@ -39,6 +39,20 @@ A move was `pending` half a round trip before the new ID's shard knew of it. A m
 
 A write that is sent before the move has answered is concurrent with it, and may win. No design can prevent that.
 
+## Moves that are pending at the upgrade
+
+A move of version 4 has no announcement, and a cut can keep it pending after the finalization. The new ID's shard cannot learn of it through the cut. It can only refuse, or be told by someone who reaches both sides.
+
+| Option | Result |
+| --- | --- |
+| The old shard announces at its upgrade | Rejected: the announcement waits behind the same cut |
+| Create no player until every other shard has sent a message of version 5 | Rejected: a cut at that moment stops all new players until the heal, and it takes shards² messages |
+| Refuse moves from the promise on, and raise the version once none is pending | Rejected: an interrupted run stops all moves, and a move that a leader has already admitted needs a second check anyway |
+| `upgrade finalize` only waits for the pending moves | Rejected: the ID is unprotected for the whole cut, although the command reaches both sides |
+| `upgrade finalize` announces them | Chosen. It succeeds only if it reaches every node, and it refuses nothing but the IDs of those moves |
+
+Until the command has succeeded, a shard may still apply version 4, so that version's rule holds: use the new ID only after `ok`.
+
 ## Numbers
 
 Simulated time of a write with an opaque key, with the earlier IDs in another region:

@@ -38,6 +38,9 @@ func (c *upgradeStatusCommand) Run(ctx context.Context) error {
 	if status.ClusterVersion >= format.Latest {
 		fmt.Fprintf(standardOutput, "Cluster version %d is finalized.\n", status.ClusterVersion)
 		printReasons("It has not reached every node:", status.CheckFinalized(status.ClusterVersion))
+		if moveCount := len(status.ListUnannouncedMoves()); moveCount > 0 {
+			fmt.Fprintf(standardOutput, "%d moves of players are pending since before it. Unless `sunreach upgrade finalize` has succeeded, run it again to announce them.\n", moveCount)
+		}
 		return nil
 	}
 	if err := status.ClusterVersion.CheckServing(); err != nil {

@@ -128,6 +128,7 @@ func (s *State) finishUpgrade(previous format.Version) {
 	if previous < format.Version5 && s.context.Version >= format.Version5 {
 		s.trades.ReportInvitations()
 		s.accounts.ReportErasures()
+		s.accounts.RecordUnannouncedMoves()
 	}
 }
 

@@ -1219,9 +1219,11 @@ type ReplicaStatus struct {
 	IncomingVoterNodeIds []uint32 `protobuf:"varint,440,rep,packed,name=incoming_voter_node_ids,json=incomingVoterNodeIds,proto3" json:"incoming_voter_node_ids,omitempty"`
 	OutgoingVoterNodeIds []uint32 `protobuf:"varint,441,rep,packed,name=outgoing_voter_node_ids,json=outgoingVoterNodeIds,proto3" json:"outgoing_voter_node_ids,omitempty"`
 	// No drop that the shard has created has a higher ID.
-	LastDropId    uint64 `protobuf:"varint,442,opt,name=last_drop_id,json=lastDropId,proto3" json:"last_drop_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastDropId uint64 `protobuf:"varint,442,opt,name=last_drop_id,json=lastDropId,proto3" json:"last_drop_id,omitempty"`
+	// The moves of the shard's players that have been pending since before cluster version 5. AnnounceMove does not remove one.
+	UnannouncedMoves []*PendingMove `protobuf:"bytes,520,rep,name=unannounced_moves,json=unannouncedMoves,proto3" json:"unannounced_moves,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -1485,6 +1487,66 @@ func (x *ReplicaStatus) GetLastDropId() uint64 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetUnannouncedMoves() []*PendingMove {
+	if x != nil {
+		return x.UnannouncedMoves
+	}
+	return nil
+}
+
+// PendingMove is a move_player that awaits the reservation of the new ID.
+type PendingMove struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Player        string                 `protobuf:"bytes,1,opt,name=player,proto3" json:"player,omitempty"`
+	NewPlayer     string                 `protobuf:"bytes,2,opt,name=new_player,json=newPlayer,proto3" json:"new_player,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingMove) Reset() {
+	*x = PendingMove{}
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingMove) ProtoMessage() {}
+
+func (x *PendingMove) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingMove.ProtoReflect.Descriptor instead.
+func (*PendingMove) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PendingMove) GetPlayer() string {
+	if x != nil {
+		return x.Player
+	}
+	return ""
+}
+
+func (x *PendingMove) GetNewPlayer() string {
+	if x != nil {
+		return x.NewPlayer
+	}
+	return ""
+}
+
 // HotKey is a player, listing or drop with a high request rate.
 type HotKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1499,7 +1561,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[9]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1573,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[9]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1586,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{9}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HotKey) GetKey() string {
@@ -1561,7 +1623,7 @@ type OutboxStatus struct {
 
 func (x *OutboxStatus) Reset() {
 	*x = OutboxStatus{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[10]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1635,7 @@ func (x *OutboxStatus) String() string {
 func (*OutboxStatus) ProtoMessage() {}
 
 func (x *OutboxStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[10]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1648,7 @@ func (x *OutboxStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxStatus.ProtoReflect.Descriptor instead.
 func (*OutboxStatus) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{10}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OutboxStatus) GetRegion() string {
@@ -1631,7 +1693,7 @@ type SupplyCount struct {
 
 func (x *SupplyCount) Reset() {
 	*x = SupplyCount{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[11]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1705,7 @@ func (x *SupplyCount) String() string {
 func (*SupplyCount) ProtoMessage() {}
 
 func (x *SupplyCount) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[11]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1718,7 @@ func (x *SupplyCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupplyCount.ProtoReflect.Descriptor instead.
 func (*SupplyCount) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{11}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SupplyCount) GetReason() string {
@@ -1706,7 +1768,7 @@ type AssetTotals struct {
 
 func (x *AssetTotals) Reset() {
 	*x = AssetTotals{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[12]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1780,7 @@ func (x *AssetTotals) String() string {
 func (*AssetTotals) ProtoMessage() {}
 
 func (x *AssetTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[12]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1793,7 @@ func (x *AssetTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetTotals.ProtoReflect.Descriptor instead.
 func (*AssetTotals) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{12}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AssetTotals) GetAsset() string {
@@ -1801,7 +1863,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[13]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1875,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[13]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1888,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{13}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LinkStatus) GetRegion() string {
@@ -1892,7 +1954,7 @@ type PathStatus struct {
 
 func (x *PathStatus) Reset() {
 	*x = PathStatus{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[14]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +1966,7 @@ func (x *PathStatus) String() string {
 func (*PathStatus) ProtoMessage() {}
 
 func (x *PathStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[14]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +1979,7 @@ func (x *PathStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathStatus.ProtoReflect.Descriptor instead.
 func (*PathStatus) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{14}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PathStatus) GetNodeId() uint32 {
@@ -1957,7 +2019,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[15]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2031,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[15]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2044,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{15}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExportShardRequest) GetShard() uint32 {
@@ -2028,7 +2090,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[16]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2102,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[16]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2115,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{16}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExportShardResponse) GetAppliedIndex() uint64 {
@@ -2093,7 +2155,7 @@ type GetWorldRequest struct {
 
 func (x *GetWorldRequest) Reset() {
 	*x = GetWorldRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[17]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2167,7 @@ func (x *GetWorldRequest) String() string {
 func (*GetWorldRequest) ProtoMessage() {}
 
 func (x *GetWorldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[17]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2180,7 @@ func (x *GetWorldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWorldRequest.ProtoReflect.Descriptor instead.
 func (*GetWorldRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{17}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{18}
 }
 
 // WorldDocument is a topology file.
@@ -2131,7 +2193,7 @@ type WorldDocument struct {
 
 func (x *WorldDocument) Reset() {
 	*x = WorldDocument{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[18]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2205,7 @@ func (x *WorldDocument) String() string {
 func (*WorldDocument) ProtoMessage() {}
 
 func (x *WorldDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[18]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2218,7 @@ func (x *WorldDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorldDocument.ProtoReflect.Descriptor instead.
 func (*WorldDocument) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{18}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WorldDocument) GetWorldToml() string {
@@ -2177,7 +2239,7 @@ type GetCatalogRequest struct {
 
 func (x *GetCatalogRequest) Reset() {
 	*x = GetCatalogRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[19]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2251,7 @@ func (x *GetCatalogRequest) String() string {
 func (*GetCatalogRequest) ProtoMessage() {}
 
 func (x *GetCatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[19]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2264,7 @@ func (x *GetCatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCatalogRequest.ProtoReflect.Descriptor instead.
 func (*GetCatalogRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{19}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetCatalogRequest) GetRequireCurrent() bool {
@@ -2222,7 +2284,7 @@ type GetCatalogResponse struct {
 
 func (x *GetCatalogResponse) Reset() {
 	*x = GetCatalogResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[20]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2296,7 @@ func (x *GetCatalogResponse) String() string {
 func (*GetCatalogResponse) ProtoMessage() {}
 
 func (x *GetCatalogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[20]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2309,7 @@ func (x *GetCatalogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCatalogResponse.ProtoReflect.Descriptor instead.
 func (*GetCatalogResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{20}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetCatalogResponse) GetCatalog() []byte {
@@ -2267,7 +2329,7 @@ type OverrideQuarantineRequest struct {
 
 func (x *OverrideQuarantineRequest) Reset() {
 	*x = OverrideQuarantineRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[21]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2341,7 @@ func (x *OverrideQuarantineRequest) String() string {
 func (*OverrideQuarantineRequest) ProtoMessage() {}
 
 func (x *OverrideQuarantineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[21]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2354,7 @@ func (x *OverrideQuarantineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideQuarantineRequest.ProtoReflect.Descriptor instead.
 func (*OverrideQuarantineRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{21}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OverrideQuarantineRequest) GetShard() uint32 {
@@ -2311,7 +2373,7 @@ type OverrideQuarantineResponse struct {
 
 func (x *OverrideQuarantineResponse) Reset() {
 	*x = OverrideQuarantineResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[22]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2385,7 @@ func (x *OverrideQuarantineResponse) String() string {
 func (*OverrideQuarantineResponse) ProtoMessage() {}
 
 func (x *OverrideQuarantineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[22]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2398,7 @@ func (x *OverrideQuarantineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideQuarantineResponse.ProtoReflect.Descriptor instead.
 func (*OverrideQuarantineResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{22}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{23}
 }
 
 // AcceptClockRequest has the time that the node's wall clock must agree with.
@@ -2350,7 +2412,7 @@ type AcceptClockRequest struct {
 
 func (x *AcceptClockRequest) Reset() {
 	*x = AcceptClockRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[23]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2424,7 @@ func (x *AcceptClockRequest) String() string {
 func (*AcceptClockRequest) ProtoMessage() {}
 
 func (x *AcceptClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[23]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2437,7 @@ func (x *AcceptClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptClockRequest.ProtoReflect.Descriptor instead.
 func (*AcceptClockRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{23}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AcceptClockRequest) GetCurrentTime() int64 {
@@ -2394,7 +2456,7 @@ type AcceptClockResponse struct {
 
 func (x *AcceptClockResponse) Reset() {
 	*x = AcceptClockResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[24]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2468,7 @@ func (x *AcceptClockResponse) String() string {
 func (*AcceptClockResponse) ProtoMessage() {}
 
 func (x *AcceptClockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[24]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2481,7 @@ func (x *AcceptClockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptClockResponse.ProtoReflect.Descriptor instead.
 func (*AcceptClockResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{24}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{25}
 }
 
 // ClusterVersionRequest names a cluster version.
@@ -2432,7 +2494,7 @@ type ClusterVersionRequest struct {
 
 func (x *ClusterVersionRequest) Reset() {
 	*x = ClusterVersionRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[25]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2506,7 @@ func (x *ClusterVersionRequest) String() string {
 func (*ClusterVersionRequest) ProtoMessage() {}
 
 func (x *ClusterVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[25]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2519,7 @@ func (x *ClusterVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterVersionRequest.ProtoReflect.Descriptor instead.
 func (*ClusterVersionRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{25}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ClusterVersionRequest) GetClusterVersion() uint32 {
@@ -2476,7 +2538,7 @@ type ClusterVersionResponse struct {
 
 func (x *ClusterVersionResponse) Reset() {
 	*x = ClusterVersionResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[26]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2488,7 +2550,7 @@ func (x *ClusterVersionResponse) String() string {
 func (*ClusterVersionResponse) ProtoMessage() {}
 
 func (x *ClusterVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[26]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2501,7 +2563,89 @@ func (x *ClusterVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterVersionResponse.ProtoReflect.Descriptor instead.
 func (*ClusterVersionResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{26}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{27}
+}
+
+// AnnounceMoveRequest names a move.
+type AnnounceMoveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Move          *PendingMove           `protobuf:"bytes,1,opt,name=move,proto3" json:"move,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnnounceMoveRequest) Reset() {
+	*x = AnnounceMoveRequest{}
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnnounceMoveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnnounceMoveRequest) ProtoMessage() {}
+
+func (x *AnnounceMoveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnnounceMoveRequest.ProtoReflect.Descriptor instead.
+func (*AnnounceMoveRequest) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *AnnounceMoveRequest) GetMove() *PendingMove {
+	if x != nil {
+		return x.Move
+	}
+	return nil
+}
+
+// AnnounceMoveResponse has no fields.
+type AnnounceMoveResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnnounceMoveResponse) Reset() {
+	*x = AnnounceMoveResponse{}
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnnounceMoveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnnounceMoveResponse) ProtoMessage() {}
+
+func (x *AnnounceMoveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnnounceMoveResponse.ProtoReflect.Descriptor instead.
+func (*AnnounceMoveResponse) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{29}
 }
 
 type RevokeTokensRequest struct {
@@ -2519,7 +2663,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[27]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2675,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[27]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2688,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{27}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RevokeTokensRequest) GetTokenId() string {
@@ -2583,7 +2727,7 @@ type RevokeTokensResponse struct {
 
 func (x *RevokeTokensResponse) Reset() {
 	*x = RevokeTokensResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[28]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2739,7 @@ func (x *RevokeTokensResponse) String() string {
 func (*RevokeTokensResponse) ProtoMessage() {}
 
 func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[28]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2752,7 @@ func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokensResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{28}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{31}
 }
 
 var File_sunreach_v1_admin_service_proto protoreflect.FileDescriptor
@@ -2735,8 +2879,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x13has_discarded_shard\x18\x04 \x01(\bR\x11hasDiscardedShard\"5\n" +
 	"\tCodeCount\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xda\n" +
-	"\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xa2\v\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12$\n" +
@@ -2775,7 +2918,12 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x17incoming_voter_node_ids\x18\xb8\x03 \x03(\rR\x14incomingVoterNodeIds\x126\n" +
 	"\x17outgoing_voter_node_ids\x18\xb9\x03 \x03(\rR\x14outgoingVoterNodeIds\x12!\n" +
 	"\flast_drop_id\x18\xba\x03 \x01(\x04R\n" +
-	"lastDropId\"h\n" +
+	"lastDropId\x12F\n" +
+	"\x11unannounced_moves\x18\x88\x04 \x03(\v2\x18.sunreach.v1.PendingMoveR\x10unannouncedMoves\"D\n" +
+	"\vPendingMove\x12\x16\n" +
+	"\x06player\x18\x01 \x01(\tR\x06player\x12\x1d\n" +
+	"\n" +
+	"new_player\x18\x02 \x01(\tR\tnewPlayer\"h\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
 	"\x13requests_per_second\x18\x02 \x01(\x01R\x11requestsPerSecond\x12\x1c\n" +
@@ -2838,7 +2986,10 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x13AcceptClockResponse\"@\n" +
 	"\x15ClusterVersionRequest\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\"\x18\n" +
-	"\x16ClusterVersionResponse\"\x88\x01\n" +
+	"\x16ClusterVersionResponse\"C\n" +
+	"\x13AnnounceMoveRequest\x12,\n" +
+	"\x04move\x18\x01 \x01(\v2\x18.sunreach.v1.PendingMoveR\x04move\"\x16\n" +
+	"\x14AnnounceMoveResponse\"\x88\x01\n" +
 	"\x13RevokeTokensRequest\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1d\n" +
@@ -2846,7 +2997,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"revoked_at\x18\x03 \x01(\x03R\trevokedAt\x12\x1d\n" +
 	"\n" +
 	"expires_at\x18\x04 \x01(\x03R\texpiresAt\"\x16\n" +
-	"\x14RevokeTokensResponse2\xdb\x06\n" +
+	"\x14RevokeTokensResponse2\xb0\a\n" +
 	"\fAdminService\x12K\n" +
 	"\rGetNodeStatus\x12!.sunreach.v1.GetNodeStatusRequest\x1a\x17.sunreach.v1.NodeStatus\x12R\n" +
 	"\vExportShard\x12\x1f.sunreach.v1.ExportShardRequest\x1a .sunreach.v1.ExportShardResponse0\x01\x12D\n" +
@@ -2858,7 +3009,8 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\vAcceptClock\x12\x1f.sunreach.v1.AcceptClockRequest\x1a .sunreach.v1.AcceptClockResponse\x12S\n" +
 	"\fRevokeTokens\x12 .sunreach.v1.RevokeTokensRequest\x1a!.sunreach.v1.RevokeTokensResponse\x12`\n" +
 	"\x15PromiseClusterVersion\x12\".sunreach.v1.ClusterVersionRequest\x1a#.sunreach.v1.ClusterVersionResponse\x12^\n" +
-	"\x13RaiseClusterVersion\x12\".sunreach.v1.ClusterVersionRequest\x1a#.sunreach.v1.ClusterVersionResponseB8Z6github.com/sulvane/sunreach/api/sunreach/v1;sunreachv1b\x06proto3"
+	"\x13RaiseClusterVersion\x12\".sunreach.v1.ClusterVersionRequest\x1a#.sunreach.v1.ClusterVersionResponse\x12S\n" +
+	"\fAnnounceMove\x12 .sunreach.v1.AnnounceMoveRequest\x1a!.sunreach.v1.AnnounceMoveResponseB8Z6github.com/sulvane/sunreach/api/sunreach/v1;sunreachv1b\x06proto3"
 
 var (
 	file_sunreach_v1_admin_service_proto_rawDescOnce sync.Once
@@ -2872,7 +3024,7 @@ func file_sunreach_v1_admin_service_proto_rawDescGZIP() []byte {
 	return file_sunreach_v1_admin_service_proto_rawDescData
 }
 
-var file_sunreach_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_sunreach_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_sunreach_v1_admin_service_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),       // 0: sunreach.v1.GetNodeStatusRequest
 	(*NodeStatus)(nil),                 // 1: sunreach.v1.NodeStatus
@@ -2883,32 +3035,35 @@ var file_sunreach_v1_admin_service_proto_goTypes = []any{
 	(*FeedStatus)(nil),                 // 6: sunreach.v1.FeedStatus
 	(*CodeCount)(nil),                  // 7: sunreach.v1.CodeCount
 	(*ReplicaStatus)(nil),              // 8: sunreach.v1.ReplicaStatus
-	(*HotKey)(nil),                     // 9: sunreach.v1.HotKey
-	(*OutboxStatus)(nil),               // 10: sunreach.v1.OutboxStatus
-	(*SupplyCount)(nil),                // 11: sunreach.v1.SupplyCount
-	(*AssetTotals)(nil),                // 12: sunreach.v1.AssetTotals
-	(*LinkStatus)(nil),                 // 13: sunreach.v1.LinkStatus
-	(*PathStatus)(nil),                 // 14: sunreach.v1.PathStatus
-	(*ExportShardRequest)(nil),         // 15: sunreach.v1.ExportShardRequest
-	(*ExportShardResponse)(nil),        // 16: sunreach.v1.ExportShardResponse
-	(*GetWorldRequest)(nil),            // 17: sunreach.v1.GetWorldRequest
-	(*WorldDocument)(nil),              // 18: sunreach.v1.WorldDocument
-	(*GetCatalogRequest)(nil),          // 19: sunreach.v1.GetCatalogRequest
-	(*GetCatalogResponse)(nil),         // 20: sunreach.v1.GetCatalogResponse
-	(*OverrideQuarantineRequest)(nil),  // 21: sunreach.v1.OverrideQuarantineRequest
-	(*OverrideQuarantineResponse)(nil), // 22: sunreach.v1.OverrideQuarantineResponse
-	(*AcceptClockRequest)(nil),         // 23: sunreach.v1.AcceptClockRequest
-	(*AcceptClockResponse)(nil),        // 24: sunreach.v1.AcceptClockResponse
-	(*ClusterVersionRequest)(nil),      // 25: sunreach.v1.ClusterVersionRequest
-	(*ClusterVersionResponse)(nil),     // 26: sunreach.v1.ClusterVersionResponse
-	(*RevokeTokensRequest)(nil),        // 27: sunreach.v1.RevokeTokensRequest
-	(*RevokeTokensResponse)(nil),       // 28: sunreach.v1.RevokeTokensResponse
+	(*PendingMove)(nil),                // 9: sunreach.v1.PendingMove
+	(*HotKey)(nil),                     // 10: sunreach.v1.HotKey
+	(*OutboxStatus)(nil),               // 11: sunreach.v1.OutboxStatus
+	(*SupplyCount)(nil),                // 12: sunreach.v1.SupplyCount
+	(*AssetTotals)(nil),                // 13: sunreach.v1.AssetTotals
+	(*LinkStatus)(nil),                 // 14: sunreach.v1.LinkStatus
+	(*PathStatus)(nil),                 // 15: sunreach.v1.PathStatus
+	(*ExportShardRequest)(nil),         // 16: sunreach.v1.ExportShardRequest
+	(*ExportShardResponse)(nil),        // 17: sunreach.v1.ExportShardResponse
+	(*GetWorldRequest)(nil),            // 18: sunreach.v1.GetWorldRequest
+	(*WorldDocument)(nil),              // 19: sunreach.v1.WorldDocument
+	(*GetCatalogRequest)(nil),          // 20: sunreach.v1.GetCatalogRequest
+	(*GetCatalogResponse)(nil),         // 21: sunreach.v1.GetCatalogResponse
+	(*OverrideQuarantineRequest)(nil),  // 22: sunreach.v1.OverrideQuarantineRequest
+	(*OverrideQuarantineResponse)(nil), // 23: sunreach.v1.OverrideQuarantineResponse
+	(*AcceptClockRequest)(nil),         // 24: sunreach.v1.AcceptClockRequest
+	(*AcceptClockResponse)(nil),        // 25: sunreach.v1.AcceptClockResponse
+	(*ClusterVersionRequest)(nil),      // 26: sunreach.v1.ClusterVersionRequest
+	(*ClusterVersionResponse)(nil),     // 27: sunreach.v1.ClusterVersionResponse
+	(*AnnounceMoveRequest)(nil),        // 28: sunreach.v1.AnnounceMoveRequest
+	(*AnnounceMoveResponse)(nil),       // 29: sunreach.v1.AnnounceMoveResponse
+	(*RevokeTokensRequest)(nil),        // 30: sunreach.v1.RevokeTokensRequest
+	(*RevokeTokensResponse)(nil),       // 31: sunreach.v1.RevokeTokensResponse
 }
 var file_sunreach_v1_admin_service_proto_depIdxs = []int32{
 	8,  // 0: sunreach.v1.NodeStatus.replicas:type_name -> sunreach.v1.ReplicaStatus
-	13, // 1: sunreach.v1.NodeStatus.links:type_name -> sunreach.v1.LinkStatus
+	14, // 1: sunreach.v1.NodeStatus.links:type_name -> sunreach.v1.LinkStatus
 	7,  // 2: sunreach.v1.NodeStatus.write_counts:type_name -> sunreach.v1.CodeCount
-	14, // 3: sunreach.v1.NodeStatus.paths:type_name -> sunreach.v1.PathStatus
+	15, // 3: sunreach.v1.NodeStatus.paths:type_name -> sunreach.v1.PathStatus
 	6,  // 4: sunreach.v1.NodeStatus.feeds:type_name -> sunreach.v1.FeedStatus
 	5,  // 5: sunreach.v1.NodeStatus.archive:type_name -> sunreach.v1.ArchiveStatus
 	2,  // 6: sunreach.v1.NodeStatus.standby:type_name -> sunreach.v1.StandbyStatus
@@ -2916,35 +3071,39 @@ var file_sunreach_v1_admin_service_proto_depIdxs = []int32{
 	7,  // 8: sunreach.v1.NodeStatus.received_frame_counts:type_name -> sunreach.v1.CodeCount
 	7,  // 9: sunreach.v1.NodeStatus.received_record_counts:type_name -> sunreach.v1.CodeCount
 	3,  // 10: sunreach.v1.StandbyStatus.gates:type_name -> sunreach.v1.GateStatus
-	9,  // 11: sunreach.v1.ReplicaStatus.hot_keys:type_name -> sunreach.v1.HotKey
-	10, // 12: sunreach.v1.ReplicaStatus.outbox:type_name -> sunreach.v1.OutboxStatus
-	12, // 13: sunreach.v1.ReplicaStatus.totals:type_name -> sunreach.v1.AssetTotals
-	11, // 14: sunreach.v1.ReplicaStatus.supply_counts:type_name -> sunreach.v1.SupplyCount
-	0,  // 15: sunreach.v1.AdminService.GetNodeStatus:input_type -> sunreach.v1.GetNodeStatusRequest
-	15, // 16: sunreach.v1.AdminService.ExportShard:input_type -> sunreach.v1.ExportShardRequest
-	17, // 17: sunreach.v1.AdminService.GetWorld:input_type -> sunreach.v1.GetWorldRequest
-	18, // 18: sunreach.v1.AdminService.UpdateWorld:input_type -> sunreach.v1.WorldDocument
-	19, // 19: sunreach.v1.AdminService.GetCatalog:input_type -> sunreach.v1.GetCatalogRequest
-	21, // 20: sunreach.v1.AdminService.OverrideQuarantine:input_type -> sunreach.v1.OverrideQuarantineRequest
-	23, // 21: sunreach.v1.AdminService.AcceptClock:input_type -> sunreach.v1.AcceptClockRequest
-	27, // 22: sunreach.v1.AdminService.RevokeTokens:input_type -> sunreach.v1.RevokeTokensRequest
-	25, // 23: sunreach.v1.AdminService.PromiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
-	25, // 24: sunreach.v1.AdminService.RaiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
-	1,  // 25: sunreach.v1.AdminService.GetNodeStatus:output_type -> sunreach.v1.NodeStatus
-	16, // 26: sunreach.v1.AdminService.ExportShard:output_type -> sunreach.v1.ExportShardResponse
-	18, // 27: sunreach.v1.AdminService.GetWorld:output_type -> sunreach.v1.WorldDocument
-	18, // 28: sunreach.v1.AdminService.UpdateWorld:output_type -> sunreach.v1.WorldDocument
-	20, // 29: sunreach.v1.AdminService.GetCatalog:output_type -> sunreach.v1.GetCatalogResponse
-	22, // 30: sunreach.v1.AdminService.OverrideQuarantine:output_type -> sunreach.v1.OverrideQuarantineResponse
-	24, // 31: sunreach.v1.AdminService.AcceptClock:output_type -> sunreach.v1.AcceptClockResponse
-	28, // 32: sunreach.v1.AdminService.RevokeTokens:output_type -> sunreach.v1.RevokeTokensResponse
-	26, // 33: sunreach.v1.AdminService.PromiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
-	26, // 34: sunreach.v1.AdminService.RaiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
-	25, // [25:35] is the sub-list for method output_type
-	15, // [15:25] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	10, // 11: sunreach.v1.ReplicaStatus.hot_keys:type_name -> sunreach.v1.HotKey
+	11, // 12: sunreach.v1.ReplicaStatus.outbox:type_name -> sunreach.v1.OutboxStatus
+	13, // 13: sunreach.v1.ReplicaStatus.totals:type_name -> sunreach.v1.AssetTotals
+	12, // 14: sunreach.v1.ReplicaStatus.supply_counts:type_name -> sunreach.v1.SupplyCount
+	9,  // 15: sunreach.v1.ReplicaStatus.unannounced_moves:type_name -> sunreach.v1.PendingMove
+	9,  // 16: sunreach.v1.AnnounceMoveRequest.move:type_name -> sunreach.v1.PendingMove
+	0,  // 17: sunreach.v1.AdminService.GetNodeStatus:input_type -> sunreach.v1.GetNodeStatusRequest
+	16, // 18: sunreach.v1.AdminService.ExportShard:input_type -> sunreach.v1.ExportShardRequest
+	18, // 19: sunreach.v1.AdminService.GetWorld:input_type -> sunreach.v1.GetWorldRequest
+	19, // 20: sunreach.v1.AdminService.UpdateWorld:input_type -> sunreach.v1.WorldDocument
+	20, // 21: sunreach.v1.AdminService.GetCatalog:input_type -> sunreach.v1.GetCatalogRequest
+	22, // 22: sunreach.v1.AdminService.OverrideQuarantine:input_type -> sunreach.v1.OverrideQuarantineRequest
+	24, // 23: sunreach.v1.AdminService.AcceptClock:input_type -> sunreach.v1.AcceptClockRequest
+	30, // 24: sunreach.v1.AdminService.RevokeTokens:input_type -> sunreach.v1.RevokeTokensRequest
+	26, // 25: sunreach.v1.AdminService.PromiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
+	26, // 26: sunreach.v1.AdminService.RaiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
+	28, // 27: sunreach.v1.AdminService.AnnounceMove:input_type -> sunreach.v1.AnnounceMoveRequest
+	1,  // 28: sunreach.v1.AdminService.GetNodeStatus:output_type -> sunreach.v1.NodeStatus
+	17, // 29: sunreach.v1.AdminService.ExportShard:output_type -> sunreach.v1.ExportShardResponse
+	19, // 30: sunreach.v1.AdminService.GetWorld:output_type -> sunreach.v1.WorldDocument
+	19, // 31: sunreach.v1.AdminService.UpdateWorld:output_type -> sunreach.v1.WorldDocument
+	21, // 32: sunreach.v1.AdminService.GetCatalog:output_type -> sunreach.v1.GetCatalogResponse
+	23, // 33: sunreach.v1.AdminService.OverrideQuarantine:output_type -> sunreach.v1.OverrideQuarantineResponse
+	25, // 34: sunreach.v1.AdminService.AcceptClock:output_type -> sunreach.v1.AcceptClockResponse
+	31, // 35: sunreach.v1.AdminService.RevokeTokens:output_type -> sunreach.v1.RevokeTokensResponse
+	27, // 36: sunreach.v1.AdminService.PromiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
+	27, // 37: sunreach.v1.AdminService.RaiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
+	29, // 38: sunreach.v1.AdminService.AnnounceMove:output_type -> sunreach.v1.AnnounceMoveResponse
+	28, // [28:39] is the sub-list for method output_type
+	17, // [17:28] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_admin_service_proto_init() }
@@ -2958,7 +3117,7 @@ func file_sunreach_v1_admin_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_admin_service_proto_rawDesc), len(file_sunreach_v1_admin_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -29,6 +29,7 @@ const (
 	AdminService_RevokeTokens_FullMethodName          = "/sunreach.v1.AdminService/RevokeTokens"
 	AdminService_PromiseClusterVersion_FullMethodName = "/sunreach.v1.AdminService/PromiseClusterVersion"
 	AdminService_RaiseClusterVersion_FullMethodName   = "/sunreach.v1.AdminService/RaiseClusterVersion"
+	AdminService_AnnounceMove_FullMethodName          = "/sunreach.v1.AdminService/AnnounceMove"
 )
 
 // AdminServiceClient is the client API for AdminService service.
@@ -63,6 +64,9 @@ type AdminServiceClient interface {
 	// RaiseClusterVersion is the second phase, and needs the promise of every node
 	// of the world. The version then spreads to all nodes.
 	RaiseClusterVersion(ctx context.Context, in *ClusterVersionRequest, opts ...grpc.CallOption) (*ClusterVersionResponse, error)
+	// AnnounceMove is the last phase, for each of the replicas' unannounced_moves. Writes under the
+	// new ID are then refused while the move is pending. It needs cluster version 5, and is idempotent.
+	AnnounceMove(ctx context.Context, in *AnnounceMoveRequest, opts ...grpc.CallOption) (*AnnounceMoveResponse, error)
 }
 
 type adminServiceClient struct {
@@ -182,6 +186,16 @@ func (c *adminServiceClient) RaiseClusterVersion(ctx context.Context, in *Cluste
 	return out, nil
 }
 
+func (c *adminServiceClient) AnnounceMove(ctx context.Context, in *AnnounceMoveRequest, opts ...grpc.CallOption) (*AnnounceMoveResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AnnounceMoveResponse)
+	err := c.cc.Invoke(ctx, AdminService_AnnounceMove_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServiceServer is the server API for AdminService service.
 // All implementations must embed UnimplementedAdminServiceServer
 // for forward compatibility.
@@ -214,6 +228,9 @@ type AdminServiceServer interface {
 	// RaiseClusterVersion is the second phase, and needs the promise of every node
 	// of the world. The version then spreads to all nodes.
 	RaiseClusterVersion(context.Context, *ClusterVersionRequest) (*ClusterVersionResponse, error)
+	// AnnounceMove is the last phase, for each of the replicas' unannounced_moves. Writes under the
+	// new ID are then refused while the move is pending. It needs cluster version 5, and is idempotent.
+	AnnounceMove(context.Context, *AnnounceMoveRequest) (*AnnounceMoveResponse, error)
 	mustEmbedUnimplementedAdminServiceServer()
 }
 
@@ -253,6 +270,9 @@ func (UnimplementedAdminServiceServer) PromiseClusterVersion(context.Context, *C
 }
 func (UnimplementedAdminServiceServer) RaiseClusterVersion(context.Context, *ClusterVersionRequest) (*ClusterVersionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RaiseClusterVersion not implemented")
+}
+func (UnimplementedAdminServiceServer) AnnounceMove(context.Context, *AnnounceMoveRequest) (*AnnounceMoveResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AnnounceMove not implemented")
 }
 func (UnimplementedAdminServiceServer) mustEmbedUnimplementedAdminServiceServer() {}
 func (UnimplementedAdminServiceServer) testEmbeddedByValue()                      {}
@@ -448,6 +468,24 @@ func _AdminService_RaiseClusterVersion_Handler(srv interface{}, ctx context.Cont
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdminService_AnnounceMove_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AnnounceMoveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).AnnounceMove(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_AnnounceMove_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).AnnounceMove(ctx, req.(*AnnounceMoveRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // AdminService_ServiceDesc is the grpc.ServiceDesc for AdminService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -490,6 +528,10 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RaiseClusterVersion",
 			Handler:    _AdminService_RaiseClusterVersion_Handler,
+		},
+		{
+			MethodName: "AnnounceMove",
+			Handler:    _AdminService_AnnounceMove_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -112,8 +112,13 @@ func (c *Client) FinalizeUpgrade(ctx context.Context, target format.Version, rep
 	}
 	ctx, cancel := context.WithTimeout(ctx, adoptionTimeout)
 	defer cancel()
-	if err := PollUntil(ctx, func() error { return c.GetBriefStatus(ctx, world).CheckFinalized(target) }); err != nil {
-		return fmt.Errorf("cluster version %d is finalized, and these nodes will adopt it when they can:\n%w", target, err)
+	err = PollUntil(ctx, func() error {
+		// A replica that applies target starts no unannounced move, so a status that passes the check has all of them.
+		status := c.GetBriefStatus(ctx, world)
+		return errors.Join(status.CheckFinalized(target), c.announceMoves(ctx, status))
+	})
+	if err != nil {
+		return fmt.Errorf("cluster version %d is finalized, and each node will adopt it when it can; run the command again until it succeeds:\n%w", target, err)
 	}
 	return nil
 }

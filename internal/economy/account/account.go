@@ -33,14 +33,16 @@ type Hooks struct {
 type Module struct {
 	module.Services
 	Hooks
-	announcements  announcementTable
-	remoteErasures remoteErasureTable
+	announcements    announcementTable
+	unannouncedMoves unannouncedMoveTable
+	remoteErasures   remoteErasureTable
 }
 
 // NewModule returns the module, and registers its records.
 func NewModule(services module.Services, hooks Hooks) *Module {
 	m := &Module{Services: services, Hooks: hooks}
 	m.announcements.register(&m.Records)
+	m.unannouncedMoves.register(&m.Records)
 	m.remoteErasures.register(&m.Records)
 	return m
 }

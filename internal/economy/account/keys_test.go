@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/client"
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/economytest"
@@ -211,21 +210,6 @@ func TestPlayersRecordHidesNoWriteOfAnErasedLaterID(t *testing.T) {
 	w.RequireProbedWrite("ok", "south:1", "erasure", erase)
 	status := w.SendQuery("get_request_status {player: %q idempotency_key: 'shared'}", ana)
 	economytest.RequireEqual(t, "code", status.GetError().GetCode(), "player_erased")
-}
-
-func TestRetryUnderTheNewIDOfAMoveThatIsPendingAtTheFinalizationIsRefused(t *testing.T) {
-	w := economytest.NewCheckedWorldAt(t, format.Version4)
-	ana := w.AddPlayer(0, 10)
-	w.RequireProbedWrite("ok", ana, "mint", mintGems)
-	w.IsolateRegion(1, false)
-	w.RequireProbedWrite("pending", ana, "move", moveFormat, "west:1")
-	w.FinalizeVersion(format.Latest)
-	var failure error
-	if code := w.RunRedirectedWrite(economytest.KeyedWrite{Player: "west:1", Key: "mint", Text: mintGems}).Code; code.Outcome() != command.OutcomeRefused {
-		failure = fmt.Errorf("the retry under the new ID has code=%s, expected a refusal", code)
-	}
-	w.HealNetwork()
-	expectedfailure.Require(t, "fixes7e-7", failure)
 }
 
 func TestAnnouncementWithoutAMoveBlocksNothing(t *testing.T) {

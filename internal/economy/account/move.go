@@ -56,6 +56,7 @@ func (m *Module) decideMove(request *message.Request) command.Result {
 
 func (m *Module) settleMove(hold *holds.Hold, settlement *message.Settlement) {
 	owner, isReserved := m.Holds.BeginSettlement(hold), settlement.Result.Code == command.CodeOK
+	m.unannouncedMoves.removeAccount(owner.Key)
 	m.Holdings.UpdateAccount(owner, func(account *holdings.Account) {
 		if account.Standing = holdings.StandingMoved; !isReserved {
 			account.Standing, account.Successor = holdings.StandingActive, topology.PlayerID{}

@@ -19,6 +19,13 @@ const (
 	MoveIsAnnounced
 )
 
+// NewMoveAnnouncement returns the command that tells the shard of successor that player may move there. Nothing is recorded under key.
+func NewMoveAnnouncement(player, successor topology.PlayerID, key KeyID, caller []byte) *Command {
+	announcement := &Command{Operation: OperationMovePlayer, Caller: caller, Counterparty: player, KeyProbe: MoveIsAnnouncement}
+	announcement.Player, announcement.Key = successor, key
+	return announcement
+}
+
 // ProbeStep is what a shard asks of the node that has a call, before it can answer.
 type ProbeStep uint8
 

@@ -116,8 +116,7 @@ func (p probe) announceMove() {
 	if move == nil {
 		return
 	}
-	announcement := command.Command{Operation: move.Operation, Caller: move.Caller, Counterparty: move.Player, KeyProbe: command.MoveIsAnnouncement}
-	announcement.Player, announcement.Key = move.Counterparty, move.Key
+	announcement := command.NewMoveAnnouncement(move.Player, move.Counterparty, move.Key, move.Caller)
 	p.submitCall(announcement.Player, &rpc.Call{Command: announcement.Append(nil)}, func(step *rpc.Call) {
 		if step.Result.Code != command.CodeOK {
 			p.refuseCall(step.Result)

@@ -10,6 +10,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
@@ -24,11 +25,13 @@ type marketWorld struct {
 	clients []*client.Client
 }
 
-func startMarketWorld(t *testing.T) *marketWorld {
+func startMarketWorld(t *testing.T) *marketWorld { return startMarketWorldAt(t, format.Latest) }
+
+func startMarketWorldAt(t *testing.T, version format.Version) *marketWorld {
 	ctx, cancel := context.WithTimeout(t.Context(), procedureTimeout)
 	t.Cleanup(cancel)
 	regions := []cluster.Region{{Name: "europe", ShardCount: 2}, {Name: "oceania", ShardCount: 2}}
-	w := &marketWorld{t: t, ctx: ctx, running: clustertest.Start(t, cluster.Config{Directory: t.TempDir(), Regions: regions})}
+	w := &marketWorld{t: t, ctx: ctx, running: clustertest.Start(t, cluster.Config{Directory: t.TempDir(), Regions: regions, ClusterVersion: version})}
 	for _, region := range regions {
 		options := w.running.GetProfile().GetClientOptions()
 		options.Region = region.Name

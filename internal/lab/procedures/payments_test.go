@@ -26,12 +26,8 @@ const (
 // precedes the detection of the cut is pending, and is decided after the heal.
 func (w *marketWorld) waitForRefusal(player, format string, arguments ...any) {
 	w.t.Helper()
-	connection, err := w.running.GetAdmin().GetConnection(w.running.GetWorld().ListRegionNodes(w.getPlayerShard(player).Region())[0].GRPCAddress)
-	w.requireNoError(err)
 	w.requireNoError(admin.PollUntil(w.ctx, func() error {
-		request := w.buildWrite(player, format, arguments...)
-		request.WaitMs = new(uint32(0))
-		if response, err := sunreachv1.NewEconomyServiceClient(connection).Write(w.ctx, request); response.GetError().GetCode() != "region_unreachable" {
+		if response, err := w.attemptWrite(w.buildWrite(player, format, arguments...)); response.GetError().GetCode() != "region_unreachable" {
 			return errors.Join(err, fmt.Errorf("the response is {%v}, expected region_unreachable", response))
 		}
 		return nil

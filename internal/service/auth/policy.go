@@ -66,6 +66,7 @@ var methodRoles = map[string][]Role{
 
 	"AdminService/PromiseClusterVersion": operatorRole,
 	"AdminService/RaiseClusterVersion":   operatorRole,
+	"AdminService/AnnounceMove":          operatorRole,
 }
 
 const (

@@ -40,7 +40,7 @@ var methodPermissions = map[string]string{
 	"GetCatalog": "OGR", "GetNodeStatus": "OR", "GetWorld": "OR", "ExportShard": "OR", "UpdateWorld": "O", "OverrideQuarantine": "O",
 	"GetSwitches": "OGR", "ListOperatorActions": "OR",
 	"AcceptClock": "O", "RevokeTokens": "O",
-	"PromiseClusterVersion": "O", "RaiseClusterVersion": "O",
+	"PromiseClusterVersion": "O", "RaiseClusterVersion": "O", "AnnounceMove": "O",
 }
 
 var operationPermissions = map[string]string{
