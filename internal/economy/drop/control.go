@@ -189,7 +189,8 @@ func (c *controlRules) checkEarlierOpening(target *Drop, opensAt hlc.Timestamp) 
 	if opensAt >= target.Terms.OpensAt || target.Terms.AuctionCount == 0 || !target.hasAuctions() || c.Superseded.AdvancesShownClose {
 		return command.Passed
 	}
-	return c.CheckListingDuration(target.AuctionDurationMilliseconds+uint64(target.Terms.OpensAt.Sub(opensAt).Milliseconds()), &target.Auction)
+	added := max(target.Terms.OpensAt, target.latestOpensAt).Sub(opensAt)
+	return c.CheckListingDuration(target.AuctionDurationMilliseconds+uint64(added.Milliseconds()), &target.Auction)
 }
 
 // buildSupersededResult ends a control that is not broadcast, because another value with version prevails.

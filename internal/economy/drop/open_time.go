@@ -34,6 +34,8 @@ type openTimeState struct {
 	deferredUntil, deferralLimit hlc.Timestamp
 	// lateRescheduleVersion is that of the last postponement that arrived after the drop had opened here.
 	lateRescheduleVersion hlc.Timestamp
+	// latestOpensAt is zero, or the latest opening that an earlier one has replaced while the drop had auctions. They keep the close that it gave them.
+	latestOpensAt hlc.Timestamp
 	// confirmationCounts has, on the creator's shard and by region, the other shards that have its controlState.
 	confirmationCounts [topology.MaxRegionCount]uint32
 }
@@ -117,6 +119,9 @@ func (o *openTimeRules) changeDefinition(target *Drop, next Definition) {
 	if advance := previous.Terms.OpensAt - max(next.Terms.OpensAt, o.Clock.Now); advance > 0 && !o.Superseded.AdvancesShownClose {
 		// The auctions open earlier, and keep the closes_at that they have shown.
 		target.visitAuctions(o.Shard, o.Layout, func(_ int, id uint64) { o.listings.ExtendDropAuction(id, opentime.Time(advance)) })
+		if hadAuctions && target.Terms.AuctionCount > 0 {
+			target.latestOpensAt = max(target.latestOpensAt, previous.Terms.OpensAt)
+		}
 	}
 	if isAnnouncement && hadAuctions {
 		target.visitAuctions(o.Shard, o.Layout, func(_ int, id uint64) { o.listings.AnnounceDropAuction(id) })

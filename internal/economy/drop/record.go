@@ -39,8 +39,9 @@ const (
 	tagConfirmations = 61
 	// tagFirstScheduleTime and the following tags are those of listScheduleTimes.
 	tagFirstScheduleTime = 62
-	// tagReservedFrom needs format.Version5.
-	tagReservedFrom = 70
+	// tagReservedFrom and tagLatestOpensAt need format.Version5.
+	tagReservedFrom  = 70
+	tagLatestOpensAt = 71
 
 	// tagResumedCopies also ends the payload of a message.KindBucketReport. It needs format.Version4.
 	tagResumedCopies = 80
@@ -88,7 +89,8 @@ func (s *openTimeState) appendOpenTimeState(buffer []byte) []byte {
 	for index, timestamp := range s.listScheduleTimes() {
 		buffer = wire.AppendOptional(buffer, tagFirstScheduleTime+uint8(index), uint64(*timestamp))
 	}
-	return wire.AppendOptional(buffer, tagReservedFrom, uint64(s.reservedFrom))
+	buffer = wire.AppendOptional(buffer, tagReservedFrom, uint64(s.reservedFrom))
+	return wire.AppendOptional(buffer, tagLatestOpensAt, uint64(s.latestOpensAt))
 }
 
 func (s *openTimeState) readOpenTimeState(decoder *wire.Decoder) {
@@ -104,6 +106,7 @@ func (s *openTimeState) readOpenTimeState(decoder *wire.Decoder) {
 		*timestamp = hlc.Timestamp(decoder.ReadOptional(tagFirstScheduleTime + uint8(index)))
 	}
 	s.reservedFrom = opentime.Time(decoder.ReadOptional(tagReservedFrom))
+	s.latestOpensAt = hlc.Timestamp(decoder.ReadOptional(tagLatestOpensAt))
 }
 
 func (d *Draw) appendOptionalFields(buffer []byte) []byte {

@@ -1,7 +1,6 @@
 package drop_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -273,16 +271,20 @@ func TestResumedDropAuctionAcceptsBidsBeforeItCloses(t *testing.T) {
 }
 
 func TestEarlierOpeningsTogetherStayWithinTheLongestDuration(t *testing.T) {
+	t.Parallel()
 	w := economytest.NewCheckedWorld(t)
-	now, step := w.Now, 40*time.Hour
-	id := w.CreateDrop(fmt.Sprintf("auction_count: 1 auction_duration_ms: 60000 auction {starting_bid: 10} opens_at: %d announces_now: true", now.Add(time.Hour+2*step)))
-	var failure error
-	for _, opensAt := range []hlc.Timestamp{now.Add(time.Hour + step), now.Add(time.Hour)} {
-		key := w.QueueWrite(economytest.Operator, w.NewKey(), "control_drop {drop_id: %d action: DROP_ACTION_RESCHEDULE opens_at: %d}", id, opensAt)
-		w.RunUntilIdle()
-		if failure = nil; w.Results[key].Code == command.CodeOK {
-			failure = errors.New("two reschedules have lengthened an auction to 80 h, above max_listing_duration")
+	now := w.Now
+	id := w.CreateDrop(fmt.Sprintf("auction_count: 1 auction_duration_ms: 60000 auction {starting_bid: 10} opens_at: %d announces_now: true", now.Add(81*time.Hour)))
+	// max_listing_duration is 48 h. A postponement keeps the close too, unless it passes the latest opening.
+	for _, step := range []struct {
+		openingHours time.Duration
+		expectedCode string
+	}{{41, "ok"}, {1, "invalid_duration"}, {34, "ok"}, {33, "invalid_duration"}, {50, "ok"}, {33, "invalid_duration"}, {100, "ok"}, {52, "invalid_duration"}, {53, "ok"}} {
+		w.RequireWrite(step.expectedCode, economytest.Operator, "control_drop {drop_id: %d action: DROP_ACTION_RESCHEDULE opens_at: %d}", id, now.Add(step.openingHours*time.Hour))
+		w.RequireReload()
+		scheduled := w.GetDrop(id)
+		if duration := time.Duration(w.GetListing(scheduled.GetAuctionListingIds()[0]).GetClosesAt()-scheduled.GetTerms().GetOpensAt()) * time.Microsecond; duration > 48*time.Hour {
+			t.Fatalf("after openingHours=%d the auction has duration=%v", step.openingHours, duration)
 		}
 	}
-	expectedfailure.Require(t, "fixes7e-6", failure)
 }
