@@ -68,7 +68,7 @@ const (
 	Healthy Condition = iota
 	// Recovering follows a worse condition, for the backoff.
 	Recovering
-	// Slow means that the node's round trips, or its withheld CPU time, exceed its peers'.
+	// Slow means that the node's round trips exceed its peers'.
 	Slow
 	// Stalling means that the node pauses or loses packets.
 	Stalling
@@ -121,9 +121,7 @@ type path struct {
 	roundTrip time.Duration
 	// unmeasuredCount is the number of windows since the last one with a roundTrip.
 	unmeasuredCount int
-	// withheldShare is the peer's GetWithheldShare. withheldReportedAt is zero for a peer that does not report it.
-	withheldShare      float64
-	withheldReportedAt time.Duration
+	starvation      peerStarvation
 }
 
 // getStalls takes the worse direction, because one pause can show in both.
@@ -176,7 +174,7 @@ type Comparison struct {
 	condition      Condition
 	// backoff has run since impairedAt, the last window with a fault.
 	backoff, impairedAt time.Duration
-	// isRepeated is set if the latest fault began within maxBackoff of another.
+	// isRepeated is set if the latest fault began within maxBackoff of another. The node may then measure as sound only because its load has moved.
 	isRepeated bool
 	// load is the cell's log volume in bytes per window, whichever nodes lead. faultLoad is its maximum while the latest fault was Slow.
 	load, faultLoad float64
@@ -307,7 +305,6 @@ func (c *Comparison) Tick(now time.Duration, send func(topology.NodeID, Report))
 		c.transferStalls = min(c.transferStalls, c.quorumStalls)
 		c.compareWithPeers(isTransferring || c.isResuming)
 	}
-	c.updateStarvation(now)
 	c.updateCondition(now)
 	for index := range c.reportedPaths {
 		p := &c.reportedPaths[index]
@@ -370,7 +367,7 @@ func (c *Comparison) updateCondition(now time.Duration) {
 		c.condition = Disconnected
 	case c.stallCount >= stallWindowCount && now-c.stalledAt < stallTimeout:
 		c.condition = Stalling
-	case c.slowCount >= slowWindowCount || c.starvation.isStarved:
+	case c.slowCount >= slowWindowCount:
 		c.condition = Slow
 	case previous != Healthy && c.load < maxLoadAfterSurge*c.faultLoad:
 		c.condition, c.backoff = Healthy, 0
@@ -379,13 +376,13 @@ func (c *Comparison) updateCondition(now time.Duration) {
 	default:
 		c.condition = Healthy
 	}
-	if !c.condition.IsImpaired() {
+	// Starvation shows at any load, so it needs no backoff.
+	if !c.condition.IsImpaired() || c.condition == Slow && c.isStarved(now) {
 		return
 	}
 	if previous == Healthy || c.condition == Disconnected {
 		c.faultLoad = 0
 	}
-	c.starvation.isLatestFault = c.starvation.isStarved
 	if c.condition == Slow && c.load >= minSurgeLoad {
 		c.faultLoad = max(c.faultLoad, c.load)
 	}
@@ -399,14 +396,10 @@ func (c *Comparison) updateCondition(now time.Duration) {
 	c.impairedAt = now
 }
 
-// mayHaveHiddenFault reports whether the node may measure as sound only because its load has moved: its
-// fault has recurred, and was no starvation, which shows at any load.
-func (c *Comparison) mayHaveHiddenFault() bool { return c.isRepeated && !c.starvation.isLatestFault }
-
 // isNeededByCell reports whether the backoff should end early, because a
 // peer has a fault now. One node would otherwise lead all shards of a cell of three.
 func (c *Comparison) isNeededByCell() bool {
-	return !c.mayHaveHiddenFault() && slices.ContainsFunc(c.paths, func(p path) bool { return p.report.Condition.IsImpaired() })
+	return !c.isRepeated && slices.ContainsFunc(c.paths, func(p path) bool { return p.report.Condition.IsImpaired() })
 }
 
 // GetCondition returns this node's condition.
@@ -456,7 +449,7 @@ func (c *Comparison) HasSpareCapacity() bool {
 // ShouldBeAvoided reports whether clients and feeds should prefer the node's peers. Their
 // load moves too, so this holds between faults only if they recur and no peer is worse.
 func (c *Comparison) ShouldBeAvoided() bool {
-	return c.condition.IsImpaired() || c.condition == Recovering && c.mayHaveHiddenFault() &&
+	return c.condition.IsImpaired() || c.condition == Recovering && c.isRepeated &&
 		!slices.ContainsFunc(c.paths, func(p path) bool { return p.report.Condition != Healthy })
 }
 

@@ -201,37 +201,3 @@ func TestStallsDuringATransferDoNotAddToOthers(t *testing.T) {
 	c.runFor(time.Second)
 	c.requireConditions(t, Stalling, Healthy, Healthy)
 }
-
-// runWithWithheldShare runs the cell while the first node has share, and the second reports zero if hasReport.
-func (c *testCell) runWithWithheldShare(duration time.Duration, share float64, hasReport bool) {
-	for end := c.now + duration; c.now < end; c.runFor(50 * time.Millisecond) {
-		if c.nodes[0].RecordWithheldShare(share, c.now); hasReport {
-			c.nodes[0].ReceiveWithheldShare(2, 0, c.now)
-		}
-	}
-}
-
-func TestStarvationNeedsAPeersReportAndMoreThanOnePause(t *testing.T) {
-	c := newTestCell(3)
-	c.runWithWithheldShare(time.Second, 0, true)
-	c.runFor(2 * time.Second)
-	c.runWithWithheldShare(50*time.Millisecond, 1, true)
-	c.runWithWithheldShare(4*time.Second, 0, false)
-	c.requireConditions(t, Healthy, Healthy, Healthy)
-	c.runWithWithheldShare(5*time.Second, 0.5, false)
-	c.requireConditions(t, Healthy, Healthy, Healthy)
-	c.runWithWithheldShare(time.Second, 0.5, true)
-	c.requireConditions(t, Slow, Healthy, Healthy)
-}
-
-func TestClientsReturnAfterEachStarvation(t *testing.T) {
-	c := newTestCell(3)
-	for range 2 {
-		for _, share := range []float64{0.5, 0} {
-			if c.runWithWithheldShare(5*time.Second, share, true); c.nodes[0].ShouldBeAvoided() != (share > 0) {
-				t.Errorf("should_be_avoided=%t at withheld_share=%v, expected the opposite", c.nodes[0].ShouldBeAvoided(), share)
-			}
-		}
-	}
-	c.requireConditions(t, Recovering, Healthy, Healthy)
-}

@@ -1,58 +1,121 @@
 package health
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
-// A host that withholds CPU time delays a node in slices of a few milliseconds. Those multiply its p99 long before they show
+// A host that withholds CPU time delays a node in slices of milliseconds. Those multiply its p99 long before they show
 // in a mean round trip, and a path cannot say which of its ends has them. So each node measures its own withheld share of the
-// time, which does not depend on what it leads, and the nodes of a cell compare those (journal/slow-nodes.md).
+// time, which does not depend on what it leads. The shares only place leaders, and are no Condition (journal/slow-nodes.md).
 const (
-	withheldTimeConstant = 2 * time.Second
-	// A node is starved from starvationFactor times a peer's share plus starvationMargin, until it is within half of that margin.
-	starvationFactor = 1.5
-	starvationMargin = 0.2
+	withheldTimeConstant = 500 * time.Millisecond
+	// A peer counts with at least its average over usualWithheldTimeConstant, so that a gap between its pauses attracts no shard.
+	usualWithheldTimeConstant = 3 * time.Second
+	// A host is slower than another from slowerHostFactor times that one's share plus slowerHostMargin.
+	slowerHostFactor = 1.5
+	slowerHostMargin = 0.1
+	// starvedHostMargin replaces it where leading the peer's shards too may saturate this node.
+	starvedHostMargin = 0.25
+	// slowerHostMemory is how long a slower peer gets no shard back. Most episodes on real hosts last longer.
+	slowerHostMemory = 10 * time.Second
+
+	// minWithheldLateness exceeds a timer's resolution, and most waits for another goroutine.
+	minWithheldLateness = 3 * time.Millisecond
+	// maxWithheldLateness keeps one pause below slowerHostMargin. The StallDetector covers a long one.
+	maxWithheldLateness = 30 * time.Millisecond
 )
 
-// starvation is a Comparison's state for that.
+// WithheldTimeMeter has what only the event loop's driver knows about the time in which the process is ready to run and cannot.
+type WithheldTimeMeter struct {
+	// StealShare is what the hypervisor reports. It also covers the threads that set no timer.
+	StealShare float64
+	// SleepDuration is the time for which the event loop has waited since its previous cycle.
+	SleepDuration time.Duration
+}
+
+// starvation has moving averages of this node's withheld share, as of the monotonic time sampledAt.
 type starvation struct {
-	// withheldShare is a moving average, as of sampledAt.
-	withheldShare float64
-	sampledAt     time.Duration
-	isStarved     bool
-	// isLatestFault is set if the node was starved in its last impaired window.
-	isLatestFault bool
+	// latenessShare also shows the causes that are no steal time, such as a CPU quota or another process.
+	stealShare, latenessShare float64
+	sampledAt                 time.Duration
 }
 
-// RecordWithheldShare takes the share of the time since its last call, from 0 to 1, in which the node was ready to run and could not.
-func (c *Comparison) RecordWithheldShare(share float64, now time.Duration) {
+// peerStarvation has a peer's latest GetWithheldShare, and its average. reportedAt is zero for a peer that reports none.
+type peerStarvation struct {
+	latestShare, usualShare float64
+	reportedAt              time.Duration
+	// slowerUntil is slowerHostMemory after the peer's host was last slower than this node's.
+	slowerUntil time.Duration
+}
+
+// SampleWithheldTime takes a cycle at the monotonic time now that was due lateness ago. The samples must
+// be due at the same rate on every node, or one with fewer timers would miss more of its pauses.
+func (c *Comparison) SampleWithheldTime(meter WithheldTimeMeter, lateness, now time.Duration) {
 	s := &c.starvation
-	// One long pause counts as one window, because the StallDetector covers it.
 	weight := float64(min(now-s.sampledAt, windowDuration)) / float64(withheldTimeConstant)
-	s.withheldShare, s.sampledAt = s.withheldShare+weight*(share-s.withheldShare), now
+	s.stealShare += weight * (meter.StealShare - s.stealShare)
+	s.latenessShare, s.sampledAt = s.latenessShare*(1-weight), now
+	// A long cycle is the node's own load, which would move with its shards.
+	if lateness = min(lateness, meter.SleepDuration, maxWithheldLateness); lateness >= minWithheldLateness {
+		s.latenessShare += float64(lateness) / float64(withheldTimeConstant)
+	}
 }
 
-// GetWithheldShare returns the recent average of RecordWithheldShare.
-func (c *Comparison) GetWithheldShare() float64 { return c.starvation.withheldShare }
+// GetWithheldShare returns the share of about the last half second, from 0 to 1, in which the node was ready to run and could not.
+func (c *Comparison) GetWithheldShare() float64 {
+	return min(max(c.starvation.stealShare, c.starvation.latenessShare), 1)
+}
 
 // ReceiveWithheldShare records the GetWithheldShare of a peer.
 func (c *Comparison) ReceiveWithheldShare(from topology.NodeID, share float64, now time.Duration) {
 	if found := c.findPath(from); found != nil {
-		found.withheldShare, found.withheldReportedAt = share, now
+		s := &found.starvation
+		s.usualShare += float64(min(now-s.reportedAt, usualWithheldTimeConstant)) / float64(usualWithheldTimeConstant) * (share - s.usualShare)
+		if s.latestShare, s.reportedAt = share, now; isHostSlower(share, c.GetWithheldShare(), slowerHostMargin) {
+			s.slowerUntil = now + slowerHostMemory
+		}
 	}
 }
 
-// updateStarvation compares the node with each peer that has lately reported its share.
-func (c *Comparison) updateStarvation(now time.Duration) {
-	s, margin := &c.starvation, starvationMargin
-	if s.isStarved {
-		margin /= 2
+func (c *Comparison) findPeerWithheldShare(node topology.NodeID, now time.Duration) (share float64, isKnown bool) {
+	found := c.findPath(node)
+	if found == nil || found.starvation.reportedAt == 0 || now-found.starvation.reportedAt >= reportTimeout {
+		return 0, false
 	}
-	s.isStarved = false
-	for _, p := range c.paths {
-		isCurrent := p.withheldReportedAt != 0 && now-p.withheldReportedAt < reportTimeout
-		s.isStarved = s.isStarved || isCurrent && s.withheldShare >= starvationFactor*p.withheldShare+margin
-	}
+	return max(found.starvation.latestShare, found.starvation.usualShare), true
+}
+
+// IsPeerHostFaster reports whether node's host withholds so much less CPU time than this node's that it should lead instead.
+func (c *Comparison) IsPeerHostFaster(node topology.NodeID, now time.Duration) bool {
+	share, isKnown := c.findPeerWithheldShare(node, now)
+	return isKnown && isHostSlower(c.GetWithheldShare(), share, slowerHostMargin)
+}
+
+// IsPeerHostSlower is the reverse. It needs only half of the margin, so that it holds at one node whenever IsPeerHostFaster does at the other.
+func (c *Comparison) IsPeerHostSlower(node topology.NodeID, now time.Duration) bool {
+	share, isKnown := c.findPeerWithheldShare(node, now)
+	return isKnown && isHostSlower(share, c.GetWithheldShare(), slowerHostMargin/2)
+}
+
+// WasPeerHostSlower reports whether node should get no shard back yet.
+func (c *Comparison) WasPeerHostSlower(node topology.NodeID, now time.Duration) bool {
+	found := c.findPath(node)
+	return found != nil && now < found.starvation.slowerUntil
+}
+
+// IsPeerHostStarved reports whether node would lead worse than this node does even under a high load.
+func (c *Comparison) IsPeerHostStarved(node topology.NodeID, now time.Duration) bool {
+	share, isKnown := c.findPeerWithheldShare(node, now)
+	return isKnown && isHostSlower(share, c.GetWithheldShare(), starvedHostMargin)
+}
+
+func isHostSlower(share, otherShare, margin float64) bool {
+	return share >= slowerHostFactor*otherShare+margin
+}
+
+func (c *Comparison) isStarved(now time.Duration) bool {
+	return slices.ContainsFunc(c.paths, func(p path) bool { return c.IsPeerHostFaster(p.node, now) })
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/executor"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/health"
 	"github.com/sulvane/sunreach/internal/engine/replicastore"
 	"github.com/sulvane/sunreach/internal/platform/storage"
 	"github.com/sulvane/sunreach/internal/platform/storage/wal"
@@ -95,8 +96,8 @@ type Config struct {
 	IsDiskCriticallyFull func() bool
 	// IsCPUBusy, if set, reports that twice the node's recent load might saturate it.
 	IsCPUBusy func() bool
-	// TakeWithheldShare, if set, returns the argument of health.Comparison.RecordWithheldShare.
-	TakeWithheldShare func() float64
+	// WithheldTime, if set, is filled by the event loop.
+	WithheldTime *health.WithheldTimeMeter
 }
 
 // Tuning holds the sizes and intervals that trade memory against restart and

@@ -39,7 +39,7 @@ func (e *election) isLeaderRejected(term uint64) bool {
 	return term == e.rejectedTerm && e.group.host.now < e.rejectedUntil
 }
 
-// getEarlyCampaignDelay ranks the running nodes other than skipped by impairment, and then by
+// getEarlyCampaignDelay ranks the running nodes other than skipped by their hosts, by impairment, and then by
 // placement. So it never waits for an impaired node, nor delays all nodes if all are impaired.
 func (e *election) getEarlyCampaignDelay(skipped topology.NodeID) (delay time.Duration) {
 	g, h := e.group, e.group.host
@@ -49,8 +49,8 @@ func (e *election) getEarlyCampaignDelay(skipped topology.NodeID) (delay time.Du
 		switch {
 		case node == h.config.Node:
 			isPlacedBefore = false
-		case node == skipped || h.stalls.IsSuspected(node):
-		case isImpaired && !isPeerImpaired || isImpaired == isPeerImpaired && isPlacedBefore:
+		case node == skipped || h.stalls.IsSuspected(node) || h.comparison.IsPeerHostSlower(node, h.now):
+		case h.comparison.IsPeerHostFaster(node, h.now) || isImpaired && !isPeerImpaired || isImpaired == isPeerImpaired && isPlacedBefore:
 			delay += campaignStagger
 		}
 	}

@@ -13,7 +13,7 @@ func (h *Host) isCPUBusy() bool { return h.config.IsCPUBusy != nil && h.config.I
 
 // countSpareLeaderships returns how many more shards this node should accept. It is negative if the node leads too many.
 func (h *Host) countSpareLeaderships() int {
-	if !h.isCPUBusy() || len(h.cellPeers) < 2 {
+	if !h.isCPUBusy() || len(h.cellPeers) < 2 || h.areAllPeersStarved() {
 		return len(h.groups) + 1
 	}
 	spareCount := (len(h.groups) + len(h.cellPeers) - 1) / len(h.cellPeers)
@@ -23,6 +23,19 @@ func (h *Host) countSpareLeaderships() int {
 		}
 	}
 	return spareCount
+}
+
+// areAllPeersStarved reports whether there is a running peer, and the host of each is starved.
+func (h *Host) areAllPeersStarved() (areStarved bool) {
+	for _, candidate := range h.cellPeers {
+		if h.stalls.IsSuspected(candidate.node) {
+			continue
+		}
+		if areStarved = h.comparison.IsPeerHostStarved(candidate.node, h.now); !areStarved {
+			return false
+		}
+	}
+	return areStarved
 }
 
 // getAdvertisedCondition is the condition that peers are told. Only a disconnected or leaving one hands a shard to a node without spare leaderships.

@@ -57,6 +57,8 @@ func (t *leadershipTransfer) tick() {
 		latency = t.leadership.commitTimer.latency - tickInterval
 	} else if successor = t.findPreferredSuccessor(); successor != nil {
 		g.host.nextRebalanceAt = now + rebalanceInterval
+	} else {
+		successor = t.findSuccessorOnFasterHost()
 	}
 	if successor != nil {
 		// The successor stores the last entries and then its vote. Each can wait for a write in progress.
@@ -140,12 +142,31 @@ func (t *leadershipTransfer) findPreferredSuccessor() (best *follower) {
 			continue
 		}
 		follower, condition := t.leadership.findFollower(findReplica(g.data.Configuration.Voters, node)), g.host.getPeerCondition(node)
+		// The peer would give the shard back, unless this node has a worse fault than its host's.
+		if own <= health.Slow && g.host.comparison.IsPeerHostSlower(node, now) {
+			continue
+		}
 		if condition < limit && t.canSucceed(follower) && follower.match >= g.lag.recentCommit &&
-			(own.IsImpaired() || now-follower.eligibleSince >= rebalanceDelay) {
+			(own.IsImpaired() || now-follower.eligibleSince >= rebalanceDelay && !g.host.comparison.WasPeerHostSlower(node, now)) {
 			best, limit = follower, condition
 		}
 	}
 	return best
+}
+
+// findSuccessorOnFasterHost returns a healthy follower whose host withholds much less CPU time than this node's, or nil.
+func (t *leadershipTransfer) findSuccessorOnFasterHost() *follower {
+	g, h := t.group, t.group.host
+	if !h.stalls.HasCellWork() || g.isChangingMembership() {
+		return nil
+	}
+	return t.findSuccessor(func(candidate *follower) bool {
+		if !t.canSucceed(candidate) {
+			return false
+		}
+		node := candidate.replica.GetNode()
+		return h.comparison.IsPeerHostFaster(node, h.now) && h.getPeerCondition(node) == health.Healthy && candidate.match >= g.lag.recentCommit
+	})
 }
 
 // isRecovering reports whether a replica is being loaded or received, which

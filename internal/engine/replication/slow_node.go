@@ -29,17 +29,6 @@ func (r conditionReport) deliver(host *Host, from *peer) {
 	host.comparison.ReceiveReport(from.node, health.Report(r), host.now)
 }
 
-// withheldReport carries a node's health.Comparison.GetWithheldShare, in percent.
-type withheldReport uint8
-
-func (r withheldReport) appendTo(buffer []byte) []byte {
-	return append(appendMessageHeader(buffer, kindWithheldReport, 0), byte(r))
-}
-
-func (r withheldReport) deliver(host *Host, from *peer) {
-	host.comparison.ReceiveWithheldShare(from.node, float64(r)/100, host.now)
-}
-
 // Comparison returns the node's comparison of itself with its cell.
 func (h *Host) Comparison() *health.Comparison { return &h.comparison }
 
@@ -50,19 +39,15 @@ func (h *Host) tickComparison() {
 	if h.transfers.HasChunksInFlight() {
 		h.comparison.RecordTransfer(h.now)
 	}
-	if h.config.TakeWithheldShare != nil {
-		h.comparison.RecordWithheldShare(h.config.TakeWithheldShare(), h.now)
-	}
-	withheldPercent := withheldReport(100 * h.comparison.GetWithheldShare())
 	h.comparison.Tick(h.now, func(node topology.NodeID, report health.Report) {
 		report.Condition = h.getAdvertisedCondition()
 		if h.getPeer(node).sendLater(conditionReport(report)); h.protocol.reportsWithheldShare {
-			h.getPeer(node).sendLater(withheldPercent)
+			h.getPeer(node).sendLater(h.withheldTime.percent)
 		}
 	})
 	if condition := h.comparison.GetCondition(); condition.IsImpaired() && !previous.IsImpaired() {
 		h.logger.Warn("this node is less fit than its peers, and gives up its leaderships", "condition", condition.String(),
-			"withheld_cpu_percent", withheldPercent, "paths", fmt.Sprintf("%+v", h.comparison.ListPaths()))
+			"withheld_cpu_percent", h.withheldTime.percent, "paths", fmt.Sprintf("%+v", h.comparison.ListPaths()))
 	}
 }
 

@@ -13,6 +13,10 @@ func TestEntryAgeCountsADiskStallButNoClockStep(t *testing.T) {
 	for _, step := range []time.Duration{0, 20 * time.Second} {
 		reportFailures(t, runCaseVariant(2, func(s *script) {
 			s.runFor(5 * time.Second)
+			// A read waits for the entries that the followers have committed, and so for the leader's disk if one is in flight.
+			leader := s.findLeader(s.shard).process.engine.Host()
+			appliedIndex := leader.GetGroupStatus(s.shard).AppliedIndex
+			s.runUntil(s.now+recoveryTimeout, func() bool { return leader.GetGroupStatus(s.shard).AppliedIndex > appliedIndex })
 			s.cellClockLead = step
 			for _, member := range s.getCell() {
 				member.isDiskStalled, member.clockOffset = true, step

@@ -13,6 +13,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/engine/health"
 	"github.com/sulvane/sunreach/internal/engine/replication"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/engine/shard"
@@ -66,7 +67,7 @@ type machine struct {
 	isDiskStalled    bool
 	isDiskNearlyFull bool
 	isCPUBusy        bool
-	withheldShare    float64
+	withheldTime     health.WithheldTimeMeter
 	maxSyncLatency   time.Duration
 	// Each of cycleWatchers is called after every cycle, until it returns true.
 	cycleWatchers []func(*replication.Host) (isDone bool)
@@ -157,7 +158,8 @@ type process struct {
 	tasks []func()
 	calls []*rpc.Call
 	// wakeAt is the time of the next cycle, or never.
-	wakeAt time.Duration
+	wakeAt      time.Duration
+	lastCycleAt time.Duration
 	// isPaused stops the cycles and the executor, as SIGSTOP does.
 	isPaused bool
 	// blockedWork has the tasks that a pause or a stalled disk keeps from finishing.
@@ -173,9 +175,9 @@ func (p *process) newConfig(log *wal.Log) shard.Config {
 		Replication: replication.Config{
 			Node: p.id, World: p.disk.world, Log: log, Store: faultyStore{p.disk.store, p.disk.files, p.random}, Executor: p,
 			Random: rand.New(rand.NewPCG(p.random.Uint64(), 0)), Logger: p.logger.With("node", p.id), Tuning: p.tuning, Fatal: p.exitWithError,
-			TakeWithheldShare: func() float64 { return p.withheldShare },
-			IsCPUBusy:         func() bool { return p.isCPUBusy },
-			IsDiskNearlyFull:  func() bool { return p.isDiskNearlyFull },
+			WithheldTime:     &p.withheldTime,
+			IsCPUBusy:        func() bool { return p.isCPUBusy },
+			IsDiskNearlyFull: func() bool { return p.isDiskNearlyFull },
 		},
 		FillEntropy:        func(buffer []byte) { binary.LittleEndian.PutUint64(buffer, p.random.Uint64()) },
 		MaxDirectNodeCount: p.maxDirectNodeCount,
@@ -273,6 +275,7 @@ func (p *process) runCycle() {
 	}
 	tasks, calls := p.tasks, p.calls
 	p.tasks, p.calls = nil, nil
+	p.withheldTime.SleepDuration, p.lastCycleAt = p.now-p.lastCycleAt, p.now
 	p.engine.Advance(p.now-p.startedAt, p.getWallTime().Add(p.clockOffset))
 	for _, task := range tasks {
 		task()

@@ -169,31 +169,83 @@ func TestBusyNodeLeadsAtMostItsShareOfACellWithoutOneNode(t *testing.T) {
 	})
 }
 
+// keepCellBusy sends the sender's cell a write every 20 ms, until the returned function is called.
+func (s *script) keepCellBusy() (stop func()) {
+	isStopped := false
+	var send func()
+	send = func() {
+		if !isStopped {
+			s.startWrite(write{request: s.newRequest(s.sender, lootFormat), entry: s.machines[2]})
+			s.scheduleAfter(20*time.Millisecond, send)
+		}
+	}
+	send()
+	return func() { isStopped = true }
+}
+
 func TestStarvedNodeGivesUpItsShardsUntilItsHostRecovers(t *testing.T) {
 	t.Parallel()
 	runSlowNodeCase(t, func(s *script) {
 		first, second, third := s.machines[0], s.machines[1], s.machines[2]
-		for range 2 { // The second round has repeated faults, whose backoff must end too.
-			first.withheldShare, second.withheldShare = 0.33, 0
-			s.runFor(detectionTimeout)
+		first.withheldTime.StealShare = 0.15
+		s.requireNoElection(3*time.Second, "in a cell without work")
+		first.withheldTime.StealShare = 0
+		s.runFor(10 * time.Second)
+		defer s.keepCellBusy()()
+		for range 2 {
+			first.withheldTime.StealShare, second.withheldTime.StealShare = 0.33, 0
+			s.runFor(500 * time.Millisecond)
 			s.requireLeadershipCount(first, 0, "with a third of its CPU time withheld")
-			first.withheldShare = 0.15
-			s.runFor(5 * time.Second)
+			first.withheldTime.StealShare = 0.15
+			s.runFor(15 * time.Second)
 			s.requireLeadershipCount(third, 3, "while one peer is starved")
-			s.requireNoElection(30*time.Second, "while the host withheld 15%")
-			first.withheldShare, second.withheldShare = 0, 0.49
-			s.runFor(6 * time.Second)
+			s.requireNoElection(5*time.Second, "while the host withheld 15%")
+			s.requireConditions(nil, "")
+			first.withheldTime.StealShare, second.withheldTime.StealShare = 0, 0.49
+			s.runFor(500 * time.Millisecond)
 			s.requireLeadershipCount(second, 0, "as the next starved node")
+			s.runFor(13 * time.Second)
 			s.requireLeadershipCount(first, 3, "after its host has recovered")
 		}
+	})
+}
+
+func TestNodeWithFrequentShortPausesGivesUpItsShardsWithoutStealTime(t *testing.T) {
+	t.Parallel()
+	runSlowNodeCase(t, func(s *script) {
+		defer s.keepCellBusy()()
+		defer s.pausePeriodically(s.machines[0], 25*time.Millisecond, 107*time.Millisecond)()
+		s.runFor(time.Second)
+		s.requireLeadershipCount(s.machines[0], 0, "after a second of pauses")
+		s.requireNoElection(10*time.Second, "while it leads nothing")
+	})
+}
+
+func TestStarvedNodeWinsNoElectionEvenAgainstABusyPeer(t *testing.T) {
+	t.Parallel()
+	runSlowNodeCase(t, func(s *script) {
+		lost, starved, busy := s.machines[0], s.machines[1], s.machines[2]
+		defer s.keepCellBusy()()
+		starved.withheldTime.StealShare = 0.55
+		s.runFor(2 * time.Second)
+		busy.isCPUBusy = true
+		s.runFor(time.Second)
+		expectedCount := starved.process.engine.GetStatus().ElectionCount
+		lost.killProcess()
+		s.runFor(3 * time.Second)
+		if s.requireLeadershipCount(busy, 6, "beside a lost and a starved node"); starved.process.engine.GetStatus().ElectionCount != expectedCount {
+			s.failRun("the starved node=%d has won an election; expected none", starved.id)
+		}
+		lost.startProcess()
 	})
 }
 
 func TestCellWhoseHostsAllWithholdCPUTimeMovesNoLeadership(t *testing.T) {
 	t.Parallel()
 	runSlowNodeCase(t, func(s *script) {
+		defer s.keepCellBusy()()
 		for index, member := range s.machines {
-			member.withheldShare = 0.3 + 0.05*float64(index)
+			member.withheldTime.StealShare = 0.3 + 0.05*float64(index)
 		}
 		s.requireNoElection(10*time.Second, "with similar withheld shares")
 		s.requireConditions(nil, "")

@@ -14,6 +14,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/health"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/engine/shard"
 	"github.com/sulvane/sunreach/internal/platform/machineclock"
@@ -86,7 +87,7 @@ type eventLoop struct {
 	// queueDelay is a time.Duration: the average over time of how long each cycle's first input waited, or a leader's turn had run.
 	queueDelay     atomic.Int64
 	cycleStartedAt time.Time
-	withheldTime   withheldTimeMeter
+	withheldTime   health.WithheldTimeMeter
 	// onStalledNodes is called on the event loop when stalledNodes changes.
 	onStalledNodes func([]topology.NodeID)
 	stalledNodes   []topology.NodeID
@@ -151,6 +152,7 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 		current.reset()
 
 		endedAt := time.Now()
+		l.withheldTime.SleepDuration = 0
 		if l.engine.IsUpdatingCatalog() {
 			governor.SuspendLimit()
 		}
@@ -171,7 +173,7 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 			case <-l.wake:
 			case <-timer.C:
 			}
-			l.withheldTime.recordWakeup(time.Since(now) - (deadline - monotonic))
+			l.withheldTime.SleepDuration = time.Since(endedAt)
 		}
 	}
 }

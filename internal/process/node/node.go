@@ -303,7 +303,7 @@ func (n *Node) newEngine(disk *storage.Disk, previousRun runSummary, fail func(e
 			ReadSalvagedLogs:     readSalvagedLogs,
 			SalvageCopies:        disk.ListSalvageReaders(),
 			IsCPUBusy:            n.governor.IsBusy,
-			TakeWithheldShare:    n.loop.withheldTime.takeShare,
+			WithheldTime:         &n.loop.withheldTime,
 			IsDiskNearlyFull:     func() bool { return isNearlyFull(&n.diskUsage.Load().DiskUsage) },
 			IsDiskCriticallyFull: n.isDiskCriticallyFull,
 		},
