@@ -1,13 +1,15 @@
 package sequencer
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
 
 // journal/aligned-rounds.md has the measurements behind these constants.
 const (
-	// ShortRoundInterval and LongRoundInterval divide the intervals of all ticks, so that a tick needs no frame of its own.
+	// These divide the intervals of all ticks, so that a tick needs no frame of its own.
+	MinRoundInterval   = 2500 * time.Microsecond
 	ShortRoundInterval = 5 * time.Millisecond
 	LongRoundInterval  = 12500 * time.Microsecond
 
@@ -47,14 +49,17 @@ type Round struct {
 	// Now is the monotonic time, and CellTime the time since the epoch on which the cell's nodes agree.
 	Now, CellTime time.Duration
 	CommitLatency time.Duration
+	// AffordableInterval is the shortest interval for which the node has the CPU time. Zero means LongRoundInterval.
+	AffordableInterval time.Duration
 	// HasRemainder says that an entry was full.
 	HasRemainder bool
 	// IsRegionLarge says that the node's region is reached through gateways.
 	IsRegionLarge bool
 }
 
-// RoundPacer chooses the time between commit rounds. A round costs about as much CPU time as a hundred requests,
-// so a steady load gets long ones. They stay short while that would save little, or would lower the throughput.
+// RoundPacer chooses the time between commit rounds. A round costs about as much CPU time as a hundred requests. So unless a node can
+// afford less than ShortRoundInterval, a steady load gets long rounds, which have the affordable interval and to which clients align.
+// They stay short while that would save little, or would lower the throughput.
 type RoundPacer struct {
 	// workCount is the number of calls and messages since lastRoundAt.
 	workCount int
@@ -64,6 +69,8 @@ type RoundPacer struct {
 	stepsPerSecond, workPerSecond, workPerRound float64
 	commitLatency                               time.Duration
 	isBusy, isLong                              bool
+	// interval is zero before the first round.
+	interval time.Duration
 
 	// remainingProbeCount is positive while a recent probe has shown that the requests arrive at their own rate.
 	remainingProbeCount int
@@ -88,23 +95,22 @@ func (p *RoundPacer) AddWork(count int) { p.workCount += count }
 func (p *RoundPacer) IsSteady() bool { return p.isLong && p.isBusy }
 
 // GetInterval returns the time from the last round to the next.
-func (p *RoundPacer) GetInterval() time.Duration {
-	if p.isLong {
-		return LongRoundInterval
-	}
-	return ShortRoundInterval
-}
+func (p *RoundPacer) GetInterval() time.Duration { return cmp.Or(p.interval, ShortRoundInterval) }
 
 // RecordRound chooses the interval until the next round.
 func (p *RoundPacer) RecordRound(round Round) {
 	elapsed := round.Now - p.lastRoundAt
 	p.updateAverages(elapsed, round)
 	p.compareRates(elapsed, round.CellTime)
-	p.workCount, p.stepCount, p.lastRoundAt = 0, 0, round.Now
+	p.workCount, p.stepCount, p.interval, p.lastRoundAt = 0, 0, ShortRoundInterval, round.Now
 
+	affordableInterval := cmp.Or(round.AffordableInterval, LongRoundInterval)
 	switch phase := round.CellTime % probePeriod; {
 	case round.HasRemainder || p.stepsPerSecond >= amortizedStepsPerSecond:
 		p.isLong = false
+	case affordableInterval < ShortRoundInterval:
+		// A burst that takes the spare CPU time gets long rounds at once, until the next probe.
+		p.isLong, p.interval, p.remainingProbeCount = false, affordableInterval, 1
 	case p.commitLatency > 2*ShortRoundInterval:
 		// A caller misses the short rounds during a commit anyway, and fewer rounds relieve a cell that lacks CPU time.
 		p.isLong = true
@@ -112,6 +118,9 @@ func (p *RoundPacer) RecordRound(round Round) {
 		p.isLong = phase >= probeDuration
 	default:
 		p.isLong = p.remainingProbeCount > 0
+	}
+	if p.isLong {
+		p.interval = affordableInterval
 	}
 }
 
@@ -123,7 +132,8 @@ func (p *RoundPacer) updateAverages(elapsed time.Duration, round Round) {
 	p.stepsPerSecond = updateRate(p.stepsPerSecond, stepTimeConstant, p.stepCount, elapsed)
 	p.workPerSecond = updateRate(p.workPerSecond, rateTimeConstant, p.workCount, elapsed)
 	p.commitLatency += (min(round.CommitLatency, 2*LongRoundInterval) - p.commitLatency) * min(elapsed, latencyTimeConstant) / latencyTimeConstant
-	sample := float64(p.workCount) * float64(p.GetInterval()) / float64(max(elapsed, p.GetInterval()))
+	interval := p.GetInterval()
+	sample := float64(p.workCount) * float64(max(interval, ShortRoundInterval)) / float64(max(elapsed, interval))
 	p.workPerRound += (min(sample, maxWorkSample) - p.workPerRound) / 4
 	minWorkCount, minWorkPerSecond := minBusyWorkCount, float64(minLargeRegionWorkPerSecond)
 	if p.isBusy {

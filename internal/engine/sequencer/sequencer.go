@@ -30,9 +30,11 @@ const (
 	// command costs one unit, and one more per costUnitSizeBytes and per unique item that it mints.
 	maxEntryCost      = 2048
 	costUnitSizeBytes = 96
-	// maxProposalCount bounds the unapplied entries. It keeps the queue in front
-	// of the log, where admission can still reorder it.
-	maxProposalCount = 3
+	// maxLargeProposalCount bounds the unapplied entries. It keeps the queue in front of the log, where admission can still reorder it.
+	// While they have under maxPipelinedSizeBytes in total, maxProposalCount does, so that short rounds need not wait for a commit.
+	maxLargeProposalCount = 3
+	maxProposalCount      = 12
+	maxPipelinedSizeBytes = 32 << 10
 )
 
 // Log is the replication layer. *replication.Host documents the methods.
@@ -124,6 +126,7 @@ type Sequencer struct {
 	reads            readQueue
 
 	proposals                     deque.Deque[proposal]
+	unappliedSizeBytes            int
 	lastProposedAt, lastAppliedAt time.Duration
 	// hasMissedRound and hasMissedTick say that the running turn has delayed a proposal.
 	hasMissedRound, hasMissedTick bool
@@ -180,8 +183,13 @@ func (s *Sequencer) IsCommitDue(since time.Duration) bool {
 }
 
 func (s *Sequencer) canPropose() bool {
-	return s.isServing && s.proposals.Len() < maxProposalCount && s.replica.Check.MayPropose() && s.node.Time.CanDateEntries() &&
+	return s.isServing && !s.isPipelineFull() && s.replica.Check.MayPropose() && s.node.Time.CanDateEntries() &&
 		s.node.Now-s.lastProposedAt >= s.summary.EntryDelay && (s.proposals.Len() == 0 || !s.summary.IsNearLedgerRangeEnd)
+}
+
+func (s *Sequencer) isPipelineFull() bool {
+	count := s.proposals.Len()
+	return count >= maxProposalCount || count >= maxLargeProposalCount && s.unappliedSizeBytes >= maxPipelinedSizeBytes
 }
 
 func (s *Sequencer) needsEntry() bool {
@@ -237,6 +245,7 @@ func (s *Sequencer) Propose(isTick bool) {
 		return
 	}
 	s.proposals.PushBack(proposal{index, now, liveWorkCount, entry})
+	s.unappliedSizeBytes += len(entry)
 	replica.AddProposal(index, s.term, calls)
 }
 
@@ -279,6 +288,7 @@ func (s *Sequencer) observeAppliedEntries() {
 	s.updateCatalogRevision()
 	for s.proposals.Len() > 0 && s.proposals.At(0).index <= s.summary.ProposalIndex {
 		applied, congestion := s.proposals.PopFront(), &s.hotKeys.congestion
+		s.unappliedSizeBytes -= len(applied.entry)
 		s.replica.lastEntry, s.lastAppliedAt = lastEntry{s.summary.Timestamp, applied.proposedAt}, s.node.Now
 		congestion.ObserveCommit(s.node.Now, s.node.Now-applied.proposedAt, applied.liveWorkCount)
 		s.receiver.SetCongestion(congestion.GetCongestion())

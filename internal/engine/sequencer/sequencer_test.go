@@ -246,6 +246,27 @@ func loadRestoredReplica(t *testing.T) *workertest.Replica {
 	return workertest.Load(t, node, restored)
 }
 
+func TestLargeEntriesHaveAShorterPipeline(t *testing.T) {
+	t.Parallel()
+	s := newTestShard(t)
+	keyNumber := 0
+	for range maxProposalCount {
+		for sizeBytes := 0; sizeBytes < maxPipelinedSizeBytes/2; keyNumber++ {
+			call := s.replica.NewWrite(t, keyNumber, workertest.MintGold)
+			s.sequencer.AcceptCall(call)
+			sizeBytes += len(call.Command)
+		}
+		localtest.AdvanceTime(s.replica.Node, time.Millisecond)
+		s.sequencer.Propose(false)
+	}
+	if len(s.entries) != maxLargeProposalCount {
+		t.Errorf("entry_count=%d, expected %d", len(s.entries), maxLargeProposalCount)
+	}
+	if s.finishCycle(); s.sequencer.unappliedSizeBytes != 0 {
+		t.Errorf("unapplied_size_bytes=%d after the apply, expected 0", s.sequencer.unappliedSizeBytes)
+	}
+}
+
 func TestLeaderHasOneEntryInFlightNearTheEndOfItsLedgerRange(t *testing.T) {
 	t.Parallel()
 	for age, expectedCount := range map[time.Duration]int{time.Second: 1, 10 * time.Second: maxProposalCount} {

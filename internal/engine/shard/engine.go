@@ -46,6 +46,8 @@ type Config struct {
 	// CommitInterval is the time between rounds of proposals while the node has
 	// concurrent calls. A lone call does not wait for it. Zero adapts it to the load.
 	CommitInterval time.Duration
+	// GetAffordableInterval is that of a sequencer.IntervalSelector. Without it, CPU time counts as scarce.
+	GetAffordableInterval func() time.Duration
 	// MaxDirectNodeCount is the size above which a region is reached through
 	// gateways. Zero means the default. All nodes of a world must use the same.
 	MaxDirectNodeCount int

@@ -25,6 +25,7 @@ func (e *Engine) runCommitRound(isTick bool) {
 	}
 	if pacer := &e.sequencers.Pacer; hasWork && e.router.GetOpenCallCount() > 1 || pacer.IsSteady() {
 		pacer.AddWork(e.router.TakeStartedCallCount())
+		round.AffordableInterval = e.getAffordableInterval()
 		pacer.RecordRound(round)
 		interval := cmp.Or(e.config.CommitInterval, pacer.GetInterval())
 		e.nextCommitAt, e.node.SteadyInterval = e.node.Now+e.node.Time.GetDelayUntilMultiple(interval), 0
@@ -35,9 +36,22 @@ func (e *Engine) runCommitRound(isTick bool) {
 		}
 		e.host.ExpectRounds(e.node.SteadyInterval)
 	}
-	if isTick || e.IsBatching() {
+	if (isTick || e.IsBatching()) && e.IsSavingCPU() || isTick && !hasWork {
 		e.host.DelayLogWrite()
 	}
+}
+
+// getAffordableInterval returns sequencer.Round.AffordableInterval.
+func (e *Engine) getAffordableInterval() time.Duration {
+	if e.config.CommitInterval != 0 || e.config.GetAffordableInterval == nil {
+		return e.config.CommitInterval
+	}
+	return e.config.GetAffordableInterval()
+}
+
+// IsSavingCPU reports whether log writes and socket reads should wait for others of their round.
+func (e *Engine) IsSavingCPU() bool {
+	return e.sequencers.Pacer.GetInterval() >= sequencer.ShortRoundInterval
 }
 
 // sendFrames ends the hold of a steady round once each leader has sent the messages of an entry. So the round's messages,

@@ -16,6 +16,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/health"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
+	"github.com/sulvane/sunreach/internal/engine/sequencer"
 	"github.com/sulvane/sunreach/internal/engine/shard"
 	"github.com/sulvane/sunreach/internal/platform/machineclock"
 	"github.com/sulvane/sunreach/internal/platform/reactor"
@@ -156,14 +157,16 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 		if l.engine.IsUpdatingCatalog() {
 			governor.SuspendLimit()
 		}
-		governor.ObserveCycle(endedAt, monotonic+endedAt.Sub(now)-min(deadline, monotonic), l.engine.GetSteadyInterval() != 0)
+		governor.ObserveCycle(endedAt, monotonic+endedAt.Sub(now)-min(deadline, monotonic), l.engine.GetSteadyInterval() >= sequencer.LongRoundInterval)
 		if l.engine.Host().IsEncodingLargeCheckpoint() {
 			governor.LiftLimit(endedAt)
 		}
 		deadline = max(l.engine.GetNextDeadline(), monotonic+endedAt.Sub(now))
 		if roundAt := l.engine.GetNextRoundTime(); roundAt != nextRoundAt {
 			nextRoundAt = roundAt
-			l.poller.Schedule(roundAt - monotonic - endedAt.Sub(now))
+			if l.engine.IsSavingCPU() {
+				l.poller.Schedule(roundAt - monotonic - endedAt.Sub(now))
+			}
 			l.rounds.SetRoundTrip(l.engine.Host().Comparison().GetMaxRoundTrip())
 			l.rounds.Publish(now.Add(roundAt-monotonic), l.engine.GetSteadyInterval())
 		}

@@ -24,6 +24,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/replicastore"
 	"github.com/sulvane/sunreach/internal/engine/replication"
+	"github.com/sulvane/sunreach/internal/engine/sequencer"
 	"github.com/sulvane/sunreach/internal/engine/shard"
 	"github.com/sulvane/sunreach/internal/engine/worker"
 	"github.com/sulvane/sunreach/internal/platform/storage"
@@ -52,6 +53,7 @@ type Node struct {
 	startedAt time.Time
 	loop      *eventLoop
 	governor  *parallelism.Governor
+	intervals sequencer.IntervalSelector
 	workers   *workerPool
 	transport *transport.Transport
 	log       *wal.Log
@@ -219,6 +221,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	defer n.startScrubbing(disk)()
 	defer n.startDiskUsagePolling(disk)()
 	defer n.startStealPolling()()
+	defer n.startLoadPolling()()
 	defer n.startWorldSaveRetries()()
 	defer n.startReplacementPolling()()
 	defer n.startArchiving(disk)()
@@ -307,12 +310,13 @@ func (n *Node) newEngine(disk *storage.Disk, previousRun runSummary, fail func(e
 			IsDiskNearlyFull:     func() bool { return isNearlyFull(&n.diskUsage.Load().DiskUsage) },
 			IsDiskCriticallyFull: n.isDiskCriticallyFull,
 		},
-		CommitInterval: time.Duration(n.config.CommitIntervalMilliseconds * float64(time.Millisecond)),
-		Send:           n.transport.Send,
-		OnWorld:        n.installWorld,
-		OnCatalog:      n.installCatalog,
-		UploadEntries:  n.uploadEntries,
-		OnRevocations:  n.revocations.queueSet,
+		CommitInterval:        time.Duration(n.config.CommitIntervalMilliseconds * float64(time.Millisecond)),
+		GetAffordableInterval: n.intervals.GetInterval,
+		Send:                  n.transport.Send,
+		OnWorld:               n.installWorld,
+		OnCatalog:             n.installCatalog,
+		UploadEntries:         n.uploadEntries,
+		OnRevocations:         n.revocations.queueSet,
 		OnLeader: func(id topology.ShardID, leader topology.NodeID) {
 			n.leaders[id].Store(uint32(leader))
 		},

@@ -25,7 +25,7 @@ const (
 	period = 250 * time.Millisecond
 	// maxIdleCores is the mean CPU use below which a node is nearly idle.
 	maxIdleCores = 0.12
-	// During steady commit rounds, whose latency hardly depends on the processors, a node has one
+	// During long commit rounds, for which CPU time is scarce and whose latency hardly depends on the processors, a node has one
 	// or two while its mean CPU use is below maxSteadyUtilization of them.
 	maxSteadyUtilization = 0.6
 	maxSteadyLimit       = 2
@@ -88,7 +88,7 @@ func applyLimits(ctx context.Context, limits <-chan int) {
 }
 
 // ObserveCycle records that a cycle of the event loop ended at now, which is
-// delay after it was due to start. isSteady says that commit rounds follow a fixed interval. It does not block.
+// delay after it was due to start. isSteady says that commit rounds follow a long, fixed interval. It does not block.
 func (g *Governor) ObserveCycle(now time.Time, delay time.Duration, isSteady bool) {
 	isLate := delay > maxCycleDelay
 	g.hasSteadyRound = g.hasSteadyRound || isSteady

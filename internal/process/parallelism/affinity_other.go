@@ -1,0 +1,5 @@
+//go:build !linux
+
+package parallelism
+
+func getAllowedCPUs() func(index int) bool { return func(int) bool { return true } }

@@ -1,0 +1,34 @@
+package parallelism
+
+import (
+	"math"
+	"testing"
+	"time"
+)
+
+func TestLoadIsTheGreaterOfTheProcessShareAndTheMachineShare(t *testing.T) {
+	now, cpuTime, machine := time.Unix(1, 0), time.Duration(0), machineTimes{busy: 1, total: 1}
+	meter := &LoadMeter{getCPUTime: func() time.Duration { return cpuTime }, readMachineTimes: func() machineTimes { return machine }, coreCount: 2}
+	if _, isMeasured := meter.MeasureLoad(now); isMeasured {
+		t.Error("the first call has a result")
+	}
+	const machineCPUCount, unmeasured = 8, -1
+	for index, sample := range []struct {
+		duration                   time.Duration
+		cores, busyCores, expected float64
+	}{
+		{LoadSampleInterval, 1.8, 2, 0.9},
+		{LoadSampleInterval, 0.2, 6, 0.75},
+		{LoadSampleInterval, 0.05, 4, unmeasured},
+		{idleSampleInterval, 0.05, 4, 0.5},
+		{time.Millisecond, 2, 8, unmeasured},
+	} {
+		now, cpuTime = now.Add(sample.duration), cpuTime+time.Duration(sample.cores*float64(sample.duration))
+		machine.busy += sample.busyCores * sample.duration.Seconds()
+		machine.total += machineCPUCount * sample.duration.Seconds()
+		load, isMeasured := meter.MeasureLoad(now)
+		if isMeasured != (sample.expected != unmeasured) || isMeasured && math.Abs(load-sample.expected) > 0.001 {
+			t.Errorf("sample %d: load=%v and is_measured=%t, expected %v", index, load, isMeasured, sample.expected)
+		}
+	}
+}
