@@ -5,11 +5,13 @@ import (
 	"time"
 )
 
-// A step down follows a hold time of low load. That doubles if the step is undone within trialDuration, and otherwise returns to minHoldTime.
 const (
-	trialDuration = 4 * time.Second
+	// A step down follows minHoldTime of low load. One that is undone within trialDuration waits twice as long the next time.
 	minHoldTime   = time.Second
 	maxHoldTime   = 32 * time.Second
+	trialDuration = 4 * time.Second
+	// That backoff ends when the load falls below maxReducedLoadShare of what it was before the step.
+	maxReducedLoadShare = 0.7
 )
 
 // intervalSteps has the intervals, each with the load above which it ends, and that below which the previous one
@@ -28,9 +30,16 @@ type IntervalSelector struct {
 	step         atomic.Int32
 	previousLoad float64
 	// loadedAt is the time of the last step, or of the last sample that allowed no step down.
-	loadedAt time.Duration
-	// shortenedAt is that of a step down within the last trialDuration, or zero.
-	shortenedAt, holdTime time.Duration
+	// unreducedAt is the same for a sample that did not end the backoff.
+	loadedAt, unreducedAt time.Duration
+	// trials has the latest step down from each step.
+	trials [len(intervalSteps)]stepTrial
+}
+
+type stepTrial struct {
+	// holdTime is zero unless the step was undone before endsAt. previousHoldTime and load preceded it.
+	endsAt, holdTime, previousHoldTime time.Duration
+	load                               float64
 }
 
 // GetInterval returns Round.AffordableInterval. Any goroutine may call it.
@@ -40,23 +49,27 @@ func (s *IntervalSelector) GetInterval() time.Duration { return intervalSteps[s.
 func (s *IntervalSelector) RecordLoad(load float64, now time.Duration) {
 	// A garbage collection takes all idle processors for about one sample, and yields them to requests.
 	load, s.previousLoad = min(load, s.previousLoad, 1), load
-	if s.holdTime == 0 || s.shortenedAt != 0 && now-s.shortenedAt >= trialDuration {
-		s.shortenedAt, s.holdTime = 0, minHoldTime
+	step := s.step.Load()
+	trial := &s.trials[step]
+	if load >= maxReducedLoadShare*trial.load {
+		s.unreducedAt = now
+	} else if now-s.unreducedAt >= minHoldTime {
+		trial.holdTime = 0
 	}
-	switch step := s.step.Load(); {
+	switch holdTime := max(trial.holdTime, minHoldTime); {
 	case load > intervalSteps[step].maxLoad:
+		if undone := &s.trials[step+1]; now < undone.endsAt {
+			undone.endsAt, undone.holdTime = 0, min(2*undone.previousHoldTime, maxHoldTime)
+		}
 		for load > intervalSteps[step].maxLoad {
 			step++
 		}
-		if s.shortenedAt != 0 {
-			s.holdTime = min(2*s.holdTime, maxHoldTime)
-		}
-		s.loadedAt, s.shortenedAt = now, 0
-		s.step.Store(step)
+		s.loadedAt, s.unreducedAt = now, now
 	case load >= intervalSteps[step].minLoad || step == 0:
 		s.loadedAt = now
-	case now-s.loadedAt >= s.holdTime:
-		s.loadedAt, s.shortenedAt = now, now
-		s.step.Store(step - 1)
+	case now-s.loadedAt >= holdTime:
+		*trial = stepTrial{endsAt: now + trialDuration, previousHoldTime: holdTime, load: load}
+		step, s.loadedAt, s.unreducedAt = step-1, now, now
 	}
+	s.step.Store(step)
 }

@@ -78,8 +78,20 @@ func TestStepThatOverloadsTheNodeIsTriedRarely(t *testing.T) {
 	if count := node.runLoad(10*maxHoldTime, getLoad); count > 20 {
 		t.Errorf("change_count=%d, expected at most two in each of ten hold times", count)
 	}
-	if node.runLoad(maxHoldTime+trialDuration+2*minHoldTime, newConstantLoad(0.1)); node.GetInterval() != MinRoundInterval {
+	if node.runLoad(3*minHoldTime, newConstantLoad(0.1)); node.GetInterval() != MinRoundInterval {
 		t.Errorf("interval=%v after the load has ended, expected %v", node.GetInterval(), MinRoundInterval)
+	}
+}
+
+func TestBackoffOfOneStepDoesNotDelayTheRecoveryFromABurst(t *testing.T) {
+	t.Parallel()
+	var node loadedNode
+	costs := map[time.Duration]float64{LongRoundInterval: 0.3, ShortRoundInterval: 0.35, MinRoundInterval: 0.7}
+	getLoad := func(interval time.Duration) float64 { return costs[interval] }
+	node.runLoad(3*maxHoldTime, getLoad)
+	node.runLoad(time.Second, newConstantLoad(1))
+	if node.runLoad(2*minHoldTime, getLoad); node.GetInterval() == LongRoundInterval {
+		t.Errorf("interval=%v after a burst, expected a shorter one", node.GetInterval())
 	}
 }
 
