@@ -76,7 +76,7 @@ func (x *Index) addClosingTreeIfDue(target *book) {
 		return
 	}
 	target.hasClosingTree = true
-	byClosing.replaceEntries(x.appendLiveEntries(nil, byPrice))
+	byClosing.replaceEntries(x.leaves, x.appendLiveEntries(nil, byPrice))
 	byClosing.sortEntries(orderClosing)
 	x.summarizeRoot(byClosing)
 	x.splitFullNodes(byClosing, orderClosing, minKey)

@@ -191,8 +191,8 @@ func checkSubtree(t *testing.T, index *Index, source *node, by order, bounds key
 			t.Fatalf("entry %v has tag=%d", current, tag)
 		}
 	}
-	for _, live := range index.appendLiveEntries(nil, &node{firstEntry: source.firstEntry, count: source.count}) {
-		own := index.computeSummary(new(newSortedLeaf([]entry{live})))
+	for _, live := range index.appendLiveEntries(nil, &node{block: source.block, count: source.count}) {
+		own := index.computeSummary(&node{block: source.block + leafBlock(slices.Index(source.getEntries(), live)*entrySizeBytes), count: 1})
 		for _, outer := range summaries {
 			for by := range orderCount {
 				own.regions &= outer.regions
@@ -234,6 +234,7 @@ func checkTrees(t *testing.T, index *Index, expectedCount int) {
 			}
 		}
 	}
+	checkLeafBlocks(t, index)
 	if worldCount != expectedCount || assetCount != expectedCount {
 		t.Fatalf("the world has %d live entries and the item types %d, expected %d", worldCount, assetCount, expectedCount)
 	}

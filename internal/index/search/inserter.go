@@ -109,7 +109,7 @@ func (n *inserter) descendOneLevel() {
 func (n *inserter) appendEntries(x *Index, paths []descent) {
 	for index := range paths {
 		path := &paths[index]
-		if path.current.appendEntry(&path.source.entry); path.current.count == leafCapacity+1 {
+		if path.current.appendEntry(x.leaves, &path.source.entry); path.current.count == leafCapacity+1 {
 			n.overflown = append(n.overflown, path)
 		}
 		if path.current.countExcessUnsorted() > 0 {

@@ -22,9 +22,9 @@ type node struct {
 	box valueBox
 	// inner is nil in a leaf.
 	inner *innerNode
-	// firstEntry, count and capacity are a slice, packed into 14 bytes. The first
+	// block, count and capacity are a slice, packed into 14 bytes. The first
 	// sortedCount entries are in order, and the others follow as they were added: an insertion writes one line.
-	firstEntry                   *entry
+	block                        leafBlock
 	count, capacity, sortedCount uint16
 	regions                      topology.RegionSet
 }
@@ -72,31 +72,36 @@ func (n *node) isEmpty() bool {
 	return n.inner == nil && n.count == 0 || n.inner != nil && len(n.inner.children) == 0
 }
 
-func (n *node) getEntries() []entry { return unsafe.Slice(n.firstEntry, n.count) }
+func (n *node) getEntries() []entry { return unsafe.Slice(n.block.getFirstEntry(), n.count) }
 
 // getSpareEntries returns the entries and the unused ones behind them.
-func (n *node) getSpareEntries() []entry { return unsafe.Slice(n.firstEntry, n.capacity) }
+func (n *node) getSpareEntries() []entry { return unsafe.Slice(n.block.getFirstEntry(), n.capacity) }
 
 // getPaddedCapacity leaves room for the usual variation of a leaf's count. Entries are half of the index's memory.
 func getPaddedCapacity(count int) int { return count + count/5 + 3 }
 
-// replaceEntries gives a leaf a new array with copies of entries.
-func (n *node) replaceEntries(entries []entry) {
-	capacity := getPaddedCapacity(len(entries))
-	replaced := append(slices.Grow([]entry(nil), capacity+capacity/tagsPerEntry+1), entries...)
-	n.firstEntry, n.count, n.capacity = unsafe.SliceData(replaced), uint16(len(replaced)), uint16(cap(replaced)*tagsPerEntry/(tagsPerEntry+1))
+// replaceEntries gives a leaf a new block with copies of entries, which may be in its old one.
+func (n *node) replaceEntries(pool *leafPool, entries []entry) {
+	previous := *n
+	n.block, n.capacity = pool.allocateBlock(getPaddedCapacity(len(entries)))
+	n.count = uint16(copy(n.getSpareEntries(), entries))
 	n.refreshTags()
+	previous.freeEntries(pool)
+}
+
+// freeEntries empties a leaf. It must precede the end of each, and no copy of the node may be used after it.
+func (n *node) freeEntries(pool *leafPool) {
+	pool.freeBlock(n.block, n.capacity)
+	n.block, n.count, n.capacity, n.sortedCount = 0, 0, 0, 0
 }
 
 // assetTag is the low bits of an entry's item type. A leaf has them behind its spare entries,
 // so a search for some item types reads a sixteenth of the leaf, and only the entries that may match.
 type assetTag uint16
 
-const tagsPerEntry = int(unsafe.Sizeof(entry{}) / unsafe.Sizeof(assetTag(0)))
-
 // getSpareTags returns a tag for each element of getSpareEntries.
 func (n *node) getSpareTags() []assetTag {
-	return unsafe.Slice((*assetTag)(unsafe.Add(unsafe.Pointer(n.firstEntry), uintptr(n.capacity)*unsafe.Sizeof(entry{}))), n.capacity)
+	return unsafe.Slice((*assetTag)(unsafe.Add(unsafe.Pointer(n.block.getFirstEntry()), uintptr(n.capacity)*unsafe.Sizeof(entry{}))), n.capacity)
 }
 
 func (n *node) prefetchEntries(prefetches *prefetch.Queue) {
@@ -112,15 +117,15 @@ func (n *node) refreshTags() {
 	}
 }
 
-func newSortedLeaf(entries []entry) node {
+func newSortedLeaf(pool *leafPool, entries []entry) node {
 	created := node{sortedCount: uint16(len(entries))}
-	created.replaceEntries(entries)
+	created.replaceEntries(pool, entries)
 	return created
 }
 
-func (n *node) appendEntry(added *entry) {
+func (n *node) appendEntry(pool *leafPool, added *entry) {
 	if n.count == n.capacity {
-		n.replaceEntries(n.getEntries())
+		n.replaceEntries(pool, n.getEntries())
 	}
 	n.getSpareEntries()[n.count], n.getSpareTags()[n.count] = *added, assetTag(added.asset)
 	n.count++
@@ -172,7 +177,7 @@ func countLesserEntries(sorted []entry, by order, key Key) (index int) {
 }
 
 // dropDeadEntries removes them from a leaf. The others have distinct keys, because a listing has one live location.
-func (n *node) dropDeadEntries(slots *arena) {
+func (n *node) dropDeadEntries(pool *leafPool, slots *arena) {
 	entries, count := n.getEntries(), 0
 	keepLive := func(part []entry) {
 		for part := range slices.Chunk(part, bitsPerWord) {
@@ -189,9 +194,9 @@ func (n *node) dropDeadEntries(slots *arena) {
 	n.sortedCount = uint16(count)
 	keepLive(unsorted)
 	if n.count = uint16(count); count == 0 {
-		n.firstEntry, n.capacity = nil, 0
+		n.freeEntries(pool)
 	} else if int(n.capacity) > getPaddedCapacity(getPaddedCapacity(count))+minUnsortedCount {
-		n.replaceEntries(entries[:count])
+		n.replaceEntries(pool, entries[:count])
 	} else if count < len(entries) {
 		n.refreshTags()
 	}

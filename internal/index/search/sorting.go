@@ -34,6 +34,7 @@ func (x *Index) runSteps(ctx context.Context, step func() (isDone bool)) {
 type sortedListings struct {
 	// sortedChunkCount is the number of the arena's first chunks whose live slots are in the trees.
 	sortedChunkCount uint32
+	leaves           *leafPool
 	// books is keyed by scope. flat.Map hashes a uint64 faster.
 	books flat.Map[uint64, []book]
 	// scopes has the keys of books, by the result of getScopeSet. A sweep's cursor is an index of it, so a
@@ -59,7 +60,7 @@ type sortedListings struct {
 
 func (x *Index) resetSortedListings(sortedChunkCount uint32) {
 	x.sortedListings = sortedListings{
-		sortedChunkCount: sortedChunkCount, categories: newCategoryTable(), uncategorized: map[catalog.AssetID]topology.RegionSet{},
+		sortedChunkCount: sortedChunkCount, leaves: newLeafPool(), categories: newCategoryTable(), uncategorized: map[catalog.AssetID]topology.RegionSet{},
 		properties: map[string]*propertyScopes{}, propertiesByScope: map[scope]*propertyScopes{}, sweeper: sweeper{cursors: newSweepCursors()},
 	}
 	x.isSearchable.Store(sortedChunkCount == math.MaxUint32)

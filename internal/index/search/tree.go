@@ -1,10 +1,6 @@
 package search
 
-import (
-	"slices"
-
-	"github.com/sulvane/sunreach/internal/base/prefetch"
-)
+import "github.com/sulvane/sunreach/internal/base/prefetch"
 
 const (
 	// maxKeptCount is what a full leaf may have after a compaction without being split. Two leaves merge if they have at most maxMergedCount.
@@ -33,7 +29,7 @@ func (x *Index) prepareSplit(target *node, by order, key Key) bool {
 	if target.count <= leafCapacity {
 		return false
 	}
-	target.dropDeadEntries(&x.arena)
+	target.dropDeadEntries(x.leaves, &x.arena)
 	return target.count > maxKeptCount
 }
 
@@ -48,11 +44,12 @@ func (x *Index) splitChild(parent *innerNode, index int, by order) {
 		full.sortEntries(by)
 		entries := full.getEntries()
 		partCount = len(entries)/maxKeptCount + 1
-		parent.children[index].node = newSortedLeaf(entries[:len(entries)/partCount])
+		parent.children[index].node = newSortedLeaf(x.leaves, entries[:len(entries)/partCount])
 		for part := 1; part < partCount; part++ {
 			moved := entries[part*len(entries)/partCount : (part+1)*len(entries)/partCount]
-			parent.insertChild(index+part, moved[0].getKey(by), newSortedLeaf(moved))
+			parent.insertChild(index+part, moved[0].getKey(by), newSortedLeaf(x.leaves, moved))
 		}
+		full.freeEntries(x.leaves)
 	}
 	for part := range partCount {
 		x.summarizeChild(parent, index+part)
@@ -91,7 +88,7 @@ func (x *Index) compactSubtree(target *node, task *compaction) bool {
 	parent := target.inner
 	if parent == nil {
 		task.readCount = int(target.count)
-		target.dropDeadEntries(&x.arena)
+		target.dropDeadEntries(x.leaves, &x.arena)
 		target.sortEntries(task.by)
 		task.keptCount = int(target.count)
 		return true
@@ -112,7 +109,10 @@ func (x *Index) compactSubtree(target *node, task *compaction) bool {
 	case current.inner == nil && index > 0 && current.count+parent.children[index-1].count <= maxMergedCount:
 		previous := &parent.children[index-1].node
 		previous.sortEntries(task.by)
-		*previous = newSortedLeaf(slices.Concat(previous.getEntries(), current.getEntries()))
+		var storage [maxMergedCount]entry
+		previous.replaceEntries(x.leaves, append(append(storage[:0], previous.getEntries()...), current.getEntries()...))
+		previous.sortedCount = previous.count
+		current.freeEntries(x.leaves)
 		parent.removeChild(index)
 		x.summarizeChild(parent, index-1)
 	default:
