@@ -8,22 +8,36 @@ const (
 	minHeadroomBytes, maxHeadroomBytes = 128 << 20, 512 << 20
 	// A machine with few cores has little memory, and a low rate outside an import.
 	maxHeadroomBytesPerCore = 128 << 20
+	// A large heap may exceed both maxima, up to 1/maxLiveDivisor of its size.
+	maxLiveDivisor = 8
 	// A very large heap has at least 1/liveDivisor as headroom, so that its growth needs few collections.
 	liveDivisor = 25
-	// During a burst of allocations, a collection waits until burstFactor times the headroom is used.
-	burstFactor = 1.5
-	maxPercent  = 100
+	// During a burst of allocations, a collection waits until maxDelayFactor times the headroom is used. It ends within burstFactor times, which stays resident.
+	maxDelayFactor, burstFactor = 1.4, 1.5
+	// The collector's own target is goalFactor times the headroom. Near it, goroutines that allocate must mark too, the event loop included.
+	goalFactor = 2
+	maxPercent = 100
 )
 
 // computeHeadroom returns by how much the heap may exceed liveBytes outside a burst.
 func computeHeadroom(liveBytes uint64, bytesPerSecond float64, coreCount int) uint64 {
 	allocatedBytes := uint64(bytesPerSecond * collectionInterval.Seconds())
-	return max(min(allocatedBytes, maxHeadroomBytes, uint64(coreCount)*maxHeadroomBytesPerCore), minHeadroomBytes, liveBytes/liveDivisor)
+	maxBytes := max(min(maxHeadroomBytes, uint64(coreCount)*maxHeadroomBytesPerCore), liveBytes/maxLiveDivisor)
+	return max(min(allocatedBytes, maxBytes), minHeadroomBytes, liveBytes/liveDivisor)
 }
 
-// computePercent returns the collector's own target, which ends a burst.
+// isCollectionDue is false for a small heap, which is left to the collector's own target.
+func isCollectionDue(liveBytes, usedBytes, headroomBytes uint64, isBurst bool) bool {
+	allowedBytes := headroomBytes
+	if isBurst {
+		allowedBytes = uint64(maxDelayFactor * float64(headroomBytes))
+	}
+	return headroomBytes < liveBytes && usedBytes > liveBytes+allowedBytes
+}
+
+// computePercent returns the collector's own target, which only a late collection approaches.
 func computePercent(liveBytes, headroomBytes uint64) int {
-	return int(min(100*burstFactor*headroomBytes/max(liveBytes, 1)+1, maxPercent))
+	return int(min(100*goalFactor*headroomBytes/max(liveBytes, 1)+1, maxPercent))
 }
 
 // peakSize is the recent maximum of the heap's limit, in bytes. Fresh memory is slow, so the heap

@@ -15,16 +15,31 @@ func TestHeadroomFollowsTheAllocationRate(t *testing.T) {
 		percent        int
 	}{
 		{0, 0, 1, 128 << 20, 100},
-		{2 << 30, 1 << 20, 8, 128 << 20, 10},
-		{2 << 30, 30 << 20, 8, 300 << 20, 22},
-		{2 << 30, 30 << 20, 2, 256 << 20, 19},
-		{8 << 30, 500 << 20, 8, 512 << 20, 10},
-		{50 << 30, 0, 8, 2 << 30, 7},
+		{2 << 30, 1 << 20, 8, 128 << 20, 13},
+		{2 << 30, 30 << 20, 8, 300 << 20, 30},
+		{2 << 30, 30 << 20, 2, 256 << 20, 26},
+		{3 << 30, 500 << 20, 8, 512 << 20, 34},
+		{8 << 30, 500 << 20, 8, 1 << 30, 26},
+		{8 << 30, 60 << 20, 8, 600 << 20, 15},
+		{50 << 30, 0, 8, 2 << 30, 9},
 	} {
 		headroomBytes := computeHeadroom(test.liveBytes, test.bytesPerSecond, test.coreCount)
 		if percent := computePercent(test.liveBytes, headroomBytes); headroomBytes != test.headroomBytes || percent != test.percent {
 			t.Errorf("headroom_bytes=%d and percent=%d; expected %+v", headroomBytes, percent, test)
 		}
+	}
+}
+
+func TestCollectionStartsWellBeforeTheCollectorsTarget(t *testing.T) {
+	t.Parallel()
+	const liveBytes, headroomBytes = 8 << 30, 1 << 30
+	// The runtime starts none before 70% of the way to its target.
+	earliestTriggerBytes := liveBytes + liveBytes*uint64(computePercent(liveBytes, headroomBytes))/100*7/10
+	if !isCollectionDue(liveBytes, earliestTriggerBytes, headroomBytes, true) {
+		t.Errorf("no collection is due in a burst at used_bytes=%d", earliestTriggerBytes)
+	}
+	if usedBytes := uint64(liveBytes + headroomBytes + 1); isCollectionDue(liveBytes, usedBytes, headroomBytes, true) || !isCollectionDue(liveBytes, usedBytes, headroomBytes, false) {
+		t.Errorf("at used_bytes=%d, expected a collection only outside a burst", usedBytes)
 	}
 }
 

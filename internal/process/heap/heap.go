@@ -73,7 +73,7 @@ func followHeap(ctx context.Context, reserved reservation, coreCount int) {
 		liveBytes, goalBytes, usedBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
 		isBurst := allocations.observeTotal(time.Now(), samples[3].Value.Uint64())
 		headroomBytes := peak.extendHeadroom(liveBytes, computeHeadroom(liveBytes, allocations.meanRate, coreCount))
-		if !hasFixedPercent && headroomBytes < liveBytes && !isBurst && usedBytes > liveBytes+headroomBytes {
+		if !hasFixedPercent && isCollectionDue(liveBytes, usedBytes, headroomBytes, isBurst) {
 			parallelism.RunInBackground(runtime.GC)
 		}
 		if sampleCount%samplesPerAdjustment != 0 {
@@ -84,7 +84,9 @@ func followHeap(ctx context.Context, reserved reservation, coreCount int) {
 			debug.SetGCPercent(percent)
 		}
 		// The goal is unbounded with GOGC=off.
-		goalBytes = min(goalBytes, liveBytes+liveBytes*uint64(currentPercent)/100)
+		if goalBytes = min(goalBytes, liveBytes+liveBytes*uint64(currentPercent)/100); !hasFixedPercent {
+			goalBytes = min(goalBytes, liveBytes+uint64(burstFactor*float64(headroomBytes)))
+		}
 		endBytes := goalBytes + samples[4].Value.Uint64() + samples[5].Value.Uint64()
 		if sampleCount%samplesPerResidencyCheck == 0 {
 			// The runtime allocates the lowest free addresses and releases the highest, so those below stay resident.
