@@ -37,7 +37,8 @@ type node struct {
 	address string
 	links   [laneCount]link
 
-	rate rateMeter
+	rate     rateMeter
+	searches searchMeter
 	// mutex guards neededUntil, a time on the client's clock, and each link's isMaintained.
 	mutex       sync.Mutex
 	neededUntil time.Duration
@@ -134,10 +135,13 @@ func (n *node) getStream(class lane) *stream {
 }
 
 // isSuspected reports whether the node has recently failed to reach a leader, said that it is impaired, or been stalled.
-func (n *node) isSuspected() bool {
-	until := n.suspectedUntil.Load()
+func (n *node) isSuspected() bool { return n.isBefore(&n.suspectedUntil) }
+
+// isBefore reports whether end, a time on the client's clock, is set. It resets one that has passed, so that later calls read no clock.
+func (n *node) isBefore(end *atomic.Int64) bool {
+	until := end.Load()
 	if until != 0 && int64(n.client.getTime()) >= until {
-		n.suspectedUntil.CompareAndSwap(until, 0)
+		end.CompareAndSwap(until, 0)
 	}
 	return until != 0
 }
@@ -156,6 +160,9 @@ func (n *node) maintainStream(ctx context.Context, class lane) {
 			// The node may have been replaced.
 			n.client.requestRefresh()
 		} else {
+			if class == laneDerivedRead && !n.isFirstConnectionPending(class) {
+				n.searches.startProbing() // The node may have restarted.
+			}
 			state.stream.Store(current)
 			state.failure.Store(nil)
 			if n.isRemoved.Load() {

@@ -254,7 +254,9 @@ func (t *routeTable) selectDirectStream(call *Call, now time.Duration) *stream {
 // cell, but not from clients, does so, and one that has just started.
 func (t *routeTable) suspectNode(member *node, call *Call, now time.Duration) {
 	if _, detail := call.getOutcome(); !isNoRouteRefusal(detail) {
-		member.suspectedUntil.Store(int64(now + suspicionDuration))
+		if member.suspectedUntil.Store(int64(now + suspicionDuration)); call.needsIndex() {
+			member.searches.unusableUntil.Store(int64(now + suspicionDuration))
+		}
 	}
 	if call.hasShard && call.shard.Region() == t.region {
 		t.leaders[call.shard.Index()].CompareAndSwap(member, nil)

@@ -16,13 +16,21 @@ const (
 	minRetainedShare = 1.0 / 16
 	// A search that the node answers itself earns one credit, up to maxRelayCredit, and a relayed one costs relayCost.
 	maxRelayCredit, relayCost = 32, 4
+	// searchProbeInterval is the longest that an unanswered probe keeps the next search from its node.
+	searchProbeInterval = 250 * time.Millisecond
 )
 
-// searchMeter describes a node's responses to the searches on one stream. Only the stream's receiver updates it.
+// searchMeter describes a node's responses to searches, which come on two of its streams. Concurrent updates may lose some.
 type searchMeter struct {
 	// latency is a moving average of the lowest in each message.
 	latency     atomic.Int64
-	relayCredit int
+	relayCredit atomic.Int32
+	// unusableUntil follows a verdict, or a query that the node's index has not answered. Unlike the other
+	// causes of a suspicion, these make even a relay the better choice. Times are on the client's clock.
+	unusableUntil atomic.Int64
+	// nextProbeAt is positive while the node gets one search at a time, until it has relayCost of credit.
+	// Otherwise a node that is loading or catching up would get its whole share for a round trip after each suspicion.
+	nextProbeAt atomic.Int64
 }
 
 // observeLatency limits the sample, so that one search that has waited for its token diverts no others.
@@ -38,19 +46,48 @@ func (m *searchMeter) shouldDivertTo(other *searchMeter) bool {
 	return latency > limit && rand.Float64() >= max(minRetainedShare, limit*limit/(latency*latency))
 }
 
-func (m *searchMeter) countLocalAnswer() { m.relayCredit = min(m.relayCredit+1, maxRelayCredit) }
+func (m *searchMeter) startProbing() {
+	m.relayCredit.Store(0)
+	m.nextProbeAt.Store(1)
+}
+
+func (m *searchMeter) countLocalAnswer() {
+	if credit := m.relayCredit.Load(); credit < maxRelayCredit {
+		m.relayCredit.Store(credit + 1)
+	}
+	if m.nextProbeAt.Load() == 0 {
+		return
+	}
+	if m.nextProbeAt.Store(1); m.relayCredit.Load() >= relayCost {
+		m.nextProbeAt.Store(0)
+	}
+}
+
+// isProbeOutstanding reports whether the node should get no search now.
+func (n *node) isProbeOutstanding() bool {
+	nextProbeAt := n.searches.nextProbeAt.Load()
+	return nextProbeAt > 1 && int64(n.client.getTime()) < nextProbeAt
+}
+
+// recordSearch notes that the node is about to get a search.
+func (n *node) recordSearch() {
+	if nextProbeAt := n.searches.nextProbeAt.Load(); nextProbeAt != 0 {
+		n.searches.nextProbeAt.CompareAndSwap(nextProbeAt, int64(n.client.getTime()+searchProbeInterval))
+	}
+}
 
 // countRelay reports whether the node relays over a fifth of its searches. One that relays only those with the newest tokens keeps the others.
 func (m *searchMeter) countRelay() (isExcessive bool) {
-	isExcessive = m.relayCredit < relayCost
-	m.relayCredit = max(m.relayCredit-relayCost, 0)
+	if isExcessive = m.relayCredit.Add(-relayCost) < 0; isExcessive {
+		m.startProbing()
+	}
 	return isExcessive
 }
 
 // observeRelay suspects a node that has relayed call, unless that says nothing about its index.
 func (s *stream) observeRelay(call *Call, now time.Duration) {
 	table, search := s.client.routes.Load(), call.Read.GetSearchListings()
-	if search == nil || table.hasIndexFor(s.node, search) && s.searches.countRelay() {
+	if search == nil || table.hasIndexFor(s.node, search) && s.node.searches.countRelay() {
 		table.suspectNode(s.node, call, now)
 	}
 	s.client.requestRefresh() // A finalization changes the index nodes, but not the topology's version.

@@ -76,7 +76,11 @@ func (r *partitionRoutes) selectNode(search *sunreachv1.SearchListingsRequest) (
 	return r.nodes[partition], isExcess
 }
 
-// selectIndexStream returns the stream to a healthy node whose index can answer call, or nil.
+// streamGetter returns a node's stream for call, or nil if the node should not get it.
+type streamGetter func(*node, *Call) *stream
+
+// selectIndexStream returns the stream to a node whose index can answer call, or nil. Without a
+// healthy one it takes a slow one, because any other node would only relay call to that.
 func (t *routeTable) selectIndexStream(call *Call) *stream {
 	search := call.Read.GetSearchListings()
 	preferred, isExcess := t.partitions.selectNode(search)
@@ -86,21 +90,33 @@ func (t *routeTable) selectIndexStream(call *Call) *stream {
 	if preferred.isFirstConnectionPending(call.lane) {
 		preferred.countRequest(preferred.client.getTime())
 	}
-	target := preferred.getHealthyStream(call)
+	target := t.selectFasterStream(call, preferred, isExcess, (*node).getHealthyStream)
 	if target == nil {
-		target, isExcess = t.drawIndexStream(call), false
+		target = t.selectFasterStream(call, preferred, isExcess, (*node).getAnsweringStream)
 	}
-	if target == nil || search == nil {
+	if target != nil && search != nil {
+		target.node.recordSearch()
+	}
+	return target
+}
+
+// selectFasterStream returns the stream to preferred or to an index node, or nil.
+func (t *routeTable) selectFasterStream(call *Call, preferred *node, isExcess bool, getStream streamGetter) *stream {
+	target := getStream(preferred, call)
+	if target == nil {
+		target, isExcess = t.drawIndexStream(call, getStream), false
+	}
+	if target == nil || call.Read.GetSearchListings() == nil {
 		return target
 	}
-	alternative := t.drawIndexStream(call)
+	alternative := t.drawIndexStream(call, getStream)
 	if alternative == nil {
 		return target
 	}
 	if isExcess {
 		target, alternative = alternative, target
 	}
-	if target.searches.shouldDivertTo(&alternative.searches) {
+	if target.node.searches.shouldDivertTo(&alternative.node.searches) {
 		return alternative
 	}
 	return target
@@ -108,25 +124,33 @@ func (t *routeTable) selectIndexStream(call *Call) *stream {
 
 func (t *routeTable) drawIndexNode() *node { return t.searchNodes[rand.IntN(len(t.searchNodes))] }
 
-// drawIndexStream returns the stream to a random healthy index node, or nil. It draws
+// drawIndexStream returns the stream to a random index node that getStream accepts, or nil. It draws
 // again instead of taking an unusable node's successor, which would get twice its share.
-func (t *routeTable) drawIndexStream(call *Call) *stream {
+func (t *routeTable) drawIndexStream(call *Call, getStream streamGetter) *stream {
 	for range maxIndexNodeDrawCount {
-		if target := t.drawIndexNode().getHealthyStream(call); target != nil {
+		if target := getStream(t.drawIndexNode(), call); target != nil {
 			return target
 		}
 	}
 	for _, member := range t.searchNodes {
-		if target := member.getHealthyStream(call); target != nil {
+		if target := getStream(member, call); target != nil {
 			return target
 		}
 	}
 	return nil
 }
 
-// getHealthyStream returns the stream for call, or nil if the node is suspected or could not answer its previous attempt.
+// getHealthyStream is getAnsweringStream for a node that is not suspected.
 func (n *node) getHealthyStream(call *Call) *stream {
-	if n == call.avoidedNode || n.isSuspected() {
+	if n.isSuspected() {
+		return nil
+	}
+	return n.getAnsweringStream(call)
+}
+
+// getAnsweringStream returns the stream for call, or nil if the node's index is unlikely to answer it.
+func (n *node) getAnsweringStream(call *Call) *stream {
+	if n == call.avoidedNode || n.isBefore(&n.searches.unusableUntil) || n.isProbeOutstanding() && call.Read.GetSearchListings() != nil {
 		return nil
 	}
 	return n.getStream(call.lane)

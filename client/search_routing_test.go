@@ -2,11 +2,13 @@ package client
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/routing"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 )
 
 func TestHotPartitionOverflowsToIndexNodes(t *testing.T) {
@@ -53,7 +55,7 @@ func buildSearchTable(latencies ...time.Duration) *routeTable {
 		connected := &stream{client: owner, node: member}
 		connected.isUsable.Store(true)
 		for range 100 {
-			connected.searches.observeLatency(latency)
+			member.searches.observeLatency(latency)
 		}
 		member.links[laneDerivedRead].stream.Store(connected)
 		table.localNodes, routes = append(table.localNodes, member), append(routes, &sunreachv1.NodeRoute{IsIndexNode: true})
@@ -105,7 +107,7 @@ func TestOnlyFrequentRelaysOfItsOwnSearchesMakeAPartitionSuspected(t *testing.T)
 		partition := buildSearchTable(0, 0).localNodes[0].getStream(laneDerivedRead)
 		for range 100 {
 			for range test.localAnswerCount {
-				partition.searches.countLocalAnswer()
+				partition.node.searches.countLocalAnswer()
 			}
 			partition.observeRelay(test.relayed, 0)
 		}
@@ -113,4 +115,60 @@ func TestOnlyFrequentRelaysOfItsOwnSearchesMakeAPartitionSuspected(t *testing.T)
 			t.Errorf("case %s: is_suspected=%t, expected %t", name, isSuspected, test.isSuspected)
 		}
 	}
+}
+
+// countSelections returns how many of count searches each node of table gets.
+func countSelections(table *routeTable, count int) []int {
+	counts := make([]int, len(table.localNodes))
+	for range count {
+		counts[slices.Index(table.localNodes, table.selectDirectStream(newSearchCall(), 0).node)]++
+	}
+	return counts
+}
+
+func TestSlowCopyIsPreferredToARelay(t *testing.T) {
+	const searchCount = 100
+	for name, breakCopy := range map[string]func(table *routeTable, broken *stream){
+		"down":    func(_ *routeTable, broken *stream) { broken.isUsable.Store(false) },
+		"loading": func(_ *routeTable, broken *stream) { broken.observeRelay(newSearchCall(), 0) },
+		"stalled": func(table *routeTable, broken *stream) {
+			reporter := table.localNodes[0].getStream(laneDerivedRead)
+			table.nodes = map[uint32]*node{1: broken.node}
+			reporter.stalledNodeIDs.Store(&[]uint32{1})
+			reporter.applyVerdicts(table, []uint32{1})
+		},
+	} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			table := buildSearchTable(0, 0, 0)
+			table.localNodes[0].client.startTime = time.Now()
+			table.localNodes[2].getStream(laneDerivedRead).applyControlFields(&sunreachv1.BatchResponse{Impaired: true})
+			if counts := countSelections(table, searchCount); counts[1] != searchCount {
+				t.Errorf("the nodes got %v searches, expected all for the healthy copy", counts)
+			}
+			breakCopy(table, table.localNodes[1].getStream(laneDerivedRead))
+			if counts := countSelections(table, searchCount); counts[2] != searchCount {
+				t.Errorf("case %s: the nodes got %v searches, expected all for the slow copy", name, counts)
+			}
+		})
+	}
+}
+
+func TestCopyThatHasRelayedGetsOneSearchAtATime(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		const searchCount = 1000
+		table := buildSearchTable(0, 0, 0)
+		loading := table.localNodes[1]
+		loading.client.startTime = time.Now()
+		loading.getStream(laneDerivedRead).observeRelay(newSearchCall(), 0)
+		time.Sleep(suspicionDuration)
+		for range relayCost {
+			if counts := countSelections(table, searchCount); counts[1] != 1 || counts[0] != 0 {
+				t.Fatalf("the nodes got %v searches, expected one for the copy that has relayed and none for a relay", counts)
+			}
+			loading.searches.countLocalAnswer()
+		}
+		if counts := countSelections(table, searchCount); counts[1] < searchCount/4 {
+			t.Errorf("the nodes got %v searches, expected about half for the copy that has recovered", counts)
+		}
+	})
 }

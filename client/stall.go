@@ -29,11 +29,12 @@ func (s *stream) applyVerdicts(table *routeTable, ids []uint32) {
 		case stalled == nil:
 		case !slices.Contains(ids, id):
 			stalled.suspectedUntil.Store(int64(now + catchUpDuration))
-		case slices.Contains(previous, id):
-			stalled.suspectedUntil.Store(int64(now + suspicionDuration))
+			stalled.searches.unusableUntil.Store(0)
 		default:
 			stalled.suspectedUntil.Store(int64(now + suspicionDuration))
-			s.leaveStalledNode(table, stalled)
+			if stalled.searches.unusableUntil.Store(int64(now + suspicionDuration)); !slices.Contains(previous, id) {
+				s.leaveStalledNode(table, stalled)
+			}
 		}
 	}
 }

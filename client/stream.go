@@ -50,7 +50,6 @@ type stream struct {
 	// stalledNodeIDs are those of the latest message, or nil.
 	stalledNodeIDs atomic.Pointer[[]uint32]
 	rounds         roundSchedule
-	searches       searchMeter
 
 	mutex    sync.Mutex
 	attempts attemptTable
@@ -302,7 +301,7 @@ func (s *stream) dispatchResponses(batch *grpccodec.Batch, recipients []recipien
 				if call.ReadResponse.GetRelayed() {
 					s.observeRelay(call, now)
 				} else if isSearch {
-					s.searches.countLocalAnswer()
+					s.node.searches.countLocalAnswer()
 				}
 				if isSearch {
 					latestSearchStart = max(latestSearchStart, call.attemptStart)
@@ -327,7 +326,7 @@ func (s *stream) dispatchResponses(batch *grpccodec.Batch, recipients []recipien
 		s.observeLatency(now - latestStart)
 	}
 	if latestSearchStart > 0 {
-		s.searches.observeLatency(now - latestSearchStart)
+		s.node.searches.observeLatency(now - latestSearchStart)
 	}
 }
 
