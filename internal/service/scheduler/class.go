@@ -42,6 +42,8 @@ const (
 	minBacklogRatio = 2
 	// A queue that holds maxBacklogRatio times that limit becomes bulk work at once, because most of it would be late.
 	maxBacklogRatio = 8
+	// searchGracePeriod lets a node with half of its capacity free drain the searches of a pause of as long.
+	searchGracePeriod = 300 * time.Millisecond
 	// maxWaitingRatio is the share of its limit that may wait for an overloaded pool.
 	maxWaitingRatio = 0.125
 	// These two are below the clients' attempt timeouts, so that a waiting request is not repeated.
@@ -65,6 +67,8 @@ type policy struct {
 	bulkClass Class
 	// maxWait is the wait after which a request is refused.
 	maxWait time.Duration
+	// gracePeriod is how long a queue may have late requests without a break before it counts as overloaded.
+	gracePeriod time.Duration
 	// maxLength, if positive, is the length of a queue from which new requests are refused.
 	maxLength int
 	// pacer limits the rate at which the class starts requests.
@@ -74,7 +78,7 @@ type policy struct {
 var policies = [classCount]policy{
 	ClassWrite:      {pool: poolLive, share: 1, bulkClass: classBulk, maxWait: maxOtherWait},
 	ClassRead:       {pool: poolLive, share: 1, bulkClass: classBulkRead, maxWait: maxOtherWait},
-	ClassSearch:     {pool: poolSearch, share: 1, bulkClass: classBulkSearch, maxWait: maxOtherWait, pacer: pacerSearch},
+	ClassSearch:     {pool: poolSearch, share: 1, bulkClass: classBulkSearch, maxWait: maxOtherWait, gracePeriod: searchGracePeriod, pacer: pacerSearch},
 	ClassHot:        {pool: poolLive, share: 0.25, callerShare: 2, bulkClass: classBulk, maxWait: maxOtherWait},
 	ClassDrop:       {pool: poolLive, share: 0.25, callerShare: 2, maxWait: maxDropWait, maxLength: maxDropLength},
 	ClassScan:       {pool: poolScan, share: 1, bulkClass: classBulkScan, maxWait: maxOtherWait},

@@ -32,6 +32,9 @@ const (
 	// searchRatePerProcessor for each of up to maxReservedProcessorCount. That is an eighth of their time.
 	searchRatePerProcessor, maxReservedProcessorCount = 12_500, 8
 	searchRateGrowthFactor                            = 1.05
+	// A pause lowers that rate too. So a node that has been idle for searchRecoveryDelay allows at least searchRateRecoveryFactor
+	// times what it served before the overload, which is a moving average of usualSearchRateIntervalCount intervals.
+	searchRecoveryDelay, searchRateRecoveryFactor, usualSearchRateIntervalCount = 100 * time.Millisecond, 1.5, 20
 
 	// The rates of bulk work are in cost units per second.
 	minBulkRate, maxBulkRate = 6000, 200_000
@@ -55,9 +58,11 @@ type controller struct {
 	// These are decaying sums of the live pool's charges, by whether their queue was overloaded.
 	overloadedCost, otherCost float64
 
-	minSearchLimit, minSearchRate float64
+	minSearchLimit, minSearchRate, usualSearchRate float64
 	// searchesOverloadedUntil is the latest overloadedUntil of a queue of searches.
 	searchesOverloadedUntil time.Duration
+	// loadedAt is the end of the last control interval in which the node was not idle.
+	loadedAt time.Duration
 
 	// pacedUntil is unpacedAfter past the last request that was not bulk work.
 	pacedUntil, refilledAt time.Duration
@@ -139,6 +144,14 @@ func (c *controller) adjustSearchLimits(elapsed, queueDelay time.Duration, decay
 		searchPacer.rate *= rateDecreaseFactor
 	case searchPacer.isLimiting():
 		searchPacer.rate *= searchRateGrowthFactor
+	}
+	switch {
+	case queueDelay >= idleDelay || live.waitingCount > 0:
+		c.loadedAt = c.adjustedAt
+	case c.adjustedAt >= c.searchesOverloadedUntil:
+		c.usualSearchRate += (searches.servedRate - c.usualSearchRate) / usualSearchRateIntervalCount
+	case c.adjustedAt-c.loadedAt >= searchRecoveryDelay:
+		searchPacer.rate = max(searchPacer.rate, searchRateRecoveryFactor*c.usualSearchRate)
 	}
 	searchPacer.rate = max(searchPacer.rate, c.minSearchRate, live.servedRate)
 	searchPacer.isEnabled = c.adjustedAt < c.searchesOverloadedUntil && (searchPacer.isEnabled || queueDelay > busyDelay || live.waitingCount > 0)

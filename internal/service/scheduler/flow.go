@@ -55,6 +55,8 @@ type queue struct {
 	isListed bool
 	// overloadedUntil follows the last request that waited too long or was refused.
 	overloadedUntil time.Duration
+	// timelyAt is when the queue was last seen without a late request.
+	timelyAt time.Duration
 }
 
 type waitingCall struct {

@@ -180,6 +180,9 @@ func (s *Scheduler) chargeCall(q *queue, call *rpc.Call) {
 }
 
 func (s *Scheduler) enqueueCall(q *queue, waiting waitingCall) {
+	if q.waiting.Len() == 0 {
+		q.timelyAt = waiting.arrivedAt
+	}
 	q.waiting.PushBack(waiting)
 	s.countWaiting(q, waiting.call, 1)
 	if !q.isListed {
@@ -270,7 +273,11 @@ func (s *Scheduler) removeLateCalls(q *queue, now time.Duration, result *Dispatc
 		return q.waiting.Len() > 0 && now-q.waiting.At(0).arrivedAt > duration
 	}
 	ratio := float64(q.waitingCost) * q.flow.corrections[q.class].getRatio() / s.pools[rules.pool].limit
-	if rules.bulkClass != ClassExempt && (ratio >= maxBacklogRatio || hasWaited(maxLiveWait)) {
+	if !hasWaited(maxLiveWait) {
+		q.timelyAt = now
+	}
+	isOverloaded := hasWaited(maxLiveWait) && (now-q.timelyAt >= rules.gracePeriod || now < q.overloadedUntil)
+	if rules.bulkClass != ClassExempt && (ratio >= maxBacklogRatio || isOverloaded) {
 		s.recordOverload(q, now)
 		for ratio >= maxBacklogRatio && q.waiting.Len() > 0 || ratio >= minBacklogRatio && hasWaited(maxLiveWait) {
 			s.enqueueCall(&q.flow.queues[rules.bulkClass], s.dequeueCall(q))

@@ -106,3 +106,42 @@ func TestOverloadedSearchesArePacedWhileWritesWaitForTheCPU(t *testing.T) {
 		}
 	})
 }
+
+// addSearches returns groups whose searches take half of the node's capacity.
+func (m *nodeModel) addSearches() []*modelGroup {
+	return m.addGameServers(grpccodec.KindRead, [][]byte{grpccodec.AppendMessage(nil, costlyReads["search"])}, m.capacity/2/gameServerCount)
+}
+
+func (m *nodeModel) runStalled(duration time.Duration, groups ...*modelGroup) {
+	m.isStalled = true
+	m.run(duration, groups...)
+	m.isStalled = false
+}
+
+func TestSearchesOfAShortPauseAreQueued(t *testing.T) {
+	runModel(t, 2*modelCapacity, func(t *testing.T, model *nodeModel) {
+		const pause = 200 * time.Millisecond
+		searches := model.addSearches()
+		for range 3 {
+			model.run(time.Second, searches...)
+			model.runStalled(pause, searches...)
+		}
+		model.run(time.Second, searches...)
+		if _, _, worstLatency := model.sumResults(searches...); model.server.GetShedCount() > 0 || worstLatency > pause+settlingTime {
+			t.Errorf("refused %d searches, and one took %v; expected none, and the pause of %v", model.server.GetShedCount(), worstLatency, pause)
+		}
+	})
+}
+
+func TestSearchesRegainTheirRateAfterALongPause(t *testing.T) {
+	runModel(t, 2*modelCapacity, func(t *testing.T, model *nodeModel) {
+		searches := model.addSearches()
+		model.run(time.Second, searches...)
+		model.runStalled(time.Second, searches...)
+		model.run(400*time.Millisecond, searches...)
+		model.run(time.Second, searches...)
+		if _, refusedCount, _ := model.sumResults(searches...); refusedCount > 0 {
+			t.Errorf("refused %d searches from 400 ms after the pause on, expected none", refusedCount)
+		}
+	})
+}
