@@ -171,7 +171,7 @@ type NodeStatus struct {
 	PeerReceivedBytes uint64 `protobuf:"varint,32,opt,name=peer_received_bytes,json=peerReceivedBytes,proto3" json:"peer_received_bytes,omitempty"`
 	// Bytes in the send queues to other nodes.
 	PeerQueuedBytes uint64 `protobuf:"varint,33,opt,name=peer_queued_bytes,json=peerQueuedBytes,proto3" json:"peer_queued_bytes,omitempty"`
-	// Requests that the node refused before decoding them, because it was over capacity.
+	// Requests that the node refused as overloaded, because it was over capacity or their client did not read its responses.
 	ShedRequestCount uint64 `protobuf:"varint,50,opt,name=shed_request_count,json=shedRequestCount,proto3" json:"shed_request_count,omitempty"`
 	// How long requests have recently waited for the event loop.
 	QueueDelayMs float64 `protobuf:"fixed64,51,opt,name=queue_delay_ms,json=queueDelayMs,proto3" json:"queue_delay_ms,omitempty"`

@@ -125,7 +125,7 @@ func (w metricWriter) writeNode(status *sunreachv1.NodeStatus) {
 	w.writeFlag("draining", "1 while the node shuts down.", status.Draining)
 	w.writeCounter("reads_total", "Reads received from clients, except refused ones.", status.ReadCount)
 	w.writeCounter("forwarded_total", "Requests forwarded to another node.", status.ForwardedCount)
-	w.writeCounter("node_shed_total", "Requests refused before decoding, because the node was over capacity.", status.ShedRequestCount)
+	w.writeCounter("node_shed_total", "Requests refused as overloaded, because the node was over capacity or their client did not read its responses.", status.ShedRequestCount)
 	w.writeGauge("queue_delay_seconds", "How long requests have recently waited for the event loop.", status.QueueDelayMs/1e3)
 	w.writeCounter("cycles_total", "Cycles of the event loop.", status.CycleCount)
 	w.writeGauge("open_requests", "Requests accepted and not yet answered.", float64(status.OpenCallCount))

@@ -13,6 +13,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/index/search"
+	"github.com/sulvane/sunreach/internal/service/scheduler"
 	"github.com/sulvane/sunreach/internal/service/synchronous"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
@@ -75,9 +76,23 @@ func (b *searchBatch) release() {
 	}
 }
 
-// AnswerSearches implements server.Market.
+// AnswerSearches implements server.Market. The scans among calls get a batch of their own, so that the others do not wait for them.
 func (s *Service) AnswerSearches(ctx context.Context, calls []*rpc.Call, receiver synchronous.BatchReceiver) {
-	s.answerSearches(ctx, calls, receiver, s.findServingCopy(), relayToBetterPeer, time.Now())
+	source, now := s.findServingCopy(), time.Now()
+	var scans []*rpc.Call
+	others := slices.DeleteFunc(calls, func(call *rpc.Call) bool {
+		isScan := scheduler.Class(call.Charge.Class) == scheduler.ClassScan
+		if isScan {
+			scans = append(scans, call)
+		}
+		return isScan
+	})
+	if len(scans) > 0 {
+		var group panics.WaitGroup
+		defer group.Wait()
+		group.Go(func() { s.answerSearches(ctx, scans, receiver, source, relayToBetterPeer, now) })
+	}
+	s.answerSearches(ctx, others, receiver, source, relayToBetterPeer, now)
 }
 
 // answerSearches passes each call to receiver before it returns. source may be nil.
@@ -135,6 +150,9 @@ func (b *searchBatch) runStage(ctx context.Context, calls []*rpc.Call, fillReady
 		timeout = maxRelayedSlotWait
 	}
 	if !b.searchSlots.takeSlot(ctx, timeout) {
+		if ctx.Err() == nil { // Nobody awaits a cancelled hedge.
+			b.shedCount.Add(uint64(len(calls)))
+		}
 		b.refuseSearches(calls, errSearchesOverloaded)
 		return
 	}
@@ -280,7 +298,9 @@ func (s *Service) readListings(ctx context.Context, request *sunreachv1.SearchLi
 	}
 	b := s.takeSearchBatch(nil, ignorePeers)
 	if !s.searchSlots.takeSlot(ctx, maxSlotWait) {
-		b.release()
+		if b.release(); ctx.Err() == nil {
+			s.shedCount.Add(1)
+		}
 		return buildFailure(errSearchesOverloaded)
 	}
 	defer s.searchSlots.releaseSlot(time.Now())

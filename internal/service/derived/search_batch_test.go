@@ -11,6 +11,8 @@ import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
+	"github.com/sulvane/sunreach/internal/service/scheduler"
+	"github.com/sulvane/sunreach/internal/service/synchronous"
 )
 
 type searchOutcome struct {
@@ -89,6 +91,37 @@ func TestEachSearchOfABatchWaitsOnlyForItsOwnToken(t *testing.T) {
 			if page != nil && (page.GetWatermarks()[test.region] < required[test.region] || page.GetConsistencyToken() != outcome.response.GetConsistencyToken()) {
 				t.Fatalf("search %d has response={%v}, expected a watermark of at least %d", index, outcome.response, required[test.region])
 			}
+		}
+	})
+}
+
+// blockingReceiver keeps the goroutine that completes a scan until a search that is none has completed.
+type blockingReceiver struct {
+	synchronous.BatchReceiver
+	t         *testing.T
+	completed chan struct{}
+}
+
+func (r blockingReceiver) CompleteBatch(calls []*rpc.Call, _ time.Duration) {
+	if len(calls) != 1 {
+		r.t.Errorf("%d searches have completed together, expected the scan and the other search alone", len(calls))
+	} else if scheduler.Class(calls[0].Charge.Class) == scheduler.ClassScan {
+		<-r.completed
+	} else {
+		close(r.completed)
+	}
+}
+
+func TestSearchDoesNotWaitForAScanOfItsMessage(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		// The first node relays to the second.
+		for _, node := range startLaggingNodes(t, regionLags{unreachableLag}, regionLags{}) {
+			var calls []*rpc.Call
+			for _, class := range []scheduler.Class{scheduler.ClassScan, scheduler.ClassSearch} {
+				query := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_SearchListings{SearchListings: &sunreachv1.SearchListingsRequest{}}}
+				calls = append(calls, &rpc.Call{Query: query, Charge: rpc.Charge{Class: uint8(class)}})
+			}
+			node.AnswerSearches(t.Context(), calls, blockingReceiver{t: t, completed: make(chan struct{})})
 		}
 	})
 }

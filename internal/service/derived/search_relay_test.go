@@ -66,6 +66,13 @@ func TestOverloadOfIndexNodesEndsWithItsCause(t *testing.T) {
 		requireOutcomes(t, answerSearches(t, partition, wideSearches...), "overloaded", maxRelayedSlotWait)
 		requireOutcomes(t, answerSearches(t, indexNodes[0], wideSearches...), "overloaded", maxSlotWait)
 		release()
+		status := &sunreachv1.NodeStatus{}
+		for _, node := range indexNodes {
+			node.AddStatus(status)
+		}
+		if count := int(status.GetShedRequestCount()); count < 2*len(wideSearches) {
+			t.Errorf("shed_request_count=%d, expected at least the %d refused searches", count, 2*len(wideSearches))
+		}
 		requireOutcomes(t, answerSearches(t, partition, wideSearches...), "", 0)
 		if count := sumQueryCounts(indexNodes); count != len(wideSearches) {
 			t.Errorf("the index nodes executed %d searches, expected only the %d after the overload", count, len(wideSearches))

@@ -73,6 +73,8 @@ type Service struct {
 	// dropRelay is nil before Start.
 	dropRelay  atomic.Pointer[dropRelay]
 	queryCount atomic.Uint64
+	// shedCount counts the searches and watches that are refused as overloaded.
+	shedCount atomic.Uint64
 	// lastCatalog is the last result of getCatalog.
 	lastCatalog atomic.Pointer[catalog.Catalog]
 	// preparedCatalog is the last catalog whose name index is known to be built.

@@ -8,6 +8,7 @@ import (
 // AddStatus adds the Service's queries and, on a node with an index or a partition, the state of that to status.
 func (s *Service) AddStatus(status *sunreachv1.NodeStatus) {
 	status.ReadCount += s.queryCount.Load()
+	status.ShedRequestCount += s.shedCount.Load()
 	source := &s.indexCopy
 	if copies := *s.partitionCopies.Load(); len(copies) > 0 {
 		source = copies[0]

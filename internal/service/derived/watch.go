@@ -38,6 +38,7 @@ func (s *Service) StartWatch(request *sunreachv1.ReadRequest, isCancelled func()
 		deadline: now.Add(watch.Wait), isCancelled: isCancelled, answer: answer,
 	}
 	if !s.watches.addViewer(watchTarget{watch.ID, isDrop}, added, now) {
+		s.shedCount.Add(1)
 		answer(protocol.BuildReadError(command.CodeOverloaded, "the node has reached its limit of %d watches", maxViewerCount))
 	}
 }

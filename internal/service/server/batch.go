@@ -143,11 +143,11 @@ func (s *batchStream) Complete(calls []*rpc.Call) {
 			continue
 		}
 		if s.unsentReadCount++; s.unsentReadSizeBytes > maxUnsentReadSizeBytes {
-			replaceResponse(call, slowClientResponse)
+			s.server.replaceResponse(call, slowClientResponse)
 		} else if isCongested && s.unsentReadSizeBytes > maxCongestedReadSizeBytes {
-			replaceResponse(call, congestedStreamResponse)
+			s.server.replaceResponse(call, congestedStreamResponse)
 		} else if s.reservation.IsAtLimit() {
-			replaceResponse(call, exhaustedAccountResponse)
+			s.server.replaceResponse(call, exhaustedAccountResponse)
 		} else if s.unsentReadCount > unmeasuredReadCount || s.reservation != nil {
 			if call.Response == nil || call.Response != s.measuredResponse {
 				s.measuredResponse, s.measuredSizeBytes = call.Response, call.GetResponseSize()
@@ -173,8 +173,9 @@ func isWatch(call *rpc.Call) bool {
 	return call.Query.GetWatchListing() != nil || call.Query.GetWatchDrop() != nil
 }
 
-// replaceResponse also frees the call's buffer, which no bound would count.
-func replaceResponse(call *rpc.Call, refusal *sunreachv1.ReadResponse) {
+// replaceResponse counts the refusal. It also frees the call's buffer, which no bound would count.
+func (s *Server) replaceResponse(call *rpc.Call, refusal *sunreachv1.ReadResponse) {
+	s.shedCount.Add(1)
 	call.Response, call.EncodedResponse = refusal, []byte{}
 }
 

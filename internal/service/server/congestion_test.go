@@ -178,3 +178,21 @@ func TestBurstOfLargeReadsOnAnIdleStreamIsServed(t *testing.T) {
 		}
 	})
 }
+
+func TestReadsThatACongestedStreamRefusesAreCounted(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		backend := &inventoryBackend{}
+		s, stream := newLimitedStream(t, backend, backend)
+		go func() { stream.serveDone <- s.serveBatchStream(stream) }()
+		stream.sendReads(3*normalReadCount, 3*time.Second)
+		var refusedCount uint64
+		for _, read := range stream.finishReads(t) {
+			if read.errorCode != "" {
+				refusedCount++
+			}
+		}
+		if refusedCount == 0 || s.GetShedCount() != refusedCount {
+			t.Errorf("shed_count=%d after %d refusals, expected the same positive number", s.GetShedCount(), refusedCount)
+		}
+	})
+}

@@ -92,7 +92,9 @@ func (s *Server) reserveRead(ctx context.Context, handler *ReadHandler, call *rp
 	// Every role has this limit, so only a refusal has no reservation.
 	reservation, err := s.accounts.Find(ctx).Reserve(ctx, limits.Cost{Resource: cmp.Or(handler.Resource, limits.Queries), Amount: 1})
 	if refusal, isRefused := errors.AsType[*protocol.Error](err); isRefused {
-		failCall(call, refusal)
+		if failCall(call, refusal); refusal.Code == command.CodeOverloaded {
+			s.shedCount.Add(1)
+		}
 	}
 	return reservation
 }

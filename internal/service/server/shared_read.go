@@ -47,7 +47,7 @@ func (s *Server) registerHotReads(query any) {
 }
 
 func (s *Server) newSharedReader(interval time.Duration, read readFunc) *sharedReader {
-	return &sharedReader{interval: interval, goroutines: &s.goroutines, topics: map[sharedKey]*sharedTopic{}, read: func(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
+	return &sharedReader{interval: interval, goroutines: &s.goroutines, shedCount: &s.shedCount, topics: map[sharedKey]*sharedTopic{}, read: func(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
 		response, _ := s.readWithCurrentLayout(s.serving, read, request) // Only a drain causes an error, and a nil response reports that.
 		return response
 	}}

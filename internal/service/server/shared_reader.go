@@ -4,6 +4,7 @@ import (
 	"context"
 	"hash/maphash"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -41,6 +42,7 @@ type sharedReader struct {
 	interval   time.Duration
 	read       func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse
 	goroutines *goroutinePool
+	shedCount  *atomic.Uint64
 	// keysByRequest is false if getSharedKey has all parameters of the queries.
 	keysByRequest bool
 
@@ -91,6 +93,7 @@ func (r *sharedReader) startRead(request *sunreachv1.ReadRequest, _ func() bool,
 	r.mutex.Lock()
 	if r.callCount >= maxSharedCallCount {
 		r.mutex.Unlock()
+		r.shedCount.Add(1)
 		answer(tooManySharedCallsResponse)
 		return
 	}
