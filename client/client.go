@@ -43,11 +43,12 @@ type Client struct {
 	// progressedAt is when a call that had been refused or in a backlog last got a result.
 	progressedAt atomic.Int64
 	// slowReadAt is when another read that has taken minSlowReadDuration last got a result.
-	slowReadAt     atomic.Int64
-	classes        [classCount]classState
-	streamQueue    streamQueue
-	defaultSession *Session
-	assetNameCache assetNameCache
+	slowReadAt        atomic.Int64
+	classes           [classCount]classState
+	searchHedgeBudget retryBudget
+	streamQueue       streamQueue
+	defaultSession    *Session
+	assetNameCache    assetNameCache
 }
 
 // Connect fetches the routes from one of options.Addresses, and returns once a

@@ -21,6 +21,9 @@ type hedge struct {
 	attemptID uint64
 	// response is the encoded final response to a superseded attempt, or nil.
 	response []byte
+	// searchStream, if set, has the first attempt of a search, from searchStart. Its late response shows how slow the node is.
+	searchStream *stream
+	searchStart  time.Duration
 }
 
 // supersede keeps the slot's attempt outstanding while its call is retried.

@@ -126,7 +126,7 @@ func (s *stream) enqueue(call *Call, now time.Duration) (id uint64, isEnqueued b
 	if call.AttemptCount++; call.AttemptCount == 1 {
 		call.FirstNode = s.node.id
 	}
-	id = s.attempts.add(call, min(now+call.attemptTimeout, call.deadline))
+	id = s.attempts.add(call, call.getFirstCheckTime())
 	needsSignal := len(unsent.data) == 0
 	if needsSignal {
 		unsent.earliestDeadline, unsent.cancelCount = call.deadline, s.client.cancelCount.Load()
@@ -282,6 +282,7 @@ func (s *stream) runReceiver() error {
 // dispatchResponses passes each element of batch to its recipient, if it has one.
 func (s *stream) dispatchResponses(batch *grpccodec.Batch, recipients []recipient) {
 	var retryTokenCounts [classCount]float64
+	searchCount := 0
 	now, latestStart, latestSearchStart := s.client.getTime(), time.Duration(0), time.Duration(0)
 	for kind, elements := range batch.Elements {
 		for index, element := range elements {
@@ -304,7 +305,7 @@ func (s *stream) dispatchResponses(batch *grpccodec.Batch, recipients []recipien
 					s.node.searches.countLocalAnswer()
 				}
 				if isSearch {
-					latestSearchStart = max(latestSearchStart, call.attemptStart)
+					latestSearchStart, searchCount = max(latestSearchStart, call.attemptStart), searchCount+1
 				}
 				retryTokenCounts[call.class] += call.getRetryTokens(detail.GetCode())
 				if detail.GetCode() != codeOverloaded {
@@ -312,6 +313,9 @@ func (s *stream) dispatchResponses(batch *grpccodec.Batch, recipients []recipien
 				}
 				s.client.finishAttempt(call, s, now)
 			} else if hedge := recipients[index].hedge; hedge != nil {
+				if hedge.searchStream == s {
+					latestSearchStart = max(latestSearchStart, hedge.searchStart)
+				}
 				hedge.receiveResponse(grpccodec.Kind(kind), element, now)
 			}
 		}
@@ -327,6 +331,7 @@ func (s *stream) dispatchResponses(batch *grpccodec.Batch, recipients []recipien
 	}
 	if latestSearchStart > 0 {
 		s.node.searches.observeLatency(now - latestSearchStart)
+		s.client.searchHedgeBudget.add(hedgeTokensPerSearch * float64(searchCount))
 	}
 }
 

@@ -84,7 +84,7 @@ func (s *stream) checkProgress() {
 		s.failAttempts(math.MaxInt64, supersedeAttempt, fmt.Sprintf("no message from %s for %v", s.node.address, silence))
 	default:
 		now := s.client.getTime()
-		s.failAttempts(now, func(slot *attemptSlot) bool { return s.client.renewAttempt(slot, now) }, "no response before the timeout")
+		s.failAttempts(now, s.newAttemptRenewer(now), "no response before the timeout")
 	}
 }
 
