@@ -7,6 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 )
 
@@ -151,12 +154,17 @@ func (n *node) isFirstConnectionPending(class lane) bool {
 }
 
 func (n *node) maintainStream(ctx context.Context, class lane) {
-	state := &n.links[class]
+	state, wasRejected := &n.links[class], false
 	for delay := minReconnectDelay; !n.isRemoved.Load() && n.getNeededDuration(class) > 0; {
 		openedAt := n.client.getTime()
 		current, err := openStream(ctx, n, class)
-		if err != nil {
-			state.failure.Store(&err)
+		// A rejection ends the waiting calls. But a token from GetToken may have been revoked during the handshake, so the next one decides.
+		isRejected := status.Code(err) == codes.Unauthenticated
+		isFirstRejection := isRejected && !wasRejected && n.client.options.GetToken != nil
+		if wasRejected = isRejected; err != nil {
+			if !isFirstRejection {
+				state.failure.Store(&err)
+			}
 			// The node may have been replaced.
 			n.client.requestRefresh()
 		} else {
