@@ -196,3 +196,50 @@ In the last run the median second's worst region had a p99 of 115 ms. Even the f
 
 **Questions.** With `busy-market`'s traffic on 18 machines and enough generators for a valid run, where does a request wait? What do the rounds and the processor limit each cost there?
 What do a lost index node, a slow one and a heal cost? One machine holds neither that load nor real links.
+
+### Before the tail work: e6c38061
+
+18 nodes and 14 generators, each of which used under one core. The first run was invalid, with a send lag of 10.1 ms, so we replaced one generator's machine. The three runs below are valid. Their history was not checked.
+
+| `busy-market` | Measured | Limit | How the limit is counted |
+| --- | --- | --- | --- |
+| The nodes' cores | 24.6 | About 6 | As above, with the additional searches |
+| Typical local write, at the client | 24 ms | 12 | Two round trips of 6 ms, which is what a commit took on healthy machines |
+| Slowest 1% of local writes | 85 ms | About 50 | One of those round trips at the echo's p99, which was 44 ms in the worst of a typical five seconds |
+| Worst second's bystander p99 | 190 ms; 256 before the drop | About 115 | The echo's worst second had 107 |
+
+| Phase | p99 in ms of half; 90%; the last machine | Computing | Kernel, mostly sending | Withheld by the host | Waiting for the disk | Idle | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Trading | 32; 80; 195 | 18% | 12% | 11% | 0.6% | 59% | Its host starved it for a second, and it gave up its shards only afterwards |
+| Viewers arrive | 25; 41; 92 | 18% | 11% | 9% | 0.5% | 62% | It led its whole cell, answered searches, and lost 18% |
+| The drop's peak | 23; 59; 173 | 19% | 11% | 8% | 0.5% | 62% | It took shards back while it lost 19% |
+| After it | 32; 48; 85 | 18% | 12% | 9% | 0.6% | 60% | Its host withheld 22% |
+
+Four or five more machines led nothing, because their hosts withheld 15% to 63%. Inside a node a write took 11.2 ms: 1.4 for the event loop, 2.9 for its round if it missed one, 6.3 for its commit and 0.9 for its response.
+
+**The waits that we chose.** One run of 120 s without the drop, in which eight settings alternated every 5 s, three times. The p99s are of writes, in the median second. Five of europe's six hosts were starved.
+
+| Rounds | Processor limit | americas-east; americas-west; oceania | europe | The nodes' cores | Kernel time |
+| --- | --- | --- | --- | --- | --- |
+| 12.5 ms, aligned | On | 61; 50; 79 | 103 | 28.6 | 15% |
+| 12.5 ms, aligned | Off | 64; 45; 61 | 120 | 29.6 | 16% |
+| 5 ms, aligned | Off | 55; 35; 55 | 114 | 31.3 | 18% |
+| 5 ms | Off | 52; 41; 45 | 108 | 28.3 | 15% |
+| 2.5 ms | Off | 55; 34; 49 | 110 | 32.7 | 18% |
+| 1.25 ms | Off | 44; 39; 29 | 108 | 33.6 | 19% |
+| None | Off | 65; 48; 34 | 111 | 34.7 | 19% |
+| None, with eight entries in flight | Off | 73; 40; 37 | 109 | 35.0 | 19% |
+
+Short rounds gain 10 to 25 ms where a machine has CPU to spare, and nothing on a starved one. The limit's own effect is within the hosts' noise.
+
+**Faults.** One run of 140 s, in which the echo's worst second had 368 ms.
+
+| Event | Worst p99 | Cause |
+| --- | --- | --- |
+| A node of europe is killed at the drop's peak | Writes 672 ms, then 180 to 270 for 10 s | A starved follower won half of the dead node's shards |
+| A collection on a busy index node | Searches 1.2 to 3.4 s, in seven seconds | The node refused them, and they were retried late. One of those nodes lost no CPU to its host |
+| An index node is paused for 300 ms of every second | Writes 190 ms, searches 315 | |
+| Oceania is isolated for 90 s | Its searches 414 to 434 ms, from 10 to 23 s after the heal | They waited for their tokens |
+| Any region's leaders are slow | Searches in all other regions 100 to 290 ms | The same |
+
+**Conclusion.** The machines mostly wait, but the tail has three other causes than the rounds: a leader on a starved host, searches that wait for a token, and searches that stay with one copy of the index while it is slow.
