@@ -18,7 +18,7 @@ const quantum = 16
 
 // Limits bounds a Queue or a Scheduler.
 type Limits struct {
-	// MaxDelay is the longest that a request waits before it is shed.
+	// MaxDelay is the longest that a request waits before it is shed, apart from one stall of the whole queue.
 	MaxDelay time.Duration
 	// MaxKeyLength bounds the waiting requests of one key.
 	MaxKeyLength int
@@ -61,6 +61,11 @@ type Queue[T any] struct {
 	newKeys, oldKeys deque.Deque[*keyQueue[T]]
 	freeKeyQueues    []*keyQueue[T]
 	sortedLength     int
+
+	// servedAt is the time of the latest Dequeue or Serve, or of a later Enqueue into the empty queue. resumedAt is the end of the latest stall.
+	servedAt, resumedAt time.Duration
+	// isStallUnserved is set from resumedAt until the queue is empty.
+	isStallUnserved bool
 }
 
 // NewQueue returns an empty Queue that passes each request it drops to shed.
@@ -73,6 +78,9 @@ func (q *Queue[T]) Len() int { return len(q.arrivals) + q.sortedLength }
 
 // Enqueue adds a request with a positive cost, or sheds it if a limit is reached.
 func (q *Queue[T]) Enqueue(value T, key uint64, cost int, now time.Duration) {
+	if q.Len() == 0 {
+		q.servedAt, q.isStallUnserved = now, false
+	}
 	q.arrivals = append(q.arrivals, request[T]{value, key, cost, now})
 	q.arrivalCost += cost
 	if len(q.arrivals) >= q.limits.MaxKeyLength {
@@ -83,7 +91,7 @@ func (q *Queue[T]) Enqueue(value T, key uint64, cost int, now time.Duration) {
 // Dequeue passes requests to admit until their total cost reaches budget. It
 // sheds the requests that it finds older than Limits.MaxDelay.
 func (q *Queue[T]) Dequeue(budget int, now time.Duration, admit func(T)) {
-	if q.sortedLength == 0 && q.arrivalCost <= budget {
+	if q.observeService(now); q.sortedLength == 0 && q.arrivalCost <= budget {
 		q.drainArrivals(func(arrival request[T]) { admit(arrival.value) })
 		return
 	}
@@ -96,7 +104,7 @@ func (q *Queue[T]) Dequeue(budget int, now time.Duration, admit func(T)) {
 // Serve is Dequeue for requests whose cost is known only once they have run.
 // It charges what execute returns, instead of the cost passed to Enqueue.
 func (q *Queue[T]) Serve(budget int, now time.Duration, execute func(T) (cost int)) {
-	if q.sortedLength == 0 {
+	if q.observeService(now); q.sortedLength == 0 {
 		q.drainArrivals(func(arrival request[T]) {
 			if budget > 0 {
 				budget -= execute(arrival.value)
@@ -107,6 +115,15 @@ func (q *Queue[T]) Serve(budget int, now time.Duration, execute func(T) (cost in
 		return
 	}
 	q.serveKeys(budget, now, func(next request[T]) int { return execute(next.value) })
+}
+
+// observeService restarts the requests' waits after a stall, in which none was served for Limits.MaxDelay. Those waits are no
+// sign of an overload, and the retries would take longer than the backlog. A queue that stalls again before it is empty is overloaded.
+func (q *Queue[T]) observeService(now time.Duration) {
+	if now-q.servedAt > q.limits.MaxDelay && !q.isStallUnserved {
+		q.resumedAt, q.isStallUnserved = now, true
+	}
+	q.servedAt = now
 }
 
 func (q *Queue[T]) serveKeys(budget int, now time.Duration, admit func(request[T]) (cost int)) {
@@ -147,7 +164,7 @@ func (q *Queue[T]) serveKey(queue *keyQueue[T], now time.Duration, admit func(re
 	for queue.requests.Len() > 0 && queue.deficit > 0 {
 		next := queue.requests.PopFront()
 		q.sortedLength--
-		if now-next.enqueuedAt > q.limits.MaxDelay {
+		if now-max(next.enqueuedAt, q.resumedAt) > q.limits.MaxDelay {
 			q.shed(next.value)
 			continue
 		}
