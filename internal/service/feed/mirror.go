@@ -39,8 +39,6 @@ type shardFeed struct {
 	isDiscarded atomic.Bool
 	// publishedAt is the timestamp of the last entry from the local replica.
 	publishedAt atomic.Int64
-	// countedIndex belongs to regionFeed.updateSchedule.
-	countedIndex uint64
 }
 
 // unlockLog releases mutex after a change to the log.

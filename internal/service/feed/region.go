@@ -60,7 +60,8 @@ type regionFeed struct {
 	batch []shardRecords
 	// hasBacklog is set by a step that leaves changes for the next.
 	hasBacklog bool
-	// entriesCountedAt is the region's timestamp as of its shards' countedIndex.
+	// entryCount is the sum of the shards' applied indexes, as of the region's timestamp entriesCountedAt.
+	entryCount       uint64
 	entriesCountedAt hlc.Timestamp
 	// flushed is closed and replaced when subscribers should read the logs.
 	flushed atomic.Pointer[chan struct{}]

@@ -11,7 +11,7 @@ const (
 	// busyRegionTolerance is how far a healthy feed can be behind its schedule: a shard that
 	// has become idle commits its next entry after up to 110 ms, which then waits for a flush.
 	busyRegionTolerance = 160 * time.Millisecond
-	// quietRegionTolerance replaces it while a shard is nearly idle, and so takes most of that for every timestamp.
+	// quietRegionTolerance replaces it in a region whose shards are nearly idle, and so take most of that for every timestamp.
 	quietRegionTolerance = stallThreshold
 	// lateFeedDivisor gives the part of the tolerance that a reader waits for a feed that is
 	// late already. That covers the step that the View is applying, and the lead of another node.
@@ -19,8 +19,10 @@ const (
 	// MaxAwaitedLag exceeds the lag of a healthy feed from the farthest region.
 	MaxAwaitedLag = 500 * time.Millisecond
 
-	// A region is busy if each of its shards has had minBusyEntryCount entries per entryCountInterval. An idle shard has 20.
+	// A region is busy once its shards have had a mean of minBusyEntryCount entries per entryCountInterval. An idle shard has 20.
 	minBusyEntryCount, entryCountInterval = 50, 2 * time.Second
+	// It stays so for busyIntervalCount of those, because a shard that is slow or not loaded has few entries too.
+	busyIntervalCount = 15
 	// scheduleDriftDivisor lets a schedule follow a slower clock or a longer route by 1 ms per second.
 	scheduleDriftDivisor = 1000
 )
@@ -30,7 +32,8 @@ type schedule struct {
 	// timestamp would have reached the View at arrivesAt.
 	timestamp hlc.Timestamp
 	arrivesAt time.Time
-	isBusy    bool
+	// remainingBusyCount is zero in a quiet region.
+	remainingBusyCount int
 }
 
 func (s *schedule) getArrivalTime(timestamp hlc.Timestamp) time.Time {
@@ -53,16 +56,17 @@ func (r *regionFeed) updateSchedule(status *RegionStatus) {
 	if elapsed < entryCountInterval {
 		return
 	}
-	r.entriesCountedAt, status.schedule.isBusy = status.regionTimestamp, true
+	var entryCount uint64
 	for _, feed := range r.shards {
 		feed.mutex.Lock()
-		appliedIndex := feed.log.applied.Index
+		entryCount += feed.log.applied.Index
 		feed.mutex.Unlock()
-		if appliedIndex < feed.countedIndex+uint64(elapsed/(entryCountInterval/minBusyEntryCount)) {
-			status.schedule.isBusy = false
-		}
-		feed.countedIndex = appliedIndex
 	}
+	status.schedule.remainingBusyCount = max(0, status.schedule.remainingBusyCount-1)
+	if entryCount >= r.entryCount+uint64(len(r.shards))*uint64(elapsed/(entryCountInterval/minBusyEntryCount)) {
+		status.schedule.remainingBusyCount = busyIntervalCount
+	}
+	r.entryCount, r.entriesCountedAt = entryCount, status.regionTimestamp
 }
 
 // GetWaitDeadline returns until when a reader that has waited since startedAt should wait for timestamp. It is zero if the region
@@ -72,7 +76,7 @@ func (s *RegionStatus) GetWaitDeadline(timestamp hlc.Timestamp, startedAt time.T
 		return time.Time{}
 	}
 	tolerance := quietRegionTolerance
-	if s.schedule.isBusy {
+	if s.schedule.remainingBusyCount > 0 {
 		tolerance = busyRegionTolerance
 	}
 	wait := tolerance / lateFeedDivisor
