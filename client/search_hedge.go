@@ -1,6 +1,10 @@
 package client
 
-import "time"
+import (
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+)
 
 // A node that is short of CPU answers late, but too often to get a verdict. So a search that another
 // copy of the index would have answered by now is sent there too. journal/search-routing.md has the measurements.
@@ -9,6 +13,8 @@ const (
 	minSearchHedgeDelay = 2 * latencyTolerance
 	// hedgeTokensPerSearch bounds the load that hedges add.
 	hedgeTokensPerSearch = 0.2
+	// searchRefusalDuration is how long after a refusal a node gets no hedges, and none of the searches that others refuse.
+	searchRefusalDuration = 250 * time.Millisecond
 )
 
 // mayHedge reports whether the latest attempt of call is one that a hedge may follow.
@@ -32,10 +38,11 @@ func (call *Call) getFirstCheckTime() time.Duration {
 // getSearchHedgeDelay returns the age from which the node's searches are hedged. It fails if no other index node can take them.
 func (n *node) getSearchHedgeDelay() (delay time.Duration, exists bool) {
 	for _, other := range n.client.routes.Load().searchNodes {
-		if other == n || other.getStream(laneDerivedRead) == nil || other.isBefore(&other.searches.unusableUntil) || other.searches.nextProbeAt.Load() != 0 {
+		meter := &other.searches
+		if other == n || other.getStream(laneDerivedRead) == nil || other.isBefore(&meter.unusableUntil) || other.isBefore(&meter.overloadedUntil) || meter.nextProbeAt.Load() != 0 {
 			continue
 		}
-		if candidate := time.Duration(slowLatencyFactor*float64(other.searches.latency.Load())) + minSearchHedgeDelay; !exists || candidate < delay {
+		if candidate := time.Duration(slowLatencyFactor*float64(meter.latency.Load())) + minSearchHedgeDelay; !exists || candidate < delay {
 			delay, exists = candidate, true
 		}
 	}
@@ -59,4 +66,19 @@ func (s *stream) newAttemptRenewer(now time.Duration) func(*attemptSlot) bool {
 		}
 		return true
 	}
+}
+
+// redirectRefusedSearch reports whether it has sent a search that the stream's node has refused as overloaded to another copy.
+// That repeats no work, so it needs neither a delay nor a budget.
+func (s *stream) redirectRefusedSearch(call *Call, now time.Duration) bool {
+	s.node.searches.overloadedUntil.Store(int64(now + searchRefusalDuration))
+	if _, hasAlternative := s.node.getSearchHedgeDelay(); !hasAlternative || !call.mayHedge() {
+		return false
+	}
+	if onAttempt := s.client.options.OnAttempt; onAttempt != nil {
+		onAttempt(call, Attempt{call.AttemptCount, s.node.id, sunreachv1.Outcome_OUTCOME_REFUSED, codeOverloaded, now - call.attemptStart})
+	}
+	call.avoidedNode = s.node
+	s.client.scheduleAttempt(call, now, 0)
+	return true
 }

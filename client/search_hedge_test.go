@@ -102,3 +102,32 @@ func TestHedgesOfSearchesHaveABudget(t *testing.T) {
 		}
 	})
 }
+
+func TestRefusedSearchGoesToTheOtherCopyAtOnce(t *testing.T) {
+	const retryAfter = 50 * time.Millisecond
+	// After the second refusal both copies are overloaded.
+	for refusalCount, isDelayed := range map[int32]bool{1: false, 2: true} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			var attemptCount atomic.Int32
+			var nodes []uint32
+			connected := connectToMock(t, &mockNode{
+				aliases: []*sunreachv1.NodeRoute{{NodeId: 2, GrpcAddress: "localhost:2"}},
+				answerRead: func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
+					if attemptCount.Add(1) <= refusalCount {
+						return &sunreachv1.ReadResponse{Error: &sunreachv1.Error{Code: "overloaded", RetryAfterMs: uint32(retryAfter.Milliseconds())}}
+					}
+					return &sunreachv1.ReadResponse{}
+				},
+				configure: func(options *client.Options) {
+					options.OnAttempt = func(_ *client.Call, attempt client.Attempt) { nodes = append(nodes, attempt.Node) }
+				},
+			})
+			time.Sleep(time.Second)
+			call, startedAt := newSearchCall(), time.Now()
+			<-startCall(connected, call)
+			if duration := time.Since(startedAt); call.ReadResponse.GetError() != nil || len(nodes) != int(refusalCount)+1 || nodes[0] == nodes[1] || (duration >= retryAfter) != isDelayed {
+				t.Errorf("refusal_count=%d: response={%v} from nodes %v after %v, expected a page with is_delayed=%t", refusalCount, call.ReadResponse, nodes, duration, isDelayed)
+			}
+		})
+	}
+}

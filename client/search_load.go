@@ -28,6 +28,8 @@ type searchMeter struct {
 	// unusableUntil follows a verdict, or a query that the node's index has not answered. Unlike the other
 	// causes of a suspicion, these make even a relay the better choice. Times are on the client's clock.
 	unusableUntil atomic.Int64
+	// overloadedUntil follows a search that the node has refused.
+	overloadedUntil atomic.Int64
 	// nextProbeAt is positive while the node gets one search at a time, until it has relayCost of credit.
 	// Otherwise a node that is loading or catching up would get its whole share for a round trip after each suspicion.
 	nextProbeAt atomic.Int64

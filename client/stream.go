@@ -298,6 +298,9 @@ func (s *stream) dispatchResponses(batch *grpccodec.Batch, recipients []recipien
 				if detail.GetCode() == codeUnavailable || detail.GetCode() == codeUnknown {
 					s.client.routes.Load().suspectNode(s.node, call, now)
 				}
+				if call.class == classSearch && detail.GetCode() == codeOverloaded && s.redirectRefusedSearch(call, now) {
+					continue
+				}
 				isSearch := call.Read.GetSearchListings() != nil && detail == nil
 				if call.ReadResponse.GetRelayed() {
 					s.observeRelay(call, now)
