@@ -166,7 +166,7 @@ func (s *Service) findBetterPeer(view *indexView, required *requirement, minLead
 	betterCount, silentCount := 0, 0
 	for _, peer := range current.peers {
 		report, isSilent := peer.getReport(now)
-		if isKnown = isKnown || report != nil; isSilent || current.isPeerStalled(peer) {
+		if isKnown = isKnown || report != nil; isSilent || current.isPeerStalled(peer) || peer.isOverloaded(now) && view.listMissingRegions(required) == 0 {
 			silentCount++
 		} else if report != nil && s.isPeerBetter(required, &view.watermarks, &report.watermarks, minLead, now) {
 			if betterCount++; rand.IntN(betterCount) == 0 {

@@ -49,6 +49,8 @@ func getMethodPath(method string) string { return "/" + relayServiceName + "/" +
 const (
 	// relayHedgeDelay is how long a query waits for one peer before it may be sent to the next too.
 	relayHedgeDelay = 50 * time.Millisecond
+	// peerOverloadDuration is how long after a refusal a peer gets only the searches whose tokens the local index lacks.
+	peerOverloadDuration = time.Second
 	// relayWorkerCount is the number of goroutines that keep their grown stacks between relayed calls.
 	relayWorkerCount = 16
 	// relayTimeout covers the hedges and the longest wait for a consistency token.
@@ -136,8 +138,13 @@ type relayPeer struct {
 	node       topology.NodeID
 	connection *grpc.ClientConn
 	monitor    peerMonitor
-	// answeredAt is the time of the peer's last response, or nil.
-	answeredAt atomic.Pointer[time.Time]
+	// answeredAt is the time of the peer's last response, and refusedAt that of its last refusal of a lagging index's search. Each may be nil.
+	answeredAt, refusedAt atomic.Pointer[time.Time]
+}
+
+func (p *relayPeer) isOverloaded(now time.Time) bool {
+	refusedAt := p.refusedAt.Load()
+	return refusedAt != nil && now.Sub(*refusedAt) < peerOverloadDuration
 }
 
 func (p *relayPeer) recordAnswer() { p.answeredAt.Store(new(time.Now())) }

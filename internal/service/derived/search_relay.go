@@ -1,6 +1,7 @@
 package derived
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"iter"
@@ -19,6 +20,9 @@ import (
 
 // relayedSuffix sets the field in an encoded response, because concatenated messages merge.
 var relayedSuffix, _ = (&sunreachv1.ReadResponse{Relayed: true}).MarshalVT()
+
+// encodedOverloadRefusal is the response of a peer that has no free processor for a search.
+var encodedOverloadRefusal = grpccodec.AppendMessage(nil, buildFailure(errSearchesOverloaded))
 
 // startRelays sends the relayed searches, a stage in each message.
 func (b *searchBatch) startRelays(ctx context.Context) {
@@ -60,6 +64,7 @@ func (b *searchBatch) relayToPeer(ctx context.Context, current *role, peer *rela
 		b.answerSearches(ctx, declined, b.receiver, b.findServingCopy(), ignorePeers, b.startedAt)
 	}
 	message := b.newSearchMessage(current, calls, ignorePeers, func(_ *relayPeer, declined []*rpc.Call) { b.relays.Go(func() { answerLocally(declined) }) })
+	message.hasLocalIndex = true
 	limited, cancel := current.limitPeerCall(ctx, peer, maxTokenWait+relayHedgeDelay)
 	defer cancel()
 	message.send(limited, peer)
@@ -112,6 +117,8 @@ type searchMessage struct {
 	request    grpccodec.Frame
 	policy     peerPolicy
 	isStreamed bool
+	// hasLocalIndex makes a refusal of an overloaded peer count as declining.
+	hasLocalIndex bool
 	// handleDeclined takes the calls that a peer will not answer. It must not block.
 	handleDeclined func(*relayPeer, []*rpc.Call)
 
@@ -183,6 +190,10 @@ func (m *searchMessage) completeSearches(peer *relayPeer, usedTime time.Duration
 	for index, response := range responses {
 		if index >= uint64(len(m.calls)) || m.calls[index] == nil {
 			continue
+		}
+		if m.hasLocalIndex && bytes.Equal(response, encodedOverloadRefusal) {
+			peer.refusedAt.Store(new(time.Now()))
+			response = nil
 		}
 		if call := m.calls[index]; m.batch.storeRelayedResponse(call, response) {
 			answered = append(answered, call)

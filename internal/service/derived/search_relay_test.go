@@ -214,3 +214,24 @@ func TestHedgeToALaggingPeerLeavesASearchWithTheCurrentOne(t *testing.T) {
 		}
 	})
 }
+
+func TestLaggingIndexStopsRelayingToAnOverloadedPeer(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		nodes := startLaggingNodes(t, regionLags{2 * maxIndexAge}, regionLags{})
+		requireRelayed := func(expected bool, maxDuration time.Duration, request *sunreachv1.SearchListingsRequest) {
+			t.Helper()
+			outcomes := answerSearches(t, nodes[0], request)
+			if requireOutcomes(t, outcomes, "", maxDuration); outcomes[0].response.GetRelayed() != expected {
+				t.Errorf("response={%v}, expected relayed=%t", outcomes[0].response, expected)
+			}
+		}
+		requireRelayed(true, peerReportPollInterval, wideSearches[0])
+		release := occupySearchSlots(nodes[1])
+		requireRelayed(false, maxRelayedSlotWait, wideSearches[0])
+		release()
+		requireRelayed(false, 0, wideSearches[0])
+		requireRelayed(true, peerReportPollInterval, newSearchWithTokenLead(-maxIndexAge/2))
+		time.Sleep(peerOverloadDuration)
+		requireRelayed(true, peerReportPollInterval, wideSearches[0])
+	})
+}
