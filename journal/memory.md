@@ -109,3 +109,45 @@ halving it would cost about as much again, for an estimated 3.5 GiB.
 | --- | --- | --- |
 | Auction terms and superseded fields outside a listing's row | 0.9 GiB | A second cache miss for each bid |
 | Index slots without the key | 1 GiB | A prefetch would wait for the row |
+
+## The index's leaves
+
+With 10M listings on 18 machines, an index node had 1.1 to 1.3M heap objects after a collection, and the others 0.15 to 0.6M. A collection marked for about 600 ms of CPU, every 4 to 5 s on the busiest nodes, mostly in the cache misses
+of finding each pointer's span. Meanwhile the write barrier took another 400 ms from the requests, and searches were refused. In a heap profile with samples of 32 KiB, the leaves of the trees were 38% of the objects with only 2M listings.
+Stacks were 7 MB. Requests allocate few objects: half of the bytes are the buffers of checkpoints and of Pebble.
+
+Leaves are now blocks of 64 KiB slabs, and a tree's node has a block's address as an integer. `BenchmarkCollection` has 5M listings after 2.5M replacements, and collects on one processor. One run each, at the same time:
+
+| | A collection with its sweep | Objects | Bytes per listing |
+| --- | --- | --- | --- |
+| An object per leaf | 157 ms | 593,000 | 467 |
+| Slabs | 52 ms | 297,000 | 432 |
+
+Applying the changes took 16.0 and 16.1 s. What remains are the catalog's names, the books, the inner nodes and the slabs, with 50,000 to 110,000 objects each.
+
+| Not built | Why not |
+| --- | --- |
+| Free lists without slabs that can be dropped | The leaves of all item types grow through the size classes together, and would leave five times their final size behind |
+| Block numbers instead of addresses | One more dependent load before each prefetch of a leaf |
+| Memory outside the heap | It needs its own huge pages, accounting and release |
+| Reusing the buffers of checkpoints | They would be live all the time, so the heap would be as large. The headroom does the same |
+
+## When a collection starts
+
+During a burst the node left the start to the runtime, which aims to finish at its target. So goroutines that allocated had to mark: for 18 and 58 ms of CPU in two such collections of `loot-arena`.
+The node now starts that one too, at 1.4 times the headroom. The runtime's target is twice the headroom, and only 1.5 times stays resident, as before.
+
+A heap above 4 GiB that allocates quickly may also have an eighth of its size as headroom. By arithmetic, the busiest node above then collects half as often, for 0.9 GiB.
+A sixth, filled in 20 s, was rejected: it would add about 3 GiB to `launch-day-cell`, and the worst second depends on a collection's length, not on their number.
+
+Left: 15% of a search's time with 10M listings is the cache misses of the live bits beyond those that it has prefetched.
+
+## A scan of the totals
+
+A scrape's scan was reported to hold the event loop for 9 to 20 ms at a time. But a cycle scans at most 8,192 assets, in under 1 ms. By reading, the loop and the scanning goroutines woke each other, and so shared one
+time slice of Go's scheduler, in which a node on one or two processors reads no socket. Each step is now followed by a pause of 1 ms. With 200,000 item types and six replicas, that adds about 0.15 s to a scan.
+
+## The cost of the guards since version 4
+
+`one-cell` at 15,000 writes/s, c57a456f and the build with the changes above at the same time on eight cores, one run: 56 and 58 µs per write, and 14.8M and 15.6M allocations. Apply rose by 1.7 µs over three replicas, in no function by more than a tenth of that.
+Contexts, token checks, cost sampling and the recovery from panics do not show in the profile, so nothing was removed.

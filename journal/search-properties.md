@@ -52,3 +52,24 @@ Both together, in one run each. `BenchmarkAffixSearch` has a cheaper document th
 | A real cell: before; after | 173 to 311; 154 to 406 | 402 to 1,412; 281 to 403 | 2,968 to 7,197; 639 to 743 |
 
 It is still not one page: three ranges that 12 listings pass read the whole narrowest range. That takes an index per combination of properties, or intersections of bit sets, which have no order.
+
+## Exact digests, and plans that count their trees
+
+In `loot-arena` searches were still 30% of the cell. Parsing the candidates that passed their digests was a sixth of that. A digest now has the number that the index has given a property's name, instead of a hash,
+so only a value in a range's first or last bucket needs its document. Numbers are reused. Properties beyond the first 262,143 that are listed at one time share one, and their filters parse.
+
+A plan's weight depended only on its entries. But a range of 45 values has 90 trees, and the start of each is read, so for one wide range the world's single tree is cheaper although it is nine times as large.
+The estimate is now the share of the entries that fills a page if the filters are independent, plus a constant for each tree.
+
+The game's distributions on 480,000 listings, as the mean over 500 searches of each one's best time in five passes, which a busy machine hardly disturbs. Its documents are cheaper to parse than the product's. µs:
+
+| | A category and one range | Two | Three | By closing time | Two, of an item type | Two, of everything |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 99 to 112 | 96 to 109 | 307 to 346 | 34 to 38 | 42 to 47 | 124 to 137 |
+| Exact digests, and 144 per tree | 77 | 172 | 519 | 34 | 50 | 155 |
+| Also digests prefetched a step ahead, and tags tested in fours | 64 | 139 | 396 | 27 | 42 | 126 |
+| The same with nothing per tree | 75 | 77 | 276 | 19 | 40 | 88 |
+| **16 per tree, and the eighth power of the ratio instead of the cube** | 58 | 58 | 258 | 19 | 39 | 73 |
+
+**The wrong guess** was that a tree costs its first three nodes. That favored the world's plan, which checks seven times as many digests, and the second row made a real cell's searches 16% dearer.
+Prefetching both cache lines of a digest changed nothing measurable. Three ranges still check 1,600 digests, each a cache miss: only values in the leaves would avoid that, and an entry has no free bit.

@@ -91,3 +91,22 @@ What stands in the way is the cost of searches: 28% of the cell, at 155 µs each
 
 Early pacing slows costly searches as soon as the node's inputs wait 20 ms. It was not adopted: writes missed the limit as often, and 1.7 times as many searches needed a retry. At half the scale on 8 cores it made no difference.
 On a node without spare CPU, refused searches drain at the minimum rate of bulk work: a burst of 54,000 took 17 s, while new searches had their usual latency within 5 s. In the table's last run the slowest search took 37 s.
+
+## With spare cores, and without
+
+On a quiet machine of 32 cores, c57a456f had a write p99 of 45 to 72 ms in every second of one run, with 12 cores for the nodes and 4.4 for the generator. Confined to 16 cores it had 53 to 496, over 150 in four of 25 seconds, and the generator
+lagged by up to 85 ms in those. So writes waited for the operating system, which divides saturated cores between seven processes. No priority inside a node helps there; only less work does. Searches were 30% of the cell, and
+[exact digests](search-properties.md#exact-digests-and-plans-that-count-their-trees) nearly halve those with properties.
+
+Inside a node, an excess of searches did delay writes. A goroutine that gets a search slot runs next on the releasing processor, and inherits its time slice, so the log's and the peers' goroutines waited behind a chain of them.
+Searches had yielded only while none waited for a slot. They now also yield after each 0.5 ms while some do, and a stage is at most about 2.5 ms instead of 10. To keep a catch-up from taking their time again, a yield postpones the next by its own duration.
+
+A tenth of `loot-arena` on nodes of three processors, with 25,000 searches a second of mostly three ranges, which is about twice their capacity. Two alternating runs on eight cores of a busy machine:
+
+| | Before | With the yields |
+| --- | --- | --- |
+| The worst second's p99 of writes | 107, 141 ms | 72, 95 ms |
+| p99 of the wait for a processor: peers' goroutines; the event loop | 9.6, 21.6; 1.6, 2.6 ms | 4.6, 7.3; 1.2, 2.0 ms |
+| Searches with several ranges that failed | 109,000, 144,000 | 108,000, 137,000 |
+
+Search threads of a lower priority were not built: one that the kernel has descheduled would hold the index's lock and a processor, and delay every stop of the world.

@@ -22,8 +22,8 @@ import (
 const (
 	// maxStageSize is the number of searches that are translated, executed and completed together, in about 0.5 ms.
 	maxStageSize = 64
-	// maxStageCost bounds the scheduler's charges of a stage of several searches, and so its time in a slot to about 10 ms.
-	maxStageCost = 1024
+	// maxStageCost bounds the scheduler's charges of a stage of several searches, and so its time in a slot to about 2.5 ms.
+	maxStageCost = 256
 	// maxPooledSearchCount bounds the waiting searches of a searchBatch that is reused.
 	maxPooledSearchCount = 256
 )

@@ -13,8 +13,8 @@ import (
 const (
 	// Searches are refused if they have waited this long for a slot. No scheduler has admitted relayed ones on this node, so they are refused first.
 	maxSlotWait, maxRelayedSlotWait = 500 * time.Millisecond, 2 * relayHedgeDelay
-	// yieldInterval is the time of searching after which the other goroutines run.
-	yieldInterval = 2 * time.Millisecond
+	// yieldInterval is the time of searching after which the other goroutines run. contendedYieldInterval replaces it while searches wait for a slot.
+	yieldInterval, contendedYieldInterval = 2 * time.Millisecond, 500 * time.Microsecond
 )
 
 // searchSlots bounds the goroutines that execute searches. Go has no priorities, so
@@ -102,11 +102,16 @@ func addElement(ctx context.Context, semaphore chan<- struct{}) bool {
 
 // releaseSlot sometimes yields the processor first. Otherwise a node with fewer free processors than slots would
 // never have all slots taken, and its searches would wait in Go's run queue, without a timeout and ahead of the event loop.
-// Once some wait here, the slots stay taken, and a yield would only leave their time to other work.
+//
+// Once some wait here, each that gets a slot runs next on the same processor, ahead of the log's and the peers' goroutines. So it then yields
+// more often. Such a yield postpones the next by its own duration, so that long tasks cannot take over half of the slots' time.
 func (s *searchSlots) releaseSlot(takenAt time.Time) {
-	if time.Duration(s.usedTime.Add(int64(time.Since(takenAt)))) >= yieldInterval && s.waitingCount.Load() == 0 {
+	now, isContended := time.Now(), s.waitingCount.Load() > 0
+	if usedTime := time.Duration(s.usedTime.Add(int64(now.Sub(takenAt)))); usedTime >= yieldInterval || isContended && usedTime >= contendedYieldInterval {
 		s.usedTime.Store(0)
-		runtime.Gosched()
+		if runtime.Gosched(); isContended {
+			s.usedTime.Add(-int64(time.Since(now)))
+		}
 	}
 	<-s.taken
 }

@@ -1,8 +1,10 @@
 package derived
 
 import (
+	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,13 +39,30 @@ func TestCallersTakeTurnsAtTheSearchSlots(t *testing.T) {
 	})
 }
 
+func TestContendedSearchesYieldTheirProcessor(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	slots := searchSlots{taken: make(chan struct{}, 1)}
+	slots.waitingCount.Store(1)
+	var hasRun atomic.Bool
+	go hasRun.Store(true)
+	// Any one yield may resume at once.
+	for range 1000 {
+		slots.taken <- struct{}{}
+		slots.usedTime.Store(0)
+		if slots.releaseSlot(time.Now().Add(-contendedYieldInterval)); hasRun.Load() {
+			return
+		}
+	}
+	t.Error("a runnable goroutine has not run during 1,000 stages")
+}
+
 func TestCostlySearchesHaveShortStages(t *testing.T) {
 	cheap, costly := &rpc.Call{Charge: rpc.Charge{Amount: 4}}, &rpc.Call{Charge: rpc.Charge{Amount: 600}}
 	var sizes []int
 	for stage := range splitStages(slices.Concat(slices.Repeat([]*rpc.Call{cheap}, 70), slices.Repeat([]*rpc.Call{costly}, 5))) {
 		sizes = append(sizes, len(stage))
 	}
-	if expected := []int{64, 8, 2, 1}; !slices.Equal(sizes, expected) {
+	if expected := []int{64, 7, 1, 1, 1, 1}; !slices.Equal(sizes, expected) {
 		t.Errorf("sizes=%v, expected %v", sizes, expected)
 	}
 }
