@@ -268,7 +268,7 @@ func (c *Comparison) ReceiveReport(from topology.NodeID, report Report, now time
 // SetDisconnected records whether Reachability uses an alternate route.
 func (c *Comparison) SetDisconnected(isDisconnected bool) { c.isDisconnected = isDisconnected }
 
-// SetResuming records whether the node is catching up after a verdict. It leads nothing then, and its windows are not slow.
+// SetResuming records whether the node is catching up after a verdict, and leads nothing. Its windows are not slow then.
 func (c *Comparison) SetResuming(isResuming bool) { c.isResuming = isResuming }
 
 // RecordTransfer says that the node is sending state to a replica. Delays that begin then are no fault: the

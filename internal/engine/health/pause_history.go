@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// A silence of a busy peer from minShortPause to maxShortPause is a pause that can start a failover, which would not shorten it.
-	minShortPause = busyFrameInterval + minStallMargin
+	minShortPause = 55 * time.Millisecond
 	maxShortPause = 100 * time.Millisecond
 	// After two such pauses within pauseMemory, the peer's timeout is at least pausingPeerTimeout. A
 	// longer one would let a long stall of that peer exceed the latency limit (journal/fast-failover.md).

@@ -18,9 +18,14 @@ const (
 	// workDuration is how long a call or a message keeps the cell's timeout short.
 	workDuration = time.Second
 
-	// A frame may be overdue by minStallMargin, and by jitterFactor times what is usual.
-	minStallMargin = 30 * time.Millisecond
-	jitterFactor   = 3
+	// A frame may be overdue by minStallMargin, and by half more than the usual lateness of that peer's frames. The lateness counts
+	// from frameLatenessLead before a frame is due, so only a peer that sends more often than it promises has the least margin.
+	minStallMargin    = 20 * time.Millisecond
+	frameLatenessLead = 7 * time.Millisecond
+	// The margin is at least jitterFactor times the usual lateness of this node's own cycles.
+	jitterFactor = 3
+	// minSecondingSilence is the running time in which a node reads the frames that have arrived during a pause of its own.
+	minSecondingSilence = 10 * time.Millisecond
 	// MaxSilence bounds the timeout that results, and is the timeout of a cell without work.
 	MaxSilence = 400 * time.Millisecond
 	// MaxNeededPeerSilence is how long a node waits for a silent peer for which IsPeerNeeded holds.
@@ -55,10 +60,10 @@ type peerLiveness struct {
 	node topology.NodeID
 	// report is the latest. Its FrameInterval is zero before the first.
 	report LivenessReport
-	// receivedAt is the runningTime of the latest frame.
-	receivedAt    time.Duration
-	frameLateness jitterEstimate
-	pauses        pauseHistory
+	// receivedAt is the runningTime of the latest frame, and heardAt its monotonic time.
+	receivedAt, heardAt time.Duration
+	frameLateness       jitterEstimate
+	pauses              pauseHistory
 	// reportDueAt is the monotonic time by which this node must send its next report.
 	reportDueAt time.Duration
 	// Each of these is set until the peer's next frame.
@@ -128,10 +133,10 @@ func (d *StallDetector) RecordFrame(from topology.NodeID) {
 		return
 	}
 	silence := d.runningTime - peer.receivedAt
-	if peer.frameLateness.addSample(silence - peer.report.FrameInterval); peer.report.FrameInterval == busyFrameInterval {
+	if peer.frameLateness.addSample(silence - peer.report.FrameInterval + frameLatenessLead); peer.report.FrameInterval == busyFrameInterval {
 		peer.pauses.recordSilence(silence, d.now)
 	}
-	if peer.receivedAt = d.runningTime; peer.isSuspected {
+	if peer.receivedAt, peer.heardAt = d.runningTime, d.now; peer.isSuspected {
 		peer.isSuspected, peer.isStalled, peer.hasRefused = false, false, false
 		d.updateLists()
 	}
@@ -181,7 +186,7 @@ func (d *StallDetector) UpdateVerdicts(onVerdict func(node topology.NodeID, sile
 func (d *StallDetector) IsSuspectedByMajority(node topology.NodeID) bool {
 	voteCount := 0
 	for index := range d.peers {
-		if peer := &d.peers[index]; peer.isSuspected && peer.node == node || !peer.isSuspected && slices.Contains(peer.report.SuspectedNodes, node) {
+		if peer := &d.peers[index]; peer.isSuspected && peer.node == node || peer.isSuspecting(node) {
 			voteCount++
 		}
 	}
@@ -223,12 +228,22 @@ func (d *StallDetector) getPenalty() time.Duration {
 }
 
 func (d *StallDetector) getTimeUntilSuspicion(peer *peerLiveness) time.Duration {
-	timeout := MaxSilence
-	if d.HasCellWork() {
-		margin := max(minStallMargin+jitterFactor*peer.frameLateness.value, jitterFactor*d.cycleLateness.value)
-		timeout = min(timeout, max(peer.report.FrameInterval+margin+d.getPenalty(), peer.pauses.getMinTimeout(d.now)))
+	silence := d.runningTime - peer.receivedAt
+	if !d.HasCellWork() {
+		return MaxSilence - silence
 	}
-	return peer.receivedAt + timeout - d.runningTime
+	minTimeout := max(peer.report.FrameInterval+minStallMargin+d.getPenalty(), peer.pauses.getMinTimeout(d.now))
+	margin := max(minStallMargin+peer.frameLateness.value*3/2, jitterFactor*d.cycleLateness.value)
+	remaining := min(max(peer.report.FrameInterval+margin+d.getPenalty(), minTimeout), MaxSilence) - silence
+	// A starved node's running time is slow and its margin wide. So it seconds the suspicion of a node that has waited for its whole timeout.
+	if slices.ContainsFunc(d.peers, func(other peerLiveness) bool { return other.isSuspecting(peer.node) }) {
+		return min(remaining, max(peer.heardAt+minTimeout-d.now, minSecondingSilence-silence))
+	}
+	return remaining
+}
+
+func (p *peerLiveness) isSuspecting(node topology.NodeID) bool {
+	return !p.isSuspected && slices.Contains(p.report.SuspectedNodes, node)
 }
 
 // IsReportDue reports whether this cycle must send node a frame.

@@ -11,14 +11,19 @@ import (
 	"github.com/sulvane/sunreach/internal/base/wire"
 )
 
+// punctualMargin is the margin of a peer that sends each frame just when it is due.
+const punctualMargin = 30 * time.Millisecond
+
 // detectorCell runs a cycle of each node in each millisecond. Node IDs are indexes plus one.
 type detectorCell struct {
-	nodes        []detectorNode
-	now          time.Duration
-	isIdle       bool
-	cutLinks     map[[2]topology.NodeID]bool
-	frameCount   int
-	verdictCount int
+	nodes  []detectorNode
+	now    time.Duration
+	isIdle bool
+	// isSendingEagerly makes each cycle send a frame to each peer.
+	isSendingEagerly bool
+	cutLinks         map[[2]topology.NodeID]bool
+	frameCount       int
+	verdictCount     int
 }
 
 type detectorNode struct {
@@ -63,7 +68,7 @@ func (c *detectorCell) runCycle(id topology.NodeID, node *detectorNode) {
 	node.UpdateSuspicions()
 	node.UpdateVerdicts(func(topology.NodeID, time.Duration) { c.verdictCount++ })
 	for index := range c.nodes {
-		if to := topology.NodeID(index + 1); node.IsReportDue(to) {
+		if to := topology.NodeID(index + 1); node.IsReportDue(to) || c.isSendingEagerly && to != id {
 			if report, _ := node.TakeReport(to); !c.cutLinks[[2]topology.NodeID{id, to}] {
 				c.frameCount++
 				c.nodes[index].inbox = append(c.nodes[index].inbox, sentReport{id, report})
@@ -98,14 +103,41 @@ func TestVerdictFollowsThePromisedIntervalAndTheMargin(t *testing.T) {
 	t.Parallel()
 	for _, nodeCount := range []int{3, 5} {
 		c := newDetectorCell(nodeCount)
-		requireDuration(t, "delay", c.measureDetection(t), minStallMargin, busyFrameInterval+minStallMargin+3*time.Millisecond)
+		requireDuration(t, "delay", c.measureDetection(t), punctualMargin, busyFrameInterval+punctualMargin+3*time.Millisecond)
 		c.nodes[1].RecordFailover()
-		requireDuration(t, "delay_after_failover", c.measureDetection(t), failoverPenalty, busyFrameInterval+minStallMargin+failoverPenalty+3*time.Millisecond)
+		requireDuration(t, "delay_after_failover", c.measureDetection(t), failoverPenalty, busyFrameInterval+punctualMargin+failoverPenalty+3*time.Millisecond)
 		c.runFor(penaltyDecayDuration)
-		requireDuration(t, "delay_after_decay", c.measureDetection(t), minStallMargin, busyFrameInterval+minStallMargin+3*time.Millisecond)
+		requireDuration(t, "delay_after_decay", c.measureDetection(t), punctualMargin, busyFrameInterval+punctualMargin+3*time.Millisecond)
 		c.isIdle = true
 		c.runFor(2 * workDuration)
 		requireDuration(t, "idle_delay", c.measureDetection(t), MaxSilence-IdleFrameInterval, MaxSilence+3*time.Millisecond)
+	}
+}
+
+func TestPeerThatSendsOftenHasTheLeastMargin(t *testing.T) {
+	t.Parallel()
+	c := newDetectorCell(3)
+	c.isSendingEagerly = true
+	c.runFor(3 * time.Second)
+	requireDuration(t, "delay", c.measureDetection(t), 45*time.Millisecond, 48*time.Millisecond)
+}
+
+func TestStarvedNodeDoesNotDelayAVerdict(t *testing.T) {
+	t.Parallel()
+	c := newDetectorCell(3)
+	runWithStarvedNode := func() {
+		c.nodes[2].pausedUntil = c.now + 45*time.Millisecond
+		c.runFor(57 * time.Millisecond)
+	}
+	for range 100 {
+		runWithStarvedNode()
+	}
+	c.nodes[0].pausedUntil, c.verdictCount = c.now+time.Second, 0
+	for range 2 {
+		runWithStarvedNode()
+	}
+	if stalledNodes := c.nodes[1].ListStalledNodes(); !slices.Equal(stalledNodes, []topology.NodeID{1}) {
+		t.Errorf("stalled_nodes=%v after 114 ms; expected node 1", stalledNodes)
 	}
 }
 
@@ -174,7 +206,7 @@ func TestRecurringShortPausesRaiseTheTimeoutOfThatPeer(t *testing.T) {
 	}
 	requireDuration(t, "delay", c.measureDetection(t), pausingPeerTimeout-busyFrameInterval, pausingPeerTimeout+3*time.Millisecond)
 	c.runFor(pauseMemory)
-	requireDuration(t, "delay_after_memory", c.measureDetection(t), minStallMargin, busyFrameInterval+minStallMargin+3*time.Millisecond)
+	requireDuration(t, "delay_after_memory", c.measureDetection(t), punctualMargin, busyFrameInterval+punctualMargin+3*time.Millisecond)
 }
 
 func TestIdleCellHasNoVerdictAndNoExtraFrameInAnHour(t *testing.T) {

@@ -3,6 +3,7 @@ package replication
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -35,7 +36,8 @@ func (h *Host) Comparison() *health.Comparison { return &h.comparison }
 func (h *Host) tickComparison() {
 	previous := h.comparison.GetCondition()
 	h.comparison.SetPendingWriteDelay(max(h.getLogWriteAge()-maxChargedWriteDelay, 0))
-	h.comparison.SetResuming(h.IsResuming())
+	// With a disk that stays slow a node never catches up, and it may have won a handover that was already in progress.
+	h.comparison.SetResuming(h.IsResuming() && !slices.ContainsFunc(h.groups, func(g *group) bool { return g.leadership != nil }))
 	if h.transfers.HasChunksInFlight() {
 		h.comparison.RecordTransfer(h.now)
 	}

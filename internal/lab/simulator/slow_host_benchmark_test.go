@@ -188,6 +188,12 @@ func combineFaults(faults ...func(*cellLoad, source)) func(*cellLoad, source) {
 	}
 }
 
+// withholdRarely gives each node pauses of up to 20 ms for 4% of the time, and one of up to 100 ms about every 10 s.
+func withholdRarely(l *cellLoad, random source) {
+	withholdSteadily(20*time.Millisecond, 0.04, 0.04, 0.04)(l, random)
+	withholdSteadily(100*time.Millisecond, 0.005, 0.005, 0.005)(l, random)
+}
+
 func stallNode(l *cellLoad, random source, target *machine) {
 	process := target.process
 	var pause func()
@@ -225,6 +231,8 @@ func BenchmarkSlowHost(b *testing.B) {
 		{"stalls", repeatFault(5*time.Second, stallNode)},
 		{"stalls_noisy", combineFaults(withholdSteadily(20*time.Millisecond, 0.15, 0.15, 0.15), repeatFault(5*time.Second, stallNode))},
 		{"noisy", withholdSteadily(20*time.Millisecond, 0.15, 0.15, 0.15)},
+		{"jitter", withholdRarely},
+		{"stalls_jitter", combineFaults(withholdRarely, repeatFault(5*time.Second, stallNode))},
 		{"power_losses", repeatFault(13*time.Second, func(l *cellLoad, _ source, target *machine) { l.scheduleAfter(3*time.Second, l.cutNodePower(target)) })},
 		{"power_loss_beside_starved", combineFaults(withholdSteadily(long, 0, 0.55), func(l *cellLoad, _ source) {
 			l.scheduleAt(l.startedAt+10*time.Second, func() { l.scheduleAfter(20*time.Second, l.cutNodePower(l.machines[0])) })
