@@ -49,9 +49,9 @@ type StallDetector struct {
 	// now is the monotonic time. runningTime excludes the time by which this node's cycles were late.
 	now, runningTime time.Duration
 	// These are monotonic times.
-	cycleDueAt, windowEndsAt, workedAt, busyUntil, penaltyEndsAt time.Duration
-	cycleLateness                                                jitterEstimate
-	log                                                          logWatch
+	cycleDueAt, windowEndsAt, workedAt, busyUntil, penaltyEndsAt, backlogEndsAt time.Duration
+	cycleLateness                                                               jitterEstimate
+	log                                                                         logWatch
 	// suspectedNodes and stalledNodes are replaced on a change, and never modified.
 	suspectedNodes, stalledNodes []topology.NodeID
 }
@@ -98,6 +98,7 @@ func (d *StallDetector) Advance(now time.Duration) {
 		d.runningTime += now - d.now - lateness
 	}
 	d.now = now
+	d.observeQuorum(lateness)
 	if d.cycleLateness.addSample(lateness); now < d.windowEndsAt {
 		return
 	}

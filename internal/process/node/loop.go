@@ -81,8 +81,8 @@ type eventLoop struct {
 	unreachable atomic.Uint32
 	// isImpaired is set while clients and feeds should prefer other nodes.
 	isImpaired atomic.Bool
-	// isIsolated is copied from the Engine in each cycle.
-	isIsolated atomic.Bool
+	// isIsolated and hasStallBacklog are copied from the Engine in each cycle.
+	isIsolated, hasStallBacklog atomic.Bool
 	// hasSpareCapacity is set while the cell's round trips show no queue.
 	hasSpareCapacity atomic.Bool
 	// queueDelay is a time.Duration: the average over time of how long each cycle's first input waited, or a leader's turn had run.
@@ -127,6 +127,7 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 		monotonic, now := machineclock.Read()
 		monotonic -= startedAt
 		l.engine.Advance(monotonic, hlc.FromTime(now))
+		l.hasStallBacklog.Store(l.engine.Host().StallDetector().HasStallBacklog())
 		l.recordQueueDelay(&current, l.engine.GetTurnDelay(), now)
 		l.time.update(l.engine.Time(), monotonic, now)
 		for _, frame := range current.frames {

@@ -198,7 +198,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	credentials.verifier.GetLatestTime = n.loop.time.getLatestTime
 	apiServer := server.New(server.Config{
 		Node: config.NodeID, Backend: n, Logger: logger, Verifier: credentials.verifier, TLS: credentials.apiTLS,
-		PlayerRequestsPerSecond: config.Auth.PlayerRequestsPerSecond, IsImpaired: n.loop.isImpaired.Load,
+		PlayerRequestsPerSecond: config.Auth.PlayerRequestsPerSecond, IsImpaired: n.loop.isImpaired.Load, HasStallBacklog: n.loop.hasStallBacklog.Load,
 		MayCellTimeLag: n.loop.time.isUncertain, Tracer: n.tracer, Poller: n.loop.poller, Rounds: &n.loop.rounds, StreamWorkerCount: 512,
 	})
 	n.apiServer, n.loop.onStalledNodes = apiServer, apiServer.AnnounceStalledNodes

@@ -32,6 +32,8 @@ type Load struct {
 	Now time.Duration
 	// QueueDelay is how long the node's inputs have recently waited for the CPU.
 	QueueDelay time.Duration
+	// HasStallBacklog says that requests wait for a stall of the cell. Their retries would take longer than its backlog, so only bulk work is refused.
+	HasStallBacklog bool
 }
 
 // Scheduler has the queues of one node. It is safe for concurrent use.
@@ -237,7 +239,7 @@ func (s *Scheduler) Dispatch(load Load, result *Dispatched) (isComplete bool) {
 	s.advance(load.Now, load.QueueDelay)
 	for blockedCount := 0; blockedCount < s.backlogged.Len(); {
 		q := s.backlogged.PopFront()
-		if s.serveQueue(q, load.Now, result) {
+		if s.serveQueue(q, load, result) {
 			blockedCount = 0
 		} else if q.waiting.Len() > 0 {
 			blockedCount++
@@ -251,7 +253,7 @@ func (s *Scheduler) Dispatch(load Load, result *Dispatched) (isComplete bool) {
 }
 
 // serveQueue gives q one turn, and reports whether it could start a request in it or needs only a higher deficit.
-func (s *Scheduler) serveQueue(q *queue, now time.Duration, result *Dispatched) (hasProgress bool) {
+func (s *Scheduler) serveQueue(q *queue, load Load, result *Dispatched) (hasProgress bool) {
 	canStartNext := func() bool { return q.waiting.Len() > 0 && s.canStart(q, q.waiting.At(0).call) }
 	if canStartNext() {
 		for q.deficit += quantum; q.deficit > 0 && canStartNext(); {
@@ -263,7 +265,9 @@ func (s *Scheduler) serveQueue(q *queue, now time.Duration, result *Dispatched) 
 		q.deficit = min(q.deficit, 0)
 		return true
 	}
-	s.removeLateCalls(q, now, result)
+	if !load.HasStallBacklog || policies[q.class].isBulk() {
+		s.removeLateCalls(q, load.Now, result)
+	}
 	return false
 }
 

@@ -33,7 +33,7 @@ type scheduledReceiver interface {
 }
 
 func (s *Server) getLoad() scheduler.Load {
-	return scheduler.Load{Now: time.Since(s.startedAt), QueueDelay: s.config.Backend.GetQueueDelay()}
+	return scheduler.Load{Now: time.Since(s.startedAt), QueueDelay: s.config.Backend.GetQueueDelay(), HasStallBacklog: s.config.HasStallBacklog != nil && s.config.HasStallBacklog()}
 }
 
 // openFlow returns the flow of the RPC of ctx. A client that keeps a stream open has one for its

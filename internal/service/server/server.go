@@ -101,6 +101,8 @@ type Config struct {
 	PlayerRequestsPerSecond int
 	// IsImpaired, if set, reports whether clients should prefer other nodes.
 	IsImpaired func() bool
+	// HasStallBacklog, if set, returns that field of scheduler.Load.
+	HasStallBacklog func() bool
 	// MayCellTimeLag, if set, reports whether the Backend's time may be early by a network delay.
 	MayCellTimeLag func() bool
 	// Poller, if set, defers the reads of the batch streams whose requests wait for a commit round.
