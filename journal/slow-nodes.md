@@ -142,3 +142,7 @@ Two more alternating pairs of the first row, of 25 s, had 65; 80 and 72; 852 bef
 
 Undisturbed seconds have 43 to 46 ms. **What remains** is the first 1 to 4 s of each episode, which still set the worst second, and a cell with two or three starved hosts. Replays of three other runs, with more steal time, gave the same picture, and a factor of 1 instead of 1.5 changed little.
 It has run on real machines only [beside other changes](large-worlds.md#600-real-nodes), with no run to compare.
+
+## Leaders on the fastest hosts
+
+The withheld share now places leaders directly, and is no condition.
