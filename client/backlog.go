@@ -34,12 +34,6 @@ const (
 	minSlowReadDuration = 2 * time.Second
 	// maxDefaultTimeout bounds the extensions of the default timeout.
 	maxDefaultTimeout = 15 * time.Minute
-	// minBulkRetryAge is the age from which a refused call is retried as bulk work, so that new calls precede it.
-	minBulkRetryAge = 250 * time.Millisecond
-	// From maxBulkRetryAge, or half of its timeout, a call that does not set bulk competes as an equal again, because new calls would starve it.
-	// A class promotes one such attempt per promotionInterval, so that the retries do not prolong an overload.
-	maxBulkRetryAge   = 5 * time.Second
-	promotionInterval = 10 * time.Millisecond
 )
 
 // encodedBulkField has the same number in a write and in a read.
@@ -54,9 +48,8 @@ type backlog struct {
 	usualCount   atomic.Int64
 	sampledEpoch atomic.Uint32
 	// overflowedAt is when a call that does not set bulk last exceeded the limit of live calls or of waiting retries, or zero.
-	overflowedAt    atomic.Int64
-	nextPromotionAt atomic.Int64
-	bursts          burstDetector
+	overflowedAt atomic.Int64
+	bursts       burstDetector
 
 	mutex sync.Mutex
 	calls []*Call
@@ -136,20 +129,6 @@ func (call *Call) markBulk() {
 	}
 }
 
-// updateRetryPriority decides whether the next attempt of a refused call is bulk work.
-func (b *backlog) updateRetryPriority(call *Call, now time.Duration) {
-	nextPromotionAt := b.nextPromotionAt.Load()
-	switch age := now - call.submittedAt; {
-	case !call.setsBulk && age >= min(maxBulkRetryAge, (call.deadline-call.submittedAt)/2) &&
-		int64(now) >= nextPromotionAt && b.nextPromotionAt.CompareAndSwap(nextPromotionAt, int64(now+promotionInterval)):
-		if call.isBulk {
-			call.isBulk, call.encoded = false, call.encoded[:len(call.encoded)-len(encodedBulkField)]
-		}
-	case age >= minBulkRetryAge:
-		call.markBulk()
-	}
-}
-
 // extendDeadline is for a call that waits for capacity. If that is a job's, its default timeout counts from the last result of such a call.
 func (c *Client) extendDeadline(call *Call) {
 	if call.isDelayed = true; c.detectJob(call) {
@@ -181,6 +160,9 @@ func (c *Client) restartDefaultTimeout(call *Call, startedAt int64) {
 func (c *Client) recordCompletion(call *Call) {
 	if call.counter != nil {
 		call.counter.remove(call.counterEpoch)
+	}
+	if !call.isDelayed {
+		c.classes[call.class].promotions.countResult(call)
 	}
 	if !call.isDelayed && (!call.isPlainRead() || c.getTime()-call.submittedAt < minSlowReadDuration) {
 		return

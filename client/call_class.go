@@ -22,6 +22,7 @@ const (
 type classState struct {
 	backlog     backlog
 	retryBudget retryBudget
+	promotions  promotionSchedule
 	// retryQueueLength counts the calls that wait to retry an overloaded refusal. With the default
 	// limit, jobRetryQueueLength counts those of jobs instead, so that they push no other call into the backlog.
 	retryQueueLength, jobRetryQueueLength atomic.Int64

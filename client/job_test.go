@@ -101,6 +101,42 @@ func TestRetryDoesNotStarveAsBulkWork(t *testing.T) {
 	}
 }
 
+func TestRetriesOfAClosedLoopKeepUpWithItsNewCalls(t *testing.T) {
+	t.Parallel()
+	// In order, each call would wait 3 s.
+	const inFlightCount, writesPerSecond, roundTrip, timeout = 3000, 1000, 50 * time.Millisecond, 25 * time.Second
+	virtualtime.RunTest(t, func(t *testing.T) {
+		// The new calls leave the node no spare capacity.
+		node := newLimitedNode(writesPerSecond, new(atomic.Int64))
+		answerWrite := node.answerWrite
+		node.answerWrite = func(write *sunreachv1.WriteRequest) *sunreachv1.WriteResponse {
+			if write.GetBulk() {
+				return newOverloadedResponse()
+			}
+			return answerWrite(write)
+		}
+		connected, endsAt := connectToMock(t, node), time.Now().Add(timeout+5*time.Second)
+		var outstanding sync.WaitGroup
+		var failureCount atomic.Int64
+		for range inFlightCount {
+			outstanding.Add(1)
+			connected.Submit(&client.Call{Write: servertest.NewTransfer("europe:1", ""), Timeout: timeout, Done: func(call *client.Call) {
+				if !time.Now().Before(endsAt) {
+					outstanding.Done()
+					return
+				}
+				if call.WriteResponse.GetOutcome() != sunreachv1.Outcome_OUTCOME_OK {
+					failureCount.Add(1)
+				}
+				time.AfterFunc(roundTrip, func() { connected.Submit(call) })
+			}})
+		}
+		if outstanding.Wait(); failureCount.Load() > 0 {
+			t.Errorf("failure_count=%d, expected every call to succeed within %v", failureCount.Load(), timeout)
+		}
+	})
+}
+
 func TestLongestTimeoutDoesNotOverflow(t *testing.T) {
 	t.Parallel()
 	virtualtime.RunTest(t, func(t *testing.T) {

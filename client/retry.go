@@ -95,9 +95,8 @@ func (c *Client) scheduleBudgetedAttempt(call *Call, now, delay time.Duration) {
 	retryCall := func() {
 		queueLength.Add(-1)
 		now := c.getTime()
-		if call.holdsRetryToken = class.retryBudget.take(now); call.holdsRetryToken {
-			c.extendDeadline(call)
-			class.backlog.updateRetryPriority(call, now)
+		call.holdsRetryToken = class.retryBudget.take(now)
+		if c.extendDeadline(call); class.promotions.admitRetry(call, now) {
 			c.scheduleAttempt(call, now, 0)
 		} else {
 			c.scheduleBudgetedAttempt(call, now, addJitter(min(2*delay, maxBudgetBackoff)))

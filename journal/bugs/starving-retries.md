@@ -4,12 +4,20 @@
 
 **How it showed.** About a thousand of 10.8M large mints failed after 2 minutes, while 16,000 per client were kept in flight.
 
-**Cause.** By reading and in a mock: a refused call is retried as bulk work, which the same job's new calls outrank for as long as they fill the node.
+**Cause.** A refused call is retried as bulk work, which the same job's new calls outrank for as long as they fill the node. In a closed loop they do so until the job ends, and most of its calls in flight are waiting retries.
 
 **Fix.** After 5 s, or half of its timeout, a call that does not set `bulk` competes as an equal again. Promoting all of them failed
-`TestNodeRecoversFromASurgeWhileClientsRetry` (7.3 s instead of at most 1), so a class promotes 100 attempts a second, the base rate of its retry budget. At 200, only 88%
-of a job of 2,000 writes/s was bulk work, and its test requires 90%. The run at full scale was not repeated.
+`TestNodeRecoversFromASurgeWhileClientsRetry` (7.3 s instead of at most 1), so the promotions have a rate.
 
-**Tests.** `TestRetryDoesNotStarveAsBulkWork`, and the HTTP clients' tests of studio-2.
+| Rate in each class | Result |
+| --- | --- |
+| 100 a second, for whichever call wins a token of the retry budget | The first fix. 16,000 calls then wait 160 s on average. In a mock with 3,000 in flight and 1,000 writes/s, 1,752 calls missed a timeout of 25 s |
+| 200 a second | Only 88% of a job of 2,000 writes/s was bulk work, and its test requires 90% |
+| 100 a second and one per four results of new calls, oldest first, all without a token | `TestRetriesStayWithinBudget` failed: a client without any answer retried at twice its base rate |
+| The same, but without a token only while new calls succeed | Chosen, in all three clients. No call of the mock fails |
 
-**Cost.** After an overload, up to 100 old retries a second per class and client compete with new calls.
+The order needs no queue: an older call may take a promotion further ahead of its time, which makes the younger ones wait.
+
+**Tests.** `TestRetriesOfAClosedLoopKeepUpWithItsNewCalls`, `TestRetryDoesNotStarveAsBulkWork`, and their counterparts in the backlog tests of the HTTP clients.
+
+**Cost.** After an overload, old retries add up to a quarter to a client's new calls, and 100 a second per class. A completed call reads one more atomic value.

@@ -19,6 +19,12 @@ namespace Sunreach
         private static readonly TimeSpan MaxBulkRetryAge = TimeSpan.FromSeconds(5);
         // A class promotes one such attempt per interval, so that the retries do not prolong an overload.
         private static readonly TimeSpan PromotionInterval = TimeSpan.FromMilliseconds(10);
+        // It promotes another per this many results of calls that have not waited, so that they keep a share of what a job's new calls get.
+        private const int ResultsPerPromotion = 4;
+        // A promotion may be early by the call's further age over this, so the oldest calls get them first.
+        private const int PromotionLeadDivisor = 4;
+        // For this long after such a result, a promoted attempt needs no token of the retry budget, which ignores age.
+        private static readonly TimeSpan MaxResultAge = TimeSpan.FromSeconds(1);
         // A read that takes this long has waited behind other responses.
         private static readonly TimeSpan MinSlowReadDuration = TimeSpan.FromSeconds(2);
 
@@ -33,7 +39,7 @@ namespace Sunreach
         private long _slowReadAtTicks;
         // When a call that does not set Bulk was last part of a burst, or exceeded the window.
         private long _jobDetectedAtTicks = -1;
-        private TimeSpan _nextPromotionAt;
+        private long _nextPromotionAtTicks, _tokenlessUntilTicks;
         private readonly BurstDetector _bursts = new BurstDetector();
 
         /// <summary>Up to maxLiveCount calls start at once, and a quarter as many run as bulk work.</summary>
@@ -93,17 +99,18 @@ namespace Sunreach
             if (DetectJob(admission)) ExtendDeadline(admission);
         }
 
-        /// <summary>Decides whether the next attempt of a refused call is bulk work.</summary>
-        internal void UpdateRetryPriority(Admission admission)
+        /// <summary>Returns whether the next attempt of a refused call starts now, and then decides whether it is bulk work.</summary>
+        internal bool AdmitRetry(Admission admission, bool holdsToken)
         {
             var now = Timing.Now;
             var age = now - admission.SubmittedAt;
-            admission.IsBulk |= age >= MinBulkRetryAge;
-            if (admission.SetsBulk || age < MaxBulkRetryAge && age < admission.GetRemainingTime()) return;
-            lock (_mutex)
-            {
-                if (now >= _nextPromotionAt) (admission.IsBulk, _nextPromotionAt) = (false, now + PromotionInterval);
-            }
+            var excessAgeTicks = age.Ticks - Math.Min(MaxBulkRetryAge.Ticks, (admission.Deadline - admission.SubmittedAt).Ticks / 2);
+            var dueAtTicks = Interlocked.Read(ref _nextPromotionAtTicks);
+            var isPromoted = !admission.SetsBulk && excessAgeTicks >= 0 && dueAtTicks <= now.Ticks + excessAgeTicks / PromotionLeadDivisor &&
+                (holdsToken || now.Ticks < Interlocked.Read(ref _tokenlessUntilTicks)) &&
+                Interlocked.CompareExchange(ref _nextPromotionAtTicks, Math.Max(dueAtTicks, now.Ticks) + PromotionInterval.Ticks, dueAtTicks) == dueAtTicks;
+            admission.IsBulk = !isPromoted && (admission.IsBulk || age >= MinBulkRetryAge);
+            return isPromoted || holdsToken;
         }
 
         /// <summary>Updates and returns IsJob. The first calls of a job have started before it is recognized.</summary>
@@ -112,6 +119,11 @@ namespace Sunreach
         internal void FinishCall(Admission admission, bool hasResult)
         {
             if (admission.Slots != null) Interlocked.Decrement(ref admission.Slots.UsedCount);
+            if (!admission.IsDelayed && hasResult && Interlocked.Read(ref _nextPromotionAtTicks) > admission.SubmittedAt.Ticks)
+            {
+                Interlocked.Add(ref _nextPromotionAtTicks, -PromotionInterval.Ticks / ResultsPerPromotion);
+                Interlocked.Exchange(ref _tokenlessUntilTicks, (admission.SubmittedAt + MaxResultAge).Ticks);
+            }
             if (admission.IsDelayed && hasResult) Interlocked.Exchange(ref _progressedAtTicks, Timing.Now.Ticks);
             else if (admission.IsPlainRead && hasResult && Timing.Now - admission.SubmittedAt >= MinSlowReadDuration) Interlocked.Exchange(ref _slowReadAtTicks, Timing.Now.Ticks);
         }

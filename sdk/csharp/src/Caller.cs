@@ -82,6 +82,8 @@ namespace Sunreach
             private readonly Caller _caller;
             private Call _call;
             private readonly Backlog.Admission _admission;
+            // Is true if the attempt retries a refusal from the retry budget.
+            private bool _holdsToken;
             private readonly CancellationTokenSource _timer;
             // _lifetime also ends at the call's timeout.
             private readonly CancellationToken _lifetime, _cancellationToken;
@@ -104,9 +106,9 @@ namespace Sunreach
                 var mayRefreshToken = _caller.Transport.Options.TokenProvider != null;
                 for (var attemptCount = 1; !_lifetime.IsCancellationRequested; attemptCount++)
                 {
-                    var holdsToken = result.Code == "overloaded";
                     result = await RunAttemptAsync().ConfigureAwait(false);
-                    if (result.Body != null) ClassState.Budget.RecordAnswer(result.Code == "overloaded", holdsToken);
+                    if (result.Body != null) ClassState.Budget.RecordAnswer(result.Code == "overloaded", _holdsToken);
+                    _holdsToken = false;
                     if (result.IsFinal) return result;
                     if (_call.IsWrite) RecordUncertainty(result);
                     var isRetryable = result.Outcome switch
@@ -186,9 +188,8 @@ namespace Sunreach
                     for (ExtendDeadline(); await TrySleepAsync(delayMs).ConfigureAwait(false); delayMs = Math.Min(2 * delayMs, MaxBudgetBackoffMs))
                     {
                         ExtendDeadline();
-                        if (!ClassState.Budget.TryTakeToken()) continue;
-                        ClassState.Backlog.UpdateRetryPriority(_admission);
-                        return true;
+                        _holdsToken = ClassState.Budget.TryTakeToken();
+                        if (ClassState.Backlog.AdmitRetry(_admission, _holdsToken)) return true;
                     }
                     return false;
                 }

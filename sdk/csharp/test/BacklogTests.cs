@@ -107,9 +107,23 @@ internal static class BacklogTests
         Thread.Sleep(300);
         backlog.FinishCall(job, hasResult: true);
         backlog.ExtendDeadline(refused);
-        backlog.UpdateRetryPriority(job);
-        backlog.UpdateRetryPriority(refused);
+        backlog.AdmitRetry(job, holdsToken: true);
+        backlog.AdmitRetry(refused, holdsToken: true);
         ExpectEqual((refused.Deadline, refused.IsBulk, job.IsBulk), (deadline, false, true));
+    }
+
+    public static void RetriesKeepAShareOfTheResultsOfNewCalls()
+    {
+        var backlog = new Backlog(CancellationToken.None);
+        Backlog.Admission CreateAdmission() => new(TimeSpan.FromMilliseconds(1), hasDefaultTimeout: false, isBulk: false, CancellationToken.None);
+        var (refused, served) = (CreateAdmission(), CreateAdmission());
+        Thread.Sleep(300);
+        ExpectEqual((backlog.AdmitRetry(refused, holdsToken: false), refused.IsBulk), (false, true));
+        for (var promotionCount = 0; promotionCount < 1000; promotionCount++)
+        {
+            ExpectEqual((backlog.AdmitRetry(refused, holdsToken: true), refused.IsBulk), (true, false));
+            for (var resultCount = 0; resultCount < 4; resultCount++) backlog.FinishCall(served, hasResult: true);
+        }
     }
 
     public static async Task OnlyABurstIsAJobWithoutBulk()

@@ -12,6 +12,12 @@ const MIN_BULK_RETRY_AGE_MS = 250;
 const MAX_BULK_RETRY_AGE_MS = 5000;
 /** A class promotes one such attempt per interval, so that the retries do not prolong an overload. */
 const PROMOTION_INTERVAL_MS = 10;
+/** It promotes another per this many results of calls that have not waited, so that they keep a share of what a job's new calls get. */
+const RESULTS_PER_PROMOTION = 4;
+/** A promotion may be early by the call's further age over this, so the oldest calls get them first. */
+const PROMOTION_LEAD_DIVISOR = 4;
+/** For this long after such a result, a promoted attempt needs no token of the retry budget, which ignores age. */
+const MAX_RESULT_AGE_MS = 1000;
 /** A read that takes this long has waited behind other responses. */
 const MIN_SLOW_READ_DURATION_MS = 2000;
 
@@ -88,6 +94,7 @@ export class Backlog {
   /** When a call that does not set bulk last exceeded the window. */
   #overflowedAt = -Infinity;
   #nextPromotionAt = -Infinity;
+  #tokenlessUntil = -Infinity;
   readonly #bursts = new BurstDetector();
 
   /** Up to maxLiveCount calls start at once, and a quarter as many run as bulk work. */
@@ -148,15 +155,19 @@ export class Backlog {
     return admission.deadline;
   }
 
-  /** Decides whether the next attempt of a refused call is bulk work. */
-  updateRetryPriority(admission: Admission): void {
+  /** Returns whether the next attempt of a refused call starts now, and then decides whether it is bulk work. */
+  admitRetry(admission: Admission, holdsToken: boolean): boolean {
     const now = performance.now();
-    const promotionAgeMs = Math.min(MAX_BULK_RETRY_AGE_MS, (admission.deadline - admission.submittedAt) / 2);
-    if (!admission.setsBulk && now - admission.submittedAt >= promotionAgeMs && now >= this.#nextPromotionAt) {
-      [admission.isBulk, this.#nextPromotionAt] = [false, now + PROMOTION_INTERVAL_MS];
-    } else {
-      admission.isBulk ||= now - admission.submittedAt >= MIN_BULK_RETRY_AGE_MS;
+    const ageMs = now - admission.submittedAt;
+    const excessAgeMs = ageMs - Math.min(MAX_BULK_RETRY_AGE_MS, (admission.deadline - admission.submittedAt) / 2);
+    const isDue = excessAgeMs >= 0 && this.#nextPromotionAt <= now + excessAgeMs / PROMOTION_LEAD_DIVISOR;
+    if (isDue && !admission.setsBulk && (holdsToken || now < this.#tokenlessUntil)) {
+      this.#nextPromotionAt = Math.max(this.#nextPromotionAt, now) + PROMOTION_INTERVAL_MS;
+      admission.isBulk = false;
+      return true;
     }
+    admission.isBulk ||= ageMs >= MIN_BULK_RETRY_AGE_MS;
+    return holdsToken;
   }
 
   /** Updates and returns admission.isJob. The first calls of a job have started before it is recognized. */
@@ -169,6 +180,10 @@ export class Backlog {
   finishCall(admission: Admission, hasResult: boolean): void {
     if (admission.slots) {
       admission.slots.usedCount--;
+    }
+    if (!admission.isDelayed && hasResult && this.#nextPromotionAt > admission.submittedAt) {
+      this.#nextPromotionAt -= PROMOTION_INTERVAL_MS / RESULTS_PER_PROMOTION;
+      this.#tokenlessUntil = admission.submittedAt + MAX_RESULT_AGE_MS;
     }
     if (admission.isDelayed && hasResult) {
       this.#progressedAt = performance.now();

@@ -33,6 +33,8 @@ interface Execution {
   lateResults: Promise<AttemptResult>[];
   /** Counts the attempts that have timed out. A stall says nothing about how long the call takes. */
   timeoutCount: number;
+  /** Is true if the attempt retries a refusal from the retry budget. */
+  holdsToken?: boolean;
 }
 
 /** Retries calls by the rules of the outcomes. */
@@ -134,14 +136,13 @@ export class Caller {
     const waitDeadline = performance.now() + (call.waitMs ?? 0);
     // Once an attempt may have taken effect, only a final result replaces this.
     let uncertainOutcome: Outcome | undefined;
-    let holdsToken = false;
     let mayRefreshToken = this.transport.refreshesToken;
     for (let attemptCount = 1; ; attemptCount++) {
       const result = await this.#runAttempt(execution);
       const { outcome, detail, body } = result;
       const isOverloaded = detail?.code === "overloaded";
       if (body || isOverloaded) {
-        classState.budget.recordAnswer(isOverloaded, holdsToken);
+        classState.budget.recordAnswer(isOverloaded, execution.holdsToken ?? false);
       }
       if (body?.consistency_token) {
         observeToken(body.consistency_token);
@@ -163,11 +164,11 @@ export class Caller {
       if (detail?.code === "unauthenticated" && mayRefreshToken) {
         [isRetryable, mayRefreshToken] = [true, false];
       }
-      holdsToken = isOverloaded;
+      execution.holdsToken = false;
       const delayMs = Math.max(detail?.retryAfterMs ?? 0, getBackoffMs(attemptCount, detail?.code));
       classState.retryQueueLength += Number(isOverloaded);
       const isQueueFull = isOverloaded && classState.retryQueueLength > MAX_RETRY_QUEUE_LENGTH;
-      const canRetry = isRetryable && !isQueueFull && (await this.#waitForRetry(execution, delayMs, holdsToken));
+      const canRetry = isRetryable && !isQueueFull && (await this.#waitForRetry(execution, delayMs, isOverloaded));
       classState.retryQueueLength -= Number(isOverloaded);
       if (!canRetry) {
         throw uncertainOutcome && uncertainOutcome !== outcome
@@ -229,11 +230,8 @@ export class Caller {
   }
 
   /** Returns false if the call ends before its retry may start. It doubles delayMs while a needed token is missing. */
-  async #waitForRetry(
-    { call, admission, classState }: Execution,
-    delayMs: number,
-    needsToken: boolean,
-  ): Promise<boolean> {
+  async #waitForRetry(execution: Execution, delayMs: number, needsToken: boolean): Promise<boolean> {
+    const { call, admission, classState } = execution;
     for (let baseMs = delayMs; ; baseMs = Math.min(2 * baseMs, MAX_BUDGET_BACKOFF_MS)) {
       // Jitter spreads the retries of requests that failed together.
       const jitteredMs = baseMs * (1 + Math.random() / 4);
@@ -248,9 +246,9 @@ export class Caller {
       if (!needsToken) {
         return true;
       }
-      if (classState.budget.takeToken()) {
-        classState.backlog.extendDeadline(admission);
-        classState.backlog.updateRetryPriority(admission);
+      execution.holdsToken = classState.budget.takeToken();
+      classState.backlog.extendDeadline(admission);
+      if (classState.backlog.admitRetry(admission, execution.holdsToken)) {
         return true;
       }
     }

@@ -184,6 +184,24 @@ test("a refused call keeps the default timeout during a job, and does not starve
   }
 });
 
+test("the oldest retries keep a share of the results of new calls", (context) => {
+  context.mock.method(performance, "now", () => 60_000);
+  const backlog = new Backlog();
+  const createAdmission = (submittedAt: number): Admission => {
+    const deadline = submittedAt + 120_000;
+    return { submittedAt, deadline, defaultTimeoutMs: undefined, signal: undefined, isBulk: false, isDelayed: false };
+  };
+  const countPromotions = (submittedAt: number, holdsToken: boolean) =>
+    Array.from({ length: 1000 }, () => createAdmission(submittedAt)).filter(
+      (admission) => backlog.admitRetry(admission, holdsToken) && !admission.isBulk,
+    ).length;
+  assert.deepEqual([countPromotions(51_000, false), countPromotions(51_000, true)], [0, 101]);
+  for (let resultCount = 0; resultCount < 200; resultCount++) {
+    backlog.finishCall(createAdmission(59_990), true);
+  }
+  assert.deepEqual([countPromotions(55_000, true), countPromotions(51_000, false)], [0, 50]);
+});
+
 test("only a burst is a job without bulk", () => {
   for (const intervalMs of [0, 2]) {
     const backlog = new Backlog();
