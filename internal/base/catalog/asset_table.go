@@ -75,6 +75,14 @@ func (t *assetTable) findNumber(id AssetID) uint32 {
 	return t.bySparseID.findValue(hashID(id), func(uint32) bool { return true })
 }
 
+// findNumberWithHint is findNumber for an asset that has the positive number hint in another revision. Most updates keep that, which spares several cache misses.
+func (t *assetTable) findNumberWithHint(id AssetID, hint uint32) uint32 {
+	if hint <= t.count && t.getByNumber(hint).ID == id {
+		return hint
+	}
+	return t.findNumber(id)
+}
+
 // GetAsset returns the asset with the given ID, or nil.
 func (t *assetTable) GetAsset(id AssetID) *Asset {
 	if id < denseIDCount { // A write looks up about ten assets, and findNumber is not inlined.

@@ -106,8 +106,9 @@ type Catalog struct {
 	names                                     atomic.Pointer[nameIndex]
 	properties                                *propertyIndex
 	categoriesOnce, namesOnce, propertiesOnce sync.Once
-	// baseTexts is the index with a suffix array of this catalog or an earlier one, or nil.
-	baseTexts atomic.Pointer[textIndex]
+	// baseTexts and baseProperties are complete indexes of this catalog or an earlier one, or nil.
+	baseTexts      atomic.Pointer[textIndex]
+	baseProperties atomic.Pointer[propertyIndex]
 	// sortedAssets is the result of ListAssets.
 	sortedAssets     []Asset
 	sortedAssetsOnce sync.Once

@@ -57,10 +57,7 @@ func (n *nameIndex) resolveLocale(locale string) string {
 // findSlotWithSameNames returns the slot of the asset with number in source, or -1 unless c has it with the texts that a search matches.
 func (c *Catalog) findSlotWithSameNames(source *Catalog, number uint32) int32 {
 	asset := source.getByNumber(number)
-	// Most updates keep the numbers, and most pages. That spares a lookup with several cache misses.
-	if number > c.count || c.getByNumber(number).ID != asset.ID {
-		number = c.findNumber(asset.ID)
-	}
+	number = c.findNumberWithHint(asset.ID, number)
 	current := c.getByNumber(number)
 	if current != asset && (current == nil || current.Name != asset.Name || current.DisplayName != asset.DisplayName || current.DisplayNames != asset.DisplayNames) {
 		return -1
@@ -79,11 +76,12 @@ func (c *Catalog) indexNames(base *textIndex) *textIndex {
 	return buildTextIndex(c, numbers)
 }
 
-// InheritNameIndex lets c reuse the name index of previous, which may be nil. A
-// search by name then waits only for the new and renamed assets to be folded.
+// InheritNameIndex lets c reuse the indexes of names and properties of previous, which may be nil. A
+// search then waits only for the changed assets to be folded or sorted.
 func (c *Catalog) InheritNameIndex(previous *Catalog) {
 	if previous != nil {
 		c.baseTexts.CompareAndSwap(nil, previous.baseTexts.Load())
+		c.baseProperties.CompareAndSwap(nil, previous.baseProperties.Load())
 	}
 }
 

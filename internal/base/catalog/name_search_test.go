@@ -135,6 +135,7 @@ func BenchmarkNameSearchAfterUpdate(b *testing.B) {
 	}
 	selectName := func(text string) func(*Catalog) { return func(next *Catalog) { next.SelectName(text, "") } }
 	measure("first_search", func(*Catalog) {}, selectName("1234"))
+	measure("first_category", func(*Catalog) {}, func(next *Catalog) { next.SelectCategory("relic") })
 	measure("preparation", selectName("1234"), (*Catalog).PrepareNameSearch)
 	for _, text := range []string{"of", "sole", "123", "189999"} {
 		measure("text="+text, selectName("1234"), selectName(text))

@@ -101,10 +101,15 @@ func (c *Catalog) getCategories() map[string]*Selection {
 
 func (c *Catalog) buildCategories() map[string]*Selection {
 	members := map[string][]int32{}
-	for index := range c.count {
-		asset := c.getByNumber(index + 1)
-		category := asset.GetCategoryKey()
-		members[category] = append(members[category], c.findSlot(asset.ID))
+	// Searches wait for this, so each run of assets with one category takes only two lookups.
+	for number := uint32(1); number <= c.count; {
+		first := c.getByNumber(number)
+		key := first.GetCategoryKey()
+		slots := members[key]
+		for ; number <= c.count && c.getByNumber(number).Category == first.Category; number++ {
+			slots = append(slots, c.getSlot(c.getByNumber(number).ID, number))
+		}
+		members[key] = slots
 	}
 	categories := make(map[string]*Selection, len(members))
 	for category, slots := range members {
