@@ -36,8 +36,6 @@ const (
 	TimerMail
 	TimerAccountDrain
 	TimerCatalogPart
-	TimerAuctionClose
-	TimerDropAuctionClose
 )
 
 // Context is shared by the modules of one replica. Only economy.State, and

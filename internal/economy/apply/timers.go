@@ -12,8 +12,6 @@ const (
 	// classControl has the kinds that are few: those of drops, broadcasts and catalog updates.
 	classControl = iota
 	classListing
-	classAuction
-	classDropAuction
 	classTrade
 	classOrder
 	classMail
@@ -23,21 +21,17 @@ const (
 	TimerClassCount
 
 	// The low classBits of a handle are the timer's class.
-	classBits = 4
+	classBits = 3
 )
 
 // TimerClassSet has a bit for each class.
-type TimerClassSet uint16
+type TimerClassSet uint8
 
 // GetTimerClass returns the class of a kind of timer.
 func GetTimerClass(kind uint8) int {
 	switch kind {
 	case TimerListing, TimerListingExpiry:
 		return classListing
-	case TimerAuctionClose:
-		return classAuction
-	case TimerDropAuctionClose:
-		return classDropAuction
 	case TimerTrade:
 		return classTrade
 	case TimerOrderExpiry:
@@ -78,7 +72,7 @@ func (t *Timers) Prefetch(queue *prefetch.Queue, handle flat.Handle) {
 // FindEarliest returns the earliest timer outside excludedClasses, and whether there is one.
 func (t *Timers) FindEarliest(excludedClasses TimerClassSet) (earliest flat.Timer, exists bool) {
 	for classes := t.usedClasses &^ excludedClasses; classes != 0; classes &= classes - 1 {
-		if timer, handle := t.heaps[bits.TrailingZeros16(uint16(classes))].Peek(); handle != 0 && (!exists || timer.IsBefore(earliest)) {
+		if timer, handle := t.heaps[bits.TrailingZeros8(uint8(classes))].Peek(); handle != 0 && (!exists || timer.IsBefore(earliest)) {
 			earliest, exists = timer, true
 		}
 	}

@@ -1,26 +1,19 @@
 package market
 
-import (
-	"github.com/sulvane/sunreach/internal/economy/apply"
-	"github.com/sulvane/sunreach/internal/economy/flat"
-)
+import "github.com/sulvane/sunreach/internal/economy/flat"
 
-// Each queue of deadlines has its own class of timer, so that a mass of one delays no listing of another.
+// The queues of deadlines, by falling priority. They share one rate, so a mass of one delays no listing of an earlier queue, and no bystander.
 const (
-	// queueUnsold has the listings whose expiry only returns their goods.
-	queueUnsold = iota
+	queueDropAuction = iota
 	// queueBid has the players' auctions whose close delivers goods or refunds a bid.
 	queueBid
-	queueDropAuction
+	// queueUnsold has the listings whose expiry only returns their goods.
+	queueUnsold
 	queueCount
 
 	// The low queueBits of a handle are its queue.
 	queueBits = 2
 )
-
-var queueTimerKinds = [queueCount]uint8{
-	queueUnsold: apply.TimerListingExpiry, queueBid: apply.TimerAuctionClose, queueDropAuction: apply.TimerDropAuctionClose,
-}
 
 // selectQueue depends only on stored fields, so a loaded checkpoint has the same queues as a replayed log.
 func selectQueue(value *record) int {

@@ -113,10 +113,7 @@ func (l *Listings) ListHandlers() module.Handlers {
 			command.OperationBid:           {Reserve: l.reserveBid, Decide: l.decideBid, Settle: l.settleBid},
 		},
 		Notices: map[message.Kind]func(*message.Notice) error{message.KindRefusedBid: l.applyRefusedBid},
-		Timers:  map[uint8]func(uint64){apply.TimerListingSweep: l.current.sweep.runStep},
-	}
-	for queue, kind := range queueTimerKinds {
-		handlers.Timers[kind] = func(uint64) { l.current.expireEarliest(queue) }
+		Timers:  map[uint8]func(uint64){apply.TimerListingExpiry: l.current.expireNext, apply.TimerListingSweep: l.current.sweep.runStep},
 	}
 	l.addSupersededHandlers(&handlers)
 	return handlers

@@ -16,9 +16,9 @@ import (
 type openTimeRules struct {
 	*Listings
 	deadlines deadlineQueues
-	// expiries has the shard's timer for the earliest deadline of each queue.
-	expiries [queueCount]apply.SharedTimer
-	sweep    sweep
+	// expiry is the shard's timer for the earliest of deadlines.
+	expiry apply.SharedTimer
+	sweep  sweep
 	// loadedDropAuctionIDs waits for finishLoad, because the drops are loaded after their auctions.
 	loadedDropAuctionIDs []uint64
 }
@@ -88,26 +88,21 @@ func (o *openTimeRules) resetDeadline(value *record, deadline opentime.Time) {
 	o.moveDeadline(value, deadline)
 }
 
-// getServedHeap returns the deadlines that the timer of queue serves.
-func (o *openTimeRules) getServedHeap(queue int) *flat.TimerHeap {
-	if o.Superseded.SharesTimerBudget {
-		return o.deadlines.findEarliestHeap()
-	}
-	return &o.deadlines[queue]
-}
-
 func (o *openTimeRules) scheduleExpiry() {
-	for queue, kind := range queueTimerKinds {
-		if o.ScheduleEarliest(&o.expiries[queue], kind, o.getServedHeap(queue)); o.Superseded.SharesTimerBudget {
-			return // The first timer serves all queues.
-		}
-	}
+	o.ScheduleEarliest(&o.expiry, apply.TimerListingExpiry, o.deadlines.findEarliestHeap())
 }
 
-// expireEarliest handles the timer of queue.
-func (o *openTimeRules) expireEarliest(queue int) {
-	if earliest, handle := o.getServedHeap(queue).Peek(); handle != 0 && o.OpenClock.IsDue(opentime.Time(earliest.Deadline)) {
-		o.ExpireIfDue(earliest.ID)
+// expireNext handles apply.TimerListingExpiry. It settles a listing of the first queue that has a due one.
+func (o *openTimeRules) expireNext(uint64) {
+	for queue := range o.deadlines {
+		deadlines := &o.deadlines[queue]
+		if o.Superseded.SettlesListingsByDeadline {
+			deadlines = o.deadlines.findEarliestHeap()
+		}
+		if earliest, handle := deadlines.Peek(); handle != 0 && o.OpenClock.IsDue(opentime.Time(earliest.Deadline)) {
+			o.ExpireIfDue(earliest.ID)
+			break
+		}
 	}
 	o.scheduleExpiry()
 }

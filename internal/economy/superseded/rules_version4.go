@@ -31,8 +31,10 @@ type untilVersion4 struct {
 	KeepsTradesOfClosedIDs bool
 	// StartsDurationsAtLowerBound counts the duration of a trade or a mail from the shard's time, however far that may lag.
 	StartsDurationsAtLowerBound bool
-	// SharesTimerBudget gives all classes of timer one rate, which the earliest take, and all listings one timer.
+	// SharesTimerBudget gives all classes of timer one rate, which the earliest take.
 	SharesTimerBudget bool
+	// SettlesListingsByDeadline gives no auction priority over the listings that were due before it.
+	SettlesListingsByDeadline bool
 	// ChargesOrdersByQuantity lets a waiting order keep its turn, whatever work it has caused.
 	ChargesOrdersByQuantity bool
 	// RecordsReceiptWithoutPlayer makes player_not_found final for the permanent key of a redeem_receipt.
@@ -56,6 +58,7 @@ var rulesOfVersion4 = untilVersion4{
 	LimitsRepayments:            true,
 	StartsDurationsAtLowerBound: true,
 	SharesTimerBudget:           true,
+	SettlesListingsByDeadline:   true,
 	ChargesOrdersByQuantity:     true,
 	RecordsReceiptWithoutPlayer: true,
 }
