@@ -121,8 +121,8 @@ func (t *routeTable) selectStream(call *Call, now time.Duration) *stream {
 	if direct == nil || !t.isLargeRegion() && direct.client.options.DirectRequestsPerSecond == 0 {
 		return direct
 	}
-	// A lone request has no message to share.
-	if direct.node.countRequest(now) || direct.client.callCount.Load() == 1 {
+	// A lone request has no message to share, and a probe must reach its node.
+	if direct.node.countRequest(now) || direct.client.callCount.Load() == 1 || call.class == classSearch && direct.node.searches.isProbing() {
 		return direct
 	}
 	candidates := t.entryNodes

@@ -39,7 +39,7 @@ func (call *Call) getFirstCheckTime() time.Duration {
 func (n *node) getSearchHedgeDelay() (delay time.Duration, exists bool) {
 	for _, other := range n.client.routes.Load().searchNodes {
 		meter := &other.searches
-		if other == n || other.getStream(laneDerivedRead) == nil || other.isBefore(&meter.unusableUntil) || other.isBefore(&meter.overloadedUntil) || meter.nextProbeAt.Load() != 0 {
+		if other == n || other.getStream(laneDerivedRead) == nil || other.isBefore(&meter.unusableUntil) || other.isBefore(&meter.overloadedUntil) || meter.isProbing() {
 			continue
 		}
 		if candidate := time.Duration(slowLatencyFactor*float64(meter.latency.Load())) + minSearchHedgeDelay; !exists || candidate < delay {

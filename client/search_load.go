@@ -53,11 +53,13 @@ func (m *searchMeter) startProbing() {
 	m.nextProbeAt.Store(1)
 }
 
+func (m *searchMeter) isProbing() bool { return m.nextProbeAt.Load() != 0 }
+
 func (m *searchMeter) countLocalAnswer() {
 	if credit := m.relayCredit.Load(); credit < maxRelayCredit {
 		m.relayCredit.Store(credit + 1)
 	}
-	if m.nextProbeAt.Load() == 0 {
+	if !m.isProbing() {
 		return
 	}
 	if m.nextProbeAt.Store(1); m.relayCredit.Load() >= relayCost {

@@ -106,8 +106,8 @@ func (t *routeTable) selectFasterStream(call *Call, preferred *node, isExcess bo
 	if target == nil {
 		target, isExcess = t.drawIndexStream(call, getStream), false
 	}
-	if target == nil || call.Read.GetSearchListings() == nil {
-		return target
+	if target == nil {
+		return nil
 	}
 	alternative := t.drawIndexStream(call, getStream)
 	if alternative == nil {

@@ -67,7 +67,7 @@ func buildSearchTable(latencies ...time.Duration) *routeTable {
 
 func newSearchCall(assets ...string) *Call {
 	call := &Call{Read: &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_SearchListings{SearchListings: &sunreachv1.SearchListingsRequest{Assets: assets}}}}
-	call.lane = laneDerivedRead
+	call.lane, call.class = laneDerivedRead, classSearch
 	return call
 }
 
@@ -81,6 +81,7 @@ func TestSearchesPreferFasterNodes(t *testing.T) {
 	}{
 		"similar_index_nodes":  {newSearchCall(), []time.Duration{fast, fast, 3 * fast}, []int{0, 50, 50}},
 		"slow_index_node":      {newSearchCall(), []time.Duration{fast, slow, fast, fast, fast}, []int{0, 7, 31, 31, 31}},
+		"other_query":          {&Call{callState: callState{lane: laneDerivedRead}}, []time.Duration{fast, slow, fast, fast, fast}, []int{0, 7, 31, 31, 31}},
 		"slow_partition":       {newSearchCall("ore"), []time.Duration{slow, fast}, []int{6, 94}},
 		"hot_partition":        {newSearchCall("ore"), []time.Duration{fast, fast, fast, fast, fast}, []int{42, 14, 14, 14, 14}},
 		"hot_partition_faster": {newSearchCall("ore"), []time.Duration{fast, slow, slow, slow, slow}, []int{96, 1, 1, 1, 1}},
@@ -169,6 +170,25 @@ func TestCopyThatHasRelayedGetsOneSearchAtATime(t *testing.T) {
 		}
 		if counts := countSelections(table, searchCount); counts[1] < searchCount/4 {
 			t.Errorf("the nodes got %v searches, expected about half for the copy that has recovered", counts)
+		}
+	})
+}
+
+func TestProbeBypassesTheEntryNode(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		table := buildSearchTable(0, 0, 0)
+		entry, probed := table.searchNodes[0], table.searchNodes[1]
+		entry.client.startTime, entry.client.options.DirectRequestsPerSecond = time.Now(), 1_000_000
+		entry.getStream(laneDerivedRead).rounds.expiresAt.Store(int64(time.Hour))
+		probed.searches.startProbing()
+		probeCount := 0
+		for range 1000 {
+			if table.selectStream(newSearchCall(), 0).node == probed {
+				probeCount++
+			}
+		}
+		if probeCount != 1 {
+			t.Errorf("probe_count=%d, expected 1", probeCount)
 		}
 	})
 }
