@@ -13,10 +13,12 @@ const (
 	idleSampleInterval = time.Second
 	// stealWeight counts withheld time twice, because a host that withholds a quarter of the time would also withhold what seems idle.
 	stealWeight = 2
+	// neighborSurcharge counts the user time of other processes half again. If they are nodes or clients, their bursts coincide with this one's.
+	neighborSurcharge = 0.5
 )
 
 // machineTimes has the seconds that the process's CPUs have spent since the boot.
-type machineTimes struct{ busy, total float64 }
+type machineTimes struct{ user, busy, total float64 }
 
 // LoadMeter measures how much of the CPU time that the process could use is taken, by itself or by anything else.
 type LoadMeter struct {
@@ -43,7 +45,8 @@ func (m *LoadMeter) MeasureLoad(now time.Time) (load float64, isMeasured bool) {
 	machine := m.readMachineTimes()
 	load = cores / float64(m.coreCount)
 	if total := machine.total - m.previousMachine.total; total > 0 && m.previousMachine.total > 0 {
-		load = max(load, (machine.busy-m.previousMachine.busy)/total)
+		neighbors := max(machine.user-m.previousMachine.user-(current.cpuTime-m.previous.cpuTime).Seconds(), 0)
+		load = max(load, (machine.busy-m.previousMachine.busy+neighborSurcharge*neighbors)/total)
 	}
 	m.previous, m.previousMachine = current, machine
 	return load, !isFirst
@@ -60,6 +63,7 @@ func readMachineTimes() (times machineTimes) {
 	for index, cpu := range statistics.CPU {
 		if isAllowed(int(index)) {
 			used := cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
+			times.user += cpu.User + cpu.Nice
 			times.busy += used + stealWeight*cpu.Steal
 			times.total += used + cpu.Steal + cpu.Idle + cpu.Iowait
 		}

@@ -14,16 +14,18 @@ func TestLoadIsTheGreaterOfTheProcessShareAndTheMachineShare(t *testing.T) {
 	}
 	const machineCPUCount, unmeasured = 8, -1
 	for index, sample := range []struct {
-		duration                   time.Duration
-		cores, busyCores, expected float64
+		duration                              time.Duration
+		cores, userCores, busyCores, expected float64
 	}{
-		{LoadSampleInterval, 1.8, 2, 0.9},
-		{LoadSampleInterval, 0.2, 6, 0.75},
-		{LoadSampleInterval, 0.05, 4, unmeasured},
-		{idleSampleInterval, 0.05, 4, 0.5},
-		{time.Millisecond, 2, 8, unmeasured},
+		{LoadSampleInterval, 1.8, 1.5, 2, 0.9},
+		{LoadSampleInterval, 0.2, 0.1, 6, 0.75},
+		{LoadSampleInterval, 0.2, 4.2, 5, 0.875},
+		{LoadSampleInterval, 0.05, 0, 4, unmeasured},
+		{idleSampleInterval, 0.05, 0, 4, 0.5},
+		{time.Millisecond, 2, 2, 8, unmeasured},
 	} {
 		now, cpuTime = now.Add(sample.duration), cpuTime+time.Duration(sample.cores*float64(sample.duration))
+		machine.user += sample.userCores * sample.duration.Seconds()
 		machine.busy += sample.busyCores * sample.duration.Seconds()
 		machine.total += machineCPUCount * sample.duration.Seconds()
 		load, isMeasured := meter.MeasureLoad(now)
