@@ -13,6 +13,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/routing"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/admission"
+	"github.com/sulvane/sunreach/internal/engine/health"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/translation/queries"
 )
@@ -94,6 +95,11 @@ func (w *Worker) AddRead(call *rpc.Call) {
 	w.resolveCall(call)
 }
 
+// getDrainAllowance returns how much longer than others a read may be queued after a wait for its confirmation. A stall's reads are confirmed all at once.
+func getDrainAllowance(wait time.Duration) time.Duration {
+	return min(max(wait-AdmissionLimits.MaxDelay, 0), health.MaxNeededPeerSilence) / 2
+}
+
 // getFairnessKey returns the hash of what a query is about.
 func getFairnessKey(query *sunreachv1.ReadRequest) uint64 {
 	if request := query.GetReadShardLedger(); request != nil {
@@ -131,7 +137,7 @@ func (q *readQueue) executeReads() {
 		q.worker.reader.PrefetchQueries(min(len(q.arrived), maxReadCostPerTurn), func(index int) *sunreachv1.ReadRequest { return q.arrived[index].Query })
 	})
 	for _, call := range q.arrived {
-		q.confirmed.Enqueue(call, getFairnessKey(call.Query), 1, q.now)
+		q.confirmed.Enqueue(call, getFairnessKey(call.Query), 1, q.now+getDrainAllowance(q.now-call.SubmittedAt))
 	}
 	q.arrived = rpc.Truncate(q.arrived)
 	q.confirmed.Serve(maxReadCostPerTurn, q.now, func(call *rpc.Call) (cost int) {
