@@ -179,9 +179,10 @@ func (p *process) newConfig(log *wal.Log) shard.Config {
 			IsCPUBusy:        func() bool { return p.isCPUBusy },
 			IsDiskNearlyFull: func() bool { return p.isDiskNearlyFull },
 		},
-		FillEntropy:        func(buffer []byte) { binary.LittleEndian.PutUint64(buffer, p.random.Uint64()) },
-		MaxDirectNodeCount: p.maxDirectNodeCount,
-		UploadEntries:      p.uploadStandbyEntries,
+		FillEntropy:           func(buffer []byte) { binary.LittleEndian.PutUint64(buffer, p.random.Uint64()) },
+		MaxDirectNodeCount:    p.maxDirectNodeCount,
+		GetAffordableInterval: p.getAffordableInterval,
+		UploadEntries:         p.uploadStandbyEntries,
 		Send: func(to topology.NodeID, class transport.Class, frame []byte) {
 			if p.isAlive() {
 				p.network.sendFrame(p.machine, p.machines[to-1], class, frame)
@@ -192,6 +193,14 @@ func (p *process) newConfig(log *wal.Log) shard.Config {
 		},
 		Observers: []worker.Observer{replicaComparer{p, map[topology.ShardID]*economy.State{}}},
 	}
+}
+
+// getAffordableInterval changes every few seconds, at another time on each node.
+func (p *process) getAffordableInterval() time.Duration {
+	if len(p.affordableIntervals) == 0 {
+		return 0
+	}
+	return p.affordableIntervals[int(p.now/time.Second+time.Duration(p.id))/3%len(p.affordableIntervals)]
 }
 
 // exitWithError ends the process, which a supervisor then restarts. Only an

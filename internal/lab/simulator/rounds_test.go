@@ -42,6 +42,15 @@ func TestSteadyLoadHasOneLogWritePerLongRound(t *testing.T) {
 		if count := countLogWrites(duration); count < roundCount || count > roundCount*5/4 {
 			s.failRun("log_write_count=%d in %v, expected about one for each of %d rounds", count, duration, roundCount)
 		}
+		s.affordableIntervals = []time.Duration{sequencer.MinRoundInterval}
+		roundCount = uint64(duration / sequencer.MinRoundInterval)
+		if count := countLogWrites(duration); count < roundCount || s.machines[0].process.engine.GetSteadyInterval() != 0 {
+			s.failRun("log_write_count=%d in %v with spare CPU time, expected at least %d, and no steady rounds", count, duration, roundCount)
+		}
+		s.affordableIntervals = nil
+		if countLogWrites(time.Second); s.machines[0].process.engine.GetSteadyInterval() == 0 {
+			s.failRun("the rounds are not steady although CPU time is scarce again")
+		}
 		if s.runFor(200 * time.Millisecond); s.machines[0].process.engine.GetSteadyInterval() != 0 {
 			s.failRun("the rounds are steady after the load has ended")
 		}

@@ -29,6 +29,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/replication"
+	"github.com/sulvane/sunreach/internal/engine/sequencer"
 	"github.com/sulvane/sunreach/internal/lab/deadlinechecker"
 	"github.com/sulvane/sunreach/internal/lab/history"
 )
@@ -53,6 +54,8 @@ type Options struct {
 	checksDeadlines bool
 	// demotionDelay is that of replication.Tuning.
 	demotionDelay time.Duration
+	// affordableIntervals is that of simulation.
+	affordableIntervals []time.Duration
 	// archive, if set, gives the world an archive and standbys.
 	archive *archiveModel
 }
@@ -87,6 +90,8 @@ type simulation struct {
 	tuning             replication.Tuning
 	segmentSizeBytes   int
 	maxDirectNodeCount int
+	// affordableIntervals has the values of sequencer.Round.AffordableInterval that each node takes in turn. Without any, CPU time is scarce.
+	affordableIntervals []time.Duration
 	// cellClockLead is how far a script has set the time of a whole cell ahead.
 	cellClockLead time.Duration
 	// machines is indexed by node ID minus one, and includes replaced machines.
@@ -121,6 +126,9 @@ func Run(options Options) *Result {
 	options.initialVersion, options.checksDeadlines = getInitialVersion(options.Seed), true
 	// Few faults last as long as the default.
 	options.demotionDelay = [...]time.Duration{0, 100 * time.Millisecond, 0, 500 * time.Millisecond, 0, 100 * time.Millisecond, time.Second}[options.Seed%7]
+	if options.Seed%11 < 5 {
+		options.affordableIntervals = []time.Duration{sequencer.MinRoundInterval, sequencer.ShortRoundInterval, sequencer.LongRoundInterval}
+	}
 	if isLostCellSeed(options.Seed) {
 		return runScript(getLostCellOptions(options), drawLostCellRegions, (*simulation).runLostCells)
 	}
@@ -191,7 +199,7 @@ func runScript(options Options, getRegions func(source) []topology.RegionSpecifi
 	// By seed, gateways serve no region, the regions of over three nodes, or every region.
 	s.maxDirectNodeCount = [...]int{0, 3, 1}[options.Seed%3]
 	s.buildWorld(getRegions(s.random), cmp.Or(options.initialVersion, format.Latest))
-	s.tuning.DemotionDelay = options.demotionDelay
+	s.tuning.DemotionDelay, s.affordableIntervals = options.demotionDelay, options.affordableIntervals
 	if s.archive = options.archive; s.archive != nil {
 		s.tuning.ArchivedLogBytes = 0 // The modelled archive has no gaps.
 		s.createArchive()
