@@ -103,36 +103,33 @@ func TestRetryDoesNotStarveAsBulkWork(t *testing.T) {
 
 func TestRetriesOfAClosedLoopKeepUpWithItsNewCalls(t *testing.T) {
 	t.Parallel()
-	// In order, each call would wait 3 s.
-	const inFlightCount, writesPerSecond, roundTrip, timeout = 3000, 1000, 50 * time.Millisecond, 25 * time.Second
+	// The new calls get 1,600 results a second. At the base rate of promotions, the refused calls would need 25 s.
+	const refusedCount, newCount, roundTrip, timeout = 2000, 80, 50 * time.Millisecond, 16 * time.Second
 	virtualtime.RunTest(t, func(t *testing.T) {
-		// The new calls leave the node no spare capacity.
-		node := newLimitedNode(writesPerSecond, new(atomic.Int64))
-		answerWrite := node.answerWrite
-		node.answerWrite = func(write *sunreachv1.WriteRequest) *sunreachv1.WriteResponse {
-			if write.GetBulk() {
+		// The node refuses europe:3 for a second, and never has spare capacity.
+		startedAt := time.Now()
+		connected := connectToMock(t, &mockNode{answerWrite: func(write *sunreachv1.WriteRequest) *sunreachv1.WriteResponse {
+			if write.GetBulk() || write.GetPlayer() == "europe:3" && time.Since(startedAt) < time.Second {
 				return newOverloadedResponse()
 			}
-			return answerWrite(write)
-		}
-		connected, endsAt := connectToMock(t, node), time.Now().Add(timeout+5*time.Second)
-		var outstanding sync.WaitGroup
-		var failureCount atomic.Int64
-		for range inFlightCount {
-			outstanding.Add(1)
-			connected.Submit(&client.Call{Write: servertest.NewTransfer("europe:1", ""), Timeout: timeout, Done: func(call *client.Call) {
-				if !time.Now().Before(endsAt) {
-					outstanding.Done()
-					return
-				}
+			return &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome_OUTCOME_OK}
+		}})
+		var endedCount, failureCount atomic.Int64
+		for range refusedCount {
+			connected.Submit(&client.Call{Write: servertest.NewTransfer("europe:3", ""), Timeout: timeout, Done: func(call *client.Call) {
 				if call.WriteResponse.GetOutcome() != sunreachv1.Outcome_OUTCOME_OK {
 					failureCount.Add(1)
 				}
-				time.AfterFunc(roundTrip, func() { connected.Submit(call) })
+				endedCount.Add(1)
 			}})
 		}
-		if outstanding.Wait(); failureCount.Load() > 0 {
-			t.Errorf("failure_count=%d, expected every call to succeed within %v", failureCount.Load(), timeout)
+		for ; endedCount.Load() < refusedCount; time.Sleep(roundTrip) {
+			for range newCount {
+				connected.Submit(&client.Call{Write: servertest.NewTransfer("europe:1", ""), Done: func(*client.Call) {}})
+			}
+		}
+		if failureCount.Load() > 0 {
+			t.Errorf("failure_count=%d after %v, expected every call to succeed", failureCount.Load(), time.Since(startedAt))
 		}
 	})
 }

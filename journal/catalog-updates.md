@@ -24,7 +24,33 @@ The request came from another region, so no node there had the merge cached; the
 
 **What remains.** The first shard decodes, merges and compares an update in one entry: 0.2 ms for one asset and 37 ms for 20,000, on a saturated machine (`BenchmarkLongestCatalogEntry`).
 Most of that is cache misses in the two hash indexes, which it fills for the partial catalog and again for the merged one. The node that translates the request does both anyway, and now keeps the result, so only followers and the leader of a forwarded request pay them. A region's first shard still gets each part once from every other shard of its region.
-A node's first search by category after an update walks all assets.
+A node's first search by category after an update walks all assets, in about 6 ms.
+
+## The indexes of a new revision
+
+**Problem.** Execution traces of `noisy-neighbor` showed what an update of 20,000 assets made each of ten index nodes do at the same moment: a suffix array of all names, for 0.8 to 1.3 s, and until then a scan of the new names for every word of every search.
+Searches also waited for the categories, and for a sort of all properties. The nodes' demand rose from 4 to 14 or 15 cores with each update, and a virtual machine's steal time rises with its demand ([noisy-neighbor-1](bugs/noisy-neighbor-1-bursts.md)).
+
+**Change.** Names have bit sets of their hashed 1-, 2- and 3-grams, which are built right after the folded text, so every part has an index. A word intersects up to 12 of them, and the candidates are compared.
+An asset is found in another revision by its number before its ID is looked up. Properties are merged into the previous revision's columns.
+
+With 200,000 assets, on a loaded machine, one run each (`BenchmarkNameSearchAfterUpdate`, `BenchmarkPropertyIndex`, `BenchmarkSelectName`):
+
+| | Before | After |
+| --- | --- | --- |
+| Background work after a large update | 630 ms | 250 ms |
+| A rare word until that has ended | 560 to 810 µs | 35 µs |
+| A rare word afterwards, with cold caches | 10 µs | 39 µs |
+| The wait of the first search by name, after a complete patch; after a partial one | 71 ms; not measured | Not measured; 19 to 39 ms |
+| The wait of the first search by category | 34 ms | 6 ms |
+| The wait of the first search by property, with two per asset | 140 ms | 11 ms |
+
+A rare word so costs more in the steady state, since it reads a row of 25 KB. The rows need at most 4 bytes per byte of text, as the suffix array did.
+
+| Option | Result |
+| --- | --- |
+| Keep the cache of frequent words across revisions | Not built. Rare words would still scan, and the suffix array is most of the CPU time |
+| Serve searches from the previous revision until the indexes are ready | Not built. A search after an acknowledged rename would miss it |
 
 ## A collection on one processor
 

@@ -172,7 +172,7 @@ Scanning the catalog was 23% of the CPU with 4% of searches by name. Stripping c
 Primary collation weights handle all of those. `x/text/search` uses them, but only scans. So the weights, numbered densely, go into a suffix array, and a frequent word's matches are cached as a bit set.
 
 With 200,000 assets a word takes under 1 µs, and an intersection of three frequent words 90 to 140 µs. Building took 1.1 s, and 0.7 s with a table for ASCII. Searches by name would wait that long after
-every catalog update, so an update keeps the old array and indexes only the changed names: 13 ms.
+every catalog update, so an update keeps the old array and indexes only the changed names: 13 ms. [N-grams](catalog-updates.md#the-indexes-of-a-new-revision) have since replaced the array.
 
 ## Removal without a descent
 

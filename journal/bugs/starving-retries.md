@@ -11,12 +11,15 @@
 
 | Rate in each class | Result |
 | --- | --- |
-| 100 a second, for whichever call wins a token of the retry budget | The first fix. 16,000 calls then wait 160 s on average. In a mock with 3,000 in flight and 1,000 writes/s, 1,752 calls missed a timeout of 25 s |
+| 100 a second, for whichever call wins a token of the retry budget | The first fix. 16,000 calls then wait 160 s on average. In a mock with 2,000 refused calls beside 1,600 new ones a second, 1,307 missed a timeout of 16 s |
 | 200 a second | Only 88% of a job of 2,000 writes/s was bulk work, and its test requires 90% |
 | 100 a second and one per four results of new calls, oldest first, all without a token | `TestRetriesStayWithinBudget` failed: a client without any answer retried at twice its base rate |
-| The same, but without a token only while new calls succeed | Chosen, in all three clients. No call of the mock fails |
+| The same, but without a token only while new calls succeed | Chosen, in all three clients. The mock's calls all succeed within 9.6 s |
 
 The order needs no queue: an older call may take a promotion further ahead of its time, which makes the younger ones wait.
+A promoted attempt that is refused has used its promotion. A first mock, whose rate limiter refused three quarters of them, so still had timeouts.
+
+One cell on 8 shared cores confirmed both, with 400,000 mints of 20 items and 16,000 in flight, in one run each. With the first fix the slowest call waited for the whole job, 16.2 s, and the p99 was 11.6 s. Now those are 9.2 and 6.9 s, in a job of 15.7 s.
 
 **Tests.** `TestRetriesOfAClosedLoopKeepUpWithItsNewCalls`, `TestRetryDoesNotStarveAsBulkWork`, and their counterparts in the backlog tests of the HTTP clients.
 
