@@ -157,7 +157,9 @@ func (t *leadershipTransfer) findPreferredSuccessor() (best *follower) {
 // findSuccessorOnFasterHost returns a healthy follower whose host withholds much less CPU time than this node's, or nil.
 func (t *leadershipTransfer) findSuccessorOnFasterHost() *follower {
 	g, h := t.group, t.group.host
-	if !h.stalls.HasCellWork() || g.isChangingMembership() {
+	// A snapshot would start again at each successor, and might never end on hosts whose speeds alternate.
+	isReceivingSnapshot := func(member *follower) bool { return member.catchUp.snapshot != nil }
+	if !h.stalls.HasCellWork() || g.isChangingMembership() || slices.ContainsFunc(t.leadership.followers, isReceivingSnapshot) {
 		return nil
 	}
 	return t.findSuccessor(func(candidate *follower) bool {

@@ -2,10 +2,12 @@ package simulator
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/replication"
 	"github.com/sulvane/sunreach/internal/platform/transport"
 )
 
@@ -326,6 +328,34 @@ func TestRegionStaysReachableWhileLiveConnectionsAreStalled(t *testing.T) {
 					s.failRun("node=%d has unreachable_regions=%b; expected none", member.id, unreachable)
 				}
 			}
+		}
+	})
+}
+
+func TestStarvedLeaderFinishesASnapshotBeforeItHandsOver(t *testing.T) {
+	t.Parallel()
+	tuning := replication.Tuning{CheckpointInterval: 200 * time.Millisecond, RetainedLogBytes: 1, ArchivedLogBytes: 1}
+	runLatencyCase(t, tuning, func(s *script) {
+		cell := s.getCell()
+		resume := s.pauseNode(cell[2])
+		s.sendWrites(2*time.Millisecond, 3*time.Second, s.sender, lootFormat)
+		defer s.network.impairMachine(cell[2], impairment{delay: 300 * time.Millisecond})()
+		resume()
+		isSending := func() bool {
+			return slices.ContainsFunc(cell[0].process.engine.Host().GetStatus().Replicas, func(replica replication.ReplicaStatus) bool {
+				return replica.Shard == s.shard && slices.ContainsFunc(replica.Followers, func(follower replication.FollowerStatus) bool { return follower.IsReceivingSnapshot })
+			})
+		}
+		if !s.runUntil(s.now+recoveryTimeout, isSending) {
+			s.failRun("node=%d has sent no snapshot", cell[0].id)
+		}
+		defer s.keepCellBusy()()
+		cell[0].withheldTime.StealShare = 1
+		if s.runUntil(s.now+recoveryTimeout, func() bool { return !isSending() }); s.findLeader(s.shard) != cell[0] {
+			s.failRun("node=%d has handed over during its snapshot", cell[0].id)
+		}
+		if !s.runUntil(s.now+recoveryTimeout, func() bool { return s.findLeader(s.shard) != cell[0] }) {
+			s.failRun("node=%d has kept its shard after its snapshot", cell[0].id)
 		}
 	})
 }
