@@ -99,3 +99,5 @@ In an overload on those machines the loop *waited* 66 to 86 ms at the p99 behind
 
 **`transfer-peak`** made 92,800 transfers per CPU-second in one run on 8 CPUs. Turns and log writes had 56% of the profile, the clients' streams 19%, the event loop 11% and the scheduler 2%.
 So no change to the loop could give the missing 48%, and none was tried.
+
+These rounds now apply [only while CPU time is scarce](spare-cpu-rounds.md).

@@ -65,3 +65,5 @@ A node of `launch-day-cell` uses 1.2 to 2.3 cores, so it runs on all ten process
 
 [An earlier attempt](wake-ups.md#a-second-look-at-the-fixed-cost) had found no gain, in runs that could not resolve 5%. It stays [a patch](../experiments/fixed-cost/README.md): a collection holds the limit for its 30 to 75 ms
 of marking, or longer on fewer processors, and a drop's first second, which is already near 150 ms with 100 clients, was not measured with it.
+
+Under load, the limit now applies [only while CPU time is scarce](spare-cpu-rounds.md).
