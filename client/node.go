@@ -169,7 +169,7 @@ func (n *node) maintainStream(ctx context.Context, class lane) {
 			n.client.requestRefresh()
 		} else {
 			if class == laneDerivedRead && !n.isFirstConnectionPending(class) {
-				n.searches.startProbing() // The node may have restarted.
+				n.searches.startProbing(0) // The node may have restarted.
 			}
 			state.stream.Store(current)
 			state.failure.Store(nil)

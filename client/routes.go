@@ -254,7 +254,7 @@ func (t *routeTable) selectDirectStream(call *Call, now time.Duration) *stream {
 // cell, but not from clients, does so, and one that has just started.
 func (t *routeTable) suspectNode(member *node, call *Call, now time.Duration) {
 	if _, detail := call.getOutcome(); !isNoRouteRefusal(detail) {
-		if member.suspectedUntil.Store(int64(now + suspicionDuration)); call.needsIndex() {
+		if member.suspectedUntil.Store(int64(now + suspicionDuration)); call.needsIndex() && detail != nil {
 			member.searches.unusableUntil.Store(int64(now + suspicionDuration))
 		}
 	}

@@ -25,7 +25,7 @@ type searchMeter struct {
 	// latency is a moving average of the lowest in each message.
 	latency     atomic.Int64
 	relayCredit atomic.Int32
-	// unusableUntil follows a verdict, or a query that the node's index has not answered. Unlike the other
+	// unusableUntil follows a verdict, or a query that the node has failed. Unlike the other
 	// causes of a suspicion, these make even a relay the better choice. Times are on the client's clock.
 	unusableUntil atomic.Int64
 	// overloadedUntil follows a search that the node has refused.
@@ -48,9 +48,10 @@ func (m *searchMeter) shouldDivertTo(other *searchMeter) bool {
 	return latency > limit && rand.Float64() >= max(minRetainedShare, limit*limit/(latency*latency))
 }
 
-func (m *searchMeter) startProbing() {
+// startProbing lets the first probe start at startAt, or after a local answer.
+func (m *searchMeter) startProbing(startAt time.Duration) {
 	m.relayCredit.Store(0)
-	m.nextProbeAt.Store(1)
+	m.nextProbeAt.Store(int64(max(startAt, 1)))
 }
 
 func (m *searchMeter) isProbing() bool { return m.nextProbeAt.Load() != 0 }
@@ -81,9 +82,9 @@ func (n *node) recordSearch() {
 }
 
 // countRelay reports whether the node relays over a fifth of its searches. One that relays only those with the newest tokens keeps the others.
-func (m *searchMeter) countRelay() (isExcessive bool) {
+func (m *searchMeter) countRelay(now time.Duration) (isExcessive bool) {
 	if isExcessive = m.relayCredit.Add(-relayCost) < 0; isExcessive {
-		m.startProbing()
+		m.startProbing(now + suspicionDuration)
 	}
 	return isExcessive
 }
@@ -91,7 +92,7 @@ func (m *searchMeter) countRelay() (isExcessive bool) {
 // observeRelay suspects a node that has relayed call, unless that says nothing about its index.
 func (s *stream) observeRelay(call *Call, now time.Duration) {
 	table, search := s.client.routes.Load(), call.Read.GetSearchListings()
-	if search == nil || table.hasIndexFor(s.node, search) && s.node.searches.countRelay() {
+	if search == nil || table.hasIndexFor(s.node, search) && s.node.searches.countRelay(now) {
 		table.suspectNode(s.node, call, now)
 	}
 	s.client.requestRefresh() // A finalization changes the index nodes, but not the topology's version.

@@ -79,8 +79,11 @@ func (r *partitionRoutes) selectNode(search *sunreachv1.SearchListingsRequest) (
 // streamGetter returns a node's stream for call, or nil if the node should not get it.
 type streamGetter func(*node, *Call) *stream
 
-// selectIndexStream returns the stream to a node whose index can answer call, or nil. Without a
-// healthy one it takes a slow one, because any other node would only relay call to that.
+// indexStreamGetters are in the order of preference. A node without the index would only relay a call to a slow copy,
+// which costs that twice as much. So even a copy that relays some of its searches is the better choice.
+var indexStreamGetters = [...]streamGetter{(*node).getHealthyStream, (*node).getAnsweringStream, (*node).getRunningStream}
+
+// selectIndexStream returns the stream to a node with an index for call, or nil.
 func (t *routeTable) selectIndexStream(call *Call) *stream {
 	search := call.Read.GetSearchListings()
 	preferred, isExcess := t.partitions.selectNode(search)
@@ -90,14 +93,15 @@ func (t *routeTable) selectIndexStream(call *Call) *stream {
 	if preferred.isFirstConnectionPending(call.lane) {
 		preferred.countRequest(preferred.client.getTime())
 	}
-	target := t.selectFasterStream(call, preferred, isExcess, (*node).getHealthyStream)
-	if target == nil {
-		target = t.selectFasterStream(call, preferred, isExcess, (*node).getAnsweringStream)
+	for _, getStream := range indexStreamGetters {
+		if target := t.selectFasterStream(call, preferred, isExcess, getStream); target != nil {
+			if search != nil {
+				target.node.recordSearch()
+			}
+			return target
+		}
 	}
-	if target != nil && search != nil {
-		target.node.recordSearch()
-	}
-	return target
+	return nil
 }
 
 // selectFasterStream returns the stream to preferred or to an index node, or nil.
@@ -148,9 +152,17 @@ func (n *node) getHealthyStream(call *Call) *stream {
 	return n.getAnsweringStream(call)
 }
 
-// getAnsweringStream returns the stream for call, or nil if the node's index is unlikely to answer it.
+// getAnsweringStream is getRunningStream for a node that is unlikely to relay call.
 func (n *node) getAnsweringStream(call *Call) *stream {
-	if n == call.avoidedNode || n.isBefore(&n.searches.unusableUntil) || n.isProbeOutstanding() && call.Read.GetSearchListings() != nil {
+	if n.isProbeOutstanding() && call.class == classSearch {
+		return nil
+	}
+	return n.getRunningStream(call)
+}
+
+// getRunningStream returns the stream for call, or nil if the node has stalled or failed.
+func (n *node) getRunningStream(call *Call) *stream {
+	if n == call.avoidedNode || n.isBefore(&n.searches.unusableUntil) {
 		return nil
 	}
 	return n.getStream(call.lane)

@@ -180,7 +180,7 @@ func TestProbeBypassesTheEntryNode(t *testing.T) {
 		entry, probed := table.searchNodes[0], table.searchNodes[1]
 		entry.client.startTime, entry.client.options.DirectRequestsPerSecond = time.Now(), 1_000_000
 		entry.getStream(laneDerivedRead).rounds.expiresAt.Store(int64(time.Hour))
-		probed.searches.startProbing()
+		probed.searches.startProbing(0)
 		probeCount := 0
 		for range 1000 {
 			if table.selectStream(newSearchCall(), 0).node == probed {
@@ -189,6 +189,20 @@ func TestProbeBypassesTheEntryNode(t *testing.T) {
 		}
 		if probeCount != 1 {
 			t.Errorf("probe_count=%d, expected 1", probeCount)
+		}
+	})
+}
+
+func TestCopiesThatAllRelayKeepTheirSearches(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		const searchCount = 1000
+		table := buildSearchTable(0, 0, 0)
+		table.localNodes[0].client.startTime = time.Now()
+		for _, member := range table.searchNodes {
+			member.getStream(laneDerivedRead).observeRelay(newSearchCall(), 0)
+		}
+		if counts := countSelections(table, searchCount); counts[0] > 0 || min(counts[1], counts[2]) < searchCount/4 {
+			t.Errorf("the nodes got %v searches, expected about half for each copy", counts)
 		}
 	})
 }
