@@ -17,10 +17,11 @@ const (
 	// A host is slower than another from slowerHostFactor times that one's share plus slowerHostMargin.
 	slowerHostFactor = 1.5
 	slowerHostMargin = 0.1
-	// starvedHostMargin replaces it where leading the peer's shards too may saturate this node.
+	// starvedHostMargin replaces it where the move is a risk: it may saturate the faster node, or that has lately had a long episode itself.
 	starvedHostMargin = 0.25
-	// slowerHostMemory is how long a slower peer gets no shard back. Most episodes on real hosts last longer.
-	slowerHostMemory = 10 * time.Second
+	// A slower peer gets no shard back for minHostBackoff, plus hostBackoffFactor times the length of its episodes, because those recur.
+	minHostBackoff, maxHostBackoff = 10 * time.Second, 2 * time.Minute
+	hostBackoffFactor              = 5
 
 	// minWithheldLateness exceeds a timer's resolution, and most waits for another goroutine.
 	minWithheldLateness = 3 * time.Millisecond
@@ -47,7 +48,7 @@ type starvation struct {
 type peerStarvation struct {
 	latestShare, usualShare float64
 	reportedAt              time.Duration
-	// slowerUntil is slowerHostMemory after the peer's host was last slower than this node's.
+	// slowerUntil is the end of the peer's backoff.
 	slowerUntil time.Duration
 }
 
@@ -74,9 +75,10 @@ func (c *Comparison) ReceiveWithheldShare(from topology.NodeID, share float64, n
 	if found := c.findPath(from); found != nil {
 		s := &found.starvation
 		s.usualShare += float64(min(now-s.reportedAt, usualWithheldTimeConstant)) / float64(usualWithheldTimeConstant) * (share - s.usualShare)
-		if s.latestShare, s.reportedAt = share, now; isHostSlower(share, c.GetWithheldShare(), slowerHostMargin) {
-			s.slowerUntil = now + slowerHostMemory
+		if isHostSlower(share, c.GetWithheldShare(), slowerHostMargin) {
+			s.slowerUntil = min(max(s.slowerUntil+(1+hostBackoffFactor)*min(now-s.reportedAt, windowDuration), now+minHostBackoff), now+maxHostBackoff)
 		}
+		s.latestShare, s.reportedAt = share, now
 	}
 }
 
@@ -94,7 +96,14 @@ func (c *Comparison) IsPeerHostFaster(node topology.NodeID, now time.Duration) b
 	return isKnown && isHostSlower(c.GetWithheldShare(), share, slowerHostMargin)
 }
 
-// IsPeerHostSlower is the reverse. It needs only half of the margin, so that it holds at one node whenever IsPeerHostFaster does at the other.
+// ShouldYieldToPeerHost is IsPeerHostFaster, except that a few pauses of this node send no shard to a host whose last episode was long and recent.
+func (c *Comparison) ShouldYieldToPeerHost(node topology.NodeID, now time.Duration) bool {
+	share, _ := c.findPeerWithheldShare(node, now)
+	return c.IsPeerHostFaster(node, now) &&
+		(c.findPath(node).starvation.slowerUntil-now < 3*minHostBackoff || isHostSlower(c.GetWithheldShare(), share, starvedHostMargin))
+}
+
+// IsPeerHostSlower is the reverse of IsPeerHostFaster. It needs only half of the margin, so that it holds at one node whenever that does at the other.
 func (c *Comparison) IsPeerHostSlower(node topology.NodeID, now time.Duration) bool {
 	share, isKnown := c.findPeerWithheldShare(node, now)
 	return isKnown && isHostSlower(share, c.GetWithheldShare(), slowerHostMargin/2)

@@ -51,3 +51,15 @@ func TestHostComparisonNeedsACurrentReportAndOutlastsAGap(t *testing.T) {
 	c.requirePeerHost(t, false, false)
 	c.requireConditions(t, Healthy, Healthy, Healthy)
 }
+
+func TestOnlyAStarvedNodeYieldsToAHostThatHadALongEpisode(t *testing.T) {
+	c := newTestCell(3)
+	c.runWithSteal(20*time.Second, 0, 0.5)
+	c.runWithSteal(15*time.Second, 0, 0)
+	for _, share := range []float64{0.2, 0.5} {
+		c.runWithSteal(2*time.Second, share, 0)
+		if c.requirePeerHost(t, true, false); c.nodes[0].ShouldYieldToPeerHost(2, c.now) != (share == 0.5) {
+			t.Errorf("should_yield=%t at withheld_share=%v; expected the opposite", share != 0.5, share)
+		}
+	}
+}

@@ -167,7 +167,7 @@ func (t *leadershipTransfer) findSuccessorOnFasterHost() *follower {
 			return false
 		}
 		node := candidate.replica.GetNode()
-		return h.comparison.IsPeerHostFaster(node, h.now) && h.getPeerCondition(node) == health.Healthy && candidate.match >= g.lag.recentCommit
+		return h.comparison.ShouldYieldToPeerHost(node, h.now) && h.getPeerCondition(node) == health.Healthy && candidate.match >= g.lag.recentCommit
 	})
 }
 

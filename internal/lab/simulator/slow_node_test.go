@@ -194,21 +194,23 @@ func TestStarvedNodeGivesUpItsShardsUntilItsHostRecovers(t *testing.T) {
 		first.withheldTime.StealShare = 0
 		s.runFor(10 * time.Second)
 		defer s.keepCellBusy()()
-		for range 2 {
-			first.withheldTime.StealShare, second.withheldTime.StealShare = 0.33, 0
-			s.runFor(500 * time.Millisecond)
-			s.requireLeadershipCount(first, 0, "with a third of its CPU time withheld")
-			first.withheldTime.StealShare = 0.15
-			s.runFor(15 * time.Second)
-			s.requireLeadershipCount(third, 3, "while one peer is starved")
-			s.requireNoElection(5*time.Second, "while the host withheld 15%")
-			s.requireConditions(nil, "")
-			first.withheldTime.StealShare, second.withheldTime.StealShare = 0, 0.49
-			s.runFor(500 * time.Millisecond)
-			s.requireLeadershipCount(second, 0, "as the next starved node")
-			s.runFor(13 * time.Second)
-			s.requireLeadershipCount(first, 3, "after its host has recovered")
-		}
+		first.withheldTime.StealShare = 0.33
+		s.runFor(500 * time.Millisecond)
+		s.requireLeadershipCount(first, 0, "with a third of its CPU time withheld")
+		first.withheldTime.StealShare = 0.15
+		s.runFor(3 * time.Second)
+		s.requireLeadershipCount(third, 3, "while one peer is starved")
+		s.requireNoElection(7*time.Second, "while the host withheld 15%")
+		s.requireConditions(nil, "")
+		first.withheldTime.StealShare, second.withheldTime.StealShare = 0, 0.49
+		s.runFor(500 * time.Millisecond)
+		s.requireLeadershipCount(second, 0, "as the next starved node")
+		second.withheldTime.StealShare = 0
+		s.runFor(30 * time.Second)
+		s.requireLeadershipCount(second, 3, "30 s after a short episode")
+		s.requireLeadershipCount(first, 0, "30 s after a long episode")
+		s.runFor(40 * time.Second)
+		s.requireLeadershipCount(first, 2, "after its backoff")
 	})
 }
 
