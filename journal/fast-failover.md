@@ -133,3 +133,27 @@ steps waits behind that work at least once. With all nodes up, the backlog is th
 
 A backlog can also look like slowness: a restarted node was flagged for it, and got its shards back only after 20 s. After a verdict, a node now counts no slow window
 until it has caught up, and declines searches and shards meanwhile. A restarted node keeps the backoff, because it is also rebuilding its index. This was not measured alone.
+
+## Detection again
+
+The logs of stalls at 20,000 writes/s on a busy machine divide a failover like this:
+
+| Part | ms |
+| --- | --- |
+| From the last frame to the verdict | 55 to 106 |
+| The election | 2 to 6, and once 26 |
+| The first commit, the clients' retries and the backlog together | About 15 to 25, as the rest of the p99 |
+
+So only the detection was worth shortening. [The simulator's cell](slow-nodes.md#leaders-on-the-fastest-hosts) gives the mean worst second in ms, and the changes of leader in 40 s. "Jitter" is pauses of up to 20 ms for 4% of the time, and one of up to 100 ms every 10 s, on each node.
+
+| | Stalls of 50 to 1,000 ms | Those with jitter | Jitter alone | A power loss beside a node starved at 55% |
+| --- | --- | --- | --- | --- |
+| A margin of 30 ms and three times the lateness | 84; 22 | 113; 32 | 105; 20 | 226 |
+| 20 ms for a peer that sends often, and 1.5 times | 78; 32 | 101; 38 | 97; 22 | 174 |
+| **And a node seconds another's suspicion** | 78; 32 | 105; 38 | 107; 22 | 139 |
+| And no history of short pauses | 78; 32 | 105; 38 | 99; 22 | 139 |
+
+The further elections are those of stalls of 50 ms. Pauses of up to 20 ms for 15% of the time caused none in any variant. The history stays for its earlier measurement, although it adds up to 35 ms to a long stall of a node that has had two short ones.
+A verdict needs both peers, so the starved one had set its time: its running time is slow and its margin wide.
+
+**With one node down,** a stall's excess was not its backlog but [the refusal of that](bugs/K49-backlog-of-a-stall-was-shed.md). At 25,000 writes/s, stalls of 300, 600 and 1,000 ms now had a p99 of 319, 647 and 1,065 ms, in one run on a shared machine.

@@ -145,4 +145,43 @@ It has run on real machines only [beside other changes](large-worlds.md#600-real
 
 ## Leaders on the fastest hosts
 
-The withheld share now places leaders directly, and is no condition.
+That rule was never compared on the same machines (U84). [Two tools](../experiments/slow-hosts/README.md) now stop nodes for slices of 2 to 50 ms: one in simulated time, and one with real processes.
+
+**The simulator** has a cell with round trips of 4 ms, rounds of 12.5 ms and 900 writes/s, of which 14% are buys. Its p99 is 45 ms without a fault. The old rule was given the true share as steal time, and the new one only its late wake-ups.
+Each figure is from two seeds of 40 s: the share of the seconds whose p99 is over 75 ms; the mean of the two worst seconds; the changes of leader in 40 s.
+
+| Withheld | No rule | The old rule | The new rule |
+| --- | --- | --- | --- |
+| 15% of one node | 15%; 88; 0 | 6%; 79; 2 | 0%; 59; 2 |
+| 35% | 67%; 113; 0 | 3%; 83; 2 | 1%; 64; 2 |
+| 60% | 91%; 145; 1 | 3%; 97; 2 | 1%; 71; 2 |
+| 35% of two | 100%; 122; 0 | 6%; 87; 4 | 2%; 96; 4 |
+| 60%, 15% and 15% | 100%; 139; 0 | 73%; 112; 2 | 58%; 112; 13 |
+| 15% of all three | 63%; 108; 0 | 63%; 108; 0 | 55%; 120; 19 |
+| Random episodes of 2 s on all | 62%; 143; 0 | 42%; 153; 41 | 20%; 135; 22 |
+| Of 9 s | 63%; 142; 0 | 23%; 127; 19 | 16%; 128; 15 |
+
+**So giving up shards gains, and its changes of leader cost little.** A handover is two and a half round trips and three log writes. The seconds with a kill, or with the return of its shards, had at most 50 ms in that simulation.
+Where two or three hosts are starved no placement helps much, because each commit needs two. With equal hosts the new rule moves leaders for no gain.
+
+**Real nodes** ran side by side on the same 8 CPUs of a busy machine, by one timeline of 65 s with the first six kinds, at 3,000 writes/s. One run each, with a first version of the new rule and no steal time:
+
+| | Seconds over 75; over 150 ms | Worst | Changes of leader |
+| --- | --- | --- | --- |
+| No rule | 51; 6 | 178 | 4 |
+| The old rule | 44; 0 | 150 | 8 |
+| The new placement, beside the old rule's `slow` | 25; 0 | 124 | 13 |
+| The new placement alone | 22; 0 | 118 | 22 |
+
+In an earlier pair the old rule was fed the stops as steal time: 53 seconds against 61 without a rule, and 20 against 26 in episodes of 4 s. The machine itself caused seconds of up to 300 ms in such runs.
+
+| Decision | Why |
+| --- | --- |
+| The share places leaders, and makes no node `slow` | The condition added nothing above. It also sent all searches to the other index node, and began a backoff that kept a recovered host unused |
+| Sum the lateness, instead of counting late timers | A pause of 50 ms counted as one timer, so the old rule missed 35% on real nodes |
+| Sample at the same rate on every node | Wrong guess: that any timers would do. A node that led nothing had fewer, saw less, and attracted the shards: 52 changes of leader instead of 8 |
+| An average of 0.5 s, against the peer's greater of that and of 3 s | Against the short one alone, gaps between a peer's pauses caused 35 changes of leader instead of 9 among equal hosts |
+| Elections rank by host, and a busy node takes all shards from starved peers | On real machines a starved follower won half of a killed node's shards, and that region had 180 to 270 ms for ten seconds |
+| A backoff of 10 s plus five times the episode | With 10 s alone, real machines had 124 changes in 140 s, and their worst second (147 ms) followed a return to a host that starved again. The simulator's episodes have no memory, so there it costs a little: 16% instead of 13% in the last row. It has not run on real machines |
+
+**What remains** is the first 0.1 to 0.5 s of an episode, which still sets that second's p99, and a cell with two starved hosts. A change of leader also restarts the upload of that shard's checkpoint.

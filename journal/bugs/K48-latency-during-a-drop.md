@@ -7,7 +7,7 @@
 
 **That cause is fixed.** [The scheduler](../fair-scheduling.md) has no onset: it bounds the running cost at all times, and a drop's entries wait in a queue of their own.
 
-**A starved host** was found late, and its node took the shards back. Nodes now [compare their withheld CPU time](../slow-nodes.md#a-host-that-withholds-cpu-time). The first seconds of each episode remain.
+**A starved host** was found late, and its node took the shards back. Nodes now [compare their withheld CPU time](../slow-nodes.md#leaders-on-the-fastest-hosts). The first tenths of a second of each episode remain, and a cell with two starved hosts.
 
 **The handovers of 400 ms** equal `handoverTimeout`, so they probably failed and were cancelled. Six simulated pauses of 15 s under load had no write over 100 ms after the resume.
 
