@@ -234,3 +234,7 @@ Both runs of ten cells are invalid for their send lag, and the second was not ch
 - **The slowest machine decides.** In the second run of ten cells at 100,000 writes/s, eight of the 30 machines lost 30% to 56% of their CPU to their hosts. The other 22 were 15% to 48% idle. Shards are placed by count, not by a machine's speed, and a cell can shed only its leaderships.
 - **A write costs up to 45% more in ten cells than in one,** at the same rate per cell. Messages per write double from four cells to ten, to 1.6. The profile has no new large part: apply 17%, system calls 12%, the index's changes 9% and searches 8%.
 - **Searches fail first,** on the nodes with a whole index: their p99 was 2.4 s in a second whose writes had 0.3 s. [index-partitions.md](index-partitions.md) has the designs.
+
+## 600 nodes with short rounds
+
+**Question.** With rounds that follow the spare CPU and leaders on the fastest hosts, do 600 nodes keep 150 ms at the brief's load, in a valid run? They do not fit on one machine.
