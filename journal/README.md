@@ -133,3 +133,5 @@ One file for each design decision: the problem, every option that was tried, its
 - [One lookup for the keys of all of a player's IDs](keys-of-moved-players.md)
 - [Clients probe a node before they rely on it](client-failover.md)
 - [Route discovery](route-discovery.md)
+- [Searches while a copy of the index is slow or down](search-routing.md)
+- [Rounds that lengthen only when CPU time is scarce](spare-cpu-rounds.md)

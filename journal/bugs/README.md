@@ -626,3 +626,13 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [fixes8a-1: one node's wrong clock made the HTTP clients' writes fail](fixes8a-1-wrong-node-clock-misdates-keys.md)
 - [fixes8a-3: a hung archive directory leaked a thread every 2 s](fixes8a-3-hung-archive-leaks-threads.md)
 - [fixes8b-4: a player of an added region reads an ID that was erased earlier (open)](fixes8b-4-added-region-reads-an-erased-id.md)
+- [K49, second part: a stall beside a failed machine cost up to five times its length](K49-backlog-of-a-stall-was-shed.md)
+- [A token that expired during its check was refused as "time not confirmed"](expiry-between-clock-readings.md)
+- [fullscale-1: a relayed search waited for other players' tokens](fullscale-1-relayed-search-waits-for-another-token.md)
+- [noisy-neighbor-1: bursts of claims and of catalog updates delayed other players](noisy-neighbor-1-bursts.md)
+- [An idle index node refused searches for seconds after a short pause, and some refusals moved no metric](searches-refused-after-a-pause.md)
+- [A node with a slow disk could keep a shard without ever being found slow](slow-disk-leader-never-found-slow.md)
+- [studio-1: costly searches delayed writes](studio-1-costly-searches-delay-writes.md)
+- [A test lost the ports of its stopped world](tests-lose-their-ports.md)
+- [A token that was revoked during a handshake failed calls although `GetToken` had a new one](token-revoked-during-handshake.md)
+- [A command with an unknown outcome did not say which region to wait for](uncertain-write-omits-unreachable-region.md)
