@@ -123,7 +123,7 @@ Leaves are now blocks of 64 KiB slabs, and a tree's node has a block's address a
 | An object per leaf | 157 ms | 593,000 | 467 |
 | Slabs | 52 ms | 297,000 | 432 |
 
-Applying the changes took 16.0 and 16.1 s. What remains are the catalog's names, the books, the inner nodes and the slabs, with 50,000 to 110,000 objects each.
+On the index nodes of `one-cell` with 3M listings, marking took 58 to 102 ms of CPU instead of 99 to 157, in one run each. In the benchmark, applying the changes took 16.0 and 16.1 s. What remains are the catalog's names, the books, the inner nodes and the slabs, with 50,000 to 110,000 objects each.
 
 | Not built | Why not |
 | --- | --- |

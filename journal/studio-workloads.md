@@ -110,3 +110,13 @@ A tenth of `loot-arena` on nodes of three processors, with 25,000 searches a sec
 | Searches with several ranges that failed | 109,000, 144,000 | 108,000, 137,000 |
 
 Search threads of a lower priority were not built: one that the kernel has descheduled would hold the index's lock and a processor, and delay every stop of the world.
+
+`loot-arena -scale 0.4 -seconds 15` on eight cores of a busy machine, in three alternating runs. The second column has all of version 5's changes:
+
+| | c57a456f | 036b4dcd |
+| --- | --- | --- |
+| Searches in europe's profiles of 10 s | 9.5, 9.6, 9.0 s | 6.6, 6.2, 5.0 s |
+| The nodes' CPU per write | 170, 179, 170 µs | 173, 164, 150 µs |
+| The worst second's p99 of writes | 130, 218, 130 ms | 255, 95, 78 ms |
+
+Searches cost over a third less, and two of three runs were better. The first was not, and its generator lagged by up to 40 ms. **The full size on 16 cores was not run again,** so it is not shown that it keeps 150 ms there.
