@@ -375,7 +375,7 @@ Two regions of two-core nodes, each with 18,000 listing writes and 16,000 search
 | A backlog older than 5 s takes a third of the time; no yield while searches wait; no helper on two processors | 446 | 8 |
 
 The yields had given the searches' time to the catch-up. **What stands in the way:** in the last row searches keep their rate, but over 1% take about 400 ms, which is the longest wait for a token.
-Probably a token from the copy that is further ahead waits at the other. That was not confirmed.
+A token from the copy that is further ahead waited at the other: [token-waits.md](token-waits.md) has the confirmation and the fix.
 
 **The steps had a quadratic cost, which those small runs hid.** Sealing a step's records copied all the unapplied ones, and the sealed segment retained the old array, which the history did not count.
 Seeding `many-clients` raised the nodes' memory from 45 to 68 GiB, and to 84 on a busy machine. At the full scale, the catch-up delayed searches by 2.8 s. Now a segment is a copy, and a backlog's rest stays where it is.
