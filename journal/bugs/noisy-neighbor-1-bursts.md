@@ -41,7 +41,12 @@ The first three fixes were measured only together. Locally on a loaded machine, 
 
 - A closed loop of 16,000 mints that saturates 8 cores stays live work, and gave its bystanders 139 and 166 ms at its start. They were under a tenth of the load, for which the live pool is [150 ms](../fair-scheduling.md).
 
-The whole scenario was run only on a loaded machine, where a shared disk and other processes set its worst seconds.
+**With the shorter commit rounds,** at 75b8acfe on 16 CPUs of a shared machine, in valid runs whose histories were checked:
+
+- The same callers with 1.2M players had a worst second of 53 ms, in one run while the machine was nearly idle.
+- The whole scenario, in one run, kept 81 ms for its first 18 callers, and then **missed the limit**: 180 at the statuses, 324 at the freezes, and 1,049 in the second second of the million rewards, beside catalog updates. Every caller finished.
+  The machine's load average rose to 126 meanwhile, its disk was contended, and seconds after the catalog updates were slow too. So that run neither shows nor excludes a remaining cause, and it needs repeating on a quiet machine.
+- The first second of the statuses is a lead. It had 48 ms in one run before these changes and the shorter rounds, and 180, 320 and 414 in three on a loaded machine since. It was not traced.
 
 **Tests.** `TestEntryHasFewClaimsOfAPlayerWithManyDeliveries`, `TestTurnsAfterACostlyCommandLeaveTheEventLoop`, `TestCatalogUpdateLastsFromItsFirstPartUntilAfterItsLast`, `TestStatusLeavesARunningTurnForLater`,
 `TestSearchAfterAnUpdateExaminesFewNames` and `TestPropertyIndexOfAnUpdateSortsOnlyItsChanges`.
