@@ -600,7 +600,7 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [fixes7e-1: a bid that exceeded the limit of pending requests still lost](fixes7e-1-pending-limit-lets-a-lower-bid-win.md)
 - [fixes7e-3: before finalization, `drop cancel` waited for each cell in turn](fixes7e-3-cancel-waits-for-each-cell.md)
 - [fixes7e-4: a player cannot read a drop while its creator is unreachable](fixes7e-4-no-read-of-a-drop-without-its-creator.md)
-- [fixes7e-6: two earlier openings lengthen an auction beyond the limit (open)](fixes7e-6-reschedules-add-up.md)
+- [fixes7e-6: two earlier openings lengthen an auction beyond the limit](fixes7e-6-reschedules-add-up.md)
 - [large-reads-1: in the HTTP clients, a burst of large reads outlasted the default timeout](large-reads-1-slow-responses.md)
 - [moves4-1: a gateway that had lost a leader of its own cell was kept](moves4-1-gateway-with-lost-link.md)
 - [moves4-2: cells that had not started made their region unreachable](moves4-2-unstarted-cells-make-region-unreachable.md)
@@ -614,12 +614,12 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [studio-2 and U80: any refused call could wait for 15 minutes](studio-2-U80-default-timeout.md)
 - [topology4-1: `remove-cell` stopped a region's searches](topology4-1-remove-cell-stops-searches.md)
 - [topology4-2: a replaced node discarded its index before its successor ran](topology4-2-replaced-node-drops-its-index.md)
-- [fixes7d-3: a mass expiry of listings delays a drop's auctions (open)](fixes7d-3-listing-expiry-delays-drop-auctions.md)
+- [fixes7d-3: a mass expiry of listings delays a drop's auctions](fixes7d-3-listing-expiry-delays-drop-auctions.md)
 - [fixes7a-5: a trade that preceded its counterparty's creation outlived a move or erasure](fixes7a-5-trade-precedes-its-counterparty.md)
 - [fixes7b-3: a move into a nearly full cell left the player unreadable](fixes7b-3-move-into-a-nearly-full-cell.md)
 - [fixes7e-2: before finalization, `drop reverse` reported a refund that it had not made](fixes7e-2-reversal-reports-an-unpaid-refund.md)
 - [fixes7e-5: after an erasure, `abandon_key` under the old ID denied a write that had executed](fixes7e-5-abandonment-stops-at-an-erased-id.md)
-- [fixes7e-7: a move that is pending during the finalization has no announcement (open)](fixes7e-7-move-pending-at-the-finalization.md)
+- [fixes7e-7: a move that is pending during the finalization has no announcement](fixes7e-7-move-pending-at-the-finalization.md)
 - [fixes7f-1: a crashed bypass was kept until the link healed](fixes7f-1-crashed-bypass-is-kept.md)
 - [fixes7f-2: one fill was logged twice](fixes7f-2-split-fill-is-logged-twice.md)
 - [fixes7f-5: an erased player's earlier ID denied a key that had executed](fixes7f-5-erased-earlier-id-denies-a-key.md)
@@ -636,3 +636,4 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [A test lost the ports of its stopped world](tests-lose-their-ports.md)
 - [A token that was revoked during a handshake failed calls although `GetToken` had a new one](token-revoked-during-handshake.md)
 - [A command with an unknown outcome did not say which region to wait for](uncertain-write-omits-unreachable-region.md)
+- [fixes9a-1: an operator's discard of version 2 revealed that operator's reasons](fixes9a-1-discard-reveals-old-reasons.md)

@@ -9,8 +9,7 @@ import (
 // maxClaimCount bounds the stacks, and the unique items, that one claim moves.
 const maxClaimCount = 1000
 
-// reasonDiscarded is the ledger reason of a discarded delivery.
-var reasonDiscarded = []byte("discarded")
+var reasonDiscarded = []byte(ledger.ReasonDiscarded)
 
 func (r *Rules) executeDiscardDeliveries(request *command.Command, owner *holdings.Player) command.Result {
 	if result := r.Holdings.CheckClaimable(owner, request.Debits); result.Code != 0 {

@@ -156,3 +156,6 @@ func NewCorrection(shard topology.ShardID, entryID uint64) uint64 {
 func GetCorrectedID(shard topology.ShardID, corrects uint64) uint64 {
 	return NewCorrection(shard, corrects)
 }
+
+// ReasonDiscarded is the reason of a discarded delivery's sink.
+const ReasonDiscarded = "discarded"

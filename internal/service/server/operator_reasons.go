@@ -19,10 +19,12 @@ const (
 	maxTrailLookupCount = 32
 )
 
-// mayHaveOperatorReason reports whether entry's reason would be an operator's if its subject is one. An entry with a reference, such as a deposit's sink, has a fixed reason.
+// mayHaveOperatorReason reports whether entry's reason would be an operator's if its subject is one.
+// A discard and an entry with a reference, such as a deposit's sink, have fixed reasons, and may be in no trail.
 func mayHaveOperatorReason(entry *sunreachv1.LedgerEntry) bool {
 	changesSupply := entry.GetKind() == ledger.KindMint.String() || entry.GetKind() == ledger.KindSink.String()
-	return changesSupply && entry.GetReferenceId() == 0 && entry.GetReason() != "" && isByService(entry) && !hasOperatorReason(entry)
+	hasFixedReason := entry.GetReferenceId() != 0 || entry.GetReason() == ledger.ReasonDiscarded
+	return changesSupply && !hasFixedReason && entry.GetReason() != "" && isByService(entry) && !hasOperatorReason(entry)
 }
 
 // findOperatorSubjects returns the subjects of entries that are operators although the entries lack the mark, as all do from

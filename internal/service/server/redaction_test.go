@@ -70,6 +70,8 @@ func (rewardHistory) StreamEvents(_ *sunreachv1.StreamEventsRequest, stream sunr
 	}
 	// A deposit's sink is in no trail, even if an operator has caused it, so it must not decide for its subject.
 	batch.Entries = append(batch.Entries, &sunreachv1.LedgerEntry{Player: namedPlayer, Kind: "sink", Service: "ana", Reason: "listing_deposit", ReferenceId: 7})
+	// Nor may a discard, which the trail of cluster version 2 lacks.
+	batch.Entries = append(batch.Entries, &sunreachv1.LedgerEntry{Player: namedPlayer, Kind: "sink", Service: "ana", Reason: "discarded"})
 	return stream.Send(batch)
 }
 
