@@ -637,3 +637,4 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [A token that was revoked during a handshake failed calls although `GetToken` had a new one](token-revoked-during-handshake.md)
 - [A command with an unknown outcome did not say which region to wait for](uncertain-write-omits-unreachable-region.md)
 - [fixes9a-1: an operator's discard of version 2 revealed that operator's reasons](fixes9a-1-discard-reveals-old-reasons.md)
+- [fullscale-2, catch-up-1: searches missed 150 ms for up to 27 s after a heal](fullscale-2-searches-wait-after-a-heal.md)
