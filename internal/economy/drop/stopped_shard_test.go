@@ -7,6 +7,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/economytest"
+	"github.com/sulvane/sunreach/internal/translation/queries"
 )
 
 // blockLinks delays by an hour the packets between two different shards for which isBlocked is true in either direction.
@@ -33,6 +34,13 @@ func TestAnyShardStopsADropWithoutTheFirstShardOfItsRegion(t *testing.T) {
 		w.AdvanceWithEntries(6 * time.Second)
 		w.RequireCode(key, "ok")
 		w.RequireWrite(expectedCode, buyer, economytest.BuyDropFormat, id)
+		for shard, expectedCount := range map[topology.ShardID]int{0: 0, topology.NewShardID(0, 1): 1} {
+			response, _ := w.ByID[shard].Leader.Reader.Query(queries.BuildDropPhasesRequest(id+1000, id))
+			views := response.GetDropPage().GetDrops()
+			if len(views) != expectedCount || expectedCount > 0 && (views[0].GetDropId() != id || views[0].GetShardPhaseChangedAt() == 0 || views[0].GetControlVersion() == 0) {
+				t.Errorf("action=%s: shard %s has the phases {%v}, expected %d with a control", action, shard, response, expectedCount)
+			}
+		}
 		w.EndDelays()
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/service/feed"
+	"github.com/sulvane/sunreach/internal/translation/queries"
 )
 
 const (
@@ -47,6 +48,7 @@ func (s *Service) RelayDropRead(ctx context.Context, request *sunreachv1.ReadReq
 		return nil
 	}
 	const multiplier = 0x9e3779b97f4a7c15
+	// A survey of phases has no drop_id, so one node makes those of all drops.
 	firstIndex := int(request.GetGetDrop().GetDropId() * multiplier >> 40)
 	for offset := range dropReaderCandidateCount {
 		node := current.regionNodes[(firstIndex+offset)%len(current.regionNodes)]
@@ -120,7 +122,8 @@ func (r *dropRelay) closePeers(kept []topology.NodeID) {
 // answerRelayedDropRead returns nil if another node of the region is more likely to reach the drop's shards.
 func (s *Service) answerRelayedDropRead(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
 	relay := s.dropRelay.Load()
-	if request.GetGetDrop() == nil || relay == nil || s.backend.GetCatalog() == nil || s.backend.IsIsolated() || relay.config.IsImpaired != nil && relay.config.IsImpaired() {
+	isSupported := request.GetGetDrop() != nil || queries.ParseDropPhasesRequest(request) != nil
+	if !isSupported || relay == nil || s.backend.GetCatalog() == nil || s.backend.IsIsolated() || relay.config.IsImpaired != nil && relay.config.IsImpaired() {
 		return nil
 	}
 	return s.readDropForRegion(request)

@@ -16,6 +16,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/service/feed"
+	"github.com/sulvane/sunreach/internal/translation/queries"
 )
 
 type connectedBackend struct{ catalogBackend }
@@ -85,6 +86,18 @@ func TestRegionHasOneReaderOfEachDrop(t *testing.T) {
 		for node := range released.nodes {
 			if reader := released.findReader(t, node, 1); reader != node {
 				t.Errorf("in version 3, node %d has reader %d, expected itself", node, reader)
+			}
+		}
+	})
+}
+
+func TestOneNodeOfARegionSurveysThePhasesOfAllDrops(t *testing.T) {
+	t.Parallel()
+	virtualtime.RunTest(t, func(t *testing.T) {
+		region := startDropRegion(t, format.Latest, 6)
+		for node := topology.NodeID(2); node <= 6; node++ {
+			if response := region.nodes[node].RelayDropRead(t.Context(), queries.BuildDropPhasesRequest(uint64(node))); response.GetDrop().GetVersion() != 1 {
+				t.Errorf("node %d got {%v}, expected the answer of node 1", node, response)
 			}
 		}
 	})

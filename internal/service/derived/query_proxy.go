@@ -31,7 +31,7 @@ const (
 	// methodSearchComplete and methodSearchPartial are the unarySearchMethods.
 	methodSearchComplete = "SearchComplete"
 	methodSearchPartial  = "SearchPartial"
-	// methodReadDrop takes a get_drop, which the node shares with those of other nodes. It fails if the node is impaired.
+	// methodReadDrop takes a get_drop or a survey of phases, which the node shares with those of other nodes. It fails if the node is impaired.
 	methodReadDrop = "ReadDrop"
 	// methodObserveListing takes a listing's ID, and returns its shard's watermark and a ReadResponse, or nothing if it is not open.
 	methodObserveListing = "ObserveListing"

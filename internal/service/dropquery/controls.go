@@ -24,9 +24,28 @@ func (r *Reader) listControlShards(drop *sunreachv1.Drop, auctionShards []topolo
 		return slices.DeleteFunc(r.listVersion3ControlShards(drop, isRead), isRead)
 	}
 	for region := range topology.RegionID(len(r.GetWorld().Regions)) {
-		shards = append(shards, r.listCellShards(region)...)
+		shards = append(shards, topology.GetControlShard(region))
+	}
+	if furtherShards := r.listFurtherDeciders(); len(furtherShards) <= maxDirectCellCount {
+		shards = append(shards, furtherShards...)
 	}
 	return slices.DeleteFunc(shards, isRead)
+}
+
+// needsSurvey reports whether the read of drop, the creator's view, compares the phases of cells that listControlShards omits.
+func (r *Reader) needsSurvey(drop *sunreachv1.Drop) bool {
+	return drop.GetState() != "cancelled" && drop.GetShardTracksConfirmations() && len(r.listFurtherDeciders()) > maxDirectCellCount
+}
+
+// listFurtherDeciders returns one shard of each cell that can decide a control although it has no control shard.
+func (r *Reader) listFurtherDeciders() (shards []topology.ShardID) {
+	if !decidesInEveryCell(r.GetWorld()) {
+		return nil
+	}
+	for region := range topology.RegionID(len(r.GetWorld().Regions)) {
+		shards = append(shards, r.listCellShards(region)[1:]...)
+	}
+	return shards
 }
 
 // listCellShards returns the first shard of region, and one of each of its other cells. A cell can stop or be cut off alone.

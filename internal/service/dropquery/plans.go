@@ -15,6 +15,7 @@ type readPlan struct {
 	bucketShards []topology.ShardID
 	// otherShards has the auctions' and the control shards, if their views may precede the creator's.
 	otherShards []topology.ShardID
+	needsSurvey bool
 	// overdueConfirmations is the formatUnconfirmed for which a read has waited in vain.
 	overdueConfirmations string
 }

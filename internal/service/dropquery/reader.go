@@ -32,8 +32,10 @@ type Node struct {
 	// ReadRegionDrop returns the result of a ReadDrop that starts after the call, on any node of the region. ReadNodeDrop
 	// shares one such call with the node's other requests. The responses of both must not be modified.
 	ReadRegionDrop, ReadNodeDrop func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error)
-	GetWorld                     func() *topology.World
-	GetCellTime                  func() time.Time
+	// SurveyRegion returns the result of a SurveyPhases on any node of the region.
+	SurveyRegion func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error)
+	GetWorld     func() *topology.World
+	GetCellTime  func() time.Time
 	// IsTimeConfirmed reports whether a later GetCellTime is reliable.
 	IsTimeConfirmed func() bool
 }
@@ -49,6 +51,7 @@ type Reader struct {
 
 	// announcedIDs has the drops that players have read.
 	announcedIDs sync.Map
+	surveys      surveySchedule
 
 	mutex        sync.Mutex
 	plans        map[uint64]readPlan
@@ -61,12 +64,19 @@ func (r *Reader) ReadDrop(ctx context.Context, request *sunreachv1.ReadRequest) 
 	defer cancel()
 	id := request.GetGetDrop().GetDropId()
 	schedule, plan := r.startScheduleCheck(), r.getPlan(id)
+	var waitForSurvey func() []*sunreachv1.ReadResponse
+	if plan.needsSurvey {
+		waitForSurvey = r.startSurveyRead(ctx, id)
+	}
 	for deadline := time.Now().Add(bucketTimeout); ; time.Sleep(reportPollInterval) {
 		readOthers := r.startOtherReads(ctx, request, plan)
 		response, bucketResponses, err := r.readFixedPriceSales(ctx, request, plan.bucketShards)
 		drop := response.GetDrop()
 		if drop == nil {
 			return response, err
+		}
+		if plan.needsSurvey = r.needsSurvey(drop); plan.needsSurvey && waitForSurvey == nil {
+			waitForSurvey = r.startSurveyRead(ctx, id)
 		}
 		auctionShards := r.listAuctionShards(drop)
 		shards := slices.Concat(auctionShards, r.listControlShards(drop, auctionShards, bucketResponses != nil))
@@ -77,6 +87,12 @@ func (r *Reader) ReadDrop(ctx context.Context, request *sunreachv1.ReadRequest) 
 		drop.Stale = drop.GetStale() || r.isDrawClosedElsewhere(drop, shards, shardResponses)
 		isBehind := r.checkAuctionEnds(response, auctionShards, shardResponses[:len(auctionShards)])
 		shardResponses = append(shardResponses, bucketResponses...)
+		if plan.needsSurvey {
+			surveyed := waitForSurvey()
+			if shardResponses = append(shardResponses, surveyed...); hasDifferentPhase(drop, surveyed) {
+				waitForSurvey = nil // It may have preceded a control that drop shows.
+			}
+		}
 		isBehind = isBehind || hasDifferentPhase(drop, shardResponses) || isOpenElsewhere(drop, shardResponses)
 		lacksResponse, unconfirmed := slices.Contains(shardResponses, nil), formatUnconfirmed(drop)
 		// A region that does not answer, or that has a stopped cell, will not confirm in time either.

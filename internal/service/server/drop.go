@@ -17,7 +17,8 @@ func (s *Server) registerDropReads() {
 		IsTimeConfirmed: func() bool { return s.config.Verifier == nil || s.config.Verifier.IsTimeConfirmed() },
 	}}
 	s.regionDrops, s.nodeDrops = s.newSharedReader(dropRefreshInterval, drops.ReadDrop), s.newSharedReader(dropRefreshInterval, s.readRegionDrop)
-	drops.ReadRegionDrop, drops.ReadNodeDrop = s.readRegionDrop, s.nodeDrops.waitForRead
+	s.surveyPhases = drops.SurveyPhases
+	drops.ReadRegionDrop, drops.SurveyRegion, drops.ReadNodeDrop = s.readRegionDrop, s.readRegionDrop, s.nodeDrops.waitForRead
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_GetDrop)(nil), ReadHandler{
 		Start:         s.nodeDrops.startRead,
 		playerHandler: &ReadHandler{Start: s.newSharedReader(dropRefreshInterval, drops.ReadDropForPlayer).startRead},
@@ -40,12 +41,20 @@ func (s *Server) registerDropReads() {
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_ListDropWinners)(nil), ReadHandler{Read: s.newWorldReader(drops.ReadWinnerPage)})
 }
 
-// readRegionDrop is dropquery.Node.ReadRegionDrop.
+// readRegionDrop is dropquery.Node.ReadRegionDrop and SurveyRegion.
 func (s *Server) readRegionDrop(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
 	if s.market != nil {
 		if response := s.market.RelayDropRead(ctx, request); response != nil {
 			return response, nil
 		}
+	}
+	return s.readDropForRegion(ctx, request)
+}
+
+// readDropForRegion answers a get_drop, or a survey of phases, from the shards.
+func (s *Server) readDropForRegion(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+	if request.GetGetDrop() == nil {
+		return s.surveyPhases(ctx, request)
 	}
 	return s.regionDrops.waitForRead(ctx, request)
 }

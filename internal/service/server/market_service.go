@@ -24,7 +24,7 @@ type Market interface {
 	// SetDropReaders gives the Market two functions that answer a get_drop with a shared response, before the first query.
 	// readForNode serves watch_drop. readForRegion serves another node's RelayDropRead, and returns nil during a drain.
 	SetDropReaders(readForNode, readForRegion func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse)
-	// RelayDropRead returns the answer of the region's reader of a drop, or nil if this node must read the shards.
+	// RelayDropRead returns the answer of the region's reader of a drop, or of a survey of phases, or nil if this node must read the shards.
 	RelayDropRead(ctx context.Context, request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse
 }
 
@@ -35,7 +35,7 @@ func (s *Server) RegisterMarket(market Market) {
 		response, _ := s.nodeDrops.waitForRead(s.serving, request)
 		return cmp.Or(response, &sunreachv1.ReadResponse{Error: describeError(errDraining)})
 	}, func(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
-		response, _ := s.regionDrops.waitForRead(s.serving, request)
+		response, _ := s.readDropForRegion(s.serving, request)
 		return response
 	})
 	search := newMarketHandler((*sunreachv1.ReadRequest).GetSearchListings, market.SearchListings)

@@ -142,6 +142,8 @@ type Server struct {
 	assetNames      encodedAssetNames
 	// nodeDrops shares a drop's reads between the node's viewers, and regionDrops between the region's nodes.
 	nodeDrops, regionDrops *sharedReader
+	// surveyPhases is dropquery.Reader.SurveyPhases.
+	surveyPhases readFunc
 	// forwarding has the calls for the region's other nodes, and heldStreams the streams that hold answers for a round.
 	forwarding    roundTask[*rpc.Call]
 	heldStreams   roundTask[heldStream]

@@ -136,7 +136,7 @@ func (r *Reader) queryDrop(id uint64) *sunreachv1.ReadResponse {
 	}
 	view := r.buildDrop(source)
 	view.ShardEndedAuctionCount = r.Drops.CountEndedAuctions(source)
-	view.ShardPhase, view.ShardPhaseChangedAt = 1+uint32(source.Phase), int64(source.GetPhaseTimestamp())
+	setShardPhase(view, source)
 	unconfirmedRegions, isTracked := r.Drops.ListUnconfirmedRegions(source)
 	view.UnconfirmedRegions, view.ShardTracksConfirmations = r.listRegionNames(unconfirmedRegions), isTracked
 	return &sunreachv1.ReadResponse{ConsistencyToken: r.formatDropToken(source, view), Result: &sunreachv1.ReadResponse_Drop{Drop: view}}

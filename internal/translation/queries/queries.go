@@ -95,6 +95,9 @@ type DiskQuery = func(kv.Reader) (*sunreachv1.ReadResponse, error)
 func (r *Reader) Query(request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, DiskQuery) {
 	switch query := request.GetQuery().(type) {
 	case nil:
+		if ids := ParseDropPhasesRequest(request); ids != nil {
+			return r.queryDropPhases(ids), nil
+		}
 		return r.queryInheritance(request)
 	case *sunreachv1.ReadRequest_GetPlayer:
 		return r.queryPlayer(query.GetPlayer), nil
