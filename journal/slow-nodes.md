@@ -175,6 +175,17 @@ Where two or three hosts are starved no placement helps much, because each commi
 
 In an earlier pair the old rule was fed the stops as steal time: 53 seconds against 61 without a rule, and 20 against 26 in episodes of 4 s. The machine itself caused seconds of up to 300 ms in such runs.
 
+The script's workloads then ran once each, on 8 CPUs of that machine, with and without this section's changes and [those of the detection](fast-failover.md#detection-again), but before the longer backoff below.
+The two builds ran one after the other, under different background loads, and there was no run on a quiet machine. All were valid and had no violation.
+
+| Workload | Worst second, ms; seconds over 75; over 150; changes of leader, before | After |
+| --- | --- | --- |
+| `episodes` | 279; 32; 6; 14 | 121; 5; 0; 32 |
+| `stalls` | 215; 17; 4; 34 | 133; 10; 0; 37 |
+| `outage` | 1,982; 9; 5; 4 | 1,081; 4; 4; 4 |
+
+In `outage` the kill's second had 57 ms, and the return at most 57. In `stalls` the seconds with a stall had 58 to 133 ms and the others 44 to 115, so the target of 75 is not shown.
+
 | Decision | Why |
 | --- | --- |
 | The share places leaders, and makes no node `slow` | The condition added nothing above. It also sent all searches to the other index node, and began a backoff that kept a recovered host unused |
