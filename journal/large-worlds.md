@@ -238,3 +238,44 @@ Both runs of ten cells are invalid for their send lag, and the second was not ch
 ## 600 nodes with short rounds
 
 **Question.** With rounds that follow the spare CPU and leaders on the fastest hosts, do 600 nodes keep 150 ms at the brief's load, in a valid run? They do not fit on one machine.
+
+### Reads of drops that asked every cell
+
+The first run, with 40 cells of one shard in each region, had 3.4 calls and as many results per write, against 0.4 at 93f4b3c2. Its worst bystander p99 was 238 ms.
+
+**Cause.** Since [drops4-1](bugs/drops4-1-stopped-cell-blocks-controls.md) any cell can decide a control, so each refresh of a drop asked one shard of each cell. That is drops × regions × cells:
+21 × 5 × 200, about ten times a second, and most calls pass a gateway. The fix had left its cost unmeasured.
+
+**Fix.** One node of each region asks the cells without a control shard for the phases of all drops that are being read, in one call each. A read joins only a survey that has not started, so it still sees
+every earlier control, or is stale. Surveys are 1 ms per cell apart, and at least 50 ms, so a region makes at most 1,000 such calls a second for up to 256 drops. Up to five such cells are still asked directly. A world
+of version 4 asks none, because only its control shards decide. `TestCallsOfWatchedDropsDoNotGrowWithTheCells` bounds the count.
+
+`many-nodes --scale 0.01` on 60 nodes of one shared machine, with 20 shards, no main drop and 200 viewers of each open drop, for 10 s. No run had a violation.
+
+| | c57a456f | Before | After, three runs |
+| --- | --- | --- | --- |
+| Calls per write | 10.5 | 19.1 | 10.9, 9.1, 9.9 |
+| Live bytes between regions per write | 3,039 | 5,546 | 2,800, 2,547, 2,756 |
+| Drop polls' p99, ms | 754 | 770 | 1,819, 959, 844 |
+
+The last three runs are invalid for their send lag, on an overloaded machine, and slower refreshes are also fewer. So they show a count near version 4's, and not the cost in latency.
+By computation, a refresh waits up to one interval longer, which is 200 ms with 200 cells, and the surveys add 0.06 calls per write there.
+
+| Option | Why not |
+| --- | --- |
+| Ask the cells only while the control shard does not answer the reader | A cell that is cut off from the control shard alone would pause a drop that reads show as open, and not stale |
+| Let only three cells of a region decide | Any other cell that is cut off could not be told to stop selling |
+| A lease: a cell promises not to decide for a second | Each drop's reader must renew it in each cell, about 0.3 calls per write |
+| Each region surveys only its own cells, for all regions | A ninth of the survey's records, so no longer interval. It needs a relay across the WAN with its own failover, and was not built |
+
+`list_drops` still asks every cell, once for all identical requests on a node. Players cannot send it.
+
+### What else that run showed
+
+These come from its report and the code. None was changed or measured alone.
+
+- **Searches had a p99 of 95 to 140 ms in most seconds, even in oceania, whose writes mostly had 50 to 60.** In the quiet seconds, 35% to 50% of the searches for a listing that was just created took over 100 ms, and about 2% of the others,
+  which carry a session's token. That points to token waits, not to relays. A region's timestamp is that of the slowest of its 40 shards, and a world of over ten cells flushes every 50 ms instead of 25, and every 100 ms across the WAN.
+  A shorter interval doubles the feeds' packets on machines that were short of CPU for packets, so it needs a comparison on such machines.
+- **`other` records, 0.37 per write,** are mostly the one that accompanies each ping, of which there were 0.29. They add no frame.
+- **411 changes of leader in 40 s** are 0.05 per cell and second, a third of the rate of six cells on 18 machines. The run does not record their causes.

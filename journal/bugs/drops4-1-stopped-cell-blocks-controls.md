@@ -7,4 +7,4 @@
 - **Tried first.** Always deciding on the operator's shard is simpler. It failed `TestRandomControlsAndFaultsKeepDropInvariants` in 2 of 96 seeds: a read missed a control in force on a shard that it does not ask, and asking all grows with the world.
 - **Left.** An API control in the 2.5 s before a stall is noticed stays `pending`. One with a new key then succeeds.
 - **Tests.** `TestAnyShardStopsADropWithoutTheFirstShardOfItsRegion`, `TestAnotherCellDecidesWhileTheFirstIsStopped`, `TestGetDropNoticesAControlOfAnyCell`.
-- **Cost.** One more probed shard for each shard, and one read per cell instead of per region in each shared read of a drop. Not measured.
+- **Cost.** One more probed shard for each shard, and a read of each cell. One for each refresh of each drop made eight times the calls on 600 nodes, so [all drops share it](../large-worlds.md#reads-of-drops-that-asked-every-cell).
