@@ -194,5 +194,6 @@ In `outage` the kill's second had 57 ms, and the return at most 57. In `stalls` 
 | An average of 0.5 s, against the peer's greater of that and of 3 s | Against the short one alone, gaps between a peer's pauses caused 35 changes of leader instead of 9 among equal hosts |
 | Elections rank by host, and a busy node takes all shards from starved peers | On real machines a starved follower won half of a killed node's shards, and that region had 180 to 270 ms for ten seconds |
 | A backoff of 10 s plus five times the episode | With 10 s alone, real machines had 124 changes in 140 s, and their worst second (147 ms) followed a return to a host that starved again. The simulator's episodes have no memory, so there it costs a little: 16% instead of 13% in the last row. It has not run on real machines |
+| A busy node with short rounds leads for any peers that have lately been slower | "Busy" is 35% of the cores, which was measured with long rounds. With short ones every healthy node of europe was busy. One gave three shards to a host in a gap between its episodes, and refused them for 26 s while that host withheld up to 31%: 283 ms, where c57a456f had 82 and 96 in the runs before and after |
 
 **What remains** is the first 0.1 to 0.5 s of an episode, which still sets that second's p99, and a cell with two starved hosts. A change of leader also restarts the upload of that shard's checkpoint.

@@ -96,6 +96,8 @@ type Config struct {
 	IsDiskCriticallyFull func() bool
 	// IsCPUBusy, if set, reports that twice the node's recent load might saturate it.
 	IsCPUBusy func() bool
+	// HasSpareCPU, if set, reports that the node could still save CPU time with longer commit rounds.
+	HasSpareCPU func() bool
 	// WithheldTime, if set, is filled by the event loop.
 	WithheldTime *health.WithheldTimeMeter
 }

@@ -26,12 +26,15 @@ func (h *Host) countSpareLeaderships() int {
 }
 
 // areAllPeersStarved reports whether there is a running peer, and the host of each is starved.
+// Short rounds make a node busy long before it saturates, so until CPU time is scarce any host that has lately been slower counts.
 func (h *Host) areAllPeersStarved() (areStarved bool) {
+	hasSpareCPU := h.config.HasSpareCPU != nil && h.config.HasSpareCPU()
 	for _, candidate := range h.cellPeers {
 		if h.stalls.IsSuspected(candidate.node) {
 			continue
 		}
-		if areStarved = h.comparison.IsPeerHostStarved(candidate.node, h.now); !areStarved {
+		areStarved = h.comparison.IsPeerHostStarved(candidate.node, h.now) || hasSpareCPU && h.comparison.WasPeerHostSlower(candidate.node, h.now)
+		if !areStarved {
 			return false
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/sulvane/sunreach/internal/engine/health"
 	"github.com/sulvane/sunreach/internal/engine/replication"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
+	"github.com/sulvane/sunreach/internal/engine/sequencer"
 	"github.com/sulvane/sunreach/internal/engine/shard"
 	"github.com/sulvane/sunreach/internal/engine/worker"
 	"github.com/sulvane/sunreach/internal/platform/storage"
@@ -175,8 +176,11 @@ func (p *process) newConfig(log *wal.Log) shard.Config {
 		Replication: replication.Config{
 			Node: p.id, World: p.disk.world, Log: log, Store: faultyStore{p.disk.store, p.disk.files, p.random}, Executor: p,
 			Random: rand.New(rand.NewPCG(p.random.Uint64(), 0)), Logger: p.logger.With("node", p.id), Tuning: p.tuning, Fatal: p.exitWithError,
-			WithheldTime:     &p.withheldTime,
-			IsCPUBusy:        func() bool { return p.isCPUBusy },
+			WithheldTime: &p.withheldTime,
+			IsCPUBusy:    func() bool { return p.isCPUBusy },
+			HasSpareCPU: func() bool {
+				return len(p.affordableIntervals) > 0 && p.getAffordableInterval() < sequencer.LongRoundInterval
+			},
 			IsDiskNearlyFull: func() bool { return p.isDiskNearlyFull },
 		},
 		FillEntropy:           func(buffer []byte) { binary.LittleEndian.PutUint64(buffer, p.random.Uint64()) },

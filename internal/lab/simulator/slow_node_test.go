@@ -8,6 +8,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/replication"
+	"github.com/sulvane/sunreach/internal/engine/sequencer"
 	"github.com/sulvane/sunreach/internal/platform/transport"
 )
 
@@ -241,6 +242,23 @@ func TestStarvedNodeWinsNoElectionEvenAgainstABusyPeer(t *testing.T) {
 			s.failRun("the starved node=%d has won an election; expected none", starved.id)
 		}
 		lost.startProcess()
+	})
+}
+
+func TestBusyNodeWithSpareCPUTimeLeadsForPeersOnSlowerHosts(t *testing.T) {
+	t.Parallel()
+	runSlowNodeCase(t, func(s *script) {
+		first, second, busy := s.machines[0], s.machines[1], s.machines[2]
+		defer s.keepCellBusy()()
+		busy.isCPUBusy, s.affordableIntervals = true, []time.Duration{sequencer.ShortRoundInterval}
+		first.withheldTime.StealShare, second.withheldTime.StealShare = 0.2, 0.2
+		s.runFor(2 * time.Second)
+		s.requireLeadershipCount(busy, 6, "beside two slower hosts")
+		first.withheldTime.StealShare = 0
+		s.requireNoElection(8*time.Second, "in a gap between the episodes of a host")
+		s.affordableIntervals = nil
+		s.runFor(2 * time.Second)
+		s.requireLeadershipCount(busy, 3, "once its CPU time is scarce")
 	})
 }
 

@@ -306,6 +306,7 @@ func (n *Node) newEngine(disk *storage.Disk, previousRun runSummary, fail func(e
 			ReadSalvagedLogs:     readSalvagedLogs,
 			SalvageCopies:        disk.ListSalvageReaders(),
 			IsCPUBusy:            n.governor.IsBusy,
+			HasSpareCPU:          func() bool { return n.intervals.GetInterval() < sequencer.LongRoundInterval },
 			WithheldTime:         &n.loop.withheldTime,
 			IsDiskNearlyFull:     func() bool { return isNearlyFull(&n.diskUsage.Load().DiskUsage) },
 			IsDiskCriticallyFull: n.isDiskCriticallyFull,
