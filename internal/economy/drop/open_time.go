@@ -34,7 +34,7 @@ type openTimeState struct {
 	deferredUntil, deferralLimit hlc.Timestamp
 	// lateRescheduleVersion is that of the last postponement that arrived after the drop had opened here.
 	lateRescheduleVersion hlc.Timestamp
-	// latestOpensAt is zero, or the latest opening that an earlier one has replaced while the drop had auctions. They keep the close that it gave them.
+	// latestOpensAt is zero, or the latest opening that an earlier one has replaced while the drop showed auctions. They keep the close that it gave them.
 	latestOpensAt hlc.Timestamp
 	// confirmationCounts has, on the creator's shard and by region, the other shards that have its controlState.
 	confirmationCounts [topology.MaxRegionCount]uint32
@@ -102,6 +102,7 @@ func (o *openTimeRules) changeDefinition(target *Drop, next Definition) {
 	o.settleDueDeadlines(target)
 
 	previous, wasOpen, hadAuctions := target.Definition, !target.isHidden && target.Terms.OpensAt <= o.Clock.Now, target.hasAuctions()
+	keepsShownClose := o.keepsShownClose(target)
 	if target.Definition = next; next.Phase != previous.Phase || next.phaseChangedAt != previous.phaseChangedAt {
 		target.PhaseChangeCount++
 	}
@@ -114,12 +115,12 @@ func (o *openTimeRules) changeDefinition(target *Drop, next Definition) {
 			target.lateRescheduleVersion = next.rescheduleVersion
 		}
 		target.deferralLimit = 0
-		o.resetDeadlines(target)
+		o.resetDeadlines(target, keepsShownClose)
 	}
-	if advance := previous.Terms.OpensAt - max(next.Terms.OpensAt, o.Clock.Now); advance > 0 && !o.Superseded.AdvancesShownClose {
+	if advance := previous.Terms.OpensAt - max(next.Terms.OpensAt, o.Clock.Now); advance > 0 && keepsShownClose {
 		// The auctions open earlier, and keep the closes_at that they have shown.
 		target.visitAuctions(o.Shard, o.Layout, func(_ int, id uint64) { o.listings.ExtendDropAuction(id, opentime.Time(advance)) })
-		if hadAuctions && target.Terms.AuctionCount > 0 {
+		if target.Terms.AuctionCount > 0 {
 			target.latestOpensAt = max(target.latestOpensAt, previous.Terms.OpensAt)
 		}
 	}
@@ -204,12 +205,12 @@ func (o *openTimeRules) createAuctions(target *Drop) {
 }
 
 // resetDeadlines follows a postponement. A shard that has opened target meanwhile keeps its bids and entries.
-// An auction gets at least its whole duration, and closes no earlier than the closes_at that it has shown.
-func (o *openTimeRules) resetDeadlines(target *Drop) {
+// An auction gets at least its whole duration, and with keepsShownClose closes no earlier than its closes_at.
+func (o *openTimeRules) resetDeadlines(target *Drop, keepsShownClose bool) {
 	elapsed, startsAt := target.stopwatch.GetElapsed(o.OpenClock.Now), max(target.Terms.OpensAt, o.Clock.Now)
 	target.visitAuctions(o.Shard, o.Layout, func(_ int, id uint64) {
 		duration := opentime.FromMilliseconds(target.AuctionDurationMilliseconds)
-		if !o.Superseded.AdvancesShownClose {
+		if keepsShownClose {
 			duration = max(duration, opentime.Time(o.listings.GetShownClose(id)-startsAt))
 		}
 		o.listings.SetDropAuctionDeadline(id, elapsed+duration)

@@ -290,6 +290,12 @@ func (r *registry) setTimer(target *Drop, deadline hlc.Timestamp) {
 // hasAuctions reports whether this shard has created its auctions of d.
 func (d *Drop) hasAuctions() bool { return !d.isHidden || !d.defersAuctions }
 
+// keepsShownClose reports whether a reschedule must keep the closes_at of the auctions of target.
+// A hidden drop from before format.Version4 has auctions, but they have shown none.
+func (r *registry) keepsShownClose(target *Drop) bool {
+	return !target.isHidden && !r.Superseded.AdvancesShownClose
+}
+
 // buildAuction returns the terms of the auction id of a copy of target.
 func (r *registry) buildAuction(target *Drop, copyIndex int, id uint64) *market.Listing {
 	return &market.Listing{

@@ -191,7 +191,9 @@ func (s *Script) formatControl(text string) string {
 var scriptedDropTerms = map[string]string{
 	"auction": "auction_count: 3 auction {starting_bid: 10} auction_duration_ms: 60000",
 	"draw":    "stock_count: 1 mode: DROP_MODE_DRAW entry_duration_ms: 30000",
-	"sale":    "stock_count: 30",
+	// This auction is shorter than a grace period.
+	"short_auction": "auction_count: 3 auction {starting_bid: 10} auction_duration_ms: 2000",
+	"sale":          "stock_count: 30",
 }
 
 // createScriptedDrop creates, in the east, one of scriptedDropTerms. The steps use the south's auction, one of three.
