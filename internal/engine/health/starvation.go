@@ -23,8 +23,8 @@ const (
 	minHostBackoff, maxHostBackoff = 10 * time.Second, 2 * time.Minute
 	hostBackoffFactor              = 5
 
-	// minWithheldLateness exceeds a timer's resolution, and most waits for another goroutine.
-	minWithheldLateness = 3 * time.Millisecond
+	// MinWithheldLateness exceeds a timer's resolution, and most waits for another goroutine.
+	MinWithheldLateness = 3 * time.Millisecond
 	// maxWithheldLateness keeps one pause below slowerHostMargin. The StallDetector covers a long one.
 	maxWithheldLateness = 30 * time.Millisecond
 )
@@ -35,6 +35,8 @@ type WithheldTimeMeter struct {
 	StealShare float64
 	// SleepDuration is the time for which the event loop has waited since its previous cycle.
 	SleepDuration time.Duration
+	// BusyDuration is the process's CPU time per processor in that wait. It may be zero if the wait ended less than MinWithheldLateness late.
+	BusyDuration time.Duration
 }
 
 // starvation has moving averages of this node's withheld share, as of the monotonic time sampledAt.
@@ -59,8 +61,8 @@ func (c *Comparison) SampleWithheldTime(meter WithheldTimeMeter, lateness, now t
 	weight := float64(min(now-s.sampledAt, windowDuration)) / float64(withheldTimeConstant)
 	s.stealShare += weight * (meter.StealShare - s.stealShare)
 	s.latenessShare, s.sampledAt = s.latenessShare*(1-weight), now
-	// A long cycle is the node's own load, which would move with its shards.
-	if lateness = min(lateness, meter.SleepDuration, maxWithheldLateness); lateness >= minWithheldLateness {
+	// A long cycle is the node's own load, which would move with its shards. So is a wait for processors that run its other goroutines.
+	if lateness = min(min(lateness, meter.SleepDuration)-meter.BusyDuration, maxWithheldLateness); lateness >= MinWithheldLateness {
 		s.latenessShare += float64(lateness) / float64(withheldTimeConstant)
 	}
 }

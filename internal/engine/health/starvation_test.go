@@ -63,3 +63,20 @@ func TestOnlyAStarvedNodeYieldsToAHostThatHadALongEpisode(t *testing.T) {
 		}
 	}
 }
+
+func TestWaitForTheNodesOwnBusyProcessorsIsNotWithheldTime(t *testing.T) {
+	c := newTestCell(3)
+	c.runWithSteal(time.Second, 0, 0)
+	sampleLateWakeups := func(busyDuration time.Duration) {
+		for range 10 {
+			c.nodes[0].SampleWithheldTime(WithheldTimeMeter{SleepDuration: 25 * time.Millisecond, BusyDuration: busyDuration}, 20*time.Millisecond, c.now)
+		}
+	}
+	sampleLateWakeups(19 * time.Millisecond)
+	if share := c.nodes[0].GetWithheldShare(); share != 0 {
+		t.Errorf("withheld_share=%v after waits for busy processors; expected 0", share)
+	}
+	// The process ran until a pause began.
+	sampleLateWakeups(5 * time.Millisecond)
+	c.requirePeerHost(t, true, false)
+}

@@ -115,6 +115,7 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 	startedAt, _ := machineclock.Read()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	sleepMeter := governor.NewSleepMeter()
 	var current inputs
 	var deadline, nextRoundAt time.Duration
 	slowCycleWarnings := rate.Sometimes{Interval: time.Second}
@@ -154,7 +155,7 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 		current.reset()
 
 		endedAt := time.Now()
-		l.withheldTime.SleepDuration = 0
+		l.withheldTime.SleepDuration, l.withheldTime.BusyDuration = 0, 0
 		if l.engine.IsUpdatingCatalog() {
 			governor.SuspendLimit()
 		}
@@ -172,12 +173,15 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 			l.rounds.Publish(now.Add(roundAt-monotonic), l.engine.GetSteadyInterval())
 		}
 		if timeout := deadline - monotonic - time.Since(now); timeout > 0 && l.beginSleep(now.Add(deadline-monotonic)) {
+			sleepMeter.BeginSleep(endedAt)
 			timer.Reset(timeout)
 			select {
 			case <-l.wake:
 			case <-timer.C:
 			}
-			l.withheldTime.SleepDuration = time.Since(endedAt)
+			if l.withheldTime.SleepDuration = time.Since(endedAt); l.withheldTime.SleepDuration-timeout >= health.MinWithheldLateness {
+				l.withheldTime.BusyDuration = sleepMeter.MeasureBusyDuration()
+			}
 		}
 	}
 }
