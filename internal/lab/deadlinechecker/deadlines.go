@@ -75,9 +75,32 @@ func (c *countdown) applyReschedule(log *timeline, index int) {
 		c.deadline = c.accepted + max(c.duration, max(shownClose, startsAt).Sub(startsAt))
 		c.deadlineBeforeExtension = c.deadline
 	case startsAt < previousOpensAt && keepsClose:
-		c.deadline += previousOpensAt.Sub(startsAt)
-		c.deadlineBeforeExtension += previousOpensAt.Sub(startsAt)
+		c.extend(previousOpensAt.Sub(startsAt))
 	}
+}
+
+// extend also raises the cap on the extensions of bids.
+func (c *countdown) extend(added time.Duration) {
+	c.deadline += added
+	c.deadlineBeforeExtension += added
+}
+
+// findInitialAdvance returns how far a reschedule has advanced the opening within the entry that created an auction, or zero.
+// The log has no state between the two, so the auction's first closes_at must be exactly duration after an opening that a shard had by then.
+func (o *Observer) findInitialAdvance(log *timeline, creation listingChange, duration time.Duration) time.Duration {
+	previous, created := &log.entries[creation.entryIndex-1], &log.entries[creation.entryIndex]
+	opensAt, replacedOpensAt := created.drops[creation.DropID].opensAt, creation.ClosesAt.Add(-duration)
+	advance := replacedOpensAt.Sub(max(opensAt, created.cellTime))
+	if advance <= 0 || !created.keepsShownClose || opensAt == previous.drops[creation.DropID].opensAt {
+		return 0
+	}
+	for _, other := range o.timelines {
+		index := other.findFirst(creation.DropID, func(state dropState) bool { return state.opensAt == replacedOpensAt })
+		if index >= 0 && other.entries[index].appliedAt <= created.appliedAt {
+			return advance
+		}
+	}
+	return 0
 }
 
 // checkListing takes the duration of a player's listing, or zero if no client has learned of its creation.
@@ -93,6 +116,7 @@ func (o *Observer) checkListing(log *timeline, id uint64, duration time.Duration
 	switch timer.changes = changes; {
 	case duration == 0:
 	case created.hasOpenTime && (timer.dropID == 0 || !log.hasDropBeforeUpgrade(timer.dropID)):
+		timer.extend(o.findInitialAdvance(log, changes[0], duration))
 		o.checkListingDeadline(log, changes, timer)
 	default:
 		last := changes[len(changes)-1]

@@ -1,0 +1,74 @@
+package deadlinechecker
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/market"
+)
+
+const (
+	testDropID, testListingID = 1, 2
+	testDuration              = 2 * time.Second
+)
+
+func toTimestamp(second int) hlc.Timestamp {
+	return hlc.Timestamp(0).Add(time.Duration(second) * time.Second)
+}
+
+// buildTimeline returns a log with an entry in each second, which is also its index. getOpening returns the drop's opening in one, or zero if the drop is unknown.
+func buildTimeline(getOpening func(second int) int) *timeline {
+	log := &timeline{entries: []entry{{}}}
+	for second := 1; second <= 20; second++ {
+		next := entry{appliedAt: toTimestamp(second), cellTime: toTimestamp(second), hasOpenTime: true, keepsShownClose: true}
+		if opening := getOpening(second); opening != 0 {
+			next.drops = map[uint64]dropState{testDropID: {isKnown: true, isAnnounced: true, opensAt: toTimestamp(opening), auctionDuration: testDuration}}
+		}
+		next.advanceOpenTime(log.getLast())
+		log.entries = append(log.entries, next)
+	}
+	return log
+}
+
+// The creator advances the opening from second 10 to 5 in second 2. Another shard creates its auction in second 3.
+func TestAuctionThatIsCreatedAndAdvancedInOneEntryHasAnExactDeadline(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		arrivalSecond, shownCloseSecond, closeSecond int
+		expectedViolation                            string
+	}{
+		"kept close":                  {3, 12, 12, ""},
+		"only the new opening":        {3, 7, 7, ""},
+		"late close":                  {3, 12, 13, "long-auction"},
+		"early close":                 {3, 12, 11, "short-auction"},
+		"opening that no shard had":   {3, 11, 11, "long-auction"},
+		"advance in an earlier entry": {2, 12, 12, "long-auction"},
+	} {
+		creatorLog := buildTimeline(func(second int) int {
+			if second < 2 {
+				return 10
+			}
+			return 5
+		})
+		log := buildTimeline(func(second int) int {
+			if second < test.arrivalSecond {
+				return 0
+			}
+			return 5
+		})
+		open := market.Listing{ID: testListingID, Version: 1, DropID: testDropID, State: market.StateOpen, ClosesAt: toTimestamp(test.shownCloseSecond)}
+		expired := open
+		expired.Version, expired.State = 2, market.StateExpired
+		log.listings = map[uint64][]listingChange{testListingID: {{open, 3}, {expired, test.closeSecond}}}
+
+		observer := NewObserver(nil)
+		observer.timelines[topology.NewShardID(0, 0)], observer.timelines[topology.NewShardID(1, 0)] = creatorLog, log
+		observer.checkListing(log, testListingID, 0)
+		if actual, _, _ := strings.Cut(strings.Join(observer.report.Violations, "\n"), ":"); actual != test.expectedViolation {
+			t.Errorf("%s: violations=%q, expected %q", name, observer.report.Violations, test.expectedViolation)
+		}
+	}
+}
