@@ -3,6 +3,7 @@ package replication
 import (
 	"slices"
 
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/health"
 )
 
@@ -25,16 +26,19 @@ func (h *Host) countSpareLeaderships() int {
 	return spareCount
 }
 
-// areAllPeersStarved reports whether there is a running peer, and the host of each is starved.
+// isPeerStarved reports whether node's host is so slow that this node should lead instead, even if it is busy.
 // Short rounds make a node busy long before it saturates, so until CPU time is scarce any host that has lately been slower counts.
+func (h *Host) isPeerStarved(node topology.NodeID) bool {
+	return h.comparison.IsPeerHostStarved(node, h.now) || h.comparison.WasPeerHostSlower(node, h.now) && h.config.HasSpareCPU != nil && h.config.HasSpareCPU()
+}
+
+// areAllPeersStarved reports whether there is a running peer, and the host of each is starved.
 func (h *Host) areAllPeersStarved() (areStarved bool) {
-	hasSpareCPU := h.config.HasSpareCPU != nil && h.config.HasSpareCPU()
 	for _, candidate := range h.cellPeers {
 		if h.stalls.IsSuspected(candidate.node) {
 			continue
 		}
-		areStarved = h.comparison.IsPeerHostStarved(candidate.node, h.now) || hasSpareCPU && h.comparison.WasPeerHostSlower(candidate.node, h.now)
-		if !areStarved {
+		if areStarved = h.isPeerStarved(candidate.node); !areStarved {
 			return false
 		}
 	}

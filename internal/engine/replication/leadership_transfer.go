@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/health"
 )
 
@@ -141,17 +142,26 @@ func (t *leadershipTransfer) findPreferredSuccessor() (best *follower) {
 			limit = min(limit, own)
 			continue
 		}
-		follower, condition := t.leadership.findFollower(findReplica(g.data.Configuration.Voters, node)), g.host.getPeerCondition(node)
-		// The peer would give the shard back, unless this node has a worse fault than its host's.
-		if own <= health.Slow && g.host.comparison.IsPeerHostSlower(node, now) {
-			continue
-		}
+		follower, condition := t.leadership.findFollower(findReplica(g.data.Configuration.Voters, node)), g.host.getSuccessorCondition(node)
 		if condition < limit && t.canSucceed(follower) && follower.match >= g.lag.recentCommit &&
-			(own.IsImpaired() || now-follower.eligibleSince >= rebalanceDelay && !g.host.comparison.WasPeerHostSlower(node, now)) {
+			(own.IsImpaired() || now-follower.eligibleSince >= rebalanceDelay) {
 			best, limit = follower, condition
 		}
 	}
 	return best
+}
+
+// getSuccessorCondition adds the speed of node's host to its condition. A slower host counts as health.Recovering, so only an impaired node
+// hands it a shard. A starved one counts as health.Slow, unless this node's round trips or time interval delay requests more.
+func (h *Host) getSuccessorCondition(node topology.NodeID) health.Condition {
+	switch condition := h.getPeerCondition(node); {
+	case h.isPeerStarved(node) && !h.comparison.IsSlowerThan(node) && h.clock.IsAccurate():
+		return max(condition, health.Slow)
+	case h.comparison.IsPeerHostSlower(node, h.now) || h.comparison.WasPeerHostSlower(node, h.now):
+		return max(condition, health.Recovering)
+	default:
+		return condition
+	}
 }
 
 // findSuccessorOnFasterHost returns a healthy follower whose host withholds much less CPU time than this node's, or nil.
