@@ -61,7 +61,7 @@ a node that restarted during a partition would never apply it. Snapshots now car
 
 **How long a token waits.** A wait adapted to each shard's recent rate would give up sooner on a failed shard. It was
 rejected because a burst of writes followed by a search, the commonest use, looks exactly like a stall. The wait is a fixed
-400 ms at most, so while a shard fails over, a search with a fresh token for its region can take that long. [A schedule](token-waits.md) has since replaced that.
+400 ms at most, so while a shard fails over, a search with a fresh token for its region can take that long. [A schedule](token-waits.md) replaced that for a while, and failed for that very reason.
 
 In a nearly idle region the wait is that for the slowest shard's next idle entry. A shard skipped a tick within 50 ms of its last
 entry; with 10 ms, the p99 of sellers' searches for their new listings at scale 0.003 went from 148 and 141 ms to 135 and 135, on a loaded machine.

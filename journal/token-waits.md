@@ -19,19 +19,35 @@ recorded each search's wait, the age of the tokens that waiting searches lacked,
 
 ## When a search waits
 
-Each region has a schedule: the shortest delay that its feed has had, on the node's own monotonic clock. A search waits while the feed is less than 160 ms behind that, and has advanced within 160 ms.
-That covers a shard that becomes idle right after the write, whose next entry takes 110 ms, and one flush. A feed that is late already gets 53 ms, which covers the step that is being applied and
-the other copy's lead. A region over 0.5 s behind the token gets nothing. A nearly idle region has 400 and 133 ms, since its usual wait is already 100.
+The rule has no estimate, and no state that lasts longer than 400 ms. A feed is *current* for 400 ms of the node's monotonic clock after its slowest shard has advanced to within 0.5 s of the cell's time.
+
+| The region's feed | A search waits |
+| --- | --- |
+| Is current | Until every shard has reached the token, however far ahead that is, since a clock step moves timestamps by minutes. At most 400 ms |
+| Is not current, has advanced within 400 ms, and is within 0.5 s of the token | Until the shards that have not stalled reach it. So a region whose clocks are behind still gives complete pages. At most 400 ms, or 50 ms if the node holds entries that are 1 s ahead of the slowest shard |
+| Otherwise: it is cut off, or catching up | Not at all |
+
+After 120 ms, a search goes to any peer that has reported its token, however small that peer's lead is. That bounds the wait for a token from the other copy, and loses no listing. Its gain was not timed by itself.
 
 | Option | Result |
 | --- | --- |
 | A fixed bound of 60 to 100 ms | Not built. A search after a burst of writes needs 135 ms, and a token that has overtaken the feed up to 250, in a healthy world |
 | A bound from the feed's recent intervals, like TCP's timeout | Not built. It grows on a lossy link, where it should not |
 | Relay to the copy that is ahead during a catch-up | [Tried before](search-index.md#a-catch-up): one copy gets all searches |
-| A schedule, with a region counted as quiet if any shard has few entries | **The wrong guess.** A shard that is starved or not loaded has few entries too. During a catch-up by snapshots, reads had 154 to 166 ms for 4 s |
-| **The same by the shards' mean, remembered for 30 s** | Chosen. That catch-up had at most 77 ms |
+| A schedule: the feed's shortest delay so far. A search waits until the feed is 160 ms behind it, or 53 ms if it is late already. A region with one shard of few entries is quiet, and gets 400 and 133 ms | A starved or unloaded shard has few entries too. During a catch-up by snapshots, reads had 154 to 166 ms for 4 s |
+| The same by the shards' mean, remembered for 30 s | **The wrong guess**, and on main for an hour. That catch-up had at most 77 ms. But healthy worlds had `missing_regions` in 12 to 60% of the searches after a write: [under a light load](bugs/fixes9b-4-light-load-omits-own-listing.md), [after a burst](bugs/fixes9b-1-idle-region-after-load-omits-own-listing.md), [a clock step](bugs/fixes9b-2-clock-step-omits-listings.md) or [a longer route](bugs/fixes9b-3-longer-route-omits-listings.md). It had been measured only under a steady, heavy load |
+| Only the token's distance, and the feed's silence | Not built. After a clock step forward, a healthy feed is far behind the token |
+| Relay to any peer with the token after 80 ms | It relays from a copy that is only 75 ms behind, and relays move clients away |
+| **Whether the feed is current** | Chosen. Those four cases had no `missing_regions`, in 5,667, 267, 559 and 17,565 searches |
 
-The price is paid under faults. With 2% loss on a link of 250 ms, 516 of 115,000 searches named a missing region instead of 60, and the worst second's read p99 was 62 ms instead of 120. One run each, on a shared machine.
+The price is that a slow shard holds a search with a newer token for up to 400 ms. It looks like one that has become idle, and completeness comes first.
+
+Heals with the schedule and with this rule, one run each on eight cores of a shared machine. Oceania was isolated for about 30 s.
+
+| Worst second's read p99 after the heal, ms | Schedule | This rule |
+| --- | --- | --- |
+| 12,000 writes/s and links of 20 Mbit/s, before the relay after 120 ms had its final value | 72 | 62 |
+| 25,000 writes/s on nodes of two cores. Writes had 283 and 324 ms then, so the nodes were saturated | 606 | 205 |
 
 ## The catch-up
 
@@ -39,11 +55,11 @@ The price is paid under faults. With 2% loss on a link of 250 ms, 516 of 115,000
 - All backlogs and snapshots share one turn at the index's lock, so current changes wait for at most one of them. They pause only while searches run, for at most twice their own time.
 - The snapshots' rate rises from three to eight times the base while no queue forms. A receiver that sees a queue in its own cell holds it at three.
 - A world of up to 10 cells sends every flush across the WAN. In one quiet pair of runs, waits over 50 ms fell from 49 to 16 of 96,000; a noisy pair had 35 and 47. At 12,000 writes/s it adds 23% to the feeds' bytes,
-  because small chunks are not compressed, and at 40,000 nothing. It is kept because it leaves the 160 ms a margin.
+  because small chunks are not compressed, and at 40,000 nothing. It is kept because it shortens the waits.
 
 ## Results
 
-A quiet machine, 40,000 writes/s, and oceania isolated for 29 s. Three alternating runs, all without a violation; the first old one was invalid for its generator's lag. The changes were timed only together.
+These were taken with the schedule. A quiet machine, 40,000 writes/s, and oceania isolated for 29 s. Three alternating runs, all without a violation; the first old one was invalid for its generator's lag. The changes were timed only together.
 
 | | Before | After |
 | --- | --- | --- |
@@ -66,5 +82,5 @@ Single runs on eight cores of a shared machine, with 3M listings unless stated. 
 
 Leaderboards have no backlog, since a summary replaces the last. Event streams read only their own region's ledgers, with a paced reader for those that are behind. Neither needed a change.
 
-**What stands in the way.** A load costs 1.8 µs per listing under one lock, so 10M listings take at least 18 s. That size was not timed. A slow shard can still hold a search for up to 160 ms, because it looks like one
-that has become idle. Idle entries on demand would lower that. A region gets each remote feed through one node, so the other copy names that region as missing for up to about 2 s after that node fails.
+**What stands in the way.** A load costs 1.8 µs per listing under one lock, so 10M listings take at least 18 s. That size was not timed. Idle entries on demand would tell a slow shard from
+one that has become idle, and allow a shorter wait. A region gets each remote feed through one node, so the other copy names that region as missing for up to about 2 s after that node fails.

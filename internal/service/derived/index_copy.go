@@ -87,7 +87,7 @@ func (s *Service) updatePartitionCopies(ctx context.Context, group *sync.WaitGro
 		next = append(next, previous[index])
 	} else if partition.Count > 0 {
 		added := &indexCopy{index: search.NewPartitionIndex(), partition: partition}
-		added.mirror = feed.NewMirror(s.mirror.GetLayout(), added.index, partitionLogSizeBytes)
+		added.mirror = s.newMirror(s.mirror.GetLayout(), added.index, partitionLogSizeBytes)
 		running, stop := context.WithCancel(ctx)
 		next, added.stop = append(next, added), stop
 		group.Go(func() { feed.RunPartition(running, added.mirror, config, partition) })

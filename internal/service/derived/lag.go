@@ -19,7 +19,7 @@ import (
 
 const (
 	// maxTokenWait bounds the wait for the index to reach a consistency token. It covers the way of an
-	// idle shard's next watermark from the farthest region. feed.RegionStatus.GetWaitDeadline ends most waits sooner.
+	// idle shard's next watermark from the farthest region. feed.RegionStatus.GetWaitDeadline ends the wait for a feed with a fault sooner.
 	maxTokenWait = 400 * time.Millisecond
 	// maxIndexAge is the age of a watermark from which a query prefers a peer with
 	// a younger one. It is three times the usual age for the farthest region.
@@ -27,6 +27,8 @@ const (
 	// minPeerLead is how far a peer must be ahead to get a query that could still wait
 	// here. It exceeds a healthy watermark's steps, which reach the nodes in any order.
 	minPeerLead = 150 * time.Millisecond
+	// maxLeadWait is the wait after which minPeerLead no longer applies, so that any peer that has reached the token gets the query.
+	maxLeadWait = 3 * peerCheckInterval
 
 	// peerCheckInterval is how often a waiting query looks at the peers, and how often they are probed for it.
 	peerCheckInterval = 40 * time.Millisecond
@@ -207,7 +209,7 @@ func (s *Service) routeQuery(view *indexView, required *requirement, policy peer
 		return nil, firstCheckAt
 	}
 	if minLead := minPeerLead; policy != ignorePeers {
-		if isFinal {
+		if isFinal || view.now.Sub(startedAt) >= maxLeadWait {
 			minLead = 0
 		}
 		better, isKnown = s.findBetterPeer(view, required, minLead)

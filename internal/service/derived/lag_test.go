@@ -103,6 +103,7 @@ func TestLaggingIndexRelaysOnlyToBetterPeer(t *testing.T) {
 	}{
 		{"healthy", []regionLags{{}, {}, {}}, true, false, false, 30 * time.Millisecond},
 		{"slightly_behind", []regionLags{{75 * time.Millisecond}, {}, {}}, true, false, false, 100 * time.Millisecond},
+		{"behind_for_max_lead_wait", []regionLags{{140 * time.Millisecond}, {}, {}}, true, true, false, 130 * time.Millisecond},
 		{"resumed", []regionLags{{paused, paused}, {}, {}}, true, true, false, 30 * time.Millisecond},
 		{"resumed_without_token", []regionLags{{paused, paused}, {}, {}}, false, true, false, 30 * time.Millisecond},
 		{"resumed_beside_paused_peer", []regionLags{{paused, paused}, unreachable, {}}, true, true, false, 30 * time.Millisecond},

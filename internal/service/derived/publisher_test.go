@@ -66,7 +66,7 @@ func TestListingOfLateCatalogShowsAssetNames(t *testing.T) {
 // loads, and is reset only afterwards. A load may also be discarded.
 func TestFeedContinuesAcrossReplacedAndDiscardedReplicas(t *testing.T) {
 	layout := topology.Layout{{Name: "europe", ShardCount: 1}}
-	service := New(layout, nil, slog.New(slog.DiscardHandler))
+	service := New(layout, catalogBackend{}, slog.New(slog.DiscardHandler))
 	loadReplica := func(appliedIndex uint64) (onInstall func()) { return loadEmptyReplica(t, service, appliedIndex) }
 	createListing := func(index uint64) {
 		listing := economy.Listing{ID: index, State: economy.ListingOpen, Asset: 100, Currency: 1, Quantity: 1, UnitPrice: 1}
@@ -95,7 +95,7 @@ func TestFeedContinuesAcrossReplacedAndDiscardedReplicas(t *testing.T) {
 // entry has no timestamp of its own, so a search must not be able to show it.
 func TestOnlyLastStateOfEntryIsPublished(t *testing.T) {
 	publishChanges := func(quantitiesByID ...[2]int64) []byte {
-		service := New(topology.Layout{{Name: "europe", ShardCount: 1}}, nil, slog.New(slog.DiscardHandler))
+		service := New(topology.Layout{{Name: "europe", ShardCount: 1}}, catalogBackend{}, slog.New(slog.DiscardHandler))
 		loadEmptyReplica(t, service, 1)()
 		output := &economy.Output{Timestamp: 2}
 		for _, change := range quantitiesByID {
@@ -113,7 +113,7 @@ func TestOnlyLastStateOfEntryIsPublished(t *testing.T) {
 
 // A restarted node has got entries from a peer's feed that an override then loses.
 func TestReplicaReplacesLostEntriesInItsOwnIndex(t *testing.T) {
-	service := New(topology.Layout{{Name: "europe", ShardCount: 1}}, nil, slog.New(slog.DiscardHandler))
+	service := New(topology.Layout{{Name: "europe", ShardCount: 1}}, catalogBackend{}, slog.New(slog.DiscardHandler))
 	loadEmptyReplica(t, service, 1)()
 	lostAt := hlc.FromTime(time.Unix(1000, 0))
 	lost := feed.Update{Kind: feed.KindSnapshot, Position: feed.Position{Index: 9, Timestamp: lostAt}}

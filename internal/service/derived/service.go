@@ -89,12 +89,18 @@ func New(layout topology.Layout, backend Backend, logger *slog.Logger) *Service 
 	s.searchSlots.taken, s.searchSlots.queues = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/4)), map[slotCaller]*slotQueue{}
 	s.floors.Store(&leaderboard.Rankings{})
 	s.index = search.NewIndex(readProperties)
-	s.mirror = feed.NewMirror(layout, s.index, feedLogSizeBytes)
+	s.mirror = s.newMirror(layout, s.index, feedLogSizeBytes)
 	s.watches = watchHub{readIndex: s.observeIndex, readOwner: s.observeOwner, isIsolated: func() bool { return backend.IsIsolated() }, topics: map[watchTarget]*topic{}}
 	for _, shard := range layout.ListShards() {
 		s.publishers[shard] = &publisher{}
 	}
 	return s
+}
+
+func (s *Service) newMirror(layout topology.Layout, view feed.View, retainedSizeBytes int) *feed.Mirror {
+	mirror := feed.NewMirror(layout, view, retainedSizeBytes)
+	mirror.GetCellTime = func() time.Time { return s.backend.GetCellTime() }
+	return mirror
 }
 
 // Start exchanges feeds and queries with the other nodes, publishes leaderboards

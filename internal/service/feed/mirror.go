@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
@@ -54,6 +55,8 @@ func (f *shardFeed) unlockLog() {
 // sources may write to it at once, in any order: it ignores what it already has.
 // It is safe for concurrent use.
 type Mirror struct {
+	// GetCellTime is the clock to compare with timestamps. It is time.Now, unless it is replaced before the first use.
+	GetCellTime func() time.Time
 	// layout has the regions whose elements of regions are initialized.
 	layout    atomic.Pointer[topology.Layout]
 	view      View
@@ -68,7 +71,7 @@ type Mirror struct {
 // NewMirror returns an empty Mirror in front of view. Its logs together retain
 // about retainedSizeBytes, or more if that is less than retentionDuration of changes.
 func NewMirror(layout topology.Layout, view View, retainedSizeBytes int) *Mirror {
-	mirror := &Mirror{view: view, retention: newRetention(retainedSizeBytes / layout.CountShards()), published: make(chan struct{}, 1)}
+	mirror := &Mirror{GetCellTime: time.Now, view: view, retention: newRetention(retainedSizeBytes / layout.CountShards()), published: make(chan struct{}, 1)}
 	mirror.layout.Store(&topology.Layout{})
 	mirror.ExtendLayout(layout)
 	return mirror

@@ -34,7 +34,10 @@ type RegionStatus struct {
 	AdvancedAt time.Time
 	// regionTimestamp is the one timestamp up to which the shards that have not stalled are applied.
 	regionTimestamp hlc.Timestamp
-	schedule        schedule
+	// currentAt is when Watermark last advanced to within MaxAwaitedLag of the cell's time.
+	currentAt time.Time
+	// hasBacklog is set if the logs have entries that are more than minBacklogAge ahead of Watermark.
+	hasBacklog bool
 }
 
 // HasReached reports whether every shard that has not stalled is applied up to timestamp.
@@ -60,9 +63,6 @@ type regionFeed struct {
 	batch []shardRecords
 	// hasBacklog is set by a step that leaves changes for the next.
 	hasBacklog bool
-	// entryCount is the sum of the shards' applied indexes, as of the region's timestamp entriesCountedAt.
-	entryCount       uint64
-	entriesCountedAt hlc.Timestamp
 	// flushed is closed and replaced when subscribers should read the logs.
 	flushed atomic.Pointer[chan struct{}]
 }
@@ -165,7 +165,7 @@ func (m *Mirror) applyStep(regionID topology.RegionID, now time.Time, apply appl
 		Watermarks:      make([]hlc.Timestamp, len(region.shards)),
 		AdvancedAt:      previous.AdvancedAt,
 		regionTimestamp: region.chooseStepTimestamp(previous.regionTimestamp),
-		schedule:        previous.schedule,
+		currentAt:       previous.currentAt,
 	}
 	var errs error
 	for shard, err := range m.applyShards(regionID, status, apply) {
@@ -173,9 +173,12 @@ func (m *Mirror) applyStep(regionID topology.RegionID, now time.Time, apply appl
 	}
 	if status.regionTimestamp > previous.regionTimestamp {
 		status.AdvancedAt = now
-		region.updateSchedule(status)
 	}
 	status.Watermark = slices.Min(status.Watermarks)
+	if status.Watermark > previous.Watermark && m.GetCellTime().Sub(status.Watermark.Time()) <= MaxAwaitedLag {
+		status.currentAt = now
+	}
+	status.hasBacklog = computeRegionTimestamp(region.shards).Sub(status.Watermark) > minBacklogAge
 	region.status.Store(status)
 	region.waiters.wakeWaiters(status)
 	return errs
