@@ -26,16 +26,27 @@ func (h *Holdings) CheckClaimable(owner *Player, amounts []command.Amount) comma
 	return command.Passed
 }
 
-// CountClaimableStacks returns the length of ClaimableStacks.
-func (h *Holdings) CountClaimableStacks(owner *Player) int {
-	return h.getExtension(owner).claimableStacks.Len()
+// lookupCost is the number of stacks that an iteration passes over in the time of one lookup.
+const lookupCost = 8
+
+// EstimateStackClaim returns the most claimable stacks that fit in the inventory of owner, and the most that ClaimCandidates examines.
+func (h *Holdings) EstimateStackClaim(owner *Player, freeSlotCount int) (fittingCount, examinedCount int) {
+	stackCount := h.getExtension(owner).claimableStacks.Len()
+	slotlessCount := owner.Value.stacks.Len() + len(h.context.Currencies) + h.countDebts(owner)
+	if freeSlotCount > 0 {
+		return min(stackCount, slotlessCount+freeSlotCount), stackCount
+	}
+	return min(stackCount, slotlessCount), min(stackCount, lookupCost*slotlessCount)
+}
+
+// CountFreeSlots returns how many more stacks or unique items fit in the inventory.
+func (h *Holdings) CountFreeSlots(owner *Player) int {
+	return max(0, h.context.Catalog.GetRules().InventoryCapacity-owner.Value.stacks.Len()-owner.Value.serials.Len()+h.countHeldCurrencies(owner))
 }
 
 // ClaimCandidates iterates by asset ID over a subset of ClaimableStacks that has each stack with a positive GetHeadroom. A full inventory
 // takes only currencies and what owner has or owes, so the work is then bounded by their number, however many stacks are claimable.
 func (h *Holdings) ClaimCandidates(owner *Player, hasFreeSlot bool) iter.Seq2[catalog.AssetID, *Sum] {
-	// A lookup of a stack costs about as much as passing over that many.
-	const lookupCost = 8
 	claimable := h.getExtension(owner).claimableStacks
 	if hasFreeSlot || claimable.Len() <= lookupCost*(owner.Value.stacks.Len()+len(h.context.Currencies)) {
 		return h.ClaimableStacks(owner)

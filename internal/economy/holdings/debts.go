@@ -78,6 +78,14 @@ func (h *Holdings) ListDebts(owner *Player) (debts []command.Amount) {
 	return h.listDebts(h.debts.Find(owner.Key))
 }
 
+// countDebts returns the number of assets that owner owes.
+func (h *Holdings) countDebts(owner *Player) int {
+	if !owner.Value.hasDebts {
+		return 0
+	}
+	return h.debts.Find(owner.Key).Value.sums.Len()
+}
+
 func (h *Holdings) listDebts(source *records.Row[debtRecord]) (debts []command.Amount) {
 	for asset, sum := range h.sums.All(source.Value.sums) {
 		for quantity := range sum.Portions {

@@ -35,24 +35,34 @@ func (r *Rules) executeClaimDeliveries(request *command.Command, owner *holdings
 	return command.Succeeded
 }
 
-// EstimateClaimWork returns the most amounts that a claim of owner without amounts moves, and the most stacks that it examines.
+// EstimateClaimWork returns the most amounts that a claim of owner without amounts moves, and the most that it examines.
 func (r *Rules) EstimateClaimWork(owner *holdings.Player) (movedCount, examinedCount int) {
-	stackCount := r.Holdings.CountClaimableStacks(owner)
-	return min(stackCount, maxClaimCount) + min(r.Holdings.CountIndexedIDs(owner, holdings.IndexClaimableSerials), maxClaimCount), stackCount
+	freeSlotCount := r.Holdings.CountFreeSlots(owner)
+	stackCount, examinedCount := r.Holdings.EstimateStackClaim(owner, freeSlotCount)
+	itemCount := 0
+	if freeSlotCount > 0 {
+		itemCount = min(r.Holdings.CountIndexedIDs(owner, holdings.IndexClaimableSerials), maxClaimCount)
+	}
+	return min(stackCount, maxClaimCount) + min(itemCount, freeSlotCount), examinedCount + itemCount
 }
 
 // claimWhatFits moves as much as fits: stacks by asset ID, then unique items by serial.
 func (r *Rules) claimWhatFits(owner *holdings.Player) command.Result {
 	cause, hasFreeSlot := holdings.Cause{Kind: ledger.KindClaimed}, r.Holdings.HasFreeSlot(r.Holdings.ChangePlayer(owner))
 	for _, amount := range r.listClaimCandidates(owner, hasFreeSlot) {
-		if amount.Serial == 0 {
-			amount.Quantity = max(0, min(amount.Quantity, r.Holdings.GetHeadroom(owner, amount.Asset, r.Holdings.GetBalance(owner, amount.Asset), hasFreeSlot)))
-		} else if !hasFreeSlot {
-			break
-		}
+		amount.Quantity = min(amount.Quantity, r.Holdings.GetHeadroom(owner, amount.Asset, r.Holdings.GetBalance(owner, amount.Asset), hasFreeSlot))
 		if amount.Quantity > 0 {
 			r.Holdings.Move(holdings.InClaimable(owner), holdings.InInventory(owner), &amount, &cause)
 			hasFreeSlot = r.Holdings.HasFreeSlot(owner)
+		}
+	}
+	if !hasFreeSlot {
+		return command.Succeeded
+	}
+	for _, serial := range r.Holdings.AppendIndexedIDs(nil, owner, holdings.IndexClaimableSerials, 0, maxClaimCount) {
+		amount := command.Amount{Asset: r.Holdings.GetItemAsset(serial), Quantity: 1, Serial: serial}
+		if r.Holdings.Move(holdings.InClaimable(owner), holdings.InInventory(owner), &amount, &cause); !r.Holdings.HasFreeSlot(owner) {
+			break
 		}
 	}
 	return command.Succeeded
@@ -66,13 +76,6 @@ func (r *Rules) listClaimCandidates(owner *holdings.Player, hasFreeSlot bool) (c
 			continue
 		}
 		if candidates = append(candidates, command.Amount{Asset: asset, Quantity: sum.GetPortion()}); len(candidates) == maxClaimCount {
-			break
-		}
-	}
-	stackCount := len(candidates)
-	for serial := range r.Holdings.IndexedIDs(owner, holdings.IndexClaimableSerials, 0) {
-		amount := command.Amount{Asset: r.Holdings.GetItemAsset(serial), Quantity: 1, Serial: serial}
-		if candidates = append(candidates, amount); len(candidates) == stackCount+maxClaimCount {
 			break
 		}
 	}

@@ -91,3 +91,24 @@ func BenchmarkClaimOfStacksAtTheirLimit(b *testing.B) {
 		w.RequireWrite("ok", collector, "claim_deliveries {}")
 	}
 }
+
+func TestClaimEstimateCountsOnlyWhatCanFit(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct{ slotCount, stackCount, freedCount, minCost, maxCost int }{
+		{slotCount: 4, stackCount: 0, maxCost: 0},
+		{slotCount: 4, stackCount: 600, maxCost: 15},
+		{slotCount: 200, stackCount: 300, freedCount: 200, minCost: 200, maxCost: 400},
+	} {
+		w := economytest.NewCheckedWorld(t)
+		collector := addCollector(w, testCase.slotCount, testCase.stackCount, 5)
+		w.MintAsset(collector, "sword", 1000)
+		writeStacks(w, collector, "sink {reason: 'r'", testCase.freedCount, 5)
+		request, failure := w.TranslateWrite(collector, w.NewKey(), "claim_deliveries {}")
+		if failure != nil {
+			t.Fatal(failure)
+		}
+		if cost := w.Shards[0].Leader.State.EstimateClaimCost(request.Append(nil)); cost < testCase.minCost || cost > testCase.maxCost {
+			t.Errorf("%+v: cost=%d", testCase, cost)
+		}
+	}
+}

@@ -93,3 +93,57 @@ func TestHotKeyTrackerReportsOnlyFrequentKeys(t *testing.T) {
 		t.Errorf("hot keys=%v after an idle window, expected none", hotKeys)
 	}
 }
+
+func TestCostlyRequestsOfManyKeysDelayNoCheaperOnes(t *testing.T) {
+	const budget, cycleCount, jobKeyCount = 2048, 100, 200
+	for _, costs := range []struct{ job, bystander int }{{20, 1}, {250, 1}, {1000, 1}, {5000, 1}, {1000, 40}} {
+		for _, startsWithCheapRequest := range []bool{false, true} {
+			queue := NewQueue(testLimits, func(cost int) {
+				if cost != costs.job {
+					t.Fatalf("costs=%+v: a request with cost=%d was shed", costs, cost)
+				}
+			})
+			key := uint64(0)
+			for cycle := range cycleCount {
+				now, bystanderCount, jobCount := time.Duration(cycle)*time.Millisecond, 0, 0
+				for range jobKeyCount {
+					if key++; startsWithCheapRequest {
+						queue.Enqueue(2, key, 2, now)
+					}
+					queue.Enqueue(costs.job, key, costs.job, now)
+				}
+				key++
+				queue.Enqueue(costs.bystander, key, costs.bystander, now)
+				queue.Dequeue(budget, now, func(cost int) {
+					switch cost {
+					case costs.bystander:
+						bystanderCount++
+					case costs.job:
+						jobCount++
+					}
+				})
+				if bystanderCount != 1 || jobCount == 0 || jobCount > budget/costs.job+1 {
+					t.Fatalf("costs=%+v cycle=%d: bystanderCount=%d and jobCount=%d, expected 1 and 1 to %d", costs, cycle, bystanderCount, jobCount, budget/costs.job+1)
+				}
+			}
+		}
+	}
+}
+
+func TestCheapRequestsDoNotStarveCostlyOnes(t *testing.T) {
+	queue, costs := NewQueue(testLimits, func(int) { t.Fatal("a request was shed") }), []int{1, 60, 250, 3000}
+	for key := range 4000 {
+		cost := 1
+		if key >= 3900 {
+			cost = costs[key%len(costs)]
+		}
+		queue.Enqueue(cost, uint64(key), cost, 0)
+	}
+	admittedCounts := map[int]int{}
+	queue.Dequeue(1024, 0, func(cost int) { admittedCounts[cost]++ })
+	for _, cost := range costs {
+		if admittedCounts[cost] == 0 || admittedCounts[1] < 512 {
+			t.Fatalf("admitted counts=%v, expected each of costs=%v, and at least 512 of cost 1", admittedCounts, costs)
+		}
+	}
+}

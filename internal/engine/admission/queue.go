@@ -1,9 +1,10 @@
 // Package admission decides which requests enter a shard's next log entry, so
 // that one hot key cannot delay the other keys of its shard.
 //
-// Keys are served by deficit round robin, new keys first. A request is shed
-// when it has waited too long, which under round robin happens only to the
-// keys that exceed their share, or to all keys when the shard is overloaded.
+// Cost classes are served cheapest first, and the keys of one class by deficit
+// round robin, new keys first. A request is shed when it has waited too long,
+// which happens only to the keys or classes that exceed their share, or to all
+// keys when the shard is overloaded.
 // In front of the queue, a Limiter sheds a hot key that slows commits down.
 package admission
 
@@ -15,6 +16,17 @@ import (
 
 // quantum is the cost that one key may dequeue per round.
 const quantum = 16
+
+// costClassCount is the number of results of getCostClass.
+const costClassCount = 4
+
+// getCostClass returns 0 for a cost of up to quantum, and one more for each further factor of 4.
+func getCostClass(cost int) (class int) {
+	for maxCost := quantum; cost > maxCost && class < costClassCount-1; maxCost *= 4 {
+		class++
+	}
+	return class
+}
 
 // Limits bounds a Queue or a Scheduler.
 type Limits struct {
@@ -46,6 +58,13 @@ type keyQueue[T any] struct {
 	deficit  int
 }
 
+// costClass lists the keys whose next request has one result of getCostClass.
+type costClass[T any] struct {
+	newKeys, oldKeys deque.Deque[*keyQueue[T]]
+}
+
+func (c *costClass[T]) hasKeys() bool { return c.newKeys.Len()+c.oldKeys.Len() > 0 }
+
 // Queue is a set of per-key queues. The requests of one key stay in order.
 type Queue[T any] struct {
 	limits Limits
@@ -57,10 +76,10 @@ type Queue[T any] struct {
 	arrivalCost int
 
 	keyQueues map[uint64]*keyQueue[T]
-	// Each keyQueue is non-empty and in exactly one of these lists.
-	newKeys, oldKeys deque.Deque[*keyQueue[T]]
-	freeKeyQueues    []*keyQueue[T]
-	sortedLength     int
+	// Each keyQueue is non-empty and in exactly one list of one class.
+	classes       [costClassCount]costClass[T]
+	freeKeyQueues []*keyQueue[T]
+	sortedLength  int
 
 	// servedAt is the time of the latest Dequeue or Serve, or of a later Enqueue into the empty queue. resumedAt is the end of the latest stall.
 	servedAt, resumedAt time.Duration
@@ -126,29 +145,50 @@ func (q *Queue[T]) observeService(now time.Duration) {
 	q.servedAt = now
 }
 
+// serveKeys serves the cheapest class first, so that costly requests delay no cheap ones, however many keys they have.
+// An eighth of budget is reserved for each costlier class, and each class admits at least one request, so none starves.
 func (q *Queue[T]) serveKeys(budget int, now time.Duration, admit func(request[T]) (cost int)) {
 	q.sortArrivals()
+	for budget > 0 && q.sortedLength > 0 {
+		classReserve := budget / 8
+		for class := range q.classes {
+			classBudget := budget
+			for costlier := class + 1; costlier < costClassCount; costlier++ {
+				if q.classes[costlier].hasKeys() {
+					classBudget -= classReserve
+				}
+			}
+			budget -= q.serveClass(class, max(classBudget, 1), now, admit)
+		}
+	}
+}
+
+// serveClass returns the cost that it admitted.
+func (q *Queue[T]) serveClass(class, budget int, now time.Duration, admit func(request[T]) (cost int)) (admittedCost int) {
 	// New keys go first but cannot take the whole budget: a flood of distinct
 	// keys must not starve a key with two requests.
-	oldKeyBudget := 0
-	if q.oldKeys.Len() > 0 {
+	lists, oldKeyBudget := &q.classes[class], 0
+	if lists.oldKeys.Len() > 0 {
 		oldKeyBudget = budget / 4
 	}
-	for budget > 0 && q.sortedLength > 0 {
-		keys := &q.oldKeys
-		if q.newKeys.Len() > 0 && (budget > oldKeyBudget || q.oldKeys.Len() == 0) {
-			keys = &q.newKeys
+	for admittedCost < budget && lists.hasKeys() {
+		keys := &lists.oldKeys
+		if lists.newKeys.Len() > 0 && (budget-admittedCost > oldKeyBudget || lists.oldKeys.Len() == 0) {
+			keys = &lists.newKeys
 		}
-		budget -= q.serveKey(keys.PopFront(), now, admit)
+		admittedCost += q.serveKey(keys.PopFront(), class, now, admit)
 	}
+	return admittedCost
 }
 
 // Drain removes every request, without regard to limits.
 func (q *Queue[T]) Drain(visit func(T)) {
-	for _, keys := range []*deque.Deque[*keyQueue[T]]{&q.oldKeys, &q.newKeys} {
-		for keys.Len() > 0 {
-			for queue := keys.PopFront(); queue.requests.Len() > 0; {
-				visit(queue.requests.PopFront().value)
+	for class := range q.classes {
+		for _, keys := range []*deque.Deque[*keyQueue[T]]{&q.classes[class].oldKeys, &q.classes[class].newKeys} {
+			for keys.Len() > 0 {
+				for queue := keys.PopFront(); queue.requests.Len() > 0; {
+					visit(queue.requests.PopFront().value)
+				}
 			}
 		}
 	}
@@ -157,11 +197,11 @@ func (q *Queue[T]) Drain(visit func(T)) {
 	q.drainArrivals(func(arrival request[T]) { visit(arrival.value) })
 }
 
-// serveKey gives queue one round and returns the cost that it admitted.
-func (q *Queue[T]) serveKey(queue *keyQueue[T], now time.Duration, admit func(request[T]) (cost int)) int {
+// serveKey gives queue one round, which ends at a request of a costlier class, and returns the cost that it admitted.
+func (q *Queue[T]) serveKey(queue *keyQueue[T], class int, now time.Duration, admit func(request[T]) (cost int)) int {
 	queue.deficit += quantum
 	admittedCost := 0
-	for queue.requests.Len() > 0 && queue.deficit > 0 {
+	for queue.requests.Len() > 0 && queue.deficit > 0 && getCostClass(queue.requests.At(0).cost) <= class {
 		next := queue.requests.PopFront()
 		q.sortedLength--
 		if now-max(next.enqueuedAt, q.resumedAt) > q.limits.MaxDelay {
@@ -173,7 +213,7 @@ func (q *Queue[T]) serveKey(queue *keyQueue[T], now time.Duration, admit func(re
 		admittedCost += cost
 	}
 	if queue.requests.Len() > 0 {
-		q.oldKeys.PushBack(queue)
+		q.classes[getCostClass(queue.requests.At(0).cost)].oldKeys.PushBack(queue)
 		return admittedCost
 	}
 	delete(q.keyQueues, queue.key)
@@ -187,19 +227,21 @@ func (q *Queue[T]) serveKey(queue *keyQueue[T], now time.Duration, admit func(re
 func (q *Queue[T]) sortArrivals() { q.drainArrivals(q.sortArrival) }
 
 func (q *Queue[T]) sortArrival(arrival request[T]) {
-	queue := q.keyQueues[arrival.key]
-	if q.sortedLength >= q.limits.MaxLength || queue != nil && q.limits.rejectsKey(queue.requests.Len(), q.sortedLength) {
+	queue, class := q.keyQueues[arrival.key], getCostClass(arrival.cost)
+	// Each class leaves an eighth of the length to each cheaper one.
+	maxLength := q.limits.MaxLength - class*q.limits.MaxLength/8
+	if q.sortedLength >= maxLength || queue != nil && q.limits.rejectsKey(queue.requests.Len(), q.sortedLength) {
 		q.shed(arrival.value)
 		return
 	}
 	if queue == nil {
-		queue = q.addKey(arrival.key)
+		queue = q.addKey(arrival.key, class)
 	}
 	queue.requests.PushBack(arrival)
 	q.sortedLength++
 }
 
-func (q *Queue[T]) addKey(key uint64) *keyQueue[T] {
+func (q *Queue[T]) addKey(key uint64, class int) *keyQueue[T] {
 	var queue *keyQueue[T]
 	if last := len(q.freeKeyQueues) - 1; last >= 0 {
 		queue, q.freeKeyQueues = q.freeKeyQueues[last], q.freeKeyQueues[:last]
@@ -208,7 +250,7 @@ func (q *Queue[T]) addKey(key uint64) *keyQueue[T] {
 	}
 	queue.key, queue.deficit = key, 0
 	q.keyQueues[key] = queue
-	q.newKeys.PushBack(queue)
+	q.classes[class].newKeys.PushBack(queue)
 	return queue
 }
 
