@@ -51,3 +51,42 @@ func TestGeneratedKeyFollowsTheClockOfTheNodes(t *testing.T) {
 	_, err := connected.Write(t.Context(), servertest.NewTransfer("europe:1", ""))
 	expectedfailure.Require(t, "reports5-9", err)
 }
+
+func TestCallsOfAClosedLoopSucceedWithDefaultOptions(t *testing.T) {
+	t.Parallel()
+	// In order, a call would wait for inFlightCount/capacity ticks, which is 4 s.
+	const inFlightCount, capacity, tickInterval, jobDuration = 2000, 25, 50 * time.Millisecond, 20 * time.Second
+	virtualtime.RunTest(t, func(t *testing.T) {
+		// The job's new calls leave no spare capacity, except for the retries at its end.
+		var startedCount, endedCount, failureCount, tokenCount atomic.Int64
+		var isDraining atomic.Bool
+		connected := connectToMock(t, &mockNode{answerWrite: func(write *sunreachv1.WriteRequest) *sunreachv1.WriteResponse {
+			if !isDraining.Load() && (write.GetBulk() || tokenCount.Add(-1) < 0) {
+				return newOverloadedResponse()
+			}
+			return &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome_OUTCOME_OK}
+		}})
+		recordResult := func(call *client.Call) {
+			if call.WriteResponse.GetOutcome() != sunreachv1.Outcome_OUTCOME_OK {
+				failureCount.Add(1)
+			}
+			endedCount.Add(1)
+		}
+		// The job grows slowly, so the client sees no burst.
+		for startedAt := time.Now(); time.Since(startedAt) < jobDuration; time.Sleep(tickInterval) {
+			tokenCount.Store(capacity)
+			for range min(4*capacity, inFlightCount+endedCount.Load()-startedCount.Load()) {
+				startedCount.Add(1)
+				connected.Submit(&client.Call{Write: servertest.NewTransfer("europe:1", ""), Done: recordResult})
+			}
+		}
+		for isDraining.Store(true); endedCount.Load() < startedCount.Load(); {
+			time.Sleep(tickInterval)
+		}
+		var failure error
+		if failureCount.Load() > 0 {
+			failure = fmt.Errorf("failure_count=%d of %d calls, expected every call to succeed", failureCount.Load(), startedCount.Load())
+		}
+		expectedfailure.Require(t, "fixes9d-2", failure)
+	})
+}
