@@ -28,3 +28,8 @@ func (j *jitterEstimate) endWindow() {
 	j.value, j.windowIndex = sorted[jitterWindowCount-jitterRank], (j.windowIndex+1)%jitterWindowCount
 	j.maxima[j.windowIndex] = 0
 }
+
+// getRecentMaximum returns the greatest delay of the current window and the previous one.
+func (j *jitterEstimate) getRecentMaximum() time.Duration {
+	return max(j.maxima[j.windowIndex], j.maxima[(j.windowIndex+jitterWindowCount-1)%jitterWindowCount])
+}

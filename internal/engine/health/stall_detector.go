@@ -24,6 +24,9 @@ const (
 	frameLatenessLead = 7 * time.Millisecond
 	// The margin is at least jitterFactor times the usual lateness of this node's own cycles.
 	jitterFactor = 3
+	// A burst delays all nodes of a cell before any estimate of the usual lateness rises. So up to
+	// maxBurstMargin, the margin is also at least jitterFactor times the recent lateness of this node's timers.
+	maxBurstMargin = 45 * time.Millisecond
 	// minSecondingSilence is the running time in which a node reads the frames that have arrived during a pause of its own.
 	minSecondingSilence = 10 * time.Millisecond
 	// MaxSilence bounds the timeout that results, and is the timeout of a cell without work.
@@ -50,7 +53,7 @@ type StallDetector struct {
 	now, runningTime time.Duration
 	// These are monotonic times.
 	cycleDueAt, windowEndsAt, workedAt, busyUntil, penaltyEndsAt, backlogEndsAt time.Duration
-	cycleLateness                                                               jitterEstimate
+	cycleLateness, timerLateness                                                jitterEstimate
 	log                                                                         logWatch
 	// suspectedNodes and stalledNodes are replaced on a change, and never modified.
 	suspectedNodes, stalledNodes []topology.NodeID
@@ -104,10 +107,16 @@ func (d *StallDetector) Advance(now time.Duration) {
 	}
 	d.windowEndsAt = now + windowDuration
 	d.cycleLateness.endWindow()
+	d.timerLateness.endWindow()
 	d.log.durations.endWindow()
 	for index := range d.peers {
 		d.peers[index].frameLateness.endWindow()
 	}
+}
+
+// RecordTimerLateness takes the lateness of a timer that is due at a fixed rate. Unlike a report's, each cycle does not postpone it.
+func (d *StallDetector) RecordTimerLateness(lateness time.Duration) {
+	d.timerLateness.addSample(lateness)
 }
 
 // RecordWork records a call or a message. Only a cell with work has a short timeout.
@@ -234,7 +243,7 @@ func (d *StallDetector) getTimeUntilSuspicion(peer *peerLiveness) time.Duration 
 		return MaxSilence - silence
 	}
 	minTimeout := max(peer.report.FrameInterval+minStallMargin+d.getPenalty(), peer.pauses.getMinTimeout(d.now))
-	margin := max(minStallMargin+peer.frameLateness.value*3/2, jitterFactor*d.cycleLateness.value)
+	margin := max(minStallMargin+peer.frameLateness.value*3/2, jitterFactor*d.cycleLateness.value, min(jitterFactor*d.timerLateness.getRecentMaximum(), maxBurstMargin))
 	remaining := min(max(peer.report.FrameInterval+margin+d.getPenalty(), minTimeout), MaxSilence) - silence
 	// A starved node's running time is slow and its margin wide. So it seconds the suspicion of a node that has waited for its whole timeout.
 	if slices.ContainsFunc(d.peers, func(other peerLiveness) bool { return other.isSuspecting(peer.node) }) {

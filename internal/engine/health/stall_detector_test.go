@@ -122,6 +122,19 @@ func TestPeerThatSendsOftenHasTheLeastMargin(t *testing.T) {
 	requireDuration(t, "delay", c.measureDetection(t), 45*time.Millisecond, 48*time.Millisecond)
 }
 
+func TestBurstThatDelaysTheWholeCellRaisesTheMarginAtOnceAndBriefly(t *testing.T) {
+	t.Parallel()
+	c := newDetectorCell(3)
+	c.isSendingEagerly = true
+	c.runFor(3 * time.Second)
+	c.nodes[2].RecordTimerLateness(time.Second)
+	requireDuration(t, "delay_with_one_late_observer", c.measureDetection(t), 45*time.Millisecond, 48*time.Millisecond)
+	c.nodes[1].RecordTimerLateness(time.Second)
+	requireDuration(t, "delay_with_two_late_observers", c.measureDetection(t), 70*time.Millisecond, 73*time.Millisecond)
+	c.runFor(2 * windowDuration)
+	requireDuration(t, "delay_after_the_burst", c.measureDetection(t), 45*time.Millisecond, 48*time.Millisecond)
+}
+
 func TestStarvedNodeDoesNotDelayAVerdict(t *testing.T) {
 	t.Parallel()
 	c := newDetectorCell(3)

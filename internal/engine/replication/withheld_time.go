@@ -34,6 +34,7 @@ func (h *Host) sampleWithheldTime() {
 		return
 	}
 	h.comparison.SampleWithheldTime(*meter, h.monotonic-sampler.dueAt, h.monotonic)
+	h.stalls.RecordTimerLateness(h.monotonic - sampler.dueAt)
 	interval := tickInterval
 	if h.stalls.HasCellWork() {
 		interval = withheldSampleInterval

@@ -274,6 +274,24 @@ func TestCellWhoseHostsAllWithholdCPUTimeMovesNoLeadership(t *testing.T) {
 	})
 }
 
+func TestBurstThatDelaysEveryNodeOfACellMovesNoLeadership(t *testing.T) {
+	t.Parallel()
+	runSlowNodeCase(t, func(s *script) {
+		defer s.keepCellBusy()()
+		s.runFor(time.Second)
+		pauseNodes := func(members []*machine, duration time.Duration) {
+			for _, member := range members {
+				s.scheduleAfter(duration, s.pauseNode(member))
+			}
+		}
+		pauseNodes(s.machines[:3], 28*time.Millisecond)
+		s.requireNoElection(100*time.Millisecond, "after a pause of the whole cell")
+		// The last frame may be 25 ms old, so the silence lasts 44 to 69 ms.
+		pauseNodes(s.machines[:1], 44*time.Millisecond)
+		s.requireNoElection(3*time.Second, "after a longer pause of one node in the same burst")
+	})
+}
+
 func TestNodeThatLosesPacketsGivesUpItsShards(t *testing.T) {
 	t.Parallel()
 	// Detection takes two losses on every path, and a path has only 60 frames a second here.
