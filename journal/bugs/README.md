@@ -638,3 +638,14 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [A command with an unknown outcome did not say which region to wait for](uncertain-write-omits-unreachable-region.md)
 - [fixes9a-1: an operator's discard of version 2 revealed that operator's reasons](fixes9a-1-discard-reveals-old-reasons.md)
 - [fullscale-2, catch-up-1: searches missed 150 ms for up to 27 s after a heal](fullscale-2-searches-wait-after-a-heal.md)
+- [fixes9b-1: after a load ended, searches omitted the session's own listing](fixes9b-1-idle-region-after-load-omits-own-listing.md)
+- [fixes9b-2: after a clock step back, searches omitted the session's own listing](fixes9b-2-clock-step-omits-listings.md)
+- [fixes9b-3: after a round trip rose, searches omitted a remote write](fixes9b-3-longer-route-omits-listings.md)
+- [fixes9b-4: under a light load, searches omitted the session's own listing](fixes9b-4-light-load-omits-own-listing.md)
+- [A slow node kept its shards beside peers on slightly slower hosts](fixes9c-1-slow-node-kept-its-shards.md)
+- [A busy node kept more than its share of the shards](fixes9c-2-busy-node-kept-too-many-shards.md)
+- [Repeated handovers beside nodes of the previous release (open)](fixes9c-5-handovers-during-an-upgrade.md)
+- [fixes9d-1: claims of many players made their shard refuse other players' writes](fixes9d-1-claims-delay-their-shard.md)
+- [fixes9d-2: calls of a closed loop time out with default options (open)](fixes9d-2-closed-loop-timeouts.md)
+- [Seed 104: a reschedule prolonged the hidden auction of an upgraded drop](seed-104-hidden-auction-keeps-unshown-close.md)
+- [Seed 1647: the deadline checker missed a reschedule in an auction's first entry](seed-1647-checker-misses-advance-at-creation.md)
