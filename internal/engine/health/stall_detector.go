@@ -51,6 +51,8 @@ type StallDetector struct {
 	peers []peerLiveness
 	// now is the monotonic time. runningTime excludes the time by which this node's cycles were late.
 	now, runningTime time.Duration
+	// resumedAt is the runningTime of the last cycle that was late by minSecondingSilence or more.
+	resumedAt time.Duration
 	// These are monotonic times.
 	cycleDueAt, windowEndsAt, workedAt, busyUntil, penaltyEndsAt, backlogEndsAt time.Duration
 	cycleLateness, timerLateness                                                jitterEstimate
@@ -71,6 +73,8 @@ type peerLiveness struct {
 	reportDueAt time.Duration
 	// Each of these is set until the peer's next frame.
 	isSuspected, isStalled, hasRefused bool
+	// isSuspicionRefuted is set if the latest frame arrived while another node suspected this peer, as it does across a cut link.
+	isSuspicionRefuted bool
 }
 
 // SetPeers replaces the other nodes of the cell.
@@ -100,7 +104,9 @@ func (d *StallDetector) Advance(now time.Duration) {
 	if lateness < minPause {
 		d.runningTime += now - d.now - lateness
 	}
-	d.now = now
+	if d.now = now; lateness >= minSecondingSilence {
+		d.resumedAt = d.runningTime
+	}
 	d.observeQuorum(lateness)
 	if d.cycleLateness.addSample(lateness); now < d.windowEndsAt {
 		return
@@ -146,6 +152,7 @@ func (d *StallDetector) RecordFrame(from topology.NodeID) {
 	if peer.frameLateness.addSample(silence - peer.report.FrameInterval + frameLatenessLead); peer.report.FrameInterval == busyFrameInterval {
 		peer.pauses.recordSilence(silence, d.now)
 	}
+	peer.isSuspicionRefuted = d.isSuspectedByPeer(from)
 	if peer.receivedAt, peer.heardAt = d.runningTime, d.now; peer.isSuspected {
 		peer.isSuspected, peer.isStalled, peer.hasRefused = false, false, false
 		d.updateLists()
@@ -246,10 +253,19 @@ func (d *StallDetector) getTimeUntilSuspicion(peer *peerLiveness) time.Duration 
 	margin := max(minStallMargin+peer.frameLateness.value*3/2, jitterFactor*d.cycleLateness.value, min(jitterFactor*d.timerLateness.getRecentMaximum(), maxBurstMargin))
 	remaining := min(max(peer.report.FrameInterval+margin+d.getPenalty(), minTimeout), MaxSilence) - silence
 	// A starved node's running time is slow and its margin wide. So it seconds the suspicion of a node that has waited for its whole timeout.
-	if slices.ContainsFunc(d.peers, func(other peerLiveness) bool { return other.isSuspecting(peer.node) }) {
-		return min(remaining, max(peer.heardAt+minTimeout-d.now, minSecondingSilence-silence))
+	if !peer.isSuspicionRefuted && d.isSuspectedByPeer(peer.node) {
+		return min(remaining, max(peer.heardAt+minTimeout-d.now, minSecondingSilence-min(silence, d.runningTime-d.resumedAt)))
 	}
 	return remaining
+}
+
+func (d *StallDetector) isSuspectedByPeer(node topology.NodeID) bool {
+	for index := range d.peers {
+		if d.peers[index].isSuspecting(node) {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *peerLiveness) isSuspecting(node topology.NodeID) bool {

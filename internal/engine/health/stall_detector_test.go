@@ -247,3 +247,47 @@ func TestLivenessReportRoundTrip(t *testing.T) {
 		}
 	}
 }
+
+// runWithPauseOfLastNode pauses the last of three nodes, whose first cycles afterwards have not yet read the frames that arrived meanwhile.
+func (c *detectorCell) runWithPauseOfLastNode(pause time.Duration) {
+	node := &c.nodes[2]
+	node.pausedUntil = c.now + pause
+	c.runFor(pause)
+	var unread []sentReport
+	for range 3 {
+		unread = append(unread, node.inbox...)
+		node.inbox = slices.DeleteFunc(node.inbox, func(frame sentReport) bool { return frame.from == 1 })
+		c.runCycle(3, node)
+		c.now += time.Millisecond
+	}
+	node.inbox = append(unread, node.inbox...)
+}
+
+func TestNodeDoesNotSecondASuspicionBeforeItHasReadTheFramesOfItsPause(t *testing.T) {
+	t.Parallel()
+	// The second node suspects the first from before the pause, or from within it.
+	for _, cutDuration := range []time.Duration{time.Second, 15 * time.Millisecond} {
+		for phase := range 25 {
+			c := newDetectorCell(3)
+			c.runFor(time.Duration(phase) * time.Millisecond)
+			c.cutLinks[[2]topology.NodeID{1, 2}] = true
+			c.runFor(cutDuration)
+			if c.runWithPauseOfLastNode(45 * time.Millisecond); c.nodes[2].IsSuspected(1) {
+				t.Errorf("cut_duration=%v and phase=%d: node 3 suspects node 1, which is running", cutDuration, phase)
+			}
+		}
+	}
+}
+
+func TestSuspicionFromACutLinkDoesNotShortenTheTimeoutOfTheThirdNode(t *testing.T) {
+	t.Parallel()
+	c := newDetectorCell(3)
+	c.cutLinks[[2]topology.NodeID{1, 2}] = true
+	c.isSendingEagerly = true
+	c.runFor(3 * time.Second)
+	c.nodes[2].RecordTimerLateness(time.Second)
+	c.nodes[0].pausedUntil = c.now + 60*time.Millisecond
+	if c.runFor(time.Second); c.verdictCount != 0 {
+		t.Errorf("verdict_count=%d; expected 0", c.verdictCount)
+	}
+}
