@@ -25,3 +25,4 @@ The event loop reads the process's CPU time at most 500 times a second, and once
 
 - **The changes of leader do not explain the drop's second.** A run without any of these changes had 274 ms there, and no change of leader in that second. The control run of c57a456f was spoilt by other load. Whether [the shorter rounds](spare-cpu-rounds.md) are the cause, or three runs a side are too few, is open.
 - Where all nodes share a saturated machine, as during the seeding, they do withhold time from each other, unevenly. Shards still move then, and return 10 s or more later. Two runs with the first change had 3 and 7 changes of leader, against 15 and 7 without it.
+- A run with all three changes had no change of leader through the drop's second. From that second on it was overloaded, with 17 changes, while the machine's other load rose. The next two runs, one of them c57a456f's, were overloaded from their start. So the changes have no valid comparison yet.
