@@ -24,7 +24,7 @@ The rule has no estimate, and no state that lasts longer than 400 ms. A feed is 
 | The region's feed | A search waits |
 | --- | --- |
 | Is current | Until every shard has reached the token, however far ahead that is, since a clock step moves timestamps by minutes. At most 400 ms |
-| Is not current, has advanced within 400 ms, and is within 0.5 s of the token | Until the shards that have not stalled reach it. So a region whose clocks are behind still gives complete pages. At most 400 ms, or 50 ms if the node holds entries that are 1 s ahead of the slowest shard |
+| Is not current, has advanced within 400 ms, and is within 0.5 s of the token | Until the shards that have not stalled reach it. So a region whose clocks are behind still gives complete pages. At most 400 ms, or 50 ms if the node holds entries that are 1 s ahead of what it has applied of those shards |
 | Otherwise: it is cut off, or catching up | Not at all |
 
 After 120 ms, a search goes to any peer that has reported its token, however small that peer's lead is. That bounds the wait for a token from the other copy, and loses no listing. Its gain was not timed by itself.
@@ -36,6 +36,7 @@ After 120 ms, a search goes to any peer that has reported its token, however sma
 | Relay to the copy that is ahead during a catch-up | [Tried before](search-index.md#a-catch-up): one copy gets all searches |
 | A schedule: the feed's shortest delay so far. A search waits until the feed is 160 ms behind it, or 53 ms if it is late already. A region with one shard of few entries is quiet, and gets 400 and 133 ms | A starved or unloaded shard has few entries too. During a catch-up by snapshots, reads had 154 to 166 ms for 4 s |
 | The same by the shards' mean, remembered for 30 s | **The wrong guess**, and on main for an hour. That catch-up had at most 77 ms. But healthy worlds had `missing_regions` in 12 to 60% of the searches after a write: [under a light load](bugs/fixes9b-4-light-load-omits-own-listing.md), [after a burst](bugs/fixes9b-1-idle-region-after-load-omits-own-listing.md), [a clock step](bugs/fixes9b-2-clock-step-omits-listings.md) or [a longer route](bugs/fixes9b-3-longer-route-omits-listings.md). It had been measured only under a steady, heavy load |
+| A backlog measured from the slowest shard | A dead shard counted as a backlog, so searches [omitted the healthy cells' listings](bugs/fixes10a-1-stopped-cell-omits-healthy-cells-listings.md) |
 | Only the token's distance, and the feed's silence | Not built. After a clock step forward, a healthy feed is far behind the token |
 | Relay to any peer with the token after 80 ms | It relays from a copy that is only 75 ms behind, and relays move clients away |
 | **Whether the feed is current** | Chosen. Those four cases had no `missing_regions`, in 5,667, 267, 559 and 17,565 searches |

@@ -2,6 +2,7 @@ package derived
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -47,12 +48,16 @@ func shiftTimeline(timeline feedTimeline, offset time.Duration) feedTimeline {
 }
 
 // startScriptedIndex starts an index node without peers, with a shard per timeline, and a batch every 25 ms.
+// The shard of a nil timeline is never loaded.
 func startScriptedIndex(t *testing.T, timelines []feedTimeline) *Service {
 	node := New(topology.Layout{{Name: "east", ShardCount: len(timelines)}}, catalogBackend{assets: catalog.GetDefault()}, slog.New(slog.DiscardHandler))
 	node.role.Store(&role{isIndexNode: true})
 	startedAt := time.Now()
 	go runPeriodically(t.Context(), 25*time.Millisecond, func(now time.Time) {
 		for shard, timeline := range timelines {
+			if timeline == nil {
+				continue
+			}
 			shardID := topology.NewShardID(0, shard)
 			previous := node.mirror.GetCursor(shardID).Position
 			position := feed.Position{Index: previous.Index + 1, Timestamp: hlc.FromTime(startedAt.Add(timeline(now.Sub(startedAt))))}
@@ -124,6 +129,33 @@ func TestSearchOfHealthyFeedHasNoMissingRegions(t *testing.T) {
 	}
 }
 
+func TestSearchWaitsOnlyForLiveShardsWhileAnotherIsDown(t *testing.T) {
+	// The search starts 1 ms after its token, and ends with the batch in which the live shard reaches it.
+	const expectedWait = scriptedFeedDelay - time.Millisecond
+	stalled := func(elapsed time.Duration) time.Duration { return getBusyTime(min(elapsed, scriptedChangeAt)) }
+	for name, test := range map[string]struct {
+		liveTimeline, downTimeline feedTimeline
+	}{
+		"busy_and_stalled":    {getBusyTime, stalled},
+		"idle_and_stalled":    {getIdleTime, stalled},
+		"idle_and_not_loaded": {getIdleTime, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			virtualtime.RunTest(t, func(t *testing.T) {
+				node, tokenAt := startScriptedIndex(t, []feedTimeline{test.liveTimeline, test.downTimeline}), time.Now().Add(2*scriptedChangeAt)
+				time.Sleep(time.Until(tokenAt) + time.Millisecond)
+				if isMissing, wait := searchWithToken(t, node, tokenAt); !isMissing || wait != expectedWait {
+					t.Errorf("is_missing=%t after %v of virtual time, expected true after %v", isMissing, wait, expectedWait)
+				}
+				view, required := node.takeIndexView(), token.Token{int64(hlc.FromTime(tokenAt))}
+				if omitted := view.listLaggingShards(topology.RegionSet(0).With(0), &required); !slices.Equal(omitted, []topology.ShardID{topology.NewShardID(0, 1)}) {
+					t.Errorf("omitted shards = %v, expected only the one with index 1", omitted)
+				}
+			})
+		})
+	}
+}
+
 func TestSearchDoesNotWaitForFeedThatIsCutOffOrCatchingUp(t *testing.T) {
 	const (
 		millisecond, second = time.Millisecond, time.Second
@@ -148,7 +180,6 @@ func TestSearchDoesNotWaitForFeedThatIsCutOffOrCatchingUp(t *testing.T) {
 		{"start_of_cut", []feedTimeline{stalled}, faultAt + 150*millisecond, faultAt, true, 250 * millisecond},
 		{"cut", []feedTimeline{stalled}, faultAt + second, faultAt, true, 0},
 		{"stalled_shard", []feedTimeline{getBusyTime, stalled}, faultAt + second, getBusyTime(faultAt + second), true, 0},
-		{"stalled_shard_with_token_ahead_of_the_others", []feedTimeline{getBusyTime, stalled}, 2 * faultAt, 2 * faultAt, true, 50 * millisecond},
 		{"feed_that_falls_behind", []feedTimeline{fallingBehind}, faultAt + 2*second, getBusyTime(faultAt + 2*second), true, 0},
 		{"catch_up_with_token_of_write", []feedTimeline{catchingUp}, healAt + 5*second, getBusyTime(healAt + 5*second), true, 0},
 		{"catch_up_with_token_of_other_copy", []feedTimeline{catchingUp}, healAt + second, catchingUp(healAt+second) + 2*second, true, 0},

@@ -36,7 +36,7 @@ type RegionStatus struct {
 	regionTimestamp hlc.Timestamp
 	// currentAt is when Watermark last advanced to within MaxAwaitedLag of the cell's time.
 	currentAt time.Time
-	// hasBacklog is set if the logs have entries that are more than minBacklogAge ahead of Watermark.
+	// hasBacklog is set if the shards that have not stalled have entries more than minBacklogAge ahead of regionTimestamp.
 	hasBacklog bool
 }
 
@@ -178,7 +178,7 @@ func (m *Mirror) applyStep(regionID topology.RegionID, now time.Time, apply appl
 	if status.Watermark > previous.Watermark && m.GetCellTime().Sub(status.Watermark.Time()) <= MaxAwaitedLag {
 		status.currentAt = now
 	}
-	status.hasBacklog = computeRegionTimestamp(region.shards).Sub(status.Watermark) > minBacklogAge
+	status.hasBacklog = computeRegionTimestamp(region.shards).Sub(status.regionTimestamp) > minBacklogAge
 	region.status.Store(status)
 	region.waiters.wakeWaiters(status)
 	return errs
