@@ -183,7 +183,7 @@ The difference between the last two is [a backlog that was copied at each of its
 **Giving up shards did not bring the limit within reach on such hosts.** The seconds over it did not fall, and leaders changed five times as often. The machines differ between the runs, so this neither shows nor excludes a gain.
 In the last run the median second's worst region had a p99 of 115 ms. Even the faster half of the machines lost 14% of their CPU during the partition, and a TCP echo between a cell's machines had a p99 of 160 ms in its worst second.
 
-## What stands in the way
+## What stood in the way at cluster version 4
 
 | Obstacle | Measurement |
 | --- | --- |
@@ -243,3 +243,70 @@ Short rounds gain 10 to 25 ms where a machine has CPU to spare, and nothing on a
 | Any region's leaders are slow | Searches in all other regions 100 to 290 ms | The same |
 
 **Conclusion.** The machines mostly wait, but the tail has three other causes than the rounds: a leader on a starved host, searches that wait for a token, and searches that stay with one copy of the index while it is slow.
+
+### After the first changes: eda1227e
+
+Other machines, on better hosts. One valid run of each, with no history checked. Those faults now had a worst second of 147 ms, which was a starved leader, and 67 ms in the second of the kill. The heal showed in no second.
+
+| Offered writes/s, with as many searches | Committed | Median; worst second's p99 | Cores of 144 |
+| --- | --- | --- | --- |
+| 150,000 | 149,000 | 54; 85 | 29 |
+| 225,000 | 223,000 | 65; 114 | 36 |
+| 300,000 | 296,000 | 102; 137 | 43 |
+| 450,000 | 438,000 | Europe refused searches | 59 |
+
+At 450,000 europe's six machines had 1.2 to 2.6 idle cores of 8, and the three with a whole index had the fewest. Its writes stayed under 330 ms, and the overload ended within 2 s of its cause. Nothing crashed or hung.
+Half of those three's searches came through the relay. [The client has changed since](search-routing.md), and that load was not run again.
+
+### Old against new on the same machines
+
+Two worlds shared the 18 machines, one of c57a456f and one of the new code, and took the load in turn. 13 or 14 generators. Every run was valid. "Withheld" is the share that the worst of the 18 hosts took during the run.
+
+| Run, in order | Median write | Write p99 | Median second | Worst second, before the drop too | Seconds over 150 | Cores | Changes of leader | Withheld | The echo's worst second |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| c57a456f | 20.7 | 60 | 63 | 145 | 0 | 24.1 | 7 | 35% | 72 |
+| 9d1cba77 | 14.7 | 70 | 95 | **254** | 2 | 32.6 | 63 | 25% | 110 |
+| c57a456f | 22.3 | 58 | 64 | 108 | 0 | 27.8 | 4 | 20% | 103 |
+| 9d1cba77 | 14.7 | 156 | 79 | **283** | 2 | 33.9 | 13 | 27% | 85 |
+| c57a456f | 21.3 | 59 | 63 | 117 | 0 | 26.6 | 2 | 33% | 63 |
+| 9d1cba77 | 13.2 | 48 | 51 | 72 | 0 | 34.9 | 14 | 13% | 24 |
+| 9d1cba77, `-heal` | 14.2 | 51 | 53 | **303** | 4 of 350 | 36.2 | 194 | 26% | 210 |
+| c57a456f, `-heal` | 22.0 | 77 | 79 | **1,360** | 43 of 350 | 29.1 | 147 | 26% | 544 |
+| 4378cadd | 13.7 | 44 | 48 | 88 | 0 | 34.0 | 16 | 15% | 78 |
+| c57a456f | 21.8 | 62 | 74 | **180** | 2 | 27.0 | 14 | 51% | 170 |
+| 4378cadd | 13.7 | 43 | 46 | 123 | 0 | 34.0 | 28 | 15% | 52 |
+| c57a456f | 21.3 | 67 | 95 | **262** | 3 | 27.2 | 23 | 16% | 96 |
+| 4378cadd | 14.1 | 44 | 47 | 85 | 0 | 33.7 | 20 | 22% | 50 |
+| c57a456f | 21.8 | 69 | 76 | **606** | 3 | 27.4 | 13 | 54% | 106 |
+HEALROWS
+
+**The first three pairs favoured the old code.** In the run of 254 ms, a generator's host was starved too, and we then replaced that machine. In that of 283, a healthy node counted as busy because of its short rounds, and left three shards
+on a starved peer. [That is fixed](slow-nodes.md#leaders-on-the-fastest-hosts) in 4378cadd. **The hosts were worse during two of the last three old runs,** so those pairs overstate the gain in the worst second. The median write improved in every pair, and the median second in all but the runs of 254 and 283 ms.
+
+The first run of 4378cadd, counted as above:
+
+| | Measured | Limit |
+| --- | --- | --- |
+| The nodes' cores | 34.0 | About 6 |
+| Typical local write, at the client | 13.7 ms | 8; the echo's median was 4.0 |
+| Slowest 1% of local writes | 44 ms | About 19; the echo's p99 was 15 in the worst of a typical five seconds. About 35 for a buy's three commits |
+| Worst second's bystander p99 | 88 ms | About 80; the echo's worst second had 78 |
+
+| Phase | p99 in ms of half; 90%; the last machine | Computing | Kernel, mostly sending | Withheld by the host | Waiting for the disk | Idle | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Trading | 16; 21; 22 | 21% | 20% | 2% | 0.9% | 56% | Its host withheld 14%. One that lost 46% led nothing |
+| Viewers arrive | 15; 19; 31 | 24% | 21% | 1% | 0.9% | 54% | It led its whole cell, for two slower peers |
+| The drop's peak | 16; 28; 31 | 24% | 21% | 1% | 0.8% | 53% | More work: it was in europe, and had a whole index |
+| After it | 17; 42; 53 | 23% | 19% | 2% | 0.7% | 55% | The same, on another machine |
+
+Inside a node a write took 7.4 ms: 0.5 for the event loop, 1.4 for its round if it missed one, 4.2 for its commit and 1.2 for its response.
+
+### What stands in the way
+
+| Obstacle | Measurement |
+| --- | --- |
+| A host that starves a leader without warning | It sets nearly every second over 100 ms. The shards leave after 0.3 s or more, which is over 1% of that second's requests. In those runs the echo's worst second had up to 210 ms |
+| A write's p99 is a buy's | Buys are over 1% of the writes, and take three commits and two hops between leaders. 22 ms needs [another protocol between shards](spare-cpu-rounds.md#what-stands-in-the-way) |
+| A write's median | Two round trips take 8 ms of the 13.7. Rounds shorter than 2.5 ms gained under 1 ms |
+| Whole copies of the index | At three times the load their machines have 1.2 to 1.6 idle cores of 8 |
+| Packets | Short rounds raised the kernel's share, from 11% to 20%, and a host withholds more from a machine that asks for more |
