@@ -99,7 +99,7 @@ func New(layout topology.Layout, backend Backend, logger *slog.Logger) *Service 
 
 func (s *Service) newMirror(layout topology.Layout, view feed.View, retainedSizeBytes int) *feed.Mirror {
 	mirror := feed.NewMirror(layout, view, retainedSizeBytes)
-	mirror.GetCellTime = func() time.Time { return s.backend.GetCellTime() }
+	mirror.GetCellTime = s.backend.GetCellTime
 	return mirror
 }
 
