@@ -136,3 +136,4 @@ One file for each design decision: the problem, every option that was tried, its
 - [Searches while a copy of the index is slow or down](search-routing.md)
 - [Rounds that lengthen only when CPU time is scarce](spare-cpu-rounds.md)
 - [Token waits and the index's catch-up](token-waits.md)
+- [Changes of leader in a healthy cell](elections-in-a-healthy-cell.md)

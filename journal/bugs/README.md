@@ -649,3 +649,4 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [fixes9d-2: calls of a closed loop time out with default options (open)](fixes9d-2-closed-loop-timeouts.md)
 - [Seed 104: a reschedule prolonged the hidden auction of an upgraded drop](seed-104-hidden-auction-keeps-unshown-close.md)
 - [Seed 1647: the deadline checker missed a reschedule in an auction's first entry](seed-1647-checker-misses-advance-at-creation.md)
+- [fixes10a-1: while a cell was down, searches omitted the healthy cells' listings](fixes10a-1-stopped-cell-omits-healthy-cells-listings.md)
