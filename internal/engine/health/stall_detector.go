@@ -152,7 +152,9 @@ func (d *StallDetector) RecordFrame(from topology.NodeID) {
 	if peer.frameLateness.addSample(silence - peer.report.FrameInterval + frameLatenessLead); peer.report.FrameInterval == busyFrameInterval {
 		peer.pauses.recordSilence(silence, d.now)
 	}
-	peer.isSuspicionRefuted = d.isSuspectedByPeer(from)
+	// A frame that is read just after a pause of this node may be older than a suspicion that was read before it.
+	isRecent := d.runningTime-d.resumedAt >= minSecondingSilence
+	peer.isSuspicionRefuted = (isRecent || peer.isSuspicionRefuted) && d.isSuspectedByPeer(from)
 	if peer.receivedAt, peer.heardAt = d.runningTime, d.now; peer.isSuspected {
 		peer.isSuspected, peer.isStalled, peer.hasRefused = false, false, false
 		d.updateLists()

@@ -291,3 +291,25 @@ func TestSuspicionFromACutLinkDoesNotShortenTheTimeoutOfTheThirdNode(t *testing.
 		t.Errorf("verdict_count=%d; expected 0", c.verdictCount)
 	}
 }
+
+func TestFrameFromBeforeASuspicionDoesNotRefuteItWhenReadAfterAPause(t *testing.T) {
+	t.Parallel()
+	for _, firstSender := range []topology.NodeID{1, 2} {
+		c := newDetectorCell(3)
+		c.isSendingEagerly = true
+		c.runFor(3 * time.Second)
+		starved := &c.nodes[2]
+		starved.RecordTimerLateness(time.Second)
+		starved.pausedUntil = c.now + 80*time.Millisecond
+		c.runFor(20 * time.Millisecond)
+		c.nodes[0].pausedUntil = c.now + time.Second
+		c.runFor(60 * time.Millisecond)
+		// Each sender has its own socket, so only the order of one sender's frames is kept.
+		slices.SortStableFunc(starved.inbox, func(left, right sentReport) int {
+			return int(left.from^firstSender) - int(right.from^firstSender)
+		})
+		if c.runFor(busyFrameInterval + minStallMargin + 3*time.Millisecond); !starved.IsSuspected(1) {
+			t.Errorf("first_sender=%d: node 3 has not seconded the suspicion of node 1", firstSender)
+		}
+	}
+}
