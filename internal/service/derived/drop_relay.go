@@ -22,6 +22,9 @@ const (
 	dropReaderAvoidance = 15 * time.Second
 	// dropReaderCheckInterval is how often a waiting read checks whether its node has stalled.
 	dropReaderCheckInterval = 50 * time.Millisecond
+	// surveyHedgeDelay is the time after which the next node is also asked for a survey. It exceeds a survey of
+	// far cells, and leaves time for a second one before dropquery marks all of the region's drops stale.
+	surveyHedgeDelay = 600 * time.Millisecond
 )
 
 // dropRelay passes a node's reads of each drop to the one node of its region that reads that drop's shards.
@@ -50,15 +53,61 @@ func (s *Service) RelayDropRead(ctx context.Context, request *sunreachv1.ReadReq
 	const multiplier = 0x9e3779b97f4a7c15
 	// A survey of phases has no drop_id, so one node makes those of all drops.
 	firstIndex := int(request.GetGetDrop().GetDropId() * multiplier >> 40)
+	var surveys surveyCalls
 	for offset := range dropReaderCandidateCount {
 		node := current.regionNodes[(firstIndex+offset)%len(current.regionNodes)]
 		if node == relay.config.Node || ctx.Err() != nil {
-			break
+			return nil
 		}
-		if peer := relay.findUsablePeer(current, node); peer != nil {
-			if response := relay.readFromPeer(ctx, current, peer, request); response != nil {
+		peer := relay.findUsablePeer(current, node)
+		if peer == nil {
+			continue
+		}
+		var response *sunreachv1.ReadResponse
+		if request.GetGetDrop() != nil {
+			response = relay.readFromPeer(ctx, current, peer, request)
+		} else {
+			// The call outlasts another node's answer, because only its timeout makes the relay avoid a silent node.
+			surveys.startCall(func() *sunreachv1.ReadResponse {
+				return relay.readFromPeer(context.WithoutCancel(ctx), current, peer, request)
+			})
+			response = surveys.waitForResponse(ctx, time.After(surveyHedgeDelay))
+		}
+		if response != nil {
+			return response
+		}
+	}
+	// A slow survey must not make every node of the region run its own.
+	return surveys.waitForResponse(ctx, nil)
+}
+
+// surveyCalls has the concurrent calls of one survey, at most dropReaderCandidateCount.
+type surveyCalls struct {
+	responses    chan *sunreachv1.ReadResponse
+	pendingCount int
+}
+
+func (c *surveyCalls) startCall(call func() *sunreachv1.ReadResponse) {
+	if c.responses == nil {
+		c.responses = make(chan *sunreachv1.ReadResponse, dropReaderCandidateCount)
+	}
+	responses := c.responses
+	c.pendingCount++
+	panics.Go(func() { responses <- call() })
+}
+
+// waitForResponse returns the first response, or nil once all calls have failed, timeout has fired or ctx is done.
+func (c *surveyCalls) waitForResponse(ctx context.Context, timeout <-chan time.Time) *sunreachv1.ReadResponse {
+	for c.pendingCount > 0 {
+		select {
+		case response := <-c.responses:
+			if c.pendingCount--; response != nil {
 				return response
 			}
+		case <-timeout:
+			return nil
+		case <-ctx.Done():
+			return nil
 		}
 	}
 	return nil

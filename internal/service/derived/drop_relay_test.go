@@ -132,3 +132,21 @@ func TestDropReaderFailsOver(t *testing.T) {
 		checkReader("recovered", first, 0)
 	})
 }
+
+func TestSurveyIsHedgedWhileItsNodeIsSilent(t *testing.T) {
+	t.Parallel()
+	virtualtime.RunTest(t, func(t *testing.T) {
+		region := startDropRegion(t, format.Latest, 6)
+		region.silentID.Store(1)
+		// The first call's timeout makes the relay avoid node 1, although the caller has cancelled it by then.
+		for _, maxDuration := range []time.Duration{surveyHedgeDelay, 0} {
+			ctx, cancel := context.WithCancel(t.Context())
+			startedAt := time.Now()
+			response := region.nodes[6].RelayDropRead(ctx, queries.BuildDropPhasesRequest(1))
+			if cancel(); response.GetDrop().GetVersion() != 2 || time.Since(startedAt) > maxDuration {
+				t.Errorf("got {%v} after %v, expected the answer of node 2 within %v", response, time.Since(startedAt), maxDuration)
+			}
+			time.Sleep(dropReaderTimeout)
+		}
+	})
+}
