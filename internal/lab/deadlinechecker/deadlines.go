@@ -86,7 +86,7 @@ func (c *countdown) extend(added time.Duration) {
 }
 
 // findInitialAdvance returns how far a reschedule has advanced the opening within the entry that created an auction, or zero.
-// The log has no state between the two, so the auction's first closes_at must be exactly duration after an opening that a shard had by then.
+// The log has no state between the two, so the auction's first closes_at must be exactly duration after an opening that the creator had announced by then.
 func (o *Observer) findInitialAdvance(log *timeline, creation listingChange, duration time.Duration) time.Duration {
 	previous, created := &log.entries[creation.entryIndex-1], &log.entries[creation.entryIndex]
 	opensAt, replacedOpensAt := created.drops[creation.DropID].opensAt, creation.ClosesAt.Add(-duration)
@@ -94,9 +94,11 @@ func (o *Observer) findInitialAdvance(log *timeline, creation listingChange, dur
 	if advance <= 0 || !created.keepsShownClose || opensAt == previous.drops[creation.DropID].opensAt {
 		return 0
 	}
-	for _, other := range o.timelines {
-		index := other.findFirst(creation.DropID, func(state dropState) bool { return state.opensAt == replacedOpensAt })
-		if index >= 0 && other.entries[index].appliedAt <= created.appliedAt {
+	entries := o.getCreator(creation.DropID).entries
+	for index := 1; index < len(entries) && entries[index].appliedAt <= created.appliedAt; index++ {
+		// The creator can announce the drop and then replace its opening in one entry.
+		state := entries[index-1].drops[creation.DropID]
+		if state.opensAt == replacedOpensAt && (state.isAnnounced || state.announcesAt <= entries[index].cellTime) {
 			return advance
 		}
 	}

@@ -39,13 +39,17 @@ func TestAuctionThatIsCreatedAndAdvancedInOneEntryHasAnExactDeadline(t *testing.
 	for name, test := range map[string]struct {
 		arrivalSecond, shownCloseSecond, closeSecond int
 		expectedViolation                            string
+		// A nonzero announcementSecond is the announces_at of a drop that is hidden until the reschedule.
+		announcementSecond int
 	}{
-		"kept close":                  {3, 12, 12, ""},
-		"only the new opening":        {3, 7, 7, ""},
-		"late close":                  {3, 12, 13, "long-auction"},
-		"early close":                 {3, 12, 11, "short-auction"},
-		"opening that no shard had":   {3, 11, 11, "long-auction"},
-		"advance in an earlier entry": {2, 12, 12, "long-auction"},
+		"kept close":                  {3, 12, 12, "", 0},
+		"only the new opening":        {3, 7, 7, "", 0},
+		"late close":                  {3, 12, 13, "long-auction", 0},
+		"early close":                 {3, 12, 11, "short-auction", 0},
+		"opening that no shard had":   {3, 11, 11, "long-auction", 0},
+		"advance in an earlier entry": {2, 12, 12, "long-auction", 0},
+		"announced in the same entry": {3, 12, 12, "", 2},
+		"opening that was hidden":     {3, 12, 12, "long-auction", 7},
 	} {
 		creatorLog := buildTimeline(func(second int) int {
 			if second < 2 {
@@ -53,6 +57,9 @@ func TestAuctionThatIsCreatedAndAdvancedInOneEntryHasAnExactDeadline(t *testing.
 			}
 			return 5
 		})
+		if test.announcementSecond != 0 {
+			creatorLog.entries[1].drops[testDropID] = dropState{isKnown: true, opensAt: toTimestamp(10), announcesAt: toTimestamp(test.announcementSecond)}
+		}
 		log := buildTimeline(func(second int) int {
 			if second < test.arrivalSecond {
 				return 0
