@@ -6,6 +6,6 @@
 - **Cause.** From version 5 a reschedule keeps the `closes_at` that an auction has shown. A drop of version 3 or earlier has its auctions while it is still hidden, and the rule took their stored `closes_at` for a shown one.
   In the seed, the upgrade's grace period raised that value by 7 s, and a postponement turned the difference into duration.
   An earlier opening had the same mistake: it added the whole advance to the hidden auctions, or was refused with `invalid_duration`.
-- **Fix.** One predicate, `keepsShownClose`, decides for the postponement, the earlier opening and its limit. It is false for a drop that was hidden on the shard before the change, so an upgraded drop behaves like a new one, which has no auctions until its announcement. Version 4 never keeps a close, so no released rule changes.
-- **Test.** The last three scripts of `internal/economy/drop/testdata/scripts/upgrade_from_version3.txt`. Without the fix, the first closes at 26 s instead of 22 s, the second gets `invalid_duration`, and the third shows a close at 160 s instead of 90 s.
+- **Fix.** One predicate, `keepsShownClose`, decides for the postponement and the earlier opening. It is false for a drop that was hidden on the shard before the change, [except for an auction with a bid](fixes10a-2-hidden-auction-with-bid-closes-early.md), and the limit skips a hidden drop. So an upgraded drop behaves like a new one, which has no auctions until its announcement. Version 4 never keeps a close, so no released rule changes.
+- **Test.** Three scripts of `internal/economy/drop/testdata/scripts/upgrade_from_version3.txt`. Without the fix, the first closes at 26 s instead of 22 s, the second gets `invalid_duration`, and the third shows a close at 160 s instead of 90 s.
 - **Cost.** None.

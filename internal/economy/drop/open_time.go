@@ -102,7 +102,7 @@ func (o *openTimeRules) changeDefinition(target *Drop, next Definition) {
 	o.settleDueDeadlines(target)
 
 	previous, wasOpen, hadAuctions := target.Definition, !target.isHidden && target.Terms.OpensAt <= o.Clock.Now, target.hasAuctions()
-	keepsShownClose := o.keepsShownClose(target)
+	wasHidden := target.isHidden
 	if target.Definition = next; next.Phase != previous.Phase || next.phaseChangedAt != previous.phaseChangedAt {
 		target.PhaseChangeCount++
 	}
@@ -115,12 +115,16 @@ func (o *openTimeRules) changeDefinition(target *Drop, next Definition) {
 			target.lateRescheduleVersion = next.rescheduleVersion
 		}
 		target.deferralLimit = 0
-		o.resetDeadlines(target, keepsShownClose)
+		o.resetDeadlines(target, wasHidden)
 	}
-	if advance := previous.Terms.OpensAt - max(next.Terms.OpensAt, o.Clock.Now); advance > 0 && keepsShownClose {
+	if advance := previous.Terms.OpensAt - max(next.Terms.OpensAt, o.Clock.Now); advance > 0 && !o.Superseded.AdvancesShownClose {
 		// The auctions open earlier, and keep the closes_at that they have shown.
-		target.visitAuctions(o.Shard, o.Layout, func(_ int, id uint64) { o.listings.ExtendDropAuction(id, opentime.Time(advance)) })
-		if target.Terms.AuctionCount > 0 {
+		target.visitAuctions(o.Shard, o.Layout, func(_ int, id uint64) {
+			if o.keepsShownClose(id, wasHidden) {
+				o.listings.ExtendDropAuction(id, opentime.Time(advance))
+			}
+		})
+		if !wasHidden && target.Terms.AuctionCount > 0 {
 			target.latestOpensAt = max(target.latestOpensAt, previous.Terms.OpensAt)
 		}
 	}
@@ -205,12 +209,12 @@ func (o *openTimeRules) createAuctions(target *Drop) {
 }
 
 // resetDeadlines follows a postponement. A shard that has opened target meanwhile keeps its bids and entries.
-// An auction gets at least its whole duration, and with keepsShownClose closes no earlier than its closes_at.
-func (o *openTimeRules) resetDeadlines(target *Drop, keepsShownClose bool) {
+// An auction gets at least its whole duration, and closes no earlier than a closes_at that it has shown.
+func (o *openTimeRules) resetDeadlines(target *Drop, wasHidden bool) {
 	elapsed, startsAt := target.stopwatch.GetElapsed(o.OpenClock.Now), max(target.Terms.OpensAt, o.Clock.Now)
 	target.visitAuctions(o.Shard, o.Layout, func(_ int, id uint64) {
 		duration := opentime.FromMilliseconds(target.AuctionDurationMilliseconds)
-		if keepsShownClose {
+		if o.keepsShownClose(id, wasHidden) {
 			duration = max(duration, opentime.Time(o.listings.GetShownClose(id)-startsAt))
 		}
 		o.listings.SetDropAuctionDeadline(id, elapsed+duration)

@@ -290,10 +290,10 @@ func (r *registry) setTimer(target *Drop, deadline hlc.Timestamp) {
 // hasAuctions reports whether this shard has created its auctions of d.
 func (d *Drop) hasAuctions() bool { return !d.isHidden || !d.defersAuctions }
 
-// keepsShownClose reports whether a reschedule must keep the closes_at of the auctions of target.
-// A hidden drop from before format.Version4 has auctions, but they have shown none.
-func (r *registry) keepsShownClose(target *Drop) bool {
-	return !target.isHidden && !r.Superseded.AdvancesShownClose
+// keepsShownClose reports whether a reschedule must keep the closes_at of the auction id.
+// A hidden drop from before format.Version4 has auctions, but only those that have had a bid are readable.
+func (r *registry) keepsShownClose(id uint64, isDropHidden bool) bool {
+	return !r.Superseded.AdvancesShownClose && (!isDropHidden || r.listings.HasBidHistory(id))
 }
 
 // buildAuction returns the terms of the auction id of a copy of target.

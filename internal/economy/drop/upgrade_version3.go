@@ -87,7 +87,7 @@ func (o *openTimeRules) convertDrop(target *Drop, planned conversion) {
 		}
 	}
 	if target.isHidden && target.Phase < PhaseClosed {
-		o.resetDeadlines(target, o.keepsShownClose(target))
+		o.resetDeadlines(target, target.isHidden)
 	}
 	o.confirmations.publishState(target, settings.Relay)
 	o.applyState(target, o.OpenClock.GetTimeAt(target.Terms.OpensAt))

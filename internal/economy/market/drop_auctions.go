@@ -50,6 +50,12 @@ func (l *Listings) GetShownClose(id uint64) hlc.Timestamp {
 	return 0
 }
 
+// HasBidHistory reports whether an open auction has had a bid, even one that was refunded.
+func (l *Listings) HasBidHistory(id uint64) bool {
+	target := l.rows.Find(id)
+	return target != nil && target.Value.eventCount > 0
+}
+
 // IsOpen reports whether id is a listing that has yet to be settled.
 func (l *Listings) IsOpen(id uint64) bool { return l.rows.Find(id) != nil }
 
