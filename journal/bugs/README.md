@@ -650,3 +650,6 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [Seed 104: a reschedule prolonged the hidden auction of an upgraded drop](seed-104-hidden-auction-keeps-unshown-close.md)
 - [Seed 1647: the deadline checker missed a reschedule in an auction's first entry](seed-1647-checker-misses-advance-at-creation.md)
 - [fixes10a-1: while a cell was down, searches omitted the healthy cells' listings](fixes10a-1-stopped-cell-omits-healthy-cells-listings.md)
+- [fixes10a-2: a hidden auction with a bid closed before its `closes_at`](fixes10a-2-hidden-auction-with-bid-closes-early.md)
+- [One paused node made every drop of its region stale](fixes10a-3-paused-node-makes-drops-stale.md)
+- [A starved node did not second a true suspicion](fixes10b-1-starved-node-did-not-second.md)
