@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
@@ -57,12 +58,20 @@ func TestMalformedMessageStopsOnlyItsShard(t *testing.T) {
 	}
 	player := world.Regions.FormatPlayer(bystander)
 	for startCount := 1; startCount <= 2; startCount++ {
+		// If two replicas fail before they tell the third that the entry is committed, it stays without a leader and never applies the entry.
+		status := waitForText(t, "has_majority_failed=true", func() string {
+			output, diagnostics, _ := sunreach.tryCommand("status")
+			failedCount := strings.Count(output+diagnostics, "shard europe/0 has failed on node ")
+			return fmt.Sprintf("has_majority_failed=%t\n%s%s", failedCount >= 2, output, diagnostics)
+		})
 		for _, member := range world.Cells[0].Nodes {
 			config, err := node.LoadConfig(running.GetDirectory().GetConfigPath(member.Name))
 			requireNoError(t, err)
-			sunreach.waitForOutput("status", "shard europe/0 has failed on node "+member.Name+": its state machine failed after index=")
-			waitForText(t, `sunreach_replica_failed{shard="europe/0"} 1`, func() string { return fetchMonitoringPage(config, "/metrics") })
-			waitForText(t, "200 OK", func() string { return fetchMonitoringPage(config, "/readyz") })
+			if failure := "shard europe/0 has failed on node " + member.Name; strings.Contains(status, failure) {
+				sunreach.waitForOutput("status", failure+": its state machine failed after index=")
+				waitForText(t, `sunreach_replica_failed{shard="europe/0"} 1`, func() string { return fetchMonitoringPage(config, "/metrics") })
+				waitForText(t, "200 OK", func() string { return fetchMonitoringPage(config, "/readyz") })
+			}
 		}
 		sunreach.expectFailure("status", "the world is unavailable")
 		game := connectFixtureClient(sunreach, defaultWorldDirectory)
