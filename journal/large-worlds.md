@@ -239,9 +239,19 @@ Both runs of ten cells are invalid for their send lag, and the second was not ch
 
 **Question.** With rounds that follow the spare CPU and leaders on the fastest hosts, do 600 nodes keep 150 ms at the brief's load, in a valid run? They do not fit on one machine.
 
+`many-nodes --scale 1` at d3778312, with 12 nodes on each of 50 machines of 8 vCPUs, and 14 generators. Both runs sold 200 of 200. Their history was not checked.
+
+| Run | Baseline; worst bystander p99, ms | A local write's median | Cores | Messages; packets per write |
+| --- | --- | --- | --- | --- |
+| The first, invalid with a send lag of 24 ms | 227; 713 | 28 | 148 | 9.5; 25 |
+| The second, valid | 162; 238 | 28 | 149 | 9.6; 25 |
+
+**The target of 150 ms is missed.** A typical machine used 1.9 cores in user time and 2.2 in the kernel, and its host withheld about 1 more, and up to 3.9.
+The kernel's time points to packets, and 70% of the messages were calls and results, mostly of the reads below. We did not run 600 nodes again after that fix, nor a region of ten cells.
+
 ### Reads of drops that asked every cell
 
-The first run, with 40 cells of one shard in each region, had 3.4 calls and as many results per write, against 0.4 at 93f4b3c2. Its worst bystander p99 was 238 ms.
+The valid run, with 40 cells of one shard in each region, had 3.4 calls and as many results per write, against 0.4 at 93f4b3c2. Its worst bystander p99 was 238 ms.
 
 **Cause.** Since [drops4-1](bugs/drops4-1-stopped-cell-blocks-controls.md) any cell can decide a control, so each refresh of a drop asked one shard of each cell. That is drops × regions × cells:
 21 × 5 × 200, about ten times a second, and most calls pass a gateway. The fix had left its cost unmeasured.

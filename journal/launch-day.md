@@ -125,3 +125,47 @@ One machine of 32 cores cannot hold the nodes and the generators of that load, a
 
 No echo probe ran beside these, so the links' own pauses are unknown. We later noticed that each appended run lists 3M more listings, so the aged world also had up to four times the market.
 [time-breakdown.md](time-breakdown.md) has runs without either fault.
+
+## The published figures of cluster version 4
+
+`sunreach bench NAME --seed N`, with the nodes, the WAN emulator and the generator on one otherwise idle machine of 32 vCPUs and 128 GiB.
+The third release alternated with this one under the same generator (`--node-executable FILE --cluster-version 3`), with seeds 21, 22 and 23. The scenarios of one full cell use `--one-replica`.
+No fault exempts a request, and a second in which over 1% of the requests are refused has an infinite p99. Every run of cluster version 4 was valid, had no violation and sold every copy. Most of the third release's histories were not checked.
+
+| Scenario | Figure | Third release | Now |
+| --- | --- | --- | --- |
+| `one-cell`: 30,000 writes/s | µs of CPU per write, with its reads | 189, 186, 172 | 68, 66, 60 |
+| | Median write | 7.5, 7.6, 7.4 | 15.9, 15.7, 15.5 |
+| `launch-day-cell` | Writes per CPU-second | 3,710, 3,783, 3,871 | 9,341, 9,307, 9,538 |
+| | Baseline | 72, 65, 64 | 72, 72, 71 |
+| | Worst bystander p99 | 266, 143, 92 | 70, 70, 69 |
+| | The nodes' memory, GiB | 91, 89, 87 | 42.8, 42.4, 42.7 |
+
+**The goals of 55 µs, 11,000 writes per CPU-second and a p99 of 50 ms are missed.** On a host that withheld several cores, a build just before this one made 7,500 writes per CPU-second.
+Under steady load, [longer rounds](aligned-rounds.md) trade the median and the baseline for CPU; a lone write does not wait for one.
+
+The next scenarios alternated with an earlier build of cluster version 4. The last column has one run of a later build, or of this one.
+
+| Worst bystander p99 | Third release | Earlier build | Later |
+| --- | --- | --- | --- |
+| `launch-day`, a tenth of the scale, seeds 1 to 3 | 1,278 (invalid), 141, 50 | 65, 55, 58 | |
+| `stall` | Infinite, 1,737, 1,278 | 99, 105, 109 | 94 |
+| `launch-day-cell-kill` | Infinite in all three | 110, 97, 118 | |
+| `many-clients` | Infinite in all three, and invalid | 135, 109, **221** | 80 |
+| `noisy-neighbor` | 950, 958, 647 | **170, 176**, 82 | 106 |
+
+The misses were in the drop's first second, and during updates of a catalog of 200,000 assets. Each cause has a fix, which only that last column has measured in the whole scenario. The longest failover was 72 to 98 ms.
+`noisy-neighbor`'s baseline is 42, and all its heavy callers finished. `launch-day` made 2,800 to 3,200 writes per CPU-second, against the third release's 940 to 1,200.
+
+On 18 machines: **whether it keeps the limit depends on the hosts.** Each row is one run, no request is exempt, and all sold 200 of 200. The nodes used 21 to 24 cores and 70 to 86 GiB.
+
+| Hosts | Run | Baseline | Worst bystander p99 | History |
+| --- | --- | --- | --- | --- |
+| They withheld 4% of most machines' CPU, and up to half of a few | `launch-day` | 81 | 100 | No violation in the 155M writes of these three |
+| | `launch-day-aged` | 85 | 148 | |
+| | `launch-day`, with a node killed at the drop's peak | 56 | 94 | |
+| They withheld about 15%, and up to 60% | `launch-day` | 176 | **174** | Not checked. Two more runs were invalid, with 205 and 1,606 |
+| | `launch-day-outages`, with a power loss | 85 | **393** | No violation in 58M writes. Two earlier builds had none either, but 1,622 and 2,818 while their index caught up |
+
+Only the last row is from this release's index and leader placement; the others are from earlier builds of cluster version 4. In it, 65 of 340 seconds exceeded the limit, and the median second had 115. The failover took 130 ms,
+and the 2.06M queued transfers were spendable 8.6 s after the heal. A TCP echo between a cell's machines had a p99 of 160 in its worst second, and of 94 in the aged run.

@@ -65,6 +65,9 @@ That is why other processes now count 1.5 times: by these runs' CPU figures it s
 
 At the full scale, eda1227e had a median of 12.4 ms, a p99 of 42 and a worst second of 73, on 32 cores, against 24, 85 and 256 for e6c38061. Those were better hosts, and other changes lie between the two, so this is not the rule's own gain.
 
+Later, three alternating pairs each on the quiet machine gave [the published figures](../docs/performance.md#one-machine): `launch-day-cell` at a8459028, `stall` at 3920a53f, `noisy-neighbor` at bb13507e and `many-clients` at e9b72604.
+The last had 9 to 13 elections without a fault, and was not run again after [their fixes](elections-in-a-healthy-cell.md). The nodes used 31%, 20%, 86% and 5% more CPU time than c57a456f's.
+
 ## What was not kept, and wrong guesses
 
 - **1.25 ms, or no rounds.** We expected the shortest to be best. On one machine they gain under 1 ms of the median and nothing of the p99, for up to 60% more CPU time. On real machines the difference was within the noise.

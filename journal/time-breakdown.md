@@ -278,7 +278,13 @@ Two worlds shared the 18 machines, one of c57a456f and one of the new code, and 
 | c57a456f | 21.3 | 67 | 95 | **262** | 3 | 27.2 | 23 | 16% | 96 |
 | 4378cadd | 14.1 | 44 | 47 | 85 | 0 | 33.7 | 20 | 22% | 50 |
 | c57a456f | 21.8 | 69 | 76 | **606** | 3 | 27.4 | 13 | 54% | 106 |
-HEALROWS
+| 4378cadd, `-heal`, with a silent node | 13.8 | 44 | 47 | **463** | 12 of 350 | 36.4 | 238 | 24% | 629 |
+| 4378cadd, `-heal` | 14.9 | 57 | 55 | **246** | 2 of 350 | 36.8 | 319 | 28% | 499 |
+| 4378cadd, `-heal` | 13.4 | 42 | 46 | 110 | 0 of 350 | 36.5 | 176 | 25% | 365 |
+
+Every history was checked, on one replica of each shard, and had no violation: 84M writes of 9d1cba77 and 188M of 4378cadd. The old world had stopped before the last three runs, so `-heal` has only one old run.
+In the run of 463 ms, the echo within both american cells had a p99 of 130 to 400 ms in most of the slow seconds, with little steal time; the lost node's own region had 176. The 246 ms were the second of the kill, whose cause we did not trace.
+No heal cost more than 84 ms. The drops of these runs sold 190 or 191 of 200 on both releases: oceania was isolated with its share.
 
 **The first three pairs favoured the old code.** In the run of 254 ms, a generator's host was starved too, and we then replaced that machine. In that of 283, a healthy node counted as busy because of its short rounds, and left three shards
 on a starved peer. [That is fixed](slow-nodes.md#leaders-on-the-fastest-hosts) in 4378cadd. **The hosts were worse during two of the last three old runs,** so those pairs overstate the gain in the worst second. The median write improved in every pair, and the median second in all but the runs of 254 and 283 ms.
@@ -306,6 +312,8 @@ Inside a node a write took 7.4 ms: 0.5 for the event loop, 1.4 for its round if 
 | Obstacle | Measurement |
 | --- | --- |
 | A host that starves a leader without warning | It sets nearly every second over 100 ms. The shards leave after 0.3 s or more, which is over 1% of that second's requests. In those runs the echo's worst second had up to 210 ms |
+| The network's own stalls | The echo's worst second had 365 to 629 ms in each run of 350 s. No placement hides a stall of all of a cell's links |
+| A node that is lost at the drop's peak | That second had 110, 176 and 246 ms in its region, with failovers of 87 to 129 ms. |
 | A write's p99 is a buy's | Buys are over 1% of the writes, and take three commits and two hops between leaders. 22 ms needs [another protocol between shards](spare-cpu-rounds.md#what-stands-in-the-way) |
 | A write's median | Two round trips take 8 ms of the 13.7. Rounds shorter than 2.5 ms gained under 1 ms |
 | Whole copies of the index | At three times the load their machines have 1.2 to 1.6 idle cores of 8 |

@@ -51,3 +51,18 @@ Readers who had not changed them found these. None is corrected yet.
 - `noisy-neighbor` had seconds with a bystander p99 of 0.30 to 0.66 s on the loaded machine. No fix's cost was measured on a quiet one.
 - A mint of two amounts against a debt got `balance_limit`, where one of their sum passed. A change of the archive's location left 2 s that neither restores. Each was seen once.
 - By reading: pruning checks only manifests, so it can delete the last intact checkpoint. A refused lookup shows every counterparty as `hidden`. `/readyz` can pass a discarded replica of a shard that has moved back.
+
+## The changes to latency
+
+Seven more testers, all models, made 18 finds, most of them regressions. None lost or duplicated a write. Three recorded checks at bb13507e or earlier, one at a8459028 and one at 205a5e96 failed only known rules.
+Open: [fixes9c-5](bugs/fixes9c-5-handovers-during-an-upgrade.md), [fixes9d-2](bugs/fixes9d-2-closed-loop-timeouts.md) and [fixes11a-1](bugs/fixes11a-1-first-cell-down-omits-listings.md). The leads:
+
+- A catalog refuses two properties whose names differ only in letter case, although items' names are case-sensitive.
+- The promise check once had no verdict, because a status behind a long chain of moves exceeded its timeout of 2.5 s.
+- After a paused cell resumed, a far region omitted listings, and said so, in 3 of 5 trials. The script of fixes10a-3 had one stale read in 10,322. A cut between two cells made 53 reads of drops stale.
+- A node with log writes of 40 ms did not become `slow` beside peers whose hosts withheld 14%.
+- During bulk claims of stacks at their limit, other players' mints of 300 items took 100 ms, and some were refused.
+- An earlier opening of a hidden drop of version 3 is not checked against `max_listing_duration` for auctions with a bid.
+- The effect of the auctions' priority on bystanders in `mass-expiry` has no run on a quiet machine.
+- `TestShedRequestsAreRefusedWithoutEffect` timed out once, at a low priority under a load average of over 100, and passed 92 further runs. `TestSmallRegionGetsRequestsThroughOneNodeOnlyDuringRounds` timed out once in the same conditions. Starvation is the likely cause, and is not proven.
+- `sunreach check` ran out of 32 GiB on a history of 74M writes that began with 40M players and 17M listings, unless `GOMEMLIMIT` was set.

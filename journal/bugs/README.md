@@ -653,3 +653,6 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [fixes10a-2: a hidden auction with a bid closed before its `closes_at`](fixes10a-2-hidden-auction-with-bid-closes-early.md)
 - [One paused node made every drop of its region stale](fixes10a-3-paused-node-makes-drops-stale.md)
 - [A starved node did not second a true suspicion](fixes10b-1-starved-node-did-not-second.md)
+- [fixes11a-1: while a region's first cell is down, searches omit its other cells' listings (open)](fixes11a-1-first-cell-down-omits-listings.md)
+- [lost-node-1: the second in which a node is lost at the drop's peak can exceed 150 ms (open)](lost-node-1-second-of-a-kill.md)
+- [A test expected a malformed message to fail all three replicas](third-replica-need-not-fail.md)

@@ -52,3 +52,5 @@ The first three fixes were measured only together. Locally on a loaded machine, 
 `TestSearchAfterAnUpdateExaminesFewNames` and `TestPropertyIndexOfAnUpdateSortsOnlyItsChanges`.
 
 **Cost.** The leader decodes each claim once more. While checkpoints are behind, a claim of seven or more deliveries is refused like other costly writes. A search for a rare word in 200,000 names takes about 30 µs more.
+
+**On a quiet machine** the whole scenario then had 57, 72 and 58 ms at bb13507e, against 114, 86 and 98 for c57a456f, alternately and with every history checked. The 279 and 414 ms of the report did not recur in those three old runs.

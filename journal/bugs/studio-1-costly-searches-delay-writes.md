@@ -9,7 +9,18 @@
 **Fix.** Such searches [cost about half](../search-properties.md#exact-digests-and-plans-that-count-their-trees), they [yield their processor](../studio-workloads.md#with-spare-cores-and-without) while some wait,
 and [a collection](../memory.md#the-indexs-leaves) no longer marks the index's leaves.
 
-**Still open.** At 0.4 of the size on eight shared cores, the worst second had 78, 95 and 255 ms. The full size on 16 cores was not run again. No test shows this, because only a timed run can.
+**Still open.** At 0.4 of the size on eight shared cores, the worst second had 78, 95 and 255 ms. No test shows this, because only a timed run can.
+
+**At full size on 16 cores, d6760f87 was worse than c57a456f in each of three alternating pairs.** The host was contended, and the generator lagged in all six runs. Every audit passed.
+
+| | c57a456f | d6760f87 |
+| --- | --- | --- |
+| The median second's write p99, ms | 116, 172, 92 | 227, 8,046, 210 |
+| Its read p99 | 82, 26,098, 60 | 10,181, 11,911, 10,181 |
+| Seconds of 30 with a write p99 over 150 | 12, 20, 8 | 29, 30, 21 |
+| Successful writes per second | 65,500, 63,900, 65,500 | 61,600, 59,800, 62,600 |
+
+The cause is not traced. The changes that add work on a saturated machine are hedged and redirected searches, the yields above, the longer queueing of searches, and short rounds.
 
 **Tests.** `TestDigestsDecideFiltersOfWholeBuckets`, `TestContendedSearchesYieldTheirProcessor` and `TestCostlySearchesHaveShortStages`. `experiments/studio-workloads/run.sh loot-arena` measures the latency.
 
