@@ -58,7 +58,7 @@ func TestMalformedMessageStopsOnlyItsShard(t *testing.T) {
 	}
 	player := world.Regions.FormatPlayer(bystander)
 	for startCount := 1; startCount <= 2; startCount++ {
-		// If two replicas fail before they tell the third that the entry is committed, it stays without a leader and never applies the entry.
+		// If two replicas fail before the third has the entry, its log is too short for an election, and it never applies the entry.
 		status := waitForText(t, "has_majority_failed=true", func() string {
 			output, diagnostics, _ := sunreach.tryCommand("status")
 			failedCount := strings.Count(output+diagnostics, "shard europe/0 has failed on node ")
@@ -73,7 +73,7 @@ func TestMalformedMessageStopsOnlyItsShard(t *testing.T) {
 				waitForText(t, "200 OK", func() string { return fetchMonitoringPage(config, "/readyz") })
 			}
 		}
-		sunreach.expectFailure("status", "the world is unavailable")
+		sunreach.waitForOutput("status", "error: the world is unavailable") // The third may lead briefly before it fails.
 		game := connectFixtureClient(sunreach, defaultWorldDirectory)
 		game.requireWrite("", player, "mint {reason: 'quest' amounts {asset: 'tin_ore' quantity: 1}}")
 		game.requireWrite("", "oceania:2", "mint {reason: 'quest' amounts {asset: 'gold' quantity: 700}}")
