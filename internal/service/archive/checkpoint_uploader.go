@@ -48,14 +48,9 @@ func (u *Uploader) uploadCheckpoint(ctx context.Context, led ledShard) (err erro
 	if !led.waitForLog(ctx, position) {
 		return nil
 	}
-	allowedAt := time.Now()
 	writer := checkpointWriter{
 		archive: u.retryingArchive, shard: led.shard, source: snapshot, savesProgress: hasProgressObjects(u.node.GetWorld().GetClusterVersion()),
-		pace: func(ctx context.Context, sizeBytes int) error {
-			// A delay earns no burst.
-			allowedAt = allowedAt.Add(max(time.Duration(sizeBytes)*time.Second/checkpointBytesPerSecond, time.Since(allowedAt)))
-			return waitForDelay(ctx, time.Until(allowedAt))
-		},
+		pace: newCheckpointPacer(),
 	}
 	if err := writer.write(ctx); err != nil {
 		return err
@@ -85,5 +80,15 @@ func (l ledShard) waitForLog(ctx context.Context, position Position) bool {
 		case <-ctx.Done():
 			return false
 		}
+	}
+}
+
+// newCheckpointPacer returns a function that follows each transfer of sizeBytes, and limits them to checkpointBytesPerSecond.
+func newCheckpointPacer() func(ctx context.Context, sizeBytes int) error {
+	allowedAt := time.Now()
+	return func(ctx context.Context, sizeBytes int) error {
+		// A delay earns no burst.
+		allowedAt = allowedAt.Add(max(time.Duration(sizeBytes)*time.Second/checkpointBytesPerSecond, time.Since(allowedAt)))
+		return waitForDelay(ctx, time.Until(allowedAt))
 	}
 }

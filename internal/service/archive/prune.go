@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -34,7 +35,7 @@ func (a *Archive) prune(ctx context.Context, shards []topology.ShardID, now hlc.
 
 // pruneShard deletes the manifests first, so that an interruption leaves no checkpoint without its chunks or log.
 // A checkpoint in progress names its chunks by its own position, which is later than the retained ones.
-// The first retained checkpoint is the last readable one at or before horizon.
+// The first retained checkpoint is the last one at or before horizon whose manifest and chunks are readable.
 func (a *Archive) pruneShard(ctx context.Context, shard topology.ShardID, checkpoints []Position, horizon hlc.Timestamp) error {
 	isShared := map[string]bool{}
 	for _, position := range slices.Backward(checkpoints) {
@@ -47,8 +48,27 @@ func (a *Archive) pruneShard(ctx context.Context, shard topology.ShardID, checkp
 		for _, part := range loaded.chunks {
 			isShared[part.name] = true
 		}
-		if position.Timestamp <= horizon {
+		if position.Timestamp > horizon {
+			continue
+		} else if err := a.verifyChunksAfter(ctx, shard, loaded.chunks, checkpoints[0].Timestamp); err == nil {
 			return a.deleteBefore(ctx, shard, position.Timestamp, isShared)
+		} else if !errors.Is(err, ErrUnreadable) {
+			return err
+		}
+	}
+	return nil
+}
+
+// verifyChunksAfter downloads the chunks that were written after oldest. Every checkpoint since oldest shares the others, so none could replace them.
+func (a *Archive) verifyChunksAfter(ctx context.Context, shard topology.ShardID, chunks []chunk, oldest hlc.Timestamp) error {
+	pace := newCheckpointPacer()
+	for _, part := range chunks {
+		if position, _ := parsePosition(part.name); position.Timestamp <= oldest {
+			continue
+		}
+		compressed, err := a.getCompressedObject(ctx, a.getShardPath(shard, chunkDirectory, part.name))
+		if err = cmp.Or(err, pace(ctx, len(compressed))); err != nil {
+			return err
 		}
 	}
 	return nil
