@@ -74,7 +74,7 @@ func (c *Catalog) MatchesDigest(partial, merged *Catalog, mergedDigest []byte) b
 
 // FilterFile returns file without the assets that c lacks. Unlike FormatFile, it omits exactly the keys that file omits.
 func (c *Catalog) FilterFile(file []byte) ([]byte, error) {
-	tables, err := tomlfile.DecodeTable(file)
+	tables, err := tomlfile.DecodeTable[fileContents](file)
 	if err != nil {
 		return nil, err
 	}

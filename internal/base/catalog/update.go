@@ -123,7 +123,7 @@ func (o Omissions) containsRule(settingIndex int) bool {
 
 // FindOmissions returns the omissions of file, for which Parse has returned parsed.
 func FindOmissions(parsed *Catalog, file []byte) (Omissions, error) {
-	tables, err := tomlfile.DecodeTable(file)
+	tables, err := tomlfile.DecodeTable[fileContents](file)
 	if err != nil {
 		return nil, err
 	}

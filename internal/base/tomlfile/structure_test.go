@@ -20,7 +20,7 @@ func TestDocumentBeyondALimitIsRejected(t *testing.T) {
 		{manyKeys.String(), `line 1025: key "key1024" exceeds the limit of 1024`},
 		{"a = [" + strings.Repeat("{},", 20_000) + "]\n" + strings.Repeat("[[b]]\n", 20_000), "too many lines follow"},
 	} {
-		if _, err := DecodeTable([]byte(testCase.text)); err == nil || !strings.Contains(err.Error(), testCase.expected) {
+		if _, err := DecodeTable[any]([]byte(testCase.text)); err == nil || !strings.Contains(err.Error(), testCase.expected) {
 			t.Errorf("%.30q: error = %.200v, expected it to contain %q", testCase.text, err, testCase.expected)
 		}
 	}

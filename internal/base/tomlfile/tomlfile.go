@@ -24,38 +24,45 @@ func Decode(data []byte, target any) error {
 	if err := decodeStrictly(data, target); err != nil {
 		return err
 	}
-	_, err := DecodeTable(data)
+	_, err := decodeTable(data, reflect.TypeOf(target))
 	return err
 }
 
-// DecodeTable parses data without a schema, and returns its keys in lower case,
-// because Decode matches keys to fields in any letter case.
-func DecodeTable(data []byte) (map[string]any, error) {
+// DecodeTable parses data without checking it against Schema, and returns its keys in lower case,
+// because Decode matches keys to fields in any letter case. The keys of a map in Schema stay as they are.
+func DecodeTable[Schema any](data []byte) (map[string]any, error) {
+	return decodeTable(data, reflect.TypeFor[Schema]())
+}
+
+func decodeTable(data []byte, schema reflect.Type) (map[string]any, error) {
 	var table map[string]any
 	if err := decodeStrictly(data, &table); err != nil {
 		return nil, err
 	}
-	return table, convertKeysToLowerCase(table)
+	return table, convertKeysToLowerCase(table, schema)
 }
 
-func convertKeysToLowerCase(value any) error {
-	var children []any
+func convertKeysToLowerCase(value any, valueType reflect.Type) error {
 	switch value := value.(type) {
 	case []any:
-		children = value
+		for _, element := range value {
+			if err := convertKeysToLowerCase(element, valueType); err != nil {
+				return err
+			}
+		}
 	case map[string]any:
 		for _, key := range slices.Sorted(maps.Keys(value)) {
-			child, lowerCaseKey := value[key], strings.ToLower(key)
-			delete(value, key)
-			if _, exists := value[lowerCaseKey]; exists {
-				return fmt.Errorf("key %.64q is repeated in another letter case", key)
+			childType, _ := findValueType(valueType, key)
+			if err := convertKeysToLowerCase(value[key], childType); err != nil {
+				return err
 			}
-			value[lowerCaseKey], children = child, append(children, child)
-		}
-	}
-	for _, child := range children {
-		if err := convertKeysToLowerCase(child); err != nil {
-			return err
+			if lowerCaseKey := strings.ToLower(key); lowerCaseKey != key && (valueType == nil || valueType.Kind() != reflect.Map) {
+				if _, exists := value[lowerCaseKey]; exists {
+					return fmt.Errorf("key %.64q is repeated in another letter case", key)
+				}
+				value[lowerCaseKey] = value[key]
+				delete(value, key)
+			}
 		}
 	}
 	return nil
@@ -80,7 +87,7 @@ func decodeStrictly(data []byte, target any) error {
 // DecodeVersioned is Decode for a document with a format_version key, from 1 to
 // supportedVersion. It checks that key first, so that a newer file is reported as such, not by its unknown keys.
 func DecodeVersioned(data []byte, supportedVersion int, target any) error {
-	keys, err := DecodeTable(data)
+	keys, err := decodeTable(data, reflect.TypeOf(target))
 	if err != nil {
 		return err
 	}

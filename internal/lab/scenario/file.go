@@ -81,7 +81,7 @@ func loadTable(reference, directory string, depth int) (table, error) {
 	}
 	// Decoding each file by itself reports errors with that file's line numbers.
 	decoded := &Scenario{}
-	own, err := tomlfile.DecodeTable(data)
+	own, err := tomlfile.DecodeTable[any](data)
 	if err := cmp.Or(err, tomlfile.Decode(data, decoded)); err != nil {
 		return nil, fmt.Errorf("scenario %s: %w", reference, err)
 	}
