@@ -220,7 +220,6 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	defer n.startCatalogPolling()()
 	defer n.startScrubbing(disk)()
 	defer n.startDiskUsagePolling(disk)()
-	defer n.startStealPolling()()
 	defer n.startLoadPolling()()
 	defer n.startWorldSaveRetries()()
 	defer n.startReplacementPolling()()

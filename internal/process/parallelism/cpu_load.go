@@ -18,7 +18,10 @@ const (
 )
 
 // machineTimes has the seconds that the process's CPUs have spent since the boot.
-type machineTimes struct{ user, busy, total float64 }
+type machineTimes struct {
+	user, busy, steal, total float64
+	cpuCount                 int
+}
 
 // LoadMeter measures how much of the CPU time that the process could use is taken, by itself or by anything else.
 type LoadMeter struct {
@@ -27,6 +30,7 @@ type LoadMeter struct {
 	coreCount        int
 	previous         reading
 	previousMachine  machineTimes
+	stealShare       float64
 }
 
 // NewLoadMeter returns a LoadMeter for the process of g. Any goroutine may call it.
@@ -47,10 +51,14 @@ func (m *LoadMeter) MeasureLoad(now time.Time) (load float64, isMeasured bool) {
 	if total := machine.total - m.previousMachine.total; total > 0 && m.previousMachine.total > 0 {
 		neighbors := max(machine.user-m.previousMachine.user-(current.cpuTime-m.previous.cpuTime).Seconds(), 0)
 		load = max(load, (machine.busy-m.previousMachine.busy+neighborSurcharge*neighbors)/total)
+		m.stealShare = min(max(machine.steal-m.previousMachine.steal, 0)/float64(machine.cpuCount)/now.Sub(m.previous.takenAt).Seconds(), 1)
 	}
 	m.previous, m.previousMachine = current, machine
 	return load, !isFirst
 }
+
+// GetStealShare returns the share of those CPUs' time that the hypervisor withheld in the period of MeasureLoad's last result.
+func (m *LoadMeter) GetStealShare() float64 { return m.stealShare }
 
 // readMachineTimes returns zero on a system without /proc.
 func readMachineTimes() (times machineTimes) {
@@ -65,6 +73,8 @@ func readMachineTimes() (times machineTimes) {
 			used := cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
 			times.user += cpu.User + cpu.Nice
 			times.busy += used + stealWeight*cpu.Steal
+			times.cpuCount++
+			times.steal += cpu.Steal
 			times.total += used + cpu.Steal + cpu.Idle + cpu.Iowait
 		}
 	}

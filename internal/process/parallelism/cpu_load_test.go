@@ -7,12 +7,12 @@ import (
 )
 
 func TestLoadIsTheGreaterOfTheProcessShareAndTheMachineShare(t *testing.T) {
-	now, cpuTime, machine := time.Unix(1, 0), time.Duration(0), machineTimes{busy: 1, total: 1}
+	const machineCPUCount, unmeasured = 8, -1
+	now, cpuTime, machine := time.Unix(1, 0), time.Duration(0), machineTimes{busy: 1, total: 1, cpuCount: machineCPUCount}
 	meter := &LoadMeter{getCPUTime: func() time.Duration { return cpuTime }, readMachineTimes: func() machineTimes { return machine }, coreCount: 2}
 	if _, isMeasured := meter.MeasureLoad(now); isMeasured {
 		t.Error("the first call has a result")
 	}
-	const machineCPUCount, unmeasured = 8, -1
 	for index, sample := range []struct {
 		duration                              time.Duration
 		cores, userCores, busyCores, expected float64
@@ -27,10 +27,14 @@ func TestLoadIsTheGreaterOfTheProcessShareAndTheMachineShare(t *testing.T) {
 		now, cpuTime = now.Add(sample.duration), cpuTime+time.Duration(sample.cores*float64(sample.duration))
 		machine.user += sample.userCores * sample.duration.Seconds()
 		machine.busy += sample.busyCores * sample.duration.Seconds()
+		machine.steal += 2 * sample.duration.Seconds()
 		machine.total += machineCPUCount * sample.duration.Seconds()
 		load, isMeasured := meter.MeasureLoad(now)
 		if isMeasured != (sample.expected != unmeasured) || isMeasured && math.Abs(load-sample.expected) > 0.001 {
 			t.Errorf("sample %d: load=%v and is_measured=%t, expected %v", index, load, isMeasured, sample.expected)
+		}
+		if share := meter.GetStealShare(); math.Abs(share-0.25) > 0.001 {
+			t.Errorf("sample %d: steal_share=%v, expected 0.25", index, share)
 		}
 	}
 }
