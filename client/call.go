@@ -109,6 +109,7 @@ type callState struct {
 	// untrustedToken is the request's own token in a shared session. It may be
 	// forged, and the node echoes it, so its elements must not enter the session.
 	untrustedToken *token.Token
+	isLeaderboard  bool
 	// assetNameCache is set for a get_player whose stacks the client unpacks, and assetNames if its request has their checksum.
 	assetNameCache *assetNameCache
 	assetNames     *assetNames
@@ -219,11 +220,11 @@ func (call *Call) decodeResponse(data []byte) {
 		call.WriteResponse = sunreachv1.WriteResponse{}
 		err = call.WriteResponse.UnmarshalVT(data)
 		consistencyToken = call.WriteResponse.GetConsistencyToken()
-	} else {
-		consistencyToken, err = call.decodeReadResponse(data)
+	} else if consistencyToken, err = call.decodeReadResponse(data); call.isLeaderboard {
+		consistencyToken = findLeaderboardToken(data)
 	}
 	if err == nil && consistencyToken != "" && call.Session != nil {
-		err = call.Session.observeToken(consistencyToken, call.untrustedToken)
+		err = call.Session.observeToken(consistencyToken, call.untrustedToken, call.isLeaderboard)
 	}
 	if err != nil {
 		call.setFailure(sunreachv1.Outcome_OUTCOME_UNKNOWN, codeUnknown, "decode response: "+err.Error())

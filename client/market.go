@@ -83,9 +83,7 @@ func (call *Call) appendSessionToken() {
 	case *sunreachv1.ReadRequest_WatchListing:
 		fields, requestToken = watchTokenFields, query.WatchListing.GetConsistencyToken()
 	case *sunreachv1.ReadRequest_GetLeaderboard:
-		// A leaderboard gets only the request's own token.
-		call.mergeRequestToken(query.GetLeaderboard.GetConsistencyToken())
-		return
+		fields, requestToken, call.isLeaderboard = leaderboardTokenFields, query.GetLeaderboard.GetConsistencyToken(), true
 	default:
 		return
 	}
@@ -108,8 +106,19 @@ func findTokenFields[Query proto.Message](name protoreflect.Name) tokenFields {
 var (
 	searchTokenFields       = findTokenFields[*sunreachv1.SearchListingsRequest]("search_listings")
 	priceHistoryTokenFields = findTokenFields[*sunreachv1.GetPriceHistoryRequest]("get_price_history")
+	leaderboardTokenFields  = findTokenFields[*sunreachv1.GetLeaderboardRequest]("get_leaderboard")
 	watchTokenFields        = findTokenFields[*sunreachv1.WatchRequest]("watch_listing")
+
+	leaderboardField            = grpccodec.GetFieldNumber[*sunreachv1.ReadResponse]("leaderboard")
+	leaderboardResultTokenField = grpccodec.GetFieldNumber[*sunreachv1.Leaderboard]("consistency_token")
 )
+
+// findLeaderboardToken returns the token of an encoded response's leaderboard, which the envelope does not have.
+func findLeaderboardToken(response []byte) string {
+	_, board, _ := grpccodec.CutField(response, leaderboardField)
+	_, text, _ := grpccodec.CutField(board, leaderboardResultTokenField)
+	return string(text)
+}
 
 // mergeRequestToken returns the merge of the session's token and the request's
 // own. A malformed token stays in the request, for the node to reject.
@@ -124,7 +133,7 @@ func (call *Call) mergeRequestToken(requestToken string) (merged token.Token, is
 	}
 	session.mutex.Lock()
 	defer session.mutex.Unlock()
-	merged.Merge(session.token)
+	merged.Merge(*session.selectToken(call.isLeaderboard))
 	return merged, true
 }
 
@@ -141,7 +150,8 @@ func (s *Session) GetPriceHistory(ctx context.Context, request *sunreachv1.GetPr
 	return response.GetPriceHistory(), err
 }
 
-// GetLeaderboard returns the top players of a region or of the world.
+// GetLeaderboard returns the top players of a region or of the world. The ranking is at least as
+// recent as the session's earlier ones, except in the regions that it marks as stale.
 func (s *Session) GetLeaderboard(ctx context.Context, request *sunreachv1.GetLeaderboardRequest) (*sunreachv1.Leaderboard, error) {
 	response, err := s.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetLeaderboard{GetLeaderboard: request}})
 	return response.GetLeaderboard(), err

@@ -21,6 +21,9 @@ type Session struct {
 	isShared bool
 	mutex    sync.Mutex
 	token    token.Token
+	// leaderboardToken merges only the leaderboards' tokens. With that of a write, a leaderboard would wait for its next update.
+	// It is nil until the session queries a leaderboard.
+	leaderboardToken *token.Token
 }
 
 // NewSession returns a session that has observed nothing.
@@ -34,10 +37,21 @@ func (s *Session) GetToken() string {
 }
 
 // MergeToken makes later reads of the session at least as fresh as text.
-func (s *Session) MergeToken(text string) error { return s.observeToken(text, nil) }
+func (s *Session) MergeToken(text string) error { return s.observeToken(text, nil, false) }
+
+// selectToken requires s.mutex.
+func (s *Session) selectToken(isLeaderboard bool) *token.Token {
+	if !isLeaderboard {
+		return &s.token
+	}
+	if s.leaderboardToken == nil {
+		s.leaderboardToken = new(token.Token)
+	}
+	return s.leaderboardToken
+}
 
 // observeToken merges the elements of text that exceed those of untrusted, which may be nil.
-func (s *Session) observeToken(text string, untrusted *token.Token) error {
+func (s *Session) observeToken(text string, untrusted *token.Token, isLeaderboard bool) error {
 	observed, err := token.Parse(text)
 	if err != nil {
 		return fmt.Errorf("consistency token: %w", err)
@@ -46,7 +60,7 @@ func (s *Session) observeToken(text string, untrusted *token.Token) error {
 	defer s.mutex.Unlock()
 	for region, timestamp := range observed {
 		if untrusted == nil || timestamp > untrusted[region] {
-			s.token.Observe(uint8(region), timestamp)
+			s.selectToken(isLeaderboard).Observe(uint8(region), timestamp)
 		}
 	}
 	return nil

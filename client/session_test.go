@@ -10,7 +10,6 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/service/server/servertest"
 )
 
@@ -67,16 +66,17 @@ func TestLeaderboardGetsTheTokenOfAnEarlierLeaderboard(t *testing.T) {
 		receivedTokens <- request.GetGetLeaderboard().GetConsistencyToken()
 		return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Leaderboard{Leaderboard: &sunreachv1.Leaderboard{ConsistencyToken: "5"}}}
 	}}).NewSession()
-	for range 2 {
+	if err := session.MergeToken("z"); err != nil {
+		t.Fatal(err)
+	}
+	for _, expected := range []string{"", "5"} {
 		if _, err := session.GetLeaderboard(t.Context(), &sunreachv1.GetLeaderboardRequest{}); err != nil {
 			t.Fatal(err)
 		}
+		if actual := <-receivedTokens; actual != expected {
+			t.Errorf("consistency_token=%q, expected %q", actual, expected)
+		}
 	}
-	var failure error
-	if _, second := <-receivedTokens, <-receivedTokens; second != "5" {
-		failure = errors.New("the second query lacks the first one's token, so another node may return an older ranking")
-	}
-	expectedfailure.Require(t, "U34", failure)
 }
 
 func TestPendingOutcomeDoesNotHaveCodeOfRefusal(t *testing.T) {

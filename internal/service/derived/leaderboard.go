@@ -31,8 +31,16 @@ type regionRankings struct {
 	asOf hlc.Timestamp
 	// newestAsOf is the timestamp of its newest summary.
 	newestAsOf hlc.Timestamp
-	// latest is the merge of the latest summaries. While that is incomplete, the other fields are of an earlier one.
-	latest leaderboard.Rankings
+	// latest is the merge of the latest summaries, and latestAsOf the timestamp of the newest of them.
+	// While that merge is incomplete, or its round still arrives, the other fields are of an earlier one.
+	latest     leaderboard.Rankings
+	latestAsOf hlc.Timestamp
+}
+
+// isApproaching reports whether the rankings lack timestamp, and a wait can help. It cannot if the
+// node has received timestamp, but some shard has missed two rounds, as those of a lost cell do.
+func (r *regionRankings) isApproaching(timestamp hlc.Timestamp) bool {
+	return r.asOf < timestamp && (r.latestAsOf < timestamp || r.latestAsOf <= r.asOf.Add(summaryInterval))
 }
 
 // entriesKey has all that the entries of a response depend on, within one worldRankings.
@@ -91,11 +99,13 @@ func (s *Service) mergeRegion(region topology.RegionID, previous regionRankings)
 		parts, asOf, newestAsOf = append(parts, rankings), min(asOf, summary.Timestamp), max(newestAsOf, summary.Timestamp)
 	}
 	merged := leaderboard.Merge(parts)
-	if !merged.IsComplete() {
-		previous.latest = merged
+	// A mix of two rounds would have the newer one's token, so the next query would wait for the slowest shard.
+	isRoundArriving := previous.asOf == asOf && previous.newestAsOf == asOf && newestAsOf == asOf.Add(summaryInterval)
+	if !merged.IsComplete() || isRoundArriving {
+		previous.latest, previous.latestAsOf = merged, newestAsOf
 		return previous
 	}
-	return regionRankings{merged, asOf, newestAsOf, merged}
+	return regionRankings{merged, asOf, newestAsOf, merged, newestAsOf}
 }
 
 // encodeFloors returns the leaderboard floors of the node's region, from the local summaries.
@@ -121,14 +131,14 @@ func (s *Service) getFloors(ctx context.Context) leaderboard.Rankings {
 }
 
 // waitForRankings waits until the rankings reach the token of query in every
-// region that is not stale, or for maxRankingWait.
+// region that is neither stale nor has a stalled shard, or for maxRankingWait.
 func (s *Service) waitForRankings(ctx context.Context, query *protocol.LeaderboardQuery) *worldRankings {
 	deadline := time.Now().Add(maxRankingWait)
 	for world := s.getRankings(rankingLifetime); ; world = s.getRankings(rankingPollInterval) {
 		now, isBehind := time.Now(), false
 		awaited := query.Regions &^ s.getStaleRegions(s.mirror, now)
 		for region, regional := range world.regions {
-			isBehind = isBehind || awaited.Contains(topology.RegionID(region)) && int64(regional.asOf) < query.Token[region]
+			isBehind = isBehind || awaited.Contains(topology.RegionID(region)) && regional.isApproaching(hlc.Timestamp(query.Token[region]))
 		}
 		if !isBehind || now.After(deadline) || ctx.Err() != nil {
 			return world

@@ -47,3 +47,36 @@ func TestIncompleteSummariesKeepPreviousLeaderboard(t *testing.T) {
 	checkRound(2, 1, playerCount)
 	checkRound(3, 3, playerCount/2)
 }
+
+func TestLeaderboardTokenDoesNotWaitForStalledShard(t *testing.T) {
+	service := New(topology.Layout{{Name: "europe", ShardCount: 2}}, catalogBackend{assets: catalog.GetDefault()}, slog.New(slog.DiscardHandler))
+	firstRound := getSummaryRound(hlc.FromTime(time.Now()))
+	getRound := func(round int) hlc.Timestamp { return firstRound.Add(time.Duration(round) * summaryInterval) }
+	publishSummary := func(shard topology.ShardID, round int) regionRankings {
+		t.Helper()
+		summary, _ := new(leaderboard.Tracker).EncodeSummary(leaderboard.SummaryOptions{RegionShardCount: 2})
+		position := feed.Position{Index: uint64(1 + round), Timestamp: getRound(round)}
+		if err := service.mirror.Receive(feed.Update{Kind: feed.KindSummary, Shard: shard, Position: position, Data: summary}); err != nil {
+			t.Fatal(err)
+		}
+		return service.getRankings(0).regions[0]
+	}
+	publishSummary(0, 0)
+	publishSummary(1, 0)
+	// Shard 1 stalls.
+	for round := 1; round <= 3; round++ {
+		regional := publishSummary(0, round)
+		if regional.isApproaching(regional.newestAsOf) {
+			t.Errorf("round %d: a query waits for the token of the node's own response", round)
+		}
+		if !regional.isApproaching(getRound(round + 1)) {
+			t.Errorf("round %d: a query does not wait for a round that only another node has", round)
+		}
+		if isAwaited := regional.isApproaching(getRound(round)); isAwaited != (round == 1) {
+			t.Errorf("round %d: is_awaited=%t, expected a wait only in the first round that shard 1 lacks", round, isAwaited)
+		}
+	}
+	if regional := publishSummary(1, 3); regional.asOf != getRound(3) {
+		t.Errorf("as_of=%d after shard 1 has resumed, expected %d", regional.asOf, getRound(3))
+	}
+}

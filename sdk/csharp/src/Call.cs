@@ -24,6 +24,7 @@ namespace Sunreach
         internal TimeSpan ServerWait { get; }
         internal bool IsWrite { get; }
         internal bool IsWatch => !IsWrite && ServerWait > TimeSpan.Zero;
+        internal bool IsLeaderboard => _route == Route.GetLeaderboard;
         internal bool IsBulk { get; }
         internal CallClass Class => _route.QueryField switch
         {

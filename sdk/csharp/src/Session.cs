@@ -18,6 +18,8 @@ namespace Sunreach
         private readonly bool _isShared;
         private readonly AssetNameCache _assetNames;
         private volatile ConsistencyToken _token = ConsistencyToken.Empty;
+        // Merges only the leaderboards' tokens. With that of a write, a leaderboard would wait for its next update.
+        private volatile ConsistencyToken _leaderboardToken = ConsistencyToken.Empty;
 
         /// <summary>Creates the session that a client's callers share.</summary>
         internal Session(Caller caller)
@@ -80,10 +82,10 @@ namespace Sunreach
             var json = request.ToJson();
             // A malformed token stays as it is, for the node to reject.
             var requestToken = ConsistencyToken.ParseOrNull(json.GetString(ConsistencyToken.FieldName));
-            // With the token of a write, a leaderboard would wait for its next update.
-            if (route.TakesToken && route != Route.GetLeaderboard && requestToken != null)
+            if (route.TakesToken && requestToken != null)
             {
-                json.Set(ConsistencyToken.FieldName, Codecs.String, _token.Merge(requestToken).ToString());
+                var sessionToken = route == Route.GetLeaderboard ? _leaderboardToken : _token;
+                json.Set(ConsistencyToken.FieldName, Codecs.String, sessionToken.Merge(requestToken).ToString());
             }
             var wait = TimeSpan.FromMilliseconds(request is WatchRequest watch ? (watch.WaitMs == 0 ? DefaultWatchWaitMs : watch.WaitMs) : 0);
             var defaultTimeout = Caller.Transport.Options.Timeout;
@@ -104,6 +106,10 @@ namespace Sunreach
             if (result.Body!.GetValue(ConsistencyToken.FieldName) is string text && ConsistencyToken.ParseOrNull(text) is { } observed)
             {
                 MergeToken(observed, untrusted);
+                if (call.IsLeaderboard)
+                {
+                    lock (_mutex) _leaderboardToken = _leaderboardToken.Merge(observed, untrusted);
+                }
             }
             return result.Outcome == Outcome.Ok ? result.Body : throw new SunreachException(result.Outcome, result.Detail, call.Key, result.Detail);
         }

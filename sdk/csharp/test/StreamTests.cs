@@ -8,6 +8,16 @@ internal static class StreamTests
     private const string FirstBatch = """{"result":{"cursor":"1","is_last":false}}""" + "\n";
     private const string LastBatch = """{"result":{"cursor":"last","is_last":true}}""" + "\n";
 
+    public static async Task LeaderboardGetsOnlyTheTokensOfEarlierLeaderboards()
+    {
+        var nodes = new ScriptedStreams("""{"consistency_token":"5"}""");
+        var client = nodes.CreateClient();
+        client.MergeToken("z");
+        await client.GetLeaderboardAsync(new() { Kind = "richest" });
+        await client.GetLeaderboardAsync(new() { Kind = "richest" });
+        ExpectEqual(string.Join(",", nodes.Requests.Select(request => request.Url.Query)), ",?consistency_token=5");
+    }
+
     public static async Task FinalErrorAfterFirstBatchIsReported()
     {
         string[] details = ["""{"code":"unavailable","retry_after_ms":1""", """{"code":"unauthenticated" """, """{"code":"cursor_expired" """];

@@ -29,6 +29,8 @@ const history = HistoryService.method;
  */
 export class Session {
   #token = "";
+  /** Merges only the leaderboards' tokens. With that of a write, a leaderboard would wait for its next update. */
+  #leaderboardToken = "";
 
   constructor(
     protected readonly caller: Caller,
@@ -140,9 +142,9 @@ export class Session {
       // A malformed token stays as it is, for the node to reject.
       const isValid = isValidToken(requestToken);
       const untrustedToken = this.isShared && isValid ? requestToken : "";
-      // With the token of a write, a leaderboard would wait for its next update.
-      if ("consistencyToken" in method.input.field && method.localName !== "getLeaderboard" && isValid) {
-        fields.consistencyToken = mergeTokens(this.#token, requestToken);
+      if ("consistencyToken" in method.input.field && isValid) {
+        const sessionToken = method.localName === "getLeaderboard" ? this.#leaderboardToken : this.#token;
+        fields.consistencyToken = mergeTokens(sessionToken, requestToken);
       }
       const waitMs = "waitMs" in method.input.field ? fields.waitMs || DEFAULT_WATCH_WAIT_MS : 0;
       const watchOptions = waitMs > 0 && { timeoutMs: options?.timeoutMs ?? this.caller.transport.timeoutMs + waitMs };
@@ -174,7 +176,11 @@ export class Session {
     if (method.input.typeName === WatchRequestSchema.typeName && (options.waitMs ?? 0) <= MAX_WATCH_WAIT_MS) {
       call.buildWatchRetry = (waitMs) => buildTarget({ ...request, waitMs });
     }
-    const observeToken = (token: string) => this.mergeToken(removeEchoedElements(token, untrustedToken));
+    const observeToken = (token: string) => {
+      const observed = removeEchoedElements(token, untrustedToken);
+      this.mergeToken(observed);
+      if (method.localName === "getLeaderboard") this.#leaderboardToken = mergeTokens(this.#leaderboardToken, observed);
+    };
     return parseResponse(method.output, await this.caller.execute(call, observeToken));
   }
 }

@@ -167,16 +167,16 @@ test("an empty list of operations issues no unscoped token", async () => {
   assert.equal(requests.length, 1);
 });
 
-test("a leaderboard gets only the request's token, and a node judges a malformed one", async () => {
+test("a leaderboard gets the tokens of leaderboards and of its request, and a node judges a malformed one", async () => {
   const invalid: Reply = [400, { outcome: "OUTCOME_ERROR", error: { code: "invalid_argument" } }];
-  const { client, requests } = createClient([[200, {}], [200, {}], invalid]);
+  const { client, requests } = createClient([[200, { consistency_token: "7" }], [200, {}], invalid]);
   client.mergeToken("z");
   await client.getLeaderboard({ kind: "richest" });
   await client.getLeaderboard({ kind: "richest", consistencyToken: ".5" });
   await assert.rejects(client.searchListings({ consistencyToken: "?" }), { code: "invalid_argument" });
   assert.deepEqual(
     requests.map((request) => request.url.searchParams.get("consistency_token")),
-    [null, ".5", "?"],
+    [null, "7.5", "?"],
   );
 });
 
