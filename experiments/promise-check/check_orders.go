@@ -300,7 +300,8 @@ func (c *checker) checkDepth(current *read, book []*orderModel) {
 	}
 	for _, order := range book {
 		key := level{order.Side, order.LimitUnitPrice}
-		if order.created.end < current.start && order.certainRest.end > current.end+clockSlack+c.clockError {
+		if order.created.end < current.start && order.certainRest.end > current.end+clockSlack+c.clockError &&
+			!c.mayBeFrozen(current.start, current.end, order.player) {
 			minCounts[key]++
 		}
 		if c.mayRest(order, current.getInterval()) {

@@ -77,7 +77,7 @@ func Load(shard topology.ShardID, reader kv.Reader) (*State, error) {
 	s.holdings.ResetListingActivity()
 	s.listings.FinishLoad()
 	s.drops.EvictDormantDrops()
-	s.orders.Books.ScheduleExpiry()
+	s.orders.Books.FinishLoad()
 	return s, nil
 }
 

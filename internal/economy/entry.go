@@ -189,7 +189,7 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	s.drops.EndEntry()
 	s.deliverLocalMessages()
 	s.listings.EndEntry()
-	s.orders.Books.ScheduleExpiry()
+	s.orders.Books.EndEntry()
 	for index := 0; s.trail.HasPendingActions() && index < len(s.holds.Completions); index++ {
 		s.trail.CompleteAction(s.holds.Completions[index].KeyID, s.holds.Completions[index].Result)
 	}

@@ -1,9 +1,10 @@
-# U37: a book's depth counts orders that cannot fill (open)
+# U37: a book's depth counted orders that cannot fill
 
 - **Found by** a model reading the documents.
-- **Cause.** A level's sums have every order until its removal. A frozen player's order is removed only when another one reaches it. A shard removes at most 256 due orders in an entry.
-- **Tried, and undone.** A freeze took the player's orders out of those sums, through a list for each player. Beside a million orders a fill took 1.85 µs instead of 1.68, and a resting order 1.93 instead of 1.70 (medians of five pairs, on a loaded machine).
-  A tester then froze 500 sellers with 1,000 prices each (fixes7d-4). Each read of the depth visited all their empty levels, and 800 reads a second raised a bystander's median mint from 12 ms to 1.1 s. That is worse than the bug.
-- **Rejected on paper.** Filtering in the read visits every order of a level. Subtracting due orders is the unbounded work that the limit of 256 avoids.
-- **Left to try.** A second index with only the levels that can fill.
-- **Tests.** `TestDepthOmitsOrdersOfFrozenPlayers` and `TestDepthOmitsDueOrdersDuringAMassExpiry` are expected failures.
+- **Cause.** A level's sums had every order until its removal. A frozen player's order is removed only when another one reaches it. A shard removes at most 256 due orders in an entry.
+- **Tried, and undone.** A freeze took the player's orders out of those sums. A tester then froze 500 sellers with 1,000 prices each (fixes7d-4). Each read of the depth visited all their empty levels, and 800 reads a second raised a bystander's median mint from 12 ms to 1.1 s.
+- **Fix.** The sums are an index of their own, with only the levels that can fill. A freeze finds its player's orders in a list. Each entry ends by taking up to 2,048 due orders out of the index, ahead of their expiry, and a read is refused as `unavailable` while more are left. Nothing stored or sent changes.
+  The tester's script now has a median mint of 12 ms.
+- **Rejected on paper.** Filtering in the read visits every order of a level, in every read. Refusing reads during any backlog of expiries would refuse a busy book all the time, because expiries are paced. Knowing which book has the backlog needs a heap for each book.
+- **Cost.** A second lookup for each order and fill: up to 0.6 µs on 2.3 (`BenchmarkBook`, three pairs on a loaded machine, whose runs differ by as much). A freeze takes time in the number of its player's resting orders on each shard. A million orders that fall due at once refuse the depth of that shard's books for about 450 entries.
+- **Tests.** `TestDepthOmitsOrdersOfFrozenPlayers` and `TestDepthOmitsDueOrdersDuringAMassExpiry`.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/flat"
@@ -34,6 +35,8 @@ type Holdings struct {
 	context *apply.Context
 	// Ledger is set before the records load. Only this package appends to it.
 	Ledger *ledger.Ledger
+	// OnFreezeChange, if set, precedes each freeze or unfreeze of a player of any shard. A load does not call it.
+	OnFreezeChange func(player topology.PlayerID, isFrozen bool)
 
 	players  records.Table[PlayerRecord]
 	items    records.Table[item]

@@ -52,8 +52,11 @@ type RestrictionHistory struct {
 
 // RecordFreezeChange precedes a freeze or an unfreeze of player.
 func (h *Holdings) RecordFreezeChange(player topology.PlayerID, isFrozen bool) {
-	if h.isFrozen(player) != isFrozen {
-		h.recordRestrictionChange(restrictionSubject{player: player}, isFrozen)
+	if h.isFrozen(player) == isFrozen {
+		return
+	}
+	if h.recordRestrictionChange(restrictionSubject{player: player}, isFrozen); h.OnFreezeChange != nil {
+		h.OnFreezeChange(player, isFrozen)
 	}
 }
 

@@ -24,15 +24,14 @@ type restingOrder struct {
 	deadline  opentime.Time
 	// previous and next are in the order's level. They are not stored, and nor is timer.
 	previous, next, timer flat.Handle
+	depthState
 }
 
 // restingRow is keyed by a sequence number of the shard, so loading the rows in key order restores their time priority.
 type restingRow = records.Row[restingOrder]
 
-// Level is the orders of one side of a book at one price.
-type Level struct {
-	Quantity   int64
-	OrderCount uint32
+// level is the orders of one side of a book at one price.
+type level struct {
 	// first is the earliest order, and last the latest.
 	first, last flat.Handle
 }
@@ -60,9 +59,11 @@ type Books struct {
 	// restingByID, sides, levels and deadlines are indexes of resting. A side without orders is absent.
 	restingByID flat.Map[uint64, flat.Handle]
 	sides       flat.Map[side, flat.Vector]
-	levels      flat.Pool[int64, Level]
-	deadlines   flat.TimerHeap
-	expiry      apply.SharedTimer
+	levels      flat.Pool[int64, level]
+	// An order's timer moves from deadlines to dueDeadlines when omitDueOrders reaches it.
+	deadlines, dueDeadlines flat.TimerHeap
+	expiry                  apply.SharedTimer
+	depth                   depthIndex
 
 	queue queue
 	// workBudget is what the current entry may still spend on matching.
@@ -115,7 +116,8 @@ func (b *Books) indexResting(target *restingRow) {
 	} else {
 		b.resting.GetRow(level.last).Value.next = handle
 	}
-	level.last, level.Quantity, level.OrderCount = handle, level.Quantity+order.remaining, level.OrderCount+1
+	level.last = handle
+	b.addToDepth(target)
 	b.restingByID.Set(order.id, handle)
 	order.timer = b.deadlines.Add(flat.Timer{Deadline: hlc.Timestamp(order.deadline), ID: order.id})
 }
@@ -126,12 +128,16 @@ func (b *Books) takeUnits(target *restingRow, quantity int64, recipient topology
 	order := b.resting.Edit(target)
 	own, escrow := side{order.Market, order.IsSell}, order.GetEscrow(quantity)
 	b.Holdings.Move(order.getPosition(), holdings.InMessage(recipient), &escrow, nil)
-	levels, _ := b.sides.Get(own)
-	level := b.levels.Get(levels, own.getRank(order.UnitPrice))
-	if level.Quantity, order.remaining = level.Quantity-quantity, order.remaining-quantity; order.remaining > 0 {
+	if order.remaining > quantity {
+		b.depth.changeLevel(order, -quantity, 0)
+		order.remaining -= quantity
 		return escrow
 	}
-	if b.unlinkOrder(level, order); level.OrderCount == 0 {
+	b.removeFromDepth(order)
+	order.remaining = 0
+	levels, _ := b.sides.Get(own)
+	level := b.levels.Get(levels, own.getRank(order.UnitPrice))
+	if b.unlinkOrder(level, order); level.first == 0 {
 		if b.levels.Delete(&levels, own.getRank(order.UnitPrice)); levels.Len() == 0 {
 			b.sides.Delete(own)
 		} else {
@@ -139,12 +145,16 @@ func (b *Books) takeUnits(target *restingRow, quantity int64, recipient topology
 		}
 	}
 	b.restingByID.Delete(order.id)
-	b.deadlines.Remove(order.timer)
+	if order.isDue {
+		b.dueDeadlines.Remove(order.timer)
+	} else {
+		b.deadlines.Remove(order.timer)
+	}
 	b.resting.Remove(target)
 	return escrow
 }
 
-func (b *Books) unlinkOrder(level *Level, order *restingOrder) {
+func (b *Books) unlinkOrder(level *level, order *restingOrder) {
 	forward, backward := &level.first, &level.last
 	if order.previous != 0 {
 		forward = &b.resting.GetRow(order.previous).Value.next
@@ -152,7 +162,7 @@ func (b *Books) unlinkOrder(level *Level, order *restingOrder) {
 	if order.next != 0 {
 		backward = &b.resting.GetRow(order.next).Value.previous
 	}
-	*forward, *backward, level.OrderCount = order.next, order.previous, level.OrderCount-1
+	*forward, *backward = order.next, order.previous
 }
 
 func (b *Books) findResting(id uint64) *restingRow {
@@ -190,19 +200,44 @@ func (b *Books) decideCancel(request *message.Request) command.Result {
 	return command.Passed
 }
 
-// ScheduleExpiry follows each entry, and the loading of the records.
-func (b *Books) ScheduleExpiry() { b.ScheduleEarliest(&b.expiry, apply.TimerOrderExpiry, &b.deadlines) }
+// FinishLoad follows the loading of all records, the freezes included.
+func (b *Books) FinishLoad() {
+	for source := range b.resting.All {
+		b.depth.setOmissions(&source.Value, b.Holdings.CheckRelease(source.Value.player).Code != 0, false)
+	}
+	b.omitDueOrders(b.resting.Len())
+	b.scheduleExpiry()
+}
+
+// EndEntry follows the timers and parts of each entry.
+func (b *Books) EndEntry() {
+	b.omitDueOrders(maxOmissionsPerEntry)
+	b.scheduleExpiry()
+}
+
+// selectEarliestDeadlines returns the heap with the earliest timer. Replicas that have loaded at different times divide the timers differently.
+func (b *Books) selectEarliestDeadlines() *flat.TimerHeap {
+	due, dueHandle := b.dueDeadlines.Peek()
+	if other, handle := b.deadlines.Peek(); dueHandle != 0 && (handle == 0 || due.IsBefore(other)) {
+		return &b.dueDeadlines
+	}
+	return &b.deadlines
+}
+
+func (b *Books) scheduleExpiry() {
+	b.ScheduleEarliest(&b.expiry, apply.TimerOrderExpiry, b.selectEarliestDeadlines())
+}
 
 // expireEarliest handles apply.TimerOrderExpiry.
 func (b *Books) expireEarliest(uint64) {
-	if earliest, handle := b.deadlines.Peek(); handle != 0 && b.OpenClock.IsDue(opentime.Time(earliest.Deadline)) {
+	if earliest, handle := b.selectEarliestDeadlines().Peek(); handle != 0 && b.OpenClock.IsDue(opentime.Time(earliest.Deadline)) {
 		b.closeResting(b.findResting(earliest.ID))
 	}
-	b.ScheduleExpiry()
+	b.scheduleExpiry()
 }
 
-// VisitLevels visits the buy or the sell orders of a book, the best price first, until visit returns false.
-func (b *Books) VisitLevels(market prices.Market, isSell bool, visit func(unitPrice int64, level *Level) bool) {
+// visitLevels visits the buy or the sell orders of a book, the best price first, until visit returns false.
+func (b *Books) visitLevels(market prices.Market, isSell bool, visit func(unitPrice int64, level *level) bool) {
 	visited := side{market, isSell}
 	levels, _ := b.sides.Get(visited)
 	for rank, level := range b.levels.All(levels) {
@@ -210,10 +245,4 @@ func (b *Books) VisitLevels(market prices.Market, isSell bool, visit func(unitPr
 			return
 		}
 	}
-}
-
-// CountLevels returns the number of levels that VisitLevels has.
-func (b *Books) CountLevels(market prices.Market, isSell bool) int {
-	levels, _ := b.sides.Get(side{market, isSell})
-	return levels.Len()
 }

@@ -36,7 +36,7 @@ type match struct {
 func (b *Books) findMatches(incoming *bookOrder) (found match) {
 	b.matches, b.obsolete = b.matches[:0], b.obsolete[:0]
 	examinedCount, priceHeadroom := 0, math.MaxInt64-incoming.Quantity*incoming.UnitPrice
-	b.VisitLevels(incoming.Market, !incoming.IsSell, func(unitPrice int64, level *Level) bool {
+	b.visitLevels(incoming.Market, !incoming.IsSell, func(unitPrice int64, level *level) bool {
 		if !incoming.acceptsPrice(unitPrice) {
 			return false
 		}

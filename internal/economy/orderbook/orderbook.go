@@ -40,6 +40,7 @@ func NewModule(services module.Services, hooks Hooks) *Module {
 	m := &Module{Orders: Orders{Services: services}, Books: Books{Services: services, hooks: hooks}}
 	m.Orders.registerRecords()
 	m.Books.registerRecords()
+	services.Holdings.OnFreezeChange = m.Books.setFrozen
 	return m
 }
 

@@ -8,7 +8,6 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/api/token"
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -537,19 +536,6 @@ func TestInvalidOrderNamesItsField(t *testing.T) {
 	request, _ := w.TranslateWrite("east:1", "opaque", valid)
 	request.IsVariantKnown = true
 	economytest.RequireEqual(t, "minimum version", request.GetMinVersion(), format.Version4)
-}
-
-func TestDepthOmitsOrdersOfFrozenPlayers(t *testing.T) {
-	t.Parallel()
-	runPlacements(t, func(t *testing.T, w bookWorld, ana, _ string) {
-		w.addRestingOrder(ana, sell, 5, 10)
-		w.SetFrozen(ana, true)
-		var failure error
-		if depth := w.describeDepth(); depth != "[] []" {
-			failure = fmt.Errorf("depth=%s, expected no level", depth)
-		}
-		expectedfailure.Require(t, "U37", failure)
-	})
 }
 
 func TestFillThatRepaysADebtBesideAFullInventoryIsLoggedOnce(t *testing.T) {

@@ -133,5 +133,5 @@ func (b *Books) BeginEntry() {
 		b.queue.removeRow(first, nextStartTag)
 	}
 	b.ExternalReference = nil
-	b.ScheduleExpiry()
+	b.scheduleExpiry()
 }

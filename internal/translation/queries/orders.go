@@ -74,6 +74,10 @@ func (r *Reader) queryOrderBook(request *sunreachv1.GetOrderBookRequest) *sunrea
 		return protocol.BuildReadError(command.CodeUnavailable, "the book's shard has not received the catalog update that adds asset=%q or currency=%q",
 			request.GetAsset(), request.GetCurrency())
 	}
+	if !r.Books.IsDepthCurrent() {
+		return protocol.BuildReadError(command.CodeUnavailable, "the depth of asset=%q in currency=%q may still count orders of a mass expiry on its shard",
+			request.GetAsset(), request.GetCurrency())
+	}
 	market, levelCount := prices.Market{Asset: asset.ID, Currency: currency.ID}, int(cmp.Or(request.GetLevelCount(), defaultLevelCount))
 	return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_OrderBook{OrderBook: &sunreachv1.OrderBook{
 		Bids: r.buildLevels(market, false, levelCount), Asks: r.buildLevels(market, true, levelCount),
@@ -83,11 +87,11 @@ func (r *Reader) queryOrderBook(request *sunreachv1.GetOrderBookRequest) *sunrea
 
 func (r *Reader) buildLevels(market prices.Market, isSell bool, maxCount int) []*sunreachv1.PriceLevel {
 	// One allocation backs all levels.
-	storage := make([]sunreachv1.PriceLevel, min(maxCount, r.Books.CountLevels(market, isSell)))
+	storage := make([]sunreachv1.PriceLevel, min(maxCount, r.Books.CountDepthLevels(market, isSell)))
 	levels := make([]*sunreachv1.PriceLevel, 0, len(storage))
-	r.Books.VisitLevels(market, isSell, func(unitPrice int64, level *orderbook.Level) bool {
+	r.Books.VisitDepth(market, isSell, func(unitPrice int64, level *orderbook.DepthLevel) bool {
 		built := &storage[len(levels)]
-		built.UnitPrice, built.Quantity, built.OrderCount, levels = unitPrice, level.Quantity, level.OrderCount, append(levels, built)
+		built.UnitPrice, built.Quantity, built.OrderCount, levels = unitPrice, level.Quantity, uint32(level.OrderCount), append(levels, built)
 		return len(levels) < len(storage)
 	})
 	return levels
