@@ -1,8 +1,17 @@
-# U8: a control without `control_version` that is repeated through another region undoes a later one
+# U8: a control without `control_version` that was repeated through another region undid a later one
 
-- **Found by** a model reading the documents. **Open.** `TestSwitchWithoutControlVersionThatIsRepeatedInAnotherRegionUndoesNothing` is the expected failure.
-- **Cause.** A key belongs to its player. The repetition names a player of another region, so it is a new request there, and gets a new version.
-- **Tried.** Taking the default version from the date of a UUIDv7 key. That test then passes, but a new control no longer prevails over the current value: `TestSwitchesBlockOnlyTheirFeature` and
-  `TestControlVersionIsLimitedByTimeAndPrevailingVersion` failed. A caller whose clock is behind could not switch trading off, which is worse. It would not help an opaque key either.
-- **Not tried.** Broadcasting a digest of the key with each control, and giving a repetition the first version. Behind a cut, which is why a program repeats, the second region has not heard of the first execution.
-  It would have to lower the repetition's version after the heal, and so each shard would have to keep the values that it has replaced.
+- **Found by** a model reading the documents.
+- **Cause.** A key belongs to its player. The repetition names a player of another region, so it was a new request there, and got a new version.
+- **Fix**, from version 5. No control can have two versions. That of a UUIDv7 key is the key's date, under every player. With another key the shard still chooses, but only the default player may send it,
+  so it has one log. A key that predates the value which it would replace is `invalid_argument`, with that version in the message. Keys of one millisecond apply in the order of arrival.
+- **Tests.** `TestSwitchWithoutControlVersionThatIsRepeatedInAnotherRegionUndoesNothing`, `TestSwitchThatIsRepeatedBehindACutUndoesNothing`, `TestDropControlThatIsRepeatedInAnotherRegionUndoesNothing`.
+- **Cost.** A program with other keys must set `control_version` to use another region. A caller whose clock is behind the last opposite change gets an error, and must set it too.
+
+| Option | Why not |
+| --- | --- |
+| A digest of the key in each broadcast, and a repetition ranks as its first execution | Designed, not built. Behind a cut, which is why a program repeats, the second region has not heard of the first execution. It would switch trading on, against an operator's "off" on its own side, until the heal |
+| The key's date only under other players, and the shard's choice under the default one | Built first. A control that starts in another region and is repeated under the default player still undid a later one |
+| The key's date, and `ok` with `superseded_by` if that is too low | An earlier attempt. A caller whose clock is behind would get `ok` for an "off" without effect |
+| Refuse every control without `control_version` | Exact too, but it breaks every program, and the clients cannot derive a version from a key that the caller has chosen |
+
+Some refusal is necessary: an isolated region has the same input for a new "on" and for a repeated one, unless the request has a date.

@@ -315,7 +315,8 @@ type WriteRequest struct {
 	// For set_switch and control_drop, from cluster version 4: the control's version, in microseconds since the
 	// Unix epoch. The highest version prevails, so executing a control again, under any key and in any region,
 	// undoes nothing. Choose one above your clock and above every version that you have read. It may exceed the
-	// shard's time and the prevailing version by 5 minutes. If zero, the shard chooses one above both.
+	// shard's time and the prevailing version by 5 minutes. If zero, it is from cluster version 5 the date of a
+	// UUIDv7 key. With another key the shard chooses one above both, which needs the default player.
 	ControlVersion int64 `protobuf:"varint,401,opt,name=control_version,json=controlVersion,proto3" json:"control_version,omitempty"`
 	// The request is part of a job, and may wait for capacity that other requests leave. It is not part of
 	// the payload that key_conflict compares. Over HTTP, only a node that supports cluster version 4 accepts it.

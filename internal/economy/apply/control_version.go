@@ -4,21 +4,43 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 )
 
 // maxControlVersionLead keeps a mistaken control_version from prevailing over the controls of the following minutes or years.
 const maxControlVersionLead = 5 * time.Minute
 
-// ChooseControlVersion returns the version of request, a switch or a drop's control, or the rejection.
-// prevailing is the version of the value that the shard has. Without a ControlVersion, the result exceeds it.
-func (c *Context) ChooseControlVersion(request *command.Command, prevailing hlc.Timestamp) (hlc.Timestamp, command.Result) {
+// MayChooseControlVersion reports whether a shard chooses the version of request, which is safe only if no other player's can execute it too.
+// So that takes the default player and a key without a date, unless request has no DefaultKey.
+func MayChooseControlVersion(request *command.Command) bool {
+	return request.ControlVersion == 0 && (!request.HasDefaultKey() || !request.DefaultKey.IsTimed() && request.Player == topology.PlayerID{})
+}
+
+// ChooseControlVersion returns the version of request, a switch or a drop's control, or the rejection. prevailing is the highest
+// version that the shard has, and replaced that of the value which request changes, or zero if it changes none.
+func (c *Context) ChooseControlVersion(request *command.Command, prevailing, replaced hlc.Timestamp) (hlc.Timestamp, command.Result) {
 	switch version := request.ControlVersion; {
-	case version == 0:
+	case MayChooseControlVersion(request):
 		return max(c.Clock.Timestamp, prevailing+1), command.Passed
+	case version == 0:
+		return deriveControlVersion(request.DefaultKey, prevailing, replaced)
 	case version > max(c.Clock.Timestamp, prevailing).Add(maxControlVersionLead):
 		return 0, command.NewArgumentResult(command.RuleControlVersionIsAhead, int64(version))
 	default:
 		return version, command.Passed
 	}
+}
+
+// deriveControlVersion returns a version in the millisecond of key, so that no execution of a control prevails over one with a later key.
+func deriveControlVersion(key command.KeyID, prevailing, replaced hlc.Timestamp) (hlc.Timestamp, command.Result) {
+	if !key.IsTimed() {
+		return 0, command.NewArgumentResult(command.RuleControlKeyIsUndated, int64(prevailing))
+	}
+	version := max(key.GetTimestamp(), replaced+1)
+	if version >= key.GetTimestamp().Add(time.Millisecond) {
+		// The control may also be new, from a clock that is behind. Its caller might overlook superseded_by in a success.
+		return 0, command.NewArgumentResult(command.RuleControlKeyIsOutdated, int64(replaced))
+	}
+	return version, command.Passed
 }

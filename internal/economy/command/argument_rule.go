@@ -21,6 +21,9 @@ const (
 	RuleCatalogChangeIsUnconfirmed
 	RuleMergedCatalogDiffers
 	RuleControlVersionIsAhead
+	// RuleControlKeyIsUndated and RuleControlKeyIsOutdated have the prevailing version.
+	RuleControlKeyIsUndated
+	RuleControlKeyIsOutdated
 )
 
 // ruleFormats have one verb, for the field's value.
@@ -31,6 +34,10 @@ var ruleFormats = map[ArgumentRule]string{
 	RuleEligibilityIsTradable: "eligibility_asset with id=%d must be soulbound, or players could pass it on",
 	RuleMergedCatalogDiffers:  "catalog_toml with the other assets of catalog revision=%d does not have merged_sha256; after a concurrent update, start again with a new key",
 	RuleControlVersionIsAhead: "control_version=%d is over 5 minutes above both the shard's time and the prevailing version; its unit is microseconds since the Unix epoch",
+	RuleControlKeyIsUndated: "control_version is required if player is not account 0 of the first region and idempotency_key is not a UUIDv7; " +
+		"use a new key, and for all attempts one version above the current time in microseconds and above %d",
+	RuleControlKeyIsOutdated: "the date of idempotency_key precedes version=%d of another value, so this may be the repetition of an earlier control; " +
+		"to replace that value, use a new key and a higher control_version",
 }
 
 // NewArgumentResult returns CodeInvalidArgument for a value that breaks rule.

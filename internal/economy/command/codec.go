@@ -82,6 +82,7 @@ func ReplaceKey(encoded []byte, key KeyID) []byte {
 
 // The tags of the optional fields that follow the fingerprinted part.
 const (
+	tagDefaultKey       = 39
 	tagDiskReserve      = 42
 	tagInheritance      = 43
 	tagKeyProbe         = 44
@@ -185,6 +186,9 @@ func (c *Command) Append(buffer []byte) []byte {
 	}
 	if len(c.PartialCatalog) > 0 {
 		buffer = wire.AppendBytes(append(buffer, tagPartialCatalog), c.PartialCatalog)
+	}
+	if c.HasDefaultKey() {
+		buffer = AppendKeyID(append(buffer, tagDefaultKey), c.DefaultKey)
 	}
 	if c.MayUseDiskReserve {
 		buffer = append(buffer, tagDiskReserve)
@@ -369,6 +373,11 @@ func (c *Command) Decode(encoded []byte) error {
 	}
 	if c.PartialCatalog = nil; c.Operation == OperationUpdateCatalog && decoder.SkipTag(tagPartialCatalog) {
 		if c.PartialCatalog = decoder.ReadBytes(); len(c.PartialCatalog) == 0 {
+			decoder.Fail()
+		}
+	}
+	if c.DefaultKey = (KeyID{}); decoder.SkipTag(tagDefaultKey) {
+		if c.DefaultKey = ReadKeyID(&decoder); !c.HasDefaultKey() {
 			decoder.Fail()
 		}
 	}

@@ -129,6 +129,9 @@ type Command struct {
 	NotAfter hlc.Timestamp
 	// MayUseDiskReserve marks a write of an operator that is not bulk work, from format.Version5. It is outside the fingerprint.
 	MayUseDiskReserve bool
+	// DefaultKey is zero, or the ID that the key has under the default player, and so the same whichever shard a repetition
+	// selects. It is outside the fingerprint; see SetDefaultKey.
+	DefaultKey KeyID
 	// KeyProbe is outside the fingerprint.
 	KeyProbe KeyProbe
 	// Inheritance is empty, or what the earlier IDs of Player know; see package inheritance. It is outside the fingerprint.

@@ -3,13 +3,14 @@ package command
 import (
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 )
 
 // GetMinVersion returns the first cluster version that has the command's
 // operation and all the optional fields that it sets.
 func (c *Command) GetMinVersion() format.Version {
-	if c.MayUseDiskReserve || len(c.Inheritance) > 0 || c.KeyProbe >= MoveIsAnnouncement {
+	if c.MayUseDiskReserve || c.HasDefaultKey() || len(c.Inheritance) > 0 || c.KeyProbe >= MoveIsAnnouncement {
 		return format.Version5
 	}
 	if c.ControlVersion != 0 || len(c.ExternalReference) > 0 || c.Shortfall != ShortfallRejects || c.KeyProbe != 0 || c.hasItemState() || c.hasCatalogAttributes() || c.Operation.GetDescriptor().MinVersion == format.Version4 {
@@ -45,3 +46,15 @@ func (c *Command) hasCatalogAttributes() bool {
 func (c *Command) AllowDiskReserve(version format.Version) {
 	c.MayUseDiskReserve = version >= format.Version5
 }
+
+// SetDefaultKey sets DefaultKey if version has that field, and a repetition of the command under another player could have a second effect.
+// That of a control with a ControlVersion, a close or a cancellation cannot.
+func (c *Command) SetDefaultKey(key string, version format.Version) {
+	isReversible := c.Operation == OperationSetSwitch || c.Operation == OperationControlDrop && c.DropAction < DropActionClose
+	if version >= format.Version5 && (c.Operation == OperationCreateDrop || isReversible && c.ControlVersion == 0) {
+		c.DefaultKey = NewKeyID(topology.PlayerID{}, CanonicalizeKey(key))
+	}
+}
+
+// HasDefaultKey reports whether DefaultKey is set.
+func (c *Command) HasDefaultKey() bool { return c.DefaultKey != KeyID{} }

@@ -7,6 +7,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/holds"
@@ -46,6 +47,17 @@ func (d *Definition) GetPhaseTimestamp() hlc.Timestamp { return d.phaseChangedAt
 // GetControlVersion returns the highest version of a control that the shard knows.
 func (d *Definition) GetControlVersion() hlc.Timestamp {
 	return max(d.phaseChangedAt, d.rescheduleVersion)
+}
+
+// getReplacedVersion returns the version of the opening or phase that arguments would change, or zero if they have its value.
+func (d *Definition) getReplacedVersion(arguments controlArguments) hlc.Timestamp {
+	switch isReschedule := arguments.action == command.DropActionReschedule; {
+	case isReschedule && arguments.opensAt != d.Terms.OpensAt:
+		return d.rescheduleVersion
+	case !isReschedule && phasesByAction[arguments.action] != d.Phase:
+		return d.phaseChangedAt
+	}
+	return 0
 }
 
 // hasEndedFor reports whether a close or cancellation prevails over action, whatever its version.
@@ -88,21 +100,21 @@ func (c *controlRules) reserveControl(request *command.Command, operator *holdin
 		return result
 	}
 	arguments := controlArguments{action: request.DropAction, opensAt: request.Drop.OpensAt}
-	var prevailing hlc.Timestamp
+	var prevailing, replaced hlc.Timestamp
 	target := c.Find(request.Target)
 	changesKnownPhase := target != nil && arguments.action != command.DropActionReschedule
 	if target != nil {
 		if target.hasEndedFor(arguments.action) {
 			return target.buildEndedResult()
 		}
-		if prevailing = target.GetControlVersion(); changesKnownPhase {
+		if prevailing, replaced = target.GetControlVersion(), target.getReplacedVersion(arguments); changesKnownPhase {
 			decider = c.choosePhaseDecider()
 		}
 	}
 	// With a version from this entry, a request that waits for its decider undoes no later control.
 	// Otherwise the creator chooses, because this shard may lack the prevailing version.
-	if request.ControlVersion != 0 || request.NotAfter != 0 || changesKnownPhase {
-		if arguments.version, result = c.ChooseControlVersion(request, prevailing); result.Code != 0 {
+	if !apply.MayChooseControlVersion(request) || request.NotAfter != 0 || changesKnownPhase {
+		if arguments.version, result = c.ChooseControlVersion(request, prevailing, replaced); result.Code != 0 {
 			return result
 		}
 	}

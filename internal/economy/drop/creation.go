@@ -35,8 +35,20 @@ func (c *creation) checkEligibilityAsset(id catalog.AssetID) command.Result {
 	return command.Passed
 }
 
+// computeCreationDigest returns the Definition.creationDigest of request.
+func computeCreationDigest(request *command.Command) uint64 {
+	if !request.HasDefaultKey() {
+		return 0
+	}
+	return request.DefaultKey.Hash() ^ request.Fingerprint
+}
+
 func (c *creation) reserveCreate(request *command.Command, operator *holdings.Player) command.Result {
-	terms := request.Drop
+	terms, digest := request.Drop, computeCreationDigest(request)
+	if id, exists := c.idsByDigest.Get(digest); exists {
+		// Another player's shard has executed the request. The broadcast finds out which regions have that drop by now.
+		return c.Holds.Broadcast(request, operator, id, "", c.Find(id).appendSetting(nil))
+	}
 	if result := c.CheckAssetKind(terms.Item, catalog.KindUnique); result.Code != 0 {
 		return result
 	}
@@ -75,6 +87,7 @@ func (c *creation) reserveCreate(request *command.Command, operator *holdings.Pl
 		ID: c.AllocateIDs(objectid.Drop, 1), Version: 1, Terms: terms, Currency: request.Currency, Price: request.Price,
 		FirstSerial:          c.AllocateIDs(objectid.Serial, uint64(terms.StockCount+terms.AuctionCount)),
 		firstAuctionSequence: c.AllocateDropAuctions(uint64(terms.AuctionCount)),
+		creationDigest:       digest,
 		hasOddAuctionIDs:     !c.Superseded.IssuesRoundedIDs,
 		Auction:              request.Auction, AuctionDurationMilliseconds: request.DurationMilliseconds,
 	}

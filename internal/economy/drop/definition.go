@@ -36,6 +36,7 @@ const (
 	definitionTagDefersAuctions
 	definitionTagRescheduleVersion
 	definitionTagOddAuctionIDs
+	definitionTagCreationDigest
 )
 
 // These are set in the encoded phase of a definition that has a field of format.Version3,
@@ -79,7 +80,7 @@ type Definition struct {
 	// restoredAt is the creator's apply.EpochClock.RestoredAt at the drop's creation.
 	restoredAt hlc.Timestamp
 
-	// Only the rules of format.Version4 set the remaining fields.
+	// The following fields are zero before format.Version4.
 
 	// isAnnounced says that the creator's log has announced the drop. It is never unset.
 	isAnnounced bool
@@ -89,6 +90,9 @@ type Definition struct {
 	hasOddAuctionIDs bool
 	// rescheduleVersion is the control version of Terms.OpensAt, or zero if that is from the creation.
 	rescheduleVersion hlc.Timestamp
+
+	// creationDigest identifies the key and payload of create_drop, whatever its player. It is zero before format.Version5.
+	creationDigest uint64
 }
 
 // merge returns the terms of the higher version, with the prevailing phase: a
@@ -216,7 +220,7 @@ func (d *Definition) appendExtension(buffer []byte) []byte {
 	buffer = wire.AppendOptional(buffer, definitionTagRestoredAt, uint64(d.restoredAt))
 	buffer = appendFlag(appendFlag(buffer, definitionTagCreatorAnnounced, d.isAnnounced), definitionTagDefersAuctions, d.defersAuctions)
 	buffer = wire.AppendOptional(buffer, definitionTagRescheduleVersion, uint64(d.rescheduleVersion))
-	return appendFlag(buffer, definitionTagOddAuctionIDs, d.hasOddAuctionIDs)
+	return wire.AppendOptional(appendFlag(buffer, definitionTagOddAuctionIDs, d.hasOddAuctionIDs), definitionTagCreationDigest, d.creationDigest)
 }
 
 func (d *Definition) readExtension(decoder *wire.Decoder) {
@@ -227,6 +231,7 @@ func (d *Definition) readExtension(decoder *wire.Decoder) {
 	d.isAnnounced, d.defersAuctions = fields.SkipTag(definitionTagCreatorAnnounced), fields.SkipTag(definitionTagDefersAuctions)
 	d.rescheduleVersion = hlc.Timestamp(fields.ReadOptional(definitionTagRescheduleVersion))
 	d.hasOddAuctionIDs = fields.SkipTag(definitionTagOddAuctionIDs)
+	d.creationDigest = fields.ReadOptional(definitionTagCreationDigest)
 	if fields.Err() != nil || fields.Len() != 0 {
 		decoder.Fail()
 	}

@@ -42,6 +42,9 @@ func (r *registry) findAuctionRange(key uint64) int {
 func (r *registry) indexDrop(added *Drop) {
 	index, _ := slices.BinarySearch(r.ids, added.ID)
 	r.ids = slices.Insert(r.ids, index, added.ID)
+	if id, exists := r.idsByDigest.Get(added.creationDigest); added.creationDigest != 0 && (!exists || added.ID < id) {
+		r.idsByDigest.Set(added.creationDigest, added.ID)
+	}
 	if count := int(added.Terms.AuctionCount); count > 0 {
 		keys := auctionRange{getAuctionKey(added.GetAuctionListingID(r.Layout, 0)), getAuctionKey(added.GetAuctionListingID(r.Layout, count-1)), added.ID}
 		r.auctionRanges = slices.Insert(r.auctionRanges, r.findAuctionRange(keys.firstKey), keys)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -281,16 +280,4 @@ func TestAuctionOfDropFromAnyRegionIsNeverReportedMissing(t *testing.T) {
 			w.RequireWrite("region_unreachable", bidder, economytest.BidFormat, w.GetDrop(dropID).GetAuctionListingIds()[0], 10)
 		})
 	}
-}
-
-func TestCreationThatIsRetriedUnderAnotherPlayerCreatesOneDrop(t *testing.T) {
-	t.Parallel()
-	w := economytest.NewCheckedWorld(t)
-	key := w.NewKey()
-	firstID := w.RequireKeyedWrite("ok", "east:0", key, economytest.CreateDropFormat, "stock_count: 1").Reference
-	var failure error
-	if secondID := w.RequireKeyedWrite("ok", "west:0", key, economytest.CreateDropFormat, "stock_count: 1").Reference; secondID != firstID {
-		failure = fmt.Errorf("one key has created drop_id=%d and drop_id=%d", firstID, secondID)
-	}
-	expectedfailure.Require(t, "U9", failure)
 }

@@ -79,8 +79,10 @@ type registry struct {
 	byID, byListingID map[uint64]*Drop
 	dormant           map[uint64]dormantDrop
 	// ids and auctionRanges have all drops, in ascending order.
-	ids            []uint64
-	auctionRanges  []auctionRange
+	ids           []uint64
+	auctionRanges []auctionRange
+	// idsByDigest has the lowest ID of the drops with each Definition.creationDigest.
+	idsByDigest    flat.Map[uint64, uint64]
 	lastDrawNumber uint32
 	dirty          []*Drop
 	settingBuffer  []byte

@@ -90,6 +90,17 @@ func (w *World) RequireKeyedWrite(expectedCode, player, key, format string, argu
 	return w.Results[id]
 }
 
+// RequireWriteWithDefaultKey is RequireKeyedWrite through a node that knows of format.Latest, and so sets command.Command.DefaultKey.
+func (w *World) RequireWriteWithDefaultKey(expectedCode, player, key, textFormat string, arguments ...any) command.Result {
+	w.T.Helper()
+	request, failure := w.TranslateWrite(player, key, fmt.Sprintf(textFormat, arguments...))
+	if failure != nil {
+		w.T.Fatal(failure)
+	}
+	request.SetDefaultKey(key, format.Latest)
+	return w.RequireOperatorWrite(expectedCode, request)
+}
+
 // RequireWrite is RequireKeyedWrite with a new key.
 func (w *World) RequireWrite(expectedCode, player, format string, arguments ...any) command.Result {
 	w.T.Helper()

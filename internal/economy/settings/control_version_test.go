@@ -1,14 +1,12 @@
 package settings_test
 
 import (
-	"fmt"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/economytest"
 )
 
@@ -92,19 +90,58 @@ func TestControlVersionNeedsVersion4(t *testing.T) {
 
 func TestSwitchWithoutControlVersionThatIsRepeatedInAnotherRegionUndoesNothing(t *testing.T) {
 	t.Parallel()
-	w := economytest.NewCheckedWorld(t)
-	ana, kai, onKey := w.AddPlayer(0, 1000), w.AddPlayer(0, 1000), w.NewKey()
-	w.RequireKeyedWrite("ok", "east:0", onKey, economytest.SwitchFormat, true)
-	w.AdvanceTime(time.Second)
-	w.RequireWrite("ok", economytest.Operator, economytest.SwitchFormat, false)
-	w.RequireTradingEverywhere(false)
-	w.AdvanceTime(time.Second)
-	w.RequireKeyedWrite("ok", "west:0", onKey, economytest.SwitchFormat, true)
-	tradeKey := w.QueueWrite(ana, w.NewKey(), "open_trade {counterparty: %q duration_ms: 1000}", kai)
-	w.RunUntilIdle()
-	var failure error
-	if code := w.Results[tradeKey].Code; code != command.CodeFeatureDisabled {
-		failure = fmt.Errorf("a trade after the repetition of an earlier switch has code=%s, expected feature_disabled", code)
+	for _, players := range [][2]string{{"east:0", "west:0"}, {"west:0", "east:0"}, {"west:0", "south:0"}} {
+		for _, isEnabled := range []bool{false, true} {
+			w := economytest.NewCheckedWorld(t)
+			key := w.NewKey()
+			w.RequireWriteWithDefaultKey("ok", players[0], key, economytest.SwitchFormat, isEnabled)
+			w.AdvanceTime(time.Millisecond)
+			w.RequireWriteWithDefaultKey("ok", economytest.Operator, w.NewKey(), economytest.SwitchFormat, !isEnabled)
+			w.AdvanceTime(time.Second)
+			repeated := w.RequireWriteWithDefaultKey("invalid_argument", players[1], key, economytest.SwitchFormat, isEnabled)
+			economytest.RequireEqual(t, "message names the key", strings.Contains(repeated.DescribeArgument(), "date of idempotency_key"), true)
+			w.RequireTradingEverywhere(!isEnabled)
+		}
 	}
-	expectedfailure.Require(t, "U8", failure)
+}
+
+func TestSwitchThatIsRepeatedBehindACutUndoesNothing(t *testing.T) {
+	t.Parallel()
+	// The later control is on the side of the first execution, or on that of the repetition.
+	for laterPlayer, expectedCode := range map[string]string{"east:0": "ok", "west:0": "invalid_argument"} {
+		w := economytest.NewCheckedWorld(t)
+		w.IsolateRegion(1, true)
+		onKey := w.NewKey()
+		w.RequireWriteWithDefaultKey("ok", "east:0", onKey, economytest.SwitchFormat, true)
+		w.AdvanceTime(time.Second)
+		w.RequireWriteWithDefaultKey("ok", laterPlayer, w.NewKey(), economytest.SwitchFormat, false)
+		w.AdvanceTime(time.Second)
+		w.RequireWriteWithDefaultKey(expectedCode, "west:0", onKey, economytest.SwitchFormat, true)
+		w.HealNetwork()
+		w.RequireTradingEverywhere(false)
+	}
+}
+
+func TestSwitchesWithKeysOfOneMillisecondApplyInOrder(t *testing.T) {
+	t.Parallel()
+	w := economytest.NewCheckedWorld(t)
+	for _, key := range []struct {
+		text      string
+		isEnabled bool
+	}{{w.NewKey(), false}, {w.NewKey(), true}, {w.NewKey(), false}} {
+		w.RequireWriteWithDefaultKey("ok", "west:0", key.text, economytest.SwitchFormat, key.isEnabled)
+		w.RequireTradingEverywhere(key.isEnabled)
+	}
+}
+
+func TestOnlyTheDefaultPlayerExecutesAControlWithoutAnyDate(t *testing.T) {
+	t.Parallel()
+	w := economytest.NewCheckedWorld(t)
+	w.SetVersionedTrading("west:0", true, w.Now.Add(time.Minute))
+	w.RequireWriteWithDefaultKey("invalid_argument", "west:0", "ticket-1", economytest.SwitchFormat, false)
+	w.RequireTradingEverywhere(true)
+	w.RequireWriteWithDefaultKey("ok", economytest.Operator, "ticket-1", economytest.SwitchFormat, false)
+	w.RequireTradingEverywhere(false)
+	w.RequireWriteWithDefaultKey("ok", "west:0", "ticket-2", "control_version: %d "+economytest.SwitchFormat, w.Now.Add(2*time.Minute), true)
+	w.RequireTradingEverywhere(true)
 }

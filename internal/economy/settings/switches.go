@@ -76,7 +76,11 @@ func (w switchSet) isBlocked(request *command.Command) bool {
 
 func (r *Registers) reserveSwitch(request *command.Command, operator *holdings.Player) command.Result {
 	key := appendSwitchKey(nil, request.Feature, request.Reason)
-	version, result := r.ChooseControlVersion(request, r.switches[string(key)].version)
+	prevailing, replacedVersion := r.switches[string(key)], hlc.Timestamp(0)
+	if prevailing.isEnabled != request.IsEnabled {
+		replacedVersion = prevailing.version
+	}
+	version, result := r.ChooseControlVersion(request, prevailing.version, replacedVersion)
 	if result.Code != 0 {
 		return result
 	}

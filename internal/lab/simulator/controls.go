@@ -110,9 +110,14 @@ func (w *workload) issueOpposingControls(build func(isRestricted bool) *sunreach
 	}})
 }
 
+// isReversibleControl reports whether request is a switch, pause, resumption or reschedule.
+func isReversibleControl(request *sunreachv1.WriteRequest) bool {
+	return request.GetSetSwitch() != nil || request.GetControlDrop() != nil && request.GetControlDrop().GetAction() < sunreachv1.DropAction_DROP_ACTION_CLOSE
+}
+
 // chooseControlVersion dates a switch, pause, resumption or reschedule by the operator's clock, in the seeds that do so.
 func (w *workload) chooseControlVersion(request *sunreachv1.WriteRequest) *sunreachv1.WriteRequest {
-	if w.choosesControlVersions && request.GetControlDrop().GetAction() < sunreachv1.DropAction_DROP_ACTION_CLOSE {
+	if w.choosesControlVersions && isReversibleControl(request) {
 		request.ControlVersion = int64(w.getWallTime())
 	}
 	return request

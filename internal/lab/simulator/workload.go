@@ -118,7 +118,11 @@ func drawRecent[T any](random source, values []T) T {
 func (w *workload) newRequest(actor *player, request *sunreachv1.WriteRequest) *sunreachv1.WriteRequest {
 	w.keyCount++
 	request.IdempotencyKey = fmt.Sprint("key-", w.keyCount)
-	if age := drawElement(w.random, []time.Duration{0, 0, 0, 55 * time.Second, time.Hour, -1}); age >= 0 {
+	age := drawElement(w.random, []time.Duration{0, 0, 0, 55 * time.Second, time.Hour, -1})
+	if isReversibleControl(request) && request.ControlVersion == 0 {
+		age = 0 // The date of the key is the control's version.
+	}
+	if age >= 0 {
 		request.IdempotencyKey = client.DeriveKey(w.getWallTime().Add(-age).Time(), request.IdempotencyKey)
 	}
 	if actor != nil {

@@ -65,6 +65,7 @@ func (t *Translator) TranslateWrite(request *sunreachv1.WriteRequest) (*command.
 	c.SetKey(c.Player, request.GetIdempotencyKey())
 	if t.IsOperatorAction(c.Operation) {
 		c.OperatorRequest = t.encodeOperatorRequest(request)
+		c.SetDefaultKey(request.GetIdempotencyKey(), t.Version)
 	}
 	c.LeaseEpoch = request.GetLeaseEpoch()
 	c.HasExpectedVersion, c.ExpectedVersion = request.ExpectedVersion != nil, request.GetExpectedVersion()

@@ -73,7 +73,8 @@ export type WriteRequest = Message<"sunreach.v1.WriteRequest"> & {
    * For set_switch and control_drop, from cluster version 4: the control's version, in microseconds since the
    * Unix epoch. The highest version prevails, so executing a control again, under any key and in any region,
    * undoes nothing. Choose one above your clock and above every version that you have read. It may exceed the
-   * shard's time and the prevailing version by 5 minutes. If zero, the shard chooses one above both.
+   * shard's time and the prevailing version by 5 minutes. If zero, it is from cluster version 5 the date of a
+   * UUIDv7 key. With another key the shard chooses one above both, which needs the default player.
    *
    * @generated from field: int64 control_version = 401;
    */
