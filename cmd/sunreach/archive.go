@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"path/filepath"
 	"time"
 
@@ -159,7 +160,7 @@ func (c *archiveShowCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	cut, err := source.FindCut(ctx, world.Regions, shards, archive.Latest)
+	cut, err := source.FindWorldCut(ctx, world.Regions, archive.Latest)
 	if err != nil {
 		return err
 	}
@@ -168,6 +169,10 @@ func (c *archiveShowCommand) Run(ctx context.Context) error {
 	ends := map[string]hlc.Timestamp{}
 	for index, survey := range surveys {
 		cellName, shardName := world.FindShardCell(shards[index]).Name, world.Regions.FormatShard(shards[index])
+		if !slices.Contains(cut.ListShards(), shards[index]) {
+			losses = append(losses, fmt.Sprintf("not started: shard %s, which a restore leaves empty", shardName))
+			continue
+		}
 		start, ends[cellName] = max(start, survey.Start), min(cmp.Or(ends[cellName], archive.Latest), max(survey.End, cut.Timestamp))
 		for _, gap := range survey.Gaps {
 			losses = append(losses, fmt.Sprintf("gap: shard %s, %s", shardName, gap))

@@ -9,5 +9,3 @@
 **Test.** `TestCellThatIsLostDuringTheAdditionOfARegionIsRestored`.
 
 **Cost.** None.
-
-**Still open.** A whole restore refuses the times between `add-region` and the start of its nodes ([U76](U76-backup-and-restore-refusals.md)).

@@ -195,9 +195,6 @@ func (b *Backup) readRecords(file ShardFile, visit func(key, value []byte) error
 	err = file.read(b.directory, func(key, value []byte) error {
 		layout, err := economy.ReadLayout(file.Shard, key, value)
 		if err == nil && layout != nil && !b.World.Regions.Extends(layout) {
-			if layout.Extends(b.World.Regions) {
-				return fmt.Errorf("region %s had been added at that time, but had not started; restore a time before `topology add-region`, or after the region's start", layout[len(layout)-1].Name)
-			}
 			err = fmt.Errorf("the shard has regions=%v, but %s has %v", layout, worldName, b.World.Regions)
 		}
 		if err := errors.Join(err, pages.AddRecord(key, value)); err != nil {

@@ -42,12 +42,16 @@ func CreateFromArchive(ctx context.Context, source *archive.Archive, timestamp h
 			return nil, err
 		}
 	}
-	world, cut, err := findWorldCut(ctx, source, world, timestamp)
+	cut, err := source.FindWorldCut(ctx, world.Regions, timestamp)
 	if err != nil {
 		return nil, err
 	}
 	if timestamp == archive.Latest {
-		ends = ends[:len(cut.Chains)]
+		var cutEnds []hlc.Timestamp
+		for _, shard := range cut.ListShards() {
+			cutEnds = append(cutEnds, ends[slices.Index(world.Regions.ListShards(), shard)])
+		}
+		ends = cutEnds
 		if timestamp = max(cut.Timestamp, slices.Min(ends)); timestamp == cut.Timestamp && slices.Max(ends).Sub(timestamp) > maxUnreportedLag {
 			warn(fmt.Sprintf("the archive has shard %s only through %s, so the restore omits the other shards' writes from then through %s",
 				formatEarliestShard(world, cut), archive.FormatTime(timestamp), archive.FormatTime(slices.Max(ends))))
@@ -57,7 +61,12 @@ func CreateFromArchive(ctx context.Context, source *archive.Archive, timestamp h
 		return nil, fmt.Errorf("the archive does not have every shard at time=%s, because the log of shard %s ends or has a gap; the last time before it that can be restored is %s",
 			archive.FormatTime(timestamp), formatEarliestShard(world, cut), archive.FormatTime(cut.Timestamp))
 	}
-	return createAtomically(directory, world, func(partial string) (Manifest, error) { return writeCut(ctx, source, world, cut, partial) })
+	writer := &cutWriter{source: source, cut: cut, world: world, warn: warn}
+	created, err := createAtomically(directory, world, func(partial string) (Manifest, error) { return writer.writeCut(ctx, partial) })
+	if err == nil {
+		created.World = writer.world
+	}
+	return created, err
 }
 
 // formatEarliestShard returns the name of the shard whose chain ends first.
@@ -65,39 +74,30 @@ func formatEarliestShard(world *topology.World, cut archive.Cut) string {
 	return world.Regions.FormatShard(slices.MinFunc(cut.Chains, func(a, b *archive.Chain) int { return cmp.Compare(a.End.Timestamp, b.End.Timestamp) }).Shard)
 }
 
-// findWorldCut returns the latest cut at or before limit, and world without the added regions that had not started by then.
-// Their first state has the catalog of their start, which would be ahead of the other shards'.
-func findWorldCut(ctx context.Context, source *archive.Archive, world *topology.World, limit hlc.Timestamp) (*topology.World, archive.Cut, error) {
-	last := topology.RegionID(len(world.Regions) - 1)
-	if !world.Regions[last].IsAdded {
-		cut, err := source.FindCut(ctx, world.Regions, world.Regions.ListShards(), limit)
-		return world, cut, err
-	}
-	earlierWorld, earlierCut, err := findWorldCut(ctx, source, world.RemoveLastRegion(), limit)
-	if err != nil {
-		return nil, archive.Cut{}, err
-	}
-	chain, err := source.FindChain(ctx, topology.NewShardID(last, 0), earlierCut.Timestamp)
-	if err != nil || !chain.HasEntryBy(earlierCut.Timestamp) {
-		return earlierWorld, earlierCut, err
-	}
-	cut, err := source.FindCut(ctx, world.Regions, world.Regions.ListShards(), earlierCut.Timestamp)
-	return world, cut, err
+// cutWriter writes the backup of a cut.
+type cutWriter struct {
+	source *archive.Archive
+	cut    archive.Cut
+	// world loses the regions that no shard had logged by the cut.
+	world *topology.World
+	warn  func(message string)
 }
 
-func writeCut(ctx context.Context, source *archive.Archive, world *topology.World, cut archive.Cut, directory string) (Manifest, error) {
-	manifest := Manifest{FormatVersion: incrementalFormatVersion, Cut: cut.Timestamp.Time().UTC(), Shards: make([]ShardFile, len(cut.Chains))}
-	channels := make([]*economy.State, len(cut.Chains))
+func (w *cutWriter) writeCut(ctx context.Context, directory string) (Manifest, error) {
+	manifest := Manifest{FormatVersion: incrementalFormatVersion, Cut: w.cut.Timestamp.Time().UTC(), Shards: make([]ShardFile, len(w.cut.Chains))}
+	channels := make([]*economy.State, len(w.cut.Chains))
+	var catalogs catalogSurvey
 	replays, ctx := errgroup.WithContext(ctx)
 	replays.SetLimit(min(runtime.GOMAXPROCS(0), maxReplayCount))
-	for index, chain := range cut.Chains {
+	for index, chain := range w.cut.Chains {
 		file := &manifest.Shards[index]
-		*file = ShardFile{Shard: chain.Shard, DataFormatVersion: uint32(world.GetClusterVersion())}
+		*file = ShardFile{Shard: chain.Shard, DataFormatVersion: uint32(w.world.GetClusterVersion())}
 		replays.Go(func() error {
-			replay := &archive.Replay{Chain: chain, Limit: cut.Timestamp}
-			if err := file.writeReplay(ctx, source, replay, directory); err != nil {
-				return fmt.Errorf("shard %s: %w", world.Regions.FormatShard(chain.Shard), err)
+			replay := &archive.Replay{Chain: chain, Limit: w.cut.Timestamp}
+			if err := file.writeReplay(ctx, w.source, replay, directory); err != nil {
+				return fmt.Errorf("shard %s: %w", w.world.Regions.FormatShard(chain.Shard), err)
 			}
+			catalogs.addState(replay.GetState())
 			channels[index] = replay.DetachChannels()
 			return nil
 		})
@@ -105,10 +105,17 @@ func writeCut(ctx context.Context, source *archive.Archive, world *topology.Worl
 	if err := replays.Wait(); err != nil {
 		return Manifest{}, err
 	}
-	if err := checkConsistency(world, channels); err != nil {
-		return Manifest{}, fmt.Errorf("the world is inconsistent at time=%s: %w; choose a --time before the loss, whose gap `sunreach archive show` may list", archive.FormatTime(cut.Timestamp), err)
+	for !slices.ContainsFunc(channels, func(state *economy.State) bool { return len(state.GetLayout()) >= len(w.world.Regions) }) {
+		w.world = w.world.RemoveLastRegion()
 	}
-	return manifest, saveDescription(directory, manifest, world)
+	empty, err := w.addUnstartedShards(&manifest, &catalogs, directory)
+	if err != nil {
+		return Manifest{}, err
+	}
+	if err := checkConsistency(w.world, append(channels, empty...)); err != nil {
+		return Manifest{}, fmt.Errorf("the world is inconsistent at time=%s: %w; choose a --time before the loss, whose gap `sunreach archive show` may list", archive.FormatTime(w.cut.Timestamp), err)
+	}
+	return manifest, saveDescription(directory, manifest, w.world)
 }
 
 // checkConsistency returns an error if a shard has halted, or depends on entries or regions that world lacks.

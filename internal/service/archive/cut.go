@@ -52,6 +52,41 @@ func (a *Archive) FindCut(ctx context.Context, layout topology.Layout, shards []
 	return cut, nil
 }
 
+// FindWorldCut is FindCut for all shards of layout, except those of added regions that had no entry by the cut.
+// Their first state has the catalog of their start, which could be ahead of the other shards'.
+func (a *Archive) FindWorldCut(ctx context.Context, layout topology.Layout, limit hlc.Timestamp) (Cut, error) {
+	all := layout.ListShards()
+	initial := slices.DeleteFunc(slices.Clone(all), func(shard topology.ShardID) bool { return layout[shard.Region()].IsAdded })
+	cut, err := a.FindCut(ctx, layout, initial, limit)
+	for added := all[len(initial):]; err == nil && len(added) > 0; {
+		limit = cut.Timestamp
+		started := slices.Clone(initial)
+		for _, shard := range added {
+			chain, err := a.FindChain(ctx, shard, limit)
+			if err != nil {
+				return Cut{}, err
+			} else if chain.HasEntryBy(limit) {
+				started, cut.Timestamp = append(started, shard), min(cut.Timestamp, chain.End.Timestamp)
+			}
+		}
+		// A lower limit may precede another shard's start.
+		if cut.Timestamp == limit {
+			if cut, err = a.FindCut(ctx, layout, started, limit); cut.Timestamp == limit {
+				break
+			}
+		}
+	}
+	return cut, err
+}
+
+// ListShards returns the shards of Chains.
+func (c Cut) ListShards() (shards []topology.ShardID) {
+	for _, chain := range c.Chains {
+		shards = append(shards, chain.Shard)
+	}
+	return shards
+}
+
 func describeLimit(limit hlc.Timestamp) string {
 	if limit == Latest {
 		return ""

@@ -193,5 +193,8 @@ func (r *Replay) deleteRanges(ranges kv.Ranges) error {
 	return r.Store.Write(r.Prefix, batch)
 }
 
+// GetState returns the result of Run.
+func (r *Replay) GetState() *economy.State { return r.state }
+
 // DetachChannels is economy.State.DetachChannels for the result of Run.
 func (r *Replay) DetachChannels() *economy.State { return r.state.DetachChannels() }
