@@ -95,5 +95,5 @@ player's changed nothing: a page of 100 scattered entries took 2.0, 2.1 and 1.8 
 | They sent a caller's `bulk` as a field, which the third release rejects | They send the header, which now applies to single requests too |
 | Every shard sent a whole page of an item's entries, whatever their size | A shard stops one entry after the page's byte limit |
 | 8,000 large reads at once timed out | The nodes serve them, but the client decodes 560 pages of 10,000 items a second. In Go the default timeout now counts from the last slow read. large-reads-1 stays open for the HTTP clients, whose attempts have fixed deadlines |
-| stubs-1: an old node drops the item update of a raw gRPC `exchange` | Open. Protobuf gives a sender no way to make an old reader reject a field, except a new operation for each new field |
+| stubs-1: an old node drops the item update of a raw gRPC `exchange` | Nodes now reject unknown fields. [Open](bugs/stubs-1-old-node-ignores-fields.md) for those of the third release |
 | mono-1: a rare hang on Mono | Open, and not located: 8 of 2,293 starts with hybrid suspension, and 0 of 2,648 with preemptive |

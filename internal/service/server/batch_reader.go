@@ -217,7 +217,7 @@ func (r *batchReader) buildWrite(call *rpc.Call, element []byte) (failure *proto
 	// The request's strings alias the frame. The command copies what it needs.
 	request, err := r.writes.decodeRequest(element)
 	if err == nil {
-		failure = r.builder.buildWrite(call, request)
+		failure = r.builder.buildWrite(call, request, element)
 	}
 	r.writes.releaseRequest(len(element), err == nil && failure == nil)
 	return failure, err

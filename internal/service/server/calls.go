@@ -71,13 +71,21 @@ func (b *callBuilder) beginRequests() {
 	}
 }
 
-// buildWrite fills in call, overwriting its Command, or returns why it cannot.
-func (b *callBuilder) buildWrite(call *rpc.Call, request *sunreachv1.WriteRequest) *protocol.Error {
+var (
+	knownWriteFields        = apiversion.NewKnownFields(new(sunreachv1.WriteRequest))
+	knownTokenRequestFields = apiversion.NewKnownFields(new(sunreachv1.IssuePlayerTokenRequest))
+)
+
+// buildWrite fills in call, overwriting its Command, or returns why it cannot. encoded is the encoding of request.
+func (b *callBuilder) buildWrite(call *rpc.Call, request *sunreachv1.WriteRequest, encoded []byte) *protocol.Error {
 	if b.failure != nil {
 		return b.failure
 	}
 	if failure := authorizeWrite(b.principal, request); failure != nil {
 		return failure
+	}
+	if err := knownWriteFields.CheckMessage(encoded); err != nil {
+		return protocol.NewErrorf(command.CodeInvalidArgument, "%v", err)
 	}
 	translated, failure := b.translator.TranslateWrite(request)
 	if failure = cmp.Or(b.envelopeFailure, failure, b.server.checkAnnouncement(request.GetCreateDrop())); translated == nil {
@@ -225,7 +233,7 @@ func (s *Server) Write(ctx context.Context, request *sunreachv1.WriteRequest) (*
 	builder, call := s.newCallBuilder(ctx), &rpc.Call{ReceivedAt: s.config.Tracer.GetTime()}
 	builder.envelopeFailure = getEnvelopeFailure(ctx)
 	builder.beginRequests()
-	failure := builder.buildWrite(call, request)
+	failure := builder.buildWrite(call, request, grpccodec.AppendMessage(nil, request))
 	if query := builder.retryChecks[call]; query != nil {
 		failure = s.checkRetry(ctx, call.Shard, query, failure)
 	}

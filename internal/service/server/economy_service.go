@@ -14,6 +14,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -103,6 +104,9 @@ func (e *economyService) ListPlayerBids(ctx context.Context, request *sunreachv1
 }
 
 func (e *economyService) IssuePlayerToken(ctx context.Context, request *sunreachv1.IssuePlayerTokenRequest) (*sunreachv1.PlayerToken, error) {
+	if err := knownTokenRequestFields.CheckMessage(grpccodec.AppendMessage(nil, request)); err != nil {
+		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "%v", err)
+	}
 	layout := e.server.config.Backend.GetWorld().Regions
 	player, err := layout.ParsePlayer(request.GetPlayer())
 	if err != nil {

@@ -1,7 +1,7 @@
 // Package apiversion keeps a write from a node that would execute it without some of its fields.
 //
-// Over gRPC a node ignores the fields that its binary does not know. The cluster version
-// only rises, and no node that lacks it can commit, so a sender compares it with the write's.
+// A node rejects a write with an unknown field, but over gRPC a binary from before format.Version5 ignores it.
+// The cluster version only rises, and no node that lacks it can commit, so a sender compares it with the write's.
 package apiversion
 
 import (

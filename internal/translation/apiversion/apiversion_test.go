@@ -98,6 +98,9 @@ func TestEveryFieldThatAReleaseLacksNeedsALaterVersion(t *testing.T) {
 			if path[len(path)-1].FullName() == "sunreach.v1.CreateDrop.announces_now" {
 				continue // A node that ignores it does what it says.
 			}
+			if path[len(path)-1].FullName() == "sunreach.v1.Mint.run_id" {
+				continue // A node that ignores it returns none.
+			}
 			request := &sunreachv1.WriteRequest{}
 			setField(request.ProtoReflect(), path)
 			if checkedCount++; apiversion.GetMinVersion(request) <= version {
@@ -149,5 +152,29 @@ func TestEveryOperationAndQueryThatAReleaseLacksNeedsALaterVersion(t *testing.T)
 	}
 	if checkedCount < 60 {
 		t.Errorf("checked_count=%d, expected all operations and queries", checkedCount)
+	}
+}
+
+// No version check reaches a generated stub, and a node of c57a456f ignores unknown fields. So a field that changes an effect needs a new operation.
+func TestFourthReleaseIgnoresNoFieldThatChangesAnEffect(t *testing.T) {
+	harmless := []protoreflect.FullName{"sunreach.v1.CreateDrop.announces_now", "sunreach.v1.Mint.run_id"}
+	for _, request := range []proto.Message{new(sunreachv1.WriteRequest), new(sunreachv1.IssuePlayerTokenRequest)} {
+		for _, path := range listNewFieldPaths(request.ProtoReflect().Descriptor(), loadReleasedSchema(t, "c57a456f")) {
+			if name := path[len(path)-1].FullName(); !slices.Contains(harmless, name) {
+				t.Errorf("a node of c57a456f executes a request without %s", name)
+			}
+		}
+	}
+}
+
+func BenchmarkKnownFields(b *testing.B) {
+	known := apiversion.NewKnownFields(new(sunreachv1.WriteRequest))
+	transfer := &sunreachv1.Transfer{Recipient: "europe:2", Amounts: []*sunreachv1.Amount{{Asset: "gold", Quantity: 5}}}
+	encoded, err := (&sunreachv1.WriteRequest{Player: "europe:1", IdempotencyKey: "key", Operation: &sunreachv1.WriteRequest_Transfer{Transfer: transfer}}).MarshalVT()
+	for err == nil && b.Loop() {
+		err = known.CheckMessage(encoded)
+	}
+	if err != nil {
+		b.Fatal(err)
 	}
 }
