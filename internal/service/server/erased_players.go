@@ -27,9 +27,8 @@ func (s *Server) hideErasedPlayers(ctx context.Context, caller string, response 
 	if len(players) == 0 {
 		return response, nil
 	}
-	s.lookUpErasures(ctx, caller, players)
-	if failure := players[caller]; failure != nil {
-		return nil, newStatusError(failure)
+	if err := s.lookUpErasures(ctx, caller, players); err != nil {
+		return nil, err
 	}
 	for _, failure := range players {
 		if failure != nil {
@@ -82,11 +81,7 @@ func listCounterparties(response any, caller string) (fields []*string) {
 
 // checkOwnErasure returns player_erased for an erased caller, or why its shard has not answered.
 func (s *Server) checkOwnErasure(ctx context.Context, caller string) error {
-	players := map[string]*sunreachv1.Error{caller: nil}
-	if s.lookUpErasures(ctx, caller, players); players[caller] != nil {
-		return newStatusError(players[caller])
-	}
-	return nil
+	return s.lookUpErasures(ctx, caller, map[string]*sunreachv1.Error{caller: nil})
 }
 
 // lookupReceiver has room for all of its calls.
@@ -99,12 +94,13 @@ func (r lookupReceiver) Complete(calls []*rpc.Call) {
 }
 
 // lookUpErasures sets the value of each key of players to nil if its shard confirms that it is not erased, and otherwise to the reason.
-func (s *Server) lookUpErasures(ctx context.Context, caller string, players map[string]*sunreachv1.Error) {
+// It returns the reason of caller, or a refusal for overload, which a repetition soon overcomes.
+func (s *Server) lookUpErasures(ctx context.Context, caller string, players map[string]*sunreachv1.Error) error {
 	builder, completed := callBuilder{server: s}, make(lookupReceiver, len(players))
 	builder.loadConfiguration()
 	names, calls := map[*rpc.Call]string{}, make([]*rpc.Call, 0, len(players))
 	unanswered := errNodeOverloaded.BuildDetail()
-	// A region that was added after an erasure lacks it, but so do its players' records. The node has just read one of the caller's.
+	// The node has just read a record of the caller, so it knows that region.
 	callerID, _ := builder.translator.Layout.ParsePlayer(caller)
 	for name := range players {
 		players[name] = unanswered
@@ -120,7 +116,7 @@ func (s *Server) lookUpErasures(ctx context.Context, caller string, players map[
 	}
 	ticket := s.openLookupTicket(ctx, len(players))
 	if ticket == nil {
-		return
+		return newStatusError(unanswered)
 	}
 	defer ticket.close()
 	s.config.Backend.Submit(calls)
@@ -134,13 +130,19 @@ func (s *Server) lookUpErasures(ctx context.Context, caller string, players map[
 			// The shard of another region's player answers invalid_argument unless it knows of an erasure.
 			case command.CodeInvalidArgument.String(), command.CodePlayerNotFound.String(), command.CodePlayerMoved.String(), command.CodePlayerMoving.String():
 				failure = nil
+			case command.CodeOverloaded.String():
+				return newStatusError(failure)
 			}
 			players[names[call]] = failure
 			delete(names, call)
 		case <-timeout.C:
 			isLate = true
 		case <-ctx.Done():
-			return
+			return newStatusError(unanswered)
 		}
 	}
+	if failure := players[caller]; failure != nil {
+		return newStatusError(failure)
+	}
+	return nil
 }

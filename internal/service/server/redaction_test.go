@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"context"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -119,4 +120,20 @@ func TestEventsOfAPlayerTokenNameOnlyPlayersWhoAreNotErased(t *testing.T) {
 			t.Errorf("%s reads %q with error=%v, expected %q", player, actual, err, expected)
 		}
 	}
+}
+
+func TestRefusedLookupHidesNoCounterparty(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{
+		NodeCount: 1, Register: func(s *server.Server) { sunreachv1.RegisterHistoryServiceServer(s, counterpartyHistory{}) },
+		Script: servertest.AnswerCode(command.CodeOverloaded),
+	})
+	ctx := withToken(t, world.IssueToken(t, auth.RolePlayer, namedPlayer))
+	page, err := sunreachv1.NewHistoryServiceClient(dial(t, world)).ListLedgerEntries(ctx, &sunreachv1.ListLedgerEntriesRequest{Player: namedPlayer})
+	if err == nil || !strings.Contains(err.Error(), "overloaded") {
+		t.Errorf("page=%v and error=%v, expected overloaded", page, err)
+	}
+}
+
+func (counterpartyHistory) ListLedgerEntries(context.Context, *sunreachv1.ListLedgerEntriesRequest) (*sunreachv1.LedgerEntryPage, error) {
+	return &sunreachv1.LedgerEntryPage{Entries: []*sunreachv1.LedgerEntry{{Counterparty: "europe:2"}}}, nil
 }
