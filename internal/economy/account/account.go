@@ -57,6 +57,8 @@ func (m *Module) ListHandlers() module.Handlers {
 		},
 		Credits: map[message.CreditKind]func(*message.Credit) error{message.CreditMove: m.applyCredit, message.CreditErasure: m.applyErasure},
 		Timers:  map[uint8]func(uint64){apply.TimerAccountDrain: func(account uint64) { m.drainPlayer(m.Holdings.FindPlayer(account)) }},
+
+		SendSettings: m.sendErasures,
 	}
 }
 
@@ -117,7 +119,7 @@ func (m *Module) executeErase(request *command.Command, owner *holdings.Player) 
 func (m *Module) eraseID(owner *holdings.Player) {
 	m.Holdings.UpdateAccount(owner, func(account *holdings.Account) { account.Standing = holdings.StandingErased })
 	if !m.Superseded.KeepsErasuresInTheirRegion {
-		m.reportErasure(owner.Key)
+		m.reportErasure(owner.Key, 0)
 	}
 	if predecessors := m.Holdings.ListPredecessors(owner); len(predecessors) > 0 {
 		m.Messages.SendCredit(outbox.LaneTransfer, &message.Credit{

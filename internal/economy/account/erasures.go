@@ -37,10 +37,11 @@ func (m *Module) IsErasedElsewhere(player topology.PlayerID) bool {
 	return row != nil && row.Value.Contains(player.Region)
 }
 
-func (m *Module) reportErasure(account uint64) {
+// reportErasure sends the erasure of account to the other regions from firstRegion on.
+func (m *Module) reportErasure(account uint64, firstRegion topology.RegionID) {
 	erased := m.GetPlayerID(account)
-	for index := range m.Layout {
-		if region := topology.RegionID(index); region != erased.Region {
+	for region := firstRegion; int(region) < len(m.Layout); region++ {
+		if region != erased.Region {
 			m.Messages.SendTransfer(&message.Credit{
 				Kind: message.CreditErasure, Recipient: topology.PlayerID{Region: region, Account: account}, Counterparty: erased, Details: []byte{1},
 			})
@@ -49,7 +50,16 @@ func (m *Module) reportErasure(account uint64) {
 }
 
 // ReportErasures sends the erasures from before format.Version5 to the other regions.
-func (m *Module) ReportErasures() {
+func (m *Module) ReportErasures() { m.reportErasures(0) }
+
+// sendErasures gives the region that was added last, whose shards are destinations, the earlier erasures.
+func (m *Module) sendErasures(destinations []topology.ShardID) {
+	if !m.Superseded.KeepsErasuresInTheirRegion {
+		m.reportErasures(destinations[0].Region())
+	}
+}
+
+func (m *Module) reportErasures(firstRegion topology.RegionID) {
 	var erased []uint64
 	for owner, account := range m.Holdings.Accounts {
 		if account.Standing == holdings.StandingErased {
@@ -58,7 +68,7 @@ func (m *Module) ReportErasures() {
 	}
 	slices.Sort(erased)
 	for _, account := range erased {
-		m.reportErasure(account)
+		m.reportErasure(account, firstRegion)
 	}
 }
 
