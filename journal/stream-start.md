@@ -36,6 +36,5 @@ recorded clock steps and an entry's age, and three wrong answers remained. Their
 | Keep only a digest of the starts in the cursor | The set could not change while a cut delays one of them |
 | **Read each player's own chain, and keep the starts in the cursor until the shard has caught up** | Chosen. It uses only queries that 959f11a's leaders answer. One entry behind 100,000 of other players takes at most 5 reads. The cursor is larger meanwhile, and nodes of 959f11a reject it |
 
-The ledger does not know the versions of pruned entries. So a start before the oldest retained entry is accepted only if the player is still at that version, or that entry has the next one. A lease in between gives a needless `cursor_expired`, never a gap.
-That is the open bug defaults-6 (`TestAfterVersionDoesNotExpireForALeaseAfterPrunedEntries`): an exact answer needs the version of each entry's predecessor in the ledger, and that of the last one in the player's record.
+The ledger does not know the versions of pruned entries. So a start before the oldest retained entry is accepted only if the player is still at that version, or that entry has the next one. A lease in between gave a needless `cursor_expired`, never a gap, until it [recorded the preceding version](bugs/defaults-6-needless-cursor-expired.md).
 A model that tested the release also got that error when the retained entries filled a page exactly, because the check looked only at the empty page after it. It now looks at the last page that has entries.

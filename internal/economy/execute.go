@@ -47,6 +47,10 @@ func (s *State) executeCommand(request *command.Command, evidence []byte, result
 
 	owner := s.holdings.FindPlayer(request.Player.Account)
 	if *result = s.checkPlayer(request, owner); result.Code == 0 {
+		var previousVersion, previousHead uint64
+		if owner != nil {
+			previousVersion, previousHead = owner.Value.Version, owner.Value.LedgerHead
+		}
 		s.context.Caller, s.context.Evidence, s.context.ExternalReference = request.Caller, evidence, request.ExternalReference
 		if steps := &s.handlers.operations[request.Operation]; steps.Execute != nil {
 			*result = steps.Execute(request, owner)
@@ -56,6 +60,9 @@ func (s *State) executeCommand(request *command.Command, evidence []byte, result
 		s.context.Caller, s.context.Evidence, s.context.ExternalReference = nil, nil, nil
 		s.deliverLocalMessages()
 		s.holds.EndCommand(result)
+		if owner != nil && owner.Value.LedgerHead == previousHead && owner.Value.Version != previousVersion {
+			s.holdings.RecordChangeWithoutEntry(owner, previousVersion, request.Operation == command.OperationAcquireLease)
+		}
 	}
 
 	if result.Code == command.CodeUnknownAsset && !s.context.Superseded.RejectsUnreceivedAssets && s.context.Catalog.GetAsset(result.Asset) == nil {

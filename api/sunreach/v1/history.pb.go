@@ -418,6 +418,8 @@ type LedgerEntryPage struct {
 	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// The player has older entries that are no longer retained.
 	Pruned bool `protobuf:"varint,3,opt,name=pruned,proto3" json:"pruned,omitempty"`
+	// If it is not zero, none of those entries has a later version. From cluster version 5.
+	MaxPrunedVersion uint64 `protobuf:"varint,4,opt,name=max_pruned_version,json=maxPrunedVersion,proto3" json:"max_pruned_version,omitempty"`
 	// Covers the changes of listings that this shows. Pass it to later searches. In a batch, the ReadResponse has it.
 	ConsistencyToken string `protobuf:"bytes,150,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -473,6 +475,13 @@ func (x *LedgerEntryPage) GetPruned() bool {
 		return x.Pruned
 	}
 	return false
+}
+
+func (x *LedgerEntryPage) GetMaxPrunedVersion() uint64 {
+	if x != nil {
+		return x.MaxPrunedVersion
+	}
+	return 0
 }
 
 func (x *LedgerEntryPage) GetConsistencyToken() string {
@@ -1414,11 +1423,12 @@ const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\tpage_size\x18\x05 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x06 \x01(\tR\tpageToken\x12%\n" +
-	"\x0einclude_erased\x18\a \x01(\bR\rincludeErased\"\xb3\x01\n" +
+	"\x0einclude_erased\x18\a \x01(\bR\rincludeErased\"\xe1\x01\n" +
 	"\x0fLedgerEntryPage\x122\n" +
 	"\aentries\x18\x01 \x03(\v2\x18.sunreach.v1.LedgerEntryR\aentries\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x16\n" +
 	"\x06pruned\x18\x03 \x01(\bR\x06pruned\x12,\n" +
+	"\x12max_pruned_version\x18\x04 \x01(\x04R\x10maxPrunedVersion\x12,\n" +
 	"\x11consistency_token\x18\x96\x01 \x01(\tR\x10consistencyToken\"k\n" +
 	"\x15GetItemHistoryRequest\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1b\n" +

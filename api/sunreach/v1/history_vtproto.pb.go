@@ -377,6 +377,11 @@ func (m *LedgerEntryPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.MaxPrunedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxPrunedVersion))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Pruned {
 		i--
 		if m.Pruned {
@@ -1366,6 +1371,9 @@ func (m *LedgerEntryPage) SizeVT() (n int) {
 	}
 	if m.Pruned {
 		n += 2
+	}
+	if m.MaxPrunedVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxPrunedVersion))
 	}
 	l = len(m.ConsistencyToken)
 	if l > 0 {
@@ -2764,6 +2772,25 @@ func (m *LedgerEntryPage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Pruned = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxPrunedVersion", wireType)
+			}
+			m.MaxPrunedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxPrunedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConsistencyToken", wireType)
@@ -6153,6 +6180,25 @@ func (m *LedgerEntryPage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Pruned = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxPrunedVersion", wireType)
+			}
+			m.MaxPrunedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxPrunedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConsistencyToken", wireType)

@@ -1095,7 +1095,9 @@ type WriteResponse struct {
 	// For a write with a shortfall_policy: the units of all its amounts that the player lacked, at most 2^63-1.
 	Shortfall int64 `protobuf:"varint,16,opt,name=shortfall,proto3" json:"shortfall,omitempty"`
 	// For reverse_receipt: nobody had redeemed the receipt, so nothing was taken. Now nobody can.
-	Unredeemed    bool `protobuf:"varint,17,opt,name=unredeemed,proto3" json:"unredeemed,omitempty"`
+	Unredeemed bool `protobuf:"varint,17,opt,name=unredeemed,proto3" json:"unredeemed,omitempty"`
+	// For mint: the run_id of the attempt that executed it.
+	RunId         uint32 `protobuf:"varint,510,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1282,6 +1284,13 @@ func (x *WriteResponse) GetUnredeemed() bool {
 		return x.Unredeemed
 	}
 	return false
+}
+
+func (x *WriteResponse) GetRunId() uint32 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
 }
 
 // AbandonKey settles a write whose outcome is unknown, under that write's player
@@ -1501,9 +1510,12 @@ func (*ErasePlayer) Descriptor() ([]byte, []int) {
 
 // Mint creates assets for the player.
 type Mint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Amounts       []*Amount              `protobuf:"bytes,1,rep,name=amounts,proto3" json:"amounts,omitempty"`
-	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Amounts []*Amount              `protobuf:"bytes,1,rep,name=amounts,proto3" json:"amounts,omitempty"`
+	Reason  string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Optional. The key's response repeats that of the attempt that executed the mint, so each of several senders of one key can tell
+	// whether it did. It is not part of the payload that key_conflict compares. Before cluster version 5, a response has none.
+	RunId         uint32 `protobuf:"varint,510,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1550,6 +1562,13 @@ func (x *Mint) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Mint) GetRunId() uint32 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
 }
 
 // Sink destroys assets of the player.
@@ -3853,7 +3872,7 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\toperationB\x13\n" +
 	"\x11_expected_versionB\n" +
 	"\n" +
-	"\b_wait_ms\"\x97\x06\n" +
+	"\b_wait_ms\"\xaf\x06\n" +
 	"\rWriteResponse\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x14.sunreach.v1.OutcomeR\aoutcome\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.sunreach.v1.ErrorR\x05error\x12\x18\n" +
@@ -3880,7 +3899,8 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\tshortfall\x18\x10 \x01(\x03R\tshortfall\x12\x1e\n" +
 	"\n" +
 	"unredeemed\x18\x11 \x01(\bR\n" +
-	"unredeemed\"@\n" +
+	"unredeemed\x12\x16\n" +
+	"\x06run_id\x18\xfe\x03 \x01(\rR\x05runId\"@\n" +
 	"\n" +
 	"AbandonKey\x122\n" +
 	"\x15include_player_writes\x18\x01 \x01(\bR\x13includePlayerWrites\"\x0e\n" +
@@ -3891,10 +3911,11 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"MovePlayer\x12\x1d\n" +
 	"\n" +
 	"new_player\x18\x01 \x01(\tR\tnewPlayer\"\r\n" +
-	"\vErasePlayer\"M\n" +
+	"\vErasePlayer\"e\n" +
 	"\x04Mint\x12-\n" +
 	"\aamounts\x18\x01 \x03(\v2\x13.sunreach.v1.AmountR\aamounts\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"M\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
+	"\x06run_id\x18\xfe\x03 \x01(\rR\x05runId\"M\n" +
 	"\x04Sink\x12-\n" +
 	"\aamounts\x18\x01 \x03(\v2\x13.sunreach.v1.AmountR\aamounts\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xa5\x01\n" +

@@ -1142,6 +1142,13 @@ func (m *WriteResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RunId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunId))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.DropAnnounced {
 		i--
 		if m.DropAnnounced {
@@ -1521,6 +1528,13 @@ func (m *Mint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RunId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunId))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.Reason) > 0 {
 		i -= len(m.Reason)
@@ -4289,6 +4303,9 @@ func (m *WriteResponse) SizeVT() (n int) {
 	if m.DropAnnounced {
 		n += 3
 	}
+	if m.RunId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RunId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4368,6 +4385,9 @@ func (m *Mint) SizeVT() (n int) {
 	l = len(m.Reason)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RunId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RunId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7452,6 +7472,25 @@ func (m *WriteResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DropAnnounced = bool(v != 0)
+		case 510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunId", wireType)
+			}
+			m.RunId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7903,6 +7942,25 @@ func (m *Mint) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Reason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunId", wireType)
+			}
+			m.RunId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14909,6 +14967,25 @@ func (m *WriteResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DropAnnounced = bool(v != 0)
+		case 510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunId", wireType)
+			}
+			m.RunId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15368,6 +15445,25 @@ func (m *Mint) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Reason = stringValue
 			iNdEx = postIndex
+		case 510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunId", wireType)
+			}
+			m.RunId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -82,6 +82,7 @@ func ReplaceKey(encoded []byte, key KeyID) []byte {
 
 // The tags of the optional fields that follow the fingerprinted part.
 const (
+	tagRunID            = 37
 	tagDefaultKey       = 39
 	tagDiskReserve      = 42
 	tagInheritance      = 43
@@ -193,6 +194,7 @@ func (c *Command) Append(buffer []byte) []byte {
 	if c.MayUseDiskReserve {
 		buffer = append(buffer, tagDiskReserve)
 	}
+	buffer = wire.AppendOptional(buffer, tagRunID, uint64(c.RunID))
 	buffer = wire.AppendOptionalBytes(buffer, tagInheritance, c.Inheritance)
 	buffer = wire.AppendOptional(buffer, tagKeyProbe, uint64(c.KeyProbe))
 	buffer = wire.AppendOptional(buffer, tagNotAfter, uint64(c.NotAfter))
@@ -382,6 +384,7 @@ func (c *Command) Decode(encoded []byte) error {
 		}
 	}
 	c.MayUseDiskReserve = decoder.SkipTag(tagDiskReserve)
+	c.RunID = uint32(decoder.ReadOptional(tagRunID))
 	c.Inheritance = decoder.ReadOptionalBytes(tagInheritance)
 	c.KeyProbe = KeyProbe(decoder.ReadOptional(tagKeyProbe))
 	c.NotAfter = hlc.Timestamp(decoder.ReadOptional(tagNotAfter))

@@ -125,6 +125,8 @@ type Command struct {
 	ReceivedAt hlc.Timestamp
 	// IsDatedByOtherCell says that ReceivedAt has not been compared with the time of the player's cell.
 	IsDatedByOtherCell bool
+	// RunID is zero, or identifies the sender of a mint, whose result repeats it. It is outside the fingerprint.
+	RunID uint32
 	// NotAfter is zero, or the last timestamp at which this attempt may execute. It is outside the fingerprint.
 	NotAfter hlc.Timestamp
 	// MayUseDiskReserve marks a write of an operator that is not bulk work, from format.Version5. It is outside the fingerprint.

@@ -108,6 +108,14 @@ func (r *Result) GetSerial() uint64 {
 // GetItemVersion returns the version of a ResultExchange.
 func (r *Result) GetItemVersion() uint64 { return selectIf(r.hasKind(ResultExchange), uint64(r.Value)) }
 
+// SetRunID records Command.RunID in the result of a mint, which has no price.
+func (r *Result) SetRunID(runID uint32) { r.Value = int64(runID) }
+
+// GetRunID reverses SetRunID.
+func (r *Result) GetRunID() uint32 {
+	return uint32(selectIf(r.Operation == OperationMint && r.Code == CodeOK, r.Value))
+}
+
 // GetRejectedSerial reverses NewItemResult.
 func (r *Result) GetRejectedSerial() uint64 {
 	return selectIf(r.Code == CodeNotTradable || r.Code == CodeItemVersionMismatch || r.Code == CodeTooManyProperties, r.Reference)
@@ -115,7 +123,7 @@ func (r *Result) GetRejectedSerial() uint64 {
 
 // GetPrice returns the price of a ResultGoods or ResultOrder.
 func (r *Result) GetPrice() int64 {
-	return selectIf(r.hasKind(ResultGoods) || r.hasKind(ResultOrder), r.Value)
+	return selectIf(r.hasKind(ResultGoods) && r.Operation != OperationMint || r.hasKind(ResultOrder), r.Value)
 }
 
 // GetCreatedID returns the ID of a ResultListing, ResultObject or ResultOrder.

@@ -10,7 +10,7 @@ import (
 // GetMinVersion returns the first cluster version that has the command's
 // operation and all the optional fields that it sets.
 func (c *Command) GetMinVersion() format.Version {
-	if c.MayUseDiskReserve || c.HasDefaultKey() || len(c.Inheritance) > 0 || c.KeyProbe >= MoveIsAnnouncement {
+	if c.MayUseDiskReserve || c.RunID != 0 || c.HasDefaultKey() || len(c.Inheritance) > 0 || c.KeyProbe >= MoveIsAnnouncement {
 		return format.Version5
 	}
 	if c.ControlVersion != 0 || len(c.ExternalReference) > 0 || c.Shortfall != ShortfallRejects || c.KeyProbe != 0 || c.hasItemState() || c.hasCatalogAttributes() || c.Operation.GetDescriptor().MinVersion == format.Version4 {
@@ -58,3 +58,10 @@ func (c *Command) SetDefaultKey(key string, version format.Version) {
 
 // HasDefaultKey reports whether DefaultKey is set.
 func (c *Command) HasDefaultKey() bool { return c.DefaultKey != KeyID{} }
+
+// SetRunID sets RunID if version has that field.
+func (c *Command) SetRunID(runID uint32, version format.Version) {
+	if version >= format.Version5 {
+		c.RunID = runID
+	}
+}

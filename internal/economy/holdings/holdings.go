@@ -28,6 +28,7 @@ const (
 	recordAccount = '6'
 
 	recordRestrictionHistory = 'y'
+	recordEntryVersions      = 'V'
 )
 
 // Holdings is the players and value of one replica.
@@ -38,11 +39,12 @@ type Holdings struct {
 	// OnFreezeChange, if set, precedes each freeze or unfreeze of a player of any shard. A load does not call it.
 	OnFreezeChange func(player topology.PlayerID, isFrozen bool)
 
-	players  records.Table[PlayerRecord]
-	items    records.Table[item]
-	totals   records.Table[Totals]
-	debts    records.Table[debtRecord]
-	accounts records.Table[Account]
+	players       records.Table[PlayerRecord]
+	items         records.Table[item]
+	totals        records.Table[Totals]
+	debts         records.Table[debtRecord]
+	accounts      records.Table[Account]
+	entryVersions records.Table[EntryVersions]
 	// remoteFreezes has the frozen players of other shards.
 	remoteFreezes freezeSet
 	Restrictions  RestrictionHistory
@@ -92,6 +94,7 @@ func New(context *apply.Context) *Holdings {
 	h.totals.Register(&context.Records, recordTotals, records.Codec[Totals]{Append: appendTotals, Load: loadTotals})
 	h.debts.Register(&context.Records, recordDebts, records.Codec[debtRecord]{Append: h.appendDebts, Load: h.loadDebts})
 	h.accounts.Register(&context.Records, recordAccount, records.Codec[Account]{Append: h.appendAccount, Load: h.loadAccount})
+	h.entryVersions.Register(&context.Records, recordEntryVersions, records.Codec[EntryVersions]{Append: appendEntryVersions, Load: loadEntryVersions})
 	context.Records.Register(recordFreeze, h.remoteFreezes)
 	context.Records.Register(recordRestrictionHistory, &h.Restrictions)
 	return h

@@ -7,7 +7,11 @@ import (
 )
 
 func (r *Rules) executeExchange(request *command.Command, owner *holdings.Player) command.Result {
-	return r.exchangeAmounts(request, owner, 0)
+	result := r.exchangeAmounts(request, owner, 0)
+	if request.RunID != 0 && request.Operation == command.OperationMint && result.Code == command.CodeOK {
+		result.SetRunID(request.RunID)
+	}
+	return result
 }
 
 // exchangeAmounts sinks the debits, applies the updates and mints the credits. owner may be nil if

@@ -24,6 +24,8 @@ type untilVersion4 struct {
 	ProbesKeysInSequence bool
 	// KeepsErasuresInTheirRegion tells no other region of an erasure.
 	KeepsErasuresInTheirRegion bool
+	// OmitsEntryVersions records no version that precedes a change without a ledger entry.
+	OmitsEntryVersions bool
 	// LimitsMovedMail applies the mailbox's limit again to the mail that follows a move.
 	LimitsMovedMail bool
 	// KeepsTradesOfClosedIDs leaves a trade open whose counterparty has moved or been erased, and sinks an unpaid offer to an erased one.
@@ -54,6 +56,7 @@ var rulesOfVersion4 = untilVersion4{
 	LimitsMovedMail:             true,
 	KeepsTradesOfClosedIDs:      true,
 	OmitsPrunedDebts:            true,
+	OmitsEntryVersions:          true,
 	KeepsErasuresInTheirRegion:  true,
 	LimitsRepayments:            true,
 	StartsDurationsAtLowerBound: true,

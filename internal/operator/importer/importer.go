@@ -12,6 +12,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -42,7 +44,7 @@ type Importer struct {
 	// FromLine skips the players that start before this line.
 	FromLine int
 	// StartTimestamps has a timestamp for each shard of the file's players that follows its earlier writes and
-	// precedes those of this run. An older result is thus that of an earlier run.
+	// precedes those of this run. An older result is thus that of an earlier run. They decide only for a result without a run ID.
 	StartTimestamps map[topology.ShardID]hlc.Timestamp
 	// WindowSize is the number of outstanding requests, at most one for each player.
 	WindowSize int
@@ -142,6 +144,8 @@ func (p *outstandingPlayer) isCommitted() bool {
 
 type importRun struct {
 	*Importer
+	// id is the run_id of the mints. It is not zero.
+	id                           uint32
 	window                       []outstandingPlayer
 	submittedCount, retiredCount int
 	progress                     Progress
@@ -154,7 +158,7 @@ type importRun struct {
 // after a request that does not commit or the end of ctx, and then waits for the outstanding ones.
 func (i *Importer) ImportFile(ctx context.Context, source io.Reader) (Progress, error) {
 	run := importRun{
-		Importer: i, window: make([]outstandingPlayer, i.WindowSize),
+		Importer: i, id: 1 + rand.Uint32N(math.MaxUint32), window: make([]outstandingPlayer, i.WindowSize),
 		progress: Progress{ResumeLine: i.FromLine}, nextReport: time.Now().Add(progressInterval),
 	}
 	for index := range run.window {
@@ -193,13 +197,22 @@ func (r *importRun) submitInventory(ctx context.Context, next *inventory) error 
 
 func (r *importRun) submitRequest(slot *outstandingPlayer) {
 	slot.call.Write, slot.unsent = slot.unsent[0], slot.unsent[1:]
+	if mint := slot.call.Write.GetMint(); mint != nil {
+		mint.RunId = r.id
+	}
 	r.Submit(slot.region, &slot.call)
+}
+
+// hasExecutedMint reports whether the response of slot is to an attempt of this run.
+func (r *importRun) hasExecutedMint(slot *outstandingPlayer) bool {
+	response := &slot.call.WriteResponse
+	return response.RunId == r.id || response.RunId == 0 && hlc.Timestamp(response.Timestamp) > slot.startTimestamp
 }
 
 // finishRequest runs on any goroutine, and modifies only slot.
 func (r *importRun) finishRequest(slot *outstandingPlayer) {
 	isCommitted := slot.isCommitted()
-	if isCommitted && slot.call.Write.GetMint() != nil && hlc.Timestamp(slot.call.WriteResponse.Timestamp) > slot.startTimestamp {
+	if isCommitted && slot.call.Write.GetMint() != nil && r.hasExecutedMint(slot) {
 		slot.isPaid = true
 	}
 	if isCommitted && len(slot.unsent) > 0 {

@@ -29,7 +29,7 @@ func newKeyedWorld() *keyedWorld {
 		call.WriteResponse.Reset()
 		key, errorCode := call.Write.Player+" "+call.Write.IdempotencyKey, ""
 		switch recorded := w.writes[key]; {
-		case recorded != nil && !proto.Equal(recorded, call.Write):
+		case recorded != nil && !proto.Equal(extractPayload(recorded), extractPayload(call.Write)):
 			errorCode = "key_conflict"
 		case recorded == nil && call.Write.Player == w.failingPlayer:
 			errorCode = "player_frozen"
@@ -44,6 +44,15 @@ func newKeyedWorld() *keyedWorld {
 		}
 	}
 	return w
+}
+
+// extractPayload returns what key_conflict compares.
+func extractPayload(request *sunreachv1.WriteRequest) *sunreachv1.WriteRequest {
+	payload := proto.CloneOf(request)
+	if mint := payload.GetMint(); mint != nil {
+		mint.RunId = 0
+	}
+	return payload
 }
 
 func formatRows(format string, first, last int) (rows string) {
@@ -125,6 +134,7 @@ func TestOverlappingRunsReportEachPaymentOnce(t *testing.T) {
 		executed := client.Call{Write: call.Write, Done: func(*client.Call) {}}
 		submit(region, &executed)
 		call.WriteResponse.Outcome, call.WriteResponse.Timestamp = executed.WriteResponse.Outcome, 1
+		call.WriteResponse.RunId = world.writes[call.Write.Player+" "+call.Write.IdempotencyKey].GetMint().GetRunId()
 		call.Done(call)
 	}
 	for range 2 {
@@ -134,9 +144,7 @@ func TestOverlappingRunsReportEachPaymentOnce(t *testing.T) {
 		}
 		paidCount += progress.PaidCount
 	}
-	var failure error
 	if paidCount != 10 {
-		failure = fmt.Errorf("the runs report paid_count=%d together, expected 10", paidCount)
+		t.Errorf("the runs report paid_count=%d together, expected 10", paidCount)
 	}
-	expectedfailure.Require(t, "operator6-5", failure)
 }

@@ -135,7 +135,7 @@ func (b *backfill) run(ctx context.Context) error {
 	for err == nil && oldest.GetNextPageToken() != "" && !b.reachesStart(oldest) {
 		var older *sunreachv1.LedgerEntryPage
 		if older, err = b.readPage(ctx, oldest.GetNextPageToken()); older.GetPruned() && len(older.GetEntries()) == 0 {
-			oldest.Pruned = true // It ends with the oldest retained entry, which checkPrunedEntries needs.
+			oldest.Pruned, oldest.MaxPrunedVersion = true, older.GetMaxPrunedVersion() // It ends with the oldest retained entry, which checkPrunedEntries needs.
 			break
 		}
 		oldest, tokens = older, append(tokens, oldest.GetNextPageToken())
@@ -203,6 +203,9 @@ func (b *backfill) sendPage(ctx context.Context, page *sunreachv1.LedgerEntryPag
 
 // checkPrunedEntries fails unless all of the player's entries before page, which are pruned, precede the start.
 func (b *backfill) checkPrunedEntries(ctx context.Context, page *sunreachv1.LedgerEntryPage) error {
+	if version := page.GetMaxPrunedVersion(); version != 0 && version <= b.afterVersion {
+		return nil
+	}
 	response, err := b.readShard(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ReadShardLedger{
 		ReadShardLedger: &sunreachv1.ReadShardLedgerRequest{FirstSequence: math.MaxUint64},
 	}})

@@ -5,11 +5,11 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -156,17 +156,49 @@ func TestAfterVersionExpiresOnlyIfALaterEntryMayBePruned(t *testing.T) {
 }
 
 func TestAfterVersionDoesNotExpireForALeaseAfterPrunedEntries(t *testing.T) {
-	virtualtime.RunTest(t, func(t *testing.T) {
-		w := newFinalizedWorld(t)
-		version := w.mintAsset("oceania:1", "gold", 1).Version
-		w.advanceTime(pruningAge)
-		w.executeWrite(&sunreachv1.WriteRequest{Player: "oceania:1", Operation: &sunreachv1.WriteRequest_AcquireLease{AcquireLease: &sunreachv1.AcquireLease{}}})
-		events := openStream(t, w.service.StreamEvents, &sunreachv1.StreamEventsRequest{
-			Players: []string{"oceania:1"}, AfterVersions: map[string]uint64{"oceania:1": version},
+	for steps, expectedCount := range map[string]int{
+		"mint read prune lease":                              0,
+		"mint read lease prune":                              0,
+		"mint read prune claim":                              0,
+		"mint lease read lease prune lease":                  0,
+		"mint read prune lease mint lease mint lease":        2,
+		"mint read prune lease" + strings.Repeat(" mint", 8): 8, // They fill the first page.
+		// A negative count stands for cursor_expired.
+		"mint lease read mint prune":            -1,
+		"mint read mint lease prune":            -1,
+		"mint read lease mint prune lease mint": -1,
+	} {
+		t.Run(steps, func(t *testing.T) {
+			virtualtime.RunTest(t, func(t *testing.T) {
+				w := newFinalizedWorld(t)
+				var version, afterVersion uint64
+				for step := range strings.FieldsSeq(steps) {
+					switch request := (&sunreachv1.WriteRequest{Player: "oceania:1"}); step {
+					case "mint":
+						version = w.mintAsset("oceania:1", "gold", 1).Version
+					case "read":
+						afterVersion = version
+					case "prune":
+						w.advanceTime(pruningAge)
+					case "lease":
+						request.Operation = &sunreachv1.WriteRequest_AcquireLease{AcquireLease: &sunreachv1.AcquireLease{}}
+						version = w.executeWrite(request).Version
+					case "claim":
+						request.Operation = &sunreachv1.WriteRequest_ClaimDeliveries{ClaimDeliveries: &sunreachv1.ClaimDeliveries{}}
+						version = w.executeWrite(request).Version
+					}
+				}
+				events := openStream(t, w.service.StreamEvents, &sunreachv1.StreamEventsRequest{
+					Players: []string{"oceania:1"}, AfterVersions: map[string]uint64{"oceania:1": afterVersion},
+				})
+				if entries := events.receiveEntries(time.Second); expectedCount < 0 {
+					checkErrorCode(t, events.err, command.CodeCursorExpired, "no longer retained")
+				} else if len(entries) != expectedCount || events.err != nil {
+					t.Errorf("entries = %v and error = %v, expected %d entries", entries, events.err, expectedCount)
+				}
+			})
 		})
-		checkQuantities(t, events.receiveEntries(time.Second))
-		expectedfailure.Require(t, "defaults-6", events.err)
-	})
+	}
 }
 
 func TestAfterVersionDoesNotReadTheEntriesOfOtherPlayers(t *testing.T) {

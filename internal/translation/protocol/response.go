@@ -89,6 +89,7 @@ func changesListingsEverywhere(operation command.Operation) bool {
 func fillOperationResult(response *sunreachv1.WriteResponse, result *command.Result) {
 	response.Id, response.Deposit = result.GetCreatedID(), result.GetDeposit()
 	response.Serial, response.Price, response.ItemVersion = result.GetSerial(), result.GetPrice(), result.GetItemVersion()
+	response.RunId = result.GetRunID()
 	response.FilledQuantity, response.Resting = result.GetFilledQuantity(), result.IsOrderResting()
 	response.Shortfall, response.Unredeemed = result.GetShortfall(), result.IsUnredeemed()
 	response.LeaseEpoch, response.OfferVersion = result.GetLeaseEpoch(), result.GetOfferVersion()

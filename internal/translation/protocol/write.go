@@ -91,6 +91,7 @@ func (t *Translator) translateInventoryOperation(request *sunreachv1.WriteReques
 		t.beginOperation(command.OperationMint)
 		t.addAmounts("amounts", operation.Mint.GetAmounts(), directionCredit, 1)
 		t.command.Reason = t.copyReason(operation.Mint.GetReason())
+		t.command.SetRunID(operation.Mint.GetRunId(), t.Version)
 	case *sunreachv1.WriteRequest_Sink:
 		t.beginOperation(command.OperationSink)
 		t.addAmounts("amounts", operation.Sink.GetAmounts(), directionDebit, 1)

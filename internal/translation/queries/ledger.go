@@ -11,6 +11,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/chainindex"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
@@ -60,8 +61,9 @@ func (r *Reader) queryLedgerEntries(request *sunreachv1.ListLedgerEntriesRequest
 	account, sequence := owner.Key, cmp.Or(sequence, owner.Value.LedgerHead)
 	consistencyToken := strings.Clone(r.formatPlayerToken(owner))
 	query.encodesRows = r.arena != nil
+	versions := r.Holdings.GetEntryVersions(owner)
 	return nil, func(reader kv.Reader) (*sunreachv1.ReadResponse, error) {
-		response, err := query.readPlayerEntries(reader, request, account, sequence)
+		response, err := query.readPlayerEntries(reader, request, account, sequence, versions)
 		if response.GetLedgerEntryPage() != nil {
 			response.ConsistencyToken = consistencyToken
 		}
@@ -92,7 +94,7 @@ func (e *entryRows) addEntry(query *ledgerQuery, entry *ledger.Entry) {
 
 // readPlayerEntries reads one page of the chain of account, from sequence back.
 func (q *ledgerQuery) readPlayerEntries(reader kv.Reader, request *sunreachv1.ListLedgerEntriesRequest,
-	account, sequence uint64,
+	account, sequence uint64, versions holdings.EntryVersions,
 ) (*sunreachv1.ReadResponse, error) {
 	page, pageSize := &sunreachv1.LedgerEntryPage{}, int(cmp.Or(request.GetPageSize(), protocol.DefaultLedgerPageSize))
 	response := &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_LedgerEntryPage{LedgerEntryPage: page}}
@@ -115,6 +117,7 @@ func (q *ledgerQuery) readPlayerEntries(reader kv.Reader, request *sunreachv1.Li
 		if isAssetSelected && (request.GetEndTimestamp() == 0 || timestamp < request.GetEndTimestamp()) {
 			rows.addEntry(q, entry)
 		}
+		sequence = entry.Previous
 		cost += min(entry.Sequence-entry.Previous, ledgerPageCost)
 		if entry.Previous != 0 && (rows.budget.isFull() || cost >= maxLedgerWalkCost) {
 			page.NextPageToken = formatPageToken(entry.Previous)
@@ -124,6 +127,9 @@ func (q *ledgerQuery) readPlayerEntries(reader kv.Reader, request *sunreachv1.Li
 	page.ProtoReflect().SetUnknown(rows.encoded)
 	if page.Pruned = errors.Is(err, ledger.ErrPruned); err != nil && !page.Pruned {
 		return nil, err
+	}
+	if page.Pruned {
+		page.MaxPrunedVersion = versions.FindVersion(sequence)
 	}
 	return response, nil
 }

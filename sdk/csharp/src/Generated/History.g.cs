@@ -186,6 +186,8 @@ namespace Sunreach.V1
         public string NextPageToken { get; set; } = "";
         /// <summary>The player has older entries that are no longer retained.</summary>
         public bool Pruned { get; set; }
+        /// <summary>If it is not zero, none of those entries has a later version. From cluster version 5.</summary>
+        public ulong MaxPrunedVersion { get; set; }
         /// <summary>Covers the changes of listings that this shows. Pass it to later searches. In a batch, the ReadResponse has it.</summary>
         public string ConsistencyToken { get; set; } = "";
 
@@ -197,6 +199,7 @@ namespace Sunreach.V1
             json.SetList("entries", Codecs.LedgerEntry, Entries);
             json.Set("next_page_token", Codecs.String, NextPageToken);
             json.Set("pruned", Codecs.Boolean, Pruned);
+            json.Set("max_pruned_version", Codecs.UInt64, MaxPrunedVersion);
             json.Set("consistency_token", Codecs.String, ConsistencyToken);
         }
 
@@ -207,6 +210,7 @@ namespace Sunreach.V1
                 case "entries": Entries = Codecs.LedgerEntry.DecodeList(value); break;
                 case "next_page_token": NextPageToken = Codecs.String.Decode(value); break;
                 case "pruned": Pruned = Codecs.Boolean.Decode(value); break;
+                case "max_pruned_version": MaxPrunedVersion = Codecs.UInt64.Decode(value); break;
                 case "consistency_token": ConsistencyToken = Codecs.String.Decode(value); break;
             }
         }

@@ -272,6 +272,8 @@ namespace Sunreach.V1
         public long Shortfall { get; set; }
         /// <summary>For reverse_receipt: nobody had redeemed the receipt, so nothing was taken. Now nobody can.</summary>
         public bool Unredeemed { get; set; }
+        /// <summary>For mint: the run_id of the attempt that executed it.</summary>
+        public uint RunId { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static WriteResponse Parse(string json) => Codecs.WriteResponse.Decode(JsonParser.ParseObject(json));
@@ -300,6 +302,7 @@ namespace Sunreach.V1
             json.Set("resting", Codecs.Boolean, Resting);
             json.Set("shortfall", Codecs.Int64, Shortfall);
             json.Set("unredeemed", Codecs.Boolean, Unredeemed);
+            json.Set("run_id", Codecs.UInt32, RunId);
         }
 
         internal override void ReadField(string name, object value)
@@ -328,6 +331,7 @@ namespace Sunreach.V1
                 case "resting": Resting = Codecs.Boolean.Decode(value); break;
                 case "shortfall": Shortfall = Codecs.Int64.Decode(value); break;
                 case "unredeemed": Unredeemed = Codecs.Boolean.Decode(value); break;
+                case "run_id": RunId = Codecs.UInt32.Decode(value); break;
             }
         }
     }
@@ -421,6 +425,8 @@ namespace Sunreach.V1
     {
         public List<Amount> Amounts { get; set; } = new List<Amount>();
         public string Reason { get; set; } = "";
+        /// <summary>Optional. The key's response repeats that of the attempt that executed the mint, so each of several senders of one key can tell whether it did. It is not part of the payload that key_conflict compares. Before cluster version 5, a response has none.</summary>
+        public uint RunId { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static Mint Parse(string json) => Codecs.Mint.Decode(JsonParser.ParseObject(json));
@@ -429,6 +435,7 @@ namespace Sunreach.V1
         {
             json.SetList("amounts", Codecs.Amount, Amounts);
             json.Set("reason", Codecs.String, Reason);
+            json.Set("run_id", Codecs.UInt32, RunId);
         }
 
         internal override void ReadField(string name, object value)
@@ -437,6 +444,7 @@ namespace Sunreach.V1
             {
                 case "amounts": Amounts = Codecs.Amount.DecodeList(value); break;
                 case "reason": Reason = Codecs.String.Decode(value); break;
+                case "run_id": RunId = Codecs.UInt32.Decode(value); break;
             }
         }
     }
