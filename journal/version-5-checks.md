@@ -50,7 +50,7 @@ Readers who had not changed them found these. None is corrected yet.
 - A control now takes messages in the square of the shards. With 192 shards a switch took 0.14 to 0.18 s, instead of 0.09 to 0.11 s.
 - `noisy-neighbor` had seconds with a bystander p99 of 0.30 to 0.66 s on the loaded machine. No fix's cost was measured on a quiet one.
 - A mint of two amounts against a debt got `balance_limit`, where one of their sum passed. A change of the archive's location left 2 s that neither restores. Each was seen once.
-- By reading: pruning checks only manifests, so it can delete the last intact checkpoint. `/readyz` can pass a discarded replica of a shard that has moved back.
+- By reading: pruning checks only manifests, so it can delete the last intact checkpoint. `/readyz` [passed a discarded replica](bugs/readyz-1-outdated-tombstone.md) of a shard that had moved.
 
 ## The changes to latency
 

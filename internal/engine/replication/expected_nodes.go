@@ -32,18 +32,6 @@ func (g *group) listExpectedCellNodes(cell *topology.Cell) []topology.NodeID {
 	return nodes
 }
 
-func (g *group) hasVoterInOtherCell() bool {
-	known := g.data.Configuration
-	if g.isEmpty() {
-		known = g.host.tombstones.durable[g.shard]
-	}
-	_, ownCell := g.host.world.FindNode(g.host.config.Node)
-	return slices.ContainsFunc(slices.Concat(known.Voters, known.Outgoing), func(voter replicaID) bool {
-		_, cell := g.host.world.FindNode(voter.GetNode())
-		return cell != nil && cell != ownCell
-	})
-}
-
 func listNodeIDs(nodes []topology.Node) (ids []topology.NodeID) {
 	for _, node := range nodes {
 		ids = append(ids, node.ID)

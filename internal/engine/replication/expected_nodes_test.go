@@ -199,3 +199,33 @@ func runCellFaults(c *cluster) {
 	c.runFor(8 * time.Second)
 	c.waitUntilHealthy()
 }
+
+// The disk has a tombstone or a replica from before the voters arrived. /readyz would skip a replica with voters in another cell.
+func TestOutdatedDiskReportsNoVoterInTheCellThatAShardHasLeft(t *testing.T) {
+	t.Parallel()
+	for name, hasReplica := range map[string]bool{"tombstone": false, "learner": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 1, 1, 3, 3)
+			damaged := c.getNode(4)
+			c.getNode(6).kill()
+			if hasReplica {
+				c.moveShard(c.shards[0], 1)
+			}
+			c.runFor(3 * time.Second)
+			oldDisk := damaged.disk.copySynced()
+			c.getNode(6).start()
+			c.moveShard(c.shards[0], 1)
+			c.waitUntilHealthy()
+			damaged.kill()
+			damaged.disk, damaged.stalledUntil = oldDisk, c.now+time.Hour
+			damaged.start()
+			for range 200 {
+				if status := damaged.getReplicaStatus(); status.IsReady || status.HasVoterInOtherCell {
+					c.failf("node=4 reports is_ready=%t and has_voter_in_other_cell=%t; expected neither", status.IsReady, status.HasVoterInOtherCell)
+				}
+				c.runFor(loadInterval)
+			}
+		})
+	}
+}
