@@ -205,15 +205,17 @@ func (h *Host) Receive(from topology.NodeID, frame []byte) {
 		return
 	}
 	peer := h.getPeer(from)
-	header, messages, err := decodeFrame(frame)
-	if err != nil {
-		if h.now-peer.lastWarningAt >= decodeWarningInterval {
-			peer.lastWarningAt = h.now
-			h.logger.Warn("dropping an invalid replication frame", "peer", from, "error", err)
-		}
+	header, messages, isValid := h.decodePeerFrame(peer, frame)
+	if !isValid {
 		return
 	}
-	if !h.acceptHeader(peer, header) {
+	// An accepted run renews the challenges, so the echo is measured first.
+	maxAge, isEchoValid := peer.challenges.measureEcho(header.echoedChallenge, h.monotonic)
+	isAccepted := h.acceptHeader(peer, header)
+	if isEchoValid {
+		h.clock.AddSample(from, header.wall, maxAge)
+	}
+	if !isAccepted {
 		return
 	}
 	h.recordPeerFrame(from)
@@ -227,14 +229,21 @@ func (h *Host) Receive(from topology.NodeID, frame []byte) {
 	}
 }
 
-// acceptHeader advances the handshake, samples the peer's clock, and reports whether the frame is from
-// the peer's current run to this one.
+func (h *Host) decodePeerFrame(from *peer, frame []byte) (header frameHeader, messages []message, isValid bool) {
+	header, messages, err := decodeFrame(frame)
+	if err != nil && h.now-from.lastWarningAt >= decodeWarningInterval {
+		from.lastWarningAt = h.now
+		h.logger.Warn("dropping an invalid replication frame", "peer", from.node, "error", err)
+	}
+	return header, messages, err == nil
+}
+
+// acceptHeader advances the handshake, and reports whether the frame is from the peer's current run to this one.
 func (h *Host) acceptHeader(from *peer, header frameHeader) bool {
 	from.challenges.received, from.challenges.receivedAt = header.challenge, h.monotonic
-	maxAge, isEchoValid := from.challenges.measureEcho(header.echoedChallenge, h.monotonic)
 	if header.senderIncarnation != from.incarnation {
 		from.isFrameDue = true
-		if !isEchoValid {
+		if _, isEchoValid := from.challenges.measureEcho(header.echoedChallenge, h.monotonic); !isEchoValid {
 			return false
 		}
 		from.incarnation = header.senderIncarnation
@@ -248,9 +257,6 @@ func (h *Host) acceptHeader(from *peer, header frameHeader) bool {
 			group.onPeerRestart(from.node)
 		}
 		h.transfers.ForgetPeer(from.node)
-	}
-	if isEchoValid {
-		h.clock.AddSample(from.node, header.wall, maxAge)
 	}
 	isForThisRun := header.receiverIncarnation == h.incarnation
 	from.isFrameDue = from.isFrameDue || !isForThisRun

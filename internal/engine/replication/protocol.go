@@ -27,6 +27,8 @@ type protocol struct {
 	omitsUncommittedEntriesFromReports bool
 	// reportsHeldStep enables heldStepReport.
 	reportsHeldStep bool
+	// relaysReports enables the reportRelay.
+	relaysReports bool
 }
 
 func newCurrentProtocol() protocol {
@@ -42,5 +44,6 @@ func newCurrentProtocol() protocol {
 		hasTombstones:                      true,
 		omitsUncommittedEntriesFromReports: true,
 		reportsHeldStep:                    true,
+		relaysReports:                      true,
 	}
 }

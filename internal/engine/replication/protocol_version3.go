@@ -20,7 +20,7 @@ func selectProtocol(version format.Version) protocol {
 	if version >= format.Version4 {
 		selected := newCurrentProtocol()
 		selected.hasTombstones, selected.omitsUncommittedEntriesFromReports = version >= format.Version5, version >= format.Version5
-		selected.reportsHeldStep = version >= format.Version5
+		selected.reportsHeldStep, selected.relaysReports = version >= format.Version5, version >= format.Version5
 		return selected
 	}
 	return protocol{

@@ -176,6 +176,26 @@ func TestEarlierRunOfPeerIsFenced(t *testing.T) {
 	n.requireSent(raftpb.MsgPreVoteResp, true, "after a request from the later run")
 }
 
+func TestEarlierRunOfPeerIsFencedByARelayedHandshake(t *testing.T) {
+	t.Parallel()
+	n := newScriptedNode(t, 1)
+	const earlierRun, laterRun = 2, 20
+	challenge := n.host.getPeer(2).challenges.base
+	deliverRelayed := func(incarnation uint64, messages ...message) {
+		header := frameHeader{senderIncarnation: incarnation, receiverIncarnation: n.host.incarnation, echoedChallenge: challenge}
+		n.deliver(3, 3, 0, relayedFrame{source: 2, destination: 1, frame: encodeFrame(header, messages)})
+	}
+	deliverRelayed(laterRun)
+	n.deliver(2, earlierRun, challenge, newMessageFromNode2(raftpb.MsgPreVote, 2))
+	n.requireSent(raftpb.MsgPreVoteResp, false, "after a request from the earlier run")
+	deliverRelayed(earlierRun, &report{recipient: 1, replica: 2, probedAt: n.host.now + time.Second, term: 9})
+	if term := n.host.groups[0].reports.getReportedTerm(); term != 1 {
+		t.Errorf("reported_term=%d after a relayed report of the earlier run; expected 1", term)
+	}
+	n.deliver(2, laterRun, 0, newMessageFromNode2(raftpb.MsgPreVote, 2))
+	n.requireSent(raftpb.MsgPreVoteResp, true, "after a request from the later run")
+}
+
 // A learner with the longest log would otherwise never campaign.
 func TestReportCommitsMembershipChange(t *testing.T) {
 	t.Parallel()

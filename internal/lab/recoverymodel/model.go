@@ -6,7 +6,8 @@
 // The model has no time, so any pause or delay is possible. An old disk has any
 // earlier term and log. An append can arrive after its leader has gone. A
 // response arrives at once or never, which covers a late one because counting
-// it earlier only enables more steps.
+// it earlier only enables more steps. Any two replicas can exchange a report,
+// which covers one that a third node relays.
 //
 // Not modelled are snapshots, reads, the replica that replaces a lost one, a
 // follower's commit index beyond membership changes, and the handshake that

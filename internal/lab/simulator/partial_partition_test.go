@@ -9,7 +9,6 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
@@ -34,15 +33,32 @@ func (w *largeWorld) hasRoute(from, to *machine) bool {
 	})
 }
 
-// restartConnectedCells leaves out each cell with a lost link between its nodes, which would stay in quarantine.
+// restartConnectedCells leaves out each cell of which two nodes have neither a link nor a common neighbor, because they await each other's reports.
 func (w *largeWorld) restartConnectedCells() {
 	for _, cell := range w.world.Cells {
 		members := w.listShardMachines(cell.Shards[0])
+		isConnected := func(from, to *machine) bool {
+			return from == to || w.isLinked(from, to) || slices.ContainsFunc(members, func(middle *machine) bool {
+				return middle != from && middle != to && w.isLinked(from, middle) && w.isLinked(middle, to)
+			})
+		}
 		if !slices.ContainsFunc(members, func(from *machine) bool {
-			return slices.ContainsFunc(members, func(to *machine) bool { return from != to && !w.isLinked(from, to) })
+			return slices.ContainsFunc(members, func(to *machine) bool { return !isConnected(from, to) })
 		}) {
 			for _, member := range members {
 				w.killNode(member)()
+			}
+			w.waitUntilShardsHaveLeaders(cell.Shards)
+		}
+	}
+}
+
+func (w *largeWorld) waitUntilShardsHaveLeaders(shards []topology.ShardID) {
+	deadline := w.now + routeDiscoveryTimeout
+	for _, shard := range shards {
+		for ; w.findLeader(shard) == nil; w.runFor(100 * time.Millisecond) {
+			if w.now >= deadline {
+				w.failRun("shard=%v has no leader %v after the restart of its cell", shard, routeDiscoveryTimeout)
 			}
 		}
 	}
@@ -208,12 +224,8 @@ func TestCellThatRestartsWithOneLostLinkElectsALeader(t *testing.T) {
 	runWorldWithShardCount(t, 1, 3, 1, func(w *largeWorld) {
 		heal := w.network.cutLinks(w.machines[:1], w.machines[1:2], false)
 		w.restartAllAfterPowerLoss()
-		w.runFor(routeDiscoveryTimeout)
-		var failure error
-		if w.findLeader(w.shard) == nil {
-			failure = fmt.Errorf("the shard has no leader after %v, although one node reaches both others", routeDiscoveryTimeout)
-		}
-		expectedfailure.Require(t, "quarantine-takes-no-bypass", failure)
+		w.waitUntilShardsHaveLeaders([]topology.ShardID{w.shard})
+		w.requireReachableShardsServe()
 		heal()
 	})
 }
