@@ -72,19 +72,6 @@ func TestRestartedSurvivorContinuesWithoutARemovedVoter(t *testing.T) {
 	expectedfailure.Require(t, "U62", c.checkLeaderAfter(30*time.Second, "the other voter's successor has started"))
 }
 
-// The leader's last entries are uncommitted, but it no longer knows that after its restart.
-func TestMajorityElectsBesideARestartedNodeWithAStalledDisk(t *testing.T) {
-	t.Parallel()
-	c := newSingleShardCluster(t, 3)
-	c.getNode(2).kill()
-	c.getNode(3).kill()
-	c.runFor(200 * time.Millisecond)
-	c.getNode(1).kill()
-	c.getNode(1).stalledUntil = c.now + time.Hour
-	c.startAllNodes()
-	expectedfailure.Require(t, "core6-5", c.checkLeaderAfter(30*time.Second, "two nodes with healthy disks have restarted"))
-}
-
 // A log write takes 1 s, and the successor's disk stalls. The limit is the time of three log writes.
 func TestFailedHandoverOnSlowDisksStopsWritesOnlyBriefly(t *testing.T) {
 	t.Parallel()

@@ -29,21 +29,29 @@ type protocol struct {
 	reportsHeldStep bool
 	// relaysReports enables the reportRelay.
 	relaysReports bool
+	// copiesLogWithoutLeader enables the logCopier.
+	copiesLogWithoutLeader bool
 }
 
 func newCurrentProtocol() protocol {
+	current := newVersion4Protocol()
+	current.hasTombstones = true
+	current.omitsUncommittedEntriesFromReports = true
+	current.reportsHeldStep = true
+	current.relaysReports = true
+	current.copiesLogWithoutLeader = true
+	return current
+}
+
+func newVersion4Protocol() protocol {
 	return protocol{
-		encodeStatus:                       func(status replicaStatus) message { return status },
-		startLogTransfer:                   startArchiveTransfer,
-		snapshotEncoding:                   catchup.CurrentEncoding{},
-		historyCopyMode:                    repair.ModeTransfer,
-		hasFastFailover:                    true,
-		demotesSilentVoters:                true,
-		reportsWithheldShare:               true,
-		reusesHistory:                      true,
-		hasTombstones:                      true,
-		omitsUncommittedEntriesFromReports: true,
-		reportsHeldStep:                    true,
-		relaysReports:                      true,
+		encodeStatus:         func(status replicaStatus) message { return status },
+		startLogTransfer:     startArchiveTransfer,
+		snapshotEncoding:     catchup.CurrentEncoding{},
+		historyCopyMode:      repair.ModeTransfer,
+		hasFastFailover:      true,
+		demotesSilentVoters:  true,
+		reportsWithheldShare: true,
+		reusesHistory:        true,
 	}
 }

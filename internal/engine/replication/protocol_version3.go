@@ -17,11 +17,10 @@ const (
 
 // selectProtocol returns what the nodes of a world with version send. No earlier version than 3 serves.
 func selectProtocol(version format.Version) protocol {
-	if version >= format.Version4 {
-		selected := newCurrentProtocol()
-		selected.hasTombstones, selected.omitsUncommittedEntriesFromReports = version >= format.Version5, version >= format.Version5
-		selected.reportsHeldStep, selected.relaysReports = version >= format.Version5, version >= format.Version5
-		return selected
+	if version >= format.Version5 {
+		return newCurrentProtocol()
+	} else if version == format.Version4 {
+		return newVersion4Protocol()
 	}
 	return protocol{
 		encodeStatus:     encodeVersion3Status,

@@ -53,7 +53,9 @@ type rule struct {
 	maxSubstitutedSetSize int
 	// omitsUncommittedTail makes a former leader report no entry of its term that it has not committed.
 	omitsUncommittedTail bool
-	// substitutesSilentVoter does that without proof that the voter is lost.
+	// copiesLaterLog lets a replica below its floor adopt a log that ends after its own, without a leader. copiesAnyLog omits that comparison.
+	copiesLaterLog, copiesAnyLog bool
+	// substitutesSilentVoter substitutes a voter without proof that it is lost.
 	substitutesSilentVoter bool
 }
 
@@ -113,6 +115,7 @@ func (m *model) visitSuccessors(current *state, visit func(*state, step)) {
 			m.startCampaign(actor)
 			m.writeLeaderLog(actor)
 			m.receiveAppends(actor)
+			m.copyLog(actor)
 			m.reportReady(actor)
 			m.substituteLostVoter(actor)
 		}

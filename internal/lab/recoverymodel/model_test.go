@@ -16,9 +16,9 @@ const outcomeNone = ""
 
 var (
 	// product is the rule of package replication.
-	product = rule{repeatsReports: true, awaitsLearners: true, releasesLearner: true, maxSubstitutedSetSize: 2, omitsUncommittedTail: true}
+	product = rule{repeatsReports: true, awaitsLearners: true, releasesLearner: true, maxSubstitutedSetSize: 2, omitsUncommittedTail: true, copiesLaterLog: true}
 
-	// singleRound has every behavior of product but omitsUncommittedTail, in fewer states.
+	// singleRound has every behavior of product but omitsUncommittedTail and copiesLaterLog, in fewer states.
 	singleRound    = rule{awaitsLearners: true, releasesLearner: true}
 	votersOnly     = rule{}
 	oneSilent      = rule{silentCount: 1}
@@ -236,6 +236,7 @@ func TestWeakerRulesAreUnsafe(t *testing.T) {
 			name: "single-round", rule: singleRound, plan: removalOfLeader, bounds: oneChangeAndEntry,
 			startsCommitted: true, damaged: []int{1}, expected: outcomeLostEntry, isSlow: true,
 		},
+		{name: "any-log-copied", rule: rule{copiesLaterLog: true, copiesAnyLog: true}, bounds: newBounds(3, 3, 2, 1, 1, 0).keepTerm(), expected: outcomeLostEntry, isSlow: true},
 		{name: "voters-only", rule: votersOnly, plan: promotion, bounds: oneChange, startsCommitted: true, damaged: []int{0}, expected: outcomeTwoLeaders},
 		{name: "direct-removal", rule: singleRound, plan: directRemoval, bounds: oneChange, startsCommitted: true, damaged: []int{0}, expected: outcomeTwoLeaders},
 	})

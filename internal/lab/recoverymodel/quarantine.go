@@ -81,6 +81,28 @@ func (m *model) reportReady(actor int) {
 	}
 }
 
+// copyLog delivers any prefix of any term's log, which covers a late response and a sender with an old disk. It
+// acknowledges nothing. The product also raises the term when it replaces entries, which only disables steps.
+func (m *model) copyLog(actor int) {
+	self := &m.current.replicas[actor]
+	if !m.copiesLaterLog || self.floor == 0 {
+		return
+	}
+	for _, source := range m.current.terms {
+		for length := uint8(1); length <= source.log.getLength(); length++ {
+			prefix := source.log.getPrefix(length)
+			if prefix.getEnd() <= self.log.getEnd() && !m.copiesAnyLog || self.log.hasPrefix(prefix) {
+				continue
+			}
+			next := m.beginStep(actor)
+			next.raiseTerm(prefix[length-1].getTerm())
+			next.log, next.configuration = prefix, max(next.configuration, prefix.getStoredConfiguration())
+			next.checkFloor()
+			m.visit(&m.next, step{format: "%[1]c copies %[4]v from a replica that does not lead", actor: actor, log: prefix})
+		}
+	}
+}
+
 // receiveReport also serves a running replica below its floor, which a later report can lower.
 func (m *model) receiveReport(actor, peer int) {
 	self := &m.current.replicas[actor]
