@@ -87,8 +87,13 @@ func (r *Receiver) submitChunks() {
 	}
 }
 
+// IsStalled reports whether chunks are missing, and none has arrived for timeout.
+func (r *Receiver) IsStalled(timeout time.Duration) bool {
+	return !r.hasLastChunk && r.environment.GetTime()-r.receivedAt >= timeout
+}
+
 func (r *Receiver) tick() {
-	if r.sink != nil && !r.hasLastChunk && r.environment.GetTime()-r.receivedAt >= Timeout {
+	if r.sink != nil && r.IsStalled(Timeout) {
 		r.end(ErrTimeout)
 	}
 	r.submitChunks()

@@ -69,6 +69,9 @@ func (t *Transfers) HasChunksInFlight() bool {
 	return slices.ContainsFunc(t.senders, func(sender *Sender) bool { return len(sender.unacknowledged) > 0 })
 }
 
+// HasDeliveredChunk reports whether the receiver has acknowledged a chunk.
+func (s *Sender) HasDeliveredChunk() bool { return s.next.Sequence > uint64(len(s.unacknowledged)) }
+
 // Stop ends the transfer without a call of OnEnd.
 func (s *Sender) Stop() { s.hasEnded = true }
 

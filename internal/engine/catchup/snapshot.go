@@ -179,6 +179,12 @@ func decodeSnapshotPayload(payload []byte) (replicastore.Metadata, replicastore.
 	return metadata, decoder.ReadFixed(decoder.Len()), decoder.Err()
 }
 
+// GetSnapshotIndex returns the index of the checkpoint that chunk belongs to. StoreSnapshotChunk reports an invalid payload.
+func GetSnapshotIndex(chunk *Chunk) uint64 {
+	metadata, _, _ := decodeSnapshotPayload(chunk.Payload)
+	return metadata.Applied.Index
+}
+
 // StoreSnapshotChunk writes chunk to the generation with prefix, off the event loop. The
 // metadata goes last, so that only a complete generation has any.
 func StoreSnapshotChunk(store storage.Store, prefix []byte, chunk *Chunk) error {

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"errors"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -19,6 +20,8 @@ type catchUp struct {
 	// snapshotIndex is at most that of the follower's snapshot. It is set from
 	// the start of the transfer until the follower has caught up or gone silent.
 	snapshotIndex uint64
+	// noticeReceivedAt is the time of the last snapshotNotice.
+	noticeReceivedAt time.Duration
 }
 
 // logTransfer sends the archived log. It may call startSnapshot or returnToRaft.
@@ -35,6 +38,8 @@ func (c *catchUp) getAddress() catchup.Address {
 func (c *catchUp) start() {
 	g := c.follower.group
 	switch c.stop(); {
+	case c.isAwaitingInheritedSnapshot():
+		g.node.ReportSnapshot(uint64(c.follower.replica), raft.SnapshotFailure)
 	case g.data.archive.SizeBytes == 0:
 		c.startSnapshot()
 	case c.follower.status.heartbeat == nil:
@@ -124,7 +129,7 @@ func (c *catchUp) CanOmitHistory() bool {
 	g, recipient := c.follower.group, c.follower.replica
 	current := g.data.Configuration
 	// A change in progress may count on the recipient's history.
-	return g.log.lastChangeIndex <= g.data.Applied.Index && (!current.IsVoter(recipient) ||
+	return g.leadership == c.follower.leadership && g.log.lastChangeIndex <= g.data.Applied.Index && (!current.IsVoter(recipient) ||
 		current.HasQuorum(func(voter replicaID) bool { return voter != recipient && c.follower.leadership.hasAllHistory(voter) }))
 }
 

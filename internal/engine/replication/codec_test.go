@@ -74,7 +74,7 @@ func FuzzDecodeFrame(f *testing.F) {
 		raftMessage{7, &raftpb.Message{Type: raftpb.MsgApp.Enum(), Term: new(uint64(4)), Index: new(uint64(7)), Entries: listSampleEntries()}},
 		&probe{shard: 7, sender: 1, sentAt: 2},
 		absenceQuery{7, 1}, absenceAnswer{7, 1, members}, invitation{7}, heldStepReport(8),
-		relayedFrame{1, 2, true, []byte("frame")},
+		relayedFrame{1, 2, true, []byte("frame")}, snapshotNotice{7, 1},
 		logRequest{7, position{Term: 1, Index: 2}, 3}, logResponse{7, position{Term: 3, Index: 7}, 5, listSampleEntries()},
 		&report{7, 1, 2, 3, 4, 5, position{Term: 6, Index: 7}, members, position{Term: 8, Index: 9}, true, false, 0},
 		stateMessage{7, newSampleChunk()},

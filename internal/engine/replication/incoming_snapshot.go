@@ -16,6 +16,8 @@ type incomingSnapshot struct {
 	address  catchup.Address
 	// data is nil once the group has switched to it.
 	data *replicaData
+	// index is that of the checkpoint, or zero before the first chunk.
+	index uint64
 }
 
 // openSnapshotSink returns nil while a later leader's snapshot is arriving, or the last one is still being stored.
@@ -24,7 +26,7 @@ func (g *group) openSnapshotSink(receiver *catchup.Receiver, address catchup.Add
 		return nil
 	}
 	g.abortIncomingSnapshot()
-	g.incomingSnapshot = &incomingSnapshot{g, receiver, address, g.host.newReplicaData(g.shard, g.host.allocateGeneration(g.data.generation))}
+	g.incomingSnapshot = &incomingSnapshot{g, receiver, address, g.host.newReplicaData(g.shard, g.host.allocateGeneration(g.data.generation)), 0}
 	return g.incomingSnapshot
 }
 
@@ -40,6 +42,9 @@ func (*incomingSnapshot) CanStore() bool { return true }
 // Store implements catchup.Sink. The last chunk counts as stored only once the snapshot is installed.
 func (s *incomingSnapshot) Store(chunk *catchup.Chunk, done func(error)) {
 	host, data := s.group.host, s.data
+	if s.index == 0 {
+		s.index = catchup.GetSnapshotIndex(chunk)
+	}
 	var metadata replicastore.Metadata
 	var missing *replicastore.MissingHistory
 	var archive catchup.Archive
@@ -72,12 +77,17 @@ func (s *incomingSnapshot) Store(chunk *catchup.Chunk, done func(error)) {
 	})
 }
 
-// install offers the snapshot to Raft, which ignores it if the replica has
-// caught up or the term has changed in the meantime.
+// install offers the snapshot to Raft, which ignores it if the replica has caught up, or if it is of an earlier term and not inherited.
 func (s *incomingSnapshot) install() {
-	s.group.processReady()
-	s.group.step(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: new(uint64(s.address.From)), Term: &s.address.Term, Snapshot: s.data.checkpoint.ToRaft()})
-	s.group.processReady()
+	g := s.group
+	g.processReady()
+	message := &raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: new(uint64(s.address.From)), Term: &s.address.Term, Snapshot: s.data.checkpoint.ToRaft()}
+	if s.isInherited() {
+		g.stepInheritedSnapshot(message)
+	} else {
+		g.step(message)
+	}
+	g.processReady()
 }
 
 // Close implements catchup.Sink.

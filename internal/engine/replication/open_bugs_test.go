@@ -91,24 +91,6 @@ func TestFailedHandoverOnSlowDisksStopsWritesOnlyBriefly(t *testing.T) {
 	expectedfailure.Require(t, "U72", failure)
 }
 
-func TestSnapshotContinuesAfterAChangeOfLeader(t *testing.T) {
-	t.Parallel()
-	const snapshotSizeBytes = 1000 * historyPageSizeBytes
-	c := startWithEmptyThirdDisk(t, livePagePrefix)
-	target := c.getNode(3)
-	target.bulkBytesPerSecond = snapshotSizeBytes / 10
-	target.start()
-	c.stepUntil("most of the snapshot has arrived", func() bool { return target.receivedBulkBytes >= snapshotSizeBytes*3/4 })
-	leader := c.findLeader(c.shards[0])
-	leader.process.runCycle(leader.process.host.BeginDrain)
-	c.waitUntil("another node leads, and node 3 is ready", func() bool { return c.findLeader(c.shards[0]) != leader && target.getReplicaStatus().IsReady })
-	var failure error
-	if target.receivedBulkBytes > snapshotSizeBytes*3/2 {
-		failure = fmt.Errorf("the replica has received_bytes=%d for a snapshot of about %d", target.receivedBulkBytes, snapshotSizeBytes)
-	}
-	expectedfailure.Require(t, "U73", failure)
-}
-
 // The other cell's restore would replace its nodes, but needs this shard's leader first.
 func TestOverrideContinuesBesideALostCell(t *testing.T) {
 	t.Parallel()

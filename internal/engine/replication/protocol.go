@@ -31,6 +31,8 @@ type protocol struct {
 	relaysReports bool
 	// copiesLogWithoutLeader enables the logCopier.
 	copiesLogWithoutLeader bool
+	// inheritsSnapshots lets a snapshot continue after its sender's leadership.
+	inheritsSnapshots bool
 }
 
 func newCurrentProtocol() protocol {
@@ -40,6 +42,7 @@ func newCurrentProtocol() protocol {
 	current.reportsHeldStep = true
 	current.relaysReports = true
 	current.copiesLogWithoutLeader = true
+	current.inheritsSnapshots = true
 	return current
 }
 

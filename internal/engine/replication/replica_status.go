@@ -63,6 +63,7 @@ func (s replicaStatus) deliver(host *Host, from *peer) {
 // sendHeartbeatResponse lets the response wait for the next frame, unless a read waits for it.
 func (g *group) sendHeartbeatResponse(response *raftpb.Message) {
 	leader := g.getRecipient(response)
+	g.sendSnapshotNotice(leader)
 	leader.sendLater(g.host.protocol.encodeStatus(replicaStatus{
 		shard: g.shard, heartbeat: response, commitIndex: g.commit, appliedIndex: g.data.Applied.Index,
 		isEligibleLeader: g.isEligibleLeader(), isDiskNearlyFull: g.host.IsDiskNearlyFull(),

@@ -75,8 +75,8 @@ func (m stateMessage) deliver(host *Host, from *peer) {
 // receiveChunk drops a leader's chunk that the replica must not follow, or has no disk space for. Its sender repeats it.
 func (h *Host) receiveChunk(from topology.NodeID, shard topology.ShardID, chunk *catchup.Chunk, encoding catchup.Encoding) {
 	g, key, address := h.groupsByShard[shard], catchup.Key{Peer: from, Shard: shard, Kind: chunk.Kind}, chunk.Address
-	if chunk.Kind != catchup.KindHistory && (g == nil || g.replica != address.To || address.From.GetNode() != from || address.Term < max(g.term, 1) ||
-		!g.quarantine.admitLeader(from, address.Term) || g.isEmpty() && h.repair.IsAwaitingDiskSpace()) {
+	if chunk.Kind != catchup.KindHistory && (g == nil || g.replica != address.To || address.From.GetNode() != from ||
+		address.Term < max(g.term, 1) && !g.isInheritedSnapshotChunk(chunk) || !g.quarantine.admitLeader(from, address.Term) || g.isEmpty() && h.repair.IsAwaitingDiskSpace()) {
 		return
 	}
 	h.transfers.ReceiveChunk(key, chunk, encoding, func(receiver *catchup.Receiver) catchup.Sink {
