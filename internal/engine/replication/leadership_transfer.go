@@ -28,6 +28,10 @@ type leadershipTransfer struct {
 	// target is zero unless a transfer is in progress.
 	target    replicaID
 	expiresAt time.Duration
+	// committedAt is the first tick of the transfer at which the whole log was committed, or zero.
+	committedAt time.Duration
+	// targetRoundTrip includes a log write. It is from before the transfer, because a stall would raise it.
+	targetRoundTrip time.Duration
 	// leavingSince is the first tick at which the leader was not among the next voters, or zero.
 	leavingSince time.Duration
 	// failedTarget is passed over until failedAt is rebalanceDelay old.
@@ -41,7 +45,7 @@ func (t *leadershipTransfer) tick() {
 	g := t.group
 	now := g.host.now
 	if t.target != 0 {
-		if now >= t.expiresAt {
+		if now >= t.expiresAt || t.isTargetOverdue() {
 			t.cancel()
 		}
 		return
@@ -63,11 +67,24 @@ func (t *leadershipTransfer) tick() {
 	}
 	if successor != nil {
 		// The successor stores the last entries and then its vote. Each can wait for a write in progress.
-		latency = max(latency, 2*g.host.comparison.GetPeerRoundTrip(successor.replica.GetNode()))
-		t.target, t.expiresAt = successor.replica, now+min(transferTimeout+2*latency, maxTransferTimeout)
+		t.targetRoundTrip = g.host.comparison.GetPeerRoundTrip(successor.replica.GetNode())
+		latency = max(latency, 2*t.targetRoundTrip)
+		t.target, t.expiresAt, t.committedAt = successor.replica, now+min(transferTimeout+2*latency, maxTransferTimeout), 0
 		g.node.TransferLeader(uint64(successor.replica))
 		g.hasInput = true
 	}
+}
+
+// isTargetOverdue reports whether the target still lacks entries one log write after a quorum has stored them all.
+// Raft has not asked such a target to campaign, so the transfer can end without the risk of a late election.
+func (t *leadershipTransfer) isTargetOverdue() bool {
+	g, target := t.group, t.leadership.findFollower(t.target)
+	if target == nil || g.commit < g.log.last.Index {
+		return false
+	}
+	t.committedAt = cmp.Or(t.committedAt, g.host.now)
+	t.leadership.updateProgress()
+	return target.match < g.log.last.Index && g.host.now-t.committedAt >= transferTimeout+t.targetRoundTrip
 }
 
 func (t *leadershipTransfer) cancel() {

@@ -72,18 +72,14 @@ func TestRestartedSurvivorContinuesWithoutARemovedVoter(t *testing.T) {
 	expectedfailure.Require(t, "U62", c.checkLeaderAfter(30*time.Second, "the other voter's successor has started"))
 }
 
-// A log write takes 1 s, and the successor's disk stalls. The limit is the time of three log writes.
+// The successor's disk stalls while it writes its vote. The limit is the time of three log writes.
 func TestFailedHandoverOnSlowDisksStopsWritesOnlyBriefly(t *testing.T) {
 	t.Parallel()
-	c := newSingleShardCluster(t, 3)
-	for _, n := range c.nodes {
-		n.setSyncDuration(500 * time.Millisecond)
-	}
-	c.runFor(20 * time.Second)
-	leader := c.getNode(1).process
-	leader.runCycle(leader.host.BeginDrain)
-	c.stepUntil("the leadership transfer begins", func() bool { return !leader.host.GetGroupStatus(c.shards[0]).IsServing })
-	c.getNode(2).stalledUntil = c.now + time.Hour
+	c := startHandoverOnSlowDisks(t)
+	successor := c.getNode(2)
+	term := successor.getReplicaStatus().Term
+	c.stepUntil("the successor campaigns", func() bool { return successor.getReplicaStatus().Term > term })
+	successor.stalledUntil = c.now + time.Hour
 	var failure error
 	if gap := c.measureWriteGap(20 * time.Second); gap > 3*time.Second {
 		failure = fmt.Errorf("writes stopped for %v although a quorum ran, expected at most 3s", gap)

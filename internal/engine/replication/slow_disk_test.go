@@ -153,3 +153,25 @@ func TestStalledDiskCountsAgainstItsNodeOnly(t *testing.T) {
 		}
 	}
 }
+
+// startHandoverOnSlowDisks returns once node 1 has stopped proposing for node 2. A log write takes 1 s.
+func startHandoverOnSlowDisks(t *testing.T) *cluster {
+	c := newSingleShardCluster(t, 3)
+	for _, n := range c.nodes {
+		n.setSyncDuration(500 * time.Millisecond)
+	}
+	c.runFor(20 * time.Second)
+	leader := c.getNode(1).process
+	leader.runCycle(leader.host.BeginDrain)
+	c.stepUntil("the leadership transfer begins", func() bool { return !leader.host.GetGroupStatus(c.shards[0]).IsServing })
+	return c
+}
+
+func TestHandoverToAStalledSuccessorStopsWritesNoLongerThanOneThatSucceeds(t *testing.T) {
+	t.Parallel()
+	succeeding, failing := startHandoverOnSlowDisks(t), startHandoverOnSlowDisks(t)
+	failing.getNode(2).stalledUntil = failing.now + time.Hour
+	if gap, limit := failing.measureWriteGap(10*time.Second), succeeding.measureWriteGap(10*time.Second)+100*time.Millisecond; gap > limit {
+		failing.failf("writes stopped for %v; expected at most %v", gap, limit)
+	}
+}
