@@ -84,43 +84,48 @@ func (c *Comparison) ReceiveWithheldShare(from topology.NodeID, share float64, n
 	}
 }
 
-func (c *Comparison) findPeerWithheldShare(node topology.NodeID, now time.Duration) (share float64, isKnown bool) {
+// HostRank compares a peer's host with this node's. Each rank implies those between it and HostEqual.
+type HostRank int8
+
+// The ranks, from the slowest host to the fastest.
+const (
+	// HostStarved would lead worse than this node does even under a high load.
+	HostStarved HostRank = iota - 2
+	// HostSlower needs only half of the margin of HostFaster, so that it holds at one node whenever that does at the other.
+	HostSlower
+	// HostEqual includes a peer without a current report.
+	HostEqual
+	// HostFaster withholds so much less CPU time that it should win an election.
+	HostFaster
+	// HostPreferred should also take over this node's shards. A host whose last episode was long and recent needs starvedHostMargin for that.
+	HostPreferred
+)
+
+// RankPeerHost compares the CPU time that node's host withholds with what this node's does.
+func (c *Comparison) RankPeerHost(node topology.NodeID, now time.Duration) HostRank {
 	found := c.findPath(node)
 	if found == nil || found.starvation.reportedAt == 0 || now-found.starvation.reportedAt >= reportTimeout {
-		return 0, false
+		return HostEqual
 	}
-	return max(found.starvation.latestShare, found.starvation.usualShare), true
+	peer := &found.starvation
+	switch share, ownShare := max(peer.latestShare, peer.usualShare), c.GetWithheldShare(); {
+	case isHostSlower(share, ownShare, starvedHostMargin):
+		return HostStarved
+	case isHostSlower(share, ownShare, slowerHostMargin/2):
+		return HostSlower
+	case !isHostSlower(ownShare, share, slowerHostMargin):
+		return HostEqual
+	case peer.slowerUntil-now < 3*minHostBackoff || isHostSlower(ownShare, share, starvedHostMargin):
+		return HostPreferred
+	default:
+		return HostFaster
+	}
 }
 
-// IsPeerHostFaster reports whether node's host withholds so much less CPU time than this node's that it should lead instead.
-func (c *Comparison) IsPeerHostFaster(node topology.NodeID, now time.Duration) bool {
-	share, isKnown := c.findPeerWithheldShare(node, now)
-	return isKnown && isHostSlower(c.GetWithheldShare(), share, slowerHostMargin)
-}
-
-// ShouldYieldToPeerHost is IsPeerHostFaster, except that a few pauses of this node send no shard to a host whose last episode was long and recent.
-func (c *Comparison) ShouldYieldToPeerHost(node topology.NodeID, now time.Duration) bool {
-	share, _ := c.findPeerWithheldShare(node, now)
-	return c.IsPeerHostFaster(node, now) &&
-		(c.findPath(node).starvation.slowerUntil-now < 3*minHostBackoff || isHostSlower(c.GetWithheldShare(), share, starvedHostMargin))
-}
-
-// IsPeerHostSlower is the reverse of IsPeerHostFaster. It needs only half of the margin, so that it holds at one node whenever that does at the other.
-func (c *Comparison) IsPeerHostSlower(node topology.NodeID, now time.Duration) bool {
-	share, isKnown := c.findPeerWithheldShare(node, now)
-	return isKnown && isHostSlower(share, c.GetWithheldShare(), slowerHostMargin/2)
-}
-
-// WasPeerHostSlower reports whether node should get no shard back yet.
+// WasPeerHostSlower reports whether node should get no shard back yet, whatever its present rank.
 func (c *Comparison) WasPeerHostSlower(node topology.NodeID, now time.Duration) bool {
 	found := c.findPath(node)
 	return found != nil && now < found.starvation.slowerUntil
-}
-
-// IsPeerHostStarved reports whether node would lead worse than this node does even under a high load.
-func (c *Comparison) IsPeerHostStarved(node topology.NodeID, now time.Duration) bool {
-	share, isKnown := c.findPeerWithheldShare(node, now)
-	return isKnown && isHostSlower(share, c.GetWithheldShare(), starvedHostMargin)
 }
 
 func isHostSlower(share, otherShare, margin float64) bool {
@@ -128,5 +133,5 @@ func isHostSlower(share, otherShare, margin float64) bool {
 }
 
 func (c *Comparison) isStarved(now time.Duration) bool {
-	return slices.ContainsFunc(c.paths, func(p path) bool { return c.IsPeerHostFaster(p.node, now) })
+	return slices.ContainsFunc(c.paths, func(p path) bool { return c.RankPeerHost(p.node, now) >= HostFaster })
 }

@@ -16,8 +16,8 @@ func (c *testCell) runWithSteal(duration time.Duration, stealShare, peerShare fl
 
 func (c *testCell) requirePeerHost(t *testing.T, isFaster, isSlower bool) {
 	t.Helper()
-	if own := &c.nodes[0]; own.IsPeerHostFaster(2, c.now) != isFaster || own.IsPeerHostSlower(2, c.now) != isSlower {
-		t.Errorf("is_faster=%t and is_slower=%t; expected %t and %t", own.IsPeerHostFaster(2, c.now), own.IsPeerHostSlower(2, c.now), isFaster, isSlower)
+	if rank := c.nodes[0].RankPeerHost(2, c.now); (rank >= HostFaster) != isFaster || (rank <= HostSlower) != isSlower {
+		t.Errorf("is_faster=%t and is_slower=%t; expected %t and %t", rank >= HostFaster, rank <= HostSlower, isFaster, isSlower)
 	}
 }
 
@@ -58,7 +58,7 @@ func TestOnlyAStarvedNodeYieldsToAHostThatHadALongEpisode(t *testing.T) {
 	c.runWithSteal(15*time.Second, 0, 0)
 	for _, share := range []float64{0.2, 0.5} {
 		c.runWithSteal(2*time.Second, share, 0)
-		if c.requirePeerHost(t, true, false); c.nodes[0].ShouldYieldToPeerHost(2, c.now) != (share == 0.5) {
+		if c.requirePeerHost(t, true, false); (c.nodes[0].RankPeerHost(2, c.now) == HostPreferred) != (share == 0.5) {
 			t.Errorf("should_yield=%t at withheld_share=%v; expected the opposite", share != 0.5, share)
 		}
 	}

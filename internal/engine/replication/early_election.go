@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/health"
 )
 
 // The first attempts of an election follow each other within tens of milliseconds. These
@@ -45,12 +46,12 @@ func (e *election) getEarlyCampaignDelay(skipped topology.NodeID) (delay time.Du
 	g, h := e.group, e.group.host
 	isImpaired, isPlacedBefore := e.shouldCampaignLast(), true
 	for _, node := range g.placement {
-		isPeerImpaired := h.comparison.GetPeerCondition(node).IsImpaired()
+		isPeerImpaired, hostRank := h.comparison.GetPeerCondition(node).IsImpaired(), h.comparison.RankPeerHost(node, h.now)
 		switch {
 		case node == h.config.Node:
 			isPlacedBefore = false
-		case node == skipped || h.stalls.IsSuspected(node) || h.comparison.IsPeerHostSlower(node, h.now):
-		case h.comparison.IsPeerHostFaster(node, h.now) || isImpaired && !isPeerImpaired || isImpaired == isPeerImpaired && isPlacedBefore:
+		case node == skipped || h.stalls.IsSuspected(node) || hostRank <= health.HostSlower:
+		case hostRank >= health.HostFaster || isImpaired && !isPeerImpaired || isImpaired == isPeerImpaired && isPlacedBefore:
 			delay += campaignStagger
 		}
 	}

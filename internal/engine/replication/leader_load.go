@@ -29,7 +29,7 @@ func (h *Host) countSpareLeaderships() int {
 // isPeerStarved reports whether node's host is so slow that this node should lead instead, even if it is busy.
 // Short rounds make a node busy long before it saturates, so until CPU time is scarce any host that has lately been slower counts.
 func (h *Host) isPeerStarved(node topology.NodeID) bool {
-	return h.comparison.IsPeerHostStarved(node, h.now) || h.comparison.WasPeerHostSlower(node, h.now) && h.config.HasSpareCPU != nil && h.config.HasSpareCPU()
+	return h.comparison.RankPeerHost(node, h.now) == health.HostStarved || h.comparison.WasPeerHostSlower(node, h.now) && h.config.HasSpareCPU != nil && h.config.HasSpareCPU()
 }
 
 // areAllPeersStarved reports whether there is a running peer, and the host of each is starved.

@@ -174,7 +174,7 @@ func (h *Host) getSuccessorCondition(node topology.NodeID) health.Condition {
 	switch condition := h.getPeerCondition(node); {
 	case h.isPeerStarved(node) && !h.comparison.IsSlowerThan(node) && h.clock.IsAccurate():
 		return max(condition, health.Slow)
-	case h.comparison.IsPeerHostSlower(node, h.now) || h.comparison.WasPeerHostSlower(node, h.now):
+	case h.comparison.RankPeerHost(node, h.now) <= health.HostSlower || h.comparison.WasPeerHostSlower(node, h.now):
 		return max(condition, health.Recovering)
 	default:
 		return condition
@@ -194,7 +194,7 @@ func (t *leadershipTransfer) findSuccessorOnFasterHost() *follower {
 			return false
 		}
 		node := candidate.replica.GetNode()
-		return h.comparison.ShouldYieldToPeerHost(node, h.now) && h.getPeerCondition(node) == health.Healthy && candidate.match >= g.lag.recentCommit
+		return h.comparison.RankPeerHost(node, h.now) == health.HostPreferred && h.getPeerCondition(node) == health.Healthy && candidate.match >= g.lag.recentCommit
 	})
 }
 
