@@ -55,7 +55,7 @@ Readers who had not changed them found these. None is corrected yet.
 ## The changes to latency
 
 Seven more testers, all models, made 18 finds, most of them regressions. None lost or duplicated a write. Three recorded checks at bb13507e or earlier, one at a8459028 and one at 205a5e96 failed only known rules.
-Open: [fixes9c-5](bugs/fixes9c-5-handovers-during-an-upgrade.md), [fixes9d-2](bugs/fixes9d-2-closed-loop-timeouts.md) and [fixes11a-1](bugs/fixes11a-1-first-cell-down-omits-listings.md). The leads:
+Open: [fixes9d-2](bugs/fixes9d-2-closed-loop-timeouts.md) and [fixes11a-1](bugs/fixes11a-1-first-cell-down-omits-listings.md). The leads:
 
 - A catalog refuses two properties whose names differ only in letter case, although items' names are case-sensitive.
 - The promise check once had no verdict, because a status behind a long chain of moves exceeded its timeout of 2.5 s.

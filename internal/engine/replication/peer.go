@@ -156,7 +156,7 @@ func (h *Host) newFrame(to *peer, capacityBytes int) []byte {
 		challenge:           to.challenges.getChallenge(h.monotonic),
 		echoedChallenge:     to.challenges.getEcho(h.monotonic),
 		wall:                h.clock.GetSteadyTime(),
-		avoidsLeading:       h.isRecovering() || h.logWriter.lastWriteDuration >= slowDiskTimeout || h.getAdvertisedCondition() != health.Healthy,
+		avoidsLeading:       h.isRecovering() || h.logWriter.lastWriteDuration >= slowDiskTimeout || h.getAdvertisedCondition() != health.Healthy || h.mustDeclineShardsFrom(to),
 	}.appendTo(make([]byte, 0, frameHeaderSizeBytes+capacityBytes))
 }
 

@@ -33,6 +33,8 @@ type protocol struct {
 	copiesLogWithoutLeader bool
 	// inheritsSnapshots lets a snapshot continue after its sender's leadership.
 	inheritsSnapshots bool
+	// hasPeersThatRankHosts means that no peer hands a shard to a slower host.
+	hasPeersThatRankHosts bool
 }
 
 func newCurrentProtocol() protocol {
@@ -43,6 +45,7 @@ func newCurrentProtocol() protocol {
 	current.relaysReports = true
 	current.copiesLogWithoutLeader = true
 	current.inheritsSnapshots = true
+	current.hasPeersThatRankHosts = true
 	return current
 }
 
