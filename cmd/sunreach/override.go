@@ -15,6 +15,7 @@ type overrideCommand struct {
 	Cell           string   `help:"Override every blocked replica of this cell's shards, and wait for their leaders."`
 	Node           string   `help:"Instead of --cell: the node of the blocked replicas."`
 	Shards         []string `name:"shard" placeholder:"REGION/INDEX" help:"With --node: the blocked shards, as status names them."`
+	LostCells      []string `name:"lost-cell" placeholder:"CELL" help:"Do not await this other cell of the region, because it is lost and will be restored."`
 	AcceptDataLoss bool     `help:"Confirm that acknowledged writes may be lost."`
 }
 
@@ -37,6 +38,9 @@ func (c *overrideCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer adminClient.Close()
+	if err := adminClient.CheckCellsLost(ctx, world, c.LostCells); err != nil {
+		return fmt.Errorf("--lost-cell: %w", err)
+	}
 	if c.Cell != "" {
 		return c.overrideCell(ctx, adminClient, world)
 	}
@@ -52,7 +56,7 @@ func (c *overrideCommand) Run(ctx context.Context) error {
 	}
 	var errs []error
 	for index, shard := range shards {
-		if effect, err := adminClient.OverrideReplica(ctx, node, shard); err != nil {
+		if effect, err := adminClient.OverrideReplica(ctx, node, shard, c.LostCells); err != nil {
 			errs = append(errs, fmt.Errorf("shard %s on node %s: %w", c.Shards[index], node.Name, err))
 		} else {
 			printOverrideEffect(c.Shards[index], node, effect)
@@ -70,7 +74,7 @@ func (c *overrideCommand) overrideCell(ctx context.Context, adminClient *admin.C
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if err := adminClient.OverrideCell(ctx, world, cell, func(node *topology.Node, shard topology.ShardID, effect admin.OverrideEffect) {
+	if err := adminClient.OverrideCell(ctx, world, cell, c.LostCells, func(node *topology.Node, shard topology.ShardID, effect admin.OverrideEffect) {
 		printOverrideEffect(world.Regions.FormatShard(shard), node, effect)
 	}); err != nil {
 		return err

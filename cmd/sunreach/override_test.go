@@ -64,6 +64,8 @@ func TestOneCommandRecoversCellAfterPowerLossWithoutOneNode(t *testing.T) {
 	sunreach.expectFailure("override --cell europe-1", "--accept-data-loss")
 	sunreach.expectFailure("override --cell europe-1 --node europe-1-c --accept-data-loss", "either --cell, or --node with --shard")
 	sunreach.expectFailure("override --cell europe-9 --accept-data-loss", "europe-9")
+	sunreach.expectFailure(override+" --lost-cell europe-9", "europe-9")
+	sunreach.expectFailure(override+" --lost-cell europe-1", "runs and has data")
 	sunreach.runCommand(override)
 	sunreach.waitForOutput(grant, firstResult)
 	requireNoError(t, running.Restart(1))

@@ -2321,8 +2321,10 @@ func (x *GetCatalogResponse) GetCatalog() []byte {
 
 // OverrideQuarantineRequest selects the node's replica of one shard.
 type OverrideQuarantineRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// lost_cells names the cells whose disks are all gone. The replica does not await one in which it knows no member of the shard.
+	LostCells     []string `protobuf:"bytes,2,rep,name=lost_cells,json=lostCells,proto3" json:"lost_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2362,6 +2364,13 @@ func (x *OverrideQuarantineRequest) GetShard() uint32 {
 		return x.Shard
 	}
 	return 0
+}
+
+func (x *OverrideQuarantineRequest) GetLostCells() []string {
+	if x != nil {
+		return x.LostCells
+	}
+	return nil
 }
 
 // OverrideQuarantineResponse has no fields.
@@ -2977,9 +2986,11 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x11GetCatalogRequest\x12'\n" +
 	"\x0frequire_current\x18\x01 \x01(\bR\x0erequireCurrent\".\n" +
 	"\x12GetCatalogResponse\x12\x18\n" +
-	"\acatalog\x18\x01 \x01(\fR\acatalog\"1\n" +
+	"\acatalog\x18\x01 \x01(\fR\acatalog\"P\n" +
 	"\x19OverrideQuarantineRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x1c\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
+	"\n" +
+	"lost_cells\x18\x02 \x03(\tR\tlostCells\"\x1c\n" +
 	"\x1aOverrideQuarantineResponse\"7\n" +
 	"\x12AcceptClockRequest\x12!\n" +
 	"\fcurrent_time\x18\x01 \x01(\x03R\vcurrentTime\"\x15\n" +

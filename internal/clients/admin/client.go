@@ -240,10 +240,10 @@ func (c *Client) readCatalog(ctx context.Context, request *sunreachv1.GetCatalog
 }
 
 // OverrideQuarantine releases the blocked replica of shard on node.
-func (c *Client) OverrideQuarantine(ctx context.Context, node *topology.Node, shard topology.ShardID) error {
+func (c *Client) OverrideQuarantine(ctx context.Context, node *topology.Node, shard topology.ShardID, lostCellNames []string) error {
 	_, errs := callNodes(ctx, c, []string{node.GRPCAddress},
 		func(ctx context.Context, service sunreachv1.AdminServiceClient) (*sunreachv1.OverrideQuarantineResponse, error) {
-			return service.OverrideQuarantine(ctx, &sunreachv1.OverrideQuarantineRequest{Shard: uint32(shard)})
+			return service.OverrideQuarantine(ctx, &sunreachv1.OverrideQuarantineRequest{Shard: uint32(shard), LostCells: lostCellNames})
 		})
 	return errs[0]
 }

@@ -23,9 +23,27 @@ const (
 	OverrideRemovedVoters
 )
 
+// CheckCellsLost returns an error if a name is no cell of world, or if a node of that cell answers and has data.
+func (c *Client) CheckCellsLost(ctx context.Context, world *topology.World, cellNames []string) error {
+	var nodes []topology.Node
+	for _, name := range cellNames {
+		cell, err := world.ResolveCell(name)
+		if err != nil {
+			return err
+		}
+		nodes = append(nodes, cell.ListPeers()...)
+	}
+	for _, report := range c.GetChannelReports(ctx, nodes, nil) {
+		if report.HasData() {
+			return fmt.Errorf("node %s runs and has data, so its cell is not lost; if that cell cannot be repaired, stop all of its nodes first", report.Name)
+		}
+	}
+	return nil
+}
+
 // OverrideReplica calls OverrideQuarantine, and derives the effect from the replica's
 // status before and after, because a released binary confirms the call whatever it has done.
-func (c *Client) OverrideReplica(ctx context.Context, node *topology.Node, shard topology.ShardID) (OverrideEffect, error) {
+func (c *Client) OverrideReplica(ctx context.Context, node *topology.Node, shard topology.ShardID, lostCellNames []string) (OverrideEffect, error) {
 	_, before, err := c.getReplicaStatus(ctx, node, shard)
 	if err != nil {
 		return OverrideNone, err
@@ -33,7 +51,7 @@ func (c *Client) OverrideReplica(ctx context.Context, node *topology.Node, shard
 	if before.HaltReason != "" {
 		return OverrideNone, errors.New("an override cannot help a shard that has stopped: " + before.HaltReason)
 	}
-	if err := c.OverrideQuarantine(ctx, node, shard); err != nil {
+	if err := c.OverrideQuarantine(ctx, node, shard, lostCellNames); err != nil {
 		return OverrideNone, err
 	}
 	isQuarantined := func(replica *sunreachv1.ReplicaStatus) bool { return replica.State == "quarantined" }

@@ -75,14 +75,16 @@ func (s *WorldStatus) listBlockedReplicas(cell *topology.Cell, replicas map[topo
 
 // OverrideCell overrides each blocked replica of cell's shards, and calls onEffect for it. It repeats that, because one
 // override can reveal the next, and returns once none is blocked and each shard has a leader, or when ctx ends.
-func (c *Client) OverrideCell(ctx context.Context, world *topology.World, cell *topology.Cell, onEffect func(*topology.Node, topology.ShardID, OverrideEffect)) error {
+func (c *Client) OverrideCell(ctx context.Context, world *topology.World, cell *topology.Cell, lostCellNames []string,
+	onEffect func(*topology.Node, topology.ShardID, OverrideEffect),
+) error {
 	return PollUntil(ctx, func() error {
 		status := c.GetFreshRegionStatus(ctx, world, cell.Region)
 		replicas := groupReplicasByShard(status.Nodes)
 		var errs []error
 		for _, replica := range status.listBlockedReplicas(cell, replicas) {
 			shard := topology.ShardID(replica.Shard)
-			effect, err := c.OverrideReplica(ctx, &replica.node.Node, shard)
+			effect, err := c.OverrideReplica(ctx, &replica.node.Node, shard, lostCellNames)
 			if err == nil {
 				onEffect(&replica.node.Node, shard, effect)
 				err = errors.New("the override is not confirmed yet")

@@ -86,21 +86,3 @@ func TestFailedHandoverOnSlowDisksStopsWritesOnlyBriefly(t *testing.T) {
 	}
 	expectedfailure.Require(t, "U72", failure)
 }
-
-// The other cell's restore would replace its nodes, but needs this shard's leader first.
-func TestOverrideContinuesBesideALostCell(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 1, 1, 3, 3)
-	c.runFor(time.Second)
-	for _, member := range c.world.Cells[1].Nodes {
-		c.getNode(member.ID).kill()
-	}
-	c.getNode(2).kill()
-	c.getNode(3).restartWithEmptyDisk()
-	c.getNode(2).restartWithEmptyDisk()
-	c.runFor(10 * time.Second)
-	if !c.getNode(1).getReplicaStatus().HasLostQuorum && len(c.getNode(1).getReplicaStatus().OverrideWaitsFor) == 0 {
-		c.failf("the shard has kept its quorum")
-	}
-	expectedfailure.Require(t, "fixes7b-1", c.getNode(1).overrideQuarantine())
-}

@@ -114,7 +114,7 @@ func (r *restore) planTopology(ctx context.Context, machines []topology.Machine)
 	if r.source, err = archive.OpenFile(r.editor.GetDirectory().GetArchiveSettingsPath()); err != nil {
 		return nil, fmt.Errorf("a restore of cells needs the world's archive: %w", err)
 	}
-	if err := errors.Join(checkSupported(r.previous), r.checkLost(ctx)); err != nil {
+	if err := errors.Join(checkSupported(r.previous), r.editor.GetClient().CheckCellsLost(ctx, r.previous, r.cellNames)); err != nil {
 		return nil, err
 	}
 	moves, err := r.findInterruptedMoves(ctx)

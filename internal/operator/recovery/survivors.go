@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -20,20 +21,6 @@ const survivorTimeout = time.Minute
 
 // dependencies has, for each lost shard, the positions of the other shards' channels with it.
 type dependencies map[topology.ShardID][]outbox.ChannelPosition
-
-// checkLost returns an error if a node of the lost cells answers and has data.
-func (r *restore) checkLost(ctx context.Context) error {
-	var nodes []topology.Node
-	for _, name := range r.cellNames {
-		nodes = append(nodes, r.previous.FindCellByName(name).ListPeers()...)
-	}
-	for _, report := range r.editor.GetClient().GetChannelReports(ctx, nodes, nil) {
-		if report.HasData() {
-			return fmt.Errorf("node %s runs and has data, which a restore would discard; if its cell cannot be repaired, stop all of that cell's nodes first", report.Name)
-		}
-	}
-	return nil
-}
 
 // pollSurvivors returns the first reports of the other cells' nodes in the Editor's topology that pass check.
 func (r *restore) pollSurvivors(ctx context.Context, check func([]admin.NodeReport) error) (reports []admin.NodeReport, err error) {
@@ -134,7 +121,8 @@ func CheckLeaders(next *topology.World, regions topology.Layout, lostCellNames [
 		if isLost := slices.Contains(lostCellNames, cellName); isLost && hasLeader[shard] {
 			return fmt.Errorf("shard %s has a leader again; repeat the command", next.Regions.FormatShard(shard))
 		} else if !isLost && !hasLeader[shard] {
-			return fmt.Errorf("shard %s has no leader, so what it depends on is unknown; if cell %s is lost too, name it", next.Regions.FormatShard(shard), cellName)
+			return fmt.Errorf("shard %s has no leader, so what it depends on is unknown; if cell %s is lost too, name it, and if it has lost only some disks, first run `sunreach override --cell %[2]s --lost-cell %s --accept-data-loss`",
+				next.Regions.FormatShard(shard), cellName, strings.Join(lostCellNames, ","))
 		}
 	}
 	return nil

@@ -98,8 +98,8 @@ func (n *Node) CaptureShard(ctx context.Context, id topology.ShardID, snapshotTi
 }
 
 // OverrideQuarantine makes the local replica trust its disk without its peers.
-func (n *Node) OverrideQuarantine(ctx context.Context, id topology.ShardID) error {
-	return n.executeWithError(ctx, func() error { return n.loop.engine.Host().OverrideQuarantine(id) })
+func (n *Node) OverrideQuarantine(ctx context.Context, id topology.ShardID, lostCellNames []string) error {
+	return n.executeWithError(ctx, func() error { return n.loop.engine.Host().OverrideQuarantine(id, lostCellNames...) })
 }
 
 // UpdateWorld publishes the successor of the current topology, and waits for installWorld to save it.

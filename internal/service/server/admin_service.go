@@ -106,7 +106,7 @@ func (a *adminService) OverrideQuarantine(ctx context.Context, request *sunreach
 	if err != nil {
 		return nil, err
 	}
-	if err := a.backend.OverrideQuarantine(ctx, id); err != nil {
+	if err := a.backend.OverrideQuarantine(ctx, id, request.GetLostCells()); err != nil {
 		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "override the quarantine of shard %v: %v", id, err)
 	}
 	return &sunreachv1.OverrideQuarantineResponse{}, nil

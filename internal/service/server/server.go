@@ -80,7 +80,7 @@ type Backend interface {
 	UpdateWorld(world *topology.World) error
 	PromiseClusterVersion(version format.Version) error
 	RaiseClusterVersion(version format.Version) error
-	OverrideQuarantine(ctx context.Context, id topology.ShardID) error
+	OverrideQuarantine(ctx context.Context, id topology.ShardID, lostCellNames []string) error
 	// AcceptClock confirms the node's wall clock.
 	AcceptClock(ctx context.Context) error
 	RevokeTokens(revocation auth.Revocation) error

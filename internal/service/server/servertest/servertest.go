@@ -243,7 +243,7 @@ func (*Node) GetUnreachableRegions() topology.RegionSet { return 0 }
 func (*Node) AcceptClock(context.Context) error { return nil }
 
 // OverrideQuarantine does nothing.
-func (*Node) OverrideQuarantine(context.Context, topology.ShardID) error { return nil }
+func (*Node) OverrideQuarantine(context.Context, topology.ShardID, []string) error { return nil }
 
 // GetLeader knows no leader.
 func (*Node) GetLeader(topology.ShardID) topology.NodeID { return 0 }
