@@ -107,16 +107,15 @@ func (t *Table) All(yield func(*Hold) bool) { t.rows.All(yield) }
 // Find returns the hold with id, or nil.
 func (t *Table) Find(id uint64) *Hold { return t.rows.Find(id) }
 
-// HasPendingRequest reports whether a request of this shard on target is undecided.
-func (t *Table) HasPendingRequest(target uint64) bool {
-	_, exists := t.pendingCounts.Get(target)
-	return exists
+// CountPendingRequests returns the number of this shard's undecided requests on target.
+func (t *Table) CountPendingRequests(target uint64) int {
+	pendingCount, _ := t.pendingCounts.Get(target)
+	return int(pendingCount)
 }
 
 // CheckDecider refuses a request before it has any effect.
 func (t *Table) CheckDecider(decider topology.ShardID, target uint64) command.Result {
-	pendingCount, _ := t.pendingCounts.Get(target)
-	return t.CheckDeciderLoad(decider, int(pendingCount))
+	return t.CheckDeciderLoad(decider, t.CountPendingRequests(target))
 }
 
 // CheckDeciderLoad is CheckDecider for a key on which pendingCount requests of this shard are undecided.

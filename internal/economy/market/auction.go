@@ -60,7 +60,11 @@ func (l *Listings) decideBid(request *message.Request) command.Result {
 	}
 	amount := getBidAmount(request)
 	if minimum := target.Value.getMinimumBid(); uint64(amount) < minimum {
-		return command.Result{Code: command.CodeBidTooLow, Value: int64(min(minimum, math.MaxInt64))}
+		l.Messages.SendSettlement(&message.Settlement{
+			Player: request.Player, HoldID: request.HoldID, Refund: request.Amounts, MinOpenDuration: l.getMinOpenDuration(&target.Value),
+			Result: command.Result{Code: command.CodeBidTooLow, Value: int64(min(minimum, math.MaxInt64))},
+		})
+		return command.Passed
 	}
 	if result := l.takeRaisedBid(target, request); result.Code != 0 {
 		return result
@@ -81,7 +85,9 @@ func (l *Listings) decideBid(request *message.Request) command.Result {
 	l.recordEvent(value, Event{l.Clock.Now, request.Player, value.Quantity, amount, false})
 	l.rules.extendForBid(value)
 	l.publishListing(value, nil)
-	l.Messages.SendSettlement(&message.Settlement{Player: request.Player, HoldID: request.HoldID, Result: command.Succeeded, BidFloor: value.getMinimumBid()})
+	l.Messages.SendSettlement(&message.Settlement{
+		Player: request.Player, HoldID: request.HoldID, Result: command.Succeeded, BidFloor: value.getMinimumBid(), MinOpenDuration: l.getMinOpenDuration(value),
+	})
 	return command.Passed
 }
 
@@ -89,7 +95,7 @@ func (l *Listings) decideBid(request *message.Request) command.Result {
 // which keeps the hold, and later its refund or its goods.
 func (l *Listings) settleBid(hold *holds.Hold, settlement *message.Settlement) {
 	bidder, listingID := l.Holds.BeginSettlement(hold), hold.Value.Target
-	l.facts.learnFromSettlement(listingID, settlement)
+	l.facts.learnFromSettlement(hold, settlement)
 	l.mergeRaisedBid(hold, bidder, settlement)
 	switch hasWon, isDropAuction := settlement.Result.GetPrice() > 0, objectid.IsDropAuction(listingID); {
 	case hasWon && isDropAuction:

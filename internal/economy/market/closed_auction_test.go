@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/expectedfailure"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/economytest"
 )
@@ -33,41 +34,98 @@ func TestShardForwardsOneLowBidAtATime(t *testing.T) {
 	t.Parallel()
 	w := economytest.NewCheckedWorld(t)
 	bidder, id := w.AddPlayer(economytest.WestShard, 1000), w.ListOre(w.AddPlayer(0, 1000), 1, "auction {starting_bid: 100}")
+	w.RequireWrite("ok", w.AddPlayer(0, 1000), economytest.BidFormat, id, 100)
 	w.RequireWrite("bid_too_low", bidder, economytest.BidFormat, id, 50)
+	w.RequireReload()
 	w.IsolateRegion(1, false)
 	w.RequireWrite("pending", bidder, economytest.BidFormat, id, 50)
 	economytest.RequireEqual(t, "is from fact", w.RequireWrite("bid_too_low", bidder, economytest.BidFormat, id, 50).IsFromFact, true)
 }
 
-// sellAuctionBehindCut returns a bidder whose shard has the floor of an auction, but has not heard of its buyout.
-func sellAuctionBehindCut(w *economytest.World, isCutDetected bool) (bidder string, id uint64) {
-	bidder, id = w.AddPlayer(economytest.WestShard, 1000), w.ListOre(w.AddPlayer(0, 1000), 1, "auction {starting_bid: 100 buyout_price: 200}")
+// learnFloor returns a bidder whose shard has the floor of an auction with terms, and the leader of that auction.
+func learnFloor(w *economytest.World, terms string) (bidder, leader string, id uint64) {
+	bidder, leader = w.AddPlayer(economytest.WestShard, 10_000), w.AddPlayer(0, 1000)
+	id = w.ListOre(w.AddPlayer(0, 1000), 1, "auction {starting_bid: 100 "+terms+"}")
+	w.RequireWrite("ok", leader, economytest.BidFormat, id, 100)
 	w.RequireWrite("bid_too_low", bidder, economytest.BidFormat, id, 50)
-	w.IsolateRegion(1, isCutDetected)
-	w.RequireWrite("ok", w.AddPlayer(0, 1000), economytest.BidFormat, id, 200)
-	return bidder, id
+	return bidder, leader, id
 }
 
-func TestOldFloorOfASoldAuctionRejectsNoBid(t *testing.T) {
+// queueLowBids sends more low bids than a shard forwards.
+func queueLowBids(w *economytest.World, bidder string, id uint64) (keys []command.KeyID) {
+	for range 70 {
+		keys = append(keys, w.QueueWrite(bidder, w.NewKey(), economytest.BidFormat, id, 50))
+	}
+	w.RunUntilIdle()
+	return keys
+}
+
+func TestFloorOfASoldAuctionRejectsNoBid(t *testing.T) {
 	t.Parallel()
-	for isCutDetected, expectedCodes := range map[bool][]string{true: {"region_unreachable"}, false: {"pending", "unavailable"}} {
-		w := economytest.NewCheckedWorld(t)
-		bidder, id := sellAuctionBehindCut(w, isCutDetected)
-		w.AdvanceWithEntries(2 * time.Second)
-		for _, code := range expectedCodes {
-			w.RequireWrite(code, bidder, economytest.BidFormat, id, 50)
+	for name, sellAuction := range map[string]func(w *economytest.World, isolateBidder func()) (string, uint64){
+		"buyout": func(w *economytest.World, isolateBidder func()) (string, uint64) {
+			bidder, leader, id := learnFloor(w, "buyout_price: 200")
+			isolateBidder()
+			w.RequireWrite("ok", leader, economytest.BidFormat, id, 200)
+			return bidder, id
+		},
+		"close": func(w *economytest.World, isolateBidder func()) (string, uint64) {
+			bidder, _, id := learnFloor(w, "")
+			w.AdvanceWithEntries(hlc.Timestamp(w.GetListing(id).GetClosesAt()).Sub(w.Now) - 300*time.Millisecond)
+			w.RequireWrite("bid_too_low", bidder, economytest.BidFormat, id, 50)
+			isolateBidder()
+			w.AdvanceWithEntries(400 * time.Millisecond)
+			return bidder, id
+		},
+	} {
+		for isCutDetected, expectedCodes := range map[bool]string{true: "region_unreachable:70", false: "overloaded:6 pending:64"} {
+			w := economytest.NewCheckedWorld(t)
+			bidder, id := sellAuction(w, func() { w.IsolateRegion(1, isCutDetected) })
+			economytest.RequireEqual(t, "state after the "+name, w.GetListing(id).GetState().String(), "LISTING_STATE_SOLD")
+			keys := queueLowBids(w, bidder, id)
+			economytest.RequireEqual(t, "codes after the "+name, w.CountCodes(keys), expectedCodes)
+			if w.HealNetwork(); !isCutDetected {
+				w.RequireCode(keys[0], "listing_closed")
+			}
 		}
 	}
 }
 
-func TestRecentFloorOfASoldAuctionRejectsNoBid(t *testing.T) {
+func TestOldFloorRejectsNoBid(t *testing.T) {
 	t.Parallel()
 	w := economytest.NewCheckedWorld(t)
-	bidder, id := sellAuctionBehindCut(w, true)
+	bidder, _, id := learnFloor(w, "")
+	w.IsolateRegion(1, true)
+	w.AdvanceWithEntries(2 * time.Second)
+	w.RequireWrite("region_unreachable", bidder, economytest.BidFormat, id, 50)
+}
+
+func TestLeadingBidOfASoldAuctionRejectsNoBid(t *testing.T) {
+	t.Parallel()
+	w := economytest.NewCheckedWorld(t)
+	_, buyer, id := learnFloor(w, "buyout_price: 200")
+	leader := w.AddPlayer(economytest.WestShard, 150)
+	w.RequireWrite("ok", leader, economytest.BidFormat, id, 150)
+	w.IsolateRegion(1, false)
+	w.RequireWrite("ok", buyer, economytest.BidFormat, id, 200)
+	key := w.QueueWrite(leader, w.NewKey(), economytest.BidFormat, id, 150)
+	w.RunUntilIdle()
+	w.RequireReload()
+	w.HealNetwork()
+	w.RequireCode(key, "listing_closed")
+	w.RequireAssets(leader, "gold=150")
+}
+
+func TestRecentFloorOfARemovedAuctionRejectsNoBid(t *testing.T) {
+	t.Parallel()
+	w := economytest.NewCheckedWorld(t)
+	bidder, _, id := learnFloor(w, "")
+	w.IsolateRegion(1, true)
+	w.RequireWrite("ok", economytest.Operator, "remove_listing {listing_id: %d}", id)
 	key := w.QueueWrite(bidder, w.NewKey(), economytest.BidFormat, id, 50)
 	var failure error
 	if w.RunUntilIdle(); w.Results[key].Code == command.CodeBidTooLow {
-		failure = errors.New("a bid got bid_too_low in the second after the auction's sale")
+		failure = errors.New("a bid got bid_too_low in the second after the auction's removal")
 	}
 	expectedfailure.Require(t, "U36", failure)
 }

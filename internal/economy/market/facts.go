@@ -9,6 +9,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/holds"
 	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/records"
 )
@@ -17,6 +18,8 @@ const (
 	factSlotBits = 8
 	// maxFloorAge exceeds the round trip in which the bids on a hot auction renew its floor.
 	maxFloorAge = time.Second
+	// maxUnconfirmedBidCount bounds a shard's requests on an auction that may have ended, beyond which it refuses low bids.
+	maxUnconfirmedBidCount = 64
 	// closedFloor is the floor of a closed listing, which no bid reaches.
 	closedFloor = math.MaxUint64
 )
@@ -28,6 +31,8 @@ type fact struct {
 	// floor is a lower bound of the least acceptable bid, or closedFloor.
 	floor     uint64
 	timestamp hlc.Timestamp
+	// openUntil is the timestamp of this shard before which the auction counts as open. It is zero before format.Version5.
+	openUntil hlc.Timestamp
 }
 
 // factCache is direct-mapped, so it is bounded and evicts identically on all
@@ -60,34 +65,54 @@ func (c *factCache) checkRequest(request *command.Command, decider topology.Shar
 	return result
 }
 
-// needsConfirmation reports whether a bid goes to decider despite rejection, because a floor outlives its auction.
-// The shard has one such bid in flight at most, and its settlement updates the fact.
-func (l *Listings) needsConfirmation(rejection *command.Result, listingID uint64, decider topology.ShardID) bool {
-	switch {
-	case rejection.Code != command.CodeBidTooLow || l.Superseded.KeepsFloorOfClosedAuction:
-		return false
-	case decider == l.Shard:
-		return l.ExpireIfDue(listingID) == nil
+// getMinOpenDuration returns the message.Settlement.MinOpenDuration of an open auction.
+func (l *Listings) getMinOpenDuration(value *record) time.Duration {
+	isCancellable := value.DropID == 0 && value.HighestBid == 0
+	if l.Superseded.RejectsOnFloorOfAnyAge || isCancellable || value.Auction.BuyoutPrice > 0 {
+		return 0
 	}
-	return l.IsReachable(decider.Region()) && !l.Holds.HasPendingRequest(listingID)
+	return min(max(value.ClosesAt.Sub(l.Clock.Now), 0), maxFloorAge)
 }
 
-// refuseOutdatedFloor returns rejection, unless that rests on a floor which is too old to show that its auction is open.
-// Forwarding such bids instead would add load to a shard whose answers are late already.
-func (l *Listings) refuseOutdatedFloor(rejection command.Result, decider topology.ShardID) command.Result {
-	if rejection.Code != command.CodeBidTooLow || decider == l.Shard || l.Superseded.RejectsOnFloorOfAnyAge || l.Clock.Timestamp.Sub(rejection.Timestamp) <= maxFloorAge {
+// mayHaveEnded reports whether bid_too_low from this shard could be a wrong answer for the auction listingID.
+func (l *Listings) mayHaveEnded(listingID uint64) bool {
+	if l.Superseded.RejectsOnFloorOfAnyAge {
+		return false
+	}
+	if l.Shards.GetObjectShard(listingID) == l.Shard {
+		return l.ExpireIfDue(listingID) == nil
+	}
+	known := l.facts.getSlot(listingID)
+	return known.listingID != listingID || l.Clock.Timestamp >= known.openUntil
+}
+
+// checkFacts passes if request goes to decider. A floor outlives its auction, so a low bid does too if
+// the shard has no other request in flight, whose settlement renews the fact, or if the auction may have ended.
+func (l *Listings) checkFacts(request *command.Command, decider topology.ShardID) command.Result {
+	rejection, maxPendingCount := l.facts.checkRequest(request, decider), 1
+	switch {
+	case rejection.Code != command.CodeBidTooLow || l.Superseded.KeepsFloorOfClosedAuction:
 		return rejection
+	case decider == l.Shard && l.ExpireIfDue(request.Target) == nil:
+		return command.Passed
+	case decider == l.Shard:
+		return rejection
+	case l.mayHaveEnded(request.Target):
+		if result := l.CheckReachable(decider.Region()); result.Code != 0 {
+			return result
+		}
+		rejection, maxPendingCount = command.NewResult(command.CodeOverloaded), maxUnconfirmedBidCount
 	}
-	if result := l.CheckReachable(decider.Region()); result.Code != 0 {
-		return result
+	if l.IsReachable(decider.Region()) && l.Holds.CountPendingRequests(request.Target) < maxPendingCount {
+		return command.Passed
 	}
-	return command.NewResult(command.CodeUnavailable)
+	return rejection
 }
 
 // learnFromSettlement caches what a settlement says about its listing. Settlements of
 // one listing arrive in order, so a floor never decreases.
-func (c *factCache) learnFromSettlement(listingID uint64, settlement *message.Settlement) {
-	floor := settlement.BidFloor
+func (c *factCache) learnFromSettlement(hold *holds.Hold, settlement *message.Settlement) {
+	listingID, floor := hold.Value.Target, settlement.BidFloor
 	switch settlement.Result.Code {
 	case command.CodeListingClosed:
 		floor = closedFloor
@@ -95,7 +120,11 @@ func (c *factCache) learnFromSettlement(listingID uint64, settlement *message.Se
 		floor = uint64(settlement.Result.Value)
 	}
 	if floor != 0 {
-		*c.getSlot(listingID) = fact{listingID, floor, settlement.Result.Timestamp}
+		learned := fact{listingID: listingID, floor: floor, timestamp: settlement.Result.Timestamp}
+		if settlement.MinOpenDuration > 0 {
+			learned.openUntil = hold.Value.CreatedAt.Add(settlement.MinOpenDuration) // The request precedes the decision, whatever the other cell's clocks say.
+		}
+		*c.getSlot(listingID) = learned
 		c.isDirty = true
 	}
 }
@@ -103,6 +132,11 @@ func (c *factCache) learnFromSettlement(listingID uint64, settlement *message.Se
 func (c *factCache) append(buffer []byte) []byte {
 	for _, slot := range c.slots {
 		buffer = records.AppendIntegers(buffer, slot.listingID, slot.floor, uint64(slot.timestamp))
+	}
+	for index, slot := range c.slots {
+		if slot.openUntil != 0 {
+			buffer = records.AppendIntegers(buffer, uint64(index), uint64(slot.openUntil))
+		}
 	}
 	return buffer
 }
@@ -120,6 +154,10 @@ func (c *factCache) VisitRecords(visit func(key, value []byte)) {
 
 func (c *factCache) LoadRecord(_ []byte, decoder *wire.Decoder) {
 	for index := range c.slots {
-		c.slots[index] = fact{decoder.ReadUvarint(), decoder.ReadUvarint(), hlc.Timestamp(decoder.ReadUvarint())}
+		c.slots[index] = fact{decoder.ReadUvarint(), decoder.ReadUvarint(), hlc.Timestamp(decoder.ReadUvarint()), 0}
+	}
+	for decoder.Len() > 0 && decoder.Err() == nil {
+		slot := &c.slots[decoder.ReadUvarint()%uint64(len(c.slots))]
+		records.ReadInteger(decoder, &slot.openUntil)
 	}
 }

@@ -229,7 +229,7 @@ func (l *Listings) decideRemoval(request *message.Request) command.Result {
 }
 
 func (l *Listings) settleRemoval(hold *holds.Hold, settlement *message.Settlement) {
-	l.facts.learnFromSettlement(hold.Value.Target, settlement)
+	l.facts.learnFromSettlement(hold, settlement)
 	l.Holds.Settle(hold, settlement)
 }
 

@@ -34,6 +34,9 @@ func (l *Listings) checkBidPayment(request *command.Command, bidder *holdings.Pl
 	switch {
 	case leading == nil || leading.Value.Currency != request.Currency:
 		return raiseArguments{}, result
+	case request.Price <= leading.Value.Quantity && l.mayHaveEnded(request.Target):
+		// Without funds the bid cannot be accepted, so its request only fetches the right rejection.
+		return raiseArguments{leading.Key, request.Price}, l.Holdings.CheckPayment(request, bidder, request.Currency, 0)
 	case request.Price <= leading.Value.Quantity:
 		return raiseArguments{}, command.Result{Code: command.CodeBidTooLow, Value: max(leading.Value.Quantity, leading.Value.Quantity+1)}
 	}

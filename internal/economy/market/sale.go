@@ -27,8 +27,8 @@ func (l *Listings) sendListingRequest(request *command.Command, buyer *holdings.
 	if kind := objectid.GetKind(request.Target); !exists || kind != objectid.Listing && kind != objectid.DropAuction {
 		return command.NewResult(command.CodeListingNotFound)
 	}
-	if result := l.facts.checkRequest(request, decider); result.Code != 0 && !l.needsConfirmation(&result, request.Target, decider) {
-		return l.refuseOutdatedFloor(result, decider)
+	if result := l.checkFacts(request, decider); result.Code != 0 {
+		return result
 	}
 	if result := l.Holds.CheckDecider(decider, request.Target); result.Code != 0 {
 		if result.Code == command.CodeOverloaded && request.Operation == command.OperationBid {
@@ -159,7 +159,7 @@ func (l *Listings) paySeller(value *record, sold *sale) {
 
 func (l *Listings) settleBuy(hold *holds.Hold, settlement *message.Settlement) {
 	buyer := l.Holds.BeginSettlement(hold)
-	l.facts.learnFromSettlement(hold.Value.Target, settlement)
+	l.facts.learnFromSettlement(hold, settlement)
 	l.deliverGoods(buyer, hold.Value.Target, settlement, ledger.KindBought)
 	l.Holds.ReleaseHold(hold, buyer, settlement)
 }

@@ -2,6 +2,7 @@ package message
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -73,7 +74,7 @@ func (r *Request) append(buffer []byte) []byte {
 
 func (s *Settlement) append(buffer []byte) []byte {
 	buffer = appendHead(s.Envelope.append(buffer, KindSettlement), s.RefundKind, s.Player, s.Seller, 0)
-	buffer = appendTail(command.AppendAmounts(buffer, s.Refund), 0, s.HoldID, Arguments{Unsigned: s.BidFloor})
+	buffer = appendTail(command.AppendAmounts(buffer, s.Refund), 0, s.HoldID, Arguments{Unsigned: s.BidFloor, Signed: s.MinOpenDuration.Microseconds()})
 	buffer = wire.AppendBytes(command.AppendAmounts(s.Result.Append(buffer), s.Goods), s.Setting)
 	return wire.AppendOptionalBytes(wire.AppendOptional(buffer, settlementTagSupersededBy, uint64(s.SupersededBy)), settlementTagDetails, s.Details)
 }
@@ -123,7 +124,7 @@ func (m *Incoming) Decode(source topology.ShardID, encoded []byte) error {
 		s.RefundKind, s.Player, s.Seller = ledgerKind, player, counterparty
 		s.Refund = command.ReadAmounts(&decoder, s.Refund[:0])
 		_, holdID, arguments := readTail(&decoder)
-		s.HoldID, s.BidFloor = holdID, arguments.Unsigned
+		s.HoldID, s.BidFloor, s.MinOpenDuration = holdID, arguments.Unsigned, time.Duration(arguments.Signed)*time.Microsecond
 		s.Result.Decode(&decoder)
 		s.Goods = command.ReadAmounts(&decoder, s.Goods[:0])
 		s.Setting = decoder.ReadBytes()

@@ -6,6 +6,8 @@
 package message
 
 import (
+	"time"
+
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -159,6 +161,8 @@ type Settlement struct {
 	Seller topology.PlayerID
 	// BidFloor is zero, or a lower bound of the listing's least acceptable bid.
 	BidFloor uint64
+	// MinOpenDuration is the time from the decision for which only an operator can end the auction. It needs format.Version5.
+	MinOpenDuration time.Duration
 	// Setting is empty, or one for the player's shard to broadcast.
 	Setting []byte
 	// SupersededBy is zero, or the version of another value that prevails over the acknowledged setting.

@@ -12,7 +12,7 @@ type untilVersion4 struct {
 	AdvancesShownClose bool
 	// OmitsRefusedBids logs nothing of a bid that the leader refuses, so its auction can close before the retry.
 	OmitsRefusedBids bool
-	// RejectsOnFloorOfAnyAge answers bid_too_low from a cached floor however long ago its auction may have ended.
+	// RejectsOnFloorOfAnyAge answers bid_too_low from a cached floor, or from the leading bid, although the auction may have ended.
 	RejectsOnFloorOfAnyAge bool
 	// LimitsRepayments applies the inventory's limits to the part of a credit that repays a debt.
 	LimitsRepayments bool
