@@ -38,7 +38,7 @@ audit's cut; pings now carry them.
 serve in the first case, and close the auctions that have ended, so it closes them in both. In version 1 one timestamp also bounds new keys and decides retention, so
 no value both admits current keys and keeps the old ones.
 
-**Left.** A date that is under 4 minutes off is followed, as such a step is. A cell that has served by a wrong date keeps it until an operator accepts the corrected clocks. Its
+**Left,** until [version 5](#comparing-with-other-regions). A date that is under 4 minutes off is followed, as such a step is. A cell that has served by a wrong date keeps it until an operator accepts the corrected clocks. Its
 timestamps reach every region, and take twice the error to wear off.
 
 ## Time as an interval
@@ -77,3 +77,21 @@ Intersecting the intervals on which a majority agrees (Marzullo) would narrow on
 
 **A surprise.** The new frames shifted one seed of `TestPurchaseThroughGatewaySurvivesFailures` from 2.43 to 2.62 s, over its limit of 2.5 s. Three of six seeds had exceeded it before, too. A shorter route timeout and
 an earlier start of the probe's timer changed nothing. A trace showed that two probes each missed a tick by microseconds, and waited 100 ms for the next. They now take the nearest tick: 2.35 to 2.54 s over those seeds.
+
+## Comparing with other regions
+
+**Problem.** A cell followed an error of under 4 minutes that most of its clocks shared ([U21](bugs/U21-wrong-date-under-four-minutes.md)), and two regions could not break a tie (K13).
+
+| Question | Options | Verdict |
+| --- | --- | --- |
+| Who is moved | Every cell, to the regions' median | Two wrong regions would move a right one that had no fault at all |
+| | **Only a clock with a discontinuity since it last agreed** | One reading against the monotonic clock covers a start, a step and a fast slew, so none needs an event of its own |
+| A tie of two regions | The one that has run since before the other's last entry | A cell whose clocks stopped during a downtime also appears to have done so |
+| | **The one whose process remembers agreeing with the other** | It needs no stored field. After a start of both there is no such witness, and nothing moves |
+| The samples | The date check's records | They have no echo, so a delayed answer looks like a slow region, and would set a right cell back |
+| | New records in frames of their own | Built. The additional frames shifted three simulator tests that depend on exact timing |
+| | **New records in the pings' frames** | Only a cell that withholds entries sends frames for them |
+| Entries before the answers | Date them by the log's time plus the uptime | Not built: the jump after the answers would be a second gap, and every key would be in the future after a long downtime |
+| | **Wait, for at most 3 s** | A shard's time never goes back, so one entry opens the drop. Tokens and a single node's restart do not wait |
+
+**A mistake on the way.** A starting node verified its time before it had loaded a replica, since no log contradicted it, and then led with that time. It now verifies only against a log.

@@ -22,6 +22,8 @@ type SteadyClock struct {
 	monotonic time.Duration
 	// steppedAt is the monotonic time of the last step.
 	steppedAt time.Duration
+	// isStepContested keeps a step held beyond StepDelay.
+	isStepContested bool
 }
 
 // Advance takes simultaneous readings of the machine's two clocks.
@@ -37,7 +39,7 @@ func (c *SteadyClock) Advance(monotonic time.Duration, wall Timestamp) {
 	if (step - previousStep).Abs() > MaxFollowedStep {
 		c.steppedAt = monotonic
 	}
-	if step.Abs() <= MaxFollowedStep || step.Abs() <= MaxAutomaticStep && monotonic-c.steppedAt >= StepDelay {
+	if step.Abs() <= MaxFollowedStep || step.Abs() <= MaxAutomaticStep && monotonic-c.steppedAt >= StepDelay && !c.isStepContested {
 		c.AcceptStep()
 	}
 }
@@ -47,6 +49,9 @@ func (c *SteadyClock) Now() Timestamp { return c.now }
 
 // GetHeldStep returns the wall clock minus Now.
 func (c *SteadyClock) GetHeldStep() time.Duration { return c.wall.Sub(c.now) }
+
+// SetStepContested sets whether a step stays held beyond StepDelay, because other clocks have not confirmed it.
+func (c *SteadyClock) SetStepContested(isContested bool) { c.isStepContested = isContested }
 
 // AcceptStep makes the clock equal to the wall clock.
 func (c *SteadyClock) AcceptStep() { c.now = c.wall }

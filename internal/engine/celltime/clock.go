@@ -37,7 +37,9 @@ type Clock struct {
 	steady    hlc.SteadyClock
 	monotonic time.Duration
 	peers     []peerClock
-	bounds    interval
+	// cellSize is the number of the cell's nodes, of which any minority may have wrong clocks.
+	cellSize int
+	bounds   interval
 	// isDisputed means that a round at disputedAt has contradicted bounds, and no later one has decided between them.
 	isDisputed bool
 	disputedAt time.Duration
@@ -62,6 +64,9 @@ func (c *Clock) SetPeers(nodes []topology.NodeID) {
 	}
 	c.peers = peers
 }
+
+// SetCellSize sets the number of the cell's nodes, voters or not, without the departing ones.
+func (c *Clock) SetCellSize(nodeCount int) { c.cellSize = nodeCount }
 
 // SelectRequiredPeers sets the peers that count towards a majority even while they are silent. By default all do.
 // The others count while they are heard. No selection lets one wrong clock move the interval.
@@ -105,7 +110,7 @@ func (c *Clock) Advance(monotonic time.Duration, wall hlc.Timestamp) {
 	c.hasJoined = c.hasJoined || c.IsAccurate()
 }
 
-// measureRound returns the medians of the clocks' lower and upper bounds. Each is on the right side of at least one right clock.
+// measureRound returns the medians of the clocks' lower and upper bounds, or wider ones. Each is on the right side of at least one right clock.
 func (c *Clock) measureRound() interval {
 	c.lowerBounds, c.upperBounds = append(c.lowerBounds[:0], c.steady.Now()), append(c.upperBounds[:0], c.steady.Now())
 	for _, peer := range c.peers {
@@ -118,7 +123,10 @@ func (c *Clock) measureRound() interval {
 	}
 	slices.Sort(c.lowerBounds)
 	slices.Sort(c.upperBounds)
-	return interval{c.lowerBounds[(len(c.lowerBounds)-1)/2], c.upperBounds[len(c.upperBounds)/2]}
+	// A minority of the cell can be most of a round. Its bounds are skipped too, if another clock was heard.
+	silentCount, _ := slices.BinarySearch(c.lowerBounds, MinTime+1)
+	skippedCount := max(len(c.lowerBounds)/2, min((c.cellSize-1)/2, len(c.lowerBounds)-silentCount-1))
+	return interval{c.lowerBounds[len(c.lowerBounds)-1-skippedCount], c.upperBounds[skippedCount]}
 }
 
 // applyRound accepts a contradiction only from readings that were all taken after it first showed. The samples

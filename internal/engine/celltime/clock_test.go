@@ -172,3 +172,22 @@ func TestStoppedClockFormsNoMajorityWithNextWrongClock(t *testing.T) {
 		n.requireSound(t, 0)
 	}
 }
+
+// Two of five nodes are down and demoted, and two of the three voters have the same wrong clock.
+func TestIntervalContainsTrueTimeWithTwoWrongClocksAmongThreeVoters(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []time.Duration{-time.Hour, -900 * time.Millisecond, 600 * time.Millisecond, time.Hour} {
+		for _, isStart := range []bool{false, true} {
+			n, wrong, silent := newTestNode(4), peerPath{offset: offset}, peerPath{isSilent: true}
+			n.SetCellSize(5)
+			n.SelectRequiredPeers(func(node topology.NodeID) bool { return node < 2 })
+			if !isStart {
+				n.runRounds(time.Second, 0, peerPath{}, peerPath{}, silent, silent)
+			}
+			n.runRounds(time.Second, 0, wrong, wrong, silent, silent)
+			if n.requireSound(t, 0); !n.IsBounded() || n.IsAccurate() == isStart {
+				t.Errorf("width=%v with offset=%v and is_start=%t, expected bounds that are accurate unless the node has started", n.GetWidth(), offset, isStart)
+			}
+		}
+	}
+}

@@ -34,3 +34,11 @@ func (c *Clock) getPeersHeldStep() (step time.Duration) {
 	}
 	return step
 }
+
+// getCellHeldStep returns the step that this node holds, unless it is one forward that most of the cell's clocks have not made.
+func (c *Clock) getCellHeldStep() time.Duration {
+	if own := c.GetHeldStep(); own < 0 || len(c.peers) == 0 {
+		return own
+	}
+	return c.getPeersHeldStep()
+}

@@ -60,6 +60,12 @@ const RecordStandby RecordKind = 42
 // RecordRelayedSegment is a hop count and then the fields of RecordChecksumSegment. It needs format.Version5.
 const RecordRelayedSegment RecordKind = 50
 
+// The records of the comparison of clocks between cells. They need format.Version5.
+const (
+	RecordClockRequest RecordKind = iota + 57
+	RecordClockReport
+)
+
 // AppendPing adds a ping, with the rank of this node's topology, to the peer's next frame.
 func (s *Set) AppendPing(to *Peer, ping health.Ping) {
 	to.Live = binary.AppendUvarint(ping.Append(append(to.Live, byte(RecordPing))), s.node.WorldRank)

@@ -64,6 +64,7 @@ func (h *Host) getPeer(node topology.NodeID) *peer {
 func (h *Host) selectCellPeers() {
 	h.cellPeers, h.unselectedPeers = nil, nil
 	if _, cell := h.world.FindNode(h.config.Node); cell != nil {
+		h.clock.SetCellSize(len(cell.Nodes))
 		for _, node := range cell.ListPeers() {
 			if node.ID != h.config.Node {
 				h.cellPeers = append(h.cellPeers, h.getPeer(node.ID))

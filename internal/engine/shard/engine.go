@@ -98,6 +98,8 @@ type Engine struct {
 	nextWorldRequestAt time.Duration
 	// receivedWorldRank is zero, or that of the last ping in the frame that is being read.
 	receivedWorldRank uint64
+	// dueClockRequests has the regions whose next ping carries a peer.RecordClockRequest.
+	dueClockRequests topology.RegionSet
 
 	nextCommitAt, nextTickAt, nextReportAt time.Duration
 	tickCount                              int
@@ -154,6 +156,7 @@ func (e *Engine) Host() *replication.Host { return e.host }
 func (e *Engine) Advance(now time.Duration, wall hlc.Timestamp) {
 	e.node.Now = now
 	e.host.Advance(now, wall)
+	e.node.Time.EnableComparison(comparesClocks(e.node.World))
 	e.node.Time.BeginCycle(e.workers.GetLatestCellTime())
 }
 
@@ -248,6 +251,7 @@ func (e *Engine) runTick() {
 	e.router.Tick()
 	e.standbys.Tick()
 	e.runDateCheck()
+	e.runClockComparison()
 	for _, replica := range e.replicas {
 		replica.Worker.RunWhenIdle(func() { replica.Worker.ExpireWaiters(e.node.Now) })
 		if replica.sequencer != nil {

@@ -55,6 +55,10 @@ func (e *Engine) receiveRecord(from *peer.Peer, decoder *wire.Decoder) {
 		e.answerDateRequest(from)
 	case peer.RecordDate:
 		e.receiveDate(from, decoder)
+	case peer.RecordClockRequest:
+		e.answerClockRequest(from, decoder)
+	case peer.RecordClockReport:
+		e.receiveClockReport(from, decoder)
 	case peer.RecordTimestamp:
 		e.receiveTimestamp(decoder)
 	case peer.RecordPing:

@@ -57,6 +57,9 @@ func (e *Engine) checkHealth() {
 		} else {
 			e.appendTimestamp(to)
 		}
+		if ping.SentAt != 0 {
+			e.appendDueClockRequest(to)
+		}
 		e.appendRevocationDigest(to)
 	}, e.peers.SendUrgentPing)
 	e.node.Unreachable = e.health.GetUnreachableRegions(now)

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 )
@@ -11,6 +12,9 @@ import (
 func (e *Engine) RaiseClusterVersion(version format.Version) {
 	e.adoptWorld(e.node.World.WithClusterVersion(version))
 }
+
+// comparesClocks reports whether every node of world answers a peer.RecordClockRequest.
+func comparesClocks(world *topology.World) bool { return world.GetClusterVersion() >= format.Version5 }
 
 // checkCommandVersion keeps a command out of the log unless every replica can
 // apply it. If it returns false, it has set the call's Result.

@@ -100,6 +100,14 @@ func (s *script) restartWithClocks(machines []*machine, offset time.Duration) {
 	s.awaitRecovery()
 }
 
+// acceptRegionClocks sets the clocks of machines, and has an operator accept them, so that no other region corrects them.
+func (s *script) acceptRegionClocks(machines []*machine, offset time.Duration) {
+	s.cellClockLead = max(s.cellClockLead, offset)
+	setClockOffsets(machines, offset)
+	s.runFor(100 * time.Millisecond)
+	s.acceptClocks()
+}
+
 func (s *script) getClock(player string) hlc.LogClock {
 	shard := s.getShard(player)
 	return s.findLeader(shard).process.engine.GetState(shard).GetClock()
@@ -148,7 +156,7 @@ func TestFastRegionDoesNotMoveAnotherRegionsDeadlines(t *testing.T) {
 		const duration = 10 * time.Second
 		closesAt := s.now + duration
 		listingID := s.requireAuction(duration)
-		s.restartWithClocks(s.machines[6:], 3*time.Second)
+		s.acceptRegionClocks(s.machines[6:], 3*time.Second)
 		s.startPeriodicTransfers(duration)
 		s.runFor(closesAt - time.Second - s.now)
 		s.requireTrueTime(s.sender)
@@ -247,7 +255,7 @@ func TestTimersRunAfterCellClockStepsBack(t *testing.T) {
 	t.Parallel()
 	reportFailures(t, runCaseVariant(2, func(s *script) {
 		region := s.machines[6:]
-		s.restartWithClocks(region, time.Minute)
+		s.acceptRegionClocks(region, time.Minute)
 		for _, member := range region {
 			member.clockOffset = 0
 		}

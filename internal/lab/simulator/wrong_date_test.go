@@ -226,38 +226,23 @@ func TestIsolatedCellWithWrongDateKeepsItsLedger(t *testing.T) {
 	})
 }
 
-// With two regions the vote is a tie, which the later date wins.
-func TestCellWithWrongDateTakesTheTimeOfTheOnlyOtherRegion(t *testing.T) {
-	t.Parallel()
-	// The first cell restarts alone, or with the whole world.
-	for _, restartedCount := range []int{3, 6} {
-		runRollbackCases(t, allVersions, func(t *testing.T, c rollbackCase) {
-			c.runWithoutAudit(t, func(s *script) {
-				s.cellClockLead = clockError
-				s.restartAfterDowntime(s.machines[:restartedCount], time.Hour, func() { setClockOffsets(s.machines[:3], clockError) })
-				s.runFor(10 * time.Second)
-				var failure error
-				if lead := s.getClock(s.sender).Now.Sub(s.getWallTime()); lead > time.Minute {
-					failure = fmt.Errorf("the time of shard=%s leads the true time by %v", s.shard, lead)
-				}
-				expectedfailure.Require(t, "K13", failure)
-			})
-		})
+// checkTimeLead returns an error if the sender's shard is over a minute ahead of the true time.
+func (s *script) checkTimeLead() error {
+	if lead := s.getClock(s.sender).Now.Sub(s.getWallTime()); lead > time.Minute {
+		return fmt.Errorf("the time of shard=%s leads the true time by %v", s.shard, lead)
 	}
+	return nil
 }
 
-func TestCellDoesNotStartWithADateThatIsMinutesFast(t *testing.T) {
+// Both regions have restarted, so neither has run since they agreed. The vote is a tie, which the later date wins.
+func TestWorldOfTwoRegionsStartsWithOneWrongDate(t *testing.T) {
 	t.Parallel()
 	runRollbackCases(t, allVersions, func(t *testing.T, c rollbackCase) {
 		c.runWithoutAudit(t, func(s *script) {
-			s.cellClockLead = 3 * time.Minute
-			s.restartAfterDowntime(s.machines[:3], 10*time.Second, func() { setClockOffsets(s.machines[:3], s.cellClockLead) })
+			s.cellClockLead = clockError
+			s.restartAfterDowntime(s.machines, time.Hour, func() { setClockOffsets(s.machines[:3], clockError) })
 			s.runFor(10 * time.Second)
-			var failure error
-			if lead := s.getClock(s.sender).Now.Sub(s.getWallTime()); lead > time.Minute {
-				failure = fmt.Errorf("the time of shard=%s leads the true time by %v", s.shard, lead)
-			}
-			expectedfailure.Require(t, "U21", failure)
+			expectedfailure.Require(t, "K13", s.checkTimeLead())
 		})
 	})
 }

@@ -1,0 +1,97 @@
+package shard
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/engine/celltime"
+	"github.com/sulvane/sunreach/internal/engine/peer"
+)
+
+// comparedCells implements celltime.ComparedCells.
+type comparedCells Engine
+
+func (e *Engine) runClockComparison() {
+	source := e.node.Time
+	if ownTime := source.GetSteadyTime(); source.RunComparison((*comparedCells)(e)) {
+		e.node.Logger.Warn("other cells contradict this node's clock, so it continues from their time", "own_time", ownTime.Time(), "time", source.GetSteadyTime().Time())
+	}
+}
+
+func (e *comparedCells) isComparable(cell *topology.Cell) bool {
+	return cell != e.node.Cell && len(cell.Shards) > 0
+}
+
+func (e *comparedCells) getRegionsWithOtherCells() (regions topology.RegionSet) {
+	for index := range e.node.World.Cells {
+		if cell := &e.node.World.Cells[index]; e.isComparable(cell) {
+			regions = regions.With(cell.Region)
+		}
+	}
+	return regions
+}
+
+func (e *comparedCells) HasOtherCells() bool { return e.getRegionsWithOtherCells() != 0 }
+
+// GetComparedRegions prefers other regions, because the cells of one may share a time server.
+func (e *comparedCells) GetComparedRegions() topology.RegionSet {
+	reachable := e.getRegionsWithOtherCells() &^ e.node.Unreachable
+	if others := reachable &^ topology.RegionSet(0).With(e.node.Region); others != 0 {
+		return others
+	}
+	return reachable
+}
+
+// RequestClockReport uses the next ping to region. Otherwise it asks the gateway, or else the region's cells and their nodes in rotation.
+func (e *comparedCells) RequestClockReport(region topology.RegionID, attempt int, isUrgent bool) {
+	if !isUrgent && region != e.node.Region {
+		e.dueClockRequests = e.dueClockRequests.With(region)
+		return
+	}
+	var cells []*topology.Cell
+	for index := range e.node.World.Cells {
+		if cell := &e.node.World.Cells[index]; cell.Region == region && e.isComparable(cell) {
+			cells = append(cells, cell)
+		}
+	}
+	turn := int(e.node.ID) + attempt
+	if to := e.router.SelectPeer(cells[turn%len(cells)], uint64(turn/len(cells))); to != nil {
+		e.peers.ScheduleUrgentFrame(to)
+		(*Engine)(e).appendClockRequest(to, true)
+	}
+}
+
+// appendDueClockRequest follows a ping that to will echo.
+func (e *Engine) appendDueClockRequest(to *peer.Peer) {
+	if e.dueClockRequests.Contains(to.Cell.Region) {
+		e.dueClockRequests &^= topology.RegionSet(0).With(to.Cell.Region)
+		e.appendClockRequest(to, false)
+	}
+}
+
+func (e *Engine) appendClockRequest(to *peer.Peer, needsFrame bool) {
+	to.Live = wire.AppendBool(binary.AppendUvarint(append(to.Live, byte(peer.RecordClockRequest)), uint64(e.node.Now)), needsFrame)
+}
+
+// answerClockRequest echoes the requester's monotonic time.
+func (e *Engine) answerClockRequest(from *peer.Peer, decoder *wire.Decoder) {
+	sentAt, needsFrame := decoder.ReadUvarint(), decoder.ReadBool()
+	if report, hasReport := e.node.Time.GetClockReport(from.Cell.Region); hasReport && decoder.Err() == nil {
+		if needsFrame {
+			e.peers.ScheduleUrgentFrame(from)
+		}
+		from.Live = wire.AppendUvarints(append(from.Live, byte(peer.RecordClockReport)), sentAt, uint64(report.Time), uint64(report.HeldStep))
+		from.Live = wire.AppendBool(from.Live, report.IsWitness)
+	}
+}
+
+func (e *Engine) receiveClockReport(from *peer.Peer, decoder *wire.Decoder) {
+	sentAt := time.Duration(decoder.ReadUvarint())
+	report := celltime.ClockReport{Time: hlc.Timestamp(decoder.ReadUvarint()), HeldStep: time.Duration(decoder.ReadUvarint()), IsWitness: decoder.ReadBool()}
+	if decoder.Err() == nil {
+		e.node.Time.AddClockReport(from.Cell.Region, report, e.node.Now-sentAt)
+	}
+}
