@@ -150,7 +150,7 @@ func (c *Client) Submit(call *Call) {
 	var key routing.Key
 	var serverWait time.Duration
 	if call.Write != nil {
-		key, serverWait = routing.NewPlayerKey(call.Write.GetPlayer()), call.encodeWrite()
+		key, serverWait = routing.NewPlayerKey(call.Write.GetPlayer()), call.encodeWrite(c)
 	} else {
 		key, call.class = routing.GetReadKey(call.Read), classifyRead(call.Read)
 		call.encodeRead()
@@ -190,12 +190,12 @@ func (c *Client) Submit(call *Call) {
 }
 
 // encodeWrite encodes the write and returns how long the server may wait for it.
-func (call *Call) encodeWrite() time.Duration {
+func (call *Call) encodeWrite(c *Client) time.Duration {
 	call.kind, call.minVersion = grpccodec.KindWrite, apiversion.GetMinVersion(call.Write)
 	call.encoded = grpccodec.AppendMessage(call.encoded[:0], call.Write)
 	if call.Key = call.Write.GetIdempotencyKey(); call.Key == "" && call.Write.GetAbandonKey() == nil {
 		// A key stored in the request would deduplicate the caller's next use of it.
-		call.Key = NewKey()
+		call.Key = c.generateKey()
 		call.encoded = protowire.AppendTag(call.encoded, idempotencyKeyField, protowire.BytesType)
 		call.encoded = protowire.AppendString(call.encoded, call.Key)
 	}

@@ -26,6 +26,7 @@ type Client struct {
 	options Options
 	// startTime is the origin of the client's monotonic clock.
 	startTime time.Time
+	keyClock  *keyClock
 	// lifetime is cancelled by Close.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -60,11 +61,12 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	options.applyDefaults()
 	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
 	defer cancel()
-	routes, err := fetchInitialRoutes(ctx, options)
+	clock := new(keyClock)
+	routes, err := fetchInitialRoutes(ctx, options, clock)
 	if err != nil {
 		return nil, fmt.Errorf("connect: %w", err)
 	}
-	client := &Client{options: options, startTime: time.Now(), refreshSignal: make(chan struct{}, 1)}
+	client := &Client{options: options, keyClock: clock, startTime: time.Now(), refreshSignal: make(chan struct{}, 1)}
 	client.assetNameCache.fetchSignal = make(chan struct{}, 1)
 	client.defaultSession = &Session{client: client, isShared: true}
 	client.lifetime, client.cancel = context.WithCancel(context.WithoutCancel(ctx))
@@ -83,7 +85,7 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 }
 
 // fetchInitialRoutes repeats fetchRoutes after an error of Options.GetToken, until ctx ends.
-func fetchInitialRoutes(ctx context.Context, options Options) (*sunreachv1.Routes, error) {
+func fetchInitialRoutes(ctx context.Context, options Options, clock *keyClock) (*sunreachv1.Routes, error) {
 	var hasTokenError atomic.Bool
 	if getToken := options.GetToken; getToken != nil {
 		options.GetToken = func(ctx context.Context) (string, error) {
@@ -95,7 +97,7 @@ func fetchInitialRoutes(ctx context.Context, options Options) (*sunreachv1.Route
 		}
 	}
 	for {
-		routes, err := fetchRoutes(ctx, options.Addresses, options)
+		routes, err := fetchRoutes(ctx, options.Addresses, options, clock)
 		if err == nil || !hasTokenError.Swap(false) || !sleep(ctx, addJitter(maxBackoff)) {
 			return routes, err
 		}

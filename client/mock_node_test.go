@@ -12,6 +12,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
 
 // mockNode is a one-node region that answers each request with answerWrite or answerRead.
@@ -25,6 +26,8 @@ type mockNode struct {
 	aliases []*sunreachv1.NodeRoute
 	// checkRoutes, if set, returns the error of each GetRoutes.
 	checkRoutes func() error
+	// getCellTime, if set, returns the time in the header of each GetRoutes.
+	getCellTime func() time.Time
 	// isDraining is that field of each message with responses.
 	isDraining bool
 	// configure, if set, edits the client's options.
@@ -33,7 +36,10 @@ type mockNode struct {
 
 const mockAddress = "localhost:1"
 
-func (n *mockNode) GetRoutes(context.Context, *sunreachv1.GetRoutesRequest) (*sunreachv1.Routes, error) {
+func (n *mockNode) GetRoutes(ctx context.Context, _ *sunreachv1.GetRoutesRequest) (*sunreachv1.Routes, error) {
+	if n.getCellTime != nil {
+		grpccodec.SetCellTime(ctx, n.getCellTime())
+	}
 	if n.checkRoutes != nil {
 		if err := n.checkRoutes(); err != nil {
 			return nil, err

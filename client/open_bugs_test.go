@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"fmt"
-	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -37,19 +36,6 @@ func TestCallBeforeARushKeepsTheDefaultTimeout(t *testing.T) {
 		}
 		expectedfailure.Require(t, "studio-2", failure)
 	})
-}
-
-func TestGeneratedKeyFollowsTheClockOfTheNodes(t *testing.T) {
-	t.Parallel()
-	connected := connectToMock(t, &mockNode{answerWrite: func(write *sunreachv1.WriteRequest) *sunreachv1.WriteResponse {
-		key, nodeTime := write.GetIdempotencyKey(), time.Now().Add(-time.Hour)
-		if milliseconds, _ := strconv.ParseInt(key[:8]+key[9:13], 16, 64); time.UnixMilli(milliseconds).Sub(nodeTime) > 5*time.Minute {
-			return &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome_OUTCOME_ERROR, Error: &sunreachv1.Error{Code: "key_in_future"}}
-		}
-		return &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome_OUTCOME_OK}
-	}})
-	_, err := connected.Write(t.Context(), servertest.NewTransfer("europe:1", ""))
-	expectedfailure.Require(t, "reports5-9", err)
 }
 
 func TestCallsOfAClosedLoopSucceedWithDefaultOptions(t *testing.T) {

@@ -131,6 +131,7 @@ func (c *Client) finishAttempt(call *Call, source *stream, now time.Duration) {
 	switch outcome {
 	case sunreachv1.Outcome_OUTCOME_OK, sunreachv1.Outcome_OUTCOME_REJECTED:
 	case sunreachv1.Outcome_OUTCOME_ERROR:
+		c.checkKeyTime(call, detail.GetCode())
 		// A node drains a stream whose token has expired; the next one has a fresh token.
 		isRetryable, delay = detail.GetCode() == codeUnauthenticated && source.isRetired(), minRetryDelay
 		if isRetryable && c.options.GetToken != nil {

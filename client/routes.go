@@ -10,6 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
@@ -46,7 +49,7 @@ type routeTable struct {
 
 // fetchRoutes asks all addresses at once and returns the first answer. Without options.Region the answering node
 // decides the region, so it prefers a node that is in the world, and then for one SilenceTimeout one that is not impaired.
-func fetchRoutes(ctx context.Context, addresses []string, options Options) (*sunreachv1.Routes, error) {
+func fetchRoutes(ctx context.Context, addresses []string, options Options, clock *keyClock) (*sunreachv1.Routes, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := make([]*sunreachv1.Routes, len(addresses))
@@ -58,7 +61,9 @@ func fetchRoutes(ctx context.Context, addresses []string, options Options) (*sun
 			connection, err := Dial(address, options)
 			if err == nil {
 				defer connection.Close()
-				answers[index], err = sunreachv1.NewEconomyServiceClient(connection).GetRoutes(ctx, &sunreachv1.GetRoutesRequest{})
+				var header metadata.MD
+				answers[index], err = sunreachv1.NewEconomyServiceClient(connection).GetRoutes(ctx, &sunreachv1.GetRoutesRequest{}, grpc.Header(&header))
+				clock.observeHeader(header)
 			}
 			if err != nil {
 				failures[index] = fmt.Errorf("get routes from %s: %w", address, err)
@@ -120,7 +125,7 @@ func (c *Client) refreshRoutes() {
 		slices.Sort(addresses)
 		ctx, cancel := context.WithTimeout(c.lifetime, connectTimeout)
 		requestedAt := c.getTime()
-		routes, err := fetchRoutes(ctx, slices.Compact(addresses), c.options)
+		routes, err := fetchRoutes(ctx, slices.Compact(addresses), c.options, c.keyClock)
 		cancel()
 		if err == nil {
 			c.clusterVersion.observeRoutes(routes, requestedAt)

@@ -24,7 +24,7 @@ func TestImpairedNodeDecidesTheRegionOnlyIfNoOtherAnswers(t *testing.T) {
 	addresses, healthy := []string{world.Nodes[0].GRPCAddress, world.Nodes[1].GRPCAddress}, world.Nodes[1]
 	requireAnswer := func(silenceTimeout time.Duration, expectedNodeID uint32) {
 		t.Helper()
-		routes, err := fetchRoutes(t.Context(), addresses, Options{Token: world.Token, SilenceTimeout: silenceTimeout})
+		routes, err := fetchRoutes(t.Context(), addresses, Options{Token: world.Token, SilenceTimeout: silenceTimeout}, new(keyClock))
 		if routes.GetNodeId() != expectedNodeID {
 			t.Errorf("the routes are from node=%d with err=%v, expected node=%d", routes.GetNodeId(), err, expectedNodeID)
 		}

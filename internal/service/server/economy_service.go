@@ -127,7 +127,10 @@ func (e *economyService) IssuePlayerToken(ctx context.Context, request *sunreach
 	return &sunreachv1.PlayerToken{Token: token, ExpiresAt: expiresAt.UnixMicro(), Scoped: scope != ""}, nil
 }
 
-func (e *economyService) GetRoutes(context.Context, *sunreachv1.GetRoutesRequest) (*sunreachv1.Routes, error) {
+func (e *economyService) GetRoutes(ctx context.Context, _ *sunreachv1.GetRoutesRequest) (*sunreachv1.Routes, error) {
+	if e.server.isTimeConfirmed() {
+		grpccodec.SetCellTime(ctx, e.server.getCellTime())
+	}
 	backend := e.server.config.Backend
 	world := backend.GetWorld()
 	routes := &sunreachv1.Routes{TopologyVersion: world.Version, NodeId: uint32(e.server.config.Node), ClusterVersion: uint32(world.GetClusterVersion())}

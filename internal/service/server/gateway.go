@@ -82,10 +82,15 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	s.httpRoutes.ServeHTTP(deadlineWriter{w, http.NewResponseController(w)}, r)
 }
 
+// isTimeConfirmed is false while getCellTime may return the time of one wrong clock.
+func (s *Server) isTimeConfirmed() bool {
+	return s.config.Verifier == nil || s.config.Verifier.IsTimeConfirmed()
+}
+
 func (s *Server) serveGateway(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	// Clients date their keys by this header, which would otherwise have the machine's clock.
-	if w.Header()["Date"] = nil; s.config.Verifier == nil || s.config.Verifier.IsTimeConfirmed() {
+	if w.Header()["Date"] = nil; s.isTimeConfirmed() {
 		w.Header().Set("Date", s.getCellTime().UTC().Format(http.TimeFormat))
 	}
 	if s.isImpaired() {
