@@ -20,7 +20,7 @@ A deadline counts the time for which its owner accepts requests, which that shar
 | Extend only the deadlines near a gap | A region that is down during an hour without trading would take that hour from longer auctions |
 | A gap from 3 s instead of 1 s | An auction would sell although its cancellation had arrived during 2.5 s without a leader |
 | A grace period without a limit | A gap every 10 s keeps an auction open forever |
-| Open time, with a grace period of 10 s, renewed for at most 60 s | Chosen |
+| Open time, with a grace period of 10 s, renewed for at most 60 s | Chosen. Version 5 [keeps that limit only for draws](bugs/G5-grace-period-ends-after-a-minute.md) |
 
 Building it changed these parts of the plan:
 

@@ -81,6 +81,8 @@ type deadline struct {
 	hasUpperBound bool
 	// graceStart is a time from which the deadline has certainly been pending on its shard.
 	graceStart int64
+	// limitsGracePeriods is set for a draw, whose grace periods end after maxGraceTotal.
+	limitsGracePeriods bool
 }
 
 // newDeadline starts duration within opening. pauses is nil outside a drop.
@@ -121,7 +123,7 @@ func (d *deadline) extend(acceptedAt int64, terms *sunreachv1.AuctionTerms) {
 func (d *deadline) getEarliest() int64 {
 	earliest := d.due.start
 	for _, gap := range d.certainGaps {
-		if d.graceStart < gap.start && gap.start < earliest && gap.start-d.findGraceChainStart(gap.start) < maxGraceTotal-2*gracePeriod {
+		if d.graceStart < gap.start && gap.start < earliest && (!d.limitsGracePeriods || gap.start-d.findGraceChainStart(gap.start) < maxGraceTotal-2*gracePeriod) {
 			earliest = max(earliest, d.certainShardStops.advance(gap.end, gracePeriod))
 		}
 	}
@@ -146,6 +148,9 @@ func (d *deadline) getLatest() int64 {
 		if gap.start <= latest {
 			latest = max(latest, d.possibleStops.advance(gap.end, gracePeriod))
 		}
+	}
+	if !d.limitsGracePeriods {
+		return latest
 	}
 	return min(latest, d.possibleStops.advance(d.due.end, maxGraceTotal))
 }

@@ -56,6 +56,7 @@ func (c *checker) checkEntryWindows(drop *dropModel, entries []decision) {
 	for shard := range c.possibleGaps {
 		local := slices.DeleteFunc(slices.Clone(entries), func(entry decision) bool { return c.playerShards[entry.request.Player] != shard })
 		windows[shard] = c.newDeadline(shard, drop.getOpening(int(shard.Region()), local), 1000*int64(drop.EntryDurationMs), drop.created.start, &drop.pauses)
+		windows[shard].limitsGracePeriods = true
 	}
 	for _, decided := range drop.requests {
 		if window := windows[c.playerShards[decided.request.Player]]; decided.result.Outcome == outcomeOK {

@@ -104,6 +104,7 @@ func (s *State) raiseVersion(version format.Version) {
 	s.listings.SelectRules(previous)
 	s.drops.SelectRules(version)
 	s.context.Keys.SetRules(&s.context.Superseded)
+	s.context.OpenClock.SetRules(&s.context.Superseded)
 	s.holdings.SelectLedgerRules()
 	if leavesVersion1 {
 		// These marks include open objects. The next mark covers their closed ones.

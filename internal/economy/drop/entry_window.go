@@ -48,7 +48,7 @@ func (w *windowRules) checkEntryWindow(target *Drop) command.Result {
 
 func (w *windowRules) closeEntriesIfDue(target *Drop) {
 	state := target.Draw
-	if !state.IsOpen() || target.Phase != PhaseClosed && !target.stopwatch.IsDue(&w.OpenClock, state.deadline) {
+	if !state.IsOpen() || target.Phase != PhaseClosed && !target.stopwatch.IsDue(w.OpenClock.LimitGracePeriods(), state.deadline) {
 		return
 	}
 	state.ClosesAt = min(cmp.Or(state.dueAt, w.Clock.Now), w.Clock.Now)
@@ -72,7 +72,7 @@ func (w *windowRules) getClosingTime(target *Drop) hlc.Timestamp {
 	if !target.Draw.IsOpen() {
 		return target.Draw.ClosesAt
 	}
-	closesAt := target.stopwatch.GetEarliestClose(&w.OpenClock, target.Draw.deadline)
+	closesAt := target.stopwatch.GetEarliestClose(w.OpenClock.LimitGracePeriods(), target.Draw.deadline)
 	if w.Clock.Now < target.Terms.OpensAt {
 		return max(closesAt, target.Terms.OpensAt+hlc.Timestamp(w.getRemainingDuration(target)))
 	}

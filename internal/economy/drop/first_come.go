@@ -48,7 +48,8 @@ func (f *firstComeSale) reserveBuy(request *command.Command, buyer *holdings.Pla
 	if target.IsOfVersion1() && !f.Superseded.IgnoresBuyDatesAtOpening {
 		receivedAt = f.Clock.Now // The bucket of such a drop uses the date only for isRejectedByClockLag.
 	}
-	result = f.Holds.SendRequest(request, buyer, decider, message.Arguments{Signed: int64(receivedAt)})
+	isLowerBound := request.IsDatedByOtherCell && !f.Superseded.RefusesUncertainBuyDates
+	result = f.Holds.SendRequest(request, buyer, decider, encodeBuyDate(receivedAt, isLowerBound))
 	f.ChangeClaimCount(buyer, request.Target, 1)
 	return result
 }
@@ -69,9 +70,14 @@ func (f *firstComeSale) checkStock(target *Drop, receivedAt hlc.Timestamp) comma
 
 func (f *firstComeSale) decideBuy(request *message.Request) command.Result {
 	target, queued := f.Find(request.Target), newQueuedRequest(request, f.Clock.Now)
+	date, isLowerBound := decodeBuyDate(request.Arguments)
 	// The date is at most the time of the buyer's shard. A bucket cannot refuse, because that shard records any result as final.
-	if result := f.checkDropOpen(target); result.Code != 0 && !f.isRejectedByClockLag(result, hlc.Timestamp(request.Arguments.Signed)) {
+	if result := f.checkDropOpen(target); result.Code != 0 && !f.isRejectedByClockLag(result, date) {
 		return result
+	}
+	if isLowerBound {
+		// Its true date is unknown, so it counts from now, and passes no request that has arrived.
+		queued.receivedAt = max(date, f.Clock.Now, target.queue.getLastArrival())
 	}
 	// An early bucket waits, so that the sale is not dated before the opening.
 	queued.servedFrom = max(queued.servedFrom, min(target.Terms.OpensAt, f.LatestTime))

@@ -226,7 +226,8 @@ func (o *openTimeRules) resetDeadlines(target *Drop, wasHidden bool) {
 
 // checkBuyDate rejects a buy as early only if the shard and the node that dated it agree. Otherwise the key stays unused.
 func (o *openTimeRules) checkBuyDate(target *Drop, request *command.Command, result command.Result) command.Result {
-	if o.isRejectedByClockLag(result, request.ReceivedAt) || result.Code == 0 && (request.IsDatedByOtherCell || target.isDatedBeforeOpening(request)) {
+	isDateRefused := request.IsDatedByOtherCell && o.Superseded.RefusesUncertainBuyDates
+	if o.isRejectedByClockLag(result, request.ReceivedAt) || result.Code == 0 && (isDateRefused || target.isDatedBeforeOpening(request)) {
 		return command.NewResult(command.CodeUnavailable)
 	}
 	if result.Code == 0 && request.ReceivedAt != 0 {

@@ -135,3 +135,38 @@ func TestLateRegionKeepsItsShare(t *testing.T) {
 		})
 	}
 }
+
+// queueUncertainPurchase is queuePurchase through a node that has only a lower bound of its time.
+func queueUncertainPurchase(w *economytest.World, buyer, key string, id uint64, lowerBound hlc.Timestamp) command.KeyID {
+	request, _ := w.TranslateWrite(buyer, key, fmt.Sprintf(economytest.BuyDropFormat, id))
+	request.ReceivedAt, request.IsDatedByOtherCell = lowerBound, true
+	w.QueueCommand(request)
+	return request.Key
+}
+
+func TestBuyWithALowerBoundCountsFromItsArrivalAtTheBucket(t *testing.T) {
+	t.Parallel()
+	for version, expectedCodes := range map[format.Version][2]string{format.Version4: {"unavailable", "ok"}, format.Latest: {"ok", "sold_out"}} {
+		for stockCount := 1; stockCount <= 2; stockCount++ {
+			w := economytest.NewCheckedWorld(t)
+			w.SetVersion(version)
+			buyers := []string{w.AddPlayer(0, 1000), w.AddPlayer(1, 1000), w.AddPlayer(0, 1000), w.AddPlayer(1, 1000)}
+			opensAt := w.Now.Add(time.Second)
+			id := w.CreateDrop(fmt.Sprintf("stock_count: %d opens_at: %d %s", stockCount, opensAt, formatWeights(w, 1, 0, 0)))
+			w.AdvanceWithEntries(1500 * time.Millisecond)
+			earlierDate := w.Now
+			w.AdvanceTime(20 * time.Millisecond)
+			early, uncertain := queueUncertainPurchase(w, buyers[0], "early", id, opensAt-1), queueUncertainPurchase(w, buyers[1], "uncertain", id, opensAt)
+			w.RunUntilIdle()
+			w.AdvanceTime(20 * time.Millisecond)
+			later, earlier := queuePurchase(w, buyers[2], "later", id, w.Now), queuePurchase(w, buyers[3], "earlier", id, earlierDate)
+			w.RunUntilIdle()
+			w.AdvanceWithEntries(5 * time.Second)
+			w.RequireCode(early, "unavailable")
+			if w.RequireCode(earlier, "ok"); stockCount == 2 {
+				w.RequireCode(uncertain, expectedCodes[0])
+				w.RequireCode(later, expectedCodes[1])
+			}
+		}
+	}
+}

@@ -38,10 +38,22 @@ type arrivalQueue struct {
 	serials []uint64
 }
 
+// encodeBuyDate negates a date that is only a lower bound, which needs format.Version5.
+func encodeBuyDate(date hlc.Timestamp, isLowerBound bool) message.Arguments {
+	if isLowerBound {
+		date = -date
+	}
+	return message.Arguments{Signed: int64(date)}
+}
+
+func decodeBuyDate(arguments message.Arguments) (date hlc.Timestamp, isLowerBound bool) {
+	return hlc.Timestamp(max(arguments.Signed, -arguments.Signed)), arguments.Signed < 0
+}
+
 // newQueuedRequest takes the time of arrival from request's arguments. One that a node has not dated does not wait.
 func newQueuedRequest(request *message.Request, now hlc.Timestamp) queuedRequest {
 	queued := queuedRequest{escrow.Waiter{Player: request.Player, HoldID: request.HoldID}, now, now}
-	if receivedAt := hlc.Timestamp(request.Arguments.Signed); receivedAt != 0 {
+	if receivedAt, _ := decodeBuyDate(request.Arguments); receivedAt != 0 {
 		queued.receivedAt, queued.servedFrom = receivedAt, now.Add(reorderWindow)
 	}
 	return queued

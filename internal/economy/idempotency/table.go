@@ -185,8 +185,9 @@ type watermarks struct {
 	epoch                        uint64
 	epochStart                   hlc.Timestamp
 	// hash covers every change to a key.
-	hash      uint64
-	keyCounts keyCounts
+	hash         uint64
+	keyCounts    keyCounts
+	unusedRanges unusedRanges
 }
 
 // Table holds one shard's keys. It is not safe for concurrent use.
@@ -199,7 +200,9 @@ type Table struct {
 	deletesWholeBuckets bool
 	// findsFutureRecords is set from format.Version3. A recorded key is in the future after the clock has been set back.
 	findsFutureRecords bool
-	pending            pendingSet
+	// recordsUnusedRanges is set from format.Version5.
+	recordsUnusedRanges bool
+	pending             pendingSet
 	// generations has the non-empty generations from firstInMemory on, in order.
 	generations                 []*keySet
 	generationKeyCount          int
@@ -236,7 +239,7 @@ func (t *Table) SetRetention(retention time.Duration) { t.retention = retention 
 // later than that also gets a record under its permanent ID.
 func (t *Table) SetRules(rules *superseded.Rules) {
 	t.retainsFromDecision, t.deletesWholeBuckets = !rules.RetainsKeysFromTheirDate, !rules.DeletesPartialKeyBuckets
-	t.findsFutureRecords = !rules.OmitsFutureKeys
+	t.findsFutureRecords, t.recordsUnusedRanges = !rules.OmitsFutureKeys, !rules.ExpiresUnusedKeyDates
 }
 
 // Advance moves the watermarks to retentionTime, and the limit for keys from the
@@ -248,6 +251,10 @@ func (t *Table) Advance(now, retentionTime hlc.Timestamp) {
 		retention += maxDecisionDelay
 	}
 	t.firstRetained = max(t.firstRetained, getGenerationAt(retentionTime.Add(-retention))/expiryStep*expiryStep)
+	// The first entry of a shard expires the generations before its creation.
+	if t.firstRetained > t.firstInMemory && t.firstInMemory != 0 && t.recordsUnusedRanges {
+		t.recordUnusedRange()
+	}
 	t.firstInMemory = max(t.firstInMemory, t.firstRetained, getGenerationAt(retentionTime.Add(-t.limits.generationAge)))
 	for len(t.generations) > 0 {
 		oldest := t.generations[0]
@@ -369,12 +376,9 @@ func (t *Table) checkExpired(key command.KeyID, evidence []byte) (Record, Status
 	if !hasTag {
 		evidence = nil
 	}
-	return expireIfNew(t.Check(key.GetPermanentID(), evidence))
-}
-
-func expireIfNew(record Record, status Status) (Record, Status) {
+	record, status := t.Check(key.GetPermanentID(), evidence)
 	if status == StatusNew {
-		status = StatusExpired
+		status = t.getUnrecordedStatus(key)
 	}
 	return record, status
 }

@@ -19,7 +19,6 @@ import (
 const (
 	documentedMaxEntryInterval = time.Second
 	documentedGracePeriod      = 10 * time.Second
-	documentedMaxGraceDuration = time.Minute
 )
 
 // observedListing is what deadlineObserver knows of one listing of the south.
@@ -42,18 +41,17 @@ type deadlineObserver struct {
 	bidders  []string
 	listings []*observedListing
 	// These describe the end of the previous entry.
-	lastEntryAt    hlc.Timestamp
-	lastOffset     time.Duration
-	wasTrading     bool
-	wasRestricted  map[string]bool
-	openSinceGap   time.Duration
-	openSinceGrace time.Duration
+	lastEntryAt   hlc.Timestamp
+	lastOffset    time.Duration
+	wasTrading    bool
+	wasRestricted map[string]bool
+	openSinceGap  time.Duration
 }
 
 const observedExtension, observedMaxExtension = 3 * time.Second, 5 * time.Second
 
 func (o *deadlineObserver) isInGracePeriod() bool {
-	return o.openSinceGap < documentedGracePeriod && o.openSinceGrace < documentedMaxGraceDuration
+	return o.openSinceGap < documentedGracePeriod
 }
 
 // observeInterval classifies the true time since the previous entry.
@@ -61,12 +59,9 @@ func (o *deadlineObserver) observeInterval() {
 	elapsed, offset := o.Now.Sub(o.lastEntryAt), o.CellTimeOffsets[economytest.SouthShard.Region()]
 	switch {
 	case max(elapsed, elapsed+offset-o.lastOffset) > documentedMaxEntryInterval:
-		if !o.isInGracePeriod() {
-			o.openSinceGrace = 0
-		}
 		o.openSinceGap = 0
 	case o.wasTrading:
-		o.openSinceGap, o.openSinceGrace = o.openSinceGap+elapsed, o.openSinceGrace+elapsed
+		o.openSinceGap += elapsed
 		for _, listing := range o.listings {
 			listing.openDuration += elapsed
 		}
@@ -269,7 +264,7 @@ func TestRandomFaultsGiveEveryListingExactlyItsOpenTime(t *testing.T) {
 			t.Parallel()
 			schedule := newDeadlineSchedule(t, seed)
 			schedule.createListing()
-			// Frequent downtimes renew one grace period until its limit.
+			// Frequent downtimes renew one grace period for minutes.
 			downtimeWeight := []int{1, 3, 12}[seed%3]
 			for range 500 {
 				schedule.runEvent(downtimeWeight)

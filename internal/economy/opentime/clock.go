@@ -8,6 +8,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/records"
+	"github.com/sulvane/sunreach/internal/economy/superseded"
 )
 
 // Time is an instant or a duration of open time, in microseconds.
@@ -16,7 +17,7 @@ type Time int64
 const (
 	// GracePeriod is the open time after a gap in which no deadline becomes due, so that queued controls and bids arrive first.
 	GracePeriod = Time(10 * time.Second / time.Microsecond)
-	// MaxCutoffLag limits the renewals of a grace period. Without it, a gap every GracePeriod keeps an auction open forever.
+	// MaxCutoffLag limits the renewals of a grace period for a draw, and before format.Version5 for every deadline.
 	MaxCutoffLag = Time(60 * time.Second / time.Microsecond)
 )
 
@@ -34,17 +35,21 @@ type Clock struct {
 	// Cutoff equals Now, except that it is constant during a grace period. A deadline is due once Cutoff reaches it.
 	Cutoff   Time
 	graceEnd Time
+	// limitedCutoff and limitedGraceEnd are those values with MaxCutoffLag.
+	limitedCutoff, limitedGraceEnd Time
 	// previous is Now as of the previous entry.
 	previous Time
 	// cellTime is that of the current entry.
 	cellTime                         hlc.Timestamp
 	isStarted, isStopped, isRefusing bool
+	// limitsGracePeriods follows from the shard's version, so it is not encoded.
+	limitsGracePeriods bool
 }
 
 // Start makes the open time equal to cellTime, that of the shard's last entry, and starts a grace period.
 // cellTime is zero for a shard without entries, which starts at its first one and has no queued request to wait for.
 func (c *Clock) Start(cellTime hlc.Timestamp) {
-	*c = Clock{isStarted: true}
+	*c = Clock{isStarted: true, limitsGracePeriods: c.limitsGracePeriods}
 	if cellTime != 0 {
 		c.setOrigin(cellTime)
 		c.startGracePeriod()
@@ -53,9 +58,26 @@ func (c *Clock) Start(cellTime hlc.Timestamp) {
 
 func (c *Clock) setOrigin(cellTime hlc.Timestamp) {
 	c.Now, c.Cutoff, c.previous, c.cellTime = Time(cellTime), Time(cellTime), Time(cellTime), cellTime
+	c.limitedCutoff = c.Cutoff
 }
 
-func (c *Clock) startGracePeriod() { c.graceEnd = min(c.Now+GracePeriod, c.Cutoff+MaxCutoffLag) }
+// SetRules selects the rules. It must follow ReadClock.
+func (c *Clock) SetRules(rules *superseded.Rules) { c.limitsGracePeriods = rules.LimitsGracePeriods }
+
+func (c *Clock) startGracePeriod() {
+	c.limitedGraceEnd = min(c.Now+GracePeriod, c.limitedCutoff+MaxCutoffLag)
+	if c.graceEnd = c.Now + GracePeriod; c.limitsGracePeriods {
+		c.graceEnd = c.limitedGraceEnd
+	}
+}
+
+// LimitGracePeriods returns the clock as if gaps renewed a grace period for at most MaxCutoffLag.
+// A draw needs that, because it waits for every shard of the world.
+func (c *Clock) LimitGracePeriods() *Clock {
+	limited := *c
+	limited.Cutoff, limited.graceEnd = c.limitedCutoff, c.limitedGraceEnd
+	return &limited
+}
 
 // HasHadGracePeriod reports whether a gap or an upgrade can have delayed any deadline so far.
 func (c *Clock) HasHadGracePeriod() bool { return c.graceEnd != 0 }
@@ -78,6 +100,9 @@ func (c *Clock) Advance(cellTime hlc.Timestamp, followsGap bool) (isGap bool) {
 	}
 	if c.Now >= c.graceEnd {
 		c.Cutoff = c.Now
+	}
+	if c.Now >= c.limitedGraceEnd {
+		c.limitedCutoff = c.Now
 	}
 	return isGap
 }
@@ -124,7 +149,11 @@ func (c *Clock) Append(buffer []byte, tag uint8) []byte {
 	}
 	// Only the current entry uses previous, and the next Advance overwrites it.
 	buffer = records.AppendIntegers(append(buffer, tag), uint64(c.Now), uint64(c.Cutoff), uint64(c.graceEnd), uint64(c.cellTime))
-	return wire.AppendBool(wire.AppendBool(buffer, c.isStopped), c.isRefusing)
+	buffer = wire.AppendBool(wire.AppendBool(buffer, c.isStopped), c.isRefusing)
+	if c.limitedCutoff == c.Cutoff && c.limitedGraceEnd == c.graceEnd {
+		return buffer
+	}
+	return records.AppendIntegers(append(buffer, tag), uint64(c.limitedCutoff), uint64(c.limitedGraceEnd))
 }
 
 // ReadClock reads a value written by Clock.Append.
@@ -137,5 +166,9 @@ func ReadClock(decoder *wire.Decoder, tag uint8) (clock Clock) {
 	records.ReadInteger(decoder, &clock.graceEnd)
 	records.ReadInteger(decoder, &clock.cellTime)
 	clock.previous, clock.isStopped, clock.isRefusing = clock.Now, decoder.ReadBool(), decoder.ReadBool()
+	if clock.limitedCutoff, clock.limitedGraceEnd = clock.Cutoff, clock.graceEnd; decoder.SkipTag(tag) {
+		records.ReadInteger(decoder, &clock.limitedCutoff)
+		records.ReadInteger(decoder, &clock.limitedGraceEnd)
+	}
 	return clock
 }

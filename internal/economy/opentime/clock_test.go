@@ -6,6 +6,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/superseded"
 )
 
 const (
@@ -105,4 +106,24 @@ func TestRefusalStopsTheClockAndEndsWithGracePeriod(t *testing.T) {
 	requireEqual(t, "has ended", clock.SetRefusing(false), true)
 	requireEqual(t, "open time", clock.Now, Time(origin))
 	requireEqual(t, "earliest close", clock.GetEarliestClose(Time(origin)+second), origin.Add(30*time.Second))
+}
+
+func TestRenewalsOfAGracePeriodAreLimitedOnlyForDrawsAndByEarlierRules(t *testing.T) {
+	t.Parallel()
+	for _, isLimited := range []bool{false, true} {
+		clock, rules := newRunningClock(), superseded.Rules{}
+		rules.LimitsGracePeriods = isLimited
+		clock.SetRules(&rules)
+		for range 8 {
+			clock.Advance(clock.cellTime.Add(2*time.Second), true)
+			clock.advanceSeconds(8)
+		}
+		requireEqual(t, "is due 8 s after the eighth gap", clock.IsDue(Time(origin)+second), isLimited)
+		requireEqual(t, "is due for a draw", clock.LimitGracePeriods().IsDue(Time(origin)+second), true)
+		clock.Advance(clock.cellTime, false)
+		decoder := wire.NewDecoder(clock.Append(nil, 1))
+		decoded := ReadClock(&decoder, 1)
+		decoded.SetRules(&rules)
+		requireEqual(t, "decoded clock", decoded, *clock)
+	}
 }

@@ -33,6 +33,12 @@ type untilVersion4 struct {
 	KeepsTradesOfClosedIDs bool
 	// StartsDurationsAtLowerBound counts the duration of a trade or a mail from the shard's time, however far that may lag.
 	StartsDurationsAtLowerBound bool
+	// LimitsGracePeriods ends the renewals of a grace period after 60 s, even right after a gap.
+	LimitsGracePeriods bool
+	// RefusesUncertainBuyDates refuses a buy_drop whose date is only a lower bound.
+	RefusesUncertainBuyDates bool
+	// ExpiresUnusedKeyDates keeps the keys of an expired date expired after the time is set back, although none was used.
+	ExpiresUnusedKeyDates bool
 	// SharesTimerBudget gives all classes of timer one rate, which the earliest take.
 	SharesTimerBudget bool
 	// SettlesListingsByDeadline gives no auction priority over the listings that were due before it.
@@ -50,6 +56,9 @@ var rulesOfVersion4 = untilVersion4{
 	RejectsOnFloorOfAnyAge:     true,
 	OmitsRefusedBids:           true,
 	AdvancesShownClose:         true,
+	LimitsGracePeriods:         true,
+	RefusesUncertainBuyDates:   true,
+	ExpiresUnusedKeyDates:      true,
 
 	MarksAnyAbandonment:         true,
 	ProbesKeysInSequence:        true,

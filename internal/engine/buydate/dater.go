@@ -10,6 +10,9 @@ import (
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 )
 
+// earliestDate is the lower bound of a node that has none. Zero would be no date.
+const earliestDate = 1
+
 // Dater dates the buys that pass through one node. Only the event loop may call it.
 type Dater struct {
 	node  *local.Node
@@ -35,9 +38,11 @@ func (d *Dater) DateCall(call *rpc.Call) {
 		return
 	}
 	if d.buy.ReceivedAt, d.buy.IsDatedByOtherCell = 0, false; isHome {
-		// The shard refuses a new buy whose date is marked, and still answers a retry.
 		source := d.node.Time
-		d.buy.ReceivedAt, d.buy.IsDatedByOtherCell = source.Now(), !source.IsAccurate() || !source.CanDateEntries()
+		d.buy.ReceivedAt, d.buy.IsDatedByOtherCell = source.Now(), !source.IsAccurate()
+		if !source.CanDateEntries() {
+			d.buy.ReceivedAt, d.buy.IsDatedByOtherCell = earliestDate, true
+		}
 	}
 	call.SetCommand(d.buy.Append(nil))
 }

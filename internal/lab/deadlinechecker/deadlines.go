@@ -40,6 +40,7 @@ type countdown struct {
 	deadlineBeforeExtension time.Duration
 	// changes are those of a listing, and nil for a draw.
 	changes []listingChange
+	isDraw  bool
 }
 
 func newCountdown(dropID uint64, duration time.Duration) *countdown {
@@ -56,7 +57,11 @@ func (c *countdown) advance(previous, current *entry) (isDue bool) {
 		elapsed = min(elapsed, max(0, current.cellTime.Sub(state.opensAt)))
 	}
 	c.accepted += elapsed
-	return elapsed > 0 && c.accepted >= c.deadline && !current.isInGracePeriod()
+	isInGracePeriod := current.isInGracePeriod()
+	if c.isDraw {
+		isInGracePeriod = current.openTime < current.drawGraceEnd
+	}
+	return elapsed > 0 && c.accepted >= c.deadline && !isInGracePeriod
 }
 
 // applyReschedule gives the whole duration again if the entry at index has postponed the opening. No reschedule advances an auction's published close.
@@ -268,7 +273,7 @@ func (o *Observer) checkClose(log *timeline, index int, before, after market.Lis
 		o.countCase("close_after_grace_period")
 	}
 	if current.cutoff-previous.cutoff >= maxGraceDuration {
-		o.countCase("close_at_grace_limit")
+		o.countCase("close_after_minute_of_grace")
 	}
 	switch {
 	case after.State == market.StateOpen:
@@ -289,6 +294,7 @@ func (o *Observer) checkEntryWindow(log *timeline, id uint64) {
 		return
 	}
 	timer := newCountdown(id, log.entries[first].drops[id].entryDuration)
+	timer.isDraw = true
 	if log.hasDropBeforeUpgrade(id) {
 		o.checkUpgradedDeadline(log, log.findEntryWindow(id, first), timer, 0)
 		return

@@ -60,6 +60,10 @@ type entry struct {
 	// appliedAt is a true time, and cellTime the shard's.
 	appliedAt, cellTime               hlc.Timestamp
 	hasOpenTime, isGap, refusesWrites bool
+	// limitsGracePeriods is the rule before format.Version5.
+	limitsGracePeriods bool
+	// drawCutoff and drawGraceEnd are cutoff and graceEnd for a draw, whose grace periods are always limited.
+	drawCutoff, drawGraceEnd time.Duration
 	// elapsed is the open time since the previous entry, and openTime the sum of that. No deadline is due before graceEnd.
 	elapsed, openTime, cutoff, graceEnd time.Duration
 	// backlogStart is the cell time of the last entry that left no due timer, or zero if this entry left none.
@@ -106,6 +110,7 @@ func (t *timeline) appendEntry(view economy.View, output *economy.Output, trueTi
 	previous := t.getLast()
 	next := entry{appliedAt: trueTime, cellTime: view.Clock.Now, hasOpenTime: view.Version >= format.Version4, isGap: view.FollowsGap, refusesWrites: view.RefusesWrites, drops: readDrops(view)}
 	next.keepsShownClose, next.refusedBidTargets = view.Version >= format.Version5, slices.Clone(view.Listings.RefusedBidTargets)
+	next.limitsGracePeriods = view.Version < format.Version5
 	if next.advanceOpenTime(previous); maps.Equal(next.drops, previous.drops) {
 		next.drops = previous.drops
 	}
@@ -140,15 +145,22 @@ func (e *entry) advanceOpenTime(previous *entry) {
 		return
 	}
 	e.openTime, e.cutoff, e.graceEnd = previous.openTime, previous.cutoff, previous.graceEnd
+	e.drawCutoff, e.drawGraceEnd = previous.drawCutoff, previous.drawGraceEnd
 	interval := e.cellTime.Sub(previous.cellTime)
 	if e.isGap = e.isGap || interval > maxEntryInterval || interval < 0 || previous.refusesWrites && !e.refusesWrites; e.isGap || !previous.hasOpenTime {
-		e.graceEnd = min(e.openTime+gracePeriod, e.cutoff+maxGraceDuration)
+		e.drawGraceEnd = min(e.openTime+gracePeriod, e.drawCutoff+maxGraceDuration)
+		if e.graceEnd = e.openTime + gracePeriod; e.limitsGracePeriods {
+			e.graceEnd = e.drawGraceEnd
+		}
 	}
 	if !e.isGap && !previous.isTradingOff && !previous.refusesWrites {
 		e.elapsed = interval
 	}
 	if e.openTime += e.elapsed; !e.isInGracePeriod() {
 		e.cutoff = e.openTime
+	}
+	if e.openTime >= e.drawGraceEnd {
+		e.drawCutoff = e.openTime
 	}
 }
 

@@ -183,6 +183,9 @@ func checkWrongDateDeletesNothing(t *testing.T, isIsolated bool) {
 		if isIsolated {
 			s.awaitRecovery()
 			s.scheduleAfter(10*time.Second, s.cutRegions())
+		} else {
+			// A region that has kept running would correct the date.
+			s.restartAfterDowntime(s.machines, 0, func() { s.cellClockLead = clockError; setClockOffsets(region, clockError) })
 		}
 		if s.restartWithClocks(region, clockError); isIsolated {
 			s.runFor(10 * time.Second)

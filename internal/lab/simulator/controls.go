@@ -61,7 +61,7 @@ func (s *simulation) runControls() {
 	s.awaitFinalization()
 }
 
-// repeatGaps renews the grace periods of one region until they have reached their limit.
+// repeatGaps renews the grace periods of one region until they have reached the limit for draws.
 func (f *faultInjector) repeatGaps() {
 	target := f.drawMachine()
 	for range 12 {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
@@ -244,15 +243,9 @@ func TestUnsureNodeSellsADropThatHasCertainlyOpened(t *testing.T) {
 		entry := s.machines[len(s.machines)-1]
 		id := s.requireWrite(s.sender, `create_drop{item:"mount" currency:"gold" price:10 stock_count:10 opens_at:%d}`, s.getWallTime().Add(2*time.Second)).Id
 		s.runFor(10 * time.Second)
-		var failure error
-		switch code := s.executeDatedWrite(entry, s.newRequest(s.sender, buyDropFormat, id)); code {
-		case "ok":
-		case "unavailable":
-			failure = fmt.Errorf("a buy 8 s after the opening has code=%s beside one dead node and one wrong clock", code)
-		default:
-			s.failRun("the buy has code=%s, expected ok", code)
+		if code := s.executeDatedWrite(entry, s.newRequest(s.sender, buyDropFormat, id)); code != "ok" {
+			s.failRun("a buy 8 s after the opening has code=%s beside one dead node and one wrong clock, expected ok", code)
 		}
-		expectedfailure.Require(t, "U66", failure)
 		s.runFor(20 * time.Second)
 	}))
 }

@@ -1,22 +1,43 @@
 package server_test
 
 import (
+	"strconv"
+	"strings"
 	"testing"
+	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/server"
 	"github.com/sulvane/sunreach/internal/service/server/servertest"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
 
+func startAtVersion(t *testing.T, version format.Version, options servertest.Options) *servertest.World {
+	t.Helper()
+	world := servertest.Start(t, options)
+	earlier := *world.Nodes[0].GetWorld()
+	earlier.ClusterVersion = version
+	if err := world.Nodes[0].UpdateWorld(&earlier); err != nil {
+		t.Fatalf("set cluster_version=%d: %v", version, err)
+	}
+	return world
+}
+
 func TestBuyIsDatedOnlyByAConfirmedTime(t *testing.T) {
-	for _, test := range []struct{ isTimeConfirmed, mayLag, isDated bool }{{false, false, false}, {true, false, true}, {true, true, false}} {
-		world := servertest.Start(t, servertest.Options{
+	for _, test := range []struct {
+		version                          format.Version
+		isTimeConfirmed, mayLag, isDated bool
+	}{{format.Latest, false, false, false}, {format.Latest, true, false, true}, {format.Latest, true, true, true}, {format.Version4, true, true, false}} {
+		world := startAtVersion(t, test.version, servertest.Options{
 			NodeCount: 1,
 			Configure: func(config *server.Config) {
 				config.Verifier.IsTimeConfirmed = func() bool { return test.isTimeConfirmed }
@@ -28,7 +49,7 @@ func TestBuyIsDatedOnlyByAConfirmedTime(t *testing.T) {
 					return true
 				}
 				var buy command.Command
-				if err := buy.Decode(call.Command); err != nil || buy.ReceivedAt == 0 || !test.isDated {
+				if err := buy.Decode(call.Command); err != nil || buy.ReceivedAt == 0 || !test.isDated || buy.IsDatedByOtherCell != test.mayLag {
 					t.Errorf("received_at=%d with %+v, error = %v", buy.ReceivedAt, test, err)
 				}
 				return servertest.AnswerOK(node, call)
@@ -54,7 +75,7 @@ func TestBuyIsDatedOnlyByAConfirmedTime(t *testing.T) {
 }
 
 func TestRetryOfRecordedBuyNeedsNoDate(t *testing.T) {
-	world := servertest.Start(t, servertest.Options{
+	world := startAtVersion(t, format.Version4, servertest.Options{
 		NodeCount: 1,
 		Configure: func(config *server.Config) { config.MayCellTimeLag = func() bool { return true } },
 		Script: func(node topology.NodeID, call *rpc.Call) bool {
@@ -75,7 +96,7 @@ func TestRetryOfRecordedBuyNeedsNoDate(t *testing.T) {
 // The scripted shard has a player token's successful buy of recordedDropID under the key.
 func TestServiceRetryOfPlayerBuyNeedsNoDate(t *testing.T) {
 	const recordedDropID, otherDropID = 1, 2
-	world := servertest.Start(t, servertest.Options{
+	world := startAtVersion(t, format.Version4, servertest.Options{
 		NodeCount: 1,
 		Configure: func(config *server.Config) { config.MayCellTimeLag = func() bool { return true } },
 		Script: func(node topology.NodeID, call *rpc.Call) bool {
@@ -111,5 +132,23 @@ func TestServiceRetryOfPlayerBuyNeedsNoDate(t *testing.T) {
 	}
 	if outcome := sendBuy(recordedDropID); outcome != sunreachv1.Outcome_OUTCOME_OK {
 		t.Errorf("the retry has outcome=%v; expected the recorded result", outcome)
+	}
+}
+
+func TestRoutesHaveTheTimeOfTheCellOnceItIsConfirmed(t *testing.T) {
+	for _, isTimeConfirmed := range []bool{false, true} {
+		world := servertest.Start(t, servertest.Options{
+			NodeCount: 1,
+			Configure: func(config *server.Config) { config.Verifier.IsTimeConfirmed = func() bool { return isTimeConfirmed } },
+		})
+		world.Nodes[0].CellTimeLead.Store(int64(-24 * time.Hour))
+		var header metadata.MD
+		if _, err := sunreachv1.NewEconomyServiceClient(dial(t, world)).GetRoutes(withToken(t, world.Token), &sunreachv1.GetRoutesRequest{}, grpc.Header(&header)); err != nil {
+			t.Fatalf("GetRoutes: %v", err)
+		}
+		microseconds, err := strconv.ParseInt(strings.Join(header.Get(grpccodec.CellTimeHeader), ","), 10, 64)
+		if (err == nil) != isTimeConfirmed || isTimeConfirmed && time.Since(time.UnixMicro(microseconds)).Round(24*time.Hour) != 24*time.Hour {
+			t.Errorf("header=%v with is_time_confirmed=%t, expected the cell's time only if it is confirmed", header, isTimeConfirmed)
+		}
 	}
 }

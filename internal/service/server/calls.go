@@ -60,9 +60,10 @@ func (b *callBuilder) loadConfiguration() {
 // beginRequests does the checks that the requests of one message share.
 func (b *callBuilder) beginRequests() {
 	b.loadConfiguration()
-	mayLag := b.server.config.MayCellTimeLag
-	// A slow clock would date a buy before its drop's opening, or before earlier buys.
-	if b.translator.GetCellTime = nil; b.principal != nil && b.principal.IsTimeConfirmed() && (mayLag == nil || !mayLag()) {
+	// A slow clock would date a buy before earlier buys. Only format.Version5 takes a date as a lower bound.
+	mayLag := b.server.config.MayCellTimeLag != nil && b.server.config.MayCellTimeLag()
+	b.translator.GetCellTime, b.translator.MayCellTimeLag = nil, mayLag
+	if b.principal != nil && b.principal.IsTimeConfirmed() && (!mayLag || acceptsLowerBoundDates(b.translator.Version)) {
 		b.translator.GetCellTime = b.server.getCellTime
 	}
 	b.translator.HasOperatorToken = b.principal != nil && b.principal.Role == auth.RoleOperator

@@ -22,7 +22,7 @@ const (
 func (t *Translator) translateBuyDrop(purchase *sunreachv1.BuyDrop) {
 	c := t.beginTargetedOperation(command.OperationBuyDrop, "drop_id", purchase.GetDropId())
 	if t.GetCellTime != nil {
-		c.ReceivedAt = hlc.FromTime(t.GetCellTime())
+		c.ReceivedAt, c.IsDatedByOtherCell = hlc.FromTime(t.GetCellTime()), t.MayCellTimeLag
 	}
 }
 

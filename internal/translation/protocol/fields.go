@@ -29,6 +29,8 @@ type Translator struct {
 	Version format.Version
 	// GetCellTime, if set, dates the requests whose order of arrival matters.
 	GetCellTime func() time.Time
+	// MayCellTimeLag says that GetCellTime returns only a lower bound.
+	MayCellTimeLag bool
 	// HasOperatorToken makes a mint, sink or exchange an operator's action.
 	HasOperatorToken bool
 	// FillSeed, if set, replaces crypto/rand as the source of a draw's seed.
