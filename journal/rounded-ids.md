@@ -14,8 +14,24 @@ Rounding yields either the double's exact value, a multiple of 256 in the second
 | Refuse those values as JSON numbers | Chosen for what must stay consecutive, and for IDs from before version 4. It also gives a rounding client a message that names the cause |
 | Refuse an ID with an exponent that is a multiple of 10, at any size | Added after a model that tested the release bought a neighbouring listing in the first region with Lua's 14 digits. An encoder that trims the zeros of an exact ID is refused too, and must quote it |
 
-A range of 100 serials cannot be consecutive, safe from rounding and usable as exact JSON numbers at once. Giving up the last fails loudly, and quoting the ID cures it.
-What remains is a client that rounds such a serial, a ledger entry's ID or an older ID, and then sends it as a string or over gRPC.
-That is the open bug defaults-3, whose expected failure is `TestRoundedSerialInAStringNamesNoOtherItem`.
+## Long ranges of serials
 
-**Tests.** `TestRoundedIDNamesNoOtherObject`, and `TestEveryRoundingMayBeRounded`, which prints random IDs with 14 to 31 digits.
+The first conclusion was that a range of 100 serials cannot be consecutive, safe from rounding and usable as exact JSON numbers at once. It assumed that a serial must have the layout of other IDs, but nothing is routed by one.
+
+| Option | Verdict |
+| --- | --- |
+| Skip the rounded values inside a range | Rejected after a search for its users. Receipts store ranges, the Go client verifies a draw with `first_serial` plus the rank, and a studio workload and several testers' scripts add an index to a mint's serial. All are correct programs, and would get another item |
+| Demand a confirming field for those values | Rejected on paper. One in 70 writes of every correct HTTP or stub program would fail until it sets the field, which an old node rejects over HTTP |
+| **Issue such a range below 2^53** | Chosen, from version 5. The shard and 35 bits of its usual sequence fit there, under a kind that no serial has had. It stays consecutive, needs no state, and a client that uses doubles gets the right item |
+
+## What remains
+
+That is the open bug defaults-3, whose expected failure is `TestRoundedEntryIDCorrectsNoOtherEntry`. Its client sends a rounded ID as a string or over gRPC.
+
+- A restored shard numbers by the time, which takes 45 bits. In 35, 32 years would leave 34 serials a second.
+- An issued ID cannot change.
+- A ledger entry's ID routes its lookup, and is promised to be consecutive in its shard. Only `compensate` takes one, and accepts it only if the same player has the entry at the rounded value.
+
+In each case a correct program and a rounding one send the same bytes to the same state. So the promise that every ID is accepted as a string conflicts with any refusal.
+
+**Tests.** `TestRoundedIDNamesNoOtherObject`, `TestLongRangeOfSerialsSurvivesADouble`, `TestLongRangesOfSerialsAreExactAndDisjoint`, `TestRoundedSerialInAStringNamesNoOtherItem`, and `TestEveryRoundingMayBeRounded`, which prints random IDs with 14 to 31 digits.

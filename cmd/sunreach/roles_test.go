@@ -14,7 +14,6 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
 )
@@ -212,14 +211,10 @@ func TestRoundedSerialInAStringNamesNoOtherItem(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	serial := (firstSerial + 500) | 1
-	response := sunreach.newHTTPCaller("game-server zone-1")("/v1/write", fmt.Sprintf(`{"player": "oceania:77", "idempotency_key": "sink",
+	serial, call := (firstSerial+500)|1, sunreach.newHTTPCaller("game-server zone-1")
+	call("/v1/write", fmt.Sprintf(`{"player": "oceania:77", "idempotency_key": "sink",
 		"sink": {"reason": "craft", "amounts": [{"asset": "sunblade", "quantity": 1, "serial": "%d"}]}}`, uint64(float64(serial))))
-	var failure error
-	if strings.Contains(response, "OUTCOME_OK") {
-		failure = fmt.Errorf("serial=%d was rounded to %d, and that item was destroyed", serial, uint64(float64(serial)))
-	}
-	expectedfailure.Require(t, "defaults-3", failure)
+	requireText(t, call(fmt.Sprintf("/v1/items/%d", serial), ""), `"destroyed"`, true)
 }
 
 func findID(t *testing.T, response string) string {

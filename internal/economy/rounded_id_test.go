@@ -85,3 +85,17 @@ func TestSkippedListingIDIsNoLossAndNoListing(t *testing.T) {
 	}))
 	economytest.RequireEqual(t, "losses", fmt.Sprint(shard.Leader.State.ListArchiveLosses(&stored)), "[]")
 }
+
+func TestLongRangeOfSerialsSurvivesADouble(t *testing.T) {
+	t.Parallel()
+	w := economytest.NewCheckedWorld(t)
+	player := w.AddPlayer(economytest.WestShard, 1000)
+	drop := w.RequireWrite("ok", "west:0", economytest.CreateDropFormat, "regions: 'west' stock_count: 500").Reference
+	minted := w.MintAsset(player, "sword", 500)
+	for _, first := range []uint64{minted, w.GetDrop(drop).GetFirstSerial()} {
+		for serial := first; serial < first+500; serial++ {
+			economytest.RequireEqual(t, "serial as a double", uint64(float64(serial)), serial)
+		}
+	}
+	w.RequireWrite("ok", player, "sink {reason: 'craft' amounts {asset: 'sword' quantity: 1 serial: %d}}", minted+1)
+}

@@ -26,7 +26,11 @@ func (c *Context) AllocateIDs(kind objectid.Kind, count uint64) uint64 {
 			c.Records.ArchiveObject(id, unusedRecord)
 		}
 	}
-	return c.IDs.AllocateIDs(kind, count)
+	firstID := c.IDs.AllocateIDs(kind, count)
+	if kind == objectid.Serial && !c.Superseded.IssuesRoundedSerials {
+		return objectid.SelectSerials(firstID, count)
+	}
+	return firstID
 }
 
 // AllocateUnarchivedID returns a new ID of objectid.Trade for an object that the archive never has.

@@ -1,6 +1,10 @@
 package objectid
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
 
 // A client whose numbers are doubles rounds an ID above 2^53. It then sends either the double's exact value, a
 // multiple of a power of two, or its 17 or fewer significant digits followed by zeros. No new object gets such an ID.
@@ -38,4 +42,26 @@ func CountSkippedIDs(firstID, count uint64) (skippedCount uint64) {
 		skippedCount = roundedID - firstID + 1
 	}
 	return 0
+}
+
+// Nothing is routed by a serial, so a range that is too long to skip such values can move below 2^53, where a double is exact.
+// Its kind there is that of no other serial. A restored shard's sequence numbers are too large for that.
+const (
+	exactSequenceBits = 35
+	exactSerialKind   = 6
+	// firstExactSequence keeps an exact serial above the IDs of drops' auctions that have the same other bits.
+	firstExactSequence = 1 << 26
+)
+
+// SelectSerials returns the first of the serials that stand for the count consecutive IDs from firstID. They are
+// those IDs, unless one of them MayBeRounded and the range fits below 2^53.
+func SelectSerials(firstID, count uint64) uint64 {
+	sequence := firstExactSequence + GetSequence(firstID)
+	if bits.Len64(firstID) <= significandBits || findNextRounded(firstID)-firstID >= count || sequence+count > 1<<exactSequenceBits {
+		return firstID
+	}
+	// The shard's top bits take the place of a shard, and its others extend from the sequence into the lowest bit of the kind.
+	const lowShardBits = kindShift + 1 - exactSequenceBits
+	shard := firstID >> (kindShift + 3)
+	return New(topology.ShardID(shard>>lowShardBits), exactSerialKind, shard%(1<<lowShardBits)<<exactSequenceBits|sequence)
 }

@@ -67,3 +67,21 @@ func TestSkippedIDsLeaveNoRoundedIDInShortRange(t *testing.T) {
 		}
 	}
 }
+
+func TestLongRangesOfSerialsAreExactAndDisjoint(t *testing.T) {
+	t.Parallel()
+	const count = 1000
+	var previousEnd uint64
+	for shard := 32; shard < 1<<16; shard++ {
+		for _, sequence := range []uint64{1, 1<<exactSequenceBits - firstExactSequence - count} {
+			first := SelectSerials(New(topology.ShardID(shard), Serial, sequence), count)
+			if last := first + count - 1; first < previousEnd || last >= 1<<53 || GetKind(first) == Serial || GetKind(last) == Serial {
+				t.Fatalf("shard=%d sequence=%d has first_serial=%d, after a range that ends at %d", shard, sequence, first, previousEnd)
+			}
+			previousEnd = first + count
+		}
+	}
+	if restored := New(4096, Serial, 1<<40); SelectSerials(restored, count) != restored {
+		t.Errorf("the range of a restored shard from serial=%d has moved", restored)
+	}
+}

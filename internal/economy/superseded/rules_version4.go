@@ -24,6 +24,8 @@ type untilVersion4 struct {
 	ProbesKeysInSequence bool
 	// KeepsErasuresInTheirRegion tells no other region of an erasure.
 	KeepsErasuresInTheirRegion bool
+	// IssuesRoundedSerials leaves a long range of serials among the values that a double rounds.
+	IssuesRoundedSerials bool
 	// OmitsEntryVersions records no version that precedes a change without a ledger entry.
 	OmitsEntryVersions bool
 	// LimitsMovedMail applies the mailbox's limit again to the mail that follows a move.
@@ -65,6 +67,7 @@ var rulesOfVersion4 = untilVersion4{
 	LimitsMovedMail:             true,
 	KeepsTradesOfClosedIDs:      true,
 	OmitsPrunedDebts:            true,
+	IssuesRoundedSerials:        true,
 	OmitsEntryVersions:          true,
 	KeepsErasuresInTheirRegion:  true,
 	LimitsRepayments:            true,
