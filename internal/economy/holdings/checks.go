@@ -1,6 +1,8 @@
 package holdings
 
 import (
+	"math"
+
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
@@ -65,11 +67,8 @@ func (h *Holdings) CheckMints(owner *Player, debits, credits []command.Amount) c
 			uniqueCount += credit.Quantity
 		default:
 			earlierQuantity := sumQuantities(credits[:index], credit.Asset)
-			balance, quantity := h.GetBalance(owner, credit.Asset)-sumQuantities(debits, credit.Asset)+earlierQuantity, credit.Quantity
-			if earlierQuantity == 0 {
-				quantity -= h.getRepayment(owner, credit.Asset, quantity)
-			}
-			if quantity > asset.BalanceLimit-balance {
+			balance, totalQuantity := h.GetBalance(owner, credit.Asset)-sumQuantities(debits, credit.Asset), earlierQuantity+credit.Quantity
+			if credit.Quantity > math.MaxInt64-earlierQuantity || totalQuantity-h.getRepayment(owner, credit.Asset, totalQuantity) > asset.BalanceLimit-balance {
 				return command.Result{Code: command.CodeBalanceLimit, Asset: credit.Asset, Value: asset.BalanceLimit}
 			}
 		}

@@ -205,6 +205,17 @@ func TestPrunedTotalsHaveTheDebts(t *testing.T) {
 	}
 }
 
+func TestSplitMintRepaysADebtLikeItsSum(t *testing.T) {
+	const mintFormat = "mint {reason: 'pardon' amounts {asset: 'gold' quantity: %d} amounts {asset: 'gold' quantity: %d}}"
+	w := economytest.NewCheckedWorld(t)
+	player := w.AddPlayer(1, 1)
+	w.RequireWrite("ok", player, "claw_back {reason: 'exploit' shortfall_policy: SHORTFALL_POLICY_DEBT amounts {asset: 'gold' quantity: 3000001}}")
+	w.RequireWrite("balance_limit", player, mintFormat, 2_000_000, 2_000_001)
+	w.RequireWrite("balance_limit", player, mintFormat, 2_000_000, math.MaxInt64)
+	w.RequireWrite("ok", player, mintFormat, 2_000_000, 2_000_000)
+	w.RequireAssets(player, "gold=1000000")
+}
+
 func TestRepaymentNeedsNoRoomInTheInventory(t *testing.T) {
 	const clawBackFormat = "claw_back {reason: 'exploit' shortfall_policy: SHORTFALL_POLICY_DEBT amounts {asset: %q quantity: %d}}"
 	const swords = "sword=1 sword=1 sword=1 sword=1"
