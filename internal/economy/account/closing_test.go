@@ -3,6 +3,7 @@ package account_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -33,6 +34,23 @@ func TestClosingAnIDCancelsItsTrades(t *testing.T) {
 		economytest.RequireEqual(t, "state of a later trade", w.SendQuery("get_trade {trade_id: %d}", tradeID).GetTrade().GetState(), "cancelled")
 		w.RequireAssets(opener, fmt.Sprint("gold=", tradeCount))
 	}
+}
+
+func TestMovedCounterpartyLearnsOfEachTradeAndOfItsEnd(t *testing.T) {
+	w := economytest.NewCheckedWorld(t)
+	opener, invited := w.AddPlayer(0, 2), w.AddPlayer(economytest.WestShard, 1)
+	w.RequireWrite("ok", opener, openTradeFormat, invited)
+	w.RequireWrite("ok", invited, moveFormat, "south:1")
+	drain(w)
+	w.RequireWrite("ok", opener, openTradeFormat, invited)
+	w.RequireEvents(invited, "notified trade_cancelled", "notified trade_opened", "notified trade_cancelled")
+
+	// The trade expires before its shard hears that the counterparty has moved.
+	w.DelayLinks(economytest.WestShard.Region(), 0)
+	w.RequireWrite("ok", opener, "open_trade {counterparty: %q duration_ms: 1000}", invited)
+	w.AdvanceWithEntries(2 * time.Second)
+	w.EndDelays()
+	w.RequireEvents(invited, "notified trade_opened", "notified trade_expired")
 }
 
 func TestClosingAnIDCancelsATradeThatPrecedesItsCreation(t *testing.T) {

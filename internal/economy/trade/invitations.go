@@ -40,7 +40,7 @@ func (s *Set) sendInvitation(target *row, state State) {
 	})
 }
 
-// applyInvitation ignores the end of a trade whose opening has left no record.
+// applyInvitation ignores the end of a trade whose opening has left no record, except for a moved ID, which declines each and keeps none.
 func (s *Set) applyInvitation(notice *message.Notice) error {
 	if notice.Arguments.Unsigned == invitationIsDeclined {
 		s.cancelDeclinedTrade(notice.Target)
@@ -49,6 +49,7 @@ func (s *Set) applyInvitation(notice *message.Notice) error {
 	decoder, state := wire.NewDecoder(notice.Payload), State(notice.Arguments.Unsigned)
 	opener, party := command.ReadPlayer(&decoder), s.Holdings.FindPlayer(notice.Player.Account)
 	s.ExternalReference = decoder.ReadBytes()
+	isMoved := s.Holdings.GetAccount(party).Standing == holdings.StandingMoved && !s.Superseded.KeepsTradesOfClosedIDs
 	switch known, isClosed := s.invitations.Find(notice.Target), s.Holdings.GetAccount(party).IsClosed(); {
 	case state == StateOpen && known != nil && !isClosed: // ReportInvitations has repeated it.
 		return decoder.Err()
@@ -59,10 +60,12 @@ func (s *Set) applyInvitation(notice *message.Notice) error {
 		if s.sendDeclination(notice.Target, opener); known != nil {
 			s.removeInvitation(known)
 		}
-		return decoder.Err()
+		if known != nil || !isMoved {
+			return decoder.Err()
+		}
 	case known != nil:
 		s.removeInvitation(known)
-	default:
+	case !isMoved:
 		return decoder.Err()
 	}
 	if event := invitationEvents[state]; event != "" && party != nil {
