@@ -198,7 +198,7 @@ func (c *controlRules) decideSchedule(target *Drop, arguments controlArguments) 
 
 // checkEarlierOpening passes unless the auctions of target, which keep their closes_at, would be open from opensAt for longer than a listing may.
 func (c *controlRules) checkEarlierOpening(target *Drop, opensAt hlc.Timestamp) command.Result {
-	if opensAt >= target.Terms.OpensAt || target.Terms.AuctionCount == 0 || target.isHidden || c.Superseded.AdvancesShownClose {
+	if opensAt >= target.Terms.OpensAt || !target.mayKeepShownClose() || c.Superseded.AdvancesShownClose {
 		return command.Passed
 	}
 	added := max(target.Terms.OpensAt, target.latestOpensAt).Sub(opensAt)

@@ -34,7 +34,7 @@ type openTimeState struct {
 	deferredUntil, deferralLimit hlc.Timestamp
 	// lateRescheduleVersion is that of the last postponement that arrived after the drop had opened here.
 	lateRescheduleVersion hlc.Timestamp
-	// latestOpensAt is zero, or the latest opening that an earlier one has replaced while the drop showed auctions. They keep the close that it gave them.
+	// latestOpensAt is zero, or the latest opening that an earlier one has replaced while mayKeepShownClose. The auctions keep the close that it gave them.
 	latestOpensAt hlc.Timestamp
 	// confirmationCounts has, on the creator's shard and by region, the other shards that have its controlState.
 	confirmationCounts [topology.MaxRegionCount]uint32
@@ -102,7 +102,7 @@ func (o *openTimeRules) changeDefinition(target *Drop, next Definition) {
 	o.settleDueDeadlines(target)
 
 	previous, wasOpen, hadAuctions := target.Definition, !target.isHidden && target.Terms.OpensAt <= o.Clock.Now, target.hasAuctions()
-	wasHidden := target.isHidden
+	wasHidden, mayKeepClose := target.isHidden, target.mayKeepShownClose()
 	if target.Definition = next; next.Phase != previous.Phase || next.phaseChangedAt != previous.phaseChangedAt {
 		target.PhaseChangeCount++
 	}
@@ -124,7 +124,7 @@ func (o *openTimeRules) changeDefinition(target *Drop, next Definition) {
 				o.listings.ExtendDropAuction(id, opentime.Time(advance))
 			}
 		})
-		if !wasHidden && target.Terms.AuctionCount > 0 {
+		if mayKeepClose {
 			target.latestOpensAt = max(target.latestOpensAt, previous.Terms.OpensAt)
 		}
 	}

@@ -298,6 +298,12 @@ func (r *registry) keepsShownClose(id uint64, isDropHidden bool) bool {
 	return !r.Superseded.AdvancesShownClose && (!isDropHidden || r.listings.HasBidHistory(id))
 }
 
+// mayKeepShownClose reports whether keepsShownClose can hold for an auction of d on any shard.
+// That of a hidden drop can have had a bid only in a region that has missed a postponement.
+func (d *Drop) mayKeepShownClose() bool {
+	return d.Terms.AuctionCount > 0 && (!d.isHidden || d.hasAuctions() && d.Version > 1)
+}
+
 // buildAuction returns the terms of the auction id of a copy of target.
 func (r *registry) buildAuction(target *Drop, copyIndex int, id uint64) *market.Listing {
 	return &market.Listing{

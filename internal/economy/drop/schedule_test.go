@@ -288,3 +288,18 @@ func TestEarlierOpeningsTogetherStayWithinTheLongestDuration(t *testing.T) {
 		}
 	}
 }
+
+// A region that has missed a postponement may have a bid on such an auction, which then keeps its closes_at.
+func TestEarlierOpeningsOfAHiddenDropOfVersion3StayWithinTheLongestDuration(t *testing.T) {
+	t.Parallel()
+	w := economytest.NewVersion3World(t)
+	now := w.Now
+	terms := fmt.Sprintf("auction_count: 1 auction_duration_ms: 60000 auction {starting_bid: 10} opens_at: %d announces_at: %[1]d", now.Add(81*time.Hour))
+	olderID := w.CreateDrop(terms)
+	w.RequireWrite("ok", economytest.Operator, economytest.RescheduleFormat, olderID, now.Add(82*time.Hour))
+	w.FinalizeVersion(format.Latest)
+	for id, expectedCode := range map[uint64]string{olderID: "invalid_duration", w.CreateDrop(terms): "ok"} {
+		w.RequireWrite("ok", economytest.Operator, economytest.RescheduleFormat, id, now.Add(41*time.Hour))
+		w.RequireWrite(expectedCode, economytest.Operator, economytest.RescheduleFormat, id, now.Add(time.Hour))
+	}
+}
