@@ -24,6 +24,8 @@ The first conclusion was that a range of 100 serials cannot be consecutive, safe
 | Demand a confirming field for those values | Rejected on paper. One in 70 writes of every correct HTTP or stub program would fail until it sets the field, which an old node rejects over HTTP |
 | **Issue such a range below 2^53** | Chosen, from version 5. The shard and 35 bits of its usual sequence fit there, under a kind that no serial has had. It stays consecutive, needs no state, and a client that uses doubles gets the right item |
 
+The first version passed all tests, which had few regions. On real nodes with four regions of two shards, an item's history was refused: validation looks up the shard in a serial's top bits. It now asks `GetSerialIssuer`.
+
 ## What remains
 
 That is the open bug defaults-3, whose expected failure is `TestRoundedEntryIDCorrectsNoOtherEntry`. Its client sends a rounded ID as a string or over gRPC.

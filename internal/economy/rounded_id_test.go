@@ -98,4 +98,7 @@ func TestLongRangeOfSerialsSurvivesADouble(t *testing.T) {
 		}
 	}
 	w.RequireWrite("ok", player, "sink {reason: 'craft' amounts {asset: 'sword' quantity: 1 serial: %d}}", minted+1)
+	// The top bits of this serial are those of a shard that the world lacks.
+	southern := w.AddPlayer(economytest.SouthShard, 0)
+	w.RequireWrite("ok", southern, "exchange {reason: 'enchant' update {serial: %d attributes: 'fire'}}", w.MintAsset(southern, "sword", 500))
 }

@@ -49,6 +49,8 @@ func CountSkippedIDs(firstID, count uint64) (skippedCount uint64) {
 const (
 	exactSequenceBits = 35
 	exactSerialKind   = 6
+	// The shard's lowShardBits follow the sequence, up to the kind's lowest bit. Its other bits are where an ID has its shard.
+	lowShardBits = kindShift + 1 - exactSequenceBits
 	// firstExactSequence keeps an exact serial above the IDs of drops' auctions that have the same other bits.
 	firstExactSequence = 1 << 26
 )
@@ -60,8 +62,15 @@ func SelectSerials(firstID, count uint64) uint64 {
 	if bits.Len64(firstID) <= significandBits || findNextRounded(firstID)-firstID >= count || sequence+count > 1<<exactSequenceBits {
 		return firstID
 	}
-	// The shard's top bits take the place of a shard, and its others extend from the sequence into the lowest bit of the kind.
-	const lowShardBits = kindShift + 1 - exactSequenceBits
-	shard := firstID >> (kindShift + 3)
-	return New(topology.ShardID(shard>>lowShardBits), exactSerialKind, shard%(1<<lowShardBits)<<exactSequenceBits|sequence)
+	shard := topology.GetObjectCreator(firstID)
+	return New(shard>>lowShardBits, exactSerialKind, uint64(shard%(1<<lowShardBits))<<exactSequenceBits|sequence)
+}
+
+// GetSerialIssuer returns the shard that has issued serial.
+func GetSerialIssuer(serial uint64) topology.ShardID {
+	shard := topology.GetObjectCreator(serial)
+	if bits.Len64(serial) > significandBits || serial>>kindShift&exactSerialKind != exactSerialKind {
+		return shard
+	}
+	return shard<<lowShardBits | topology.ShardID(serial>>exactSequenceBits%(1<<lowShardBits))
 }

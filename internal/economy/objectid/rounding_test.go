@@ -78,6 +78,9 @@ func TestLongRangesOfSerialsAreExactAndDisjoint(t *testing.T) {
 			if last := first + count - 1; first < previousEnd || last >= 1<<53 || GetKind(first) == Serial || GetKind(last) == Serial {
 				t.Fatalf("shard=%d sequence=%d has first_serial=%d, after a range that ends at %d", shard, sequence, first, previousEnd)
 			}
+			if issuer := GetSerialIssuer(first + count - 1); int(issuer) != shard {
+				t.Fatalf("GetSerialIssuer = %d, expected shard=%d", issuer, shard)
+			}
 			previousEnd = first + count
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/objectid"
 )
 
 // maxPlayerSizeBytes is far above the longest region name and account number.
@@ -147,9 +148,17 @@ func (t *Translator) parsePlayer(field, text string) topology.PlayerID {
 }
 
 func (t *Translator) checkObjectID(field string, id uint64) uint64 {
+	return t.checkIssuedID(field, id, topology.GetObjectCreator(id))
+}
+
+func (t *Translator) checkSerial(serial uint64) uint64 {
+	return t.checkIssuedID("serial", serial, objectid.GetSerialIssuer(serial))
+}
+
+func (t *Translator) checkIssuedID(field string, id uint64, issuer topology.ShardID) uint64 {
 	if id == 0 {
 		t.failField(field, " is required")
-	} else if _, exists := t.Layout.GetShardMap().FindObjectShard(id); !exists {
+	} else if _, exists := t.Layout.GetShardMap().FindObjectShard(topology.NewObjectID(issuer, 0)); !exists {
 		t.failUnknownRegion(field, "=%d is not an ID of this world", id)
 	}
 	return id

@@ -99,7 +99,7 @@ func (t *Translator) addUpdates(updates []*sunreachv1.ItemUpdate) {
 func (t *Translator) translateUpdate(update *sunreachv1.ItemUpdate) command.ItemUpdate {
 	update = cmp.Or(update, &sunreachv1.ItemUpdate{})
 	result := command.ItemUpdate{
-		Serial:             t.checkObjectID("serial", update.GetSerial()),
+		Serial:             t.checkSerial(update.GetSerial()),
 		HasExpectedVersion: update.ExpectedItemVersion != nil, ExpectedVersion: update.GetExpectedItemVersion(),
 		HasAttributes: update.Attributes != nil, Attributes: t.copyAttributes(update.GetAttributes()),
 		HasBinding: update.Soulbound != nil, IsSoulbound: update.GetSoulbound(),

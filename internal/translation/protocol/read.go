@@ -50,7 +50,7 @@ func (t *Translator) ValidateRead(request *sunreachv1.ReadRequest) (shard topolo
 	case *sunreachv1.ReadRequest_ListLedgerEntries:
 		t.validateLedgerQuery(query.ListLedgerEntries)
 	case *sunreachv1.ReadRequest_GetItemHistory:
-		t.checkObjectID("serial", query.GetItemHistory.GetSerial())
+		t.checkSerial(query.GetItemHistory.GetSerial())
 		checkRange(t, "page_size", query.GetItemHistory.GetPageSize(), 0, MaxPageSize)
 	case *sunreachv1.ReadRequest_ListOperatorActions:
 		t.validateTrailQuery(query.ListOperatorActions)

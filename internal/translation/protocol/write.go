@@ -223,7 +223,7 @@ func (t *Translator) translateOperatorOperation(request *sunreachv1.WriteRequest
 		t.translateCreateDrop(operation.CreateDrop)
 	case *sunreachv1.WriteRequest_ReverseDropSale:
 		c := t.beginTargetedOperation(command.OperationReverseDropSale, "drop_id", operation.ReverseDropSale.GetDropId())
-		c.Serial = t.checkObjectID("serial", operation.ReverseDropSale.GetSerial())
+		c.Serial = t.checkSerial(operation.ReverseDropSale.GetSerial())
 	case *sunreachv1.WriteRequest_ControlDrop:
 		t.translateControlDrop(operation.ControlDrop)
 	case *sunreachv1.WriteRequest_FreezePlayer:
