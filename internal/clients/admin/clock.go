@@ -78,7 +78,7 @@ func (s *WorldStatus) checkClocks() {
 	}
 	for _, node := range s.Nodes {
 		if node.Status.GetTimeUncertain() {
-			s.Notices = append(s.Notices, fmt.Sprintf("node %s refuses buy_drop, because it does not know its cell's time within 100 ms (%s); check the cell's clocks and links", node.Name, describeInterval(node.Status)))
+			s.Notices = append(s.Notices, fmt.Sprintf("node %s may refuse buy_drop, because it does not know its cell's time within 100 ms (%s); check the cell's clocks and links", node.Name, describeInterval(node.Status)))
 		}
 	}
 	if report.TimestampLead > maxQuietLead {

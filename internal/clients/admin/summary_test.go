@@ -146,7 +146,7 @@ func TestStatusNamesNodesWithUncertainTimeOrUnreportedKeys(t *testing.T) {
 	world, reports := createHealthyReports(t)
 	reports[0].Status.TokenKeyIds, reports[1].Status.TimeUncertain = nil, true
 	notices := SummarizeStatus(world, reports).Notices
-	if len(notices) != 2 || !strings.Contains(notices[0], "node east-1-b refuses buy_drop") || !strings.Contains(notices[1], "[east-1-a] do not report their token keys") {
+	if len(notices) != 2 || !strings.Contains(notices[0], "node east-1-b may refuse buy_drop") || !strings.Contains(notices[1], "[east-1-a] do not report their token keys") {
 		t.Errorf("notices = %q, expected one about the time of east-1-b and one about the keys of east-1-a", notices)
 	}
 }

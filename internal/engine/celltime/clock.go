@@ -26,6 +26,10 @@ type peerClock struct {
 	node      topology.NodeID
 	bounds    interval
 	sampledAt time.Duration
+	// lastSample has the bounds at sampledAt. It is unbounded until the peer's current process has been heard.
+	lastSample interval
+	// jumpExpiresAt ends the effect of an unreported jump of the peer's clock.
+	jumpExpiresAt time.Duration
 	// isOptional means that the clock is part of a round only while it has bounds.
 	isOptional bool
 	// heldStep is the step forward that the peer last reported. It counts until heldStepExpiresAt.
@@ -43,6 +47,8 @@ type Clock struct {
 	// isDisputed means that a round at disputedAt has contradicted bounds, and no later one has decided between them.
 	isDisputed bool
 	disputedAt time.Duration
+	// suspectedSuspension is a step of the wall clock at suspectedAt that no sample has followed yet.
+	suspectedSuspension, suspectedAt time.Duration
 	// hasJoined is set once the interval has been accurate.
 	hasJoined bool
 	// adoptedUntil ends the time in which the cell's other nodes may adopt the date that this one has.
@@ -58,7 +64,7 @@ func NewClock() *Clock { return &Clock{bounds: unbounded} }
 func (c *Clock) SetPeers(nodes []topology.NodeID) {
 	peers := make([]peerClock, len(nodes))
 	for index, node := range nodes {
-		if peers[index] = (peerClock{node: node, bounds: unbounded}); c.findPeer(node) != nil {
+		if peers[index] = (peerClock{node: node, bounds: unbounded, lastSample: unbounded}); c.findPeer(node) != nil {
 			peers[index] = *c.findPeer(node)
 		}
 	}
@@ -87,13 +93,23 @@ func (c *Clock) findPeer(node topology.NodeID) *peerClock {
 
 // AddSample takes a reading of node's steady clock that is at most maxAge older than the current cycle. It counts from the next Advance.
 func (c *Clock) AddSample(node topology.NodeID, reading hlc.Timestamp, maxAge time.Duration) {
-	if peer := c.findPeer(node); peer != nil && (!c.isDisputed || c.monotonic-maxAge >= c.disputedAt) {
-		peer.bounds, peer.sampledAt = interval{reading, reading.Add(maxAge)}, c.monotonic
+	peer := c.findPeer(node)
+	if peer == nil {
+		return
+	}
+	c.checkPeerJump(peer, reading)
+	if c.monotonic-maxAge >= c.suspectedAt+MaxAccurateWidth {
+		c.suspectedSuspension = 0
+	}
+	if !c.isDisputed || c.monotonic-maxAge >= c.disputedAt {
+		peer.lastSample, peer.sampledAt = interval{reading, reading.Add(maxAge)}, c.monotonic
+		peer.bounds = peer.lastSample
 	}
 }
 
 // Advance takes simultaneous readings of the machine's two clocks, and measures a round.
 func (c *Clock) Advance(monotonic time.Duration, wall hlc.Timestamp) {
+	previousStep := c.GetHeldStep()
 	c.steady.Advance(monotonic, wall)
 	for index := range c.peers {
 		// The previous cycle's samples count even after a pause, or an overloaded node would never measure.
@@ -103,6 +119,7 @@ func (c *Clock) Advance(monotonic time.Duration, wall hlc.Timestamp) {
 		}
 	}
 	c.bounds, c.monotonic = c.bounds.advance(c.monotonic, monotonic), monotonic
+	c.checkSuspension(c.GetHeldStep() - previousStep)
 	c.applyRound(c.measureRound())
 	if c.IsBounded() && monotonic >= c.adoptedUntil {
 		c.correctSteadyClock(wall)
@@ -134,14 +151,18 @@ func (c *Clock) measureRound() interval {
 func (c *Clock) applyRound(measured interval) {
 	isContradiction := measured.latest < c.bounds.earliest || measured.earliest > c.bounds.latest
 	if isContradiction && !c.isDisputed {
-		c.isDisputed, c.disputedAt = true, c.monotonic
-		for index := range c.peers {
-			c.peers[index].bounds = unbounded
-		}
+		c.startDispute()
 		return
 	}
 	c.isDisputed = c.isDisputed && !isContradiction && measured.getWidth() > MaxAccurateWidth
 	c.bounds = c.bounds.restrictTo(measured)
+}
+
+func (c *Clock) startDispute() {
+	c.isDisputed, c.disputedAt = true, c.monotonic
+	for index := range c.peers {
+		c.peers[index].bounds = unbounded
+	}
 }
 
 // correctSteadyClock keeps this node's vote from forming a majority with the next wrong clock.
@@ -168,7 +189,7 @@ func (c *Clock) isConfirmed(reading hlc.Timestamp) bool {
 
 // GetInterval returns the bounds of the true time as of the last Advance: MinTime and MaxTime until the node has heard a majority of its cell.
 func (c *Clock) GetInterval() (earliest, latest hlc.Timestamp) {
-	return c.bounds.earliest, c.bounds.latest
+	return c.bounds.earliest, c.getLatest()
 }
 
 // GetWidth returns the distance between the bounds of GetInterval.
@@ -197,7 +218,7 @@ func (c *Clock) GetMaxLag(now hlc.Timestamp) time.Duration {
 	if !c.IsBounded() {
 		return hlc.UnboundedLag
 	}
-	return max(0, c.bounds.latest.Sub(now))
+	return max(0, c.getLatest().Sub(now))
 }
 
 // GetSteadyTime returns this node's own steady clock, which is its vote.

@@ -248,5 +248,5 @@ func (s *Source) isTimeUncontested(now hlc.Timestamp) bool {
 		return false
 	}
 	votes := s.countVotes(now)
-	return votes.hasMajority() || votes.isComplete && (votes.correction == 0 || votes.correction > now)
+	return votes.hasMajority() || votes.isComplete && votes.correction == 0
 }

@@ -55,7 +55,7 @@ func (s *Source) CanDateEntries() bool {
 func (s *Source) GetRequestTime() (now, latest hlc.Timestamp) {
 	// Requests do not wait for the comparison of a date that is near the log's.
 	if s.isDateConfirmed || s.CanDateEntries() || s.IsBounded() && !s.needsDateCheck(s.Now()) {
-		return s.Now(), s.bounds.latest
+		return s.Now(), s.getLatest()
 	}
 	return max(s.Now(), s.logBase.Add(s.monotonic)), MaxTime
 }

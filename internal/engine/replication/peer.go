@@ -251,6 +251,7 @@ func (h *Host) acceptHeader(from *peer, header frameHeader) bool {
 		from.challenges.renew(h.config.Random.Uint64())
 		from.clearOutgoing()
 		h.comparison.RecordPeerRestart(from.node)
+		h.clock.ForgetPeer(from.node)
 		if slices.Contains(h.unselectedPeers, from) {
 			h.selectCellPeers()
 		}

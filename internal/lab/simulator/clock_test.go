@@ -337,7 +337,11 @@ func TestNodeThatStartsWithSlowClockRecordsNoClockStep(t *testing.T) {
 
 func TestCellWhoseClocksDisagreeRecordsTheirCorrection(t *testing.T) {
 	t.Parallel()
-	reportFailures(t, runCaseVariant(2, func(s *script) {
+	// Another cell would correct the time at the start.
+	getRegions := func(source) []topology.RegionSpecification { return []topology.RegionSpecification{newRegion(0, 3, 1)} }
+	reportFailures(t, runScript(Options{}, getRegions, func(world *simulation) {
+		s := &script{faultInjector: newFaultInjector(world), requests: &workload{simulation: world}}
+		s.sender = s.createPlayer(0, 0)
 		cell := s.getCell()
 		for index, member := range cell {
 			member.killProcess()
@@ -355,7 +359,7 @@ func TestCellWhoseClocksDisagreeRecordsTheirCorrection(t *testing.T) {
 		s.acceptClocks()
 		s.awaitRecovery()
 		s.requireClockSteps(20 * time.Second)
-	}))
+	}).Failures)
 }
 
 // The first node hears a majority that includes a slow clock, then only that clock, and then every node.
