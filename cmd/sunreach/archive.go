@@ -90,39 +90,11 @@ type archiveEnableCommand struct {
 }
 
 func (c *archiveEnableCommand) Run(ctx context.Context) error {
-	var previous, current archive.Settings
-	err := c.changeArchiveSettings(ctx, func(settings *archive.Settings) error {
-		previous = *settings
-		err := c.enableAt(c.Location)(settings)
-		current = *settings
-		return err
-	})
-	if err != nil {
-		return err
+	err := c.changeArchiveSettings(ctx, c.enableAt(c.Location))
+	if err == nil {
+		fmt.Fprintf(standardOutput, "Keep a copy of %s away from the machines: it has the only key to the archive.\n", c.Directory.GetArchiveSettingsPath())
 	}
-	fmt.Fprintf(standardOutput, "Keep a copy of %s away from the machines: it has the only key to the archive.\n", c.Directory.GetArchiveSettingsPath())
-	// The previous location may be gone, which is a reason to change it.
-	if err := retireSettings(ctx, previous, current); err != nil {
-		fmt.Fprintf(os.Stderr, "warning: a node that keeps the previous file cannot notice the change, so check `sunreach status` after copying it: %v\n", err)
-	}
-	return nil
-}
-
-func retireSettings(ctx context.Context, previous, current archive.Settings) error {
-	const timeout = 10 * time.Second
-	if previous.Location == "" {
-		return nil
-	}
-	if previous.Endpoint == current.Endpoint && previous.Location == current.Location {
-		previous.Config = current.Config // The previous access key may be revoked.
-	}
-	retired, err := archive.Open(previous)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	return retired.Retire(ctx, current)
+	return err
 }
 
 type archiveDisableCommand struct{ directoryFlag }
@@ -137,8 +109,13 @@ func (c *archiveDisableCommand) Run(ctx context.Context) error {
 }
 
 func (f *directoryFlag) changeArchiveSettings(ctx context.Context, change func(*archive.Settings) error) error {
-	return f.reportFileChange(archive.SettingsFileName, f.Directory.ChangeArchiveSettings(ctx, change))
+	return f.reportFileChange(archive.SettingsFileName, f.Directory.ChangeArchiveSettings(ctx, change, func(err error) {
+		printWarning(fmt.Sprintf("neither a node nor a restore with an earlier archive.toml can notice the change, so check `sunreach status` "+
+			"after copying the file, and repeat this command once that location is available: %v", err))
+	}))
 }
+
+func printWarning(message string) { fmt.Fprintln(os.Stderr, "warning:", message) }
 
 type archiveShowCommand struct {
 	directoryFlag
@@ -146,11 +123,11 @@ type archiveShowCommand struct {
 }
 
 func (c *archiveShowCommand) Run(ctx context.Context) error {
-	source, err := archive.OpenFile(cmp.Or(c.Settings, c.Directory.GetArchiveSettingsPath()))
+	source, err := archive.OpenForRestore(ctx, cmp.Or(c.Settings, c.Directory.GetArchiveSettingsPath()), printWarning)
 	if err != nil {
 		return err
 	}
-	world, err := source.LoadWorld(ctx)
+	world, err := source.LoadIntactWorld(ctx, printWarning)
 	if err != nil {
 		return err
 	}
@@ -166,6 +143,11 @@ func (c *archiveShowCommand) Run(ctx context.Context) error {
 	}
 	var start hlc.Timestamp
 	var losses []string
+	if err := source.CheckLatest(ctx, cut.Timestamp); errors.Is(err, archive.ErrNotLatest) {
+		losses = append(losses, fmt.Sprintf("a restore needs --time, because %v", err))
+	} else if err != nil {
+		return err
+	}
 	ends := map[string]hlc.Timestamp{}
 	for index, survey := range surveys {
 		cellName, shardName := world.FindShardCell(shards[index]).Name, world.Regions.FormatShard(shards[index])

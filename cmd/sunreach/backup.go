@@ -86,7 +86,7 @@ func (c *restoreCommand) Run(ctx context.Context) (err error) {
 
 // restoreArchive replays the archive into a temporary backup beside the new world's directory.
 func (c *restoreCommand) restoreArchive(ctx context.Context) (err error) {
-	source, err := archive.OpenFile(c.Source)
+	source, err := archive.OpenForRestore(ctx, c.Source, printWarning)
 	if err == nil && !c.VerifyOnly {
 		err = c.Directory.CheckEmpty()
 	}
@@ -109,9 +109,7 @@ func (c *restoreCommand) restoreArchive(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(temporary)) }()
-	replayed, err := backup.CreateFromArchive(ctx, source, cmp.Or(hlc.Timestamp(microseconds), archive.Latest), filepath.Join(temporary, "backup"), func(message string) {
-		fmt.Fprintln(os.Stderr, "warning:", message)
-	})
+	replayed, err := backup.CreateFromArchive(ctx, source, cmp.Or(hlc.Timestamp(microseconds), archive.Latest), filepath.Join(temporary, "backup"), printWarning)
 	if err == nil {
 		err = c.restoreBackup(ctx, replayed)
 	}

@@ -13,7 +13,7 @@ func TestCellThatIsRestoredFromADisabledArchiveGetsItsHistory(t *testing.T) {
 	t.Parallel()
 	sunreach, running := startProtectedWorld(t)
 	spares := loseCells(t, running, "europe")
-	// A standby discards its entries when the archive is disabled.
+	// A standby uploads nothing while the archive is disabled.
 	waitForText(t, "stored_count=0", func() string { return fmt.Sprint("stored_count=", countStandbysOf(t, running, 0)) })
 	sunreach.runCommand("archive disable")
 	sunreach.runCommand("restore --region europe=" + spares)

@@ -122,9 +122,12 @@ func decodeFile(path string, decode func(data []byte) error) error {
 	return nil
 }
 
+// Encode returns the document that Decode parses into value.
+func Encode(value any) ([]byte, error) { return toml.Marshal(value) }
+
 // Save replaces the file at path durably with the encoding of value.
 func Save(path string, value any, permissions fs.FileMode) error {
-	data, err := toml.Marshal(value)
+	data, err := Encode(value)
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}

@@ -246,12 +246,13 @@ func (s *Store) tick() {
 }
 
 // uploadStream ends a stream that stays silent until its entries are in the archive.
+// A disabled Store keeps them too, because they may be the only copy of a lost shard's log.
 func (s *Store) uploadStream(shard topology.ShardID, current *stream) {
 	receivedAt := current.receivedAt
 	finish := func(isStored bool) {
 		switch current.isUploading = false; {
 		case current.receivedAt != receivedAt:
-		case isStored || !s.isEnabled:
+		case isStored:
 			s.dropEntries(current, len(current.entries))
 			current.entries, current.last, current.timestamp = nil, replicastore.Position{}, 0
 		default:

@@ -3,6 +3,8 @@ package standby
 import (
 	"testing"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/local"
 	"github.com/sulvane/sunreach/internal/engine/relay"
@@ -29,5 +31,20 @@ func TestRestoredLogReleasesNoMessageOfTheLostOne(t *testing.T) {
 		if store.releaseMessages(); router.segmentCount != expectedCount || restored.held.Len() != 0 {
 			t.Errorf("a message of life=%d is delivered %d times, and held_count=%d; expected %d and 0", messageLife, router.segmentCount, restored.held.Len(), expectedCount)
 		}
+	}
+}
+
+func TestDisabledStoreKeepsItsEntriesUntilTheyAreStored(t *testing.T) {
+	t.Parallel()
+	node, isStored := &local.Node{}, false
+	store := &NewService(Config{Node: node, Upload: func(_ topology.ShardID, _ []*raftpb.Entry, done func(bool)) { done(isStored) }}).Store
+	silent := store.getStream(0)
+	silent.entries, silent.last.Index = []*raftpb.Entry{{}}, 9
+	for _, expectedCount := range []int{1, 0} {
+		node.Now += uploadDelay
+		if store.tick(); len(silent.entries) != expectedCount {
+			t.Errorf("is_stored=%t: entry_count=%d, expected %d", isStored, len(silent.entries), expectedCount)
+		}
+		isStored = true
 	}
 }

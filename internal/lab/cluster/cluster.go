@@ -181,7 +181,7 @@ func (c *Cluster) initializeWorld() (err error) {
 	if err := c.directory.Initialize(c.world, options); err != nil || c.config.ConfigureArchive == nil {
 		return err
 	}
-	return c.directory.ChangeArchiveSettings(context.Background(), c.config.ConfigureArchive)
+	return c.directory.ChangeArchiveSettings(context.Background(), c.config.ConfigureArchive, func(error) {})
 }
 
 func (c *Cluster) configureNode(member topology.Node, config *node.Config) {

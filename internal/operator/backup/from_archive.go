@@ -31,7 +31,7 @@ const maxUnreportedLag = 5 * time.Second
 // CreateFromArchive writes to directory, which must not exist, the backup that Create would have taken at timestamp,
 // or for archive.Latest at the last time that the archive has of all shards. It calls warn if that omits later writes of some.
 func CreateFromArchive(ctx context.Context, source *archive.Archive, timestamp hlc.Timestamp, directory string, warn func(message string)) (*Backup, error) {
-	world, err := source.LoadWorld(ctx)
+	world, err := source.LoadIntactWorld(ctx, warn)
 	if err != nil {
 		return nil, err
 	}
@@ -47,6 +47,11 @@ func CreateFromArchive(ctx context.Context, source *archive.Archive, timestamp h
 		return nil, err
 	}
 	if timestamp == archive.Latest {
+		if err := source.CheckLatest(ctx, cut.Timestamp); errors.Is(err, archive.ErrNotLatest) {
+			return nil, fmt.Errorf("%w; to omit all later writes, pass --time %s", err, archive.FormatTime(cut.Timestamp))
+		} else if err != nil {
+			return nil, err
+		}
 		var cutEnds []hlc.Timestamp
 		for _, shard := range cut.ListShards() {
 			cutEnds = append(cutEnds, ends[slices.Index(world.Regions.ListShards(), shard)])

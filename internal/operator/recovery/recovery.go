@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
@@ -111,8 +112,13 @@ func (r *restore) planTopology(ctx context.Context, machines []topology.Machine)
 			return nil, fmt.Errorf("cell %s has never run; restore the other cells without it, and then repeat `sunreach topology add-region`", name)
 		}
 	}
-	if r.source, err = archive.OpenFile(r.editor.GetDirectory().GetArchiveSettingsPath()); err != nil {
+	if r.source, err = archive.OpenForRestore(ctx, r.editor.GetDirectory().GetArchiveSettingsPath(), r.reportProgress); err == nil {
+		err = r.checkLatest(ctx, archive.Latest)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("a restore of cells needs the world's archive: %w", err)
+	} else if !r.source.GetSettings().IsEnabled {
+		r.reportProgress("the archive is disabled, so the lost shards lose all writes since then")
 	}
 	if err := errors.Join(checkSupported(r.previous), r.editor.GetClient().CheckCellsLost(ctx, r.previous, r.cellNames)); err != nil {
 		return nil, err
@@ -125,6 +131,15 @@ func (r *restore) planTopology(ctx context.Context, machines []topology.Machine)
 		r.reportProgress(fmt.Sprintf("the move of shard %s was interrupted; it returns to cell %s", r.previous.Regions.FormatShard(move.Shard), move.Cell))
 	}
 	return r.previous.ReplaceCells(r.cellNames, machines, moves...)
+}
+
+// checkLatest is Archive.CheckLatest, but accepts a disabled archive: no other has later writes, and a restore of cells takes no time.
+func (r *restore) checkLatest(ctx context.Context, end hlc.Timestamp) error {
+	err := r.source.CheckLatest(ctx, end)
+	if errors.Is(err, archive.ErrRetired) && !r.source.GetSettings().IsEnabled {
+		return nil
+	}
+	return err
 }
 
 func (r *restore) hasStarted(cell *topology.Cell) bool {

@@ -38,7 +38,20 @@ func (r *restore) discardReplays() (err error) {
 }
 
 // replayShards replays each lost shard as far as the archive has its log, and all that this depends on in the other lost shards.
+// Only a replay finds a damaged segment. The next one avoids it, so that the log ends there as it does at a missing one.
 func (r *restore) replayShards(ctx context.Context) error {
+	for lostObjects := map[string]bool{}; ; {
+		err := r.replayIntactLogs(ctx)
+		if !archive.IsObjectLost(err) || lostObjects[err.Error()] {
+			return err
+		}
+		lostObjects[err.Error()] = true
+		r.reportProgress(fmt.Sprintf("%v; replaying without that object", err))
+	}
+}
+
+// replayIntactLogs is replayShards, but fails at a lost object that the archive did not know of.
+func (r *restore) replayIntactLogs(ctx context.Context) error {
 	if err := r.discardReplays(); err != nil {
 		return err
 	}
@@ -48,6 +61,7 @@ func (r *restore) replayShards(ctx context.Context) error {
 		cut, err := r.source.FindCut(ctx, r.previous.Regions, r.shards[index:index+1], archive.Latest)
 		if err == nil {
 			r.cuts[index], r.chains[index] = ShardCut{Shard: r.shards[index], Timestamp: cut.Timestamp, ArchivedEnd: cut.Timestamp}, cut.Chains[0]
+			err = r.checkLatest(ctx, cut.Timestamp)
 		}
 		return err
 	})
@@ -61,7 +75,7 @@ func (r *restore) replayShards(ctx context.Context) error {
 		}
 	}
 	r.reportProgress(fmt.Sprintf("replaying %d shards", count))
-	return SelectCuts(r.cuts, func(cuts []ShardCut, traces []*ChannelTrace) error {
+	err = SelectCuts(r.cuts, func(cuts []ShardCut, traces []*ChannelTrace) error {
 		for index, cut := range cuts {
 			if traces[index] != nil && cut.Timestamp < cut.ArchivedEnd {
 				r.reportProgress(fmt.Sprintf("shard %s depends on entries that another lost shard lacks; replaying it without its last %v",
@@ -75,6 +89,10 @@ func (r *restore) replayShards(ctx context.Context) error {
 			return r.replayShard(ctx, index, traces[index])
 		})
 	})
+	for index, chain := range r.chains {
+		r.cuts[index].ArchivedEnd = max(r.cuts[index].ArchivedEnd, chain.StoredThrough)
+	}
+	return err
 }
 
 // replayShard sets resumed[index] to the state at the shard's cut.

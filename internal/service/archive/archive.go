@@ -3,6 +3,7 @@
 //
 //	EPOCH/topology/VERSION                a topology
 //	EPOCH/retired/SETTING                 a marker for the nodes that have missed a change of the settings
+//	EPOCH/predecessors/TIME               the settings that the archive had until then
 //	EPOCH/SHARD/checkpoints/POSITION      the list of a checkpoint's chunks
 //	EPOCH/SHARD/chunks/POSITION-RANDOM    the records of a key range, which later checkpoints may share
 //	EPOCH/SHARD/progress                  the chunks of history of an unfinished checkpoint
@@ -21,6 +22,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -28,6 +30,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/platform/objectstore"
 )
@@ -39,14 +42,17 @@ const (
 	maxPrefetchCount = 16
 	// retryTimeout is the longest outage of a bucket that a restore outlasts.
 	retryTimeout = time.Minute
+	// topologyNameFormat has the version and the cluster version.
+	topologyNameFormat = "%020d-%03d"
 
-	topologyDirectory   = "topology"
-	checkpointDirectory = "checkpoints"
-	chunkDirectory      = "chunks"
-	logDirectory        = "log"
-	retiredDirectory    = "retired"
-	progressName        = "progress"
-	probeDirectory      = "probe"
+	topologyDirectory    = "topology"
+	checkpointDirectory  = "checkpoints"
+	chunkDirectory       = "chunks"
+	logDirectory         = "log"
+	retiredDirectory     = "retired"
+	predecessorDirectory = "predecessors"
+	progressName         = "progress"
+	probeDirectory       = "probe"
 )
 
 // The constructors fail only on an invalid option.
@@ -70,6 +76,8 @@ type Archive struct {
 	store, directStore objectstore.Store
 	cipher             cipher.AEAD
 	damage             *damageSet
+	// predecessors is set by OpenForRestore.
+	predecessors []predecessor
 	// objectSizeBytes is the uncompressed size at which a chunk or segment ends.
 	objectSizeBytes int
 }
@@ -124,8 +132,12 @@ func (a *Archive) getShardPath(shard topology.ShardID, elements ...string) strin
 	return a.getWorldPath(shard.String(), path.Join(elements...))
 }
 
+func (a *Archive) encryptObject(name string, compressed []byte) []byte {
+	return a.cipher.Seal([]byte{objectFormatVersion}, nil, compressed, []byte(name))
+}
+
 func (a *Archive) putObject(ctx context.Context, name string, content []byte) error {
-	err := a.store.Put(ctx, name, a.cipher.Seal([]byte{objectFormatVersion}, nil, getCompressor().EncodeAll(content, nil), []byte(name)))
+	err := a.store.Put(ctx, name, a.encryptObject(name, getCompressor().EncodeAll(content, nil)))
 	if err == nil {
 		a.damage.removeObject(name)
 	}
@@ -216,7 +228,7 @@ func (a *Archive) putWorld(ctx context.Context, world *topology.World) (readErr,
 	if err != nil {
 		return nil, err
 	}
-	name := a.getWorldPath(topologyDirectory, fmt.Sprintf("%020d-%03d", world.Version, world.GetClusterVersion()))
+	name := a.getWorldPath(topologyDirectory, fmt.Sprintf(topologyNameFormat, world.Version, world.GetClusterVersion()))
 	stored, readErr := a.getObject(ctx, name)
 	if ctx.Err() != nil || isOutage(readErr) || bytes.Equal(stored, encoded) {
 		return nil, cmp.Or(readErr, ctx.Err())
@@ -233,17 +245,51 @@ func (a *Archive) putWorld(ctx context.Context, world *topology.World) (readErr,
 	return readErr, a.putObject(ctx, name, encoded)
 }
 
+// listTopologies returns at least one name, or an error.
+func (a *Archive) listTopologies(ctx context.Context) ([]string, error) {
+	names, err := a.store.List(ctx, a.getWorldPath(topologyDirectory), "")
+	if err == nil && len(names) == 0 {
+		err = fmt.Errorf("%w: location=%q, epoch=%d", errNoWorld, a.settings.Location, a.settings.Epoch)
+	}
+	return names, err
+}
+
 // LoadWorld returns the latest stored topology.
 func (a *Archive) LoadWorld(ctx context.Context) (*topology.World, error) {
-	names, err := a.store.List(ctx, a.getWorldPath(topologyDirectory), "")
+	names, err := a.listTopologies(ctx)
 	if err != nil {
 		return nil, err
-	} else if len(names) == 0 {
-		return nil, fmt.Errorf("%w: location=%q, epoch=%d", errNoWorld, a.settings.Location, a.settings.Epoch)
 	}
-	encoded, err := a.getObject(ctx, a.getWorldPath(topologyDirectory, names[len(names)-1]))
+	return a.loadTopology(ctx, names[len(names)-1])
+}
+
+func (a *Archive) loadTopology(ctx context.Context, name string) (*topology.World, error) {
+	encoded, err := a.getObject(ctx, a.getWorldPath(topologyDirectory, name))
 	if err != nil {
 		return nil, err
 	}
 	return topology.ParseWorld(encoded)
+}
+
+// LoadIntactWorld is LoadWorld, but replaces a lost topology by an earlier one with its cluster version, and then calls warn.
+func (a *Archive) LoadIntactWorld(ctx context.Context, warn func(message string)) (*topology.World, error) {
+	names, err := a.listTopologies(ctx)
+	if err != nil {
+		return nil, err
+	}
+	world, latestErr := a.loadTopology(ctx, names[len(names)-1])
+	var version uint64
+	var clusterVersion format.Version
+	if _, err := fmt.Sscanf(names[len(names)-1], topologyNameFormat, &version, &clusterVersion); err != nil || clusterVersion > format.Latest || !IsObjectLost(latestErr) {
+		return world, latestErr
+	}
+	for _, name := range slices.Backward(names[:len(names)-1]) {
+		if world, err = a.loadTopology(ctx, name); err == nil {
+			warn(fmt.Sprintf("%v; using topology version %d instead of %d, which omits any cell, node or region that was added since", latestErr, world.Version, version))
+			return world.WithClusterVersion(clusterVersion), nil
+		} else if !IsObjectLost(err) {
+			return nil, err
+		}
+	}
+	return nil, latestErr
 }

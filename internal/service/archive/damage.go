@@ -19,6 +19,11 @@ var ErrUnreadable = errors.New("the archive has an unreadable object")
 
 var errDamaged = errors.New("is damaged")
 
+// IsObjectLost reports whether err names a missing or damaged object. One that the store only refuses may become readable.
+func IsObjectLost(err error) bool {
+	return errors.Is(err, errDamaged) || errors.Is(err, objectstore.ErrNotFound)
+}
+
 type unreadableError struct{ error }
 
 func (e unreadableError) Unwrap() []error { return []error{e.error, ErrUnreadable} }

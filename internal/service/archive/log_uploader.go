@@ -96,6 +96,12 @@ func (u *logUploader) resume(ctx context.Context) error {
 			return err
 		}
 	}
+	start := stored
+	if !isOwn {
+		if start, err = u.findUploadStart(ctx, chain, stored); err != nil {
+			return err
+		}
+	}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if u.verifiedAt = startedAt; chain != nil {
@@ -108,19 +114,46 @@ func (u *logUploader) resume(ctx context.Context) error {
 	case isHalted:
 		return errHalted
 	case chain == nil:
-		u.startChain(stored)
+		u.startChain(start)
 	case isOwn || stored == chain.End:
 		u.gapEnd, u.isResumed = nil, true
 		u.setCursor(chain.End)
 	case stored.Timestamp > chain.End.Timestamp:
-		// A chain that began earlier could be mistaken for the continuation of entries that the shard has lost.
-		u.startChain(stored)
+		u.startChain(start)
 	default:
 		return fmt.Errorf("%w: archived_index=%d, checkpoint_index=%d", errAhead, chain.End.Index, stored.Index)
 	}
 	// FindChain does not list the chunks.
 	u.requestVerification()
 	return nil
+}
+
+// findUploadStart returns the position after which to upload a log that does not continue chain, which may be nil.
+// That is stored, the replica's checkpoint, unless the backlog before it may continue a predecessor's chain.
+func (u *logUploader) findUploadStart(ctx context.Context, chain *Chain, stored Position) (Position, error) {
+	if cursor, _ := u.getCursor(); cursor != (Position{}) {
+		return stored, nil // The term has uploaded its backlog, up to a dropped entry.
+	}
+	if predecessors, err := u.archive.listPredecessors(ctx); len(predecessors) == 0 {
+		return stored, err
+	}
+	start, err := u.readBacklogStart(ctx)
+	// A log that began by the chain's end could be mistaken for the continuation of entries that the shard has lost.
+	if start.Timestamp == 0 || start.Index >= stored.Index || chain != nil && start.Timestamp <= chain.End.Timestamp {
+		return stored, err
+	}
+	return start, err
+}
+
+// readBacklogStart returns the position of the first entry with a timestamp that the replicas have kept for the upload, or zero.
+func (u *logUploader) readBacklogStart(ctx context.Context) (Position, error) {
+	entries, err := u.node.ReadBacklog(ctx, u.shard)
+	for _, entry := range entries {
+		if len(replicastore.GetCommandData(entry)) > 0 {
+			return getEntryPosition(entry), nil
+		}
+	}
+	return Position{}, err
 }
 
 // hasPosition reports whether node's replica has applied and still has the entry at position, or for the start of a life the next one.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/platform/objectstore"
 )
 
 // prune deletes what only a restore to before the retention needs. It keeps every time from the earliest of the
@@ -30,7 +29,7 @@ func (a *Archive) prune(ctx context.Context, shards []topology.ShardID, now hlc.
 		// One shard's failure must not keep the others' objects.
 		err = errors.Join(err, a.pruneShard(ctx, shard, checkpoints[index], horizon))
 	}
-	return err
+	return errors.Join(err, a.deletePredecessors(ctx, checkpoints, horizon))
 }
 
 // pruneShard deletes the manifests first, so that an interruption leaves no checkpoint without its chunks or log.
@@ -40,7 +39,7 @@ func (a *Archive) pruneShard(ctx context.Context, shard topology.ShardID, checkp
 	isShared := map[string]bool{}
 	for _, position := range slices.Backward(checkpoints) {
 		loaded, err := a.loadManifest(ctx, shard, position)
-		if errors.Is(err, errDamaged) || errors.Is(err, objectstore.ErrNotFound) {
+		if IsObjectLost(err) {
 			continue
 		} else if err != nil {
 			return err

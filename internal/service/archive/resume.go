@@ -56,7 +56,11 @@ func (s *ResumedShard) WriteReplica(write func(*kv.Batch) error) (index uint64, 
 func (a *Archive) PutResumed(ctx context.Context, resumed *ResumedShard) error {
 	shard := resumed.State.GetShard()
 	writer := checkpointWriter{archive: a, shard: shard, source: resumed.records, manifest: resumed.skipped, pace: func(ctx context.Context, _ int) error { return ctx.Err() }}
-	if err := writer.write(ctx); err != nil {
+	err := writer.write(ctx)
+	if err == nil {
+		err = a.copyFromPredecessors(ctx, shard, writer.position)
+	}
+	if err != nil {
 		return fmt.Errorf("store the checkpoint of shard %s: %w", resumed.State.GetLayout().FormatShard(shard), err)
 	}
 	return nil

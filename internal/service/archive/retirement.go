@@ -8,13 +8,15 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/sulvane/sunreach/internal/base/hlc"
 )
 
 // A node may miss a change of the settings, because the operator copies their file. So the change leaves
-// a marker at the previous location, where that node finds it.
+// a marker at the previous location, where that node finds it. So does a restore with an outdated copy of the file.
 
 var (
-	errLocationRetired  = errors.New("the archive has moved to another location; copy the current archive.toml to this node")
+	errLocationRetired  = errors.New("the archive has moved to another location, or is disabled; copy the current archive.toml to this node")
 	errRetentionRetired = errors.New("the archive's retention has changed, so nothing is pruned; copy the current archive.toml to this node")
 )
 
@@ -24,17 +26,68 @@ func (s Settings) getLocationID() string {
 	return fmt.Sprintf("%x", hash[:8])
 }
 
+// hasLocationOf ignores the encryption keys.
+func (s Settings) hasLocationOf(other Settings) bool {
+	other.EncryptionKey = s.EncryptionKey
+	return s.getLocationID() == other.getLocationID()
+}
+
 func (s Settings) getLocationMarker() string  { return "location-" + s.getLocationID() }
 func (s Settings) getRetentionMarker() string { return fmt.Sprint("retention-", s.RetentionSeconds) }
 
-// Retire tells the nodes that still have the archive's settings what current has changed.
+// Retire tells the readers of the archive's settings what current has changed.
 func (a *Archive) Retire(ctx context.Context, current Settings) (err error) {
-	for _, getMarker := range [...]func(Settings) string{Settings.getLocationMarker, Settings.getRetentionMarker} {
-		if marker := getMarker(a.settings); marker != getMarker(current) && err == nil {
-			err = a.putObject(ctx, a.getWorldPath(retiredDirectory, marker), nil)
-		}
+	ctx, cancel := context.WithTimeout(ctx, predecessorTimeout)
+	defer cancel()
+	if marker := a.settings.getLocationMarker(); marker != current.getLocationMarker() || !current.IsEnabled {
+		err = a.putObject(ctx, a.getWorldPath(retiredDirectory, marker), nil)
+	}
+	if marker := a.settings.getRetentionMarker(); marker != current.getRetentionMarker() && err == nil {
+		err = a.putObject(ctx, a.getWorldPath(retiredDirectory, marker), nil)
 	}
 	return err
+}
+
+// RetirePrevious applies Retire to previous, which may be empty, and to the predecessors, for which an earlier attempt may have failed.
+func (a *Archive) RetirePrevious(ctx context.Context, previous Settings) error {
+	if previous.Location == "" {
+		return nil
+	} else if previous.hasLocationOf(a.settings) {
+		previous.Config = a.settings.Config // The previous access key may be revoked.
+	}
+	retired, err := Open(previous)
+	if err == nil {
+		err = retired.Retire(ctx, a.settings)
+	}
+	if err != nil {
+		return err
+	}
+	predecessors, err := a.openPredecessors(ctx, map[string]bool{})
+	for _, earlier := range predecessors {
+		if earlier.err == nil {
+			earlier.err = earlier.archive.Retire(ctx, a.settings)
+		}
+		err = errors.Join(err, earlier.err)
+	}
+	return err
+}
+
+var (
+	// ErrNotLatest means that the world may have run after the end of what a restore has read.
+	ErrNotLatest = errors.New("the archive may lack the world's latest writes")
+	// ErrRetired is the ErrNotLatest of a location with a marker.
+	ErrRetired = fmt.Errorf("%w: it has moved or is disabled", ErrNotLatest)
+)
+
+// CheckLatest returns an ErrNotLatest if the uploads to the location have been ended, or if end, the last time
+// that is restorable, precedes the replacement of a predecessor that OpenForRestore could not read.
+func (a *Archive) CheckLatest(ctx context.Context, end hlc.Timestamp) error {
+	for _, previous := range a.predecessors {
+		if previous.err != nil && end < previous.replacedAt {
+			return fmt.Errorf("%w: %w; make it readable or, if it is gone for good, delete the object %s", ErrNotLatest, previous.err, previous.recordName)
+		}
+	}
+	return a.checkMarker(ctx, a.settings.getLocationMarker(), fmt.Errorf("%w, and location=%q is retired; use the current archive.toml", ErrRetired, a.settings.Location))
 }
 
 // deleteMarkers undoes Retire for the archive's settings.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
-	"github.com/sulvane/sunreach/internal/engine/replicastore"
 )
 
 // A shard's health is what a restore would find. The leader's cursor stands for that only between two verifications.
@@ -75,15 +74,10 @@ func (u *logUploader) verifyChain(ctx context.Context) error {
 
 // estimateArchivedTime sets backlogAt from the entries that the replicas have kept for the upload, which outlast an election.
 func (u *logUploader) estimateArchivedTime(ctx context.Context) error {
-	entries, err := u.node.ReadBacklog(ctx, u.shard)
-	for _, entry := range entries {
-		if len(replicastore.GetCommandData(entry)) > 0 {
-			u.mutex.Lock()
-			defer u.mutex.Unlock()
-			u.backlogAt = min(u.startedAt, getEntryPosition(entry).Timestamp)
-			return nil
-		}
-	}
+	start, err := u.readBacklogStart(ctx)
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.backlogAt = min(u.startedAt, start.Timestamp)
 	return err
 }
 

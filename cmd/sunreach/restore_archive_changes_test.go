@@ -1,0 +1,72 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/sulvane/sunreach/internal/lab/cluster"
+	"github.com/sulvane/sunreach/internal/service/archive"
+)
+
+// loseEurope returns the spare machines and the archive's location, once that has all of the lost region's log.
+func loseEurope(t *testing.T, sunreach *shell, running *cluster.Cluster) (spares, location string) {
+	spares = loseCells(t, running, "europe")
+	waitForText(t, "stored_count=0", func() string { return fmt.Sprint("stored_count=", countStandbysOf(t, running, 0)) })
+	settings, err := archive.LoadSettings(filepath.Join(sunreach.directory, archiveSettingsPath))
+	requireNoError(t, err)
+	return spares, settings.Location
+}
+
+// damageLastObject truncates the last of the files that match pattern.
+func damageLastObject(t *testing.T, pattern string) {
+	paths, err := filepath.Glob(pattern)
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("pattern=%q matches no file; error = %v", pattern, err)
+	}
+	requireNoError(t, os.Truncate(paths[len(paths)-1], 20))
+}
+
+func TestRestoresFollowAChangeOfTheLocationAndTheKey(t *testing.T) {
+	t.Parallel()
+	sunreach, running := startProtectedWorld(t)
+	spares, location := loseEurope(t, sunreach, running)
+	requireNoError(t, os.Rename(filepath.Join(sunreach.directory, archiveSettingsPath), filepath.Join(sunreach.directory, "earlier.toml")))
+	// The first command cannot retire the location.
+	enable := "archive enable --standbys " + t.TempDir()
+	requireNoError(t, os.Rename(location, location+".hidden"))
+	sunreach.runCommand(enable)
+	requireNoError(t, os.Rename(location+".hidden", location))
+	sunreach.runCommand(enable)
+
+	sunreach.expectFailure("restore earlier.toml --verify-only", "pass --time")
+	if output := sunreach.runCommand("archive show earlier.toml"); !strings.Contains(output, "is retired") {
+		t.Errorf("`archive show` printed %q, expected the retirement", output)
+	}
+	sunreach.runCommand("restore --region europe=" + spares)
+	sunreach.runCommand("archive disable")
+	sunreach.expectFailure("restore "+archiveSettingsPath+" --verify-only", "pass --time")
+}
+
+func TestDamagedLastObjectsDoNotBlockARestore(t *testing.T) {
+	t.Parallel()
+	sunreach, running := startProtectedWorld(t)
+	spares, location := loseEurope(t, sunreach, running)
+	// The added objects follow the real ones, and nothing depends on them.
+	segments, _ := filepath.Glob(filepath.Join(location, "*", "0.0", "log", "0*"))
+	last := segments[len(segments)-1]
+	var timestamp, index uint64
+	_, err := fmt.Sscanf(filepath.Base(last), "%019d.%020d", &timestamp, &index)
+	requireNoError(t, err, os.WriteFile(filepath.Join(filepath.Dir(last), fmt.Sprintf("%019d.%020d-%019d.%020d", timestamp+1000, index+1, timestamp, index)), nil, 0o600))
+	if output := sunreach.runCommand("restore --region europe=" + spares); !strings.Contains(output, "up to 1ms of archived log") {
+		t.Errorf("the restore printed %q, expected the length of the damaged segment", output)
+	}
+	// The restore has stored a second topology, which a leader would repair.
+	for _, member := range running.GetWorld().FindCellByName("oceania-1").Nodes {
+		requireNoError(t, running.Kill(member.ID))
+	}
+	damageLastObject(t, filepath.Join(location, "*", "topology", "0*"))
+	sunreach.runCommand("restore " + archiveSettingsPath + " --verify-only")
+}

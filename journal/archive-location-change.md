@@ -1,0 +1,47 @@
+# A change of the archive's location
+
+## Problem
+
+Each location was an archive of its own, and a change began a new chain at each replica's stored checkpoint. A tester showed three consequences (operator12-2, -4, -5):
+
+- A standby uploaded a lost region's entries to the new location, where they continued nothing, and dropped them. Neither location restored the region.
+- A leader released its backlog. Neither location had 31 to 35 of 50 times after an outage of 30 s, and 4 to 8 without one.
+- A restore with the earlier file omitted all later writes, and exited with 0.
+
+The markers of operator6-2 had covered only a node that missed the change.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning, so they have no numbers.
+
+| Option | Why not |
+| --- | --- |
+| `enable` refuses while a shard has no leader | A first checkpoint can take hours, and a cell can be lost meanwhile. It also forbids the change when the operator needs it most, and closes no gap |
+| Leaders and standbys complete the previous location before they release an entry | The usual reason for a change is that the previous location is gone. The replicas would keep their backlog for good, and the standbys would fill their 512 MiB. The nodes would need its settings: c57a456f refuses an unknown key in `archive.toml` |
+| A node copies the new location's early segments to the previous one | The nodes would contact an endpoint that the operator has removed, and the current file would not suffice for a restore |
+| The new location records its predecessor, and a restore reads both | Chosen |
+
+## Decision
+
+An object's name determines its meaning, so the union of two locations is an archive.
+
+- `enable` stores the previous settings in the new location, encrypted, before any node has the new file. If the authority's file was deleted or has a new key, it takes them from a node's directory.
+- A leader that finds such a record uploads from the start of its backlog. That and a standby's entries continue the predecessor's chain, whether or not the predecessor is available.
+- Restores and `archive show` read the union, through any number of changes and keys. A cell's restore copies its checkpoint's inherited chunks, so the nodes need one location.
+- Pruning deletes a record once every shard has a later checkpoint that is older than the retention.
+- A restore to "latest" refuses at a location with a marker, and if an unreadable predecessor was replaced after the end that it has found.
+- `archive disable` leaves the marker too, and a disabled standby keeps its entries. A cell's restore takes no time, so it accepts the world's own disabled archive and says so.
+
+A first plan let a node write a marker that `enable` could not. That races with a return to the location, and contacts the previous endpoint. Now each later `enable` repeats the attempt.
+
+c57a456f ignores the record and the early segments, so no cluster version gates them. Its leaders still release their backlog.
+
+## Cost
+
+One listing when a leader begins a chain, and one per pruning and restore. For the retention after a change, a restore waits up to 10 s for a predecessor that does not answer, and warns.
+A cell that is lost before its first checkpoint at the new location has its history copied during its restore.
+
+## What remains
+
+If the previous location was unavailable and the operator never repeats `enable`, a restore with the earlier file cannot know of the change.
+A restored cell that still lacks its history needs the location from which it was restored.
