@@ -18,12 +18,17 @@ func removeWhitespace(text string) string { return strings.Join(strings.Fields(t
 
 func TestQuickStart(t *testing.T) {
 	t.Parallel()
-	runShellPage(t, "quick-start.md", "", "curl")
+	runShellPage(t, newShell(t), "quick-start.md", "", "curl")
 }
 
 func TestRecipes(t *testing.T) {
 	t.Parallel()
-	runShellPage(t, "recipes.md", "--region europe --region oceania", "curl", "jq")
+	sunreach := newShell(t)
+	// An interrupted export leaves an incomplete line.
+	if err := os.WriteFile(filepath.Join(sunreach.directory, "ledger.jsonl"), []byte(`{"id":"1`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	runShellPage(t, sunreach, "recipes.md", "--region europe --region oceania", "curl", "jq")
 }
 
 // createScriptCommand returns a command that runs script with sunreach in its PATH.
@@ -37,7 +42,7 @@ func (s *shell) createScriptCommand(ctx context.Context, script string) *exec.Cm
 // runShellPage runs the shell blocks of a page of docs in order. A text block
 // is the expected output, in which "..." matches anything. A block without one
 // must exit with status 0.
-func runShellPage(t *testing.T, page, devFlags string, programs ...string) {
+func runShellPage(t *testing.T, sunreach *shell, page, devFlags string, programs ...string) {
 	for _, program := range append(programs, "bash") {
 		if _, err := exec.LookPath(program); err != nil && os.Getenv("CI") == "" {
 			t.Skipf("%s needs %s", page, program)
@@ -53,7 +58,6 @@ func runShellPage(t *testing.T, page, devFlags string, programs ...string) {
 	if len(blocks) < 2 || !strings.HasSuffix(blocks[0][1], "\nsunreach dev\n") {
 		t.Fatal("expected a block that ends with sunreach dev, and others after it")
 	}
-	sunreach := newShell(t)
 	_, banner := sunreach.startDev(devFlags)
 	address := regexp.MustCompile(`http://127\.0\.0\.1:\d+`)
 	for _, block := range blocks[1:] {
