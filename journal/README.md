@@ -137,3 +137,4 @@ One file for each design decision: the problem, every option that was tried, its
 - [Rounds that lengthen only when CPU time is scarce](spare-cpu-rounds.md)
 - [Token waits and the index's catch-up](token-waits.md)
 - [Changes of leader in a healthy cell](elections-in-a-healthy-cell.md)
+- [A change of the archive's location](archive-location-change.md)

@@ -656,3 +656,20 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [fixes11a-1: while a region's first cell is down, searches omit its other cells' listings (open)](fixes11a-1-first-cell-down-omits-listings.md)
 - [lost-node-1: the second in which a node is lost at the drop's peak can exceed 150 ms (open)](lost-node-1-second-of-a-kill.md)
 - [A test expected a malformed message to fail all three replicas](third-replica-need-not-fail.md)
+- [G5: a listing could close right after downtime](G5-grace-period-ends-after-a-minute.md)
+- [U23: two wrong clocks set the time of a cell of five that had three voters](U23-two-wrong-clocks-among-three-voters.md)
+- [clients12-7: the chargeback recipe lost a refund that preceded its redemption](clients12-7-refund-precedes-redemption.md)
+- [clients12-8: one interrupted export broke the claw-back recipe from then on](clients12-8-incomplete-line-breaks-recipes.md)
+- [core12-1: beside a dead node, a suspended node stayed certain of the old time](core12-1-suspended-node-keeps-old-time.md)
+- [fixes9a-2: a catalog's property names lost their letter case](fixes9a-2-property-names-lose-their-case.md)
+- [An earlier opening of a hidden drop of version 3 was not checked against `max_listing_duration`](hidden-auction-exceeds-max-duration.md)
+- [A counterparty that moved lacked a trade's events](moved-counterparty-lacks-trade-events.md)
+- [operator12-1: pruning deleted the last intact checkpoint](operator12-1-pruning-deletes-last-intact-checkpoint.md)
+- [operator12-2: a change of the location made the standbys discard a lost region's log](operator12-2-location-change-discards-standby-entries.md)
+- [operator12-4: a change of the location left times that neither location had](operator12-4-location-change-leaves-gap.md)
+- [operator12-5: a restore ignored the marker of a retired location](operator12-5-restore-from-retired-location.md)
+- [operator12-6: a damaged object blocked a restore that a missing one did not](operator12-6-damaged-last-object-blocks-restore.md)
+- [readyz-1: `/readyz` passed a node that lacked a replica of its own cell](readyz-1-outdated-tombstone.md)
+- [A refused lookup showed every counterparty as `hidden`](refused-lookup-hides-counterparties.md)
+- [A mint of two amounts against a debt got `balance_limit`](split-mint-against-a-debt.md)
+- [stubs-1: an old node executes a stub's write without its new fields (open for the third release)](stubs-1-old-node-ignores-fields.md)
