@@ -43,6 +43,16 @@ func (a *AuctionSet) GetStopwatch(listingID uint64) opentime.Stopwatch {
 	return a.findByAuction(listingID).stopwatch
 }
 
+// GetExpiryDelay implements market.Drops. An auction that has ended cannot reopen, so its copy would never be sold.
+func (a *AuctionSet) GetExpiryDelay(listingID uint64) opentime.Time {
+	const minDelayMilliseconds, maxDelayMilliseconds = 1000, 10_000
+	parent := a.findByAuction(listingID)
+	if !parent.MayBePostponed || parent.Phase >= PhaseClosed {
+		return 0
+	}
+	return opentime.FromMilliseconds(min(max(parent.AuctionDurationMilliseconds, minDelayMilliseconds), maxDelayMilliseconds))
+}
+
 // IsHidden implements market.Drops.
 func (a *AuctionSet) IsHidden(listingID uint64) bool {
 	parent := a.findByAuction(listingID)

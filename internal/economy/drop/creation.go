@@ -108,6 +108,9 @@ func (c *creation) reserveCreate(request *command.Command, operator *holdings.Pl
 	if !c.Superseded.AnnouncesOnEveryShard {
 		definition.isAnnounced, definition.defersAuctions = definition.Options.AnnouncesAt <= c.Clock.Now, true
 	}
+	if !c.Superseded.ExpiresAuctionsBeforeOpeningIsFinal {
+		definition.MayBePostponed = terms.AuctionCount > 0 && terms.OpensAt > max(definition.Options.AnnouncesAt, c.Clock.Now)
+	}
 	return c.Holds.Broadcast(request, operator, definition.ID, "", definition.appendSetting(nil))
 }
 

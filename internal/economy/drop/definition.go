@@ -37,6 +37,7 @@ const (
 	definitionTagRescheduleVersion
 	definitionTagOddAuctionIDs
 	definitionTagCreationDigest
+	definitionTagMayBePostponed
 )
 
 // These are set in the encoded phase of a definition that has a field of format.Version3,
@@ -93,6 +94,8 @@ type Definition struct {
 
 	// creationDigest identifies the key and payload of create_drop, whatever its player. It is zero before format.Version5.
 	creationDigest uint64
+	// MayBePostponed is set, from format.Version5, in a scheduled drop with auctions until the creator's log has opened it.
+	MayBePostponed bool
 }
 
 // merge returns the terms of the higher version, with the prevailing phase: a
@@ -111,6 +114,8 @@ func (d *Definition) merge(other *Definition) (merged Definition, isChanged bool
 	merged.Phase, merged.phaseChangedAt = prevailing.Phase, prevailing.phaseChangedAt
 	merged.supersededDefinition, isChanged = d.mergeHistory(&other.supersededDefinition)
 	merged.isAnnounced = d.isAnnounced || other.isAnnounced
+	merged.MayBePostponed = d.MayBePostponed && other.MayBePostponed
+	isChanged = isChanged || merged.MayBePostponed != d.MayBePostponed
 	return merged, isChanged || merged.isAnnounced != d.isAnnounced || other.Version > d.Version || prevailing == other
 }
 
@@ -220,7 +225,8 @@ func (d *Definition) appendExtension(buffer []byte) []byte {
 	buffer = wire.AppendOptional(buffer, definitionTagRestoredAt, uint64(d.restoredAt))
 	buffer = appendFlag(appendFlag(buffer, definitionTagCreatorAnnounced, d.isAnnounced), definitionTagDefersAuctions, d.defersAuctions)
 	buffer = wire.AppendOptional(buffer, definitionTagRescheduleVersion, uint64(d.rescheduleVersion))
-	return wire.AppendOptional(appendFlag(buffer, definitionTagOddAuctionIDs, d.hasOddAuctionIDs), definitionTagCreationDigest, d.creationDigest)
+	buffer = wire.AppendOptional(appendFlag(buffer, definitionTagOddAuctionIDs, d.hasOddAuctionIDs), definitionTagCreationDigest, d.creationDigest)
+	return appendFlag(buffer, definitionTagMayBePostponed, d.MayBePostponed)
 }
 
 func (d *Definition) readExtension(decoder *wire.Decoder) {
@@ -231,7 +237,7 @@ func (d *Definition) readExtension(decoder *wire.Decoder) {
 	d.isAnnounced, d.defersAuctions = fields.SkipTag(definitionTagCreatorAnnounced), fields.SkipTag(definitionTagDefersAuctions)
 	d.rescheduleVersion = hlc.Timestamp(fields.ReadOptional(definitionTagRescheduleVersion))
 	d.hasOddAuctionIDs = fields.SkipTag(definitionTagOddAuctionIDs)
-	d.creationDigest = fields.ReadOptional(definitionTagCreationDigest)
+	d.creationDigest, d.MayBePostponed = fields.ReadOptional(definitionTagCreationDigest), fields.SkipTag(definitionTagMayBePostponed)
 	if fields.Err() != nil || fields.Len() != 0 {
 		decoder.Fail()
 	}

@@ -160,6 +160,10 @@ func (o *openTimeRules) applyState(target *Drop, startedAt opentime.Time) {
 	if o.IsCreator(target) && target.Phase >= PhaseClosed && !target.hasAuctions() {
 		target.EndedAuctionCount = target.Terms.AuctionCount // It is never announced, so no shard creates one.
 	}
+	if target.MayBePostponed && o.IsCreator(target) && !target.isHidden && target.Terms.OpensAt <= o.Clock.Now {
+		target.MayBePostponed = false
+		o.sendDefinition(&target.Definition)
+	}
 	if target.Draw != nil {
 		o.draws.endIfCancelled(target)
 		o.advanceEntryWindow(target)

@@ -57,6 +57,8 @@ type Drops interface {
 	GetOpensAt(listingID uint64) hlc.Timestamp
 	// GetStopwatch returns the drop's own open time, in which the auction's deadline is.
 	GetStopwatch(listingID uint64) opentime.Stopwatch
+	// GetExpiryDelay returns zero, or for how much longer a due auction without a winner stays open, because its drop may have been postponed.
+	GetExpiryDelay(listingID uint64) opentime.Time
 	// CountBid counts a bid that CheckBid has passed, and that is not refused, as demand.
 	CountBid(listingID uint64)
 	// ChangeClaimCount counts a bid, or its loss, for the drop's per-player limit.

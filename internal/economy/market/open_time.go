@@ -186,7 +186,18 @@ func (o *openTimeRules) updateDeadline(target *Row) (isDue bool) {
 	return o.isDue(&target.Value)
 }
 
-func (o *openTimeRules) expireListing(target *Row) { o.endDueListing(target) }
+func (o *openTimeRules) expireListing(target *Row) {
+	var delay opentime.Time
+	if target.Value.DropID != 0 && !target.Value.hasWinningBid() {
+		delay = o.Drops.GetExpiryDelay(target.Key)
+	}
+	if delay == 0 {
+		o.endDueListing(target)
+		return
+	}
+	o.resetDeadline(o.rows.Edit(target), o.getStopwatch(&target.Value).GetElapsed(o.OpenClock.Now)+delay)
+	o.publishListing(&target.Value, nil)
+}
 
 func (o *openTimeRules) checkRequest(*record, command.Operation) command.Result {
 	return command.Passed

@@ -10,6 +10,8 @@ type untilVersion4 struct {
 	ReservesSharesInCellTime bool
 	// AdvancesShownClose lets a reschedule move an auction's close before the closes_at that it has shown.
 	AdvancesShownClose bool
+	// ExpiresAuctionsBeforeOpeningIsFinal lets a drop's auction expire unsold although its creator may have postponed the drop.
+	ExpiresAuctionsBeforeOpeningIsFinal bool
 	// OmitsRefusedBids logs nothing of a bid that the leader refuses, so its auction can close before the retry.
 	OmitsRefusedBids bool
 	// RejectsOnFloorOfAnyAge answers bid_too_low from a cached floor, or from the leading bid, although the auction may have ended.
@@ -58,9 +60,11 @@ var rulesOfVersion4 = untilVersion4{
 	RejectsOnFloorOfAnyAge:     true,
 	OmitsRefusedBids:           true,
 	AdvancesShownClose:         true,
-	LimitsGracePeriods:         true,
-	RefusesUncertainBuyDates:   true,
-	ExpiresUnusedKeyDates:      true,
+
+	ExpiresAuctionsBeforeOpeningIsFinal: true,
+	LimitsGracePeriods:                  true,
+	RefusesUncertainBuyDates:            true,
+	ExpiresUnusedKeyDates:               true,
 
 	MarksAnyAbandonment:         true,
 	ProbesKeysInSequence:        true,

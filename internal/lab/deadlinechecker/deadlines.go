@@ -84,6 +84,20 @@ func (c *countdown) applyReschedule(log *timeline, index int) {
 	}
 }
 
+// delayExpiry moves the deadline of a due listing if that has no winner and its drop may have been postponed, and reports whether it has.
+func (c *countdown) delayExpiry(state dropState, listing market.Listing) bool {
+	if !state.mayBePostponed || state.phase >= drop.PhaseClosed || hasWinner(listing) {
+		return false
+	}
+	c.deadline = c.accepted + min(max(c.duration, time.Second), 10*time.Second)
+	c.deadlineBeforeExtension = c.deadline
+	return true
+}
+
+func hasWinner(listing market.Listing) bool {
+	return listing.HighestBid > 0 && listing.HighestBid >= listing.Auction.ReservePrice
+}
+
 // extend also raises the cap on the extensions of bids.
 func (c *countdown) extend(added time.Duration) {
 	c.deadline += added
@@ -192,7 +206,7 @@ func (o *Observer) checkListingDeadline(log *timeline, changes []listingChange, 
 		previous, current, before := &log.entries[index-1], &log.entries[index], listing
 		isDue := false
 		if len(changes) == 0 || changes[0].Version != log.listings[listing.ID][0].Version {
-			isDue = timer.advance(previous, current)
+			isDue = timer.advance(previous, current) && !timer.delayExpiry(previous.drops[timer.dropID], before)
 			timer.applyReschedule(log, index)
 		}
 		for ; len(changes) > 0 && changes[0].entryIndex == index; changes = changes[1:] {
@@ -256,14 +270,13 @@ func (o *Observer) checkAcceptedBid(log *timeline, index int, listing market.Lis
 // checkClose requires that a listing that is due in the entry at index ends as its state and the restrictions before that entry decide.
 func (o *Observer) checkClose(log *timeline, index int, before, after market.Listing) {
 	previous, current := &log.entries[index-1], &log.entries[index]
-	hasWinner := before.HighestBid > 0 && before.HighestBid >= before.Auction.ReservePrice
 	isFrozen := func(player topology.PlayerID) bool { return slices.Contains(previous.frozen, player) }
-	isRestricted := hasWinner && isFrozen(before.HighestBidder) || before.DropID == 0 &&
+	isRestricted := hasWinner(before) && isFrozen(before.HighestBidder) || before.DropID == 0 &&
 		(isFrozen(before.Seller) || slices.Contains(previous.soulbound, before.Asset) || slices.Contains(previous.soulbound, before.Currency))
 	expected, name := market.StateExpired, "close_unsold"
 	if isRestricted {
 		expected, name = market.StateCancelled, "close_restricted"
-	} else if hasWinner {
+	} else if hasWinner(before) {
 		expected, name = market.StateSold, "close_sold"
 	}
 	if o.countCase(name); before.DropID != 0 {

@@ -44,6 +44,8 @@ type dropState struct {
 	entryCount                     uint32
 	// isConfirmed says that the shard is the creator, and takes every other shard to have this state.
 	isConfirmed bool
+	// mayBePostponed says that the shard has yet to hear that the creator has opened the drop.
+	mayBePostponed bool
 }
 
 // isRunning reports whether the drop's time runs once it has opened. That of a closed drop does, so that its auctions end.
@@ -171,7 +173,7 @@ func readDrops(view economy.View) map[uint64]dropState {
 		unconfirmedRegions, isTracked := view.Drops.ListUnconfirmedRegions(source)
 		state := dropState{
 			isKnown: true, isAnnounced: view.Drops.IsAnnounced(source), phase: source.Phase, phaseVersion: source.GetPhaseTimestamp(),
-			opensAt: source.Terms.OpensAt, announcesAt: source.Options.AnnouncesAt,
+			opensAt: source.Terms.OpensAt, announcesAt: source.Options.AnnouncesAt, mayBePostponed: source.MayBePostponed,
 			auctionDuration: time.Duration(source.AuctionDurationMilliseconds) * time.Millisecond,
 			isConfirmed:     isTracked && view.Drops.IsCreator(source) && len(unconfirmedRegions) == 0,
 		}
