@@ -32,7 +32,7 @@ An empty disk on one of the two voters is within the fault model, and would have
 A node without a replica need not have lost a disk: the shard may have moved away and back, while the "survivor" has an old disk. The model has no moves, and this was found on
 paper (`TestOldDiskDoesNotSubstituteVoterOfAShardThatHasMoved`). So the survivor must have recovered in this run, or the topology must be the configuration's or give the region no other cell, and a replica
 deletes itself only once its node has the topology that removed it. The last condition came late: without it, a replacement in another region made a cell need an
-override, in about one simulator seed of 800. The remaining case does need one, so `TestRandomFaults` and the simulator have an operator for exactly that. The version of each shard's last move, in the topology, would narrow it further.
+override, in about one simulator seed of 800. The remaining case needs one [unless the whole region answers](bugs/U62-restarted-survivor-of-two-voters.md), so `TestRandomFaults` and the simulator have an operator for exactly that. The version of each shard's last move, in the topology, would narrow it further.
 
 Seed 5476 of `TestRandomFaults` lost the replacement's disk too, during joint consensus, so each of the two sets may have a substituted voter.
 

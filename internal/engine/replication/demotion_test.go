@@ -317,3 +317,45 @@ func TestNoVoterIsDemotedBeforeVersion4IsFinalized(t *testing.T) {
 	c.finalizeUpgrade()
 	c.waitUntilDemoted(c.getNode(1))
 }
+
+func TestRestartedSurvivorContinuesOnceAllOtherNodesAnswer(t *testing.T) {
+	t.Parallel()
+	for name, startDemoted := range map[string]func(*cluster){
+		"demoted node returns":     func(c *cluster) { c.getNode(1).start() },
+		"demoted node is replaced": func(c *cluster) { c.replaceNode(0).start() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newDemotedCluster(t, 3)
+			c.getNode(2).kill()
+			c.getNode(3).kill()
+			c.replaceNode(1).start()
+			c.getNode(3).start()
+			c.requireNoLeaderFor(10 * time.Second)
+			startDemoted(c)
+			c.waitUntilHealthy()
+		})
+	}
+}
+
+// Node 3 returns to a disk on which node 2 is the other voter, although node 4 has replaced that one since.
+func TestOldDiskDoesNotSubstituteAVoterThatWasReplacedLater(t *testing.T) {
+	t.Parallel()
+	c := newDemotedCluster(t, 3)
+	reverted := c.getNode(3)
+	oldDisk := reverted.disk.copySynced()
+	c.getNode(1).start()
+	c.waitUntilHealthy()
+	c.getNode(2).kill()
+	successor := c.replaceNode(1)
+	successor.start()
+	c.waitUntilHealthy()
+	c.getNode(1).kill()
+	successor.kill()
+	reverted.restartOnDisk(oldDisk)
+	c.requireNoLeaderFor(10 * time.Second)
+	successor.start()
+	c.requireNoLeaderFor(10 * time.Second)
+	c.getNode(1).start()
+	c.waitUntilHealthy()
+}

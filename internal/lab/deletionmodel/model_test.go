@@ -38,7 +38,7 @@ func (b bounds) withoutOldDisks() bounds { b.omitsOldDisks = true; return b }
 var (
 	// version4Rule is that of commit c57a456f.
 	version4Rule = rule{guard: guardTopology, repairsOnlyPlacement: true, fillsFromPlacement: true}
-	productRule  = rule{hasTombstones: true, readiness: readyAfterRefresh, overrideScope: scopeRegion}
+	productRule  = rule{hasTombstones: true, readiness: readyAfterRefresh, overrideScope: scopeRegion, trustsRegionForRemovedVoter: true}
 	markerRule   = rule{guard: guardLossMarker, readiness: readyIfNoMember, overrideScope: scopeRegion}
 )
 
@@ -104,6 +104,8 @@ func TestWeakerRulesFail(t *testing.T) {
 		{"override_with_placement", vary(func(r *rule) { r.overrideScope = scopePlacement }), createBounds("ABCD EFG", "ABC ABD EFG", 5, 0, 1).withRemovals().withoutOldDisks(), outcomeStaleOverride, false},
 		{"ready_beside_lost_member", vary(func(r *rule) { r.isReadyBesideLostMember = true }), createBounds("ABC", "ABC", 2, 0, 3), outcomeNeedsOperator, false},
 		{"vacancy_filled_from_placement", vary(func(r *rule) { r.fillsFromPlacement = true }), createBounds("ABC DEF", "ABC DEF", 5, 1, 2).withDiskFaultsAfter(5), outcomeUnsafe, false},
+		{"removed_voter_without_demoted_node", vary(func(r *rule) { r.exemptsOnlyLearner = true }), createBounds("ABCD", "ABC ABD", 5, 1, 2).withRemovals().withDiskFaultsAfter(2), outcomeUnsafe, false},
+		{"removed_voter_without_other_cells", vary(func(r *rule) { r.exemptsOtherCells = true }), createBounds("ABC DEF", "ABC DEF", 6, 1, 1).withRemovals().withDiskFaultsAfter(6), outcomeUnsafe, false},
 		{"loss_marker_needs_operator", markerRule, replacement, outcomeNeedsOperator, false},
 	})
 }
@@ -125,6 +127,8 @@ func TestProductRuleHolds(t *testing.T) {
 		{"start_of_move", productRule, createBounds("ABC DEF", "ABC DEF", 3, 1, 2).withoutOldDisks(), checked, false},
 		{"repair", productRule, createBounds("ABC", "ABC", 10, 1, 3), checked, true},
 		{"replacement_with_demotion", productRule, createBounds("ABCD", "ABC ABD", 8, 1, 2).withRemovals(), checked, true},
+		{"removal_after_demotion", productRule, createBounds("ABCD", "ABC ABD", 8, 1, 1).withRemovals().withDiskFaultsAfter(6), checked, true},
+		{"removal_after_move", productRule, createBounds("ABC DEF", "ABC DEF", 6, 1, 2).withRemovals().withDiskFaultsAfter(6), outcomeUnsafe, true},
 		{"return", productRule, createBounds("ABCD", "ABC ABD ABC", 8, 0, 3), checked, true},
 		{"upgrade", productRule, createBounds("ABCD", "ABC ABD", 8, 1, 2).withLegacyStart(), checked, true},
 		{"move", productRule, createBounds("ABC DEF", "ABC DEF", 4, 0, 2), checked, true},
