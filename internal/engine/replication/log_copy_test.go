@@ -10,10 +10,11 @@ func (c *cluster) restartBesideStalledDisk(stalled *node) {
 		n.kill()
 	}
 	clear(c.partitionedLinks)
-	stalled.stalledUntil = c.now + time.Minute
+	stalled.stalledUntil = c.now + 4*time.Second
 	c.startAllNodes()
-	c.waitUntilWritable()
-	c.runFor(stalled.stalledUntil - c.now)
+	if c.waitUntilWritable(); c.now >= stalled.stalledUntil {
+		c.failf("the shard has committed nothing until the stall of node=%d ended", stalled.id)
+	}
 	c.waitUntilHealthy()
 }
 
