@@ -202,7 +202,9 @@ type Table struct {
 	findsFutureRecords bool
 	// recordsUnusedRanges is set from format.Version5.
 	recordsUnusedRanges bool
-	pending             pendingSet
+	// latest is the upper bound of the current entry's time, or zero. Each entry sets it, so it is not stored.
+	latest  hlc.Timestamp
+	pending pendingSet
 	// generations has the non-empty generations from firstInMemory on, in order.
 	generations                 []*keySet
 	generationKeyCount          int
@@ -274,6 +276,13 @@ func (t *Table) Advance(now, retentionTime hlc.Timestamp) {
 	}
 }
 
+// SetLatestTime follows Advance. A key is in the future only if it is too far ahead of latest too.
+func (t *Table) SetLatestTime(latest hlc.Timestamp) { t.latest = latest }
+
+func (t *Table) isInFuture(key command.KeyID) bool {
+	return key.GetTimestamp() > max(t.now, t.latest).Add(MaxClockLead)
+}
+
 // isInGeneration reports whether memory is authoritative for key.
 func (t *Table) isInGeneration(key command.KeyID) bool {
 	return key.IsTimed() && getGeneration(key) >= t.firstInMemory
@@ -327,7 +336,7 @@ func (t *Table) CheckInto(record *Record, key command.KeyID, evidence []byte) (s
 		return status
 	}
 	status = StatusNew
-	if key.GetTimestamp() > t.now.Add(MaxClockLead) {
+	if t.isInFuture(key) {
 		if status = StatusFuture; !t.findsFutureRecords {
 			return status
 		}

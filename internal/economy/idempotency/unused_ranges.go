@@ -40,7 +40,7 @@ func (t *Table) getUnrecordedStatus(key command.KeyID) Status {
 	case key.GetTimestamp() < t.now.Add(-t.retention),
 		!slices.ContainsFunc(t.unusedRanges, func(unused generationRange) bool { return unused.first <= generation && generation < unused.end }):
 		return StatusExpired
-	case key.GetTimestamp() > t.now.Add(MaxClockLead):
+	case t.isInFuture(key):
 		return StatusFuture
 	}
 	return StatusNew

@@ -127,7 +127,8 @@ func (s *Source) getReportedTime(region topology.RegionID) (bounds interval, has
 }
 
 // countVotes compares reading with each region's time and with its wall clocks. A majority of earlier times corrects it.
-// Otherwise only a witness does, which returns the region to the time that it had. So no region's date of the future spreads.
+// Otherwise only a witness does, which returns the region to the time that it had, or a region that agrees with another clock
+// of this cell. So no region's date of the future spreads.
 func (s *Source) countVotes(reading hlc.Timestamp) tally {
 	c := &s.comparison
 	result := tally{voterCount: 1, agreeingCount: 1, isComplete: true}
@@ -147,7 +148,7 @@ func (s *Source) countVotes(reading hlc.Timestamp) tally {
 			votes = append(votes, reading)
 		case bounds.latest >= c.earliestTime:
 			vote := bounds.earliest.Add(min(bounds.getWidth(), maxDateRoundTrip) / 2)
-			if votes = append(votes, vote); other.isWitness && (result.correction == 0 || vote < result.correction) {
+			if votes = append(votes, vote); (other.isWitness || !s.IsAccurate() && s.findPeerNear(vote) != nil) && (result.correction == 0 || vote < result.correction) {
 				result.correction = vote
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
@@ -132,4 +133,33 @@ func TestStepOfEveryClockOfTheWorldIsNotFollowed(t *testing.T) {
 		s.runFor(hlc.StepDelay + 10*time.Second)
 		expectedfailure.Require(t, "U21", s.checkTimeLead())
 	}).Failures)
+}
+
+// Every region has restarted, so there is no witness. The slow clock continues from the shutdown.
+func TestCurrentKeyExecutesBesideADemotedNodeAndASlowClock(t *testing.T) {
+	t.Parallel()
+	const downtime = 310 * time.Second
+	for regionCount := 1; regionCount <= 2; regionCount++ {
+		regions := []topology.RegionSpecification{newRegion(0, 3, 1), newRegion(1, 3, 1)}[:regionCount]
+		reportFailures(t, runScript(Options{}, func(source) []topology.RegionSpecification { return regions }, func(world *simulation) {
+			s := &script{faultInjector: newFaultInjector(world), requests: &workload{simulation: world}}
+			s.sender = s.createPlayer(0, 0)
+			dead, slow := s.machines[0], s.machines[1]
+			dead.killProcess()
+			s.runFor(30 * time.Second)
+			s.restartAfterDowntime(s.machines[1:], downtime, func() { slow.clockOffset = -downtime })
+			s.runFor(15 * time.Second)
+			request := s.newRequest(s.sender, `mint{reason:"loot" amounts{asset:"gold" quantity:1}}`)
+			request.IdempotencyKey = client.DeriveKey(s.getWallTime().Time(), s.sender)
+			if response := s.sendOnce(request); response.GetOutcome() != outcomeOK {
+				s.failRun("a mint with a current key has response {%v} with region_count=%d, expected ok", response, regionCount)
+			}
+			if regionCount > 1 {
+				s.requireTrueTime(s.sender)
+			}
+			slow.clockOffset = 0
+			dead.startProcess()
+			s.awaitRecovery()
+		}).Failures)
+	}
 }
