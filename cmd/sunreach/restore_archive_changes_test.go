@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/sulvane/sunreach/internal/lab/cluster"
+	"github.com/sulvane/sunreach/internal/operator/provision"
 	"github.com/sulvane/sunreach/internal/service/archive"
 )
 
@@ -69,4 +70,15 @@ func TestDamagedLastObjectsDoNotBlockARestore(t *testing.T) {
 	}
 	damageLastObject(t, filepath.Join(location, "*", "topology", "0*"))
 	sunreach.runCommand("restore " + archiveSettingsPath + " --verify-only")
+}
+
+func TestCatalogIsReadFromARestoredCellThatLacksItsHistory(t *testing.T) {
+	t.Parallel()
+	sunreach, running := startProtectedWorld(t)
+	spares, location := loseEurope(t, sunreach, running)
+	sunreach.runCommand("restore --region europe=" + spares)
+	requireNoError(t, os.Rename(location, location+".hidden"))
+	requireNoError(t, running.EditTopology(t.Context(), func(*provision.Editor) error { return nil }))
+	sunreach.waitForOutput("catalog export", "gold")
+	sunreach.expectFailure("backup incomplete", "still copying its history")
 }

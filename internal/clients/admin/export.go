@@ -167,8 +167,8 @@ func (c *Client) captureWorld(ctx context.Context, status exportReports, options
 	reports := map[topology.NodeID]NodeReport{}
 	for _, node := range status.Nodes {
 		reports[node.ID] = node
-		// A node without a ready replica may not have heard its cell's clocks.
-		if slices.ContainsFunc(node.Status.GetReplicas(), (*sunreachv1.ReplicaStatus).GetReady) {
+		// A node without a ready replica or a leader, which may lack its history, may not have heard its cell's clocks.
+		if slices.ContainsFunc(node.Status.GetReplicas(), func(replica *sunreachv1.ReplicaStatus) bool { return replica.Ready || replica.State == StateLeader }) {
 			cut = max(cut, hlc.Timestamp(node.Status.GetTimestamp()))
 		}
 	}

@@ -43,12 +43,19 @@ func (c *capture) isDue(entry *raftpb.Entry) bool {
 // the event loop, with an error or with the shard's stored records at that
 // point and the index of the last entry in them. done owns the snapshot.
 func (h *Host) CaptureBefore(shard topology.ShardID, isAfterSnapshotTimestamp func(data []byte) bool, done func(snapshot kv.Snapshot, index uint64, err error)) {
+	if group := h.groupsByShard[shard]; group != nil && group.data.machine != nil && group.repair.LacksHistory() {
+		done(nil, 0, fmt.Errorf("shard=%s: %w", shard, ErrHistoryMissing))
+		return
+	}
+	h.CaptureLiveStateBefore(shard, isAfterSnapshotTimestamp, done)
+}
+
+// CaptureLiveStateBefore is CaptureBefore for a caller that reads no history, which the snapshot may lack.
+func (h *Host) CaptureLiveStateBefore(shard topology.ShardID, isAfterSnapshotTimestamp func(data []byte) bool, done func(snapshot kv.Snapshot, index uint64, err error)) {
 	group := h.groupsByShard[shard]
 	switch {
 	case group == nil || group.data.machine == nil:
 		done(nil, 0, fmt.Errorf("shard=%s: %w", shard, ErrNoReplica))
-	case group.repair.LacksHistory():
-		done(nil, 0, fmt.Errorf("shard=%s: %w", shard, ErrHistoryMissing))
 	case len(group.checkpointer.captures) >= maxCaptureCount:
 		done(nil, 0, fmt.Errorf("shard=%s: %w", shard, ErrTooManyCaptures))
 	default:

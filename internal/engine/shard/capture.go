@@ -22,8 +22,12 @@ func NewGenesisSource(world *topology.World, initialCatalog *catalog.Catalog) re
 }
 
 // CaptureShard calls done once, with the local replica's records after exactly
-// the entries whose timestamps are at most snapshotTimestamp. done owns the snapshot.
-func (e *Engine) CaptureShard(shard topology.ShardID, snapshotTimestamp hlc.Timestamp, done func(snapshot kv.Snapshot, index uint64, err error)) {
+// the entries whose timestamps are at most snapshotTimestamp. done owns the snapshot, which may lack history unless needsHistory is set.
+func (e *Engine) CaptureShard(shard topology.ShardID, snapshotTimestamp hlc.Timestamp, needsHistory bool, done func(snapshot kv.Snapshot, index uint64, err error)) {
+	capture := e.host.CaptureLiveStateBefore
+	if needsHistory {
+		capture = e.host.CaptureBefore
+	}
 	e.InspectShard(shard, func(state *economy.State, _ uint64) {
 		switch {
 		case state == nil:
@@ -31,7 +35,7 @@ func (e *Engine) CaptureShard(shard topology.ShardID, snapshotTimestamp hlc.Time
 		case state.GetTimestamp() > snapshotTimestamp:
 			done(nil, 0, fmt.Errorf("shard=%v is at timestamp=%d, already past cut_timestamp=%d", shard, state.GetTimestamp(), snapshotTimestamp))
 		default:
-			e.host.CaptureBefore(shard, func(entry []byte) bool { return economy.GetEntryTimestamp(entry) > snapshotTimestamp }, done)
+			capture(shard, func(entry []byte) bool { return economy.GetEntryTimestamp(entry) > snapshotTimestamp }, done)
 		}
 	})
 }

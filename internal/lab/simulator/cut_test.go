@@ -16,7 +16,7 @@ import (
 func (s *script) captureAtLeader(shard topology.ShardID, cut hlc.Timestamp, done func(audit.Replica, error)) {
 	leader := s.findLeader(shard)
 	leader.process.post(func() {
-		leader.process.engine.CaptureShard(shard, cut, func(snapshot kv.Snapshot, index uint64, err error) {
+		leader.process.engine.CaptureShard(shard, cut, true, func(snapshot kv.Snapshot, index uint64, err error) {
 			done(newAuditReplica(shard, leader.id, index, snapshot), err)
 		})
 	})

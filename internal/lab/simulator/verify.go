@@ -186,7 +186,7 @@ func (s *simulation) startAudit(auditor *audit.Auditor, done func(*audit.Report,
 		for _, member := range s.listShardMachines(shard) {
 			if process := member.process; process != nil {
 				process.post(func() {
-					process.engine.CaptureShard(shard, cut, func(snapshot kv.Snapshot, index uint64, err error) {
+					process.engine.CaptureShard(shard, cut, true, func(snapshot kv.Snapshot, index uint64, err error) {
 						if err == nil {
 							process.post(func() { replicas = append(replicas, newAuditReplica(shard, member.id, index, snapshot)) })
 						}

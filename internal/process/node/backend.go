@@ -66,8 +66,8 @@ func (n *Node) InspectShard(ctx context.Context, id topology.ShardID, inspect fu
 	return errors.Join(err, failure)
 }
 
-// CaptureShard returns the local replica's records and applied index at snapshotTimestamp.
-func (n *Node) CaptureShard(ctx context.Context, id topology.ShardID, snapshotTimestamp hlc.Timestamp) (kv.Snapshot, uint64, error) {
+// CaptureShard returns the local replica's records and applied index at snapshotTimestamp. They may lack history unless needsHistory is set.
+func (n *Node) CaptureShard(ctx context.Context, id topology.ShardID, snapshotTimestamp hlc.Timestamp, needsHistory bool) (kv.Snapshot, uint64, error) {
 	type capture struct {
 		snapshot kv.Snapshot
 		index    uint64
@@ -77,7 +77,7 @@ func (n *Node) CaptureShard(ctx context.Context, id topology.ShardID, snapshotTi
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	n.loop.post(func() {
-		n.loop.engine.CaptureShard(id, snapshotTimestamp, func(snapshot kv.Snapshot, index uint64, err error) {
+		n.loop.engine.CaptureShard(id, snapshotTimestamp, needsHistory, func(snapshot kv.Snapshot, index uint64, err error) {
 			select {
 			case captured <- capture{snapshot, index, err}:
 			case <-ctx.Done():

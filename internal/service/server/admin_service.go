@@ -46,7 +46,7 @@ type adminService struct {
 // maxReadOnlyCaptureCount is half of the captures that can wait for one replica. The rest is for operators' backups.
 const maxReadOnlyCaptureCount = 8
 
-func (a *adminService) captureShard(ctx context.Context, id topology.ShardID, cut hlc.Timestamp) (kv.Snapshot, uint64, error) {
+func (a *adminService) captureShard(ctx context.Context, id topology.ShardID, cut hlc.Timestamp, needsHistory bool) (kv.Snapshot, uint64, error) {
 	if auth.FromContext(ctx).Role == auth.RoleReadOnly {
 		stored, _ := a.readOnlyCaptureSlots.LoadOrStore(id, semaphore.NewWeighted(maxReadOnlyCaptureCount))
 		slots := stored.(*semaphore.Weighted)
@@ -56,7 +56,7 @@ func (a *adminService) captureShard(ctx context.Context, id topology.ShardID, cu
 		defer slots.Release(1)
 		ctx = a.serving // The replica keeps a capture until its cut or its timeout.
 	}
-	snapshot, appliedIndex, err := a.backend.CaptureShard(ctx, id, cut)
+	snapshot, appliedIndex, err := a.backend.CaptureShard(ctx, id, cut, needsHistory)
 	if err != nil {
 		return nil, 0, protocol.NewErrorf(command.CodeUnavailable, "capture shard %v at cut_timestamp=%d: %v", id, cut, err)
 	}
@@ -156,7 +156,7 @@ func (a *adminService) ExportShard(request *sunreachv1.ExportShardRequest, strea
 	if err != nil {
 		return err
 	}
-	snapshot, appliedIndex, err := a.captureShard(stream.Context(), id, hlc.Timestamp(request.GetCutTimestamp()))
+	snapshot, appliedIndex, err := a.captureShard(stream.Context(), id, hlc.Timestamp(request.GetCutTimestamp()), request.GetIncludeHistory())
 	if err != nil {
 		return err
 	}

@@ -25,14 +25,14 @@ type waitingBackend struct {
 	captureCount *atomic.Int64
 }
 
-func (b waitingBackend) CaptureShard(ctx context.Context, id topology.ShardID, cut hlc.Timestamp) (kv.Snapshot, uint64, error) {
+func (b waitingBackend) CaptureShard(ctx context.Context, id topology.ShardID, cut hlc.Timestamp, needsHistory bool) (kv.Snapshot, uint64, error) {
 	if b.captureCount.Add(1) <= b.heldCount {
 		select {
 		case <-b.ended:
 		case <-ctx.Done():
 		}
 	}
-	return b.Backend.CaptureShard(ctx, id, cut)
+	return b.Backend.CaptureShard(ctx, id, cut, needsHistory)
 }
 
 func TestReadOnlyTokensLeaveCapturesForABackup(t *testing.T) {

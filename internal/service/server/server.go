@@ -75,8 +75,8 @@ type Backend interface {
 	// GetLeader returns the last known leader of a shard, or zero.
 	GetLeader(id topology.ShardID) topology.NodeID
 	GetStatus(ctx context.Context, request *sunreachv1.GetNodeStatusRequest) (*sunreachv1.NodeStatus, error)
-	// CaptureShard returns the local replica's records and applied index at cut.
-	CaptureShard(ctx context.Context, id topology.ShardID, cut hlc.Timestamp) (kv.Snapshot, uint64, error)
+	// CaptureShard returns the local replica's records and applied index at cut. They may lack history unless needsHistory is set.
+	CaptureShard(ctx context.Context, id topology.ShardID, cut hlc.Timestamp, needsHistory bool) (kv.Snapshot, uint64, error)
 	UpdateWorld(world *topology.World) error
 	PromiseClusterVersion(version format.Version) error
 	RaiseClusterVersion(version format.Version) error

@@ -254,7 +254,7 @@ func (n *Node) GetStatus(context.Context, *sunreachv1.GetNodeStatusRequest) (*su
 }
 
 // CaptureShard returns World.Records, with the cut as the applied index.
-func (n *Node) CaptureShard(_ context.Context, _ topology.ShardID, cut hlc.Timestamp) (kv.Snapshot, uint64, error) {
+func (n *Node) CaptureShard(_ context.Context, _ topology.ShardID, cut hlc.Timestamp, _ bool) (kv.Snapshot, uint64, error) {
 	return n.world.Records, uint64(cut), nil
 }
 
