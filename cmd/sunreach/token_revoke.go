@@ -9,6 +9,9 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/service/auth"
@@ -61,10 +64,14 @@ func (c *tokenRevokeCommand) buildRevocation(world *topology.World, getSubjectTi
 	} else {
 		text, err = os.ReadFile(c.File)
 	}
+	if err == nil {
+		text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text)
+	}
 	if err != nil {
 		return revocation, "", err
 	}
-	revocation, claims, err := auth.NewTokenRevocation(strings.TrimSpace(string(text)), time.Now())
+	// A token has no white space, but a mail program or a terminal may have wrapped it.
+	revocation, claims, err := auth.NewTokenRevocation(strings.Join(strings.Fields(string(text)), ""), time.Now())
 	if err != nil {
 		return revocation, "", fmt.Errorf("--file=%q: %w", c.File, err)
 	}

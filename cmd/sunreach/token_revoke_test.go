@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/text/encoding/unicode"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -90,9 +92,9 @@ func TestRevokeToken(t *testing.T) {
 	for _, member := range oceania {
 		sunreach.runCommand("dev fault kill " + member.Name)
 	}
-	if err := os.WriteFile(filepath.Join(sunreach.directory, "leaked.txt"), []byte(leaked+"\r\n"), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	// The file is wrapped, and in UTF-16 with a byte order mark.
+	encoded, encodeErr := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(leaked[:76] + "\r\n  " + leaked[76:] + "\r\n")
+	requireNoError(t, encodeErr, os.WriteFile(filepath.Join(sunreach.directory, "leaked.txt"), []byte(encoded), 0o600))
 	if output := sunreach.runCommand("token revoke --file leaked.txt"); !strings.Contains(output, "on 3 of 6 nodes") {
 		t.Errorf("output = %q, expected 3 of 6 nodes", output)
 	}
