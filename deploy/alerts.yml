@@ -125,7 +125,7 @@ groups:
         annotations: {summary: "{{ $labels.instance }} has no archive, although other nodes do."}
 
       - alert: SunreachStandbyBypassed
-        expr: sunreach_standby_bypassed == 1
+        expr: sunreach_standby_bypassed == 1 or (sunreach_standby_enabled == 0 and on () max(sunreach_standby_enabled) == 1)
         for: 1m
         labels: {severity: ticket}
         annotations: {summary: "The messages of {{ $labels.instance }} bypass a standby, so its cell may not be restorable alone."}

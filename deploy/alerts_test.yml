@@ -97,6 +97,8 @@ tests:
       - {series: 'sunreach_archive_enabled{instance="b"}', values: 1+0x20}
       - {series: 'sunreach_archive_enabled{instance="c"}', values: 0+0x20}
       - {series: 'sunreach_standby_bypassed{instance="a"}', values: 1+0x20}
+      - {series: 'sunreach_standby_enabled{instance="a"}', values: 1+0x20}
+      - {series: 'sunreach_standby_enabled{instance="b"}', values: 0x20}
       - {series: 'sunreach_archive_lag_seconds{instance="a"}', values: 1+0x20}
       - {series: 'sunreach_archive_lag_seconds{instance="b"}', values: 0+60x20}
       - {series: 'sunreach_archive_unrestorable_shards{instance="a"}', values: 0x13 1 0x6}
@@ -110,5 +112,6 @@ tests:
           - {labels: '{alertname="SunreachArchiveUnrestorable", instance="b"}', value: 1}
           - {labels: '{alertname="SunreachArchiveDamaged", instance="a"}', value: 1}
           - {labels: '{alertname="SunreachStandbyBypassed", instance="a"}', value: 1}
+          - {labels: '{alertname="SunreachStandbyBypassed", instance="b"}', value: 1}
           - {labels: '{alertname="SunreachArchiveLagging", instance="b"}', value: 1}
           - {labels: '{alertname="SunreachArchiveIncomplete", instance="c"}', value: 1}

@@ -951,7 +951,9 @@ type ArchiveStatus struct {
 	// The last of those, until the retention has passed.
 	LastLoss string `protobuf:"bytes,7,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
 	// A hash of the location and the key, which all nodes must share.
-	LocationId    string `protobuf:"bytes,8,opt,name=location_id,json=locationId,proto3" json:"location_id,omitempty"`
+	LocationId string `protobuf:"bytes,8,opt,name=location_id,json=locationId,proto3" json:"location_id,omitempty"`
+	// Why the node's last attempt to delete the objects from before the retention has failed, while that is its task.
+	PruningError  string `protobuf:"bytes,9,opt,name=pruning_error,json=pruningError,proto3" json:"pruning_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1038,6 +1040,13 @@ func (x *ArchiveStatus) GetLastLoss() string {
 func (x *ArchiveStatus) GetLocationId() string {
 	if x != nil {
 		return x.LocationId
+	}
+	return ""
+}
+
+func (x *ArchiveStatus) GetPruningError() string {
+	if x != nil {
+		return x.PruningError
 	}
 	return ""
 }
@@ -2866,7 +2875,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\tprotected\x18\x03 \x01(\bR\tprotected\"F\n" +
 	"\x10ChannelPositions\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
-	"\tpositions\x18\x02 \x01(\fR\tpositions\"\xa8\x02\n" +
+	"\tpositions\x18\x02 \x01(\fR\tpositions\"\xcd\x02\n" +
 	"\rArchiveStatus\x12\x15\n" +
 	"\x06lag_ms\x18\x01 \x01(\x01R\x05lagMs\x12\x1f\n" +
 	"\verror_count\x18\x02 \x01(\x04R\n" +
@@ -2879,7 +2888,8 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"loss_count\x18\x06 \x01(\x04R\tlossCount\x12\x1b\n" +
 	"\tlast_loss\x18\a \x01(\tR\blastLoss\x12\x1f\n" +
 	"\vlocation_id\x18\b \x01(\tR\n" +
-	"locationId\"\x83\x01\n" +
+	"locationId\x12#\n" +
+	"\rpruning_error\x18\t \x01(\tR\fpruningError\"\x83\x01\n" +
 	"\n" +
 	"FeedStatus\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x16\n" +

@@ -34,6 +34,9 @@ func (s *WorldStatus) addArchiveStatus() {
 			s.Notices = append(s.Notices, fmt.Sprintf("the archive cannot restore the latest state of %d shards that node %s leads, until their checkpoints are uploaded: %s",
 				status.UnrestorableShardCount, node.Name, cmp.Or(status.LastError, "an upload is in progress")))
 		}
+		if status.PruningError != "" {
+			s.Notices = append(s.Notices, fmt.Sprintf("node %s could not prune the archive, and tries again after the checkpoint interval: %s", node.Name, status.PruningError))
+		}
 		if status.LastLoss != "" {
 			s.Notices = append(s.Notices, fmt.Sprintf("node %s has found %d losses in the archive, and `sunreach archive show` lists the gaps; the last %s", node.Name, status.LossCount, status.LastLoss))
 		}

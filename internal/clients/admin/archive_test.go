@@ -47,3 +47,10 @@ func TestNodesWithDifferentArchivesAreNamedAndNotProtected(t *testing.T) {
 		t.Errorf("protected=%t and notices=%q, expected false and one that groups the nodes", *status.IsProtected, status.Notices)
 	}
 }
+
+func TestPruningErrorIsANoticeDespiteALowLag(t *testing.T) {
+	status := WorldStatus{Nodes: []NodeReport{{Status: &sunreachv1.NodeStatus{Archive: &sunreachv1.ArchiveStatus{LagMs: 500, PruningError: "access denied"}}}}}
+	if status.addArchiveStatus(); len(status.Notices) != 1 || !strings.Contains(status.Notices[0], "access denied") {
+		t.Errorf("notices=%q, expected one about the pruning", status.Notices)
+	}
+}

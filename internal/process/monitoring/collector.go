@@ -176,6 +176,7 @@ func (w metricWriter) writeNode(status *sunreachv1.NodeStatus) {
 	w.writeGauge("archive_unrestorable_shards", "The shards that the node leads whose archived log follows no readable checkpoint.", float64(status.Archive.GetUnrestorableShardCount()))
 	w.writeCounter("archive_losses_total", "Missing or damaged objects and gaps found in the archive.", status.Archive.GetLossCount())
 	w.writeCounter("archive_errors_total", "Failed attempts to update the archive.", status.Archive.GetErrorCount())
+	w.writeFlag("standby_enabled", "1 if the node uses standbys.", status.Standby.GetEnabled())
 	isUnprotected := slices.ContainsFunc(status.Standby.GetGates(), func(gate *sunreachv1.GateStatus) bool { return !gate.Protected })
 	w.writeFlag("standby_bypassed", "1 while another cell may have messages whose entries no standby has.", isUnprotected)
 	w.writeGauge("standby_stored_bytes", "The other cells' entries and messages in the node's memory.", float64(status.Standby.GetStoredBytes()))

@@ -46,3 +46,17 @@ func TestRetiredRetentionPrunesNothing(t *testing.T) {
 	checkpoints, _ := r.listFiles(checkpointDirectory)
 	economytest.RequireEqual(t, "checkpoint_count", len(checkpoints), 3)
 }
+
+func TestPruningErrorIsReportedUntilAPruningSucceeds(t *testing.T) {
+	r := newTestReplica(t)
+	r.uploader.shards[testShards[0]] = ledShard{logUploader: r.beginTerm()}
+	current := r.archive.settings
+	current.RetentionSeconds++
+	economytest.RequireNoError(t, r.archive.Retire(t.Context(), current))
+	for _, expected := range []string{errRetentionRetired.Error(), ""} {
+		r.uploader.prunedAt = time.Time{}
+		_ = r.uploader.pruneIfDue(t.Context())
+		economytest.RequireEqual(t, "pruning_error", r.uploader.GetStatus().PruningError, expected)
+		economytest.RequireNoError(t, r.archive.deleteMarkers(t.Context()))
+	}
+}

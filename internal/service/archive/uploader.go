@@ -58,6 +58,9 @@ type Uploader struct {
 	lastError                atomic.Pointer[string]
 	errorLog                 rate.Sometimes
 	losses                   *lossLog
+	// pruningError is the result of the last pruning, which began at prunedAt.
+	pruningError atomic.Pointer[error]
+	prunedAt     time.Time
 	// storedWorld and worldVerifiedAt belong to uploadWorld.
 	storedWorld     *topology.World
 	worldVerifiedAt hlc.Timestamp
@@ -94,18 +97,23 @@ func (u *Uploader) Run(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { u.repeatStep(ctx, uploadInterval, u.uploadCheckpoints) })
 	tasks.Go(func() { u.repeatStep(ctx, uploadInterval, u.uploadWorld) })
-	tasks.Go(func() {
-		var prunedAt time.Time
-		u.repeatStep(ctx, uploadInterval, func(ctx context.Context) error {
-			shards := u.node.GetWorld().Regions.ListShards()
-			if time.Since(prunedAt) < u.archive.settings.getCheckpointInterval() || !u.leadsShard(func(shard topology.ShardID) bool { return shard == shards[0] }) {
-				return nil
-			}
-			prunedAt = time.Now()
-			return u.archive.prune(ctx, shards, u.node.GetCellTime())
-		})
-	})
+	tasks.Go(func() { u.repeatStep(ctx, uploadInterval, u.pruneIfDue) })
 	u.repeatStep(ctx, leadershipPollInterval, func(ctx context.Context) error { return u.followLeaderships(ctx, &tasks) })
+}
+
+// pruneIfDue prunes once per checkpoint interval, while the node leads the first shard.
+func (u *Uploader) pruneIfDue(ctx context.Context) error {
+	shards := u.node.GetWorld().Regions.ListShards()
+	if !u.leadsShard(func(shard topology.ShardID) bool { return shard == shards[0] }) {
+		u.pruningError.Store(nil)
+		return nil
+	} else if time.Since(u.prunedAt) < u.archive.settings.getCheckpointInterval() {
+		return nil
+	}
+	u.prunedAt = time.Now()
+	err := u.archive.prune(ctx, shards, u.node.GetCellTime())
+	u.pruningError.Store(&err)
+	return err
 }
 
 // uploadWorld stores each topology, and stores it again if it cannot be read back.
@@ -194,6 +202,9 @@ func (u *Uploader) GetStatus() *sunreachv1.ArchiveStatus {
 	status := &sunreachv1.ArchiveStatus{LocationId: u.archive.settings.getLocationID(), ErrorCount: u.errorCount.Load()}
 	if lastError := u.lastError.Load(); lastError != nil {
 		status.LastError = *lastError
+	}
+	if err := u.pruningError.Load(); err != nil && *err != nil {
+		status.PruningError = (*err).Error()
 	}
 	status.LossCount, status.LastLoss = u.losses.getSummary()
 	now := u.node.GetCellTime()
