@@ -80,6 +80,9 @@ func Open(directory string, options Options) (*Disk, error) {
 	}
 	disk := &Disk{options: options, directory: directory, lock: lock}
 	disk.Scratch = &ScratchFile{fileSystem: options.FileSystem, path: options.FileSystem.PathJoin(directory, scratchName)}
+	if err := disk.checkSingleOwner(); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
 	if err = disk.checkOwner(); err == nil || errors.Is(err, ErrCorrupt) {
 		if err = disk.openOrCopyContents(); errors.Is(err, ErrCorrupt) {
 			err = disk.repairContents(err)

@@ -100,10 +100,15 @@ func BootstrapFrom(config Config, world *topology.World, source replication.Shar
 	if err != nil {
 		return err
 	}
+	disk.RecordOwner(formatOwner(config, world))
 	if err = disk.Log.RaiseVersion(world.GetClusterVersion()); err == nil {
 		err = replication.Bootstrap(disk.Log, disk.Store, config.NodeID, world, source)
 	}
 	return errors.Join(err, disk.Close())
+}
+
+func formatOwner(config Config, world *topology.World) string {
+	return fmt.Sprintf("epoch-%d-node-%d", world.Epoch, config.NodeID)
 }
 
 // Run serves until ctx is done, and then transfers its leaderships and answers the requests that it has
@@ -166,6 +171,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 		return err
 	}
 	defer disk.Close()
+	disk.RecordOwner(formatOwner(config, world))
 	if world, err = openClusterVersion(world, disk.Log, config.WorldFile, logger); err != nil {
 		return err
 	}
@@ -234,7 +240,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	}
 
 	go func() {
-		if n.checkArchivedTopology(loopContext); loopContext.Err() != nil {
+		if n.checkArchivedTopology(loopContext, replacementCheckTimeout); loopContext.Err() != nil {
 			return
 		}
 		// Before the first cycle, tokens would expire by the wall clock alone. Serve returns at once after a stop.

@@ -82,21 +82,20 @@ func (n *Node) stopIfReplacedIn(world *topology.World) {
 
 // openReplacementArchive reuses its previous result, whose bound on the threads that a hung directory blocks then holds for all checks.
 func (n *Node) openReplacementArchive() (*archive.Archive, error) {
+	if previous := n.replacementArchive.Load(); previous != nil {
+		if settings, err := archive.LoadSettings(n.config.GetArchiveSettingsPath()); err == nil && settings == previous.GetSettings() {
+			return previous, nil
+		}
+	}
 	opened, err := n.config.openArchive(n.GetWorld(), true)
-	if opened == nil {
-		return nil, err
-	}
-	if previous := n.replacementArchive.Load(); previous != nil && previous.GetSettings() == opened.GetSettings() {
-		return previous, nil
-	}
 	n.replacementArchive.Store(opened)
-	return opened, nil
+	return opened, err
 }
 
 // checkArchivedTopology precedes the first request. It covers the first round trips to the peers, and a cell that reaches none.
-// It reports false if the archive has not answered.
-func (n *Node) checkArchivedTopology(ctx context.Context) bool {
-	readContext, cancel := context.WithTimeout(ctx, replacementCheckTimeout)
+// It reports false if the archive has not answered within timeout.
+func (n *Node) checkArchivedTopology(ctx context.Context, timeout time.Duration) bool {
+	readContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	source, err := n.openReplacementArchive() // startArchiving reports an error.
 	if source == nil {
@@ -107,12 +106,13 @@ func (n *Node) checkArchivedTopology(ctx context.Context) bool {
 }
 
 // startReplacementPolling repeats checkArchivedTopology, for an archive that answers later than the node starts or is replaced.
+// Its timeout is long, because each read that a hung directory outlasts blocks a thread.
 func (n *Node) startReplacementPolling() (stop func()) {
 	var checkedAt time.Time
 	return startPolling(replacementRetryInterval, func(ctx context.Context) {
 		if time.Since(checkedAt) < replacementCheckInterval {
 			return
-		} else if checkedAt = (time.Time{}); n.checkArchivedTopology(ctx) {
+		} else if checkedAt = (time.Time{}); n.checkArchivedTopology(ctx, replacementCheckInterval) {
 			checkedAt = time.Now()
 		}
 	})
