@@ -114,7 +114,8 @@ func (w *worker) sendWrite(r *request) {
 	}
 	if r.write.IdempotencyKey == "" {
 		r.write.IdempotencyKey = client.NewKey()
-		if r.class < classSetup && w.drawChance(settings.OpaqueKeyShare) {
+		isControl := r.write.GetSetSwitch() != nil || r.write.GetControlDrop() != nil // The date of its key is its version.
+		if r.class < classSetup && w.drawChance(settings.OpaqueKeyShare) && !isControl {
 			r.write.IdempotencyKey = "receipt-" + r.write.IdempotencyKey
 		}
 	}
