@@ -31,6 +31,7 @@ type leadershipTransfer struct {
 	// committedAt is the first tick of the transfer at which the whole log was committed, or zero.
 	committedAt time.Duration
 	// targetRoundTrip includes a log write. It is from before the transfer, because a stall would raise it.
+	// A node of another cell reports none, so it is at least half of the commit latency.
 	targetRoundTrip time.Duration
 	// leavingSince is the first tick at which the leader was not among the next voters, or zero.
 	leavingSince time.Duration
@@ -67,8 +68,8 @@ func (t *leadershipTransfer) tick() {
 	}
 	if successor != nil {
 		// The successor stores the last entries and then its vote. Each can wait for a write in progress.
-		t.targetRoundTrip = g.host.comparison.GetPeerRoundTrip(successor.replica.GetNode())
-		latency = max(latency, 2*t.targetRoundTrip)
+		latency = max(latency, 2*g.host.comparison.GetPeerRoundTrip(successor.replica.GetNode()))
+		t.targetRoundTrip = latency / 2
 		t.target, t.expiresAt, t.committedAt = successor.replica, now+min(transferTimeout+2*latency, maxTransferTimeout), 0
 		g.node.TransferLeader(uint64(successor.replica))
 		g.hasInput = true
