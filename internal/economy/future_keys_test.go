@@ -41,7 +41,7 @@ func TestNewKeyExecutesAfterAnAcceptedWrongDateIsCorrected(t *testing.T) {
 	newKey := w.NewKey()
 	original := w.RequireKeyedWrite("ok", ana, newKey, chargeText)
 	for _, delay := range []time.Duration{0, time.Minute, 20 * time.Hour, 80 * time.Hour} {
-		w.AdvanceWithEntries(delay)
+		w.AdvanceTime(delay)
 		w.RestartLeaders()
 		economytest.RequireEqual(t, "result of the retry", w.RequireKeyedWrite("ok", ana, newKey, chargeText), original)
 		w.RequireKeyedWrite("key_expired", ana, deletedKey, chargeText)
