@@ -673,3 +673,13 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [A refused lookup showed every counterparty as `hidden`](refused-lookup-hides-counterparties.md)
 - [A mint of two amounts against a debt got `balance_limit`](split-mint-against-a-debt.md)
 - [stubs-1: an old node executes a stub's write without its new fields (open for the third release)](stubs-1-old-node-ignores-fields.md)
+- [U28: a bid that a fault delays past `closes_at` loses](U28-late-bids-lose-under-faults.md)
+- [U61: a demoted node that returns cannot replace a second failed node (open)](U61-demoted-node-cannot-replace-a-voter.md)
+- [U62: the restarted survivor of two voters needed an override (partly open)](U62-restarted-survivor-of-two-voters.md)
+- [U7: a player's write and a service's other write both execute under one key](U7-one-key-of-a-player-and-a-service.md)
+- [core12-2: beside a demoted node, one slow clock made every UUIDv7 key `unavailable`](core12-2-slow-clock-refuses-current-keys.md)
+- [A restore's directory that was copied over the old one looked damaged](directory-copied-over-old-data.md)
+- [No alert fired for a node without standbys that led all shards of its region](node-without-standbys-raises-no-alert.md)
+- [operator12-3: a restored cell without its history blocked the catalog commands, `import` and `bulk`](operator12-3-restored-cell-blocks-catalog.md)
+- [`status` hid an error of the pruning](pruning-error-hidden-in-status.md)
+- [`token revoke --file` refused a token as editors and mail programs save it](token-file-with-byte-order-mark.md)
