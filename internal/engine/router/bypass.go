@@ -16,7 +16,7 @@ import (
 const (
 	// probeInterval separates the rounds of probes for one shard.
 	probeInterval = 300 * time.Millisecond
-	// searchExpiry is the time without a round after which a search's failure says nothing about the network.
+	// searchExpiry separates the probes that try a gateway again while its shard has a bypass.
 	searchExpiry = 2 * time.Second
 	// randomProbeCount is the number of nodes that a round probes outside this node's cell and the shard's.
 	randomProbeCount = 2
@@ -27,9 +27,10 @@ var probeQuery = new(sunreachv1.ReadRequest)
 
 // bypassSearch is the state of one shard's probes.
 type bypassSearch struct {
-	// startedAt is the time of the first round, and zero after an answer. probedAt and hopCount are those of the latest.
-	startedAt, probedAt time.Duration
-	hopCount            uint8
+	// isRunning is true from a round until an answer. probedAt and hopCount are those of the latest round.
+	isRunning bool
+	probedAt  time.Duration
+	hopCount  uint8
 }
 
 func isProbe(call *rpc.Call) bool { return call.Query == probeQuery }
@@ -47,8 +48,10 @@ func (r *Router) selectNextHop(shard topology.ShardID, previousHop topology.Node
 	}
 	to, gateway := r.getNextHop(shard, hopCount == 0), r.regions[shard.Region()].gateway
 	switch {
-	case to == nil && !r.isAwaitingElection(route.replica):
-		r.searchBypass(shard, hopCount)
+	case to == nil:
+		if r.beginOutage(shard); !r.isAwaitingElection(route.replica) {
+			r.searchBypass(shard, hopCount)
+		}
 	case to != nil && to.ID == route.bypass && gateway != nil && r.node.Now >= route.search.probedAt+searchExpiry:
 		// Its answer ends the bypass.
 		route.search.probedAt = r.node.Now
@@ -65,12 +68,10 @@ func (r *Router) searchBypass(shard topology.ShardID, hopCount uint8) {
 	switch {
 	case hopCount >= maxHopCount || r.node.Cell == nil || r.node.Unreachable.Contains(shard.Region()):
 		return
-	case search.startedAt == 0 || now >= search.probedAt+searchExpiry:
-		search.startedAt = now
-	case now < search.probedAt+probeInterval && hopCount >= search.hopCount:
+	case search.isRunning && now < search.probedAt+probeInterval && hopCount >= search.hopCount:
 		return
 	}
-	search.probedAt, search.hopCount = now, hopCount
+	search.isRunning, search.probedAt, search.hopCount = true, now, hopCount
 	for _, candidate := range route.candidates {
 		r.sendProbe(shard, r.links[candidate], hopCount)
 	}
@@ -102,8 +103,12 @@ func (r *Router) probeOtherCells(shard topology.ShardID, shardCell *topology.Cel
 
 func (r *Router) sendProbe(shard topology.ShardID, to *link, hopCount uint8) {
 	if r.isUsable(to) && !to.HasRefused {
-		r.forwardCall(&rpc.Call{Shard: shard, Query: probeQuery, Attempt: rpc.Attempt{SubmittedAt: r.node.Now, HopCount: hopCount}}, to)
+		r.forwardProbe(shard, to, hopCount)
 	}
+}
+
+func (r *Router) forwardProbe(shard topology.ShardID, to *link, hopCount uint8) {
+	r.forwardCall(&rpc.Call{Shard: shard, Query: probeQuery, Attempt: rpc.Attempt{SubmittedAt: r.node.Now, HopCount: hopCount}}, to)
 }
 
 // receiveProbeResult takes a zero leader for a probe that has not reached one.
@@ -112,9 +117,9 @@ func (r *Router) receiveProbeResult(shard topology.ShardID, from *link, leader t
 	switch {
 	case leader == 0 || route.sequencer != nil:
 	case from == r.regions[shard.Region()].gateway:
-		route.bypass, route.search.startedAt = 0, 0
+		route.bypass, route.search.isRunning = 0, false
 	case !r.isUsable(r.links[route.bypass]) || from.ID == leader:
-		if route.bypass, route.search.startedAt = from.ID, 0; r.links[leader] != nil {
+		if route.bypass, route.search.isRunning = from.ID, false; r.links[leader] != nil {
 			r.setLeaderHint(shard, leader)
 		}
 		r.ScheduleRetry()
@@ -129,7 +134,7 @@ func isRoutingFailure(code command.Code) bool {
 // abandonNextHop follows traffic for shard that failedNode has not delivered after hopCount hops.
 func (r *Router) abandonNextHop(shard topology.ShardID, failedNode topology.NodeID, hopCount uint8) {
 	route, gateway := r.getRoute(shard), r.regions[shard.Region()].gateway
-	switch {
+	switch r.beginOutage(shard); {
 	case failedNode == route.bypass:
 		route.bypass = 0
 	case gateway != nil && failedNode == gateway.ID:
@@ -138,11 +143,4 @@ func (r *Router) abandonNextHop(shard topology.ShardID, failedNode topology.Node
 	default:
 		r.rotateLeader(shard, failedNode)
 	}
-}
-
-// hasNoRoute reports whether the link to the leader of shard is lost, and a search has found no bypass for as long as a call would wait.
-func (r *Router) hasNoRoute(shard topology.ShardID) bool {
-	route := r.getRoute(shard)
-	leader := r.links[route.leader]
-	return leader != nil && leader.hasLostRoute() && route.search.startedAt != 0 && r.node.Now >= route.search.startedAt+routingTimeout
 }

@@ -65,9 +65,8 @@ func (r *Router) RouteCall(call *rpc.Call) {
 		r.FailCall(call, command.CodeRegionUnreachable)
 	case r.node.Now >= getRoutingDeadline(call) || call.HopCount >= maxHopCount:
 		r.FailCall(call, command.CodeUnavailable)
-	case nextHop == nil && r.hasNoRoute(call.Shard):
-		call.Result = command.NewNoRouteResult()
-		r.CompleteCall(call)
+	case r.hasNoRoute(call.Shard):
+		r.refuseUnroutableCall(call)
 	case nextHop == nil:
 		r.DeferCall(call)
 	default:

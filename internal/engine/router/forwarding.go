@@ -110,6 +110,9 @@ func (r *Router) receiveResult(from *link, decoder *wire.Decoder) {
 	if call == nil {
 		return
 	}
+	if leader != 0 {
+		r.endOutage(call.Shard)
+	}
 	if from.confirmRoute(); isProbe(call) {
 		r.receiveProbeResult(call.Shard, from, leader)
 		return

@@ -38,6 +38,9 @@ func (r *Router) awaitAnswer(to *link) {
 // ConfirmRoute records that a peer has answered. A frame alone would not show that both directions work.
 func (r *Router) ConfirmRoute(from *peer.Peer) {
 	if sender := r.links[from.ID]; sender != nil {
+		if sender.hasLostRoute() {
+			r.endCellOutages(sender.Cell)
+		}
 		sender.confirmRoute()
 	}
 }

@@ -76,6 +76,8 @@ type Router struct {
 	unroutedSegments []unroutedSegment
 	hasRouteChange   bool
 	stalled          stalledNodes
+	// failingShards may have an outage.
+	failingShards []topology.ShardID
 
 	callCount, startedCallCount int
 	completions                 completions
@@ -164,6 +166,7 @@ func (r *Router) ReceiveRecord(from *peer.Peer, kind peer.RecordKind, decoder *w
 func (r *Router) Tick() {
 	r.checkAwaitedLinks()
 	r.expireForwardedCalls()
+	r.advanceOutages()
 	r.expireVerdicts()
 	r.ScheduleRetry()
 }
@@ -171,6 +174,9 @@ func (r *Router) Tick() {
 // AvoidPeer moves the routes and calls off a peer that has refused a connection.
 func (r *Router) AvoidPeer(failed *peer.Peer) {
 	for _, shard := range failed.Cell.Shards {
+		if r.getRoute(shard).leader == failed.ID {
+			r.beginOutage(shard)
+		}
 		r.rotateLeader(shard, failed.ID)
 	}
 	for _, shard := range r.node.World.Regions.ListShards() {
@@ -178,7 +184,7 @@ func (r *Router) AvoidPeer(failed *peer.Peer) {
 			route.bypass = 0
 		}
 	}
-	r.ConfirmRoute(failed) // A refusal shows that the route works.
+	r.links[failed.ID].confirmRoute() // A refusal shows that the route works.
 	r.updateGateways()
 	r.recallForwardedCalls(r.links[failed.ID], matchAnyCall)
 }
@@ -187,7 +193,7 @@ func (r *Router) AvoidPeer(failed *peer.Peer) {
 func (r *Router) ResendToPeer(restored *peer.Peer, class transport.Class) {
 	to := r.links[restored.ID]
 	if class == transport.ClassLive {
-		to.confirmRoute()
+		r.ConfirmRoute(restored)
 		r.updateGateways()
 		// Earlier calls may have been lost with a silent connection or a rejected spare session.
 		r.redirectForwardedCalls(to, matchAnyCall)

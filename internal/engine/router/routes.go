@@ -34,6 +34,7 @@ type route struct {
 	// bypass is the node through which a probe has reached the leader, or zero.
 	bypass topology.NodeID
 	search bypassSearch
+	outage outage
 	// As a gateway, the node has relayed segments of remoteOrigins in this term,
 	// and a probe at probedAt that has no answer yet.
 	remoteOrigins []topology.NodeID
@@ -134,7 +135,7 @@ func (r *Router) getNextHop(shard topology.ShardID, isOrigin bool) *link {
 			r.rotateLeader(shard, route.leader)
 		}
 		if leader := r.links[route.leader]; r.isUsable(leader) && (replica == nil || replica.knownLeader != 0) {
-			route.bypass, route.search.startedAt = 0, 0
+			route.bypass, route.search.isRunning = 0, false
 			return leader
 		}
 	}
@@ -168,6 +169,7 @@ func (r *Router) learnLeader(shard topology.ShardID, node topology.NodeID, term 
 		return
 	}
 	r.setLeaderHint(shard, node)
+	r.endOutage(shard)
 	r.ScheduleRetry()
 	for _, to := range r.openLinks {
 		if to.ID != node && to != r.regions[shard.Region()].gateway {

@@ -78,6 +78,7 @@ type batchStream struct {
 	unsentReadCount, unsentReadSizeBytes   int
 	// waitingWatchCount counts the outstanding watches that have not completed.
 	waitingWatchCount int
+	silentShards      silentShards
 	// sendStartedAt is when, since the server's start, the writer took the responses that it is sending, or zero.
 	sendStartedAt time.Duration
 	// measuredResponse is the last one that was measured, which the next reads may share.
@@ -134,6 +135,7 @@ func (s *batchStream) Complete(calls []*rpc.Call) {
 	s.server.scheduler.Finish(s.flow, calls)
 	s.mutex.Lock()
 	isHeld := s.hold.holdsAnswers(calls, now)
+	s.silentShards.recordAnswers(calls)
 	isCongested := s.sendStartedAt != 0 && now-s.sendStartedAt > congestionTimeout
 	for _, call := range calls {
 		if isWatch(call) {
@@ -188,12 +190,17 @@ var congestedStreamResponse = protocol.BuildReadError(command.CodeOverloaded,
 var exhaustedAccountResponse = protocol.BuildReadError(command.CodeOverloaded,
 	"the streams of the token's subject hold more than %d bytes of requests and unread responses", limits.MaxReadOnlyBatchBytes)
 
+// getWindowShare returns how much of the tighter of its two bounds on outstanding calls the stream uses. The caller holds the mutex.
+func (s *batchStream) getWindowShare() float64 {
+	count := s.outstandingCount - min(s.waitingWatchCount, maxUncountedWatchCount)
+	return max(float64(count)/maxOutstandingCount, float64(s.outstandingSizeBytes)/maxOutstandingSizeBytes)
+}
+
 // waitForCapacity blocks while the stream is over its bounds.
 func (s *batchStream) waitForCapacity(ctx context.Context) error {
 	for {
 		s.mutex.Lock()
-		hasCapacity := s.outstandingCount-min(s.waitingWatchCount, maxUncountedWatchCount) < maxOutstandingCount && s.outstandingSizeBytes < maxOutstandingSizeBytes &&
-			(s.outstandingCount == 0 || !s.reservation.IsAtLimit()) // Only the stream's own responses wake its reader.
+		hasCapacity := s.getWindowShare() < 1 && (s.outstandingCount == 0 || !s.reservation.IsAtLimit()) // Only the stream's own responses wake its reader.
 		s.mutex.Unlock()
 		if hasCapacity {
 			return nil

@@ -134,6 +134,7 @@ func (r *batchReader) startMessage(message []byte) error {
 	r.outstandingSizeBytes += sizeBytes
 	r.waitingWatchCount += watchCount
 	r.reservation.Add(int64(sizeBytes + len(r.calls)*callSizeBytes))
+	r.refuseSilentShards()
 	r.mutex.Unlock()
 
 	var control sunreachv1.BatchRequest
