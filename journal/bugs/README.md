@@ -683,3 +683,4 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [operator12-3: a restored cell without its history blocked the catalog commands, `import` and `bulk`](operator12-3-restored-cell-blocks-catalog.md)
 - [`status` hid an error of the pruning](pruning-error-hidden-in-status.md)
 - [`token revoke --file` refused a token as editors and mail programs save it](token-file-with-byte-order-mark.md)
+- [clients12-6: writes for a crashed cell delayed a Go client's writes for a running one](clients12-6-crashed-cell-fills-a-stream.md)
