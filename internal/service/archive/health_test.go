@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
@@ -352,4 +353,17 @@ func TestReplayAvoidsUnreadableObjectsWithoutEndingEarlier(t *testing.T) {
 	r.forgetDamage()
 	economytest.RequireNoError(t, r.archive.putEntries(t.Context(), testShards[0], r.log[len(r.log)-30:]))
 	r.checkHistory()
+}
+
+func TestShardIsRestoredDespiteADamagedChunkThatAllCheckpointsShare(t *testing.T) {
+	r, _ := newArchivedReplica(t)
+	path := r.findHistoryChunk()
+	economytest.RequireNoError(t, errors.Join(r.archive.prune(t.Context(), testShards, r.now.Add(1000*time.Hour)), damageFile(path)))
+	cut, err := r.findCut(Latest)
+	economytest.RequireNoError(t, err)
+	replay := Replay{Chain: cut.Chains[0], Limit: cut.Timestamp, Store: memory.NewStore(), Prefix: testPrefix}
+	if _, err = replay.Run(t.Context(), r.archive); err != nil && !errors.Is(err, errDamaged) {
+		t.Fatal(err)
+	}
+	expectedfailure.Require(t, "operator12-7", err)
 }
