@@ -684,3 +684,4 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [`status` hid an error of the pruning](pruning-error-hidden-in-status.md)
 - [`token revoke --file` refused a token as editors and mail programs save it](token-file-with-byte-order-mark.md)
 - [clients12-6: writes for a crashed cell delayed a Go client's writes for a running one](clients12-6-crashed-cell-fills-a-stream.md)
+- [operator12-7: a damaged history chunk that all checkpoints share has no other copy](operator12-7-damaged-chunk-that-all-checkpoints-share.md)
