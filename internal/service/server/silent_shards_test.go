@@ -19,11 +19,12 @@ func TestRequestsForASilentShardDoNotFillTheirStream(t *testing.T) {
 	var heldCount, refusedCount atomic.Int64
 	var hasSilentShardRefusal, hasOtherResult atomic.Bool
 	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(node topology.NodeID, call *rpc.Call) bool {
-		if servertest.AnswerOK(node, call); call.Shard.Region() == 0 {
+		isHeld := call.Shard.Region() == 0
+		if servertest.AnswerOK(node, call); isHeld {
 			heldCalls.Store(call, nil)
 			heldCount.Add(1)
 		}
-		return call.Shard.Region() != 0
+		return !isHeld
 	}})
 	defer heldCalls.Range(func(call, _ any) bool {
 		servertest.Complete(call.(*rpc.Call))
