@@ -32,7 +32,7 @@ func TestRegionThatTheIndexHasYetToFollowIsUnavailable(t *testing.T) {
 					"leaderboard": node.GetLeaderboard(t.Context(), &sunreachv1.GetLeaderboardRequest{Currency: "gold", Region: "north"}),
 					"watch":       nil,
 				}
-				node.StartWatch(&sunreachv1.ReadRequest{Query: watch}, nil, func(response *sunreachv1.ReadResponse) { responses["watch"] = response })
+				node.StartWatch(&sunreachv1.ReadRequest{Query: watch}, nil, nil, func(response *sunreachv1.ReadResponse) { responses["watch"] = response })
 				for query, response := range responses {
 					if response.GetError().GetCode() != expectedCode {
 						t.Errorf("node=%d, query=%s: response={%v}, expected code=%s", index, query, response, expectedCode)

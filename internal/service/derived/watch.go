@@ -10,6 +10,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
+	"github.com/sulvane/sunreach/internal/service/scheduler"
 	"github.com/sulvane/sunreach/internal/service/synchronous"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -20,7 +21,7 @@ const ownerReadTimeout = 3 * time.Second
 // StartWatch begins a watch_listing or watch_drop query, and does not block. It
 // calls answer once: with a response that must not be modified, or with nil soon
 // after isCancelled has become true.
-func (s *Service) StartWatch(request *sunreachv1.ReadRequest, isCancelled func() bool, answer func(*sunreachv1.ReadResponse)) {
+func (s *Service) StartWatch(request *sunreachv1.ReadRequest, admitter scheduler.Admitter, isCancelled func() bool, answer func(*sunreachv1.ReadResponse)) {
 	s.queryCount.Add(1)
 	parameters, isDrop := request.GetWatchListing(), request.GetWatchDrop() != nil
 	if isDrop {
@@ -35,7 +36,7 @@ func (s *Service) StartWatch(request *sunreachv1.ReadRequest, isCancelled func()
 	now := time.Now()
 	added := &viewer{
 		afterVersion: watch.AfterVersion, required: hlc.Timestamp(watch.Token[topology.GetObjectRegion(watch.ID)]),
-		deadline: now.Add(watch.Wait), isCancelled: isCancelled, answer: answer,
+		deadline: now.Add(watch.Wait), admitter: admitter, isCancelled: isCancelled, answer: answer,
 	}
 	if !s.watches.addViewer(watchTarget{watch.ID, isDrop}, added, now) {
 		s.shedCount.Add(1)

@@ -9,6 +9,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/service/scheduler"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -21,6 +22,8 @@ const (
 	// would otherwise wait behind all of them, in the connections and in the clients.
 	answerSliceSize = 1024
 	answerPause     = 3 * time.Millisecond
+	// These are the scheduler's estimates for a read of the owner. That of a drop is itself a shared read.
+	listingReadCost, dropReadCost = 3, 10
 )
 
 // watchTarget is a listing or a drop.
@@ -36,6 +39,7 @@ type viewer struct {
 	// required is the element of the viewer's token for the target's region.
 	required    hlc.Timestamp
 	deadline    time.Time
+	admitter    scheduler.Admitter
 	isCancelled func() bool
 	// answer is called once, with a shared response, or nil after a cancellation.
 	answer func(*sunreachv1.ReadResponse)
@@ -69,10 +73,17 @@ func (o *observation) tryAnswer(v *viewer, now time.Time) bool {
 	return true
 }
 
+type ownerRead struct {
+	scheduler.SharedRead
+	viewers []*viewer
+}
+
 type topic struct {
 	viewers []*viewer
-	// isReading is set while a read of the owner, which has taken its viewers, is running.
+	// isReading is set while a read of the owner, which has taken its viewers, is waiting or running.
 	isReading bool
+	// waitingRead is that read until it starts, so that further viewers can join it.
+	waitingRead *ownerRead
 	// hasNewViewer keeps the topic for one more round, which bounds the rate of new topics.
 	hasNewViewer bool
 	final        *observation
@@ -130,27 +141,54 @@ func observeIsolated(read func(watchTarget) *observation, target watchTarget) (c
 
 // startOwnerRead serves viewers, which all arrived before the read begins. The caller holds the mutex.
 func (h *watchHub) startOwnerRead(target watchTarget, watched *topic, viewers []*viewer) {
-	watched.isReading = true
-	go func() {
-		current := observeIsolated(h.readOwner, target)
-		now, takenCount, answeredCount := time.Now(), len(viewers), 0
-		viewers = slices.DeleteFunc(viewers, func(v *viewer) bool {
-			if !current.tryAnswer(v, now) {
-				return false
-			}
-			if answeredCount++; answeredCount%answerSliceSize == 0 {
-				time.Sleep(answerPause)
-			}
-			return true
-		})
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
-		h.viewerCount -= takenCount - len(viewers)
-		watched.viewers, watched.isReading = append(watched.viewers, viewers...), false
-		if current.isFinal {
-			watched.final = current
+	if watched.waitingRead == nil {
+		watched.isReading, watched.waitingRead = true, new(ownerRead)
+	}
+	read, cost := watched.waitingRead, uint32(listingReadCost)
+	if target.isDrop {
+		cost = dropReadCost
+	}
+	read.viewers = append(read.viewers, viewers...)
+	for _, v := range viewers {
+		read.AddWaiter(v.admitter)
+	}
+	read.RequestStart(cost, func(release scheduler.Release) {
+		go func() {
+			defer release(0)
+			h.runOwnerRead(target, watched, read)
+		}()
+	})
+}
+
+// runOwnerRead does nothing if another flow has admitted read earlier.
+func (h *watchHub) runOwnerRead(target watchTarget, watched *topic, read *ownerRead) {
+	h.mutex.Lock()
+	if watched.waitingRead != read {
+		h.mutex.Unlock()
+		return
+	}
+	viewers := read.viewers
+	watched.waitingRead, read.viewers = nil, nil
+	h.mutex.Unlock()
+
+	current := observeIsolated(h.readOwner, target)
+	now, takenCount, answeredCount := time.Now(), len(viewers), 0
+	viewers = slices.DeleteFunc(viewers, func(v *viewer) bool {
+		if !current.tryAnswer(v, now) {
+			return false
 		}
-	}()
+		if answeredCount++; answeredCount%answerSliceSize == 0 {
+			time.Sleep(answerPause)
+		}
+		return true
+	})
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.viewerCount -= takenCount - len(viewers)
+	watched.viewers, watched.isReading = append(watched.viewers, viewers...), false
+	if current.isFinal {
+		watched.final = current
+	}
 }
 
 // runRound answers the viewers whose target has changed or whose wait has ended.
@@ -202,7 +240,7 @@ func (h *watchHub) serveTopic(target watchTarget, now time.Time) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.viewerCount -= takenCount - len(viewers) - len(unserved)
-	if len(unserved) > 0 && !watched.isReading {
+	if len(unserved) > 0 && (!watched.isReading || watched.waitingRead != nil) {
 		h.startOwnerRead(target, watched, unserved)
 		unserved = nil
 	}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/binary"
 	"maps"
@@ -21,6 +22,8 @@ const (
 	formatPlayerStarts = 2
 )
 
+const usualStartSizeBytes = 10
+
 // shardPositions has the sequence number of the next unread entry of each shard. It has
 // no element for a shard whose position is not yet known; see also startTimeFlag and totalsFlag.
 type shardPositions map[topology.ShardID]uint64
@@ -33,6 +36,31 @@ type cursor struct {
 	markEnds shardPositions
 	// playerStarts has the accounts with an after_versions element, until the stream has caught up with their shard.
 	playerStarts map[topology.ShardID]map[uint64]playerStart
+	// sortedStarts, unless nil, caches the shards of playerStarts in the order of their accounts. A stream formats its cursor for each batch.
+	sortedStarts map[topology.ShardID][]accountStart
+}
+
+type accountStart struct {
+	account uint64
+	playerStart
+}
+
+func compareAccount(start accountStart, account uint64) int {
+	return cmp.Compare(start.account, account)
+}
+
+func (c *cursor) getSortedStarts(shard topology.ShardID) []accountStart {
+	sorted, starts := c.sortedStarts[shard], c.playerStarts[shard]
+	if len(sorted) != len(starts) {
+		sorted = make([]accountStart, 0, len(starts))
+		for _, account := range slices.Sorted(maps.Keys(starts)) {
+			sorted = append(sorted, accountStart{account, starts[account]})
+		}
+		if c.sortedStarts != nil {
+			c.sortedStarts[shard] = sorted
+		}
+	}
+	return sorted
 }
 
 func (c *cursor) setPlayerStart(shard topology.ShardID, account uint64, start playerStart) {
@@ -40,6 +68,9 @@ func (c *cursor) setPlayerStart(shard topology.ShardID, account uint64, start pl
 		c.playerStarts[shard] = map[uint64]playerStart{}
 	}
 	c.playerStarts[shard][account] = start
+	if index, isFound := slices.BinarySearchFunc(c.sortedStarts[shard], account, compareAccount); isFound {
+		c.sortedStarts[shard][index].playerStart = start
+	}
 }
 
 // formatCursor includes the world's epoch, because a restore undoes entries that the cursor has passed.
@@ -47,9 +78,10 @@ func formatCursor(progress cursor, world *topology.World) string {
 	var starts []byte
 	startCount := 0
 	for _, shard := range slices.Sorted(maps.Keys(progress.playerStarts)) {
-		for _, account := range slices.Sorted(maps.Keys(progress.playerStarts[shard])) {
-			start := progress.playerStarts[shard][account]
-			starts, startCount = appendIntegers(starts, uint64(shard), account, start.afterVersion, start.firstSequence), startCount+1
+		sorted := progress.getSortedStarts(shard)
+		starts = slices.Grow(starts, usualStartSizeBytes*len(sorted))
+		for _, start := range sorted {
+			starts, startCount = appendIntegers(starts, uint64(shard), start.account, start.afterVersion, start.firstSequence), startCount+1
 		}
 	}
 	data := binary.LittleEndian.AppendUint64([]byte{formatPositions}, uint64(world.Epoch))

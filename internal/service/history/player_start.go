@@ -16,7 +16,6 @@ import (
 	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/service/limits"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -28,8 +27,6 @@ const (
 	// minVersionSkip is more than a player has changes without an entry in a row, and less than a restore adds to its next version.
 	minVersionSkip     = 1 << 16
 	backfillRetryDelay = 250 * time.Millisecond
-	// backfillEntriesPerCostUnit is what the pages count against the rate of a player's token.
-	backfillEntriesPerCostUnit = 4
 )
 
 // playerStart selects a player's unsent entries, whatever the position of the player's shard.
@@ -228,7 +225,6 @@ func (b *backfill) readPage(ctx context.Context, token string) (*sunreachv1.Ledg
 		request.PageSize = firstBackfillPageSize
 	}
 	response, err := b.readShard(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListLedgerEntries{ListLedgerEntries: request}})
-	limits.WaitForWork(ctx, uint32(1+len(response.GetLedgerEntryPage().GetEntries())/backfillEntriesPerCostUnit))
 	for _, entry := range response.GetLedgerEntryPage().GetEntries() {
 		if version := entry.GetVersion(); version == b.afterVersion {
 			b.hasStartEntry = true
@@ -242,7 +238,7 @@ func (b *backfill) readPage(ctx context.Context, token string) (*sunreachv1.Ledg
 // readShard repeats query until the shard has answered it. Meanwhile the stream reports the shard as missing.
 func (b *backfill) readShard(ctx context.Context, query *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
 	for hasFailed := false; ctx.Err() == nil; hasFailed = true {
-		response, failure := b.stream.reader.executeQuery(ctx, b.shard, query)
+		response, failure := b.stream.reader.executeScheduledQuery(ctx, b.shard, query)
 		isAnswered := failure == nil || failure.Code == command.CodePlayerMoving || failure.Code.Outcome() == command.OutcomeError || failure.Code.Outcome() == command.OutcomeRejected
 		if isAnswered == hasFailed {
 			b.stream.reportMissing(ctx, b.shard, !isAnswered)
@@ -272,5 +268,5 @@ func (s *stream) addBackfillEntries(shard topology.ShardID, account uint64, entr
 
 // advancePlayerStart records that the account's entry of sequence is in the batch.
 func (s *stream) advancePlayerStart(shard topology.ShardID, account, sequence uint64) {
-	s.playerStarts[shard][account] = playerStart{afterVersion: s.playerStarts[shard][account].afterVersion, firstSequence: sequence + 1}
+	s.setPlayerStart(shard, account, playerStart{afterVersion: s.playerStarts[shard][account].afterVersion, firstSequence: sequence + 1})
 }

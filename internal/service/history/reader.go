@@ -3,10 +3,12 @@ package history
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -36,10 +38,15 @@ type shardReader struct {
 	polls          map[topology.ShardID]*poll
 	dispatchers    map[dispatcherKey]*dispatcher
 	catchUpLimiter *rate.Limiter
+	// largeOpenings limits the streams that parse many players to a quarter of the processors.
+	largeOpenings *semaphore.Weighted
 }
 
 func newShardReader(backend Backend) *shardReader {
-	return &shardReader{backend: backend, polls: map[topology.ShardID]*poll{}, dispatchers: map[dispatcherKey]*dispatcher{}, catchUpLimiter: newCatchUpLimiter()}
+	return &shardReader{
+		backend: backend, polls: map[topology.ShardID]*poll{}, dispatchers: map[dispatcherKey]*dispatcher{}, catchUpLimiter: newCatchUpLimiter(),
+		largeOpenings: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
+	}
 }
 
 // poll is one read on behalf of every stream that joined it before it started.

@@ -11,6 +11,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
+	"github.com/sulvane/sunreach/internal/service/scheduler"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -46,6 +47,11 @@ func (s *stream) startShards(ctx context.Context, index Index) error {
 	if len(shards) == 0 {
 		return nil
 	}
+	release := scheduler.WaitForAdmission(ctx, scheduler.ClassRead, uint32(len(shards)))
+	if release == nil {
+		return protocol.NewErrorf(command.CodeOverloaded, "the node is over capacity")
+	}
+	defer release(0)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// The watermarks are as of the opening, not as of the reads' timeout.
@@ -95,7 +101,7 @@ func (r *shardReader) findSequence(ctx context.Context, shard topology.ShardID, 
 	low, high := last.GetFirstRetained(), last.GetNextSequence()
 	for distance := uint64(initialSearchDistance); last.err == nil && low < high; distance = min(4*distance, high) {
 		probe := high - min(distance, (high-low+1)/2)
-		if last = r.readPages(ctx, shard, probe); last.err != nil {
+		if last = r.readScheduledPages(ctx, shard, probe); last.err != nil {
 			break
 		}
 		low = max(low, last.GetFirstRetained())

@@ -22,6 +22,8 @@ const (
 	// next. A batch costs as much as 30 entries, so a busy stream sends fewer of them, and a quiet one delays nothing.
 	batchDelayPerEntry = 10 * time.Millisecond
 	maxBatchDelay      = 200 * time.Millisecond
+	// The opening of a stream with minLargeStreamPlayerCount players computes for about a millisecond.
+	minLargeStreamPlayerCount = 1024
 )
 
 // stream sends the entries of a set of shards. It holds about one chunk for
@@ -92,6 +94,21 @@ func newEventStream(ctx context.Context, reader *shardReader, index Index, reque
 	if count := len(request.GetPlayers()); count == 0 || count > MaxPlayerCount {
 		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "players has %d elements; expected 1 to %d", count, MaxPlayerCount)
 	}
+	s, err := selectEventPlayers(ctx, reader, request)
+	if err != nil {
+		return nil, err
+	}
+	return s, s.startShards(ctx, index)
+}
+
+// selectEventPlayers returns the stream of request, whose shards may lack a position.
+func selectEventPlayers(ctx context.Context, reader *shardReader, request *sunreachv1.StreamEventsRequest) (*stream, error) {
+	if len(request.GetPlayers())+len(request.GetCursor())/usualStartSizeBytes >= minLargeStreamPlayerCount {
+		if err := reader.largeOpenings.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer reader.largeOpenings.Release(1)
+	}
 	s, err := newStream(reader, request.GetCursor())
 	if err != nil {
 		return nil, err
@@ -116,7 +133,11 @@ func newEventStream(ctx context.Context, reader *shardReader, index Index, reque
 	if err := s.selectPlayerStarts(request.GetAfterVersions()); err != nil {
 		return nil, err
 	}
-	return s, s.startShards(ctx, index)
+	s.sortedStarts = map[topology.ShardID][]accountStart{}
+	for shard := range s.playerStarts {
+		s.getSortedStarts(shard)
+	}
+	return s, nil
 }
 
 // isSelected reports whether an event stream has the account.
@@ -290,6 +311,7 @@ func (s *stream) collectEntries() error {
 			// All later entries follow the shard's first answer and every player's start.
 			delete(s.markEnds, shard)
 			delete(s.playerStarts, shard)
+			delete(s.sortedStarts, shard)
 		}
 		if collected.isDetached {
 			s.subscribeShard(shard, collected.hasCaughtUp)

@@ -52,11 +52,15 @@ func (a *Account) ChargeWork(cost uint32) {
 	}
 }
 
-// WaitForWork is ChargeWork for a step of an open stream of the caller of ctx. It waits until the rate has paid for the step, or ctx ends.
+// WaitForWork is ChargeWork for a step of an open stream of the caller of ctx. It waits until the rate has paid for the step
+// and restored half of the burst, which is for the caller's other requests, or ctx ends.
 func WaitForWork(ctx context.Context, cost uint32) {
 	if account, found := ctx.Value(accountKey{}).(*Account); found && account.rate != nil {
+		account.ChargeWork(cost)
+		work := account.rate.work
+		missingCost := float64(work.Burst())/2 - work.Tokens()
 		select {
-		case <-time.After(account.rate.work.ReserveN(time.Now(), account.rate.boundWork(cost)).Delay()):
+		case <-time.After(time.Duration(missingCost / float64(work.Limit()) * float64(time.Second))):
 		case <-ctx.Done():
 		}
 	}

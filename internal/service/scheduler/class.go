@@ -10,7 +10,7 @@ type Class uint8
 
 // The classes.
 const (
-	// ClassExempt is not scheduled: a request that has failed, or one that waits for a shared answer.
+	// ClassExempt is not scheduled: a request that has failed, or one that waits for a shared answer, whose read is a ClassRefresh.
 	ClassExempt Class = iota
 	ClassWrite
 	// ClassRead is answered from memory.
@@ -27,6 +27,10 @@ const (
 	ClassOperator
 	// ClassExport is a message of an export. It is bulk work that is never refused.
 	ClassExport
+	// ClassRefresh is a SharedRead. It is never refused.
+	ClassRefresh
+	// ClassBackfill is a read of the past for one event stream. It is bulk work, which the stream repeats after a refusal.
+	ClassBackfill
 	// Each kind of read has a bulk queue of its own, so that the retry of a cheap request waits behind no costly ones.
 	classBulk
 	classBulkRead
@@ -84,6 +88,8 @@ var policies = [classCount]policy{
 	ClassScan:       {pool: poolScan, share: 1, bulkClass: classBulkScan, maxWait: maxOtherWait},
 	ClassOperator:   {pool: poolOperator, share: 1, bulkClass: classBulk, maxWait: math.MaxInt64},
 	ClassExport:     {pool: poolBulk, share: 2, maxWait: math.MaxInt64, pacer: pacerBulk},
+	ClassRefresh:    {pool: poolRefresh, share: 0.25, callerShare: 1, maxWait: math.MaxInt64},
+	ClassBackfill:   {pool: poolScan, share: 0.5, callerShare: 1, maxWait: maxOtherWait, pacer: pacerBulkScan},
 	classBulk:       {pool: poolBulk, share: 2, maxWait: maxOtherWait, maxLength: maxBulkLength, pacer: pacerBulk},
 	classBulkRead:   {pool: poolBulk, share: 2, maxWait: maxOtherWait, maxLength: maxBulkLength, pacer: pacerBulk},
 	classBulkSearch: {pool: poolSearch, share: 0.25, callerShare: 1, maxWait: maxOtherWait, maxLength: maxBulkLength, pacer: pacerBulkSearch},

@@ -25,6 +25,7 @@ const (
 	limitGrowthFactor, minServedShare = 1.25, 0.125
 	scanLimit                         = 2048
 	operatorLimit                     = 4096
+	refreshLimit                      = 4096
 	// The search limit is the cost that the node serves in targetLatency, and at least searchLimitPerProcessor for each processor.
 	// It does not grow beyond that, because the queue delay does not show the searches that wait for a processor.
 	searchLimitPerProcessor = 2048
@@ -78,7 +79,7 @@ func newController(processorCount int) controller {
 		pacers:        [pacerCount]pacer{pacerBulk: {rate: minBulkRate}, pacerBulkSearch: {rate: minBulkRate}, pacerBulkScan: {rate: minBulkRate}},
 		pools: [poolCount]pool{
 			poolLive: {limit: minLiveLimit}, poolSearch: {limit: minSearchLimit}, poolBulk: {limit: minLiveLimit},
-			poolScan: {limit: scanLimit}, poolOperator: {limit: operatorLimit},
+			poolScan: {limit: scanLimit}, poolOperator: {limit: operatorLimit}, poolRefresh: {limit: refreshLimit},
 		},
 	}
 }
@@ -103,6 +104,7 @@ func (c *controller) advance(now, queueDelay time.Duration) {
 		}
 		c.pools[poolLive].advanceEpoch(now, epochDuration)
 		c.pools[poolSearch].advanceEpoch(now, epochDuration)
+		c.pools[poolRefresh].advanceEpoch(now, epochDuration)
 		c.pools[poolBulk].advanceEpoch(now, busyEpochDuration)
 		c.pools[poolOperator].advanceEpoch(now, busyEpochDuration)
 		c.pools[poolScan].advanceEpoch(now, scanEpochDuration)

@@ -10,6 +10,7 @@ const (
 	poolBulk
 	poolScan
 	poolOperator
+	poolRefresh
 	poolCount
 )
 

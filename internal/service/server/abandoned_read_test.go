@@ -9,6 +9,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/service/scheduler"
 	"github.com/sulvane/sunreach/internal/service/server"
 	"github.com/sulvane/sunreach/internal/service/server/servertest"
 )
@@ -16,7 +17,9 @@ import (
 func TestNodeServesAfterACallerAbandonsAUnarySharedRead(t *testing.T) {
 	// Each read cancels its own caller, and is never answered.
 	cancellations := make(chan context.CancelFunc, 1)
-	startRead := func(*sunreachv1.ReadRequest, func() bool, func(*sunreachv1.ReadResponse)) { (<-cancellations)() }
+	startRead := func(*sunreachv1.ReadRequest, scheduler.Admitter, func() bool, func(*sunreachv1.ReadResponse)) {
+		(<-cancellations)()
+	}
 	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: servertest.AnswerOK, Register: func(target *server.Server) {
 		target.RegisterReadHandler((*sunreachv1.ReadRequest_GetDrop)(nil), server.ReadHandler{Start: startRead})
 	}})

@@ -26,7 +26,7 @@ func (s *batchStream) runHandlers(calls []*rpc.Call) {
 		switch handler := s.server.findReadHandler(call.Query); {
 		case handler.Start != nil:
 			if starter == nil {
-				starter = s.server.newReadStarter(ctx, s.server.collectSharedAnswer)
+				starter = s.server.newReadStarter(ctx, s.single == nil, s.server.collectSharedAnswer)
 			}
 			starter.startRead(handler, call)
 		case handler.ReadBatch != nil && (batchHandler == nil || batchHandler == handler):

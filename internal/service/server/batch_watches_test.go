@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/service/scheduler"
 	"github.com/sulvane/sunreach/internal/service/server"
 	"github.com/sulvane/sunreach/internal/service/server/servertest"
 )
@@ -11,7 +12,7 @@ import (
 func TestWaitingWatchesDoNotBlockTheirStream(t *testing.T) {
 	const batchCount, batchLength = 70, 1000
 	// The handler never answers.
-	handler := server.ReadHandler{Start: func(*sunreachv1.ReadRequest, func() bool, func(*sunreachv1.ReadResponse)) {}}
+	handler := server.ReadHandler{Start: func(*sunreachv1.ReadRequest, scheduler.Admitter, func() bool, func(*sunreachv1.ReadResponse)) {}}
 	world := servertest.Start(t, servertest.Options{NodeCount: 1, Register: func(s *server.Server) {
 		s.RegisterReadHandler((*sunreachv1.ReadRequest_WatchListing)(nil), handler)
 	}})

@@ -277,7 +277,7 @@ func (s *Server) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*su
 	case handler != nil && handler.Start != nil:
 		done := make(synchronous.Signal)
 		call.Receiver = done // traceAbandonedCall waits for it.
-		s.newReadStarter(ctx, func(*rpc.Call) { close(done) }).startRead(handler, call)
+		s.newReadStarter(ctx, false, func(*rpc.Call) { close(done) }).startRead(handler, call)
 		select {
 		case <-done:
 			// The response is shared with callers that may have other rights, and an RPC may modify its own.

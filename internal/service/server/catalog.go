@@ -26,7 +26,7 @@ var (
 // readCatalog returns the node's catalog, unless the shard that orders the updates has a later one. isConfirmed is false if that shard has not answered.
 func (s *Server) readCatalog(ctx context.Context) (assets *catalog.Catalog, isConfirmed bool, err error) {
 	answered := make(chan *sunreachv1.ShardLedger, 1)
-	s.catalogCheck.reader.startRead(assetCountQuery, nil, func(response *sunreachv1.ReadResponse) { answered <- response.GetShardLedger() })
+	s.catalogCheck.reader.startRead(assetCountQuery, nil, nil, func(response *sunreachv1.ReadResponse) { answered <- response.GetShardLedger() })
 	select {
 	case current := <-answered:
 		if assets = s.config.Backend.GetCatalog(); assets == nil {

@@ -29,6 +29,10 @@ const (
 	summaryCost = 8
 	// dropRowCost is for each row of list_drops, which joins a shared read.
 	dropRowCost = 4
+	// refreshCost is for a shared read, which has goroutines and timers, and may be relayed.
+	refreshCost = 8
+	// retryCheckCost is for the status query of an invalid write, which has a goroutine.
+	retryCheckCost = 2
 	// The bound keeps a catalog update from filling the operators' pool.
 	operatorActionCost, maxOperatorActionCost = 8, 1024
 	// closureCost is for an erasure or a move, until the flow's first ones have shown the size of its players.

@@ -31,10 +31,10 @@ type ReadHandler struct {
 	// cache misses and their response messages. It returns once receiver has every call, and waits for tens of milliseconds at most.
 	ReadBatch func(ctx context.Context, calls []*rpc.Call, receiver synchronous.BatchReceiver)
 	// Start replaces Read for a query that waits without a goroutine, and bounds
-	// the number of those itself. It must not block. It calls answer once: with a
+	// the number of those itself. Its reads of shards go through admitter. It must not block. It calls answer once: with a
 	// response, or with nil soon after isCancelled has become true. Calls may
 	// share a response, so whoever adapts it to a caller's rights copies it first.
-	Start func(request *sunreachv1.ReadRequest, isCancelled func() bool, answer func(*sunreachv1.ReadResponse))
+	Start func(request *sunreachv1.ReadRequest, admitter scheduler.Admitter, isCancelled func() bool, answer func(*sunreachv1.ReadResponse))
 	// playerHandler, if set, replaces the handler for a player token, which cannot send a batch.
 	playerHandler *ReadHandler
 }
@@ -53,14 +53,15 @@ func (s *Server) findReadHandler(request *sunreachv1.ReadRequest) *ReadHandler {
 type readStarter struct {
 	ctx         context.Context
 	account     *limits.Account
+	admitter    scheduler.Admitter
 	isCancelled func() bool
 	// complete takes an answered call, and must not block.
 	complete func(*rpc.Call)
 }
 
-func (s *Server) newReadStarter(ctx context.Context, complete func(*rpc.Call)) *readStarter {
+func (s *Server) newReadStarter(ctx context.Context, isPerConnection bool, complete func(*rpc.Call)) *readStarter {
 	done := ctx.Done()
-	return &readStarter{ctx: ctx, account: s.accounts.Find(ctx), complete: complete, isCancelled: func() bool {
+	return &readStarter{ctx: ctx, account: s.accounts.Find(ctx), admitter: s.newAdmitter(ctx, isPerConnection), complete: complete, isCancelled: func() bool {
 		select {
 		case <-done: // ctx.Err would visit each of its parents.
 			return true
@@ -77,7 +78,7 @@ func (r *readStarter) startRead(handler *ReadHandler, call *rpc.Call) {
 		r.complete(call)
 		return
 	}
-	handler.Start(call.Query, r.isCancelled, func(response *sunreachv1.ReadResponse) {
+	handler.Start(call.Query, r.admitter, r.isCancelled, func(response *sunreachv1.ReadResponse) {
 		reservation.Release()
 		// A client that can still receive the answer was cancelled by a drain.
 		if call.Response = response; response == nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/sulvane/sunreach/internal/platform/connlimit"
 	"github.com/sulvane/sunreach/internal/service/auth"
 	"github.com/sulvane/sunreach/internal/service/limits"
+	"github.com/sulvane/sunreach/internal/service/scheduler"
 	"github.com/sulvane/sunreach/internal/service/tracing"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
@@ -237,7 +238,7 @@ func (s *Server) serveStream(service any, guarded *guardedStream, info *grpc.Str
 		}
 	}
 	var cancel context.CancelFunc
-	guarded.ctx, cancel = s.cancelOnDrain(guarded.ctx)
+	guarded.ctx, cancel = s.cancelOnDrain(scheduler.WithAdmitter(guarded.ctx, s.newAdmitter(guarded.ctx, false)))
 	defer cancel()
 	err := handler(service, guarded)
 	if guarded.ctx.Err() != nil && s.serving.Err() != nil {

@@ -7,6 +7,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/service/scheduler"
 	"github.com/sulvane/sunreach/internal/service/synchronous"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -20,7 +21,7 @@ type Market interface {
 	GetPriceHistory(ctx context.Context, request *sunreachv1.GetPriceHistoryRequest) *sunreachv1.ReadResponse
 	GetLeaderboard(ctx context.Context, request *sunreachv1.GetLeaderboardRequest) *sunreachv1.ReadResponse
 	// StartWatch is the ReadHandler.Start of watch_listing and watch_drop.
-	StartWatch(request *sunreachv1.ReadRequest, isCancelled func() bool, answer func(*sunreachv1.ReadResponse))
+	StartWatch(request *sunreachv1.ReadRequest, admitter scheduler.Admitter, isCancelled func() bool, answer func(*sunreachv1.ReadResponse))
 	// SetDropReaders gives the Market two functions that answer a get_drop with a shared response, before the first query.
 	// readForNode serves watch_drop. readForRegion serves another node's RelayDropRead, and returns nil during a drain.
 	SetDropReaders(readForNode, readForRegion func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse)

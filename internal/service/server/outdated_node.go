@@ -98,7 +98,7 @@ func (c *freshnessCheck) isConfirmed(used validationBasis, response *sunreachv1.
 
 // startCheck passes call, which has failed, to receiver. It replaces the failure by a refusal unless used is confirmed as current.
 func (c *freshnessCheck) startCheck(call *rpc.Call, used validationBasis, receiver rpc.Receiver) {
-	c.reader.startRead(assetCountQuery, nil, func(response *sunreachv1.ReadResponse) {
+	c.reader.startRead(assetCountQuery, nil, nil, func(response *sunreachv1.ReadResponse) {
 		if !c.isConfirmed(used, response) {
 			failCall(call, c.refusal)
 		}

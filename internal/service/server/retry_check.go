@@ -9,6 +9,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/service/scheduler"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -62,6 +63,11 @@ func isUndecided(response *sunreachv1.ReadResponse) bool {
 
 // checkRetry returns nil if query finds a record, and otherwise failure or a refusal.
 func (s *Server) checkRetry(ctx context.Context, owner topology.ShardID, query *sunreachv1.GetRequestStatusRequest, failure *protocol.Error) *protocol.Error {
+	ticket := s.openFixedCostTicket(ctx, scheduler.ClassRead, retryCheckCost)
+	if ticket == nil {
+		return errNodeOverloaded
+	}
+	defer ticket.close()
 	isRecorded, refusal := s.isKeyRecorded(ctx, owner, query)
 	if isRecorded || refusal != nil {
 		return refusal

@@ -39,13 +39,16 @@ func (s *Server) getLoad() scheduler.Load {
 // openFlow returns the flow of the RPC of ctx. A client that keeps a stream open has one for its
 // connection. Others may use a new connection for each request, so those of one host share a flow.
 func (s *Server) openFlow(ctx context.Context, isPerConnection bool) *scheduler.Flow {
-	var client string
+	return s.scheduler.OpenFlow(s.accounts.Find(ctx), getFlowClient(ctx, isPerConnection))
+}
+
+func getFlowClient(ctx context.Context, isPerConnection bool) (client string) {
 	if caller, found := peer.FromContext(ctx); found && caller.Addr != nil {
 		if client = caller.Addr.String(); !isPerConnection {
 			client, _, _ = net.SplitHostPort(client)
 		}
 	}
-	return s.scheduler.OpenFlow(s.accounts.Find(ctx), client)
+	return client
 }
 
 // admitCalls returns those of calls that start now. The others are passed to their scheduledReceiver later.
@@ -66,9 +69,12 @@ func (s *Server) dispatchCalls() {
 	for isComplete := false; !isComplete; {
 		time.Sleep(dispatchInterval)
 		isComplete = s.scheduler.Dispatch(s.getLoad(), &dispatched)
-		s.shedCount.Add(uint64(len(dispatched.Refused)))
 		for _, call := range dispatched.Refused {
-			failCall(call, errNodeOverloaded)
+			// No client sees the refusal of a backfill.
+			if scheduler.Class(call.Charge.Class) != scheduler.ClassBackfill {
+				s.shedCount.Add(1)
+				failCall(call, errNodeOverloaded)
+			}
 		}
 		visitByReceiver(dispatched.Started, scheduledReceiver.startCalls)
 		visitByReceiver(dispatched.Refused, scheduledReceiver.Complete)

@@ -47,14 +47,14 @@ func (s *Server) registerHotReads(query any) {
 }
 
 func (s *Server) newSharedReader(interval time.Duration, read readFunc) *sharedReader {
-	return &sharedReader{interval: interval, goroutines: &s.goroutines, shedCount: &s.shedCount, topics: map[sharedKey]*sharedTopic{}, read: func(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
+	return &sharedReader{interval: interval, cost: refreshCost, goroutines: &s.goroutines, shedCount: &s.shedCount, topics: map[sharedKey]*sharedTopic{}, read: func(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
 		response, _ := s.readWithCurrentLayout(s.serving, read, request) // Only a drain causes an error, and a nil response reports that.
 		return response
 	}}
 }
 
 // newWorldReader shares read, which asks many shards, between identical queries. It returns their ReadHandler.Read,
-// whose calls the server charges, unlike those of a ReadHandler.Start.
+// whose calls the server charges, instead of their refreshes.
 func (s *Server) newWorldReader(read readFunc) readFunc {
 	shared := s.newSharedReader(worldRefreshInterval, read)
 	shared.keysByRequest = true

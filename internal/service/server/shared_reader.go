@@ -13,6 +13,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/routing"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/service/scheduler"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -43,6 +44,8 @@ type sharedReader struct {
 	read       func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse
 	goroutines *goroutinePool
 	shedCount  *atomic.Uint64
+	// cost is the estimate of a refresh.
+	cost uint32
 	// keysByRequest is false if getSharedKey has all parameters of the queries.
 	keysByRequest bool
 
@@ -76,7 +79,10 @@ func (k sharedKey) computeHash(seed maphash.Seed) uint64 {
 type sharedTopic struct {
 	request *sunreachv1.ReadRequest
 	// answers wait for the next refresh.
-	answers      []func(*sunreachv1.ReadResponse)
+	answers []func(*sunreachv1.ReadResponse)
+	// next schedules that refresh, and is nil without answers. isRequested says that it is due, and so in runningCount.
+	next         *scheduler.SharedRead
+	isRequested  bool
 	runningCount int
 	// lastDuration is that of the last refresh that has ended.
 	lastDuration time.Duration
@@ -85,7 +91,7 @@ type sharedTopic struct {
 }
 
 // startRead is a ReadHandler.Start.
-func (r *sharedReader) startRead(request *sunreachv1.ReadRequest, _ func() bool, answer func(*sunreachv1.ReadResponse)) {
+func (r *sharedReader) startRead(request *sunreachv1.ReadRequest, admitter scheduler.Admitter, _ func() bool, answer func(*sunreachv1.ReadResponse)) {
 	key := getSharedKey(request)
 	if r.keysByRequest {
 		key.encodedRequest = string(grpccodec.AppendMessage(nil, request))
@@ -104,13 +110,17 @@ func (r *sharedReader) startRead(request *sunreachv1.ReadRequest, _ func() bool,
 		r.topics[key] = topic
 	}
 	topic.answers, r.callCount = append(topic.answers, answer), r.callCount+1
+	if topic.next == nil {
+		topic.next = new(scheduler.SharedRead)
+	}
+	topic.next.AddWaiter(admitter)
 	r.advanceTopic(key, topic)
 }
 
-// waitForRead is startRead for a goroutine. The response must not be modified.
+// waitForRead is startRead for a goroutine whose work has been admitted. The response must not be modified.
 func (r *sharedReader) waitForRead(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
 	responses := make(chan *sunreachv1.ReadResponse, 1)
-	r.startRead(request, nil, func(response *sunreachv1.ReadResponse) { responses <- response })
+	r.startRead(request, nil, nil, func(response *sunreachv1.ReadResponse) { responses <- response })
 	select {
 	case response := <-responses:
 		if response == nil {
@@ -125,20 +135,39 @@ func (r *sharedReader) waitForRead(ctx context.Context, request *sunreachv1.Read
 // advanceTopic starts the topic's next refresh if that is due and allowed, or forgets an unused topic. The caller holds the mutex.
 func (r *sharedReader) advanceTopic(key sharedKey, topic *sharedTopic) {
 	switch {
+	case topic.isRequested:
+		r.requestRefresh(key, topic)
 	case !topic.isIdle:
 	case len(topic.answers) == 0 && topic.runningCount == 0:
 		delete(r.topics, key)
 	case len(topic.answers) == 0:
 	case topic.runningCount == 0 || topic.runningCount < maxTopicRefreshCount && r.runningCount < maxRefreshCount:
 		topic.isIdle, topic.runningCount, r.runningCount = false, topic.runningCount+1, r.runningCount+1
-		r.goroutines.startTask(func() { r.runRefresh(key, topic) })
+		topic.isRequested = true
+		r.requestRefresh(key, topic)
 	}
 }
 
-func (r *sharedReader) runRefresh(key sharedKey, topic *sharedTopic) {
+func (r *sharedReader) requestRefresh(key sharedKey, topic *sharedTopic) {
+	if next := topic.next; next.NeedsRequest() {
+		next.RequestStart(r.cost, func(release scheduler.Release) {
+			r.goroutines.startTask(func() {
+				defer release(0)
+				r.runRefresh(key, topic, next)
+			})
+		})
+	}
+}
+
+// runRefresh does nothing if another flow has admitted the same refresh earlier.
+func (r *sharedReader) runRefresh(key sharedKey, topic *sharedTopic, admitted *scheduler.SharedRead) {
 	r.mutex.Lock()
+	if topic.next != admitted {
+		r.mutex.Unlock()
+		return
+	}
 	answers, interval := topic.answers, max(r.interval, min(topic.lastDuration/usualOverlapCount, maxRefreshInterval))
-	topic.answers = nil
+	topic.answers, topic.next, topic.isRequested = nil, nil, false
 	r.mutex.Unlock()
 	time.AfterFunc(interval, func() {
 		r.mutex.Lock()

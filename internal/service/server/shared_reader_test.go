@@ -30,7 +30,7 @@ func TestSlowRefreshesLimitTheirOverlap(t *testing.T) {
 				for id := range test.objectCount {
 					written, startedAt := version.Add(1), time.Now()
 					calls.Add(1)
-					reader.startRead(newListingQuery(id), nil, func(response *sunreachv1.ReadResponse) {
+					reader.startRead(newListingQuery(id), nil, nil, func(response *sunreachv1.ReadResponse) {
 						defer calls.Done()
 						if read := response.GetListing().GetVersion(); read < written || time.Since(startedAt) > 2*readDuration {
 							t.Errorf("case=%+v: a read after version=%d has version=%d after %v", test, written, read, time.Since(startedAt))

@@ -15,6 +15,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
+	"github.com/sulvane/sunreach/internal/service/scheduler"
 	"github.com/sulvane/sunreach/internal/service/server"
 	"github.com/sulvane/sunreach/internal/service/server/servertest"
 	"github.com/sulvane/sunreach/internal/service/tracing"
@@ -83,7 +84,7 @@ func TestSlowRequestIsLoggedInTheCallersTraceOnEveryInterface(t *testing.T) {
 				},
 				Register: func(target *server.Server) {
 					target.RegisterReadHandler((*sunreachv1.ReadRequest_ListPlayerBids)(nil), server.ReadHandler{
-						Start: func(_ *sunreachv1.ReadRequest, isCancelled func() bool, answer func(*sunreachv1.ReadResponse)) {
+						Start: func(_ *sunreachv1.ReadRequest, _ scheduler.Admitter, isCancelled func() bool, answer func(*sunreachv1.ReadResponse)) {
 							now.Add(int64(time.Second))
 							cancel()
 							completions <- func() {
