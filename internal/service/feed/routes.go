@@ -60,7 +60,7 @@ func ComputeRoutes(world *topology.World, node topology.NodeID, keepsIndex bool)
 		var sources []topology.NodeID
 		switch position := slices.Index(tree, node); {
 		case position >= 0:
-			sources = listUpstreamNodes(world, tree, position)
+			sources = preferOtherCells(world, listUpstreamNodes(world, tree, position))
 		case !keepsIndex:
 			return builder.routes
 		case region == home:
@@ -72,7 +72,7 @@ func ComputeRoutes(world *topology.World, node topology.NodeID, keepsIndex bool)
 			remoteTree := listTreeNodes(world, region, region)
 			collectors := remoteTree[:min(collectorCount, len(remoteTree))]
 			// The collectors may all be down, or belong to a cell that has not started yet.
-			sources = slices.Concat(sources, rotateNodes(collectors, int(home)), spreadNodes(remoteTree[len(collectors):]))
+			sources = slices.Concat(sources, preferOtherCells(world, rotateNodes(collectors, int(home))), spreadNodes(remoteTree[len(collectors):]))
 		}
 		builder.addRoute(Route{Shards: listRegionShards(world, region), Sources: sources})
 	}
@@ -93,6 +93,23 @@ func listDirectRoutes(world *topology.World, shards []topology.ShardID, preferre
 		}
 	}
 	return builder.routes
+}
+
+// preferOtherCells moves the nodes that share a cell with the first of sources to the end, because they may fail together with it.
+func preferOtherCells(world *topology.World, sources []topology.NodeID) []topology.NodeID {
+	if len(sources) == 0 {
+		return nil
+	}
+	_, firstCell := world.FindNode(sources[0])
+	ordered, deferred := []topology.NodeID{sources[0]}, []topology.NodeID(nil)
+	for _, source := range sources[1:] {
+		if _, cell := world.FindNode(source); cell == firstCell {
+			deferred = append(deferred, source)
+		} else {
+			ordered = append(ordered, source)
+		}
+	}
+	return append(ordered, deferred...)
 }
 
 // spreadNodes returns at most collectorCount of nodes, far apart, so that they are in different cells.

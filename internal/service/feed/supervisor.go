@@ -3,7 +3,6 @@ package feed
 import (
 	"context"
 	"reflect"
-	"slices"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -40,17 +39,20 @@ func (d *stallDetector) countIdleChecks(progress int64) int {
 }
 
 // routeSupervisor keeps a route's preferred source connected and, for the shards
-// that have stalled there, a second one. The Mirror merges them, so a failover
+// that have stalled there, others. The Mirror merges them, so a failover
 // interrupts nothing that still works.
 type routeSupervisor struct {
 	service *service
 	route   Route
 	// primary is nil if the preferred source is the local replicas.
-	primary, backup *subscriber
+	primary *subscriber
+	// backups are in the order of their start.
+	backups []*backupSubscriber
 	// shardDetectors follow the primary's progress in each of route.Shards.
-	shardDetectors                                    []stallDetector
-	batchDetector, backupDetector, impairmentDetector stallDetector
-	backupIndex                                       int
+	shardDetectors                    []stallDetector
+	batchDetector, impairmentDetector stallDetector
+	// backupIndex selects the alternative source of the next backup.
+	backupIndex int
 	// fallbacks follow route.Fallbacks, from when no source has answered until the primary has recovered.
 	fallbacks []*routeSupervisor
 	// silenceDetector follows the batches of all subscribers, of which earlier backups have had stoppedBatchCount.
@@ -110,27 +112,9 @@ func (r *routeSupervisor) checkHealth(ctx context.Context, unreachable topology.
 	if unreachable.Contains(r.route.Shards[0].Region()) {
 		r.grantGrace()
 	}
-	stalled, alternatives := r.listStalledShards(), r.route.Sources[1:]
+	stalled := r.listStalledShards()
 	r.checkFallbacks(ctx, unreachable, len(stalled) > 0)
-	if len(stalled) == 0 || len(alternatives) == 0 {
-		r.stopBackup()
-		r.backupIndex = 0
-		return
-	}
-	if r.backup != nil {
-		// The sum would hide a shard that has stalled at the backup too.
-		progress := r.backup.getProgress(stalled[0])
-		for _, shard := range stalled {
-			progress = min(progress, r.backup.getProgress(shard))
-		}
-		if r.backupDetector.countIdleChecks(progress) >= stalledCheckCount {
-			r.backupIndex++
-		} else if !slices.ContainsFunc(stalled, func(shard topology.ShardID) bool { return !slices.Contains(r.backup.shards, shard) }) {
-			return
-		}
-		r.stopBackup()
-	}
-	r.startBackup(ctx, stalled)
+	r.checkBackups(ctx, stalled)
 }
 
 func (r *routeSupervisor) isPrimaryStalled() bool {
@@ -139,16 +123,9 @@ func (r *routeSupervisor) isPrimaryStalled() bool {
 
 // bypassStalledSource starts a backup before the next health check, because searches with fresh tokens wait for the route.
 func (r *routeSupervisor) bypassStalledSource(ctx context.Context) {
-	if r.backup == nil && len(r.route.Sources) > 1 && r.isPrimaryStalled() && !r.service.GetUnreachableRegions().Contains(r.route.Shards[0].Region()) {
+	if len(r.backups) == 0 && len(r.route.Sources) > 1 && r.isPrimaryStalled() && !r.service.GetUnreachableRegions().Contains(r.route.Shards[0].Region()) {
 		r.startBackup(ctx, r.route.Shards)
 	}
-}
-
-func (r *routeSupervisor) startBackup(ctx context.Context, shards []topology.ShardID) {
-	alternatives := r.route.Sources[1:]
-	r.backup = r.service.startSubscriber(ctx, alternatives[r.backupIndex%len(alternatives)], shards)
-	r.backupDetector = stallDetector{}
-	r.backupDetector.grantGrace()
 }
 
 // checkFallbacks subscribes to the shards' cells once every source has had its turn without sending
@@ -158,8 +135,8 @@ func (r *routeSupervisor) checkFallbacks(ctx context.Context, unreachable topolo
 		return
 	}
 	batchCount := r.primary.batchCount.Load() + r.stoppedBatchCount
-	if r.backup != nil {
-		batchCount += r.backup.batchCount.Load()
+	for _, backup := range r.backups {
+		batchCount += backup.batchCount.Load()
 	}
 	silentCheckCount := r.silenceDetector.countIdleChecks(batchCount)
 	switch {
@@ -182,17 +159,11 @@ func (r *routeSupervisor) stopFallbacks() {
 	r.fallbacks = nil
 }
 
-func (r *routeSupervisor) stopBackup() {
-	if r.backup != nil {
-		r.stoppedBatchCount += r.backup.batchCount.Load()
-		r.backup.stop()
-		r.backup = nil
-	}
-}
-
 func (r *routeSupervisor) stop() {
 	r.stopFallbacks()
-	r.stopBackup()
+	for _, backup := range r.backups {
+		backup.stop()
+	}
 	if r.primary != nil {
 		r.primary.stop()
 	}
