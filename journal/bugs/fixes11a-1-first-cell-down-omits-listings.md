@@ -1,5 +1,18 @@
-# fixes11a-1: while a region's first cell is down, searches omit its other cells' listings (open)
+# fixes11a-1: while a region's first cell was down, searches omitted its other cells' listings
 
-- **Found by** a tester, a model. With europe-1 killed, 140 of 264 searches after a write omitted the listing in oceania, and 26 of 262 in europe, in 3 of 3 runs. The pages had `missing_regions`. c57a456f does the same.
-- **Cause, by reading.** `checkHealth` in `internal/service/feed/supervisor.go` takes a backup source's least progress, which includes the stopped shards. So it replaces a working backup every 3 s, even by a stopped node.
-- **Not tried yet:** judging a source only by the shards that it can reach. There is no expected-failure test.
+**Found by** a tester, a model.
+
+**How it showed.** With europe-1 killed, 140 of 264 searches after a write omitted the listing in oceania, and 26 of 262 in europe, in 3 of 3 runs. The pages had `missing_regions`. c57a456f does the same.
+
+**Cause.** A route had one backup source for all shards that had stalled at its preferred one, and judged it by their least progress. The stopped shards never advance, so a working backup was replaced every 3 s, even by a stopped node.
+A backup was also restarted whenever another shard stalled, which across the WAN costs a handshake.
+
+**Fix.** `internal/service/feed/backups.go` judges each shard by itself. A backup stays while it advances a stalled shard that no earlier one does, and only the remaining shards try the next source.
+The alternatives in the preferred source's own cell now come last, because each stopped one costs 3 s. The tester's script then had 1 omission in 482 pages, on a loaded machine, after the full wait of 400 ms.
+
+**Not fixed.** In the 5 s after a paused cell resumed, a far region still omitted listings, and said so, in 2 of 4 trials: 12 of 42 pages and 6 of 54. The load average was over 60, and most of them had waited for 200 to 400 ms.
+The guess, by reading, is that resumed shards which lag by less than `stallThreshold` hold back their region's timestamp, which uses up a far region's wait. It was not traced.
+
+**Test.** `TestStoppedCellInterruptsNoOtherCellsFeed`.
+
+**Cost.** One more connection for each route while some shards have stopped everywhere. No format changed.
