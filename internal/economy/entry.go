@@ -18,7 +18,7 @@ import (
 
 // An entry is a cluster version, a timestamp, the set of unreachable regions,
 // and then any number of tagged parts, which apply in order. A partCellTime, a partClockStep, a partMaxTimeLag, a partGap, a partRefusal,
-// the added regions, the stalled shards and the channel positions apply first. Without a partCellTime, the cell time is the timestamp.
+// the added regions, the stalled and nearly full shards and the channel positions apply first. Without a partCellTime, the cell time is the timestamp.
 const entryHeaderSizeBytes = 11
 
 const (
@@ -38,6 +38,7 @@ const (
 	partRegion
 	partStalledShard
 	partRefusedBid
+	partNearlyFullShard
 )
 
 // EntryBuilder encodes log entries. The zero value is ready to use.
@@ -84,6 +85,13 @@ func (b *EntryBuilder) AddAcknowledgement(destination topology.ShardID, lane out
 func (b *EntryBuilder) AddStalledShard(shard topology.ShardID) {
 	if !superseded.SelectRules(cmp.Or(b.Version, format.Latest)).OmitsStalledShards {
 		b.parts = binary.AppendUvarint(append(b.parts, partStalledShard), uint64(shard))
+	}
+}
+
+// AddNearlyFullShard says that shard lacks disk space. It adds nothing before format.Version5.
+func (b *EntryBuilder) AddNearlyFullShard(shard topology.ShardID) {
+	if !superseded.SelectRules(cmp.Or(b.Version, format.Latest)).OmitsNearlyFullShards {
+		b.parts = binary.AppendUvarint(append(b.parts, partNearlyFullShard), uint64(shard))
 	}
 }
 
@@ -158,7 +166,7 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	}
 	s.context.EpochClock.Advance(checked.time.CellTime)
 	s.output, s.context.Unreachable = output, topology.RegionSet(binary.LittleEndian.Uint16(entry[9:]))
-	s.context.StalledShards = checked.stalledShards
+	s.context.StalledShards, s.context.NearlyFullShards = checked.stalledShards, checked.nearlyFullShards
 	s.holdings.BeginEntry(output.ScoreChanges)
 	s.holds.Completions, s.listings.Changes, s.listings.PriceChanges = output.Completions, output.ListingChanges, output.PriceChanges
 	s.finishUpgrade(transition.PreviousVersion)
@@ -206,7 +214,7 @@ type entryPart struct {
 	// command is nil in a part that has none.
 	command, evidence []byte
 	batch             outbox.Batch
-	// An acknowledgement has these, and a partChecksumProbe or partStalledShard has destination.
+	// An acknowledgement has these, and a partChecksumProbe, partStalledShard or partNearlyFullShard has destination.
 	destination topology.ShardID
 	lane        outbox.Lane
 	sequence    uint64
@@ -240,7 +248,7 @@ func (p *entryPart) decode(decoder *wire.Decoder) {
 		p.channelPosition = outbox.ReadChannelPosition(decoder)
 	case partEntropy:
 		p.entropy = decoder.ReadBytes()
-	case partChecksumProbe, partStalledShard:
+	case partChecksumProbe, partStalledShard, partNearlyFullShard:
 		p.destination = topology.ShardID(decoder.ReadUvarint())
 	case partClockStep:
 		p.clockStep = time.Duration(decoder.ReadUvarint())

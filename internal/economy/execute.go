@@ -52,6 +52,7 @@ func (s *State) executeCommand(request *command.Command, evidence []byte, result
 			previousVersion, previousHead = owner.Value.Version, owner.Value.LedgerHead
 		}
 		s.context.Caller, s.context.Evidence, s.context.ExternalReference = request.Caller, evidence, request.ExternalReference
+		s.context.MayUseDiskReserve = request.MayUseDiskReserve
 		if steps := &s.handlers.operations[request.Operation]; steps.Execute != nil {
 			*result = steps.Execute(request, owner)
 		} else {

@@ -126,6 +126,9 @@ func (s *State) FindLatestDrop(limit hlc.Timestamp) (dropID uint64, opensAt hlc.
 // ListWatchedShards returns the shards that the leader should probe although it has no message for them.
 func (s *State) ListWatchedShards() []topology.ShardID { return s.drops.ListWatchedShards() }
 
+// ListMoveSources returns the shards from which a player is arriving, in ascending order.
+func (s *State) ListMoveSources() []topology.ShardID { return s.holdings.ListMoveSources() }
+
 // IsArchiveKey reports whether key is the store key of a closed listing or trade.
 func IsArchiveKey(key []byte) bool { return bytes.HasPrefix(key, records.ArchivePrefix) }
 

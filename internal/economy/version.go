@@ -30,6 +30,7 @@ type checkedEntry struct {
 	entropy          []byte
 	addedRegions     []addedRegion
 	stalledShards    []topology.ShardID
+	nearlyFullShards []topology.ShardID
 }
 
 // checkEntry returns an error if this binary cannot apply all of entry. It changes nothing.
@@ -69,6 +70,9 @@ func (s *State) checkEntry(entry []byte) (checked checkedEntry, err error) {
 		}
 		if part.tag == partStalledShard {
 			checked.stalledShards = append(checked.stalledShards, part.destination)
+		}
+		if part.tag == partNearlyFullShard {
+			checked.nearlyFullShards = append(checked.nearlyFullShards, part.destination)
 		}
 		if part.tag == partEntropy {
 			checked.entropy = part.entropy

@@ -6,5 +6,13 @@
 - **Fix.** An announcement never uses the reserve, so every such move is `overloaded` and the player stays as it was.
 - **Test.** `TestMoveIntoACellWithNearlyFullDisksIsRefused`.
 - **Cost.** An operator cannot move a player to a new ID in such a cell.
-- **Left.** A move still waits for space before version 5, and if the disks fill after its announcement. `TestUnannouncedMoveIntoACellWithNearlyFullDisksLeavesAnIDReadable` is expected to fail.
-  Letting the inventory pass a paused lane would use the reserve without a bound, and was not tried.
+
+## Moves that have begun
+
+A move still waited for space before version 5, and if the disks filled after its announcement.
+
+- **Fix.** The receiver does not pause the transfer lane of a shard from which a player is arriving. An index of those players is derived from their records, so no format changes and version 4 has the fix too.
+- **Bound.** The lane is ordered, so the transfers ahead of the inventory pass too, and the lane pauses again when the move ends. Before version 5 those can be a whole outbox.
+  So even such a lane pauses while the leader's disk is critically full, like a repair: an unreadable player is better than a cell that exits.
+- **Rejected without a build.** Sending the inventory in the market lane changes the lane of a move that spans the finalization, and with it the order. Looking for a move's messages in the waiting batches misses those behind a full window.
+- **Test.** `TestUnannouncedMoveIntoACellWithNearlyFullDisksEnds`.

@@ -77,6 +77,10 @@ type Context struct {
 	Unreachable topology.RegionSet
 	// StalledShards has the shards of reachable regions that have stopped answering the leader. It needs format.Version4.
 	StalledShards []topology.ShardID
+	// NearlyFullShards has the shards that have told the leader that they lack disk space. It needs format.Version5.
+	NearlyFullShards []topology.ShardID
+	// MayUseDiskReserve is that of the current or last command.
+	MayUseDiskReserve bool
 	// PreviousTime is Clock.Now before the entry.
 	PreviousTime hlc.Timestamp
 	// LatestTime is the upper bound of the cell's time, as Clock.Now is the lower. A date between them may or may not have passed.
@@ -163,6 +167,11 @@ func (c *Context) CheckResponsive(decider topology.ShardID) command.Result {
 		return command.NewResult(command.CodeUnavailable)
 	}
 	return c.CheckReachable(decider.Region())
+}
+
+// LacksDiskSpace reports whether decider would refuse the current command for its disks, if it were its own player's.
+func (c *Context) LacksDiskSpace(decider topology.ShardID) bool {
+	return !c.MayUseDiskReserve && slices.Contains(c.NearlyFullShards, decider)
 }
 
 // CheckAssetKind passes if the catalog has id as an asset of kind.

@@ -1,6 +1,8 @@
 package holdings
 
 import (
+	"slices"
+
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
@@ -87,6 +89,11 @@ func (h *Holdings) UpdateAccount(owner *Player, update func(*Account)) {
 
 func (h *Holdings) indexAccount(owner *Player, account *Account) {
 	owner.Value.hasAccount, owner.Value.isUnranked = true, account.IsSystem || account.IsClosed()
+	if account.Standing == StandingArriving {
+		h.arrivingAccounts[owner.Key] = struct{}{}
+	} else {
+		delete(h.arrivingAccounts, owner.Key)
+	}
 	if account.timer = 0; account.DrainAt != 0 {
 		account.timer = h.context.Timers.Add(flat.Timer{Deadline: account.DrainAt, ID: owner.Key, Kind: apply.TimerAccountDrain})
 	}
@@ -99,6 +106,16 @@ func (h *Holdings) ListPredecessors(owner *Player) []topology.PlayerID {
 	}
 	decoder := wire.NewDecoder(h.attributes.AppendContents(nil, h.GetAccount(owner).predecessors))
 	return command.ReadPlayers(&decoder)
+}
+
+// ListMoveSources returns the shards from which a player is arriving, in ascending order.
+func (h *Holdings) ListMoveSources() (shards []topology.ShardID) {
+	for account := range h.arrivingAccounts {
+		predecessors := h.ListPredecessors(h.FindPlayer(account))
+		shards = append(shards, h.context.Shards.GetPlayerShard(predecessors[len(predecessors)-1]))
+	}
+	slices.Sort(shards)
+	return slices.Compact(shards)
 }
 
 // FindInheritedTarget returns the entry or sale of request that an earlier ID of owner has. If none has it, the result has notFoundCode.

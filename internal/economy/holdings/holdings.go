@@ -45,6 +45,8 @@ type Holdings struct {
 	debts         records.Table[debtRecord]
 	accounts      records.Table[Account]
 	entryVersions records.Table[EntryVersions]
+	// arrivingAccounts indexes the accounts with StandingArriving.
+	arrivingAccounts map[uint64]struct{}
 	// remoteFreezes has the frozen players of other shards.
 	remoteFreezes freezeSet
 	Restrictions  RestrictionHistory
@@ -88,7 +90,7 @@ type Holdings struct {
 
 // New returns empty holdings, and registers their records.
 func New(context *apply.Context) *Holdings {
-	h := &Holdings{context: context, remoteFreezes: freezeSet{}, supplyCounts: map[supplyKey]*SupplyCount{}}
+	h := &Holdings{context: context, arrivingAccounts: map[uint64]struct{}{}, remoteFreezes: freezeSet{}, supplyCounts: map[supplyKey]*SupplyCount{}}
 	h.players.Register(&context.Records, RecordPlayer, records.Codec[PlayerRecord]{Append: h.appendPlayer, Load: h.loadPlayer, Prefetch: h.PrefetchPlayerRecord})
 	h.items.Register(&context.Records, recordItem, records.Codec[item]{Append: h.appendItem, Load: h.loadItem})
 	h.totals.Register(&context.Records, recordTotals, records.Codec[Totals]{Append: appendTotals, Load: loadTotals})

@@ -124,7 +124,7 @@ func (t *Table) CheckDeciderLoad(decider topology.ShardID, pendingCount int) com
 		return result
 	}
 	shardCount := t.context.Layout[t.context.Shard.Region()].ShardCount
-	if pendingCount >= max(regionPendingLimit/shardCount, minShardPendingLimit) {
+	if pendingCount >= max(regionPendingLimit/shardCount, minShardPendingLimit) || t.context.LacksDiskSpace(decider) {
 		return command.NewResult(command.CodeOverloaded)
 	}
 	return t.messages.CheckCapacity(decider.Region())

@@ -14,6 +14,8 @@ type untilVersion4 struct {
 	ExpiresAuctionsBeforeOpeningIsFinal bool
 	// OmitsRefusedBids logs nothing of a bid that the leader refuses, so its auction can close before the retry.
 	OmitsRefusedBids bool
+	// OmitsNearlyFullShards logs no shards that lack disk space, so requests to them use their reserve.
+	OmitsNearlyFullShards bool
 	// RejectsOnFloorOfAnyAge answers bid_too_low from a cached floor, or from the leading bid, although the auction may have ended.
 	RejectsOnFloorOfAnyAge bool
 	// LimitsRepayments applies the inventory's limits to the part of a credit that repays a debt.
@@ -61,6 +63,7 @@ var rulesOfVersion4 = untilVersion4{
 	ReservesSharesInCellTime:   true,
 	RejectsOnFloorOfAnyAge:     true,
 	OmitsRefusedBids:           true,
+	OmitsNearlyFullShards:      true,
 	AdvancesShownClose:         true,
 
 	ExpiresAuctionsBeforeOpeningIsFinal: true,

@@ -71,14 +71,23 @@ type Acknowledgement struct {
 	Timestamp hlc.Timestamp
 	// Congestion limits the writes that the source admits to the destination's hot keys.
 	Congestion admission.Congestion
+	// LacksDiskSpace makes the source refuse the requests that the destination would decide. It needs format.Version5.
+	LacksDiskSpace bool
 }
+
+// lacksDiskSpaceFlag is set in the byte of Congestion, which is a percentage.
+const lacksDiskSpaceFlag = 1 << 7
 
 // Append appends the acknowledgement's encoding to buffer.
 func (a *Acknowledgement) Append(buffer []byte) []byte {
 	for _, field := range [...]uint64{uint64(a.Source), uint64(a.Destination), uint64(a.Lane), uint64(a.Origin), a.Generation, a.Sequence, a.ResumeSequence} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
-	return binary.LittleEndian.AppendUint64(append(buffer, byte(a.Congestion)), uint64(a.Timestamp))
+	loadField := byte(a.Congestion)
+	if a.LacksDiskSpace {
+		loadField |= lacksDiskSpaceFlag
+	}
+	return binary.LittleEndian.AppendUint64(append(buffer, loadField), uint64(a.Timestamp))
 }
 
 // Decode reads a value written by Append.
@@ -86,7 +95,9 @@ func (a *Acknowledgement) Decode(decoder *wire.Decoder) {
 	a.Source, a.Destination = topology.ShardID(decoder.ReadUvarint()), topology.ShardID(decoder.ReadUvarint())
 	a.Lane, a.Origin = outbox.Lane(decoder.ReadUvarint()), topology.NodeID(decoder.ReadUvarint())
 	a.Generation, a.Sequence, a.ResumeSequence = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()
-	a.Congestion, a.Timestamp = admission.Congestion(decoder.ReadUint8()), hlc.Timestamp(decoder.ReadUint64())
+	loadField := decoder.ReadUint8()
+	a.Congestion, a.LacksDiskSpace = admission.Congestion(loadField&^lacksDiskSpaceFlag), loadField&lacksDiskSpaceFlag != 0
+	a.Timestamp = hlc.Timestamp(decoder.ReadUint64())
 }
 
 // channelKey identifies a channel at one of its ends.

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -67,11 +69,11 @@ type Receiver struct {
 	// waiting has, in order of arrival, the batches that need a later catalog than catalogRevision, or are paused.
 	waiting         []queuedBatch
 	catalogRevision uint64
-	// While isPaused, the transfers of all sources but unpausedSources wait.
-	isPaused        bool
-	unpausedSources []topology.ShardID
-	unreported      []*inboundChannel
-	congestion      admission.Congestion
+	// While isPaused, the transfers of all sources but unpausedSources wait, except in the transfer lane of moveSources.
+	isPaused, lacksDiskSpace     bool
+	unpausedSources, moveSources []topology.ShardID
+	unreported                   []*inboundChannel
+	congestion                   admission.Congestion
 }
 
 // NewReceiver returns a Receiver that continues from inbox's high-water marks.
@@ -109,11 +111,16 @@ func (r *Receiver) Receive(segment Segment, previousHop topology.NodeID) {
 }
 
 func (r *Receiver) queueBatch(batch queuedBatch) {
-	if batch.catalogRevision > r.catalogRevision || r.isPaused && batch.Lane != outbox.LaneMarket && !slices.Contains(r.unpausedSources, batch.Source) {
+	if batch.catalogRevision > r.catalogRevision || r.isChannelPaused(batch.Source, batch.Lane) {
 		r.waiting = append(r.waiting, batch)
 	} else {
 		r.queues[batch.Lane].PushBack(batch)
 	}
+}
+
+func (r *Receiver) isChannelPaused(source topology.ShardID, lane outbox.Lane) bool {
+	return r.isPaused && lane != outbox.LaneMarket && !slices.Contains(r.unpausedSources, source) &&
+		(lane != outbox.LaneTransfer || !slices.Contains(r.moveSources, source))
 }
 
 // SetCatalogRevision releases the messages that wait for the shard to have revision.
@@ -124,11 +131,12 @@ func (r *Receiver) SetCatalogRevision(revision uint64) {
 	}
 }
 
-// PauseTransfers holds back the arriving messages outside the market lane, except those of unpausedSources.
-// They stay unacknowledged, so their senders keep them, and stop at their windows. It does nothing during a pause.
-func (r *Receiver) PauseTransfers(unpausedSources []topology.ShardID) {
-	if !r.isPaused {
-		r.isPaused, r.unpausedSources = true, unpausedSources
+// PauseTransfers holds back the arriving messages outside the market lane, except those of unpausedSources and the transfer
+// lane of moveSources. They stay unacknowledged, so their senders keep them, and stop at their windows.
+func (r *Receiver) PauseTransfers(unpausedSources, moveSources []topology.ShardID) {
+	if !r.isPaused || !slices.Equal(moveSources, r.moveSources) {
+		r.isPaused, r.unpausedSources, r.moveSources = true, unpausedSources, moveSources
+		r.requeueWaitingBatches()
 	}
 }
 
@@ -203,6 +211,20 @@ func (r *Receiver) Drain(visit func(segment Segment, previousHop topology.NodeID
 // SetCongestion sets what later acknowledgements say about the shard.
 func (r *Receiver) SetCongestion(congestion admission.Congestion) { r.congestion = congestion }
 
+// SetDiskSpaceShortage sets Acknowledgement.LacksDiskSpace. Every channel reports a change.
+func (r *Receiver) SetDiskSpaceShortage(lacksDiskSpace bool) {
+	if lacksDiskSpace == r.lacksDiskSpace {
+		return
+	}
+	r.lacksDiskSpace = lacksDiskSpace
+	for _, channel := range slices.SortedFunc(maps.Values(r.channels), func(first, second *inboundChannel) int {
+		return cmp.Or(cmp.Compare(first.remote, second.remote), cmp.Compare(first.lane, second.lane))
+	}) {
+		channel.needsReply = true
+		addOnce(&r.unreported, channel, &channel.isUnreported)
+	}
+}
+
 // NeedsReport reports whether any channel may need an acknowledgement.
 func (r *Receiver) NeedsReport() bool { return len(r.unreported) > 0 }
 
@@ -216,6 +238,7 @@ func (r *Receiver) Report(timestamp hlc.Timestamp, send func(nextHop topology.No
 			acknowledgement := Acknowledgement{
 				Source: channel.remote, Destination: r.destination, Lane: channel.lane,
 				Origin: channel.origin, Generation: channel.generation, Sequence: mark, Checksum: applied.Checksum, Timestamp: timestamp,
+				LacksDiskSpace: r.lacksDiskSpace,
 			}
 			if mark >= channel.reportedSequence+minCongestedMessageCount {
 				acknowledgement.Congestion = r.congestion

@@ -80,7 +80,7 @@ type Sender struct {
 	// flight, and unlogged ones an acknowledgement that the log lacks.
 	ready, active, unlogged []*outboundChannel
 	catalogRevision         uint64
-	stalled                 []topology.ShardID
+	stalled, nearlyFull     []topology.ShardID
 	unreachable             topology.RegionSet
 }
 
@@ -132,6 +132,9 @@ func (s *Sender) SetUnreachable(regions topology.RegionSet) {
 
 // ListStalledDestinations returns the destinations that have stopped answering, in ascending order.
 func (s *Sender) ListStalledDestinations() []topology.ShardID { return s.stalled }
+
+// ListNearlyFullDestinations returns the destinations whose last acknowledgement had LacksDiskSpace, in ascending order.
+func (s *Sender) ListNearlyFullDestinations() []topology.ShardID { return s.nearlyFull }
 
 // Transmit sends what the windows allow. timestamp is the shard's current one.
 func (s *Sender) Transmit(now time.Duration, timestamp hlc.Timestamp) {
@@ -207,9 +210,7 @@ func (s *Sender) Probe(now time.Duration) {
 		if channel.silentProbeCount++; s.unreachable.Contains(channel.remote.Region()) {
 			channel.silentProbeCount = 0
 		} else if channel.silentProbeCount >= stalledProbeCount && channel.lane == outbox.LaneMarket {
-			if index, isListed := slices.BinarySearch(s.stalled, channel.remote); !isListed {
-				s.stalled = slices.Insert(s.stalled, index, channel.remote)
-			}
+			s.stalled = setMembership(s.stalled, channel.remote, true)
 		}
 		if channel.unansweredProbeCount++; channel.unansweredProbeCount > maxUnansweredProbeCount {
 			channel.unansweredProbeCount = 1
@@ -227,9 +228,8 @@ func (s *Sender) Acknowledge(acknowledgement Acknowledgement, now time.Duration)
 	if channel == nil {
 		return true
 	}
-	if index, isListed := slices.BinarySearch(s.stalled, channel.remote); isListed {
-		s.stalled = slices.Delete(s.stalled, index, index+1)
-	}
+	s.stalled = setMembership(s.stalled, channel.remote, false)
+	s.nearlyFull = setMembership(s.nearlyFull, channel.remote, acknowledgement.LacksDiskSpace)
 	// The answer to a watch does not excuse the destination from the next one.
 	channel.unansweredProbeCount, channel.silentProbeCount, channel.hasAnswered, channel.awaitsAnswer = 0, 0, !channel.awaitsAnswer, false
 	applied := outbox.Position{Sequence: acknowledgement.Sequence, Checksum: acknowledgement.Checksum}
@@ -290,6 +290,17 @@ func (s *Sender) DrainAcknowledgements(visit func(destination topology.ShardID, 
 		visit(channel.remote, channel.lane, channel.acknowledged.Sequence)
 	}
 	s.unlogged = s.unlogged[:0]
+}
+
+// setMembership returns the ascending shards with or without shard.
+func setMembership(shards []topology.ShardID, shard topology.ShardID, isMember bool) []topology.ShardID {
+	switch index, isListed := slices.BinarySearch(shards, shard); {
+	case isMember && !isListed:
+		return slices.Insert(shards, index, shard)
+	case isListed && !isMember:
+		return slices.Delete(shards, index, index+1)
+	}
+	return shards
 }
 
 // addOnce appends element to list unless isMember says that it is there.

@@ -45,7 +45,7 @@ func (e environment) IsDiskNearlyFull() bool    { return e.host.IsDiskNearlyFull
 func (e environment) RecordStoreWrite()         { e.host.checkpoints.hasUnflushedWrites = true }
 
 func (e environment) IsDiskCriticallyFull() bool {
-	return e.host.config.IsDiskCriticallyFull != nil && e.host.config.IsDiskCriticallyFull()
+	return e.host.IsDiskCriticallyFull()
 }
 
 func (e environment) RunTask(queue executor.Queue, work func() error, done func()) {

@@ -195,7 +195,7 @@ func (r *Router) sendAcknowledgement(nextHop topology.NodeID, acknowledgement re
 	sendAt := r.node.Now
 	switch {
 	case acknowledgement.ResumeSequence != 0:
-	case acknowledgement.Congestion != admission.NoCongestion || r.node.Now < to.needsAcknowledgementsUntil:
+	case acknowledgement.Congestion != admission.NoCongestion || acknowledgement.LacksDiskSpace || r.node.Now < to.needsAcknowledgementsUntil:
 		sendAt += r.node.SteadyInterval // A busy peer gets the messages of this round within that.
 	case r.regions[acknowledgement.Destination.Region()].isLarge:
 		sendAt += acknowledgementDelay

@@ -35,13 +35,19 @@ func (s *Sequencer) AcceptSegment(segment relay.Segment, previousHop topology.No
 	return true
 }
 
-// pauseTransfersWithoutDiskSpace keeps other cells from filling the disk's reserve. The own cell takes no new writes, so its transfers
-// end. The market lane continues, because players wait for its answers, and it brings the settings that free space.
-func (s *Sequencer) pauseTransfersWithoutDiskSpace() {
-	if s.lacksDiskSpace() && s.node.Cell != nil {
-		s.receiver.PauseTransfers(s.node.Cell.Shards)
-	} else {
+// protectDiskReserve keeps other cells from filling the disk's reserve. Their transfers wait, and they refuse new requests themselves. The own
+// cell takes no new writes, so its transfers end. The market lane continues, because players wait for its answers, and it brings
+// the settings that free space. So does a channel with an arriving player, who cannot be read until the move has ended. The worker must be idle.
+func (s *Sequencer) protectDiskReserve() {
+	lacksDiskSpace := s.lacksDiskSpace() && s.node.Cell != nil
+	s.receiver.SetDiskSpaceShortage(lacksDiskSpace && s.mayReportDiskSpace())
+	switch {
+	case !lacksDiskSpace:
 		s.receiver.ResumeTransfers()
+	case s.shared.Log.IsDiskCriticallyFull():
+		s.receiver.PauseTransfers(s.node.Cell.Shards, nil)
+	default:
+		s.receiver.PauseTransfers(s.node.Cell.Shards, s.replica.Worker.GetState().ListMoveSources())
 	}
 }
 
@@ -58,11 +64,11 @@ func (s *Sequencer) addMessages(builder *economy.EntryBuilder, commandCount int)
 	return liveCount
 }
 
-// addStalledShards lets the entry refuse the requests that a stopped shard would leave pending. The worker must be idle.
+// addStalledShards lets the entry refuse the requests that a stopped shard would leave pending, or a nearly full one would store. The worker must be idle.
 func (s *Sequencer) addStalledShards(builder *economy.EntryBuilder) {
 	if s.node.Now-s.watchedAt >= relay.WatchInterval {
 		s.watchedAt = s.node.Now
-		for _, shard := range s.replica.Worker.GetState().ListWatchedShards() {
+		for _, shard := range s.listWatchedShards() {
 			s.sender.WatchDestination(shard)
 		}
 	}
@@ -70,6 +76,16 @@ func (s *Sequencer) addStalledShards(builder *economy.EntryBuilder) {
 	for _, shard := range s.sender.ListStalledDestinations() {
 		builder.AddStalledShard(shard)
 	}
+	for _, shard := range s.sender.ListNearlyFullDestinations() {
+		builder.AddNearlyFullShard(shard)
+	}
+}
+
+// listWatchedShards includes the nearly full destinations, which get no request whose acknowledgement could show that they have space.
+func (s *Sequencer) listWatchedShards() []topology.ShardID {
+	shards := slices.Concat(s.replica.Worker.GetState().ListWatchedShards(), s.sender.ListNearlyFullDestinations())
+	slices.Sort(shards)
+	return slices.Compact(shards)
 }
 
 // AcceptAcknowledgement advances one of the outbox's channels.

@@ -42,6 +42,7 @@ type Log interface {
 	Propose(shard topology.ShardID, data []byte) (index uint64, err error)
 	RequestRead(shard topology.ShardID) (ticket uint64)
 	IsDiskNearlyFull() bool
+	IsDiskCriticallyFull() bool
 }
 
 // Router takes the calls and messages that leave a Sequencer. *router.Router documents the methods.
@@ -301,7 +302,7 @@ func (s *Sequencer) observeAppliedEntries() {
 // ObserveStatus follows the shard's log, whose term is the Sequencer's, and passes the confirmed reads to the worker, which must be idle.
 func (s *Sequencer) ObserveStatus(status replication.GroupStatus) {
 	s.isServing, s.needsNearlyFullFollower, s.hasCheckpointBacklog = status.IsServing, status.NeedsNearlyFullFollower, status.HasCheckpointBacklog
-	s.pauseTransfersWithoutDiskSpace()
+	s.protectDiskReserve()
 	for requested := &s.reads.requested; requested.Len() > 0 && requested.At(0).ticket <= status.ConfirmedReadTicket; {
 		s.replica.Worker.AddRead(requested.PopFront().call)
 	}

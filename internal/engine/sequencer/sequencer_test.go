@@ -54,6 +54,7 @@ func (s *testShard) RequestRead(topology.ShardID) uint64 {
 	return s.lastTicket
 }
 
+func (s *testShard) IsDiskCriticallyFull() bool                                { return false }
 func (s *testShard) IsDiskNearlyFull() bool                                    { return s.isDiskFull }
 func (s *testShard) DeferCall(call *rpc.Call)                                  { s.RepeatCall(call) }
 func (s *testShard) SendSegment(segment relay.Segment)                         { s.sentCount += segment.Count }

@@ -13,3 +13,6 @@ func (s *Sequencer) getKeyTimeAllowance() time.Duration {
 	}
 	return s.node.Time.GetWidth()
 }
+
+// mayReportDiskSpace reports whether every node can decode relay.Acknowledgement.LacksDiskSpace.
+func (s *Sequencer) mayReportDiskSpace() bool { return s.summary.Version >= format.Version5 }

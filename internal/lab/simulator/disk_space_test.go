@@ -1,12 +1,10 @@
 package simulator
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -19,7 +17,7 @@ func TestCellWithNearlyFullDisksServesOnlyReadsRetriesAndOperators(t *testing.T)
 			member.isDiskNearlyFull = true
 		}
 		s.requireOutcome(s.beginTransfer(cell[0]), sunreachv1.Outcome_OUTCOME_REFUSED, "overloaded")
-		s.requireOutcome(s.beginAttempt(write{request: recorded, isRepeat: true}), outcomeOK, "")
+		s.requireOutcome(s.beginAttempt(write{request: recorded, isRepeat: true, entry: cell[0]}), outcomeOK, "")
 		s.setDefaultLedgerRetention()
 		s.requireGold(s.sender, 999)
 		for _, member := range cell {
@@ -104,23 +102,29 @@ func TestAuctionKeepsItsTimeWhileNearlyFullDisksRefuseBids(t *testing.T) {
 	})
 }
 
-func TestCellWithNearlyFullDisksAppliesNoBidOfAnotherRegion(t *testing.T) {
+func TestOtherRegionRefusesBidsToACellWithNearlyFullDisks(t *testing.T) {
 	t.Parallel()
 	reportFailures(t, runCaseVariant(2, func(s *script) {
 		listingID, cell := s.requireAuction(time.Hour), s.getCell()
+		beginBid := func() *firstAttempt {
+			request := s.newRequest(s.receiver, `bid{listing_id:%d currency:"gold" amount:20}`, listingID)
+			return s.beginAttempt(write{request: request, entry: s.machines[len(s.machines)-1], wait: 2 * time.Second, acceptsRefusal: true})
+		}
 		for _, member := range cell {
 			member.isDiskNearlyFull = true
 		}
-		s.runFor(time.Second)
-		attempt := s.beginAttempt(write{request: s.newRequest(s.receiver, `bid{listing_id:%d currency:"gold" amount:20}`, listingID), entry: s.machines[len(s.machines)-1], wait: 2 * time.Second, acceptsRefusal: true})
-		s.runUntil(s.now+recoveryTimeout, func() bool { return attempt.isFinished })
-		var failure error
-		if attempt.response.GetOutcome() == outcomeOK {
-			failure = errors.New("a cell has used the reserve of its disks for a bid of another region")
+		for _, delay := range []time.Duration{time.Second, 10 * time.Second} {
+			s.runFor(delay)
+			s.requireOutcome(beginBid(), outcomeRefused, "overloaded")
 		}
-		expectedfailure.Require(t, "U65", failure)
+		s.requireGold(s.receiver, 1000)
+		// The new leader has no channel on which to report that it has space.
 		for _, member := range cell {
+			member.killProcess()
 			member.isDiskNearlyFull = false
+			member.startProcess()
 		}
+		s.runFor(10 * time.Second)
+		s.requireOutcome(beginBid(), outcomeOK, "")
 	}))
 }

@@ -1,15 +1,14 @@
 package simulator
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 )
 
@@ -134,8 +133,8 @@ func TestMoveIntoACellWithNearlyFullDisksIsRefused(t *testing.T) {
 	}))
 }
 
-// A move of format.Version4 has no announcement that the cell could refuse.
-func TestUnannouncedMoveIntoACellWithNearlyFullDisksLeavesAnIDReadable(t *testing.T) {
+// A move of format.Version4 has no announcement that the cell could refuse, like one whose announcement has preceded the shortage.
+func TestUnannouncedMoveIntoACellWithNearlyFullDisksEnds(t *testing.T) {
 	t.Parallel()
 	reportFailures(t, runCaseVariantAt(format.Version4, 0, func(s *script) {
 		for _, member := range s.machines {
@@ -145,20 +144,18 @@ func TestUnannouncedMoveIntoACellWithNearlyFullDisksLeavesAnIDReadable(t *testin
 		newID := s.world.Regions.FormatPlayer(topology.PlayerID{Region: 1, Account: 7000})
 		s.beginAttempt(write{request: s.newRequest(s.sender, `move_player{new_player:%q}`, newID), entry: s.getCell()[0], acceptsRefusal: true})
 		s.runFor(5 * time.Second)
-		isReadable := func(player string) bool {
-			_, response := s.executeRead(s.getShard(player), &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPlayer{GetPlayer: &sunreachv1.GetPlayerRequest{Player: player}}})
-			return response.GetPlayer() != nil
+		s.requireGold(newID, 1000)
+		// The move has ended, so its channel is paused again.
+		sender := s.createPlayer(s.shard, 2000)
+		s.requireWrite(sender, transferFormat, newID, 1)
+		s.runFor(5 * time.Second)
+		if acknowledged, last := s.getLeaderState(s.shard).Outbox().GetRange(s.getShard(newID), outbox.LaneTransfer); last != acknowledged+1 {
+			s.failRun("the transfer lane has acknowledged=%d and last=%d, expected one waiting transfer", acknowledged, last)
 		}
-		var failure error
-		if !isReadable(s.sender) && !isReadable(newID) {
-			failure = fmt.Errorf("neither player=%s nor new_player=%s can be read", s.sender, newID)
-		}
-		expectedfailure.Require(t, "fixes7b-3", failure)
 		for _, member := range s.machines {
 			member.isDiskNearlyFull = false
 		}
-		if s.runFor(10 * time.Second); !isReadable(newID) {
-			s.failRun("new_player=%s cannot be read although its cell has space", newID)
-		}
+		s.runFor(5 * time.Second)
+		s.requireGold(newID, 1001)
 	}))
 }
