@@ -47,9 +47,11 @@ type backlog struct {
 	// usualCount is the mean of liveCalls without a backlog, up to sampledEpoch.
 	usualCount   atomic.Int64
 	sampledEpoch atomic.Uint32
-	// overflowedAt is when a call that does not set bulk last exceeded the limit of live calls or of waiting retries, or zero.
+	// overflowedAt is when a burst last exceeded the limit of live calls or of waiting retries, or zero.
 	overflowedAt atomic.Int64
-	bursts       burstDetector
+	// progressedAt is when a job's delayed call last got a result.
+	progressedAt atomic.Int64
+	jobs         jobDetector
 
 	mutex sync.Mutex
 	calls []*Call
@@ -100,7 +102,7 @@ func (b *backlog) admitCall(call *Call, now time.Duration) bool {
 	if call.setsBulk {
 		return false
 	}
-	b.bursts.countSubmission(now)
+	b.jobs.countSubmission(call, now)
 	epoch, usualCount := uint32(now/liveEpochDuration), b.usualCount.Load()
 	count, maxCount := int64(b.liveCalls.getCount(epoch)), minLiveCountWithBacklog+liveFactorWithBacklog*usualCount
 	if b.length.Load() == 0 || !b.hasOverflowedSince(now-2*liveEpochDuration) {
@@ -111,11 +113,16 @@ func (b *backlog) admitCall(call *Call, now time.Duration) bool {
 		maxCount = minLiveCount + liveFactor*usualCount
 	}
 	if count >= maxCount {
+		if b.jobs.continueBurst(call, now) {
+			b.recordOverflow(now)
+		}
 		return false
 	}
 	b.liveCalls.add(call, epoch)
 	return true
 }
+
+func (b *backlog) recordOverflow(now time.Duration) { b.overflowedAt.Store(int64(max(now, 1))) }
 
 func (b *backlog) hasOverflowedSince(start time.Duration) bool {
 	overflowedAt := time.Duration(b.overflowedAt.Load())
@@ -131,23 +138,21 @@ func (call *Call) markBulk() {
 
 // extendDeadline is for a call that waits for capacity. If that is a job's, its default timeout counts from the last result of such a call.
 func (c *Client) extendDeadline(call *Call) {
-	if call.isDelayed = true; c.detectJob(call) {
-		c.restartDefaultTimeout(call, max(c.progressedAt.Load(), c.slowReadAt.Load()))
-	}
-}
-
-// extendReadDeadline is for a read whose response may wait behind those of other reads.
-func (c *Client) extendReadDeadline(call *Call) {
-	if c.restartDefaultTimeout(call, c.slowReadAt.Load()); c.detectJob(call) {
-		c.extendDeadline(call)
-	}
-}
-
-// detectJob updates and returns call.isJob. The first calls of a job have started before it is recognized.
-func (c *Client) detectJob(call *Call) bool {
 	b := &c.classes[call.class].backlog
-	call.isJob = call.isJob || b.bursts.hasBurstSince(call.submittedAt) || b.hasOverflowedSince(call.submittedAt)
-	return call.isJob
+	if b.jobs.markDelayed(call); b.jobs.isJob(call) {
+		c.restartDefaultTimeout(call, max(b.progressedAt.Load(), c.slowReadAt.Load()))
+	}
+}
+
+// extendReadDeadline is for a read whose response may wait behind those of other reads. A refusal shows that it does not.
+func (c *Client) extendReadDeadline(call *Call) {
+	switch {
+	case call.isUnavailable:
+	case c.classes[call.class].backlog.jobs.isJob(call):
+		c.extendDeadline(call)
+	case !call.isDelayed:
+		c.restartDefaultTimeout(call, c.slowReadAt.Load())
+	}
 }
 
 func (c *Client) restartDefaultTimeout(call *Call, startedAt int64) {
@@ -161,18 +166,13 @@ func (c *Client) recordCompletion(call *Call) {
 	if call.counter != nil {
 		call.counter.remove(call.counterEpoch)
 	}
-	if !call.isDelayed {
-		c.classes[call.class].promotions.countResult(call)
+	class := &c.classes[call.class]
+	if class.backlog.jobs.countCompletion(call); !call.isDelayed {
+		class.promotions.countResult(call)
 	}
-	if !call.isDelayed && (!call.isPlainRead() || c.getTime()-call.submittedAt < minSlowReadDuration) {
-		return
-	}
-	if !call.hasResult() {
-		return
-	}
-	if call.isDelayed {
-		c.progressedAt.Store(int64(c.getTime()))
-	} else {
+	if call.isDelayed && class.backlog.jobs.isJob(call) && call.hasResult() {
+		class.backlog.progressedAt.Store(int64(c.getTime()))
+	} else if !call.isDelayed && call.isPlainRead() && c.getTime()-call.submittedAt >= minSlowReadDuration && call.hasResult() {
 		c.slowReadAt.Store(int64(c.getTime()))
 	}
 }
@@ -193,9 +193,9 @@ func (call *Call) hasResult() bool {
 // addToBacklog takes a new call, or a refused one. That one keeps its count until its epoch ends, which limits the rate of refusals.
 func (c *Client) addToBacklog(call *Call) {
 	b := &c.classes[call.class].backlog
-	if call.counter = nil; !call.isJob {
-		call.isJob = true
-		b.overflowedAt.Store(int64(max(c.getTime(), 1)))
+	call.counter = nil
+	if now := c.getTime(); call.AttemptCount > 0 && !call.setsBulk && b.jobs.isJob(call) && b.jobs.isInBurst(now) {
+		b.recordOverflow(now)
 	}
 	call.markBulk()
 	c.callCount.Add(-1)

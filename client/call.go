@@ -119,8 +119,10 @@ type callState struct {
 	holdsRetryToken bool
 	// isDelayed is true once the call has been in the backlog, or has waited to retry after overloaded.
 	isDelayed, isBulk, hasDefaultTimeout bool
-	// isJob is true if the request sets bulk, or its class has had a burst or has overflowed into the backlog since its submission.
-	isJob, setsBulk bool
+	// isUnavailable is true if the latest refusal was not for lack of capacity.
+	isUnavailable, setsBulk bool
+	// epoch is set if the class's jobDetector counts the call.
+	epoch *submissionEpoch
 	// counter, if set, has counted the call in counterEpoch.
 	counter      *recentCallCounter
 	counterEpoch uint32
@@ -144,7 +146,6 @@ func (c *Client) Submit(call *Call) {
 	now, table := c.getTime(), c.routes.Load()
 	call.callState = callState{submittedAt: now, deadline: now + limitTimeout(cmp.Or(call.Timeout, c.options.Timeout))}
 	call.setsBulk = call.Write.GetBulk() || call.Read.GetBulk()
-	call.isJob = call.setsBulk
 	call.hasDefaultTimeout = call.Timeout == 0 && c.options.hasDefaultTimeout
 	call.AttemptCount, call.FirstNode, call.Key, call.ReadResponse = 0, 0, "", nil
 	var key routing.Key

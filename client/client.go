@@ -41,9 +41,7 @@ type Client struct {
 	callCount     atomic.Int64
 	// cancelCount counts the calls whose context was cancelled.
 	cancelCount atomic.Uint64
-	// progressedAt is when a call that had been refused or in a backlog last got a result.
-	progressedAt atomic.Int64
-	// slowReadAt is when another read that has taken minSlowReadDuration last got a result.
+	// slowReadAt is when a read that was not delayed and has taken minSlowReadDuration last got a result.
 	slowReadAt        atomic.Int64
 	classes           [classCount]classState
 	searchHedgeBudget retryBudget

@@ -2,77 +2,31 @@ package client_test
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/service/server/servertest"
 )
 
-func TestCallBeforeARushKeepsTheDefaultTimeout(t *testing.T) {
+// TestOnlyABurstIsAJobWithoutBulk requires the opposite of the same calls, as those of a job.
+func TestCallsOfARushKeepTheDefaultTimeout(t *testing.T) {
 	t.Parallel()
 	virtualtime.RunTest(t, func(t *testing.T) {
-		node := newLimitedNode(50, new(atomic.Int64))
-		answerWrite := node.answerWrite
-		node.answerWrite = func(write *sunreachv1.WriteRequest) *sunreachv1.WriteResponse {
-			if write.GetPlayer() == "europe:3" {
-				return newOverloadedResponse()
-			}
-			return answerWrite(write)
+		connected, startedAt := connectToMock(t, newLimitedNode(50, new(atomic.Int64))), time.Now()
+		var outstanding sync.WaitGroup
+		for range 1000 {
+			outstanding.Add(1)
+			connected.Submit(&client.Call{Write: servertest.NewTransfer("europe:1", ""), Done: func(*client.Call) { outstanding.Done() }})
 		}
-		connected, startedAt := connectToMock(t, node), time.Now()
-		time.AfterFunc(time.Second, func() {
-			for range 1000 {
-				connected.Submit(&client.Call{Write: servertest.NewTransfer("europe:1", ""), Done: func(*client.Call) {}})
-			}
-		})
 		var failure error
-		if _, err := connected.Write(t.Context(), servertest.NewTransfer("europe:3", "")); time.Since(startedAt) > 10*time.Second {
-			failure = fmt.Errorf("a refused write ended with %w after %v, expected a refusal within 10 s", err, time.Since(startedAt))
+		if outstanding.Wait(); time.Since(startedAt) > 11*time.Second {
+			failure = fmt.Errorf("the last write ended after %v, expected a result or a refusal within 10 s", time.Since(startedAt))
 		}
 		expectedfailure.Require(t, "studio-2", failure)
-	})
-}
-
-func TestCallsOfAClosedLoopSucceedWithDefaultOptions(t *testing.T) {
-	t.Parallel()
-	// In order, a call would wait for inFlightCount/capacity ticks, which is 4 s.
-	const inFlightCount, capacity, tickInterval, jobDuration = 2000, 25, 50 * time.Millisecond, 20 * time.Second
-	virtualtime.RunTest(t, func(t *testing.T) {
-		// The job's new calls leave no spare capacity, except for the retries at its end.
-		var startedCount, endedCount, failureCount, tokenCount atomic.Int64
-		var isDraining atomic.Bool
-		connected := connectToMock(t, &mockNode{answerWrite: func(write *sunreachv1.WriteRequest) *sunreachv1.WriteResponse {
-			if !isDraining.Load() && (write.GetBulk() || tokenCount.Add(-1) < 0) {
-				return newOverloadedResponse()
-			}
-			return &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome_OUTCOME_OK}
-		}})
-		recordResult := func(call *client.Call) {
-			if call.WriteResponse.GetOutcome() != sunreachv1.Outcome_OUTCOME_OK {
-				failureCount.Add(1)
-			}
-			endedCount.Add(1)
-		}
-		// The job grows slowly, so the client sees no burst.
-		for startedAt := time.Now(); time.Since(startedAt) < jobDuration; time.Sleep(tickInterval) {
-			tokenCount.Store(capacity)
-			for range min(4*capacity, inFlightCount+endedCount.Load()-startedCount.Load()) {
-				startedCount.Add(1)
-				connected.Submit(&client.Call{Write: servertest.NewTransfer("europe:1", ""), Done: recordResult})
-			}
-		}
-		for isDraining.Store(true); endedCount.Load() < startedCount.Load(); {
-			time.Sleep(tickInterval)
-		}
-		var failure error
-		if failureCount.Load() > 0 {
-			failure = fmt.Errorf("failure_count=%d of %d calls, expected every call to succeed", failureCount.Load(), startedCount.Load())
-		}
-		expectedfailure.Require(t, "fixes9d-2", failure)
 	})
 }

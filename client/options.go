@@ -47,7 +47,7 @@ type Options struct {
 	DirectRequestsPerSecond int
 	// Timeout bounds a call over all of its attempts. The default is 10 s, which for a job's call that waits
 	// for capacity counts from the last result of such a call, so that a job of any size can finish (docs/overload.md).
-	// For an unanswered read it counts from the last result of a read that has taken 2 s.
+	// For a read that has had no response, not even a refusal, it counts from the last result of a read that has taken 2 s.
 	Timeout time.Duration
 	// AttemptTimeout is the time after which an unanswered request is also sent to
 	// another node, if the retry budget allows. It quadruples after each such retry,

@@ -19,7 +19,7 @@ const (
 
 // mayHedge reports whether the latest attempt of call is one that a hedge may follow.
 func (call *Call) mayHedge() bool {
-	return call.class == classSearch && call.AttemptCount == 1 && call.Node == 0 && call.MaxAttemptCount <= 0 && !call.isJob && !call.isBulk
+	return call.class == classSearch && call.AttemptCount == 1 && call.Node == 0 && call.MaxAttemptCount <= 0 && !call.setsBulk && !call.isBulk
 }
 
 // getAttemptDeadline returns the timeout of the latest attempt of call.

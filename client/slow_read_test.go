@@ -31,3 +31,19 @@ func TestDefaultTimeoutOfAReadCountsFromTheLastSlowRead(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowReadsDoNotExtendTheTimeoutOfARefusedRead(t *testing.T) {
+	t.Parallel()
+	const timeout = time.Hour
+	for _, code := range []string{codeUnavailable, codeRegionUnreachable} {
+		c := &Client{options: Options{Timeout: timeout}, startTime: time.Now().Add(-timeout), lifetime: t.Context()}
+		c.routes.Store(&routeTable{})
+		c.recordCompletion(&Call{ReadResponse: &sunreachv1.ReadResponse{}, callState: callState{kind: grpccodec.KindRead}})
+		call := &Call{Done: func(*Call) {}, AttemptCount: 1, callState: callState{kind: grpccodec.KindRead, hasDefaultTimeout: true, submittedAt: timeout - time.Minute, deadline: timeout}}
+		call.setFailure(sunreachv1.Outcome_OUTCOME_REFUSED, code, "")
+		c.finishAttempt(call, &stream{node: &node{}}, timeout)
+		if c.renewAttempt(&attemptSlot{recipient: recipient{call: call}}, timeout) {
+			t.Errorf("after code=%s the next attempt was renewed, expected it to end at the timeout", code)
+		}
+	}
+}

@@ -1,8 +1,8 @@
-# fixes9d-2: calls of a closed loop time out with default options (open)
+# fixes9d-2: calls of a closed loop time out with default options
 
 **Found by.** A tester, a model, that checked [the fix for starving retries](starving-retries.md).
 
-**How it shows.** One cell whose nodes had one processor each got mints of 61 amounts for 30 s. In order, a call would have waited 2 s at most.
+**How it showed.** One cell whose nodes had one processor each got mints of 61 amounts for 30 s. In order, a call would have waited 2 s at most.
 
 | Client, calls in flight | Failed | Before that fix | With `bulk` |
 | --- | --- | --- | --- |
@@ -15,14 +15,10 @@ TypeScript failed none with 4,000 in flight. The same client's small mints waite
 **Cause, by reading.** A steady closed loop is no burst, so its calls keep the default timeout of 10 s. A refused call is retried as bulk work, which the job's new calls outrank.
 It is promoted only in its last 5 s, at a quarter of the new calls' rate, with up to 1.25 s between its chances.
 
-**Options.** None was built, because each reverses an earlier fix in three clients.
+**Fix.** The clients recognize a closed loop by its constant number of outstanding calls, and treat it as a job. [The design](../default-timeout.md) has the other options.
+In the same script, at a load average of about 100, none of 78,141 (TypeScript), 119,137 (C#) and 110,479 (Go) calls failed.
 
-| Option | Risk |
-| --- | --- |
-| Extend the timeout while many calls wait for a retry | Any overload looks like that, so a player's call could wait [for 15 minutes](studio-2-U80-default-timeout.md) |
-| Promote earlier, or more | Promoting all prolonged a surge from 1 to 7.3 s, and 200 a second left too little of a job as bulk work |
-| Queue new calls behind the waiting retries | New calls would lose their normal latency after an overload, and during a job |
+**Tests.** `TestCallsOfAClosedLoopSucceedWithDefaultOptions`, in which 3,592 of 15,525 calls failed before, "a closed loop is a job, and an overload whose calls fail is not", and its counterpart in C#.
 
-**Workaround.** Set `bulk` in a job's calls.
-
-**Test.** `TestCallsOfAClosedLoopSucceedWithDefaultOptions`, an expected failure of the Go client: about 3,570 of 15,500 calls fail at a mock without spare capacity.
+**Cost.** The calls are not served in order. The slowest took 16 to 38 s, and the same client's small mints, which it cannot tell from the job's, waited for up to 12 to 34 s instead of failing.
+In Go each call costs two more atomic additions.

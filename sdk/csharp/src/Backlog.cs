@@ -33,14 +33,12 @@ namespace Sunreach
         private readonly Queue<(Admission Admission, TaskCompletionSource<bool> Start)> _waiters = new Queue<(Admission, TaskCompletionSource<bool>)>();
         private readonly CancellationToken _lifetime;
         private bool _isPolling;
-        // When a delayed call last got a result.
+        // When a job's delayed call last got a result.
         private long _progressedAtTicks;
-        // When another read that has taken MinSlowReadDuration last got a result.
+        // When a read that was not delayed and has taken MinSlowReadDuration last got a result.
         private long _slowReadAtTicks;
-        // When a call that does not set Bulk was last part of a burst, or exceeded the window.
-        private long _jobDetectedAtTicks = -1;
         private long _nextPromotionAtTicks, _tokenlessUntilTicks;
-        private readonly BurstDetector _bursts = new BurstDetector();
+        private readonly JobDetector _jobs = new JobDetector();
 
         /// <summary>Up to maxLiveCount calls start at once, and a quarter as many run as bulk work.</summary>
         internal Backlog(CancellationToken lifetime, int maxLiveCount = 8192) =>
@@ -51,11 +49,11 @@ namespace Sunreach
         {
             lock (_mutex)
             {
-                if (!admission.IsBulk && _bursts.CountSubmission(admission.SubmittedAt)) Interlocked.Exchange(ref _jobDetectedAtTicks, Timing.Now.Ticks);
-                if (!admission.IsBulk && _live.TryAdd(admission)) return new ValueTask<bool>(true);
+                var isStarted = !admission.IsBulk && _live.TryAdd(admission);
+                if (!admission.IsBulk) _jobs.CountSubmission(admission, isOverflow: !isStarted);
+                if (isStarted) return new ValueTask<bool>(true);
                 var start = new TaskCompletionSource<bool>(TaskCreationOptions.RunContinuationsAsynchronously);
-                if (!admission.IsBulk) Interlocked.Exchange(ref _jobDetectedAtTicks, Timing.Now.Ticks);
-                (admission.IsBulk, admission.IsJob) = (true, true);
+                admission.IsBulk = true;
                 _waiters.Enqueue((admission, start));
                 if (!_isPolling) _ = Task.Run(PollAsync, CancellationToken.None);
                 _isPolling = true;
@@ -88,15 +86,16 @@ namespace Sunreach
         /// <summary>Is for a call that waits for capacity. If that is a job's, its default timeout counts from the last result of such a call.</summary>
         internal void ExtendDeadline(Admission admission)
         {
-            admission.IsDelayed = true;
-            if (DetectJob(admission)) admission.RestartDefaultTimeout(Math.Max(Interlocked.Read(ref _progressedAtTicks), Interlocked.Read(ref _slowReadAtTicks)));
+            _jobs.MarkDelayed(admission);
+            if (_jobs.IsJob(admission)) admission.RestartDefaultTimeout(Math.Max(Interlocked.Read(ref _progressedAtTicks), Interlocked.Read(ref _slowReadAtTicks)));
         }
 
-        /// <summary>Is for a read whose response may wait behind those of other reads.</summary>
+        /// <summary>Is for a read whose response may wait behind those of other reads. A refusal shows that it does not.</summary>
         internal void ExtendReadDeadline(Admission admission)
         {
-            admission.RestartDefaultTimeout(Interlocked.Read(ref _slowReadAtTicks));
-            if (DetectJob(admission)) ExtendDeadline(admission);
+            if (admission.IsUnavailable) return;
+            if (_jobs.IsJob(admission)) ExtendDeadline(admission);
+            else if (!admission.IsDelayed) admission.RestartDefaultTimeout(Interlocked.Read(ref _slowReadAtTicks));
         }
 
         /// <summary>Returns whether the next attempt of a refused call starts now, and then decides whether it is bulk work.</summary>
@@ -113,19 +112,17 @@ namespace Sunreach
             return isPromoted || holdsToken;
         }
 
-        /// <summary>Updates and returns IsJob. The first calls of a job have started before it is recognized.</summary>
-        private bool DetectJob(Admission admission) => admission.IsJob |= Interlocked.Read(ref _jobDetectedAtTicks) >= admission.SubmittedAt.Ticks;
-
         internal void FinishCall(Admission admission, bool hasResult)
         {
+            _jobs.CountCompletion(admission, hasResult);
             if (admission.Slots != null) Interlocked.Decrement(ref admission.Slots.UsedCount);
             if (!admission.IsDelayed && hasResult && Interlocked.Read(ref _nextPromotionAtTicks) > admission.SubmittedAt.Ticks)
             {
                 Interlocked.Add(ref _nextPromotionAtTicks, -PromotionInterval.Ticks / ResultsPerPromotion);
                 Interlocked.Exchange(ref _tokenlessUntilTicks, (admission.SubmittedAt + MaxResultAge).Ticks);
             }
-            if (admission.IsDelayed && hasResult) Interlocked.Exchange(ref _progressedAtTicks, Timing.Now.Ticks);
-            else if (admission.IsPlainRead && hasResult && Timing.Now - admission.SubmittedAt >= MinSlowReadDuration) Interlocked.Exchange(ref _slowReadAtTicks, Timing.Now.Ticks);
+            if (admission.IsDelayed && hasResult && _jobs.IsJob(admission)) Interlocked.Exchange(ref _progressedAtTicks, Timing.Now.Ticks);
+            else if (!admission.IsDelayed && admission.IsPlainRead && hasResult && Timing.Now - admission.SubmittedAt >= MinSlowReadDuration) Interlocked.Exchange(ref _slowReadAtTicks, Timing.Now.Ticks);
         }
 
         private async Task PollAsync()
@@ -176,14 +173,18 @@ namespace Sunreach
                 Deadline = Timing.IsInfinite(timeout) ? TimeSpan.MaxValue : SubmittedAt + timeout;
             }
 
-            internal TimeSpan SubmittedAt { get; } = Timing.Now;
+            internal TimeSpan SubmittedAt { get; set; } = Timing.Now;
             internal TimeSpan Timeout { get; }
             internal bool HasDefaultTimeout { get; }
             internal CancellationToken CancellationToken { get; }
             internal TimeSpan Deadline { get; set; }
             internal bool IsBulk { get; set; }
-            /// <summary>Is true if the request sets Bulk, or its class has had a burst or has overflowed into the backlog since its submission.</summary>
+            /// <summary>Is true if the request sets Bulk, has waited for a permit, or has been recognized by JobDetector.</summary>
             internal bool IsJob { get; set; }
+            /// <summary>Is set if JobDetector counts the call.</summary>
+            internal JobDetector.Epoch? Epoch { get; set; }
+            /// <summary>Is true if the latest refusal was not for lack of capacity.</summary>
+            internal bool IsUnavailable { get; set; }
             internal bool SetsBulk { get; }
             /// <summary>Is true for a read that is no watch.</summary>
             internal bool IsPlainRead { get; set; }

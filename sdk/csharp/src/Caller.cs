@@ -110,6 +110,7 @@ namespace Sunreach
                     if (result.Body != null) ClassState.Budget.RecordAnswer(result.Code == "overloaded", _holdsToken);
                     _holdsToken = false;
                     if (result.IsFinal) return result;
+                    if (result.Outcome == Outcome.Refused) _admission.IsUnavailable = result.Code != "overloaded";
                     if (_call.IsWrite) RecordUncertainty(result);
                     var isRetryable = result.Outcome switch
                     {

@@ -25,7 +25,7 @@ namespace Sunreach
         public Func<CancellationToken, Task<string>>? TokenProvider { get; set; }
 
         /// <summary>
-        /// Bounds a call over all of its attempts, and may be Timeout.InfiniteTimeSpan. The default is 10 s, which for a call
+        /// Bounds a call over all of its attempts, and may be Timeout.InfiniteTimeSpan. The default is 10 s, which for a job's call
         /// that waits for capacity counts from the last result of such a call, so that a job of any size can finish.
         /// </summary>
         public TimeSpan Timeout

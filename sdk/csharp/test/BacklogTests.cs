@@ -126,15 +126,58 @@ internal static class BacklogTests
         }
     }
 
-    public static async Task OnlyABurstIsAJobWithoutBulk()
+    /// <summary>Returns the admission of a call that detector has counted as delayed.</summary>
+    private static Backlog.Admission SubmitCall(JobDetector detector, int submittedAtMs, bool isOverflow = false)
     {
-        var detector = new BurstDetector();
-        ExpectEqual(Enumerable.Range(0, 2000).Any(index => detector.CountSubmission(TimeSpan.FromMilliseconds(2 * index))), false);
-        var backlog = new Backlog(CancellationToken.None);
-        var admissions = Enumerable.Range(0, 8000).Select(_ => new Backlog.Admission(TimeSpan.FromSeconds(10), hasDefaultTimeout: true, isBulk: false, CancellationToken.None)).ToList();
-        foreach (var admission in admissions) await backlog.WaitForStartAsync(admission);
-        admissions.ForEach(backlog.ExtendDeadline);
-        ExpectEqual(admissions.TrueForAll(admission => admission.IsJob), true);
+        var admission = new Backlog.Admission(TimeSpan.FromSeconds(10), hasDefaultTimeout: true, isBulk: false, CancellationToken.None)
+        {
+            SubmittedAt = TimeSpan.FromMilliseconds(submittedAtMs),
+        };
+        detector.CountSubmission(admission, isOverflow);
+        detector.MarkDelayed(admission);
+        return admission;
+    }
+
+    public static void OnlyABurstIsAJobWithoutBulk()
+    {
+        foreach (var intervalMs in new[] { 0, 2 })
+        {
+            var detector = new JobDetector();
+            var earlier = SubmitCall(detector, 0);
+            var burst = Enumerable.Range(0, 2000).Select(index => SubmitCall(detector, 1000 + index * intervalMs)).ToList();
+            var later = SubmitCall(detector, 6000, isOverflow: true);
+            ExpectEqual((burst.Select(detector.IsJob).Distinct().Single(), detector.IsJob(earlier), detector.IsJob(later)), (intervalMs == 0, false, false));
+        }
+    }
+
+    public static void ClosedLoopIsAJobAndAnOverloadWhoseCallsFailIsNot()
+    {
+        foreach (var hasResult in new[] { true, false })
+        {
+            var (detector, outstanding) = (new JobDetector(), new Queue<Backlog.Admission>());
+            for (var nowMs = 0; nowMs < 8000; nowMs += 2)
+            {
+                if (outstanding.Count == 2000) detector.CountCompletion(outstanding.Dequeue(), hasResult);
+                outstanding.Enqueue(SubmitCall(detector, nowMs));
+            }
+            ExpectEqual(outstanding.Select(detector.IsJob).Distinct().Single(), hasResult);
+        }
+    }
+
+    public static void SlowReadsDoNotExtendTheTimeoutOfARefusedRead()
+    {
+        foreach (var (isUnavailable, isDelayed) in new[] { (false, false), (true, false), (false, true) })
+        {
+            var backlog = new Backlog(CancellationToken.None);
+            Backlog.Admission CreateAdmission() => new(TimeSpan.FromSeconds(10), hasDefaultTimeout: true, isBulk: false, CancellationToken.None) { IsPlainRead = true };
+            var (slow, read) = (CreateAdmission(), CreateAdmission());
+            (slow.SubmittedAt, read.IsUnavailable, read.IsDelayed) = (slow.SubmittedAt - TimeSpan.FromSeconds(3), isUnavailable, isDelayed);
+            var deadline = read.Deadline;
+            Thread.Sleep(2);
+            backlog.FinishCall(slow, hasResult: true);
+            backlog.ExtendReadDeadline(read);
+            ExpectEqual(read.Deadline > deadline, !isUnavailable && !isDelayed);
+        }
     }
 
     public static void PendingIsProgressOnlyIfTheWriteDoesNotWait()

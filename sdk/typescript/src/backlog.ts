@@ -1,4 +1,4 @@
-import { BurstDetector } from "./burst-detector.js";
+import { JobDetector, type SubmissionEpoch } from "./job-detector.js";
 import type { Semaphore } from "./semaphore.js";
 
 const POLL_INTERVAL_MS = 5;
@@ -29,8 +29,12 @@ export interface Admission {
   defaultTimeoutMs: number | undefined;
   signal: AbortSignal | undefined;
   isBulk: boolean;
-  /** Is true if the request sets bulk, or its class has had a burst or has overflowed into the backlog since its submission. */
+  /** Is true if the call has waited for a permit. JobDetector recognizes the other calls of jobs. */
   isJob?: boolean;
+  /** Is set if JobDetector counts the call. */
+  epoch?: SubmissionEpoch;
+  /** Is true if the latest refusal was not for lack of capacity. */
+  isUnavailable?: boolean;
   setsBulk?: boolean;
   /** Is true for a read that is no watch. */
   isPlainRead?: boolean;
@@ -87,15 +91,13 @@ export class Backlog {
   #headIndex = 0;
   #timer: ReturnType<typeof setInterval> | undefined;
   #pollCount = 0;
-  /** When a delayed call last got a result, or the backlog was first polled, which a busy event loop delays. */
+  /** When a job's delayed call last got a result, or the backlog was first polled, which a busy event loop delays. */
   #progressedAt = -Infinity;
-  /** When another read that has taken MIN_SLOW_READ_DURATION_MS last got a result. */
+  /** When a read that was not delayed and has taken MIN_SLOW_READ_DURATION_MS last got a result. */
   #slowReadAt = -Infinity;
-  /** When a call that does not set bulk last exceeded the window. */
-  #overflowedAt = -Infinity;
   #nextPromotionAt = -Infinity;
   #tokenlessUntil = -Infinity;
-  readonly #bursts = new BurstDetector();
+  readonly #jobs = new JobDetector();
 
   /** Up to maxLiveCount calls start at once, and a quarter as many run as bulk work. */
   constructor(maxLiveCount = 8192) {
@@ -108,16 +110,14 @@ export class Backlog {
     if (admission.isBulk) {
       return false;
     }
-    this.#bursts.countSubmission(admission.submittedAt);
-    return this.#live.tryAdd(admission);
+    const isStarted = this.#live.tryAdd(admission);
+    this.#jobs.countSubmission(admission, !isStarted);
+    return isStarted;
   }
 
   /** Returns false if the call ends first. */
   waitForStart(admission: Admission): Promise<boolean> {
-    if (!admission.isBulk) {
-      this.#overflowedAt = performance.now();
-    }
-    [admission.isBulk, admission.isJob] = [true, true];
+    admission.isBulk = true;
     this.#timer ??= setInterval(() => this.#poll(), POLL_INTERVAL_MS);
     return new Promise((resolve) => this.#waiters.push({ admission, resolve }));
   }
@@ -138,18 +138,22 @@ export class Backlog {
 
   /** Is for a call that waits for capacity. If that is a job's, its default timeout counts from the last result of such a call. */
   extendDeadline(admission: Admission): void {
-    admission.isDelayed = true;
-    if (this.#detectJob(admission)) {
+    this.#jobs.markDelayed(admission);
+    if (this.#jobs.isJob(admission)) {
       restartDefaultTimeout(admission, Math.max(this.#progressedAt, this.#slowReadAt));
     }
   }
 
-  /** Is for an unanswered call, and returns its deadline. The response to a read may wait behind those of other reads. */
+  /**
+   * Is for an unanswered call, and returns its deadline. The response to a read may wait behind those of other reads.
+   * A refusal shows that it does not.
+   */
   extendReadDeadline(admission: Admission): number {
-    if (admission.isPlainRead) {
-      restartDefaultTimeout(admission, this.#slowReadAt);
-      if (this.#detectJob(admission)) {
+    if (admission.isPlainRead && !admission.isUnavailable) {
+      if (this.#jobs.isJob(admission)) {
         this.extendDeadline(admission);
+      } else if (!admission.isDelayed) {
+        restartDefaultTimeout(admission, this.#slowReadAt);
       }
     }
     return admission.deadline;
@@ -170,14 +174,8 @@ export class Backlog {
     return holdsToken;
   }
 
-  /** Updates and returns admission.isJob. The first calls of a job have started before it is recognized. */
-  #detectJob(admission: Admission): boolean {
-    admission.isJob ||=
-      admission.setsBulk || Math.max(this.#overflowedAt, this.#bursts.burstAt) >= admission.submittedAt;
-    return admission.isJob;
-  }
-
   finishCall(admission: Admission, hasResult: boolean): void {
+    this.#jobs.countCompletion(admission, hasResult);
     if (admission.slots) {
       admission.slots.usedCount--;
     }
@@ -185,9 +183,9 @@ export class Backlog {
       this.#nextPromotionAt -= PROMOTION_INTERVAL_MS / RESULTS_PER_PROMOTION;
       this.#tokenlessUntil = admission.submittedAt + MAX_RESULT_AGE_MS;
     }
-    if (admission.isDelayed && hasResult) {
+    if (admission.isDelayed && hasResult && this.#jobs.isJob(admission)) {
       this.#progressedAt = performance.now();
-    } else if (admission.isPlainRead && hasResult) {
+    } else if (!admission.isDelayed && admission.isPlainRead && hasResult) {
       const now = performance.now();
       this.#slowReadAt = now - admission.submittedAt >= MIN_SLOW_READ_DURATION_MS ? now : this.#slowReadAt;
     }

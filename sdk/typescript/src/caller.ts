@@ -82,6 +82,7 @@ export class Caller {
         admission.deadline = performance.now() + timeoutMs;
       }
     } else if (!(await classState.backlog.waitForStart(admission))) {
+      classState.backlog.finishCall(admission, false);
       const detail = create(ErrorSchema, { code: "overloaded", message: "the call ended in the client's backlog" });
       throw new SunreachError(Outcome.REFUSED, detail, call.key);
     }
@@ -143,6 +144,9 @@ export class Caller {
       const isOverloaded = detail?.code === "overloaded";
       if (body || isOverloaded) {
         classState.budget.recordAnswer(isOverloaded, execution.holdsToken ?? false);
+      }
+      if (outcome === Outcome.REFUSED) {
+        execution.admission.isUnavailable = !isOverloaded;
       }
       if (body?.consistency_token) {
         observeToken(body.consistency_token);

@@ -11,8 +11,8 @@ export interface ClientOptions {
   token: string | (() => string | Promise<string>);
   /**
    * Bounds a call over all of its attempts, and may be Infinity. The default is 10,000, which for a job's call that
-   * waits for capacity counts from the last result of such a call, so that a job of any size can finish. For an
-   * unanswered read it counts from the last result of a read that has taken 2 s.
+   * waits for capacity counts from the last result of such a call, so that a job of any size can finish. For a
+   * read that has had no response, not even a refusal, it counts from the last result of a read that has taken 2 s.
    */
   timeoutMs?: number;
   /**

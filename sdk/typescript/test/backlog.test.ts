@@ -4,6 +4,7 @@ import { setTimeout } from "node:timers/promises";
 import { type Admission, Backlog } from "../src/backlog.js";
 import { type CallClass, ClassState, classifyCall } from "../src/call-class.js";
 import { Client, Outcome } from "../src/index.js";
+import { JobDetector } from "../src/job-detector.js";
 
 test("a job's excess is sent as bulk work", async () => {
   const jobLength = 12_000;
@@ -202,17 +203,42 @@ test("the oldest retries keep a share of the results of new calls", (context) =>
   assert.deepEqual([countPromotions(55_000, true), countPromotions(51_000, false)], [0, 50]);
 });
 
+/** Returns the admission of a call that detector has counted as delayed. */
+function submitCall(detector: JobDetector, submittedAt: number, isOverflow = false): Admission {
+  const admission = {
+    submittedAt,
+    deadline: 0,
+    defaultTimeoutMs: 1,
+    signal: undefined,
+    isBulk: false,
+    isDelayed: false,
+  };
+  detector.countSubmission(admission, isOverflow);
+  detector.markDelayed(admission);
+  return admission;
+}
+
 test("only a burst is a job without bulk", () => {
   for (const intervalMs of [0, 2]) {
-    const backlog = new Backlog();
-    const admissions = Array.from({ length: 2000 }, (_, index): Admission => {
-      const submittedAt = index * intervalMs;
-      return { submittedAt, deadline: 0, defaultTimeoutMs: 1, signal: undefined, isBulk: false, isDelayed: false };
-    });
-    assert.ok(admissions.every((admission) => backlog.tryStart(admission)));
-    for (const admission of admissions) {
-      backlog.extendDeadline(admission);
-      assert.equal(admission.isJob, intervalMs === 0);
+    const detector = new JobDetector();
+    const earlier = submitCall(detector, 0);
+    const burst = Array.from({ length: 2000 }, (_, index) => submitCall(detector, 1000 + index * intervalMs));
+    const later = submitCall(detector, 6000, true);
+    assert.ok(burst.every((admission) => detector.isJob(admission) === (intervalMs === 0)));
+    assert.deepEqual([detector.isJob(earlier), detector.isJob(later)], [false, false]);
+  }
+});
+
+test("a closed loop is a job, and an overload whose calls fail is not", () => {
+  for (const hasResult of [true, false]) {
+    const detector = new JobDetector();
+    const outstanding: Admission[] = [];
+    for (let now = 0; now < 8000; now += 2) {
+      for (const ended of outstanding.splice(0, outstanding.length - 1999)) {
+        detector.countCompletion(ended, hasResult);
+      }
+      outstanding.push(submitCall(detector, now));
     }
+    assert.ok(outstanding.every((admission) => detector.isJob(admission) === hasResult));
   }
 });

@@ -1,3 +1,4 @@
+import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client } from "../src/index.js";
@@ -20,4 +21,25 @@ test("the default timeout lasts while a burst of reads gets responses", async ()
   };
   const client = new Client({ endpoints: ["https://a.invalid"], token: "t", fetch: send, attemptTimeoutMs: Infinity });
   await Promise.all(Array.from({ length: readCount }, () => client.getListing({ listingId: 1n })));
+});
+
+test("slow reads do not extend the default timeout of a refused read", async (context) => {
+  let now = performance.now();
+  context.mock.method(performance, "now", () => now);
+  const startedAt = now;
+  // Each attempt of the refused read takes as long as an item history, which takes 3 s of the mocked clock.
+  const send: typeof fetch = async (url) => {
+    if (!String(url).includes("europe")) {
+      now += 3000;
+      return Response.json({});
+    }
+    await sleep(1);
+    await client.getItemHistory({ serial: 1n }, { timeoutMs: Infinity });
+    return Response.json({ outcome: "OUTCOME_REFUSED", error: { code: "unavailable" } }, { status: 503 });
+  };
+  const options = { token: "t", fetch: send, attemptTimeoutMs: Infinity };
+  const client: Client = new Client({ endpoints: ["https://a.invalid"], ...options });
+  const signal = AbortSignal.timeout(30_000);
+  await assert.rejects(client.listLedgerEntries({ player: "europe:1" }, { signal }), { code: "unavailable" });
+  assert.equal(Math.round(now - startedAt), 12_000);
 });

@@ -1,0 +1,95 @@
+import type { Admission } from "./backlog.js";
+
+/** The submissions of one epoch are a burst if they exceed MIN_BURST_COUNT plus BURST_FACTOR times their usual number. */
+const EPOCH_DURATION_MS = 100;
+const MIN_BURST_COUNT = 256;
+const BURST_FACTOR = 2;
+/** The time constant of the usual number. */
+const USUAL_COUNT_EPOCH_COUNT = 8;
+/** The longest pause within a burst, such as one for garbage collection. */
+const MAX_BURST_GAP_MS = 500;
+/**
+ * A class is in a closed loop if, in one interval, its peak of outstanding calls changes by at most LOOP_TOLERANCE, at
+ * most as many fail, LOOP_TURNOVER are replaced, and LOOP_DELAYED_SHARE are delayed. An overload from independent
+ * arrivals raises the peak until its calls fail, and its end lowers the peak.
+ */
+const LOOP_INTERVAL_MS = 1000;
+const LOOP_TOLERANCE = 1 / 64;
+const LOOP_TURNOVER = 1 / 16;
+const LOOP_DELAYED_SHARE = 1 / 4;
+
+/** Is shared by the calls of one epoch, because a burst is recognized after its first calls have started. */
+export interface SubmissionEpoch {
+  index: number;
+  count: number;
+  isBurst: boolean;
+}
+
+/** Recognizes the calls of a job that does not set bulk: those of a burst, and those of a closed loop. */
+export class JobDetector {
+  #epoch: SubmissionEpoch = { index: 0, count: 0, isBurst: false };
+  #previousEpoch = this.#epoch;
+  #usualCount = 0;
+  /** The time of the last submission in a burst. */
+  #burstAt = -Infinity;
+  /** Is one interval after the last one of a closed loop. */
+  #loopUntil = -Infinity;
+  #outstandingCount = 0;
+  #delayedCount = 0;
+  #interval = { endsAt: 0, peakCount: 0, previousPeakCount: 0, submissionCount: 0, failureCount: 0 };
+
+  /** isOverflow is true if the call exceeds the limit of live calls. */
+  countSubmission(admission: Admission, isOverflow: boolean): void {
+    const now = admission.submittedAt;
+    const maxCount = MIN_BURST_COUNT + BURST_FACTOR * this.#usualCount;
+    const index = Math.floor(now / EPOCH_DURATION_MS);
+    const epochCount = index - this.#epoch.index;
+    if (epochCount > 0) {
+      // The mean covers the empty epochs too, and the start of a job must not count as usual.
+      const meanCount = Math.min(this.#epoch.count, maxCount) / epochCount;
+      this.#usualCount += (meanCount - this.#usualCount) * Math.min(epochCount / USUAL_COUNT_EPOCH_COUNT, 1);
+      this.#previousEpoch = this.#epoch;
+      this.#epoch = { index, count: 0, isBurst: now - this.#burstAt < EPOCH_DURATION_MS };
+    }
+    admission.epoch = this.#epoch;
+    // A long job's rate becomes the usual one. Without a burst, an overflow is due to an outage or an overload.
+    if (++this.#epoch.count > maxCount || (isOverflow && now - this.#burstAt < MAX_BURST_GAP_MS)) {
+      [this.#burstAt, this.#epoch.isBurst] = [now, true];
+      this.#previousEpoch.isBurst ||= index - this.#previousEpoch.index <= MAX_BURST_GAP_MS / EPOCH_DURATION_MS;
+    }
+    if (now >= this.#interval.endsAt) {
+      this.#finishInterval(now);
+    }
+    this.#interval.submissionCount++;
+    this.#interval.peakCount = Math.max(this.#interval.peakCount, ++this.#outstandingCount);
+  }
+
+  /** Returns whether the call sets bulk, has waited for a permit, was submitted in a burst, or has been outstanding in a closed loop. */
+  isJob({ isJob, setsBulk, epoch, submittedAt }: Admission): boolean {
+    return isJob || setsBulk || (epoch !== undefined && (epoch.isBurst || submittedAt < this.#loopUntil));
+  }
+
+  markDelayed(admission: Admission): void {
+    this.#delayedCount += Number(!admission.isDelayed && admission.epoch !== undefined);
+    admission.isDelayed = true;
+  }
+
+  countCompletion({ epoch, isDelayed }: Admission, hasResult: boolean): void {
+    if (epoch) {
+      this.#outstandingCount--;
+      this.#delayedCount -= Number(isDelayed);
+      this.#interval.failureCount += Number(!hasResult);
+    }
+  }
+
+  #finishInterval(now: number): void {
+    const { peakCount, previousPeakCount, submissionCount, failureCount } = this.#interval;
+    const isSteady = Math.max(Math.abs(peakCount - previousPeakCount), failureCount) <= peakCount * LOOP_TOLERANCE;
+    const isSaturated = this.#delayedCount >= Math.max(MIN_BURST_COUNT, peakCount * LOOP_DELAYED_SHARE);
+    const endsAt = now + LOOP_INTERVAL_MS;
+    if (isSteady && isSaturated && submissionCount >= peakCount * LOOP_TURNOVER) {
+      this.#loopUntil = endsAt;
+    }
+    this.#interval = { endsAt, peakCount: 0, previousPeakCount: peakCount, submissionCount: 0, failureCount: 0 };
+  }
+}
