@@ -2,7 +2,8 @@ package client
 
 import (
 	"context"
-	"math/rand/v2"
+	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +19,10 @@ const (
 	completeConnectionAge = 5 * time.Second
 	// maxEntryLag is how much later than a probe a working connection may deliver a shard's entries.
 	maxEntryLag = 1500 * time.Millisecond
+	// A cell's nodes are consecutive in the routes. So the first probe goes halfway through the list, and each further one probeStride beyond.
+	probeStride = math.Phi - 1
+	// servedShardDuration is how long after its last entry a shard counts as served by the connection.
+	servedShardDuration = 30 * time.Second
 )
 
 // ledgerProber looks for a better node than that of one connection, which may be cut off from the others and still send heartbeats.
@@ -31,27 +36,36 @@ type ledgerProber struct {
 	waitStartedAt      time.Time
 	missingTimeout     time.Duration
 	missingRegionCount int
-	// deliveredShards is set during a probe, and has the shards of which the connection has delivered entries since its start.
-	deliveredShards map[topology.ShardID]bool
-	betterNode      *node
+	// deliveredAt has the time of each shard's last entry since missingRegionCount changed.
+	deliveredAt map[topology.ShardID]time.Time
+	probeCount  int
+	isProbing   bool
+	betterNode  *node
 }
 
 // observeBatch takes each batch of the connection, which ends with ctx. It returns a node that serves more, once a probe has found one.
 func (p *ledgerProber) observeBatch(ctx context.Context, batch *sunreachv1.LedgerBatch) *node {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	switch p.missingRegionCount = len(batch.GetMissingRegions()); {
-	case p.deliveredShards != nil:
+	if count := len(batch.GetMissingRegions()); count != p.missingRegionCount {
+		p.missingRegionCount, p.deliveredAt = count, map[topology.ShardID]time.Time{}
+	}
+	if now := time.Now(); p.missingRegionCount > 0 {
 		for _, entry := range batch.GetEntries() {
-			p.deliveredShards[topology.GetObjectCreator(entry.GetId())] = true
+			p.deliveredAt[topology.GetObjectCreator(entry.GetId())] = now
 		}
+	}
+	switch {
+	case p.isProbing:
 	case p.missingRegionCount == 0:
-		p.waitStartedAt, p.missingTimeout, p.betterNode = time.Now(), minMissingTimeout, nil
+		p.waitStartedAt, p.missingTimeout, p.betterNode, p.probeCount = time.Now(), minMissingTimeout, nil, 0
 	case p.betterNode == nil && time.Since(p.waitStartedAt) >= p.missingTimeout:
 		if others := p.follower.listOtherNodes(p.source); len(others) > 0 {
-			p.deliveredShards = map[topology.ShardID]bool{}
+			p.isProbing = true
 			cursor := batch.GetCursor()
-			p.probes.Go(func() { p.runProbe(ctx, others[rand.IntN(len(others))], cursor) })
+			other := others[int(math.Mod(0.5+float64(p.probeCount)*probeStride, 1)*float64(len(others)))]
+			p.probeCount++
+			p.probes.Go(func() { p.runProbe(ctx, other, cursor) })
 		}
 	}
 	return p.betterNode
@@ -64,10 +78,11 @@ func (p *ledgerProber) runProbe(ctx context.Context, other *node, cursor string)
 	if isBetter {
 		p.betterNode = other
 	}
-	p.deliveredShards, p.waitStartedAt, p.missingTimeout = nil, time.Now(), min(addJitter(2*p.missingTimeout), maxMissingTimeout)
+	p.isProbing, p.waitStartedAt, p.missingTimeout = false, time.Now(), min(addJitter(2*p.missingTimeout), maxMissingTimeout)
 }
 
-// compareNode reports whether other misses fewer regions, or has entries of a shard of which the connection has none.
+// compareNode reports whether other misses fewer regions, or as many and has entries of more shards. Each side of a cut
+// has shards that the other lacks. A connection without any entry is left as soon as other has one.
 func (p *ledgerProber) compareNode(ctx context.Context, other *node, cursor string) (isBetter bool) {
 	connection, err := Dial(other.address, p.follower.options)
 	if err != nil {
@@ -95,18 +110,26 @@ func (p *ledgerProber) compareNode(ctx context.Context, other *node, cursor stri
 		}
 		isComplete := batch.GetIsLast() || time.Since(openedAt) >= completeConnectionAge
 		p.mutex.Lock()
-		isBetter = isComplete && len(batch.GetMissingRegions()) < p.missingRegionCount
-		for shard, firstEntryTime := range firstEntryTimes {
-			isBetter = isBetter || time.Since(firstEntryTime) >= maxEntryLag && !p.deliveredShards[shard]
+		maps.DeleteFunc(p.deliveredAt, func(_ topology.ShardID, at time.Time) bool { return time.Since(at) >= servedShardDuration })
+		shardCount, missingCount := 0, len(batch.GetMissingRegions())
+		for _, firstEntryTime := range firstEntryTimes {
+			if time.Since(firstEntryTime) >= maxEntryLag {
+				shardCount++
+			}
 		}
+		isBetter = isComplete && missingCount < p.missingRegionCount ||
+			shardCount > len(p.deliveredAt) && (len(p.deliveredAt) == 0 || isComplete && missingCount == p.missingRegionCount)
 		if p.mutex.Unlock(); isBetter || isComplete {
 			return isBetter
 		}
 	}
 }
 
+// listOtherNodes starts after excluded.
 func (f *ledgerFollower) listOtherNodes(excluded *node) []*node {
-	return slices.DeleteFunc(slices.Clone(f.client.routes.Load().aggregators), func(member *node) bool { return member == excluded })
+	nodes := f.client.routes.Load().aggregators
+	index := slices.Index(nodes, excluded)
+	return slices.Concat(nodes[index+1:], nodes[:max(index, 0)])
 }
 
 // findRespondingNode returns the first other node to answer a request, or nil. A cell's nodes, which are

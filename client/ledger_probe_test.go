@@ -93,3 +93,50 @@ func TestStreamDeliversWhileEveryNodeMissesARegion(t *testing.T) {
 		})
 	}
 }
+
+// cutHistory is a region with a cut between cells. The first address has entries of firstShardCount shards, and the others of two further ones.
+type cutHistory struct {
+	sunreachv1.UnimplementedHistoryServiceServer
+	firstShardCount uint64
+	once            sync.Once
+	firstAddress    string
+}
+
+func (h *cutHistory) StreamEvents(_ *sunreachv1.StreamEventsRequest, rpc grpc.ServerStreamingServer[sunreachv1.LedgerBatch]) error {
+	const shardIDShift = 48
+	address := metadata.ValueFromIncomingContext(rpc.Context(), ":authority")[0]
+	h.once.Do(func() { h.firstAddress = address })
+	batch, firstShard, shardCount := &sunreachv1.LedgerBatch{MissingRegions: []string{"europe"}}, h.firstShardCount, uint64(2)
+	if address == h.firstAddress {
+		firstShard, shardCount = 0, h.firstShardCount
+	}
+	for index := range shardCount {
+		batch.Entries = append(batch.Entries, &sunreachv1.LedgerEntry{Id: (firstShard+index)<<shardIDShift | 1})
+	}
+	for rpc.Send(batch) == nil {
+		select {
+		case <-time.After(time.Second):
+		case <-rpc.Context().Done():
+		}
+	}
+	return nil
+}
+
+func TestStreamStaysOnTheSideOfACutWithMoreShards(t *testing.T) {
+	t.Parallel()
+	for firstShardCount, expected := range map[uint64][]int{1: {1, 2}, 3: {3}} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			node := &mockNode{history: &cutHistory{firstShardCount: firstShardCount}, aliases: []*sunreachv1.NodeRoute{{NodeId: 2, GrpcAddress: "localhost:2"}}}
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			defer cancel()
+			var entryCounts []int
+			_ = connectToMock(t, node).StreamEvents(ctx, &sunreachv1.StreamEventsRequest{}, func(batch *sunreachv1.LedgerBatch) error {
+				entryCounts = append(entryCounts, len(batch.GetEntries()))
+				return nil
+			})
+			if actual := slices.Compact(entryCounts); !slices.Equal(actual, expected) {
+				t.Errorf("first_shard_count=%d: the connections had %v shards, expected %v", firstShardCount, actual, expected)
+			}
+		})
+	}
+}

@@ -6,6 +6,9 @@ namespace Sunreach
     /// <summary>The result of one attempt, or one message of a stream.</summary>
     internal sealed class AttemptResult
     {
+        // Tells the refusal of a node without a route to one shard from that of a node with a fault of its own.
+        private const int MinNoRouteRetryDelayMs = 1000;
+
         internal AttemptResult(Outcome outcome, JsonObject? body, Error? detail = null) =>
             (Outcome, Body, Detail) = (outcome, body, detail);
 
@@ -15,6 +18,8 @@ namespace Sunreach
         internal Error? Detail { get; }
         internal string Code => Detail?.Code ?? "";
         internal bool IsFinal => Outcome is Outcome.Ok or Outcome.Rejected;
+        internal bool IsUnserved => Outcome == Outcome.Unknown || Code == "unavailable";
+        internal bool IsNoRouteRefusal => Code == "unavailable" && Detail!.RetryAfterMs >= MinNoRouteRetryDelayMs;
 
         internal static AttemptResult CreateUnsent() => CreateUnavailable("the call ended before it was sent");
 

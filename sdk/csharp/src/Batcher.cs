@@ -21,6 +21,8 @@ namespace Sunreach
 
         private readonly Transport _transport;
         private readonly bool _isWrite, _isBulk;
+        // The index of the endpoint that gets the attempts instead of the selected one.
+        private readonly int? _detourIndex;
         private readonly string _idsField, _elementsField;
         private readonly object _mutex = new object();
         private readonly RoundSchedule _rounds = new RoundSchedule();
@@ -29,9 +31,9 @@ namespace Sunreach
         // False once a node has denied a batch, as it does for a player token.
         private volatile bool _isPermitted = true;
 
-        internal Batcher(Transport transport, bool isWrite, bool isBulk)
+        internal Batcher(Transport transport, bool isWrite, bool isBulk, int? detourIndex)
         {
-            (_transport, _isWrite, _isBulk) = (transport, isWrite, isBulk);
+            (_transport, _isWrite, _isBulk, _detourIndex) = (transport, isWrite, isBulk, detourIndex);
             (_idsField, _elementsField) = isWrite ? ("write_ids", "writes") : ("read_ids", "reads");
         }
 
@@ -87,14 +89,14 @@ namespace Sunreach
 
         private async Task SendAloneAsync(Attempt attempt)
         {
-            using var exchange = new HttpExchange(_transport, () => attempt.Call.Target, _transport.GetAttemptTimeout(attempt.Call)) { IsBulk = _isBulk };
+            using var exchange = new HttpExchange(_transport, () => attempt.Call.Target, _transport.GetAttemptTimeout(attempt.Call), _detourIndex) { IsBulk = _isBulk };
             var result = await exchange.ReadResponseAsync(_isWrite, attempt.CancellationToken).ConfigureAwait(false);
             attempt.Complete(exchange, result);
         }
 
         private async Task SendBatchAsync(List<Attempt> attempts)
         {
-            using var exchange = new HttpExchange(_transport, () => BuildBatchTarget(attempts), OpenTimeout) { IsBulk = _isBulk };
+            using var exchange = new HttpExchange(_transport, () => BuildBatchTarget(attempts), OpenTimeout, _detourIndex) { IsBulk = _isBulk };
             var failure = await ReceiveAnswersAsync(exchange, attempts).ConfigureAwait(false);
             // After an error nothing was executed. Alone, only the request at fault fails.
             var needsSplit = failure.Code is "invalid_argument" or "permission_denied";
@@ -161,7 +163,7 @@ namespace Sunreach
 
             internal void Complete(HttpExchange exchange, AttemptResult result)
             {
-                if (IsAwaited) exchange.RecordResult(result);
+                if (IsAwaited && !Call.NeedsDetour(result)) exchange.RecordResult(result);
                 TrySetResult(result);
             }
         }

@@ -36,6 +36,9 @@ namespace Sunreach
         /// <summary>The request as an element of a batch, if it can be one.</summary>
         internal JsonObject? BatchElement { get; }
 
+        /// <summary>Returns whether the node has refused a write or a read because it cannot reach the call's shard.</summary>
+        internal bool NeedsDetour(AttemptResult result) => BatchElement != null && result.IsNoRouteRefusal;
+
         /// <summary>Returns the call to send after elapsed. A watch has only its remaining wait, because its timeout allows for one.</summary>
         internal Call CreateRetry(TimeSpan elapsed)
         {

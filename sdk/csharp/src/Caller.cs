@@ -1,4 +1,6 @@
 using System;
+using System.Collections.Concurrent;
+using System.Collections.Generic;
 using System.Linq;
 using System.Threading;
 using System.Threading.Tasks;
@@ -21,7 +23,8 @@ namespace Sunreach
         private const int AttemptTimeoutFactor = 4;
 
         // Writes have batches of their own, so that large responses never delay them.
-        private readonly Batcher _writes, _reads, _bulkWrites, _bulkReads;
+        private readonly ConcurrentDictionary<(bool IsWrite, bool IsBulk, int? DetourIndex), Batcher> _batchers = new ConcurrentDictionary<(bool, bool, int?), Batcher>();
+        private readonly DetourSelector _detours;
         // Is indexed by CallClass.
         private readonly ClassState[] _classes;
         private readonly SemaphoreSlim _unbatchedCalls = new SemaphoreSlim(MaxUnbatchedCallCount);
@@ -30,8 +33,7 @@ namespace Sunreach
         {
             Transport = transport;
             _classes = Enum.GetNames(typeof(CallClass)).Select((_, index) => new ClassState((CallClass)index, transport.Lifetime)).ToArray();
-            (_writes, _reads) = (new Batcher(transport, isWrite: true, isBulk: false), new Batcher(transport, isWrite: false, isBulk: false));
-            (_bulkWrites, _bulkReads) = (new Batcher(transport, isWrite: true, isBulk: true), new Batcher(transport, isWrite: false, isBulk: true));
+            _detours = new DetourSelector(transport.Endpoints);
         }
 
         internal Transport Transport { get; }
@@ -90,6 +92,10 @@ namespace Sunreach
             // The first final result of an attempt that a retry has superseded.
             private readonly TaskCompletionSource<AttemptResult> _lateResult = new TaskCompletionSource<AttemptResult>();
             private double _timeoutFactor = 1;
+            // The index of the endpoint that gets the next attempt instead of the selected one.
+            private int? _detourIndex;
+            // The endpoints that have had no route to the call's shard since its last wait.
+            private List<int>? _refusingIndexes;
             // Once an attempt of a write may have taken effect, only a final result replaces this.
             private Outcome? _uncertainOutcome;
 
@@ -106,7 +112,9 @@ namespace Sunreach
                 var mayRefreshToken = _caller.Transport.Options.TokenProvider != null;
                 for (var attemptCount = 1; !_lifetime.IsCancellationRequested; attemptCount++)
                 {
-                    result = await RunAttemptAsync().ConfigureAwait(false);
+                    var endpointIndex = _detourIndex ?? _caller.Transport.Endpoints.GetIndex();
+                    result = await RunAttemptAsync(endpointIndex).ConfigureAwait(false);
+                    var startsDetour = UpdateDetour(endpointIndex, result);
                     if (result.Body != null) ClassState.Budget.RecordAnswer(result.Code == "overloaded", _holdsToken);
                     _holdsToken = false;
                     if (result.IsFinal) return result;
@@ -119,7 +127,7 @@ namespace Sunreach
                         _ => result.Code != "quota_exceeded", // A quota outlasts a call's timeout.
                     };
                     mayRefreshToken &= result.Outcome != Outcome.Error;
-                    if (!isRetryable || !await WaitForRetryAsync(result, attemptCount).ConfigureAwait(false)) break;
+                    if (!isRetryable || !await (startsDetour ? TrySleepAsync(1) : WaitForRetryAsync(result, attemptCount)).ConfigureAwait(false)) break;
                     _call = firstCall.CreateRetry(Timing.Now - startedAt);
                 }
                 return _lateResult.Task.IsCompleted ? _lateResult.Task.Result : result;
@@ -141,6 +149,17 @@ namespace Sunreach
                 return new SunreachException(outcome, detail, _call.Key, last.Detail, cause);
             }
 
+            /// <summary>Chooses the endpoint of the next attempt, and returns whether that is a new detour, which needs no wait.</summary>
+            private bool UpdateDetour(int endpointIndex, AttemptResult result)
+            {
+                if (_detourIndex != null && !_caller._detours.RecordResult(endpointIndex, result)) _detourIndex = null;
+                if (!_call.NeedsDetour(result)) return false;
+                (_refusingIndexes ??= new List<int>()).Add(endpointIndex);
+                _detourIndex = _caller._detours.SelectDetour(_refusingIndexes);
+                if (_detourIndex == null) _refusingIndexes.Clear();
+                return _detourIndex != null;
+            }
+
             private void RecordUncertainty(AttemptResult result)
             {
                 // These denials can answer the second copy of a request whose first copy took effect.
@@ -151,11 +170,11 @@ namespace Sunreach
             }
 
             /// <summary>After its timeout the attempt stays outstanding, and counts as unknown only if the budget allows a retry or its node stalls.</summary>
-            private async Task<AttemptResult> RunAttemptAsync()
+            private async Task<AttemptResult> RunAttemptAsync(int endpointIndex)
             {
-                var endpointIndex = _caller.Transport.Endpoints.GetIndex();
-                var (writes, reads) = _admission.IsBulk ? (_caller._bulkWrites, _caller._bulkReads) : (_caller._writes, _caller._reads);
-                var attempt = (_call.IsWrite ? writes : reads).SendAsync(_call, _lifetime);
+                var batcher = _caller._batchers.GetOrAdd(
+                    (_call.IsWrite, _admission.IsBulk, _detourIndex), (key, transport) => new Batcher(transport, key.IsWrite, key.IsBulk, key.DetourIndex), _caller.Transport);
+                var attempt = batcher.SendAsync(_call, _lifetime);
                 using var stall = _caller.Transport.Stalls[endpointIndex].Subscribe();
                 var first = Task.WhenAny(_lateResult.Task, attempt, stall.Task);
                 var timeout = _caller.Transport.GetAttemptTimeout(_call, _timeoutFactor);
@@ -171,7 +190,7 @@ namespace Sunreach
                 }
                 var result = isLate ? AttemptResult.CreateUnknown("no response before the timeout") : first.Result.Result;
                 // Calls whose timeout is shorter than the attempt timeout leave a silent node too.
-                if (!_cancellationToken.IsCancellationRequested) _caller.Transport.Endpoints.RecordResult(endpointIndex, result);
+                if (!_cancellationToken.IsCancellationRequested && !_call.NeedsDetour(result)) _caller.Transport.Endpoints.RecordResult(endpointIndex, result);
                 return result;
             }
 

@@ -3,7 +3,6 @@ using System.Collections.Generic;
 using System.Linq;
 using System.Security.Cryptography;
 using System.Threading.Tasks;
-using Sunreach.V1;
 
 namespace Sunreach
 {
@@ -17,6 +16,8 @@ namespace Sunreach
         private static readonly TimeSpan MinProbeInterval = TimeSpan.FromSeconds(1);
         // An endpoint is silent if its probe takes this much longer than the fastest, whose time counts for a handshake too.
         private static readonly TimeSpan ProbeMargin = TimeSpan.FromMilliseconds(250);
+        // An endpoint counts as responding for this long after a response.
+        private static readonly TimeSpan MaxResponseAge = TimeSpan.FromSeconds(3);
         private const int HandshakeRoundTripCount = 3;
 
         private readonly object _mutex = new object();
@@ -69,7 +70,7 @@ namespace Sunreach
         {
             lock (_mutex)
             {
-                (_endpoints[index].IsSilent, _endpoints[index].HasResponded) = (false, true);
+                (_endpoints[index].IsSilent, _endpoints[index].HasResponded, _endpoints[index].RespondedAt) = (false, true, Timing.Now);
                 if (index == _index) (_silenceDeadline, _isConfirmed) = (null, true);
             }
             if (isImpaired) AvoidEndpoint(index);
@@ -89,17 +90,32 @@ namespace Sunreach
         /// <summary>Leaves an endpoint that could not answer, once however many calls failed on it, unless the others are silent.</summary>
         internal void RecordResult(int index, AttemptResult result)
         {
-            if (result.Outcome != Outcome.Unknown && result.Code != "unavailable") return;
+            if (!result.IsUnserved) return;
             lock (_mutex)
             {
                 if (index == _index) LeaveEndpoint();
             }
         }
 
-        /// <summary>Returns a random index other than the given one, if possible of an endpoint that is not silent.</summary>
-        internal int DrawOtherIndex(int index)
+        /// <summary>Returns another index than the given one, if possible of an endpoint that is not silent. fraction is its position among those, or null for a random one.</summary>
+        internal int DrawOtherIndex(int index, double? fraction = null)
         {
-            lock (_mutex) return DrawAlternative(index) ?? (index + RandomNumberGenerator.GetInt32(1, _endpoints.Length)) % _endpoints.Length;
+            lock (_mutex) return DrawAlternative(index, fraction) ?? (index + RandomNumberGenerator.GetInt32(1, _endpoints.Length)) % _endpoints.Length;
+        }
+
+        /// <summary>Returns the indexes of the endpoints that have responded lately, and probes the others.</summary>
+        internal List<int> ListRespondingIndexes()
+        {
+            var indexes = new List<int>();
+            lock (_mutex)
+            {
+                for (var index = 0; index < _endpoints.Length; index++)
+                {
+                    if (Timing.Now - _endpoints[index].RespondedAt < MaxResponseAge) indexes.Add(index);
+                    else _ = ProbeEndpoint(index);
+                }
+            }
+            return indexes;
         }
 
         internal void SelectEndpoint(int index)
@@ -115,10 +131,10 @@ namespace Sunreach
 
         private void LeaveEndpoint() => SelectEndpoint(ListAlternatives(_index).DefaultIfEmpty(_index).First());
 
-        private int? DrawAlternative(int index)
+        private int? DrawAlternative(int index, double? fraction = null)
         {
             var alternatives = ListAlternatives(index).ToList();
-            return alternatives.Count == 0 ? (int?)null : alternatives[RandomNumberGenerator.GetInt32(alternatives.Count)];
+            return alternatives.Count == 0 ? (int?)null : alternatives[(int?)(fraction * alternatives.Count) ?? RandomNumberGenerator.GetInt32(alternatives.Count)];
         }
 
         /// <summary>Returns the indexes of the other endpoints that are not silent, starting after the given one.</summary>
@@ -180,6 +196,7 @@ namespace Sunreach
             internal bool IsSilent { get; set; }
             /// <summary>Whether it has responded to anything since its last probe started.</summary>
             internal bool HasResponded { get; set; }
+            internal TimeSpan? RespondedAt { get; set; }
             internal TimeSpan ProbedAt { get; set; }
             internal Task<bool>? Probe { get; set; }
         }

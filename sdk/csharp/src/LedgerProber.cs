@@ -15,21 +15,26 @@ namespace Sunreach
     {
         // The wait before a probe doubles while the other nodes miss regions too, as during a cut between regions.
         private const double MinMissingTimeoutMs = 2000, MaxMissingTimeoutMs = 16_000;
+        // A cell's nodes are usually consecutive. So the first probe goes halfway through the list, and each further one this far beyond.
+        private const double ProbeStride = 0.618;
         private const int ShardIdShift = 48;
         // Exceeds the time that a node takes to report a silent shard.
         private static readonly TimeSpan CompleteConnectionAge = TimeSpan.FromSeconds(5);
         // How much later than a probe a working connection may deliver a shard's entries.
         private static readonly TimeSpan MaxEntryLag = TimeSpan.FromSeconds(1.5);
+        // How long after its last entry a shard counts as served by the connection.
+        private static readonly TimeSpan ServedShardDuration = TimeSpan.FromSeconds(30);
 
         private readonly Transport _transport;
         private readonly int _endpointIndex;
         private readonly Func<HttpTarget> _buildTarget;
         private readonly CancellationTokenSource _lifetime;
-        // The shards of which the connection has delivered entries since the start of _probe. It is its own mutex.
-        private readonly HashSet<ulong> _deliveredShards = new HashSet<ulong>();
+        // The time of each shard's last entry since _missingRegionCount changed. It is its own mutex.
+        private readonly Dictionary<ulong, TimeSpan> _deliveredAt = new Dictionary<ulong, TimeSpan>();
         private volatile int _missingRegionCount;
         private TimeSpan _waitStartedAt = Timing.Now, _missingTimeout = TimeSpan.FromMilliseconds(MinMissingTimeoutMs);
         private Task<int?>? _probe;
+        private int _probeCount;
 
         internal LedgerProber(Transport transport, int endpointIndex, Func<HttpTarget> buildTarget, CancellationToken cancellationToken) =>
             (_transport, _endpointIndex, _buildTarget, _lifetime) =
@@ -38,25 +43,27 @@ namespace Sunreach
         /// <summary>Returns the index of an endpoint that serves more than the connection's, once a probe has found one.</summary>
         internal int? ObserveBatch(LedgerBatch batch)
         {
-            _missingRegionCount = batch.MissingRegions.Count;
+            lock (_deliveredAt)
+            {
+                if (batch.MissingRegions.Count != _missingRegionCount) _deliveredAt.Clear();
+                _missingRegionCount = batch.MissingRegions.Count;
+                foreach (var entry in batch.Entries.Where(_ => _missingRegionCount > 0)) _deliveredAt[entry.Id >> ShardIdShift] = Timing.Now;
+            }
             if (_probe is { IsCompleted: true } finished)
             {
                 (_probe, _waitStartedAt) = (null, Timing.Now);
                 _missingTimeout = Timing.AddJitter(Math.Min(2 * _missingTimeout.TotalMilliseconds, MaxMissingTimeoutMs));
                 return finished.IsCompletedSuccessfully && _missingRegionCount > 0 ? finished.Result : null;
             }
-            if (_probe != null)
+            if (_probe != null) return null;
+            if (_missingRegionCount == 0)
             {
-                lock (_deliveredShards) _deliveredShards.UnionWith(batch.Entries.Select(entry => entry.Id >> ShardIdShift));
-            }
-            else if (_missingRegionCount == 0)
-            {
-                (_waitStartedAt, _missingTimeout) = (Timing.Now, TimeSpan.FromMilliseconds(MinMissingTimeoutMs));
+                (_waitStartedAt, _missingTimeout, _probeCount) = (Timing.Now, TimeSpan.FromMilliseconds(MinMissingTimeoutMs), 0);
             }
             else if (_transport.Options.Endpoints.Count > 1 && Timing.Now - _waitStartedAt >= _missingTimeout)
             {
-                _deliveredShards.Clear();
-                _probe = CompareEndpointAsync(_transport.Endpoints.DrawOtherIndex(_endpointIndex), _buildTarget(), _lifetime.Token);
+                var index = _transport.Endpoints.DrawOtherIndex(_endpointIndex, (0.5 + _probeCount++ * ProbeStride) % 1);
+                _probe = CompareEndpointAsync(index, _buildTarget(), _lifetime.Token);
             }
             return null;
         }
@@ -67,7 +74,10 @@ namespace Sunreach
             _lifetime.Dispose();
         }
 
-        /// <summary>Returns index if its endpoint misses fewer regions, or has entries of a shard of which the connection has none.</summary>
+        /// <summary>
+        /// Returns index if its endpoint misses fewer regions, or as many and has entries of more shards. Each side of a cut has
+        /// shards that the other lacks. A connection without any entry is left as soon as the endpoint has one.
+        /// </summary>
         private async Task<int?> CompareEndpointAsync(int index, HttpTarget target, CancellationToken cancellationToken)
         {
             using var exchange = new HttpExchange(_transport, () => target, LedgerStream.SilenceTimeout, index);
@@ -79,11 +89,12 @@ namespace Sunreach
                 var (batch, now) = (Codecs.LedgerBatch.Decode(result.Body!), Timing.Now);
                 openedAt ??= now;
                 foreach (var entry in batch.Entries) firstEntryTimes.TryAdd(entry.Id >> ShardIdShift, now);
-                lock (_deliveredShards)
-                {
-                    if (firstEntryTimes.Any(first => now - first.Value >= MaxEntryLag && !_deliveredShards.Contains(first.Key))) return index;
-                }
-                if (batch.IsLast == true || now - openedAt >= CompleteConnectionAge) return batch.MissingRegions.Count < _missingRegionCount ? index : (int?)null;
+                int shardCount = firstEntryTimes.Values.Count(time => now - time >= MaxEntryLag), servedCount;
+                lock (_deliveredAt) servedCount = _deliveredAt.Values.Count(time => now - time < ServedShardDuration);
+                if (shardCount > 0 && servedCount == 0) return index;
+                if (batch.IsLast != true && now - openedAt < CompleteConnectionAge) continue;
+                var excessCount = batch.MissingRegions.Count - _missingRegionCount;
+                return excessCount < 0 || (excessCount == 0 && shardCount > servedCount) ? index : (int?)null;
             }
         }
     }

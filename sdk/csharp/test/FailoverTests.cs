@@ -33,8 +33,31 @@ internal static class FailoverTests
         var results = await Task.WhenAll(
             FollowMissingRegionsAsync("""{"cursor":"other","missing_regions":["europe"]}"""),
             FollowMissingRegionsAsync("""{"cursor":"other"}"""),
-            FollowMissingRegionsAsync("""{"cursor":"other","missing_regions":["europe"],"entries":[{"id":"1"}]}"""));
-        ExpectEqual(string.Join(",", results), "first,other,other");
+            FollowMissingRegionsAsync("""{"cursor":"other","missing_regions":["europe"],"entries":[{"id":"1"}]}"""),
+            // The sides of a cut have entries of different shards.
+            FollowMissingRegionsAsync("""{"cursor":"other","missing_regions":["europe"],"entries":[{"id":"1"}]}""", """{"id":"281474976710657"}"""),
+            FollowMissingRegionsAsync("""{"cursor":"other","missing_regions":["europe"],"entries":[{"id":"1"},{"id":"562949953421313"}]}""", """{"id":"281474976710657"}"""));
+        ExpectEqual(string.Join(",", results), "first,other,other,first,other");
+    }
+
+    public static async Task OnlyTheCallsForTheOtherSideOfACutGoToAnotherNode()
+    {
+        string? firstHost = null;
+        var refusedPlayers = new List<string>();
+        // The first node reaches only europe:1, and the others only europe:2.
+        using var client = CreateClient(3, async (request, cancellationToken) =>
+        {
+            if (request.RequestUri!.AbsolutePath != "/v1/write") return new() { Content = new StringContent("{}") };
+            var (host, player) = (request.RequestUri.Host, JsonParser.ParseObject(await request.Content!.ReadAsStringAsync(cancellationToken)).GetString("player"));
+            if (host == (firstHost ??= host) == (player == "europe:1")) return new() { Content = new StringContent(Success) };
+            refusedPlayers.Add(player);
+            return new() { Content = new StringContent("""{"outcome":"OUTCOME_REFUSED","error":{"code":"unavailable","retry_after_ms":1000}}""") };
+        });
+        for (var index = 0; index < 6; index++)
+        {
+            await client.WriteAsync(new() { Player = $"europe:{1 + index % 2}", CreatePlayer = new() }, TimeSpan.FromSeconds(30));
+        }
+        ExpectEqual(refusedPlayers.Contains("europe:1"), false);
     }
 
     public static async Task GeneratedKeysFollowTheClockOfTheNodes()
@@ -71,14 +94,15 @@ internal static class FailoverTests
     }
 
     /// <summary>Returns the cursor of the first batch from the second node, or of the batch that follows the end of a probe of that.</summary>
-    private static async Task<string> FollowMissingRegionsAsync(string otherBatch)
+    private static async Task<string> FollowMissingRegionsAsync(string otherBatch, string firstEntry = "")
     {
         string? firstHost = null;
         var hasProbeEnded = false;
         using var client = CreateClient(2, (request, _) =>
         {
             var (pipe, isFirst) = (new AnonymousPipeServerStream(), request.RequestUri!.Host == (firstHost ??= request.RequestUri.Host));
-            var line = Encoding.UTF8.GetBytes($$"""{"result":{{(isFirst ? """{"cursor":"first","missing_regions":["europe"]}""" : otherBatch)}}}""" + "\n");
+            var batch = isFirst ? $$"""{"cursor":"first","missing_regions":["europe"],"entries":[{{firstEntry}}]}""" : otherBatch;
+            var line = Encoding.UTF8.GetBytes($$"""{"result":{{batch}}}""" + "\n");
             var content = new StreamContent(new AnonymousPipeClientStream(PipeDirection.In, pipe.ClientSafePipeHandle));
             // A write fails once the client has closed the response.
             Task.Run(async () =>

@@ -64,6 +64,8 @@ export class Batcher {
     readonly transport: Transport,
     readonly kind: "write" | "read",
     readonly isBulk: boolean,
+    /** The index of the endpoint that gets the attempts instead of the selected one. */
+    readonly detourIndex?: number,
   ) {}
 
   /** Sends call once. A call with none other outstanding leaves without waiting for the send window. */
@@ -105,7 +107,12 @@ export class Batcher {
 
   #sendAlone(call: HttpCall, deadline: number): Promise<AttemptResult> {
     const consume = call.key ? readWriteResult : readResult;
-    return this.transport.attempt({ ...call, isBulk: this.isBulk }, deadline - performance.now(), consume);
+    return this.transport.attempt(
+      { ...call, isBulk: this.isBulk },
+      deadline - performance.now(),
+      consume,
+      this.detourIndex,
+    );
   }
 
   #sendSingly(attempts: Attempt[]): void {
@@ -116,7 +123,7 @@ export class Batcher {
 
   async #sendBatch(attempts: Attempt[]): Promise<void> {
     const { transport, kind } = this;
-    const endpointIndex = transport.endpoints.getIndex();
+    const endpointIndex = this.detourIndex ?? transport.endpoints.getIndex();
     const finishers = attempts.map((attempt) => this.#watchAttempt(attempt, endpointIndex));
     const path = "/v1/batch";
     const reportSilence = () => {
@@ -134,7 +141,12 @@ export class Batcher {
       return `{"${kind}_ids":[${live.map(([id]) => id)}],"${kind}s":[${live.map(([, { text }]) => text)}]}`;
     };
     const timeoutMs = Math.max(...attempts.map((attempt) => attempt.deadline)) - performance.now();
-    let result: OpenResult = await transport.attempt({ path, buildBody, isBulk: this.isBulk }, timeoutMs, openStream);
+    let result: OpenResult = await transport.attempt(
+      { path, buildBody, isBulk: this.isBulk },
+      timeoutMs,
+      openStream,
+      endpointIndex,
+    );
     clearInterval(silenceTimer);
     if (result.outcome === Outcome.ERROR && result.detail?.code !== "unauthenticated") {
       // Nothing was executed. Alone, only the request at fault fails.
@@ -180,7 +192,7 @@ export class Batcher {
       stopWatching();
       if (result) {
         if (!call.signal?.aborted) {
-          this.transport.recordResult(endpointIndex, result);
+          this.transport.recordResult(endpointIndex, result, call);
         }
         finish(result);
       }

@@ -2,11 +2,12 @@ import { create, type JsonValue } from "@bufbuild/protobuf";
 import type { Admission } from "./backlog.js";
 import { Batcher } from "./batcher.js";
 import { type CallClass, ClassState, classifyCall } from "./call-class.js";
+import { DetourSelector } from "./detour-selector.js";
 import { SunreachError } from "./error.js";
 import { type Error as ErrorDetail, ErrorSchema, Outcome } from "./generated/sunreach/v1/common_pb.js";
 import { Semaphore } from "./semaphore.js";
 import { setSilenceInterval, sleep, watchAbort } from "./timing.js";
-import { type AttemptResult, describeFailure, type HttpCall, type Transport } from "./transport.js";
+import { type AttemptResult, describeFailure, type HttpCall, needsDetour, type Transport } from "./transport.js";
 
 const MIN_BACKOFF_MS = 10;
 const MAX_BACKOFF_MS = 80;
@@ -35,12 +36,15 @@ interface Execution {
   timeoutCount: number;
   /** Is true if the attempt retries a refusal from the retry budget. */
   holdsToken?: boolean;
+  /** The index of the endpoint that gets the next attempt instead of the selected one. */
+  detourIndex?: number | undefined;
 }
 
 /** Retries calls by the rules of the outcomes. */
 export class Caller {
   // Writes have batches of their own, so that large responses never delay them.
-  readonly #batchers: Record<"live" | "bulk", Record<"write" | "read", Batcher>>;
+  readonly #batchers = new Map<number | undefined, Record<"live" | "bulk", Record<"write" | "read", Batcher>>>();
+  readonly #detours: DetourSelector;
   readonly #classes: Record<CallClass, ClassState> = {
     write: new ClassState("write"),
     read: new ClassState("read"),
@@ -50,11 +54,20 @@ export class Caller {
   readonly #unbatchedCalls = new Semaphore(MAX_UNBATCHED_CALL_COUNT);
 
   constructor(readonly transport: Transport) {
-    const createBatchers = (isBulk: boolean) => ({
-      write: new Batcher(transport, "write", isBulk),
-      read: new Batcher(transport, "read", isBulk),
-    });
-    this.#batchers = { live: createBatchers(false), bulk: createBatchers(true) };
+    this.#detours = new DetourSelector(transport.endpoints);
+  }
+
+  #getBatcher({ call, admission, detourIndex }: Execution): Batcher {
+    let batchers = this.#batchers.get(detourIndex);
+    if (!batchers) {
+      const createBatchers = (isBulk: boolean) => ({
+        write: new Batcher(this.transport, "write", isBulk, detourIndex),
+        read: new Batcher(this.transport, "read", isBulk, detourIndex),
+      });
+      batchers = { live: createBatchers(false), bulk: createBatchers(true) };
+      this.#batchers.set(detourIndex, batchers);
+    }
+    return batchers[admission.isBulk ? "bulk" : "live"][call.key ? "write" : "read"];
   }
 
   /**
@@ -138,8 +151,13 @@ export class Caller {
     // Once an attempt may have taken effect, only a final result replaces this.
     let uncertainOutcome: Outcome | undefined;
     let mayRefreshToken = this.transport.refreshesToken;
+    let refusingIndexes: number[] = [];
     for (let attemptCount = 1; ; attemptCount++) {
-      const result = await this.#runAttempt(execution);
+      const endpointIndex = execution.detourIndex ?? this.transport.endpoints.getIndex();
+      const result = await this.#runAttempt(execution, endpointIndex);
+      if (execution.detourIndex !== undefined && !this.#detours.recordResult(endpointIndex, result)) {
+        execution.detourIndex = undefined;
+      }
       const { outcome, detail, body } = result;
       const isOverloaded = detail?.code === "overloaded";
       if (body || isOverloaded) {
@@ -169,7 +187,12 @@ export class Caller {
         [isRetryable, mayRefreshToken] = [true, false];
       }
       execution.holdsToken = false;
-      const delayMs = Math.max(detail?.retryAfterMs ?? 0, getBackoffMs(attemptCount, detail?.code));
+      let delayMs = Math.max(detail?.retryAfterMs ?? 0, getBackoffMs(attemptCount, detail?.code));
+      if (needsDetour(call, result)) {
+        refusingIndexes.push(endpointIndex);
+        execution.detourIndex = this.#detours.selectDetour(refusingIndexes);
+        [delayMs, refusingIndexes] = execution.detourIndex === undefined ? [delayMs, []] : [0, refusingIndexes];
+      }
       classState.retryQueueLength += Number(isOverloaded);
       const isQueueFull = isOverloaded && classState.retryQueueLength > MAX_RETRY_QUEUE_LENGTH;
       const canRetry = isRetryable && !isQueueFull && (await this.#waitForRetry(execution, delayMs, isOverloaded));
@@ -198,9 +221,8 @@ export class Caller {
    * batch, the attempt stays outstanding, and counts as unknown only if the retry budget allows a retry. A retry
    * after a stall needs no token, because the stalled node does no work.
    */
-  async #runAttempt(execution: Execution): Promise<AttemptResult> {
+  async #runAttempt(execution: Execution, endpointIndex: number): Promise<AttemptResult> {
     const { call, admission, classState, lateResults } = execution;
-    const endpointIndex = this.transport.endpoints.getIndex();
     let expire = () => {};
     let stopWatchingStall = () => {};
     let isStalled = false;
@@ -214,7 +236,7 @@ export class Caller {
     const timeoutFactor = ATTEMPT_TIMEOUT_FACTOR ** execution.timeoutCount;
     let remainingSilenceCount = timeoutFactor;
     const onSilence = () => --remainingSilenceCount <= 0 && expire();
-    const batcher = this.#batchers[admission.isBulk ? "bulk" : "live"][call.key ? "write" : "read"];
+    const batcher = this.#getBatcher(execution);
     const extendDeadline = () => classState.backlog.extendReadDeadline(admission);
     const attempt = batcher.attempt(call, admission.deadline, extendDeadline, onSilence);
     const timer = setSilenceInterval(expire, this.transport.getAttemptTimeoutMs(call, timeoutFactor));

@@ -7,6 +7,8 @@ const PROBE_DELAY_MS = 200;
 const MIN_PROBE_INTERVAL_MS = 1000;
 /** An endpoint is silent if its probe takes this much longer than the fastest, whose time counts for a handshake too. */
 const PROBE_MARGIN_MS = 250;
+/** An endpoint counts as responding for this long after a response. */
+const MAX_RESPONSE_AGE_MS = 3000;
 const HANDSHAKE_ROUND_TRIP_COUNT = 3;
 
 interface Endpoint {
@@ -15,6 +17,7 @@ interface Endpoint {
   isSilent: boolean;
   /** Whether it has responded to anything since its last probe started. */
   hasResponded: boolean;
+  respondedAt?: number;
   probe?: { startedAt: number; response: Promise<unknown> };
 }
 
@@ -68,7 +71,7 @@ export class EndpointSelector {
   recordResponse(index: number): void {
     const endpoint = this.#endpoints[index];
     if (endpoint) {
-      [endpoint.isSilent, endpoint.hasResponded] = [false, true];
+      [endpoint.isSilent, endpoint.hasResponded, endpoint.respondedAt] = [false, true, performance.now()];
     }
     if (index === this.#index) {
       [this.#silenceDeadline, this.#isConfirmed] = [Infinity, true];
@@ -90,10 +93,24 @@ export class EndpointSelector {
     }
   }
 
-  /** Returns a random index other than the given one, if possible of an endpoint that is not silent. */
-  drawOtherIndex(index: number): number {
+  /** Returns another index than the given one, if possible of an endpoint that is not silent. fraction is its position among those. */
+  drawOtherIndex(index: number, fraction = Math.random()): number {
     const count = this.#endpoints.length;
-    return this.#drawAlternative(index) ?? (index + 1 + Math.floor(Math.random() * (count - 1))) % count;
+    return this.#drawAlternative(index, fraction) ?? (index + 1 + Math.floor(fraction * (count - 1))) % count;
+  }
+
+  /** Returns the indexes of the endpoints that have responded lately, and probes the others. */
+  listRespondingIndexes(): number[] {
+    const now = performance.now();
+    const indexes: number[] = [];
+    for (const endpoint of this.#endpoints) {
+      if (now - (endpoint.respondedAt ?? -Infinity) < MAX_RESPONSE_AGE_MS) {
+        indexes.push(endpoint.index);
+      } else {
+        this.#probeEndpoint(endpoint).catch(() => {});
+      }
+    }
+    return indexes;
   }
 
   selectEndpoint(index: number): void {
@@ -107,9 +124,9 @@ export class EndpointSelector {
     }
   }
 
-  #drawAlternative(index: number): number | undefined {
+  #drawAlternative(index: number, fraction = Math.random()): number | undefined {
     const alternatives = this.#listAlternatives(index);
-    return alternatives[Math.floor(Math.random() * alternatives.length)];
+    return alternatives[Math.floor(fraction * alternatives.length)];
   }
 
   /** Returns the indexes of the other endpoints that are not silent, starting after the given one. */

@@ -12,6 +12,10 @@ const MAX_MISSING_TIMEOUT_MS = 16_000;
 const COMPLETE_CONNECTION_AGE_MS = 5000;
 /** How much later than a probe a working connection may deliver a shard's entries. */
 const MAX_ENTRY_LAG_MS = 1500;
+/** How long after its last entry a shard counts as served by the connection. */
+const SERVED_SHARD_DURATION_MS = 30_000;
+/** A cell's nodes are usually consecutive. So the first probe goes halfway through the list, and each further one this far beyond. */
+const PROBE_STRIDE = 0.618;
 const SHARD_ID_SHIFT = 48n;
 
 /**
@@ -24,8 +28,10 @@ export class LedgerProber {
   #missingTimeoutMs = MIN_MISSING_TIMEOUT_MS;
   #waitStartedAt = performance.now();
   #missingRegionCount = 0;
-  /** Is set during a probe, and has the shards of which the connection has delivered entries since its start. */
-  #deliveredShards: Set<bigint> | undefined;
+  /** The time of each shard's last entry since missingRegionCount changed. */
+  readonly #deliveredAt = new Map<bigint, number>();
+  #isProbing = false;
+  #probeCount = 0;
 
   constructor(
     private readonly transport: Transport,
@@ -37,30 +43,41 @@ export class LedgerProber {
 
   observeBatch(batch: LedgerBatch): void {
     const now = performance.now();
-    this.#missingRegionCount = batch.missingRegions.length;
-    if (this.#deliveredShards) {
-      for (const { id } of batch.entries) {
-        this.#deliveredShards.add(id >> SHARD_ID_SHIFT);
-      }
-    } else if (this.#missingRegionCount === 0) {
-      [this.#waitStartedAt, this.#missingTimeoutMs] = [now, MIN_MISSING_TIMEOUT_MS];
+    if (batch.missingRegions.length !== this.#missingRegionCount) {
+      this.#missingRegionCount = batch.missingRegions.length;
+      this.#deliveredAt.clear();
+    }
+    for (const { id } of this.#missingRegionCount > 0 ? batch.entries : []) {
+      this.#deliveredAt.set(id >> SHARD_ID_SHIFT, now);
+    }
+    if (this.#isProbing) {
+      return;
+    }
+    if (this.#missingRegionCount === 0) {
+      [this.#waitStartedAt, this.#missingTimeoutMs, this.#probeCount] = [now, MIN_MISSING_TIMEOUT_MS, 0];
     } else if (this.transport.endpointCount > 1 && now - this.#waitStartedAt >= this.#missingTimeoutMs) {
       void this.#runProbe(batch.cursor);
     }
   }
 
   async #runProbe(cursor: string): Promise<void> {
-    const index = this.transport.endpoints.drawOtherIndex(this.endpointIndex);
-    this.#deliveredShards = new Set();
-    if (await this.#compareEndpoint(index, cursor, this.#deliveredShards).catch(() => false)) {
+    const index = this.transport.endpoints.drawOtherIndex(
+      this.endpointIndex,
+      (0.5 + this.#probeCount++ * PROBE_STRIDE) % 1,
+    );
+    this.#isProbing = true;
+    if (await this.#compareEndpoint(index, cursor).catch(() => false)) {
       this.betterIndex = index;
     }
-    [this.#deliveredShards, this.#waitStartedAt] = [undefined, performance.now()];
+    [this.#isProbing, this.#waitStartedAt] = [false, performance.now()];
     this.#missingTimeoutMs = Math.min(this.#missingTimeoutMs * (2 + Math.random() / 2), MAX_MISSING_TIMEOUT_MS);
   }
 
-  /** Returns whether the endpoint misses fewer regions, or has entries of a shard of which the connection has none. */
-  async #compareEndpoint(index: number, cursor: string, deliveredShards: Set<bigint>): Promise<boolean> {
+  /**
+   * Returns whether the endpoint misses fewer regions, or as many and has entries of more shards. Each side of a cut has
+   * shards that the other lacks. A connection without any entry is left as soon as the endpoint has one.
+   */
+  async #compareEndpoint(index: number, cursor: string): Promise<boolean> {
     const call = { ...this.buildCall(cursor), signal: this.signal };
     const { stream }: OpenResult = await this.transport.attempt(call, SILENCE_TIMEOUT_MS, openStream, index);
     if (!stream) {
@@ -72,11 +89,16 @@ export class LedgerProber {
       for (const { id } of batch.entries) {
         firstEntryTimes.set(id >> SHARD_ID_SHIFT, firstEntryTimes.get(id >> SHARD_ID_SHIFT) ?? now);
       }
-      if ([...firstEntryTimes].some(([shard, time]) => now - time >= MAX_ENTRY_LAG_MS && !deliveredShards.has(shard))) {
+      const shardCount = [...firstEntryTimes.values()].filter((time) => now - time >= MAX_ENTRY_LAG_MS).length;
+      const servedCount = [...this.#deliveredAt.values()].filter(
+        (time) => now - time < SERVED_SHARD_DURATION_MS,
+      ).length;
+      if (shardCount > 0 && servedCount === 0) {
         return true;
       }
       if (batch.isLast || now - openedAt >= COMPLETE_CONNECTION_AGE_MS) {
-        return batch.missingRegions.length < this.#missingRegionCount;
+        const excessCount = batch.missingRegions.length - this.#missingRegionCount;
+        return excessCount < 0 || (excessCount === 0 && shardCount > servedCount);
       }
     }
     return false;

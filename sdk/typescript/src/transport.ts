@@ -69,6 +69,8 @@ const ATTEMPT_TIMEOUT_MARGIN_MS = 1000;
 const MAX_CLOCK_ERROR_MS = 60_000;
 /** Exceeds the default wait of WatchNode. */
 const NODE_WATCH_TIMEOUT_MS = 2000;
+/** Tells the refusal of a node without a route to one shard from that of a node with a fault of its own. */
+const MIN_NO_ROUTE_RETRY_DELAY_MS = 1000;
 const UNUSED_NODE_ID = "4294967295";
 const LOOPBACK_HOST = /^(localhost|127(\.\d+){3}|\[::1\])$/;
 
@@ -179,7 +181,7 @@ export class Transport {
       stopWatching();
     }
     if (!call.signal?.aborted) {
-      this.recordResult(index, result);
+      this.recordResult(index, result, call);
     }
     return result;
   }
@@ -232,12 +234,25 @@ export class Transport {
     return body?.stalled === true;
   }
 
-  /** Leaves the endpoint with the given index if the result says that it could not answer. */
-  recordResult(index: number, { outcome, detail }: AttemptResult): void {
-    if (outcome === Outcome.UNKNOWN || detail?.code === "unavailable") {
+  /** Leaves the endpoint with the given index if the result says that it could not answer, unless call takes a detour. */
+  recordResult(index: number, result: AttemptResult, call?: HttpCall): void {
+    if (isUnserved(result) && !(call && needsDetour(call, result))) {
       this.endpoints.leaveEndpoint(index);
     }
   }
+}
+
+export function isUnserved({ outcome, detail }: AttemptResult): boolean {
+  return outcome === Outcome.UNKNOWN || detail?.code === "unavailable";
+}
+
+export function isNoRouteRefusal({ detail }: AttemptResult): boolean {
+  return detail?.code === "unavailable" && detail.retryAfterMs >= MIN_NO_ROUTE_RETRY_DELAY_MS;
+}
+
+/** Returns whether the node has refused a write or a read because it cannot reach the call's shard. */
+export function needsDetour(call: HttpCall, result: AttemptResult): boolean {
+  return call.element !== undefined && isNoRouteRefusal(result);
 }
 
 /** Classifies a response. One that did not come from a node, such as a proxy's error page, is unknown. */

@@ -30,7 +30,7 @@ test("calls that a running node cannot answer do not send the client to silent n
 });
 
 /** Streams from two nodes until a batch of the second is yielded, or that has been probed twice. Each batch takes 500 ms of a mocked clock. */
-async function followMissingRegions(context: test.TestContext, otherBatch: object) {
+async function followMissingRegions(context: test.TestContext, otherBatch: object, entries: object[] = []) {
   let [time, firstHost, firstConnectionCount, otherConnectionCount] = [performance.now(), "", 0, 0];
   context.mock.method(performance, "now", () => time);
   const send: typeof fetch = async (url) => {
@@ -42,7 +42,9 @@ async function followMissingRegions(context: test.TestContext, otherBatch: objec
     const isFirst = host === firstHost;
     firstConnectionCount += Number(isFirst);
     otherConnectionCount += Number(!isFirst);
-    const batch = isFirst ? { cursor: "first", missing_regions: ["europe"] } : { cursor: "other", ...otherBatch };
+    const batch = isFirst
+      ? { cursor: "first", missing_regions: ["europe"], entries }
+      : { cursor: "other", ...otherBatch };
     const pull = async (controller: ReadableStreamDefaultController) => {
       await sleep(1);
       time += 500;
@@ -68,4 +70,37 @@ test("a stream leaves a node whose batches keep missing a region", async (contex
   for (const otherBatch of [{}, { missing_regions: ["europe"], entries: [{ id: "1" }] }]) {
     assert.deepEqual(await followMissingRegions(context, otherBatch), { cursor: "other", firstConnectionCount: 1 });
   }
+});
+
+test("a stream stays on the side of a cut with more shards", async (context) => {
+  const createEntries = (...shards: bigint[]) => shards.map((shard) => ({ id: String((shard << 48n) | 1n) }));
+  const otherBatch = { missing_regions: ["europe"], entries: createEntries(4n, 5n) };
+  assert.equal((await followMissingRegions(context, otherBatch, createEntries(1n, 2n, 3n)))?.cursor, "first");
+  assert.equal((await followMissingRegions(context, otherBatch, createEntries(1n)))?.cursor, "other");
+});
+
+test("during a cut between cells, only the calls for the other side go to another node", async () => {
+  let firstHost = "";
+  const refusalCounts = { "europe:1": 0, "europe:2": 0 };
+  // The first node reaches only europe:1, and the others only europe:2.
+  const send: typeof fetch = async (url, init) => {
+    const { host, pathname } = new URL(String(url));
+    if (pathname !== "/v1/write") {
+      return Response.json({});
+    }
+    firstHost ||= host;
+    const { player } = JSON.parse(String(init?.body)) as { player: keyof typeof refusalCounts };
+    const isReachable = (host === firstHost) === (player === "europe:1");
+    refusalCounts[player] += Number(!isReachable);
+    const refusal = { outcome: "OUTCOME_REFUSED", error: { code: "unavailable", retry_after_ms: 1000 } };
+    return Response.json(isReachable ? { outcome: "OUTCOME_OK" } : refusal);
+  };
+  const options = { token: "t", fetch: send, attemptTimeoutMs: Infinity };
+  const client = new Client({ endpoints: createEndpoints(3), timeoutMs: 30_000, ...options });
+  await client.write(createPlayer("europe:1"));
+  await client.write(createPlayer("europe:2"));
+  for (const player of ["europe:1", "europe:2", "europe:1", "europe:2"]) {
+    await client.write(createPlayer(player));
+  }
+  assert.equal(refusalCounts["europe:1"], 0);
 });
