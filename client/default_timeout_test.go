@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
@@ -41,10 +43,12 @@ func TestCallsOfAClosedLoopSucceedWithDefaultOptions(t *testing.T) {
 	const inFlightCount, capacity, tickInterval, jobDuration = 2000, 25, 50 * time.Millisecond, 20 * time.Second
 	virtualtime.RunTest(t, func(t *testing.T) {
 		// The job's new calls leave no spare capacity, except for the retries at its end.
-		var startedCount, endedCount, failureCount, tokenCount atomic.Int64
+		var startedCount, endedCount, failureCount atomic.Int64
+		// The capacity accrues evenly, because a node cannot tell a promoted retry from a new call.
+		limiter := rate.NewLimiter(rate.Every(tickInterval/capacity), capacity)
 		var isDraining atomic.Bool
 		connected := connectToMock(t, &mockNode{answerWrite: func(write *sunreachv1.WriteRequest) *sunreachv1.WriteResponse {
-			if !isDraining.Load() && (write.GetBulk() || tokenCount.Add(-1) < 0) {
+			if !isDraining.Load() && (write.GetBulk() || !limiter.Allow()) {
 				return newOverloadedResponse()
 			}
 			return &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome_OUTCOME_OK}
@@ -57,7 +61,6 @@ func TestCallsOfAClosedLoopSucceedWithDefaultOptions(t *testing.T) {
 		}
 		// The job grows slowly, so the client sees no burst.
 		for startedAt := time.Now(); time.Since(startedAt) < jobDuration; time.Sleep(tickInterval) {
-			tokenCount.Store(capacity)
 			for range min(4*capacity, inFlightCount+endedCount.Load()-startedCount.Load()) {
 				startedCount.Add(1)
 				connected.Submit(&client.Call{Write: servertest.NewTransfer("europe:1", ""), Done: recordResult})
