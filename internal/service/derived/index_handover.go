@@ -7,13 +7,14 @@ import (
 
 // A topology change can give the index to nodes that have yet to load it, or to start. So a node that loses
 // the role keeps its index current, and every node keeps its former peers, until the successors have loaded.
+// A substitute for failed peers stays until then too.
 const (
 	// minLoadedSuccessorCount keeps the region's searches complete if one node fails after the handover.
 	minLoadedSuccessorCount = 2
 	successorCheckInterval  = time.Second
 )
 
-// isHandingOver reports whether the role keeps an index or a peer of an earlier topology.
+// isHandingOver reports whether the role keeps an index or a peer that its topology does not give it.
 func (r *role) isHandingOver() bool {
 	return r.isIndexNode && !r.isSuccessor || len(r.peers) > r.successorPeerCount
 }

@@ -14,7 +14,11 @@ import (
 )
 
 func startHandoverWorld(t *testing.T, cellCount int) *testWorld {
-	running := clustertest.Start(t, cluster.Config{Regions: []cluster.Region{{Name: homeRegion, CellCount: cellCount, ShardCount: 2}}})
+	return startRegionWorld(t, cluster.Region{Name: homeRegion, CellCount: cellCount, ShardCount: 2})
+}
+
+func startRegionWorld(t *testing.T, region cluster.Region) *testWorld {
+	running := clustertest.Start(t, cluster.Config{Regions: []cluster.Region{region}})
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	return &testWorld{T: t, ctx: ctx, cluster: running, session: connectClient(t, ctx, running, homeRegion).NewSession(), nodes: running.GetWorld().ListNodes()}

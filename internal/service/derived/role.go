@@ -5,12 +5,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/connectivity"
+
 	"github.com/sulvane/sunreach/internal/base/routing"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/service/feed"
 )
 
-// relayPeerCount is the number of index nodes that a node relays queries to.
+// relayPeerCount is the number of index nodes that a node relays queries to, while one of them runs.
 const relayPeerCount = 3
 
 // role is what a node does with queries in one version of the topology.
@@ -27,20 +29,23 @@ type role struct {
 	// peers are other index nodes of region. The one at preferredIndex is asked first.
 	peers          []*relayPeer
 	preferredIndex atomic.Int32
-	// The first successorPeerCount of peers are index nodes of world, and the others those of earlier topologies.
+	// The first successorPeerCount of peers are the node's own in world. The others are those of earlier topologies, and substitutes.
 	successorPeerCount   int
 	haveSuccessorsLoaded atomic.Bool
+	// substitutes are the remaining index nodes of world, in the order in which they become peers.
+	substitutes []topology.NodeID
 	// hedgedAt is the time of the last probing hedge, or nil.
 	hedgedAt atomic.Pointer[time.Time]
 	// isNodeStalled may be nil.
 	isNodeStalled func(topology.NodeID) bool
 }
 
-// updateRole follows a change of the topology, and the end of a handover. Calls to it do not overlap.
+// updateRole follows a change of the topology, the loss of all peers, and the end of a handover. Calls to it do not overlap.
 func (s *Service) updateRole(config feed.Config) {
 	previous, next := s.role.Load(), &role{world: config.GetWorld(), isNodeStalled: config.IsNodeStalled}
-	isHandoverEnd := next.world == previous.world
-	if isHandoverEnd && !previous.haveSuccessorsLoaded.Load() {
+	isHandoverEnd := next.world == previous.world && previous.haveSuccessorsLoaded.Load()
+	needsSubstitute := len(previous.substitutes) > 0 && !slices.ContainsFunc(previous.peers, previous.mayPeerAnswer) && !s.isIndexComplete()
+	if next.world == previous.world && !isHandoverEnd && !needsSubstitute {
 		return
 	}
 	if _, cell := next.world.FindNode(config.Node); cell != nil {
@@ -58,7 +63,7 @@ func (s *Service) updateRole(config feed.Config) {
 			others := slices.DeleteFunc(slices.Clone(next.regionNodes), func(node topology.NodeID) bool { return slices.Contains(indexNodes, node) })
 			position = slices.Index(others, config.Node)
 		}
-		// Consecutive nodes are in different failure domains.
+		// Consecutive nodes are in different failure domains, except where the list wraps.
 		for offset := range min(relayPeerCount, len(indexNodes)) {
 			node := indexNodes[(position+1+offset)%len(indexNodes)]
 			if index := slices.IndexFunc(previous.peers, func(peer *relayPeer) bool { return peer.node == node }); index >= 0 {
@@ -73,9 +78,25 @@ func (s *Service) updateRole(config feed.Config) {
 				next.peers = append(next.peers, peer)
 			}
 		}
+		for offset := range indexNodes {
+			node := indexNodes[(position+1+offset)%len(indexNodes)]
+			if node != config.Node && !slices.ContainsFunc(next.peers, func(peer *relayPeer) bool { return peer.node == node }) {
+				next.substitutes = append(next.substitutes, node)
+			}
+		}
+		if needsSubstitute && len(next.substitutes) > 0 {
+			substitute := newRelayPeer(next.substitutes[0], newStreamDialer(config.Dial, streamRelay))
+			substitute.connection.Connect()
+			next.preferredIndex.Store(int32(len(next.peers)))
+			next.peers, next.substitutes = append(next.peers, substitute), next.substitutes[1:]
+		}
 	}
 	s.role.Store(next)
 	previous.closePeers(next.peers)
+}
+
+func (r *role) mayPeerAnswer(peer *relayPeer) bool {
+	return !r.isPeerStalled(peer) && peer.connection.GetState() != connectivity.TransientFailure
 }
 
 func (r *role) closePeers(kept []*relayPeer) {

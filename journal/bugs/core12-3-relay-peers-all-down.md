@@ -1,0 +1,8 @@
+# core12-3: a node whose three relay peers were down failed every search
+
+- **Found by** a tester, a model. With one dead node in each of three cells, or two lost failure domains in cells of five, some nodes answered no query, although other index nodes ran and `/readyz` passed.
+- **Cause.** A node's three peers were fixed by the topology.
+- **Fix.** While each peer is stalled or refuses connections, a node without a complete index adds the next index node, one every 200 ms. It drops them as it drops the peers of an earlier topology, once two of its own have loaded.
+  Making every index node a peer was rejected: a lagging node probes each peer 25 times a second.
+- **Test.** `TestNodeWhosePeersAreDownRelaysToAnotherIndexNode`.
+- **Cost.** None while one peer runs.
