@@ -138,3 +138,5 @@ One file for each design decision: the problem, every option that was tried, its
 - [Token waits and the index's catch-up](token-waits.md)
 - [Changes of leader in a healthy cell](elections-in-a-healthy-cell.md)
 - [A change of the archive's location](archive-location-change.md)
+- [Which calls outlast the default timeout](default-timeout.md)
+- [Scheduling the reads that services make for a caller](scheduled-service-reads.md)

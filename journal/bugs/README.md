@@ -685,3 +685,9 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [`token revoke --file` refused a token as editors and mail programs save it](token-file-with-byte-order-mark.md)
 - [clients12-6: writes for a crashed cell delayed a Go client's writes for a running one](clients12-6-crashed-cell-fills-a-stream.md)
 - [operator12-7: a damaged history chunk that all checkpoints share has no other copy](operator12-7-damaged-chunk-that-all-checkpoints-share.md)
+- [clients12-1: one subject's `after_versions` streams delayed all writes](clients12-1-backfills-delay-writes.md)
+- [clients12-2: shared reads and watches of different objects bypassed the scheduler](clients12-2-unshared-reads-bypass-the-scheduler.md)
+- [clients12-3: during a cut between cells, TypeScript and C# writes stalled and failed on both sides](clients12-3-cell-cut-stalls-http-writes.md)
+- [clients12-4: an event stream kept moving to the isolated cell](clients12-4-stream-moves-to-isolated-cell.md)
+- [clients12-5: a read for a crashed cell did not time out](clients12-5-refused-read-outlasts-timeout.md)
+- [core12-3: a node whose three relay peers were down failed every search](core12-3-relay-peers-all-down.md)
