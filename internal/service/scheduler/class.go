@@ -71,7 +71,7 @@ type policy struct {
 	bulkClass Class
 	// maxWait is the wait after which a request is refused.
 	maxWait time.Duration
-	// gracePeriod is how long a queue may have late requests without a break before it counts as overloaded.
+	// gracePeriod is how long a queue may have late requests without a break before it counts as overloaded, unless the node is saturated.
 	gracePeriod time.Duration
 	// maxLength, if positive, is the length of a queue from which new requests are refused.
 	maxLength int

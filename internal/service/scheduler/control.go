@@ -10,6 +10,8 @@ const (
 	liveEpochDuration = 50 * time.Millisecond
 	// A node is idle while its inputs wait less than idleDelay, and busy while they wait more than busyDelay.
 	idleDelay, busyDelay = 5 * time.Millisecond, 10 * time.Millisecond
+	// A node is saturated once its busy control intervals outnumber the others by minSaturatedIntervalCount. That exceeds the backlog of a pause that searchGracePeriod covers.
+	minSaturatedIntervalCount, maxBusyIntervalCount = 14, 28
 	// The epochs of a busy node are longer, because its running requests do wait for the CPU.
 	busyEpochDuration = 100 * time.Millisecond
 	scanEpochDuration = 250 * time.Millisecond
@@ -56,6 +58,8 @@ type controller struct {
 	pools      [poolCount]pool
 	pacers     [pacerCount]pacer
 	adjustedAt time.Duration
+	// busyIntervalCount rises with each control interval in which the node is busy, and falls with each other one.
+	busyIntervalCount int
 	// These are decaying sums of the live pool's charges, by whether their queue was overloaded.
 	overloadedCost, otherCost float64
 
@@ -95,6 +99,7 @@ func (c *controller) advance(now, queueDelay time.Duration) {
 	if elapsed := now - c.adjustedAt; elapsed >= controlInterval {
 		c.adjustedAt = now
 		decay := math.Pow(limitGrowthFactor, -float64(elapsed)/float64(controlInterval))
+		c.countBusyInterval(queueDelay > busyDelay)
 		c.adjustLiveLimit(elapsed, queueDelay, decay)
 		c.adjustSearchLimits(elapsed, queueDelay, decay)
 		c.adjustBulkRates(queueDelay)
@@ -116,6 +121,17 @@ func (c *controller) advance(now, queueDelay time.Duration) {
 		c.pools[poolBulk].limit = minLiveLimit
 	}
 }
+
+func (c *controller) countBusyInterval(isBusy bool) {
+	if isBusy {
+		c.busyIntervalCount = min(c.busyIntervalCount+1, maxBusyIntervalCount)
+	} else {
+		c.busyIntervalCount = max(c.busyIntervalCount-1, 0)
+	}
+}
+
+// isSaturated reports whether requests are late for lack of CPU time, and not because of a pause.
+func (c *controller) isSaturated() bool { return c.busyIntervalCount >= minSaturatedIntervalCount }
 
 func (c *controller) adjustLiveLimit(elapsed, queueDelay time.Duration, decay float64) {
 	live := &c.pools[poolLive]

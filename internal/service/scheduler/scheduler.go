@@ -280,7 +280,7 @@ func (s *Scheduler) removeLateCalls(q *queue, now time.Duration, result *Dispatc
 	if !hasWaited(maxLiveWait) {
 		q.timelyAt = now
 	}
-	isOverloaded := hasWaited(maxLiveWait) && (now-q.timelyAt >= rules.gracePeriod || now < q.overloadedUntil)
+	isOverloaded := hasWaited(maxLiveWait) && (now-q.timelyAt >= rules.gracePeriod || now < q.overloadedUntil || s.isSaturated())
 	if rules.bulkClass != ClassExempt && (ratio >= maxBacklogRatio || isOverloaded) {
 		s.recordOverload(q, now)
 		for ratio >= maxBacklogRatio && q.waiting.Len() > 0 || ratio >= minBacklogRatio && hasWaited(maxLiveWait) {

@@ -145,3 +145,17 @@ func TestSearchesRegainTheirRateAfterALongPause(t *testing.T) {
 		}
 	})
 }
+
+func TestSaturatedNodeGivesSearchesNoGracePeriod(t *testing.T) {
+	runModel(t, 2*modelCapacity, func(t *testing.T, model *nodeModel) {
+		// This closed loop keeps the queue delay at 20 ms.
+		writes := model.addGroup("writes", encodeTransfers(2*model.capacity, "", ""))
+		writes.inFlightCount, writes.remainingCount = 20*model.capacity, 2000*model.capacity
+		model.run(time.Second, writes)
+		searches := model.addGameServers(grpccodec.KindRead, [][]byte{grpccodec.AppendMessage(nil, costlyReads["search"])}, 3*model.capacity/gameServerCount)
+		model.run(280*time.Millisecond, append(searches, writes)...)
+		if _, refusedCount, _ := model.sumResults(searches...); refusedCount == 0 {
+			t.Error("no search was refused in 280 ms at three times the capacity, expected refusals within the grace period")
+		}
+	})
+}
