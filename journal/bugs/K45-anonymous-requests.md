@@ -28,5 +28,8 @@ These designs were considered first, and none was built:
 | Keep a closed connection's slot for a second | The same, once the anonymous slots are taken |
 | Delay the answer to a failure | The caller need not wait for it, but a client whose token has expired does |
 | Stop reading a connection at its first failure | The caller reconnects after each request, which costs the node more |
+| Let each valid token pay for some failures, instead of a day's exemption | A caller without a token still delays every player behind the proxy, once its failures outnumber their connections |
+
+So two guarantees conflict for a shared address: that failures are limited across connections, and that one caller delays no other. The node keeps the second.
 
 `TestFailuresAreLimitedForAnAddressThatHasSentAValidToken` is the expected failure: after one valid token, none of 2,000 failing connections is delayed.

@@ -12,6 +12,9 @@
 
 **Cost.** In that state a player's larger pages get `overloaded`.
 
+**Large offers.** Five players' offers put 1.3 MB into a channel's window of 1 MiB, although [each player is limited](K43-large-offers-fill-channel.md).
+From cluster version 5, an offer with over 4 KiB of attributes is refused as `overloaded` while its channel holds 512 KiB. The channel's size is replicated state, so all replicas agree.
+Small offers and purchases are never refused for it. The cost is that a few players can delay others' large offers. `TestLargeOffersOfSeveralPlayersDoNotFillAChannel` shows both versions.
+
 **Still open.** Each player may create 20,000 permanent records a day. A quota for a whole shard would let a few players stop all others' writes, so none was built.
-Several players' large trade offers can still fill a channel ([K43](K43-large-offers-fill-channel.md)); that was not attempted.
-`TestLargeOffersOfSeveralPlayersDoNotFillAChannel` is the expected failure: five players put 1.3 MB into a window of 1 MiB. The sum of the daily quotas has no test, because no bound on it is stated that a test could assert.
+`TestDailyQuotasOfAShardsPlayersAreBoundedTogether` is the expected failure.

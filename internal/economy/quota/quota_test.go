@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/economytest"
@@ -146,4 +147,17 @@ func TestRefusedItemTransferOfFrozenPlayerRecordsNoKeyAlias(t *testing.T) {
 	w.RequireWrite("ok", ana, "freeze_player {frozen: true}")
 	w.RequireRedirectedWrite("quota_exceeded", economytest.KeyedWrite{Player: ana, Key: strings.ToUpper(economytest.LowerCaseUUID), Text: text, IsByPlayer: true})
 	economytest.RequireEqual(t, "code of the 20th key", runPlayerWrites(w, ana, "abandon_key {}", newKeys(w, 20, "-opaque")...)[19].Code, command.CodeKeyAbandoned)
+}
+
+func TestDailyQuotasOfAShardsPlayersAreBoundedTogether(t *testing.T) {
+	t.Parallel()
+	const playerCount, writeCount = 10, 80 // Each write has 250 of a player's 20,000 permanent records.
+	w, text := economytest.NewCheckedWorld(t), "transfer {recipient: 'east:1' "+strings.Repeat("amounts {asset: 'sword' serial: 7}", 250)+"}"
+	failure := fmt.Errorf("each of %d players of one shard has used a whole daily quota, expected a bound on their sum", playerCount)
+	for range playerCount {
+		if runPlayerWrites(w, w.AddPlayer(0, 1), text, newKeys(w, writeCount, "")...)[writeCount-1].Code == command.CodeQuotaExceeded {
+			failure = nil
+		}
+	}
+	expectedfailure.Require(t, "U54", failure)
 }

@@ -30,6 +30,8 @@ type untilVersion4 struct {
 	KeepsErasuresInTheirRegion bool
 	// IssuesRoundedSerials leaves a long range of serials among the values that a double rounds.
 	IssuesRoundedSerials bool
+	// LimitsOffersOnlyPerPlayer sends a large offer however much its channel holds.
+	LimitsOffersOnlyPerPlayer bool
 	// OmitsEntryVersions records no version that precedes a change without a ledger entry.
 	OmitsEntryVersions bool
 	// LimitsMovedMail applies the mailbox's limit again to the mail that follows a move.
@@ -78,6 +80,7 @@ var rulesOfVersion4 = untilVersion4{
 	KeepsTradesOfClosedIDs:      true,
 	OmitsPrunedDebts:            true,
 	IssuesRoundedSerials:        true,
+	LimitsOffersOnlyPerPlayer:   true,
 	OmitsEntryVersions:          true,
 	KeepsErasuresInTheirRegion:  true,
 	LimitsRepayments:            true,

@@ -3,12 +3,14 @@ package trade
 import (
 	"slices"
 
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/flat"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/holds"
 	"github.com/sulvane/sunreach/internal/economy/message"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/economy/records"
 )
 
@@ -78,6 +80,24 @@ func (s *Set) reserveOffer(request *command.Command, party *holdings.Player) com
 // maxPendingOfferSizeBytes keeps one player's offers, each of which can have 256 KiB of
 // attributes, from filling the window of a channel that others' purchases wait in.
 const maxPendingOfferSizeBytes = 64 << 10
+
+// An offer with over maxSmallOfferSizeBytes of attributes is refused while its channel holds maxOfferChannelSizeBytes,
+// half of its window. So the offers of all players together leave a quarter of it to purchases.
+const maxSmallOfferSizeBytes, maxOfferChannelSizeBytes = 4 << 10, 512 << 10
+
+// exceedsChannelShare takes debits that have passed CheckDebits.
+func (s *Set) exceedsChannelShare(debits []command.Amount, decider topology.ShardID) bool {
+	if s.Superseded.LimitsOffersOnlyPerPlayer || s.Messages.Outbox.GetSizeBytes(decider, outbox.LaneMarket) < maxOfferChannelSizeBytes {
+		return false
+	}
+	sizeBytes := 0
+	for _, debit := range debits {
+		if isUniqueItem(debit) {
+			sizeBytes += len(s.Holdings.CopyAttributes(debit.Serial))
+		}
+	}
+	return sizeBytes > maxSmallOfferSizeBytes
+}
 
 func isUniqueItem(amount command.Amount) bool { return amount.Serial != 0 }
 

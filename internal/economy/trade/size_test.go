@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -96,22 +95,34 @@ func TestLargeOffersOfOnePlayerDoNotFillAChannel(t *testing.T) {
 func TestLargeOffersOfSeveralPlayersDoNotFillAChannel(t *testing.T) {
 	t.Parallel()
 	const playerCount, windowSizeBytes = 5, 1 << 20 // The window is that of package relay.
-	w := economytest.NewCheckedWorld(t)
-	w.RequireWrite("ok", economytest.Operator, "update_catalog {catalog_toml: %q}", strings.Replace(economytest.CatalogTOML, "capacity_slots = 4", "capacity_slots = 2000", 1))
-	var players, offers [playerCount]string
-	for index := range players {
-		players[index] = w.AddPlayer(economytest.WestShard, 1000)
-		offers[index] = fmt.Sprintf("offer_trade {trade_id: %d %s}", w.OpenSwordTrade(w.AddPlayer(0, 1000), players[index]), mintLargestOffer(w, players[index]))
+	for version, expectedSentCount := range map[format.Version]int{format.Version4: playerCount, format.Version5: 2} {
+		w := economytest.NewCheckedWorld(t)
+		w.SetVersion(version)
+		w.RequireWrite("ok", economytest.Operator, "update_catalog {catalog_toml: %q}", strings.Replace(economytest.CatalogTOML, "capacity_slots = 4", "capacity_slots = 2000", 1))
+		var players, offers [playerCount]string
+		for index := range players {
+			players[index] = w.AddPlayer(economytest.WestShard, 1000)
+			offers[index] = fmt.Sprintf("offer_trade {trade_id: %d %s}", w.OpenSwordTrade(w.AddPlayer(0, 1000), players[index]), mintLargestOffer(w, players[index]))
+		}
+		kai := w.AddPlayer(economytest.WestShard, 1000)
+		smallTradeID := w.OpenSwordTrade(w.AddPlayer(0, 1000), kai)
+		w.GetDelay = func(topology.ShardID, topology.ShardID) time.Duration { return 100 * time.Millisecond }
+		var keys []command.KeyID
+		for index, player := range players {
+			keys = append(keys, w.QueueWrite(player, w.NewKey(), "%s", offers[index]))
+		}
+		small := w.QueueWrite(kai, w.NewKey(), economytest.OfferFormat, smallTradeID, 1)
+		w.RunUntilIdle()
+		w.RequireCode(small, "pending")
+		for index, key := range keys {
+			w.RequireCode(key, map[bool]string{true: "pending", false: "overloaded"}[index < expectedSentCount])
+		}
+		if sizeBytes := countOutboxBytes(w, economytest.WestShard); sizeBytes >= windowSizeBytes != (version == format.Version4) {
+			t.Errorf("version=%d: the offers of %d players have size_bytes=%d in a channel whose window is %d", version, playerCount, sizeBytes, windowSizeBytes)
+		}
+		w.GetDelay = func(topology.ShardID, topology.ShardID) time.Duration { return 0 }
+		if w.AdvanceTime(time.Second); version == format.Version5 {
+			w.RequireWrite("ok", players[playerCount-1], "%s", offers[playerCount-1])
+		}
 	}
-	w.GetDelay = func(topology.ShardID, topology.ShardID) time.Duration { return 100 * time.Millisecond }
-	for index, player := range players {
-		w.QueueWrite(player, w.NewKey(), "%s", offers[index])
-	}
-	w.RunUntilIdle()
-	var failure error
-	if sizeBytes := countOutboxBytes(w, economytest.WestShard); sizeBytes >= windowSizeBytes {
-		failure = fmt.Errorf("the offers of %d players have size_bytes=%d in one channel, expected less than its window of %d", playerCount, sizeBytes, windowSizeBytes)
-	}
-	expectedfailure.Require(t, "U54", failure)
-	w.EndDelays()
 }

@@ -184,6 +184,9 @@ func (s *Set) sendRequest(request *command.Command, party *holdings.Player, argu
 	if result := s.Holds.CheckDecider(decider, request.Target); result.Code != 0 {
 		return result
 	}
+	if s.exceedsChannelShare(request.Debits, decider) {
+		return command.NewResult(command.CodeOverloaded)
+	}
 	return s.Holds.SendRequest(request, party, decider, arguments)
 }
 
