@@ -691,3 +691,4 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [clients12-4: an event stream kept moving to the isolated cell](clients12-4-stream-moves-to-isolated-cell.md)
 - [clients12-5: a read for a crashed cell did not time out](clients12-5-refused-read-outlasts-timeout.md)
 - [core12-3: a node whose three relay peers were down failed every search](core12-3-relay-peers-all-down.md)
+- [Tests of simulated nodes starved the server's real-time tests](simulated-nodes-starve-real-time-tests.md)

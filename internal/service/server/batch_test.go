@@ -153,7 +153,6 @@ func newWriteBatch(count int) *sunreachv1.BatchRequest {
 }
 
 func TestShedRequestsAreRefusedWithoutEffect(t *testing.T) {
-	t.Parallel()
 	const batchLength = 8000
 	var heldCalls sync.Map
 	var startedCount atomic.Uint64

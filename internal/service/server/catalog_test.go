@@ -25,7 +25,6 @@ func answerCatalogRevision(revision uint64) servertest.Script {
 }
 
 func TestGameServerReadsTheCatalogAsJSON(t *testing.T) {
-	t.Parallel()
 	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: answerCatalogRevision(0)})
 	authorization := "Bearer " + world.IssueToken(t, auth.RoleGameServer, "zone")
 	var assets []*sunreachv1.CatalogAsset
@@ -49,7 +48,6 @@ func TestGameServerReadsTheCatalogAsJSON(t *testing.T) {
 }
 
 func TestCatalogReadIsCurrentOrSaysOtherwise(t *testing.T) {
-	t.Parallel()
 	for name, test := range map[string]struct {
 		script       servertest.Script
 		expectedPage string

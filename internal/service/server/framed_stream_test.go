@@ -54,7 +54,6 @@ func readUntilEnd(t *testing.T, connection *framed.Conn) (writeCount int, result
 }
 
 func TestFramedStreamIsAdmittedAsABatch(t *testing.T) {
-	t.Parallel()
 	world := servertest.Start(t, servertest.Options{NodeCount: 1})
 	for name, testCase := range map[string]struct {
 		token    string
@@ -73,7 +72,6 @@ func TestFramedStreamIsAdmittedAsABatch(t *testing.T) {
 }
 
 func TestFramedStreamAnswersItsRequestsBeforeItEnds(t *testing.T) {
-	t.Parallel()
 	world := servertest.Start(t, servertest.Options{NodeCount: 1})
 	for name, testCase := range map[string]struct {
 		lastFrame []byte
@@ -99,7 +97,6 @@ func TestFramedStreamAnswersItsRequestsBeforeItEnds(t *testing.T) {
 }
 
 func TestShutdownWaitsForAFramedStreamUntilItsContextEnds(t *testing.T) {
-	t.Parallel()
 	heldCalls := make(chan *rpc.Call, 1)
 	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(_ topology.NodeID, call *rpc.Call) bool {
 		heldCalls <- call
@@ -168,7 +165,6 @@ func startGRPCProxy(t *testing.T, address string, options client.Options, server
 }
 
 func TestClientUsesFramesOrFallsBackToGRPC(t *testing.T) {
-	t.Parallel()
 	certificateSource := httptest.NewTLSServer(nil)
 	defer certificateSource.Close()
 	serverTLS := &tls.Config{Certificates: certificateSource.TLS.Certificates}
@@ -226,7 +222,6 @@ func TestClientUsesFramesOrFallsBackToGRPC(t *testing.T) {
 }
 
 func TestClientFallsBackToGRPCIfAProxyClosesItsConnection(t *testing.T) {
-	t.Parallel()
 	world := servertest.Start(t, servertest.Options{NodeCount: 1})
 	dial := func(ctx context.Context, address string) (net.Conn, error) {
 		socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)

@@ -155,7 +155,6 @@ func TestHTTPInputErrorsNameTheCause(t *testing.T) {
 }
 
 func TestEmptyArrayIsAnEmptyOperation(t *testing.T) {
-	t.Parallel()
 	world := servertest.Start(t, servertest.Options{NodeCount: 1})
 	if result := sendHTTP(t, world, "/v1/write", `{"player": "europe:1", "idempotency_key": "k", "create_player": []}`); result.Outcome != "OUTCOME_OK" {
 		t.Errorf("response = %d %s, expected OUTCOME_OK", result.status, result.body)
@@ -163,7 +162,6 @@ func TestEmptyArrayIsAnEmptyOperation(t *testing.T) {
 }
 
 func TestIDInAPathIsDecimal(t *testing.T) {
-	t.Parallel()
 	ids := make(chan uint64, 1)
 	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(node topology.NodeID, call *rpc.Call) bool {
 		ids <- call.Query.GetGetListing().GetListingId()

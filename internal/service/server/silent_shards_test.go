@@ -13,7 +13,6 @@ import (
 )
 
 func TestRequestsForASilentShardDoNotFillTheirStream(t *testing.T) {
-	t.Parallel()
 	const batchLength, maxOutstandingCount, otherID = 1000, 1 << 16, 1 << 20
 	var heldCalls sync.Map
 	var heldCount, refusedCount atomic.Int64

@@ -13,7 +13,6 @@ import (
 )
 
 func TestWatchNodeReturnsOnAVerdictOrAfterItsWait(t *testing.T) {
-	t.Parallel()
 	world := servertest.Start(t, servertest.Options{NodeCount: 1})
 	connection, err := client.Dial(world.Nodes[0].GRPCAddress, client.Options{Token: world.Token})
 	if err != nil {

@@ -23,7 +23,6 @@ import (
 )
 
 func TestSlowRequestIsLoggedInTheCallersTraceOnEveryInterface(t *testing.T) {
-	t.Parallel()
 	const traceID, idempotencyKey = "0af7651916cd43dd8448eb211c80319c", "private-key-text"
 	const traceParent = "00-" + traceID + "-b7ad6b7169203331-00"
 	transfer := servertest.NewTransfer("europe:1", idempotencyKey)

@@ -100,6 +100,7 @@ type Node struct {
 }
 
 // Start starts the servers, and stops them when the test ends.
+// Such a test runs in real time, so it is not parallel: the tests that simulate a node use every processor, and slow it a hundredfold.
 func Start(t testing.TB, options Options) *World {
 	t.Helper()
 	world := &World{Records: kv.NewMemory(), Keys: auth.NewKeyRing(), KeyRingPath: filepath.Join(t.TempDir(), "keys.toml")}
