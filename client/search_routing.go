@@ -93,6 +93,9 @@ func (t *routeTable) selectIndexStream(call *Call) *stream {
 	if preferred.isFirstConnectionPending(call.lane) {
 		preferred.countRequest(preferred.client.getTime())
 	}
+	if call.avoidedNode != nil && t.isLargeRegion() {
+		t.connectIndexNodes(call.lane)
+	}
 	for _, getStream := range indexStreamGetters {
 		if target := t.selectFasterStream(call, preferred, isExcess, getStream); target != nil {
 			if search != nil {
@@ -102,6 +105,16 @@ func (t *routeTable) selectIndexStream(call *Call) *stream {
 		}
 	}
 	return nil
+}
+
+// connectIndexNodes connects to further index nodes after a failed attempt. The few of a quiet client can be
+// silent together, and their connections take seconds to fail.
+func (t *routeTable) connectIndexNodes(class lane) {
+	for range entryConnectionCount {
+		if member := t.drawIndexNode(); member.isFirstConnectionPending(class) {
+			member.connectUntil(member.client.getTime() + directConnectionTimeout)
+		}
+	}
 }
 
 // selectFasterStream returns the stream to preferred or to an index node, or nil.

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"context"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -69,6 +71,30 @@ func newSearchCall(assets ...string) *Call {
 	call := &Call{Read: &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_SearchListings{SearchListings: &sunreachv1.SearchListingsRequest{Assets: assets}}}}
 	call.lane, call.class = laneDerivedRead, classSearch
 	return call
+}
+
+func TestFailedSearchConnectsToFurtherIndexNodes(t *testing.T) {
+	t.Parallel()
+	table := buildSearchTable(make([]time.Duration, maxSmallRegionNodeCount+1)...)
+	// A closed client records which nodes it needs, and dials none.
+	owner := table.localNodes[0].client
+	owner.startTime, owner.options.DirectRequestsPerSecond = time.Now(), math.MaxInt32
+	owner.lifetime, owner.cancel = context.WithCancel(t.Context())
+	owner.Close()
+	unconnected := table.searchNodes[entryConnectionCount:]
+	for _, member := range unconnected {
+		member.links[laneDerivedRead].stream.Store(nil)
+	}
+	for _, avoidedNode := range []*node{nil, table.searchNodes[0]} {
+		for range 100 {
+			call := newSearchCall()
+			call.avoidedNode = avoidedNode
+			table.selectIndexStream(call)
+		}
+		if isConnecting := slices.ContainsFunc(unconnected, func(member *node) bool { return member.neededUntil > 0 }); isConnecting != (avoidedNode != nil) {
+			t.Errorf("has_failed=%t: is_connecting=%t, expected further connections only after a failure", avoidedNode != nil, isConnecting)
+		}
+	}
 }
 
 func TestSearchesPreferFasterNodes(t *testing.T) {
