@@ -156,7 +156,10 @@ func testRefusalDuringCut(h *harness) {
 		h.Errorf("%d attempts in %s ignore retry_after_ms", count, failureTimeout)
 	}
 	if result.outcome != outcomeRefused || result.code != "region_unreachable" {
-		h.expectOutcome(result, outcomeUnknown, "unknown")
+		// On a busy machine the timeout can expire before the first attempt is sent.
+		if result.code != "unavailable" || h.network.countRequests(purchase.IdempotencyKey) > 0 {
+			h.expectOutcome(result, outcomeUnknown, "unknown")
+		}
 		h.waitForRefusal(newWrite(purchase, failureTimeout), "region_unreachable")
 	}
 	h.expectGold(purchase.Player, 100)

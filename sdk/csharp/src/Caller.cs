@@ -113,7 +113,10 @@ namespace Sunreach
                 for (var attemptCount = 1; !_lifetime.IsCancellationRequested; attemptCount++)
                 {
                     var endpointIndex = _detourIndex ?? _caller.Transport.Endpoints.GetIndex();
-                    result = await RunAttemptAsync(endpointIndex).ConfigureAwait(false);
+                    var latest = await RunAttemptAsync(endpointIndex).ConfigureAwait(false);
+                    // The answer to the previous attempt says more than one that has ended unsent.
+                    if (attemptCount > 1 && latest.Outcome == Outcome.Refused && latest.Body == null && _lifetime.IsCancellationRequested) break;
+                    result = latest;
                     var startsDetour = UpdateDetour(endpointIndex, result);
                     if (result.Body != null) ClassState.Budget.RecordAnswer(result.Code == "overloaded", _holdsToken);
                     _holdsToken = false;

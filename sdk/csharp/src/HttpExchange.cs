@@ -17,6 +17,7 @@ namespace Sunreach
         private readonly Func<HttpTarget> _buildTarget;
         private readonly TimeSpan _headerTimeout;
         private readonly int _endpointIndex;
+        private bool _hasToken;
         private RequestBody? _body;
         private HttpResponseMessage? _response;
         private Stream? _stream;
@@ -79,6 +80,7 @@ namespace Sunreach
                 if (_response == null)
                 {
                     var token = await _transport.GetTokenAsync(timer.Token).ConfigureAwait(false);
+                    _hasToken = true;
                     var target = _buildTarget();
                     _body = target.Body == null ? null : new RequestBody(target.Body);
                     _transport.Endpoints.RecordRequest(_endpointIndex, _headerTimeout);
@@ -93,7 +95,7 @@ namespace Sunreach
             {
                 var message = timer.IsCancellationRequested ? "no response before the timeout" : exception.GetBaseException().Message;
                 if (_response != null) message += $" (HTTP status {(int)_response.StatusCode})";
-                var hasNoEffect = _body?.TryClaim() ?? (_response == null && !timer.IsCancellationRequested);
+                var hasNoEffect = !_hasToken || (_body?.TryClaim() ?? (_response == null && !timer.IsCancellationRequested));
                 return hasNoEffect ? AttemptResult.CreateUnavailable(message) : AttemptResult.CreateUnknown(message);
             }
         }

@@ -60,6 +60,24 @@ internal static class FailoverTests
         ExpectEqual(refusedPlayers.Contains("europe:1"), false);
     }
 
+    public static async Task RetryThatEndsUnsentLeavesTheCallItsLastRefusal()
+    {
+        var nodes = new MockNodes("""{"outcome":"OUTCOME_REFUSED","error":{"code":"region_unreachable"}}""");
+        SunreachClient client = null!;
+        // The client's end stands for the call's timeout.
+        Task<string> GetTokenAsync(CancellationToken _)
+        {
+            if (nodes.WriteCount > 0) client.Dispose();
+            return Task.FromResult("token");
+        }
+        client = nodes.CreateClient(options =>
+        {
+            (options.Token, options.TokenProvider) = (null, GetTokenAsync);
+            options.Endpoints.RemoveAt(1);
+        });
+        await ExpectOutcomeAsync(client.WriteAsync(new() { Player = "europe:1", CreatePlayer = new() }), Outcome.Refused, "region_unreachable");
+    }
+
     public static async Task GeneratedKeysFollowTheClockOfTheNodes()
     {
         foreach (var (offset, code) in new[] { (TimeSpan.FromHours(-1), "key_in_future"), (TimeSpan.FromDays(2), "key_expired") })

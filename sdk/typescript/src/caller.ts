@@ -151,10 +151,14 @@ export class Caller {
     // Once an attempt may have taken effect, only a final result replaces this.
     let uncertainOutcome: Outcome | undefined;
     let mayRefreshToken = this.transport.refreshesToken;
+    let previousResult: AttemptResult | undefined;
     let refusingIndexes: number[] = [];
     for (let attemptCount = 1; ; attemptCount++) {
       const endpointIndex = execution.detourIndex ?? this.transport.endpoints.getIndex();
-      const result = await this.#runAttempt(execution, endpointIndex);
+      let result = await this.#runAttempt(execution, endpointIndex);
+      // The answer to the previous attempt says more than one that has ended unsent.
+      result = result.hasEndedUnsent ? (previousResult ?? result) : result;
+      previousResult = result;
       if (execution.detourIndex !== undefined && !this.#detours.recordResult(endpointIndex, result)) {
         execution.detourIndex = undefined;
       }

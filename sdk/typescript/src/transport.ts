@@ -62,6 +62,8 @@ export interface AttemptResult {
   outcome: Outcome;
   detail?: ErrorDetail | undefined;
   body?: ResponseBody;
+  /** Is true if the attempt's timeout or signal has ended it before it was sent. */
+  hasEndedUnsent?: boolean;
 }
 
 const ATTEMPT_TIMEOUT_MARGIN_MS = 1000;
@@ -175,7 +177,7 @@ export class Transport {
       this.#observeHeaders(index, response.headers);
       result = await consume(response);
     } catch (error) {
-      result = describeFailure(error, isSent);
+      result = { ...describeFailure(error, isSent), hasEndedUnsent: !isSent && signal.aborted };
     } finally {
       clearTimeout(timer);
       stopWatching();

@@ -104,3 +104,19 @@ test("during a cut between cells, only the calls for the other side go to anothe
   }
   assert.equal(refusalCounts["europe:1"], 0);
 });
+
+test("a retry that ends unsent leaves the call its last refusal", async () => {
+  const call = new AbortController();
+  let tokenCount = 0;
+  const token = () => {
+    if (++tokenCount > 1) {
+      call.abort();
+    }
+    return "t";
+  };
+  const refusal = { outcome: "OUTCOME_REFUSED", error: { code: "region_unreachable" } };
+  const send: typeof fetch = async () => Response.json(refusal);
+  const options = { token, fetch: send, timeoutMs: Infinity, attemptTimeoutMs: Infinity };
+  const client = new Client({ endpoints: createEndpoints(1), ...options });
+  await assert.rejects(client.write(createPlayer("europe:1"), { signal: call.signal }), { code: "region_unreachable" });
+});
