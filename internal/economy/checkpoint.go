@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
@@ -71,9 +69,11 @@ func buildGenesis(empty *State, layout topology.Layout, initialCatalog *catalog.
 // Load builds a shard's state from its genesis and the checkpoints after it.
 func Load(shard topology.ShardID, reader kv.Reader) (*State, error) {
 	s := newState(shard)
+	s.receipts.Registry.EvictsWhileLoading = true
 	if err := s.loadRecords(reader); err != nil {
 		return nil, fmt.Errorf("load shard %s: %w", shard, err)
 	}
+	s.receipts.Registry.FinishLoad()
 	s.holdings.ResetListingActivity()
 	s.listings.FinishLoad()
 	s.drops.EvictDormantDrops()
@@ -199,6 +199,7 @@ func (s *State) GetUnwrittenBytes() int {
 func (s *State) BeginCheckpoint() {
 	batch := s.context.Records.BeginCheckpoint()
 	s.drops.EvictDormantDrops()
+	s.receipts.Registry.BeginCheckpoint()
 	batch.Set(headerKey, s.appendHeader(nil))
 	s.inbox.WriteCheckpoint(batch)
 	s.messages.Outbox.BeginCheckpoint(batch)
@@ -221,6 +222,7 @@ func (s *State) ContinueCheckpoint() *kv.Batch {
 // was kept in memory only for reads can be released.
 func (s *State) FinishCheckpoint() {
 	s.context.Records.FinishCheckpoint()
+	s.receipts.Registry.FinishCheckpoint()
 	s.context.Keys.FinishCheckpoint()
 	s.holdings.Ledger.FinishCheckpoint()
 }
@@ -236,19 +238,13 @@ func (s *State) TakeCheckpoint() (batch *kv.Batch) {
 }
 
 // HashRecord returns one record's term of a sum of hashes.
-func HashRecord(key, value []byte) uint64 {
-	var digest xxhash.Digest
-	digest.Reset()
-	_, _ = digest.Write(key) // A Digest never fails.
-	_, _ = digest.Write(value)
-	return digest.Sum64()
-}
+func HashRecord(key, value []byte) uint64 { return records.HashRecord(key, value) }
 
 // GetHash returns a hash of the whole replicated state. It is equal on replicas
 // that have applied the same entries, whenever they checkpointed or loaded.
 // It takes time proportional to the state.
 func (s *State) GetHash() uint64 {
-	var sum uint64
+	sum := s.context.Records.GetEvictedHash()
 	addRecord := func(key, value []byte) { sum += HashRecord(key, value) }
 	addRecord(headerKey, records.AppendIntegers(s.appendHeader(nil), s.context.Keys.GetHash(), s.holdings.Ledger.GetHash()))
 	s.context.Records.VisitRecords(addRecord)

@@ -39,6 +39,7 @@ const (
 	partStalledShard
 	partRefusedBid
 	partNearlyFullShard
+	partReceiptEvidence
 )
 
 // EntryBuilder encodes log entries. The zero value is ready to use.
@@ -100,6 +101,11 @@ func (b *EntryBuilder) AddRefusedBid(listingID uint64) {
 	if !superseded.SelectRules(cmp.Or(b.Version, format.Latest)).OmitsRefusedBids {
 		b.parts = binary.AppendUvarint(append(b.parts, partRefusedBid), listingID)
 	}
+}
+
+// AddReceiptEvidence adds the result of State.PrepareReceiptLookup, which has none before format.Version5.
+func (b *EntryBuilder) AddReceiptEvidence(evidence []byte) {
+	b.parts = wire.AppendBytes(append(b.parts, partReceiptEvidence), evidence)
 }
 
 // AddCellTime adds the cell time, continuity, step, lag and marks of the entry whose
@@ -201,6 +207,7 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	s.deliverLocalMessages()
 	s.listings.EndEntry()
 	s.orders.Books.EndEntry()
+	s.receipts.Registry.EvictOldRows()
 	for index := 0; s.trail.HasPendingActions() && index < len(s.holds.Completions); index++ {
 		s.trail.CompleteAction(s.holds.Completions[index].KeyID, s.holds.Completions[index].Result)
 	}
@@ -258,6 +265,8 @@ func (p *entryPart) decode(decoder *wire.Decoder) {
 		p.addedRegion = readAddedRegion(decoder)
 	case partRefusedBid:
 		p.listingID = decoder.ReadUvarint()
+	case partReceiptEvidence:
+		p.evidence = decoder.ReadBytes()
 	case partGap, partRefusal:
 	default:
 		decoder.Fail()
@@ -291,6 +300,10 @@ func (s *State) applyParts(encoded []byte) {
 		case partRefusedBid:
 			s.executeWindow()
 			s.listings.ReportRefusedBid(part.listingID)
+		case partReceiptEvidence:
+			s.executeWindow()
+			s.receipts.Registry.ApplyEvidence(part.evidence)
+			s.deliverLocalMessages()
 		}
 	}
 	s.executeWindow()

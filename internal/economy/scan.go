@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
@@ -125,6 +126,15 @@ func (s *State) FindLatestDrop(limit hlc.Timestamp) (dropID uint64, opensAt hlc.
 
 // ListWatchedShards returns the shards that the leader should probe although it has no message for them.
 func (s *State) ListWatchedShards() []topology.ShardID { return s.drops.ListWatchedShards() }
+
+// PrepareReceiptLookup returns nil unless a redemption or a reversal waits for the store. Otherwise it returns a function, safe to call on any
+// goroutine, that reads the evidence for EntryBuilder.AddReceiptEvidence. Its reader must have every checkpoint that has finished.
+func (s *State) PrepareReceiptLookup() func(kv.Reader) ([]byte, error) {
+	if s.IsHalted() {
+		return nil
+	}
+	return s.receipts.Registry.PrepareLookup()
+}
 
 // ListMoveSources returns the shards from which a player is arriving, in ascending order.
 func (s *State) ListMoveSources() []topology.ShardID { return s.holdings.ListMoveSources() }

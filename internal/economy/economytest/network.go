@@ -86,6 +86,11 @@ func (w *World) RunCycle() (hasProgressed bool) {
 		}
 	}
 	for _, shard := range w.Shards {
+		if readEvidence := shard.Leader.State.PrepareReceiptLookup(); readEvidence != nil && !w.OmitsReceiptLookups {
+			evidence, err := readEvidence(shard.Leader.Store)
+			RequireNoError(w.T, err)
+			shard.Builder.AddReceiptEvidence(evidence)
+		}
 		hasWork := shard.Builder.SizeBytes() > 0 || w.Isolated == 0 && shard.Leader.State.Outbox().HasReleasableMessages(0)
 		if deadline := shard.Leader.State.GetNextDeadline(); hasWork || deadline != 0 && deadline <= w.GetCellTime(shard.ID) {
 			w.CommitEntry(shard)

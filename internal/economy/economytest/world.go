@@ -83,6 +83,8 @@ type World struct {
 	Isolated              topology.RegionSet
 	isPartitionDetected   bool
 	DropsAcknowledgements bool
+	// OmitsReceiptLookups leaves the requests for evicted receipts waiting.
+	OmitsReceiptLookups bool
 	// isNodeOutdated leaves out the mark that a node of format.Version3 gives to each opaque key.
 	isNodeOutdated bool
 	// EastClockOffset is how fast the clocks of region 0 are. The timestamps of all regions follow them.

@@ -36,8 +36,8 @@ func NewModule(services module.Services) *Module {
 // ListHandlers implements module.Module.
 func (m *Module) ListHandlers() module.Handlers {
 	return module.Handlers{Operations: map[command.Operation]module.Operation{
-		command.OperationRedeemReceipt:  {Reserve: m.reserve, Decide: m.Registry.decideRedemption, Settle: m.settle},
-		command.OperationReverseReceipt: {Reserve: m.reserve, Decide: m.Registry.decideReversal, Settle: m.settle},
+		command.OperationRedeemReceipt:  {Reserve: m.reserve, Decide: m.Registry.acceptRequest, Settle: m.settle},
+		command.OperationReverseReceipt: {Reserve: m.reserve, Decide: m.Registry.acceptRequest, Settle: m.settle},
 	}}
 }
 

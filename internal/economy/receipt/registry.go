@@ -6,6 +6,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -46,7 +47,7 @@ func decodeGrant(encoded []byte) []command.Amount {
 	return command.ReadAmounts(&decoder, nil)
 }
 
-// record is a Receipt in a row of 72 bytes. Rows are never removed, so one whose row key is taken gets the next free one.
+// record is a Receipt in a row of 72 bytes. Rows are never deleted from the store, so one whose row key is taken gets the next free one.
 type record struct {
 	key       topology.ReceiptKey
 	account   uint64
@@ -66,31 +67,42 @@ type Registry struct {
 	module.Services
 	rows    records.Table[record]
 	bundles records.Blobs
+	evictor
+	// usedRowKeys has the keys of all rows, including the evicted ones.
+	usedRowKeys rowKeyFilter
+	waiting     requestQueue
 }
 
 func (r *Registry) registerRecords() {
 	r.rows.Register(&r.Records, recordReceipt, records.Codec[record]{Append: r.appendRecord, Load: r.loadRecord})
+	r.waiting.register(&r.Records)
 }
 
-// findRow returns the row of key or, if it has none, the row key for one.
+// getFirstRowKey returns the row key at which the search for key starts.
+func getFirstRowKey(key topology.ReceiptKey) uint64 { return binary.BigEndian.Uint64(key[8:]) }
+
+// findRow returns the row of key or else the first row key that is not in memory, which may be that of an evicted row.
 func (r *Registry) findRow(key topology.ReceiptKey) (found *row, rowKey uint64) {
-	for rowKey = binary.BigEndian.Uint64(key[8:]); ; rowKey++ {
+	for rowKey = getFirstRowKey(key); ; rowKey++ {
 		if found = r.rows.Find(rowKey); found == nil || found.Value.key == key {
 			return found, rowKey
 		}
 	}
 }
 
-// Find returns a receipt that has been redeemed or reversed.
-func (r *Registry) Find(key topology.ReceiptKey) (_ Receipt, isFound bool) {
-	found, _ := r.findRow(key)
-	if found == nil {
-		return Receipt{}, false
+// Find returns a receipt that has been redeemed or reversed, or nil. If only the store can tell, it returns a function instead, as PrepareLookup does.
+func (r *Registry) Find(key topology.ReceiptKey) (*Receipt, func(kv.Reader) (*Receipt, error)) {
+	found, rowKey := r.findRow(key)
+	if found != nil {
+		return &Receipt{found.Value.getPlayer(), r.readGrant(&found.Value), found.Value.decidedAt, found.Value.isReversed}, nil
 	}
-	return Receipt{found.Value.getPlayer(), r.readGrant(&found.Value), found.Value.decidedAt, found.Value.isReversed}, true
+	if r.Superseded.KeepsReceiptsInMemory || !r.usedRowKeys.mayContain(rowKey) {
+		return nil, nil
+	}
+	return nil, r.prepareProbe(key).findReceipt
 }
 
-// Keys iterates over the keys of all receipts.
+// Keys iterates over the keys of the receipts in memory. A state of economy.LoadParts has all.
 func (r *Registry) Keys(yield func(topology.ReceiptKey) bool) {
 	r.rows.All(func(source *row) bool { return yield(source.Value.key) })
 }
@@ -137,6 +149,20 @@ func (c *claim) isRedeemer(found *row) bool {
 	return slices.Contains(c.playerIDs, found.Value.getPlayer())
 }
 
+// decideRequest requires that findRow is conclusive for the request's receipt.
+func (r *Registry) decideRequest(request *message.Request) command.Result {
+	if request.Operation == command.OperationRedeemReceipt {
+		return r.decideRedemption(request)
+	}
+	return r.decideReversal(request)
+}
+
+func (r *Registry) insertRow(rowKey uint64) *row {
+	r.usedRowKeys.add(rowKey)
+	r.residentRowKeys.PushBack(rowKey)
+	return r.rows.Insert(rowKey)
+}
+
 func (r *Registry) decideRedemption(request *message.Request) command.Result {
 	claimed := decodeClaim(request.Arguments)
 	found, rowKey := r.findRow(claimed.key)
@@ -146,7 +172,7 @@ func (r *Registry) decideRedemption(request *message.Request) command.Result {
 	case found != nil:
 		return command.NewPlayerResult(command.CodeReceiptRedeemed, found.Value.getPlayer(), claimed.isRedeemer(found))
 	}
-	value := &r.rows.Insert(rowKey).Value
+	value := &r.insertRow(rowKey).Value
 	*value = record{key: claimed.key, account: request.Player.Account, region: request.Player.Region, decidedAt: r.Clock.Timestamp}
 	r.storeGrant(value, claimed.grant)
 	r.Messages.SendDecision(request, command.Succeeded)
@@ -159,7 +185,7 @@ func (r *Registry) decideReversal(request *message.Request) command.Result {
 	settlement := message.Settlement{Player: request.Player, HoldID: request.HoldID, Result: command.Succeeded}
 	switch {
 	case found == nil: // A chargeback can overtake the redemption, which must then fail.
-		found, settlement.Result = r.rows.Insert(rowKey), command.NewUnredeemedResult()
+		found, settlement.Result = r.insertRow(rowKey), command.NewUnredeemedResult()
 	case found.Value.isReversed:
 		return command.NewResult(command.CodeReceiptReversed)
 	case !claimed.isRedeemer(found):
@@ -179,10 +205,21 @@ func (r *Registry) appendRecord(buffer []byte, source *row) []byte {
 	return command.AppendAmounts(wire.AppendBool(buffer, value.isReversed), r.readGrant(value))
 }
 
+// readRecord reads a value written by appendRecord.
+func readRecord(decoder *wire.Decoder) (key topology.ReceiptKey, stored Receipt) {
+	copy(key[:], decoder.ReadFixed(len(key)))
+	stored.Player, stored.DecidedAt, stored.IsReversed = command.ReadPlayer(decoder), hlc.Timestamp(decoder.ReadUvarint()), decoder.ReadBool()
+	stored.Grant = command.ReadAmounts(decoder, nil)
+	return key, stored
+}
+
 func (r *Registry) loadRecord(decoder *wire.Decoder, target *row) {
-	value := &target.Value
-	copy(value.key[:], decoder.ReadFixed(len(value.key)))
-	player := command.ReadPlayer(decoder)
-	value.account, value.region, value.decidedAt, value.isReversed = player.Account, player.Region, hlc.Timestamp(decoder.ReadUvarint()), decoder.ReadBool()
-	r.storeGrant(value, command.ReadAmounts(decoder, nil))
+	key, stored := readRecord(decoder)
+	target.Value = record{key: key, account: stored.Player.Account, region: stored.Player.Region, decidedAt: stored.DecidedAt, isReversed: stored.IsReversed}
+	r.storeGrant(&target.Value, stored.Grant)
+	if r.usedRowKeys.add(target.Key); r.EvictsWhileLoading && r.mayEvict(target, r.Clock.Timestamp) {
+		r.evictRow(target)
+	} else {
+		r.residentRowKeys.PushBack(target.Key)
+	}
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/prefetch"
 	"github.com/sulvane/sunreach/internal/base/wire"
@@ -53,6 +55,8 @@ type Store struct {
 	archiveCache                *ArchiveCache
 	// dirtyRowBytes is the stored size of the rows that have changed since BeginCheckpoint.
 	dirtyRowBytes int
+	// evictedHash is the sum of the HashRecord of the rows that are only in the store.
+	evictedHash uint64
 
 	keyBuffer   [10]byte
 	valueBuffer []byte
@@ -151,7 +155,19 @@ func (s *Store) FinishCheckpoint() {
 	s.runningArchive = archiveGeneration{}
 }
 
-// VisitRecords visits every record of every set.
+// GetEvictedHash returns the sum of the HashRecord of the rows that VisitRecords omits.
+func (s *Store) GetEvictedHash() uint64 { return s.evictedHash }
+
+// HashRecord returns one record's term of a sum of hashes.
+func HashRecord(key, value []byte) uint64 {
+	var digest xxhash.Digest
+	digest.Reset()
+	_, _ = digest.Write(key) // A Digest never fails.
+	_, _ = digest.Write(value)
+	return digest.Sum64()
+}
+
+// VisitRecords visits every record of every set, except the evicted rows.
 func (s *Store) VisitRecords(visit func(key, value []byte)) {
 	for _, set := range s.sets {
 		set.VisitRecords(visit)

@@ -169,6 +169,21 @@ func (t *Table[V]) Remove(target *Row[V]) {
 	t.rows.Free(target.handle)
 }
 
+// Evict frees the memory of target, which the store has in its current form. The state's hash keeps its term.
+func (t *Table[V]) Evict(target *Row[V]) {
+	t.store.evictedHash += HashRecord(t.formatKey(target.Key), t.encodeRow(target))
+	t.index.Delete(target.Key)
+	t.rows.Free(target.handle)
+}
+
+// Reload undoes the Evict of key, whose stored form is value.
+func (t *Table[V]) Reload(key uint64, value []byte) error {
+	t.store.evictedHash -= HashRecord(t.formatKey(key), value)
+	decoder := wire.NewDecoder(value)
+	t.loadRow(key, &decoder)
+	return decoder.Err()
+}
+
 func (t *Table[V]) formatKey(key uint64) []byte { return t.store.FormatKey(t.recordType, key) }
 
 func (t *Table[V]) encodeRow(source *Row[V]) []byte {
@@ -219,7 +234,11 @@ func (t *Table[V]) LoadRecord(key []byte, decoder *wire.Decoder) {
 		decoder.Fail()
 		return
 	}
-	loaded := t.allocateRow(binary.BigEndian.Uint64(key))
+	t.loadRow(binary.BigEndian.Uint64(key), decoder)
+}
+
+func (t *Table[V]) loadRow(key uint64, decoder *wire.Decoder) {
+	loaded := t.allocateRow(key)
 	loaded.markStored(decoder.Len())
 	t.codec.Load(decoder, loaded)
 }

@@ -55,6 +55,8 @@ type untilVersion4 struct {
 	SettlesListingsByDeadline bool
 	// ChargesOrdersByQuantity lets a waiting order keep its turn, whatever work it has caused.
 	ChargesOrdersByQuantity bool
+	// KeepsReceiptsInMemory decides every redemption and reversal at once, so no receipt can be evicted.
+	KeepsReceiptsInMemory bool
 	// RecordsReceiptWithoutPlayer makes player_not_found final for the permanent key of a redeem_receipt.
 	RecordsReceiptWithoutPlayer bool
 }
@@ -88,5 +90,6 @@ var rulesOfVersion4 = untilVersion4{
 	SharesTimerBudget:           true,
 	SettlesListingsByDeadline:   true,
 	ChargesOrdersByQuantity:     true,
+	KeepsReceiptsInMemory:       true,
 	RecordsReceiptWithoutPlayer: true,
 }

@@ -124,6 +124,7 @@ type Sequencer struct {
 	refusedBids      refusedBids
 	unstartedLookups []keyLookup
 	lookupCount      int
+	receiptLookup    receiptLookup
 	reads            readQueue
 
 	proposals                     deque.Deque[proposal]
@@ -194,7 +195,7 @@ func (s *Sequencer) isPipelineFull() bool {
 }
 
 func (s *Sequencer) needsEntry() bool {
-	if s.queue.Len()+len(s.waitingWrites) > 0 || s.receiver.HasMessages() || s.replica.Check.HasSuspectPositions() {
+	if s.queue.Len()+len(s.waitingWrites) > 0 || s.receiver.HasMessages() || s.receiptLookup.evidence != nil || s.replica.Check.HasSuspectPositions() {
 		return true
 	}
 	if s.summary.IsHalted || s.proposals.Len() > 0 {
@@ -228,6 +229,7 @@ func (s *Sequencer) Propose(isTick bool) {
 	}
 	s.addStalledShards(builder)
 	s.refusedBids.addToEntry(builder)
+	hasReceiptEvidence := s.receiptLookup.addToEntry(builder)
 	calls := s.addCommands(builder)
 	s.shared.Pacer.stepCount += len(calls)
 	liveWorkCount := len(calls) + s.addMessages(builder, len(calls))
@@ -244,6 +246,9 @@ func (s *Sequencer) Propose(isTick bool) {
 			s.router.DeferCall(call)
 		}
 		return
+	}
+	if hasReceiptEvidence {
+		s.receiptLookup.proposedIndex = index
 	}
 	s.proposals.PushBack(proposal{index, now, liveWorkCount, entry})
 	s.unappliedSizeBytes += len(entry)

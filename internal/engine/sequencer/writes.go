@@ -161,8 +161,9 @@ func (s *Sequencer) completeWrite(call *rpc.Call, result command.Result) {
 	s.router.CompleteCall(call)
 }
 
-// StartLookups passes the cycle's key lookups to the executor.
+// StartLookups passes the cycle's lookups of keys and receipts to the executor. The worker must be idle.
 func (s *Sequencer) StartLookups() {
+	s.startReceiptLookup()
 	for len(s.unstartedLookups) > 0 {
 		reader, lookups := s.replica.Worker.GetReader(), s.unstartedLookups[:min(lookupBatchSize, len(s.unstartedLookups))]
 		s.unstartedLookups = s.unstartedLookups[len(lookups):]

@@ -120,7 +120,7 @@ func (r *Reader) Query(request *sunreachv1.ReadRequest) (*sunreachv1.ReadRespons
 	case *sunreachv1.ReadRequest_ListPlayerOrders:
 		return r.queryPlayerOrders(query.ListPlayerOrders), nil
 	case *sunreachv1.ReadRequest_GetReceipt:
-		return r.queryReceipt(query.GetReceipt.GetReceiptId()), nil
+		return r.queryReceipt(query.GetReceipt.GetReceiptId())
 	case *sunreachv1.ReadRequest_ListPlayerMail:
 		return r.queryPlayerMail(query.ListPlayerMail), nil
 	case *sunreachv1.ReadRequest_ListTradeInvitations:
