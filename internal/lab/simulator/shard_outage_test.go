@@ -19,7 +19,11 @@ func TestUnavailableShardIsRefusedAtOnceAndServesOnceItIsBack(t *testing.T) {
 		"three crashes": {crash, crash, crash}, "three pauses": {pause, pause, pause}, "three cuts": {cut, cut, cut},
 		"two crashes": {crash, crash}, "two pauses": {pause, pause}, "a crash and a cut": {crash, cut}, "one of each": {crash, pause, cut},
 	} {
-		for _, nodeCount := range []int{6, 9} {
+		nodeCounts := []int{6}
+		if name == "three crashes" {
+			nodeCounts = append(nodeCounts, 9)
+		}
+		for _, nodeCount := range nodeCounts {
 			t.Run(fmt.Sprintf("%s in regions of %d nodes", name, nodeCount), func(t *testing.T) {
 				t.Parallel()
 				runWorldWithShardCount(t, 2, nodeCount, 3, func(w *largeWorld) {

@@ -43,7 +43,9 @@ func (s silentShards) recordAnswers(calls []*rpc.Call) {
 		return
 	}
 	for _, call := range calls {
-		if call.Leader != 0 {
+		// The node itself refuses calls, or gives up on them, without an answer of the shard.
+		outcome := call.Result.GetOutcome()
+		if call.Leader != 0 || !call.Charge.HasHandler && outcome != command.OutcomeRefused && outcome != command.OutcomeUnknown {
 			delete(s, call.Shard)
 		}
 	}
