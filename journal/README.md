@@ -140,3 +140,4 @@ One file for each design decision: the problem, every option that was tried, its
 - [A change of the archive's location](archive-location-change.md)
 - [Which calls outlast the default timeout](default-timeout.md)
 - [Scheduling the reads that services make for a caller](scheduled-service-reads.md)
+- [Receipts that leave memory](receipt-eviction.md)

@@ -692,3 +692,5 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [clients12-5: a read for a crashed cell did not time out](clients12-5-refused-read-outlasts-timeout.md)
 - [core12-3: a node whose three relay peers were down failed every search](core12-3-relay-peers-all-down.md)
 - [Tests of simulated nodes starved the server's real-time tests](simulated-nodes-starve-real-time-tests.md)
+- [core12-3: a quiet Go client kept three silent index nodes](core12-3-quiet-client-keeps-silent-index-nodes.md)
+- [In the HTTP clients, a retry that was never sent replaced the call's refusal](unsent-retry-replaces-refusal.md)
