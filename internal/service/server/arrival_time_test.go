@@ -75,7 +75,12 @@ func TestBuyIsDatedOnlyByAConfirmedTime(t *testing.T) {
 }
 
 func TestRetryOfRecordedBuyNeedsNoDate(t *testing.T) {
-	world := startAtVersion(t, format.Version4, servertest.Options{
+	checkRetryOfRecordedBuy(t, format.Version4)
+	checkRetryOfRecordedBuy(t, format.Latest)
+}
+
+func checkRetryOfRecordedBuy(t *testing.T, version format.Version) {
+	world := startAtVersion(t, version, servertest.Options{
 		NodeCount: 1,
 		Configure: func(config *server.Config) { config.MayCellTimeLag = func() bool { return true } },
 		Script: func(node topology.NodeID, call *rpc.Call) bool {
@@ -95,8 +100,13 @@ func TestRetryOfRecordedBuyNeedsNoDate(t *testing.T) {
 
 // The scripted shard has a player token's successful buy of recordedDropID under the key.
 func TestServiceRetryOfPlayerBuyNeedsNoDate(t *testing.T) {
+	checkServiceRetryOfPlayerBuy(t, format.Version4)
+	checkServiceRetryOfPlayerBuy(t, format.Latest)
+}
+
+func checkServiceRetryOfPlayerBuy(t *testing.T, version format.Version) {
 	const recordedDropID, otherDropID = 1, 2
-	world := startAtVersion(t, format.Version4, servertest.Options{
+	world := startAtVersion(t, version, servertest.Options{
 		NodeCount: 1,
 		Configure: func(config *server.Config) { config.MayCellTimeLag = func() bool { return true } },
 		Script: func(node topology.NodeID, call *rpc.Call) bool {
@@ -127,19 +137,25 @@ func TestServiceRetryOfPlayerBuyNeedsNoDate(t *testing.T) {
 		}
 		return response.GetOutcome()
 	}
-	if outcome := sendBuy(otherDropID); outcome != sunreachv1.Outcome_OUTCOME_REFUSED {
-		t.Errorf("an undated buy of drop_id=%d, which is not a retry, has outcome=%v; expected a refusal", otherDropID, outcome)
+	if outcome := sendBuy(otherDropID); (outcome == sunreachv1.Outcome_OUTCOME_REFUSED) != (version == format.Version4) {
+		t.Errorf("a buy of drop_id=%d, which is not a retry, has outcome=%v with cluster_version=%d; expected a refusal only of an undated one", otherDropID, outcome, version)
 	}
 	if outcome := sendBuy(recordedDropID); outcome != sunreachv1.Outcome_OUTCOME_OK {
 		t.Errorf("the retry has outcome=%v; expected the recorded result", outcome)
 	}
 }
 
-func TestRoutesHaveTheTimeOfTheCellOnceItIsConfirmed(t *testing.T) {
-	for _, isTimeConfirmed := range []bool{false, true} {
+func TestResponsesHaveTheTimeOfTheCellOnlyIfItCanDateKeys(t *testing.T) {
+	for _, test := range []struct {
+		width                    time.Duration
+		isTimeConfirmed, hasTime bool
+	}{{0, false, false}, {0, true, true}, {time.Second, true, true}, {10 * time.Minute, true, false}} {
 		world := servertest.Start(t, servertest.Options{
 			NodeCount: 1,
-			Configure: func(config *server.Config) { config.Verifier.IsTimeConfirmed = func() bool { return isTimeConfirmed } },
+			Configure: func(config *server.Config) {
+				config.Verifier.IsTimeConfirmed = func() bool { return test.isTimeConfirmed }
+				config.Verifier.GetLatestTime = func() time.Time { return time.Now().Add(test.width) }
+			},
 		})
 		world.Nodes[0].CellTimeLead.Store(int64(-24 * time.Hour))
 		var header metadata.MD
@@ -147,8 +163,11 @@ func TestRoutesHaveTheTimeOfTheCellOnceItIsConfirmed(t *testing.T) {
 			t.Fatalf("GetRoutes: %v", err)
 		}
 		microseconds, err := strconv.ParseInt(strings.Join(header.Get(grpccodec.CellTimeHeader), ","), 10, 64)
-		if (err == nil) != isTimeConfirmed || isTimeConfirmed && time.Since(time.UnixMicro(microseconds)).Round(24*time.Hour) != 24*time.Hour {
-			t.Errorf("header=%v with is_time_confirmed=%t, expected the cell's time only if it is confirmed", header, isTimeConfirmed)
+		if (err == nil) != test.hasTime || test.hasTime && time.Since(time.UnixMicro(microseconds)).Round(24*time.Hour) != 24*time.Hour {
+			t.Errorf("header=%v with %+v", header, test)
+		}
+		if date := sendHTTP(t, world, "/v1/routes", "").header.Get("Date"); (date != "") != test.hasTime {
+			t.Errorf("Date=%q with %+v", date, test)
 		}
 	}
 }

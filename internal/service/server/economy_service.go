@@ -128,7 +128,7 @@ func (e *economyService) IssuePlayerToken(ctx context.Context, request *sunreach
 }
 
 func (e *economyService) GetRoutes(ctx context.Context, _ *sunreachv1.GetRoutesRequest) (*sunreachv1.Routes, error) {
-	if e.server.isTimeConfirmed() {
+	if e.server.canDateKeys() {
 		grpccodec.SetCellTime(ctx, e.server.getCellTime())
 	}
 	backend := e.server.config.Backend

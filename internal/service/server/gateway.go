@@ -82,15 +82,19 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	s.httpRoutes.ServeHTTP(deadlineWriter{w, http.NewResponseController(w)}, r)
 }
 
-// isTimeConfirmed is false while getCellTime may return the time of one wrong clock.
-func (s *Server) isTimeConfirmed() bool {
-	return s.config.Verifier == nil || s.config.Verifier.IsTimeConfirmed()
+// maxKeyDateError is the width of the node's interval up to which clients may date their keys by getCellTime, its lower bound.
+const maxKeyDateError = time.Minute
+
+// canDateKeys is false while getCellTime may return the time of one wrong clock.
+func (s *Server) canDateKeys() bool {
+	verifier := s.config.Verifier
+	return verifier == nil || verifier.IsTimeConfirmed() && verifier.GetLatestTime().Sub(verifier.GetTime()) <= maxKeyDateError
 }
 
 func (s *Server) serveGateway(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	// Clients date their keys by this header, which would otherwise have the machine's clock.
-	if w.Header()["Date"] = nil; s.isTimeConfirmed() {
+	if w.Header()["Date"] = nil; s.canDateKeys() {
 		w.Header().Set("Date", s.getCellTime().UTC().Format(http.TimeFormat))
 	}
 	if s.isImpaired() {
