@@ -83,6 +83,8 @@ type deadline struct {
 	graceStart int64
 	// limitsGracePeriods is set for a draw, whose grace periods end after maxGraceTotal.
 	limitsGracePeriods bool
+	// finalizationStart is the time before which every deadline has that limit.
+	finalizationStart int64
 }
 
 // newDeadline starts duration within opening. pauses is nil outside a drop.
@@ -95,7 +97,7 @@ func (c *checker) newDeadline(shard topology.ShardID, opening interval, duration
 	isEarlier := func(stop interval) bool { return !c.isVersion4(stop.start) }
 	d := &deadline{
 		certainGaps: slices.DeleteFunc(c.listCertainGaps(region), isEarlier), possibleGaps: c.possibleGaps[shard].widen(c.clockError - timeTolerance),
-		opening: opening, duration: duration, graceStart: opening.end,
+		opening: opening, duration: duration, graceStart: opening.end, finalizationStart: c.finalization.start,
 	}
 	d.certainStops = mergeIntervals(slices.DeleteFunc(certain.widen(-c.clockError), isEarlier), d.certainGaps)
 	d.certainShardStops = mergeIntervals(slices.DeleteFunc(c.switchBlocks[featureTrading].certain[region].widen(-c.clockError), isEarlier), d.certainGaps)
@@ -149,10 +151,10 @@ func (d *deadline) getLatest() int64 {
 			latest = max(latest, d.possibleStops.advance(gap.end, gracePeriod))
 		}
 	}
-	if !d.limitsGracePeriods {
-		return latest
+	if limit := d.possibleStops.advance(d.due.end, maxGraceTotal); d.limitsGracePeriods || limit < d.finalizationStart {
+		return min(latest, limit)
 	}
-	return min(latest, d.possibleStops.advance(d.due.end, maxGraceTotal))
+	return latest
 }
 
 // checkAcceptance checks a request that the deadline's shard has accepted.
