@@ -38,7 +38,7 @@ audit's cut; pings now carry them.
 serve in the first case, and close the auctions that have ended, so it closes them in both. In version 1 one timestamp also bounds new keys and decides retention, so
 no value both admits current keys and keeps the old ones.
 
-**Left,** until [version 5](#comparing-with-other-regions). A date that is under 4 minutes off is followed, as such a step is. A cell that has served by a wrong date keeps it until an operator accepts the corrected clocks. Its
+**Left.** A date that is under 4 minutes off is followed, as such a step is. A cell that has served by a wrong date keeps it until an operator accepts the corrected clocks. Its
 timestamps reach every region, and take twice the error to wear off.
 
 ## Time as an interval
@@ -82,6 +82,8 @@ an earlier start of the probe's timer changed nothing. A trace showed that two p
 
 **Problem.** A cell followed an error of under 4 minutes that most of its clocks shared ([U21](bugs/U21-wrong-date-under-four-minutes.md)), and two regions could not break a tie (K13).
 
+**The first design** also corrected clocks. Of its choices, only the samples remain.
+
 | Question | Options | Verdict |
 | --- | --- | --- |
 | Who is moved | Every cell, to the regions' median | Two wrong regions would move a right one that had no fault at all |
@@ -95,3 +97,14 @@ an earlier start of the probe's timer changed nothing. A trace showed that two p
 | | **Wait, for at most 3 s** | A shard's time never goes back, so one entry opens the drop. Tokens and a single node's restart do not wait |
 
 **A mistake on the way.** A starting node verified its time before it had loaded a replica, since no log contradicted it, and then led with that time. It now verifies only against a log.
+
+**Why the correction was removed.** A rolling restart made a cell with right clocks [adopt a wrong region's time](bugs/fixes13a-1-restarted-nodes-adopt-a-wrong-time.md). The wrong guess was that a continuous clock is a right one:
+a region that drifts, or is suspended with both clocks, is continuous too.
+
+| Option | Verdict |
+| --- | --- |
+| No adoption against the own cell's running majority | A restart of the whole cell still adopts |
+| A witness lapses once it sees a disagreement | It sees none if it goes wrong during the other's downtime or a cut |
+| Only a majority of regions corrects | Two slow regions move a right one that restarts |
+| A starting cell refuses while another disagrees | One wrong region stops every other at its next restart |
+| **Never set a clock, and only hold a step** | Each node runs by its own cell's clocks. A start with wrong clocks is followed, as in the fourth release |

@@ -181,9 +181,6 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 		s.settings.EndDelay()
 	}
 	s.context.Keys.Advance(s.context.Clock.Now, s.context.Clock.GetRetentionTime())
-	if !s.context.Superseded.DatesKeysByLowerBound {
-		s.context.Keys.SetLatestTime(s.context.LatestTime)
-	}
 	s.holdings.Ledger.Advance(s.context.Clock.Timestamp, s.context.Clock.GetRetentionTime())
 	if checked.time.Step > 0 {
 		s.holdings.Ledger.RecordClockStep(checked.time.CellTime, checked.time.Step)

@@ -1,9 +1,12 @@
 package economy_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/economytest"
 )
 
@@ -27,24 +30,30 @@ func TestRetryFindsItsResultAfterTheClockIsSetBack(t *testing.T) {
 func TestNewKeyExecutesAfterAnAcceptedWrongDateIsCorrected(t *testing.T) {
 	t.Parallel()
 	w := economytest.NewCheckedWorld(t)
-	ana, deletedKey := w.AddPlayer(0, 1000), w.NewKey()
-	w.RequireKeyedWrite("ok", ana, deletedKey, chargeText)
-	trueTime := w.Now
-	w.AdvanceTime(time.Hour)
-	futureKey := w.NewKey()
+	ana, trueTime := w.AddPlayer(0, 1000), w.Now
 	w.AcceptClocks(trueTime.Add(72 * time.Hour))
 	w.AdvanceWithEntries(12 * time.Second)
-	w.RequireKeyedWrite("key_expired", ana, futureKey, chargeText)
-	w.RestartLeaders()
 	w.AcceptClocks(trueTime.Add(12 * time.Second))
-	w.RequireKeyedWrite("key_in_future", ana, futureKey, chargeText)
-	newKey := w.NewKey()
-	original := w.RequireKeyedWrite("ok", ana, newKey, chargeText)
-	for _, delay := range []time.Duration{0, time.Minute, 20 * time.Hour, 80 * time.Hour} {
-		w.AdvanceTime(delay)
-		w.RestartLeaders()
-		economytest.RequireEqual(t, "result of the retry", w.RequireKeyedWrite("ok", ana, newKey, chargeText), original)
-		w.RequireKeyedWrite("key_expired", ana, deletedKey, chargeText)
+	key := w.QueueWrite(ana, w.NewKey(), chargeText)
+	w.RunUntilIdle()
+	var failure error
+	if code := w.Results[key].Code; code != command.CodeOK {
+		failure = fmt.Errorf("a write with a new key has code=%s, expected ok", code)
 	}
-	w.RequireAssets(ana, "gold=800")
+	expectedfailure.Require(t, "core6-7", failure)
+}
+
+func TestExpiredKeyStaysExpiredAfterTheClockIsSetBack(t *testing.T) {
+	t.Parallel()
+	w := economytest.NewCheckedWorld(t)
+	ana := w.AddPlayer(0, 1000)
+	w.AdvanceTime(time.Hour)
+	trueTime, key := w.Now, w.NewKey()
+	w.AcceptClocks(trueTime.Add(72 * time.Hour))
+	w.AdvanceWithEntries(12 * time.Second)
+	for range 2 {
+		w.RequireKeyedWrite("key_expired", ana, key, chargeText)
+		w.AcceptClocks(trueTime.Add(12 * time.Second))
+	}
+	w.RequireAssets(ana, "gold=1000")
 }

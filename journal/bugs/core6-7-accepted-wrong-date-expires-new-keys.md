@@ -1,10 +1,8 @@
-# core6-7: after an accepted wrong date was corrected, new UUIDv7 keys got `key_expired`
+# core6-7: after an accepted wrong date is corrected, new UUIDv7 keys get `key_expired`
 
-- **Found by** a tester, a model, on real processes.
+- **Found by** a tester, a model, on real processes. **Open.** `TestNewKeyExecutesAfterAnAcceptedWrongDateIsCorrected` is the expected failure. Opaque keys work meanwhile.
 - **Cause.** `clock accept` counts the step towards the retention, so the shard expires every key before the wrong date less the retention. That watermark only rises, because a deleted key must not execute again.
-- **Tried.** Stopping the watermark at the newest key, by the table's counts of keys. A count spans 70 minutes, and so covers the present. Lowering the watermark was rejected: the range deletions, the audit's sums and the keys in memory assume that it never falls.
-- **Fix.** When the watermark jumps past the keys in memory, the table knows exactly which of the skipped dates never had a key, and stores the last 8 such ranges, from cluster version 5. A key in one of them that is current by the shard's time executes,
-  and is recorded under its permanent ID, which every expired key is looked up by anyway. A deleted key is in no range.
-- **Test.** `TestNewKeyExecutesAfterAnAcceptedWrongDateIsCorrected`; `accepted_wrong_date_expires_new_keys.py`.
-- **Cost.** Until the true time reaches the watermark, each key costs what an opaque one does: a disk read, and a record that is never deleted.
-- **Limit.** By reasoning, dates that expired gradually are in no range: those of a wrong date that was under the retention, and then kept for the rest of it.
+- **Tried.** Stopping the watermark at the newest key, by the table's counts of keys. A count spans 70 minutes, and so covers the present.
+- **Built and undone.** The table stored the ranges of dates that had expired without a key, and executed their keys once they were current again. That [executed keys that had been answered `key_expired`](fixes13a-6-expired-key-executes-later.md).
+- **Why it stays.** A key that got `key_expired` must never execute (ID-1), and the shard stores nothing about such an answer, which a read can give too. So it cannot tell that key from a new one of the same date.
+  A fix needs a log entry for every such answer, kept without a limit.

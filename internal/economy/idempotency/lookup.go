@@ -39,9 +39,9 @@ func (t *Table) Find(key command.KeyID) (Record, Status, func(kv.Reader) (Record
 	if record, status := t.Check(key, nil); status != StatusNeedsLookup {
 		return record, status, nil
 	}
-	unrecordedStatus := StatusNew
-	if t.isExpired(key) {
-		unrecordedStatus, key = t.getUnrecordedStatus(key), key.GetPermanentID()
+	isExpired := t.isExpired(key)
+	if isExpired {
+		key = key.GetPermanentID()
 	}
 	readValue := t.prepareRead(key)
 	return Record{}, StatusNeedsLookup, func(reader kv.Reader) (Record, Status, error) {
@@ -50,8 +50,8 @@ func (t *Table) Find(key command.KeyID) (Record, Status, func(kv.Reader) (Record
 			return Record{}, StatusNeedsLookup, err
 		}
 		record, status := interpretValue(value, key)
-		if status == StatusNew {
-			status = unrecordedStatus
+		if isExpired {
+			record, status = expireIfNew(record, status)
 		}
 		return record, status, nil
 	}

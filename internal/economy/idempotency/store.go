@@ -66,7 +66,7 @@ func (w *watermarks) encode() []byte {
 	} {
 		value = binary.AppendUvarint(value, field)
 	}
-	return w.unusedRanges.append(w.keyCounts.append(value), w.keyCounts)
+	return w.keyCounts.append(value)
 }
 
 func (w *watermarks) decode(value []byte) error {
@@ -75,7 +75,6 @@ func (w *watermarks) decode(value []byte) error {
 	w.firstInMemory, w.firstRetained = decoder.ReadUvarint(), decoder.ReadUvarint()
 	w.epoch, w.epochStart, w.hash = decoder.ReadUvarint(), hlc.Timestamp(decoder.ReadUvarint()), decoder.ReadUvarint()
 	w.keyCounts = readKeyCounts(&decoder)
-	w.unusedRanges = readUnusedRanges(&decoder)
 	return decoder.Err()
 }
 

@@ -35,7 +35,7 @@ import (
 )
 
 const (
-	// MaxClockLead is how far in the future a UUIDv7 key may be dated.
+	// MaxClockLead is how far after the shard's time a UUIDv7 key may be dated. A moved player's key horizon relies on that limit.
 	MaxClockLead = 5 * time.Minute
 	// DefaultRetention applies until SetRetention is called.
 	DefaultRetention = 24 * time.Hour
@@ -185,9 +185,8 @@ type watermarks struct {
 	epoch                        uint64
 	epochStart                   hlc.Timestamp
 	// hash covers every change to a key.
-	hash         uint64
-	keyCounts    keyCounts
-	unusedRanges unusedRanges
+	hash      uint64
+	keyCounts keyCounts
 }
 
 // Table holds one shard's keys. It is not safe for concurrent use.
@@ -200,11 +199,7 @@ type Table struct {
 	deletesWholeBuckets bool
 	// findsFutureRecords is set from format.Version3. A recorded key is in the future after the clock has been set back.
 	findsFutureRecords bool
-	// recordsUnusedRanges is set from format.Version5.
-	recordsUnusedRanges bool
-	// latest is the upper bound of the current entry's time, or zero. Each entry sets it, so it is not stored.
-	latest  hlc.Timestamp
-	pending pendingSet
+	pending            pendingSet
 	// generations has the non-empty generations from firstInMemory on, in order.
 	generations                 []*keySet
 	generationKeyCount          int
@@ -241,7 +236,7 @@ func (t *Table) SetRetention(retention time.Duration) { t.retention = retention 
 // later than that also gets a record under its permanent ID.
 func (t *Table) SetRules(rules *superseded.Rules) {
 	t.retainsFromDecision, t.deletesWholeBuckets = !rules.RetainsKeysFromTheirDate, !rules.DeletesPartialKeyBuckets
-	t.findsFutureRecords, t.recordsUnusedRanges = !rules.OmitsFutureKeys, !rules.ExpiresUnusedKeyDates
+	t.findsFutureRecords = !rules.OmitsFutureKeys
 }
 
 // Advance moves the watermarks to retentionTime, and the limit for keys from the
@@ -253,10 +248,6 @@ func (t *Table) Advance(now, retentionTime hlc.Timestamp) {
 		retention += maxDecisionDelay
 	}
 	t.firstRetained = max(t.firstRetained, getGenerationAt(retentionTime.Add(-retention))/expiryStep*expiryStep)
-	// The first entry of a shard expires the generations before its creation.
-	if t.firstRetained > t.firstInMemory && t.firstInMemory != 0 && t.recordsUnusedRanges {
-		t.recordUnusedRange()
-	}
 	t.firstInMemory = max(t.firstInMemory, t.firstRetained, getGenerationAt(retentionTime.Add(-t.limits.generationAge)))
 	for len(t.generations) > 0 {
 		oldest := t.generations[0]
@@ -274,13 +265,6 @@ func (t *Table) Advance(now, retentionTime hlc.Timestamp) {
 		t.epochStart = retentionTime
 		t.previousEpoch, t.currentEpoch = t.currentEpoch, newEpochSet(t.epoch)
 	}
-}
-
-// SetLatestTime follows Advance. A key is in the future only if it is too far ahead of latest too.
-func (t *Table) SetLatestTime(latest hlc.Timestamp) { t.latest = latest }
-
-func (t *Table) isInFuture(key command.KeyID) bool {
-	return key.GetTimestamp() > max(t.now, t.latest).Add(MaxClockLead)
 }
 
 // isInGeneration reports whether memory is authoritative for key.
@@ -336,7 +320,7 @@ func (t *Table) CheckInto(record *Record, key command.KeyID, evidence []byte) (s
 		return status
 	}
 	status = StatusNew
-	if t.isInFuture(key) {
+	if key.GetTimestamp() > t.now.Add(MaxClockLead) {
 		if status = StatusFuture; !t.findsFutureRecords {
 			return status
 		}
@@ -385,9 +369,12 @@ func (t *Table) checkExpired(key command.KeyID, evidence []byte) (Record, Status
 	if !hasTag {
 		evidence = nil
 	}
-	record, status := t.Check(key.GetPermanentID(), evidence)
+	return expireIfNew(t.Check(key.GetPermanentID(), evidence))
+}
+
+func expireIfNew(record Record, status Status) (Record, Status) {
 	if status == StatusNew {
-		status = t.getUnrecordedStatus(key)
+		status = StatusExpired
 	}
 	return record, status
 }

@@ -45,10 +45,6 @@ type untilVersion4 struct {
 	LimitsGracePeriods bool
 	// RefusesUncertainBuyDates refuses a buy_drop whose date is only a lower bound.
 	RefusesUncertainBuyDates bool
-	// DatesKeysByLowerBound takes a key for one of the future although it is within the leader's interval.
-	DatesKeysByLowerBound bool
-	// ExpiresUnusedKeyDates keeps the keys of an expired date expired after the time is set back, although none was used.
-	ExpiresUnusedKeyDates bool
 	// SharesTimerBudget gives all classes of timer one rate, which the earliest take.
 	SharesTimerBudget bool
 	// SettlesListingsByDeadline gives no auction priority over the listings that were due before it.
@@ -73,8 +69,6 @@ var rulesOfVersion4 = untilVersion4{
 	ExpiresAuctionsBeforeOpeningIsFinal: true,
 	LimitsGracePeriods:                  true,
 	RefusesUncertainBuyDates:            true,
-	ExpiresUnusedKeyDates:               true,
-	DatesKeysByLowerBound:               true,
 
 	MarksAnyAbandonment:         true,
 	ProbesKeysInSequence:        true,

@@ -49,6 +49,8 @@ type Clock struct {
 	disputedAt time.Duration
 	// suspectedSuspension is a step of the wall clock at suspectedAt that no sample has followed yet.
 	suspectedSuspension, suspectedAt time.Duration
+	// areStepsReported enables checkPeerJump.
+	areStepsReported bool
 	// hasJoined is set once the interval has been accurate.
 	hasJoined bool
 	// adoptedUntil ends the time in which the cell's other nodes may adopt the date that this one has.
@@ -249,21 +251,14 @@ func (c *Clock) GetDelayUntilMultiple(period time.Duration) time.Duration {
 // adoptDate makes the steady clock continue from now, and hold the wall clock's date as a step.
 // The interval follows once a majority of the cell has done so. now has crossed a WAN, so a peer's clock that is near it is more exact.
 func (c *Clock) adoptDate(now hlc.Timestamp) {
-	if peer := c.findPeerNear(now); peer != nil {
-		now = peer.bounds.earliest
+	for _, peer := range c.peers {
+		if peer.bounds.getWidth() <= MaxAccurateWidth && peer.bounds.getDistance(now) <= maxAdoptionError {
+			now = peer.bounds.earliest
+			break
+		}
 	}
 	c.steady.Adopt(now)
 	c.adoptedUntil = c.monotonic + adoptionPeriod
-}
-
-// findPeerNear returns a peer whose clock is known to be within maxAdoptionError of now, or nil.
-func (c *Clock) findPeerNear(now hlc.Timestamp) *peerClock {
-	for index := range c.peers {
-		if bounds := c.peers[index].bounds; bounds.getWidth() <= MaxAccurateWidth && bounds.getDistance(now) <= maxAdoptionError {
-			return &c.peers[index]
-		}
-	}
-	return nil
 }
 
 // getEarliestClock returns the lowest lower bound of a clock that was heard in the last round.

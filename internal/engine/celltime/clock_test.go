@@ -136,7 +136,6 @@ func TestAccuracyAfterFaults(t *testing.T) {
 		if !test.isStart {
 			n.runRounds(time.Second, 0, right, right)
 		}
-		n.ForgetPeer(0) // A steady clock goes wrong at a restart.
 		n.runRounds(test.duration, 0, test.paths...)
 		if n.requireSound(t, 0); n.IsBounded() != test.isBounded || n.IsAccurate() != test.isAccurate {
 			t.Errorf("%s: is_bounded=%t and width=%v", name, n.IsBounded(), n.GetWidth())

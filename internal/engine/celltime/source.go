@@ -40,21 +40,17 @@ func (s *Source) BeginCycle(logTime hlc.Timestamp) {
 	s.logTime, s.logBase = logTime, max(s.logBase, logTime.Add(-s.monotonic))
 	s.hybrid.Advance(s.monotonic, s.Now())
 	s.updateDateCheck()
-	s.verifyTime()
 	s.isDateConfirmed = s.isDateConfirmed || logTime != 0 && s.CanDateEntries()
 	s.measureRecentStep()
 }
 
 // CanDateEntries is false while Now may be the date of one machine, or of a cell that has yet to ask the others.
-func (s *Source) CanDateEntries() bool {
-	return s.IsBounded() && !s.date.isUnchecked && !s.comparison.isUnverified
-}
+func (s *Source) CanDateEntries() bool { return s.IsBounded() && !s.date.isUnchecked }
 
 // GetRequestTime returns the time for decisions outside the log, such as a token's expiry. If latest is
 // MaxTime, now may be that of a wrong clock, but is not before the log's time plus the time since.
 func (s *Source) GetRequestTime() (now, latest hlc.Timestamp) {
-	// Requests do not wait for the comparison of a date that is near the log's.
-	if s.isDateConfirmed || s.CanDateEntries() || s.IsBounded() && !s.needsDateCheck(s.Now()) {
+	if s.isDateConfirmed || s.CanDateEntries() {
 		return s.Now(), s.getLatest()
 	}
 	return max(s.Now(), s.logBase.Add(s.monotonic)), MaxTime
@@ -65,7 +61,7 @@ func (s *Source) GetRequestTime() (now, latest hlc.Timestamp) {
 // over the time and count their gaps towards retention.
 func (s *Source) AcceptWallClock() {
 	s.AcceptStep()
-	s.acceptedUntil, s.comparison.acceptance = s.monotonic+acceptancePeriod, anchor{s.GetSteadyTime(), s.monotonic}
+	s.acceptedUntil = s.monotonic + acceptancePeriod
 }
 
 // GetLatestPlausibleTime returns the greatest of the interval's upper bound and the cell's wall clocks, whose held steps may be right.

@@ -20,12 +20,16 @@ func (c *Clock) ForgetPeer(node topology.NodeID) {
 	}
 }
 
+// SetPeersReportSteps sets whether every peer reports the step that it holds. Otherwise
+// a jump of a peer's clock may be a step that it has followed, and shows no suspension.
+func (c *Clock) SetPeersReportSteps(areReported bool) { c.areStepsReported = areReported }
+
 // checkPeerJump notes a jump of peer's steady clock to reading. That clock holds its steps,
 // so unless the peer has reported one, this node's monotonic clock may have stopped.
 func (c *Clock) checkPeerJump(peer *peerClock, reading hlc.Timestamp) {
 	jump := reading.Sub(peer.lastSample.advance(peer.sampledAt, c.monotonic).latest)
 	isReportedStep := c.monotonic < peer.heldStepExpiresAt && jump <= peer.heldStep+hlc.MaxFollowedStep
-	if jump > hlc.MaxFollowedStep && !isReportedStep {
+	if c.areStepsReported && jump > hlc.MaxFollowedStep && !isReportedStep {
 		peer.jumpExpiresAt = c.monotonic + jumpLifetime
 	}
 }

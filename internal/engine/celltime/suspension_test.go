@@ -11,6 +11,7 @@ func TestIntervalContainsTrueTimeAfterASuspensionBesideADeadNode(t *testing.T) {
 	const suspension = 30 * time.Second
 	for _, isWallClockRight := range []bool{false, true} {
 		n, missed := newTestNode(2), time.Duration(0)
+		n.SetPeersReportSteps(true)
 		advance := func() {
 			n.elapsed += roundInterval
 			if wall := n.getTrueTime(); isWallClockRight {
@@ -37,13 +38,19 @@ func TestIntervalContainsTrueTimeAfterASuspensionBesideADeadNode(t *testing.T) {
 	}
 }
 
-func TestPeerThatFollowsAReportedStepKeepsTheIntervalAccurate(t *testing.T) {
+func TestPeerThatFollowsAStepOrRestartsKeepsTheIntervalAccurate(t *testing.T) {
 	t.Parallel()
-	n, silent := newTestNode(2), peerPath{isSilent: true}
-	n.runRounds(time.Second, 0, peerPath{}, silent)
-	n.AddHeldStep(0, time.Minute)
-	n.runRounds(time.Second, 0, peerPath{offset: time.Minute}, silent)
-	if n.requireSound(t, 0); !n.IsAccurate() {
-		t.Errorf("width=%v, expected at most %v", n.GetWidth(), MaxAccurateWidth)
+	for name, beforeJump := range map[string]func(*testNode){
+		"a reported step": func(n *testNode) { n.AddHeldStep(0, time.Minute) },
+		"a restart":       func(n *testNode) { n.ForgetPeer(0) },
+	} {
+		n, silent := newTestNode(2), peerPath{isSilent: true}
+		n.SetPeersReportSteps(true)
+		n.runRounds(time.Second, 0, peerPath{}, peerPath{})
+		beforeJump(n)
+		n.runRounds(8*time.Minute, 0, peerPath{offset: time.Minute}, silent)
+		if n.requireSound(t, 0); !n.IsAccurate() {
+			t.Errorf("width=%v after %s, expected at most %v", n.GetWidth(), name, MaxAccurateWidth)
+		}
 	}
 }

@@ -75,7 +75,7 @@ func (s *Sequencer) isKeyTimeUncertain(key command.KeyID) bool {
 		return false
 	}
 	earliestTime := key.GetTimestamp().Add(-idempotency.MaxClockLead)
-	return earliestTime > max(s.cellTime, s.node.Time.Now().Add(s.getKeyTimeAllowance())) && earliestTime <= s.node.Time.GetLatestPlausibleTime()
+	return earliestTime > max(s.cellTime, s.node.Time.Now()) && earliestTime <= s.node.Time.GetLatestPlausibleTime()
 }
 
 // hasUndecidableMessage reports whether the result of a message of batch depends on a date within the uncertainty of this node's time.

@@ -15,9 +15,8 @@ import (
 type comparedCells Engine
 
 func (e *Engine) runClockComparison() {
-	source := e.node.Time
-	if ownTime := source.GetSteadyTime(); source.RunComparison((*comparedCells)(e)) {
-		e.node.Logger.Warn("other cells contradict this node's clock, so it continues from their time", "own_time", ownTime.Time(), "time", source.GetSteadyTime().Time())
+	if comparesClocks(e.node.World) {
+		e.node.Time.RunComparison((*comparedCells)(e))
 	}
 }
 
@@ -45,9 +44,9 @@ func (e *comparedCells) GetComparedRegions() topology.RegionSet {
 	return reachable
 }
 
-// RequestClockReport uses the next ping to region. Otherwise it asks the gateway, or else the region's cells and their nodes in rotation.
-func (e *comparedCells) RequestClockReport(region topology.RegionID, attempt int, isUrgent bool) {
-	if !isUrgent && region != e.node.Region {
+// RequestClockReport uses the next ping to another region. In the node's own it asks the other cells and their nodes in rotation.
+func (e *comparedCells) RequestClockReport(region topology.RegionID, attempt int) {
+	if region != e.node.Region {
 		e.dueClockRequests = e.dueClockRequests.With(region)
 		return
 	}
@@ -79,18 +78,17 @@ func (e *Engine) appendClockRequest(to *peer.Peer, needsFrame bool) {
 // answerClockRequest echoes the requester's monotonic time.
 func (e *Engine) answerClockRequest(from *peer.Peer, decoder *wire.Decoder) {
 	sentAt, needsFrame := decoder.ReadUvarint(), decoder.ReadBool()
-	if report, hasReport := e.node.Time.GetClockReport(from.Cell.Region); hasReport && decoder.Err() == nil {
+	if report, hasReport := e.node.Time.GetClockReport(); hasReport && decoder.Err() == nil {
 		if needsFrame {
 			e.peers.ScheduleUrgentFrame(from)
 		}
 		from.Live = wire.AppendUvarints(append(from.Live, byte(peer.RecordClockReport)), sentAt, uint64(report.Time), uint64(report.HeldStep))
-		from.Live = wire.AppendBool(from.Live, report.IsWitness)
 	}
 }
 
 func (e *Engine) receiveClockReport(from *peer.Peer, decoder *wire.Decoder) {
 	sentAt := time.Duration(decoder.ReadUvarint())
-	report := celltime.ClockReport{Time: hlc.Timestamp(decoder.ReadUvarint()), HeldStep: time.Duration(decoder.ReadUvarint()), IsWitness: decoder.ReadBool()}
+	report := celltime.ClockReport{Time: hlc.Timestamp(decoder.ReadUvarint()), HeldStep: time.Duration(decoder.ReadUvarint())}
 	if decoder.Err() == nil {
 		e.node.Time.AddClockReport(from.Cell.Region, report, e.node.Now-sentAt)
 	}

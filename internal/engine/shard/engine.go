@@ -156,7 +156,6 @@ func (e *Engine) Host() *replication.Host { return e.host }
 func (e *Engine) Advance(now time.Duration, wall hlc.Timestamp) {
 	e.node.Now = now
 	e.host.Advance(now, wall)
-	e.node.Time.EnableComparison(comparesClocks(e.node.World))
 	e.node.Time.BeginCycle(e.workers.GetLatestCellTime())
 }
 

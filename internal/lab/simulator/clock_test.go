@@ -100,14 +100,6 @@ func (s *script) restartWithClocks(machines []*machine, offset time.Duration) {
 	s.awaitRecovery()
 }
 
-// acceptRegionClocks sets the clocks of machines, and has an operator accept them, so that no other region corrects them.
-func (s *script) acceptRegionClocks(machines []*machine, offset time.Duration) {
-	s.cellClockLead = max(s.cellClockLead, offset)
-	setClockOffsets(machines, offset)
-	s.runFor(100 * time.Millisecond)
-	s.acceptClocks()
-}
-
 func (s *script) getClock(player string) hlc.LogClock {
 	shard := s.getShard(player)
 	return s.findLeader(shard).process.engine.GetState(shard).GetClock()
@@ -156,7 +148,7 @@ func TestFastRegionDoesNotMoveAnotherRegionsDeadlines(t *testing.T) {
 		const duration = 10 * time.Second
 		closesAt := s.now + duration
 		listingID := s.requireAuction(duration)
-		s.acceptRegionClocks(s.machines[6:], 3*time.Second)
+		s.restartWithClocks(s.machines[6:], 3*time.Second)
 		s.startPeriodicTransfers(duration)
 		s.runFor(closesAt - time.Second - s.now)
 		s.requireTrueTime(s.sender)
@@ -183,9 +175,6 @@ func checkWrongDateDeletesNothing(t *testing.T, isIsolated bool) {
 		if isIsolated {
 			s.awaitRecovery()
 			s.scheduleAfter(10*time.Second, s.cutRegions())
-		} else {
-			// A region that has kept running would correct the date.
-			s.restartAfterDowntime(s.machines, 0, func() { s.cellClockLead = clockError; setClockOffsets(region, clockError) })
 		}
 		if s.restartWithClocks(region, clockError); isIsolated {
 			s.runFor(10 * time.Second)
@@ -258,7 +247,7 @@ func TestTimersRunAfterCellClockStepsBack(t *testing.T) {
 	t.Parallel()
 	reportFailures(t, runCaseVariant(2, func(s *script) {
 		region := s.machines[6:]
-		s.acceptRegionClocks(region, time.Minute)
+		s.restartWithClocks(region, time.Minute)
 		for _, member := range region {
 			member.clockOffset = 0
 		}
@@ -337,11 +326,7 @@ func TestNodeThatStartsWithSlowClockRecordsNoClockStep(t *testing.T) {
 
 func TestCellWhoseClocksDisagreeRecordsTheirCorrection(t *testing.T) {
 	t.Parallel()
-	// Another cell would correct the time at the start.
-	getRegions := func(source) []topology.RegionSpecification { return []topology.RegionSpecification{newRegion(0, 3, 1)} }
-	reportFailures(t, runScript(Options{}, getRegions, func(world *simulation) {
-		s := &script{faultInjector: newFaultInjector(world), requests: &workload{simulation: world}}
-		s.sender = s.createPlayer(0, 0)
+	reportFailures(t, runCaseVariant(2, func(s *script) {
 		cell := s.getCell()
 		for index, member := range cell {
 			member.killProcess()
@@ -359,7 +344,7 @@ func TestCellWhoseClocksDisagreeRecordsTheirCorrection(t *testing.T) {
 		s.acceptClocks()
 		s.awaitRecovery()
 		s.requireClockSteps(20 * time.Second)
-	}).Failures)
+	}))
 }
 
 // The first node hears a majority that includes a slow clock, then only that clock, and then every node.

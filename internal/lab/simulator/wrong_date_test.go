@@ -234,15 +234,30 @@ func (s *script) checkTimeLead() error {
 	return nil
 }
 
-// Both regions have restarted, so neither has run since they agreed. The vote is a tie, which the later date wins.
-func TestWorldOfTwoRegionsStartsWithOneWrongDate(t *testing.T) {
+// With two regions the vote is a tie, which the later date wins.
+func TestCellWithWrongDateTakesTheTimeOfTheOnlyOtherRegion(t *testing.T) {
+	t.Parallel()
+	// The first cell restarts alone, or with the whole world.
+	for _, restartedCount := range []int{3, 6} {
+		runRollbackCases(t, allVersions, func(t *testing.T, c rollbackCase) {
+			c.runWithoutAudit(t, func(s *script) {
+				s.cellClockLead = clockError
+				s.restartAfterDowntime(s.machines[:restartedCount], time.Hour, func() { setClockOffsets(s.machines[:3], clockError) })
+				s.runFor(10 * time.Second)
+				expectedfailure.Require(t, "K13", s.checkTimeLead())
+			})
+		})
+	}
+}
+
+func TestCellDoesNotStartWithADateThatIsMinutesFast(t *testing.T) {
 	t.Parallel()
 	runRollbackCases(t, allVersions, func(t *testing.T, c rollbackCase) {
 		c.runWithoutAudit(t, func(s *script) {
-			s.cellClockLead = clockError
-			s.restartAfterDowntime(s.machines, time.Hour, func() { setClockOffsets(s.machines[:3], clockError) })
+			s.cellClockLead = 3 * time.Minute
+			s.restartAfterDowntime(s.machines[:3], 10*time.Second, func() { setClockOffsets(s.machines[:3], s.cellClockLead) })
 			s.runFor(10 * time.Second)
-			expectedfailure.Require(t, "K13", s.checkTimeLead())
+			expectedfailure.Require(t, "U21", s.checkTimeLead())
 		})
 	})
 }

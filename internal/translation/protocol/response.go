@@ -116,8 +116,8 @@ func BuildResultError(result *command.Result, layout topology.Layout, assets *ca
 		return BuildError(code, "update_catalog.catalog_toml: "+refusal.Describe(assets.GetAssetName(result.Asset), confirmationFieldName))
 	}
 	if result.HasHeldStep() {
-		detail := BuildError(code, "the idempotency key is dated by a forward step of the node's clock, which its cell has not followed; "+
-			"if the clocks are right, an operator must run `sunreach clock accept`")
+		detail := BuildError(code, "the idempotency key is dated after the cell's time, but another clock of the cell agrees with it; see `sunreach status`: "+
+			"an operator must correct the wrong clock or start a stopped node, or run `sunreach clock accept` if all clocks have made a right step")
 		detail.RetryAfterMs = heldStepRetryAfterMilliseconds
 		return detail
 	}
