@@ -18,4 +18,4 @@ What else a stopped replica would have taken down:
 - **Not built.** Skipping the entry, which loses value, and a logged halt, which needs the apply that has failed. Simulations and tests do not catch panics, so they still end at one.
 - **Tests.** `TestMalformedMessageStopsOnlyItsShard` on real processes, `TestEntryThatPanicsStopsOnlyItsShardAndStaysInTheLog`, `TestShardContinuesWithoutALeaderThatHasPanicked`.
 - **Cost.** One deferred call per turn. The shard stays down until its binary is corrected, or the world is restored. A panic on the event loop itself still ends the node.
-- **Still open.** So does a panic in a background service, such as a feed or an upload. No input is known that causes either, so there is no test: a panic injected by hand would show only that Go ends the process.
+- **Still open.** [Background services](U64-panic-in-background-service.md) restart, but a panic of the event loop does not.

@@ -1,4 +1,4 @@
-// Package panics confines a panic to the request or the replica whose work has raised it.
+// Package panics confines a panic to the request, replica or background service whose work has raised it.
 package panics
 
 import (

@@ -5,9 +5,11 @@ import (
 	"sync/atomic"
 )
 
-// WaitGroup is a sync.WaitGroup for the goroutines of one request. Their panic
-// continues in Wait, where the request's own Catch ends it, instead of ending the process.
+// WaitGroup is a sync.WaitGroup for the goroutines of one request or service. Their panic
+// continues in Wait, where their owner's Catch ends it, instead of ending the process.
 type WaitGroup struct {
+	// OnPanic, if set, follows each panic at once, so that it can end the other goroutines.
+	OnPanic func()
 	group   sync.WaitGroup
 	failure atomic.Pointer[error]
 }
@@ -16,7 +18,9 @@ type WaitGroup struct {
 func (g *WaitGroup) Go(run func()) {
 	g.group.Go(func() {
 		if err := Catch(run); err != nil {
-			g.failure.Store(&err)
+			if g.failure.Store(&err); g.OnPanic != nil {
+				g.OnPanic()
+			}
 		}
 	})
 }

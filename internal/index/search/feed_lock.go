@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/sulvane/sunreach/internal/base/panics"
 )
 
 // feedLock is a read-write lock whose waiting readers delay a writer only for a bounded time.
@@ -24,7 +26,12 @@ type feedLock struct {
 	// owedTime is how long the next writer leaves the lock to readers from unlockedAt on. Both belong to the writers.
 	owedTime   time.Duration
 	unlockedAt time.Time
+	// isPoisoned is set by a writer that has panicked, and may have left a change half applied.
+	isPoisoned atomic.Bool
 }
+
+// errPoisoned is the panic of each later user. The writer's own has been reported.
+var errPoisoned = &panics.Error{Value: "the search index has failed, and is being replaced"}
 
 func (l *feedLock) initialize() { l.released.Store(new(make(chan struct{}))) }
 
@@ -59,7 +66,15 @@ func (l *feedLock) waitUntilUnused(deadline time.Time) {
 	}
 }
 
+// lockForReader panics without the lock if it is poisoned.
 func (l *feedLock) lockForReader() {
+	if l.waitForReadLock(); l.isPoisoned.Load() {
+		l.unlockForReader()
+		panic(errPoisoned)
+	}
+}
+
+func (l *feedLock) waitForReadLock() {
 	l.readerCount.Add(1)
 	released := l.released.Load()
 	if l.mutex.TryRLock() {

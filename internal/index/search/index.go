@@ -117,9 +117,11 @@ func (x *Index) ApplySnapshot(shard topology.ShardID, snapshot []byte) error {
 // visitListings calls visit for each listing of a shard that no writer changes meanwhile. It holds the lock for one chunk at a time.
 func (x *Index) visitListings(contents *shardContents, visit func(location)) {
 	for _, number := range contents.share.chunkNumbers {
-		x.lock.lockForReader()
-		x.arena.visitLiveSlots(number, visit)
-		x.lock.unlockForReader()
+		func() {
+			x.lock.lockForReader()
+			defer x.lock.unlockForReader()
+			x.arena.visitLiveSlots(number, visit)
+		}()
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/flat"
 )
@@ -20,9 +21,18 @@ func (x *Index) runSteps(ctx context.Context, step func() (isDone bool)) {
 		x.writerMutex.Lock()
 		x.lock.lockForWriter()
 		lockedAt := time.Now()
-		isDone := step()
+		var isDone bool
+		var failure error = errPoisoned
+		if !x.lock.isPoisoned.Load() {
+			failure = panics.Catch(func() { isDone = step() })
+		}
+		if failure != nil {
+			x.lock.isPoisoned.Store(true)
+		}
 		x.lock.unlockForWriter(0)
-		if x.writerMutex.Unlock(); isDone {
+		if x.writerMutex.Unlock(); failure != nil {
+			panic(failure)
+		} else if isDone {
 			return
 		}
 		// Waiting searches have no claim to the lock, so they need time to take it.

@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+
+	"github.com/sulvane/sunreach/internal/base/panics"
 )
 
 // The trees are in disjoint sets, which different goroutines may modify at once. With one, a processor's speed would limit the world's rate of changes.
@@ -42,11 +44,14 @@ func runTasks(taskCount, helperCount int, runTask func(index int)) {
 		return
 	}
 	var nextIndex atomic.Int32
+	var failure atomic.Pointer[error]
 	var unfinished sync.WaitGroup
 	unfinished.Add(taskCount)
 	takeTasks := func() {
 		for index := int(nextIndex.Add(1) - 1); index < taskCount; index = int(nextIndex.Add(1) - 1) {
-			runTask(index)
+			if err := panics.Catch(func() { runTask(index) }); err != nil {
+				failure.Store(&err)
+			}
 			unfinished.Done()
 		}
 	}
@@ -54,5 +59,7 @@ func runTasks(taskCount, helperCount int, runTask func(index int)) {
 		go takeTasks()
 	}
 	takeTasks()
-	unfinished.Wait()
+	if unfinished.Wait(); failure.Load() != nil {
+		panic(*failure.Load())
+	}
 }

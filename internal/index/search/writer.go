@@ -55,6 +55,8 @@ type writer struct {
 	requestedAt, lockedUntil time.Time
 	// isBacklog is set if the writer holds backlogMutex along with those.
 	isBacklog bool
+	// hasWriterMutex is set from lockWriterMutex until releaseLocks.
+	hasWriterMutex bool
 }
 
 var writers = sync.Pool{New: func() any { return &writer{} }}
@@ -72,7 +74,7 @@ func (x *Index) ApplyBacklog(changes iter.Seq2[topology.ShardID, []byte]) map[to
 
 func (x *Index) runWriter(changes iter.Seq2[topology.ShardID, []byte], isBacklog bool) map[topology.ShardID]error {
 	w := writers.Get().(*writer)
-	defer writers.Put(w)
+	defer w.finishRun()
 	w.Index, w.items, w.failures, w.isBacklog = x, w.itemBuffer[:0], nil, isBacklog
 	for shard, payload := range changes {
 		w.queuePayload(shard, payload)
@@ -87,9 +89,22 @@ func (x *Index) runWriter(changes iter.Seq2[topology.ShardID, []byte], isBacklog
 	return w.failures
 }
 
+// finishRun reuses the writer, unless it has panicked. It then leaves no goroutine waiting for the index.
+func (w *writer) finishRun() {
+	if w.Index == nil {
+		writers.Put(w)
+		return
+	}
+	if w.lock.isPoisoned.Store(true); w.hasWriterMutex {
+		w.releaseLocks()
+	}
+}
+
 func (w *writer) releaseLocks() {
-	w.lockedUntil = time.Time{}
-	w.lock.unlockForWriter(min(time.Since(w.requestedAt)/readerShareDivisor, maxLockExtension))
+	if !w.lockedUntil.IsZero() {
+		w.lock.unlockForWriter(min(time.Since(w.requestedAt)/readerShareDivisor, maxLockExtension))
+	}
+	w.lockedUntil, w.hasWriterMutex = time.Time{}, false
 	w.writerMutex.Unlock()
 	if w.isBacklog {
 		w.backlogDueAt = time.Now().Add(readerShareDivisor * min(time.Since(w.requestedAt), maxLockExtension))
@@ -103,6 +118,9 @@ func (w *writer) lockWriterMutex() {
 		w.lock.waitUntilUnused(w.backlogDueAt)
 	}
 	w.writerMutex.Lock()
+	if w.hasWriterMutex = true; w.lock.isPoisoned.Load() {
+		panic(errPoisoned)
+	}
 }
 
 func (w *writer) recordFailure(shard topology.ShardID, err error) {

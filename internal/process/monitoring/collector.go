@@ -61,7 +61,7 @@ func (c *collector) Collect(output chan<- prometheus.Metric) {
 	}
 	metrics := metricWriter{output: output}
 	metrics.writeNode(status)
-	metrics.writeCounter("panics_total", "Panics that have ended a request or stopped a replica.", panics.GetCount())
+	metrics.writeCounter("panics_total", "Panics that have ended a request, stopped a replica or restarted a background service.", panics.GetCount())
 	layout := c.source.GetWorld().Regions
 	for _, replica := range status.Replicas {
 		labeled := metrics.withLabel("shard", layout.FormatShard(topology.ShardID(replica.Shard)))

@@ -13,6 +13,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/replicastore"
 	"github.com/sulvane/sunreach/internal/engine/replication"
@@ -99,14 +100,23 @@ func (a *archiver) reloadSettings() {
 	}
 	uploader := archive.NewUploader(opened, a, a.logger)
 	a.uploader.Store(uploader)
-	a.stopUploader = startTask(uploader.Run)
+	isRestart := false
+	a.stopUploader = startTask(func(ctx context.Context) {
+		if isRestart {
+			uploader = archive.NewUploader(opened, a, a.logger)
+			a.uploader.Store(uploader)
+		}
+		isRestart = true
+		uploader.Run(ctx)
+	})
 }
 
 // uploadEntries is shard.Config.UploadEntries.
 func (n *Node) uploadEntries(shard topology.ShardID, entries []*raftpb.Entry, done func(isStored bool)) {
 	uploader := n.uploader.Load()
 	go func() {
-		isStored := uploader != nil && uploader.UploadStandbyEntries(shard, entries)
+		var isStored bool
+		_ = panics.Catch(func() { isStored = uploader != nil && uploader.UploadStandbyEntries(shard, entries) })
 		n.loop.post(func() { done(isStored) })
 	}()
 }

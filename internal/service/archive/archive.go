@@ -31,6 +31,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/platform/objectstore"
 )
@@ -152,9 +153,17 @@ func (a *Archive) getObject(ctx context.Context, name string) ([]byte, error) {
 	return getDecompressor().DecodeAll(compressed, nil)
 }
 
+// errorGroup returns the panic of a goroutine as its error, so that it does not end the node.
+type errorGroup struct{ *errgroup.Group }
+
+func (g errorGroup) Go(run func() error) {
+	g.Group.Go(func() error { return panics.CatchError(run) })
+}
+
 // visitObjects calls visit with the content of each of names in order, and downloads ahead.
 func (a *Archive) visitObjects(ctx context.Context, names []string, visit func(index int, content []byte) error) error {
-	tasks, ctx := errgroup.WithContext(ctx)
+	group, ctx := errgroup.WithContext(ctx)
+	tasks := errorGroup{group}
 	pending := make(chan chan []byte, maxPrefetchCount)
 	tasks.Go(func() error {
 		for _, name := range names {

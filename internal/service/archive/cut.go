@@ -28,7 +28,7 @@ func (a *Archive) FindCut(ctx context.Context, layout topology.Layout, shards []
 		return chain != nil && chain.Checkpoint.Timestamp <= cut.Timestamp && cut.Timestamp <= chain.End.Timestamp
 	}
 	for slices.ContainsFunc(cut.Chains, func(chain *Chain) bool { return !reachesCut(chain) }) {
-		var lists errgroup.Group
+		lists := errorGroup{new(errgroup.Group)}
 		lists.SetLimit(maxListCount)
 		for index, shard := range shards {
 			if reachesCut(cut.Chains[index]) {
@@ -97,7 +97,7 @@ func describeLimit(limit hlc.Timestamp) string {
 // FindStoredEnds returns Chain.StoredThrough for each of shards, or zero for one without a checkpoint.
 func (a *Archive) FindStoredEnds(ctx context.Context, shards []topology.ShardID) ([]hlc.Timestamp, error) {
 	ends := make([]hlc.Timestamp, len(shards))
-	var lists errgroup.Group
+	lists := errorGroup{new(errgroup.Group)}
 	lists.SetLimit(maxListCount)
 	for index, shard := range shards {
 		lists.Go(func() error {

@@ -39,7 +39,7 @@ type Survey struct {
 // SurveyShards returns the Survey of each of shards.
 func (a *Archive) SurveyShards(ctx context.Context, shards []topology.ShardID) ([]*Survey, error) {
 	surveys := make([]*Survey, len(shards))
-	var lists errgroup.Group
+	lists := errorGroup{new(errgroup.Group)}
 	lists.SetLimit(maxListCount)
 	for index, shard := range shards {
 		lists.Go(func() (err error) {

@@ -16,6 +16,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/replication"
 	"github.com/sulvane/sunreach/internal/platform/objectstore"
@@ -91,14 +92,18 @@ func NewUploader(target *Archive, node Node, logger *slog.Logger) *Uploader {
 	return u
 }
 
-// Run uploads until ctx ends.
+// Run uploads until ctx ends. A panic ends all uploads, and then continues in Run.
 func (u *Uploader) Run(ctx context.Context) {
-	var tasks sync.WaitGroup
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tasks := panics.WaitGroup{OnPanic: cancel}
 	defer tasks.Wait()
 	tasks.Go(func() { u.repeatStep(ctx, uploadInterval, u.uploadCheckpoints) })
 	tasks.Go(func() { u.repeatStep(ctx, uploadInterval, u.uploadWorld) })
 	tasks.Go(func() { u.repeatStep(ctx, uploadInterval, u.pruneIfDue) })
-	u.repeatStep(ctx, leadershipPollInterval, func(ctx context.Context) error { return u.followLeaderships(ctx, &tasks) })
+	tasks.Go(func() {
+		u.repeatStep(ctx, leadershipPollInterval, func(ctx context.Context) error { return u.followLeaderships(ctx, &tasks) })
+	})
 }
 
 // pruneIfDue prunes once per checkpoint interval, while the node leads the first shard.
@@ -150,7 +155,7 @@ func (u *Uploader) recordError(err error) {
 	u.errorLog.Do(func() { u.logger.Warn("could not update the archive", "error", err) })
 }
 
-func (u *Uploader) followLeaderships(ctx context.Context, tasks *sync.WaitGroup) error {
+func (u *Uploader) followLeaderships(ctx context.Context, tasks *panics.WaitGroup) error {
 	terms, err := u.node.ListLeaderTerms(ctx)
 	if err != nil {
 		return err

@@ -3,9 +3,9 @@ package derived
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/routing"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/index/search"
@@ -80,7 +80,7 @@ func (s *Service) findLoadedPartition() *indexCopy {
 
 // updatePartitionCopies follows the node's role. The copy of its previous partition serves until that of the next is loaded:
 // after a cell is added, it has all item types of that. Calls must not overlap.
-func (s *Service) updatePartitionCopies(ctx context.Context, group *sync.WaitGroup, config feed.Config) {
+func (s *Service) updatePartitionCopies(ctx context.Context, group *panics.WaitGroup, config feed.Config) {
 	partition, loaded, previous := s.role.Load().partition, s.findLoadedPartition(), *s.partitionCopies.Load()
 	var next []*indexCopy
 	if index := slices.IndexFunc(previous, func(current *indexCopy) bool { return current.partition == partition }); index >= 0 {

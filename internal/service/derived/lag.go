@@ -12,6 +12,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/api/token"
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/service/feed"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
@@ -76,7 +77,7 @@ func (p *relayPeer) getReport(now time.Time) (report *peerReport, isSilent bool)
 		if m.probedAt = now; m.silentSince.IsZero() {
 			m.silentSince = now
 		}
-		go p.probeIndex(now)
+		panics.Go(func() { p.probeIndex(now) })
 	}
 	if m.report != nil && now.Sub(m.report.probedAt) < peerReportLifetime {
 		return m.report, false

@@ -9,6 +9,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/index/leaderboard"
@@ -145,16 +146,23 @@ func (s *Service) OnReset(shard topology.ShardID) {
 }
 
 // startRescans starts in group the rescans that are due.
-func (s *Service) startRescans(ctx context.Context, group *sync.WaitGroup) {
+func (s *Service) startRescans(ctx context.Context, group *panics.WaitGroup) {
 	for shard, p := range s.publishers {
-		p.mutex.Lock()
-		if p.tracker != nil && p.nextTracker == nil && (p.lacksCurrency || p.tracker.NeedsRescan()) {
-			next := &leaderboard.Tracker{}
-			p.nextTracker = next
+		if next := p.beginRescanIfDue(); next != nil {
 			group.Go(func() { s.rescanScores(ctx, shard, next) })
 		}
-		p.mutex.Unlock()
 	}
+}
+
+// beginRescanIfDue returns the new nextTracker, or nil.
+func (p *publisher) beginRescanIfDue() *leaderboard.Tracker {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.tracker == nil || p.nextTracker != nil || !p.lacksCurrency && !p.tracker.NeedsRescan() {
+		return nil
+	}
+	p.nextTracker = &leaderboard.Tracker{}
+	return p.nextTracker
 }
 
 // rescanScores fills next in short steps, between which OnApply keeps it up to

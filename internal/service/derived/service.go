@@ -10,12 +10,12 @@ import (
 	"log/slog"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
@@ -104,10 +104,10 @@ func (s *Service) newMirror(layout topology.Layout, view feed.View, retainedSize
 }
 
 // Start exchanges feeds and queries with the other nodes, publishes leaderboards
-// and answers watches, until stop is called. stop closes config.Listener.
+// and answers watches, until stop is called. stop closes config.Listener, and passes on any panic.
 func (s *Service) Start(config feed.Config) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
-	var group sync.WaitGroup
+	group := panics.WaitGroup{OnPanic: config.OnPanic}
 	streams := newStreamDemultiplexer(config.Listener)
 	feedConfig := config
 	feedConfig.Listener, feedConfig.Dial = streams.listeners[streamFeed], newStreamDialer(config.Dial, streamFeed)
@@ -145,9 +145,11 @@ func (s *Service) Start(config feed.Config) (stop func()) {
 		cancel()
 		_ = config.Listener.Close()
 		relayServer.Stop()
+		defer func() {
+			s.role.Load().closePeers(nil)
+			s.dropRelay.Load().closePeers(nil)
+		}()
 		group.Wait()
-		s.role.Load().closePeers(nil)
-		s.dropRelay.Load().closePeers(nil)
 	}
 }
 

@@ -51,6 +51,30 @@ func (f *shardFeed) unlockLog() {
 	f.mutex.Unlock()
 }
 
+func (f *shardFeed) appendEntry(previousIndex uint64, position Position, changes []byte) error {
+	f.mutex.Lock()
+	defer f.unlockLog()
+	err := f.log.checkContinuity(previousIndex, position)
+	if err == nil {
+		f.log.appendEntry(position, changes)
+	}
+	return err
+}
+
+// runLocked holds mutex while it calls run. A replica's turn waits for mutex, so a panic must release it.
+func (f *shardFeed) runLocked(run func()) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	run()
+}
+
+// runUnlocked releases mutex while it calls run, and holds it again even after a panic.
+func (f *shardFeed) runUnlocked(run func()) {
+	f.mutex.Unlock()
+	defer f.mutex.Lock()
+	run()
+}
+
 // Mirror is a node's copy of the feeds that it has routes for. Any number of
 // sources may write to it at once, in any order: it ignores what it already has.
 // It is safe for concurrent use.
@@ -96,13 +120,7 @@ func (m *Mirror) getShard(shard topology.ShardID) *shardFeed {
 // applied after previousIndex. It copies changes and does not block.
 func (m *Mirror) Publish(shard topology.ShardID, previousIndex uint64, position Position, changes []byte) error {
 	feed := m.getShard(shard)
-	feed.mutex.Lock()
-	err := feed.log.checkContinuity(previousIndex, position)
-	if err == nil {
-		feed.log.appendEntry(position, changes)
-	}
-	feed.unlockLog()
-	if err != nil {
+	if err := feed.appendEntry(previousIndex, position, changes); err != nil {
 		return err
 	}
 	feed.publishedAt.Store(int64(position.Timestamp))
@@ -205,21 +223,18 @@ func (m *Mirror) takeSnapshotLocked(shard topology.ShardID, filter Filter) Updat
 	if feed.log.hasPendingSnapshot() {
 		pending := Update{Kind: KindSnapshot, Shard: shard, Position: feed.log.base, Data: feed.log.snapshot}
 		if filter != nil {
-			feed.mutex.Unlock()
-			pending.Data = filter.AppendSelected(nil, pending.Data)
-			feed.mutex.Lock()
+			feed.runUnlocked(func() { pending.Data = filter.AppendSelected(nil, pending.Data) })
 		}
 		return pending
 	}
-	feed.mutex.Unlock()
-	feed.viewMutex.Lock()
+	feed.runUnlocked(feed.viewMutex.Lock)
 	defer feed.viewMutex.Unlock()
 	encodeSnapshot := m.view.EncodeSnapshot
 	if filter != nil {
 		encodeSnapshot = filter.EncodeSnapshot
 	}
-	data := encodeSnapshot(shard)
-	feed.mutex.Lock()
+	var data []byte
+	feed.runUnlocked(func() { data = encodeSnapshot(shard) })
 	// A subscriber applies a snapshot once its region's timestamp reaches this one. The
 	// shard's own watermark can stay beyond the region's for as long as a partition lasts.
 	position := feed.log.applied

@@ -21,9 +21,12 @@ type Filter interface {
 // serves no subscriber, so a source always has whole shards. Its watermarks are those of whole shards too, however few changes it gets.
 func RunPartition(ctx context.Context, mirror *Mirror, config Config, partition routing.IndexPartition) {
 	running := &service{Config: config, mirror: mirror, partition: partition}
+	running.group.OnPanic = config.OnPanic
 	defer running.group.Wait()
-	running.superviseRoutes(ctx, func(world *topology.World, node topology.NodeID) []Route {
-		return computePartitionRoutes(world, node, partition)
+	running.group.Go(func() {
+		running.superviseRoutes(ctx, func(world *topology.World, node topology.NodeID) []Route {
+			return computePartitionRoutes(world, node, partition)
+		})
 	})
 }
 

@@ -147,9 +147,7 @@ func (r *regionFeed) chooseStepTimestamp(previous hlc.Timestamp) hlc.Timestamp {
 	}
 	chosen := latest
 	for _, feed := range r.shards {
-		feed.mutex.Lock()
-		chosen = min(chosen, max(feed.log.limitToStep(latest), previous.Add(maxStepDuration)))
-		feed.mutex.Unlock()
+		feed.runLocked(func() { chosen = min(chosen, max(feed.log.limitToStep(latest), previous.Add(maxStepDuration))) })
 	}
 	r.hasBacklog = chosen < latest
 	return chosen
@@ -196,36 +194,43 @@ func (m *Mirror) applyShards(regionID topology.RegionID, status *RegionStatus, a
 			}
 		}
 	}
-	batch := region.batch[:0]
+	// The shards of batch[finishedCount:] have their viewMutex held, which a panic must release.
+	batch, finishedCount := region.batch[:0], 0
+	defer func() {
+		for _, records := range batch[finishedCount:] {
+			m.getShard(records.shard).viewMutex.Unlock()
+		}
+	}()
 	for index, feed := range region.shards {
 		if feed.headTimestamp.Load() == 0 {
 			continue
 		}
 		feed.viewMutex.Lock()
-		feed.mutex.Lock()
-		records := shardRecords{shard: topology.NewShardID(regionID, index)}
-		if log := &feed.log; !log.hasPendingSnapshot() {
-			// No reader waits for a shard that has stalled, so it catches up in steps of its own.
-			limit := status.regionTimestamp
-			if log.applied.Timestamp < region.status.Load().regionTimestamp.Add(-stallThreshold) {
-				limit = log.limitToStep(limit)
-				region.hasBacklog = region.hasBacklog || limit < status.regionTimestamp
+		batch = append(batch, shardRecords{shard: topology.NewShardID(regionID, index)})
+		records := &batch[len(batch)-1]
+		feed.runLocked(func() {
+			if log := &feed.log; !log.hasPendingSnapshot() {
+				// No reader waits for a shard that has stalled, so it catches up in steps of its own.
+				limit := status.regionTimestamp
+				if log.applied.Timestamp < region.status.Load().regionTimestamp.Add(-stallThreshold) {
+					limit = log.limitToStep(limit)
+					region.hasBacklog = region.hasBacklog || limit < status.regionTimestamp
+				}
+				var changedAt hlc.Timestamp
+				if records.data, changedAt, records.reached = log.readUnapplied(limit); len(records.data) == 0 {
+					log.applied = records.reached
+				}
+				region.recordChange(changedAt)
 			}
-			var changedAt hlc.Timestamp
-			if records.data, changedAt, records.reached = log.readUnapplied(limit); len(records.data) == 0 {
-				log.applied = records.reached
+			heldSizeBytes := 0
+			if m.isHoldingHistory.Load() {
+				heldSizeBytes = m.view.EstimateSnapshotSize(records.shard)
 			}
-			region.recordChange(changedAt)
-		}
-		heldSizeBytes := 0
-		if m.isHoldingHistory.Load() {
-			heldSizeBytes = m.view.EstimateSnapshotSize(records.shard)
-		}
-		feed.log.history.discardSegments(m.retention, feed.log.applied.Timestamp, heldSizeBytes)
-		status.Watermarks[index] = feed.log.applied.Timestamp
-		if feed.mutex.Unlock(); len(records.data) > 0 {
-			batch = append(batch, records)
-		} else {
+			feed.log.history.discardSegments(m.retention, feed.log.applied.Timestamp, heldSizeBytes)
+			status.Watermarks[index] = feed.log.applied.Timestamp
+		})
+		if len(records.data) == 0 {
+			batch = batch[:len(batch)-1]
 			feed.viewMutex.Unlock()
 		}
 	}
@@ -236,6 +241,7 @@ func (m *Mirror) applyShards(regionID topology.RegionID, status *RegionStatus, a
 		feed := m.getShard(records.shard)
 		status.Watermarks[records.shard.Index()] = m.finishApply(feed, records.reached, failures[records.shard])
 		feed.viewMutex.Unlock()
+		finishedCount++
 	}
 	clear(batch)
 	region.batch = batch

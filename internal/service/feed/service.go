@@ -5,12 +5,12 @@ import (
 	"log/slog"
 	"net"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/routing"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
@@ -45,6 +45,8 @@ type Config struct {
 	KeepsIndex func() bool
 	// NewFilter, if set, returns the Filter for a subscriber to a partition. Without it, that gets whole shards.
 	NewFilter func(routing.IndexPartition) Filter
+	// OnPanic, if set, must end the context of Run, which then passes the panic on. The Mirror must not be used again.
+	OnPanic func()
 	// Dial opens an authenticated stream that the Listener of node accepts.
 	Dial     func(ctx context.Context, node topology.NodeID) (net.Conn, error)
 	Listener net.Listener
@@ -56,7 +58,7 @@ type service struct {
 	mirror *Mirror
 	// partition is what the node subscribes to.
 	partition routing.IndexPartition
-	group     sync.WaitGroup
+	group     panics.WaitGroup
 	// snapshotLimiter is shared by all of the node's subscribers.
 	snapshotLimiter *rate.Limiter
 }
@@ -77,14 +79,17 @@ func (s *service) isLoadingCurrent(loadingAt hlc.Timestamp) bool {
 // ends. It closes config.Listener.
 func Run(ctx context.Context, mirror *Mirror, config Config) {
 	running := &service{Config: config, mirror: mirror, snapshotLimiter: newSnapshotLimiter()}
+	running.group.OnPanic = config.OnPanic
 	defer running.group.Wait()
-	defer config.Listener.Close()
 	running.group.Go(func() { running.acceptSubscribers(ctx) })
 	if _, cell := config.GetWorld().FindNode(config.Node); cell != nil {
 		running.group.Go(func() { running.flushLocalChanges(ctx, cell.Region) })
 	}
-	running.superviseRoutes(ctx, func(world *topology.World, node topology.NodeID) []Route {
-		return ComputeRoutes(world, node, running.keepsIndex())
+	running.group.Go(func() {
+		defer config.Listener.Close()
+		running.superviseRoutes(ctx, func(world *topology.World, node topology.NodeID) []Route {
+			return ComputeRoutes(world, node, running.keepsIndex())
+		})
 	})
 }
 

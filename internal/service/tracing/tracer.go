@@ -17,6 +17,7 @@ import (
 	"go.opentelemetry.io/otel/trace"
 	"golang.org/x/time/rate"
 
+	"github.com/sulvane/sunreach/internal/base/panics"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -98,7 +99,7 @@ func Start(config Config) (*Tracer, error) {
 			return nil, err
 		}
 	}
-	t.reporter.Go(t.reportRecords)
+	t.reporter.Go(func() { panics.RunWithRestarts(context.Background(), func(context.Context) { t.reportRecords() }) })
 	return t, nil
 }
 
