@@ -85,6 +85,23 @@ func TestReceiptsOfVersion4LeaveMemoryOnlyAfterFinalization(t *testing.T) {
 	w.RequireWrite("receipt_redeemed", player, redeemFormat, "store:1", "")
 }
 
+func TestRestoreKeepsEvictedReceiptsAndWaitingRequests(t *testing.T) {
+	t.Parallel()
+	w := economytest.NewCheckedWorld(t)
+	player := w.AddPlayer(0, 1)
+	w.RequireWrite("ok", player, redeemFormat, "store:1", "")
+	evictReceipts(w)
+	w.OmitsReceiptLookups = true
+	key := w.QueueWrite(player, w.NewKey(), redeemFormat, "store:1", "")
+	w.RunUntilIdle()
+	w.RequireCode(key, "pending")
+	w.BackUp()()
+	w.OmitsReceiptLookups = false
+	w.RunUntilIdle()
+	w.RequireCode(key, "receipt_redeemed")
+	w.RequireAssets(player, "gold=1 gems=1000")
+}
+
 func TestOutdatedEvidenceDoesNotReverseAReceiptAgain(t *testing.T) {
 	t.Parallel()
 	for _, isReversalEvicted := range []bool{false, true} {
