@@ -44,6 +44,7 @@ type Record struct {
 	Decider   topology.ShardID
 	Operation command.Operation
 	IsPending bool
+	sharing   sharing
 	// acknowledgementCount is the number of shards that have yet to confirm a broadcast.
 	acknowledgementCount uint32
 	// refundLimits is zero unless IsPending; see limits.go.
@@ -68,8 +69,10 @@ type Table struct {
 	LastID     uint64
 	rows       records.Table[Record]
 	broadcasts records.Table[broadcast]
-	// pendingCounts has the number of pending holds of each target.
+	// pendingCounts has the number of pending holds of each target, except those in sharingHoldIDs.
 	pendingCounts flat.Map[uint64, int32]
+	// sharingHoldIDs has the holds from ShareRequest of each target.
+	sharingHoldIDs map[uint64][]uint64
 	// leadingBids has the ID of each hold that is not pending.
 	leadingBids flat.Map[flat.Pair, uint64]
 	// refundLimitCounts has the number of each account's holds that have refundLimits.
@@ -92,6 +95,7 @@ func NewTable(context *apply.Context, shardHoldings *holdings.Holdings, messages
 	t := &Table{
 		context: context, holdings: shardHoldings, messages: messages,
 		refundLimitCounts: map[uint64]int{}, offeredStacks: map[uint64]offeredStacks{}, annotations: map[uint64]Annotation{},
+		sharingHoldIDs: map[uint64][]uint64{},
 	}
 	t.rows.Register(&context.Records, recordHold, records.Codec[Record]{Append: t.appendHold, Load: t.loadHold})
 	t.broadcasts.Register(&context.Records, recordBroadcast, records.Codec[broadcast]{Append: appendBroadcast, Load: t.loadBroadcast})
@@ -160,6 +164,13 @@ func (t *Table) SendOperatorRequest(request *command.Command, operator *holdings
 
 // createHold makes the current command pending. The caller has begun the player's change.
 func (t *Table) createHold(request *command.Command, owner *holdings.Player, target uint64, decider topology.ShardID) *Hold {
+	created := t.insertHold(request, owner, target, decider)
+	t.setAnnotation(created.Key, Annotation{ExternalReference: t.context.ExternalReference})
+	t.indexHold(owner, created)
+	return created
+}
+
+func (t *Table) insertHold(request *command.Command, owner *holdings.Player, target uint64, decider topology.ShardID) *Hold {
 	t.LastID++
 	t.commandHoldID = t.LastID
 	created := t.rows.Insert(t.LastID)
@@ -170,8 +181,6 @@ func (t *Table) createHold(request *command.Command, owner *holdings.Player, tar
 	if request.Operation.HasPayment() {
 		created.Value.Currency, created.Value.Quantity = request.Debits[0].Asset, request.Debits[0].Quantity
 	}
-	t.setAnnotation(created.Key, Annotation{ExternalReference: t.context.ExternalReference})
-	t.indexHold(owner, created)
 	return created
 }
 
@@ -187,7 +196,11 @@ func (t *Table) indexHold(owner *holdings.Player, hold *Hold) {
 	t.holdings.ChangeHeldFunds(owner, hold.Value.Currency, hold.Value.Quantity)
 	if hold.Value.IsPending {
 		t.holdings.AddToIndex(owner, holdings.IndexPendingHolds, hold.Key)
-		t.changePendingCount(hold.Value.Target, 1)
+		if hold.Value.IsSharing() {
+			t.indexSharingHold(hold)
+		} else {
+			t.changePendingCount(hold.Value.Target, 1)
+		}
 	} else {
 		t.indexLeadingBid(hold, owner)
 	}
@@ -233,7 +246,7 @@ func (t *Table) appendHold(buffer []byte, source *Hold) []byte {
 		uint64(value.Quantity), uint64(value.Currency), uint64(value.Decider), uint64(value.Operation), uint64(value.acknowledgementCount))
 	buffer = wire.AppendOptional(wire.AppendBool(buffer, value.IsPending), holdTagRefundBalance, uint64(value.refundLimits.Balance))
 	buffer = appendOfferedStacks(wire.AppendOptional(buffer, holdTagRefundSlotCount, uint64(value.refundLimits.SlotCount)), t.offeredStacks[source.Key])
-	return t.annotations[source.Key].append(buffer)
+	return t.annotations[source.Key].append(wire.AppendOptional(buffer, holdTagSharing, uint64(value.sharing)))
 }
 
 func (t *Table) loadHold(decoder *wire.Decoder, target *Hold) {
@@ -248,6 +261,7 @@ func (t *Table) loadHold(decoder *wire.Decoder, target *Hold) {
 	value.IsPending = decoder.ReadBool()
 	t.setRefundLimits(value, holdings.Limits{Balance: int64(decoder.ReadOptional(holdTagRefundBalance)), SlotCount: int(decoder.ReadOptional(holdTagRefundSlotCount))})
 	t.setOfferedStacks(target, readOfferedStacks(decoder))
+	value.sharing = sharing(decoder.ReadOptional(holdTagSharing))
 	t.setAnnotation(target.Key, readAnnotation(decoder))
 	t.indexHold(t.holdings.FindLoadedPlayer(decoder, value.Account), target)
 }

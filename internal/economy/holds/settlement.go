@@ -54,7 +54,9 @@ func (t *Table) completeRequest(hold *Hold, owner *holdings.Player, decision *co
 	value.IsPending = false
 	t.setRefundLimits(value, holdings.Limits{})
 	t.holdings.RemoveFromIndex(owner, holdings.IndexPendingHolds, hold.Key)
-	t.changePendingCount(value.Target, -1)
+	if !value.IsSharing() {
+		t.changePendingCount(value.Target, -1)
+	}
 	if result.Code != command.CodeOK && value.Operation.IsOperator() && !t.context.Superseded.OmitsOperatorLog {
 		// The ledger has had the action since it was sent.
 		t.holdings.LogOperatorAction(&command.Command{Operation: value.Operation}, owner, value.Target, "rejected="+result.Code.String())

@@ -26,7 +26,7 @@ func (l *Listings) reserveBid(request *command.Command, bidder *holdings.Player)
 	if result.Code.Outcome() != command.OutcomeRefused {
 		l.Drops.CountBid(request.Target)
 	}
-	if result.Code == command.CodePending {
+	if result.Code == command.CodePending && request.Debits[0].Quantity > 0 { // A bid without funds cannot win.
 		l.Drops.ChangeClaimCount(bidder, request.Target, 1)
 	}
 	return result
@@ -91,11 +91,18 @@ func (l *Listings) decideBid(request *message.Request) command.Result {
 	return command.Passed
 }
 
-// settleBid gets two settlements of an accepted bid, in order: its acceptance,
-// which keeps the hold, and later its refund or its goods.
 func (l *Listings) settleBid(hold *holds.Hold, settlement *message.Settlement) {
+	if l.facts.learnFromSettlement(hold, settlement); hold.Value.IsSharing() {
+		l.Holds.SettleSharedRequest(hold, func(shared *holds.Hold) { l.settleBidHold(shared, settlement) })
+	} else {
+		l.settleBidHold(hold, settlement)
+	}
+}
+
+// settleBidHold gets two settlements of an accepted bid, in order: its acceptance,
+// which keeps the hold, and later its refund or its goods.
+func (l *Listings) settleBidHold(hold *holds.Hold, settlement *message.Settlement) {
 	bidder, listingID := l.Holds.BeginSettlement(hold), hold.Value.Target
-	l.facts.learnFromSettlement(hold, settlement)
 	l.mergeRaisedBid(hold, bidder, settlement)
 	switch hasWon, isDropAuction := settlement.Result.GetPrice() > 0, objectid.IsDropAuction(listingID); {
 	case hasWon && isDropAuction:
@@ -105,7 +112,7 @@ func (l *Listings) settleBid(hold *holds.Hold, settlement *message.Settlement) {
 	case hold.Value.IsPending && settlement.Result.Code == command.CodeOK:
 		l.Holds.KeepLeadingBid(hold, bidder, settlement)
 		return
-	case isDropAuction:
+	case isDropAuction && hold.Value.Quantity > 0:
 		l.Drops.ChangeClaimCount(bidder, listingID, -1)
 	}
 	l.Holds.ReleaseHold(hold, bidder, settlement)

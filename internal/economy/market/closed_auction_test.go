@@ -51,7 +51,7 @@ func learnFloor(w *economytest.World, terms string) (bidder, leader string, id u
 	return bidder, leader, id
 }
 
-// queueLowBids sends more low bids than a shard forwards.
+// queueLowBids sends 70 low bids at once.
 func queueLowBids(w *economytest.World, bidder string, id uint64) (keys []command.KeyID) {
 	for range 70 {
 		keys = append(keys, w.QueueWrite(bidder, w.NewKey(), economytest.BidFormat, id, 50))
@@ -78,17 +78,54 @@ func TestFloorOfASoldAuctionRejectsNoBid(t *testing.T) {
 			return bidder, id
 		},
 	} {
-		for isCutDetected, expectedCodes := range map[bool]string{true: "region_unreachable:70", false: "overloaded:6 pending:64"} {
+		for isCutDetected, expectedCodes := range map[bool]string{true: "region_unreachable:70", false: "pending:70"} {
 			w := economytest.NewCheckedWorld(t)
 			bidder, id := sellAuction(w, func() { w.IsolateRegion(1, isCutDetected) })
 			economytest.RequireEqual(t, "state after the "+name, w.GetListing(id).GetState().String(), "LISTING_STATE_SOLD")
 			keys := queueLowBids(w, bidder, id)
 			economytest.RequireEqual(t, "codes after the "+name, w.CountCodes(keys), expectedCodes)
 			if w.HealNetwork(); !isCutDetected {
-				w.RequireCode(keys[0], "listing_closed")
+				economytest.RequireEqual(t, "codes after the heal", w.CountCodes(keys), "listing_closed:70")
 			}
 		}
 	}
+}
+
+func TestRushOfLowBidsOnAnAuctionThatMayHaveEndedIsNotRefused(t *testing.T) {
+	t.Parallel()
+	w := economytest.NewCheckedWorld(t)
+	_, _, id := learnFloor(w, "buyout_price: 200")
+	var bidders []string
+	for range 20 {
+		bidders = append(bidders, w.AddPlayer(economytest.WestShard, 1000))
+	}
+	w.IsolateRegion(1, false)
+	var keys []command.KeyID
+	for _, bidder := range bidders {
+		keys = append(keys, queueLowBids(w, bidder, id)...)
+		w.AdvanceWithEntries(10 * time.Millisecond)
+	}
+	validKey := w.QueueWrite(bidders[1], w.NewKey(), economytest.BidFormat, id, 150)
+	w.RunUntilIdle()
+	w.RequireReload()
+	w.HealNetwork()
+	economytest.RequireEqual(t, "codes", w.CountCodes(keys), "bid_too_low:1400")
+	w.RequireCode(validKey, "ok")
+	w.RequireAssets(bidders[2], "gold=1000")
+}
+
+func TestSharedRequestAnswersNoBidThatFollowsIt(t *testing.T) {
+	t.Parallel()
+	w := economytest.NewCheckedWorld(t)
+	bidder, leader, id := learnFloor(w, "buyout_price: 200")
+	w.DelayLinks(0, 1)
+	earlyKeys := queueLowBids(w, bidder, id)
+	w.RequireWrite("ok", leader, economytest.BidFormat, id, 200)
+	lateKeys := queueLowBids(w, bidder, id)
+	w.EndDelays()
+	w.RunUntilIdle()
+	economytest.RequireEqual(t, "codes of the bids that preceded the sale and sent a request", w.CountCodes(earlyKeys[:2]), "bid_too_low:2")
+	economytest.RequireEqual(t, "codes of the bids after the sale", w.CountCodes(lateKeys), "listing_closed:70")
 }
 
 func TestOldFloorRejectsNoBid(t *testing.T) {

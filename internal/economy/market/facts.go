@@ -9,6 +9,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/holds"
 	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/records"
@@ -18,8 +19,6 @@ const (
 	factSlotBits = 8
 	// maxFloorAge exceeds the round trip in which the bids on a hot auction renew its floor.
 	maxFloorAge = time.Second
-	// maxUnconfirmedBidCount bounds a shard's requests on an auction that may have ended, beyond which it refuses low bids.
-	maxUnconfirmedBidCount = 64
 	// closedFloor is the floor of a closed listing, which no bid reaches.
 	closedFloor = math.MaxUint64
 )
@@ -86,10 +85,10 @@ func (l *Listings) mayHaveEnded(listingID uint64) bool {
 	return known.listingID != listingID || l.Clock.Timestamp >= known.openUntil
 }
 
-// checkFacts passes if request goes to decider. A floor outlives its auction, so a low bid does too if
-// the shard has no other request in flight, whose settlement renews the fact, or if the auction may have ended.
-func (l *Listings) checkFacts(request *command.Command, decider topology.ShardID) command.Result {
-	rejection, maxPendingCount := l.facts.checkRequest(request, decider), 1
+// checkFacts passes if request goes to decider. A floor outlives its auction, so a low bid does too if the shard has
+// no other request in flight, whose settlement renews the fact. If the auction may have ended, the others share a request.
+func (l *Listings) checkFacts(request *command.Command, buyer *holdings.Player, decider topology.ShardID) command.Result {
+	rejection := l.facts.checkRequest(request, decider)
 	switch {
 	case rejection.Code != command.CodeBidTooLow || l.Superseded.KeepsFloorOfClosedAuction:
 		return rejection
@@ -97,14 +96,10 @@ func (l *Listings) checkFacts(request *command.Command, decider topology.ShardID
 		return command.Passed
 	case decider == l.Shard:
 		return rejection
-	case l.mayHaveEnded(request.Target):
-		if result := l.CheckReachable(decider.Region()); result.Code != 0 {
-			return result
-		}
-		rejection, maxPendingCount = command.NewResult(command.CodeOverloaded), maxUnconfirmedBidCount
-	}
-	if l.IsReachable(decider.Region()) && l.Holds.CountPendingRequests(request.Target) < maxPendingCount {
+	case l.IsReachable(decider.Region()) && l.Holds.CountPendingRequests(request.Target) == 0:
 		return command.Passed
+	case l.mayHaveEnded(request.Target):
+		return l.Holds.ShareRequest(request, buyer, decider)
 	}
 	return rejection
 }

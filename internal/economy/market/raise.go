@@ -43,8 +43,14 @@ func (l *Listings) checkBidPayment(request *command.Command, bidder *holdings.Pl
 	return raiseArguments{leading.Key, leading.Value.Quantity}, l.Holdings.CheckPayment(request, bidder, request.Currency, request.Price-leading.Value.Quantity)
 }
 
-// getBidAmount returns the whole bid of request.
+// isSharedRequest reports whether request stands for low bids; see holds.Table.ShareRequest.
+func isSharedRequest(request *message.Request) bool { return len(request.Amounts) == 0 }
+
+// getBidAmount returns the whole bid of request. That of a shared request is below every starting_bid.
 func getBidAmount(request *message.Request) int64 {
+	if isSharedRequest(request) {
+		return 0
+	}
 	return request.Amounts[0].Quantity + decodeRaiseArguments(request.Arguments).quantity
 }
 

@@ -27,7 +27,7 @@ func (l *Listings) sendListingRequest(request *command.Command, buyer *holdings.
 	if kind := objectid.GetKind(request.Target); !exists || kind != objectid.Listing && kind != objectid.DropAuction {
 		return command.NewResult(command.CodeListingNotFound)
 	}
-	if result := l.checkFacts(request, decider); result.Code != 0 {
+	if result := l.checkFacts(request, buyer, decider); result.Code != 0 {
 		return result
 	}
 	if result := l.Holds.CheckDecider(decider, request.Target); result.Code != 0 {
@@ -61,6 +61,7 @@ func (l *Listings) findListingForRequest(request *message.Request, needsAuction 
 		return nil, result
 	case target.Value.IsAuction() != needsAuction:
 		return nil, command.NewResult(command.CodeWrongListingKind)
+	case isSharedRequest(request): // Its answer must not depend on the player or the currency of one bid.
 	case target.Value.DropID == 0 && target.Value.Seller == request.Player:
 		return nil, command.NewResult(command.CodeOwnListing)
 	case target.Value.Currency != request.Amounts[0].Asset:
