@@ -89,6 +89,8 @@ type Job struct {
 	// GetClient returns the client of a player's home region. It is called concurrently.
 	GetClient func(topology.RegionID) (Client, error)
 
+	// runID is the run_id of this run's grants.
+	runID uint32
 	// movedPlayers has the current IDs of the moved players that this run has reached. A file can name several IDs of one.
 	movedPlayers *sync.Map
 	// clawedBackPlayers has the current ID of each finished row of a claw-back.
@@ -117,6 +119,7 @@ func (r *Result) IsMissed() bool { return r.Status == StatusSkipped && r.Code !=
 // it starts no further player, and reports those in progress.
 func (j *Job) Run(ctx context.Context, source io.Reader, report func(Result) error) error {
 	j.movedPlayers, j.clawedBackPlayers = &sync.Map{}, &sync.Map{}
+	j.runID = importer.NewRunID()
 	var window deque.Deque[chan Result]
 	var reportErr error
 	reportOldest := func() { reportErr = cmp.Or(reportErr, report(<-window.PopFront())) }
@@ -144,7 +147,7 @@ func (j *Job) buildWrite(player importer.Player) *sunreachv1.WriteRequest {
 	}
 	switch j.Action {
 	case ActionGrant:
-		request.Operation = &sunreachv1.WriteRequest_Mint{Mint: &sunreachv1.Mint{Amounts: player.Amounts, Reason: j.Reason}}
+		request.Operation = &sunreachv1.WriteRequest_Mint{Mint: &sunreachv1.Mint{Amounts: player.Amounts, Reason: j.Reason, RunId: j.runID}}
 	case ActionClawBack:
 		request.Operation = &sunreachv1.WriteRequest_ClawBack{ClawBack: &sunreachv1.ClawBack{Amounts: player.Amounts, Reason: j.Reason, ShortfallPolicy: j.Shortfall}}
 	case ActionFreeze, ActionUnfreeze:
@@ -197,6 +200,9 @@ func (j *Job) applyAction(ctx context.Context, player importer.Player, result *R
 	response, err := regionClient.Write(ctx, request)
 	if result.Shortfall, result.UnconfirmedRegions = response.GetShortfall(), response.GetUnconfirmedRegions(); result.Status == StatusReady {
 		result.Status = StatusDone
+		if runID := response.GetRunId(); runID != 0 && runID != j.runID {
+			result.Status = StatusDoneEarlier // An overlapping run has executed the key since predictResult.
+		}
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"reflect"
 	"strings"
@@ -66,5 +67,34 @@ func TestJobFollowsMovesAndReportsUnconfirmedRegions(t *testing.T) {
 	}
 	if err != nil || !reflect.DeepEqual(results, expected) || !reflect.DeepEqual(world.writtenPlayers, []string{"oceania:3", "oceania:3"}) {
 		t.Errorf("results=%+v, writes to %v and err=%v, expected %+v", results, world.writtenPlayers, err, expected)
+	}
+}
+
+// overlappingRunClient hides a key's result from reads, as if every run had read it before the first write.
+type overlappingRunClient struct {
+	movedPlayerClient
+	firstRunID uint32
+}
+
+func (c *overlappingRunClient) Write(_ context.Context, request *sunreachv1.WriteRequest) (*sunreachv1.WriteResponse, error) {
+	c.firstRunID = cmp.Or(c.firstRunID, request.GetMint().GetRunId())
+	return &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome_OUTCOME_OK, RunId: c.firstRunID}, nil
+}
+
+func TestOnlyOneOfOverlappingGrantsReportsDone(t *testing.T) {
+	world := &overlappingRunClient{}
+	job := Job{
+		Action: ActionGrant, WindowSize: 1, GetClient: func(topology.RegionID) (Client, error) { return world, nil },
+		File: &importer.Importer{Layout: topology.Layout{{Name: "europe", ShardCount: 1}, {Name: "oceania", ShardCount: 1}}, Catalog: catalog.GetDefault()},
+	}
+	for _, expected := range []Status{StatusDone, StatusDoneEarlier} {
+		var status Status
+		err := job.Run(t.Context(), strings.NewReader("player,asset,quantity\noceania:3,gold,5\n"), func(result Result) error {
+			status = result.Status
+			return nil
+		})
+		if err != nil || status != expected {
+			t.Errorf("status=%q and err=%v, expected %q", status, err, expected)
+		}
 	}
 }

@@ -158,7 +158,7 @@ type importRun struct {
 // after a request that does not commit or the end of ctx, and then waits for the outstanding ones.
 func (i *Importer) ImportFile(ctx context.Context, source io.Reader) (Progress, error) {
 	run := importRun{
-		Importer: i, id: 1 + rand.Uint32N(math.MaxUint32), window: make([]outstandingPlayer, i.WindowSize),
+		Importer: i, id: NewRunID(), window: make([]outstandingPlayer, i.WindowSize),
 		progress: Progress{ResumeLine: i.FromLine}, nextReport: time.Now().Add(progressInterval),
 	}
 	for index := range run.window {
@@ -251,3 +251,6 @@ func (r *importRun) retirePlayer() {
 		r.ReportProgress(r.progress)
 	}
 }
+
+// NewRunID returns a random run_id, which is not zero.
+func NewRunID() uint32 { return 1 + rand.Uint32N(math.MaxUint32) }
