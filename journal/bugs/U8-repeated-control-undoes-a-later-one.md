@@ -3,7 +3,7 @@
 - **Found by** a model reading the documents.
 - **Cause.** A key belongs to its player. The repetition names a player of another region, so it was a new request there, and got a new version.
 - **Fix**, from version 5. No control can have two versions. That of a UUIDv7 key is the key's date, under every player. With another key the shard still chooses, but only the default player may send it,
-  so it has one log. A key that predates the value which it would replace is `invalid_argument`, with that version in the message. Keys of one millisecond apply in the order of arrival.
+  so it has one log. A key that predates the value which it would replace is `invalid_argument`, with that version in the message. Among keys of one millisecond, "off" prevails ([fixes13b-1](fixes13b-1-control-has-two-versions.md)).
 - **Tests.** `TestSwitchWithoutControlVersionThatIsRepeatedInAnotherRegionUndoesNothing`, `TestSwitchThatIsRepeatedBehindACutUndoesNothing`, `TestDropControlThatIsRepeatedInAnotherRegionUndoesNothing`.
 - **Cost.** A program with other keys must set `control_version` to use another region. A caller whose clock is behind the last opposite change gets an error, and must set it too.
 

@@ -24,7 +24,7 @@ func (c *Context) ChooseControlVersion(request *command.Command, prevailing, rep
 	case MayChooseControlVersion(request):
 		return max(c.Clock.Timestamp, prevailing+1), command.Passed
 	case version == 0:
-		return deriveControlVersion(request.DefaultKey, prevailing, replaced)
+		return deriveControlVersion(request, prevailing, replaced)
 	case version > max(c.Clock.Timestamp, prevailing).Add(maxControlVersionLead):
 		return 0, command.NewArgumentResult(command.RuleControlVersionIsAhead, int64(version))
 	default:
@@ -32,13 +32,18 @@ func (c *Context) ChooseControlVersion(request *command.Command, prevailing, rep
 	}
 }
 
-// deriveControlVersion returns a version in the millisecond of key, so that no execution of a control prevails over one with a later key.
-func deriveControlVersion(key command.KeyID, prevailing, replaced hlc.Timestamp) (hlc.Timestamp, command.Result) {
-	if !key.IsTimed() {
+// deriveControlVersion returns a version that depends only on request, so that all its executions have the same one.
+// That is the start of its key's millisecond, or the end for "off" and a pause, which also prevail among equal versions.
+func deriveControlVersion(request *command.Command, prevailing, replaced hlc.Timestamp) (hlc.Timestamp, command.Result) {
+	if !request.DefaultKey.IsTimed() {
 		return 0, command.NewArgumentResult(command.RuleControlKeyIsUndated, int64(prevailing))
 	}
-	version := max(key.GetTimestamp(), replaced+1)
-	if version >= key.GetTimestamp().Add(time.Millisecond) {
+	version := request.DefaultKey.GetTimestamp()
+	isRestriction := request.Operation == command.OperationSetSwitch && !request.IsEnabled || request.DropAction == command.DropActionPause
+	if isRestriction {
+		version = version.Add(time.Millisecond - time.Microsecond)
+	}
+	if version < replaced || version == replaced && !isRestriction {
 		// The control may also be new, from a clock that is behind. Its caller might overlook superseded_by in a success.
 		return 0, command.NewArgumentResult(command.RuleControlKeyIsOutdated, int64(replaced))
 	}

@@ -36,7 +36,7 @@ var ruleFormats = map[ArgumentRule]string{
 	RuleControlVersionIsAhead: "control_version=%d is over 5 minutes above both the shard's time and the prevailing version; its unit is microseconds since the Unix epoch",
 	RuleControlKeyIsUndated: "control_version is required if player is not account 0 of the first region and idempotency_key is not a UUIDv7; " +
 		"use a new key, and for all attempts one version above the current time in microseconds and above %d",
-	RuleControlKeyIsOutdated: "the date of idempotency_key precedes version=%d of another value, so this may be the repetition of an earlier control; " +
+	RuleControlKeyIsOutdated: "the date of idempotency_key does not follow version=%d of another value, so this may be the repetition of an earlier control; " +
 		"to replace that value, use a new key and a higher control_version",
 }
 

@@ -49,10 +49,17 @@ func (d *Definition) GetControlVersion() hlc.Timestamp {
 	return max(d.phaseChangedAt, d.rescheduleVersion)
 }
 
+// hasOpening reports whether the reschedule of arguments is in force. Its first execution has replaced an opening in the past by its own time.
+func (d *Definition) hasOpening(arguments controlArguments, now hlc.Timestamp) bool {
+	opensAt := d.Terms.OpensAt
+	return arguments.opensAt == opensAt || arguments.version == d.rescheduleVersion && arguments.opensAt < opensAt && opensAt <= now
+}
+
 // getReplacedVersion returns the version of the opening or phase that arguments would change, or zero if they have its value.
-func (d *Definition) getReplacedVersion(arguments controlArguments) hlc.Timestamp {
+func (d *Definition) getReplacedVersion(arguments controlArguments, keyDate, now hlc.Timestamp) hlc.Timestamp {
+	arguments.version = keyDate
 	switch isReschedule := arguments.action == command.DropActionReschedule; {
-	case isReschedule && arguments.opensAt != d.Terms.OpensAt:
+	case isReschedule && !d.hasOpening(arguments, now):
 		return d.rescheduleVersion
 	case !isReschedule && phasesByAction[arguments.action] != d.Phase:
 		return d.phaseChangedAt
@@ -107,7 +114,7 @@ func (c *controlRules) reserveControl(request *command.Command, operator *holdin
 		if target.hasEndedFor(arguments.action) {
 			return target.buildEndedResult()
 		}
-		if prevailing, replaced = target.GetControlVersion(), target.getReplacedVersion(arguments); changesKnownPhase {
+		if prevailing, replaced = target.GetControlVersion(), target.getReplacedVersion(arguments, request.DefaultKey.GetTimestamp(), c.Clock.Now); changesKnownPhase {
 			decider = c.choosePhaseDecider()
 		}
 	}
@@ -169,8 +176,7 @@ func (c *controlRules) decidePhase(target *Drop, arguments controlArguments) com
 func (c *controlRules) decideSchedule(target *Drop, arguments controlArguments) command.Result {
 	now, opensAt := c.Clock.Now, target.Terms.OpensAt
 	if arguments.version <= target.rescheduleVersion {
-		// The first execution has replaced an opening in the past by its own time.
-		if arguments.opensAt == opensAt || arguments.version == target.rescheduleVersion && arguments.opensAt < opensAt && opensAt <= now {
+		if target.hasOpening(arguments, now) {
 			return command.Passed
 		}
 		return c.buildSupersededResult(target.rescheduleVersion)

@@ -64,3 +64,23 @@ func TestDropControlThatIsRepeatedInAnotherRegionUndoesNothing(t *testing.T) {
 	economytest.RequireEqual(t, "state", w.GetDrop(id).GetState(), "paused")
 	w.RequireWriteWithDefaultKey("ok", "south:0", "any key", economytest.ControlDropFormat, id, "CANCEL")
 }
+
+func TestRepeatedResumptionUndoesNoPauseOfItsMillisecond(t *testing.T) {
+	t.Parallel()
+	w := economytest.NewCheckedWorld(t)
+	id, key := createScheduledSale(w), w.NewKey()
+	w.RequireWriteWithDefaultKey("ok", "east:0", key, economytest.ControlDropFormat, id, "RESUME")
+	w.RequireWriteWithDefaultKey("ok", "east:0", w.NewKey(), economytest.ControlDropFormat, id, "PAUSE")
+	w.RequireWriteWithDefaultKey("invalid_argument", "west:0", key, economytest.ControlDropFormat, id, "RESUME")
+	economytest.RequireEqual(t, "state", w.GetDrop(id).GetState(), "paused")
+}
+
+func TestRepeatedRescheduleToNowSucceeds(t *testing.T) {
+	t.Parallel()
+	w := economytest.NewCheckedWorld(t)
+	id, key, opensAt := createScheduledSale(w), w.NewKey(), w.Now
+	for _, player := range []string{"east:0", "west:0"} {
+		w.AdvanceTime(time.Second)
+		w.RequireWriteWithDefaultKey("ok", player, key, economytest.RescheduleFormat, id, opensAt)
+	}
+}

@@ -95,7 +95,9 @@ func TestSwitchWithoutControlVersionThatIsRepeatedInAnotherRegionUndoesNothing(t
 			w := economytest.NewCheckedWorld(t)
 			key := w.NewKey()
 			w.RequireWriteWithDefaultKey("ok", players[0], key, economytest.SwitchFormat, isEnabled)
-			w.AdvanceTime(time.Millisecond)
+			if !isEnabled {
+				w.AdvanceTime(time.Millisecond) // Within one millisecond, "off" prevails.
+			}
 			w.RequireWriteWithDefaultKey("ok", economytest.Operator, w.NewKey(), economytest.SwitchFormat, !isEnabled)
 			w.AdvanceTime(time.Second)
 			repeated := w.RequireWriteWithDefaultKey("invalid_argument", players[1], key, economytest.SwitchFormat, isEnabled)
@@ -122,15 +124,28 @@ func TestSwitchThatIsRepeatedBehindACutUndoesNothing(t *testing.T) {
 	}
 }
 
-func TestSwitchesWithKeysOfOneMillisecondApplyInOrder(t *testing.T) {
+func TestOffPrevailsAmongKeysOfOneMillisecond(t *testing.T) {
 	t.Parallel()
 	w := economytest.NewCheckedWorld(t)
-	for _, key := range []struct {
-		text      string
-		isEnabled bool
-	}{{w.NewKey(), false}, {w.NewKey(), true}, {w.NewKey(), false}} {
-		w.RequireWriteWithDefaultKey("ok", "west:0", key.text, economytest.SwitchFormat, key.isEnabled)
-		w.RequireTradingEverywhere(key.isEnabled)
+	onKey, offKey, laterOnKey := w.NewKey(), w.NewKey(), w.NewKey()
+	w.RequireWriteWithDefaultKey("ok", "west:0", onKey, economytest.SwitchFormat, true)
+	w.RequireWriteWithDefaultKey("ok", "east:0", offKey, economytest.SwitchFormat, false)
+	for _, key := range []string{onKey, laterOnKey} {
+		w.RequireWriteWithDefaultKey("invalid_argument", "south:0", key, economytest.SwitchFormat, true)
+		w.RequireTradingEverywhere(false)
+	}
+}
+
+func TestRepeatedSwitchUndoesNoControlOfTheNextVersion(t *testing.T) {
+	t.Parallel()
+	for _, isEnabled := range []bool{false, true} {
+		w := economytest.NewCheckedWorld(t)
+		key := w.NewKey()
+		w.RequireWriteWithDefaultKey("ok", "east:0", key, economytest.SwitchFormat, isEnabled)
+		// The command line chooses this version if the key is ahead of its clock.
+		w.SetVersionedTrading("east:0", !isEnabled, w.Shards[0].Leader.State.GetView().Settings.ListSwitches()[0].ChangedAt+1)
+		w.RequireWriteWithDefaultKey("invalid_argument", "west:0", key, economytest.SwitchFormat, isEnabled)
+		w.RequireTradingEverywhere(!isEnabled)
 	}
 }
 

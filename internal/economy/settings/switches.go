@@ -12,6 +12,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/message"
@@ -26,7 +27,7 @@ type switchValue struct {
 	isEnabled bool
 	version   hlc.Timestamp
 	writer    topology.ShardID
-	// hasControlVersion says that the caller has chosen version, so any writer may execute the same control again.
+	// hasControlVersion says that version is from the request, so any writer may execute the same control again.
 	hasControlVersion bool
 }
 
@@ -84,7 +85,7 @@ func (r *Registers) reserveSwitch(request *command.Command, operator *holdings.P
 	if result.Code != 0 {
 		return result
 	}
-	value := switchValue{request.IsEnabled, version, r.Shard, request.ControlVersion != 0}
+	value := switchValue{request.IsEnabled, version, r.Shard, !apply.MayChooseControlVersion(request)}
 	parameters := fmt.Sprintf("enabled=%t feature=%s", request.IsEnabled, request.Feature)
 	if request.Feature == command.FeatureMintReason {
 		parameters += " reason=" + string(request.Reason)
