@@ -1,4 +1,4 @@
-# The salvage deleted the last intact copies of permanent keys (patches-1, partly open)
+# The salvage deleted the last intact copies of permanent keys (patches-1)
 
 **Found by** a model testing recent fixes on three real nodes. It flipped one bit in a different table of one shard's permanent keys on each node, so each damaged record had two intact copies.
 
@@ -35,21 +35,15 @@ Cluster version 2 counts keys too, but a shard does not record whether it ran ve
 a replica then served 9,744 of 10,000 pages as its whole history, and two more guards failed. No rule can do better on these disks: inside a gap that all replicas share, a record that all have lost
 reads the same as one that never existed. Only a count or checksum that was stored before the damage tells them apart.
 
-**Considered, not built.** Counting the remaining kinds from cluster version 5 on. The UUIDv7 keys already have a count for each bucket, but their pages can differ between replicas, so a merge needs rows and not records.
-A drop's closed auctions and the next pruned listings need new counts in the state, which an upgraded shard could only take from a scan of its history that all replicas agree on. No count helps history that is damaged before it exists.
-
-**Still open.** These are refused, with the copies kept:
-
-- The damaged blocks themselves overlap on all replicas, and the range has no count. That is all history of a shard that has run a version before 3, and otherwise
-  one generation of UUIDv7 keys, a drop's closed auctions, and the closed listings and trades that are pruned next. A missing file counts as one block.
-- [The live state is damaged on every replica.](live-state-damaged-on-every-replica.md) That includes [the UUIDv7 keys in memory](disks-4-recent-keys-damaged-on-every-replica.md).
-- [Uncounted history is intact only in a discarded replica with the oldest checkpoint.](disks-2-history-only-in-a-discarded-replica.md)
+**Fix, for uncounted history.** From cluster version 5, each checkpoint stores [checksums](../history-checksums.md) of the history that has no count, and a salvage accepts a merge that matches them.
+The pages of UUIDv7 keys are merged by rows. Damage from before a range has its checksum is still refused, by the argument above.
 
 **Tests.** `TestSalvageKeepsIntactRecordsAcrossAPowerLossAtAnySync`, `TestSalvageExcisesNothingWithoutACopy` and `TestSalvageCopyKeepsTheLogWhileItsSegmentsAreRecycled` fail without the first fix.
 `TestReplicasRecoverUncountedHistoryAroundDifferentBlocks`, `TestReplicasMergeCountedHistoryAcrossPowerLosses` and `TestDiscardedReplicaSuppliesTheLastCopyOfCountedHistory` fail without the second.
-`TestSalvageCopyIsExactOutsideItsGaps`, `TestCountedRangeIsCompleteOnlyWithEveryRecord` and the tests named `StaysMissing` check that no gap is accepted. `TestReplicasMergeUncountedHistory` is expected to fail.
+`TestSalvageCopyIsExactOutsideItsGaps`, `TestCountedRangeIsCompleteOnlyWithEveryRecord` and the tests named `StaysMissing` check that no gap is accepted. `TestReplicasMergeUncountedHistory` was the expected failure.
+`TestRandomDamageToSealedUnitsIsRepairedExactlyOrRefused` and `TestChecksumsMatchOnlyTheWholeHistoryOfAnyReplica` check the checksums.
 
-On three real nodes:
+On three real nodes, before the checksums:
 
 | Damage on each node | Result |
 | --- | --- |

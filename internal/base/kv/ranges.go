@@ -14,6 +14,13 @@ type Range struct{ Lower, Upper []byte }
 // NewPrefixRange returns the keys that start with prefix.
 func NewPrefixRange(prefix ...byte) Range { return Range{prefix, GetPrefixEnd(prefix)} }
 
+// GetAlignedRange takes a key with a big-endian uint64 at offset. It returns the keys with the same prefix
+// whose number has the same quotient by numberCount, which is a power of two.
+func GetAlignedRange(key []byte, offset int, numberCount uint64) Range {
+	prefix, number := slices.Clip(key[:offset]), binary.BigEndian.Uint64(key[offset:])
+	return Range{binary.BigEndian.AppendUint64(prefix, number&^(numberCount-1)), GetPrefixEnd(binary.BigEndian.AppendUint64(prefix, number|(numberCount-1)))}
+}
+
 // AppendTo appends the encoding that ReadRange reads.
 func (r Range) AppendTo(buffer []byte) []byte {
 	return wire.AppendBytes(wire.AppendBytes(buffer, r.Lower), r.Upper)

@@ -42,6 +42,8 @@ type snapshotSource struct {
 	// During a read, these fields belong to its task.
 	snapshot kv.Snapshot
 	metadata replicastore.Metadata
+	// checksums is the value of replicastore.ChecksumsKey, or nil.
+	checksums []byte
 	// sealed is what the snapshot may omit, and isComplete whether it has all of that.
 	sealed     kv.Ranges
 	isComplete bool
@@ -114,6 +116,9 @@ func (s *snapshotSource) loadCheckpoint(prefix []byte) (err error) {
 	if s.archive, err = LoadArchive(s.snapshot); err != nil {
 		return err
 	}
+	if s.checksums, err = s.snapshot.Get(replicastore.ChecksumsKey); err != nil {
+		return err
+	}
 	s.isComplete = missing == nil
 	s.sealed, err = config.History.ListSealedRanges(s.snapshot)
 	return err
@@ -156,7 +161,10 @@ func (s *snapshotSource) fillChunk(chunk *Chunk) (err error) {
 		payload, covered, err = payload.AppendRange(s.snapshot, s.unread[0], limitBytes)
 		s.unread = s.unread.Subtract(covered)
 	}
-	if chunk.IsLast = len(s.unread) == 0; chunk.IsLast && s.omitsHistory {
+	if chunk.IsLast = len(s.unread) == 0; chunk.IsLast && s.checksums != nil {
+		payload = payload.Append(replicastore.ChecksumsKey, s.checksums)
+	}
+	if chunk.IsLast && s.omitsHistory {
 		payload = payload.Append(replicastore.MissingHistoryKey, replicastore.MissingHistory{Ranges: s.sealed, Index: s.metadata.Applied.Index}.Encode())
 	}
 	chunk.Payload, chunk.DataBytes = payload, len(payload)-headerBytes

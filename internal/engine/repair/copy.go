@@ -3,6 +3,7 @@ package repair
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -187,11 +188,12 @@ func (c *historyCopy) storeResponse(response *Response, done func()) {
 		batch.DeleteRange(unit, kv.GetPrefixEnd(unit))
 	}
 	c.config.Environment.RunTask(executor.QueueStore, func() error {
-		return c.writeRecords(batch, response.Records, func(key, value []byte) {
+		deletionError := deleteMergedRecords(c.config, c.prefix, response, previous, batch)
+		return c.writeBatch(batch, errors.Join(deletionError, response.Records.Visit(func(key, value []byte) {
 			if previous.Contains(key) {
 				batch.SetShared(key, value)
 			}
-		})
+		})))
 	}, func() {
 		c.writeCount--
 		c.config.Environment.RecordStoreWrite()
@@ -199,10 +201,10 @@ func (c *historyCopy) storeResponse(response *Response, done func()) {
 	})
 }
 
-// writeRecords stores batch once addRecord has seen each of records. It runs off the event loop.
-func (c *historyCopy) writeRecords(batch *kv.Batch, records replicastore.Records, addRecord func(key, value []byte)) error {
-	if err := records.Visit(addRecord); err != nil {
-		return fmt.Errorf("history of shard=%s: %w", c.replica.shard, err)
+// writeBatch stores batch unless building it has failed with buildError. It runs off the event loop.
+func (c *historyCopy) writeBatch(batch *kv.Batch, buildError error) error {
+	if buildError != nil {
+		return fmt.Errorf("history of shard=%s: %w", c.replica.shard, buildError)
 	}
 	return c.config.Store.Write(c.prefix, batch)
 }

@@ -17,7 +17,7 @@ const (
 	ModeTransfer Mode = iota
 	// ModeSingle asks for the first records.
 	ModeSingle
-	// ModePartial asks for the first records that the peer has, even if it lacks others.
+	// ModePartial asks for the first records that the peer has, even if it lacks others or its checkpoint is before MinIndex.
 	ModePartial
 	// ModeVerification asks the peer to read the first records without sending them.
 	ModeVerification

@@ -31,7 +31,7 @@ func formatRange(first, end byte) kv.Range {
 }
 
 // testLayout has one counted range, without units.
-type testLayout struct{}
+type testLayout struct{ replicastore.ChecksumLayout }
 
 func (testLayout) ListSealedRanges(kv.Reader) (kv.Ranges, error) { return replicastore.AllHistory, nil }
 func (testLayout) GetUnitPrefix([]byte) []byte                   { return nil }

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"time"
 
@@ -24,11 +25,12 @@ const (
 //
 //  1. It reads the node's salvage copies, which leaves only the damaged blocks missing.
 //  2. It merges the records that each other member has in what remains of the counted ranges.
-//  3. It accepts the ranges whose records then match the counts in the replica's checkpoint.
+//  3. It accepts the ranges whose records then match the counts or the checksums in the replica's checkpoint.
 type salvage struct {
 	copy *historyCopy
 	// isBusy is set while a task runs.
-	isBusy  bool
+	isBusy bool
+	// counted has the ranges with a count or a checksum.
 	counted kv.Ranges
 	// unread has the keys that the first stage has yet to read.
 	unread kv.Ranges
@@ -44,9 +46,11 @@ func (s *salvage) begin() {
 	c := s.copy
 	c.missing = c.missing.RestartUnits(c.config.History)
 	var counted kv.Ranges
-	s.readCheckpoint(func(checkpoint kv.Reader) (err error) {
-		counted, err = c.config.History.ListCountedRanges(c.replica.shard, checkpoint)
-		return err
+	s.readCheckpoint(func(checkpoint kv.Reader) error {
+		checksums, checksumsError := replicastore.LoadChecksums(c.config.History, checkpoint)
+		listed, err := c.config.History.ListCountedRanges(c.replica.shard, checkpoint)
+		counted = listed.Add(checksums.ListMergeableRanges()...)
+		return errors.Join(err, checksumsError)
 	}, func() {
 		if s.counted, s.unmerged, s.peers = counted, counted, c.listPeers(); len(c.config.SalvageCopies) > 0 {
 			s.unread = c.missing.Ranges
@@ -135,9 +139,15 @@ func (s *salvage) receiveResponse(from topology.NodeID, response *Response) {
 func (s *salvage) finish() {
 	c, missing := s.copy, s.copy.missing.Ranges
 	var complete kv.Ranges
-	s.readCheckpoint(func(checkpoint kv.Reader) (err error) {
-		complete, err = c.config.History.ListCompleteRanges(c.replica.shard, checkpoint, missing)
-		return err
+	s.readCheckpoint(func(checkpoint kv.Reader) error {
+		checksums, err := replicastore.LoadChecksums(c.config.History, checkpoint)
+		if err != nil {
+			return err
+		}
+		verified, checksumsError := checksums.ListCompleteRanges(checkpoint, missing)
+		complete, err = c.config.History.ListCompleteRanges(c.replica.shard, checkpoint, missing.Subtract(verified...))
+		complete = complete.Add(verified...)
+		return errors.Join(err, checksumsError)
 	}, func() {
 		s.storeRecords(nil, complete, 0, func() {
 			if c.salvage, c.salvageAt, c.hasSalvageFailed = nil, 0, true; len(c.missing.Ranges) > 0 {
@@ -155,17 +165,22 @@ func (s *salvage) storeRecords(records replicastore.Records, complete kv.Ranges,
 	c.missing.Ranges, c.missing.SourceIndex = previous.Subtract(complete...), max(c.missing.SourceIndex, sourceIndex)
 	batch := c.missing.ToBatch()
 	s.runTask(executor.QueueStore, func() error {
+		units := unitMerge{config: c.config, prefix: c.prefix}
 		var lastUnit []byte
-		return c.writeRecords(batch, records, func(key, value []byte) {
-			if !previous.Contains(key) {
+		err := records.Visit(func(key, value []byte) {
+			switch unit := c.config.History.GetUnitPrefix(key); {
+			case !previous.Contains(key):
 				return
-			}
-			if unit := c.config.History.GetUnitPrefix(key); unit != nil && !bytes.Equal(unit, lastUnit) {
+			case unit != nil && !complete.Contains(key):
+				units.addRecord(unit, key, value)
+				return
+			case unit != nil && !bytes.Equal(unit, lastUnit):
 				lastUnit = unit
 				batch.DeleteRange(unit, kv.GetPrefixEnd(unit))
 			}
 			batch.SetShared(key, value)
 		})
+		return c.writeBatch(batch, errors.Join(err, units.writeUnits(batch)))
 	}, func() {
 		c.config.Environment.RecordStoreWrite()
 		done()

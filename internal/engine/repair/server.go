@@ -94,7 +94,8 @@ func (n *Node) readResponse(request queuedRequest, limitBytes int, done func(*Re
 		}
 		minIndex = max(minIndex, replica.copy.missing.SourceIndex)
 	}
-	if isRefused || !replica.group.EnsureCheckpoint(minIndex) {
+	// An earlier checkpoint has a part of the records. A replica that awaits a snapshot gets no later one until a peer is complete.
+	if isRefused || !replica.group.EnsureCheckpoint(minIndex) && request.Mode != ModePartial {
 		done(response)
 		return false
 	}

@@ -16,6 +16,7 @@ var ErrHistoryMissing = errors.New("the replica is still copying its history")
 // HistoryLayout describes the records that a state machine only keeps for readers. Its
 // methods are called on any goroutine.
 type HistoryLayout interface {
+	ChecksumLayout
 	// ListSealedRanges returns the parts of kv.SpaceHistory that loading neither this
 	// checkpoint nor a later one reads. A record in them never changes, only
 	// DeleteRange removes it, and it is equal on all replicas unless it is in a unit.

@@ -40,6 +40,15 @@ func (r Records) Visit(visit func(key, value []byte)) error {
 	return decoder.Err()
 }
 
+// All iterates over the records before the first malformed one. Their slices alias r.
+func (r Records) All(yield func(key, value []byte) bool) {
+	for decoder := wire.NewDecoder(r); decoder.Len() > 0; {
+		if key, value := decoder.ReadBytes(), decoder.ReadBytes(); decoder.Err() != nil || !yield(key, value) {
+			return
+		}
+	}
+}
+
 // ReadBatch returns the write of about limitBytes of the first records in keys, and the part of keys that they cover.
 func ReadBatch(source kv.Reader, keys kv.Range, limitBytes int) (*kv.Batch, kv.Range, error) {
 	records, read, err := Records{}.AppendRange(source, keys, limitBytes)

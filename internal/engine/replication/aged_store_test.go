@@ -7,6 +7,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
 	"github.com/sulvane/sunreach/internal/engine/replication"
 	"github.com/sulvane/sunreach/internal/platform/storage"
 )
@@ -27,6 +28,8 @@ func (c *cluster) addPages(shard topology.ShardID, pagePrefix []byte, pageCount 
 	for index := range pageCount {
 		batch.Set(binary.BigEndian.AppendUint32(pagePrefix[:2:2], uint32(index)), make([]byte, historyPageSizeBytes))
 	}
+	// The next checkpoint reads the pages for its checksums, as the first one after an upgrade does.
+	batch.Delete(replicastore.ChecksumsKey)
 	const bootstrapGeneration = 1
 	prefix := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(nil, uint16(shard)), bootstrapGeneration)
 	for _, n := range c.nodes[:len(c.world.Cells[0].Nodes)] {

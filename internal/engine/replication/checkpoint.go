@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -17,6 +18,9 @@ const minFlushSizeDivisor = 64
 
 // checkpointStepCost is about the CPU time of one Machine.ContinueCheckpoint.
 const checkpointStepCost = 500 * time.Microsecond
+
+// minChecksumReadBytes is how much earlier history a small checkpoint may read for its checksums. A larger one may read its own size.
+const minChecksumReadBytes = 2 << 20
 
 // maxCheckpointIntervalFactor bounds how far large checkpoints stretch Tuning.CheckpointInterval (journal/store-tuning.md).
 const maxCheckpointIntervalFactor = 5
@@ -56,6 +60,8 @@ type checkpointJob struct {
 	captures  []*capture
 	archive   catchup.ArchiveUpdate
 	isWriting bool
+	// storesChecksums is protocol.storesChecksums as of the start of the write.
+	storesChecksums bool
 	// stepCount is the number of encoding steps that have been submitted.
 	stepCount int
 	// unwrittenBytes is replicaData.unwrittenBytes as of the job's start.
@@ -224,6 +230,7 @@ func (c *checkpointer) writeCheckpoint(batch *kv.Batch) {
 	host.counters.checkpointBytes += uint64(batch.SizeBytes())
 	host.postponeCheckpointRound(batch.SizeBytes())
 	missing := g.repair.SubtractDeletions(batch)
+	job.storesChecksums = host.protocol.storesChecksums
 	host.runTask(executor.QueueStore, func() error { return job.write(host, data.reader.Prefix, batch, missing) }, func() {
 		data.checkpointJob, data.checkpoint = nil, job.metadata
 		host.checkpoints.hasUnflushedWrites = true
@@ -255,7 +262,19 @@ func (c *checkpointer) updateArchive(checkpointIndex uint64) catchup.ArchiveUpda
 
 // write runs off the event loop.
 func (j *checkpointJob) write(host *Host, prefix []byte, batch, missing *kv.Batch) error {
-	if err := host.config.Store.Write(prefix, batch, missing, j.metadata.ToBatch(), j.archive.ToBatch(host.config.Tuning.ArchivePageBytes)); err != nil {
+	batches := []*kv.Batch{batch, missing, j.metadata.ToBatch(), j.archive.ToBatch(host.config.Tuning.ArchivePageBytes)}
+	if j.storesChecksums {
+		shard, _ := replicastore.ParsePrefix(prefix)
+		checksums, err := replicastore.ChecksumUpdate{
+			Layout: host.config.History, Shard: shard, Stored: &replicastore.Reader{Source: host.config.Store, Prefix: prefix},
+			Changes: batch, Applied: j.metadata.Applied, ReadLimitBytes: max(minChecksumReadBytes, batch.SizeBytes()),
+		}.ToBatch()
+		if err != nil {
+			return fmt.Errorf("checksums of shard=%s: %w", shard, err)
+		}
+		batches = append(batches, checksums)
+	}
+	if err := host.config.Store.Write(prefix, batches...); err != nil {
 		return err
 	}
 	for _, capture := range j.captures {

@@ -58,7 +58,7 @@ func (r *historyReuse) deleteOutdatedRecords() error {
 	if err != nil {
 		return err
 	}
-	r.missing, r.uncopied = missing, kv.Ranges{replicastore.MachineKeys}.Subtract(omitted.Ranges...).Add(catchup.BacklogKeys...)
+	r.missing, r.uncopied = missing, kv.Ranges{replicastore.MachineKeys}.Subtract(omitted.Ranges...).Add(catchup.BacklogKeys...).Add(kv.NewPrefixRange(replicastore.ChecksumsKey...))
 	batch := &kv.Batch{}
 	for _, keys := range (kv.Ranges{{Lower: replicastore.MetadataKey, Upper: replicastore.MachineKeys.Upper}}).Subtract(kept...) {
 		batch.DeleteRange(keys.Lower, keys.Upper)

@@ -11,6 +11,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
 	"github.com/sulvane/sunreach/internal/engine/replication"
 	"github.com/sulvane/sunreach/internal/platform/storage"
 )
@@ -220,12 +221,7 @@ func TestReplicasMergeUncountedHistory(t *testing.T) {
 	c.restartAllWith(func(index int, n *node) {
 		n.damageTable(block, block, func(key []byte) bool { return int(key[len(key)-1])%3 == index })
 	})
-	var failure error
-	if c.runFor(20 * time.Second); c.countFullCopies() == 0 {
-		failure = errors.New("no replica has its history, although each page is intact on two disks")
-	}
-	c.requireUnrepairedReplicas(replication.StateCopyingHistory)
-	expectedfailure.Require(t, "salvage-deleted-the-last-intact-copy", failure)
+	c.requireRecoveredHistory()
 }
 
 // pollPeerHistory reports whether ConfirmPeerHistory succeeds within duration, while the replica is not ready.
@@ -328,12 +324,7 @@ func TestDiscardedReplicaWithOldestCheckpointSuppliesUncountedHistory(t *testing
 	t.Parallel()
 	c := newCountedCluster(t)
 	c.damageStateAndPeerHistory(kv.NewPrefixRange(agedPagePrefix...), kv.NewPrefixRange(kv.SpaceState, 0), 0)
-	var failure error
-	if c.runFor(20 * time.Second); c.countFullCopies() == 0 {
-		failure = errors.New("no replica has its history, although one salvage copy has every page")
-	}
-	c.requireUnrepairedReplicas(replication.StateCopyingHistory)
-	expectedfailure.Require(t, "disks-2-history-only-in-a-discarded-replica", failure)
+	c.requireRecoveredHistory()
 }
 
 // The first node's disk is the same as in the previous test, and so is all that the others can read.
@@ -343,6 +334,7 @@ func TestOldestCheckpointDoesNotHideALaterRecord(t *testing.T) {
 	c.nodes[0].kill()
 	var later kv.Batch
 	later.Set(append(formatAgedPageKey(0), 0), []byte("later"))
+	later.Delete(replicastore.ChecksumsKey) // The next checkpoint sums the record.
 	for _, n := range c.nodes[1:] {
 		c.requireNoError(n.disk.store.Write(formatBootstrapKey(c.shards[0], nil), &later))
 	}

@@ -33,6 +33,8 @@ type protocol struct {
 	copiesLogWithoutLeader bool
 	// inheritsSnapshots lets a snapshot continue after its sender's leadership.
 	inheritsSnapshots bool
+	// storesChecksums adds replicastore.Checksums to each checkpoint.
+	storesChecksums bool
 	// hasPeersThatRankHosts means that no peer hands a shard to a slower host.
 	hasPeersThatRankHosts bool
 }
@@ -45,6 +47,7 @@ func newCurrentProtocol() protocol {
 	current.relaysReports = true
 	current.copiesLogWithoutLeader = true
 	current.inheritsSnapshots = true
+	current.storesChecksums = true
 	current.hasPeersThatRankHosts = true
 	return current
 }

@@ -3,6 +3,10 @@ package replication_test
 import (
 	"encoding/binary"
 	"errors"
+	"iter"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -70,6 +74,36 @@ func (rowLayout) ListSealedRanges(checkpoint kv.Reader) (kv.Ranges, error) {
 func (rowLayout) GetUnitPrefix(key []byte) []byte {
 	if sizeBytes := len(formatUnitPrefix(0)); len(key) >= sizeBytes && key[1] == rowPrefix[1] {
 		return key[:sizeBytes:sizeBytes]
+	}
+	return nil
+}
+
+func (rowLayout) ListUncountedRanges(topology.ShardID, kv.Reader) (kv.Ranges, error) {
+	return kv.Ranges{kv.NewPrefixRange(rowPrefix...), kv.NewPrefixRange(agedPagePrefix...)}, nil
+}
+
+// GetBucketRange gives a bucket 256 units or pages, so that pruning divides one.
+func (rowLayout) GetBucketRange(key []byte) kv.Range {
+	return kv.NewPrefixRange(slices.Clone(key[:5])...)
+}
+
+func (l rowLayout) HashRecord(key, value []byte) (sum uint64) {
+	unit := l.GetUnitPrefix(key)
+	if unit == nil {
+		return xxhash.Sum64(slices.Concat(key, value))
+	}
+	for offset, row := range value {
+		sum += xxhash.Sum64(append(unit, key[len(unit)]+byte(offset), row))
+	}
+	return sum
+}
+
+// MergeUnit gives each row its own page.
+func (l rowLayout) MergeUnit(pages iter.Seq2[[]byte, []byte], batch *kv.Batch) error {
+	for key, page := range pages {
+		for offset, row := range page {
+			batch.Set(append(l.GetUnitPrefix(key), key[len(key)-1]+byte(offset)), []byte{row})
+		}
 	}
 	return nil
 }

@@ -179,8 +179,8 @@ func getSpanPolicy(key []byte) (policy pebble.SpanPolicy, end []byte, err error)
 // spanEnds are the keys of a generation that start a table, in ascending order. Only the kinds
 // that exist are among them, because a range deletion writes a table for each span that it crosses.
 var spanEnds = func() (ends [][]byte) {
-	// The first two follow the store's identity record and a checkpoint's metadata.
-	ends = [][]byte{{kv.SpaceReplica}, {kv.SpaceReplica, 0}}
+	// The first two follow the store's identity record and a checkpoint's metadata and checksums.
+	ends = [][]byte{{kv.SpaceReplica}, {kv.SpaceReplica, 1}}
 	for space, kinds := range map[byte][]byte{
 		kv.SpaceReplica: []byte(kv.ReplicaKinds), kv.SpaceHistory: []byte(kv.HistoryKinds),
 		// New listings and imported players have ascending keys, but a table that also has a record of an earlier kind overlaps all older ones.

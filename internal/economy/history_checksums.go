@@ -1,0 +1,53 @@
+package economy
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/idempotency"
+	"github.com/sulvane/sunreach/internal/economy/ledger"
+	"github.com/sulvane/sunreach/internal/economy/records"
+)
+
+const (
+	// historyKindSizeBytes is the length of the prefix that names a kind of history.
+	historyKindSizeBytes = 2
+	// bucketSequenceCount is the number of ledger entries, or of IDs of closed objects, that share a checksum.
+	bucketSequenceCount = 1 << 20
+)
+
+// ListUncountedRanges returns the kinds of history that ListCountedRanges does not cover whole.
+func (HistoryLayout) ListUncountedRanges(shard topology.ShardID, checkpoint kv.Reader) (kv.Ranges, error) {
+	s, err := loadHeaderState(shard, checkpoint)
+	if err != nil || s.hasUncountedRecords() {
+		return kv.Ranges{kv.NewPrefixRange(kv.SpaceHistory)}, err
+	}
+	return kv.Ranges{idempotency.GetGenerationKeys()}.Add(kv.NewPrefixRange(records.ArchivePrefix...)), nil
+}
+
+// GetBucketRange divides the kinds that are pruned by age, so that pruning drops most checksums without a read.
+func (HistoryLayout) GetBucketRange(key []byte) kv.Range {
+	if keys, isIdempotencyKey := idempotency.GetBucketRange(key); isIdempotencyKey {
+		return keys
+	}
+	if kind := key[:historyKindSizeBytes]; !IsArchiveKey(key) && !bytes.Equal(kind, ledger.GetPageKeys(0).Lower[:historyKindSizeBytes]) {
+		return kv.NewPrefixRange(slices.Clone(kind)...)
+	}
+	return kv.GetAlignedRange(key, historyKindSizeBytes, bucketSequenceCount)
+}
+
+// HashRecord hashes a page of idempotency keys by its rows.
+func (HistoryLayout) HashRecord(key, value []byte) uint64 {
+	if prefix := idempotency.GetGenerationPrefix(key); prefix != nil {
+		return idempotency.HashPage(prefix, value)
+	}
+	return HashRecord(key, value)
+}
+
+// MergeUnit is idempotency.MergePages.
+func (HistoryLayout) MergeUnit(pages iter.Seq2[[]byte, []byte], batch *kv.Batch) error {
+	return idempotency.MergePages(pages, batch)
+}
