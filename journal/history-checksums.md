@@ -45,3 +45,8 @@ because its checkpoint was too early, and it had the last copy of some rows. A p
 
 `TestRandomDamageToSealedUnitsIsRepairedExactlyOrRefused` with `-damage-seed-count 600` loses 10 to 40% of each replica's pages, stops the nodes at different times, and cuts one's power during the merge.
 All 295 runs in which each row survived somewhere ended with the exact history. In the other 305 no replica served a history that lacked a row.
+
+On three real nodes, with a different blob file of the same sealed generations damaged on each (one run each): c57a456f was still in `copying_history` after 60 s.
+With the checksums all nodes were ready after 4.7 s, the audit passed, and no retry of 42,400 changed.
+
+A salvage first requested every range from each peer, even if its own copy had completed it. It now verifies after its own copies too.

@@ -51,3 +51,12 @@ func (HistoryLayout) HashRecord(key, value []byte) uint64 {
 func (HistoryLayout) MergeUnit(pages iter.Seq2[[]byte, []byte], batch *kv.Batch) error {
 	return idempotency.MergePages(pages, batch)
 }
+
+// NewRowFilter is idempotency.NewPageFilter at the checkpoint's timestamp.
+func (HistoryLayout) NewRowFilter(shard topology.ShardID, checkpoint kv.Reader) (func(key, page []byte) []byte, error) {
+	s, err := loadHeaderState(shard, checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	return idempotency.NewPageFilter(checkpoint, s.context.Clock.Timestamp)
+}

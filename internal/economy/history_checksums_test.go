@@ -6,12 +6,14 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/economytest"
+	"github.com/sulvane/sunreach/internal/economy/idempotency"
 	"github.com/sulvane/sunreach/internal/engine/replicastore"
 )
 
@@ -141,5 +143,46 @@ func TestChecksumsMatchOnlyTheWholeHistoryOfAnyReplica(t *testing.T) {
 			}
 		}
 		economytest.RequireEqual(t, "checked kinds", string(slices.Sorted(maps.Keys(checkedKinds))), expectedKinds)
+	}
+}
+
+// The players are on different shards, so the checkpoints have pending keys.
+func TestRowFilterRestoresTheKeysOfAnEarlierCheckpoint(t *testing.T) {
+	t.Parallel()
+	w := economytest.NewWorld(t, topology.Layout{{Name: "east", ShardCount: 1}, {Name: "west", ShardCount: 1}}, 1)
+	seller, buyer := w.AddPlayer(w.Shards[1].ID, 1000), w.AddPlayer(0, 100_000)
+	w.MintAsset(seller, "ore", 100)
+	listingID := w.RequireWrite("ok", seller, "create_listing {item {asset: 'ore' quantity: 100} currency: 'gold' duration_ms: 3600000 unit_price: 100}").Reference
+	w.RestartLeaders()
+	layout, generations := economy.HistoryLayout{}, idempotency.GetGenerationKeys()
+	earlier, later := newChecksummedReplica(t, w.Shards[0], 1<<20), newChecksummedReplica(t, w.Shards[0], 1<<20)
+	for index := range 12 {
+		// The entries of one write share a timestamp, so only its pending record dates a purchase.
+		switch w.Now = w.Now.Add(time.Millisecond); index % 3 {
+		case 0:
+			w.MintAsset(buyer, "ore", 1)
+		case 1:
+			w.RequireWrite("ok", buyer, economytest.BuyFormat, listingID, 1, 100)
+		default:
+			w.RequireWrite("price_too_high", buyer, economytest.BuyFormat, listingID, 1, 99)
+		}
+	}
+	later.applyLog(rand.New(rand.NewPCG(1, 0)))
+	for _, entry := range earlier.shard.Log[earlier.appliedCount:] {
+		earlier.appliedCount++
+		earlier.state.Apply(uint64(earlier.appliedCount), entry, &economy.Output{})
+		earlier.writeCheckpoint()
+		omitLaterRows, err := layout.NewRowFilter(earlier.shard.ID, earlier.store)
+		economytest.RequireNoError(t, err)
+		filtered := kv.NewMemory()
+		economytest.RequireNoError(t, kv.ScanRange(later.store, generations.Lower, generations.Upper, func(key, page []byte) error {
+			if rows := omitLaterRows(key, page); len(rows) > 0 {
+				filtered.Set(key, rows)
+			}
+			return nil
+		}))
+		if unverified := earlier.listUnverifiedRanges(filtered).Intersect(generations); len(unverified) > 0 {
+			t.Fatalf("the filtered pages for index=%d have unverified_ranges=%x; expected none", earlier.appliedCount, unverified)
+		}
 	}
 }

@@ -68,6 +68,13 @@ func encodeRowKey(key command.KeyID) (encoded [fullKeySizeBytes]byte) {
 	return encoded
 }
 
+// decodeRowKey reverses encodeRowKey. impliedHigh has the bits of KeyID.High that stored omits.
+func decodeRowKey(stored []byte, impliedHigh uint64) command.KeyID {
+	var encoded [fullKeySizeBytes]byte
+	copy(encoded[:], stored)
+	return command.KeyID{High: binary.LittleEndian.Uint64(encoded[8:]) | impliedHigh, Low: getRowHash(stored)}
+}
+
 // getRowHash returns the KeyID.Hash of a row's key.
 func getRowHash(row []byte) uint64 { return binary.LittleEndian.Uint64(row) }
 

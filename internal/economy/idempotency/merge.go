@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -60,4 +61,30 @@ func MergePages(pages iter.Seq2[[]byte, []byte], batch *kv.Batch) error {
 		_, isComplete = merged.writeStep(batch)
 	}
 	return nil
+}
+
+// NewPageFilter returns a function that takes a generation's page from a later checkpoint. It returns the rows
+// whose keys were decided up to timestamp, and are not pending in checkpoint. It omits malformed rows.
+func NewPageFilter(checkpoint kv.Reader, timestamp hlc.Timestamp) (func(key, page []byte) []byte, error) {
+	pendingKeys := map[command.KeyID]bool{}
+	err := kv.ScanPrefix(checkpoint, pendingPrefix[:], func(suffix, _ []byte) error {
+		if len(suffix) != fullKeySizeBytes {
+			return wire.ErrMalformed
+		}
+		pendingKeys[command.KeyID{High: binary.BigEndian.Uint64(suffix), Low: binary.BigEndian.Uint64(suffix[8:])}] = true
+		return nil
+	})
+	return func(key, page []byte) (earlierRows []byte) {
+		id, err := parsePageKey(key)
+		for row := range iterateRows(page, generationKeySizeBytes) {
+			if row == nil || err != nil {
+				break
+			}
+			rowKey := decodeRowKey(row[:generationKeySizeBytes], id.setNumber<<generationShift)
+			if record, err := decodeRecord(row[generationKeySizeBytes+1:], rowKey); err == nil && record.Result.Timestamp <= timestamp && !pendingKeys[rowKey] {
+				earlierRows = append(earlierRows, row...)
+			}
+		}
+		return earlierRows
+	}, err
 }

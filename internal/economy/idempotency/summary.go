@@ -90,10 +90,7 @@ func (s *StoreSummary) addPage(prefix keyPrefix, key, page []byte) error {
 		if row == nil {
 			return wire.ErrMalformed
 		}
-		var encoded [fullKeySizeBytes]byte
-		copy(encoded[:], row[:keySizeBytes])
-		rowKey := command.KeyID{High: binary.LittleEndian.Uint64(encoded[8:]) | impliedHigh, Low: getRowHash(row)}
-		if err := sum.addRow(rowKey, row[keySizeBytes+1:]); err != nil {
+		if err := sum.addRow(decodeRowKey(row[:keySizeBytes], impliedHigh), row[keySizeBytes+1:]); err != nil {
 			return err
 		}
 	}

@@ -21,7 +21,12 @@ const (
 	ModePartial
 	// ModeVerification asks the peer to read the first records without sending them.
 	ModeVerification
+	// ModeSalvaged is ModePartial, but an empty replica answers from its salvage copies. Only a checksum may trust those records.
+	ModeSalvaged
 )
+
+// isPartial reports whether a response of the mode may lack records of its keys.
+func (m Mode) isPartial() bool { return m == ModePartial || m == ModeSalvaged }
 
 // Request asks any replica for the records in Keys, from a checkpoint at or after MinIndex.
 type Request struct {

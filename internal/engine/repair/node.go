@@ -2,8 +2,8 @@
 // after damage to its store. The replica follows the log meanwhile, and needs no leader.
 //
 // It copies each missing range from a peer that has it. If none has, a salvage combines the node's
-// copies of its damaged store with what remains on the peers. A verification proves that a peer
-// can supply everything, so that a full disk can delete those copies first. All of it runs on the event loop.
+// copies of its damaged store with what remains on the peers. A state salvage does that for a discarded replica
+// whose shard has no leader. A verification proves that a peer can supply everything, so that a full disk can delete those copies first. All of it runs on the event loop.
 package repair
 
 import (
@@ -57,7 +57,8 @@ type Node struct {
 	// replicas is sorted by shard.
 	replicas []*Replica
 	// copyMode is that of the requests whose records are stored.
-	copyMode Mode
+	copyMode      Mode
+	salvagesState bool
 	// queuedRequests wait for the budget.
 	queuedRequests []queuedRequest
 	// timer is for this node's own requests, whose answers share its link.
@@ -92,6 +93,11 @@ type ReplicaState struct {
 
 func (s ReplicaState) isEmpty() bool { return s.Prefix == nil }
 
+// isStateless reports whether the replica is empty, and knows no leader that could send it a snapshot.
+func (s ReplicaState) isStateless() bool {
+	return s.isEmpty() && s.Leader == 0 && !s.IsReceivingSnapshot
+}
+
 // Group is the Raft group of a Replica.
 type Group interface {
 	GetState() ReplicaState
@@ -108,6 +114,8 @@ type Replica struct {
 	// copy is nil while the current generation has all of its history.
 	copy         *historyCopy
 	verification verification
+	// stateSalvage is nil unless the replica is stateless.
+	stateSalvage *stateSalvage
 }
 
 // AddReplica registers the node's replica of shard.
@@ -123,6 +131,7 @@ func (n *Node) AddReplica(shard topology.ShardID, group Group, logger *slog.Logg
 func (r *Replica) Remove() {
 	r.node.replicas = slices.DeleteFunc(r.node.replicas, func(other *Replica) bool { return other == r })
 	r.SetMissingHistory(nil)
+	r.stateSalvage = nil
 }
 
 // LacksHistory reports whether the current generation is incomplete, or not yet durably complete.
@@ -145,6 +154,7 @@ func (n *Node) Tick() {
 		if replica.copy != nil {
 			replica.copy.tick()
 		}
+		replica.tickStateSalvage()
 	}
 	n.serveRequests()
 	n.requestHistory()
@@ -199,6 +209,10 @@ func (n *Node) requestHistory() {
 func (n *Node) ReceiveResponse(from topology.NodeID, shard topology.ShardID, response *Response) {
 	replica := n.findReplica(shard)
 	switch {
+	case replica != nil && response.Mode == ModeSalvaged:
+		if replica.stateSalvage != nil {
+			replica.stateSalvage.receiveResponse(from, response)
+		}
 	case replica == nil || replica.verification.receiveResponse(from, response) || replica.copy == nil:
 	case response.Mode != ModePartial:
 		replica.copy.receiveVersion3Response(from, response)

@@ -16,8 +16,6 @@ const (
 	// A salvage starts minSalvageDelay after a refusal, unless records arrive. Each incomplete one doubles the delay.
 	minSalvageDelay = 2 * time.Second
 	maxSalvageDelay = 2 * time.Minute
-	// maxMergeAttemptCount is the number of unanswered requests after which a salvage skips a member.
-	maxMergeAttemptCount = 4
 )
 
 // salvage recovers history that no member has whole. Ordinary requests continue
@@ -34,12 +32,10 @@ type salvage struct {
 	counted kv.Ranges
 	// unread has the keys that the first stage has yet to read.
 	unread kv.Ranges
-	// peers are the members that remain, and unmerged the keys to request from the first of them.
-	peers    []topology.NodeID
-	unmerged kv.Ranges
-	// attemptCount has the unanswered requests. The last one times out at dueAt.
-	attemptCount int
-	dueAt        time.Duration
+	// hasReadCopies is set from the first stage until its records are verified, which may spare the second.
+	hasReadCopies bool
+	// scan is the second stage.
+	scan peerScan
 }
 
 func (s *salvage) begin() {
@@ -52,14 +48,14 @@ func (s *salvage) begin() {
 		counted = listed.Add(checksums.ListMergeableRanges()...)
 		return errors.Join(err, checksumsError)
 	}, func() {
-		if s.counted, s.unmerged, s.peers = counted, counted, c.listPeers(); len(c.config.SalvageCopies) > 0 {
+		if s.counted, s.scan = counted, newPeerScan(c.replica, ModePartial, c.listPeers(), counted); len(c.config.SalvageCopies) > 0 {
 			s.unread = c.missing.Ranges
 		}
 	})
 }
 
 func (s *salvage) advance() {
-	c, node := s.copy, s.copy.replica.node
+	c := s.copy
 	if s.isBusy || c.salvage != s || len(c.missing.Ranges) == 0 || c.config.Environment.IsDiskCriticallyFull() {
 		return
 	}
@@ -67,25 +63,14 @@ func (s *salvage) advance() {
 		s.readCopies()
 		return
 	}
-	for ; len(s.peers) > 0; s.selectNextPeer() {
-		if node.getTime() < s.dueAt {
-			return
-		}
-		if s.unmerged = s.unmerged.Intersect(c.missing.Ranges...); len(s.unmerged) > 0 && s.attemptCount < maxMergeAttemptCount {
-			s.dueAt = node.getTime() + node.timer.GetDelay()<<s.attemptCount
-			s.attemptCount++
-			c.config.Environment.Send(s.peers[0], c.replica.shard, &Request{Mode: ModePartial, MinIndex: c.missing.Index, Keys: s.unmerged[0]})
-			return
-		}
-	}
 	// A record of a later entry than the checkpoint's could take the place of a lost one in a count.
-	if c.replica.group.EnsureCheckpoint(c.missing.SourceIndex) {
-		s.finish()
+	canVerify := func() bool { return c.replica.group.EnsureCheckpoint(c.missing.SourceIndex) }
+	isVerificationDue := s.hasReadCopies && len(s.counted.Intersect(c.missing.Ranges...)) > 0
+	if s.hasReadCopies = false; isVerificationDue && canVerify() {
+		s.acceptCompleteRanges(func() {})
+	} else if s.scan.sendDueRequest(c.missing.Ranges, c.missing.Index) && canVerify() {
+		s.acceptCompleteRanges(s.finish)
 	}
-}
-
-func (s *salvage) selectNextPeer() {
-	s.peers, s.unmerged, s.attemptCount, s.dueAt = s.peers[1:], s.counted, 0, 0
 }
 
 // runTask calls done and then advances the salvage, unless that is cancelled first.
@@ -110,7 +95,7 @@ func (s *salvage) readCheckpoint(read func(checkpoint kv.Reader) error, done fun
 // readCopies takes one step of the first stage.
 func (s *salvage) readCopies() {
 	c := s.copy
-	step, minIndex := c.newSalvageStep(s.unread[0], salvageStepChunkCount*c.config.ChunkBytes), c.missing.Index
+	step, minIndex := c.replica.newSalvageStep(s.unread[0], salvageStepChunkCount*c.config.ChunkBytes), c.missing.Index
 	step.counted = s.counted
 	var err error
 	s.runTask(executor.QueueBulk, func() error {
@@ -120,23 +105,20 @@ func (s *salvage) readCopies() {
 		if err != nil {
 			c.replica.logger.Warn("cannot read a salvage copy", "error", err)
 		}
-		s.unread = s.unread.Subtract(step.keys)
+		s.unread, s.hasReadCopies = s.unread.Subtract(step.keys), true
 		s.storeRecords(step.records, step.complete, step.sourceIndex, func() {})
 	})
 }
 
 // receiveResponse takes one step of the second stage.
 func (s *salvage) receiveResponse(from topology.NodeID, response *Response) {
-	switch {
-	case s.attemptCount == 0 || s.peers[0] != from || len(s.copy.missing.Ranges) == 0 || response.isRefusal():
-	case bytes.Equal(response.Keys.Lower, s.unmerged[0].Lower) && len(kv.Ranges{response.Keys}.Subtract(s.counted...)) == 0:
-		s.unmerged, s.attemptCount, s.dueAt = s.unmerged.Subtract(response.Keys), 0, 0
+	if len(s.copy.missing.Ranges) > 0 && s.scan.acceptResponse(from, response) {
 		s.storeRecords(response.Records, nil, response.Index, func() {})
 	}
 }
 
-// finish is the third stage.
-func (s *salvage) finish() {
+// acceptCompleteRanges is the third stage.
+func (s *salvage) acceptCompleteRanges(done func()) {
 	c, missing := s.copy, s.copy.missing.Ranges
 	var complete kv.Ranges
 	s.readCheckpoint(func(checkpoint kv.Reader) error {
@@ -148,14 +130,15 @@ func (s *salvage) finish() {
 		complete, err = c.config.History.ListCompleteRanges(c.replica.shard, checkpoint, missing.Subtract(verified...))
 		complete = complete.Add(verified...)
 		return errors.Join(err, checksumsError)
-	}, func() {
-		s.storeRecords(nil, complete, 0, func() {
-			if c.salvage, c.salvageAt, c.hasSalvageFailed = nil, 0, true; len(c.missing.Ranges) > 0 {
-				c.replica.logger.Warn("no replica has supplied the missing history; if that lasts while every node runs, and no archive supplies it, keep the salvage directories and restore a backup",
-					"range_count", len(c.missing.Ranges), "first_range", fmt.Sprintf("%x", c.missing.Ranges[0]))
-			}
-		})
-	})
+	}, func() { s.storeRecords(nil, complete, 0, done) })
+}
+
+func (s *salvage) finish() {
+	c := s.copy
+	if c.salvage, c.salvageAt, c.hasSalvageFailed = nil, 0, true; len(c.missing.Ranges) > 0 {
+		c.replica.logger.Warn("no replica has supplied the missing history; if that lasts while every node runs, and no archive supplies it, keep the salvage directories and restore a backup",
+			"range_count", len(c.missing.Ranges), "first_range", fmt.Sprintf("%x", c.missing.Ranges[0]))
+	}
 }
 
 // storeRecords stores those of records that are in a missing range, and that complete
@@ -165,7 +148,7 @@ func (s *salvage) storeRecords(records replicastore.Records, complete kv.Ranges,
 	c.missing.Ranges, c.missing.SourceIndex = previous.Subtract(complete...), max(c.missing.SourceIndex, sourceIndex)
 	batch := c.missing.ToBatch()
 	s.runTask(executor.QueueStore, func() error {
-		units := unitMerge{config: c.config, prefix: c.prefix}
+		units := unitMerge{layout: c.config.History, stored: &replicastore.Reader{Source: c.config.Store, Prefix: c.prefix}}
 		var lastUnit []byte
 		err := records.Visit(func(key, value []byte) {
 			switch unit := c.config.History.GetUnitPrefix(key); {

@@ -48,6 +48,7 @@ func (r exactReader) Scan(lower, upper []byte, visit func(key, value []byte) boo
 type salvagedReplica struct {
 	source          storage.SalvageReader
 	prefix          []byte
+	metadata        replicastore.Metadata
 	checkpointIndex uint64
 	missing         replicastore.MissingHistory
 	// lost is what an earlier salvage had removed from the store. Its keys include their prefixes.
@@ -69,6 +70,8 @@ type salvageStep struct {
 	limitBytes int
 	// isDiscardedOnly excludes the copies of the current replica.
 	isDiscardedOnly bool
+	// isEmpty includes every copy, because the replica has no position to compare theirs with.
+	isEmpty bool
 	// readCopies reduces keys to the part that it has read.
 	keys kv.Range
 
@@ -78,10 +81,11 @@ type salvageStep struct {
 	sourceIndex uint64
 }
 
-func (c *historyCopy) newSalvageStep(keys kv.Range, limitBytes int) *salvageStep {
-	state := c.replica.group.GetState()
+func (r *Replica) newSalvageStep(keys kv.Range, limitBytes int) *salvageStep {
+	state, config := r.group.GetState(), &r.node.config
 	return &salvageStep{
-		config: c.config, world: c.config.Environment.GetWorld(), shard: c.replica.shard, replica: state.ID, applied: state.Metadata.Applied, keys: keys, limitBytes: limitBytes,
+		config: config, world: config.Environment.GetWorld(), shard: r.shard, replica: state.ID, applied: state.Metadata.Applied, keys: keys, limitBytes: limitBytes,
+		isEmpty: state.isEmpty(),
 	}
 }
 
@@ -95,8 +99,8 @@ func (s *salvageStep) readCopies(minIndex uint64) error {
 	return err
 }
 
-// readReplicas returns the copies' replicas with their records, from the newest.
-func (s *salvageStep) readReplicas() (replicas []*salvagedReplica, err error) {
+// listReplicas returns the copies' replicas, from the newest.
+func (s *salvageStep) listReplicas() (replicas []*salvagedReplica, err error) {
 	for _, source := range slices.Backward(s.config.SalvageCopies) {
 		found, findError := s.findReplicas(source)
 		replicas, err = append(replicas, found...), errors.Join(err, findError)
@@ -104,6 +108,12 @@ func (s *salvageStep) readReplicas() (replicas []*salvagedReplica, err error) {
 	slices.SortStableFunc(replicas, func(left, right *salvagedReplica) int {
 		return cmp.Compare(right.checkpointIndex, left.checkpointIndex)
 	})
+	return replicas, err
+}
+
+// readReplicas is listReplicas with their records.
+func (s *salvageStep) readReplicas() ([]*salvagedReplica, error) {
+	replicas, err := s.listReplicas()
 	for _, read := range [...]func(*salvagedReplica) error{s.limitKeys, s.readRecords} {
 		replicas = slices.DeleteFunc(replicas, func(replica *salvagedReplica) bool {
 			readError := read(replica)
@@ -135,8 +145,8 @@ func (s *salvageStep) findReplicas(source storage.SalvageReader) (replicas []*sa
 		case loadError != nil:
 			err = errors.Join(err, loadError)
 		case s.isDiscardedOnly && metadata.Configuration.IsMember(s.replica):
-		case s.isAppliedPrefix(metadata):
-			replica.checkpointIndex, replica.missing = metadata.Applied.Index, *cmp.Or(missing, &replicastore.MissingHistory{})
+		case s.isEmpty || s.isAppliedPrefix(metadata):
+			replica.metadata, replica.checkpointIndex, replica.missing = metadata, metadata.Applied.Index, *cmp.Or(missing, &replicastore.MissingHistory{})
 			replicas = append(replicas, replica)
 		}
 	}
@@ -164,15 +174,26 @@ func (s *salvageStep) limitKeys(replica *salvagedReplica) error {
 	return err
 }
 
-func (s *salvageStep) readRecords(replica *salvagedReplica) error {
-	keys := replicastore.AddPrefix(replica.prefix, s.keys)
-	gaps, err := replica.source.ScanIntact(keys, func(key, value []byte) bool {
-		replica.records = replica.records.Append(key[kv.ReplicaPrefixSizeBytes:], value)
-		return true
-	})
-	for _, gap := range gaps.Add(replica.lost...).Intersect(keys) {
-		replica.gaps = append(replica.gaps, replicastore.ExtendToUnits(s.config.History, replicastore.RemovePrefix(gap)))
+// scanIntact is storage.SalvageReader.ScanIntact for the generation's keys. Its gaps divide no unit.
+func (r *salvagedReplica) scanIntact(layout replicastore.HistoryLayout, ranges kv.Ranges, visit func(key, value []byte)) (gaps kv.Ranges, err error) {
+	for _, part := range ranges {
+		keys := replicastore.AddPrefix(r.prefix, part)
+		storeGaps, err := r.source.ScanIntact(keys, func(key, value []byte) bool {
+			visit(key[kv.ReplicaPrefixSizeBytes:], value)
+			return true
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, gap := range storeGaps.Add(r.lost...).Intersect(keys) {
+			gaps = gaps.Add(replicastore.ExtendToUnits(layout, replicastore.RemovePrefix(gap)))
+		}
 	}
+	return gaps, nil
+}
+
+func (s *salvageStep) readRecords(replica *salvagedReplica) (err error) {
+	replica.gaps, err = replica.scanIntact(s.config.History, kv.Ranges{s.keys}, func(key, value []byte) { replica.records = replica.records.Append(key, value) })
 	replica.missing = replica.missing.RestartUnits(s.config.History)
 	s.sourceIndex = max(s.sourceIndex, replica.checkpointIndex, replica.missing.SourceIndex)
 	return err

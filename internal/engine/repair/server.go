@@ -39,7 +39,7 @@ func (n *Node) ReceiveRequest(from topology.NodeID, shard topology.ShardID, requ
 		return
 	}
 	n.queuedRequests = append(slices.DeleteFunc(n.queuedRequests, func(other queuedRequest) bool {
-		return other.shard == shard && other.from == from && (other.Mode == ModePartial) == (request.Mode == ModePartial)
+		return other.shard == shard && other.from == from && other.Mode.isPartial() == request.Mode.isPartial()
 	}), received)
 	n.serveRequests()
 }
@@ -87,15 +87,19 @@ func (*historySource) Close() {}
 func (n *Node) readResponse(request queuedRequest, limitBytes int, done func(*Response)) bool {
 	response, replica, minIndex := &Response{Mode: request.Mode}, n.findReplica(request.shard), request.MinIndex
 	isRefused := replica == nil || replica.group.GetState().isEmpty()
+	if isRefused && replica != nil && request.Mode == ModeSalvaged {
+		replica.readDiscardedResponse(request, limitBytes, done)
+		return true
+	}
 	if !isRefused && replica.copy != nil {
-		isRefused = request.Mode != ModePartial && replica.copy.missing.Ranges.Contains(request.Keys.Lower)
+		isRefused = !request.Mode.isPartial() && replica.copy.missing.Ranges.Contains(request.Keys.Lower)
 		if isRefused && request.Mode != ModeVerification && replica.copy.readSalvagedResponse(request, limitBytes, done) {
 			return true
 		}
 		minIndex = max(minIndex, replica.copy.missing.SourceIndex)
 	}
 	// An earlier checkpoint has a part of the records. A replica that awaits a snapshot gets no later one until a peer is complete.
-	if isRefused || !replica.group.EnsureCheckpoint(minIndex) && request.Mode != ModePartial {
+	if isRefused || !replica.group.EnsureCheckpoint(minIndex) && !request.Mode.isPartial() {
 		done(response)
 		return false
 	}
@@ -115,7 +119,7 @@ func (n *Node) readResponse(request queuedRequest, limitBytes int, done func(*Re
 func (r *Response) readRecords(layout replicastore.HistoryLayout, checkpoint kv.Reader, checkpointIndex uint64, request *Request, limitBytes int) error {
 	missing, err := replicastore.LoadMissingHistory(checkpoint)
 	keys, hasKeys := request.Keys, true
-	if missing != nil && r.Mode != ModePartial {
+	if missing != nil && !r.Mode.isPartial() {
 		keys, hasKeys = missing.TrimToStored(layout, keys, checkpointIndex)
 	}
 	if err != nil || !hasKeys {
@@ -138,7 +142,7 @@ func (c *historyCopy) readSalvagedResponse(request queuedRequest, limitBytes int
 	if len(c.config.SalvageCopies) == 0 || node.getTime() < c.nextCopyReadAt[request.from] {
 		return false
 	}
-	step := c.newSalvageStep(request.Keys, limitBytes)
+	step := c.replica.newSalvageStep(request.Keys, limitBytes)
 	step.isDiscardedOnly, c.nextCopyReadAt[request.from] = true, node.getTime()+maxSalvageDelay
 	var response *Response
 	c.config.Environment.RunTask(executor.QueueBulk, func() error {

@@ -9,10 +9,10 @@ import (
 	"github.com/sulvane/sunreach/internal/engine/replicastore"
 )
 
-// unitMerge adds records from partial copies of units to those that a generation has. It runs off the event loop.
+// unitMerge adds records from partial copies of units to those in stored. It runs off the event loop.
 type unitMerge struct {
-	config *Config
-	prefix []byte
+	layout replicastore.HistoryLayout
+	stored kv.Reader
 	// recordsByUnit is keyed by a unit's prefix.
 	recordsByUnit map[string]replicastore.Records
 }
@@ -26,15 +26,14 @@ func (m *unitMerge) addRecord(unit, key, value []byte) {
 
 // writeUnits adds to batch the replacement of each unit that has got a record.
 func (m *unitMerge) writeUnits(batch *kv.Batch) error {
-	stored := &replicastore.Reader{Source: m.config.Store, Prefix: m.prefix}
 	for _, unit := range slices.Sorted(maps.Keys(m.recordsByUnit)) {
 		records, keys := m.recordsByUnit[unit], kv.NewPrefixRange([]byte(unit)...)
-		scanError := stored.Scan(keys.Lower, keys.Upper, func(key, value []byte) bool {
+		scanError := m.stored.Scan(keys.Lower, keys.Upper, func(key, value []byte) bool {
 			records = records.Append(key, value)
 			batch.Delete(key)
 			return true
 		})
-		if err := errors.Join(scanError, m.config.History.MergeUnit(records.All, batch)); err != nil {
+		if err := errors.Join(scanError, m.layout.MergeUnit(records.All, batch)); err != nil {
 			return err
 		}
 	}

@@ -23,8 +23,10 @@ type ChecksumLayout interface {
 	GetBucketRange(key []byte) kv.Range
 	// HashRecord returns a record's term of a checksum. The sum over a unit is equal however a replica divides it.
 	HashRecord(key, value []byte) uint64
-	// MergeUnit adds to batch a unit with each row of records once. records are of one sealed unit, from any replicas.
+	// MergeUnit adds to batch a unit with each row of records once. records are of one unit, from any replicas.
 	MergeUnit(records iter.Seq2[[]byte, []byte], batch *kv.Batch) error
+	// NewRowFilter returns a function that omits the rows of entries after checkpoint from a unit's record. A mistake only fails the checksum.
+	NewRowFilter(shard topology.ShardID, checkpoint kv.Reader) (func(key, value []byte) []byte, error)
 }
 
 // Checksums describe the uncounted history of one checkpoint, so that a union of damaged copies can be verified.
@@ -62,7 +64,8 @@ func LoadChecksums(layout HistoryLayout, checkpoint kv.Reader) (*Checksums, erro
 	return c, nil
 }
 
-func (c *Checksums) toBatch() *kv.Batch {
+// ToBatch returns the write that stores c.
+func (c *Checksums) ToBatch() *kv.Batch {
 	value := binary.AppendUvarint(c.unread.AppendTo(c.covered.AppendTo(c.applied.AppendTo(nil))), uint64(len(c.buckets)))
 	for _, bucket := range c.buckets {
 		value = binary.LittleEndian.AppendUint64(bucket.keys.AppendTo(value), bucket.sum)
@@ -73,10 +76,14 @@ func (c *Checksums) toBatch() *kv.Batch {
 }
 
 // ListMergeableRanges returns the keys that ListCompleteRanges can verify, and in which no record has been deleted. c may be nil.
-func (c *Checksums) ListMergeableRanges() kv.Ranges {
-	var ranges kv.Ranges
+func (c *Checksums) ListMergeableRanges() kv.Ranges { return c.ListOverlappingBuckets(AllHistory) }
+
+// ListOverlappingBuckets returns the part of ListMergeableRanges that shares a checksum with a key in others.
+func (c *Checksums) ListOverlappingBuckets(others kv.Ranges) (ranges kv.Ranges) {
 	for keys := range c.iterateVerifiableBuckets {
-		ranges = append(ranges, keys)
+		if slices.ContainsFunc(others, keys.Overlaps) {
+			ranges = append(ranges, keys)
+		}
 	}
 	return ranges.Add()
 }
@@ -167,7 +174,7 @@ func (u ChecksumUpdate) ToBatch() (*kv.Batch, error) {
 		}
 	}
 	c.applied = u.Applied
-	return c.toBatch(), nil
+	return c.ToBatch(), nil
 }
 
 // listDeletions returns one range for each deletion of history in batch, in the batch's order. They may overlap.

@@ -73,13 +73,13 @@ func CopyRanges(source kv.Reader, ranges kv.Ranges, write func(*kv.Batch) error)
 	return nil
 }
 
-// CopyLiveState passes to write the checkpoint at index without its sealed history, and the record that this is missing.
+// CopyLiveState passes to write the checkpoint at index with its checksums, and without its sealed history, which it records as missing.
 func CopyLiveState(checkpoint kv.Reader, layout HistoryLayout, index uint64, write func(*kv.Batch) error) error {
 	sealed, err := layout.ListSealedRanges(checkpoint)
 	if err != nil {
 		return err
 	}
-	if err := CopyRanges(checkpoint, kv.Ranges{MachineKeys}.Subtract(sealed...), write); err != nil {
+	if err := CopyRanges(checkpoint, kv.Ranges{kv.NewPrefixRange(ChecksumsKey...), MachineKeys}.Subtract(sealed...), write); err != nil {
 		return err
 	}
 	return write(MissingHistory{Ranges: sealed, Index: index}.ToBatch())

@@ -14,6 +14,7 @@ import (
 	"github.com/sulvane/sunreach/internal/engine/replicastore"
 	"github.com/sulvane/sunreach/internal/engine/replication"
 	"github.com/sulvane/sunreach/internal/platform/storage"
+	"github.com/sulvane/sunreach/internal/platform/storage/wal"
 )
 
 // countedPrefix has countedRecordCount records in a cluster from newCountedCluster.
@@ -75,6 +76,9 @@ func (n *node) damageTable(bounds, gap kv.Range, isLost func(key []byte) bool) {
 	shard := n.cluster.shards[0]
 	gap = kv.Range{Lower: formatBootstrapKey(shard, gap.Lower), Upper: formatBootstrapKey(shard, gap.Upper)}
 	n.salvageCopies = append(n.salvageCopies, damagedCopy{n.disk.store.NewSnapshot(), gap, isLost})
+	log, err := wal.ReadBatches(n.disk.fileSystem, logDirectory)
+	n.cluster.requireNoError(err)
+	n.salvagedLogs = append(n.salvagedLogs, log)
 	n.loseKeys(shard, bounds)
 }
 
@@ -382,12 +386,8 @@ func TestReplicasWithDifferentDamageToUnsealedHistoryRecover(t *testing.T) {
 	c.restartAllWith(func(index int, n *node) {
 		n.damageUnsealedPages(func(key []byte) bool { return int(key[len(key)-1])/rowsPerPage == 2*index })
 	})
-	var failure error
-	if c.runFor(20 * time.Second); c.findLeader(c.shards[0]) == nil {
-		failure = errors.New("the shard has no leader, although each row is intact on two disks")
-	}
-	c.requireUnrepairedReplicas(replication.StateJoining)
-	expectedfailure.Require(t, "disks-4-recent-keys-damaged-on-every-replica", failure)
+	c.runStateSalvage(10 * time.Second)
+	c.requireRecoveredHistory()
 }
 
 func TestHistoryRepairOnNearlyFullDiskWaitsForLeaderOfDiscardedReplica(t *testing.T) {

@@ -61,6 +61,9 @@ type node struct {
 	reopensInProcess bool
 	previousRun      replication.RunSummary
 	salvageCopies    []storage.SalvageReader
+	salvagedLogs     [][]wal.Batch
+	// rebuiltReplicas are passed to the next start.
+	rebuiltReplicas []replication.RebuiltReplica
 	// frameCount counts the frames sent to the node.
 	frameCount int
 	// If bulkBytesPerSecond is set, the bulk frames to the node share one queue of that rate, which is empty at bulkIdleAt.
@@ -98,7 +101,7 @@ func (n *node) start() {
 		Node: n.id, World: n.world, Log: log, Store: c.wrapStore(n), Executor: p, Tuning: c.tuning, Logger: c.newLogger(n.id),
 		Random:      rand.New(rand.NewPCG(c.random.Uint64(), 0)),
 		Send:        func(to topology.NodeID, isBulk bool, frame []byte) { c.queueFrame(n, to, isBulk, frame) },
-		LoadMachine: c.loadMachine, History: rowLayout{}, PreviousRun: n.previousRun, SalvageCopies: n.salvageCopies,
+		LoadMachine: c.loadMachine, History: rowLayout{}, PreviousRun: n.previousRun, SalvageCopies: n.salvageCopies, RebuiltReplicas: n.rebuiltReplicas,
 		OnMachine: func(shard topology.ShardID, machine replication.Machine) {
 			p.machines[shard], _ = machine.(*registerMachine)
 		},
@@ -108,6 +111,7 @@ func (n *node) start() {
 		IsDiskNearlyFull:     func() bool { return n.isDiskNearlyFull },
 	})
 	c.requireNoError(err)
+	n.rebuiltReplicas = nil
 	p.runCycle(func() {})
 }
 

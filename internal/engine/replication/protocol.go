@@ -33,7 +33,7 @@ type protocol struct {
 	copiesLogWithoutLeader bool
 	// inheritsSnapshots lets a snapshot continue after its sender's leadership.
 	inheritsSnapshots bool
-	// storesChecksums adds replicastore.Checksums to each checkpoint.
+	// storesChecksums adds replicastore.Checksums to each checkpoint, and enables the salvage of a discarded replica's state.
 	storesChecksums bool
 	// hasPeersThatRankHosts means that no peer hands a shard to a slower host.
 	hasPeersThatRankHosts bool

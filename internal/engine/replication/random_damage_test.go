@@ -1,7 +1,6 @@
 package replication_test
 
 import (
-	"encoding/binary"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -11,6 +10,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/engine/replicastore"
+	"github.com/sulvane/sunreach/internal/engine/replication"
 )
 
 var damageSeedCount = flag.Uint64("damage-seed-count", 12, "the number of seeds of each test of random damage")
@@ -37,7 +37,7 @@ func (n *node) loseRandomPages(units kv.Range, random *rand.Rand, lossRate float
 			return nil
 		}
 		for offset := range page {
-			copyCounts[uint64(binary.BigEndian.Uint32(key[2:]))*rowsPerUnit+uint64(key[6])+uint64(offset)]++
+			copyCounts[getFirstRowIndex(key)+uint64(offset)]++
 		}
 		return nil
 	}))
@@ -66,6 +66,49 @@ func TestRandomDamageToSealedUnitsIsRepairedExactlyOrRefused(t *testing.T) {
 				c.waitUntilHealthy()
 			} else {
 				c.runFor(10 * time.Second)
+			}
+			c.checkRows()
+		})
+	}
+}
+
+// runStateSalvage runs for duration, and restarts each node that has salvaged a state, as its process would.
+func (c *cluster) runStateSalvage(duration time.Duration) {
+	for deadline := c.now + duration; c.now < deadline; c.runFor(time.Second) {
+		for _, n := range c.nodes {
+			if states := n.process.host.Repair().ListSalvagedStates(); len(states) > 0 {
+				var err error
+				n.rebuiltReplicas, err = replication.AttachSalvagedLogs(n.id, states, n.salvagedLogs)
+				c.requireNoError(err)
+				n.kill()
+				n.start()
+			}
+		}
+	}
+}
+
+func (n *node) loadStoredRows() rowWriter {
+	rows, err := loadRowWriter(&replicastore.Reader{Source: n.disk.store, Prefix: formatBootstrapKey(n.cluster.shards[0], nil)})
+	n.cluster.requireNoError(err)
+	return rows
+}
+
+// Loading a machine compares its state with that of the entries, and checkRows its rows.
+func TestRandomDamageToUnsealedUnitsIsRepairedExactlyOrRefused(t *testing.T) {
+	t.Parallel()
+	for seed := range *damageSeedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, copyCounts, lastIndex := rand.New(rand.NewPCG(seed, 2)), map[uint64]int{}, uint64(0)
+			c := newDamageCluster(t, seed, random)
+			c.restartAllWith(func(_ int, n *node) {
+				lastIndex = max(lastIndex, n.loadStoredRows().nextIndex-1)
+				n.loseRandomPages(kv.NewPrefixRange(rowPrefix...), random, 0.05+0.05*float64(seed%4), copyCounts)
+			})
+			c.runStateSalvage(15 * time.Second)
+			isRecoverable := len(copyCounts) == int(lastIndex+1-firstRowIndex)
+			if t.Logf("is_recoverable=%t has_leader=%t", isRecoverable, c.findLeader(c.shards[0]) != nil); isRecoverable {
+				c.waitUntilHealthy()
 			}
 			c.checkRows()
 		})

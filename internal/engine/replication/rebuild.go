@@ -98,6 +98,25 @@ type RebuiltReplica struct {
 	Checkpoint kv.Reader
 }
 
+// AttachSalvagedLogs returns a replica for each of states that node's log in copies continues, and an error about the others.
+func AttachSalvagedLogs(node topology.NodeID, states []repair.SalvagedState, copies [][]wal.Batch) (replicas []RebuiltReplica, err error) {
+	logs, err := DecodeSalvagedLogs(node, copies)
+	for _, state := range states {
+		rebuilt, checkError := RebuiltReplica{logs[state.Shard], state.Metadata, state.Checkpoint}, errors.New("no salvage copy has its log")
+		if log := rebuilt.Log; log != nil && log.state.generation == state.Generation && log.Entries[0].GetIndex() == state.Metadata.Applied.Index+1 {
+			checkError = nil // The log has been recycled up to its own checkpoint.
+		} else if log != nil {
+			checkError = rebuilt.Check()
+		}
+		if checkError != nil {
+			err = errors.Join(err, fmt.Errorf("shard=%s: %w", state.Shard, checkError))
+		} else {
+			replicas = append(replicas, rebuilt)
+		}
+	}
+	return replicas, err
+}
+
 // Check returns an error unless the log continues the checkpoint, or ends before it.
 func (r RebuiltReplica) Check() error {
 	applied, first := r.Metadata.Applied, r.Log.Entries[0].GetIndex()
@@ -136,7 +155,7 @@ func (h *Host) installRebuiltReplica(rebuilt RebuiltReplica) (*recoveredLog, err
 	if err := store.Write(prefix, rebuilt.Metadata.ToBatch()); err != nil {
 		return nil, err
 	}
-	h.logger.Info("installed a replica that was rebuilt from the archive", "shard", state.shard.String(), "index", rebuilt.Metadata.Applied.Index)
+	h.logger.Info("installed a rebuilt replica", "shard", state.shard.String(), "index", rebuilt.Metadata.Applied.Index)
 	return log, store.Flush()
 }
 

@@ -108,6 +108,17 @@ func (l rowLayout) MergeUnit(pages iter.Seq2[[]byte, []byte], batch *kv.Batch) e
 	return nil
 }
 
+func (rowLayout) NewRowFilter(_ topology.ShardID, checkpoint kv.Reader) (func(key, page []byte) []byte, error) {
+	rows, err := loadRowWriter(checkpoint)
+	return func(key, page []byte) []byte {
+		return page[:min(uint64(len(page)), rows.nextIndex-min(getFirstRowIndex(key), rows.nextIndex))]
+	}, err
+}
+
+func getFirstRowIndex(pageKey []byte) uint64 {
+	return uint64(binary.BigEndian.Uint32(pageKey[2:]))*rowsPerUnit + uint64(pageKey[6])
+}
+
 // CompareCheckpoints takes the pages of addHistoryPages for append-only, and those of scatteredPagePrefix for inserted anywhere.
 func (rowLayout) CompareCheckpoints(_ topology.ShardID, _, later kv.Reader) (pruned, final kv.Ranges, err error) {
 	rows, err := loadRowWriter(later)

@@ -16,8 +16,11 @@ type stateMessage struct {
 var (
 	requestKinds = [...]uint8{
 		repair.ModeTransfer: kindTransferRequest, repair.ModeSingle: kindRangeRequest, repair.ModePartial: kindPartialRequest, repair.ModeVerification: kindVerificationRequest,
+		repair.ModeSalvaged: kindSalvagedRequest,
 	}
-	responseKinds = [...]uint8{repair.ModeSingle: kindRangeResponse, repair.ModePartial: kindPartialResponse, repair.ModeVerification: kindVerificationResponse}
+	responseKinds = [...]uint8{
+		repair.ModeSingle: kindRangeResponse, repair.ModePartial: kindPartialResponse, repair.ModeVerification: kindVerificationResponse, repair.ModeSalvaged: kindSalvagedResponse,
+	}
 )
 
 func (m stateMessage) appendTo(buffer []byte) []byte {

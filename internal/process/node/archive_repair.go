@@ -35,7 +35,7 @@ const (
 type rebuiltReplicas []replication.RebuiltReplica
 
 func (r rebuiltReplicas) Error() string {
-	return fmt.Sprintf("%d replicas were rebuilt from the archive", len(r))
+	return fmt.Sprintf("%d replicas were rebuilt from the archive or the salvage copies", len(r))
 }
 
 // archiveRepair gets from the archive what no replica of the cell can supply.

@@ -1,0 +1,129 @@
+package repair
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/replicastore"
+)
+
+// damagedCheckpoint is that of a discarded replica, as far as a salvage copy has it. It is used off the event loop.
+type damagedCheckpoint struct {
+	layout     replicastore.HistoryLayout
+	shard      topology.ShardID
+	generation uint16
+	metadata   replicastore.Metadata
+	checksums  *replicastore.Checksums
+	// intact has the readable records in loaded: the live state, the unsealed history and gaps. copied has the others.
+	intact *kv.Memory
+	loaded kv.Ranges
+	copied kv.Reader
+	// unsealedGaps are those that loading reads. gaps also has the sealed ones that share a checksum with them.
+	unsealedGaps, gaps kv.Ranges
+}
+
+// readDamagedCheckpoint returns the shard's latest checkpoint in the salvage copies, or nil if there is none with a gap that loading reads.
+func (s *salvageStep) readDamagedCheckpoint() (*damagedCheckpoint, error) {
+	replicas, err := s.listReplicas()
+	if len(replicas) == 0 {
+		return nil, err
+	}
+	replica, layout := replicas[0], s.config.History
+	d := &damagedCheckpoint{
+		layout: layout, shard: s.shard, metadata: replica.metadata, intact: kv.NewMemory(), copied: &replicastore.Reader{Source: exactReader{replica.source}, Prefix: replica.prefix},
+	}
+	_, d.generation = replicastore.ParsePrefix(replica.prefix)
+	if d.checksums, err = replicastore.LoadChecksums(layout, d.copied); d.checksums == nil {
+		return nil, cmp.Or(err, errors.New("its checkpoint has no checksums"))
+	}
+	d.intact.Apply(d.checksums.ToBatch())
+	stateGaps, err := d.loadRecords(replica, kv.Ranges{replicastore.MachineKeys}.Subtract(replicastore.AllHistory...))
+	if err != nil {
+		return nil, err
+	} else if len(stateGaps) > 0 {
+		return nil, fmt.Errorf("its live state has a gap in keys=%x", stateGaps[0])
+	}
+	sealed, err := layout.ListSealedRanges(d.intact)
+	if err != nil {
+		return nil, err
+	}
+	if d.unsealedGaps, err = d.loadRecords(replica, replicastore.AllHistory.Subtract(sealed...)); err != nil || len(d.unsealedGaps) == 0 {
+		return nil, err
+	}
+	buckets := d.checksums.ListOverlappingBuckets(d.unsealedGaps)
+	sealedGaps, err := replica.scanIntact(layout, buckets.Intersect(sealed...), func(_, _ []byte) {})
+	if err != nil {
+		return nil, err
+	}
+	sealedGaps = sealedGaps.Add(replica.missing.RestartUnits(layout).Ranges.Intersect(buckets...)...)
+	d.gaps = sealedGaps.Add(d.unsealedGaps.Intersect(buckets...)...)
+	_, err = d.loadRecords(replica, sealedGaps)
+	return d, err
+}
+
+func (d *damagedCheckpoint) loadRecords(replica *salvagedReplica, ranges kv.Ranges) (gaps kv.Ranges, err error) {
+	d.loaded = d.loaded.Add(ranges...)
+	return replica.scanIntact(d.layout, ranges, d.intact.Set)
+}
+
+// mergeRecords returns the checkpoint, if received completes it so that it matches its checksums.
+func (d *damagedCheckpoint) mergeRecords(received []peerRecords) (kv.Reader, error) {
+	merged := d.intact.Clone()
+	if err := d.mergeUnits(merged, received); err != nil {
+		return nil, err
+	}
+	complete, err := d.checksums.ListCompleteRanges(mergedReader{merged, d}, d.unsealedGaps)
+	if unverified := d.unsealedGaps.Subtract(complete...); err == nil && len(unverified) > 0 {
+		err = fmt.Errorf("the history in keys=%x does not match a checksum", unverified[0])
+	}
+	return merged, err
+}
+
+// mergeUnits leaves out the rows of later entries, with which the replica would skip a write that its peers execute.
+func (d *damagedCheckpoint) mergeUnits(merged *kv.Memory, received []peerRecords) error {
+	omitLaterRows, err := d.layout.NewRowFilter(d.shard, merged)
+	if err != nil {
+		return err
+	}
+	units, batch := unitMerge{layout: d.layout, stored: merged}, &kv.Batch{}
+	for _, response := range received {
+		for key, value := range response.records.All {
+			unit := d.layout.GetUnitPrefix(key)
+			if unit != nil && response.checkpointIndex > d.metadata.Applied.Index {
+				value = omitLaterRows(key, value)
+			}
+			if unit != nil && len(value) > 0 && d.gaps.Contains(key) {
+				units.addRecord(unit, key, value)
+			}
+		}
+	}
+	err = units.writeUnits(batch)
+	merged.Apply(batch)
+	return err
+}
+
+// mergedReader scans a merge of a damagedCheckpoint together with the sealed history in its salvage copy.
+type mergedReader struct {
+	*kv.Memory
+	damaged *damagedCheckpoint
+}
+
+// Scan implements kv.Reader for a visit that never returns false.
+func (r mergedReader) Scan(lower, upper []byte, visit func(key, value []byte) bool) (err error) {
+	scanned, loaded := kv.Ranges{{Lower: lower, Upper: upper}}, r.damaged.loaded
+	parts := slices.Concat(scanned.Intersect(loaded...), scanned.Subtract(loaded...))
+	slices.SortFunc(parts, func(left, right kv.Range) int { return bytes.Compare(left.Lower, right.Lower) })
+	for _, keys := range parts {
+		source := r.damaged.copied
+		if loaded.Contains(keys.Lower) {
+			source = r.Memory
+		}
+		err = errors.Join(err, source.Scan(keys.Lower, keys.Upper, visit))
+	}
+	return err
+}
