@@ -36,6 +36,8 @@ The task that writes a checkpoint adds the hash of each new record of uncounted 
 | A replacement has no history to sum | The snapshot includes the sums |
 | A complete peer later sends a unit into which rows were merged | The merged pages are deleted first. Version 4 does not do that, so there are no sums before version 5 |
 
+The same record has a checksum of the [live rows](bugs/live-state-damaged-on-every-replica.md).
+
 ## A wrong guess
 
 In 16 of 155 recoverable random runs the cell never recovered. One replica lagged and needed a snapshot, which a leader without history withholds from a voter. That replica refused the partial requests,

@@ -60,3 +60,17 @@ func (HistoryLayout) NewRowFilter(shard topology.ShardID, checkpoint kv.Reader) 
 	}
 	return idempotency.NewPageFilter(checkpoint, s.context.Clock.Timestamp)
 }
+
+// ListRowRanges returns the live state that GetRowChecksum covers.
+func (HistoryLayout) ListRowRanges(shard topology.ShardID) (ranges kv.Ranges) {
+	for _, recordType := range newState(shard).context.Records.ListTableTypes() {
+		ranges = ranges.Add(kv.NewPrefixRange(kv.SpaceState, recordType))
+	}
+	return ranges
+}
+
+// HashRow is records.HashRow.
+func (HistoryLayout) HashRow(key, value []byte) uint64 { return records.HashRow(key, value) }
+
+// GetRowChecksum returns the sum of HistoryLayout.HashRow over the last complete checkpoint.
+func (s *State) GetRowChecksum() uint64 { return s.context.Records.GetRowChecksum() }

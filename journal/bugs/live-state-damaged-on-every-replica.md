@@ -1,4 +1,4 @@
-# A shard whose live state is damaged on every replica does not recover (open)
+# A shard whose live state is damaged on every replica does not recover (partly open)
 
 **Found by** a model fixing [salvage-deleted-the-last-intact-copy](salvage-deleted-the-last-intact-copy.md). On three real nodes it deleted one table of a shard's live state from each.
 
@@ -37,7 +37,32 @@ A checksum can accept a merge only if a peer has exactly the lost block's record
 So merging only equal checkpoints would never have run, since even an idle shard appends entries, and a checksum would repair an idle world but rarely a busy one. The blocks of a busy shard need the entries between two checkpoints.
 Pebble's newer tables have those changes until a compaction, but nothing maps its sequence numbers to indexes. Neither was built: each changes the stored format and the recovery after every damage, and could not be tested safely in the time.
 
-**Left to try.** A checksum of the stored records in each checkpoint, or merging only equal checkpoints. Either needs a replica that keeps its ID and log while it cannot load, exchanges records in that state,
-and is discarded only once its shard has a leader. That changes recovery after every damage to live state, and was not built. It could not help a disk that was written before it.
+**Partial fix.** From cluster version 5, each checkpoint stores a checksum of the rows of all tables: players, items, listings, holds, orders and others. A table keeps 32 bits of each stored row's hash, so it can replace that row's term without a read.
+The [salvage of a discarded replica](disks-4-recent-keys-damaged-on-every-replica.md) fills the gaps from a peer, and accepts only a state that matches. A row that is readable in a gap may be current or outdated, so it tries each order of precedence.
+One wrong row passes with a probability of 2^-32 for each candidate. The checksum is in no replicated record, so apply is unchanged.
 
-**Test.** `TestReplicasWithDifferentDamageToLiveStateRecover` is expected to fail.
+The second attempt's measurement was too pessimistic. It compared whole blocks, but a changed row is usually in a newer table of the same store, and so is not lost.
+
+| Run | Result |
+| --- | --- |
+| `TestRandomDamageToLiveStateIsRepairedExactlyOrRefused` with `-damage-seed-count 300`: 1 to 4 of 64 registers, random stops | 251 recovered, 49 refused, no wrong state |
+| Three real nodes, 100,000 players in one shard, killed at once, with one bit flipped in each node's largest table of players. About 17, 87 and 420 mints a second, two runs each | All 6 were ready within 7 s, and no retry changed |
+
+**Rejected, by reading the code.**
+
+| Option | Why not |
+| --- | --- |
+| Read each row's old value when a checkpoint is written | A random read for each changed row |
+| A map of hashes outside the state machine | About 24 bytes a record, and another scan at each start |
+| Store each checkpoint's changed keys, and trust the others | A row that is created and removed between two checkpoints is in no list, but may be in a peer's store |
+| Replay from the oldest checkpoint, and compare what is readable | An error that reaches only a later gap is not noticed |
+
+**Cost.** 4 bytes of memory a row, and one hash for each row that is written or loaded. COST_NUMBERS
+
+**Still open.** The salvage refuses if a lost row differs in every peer's checkpoint, which is likely for a whole missing file of a busy shard. It also refuses a gap in the records that are no rows,
+such as the header, the outbox and the drops, and a checkpoint from before version 5. If only one replica recovers, the shard needs an `override`.
+
+**Left to try.** Replay the log from an inexact earlier merge to produce candidates, which the checksum makes safe. Let the other replicas take the state of the one that has recovered, with their own logs.
+
+**Tests.** `TestReplicasWithDifferentDamageToUnchangedLiveStateRecover` fails without the fix. The economy's test world compares the checksum with the stored rows at each restart.
+`TestReplicasWithDifferentDamageToLiveStateRecover` now loses registers that have changed between the checkpoints, and is expected to fail.

@@ -8,6 +8,9 @@ import (
 	"github.com/sulvane/sunreach/internal/translation/queries"
 )
 
+// rowChecksumInterval selects the checkpoints of a follower whose rows are all read.
+const rowChecksumInterval = 8
+
 // RequireReload checks that every shard's checkpoint loads to the state that wrote it.
 func (w *World) RequireReload() {
 	w.T.Helper()
@@ -42,11 +45,24 @@ func FinishCheckpoint(state *economy.State, store *kv.Memory) *kv.Batch {
 	}
 }
 
+// requireRowChecksum follows FinishCheckpoint.
+func (w *World) requireRowChecksum(shard *Shard, replica *Replica) {
+	layout, storedSum := economy.HistoryLayout{}, uint64(0)
+	for _, keys := range layout.ListRowRanges(shard.ID) {
+		RequireNoError(w.T, replica.Store.Scan(keys.Lower, keys.Upper, func(key, value []byte) bool {
+			storedSum += layout.HashRow(key, value)
+			return true
+		}))
+	}
+	RequireEqual(w.T, "row checksum of shard "+shard.ID.String(), replica.State.GetRowChecksum(), storedSum)
+}
+
 // RestartLeaders checkpoints and reloads every leader. Unacknowledged messages are sent again.
 func (w *World) RestartLeaders() {
 	for _, shard := range w.Shards {
 		shard.Leader.State.BeginCheckpoint()
 		FinishCheckpoint(shard.Leader.State, shard.Leader.Store)
+		w.requireRowChecksum(shard, &shard.Leader)
 		shard.Leader.CheckpointIndex = len(shard.Log)
 		w.RestartReplica(shard, &shard.Leader)
 	}
@@ -66,6 +82,9 @@ func (w *World) applyToFollower(shard *Shard, entry []byte) {
 		follower.isCheckpointing, follower.CheckpointIndex = true, len(shard.Log)
 	default:
 		FinishCheckpoint(follower.State, follower.Store)
+		if follower.CheckpointIndex%rowChecksumInterval == 0 {
+			w.requireRowChecksum(shard, follower)
+		}
 		if follower.isCheckpointing = false; w.Random.IntN(2) == 0 {
 			w.RestartReplica(shard, follower)
 			RequireEqual(w.T, "hash after restart", follower.State.GetHash(), shard.Leader.State.GetHash())

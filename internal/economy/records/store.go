@@ -57,6 +57,8 @@ type Store struct {
 	dirtyRowBytes int
 	// evictedHash is the sum of the HashRecord of the rows that are only in the store.
 	evictedHash uint64
+	// rowSum is the row checksum. removedRowSum has the terms of the rows that Next deletes.
+	rowSum, removedRowSum uint64
 
 	keyBuffer   [10]byte
 	valueBuffer []byte
@@ -124,6 +126,7 @@ func (s *Store) GetUnwrittenBytes() int {
 // BeginCheckpoint starts a checkpoint of every set, and returns its batch.
 func (s *Store) BeginCheckpoint() *kv.Batch {
 	s.Next, s.running, s.dirtyRowBytes = new(kv.Batch), s.Next, 0
+	s.rowSum, s.removedRowSum = s.rowSum-s.removedRowSum, 0
 	s.nextArchive, s.runningArchive = s.runningArchive, s.nextArchive
 	for _, set := range s.sets {
 		set.BeginCheckpoint(s.running)

@@ -51,6 +51,8 @@ type Table[V any] struct {
 	dirty flat.DirtySet
 	// epoch alternates between 1 and 2 with each checkpoint.
 	epoch uint8
+	// storedHashes has, by handle, the hash of each stored row's last encoding.
+	storedHashes []uint32
 }
 
 // Register initializes the table and adds it to store.
@@ -164,6 +166,7 @@ func (t *Table[V]) Remove(target *Row[V]) {
 	}
 	if target.isStored {
 		t.store.Next.Delete(t.formatKey(target.Key))
+		t.store.removedRowSum += getRowTerm(t.recordType, target.Key, t.storedHashes[target.handle])
 	}
 	t.index.Delete(target.Key)
 	t.rows.Free(target.handle)
@@ -179,6 +182,7 @@ func (t *Table[V]) Evict(target *Row[V]) {
 // Reload undoes the Evict of key, whose stored form is value.
 func (t *Table[V]) Reload(key uint64, value []byte) error {
 	t.store.evictedHash -= HashRecord(t.formatKey(key), value)
+	t.store.rowSum -= getRowTerm(t.recordType, key, hashRowValue(value)) // loadRow adds the term, which Evict has kept.
 	decoder := wire.NewDecoder(value)
 	t.loadRow(key, &decoder)
 	return decoder.Err()
@@ -193,7 +197,7 @@ func (t *Table[V]) encodeRow(source *Row[V]) []byte {
 
 func (t *Table[V]) writeRow(source *Row[V]) {
 	value := t.encodeRow(source)
-	source.markStored(len(value))
+	t.recordStoredValue(source, value)
 	source.markedIn = 0
 	t.store.running.Set(t.formatKey(source.Key), value)
 }
@@ -213,7 +217,9 @@ func (t *Table[V]) writeDirtyRows(queue *prefetch.Queue) int {
 			break
 		}
 		rows = append(rows, t.rows.Get(handle))
-		prefetch.AddValue(queue, rows[len(rows)-1])
+		if prefetch.AddValue(queue, rows[len(rows)-1]); int(handle) < len(t.storedHashes) {
+			prefetch.AddLine(queue, &t.storedHashes[handle])
+		}
 	}
 	queue.Flush()
 	if t.codec.Prefetch != nil {
@@ -239,7 +245,8 @@ func (t *Table[V]) LoadRecord(key []byte, decoder *wire.Decoder) {
 
 func (t *Table[V]) loadRow(key uint64, decoder *wire.Decoder) {
 	loaded := t.allocateRow(key)
-	loaded.markStored(decoder.Len())
+	value := *decoder
+	t.recordStoredValue(loaded, value.ReadFixed(value.Len()))
 	t.codec.Load(decoder, loaded)
 }
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/kv"
@@ -23,8 +24,8 @@ type damagedCheckpoint struct {
 	intact *kv.Memory
 	loaded kv.Ranges
 	copied kv.Reader
-	// unsealedGaps are those that loading reads. gaps also has the sealed ones that share a checksum with them.
-	unsealedGaps, gaps kv.Ranges
+	// Loading reads rowGaps and unsealedGaps. gaps also has the sealed ones that share a checksum with those.
+	rowGaps, unsealedGaps, gaps kv.Ranges
 }
 
 // readDamagedCheckpoint returns the shard's latest checkpoint in the salvage copies, or nil if there is none with a gap that loading reads.
@@ -42,17 +43,17 @@ func (s *salvageStep) readDamagedCheckpoint() (*damagedCheckpoint, error) {
 		return nil, cmp.Or(err, errors.New("its checkpoint has no checksums"))
 	}
 	d.intact.Apply(d.checksums.ToBatch())
-	stateGaps, err := d.loadRecords(replica, kv.Ranges{replicastore.MachineKeys}.Subtract(replicastore.AllHistory...))
+	d.rowGaps, err = d.loadRecords(replica, kv.Ranges{replicastore.MachineKeys}.Subtract(replicastore.AllHistory...))
 	if err != nil {
 		return nil, err
-	} else if len(stateGaps) > 0 {
-		return nil, fmt.Errorf("its live state has a gap in keys=%x", stateGaps[0])
+	} else if unverifiable := d.rowGaps.Subtract(layout.ListRowRanges(s.shard)...); len(unverifiable) > 0 {
+		return nil, fmt.Errorf("its live state has a gap in keys=%x, which have no checksum", unverifiable[0])
 	}
 	sealed, err := layout.ListSealedRanges(d.intact)
 	if err != nil {
 		return nil, err
 	}
-	if d.unsealedGaps, err = d.loadRecords(replica, replicastore.AllHistory.Subtract(sealed...)); err != nil || len(d.unsealedGaps) == 0 {
+	if d.unsealedGaps, err = d.loadRecords(replica, replicastore.AllHistory.Subtract(sealed...)); err != nil || len(d.rowGaps)+len(d.unsealedGaps) == 0 {
 		return nil, err
 	}
 	buckets := d.checksums.ListOverlappingBuckets(d.unsealedGaps)
@@ -61,7 +62,7 @@ func (s *salvageStep) readDamagedCheckpoint() (*damagedCheckpoint, error) {
 		return nil, err
 	}
 	sealedGaps = sealedGaps.Add(replica.missing.RestartUnits(layout).Ranges.Intersect(buckets...)...)
-	d.gaps = sealedGaps.Add(d.unsealedGaps.Intersect(buckets...)...)
+	d.gaps = sealedGaps.Add(d.rowGaps...).Add(d.unsealedGaps.Intersect(buckets...)...)
 	_, err = d.loadRecords(replica, sealedGaps)
 	return d, err
 }
@@ -73,7 +74,10 @@ func (d *damagedCheckpoint) loadRecords(replica *salvagedReplica, ranges kv.Rang
 
 // mergeRecords returns the checkpoint, if received completes it so that it matches its checksums.
 func (d *damagedCheckpoint) mergeRecords(received []peerRecords) (kv.Reader, error) {
-	merged := d.intact.Clone()
+	merged, err := d.mergeRows(received)
+	if err != nil {
+		return nil, err
+	}
 	if err := d.mergeUnits(merged, received); err != nil {
 		return nil, err
 	}
@@ -82,6 +86,51 @@ func (d *damagedCheckpoint) mergeRecords(received []peerRecords) (kv.Reader, err
 		err = fmt.Errorf("the history in keys=%x does not match a checksum", unverified[0])
 	}
 	return merged, err
+}
+
+// mergeRows returns a copy of d.intact whose rowGaps are filled. The peers' checkpoints are of other entries,
+// and a row that is readable in a gap may be an outdated version, so it tries each order of precedence.
+func (d *damagedCheckpoint) mergeRows(received []peerRecords) (*kv.Memory, error) {
+	if len(d.rowGaps) == 0 {
+		return d.intact.Clone(), nil
+	}
+	deletion, own, rowsByPeer := &kv.Batch{}, &kv.Batch{}, map[topology.NodeID]*kv.Batch{}
+	for _, keys := range d.rowGaps {
+		deletion.DeleteRange(keys.Lower, keys.Upper)
+		_ = d.intact.Scan(keys.Lower, keys.Upper, func(key, value []byte) bool { // It is in memory.
+			own.Set(key, value)
+			return true
+		})
+	}
+	for _, response := range received {
+		rowsByPeer[response.peer] = cmp.Or(rowsByPeer[response.peer], &kv.Batch{})
+		for key, value := range response.records.All {
+			if d.rowGaps.Contains(key) {
+				rowsByPeer[response.peer].Set(key, value)
+			}
+		}
+	}
+	// In each candidate, a later batch overwrites the earlier ones.
+	candidates, peers := [][]*kv.Batch{{own}}, slices.Sorted(maps.Keys(rowsByPeer))
+	for _, peer := range peers {
+		rows := rowsByPeer[peer]
+		candidates = append(candidates, []*kv.Batch{rows}, []*kv.Batch{rows, own}, []*kv.Batch{own, rows})
+		for _, other := range peers {
+			if other != peer {
+				candidates = append(candidates, []*kv.Batch{rowsByPeer[other], rows, own})
+			}
+		}
+	}
+	for _, batches := range candidates {
+		merged := d.intact.Clone()
+		for _, batch := range slices.Concat([]*kv.Batch{deletion}, batches) {
+			merged.Apply(batch)
+		}
+		if isExact, err := d.checksums.HasExactRows(d.shard, merged); isExact || err != nil {
+			return merged, err
+		}
+	}
+	return nil, fmt.Errorf("no peer has the rows in keys=%x as of index=%d", d.rowGaps, d.metadata.Applied.Index)
 }
 
 // mergeUnits leaves out the rows of later entries, with which the replica would skip a write that its peers execute.

@@ -27,13 +27,18 @@ type ChecksumLayout interface {
 	MergeUnit(records iter.Seq2[[]byte, []byte], batch *kv.Batch) error
 	// NewRowFilter returns a function that omits the rows of entries after checkpoint from a unit's record. A mistake only fails the checksum.
 	NewRowFilter(shard topology.ShardID, checkpoint kv.Reader) (func(key, value []byte) []byte, error)
+	// ListRowRanges returns the part of the live state whose checksum the state machine maintains.
+	ListRowRanges(shard topology.ShardID) kv.Ranges
+	// HashRow returns the term of that checksum for a record in ListRowRanges.
+	HashRow(key, value []byte) uint64
 }
 
-// Checksums describe the uncounted history of one checkpoint, so that a union of damaged copies can be verified.
+// Checksums describe the uncounted history and the live rows of one checkpoint, so that a union of damaged copies can be verified.
 // They are valid for every replica at that checkpoint, even one that lacks the history, so a snapshot includes them.
 type Checksums struct {
-	layout  HistoryLayout
-	applied Position
+	layout      HistoryLayout
+	applied     Position
+	rowChecksum uint64
 	// covered is the result of ListUncountedRanges, and unread the part of it whose records are in no sum yet.
 	covered, unread kv.Ranges
 	// buckets are in key order. A covered key that is neither unread nor in one of them has no record.
@@ -54,6 +59,7 @@ func LoadChecksums(layout HistoryLayout, checkpoint kv.Reader) (*Checksums, erro
 	}
 	decoder := wire.NewDecoder(value)
 	c := &Checksums{layout: layout, applied: ReadPosition(&decoder), covered: kv.ReadRanges(&decoder), unread: kv.ReadRanges(&decoder)}
+	c.rowChecksum = decoder.ReadUint64()
 	for range decoder.ReadCount() {
 		c.buckets = append(c.buckets, bucketChecksum{kv.ReadRange(&decoder), decoder.ReadUint64()})
 	}
@@ -66,7 +72,8 @@ func LoadChecksums(layout HistoryLayout, checkpoint kv.Reader) (*Checksums, erro
 
 // ToBatch returns the write that stores c.
 func (c *Checksums) ToBatch() *kv.Batch {
-	value := binary.AppendUvarint(c.unread.AppendTo(c.covered.AppendTo(c.applied.AppendTo(nil))), uint64(len(c.buckets)))
+	value := c.unread.AppendTo(c.covered.AppendTo(c.applied.AppendTo(nil)))
+	value = binary.AppendUvarint(binary.LittleEndian.AppendUint64(value, c.rowChecksum), uint64(len(c.buckets)))
 	for _, bucket := range c.buckets {
 		value = binary.LittleEndian.AppendUint64(bucket.keys.AppendTo(value), bucket.sum)
 	}
@@ -127,6 +134,20 @@ func (c *Checksums) ListCompleteRanges(checkpoint kv.Reader, missing kv.Ranges) 
 	return missing.Intersect(complete...), nil
 }
 
+// HasExactRows reports whether the records of checkpoint in ListRowRanges are those that c describes.
+func (c *Checksums) HasExactRows(shard topology.ShardID, checkpoint kv.Reader) (bool, error) {
+	var sum uint64
+	for _, keys := range c.layout.ListRowRanges(shard) {
+		if err := checkpoint.Scan(keys.Lower, keys.Upper, func(key, value []byte) bool {
+			sum += c.layout.HashRow(key, value)
+			return true
+		}); err != nil {
+			return false, err
+		}
+	}
+	return sum == c.rowChecksum, nil
+}
+
 // ChecksumUpdate derives the Checksums of a checkpoint from those of the previous one.
 type ChecksumUpdate struct {
 	Layout HistoryLayout
@@ -136,6 +157,8 @@ type ChecksumUpdate struct {
 	// Changes lead to the checkpoint at Applied.
 	Changes *kv.Batch
 	Applied Position
+	// RowChecksum is the state machine's, for that checkpoint.
+	RowChecksum uint64
 	// ReadLimitBytes bounds one read of the history that was stored without checksums, or that Changes delete.
 	ReadLimitBytes int
 }
@@ -173,7 +196,7 @@ func (u ChecksumUpdate) ToBatch() (*kv.Batch, error) {
 			c.addRecord(mutation.Key, mutation.Value)
 		}
 	}
-	c.applied = u.Applied
+	c.applied, c.rowChecksum = u.Applied, u.RowChecksum
 	return c.ToBatch(), nil
 }
 

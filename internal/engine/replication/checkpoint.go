@@ -62,6 +62,7 @@ type checkpointJob struct {
 	isWriting bool
 	// storesChecksums is protocol.storesChecksums as of the start of the write.
 	storesChecksums bool
+	rowChecksum     uint64
 	// stepCount is the number of encoding steps that have been submitted.
 	stepCount int
 	// unwrittenBytes is replicaData.unwrittenBytes as of the job's start.
@@ -205,6 +206,7 @@ func (c *checkpointer) beginCheckpoint(captures []*capture) {
 func (c *checkpointer) continueCheckpoint() {
 	data, stepCount := c.group.data, c.group.host.getCheckpointStepCount()
 	var batch *kv.Batch
+	var rowChecksum uint64
 	data.checkpointJob.stepCount += stepCount
 	data.queue.Submit(executor.Task{
 		Cost: time.Duration(stepCount) * checkpointStepCost,
@@ -212,11 +214,13 @@ func (c *checkpointer) continueCheckpoint() {
 			for ; stepCount > 0 && batch == nil; stepCount-- {
 				batch = data.machine.ContinueCheckpoint()
 			}
+			rowChecksum = data.machine.GetRowChecksum()
 		},
 		Done: func() {
 			if batch == nil {
 				c.continueCheckpoint()
 			} else {
+				data.checkpointJob.rowChecksum = rowChecksum
 				c.writeCheckpoint(batch)
 			}
 		},
@@ -267,7 +271,7 @@ func (j *checkpointJob) write(host *Host, prefix []byte, batch, missing *kv.Batc
 		shard, _ := replicastore.ParsePrefix(prefix)
 		checksums, err := replicastore.ChecksumUpdate{
 			Layout: host.config.History, Shard: shard, Stored: &replicastore.Reader{Source: host.config.Store, Prefix: prefix},
-			Changes: batch, Applied: j.metadata.Applied, ReadLimitBytes: max(minChecksumReadBytes, batch.SizeBytes()),
+			Changes: batch, RowChecksum: j.rowChecksum, Applied: j.metadata.Applied, ReadLimitBytes: max(minChecksumReadBytes, batch.SizeBytes()),
 		}.ToBatch()
 		if err != nil {
 			return fmt.Errorf("checksums of shard=%s: %w", shard, err)

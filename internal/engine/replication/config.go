@@ -45,6 +45,8 @@ type Machine interface {
 	// between. It returns nil until the checkpoint is complete, and then the
 	// changes from the previous checkpoint to the state as of BeginCheckpoint.
 	ContinueCheckpoint() *kv.Batch
+	// GetRowChecksum follows the last ContinueCheckpoint. It returns the sum of HistoryLayout.HashRow over that checkpoint.
+	GetRowChecksum() uint64
 	// FinishCheckpoint reports that the batch is readable in the store.
 	FinishCheckpoint()
 }

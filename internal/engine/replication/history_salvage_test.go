@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/executor"
 	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -204,15 +205,36 @@ func TestDiscardedReplicaSuppliesTheLastCopyOfCountedHistory(t *testing.T) {
 	c.requireRecoveredHistory()
 }
 
+func loseThirdOfRegisters(index int, n *node) {
+	n.damageTable(registerKeys, registerKeys, func(key []byte) bool { return int(key[len(key)-1])%3 == index })
+}
+
+func TestReplicasWithDifferentDamageToUnchangedLiveStateRecover(t *testing.T) {
+	t.Parallel()
+	c := newCountedCluster(t)
+	c.isIdle = true
+	c.runFor(3 * time.Second)
+	c.restartAllWith(loseThirdOfRegisters)
+	c.isIdle = false
+	c.runStateSalvage(10 * time.Second)
+	c.requireRecoveredHistory()
+}
+
+// Each lost register has changed between any two of the checkpoints.
 func TestReplicasWithDifferentDamageToLiveStateRecover(t *testing.T) {
 	t.Parallel()
 	c := newCountedCluster(t)
+	// Two nodes stop flushing their stores, 2 s apart.
+	for _, n := range c.nodes[1:] {
+		n.queueLatencies[executor.QueueBulk] = time.Minute
+		c.runFor(2 * time.Second)
+	}
 	c.restartAllWith(func(index int, n *node) {
-		register := kv.NewPrefixRange(kv.SpaceState, byte(index))
-		n.damageTable(register, register, isAnyKey)
+		n.queueLatencies[executor.QueueBulk] = 0
+		loseThirdOfRegisters(index, n)
 	})
 	var failure error
-	if c.runFor(20 * time.Second); c.findLeader(c.shards[0]) == nil {
+	if c.runStateSalvage(20 * time.Second); c.findLeader(c.shards[0]) == nil {
 		failure = errors.New("the shard has no leader, although each register is intact on two disks")
 	}
 	c.requireUnrepairedReplicas(replication.StateJoining)

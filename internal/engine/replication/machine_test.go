@@ -90,4 +90,13 @@ func (m *registerMachine) ContinueCheckpoint() *kv.Batch {
 	return m.pendingBatch
 }
 
+func (m *registerMachine) GetRowChecksum() (sum uint64) {
+	for index, register := range m.checkpointed {
+		if register != 0 {
+			sum += rowLayout{}.HashRow([]byte{kv.SpaceState, byte(index)}, binary.LittleEndian.AppendUint64(nil, register))
+		}
+	}
+	return sum
+}
+
 func (m *registerMachine) FinishCheckpoint() { m.pendingBatch, m.storingBytes = nil, 0 }

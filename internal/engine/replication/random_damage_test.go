@@ -115,6 +115,29 @@ func TestRandomDamageToUnsealedUnitsIsRepairedExactlyOrRefused(t *testing.T) {
 	}
 }
 
+// Loading a machine fails the test unless its registers are those of its index.
+func TestRandomDamageToLiveStateIsRepairedExactlyOrRefused(t *testing.T) {
+	t.Parallel()
+	for seed := range *damageSeedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 3))
+			c := newDamageCluster(t, seed, random)
+			c.restartAllWith(func(_ int, n *node) {
+				first := byte(random.IntN(registerCount - 4))
+				gap, lostMask := kv.Range{Lower: []byte{kv.SpaceState, first}, Upper: []byte{kv.SpaceState, first + 1 + byte(random.IntN(4))}}, random.Uint64()|1<<first
+				n.damageTable(registerKeys, gap, func(key []byte) bool { return lostMask>>key[len(key)-1]&1 == 1 })
+			})
+			c.runStateSalvage(10 * time.Second)
+			hasLeader := c.findLeader(c.shards[0]) != nil
+			if t.Logf("has_leader=%t", hasLeader); hasLeader {
+				c.waitUntilHealthy()
+			}
+			c.checkRows()
+		})
+	}
+}
+
 func TestVersion4StoresNoChecksums(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)

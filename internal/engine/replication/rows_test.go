@@ -115,6 +115,13 @@ func (rowLayout) NewRowFilter(_ topology.ShardID, checkpoint kv.Reader) (func(ke
 	}, err
 }
 
+// registerKeys are the live state that has a checksum.
+var registerKeys = kv.Range{Lower: []byte{kv.SpaceState, 0}, Upper: rowRangeKey}
+
+func (rowLayout) ListRowRanges(topology.ShardID) kv.Ranges { return kv.Ranges{registerKeys} }
+
+func (rowLayout) HashRow(key, value []byte) uint64 { return xxhash.Sum64(slices.Concat(key, value)) }
+
 func getFirstRowIndex(pageKey []byte) uint64 {
 	return uint64(binary.BigEndian.Uint32(pageKey[2:]))*rowsPerUnit + uint64(pageKey[6])
 }

@@ -297,5 +297,8 @@ func (w *Worker) BeginCheckpoint() { w.state.BeginCheckpoint() }
 // ContinueCheckpoint implements replication.Machine.
 func (w *Worker) ContinueCheckpoint() *kv.Batch { return w.state.ContinueCheckpoint() }
 
+// GetRowChecksum implements replication.Machine.
+func (w *Worker) GetRowChecksum() uint64 { return w.state.GetRowChecksum() }
+
 // FinishCheckpoint implements replication.Machine.
 func (w *Worker) FinishCheckpoint() { w.state.FinishCheckpoint() }
