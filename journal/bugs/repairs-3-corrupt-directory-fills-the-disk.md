@@ -1,4 +1,4 @@
-# corrupt-N keeps the space that the rebuild needs (repairs-3, partly open)
+# corrupt-N keeps the space that the rebuild needs (repairs-3)
 
 **Found by** a model testing repairs on three real nodes. It flipped one bit in the log of a node whose disk was 70% full.
 
@@ -17,11 +17,12 @@ the node deletes the directories with that file, after [a peer has read every re
 
 **Cost.** A node that lacks the space keeps no damaged files for a diagnosis. A released binary ignores the file, and does not remove it.
 
-**Still open.** The directory stays, and the operator must enlarge the disk or move it, in two cases. If the manifest or the owner's record is unreadable, nothing proves whose data it is.
-Cluster version 1 has no request that makes a peer read a range.
+**Second fix.** If the manifest or the owner's record was unreadable, nothing proved whose data the directory had, and it stayed. Its `owner-*` file now names the epoch and the node, and its log the replicas
+and their terms. Every replica in that log must be this node's. A directory without that file or a readable log as well still stays, since it may be anybody's.
 
 **Tests.** `TestRepairCanFreeTheStoreOfACorruptLog` was the expected failure. `TestOnlyTheDirectoryOfAnUnfinishedRebuildIsRemoved` and `TestCopiedReplicasRequireTheOwnerAndAReplicaOfEach` check the guards.
-`TestRepairCanFreeAStoreWithACorruptManifest` is expected to fail.
+`TestRepairCanFreeAStoreWithACorruptManifest` required the store to be readable, and now requires the log and the owner's file. `TestCopyWithDamagedMetadataIsVerifiableOnlyAfterTheOverride`
+checks that they suffice, and `TestUnreadableCopyRequiresTheOwnersFileAndLog` the guards.
 
 On three real nodes, with one bit flipped in a log, and one run each. Where the node became ready, the audit passed and no retry of 800 changed.
 

@@ -253,15 +253,21 @@ func (s *salvageStep) readResponse(minIndex uint64) *Response {
 
 // CopiedReplica is one generation of a shard in a copy of the store.
 type CopiedReplica struct {
-	Shard topology.ShardID
-	// term is at most that of its checkpoint.
-	term uint64
+	Shard      topology.ShardID
+	Generation uint16
+	// Term is that of one of its entries, or zero.
+	Term uint64
 }
+
+// ErrUnreadableOwner means that damage hides whose store a copy is.
+var ErrUnreadableOwner = errors.New("the owner's record is unreadable")
 
 // ListCopiedReplicas returns those of which source has a readable record. It fails unless source provably belongs to node and world.
 func ListCopiedReplicas(source storage.SalvageReader, node topology.NodeID, world *topology.World) (replicas []CopiedReplica, err error) {
 	identity, err := exactReader{source}.Get(replicastore.OwnerKey)
-	if err = errors.Join(err, replicastore.CheckOwner(exactReader{source}, node, world)); err != nil {
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnreadableOwner, err)
+	} else if err = replicastore.CheckOwner(exactReader{source}, node, world); err != nil {
 		return nil, err
 	} else if identity == nil {
 		return nil, fmt.Errorf("the copy names no owner; expected node=%d", node)
@@ -271,8 +277,8 @@ func ListCopiedReplicas(source storage.SalvageReader, node topology.NodeID, worl
 		if err != nil || prefix == nil {
 			return replicas, err
 		}
-		shard, _ := replicastore.ParsePrefix(prefix)
-		replicas = append(replicas, CopiedReplica{shard, readMinimumTerm(source, prefix)})
+		shard, generation := replicastore.ParsePrefix(prefix)
+		replicas = append(replicas, CopiedReplica{shard, generation, readMinimumTerm(source, prefix)})
 		unread.Lower = kv.GetPrefixEnd(prefix)
 	}
 }

@@ -69,7 +69,7 @@ func (n *Node) IsAwaitingDiskSpace() bool {
 func (n *Node) CanVerifyReplicas(replicas []CopiedReplica) bool {
 	return !slices.ContainsFunc(replicas, func(copied CopiedReplica) bool {
 		replica := n.findReplica(copied.Shard)
-		return replica == nil || replica.group.GetState().Term >= copied.term+replicastore.ForcedTermStep/2
+		return replica == nil || replica.group.GetState().Term >= copied.Term+replicastore.ForcedTermStep/2
 	})
 }
 

@@ -2,18 +2,18 @@ package replication_test
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/repair"
+	"github.com/sulvane/sunreach/internal/engine/replication"
 	"github.com/sulvane/sunreach/internal/platform/storage"
+	"github.com/sulvane/sunreach/internal/platform/storage/wal"
 )
 
 const verifiedPageCount = 600
@@ -203,9 +203,27 @@ func TestCopyFromBeforeAnOverrideIsNotVerifiable(t *testing.T) {
 
 // newCopyWithMetadataGap returns a copy of the store whose latest checkpoint metadata is in a damaged table.
 // hasOlderVersion means that an intact table has an earlier version of that record.
-func (n *node) newCopyWithMetadataGap(hasOlderVersion bool) damagedCopy {
+func (n *node) newCopyWithMetadataGap(hasOlderVersion bool) storage.StoreCopy {
 	gap := kv.NewPrefixRange(formatBootstrapKey(n.cluster.shards[0], []byte{kv.SpaceReplica})...)
-	return damagedCopy{n.disk.store.NewSnapshot(), gap, func([]byte) bool { return !hasOlderVersion }}
+	return n.newStoreCopy(damagedCopy{n.disk.store.NewSnapshot(), gap, func([]byte) bool { return !hasOlderVersion }})
+}
+
+const copyOwner = "owner"
+
+func (n *node) newStoreCopy(store damagedCopy) storage.StoreCopy {
+	batches, err := wal.ReadBatches(n.disk.copySynced().fileSystem, logDirectory)
+	n.cluster.requireNoError(err)
+	return storage.StoreCopy{Store: store, ReadLog: func() ([]wal.Batch, error) { return batches, nil }, HasOwner: func(owner string) bool { return owner == copyOwner }}
+}
+
+// newUnreadableCopy returns a copy whose store has no readable record.
+func (n *node) newUnreadableCopy() storage.StoreCopy {
+	return n.newStoreCopy(damagedCopy{n.disk.store.NewSnapshot(), kv.Range{Upper: []byte{0xff}}, isAnyKey})
+}
+
+func removeLog(copied storage.StoreCopy) storage.StoreCopy {
+	copied.ReadLog = func() ([]wal.Batch, error) { return nil, storage.ErrCorrupt }
+	return copied
 }
 
 func TestCopyWithDamagedMetadataIsVerifiableOnlyAfterTheOverride(t *testing.T) {
@@ -213,28 +231,44 @@ func TestCopyWithDamagedMetadataIsVerifiableOnlyAfterTheOverride(t *testing.T) {
 	c := newCluster(t, 1, 1, 3)
 	survivor := c.getNode(3)
 	c.runFor(5 * time.Second)
-	earlierCopies := []damagedCopy{survivor.newCopyWithMetadataGap(true), survivor.newCopyWithMetadataGap(false)}
+	earlierCopies := []storage.StoreCopy{survivor.newCopyWithMetadataGap(true), survivor.newCopyWithMetadataGap(false), survivor.newUnreadableCopy()}
 	c.getNode(1).restartWithEmptyDisk()
 	c.getNode(2).restartWithEmptyDisk()
 	c.continueFrom(survivor)
 	c.waitUntilHealthy()
 	c.runFor(5 * time.Second)
-	isVerifiable := func(source damagedCopy) bool {
-		replicas, err := repair.ListCopiedReplicas(source, survivor.id, c.world)
+	isVerifiable := func(source storage.StoreCopy) bool {
+		replicas, err := replication.ListCopiedReplicas(source, survivor.id, c.world, copyOwner)
 		if err != nil || len(replicas) != 1 {
 			c.failf("replicas=%v with error=%v; expected one", replicas, err)
 		}
 		return survivor.process.host.CanVerifyReplicas(replicas)
 	}
-	if slices.ContainsFunc(earlierCopies, isVerifiable) {
-		c.failf("CanVerifyReplicas=true for a copy from before the override; expected false")
+	if slices.ContainsFunc(append(earlierCopies, removeLog(survivor.newCopyWithMetadataGap(false))), isVerifiable) {
+		c.failf("CanVerifyReplicas=true for a copy that may be from before the override; expected false")
 	}
-	if !isVerifiable(survivor.newCopyWithMetadataGap(true)) {
-		c.failf("CanVerifyReplicas=false for a copy with metadata from after the override; expected true")
+	for index, copied := range []storage.StoreCopy{removeLog(survivor.newCopyWithMetadataGap(true)), survivor.newCopyWithMetadataGap(false), survivor.newUnreadableCopy()} {
+		if !isVerifiable(copied) {
+			c.failf("CanVerifyReplicas=false for the copy with index=%d, whose metadata or log is from after the override; expected true", index)
+		}
 	}
-	var failure error
-	if !isVerifiable(survivor.newCopyWithMetadataGap(false)) {
-		failure = errors.New("CanVerifyReplicas=false for a copy from after the override without readable metadata; expected true")
+}
+
+func TestUnreadableCopyRequiresTheOwnersFileAndLog(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, 3)
+	owner := c.getNode(1)
+	for name, test := range map[string]struct {
+		copied storage.StoreCopy
+		owner  string
+	}{
+		"file of another owner": {owner.newUnreadableCopy(), "other"},
+		"log of another node":   {c.getNode(2).newUnreadableCopy(), copyOwner},
+		"store of another node": {owner.newStoreCopy(damagedCopy{store: c.getNode(2).disk.store.NewSnapshot()}), copyOwner},
+		"unreadable log":        {removeLog(owner.newUnreadableCopy()), copyOwner},
+	} {
+		if replicas, err := replication.ListCopiedReplicas(test.copied, owner.id, c.world, test.owner); err == nil {
+			t.Errorf("%s: replicas=%v; expected an error", name, replicas)
+		}
 	}
-	expectedfailure.Require(t, "copies-1-earlier-override-keeps-the-copy", failure)
 }

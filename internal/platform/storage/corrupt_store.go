@@ -63,11 +63,6 @@ func (d *Disk) findCorruptStores() error {
 // ListCorruptStoreNames returns the "corrupt-N" directories of an unfinished rebuild, which RemoveSalvageCopies would delete.
 func (d *Disk) ListCorruptStoreNames() []string { return d.corruptStoreNames }
 
-// ListCorruptStoreReaders returns a reader for the store in each of ListCorruptStoreNames.
-func (d *Disk) ListCorruptStoreReaders() []SalvageReader {
-	return convertReaders(d.corruptStoreReaders)
-}
-
 // SumCorruptStoreBytes returns the size of the tables and blob files in ListCorruptStoreNames.
 func (d *Disk) SumCorruptStoreBytes() (totalBytes uint64) {
 	for _, reader := range d.corruptStoreReaders {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/platform/storage"
 )
@@ -55,13 +54,13 @@ func TestCorruptStoreIsReadableButSuppliesNoHistory(t *testing.T) {
 	t.Parallel()
 	fileSystem := vfs.NewMem()
 	disk := reopenWithCorruptLog(t, fileSystem, openDisk(t, fileSystem))
-	readers := disk.ListCorruptStoreReaders()
+	readers := disk.ListStoreCopies()
 	if len(readers) != 1 || len(disk.ListSalvageReaders()) != 0 || disk.SumCorruptStoreBytes() == 0 {
 		t.Fatalf("reader_count=%d, salvage_reader_count=%d and size_bytes=%d; expected 1, 0 and more than 0",
 			len(readers), len(disk.ListSalvageReaders()), disk.SumCorruptStoreBytes())
 	}
 	var actual string
-	gaps, err := readers[0].ScanIntact(kv.NewPrefixRange('k'), func(_, value []byte) bool {
+	gaps, err := readers[0].Store.ScanIntact(kv.NewPrefixRange('k'), func(_, value []byte) bool {
 		actual = string(value)
 		return true
 	})
@@ -70,13 +69,24 @@ func TestCorruptStoreIsReadableButSuppliesNoHistory(t *testing.T) {
 	}
 }
 
-// A node deletes the directory only if it can read the record of the store's owner.
+// The log and the owner's file tell a node what it would delete.
 func TestRepairCanFreeAStoreWithACorruptManifest(t *testing.T) {
 	t.Parallel()
-	fileSystem := newPopulatedFileSystem(t)
-	getFileContents(t, fileSystem, "data/replicas/store", "MANIFEST")[20] ^= 1
+	fileSystem := vfs.NewMem()
 	disk := openDisk(t, fileSystem)
-	_, failure := disk.ListCorruptStoreReaders()[0].ScanIntact(kv.NewPrefixRange(0), func(_, _ []byte) bool { return true })
-	requireNoError(t, disk.Close())
-	expectedfailure.Require(t, "repairs-3-corrupt-directory-fills-the-disk", failure)
+	disk.RecordOwner("first")
+	var batch kv.Batch
+	batch.Set([]byte("key"), []byte("value"))
+	_, err := disk.Log.Append([]byte("last"))
+	requireNoError(t, errors.Join(err, disk.Store.Write(nil, &batch), disk.Store.Flush(), disk.Close()))
+	getFileContents(t, fileSystem, "data/replicas/store", "MANIFEST")[20] ^= 1
+	disk = openDisk(t, fileSystem)
+	copied := disk.ListStoreCopies()[0]
+	batches, err := copied.ReadLog()
+	if requireNoError(t, errors.Join(err, disk.Close())); len(batches) == 0 || string(batches[len(batches)-1].Payload) != "last" {
+		t.Errorf("batches=%v; expected the last one to have payload=last", batches)
+	}
+	if !copied.HasOwner("first") || copied.HasOwner("second") {
+		t.Errorf("has_first_owner=%t and has_second_owner=%t; expected only the first", copied.HasOwner("first"), copied.HasOwner("second"))
+	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // A directory that is copied over another has the files of two stores, which look like one damaged store.
-// So each has an empty file that names its owner. It is only a diagnosis: a directory may lack it.
+// So each has an empty file that names its owner. A directory may lack it.
 const ownerPrefix = "owner-"
 
 func (d *Disk) listOwnerFiles() []string {

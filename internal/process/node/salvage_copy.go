@@ -11,6 +11,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/engine/repair"
+	"github.com/sulvane/sunreach/internal/engine/replication"
 	"github.com/sulvane/sunreach/internal/platform/storage"
 )
 
@@ -27,7 +28,7 @@ func (n *Node) startSalvageCleanup(disk *storage.Disk) (stop func()) {
 	}
 	isRemoved, fileSizes, corruptStoreBytes := false, disk.ListSalvagedFileSizes(), disk.SumCorruptStoreBytes()
 	listReplicas := sync.OnceValues(func() ([]repair.CopiedReplica, error) {
-		return n.listCopiedReplicas(slices.Concat(disk.ListSalvageReaders(), disk.ListCorruptStoreReaders()))
+		return n.listCopiedReplicas(disk.ListStoreCopies())
 	})
 	return startPolling(salvageCleanupInterval, func(ctx context.Context) {
 		if isRemoved {
@@ -64,9 +65,9 @@ func (n *Node) startSalvageCleanup(disk *storage.Disk) (stop func()) {
 	})
 }
 
-func (n *Node) listCopiedReplicas(copies []storage.SalvageReader) (replicas []repair.CopiedReplica, err error) {
+func (n *Node) listCopiedReplicas(copies []storage.StoreCopy) (replicas []repair.CopiedReplica, err error) {
 	for _, source := range copies {
-		copied, err := repair.ListCopiedReplicas(source, n.config.NodeID, n.GetWorld())
+		copied, err := replication.ListCopiedReplicas(source, n.config.NodeID, n.GetWorld(), formatOwner(n.config, n.GetWorld()))
 		if err != nil {
 			n.logger.Error("keeping a copy of the damaged store whose replicas are unknown, although the repair may need its disk space", "error", err)
 			return nil, err
