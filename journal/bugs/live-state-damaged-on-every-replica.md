@@ -57,7 +57,7 @@ The second attempt's measurement was too pessimistic. It compared whole blocks, 
 | Store each checkpoint's changed keys, and trust the others | A row that is created and removed between two checkpoints is in no list, but may be in a peer's store |
 | Replay from the oldest checkpoint, and compare what is readable | An error that reaches only a later gap is not noticed |
 
-**Cost.** 4 bytes of memory a row, and one hash for each row that is written or loaded. COST_NUMBERS
+**Cost.** 4 bytes of memory a row, and one hash for each row that is written or loaded. `BenchmarkLoad` took 1,272 to 1,430 ns a player before and 1,028 to 1,531 after, on a machine too busy to show a difference. The time of a checkpoint was not measured.
 
 **Still open.** The salvage refuses if a lost row differs in every peer's checkpoint, which is likely for a whole missing file of a busy shard. It also refuses a gap in the records that are no rows,
 such as the header, the outbox and the drops, and a checkpoint from before version 5. If only one replica recovers, the shard needs an `override`.
