@@ -57,7 +57,7 @@ type Node struct {
 	workers   *workerPool
 	transport *transport.Transport
 	log       *wal.Log
-	derived   *derived.Service
+	derived   *derived.Supervisor
 	tracer    *tracing.Tracer
 
 	revocations     revocationKeeper
@@ -279,7 +279,7 @@ func newNode(config Config, world *topology.World, logger *slog.Logger) *Node {
 	n := &Node{config: config, logger: logger, startedAt: time.Now(), loop: newEventLoop()}
 	n.totalsStepSlots = semaphore.NewWeighted(maxTotalsStepCount)
 	n.workers = startWorkerPool(n.loop.post)
-	n.derived = derived.New(world.Regions, n, logger)
+	n.derived = derived.NewSupervisor(world.Regions, n, logger)
 	n.world.Store(world)
 	if _, cell := world.FindNode(config.NodeID); cell != nil {
 		n.region = cell.Region
