@@ -135,6 +135,10 @@ func Run(options Options) *Result {
 	if isControlSeed(options.Seed) {
 		return runScript(options, drawControlRegions, (*simulation).runControls)
 	}
+	if isUnsureClockSeed(options.Seed) {
+		options.initialVersion = format.Latest
+		return runScript(options, drawUnsureClockRegions, (*simulation).runUnsureClock)
+	}
 	hasOverload := options.Seed%overloadSeedInterval == 0
 	return runScript(options, options.drawRegions, func(s *simulation) {
 		duration := s.random.drawDuration(6*time.Second, 14*time.Second)
