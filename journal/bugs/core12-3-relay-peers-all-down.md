@@ -6,3 +6,5 @@
   Making every index node a peer was rejected: a lagging node probes each peer 25 times a second.
 - **Test.** `TestNodeWhosePeersAreDownRelaysToAnotherIndexNode`.
 - **Cost.** None while one peer runs.
+- **Other fixed sets**, checked by reading. A partition's feed tries every index node. An index node's feed falls back to the cells once its sources are silent. A node reads a drop itself after its three readers.
+  Watches use the same peers as searches, with their substitutes. A gateway is replaced by each node of its region in turn.

@@ -10,8 +10,7 @@ A backup was also restarted whenever another shard stalled, which across the WAN
 **Fix.** `internal/service/feed/backups.go` judges each shard by itself. A backup stays while it advances a stalled shard that no earlier one does, and only the remaining shards try the next source.
 The alternatives in the preferred source's own cell now come last, because each stopped one costs 3 s. The tester's script then had 1 omission in 482 pages, on a loaded machine, after the full wait of 400 ms.
 
-**Not fixed.** In the 5 s after a paused cell resumed, a far region still omitted listings, and said so, in 2 of 4 trials: 12 of 42 pages and 6 of 54. The load average was over 60, and most of them had waited for 200 to 400 ms.
-The guess, by reading, is that resumed shards which lag by less than `stallThreshold` hold back their region's timestamp, which uses up a far region's wait. It was not traced.
+The omissions after a paused cell's resumption had [another cause](index2-1-resumed-cell-interrupts-feeds.md).
 
 **Test.** `TestStoppedCellInterruptsNoOtherCellsFeed`.
 

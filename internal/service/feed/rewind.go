@@ -1,9 +1,12 @@
 package feed
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/sulvane/sunreach/internal/base/wire"
 )
 
 // An override that loses committed entries rewinds a shard's log: other entries get
@@ -42,4 +45,14 @@ func (l *changeLog) recordGap(next Position) {
 // hasLost reports whether a subscriber at position has entries that this log has replaced.
 func (l *changeLog) hasLost(position Position) bool {
 	return slices.ContainsFunc(l.gaps, func(gap Position) bool { return gap.rewinds(position) })
+}
+
+// hasEqualOverlap reports whether update starts within the log, and has exactly the log's records up to its head.
+func (l *changeLog) hasEqualOverlap(update Update) bool {
+	if update.PreviousIndex < l.base.Index || update.PreviousIndex >= l.head.Index {
+		return false
+	}
+	remainder, hasPrefix := bytes.CutPrefix(update.Data, l.data[l.findOffsetAfter(update.PreviousIndex):])
+	decoder := wire.NewDecoder(remainder)
+	return hasPrefix && (len(remainder) == 0 || readPosition(&decoder).Index > l.head.Index)
 }
