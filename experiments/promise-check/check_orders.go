@@ -304,7 +304,8 @@ func (c *checker) checkDepth(current *read, book []*orderModel) {
 			!c.mayBeFrozen(current.start, current.end, order.player) {
 			minCounts[key]++
 		}
-		if c.mayRest(order, current.getInterval()) {
+		isExcluded := c.excludesFrozenOrders && current.start > c.finalization.end && c.isFrozen(current.start, current.end, order.player)
+		if c.mayRest(order, current.getInterval()) && !isExcluded {
 			maxCounts[key]++
 		}
 	}
@@ -312,6 +313,6 @@ func (c *checker) checkDepth(current *read, book []*orderModel) {
 		c.expect("OB the depth has every resting order", shown[key] >= count, current, depth, key, count)
 	}
 	for key, count := range shown {
-		c.expect("OB the depth has no ended order", count <= maxCounts[key], current, depth, key, maxCounts[key])
+		c.expect("OB the depth has no ended order, and none of a frozen player", count <= maxCounts[key], current, depth, key, maxCounts[key])
 	}
 }

@@ -146,3 +146,8 @@ func TestPlantedDefectsOfReadsAndOutagesAreFound(t *testing.T) {
 		}, []string{"NO a cell serves"}},
 	})
 }
+
+// The fixture is from a build that had this defect.
+func TestFrozenPlayersOrderInTheDepthIsFound(t *testing.T) {
+	expectViolationsIn(t, loadOrderFixture, func(_ *testing.T, recorded *record) { recorded.excludesFrozenOrders = true }, "OB the depth has no ended order")
+}

@@ -137,6 +137,8 @@ type record struct {
 	finalization interval
 	// versionProbes has the attempts of probeFinalization.
 	versionProbes []attempt
+	// excludesFrozenOrders is false in a record of a build whose depth had the orders of frozen players.
+	excludesFrozenOrders bool
 }
 
 // getRegion returns the index of a player's region.

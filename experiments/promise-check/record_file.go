@@ -52,7 +52,7 @@ func (l *entryList) UnmarshalJSON(data []byte) error {
 func (r *record) listFields() []any {
 	return []any{
 		&r.writes, &r.reads, &r.failedReads, &r.episodes, &r.finalStart, (*entryList)(&r.ledger), &r.eventStreams,
-		&r.finalization.start, &r.finalization.end, &r.versionProbes,
+		&r.finalization.start, &r.finalization.end, &r.versionProbes, &r.excludesFrozenOrders,
 	}
 }
 

@@ -48,7 +48,7 @@ type workload struct {
 }
 
 func newWorkload(nodes *nodeSet) *workload {
-	w := &workload{nodes: nodes, record: &record{}, snapshots: map[string]*sunreachv1.Player{}, newIDs: map[string]string{}}
+	w := &workload{nodes: nodes, record: &record{excludesFrozenOrders: true}, snapshots: map[string]*sunreachv1.Player{}, newIDs: map[string]string{}}
 	for account := 1; account <= playersPerRegion; account++ {
 		for _, region := range regionNames {
 			w.players = append(w.players, fmt.Sprintf("%s:%d", region, account))

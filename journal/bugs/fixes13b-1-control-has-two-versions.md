@@ -7,3 +7,5 @@
 - **Tests.** `TestRepeatedSwitchUndoesNoControlOfTheNextVersion`, `TestOffPrevailsAmongKeysOfOneMillisecond`, `TestRepeatedResumptionUndoesNoPauseOfItsMillisecond`, `TestRepeatedRescheduleToNowSucceeds`.
 - **Rejected.** Letting an "off" with an older key prevail: its shard cannot tell it from a repetition. Ordering ties by a hash of the key: "off" would lose half of them.
 - **Cost.** An "on", resumption or second reschedule whose key has the millisecond of the value that it replaces needs another key.
+- **In the simulator,** controls have old and undated keys again. The workload verifies each refusal, and follows it with a valid control.
+  Seed 82 then showed a region that restarted with slow clocks and adopted another region's lead of 0.45 s. It passes since the comparison of clocks sets none.

@@ -130,11 +130,13 @@ func TestSharedRequestAnswersNoBidThatFollowsIt(t *testing.T) {
 
 func TestOldFloorRejectsNoBid(t *testing.T) {
 	t.Parallel()
-	w := economytest.NewCheckedWorld(t)
-	bidder, _, id := learnFloor(w, "")
-	w.IsolateRegion(1, true)
-	w.AdvanceWithEntries(2 * time.Second)
-	w.RequireWrite("region_unreachable", bidder, economytest.BidFormat, id, 50)
+	for isCutDetected, expectedCodes := range map[bool]string{true: "region_unreachable:70", false: "pending:70"} {
+		w := economytest.NewCheckedWorld(t)
+		bidder, _, id := learnFloor(w, "")
+		w.IsolateRegion(1, isCutDetected)
+		w.AdvanceWithEntries(2 * time.Second)
+		economytest.RequireEqual(t, "codes", w.CountCodes(queueLowBids(w, bidder, id)), expectedCodes)
+	}
 }
 
 func TestLeadingBidOfASoldAuctionRejectsNoBid(t *testing.T) {

@@ -8,6 +8,8 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/drop"
 )
 
@@ -121,7 +123,7 @@ func (o *Observer) checkPrevailingControl(name string, target *register) {
 			return later.request.ControlVersion > earlier.request.ControlVersion
 		}
 		// Clocks order the controls that have not heard of each other.
-		interval := later.invokedAt.Sub(earlier.completedAt)
+		interval := o.getControlDate(later).Sub(earlier.completedAt)
 		return later.request.ControlVersion == 0 && (interval > 0 && len(earlier.response.UnconfirmedRegions) == 0 || interval > greatest-least+2*maxTimeLead)
 	}
 	log := o.timelines[0]
@@ -131,6 +133,16 @@ func (o *Observer) checkPrevailingControl(name string, target *register) {
 	}) {
 		o.addViolation("older-control-wins", log, "%s ends as %d, which none of its latest controls has set", name, final)
 	}
+}
+
+// getControlDate returns the invocation of source or, if that is its version, the last moment of an earlier date in its key.
+func (o *Observer) getControlDate(source control) hlc.Timestamp {
+	player, key := o.getPlayer(source.write), command.NewKeyID(topology.PlayerID{}, source.request.IdempotencyKey)
+	log := o.timelines[o.layout.GetShardMap().GetPlayerShard(player)]
+	if !key.IsTimed() || source.request.GetFreezePlayer() != nil || !log.entries[log.findIndex(source.completedAt)].keepsShownClose {
+		return source.invokedAt
+	}
+	return min(source.invokedAt, key.GetTimestamp().Add(time.Millisecond))
 }
 
 // checkConvergence requires that all shards end with the same controls, and that each drop's creator knows it.
@@ -147,7 +159,7 @@ func (o *Observer) checkConvergence() {
 			own, created := actual.drops[id], o.getCreator(id).getLast().drops[id]
 			// Before an upgrade, each shard announced by its own time.
 			isAnnouncedAlike := own.isAnnounced == created.isAnnounced || own.isAnnounced && log.hasDropBeforeUpgrade(id)
-			if own.phase != created.phase || own.opensAt != created.opensAt || !isAnnouncedAlike || !created.isConfirmed {
+			if own.phase != created.phase || own.opensAt != created.opensAt || own.mayBePostponed != created.mayBePostponed || !isAnnouncedAlike || !created.isConfirmed {
 				o.addViolation("no-convergence", log, "drop=%d ends as %+v, and on its creator as %+v", id, own, created)
 			}
 		}

@@ -45,6 +45,28 @@ func (o *Observer) checkAnnouncement(log *timeline, id uint64) {
 	}
 }
 
+// checkFinalOpening requires that the creator clears mayBePostponed when it opens the drop, and no shard does so earlier or sets it again.
+// checkConvergence requires that the others follow.
+func (o *Observer) checkFinalOpening(log *timeline, id uint64) {
+	creator := o.getCreator(id)
+	for index := 1; index < len(log.entries); index++ {
+		current, previous := &log.entries[index], log.entries[index-1].drops[id]
+		state, created := current.drops[id], creator.entries[creator.findIndex(current.appliedAt)].drops[id]
+		isOpen := state.isAnnounced && state.opensAt <= current.cellTime
+		switch isCleared := previous.mayBePostponed && !state.mayBePostponed; {
+		case previous.isKnown && !previous.mayBePostponed && state.mayBePostponed:
+			o.addViolation("final-opening", log, "drop=%d may be postponed again in %v", id, current)
+		case isCleared && (log == creator && !isOpen || log != creator && created.mayBePostponed):
+			o.addViolation("final-opening", log, "drop=%d has a final opening in %v, before its creator has opened it", id, current)
+		case log == creator && isOpen && state.mayBePostponed && state.phase == drop.PhaseActive && !current.mayDeferSettlement():
+			o.addViolation("final-opening", log, "drop=%d is open in %v, but may still be postponed", id, current)
+			return
+		case isCleared:
+			o.countCase("final_opening")
+		}
+	}
+}
+
 // checkConfirmedState requires that every shard has a state of a drop that its creator shows as confirmed. A read relies on that.
 func (o *Observer) checkConfirmedState(creator *timeline, id uint64) {
 	for index := 1; index < len(creator.entries); index++ {

@@ -120,6 +120,7 @@ func (o *Observer) Check() Report {
 		for _, id := range slices.Sorted(maps.Keys(log.getLast().drops)) {
 			o.checkEntryWindow(log, id)
 			o.checkAnnouncement(log, id)
+			o.checkFinalOpening(log, id)
 			o.checkConfirmedState(log, id)
 		}
 	}

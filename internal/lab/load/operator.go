@@ -1,7 +1,10 @@
 package load
 
 import (
+	"time"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -58,10 +61,14 @@ func (w *worker) newWorldFollowUp(operation string, player topology.PlayerID, wr
 	return followUp
 }
 
+// newUndatedKey returns a key for which the shard chooses a control's version. Only defaultOperator may send such a control.
+func newUndatedKey() string { return "ticket-" + client.NewKey() }
+
 // buildSwitch disables a mint reason, and then races a mint for that reason against enabling it.
 func buildSwitch(w *worker, r *request) {
 	newSwitch := func(isEnabled bool) *sunreachv1.WriteRequest {
-		return &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_SetSwitch{
+		// The workers race for one switch, so a control with a dated key could be refused as outdated.
+		return &sunreachv1.WriteRequest{IdempotencyKey: newUndatedKey(), Operation: &sunreachv1.WriteRequest_SetSwitch{
 			SetSwitch: &sunreachv1.SetSwitch{Feature: sunreachv1.Feature_FEATURE_MINT_REASON, Reason: switchedReason, Enabled: isEnabled},
 		}}
 	}
@@ -93,7 +100,11 @@ func buildDropControl(w *worker, r *request) {
 		},
 	}}
 	r.continueIfOK(func(created *sunreachv1.WriteResponse) {
-		w.sendDropControls(r.player, created.GetId(),
+		operator := r.player
+		if w.drawChance(w.scenario.Client.OpaqueKeyShare) {
+			operator = defaultOperator
+		}
+		w.sendDropControls(operator, created.GetId(),
 			sunreachv1.DropAction_DROP_ACTION_PAUSE, sunreachv1.DropAction_DROP_ACTION_RESUME, sunreachv1.DropAction_DROP_ACTION_CANCEL)
 	})
 }
@@ -109,6 +120,10 @@ func (w *worker) sendDropControls(operator topology.PlayerID, dropID uint64, act
 	control := w.newWorldFollowUp("control_drop", operator, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ControlDrop{
 		ControlDrop: &sunreachv1.ControlDrop{DropId: dropID, Action: actions[0]},
 	}})
+	if control.write.IdempotencyKey = newUndatedKey(); operator != defaultOperator {
+		// The date is the control's version, so it must rise even if the previous control has taken under a millisecond.
+		control.write.IdempotencyKey = client.DeriveKey(time.Now().Add(-time.Duration(len(actions))*time.Millisecond), client.NewKey())
+	}
 	control.continueIfOK(func(*sunreachv1.WriteResponse) { w.sendDropControls(operator, dropID, actions[1:]...) })
 	w.sendWrite(control)
 }

@@ -114,8 +114,7 @@ func (w *worker) sendWrite(r *request) {
 	}
 	if r.write.IdempotencyKey == "" {
 		r.write.IdempotencyKey = client.NewKey()
-		isControl := r.write.GetSetSwitch() != nil || r.write.GetControlDrop() != nil // The date of its key is its version.
-		if r.class < classSetup && w.drawChance(settings.OpaqueKeyShare) && !isControl {
+		if r.class < classSetup && w.drawChance(settings.OpaqueKeyShare) {
 			r.write.IdempotencyKey = "receipt-" + r.write.IdempotencyKey
 		}
 	}

@@ -1,13 +1,19 @@
 package simulator
 
 import (
+	"fmt"
+	"regexp"
+	"strconv"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
 )
 
 // An ordinary run is shorter than the grace period that follows a gap, and has gaps all the time. So every
@@ -103,9 +109,9 @@ func (w *workload) issueOpposingControls(build func(isRestricted bool) *sunreach
 		repeated := proto.CloneOf(restriction)
 		w.scheduleRequest(w.random.drawDuration(0, 3*time.Second), func() { w.issueWrite(w.drawPlayer(), repeated, nil) })
 	}
-	w.startWrite(write{request: w.newRequest(w.drawPlayer(), restriction), done: func(*sunreachv1.WriteResponse) {
+	w.startReplaceableWrite(write{request: w.newRequest(w.drawPlayer(), restriction), done: func(*sunreachv1.WriteResponse) {
 		w.scheduleRequest(w.random.drawDuration(0, 1500*time.Millisecond), func() {
-			w.startWrite(write{request: w.newRequest(w.drawPlayer(), w.chooseControlVersion(build(false)))})
+			w.startReplaceableWrite(write{request: w.newRequest(w.drawPlayer(), w.chooseControlVersion(build(false)))})
 		})
 	}})
 }
@@ -113,6 +119,42 @@ func (w *workload) issueOpposingControls(build func(isRestricted bool) *sunreach
 // isReversibleControl reports whether request is a switch, pause, resumption or reschedule.
 func isReversibleControl(request *sunreachv1.WriteRequest) bool {
 	return request.GetSetSwitch() != nil || request.GetControlDrop() != nil && request.GetControlDrop().GetAction() < sunreachv1.DropAction_DROP_ACTION_CLOSE
+}
+
+// refusedKeyPattern matches the version in the message for a control whose key is outdated, or has no date.
+var refusedKeyPattern = regexp.MustCompile(`does not follow version=(\d+)|is not a UUIDv7.* above (\d+)`)
+
+// startReplaceableWrite is startWrite that follows a control whose key is refused with one whose key is later than the version in the message.
+// pending.done then gets the response to that one.
+func (w *workload) startReplaceableWrite(pending write) {
+	request, first := pending.request, pending
+	if isReversibleControl(request) && request.ControlVersion == 0 {
+		first.done = func(response *sunreachv1.WriteResponse) {
+			if match := refusedKeyPattern.FindStringSubmatch(response.GetError().GetMessage()); match != nil {
+				version, err := strconv.ParseInt(match[1]+match[2], 10, 64)
+				w.requireNoError(err)
+				w.replaceControl(pending, hlc.Timestamp(version))
+			} else if pending.done != nil {
+				pending.done(response)
+			}
+		}
+	}
+	w.startWrite(first)
+}
+
+// replaceControl requires that the key of refused could not prevail over version, and sends the control with one that can.
+func (w *workload) replaceControl(refused write, version hlc.Timestamp) {
+	player, _ := w.world.Regions.ParsePlayer(refused.request.Player)
+	key := command.NewKeyID(player, refused.request.IdempotencyKey)
+	if key.IsTimed() && key.GetTimestamp() > version || !key.IsTimed() && player == (topology.PlayerID{}) {
+		w.failRun("the valid key of {%v} is refused, with version=%d", refused.request, version)
+	}
+	w.result.EventCounts["control_key_refused"]++
+	w.keyCount++
+	replacement := proto.CloneOf(refused.request)
+	replacement.IdempotencyKey = client.DeriveKey(max(w.getWallTime(), version.Add(time.Millisecond)).Time(), fmt.Sprint("key-", w.keyCount))
+	w.requests = append(w.requests, replacement)
+	w.startReplaceableWrite(write{request: replacement, done: refused.done})
 }
 
 // chooseControlVersion dates a switch, pause, resumption or reschedule by the operator's clock, in the seeds that do so.

@@ -232,7 +232,7 @@ func (w *workload) issueToggle(actor *player, build func(isRestricted bool) *sun
 // A switch whose actor has moved or been erased is sent as the default operator account.
 func (w *workload) issueUntilExecuted(actor *player, build func() *sunreachv1.WriteRequest) {
 	request := w.newRequest(actor, build())
-	w.startWrite(write{request: request, done: func(response *sunreachv1.WriteResponse) {
+	w.startReplaceableWrite(write{request: request, done: func(response *sunreachv1.WriteResponse) {
 		if code := response.GetError().GetCode(); code == "key_conflict" {
 			w.issueUntilExecuted(actor, build)
 		} else if request.GetSetSwitch() != nil && (code == "player_moved" || code == "player_erased") {

@@ -118,11 +118,7 @@ func drawRecent[T any](random source, values []T) T {
 func (w *workload) newRequest(actor *player, request *sunreachv1.WriteRequest) *sunreachv1.WriteRequest {
 	w.keyCount++
 	request.IdempotencyKey = fmt.Sprint("key-", w.keyCount)
-	age := drawElement(w.random, []time.Duration{0, 0, 0, 55 * time.Second, time.Hour, -1})
-	if isReversibleControl(request) && request.ControlVersion == 0 {
-		age = 0 // The date of the key is the control's version.
-	}
-	if age >= 0 {
+	if age := drawElement(w.random, []time.Duration{0, 0, 0, 55 * time.Second, time.Hour, -1}); age >= 0 {
 		request.IdempotencyKey = client.DeriveKey(w.getWallTime().Add(-age).Time(), request.IdempotencyKey)
 	}
 	if actor != nil {
@@ -145,11 +141,13 @@ func (w *workload) issueWrite(actor *player, request *sunreachv1.WriteRequest, o
 			callback(response)
 		}
 	}
-	w.startWrite(write{request: request, acceptsRefusal: w.random.drawBool(0.5), done: func(response *sunreachv1.WriteResponse) {
+	recordCommit := func(response *sunreachv1.WriteResponse) {
+		if actor != nil && response.GetOutcome() == sunreachv1.Outcome_OUTCOME_OK {
+			actor.committed = append(actor.committed, committedWrite{request, response})
+		}
+	}
+	w.startReplaceableWrite(write{request: request, acceptsRefusal: w.random.drawBool(0.5), onAttempt: recordCommit, done: func(response *sunreachv1.WriteResponse) {
 		if actor != nil {
-			if response.Outcome == sunreachv1.Outcome_OUTCOME_OK {
-				actor.committed = append(actor.committed, committedWrite{request, response})
-			}
 			actor.version = max(actor.version, response.Version)
 			if w.random.drawBool(0.3) {
 				w.readPlayer(actor)
