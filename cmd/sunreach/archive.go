@@ -90,11 +90,14 @@ type archiveEnableCommand struct {
 }
 
 func (c *archiveEnableCommand) Run(ctx context.Context) error {
-	err := c.changeArchiveSettings(ctx, c.enableAt(c.Location))
-	if err == nil {
-		fmt.Fprintf(standardOutput, "Keep a copy of %s away from the machines: it has the only key to the archive.\n", c.Directory.GetArchiveSettingsPath())
+	if err := c.changeArchiveSettings(ctx, c.enableAt(c.Location)); err != nil {
+		return err
 	}
-	return err
+	fmt.Fprintf(standardOutput, "Keep a copy of %s away from the machines: it has the only key to the archive.\n", c.Directory.GetArchiveSettingsPath())
+	if err := archive.CopyDependencies(ctx, c.Directory.GetArchiveSettingsPath(), func(message string) { fmt.Fprintln(standardOutput, message) }); err != nil {
+		printWarning(fmt.Sprintf("a cell that is down, or has just been restored, may still need a previous location; repeat this command once that is available: %v", err))
+	}
+	return nil
 }
 
 type archiveDisableCommand struct{ directoryFlag }
@@ -109,10 +112,7 @@ func (c *archiveDisableCommand) Run(ctx context.Context) error {
 }
 
 func (f *directoryFlag) changeArchiveSettings(ctx context.Context, change func(*archive.Settings) error) error {
-	return f.reportFileChange(archive.SettingsFileName, f.Directory.ChangeArchiveSettings(ctx, change, func(err error) {
-		printWarning(fmt.Sprintf("neither a node nor a restore with an earlier archive.toml can notice the change, so check `sunreach status` "+
-			"after copying the file, and repeat this command once that location is available: %v", err))
-	}))
+	return f.reportFileChange(archive.SettingsFileName, f.Directory.ChangeArchiveSettings(ctx, change, func(err error) { printWarning(err.Error()) }))
 }
 
 func printWarning(message string) { fmt.Fprintln(os.Stderr, "warning:", message) }
@@ -151,8 +151,11 @@ func (c *archiveShowCommand) Run(ctx context.Context) error {
 	ends := map[string]hlc.Timestamp{}
 	for index, survey := range surveys {
 		cellName, shardName := world.FindShardCell(shards[index]).Name, world.Regions.FormatShard(shards[index])
+		for _, damage := range survey.Damage {
+			losses = append(losses, fmt.Sprintf("unreadable checkpoint: shard %s, %v", shardName, damage))
+		}
 		if !slices.Contains(cut.ListShards(), shards[index]) {
-			losses = append(losses, fmt.Sprintf("not started: shard %s, which a restore leaves empty", shardName))
+			losses = append(losses, describeAbsentShard(shardName, survey))
 			continue
 		}
 		start, ends[cellName] = max(start, survey.Start), min(cmp.Or(ends[cellName], archive.Latest), max(survey.End, cut.Timestamp))
@@ -162,9 +165,9 @@ func (c *archiveShowCommand) Run(ctx context.Context) error {
 		if survey.StoredThrough > survey.End {
 			losses = append(losses, fmt.Sprintf("gap: shard %s, after %s and until its next checkpoint", shardName, archive.FormatTime(survey.End)))
 		}
-		for _, damage := range survey.Damage {
-			losses = append(losses, fmt.Sprintf("unreadable checkpoint: shard %s, %v", shardName, damage))
-		}
+	}
+	for _, location := range source.ListPreviousLocations() {
+		losses = append(losses, fmt.Sprintf("previous location: %s, which must be kept while it is listed here", location))
 	}
 	output := newTable("CELL", "ARCHIVED THROUGH")
 	for _, cell := range world.Cells {
@@ -178,6 +181,14 @@ func (c *archiveShowCommand) Run(ctx context.Context) error {
 		fmt.Fprintln(standardOutput, loss)
 	}
 	return nil
+}
+
+// describeAbsentShard describes a shard of an added region, of which the archive has no entry by the latest time.
+func describeAbsentShard(shardName string, survey *archive.Survey) string {
+	if survey.HasEntries() {
+		return fmt.Sprintf("starts later: shard %s, all of whose archived entries follow the latest time", shardName)
+	}
+	return fmt.Sprintf("no entries: shard %s, which has not run or does not upload; a restore refuses if another shard depends on it, and otherwise leaves it empty", shardName)
 }
 
 func formatArchiveTime(timestamp hlc.Timestamp) string {

@@ -82,3 +82,40 @@ func TestCatalogIsReadFromARestoredCellThatLacksItsHistory(t *testing.T) {
 	sunreach.waitForOutput("catalog export", "gold")
 	sunreach.expectFailure("backup incomplete", "still copying its history")
 }
+
+func TestNewKeyKeepsTheSettingsAndRetiresTheLocationOfMovedNodes(t *testing.T) {
+	t.Parallel()
+	sunreach, location := newShell(t), t.TempDir()
+	path := filepath.Join(sunreach.directory, archiveSettingsPath)
+	sunreach.runCommand("init --region europe=127.0.0.1:7000,127.0.0.1:7010,127.0.0.1:7020")
+	sunreach.runCommand("archive enable --standbys --retention 720h " + location)
+	expected, err := archive.LoadSettings(path)
+	requireNoError(t, err, os.Remove(path), os.RemoveAll(filepath.Join(sunreach.directory, defaultWorldDirectory, "nodes")))
+	expected.Location = t.TempDir()
+	sunreach.runCommand("archive enable " + expected.Location)
+	actual, err := archive.LoadSettings(path)
+	if actual.EncryptionKey == expected.EncryptionKey {
+		t.Error("encryption_key is unchanged")
+	}
+	if expected.EncryptionKey = actual.EncryptionKey; err != nil || actual != expected {
+		t.Errorf("settings=%+v and error=%v, expected %+v", actual, err, expected)
+	}
+	for _, pattern := range []string{location + "/*/retired/location-*", expected.Location + "/*/predecessors/*"} {
+		if paths, _ := filepath.Glob(pattern); len(paths) != 1 {
+			t.Errorf("pattern=%q matches %v, expected one object", pattern, paths)
+		}
+	}
+}
+
+func TestRestoredCellGetsItsHistoryAfterAChangeOfTheLocation(t *testing.T) {
+	t.Parallel()
+	sunreach, running := startProtectedWorld(t)
+	spares, location := loseEurope(t, sunreach, running)
+	sunreach.runCommand("restore --region europe=" + spares)
+	sunreach.runCommand("archive enable " + t.TempDir())
+	sunreach.waitForOutput("archive show", "previous location: "+location)
+	requireNoError(t, os.Rename(location, location+".hidden"))
+	requireNoError(t, running.EditTopology(t.Context(), func(*provision.Editor) error { return nil }))
+	sunreach.runCommand("status --wait 2m") // No replica is ready without its history.
+	sunreach.waitForOutput("status", location)
+}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
@@ -12,10 +11,8 @@ import (
 func TestCellThatIsRestoredFromADisabledArchiveGetsItsHistory(t *testing.T) {
 	t.Parallel()
 	sunreach, running := startProtectedWorld(t)
-	spares := loseCells(t, running, "europe")
-	// A standby uploads nothing while the archive is disabled.
-	waitForText(t, "stored_count=0", func() string { return fmt.Sprint("stored_count=", countStandbysOf(t, running, 0)) })
 	sunreach.runCommand("archive disable")
+	spares := loseCells(t, running, "europe")
 	sunreach.runCommand("restore --region europe=" + spares)
 	if err := running.EditTopology(t.Context(), func(*provision.Editor) error { return nil }); err != nil {
 		t.Fatal(err)

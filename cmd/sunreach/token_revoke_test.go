@@ -92,11 +92,14 @@ func TestRevokeToken(t *testing.T) {
 	for _, member := range oceania {
 		sunreach.runCommand("dev fault kill " + member.Name)
 	}
-	// The file is wrapped, and in UTF-16 with a byte order mark.
+	// leaked.txt is wrapped, and in UTF-16 with a byte order mark.
 	encoded, encodeErr := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(leaked[:76] + "\r\n  " + leaked[76:] + "\r\n")
 	requireNoError(t, encodeErr, os.WriteFile(filepath.Join(sunreach.directory, "leaked.txt"), []byte(encoded), 0o600))
-	if output := sunreach.runCommand("token revoke --file leaked.txt"); !strings.Contains(output, "on 3 of 6 nodes") {
-		t.Errorf("output = %q, expected 3 of 6 nodes", output)
+	requireNoError(t, os.WriteFile(filepath.Join(sunreach.directory, "plain.txt"), []byte(leaked+"\r\n"), 0o600))
+	for _, name := range []string{"plain.txt", "leaked.txt"} {
+		if output := sunreach.runCommand("token revoke --file " + name); !strings.Contains(output, "on 3 of 6 nodes") {
+			t.Errorf("file=%s: output = %q, expected 3 of 6 nodes", name, output)
+		}
 	}
 	for _, token := range []string{leaked, playerToken} {
 		if answer := readPlayer(europe[1], token); !strings.Contains(answer, revoked) {

@@ -953,9 +953,11 @@ type ArchiveStatus struct {
 	// A hash of the location and the key, which all nodes must share.
 	LocationId string `protobuf:"bytes,8,opt,name=location_id,json=locationId,proto3" json:"location_id,omitempty"`
 	// Why the node's last attempt to delete the objects from before the retention has failed, while that is its task.
-	PruningError  string `protobuf:"bytes,9,opt,name=pruning_error,json=pruningError,proto3" json:"pruning_error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PruningError string `protobuf:"bytes,9,opt,name=pruning_error,json=pruningError,proto3" json:"pruning_error,omitempty"`
+	// The previous locations that restores still read, and that must be kept.
+	PreviousLocations []string `protobuf:"bytes,10,rep,name=previous_locations,json=previousLocations,proto3" json:"previous_locations,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ArchiveStatus) Reset() {
@@ -1049,6 +1051,13 @@ func (x *ArchiveStatus) GetPruningError() string {
 		return x.PruningError
 	}
 	return ""
+}
+
+func (x *ArchiveStatus) GetPreviousLocations() []string {
+	if x != nil {
+		return x.PreviousLocations
+	}
+	return nil
 }
 
 // FeedStatus says how much of one region the node's search index has.
@@ -2875,7 +2884,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\tprotected\x18\x03 \x01(\bR\tprotected\"F\n" +
 	"\x10ChannelPositions\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
-	"\tpositions\x18\x02 \x01(\fR\tpositions\"\xcd\x02\n" +
+	"\tpositions\x18\x02 \x01(\fR\tpositions\"\xfc\x02\n" +
 	"\rArchiveStatus\x12\x15\n" +
 	"\x06lag_ms\x18\x01 \x01(\x01R\x05lagMs\x12\x1f\n" +
 	"\verror_count\x18\x02 \x01(\x04R\n" +
@@ -2889,7 +2898,9 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\tlast_loss\x18\a \x01(\tR\blastLoss\x12\x1f\n" +
 	"\vlocation_id\x18\b \x01(\tR\n" +
 	"locationId\x12#\n" +
-	"\rpruning_error\x18\t \x01(\tR\fpruningError\"\x83\x01\n" +
+	"\rpruning_error\x18\t \x01(\tR\fpruningError\x12-\n" +
+	"\x12previous_locations\x18\n" +
+	" \x03(\tR\x11previousLocations\"\x83\x01\n" +
 	"\n" +
 	"FeedStatus\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x16\n" +

@@ -12,7 +12,7 @@ const maxArchiveLagMilliseconds = 10_000
 
 // addArchiveStatus adds notices instead of problems, because no request or restart depends on the archive.
 func (s *WorldStatus) addArchiveStatus() {
-	var namesWithoutArchive []string
+	var namesWithoutArchive, previousLocations []string
 	for _, node := range s.Nodes {
 		if message := node.Status.GetArchiveSettingsError(); message != "" {
 			s.Notices = append(s.Notices, fmt.Sprintf("node %s ignores its archive settings: %s", node.Name, message))
@@ -34,12 +34,17 @@ func (s *WorldStatus) addArchiveStatus() {
 			s.Notices = append(s.Notices, fmt.Sprintf("the archive cannot restore the latest state of %d shards that node %s leads, until their checkpoints are uploaded: %s",
 				status.UnrestorableShardCount, node.Name, cmp.Or(status.LastError, "an upload is in progress")))
 		}
+		previousLocations = append(previousLocations, status.PreviousLocations...)
 		if status.PruningError != "" {
 			s.Notices = append(s.Notices, fmt.Sprintf("node %s could not prune the archive, and tries again after the checkpoint interval: %s", node.Name, status.PruningError))
 		}
 		if status.LastLoss != "" {
 			s.Notices = append(s.Notices, fmt.Sprintf("node %s has found %d losses in the archive, and `sunreach archive show` lists the gaps; the last %s", node.Name, status.LossCount, status.LastLoss))
 		}
+	}
+	if slices.Sort(previousLocations); len(previousLocations) > 0 {
+		s.Notices = append(s.Notices, fmt.Sprintf("restores still need the archive's previous locations %q, and any other that `sunreach archive show` lists; "+
+			"if a cell is down, repeat `sunreach archive enable`, or this outlasts the retention", slices.Compact(previousLocations)))
 	}
 	if groups := s.groupNodesByArchive(); len(groups) > 1 {
 		s.Notices = append(s.Notices, fmt.Sprintf("these groups of nodes upload to different archives, none of which is complete: %v; copy the current archive.toml to all", groups))

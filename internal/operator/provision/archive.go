@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
@@ -14,26 +16,40 @@ import (
 	"github.com/sulvane/sunreach/internal/service/archive"
 )
 
+// lastArchiveSettingsName is the authority's second copy of the settings, which remains when the operator moves the first away for a new key.
+const lastArchiveSettingsName = "archive.last.toml"
+
+var errUnknownPreviousArchive = errors.New("no earlier archive.toml was found, and a node's directory has been moved. If this world has had an archive, " +
+	"this location does not continue it, and its settings are not kept: put the earlier file into a node's directory here, and repeat this command with all flags")
+
 // GetArchiveSettingsPath returns the path of the file that a restore from the archive needs.
 func (d Directory) GetArchiveSettingsPath() string {
 	return filepath.Join(d.getAuthorityPath(), archive.SettingsFileName)
 }
 
 // ChangeArchiveSettings writes the changed settings for the authority and every node. The encryption key is created once. An enabled
-// archive must first accept an object and return it. It calls warn if it cannot retire an earlier location, which may be gone.
+// archive must first accept an object and return it. It calls warn if it cannot retire an earlier location, which may be gone or unknown.
 func (d Directory) ChangeArchiveSettings(ctx context.Context, change func(*archive.Settings) error, warn func(error)) error {
 	var previous archive.Settings
 	var opened *archive.Archive
+	var hasMovedNode bool
 	err := d.changeSharedFile(archive.SettingsFileName, func(world *topology.World) (forAuthority, forNodes savedFile, err error) {
 		settings, err := archive.LoadSettings(d.GetArchiveSettingsPath())
-		if errors.Is(err, fs.ErrNotExist) {
+		isMissing := errors.Is(err, fs.ErrNotExist)
+		if isMissing {
 			settings = archive.NewSettings(world.Epoch)
 		} else if err != nil {
 			return nil, nil, err
 		} else if settings.Epoch != world.Epoch {
 			return nil, nil, fmt.Errorf("%s has epoch=%d, but the world has epoch=%d; move the file away", d.GetArchiveSettingsPath(), settings.Epoch, world.Epoch)
 		}
-		previous = d.findPreviousArchiveSettings(world, settings)
+		previous, hasMovedNode = d.findPreviousArchiveSettings(world, settings), d.hasMovedNode(world)
+		if isMissing {
+			// Only the key is new. It needs another location, which the operator must name.
+			key := settings.EncryptionKey
+			settings = previous
+			settings.EncryptionKey, settings.Location = key, ""
+		}
 		if err := change(&settings); err != nil {
 			return nil, nil, err
 		}
@@ -52,19 +68,37 @@ func (d Directory) ChangeArchiveSettings(ctx context.Context, change func(*archi
 	if err != nil {
 		return err
 	}
-	if err := opened.RetirePrevious(ctx, previous); err != nil {
-		warn(err)
+	if previous.Location == "" && hasMovedNode {
+		warn(errUnknownPreviousArchive)
+	} else if err := opened.RetirePrevious(ctx, previous); err != nil {
+		warn(fmt.Errorf("neither a node nor a restore with an earlier archive.toml can notice the change, so check `sunreach status` "+
+			"after copying the file, and repeat this command once that location is available: %w", err))
 	}
-	return nil
+	return opened.GetSettings().Save(filepath.Join(d.getAuthorityPath(), lastArchiveSettingsName))
 }
 
-// findPreviousArchiveSettings returns ofAuthority, or the nodes' settings if the operator has deleted that file or replaced its key.
+func (d Directory) hasMovedNode(world *topology.World) bool {
+	return slices.ContainsFunc(world.ListPeers(), func(member topology.Node) bool {
+		_, err := os.Stat(d.GetConfigPath(member.Name))
+		return err != nil
+	})
+}
+
+// findPreviousArchiveSettings returns ofAuthority, or a copy's settings if the operator has deleted that file or replaced its key.
+// The nodes' copies take precedence, because earlier binaries update only those.
 func (d Directory) findPreviousArchiveSettings(world *topology.World, ofAuthority archive.Settings) archive.Settings {
+	hasNodeCopy := false
 	for _, member := range world.ListPeers() {
 		settings, err := archive.LoadSettings(filepath.Join(d.GetNodePath(member.Name), archive.SettingsFileName))
-		if err == nil && settings.Epoch == world.Epoch && settings.EncryptionKey != ofAuthority.EncryptionKey {
+		if err != nil || settings.Epoch != world.Epoch {
+			continue
+		} else if hasNodeCopy = true; settings.EncryptionKey != ofAuthority.EncryptionKey {
 			return settings
 		}
+	}
+	last, err := archive.LoadSettings(filepath.Join(d.getAuthorityPath(), lastArchiveSettingsName))
+	if err == nil && !hasNodeCopy && last.Epoch == world.Epoch && last.EncryptionKey != ofAuthority.EncryptionKey {
+		return last
 	}
 	return ofAuthority
 }

@@ -136,7 +136,7 @@ func (r *restore) planTopology(ctx context.Context, machines []topology.Machine)
 // checkLatest is Archive.CheckLatest, but accepts a disabled archive: no other has later writes, and a restore of cells takes no time.
 func (r *restore) checkLatest(ctx context.Context, end hlc.Timestamp) error {
 	err := r.source.CheckLatest(ctx, end)
-	if errors.Is(err, archive.ErrRetired) && !r.source.GetSettings().IsEnabled {
+	if errors.Is(err, archive.ErrDisabled) {
 		return nil
 	}
 	return err

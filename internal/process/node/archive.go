@@ -116,9 +116,18 @@ func (n *Node) uploadEntries(shard topology.ShardID, entries []*raftpb.Entry, do
 	uploader := n.uploader.Load()
 	go func() {
 		var isStored bool
-		_ = panics.Catch(func() { isStored = uploader != nil && uploader.UploadStandbyEntries(shard, entries) })
+		_ = panics.Catch(func() { isStored = n.storeStandbyEntries(uploader, shard, entries) })
 		n.loop.post(func() { done(isStored) })
 	}()
+}
+
+// storeStandbyEntries uses the disabled archive if uploader is nil: the entries precede `archive disable`, and may be the only copy of a lost shard's log.
+func (n *Node) storeStandbyEntries(uploader *archive.Uploader, shard topology.ShardID, entries []*raftpb.Entry) (isStored bool) {
+	if uploader != nil {
+		return uploader.UploadStandbyEntries(shard, entries)
+	}
+	disabled, _ := n.config.openArchive(n.GetWorld(), true) // reloadSettings reports an invalid file.
+	return disabled != nil && disabled.PutStandbyEntries(context.Background(), shard, entries) == nil
 }
 
 func (n *Node) addArchiveStatus(status *sunreachv1.NodeStatus) {

@@ -66,6 +66,26 @@ func (c *Chain) HasEntryBy(limit hlc.Timestamp) bool {
 	return c != nil && (c.Checkpoint.Timestamp != 0 || len(c.segments) > 0 && c.segments[0].last.Timestamp <= limit)
 }
 
+// hasObjectBy reports whether the name of an object proves that shard has applied an entry by limit, even if no chain reaches that entry.
+func (a *Archive) hasObjectBy(ctx context.Context, shard topology.ShardID, limit hlc.Timestamp) (bool, error) {
+	for _, directory := range [...]string{checkpointDirectory, chunkDirectory, logDirectory} {
+		names, err := a.store.List(ctx, a.getShardPath(shard, directory), "")
+		if err != nil {
+			return false, err
+		}
+		for _, name := range names {
+			position, isValid := parsePosition(name)
+			if stored, isSegment := parseSegment(name); isSegment && stored.previous.Timestamp != 0 {
+				position = stored.previous
+			}
+			if isValid && position.Timestamp != 0 && position.Timestamp <= limit {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
+}
+
 // listCheckpoints returns a shard's checkpoints in ascending order, without those of a life that a restore had ended by then.
 func (a *Archive) listCheckpoints(ctx context.Context, shard topology.ShardID) (positions []Position, err error) {
 	names, err := a.store.List(ctx, a.getShardPath(shard, checkpointDirectory), "")

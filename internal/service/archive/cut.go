@@ -67,6 +67,10 @@ func (a *Archive) FindWorldCut(ctx context.Context, layout topology.Layout, limi
 				return Cut{}, err
 			} else if chain.HasEntryBy(limit) {
 				started, cut.Timestamp = append(started, shard), min(cut.Timestamp, chain.End.Timestamp)
+			} else if hasObject, err := a.hasObjectBy(ctx, shard, limit); err != nil {
+				return Cut{}, err
+			} else if hasObject {
+				started = append(started, shard) // FindCut names the damage.
 			}
 		}
 		// A lower limit may precede another shard's start.

@@ -7,6 +7,7 @@ import (
 	"path"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
@@ -27,6 +28,10 @@ type predecessor struct {
 	// recordName is that of the object with its settings, and replacedAt the time of the change by the operator's clock.
 	recordName string
 	replacedAt hlc.Timestamp
+	// copiedShards were down when CopyDependencies copied all that their restore needs.
+	copiedShards []string
+	// location is empty if the record is unreadable.
+	location string
 	// archive is nil if err is not.
 	archive *Archive
 	err     error
@@ -47,34 +52,41 @@ func (a *Archive) PutPredecessor(ctx context.Context, previous Settings, replace
 // listPredecessors returns the direct predecessors from the latest on, and opens none.
 func (a *Archive) listPredecessors(ctx context.Context) (listed []predecessor, err error) {
 	names, err := a.store.List(ctx, a.getWorldPath(predecessorDirectory), "")
+	copiedShards := map[string][]string{}
 	for _, name := range slices.Backward(names) {
-		if replacedAt, err := strconv.ParseInt(name, 10, 64); err == nil {
-			listed = append(listed, predecessor{recordName: a.getWorldPath(predecessorDirectory, name), replacedAt: hlc.Timestamp(replacedAt)})
+		if record, shard, isMarker := strings.Cut(name, copiedInfix); isMarker {
+			copiedShards[record] = append(copiedShards[record], shard)
+		} else if replacedAt, err := strconv.ParseInt(name, 10, 64); err == nil {
+			listed = append(listed, predecessor{recordName: a.getWorldPath(predecessorDirectory, name), replacedAt: hlc.Timestamp(replacedAt), copiedShards: copiedShards[name]})
 		}
 	}
 	return listed, err
 }
 
-// openPredecessors returns each direct or indirect predecessor once, except those whose location ID is in visitedIDs.
-func (a *Archive) openPredecessors(ctx context.Context, visitedIDs map[string]bool) (opened []predecessor, err error) {
+func (a *Archive) loadPredecessorSettings(ctx context.Context, previous predecessor) (settings Settings, err error) {
+	encoded, err := a.getObject(ctx, previous.recordName)
+	if err == nil {
+		err = tomlfile.DecodeVersioned(encoded, settingsFormatVersion, &settings)
+	}
+	return settings, err
+}
+
+// openPredecessors returns each direct or indirect predecessor once, except those whose location ID is in visitedIDs. It passes timeout to openReachable.
+func (a *Archive) openPredecessors(ctx context.Context, visitedIDs map[string]bool, timeout time.Duration) (opened []predecessor, err error) {
 	visitedIDs[a.settings.getLocationID()] = true
 	listed, err := a.listPredecessors(ctx)
 	if err != nil {
 		return nil, err
 	}
 	for _, previous := range listed {
-		var settings Settings
 		var indirect []predecessor
-		encoded, err := a.getObject(ctx, previous.recordName)
-		if err == nil {
-			err = tomlfile.DecodeVersioned(encoded, settingsFormatVersion, &settings)
-		}
-		if err == nil && visitedIDs[settings.getLocationID()] {
+		settings, err := a.loadPredecessorSettings(ctx, previous)
+		if previous.location = settings.Location; err == nil && visitedIDs[settings.getLocationID()] {
 			continue
 		} else if err == nil {
 			visitedIDs[settings.getLocationID()] = true
-			if previous.archive, err = openReachable(ctx, settings); err == nil {
-				indirect, err = previous.archive.openPredecessors(ctx, visitedIDs)
+			if previous.archive, err = openReachable(ctx, settings, timeout); err == nil {
+				indirect, err = previous.archive.openPredecessors(ctx, visitedIDs, timeout)
 			}
 		}
 		if err != nil {
@@ -85,13 +97,14 @@ func (a *Archive) openPredecessors(ctx context.Context, visitedIDs map[string]bo
 	return opened, ctx.Err()
 }
 
-// openReachable is Open for a location that must list a topology within predecessorTimeout.
-func openReachable(ctx context.Context, settings Settings) (*Archive, error) {
+// openReachable is Open for a location that must list a topology within timeout. The result repeats failed requests as long.
+func openReachable(ctx context.Context, settings Settings, timeout time.Duration) (*Archive, error) {
 	opened, err := Open(settings)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, predecessorTimeout)
+	opened = opened.withRetries(timeout, objectstore.IsTransient)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	_, err = opened.listTopologies(ctx)
 	return opened, err
@@ -103,9 +116,29 @@ func OpenForRestore(ctx context.Context, path string, warn func(message string))
 	if err != nil {
 		return nil, err
 	}
-	if opened.predecessors, err = opened.openPredecessors(ctx, map[string]bool{}); err != nil {
+	opened.predecessors, err = opened.openPredecessors(ctx, map[string]bool{}, predecessorTimeout)
+	// A predecessor may be gone, so only one that the latest state needs is worth the whole retryTimeout.
+	if slices.ContainsFunc(opened.predecessors, func(previous predecessor) bool { return objectstore.IsTransient(previous.err) }) && opened.lacksCheckpoint(ctx) {
+		opened.predecessors, err = opened.openPredecessors(ctx, map[string]bool{}, retryTimeout-predecessorTimeout)
+	}
+	if err != nil {
 		return nil, err
 	}
+	return opened.joinPredecessors(warn), nil
+}
+
+// lacksCheckpoint reports whether a shard is known to have no checkpoint.
+func (a *Archive) lacksCheckpoint(ctx context.Context) bool {
+	world, err := a.LoadWorld(ctx)
+	return err == nil && slices.ContainsFunc(world.Regions.ListShards(), func(shard topology.ShardID) bool {
+		positions, err := a.listCheckpoints(ctx, shard)
+		return err == nil && len(positions) == 0
+	})
+}
+
+// joinPredecessors returns a view of the archive that also has the objects of its readable predecessors, and calls warn for the others.
+func (a *Archive) joinPredecessors(warn func(message string)) *Archive {
+	opened := new(*a)
 	union := unionStore{Store: opened.directStore, current: opened}
 	for _, previous := range opened.predecessors {
 		if previous.err != nil {
@@ -115,7 +148,7 @@ func OpenForRestore(ctx context.Context, path string, warn func(message string))
 		}
 	}
 	opened.store = objectstore.WithRetries(union, retryTimeout, objectstore.IsTransient)
-	return opened, nil
+	return opened
 }
 
 // unionStore adds the topologies and the shards' objects of predecessors to the reads of current's store.
@@ -155,50 +188,4 @@ func (s unionStore) List(ctx context.Context, directory, startAfter string) ([]s
 	}
 	slices.Sort(names)
 	return slices.Compact(names), nil
-}
-
-// copyFromPredecessors gives the current location the objects of a checkpoint that it lacks, because the nodes read no other.
-func (a *Archive) copyFromPredecessors(ctx context.Context, shard topology.ShardID, position Position) error {
-	if len(a.predecessors) == 0 {
-		return nil
-	}
-	loaded, err := a.loadManifest(ctx, shard, position)
-	if err != nil {
-		return err
-	}
-	stored, err := a.withRetries(retryTimeout, objectstore.IsTransient).listChunks(ctx, shard)
-	if err != nil {
-		return err
-	}
-	var names []string
-	for _, part := range loaded.chunks {
-		if _, isStored := slices.BinarySearch(stored, part.name); !isStored {
-			names = append(names, a.getShardPath(shard, chunkDirectory, part.name))
-		}
-	}
-	for _, name := range append(names, a.getShardPath(shard, checkpointDirectory, position.String())) {
-		// The live state must not depend on a lost chunk of history.
-		compressed, err := a.getCompressedObject(ctx, name)
-		if err == nil {
-			err = a.store.Put(ctx, name, a.encryptObject(name, compressed))
-		}
-		if err != nil && !IsObjectLost(err) {
-			return err
-		}
-	}
-	return nil
-}
-
-// deletePredecessors deletes the record of each predecessor that no time from horizon on needs. checkpoints has those of each shard.
-func (a *Archive) deletePredecessors(ctx context.Context, checkpoints [][]Position, horizon hlc.Timestamp) error {
-	listed, err := a.listPredecessors(ctx)
-	var obsolete []string
-	for _, previous := range listed {
-		if !slices.ContainsFunc(checkpoints, func(positions []Position) bool {
-			return countThrough(positions, horizon) <= countThrough(positions, previous.replacedAt)
-		}) {
-			obsolete = append(obsolete, previous.recordName)
-		}
-	}
-	return errors.Join(err, a.store.Delete(ctx, obsolete))
 }

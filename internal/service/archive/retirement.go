@@ -16,7 +16,7 @@ import (
 // a marker at the previous location, where that node finds it. So does a restore with an outdated copy of the file.
 
 var (
-	errLocationRetired  = errors.New("the archive has moved to another location, or is disabled; copy the current archive.toml to this node")
+	errLocationRetired  = errors.New("the archive has moved to another location; copy the current archive.toml to this node, or repeat `sunreach archive enable` if it has that")
 	errRetentionRetired = errors.New("the archive's retention has changed, so nothing is pruned; copy the current archive.toml to this node")
 )
 
@@ -33,14 +33,18 @@ func (s Settings) hasLocationOf(other Settings) bool {
 }
 
 func (s Settings) getLocationMarker() string  { return "location-" + s.getLocationID() }
+func (s Settings) getDisabledMarker() string  { return "disabled-" + s.getLocationID() }
 func (s Settings) getRetentionMarker() string { return fmt.Sprint("retention-", s.RetentionSeconds) }
 
 // Retire tells the readers of the archive's settings what current has changed.
 func (a *Archive) Retire(ctx context.Context, current Settings) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, predecessorTimeout)
 	defer cancel()
-	if marker := a.settings.getLocationMarker(); marker != current.getLocationMarker() || !current.IsEnabled {
+	if marker := a.settings.getLocationMarker(); marker != current.getLocationMarker() {
 		err = a.putObject(ctx, a.getWorldPath(retiredDirectory, marker), nil)
+	} else if !current.IsEnabled {
+		// The nodes ignore this marker: no other location needs their backlog, and an earlier binary's `enable` does not delete it.
+		err = a.putObject(ctx, a.getWorldPath(retiredDirectory, a.settings.getDisabledMarker()), nil)
 	}
 	if marker := a.settings.getRetentionMarker(); marker != current.getRetentionMarker() && err == nil {
 		err = a.putObject(ctx, a.getWorldPath(retiredDirectory, marker), nil)
@@ -62,7 +66,7 @@ func (a *Archive) RetirePrevious(ctx context.Context, previous Settings) error {
 	if err != nil {
 		return err
 	}
-	predecessors, err := a.openPredecessors(ctx, map[string]bool{})
+	predecessors, err := a.openPredecessors(ctx, map[string]bool{}, predecessorTimeout)
 	for _, earlier := range predecessors {
 		if earlier.err == nil {
 			earlier.err = earlier.archive.Retire(ctx, a.settings)
@@ -75,8 +79,8 @@ func (a *Archive) RetirePrevious(ctx context.Context, previous Settings) error {
 var (
 	// ErrNotLatest means that the world may have run after the end of what a restore has read.
 	ErrNotLatest = errors.New("the archive may lack the world's latest writes")
-	// ErrRetired is the ErrNotLatest of a location with a marker.
-	ErrRetired = fmt.Errorf("%w: it has moved or is disabled", ErrNotLatest)
+	// ErrDisabled is the ErrNotLatest of a location that no other has replaced.
+	ErrDisabled = fmt.Errorf("%w: it was disabled; if an earlier release has enabled it since, repeat `sunreach archive enable`", ErrNotLatest)
 )
 
 // CheckLatest returns an ErrNotLatest if the uploads to the location have been ended, or if end, the last time
@@ -87,12 +91,19 @@ func (a *Archive) CheckLatest(ctx context.Context, end hlc.Timestamp) error {
 			return fmt.Errorf("%w: %w; make it readable or, if it is gone for good, delete the object %s", ErrNotLatest, previous.err, previous.recordName)
 		}
 	}
-	return a.checkMarker(ctx, a.settings.getLocationMarker(), fmt.Errorf("%w, and location=%q is retired; use the current archive.toml", ErrRetired, a.settings.Location))
+	movedErr := fmt.Errorf("%w: it has moved, and location=%q is retired; use the current archive.toml, or repeat `sunreach archive enable` if this is it", ErrNotLatest, a.settings.Location)
+	if err := a.checkMarker(ctx, a.settings.getLocationMarker(), movedErr); err != nil {
+		return err
+	}
+	return a.checkMarker(ctx, a.settings.getDisabledMarker(), ErrDisabled)
 }
 
 // deleteMarkers undoes Retire for the archive's settings.
 func (a *Archive) deleteMarkers(ctx context.Context) error {
-	return a.store.Delete(ctx, []string{a.getWorldPath(retiredDirectory, a.settings.getLocationMarker()), a.getWorldPath(retiredDirectory, a.settings.getRetentionMarker())})
+	return a.store.Delete(ctx, []string{
+		a.getWorldPath(retiredDirectory, a.settings.getLocationMarker()), a.getWorldPath(retiredDirectory, a.settings.getDisabledMarker()),
+		a.getWorldPath(retiredDirectory, a.settings.getRetentionMarker()),
+	})
 }
 
 func (a *Archive) hasMarker(ctx context.Context, marker string) (bool, error) {

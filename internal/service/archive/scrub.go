@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"sort"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/platform/objectstore"
@@ -19,11 +21,16 @@ const (
 
 // scrubObjects downloads and authenticates every object of the shard in source, and reports each loss. wait returns after its delay.
 func (u *logUploader) scrubObjects(ctx context.Context, source *Archive, wait func(context.Context, time.Duration) error) error {
+	// Pruning deletes a record after the objects before its gap, so this listing precedes the survey.
+	predecessors, err := source.listPredecessors(ctx)
+	if err != nil {
+		return err
+	}
 	survey, err := source.surveyShard(ctx, u.shard)
 	if err != nil {
 		return err
 	}
-	for _, gap := range survey.Gaps {
+	for _, gap := range excludePredecessorGaps(survey.Gaps, predecessors) {
 		u.losses.recordLoss(fmt.Sprintf("shard %s cannot be restored to a time %s", u.shardName, gap))
 	}
 	for _, damage := range survey.Damage {
@@ -57,6 +64,17 @@ func (u *logUploader) scrubObjects(ctx context.Context, source *Archive, wait fu
 		}
 	}
 	return nil
+}
+
+// excludePredecessorGaps removes the last of gaps that begins before each predecessor's replacement: the uploads went there meanwhile.
+func excludePredecessorGaps(gaps []Gap, predecessors []predecessor) []Gap {
+	remaining := slices.Clone(gaps)
+	for _, previous := range predecessors {
+		if count := sort.Search(len(gaps), func(index int) bool { return gaps[index].After >= previous.replacedAt }); count > 0 {
+			remaining = slices.DeleteFunc(remaining, func(gap Gap) bool { return gap == gaps[count-1] })
+		}
+	}
+	return remaining
 }
 
 func waitForDelay(ctx context.Context, delay time.Duration) error {

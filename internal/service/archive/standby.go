@@ -16,14 +16,20 @@ var unknownConfiguration = replicastore.Configuration{Position: replicastore.Pos
 
 // UploadStandbyEntries is standby.Config.Upload, but blocks. Each request has a timeout.
 func (u *Uploader) UploadStandbyEntries(shard topology.ShardID, entries []*raftpb.Entry) (isStored bool) {
-	err := u.archive.putEntries(context.Background(), shard, entries)
-	if err == nil {
-		err = u.archive.checkMarker(context.Background(), u.archive.settings.getLocationMarker(), errLocationRetired)
-	}
+	err := u.archive.PutStandbyEntries(context.Background(), shard, entries)
 	if err != nil {
 		u.recordError(err)
 	}
 	return err == nil
+}
+
+// PutStandbyEntries stores the entries of a standby's stream, with one attempt. It fails at a location that has moved.
+func (a *Archive) PutStandbyEntries(ctx context.Context, shard topology.ShardID, entries []*raftpb.Entry) error {
+	target := a.withRetries(0, isOutage)
+	if err := target.putEntries(ctx, shard, entries); err != nil {
+		return err
+	}
+	return target.checkMarker(ctx, a.settings.getLocationMarker(), errLocationRetired)
 }
 
 // putEntries stores consecutive committed entries of shard that follow the first with a timestamp.

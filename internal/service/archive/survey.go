@@ -36,6 +36,9 @@ type Survey struct {
 	segments []segment
 }
 
+// HasEntries reports whether the shard has a segment, or a readable checkpoint after its first entry.
+func (s *Survey) HasEntries() bool { return s.End != 0 || len(s.segments) > 0 }
+
 // SurveyShards returns the Survey of each of shards.
 func (a *Archive) SurveyShards(ctx context.Context, shards []topology.ShardID) ([]*Survey, error) {
 	surveys := make([]*Survey, len(shards))

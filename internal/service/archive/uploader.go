@@ -62,6 +62,8 @@ type Uploader struct {
 	// pruningError is the result of the last pruning, which began at prunedAt.
 	pruningError atomic.Pointer[error]
 	prunedAt     time.Time
+	// previousLocations are those of the direct predecessors.
+	previousLocations atomic.Pointer[[]string]
 	// storedWorld and worldVerifiedAt belong to uploadWorld.
 	storedWorld     *topology.World
 	worldVerifiedAt hlc.Timestamp
@@ -101,6 +103,9 @@ func (u *Uploader) Run(ctx context.Context) {
 	tasks.Go(func() { u.repeatStep(ctx, uploadInterval, u.uploadCheckpoints) })
 	tasks.Go(func() { u.repeatStep(ctx, uploadInterval, u.uploadWorld) })
 	tasks.Go(func() { u.repeatStep(ctx, uploadInterval, u.pruneIfDue) })
+	tasks.Go(func() {
+		u.repeatStep(ctx, min(verificationInterval, u.archive.settings.getCheckpointInterval()), u.updatePreviousLocations)
+	})
 	tasks.Go(func() {
 		u.repeatStep(ctx, leadershipPollInterval, func(ctx context.Context) error { return u.followLeaderships(ctx, &tasks) })
 	})
@@ -210,6 +215,9 @@ func (u *Uploader) GetStatus() *sunreachv1.ArchiveStatus {
 	}
 	if err := u.pruningError.Load(); err != nil && *err != nil {
 		status.PruningError = (*err).Error()
+	}
+	if locations := u.previousLocations.Load(); locations != nil {
+		status.PreviousLocations = *locations
 	}
 	status.LossCount, status.LastLoss = u.losses.getSummary()
 	now := u.node.GetCellTime()
