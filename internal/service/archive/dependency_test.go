@@ -78,7 +78,7 @@ func TestReturnToALocationIsNoLoss(t *testing.T) {
 func TestRequestToAPredecessorIsRepeated(t *testing.T) {
 	var requestCount atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		if requestCount.Add(1) <= 3 {
+		if requestCount.Add(1) <= 7 {
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		} else {
 			writer.WriteHeader(http.StatusForbidden)
