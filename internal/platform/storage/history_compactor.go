@@ -24,6 +24,7 @@ const (
 // reaches its limit of tables, from when each checkpoint would cause a compaction of the state.
 type historyCompactor struct {
 	database  *pebble.DB
+	merger    *blobMerger
 	isEnabled bool
 	// mutex is held for the duration of a run.
 	mutex  sync.Mutex
@@ -31,9 +32,9 @@ type historyCompactor struct {
 	cancel context.CancelFunc
 }
 
-func newHistoryCompactor(database *pebble.DB, options *pebble.Options) *historyCompactor {
+func newHistoryCompactor(database *pebble.DB, options *pebble.Options, merger *blobMerger) *historyCompactor {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &historyCompactor{database: database, isEnabled: !options.DisableAutomaticCompactions, ctx: ctx, cancel: cancel}
+	return &historyCompactor{database: database, merger: merger, isEnabled: !options.DisableAutomaticCompactions, ctx: ctx, cancel: cancel}
 }
 
 // startRun compacts in the background, unless the previous run has not ended.
@@ -43,10 +44,13 @@ func (c *historyCompactor) startRun() {
 	}
 	go func() {
 		defer c.mutex.Unlock()
-		if c.database.Metrics().Levels[0].TablesCount < minAppendedTableCount {
+		level0 := c.database.Metrics().Levels[0]
+		if level0.TablesCount < minAppendedTableCount {
+			c.merger.isEnabled.Store(false)
 			return
 		}
 		levels, _ := c.database.SSTables() // Without options it cannot fail.
+		c.merger.updatePolicy(levels[0], level0.EstimatedReferencesSize)
 		for _, keys := range findAppendedRanges(levels[0]) {
 			// The event listener reports a failure, and the next run tries again.
 			if c.ctx.Err() != nil || c.database.Compact(c.ctx, keys.Start, keys.End, false) != nil {

@@ -95,7 +95,7 @@ func openPebble(fileSystem vfs.FS, directory string, logger *slog.Logger, failur
 
 // newPebbleOptions tunes for what checkpoints write: mostly history pages of several
 // KiB that never change, and many small player records that do. The pages go to
-// blob files, which compactions do not rewrite. They are packed already, and
+// blob files, which compactions rewrite only if they are small. They are packed already, and
 // compressing them saves a fifth of the disk for a quarter more CPU.
 // journal/store-tuning.md has the measurements.
 func newPebbleOptions(fileSystem vfs.FS, directory string, logger *slog.Logger, failure *failure) *pebble.Options {
@@ -142,6 +142,8 @@ func openPebbleWith(directory string, options *pebble.Options, failure *failure)
 	pacer := newCompactionPacer(options.FS)
 	fileSystem := &closingFileSystem{FS: pacer}
 	options.FS = fileSystem
+	merger := new(blobMerger)
+	merger.installPolicy(options)
 	database, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, err
@@ -151,7 +153,7 @@ func openPebbleWith(directory string, options *pebble.Options, failure *failure)
 	reader := pebbleReader{database, failure, new(iteratorPool)}
 	return &pebbleStore{
 		pebbleReader: reader, database: database, readerOptions: options.MakeReaderOptions(), fileSystem: fileSystem,
-		filter: &keyFilter{database: database, source: reader, maxSizeBytes: defaultMaxFilterBytes}, pacer: pacer, history: newHistoryCompactor(database, options),
+		filter: &keyFilter{database: database, source: reader, maxSizeBytes: defaultMaxFilterBytes}, pacer: pacer, history: newHistoryCompactor(database, options, merger),
 	}, nil
 }
 

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"log/slog"
+	"regexp"
 	"sync"
 	"time"
 
@@ -25,7 +26,7 @@ const (
 func newEventListener(verifier *rewriteVerifier, logger *slog.Logger, failure *failure) *pebble.EventListener {
 	reportJobError := func(err error) {
 		if err != nil && !errors.Is(err, pebble.ErrCancelledCompaction) && err.Error() != emptyFlushMessage {
-			failure.report(classifyPebbleError(err))
+			failure.report(verifier.classifyJobError(err))
 			time.Sleep(backgroundRetryDelay)
 		}
 	}
@@ -40,7 +41,7 @@ func newEventListener(verifier *rewriteVerifier, logger *slog.Logger, failure *f
 			reportJobError(info.Err)
 		},
 		BackgroundError: func(err error) {
-			if err = classifyPebbleError(err); errors.Is(err, ErrCorrupt) {
+			if err = verifier.classifyJobError(err); errors.Is(err, ErrCorrupt) {
 				failure.report(err)
 			} else {
 				warnings.Do(func() { logger.Warn("a background task of the store has failed", "error", err) })
@@ -79,3 +80,17 @@ func (v *rewriteVerifier) Create(path string, category vfs.DiskWriteCategory) (v
 
 // Unwrap implements vfs.FS.
 func (v *rewriteVerifier) Unwrap() vfs.FS { return v.FS }
+
+// damagedFilePattern captures the number of the file in Pebble's error for a damaged block.
+var damagedFilePattern = regexp.MustCompile(`pebble: file (\d+): `)
+
+// classifyJobError names the damaged blob file that a compaction has read, for which Pebble has no event. Without a name, Open would discard the whole store.
+func (v *rewriteVerifier) classifyJobError(err error) error {
+	if match := damagedFilePattern.FindStringSubmatch(err.Error()); match != nil && pebble.IsCorruptionError(err) {
+		path := v.PathJoin(v.directory, match[1]+blobSuffix)
+		if _, statError := v.Stat(path); statError == nil {
+			return fileError{path, err.Error()}
+		}
+	}
+	return classifyPebbleError(err)
+}
