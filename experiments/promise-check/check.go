@@ -50,6 +50,8 @@ type checker struct {
 	freezes     map[string]*freeze
 	// previousIDs maps each ID to which a player has moved to the one that it left.
 	previousIDs map[string]string
+	// successfulMoves is keyed by the ID that the move has left.
+	successfulMoves map[string]*write
 	// finalListings has the last get_listing of each listing, and openListings every view of it while it was open.
 	finalListings map[uint64]*sunreachv1.Listing
 	openListings  map[uint64][]*sunreachv1.Listing
@@ -173,8 +175,8 @@ func (c *checker) checkKey(current *write) {
 			// For another payload than the recorded one, a new ID asks the earlier ones.
 			isProbed := code == "region_unreachable" && (sent.kind == attemptConflict || isAbandoned && sent.kind == attemptWrite) &&
 				c.hasEarlierIDIn(current.request.Player, getRegion(sent.response.Error.Region))
-			// An abandon_key under an old ID continues to the current one.
-			isFollowed := code == "region_unreachable" && sent.kind == attemptAbandon && resultCode == "player_moved"
+			isFollowed := code == "region_unreachable" && sent.kind == attemptAbandon && resultCode == "player_moved" &&
+				c.mayAbandonmentReach(current.request.Player, getRegion(sent.response.Error.Region), sent.end)
 			c.expect("G4 a recorded key gets no refusal or error from its shard", isForwarded || isProbed || isFollowed ||
 				!slices.Contains([]string{"region_unreachable", "outbox_full", "stale_lease", "key_expired"}, code), current)
 		}

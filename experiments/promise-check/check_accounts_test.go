@@ -41,26 +41,42 @@ func changeLedger(change func(*sunreachv1.LedgerEntry)) func(*testing.T, *record
 	}
 }
 
-// refuseConflictUnderNewID adds a refusal that names a region in which the player has had no ID.
-func refuseConflictUnderNewID(t *testing.T, recorded *record) {
-	checked := checkRecord(recorded)
-	for index, original := range recorded.writes {
-		player := original.request.Player
-		if result, _ := original.getResult(); result == nil || checked.previousIDs[player] == "" {
-			continue
-		}
-		for region, name := range regionNames {
-			if region != getRegion(player) && !checked.hasEarlierIDIn(player, region) {
-				forged, refusal := *original, &sunreachv1.Error{Code: "region_unreachable", Region: name, RetryAfterMs: 100}
-				forged.attempts = append(slices.Clone(forged.attempts), attempt{
-					kind: attemptConflict, start: never, end: never, response: &sunreachv1.WriteResponse{Outcome: outcomeRefused, Error: refusal},
-				})
-				recorded.writes[index] = &forged
-				return
+// appendRegionRefusal adds an attempt of kind to a decided write for which isSelected is true with some other region, whose refusal names that region.
+func appendRegionRefusal(kind attemptKind, isSelected func(checked *checker, player, resultCode string, region int) bool) func(*testing.T, *record) {
+	return func(t *testing.T, recorded *record) {
+		checked := checkRecord(recorded)
+		for index, original := range recorded.writes {
+			player := original.request.Player
+			result, _ := original.getResult()
+			for region, name := range regionNames {
+				if result != nil && region != getRegion(player) && isSelected(checked, player, result.GetError().GetCode(), region) {
+					forged, refusal := *original, &sunreachv1.Error{Code: "region_unreachable", Region: name, RetryAfterMs: 100}
+					forged.attempts = append(slices.Clone(forged.attempts), attempt{
+						kind: kind, start: never, end: never, response: &sunreachv1.WriteResponse{Outcome: outcomeRefused, Error: refusal},
+					})
+					recorded.writes[index] = &forged
+					return
+				}
 			}
 		}
+		t.Fatal("the record has no such write")
 	}
-	t.Fatal("the record has no decided write under a new ID")
+}
+
+var refuseConflictUnderNewID = appendRegionRefusal(attemptConflict, func(checked *checker, player, _ string, region int) bool {
+	return checked.previousIDs[player] != "" && !checked.hasEarlierIDIn(player, region)
+})
+
+var refuseAbandonmentUnderOldID = appendRegionRefusal(attemptAbandon, func(checked *checker, player, resultCode string, region int) bool {
+	laterIDs := checked.listLaterIDs(player, never)
+	return resultCode == "player_moved" && getRegion(laterIDs[len(laterIDs)-1]) != region && !checked.hasEarlierIDIn(laterIDs[len(laterIDs)-1], region)
+})
+
+// replaceWithUnusedID changes an ID to another of its customer's range.
+func replaceWithUnusedID(id *string) {
+	if *id != "" {
+		*id = formatCustomerID(regionNames[0], getCustomer(*id), accountsPerCustomer-1)
+	}
 }
 
 func TestPlantedDefectsOfAccountsAreFound(t *testing.T) {
@@ -100,9 +116,18 @@ func TestPlantedDefectsOfAccountsAreFound(t *testing.T) {
 		"player_moved names the old ID": {changeResults(func(request *sunreachv1.WriteRequest, result *sunreachv1.WriteResponse) {
 			cmp.Or(result.Error, &sunreachv1.Error{}).Player = request.Player
 		}), []string{"MV player_moved"}},
-		"previous IDs are lost":             {changeReads(getPlayer, func(shown *sunreachv1.Player) { shown.PreviousPlayers = nil }), []string{"MV the new ID has"}},
-		"a key executes again":              {appendAttempt(attemptRepeat, &sunreachv1.WriteResponse{Outcome: outcomeOK}), []string{"MV a key returns"}},
-		"a new ID asks an unrelated region": {refuseConflictUnderNewID, []string{"G4 a recorded key gets no refusal"}},
+		"previous IDs are lost":                   {changeReads(getPlayer, func(shown *sunreachv1.Player) { shown.PreviousPlayers = nil }), []string{"MV the new ID has"}},
+		"a key executes again":                    {appendAttempt(attemptRepeat, &sunreachv1.WriteResponse{Outcome: outcomeOK}), []string{"MV a key returns"}},
+		"a new ID asks an unrelated region":       {refuseConflictUnderNewID, []string{"G4 a recorded key gets no refusal"}},
+		"an abandonment asks an unrelated region": {refuseAbandonmentUnderOldID, []string{"G4 a recorded key gets no refusal"}},
+		"receipt_redeemed names an unused ID": {changeResults(func(_ *sunreachv1.WriteRequest, result *sunreachv1.WriteResponse) {
+			if result.GetError().GetCode() == "receipt_redeemed" {
+				replaceWithUnusedID(&result.Error.Player)
+			}
+		}), []string{"PA an answer names the ID"}},
+		"get_receipt names an unused ID": {changeReads((*sunreachv1.ReadResponse).GetReceipt, func(shown *sunreachv1.Receipt) { replaceWithUnusedID(&shown.Player) }), []string{
+			"PA an answer names the ID",
+		}},
 		"filters are ignored": {changeReads(getPage, func(page *sunreachv1.ListingPage) {
 			for _, shown := range page.Listings {
 				shown.Item.Properties = nil

@@ -7,10 +7,11 @@ import (
 )
 
 func (c *checker) collectPreviousIDs() {
-	c.previousIDs = map[string]string{}
+	c.previousIDs, c.successfulMoves = map[string]string{}, map[string]*write{}
 	for _, current := range c.writes {
 		if result, _ := current.getResult(); result.GetOutcome() == outcomeOK && current.request.GetMovePlayer() != nil {
 			c.previousIDs[current.request.GetMovePlayer().NewPlayer] = current.request.Player
+			c.successfulMoves[current.request.Player] = current
 		}
 	}
 }
@@ -24,6 +25,21 @@ func (c *checker) hasEarlierIDIn(player string, region int) bool {
 		}
 	}
 	return false
+}
+
+// listLaterIDs returns the IDs to which player has moved, directly or not, by moves that started before end.
+func (c *checker) listLaterIDs(player string, end int64) (ids []string) {
+	for move := c.successfulMoves[player]; move != nil && move.start < end && len(ids) < len(c.successfulMoves); move = c.successfulMoves[player] {
+		player = move.request.GetMovePlayer().NewPlayer
+		ids = append(ids, player)
+	}
+	return ids
+}
+
+// mayAbandonmentReach reports whether an abandon_key under the old ID player may have needed region by end.
+// It continues to the later IDs, each of which asks its earlier ones.
+func (c *checker) mayAbandonmentReach(player string, region int, end int64) bool {
+	return slices.ContainsFunc(c.listLaterIDs(player, end), func(id string) bool { return getRegion(id) == region || c.hasEarlierIDIn(id, region) })
 }
 
 // checkMoves checks the rules of "Moving a player" in docs/accounts.md. checkPlayers follows the assets.

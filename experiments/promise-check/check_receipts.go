@@ -68,6 +68,11 @@ func (c *checker) checkReceipts() {
 			c.expect("PA receipt_redeemed is true, and names the redeemer", hasStartedBefore(receipt.redemptions, decided.end) &&
 				getOwner(failure.Player) == receipt.getRedeemer() && (failure.Value == 1) == isOwn && (!isOwn || decided.request.GetRedeemReceipt() != nil),
 				decided, receipt.redemptions)
+			for _, sent := range decided.attempts {
+				if sent.response.GetError().GetCode() == "receipt_redeemed" && !sent.isPartial() {
+					c.checkRedeemerID(receipt, sent.response.Error.Player, sent.end, decided)
+				}
+			}
 		case "receipt_reversed":
 			c.expect("PA receipt_reversed is true", hasStartedBefore(receipt.reversals, decided.end), decided)
 		}
@@ -78,6 +83,15 @@ func (c *checker) checkReceipts() {
 		} else if player := current.response.GetPlayer(); len(player.GetDebts()) > 0 {
 			c.expect("PA a player who owes an asset has none available", inventory{}.addAmounts(1, player.Available...)[assetKey{asset: player.Debts[0].Asset}] == 0, current, player)
 		}
+	}
+}
+
+// checkRedeemerID checks the ID that an answer, which arrived at end, names as the redeemer of receipt.
+func (c *checker) checkRedeemerID(receipt receiptModel, id string, end int64, details any) {
+	if len(receipt.redemptions) > 0 {
+		redeemer := receipt.redemptions[0].request.Player
+		c.expect("PA an answer names the ID that redeemed a receipt, or one that a move has reached from it",
+			id == redeemer || slices.Contains(c.listLaterIDs(redeemer, end), id), id, details, receipt.redemptions)
 	}
 }
 
@@ -104,6 +118,7 @@ func (c *checker) checkReceiptRead(current *read, receipt receiptModel) {
 	default:
 		c.expect(rule, hasStartedBefore(receipt.redemptions, current.end) && !hasEndedBefore(receipt.reversals, current.start), current, shown)
 	}
+	c.checkRedeemerID(receipt, shown.Player, current.end, current)
 	granted := inventory{}
 	for _, redemption := range receipt.redemptions {
 		granted.addAmounts(1, redemption.request.GetRedeemReceipt().Amounts...)

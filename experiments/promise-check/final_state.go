@@ -43,6 +43,7 @@ func runConcurrently[T any](values []T, run func(T) error) error {
 
 // readFinalState waits for every timer, asks for the status of every key, and reads every object.
 func (w *workload) readFinalState(ctx context.Context) error {
+	w.nodes.isFinalPhase.Store(true)
 	operator := &session{workload: w, ctx: ctx, Rand: rand.New(rand.NewPCG(0, 0))}
 	for _, feature := range switchFeatures {
 		operator.sendControl(newSetSwitch(feature, true))

@@ -25,6 +25,9 @@ import (
 // attemptTimeout is shorter than most faults, so that requests outlive their callers.
 const attemptTimeout = 2500 * time.Millisecond
 
+// finalReadTimeout replaces attemptTimeout for the reads of the final state. An answer that names a redeemer takes one round trip for each of its moves.
+const finalReadTimeout = 30 * time.Second
+
 // libraryTimeout lets a library reach its own attempt timeout, and retry on another node.
 const libraryTimeout = 5 * time.Second
 
@@ -46,6 +49,8 @@ type nodeSet struct {
 	token, playerToken string
 	// nameChecksum is the catalog's, or zero until enablePackedReads has fetched it.
 	nameChecksum atomic.Uint64
+	// isFinalPhase is set once the load and the faults have ended.
+	isFinalPhase atomic.Bool
 }
 
 func connectNodes(ctx context.Context, world *cluster.Cluster, clientDirectory string) (*nodeSet, error) {
@@ -169,7 +174,11 @@ func (n *nodeSet) sendRead(ctx context.Context, region int, request *sunreachv1.
 		request = proto.CloneOf(request)
 		request.GetGetPlayer().KnownNameChecksum = n.nameChecksum.Load()
 	}
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	timeout := attemptTimeout
+	if n.isFinalPhase.Load() {
+		timeout = finalReadTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	node := n.selectNode(region)
 	result := &read{start: getTime(), route: "batch/" + node.Name, request: request}
