@@ -5,5 +5,6 @@
 - **Fix.** An open hidden auction, and an unused ID of a drop's auction, make the same lookup.
 - **Cost.** One point read for each such request.
 - **Fixed for new drops** from cluster version 4, which [creates an auction only at the announcement](../drop-controls.md). An older drop has its auctions already.
-- **Older drops.** A model testing the first fix still measured 47 to 123 µs, in 4 of 5 runs, because only the cancelled auction has a record to read and decode. An ended auction gets no bid, so a replica now remembers that the record has none, and later reads miss the same key as those of unused IDs. Only its first read after a start differs, and the measurement needed thousands. The times were not measured again.
-- **Tests.** `TestHiddenAuctionsAndUnusedIDsAllReadTheStore`, and `TestCancelledHiddenAuctionOfVersion3ReadsLikeUnusedID`, which compares the bytes of a second read.
+- **Older drops.** A model testing the first fix still measured 47 to 123 µs, in 4 of 5 runs, because only the cancelled auction has a record to read and decode. An ended auction gets no bid, so a replica now remembers that the record has none, and later reads miss the same key as those of unused IDs. That left its first read after a start different.
+- **The first read.** Now the first lookup of any hidden or unused ID reads the records of all such auctions on the shard, so it is equally slow for each ID. That one lookup can still show that the shard has some. Each later lookup costs a map access for each open auction of an older scheduled drop. The times were not measured again.
+- **Tests.** `TestHiddenAuctionsAndUnusedIDsAllReadTheStore`, and `TestCancelledHiddenAuctionOfVersion3ReadsLikeUnusedID`, which compares the bytes of the first two reads after a start.

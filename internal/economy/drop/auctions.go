@@ -59,6 +59,9 @@ func (a *AuctionSet) IsHidden(listingID uint64) bool {
 	return parent != nil && !a.IsAnnounced(parent)
 }
 
+// ListUndeferredIDs returns this shard's auctions that may have existed while they were hidden. Later calls return them first, in the same order.
+func (a *AuctionSet) ListUndeferredIDs() []uint64 { return a.undeferredAuctionIDs }
+
 // CheckOpen implements market.Drops.
 func (a *AuctionSet) CheckOpen(listingID uint64) command.Result {
 	return a.checkDropOpen(a.findByAuction(listingID))

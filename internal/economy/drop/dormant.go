@@ -49,6 +49,9 @@ func (r *registry) indexDrop(added *Drop) {
 		keys := auctionRange{getAuctionKey(added.GetAuctionListingID(r.Layout, 0)), getAuctionKey(added.GetAuctionListingID(r.Layout, count-1)), added.ID}
 		r.auctionRanges = slices.Insert(r.auctionRanges, r.findAuctionRange(keys.firstKey), keys)
 	}
+	if !added.defersAuctions && added.Options.AnnouncesAt != 0 {
+		added.visitAuctions(r.Shard, r.Layout, func(_ int, id uint64) { r.undeferredAuctionIDs = append(r.undeferredAuctionIDs, id) })
+	}
 }
 
 func (r *registry) activateDrop(target *Drop) {

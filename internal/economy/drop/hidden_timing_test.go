@@ -25,21 +25,17 @@ func (r *sizeCountingReader) Get(key []byte) ([]byte, error) {
 // A read of the store runs on another goroutine, which takes measurably longer.
 func TestHiddenAuctionsAndUnusedIDsAllReadTheStore(t *testing.T) {
 	t.Parallel()
-	readSizes := measureHiddenAuctionReads(t, economytest.NewCheckedWorld(t), 1)
-	for _, name := range []string{"open", "cancelled"} {
-		economytest.RequireEqual(t, "bytes that the read of the "+name+" auction decodes", readSizes[name], readSizes["unused"])
-	}
+	requireEqualHiddenAuctionReads(t, economytest.NewCheckedWorld(t))
 }
 
 func TestCancelledHiddenAuctionOfVersion3ReadsLikeUnusedID(t *testing.T) {
 	t.Parallel()
-	readSizes := measureHiddenAuctionReads(t, economytest.NewVersion3World(t), 2)
-	economytest.RequireEqual(t, "bytes that a repeated read of the cancelled auction decodes", readSizes["cancelled"], readSizes["unused"])
+	requireEqualHiddenAuctionReads(t, economytest.NewVersion3World(t))
 }
 
-// measureHiddenAuctionReads creates two hidden drops under the version of w, and cancels one under the latest.
-// It returns the bytes that the last of readCount calls of get_listing reads from the store for their auctions and for an unused ID.
-func measureHiddenAuctionReads(t *testing.T, w *economytest.World, readCount int) map[string]int {
+// requireEqualHiddenAuctionReads creates two hidden drops under the version of w, and cancels one under the latest.
+// The first two calls of get_listing after a start must read as many bytes from the store for their auctions as for an unused ID.
+func requireEqualHiddenAuctionReads(t *testing.T, w *economytest.World) {
 	createAuction := func() (dropID, listingID uint64) {
 		dropID = w.CreateDrop(fmt.Sprintf("announces_at: %d opens_at: %[1]d %s", w.Now.Add(time.Hour), southAuctionTerms))
 		return dropID, w.GetDrop(dropID).GetAuctionListingIds()[0]
@@ -49,20 +45,22 @@ func measureHiddenAuctionReads(t *testing.T, w *economytest.World, readCount int
 	w.SetVersion(format.Latest)
 	w.RequireWrite("ok", economytest.Operator, economytest.ControlDropFormat, cancelledDrop, "CANCEL")
 	w.AdvanceWithEntries(time.Minute)
-	w.RequireReload()
-	readSizes := map[string]int{}
+	readSizes := map[string][]int{}
 	for name, id := range map[string]uint64{"open": open, "cancelled": cancelled, "unused": cancelled + 1} {
+		w.RequireReload()
 		query := &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: id}}
 		leader := &w.ByID[economytest.SouthShard].Leader
-		for range readCount {
+		for range 2 {
 			_, readDisk := leader.Reader.Query(&sunreachv1.ReadRequest{Query: query})
 			economytest.RequireEqual(t, name+" reads the store", readDisk != nil, true)
 			store := &sizeCountingReader{Reader: leader.Store}
 			_, err := readDisk(store)
 			economytest.RequireNoError(t, err)
-			readSizes[name] = store.sizeBytes
+			readSizes[name] = append(readSizes[name], store.sizeBytes)
 		}
 		economytest.RequireEqual(t, "code of "+name, w.SendQuery("get_listing {listing_id: %d}", id).GetError().GetCode(), "listing_not_found")
 	}
-	return readSizes
+	for _, name := range []string{"open", "cancelled"} {
+		economytest.RequireEqual(t, "bytes that the reads of the "+name+" auction decode", fmt.Sprint(readSizes[name]), fmt.Sprint(readSizes["unused"]))
+	}
 }

@@ -81,6 +81,8 @@ type registry struct {
 	// ids and auctionRanges have all drops, in ascending order.
 	ids           []uint64
 	auctionRanges []auctionRange
+	// undeferredAuctionIDs has this shard's auctions that may have existed before their announcement. It only grows.
+	undeferredAuctionIDs []uint64
 	// idsByDigest has the lowest ID of the drops with each Definition.creationDigest.
 	idsByDigest    flat.Map[uint64, uint64]
 	lastDrawNumber uint32

@@ -123,17 +123,7 @@ func (r *Reader) queryHiddenAuction(id uint64) (*sunreachv1.ReadResponse, DiskQu
 	if report := r.Listings.EncodeReport(id); report != nil {
 		return r.delayLikeArchive(id, buildResponse(report))
 	}
-	// Reading the record takes longer than missing one, which thousands of reads would show. An ended auction gets no bid, so one read is enough.
-	if _, isUnbid := r.unbidAuctions.Load(id); isUnbid {
-		return r.delayLikeArchive(id, buildResponse(nil))
-	}
-	return r.queryArchive(id, func(report []byte) *sunreachv1.ReadResponse {
-		response := buildResponse(report)
-		if report != nil && response.GetError().GetCode() == command.CodeListingNotFound.String() {
-			r.unbidAuctions.Store(id, nil)
-		}
-		return response
-	})
+	return r.queryHiddenArchive(id, buildResponse)
 }
 
 // delayLikeArchive returns response after a failed lookup in the archive if id may name a drop's auction.
@@ -142,8 +132,7 @@ func (r *Reader) delayLikeArchive(id uint64, response *sunreachv1.ReadResponse) 
 	if !objectid.IsDropAuction(id) {
 		return response, nil
 	}
-	const unusedID = 0
-	return r.queryArchive(unusedID, func([]byte) *sunreachv1.ReadResponse { return response })
+	return r.queryHiddenArchive(unusedObjectID, func([]byte) *sunreachv1.ReadResponse { return response })
 }
 
 // hasBidHistory also counts a refunded bid and a buyout.

@@ -3,7 +3,6 @@ package queries
 
 import (
 	"strconv"
-	"sync"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -49,14 +48,13 @@ type Reader struct {
 	// bidCache is indexed by a hash of the account.
 	bidCache []cachedBids
 	// arena is &reusedArena during AppendResponse, and otherwise nil.
-	arena         *arena
-	reusedArena   arena
-	ledgerFilters filterCache
-	ledgerTail    ledger.Tail
-	tailSelection ledger.Selection
-	dropTokens    map[auctionState]string
-	// unbidAuctions has the IDs of the hidden auctions whose archived record a DiskQuery has found without a bid.
-	unbidAuctions sync.Map
+	arena          *arena
+	reusedArena    arena
+	ledgerFilters  filterCache
+	ledgerTail     ledger.Tail
+	tailSelection  ledger.Selection
+	dropTokens     map[auctionState]string
+	hiddenAuctions hiddenAuctions
 }
 
 // NewReader returns a reader that follows state.
