@@ -36,7 +36,6 @@ Readers who had not changed them found these. None is corrected yet.
 | The history checker, restores | Any serial or `seed_hash` after any restore | A new hash only for a draw that still took entries |
 | The deadline checker | The product's own list of refused bids | One prolongation for each refusal that a client saw |
 | The deadline checker, an opening that advances in an auction's first entry | The close of any later opening that the creator had announced | That the auction's shard received that opening |
-| `inventory_filters` in `noisy-neighbor` | Any number of refusals | A minimum admitted rate |
 
 ## Leads
 

@@ -114,12 +114,13 @@ func (c *heavyCaller) prepareInventoryFilters(ctx context.Context) (heavyLoad, e
 	_, err := c.mintUniqueItems(ctx, player, c.RowCount)
 	query := newGetInventory(player, protocol.MaxInventoryPageSize, "")
 	query.GetGetPlayer().Assets = append([]string{c.uniqueItems[len(c.uniqueItems)-1].Name}, c.listMostItemNames()[1:]...)
+	admissions := newAdmissionCounter(c.RowCount, c.countPlayerSenders())
 	return c.newPlayerLoad(player, func(ctx context.Context, connection playerConnection, _, _ int) error {
 		return connection.sendUntilAdmitted(ctx, func() error {
 			read := &heavyCall{Call: client.Call{Read: query}}
 			read.timing.Invoked = c.getTimestamp()
 			state, err := connection.GetPlayer(ctx, query.GetGetPlayer())
-			if err != nil {
+			if err := admissions.countAttempt(err); err != nil {
 				return err
 			}
 			read.timing.Completed, read.ReadResponse = c.getTimestamp(), &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Player{Player: state}}
