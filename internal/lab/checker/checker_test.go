@@ -80,7 +80,7 @@ func parsePlayerState(words []string, assets *catalog.Catalog) *history.PlayerSt
 
 // checkText checks a history in the format of testdata/history.txt. Further
 // kinds of line are "initial", which precedes a player or object line, "audit
-// MESSAGE", "in_transit PLAYER GOLD", "operator_action", "gap SHARD", "clock_step DURATION AFTER" and "bystander_p99_ms VALUE".
+// MESSAGE", "in_transit PLAYER GOLD", "operator_action", "gap SHARD", "restore SHARD AT", "clock_step DURATION AFTER" and "bystander_p99_ms VALUE".
 func checkText(text string) *Report { return checkTextAtVersion(format.OldestServing, text) }
 
 func checkTextAtVersion(version format.Version, text string) *Report {
@@ -118,6 +118,8 @@ func checkTextAtVersion(version format.Version, text string) *Report {
 			dump.InTransit = append(dump.InTransit, history.Delivery{Player: must(testLayout.ParsePlayer(words[1])), Stack: stack, IsTransfer: true})
 		case "gap":
 			dump.ShardsWithGaps = append(dump.ShardsWithGaps, topology.ShardID(parseInteger(words[1])))
+		case "restore":
+			recorder.RecordCellRestore(history.CellRestore{Shards: []topology.ShardID{topology.ShardID(parseInteger(words[1]))}, At: hlc.Timestamp(parseInteger(words[2]))})
 		case "operator_action":
 			dump.OperatorActionCount++
 		case "clock_step":

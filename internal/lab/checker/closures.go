@@ -11,8 +11,8 @@ import (
 type closure struct {
 	// successor is zero unless the player has moved.
 	successor topology.PlayerID
-	// erasure is nil unless the ID was erased.
-	erasure *history.Call
+	// erasure is nil unless the ID was erased, and first is the earlier of its move and its erasure.
+	erasure, first *history.Call
 }
 
 func (c *checker) addClosure(decided operation) {
@@ -23,6 +23,9 @@ func (c *checker) addClosure(decided operation) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	found := c.foundClosures[decided.player]
+	if found.first == nil || decided.Invoked < found.first.Invoked {
+		found.first = &decided.Call
+	}
 	if move == nil {
 		found.erasure = &decided.Call
 	} else if found.successor != (topology.PlayerID{}) || c.foundSuccessors[c.parsePlayer(move.NewPlayer)] {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"maps"
 	"slices"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -18,12 +19,16 @@ type drawRecord struct {
 	entries []topology.PlayerID
 	// lastEntry is the accepted entry that was invoked last, and firstReveal the read that first completed with the seed.
 	lastEntry, firstReveal history.Call
-	seedHashes             [][]byte
+	// seedHashes has the time at which a read first completed with each seed_hash.
+	seedHashes map[string]hlc.Timestamp
 }
 
 func (r *drawRecord) addView(view *sunreachv1.Draw, call history.Call) {
-	if view != nil && !slices.ContainsFunc(r.seedHashes, func(known []byte) bool { return bytes.Equal(known, view.SeedHash) }) {
-		r.seedHashes = append(r.seedHashes, bytes.Clone(view.SeedHash))
+	if shownAt, isKnown := r.seedHashes[string(view.GetSeedHash())]; view != nil && (!isKnown || call.Completed < shownAt) {
+		if r.seedHashes == nil {
+			r.seedHashes = map[string]hlc.Timestamp{}
+		}
+		r.seedHashes[string(view.SeedHash)] = call.Completed
 	}
 	if len(view.GetSeed()) > 0 && (r.firstReveal.Completed == 0 || call.Completed < r.firstReveal.Completed) {
 		r.firstReveal = call
@@ -53,9 +58,8 @@ func (c *checker) addEntryOrReversal(decided operation) {
 func (c *checker) settleDraw(id uint64, target *drop) (copies []soldCopy, isDetermined bool) {
 	record, final := &target.draw, target.final.GetDraw()
 	record.addView(final, history.Call{Invoked: unbounded, Completed: unbounded})
-	maxHashCount := 1 + c.countRestores(id, target.creation.Invoked, unbounded)
-	if len(record.seedHashes) == 0 || len(record.seedHashes) > maxHashCount || len(final.GetSeed()) > 0 && !isSeedCommitted(final, final.GetSeedHash()) {
-		c.addViolation(Rules, "drop=%d published seed=%x, secret=%x, entropy=%x and the hashes %x", id, final.GetSeed(), final.GetSecret(), final.GetEntropy(), record.seedHashes)
+	if len(record.seedHashes) == 0 || !c.areSeedHashesExplained(id, target) || len(final.GetSeed()) > 0 && !isSeedCommitted(final, final.GetSeedHash()) {
+		c.addViolation(Rules, "drop=%d published seed=%x, secret=%x, entropy=%x and the hashes %x", id, final.GetSeed(), final.GetSecret(), final.GetEntropy(), slices.Sorted(maps.Keys(record.seedHashes)))
 	}
 	if record.firstReveal.Completed != 0 && record.firstReveal.Completed != unbounded && c.isBefore(record.firstReveal, record.lastEntry) {
 		c.addViolation(Rules, "drop=%d accepted an entry after it had published its seed", id)

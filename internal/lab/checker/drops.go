@@ -152,7 +152,7 @@ func (c *checker) defineDropAuctions(id uint64, target *drop) {
 					currency: c.findAssetID(target.terms.Currency), auction: target.terms.Auction, initial: listingState{phase: phaseOpen, quantity: 1},
 				}
 			}
-			if auction.terms != nil && auction.final.serial != 0 && c.countRestores(listingID, target.creation.Invoked, unbounded) > 0 {
+			if auction.terms != nil && auction.final.serial != 0 && c.mayRenewAuctionSerial(target, listingID, auction.final.serial) {
 				auction.terms.item.serial = auction.final.serial
 			}
 			if auction.terms != nil {
@@ -226,7 +226,7 @@ func (c *checker) settlePurchases(id uint64, target *drop) (copies []soldCopy) {
 	terms, serials := target.terms, map[uint64]bool{}
 	for _, purchase := range target.purchases {
 		response := purchase.Response
-		if !target.isFixedPrice(response.Serial) && !c.mayRenewSerial(target, purchase.Call) || serials[response.Serial] {
+		if !target.isFixedPrice(response.Serial) && !c.mayRenewSerial(target, purchase) || serials[response.Serial] {
 			c.addViolation(ExactStock, "drop=%d sold a serial twice or one outside its stock: %s", id, describeWrite(purchase.Write))
 		}
 		if response.Price != terms.Price || len(target.reschedules) == 0 && int64(getCellTime(response)) < terms.OpensAt || terms.Mode == sunreachv1.DropMode_DROP_MODE_DRAW {

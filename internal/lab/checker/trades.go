@@ -6,6 +6,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/lab/history"
 )
 
@@ -109,6 +110,8 @@ func (c *checker) settleTrade(id uint64, target *trade) {
 		}
 		if !c.applyTradeRequest(expected, request) {
 			c.addViolation(Rules, "trade=%d in state {%v} accepted %s", id, expected, describeWrite(request.Write))
+		} else if expected.State == "committed" {
+			c.addPossibleOfferReturn(target, request)
 		}
 		if request.Request.GetOfferTrade() != nil {
 			version := int64(request.Response.OfferVersion)
@@ -117,8 +120,8 @@ func (c *checker) settleTrade(id uint64, target *trade) {
 		}
 	}
 	expiresAt := hlc.Timestamp(expected.ExpiresAt)
-	if _, isClosed := c.closures[c.parsePlayer(expected.Sides[1].Player)]; isClosed && expected.State == "open" && target.final.State == "cancelled" {
-		expected.State = "cancelled" // The counterparty's move or erasure has declined the invitation.
+	if expected.State == "open" && target.final.State == "cancelled" && c.mayBeDeclined(target) {
+		expected.State = "cancelled"
 	}
 	if expected.State == "open" && (target.final.State != "open" && expiresAt <= c.final.Cut || expiresAt.Add(maxCloseDelay) < c.final.Cut) {
 		expected.State = "expired"
@@ -138,15 +141,36 @@ func (c *checker) settleTrade(id uint64, target *trade) {
 	c.checkOrder("offer_version of trade", id, target.reads)
 }
 
-// addPossibleOfferReturn is addPossibleReturn for a trade that call has committed.
-func (c *checker) addPossibleOfferReturn(state *sunreachv1.Trade, call history.Call) {
+// mayBeDeclined reports whether the counterparty's move or erasure may have preceded the end of target, and so have cancelled it.
+func (c *checker) mayBeDeclined(target *trade) bool {
+	closing := c.closures[c.parsePlayer(target.initial.Sides[1].Player)].first
+	latestExpiry := history.Call{Completed: hlc.Timestamp(target.initial.ExpiresAt).Add(maxCloseDelay)}
+	return closing != nil && !c.isBefore(latestExpiry, *closing) &&
+		!slices.ContainsFunc(target.reads, func(read observation) bool { return read.lower == unbounded && c.isBefore(read.Call, *closing) })
+}
+
+// mayReachErasedPlayer reports whether the erasure of recipient may have preceded the arrival of the offer that commit has sent to it.
+func (c *checker) mayReachErasedPlayer(target *trade, commit operation, recipient topology.PlayerID) bool {
+	erasure := c.closures[c.getLatestID(recipient)].erasure
+	if erasure == nil || !c.isBefore(commit.Call, *erasure) {
+		return erasure != nil
+	}
+	// The offer arrives with the answer to the deciding confirmation. Of those in one entry, any may be that.
+	return slices.ContainsFunc(target.accepted, func(request operation) bool {
+		return request.player != recipient && request.Request.GetConfirmTrade() != nil && request.Response.Timestamp == commit.Response.Timestamp
+	}) && (c.getLatestID(recipient) != recipient || c.layout.GetShardMap().GetPlayerShard(recipient) != c.layout.GetShardMap().GetObjectShard(target.initial.TradeId))
+}
+
+// addPossibleOfferReturn is addPossibleReturn for a trade that commit has committed.
+func (c *checker) addPossibleOfferReturn(target *trade, commit operation) {
+	state, call := target.initial, commit.Call
 	for index, giver := range state.Sides {
 		if recipient := state.Sides[1-index]; len(recipient.Amounts) == 0 {
 			var debits []amount
 			for _, offered := range giver.Amounts {
 				debits = append(debits, c.parseAmount(offered).negate())
 			}
-			if c.closures[c.parseLatestID(recipient.Player)].erasure != nil { // The offer returns if the erasure precedes its arrival.
+			if c.mayReachErasedPlayer(target, commit, c.parsePlayer(recipient.Player)) {
 				c.addPossibleChange(c.parsePlayer(giver.Player), -sumFingerprints(debits))
 			}
 			c.addPossibleReturn(call, c.layout.GetShardMap().GetObjectShard(state.TradeId), c.parsePlayer(giver.Player), c.parsePlayer(recipient.Player), debits)
@@ -188,7 +212,6 @@ func (c *checker) applyTradeRequest(state *sunreachv1.Trade, request operation) 
 		}
 		if side.Confirmed = true; otherSide.Confirmed {
 			state.State = "committed"
-			c.addPossibleOfferReturn(state, request.Call)
 		}
 	default:
 		state.State = "cancelled"
