@@ -33,8 +33,6 @@ Readers who had not changed them found these. None is corrected yet.
 | Check | It accepts | It should require |
 | --- | --- | --- |
 | The history checker, restores | Any unused serial of a selling region's shard, after a restore in such a region | That the shard was restored, or had received copies from a restored one |
-| The deadline checker | The product's own list of refused bids | One prolongation for each refusal that a client saw |
-| The deadline checker, an opening that advances in an auction's first entry | The close of any later opening that the creator had announced | That the auction's shard received that opening |
 
 ## Leads
 

@@ -110,6 +110,9 @@ func (o *openTimeRules) changeDefinition(target *Drop, next Definition) {
 	if target.isHidden = target.isHidden && !next.isAnnounced; (isAnnouncement || previous.Phase == PhasePaused) && !target.IsOfVersion1() {
 		target.activeSince = o.Clock.Now
 	}
+	if next.Terms.OpensAt != previous.Terms.OpensAt {
+		o.replacedOpenings = append(o.replacedOpenings, Opening{target.ID, previous.Terms.OpensAt})
+	}
 	if next.Terms.OpensAt > previous.Terms.OpensAt {
 		if wasOpen {
 			target.lateRescheduleVersion = next.rescheduleVersion

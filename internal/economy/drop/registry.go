@@ -84,11 +84,21 @@ type registry struct {
 	// undeferredAuctionIDs has this shard's auctions that may have existed before their announcement. It only grows.
 	undeferredAuctionIDs []uint64
 	// idsByDigest has the lowest ID of the drops with each Definition.creationDigest.
-	idsByDigest    flat.Map[uint64, uint64]
-	lastDrawNumber uint32
-	dirty          []*Drop
-	settingBuffer  []byte
+	idsByDigest      flat.Map[uint64, uint64]
+	lastDrawNumber   uint32
+	dirty            []*Drop
+	settingBuffer    []byte
+	replacedOpenings []Opening
 }
+
+// Opening is a time at which a drop was to open.
+type Opening struct {
+	DropID  uint64
+	OpensAt hlc.Timestamp
+}
+
+// ListReplacedOpenings returns the openings that reschedules have replaced in the current entry. No state between entries shows one that also arrived in it.
+func (r *registry) ListReplacedOpenings() []Opening { return r.replacedOpenings }
 
 // IsCreator reports whether this shard has created target.
 func (r *registry) IsCreator(target *Drop) bool {

@@ -44,6 +44,7 @@ func (m *Module) SelectRules(version format.Version) {
 
 // BeginEntry runs before an entry's timers.
 func (m *Module) BeginEntry(transition Transition) {
+	m.replacedOpenings = m.replacedOpenings[:0]
 	if m.conversions != nil {
 		m.openTime.convertDrops(m.conversions, transition)
 		m.openTime.deferAnnouncements(0) // The upgrade starts a grace period.

@@ -105,12 +105,13 @@ func (c *countdown) extend(added time.Duration) {
 }
 
 // findInitialAdvance returns how far a reschedule has advanced the opening within the entry that created an auction, or zero.
-// The log has no state between the two, so the auction's first closes_at must be exactly duration after an opening that the creator had announced by then.
+// The log has no state between the two, so the auction's first closes_at must be exactly duration after an opening that the creator had announced by then, and the shard had received.
 func (o *Observer) findInitialAdvance(log *timeline, creation listingChange, duration time.Duration) time.Duration {
 	previous, created := &log.entries[creation.entryIndex-1], &log.entries[creation.entryIndex]
 	opensAt, replacedOpensAt := created.drops[creation.DropID].opensAt, creation.ClosesAt.Add(-duration)
 	advance := replacedOpensAt.Sub(max(opensAt, created.cellTime))
-	if advance <= 0 || !created.keepsShownClose || opensAt == previous.drops[creation.DropID].opensAt {
+	if advance <= 0 || !created.keepsShownClose || opensAt == previous.drops[creation.DropID].opensAt ||
+		!slices.Contains(created.replacedOpenings, drop.Opening{DropID: creation.DropID, OpensAt: replacedOpensAt}) {
 		return 0
 	}
 	entries := o.getCreator(creation.DropID).entries

@@ -7,6 +7,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/drop"
 	"github.com/sulvane/sunreach/internal/economy/market"
 )
 
@@ -41,15 +42,18 @@ func TestAuctionThatIsCreatedAndAdvancedInOneEntryHasAnExactDeadline(t *testing.
 		expectedViolation                            string
 		// A nonzero announcementSecond is the announces_at of a drop that is hidden until the reschedule.
 		announcementSecond int
+		// receivedOpeningSecond is the opening that the shard has replaced in the auction's first entry.
+		receivedOpeningSecond int
 	}{
-		"kept close":                  {3, 12, 12, "", 0},
-		"only the new opening":        {3, 7, 7, "", 0},
-		"late close":                  {3, 12, 13, "long-auction", 0},
-		"early close":                 {3, 12, 11, "short-auction", 0},
-		"opening that no shard had":   {3, 11, 11, "long-auction", 0},
-		"advance in an earlier entry": {2, 12, 12, "long-auction", 0},
-		"announced in the same entry": {3, 12, 12, "", 2},
-		"opening that was hidden":     {3, 12, 12, "long-auction", 7},
+		"kept close":                  {3, 12, 12, "", 0, 10},
+		"only the new opening":        {3, 7, 7, "", 0, 5},
+		"late close":                  {3, 12, 13, "long-auction", 0, 10},
+		"early close":                 {3, 12, 11, "short-auction", 0, 10},
+		"opening that no shard had":   {3, 11, 11, "long-auction", 0, 9},
+		"advance in an earlier entry": {2, 12, 12, "long-auction", 0, 10},
+		"announced in the same entry": {3, 12, 12, "", 2, 10},
+		"opening that it never had":   {3, 12, 12, "long-auction", 0, 9},
+		"opening that was hidden":     {3, 12, 12, "long-auction", 7, 10},
 	} {
 		creatorLog := buildTimeline(func(second int) int {
 			if second < 2 {
@@ -66,6 +70,7 @@ func TestAuctionThatIsCreatedAndAdvancedInOneEntryHasAnExactDeadline(t *testing.
 			}
 			return 5
 		})
+		log.entries[3].replacedOpenings = []drop.Opening{{DropID: testDropID, OpensAt: toTimestamp(test.receivedOpeningSecond)}}
 		open := market.Listing{ID: testListingID, Version: 1, DropID: testDropID, State: market.StateOpen, ClosesAt: toTimestamp(test.shownCloseSecond)}
 		expired := open
 		expired.Version, expired.State = 2, market.StateExpired

@@ -26,6 +26,8 @@ type Observer struct {
 	writesByRequest map[*sunreachv1.WriteRequest]*write
 	// frozenCandidates are the players whom a write has tried to freeze.
 	frozenCandidates []topology.PlayerID
+	// possibleRefusals has, for each listing, the invocation times of the attempts of bids that may have been refused.
+	possibleRefusals map[uint64][]hlc.Timestamp
 	// clockRanges is indexed by region.
 	clockRanges [topology.MaxRegionCount]clockRange
 	report      Report
@@ -55,7 +57,7 @@ type Report struct {
 func NewObserver(layout topology.Layout) *Observer {
 	o := &Observer{
 		timelines: map[topology.ShardID]*timeline{}, writesByRequest: map[*sunreachv1.WriteRequest]*write{},
-		report: Report{CaseCounts: map[string]int{}},
+		possibleRefusals: map[uint64][]hlc.Timestamp{}, report: Report{CaseCounts: map[string]int{}},
 	}
 	o.ExtendLayout(layout)
 	return o
@@ -90,7 +92,10 @@ func (o *Observer) RecordInvocation(request *sunreachv1.WriteRequest, trueTime h
 }
 
 // RecordResponse follows each attempt of request. response may be nil.
-func (o *Observer) RecordResponse(request *sunreachv1.WriteRequest, response *sunreachv1.WriteResponse, trueTime hlc.Timestamp) {
+func (o *Observer) RecordResponse(request *sunreachv1.WriteRequest, response *sunreachv1.WriteResponse, invokedAt, trueTime hlc.Timestamp) {
+	if bid := request.GetBid(); bid != nil {
+		o.recordBidAttempt(bid.ListingId, response, invokedAt)
+	}
 	outcome := response.GetOutcome()
 	if recorded := o.writesByRequest[request]; recorded.response == nil && (outcome == sunreachv1.Outcome_OUTCOME_OK || outcome == sunreachv1.Outcome_OUTCOME_REJECTED) {
 		recorded.response, recorded.completedAt = response, trueTime
@@ -114,6 +119,7 @@ func (o *Observer) Check() Report {
 	for _, shard := range o.layout.ListShards() {
 		log := o.timelines[shard]
 		o.checkEntryTimes(log)
+		o.checkRefusedBids(log)
 		for _, id := range slices.Sorted(maps.Keys(log.listings)) {
 			o.checkListing(log, id, durations[id])
 		}

@@ -59,6 +59,8 @@ type entry struct {
 	keepsShownClose bool
 	// refusedBidTargets has the auctions that have heard of a refused bid in the entry.
 	refusedBidTargets []uint64
+	// replacedOpenings has the openings that the shard had received, and has replaced in the entry.
+	replacedOpenings []drop.Opening
 	// appliedAt is a true time, and cellTime the shard's.
 	appliedAt, cellTime               hlc.Timestamp
 	hasOpenTime, isGap, refusesWrites bool
@@ -112,6 +114,7 @@ func (t *timeline) appendEntry(view economy.View, output *economy.Output, trueTi
 	previous := t.getLast()
 	next := entry{appliedAt: trueTime, cellTime: view.Clock.Now, hasOpenTime: view.Version >= format.Version4, isGap: view.FollowsGap, refusesWrites: view.RefusesWrites, drops: readDrops(view)}
 	next.keepsShownClose, next.refusedBidTargets = view.Version >= format.Version5, slices.Clone(view.Listings.RefusedBidTargets)
+	next.replacedOpenings = slices.Clone(view.Drops.ListReplacedOpenings())
 	next.limitsGracePeriods = view.Version < format.Version5
 	if next.advanceOpenTime(previous); maps.Equal(next.drops, previous.drops) {
 		next.drops = previous.drops

@@ -136,7 +136,7 @@ func (s *simulation) attemptWrite(pending *write, owner topology.ShardID, encode
 			s.writer.RecordWrite(pending.request, response, history.Call{Invoked: invoked, Completed: s.getWallTime(), IsRepeat: pending.isRepeat})
 		}
 		if s.observer != nil && !pending.isUnrecorded {
-			s.observer.RecordResponse(pending.request, response, s.getWallTime())
+			s.observer.RecordResponse(pending.request, response, invoked, s.getWallTime())
 		}
 		if pending.onAttempt != nil {
 			pending.onAttempt(response)
