@@ -63,7 +63,13 @@ fuzz:
 mutate:
 	go run ./tools/mutate $(MUTATE_FLAGS) $(PACKAGES)
 
-lint: lint-go lint-api lint-generated
+lint: lint-go lint-api lint-generated lint-defects
+
+.PHONY: lint-defects
+lint-defects:
+	@status=0; for patch_file in $$(git ls-files 'experiments/defects/*.patch'); do \
+	  git apply --check $$patch_file || { echo "$$patch_file no longer applies: refresh it"; status=1; }; \
+	done; exit $$status
 
 lint-go:
 	go vet $(PACKAGES)
