@@ -17,11 +17,11 @@ type admissionCounter struct {
 	admittedCount, refusedCount atomic.Int64
 }
 
-// newAdmissionCounter takes the number of rows that each read skips, and that of the concurrent reads.
+// newAdmissionCounter takes the size of the inventory that each read skips, and the number of concurrent reads.
 func newAdmissionCounter(rowCount, senderCount int) *admissionCounter {
 	// A player has costPerAttempt cost units for each request of its rate. baseCost covers the page size and the filter.
-	const costPerAttempt, baseCost, rowsPerCostUnit = 500, 64, 16
-	cost := float64(baseCost + rowCount/rowsPerCostUnit)
+	const costPerAttempt, baseCost, rowsPerCostUnit, maxRowsPerPage = 500, 64, 16, 10_000
+	cost := float64(baseCost + min(rowCount, maxRowsPerPage)/rowsPerCostUnit)
 	return &admissionCounter{maxAttemptsPerAdmission: 2 * max(1, cost/costPerAttempt), senderCount: int64(senderCount)}
 }
 

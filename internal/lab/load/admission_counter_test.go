@@ -14,7 +14,7 @@ func TestInventoryFiltersRequireAMinimumAdmittedRate(t *testing.T) {
 	for _, test := range []struct {
 		rowCount, attemptsPerAdmission int
 		isViolation                    bool
-	}{{100, 1, false}, {100, 3, true}, {10_000, 2, false}, {10_000, 4, true}, {50_000, 7, false}, {50_000, 20, true}} {
+	}{{100, 1, false}, {100, 3, true}, {10_000, 2, false}, {10_000, 4, true}, {50_000, 2, false}, {50_000, 4, true}} {
 		admissions, connection := newAdmissionCounter(test.rowCount, playerInFlightCount), playerConnection{limiter: rate.NewLimiter(rate.Inf, 1)}
 		var err error
 		for attemptCount := 0; err == nil && attemptCount < 300*test.attemptsPerAdmission; {
