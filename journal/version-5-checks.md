@@ -28,7 +28,7 @@ Two fixes were undone, [U34](bugs/U34-leaderboard-goes-backwards.md) and [U37](b
 
 ## Checks that are laxer than they should be
 
-Readers who had not changed them found these. None is corrected yet.
+Readers who had not changed them found eight. This part of one is not corrected.
 
 | Check | It accepts | It should require |
 | --- | --- | --- |
