@@ -92,10 +92,7 @@ func (o *Observer) RecordInvocation(request *sunreachv1.WriteRequest, trueTime h
 }
 
 // RecordResponse follows each attempt of request. response may be nil.
-func (o *Observer) RecordResponse(request *sunreachv1.WriteRequest, response *sunreachv1.WriteResponse, invokedAt, trueTime hlc.Timestamp) {
-	if bid := request.GetBid(); bid != nil {
-		o.recordBidAttempt(bid.ListingId, response, invokedAt)
-	}
+func (o *Observer) RecordResponse(request *sunreachv1.WriteRequest, response *sunreachv1.WriteResponse, trueTime hlc.Timestamp) {
 	outcome := response.GetOutcome()
 	if recorded := o.writesByRequest[request]; recorded.response == nil && (outcome == sunreachv1.Outcome_OUTCOME_OK || outcome == sunreachv1.Outcome_OUTCOME_REJECTED) {
 		recorded.response, recorded.completedAt = response, trueTime

@@ -7,8 +7,8 @@ import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
 )
 
-// recordBidAttempt notes an attempt that was refused, or whose client has not learned whether it was. response may be nil.
-func (o *Observer) recordBidAttempt(listingID uint64, response *sunreachv1.WriteResponse, invokedAt hlc.Timestamp) {
+// RecordBidAttempt follows each attempt of a bid. It notes one that was refused, or whose client has not learned whether it was. response may be nil.
+func (o *Observer) RecordBidAttempt(listingID uint64, response *sunreachv1.WriteResponse, invokedAt hlc.Timestamp) {
 	if outcome := response.GetOutcome(); response == nil || outcome == sunreachv1.Outcome_OUTCOME_REFUSED || outcome == sunreachv1.Outcome_OUTCOME_UNKNOWN {
 		o.possibleRefusals[listingID] = append(o.possibleRefusals[listingID], invokedAt)
 	}

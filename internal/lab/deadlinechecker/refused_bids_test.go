@@ -24,13 +24,8 @@ func TestEachProlongationNeedsItsOwnRefusal(t *testing.T) {
 		"another's refusal": {testListingID + 1, 7, refused, true},
 	} {
 		observer, log := NewObserver(nil), buildTimeline(func(int) int { return 0 })
-		recordBid := func(listingID uint64, second int, response *sunreachv1.WriteResponse) {
-			request := &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_Bid{Bid: &sunreachv1.Bid{ListingId: listingID}}}
-			observer.RecordInvocation(request, toTimestamp(second))
-			observer.RecordResponse(request, response, toTimestamp(second), toTimestamp(second+2))
-		}
-		recordBid(testListingID, 4, refused)
-		recordBid(test.listingID, test.second, test.response)
+		observer.RecordBidAttempt(testListingID, refused, toTimestamp(4))
+		observer.RecordBidAttempt(test.listingID, test.response, toTimestamp(test.second))
 		log.entries[5].refusedBidTargets, log.entries[8].refusedBidTargets = []uint64{testListingID}, []uint64{testListingID}
 		observer.checkRefusedBids(log)
 		if violations := strings.Join(observer.report.Violations, "\n"); strings.HasPrefix(violations, "long-auction") != test.isViolation {

@@ -136,7 +136,10 @@ func (s *simulation) attemptWrite(pending *write, owner topology.ShardID, encode
 			s.writer.RecordWrite(pending.request, response, history.Call{Invoked: invoked, Completed: s.getWallTime(), IsRepeat: pending.isRepeat})
 		}
 		if s.observer != nil && !pending.isUnrecorded {
-			s.observer.RecordResponse(pending.request, response, invoked, s.getWallTime())
+			s.observer.RecordResponse(pending.request, response, s.getWallTime())
+		}
+		if bid := pending.request.GetBid(); s.observer != nil && bid != nil {
+			s.observer.RecordBidAttempt(bid.ListingId, response, invoked)
 		}
 		if pending.onAttempt != nil {
 			pending.onAttempt(response)
