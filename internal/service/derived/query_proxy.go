@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -55,6 +56,8 @@ const (
 	relayWorkerCount = 16
 	// relayTimeout covers the hedges and the longest wait for a consistency token.
 	relayTimeout = maxRankingWait + relayPeerCount*relayHedgeDelay
+	// minPeerSilence tells a call that no peer has answered from one that all have declined.
+	minPeerSilence = relayTimeout / 2
 	// relayKeepaliveInterval is gRPC's minimum.
 	relayKeepaliveInterval = 10 * time.Second
 	// relayWindowSizeBytes is static, which saves the pings that would estimate it.
@@ -148,6 +151,11 @@ func (p *relayPeer) isOverloaded(now time.Time) bool {
 }
 
 func (p *relayPeer) recordAnswer() { p.answeredAt.Store(new(time.Now())) }
+
+func (p *relayPeer) hasAnsweredSince(start time.Time) bool {
+	answeredAt := p.answeredAt.Load()
+	return answeredAt != nil && answeredAt.After(start)
+}
 
 // getHedgeDelay returns the time until the peer has sent nothing for relayHedgeDelay.
 func (p *relayPeer) getHedgeDelay() time.Duration {
@@ -254,6 +262,7 @@ func (r *role) callPeers(ctx context.Context, firstIndex int, attempt func(conte
 	results, preferredIndex, hedgeTimer := make(chan result, len(r.peers)), r.preferredIndex.Load(), time.NewTimer(relayHedgeDelay)
 	defer hedgeTimer.Stop()
 	var last *relayPeer
+	startedAt := time.Now()
 	for startedCount, failedCount, isNextDue := 0, 0, true; failedCount < len(r.peers); {
 		if isNextDue && startedCount < len(r.peers) {
 			finished := result{peerIndex: (firstIndex + startedCount) % len(r.peers)}
@@ -278,6 +287,9 @@ func (r *role) callPeers(ctx context.Context, firstIndex int, attempt func(conte
 				hedgeTimer.Reset(delay)
 			}
 		}
+	}
+	if time.Since(startedAt) >= minPeerSilence && !slices.ContainsFunc(r.peers, func(peer *relayPeer) bool { return peer.hasAnsweredSince(startedAt) }) {
+		r.arePeersSilent.Store(true)
 	}
 }
 

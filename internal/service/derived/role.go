@@ -34,6 +34,8 @@ type role struct {
 	haveSuccessorsLoaded atomic.Bool
 	// substitutes are the remaining index nodes of world, in the order in which they become peers.
 	substitutes []topology.NodeID
+	// arePeersSilent is set by a call that has timed out on all peers. A cell that is silent as a whole gives no verdict on its nodes.
+	arePeersSilent atomic.Bool
 	// hedgedAt is the time of the last probing hedge, or nil.
 	hedgedAt atomic.Pointer[time.Time]
 	// isNodeStalled may be nil.
@@ -96,7 +98,7 @@ func (s *Service) updateRole(config feed.Config) {
 }
 
 func (r *role) mayPeerAnswer(peer *relayPeer) bool {
-	return !r.isPeerStalled(peer) && peer.connection.GetState() != connectivity.TransientFailure
+	return !r.arePeersSilent.Load() && !r.isPeerStalled(peer) && peer.connection.GetState() != connectivity.TransientFailure
 }
 
 func (r *role) closePeers(kept []*relayPeer) {
