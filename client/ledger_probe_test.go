@@ -14,6 +14,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
 )
 
@@ -122,21 +123,37 @@ func (h *cutHistory) StreamEvents(_ *sunreachv1.StreamEventsRequest, rpc grpc.Se
 	return nil
 }
 
+// countStreamedShards returns the number of shards of each connection that a stream of cutHistory has had in 2 minutes.
+func countStreamedShards(t *testing.T, firstShardCount uint64) (entryCounts []int) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		node := &mockNode{history: &cutHistory{firstShardCount: firstShardCount}, aliases: []*sunreachv1.NodeRoute{{NodeId: 2, GrpcAddress: "localhost:2"}}}
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		var firstID uint64
+		_ = connectToMock(t, node).StreamEvents(ctx, &sunreachv1.StreamEventsRequest{}, func(batch *sunreachv1.LedgerBatch) error {
+			if entries := batch.GetEntries(); entries[0].GetId() != firstID {
+				firstID, entryCounts = entries[0].GetId(), append(entryCounts, len(entries))
+			}
+			return nil
+		})
+	})
+	return entryCounts
+}
+
 func TestStreamStaysOnTheSideOfACutWithMoreShards(t *testing.T) {
 	t.Parallel()
 	for firstShardCount, expected := range map[uint64][]int{1: {1, 2}, 3: {3}} {
-		virtualtime.RunTest(t, func(t *testing.T) {
-			node := &mockNode{history: &cutHistory{firstShardCount: firstShardCount}, aliases: []*sunreachv1.NodeRoute{{NodeId: 2, GrpcAddress: "localhost:2"}}}
-			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-			defer cancel()
-			var entryCounts []int
-			_ = connectToMock(t, node).StreamEvents(ctx, &sunreachv1.StreamEventsRequest{}, func(batch *sunreachv1.LedgerBatch) error {
-				entryCounts = append(entryCounts, len(batch.GetEntries()))
-				return nil
-			})
-			if actual := slices.Compact(entryCounts); !slices.Equal(actual, expected) {
-				t.Errorf("first_shard_count=%d: the connections had %v shards, expected %v", firstShardCount, actual, expected)
-			}
-		})
+		if actual := countStreamedShards(t, firstShardCount); !slices.Equal(actual, expected) {
+			t.Errorf("first_shard_count=%d: the connections had %v shards, expected %v", firstShardCount, actual, expected)
+		}
 	}
+}
+
+func TestStreamDeliversBothSidesOfACut(t *testing.T) {
+	t.Parallel()
+	var failure error
+	if len(countStreamedShards(t, 2)) < 2 {
+		failure = errors.New("the stream has no entry of two shards, although the client reaches a node that serves them")
+	}
+	expectedfailure.Require(t, "clients12-4", failure)
 }

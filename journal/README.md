@@ -141,3 +141,4 @@ One file for each design decision: the problem, every option that was tried, its
 - [Which calls outlast the default timeout](default-timeout.md)
 - [Scheduling the reads that services make for a caller](scheduled-service-reads.md)
 - [Receipts that leave memory](receipt-eviction.md)
+- [Checksums that verify a merge of damaged replicas](history-checksums.md)

@@ -694,3 +694,22 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [Tests of simulated nodes starved the server's real-time tests](simulated-nodes-starve-real-time-tests.md)
 - [core12-3: a quiet Go client kept three silent index nodes](core12-3-quiet-client-keeps-silent-index-nodes.md)
 - [In the HTTP clients, a retry that was never sent replaced the call's refusal](unsent-retry-replaces-refusal.md)
+- [U64: a panic in a background service ended the node](U64-panic-in-background-service.md)
+- [fixes13a-1: a rolling restart made a cell with right clocks adopt another region's wrong time](fixes13a-1-restarted-nodes-adopt-a-wrong-time.md)
+- [fixes13a-2: the Go client dated its keys by an unsure node's lower bound](fixes13a-2-keys-dated-by-an-unsure-node.md)
+- [fixes13a-4: before finalization, one clock's step beside a dead node made the right node unsure](fixes13a-4-step-makes-the-right-node-unsure.md)
+- [fixes13a-5, fixes13a-3: a key of the future executed, and again after the player's move](fixes13a-5-key-executes-twice-after-a-move.md)
+- [fixes13a-6: a key that had got `key_expired` executed later](fixes13a-6-expired-key-executes-later.md)
+- [fixes13b-1: a repeated control still undid a later one of its key's millisecond](fixes13b-1-control-has-two-versions.md)
+- [fixes13b-2: low bids on a hot auction with a buyout price took minutes, or failed](fixes13b-2-low-bids-refused.md)
+- [fixes13b-3: overlapping runs of `bulk grant` both reported a player as `done`](fixes13b-3-overlapping-bulk-grants.md)
+- [fixes13c-1: after `archive disable`, a cell's restore failed](fixes13c-1-disabled-archive-blocks-cell-restore.md)
+- [fixes13c-2: a new key reset the archive's settings](fixes13c-2-key-change-resets-settings.md)
+- [fixes13c-3: a new key left no record or marker if the nodes' directories were moved](fixes13c-3-key-change-with-moved-directories.md)
+- [fixes13c-4: a cell that was down needed the previous location beyond the retention](fixes13c-4-lost-cell-needs-previous-location.md)
+- [fixes13c-5: a restored cell got no history after a change of the location](fixes13c-5-location-change-before-history-fetch.md)
+- [fixes13c-6: the marker of `archive disable` outlasted c57a456f's `enable`](fixes13c-6-marker-outlasts-rollback.md)
+- [fixes13c-7: a restore did not repeat a predecessor's failed request](fixes13c-7-predecessor-request-not-repeated.md)
+- [fixes13c-8: a return to an earlier location was reported as a loss](fixes13c-8-return-to-location-reports-loss.md)
+- [fixes13c-9: `archive show` called an added region that had served "not started"](fixes13c-9-served-region-called-not-started.md)
+- [index2-1: after a paused cell resumed, a far region omitted the other cells' new listings](index2-1-resumed-cell-interrupts-feeds.md)

@@ -3,6 +3,7 @@ package bulk
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"reflect"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/operator/importer"
 )
@@ -81,20 +83,39 @@ func (c *overlappingRunClient) Write(_ context.Context, request *sunreachv1.Writ
 	return &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome_OUTCOME_OK, RunId: c.firstRunID}, nil
 }
 
-func TestOnlyOneOfOverlappingGrantsReportsDone(t *testing.T) {
+// runOverlappingJobs returns the statuses that two overlapping runs report for one player.
+func runOverlappingJobs(t *testing.T, action Action) (statuses []Status) {
 	world := &overlappingRunClient{}
 	job := Job{
-		Action: ActionGrant, WindowSize: 1, GetClient: func(topology.RegionID) (Client, error) { return world, nil },
+		Action: action, WindowSize: 1, GetClient: func(topology.RegionID) (Client, error) { return world, nil },
 		File: &importer.Importer{Layout: topology.Layout{{Name: "europe", ShardCount: 1}, {Name: "oceania", ShardCount: 1}}, Catalog: catalog.GetDefault()},
 	}
-	for _, expected := range []Status{StatusDone, StatusDoneEarlier} {
-		var status Status
+	for range 2 {
 		err := job.Run(t.Context(), strings.NewReader("player,asset,quantity\noceania:3,gold,5\n"), func(result Result) error {
-			status = result.Status
+			statuses = append(statuses, result.Status)
 			return nil
 		})
-		if err != nil || status != expected {
-			t.Errorf("status=%q and err=%v, expected %q", status, err, expected)
+		if err != nil {
+			t.Fatal(err)
 		}
 	}
+	return statuses
+}
+
+func TestOnlyOneOfOverlappingGrantsReportsDone(t *testing.T) {
+	if statuses, expected := runOverlappingJobs(t, ActionGrant), []Status{StatusDone, StatusDoneEarlier}; !reflect.DeepEqual(statuses, expected) {
+		t.Errorf("statuses=%q, expected %q", statuses, expected)
+	}
+}
+
+func TestOnlyOneOfOverlappingClawBacksReportsDone(t *testing.T) {
+	statuses := runOverlappingJobs(t, ActionClawBack)
+	if statuses[0] != StatusDone {
+		t.Fatalf("statuses=%q, expected %q first", statuses, StatusDone)
+	}
+	var failure error
+	if statuses[1] != StatusDoneEarlier {
+		failure = fmt.Errorf("statuses=%q, expected %q second", statuses, StatusDoneEarlier)
+	}
+	expectedfailure.Require(t, "fixes13b-3", failure)
 }
