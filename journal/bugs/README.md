@@ -713,3 +713,5 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [fixes13c-8: a return to an earlier location was reported as a loss](fixes13c-8-return-to-location-reports-loss.md)
 - [fixes13c-9: `archive show` called an added region that had served "not started"](fixes13c-9-served-region-called-not-started.md)
 - [index2-1: after a paused cell resumed, a far region omitted the other cells' new listings](index2-1-resumed-cell-interrupts-feeds.md)
+- [fixes9c-3: the promise check ended without a verdict after a long chain of moves](fixes9c-3-promise-check-without-a-verdict.md)
+- [index2-2: at a light load, a node gained small blob files without a limit](index2-2-blob-files-accumulate.md)
