@@ -33,9 +33,9 @@ func (s *Service) StartWatch(request *sunreachv1.ReadRequest, admitter scheduler
 		answer(s.buildValidationFailure(failure, translator.Layout))
 		return
 	}
-	now := time.Now()
+	now, region := time.Now(), topology.GetObjectRegion(watch.ID)
 	added := &viewer{
-		afterVersion: watch.AfterVersion, required: hlc.Timestamp(watch.Token[topology.GetObjectRegion(watch.ID)]),
+		afterVersion: watch.AfterVersion, required: hlc.Timestamp(watch.Token[region]), isRemoteListing: !isDrop && region != s.role.Load().region,
 		deadline: now.Add(watch.Wait), admitter: admitter, isCancelled: isCancelled, answer: answer,
 	}
 	if !s.watches.addViewer(watchTarget{watch.ID, isDrop}, added, now) {

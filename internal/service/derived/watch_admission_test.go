@@ -1,6 +1,7 @@
 package derived
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -12,10 +13,13 @@ import (
 )
 
 // queueAdmitter admits nothing by itself.
-type queueAdmitter struct{ starts []func(scheduler.Release) }
+type queueAdmitter struct {
+	starts  []func(scheduler.Release)
+	classes []scheduler.Class
+}
 
-func (a *queueAdmitter) Admit(_ scheduler.Class, _ uint32, start func(scheduler.Release)) bool {
-	a.starts = append(a.starts, start)
+func (a *queueAdmitter) Admit(class scheduler.Class, _ uint32, start func(scheduler.Release)) bool {
+	a.starts, a.classes = append(a.starts, start), append(a.classes, class)
 	return false
 }
 
@@ -44,4 +48,22 @@ func TestReadOfAWatchedOwnerStartsWhenAnyViewersFlowAdmitsIt(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestFirstPollDoesNotWaitInTheQueueOfPeriodicReads(t *testing.T) {
+	for isRemoteListing, expected := range map[bool][]scheduler.Class{
+		false: {scheduler.ClassPoll, scheduler.ClassRefresh}, true: {scheduler.ClassRemotePoll, scheduler.ClassRemoteRefresh},
+	} {
+		hub := watchHub{readIndex: func(watchTarget) *observation { return nil }, topics: map[watchTarget]*topic{}}
+		admitter := new(queueAdmitter)
+		for _, afterVersion := range []uint64{1, 0} {
+			hub.addViewer(watchTarget{id: 1}, &viewer{
+				afterVersion: afterVersion, isRemoteListing: isRemoteListing, admitter: admitter, isCancelled: func() bool { return false },
+			}, time.Now())
+			hub.runRound(time.Now())
+		}
+		if !slices.Equal(admitter.classes, expected) {
+			t.Errorf("isRemoteListing=%v: classes=%v, expected %v", isRemoteListing, admitter.classes, expected)
+		}
+	}
 }

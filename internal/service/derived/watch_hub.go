@@ -37,12 +37,27 @@ type watchTarget struct {
 type viewer struct {
 	afterVersion uint64
 	// required is the element of the viewer's token for the target's region.
-	required    hlc.Timestamp
-	deadline    time.Time
-	admitter    scheduler.Admitter
-	isCancelled func() bool
+	required hlc.Timestamp
+	deadline time.Time
+	admitter scheduler.Admitter
+	// isRemoteListing says that the target is a listing of another region.
+	isRemoteListing bool
+	isCancelled     func() bool
 	// answer is called once, with a shared response, or nil after a cancellation.
 	answer func(*sunreachv1.ReadResponse)
+}
+
+// getReadClass keeps a first poll, which any read answers, out of the queue of the reads that repeat in every round.
+func (v *viewer) getReadClass() scheduler.Class {
+	switch isFirstPoll := v.afterVersion == 0; {
+	case v.isRemoteListing && isFirstPoll:
+		return scheduler.ClassRemoteRefresh
+	case v.isRemoteListing:
+		return scheduler.ClassRemotePoll
+	case isFirstPoll:
+		return scheduler.ClassRefresh
+	}
+	return scheduler.ClassPoll
 }
 
 // observation is a target's state, or an error, and how recent it is.
@@ -150,7 +165,7 @@ func (h *watchHub) startOwnerRead(target watchTarget, watched *topic, viewers []
 	}
 	read.viewers = append(read.viewers, viewers...)
 	for _, v := range viewers {
-		read.AddWaiter(v.admitter)
+		read.AddWaiter(v.admitter, v.getReadClass())
 	}
 	read.RequestStart(cost, func(release scheduler.Release) {
 		go func() {

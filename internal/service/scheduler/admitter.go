@@ -41,35 +41,43 @@ func WaitForAdmission(ctx context.Context, class Class, estimate uint32) Release
 // SharedRead is one read for several waiting requests. It starts as soon as the flow of any of them admits it,
 // so that a heavy caller delays nobody who asks the same. Its owner serializes the calls of its methods.
 type SharedRead struct {
-	admitters   []Admitter
+	queues      []waiterQueue
 	waiterCount int
 	isExempt    bool
-	// askedCount is the number of admitters that have been asked.
+	// askedCount is the number of queues that have been asked.
 	askedCount int
 	isAdmitted bool
 }
 
-// AddWaiter takes a nil admitter for a request that has been admitted itself.
-func (r *SharedRead) AddWaiter(admitter Admitter) {
+// waiterQueue identifies one queue of a waiter's flow.
+type waiterQueue struct {
+	admitter Admitter
+	class    Class
+}
+
+// AddWaiter takes a nil admitter for a request that has been admitted itself. class is ClassRefresh or one of its variants.
+func (r *SharedRead) AddWaiter(admitter Admitter, class Class) {
 	r.waiterCount++
-	if r.isExempt = r.isExempt || admitter == nil || r.waiterCount >= minExemptWaiterCount; !r.isExempt && !slices.Contains(r.admitters, admitter) {
-		r.admitters = append(r.admitters, admitter)
+	added := waiterQueue{admitter, class}
+	if r.isExempt = r.isExempt || admitter == nil || r.waiterCount >= minExemptWaiterCount; !r.isExempt && !slices.Contains(r.queues, added) {
+		r.queues = append(r.queues, added)
 	}
 }
 
 // NeedsRequest reports whether RequestStart would do anything.
 func (r *SharedRead) NeedsRequest() bool {
-	return !r.isAdmitted && (r.isExempt || r.askedCount < len(r.admitters))
+	return !r.isAdmitted && (r.isExempt || r.askedCount < len(r.queues))
 }
 
 // RequestStart asks the flows of the waiters that have been added since its last call. start is called once for each
-// flow that admits the read, on any goroutine, and must not block. Only the first call may run the read.
+// queue that admits the read, on any goroutine, and must not block. Only the first call may run the read.
 func (r *SharedRead) RequestStart(estimate uint32, start func(Release)) {
 	if r.isExempt && !r.isAdmitted {
 		r.isAdmitted = true
 		start(releaseNothing)
 	}
-	for ; !r.isAdmitted && r.askedCount < len(r.admitters); r.askedCount++ {
-		r.isAdmitted = r.admitters[r.askedCount].Admit(ClassRefresh, estimate, start)
+	for ; !r.isAdmitted && r.askedCount < len(r.queues); r.askedCount++ {
+		asked := r.queues[r.askedCount]
+		r.isAdmitted = asked.admitter.Admit(asked.class, estimate, start)
 	}
 }

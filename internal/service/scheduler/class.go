@@ -27,8 +27,13 @@ const (
 	ClassOperator
 	// ClassExport is a message of an export. It is bulk work that is never refused.
 	ClassExport
-	// ClassRefresh is a SharedRead. It is never refused.
+	// ClassRefresh is a SharedRead whose result answers a request. It is never refused, and neither are the next three.
 	ClassRefresh
+	// ClassPoll is the SharedRead that a watch repeats until its object changes.
+	ClassPoll
+	// ClassRemoteRefresh and ClassRemotePoll are those two for a watch of another region's listing. They mostly wait for the WAN.
+	ClassRemoteRefresh
+	ClassRemotePoll
 	// ClassBackfill is a read of the past for one event stream. It is bulk work, which the stream repeats after a refusal.
 	ClassBackfill
 	// Each kind of read has a bulk queue of its own, so that the retry of a cheap request waits behind no costly ones.
@@ -80,20 +85,23 @@ type policy struct {
 }
 
 var policies = [classCount]policy{
-	ClassWrite:      {pool: poolLive, share: 1, bulkClass: classBulk, maxWait: maxOtherWait},
-	ClassRead:       {pool: poolLive, share: 1, bulkClass: classBulkRead, maxWait: maxOtherWait},
-	ClassSearch:     {pool: poolSearch, share: 1, bulkClass: classBulkSearch, maxWait: maxOtherWait, gracePeriod: searchGracePeriod, pacer: pacerSearch},
-	ClassHot:        {pool: poolLive, share: 0.25, callerShare: 2, bulkClass: classBulk, maxWait: maxOtherWait},
-	ClassDrop:       {pool: poolLive, share: 0.25, callerShare: 2, maxWait: maxDropWait, maxLength: maxDropLength},
-	ClassScan:       {pool: poolScan, share: 1, bulkClass: classBulkScan, maxWait: maxOtherWait},
-	ClassOperator:   {pool: poolOperator, share: 1, bulkClass: classBulk, maxWait: math.MaxInt64},
-	ClassExport:     {pool: poolBulk, share: 2, maxWait: math.MaxInt64, pacer: pacerBulk},
-	ClassRefresh:    {pool: poolRefresh, share: 0.25, callerShare: 1, maxWait: math.MaxInt64},
-	ClassBackfill:   {pool: poolScan, share: 0.5, callerShare: 1, maxWait: maxOtherWait, pacer: pacerBulkScan},
-	classBulk:       {pool: poolBulk, share: 2, maxWait: maxOtherWait, maxLength: maxBulkLength, pacer: pacerBulk},
-	classBulkRead:   {pool: poolBulk, share: 2, maxWait: maxOtherWait, maxLength: maxBulkLength, pacer: pacerBulk},
-	classBulkSearch: {pool: poolSearch, share: 0.25, callerShare: 1, maxWait: maxOtherWait, maxLength: maxBulkLength, pacer: pacerBulkSearch},
-	classBulkScan:   {pool: poolScan, share: 0.25, callerShare: 1, maxWait: maxOtherWait, maxLength: maxBulkLength, pacer: pacerBulkScan},
+	ClassWrite:         {pool: poolLive, share: 1, bulkClass: classBulk, maxWait: maxOtherWait},
+	ClassRead:          {pool: poolLive, share: 1, bulkClass: classBulkRead, maxWait: maxOtherWait},
+	ClassSearch:        {pool: poolSearch, share: 1, bulkClass: classBulkSearch, maxWait: maxOtherWait, gracePeriod: searchGracePeriod, pacer: pacerSearch},
+	ClassHot:           {pool: poolLive, share: 0.25, callerShare: 2, bulkClass: classBulk, maxWait: maxOtherWait},
+	ClassDrop:          {pool: poolLive, share: 0.25, callerShare: 2, maxWait: maxDropWait, maxLength: maxDropLength},
+	ClassScan:          {pool: poolScan, share: 1, bulkClass: classBulkScan, maxWait: maxOtherWait},
+	ClassOperator:      {pool: poolOperator, share: 1, bulkClass: classBulk, maxWait: math.MaxInt64},
+	ClassExport:        {pool: poolBulk, share: 2, maxWait: math.MaxInt64, pacer: pacerBulk},
+	ClassRefresh:       {pool: poolRefresh, share: 0.25, callerShare: 1, maxWait: math.MaxInt64},
+	ClassPoll:          {pool: poolRefresh, share: 0.25, callerShare: 1, maxWait: math.MaxInt64},
+	ClassRemoteRefresh: {pool: poolRemote, share: 0.25, callerShare: 1, maxWait: math.MaxInt64},
+	ClassRemotePoll:    {pool: poolRemote, share: 0.25, callerShare: 1, maxWait: math.MaxInt64},
+	ClassBackfill:      {pool: poolScan, share: 0.5, callerShare: 1, maxWait: maxOtherWait, pacer: pacerBulkScan},
+	classBulk:          {pool: poolBulk, share: 2, maxWait: maxOtherWait, maxLength: maxBulkLength, pacer: pacerBulk},
+	classBulkRead:      {pool: poolBulk, share: 2, maxWait: maxOtherWait, maxLength: maxBulkLength, pacer: pacerBulk},
+	classBulkSearch:    {pool: poolSearch, share: 0.25, callerShare: 1, maxWait: maxOtherWait, maxLength: maxBulkLength, pacer: pacerBulkSearch},
+	classBulkScan:      {pool: poolScan, share: 0.25, callerShare: 1, maxWait: maxOtherWait, maxLength: maxBulkLength, pacer: pacerBulkScan},
 }
 
 // isBulk reports whether the class is limited to the capacity that other requests leave.

@@ -28,6 +28,8 @@ const (
 	scanLimit                         = 2048
 	operatorLimit                     = 4096
 	refreshLimit                      = 4096
+	// maxRemoteLimit lets one flow read about 30,000 listings of other regions per second. It bounds the load on their owners, which this node cannot see.
+	maxRemoteLimit = 12 * refreshLimit
 	// The search limit is the cost that the node serves in targetLatency, and at least searchLimitPerProcessor for each processor.
 	// It does not grow beyond that, because the queue delay does not show the searches that wait for a processor.
 	searchLimitPerProcessor = 2048
@@ -83,7 +85,7 @@ func newController(processorCount int) controller {
 		pacers:        [pacerCount]pacer{pacerBulk: {rate: minBulkRate}, pacerBulkSearch: {rate: minBulkRate}, pacerBulkScan: {rate: minBulkRate}},
 		pools: [poolCount]pool{
 			poolLive: {limit: minLiveLimit}, poolSearch: {limit: minSearchLimit}, poolBulk: {limit: minLiveLimit},
-			poolScan: {limit: scanLimit}, poolOperator: {limit: operatorLimit}, poolRefresh: {limit: refreshLimit},
+			poolScan: {limit: scanLimit}, poolOperator: {limit: operatorLimit}, poolRefresh: {limit: refreshLimit}, poolRemote: {limit: refreshLimit},
 		},
 	}
 }
@@ -102,6 +104,7 @@ func (c *controller) advance(now, queueDelay time.Duration) {
 		c.countBusyInterval(queueDelay > busyDelay)
 		c.adjustLiveLimit(elapsed, queueDelay, decay)
 		c.adjustSearchLimits(elapsed, queueDelay, decay)
+		c.adjustRemoteLimit(queueDelay, decay)
 		c.adjustBulkRates(queueDelay)
 		epochDuration := liveEpochDuration
 		if queueDelay > busyDelay {
@@ -110,6 +113,7 @@ func (c *controller) advance(now, queueDelay time.Duration) {
 		c.pools[poolLive].advanceEpoch(now, epochDuration)
 		c.pools[poolSearch].advanceEpoch(now, epochDuration)
 		c.pools[poolRefresh].advanceEpoch(now, epochDuration)
+		c.pools[poolRemote].advanceEpoch(now, epochDuration)
 		c.pools[poolBulk].advanceEpoch(now, busyEpochDuration)
 		c.pools[poolOperator].advanceEpoch(now, busyEpochDuration)
 		c.pools[poolScan].advanceEpoch(now, scanEpochDuration)
@@ -173,6 +177,16 @@ func (c *controller) adjustSearchLimits(elapsed, queueDelay time.Duration, decay
 	}
 	searchPacer.rate = max(searchPacer.rate, c.minSearchRate, live.servedRate)
 	searchPacer.isEnabled = c.adjustedAt < c.searchesOverloadedUntil && (searchPacer.isEnabled || queueDelay > busyDelay || live.waitingCount > 0)
+}
+
+// adjustRemoteLimit gives the reads of other regions the CPU time that is spare. Their charges last far longer than their work does.
+func (c *controller) adjustRemoteLimit(queueDelay time.Duration, decay float64) {
+	switch remote := &c.pools[poolRemote]; {
+	case queueDelay > busyDelay || c.pools[poolLive].waitingCount > 0:
+		remote.limit = max(remote.limit*decay, refreshLimit)
+	case remote.waitingCount > 0 && queueDelay < idleDelay:
+		remote.limit = min(remote.limit*limitGrowthFactor, maxRemoteLimit)
+	}
 }
 
 // recordOverload notes that q has a late or refused request.

@@ -11,6 +11,7 @@ const (
 	poolScan
 	poolOperator
 	poolRefresh
+	poolRemote
 	poolCount
 )
 

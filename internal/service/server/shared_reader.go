@@ -113,7 +113,7 @@ func (r *sharedReader) startRead(request *sunreachv1.ReadRequest, admitter sched
 	if topic.next == nil {
 		topic.next = new(scheduler.SharedRead)
 	}
-	topic.next.AddWaiter(admitter)
+	topic.next.AddWaiter(admitter, scheduler.ClassRefresh)
 	r.advanceTopic(key, topic)
 }
 
