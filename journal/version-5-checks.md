@@ -34,28 +34,28 @@ Readers who had not changed them found eight. This part of one is not corrected.
 | --- | --- | --- |
 | The history checker, restores | Any unused serial of a selling region's shard, after a restore in such a region | That the shard was restored, or had received copies from a restored one |
 
-## Leads
-
-- Three guarantees are stronger than another page: G4's one effect for a key (a player's and a service's write both execute), G5's 10 s after downtime (grace periods end after 60 s in all), and wrong clocks on a minority of a cell (two of five, once it has three voters). The product must change, not they.
-- A trade whose counterparty moves lacked its `trade_opened` or `trade_expired` notice in 5 of 92 cases.
-- Under cuts and failovers, 73 of 2,516 bids that were sent 0.6 s before `closes_at` lost.
-- While a player's stream caught up on 30,000 entries, 7 of its 10 other requests got `rate_limited`.
-- A control now takes messages in the square of the shards. With 192 shards a switch took 0.14 to 0.18 s, instead of 0.09 to 0.11 s.
-- `noisy-neighbor` had seconds with a bystander p99 of 0.30 to 0.66 s on the loaded machine. No fix's cost was measured on a quiet one.
-- A mint of two amounts against a debt got `balance_limit`, where one of their sum passed. A change of the archive's location left 2 s that neither restores. Each was seen once.
-- By reading: pruning checks only manifests, so it can delete the last intact checkpoint. `/readyz` [passed a discarded replica](bugs/readyz-1-outdated-tombstone.md) of a shard that had moved.
-
 ## The changes to latency
 
 Seven more testers, all models, made 18 finds, most of them regressions. None lost or duplicated a write. Three recorded checks at bb13507e or earlier, one at a8459028 and one at 205a5e96 failed only known rules.
-Open: [fixes9d-2](bugs/fixes9d-2-closed-loop-timeouts.md) and [fixes11a-1](bugs/fixes11a-1-first-cell-down-omits-listings.md). The leads:
 
-- A catalog refuses two properties whose names differ only in letter case, although items' names are case-sensitive.
-- The promise check once had no verdict, because a status behind a long chain of moves exceeded its timeout of 2.5 s.
-- After a paused cell resumed, a far region omitted listings, and said so, in 3 of 5 trials. The script of fixes10a-3 had one stale read in 10,322. A cut between two cells made 53 reads of drops stale.
+## The remaining answers and outages
+
+Three testers of 8d1f961e made 17 finds, of which one was a regression. A soak of 56 minutes with 191 fault episodes and 5.58M cases failed only known rules, as did 12 minutes on cells of five with wrong clocks.
+
+The testers of the following fixes again found mostly regressions. The worst was [a mint that executed twice](bugs/fixes13a-5-key-executes-twice-after-a-move.md), caused by a rule that only avoided a refusal.
+Three rules about clocks were undone for that reason. A change that admits a request which was refused before needs a search for everything that relied on the refusal.
+
+`launch-day-cell` with 4M accounts on a quiet machine of 32 cores, alternating, had worst bystander p99s of 49, 63 and 48 ms at 8d1f961e, and 49, 49 and 49 at 75ce8f49. All six runs were valid and had no violation.
+
+## Leads
+
+- A control takes messages in the square of the shards. With 192 shards a switch took 0.14 to 0.18 s, instead of 0.09 to 0.11 s.
+- The script of fixes10a-3 had one stale read in 10,322. A cut between two cells made 53 reads of drops stale.
 - A node with log writes of 40 ms did not become `slow` beside peers whose hosts withheld 14%.
 - During bulk claims of stacks at their limit, other players' mints of 300 items took 100 ms, and some were refused.
-- An earlier opening of a hidden drop of version 3 is not checked against `max_listing_duration` for auctions with a bid.
 - The effect of the auctions' priority on bystanders in `mass-expiry` has no run on a quiet machine.
-- `TestShedRequestsAreRefusedWithoutEffect` timed out once, at a low priority under a load average of over 100, and passed 92 further runs. `TestSmallRegionGetsRequestsThroughOneNodeOnlyDuringRounds` timed out once in the same conditions. Starvation is the likely cause, and is not proven.
+- `TestSmallRegionGetsRequestsThroughOneNodeOnlyDuringRounds` timed out once, at a low priority under a load average of over 100. Starvation is the likely cause, and is not proven.
 - `sunreach check` ran out of 32 GiB on a history of 74M writes that began with 40M players and 17M listings, unless `GOMEMLIMIT` was set.
+- While one node's clock was wrong, `drain-cell` and `rebalance` once did not finish within 170 s, beside other faults.
+- A caller with 20,000 `get_drop` of unused IDs in flight got 36,286 `unknown` results in one run of two.
+- The backfills of one subject raised other writes' p99 to 0.2 to 2.1 s under a load average of 150, and to 62 ms on their own.

@@ -89,11 +89,11 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [pause-added-twice-at-finalization: a draw that was paused during `upgrade finalize` got the pause twice](pause-added-twice-at-finalization.md)
 - [pause-added-twice: with fast clocks and a cut, a part of a pause is added twice](pause-added-twice.md)
 - [pause-awaits-timeout-after-response: a resumed auction refuses bids for its remaining time](pause-awaits-timeout-after-response.md)
-- [pause-ended-twice: of two concurrent resumptions, the later one can end a pause (open, no fix is possible)](pause-ended-twice.md)
+- [pause-ended-twice: of two concurrent resumptions, the later one can end a pause](pause-ended-twice.md)
 - [pause-ends-dated-differently: a missed pause added no time if only one of its actions had a lead](pause-ends-dated-differently.md)
 - [pause-evicted-by-pauses: 128 repeated pauses evict the start of a missed pause](pause-evicted-by-pauses.md)
 - [pause-evicted-by-resumptions: 128 resumptions evict a missed pause](pause-evicted-by-resumptions.md)
-- [pause-final-at-first-response: a pause of 2 s extends an auction by 20 s (open near the deadline, where no fix is possible)](pause-final-at-first-response.md)
+- [pause-final-at-first-response: a pause of 2 s extends an auction by 20 s](pause-final-at-first-response.md)
 - [pause-in-future: a missed pause of a region with fast clocks adds no time](pause-in-future.md)
 - [pauses-2: `drop close` and `drop cancel` omit a region that announced the drop and sold a copy](pauses-2-close-omits-announcing-region.md)
 - [pauses-3: the latency of `get_drop` showed a player an unannounced drop](pauses-3-latency-of-unannounced-drop.md)
@@ -106,7 +106,7 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [sales-3: `drop cancel` did not name a region that had missed a postponement and announced the drop](sales-3-cancel-omits-announced-region.md)
 - [sales-4: `drop cancel` names regions that executed it long before their `announces_at`](sales-4-cancel-names-postponed-regions.md)
 - [switches-2: a repeated pause or cancellation sold an auction that the first had stopped](switches-2-superseded-action.md)
-- [switches-3: a cancellation refunds a won auction if "on" arrives after the timeout (open, promises conflict)](switches-3-cancellation-before-outage-end.md)
+- [switches-3: a cancellation refunds a won auction if "on" arrives after the timeout](switches-3-cancellation-before-outage-end.md)
 
 ## Clocks and cell time
 
@@ -276,7 +276,7 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 
 - [An acknowledgement took a lost route, which stalled its channel](acknowledgement-takes-lost-route.md)
 - [A read-only token could stop a shard's checkpoints and every backup](captures-stop-checkpoints.md)
-- [After an earlier override, one flipped bit stalled the repair of a nearly full node (copies-1, partly open)](copies-1-earlier-override-keeps-the-copy.md)
+- [After an earlier override, one flipped bit stalled the repair of a nearly full node (copies-1)](copies-1-earlier-override-keeps-the-copy.md)
 - [A rebuild that fitted on the disk stopped beside corrupt-N (copies-2)](copies-2-rebuild-that-fits-stops.md)
 - [A nearly full cell did not repair disjoint damage (copies-4)](copies-4-nearly-full-cell-does-not-repair.md)
 - [core-3: retransmissions filled a slow link, so a node never caught up](core-3-duplicates-fill-slow-link.md)
@@ -285,9 +285,9 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [core-6, core-7: senders kept a gateway that could not relay](core-6-gateway-that-relays-nothing.md)
 - [Replicas with damage in different parts of their history never repaired each other](damage-on-every-replica.md)
 - [A salvage copy filled the disk (disks-1)](disks-1-salvage-copy-fills-the-disk.md)
-- [History that only a discarded replica had was not repaired (disks-2, partly open)](disks-2-history-only-in-a-discarded-replica.md)
+- [History that only a discarded replica had was not repaired (disks-2)](disks-2-history-only-in-a-discarded-replica.md)
 - [The count of closed listings included the IDs that a restore skipped (disks-3)](disks-3-count-includes-skipped-ids.md)
-- [Damage to recent UUIDv7 keys on every node discards every replica (disks-4, partly open)](disks-4-recent-keys-damaged-on-every-replica.md)
+- [Damage to recent UUIDv7 keys on every node discards every replica (disks-4)](disks-4-recent-keys-damaged-on-every-replica.md)
 - [A node short of space deleted the last intact copy, because a peer had not read its own](early-deletion-trusts-unread-peer.md)
 - [handover-6: one stalled and two slow disks caused an election storm](handover-6-stalled-disk-election-storm.md)
 - [K1: a cell could not continue from its one intact disk](K1-lost-majority.md)
@@ -306,9 +306,9 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [One flipped bit stopped a cell that had a node down](reopened-store-stops-cell.md)
 - [Copied history filled the disk while a salvage copy had to stay (repairs-1)](repairs-1-history-fills-the-disk-without-a-leader.md)
 - [Several salvage copies filled the disk (repairs-2)](repairs-2-salvage-copies-fill-the-disk.md)
-- [corrupt-N keeps the space that the rebuild needs (repairs-3, partly open)](repairs-3-corrupt-directory-fills-the-disk.md)
+- [corrupt-N keeps the space that the rebuild needs (repairs-3)](repairs-3-corrupt-directory-fills-the-disk.md)
 - [review-2: `/readyz` answered 200 on an empty disk](review-2-ready-on-empty-disk.md)
-- [The salvage deleted the last intact copies of permanent keys (patches-1, partly open)](salvage-deleted-the-last-intact-copy.md)
+- [The salvage deleted the last intact copies of permanent keys (patches-1)](salvage-deleted-the-last-intact-copy.md)
 - [A second damaged table made the node set its whole directory aside](second-damaged-table-fails-the-salvage.md)
 - [Followers with slow or nearly full disks accepted no handover](slow-followers-accept-no-handover.md)
 - [A node that stepped down as too slow won the next election](slow-node-wins-election.md)
@@ -573,7 +573,7 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [U37: a book's depth counted orders that cannot fill](U37-depth-counts-obsolete-orders.md)
 - [U39: a leader whose own clock had missed a right step answered `key_in_future`](U39-leader-misses-a-step.md)
 - [U66: a node that is unsure of the time refuses every `buy_drop`](U66-unsure-node-refuses-buys.md)
-- [U72: on slow disks, a failed handover stops a shard's writes for seconds](U72-failed-handover-on-slow-disks.md)
+- [U72: on slow disks, a failed handover stops a shard's writes for seconds (partly open)](U72-failed-handover-on-slow-disks.md)
 - [U73: a snapshot starts again at each change of leader](U73-snapshot-restarts.md)
 - [U76: `backup`, `audit` and a whole restore refuse in some states of a running world](U76-backup-and-restore-refusals.md)
 - [U77: receipts and finished drops stay in memory](U77-memory-only-grows.md)
@@ -593,7 +593,7 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [core4-2: two nodes that had lost the leader forwarded only to each other](core4-2-two-lost-links-block-forwarding.md)
 - [core6-7: after an accepted wrong date is corrected, new UUIDv7 keys get `key_expired`](core6-7-accepted-wrong-date-expires-new-keys.md)
 - [defaults-6: a lease after pruned entries ends a stream with a needless `cursor_expired`](defaults-6-needless-cursor-expired.md)
-- [fixes7b-1: `override` and `restore --cell` wait for each other (open)](fixes7b-1-override-and-restore-wait-for-each-other.md)
+- [fixes7b-1: `override` and `restore --cell` waited for each other](fixes7b-1-override-and-restore-wait-for-each-other.md)
 - [fixes7c-1, fixes7c-2: old nodes of a restored cell still served in two cases](fixes7c-1-old-nodes-of-a-draining-cell-serve.md)
 - [fixes7d-1: a player's ledger waited for other regions](fixes7d-1-ledger-waits-for-other-regions.md)
 - [fixes7d-2: players' ledger reads scanned the operator trail](fixes7d-2-ledger-reads-scan-the-trail.md)
@@ -625,7 +625,7 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [fixes7f-5: an erased player's earlier ID denied a key that had executed](fixes7f-5-erased-earlier-id-denies-a-key.md)
 - [fixes8a-1: one node's wrong clock made the HTTP clients' writes fail](fixes8a-1-wrong-node-clock-misdates-keys.md)
 - [fixes8a-3: a hung archive directory leaked a thread every 2 s](fixes8a-3-hung-archive-leaks-threads.md)
-- [fixes8b-4: a player of an added region reads an ID that was erased earlier (open)](fixes8b-4-added-region-reads-an-erased-id.md)
+- [fixes8b-4: a player of an added region read an ID that was erased earlier](fixes8b-4-added-region-reads-an-erased-id.md)
 - [K49, second part: a stall beside a failed machine cost up to five times its length](K49-backlog-of-a-stall-was-shed.md)
 - [A token that expired during its check was refused as "time not confirmed"](expiry-between-clock-readings.md)
 - [fullscale-1: a relayed search waited for other players' tokens](fullscale-1-relayed-search-waits-for-another-token.md)
@@ -644,16 +644,16 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [fixes9b-4: under a light load, searches omitted the session's own listing](fixes9b-4-light-load-omits-own-listing.md)
 - [A slow node kept its shards beside peers on slightly slower hosts](fixes9c-1-slow-node-kept-its-shards.md)
 - [A busy node kept more than its share of the shards](fixes9c-2-busy-node-kept-too-many-shards.md)
-- [Repeated handovers beside nodes of the previous release (open)](fixes9c-5-handovers-during-an-upgrade.md)
+- [Repeated handovers beside nodes of the previous release](fixes9c-5-handovers-during-an-upgrade.md)
 - [fixes9d-1: claims of many players made their shard refuse other players' writes](fixes9d-1-claims-delay-their-shard.md)
-- [fixes9d-2: calls of a closed loop time out with default options (open)](fixes9d-2-closed-loop-timeouts.md)
+- [fixes9d-2: calls of a closed loop time out with default options](fixes9d-2-closed-loop-timeouts.md)
 - [Seed 104: a reschedule prolonged the hidden auction of an upgraded drop](seed-104-hidden-auction-keeps-unshown-close.md)
 - [Seed 1647: the deadline checker missed a reschedule in an auction's first entry](seed-1647-checker-misses-advance-at-creation.md)
 - [fixes10a-1: while a cell was down, searches omitted the healthy cells' listings](fixes10a-1-stopped-cell-omits-healthy-cells-listings.md)
 - [fixes10a-2: a hidden auction with a bid closed before its `closes_at`](fixes10a-2-hidden-auction-with-bid-closes-early.md)
 - [One paused node made every drop of its region stale](fixes10a-3-paused-node-makes-drops-stale.md)
 - [A starved node did not second a true suspicion](fixes10b-1-starved-node-did-not-second.md)
-- [fixes11a-1: while a region's first cell is down, searches omit its other cells' listings (open)](fixes11a-1-first-cell-down-omits-listings.md)
+- [fixes11a-1: while a region's first cell was down, searches omitted its other cells' listings](fixes11a-1-first-cell-down-omits-listings.md)
 - [lost-node-1: the second in which a node is lost at the drop's peak can exceed 150 ms (open)](lost-node-1-second-of-a-kill.md)
 - [A test expected a malformed message to fail all three replicas](third-replica-need-not-fail.md)
 - [G5: a listing could close right after downtime](G5-grace-period-ends-after-a-minute.md)
@@ -715,3 +715,4 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [index2-1: after a paused cell resumed, a far region omitted the other cells' new listings](index2-1-resumed-cell-interrupts-feeds.md)
 - [fixes9c-3: the promise check ended without a verdict after a long chain of moves](fixes9c-3-promise-check-without-a-verdict.md)
 - [index2-2: at a light load, a node gained small blob files without a limit](index2-2-blob-files-accumulate.md)
+- [fixes14a-2: idle watches of remote listings delayed shared reads](fixes14a-2-idle-watches-delay-shared-reads.md)

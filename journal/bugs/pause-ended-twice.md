@@ -1,4 +1,4 @@
-# pause-ended-twice: of two concurrent resumptions, the later one can end a pause (open, no fix is possible)
+# pause-ended-twice: of two concurrent resumptions, the later one can end a pause
 
 **Found by** a model fixing the history of actions, in a test of the state machine. Promise DR-4. It is the counterpart of [outage-ended-twice](../open-time.md#bugs-of-this-cause).
 

@@ -1,4 +1,4 @@
-# pause-final-at-first-response: a pause of 2 s extends an auction by 20 s (open near the deadline, where no fix is possible)
+# pause-final-at-first-response: a pause of 2 s extends an auction by 20 s
 
 **Found by** a model testing 9c229ca, which caused it, on real processes. Promises DR-4 and G5-1.
 

@@ -1,4 +1,4 @@
-# switches-3: a cancellation refunds a won auction if "on" arrives after the timeout (open, promises conflict)
+# switches-3: a cancellation refunds a won auction if "on" arrives after the timeout
 
 **Found by** a model testing 347fdc6 on real processes. Promises G5-1 and DR-4. It is the remainder of [action-decided-without-outage](../open-time.md#bugs-of-this-cause). 7db0073 passes, because it sells at the restart whatever it has missed.
 
