@@ -15,7 +15,8 @@ import (
 func TestSharedReadsOfDifferentObjectsAreScheduledInTheirCallersFlow(t *testing.T) {
 	t.Parallel()
 	runWithRemoteBackend(t, func(t *testing.T, server *Server, backend *remoteBackend, _ func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse) {
-		const objectCount, maxStartedCount, viewerCount = 2000, 300, 64
+		// The last viewer is the object's 64th waiter, which starts its read. A further one could arrive after that start, and wait alone.
+		const objectCount, maxStartedCount, viewerCount = 2000, 300, 63
 		reader := server.newSharedReader(marketRefreshInterval, func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
 			return server.readShard(ctx, 0, request)
 		})
@@ -43,8 +44,8 @@ func TestSharedReadsOfDifferentObjectsAreScheduledInTheirCallersFlow(t *testing.
 			startRead("heavy", objectCount-2, 2*testRoundTrip)
 		}
 		answers.Wait()
-		if time.Sleep(time.Second); backend.readCount.Load() > objectCount+1 {
-			t.Errorf("read_count=%d, expected one for each of %d objects, and one for late viewers", backend.readCount.Load(), objectCount)
+		if time.Sleep(time.Second); backend.readCount.Load() > objectCount {
+			t.Errorf("read_count=%d, expected one for each of %d objects", backend.readCount.Load(), objectCount)
 		}
 	})
 }
