@@ -47,7 +47,7 @@ type backlog struct {
 	// usualCount is the mean of liveCalls without a backlog, up to sampledEpoch.
 	usualCount   atomic.Int64
 	sampledEpoch atomic.Uint32
-	// overflowedAt is when a burst last exceeded the limit of live calls or of waiting retries, or zero.
+	// overflowedAt is when a job without bulk last exceeded the limit of live calls or of waiting retries, or zero.
 	overflowedAt atomic.Int64
 	// progressedAt is when a job's delayed call last got a result.
 	progressedAt atomic.Int64
@@ -113,7 +113,7 @@ func (b *backlog) admitCall(call *Call, now time.Duration) bool {
 		maxCount = minLiveCount + liveFactor*usualCount
 	}
 	if count >= maxCount {
-		if b.jobs.continueBurst(call, now) {
+		if isBurst := b.jobs.continueBurst(call, now); b.jobs.countOverflow(now) || isBurst {
 			b.recordOverflow(now)
 		}
 		return false
@@ -194,8 +194,12 @@ func (call *Call) hasResult() bool {
 func (c *Client) addToBacklog(call *Call) {
 	b := &c.classes[call.class].backlog
 	call.counter = nil
-	if now := c.getTime(); call.AttemptCount > 0 && !call.setsBulk && b.jobs.isJob(call) && b.jobs.isInBurst(now) {
-		b.recordOverflow(now)
+	if now := c.getTime(); call.AttemptCount > 0 && !call.setsBulk {
+		// The retries that a job has left behind must not make a job of new calls.
+		wasJob := b.jobs.isJob(call)
+		if isBurst := wasJob && b.jobs.isInBurst(now); (isBurst || !wasJob) && b.jobs.countOverflow(now) || isBurst {
+			b.recordOverflow(now)
+		}
 	}
 	call.markBulk()
 	c.callCount.Add(-1)

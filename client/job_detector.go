@@ -16,20 +16,25 @@ const (
 	// independent arrivals raises the peak until its calls fail, and its end lowers the peak.
 	loopInterval                                                  = time.Second
 	loopToleranceDivisor, loopTurnoverDivisor, loopDelayedDivisor = 64, 16, 4
+	// A class has an outage while over maxUnavailableCount calls of one loopInterval are refused for another cause than capacity.
+	maxUnavailableCount = 256
 )
 
-// jobDetector recognizes the calls of a job that does not set bulk: those of a burst, and those of a closed loop.
+// jobDetector recognizes the calls of a job that does not set bulk: those of a burst, of a closed loop, and of a class that overflows its limits.
 type jobDetector struct {
 	epoch, previousEpoch atomic.Pointer[submissionEpoch]
-	// burstUntil is liveEpochDuration after the last submission in a burst, and loopUntil is loopInterval after the last interval of a closed loop.
-	burstUntil, loopUntil atomic.Int64
-	// These count the calls that have an epoch. peakCount and failureCount are of the current loopInterval.
-	outstandingCount, delayedCount, peakCount, failureCount atomic.Int64
+	// burstUntil is liveEpochDuration after the last submission in a burst, and loopUntil is loopInterval after the last interval of a closed loop
+	// or the last overflow. outageUntil is loopInterval after the last refusal of an outage.
+	burstUntil, loopUntil, outageUntil atomic.Int64
+	// These count the calls that have an epoch. The last three are of the current loopInterval.
+	outstandingCount, delayedCount, peakCount, failureCount, unavailableCount atomic.Int64
+	// isOverflowing is true from an overflow until the submissions change their rate or no longer wait.
+	isOverflowing atomic.Bool
 
 	// mutex serializes startEpoch, which owns the other fields.
-	mutex                                          sync.Mutex
-	usualCount, submissionCount, previousPeakCount int64
-	intervalEndsAt                                 time.Duration
+	mutex                                                                   sync.Mutex
+	usualCount, submissionCount, previousPeakCount, previousSubmissionCount int64
+	intervalEndsAt                                                          time.Duration
 }
 
 // submissionEpoch is shared by the calls of one liveEpochDuration, because a burst is recognized after its first calls have started.
@@ -77,12 +82,27 @@ func (d *jobDetector) startEpoch(now time.Duration) *submissionEpoch {
 
 func (d *jobDetector) finishInterval(now time.Duration) {
 	peakCount, failureCount := d.peakCount.Swap(0), d.failureCount.Swap(0)
+	d.unavailableCount.Store(0)
 	isSteady := max(peakCount-d.previousPeakCount, d.previousPeakCount-peakCount, failureCount) <= peakCount/loopToleranceDivisor
-	if isSteady && d.submissionCount >= peakCount/loopTurnoverDivisor && d.delayedCount.Load() >= max(minBurstCount, peakCount/loopDelayedDivisor) {
-		d.loopUntil.Store(int64(now + loopInterval))
+	isSaturated := d.delayedCount.Load() >= max(minBurstCount, peakCount/loopDelayedDivisor)
+	// The next overflow may come only after the job's last call, so the job lasts while its rate does.
+	keepsRate := min(d.submissionCount, d.previousSubmissionCount) >= max(minBurstCount, d.submissionCount/2, d.previousSubmissionCount/2)
+	if !isSaturated || !keepsRate || now > d.intervalEndsAt+maxBurstGap || d.isInOutage(now) {
+		d.isOverflowing.Store(false)
 	}
+	if d.isOverflowing.Load() || isSteady && isSaturated && d.submissionCount >= peakCount/loopTurnoverDivisor {
+		d.extendLoop(now)
+	}
+	d.previousSubmissionCount = d.submissionCount
 	d.previousPeakCount, d.submissionCount, d.intervalEndsAt = peakCount, 0, now+loopInterval
 }
+
+// extendLoop covers the calls up to the next finishInterval, which waits for the start of an epoch.
+func (d *jobDetector) extendLoop(now time.Duration) {
+	d.loopUntil.Store(int64(now + loopInterval + liveEpochDuration))
+}
+
+func (d *jobDetector) isInOutage(now time.Duration) bool { return int64(now) < d.outageUntil.Load() }
 
 func (d *jobDetector) recordBurst(epoch *submissionEpoch, now time.Duration) {
 	d.burstUntil.Store(int64(now + liveEpochDuration))
@@ -96,7 +116,7 @@ func (d *jobDetector) recordBurst(epoch *submissionEpoch, now time.Duration) {
 func (d *jobDetector) isInBurst(now time.Duration) bool { return int64(now) < d.burstUntil.Load() }
 
 // continueBurst is for a new call that exceeds the limit of live calls, and reports whether it belongs to a burst.
-// A long job's rate becomes the usual one. Without a burst, the limit is exceeded because of an outage or an overload.
+// A long job's rate becomes the usual one.
 func (d *jobDetector) continueBurst(call *Call, now time.Duration) bool {
 	if !d.isInBurst(max(now-maxBurstGap, 0)) {
 		return false
@@ -105,7 +125,30 @@ func (d *jobDetector) continueBurst(call *Call, now time.Duration) bool {
 	return true
 }
 
-// isJob reports whether call sets bulk, was submitted in a burst, or has been outstanding in a closed loop.
+// countOverflow is for a call that exceeds a limit, and reports whether that makes a job of the outstanding calls.
+// A job at a steady rate shows in no other way. In an outage, the calls that wait for its end are what exceeds the limit.
+func (d *jobDetector) countOverflow(now time.Duration) bool {
+	if d.isInOutage(now) {
+		return false
+	}
+	// A burst covers its own further calls, and those after it are not the job's.
+	if d.isOverflowing.Store(true); d.isInBurst(now) {
+		d.loopUntil.Store(max(d.loopUntil.Load(), int64(now)))
+	} else {
+		d.extendLoop(now)
+	}
+	return true
+}
+
+// countRefusal sets call.isUnavailable.
+func (d *jobDetector) countRefusal(call *Call, isUnavailable bool, now time.Duration) {
+	if isUnavailable && !call.isUnavailable && call.epoch != nil && d.unavailableCount.Add(1) > maxUnavailableCount {
+		d.outageUntil.Store(int64(now + loopInterval))
+	}
+	call.isUnavailable = isUnavailable
+}
+
+// isJob reports whether call sets bulk, was submitted in a burst, or has been outstanding in a closed loop or at an overflow.
 func (d *jobDetector) isJob(call *Call) bool {
 	return call.setsBulk || call.epoch != nil && (call.epoch.isBurst.Load() || int64(call.submittedAt) < d.loopUntil.Load())
 }

@@ -142,7 +142,7 @@ func (c *Client) finishAttempt(call *Call, source *stream, now time.Duration) {
 		isRetryable, delay = call.waitsForPending, max(0, getBackoff(call.AttemptCount)-duration)
 	case sunreachv1.Outcome_OUTCOME_REFUSED:
 		backoff := getBackoff(call.AttemptCount)
-		call.isUnavailable = detail.GetCode() != codeOverloaded
+		c.classes[call.class].backlog.jobs.countRefusal(call, detail.GetCode() != codeOverloaded, now)
 		switch detail.GetCode() {
 		case codeUnavailable:
 			call.avoidedNode = source.node

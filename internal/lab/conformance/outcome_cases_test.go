@@ -157,7 +157,9 @@ func testRefusalDuringCut(h *harness) {
 	}
 	if result.outcome != outcomeRefused || result.code != "region_unreachable" {
 		// On a busy machine the timeout can expire before the first attempt is sent.
-		if result.code != "unavailable" || h.network.countRequests(purchase.IdempotencyKey) > 0 {
+		if result.code == "unavailable" && h.network.countRequests(purchase.IdempotencyKey) == 0 {
+			h.expectOutcome(result, outcomeRefused, "unavailable")
+		} else {
 			h.expectOutcome(result, outcomeUnknown, "unknown")
 		}
 		h.waitForRefusal(newWrite(purchase, failureTimeout), "region_unreachable")

@@ -112,6 +112,9 @@ namespace Sunreach
             return isPromoted || holdsToken;
         }
 
+        /// <summary>isUnavailable is true if the refusal was not for lack of capacity.</summary>
+        internal void RecordRefusal(Admission admission, bool isUnavailable) => _jobs.CountRefusal(admission, isUnavailable, Timing.Now);
+
         internal void FinishCall(Admission admission, bool hasResult)
         {
             _jobs.CountCompletion(admission, hasResult);

@@ -126,28 +126,71 @@ internal static class BacklogTests
         }
     }
 
-    /// <summary>Returns the admission of a call that detector has counted as delayed.</summary>
-    private static Backlog.Admission SubmitCall(JobDetector detector, int submittedAtMs, bool isOverflow = false)
-    {
-        var admission = new Backlog.Admission(TimeSpan.FromSeconds(10), hasDefaultTimeout: true, isBulk: false, CancellationToken.None)
+    private static Backlog.Admission CreateExpiredAdmission(int submittedAtMs) =>
+        new(TimeSpan.FromSeconds(10), hasDefaultTimeout: true, isBulk: false, CancellationToken.None)
         {
             SubmittedAt = TimeSpan.FromMilliseconds(submittedAtMs),
+            Deadline = TimeSpan.Zero,
         };
-        detector.CountSubmission(admission, isOverflow);
+
+    /// <summary>Returns the admission of a call that detector has counted as delayed.</summary>
+    private static Backlog.Admission SubmitCall(JobDetector detector, int submittedAtMs)
+    {
+        var admission = CreateExpiredAdmission(submittedAtMs);
+        detector.CountSubmission(admission, isOverflow: false);
         detector.MarkDelayed(admission);
         return admission;
+    }
+
+    private static Backlog.Admission SubmitExpiredCall(Backlog backlog, int submittedAtMs)
+    {
+        var admission = CreateExpiredAdmission(submittedAtMs);
+        _ = backlog.WaitForStartAsync(admission).AsTask();
+        return admission;
+    }
+
+    private static bool IsDeadlineExtended(Backlog backlog, Backlog.Admission admission)
+    {
+        backlog.ExtendDeadline(admission);
+        return admission.Deadline > TimeSpan.Zero;
     }
 
     public static void OnlyABurstIsAJobWithoutBulk()
     {
         foreach (var intervalMs in new[] { 0, 2 })
         {
-            var detector = new JobDetector();
-            var earlier = SubmitCall(detector, 0);
-            var burst = Enumerable.Range(0, 2000).Select(index => SubmitCall(detector, 1000 + index * intervalMs)).ToList();
-            var later = SubmitCall(detector, 6000, isOverflow: true);
-            ExpectEqual((burst.Select(detector.IsJob).Distinct().Single(), detector.IsJob(earlier), detector.IsJob(later)), (intervalMs == 0, false, false));
+            var backlog = new Backlog(CancellationToken.None);
+            var earlier = SubmitExpiredCall(backlog, 0);
+            var burst = Enumerable.Range(0, 2000).Select(index => SubmitExpiredCall(backlog, 1000 + index * intervalMs)).ToList();
+            var later = SubmitExpiredCall(backlog, 6000);
+            ExpectEqual(burst.Select(admission => IsDeadlineExtended(backlog, admission)).Distinct().Single(), intervalMs == 0);
+            ExpectEqual((IsDeadlineExtended(backlog, earlier), IsDeadlineExtended(backlog, later)), (false, false));
         }
+    }
+
+    public static void OverflowMakesAJobOfCallsAtASteadyRateExceptInAnOutage()
+    {
+        const int maxLiveCount = 800;
+        foreach (var isUnavailable in new[] { false, true })
+        {
+            // The refusals are recorded at Timing.Now, which is after these calls or within a second of them.
+            var backlog = new Backlog(new CancellationToken(canceled: true), maxLiveCount);
+            var first = SubmitExpiredCall(backlog, 0);
+            for (var nowMs = 1; nowMs <= maxLiveCount; nowMs++) backlog.RecordRefusal(SubmitExpiredCall(backlog, nowMs), isUnavailable);
+            ExpectEqual(IsDeadlineExtended(backlog, first), !isUnavailable);
+        }
+    }
+
+    public static void JobLastsFromAnOverflowUntilItsRateFalls()
+    {
+        var detector = new JobDetector();
+        for (var nowMs = 0; nowMs < 5000; nowMs++)
+        {
+            if (nowMs == 1500) detector.CountSubmission(CreateExpiredAdmission(nowMs), isOverflow: true);
+            ExpectEqual(detector.IsJob(SubmitCall(detector, nowMs)), nowMs >= 1500);
+        }
+        var slower = Enumerable.Range(0, 1000).Select(index => SubmitCall(detector, 5000 + 3 * index)).ToList();
+        ExpectEqual(detector.IsJob(slower[^1]), false);
     }
 
     public static void ClosedLoopIsAJobAndAnOverloadWhoseCallsFailIsNot()

@@ -174,6 +174,11 @@ export class Backlog {
     return holdsToken;
   }
 
+  /** isUnavailable is true if the refusal was not for lack of capacity. */
+  recordRefusal(admission: Admission, isUnavailable: boolean): void {
+    this.#jobs.countRefusal(admission, isUnavailable, performance.now());
+  }
+
   finishCall(admission: Admission, hasResult: boolean): void {
     this.#jobs.countCompletion(admission, hasResult);
     if (admission.slots) {

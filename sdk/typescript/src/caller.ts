@@ -168,7 +168,7 @@ export class Caller {
         classState.budget.recordAnswer(isOverloaded, execution.holdsToken ?? false);
       }
       if (outcome === Outcome.REFUSED) {
-        execution.admission.isUnavailable = !isOverloaded;
+        classState.backlog.recordRefusal(execution.admission, !isOverloaded);
       }
       if (body?.consistency_token) {
         observeToken(body.consistency_token);

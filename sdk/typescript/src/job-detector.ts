@@ -17,6 +17,8 @@ const LOOP_INTERVAL_MS = 1000;
 const LOOP_TOLERANCE = 1 / 64;
 const LOOP_TURNOVER = 1 / 16;
 const LOOP_DELAYED_SHARE = 1 / 4;
+/** A class has an outage while over this many calls of one interval are refused for another cause than capacity. */
+const MAX_UNAVAILABLE_COUNT = 256;
 
 /** Is shared by the calls of one epoch, because a burst is recognized after its first calls have started. */
 export interface SubmissionEpoch {
@@ -25,15 +27,22 @@ export interface SubmissionEpoch {
   isBurst: boolean;
 }
 
-/** Recognizes the calls of a job that does not set bulk: those of a burst, and those of a closed loop. */
+/** Recognizes the calls of a job that does not set bulk: those of a burst, of a closed loop, and of a class that overflows its limit. */
 export class JobDetector {
   #epoch: SubmissionEpoch = { index: 0, count: 0, isBurst: false };
   #previousEpoch = this.#epoch;
   #usualCount = 0;
   /** The time of the last submission in a burst. */
   #burstAt = -Infinity;
-  /** Is one interval after the last one of a closed loop. */
+  /** Is one interval after the last one of a closed loop, or after the last overflow. */
   #loopUntil = -Infinity;
+  /** Is one interval after the last refusal of an outage. */
+  #outageUntil = -Infinity;
+  /** Counts the calls of the current interval that were refused for another cause than capacity. */
+  #unavailableCount = 0;
+  /** Is true from an overflow until the submissions change their rate or no longer wait. */
+  #isOverflowing = false;
+  #previousSubmissionCount = 0;
   #outstandingCount = 0;
   #delayedCount = 0;
   #interval = { endsAt: 0, peakCount: 0, previousPeakCount: 0, submissionCount: 0, failureCount: 0 };
@@ -52,10 +61,16 @@ export class JobDetector {
       this.#epoch = { index, count: 0, isBurst: now - this.#burstAt < EPOCH_DURATION_MS };
     }
     admission.epoch = this.#epoch;
-    // A long job's rate becomes the usual one. Without a burst, an overflow is due to an outage or an overload.
+    // A long job's rate becomes the usual one.
     if (++this.#epoch.count > maxCount || (isOverflow && now - this.#burstAt < MAX_BURST_GAP_MS)) {
       [this.#burstAt, this.#epoch.isBurst] = [now, true];
       this.#previousEpoch.isBurst ||= index - this.#previousEpoch.index <= MAX_BURST_GAP_MS / EPOCH_DURATION_MS;
+    }
+    if (isOverflow && now >= this.#outageUntil) {
+      // A job at a steady rate shows in no other way. In an outage, the calls that wait for its end are what exceeds the limit.
+      // A burst covers its own further calls, and those after it are not the job's.
+      this.#loopUntil = Math.max(this.#loopUntil, this.#burstAt === now ? now : now + LOOP_INTERVAL_MS);
+      this.#isOverflowing = true;
     }
     if (now >= this.#interval.endsAt) {
       this.#finishInterval(now);
@@ -64,9 +79,18 @@ export class JobDetector {
     this.#interval.peakCount = Math.max(this.#interval.peakCount, ++this.#outstandingCount);
   }
 
-  /** Returns whether the call sets bulk, has waited for a permit, was submitted in a burst, or has been outstanding in a closed loop. */
+  /** Returns whether the call sets bulk, has waited for a permit, was submitted in a burst, or has been outstanding in a closed loop or at an overflow. */
   isJob({ isJob, setsBulk, epoch, submittedAt }: Admission): boolean {
     return isJob || setsBulk || (epoch !== undefined && (epoch.isBurst || submittedAt < this.#loopUntil));
+  }
+
+  /** Sets admission.isUnavailable. */
+  countRefusal(admission: Admission, isUnavailable: boolean, now: number): void {
+    const isCounted = isUnavailable && !admission.isUnavailable && admission.epoch !== undefined;
+    if (isCounted && ++this.#unavailableCount > MAX_UNAVAILABLE_COUNT) {
+      this.#outageUntil = now + LOOP_INTERVAL_MS;
+    }
+    admission.isUnavailable = isUnavailable;
   }
 
   markDelayed(admission: Admission): void {
@@ -87,9 +111,15 @@ export class JobDetector {
     const isSteady = Math.max(Math.abs(peakCount - previousPeakCount), failureCount) <= peakCount * LOOP_TOLERANCE;
     const isSaturated = this.#delayedCount >= Math.max(MIN_BURST_COUNT, peakCount * LOOP_DELAYED_SHARE);
     const endsAt = now + LOOP_INTERVAL_MS;
-    if (isSteady && isSaturated && submissionCount >= peakCount * LOOP_TURNOVER) {
+    // The next overflow may come only after the job's last call, so the job lasts while its rate does.
+    const counts = [submissionCount, this.#previousSubmissionCount];
+    const hasPaused = now > this.#interval.endsAt + MAX_BURST_GAP_MS;
+    const keepsRate = !hasPaused && Math.min(...counts) >= Math.max(MIN_BURST_COUNT, Math.max(...counts) / 2);
+    this.#isOverflowing &&= isSaturated && keepsRate && now >= this.#outageUntil;
+    if (this.#isOverflowing || (isSteady && isSaturated && submissionCount >= peakCount * LOOP_TURNOVER)) {
       this.#loopUntil = endsAt;
     }
+    [this.#previousSubmissionCount, this.#unavailableCount] = [submissionCount, 0];
     this.#interval = { endsAt, peakCount: 0, previousPeakCount: peakCount, submissionCount: 0, failureCount: 0 };
   }
 }

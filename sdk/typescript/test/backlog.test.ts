@@ -203,30 +203,83 @@ test("the oldest retries keep a share of the results of new calls", (context) =>
   assert.deepEqual([countPromotions(55_000, true), countPromotions(51_000, false)], [0, 50]);
 });
 
+function createExpiredAdmission(submittedAt: number): Admission {
+  return { submittedAt, deadline: 0, defaultTimeoutMs: 1, signal: undefined, isBulk: false, isDelayed: false };
+}
+
 /** Returns the admission of a call that detector has counted as delayed. */
-function submitCall(detector: JobDetector, submittedAt: number, isOverflow = false): Admission {
-  const admission = {
-    submittedAt,
-    deadline: 0,
-    defaultTimeoutMs: 1,
-    signal: undefined,
-    isBulk: false,
-    isDelayed: false,
-  };
-  detector.countSubmission(admission, isOverflow);
+function submitCall(detector: JobDetector, submittedAt: number): Admission {
+  const admission = createExpiredAdmission(submittedAt);
+  detector.countSubmission(admission, false);
   detector.markDelayed(admission);
   return admission;
 }
 
-test("only a burst is a job without bulk", () => {
+function submitExpiredCall(backlog: Backlog, submittedAt: number): Admission {
+  const admission = createExpiredAdmission(submittedAt);
+  backlog.tryStart(admission);
+  return admission;
+}
+
+/** Returns whether the result of a job's call extends the deadline of admission. */
+function isExtendedByProgress(backlog: Backlog, admission: Admission): boolean {
+  backlog.finishCall({ ...createExpiredAdmission(0), setsBulk: true, isDelayed: true }, true);
+  backlog.extendDeadline(admission);
+  return admission.deadline > 0;
+}
+
+test("only a burst is a job without bulk, below the limit of live calls", () => {
   for (const intervalMs of [0, 2]) {
-    const detector = new JobDetector();
-    const earlier = submitCall(detector, 0);
-    const burst = Array.from({ length: 2000 }, (_, index) => submitCall(detector, 1000 + index * intervalMs));
-    const later = submitCall(detector, 6000, true);
-    assert.ok(burst.every((admission) => detector.isJob(admission) === (intervalMs === 0)));
-    assert.deepEqual([detector.isJob(earlier), detector.isJob(later)], [false, false]);
+    const backlog = new Backlog();
+    const earlier = submitExpiredCall(backlog, 0);
+    const burst = Array.from({ length: 2000 }, (_, index) => submitExpiredCall(backlog, 1000 + index * intervalMs));
+    const later = submitExpiredCall(backlog, 6000);
+    assert.ok(burst.every((admission) => isExtendedByProgress(backlog, admission) === (intervalMs === 0)));
+    assert.deepEqual([isExtendedByProgress(backlog, earlier), isExtendedByProgress(backlog, later)], [false, false]);
   }
+});
+
+test("an overflow makes a job of calls at a steady rate, except in an outage", (context) => {
+  let now = 0;
+  context.mock.method(performance, "now", () => now);
+  for (const isUnavailable of [false, true]) {
+    const backlog = new Backlog(800);
+    const first = submitExpiredCall(backlog, 0);
+    for (now = 1; now <= 800; now++) {
+      backlog.recordRefusal(submitExpiredCall(backlog, now), isUnavailable);
+    }
+    assert.equal(isExtendedByProgress(backlog, first), !isUnavailable);
+    submitExpiredCall(backlog, 2000);
+    assert.equal(isExtendedByProgress(backlog, first), true);
+  }
+});
+
+test("the retries for a crashed cell have a bounded rate", { todo: "expected failure, bug fixes14a-4" }, async () => {
+  const callCount = 2000;
+  let attemptCount = 0;
+  const send: typeof fetch = async (_, init) => {
+    const ids = (JSON.parse(String(init?.body)) as { write_ids?: number[] }).write_ids;
+    const refusal = { outcome: "OUTCOME_REFUSED", error: { code: "unavailable", retry_after_ms: 100 } };
+    attemptCount += ids?.length ?? 1;
+    const body = ids ? { result: { write_ids: ids, writes: ids.map(() => refusal) } } : refusal;
+    return new Response(`${JSON.stringify(body)}\n`);
+  };
+  const client = new Client({ endpoints: ["https://a.invalid"], token: "t", fetch: send, timeoutMs: 2000 });
+  const write = () => client.write({ player: "europe:1", operation: { case: "createPlayer", value: {} } });
+  await Promise.allSettled(Array.from({ length: callCount }, write));
+  assert.ok(attemptCount <= 2 * callCount, `attemptCount=${attemptCount}`);
+});
+
+test("a job lasts from an overflow until its rate falls", () => {
+  const detector = new JobDetector();
+  for (let now = 0; now < 5000; now++) {
+    if (now === 1500) {
+      detector.countSubmission(createExpiredAdmission(now), true);
+    }
+    assert.equal(detector.isJob(submitCall(detector, now)), now >= 1500);
+  }
+  const slower = Array.from({ length: 1000 }, (_, index) => submitCall(detector, 5000 + 3 * index));
+  assert.ok(slower.slice(-100).every((admission) => !detector.isJob(admission)));
 });
 
 test("a closed loop is a job, and an overload whose calls fail is not", () => {
